@@ -1,0 +1,88 @@
+// Package synthetic generates incompressible stand-ins for video segments.
+// Lengths and bytes are a pure function of seed, channel, rendition index and
+// sequence number, so any process can regenerate any segment.
+package synthetic
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+// sizeFactorDomain takes the position of the rendition index when deriving the
+// size factor, which all renditions of a sequence number share.
+const sizeFactorDomain = -1
+
+// Stream describes the segments of one synthetic channel.
+type Stream struct {
+	Seed    uint64 `json:"seed"`
+	Channel string `json:"channel"`
+	// Bitrates holds each rendition's nominal rate in bit/s, in ascending order.
+	Bitrates        []int64       `json:"bitrates"`
+	SegmentDuration time.Duration `json:"segment_duration"`
+	// MinSizeFactor and MaxSizeFactor bound a uniform draw, one per sequence
+	// number, that multiplies the nominal size; 1 is the nominal size.
+	MinSizeFactor float64 `json:"min_size_factor"`
+	MaxSizeFactor float64 `json:"max_size_factor"`
+}
+
+// Validate reports the first field that would produce an invalid segment.
+func (s *Stream) Validate() error {
+	if err := media.ValidateChannelName(s.Channel); err != nil {
+		return err
+	}
+	if len(s.Bitrates) == 0 || len(s.Bitrates) > media.MaxRenditionCount {
+		return fmt.Errorf("channel %s must have 1 to %d bitrates, got %d", s.Channel, media.MaxRenditionCount, len(s.Bitrates))
+	}
+	if s.Bitrates[0] <= 0 || !slices.IsSorted(s.Bitrates) {
+		return fmt.Errorf("bitrates of channel %s must be positive and ascending, got %v", s.Channel, s.Bitrates)
+	}
+	if s.SegmentDuration <= 0 {
+		return fmt.Errorf("segment_duration of channel %s must be positive, got %s", s.Channel, s.SegmentDuration)
+	}
+	if isOrdered := 0 < s.MinSizeFactor && s.MinSizeFactor <= s.MaxSizeFactor; !isOrdered {
+		return fmt.Errorf("size factors of channel %s must satisfy 0 < min <= max, got %g and %g", s.Channel, s.MinSizeFactor, s.MaxSizeFactor)
+	}
+	if length := s.getNominalLength(len(s.Bitrates)-1) * s.MaxSizeFactor; length > media.MaxSegmentLength {
+		return fmt.Errorf("segments of channel %s reach %.0f bytes, above the limit of %d", s.Channel, length, media.MaxSegmentLength)
+	}
+	return nil
+}
+
+// GetLength returns a segment's size in bytes without generating it.
+func (s *Stream) GetLength(renditionIndex int, sequence uint64) int {
+	key := s.deriveKey(sizeFactorDomain, sequence)
+	draw := float64(binary.BigEndian.Uint32(key[:])) / math.MaxUint32
+	// The conversion rounds the product, which prevents a fused multiply-add
+	// from giving another length on another architecture.
+	factor := s.MinSizeFactor + float64(draw*(s.MaxSizeFactor-s.MinSizeFactor))
+	return max(1, int(s.getNominalLength(renditionIndex)*factor))
+}
+
+// GenerateSegment returns a segment's bytes: an AES-CTR keystream, which is
+// incompressible and is produced at several GB/s.
+func (s *Stream) GenerateSegment(renditionIndex int, sequence uint64) []byte {
+	key := s.deriveKey(renditionIndex, sequence)
+	block, err := aes.NewCipher(key[:aes.BlockSize])
+	if err != nil {
+		panic(err) // Unreachable: the key length is constant and valid.
+	}
+	segment := make([]byte, s.GetLength(renditionIndex, sequence))
+	cipher.NewCTR(block, key[aes.BlockSize:]).XORKeyStream(segment, segment)
+	return segment
+}
+
+func (s *Stream) getNominalLength(renditionIndex int) float64 {
+	return float64(s.Bitrates[renditionIndex]) * s.SegmentDuration.Seconds() / 8
+}
+
+func (s *Stream) deriveKey(renditionIndex int, sequence uint64) [sha256.Size]byte {
+	return sha256.Sum256(fmt.Appendf(nil, "%d/%s/%d/%d", s.Seed, s.Channel, renditionIndex, sequence))
+}

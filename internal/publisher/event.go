@@ -1,0 +1,35 @@
+package publisher
+
+import (
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+// EventType names a step of an upload.
+type EventType string
+
+// An upload reports EventUpload before its first byte is sent, and then one of
+// the other types. Without the second event, its result is unknown.
+const (
+	EventUpload       EventType = "upload"
+	EventAcknowledged EventType = "acknowledged"
+	// EventRefused means that the origin will never save the entry.
+	EventRefused EventType = "refused"
+)
+
+// Event is one line of `spillway publish --events`. A restarted publisher may
+// repeat the events of a sequence number.
+type Event struct {
+	Type EventType `json:"type"`
+	Time time.Time `json:"time"`
+	// StartedAt is the Time of the EventUpload that this event belongs to.
+	StartedAt time.Time     `json:"started_at"`
+	Channel   string        `json:"channel"`
+	Sequence  uint64        `json:"sequence"`
+	Duration  time.Duration `json:"duration"`
+	// Renditions holds the bitrate, length and digest of each segment.
+	Renditions []media.Rendition `json:"renditions"`
+	// Reason explains an EventRefused.
+	Reason string `json:"reason,omitempty"`
+}
