@@ -1,0 +1,168 @@
+package netem
+
+import "time"
+
+// minQueuePacketCount is the size of the shallowest downstream queue.
+const minQueuePacketCount = 2
+
+// LinkClass describes a population of access links.
+type LinkClass struct {
+	// Bandwidth is the downstream rate. The upstream rate is not limited.
+	Bandwidth Range[float64]
+	RTT       Range[time.Duration]
+	// Jitter is the largest additional delay of a packet, in each direction.
+	Jitter time.Duration
+	// Loss is the independent drop probability of a packet, in each direction.
+	Loss Range[float64]
+	// BurstTimeFraction is the fraction of time in which the link drops every packet.
+	BurstTimeFraction float64
+	MeanBurstDuration time.Duration
+	// QueueDepth is the size of the downstream drop-tail queue, as time at the current bandwidth.
+	QueueDepth time.Duration
+	// MeanBandwidthChangeInterval is 0 if a link keeps its bandwidth.
+	MeanBandwidthChangeInterval time.Duration
+	// Changes is in ascending order of At.
+	Changes []LinkChange
+}
+
+// LinkChange replaces a class's ranges at one time. A nil range is unchanged.
+type LinkChange struct {
+	At        time.Duration
+	Bandwidth *Range[float64]
+	Loss      *Range[float64]
+}
+
+// Link is one viewer's access link. It is not safe for concurrent use.
+type Link struct {
+	class *LinkClass
+	// Parameters, bursts and packets draw from separate generators, so the
+	// traffic on a link does not change the conditions that it meets.
+	parameterRandom, packetRandom Random
+	bursts                        burstProcess
+
+	rtt            time.Duration
+	bandwidth      float64
+	loss           float64
+	bandwidthRange *Range[float64]
+
+	appliedChangeCount  int
+	nextBandwidthChange time.Duration
+	nextUpdate          time.Duration
+	busyUntil           time.Duration
+}
+
+// NewLink draws a link of class that exists from time now.
+func NewLink(class *LinkClass, seed uint64, now time.Duration) Link {
+	link := Link{
+		class:               class,
+		parameterRandom:     NewRandom(seed, 0),
+		packetRandom:        NewRandom(seed, 1),
+		bursts:              newBurstProcess(class, NewRandom(seed, 2), now),
+		bandwidthRange:      &class.Bandwidth,
+		nextBandwidthChange: never,
+		nextUpdate:          now,
+		busyUntil:           now,
+	}
+	link.rtt = class.RTT.Draw(&link.parameterRandom)
+	link.bandwidth = class.Bandwidth.Draw(&link.parameterRandom)
+	link.loss = class.Loss.Draw(&link.parameterRandom)
+	link.scheduleBandwidthChange(now)
+	link.Advance(now)
+	return link
+}
+
+// GetRTT returns the round-trip time without jitter and queueing.
+func (l *Link) GetRTT() time.Duration { return l.rtt }
+
+// GetJitter returns the largest additional delay in one direction.
+func (l *Link) GetJitter() time.Duration { return l.class.Jitter }
+
+// GetBandwidth returns the downstream rate as of the latest packet or Advance.
+func (l *Link) GetBandwidth() float64 { return l.bandwidth }
+
+// GetLoss returns the independent drop probability as of the latest packet or Advance.
+func (l *Link) GetLoss() float64 { return l.loss }
+
+// GetNextChangeTime returns when the bandwidth or the loss changes next.
+func (l *Link) GetNextChangeTime() time.Duration { return l.nextUpdate }
+
+// SendDownstream passes a packet from a server through the queue, the loss and
+// the delay. It returns the arrival time at the viewer, or false for a drop.
+// Jitter can make a packet arrive before one that was sent earlier.
+func (l *Link) SendDownstream(now time.Duration, length int) (arrival time.Duration, delivered bool) {
+	l.Advance(now)
+	start := max(now, l.busyUntil)
+	departure := start + getTransmissionTime(length, l.bandwidth)
+	if departure-now > l.class.QueueDepth &&
+		departure-now > getTransmissionTime(minQueuePacketCount*MaxPacketLength, l.bandwidth) {
+		return 0, false
+	}
+	l.busyUntil = departure
+	return l.propagate(now, departure)
+}
+
+// SendUpstream returns the arrival time of a viewer's packet at a server, or false for a drop.
+func (l *Link) SendUpstream(now time.Duration) (arrival time.Duration, delivered bool) {
+	l.Advance(now)
+	return l.propagate(now, now)
+}
+
+func (l *Link) propagate(now, departure time.Duration) (time.Duration, bool) {
+	if l.bursts.isActive(l.class, now, departure) {
+		return 0, false
+	}
+	// One draw supplies 32 bits for the loss and 32 for the jitter.
+	bits := l.packetRandom.Uint64()
+	if float64(uint32(bits))*0x1p-32 < l.loss {
+		return 0, false
+	}
+	jitter := time.Duration(float64(bits>>32) * 0x1p-32 * float64(l.class.Jitter))
+	return departure + l.rtt/2 + jitter, true
+}
+
+// Advance applies every change of bandwidth and loss that is due at now.
+func (l *Link) Advance(now time.Duration) {
+	if now >= l.nextUpdate {
+		l.applyDueChanges(now)
+	}
+}
+
+func (l *Link) applyDueChanges(now time.Duration) {
+	for {
+		nextClassChange := never
+		if l.appliedChangeCount < len(l.class.Changes) {
+			nextClassChange = l.class.Changes[l.appliedChangeCount].At
+		}
+		l.nextUpdate = min(nextClassChange, l.nextBandwidthChange)
+		switch {
+		case l.nextUpdate > now:
+			return
+		case l.nextUpdate == nextClassChange:
+			l.applyClassChange(&l.class.Changes[l.appliedChangeCount])
+			l.appliedChangeCount++
+		default:
+			l.bandwidth = l.bandwidthRange.Draw(&l.parameterRandom)
+			l.scheduleBandwidthChange(l.nextUpdate)
+		}
+	}
+}
+
+func (l *Link) applyClassChange(change *LinkChange) {
+	if change.Bandwidth != nil {
+		l.bandwidthRange = change.Bandwidth
+		l.bandwidth = change.Bandwidth.Draw(&l.parameterRandom)
+	}
+	if change.Loss != nil {
+		l.loss = change.Loss.Draw(&l.parameterRandom)
+	}
+}
+
+func (l *Link) scheduleBandwidthChange(now time.Duration) {
+	if mean := l.class.MeanBandwidthChangeInterval; mean > 0 {
+		l.nextBandwidthChange = now + l.parameterRandom.DrawInterval(mean)
+	}
+}
+
+func getTransmissionTime(length int, rate float64) time.Duration {
+	return time.Duration(float64(length)*8*float64(time.Second)/rate + 0.5)
+}
