@@ -1,0 +1,94 @@
+// Package fec turns a segment into encrypted symbols and back. The code is a
+// systematic Cauchy Reed-Solomon code: any k distinct symbols of a block with k
+// source symbols recover it. journal/erasure-code.md compares the alternatives.
+package fec
+
+const (
+	// MaxSymbolSize leaves room for the symbol header in a 1,200-byte datagram.
+	MaxSymbolSize = 1152
+	// MaxSourceCount is the largest number of source symbols in a block.
+	MaxSourceCount = 128
+	// RepairCount is the number of repair symbols of every block. With
+	// MaxSourceCount it uses all 256 elements of GF(2^8) as indexes.
+	RepairCount = 128
+
+	// symbolAlignment is the step of the library's vector kernels.
+	symbolAlignment = 64
+)
+
+// Layout is the division of a segment into blocks and symbols. It depends only
+// on the segment length, so the edge and the viewer derive it independently.
+// Within a block, source symbols have the lowest indexes and repair symbols follow.
+type Layout struct {
+	segmentLength int32
+	symbolSize    int32
+	blockCount    int32
+	// The first largeBlockCount blocks have smallSourceCount+1 source symbols.
+	smallSourceCount int32
+	largeBlockCount  int32
+}
+
+// NewLayout returns the layout with the fewest symbols, and among those the
+// least padding. segmentLength must be from 1 to media.MaxSegmentLength.
+func NewLayout(segmentLength int) Layout {
+	sourceCount := divideRoundingUp(segmentLength, MaxSymbolSize)
+	blockCount := divideRoundingUp(sourceCount, MaxSourceCount)
+	return Layout{
+		segmentLength:    int32(segmentLength),
+		symbolSize:       int32(divideRoundingUp(segmentLength, sourceCount*symbolAlignment) * symbolAlignment),
+		blockCount:       int32(blockCount),
+		smallSourceCount: int32(sourceCount / blockCount),
+		largeBlockCount:  int32(sourceCount % blockCount),
+	}
+}
+
+// GetSegmentLength returns the length that was passed to NewLayout.
+func (l Layout) GetSegmentLength() int { return int(l.segmentLength) }
+
+// GetSymbolSize returns the length in bytes of every symbol.
+func (l Layout) GetSymbolSize() int { return int(l.symbolSize) }
+
+// GetBlockCount returns the number of blocks.
+func (l Layout) GetBlockCount() int { return int(l.blockCount) }
+
+// GetSourceCount returns the number of source symbols in block.
+func (l Layout) GetSourceCount(block int) int {
+	if block < int(l.largeBlockCount) {
+		return int(l.smallSourceCount) + 1
+	}
+	return int(l.smallSourceCount)
+}
+
+// GetTotalCount returns the number of source and repair symbols in block, at most 256.
+func (l Layout) GetTotalCount(block int) int { return l.GetSourceCount(block) + RepairCount }
+
+// GetSegmentSourceCount returns the number of source symbols in all blocks.
+func (l Layout) GetSegmentSourceCount() int { return l.GetSourceOffset(l.GetBlockCount()) }
+
+// GetSourceOffset returns the number of source symbols in the blocks before block.
+func (l Layout) GetSourceOffset(block int) int {
+	return block*int(l.smallSourceCount) + min(block, int(l.largeBlockCount))
+}
+
+// getPaddedLength returns the length of all source symbols.
+func (l Layout) getPaddedLength() int { return l.GetSegmentSourceCount() * l.GetSymbolSize() }
+
+// getBlock returns the source symbols of block within the padded segment.
+func (l Layout) getBlock(padded []byte, block int) symbolArray {
+	size := l.GetSymbolSize()
+	start := l.GetSourceOffset(block) * size
+	return symbolArray{data: padded[start : start+l.GetSourceCount(block)*size], size: size}
+}
+
+// symbolArray is a sequence of equal-sized symbols in one buffer.
+type symbolArray struct {
+	data []byte
+	size int
+}
+
+func (a symbolArray) get(index int) []byte {
+	end := (index + 1) * a.size
+	return a.data[end-a.size : end : end]
+}
+
+func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
