@@ -1,0 +1,81 @@
+// Package feed is the read protocol that origin replicas and shields serve: a
+// pushed timeline, ranges of older entries, and segments by digest.
+package feed
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+// MaxListCount is the largest count of one ListEntries call: 2 hours of 2 s segments, rounded up.
+const MaxListCount = 4096
+
+// Indefinite answers: another node, or a later request, may succeed. The
+// definite answers are media.ErrExpired and media.ErrUnknownChannel.
+var (
+	// ErrUnavailable means that the node does not hold the data or may be behind.
+	ErrUnavailable = errors.New("data is not available on this node")
+	// ErrOverloaded means that a replay request was shed to protect live traffic.
+	ErrOverloaded = errors.New("too many concurrent replay requests")
+)
+
+// Priority is the traffic class of a segment request.
+type Priority uint8
+
+// Replay requests have their own cache and concurrency limit, and are shed first.
+const (
+	Live Priority = iota
+	Replay
+)
+
+// String returns the name that the protocol and the metrics use.
+func (p Priority) String() string {
+	if p == Replay {
+		return "replay"
+	}
+	return "live"
+}
+
+// SegmentRequest identifies one segment. Digest is its address. Channel and
+// Sequence let the origin distinguish an expired segment from one it lacks.
+type SegmentRequest struct {
+	Channel  string
+	Sequence uint64
+	Digest   media.Digest
+	Length   int
+	Priority Priority
+}
+
+// NewSegmentRequest describes the segment of entry at renditionIndex.
+func NewSegmentRequest(entry *media.Entry, renditionIndex int, priority Priority) SegmentRequest {
+	rendition := &entry.Renditions[renditionIndex]
+	return SegmentRequest{entry.Channel, entry.Sequence, rendition.Digest, rendition.Length, priority}
+}
+
+// Source is the data behind a Handler. Its methods are safe for concurrent use.
+//
+// A Source returns media.ErrExpired or media.ErrUnknownChannel only if it
+// cannot be behind. Every other error sends the caller to another node.
+type Source interface {
+	// GetWindow returns the newest entries of every channel. The result is always the same pointer.
+	GetWindow() *Window
+
+	// ListEntries returns the retained entries with sequence numbers in
+	// [from, from+count), contiguous and ascending. The range is clipped to the
+	// oldest and the newest entry, so the result can be empty. The error is
+	// media.ErrExpired if the whole range precedes the oldest entry.
+	ListEntries(ctx context.Context, channel string, from uint64, count int) ([]*media.Entry, error)
+
+	// FindEntry returns the entry that contains the media time offset before
+	// the end of the newest entry; offset 0 selects the newest entry. The error
+	// is media.ErrExpired if that time precedes the oldest entry.
+	FindEntry(ctx context.Context, channel string, offset time.Duration) (*media.Entry, error)
+
+	// OpenSegment returns the request.Length bytes of a saved segment. It fails
+	// at once if the node lacks them. The caller closes the result.
+	OpenSegment(ctx context.Context, request SegmentRequest) (io.ReadCloser, error)
+}

@@ -1,0 +1,248 @@
+package feed
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+const (
+	// WindowLength is the number of entries that a Window keeps per channel.
+	// It covers a live HLS playlist and the segments that have just left it.
+	WindowLength = 16
+	// MaxChannelCount bounds a Window. One more channel evicts the least recently updated.
+	MaxChannelCount = 4096
+	// HeartbeatInterval is the period of the origin's quorum confirmations, and
+	// the longest silence on a healthy timeline stream.
+	HeartbeatInterval = 250 * time.Millisecond
+	// StaleAge is the confirmation age from which a node counts as cut off from
+	// the origin. A healthy edge sees up to two heartbeat intervals, one per hop.
+	StaleAge = 3 * HeartbeatInterval
+)
+
+// Record is an entry with the time at which the origin saved it, on the local monotonic clock.
+type Record struct {
+	Entry     *media.Entry
+	SavedTime time.Time
+	// position is the Window position from which this revision is known.
+	position uint64
+}
+
+// Status says how current a Window is.
+type Status struct {
+	// TimelineID identifies the origin's log. It changes only if all replicas are wiped.
+	TimelineID uint64 `json:"timeline_id"`
+	// Position is an index into the origin's log, and so is comparable across nodes.
+	Position uint64 `json:"position"`
+	// ConfirmedTime is the last local time at which, according to a quorum of
+	// replicas, the Window lacked no saved entry. It is zero before the first confirmation.
+	ConfirmedTime time.Time `json:"confirmed_time"`
+}
+
+// IsStale reports whether the last confirmation is older than StaleAge at now.
+func (s Status) IsStale(now time.Time) bool { return now.Sub(s.ConfirmedTime) > StaleAge }
+
+// Update is an atomic change of a Window. Records is in ascending sequence order within each channel.
+type Update struct {
+	Status
+	Records []Record
+}
+
+// Window holds the newest entries of every channel. The origin writes committed
+// entries to it, a relay mirrors its upstream's, and a Handler streams it.
+// Its methods are safe for concurrent use and do not block.
+type Window struct {
+	mutex    sync.RWMutex
+	status   Status
+	channels map[string]*channelWindow
+	changed  chan struct{}
+}
+
+// NewWindow returns an empty Window at position 0.
+func NewWindow() *Window {
+	return &Window{channels: make(map[string]*channelWindow), changed: make(chan struct{})}
+}
+
+// Publish adds committed entries or revisions, and advances the position. The
+// caller has published every entry up to position before, or does so in this call.
+func (w *Window) Publish(position uint64, records ...Record) {
+	w.Apply(Update{Status{TimelineID: w.GetStatus().TimelineID, Position: position}, records})
+}
+
+// Confirm records that a quorum has just confirmed that no saved entry is
+// missing from the Window. A replica calls it every HeartbeatInterval.
+func (w *Window) Confirm(now time.Time) {
+	w.Apply(Update{Status: Status{TimelineID: w.GetStatus().TimelineID, ConfirmedTime: now}})
+}
+
+// SetTimelineID names the log whose entries follow. A new ID empties the Window.
+func (w *Window) SetTimelineID(timelineID uint64) {
+	w.Apply(Update{Status: Status{TimelineID: timelineID}})
+}
+
+// Apply merges update and returns the entries and revisions that were new.
+// Duplicate and outdated records are ignored, so several streams can feed one Window.
+func (w *Window) Apply(update Update) []*media.Entry {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	isNewTimeline := update.TimelineID != w.status.TimelineID
+	if isNewTimeline {
+		w.status = Status{TimelineID: update.TimelineID}
+		clear(w.channels)
+	}
+	var added []*media.Entry
+	for _, record := range update.Records {
+		record.position = update.Position
+		if w.getOrAddChannel(record.Entry.Channel).insertRecord(record) {
+			added = append(added, record.Entry)
+		}
+	}
+	wasStale := w.status.IsStale(update.ConfirmedTime)
+	if update.ConfirmedTime.After(w.status.ConfirmedTime) {
+		w.status.ConfirmedTime = update.ConfirmedTime
+	}
+	w.status.Position = max(w.status.Position, update.Position)
+	if len(added) > 0 || isNewTimeline || wasStale {
+		close(w.changed)
+		w.changed = make(chan struct{})
+	}
+	return added
+}
+
+func (w *Window) getOrAddChannel(name string) *channelWindow {
+	channel := w.channels[name]
+	if channel == nil {
+		if len(w.channels) == MaxChannelCount {
+			w.evictOldestChannel()
+		}
+		channel = &channelWindow{}
+		w.channels[name] = channel
+	}
+	return channel
+}
+
+func (w *Window) evictOldestChannel() {
+	var oldestName string
+	for name, channel := range w.channels {
+		if oldestName == "" || channel.position < w.channels[oldestName].position {
+			oldestName = name
+		}
+	}
+	delete(w.channels, oldestName)
+}
+
+// GetStatus returns the current Status.
+func (w *Window) GetStatus() Status {
+	w.mutex.RLock()
+	defer w.mutex.RUnlock()
+	return w.status
+}
+
+// WatchChanges returns a channel that is closed by the next new entry or
+// revision, or by the first confirmation after a stale period.
+func (w *Window) WatchChanges() <-chan struct{} {
+	w.mutex.RLock()
+	defer w.mutex.RUnlock()
+	return w.changed
+}
+
+// ListChannels returns the channel names in no particular order.
+func (w *Window) ListChannels() []string {
+	w.mutex.RLock()
+	defer w.mutex.RUnlock()
+	names := make([]string, 0, len(w.channels))
+	for name := range w.channels {
+		names = append(names, name)
+	}
+	return names
+}
+
+// ListRecent returns an immutable snapshot of up to WindowLength newest entries
+// of channel, contiguous and ascending, or nil if the channel is not known.
+func (w *Window) ListRecent(channel string) []*media.Entry {
+	w.mutex.RLock()
+	defer w.mutex.RUnlock()
+	if window := w.channels[channel]; window != nil {
+		return window.entries
+	}
+	return nil
+}
+
+// GetSavedTime returns the local monotonic time at which the origin saved entry.
+// For an entry that has left the Window it returns the origin's wall clock.
+func (w *Window) GetSavedTime(entry *media.Entry) time.Time {
+	w.mutex.RLock()
+	defer w.mutex.RUnlock()
+	if window := w.channels[entry.Channel]; window != nil {
+		if index, ok := window.findIndex(entry.Sequence); ok {
+			return window.records[index].SavedTime
+		}
+	}
+	return entry.SavedAt
+}
+
+// GetUpdate returns what a Window that has the status known lacks.
+func (w *Window) GetUpdate(known Status) Update {
+	w.mutex.RLock()
+	defer w.mutex.RUnlock()
+	update := Update{Status: w.status}
+	if known.TimelineID != w.status.TimelineID {
+		known.Position = 0
+	}
+	if known.Position >= w.status.Position {
+		return update
+	}
+	for _, channel := range w.channels {
+		if channel.position <= known.Position {
+			continue
+		}
+		for _, record := range channel.records {
+			if record.position > known.Position {
+				update.Records = append(update.Records, record)
+			}
+		}
+	}
+	return update
+}
+
+// channelWindow holds contiguous records of one channel.
+type channelWindow struct {
+	records []Record
+	// entries mirrors records. It is replaced, never modified, because readers keep it.
+	entries []*media.Entry
+	// position is the highest position in records.
+	position uint64
+}
+
+func (c *channelWindow) findIndex(sequence uint64) (int, bool) {
+	if len(c.entries) == 0 {
+		return 0, false
+	}
+	index := sequence - c.entries[0].Sequence
+	return int(index), index < uint64(len(c.entries))
+}
+
+// insertRecord reports whether record was a new entry or a higher revision.
+func (c *channelWindow) insertRecord(record Record) bool {
+	sequence := record.Entry.Sequence
+	switch index, ok := c.findIndex(sequence); {
+	case ok && record.Entry.Revision > c.entries[index].Revision:
+		record.SavedTime = c.records[index].SavedTime
+		c.records[index] = record
+	case ok || len(c.entries) > 0 && sequence < c.entries[0].Sequence:
+		return false
+	case index == len(c.entries):
+		c.records = append(slices.Delete(c.records, 0, max(0, len(c.records)+1-WindowLength)), record)
+	default:
+		// More than WindowLength entries were missed: the old ones are no longer contiguous.
+		c.records = []Record{record}
+	}
+	c.entries = make([]*media.Entry, len(c.records))
+	for index := range c.records {
+		c.entries[index] = c.records[index].Entry
+	}
+	c.position = max(c.position, record.position)
+	return true
+}
