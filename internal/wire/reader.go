@@ -88,8 +88,8 @@ func (r *Reader) ReadPrefixed() []byte { return r.ReadBytes(int(r.ReadUvarint(Ma
 
 // ReadDuration reads a field written by AppendDuration.
 func (r *Reader) ReadDuration() time.Duration {
-	// The bound, about 6 days, keeps sums of decoded durations from overflowing.
-	const maxEncodedDuration = math.MaxUint64 >> 24
+	// The bound, about 70 years, keeps sums of decoded durations from overflowing.
+	const maxEncodedDuration = math.MaxUint64 >> 12
 	zigzag := r.ReadUvarint(maxEncodedDuration)
 	return time.Duration(int64(zigzag>>1)^-int64(zigzag&1)) * time.Microsecond
 }
@@ -102,4 +102,23 @@ func AppendPrefixed[T []byte | string](buffer []byte, field T) []byte {
 // AppendDuration appends duration as a signed varint of microseconds.
 func AppendDuration(buffer []byte, duration time.Duration) []byte {
 	return binary.AppendVarint(buffer, duration.Microseconds())
+}
+
+// packFlags returns a byte whose bit i is flags[i].
+func packFlags(flags ...bool) byte {
+	var packed byte
+	for bit, isSet := range flags {
+		if isSet {
+			packed |= 1 << bit
+		}
+	}
+	return packed
+}
+
+// readFlags reads a byte written by packFlags.
+func (r *Reader) readFlags(flags ...*bool) {
+	packed := r.ReadUint8()
+	for bit, flag := range flags {
+		*flag = packed>>bit&1 == 1
+	}
 }

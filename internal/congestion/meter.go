@@ -1,0 +1,128 @@
+// Package congestion estimates a viewer's link and sets the rate at which an
+// edge sends to it. The Meter runs at the viewer and the Controller at the
+// edge. Neither has I/O or a clock: now is any monotonic reading.
+package congestion
+
+import (
+	"math"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/wire"
+)
+
+const (
+	// ReportInterval is the time between reports while symbols arrive. It keeps
+	// feedback near one datagram per burst or fewer.
+	ReportInterval = 60 * time.Millisecond
+	// reorderWindow is how long a symbol may trail a later one before it counts as lost.
+	reorderWindow = 12 * time.Millisecond
+	// spacingUnit is the number of bytes to which Measurement.Spacing refers.
+	spacingUnit = 1000
+)
+
+// Meter summarizes the symbols that a viewer receives from one edge session.
+// The zero value is ready for use.
+type Meter struct {
+	measurement    wire.Measurement
+	highestArrival time.Duration
+	reportTime     time.Duration
+	// bursts holds the newest burst and the one before it, whose symbols jitter can still interleave.
+	bursts [2]burstFit
+	// covariance and variance pool the fits that are not yet reported.
+	covariance, variance float64
+}
+
+// burstFit is a least-squares fit of arrival time to byte offset within one
+// burst. Its slope is the bottleneck's time per byte, which jitter does not bias.
+type burstFit struct {
+	sendTime      wire.Timestamp
+	originPacket  uint16
+	tailDeficit   int16
+	isOpen        bool
+	originArrival time.Duration
+	count         float64
+	sumX, sumY    float64
+	sumXX, sumXY  float64
+}
+
+// Observe records a symbol that arrived at now, including one that the viewer no longer needs.
+func (m *Meter) Observe(now time.Duration, symbol *wire.Symbol) {
+	measurement := &m.measurement
+	arrivalTime := wire.NewTimestamp(now)
+	delay := arrivalTime - symbol.SendTime
+	if !measurement.HasSymbols {
+		measurement.HasSymbols, measurement.MinDelay = true, delay
+		m.reportTime = now + ReportInterval
+	} else if delay.Sub(measurement.MinDelay) < 0 {
+		measurement.MinDelay = delay
+	}
+	measurement.ReceivedCount++
+	if advance := int16(symbol.PacketNumber - measurement.HighestPacket); advance > 0 {
+		measurement.HighestPacket, measurement.EchoTime, measurement.ArrivalTime = symbol.PacketNumber, symbol.SendTime, arrivalTime
+		m.highestArrival = now
+		if symbol.Flags&wire.SymbolFlush != 0 {
+			m.reportTime = now + reorderWindow + time.Millisecond
+		}
+	} else {
+		measurement.ReorderDistance = max(measurement.ReorderDistance, uint8(min(-int(advance), math.MaxUint8)))
+	}
+	m.findBurst(now, symbol).add(now, symbol)
+}
+
+// GetReportTime returns when the next Feedback is due, and false if no symbol is unreported.
+func (m *Meter) GetReportTime() (time.Duration, bool) { return m.reportTime, m.measurement.HasSymbols }
+
+// TakeMeasurement returns the Measurement for a Feedback, and starts a new interval.
+func (m *Meter) TakeMeasurement(now time.Duration) wire.Measurement {
+	for index := range m.bursts {
+		m.poolFit(&m.bursts[index])
+	}
+	measurement := m.measurement
+	measurement.HoldTime = now - m.highestArrival
+	if m.variance >= 1 {
+		measurement.Spacing = time.Duration(m.covariance / m.variance)
+		measurement.SpacingWeight = uint32(min(m.variance, math.MaxUint32))
+	}
+	m.covariance, m.variance = 0, 0
+	m.measurement.HasSymbols, m.measurement.ReorderDistance = false, 0
+	return measurement
+}
+
+// findBurst returns the fit of symbol's burst, and retires the older fit if the burst is new.
+func (m *Meter) findBurst(now time.Duration, symbol *wire.Symbol) *burstFit {
+	for index := range m.bursts {
+		if burst := &m.bursts[index]; burst.isOpen && burst.sendTime == symbol.SendTime {
+			return burst
+		}
+	}
+	// Only a finished burst adds to TailDeficit: one in progress always lacks its trailing half.
+	m.poolFit(&m.bursts[1])
+	m.measurement.TailDeficit += uint16(m.bursts[1].tailDeficit)
+	m.bursts[1] = m.bursts[0]
+	m.bursts[0] = burstFit{isOpen: true, sendTime: symbol.SendTime, originPacket: symbol.PacketNumber, originArrival: now}
+	return &m.bursts[0]
+}
+
+// poolFit moves the points of burst into the pooled fit.
+func (m *Meter) poolFit(burst *burstFit) {
+	if burst.count > 1 {
+		m.covariance += burst.sumXY - burst.sumX*burst.sumY/burst.count
+		m.variance += burst.sumXX - burst.sumX*burst.sumX/burst.count
+	}
+	burst.count, burst.sumX, burst.sumY, burst.sumXX, burst.sumXY = 0, 0, 0, 0, 0
+}
+
+func (b *burstFit) add(now time.Duration, symbol *wire.Symbol) {
+	offset := int(int16(symbol.PacketNumber-b.originPacket)) * wire.GetSymbolWireSize(len(symbol.Payload))
+	x, y := float64(offset)*(1.0/spacingUnit), float64(now-b.originArrival)
+	b.count++
+	b.sumX += x
+	b.sumY += y
+	b.sumXX += x * x
+	b.sumXY += x * y
+	if symbol.Flags&wire.SymbolLeading != 0 {
+		b.tailDeficit++
+	} else if symbol.Flags&wire.SymbolTrailing != 0 {
+		b.tailDeficit--
+	}
+}

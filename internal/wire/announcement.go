@@ -1,0 +1,111 @@
+package wire
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+// Status tells a viewer where the live point is and when to expect more. The
+// edge sends it inside every Announcement, and alone in answer to a probe.
+type Status struct {
+	// NewestSequence is the newest saved segment, NewestEnd its end on the
+	// channel's timeline, and NewestAge the time since it was saved.
+	NewestSequence uint64
+	NewestEnd      time.Duration
+	NewestAge      time.Duration
+	TargetDuration time.Duration
+	// NextSend is the time until the edge expects to start another transfer.
+	NextSend time.Duration
+	// Late says that the next segment is overdue at the edge.
+	Late bool
+	// Move asks the viewer to attach elsewhere. The edge serves it until it closes the session.
+	Move bool
+}
+
+func (*Status) getType() Type { return TypeStatus }
+
+func (s *Status) appendFields(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(buffer, s.NewestSequence)
+	for _, duration := range [...]time.Duration{s.NewestEnd, s.NewestAge, s.TargetDuration, s.NextSend} {
+		buffer = AppendDuration(buffer, duration)
+	}
+	return append(buffer, packFlags(s.Late, s.Move))
+}
+
+func (s *Status) parseFields(plaintext []byte) error {
+	reader := NewReader(plaintext)
+	s.readFields(&reader)
+	return reader.Err()
+}
+
+func (s *Status) readFields(reader *Reader) {
+	s.NewestSequence = reader.ReadUvarint(math.MaxInt64)
+	s.NewestEnd, s.NewestAge = reader.ReadDuration(), reader.ReadDuration()
+	s.TargetDuration, s.NextSend = reader.ReadDuration(), reader.ReadDuration()
+	reader.readFlags(&s.Late, &s.Move)
+}
+
+// Announcement describes one transfer: a segment in one rendition, or a gap.
+type Announcement struct {
+	Status   Status
+	Transfer TransferID
+	Sequence uint64
+	// Start is the segment's position on the channel's timeline.
+	Start    time.Duration
+	Duration time.Duration
+	// Length is the segment size in bytes. 0 announces a gap, which has no
+	// symbols and none of the fields after Expired.
+	Length int
+	// Expired marks a gap caused by the end of the replay window.
+	Expired bool
+
+	Rendition     uint8
+	Bitrate       int64
+	Container     media.Container
+	Discontinuity uint32
+	InitLength    int
+	Digest        media.Digest
+	// Key decrypts the assembled symbols.
+	Key [16]byte
+}
+
+func (*Announcement) getType() Type { return TypeAnnouncement }
+
+func (a *Announcement) appendFields(buffer []byte) []byte {
+	buffer = append(a.Status.appendFields(buffer), byte(a.Transfer), packFlags(a.Expired))
+	buffer = binary.AppendUvarint(buffer, a.Sequence)
+	buffer = AppendDuration(AppendDuration(buffer, a.Start), a.Duration)
+	buffer = binary.AppendUvarint(buffer, uint64(a.Length))
+	if a.Length == 0 {
+		return buffer
+	}
+	buffer = append(buffer, a.Rendition, byte(a.Container))
+	for _, value := range [...]uint64{uint64(a.Bitrate), uint64(a.Discontinuity), uint64(a.InitLength)} {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return append(append(buffer, a.Digest[:]...), a.Key[:]...)
+}
+
+func (a *Announcement) parseFields(plaintext []byte) error {
+	reader := NewReader(plaintext)
+	*a = Announcement{}
+	a.Status.readFields(&reader)
+	a.Transfer = TransferID(reader.ReadUint8())
+	reader.readFlags(&a.Expired)
+	a.Sequence = reader.ReadUvarint(math.MaxInt64)
+	a.Start, a.Duration = reader.ReadDuration(), reader.ReadDuration()
+	a.Length = int(reader.ReadUvarint(media.MaxSegmentLength))
+	if a.Length == 0 {
+		return reader.Err()
+	}
+	a.Rendition, a.Container = reader.ReadUint8(), media.Container(reader.ReadUint8())
+	a.Bitrate = int64(reader.ReadUvarint(math.MaxInt64))
+	a.Discontinuity = uint32(reader.ReadUvarint(math.MaxUint32))
+	a.InitLength = int(reader.ReadUvarint(uint64(a.Length)))
+	reader.ReadInto(a.Digest[:])
+	reader.ReadInto(a.Key[:])
+	return reader.Err()
+}
