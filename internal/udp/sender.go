@@ -1,0 +1,212 @@
+package udp
+
+import (
+	"net/netip"
+	"slices"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Limits of one message. The kernel refuses a longer message, and Sender panics on more slices.
+const (
+	// MaxMessageLength is the largest UDP payload over IPv4.
+	MaxMessageLength = 65507
+	// MaxSegmentCount is the GSO limit of Linux before 6.9.
+	MaxSegmentCount = 64
+	// MaxSliceCount allows a header, a payload and a trailer in each datagram.
+	MaxSliceCount = 3 * MaxSegmentCount
+)
+
+// Capacities of a batch. Beyond a few messages per call, sendmmsg gains nothing.
+const (
+	sendBatchSize  = 64
+	vectorCapacity = 8 * MaxSliceCount
+	scratchLength  = MaxMessageLength + 32<<10
+)
+
+// Sender collects messages and sends them in batches. It is not safe for
+// concurrent use, but a Socket may have several.
+//
+// A message is built by Begin, followed by any sequence of Reserve and Append.
+type Sender struct {
+	socket   *Socket
+	transfer func(trap uintptr, headers []messageHeader) (int, unix.Errno)
+	headers  []messageHeader
+	slots    []sendSlot
+	vectors  []unix.Iovec
+	scratch  []byte
+	// isScratchLast is true when the current message ends with the end of scratch.
+	isScratchLast bool
+	// fallback sends the datagrams of segmented messages one by one once GSO is off.
+	fallback *Sender
+}
+
+type sendSlot struct {
+	control     segmentControl
+	destination socketAddress
+	firstVector int
+	length      int
+}
+
+// segmentControl is the UDP_SEGMENT control message.
+type segmentControl struct {
+	unix.Cmsghdr
+	segmentSize uint16
+}
+
+// NewSender returns an empty batch.
+func (s *Socket) NewSender() *Sender {
+	return &Sender{
+		socket:   s,
+		transfer: s.transferMessages,
+		headers:  make([]messageHeader, sendBatchSize),
+		slots:    make([]sendSlot, 0, sendBatchSize),
+		vectors:  make([]unix.Iovec, 0, vectorCapacity),
+		scratch:  make([]byte, 0, scratchLength),
+	}
+}
+
+// Begin starts a message, after flushing the batch if it is full. The kernel
+// cuts the message into datagrams of segmentSize bytes, of which the last may be
+// shorter. A segmentSize of 0 sends one datagram.
+func (s *Sender) Begin(destination netip.AddrPort, segmentSize int) {
+	if len(s.slots) == sendBatchSize || len(s.vectors)+MaxSliceCount > vectorCapacity ||
+		len(s.scratch)+MaxMessageLength > scratchLength {
+		s.Flush()
+	}
+	index := len(s.slots)
+	s.slots = append(s.slots, sendSlot{firstVector: len(s.vectors)})
+	slot := &s.slots[index]
+	slot.control.segmentSize = uint16(segmentSize)
+	s.headers[index] = messageHeader{Msghdr: unix.Msghdr{
+		Name:    &slot.destination[0],
+		Namelen: slot.destination.encode(destination, s.socket.localAddress.Addr().Is6()),
+	}}
+	s.isScratchLast = false
+}
+
+// Append adds data to the current message. data must not change until Flush returns.
+func (s *Sender) Append(data []byte) {
+	s.vectors = s.vectors[:len(s.vectors)+1]
+	s.vectors[len(s.vectors)-1] = makeVector(data)
+	s.slots[len(s.slots)-1].length += len(data)
+	s.isScratchLast = false
+}
+
+// Reserve adds length bytes of scratch space to the current message. The caller
+// must overwrite all of them before the next call to Begin, Add or Flush.
+// Consecutive reservations count as one slice.
+func (s *Sender) Reserve(length int) []byte {
+	start := len(s.scratch)
+	s.scratch = s.scratch[:start+length]
+	space := s.scratch[start : start+length : start+length]
+	if s.isScratchLast {
+		vector := &s.vectors[len(s.vectors)-1]
+		vector.SetLen(int(vector.Len) + length)
+		s.slots[len(s.slots)-1].length += length
+	} else {
+		s.Append(space)
+		s.isScratchLast = length > 0
+	}
+	return space
+}
+
+// Add copies datagram into a message of its own.
+func (s *Sender) Add(destination netip.AddrPort, datagram []byte) {
+	s.Begin(destination, 0)
+	copy(s.Reserve(len(datagram)), datagram)
+}
+
+// Flush sends the batch and never blocks. A message that the kernel refuses is
+// counted in Stats.SendDrops, and the remaining messages are still sent.
+func (s *Sender) Flush() {
+	for index := range s.slots {
+		s.completeHeader(index)
+	}
+	for index := 0; index < len(s.slots); {
+		index += s.sendFrom(index)
+	}
+	clear(s.vectors) // releases the callers' slices
+	s.slots, s.vectors, s.scratch = s.slots[:0], s.vectors[:0], s.scratch[:0]
+}
+
+func (s *Sender) completeHeader(index int) {
+	slot, header, vectors := &s.slots[index], &s.headers[index], s.getVectors(index)
+	header.Iov = unsafe.SliceData(vectors)
+	header.SetIovlen(len(vectors))
+	if slot.countDatagrams() > 1 {
+		slot.control.Level, slot.control.Type = unix.SOL_UDP, unix.UDP_SEGMENT
+		slot.control.SetLen(unix.CmsgLen(int(unsafe.Sizeof(slot.control.segmentSize))))
+		header.Control = (*byte)(unsafe.Pointer(&slot.control))
+		header.SetControllen(int(unsafe.Sizeof(slot.control)))
+	}
+}
+
+func (s *Sender) getVectors(index int) []unix.Iovec {
+	if index+1 < len(s.slots) {
+		return s.vectors[s.slots[index].firstVector:s.slots[index+1].firstVector]
+	}
+	return s.vectors[s.slots[index].firstVector:]
+}
+
+func (s *sendSlot) countDatagrams() int {
+	segmentSize := int(s.control.segmentSize)
+	if segmentSize == 0 || s.length <= segmentSize {
+		return 1
+	}
+	return (s.length + segmentSize - 1) / segmentSize
+}
+
+// sendFrom sends messages starting at index, and returns how many were sent or dropped.
+func (s *Sender) sendFrom(index int) int {
+	isSegmented := func(slot sendSlot) bool { return slot.countDatagrams() > 1 }
+	if !s.socket.gsoEnabled.Load() && slices.ContainsFunc(s.slots[index:], isSegmented) {
+		s.sendWithoutGSO(index)
+		return len(s.slots) - index
+	}
+	count, errno := s.transfer(unix.SYS_SENDMMSG, s.headers[index:len(s.slots)])
+	switch {
+	case errno == 0:
+		return count
+	case errno == unix.EINTR:
+		return 0
+	case errno == unix.EIO && isSegmented(s.slots[index]):
+		// The kernel accepts UDP_SEGMENT even where the route cannot offload checksums.
+		if s.socket.gsoEnabled.Swap(false) {
+			s.socket.logger.Warn("sendmmsg returned EIO; UDP segmentation offload is now off", "address", s.socket.localAddress)
+		}
+		return 0
+	default:
+		s.socket.sendDrops.Add(uint64(s.slots[index].countDatagrams()))
+		return 1
+	}
+}
+
+// sendWithoutGSO sends each datagram of the messages from firstIndex on as its own message.
+func (s *Sender) sendWithoutGSO(firstIndex int) {
+	if s.fallback == nil {
+		s.fallback = s.socket.NewSender()
+		s.fallback.transfer = s.transfer
+	}
+	for index := firstIndex; index < len(s.slots); index++ {
+		slot := &s.slots[index]
+		segmentSize := slot.length
+		if slot.countDatagrams() > 1 {
+			segmentSize = int(slot.control.segmentSize)
+		}
+		missingLength := 0
+		for _, vector := range s.getVectors(index) {
+			for data := unsafe.Slice(vector.Base, vector.Len); len(data) > 0; {
+				if missingLength == 0 {
+					s.fallback.Begin(slot.destination.decode(), 0)
+					missingLength = segmentSize
+				}
+				length := min(missingLength, len(data))
+				s.fallback.Append(data[:length])
+				data, missingLength = data[length:], missingLength-length
+			}
+		}
+	}
+	s.fallback.Flush()
+}
