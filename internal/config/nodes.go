@@ -1,0 +1,131 @@
+package config
+
+import (
+	"cmp"
+	"iter"
+
+	"github.com/bolero-sports/spillway/internal/pki"
+	"github.com/bolero-sports/spillway/internal/strictyaml"
+	"github.com/bolero-sports/spillway/internal/units"
+)
+
+// Node is the entry of a node of any role. Fields that the role does not have are zero.
+type Node struct {
+	// Name is unique in the deployment.
+	Name   string
+	Role   pki.Role
+	Region string
+	// Index is the position in Config.Origins, or in the region's list for the role.
+	Index int
+	// Address is the host:port at which other nodes reach this one over mutual TLS.
+	Address string
+	// ListenAddress is the local address to bind for Address. It defaults to Address.
+	ListenAddress string
+	// ViewerAddress is the host:port at which viewers reach a steering node or an edge, over UDP and HTTPS.
+	ViewerAddress string
+	// ViewerListenAddress is the local address to bind for ViewerAddress. It defaults to ViewerAddress.
+	ViewerListenAddress string
+	// DataDirectory holds an origin replica's timeline and segments.
+	DataDirectory string
+	// Capacity is an edge's egress rate to viewers, including headers, repair data and retransmissions.
+	Capacity units.Rate
+	// MaxViewers is the number of concurrent viewers that an edge may admit.
+	MaxViewers int
+}
+
+// ListNodes returns the origin replicas, then each region's shields, steering nodes and edges.
+func (c *Config) ListNodes() []Node {
+	var nodes []Node
+	for _, node := range c.iterateNodes() {
+		nodes = append(nodes, node)
+	}
+	return nodes
+}
+
+// FindNode returns the node with the given name.
+func (c *Config) FindNode(name string) (Node, bool) {
+	return c.findNodeFunc(func(node Node) bool { return node.Name == name })
+}
+
+// FindNodeByAddress returns the node with the given mutual TLS address.
+func (c *Config) FindNodeByAddress(address string) (Node, bool) {
+	return c.findNodeFunc(func(node Node) bool { return node.Address == address })
+}
+
+// FindRegion returns the region with the given name, or nil.
+func (c *Config) FindRegion(name string) *Region {
+	for index := range c.Regions {
+		if c.Regions[index].Name == name {
+			return &c.Regions[index]
+		}
+	}
+	return nil
+}
+
+func (c *Config) findNodeFunc(isMatch func(Node) bool) (Node, bool) {
+	for _, node := range c.iterateNodes() {
+		if isMatch(node) {
+			return node, true
+		}
+	}
+	return Node{}, false
+}
+
+// iterateNodes yields each node with the key of the list that contains it.
+func (c *Config) iterateNodes() iter.Seq2[string, Node] {
+	return func(yield func(string, Node) bool) {
+		if !yieldEntries(yield, "origins", "", c.Origins) {
+			return
+		}
+		for index, region := range c.Regions {
+			key := strictyaml.FormatIndex("regions", index)
+			if !yieldEntries(yield, key+".shields", region.Name, region.Shields) ||
+				!yieldEntries(yield, key+".steering", region.Name, region.Steering) ||
+				!yieldEntries(yield, key+".edges", region.Name, region.Edges) {
+				return
+			}
+		}
+	}
+}
+
+type nodeEntry interface{ convertToNode() Node }
+
+func yieldEntries[Entry nodeEntry](yield func(string, Node) bool, listKey, regionName string, entries []Entry) bool {
+	for index, entry := range entries {
+		node := entry.convertToNode()
+		node.Index = index
+		node.Region = cmp.Or(node.Region, regionName)
+		node.ListenAddress = cmp.Or(node.ListenAddress, node.Address)
+		node.ViewerListenAddress = cmp.Or(node.ViewerListenAddress, node.ViewerAddress)
+		if !yield(listKey, node) {
+			return false
+		}
+	}
+	return true
+}
+
+func (n OriginNode) convertToNode() Node {
+	return Node{
+		Role: pki.RoleOrigin, Name: n.Name, Address: n.Address, ListenAddress: n.ListenAddress,
+		Region: n.Region, DataDirectory: n.DataDirectory,
+	}
+}
+
+func (n ShieldNode) convertToNode() Node {
+	return Node{Role: pki.RoleShield, Name: n.Name, Address: n.Address, ListenAddress: n.ListenAddress}
+}
+
+func (n SteeringNode) convertToNode() Node {
+	return Node{
+		Role: pki.RoleSteering, Name: n.Name, Address: n.Address, ListenAddress: n.ListenAddress,
+		ViewerAddress: n.ViewerAddress, ViewerListenAddress: n.ViewerListenAddress,
+	}
+}
+
+func (n EdgeNode) convertToNode() Node {
+	return Node{
+		Role: pki.RoleEdge, Name: n.Name, Address: n.Address, ListenAddress: n.ListenAddress,
+		ViewerAddress: n.ViewerAddress, ViewerListenAddress: n.ViewerListenAddress,
+		Capacity: n.Capacity, MaxViewers: n.MaxViewers,
+	}
+}

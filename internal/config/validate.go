@@ -1,0 +1,124 @@
+package config
+
+import (
+	"cmp"
+	"net"
+	"net/netip"
+	"regexp"
+	"strconv"
+
+	"github.com/bolero-sports/spillway/internal/pki"
+	"github.com/bolero-sports/spillway/internal/strictyaml"
+)
+
+// OriginReplicaCount is fixed because a segment is saved once 2 of 3 replicas hold it.
+const OriginReplicaCount = 3
+
+const nameRequirement = "1 to 63 letters, digits, '-', '_' or '.', beginning with a letter or digit"
+
+var (
+	// namePattern accepts names that are safe in a file name, a URL and a metric label.
+	namePattern     = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$`)
+	hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9_.-]+$`)
+)
+
+// Validate returns the first problem in the configuration, as a *strictyaml.KeyError.
+func (c *Config) Validate() error {
+	return cmp.Or(
+		strictyaml.Require(c.Version == FormatVersion, "version", strconv.Itoa(FormatVersion), c.Version),
+		strictyaml.Require(c.SecretsDirectory != "", "secrets_directory", "a path", c.SecretsDirectory),
+		strictyaml.Require(len(c.Origins) == OriginReplicaCount, "origins", "a list of 3 replicas", len(c.Origins)),
+		strictyaml.Require(len(c.Regions) > 0, "regions", "a list of at least 1 region", len(c.Regions)),
+		c.validateRegions(),
+		c.validateNodes(),
+		strictyaml.Prefix("origin", c.Origin.validate()),
+		strictyaml.Prefix("shield", c.Shield.validate()),
+		strictyaml.Prefix("steering", c.Steering.validate()),
+		strictyaml.Prefix("edge", c.Edge.validate()),
+	)
+}
+
+func (c *Config) validateRegions() error {
+	for index := range c.Regions {
+		region := &c.Regions[index]
+		err := cmp.Or(
+			strictyaml.Require(namePattern.MatchString(region.Name), "name", nameRequirement, region.Name),
+			strictyaml.Require(c.FindRegion(region.Name) == region, "name", "unique", region.Name),
+		)
+		if err != nil {
+			return strictyaml.Prefix(strictyaml.FormatIndex("regions", index), err)
+		}
+	}
+	return nil
+}
+
+func (c *Config) validateNodes() error {
+	names, addresses := uniqueValues{}, uniqueValues{}
+	for listKey, node := range c.iterateNodes() {
+		err := cmp.Or(
+			c.validateNode(node),
+			names.add("name", node.Name),
+			addresses.add("address", node.Address),
+			addresses.add("viewer_address", node.ViewerAddress),
+		)
+		if err != nil {
+			return strictyaml.Prefix(strictyaml.FormatIndex(listKey, node.Index), err)
+		}
+	}
+	return nil
+}
+
+func (c *Config) validateNode(node Node) error {
+	err := cmp.Or(
+		strictyaml.Require(namePattern.MatchString(node.Name), "name", nameRequirement, node.Name),
+		validateAddresses("", node.Address, node.ListenAddress),
+	)
+	if node.Role == pki.RoleSteering || node.Role == pki.RoleEdge {
+		err = cmp.Or(err, validateAddresses("viewer_", node.ViewerAddress, node.ViewerListenAddress))
+	}
+	if node.Role == pki.RoleEdge {
+		err = cmp.Or(err,
+			strictyaml.Require(node.Capacity > 0, "capacity", "positive", node.Capacity),
+			strictyaml.Require(node.MaxViewers > 0, "max_viewers", "positive", node.MaxViewers))
+	}
+	if node.Role == pki.RoleOrigin {
+		isKnownRegion := node.Region == "" || c.FindRegion(node.Region) != nil
+		err = cmp.Or(err,
+			strictyaml.Require(isKnownRegion, "region", "the name of a region", node.Region),
+			strictyaml.Require(node.DataDirectory != "", "data_directory", "a path", node.DataDirectory))
+	}
+	return err
+}
+
+func validateAddresses(keyPrefix, address, listenAddress string) error {
+	host, hasPort := splitAddress(address)
+	_, hasListenPort := splitAddress(listenAddress)
+	return cmp.Or(
+		strictyaml.Require(hasPort && isReachableHost(host), keyPrefix+"address",
+			"HOST:PORT with a host that peers can reach and a port from 1 to 65535", address),
+		strictyaml.Require(hasListenPort, keyPrefix+"listen_address",
+			"[HOST]:PORT with a port from 1 to 65535", listenAddress),
+	)
+}
+
+func splitAddress(address string) (host string, hasPort bool) {
+	host, portText, splitErr := net.SplitHostPort(address)
+	port, parseErr := strconv.ParseUint(portText, 10, 16)
+	return host, splitErr == nil && parseErr == nil && port != 0
+}
+
+func isReachableHost(host string) bool {
+	if ip, err := netip.ParseAddr(host); err == nil {
+		return !ip.IsUnspecified()
+	}
+	return hostNamePattern.MatchString(host)
+}
+
+type uniqueValues map[string]bool
+
+// add returns an error for key if a non-empty value was added before.
+func (u uniqueValues) add(key, value string) error {
+	isDuplicate := u[value] && value != ""
+	u[value] = true
+	return strictyaml.Require(!isDuplicate, key, "unique", value)
+}
