@@ -1,0 +1,108 @@
+// Package loadreport defines the periodic report by which an edge registers
+// with the steering nodes of its region, and the sender that an edge runs.
+package loadreport
+
+import (
+	"fmt"
+	"net/netip"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+const (
+	// Path is the versioned URL path to which an edge POSTs a Report as JSON.
+	Path = "/v1/load-reports"
+	// Interval is the time between two reports of an edge.
+	Interval = 2 * time.Second
+	// MaxNetworkCount bounds Report.Networks.
+	MaxNetworkCount = 64
+	// MaxSize bounds an encoded Report or Reply, in bytes.
+	MaxSize = 64 << 10
+	// maxHostLength is the longest DNS name with a port.
+	maxHostLength = 253 + len(":65535")
+)
+
+// Report is the state of one edge. Rates are wire rates in bit/s.
+type Report struct {
+	Name string `json:"name"`
+	// Address is where viewers send datagrams, and HTTPSHost the host and port of their URLs.
+	Address   netip.AddrPort `json:"address"`
+	HTTPSHost string         `json:"https_host"`
+
+	// Incarnation is random for each start of the edge, and Uptime is the time
+	// from that start to this sample. The Reporter sets both.
+	Incarnation uint64        `json:"incarnation"`
+	Uptime      time.Duration `json:"uptime"`
+
+	// Capacity is the lower of the configured and the estimated capacity.
+	Capacity int64 `json:"capacity"`
+	// Demand is the rate that the attached viewers would use if the edge had no
+	// limit. A viewer that is not yet measured counts at MeanDemand.
+	Demand int64 `json:"demand"`
+	// MeanDemand is the expected demand of one new viewer; 0 if unknown.
+	MeanDemand int64 `json:"mean_demand"`
+	// FloorLoad is the sum of the viewers' reserved floors. The edge refuses a
+	// viewer whose floor would take it above FloorCapacity; 0 means Capacity.
+	FloorLoad     int64 `json:"floor_load"`
+	FloorCapacity int64 `json:"floor_capacity,omitempty"`
+	ViewerCount   int   `json:"viewer_count"`
+	MaxViewers    int   `json:"max_viewers"`
+	// ArrivalCount is the number of distinct sessions since the edge's start
+	// that presented a ticket, admitted or not.
+	ArrivalCount uint64 `json:"arrival_count"`
+	// RenditionViewerCounts is the number of viewers on each rendition index.
+	RenditionViewerCounts [media.MaxRenditionCount]int `json:"rendition_viewer_counts"`
+	// RepairShare is the fraction of recent egress that was repair or retransmission.
+	RepairShare float64 `json:"repair_share"`
+	// Networks describes the client networks with the most viewers.
+	Networks []NetworkQuality `json:"networks,omitempty"`
+
+	// TimelinePosition is comparable across edges, and grows with each saved segment.
+	TimelinePosition uint64 `json:"timeline_position"`
+	// HeartbeatAge is the time since the last quorum-confirmed timeline heartbeat.
+	HeartbeatAge time.Duration `json:"heartbeat_age"`
+	// Draining is set while the edge takes no new viewers.
+	Draining bool `json:"draining,omitempty"`
+}
+
+// NetworkQuality is the path between an edge and its viewers in one client
+// network, as the mean over those viewers of their last few seconds.
+type NetworkQuality struct {
+	Network uint32 `json:"network"`
+	// ViewerCount counts only the viewers that contributed a measurement.
+	ViewerCount int           `json:"viewer_count"`
+	RTT         time.Duration `json:"rtt"`
+	// Loss is the fraction of datagrams lost.
+	Loss float64 `json:"loss"`
+}
+
+// Reply is a steering node's answer to a Report.
+type Reply struct {
+	// PeersAhead is set if the reporting edge misses timeline heartbeats that other edges receive.
+	PeersAhead bool `json:"peers_ahead"`
+	// PeersHaveRoom is set if other edges can admit more viewers.
+	PeersHaveRoom bool `json:"peers_have_room"`
+	// MeanDemand is the region's expected demand of one new viewer in bit/s; 0 if unknown.
+	MeanDemand int64 `json:"mean_demand"`
+}
+
+// Validate checks the ranges that steering relies on.
+func (r *Report) Validate() error {
+	switch {
+	case r.Name == "":
+		return fmt.Errorf("name must not be empty")
+	case !r.Address.IsValid():
+		return fmt.Errorf("address must be an IP address and port, got %q", r.Address)
+	case len(r.HTTPSHost) > maxHostLength:
+		return fmt.Errorf("https_host must have at most %d bytes, got %d", maxHostLength, len(r.HTTPSHost))
+	case r.Capacity <= 0 || r.MaxViewers <= 0:
+		return fmt.Errorf("capacity and max_viewers must be positive, got %d and %d", r.Capacity, r.MaxViewers)
+	case min(r.Demand, r.MeanDemand, r.FloorLoad, r.FloorCapacity, int64(r.ViewerCount)) < 0:
+		return fmt.Errorf("demand, mean_demand, floor_load, floor_capacity and viewer_count must not be negative, got %d, %d, %d, %d and %d",
+			r.Demand, r.MeanDemand, r.FloorLoad, r.FloorCapacity, r.ViewerCount)
+	case len(r.Networks) > MaxNetworkCount:
+		return fmt.Errorf("networks must have at most %d entries, got %d", MaxNetworkCount, len(r.Networks))
+	}
+	return nil
+}
