@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"container/list"
 	"slices"
 	"sync"
 	"time"
@@ -57,7 +58,9 @@ type Window struct {
 	mutex    sync.RWMutex
 	status   Status
 	channels map[string]*channelWindow
-	changed  chan struct{}
+	// recency orders the channels by position, so that GetUpdate visits only changed ones.
+	recency list.List
+	changed chan struct{}
 }
 
 // NewWindow returns an empty Window at position 0.
@@ -65,8 +68,9 @@ func NewWindow() *Window {
 	return &Window{channels: make(map[string]*channelWindow), changed: make(chan struct{})}
 }
 
-// Publish adds committed entries or revisions, and advances the position. The
-// caller has published every entry up to position before, or does so in this call.
+// Publish adds committed entries or revisions, and advances the position.
+// records holds all that was committed since the last call, or at least the
+// newest WindowLength entries of each channel.
 func (w *Window) Publish(position uint64, records ...Record) {
 	w.Apply(Update{Status{TimelineID: w.GetStatus().TimelineID, Position: position}, records})
 }
@@ -91,11 +95,14 @@ func (w *Window) Apply(update Update) []*media.Entry {
 	if isNewTimeline {
 		w.status = Status{TimelineID: update.TimelineID}
 		clear(w.channels)
+		w.recency.Init()
 	}
+	w.status.Position = max(w.status.Position, update.Position)
 	var added []*media.Entry
 	for _, record := range update.Records {
-		record.position = update.Position
-		if w.getOrAddChannel(record.Entry.Channel).insertRecord(record) {
+		record.position = w.status.Position
+		if channel := w.getOrAddChannel(record.Entry.Channel); channel.insertRecord(record) {
+			w.recency.MoveToFront(channel.element)
 			added = append(added, record.Entry)
 		}
 	}
@@ -103,7 +110,6 @@ func (w *Window) Apply(update Update) []*media.Entry {
 	if update.ConfirmedTime.After(w.status.ConfirmedTime) {
 		w.status.ConfirmedTime = update.ConfirmedTime
 	}
-	w.status.Position = max(w.status.Position, update.Position)
 	if len(added) > 0 || isNewTimeline || wasStale {
 		close(w.changed)
 		w.changed = make(chan struct{})
@@ -115,22 +121,13 @@ func (w *Window) getOrAddChannel(name string) *channelWindow {
 	channel := w.channels[name]
 	if channel == nil {
 		if len(w.channels) == MaxChannelCount {
-			w.evictOldestChannel()
+			delete(w.channels, w.recency.Remove(w.recency.Back()).(*channelWindow).name)
 		}
-		channel = &channelWindow{}
+		channel = &channelWindow{name: name}
+		channel.element = w.recency.PushFront(channel)
 		w.channels[name] = channel
 	}
 	return channel
-}
-
-func (w *Window) evictOldestChannel() {
-	var oldestName string
-	for name, channel := range w.channels {
-		if oldestName == "" || channel.position < w.channels[oldestName].position {
-			oldestName = name
-		}
-	}
-	delete(w.channels, oldestName)
 }
 
 // GetStatus returns the current Status.
@@ -191,12 +188,10 @@ func (w *Window) GetUpdate(known Status) Update {
 	if known.TimelineID != w.status.TimelineID {
 		known.Position = 0
 	}
-	if known.Position >= w.status.Position {
-		return update
-	}
-	for _, channel := range w.channels {
+	for element := w.recency.Front(); element != nil; element = element.Next() {
+		channel := element.Value.(*channelWindow)
 		if channel.position <= known.Position {
-			continue
+			break
 		}
 		for _, record := range channel.records {
 			if record.position > known.Position {
@@ -209,6 +204,8 @@ func (w *Window) GetUpdate(known Status) Update {
 
 // channelWindow holds contiguous records of one channel.
 type channelWindow struct {
+	name    string
+	element *list.Element
 	records []Record
 	// entries mirrors records. It is replaced, never modified, because readers keep it.
 	entries []*media.Entry
@@ -243,6 +240,6 @@ func (c *channelWindow) insertRecord(record Record) bool {
 	for index := range c.records {
 		c.entries[index] = c.records[index].Entry
 	}
-	c.position = max(c.position, record.position)
+	c.position = record.position
 	return true
 }
