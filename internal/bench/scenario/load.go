@@ -1,19 +1,14 @@
 package scenario
 
 import (
-	"bytes"
 	"cmp"
-	"errors"
-	"fmt"
-	"io"
-	"os"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
-	"go.yaml.in/yaml/v3"
+	"github.com/bolero-sports/spillway/internal/strictyaml"
 )
-
-const defaultRegionRTT = 30 * time.Millisecond
 
 // Overrides replace values of the file.
 type Overrides struct {
@@ -23,97 +18,80 @@ type Overrides struct {
 	Scale Scale
 }
 
-// Load reads the scenario file at path.
+// Load validates, expands and scales the scenario file at path. An error names the line, key and value.
 func Load(path string, overrides Overrides) (*Scenario, error) {
-	file, err := os.Open(path)
-	if err != nil {
+	b := builder{overrides: overrides}
+	if err := strictyaml.DecodeFile(path, &b); err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, maxScenarioBytes+1))
-	if err != nil {
-		return nil, err
-	}
-	scenario, err := Parse(text, overrides)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return scenario, nil
+	return b.result, nil
 }
 
-// Parse validates, expands and scales the scenario in text. An error names the line, key and value.
+// Parse is Load for a scenario in memory.
 func Parse(text []byte, overrides Overrides) (*Scenario, error) {
-	root, err := decodeDocument(text)
-	if err != nil {
+	b := builder{overrides: overrides}
+	if err := strictyaml.Decode(text, &b); err != nil {
 		return nil, err
 	}
-	var document document
-	r := reader{regionNames: instanceNames{}, channelNames: instanceNames{}}
-	r.readScenario(document.openMapping("", root), overrides)
-	if err := document.getError(); err != nil {
-		return nil, err
-	}
-	return &r.Scenario, nil
+	return b.result, nil
 }
 
-func decodeDocument(text []byte) (*yaml.Node, error) {
-	if len(text) > maxScenarioBytes {
-		return nil, fmt.Errorf("scenario is larger than %d bytes", maxScenarioBytes)
-	}
-	decoder := yaml.NewDecoder(bytes.NewReader(text))
-	var first, second yaml.Node
-	if err := decoder.Decode(&first); errors.Is(err, io.EOF) {
-		return nil, errors.New("scenario is empty")
-	} else if err != nil {
-		return nil, err
-	}
-	if err := decoder.Decode(&second); err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
-	} else if err == nil && second.Content[0].ShortTag() != "!!null" {
-		return nil, fmt.Errorf("line %d: a scenario file must hold one YAML document", second.Line)
-	}
-	return first.Content[0], nil
-}
+// builder is the decoding target that turns a file into a Scenario.
+type builder struct {
+	scenarioFile `yaml:",inline"`
 
-// reader builds a Scenario from the mappings of its file.
-type reader struct {
-	Scenario
+	overrides                 Overrides
+	result                    *Scenario
 	regionNames, channelNames instanceNames
 }
 
-func (r *reader) readScenario(root *mapping, overrides Overrides) {
-	r.Seed = readOptional(root, "seed", 1, parseUnsigned)
-	if overrides.Seed != nil {
-		r.Seed = *overrides.Seed
+// Validate builds the result. As a strictyaml.Validator, its errors get their line numbers.
+func (b *builder) Validate() error {
+	b.result = &Scenario{
+		Seed:     *cmp.Or(b.overrides.Seed, &b.Seed),
+		Duration: time.Duration(b.Duration),
+		Scale:    b.Scale.applyOverride(b.overrides.Scale),
 	}
-	r.Duration = readRequired(root, "duration", parsePositiveTime)
-	r.Scale = readScale(root.openMapping("scale"), overrides.Scale)
-	r.readRegions(root.openRequiredList("regions"))
-	r.drawRegionRTTs(readOptional(root, "region_rtt", Range[time.Duration]{defaultRegionRTT, defaultRegionRTT}, parseRange(parseTime)))
-	r.readChannels(root.openRequiredList("channels"))
-	r.readLinks(root.openRequiredList("links"))
-	for _, entry := range root.openRequiredList("audience") {
-		r.Audience = append(r.Audience, r.readGroup(entry))
+	b.regionNames, b.channelNames = instanceNames{}, instanceNames{}
+	if err := cmp.Or(
+		strictyaml.Require(b.Duration > 0, "duration", "above 0s", b.Duration),
+		strictyaml.Prefix("scale", b.Scale.validate()),
+		strictyaml.Require(len(b.Audience) > 0, "audience", "a list of at least 1 group", 0),
+	); err != nil {
+		return err
 	}
-	for _, entry := range root.openList("faults") {
-		r.Faults = append(r.Faults, r.readFault(entry))
+	for _, step := range []func() error{b.addRegions, b.addChannels, b.addLinks, b.addAudience, b.addFaults, b.addWindows} {
+		if err := step(); err != nil {
+			return err
+		}
 	}
-	slices.SortStableFunc(r.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
-	r.readWindows(root.openMapping("windows"))
+	return nil
 }
 
-func (r *reader) readWindows(windows *mapping) {
-	for _, name := range windows.keys {
-		interval := readRequired(windows, name, parseRange(parseTime))
-		switch {
-		case normalizeWord(name) == "all":
-			windows.failKey(name, "this name is reserved for the whole run")
-		case interval.Min == interval.Max:
-			windows.failKey(name, "must be START..END with START before END, got %v..%v", interval.Min, interval.Max)
-		case interval.Max > r.Duration:
-			windows.failKey(name, "ends at %v, after the duration of %v", interval.Max, r.Duration)
+// visitEntries calls visit for each entry of the list listKey, and attributes its error to that entry.
+func visitEntries[Entry any](listKey string, entries []Entry, visit func(index int, entry *Entry) error) error {
+	for index := range entries {
+		if err := visit(index, &entries[index]); err != nil {
+			return strictyaml.Prefix(strictyaml.FormatIndex(listKey, index), err)
 		}
-		r.Windows = append(r.Windows, Window{Name: name, Start: interval.Min, End: interval.Max})
 	}
-	slices.SortStableFunc(r.Windows, func(a, b Window) int { return cmp.Compare(a.Start, b.Start) })
+	return nil
+}
+
+func (b *builder) addWindows() error {
+	for _, name := range slices.Sorted(maps.Keys(b.Windows)) {
+		window := Window{Name: name, Start: b.Windows[name].Min, End: b.Windows[name].Max}
+		interval := window.Start.String() + ".." + window.End.String()
+		if err := cmp.Or(
+			strictyaml.Require(!strings.EqualFold(name, "all"), name, "named differently from the whole run", name),
+			strictyaml.Require(window.Start < window.End, name, "START..END with START before END", interval),
+			strictyaml.Require(window.Start < b.result.Duration, name, "an interval that starts before the end of the run", interval),
+		); err != nil {
+			return strictyaml.Prefix("windows", err)
+		}
+		window.End = min(window.End, b.result.Duration)
+		b.result.Windows = append(b.result.Windows, window)
+	}
+	slices.SortStableFunc(b.result.Windows, func(a, b Window) int { return cmp.Compare(a.Start, b.Start) })
+	return nil
 }

@@ -18,6 +18,9 @@ const (
 	RolePublisher Role = "publisher"
 )
 
+// Roles lists every role.
+var Roles = []Role{RoleEdge, RoleShield, RoleSteering, RoleOrigin, RolePublisher}
+
 const (
 	originReplicaCount     = 3
 	steeringNodesPerRegion = 3

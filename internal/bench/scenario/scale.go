@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"strconv"
 	"strings"
 
+	"github.com/bolero-sports/spillway/internal/strictyaml"
 	"github.com/bolero-sports/spillway/internal/units"
 )
 
@@ -17,34 +19,45 @@ type Scale struct {
 	Media   float64 `json:"media"`
 }
 
-func (s *Scale) mapFactors() map[string]*float64 {
-	return map[string]*float64{"viewers": &s.Viewers, "nodes": &s.Nodes, "bytes": &s.Bytes, "media": &s.Media}
-}
-
 // ParseScale parses a list such as "viewers=0.1,nodes=0.5". Factors that it omits are 0.
 func ParseScale(text string) (Scale, error) {
 	var scale Scale
+	factors := map[string]*float64{"viewers": &scale.Viewers, "nodes": &scale.Nodes, "bytes": &scale.Bytes, "media": &scale.Media}
 	for assignment := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == ',' }) {
 		key, value, _ := strings.Cut(assignment, "=")
-		factor := scale.mapFactors()[normalizeWord(key)]
-		if factor == nil {
-			return Scale{}, fmt.Errorf("scale key must be viewers, nodes, bytes or media, got %q", key)
+		key = strings.ToLower(strings.TrimSpace(key))
+		if factors[key] == nil {
+			return Scale{}, fmt.Errorf("the factor must be viewers, nodes, bytes or media, got %q", key)
 		}
-		var err error
-		if *factor, err = parseScaleFactor(strings.TrimSpace(value)); err != nil {
-			return Scale{}, fmt.Errorf("scale %s: invalid value %q: %w", key, value, err)
+		factor, err := strconv.ParseFloat(strings.TrimSpace(value), 64)
+		if err != nil {
+			return Scale{}, fmt.Errorf("%s: must be a number, got %q", key, value)
 		}
+		if err := validateFactor(key, factor); err != nil {
+			return Scale{}, err
+		}
+		*factors[key] = factor
 	}
 	return scale, nil
 }
 
-func readScale(fields *mapping, override Scale) Scale {
-	read := func(key string) float64 { return readOptional(fields, key, 1, parseScaleFactor) }
+func (s Scale) validate() error {
+	return cmp.Or(
+		validateFactor("viewers", s.Viewers), validateFactor("nodes", s.Nodes),
+		validateFactor("bytes", s.Bytes), validateFactor("media", s.Media),
+	)
+}
+
+func validateFactor(key string, factor float64) error {
+	return strictyaml.Require(factor > 0 && factor <= 1, key, "above 0 and at most 1", factor)
+}
+
+func (s Scale) applyOverride(override Scale) Scale {
 	return Scale{
-		Viewers: cmp.Or(override.Viewers, read("viewers")),
-		Nodes:   cmp.Or(override.Nodes, read("nodes")),
-		Bytes:   cmp.Or(override.Bytes, read("bytes")),
-		Media:   cmp.Or(override.Media, read("media")),
+		Viewers: cmp.Or(override.Viewers, s.Viewers),
+		Nodes:   cmp.Or(override.Nodes, s.Nodes),
+		Bytes:   cmp.Or(override.Bytes, s.Bytes),
+		Media:   cmp.Or(override.Media, s.Media),
 	}
 }
 

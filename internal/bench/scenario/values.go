@@ -1,135 +1,157 @@
 package scenario
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/units"
 )
 
-// Limits on a scenario after scaling. They keep a typing mistake from exhausting memory.
+// maxTime keeps sums of scenario times far from overflow.
+const maxTime = 720 * time.Hour
+
+// The scalar types of the file. Each implements encoding.TextUnmarshaler and checks its own bounds.
+type (
+	timeValue        time.Duration
+	meanInterval     time.Duration
+	probability      float64
+	timeRange        Range[time.Duration]
+	replayOffset     Range[time.Duration]
+	rateRange        Range[units.Rate]
+	probabilityRange Range[float64]
+	factorRange      Range[float64]
+	selection        string
+	peerSet          string
+)
+
 const (
-	maxCount          = 1_000_000_000
-	maxRegionCount    = 1_000
-	maxChannelCount   = 100_000
-	maxServerCount    = 1_000_000
-	maxEdgesPerRegion = 10_000
-	maxTime           = 30 * 24 * time.Hour
-	maxScenarioBytes  = 1 << 20
+	selectRandom  selection = "random"
+	selectBusiest selection = "busiest"
+	peersAll      peerSet   = "all"
+	peersServers  peerSet   = "servers"
 )
 
-// restrict narrows parse to the values that isValid accepts.
-func restrict[T any](parse parser[T], requirement string, isValid func(T) bool) parser[T] {
-	return func(text string) (T, error) {
-		value, err := parse(text)
-		if err == nil && !isValid(value) {
-			err = errors.New("must be " + requirement)
-		}
-		return value, err
-	}
+func (v timeValue) String() string { return time.Duration(v).String() }
+
+func (v *timeValue) UnmarshalText(text []byte) (err error) {
+	*(*time.Duration)(v), err = parseTime(string(text))
+	return err
 }
 
-func parseNumber(text string) (float64, error) {
-	value, err := strconv.ParseFloat(text, 64)
-	if err != nil {
-		return 0, errors.New("must be a number")
+func (v *meanInterval) UnmarshalText(text []byte) (err error) {
+	if word := strings.ToLower(string(text)); word == "never" || word == "unlimited" {
+		return nil
 	}
-	return value, nil
+	if *(*time.Duration)(v), err = parseTime(string(text)); err == nil && *v == 0 {
+		return fmt.Errorf("must be above 0s, got %q", text)
+	}
+	return err
 }
 
-func parseUnsigned(text string) (uint64, error) {
-	value, err := strconv.ParseUint(strings.ReplaceAll(text, "_", ""), 10, 64)
-	if err != nil {
-		return 0, errors.New("must be a whole number that is not negative, without a thousands separator")
-	}
-	return value, nil
+func (v *probability) UnmarshalText(text []byte) (err error) {
+	*(*float64)(v), err = parseProbability(string(text))
+	return err
 }
 
-func parseCount(text string) (int, error) {
-	value, err := parseUnsigned(text)
-	if value > maxCount {
-		return 0, fmt.Errorf("must be at most %d", maxCount)
-	}
-	return int(value), err
+func (r *timeRange) UnmarshalText(text []byte) error {
+	return (*Range[time.Duration])(r).parse(text, parseTime)
 }
 
-func parseName(text string) (string, error) {
-	if media.ValidateChannelName(text) != nil || len(text) > maxNameLength {
-		return "", fmt.Errorf("must be 1 to %d letters, digits, '-' or '_'", maxNameLength)
+func (r *replayOffset) UnmarshalText(text []byte) error {
+	if strings.EqualFold(string(text), "live") {
+		return nil
 	}
-	return text, nil
+	return (*timeRange)(r).UnmarshalText(text)
 }
 
-// maxNameLength leaves room for the suffixes of instance and node names.
-const maxNameLength = 40
-
-var (
-	parsePositiveCount = restrict(parseCount, "at least 1", func(count int) bool { return count > 0 })
-	parseScaleFactor   = restrict(parseNumber, "above 0 and at most 1", func(f float64) bool { return f > 0 && f <= 1 })
-	parseExponent      = restrict(parseNumber, "between 0 and 10", func(f float64) bool { return f >= 0 && f <= 10 })
-	parseTime          = restrict(units.ParseDuration, "between 0s and 720h", func(d time.Duration) bool { return d >= 0 && d <= maxTime })
-	parsePositiveTime  = restrict(parseTime, "above 0s", func(d time.Duration) bool { return d > 0 })
-	parseRate          = restrict(units.ParseRate, "above 0", func(rate units.Rate) bool { return rate > 0 })
-	parseProbability   = restrict(parseFraction, "between 0% and 100%", func(f float64) bool { return f >= 0 && f <= 1 })
-	parseSizeFactor    = restrict(parseFraction, "above 0%", func(f float64) bool { return f > 0 })
-)
-
-func parseFraction(text string) (float64, error) {
-	percentage, err := units.ParsePercentage(text)
-	return float64(percentage), err
+func (r *rateRange) UnmarshalText(text []byte) error {
+	return (*Range[units.Rate])(r).parse(text, func(text string) (units.Rate, error) {
+		rate, err := units.ParseRate(text)
+		return rate, requireValue(err, rate > 0, "positive", text)
+	})
 }
 
-// parseRange accepts "MIN..MAX" and a single value.
-func parseRange[T ~int64 | ~float64](parse parser[T]) parser[Range[T]] {
-	return func(text string) (Range[T], error) {
-		minText, maxText, hasBoth := strings.Cut(text, "..")
-		if !hasBoth {
-			maxText = minText
-		}
-		minValue, err := parse(strings.TrimSpace(minText))
-		if err != nil {
-			return Range[T]{}, err
-		}
-		maxValue, err := parse(strings.TrimSpace(maxText))
-		if err == nil && maxValue < minValue {
-			err = errors.New("the first value of a range must not exceed the second")
-		}
-		return Range[T]{minValue, maxValue}, err
-	}
+func (r *probabilityRange) UnmarshalText(text []byte) error {
+	return (*Range[float64])(r).parse(text, parseProbability)
 }
 
-// parseChoice accepts one of choices, in any letter case.
-func parseChoice[T ~string](choices ...T) parser[T] {
-	return func(text string) (T, error) {
-		if choice := T(normalizeWord(text)); slices.Contains(choices, choice) {
-			return choice, nil
-		}
-		return "", fmt.Errorf("must be one of %v", choices)
-	}
+func (r *factorRange) UnmarshalText(text []byte) error {
+	return (*Range[float64])(r).parse(text, func(text string) (float64, error) {
+		factor, err := units.ParsePercentage(text)
+		return float64(factor), requireValue(err, factor > 0, "above 0%", text)
+	})
 }
 
-// instanceNames maps the normalized names of a list's instances to their indexes.
-type instanceNames map[string]int
-
-func (n instanceNames) add(entry *mapping, name string) {
-	if _, exists := n[normalizeWord(name)]; exists {
-		entry.failKey("name", "%q is used twice", name)
-		return
-	}
-	n[normalizeWord(name)] = len(n)
+func (s *selection) UnmarshalText(text []byte) error {
+	return parseChoice(s, text, selectRandom, selectBusiest)
 }
 
-func (n instanceNames) parseIndex(text string) (int, error) {
-	if index, exists := n[normalizeWord(text)]; exists {
-		return index, nil
+func (p *peerSet) UnmarshalText(text []byte) error {
+	return parseChoice(p, text, peersAll, peersServers)
+}
+
+// UnmarshalText accepts the name of a role in any letter case.
+func (r *Role) UnmarshalText(text []byte) error { return parseChoice(r, text, Roles...) }
+
+// UnmarshalText accepts the name of a disk state in any letter case.
+func (d *Disk) UnmarshalText(text []byte) error {
+	return parseChoice(d, text, DiskKeep, DiskWipe, DiskSnapshot)
+}
+
+// UnmarshalText accepts the name of an action in any letter case.
+func (a *Action) UnmarshalText(text []byte) error {
+	return parseChoice(a, text, ActionKill, ActionPause, ActionRestart, ActionPartition,
+		ActionLimitCapacity, ActionDegradeNetwork, ActionDelayReports, ActionDropReports)
+}
+
+// UnmarshalText accepts a positive integer or percentage.
+func (c *TargetCount) UnmarshalText(text []byte) error {
+	if number, err := strconv.Atoi(string(text)); err == nil && number > 0 {
+		*c = TargetCount{Number: number}
+		return nil
 	}
-	if _, isExpanded := n[normalizeWord(text)+"-1"]; isExpanded {
-		return 0, fmt.Errorf("must name one instance, such as %s-1", text)
+	if fraction, err := parseProbability(string(text)); err == nil && fraction > 0 {
+		*c = TargetCount{Fraction: fraction}
+		return nil
 	}
-	return 0, errors.New("no instance has this name")
+	return fmt.Errorf("must be a positive integer or a percentage up to 100%%, got %q", text)
+}
+
+// requireValue returns parseError, or an error if the parsed text is not valid.
+func requireValue(parseError error, isValid bool, requirement, text string) error {
+	if parseError != nil || isValid {
+		return parseError
+	}
+	return fmt.Errorf("must be %s, got %q", requirement, text)
+}
+
+func parseTime(text string) (time.Duration, error) {
+	duration, err := units.ParseDuration(text)
+	return duration, requireValue(err, duration >= 0 && duration <= maxTime, "between 0s and 720h", text)
+}
+
+func parseProbability(text string) (float64, error) {
+	fraction, err := units.ParsePercentage(text)
+	return float64(fraction), requireValue(err, fraction >= 0 && fraction <= 1, "between 0% and 100%", text)
+}
+
+// parse accepts "MIN..MAX" and a single value.
+func (r *Range[T]) parse(text []byte, parseValue func(string) (T, error)) (err error) {
+	minText, maxText, hasBoth := strings.Cut(string(text), "..")
+	if !hasBoth {
+		maxText = minText
+	}
+	if r.Min, err = parseValue(strings.TrimSpace(minText)); err != nil {
+		return err
+	}
+	r.Max, err = parseValue(strings.TrimSpace(maxText))
+	return requireValue(err, r.Min <= r.Max, "a range from the lower to the higher value", string(text))
+}
+
+func parseChoice[T ~string](target *T, text []byte, choices ...T) error {
+	*target = T(strings.ToLower(string(text)))
+	return requireValue(nil, slices.Contains(choices, *target), fmt.Sprint("one of ", choices), string(text))
 }
