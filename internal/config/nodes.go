@@ -62,6 +62,17 @@ func (c *Config) FindRegion(name string) *Region {
 	return nil
 }
 
+// ListViewerHosts returns the host of each viewer address.
+func (c *Config) ListViewerHosts() []string {
+	var hosts []string
+	for _, node := range c.iterateNodes() {
+		if host, hasPort := splitAddress(node.ViewerAddress); hasPort {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
+}
+
 func (c *Config) findNodeFunc(isMatch func(Node) bool) (Node, bool) {
 	for _, node := range c.iterateNodes() {
 		if isMatch(node) {

@@ -1,0 +1,124 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/pki"
+	"github.com/bolero-sports/spillway/internal/secrets"
+)
+
+const (
+	// StallTimeout ends a request that makes no progress: no response header, no body byte or no accepted
+	// write. It is a backstop for dead and paused peers; a caller that must fail over sooner uses its context.
+	StallTimeout = 15 * time.Second
+	// connectTimeout covers TCP and TLS handshakes with two SYN retransmissions.
+	connectTimeout = 5 * time.Second
+	// maxIdleConnectionsPerPeer keeps a warm connection for each of a burst of concurrent segment fetches.
+	maxIdleConnectionsPerPeer = 64
+	maxIdleConnections        = 1024
+	// clientIdleTimeout is below serverIdleTimeout, so that a request never races the server's close.
+	clientIdleTimeout = 60 * time.Second
+)
+
+// ErrStalled is returned by a read of a response body that received no byte for StallTimeout.
+var ErrStalled = fmt.Errorf("the peer sent no data for %v", StallTimeout)
+
+// NewClient returns a mutual TLS client with the credential of role, for programs that are not nodes.
+// Request URLs have the form https://ADDRESS/PATH. A nil network means SystemNetwork.
+func NewClient(deployment *config.Config, role pki.Role, network Network) (*http.Client, error) {
+	identity, err := secrets.Directory(deployment.SecretsDirectory).ReadIdentity(role)
+	if err != nil {
+		return nil, err
+	}
+	fixedState := &state{config: deployment, identity: identity}
+	return newClient(getNetworkOrDefault(network), func() *state { return fixedState }), nil
+}
+
+func getNetworkOrDefault(network Network) Network {
+	if network == nil {
+		return SystemNetwork{}
+	}
+	return network
+}
+
+// newClient uses HTTP/1.1: each concurrent request has its own connection, so a large segment never
+// delays a heartbeat. See journal/node-transport.md.
+func newClient(network Network, getState func() *state) *http.Client {
+	transport := &http.Transport{
+		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return dialTLS(ctx, network, getState(), address)
+		},
+		DisableCompression:    true,
+		MaxIdleConns:          maxIdleConnections,
+		MaxIdleConnsPerHost:   maxIdleConnectionsPerPeer,
+		IdleConnTimeout:       clientIdleTimeout,
+		ResponseHeaderTimeout: StallTimeout,
+		ExpectContinueTimeout: time.Second,
+	}
+	return &http.Client{Transport: stallTransport{transport}}
+}
+
+// dialTLS requires the server to hold the certificate of the role that is configured for address.
+func dialTLS(ctx context.Context, network Network, current *state, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	connection, err := network.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	serverName := pki.AnyNodeServerName
+	if peer, isConfigured := current.config.FindNodeByAddress(address); isConfigured {
+		serverName = peer.Role.GetServerName()
+	}
+	tlsConnection := tls.Client(connection, current.identity.NewClientConfig(serverName))
+	if err := tlsConnection.HandshakeContext(ctx); err != nil {
+		connection.Close()
+		return nil, fmt.Errorf("TLS handshake with %s: %w", address, err)
+	}
+	return tlsConnection, nil
+}
+
+// stallTransport applies StallTimeout to each read of a response body.
+type stallTransport struct {
+	*http.Transport
+}
+
+func (t stallTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Scheme != "https" {
+		return nil, fmt.Errorf("node requests must use the scheme https, got %q", request.URL.Scheme)
+	}
+	ctx, cancel := context.WithCancelCause(request.Context())
+	response, err := t.Transport.RoundTrip(request.WithContext(ctx))
+	if err != nil {
+		cancel(nil)
+		return nil, err
+	}
+	timer := time.AfterFunc(StallTimeout, func() { cancel(ErrStalled) })
+	timer.Stop()
+	response.Body = &stallBody{body: response.Body, timer: timer, cancel: cancel}
+	return response, nil
+}
+
+type stallBody struct {
+	body   io.ReadCloser
+	timer  *time.Timer
+	cancel context.CancelCauseFunc
+}
+
+func (b *stallBody) Read(buffer []byte) (int, error) {
+	b.timer.Reset(StallTimeout)
+	defer b.timer.Stop()
+	return b.body.Read(buffer)
+}
+
+func (b *stallBody) Close() error {
+	defer b.cancel(nil)
+	return b.body.Close()
+}

@@ -1,0 +1,113 @@
+package node
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/bolero-sports/spillway/internal/pki"
+	"github.com/bolero-sports/spillway/internal/telemetry"
+)
+
+// Paths that every node serves.
+const (
+	HealthPath    = "/healthz"
+	ReadinessPath = "/readyz"
+	MetricsPath   = "/metrics"
+	StatusPath    = "/v1/status"
+	ReloadPath    = "/v1/reload"
+)
+
+// Status is the response of StatusPath.
+type Status struct {
+	Name      string    `json:"name"`
+	Role      pki.Role  `json:"role"`
+	Region    string    `json:"region,omitempty"`
+	Version   string    `json:"version"`
+	IsReady   bool      `json:"ready"`
+	StartTime time.Time `json:"start_time"`
+	// Details depends on the role. See Environment.SetStatusSource.
+	Details json.RawMessage `json:"details,omitempty"`
+}
+
+// Handle registers handler on the mutual TLS listener for an http.ServeMux pattern.
+// A caller whose role is not among allowedRoles gets status 403.
+func (e *Environment) Handle(pattern string, handler http.Handler, allowedRoles ...pki.Role) {
+	e.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+		if role := GetPeerRole(request); !slices.Contains(allowedRoles, role) {
+			e.metrics.forbiddenRequests.Inc()
+			http.Error(writer, fmt.Sprintf("%s requires one of the roles %v, got %q", pattern, allowedRoles, role), http.StatusForbidden)
+			return
+		}
+		handler.ServeHTTP(writer, request)
+	})
+}
+
+// GetPeerRole returns the role of the caller's verified certificate, or "" if it has none.
+func GetPeerRole(request *http.Request) pki.Role {
+	if request.TLS == nil || len(request.TLS.VerifiedChains) == 0 {
+		return ""
+	}
+	return pki.GetRole(request.TLS.VerifiedChains[0][0])
+}
+
+func (e *Environment) registerCommonEndpoints(gatherer prometheus.Gatherer) {
+	// A gzip writer costs about 1 MiB per process to compress a response of a few KiB.
+	metricsHandler := promhttp.HandlerFor(gatherer, promhttp.HandlerOpts{DisableCompression: true})
+	e.Handle("GET "+HealthPath, http.HandlerFunc(serveHealth), pki.ListRoles()...)
+	e.Handle("GET "+ReadinessPath, http.HandlerFunc(e.serveReadiness), pki.ListRoles()...)
+	e.Handle("GET "+MetricsPath, metricsHandler, pki.RoleAdmin, pki.RoleMonitor)
+	e.Handle("GET "+StatusPath, http.HandlerFunc(e.serveStatus), pki.RoleAdmin, pki.RoleMonitor)
+	e.Handle("POST "+ReloadPath, http.HandlerFunc(e.serveReload), pki.RoleAdmin)
+}
+
+// routeRequest keeps a starting node from answering 404, which a caller would take as proof of absence.
+func (e *Environment) routeRequest(writer http.ResponseWriter, request *http.Request) {
+	if !e.hasBeenReady.Load() {
+		if _, pattern := e.mux.Handler(request); pattern == "" {
+			http.Error(writer, "the node is starting", http.StatusServiceUnavailable)
+			return
+		}
+	}
+	e.mux.ServeHTTP(writer, request)
+}
+
+func serveHealth(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") }
+
+func (e *Environment) serveReadiness(writer http.ResponseWriter, request *http.Request) {
+	if !e.IsReady() {
+		http.Error(writer, "not ready", http.StatusServiceUnavailable)
+		return
+	}
+	serveHealth(writer, request)
+}
+
+func (e *Environment) serveStatus(writer http.ResponseWriter, _ *http.Request) {
+	status := Status{
+		Name: e.Name, Role: e.Role, Region: e.Region,
+		Version: telemetry.GetVersion(), IsReady: e.IsReady(), StartTime: e.startTime,
+	}
+	if getDetails := e.statusSource.Load(); getDetails != nil {
+		details, err := json.Marshal((*getDetails)())
+		if err != nil {
+			http.Error(writer, "encode status: "+err.Error(), http.StatusInternalServerError)
+			return
+		}
+		status.Details = details
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(writer).Encode(status) // An error means that the caller has disconnected.
+}
+
+func (e *Environment) serveReload(writer http.ResponseWriter, _ *http.Request) {
+	if err := e.Reload(); err != nil {
+		http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
+		return
+	}
+	writer.WriteHeader(http.StatusNoContent)
+}

@@ -1,0 +1,47 @@
+package node
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/bolero-sports/spillway/internal/telemetry"
+)
+
+// processMetrics are the metrics that every role has.
+type processMetrics struct {
+	lastReloadFailed  prometheus.Gauge
+	forbiddenRequests prometheus.Counter
+	connectionErrors  prometheus.Counter
+}
+
+func newProcessMetrics(env *Environment) *processMetrics {
+	factory := promauto.With(env.Metrics)
+	factory.NewGauge(prometheus.GaugeOpts{
+		Name: "spillway_node_info", Help: "Always 1. The labels identify the node.",
+		ConstLabels: prometheus.Labels{
+			"node": env.Name, "role": string(env.Role), "region": env.Region, "version": telemetry.GetVersion(),
+		},
+	}).Set(1)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "spillway_node_ready", Help: "1 if the node is ready, otherwise 0.",
+	}, func() float64 {
+		if env.IsReady() {
+			return 1
+		}
+		return 0
+	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "spillway_node_certificate_expiry_timestamp_seconds", Help: "Unix time at which the role certificate expires.",
+	}, func() float64 { return float64(env.state.Load().identity.Certificate.Leaf.NotAfter.Unix()) })
+	return &processMetrics{
+		lastReloadFailed: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "spillway_node_last_reload_failed", Help: "1 if the last reload was rejected, otherwise 0.",
+		}),
+		forbiddenRequests: factory.NewCounter(prometheus.CounterOpts{
+			Name: "spillway_node_forbidden_requests_total", Help: "Requests refused because of the caller's role.",
+		}),
+		connectionErrors: factory.NewCounter(prometheus.CounterOpts{
+			Name: "spillway_node_connection_errors_total", Help: "Connections that ended in a failed TLS handshake or a server error.",
+		}),
+	}
+}

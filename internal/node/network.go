@@ -1,0 +1,32 @@
+package node
+
+import (
+	"context"
+	"net"
+	"time"
+)
+
+// Network opens the TCP connections between nodes. A benchmark wraps it to add delay and faults.
+type Network interface {
+	DialContext(ctx context.Context, network, address string) (net.Conn, error)
+	Listen(ctx context.Context, network, address string) (net.Listener, error)
+}
+
+// SystemNetwork is the Network of the operating system.
+type SystemNetwork struct{}
+
+// keepAlive closes an idle connection to a dead machine after 25 s, so that few requests are sent into one.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 15 * time.Second, Interval: 5 * time.Second, Count: 2}
+
+// DialContext implements Network.
+func (SystemNetwork) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	dialer := net.Dialer{KeepAliveConfig: keepAlive, Control: setWriteStallTimeout}
+	return dialer.DialContext(ctx, network, address)
+}
+
+// Listen implements Network.
+func (SystemNetwork) Listen(ctx context.Context, network, address string) (net.Listener, error) {
+	listenConfig := net.ListenConfig{KeepAliveConfig: keepAlive, Control: setWriteStallTimeout}
+	listenConfig.SetMultipathTCP(false) // MPTCP sockets do not support TCP_USER_TIMEOUT.
+	return listenConfig.Listen(ctx, network, address)
+}

@@ -1,0 +1,121 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log"
+	"net"
+	"net/http"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/net/netutil"
+	"golang.org/x/time/rate"
+
+	"github.com/bolero-sports/spillway/internal/telemetry"
+)
+
+const (
+	// maxConnections allows 6 connections from each of 2,700 nodes. Further ones wait in the kernel's backlog.
+	maxConnections    = 16384
+	maxHeaderBytes    = 64 << 10
+	serverIdleTimeout = 2 * clientIdleTimeout
+	// shutdownTimeout is the time for responses in progress after the node's RunFunc has returned.
+	shutdownTimeout = time.Second
+	// errorLogInterval keeps a port scan or a misconfigured peer from filling the log.
+	errorLogInterval = 10 * time.Second
+)
+
+// RunProcess runs a node as the main job of this process. SIGHUP reloads it.
+func RunProcess(ctx context.Context, options Options, run RunFunc) error {
+	reloadSignals := make(chan os.Signal, 1)
+	signal.Notify(reloadSignals, syscall.SIGHUP)
+	defer close(reloadSignals)
+	defer signal.Stop(reloadSignals)
+	env, err := NewEnvironment(options)
+	if err != nil {
+		return err
+	}
+	go func() {
+		for range reloadSignals {
+			_ = env.Reload() // Reload logs its error.
+		}
+	}()
+	return env.Run(ctx, run)
+}
+
+// Run calls run while it serves the mutual TLS listener. The listener stays open until run returns,
+// so that a draining node is still reachable. Then the contexts of all requests are cancelled.
+func (e *Environment) Run(ctx context.Context, run RunFunc) error {
+	listener, err := e.Network.Listen(ctx, "tcp", e.GetNode().ListenAddress)
+	if err != nil {
+		return fmt.Errorf("node %q: %w", e.Name, err)
+	}
+	e.Logger.Info("starting", "role", e.Role, "address", listener.Addr().String(), "version", telemetry.GetVersion())
+	runCtx, cancelRun := context.WithCancel(ctx)
+	defer cancelRun()
+	requestCtx, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
+	server := e.newServer(requestCtx)
+	serveResult := make(chan error, 1)
+	go func() {
+		defer cancelRun()
+		serveResult <- server.Serve(tls.NewListener(netutil.LimitListener(listener, maxConnections), e.newServerTLSConfig()))
+	}()
+
+	runErr := run(runCtx, e)
+
+	e.SetReady(false)
+	cancelRequests()
+	shutDownServer(context.WithoutCancel(ctx), server)
+	e.HTTPClient.CloseIdleConnections()
+	if serveErr := <-serveResult; !errors.Is(serveErr, http.ErrServerClosed) {
+		return errors.Join(runErr, serveErr)
+	}
+	return runErr
+}
+
+func (e *Environment) newServer(requestCtx context.Context) *http.Server {
+	errorLog := &serverErrorLog{env: e, limiter: rate.Sometimes{Interval: errorLogInterval}}
+	return &http.Server{
+		Handler:           http.HandlerFunc(e.routeRequest),
+		BaseContext:       func(net.Listener) context.Context { return requestCtx },
+		ReadHeaderTimeout: StallTimeout,
+		IdleTimeout:       serverIdleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          log.New(errorLog, "", 0),
+	}
+}
+
+func (e *Environment) newServerTLSConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			return e.state.Load().identity.NewServerConfig(), nil
+		},
+	}
+}
+
+func shutDownServer(ctx context.Context, server *http.Server) {
+	ctx, cancel := context.WithTimeout(ctx, shutdownTimeout)
+	defer cancel()
+	if server.Shutdown(ctx) != nil {
+		server.Close()
+	}
+}
+
+// serverErrorLog counts the messages of http.Server and logs a sample of them.
+type serverErrorLog struct {
+	env     *Environment
+	limiter rate.Sometimes
+}
+
+func (l *serverErrorLog) Write(message []byte) (int, error) {
+	l.env.metrics.connectionErrors.Inc()
+	l.limiter.Do(func() { l.env.Logger.Warn("connection failed", "error", strings.TrimSpace(string(message))) })
+	return len(message), nil
+}

@@ -1,0 +1,72 @@
+package node
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/pki"
+	"github.com/bolero-sports/spillway/internal/secrets"
+)
+
+// state is everything that a reload replaces. It is immutable.
+type state struct {
+	config            *config.Config
+	node              config.Node
+	identity          *pki.Identity
+	viewerCertificate *tls.Certificate
+	tokenKeys         secrets.Keys
+	ticketKeys        secrets.Keys
+}
+
+// loadState reads the configuration and only those secrets that the node's role needs.
+func loadState(options Options) (*state, error) {
+	deployment, err := config.Load(options.ConfigPath)
+	if err != nil {
+		return nil, err
+	}
+	entry, isConfigured := deployment.FindNode(options.Name)
+	if !isConfigured {
+		return nil, fmt.Errorf("%s has no node named %q", options.ConfigPath, options.Name)
+	}
+	if options.Role != "" && entry.Role != options.Role {
+		return nil, fmt.Errorf("node %q has role %s in %s, not %s", entry.Name, entry.Role, options.ConfigPath, options.Role)
+	}
+	loaded := &state{config: deployment, node: entry}
+	directory := secrets.Directory(deployment.SecretsDirectory)
+	var identityErr, viewerErr, ticketErr, tokenErr error
+	loaded.identity, identityErr = directory.ReadIdentity(entry.Role)
+	if entry.ViewerAddress != "" {
+		loaded.viewerCertificate, viewerErr = directory.ReadViewerCertificate()
+		loaded.ticketKeys, ticketErr = directory.ReadTicketKeys()
+	}
+	if entry.Role == pki.RoleSteering {
+		loaded.tokenKeys, tokenErr = directory.ReadTokenKeys()
+	}
+	return loaded, errors.Join(identityErr, viewerErr, ticketErr, tokenErr)
+}
+
+// checkReloadable returns an error if next changes something that a running node cannot change.
+func (s *state) checkReloadable(next *state) error {
+	changes := []struct {
+		key       string
+		isChanged bool
+	}{
+		{"role", s.node.Role != next.node.Role},
+		{"region", s.node.Region != next.node.Region},
+		{"address", s.node.Address != next.node.Address},
+		{"listen_address", s.node.ListenAddress != next.node.ListenAddress},
+		{"viewer_address", s.node.ViewerAddress != next.node.ViewerAddress},
+		{"viewer_listen_address", s.node.ViewerListenAddress != next.node.ViewerListenAddress},
+		{"data_directory", s.node.DataDirectory != next.node.DataDirectory},
+		{"origins", s.node.Role == pki.RoleOrigin && !slices.Equal(s.config.Origins, next.config.Origins)},
+	}
+	for _, change := range changes {
+		if change.isChanged {
+			return fmt.Errorf("a change of %s requires a restart of node %q", change.key, s.node.Name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,86 @@
+// Package process runs child processes that do not outlive their parent.
+package process
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"syscall"
+	"time"
+)
+
+// Process is a started child.
+type Process struct {
+	command *exec.Cmd
+	done    chan struct{}
+	waitErr error
+}
+
+// Start starts command in its own process group, so that a terminal's Ctrl-C reaches only the parent.
+// On Linux the kernel kills the child when the parent exits for any reason. The caller must not call command.Wait.
+func Start(command *exec.Cmd) (*Process, error) {
+	if command.SysProcAttr == nil {
+		command.SysProcAttr = &syscall.SysProcAttr{}
+	}
+	command.SysProcAttr.Setpgid = true
+	setParentDeathSignal(command.SysProcAttr)
+	child := &Process{command: command, done: make(chan struct{})}
+	startResult := make(chan error)
+	go func() {
+		// The parent-death signal fires when the creating thread exits, so hold that thread until the child has ended.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		err := command.Start()
+		startResult <- err
+		if err == nil {
+			child.waitErr = command.Wait()
+			close(child.done)
+		}
+	}()
+	if err := <-startResult; err != nil {
+		return nil, fmt.Errorf("start %s: %w", command.Path, err)
+	}
+	return child, nil
+}
+
+// GetID returns the process ID.
+func (p *Process) GetID() int { return p.command.Process.Pid }
+
+// Done returns a channel that is closed when the process has exited.
+func (p *Process) Done() <-chan struct{} { return p.done }
+
+// Wait waits for the process to exit, and returns the result of exec.Cmd.Wait.
+func (p *Process) Wait() error {
+	<-p.done
+	return p.waitErr
+}
+
+// Signal sends signal to the process. It is not an error if the process has exited.
+func (p *Process) Signal(signal os.Signal) error {
+	if err := p.command.Process.Signal(signal); !errors.Is(err, os.ErrProcessDone) {
+		return err
+	}
+	return nil
+}
+
+// Kill sends SIGKILL and waits for the process to exit.
+func (p *Process) Kill() {
+	_ = p.Signal(syscall.SIGKILL) // A parent may always signal its child.
+	<-p.done
+}
+
+// Stop sends SIGTERM, and SIGKILL after timeout. It returns the result of Wait.
+func (p *Process) Stop(timeout time.Duration) error {
+	// SIGCONT lets a paused process handle SIGTERM.
+	if err := errors.Join(p.Signal(syscall.SIGTERM), p.Signal(syscall.SIGCONT)); err != nil {
+		return err
+	}
+	select {
+	case <-p.done:
+	case <-time.After(timeout):
+		p.Kill()
+	}
+	return p.waitErr
+}
