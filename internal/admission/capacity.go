@@ -1,0 +1,110 @@
+package admission
+
+import "time"
+
+const (
+	// ObservationInterval is the period that one Observation covers.
+	ObservationInterval = 200 * time.Millisecond
+	// minObservedViewers keeps a few congested access links, or a few false reports, from passing for the uplink.
+	minObservedViewers = 8
+	// congestedFraction of the observed viewers must report congestion together.
+	congestedFraction = 0.6
+	// cutFactor puts the estimate below the delivered rate, so that the uplink's queue drains.
+	cutFactor = 0.95
+	// retrialFactor deepens a cut that did not end the congestion.
+	retrialFactor = 0.8
+	// deepestCut bounds one cut, whatever the viewers report.
+	deepestCut = 0.25
+	// trialLength is how many observations a cut has to take effect.
+	trialLength = 5
+	// maxTrialCount cuts without effect mean that the signal is not caused by this edge's traffic.
+	maxTrialCount = 3
+	// growthDelay is how many observations pass between a cut and renewed growth.
+	growthDelay = 15
+	// growthFactor applies per observation: 30% of capacity returns within about 12 s.
+	growthFactor = 1.006
+)
+
+// Observation sums the feedback of one interval. Each viewer counts once.
+type Observation struct {
+	ViewerCount    int
+	CongestedCount int
+	// DeliveredBytes passed the uplink: what viewers received, plus their random loss.
+	DeliveredBytes float64
+}
+
+// Add merges other into o.
+func (o *Observation) Add(other Observation) {
+	o.ViewerCount += other.ViewerCount
+	o.CongestedCount += other.CongestedCount
+	o.DeliveredBytes += other.DeliveredBytes
+}
+
+// CapacityEstimator finds an uplink that is narrower than configured. Queueing
+// delay or overflow at most viewers together starts a trial at the delivered
+// rate. If that does not end the signal, the path has changed, and the cut is undone.
+type CapacityEstimator struct {
+	configured float64
+	// fraction is the estimate relative to configured, and fractionBeforeTrial its value to restore.
+	fraction, fractionBeforeTrial float64
+	previousRate                  float64
+	congestedRun                  int
+	observationsSinceCut          int
+	trialCount                    int
+}
+
+// NewCapacityEstimator starts at the configured capacity.
+func NewCapacityEstimator(configured float64) *CapacityEstimator {
+	return &CapacityEstimator{configured: configured, fraction: 1}
+}
+
+// SetConfigured changes the configured capacity, and scales the estimate with it.
+func (e *CapacityEstimator) SetConfigured(configured float64) {
+	e.configured = configured
+}
+
+// GetCapacity returns the lower of the configured and the estimated capacity.
+func (e *CapacityEstimator) GetCapacity() float64 { return e.fraction * e.configured }
+
+// IsOnTrial reports whether the latest cut may still be undone.
+func (e *CapacityEstimator) IsOnTrial() bool {
+	return e.trialCount > 0 && e.trialCount <= maxTrialCount
+}
+
+// Update takes the observation of the last interval.
+func (e *CapacityEstimator) Update(observation Observation, interval time.Duration) {
+	rate := 8 * observation.DeliveredBytes / interval.Seconds()
+	// The higher of two intervals is the one in which the uplink was busy throughout.
+	deliveredFraction := max(rate, e.previousRate) / e.configured
+	e.previousRate = rate
+	e.observationsSinceCut++
+	isObserved := observation.ViewerCount >= minObservedViewers
+	if isObserved && float64(observation.CongestedCount) >= congestedFraction*float64(observation.ViewerCount) {
+		e.handleCongestion(deliveredFraction)
+		return
+	}
+	if isObserved {
+		e.congestedRun, e.trialCount = 0, 0
+	}
+	if e.observationsSinceCut > growthDelay {
+		e.fraction = min(1, e.fraction*growthFactor)
+	}
+}
+
+func (e *CapacityEstimator) handleCongestion(deliveredFraction float64) {
+	e.congestedRun++
+	if e.congestedRun < 2 || e.trialCount > maxTrialCount || e.trialCount > 0 && e.observationsSinceCut < trialLength {
+		return
+	}
+	e.trialCount++
+	e.observationsSinceCut = 0
+	delivered := max(min(e.fraction, deliveredFraction), e.fraction*deepestCut)
+	switch {
+	case e.trialCount == 1:
+		e.fractionBeforeTrial, e.fraction = e.fraction, cutFactor*delivered
+	case e.trialCount <= maxTrialCount:
+		e.fraction = retrialFactor * delivered
+	default:
+		e.fraction = e.fractionBeforeTrial
+	}
+}

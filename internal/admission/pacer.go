@@ -1,0 +1,59 @@
+package admission
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// pacedFraction of capacity is the long-run limit. The rest absorbs pacerCredit and one burst per sender.
+	pacedFraction = 0.98
+	// pacerCredit is how much unused time a sender may make up. It exceeds the
+	// timer granularity, and stays well below a typical uplink queue.
+	pacerCredit = 8 * time.Millisecond
+	// maxBurstDuration bounds one burst, as time at the paced rate.
+	maxBurstDuration = 10 * time.Millisecond
+)
+
+// Pacer limits all bytes that an edge sends to viewers: source, repair,
+// retransmission, control and HTTP. Times are readings of one monotonic clock.
+// It is safe for concurrent use.
+type Pacer struct {
+	nanosecondsPerByte atomic.Uint64 // bits of a float64
+	sendTime           atomic.Int64
+}
+
+// NewPacer returns a Pacer for capacity.
+func NewPacer(capacity float64) *Pacer {
+	pacer := &Pacer{}
+	pacer.SetCapacity(capacity)
+	pacer.sendTime.Store(math.MinInt64)
+	return pacer
+}
+
+// SetCapacity changes the rate for later charges.
+func (p *Pacer) SetCapacity(capacity float64) {
+	p.nanosecondsPerByte.Store(math.Float64bits(8 * float64(time.Second) / (pacedFraction * capacity)))
+}
+
+// GetSendTime returns the earliest time at which the next burst may be sent.
+func (p *Pacer) GetSendTime() time.Duration { return time.Duration(p.sendTime.Load()) }
+
+// GetMaxBurstSize returns the most bytes that one burst should have.
+func (p *Pacer) GetMaxBurstSize() int {
+	return int(float64(maxBurstDuration) / math.Float64frombits(p.nanosecondsPerByte.Load()))
+}
+
+// Charge accounts for byteCount bytes, and returns the time from which they fit
+// the rate. A caller that has checked GetSendTime sends at once; any other waits until then.
+func (p *Pacer) Charge(now time.Duration, byteCount int) time.Duration {
+	cost := int64(float64(byteCount) * math.Float64frombits(p.nanosecondsPerByte.Load()))
+	for {
+		previous := p.sendTime.Load()
+		start := max(previous, int64(now-pacerCredit))
+		if p.sendTime.CompareAndSwap(previous, start+cost) {
+			return time.Duration(start)
+		}
+	}
+}

@@ -1,0 +1,165 @@
+package congestion
+
+import (
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/wire"
+)
+
+const (
+	// MaxBurstCount is the most symbols that fit one GSO message beside an announcement.
+	MaxBurstCount = 54
+	minBurstCount = 2
+	// burstDuration is the queue that one burst may build at the bottleneck. Longer bursts cost less CPU.
+	burstDuration = 40 * time.Millisecond
+	// burstGrowth is added to the burst limit at each report without overflow.
+	burstGrowth = 0.1
+	// pacingCredit is how much timer lateness a flow may make up.
+	pacingCredit = 4 * time.Millisecond
+
+	// linkFraction of the measured link rate leaves the queue empty between bursts.
+	linkFraction = 0.97
+	// queueThreshold is the standing delay that counts as congestion. It exceeds what jitter adds to a minimum.
+	queueThreshold = 18 * time.Millisecond
+	// queueTarget is the bits that a flow keeps in a congested queue. Flows with equal
+	// targets share equally, and one beside TCP keeps queueTarget / queue delay.
+	queueTarget = 8 * 40e3
+	// convergenceTime is the time in which a flow corrects its share of the queue. It must exceed the feedback delay.
+	convergenceTime = 300 * time.Millisecond
+	// The limit grows by these factors per report: before the first congestion, and after it.
+	startupGrowth, steadyGrowth = 2, 1.06
+	// deliveryDecay is the weight that earlier delivery samples keep at each report.
+	deliveryDecay = 0.6
+
+	// initialRTT applies until the first report.
+	initialRTT = 150 * time.Millisecond
+	// initialWindow is the bytes that may be sent before the first report, and the smallest window after it.
+	initialWindow = 256 << 10
+)
+
+// Controller paces one viewer. The rate is the lower of two estimates: the link
+// rate, from the spacing of arrivals inside bursts, and a limit that follows the
+// delivery rate while a queue stands or overflows. Random loss changes neither.
+type Controller struct {
+	link      linkRateFilter
+	loss      lossFilter
+	baseDelay baseDelayFilter
+
+	limit, burstLimit float64
+	// deliveredBits and deliveryTime are decaying sums over reports with no idle period between them.
+	deliveredBits, deliveryTime float64
+	// rtt is the latest sample, with queueing. pathRTT excludes the queue that a burst builds for itself.
+	rtt, pathRTT time.Duration
+	sendTime     time.Duration
+	// activeSince is when the flow last resumed after being idle.
+	activeSince time.Duration
+	// overflowTime is when the latest overflow was answered. Reports on earlier bursts do not reflect the answer.
+	overflowTime time.Duration
+	// reorderDistance is a decaying maximum, in packets.
+	reorderDistance float32
+	packetSize      int32
+	lastPacket      uint16
+	// settledPacket is the highest packet number that is no longer in flight.
+	settledPacket uint16
+	lastTimestamp wire.Timestamp
+	previous      wire.Measurement
+
+	hasReport, hasCongested bool
+}
+
+// Prior is what an edge assumes of a link before any report.
+type Prior struct {
+	Rate float64
+	Loss float64
+}
+
+// NewController returns the Controller of a session that starts at now.
+func NewController(now time.Duration, prior Prior) Controller {
+	return Controller{
+		link:         linkRateFilter{spacing: convertSpacing(prior.Rate / linkFraction), weight: priorSpacingWeight},
+		loss:         newLossFilter(prior.Loss),
+		limit:        prior.Rate,
+		burstLimit:   MaxBurstCount,
+		rtt:          initialRTT,
+		pathRTT:      initialRTT,
+		sendTime:     now,
+		activeSince:  now,
+		overflowTime: now,
+	}
+}
+
+// GetRate returns the pacing rate in bit/s.
+func (c *Controller) GetRate() float64 { return min(linkFraction*c.link.getRate(), c.limit) }
+
+// GetLoss returns the probability of random loss.
+func (c *Controller) GetLoss() float64 { return c.loss.getLoss() }
+
+// GetRTT returns the round-trip time with the standing queue.
+func (c *Controller) GetRTT() time.Duration { return c.pathRTT }
+
+// GetSendTime returns the earliest time for the next burst.
+func (c *Controller) GetSendTime() time.Duration { return c.sendTime }
+
+// GetSendDuration returns the time that byteCount bytes take at the pacing rate.
+func (c *Controller) GetSendDuration(byteCount float64) time.Duration {
+	return time.Duration(8 * byteCount / c.GetRate() * float64(time.Second))
+}
+
+// GetBurstCount returns how many packets of packetSize bytes the next burst may have.
+func (c *Controller) GetBurstCount(packetSize int) int {
+	count := c.GetRate() / 8 * burstDuration.Seconds() / float64(packetSize)
+	return max(int(min(count, c.burstLimit)), minBurstCount)
+}
+
+// IsWindowFull reports whether so much is unreported that the viewer may have stopped receiving.
+func (c *Controller) IsWindowFull() bool {
+	window := float64(initialWindow)
+	if c.hasReport {
+		window = c.GetRate() / 8 * (c.pathRTT + 4*ReportInterval).Seconds()
+	}
+	return c.getBytesInFlight() > window
+}
+
+// GetReportTimeout returns how long after the latest burst the report on it is overdue.
+func (c *Controller) GetReportTimeout() time.Duration {
+	return c.pathRTT + c.GetSendDuration(min(c.getBytesInFlight(), MaxBurstCount*wire.MaxDatagramSize)) + ReportInterval
+}
+
+func (c *Controller) getBytesInFlight() float64 {
+	return float64(c.lastPacket-c.settledPacket) * float64(c.packetSize)
+}
+
+// PacketRecord identifies a sent packet.
+type PacketRecord struct {
+	Number   uint16
+	SendTime wire.Timestamp
+}
+
+// StartBurst accounts for count packets of packetSize bytes sent at now, and returns the record of the first.
+func (c *Controller) StartBurst(now time.Duration, count, packetSize int) PacketRecord {
+	if now > c.sendTime+reorderWindow {
+		c.activeSince = now
+	}
+	c.sendTime = max(c.sendTime, now-pacingCredit) + c.GetSendDuration(float64(count*packetSize))
+	timestamp := wire.NewTimestamp(now)
+	if timestamp == c.lastTimestamp {
+		timestamp++
+	}
+	first := PacketRecord{Number: c.lastPacket + 1, SendTime: timestamp}
+	c.lastPacket, c.lastTimestamp, c.packetSize = c.lastPacket+uint16(count), timestamp, int32(packetSize)
+	return first
+}
+
+// IsSettled reports whether packet had arrived or was lost when the viewer
+// made its latest report, which reached the edge at now.
+func (c *Controller) IsSettled(now time.Duration, packet PacketRecord) bool {
+	spacing := time.Duration(8 * float64(c.packetSize) / c.link.getRate() * float64(time.Second))
+	margin := max(reorderWindow, time.Duration(c.reorderDistance)*spacing)
+	ahead := time.Duration(int16(packet.Number-c.previous.HighestPacket)) * spacing
+	if c.hasReport && ahead <= 0 {
+		return c.previous.HoldTime-ahead >= margin
+	}
+	// The age is unsigned because the packet is never from the future.
+	age := time.Duration(wire.NewTimestamp(now)+1-packet.SendTime) * wire.TimestampUnit
+	return age >= c.rtt+ahead+margin
+}

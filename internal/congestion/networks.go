@@ -1,0 +1,122 @@
+package congestion
+
+import (
+	"math"
+	"sync"
+	"time"
+)
+
+const (
+	// maxNetworkCount bounds a NetworkTable. Further networks get defaultPrior until an idle one expires.
+	maxNetworkCount = 4096
+	// priorMemory is the number of viewer samples over which a network's prior is averaged.
+	priorMemory = 200
+	// maxIdleRotations is how many calls of Rotate a network outlives its last sample.
+	maxIdleRotations = 150
+)
+
+// defaultPrior suits a mobile link. On a faster one it costs the first segment under 100 ms.
+var defaultPrior = Prior{Rate: 8e6, Loss: 0.06}
+
+// PathSummary is one viewer's path over one segment.
+type PathSummary struct {
+	Rate, Loss           float64
+	RTT                  time.Duration
+	SentCount, LostCount int
+}
+
+// NetworkQuality is the mean path to the viewers of one client network in one period.
+type NetworkQuality struct {
+	Network     uint32
+	SampleCount int
+	RTT         time.Duration
+	Loss        float64
+}
+
+// NetworkTable learns each client network's links, so that a first segment
+// needs no slow start. The zero value is ready, and is safe for concurrent use.
+type NetworkTable struct {
+	mutex    sync.Mutex
+	networks map[uint32]*networkState
+}
+
+type networkState struct {
+	logRate, loss moments
+	idleRotations int
+	period        periodTotals
+}
+
+type periodTotals struct {
+	sampleCount, sentCount, lostCount int
+	rttSum                            time.Duration
+}
+
+// moments is a running mean and variance that forgets samples beyond priorMemory.
+type moments struct{ count, mean, variance float64 }
+
+func (m *moments) add(value float64) {
+	m.count = min(m.count+1, priorMemory)
+	deviation := value - m.mean
+	m.mean += deviation / m.count
+	m.variance += (deviation*(value-m.mean) - m.variance) / m.count
+}
+
+func (m *moments) getQuantile(standardDeviations float64) float64 {
+	return m.mean + standardDeviations*math.Sqrt(m.variance)
+}
+
+// GetPrior returns a rate that most links of network carry, and a loss that few exceed.
+func (t *NetworkTable) GetPrior(network uint32) Prior {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	const minSampleCount = 8
+	state := t.networks[network]
+	if state == nil || state.loss.count < minSampleCount {
+		return defaultPrior
+	}
+	return Prior{Rate: max(math.Exp(state.logRate.getQuantile(-0.5)), MinRate), Loss: min(state.loss.getQuantile(1), MaxLoss/2)}
+}
+
+// Record adds one viewer's summary to network.
+func (t *NetworkTable) Record(network uint32, summary PathSummary) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	state := t.networks[network]
+	if state == nil {
+		if len(t.networks) >= maxNetworkCount {
+			return
+		}
+		if t.networks == nil {
+			t.networks = map[uint32]*networkState{}
+		}
+		state = &networkState{}
+		t.networks[network] = state
+	}
+	state.logRate.add(math.Log(summary.Rate))
+	state.loss.add(summary.Loss)
+	state.idleRotations = 0
+	state.period.sampleCount++
+	state.period.rttSum += summary.RTT
+	state.period.sentCount += summary.SentCount
+	state.period.lostCount += summary.LostCount
+}
+
+// Rotate returns the quality of each network with samples since the previous call, and starts a new period.
+func (t *NetworkTable) Rotate() []NetworkQuality {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var qualities []NetworkQuality
+	for network, state := range t.networks {
+		if period := state.period; period.sentCount > 0 {
+			qualities = append(qualities, NetworkQuality{
+				Network: network, SampleCount: period.sampleCount, RTT: period.rttSum / time.Duration(period.sampleCount),
+				Loss: min(max(float64(period.lostCount)/float64(period.sentCount), 0), 1),
+			})
+		}
+		state.period = periodTotals{}
+		if state.idleRotations++; state.idleRotations > maxIdleRotations {
+			delete(t.networks, network)
+		}
+	}
+	return qualities
+}

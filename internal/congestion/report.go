@@ -1,0 +1,100 @@
+package congestion
+
+import (
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/wire"
+)
+
+// Sample is what one report showed of the path.
+type Sample struct {
+	SentCount, LostCount int
+	// DeliveredBytes passed the bottleneck: the bytes received, plus those lost at random after it.
+	DeliveredBytes float64
+	// IsCongested is set by a standing queue or an overflow.
+	IsCongested bool
+}
+
+// HandleReport updates the estimates from a measurement that arrived at now.
+// The Sample is zero if the measurement covers no new symbol or is impossible.
+func (c *Controller) HandleReport(now time.Duration, measurement *wire.Measurement) Sample {
+	sentCount := int(measurement.HighestPacket - c.previous.HighestPacket)
+	if sentCount > int(c.lastPacket-c.previous.HighestPacket) {
+		return Sample{}
+	}
+	var sample Sample
+	if measurement.HasSymbols {
+		sample = c.updateEstimates(now, measurement, sentCount)
+		c.previous, c.hasReport = *measurement, true
+		c.settledPacket = c.lastPacket - min(c.lastPacket-c.settledPacket, c.lastPacket-measurement.HighestPacket)
+	} else if sentCount == 0 {
+		c.previous.HoldTime = measurement.HoldTime
+	} else {
+		// The report that covered these symbols was lost. Its counts are cumulative, and this one repeats them.
+		repeated := *measurement
+		repeated.HasSymbols, repeated.MinDelay = true, c.previous.MinDelay
+		if !c.hasReport {
+			repeated.MinDelay = measurement.ArrivalTime - measurement.EchoTime
+		}
+		return c.HandleReport(now, &repeated)
+	}
+	if c.IsSettled(now, PacketRecord{Number: c.lastPacket, SendTime: c.lastTimestamp}) {
+		c.settledPacket = c.lastPacket
+	}
+	return sample
+}
+
+func (c *Controller) updateEstimates(now time.Duration, measurement *wire.Measurement, sentCount int) Sample {
+	echoAge := wire.NewTimestamp(now).Sub(measurement.EchoTime)
+	if rtt := echoAge - measurement.HoldTime; rtt >= 0 && measurement.HoldTime >= 0 {
+		burstDelay := (measurement.ArrivalTime - measurement.EchoTime).Sub(measurement.MinDelay)
+		c.rtt, c.pathRTT = rtt, rtt-min(max(burstDelay, 0), rtt)
+	}
+	c.reorderDistance = max(float32(measurement.ReorderDistance), 0.95*c.reorderDistance)
+	c.link.update(measurement)
+
+	// Reordered symbols of the previous interval can raise the count above sentCount, but not without limit.
+	receivedCount := min(int(measurement.ReceivedCount-c.previous.ReceivedCount), sentCount+MaxBurstCount)
+	tailDeficit := int(int16(measurement.TailDeficit - c.previous.TailDeficit))
+	hasOverflowed := c.loss.update(sentCount, sentCount-receivedCount, tailDeficit)
+	deliveredBytes := float64(receivedCount) * float64(c.packetSize) / (1 - c.GetLoss())
+
+	previousEchoTime := now - wire.NewTimestamp(now).Sub(c.previous.EchoTime)
+	if interval := measurement.ArrivalTime.Sub(c.previous.ArrivalTime); c.hasReport && interval > 0 &&
+		previousEchoTime >= c.activeSince-wire.TimestampUnit && previousEchoTime <= now {
+		c.deliveredBits = c.deliveredBits*deliveryDecay + 8*deliveredBytes
+		c.deliveryTime = c.deliveryTime*deliveryDecay + interval.Seconds()
+	} else {
+		c.deliveredBits, c.deliveryTime = 0, 0
+	}
+
+	queueDelay := c.baseDelay.update(now, measurement.MinDelay)
+	c.updateLimit(now, now-echoAge, queueDelay, hasOverflowed)
+	return Sample{
+		SentCount: sentCount, LostCount: sentCount - receivedCount, DeliveredBytes: deliveredBytes,
+		IsCongested: hasOverflowed || queueDelay > queueThreshold,
+	}
+}
+
+// updateLimit applies one report, whose newest symbol was sent at echoTime.
+func (c *Controller) updateLimit(now, echoTime, queueDelay time.Duration, hasOverflowed bool) {
+	delivered := c.GetRate()
+	if c.deliveryTime >= ReportInterval.Seconds()/2 {
+		delivered = min(delivered*steadyGrowth, c.deliveredBits/c.deliveryTime)
+	}
+	switch {
+	case echoTime < c.overflowTime-wire.TimestampUnit:
+	case hasOverflowed:
+		c.burstLimit = max(0.6*float64(c.GetBurstCount(int(c.packetSize))), minBurstCount)
+		c.limit, c.overflowTime, c.hasCongested = max(min(delivered, 0.9*c.GetRate()), c.GetRate()/2), now, true
+	case queueDelay > queueThreshold:
+		correction := (queueTarget - delivered*queueDelay.Seconds()) / convergenceTime.Seconds()
+		c.limit, c.hasCongested = delivered+min(max(correction, -0.4*delivered), 0.1*delivered), true
+	case c.hasCongested:
+		c.limit *= steadyGrowth
+		c.burstLimit = min(c.burstLimit+burstGrowth, MaxBurstCount)
+	default:
+		c.limit *= startupGrowth
+	}
+	c.limit = max(min(c.limit, 1.5*c.link.getRate()), MinRate)
+}
