@@ -210,3 +210,14 @@ func (s *Sender) sendWithoutGSO(firstIndex int) {
 	}
 	s.fallback.Flush()
 }
+
+// Send sends one datagram at once, for callers that have too few for a Sender. A failure is counted in Stats.SendDrops.
+func (s *Socket) Send(destination netip.AddrPort, datagram []byte) {
+	var name socketAddress
+	nameLength := name.encode(destination, s.localAddress.Addr().Is6())
+	vector := makeVector(datagram)
+	headers := [1]messageHeader{{Msghdr: unix.Msghdr{Name: &name[0], Namelen: nameLength, Iov: &vector, Iovlen: 1}}}
+	if _, errno := s.transferMessages(unix.SYS_SENDMMSG, headers[:]); errno != 0 {
+		s.sendDrops.Add(1)
+	}
+}
