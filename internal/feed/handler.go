@@ -103,7 +103,7 @@ func (h *handler) serveTimeline(writer http.ResponseWriter, request *http.Reques
 
 func (h *handler) serveEntries(writer http.ResponseWriter, request *http.Request) {
 	query := queryParser{values: request.URL.Query()}
-	channel, from, count := query.parseChannel(), query.parseInteger("from", maxSequence), query.parseInteger("count", MaxListCount)
+	channel, from, count := query.parseChannel(), query.parseInteger("from", MaxSequence), query.parseInteger("count", MaxListCount)
 	answerLookup(writer, query.err, func() ([]*media.Entry, error) {
 		return h.source.ListEntries(request.Context(), channel, from, int(count))
 	})

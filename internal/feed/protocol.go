@@ -77,7 +77,7 @@ func parseSegmentRequest(request *http.Request) (SegmentRequest, error) {
 	query := queryParser{values: request.URL.Query()}
 	parsed := SegmentRequest{
 		Channel:  query.parseChannel(),
-		Sequence: query.parseInteger("sequence", maxSequence),
+		Sequence: query.parseInteger("sequence", MaxSequence),
 		Length:   int(query.parseInteger("length", media.MaxSegmentLength)),
 	}
 	if query.values.Get("priority") != Live.String() {
@@ -86,8 +86,8 @@ func parseSegmentRequest(request *http.Request) (SegmentRequest, error) {
 	return parsed, errors.Join(query.err, parsed.Digest.UnmarshalText([]byte(request.PathValue("digest"))))
 }
 
-// maxSequence leaves room to add a count to a sequence number without overflow.
-const maxSequence = 1 << 63
+// MaxSequence bounds the sequence numbers in requests. It leaves room to add a count to a sequence number without overflow.
+const MaxSequence = 1 << 63
 
 // queryParser reads query parameters and collects their errors in err.
 type queryParser struct {

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"container/list"
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -27,6 +28,8 @@ const (
 type Record struct {
 	Entry     *media.Entry
 	SavedTime time.Time
+	// ArrivalTime is when the entry entered the local Window, which sets it.
+	ArrivalTime time.Time
 	// position is the Window position from which this revision is known.
 	position uint64
 }
@@ -94,23 +97,24 @@ func (w *Window) Apply(update Update) []*media.Entry {
 	isNewTimeline := update.TimelineID != w.status.TimelineID
 	if isNewTimeline {
 		w.status = Status{TimelineID: update.TimelineID}
-		clear(w.channels)
-		w.recency.Init()
+		for len(w.channels) > 0 {
+			w.removeOldestChannel()
+		}
 	}
 	w.status.Position = max(w.status.Position, update.Position)
 	var added []*media.Entry
 	for _, record := range update.Records {
-		record.position = w.status.Position
+		record.position, record.ArrivalTime = w.status.Position, time.Now()
 		if channel := w.getOrAddChannel(record.Entry.Channel); channel.insertRecord(record) {
 			w.recency.MoveToFront(channel.element)
 			added = append(added, record.Entry)
 		}
 	}
-	wasStale := w.status.IsStale(update.ConfirmedTime)
+	endsStaleness := !update.ConfirmedTime.IsZero() && w.status.IsStale(update.ConfirmedTime)
 	if update.ConfirmedTime.After(w.status.ConfirmedTime) {
 		w.status.ConfirmedTime = update.ConfirmedTime
 	}
-	if len(added) > 0 || isNewTimeline || wasStale {
+	if len(added) > 0 || isNewTimeline || endsStaleness {
 		close(w.changed)
 		w.changed = make(chan struct{})
 	}
@@ -121,13 +125,19 @@ func (w *Window) getOrAddChannel(name string) *channelWindow {
 	channel := w.channels[name]
 	if channel == nil {
 		if len(w.channels) == MaxChannelCount {
-			delete(w.channels, w.recency.Remove(w.recency.Back()).(*channelWindow).name)
+			w.removeOldestChannel()
 		}
-		channel = &channelWindow{name: name}
+		channel = &channelWindow{name: name, changed: make(chan struct{})}
 		channel.element = w.recency.PushFront(channel)
 		w.channels[name] = channel
 	}
 	return channel
+}
+
+func (w *Window) removeOldestChannel() {
+	channel := w.recency.Remove(w.recency.Back()).(*channelWindow)
+	delete(w.channels, channel.name)
+	close(channel.changed)
 }
 
 // GetStatus returns the current Status.
@@ -143,6 +153,31 @@ func (w *Window) WatchChanges() <-chan struct{} {
 	w.mutex.RLock()
 	defer w.mutex.RUnlock()
 	return w.changed
+}
+
+// WatchChannel is like WatchChanges, but ignores other channels once channel is known.
+func (w *Window) WatchChannel(channel string) <-chan struct{} {
+	w.mutex.RLock()
+	defer w.mutex.RUnlock()
+	if window := w.channels[channel]; window != nil {
+		return window.changed
+	}
+	return w.changed
+}
+
+// WaitUntilConfirmed waits for the Window's first confirmation, and reports false if ctx is done before.
+func (w *Window) WaitUntilConfirmed(ctx context.Context) bool {
+	for {
+		changed := w.WatchChanges()
+		if !w.GetStatus().ConfirmedTime.IsZero() {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
 }
 
 // ListChannels returns the channel names in no particular order.
@@ -167,17 +202,16 @@ func (w *Window) ListRecent(channel string) []*media.Entry {
 	return nil
 }
 
-// GetSavedTime returns the local monotonic time at which the origin saved entry.
-// For an entry that has left the Window it returns the origin's wall clock.
-func (w *Window) GetSavedTime(entry *media.Entry) time.Time {
+// FindRecord returns the record of channel at sequence, if the Window holds it.
+func (w *Window) FindRecord(channel string, sequence uint64) (Record, bool) {
 	w.mutex.RLock()
 	defer w.mutex.RUnlock()
-	if window := w.channels[entry.Channel]; window != nil {
-		if index, ok := window.findIndex(entry.Sequence); ok {
-			return window.records[index].SavedTime
+	if window := w.channels[channel]; window != nil {
+		if index, ok := window.findIndex(sequence); ok {
+			return window.records[index], true
 		}
 	}
-	return entry.SavedAt
+	return Record{}, false
 }
 
 // GetUpdate returns what a Window that has the status known lacks.
@@ -206,6 +240,7 @@ func (w *Window) GetUpdate(known Status) Update {
 type channelWindow struct {
 	name    string
 	element *list.Element
+	changed chan struct{}
 	records []Record
 	// entries mirrors records. It is replaced, never modified, because readers keep it.
 	entries []*media.Entry
@@ -226,7 +261,7 @@ func (c *channelWindow) insertRecord(record Record) bool {
 	sequence := record.Entry.Sequence
 	switch index, ok := c.findIndex(sequence); {
 	case ok && record.Entry.Revision > c.entries[index].Revision:
-		record.SavedTime = c.records[index].SavedTime
+		record.SavedTime, record.ArrivalTime = c.records[index].SavedTime, c.records[index].ArrivalTime
 		c.records[index] = record
 	case ok || len(c.entries) > 0 && sequence < c.entries[0].Sequence:
 		return false
@@ -241,5 +276,7 @@ func (c *channelWindow) insertRecord(record Record) bool {
 		c.entries[index] = c.records[index].Entry
 	}
 	c.position = record.position
+	close(c.changed)
+	c.changed = make(chan struct{})
 	return true
 }

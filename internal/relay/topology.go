@@ -1,0 +1,75 @@
+package relay
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/node"
+)
+
+// fallbackShieldCount bounds the connections that an edge opens while the whole
+// origin is down, when it searches all its upstreams for a current one.
+const fallbackShieldCount = 3
+
+// NewForEdge returns a Relay over the shields of env's region, and a few of
+// other regions as a fallback. It follows reloads of the configuration.
+func NewForEdge(env *node.Environment) (*Relay, error) {
+	listUpstreams := func(deployment *config.Config) []Upstream { return listShields(deployment, env.Region, env.Name) }
+	if len(listUpstreams(env.GetConfig())) == 0 {
+		return nil, fmt.Errorf("edge %q needs a shield, but no region has one", env.Name)
+	}
+	return newForNode(env, Options{Cache: env.GetConfig().Edge.Cache}, listUpstreams), nil
+}
+
+// NewForShield returns a Relay over the origin replicas. It follows reloads of the configuration.
+func NewForShield(env *node.Environment) *Relay {
+	listUpstreams := func(deployment *config.Config) []Upstream { return listReplicas(deployment, env.Region) }
+	return newForNode(env, Options{Cache: env.GetConfig().Shield.Cache, StreamFromAll: true}, listUpstreams)
+}
+
+func newForNode(env *node.Environment, options Options, listUpstreams func(*config.Config) []Upstream) *Relay {
+	options.Name, options.HTTPClient, options.Logger, options.Metrics = env.Name, env.HTTPClient, env.Logger, env.Metrics
+	options.Upstreams = listUpstreams(env.GetConfig())
+	relay := New(options)
+	env.OnReload(func(deployment *config.Config) { relay.SetUpstreams(listUpstreams(deployment)) })
+	return relay
+}
+
+func newUpstream(name, address string, tier Tier) Upstream {
+	return Upstream{Name: name, URL: "https://" + address, Tier: tier}
+}
+
+func listReplicas(deployment *config.Config, regionName string) []Upstream {
+	var upstreams []Upstream
+	for _, replica := range deployment.Origins {
+		tier := TierFar
+		if replica.Region == regionName {
+			tier = TierNear
+		}
+		upstreams = append(upstreams, newUpstream(replica.Name, replica.Address, tier))
+	}
+	return upstreams
+}
+
+// listShields returns the shields of regionName in configuration order, then one
+// shield of each of the next regions. edgeName selects that shield, so that a
+// region that fails over spreads its edges.
+func listShields(deployment *config.Config, regionName, edgeName string) []Upstream {
+	regions := deployment.Regions
+	homeIndex := slices.IndexFunc(regions, func(region config.Region) bool { return region.Name == regionName })
+	var upstreams []Upstream
+	for _, shield := range regions[homeIndex].Shields {
+		upstreams = append(upstreams, newUpstream(shield.Name, shield.Address, TierNear))
+	}
+	maxCount := len(upstreams) + fallbackShieldCount
+	for offset := 1; offset < len(regions) && len(upstreams) < maxCount; offset++ {
+		if shields := regions[(homeIndex+offset)%len(regions)].Shields; len(shields) > 0 {
+			shield := shields[xxhash.Sum64String(edgeName)%uint64(len(shields))]
+			upstreams = append(upstreams, newUpstream(shield.Name, shield.Address, TierFallback))
+		}
+	}
+	return upstreams
+}

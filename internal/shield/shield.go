@@ -1,0 +1,46 @@
+// Package shield is the node between the origin and a region's edges. It turns
+// their requests for a segment into one origin fetch, and fans out the timeline.
+package shield
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/feed"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/pki"
+	"github.com/bolero-sports/spillway/internal/relay"
+)
+
+// Status is a shield's part of /v1/status.
+type Status = relay.Report
+
+// Run serves the feed protocol to edges and steering nodes until ctx is cancelled.
+// There is nothing to drain: edges repeat an interrupted request at another shield.
+func Run(ctx context.Context, env *node.Environment) error {
+	source := relay.NewForShield(env)
+	source.Subscribe(func(entry *media.Entry) {
+		if shouldPrefetch(env, entry, time.Since(source.GetSavedTime(entry))) {
+			source.PrefetchSegment(entry, 0)
+		}
+	})
+	env.Handle(feed.PathPrefix, feed.NewHandler(source, env.Metrics), pki.RoleEdge, pki.RoleSteering)
+	env.SetStatusSource(func() any { return source.GetReport() })
+	var group sync.WaitGroup
+	group.Go(func() { source.Run(ctx) })
+	// A shield that loses the origin stays ready, since it still serves its cache.
+	// Edges use the feed's own health check, which is stricter.
+	env.SetReady(source.GetWindow().WaitUntilConfirmed(ctx))
+	group.Wait()
+	return nil
+}
+
+// shouldPrefetch reports whether edges would ask this shield for the lowest
+// rendition of entry, and a joining viewer could still start with it.
+func shouldPrefetch(env *node.Environment, entry *media.Entry, age time.Duration) bool {
+	shields := env.GetRegion().Shields
+	return env.GetConfig().Shield.PrefetchLowestRendition && age < entry.TargetDuration &&
+		shields[relay.ComputeSegmentKey(entry.Channel, 0)%uint64(len(shields))].Name == env.Name
+}
