@@ -39,7 +39,8 @@ func TestLayoutCoversSegmentWithinLimits(t *testing.T) {
 		if size > MaxSymbolSize || size%symbolAlignment != 0 || sourceCount != layout.GetSegmentSourceCount() {
 			t.Fatalf("invalid layout %+v", layout)
 		}
-		if sourceCount*size < length || sourceCount*(size-symbolAlignment) >= length || (sourceCount-1)*MaxSymbolSize >= length {
+		if sourceCount*size < length || size > minSymbolSize && sourceCount*(size-symbolAlignment) >= length ||
+			(sourceCount-1)*MaxSymbolSize >= length {
 			t.Fatalf("%d symbols of %d bytes are not the tightest cover of %d bytes", sourceCount, size, length)
 		}
 	})

@@ -12,6 +12,9 @@ const (
 	// MaxSourceCount it uses all 256 elements of GF(2^8) as indexes.
 	RepairCount = 128
 
+	// minSymbolSize keeps a symbol datagram longer than an announcement, which the
+	// edge appends to a burst as its last and shorter UDP GSO segment.
+	minSymbolSize = 256
 	// symbolAlignment is the step of the library's vector kernels.
 	symbolAlignment = 64
 )
@@ -35,7 +38,7 @@ func NewLayout(segmentLength int) Layout {
 	blockCount := divideRoundingUp(sourceCount, MaxSourceCount)
 	return Layout{
 		segmentLength:    int32(segmentLength),
-		symbolSize:       int32(divideRoundingUp(segmentLength, sourceCount*symbolAlignment) * symbolAlignment),
+		symbolSize:       int32(max(minSymbolSize, divideRoundingUp(segmentLength, sourceCount*symbolAlignment)*symbolAlignment)),
 		blockCount:       int32(blockCount),
 		smallSourceCount: int32(sourceCount / blockCount),
 		largeBlockCount:  int32(sourceCount % blockCount),

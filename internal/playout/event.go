@@ -1,6 +1,7 @@
 package playout
 
 import (
+	"errors"
 	"net/netip"
 	"time"
 
@@ -24,11 +25,13 @@ const (
 	EventRenditionChange
 	// EventRetryAfter reports a refusal. The viewer retries by itself within Duration.
 	EventRetryAfter
-	// EventStreamLate reports that the edge does not have segment Sequence although it is due.
+	// EventStreamLate reports that segment Sequence is overdue although the edge
+	// answers. Err is ErrSourceLate or ErrTransferSlow.
 	EventStreamLate
 	// EventAttached reports that Edge admitted the viewer, at the join or after a move.
 	EventAttached
-	// EventUnreachable reports that no server has answered for Duration. The viewer keeps trying.
+	// EventUnreachable reports that UDP delivers no media. Err is ErrNoAnswer,
+	// ErrSymbolsDropped or ErrCorrupt. The viewer keeps trying.
 	EventUnreachable
 	// EventFailed reports Err. It is the last event: the viewer has stopped.
 	EventFailed
@@ -49,6 +52,16 @@ const (
 	SkipRequested
 )
 
+// Causes in Event.Err. An EventFailed has ErrOutsideWindow or a token error of package auth.
+var (
+	ErrSourceLate     = errors.New("the segment has not reached the edge")
+	ErrTransferSlow   = errors.New("the segment's transfer is too slow")
+	ErrNoAnswer       = errors.New("no edge answers over UDP")
+	ErrSymbolsDropped = errors.New("the network passes small UDP datagrams but drops large ones")
+	ErrCorrupt        = errors.New("consecutive segments failed their digest")
+	ErrOutsideWindow  = errors.New("the requested start is outside the replay window")
+)
+
 // Event is one observation of a viewer. Times are on the host's clock.
 type Event struct {
 	Kind EventKind
@@ -59,8 +72,7 @@ type Event struct {
 	Sequence     uint64
 	LastSequence uint64
 	SkipReason   SkipReason
-	// Duration is the media duration of a segment, skip or jump, or the delay of
-	// EventRetryAfter and EventUnreachable.
+	// Duration is the media duration of a segment, skip or jump, or the delay of EventRetryAfter.
 	Duration time.Duration
 
 	// Bitrate is the nominal rate of the segment's rendition, in bit/s.
@@ -73,7 +85,8 @@ type Event struct {
 	// Digest is the hash that the viewer computed over Data.
 	Digest media.Digest
 	// PlayAt is when the playhead is at StartOffset within the segment. It is never
-	// before Time, and the segment ends at PlayAt + Duration - StartOffset.
+	// before Time, and the segment ends at PlayAt + Duration - StartOffset. Both are also
+	// set for a SkipGap, through which the playhead moves at normal speed.
 	PlayAt      time.Duration
 	StartOffset time.Duration
 	// Stall is how long the playhead was frozen before PlayAt, waiting for this segment.

@@ -1,36 +1,236 @@
 package playout
 
 import (
+	"errors"
+	"fmt"
 	"math"
+	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/auth"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/wire"
 )
 
 // NoDeadline is the result of GetDeadline when no timer is pending.
 const NoDeadline time.Duration = math.MaxInt64
 
-// Viewer plays one channel. It is not safe for concurrent use.
+// Viewer plays one channel over UDP. It is not safe for concurrent use.
 type Viewer struct {
-	host   Host
-	config Config
+	host Host
+	// active is the session that delivers segments. While the viewer looks for its
+	// first or next edge, it also has either a join or a pending connection.
+	active  *connection
+	pending *connection
+	join    *joinExchange
+	search  search
+
+	player Player
+	ready  readySegment
+
+	// roundTrip is the shortest join exchange so far, an upper bound on the round-trip time.
+	roundTrip time.Duration
+	// homeRegion indexes Config.Steering; it is -1 until a region is chosen by round-trip time.
+	homeRegion int
+	random     rand.PCG
+	config     Config
+	credential *auth.Credential
+	isRunning  bool
 }
 
 // NewViewer validates config and returns a viewer that is idle until Start.
 func NewViewer(config Config, host Host) (*Viewer, error) {
-	return &Viewer{host: host, config: config}, nil
+	credential, err := auth.ParseCredential(config.Token)
+	if err = errors.Join(err, config.validate()); err != nil {
+		return nil, err
+	}
+	viewer := &Viewer{host: host, config: config, credential: credential, roundTrip: maxRoundTrip}
+	if config.ChooseRegionByRTT {
+		viewer.homeRegion = -1
+	}
+	viewer.endSearch()
+	return viewer, nil
+}
+
+func (c *Config) validate() error {
+	switch {
+	case len(c.Steering) == 0 || slices.ContainsFunc(c.Steering, func(nodes []netip.AddrPort) bool { return len(nodes) == 0 }):
+		return errors.New("steering must list at least one region, and each region at least one address")
+	case c.ReplayOffset < 0:
+		return fmt.Errorf("replay offset must not be negative, got %s", c.ReplayOffset)
+	case c.MaxBitrate < 0:
+		return fmt.Errorf("maximum bitrate must not be negative, got %d", c.MaxBitrate)
+	case max(len(c.RegionHint), len(c.NetworkHint)) > wire.MaxHintLength:
+		return fmt.Errorf("region hint %q and network hint %q must each have at most %d bytes", c.RegionHint, c.NetworkHint, wire.MaxHintLength)
+	}
+	return media.ValidateChannelName(c.Channel)
 }
 
 // Start sends the first join request.
-func (v *Viewer) Start(now time.Duration) {}
+func (v *Viewer) Start(now time.Duration) {
+	v.Resume(now, NewPlayer(now, v.config.ReplayOffset > 0, v.host))
+}
 
-// HandleDatagram processes a received datagram, which it may modify but does not retain.
-func (v *Viewer) HandleDatagram(now time.Duration, from netip.AddrPort, datagram []byte) {}
-
-// HandleTimeout runs the timers that are due. An early call is harmless.
-func (v *Viewer) HandleTimeout(now time.Duration) {}
-
-// GetDeadline returns when HandleTimeout is next due.
-func (v *Viewer) GetDeadline() time.Duration { return NoDeadline }
+// Resume starts like Start, but continues the playback of player, which another transport has fed.
+func (v *Viewer) Resume(now time.Duration, player Player) {
+	v.player, v.isRunning = player, true
+	v.player.handler = (*eventForwarder)(v)
+	v.startJoin(now)
+}
 
 // Stop tells the edge that the viewer leaves, and releases all buffers and session IDs.
-func (v *Viewer) Stop(now time.Duration) {}
+func (v *Viewer) Stop(now time.Duration) {
+	v.closeActive(now)
+	v.endSearch()
+	v.releaseData(v.ready.data)
+	v.ready, v.isRunning = readySegment{}, false
+}
+
+// GetPlayer returns the playback state, which stays valid after Stop.
+func (v *Viewer) GetPlayer() *Player { return &v.player }
+
+// ReturnToLive ends a replay. It jumps at once, and then opens a new session,
+// because edges shed replay sessions first.
+func (v *Viewer) ReturnToLive(now time.Duration) {
+	if !v.isRunning || !v.player.IsReplay() {
+		return
+	}
+	if !v.player.isStarted {
+		v.Stop(now)
+		v.Resume(now, NewPlayer(now, false, v.host))
+		return
+	}
+	v.player.ReturnToLive(now)
+	v.followPlayhead(now)
+	if v.active != nil {
+		v.sendFeedback(now, feedbackOptions{})
+	}
+	v.endSearch()
+	v.startJoin(now)
+}
+
+// HandleDatagram processes a received datagram, which it may modify but does not
+// retain. from must not be an IPv4-mapped IPv6 address.
+func (v *Viewer) HandleDatagram(now time.Duration, from netip.AddrPort, datagram []byte) {
+	header, err := wire.ParseHeader(datagram)
+	if err != nil {
+		return
+	}
+	c := v.active
+	if c == nil || c.id != header.Session {
+		c = v.pending
+	}
+	switch {
+	case c == nil || c.id != header.Session || c.isHeld:
+		if v.join != nil && v.join.id == header.Session && header.Type == wire.TypeJoinReply {
+			v.handleJoinReply(now, from, datagram)
+		}
+	case header.Type != wire.TypeSymbol:
+		v.handleControl(now, c, from, header.Type, datagram)
+	case from == c.edge.Address:
+		v.handleSymbol(now, c, datagram)
+	case c.accepts(from):
+		if candidate := c.ticket.findCandidate(from); candidate >= 0 {
+			v.selectCandidate(now, candidate)
+			v.handleSymbol(now, c, datagram)
+		}
+	}
+}
+
+// GetDeadline returns when HandleTimeout is next due. The result may be in the past.
+func (v *Viewer) GetDeadline() time.Duration {
+	deadline := min(v.search.retryTime, v.search.unreachableTime)
+	if v.join != nil {
+		deadline = min(deadline, v.join.timer.dueTime)
+	}
+	if v.pending != nil {
+		deadline = min(deadline, v.pending.getAttachDeadline())
+	}
+	if v.active != nil {
+		deadline = min(deadline, v.active.getFeedbackTime(), v.getProbeTime())
+	}
+	if v.hasAnsweringEdge() {
+		deadline = min(deadline, v.getPollTime(), v.player.GetNoticeTime())
+		// Symbols bring a report timer within 60 ms, so the division in GetJumpTime stays off their path.
+		if _, isReportDue := v.active.meter.GetReportTime(); !isReportDue {
+			deadline = min(deadline, max(v.player.GetJumpTime(), v.active.jumpHoldTime))
+		}
+	} else if v.search.retryTime != NoDeadline {
+		deadline = min(deadline, v.player.GetNoticeTime())
+	}
+	return deadline
+}
+
+// HandleTimeout runs the timers that are due. An early call is harmless.
+func (v *Viewer) HandleTimeout(now time.Duration) {
+	if v.active != nil {
+		v.runSessionTimers(now)
+	}
+	switch {
+	case now >= v.search.retryTime:
+		v.startJoin(now)
+	case v.search.retryTime != NoDeadline:
+		if now >= v.player.GetNoticeTime() {
+			v.reportRefusal(now)
+		}
+	case v.pending != nil:
+		v.continueAttach(now)
+	case v.join != nil && now >= v.join.timer.dueTime:
+		if v.join.timer.attempt <= otherRegionAttempt+1 || v.active == nil || !v.active.hasFailed() || !v.reuseTicket(now) {
+			v.sendJoin(now)
+		}
+	}
+	if now >= v.search.unreachableTime {
+		v.search.unreachableTime = now + noticeInterval
+		v.emit(now, Event{Kind: EventUnreachable, Err: ErrNoAnswer})
+	}
+}
+
+func (v *Viewer) runSessionTimers(now time.Duration) {
+	if now >= v.getProbeTime() {
+		v.probeSilentEdge(now)
+		return
+	}
+	hasJumped := v.enforceLagLimit(now)
+	isPollDue := v.hasAnsweringEdge() && now >= v.getPollTime()
+	if hasJumped || isPollDue || now >= v.active.getFeedbackTime() {
+		v.sendFeedback(now, feedbackOptions{isProbe: isPollDue})
+	}
+	if v.hasAnsweringEdge() {
+		v.player.HandleNoticeTimeout(now)
+		v.checkMove(now)
+	}
+}
+
+// enforceLagLimit reports whether the playhead jumped. A viewer whose edge is
+// silent does not jump, because it must resume at its next segment.
+func (v *Viewer) enforceLagLimit(now time.Duration) bool {
+	if !v.hasAnsweringEdge() || now < v.active.jumpHoldTime || !v.player.EnforceLagLimit(now) {
+		return false
+	}
+	v.followPlayhead(now)
+	return true
+}
+
+func (v *Viewer) fail(now time.Duration, err error) {
+	v.Stop(now)
+	v.emit(now, Event{Kind: EventFailed, Err: err})
+}
+
+// emit sends an event about the transport.
+func (v *Viewer) emit(now time.Duration, event Event) {
+	event.Time = now
+	(*eventForwarder)(v).HandleEvent(event)
+}
+
+// eventForwarder adds the viewer's edge to each event.
+type eventForwarder Viewer
+
+func (f *eventForwarder) HandleEvent(event Event) {
+	if f.active != nil {
+		event.Edge = f.active.edge.Address
+	}
+	f.host.HandleEvent(event)
+}

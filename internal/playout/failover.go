@@ -1,0 +1,127 @@
+package playout
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/wire"
+)
+
+// See journal/failover-detection.md for these values.
+const (
+	// silenceTimeout is how long an edge may be overdue before it is probed.
+	silenceTimeout = 250 * time.Millisecond
+	// maxSilence bounds the wait for an edge that announced a long pause, so that
+	// its death is noticed in time to resume within 5 s.
+	maxSilence = 2750 * time.Millisecond
+	// probeInterval is stretched by an eighth of the round trip.
+	probeInterval = 60 * time.Millisecond
+	// A ticket is requested with probe number ticketProbeCount, and used when the
+	// edge has left the probes before number failedProbeCount unanswered.
+	ticketProbeCount = 5
+	failedProbeCount = 10
+	// failedProbeInterval separates the probes of a failed edge, until another one admits the viewer.
+	failedProbeInterval = 500 * time.Millisecond
+	// pollInterval separates requests for the live point while the lag limit may be near.
+	pollInterval = 250 * time.Millisecond
+	// unreachableTimeout is how long a search may go without an edge or a refusal before it is reported.
+	unreachableTimeout = time.Second
+)
+
+func (c *connection) hasFailed() bool { return c.probeCount >= failedProbeCount }
+
+func (v *Viewer) hasAnsweringEdge() bool { return v.active != nil && v.active.probeCount == 0 }
+
+// markHeard records a datagram from the active edge, and cancels a failover that its silence began.
+func (v *Viewer) markHeard(now time.Duration) {
+	active := v.active
+	active.lastHeard = now
+	if active.probeCount == 0 {
+		return
+	}
+	if active.probeCount >= ticketProbeCount {
+		active.jumpHoldTime = now + v.player.live.targetDuration
+		v.endSearch()
+	}
+	active.probeCount = 0
+}
+
+// getProbeTime returns when the active edge is next probed if it stays silent.
+func (v *Viewer) getProbeTime() time.Duration {
+	active := v.active
+	switch {
+	case active.hasFailed():
+		return active.lastProbe + failedProbeInterval
+	case active.probeCount > 0:
+		return active.lastProbe + probeInterval + v.roundTrip/8
+	case active.hasUnfinishedTransfer():
+		return active.lastHeard + silenceTimeout
+	default:
+		return min(max(active.nextSendTime, active.lastHeard)+silenceTimeout, active.lastHeard+maxSilence)
+	}
+}
+
+// getPollTime returns when an answering edge is next asked for the live point.
+func (v *Viewer) getPollTime() time.Duration {
+	earliest := max(v.active.statusTime, v.active.lastProbe) + pollInterval
+	return max(earliest, v.player.getPollStart(earliest))
+}
+
+// probeSilentEdge counts probes instead of time, so that a viewer whose own
+// process was suspended does not blame its edge.
+func (v *Viewer) probeSilentEdge(now time.Duration) {
+	v.sendFeedback(now, feedbackOptions{isProbe: true})
+	v.active.probeCount++
+	switch v.active.probeCount {
+	case ticketProbeCount:
+		if v.join == nil && v.pending == nil {
+			v.startJoin(now)
+		}
+	case failedProbeCount:
+		v.searchNow(now)
+	}
+}
+
+// searchNow proceeds to another edge without waiting for the active one.
+func (v *Viewer) searchNow(now time.Duration) {
+	switch {
+	case v.pending != nil:
+		v.pending.isHeld = false
+		v.continueAttach(now)
+	case v.join != nil:
+	case v.search.retryTime > now && v.search.retryTime != NoDeadline:
+		v.reportRefusal(now)
+		return
+	default:
+		v.startJoin(now)
+	}
+	if v.join != nil || v.pending != nil {
+		v.search.unreachableTime = now + unreachableTimeout
+	}
+}
+
+// checkMove starts the move that the edge asked for. It prefers the pause between
+// two transfers, because the new edge cannot continue one.
+func (v *Viewer) checkMove(now time.Duration) {
+	if active := v.active; active.isMoveRequested && !v.isSearching() && (now >= active.moveTime || !active.hasUnfinishedTransfer()) {
+		v.startJoin(now)
+	}
+}
+
+// reuseTicket turns to the other candidates of the failed edge's ticket, for when
+// no steering node answers. It reports whether there are any.
+func (v *Viewer) reuseTicket(now time.Duration) bool {
+	failed := v.active
+	spare := failed.ticket
+	spare.candidates = slices.DeleteFunc(slices.Clone(spare.candidates), func(c wire.Candidate) bool { return c.ID == failed.edge.ID })
+	if len(spare.candidates) == 0 {
+		return false
+	}
+	for index := range failed.transfers {
+		failed.transfers[index].finish(v.host, wire.TransferNone)
+	}
+	v.endJoin()
+	v.active, v.pending = nil, newConnection(failed.id, spare)
+	v.continueAttach(now)
+	return true
+}

@@ -1,0 +1,86 @@
+package playout
+
+import (
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/wire"
+)
+
+// livePoint is the viewer's estimate of where the channel's timeline ends.
+type livePoint struct {
+	newestSequence uint64
+	newestEnd      time.Duration
+	// savedAt is when the newest segment was saved, on the local clock.
+	savedAt        time.Duration
+	targetDuration time.Duration
+	// previousOffset is getOffset as it was for the previous newest segment.
+	previousOffset time.Duration
+	// irregularUntil ends the period after a late or early save in which more
+	// segments may be saved at once, as when a publisher catches up.
+	irregularUntil time.Duration
+	// isOverdue says that the next segment was due but not saved at the last status.
+	isOverdue bool
+}
+
+// observe records a status that left the edge at sentAt.
+func (l *livePoint) observe(sentAt time.Duration, status *wire.Status) {
+	if status.TargetDuration <= 0 || status.NewestSequence < max(1, l.newestSequence) {
+		return
+	}
+	savedAt := sentAt - status.NewestAge
+	offset := savedAt - status.NewestEnd
+	switch {
+	case !l.isKnown():
+		l.previousOffset, l.irregularUntil = offset, sentAt
+	case status.NewestSequence == l.newestSequence:
+		savedAt = min(savedAt, l.savedAt) // Queueing only ever makes the estimate late.
+	default:
+		l.previousOffset = l.getOffset()
+		if (offset - l.previousOffset).Abs() > status.TargetDuration/2 {
+			l.irregularUntil = sentAt + 2*status.TargetDuration
+		}
+	}
+	l.newestSequence, l.newestEnd, l.savedAt = status.NewestSequence, status.NewestEnd, savedAt
+	l.targetDuration, l.isOverdue = status.TargetDuration, status.NewestAge > status.TargetDuration
+}
+
+func (l *livePoint) isKnown() bool { return l.newestSequence != 0 }
+
+// getOffset returns the local time at which timeline position 0 would have been saved.
+func (l *livePoint) getOffset() time.Duration { return l.savedAt - l.newestEnd }
+
+func (l *livePoint) getLagLimit() time.Duration { return media.MaxLiveLagSegments * l.targetDuration }
+
+// getPosition returns the position that the encoder has reached, assuming that
+// it keeps its pace unless the next segment is known to be overdue.
+func (l *livePoint) getPosition(now time.Duration) time.Duration {
+	if l.isOverdue {
+		return l.newestEnd + l.targetDuration
+	}
+	return l.newestEnd + now - l.savedAt
+}
+
+// getNominalSaveTime returns when the segment that ends at position end was due.
+// One late save does not move it.
+func (l *livePoint) getNominalSaveTime(end time.Duration) time.Duration {
+	return end + min(l.getOffset(), l.previousOffset)
+}
+
+// getExpiryTime returns when a playhead that is frozen at position passes the lag limit.
+func (l *livePoint) getExpiryTime(position time.Duration) time.Duration {
+	slack := l.getLagLimit() - (l.newestEnd - position)
+	switch {
+	case slack < 0:
+		return l.savedAt
+	case l.isOverdue:
+		return NoDeadline
+	default:
+		return l.savedAt + (slack/l.targetDuration+1)*l.targetDuration
+	}
+}
+
+// scale returns perMille thousandths of the target duration.
+func (l *livePoint) scale(perMille time.Duration) time.Duration {
+	return l.targetDuration * perMille / 1000
+}

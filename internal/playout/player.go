@@ -1,0 +1,158 @@
+package playout
+
+import (
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/wire"
+)
+
+// A segment's delay is the time from its save to its play, here in thousandths of
+// the target duration. The lag limit allows 2,000. See journal/playhead.md.
+const (
+	// targetDelay leaves 100 ms of a 2 s segment for errors in the save time.
+	targetDelay = 1950
+	// Below minDelay the buffer is too short for a high rendition or a failover,
+	// and the playhead waits until the delay is rebufferDelay.
+	minDelay      = 1000
+	rebufferDelay = 1725
+)
+
+const (
+	// noticeInterval keeps the time between events under the promised 5 s.
+	noticeInterval = 4500 * time.Millisecond
+	// historyLength bounds how many delivered segments a jump can target. The lag
+	// limit allows three of the target duration; the rest is for short segments.
+	historyLength = 8
+)
+
+// EventHandler receives events in order.
+type EventHandler interface {
+	HandleEvent(event Event)
+}
+
+// Player is the part of a viewer that does not depend on the transport. It turns
+// segments in sequence order into events, and keeps the playhead within the lag limit.
+type Player struct {
+	handler EventHandler
+	live    livePoint
+
+	// nextSequence is the oldest segment that is neither delivered nor skipped, or 0 while unknown.
+	nextSequence uint64
+	// bufferEnd is the timeline position of nextSequence, and bufferEndTime is when
+	// the playhead reaches it. After that time the playhead is frozen.
+	bufferEnd, bufferEndTime time.Duration
+	// durations holds the segments before nextSequence, indexed by sequence number modulo its length.
+	durations [historyLength]time.Duration
+
+	bitrate       int64
+	lastEventTime time.Duration
+	lateSequence  uint64
+	isReplay      bool
+	isStarted     bool
+	// hasSkipped says that no segment has been delivered since a SkipLate.
+	hasSkipped bool
+}
+
+// NewPlayer returns a Player whose first segment is the first one delivered to it.
+func NewPlayer(now time.Duration, isReplay bool, handler EventHandler) Player {
+	return Player{handler: handler, isReplay: isReplay, lastEventTime: now}
+}
+
+// GetNextSequence returns the segment that Deliver expects, or 0 if any is accepted.
+func (p *Player) GetNextSequence() uint64 { return p.nextSequence }
+
+// GetBufferedDuration returns the time until the playhead needs the next segment. It is negative during a stall.
+func (p *Player) GetBufferedDuration(now time.Duration) time.Duration {
+	if !p.isStarted {
+		return 0
+	}
+	return p.bufferEndTime - now
+}
+
+// IsReplay reports whether the lag limit is off.
+func (p *Player) IsReplay() bool { return p.isReplay }
+
+// ObserveStatus records the live point, from a status that took transitTime to arrive.
+func (p *Player) ObserveStatus(now, transitTime time.Duration, status *wire.Status) {
+	p.live.observe(now-transitTime, status)
+	if status.Late && p.isWaitingForSource() && p.lateSequence != status.NewestSequence+1 {
+		p.lateSequence = status.NewestSequence + 1
+		p.reportLate(now)
+	}
+}
+
+// Deliver emits the next segment, whose verified bytes are data, or its gap.
+func (p *Player) Deliver(now time.Duration, segment *wire.Announcement, data []byte) {
+	event := Event{Kind: EventSegment, Sequence: segment.Sequence, Duration: segment.Duration}
+	p.schedule(now, segment, &event)
+	if segment.Length == 0 {
+		event.Kind, event.LastSequence, event.SkipReason = EventSkip, segment.Sequence, SkipGap
+		if segment.Expired {
+			event.SkipReason = SkipExpired
+		}
+		p.emit(now, event)
+		return
+	}
+	if p.bitrate != 0 && p.bitrate != segment.Bitrate {
+		p.emit(now, Event{Kind: EventRenditionChange, Sequence: segment.Sequence, Bitrate: segment.Bitrate, PreviousBitrate: p.bitrate})
+	}
+	p.bitrate = segment.Bitrate
+	event.Bitrate, event.Data, event.Digest = segment.Bitrate, data, segment.Digest
+	event.Container, event.InitLength, event.Discontinuity = segment.Container, segment.InitLength, segment.Discontinuity
+	p.emit(now, event)
+}
+
+// schedule appends segment to the buffer, and sets the event's play time.
+func (p *Player) schedule(now time.Duration, segment *wire.Announcement, event *Event) {
+	if !p.isStarted {
+		p.bufferEndTime = now
+	}
+	end := segment.Start + segment.Duration
+	event.PlayAt = max(now, p.bufferEndTime)
+	if !p.isReplay && p.live.isKnown() {
+		if savedAt := p.live.getNominalSaveTime(end); event.PlayAt-savedAt < p.live.scale(minDelay) {
+			event.PlayAt = savedAt + p.live.scale(rebufferDelay)
+		} else if !p.isStarted {
+			event.StartOffset = max(0, min(p.getTargetPosition(now)-segment.Start, segment.Duration-time.Millisecond))
+		}
+	}
+	if p.isStarted {
+		event.Stall = event.PlayAt - p.bufferEndTime
+	}
+	p.bufferEnd, p.bufferEndTime = end, event.PlayAt
+	if !segment.Expired {
+		p.bufferEndTime += segment.Duration - event.StartOffset
+	}
+	p.durations[segment.Sequence%historyLength] = segment.Duration
+	p.nextSequence, p.isStarted, p.hasSkipped = segment.Sequence+1, true, false
+}
+
+// GetNoticeTime returns when HandleNoticeTimeout is due if no event precedes it.
+func (p *Player) GetNoticeTime() time.Duration {
+	return p.lastEventTime + max(noticeInterval, p.live.scale(2250))
+}
+
+// HandleNoticeTimeout reports an overdue segment. The transport calls it only while its edge answers.
+func (p *Player) HandleNoticeTimeout(now time.Duration) {
+	if now >= p.GetNoticeTime() {
+		p.reportLate(now)
+	}
+}
+
+func (p *Player) isWaitingForSource() bool {
+	return p.nextSequence == 0 || p.nextSequence > p.live.newestSequence
+}
+
+func (p *Player) reportLate(now time.Duration) {
+	cause := ErrTransferSlow
+	if p.isWaitingForSource() {
+		cause = ErrSourceLate
+	}
+	p.emit(now, Event{Kind: EventStreamLate, Sequence: p.nextSequence, Err: cause})
+}
+
+// emit sends an event that tells the application about its playback, and so postpones the next notice.
+func (p *Player) emit(now time.Duration, event Event) {
+	event.Time, p.lastEventTime = now, now
+	p.handler.HandleEvent(event)
+}
