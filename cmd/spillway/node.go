@@ -7,6 +7,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/pki"
+	"github.com/bolero-sports/spillway/internal/shield"
 	"github.com/bolero-sports/spillway/internal/strictyaml"
 )
 
@@ -14,7 +15,7 @@ import (
 var nodeRunFuncs = map[pki.Role]node.RunFunc{
 	// pki.RoleOrigin:   origin.Run,
 
-	// pki.RoleShield:   shield.Run,
+	pki.RoleShield: shield.Run,
 
 	// pki.RoleSteering: steering.Run,
 
