@@ -1,0 +1,49 @@
+package main
+
+import (
+	"context"
+	"net/http"
+	"net/http/pprof"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bolero-sports/spillway/internal/bench/impair"
+	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/pki"
+)
+
+// impairFlag is the hidden flag with which `spillway bench` starts its processes.
+type impairFlag struct {
+	command *cobra.Command
+	isSet   bool
+}
+
+func addImpairFlag(command *cobra.Command) *impairFlag {
+	flag := &impairFlag{command: command}
+	command.Flags().BoolVar(&flag.isSet, impair.FlagName, false, "emulate the network conditions that standard input describes")
+	command.Flags().Lookup(impair.FlagName).Hidden = true
+	return flag
+}
+
+// openNetwork returns the network of this process: the system's, or an emulation on top of it.
+func (f *impairFlag) openNetwork() (node.Network, error) {
+	if !f.isSet {
+		return node.SystemNetwork{}, nil
+	}
+	return impair.Follow(f.command.InOrStdin(), node.SystemNetwork{})
+}
+
+// runNode is node.RunProcess on the network of openNetwork. Under bench, the node also serves its profiles.
+func (f *impairFlag) runNode(options node.Options, run node.RunFunc) (err error) {
+	if options.Network, err = f.openNetwork(); err != nil {
+		return err
+	}
+	return node.RunProcess(f.command.Context(), options, func(ctx context.Context, env *node.Environment) error {
+		if emulator, isEmulated := options.Network.(*impair.Emulator); isEmulated {
+			env.HTTPClient.Transport = emulator.WrapTransport(env.HTTPClient.Transport)
+			env.Handle("GET /debug/pprof/", http.HandlerFunc(pprof.Index), pki.RoleAdmin)
+			env.Handle("GET /debug/pprof/profile", http.HandlerFunc(pprof.Profile), pki.RoleAdmin)
+		}
+		return run(ctx, env)
+	})
+}

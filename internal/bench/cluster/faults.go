@@ -1,0 +1,143 @@
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench/impair"
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
+)
+
+// lastReadingTimeout bounds how long a kill waits for the counters that it would erase.
+const lastReadingTimeout = 50 * time.Millisecond
+
+// ActiveFault is a fault with its targets on all machines.
+type ActiveFault struct {
+	scenario.Fault
+	Nodes []int
+	// Snapshot is what a restart with scenario.DiskSnapshot restores.
+	Snapshot *Snapshot
+}
+
+// PrepareFault reads the counters that fault would erase or make unreadable. Call it just before StartFault.
+func (c *Cluster) PrepareFault(ctx context.Context, fault *ActiveFault) {
+	if fault.StopsProcess() {
+		ctx, cancel := context.WithTimeout(ctx, lastReadingTimeout)
+		defer cancel()
+		c.readCounters(ctx, c.selectMembers(fault.Nodes))
+	}
+}
+
+// StartFault applies fault to the local processes. Its effects on viewer traffic are the generator's.
+func (c *Cluster) StartFault(fault *ActiveFault) {
+	c.mutex.Lock()
+	c.activeFaults = append(c.activeFaults, fault)
+	c.mutex.Unlock()
+	for _, m := range c.selectMembers(fault.Nodes) {
+		switch fault.Action {
+		case scenario.ActionKill, scenario.ActionRestart:
+			m.kill()
+		case scenario.ActionPause:
+			m.pause()
+		default:
+		}
+	}
+	c.sendConditions(fault)
+}
+
+// EndFault undoes StartFault. It does not wait for a restarted node to become ready.
+func (c *Cluster) EndFault(fault *ActiveFault) error {
+	c.mutex.Lock()
+	c.activeFaults = slices.DeleteFunc(c.activeFaults, func(active *ActiveFault) bool { return active == fault })
+	c.mutex.Unlock()
+	c.sendConditions(fault)
+	return visitConcurrently(c.selectMembers(fault.Nodes), func(m *member) error {
+		switch fault.Action {
+		case scenario.ActionRestart:
+			return m.restart(fault)
+		case scenario.ActionPause:
+			m.resume()
+		default:
+		}
+		return nil
+	})
+}
+
+func (m *member) restart(fault *ActiveFault) error {
+	m.waitForExit()
+	if fault.Disk == scenario.DiskWipe || fault.Disk == scenario.DiskSnapshot {
+		if err := os.RemoveAll(m.cluster.getDataDirectory(m.index)); err != nil {
+			return err
+		}
+	}
+	if fault.Disk == scenario.DiskSnapshot {
+		if err := fault.Snapshot.restore(m); err != nil {
+			return err
+		}
+	}
+	return m.start()
+}
+
+// sendConditions updates the processes whose network changes when fault starts or ends.
+func (c *Cluster) sendConditions(fault *ActiveFault) {
+	var nodes []int
+	switch fault.Action {
+	case scenario.ActionPartition:
+		nodes = c.LocalNodes
+	case scenario.ActionDelayReports, scenario.ActionDropReports:
+		nodes = fault.Nodes
+	default:
+	}
+	for _, m := range c.selectMembers(nodes) {
+		m.mutex.Lock()
+		m.sendConditionsLocked()
+		m.mutex.Unlock()
+	}
+}
+
+func (m *member) sendConditionsLocked() {
+	if m.isRunning {
+		// A write fails only if the process has crashed, which its exit reports.
+		_ = json.NewEncoder(m.control).Encode(m.cluster.buildConditions(m.index))
+	}
+}
+
+func (c *Cluster) buildConditions(node int) impair.Conditions {
+	conditions := impair.Conditions{
+		RTTs:         map[string]time.Duration{},
+		MayPartition: slices.ContainsFunc(c.scenario.Faults, func(fault scenario.Fault) bool { return fault.Action == scenario.ActionPartition }),
+	}
+	// No node dials an edge, so the conditions omit them.
+	for peer := c.scenario.EdgeCount; peer < len(c.scenario.Nodes); peer++ {
+		if rtt := c.scenario.GetRegionRTT(c.scenario.Nodes[node].Region, c.scenario.Nodes[peer].Region); rtt > 0 {
+			conditions.RTTs[c.Addresses[peer].String()] = rtt
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, fault := range c.activeFaults {
+		isTarget := slices.Contains(fault.Nodes, node)
+		switch {
+		case fault.Action == scenario.ActionPartition:
+			conditions.Partitions = append(conditions.Partitions, impair.Partition{Addresses: c.listDialedAddresses(fault.Nodes), IsInside: isTarget})
+		case fault.Action == scenario.ActionDelayReports && isTarget:
+			conditions.ReportDelay += fault.Delay
+		case fault.Action == scenario.ActionDropReports && isTarget:
+			conditions.DropsReports = true
+		}
+	}
+	return conditions
+}
+
+func (c *Cluster) listDialedAddresses(nodes []int) []string {
+	var addresses []string
+	for _, node := range nodes {
+		if node >= c.scenario.EdgeCount {
+			addresses = append(addresses, c.Addresses[node].String())
+		}
+	}
+	return addresses
+}

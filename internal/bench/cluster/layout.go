@@ -1,0 +1,103 @@
+package cluster
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
+)
+
+// Layout assigns a scenario's nodes and viewers to machines. It is a pure
+// function of the scenario and the machine counts, so every machine derives the same one.
+type Layout struct {
+	// NodeMachines holds the machine index of each node.
+	NodeMachines []int
+	// ViewerMachines lists, for each region, the machines that divide its viewers evenly.
+	ViewerMachines [][]int
+}
+
+// NewLayout keeps each region on as few machines as an even load allows. The
+// last viewerMachineCount machines run only viewers; with 0, a region's viewers
+// share the machines of its nodes.
+func NewLayout(s *scenario.Scenario, machineCount, viewerMachineCount int) (*Layout, error) {
+	serverMachineCount := machineCount - viewerMachineCount
+	if viewerMachineCount < 0 || serverMachineCount < 1 {
+		return nil, fmt.Errorf("the number of viewer machines must be between 0 and %d, got %d", machineCount-1, viewerMachineCount)
+	}
+	serverMachines := assignRegions(s.Regions, 0, serverMachineCount)
+	layout := &Layout{ViewerMachines: serverMachines}
+	if viewerMachineCount > 0 {
+		layout.ViewerMachines = assignRegions(s.Regions, serverMachineCount, viewerMachineCount)
+	}
+	nodeCounts := make([]int, len(s.Regions))
+	for _, node := range s.Nodes {
+		machines := serverMachines[node.Region]
+		layout.NodeMachines = append(layout.NodeMachines, machines[nodeCounts[node.Region]%len(machines)])
+		nodeCounts[node.Region]++
+	}
+	return layout, nil
+}
+
+// ListNodes returns the indexes of the nodes on machine.
+func (l *Layout) ListNodes(machine int) []int {
+	var nodes []int
+	for node, nodeMachine := range l.NodeMachines {
+		if nodeMachine == machine {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// GetViewerShares returns the fraction of each region's viewers that machine runs.
+func (l *Layout) GetViewerShares(machine int) []float64 {
+	shares := make([]float64, len(l.ViewerMachines))
+	for region, machines := range l.ViewerMachines {
+		if slices.Contains(machines, machine) {
+			shares[region] = 1 / float64(len(machines))
+		}
+	}
+	return shares
+}
+
+// assignRegions returns the machines of each region, out of machineCount from firstMachine.
+func assignRegions(regions []scenario.Region, firstMachine, machineCount int) [][]int {
+	if machineCount < len(regions) {
+		return packRegions(regions, firstMachine, machineCount)
+	}
+	// Each further machine goes to the region with the highest share per machine.
+	counts := slices.Repeat([]int{1}, len(regions))
+	loads := make([]float64, len(regions))
+	for range machineCount - len(regions) {
+		for region := range regions {
+			loads[region] = regions[region].Share / float64(counts[region])
+		}
+		counts[slices.Index(loads, slices.Max(loads))]++
+	}
+	machines := make([][]int, len(regions))
+	for region, count := range counts {
+		for range count {
+			machines[region] = append(machines[region], firstMachine)
+			firstMachine++
+		}
+	}
+	return machines
+}
+
+// packRegions puts each region, largest first, on the least loaded machine.
+func packRegions(regions []scenario.Region, firstMachine, machineCount int) [][]int {
+	order := make([]int, len(regions))
+	for region := range order {
+		order[region] = region
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(regions[b].Share, regions[a].Share) })
+	machines := make([][]int, len(regions))
+	loads := make([]float64, machineCount)
+	for _, region := range order {
+		machine := slices.Index(loads, slices.Min(loads))
+		loads[machine] += regions[region].Share
+		machines[region] = []int{firstMachine + machine}
+	}
+	return machines
+}

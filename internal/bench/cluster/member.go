@@ -1,0 +1,238 @@
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench/impair"
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
+	"github.com/bolero-sports/spillway/internal/bench/usage"
+	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/process"
+)
+
+const (
+	// denseNodeCount is the number of local nodes above which each edge, shield and steering node gets
+	// one thread for Go code. 2,643 processes then need about 12,000 of the default 32,768 process IDs.
+	denseNodeCount = 500
+	// originThreadCount lets a replica hash, replicate and serve at once.
+	originThreadCount = 4
+	logTailLineCount  = 40
+)
+
+var errNotRunning = errors.New("the process is not running")
+
+// member is a local node, across all its restarts.
+type member struct {
+	scenario.Node
+	cluster *Cluster
+	index   int
+
+	mutex sync.Mutex
+	// child is the newest process, and isRunning is cleared before the launcher kills it.
+	child     *process.Process
+	isRunning bool
+	control   io.WriteCloser
+	// pauseCount counts the overlapping reasons for which the process is stopped.
+	pauseCount int
+	// cpuTime is that of child when last read, and earlierCPUTime that of its predecessors.
+	cpuTime, earlierCPUTime time.Duration
+	// counters is the last reading of child, and earlierCounters the sum for its predecessors.
+	counters, earlierCounters Counters
+}
+
+func (m *member) start() error {
+	arguments := []string{string(m.Role), "--name", m.Name}
+	if m.Role == scenario.RolePublisher {
+		arguments = m.listLiveArguments()
+	}
+	child, err := m.launch(arguments)
+	if err != nil {
+		return err
+	}
+	go func() {
+		err := child.Wait()
+		m.mutex.Lock()
+		isCrash := m.child == child && m.isRunning
+		m.isRunning = m.isRunning && !isCrash
+		m.mutex.Unlock()
+		if isCrash {
+			m.cluster.recordCrash(m.describeFailure("exited unexpectedly", err))
+		}
+	}()
+	return nil
+}
+
+func (m *member) launch(arguments []string) (*process.Process, error) {
+	c := m.cluster
+	log, err := os.OpenFile(c.getLogPath(m.index), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	command := exec.Command(c.options.Executable, append(arguments, "--config", c.getRegionConfigPath(m.Region), "--"+impair.FlagName)...)
+	command.Env = slices.Concat(os.Environ(), []string{"GOMAXPROCS=" + strconv.Itoa(m.chooseThreadCount())}, c.options.Environment)
+	command.Stdout, command.Stderr = log, log
+	if m.Role == scenario.RolePublisher {
+		command.Stdout = &eventWriter{handleEvent: c.options.HandlePublisherEvent}
+	}
+	if c.options.PrepareCommand != nil {
+		c.options.PrepareCommand(m.Node, command)
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.control, err = command.StdinPipe(); err != nil {
+		return nil, err
+	}
+	child, err := process.Start(command)
+	if err != nil {
+		return nil, err
+	}
+	m.child, m.isRunning, m.pauseCount = child, true, 0
+	m.earlierCPUTime, m.cpuTime = m.earlierCPUTime+m.cpuTime, 0
+	m.earlierCounters, m.counters = m.earlierCounters.Add(m.counters), Counters{}
+	m.sendConditionsLocked()
+	return child, nil
+}
+
+// chooseThreadCount returns GOMAXPROCS: an equal share of the cores among the local nodes of the role.
+func (m *member) chooseThreadCount() int {
+	if m.Role == scenario.RoleOrigin || m.Role == scenario.RolePublisher {
+		return min(originThreadCount, runtime.NumCPU())
+	}
+	if len(m.cluster.LocalNodes) > denseNodeCount {
+		return 1
+	}
+	if m.Role == scenario.RoleEdge {
+		return max(2, runtime.NumCPU()/2/len(m.cluster.listMembers(m.Role)))
+	}
+	return 2
+}
+
+func (m *member) waitUntilReady(ctx context.Context) error {
+	for {
+		_, err := m.cluster.Fetch(ctx, m.index, node.ReadinessPath)
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-time.After(readinessPollInterval):
+		case <-m.cluster.crashed:
+			return m.cluster.ListCrashes()[0]
+		case <-ctx.Done():
+			if errors.Is(ctx.Err(), context.Canceled) {
+				return ctx.Err()
+			}
+			return m.describeFailure("did not become ready", err)
+		}
+	}
+}
+
+// Fetch returns the body of a GET request to a node, with the administrator's credential.
+func (c *Cluster) Fetch(ctx context.Context, node int, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+c.Addresses[node].String()+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	// An idle connection would count in the node's footprint.
+	request.Close = true
+	response, err := c.AdminClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("GET %s of %s: status %d: %s", path, c.scenario.Nodes[node].Name, response.StatusCode, bytes.TrimSpace(body))
+	}
+	return body, err
+}
+
+// describeFailure returns an error that ends with the process's panic, or else the end of its log.
+func (m *member) describeFailure(problem string, cause error) error {
+	log, _ := os.ReadFile(m.cluster.getLogPath(m.index))
+	lines := bytes.SplitAfter(bytes.TrimSpace(log), []byte("\n"))
+	first := slices.IndexFunc(lines, func(line []byte) bool {
+		return bytes.HasPrefix(line, []byte("panic: ")) || bytes.HasPrefix(line, []byte("fatal error: "))
+	})
+	if first < 0 {
+		first = max(0, len(lines)-logTailLineCount)
+	}
+	excerpt := bytes.Join(lines[first:min(len(lines), first+logTailLineCount)], nil)
+	if cause == nil {
+		cause = errors.New("exit status 0")
+	}
+	return fmt.Errorf("%s %s: %w\n%s", m.Name, problem, cause, excerpt)
+}
+
+// kill sends SIGKILL without waiting, so that many processes die at the same instant.
+func (m *member) kill() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.updateCPUTimeLocked()
+	m.signalLocked(syscall.SIGKILL)
+	m.isRunning = false
+}
+
+func (m *member) waitForExit() {
+	m.mutex.Lock()
+	child := m.child
+	m.mutex.Unlock()
+	if child != nil {
+		<-child.Done()
+	}
+}
+
+func (m *member) pause() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.pauseCount++
+	m.signalLocked(syscall.SIGSTOP)
+}
+
+func (m *member) resume() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.pauseCount = max(0, m.pauseCount-1); m.pauseCount == 0 {
+		m.signalLocked(syscall.SIGCONT)
+	}
+}
+
+func (m *member) signalLocked(signal syscall.Signal) {
+	if m.isRunning {
+		_ = m.child.Signal(signal) // A parent may always signal its child.
+	}
+}
+
+func (m *member) updateCPUTimeLocked() {
+	if !m.isRunning {
+		return
+	}
+	// After a crash, the last reading stands.
+	if cpuTime, err := usage.GetCPUTime(m.child.GetID()); err == nil {
+		m.cpuTime = cpuTime
+	}
+}
+
+// GetProcessID returns the process ID of a local node, or 0 if it is not running.
+func (c *Cluster) GetProcessID(node int) int {
+	m := c.members[node]
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !m.isRunning {
+		return 0
+	}
+	return m.child.GetID()
+}
