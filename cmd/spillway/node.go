@@ -39,11 +39,12 @@ func newNodeCommand(role pki.Role, summary string) *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	configFile := addConfigFlag(command)
+	impairments := addImpairFlag(command)
 	name := command.Flags().String("name", "", "name of the `node` in the configuration")
 	requireFlags(command, "name")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		options := node.Options{ConfigPath: configFile.path, Name: *name, Role: role, LogOutput: command.ErrOrStderr()}
-		err := node.RunProcess(command.Context(), options, nodeRunFuncs[role])
+		err := impairments.runNode(options, nodeRunFuncs[role])
 		if _, isConfigError := errors.AsType[*strictyaml.KeyError](err); isConfigError {
 			return newUsageError("%w", err)
 		}

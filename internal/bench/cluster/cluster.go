@@ -79,7 +79,7 @@ type Cluster struct {
 	// members is nil for the nodes of other machines.
 	members []*member
 	// crashed is closed by the first exit that the launcher did not cause.
-	crashed chan struct{}
+	crashed   chan struct{}
 	requested requestedSegments
 
 	mutex        sync.Mutex
@@ -163,7 +163,9 @@ func (c *Cluster) writeFiles() (err error) {
 }
 
 // GetSecrets returns the deployment's secrets.
-func (c *Cluster) GetSecrets() secrets.Directory { return secrets.Directory(c.options.SecretsDirectory) }
+func (c *Cluster) GetSecrets() secrets.Directory {
+	return secrets.Directory(c.options.SecretsDirectory)
+}
 
 // GetHost returns the address of this machine.
 func (c *Cluster) GetHost() netip.Addr { return c.options.Hosts[c.options.MachineIndex] }
