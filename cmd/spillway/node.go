@@ -8,6 +8,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/pki"
 	"github.com/bolero-sports/spillway/internal/shield"
+	"github.com/bolero-sports/spillway/internal/steering"
 	"github.com/bolero-sports/spillway/internal/strictyaml"
 )
 
@@ -17,7 +18,7 @@ var nodeRunFuncs = map[pki.Role]node.RunFunc{
 
 	pki.RoleShield: shield.Run,
 
-	// pki.RoleSteering: steering.Run,
+	pki.RoleSteering: steering.Run,
 
 	// pki.RoleEdge:     edge.Run,
 }

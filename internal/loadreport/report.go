@@ -55,6 +55,10 @@ type Report struct {
 	RenditionViewerCounts [media.MaxRenditionCount]int `json:"rendition_viewer_counts"`
 	// RepairShare is the fraction of recent egress that was repair or retransmission.
 	RepairShare float64 `json:"repair_share"`
+	// Egress is the rate actually sent since the previous report.
+	Egress int64 `json:"egress"`
+	// JoinTimeCounts covers all joins since the edge's start.
+	JoinTimeCounts JoinTimeHistogram `json:"join_time_counts"`
 	// Networks describes the client networks with the most viewers.
 	Networks []NetworkQuality `json:"networks,omitempty"`
 

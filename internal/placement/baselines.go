@@ -1,0 +1,20 @@
+package placement
+
+import "github.com/bolero-sports/spillway/internal/config"
+
+// selectWithBaseline picks an edge by one of the comparison algorithms, which
+// judge load by the last reports alone. It returns nil if no edge can admit a viewer.
+func (s *selection) selectWithBaseline(algorithm config.Algorithm, epsilon float64) *edge {
+	if algorithm == config.AlgorithmTwoChoices {
+		return s.selectLessUtilized(s.isEligible, func(e *edge) float64 { return e.baseLoad })
+	}
+	if sum := &s.pool.usable; algorithm == config.AlgorithmTextbook && sum.capacity > 0 {
+		bound := (1 + epsilon) * (sum.baseLoad + s.pool.meanDemand) / sum.capacity
+		for _, e := range s.order.edges {
+			if s.isEligible(e) && e.baseLoad < bound*e.capacity {
+				return e
+			}
+		}
+	}
+	return s.drawByCapacity(s.isEligible)
+}

@@ -1,0 +1,167 @@
+package placement
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/loadreport"
+	"github.com/bolero-sports/spillway/internal/wire"
+)
+
+const (
+	// TickInterval is how often the caller must call Placer.Tick.
+	TickInterval = 250 * time.Millisecond
+	// removalTimeout is how long an unreachable edge that is not in the configuration is remembered.
+	removalTimeout = 10 * time.Minute
+)
+
+// ErrTooManyEdges is returned for the report of a new edge when the region has MaxEdgeCount.
+var ErrTooManyEdges = errors.New("region already has the maximum of 4096 edges")
+
+// Placer is the state of one steering node. It is not safe for concurrent use.
+type Placer struct {
+	settings Settings
+	random   *rand.Rand
+
+	local        *pool
+	isConfigured map[wire.EdgeID]bool
+	// remotes is in ascending order of RTT.
+	remotes           []*remoteRegion
+	nextDiscoveryTime time.Duration
+	progress          streamProgress
+
+	retries retryScheduler
+	repeats []repeatEntry
+}
+
+// NewPlacer returns a Placer without edges. Equal seeds and inputs give equal decisions.
+func NewPlacer(settings Settings, seed uint64) *Placer {
+	return &Placer{
+		settings: settings,
+		random:   rand.New(rand.NewPCG(seed, mixBits(seed))),
+		local:    newPool(),
+		repeats:  make([]repeatEntry, repeatTableSize),
+	}
+}
+
+// SetSettings replaces the settings.
+func (p *Placer) SetSettings(settings Settings) { p.settings = settings }
+
+// SetConfiguredEdges lists the edges to use before, or without, their reports.
+// Each entry needs Name, Address, HTTPSHost, Capacity and MaxViewers.
+func (p *Placer) SetConfiguredEdges(now time.Duration, edges []loadreport.Report) {
+	p.isConfigured = map[wire.EdgeID]bool{}
+	for i := range edges {
+		if e := p.local.findOrAddEdge(now, &edges[i]); e != nil {
+			p.isConfigured[e.candidate.ID] = true
+		}
+	}
+	p.local.removeEdges(func(e *edge) bool { return !e.hasReport && !p.isConfigured[e.candidate.ID] })
+	p.refreshLocal(now)
+}
+
+// HandleReport stores the report of a local edge, and returns the reply to it.
+func (p *Placer) HandleReport(now time.Duration, report *loadreport.Report) (loadreport.Reply, error) {
+	if err := report.Validate(); err != nil {
+		return loadreport.Reply{}, err
+	}
+	reporter := p.local.findOrAddEdge(now, report)
+	if reporter == nil {
+		return loadreport.Reply{}, ErrTooManyEdges
+	}
+	p.local.applyReport(now, reporter, report)
+	p.refreshLocal(now)
+
+	isPeerWithRoom := func(e *edge) bool { return e != reporter && e.state.isUsable() && e.getCertainRoom() >= 1 }
+	reply := loadreport.Reply{
+		PeersAhead: p.progress.isAheadOf(reporter),
+		PeersHaveRoom: slices.ContainsFunc(p.local.edges, isPeerWithRoom) || slices.ContainsFunc(p.remotes, func(r *remoteRegion) bool {
+			return r.isAvailable && slices.ContainsFunc(r.pool.edges, isPeerWithRoom)
+		}),
+	}
+	if p.local.isDemandKnown {
+		reply.MeanDemand = int64(p.local.meanDemand)
+	}
+	return reply, nil
+}
+
+func (p *Placer) refreshLocal(now time.Duration) {
+	for _, e := range p.local.edges {
+		p.progress.include(e)
+	}
+	p.local.estimatePendingScale(p.settings.NodeCount)
+	p.local.refresh(now, reportTimeout, &p.progress)
+}
+
+// Tasks is the I/O that a Tick asks for.
+type Tasks struct {
+	// ProbeEdges names local edges whose readiness to check, for HandleProbe.
+	ProbeEdges []string
+	// FetchRegions names regions whose summary to fetch. Each needs one call of
+	// HandleSummary or HandleSummaryFailure.
+	FetchRegions []string
+}
+
+// Tick applies timeouts and compares network quality.
+func (p *Placer) Tick(now time.Duration) Tasks {
+	for _, r := range p.remotes {
+		r.isAvailable = r.isAvailable && now-r.summaryTime < summaryTimeout
+		if r.isAvailable {
+			for _, e := range r.pool.edges {
+				p.progress.include(e)
+			}
+		}
+	}
+	p.local.removeEdges(func(e *edge) bool {
+		return e.health.isUnreachable && now-e.receiveTime > removalTimeout && !p.isConfigured[e.candidate.ID]
+	})
+	p.local.assumeMeanLoad(now)
+	p.refreshLocal(now)
+	p.local.quality.rebuild(p.local.edges)
+	return Tasks{ProbeEdges: p.listDueProbes(now), FetchRegions: p.listDueSummaries(now)}
+}
+
+func (p *Placer) listDueProbes(now time.Duration) []string {
+	var names []string
+	for _, e := range p.local.edges {
+		if isSilent := !e.hasReport || now-e.receiveTime > reportTimeout; isSilent && now >= e.health.nextProbeTime {
+			e.health.nextProbeTime = now + probeInterval
+			names = append(names, e.report.Name)
+		}
+	}
+	return names
+}
+
+// HandleProbe records whether the edge called name answered as ready. It tells
+// an edge that is down from one whose reports are lost.
+func (p *Placer) HandleProbe(now time.Duration, name string, isReady bool) {
+	e := p.local.edgesByID[wire.ComputeEdgeID(name)]
+	if e == nil || e.hasReport && now-e.receiveTime <= reportTimeout {
+		return
+	}
+	e.health.isUnreachable = !isReady
+	p.refreshLocal(now)
+}
+
+// recordComplaint counts a viewer's word that a local edge failed. That is the
+// first evidence of a death, up to 3 s before a probe. Viewers are not trusted
+// with more than half of the edges.
+func (p *Placer) recordComplaint(now time.Duration, id wire.EdgeID) {
+	e := p.local.edgesByID[id]
+	if e == nil || !e.state.isUsable() ||
+		!e.health.recordComplaint(now, float64(e.report.ViewerCount)/float64(p.settings.NodeCount)) {
+		return
+	}
+	suspendedCount := 1
+	for _, other := range p.local.edges {
+		if other.state == EdgeSuspended {
+			suspendedCount++
+		}
+	}
+	if 2*suspendedCount <= len(p.local.edges) {
+		e.health.suspensionEndTime = now + suspensionDuration
+		p.refreshLocal(now)
+	}
+}

@@ -1,0 +1,164 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/wire"
+)
+
+const (
+	// A summary is fetched every idleSummaryInterval, and every busySummaryInterval
+	// while viewers may be placed from it. It expires after summaryTimeout.
+	idleSummaryInterval = 10 * time.Second
+	busySummaryInterval = time.Second
+	summaryTimeout      = idleSummaryInterval + 5*time.Second
+	// discoveryInterval paces the first fetch from each region, which measures its RTT.
+	discoveryInterval = time.Second
+	// homeRequestTimeout is how long a region stays busy after a join that names it as home.
+	homeRequestTimeout = 30 * time.Second
+
+	// The nearest regions are tracked until targetNeighborCount of them have
+	// headroom. A full mesh would cost 4,680 connections with 40 regions.
+	targetNeighborCount = 3
+	maxNeighborCount    = 8
+
+	// spillMargin is how far below SpillUtilization a region must be to take
+	// viewers from another, so that they do not make it spill in turn.
+	spillMargin = 0.05
+	// Summaries are fetched at the busy rate from busyMargin below
+	// SpillUtilization, or when fewer than busyMargin of the slots are free.
+	busyMargin = 0.15
+	// rttRiseDivisor slows a rise of the measured RTT, which is usually queueing.
+	rttRiseDivisor = 16
+)
+
+// remoteRegion is another region, known through its summaries.
+type remoteRegion struct {
+	name string
+	pool *pool
+	// rtt is 0 until the first summary.
+	rtt         time.Duration
+	isAvailable bool
+	summaryTime time.Duration
+
+	isFetching, wasFetched bool
+	fetchTime              time.Duration
+	// homeEndTime is when the region stops counting as some viewers' home.
+	homeEndTime time.Duration
+}
+
+// SetRemoteRegions sets the names of the other regions that have steering nodes.
+func (p *Placer) SetRemoteRegions(names []string) {
+	p.remotes = slices.DeleteFunc(p.remotes, func(r *remoteRegion) bool { return !slices.Contains(names, r.name) })
+	for _, name := range names {
+		if p.findRemote(name) == nil {
+			p.remotes = append(p.remotes, &remoteRegion{name: name, pool: newPool()})
+		}
+	}
+	// Different discovery orders keep all nodes from connecting to one region at once.
+	p.random.Shuffle(len(p.remotes), func(i, j int) { p.remotes[i], p.remotes[j] = p.remotes[j], p.remotes[i] })
+	p.sortRemotes()
+}
+
+func (p *Placer) findRemote(name string) *remoteRegion {
+	if index := slices.IndexFunc(p.remotes, func(r *remoteRegion) bool { return r.name == name }); index >= 0 {
+		return p.remotes[index]
+	}
+	return nil
+}
+
+func (p *Placer) sortRemotes() {
+	slices.SortStableFunc(p.remotes, func(a, b *remoteRegion) int { return cmp.Compare(a.rtt, b.rtt) })
+}
+
+// IsShortOfCapacity reports whether the local region spills or is about to.
+func (p *Placer) IsShortOfCapacity() bool {
+	return !p.local.hasHeadroom(float64(p.settings.SpillUtilization)-busyMargin) || p.local.getRoomFraction(&p.local.usable) < busyMargin
+}
+
+// listDueSummaries returns the regions whose summary should be fetched now.
+func (p *Placer) listDueSummaries(now time.Duration) []string {
+	var names []string
+	isBusy := p.IsShortOfCapacity()
+	neighborCount, headroomCount := 0, 0
+	for _, r := range p.remotes {
+		isHome := now < r.homeEndTime
+		isNeighbor := r.rtt > 0 && neighborCount < maxNeighborCount && headroomCount < targetNeighborCount
+		if isNeighbor {
+			neighborCount++
+			if r.isAvailable && r.pool.hasHeadroom(float64(p.settings.SpillUtilization)-busyMargin) {
+				headroomCount++
+			}
+		}
+		interval := idleSummaryInterval
+		if isHome || isBusy || !r.isAvailable && isNeighbor || len(p.remotes) <= maxNeighborCount && len(r.pool.edges) == 0 {
+			interval = busySummaryInterval
+		}
+		isDiscovery := r.rtt == 0 && now >= p.nextDiscoveryTime
+		if r.isFetching || r.wasFetched && now-r.fetchTime < interval || !isHome && !isNeighbor && !isDiscovery {
+			continue
+		}
+		if isDiscovery {
+			p.nextDiscoveryTime = now + discoveryInterval
+		}
+		r.isFetching, r.wasFetched, r.fetchTime = true, true, now
+		names = append(names, r.name)
+	}
+	return names
+}
+
+// HandleSummary stores a summary that Tick asked for. rtt is the round trip to the node that sent it.
+func (p *Placer) HandleSummary(now time.Duration, region string, summary *Summary, rtt time.Duration) {
+	r := p.findRemote(region)
+	if r == nil {
+		return
+	}
+	if rtt = max(rtt, 1); r.rtt == 0 || rtt < r.rtt {
+		r.rtt = rtt
+	}
+	r.rtt += (rtt - r.rtt) / rttRiseDivisor
+	r.isFetching, r.isAvailable, r.summaryTime = false, true, now
+	isListed := r.pool.applySummary(now, summary, func(*edge) bool { return true })
+	r.pool.removeEdges(func(e *edge) bool { return !isListed[e.candidate.ID] })
+	r.pool.pendingScale = float64(max(p.settings.NodeCount, summary.SpillingNodeCount))
+	r.pool.refresh(now, summaryTimeout, &p.progress)
+	p.sortRemotes()
+}
+
+// HandleSummaryFailure records that no steering node of region answered.
+func (p *Placer) HandleSummaryFailure(region string) {
+	if r := p.findRemote(region); r != nil {
+		r.isFetching, r.isAvailable = false, false
+	}
+}
+
+// canServe excludes a region in which an edge has just failed the viewer: the
+// viewer asks here because that region's steering is silent too, and its summary may predate the failure.
+func (r *remoteRegion) canServe(request *Request) bool {
+	return r.isAvailable && !slices.ContainsFunc(request.Excluded, func(id wire.EdgeID) bool { return r.pool.edgesByID[id] != nil })
+}
+
+// chooseRegion returns the region in which the viewer gets the best stream, or nil for the local one.
+func (p *Placer) chooseRegion(now time.Duration, request *Request) *remoteRegion {
+	limit := float64(p.settings.SpillUtilization)
+	if request.HomeRegion != "" {
+		if home := p.findRemote(request.HomeRegion); home != nil {
+			home.homeEndTime = now + homeRequestTimeout
+			if home.canServe(request) && home.pool.hasHeadroom(limit) {
+				return home
+			}
+		}
+	}
+	// Without reports the local load is a guess, which does not justify a longer path.
+	if p.local.hasHeadroom(limit) || p.local.usable.capacity > 0 && !p.local.hasActiveEdge {
+		return nil
+	}
+	for _, r := range p.remotes {
+		if r.canServe(request) && r.pool.hasHeadroom(limit-spillMargin) {
+			return r
+		}
+	}
+	return nil
+}

@@ -1,0 +1,72 @@
+package steering
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/loadreport"
+	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/placement"
+)
+
+// probeTimeout is far above a round trip inside a region, including a TLS handshake on a busy edge.
+const probeTimeout = time.Second
+
+func (s *server) handleReport(writer http.ResponseWriter, request *http.Request) {
+	var report loadreport.Report
+	var reply loadreport.Reply
+	err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, loadreport.MaxSize)).Decode(&report)
+	if err == nil {
+		s.updatePlacer(func(now time.Duration) { reply, err = s.placer.HandleReport(now, &report) })
+	}
+	if err != nil {
+		http.Error(writer, "load report: "+err.Error(), http.StatusBadRequest)
+		return
+	}
+	s.counters.reports.Add(1)
+	writeJSON(writer, reply)
+}
+
+func writeJSON(writer http.ResponseWriter, value any) {
+	writer.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(writer).Encode(value) // A failed write means that the caller is gone.
+}
+
+// runMaintenance advances the placer's timers and performs the I/O that it asks for, until ctx is cancelled.
+func (s *server) runMaintenance(ctx context.Context) {
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	requests.Go(func() { s.loadSiblingSummary(ctx) })
+	ticker := time.NewTicker(placement.TickInterval)
+	defer ticker.Stop()
+	for {
+		var tasks placement.Tasks
+		s.updatePlacer(func(now time.Duration) { tasks = s.placer.Tick(now) })
+		for _, name := range tasks.ProbeEdges {
+			requests.Go(func() { s.probeEdge(ctx, name) })
+		}
+		for _, name := range tasks.FetchRegions {
+			requests.Go(func() { s.loadRegionSummary(ctx, name) })
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+// probeEdge asks a silent edge whether it is ready. An edge that is not in the configuration cannot be asked, and fails.
+func (s *server) probeEdge(ctx context.Context, name string) {
+	isReady := false
+	if edge, isConfigured := s.env.GetConfig().FindNode(name); isConfigured {
+		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		_, err := s.fetchBody(ctx, edge.Address, node.ReadinessPath)
+		isReady = err == nil
+	}
+	s.updatePlacer(func(now time.Duration) { s.placer.HandleProbe(now, name, isReady) })
+}

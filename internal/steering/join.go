@@ -1,0 +1,126 @@
+package steering
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/auth"
+	"github.com/bolero-sports/spillway/internal/placement"
+	"github.com/bolero-sports/spillway/internal/udp"
+	"github.com/bolero-sports/spillway/internal/wire"
+)
+
+const (
+	// socketBufferSize queues about 20,000 requests, 200 ms of work for one core.
+	socketBufferSize = 16 << 20
+	// receiveBatchSize amortizes system calls and delays a reply by under 0.3 ms.
+	receiveBatchSize = 64
+)
+
+// serveJoins answers the datagrams of socket until ctx is cancelled.
+func (s *server) serveJoins(ctx context.Context, socket *udp.Socket) error {
+	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
+	receiver, sender := socket.NewReceiver(receiveBatchSize, wire.MaxDatagramSize), socket.NewSender()
+	handler := joinHandler{server: s}
+	var queue placement.QueueMonitor
+	for {
+		messages, err := receiver.Receive(time.Time{})
+		if errors.Is(err, net.ErrClosed) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		now := time.Now()
+		for i := range messages {
+			message := &messages[i]
+			shouldShed := queue.ShouldShed(now.Sub(s.startTime), now.Sub(message.ReceivedAt))
+			if reply := handler.handleDatagram(now, message.From.Addr(), message.Data, shouldShed); reply != nil {
+				sender.Add(message.From, reply)
+			}
+		}
+		sender.Flush()
+	}
+}
+
+// joinHandler answers joins with buffers that it reuses. It is not safe for
+// concurrent use, but a server may have several. Only server must be set.
+type joinHandler struct {
+	server     *server
+	responder  auth.JoinResponder
+	ticket     auth.Ticket
+	candidates []wire.Candidate
+	reply      []byte
+}
+
+// handleDatagram returns the reply to a join request from address, or nil for
+// any other datagram. The reply is valid until the next call.
+func (h *joinHandler) handleDatagram(now time.Time, address netip.Addr, datagram []byte, shouldShed bool) []byte {
+	if h.responder.Parse(datagram) != nil {
+		h.server.counters.malformed.Add(1)
+		return nil
+	}
+	if shouldShed {
+		var retryAfter time.Duration
+		h.server.updatePlacer(func(now time.Duration) { retryAfter = h.server.placer.ScheduleRetry(now) })
+		h.server.counters.shed.Add(1)
+		return h.refuse(wire.JoinOverloaded, retryAfter)
+	}
+	keys := h.server.getKeys()
+	if status := h.responder.Verify(keys.verifier, now); status != wire.JoinAccepted {
+		h.server.counters.denied.Add(1)
+		return h.refuse(status, 0)
+	}
+	tag := h.responder.GetTag()
+	if retryAfter := h.place(now, binary.BigEndian.Uint64(tag[:]), &h.responder.Request, address); len(h.candidates) == 0 {
+		return h.refuse(wire.JoinNoCapacity, retryAfter)
+	}
+	h.reply = h.responder.AppendAcceptance(h.reply[:0], keys.ticketCipher, &h.ticket, h.candidates)
+	return h.reply
+}
+
+func (h *joinHandler) refuse(status wire.JoinStatus, retryAfter time.Duration) []byte {
+	h.reply = h.responder.AppendRefusal(h.reply[:0], status, retryAfter)
+	return h.reply
+}
+
+// place sets h.ticket and h.candidates. Without candidates, it returns the time after which to retry.
+func (h *joinHandler) place(now time.Time, requestID uint64, join *wire.JoinRequest, address netip.Addr) time.Duration {
+	s := h.server
+	request := placement.Request{
+		ID:       requestID,
+		Channel:  join.Channel,
+		Bitrate:  join.Bitrate,
+		Network:  computeNetworkID(join.NetworkHint, address),
+		Excluded: join.Excluded,
+	}
+	if home := s.regions.Load().findHomeRegion(join.RegionHint, address); home != s.env.Region {
+		request.HomeRegion = home
+	}
+	s.mutex.Lock()
+	decision := s.placer.Place(now.Sub(s.startTime), &request)
+	h.candidates = decision.AppendCandidates(h.candidates[:0])
+	s.mutex.Unlock()
+	s.counters.countDecision(&decision, len(h.candidates))
+
+	h.ticket = auth.Ticket{
+		Session: join.Session, Channel: join.Channel, Address: address.Unmap(), IssuedAt: now,
+		Network: request.Network, Demand: decision.Demand, Candidates: h.ticket.Candidates[:0],
+	}
+	for i := range h.candidates {
+		h.ticket.Candidates = append(h.ticket.Candidates, h.candidates[i].ID)
+	}
+	return decision.RetryAfter
+}
+
+// placeViewer places a viewer whose token the caller has verified. The ticket
+// has no secret. Without candidates, the viewer must retry after retryAfter.
+func (s *server) placeViewer(request *wire.JoinRequest, address netip.Addr) (ticket auth.Ticket, candidates []wire.Candidate, retryAfter time.Duration) {
+	handler := joinHandler{server: s}
+	retryAfter = handler.place(time.Now(), rand.Uint64(), request, address)
+	return handler.ticket, handler.candidates, retryAfter
+}

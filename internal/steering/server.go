@@ -1,0 +1,143 @@
+// Package steering is the node that answers a viewer's join with a ticket for
+// three edges. Package placement makes the decisions.
+package steering
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bolero-sports/spillway/internal/auth"
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/loadreport"
+	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/pki"
+	"github.com/bolero-sports/spillway/internal/placement"
+	"github.com/bolero-sports/spillway/internal/udp"
+)
+
+// server is one steering node.
+type server struct {
+	env *node.Environment
+	// startTime is the origin of the placer's clock.
+	startTime time.Time
+	keys      atomic.Pointer[keySet]
+	regions   atomic.Pointer[regionIndex]
+	counters  counters
+
+	// mutex guards the fields below.
+	mutex  sync.Mutex
+	placer *placement.Placer
+	// spillingNodes maps a node of another region to the time of its last summary request while short of capacity.
+	spillingNodes map[string]time.Time
+}
+
+// keySet is the keys of one version of the secrets.
+type keySet struct {
+	verifier     *auth.TokenVerifier
+	ticketCipher *auth.TicketCipher
+}
+
+// Run serves joins until ctx is cancelled.
+func Run(ctx context.Context, env *node.Environment) error {
+	s := &server{
+		env:           env,
+		startTime:     time.Now(),
+		placer:        placement.NewPlacer(placement.Settings{}, rand.Uint64()),
+		spillingNodes: map[string]time.Time{},
+	}
+	if err := s.applyConfig(env.GetConfig()); err != nil {
+		return err
+	}
+	env.OnReload(func(deployment *config.Config) {
+		if err := s.applyConfig(deployment); err != nil {
+			env.Logger.Error("steering keeps its previous configuration", "error", err)
+		}
+	})
+	socket, err := s.listenForJoins()
+	if err != nil {
+		return err
+	}
+	defer socket.Close()
+
+	env.Handle("POST "+loadreport.Path, http.HandlerFunc(s.handleReport), pki.RoleEdge)
+	env.Handle("GET "+summaryPath, http.HandlerFunc(s.handleSummaryRequest), pki.RoleSteering)
+	env.SetStatusSource(func() any { return s.getStatus() })
+	s.registerMetrics(socket)
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.serveJoins(ctx, socket) })
+	group.Go(func() error { s.runMaintenance(ctx); return nil })
+	env.SetReady(true)
+	return group.Wait()
+}
+
+func (s *server) getKeys() *keySet { return s.keys.Load() }
+
+func (s *server) applyConfig(deployment *config.Config) error {
+	verifier, err := auth.NewTokenVerifier(s.env.GetTokenKeys())
+	if err != nil {
+		return err
+	}
+	ticketCipher, err := auth.NewTicketCipher(s.env.GetTicketKeys())
+	if err != nil {
+		return err
+	}
+	s.keys.Store(&keySet{verifier: verifier, ticketCipher: ticketCipher})
+	s.regions.Store(newRegionIndex(deployment.Regions))
+
+	var remoteNames []string
+	for _, region := range deployment.Regions {
+		if region.Name != s.env.Region && len(region.Steering) > 0 {
+			remoteNames = append(remoteNames, region.Name)
+		}
+	}
+	region := deployment.FindRegion(s.env.Region)
+	edges := s.resolveEdges(region.Edges)
+	s.updatePlacer(func(now time.Duration) {
+		s.placer.SetSettings(placement.Settings{SteeringSettings: deployment.Steering, NodeCount: len(region.Steering)})
+		s.placer.SetConfiguredEdges(now, edges)
+		s.placer.SetRemoteRegions(remoteNames)
+	})
+	return nil
+}
+
+// resolveEdges describes the configured edges. One whose name does not resolve is used once it reports.
+func (s *server) resolveEdges(nodes []config.EdgeNode) []loadreport.Report {
+	var edges []loadreport.Report
+	for _, edge := range nodes {
+		address, err := udp.ResolveAddress(edge.ViewerAddress)
+		if err != nil {
+			s.env.Logger.Warn("edge's viewer_address does not resolve", "edge", edge.Name, "error", err)
+			continue
+		}
+		edges = append(edges, loadreport.Report{
+			Name: edge.Name, Address: address, HTTPSHost: edge.ViewerAddress,
+			Capacity: int64(edge.Capacity), MaxViewers: edge.MaxViewers,
+		})
+	}
+	return edges
+}
+
+func (s *server) listenForJoins() (*udp.Socket, error) {
+	address, err := udp.ResolveAddress(s.env.GetNode().ViewerListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("viewer_address: %w", err)
+	}
+	return udp.Listen(address, udp.Options{
+		ReceiveBufferSize: socketBufferSize, SendBufferSize: socketBufferSize, Timestamps: true, Logger: s.env.Logger,
+	})
+}
+
+// updatePlacer calls update with exclusive access to s.placer and a reading of the placer's clock.
+func (s *server) updatePlacer(update func(now time.Duration)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	update(time.Since(s.startTime))
+}

@@ -1,0 +1,84 @@
+package steering
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/bolero-sports/spillway/internal/placement"
+	"github.com/bolero-sports/spillway/internal/udp"
+)
+
+// Status is the "details" of a steering node's status. Counts are since the node's start.
+type Status struct {
+	placement.Status
+	// PlacementCount includes SpillCount, the viewers sent to another region.
+	PlacementCount uint64 `json:"placement_count"`
+	SpillCount     uint64 `json:"spill_count"`
+	// RefusalCount is the retry-after replies, and DenialCount the rejected tokens.
+	RefusalCount uint64 `json:"refusal_count"`
+	DenialCount  uint64 `json:"denial_count"`
+}
+
+// counters has one count per outcome of a join request, and the count of load reports.
+type counters struct {
+	placed, spilled, repeated, refused, shed, denied, malformed atomic.Uint64
+
+	reports atomic.Uint64
+}
+
+func (c *counters) countDecision(decision *placement.Decision, candidateCount int) {
+	switch {
+	case decision.IsRepeat:
+		c.repeated.Add(1)
+	case candidateCount == 0:
+		c.refused.Add(1)
+	case decision.IsRemote:
+		c.spilled.Add(1)
+	default:
+		c.placed.Add(1)
+	}
+}
+
+func (s *server) getStatus() Status {
+	spillCount := s.counters.spilled.Load()
+	status := Status{
+		PlacementCount: s.counters.placed.Load() + spillCount,
+		SpillCount:     spillCount,
+		RefusalCount:   s.counters.refused.Load() + s.counters.shed.Load(),
+		DenialCount:    s.counters.denied.Load(),
+	}
+	s.updatePlacer(func(now time.Duration) { status.Status = s.placer.GetStatus(now) })
+	return status
+}
+
+func (s *server) registerMetrics(socket *udp.Socket) {
+	registerCounter := func(name, help string, labels prometheus.Labels, getValue func() uint64) {
+		options := prometheus.CounterOpts{Name: "spillway_steering_" + name, Help: help, ConstLabels: labels}
+		s.env.Metrics.MustRegister(prometheus.NewCounterFunc(options, func() float64 { return float64(getValue()) }))
+	}
+	registerGauge := func(name, help string, labels prometheus.Labels, getValue func(*Status) float64) {
+		options := prometheus.GaugeOpts{Name: "spillway_steering_" + name, Help: help, ConstLabels: labels}
+		s.env.Metrics.MustRegister(prometheus.NewGaugeFunc(options, func() float64 {
+			status := s.getStatus()
+			return getValue(&status)
+		}))
+	}
+	c := &s.counters
+	for outcome, counter := range map[string]*atomic.Uint64{
+		"placed": &c.placed, "spilled": &c.spilled, "repeated": &c.repeated, "refused": &c.refused,
+		"shed": &c.shed, "denied": &c.denied, "malformed": &c.malformed,
+	} {
+		registerCounter("joins_total", "Join requests by outcome.", prometheus.Labels{"outcome": outcome}, counter.Load)
+	}
+	registerCounter("load_reports_total", "Load reports accepted.", nil, c.reports.Load)
+	registerCounter("receive_drops_total", "Datagrams that the kernel dropped before steering read them.", nil,
+		func() uint64 { return socket.GetStats().ReceiveDrops })
+	registerGauge("utilization_ratio", "Estimated demand over capacity of the edges that receive viewers.", nil,
+		func(status *Status) float64 { return status.Utilization })
+	for _, state := range placement.ListEdgeStates() {
+		registerGauge("edges", "Edges of the region by state.", prometheus.Labels{"state": string(state)},
+			func(status *Status) float64 { return float64(status.CountEdges(state)) })
+	}
+}
