@@ -36,3 +36,18 @@ func requireFlags(command *cobra.Command, names ...string) {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
 }
+
+const selectorHelp = "A selector is the name, role, region or host of a node."
+
+// selectNodes loads the configuration and returns the nodes that match selectors, or all nodes if there are none.
+func (f *configFlag) selectNodes(selectors []string) (*config.Config, []config.Node, error) {
+	deployment, err := f.loadConfig()
+	if err != nil {
+		return nil, nil, err
+	}
+	nodes, err := deployment.SelectNodes(selectors)
+	if err != nil {
+		return nil, nil, newUsageError("%s: %w", f.path, err)
+	}
+	return deployment, nodes, nil
+}

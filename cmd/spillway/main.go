@@ -32,7 +32,15 @@ func newRootCommand() *cobra.Command {
 		// publish, watch
 	})
 	addCommandGroup(root, "Operate a deployment:", []*cobra.Command{
-		// init
+		newInitCommand(),
+		newConfigCommand(),
+		newClusterCommand(),
+		newStatusCommand(),
+		newTokenCommand(),
+		newDrainCommand(),
+		newReloadCommand(),
+		newRestartCommand(),
+		newSecretsCommand(),
 	})
 	addCommandGroup(root, "Run one node:", newNodeCommands())
 	addCommandGroup(root, "Measure:", []*cobra.Command{

@@ -4,6 +4,7 @@ package config
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/netip"
 	"path/filepath"
@@ -120,10 +121,18 @@ func Write(path string, config *Config) error {
 		return err
 	}
 	var buffer bytes.Buffer
-	encoder := yaml.NewEncoder(&buffer)
-	encoder.SetIndent(2)
-	if err := encoder.Encode(config); err != nil {
-		return fmt.Errorf("encode configuration: %w", err)
+	if err := config.Encode(&buffer); err != nil {
+		return err
 	}
 	return renameio.WriteFile(path, buffer.Bytes(), 0o644)
+}
+
+// Encode writes the configuration as YAML, with every setting and without comments.
+func (c *Config) Encode(output io.Writer) error {
+	encoder := yaml.NewEncoder(output)
+	encoder.SetIndent(2)
+	if err := encoder.Encode(c); err != nil {
+		return fmt.Errorf("encode configuration: %w", err)
+	}
+	return encoder.Close()
 }

@@ -24,7 +24,7 @@ const (
 	maxIdleConnectionsPerPeer = 64
 	maxIdleConnections        = 1024
 	// clientIdleTimeout is below serverIdleTimeout, so that a request never races the server's close.
-	clientIdleTimeout = 60 * time.Second
+	clientIdleTimeout = 90 * time.Second
 )
 
 // ErrStalled is returned by a read of a response body that received no byte for StallTimeout.

@@ -21,6 +21,8 @@ const (
 	MetricsPath   = "/metrics"
 	StatusPath    = "/v1/status"
 	ReloadPath    = "/v1/reload"
+	// StopPath has the effect of SIGTERM.
+	StopPath = "/v1/stop"
 )
 
 // Status is the response of StatusPath.
@@ -110,4 +112,17 @@ func (e *Environment) serveReload(writer http.ResponseWriter, _ *http.Request) {
 		return
 	}
 	writer.WriteHeader(http.StatusNoContent)
+}
+
+// newStopHandler refuses to stop a node that could not load its files at the next start.
+func (e *Environment) newStopHandler(stop func()) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		if _, err := loadState(e.options); err != nil {
+			http.Error(writer, "the node would not start again: "+err.Error(), http.StatusUnprocessableEntity)
+			return
+		}
+		e.Logger.Info("stopping at an administrator's request")
+		stop()
+		writer.WriteHeader(http.StatusAccepted)
+	}
 }

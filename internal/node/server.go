@@ -17,6 +17,7 @@ import (
 	"golang.org/x/net/netutil"
 	"golang.org/x/time/rate"
 
+	"github.com/bolero-sports/spillway/internal/pki"
 	"github.com/bolero-sports/spillway/internal/telemetry"
 )
 
@@ -59,6 +60,7 @@ func (e *Environment) Run(ctx context.Context, run RunFunc) error {
 	e.Logger.Info("starting", "role", e.Role, "address", listener.Addr().String(), "version", telemetry.GetVersion())
 	runCtx, cancelRun := context.WithCancel(ctx)
 	defer cancelRun()
+	e.Handle("POST "+StopPath, e.newStopHandler(cancelRun), pki.RoleAdmin)
 	requestCtx, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
 	server := e.newServer(requestCtx)
 	serveResult := make(chan error, 1)

@@ -21,7 +21,6 @@ type state struct {
 	ticketKeys        secrets.Keys
 }
 
-// loadState reads the configuration and only those secrets that the node's role needs.
 func loadState(options Options) (*state, error) {
 	deployment, err := config.Load(options.ConfigPath)
 	if err != nil {
@@ -34,6 +33,17 @@ func loadState(options Options) (*state, error) {
 	if options.Role != "" && entry.Role != options.Role {
 		return nil, fmt.Errorf("node %q has role %s in %s, not %s", entry.Name, entry.Role, options.ConfigPath, options.Role)
 	}
+	return loadSecrets(deployment, entry)
+}
+
+// CheckSecrets returns an error if a secret that entry needs is missing or invalid.
+func CheckSecrets(deployment *config.Config, entry config.Node) error {
+	_, err := loadSecrets(deployment, entry)
+	return err
+}
+
+// loadSecrets reads only those secrets that the role of entry needs.
+func loadSecrets(deployment *config.Config, entry config.Node) (*state, error) {
 	loaded := &state{config: deployment, node: entry}
 	directory := secrets.Directory(deployment.SecretsDirectory)
 	var identityErr, viewerErr, ticketErr, tokenErr error

@@ -10,6 +10,7 @@ import (
 	"encoding/pem"
 	"fmt"
 	"net"
+	"strings"
 	"time"
 )
 
@@ -20,6 +21,8 @@ const (
 	certificateLifetime = 2 * year
 	// clockSkewAllowance backdates certificates, so that a machine whose clock is behind accepts a new one.
 	clockSkewAllowance = 24 * time.Hour
+
+	authorityNamePrefix = "Spillway authority "
 )
 
 // KeyPair is a certificate and its private key, in PEM encoding.
@@ -37,7 +40,7 @@ type Authority struct {
 func GenerateAuthority(now time.Time) (KeyPair, error) {
 	template := &x509.Certificate{
 		// The random suffix distinguishes the two authorities that are trusted during a rotation.
-		Subject:               pkix.Name{CommonName: "Spillway authority " + rand.Text()[:8]},
+		Subject:               pkix.Name{CommonName: authorityNamePrefix + rand.Text()[:8]},
 		NotBefore:             now.Add(-clockSkewAllowance),
 		NotAfter:              now.Add(authorityLifetime),
 		KeyUsage:              x509.KeyUsageCertSign,
@@ -55,6 +58,11 @@ func ParseAuthority(keyPair KeyPair) (*Authority, error) {
 		return nil, fmt.Errorf("parse authority: %w", err)
 	}
 	return &Authority{signer: signer}, nil
+}
+
+// IsIssuedBySpillway reports whether certificate names an issuer from GenerateAuthority. It verifies no signature.
+func IsIssuedBySpillway(certificate *x509.Certificate) bool {
+	return strings.HasPrefix(certificate.Issuer.CommonName, authorityNamePrefix)
 }
 
 // IssueRole returns a client certificate for role. A node role's is also a server certificate.

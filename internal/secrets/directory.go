@@ -48,8 +48,8 @@ func (d Directory) Create(viewerHosts []string) error {
 	return errors.Join(
 		d.writeKeyPair(authorityName, authority),
 		writePublicFile(d.GetTrustPath(), authority.CertificatePEM),
-		writeKeys(d.getPath(tokenKeysFileName), Keys{generateKey()}),
-		writeKeys(d.getPath(ticketKeysFileName), Keys{generateKey()}),
+		writePrivateFile(d.getPath(tokenKeysFileName), formatKey(generateKey(), currentLabel)),
+		writePrivateFile(d.getPath(ticketKeysFileName), formatKey(generateKey(), currentLabel)),
 		d.issueRoleCertificates(),
 		d.issueViewerCertificate(viewerHosts),
 	)

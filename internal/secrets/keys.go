@@ -19,6 +19,13 @@ const (
 	keyPrefix = "v1:"
 )
 
+// Labels are comments that record a key's phase in a rotation. Nodes ignore them.
+const (
+	currentLabel  = "# current"
+	nextLabel     = "# next"
+	previousLabel = "# previous"
+)
+
 // Keys is a list of symmetric keys. The first signs, and all of them verify.
 type Keys [][]byte
 
@@ -38,8 +45,9 @@ func generateKey() []byte {
 func parseKeys(text string) (Keys, error) {
 	var keys Keys
 	for index, line := range strings.Split(strings.TrimPrefix(text, "\ufeff"), "\n") {
+		line, _, _ = strings.Cut(line, "#")
 		line = strings.ToLower(strings.TrimSpace(line))
-		if line == "" || strings.HasPrefix(line, "#") {
+		if line == "" {
 			continue
 		}
 		digits, hasPrefix := strings.CutPrefix(line, keyPrefix)
@@ -70,10 +78,7 @@ func readKeys(path string) (Keys, error) {
 	return keys, nil
 }
 
-func writeKeys(path string, keys Keys) error {
-	var text []byte
-	for _, key := range keys {
-		text = fmt.Appendf(text, "%s%x\n", keyPrefix, key)
-	}
-	return writePrivateFile(path, text)
+// formatKey returns a line of a key file. label is one of the label constants.
+func formatKey(key []byte, label string) []byte {
+	return fmt.Appendf(nil, "%s%x %s\n", keyPrefix, key, label)
 }

@@ -1,0 +1,72 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/supervisor"
+	"github.com/bolero-sports/spillway/internal/telemetry"
+)
+
+func newClusterCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "cluster [SELECTOR...]",
+		Short: "Run this machine's nodes, and restart any that exit",
+		Long: "Run each node whose address belongs to this machine, or the selected nodes, as a child process.\n\n" +
+			selectorHelp + "\nSIGHUP reloads running nodes, starts added ones and stops removed ones.\n" +
+			"SIGTERM drains the edges and then stops the other nodes.",
+	}
+	configFile := addConfigFlag(command)
+	stopTimeout := command.Flags().Duration("stop-timeout", time.Minute, "time between SIGTERM and SIGKILL for a node")
+	command.RunE = func(command *cobra.Command, selectors []string) error {
+		executable, err := os.Executable()
+		if err != nil {
+			return err
+		}
+		nodes := &supervisor.Supervisor{
+			StopTimeout: *stopTimeout,
+			Logger:      telemetry.NewLogger(command.ErrOrStderr(), slog.LevelInfo),
+			NewCommand: func(entry config.Node) *exec.Cmd {
+				child := exec.Command(executable, string(entry.Role), "--config", configFile.path, "--name", entry.Name)
+				child.Stdout, child.Stderr = command.OutOrStdout(), command.ErrOrStderr()
+				return child
+			},
+		}
+		reloadSignals := make(chan os.Signal, 1)
+		signal.Notify(reloadSignals, syscall.SIGHUP)
+		defer signal.Stop(reloadSignals)
+		return nodes.Run(command.Context(), reloadSignals, func() ([]config.Node, error) {
+			return listClusterNodes(command.Context(), configFile, selectors)
+		})
+	}
+	return command
+}
+
+func listClusterNodes(ctx context.Context, configFile *configFlag, selectors []string) ([]config.Node, error) {
+	deployment, nodes, err := configFile.selectNodes(selectors)
+	if err == nil && len(selectors) == 0 {
+		nodes, err = supervisor.ListLocalNodes(ctx, nodes)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if len(nodes) == 0 {
+		return nil, fmt.Errorf("no node in %s has an address of this machine; name the nodes to run as arguments", configFile.path)
+	}
+	for _, entry := range nodes {
+		if err := node.CheckSecrets(deployment, entry); err != nil {
+			return nil, fmt.Errorf("node %q: %w", entry.Name, err)
+		}
+	}
+	return nodes, nil
+}

@@ -1,0 +1,40 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/pki"
+)
+
+func newDrainCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "drain SELECTOR...",
+		Short:   "Move the viewers of edges to other edges",
+		Long:    "Move the viewers of the selected edges to other edges, and wait until they are empty.",
+		Example: "  spillway drain edge-2 --deadline 20s",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	deadline := command.Flags().Duration("deadline", 30*time.Second, "time by which every viewer has moved")
+	setControlFunc(command, []pki.Role{pki.RoleAdmin}, func(session controlSession) error {
+		edges := slices.DeleteFunc(session.targets, func(target config.Node) bool { return target.Role != pki.RoleEdge })
+		if len(edges) == 0 {
+			return newUsageError("only edges can be drained, and %q selects none", command.Flags().Args())
+		}
+		if *deadline <= 0 {
+			return newUsageError("--deadline must be positive, got %v", *deadline)
+		}
+		if err := session.client.Drain(command.Context(), edges, *deadline); err != nil {
+			return err
+		}
+		for _, edge := range edges {
+			fmt.Fprintf(command.OutOrStdout(), "%s has no viewers.\n", edge.Name)
+		}
+		return nil
+	})
+	return command
+}

@@ -1,0 +1,32 @@
+package main
+
+import (
+	"log"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/operations"
+	"github.com/bolero-sports/spillway/internal/pki"
+)
+
+func newRestartCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restart [SELECTOR...]",
+		Short: "Restart nodes one at a time, for example after an upgrade",
+		Long: "Restart all or the selected nodes: first the origin replicas one at a time, then one node at a time in each region.\n" +
+			"Each node drains and exits, and `spillway cluster` or systemd starts it again. The first failure ends the restart.",
+	}
+	var options operations.RestartOptions
+	command.Flags().DurationVar(&options.Timeout, "timeout", 2*time.Minute, "time for one node to stop and become ready again")
+	command.Flags().DurationVar(&options.Pause, "pause", 3*time.Second, "time between one node's readiness and the next one's stop")
+	setControlFunc(command, []pki.Role{pki.RoleAdmin}, func(session controlSession) error {
+		progress := log.New(command.OutOrStdout(), "", 0)
+		options.OnRestarted = func(target config.Node, elapsed time.Duration) {
+			progress.Printf("Restarted %s in %v.", target.Name, elapsed.Round(100*time.Millisecond))
+		}
+		return session.client.RestartNodes(command.Context(), session.deployment, session.targets, options)
+	})
+	return command
+}

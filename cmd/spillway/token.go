@@ -1,0 +1,65 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bolero-sports/spillway/internal/auth"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/secrets"
+)
+
+func newTokenCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "token CHANNEL...",
+		Short:   "Print a playback token",
+		Long:    "Print a playback token for the named channels, or for every channel if the name is '*'.",
+		Example: "  spillway token final > viewer.token\n  spillway token final --protocol hls --lifetime 30m",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	configFile := addConfigFlag(command)
+	protocol := command.Flags().String("protocol", "udp", "udp for the watch command and the client library, or hls for a URL")
+	lifetime := command.Flags().Duration("lifetime", 6*time.Hour, "time until the token expires")
+	subject := command.Flags().String("subject", "", "identifier of the viewer")
+	command.RunE = func(command *cobra.Command, channels []string) error {
+		claims, err := newTokenClaims(channels, *protocol, *lifetime)
+		if err != nil {
+			return newUsageError("%w", err)
+		}
+		claims.Subject = *subject
+		deployment, err := configFile.loadConfig()
+		if err != nil {
+			return err
+		}
+		keys, err := secrets.Directory(deployment.SecretsDirectory).ReadTokenKeys()
+		if err != nil {
+			return err
+		}
+		token, err := auth.MintToken(keys[0], claims)
+		if err != nil {
+			return err
+		}
+		_, err = fmt.Fprintln(command.OutOrStdout(), token)
+		return err
+	}
+	return command
+}
+
+func newTokenClaims(channels []string, protocol string, lifetime time.Duration) (auth.Claims, error) {
+	audience, isKnown := map[string]auth.Audience{"udp": auth.AudienceUDP, "hls": auth.AudienceHLS}[strings.ToLower(protocol)]
+	if !isKnown {
+		return auth.Claims{}, fmt.Errorf("--protocol must be udp or hls, got %q", protocol)
+	}
+	if lifetime <= 0 {
+		return auth.Claims{}, fmt.Errorf("--lifetime must be positive, got %v", lifetime)
+	}
+	for _, channel := range channels {
+		if err := media.ValidateChannelName(channel); err != nil && channel != auth.AllChannels {
+			return auth.Claims{}, err
+		}
+	}
+	return auth.Claims{Audience: audience, Channels: channels, ExpiresAt: time.Now().Add(lifetime)}, nil
+}

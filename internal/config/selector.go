@@ -1,0 +1,53 @@
+package config
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/bolero-sports/spillway/internal/pki"
+)
+
+// SelectNodes returns the nodes that match any of selectors, in the order of ListNodes.
+// A selector is the name, role, region or host of a node. An empty list selects every node.
+func (c *Config) SelectNodes(selectors []string) ([]Node, error) {
+	nodes := c.ListNodes()
+	if len(selectors) == 0 {
+		return nodes, nil
+	}
+	for _, selector := range selectors {
+		if !slices.ContainsFunc(nodes, func(node Node) bool { return node.matchesSelector(selector) }) {
+			return nil, fmt.Errorf("no node has the name, role, region or host %q", selector)
+		}
+	}
+	return slices.DeleteFunc(nodes, func(node Node) bool { return !slices.ContainsFunc(selectors, node.matchesSelector) }), nil
+}
+
+// SelectRoles returns the role of each node that matches one of selectors, and each selector that is a role.
+func (c *Config) SelectRoles(selectors []string) ([]pki.Role, error) {
+	var roles []pki.Role
+	for _, selector := range selectors {
+		if slices.Contains(pki.ListRoles(), pki.Role(selector)) {
+			roles = append(roles, pki.Role(selector))
+			continue
+		}
+		nodes, err := c.SelectNodes([]string{selector})
+		if err != nil {
+			return nil, err
+		}
+		for _, node := range nodes {
+			roles = append(roles, node.Role)
+		}
+	}
+	slices.Sort(roles)
+	return slices.Compact(roles), nil
+}
+
+// GetHost returns the host of Address.
+func (n Node) GetHost() string {
+	host, _ := splitAddress(n.Address)
+	return host
+}
+
+func (n Node) matchesSelector(selector string) bool {
+	return selector != "" && slices.Contains([]string{n.Name, string(n.Role), n.Region, n.GetHost()}, selector)
+}

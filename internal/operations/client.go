@@ -1,0 +1,133 @@
+// Package operations inspects and controls the running nodes of a deployment.
+package operations
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/pki"
+)
+
+const (
+	// requestTimeout covers a handshake and a request between continents.
+	requestTimeout = 3 * time.Second
+	// maxConcurrentRequests stays below the usual limit of 1,024 open files.
+	maxConcurrentRequests = 256
+	// maxResponseSize holds a steering node's status with several thousand edges.
+	maxResponseSize = 16 << 20
+	pollInterval    = 100 * time.Millisecond
+)
+
+// Client calls the administrative endpoints of nodes.
+type Client struct {
+	httpClient *http.Client
+}
+
+// NewClient returns a client with the credential of the first of roles that the secrets directory contains.
+func NewClient(deployment *config.Config, roles ...pki.Role) (*Client, error) {
+	var errs []error
+	for _, role := range roles {
+		httpClient, err := node.NewClient(deployment, role, nil)
+		if err == nil {
+			return &Client{httpClient: httpClient}, nil
+		}
+		errs = append(errs, err)
+	}
+	return nil, errors.Join(errs...)
+}
+
+// Close closes the client's connections.
+func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+
+// GetStatus returns the status of target.
+func (c *Client) GetStatus(ctx context.Context, target config.Node) (node.Status, error) {
+	var status node.Status
+	body, err := c.sendRequest(ctx, http.MethodGet, target, node.StatusPath)
+	if err != nil {
+		return status, err
+	}
+	if err := json.Unmarshal(body, &status); err != nil {
+		return status, fmt.Errorf("decode status: %w", err)
+	}
+	if status.Name != target.Name {
+		return node.Status{}, fmt.Errorf("the node at %s is named %q", target.Address, status.Name)
+	}
+	return status, nil
+}
+
+// Reload makes each of targets read its configuration and secrets again. The error names every node that did not.
+func (c *Client) Reload(ctx context.Context, targets []config.Node) error {
+	return runOnNodes(targets, func(_ int, target config.Node) error {
+		_, err := c.sendRequest(ctx, http.MethodPost, target, node.ReloadPath)
+		return err
+	})
+}
+
+// sendRequest returns the body of a successful response.
+func (c *Client) sendRequest(ctx context.Context, method string, target config.Node, path string) ([]byte, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, requestTimeout, fmt.Errorf("no response within %v", requestTimeout))
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+target.Address+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.httpClient.Do(request)
+	if err != nil {
+		if urlError, ok := errors.AsType[*url.Error](err); ok {
+			return nil, urlError.Err
+		}
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseSize))
+	if err == nil && response.StatusCode >= http.StatusMultipleChoices {
+		return nil, fmt.Errorf("%s: %s", response.Status, strings.TrimSpace(string(body)))
+	}
+	return body, err
+}
+
+// runOnNodes calls operation for all targets concurrently, and joins the errors in the order of targets.
+func runOnNodes(targets []config.Node, operation func(index int, target config.Node) error) error {
+	errs := make([]error, len(targets))
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentRequests)
+	for index, target := range targets {
+		group.Go(func() error {
+			if err := operation(index, target); err != nil {
+				errs[index] = fmt.Errorf("%s: %w", target.Name, err)
+			}
+			return nil
+		})
+	}
+	return errors.Join(append(errs, group.Wait())...)
+}
+
+// waitUntil calls check until it returns nil. After timeout it returns check's last error.
+func waitUntil(ctx context.Context, timeout time.Duration, check func() error) error {
+	deadline := time.Now().Add(timeout)
+	for {
+		err := check()
+		if err == nil {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("timed out after %v: %w", timeout, err)
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(pollInterval):
+		}
+	}
+}

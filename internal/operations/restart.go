@@ -1,0 +1,90 @@
+package operations
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/pki"
+)
+
+// RestartOptions controls RestartNodes.
+type RestartOptions struct {
+	// Timeout is the time for one node to drain, exit, be started by its supervisor and become ready.
+	Timeout time.Duration
+	// Pause is the time between a node's readiness and the next node's stop, in which its peers reconnect.
+	Pause time.Duration
+	// OnRestarted is called after each node, possibly from several goroutines.
+	OnRestarted func(target config.Node, elapsed time.Duration)
+}
+
+// RestartNodes restarts targets so that at most one origin replica, and one other node of each region,
+// is down at a time. A supervisor must start each node after it exits. The first failure ends the restart.
+func (c *Client) RestartNodes(ctx context.Context, deployment *config.Config, targets []config.Node, options RestartOptions) error {
+	replicas := deployment.ListNodes()[:config.OriginReplicaCount]
+	targetsByRegion := map[string][]config.Node{}
+	for _, target := range targets {
+		if target.Role != pki.RoleOrigin {
+			targetsByRegion[target.Region] = append(targetsByRegion[target.Region], target)
+			continue
+		}
+		peers := slices.DeleteFunc(slices.Clone(replicas), func(replica config.Node) bool { return replica.Name == target.Name })
+		if err := RequireAllReady(c.CollectStatuses(ctx, peers)); err != nil {
+			return fmt.Errorf("not stopping %s, because it needs both other replicas to rejoin: %w", target.Name, err)
+		}
+		if err := c.restartSequentially(ctx, []config.Node{target}, options); err != nil {
+			return err
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, regionTargets := range targetsByRegion {
+		group.Go(func() error { return c.restartSequentially(ctx, regionTargets, options) })
+	}
+	return group.Wait()
+}
+
+func (c *Client) restartSequentially(ctx context.Context, targets []config.Node, options RestartOptions) error {
+	for _, target := range targets {
+		startTime := time.Now()
+		if err := c.restartNode(ctx, target, options.Timeout); err != nil {
+			return fmt.Errorf("%s: %w", target.Name, err)
+		}
+		options.OnRestarted(target, time.Since(startTime))
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(options.Pause):
+		}
+	}
+	return nil
+}
+
+func (c *Client) restartNode(ctx context.Context, target config.Node, timeout time.Duration) error {
+	before, err := c.GetStatus(ctx, target)
+	if err != nil {
+		return err
+	}
+	if _, err := c.sendRequest(ctx, http.MethodPost, target, node.StopPath); err != nil {
+		return err
+	}
+	return waitUntil(ctx, timeout, func() error {
+		after, err := c.GetStatus(ctx, target)
+		switch {
+		case err != nil:
+			return err
+		case after.StartTime.Equal(before.StartTime):
+			return errors.New("the previous process is still running")
+		case !after.IsReady:
+			return errors.New("the new process is not ready")
+		default:
+			return nil
+		}
+	})
+}
