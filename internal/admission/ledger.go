@@ -34,6 +34,9 @@ type Reservation struct {
 // GetGrant returns the wire rate of the viewer's current rendition.
 func (r *Reservation) GetGrant() float64 { return r.grant }
 
+// GetRendition returns the result of the latest Grant.
+func (r *Reservation) GetRendition() int { return int(r.rendition) }
+
 // Request describes a viewer that asks for admission.
 type Request struct {
 	// Floor is the wire rate of the lowest rendition.

@@ -1,0 +1,124 @@
+package delivery
+
+import (
+	"math"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/fec"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/wire"
+)
+
+const (
+	// gapRendition stands for a rendition index where no segment can be sent.
+	gapRendition = -1
+	// A link carries a new rendition up to raiseLinkFraction of its rate, and keeps one up to keepLinkFraction.
+	raiseLinkFraction, keepLinkFraction = 0.88, 0.95
+	// lateHoldCount is the number of segments for which a rendition lowered by a deadline does not rise.
+	lateHoldCount = 2
+	// sizeAllowance is the segment size, relative to the mean, for which the next transfer is planned.
+	sizeAllowance = 1.2
+	// abandonReserve is the buffer, in segment durations, below which a transfer is replaced by a smaller one.
+	abandonReserve = 0.25
+	// abandonFraction of the remaining bytes is the most that a replacement may have.
+	abandonFraction = 0.75
+	// controlBytesPerSegment is one announcement and the padding of the last symbol.
+	controlBytesPerSegment = 240
+)
+
+// computeWireBytes returns the expected IP bytes that deliver length bytes at loss, with the tail's repair.
+func computeWireBytes(length, loss float64) float64 {
+	symbolCount := length/fec.MaxSymbolSize + 1
+	sourceBytes := length + symbolCount*(wire.IPOverhead+wire.SymbolHeaderSize)
+	surplusCount := math.Sqrt(min(symbolCount, 4*fec.MaxSourceCount) * loss)
+	return sourceBytes/(1-loss) + surplusCount*sourceBytes/symbolCount + controlBytesPerSegment
+}
+
+// computeWireRate returns the mean wire rate of a rendition at loss, in bit/s.
+func (e *Engine) computeWireRate(segment *Segment, rendition int, loss float64) float64 {
+	if e.shared.Policy.Load().IsRepairUnbudgeted {
+		loss = 0
+	}
+	seconds := segment.TargetDuration.Seconds()
+	return 8 * computeWireBytes(segment.meanByteRates[rendition]*seconds, loss) / seconds
+}
+
+// chooseRendition returns the highest rendition of segment that the viewer's
+// link, its share of the edge and its deadline all allow.
+func (e *Engine) chooseRendition(now time.Duration, s *session, segment *Segment) int {
+	if !s.hasPlayed {
+		s.expectedSendDuration = s.estimateSendDuration(segment.Renditions[0].Length)
+		return findAvailableRendition(segment, 0)
+	}
+	var buffer [media.MaxRenditionCount]float64
+	wireRates := e.listLinkRates(s, segment, buffer[:0])
+	s.linkRendition = uint8(len(wireRates) - 1)
+	granted := e.shared.Ledger.Grant(&s.reservation, wireRates)
+	// Planning for one step above the grant leaves time for that step when it is granted.
+	plannedBits := sizeAllowance * wireRates[min(granted+1, len(wireRates)-1)] * s.segmentDuration.Seconds()
+	e.planNextTransfer(s, s.controller.GetSendDuration(plannedBits/8))
+
+	if s.holdCount > 0 {
+		granted = min(granted, int(s.rendition))
+	}
+	deadline := s.getDeadline(s.sendSequence)
+	finishTime := max(deadline-scaleDuration(s.segmentDuration, failoverReserve), now+(deadline-now)/2)
+	return s.findTimelyRendition(segment, granted, finishTime-now)
+}
+
+// listLinkRates appends the wire rate of each rendition that the viewer's link carries, and always the lowest.
+func (e *Engine) listLinkRates(s *session, segment *Segment, wireRates []float64) []float64 {
+	for index := range segment.Renditions {
+		wireRate := e.computeWireRate(segment, index, s.controller.GetLoss())
+		fraction := raiseLinkFraction
+		if index <= int(s.linkRendition) {
+			fraction = keepLinkFraction
+		}
+		isAboveLimit := s.maxBitrate > 0 && segment.Renditions[index].Bitrate > s.maxBitrate
+		if index > 0 && (isAboveLimit || wireRate > fraction*s.controller.GetRate()) {
+			break
+		}
+		wireRates = append(wireRates, wireRate)
+	}
+	return wireRates
+}
+
+// findTimelyRendition returns the highest rendition up to highest that can be sent within available, or else the lowest.
+func (s *session) findTimelyRendition(segment *Segment, highest int, available time.Duration) int {
+	for highest > 0 && (segment.Renditions[highest].IsGap() || s.estimateSendDuration(segment.Renditions[highest].Length) > available) {
+		highest--
+	}
+	return findAvailableRendition(segment, highest)
+}
+
+// findAvailableRendition returns the first rendition from lowest upwards that is not a gap.
+func findAvailableRendition(segment *Segment, lowest int) int {
+	for index := lowest; index < len(segment.Renditions); index++ {
+		if !segment.Renditions[index].IsGap() {
+			return index
+		}
+	}
+	return gapRendition
+}
+
+func (s *session) estimateSendDuration(length int) time.Duration {
+	return s.controller.GetSendDuration(computeWireBytes(float64(length), s.controller.GetLoss()))
+}
+
+// abandonIfLate replaces t, of which the viewer lacks missingLength bytes, by a lower rendition if it would end too late.
+func (e *Engine) abandonIfLate(now time.Duration, s *session, t *transfer, missingLength int) {
+	available := s.getDeadline(t.sequence) - scaleDuration(s.segmentDuration, abandonReserve) - now
+	if t.rendition == 0 || !s.hasPlayed || s.estimateSendDuration(missingLength) <= available {
+		return
+	}
+	// The link has just slowed, and may not have finished doing so.
+	rendition := s.findTimelyRendition(t.segment, int(t.rendition)-1, available/2)
+	if float64(t.segment.Renditions[rendition].Length) > abandonFraction*float64(missingLength) {
+		return
+	}
+	if encoding, _ := s.channel.GetEncoding(t.segment, rendition); encoding != nil {
+		e.shared.Counters.AbandonedTransfers.Add(1)
+		e.openTransfer(now, s, t.sequence, t.segment, rendition, encoding)
+		t.priority = min(t.priority, now+available-s.segmentDuration)
+	}
+}

@@ -1,0 +1,145 @@
+package delivery
+
+import (
+	"math"
+	"time"
+)
+
+// Times in this file that are plain numbers are in segment durations.
+const (
+	// maxLead is how far ahead of its deadline a segment may be sent. It paces replay, and never delays live.
+	maxLead = 1.95
+	// failoverReserve is the buffer that must remain when a transfer ends: time to detect a dead edge and join another.
+	failoverReserve = 0.55
+	// Transfers spread over at least minSpread and at most maxSpread, in proportion to the edge's utilisation.
+	minSpread, maxSpread = 0.4, 0.95
+	spreadPerUtilisation = 1.12
+	// quickJoin is a first transfer short enough that the second can wait for its report.
+	quickJoin = 0.1
+
+	// joinAdvantage ranks a first segment ahead of every other transfer, and replayPenalty ranks replay behind live.
+	joinAdvantage = time.Hour
+	replayPenalty = 500 * time.Millisecond
+	// fetchRetryInterval bounds the wait for a fetch, after which the rendition is chosen again.
+	fetchRetryInterval = 100 * time.Millisecond
+	// maxReminderShift bounds the exponential backoff of repeated announcements.
+	maxReminderShift = 2
+
+	distantPast time.Duration = math.MinInt64 / 2
+)
+
+// serve does whatever is due for s, and schedules it again.
+func (e *Engine) serve(now time.Duration, s *session) {
+	if now >= s.getExpiryTime() {
+		e.closeSession(now, s)
+		return
+	}
+	if s.findSendable() == nil && e.getStartTime(s) <= now {
+		if reason := e.startNextTransfer(now, s); reason != 0 {
+			e.endSession(now, s, reason)
+			return
+		}
+	}
+	if t := s.findSendable(); t != nil && !s.controller.IsWindowFull() {
+		if s.getSendTime() <= now {
+			e.sendBurst(now, s, t)
+		}
+	} else if s.hasOpenTransfer() && s.reminderTime <= now {
+		e.repeatAnnouncements(now, s)
+	}
+	e.schedule(now, s)
+}
+
+// schedule queues s for the next time at which serve has work for it.
+func (e *Engine) schedule(now time.Duration, s *session) {
+	wakeTime := s.getExpiryTime()
+	t := s.findSendable()
+	if t != nil && !s.controller.IsWindowFull() {
+		wakeTime, s.priority = min(wakeTime, s.getSendTime()), t.priority
+	} else {
+		if s.hasOpenTransfer() {
+			wakeTime = min(wakeTime, s.reminderTime)
+		}
+		if t == nil {
+			wakeTime = min(wakeTime, e.getStartTime(s))
+		}
+		s.priority = s.computePriority(max(wakeTime, now))
+	}
+	if wakeTime <= now {
+		e.ready.put(s, s.priority)
+	} else {
+		e.timers.put(s, wakeTime)
+	}
+}
+
+// computePriority ranks the next transfer by its start, so that one in progress
+// is not overtaken, unless the viewer's buffer is running out.
+func (s *session) computePriority(startTime time.Duration) time.Duration {
+	if !s.hasStarted {
+		return startTime - joinAdvantage
+	}
+	priority := min(startTime, s.getLatestStartTime())
+	if s.isReplay {
+		priority += replayPenalty
+	}
+	return priority
+}
+
+func (s *session) getLatestStartTime() time.Duration {
+	return s.getDeadline(s.sendSequence) - scaleDuration(s.segmentDuration, failoverReserve) - s.expectedSendDuration
+}
+
+// getStartTime returns when the transfer of s.sendSequence should start. It returns
+// NoDeadline if that awaits feedback, or an entry, for which it registers s.
+func (e *Engine) getStartTime(s *session) time.Duration {
+	if !s.canStartTransfer() {
+		return NoDeadline
+	}
+	recent := s.channel.ListRecent()
+	if s.sendSequence > getNewest(recent).Sequence {
+		s.channel.waiting.add(s)
+		return NoDeadline
+	}
+	if s.isFetching {
+		return s.fetchRetryTime
+	}
+	return s.predictStartTime(recent)
+}
+
+func (s *session) canStartTransfer() bool {
+	switch {
+	case !s.hasStarted:
+		return true
+	case !s.isConfirmed || s.getSlot(s.sendSequence).isOpen:
+		return false
+	case !s.hasPlayed && s.hasOpenTransfer():
+		// On a slow link the second segment is due so soon that it cannot wait a round trip.
+		return s.expectedSendDuration+s.controller.GetRTT() > scaleDuration(s.segmentDuration, quickJoin)
+	default:
+		return true
+	}
+}
+
+// predictStartTime returns when the transfer of s.sendSequence starts, if its entry arrives on time.
+func (s *session) predictStartTime(recent []*Segment) time.Duration {
+	savedTime := distantPast
+	if newest := getNewest(recent); s.sendSequence > newest.Sequence {
+		savedTime = newest.SavedTime + newest.TargetDuration
+	} else if segment := findRecent(recent, s.sendSequence); segment != nil {
+		savedTime = segment.SavedTime
+	}
+	if !s.hasStarted {
+		return savedTime
+	}
+	dueTime := max(savedTime, s.getDeadline(s.sendSequence)-scaleDuration(s.segmentDuration, maxLead))
+	return max(dueTime, min(dueTime+s.startOffset, s.getLatestStartTime()))
+}
+
+// planNextTransfer places the next transfer, which should take sendDuration, in
+// the segment interval. A viewer that needs most of the interval starts at once.
+func (e *Engine) planNextTransfer(s *session, sendDuration time.Duration) {
+	load := e.shared.Ledger.GetLoad()
+	spread := min(max(spreadPerUtilisation*load.Granted/load.Capacity, minSpread), maxSpread)
+	s.expectedSendDuration = sendDuration
+	s.startOffset = scaleDuration(max(scaleDuration(s.segmentDuration, spread)-sendDuration, 0), float64(s.phase))
+}

@@ -1,0 +1,119 @@
+package delivery
+
+import (
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/wire"
+)
+
+const (
+	// liveStartAge is the smallest age of a live viewer's first segment, in segment durations.
+	// With the transfer, it gives nearly the largest buffer that the live lag limit allows.
+	liveStartAge = 1.7
+	// maxSeekCount bounds the entries read to find a replay's start on a timeline with uneven durations.
+	maxSeekCount = 8
+)
+
+// chooseFirstSequence sets where s starts, and returns false if that is before the timeline.
+func (s *session) chooseFirstSequence(now time.Duration, attach *wire.Attach) bool {
+	recent := s.channel.ListRecent()
+	switch newest := getNewest(recent); {
+	case attach.Sequence != 0:
+		s.sendSequence = attach.Sequence
+	case attach.Replay:
+		s.seekPosition, s.seekCount = newest.Start+newest.Duration-max(attach.Offset, 1), maxSeekCount
+		s.sendSequence = estimateSequence(newest, s.seekPosition)
+	default:
+		s.sendSequence = findLiveStart(now, recent).Sequence
+	}
+	s.nextSequence = s.sendSequence
+	return s.seekPosition >= 0
+}
+
+// findLiveStart measures age along the timeline, because segments that were saved together still play apart.
+func findLiveStart(now time.Duration, recent []*Segment) *Segment {
+	newest := getNewest(recent)
+	livePosition := newest.Start + min(now-newest.SavedTime, newest.TargetDuration)
+	for index := len(recent) - 1; index > 0; index-- {
+		if livePosition-recent[index].Start >= scaleDuration(newest.TargetDuration, liveStartAge) {
+			return recent[index]
+		}
+	}
+	return recent[0]
+}
+
+// estimateSequence returns the sequence number at position, if durations are regular between it and known.
+func estimateSequence(known *Segment, position time.Duration) uint64 {
+	if position < known.Start {
+		distance := uint64((known.Start - position + known.TargetDuration - 1) / known.TargetDuration)
+		return known.Sequence - min(distance, known.Sequence-1)
+	}
+	if position < known.Start+known.Duration {
+		return known.Sequence
+	}
+	return known.Sequence + 1 + uint64((position-known.Start-known.Duration)/known.TargetDuration)
+}
+
+// startNextTransfer opens the transfer of s.sendSequence, or makes s wait for a
+// fetch. It returns a reason other than 0 if the session cannot continue.
+func (e *Engine) startNextTransfer(now time.Duration, s *session) wire.RefusalReason {
+	segment, err := s.findNextSegment()
+	var encoding *Encoding
+	rendition := gapRendition
+	if segment != nil {
+		s.segmentDuration = segment.TargetDuration
+		if rendition = e.chooseRendition(now, s, segment); rendition != gapRendition {
+			encoding, err = s.channel.GetEncoding(segment, rendition)
+		}
+	}
+	switch {
+	case err != nil && s.seekCount > 0:
+		return wire.RefusalOutsideWindow
+	case err != nil:
+		segment, rendition = nil, gapRendition
+	case segment == nil || rendition != gapRendition && encoding == nil:
+		e.waitForFetch(now, s)
+		return 0
+	}
+	s.stopWaiting()
+	s.isFetching, s.seekCount = false, 0
+	t := e.openTransfer(now, s, s.sendSequence, segment, rendition, encoding)
+	t.priority = s.computePriority(now)
+	s.sendSequence++
+	s.hasStarted = true
+	if encoding == nil {
+		e.repeatAnnouncements(now, s)
+	}
+	return 0
+}
+
+// findNextSegment returns the segment at s.sendSequence, which it first moves to s.seekPosition during a seek.
+func (s *session) findNextSegment() (*Segment, error) {
+	for {
+		recent := s.channel.ListRecent()
+		segment := findRecent(recent, s.sendSequence)
+		if segment == nil {
+			var err error
+			if segment, err = s.channel.GetOlder(s.sendSequence); segment == nil {
+				return nil, err
+			}
+		}
+		if s.seekCount <= 1 {
+			return segment, nil
+		}
+		sequence := min(estimateSequence(segment, s.seekPosition), getNewest(recent).Sequence)
+		if sequence == s.sendSequence {
+			return segment, nil
+		}
+		s.sendSequence, s.nextSequence = sequence, sequence
+		s.seekCount--
+	}
+}
+
+func (e *Engine) waitForFetch(now time.Duration, s *session) {
+	if !s.isFetching {
+		s.isFetching, s.fetchStartTime = true, now
+	}
+	s.fetchRetryTime = now + fetchRetryInterval
+	e.fetchWaiters.add(s)
+}
