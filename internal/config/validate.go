@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net"
 	"net/netip"
+	"path/filepath"
 	"regexp"
 	"strconv"
 
@@ -53,7 +54,7 @@ func (c *Config) validateRegions() error {
 }
 
 func (c *Config) validateNodes() error {
-	names, addresses := uniqueValues{}, uniqueValues{}
+	names, addresses, directories := uniqueValues{}, uniqueValues{}, uniqueValues{}
 	for listKey, node := range c.iterateNodes() {
 		err := cmp.Or(
 			c.validateNode(node),
@@ -61,6 +62,9 @@ func (c *Config) validateNodes() error {
 			addresses.add("address", node.Address),
 			addresses.add("viewer_address", node.ViewerAddress),
 		)
+		if node.DataDirectory != "" {
+			err = cmp.Or(err, directories.add("data_directory", node.GetHost()+":"+filepath.Clean(node.DataDirectory)))
+		}
 		if err != nil {
 			return strictyaml.Prefix(strictyaml.FormatIndex(listKey, node.Index), err)
 		}

@@ -26,6 +26,8 @@ const (
 	MaxFileSize = 16 * units.MiB
 	// maxValueCount bounds the expansion of aliases.
 	maxValueCount = 2_000_000
+	// maxDepth ends an alias that contains itself.
+	maxDepth = 32
 )
 
 // Defaulter is a struct whose SetDefaults method runs before its keys are decoded.
@@ -92,12 +94,14 @@ func parseDocument(data []byte) (*yaml.Node, error) {
 }
 
 type decoder struct {
-	valueCount int
+	valueCount, depth int
 }
 
 // decodeValue returns a KeyError whose Key is relative to node.
 func (d *decoder) decodeValue(node *yaml.Node, target reflect.Value) error {
+	d.depth++
 	err := d.decodeByType(resolveAlias(node), target)
+	d.depth--
 	if _, isLocated := errors.AsType[*KeyError](err); err == nil || isLocated {
 		return err
 	}
@@ -105,8 +109,8 @@ func (d *decoder) decodeValue(node *yaml.Node, target reflect.Value) error {
 }
 
 func (d *decoder) decodeByType(node *yaml.Node, target reflect.Value) error {
-	if d.valueCount++; d.valueCount > maxValueCount {
-		return fmt.Errorf("the document exceeds the limit of %d values", maxValueCount)
+	if d.valueCount++; d.valueCount > maxValueCount || d.depth > maxDepth {
+		return fmt.Errorf("the document exceeds the limit of %d values or %d levels", maxValueCount, maxDepth)
 	}
 	switch typed := target.Addr().Interface().(type) {
 	case yaml.Unmarshaler:

@@ -1,0 +1,90 @@
+package process
+
+import (
+	"bufio"
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+const parentModeVariable = "SPILLWAY_TEST_PARENT"
+
+// TestMain can act as a parent whose child inherits standard output, prints a line and sleeps.
+func TestMain(m *testing.M) {
+	if os.Getenv(parentModeVariable) == "" {
+		os.Exit(m.Run())
+	}
+	command := exec.Command("sh", "-c", "echo started; exec sleep 3600")
+	command.Stdout = os.Stdout
+	if child, err := Start(command); err == nil {
+		<-child.Done()
+	}
+}
+
+// startAndReadLine returns once command has printed a line.
+func startAndReadLine(t *testing.T, command *exec.Cmd) (*Process, io.Reader) {
+	t.Helper()
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { reader.Close() })
+	command.Stdout = writer
+	child, err := Start(command)
+	writer.Close()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(child.Kill)
+	if err := reader.SetReadDeadline(time.Now().Add(time.Minute)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := bufio.NewReader(reader).ReadString('\n'); err != nil {
+		t.Fatal(err)
+	}
+	return child, reader
+}
+
+func TestChildEndsWhenItsParentIsKilled(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("the parent-death signal is specific to Linux")
+	}
+	command := exec.Command(os.Args[0])
+	command.Env = append(os.Environ(), parentModeVariable+"=1")
+	parent, output := startAndReadLine(t, command)
+	parent.Kill()
+	if _, err := io.ReadAll(output); err != nil {
+		t.Errorf("the child still holds the pipe open: %v", err)
+	}
+}
+
+func TestStopEndsAPausedProcessWithSIGTERM(t *testing.T) {
+	child, _ := startAndReadLine(t, exec.Command("sh", "-c", "echo started; exec sleep 3600"))
+	if err := child.Signal(syscall.SIGSTOP); err != nil {
+		t.Fatal(err)
+	}
+	if err := child.Stop(time.Minute); err == nil || !strings.Contains(err.Error(), "terminated") {
+		t.Errorf("expected an exit by SIGTERM, got %v", err)
+	}
+	if err := child.Signal(syscall.SIGHUP); err != nil {
+		t.Errorf("a signal to an exited process failed: %v", err)
+	}
+}
+
+func TestStopKillsAProcessThatIgnoresSIGTERM(t *testing.T) {
+	child, _ := startAndReadLine(t, exec.Command("sh", "-c", "trap '' TERM; echo started; exec sleep 3600"))
+	if err := child.Stop(time.Millisecond); err == nil || !strings.Contains(err.Error(), "killed") {
+		t.Errorf("expected an exit by SIGKILL, got %v", err)
+	}
+}
+
+func TestStartNamesAMissingExecutable(t *testing.T) {
+	if _, err := Start(exec.Command("/missing/executable")); err == nil || !strings.Contains(err.Error(), "/missing/executable") {
+		t.Errorf("unexpected error %v", err)
+	}
+}
