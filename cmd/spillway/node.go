@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bolero-sports/spillway/internal/edge"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/pki"
 	"github.com/bolero-sports/spillway/internal/shield"
@@ -20,7 +21,7 @@ var nodeRunFuncs = map[pki.Role]node.RunFunc{
 
 	pki.RoleSteering: steering.Run,
 
-	// pki.RoleEdge:     edge.Run,
+	pki.RoleEdge: edge.Run,
 }
 
 func newNodeCommands() []*cobra.Command {

@@ -74,7 +74,7 @@ func NewLedger(capacity float64, maxViewers int) *Ledger {
 	return ledger
 }
 
-// SetLimits changes the cap. Viewers that no longer fit keep their reservations; see GetFloorExcess.
+// SetLimits changes the cap. Viewers that no longer fit keep their reservations; see GetExcess.
 func (l *Ledger) SetLimits(capacity float64, maxViewers int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -162,14 +162,11 @@ func (l *Ledger) GetLoad() Load {
 	return load
 }
 
-// GetFloorExcess returns the fraction of the reserved floors that exceeds the
-// capacity, after the capacity fell or repair grew. That many viewers must leave.
-func (l *Ledger) GetFloorExcess() float64 {
+// GetExcess returns the fraction of the viewers that must leave, because the
+// limits fell or repair grew until their floors or their number no longer fit.
+func (l *Ledger) GetExcess() float64 {
 	load := l.GetLoad()
-	if load.Floor <= load.Capacity {
-		return 0
-	}
-	return 1 - load.Capacity/load.Floor
+	return 1 - min(1, load.Capacity/load.Floor, float64(load.MaxViewers)/float64(load.ViewerCount))
 }
 
 // account adds reservation to the totals if sign is 1, and removes it if sign is -1.

@@ -1,13 +1,74 @@
 package config
 
-import "github.com/bolero-sports/spillway/internal/strictyaml"
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/strictyaml"
+)
+
+// maxWorkerCount bounds EdgeSettings.Workers.
+const maxWorkerCount = 256
+
+// RepairMode selects the repair symbols that an edge sends before a viewer asks
+// for them. Every mode also sends what feedback reports as missing.
+// journal/repair-share.md compares them.
+type RepairMode string
+
+const (
+	// RepairTail protects the blocks of a transfer's last round trip, for the viewer's own loss.
+	RepairTail RepairMode = "tail"
+	// RepairSized protects every block for the viewer's own loss. It is a baseline that costs more than RepairTail.
+	RepairSized RepairMode = "sized"
+	// RepairFixed adds 20% to every block, whatever the loss. It is a baseline.
+	RepairFixed RepairMode = "fixed"
+	// RepairFeedback sends no repair in advance. It has the least overhead, and is off because
+	// most lossy joins then take another round trip. Use it where bytes cost more than join time.
+	RepairFeedback RepairMode = "feedback"
+)
+
+// UnmarshalText implements encoding.TextUnmarshaler. It ignores letter case.
+func (m *RepairMode) UnmarshalText(text []byte) (err error) {
+	*m, err = parseChoice(text, RepairTail, RepairSized, RepairFixed, RepairFeedback)
+	return err
+}
+
+// parseChoice returns the one of choices that text names, in any letter case.
+func parseChoice[Choice ~string](text []byte, choices ...Choice) (Choice, error) {
+	choice := Choice(strings.ToLower(string(text)))
+	if !slices.Contains(choices, choice) {
+		return "", fmt.Errorf("must be one of %v, got %q", choices, text)
+	}
+	return choice, nil
+}
 
 // EdgeSettings is the `edge` section, which applies to every edge node.
 type EdgeSettings struct {
+	// Workers is the number of UDP sockets, each with its own thread. 0 means one per 5 Gbps of capacity,
+	// up to the number of cores. A change takes effect at the next start.
+	Workers int `yaml:"workers"`
+	// DrainTimeout is how long viewers have to move after SIGTERM.
+	DrainTimeout time.Duration `yaml:"drain_timeout"`
+	// Repair is tail, or one of the baselines sized, fixed and feedback.
+	Repair RepairMode `yaml:"repair"`
+	// SharedBudget counts repair against each viewer's share and the edge's capacity, and lowers that capacity
+	// when the uplink is congested. Turn it off only to reproduce a repair spiral: see journal/shared-budget.md.
+	SharedBudget bool `yaml:"shared_budget"`
 	// Cache holds the segments that the edge's viewers receive.
 	Cache CacheSettings `yaml:"cache"`
 }
 
-func newDefaultEdgeSettings() EdgeSettings { return EdgeSettings{Cache: newDefaultEdgeCacheSettings()} }
+func newDefaultEdgeSettings() EdgeSettings {
+	return EdgeSettings{DrainTimeout: 10 * time.Second, Repair: RepairTail, SharedBudget: true, Cache: newDefaultEdgeCacheSettings()}
+}
 
-func (s *EdgeSettings) validate() error { return strictyaml.Prefix("cache", s.Cache.validate()) }
+func (s *EdgeSettings) validate() error {
+	return cmp.Or(
+		strictyaml.Require(s.Workers >= 0 && s.Workers <= maxWorkerCount, "workers", fmt.Sprintf("from 0 to %d", maxWorkerCount), s.Workers),
+		strictyaml.Require(s.DrainTimeout >= 0, "drain_timeout", "at least 0s", s.DrainTimeout),
+		strictyaml.Prefix("cache", s.Cache.validate()),
+	)
+}

@@ -36,7 +36,7 @@ func computeWireBytes(length, loss float64) float64 {
 
 // computeWireRate returns the mean wire rate of a rendition at loss, in bit/s.
 func (e *Engine) computeWireRate(segment *Segment, rendition int, loss float64) float64 {
-	if e.shared.Policy.Load().IsRepairUnbudgeted {
+	if !e.shared.Settings.Load().SharedBudget {
 		loss = 0
 	}
 	seconds := segment.TargetDuration.Seconds()

@@ -3,25 +3,8 @@ package delivery
 import (
 	"math"
 
+	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/fec"
-)
-
-// RepairMode selects the repair symbols that are sent before the viewer asks
-// for them. Every mode also sends what feedback reports as missing.
-// journal/repair-share.md compares them.
-type RepairMode string
-
-const (
-	// RepairTail protects the blocks of a transfer's last round trip, for the viewer's own loss. It is the default.
-	RepairTail RepairMode = "tail"
-	// RepairSized protects every block for the viewer's own loss. It costs more and
-	// ends transfers no earlier; it is a baseline.
-	RepairSized RepairMode = "sized"
-	// RepairFixed adds fixedRepairShare to every block. It is a baseline.
-	RepairFixed RepairMode = "fixed"
-	// RepairFeedback sends no repair in advance. It has the least overhead, and is
-	// off because most lossy joins then take another round trip.
-	RepairFeedback RepairMode = "feedback"
 )
 
 const (
@@ -33,11 +16,11 @@ const (
 
 // computeRepairCount returns the repair symbols that accompany sourceCount
 // symbols. isTail says that feedback on them would come after the transfer's end.
-func (mode RepairMode) computeRepairCount(sourceCount int, loss float64, isTail, isUrgent bool) int {
+func computeRepairCount(mode config.RepairMode, sourceCount int, loss float64, isTail, isUrgent bool) int {
 	switch {
-	case mode == RepairFixed:
+	case mode == config.RepairFixed:
 		return int(math.Ceil(fixedRepairShare * float64(sourceCount)))
-	case mode == RepairFeedback || mode == RepairTail && !isTail:
+	case mode == config.RepairFeedback || mode == config.RepairTail && !isTail:
 		return 0
 	case isUrgent:
 		return computeBinomialRepair(sourceCount, loss, urgentFailure)

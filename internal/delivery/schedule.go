@@ -20,6 +20,9 @@ const (
 	// joinAdvantage ranks a first segment ahead of every other transfer, and replayPenalty ranks replay behind live.
 	joinAdvantage = time.Hour
 	replayPenalty = 500 * time.Millisecond
+	// Start times are rounded so that about viewersPerStart coincide, but by at most maxStartGranularity.
+	viewersPerStart     = 4
+	maxStartGranularity = 32 * time.Millisecond
 	// fetchRetryInterval bounds the wait for a fetch, after which the rendition is chosen again.
 	fetchRetryInterval = 100 * time.Millisecond
 	// maxReminderShift bounds the exponential backoff of repeated announcements.
@@ -140,6 +143,8 @@ func (s *session) predictStartTime(recent []*Segment) time.Duration {
 func (e *Engine) planNextTransfer(s *session, sendDuration time.Duration) {
 	load := e.shared.Ledger.GetLoad()
 	spread := min(max(spreadPerUtilisation*load.Granted/load.Capacity, minSpread), maxSpread)
+	// Starts that coincide share one wake-up of the worker.
+	granularity := min(s.segmentDuration*viewersPerStart/time.Duration(load.ViewerCount), maxStartGranularity)
 	s.expectedSendDuration = sendDuration
-	s.startOffset = scaleDuration(max(scaleDuration(s.segmentDuration, spread)-sendDuration, 0), float64(s.phase))
+	s.startOffset = scaleDuration(max(scaleDuration(s.segmentDuration, spread)-sendDuration, 0), float64(s.phase)).Truncate(granularity)
 }

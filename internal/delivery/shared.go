@@ -7,6 +7,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/admission"
 	"github.com/bolero-sports/spillway/internal/auth"
+	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/congestion"
 	"github.com/bolero-sports/spillway/internal/wire"
 )
@@ -22,8 +23,8 @@ type Shared struct {
 	// ObserveJoin receives the estimated time from a viewer's join request to its first complete segment.
 	ObserveJoin func(time.Duration)
 
-	Tickets atomic.Pointer[auth.TicketCipher]
-	Policy  atomic.Pointer[Policy]
+	Tickets  atomic.Pointer[auth.TicketCipher]
+	Settings atomic.Pointer[config.EdgeSettings]
 	// IsLeaving makes engines refuse new viewers and ask the attached ones to move.
 	IsLeaving atomic.Bool
 
@@ -32,15 +33,6 @@ type Shared struct {
 
 	observationMutex sync.Mutex
 	observation      admission.Observation
-}
-
-// Policy holds the settings that a reload can change.
-type Policy struct {
-	Repair RepairMode
-	// IsRepairUnbudgeted sends repair on top of every rate and budget. It keeps renditions
-	// higher while loss is mild, and is off because it spirals on a full uplink. Use it
-	// only to reproduce that: see journal/shared-budget.md.
-	IsRepairUnbudgeted bool
 }
 
 // Counters are cumulative since the edge started.

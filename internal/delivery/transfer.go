@@ -75,7 +75,7 @@ func (s *session) recordRendition(rendition uint8) {
 func (e *Engine) queueSymbols(s *session, t *transfer, blockIndex, neededCount int) {
 	pendingBytes := float64(t.pendingCount) * float64(wire.GetSymbolWireSize(t.encoding.GetLayout().GetSymbolSize()))
 	isTail := s.controller.GetSendDuration(pendingBytes) < s.controller.GetRTT()+congestion.ReportInterval
-	count := neededCount + e.shared.Policy.Load().Repair.computeRepairCount(neededCount, s.controller.GetLoss(), isTail, !s.hasPlayed)
+	count := neededCount + computeRepairCount(e.shared.Settings.Load().Repair, neededCount, s.controller.GetLoss(), isTail, !s.hasPlayed)
 	t.blocks[blockIndex].pendingCount += uint16(count)
 	t.pendingCount += int32(count)
 }

@@ -1,0 +1,234 @@
+package edge
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/cache"
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/delivery"
+	"github.com/bolero-sports/spillway/internal/fec"
+	"github.com/bolero-sports/spillway/internal/feed"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/relay"
+)
+
+const (
+	// fetchTimeout ends a load that the relay could not finish with any shield.
+	fetchTimeout = 10 * time.Second
+	// maxOlderEntryCount bounds the entries kept for replay.
+	maxOlderEntryCount = 8192
+	// liveSegmentCount is how many of a channel's newest segments a live viewer can ask for.
+	liveSegmentCount = media.MaxLiveLagSegments + 1
+)
+
+var errTimelineStale = errors.New("timeline is not confirmed by the origin")
+
+// catalog implements delivery.Catalog on a relay. It encrypts each segment once, for all viewers.
+type catalog struct {
+	relay   *relay.Relay
+	epoch   time.Time
+	workers []*worker
+	// Live and replay have separate caches, so that replay evicts nothing live. A nil value is an expired one.
+	liveEncodings, replayEncodings *cache.Cache[media.Digest, *delivery.Encoding]
+	olderSegments                  *cache.Cache[segmentKey, *delivery.Segment]
+	fetches                        sync.WaitGroup
+
+	mutex    sync.Mutex
+	channels map[string]*catalogChannel
+}
+
+type segmentKey struct {
+	channel  string
+	sequence uint64
+}
+
+// catalogChannel implements delivery.Channel.
+type catalogChannel struct {
+	*catalog
+	name   string
+	recent atomic.Pointer[[]*delivery.Segment]
+	// usedSequences holds the newest sequence number that a viewer asked for, per rendition.
+	usedSequences [media.MaxRenditionCount]atomic.Uint64
+}
+
+func newCatalog(source *relay.Relay, settings config.CacheSettings, epoch time.Time, workers []*worker) *catalog {
+	getEncodingSize := func(encoding *delivery.Encoding) int64 {
+		if encoding == nil {
+			return fec.MaxSymbolSize
+		}
+		return int64(encoding.GetLayout().GetBufferLength())
+	}
+	c := &catalog{
+		relay: source, epoch: epoch, workers: workers, channels: map[string]*catalogChannel{},
+		liveEncodings: cache.New[media.Digest](cache.Options[*delivery.Encoding]{
+			Capacity: int64(settings.LiveSize), Lifetime: settings.LiveLifetime, GetSize: getEncodingSize,
+		}),
+		replayEncodings: cache.New[media.Digest](cache.Options[*delivery.Encoding]{
+			Capacity: int64(settings.ReplaySize), Lifetime: settings.ReplayLifetime, GetSize: getEncodingSize,
+		}),
+		olderSegments: cache.New[segmentKey](cache.Options[*delivery.Segment]{
+			Capacity: maxOlderEntryCount, Lifetime: settings.ReplayLifetime, GetSize: func(*delivery.Segment) int64 { return 1 },
+		}),
+	}
+	source.Subscribe(c.handleEntry)
+	return c
+}
+
+// GetChannel implements delivery.Catalog.
+func (c *catalog) GetChannel(name string) (delivery.Channel, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if channel := c.channels[name]; channel != nil {
+		return channel, nil
+	}
+	channel := &catalogChannel{catalog: c, name: name}
+	if !channel.refresh() {
+		if c.relay.GetStatus().IsStale(time.Now()) {
+			return nil, errTimelineStale
+		}
+		return nil, media.ErrUnknownChannel
+	}
+	c.channels[name] = channel
+	return channel, nil
+}
+
+func (c *catalog) handleEntry(entry *media.Entry) {
+	c.mutex.Lock()
+	channel := c.channels[entry.Channel]
+	isRefreshed := channel != nil && channel.refresh()
+	c.mutex.Unlock()
+	if isRefreshed {
+		channel.prefetch()
+		post(c.workers, func(requests *workerRequests) { requests.changedChannels[entry.Channel] = struct{}{} })
+	}
+}
+
+func (c *catalog) removeExpired() {
+	c.liveEncodings.RemoveExpired()
+	c.replayEncodings.RemoveExpired()
+	c.olderSegments.RemoveExpired()
+}
+
+func (c *catalog) waitForFetches() { c.fetches.Wait() }
+
+// refresh copies the relay's recent entries, and returns false if there are none. The caller holds the mutex.
+func (c *catalogChannel) refresh() bool {
+	entries := c.relay.ListRecent(c.name)
+	if len(entries) == 0 {
+		return false
+	}
+	known := map[*media.Entry]*delivery.Segment{}
+	if recent := c.recent.Load(); recent != nil {
+		for _, segment := range *recent {
+			known[segment.Entry] = segment
+		}
+	}
+	recent := make([]*delivery.Segment, len(entries))
+	var previous *delivery.Segment
+	for index, entry := range entries {
+		if recent[index] = known[entry]; recent[index] == nil {
+			recent[index] = delivery.NewSegment(entry, c.relay.GetSavedTime(entry).Sub(c.epoch), previous)
+		}
+		previous = recent[index]
+	}
+	c.recent.Store(&recent)
+	return true
+}
+
+// prefetch loads the newest segment in the renditions in which the one before it
+// was sent, and in the lowest, which every join needs, while the channel has viewers.
+func (c *catalogChannel) prefetch() {
+	recent := c.ListRecent()
+	newest := recent[len(recent)-1]
+	isWatched := false
+	for rendition := len(newest.Renditions) - 1; rendition >= 0; rendition-- {
+		usedSequence := c.usedSequences[rendition].Load()
+		isWatched = isWatched || usedSequence+feed.WindowLength >= newest.Sequence
+		if (usedSequence+1 >= newest.Sequence || rendition == 0 && isWatched) && !newest.Renditions[rendition].IsGap() {
+			_, _ = c.loadEncoding(newest, rendition, relay.Live)
+		}
+	}
+}
+
+// ListRecent implements delivery.Channel.
+func (c *catalogChannel) ListRecent() []*delivery.Segment { return *c.recent.Load() }
+
+// GetOlder implements delivery.Channel.
+func (c *catalogChannel) GetOlder(sequence uint64) (*delivery.Segment, error) {
+	return getOrFetch(c.catalog, c.olderSegments, segmentKey{c.name, sequence}, func(ctx context.Context) (*delivery.Segment, error) {
+		entry, err := c.relay.GetEntry(ctx, c.name, sequence)
+		if err != nil {
+			return nil, err
+		}
+		return delivery.NewSegment(entry, entry.SavedAt.Sub(c.epoch), nil), nil
+	})
+}
+
+// GetEncoding implements delivery.Channel.
+func (c *catalogChannel) GetEncoding(segment *delivery.Segment, rendition int) (*delivery.Encoding, error) {
+	recent := c.ListRecent()
+	isLive := segment.Sequence+liveSegmentCount > recent[len(recent)-1].Sequence
+	if used := &c.usedSequences[rendition]; isLive && used.Load() < segment.Sequence {
+		used.Store(segment.Sequence)
+	}
+	if encoding, _ := c.liveEncodings.Peek(segment.Renditions[rendition].Digest); encoding != nil {
+		return encoding, nil
+	}
+	if isLive {
+		return c.loadEncoding(segment, rendition, relay.Live)
+	}
+	return c.loadEncoding(segment, rendition, relay.Replay)
+}
+
+func (c *catalog) loadEncoding(segment *delivery.Segment, rendition int, priority feed.Priority) (*delivery.Encoding, error) {
+	encodings := c.liveEncodings
+	if priority == relay.Replay {
+		encodings = c.replayEncodings
+	}
+	return getOrFetch(c, encodings, segment.Renditions[rendition].Digest, func(ctx context.Context) (*delivery.Encoding, error) {
+		plaintext, err := c.relay.GetSegment(ctx, segment.Entry, rendition, priority)
+		if err != nil {
+			return nil, err
+		}
+		encoding := &delivery.Encoding{}
+		rand.Read(encoding.Key[:])
+		encoding.Encoded = fec.Encode(plaintext, encoding.Key)
+		return encoding, nil
+	})
+}
+
+// getOrFetch returns the cached value of key, or starts one fetch and returns nil.
+// A successful fetch wakes the workers; after a failed one their sessions ask again.
+func getOrFetch[K comparable, V any](c *catalog, values *cache.Cache[K, *V], key K, fetch func(context.Context) (*V, error)) (*V, error) {
+	value, isCached := values.Peek(key)
+	if isCached && value == nil {
+		return nil, media.ErrExpired
+	}
+	if isCached || values.Contains(key) {
+		return value, nil
+	}
+	load := func() (*V, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), fetchTimeout)
+		defer cancel()
+		value, err := fetch(ctx)
+		if errors.Is(err, media.ErrExpired) {
+			err = nil
+		}
+		return value, err
+	}
+	// A cancelled caller only registers the load, so that the next session finds it under way.
+	cancelled, cancel := context.WithCancel(context.Background())
+	cancel()
+	_, _ = values.Get(cancelled, key, load)
+	c.fetches.Go(func() {
+		if _, err := values.Get(context.Background(), key, load); err == nil {
+			post(c.workers, func(requests *workerRequests) { requests.hasFetched = true })
+		}
+	})
+	return nil, nil
+}

@@ -1,0 +1,141 @@
+// Package edge is the node that sends segments to viewers. It connects the
+// delivery engines to their sockets, to the shields and to steering.
+package edge
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net/netip"
+	"runtime"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bolero-sports/spillway/internal/admission"
+	"github.com/bolero-sports/spillway/internal/auth"
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/delivery"
+	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/relay"
+	"github.com/bolero-sports/spillway/internal/udp"
+	"github.com/bolero-sports/spillway/internal/wire"
+)
+
+const (
+	// capacityPerWorker is about what one core sends without segmentation offload, in bit/s.
+	capacityPerWorker = 5e9
+	// socketBufferSize holds a herd of attach requests, or a few milliseconds of bursts.
+	socketBufferSize = 4 << 20
+)
+
+// server is one running edge.
+type server struct {
+	env           *node.Environment
+	viewerAddress netip.AddrPort
+	relay         *relay.Relay
+	catalog       *catalog
+	shared        *delivery.Shared
+	workers       []*worker
+	departure     departure
+	statistics    statistics
+	joinSeconds   prometheus.Histogram
+	// reportTrigger requests a load report ahead of its interval.
+	reportTrigger chan struct{}
+}
+
+// Run serves viewers until ctx is cancelled, and returns once they have moved or the drain timeout has passed.
+func Run(ctx context.Context, env *node.Environment) error {
+	s, err := newServer(env)
+	if err != nil {
+		return err
+	}
+	// Everything keeps running during the drain that follows ctx.
+	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServing()
+	group, serveContext := errgroup.WithContext(serveContext)
+	for _, w := range s.workers {
+		group.Go(func() error { return w.run(serveContext) })
+	}
+	for _, run := range []func(context.Context){s.relay.Run, s.supervise, s.runReporter} {
+		group.Go(func() error {
+			run(serveContext)
+			return nil
+		})
+	}
+	select {
+	case <-ctx.Done():
+		s.drainBeforeExit(serveContext)
+	case <-serveContext.Done():
+	}
+	stopServing()
+	err = group.Wait()
+	s.catalog.waitForFetches()
+	return err
+}
+
+func newServer(env *node.Environment) (*server, error) {
+	entry := env.GetNode()
+	s := &server{env: env, reportTrigger: make(chan struct{}, 1)}
+	var err error
+	if s.viewerAddress, err = udp.ResolveAddress(entry.ViewerAddress); err != nil {
+		return nil, fmt.Errorf("viewer_address: %w", err)
+	}
+	if s.relay, err = relay.NewForEdge(env); err != nil {
+		return nil, err
+	}
+	s.shared = &delivery.Shared{
+		EdgeID: wire.ComputeEdgeID(env.Name), Epoch: time.Now(), ObserveJoin: s.observeJoin,
+		Ledger: admission.NewLedger(float64(entry.Capacity), entry.MaxViewers), Pacer: admission.NewPacer(float64(entry.Capacity)),
+	}
+	if err := s.applyConfig(env.GetConfig()); err != nil {
+		return nil, err
+	}
+	env.OnReload(func(deployment *config.Config) {
+		if err := s.applyConfig(deployment); err != nil {
+			env.Logger.Error("reload failed", "error", err)
+		}
+	})
+	if err := s.createWorkers(entry); err != nil {
+		return nil, err
+	}
+	s.catalog = newCatalog(s.relay, env.GetConfig().Edge.Cache, s.shared.Epoch, s.workers)
+	s.shared.Catalog = s.catalog
+	s.registerMetrics()
+	s.registerDrainHandlers()
+	env.SetStatusSource(func() any { return s.getStatus() })
+	return s, nil
+}
+
+// applyConfig installs the settings and keys. The supervisor follows the node's capacity and max_viewers.
+func (s *server) applyConfig(deployment *config.Config) error {
+	tickets, err := auth.NewTicketCipher(s.env.GetTicketKeys())
+	if err != nil {
+		return fmt.Errorf("ticket keys: %w", err)
+	}
+	s.shared.Tickets.Store(tickets)
+	s.shared.Settings.Store(&deployment.Edge)
+	return nil
+}
+
+func (s *server) createWorkers(entry config.Node) error {
+	address, err := udp.ResolveAddress(entry.ViewerListenAddress)
+	if err != nil {
+		return fmt.Errorf("viewer_listen_address: %w", err)
+	}
+	workerCount := s.env.GetConfig().Edge.Workers
+	if workerCount == 0 {
+		workerCount = min(int(math.Ceil(float64(entry.Capacity)/capacityPerWorker)), runtime.GOMAXPROCS(0))
+	}
+	sockets, err := udp.ListenGroup(address, workerCount, udp.Options{
+		ReceiveBufferSize: socketBufferSize, SendBufferSize: socketBufferSize, Logger: s.env.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	for _, socket := range sockets {
+		s.workers = append(s.workers, newWorker(socket, s.shared))
+	}
+	return nil
+}

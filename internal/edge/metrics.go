@@ -1,0 +1,99 @@
+package edge
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/bolero-sports/spillway/internal/admission"
+	"github.com/bolero-sports/spillway/internal/loadreport"
+	"github.com/bolero-sports/spillway/internal/udp"
+	"github.com/bolero-sports/spillway/internal/wire"
+)
+
+const metricPrefix = "spillway_edge_"
+
+func (s *server) registerMetrics() {
+	factory := promauto.With(s.env.Metrics)
+	s.registerLoadMetrics(factory)
+	s.registerCounterMetrics(factory)
+	s.registerSocketMetrics(factory)
+	var buckets []float64
+	for _, bound := range loadreport.JoinTimeBounds {
+		buckets = append(buckets, bound.Seconds())
+	}
+	s.joinSeconds = factory.NewHistogram(prometheus.HistogramOpts{
+		Name: metricPrefix + "join_seconds", Buckets: buckets,
+		Help: "Time from an attach request to the first complete segment, plus one round trip for steering.",
+	})
+}
+
+func (s *server) observeJoin(joinTime time.Duration) {
+	s.joinSeconds.Observe(joinTime.Seconds())
+	s.statistics.mutex.Lock()
+	defer s.statistics.mutex.Unlock()
+	s.statistics.joinTimeCounts.Observe(joinTime)
+}
+
+func (s *server) registerLoadMetrics(factory promauto.Factory) {
+	addGauge := func(name, help string, getValue func(admission.Load) float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() float64 {
+			return getValue(s.shared.Ledger.GetLoad())
+		})
+	}
+	addGauge("viewers", "Admitted viewers.", func(load admission.Load) float64 { return float64(load.ViewerCount) })
+	addGauge("max_viewers", "Configured limit on viewers.", func(load admission.Load) float64 { return float64(load.MaxViewers) })
+	addGauge("capacity_bits_per_second", "Lower of the configured and the estimated capacity.",
+		func(load admission.Load) float64 { return load.Capacity })
+	addGauge("floor_bits_per_second", "Rate reserved for the viewers' lowest renditions.",
+		func(load admission.Load) float64 { return load.Floor })
+	addGauge("demand_bits_per_second", "Rate that the viewers would use without a limit.",
+		func(load admission.Load) float64 { return load.Demand })
+	addGauge("granted_bits_per_second", "Rate of the viewers' current renditions.",
+		func(load admission.Load) float64 { return load.Granted })
+}
+
+func (s *server) registerCounterMetrics(factory promauto.Factory) {
+	addCounter := func(name, help string, labels prometheus.Labels, counter *atomic.Uint64) {
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: metricPrefix + name, Help: help, ConstLabels: labels}, func() float64 {
+			return float64(counter.Load())
+		})
+	}
+	counters := &s.shared.Counters
+	addCounter("sent_bytes_total", "IP bytes sent to viewers.", nil, &counters.SentBytes)
+	addCounter("repair_bytes_total", "IP bytes of repair symbols sent to viewers.", nil, &counters.RepairBytes)
+	addCounter("challenges_total", "Address challenges sent.", nil, &counters.Challenges)
+	addCounter("invalid_datagrams_total", "Datagrams that were malformed or failed authentication.", nil, &counters.InvalidDatagrams)
+	addCounter("skipped_segments_total", "Segments that viewers jumped over.", nil, &counters.SkippedSegments)
+	for kind, counter := range map[string]*atomic.Uint64{"new": &counters.Joins, "failover": &counters.Resumes} {
+		addCounter("joins_total", "UDP viewers admitted.", prometheus.Labels{"kind": kind}, counter)
+	}
+	for result, counter := range map[string]*atomic.Uint64{
+		"complete": &counters.CompletedTransfers, "abandoned": &counters.AbandonedTransfers, "corrupt": &counters.CorruptTransfers,
+	} {
+		addCounter("transfers_total", "Segment transfers that ended.", prometheus.Labels{"result": result}, counter)
+	}
+	for reason := wire.RefusalFull; int(reason) < len(counters.Refusals); reason++ {
+		addCounter("refusals_total", "UDP viewers refused or sent away.", prometheus.Labels{"reason": reason.String()}, &counters.Refusals[reason])
+	}
+}
+
+func (s *server) registerSocketMetrics(factory promauto.Factory) {
+	for direction, getDrops := range map[string]func(udp.Stats) uint64{
+		"receive": func(stats udp.Stats) uint64 { return stats.ReceiveDrops },
+		"send":    func(stats udp.Stats) uint64 { return stats.SendDrops },
+	} {
+		factory.NewCounterFunc(prometheus.CounterOpts{
+			Name: metricPrefix + "socket_drops_total", Help: "Datagrams dropped in this machine's own sockets.",
+			ConstLabels: prometheus.Labels{"direction": direction},
+		}, func() float64 {
+			var dropCount uint64
+			for _, w := range s.workers {
+				dropCount += getDrops(w.socket.GetStats())
+			}
+			return float64(dropCount)
+		})
+	}
+}

@@ -1,0 +1,109 @@
+package edge
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/loadreport"
+	"github.com/bolero-sports/spillway/internal/relay"
+)
+
+// statistics holds the figures that cover the period between two load reports.
+type statistics struct {
+	mutex                  sync.Mutex
+	joinTimeCounts         loadreport.JoinTimeHistogram
+	periodStart            time.Time
+	sentBytes, repairBytes uint64
+	egress                 int64
+	repairShare            float64
+	networks               []loadreport.NetworkQuality
+}
+
+// Status is an edge's part of /v1/status.
+type Status struct {
+	loadreport.Report
+	Relay relay.Report `json:"relay"`
+}
+
+func (s *server) getStatus() Status {
+	return Status{Report: s.buildReport(), Relay: s.relay.GetReport()}
+}
+
+// runReporter registers the edge with steering once it has a timeline to serve.
+func (s *server) runReporter(ctx context.Context) {
+	if !s.relay.GetWindow().WaitUntilConfirmed(ctx) {
+		return
+	}
+	s.updateDeparture(time.Now())
+	reporter := &loadreport.Reporter{
+		Client: s.env.HTTPClient, Logger: s.env.Logger, HandleReply: s.handleReportReply, Trigger: s.reportTrigger,
+		ListSteeringAddresses: s.listSteeringAddresses,
+		CollectReport: func() loadreport.Report {
+			s.closeStatisticsPeriod(time.Now())
+			return s.buildReport()
+		},
+	}
+	reporter.Run(ctx)
+}
+
+func (s *server) listSteeringAddresses() []string {
+	var addresses []string
+	for _, steering := range s.env.GetRegion().Steering {
+		addresses = append(addresses, steering.Address)
+	}
+	return addresses
+}
+
+// closeStatisticsPeriod updates the rates and network qualities, unless an extra report has made the period too short.
+func (s *server) closeStatisticsPeriod(now time.Time) {
+	period := &s.statistics
+	period.mutex.Lock()
+	defer period.mutex.Unlock()
+	elapsed := now.Sub(period.periodStart)
+	if elapsed < loadreport.Interval/2 {
+		return
+	}
+	repairBytes, sentBytes := s.shared.Counters.RepairBytes.Load(), s.shared.Counters.SentBytes.Load()
+	period.egress = int64(8 * float64(sentBytes-period.sentBytes) / elapsed.Seconds())
+	period.repairShare = float64(repairBytes-period.repairBytes) / max(float64(sentBytes-period.sentBytes), 1)
+	period.periodStart, period.sentBytes, period.repairBytes, period.networks = now, sentBytes, repairBytes, nil
+	for _, quality := range s.shared.Networks.Rotate() {
+		period.networks = append(period.networks, loadreport.NetworkQuality{
+			Network: quality.Network, ViewerCount: quality.SampleCount, RTT: quality.RTT, Loss: quality.Loss,
+		})
+	}
+}
+
+func (s *server) buildReport() loadreport.Report {
+	load, timeline := s.shared.Ledger.GetLoad(), s.relay.GetStatus()
+	report := loadreport.Report{
+		Name: s.env.Name, Address: s.viewerAddress, HTTPSHost: s.env.GetNode().ViewerAddress,
+		Capacity: max(int64(load.Capacity), 1), Demand: int64(load.Demand), MeanDemand: int64(load.MeanDemand),
+		FloorLoad: int64(load.Floor), FloorCapacity: int64(load.FloorCapacity),
+		ViewerCount: load.ViewerCount, MaxViewers: load.MaxViewers, RenditionViewerCounts: load.RenditionViewerCounts,
+		ArrivalCount:     s.shared.Counters.Arrivals.Load(),
+		TimelinePosition: timeline.Position, HeartbeatAge: time.Since(timeline.ConfirmedTime), Draining: s.departure.isDraining(),
+	}
+	if report.MeanDemand == 0 {
+		report.MeanDemand = s.estimateUnmeasuredDemand()
+	}
+	period := &s.statistics
+	period.mutex.Lock()
+	defer period.mutex.Unlock()
+	report.Egress, report.RepairShare = period.egress, period.repairShare
+	report.Networks, report.JoinTimeCounts = period.networks, period.joinTimeCounts
+	return report
+}
+
+// estimateUnmeasuredDemand returns the mean bitrate of the channels' highest renditions, or 0 without a channel.
+func (s *server) estimateUnmeasuredDemand() int64 {
+	var sum, count int64
+	for _, channel := range s.relay.GetWindow().ListChannels() {
+		if entries := s.relay.ListRecent(channel); len(entries) > 0 {
+			renditions := entries[len(entries)-1].Renditions
+			sum, count = sum+renditions[len(renditions)-1].Bitrate, count+1
+		}
+	}
+	return sum / max(count, 1)
+}

@@ -1,0 +1,61 @@
+package edge
+
+import (
+	"context"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/admission"
+	"github.com/bolero-sports/spillway/internal/wire"
+)
+
+// sweepInterval is the period of the work that need not follow every observation.
+const sweepInterval = time.Second
+
+// supervise follows the edge's capacity and the state of its timeline until ctx is cancelled.
+func (s *server) supervise(ctx context.Context) {
+	estimator := admission.NewCapacityEstimator(float64(s.env.GetNode().Capacity))
+	ticker := time.NewTicker(admission.ObservationInterval)
+	defer ticker.Stop()
+	previousTime, sweepTime := time.Now(), time.Now()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		now := time.Now()
+		s.updateCapacity(estimator, now.Sub(previousTime))
+		s.updateDeparture(now)
+		previousTime = now
+		if now.Sub(sweepTime) >= sweepInterval {
+			sweepTime = now
+			s.catalog.removeExpired()
+			if excess := s.shared.Ledger.GetExcess(); excess > 0 && !estimator.IsOnTrial() {
+				s.shed(excess, wire.RefusalFull)
+			}
+		}
+	}
+}
+
+func (s *server) updateCapacity(estimator *admission.CapacityEstimator, interval time.Duration) {
+	entry, observation := s.env.GetNode(), s.shared.TakeObservation()
+	if !s.shared.Settings.Load().SharedBudget {
+		observation = admission.Observation{}
+	}
+	estimator.SetConfigured(float64(entry.Capacity))
+	previousCapacity := estimator.GetCapacity()
+	estimator.Update(observation, interval)
+	capacity := estimator.GetCapacity()
+	if capacity < previousCapacity {
+		s.env.Logger.Info("uplink is congested; lowering capacity", "capacity", int64(capacity), "configured", int64(entry.Capacity))
+	}
+	s.shared.Ledger.SetLimits(capacity, entry.MaxViewers)
+	s.shared.Pacer.SetCapacity(capacity)
+}
+
+// shed ends that fraction of the UDP sessions.
+func (s *server) shed(fraction float64, reason wire.RefusalReason) {
+	post(s.workers, func(requests *workerRequests) {
+		requests.shedFraction, requests.shedReason = max(requests.shedFraction, fraction), reason
+	})
+}

@@ -1,0 +1,120 @@
+package edge
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/delivery"
+	"github.com/bolero-sports/spillway/internal/udp"
+	"github.com/bolero-sports/spillway/internal/wire"
+)
+
+const (
+	// tickInterval is how long a busy worker lets datagrams and timers collect. A
+	// wake-up costs about as much as a burst, and a join waits half a tick on average.
+	tickInterval     = 2 * time.Millisecond
+	receiveBatchSize = 64
+)
+
+// worker runs one engine on one socket of the edge's group.
+type worker struct {
+	socket *udp.Socket
+	sender *udp.Sender
+	engine *delivery.Engine
+	epoch  time.Time
+
+	hasRequests   atomic.Bool
+	requestsMutex sync.Mutex
+	requests      workerRequests
+}
+
+// workerRequests is what other goroutines ask of a worker. Requests of one kind merge, so it is bounded.
+type workerRequests struct {
+	changedChannels map[string]struct{}
+	hasFetched      bool
+	shouldBroadcast bool
+	shedFraction    float64
+	shedReason      wire.RefusalReason
+}
+
+func newWorker(socket *udp.Socket, shared *delivery.Shared) *worker {
+	sender := socket.NewSender()
+	return &worker{
+		socket: socket, sender: sender, engine: delivery.NewEngine(shared, sender), epoch: shared.Epoch,
+		requests: workerRequests{changedChannels: map[string]struct{}{}},
+	}
+}
+
+// post applies update to the requests of every worker, and wakes them.
+func post(workers []*worker, update func(*workerRequests)) {
+	for _, w := range workers {
+		w.requestsMutex.Lock()
+		update(&w.requests)
+		w.requestsMutex.Unlock()
+		w.hasRequests.Store(true)
+		w.socket.Interrupt()
+	}
+}
+
+// run serves the socket until ctx is cancelled, then tells the remaining viewers to go elsewhere.
+func (w *worker) run(ctx context.Context) error {
+	defer context.AfterFunc(ctx, w.socket.Interrupt)()
+	receiver := w.socket.NewReceiver(receiveBatchSize, wire.MaxDatagramSize)
+	var err error
+	for err == nil && ctx.Err() == nil {
+		err = w.runStep(receiver)
+	}
+	w.engine.Shed(time.Since(w.epoch), 1, wire.RefusalUnavailable)
+	w.sender.Flush()
+	return errors.Join(err, w.socket.Close())
+}
+
+// runStep handles one batch of datagrams and bursts, then waits if nothing more is due.
+func (w *worker) runStep(receiver *udp.Receiver) error {
+	messages, err := receiver.Poll()
+	if err != nil {
+		return err
+	}
+	now := time.Since(w.epoch)
+	if w.hasRequests.Swap(false) {
+		w.handleRequests(now)
+	}
+	for index := range messages {
+		w.engine.HandleDatagram(now, messages[index].From, messages[index].Data)
+	}
+	w.engine.Advance(now)
+	w.sender.Flush()
+
+	switch deadline := w.engine.GetDeadline(); {
+	case deadline <= now || len(messages) == receiveBatchSize:
+		return nil
+	case deadline <= now+2*tickInterval || len(messages) > 1:
+		return w.socket.Sleep(w.epoch.Add(now + tickInterval))
+	case deadline == delivery.NoDeadline:
+		return w.socket.Wait(time.Time{})
+	default:
+		return w.socket.Wait(w.epoch.Add(deadline))
+	}
+}
+
+func (w *worker) handleRequests(now time.Duration) {
+	w.requestsMutex.Lock()
+	defer w.requestsMutex.Unlock()
+	for channel := range w.requests.changedChannels {
+		w.engine.HandleEntry(now, channel)
+	}
+	if w.requests.hasFetched {
+		w.engine.HandleFetch(now)
+	}
+	if w.requests.shouldBroadcast {
+		w.engine.BroadcastStatus(now)
+	}
+	if w.requests.shedFraction > 0 {
+		w.engine.Shed(now, w.requests.shedFraction, w.requests.shedReason)
+	}
+	clear(w.requests.changedChannels)
+	w.requests = workerRequests{changedChannels: w.requests.changedChannels}
+}
