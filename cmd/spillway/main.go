@@ -44,7 +44,9 @@ func newRootCommand() *cobra.Command {
 	})
 	addCommandGroup(root, "Run one node:", newNodeCommands())
 	addCommandGroup(root, "Measure:", []*cobra.Command{
-		// demo, bench, check
+		// demo, bench
+		newCheckCommand(),
+		newPlotCommand(),
 	})
 	return root
 }

@@ -1,0 +1,110 @@
+package checker
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench/history"
+)
+
+// The limits of the promises. They are stated here, not imported, so that a
+// change in the product cannot move them.
+const (
+	// FailoverLimit is the longest time from an edge's death to its viewers' next segment.
+	FailoverLimit      = 5 * time.Second
+	silenceLimit       = 5 * time.Second
+	liveLagSegments    = 3
+	liveLagGracePeriod = 500 * time.Millisecond
+	capacityInterval   = 4 * time.Second
+	replayWindow       = 2 * time.Hour
+)
+
+// Checker judges the events of any number of viewers. It is not safe for
+// concurrent use: each thread has its own, and Finish combines them.
+type Checker struct {
+	run    *history.Run
+	result Result
+	// deliveries and missingRanges are compared with the publisher's record by
+	// Finish, because that record can reach the checker after a viewer's.
+	// Their size follows the number of segments, not of viewers.
+	deliveries    map[delivery]*tally
+	missingRanges map[missingRange]*tally
+}
+
+// tally counts equal observations and describes the first.
+type tally struct {
+	count               int64
+	firstTime, lastTime time.Duration
+	viewer              string
+}
+
+// Viewer is the checker's state for one viewer. The zero value is ready for a join.
+type Viewer struct {
+	// nextSequence is 0 before the first segment or skip.
+	nextSequence   uint64
+	lastNoticeTime time.Duration
+	lastJumpTime   time.Duration
+	// nextSaveIndex is the first of the channel's saves whose lag limit is not yet judged.
+	nextSaveIndex int
+	// Each of these violations counts a viewer once.
+	hasSilentStall, hasFailoverViolation, hasLiveLag bool
+}
+
+// New returns a checker for the viewers of run.
+func New(run *history.Run) *Checker {
+	return &Checker{run: run, deliveries: make(map[delivery]*tally), missingRanges: make(map[missingRange]*tally)}
+}
+
+// Observe judges one step of viewer's session.
+func (c *Checker) Observe(viewer *Viewer, step *history.Step) {
+	if event := step.Event; event.Kind == history.KindJoin {
+		*viewer = Viewer{lastNoticeTime: event.Time, lastJumpTime: event.Time}
+		return
+	}
+	c.checkFailover(viewer, step)
+	c.checkMove(viewer, step)
+	c.checkLiveLag(viewer, step)
+	c.checkSilence(viewer, step)
+	c.checkOrder(viewer, step)
+	c.tallySegments(step)
+}
+
+// Finish combines the checkers of run after its last event, and judges
+// integrity and durability. readBacks is nil if another machine reads the
+// segments back. Capacity is judged separately, by CheckCapacity.
+func Finish(run *history.Run, checkers []*Checker, readBacks []history.ReadBack) *Result {
+	result := &Result{}
+	published := indexUploads(run)
+	lost := make(lostSegments)
+	for _, checker := range checkers {
+		result.Merge(&checker.result)
+		checker.checkIntegrity(published, result)
+		checker.findMissingSegments(published, lost)
+	}
+	if readBacks != nil {
+		findUnreadableSegments(run, published, readBacks, lost)
+	}
+	for key, example := range lost {
+		result.add(Durability, 1, example.Time, "segment %d of %s was acknowledged, but %s",
+			key.sequence, run.Scenario.Channels[key.channel].Name, example.Detail)
+	}
+	return result
+}
+
+func (c *Checker) addViolation(kind Kind, count int64, step *history.Step, format string, arguments ...any) {
+	c.result.add(kind, count, step.Event.Time, "%s "+format, append([]any{c.describeViewer(step)}, arguments...)...)
+}
+
+func (c *Checker) describeViewer(step *history.Step) string {
+	plan, session := c.run.Scenario, step.Session
+	return fmt.Sprintf("viewer %d (%s, %s, %s, joined at %s, %d segments, edge %s)", step.Event.Viewer,
+		plan.Regions[session.Region].Name, plan.Links[session.Link].Name, plan.Channels[session.Channel].Name,
+		formatTime(session.JoinTime), session.SegmentCount, c.getEdgeName(session.Edge))
+}
+
+func (c *Checker) getEdgeName(edge int) string {
+	if edge == history.NoEdge {
+		return "none"
+	}
+	return c.run.Scenario.Nodes[edge].Name
+}

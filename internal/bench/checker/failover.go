@@ -1,0 +1,125 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench/history"
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
+)
+
+const (
+	// floorFactor is the capacity that one viewer is assumed to need, as a
+	// multiple of the lowest rendition: headers, repair and size variation.
+	floorFactor = 1.5
+	// fullOccupancy is the share of all slots above which a refusal is justified.
+	fullOccupancy = 0.9
+	// streamMargin is the time to deliver a segment that is saved during a failover.
+	streamMargin = time.Second
+)
+
+// checkFailover judges a viewer of a dead edge when it resumes or leaves.
+func (c *Checker) checkFailover(viewer *Viewer, step *history.Step) {
+	failover := &step.Failover
+	if failover.Fault == nil || !failover.Fault.IsDeath() || viewer.hasFailoverViolation {
+		return
+	}
+	start := failover.Fault.At
+	elapsed := step.Event.Time - start
+	if elapsed <= FailoverLimit && !failover.HasSkipped {
+		return
+	}
+	if !c.hadStream(viewer, step.Session, start) || !c.hadRoom(failover, step.Session) {
+		return
+	}
+	viewer.hasFailoverViolation = true
+	c.addViolation(Failover, 1, step, "lost %s at %s; %s later: resumed %t, skipped %t, refused %t",
+		c.getEdgeName(failover.Edge), formatTime(start), formatTime(elapsed),
+		failover.IsResumed, failover.HasSkipped, failover.WasRefused)
+}
+
+// checkMove finds a playing viewer that left a healthy edge soon after another edge died.
+func (c *Checker) checkMove(viewer *Viewer, step *history.Step) {
+	if step.MovedFrom == history.NoEdge || step.Session.SegmentCount == 0 ||
+		step.Event.FollowsLinkLoss || viewer.hasFailoverViolation {
+		return
+	}
+	now := step.Event.Time
+	for _, fault := range c.run.ListFaults() {
+		if !fault.IsDeath() || fault.At > now || now > fault.At+FailoverLimit ||
+			!slices.ContainsFunc(fault.Nodes, func(node int) bool { return node < c.run.Scenario.EdgeCount }) {
+			continue
+		}
+		if !c.wasImpaired(step.MovedFrom, min(viewer.lastNoticeTime, now-FailoverLimit), now) {
+			viewer.hasFailoverViolation = true
+			c.addViolation(Failover, 1, step, "left the healthy edge %s after the %s at %s",
+				c.getEdgeName(step.MovedFrom), fault.Action, formatTime(fault.At))
+		}
+		return
+	}
+}
+
+// wasImpaired reports whether edge, or a shield of its region, had a fault in [start, end].
+func (c *Checker) wasImpaired(edge int, start, end time.Duration) bool {
+	nodes := c.run.Scenario.Nodes
+	for _, fault := range c.run.ListFaults() {
+		if fault.Overlaps(start, end) && slices.ContainsFunc(fault.Nodes, func(node int) bool {
+			return node == edge || nodes[node].Role == scenario.RoleShield && nodes[node].Region == nodes[edge].Region
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+// hadStream reports whether the viewer's next segment was saved in time and a shield could pass it on.
+func (c *Checker) hadStream(viewer *Viewer, session *history.Session, start time.Duration) bool {
+	end := start + FailoverLimit
+	isSaved := slices.ContainsFunc(c.run.ListSaves(session.Channel), func(save history.Save) bool {
+		return save.Sequence >= viewer.nextSequence && save.Time <= end-streamMargin
+	})
+	return isSaved && c.hasNodeWithout(scenario.RoleShield, (*history.Fault).IsOutage, start, end)
+}
+
+// hadRoom reports whether the viewer could be placed. A refusal is taken as
+// proof of the contrary only if the audience nearly fills the working edges.
+func (c *Checker) hadRoom(failover *history.Failover, session *history.Session) bool {
+	plan, start := c.run.Scenario, failover.Fault.At
+	end := start + FailoverLimit
+	if !c.canReachSteering(session, start) || !c.canReachSteering(session, end) {
+		return false
+	}
+	floor := floorFactor * float64(plan.Channels[session.Channel].Renditions[0])
+	var slotCount float64
+	for edge := range plan.EdgeCount {
+		capacity := min(c.run.GetRealCapacity(edge, start), c.run.GetRealCapacity(edge, end))
+		slotCount += min(float64(plan.Nodes[edge].MaxViewers), capacity/floor)
+	}
+	audienceSize := max(countAudience(plan, start), countAudience(plan, end))
+	return slotCount > 0 && (!failover.WasRefused || audienceSize <= fullOccupancy*slotCount)
+}
+
+func countAudience(plan *scenario.Scenario, now time.Duration) float64 {
+	var total float64
+	for index := range plan.Audience {
+		total += history.InterpolateCurve(plan.Audience[index].Viewers, now)
+	}
+	return total
+}
+
+// hasNodeWithout reports whether a node of role had no matching fault in [start, end].
+func (c *Checker) hasNodeWithout(role scenario.Role, matches func(*history.Fault) bool, start, end time.Duration) bool {
+	nodes := c.run.Scenario.Nodes
+	for node := c.run.Scenario.EdgeCount; node < len(nodes); node++ {
+		if nodes[node].Role == role && !c.hasFault(node, matches, start, end) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Checker) hasFault(node int, matches func(*history.Fault) bool, start, end time.Duration) bool {
+	return slices.ContainsFunc(c.run.ListNodeFaults(node), func(fault *history.Fault) bool {
+		return matches(fault) && fault.Overlaps(start, end)
+	})
+}

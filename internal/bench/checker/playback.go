@@ -1,0 +1,113 @@
+package checker
+
+import (
+	"sort"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench/history"
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
+)
+
+// checkOrder requires segments and skip markers to cover consecutive sequence numbers.
+func (c *Checker) checkOrder(viewer *Viewer, step *history.Step) {
+	event := step.Event
+	if event.Kind != history.KindSegment && event.Kind != history.KindSkip {
+		return
+	}
+	first, last := event.Sequence, max(event.Sequence, event.LastSequence)
+	switch expected := viewer.nextSequence; {
+	case expected == 0 || first == expected:
+	case first < expected:
+		c.addViolation(Order, 1, step, "got a %s for sequence number %d, expected %d", event.Kind, first, expected)
+	default:
+		c.addViolation(Order, int64(first-expected), step, "passed sequence numbers %d to %d without a skip marker", expected, first-1)
+	}
+	viewer.nextSequence = max(viewer.nextSequence, last+1)
+}
+
+// checkSilence bounds the time between the events that tell a viewer where it stands.
+func (c *Checker) checkSilence(viewer *Viewer, step *history.Step) {
+	event := step.Event
+	switch event.Kind {
+	case history.KindSegment, history.KindSkip, history.KindRetryAfter, history.KindStreamLate, history.KindLeave:
+	default:
+		return
+	}
+	start := viewer.lastNoticeTime
+	viewer.lastNoticeTime = event.Time
+	if event.Time-start <= silenceLimit || viewer.hasSilentStall {
+		return
+	}
+	if c.findLongestReachableTime(step.Session, start, event.Time) > silenceLimit {
+		viewer.hasSilentStall = true
+		c.addViolation(SilentStall, 1, step, "got nothing from %s until this %s", formatTime(start), event.Kind)
+	}
+}
+
+// findLongestReachableTime returns the longest part of [start, end] in which
+// the viewer's link was up and a steering node was alive. Reachability changes
+// only at faults and link changes, so it is sampled at each tick.
+func (c *Checker) findLongestReachableTime(session *history.Session, start, end time.Duration) time.Duration {
+	var longest time.Duration
+	reachableSince := start
+	for now := start; now < end; now += history.TickInterval {
+		if !c.canReachSteering(session, now) {
+			longest = max(longest, now-reachableSince)
+			reachableSince = now + history.TickInterval
+		}
+	}
+	return max(longest, end-reachableSince)
+}
+
+func (c *Checker) canReachSteering(session *history.Session, now time.Duration) bool {
+	link := &c.run.Scenario.Links[session.Link]
+	loss := link.Loss
+	for _, change := range link.Changes {
+		if change.At <= now && change.Loss != nil {
+			loss = *change.Loss
+		}
+	}
+	return loss.Min < 1 && c.hasNodeWithout(scenario.RoleSteering, (*history.Fault).IsDeath, now, now)
+}
+
+// checkLiveLag compares the playhead with each newly saved segment, one grace
+// period after the viewer could first be held to it.
+func (c *Checker) checkLiveLag(viewer *Viewer, step *history.Step) {
+	session := step.Session
+	if session.IsReplay || viewer.hasLiveLag || session.Edge == history.NoEdge {
+		return
+	}
+	saves := c.run.ListSaves(session.Channel)
+	judgedSince := max(session.EdgeSince, session.PlayingSince)
+	if viewer.nextSaveIndex == 0 && len(step.Intervals) > 0 {
+		viewer.nextSaveIndex = max(0, sort.Search(len(saves), func(index int) bool { return saves[index].Time > judgedSince })-1)
+	}
+	for index := range step.Intervals {
+		interval := &step.Intervals[index]
+		for ; viewer.nextSaveIndex < len(saves); viewer.nextSaveIndex++ {
+			save := saves[viewer.nextSaveIndex]
+			deadline := max(save.Time, judgedSince) + liveLagGracePeriod
+			if deadline >= interval.End {
+				break
+			}
+			if deadline >= interval.Start && viewer.lastJumpTime < deadline-liveLagGracePeriod {
+				c.checkPlayhead(viewer, step, save, deadline, interval.GetPosition(deadline))
+			}
+		}
+	}
+	if step.Event.Kind == history.KindJump {
+		viewer.lastJumpTime = step.Event.Time
+	}
+}
+
+func (c *Checker) checkPlayhead(viewer *Viewer, step *history.Step, save history.Save, now, playhead time.Duration) {
+	segmentDuration := c.run.Scenario.Channels[step.Session.Channel].SegmentDuration
+	lag := time.Duration(save.Sequence)*segmentDuration - playhead
+	if lag <= liveLagSegments*segmentDuration || viewer.hasLiveLag ||
+		c.hasFault(step.Session.Edge, (*history.Fault).IsDeath, step.Session.EdgeSince, now) {
+		return
+	}
+	viewer.hasLiveLag = true
+	c.addViolation(LiveLag, 1, step, "was at %s still %s behind the end of segment %d, saved at %s",
+		formatTime(now), formatTime(lag), save.Sequence, formatTime(save.Time))
+}

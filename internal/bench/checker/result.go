@@ -1,0 +1,102 @@
+// Package checker judges the five promises on what viewers and the publisher
+// observed. It shares no logic with the nodes or the viewer, works while the
+// run goes on, and keeps a few words of state for each viewer.
+package checker
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+)
+
+// Kind is a type of violation, as docs/metrics.md defines it.
+type Kind string
+
+// The kinds of violation.
+const (
+	Durability  Kind = "durability"
+	Integrity   Kind = "integrity"
+	Order       Kind = "order"
+	Capacity    Kind = "capacity"
+	SilentStall Kind = "silent_stall"
+	Failover    Kind = "failover"
+	LiveLag     Kind = "live_lag"
+)
+
+// Kinds lists every Kind in the order of the report.
+var Kinds = []Kind{Durability, Integrity, Order, Capacity, SilentStall, Failover, LiveLag}
+
+// maxExampleCount is the number of violations of each kind that keep their description.
+const maxExampleCount = 5
+
+// Example describes one violation.
+type Example struct {
+	Time   time.Duration `json:"time"`
+	Detail string        `json:"detail"`
+}
+
+// Result counts violations and describes the earliest ones. The zero value has none.
+type Result struct {
+	Counts   map[Kind]int64     `json:"counts,omitempty"`
+	Examples map[Kind][]Example `json:"examples,omitempty"`
+}
+
+// Merge adds the violations of other.
+func (r *Result) Merge(other *Result) {
+	for kind, count := range other.Counts {
+		r.addExamples(kind, count, other.Examples[kind]...)
+	}
+}
+
+// CountViolations returns the total of all kinds.
+func (r *Result) CountViolations() int64 {
+	var total int64
+	for _, count := range r.Counts {
+		total += count
+	}
+	return total
+}
+
+// WriteSummary prints the count of each kind with its examples.
+func (r *Result) WriteSummary(output io.Writer) error {
+	var text []byte
+	for _, kind := range Kinds {
+		verdict := "ok"
+		if count := r.Counts[kind]; count > 0 {
+			verdict = fmt.Sprintf("VIOLATED (%d)", count)
+		}
+		text = fmt.Appendf(text, "%-13s %s\n", kind, verdict)
+		for _, example := range r.Examples[kind] {
+			text = fmt.Appendf(text, "    at %s: %s\n", formatTime(example.Time), example.Detail)
+		}
+	}
+	_, err := output.Write(text)
+	return err
+}
+
+func (r *Result) add(kind Kind, count int64, now time.Duration, format string, arguments ...any) {
+	if examples := r.Examples[kind]; len(examples) == maxExampleCount && now > examples[maxExampleCount-1].Time {
+		r.Counts[kind] += count
+		return
+	}
+	r.addExamples(kind, count, Example{Time: now, Detail: fmt.Sprintf(format, arguments...)})
+}
+
+func (r *Result) addExamples(kind Kind, count int64, examples ...Example) {
+	if r.Counts == nil {
+		r.Counts = make(map[Kind]int64)
+	}
+	if r.Examples == nil {
+		r.Examples = make(map[Kind][]Example)
+	}
+	r.Counts[kind] += count
+	merged := slices.Concat(r.Examples[kind], examples)
+	slices.SortFunc(merged, func(a, b Example) int {
+		return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Detail, b.Detail))
+	})
+	r.Examples[kind] = merged[:min(len(merged), maxExampleCount)]
+}
+
+func formatTime(value time.Duration) string { return fmt.Sprintf("%.3fs", value.Seconds()) }

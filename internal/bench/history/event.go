@@ -1,0 +1,110 @@
+// Package history defines what viewers and the publisher observe during a run,
+// the file that records it, and the facts that follow from the observations:
+// each viewer's playhead and failovers, and each edge's load.
+//
+// Package checker judges these facts and package report measures them. Nothing
+// here imports a node or the viewer's state machine. Times are offsets from
+// the start of the measurement, so the warm-up is negative.
+package history
+
+import (
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+// Digest is a SHA-256 hash.
+type Digest = media.Digest
+
+// NoEdge is the edge index of a viewer that has none.
+const NoEdge = -1
+
+// Kind selects which fields of an Event are set.
+type Kind string
+
+// A viewer's first event is KindJoin and its last is KindLeave.
+const (
+	KindJoin        Kind = "join"
+	KindAttached    Kind = "attached"
+	KindSegment     Kind = "segment"
+	KindSkip        Kind = "skip"
+	KindJump        Kind = "jump"
+	KindRetryAfter  Kind = "retry_after"
+	KindStreamLate  Kind = "stream_late"
+	KindUnreachable Kind = "unreachable"
+	KindFailed      Kind = "failed"
+	KindLeave       Kind = "leave"
+)
+
+// Profile is what is known of a viewer when it joins. Region, Link and Channel
+// are indexes into the scenario's lists.
+type Profile struct {
+	Region   int  `json:"region"`
+	Link     int  `json:"link"`
+	Channel  int  `json:"channel"`
+	IsReplay bool `json:"replay,omitempty"`
+	// JoinFloor is the shortest join time that the viewer's link allows,
+	// without the transfer of the first segment.
+	JoinFloor time.Duration `json:"join_floor"`
+	// Goodput is the link's bandwidth x (1 - loss), in bit/s.
+	Goodput float64 `json:"goodput"`
+}
+
+// Event is one observation of one viewer. A channel switch starts a new viewer.
+type Event struct {
+	Kind   Kind          `json:"kind"`
+	Viewer uint64        `json:"viewer"`
+	Time   time.Duration `json:"time"`
+	// Lag is how long after Time the generator processed the event.
+	Lag time.Duration `json:"lag,omitempty"`
+	// Edge is the index of the viewer's edge, or NoEdge.
+	Edge int `json:"edge"`
+	// Reference is the highest rendition that the viewer's link allows, in bit/s.
+	Reference int64 `json:"reference"`
+	// SentBytes counts the IP bytes that edges sent to the viewer since its previous event.
+	SentBytes int64 `json:"sent_bytes,omitempty"`
+	// FollowsLinkLoss is set if the viewer's own link had dropped consecutive
+	// packets of its edge when the viewer last began to look for another.
+	FollowsLinkLoss bool `json:"follows_link_loss,omitempty"`
+
+	// Profile is set for KindJoin.
+	Profile Profile `json:"profile,omitzero"`
+
+	// Sequence is the segment, the first skipped segment, or the target of a jump.
+	Sequence uint64 `json:"sequence,omitempty"`
+	// StartOffset is the position in segment Sequence at which playback starts or continues.
+	StartOffset time.Duration `json:"start_offset,omitempty"`
+
+	// The following are set for KindSegment. Digest is the hash of the delivered bytes.
+	Bitrate int64         `json:"bitrate,omitempty"`
+	Length  int           `json:"length,omitempty"`
+	Digest  Digest        `json:"digest,omitzero"`
+	PlayAt  time.Duration `json:"play_at,omitempty"`
+
+	// The following are set for KindSkip. IsMissing means that the viewer was
+	// told that the segments do not exist.
+	LastSequence uint64 `json:"last_sequence,omitempty"`
+	IsMissing    bool   `json:"missing,omitempty"`
+
+	// Error is set for KindFailed.
+	Error string `json:"error,omitempty"`
+}
+
+// Upload is a publisher's observation of one sequence number.
+type Upload struct {
+	Time     time.Duration `json:"time"`
+	Channel  int           `json:"channel"`
+	Sequence uint64        `json:"sequence"`
+	// IsAcknowledged is false for the start of an upload, whose result is unknown.
+	IsAcknowledged bool `json:"acknowledged,omitempty"`
+	// Digests is indexed by rendition. A zero digest is a rendition that was not uploaded.
+	Digests []Digest `json:"digests"`
+}
+
+// ReadBack is what the origin returned for one sequence number after the run.
+type ReadBack struct {
+	Channel  string `json:"channel"`
+	Sequence uint64 `json:"sequence"`
+	// Digests holds the hashes of the returned bytes, by rendition; zero for a failed read.
+	Digests []Digest `json:"digests"`
+}

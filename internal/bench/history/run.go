@@ -1,0 +1,106 @@
+package history
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
+)
+
+// Save is the acknowledgement of a sequence number above all earlier ones.
+type Save struct {
+	Time     time.Duration
+	Sequence uint64
+}
+
+// Run holds the facts that all viewers share. It is safe for concurrent use,
+// and the methods that are called for each packet or event take no lock.
+type Run struct {
+	Scenario *scenario.Scenario
+
+	faults     appendOnlyList[*Fault]
+	nodeFaults []appendOnlyList[*Fault]
+	uploads    appendOnlyList[Upload]
+	saves      []appendOnlyList[Save]
+	saveMutex  sync.Mutex
+	edgeLoads  []atomic.Pointer[EdgeLoad]
+}
+
+// NewRun returns a run of plan in which nothing has happened.
+func NewRun(plan *scenario.Scenario) *Run {
+	return &Run{
+		Scenario:   plan,
+		nodeFaults: make([]appendOnlyList[*Fault], len(plan.Nodes)),
+		saves:      make([]appendOnlyList[Save], len(plan.Channels)),
+		edgeLoads:  make([]atomic.Pointer[EdgeLoad], plan.EdgeCount),
+	}
+}
+
+// AddFault records fault, which must not be modified afterwards.
+func (r *Run) AddFault(fault *Fault) {
+	r.faults.add(fault)
+	for _, node := range fault.Nodes {
+		r.nodeFaults[node].add(fault)
+	}
+}
+
+// AddUpload records a publisher's observation.
+func (r *Run) AddUpload(upload Upload) {
+	r.uploads.add(upload)
+	if !upload.IsAcknowledged {
+		return
+	}
+	r.saveMutex.Lock()
+	defer r.saveMutex.Unlock()
+	if saves := r.ListSaves(upload.Channel); len(saves) == 0 || saves[len(saves)-1].Sequence < upload.Sequence {
+		r.saves[upload.Channel].add(Save{Time: upload.Time, Sequence: upload.Sequence})
+	}
+}
+
+// ListFaults returns all faults so far.
+func (r *Run) ListFaults() []*Fault { return r.faults.load() }
+
+// ListNodeFaults returns the faults that have hit node so far.
+func (r *Run) ListNodeFaults(node int) []*Fault { return r.nodeFaults[node].load() }
+
+// ListUploads returns the publisher's observations so far.
+func (r *Run) ListUploads() []Upload { return r.uploads.load() }
+
+// ListSaves returns the progress of a channel's live point, in ascending order.
+func (r *Run) ListSaves(channel int) []Save { return r.saves[channel].load() }
+
+// appendOnlyList gives readers an immutable snapshot without a lock.
+type appendOnlyList[T any] struct {
+	mutex sync.Mutex
+	items atomic.Pointer[[]T]
+}
+
+func (l *appendOnlyList[T]) load() []T {
+	if items := l.items.Load(); items != nil {
+		return *items
+	}
+	return nil
+}
+
+func (l *appendOnlyList[T]) add(item T) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	items := append(l.load(), item)
+	l.items.Store(&items)
+}
+
+// InterpolateCurve returns the size of an audience at time now: linear between
+// the points of curve, and constant before the first and after the last.
+func InterpolateCurve(curve []scenario.CurvePoint, now time.Duration) float64 {
+	var size float64
+	for index, point := range curve {
+		if index > 0 && now < point.At {
+			start := curve[index-1].At
+			fraction := max(0, float64(now-start)/float64(point.At-start))
+			return size + fraction*(float64(point.ViewerCount)-size)
+		}
+		size = float64(point.ViewerCount)
+	}
+	return size
+}

@@ -1,0 +1,177 @@
+package loadgen
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
+)
+
+// never is the departure time of a viewer that stays until the run ends.
+const never = time.Duration(math.MaxInt64)
+
+// machineIDShift separates the viewer IDs of a run's generators.
+const machineIDShift = 32
+
+// visit is one viewer's time on one channel. A channel switch starts another
+// visit with the same link.
+type visit struct {
+	id          uint64
+	join, leave time.Duration
+	// linkSeed and linkStart reproduce the link's parameters and their changes.
+	linkSeed              uint64
+	linkStart             time.Duration
+	replayOffset          time.Duration
+	region, link, channel int32
+}
+
+// seat is one unit of an audience curve, which successive viewers occupy.
+type seat struct{ start, end time.Duration }
+
+// drawVisits returns this generator's whole open-loop schedule, in order of
+// join time. It does not depend on the number of shards.
+func drawVisits(plan *scenario.Scenario, regionShares []float64, machineIndex int) []visit {
+	var visits []visit
+	for index := range plan.Audience {
+		drawer := newGroupDrawer(plan, &plan.Audience[index], regionShares)
+		drawer.random = plan.NewRandom("audience", machineIndex*len(plan.Audience)+index)
+		for _, seat := range drawer.drawSeats() {
+			visits = drawer.appendVisits(visits, seat)
+		}
+	}
+	slices.SortStableFunc(visits, func(a, b visit) int { return cmp.Compare(a.join, b.join) })
+	for index := range visits {
+		visits[index].id = uint64(machineIndex)<<machineIDShift | uint64(index)
+	}
+	return visits
+}
+
+// groupDrawer draws the local part of one audience group.
+type groupDrawer struct {
+	plan                     *scenario.Scenario
+	group                    *scenario.Group
+	random                   *rand.Rand
+	regions, links, channels weights
+}
+
+func newGroupDrawer(plan *scenario.Scenario, group *scenario.Group, regionShares []float64) *groupDrawer {
+	drawer := &groupDrawer{plan: plan, group: group}
+	for index, region := range plan.Regions {
+		switch group.Region {
+		case scenario.Any:
+			drawer.regions.add(region.Share * regionShares[index])
+		case index:
+			drawer.regions.add(regionShares[index])
+		default:
+			drawer.regions.add(0)
+		}
+	}
+	for _, link := range plan.Links {
+		drawer.links.add(link.Share)
+	}
+	for _, channel := range plan.Channels {
+		drawer.channels.add(channel.Share)
+	}
+	return drawer
+}
+
+// drawSeats follows the curve: it opens seats at random times where the curve
+// rises, and closes random seats where it falls.
+func (d *groupDrawer) drawSeats() []seat {
+	// Random rounding keeps the expected total over all generators exact.
+	rounding := d.random.Float64()
+	scaleCount := func(count int) int { return int(float64(count)*d.regions.getTotal() + rounding) }
+	curve := d.group.Viewers
+	var closed, open []seat
+	initialCount := scaleCount(curve[0].ViewerCount)
+	for index := range initialCount {
+		offset := float64(scenario.InitialJoinEnd-scenario.InitialJoinStart) * (float64(index) + rounding) / float64(initialCount)
+		open = append(open, seat{scenario.InitialJoinStart + time.Duration(offset), never})
+	}
+	for index := 1; index < len(curve); index++ {
+		interval := scenario.Range[time.Duration]{Min: curve[index-1].At, Max: curve[index].At}
+		count := scaleCount(curve[index].ViewerCount)
+		for len(open) < count {
+			open = append(open, seat{interval.Draw(d.random.Float64()), never})
+		}
+		for len(open) > count {
+			chosen, last := d.random.IntN(len(open)), len(open)-1
+			closed = append(closed, seat{open[chosen].start, interval.Draw(d.random.Float64())})
+			open[chosen], open = open[last], open[:last]
+		}
+	}
+	return append(closed, open...)
+}
+
+// appendVisits fills seat with successive viewers, and splits each at its channel switches.
+func (d *groupDrawer) appendVisits(visits []visit, seat seat) []visit {
+	switchInterval := d.group.MeanChannelSwitchInterval
+	for start := seat.start; start < min(seat.end, d.plan.Duration); {
+		end := min(seat.end, d.drawEnd(start, d.group.MeanSessionDuration))
+		current := visit{
+			leave: start, linkSeed: d.random.Uint64(), linkStart: start,
+			region: d.regions.draw(d.random), link: d.links.draw(d.random), channel: int32(d.group.Channel),
+		}
+		if d.group.Channel == scenario.Any {
+			current.channel = d.channels.draw(d.random)
+		}
+		for current.leave < min(end, d.plan.Duration) {
+			current.join, current.leave = current.leave, end
+			current.replayOffset = d.group.ReplayOffset.Draw(d.random.Float64())
+			nextChannel := current.channel
+			if switchInterval > 0 && d.channels.hasOther(current.channel) {
+				current.leave = min(end, d.drawEnd(current.join, switchInterval))
+				nextChannel = d.channels.drawOther(d.random, current.channel)
+			}
+			visits = append(visits, current)
+			current.channel = nextChannel
+		}
+		start = end
+	}
+	return visits
+}
+
+// drawEnd returns the end of an exponential interval, or never if mean is 0.
+func (d *groupDrawer) drawEnd(start, mean time.Duration) time.Duration {
+	if mean == 0 {
+		return never
+	}
+	return start + 1 + time.Duration(d.random.ExpFloat64()*float64(mean))
+}
+
+// weights holds cumulative weights, from which an index is drawn.
+type weights []float64
+
+func (w *weights) add(weight float64) { *w = append(*w, w.getTotal()+weight) }
+
+func (w weights) getTotal() float64 { return w.getStart(int32(len(w))) }
+
+// getStart returns the total weight of the indexes below index.
+func (w weights) getStart(index int32) float64 {
+	if index == 0 {
+		return 0
+	}
+	return w[index-1]
+}
+
+func (w weights) hasOther(index int32) bool { return w.getStart(index) > 0 || w[index] < w.getTotal() }
+
+func (w weights) draw(random *rand.Rand) int32 { return w.findIndex(random.Float64() * w.getTotal()) }
+
+// drawOther draws any index but excluded.
+func (w weights) drawOther(random *rand.Rand, excluded int32) int32 {
+	excludedWeight := w[excluded] - w.getStart(excluded)
+	point := random.Float64() * (w.getTotal() - excludedWeight)
+	if point >= w.getStart(excluded) {
+		point += excludedWeight
+	}
+	return w.findIndex(point)
+}
+
+func (w weights) findIndex(point float64) int32 {
+	return int32(sort.Search(len(w)-1, func(index int) bool { return point < w[index] }))
+}

@@ -1,0 +1,100 @@
+package loadgen
+
+import (
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench/history"
+	"github.com/bolero-sports/spillway/internal/bench/netem"
+	"github.com/bolero-sports/spillway/internal/udp"
+	"github.com/bolero-sports/spillway/internal/wire"
+)
+
+// receiveDatagrams moves datagrams from the socket onto the viewers' links and
+// advances the horizon. It reports whether the socket is empty.
+func (s *shard) receiveDatagrams() (isDrained bool, err error) {
+	for range maxBatchesPerIteration {
+		wallTime := time.Now()
+		now := wallTime.Sub(s.config.Start)
+		messages, err := s.receiver.Poll()
+		if err != nil {
+			return false, err
+		}
+		for index := range messages {
+			message := &messages[index]
+			// The timestamp is on the wall clock, which can be stepped, so only its age is used.
+			sentAt := now - wallTime.Sub(message.ReceivedAt)
+			s.horizon = max(s.horizon, min(sentAt, now))
+			s.routeMessage(message, sentAt)
+		}
+		if len(messages) < receiveBatchSize {
+			s.horizon = now
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// routeMessage passes each datagram of message through its edge's egress queue,
+// any fault on the path, and its viewer's link.
+func (s *shard) routeMessage(message *udp.Message, sentAt time.Duration) {
+	s.receivedMessageCount++
+	server := s.network.serversByAddress[message.From]
+	if server == nil {
+		return
+	}
+	conditions := s.facts.GetConditions(server.node, sentAt)
+	s.computeDepartures(server, message, sentAt, &conditions)
+	s.receivedDatagramCount += int64(len(s.departures))
+	var session wire.SessionID
+	var viewer *viewer
+	for index, departure := range s.departures {
+		datagram := message.Data[index*message.SegmentSize : min((index+1)*message.SegmentSize, len(message.Data))]
+		header, err := wire.ParseHeader(datagram)
+		if err != nil {
+			continue
+		}
+		if viewer == nil || header.Session != session {
+			session, viewer = header.Session, s.sessions[header.Session]
+		}
+		if viewer == nil {
+			continue
+		}
+		if server.isEdge {
+			viewer.sentBytes += int64(len(datagram) + netem.IPv4HeaderLength)
+		}
+		if departure != never && !s.drawLoss(conditions.Loss) {
+			viewer.passDownstream(server, datagram, departure, conditions.Delay)
+		}
+	}
+}
+
+// computeDepartures sets s.departures to the time at which each datagram of
+// message has left the server, or to never if the egress queue drops it.
+func (s *shard) computeDepartures(server *server, message *udp.Message, sentAt time.Duration, conditions *history.Conditions) {
+	s.departures = s.departures[:0]
+	for offset := 0; offset < len(message.Data); offset += message.SegmentSize {
+		s.departures = append(s.departures, sentAt)
+	}
+	if !server.isEdge {
+		return
+	}
+	s.facts.AddSentBytes(server.node, sentAt, int64(len(message.Data)+len(s.departures)*netem.IPv4HeaderLength))
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	if server.queue == nil {
+		server.queue = netem.NewEgressQueue(server.capacity)
+	}
+	server.queue.SetCapacity(server.capacity * conditions.CapacityFactor)
+	for index := range s.departures {
+		length := min(message.SegmentSize, len(message.Data)-index*message.SegmentSize)
+		departure, isAccepted := server.queue.Enqueue(sentAt, length+netem.IPv4HeaderLength)
+		if !isAccepted {
+			departure = never
+		}
+		s.departures[index] = departure
+	}
+}
+
+func (s *shard) drawLoss(probability float64) bool {
+	return probability > 0 && s.random.DrawFraction() < probability
+}

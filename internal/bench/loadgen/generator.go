@@ -1,0 +1,212 @@
+// Package loadgen runs a scenario's audience against a cluster. Each viewer is
+// the real playout.Viewer behind its own emulated link. Viewers are divided
+// among shards, each of which is one event loop with one UDP socket.
+//
+// Every impairment between viewers and servers is applied here, so the servers
+// use plain sockets. journal/load-generator.md explains the design.
+package loadgen
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"runtime"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bolero-sports/spillway/internal/bench/checker"
+	"github.com/bolero-sports/spillway/internal/bench/history"
+	"github.com/bolero-sports/spillway/internal/bench/report"
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
+	"github.com/bolero-sports/spillway/internal/publisher"
+)
+
+// Config describes one generator's part of a run.
+type Config struct {
+	Scenario *scenario.Scenario
+	// Start is time 0 of the scenario.
+	Start time.Time
+	// ViewerAddresses holds the UDP address of each edge and steering node, by node index.
+	ViewerAddresses []netip.AddrPort
+	// IssueToken returns a playback token. Shards call it concurrently.
+	IssueToken func(viewerID uint64, channel string) (string, error)
+	// RegionShares is the part of each region's audience that this generator runs; nil means all of it.
+	RegionShares []float64
+	// MachineIndex separates the random draws and viewer IDs of a run's generators.
+	MachineIndex int
+	// BindAddress is the viewers' IP address. The default is 127.0.0.1.
+	BindAddress netip.Addr
+	// ShardCount is the number of event loops; 0 derives it from the audience and GOMAXPROCS.
+	ShardCount int
+	// History receives every observation, for `spillway check`. It may be nil.
+	History io.Writer
+}
+
+// Generator runs viewers, and checks and measures what they observe. Its Record
+// methods, CountViewersByEdge and GetProgress may be called during Run.
+type Generator struct {
+	config    Config
+	run       *history.Run
+	network   *network
+	shards    []*shard
+	history   *history.Writer
+	readBacks []history.ReadBack
+	// cpuTime is the CPU time of this process during Run.
+	cpuTime time.Duration
+}
+
+// New draws the audience and opens the sockets, which Run closes.
+func New(config Config) (*Generator, error) {
+	plan := config.Scenario
+	if config.RegionShares == nil {
+		config.RegionShares = slices.Repeat([]float64{1}, len(plan.Regions))
+	}
+	if len(config.RegionShares) != len(plan.Regions) || len(config.ViewerAddresses) != len(plan.Nodes) {
+		return nil, fmt.Errorf("RegionShares and ViewerAddresses must have %d and %d elements, got %d and %d",
+			len(plan.Regions), len(plan.Nodes), len(config.RegionShares), len(config.ViewerAddresses))
+	}
+	if !config.BindAddress.IsValid() {
+		config.BindAddress = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+	}
+	// Adding an interval to the present gives Start a monotonic clock reading.
+	now := time.Now()
+	config.Start = now.Add(config.Start.Sub(now))
+	generator := &Generator{config: config, run: history.NewRun(plan)}
+	generator.network = newNetwork(&generator.config)
+	if config.History != nil {
+		generator.history = history.NewWriter(config.History, plan)
+	}
+	return generator, generator.createShards(drawVisits(plan, config.RegionShares, config.MachineIndex))
+}
+
+func (g *Generator) createShards(visits []visit) error {
+	shardCount := g.config.ShardCount
+	if shardCount <= 0 {
+		shardCount = chooseShardCount(len(visits))
+	}
+	for index := range shardCount {
+		var ownVisits []visit
+		for position := index; position < len(visits); position += shardCount {
+			ownVisits = append(ownVisits, visits[position])
+		}
+		shard, err := newShard(g, index, ownVisits)
+		if err != nil {
+			for _, opened := range g.shards {
+				err = errors.Join(err, opened.socket.Close())
+			}
+			return err
+		}
+		g.shards = append(g.shards, shard)
+	}
+	return nil
+}
+
+// minVisitsPerShard keeps a small run from waking an event loop on every core each millisecond.
+const minVisitsPerShard = 200
+
+func chooseShardCount(visitCount int) int {
+	return max(1, min(runtime.GOMAXPROCS(0), visitCount/minVisitsPerShard))
+}
+
+// Run plays the audience until the scenario's duration has passed or ctx is
+// cancelled. Every remaining viewer then leaves.
+func (g *Generator) Run(ctx context.Context) error {
+	cpuTimeBefore := measureCPUTime()
+	group, ctx := errgroup.WithContext(ctx)
+	for _, shard := range g.shards {
+		group.Go(func() error { return errors.Join(shard.run(ctx), shard.close()) })
+	}
+	err := group.Wait()
+	g.cpuTime = measureCPUTime() - cpuTimeBefore
+	return err
+}
+
+// RecordFault applies the viewer-side effects of fault on nodes, from fault.At
+// until it ends, and tells the checker of it. Call it for every fault.
+func (g *Generator) RecordFault(fault scenario.Fault, nodes []int) {
+	injected := &history.Fault{Fault: fault, Nodes: slices.Clone(nodes)}
+	g.writeHistory(history.Record{Fault: injected})
+	g.run.AddFault(injected)
+}
+
+// RecordPublisherEvent tells the checker of an upload or acknowledgement. The
+// live lag is judged against acknowledgements that arrive here within 500 ms.
+func (g *Generator) RecordPublisherEvent(event publisher.Event) {
+	channel := slices.IndexFunc(g.config.Scenario.Channels, func(channel scenario.Channel) bool { return channel.Name == event.Channel })
+	if channel < 0 || event.Type == publisher.EventRefused {
+		return
+	}
+	upload := history.Upload{
+		Time: event.Time.Sub(g.config.Start), Channel: channel, Sequence: event.Sequence,
+		IsAcknowledged: event.Type == publisher.EventAcknowledged,
+	}
+	for _, rendition := range event.Renditions {
+		upload.Digests = append(upload.Digests, rendition.Digest)
+	}
+	g.writeHistory(history.Record{Upload: &upload})
+	g.run.AddUpload(upload)
+}
+
+// RecordReadBack tells the checker what the origin returned after Run. Each
+// acknowledged segment that is absent or different violates durability. One
+// generator of a run must get this call, before Finish.
+func (g *Generator) RecordReadBack(readBacks []history.ReadBack) {
+	g.readBacks = append([]history.ReadBack{}, readBacks...)
+}
+
+// CountViewersByEdge returns the number of this generator's attached viewers, by edge index.
+func (g *Generator) CountViewersByEdge() []int { return g.run.CountViewersByEdge() }
+
+// GetProgress returns the running totals.
+func (g *Generator) GetProgress() report.Progress {
+	progress := report.Progress{Time: time.Since(g.config.Start)}
+	for _, shard := range g.shards {
+		shard.observer.addProgress(&progress)
+	}
+	return progress
+}
+
+// Finish completes the history and returns the result. Run must have returned.
+func (g *Generator) Finish() (*report.Result, error) {
+	result := report.NewResult()
+	var checkers []*checker.Checker
+	for _, shard := range g.shards {
+		checkers = append(checkers, shard.observer.checker)
+		if err := result.Merge(shard.observer.recorder.GetResult()); err != nil {
+			return nil, err
+		}
+	}
+	result.Checks = *checker.Finish(g.run, checkers, g.readBacks)
+	result.Edges, result.Faults = g.run.GetEdgeLoads(), g.run.ListFaults()
+	result.Health.CPUSeconds = g.cpuTime.Seconds()
+	if g.history == nil {
+		return result, nil
+	}
+	trailer := &history.Trailer{SentBytes: make(map[int]history.Series), ReadBacks: g.readBacks}
+	for edge, load := range result.Edges {
+		trailer.SentBytes[edge] = load.SentBytes
+	}
+	g.history.Write(history.Record{Trailer: trailer})
+	if err := g.history.Flush(); err != nil {
+		return result, fmt.Errorf("write history: %w", err)
+	}
+	return result, nil
+}
+
+func (g *Generator) writeHistory(record history.Record) {
+	if g.history != nil {
+		g.history.Write(record)
+	}
+}
+
+func measureCPUTime() time.Duration {
+	var usage syscall.Rusage
+	// Getrusage fails only for an invalid first argument.
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

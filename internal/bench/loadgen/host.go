@@ -1,0 +1,114 @@
+package loadgen
+
+import (
+	"math/rand/v2"
+	"net/netip"
+
+	"github.com/bolero-sports/spillway/internal/bench/history"
+	"github.com/bolero-sports/spillway/internal/bench/report"
+	"github.com/bolero-sports/spillway/internal/playout"
+	"github.com/bolero-sports/spillway/internal/wire"
+)
+
+// minLinkLossDropCount is how many consecutive drops on its own link explain a viewer's move.
+const minLinkLossDropCount = 2
+
+// eventKinds omits playout.EventRenditionChange, which the segments' bitrates imply.
+var eventKinds = map[playout.EventKind]history.Kind{
+	playout.EventSegment:     history.KindSegment,
+	playout.EventSkip:        history.KindSkip,
+	playout.EventJump:        history.KindJump,
+	playout.EventRetryAfter:  history.KindRetryAfter,
+	playout.EventStreamLate:  history.KindStreamLate,
+	playout.EventAttached:    history.KindAttached,
+	playout.EventUnreachable: history.KindUnreachable,
+	playout.EventFailed:      history.KindFailed,
+}
+
+// SendDatagram implements playout.Host. It sends only to the scenario's own servers.
+func (v *viewer) SendDatagram(to netip.AddrPort, datagram []byte) {
+	if server := v.findServer(to); server != nil {
+		v.passUpstream(server, datagram)
+	}
+}
+
+// HandleEvent implements playout.Host.
+func (v *viewer) HandleEvent(source playout.Event) {
+	kind, isObserved := eventKinds[source.Kind]
+	if !isObserved {
+		return
+	}
+	if edge := v.findServer(source.Edge); edge != v.edge {
+		v.edge, v.edgeDropCount = edge, 0
+	}
+	event := v.startEvent(kind)
+	event.Sequence, event.StartOffset = source.Sequence, source.StartOffset
+	switch kind {
+	case history.KindSegment:
+		event.Bitrate, event.Length, event.PlayAt = source.Bitrate, len(source.Data), source.PlayAt
+		event.Digest = v.shard.observer.computeDigest(source.Data)
+		v.ReleaseBuffer(source.Data)
+	case history.KindSkip:
+		event.LastSequence = source.LastSequence
+		event.IsMissing = source.SkipReason == playout.SkipGap || source.SkipReason == playout.SkipExpired
+	case history.KindFailed:
+		event.Error = source.Err.Error()
+	default:
+	}
+	v.shard.observer.observeEvent(&v.observed, event)
+	if kind == history.KindSegment {
+		v.followsLinkLoss = false
+	}
+}
+
+// AcquireBuffer implements playout.Host.
+func (v *viewer) AcquireBuffer(length int) []byte { return v.shard.buffers.acquire(length) }
+
+// ReleaseBuffer implements playout.Host.
+func (v *viewer) ReleaseBuffer(buffer []byte) { v.shard.buffers.release(buffer) }
+
+// AcquireSessionID implements playout.Host. The IDs are not seeded: servers
+// remember them, and one cluster may serve several runs.
+func (v *viewer) AcquireSessionID() wire.SessionID {
+	v.followsLinkLoss = v.followsLinkLoss || v.edgeDropCount >= minLinkLossDropCount
+	id := wire.SessionID(rand.Uint64())
+	v.shard.sessions[id] = v
+	return id
+}
+
+// ReleaseSessionID implements playout.Host.
+func (v *viewer) ReleaseSessionID(id wire.SessionID) { delete(v.shard.sessions, id) }
+
+func (v *viewer) findServer(address netip.AddrPort) *server {
+	if v.edge != nil && v.edge.address == address {
+		return v.edge
+	}
+	return v.shard.network.serversByAddress[address]
+}
+
+// startEvent returns the shard's scratch event with the fields that all kinds share.
+func (v *viewer) startEvent(kind history.Kind) *history.Event {
+	v.link.Advance(v.clock)
+	event := &v.shard.event
+	*event = history.Event{
+		Kind: kind, Viewer: v.visit.id, Time: v.clock, Lag: max(0, v.shard.getTime()-v.clock), Edge: history.NoEdge,
+		Reference: v.computeReference(), SentBytes: v.sentBytes, FollowsLinkLoss: v.followsLinkLoss,
+	}
+	if v.edge != nil {
+		event.Edge = v.edge.node
+	}
+	v.sentBytes = 0
+	return event
+}
+
+// computeReference returns the highest rendition within the usable share of the link, or else the lowest.
+func (v *viewer) computeReference() int64 {
+	renditions := v.shard.plan.Channels[v.visit.channel].Renditions
+	reference := renditions[0]
+	for _, bitrate := range renditions {
+		if float64(bitrate) <= report.UsableShare*v.getGoodput() {
+			reference = bitrate
+		}
+	}
+	return int64(reference)
+}

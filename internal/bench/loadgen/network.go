@@ -1,0 +1,113 @@
+package loadgen
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"sync"
+
+	"github.com/bolero-sports/spillway/internal/bench/netem"
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
+)
+
+// network is what all shards share: the servers, their egress queues and the link classes.
+type network struct {
+	servers          []server
+	serversByAddress map[netip.AddrPort]*server
+	linkClasses      []netem.LinkClass
+	// steering holds, for the viewers of each region, the steering nodes of all regions, nearest first.
+	steering [][][]netip.AddrPort
+	// hints names each client network, by region and link class.
+	hints [][]string
+}
+
+// server is a node that viewers talk to.
+type server struct {
+	node    int
+	region  int
+	address netip.AddrPort
+	isEdge  bool
+	// capacity is the part of an edge's capacity that this generator's viewers may use.
+	capacity float64
+
+	// mutex guards queue, which is created by the edge's first packet.
+	mutex sync.Mutex
+	queue *netem.EgressQueue
+}
+
+func newNetwork(config *Config) *network {
+	plan := config.Scenario
+	n := &network{servers: make([]server, len(plan.Nodes)), serversByAddress: make(map[netip.AddrPort]*server)}
+	steeringByRegion := make([][]netip.AddrPort, len(plan.Regions))
+	for index, node := range plan.Nodes {
+		if node.Role != scenario.RoleEdge && node.Role != scenario.RoleSteering {
+			continue
+		}
+		server := &n.servers[index]
+		server.node, server.region, server.address = index, node.Region, config.ViewerAddresses[index]
+		server.isEdge = node.Role == scenario.RoleEdge
+		// Generators that share a region share its edges' capacity in the same proportion.
+		server.capacity = float64(node.Capacity) * cmp.Or(config.RegionShares[node.Region], 1)
+		n.serversByAddress[server.address] = server
+		if !server.isEdge {
+			steeringByRegion[node.Region] = append(steeringByRegion[node.Region], server.address)
+		}
+	}
+	for region := range plan.Regions {
+		n.steering = append(n.steering, sortByDistance(plan, region, steeringByRegion))
+		var hints []string
+		for _, link := range plan.Links {
+			hints = append(hints, plan.Regions[region].Name+"/"+link.Name)
+		}
+		n.hints = append(n.hints, hints)
+	}
+	for index := range plan.Links {
+		n.linkClasses = append(n.linkClasses, ConvertLinkClass(&plan.Links[index]))
+	}
+	return n
+}
+
+// sortByDistance orders one value for each region: that of origin first, then by round-trip time from it.
+func sortByDistance[T any](plan *scenario.Scenario, origin int, values []T) []T {
+	var others []int
+	for region := range values {
+		if region != origin {
+			others = append(others, region)
+		}
+	}
+	slices.SortStableFunc(others, func(a, b int) int {
+		return cmp.Compare(plan.GetRegionRTT(origin, a), plan.GetRegionRTT(origin, b))
+	})
+	sorted := []T{values[origin]}
+	for _, region := range others {
+		sorted = append(sorted, values[region])
+	}
+	return sorted
+}
+
+// ConvertLinkClass returns the model of a scenario's link class.
+func ConvertLinkClass(link *scenario.Link) netem.LinkClass {
+	class := netem.LinkClass{
+		Bandwidth:                   *convertRange(&link.Bandwidth),
+		Jitter:                      link.Jitter,
+		Loss:                        *convertRange(&link.Loss),
+		BurstTimeFraction:           link.BurstLoss.TimeFraction,
+		MeanBurstDuration:           link.BurstLoss.MeanDuration,
+		QueueDepth:                  link.QueueDepth,
+		MeanBandwidthChangeInterval: link.MeanBandwidthChangeInterval,
+	}
+	class.RTT.Min, class.RTT.Max = link.RTT.Min, link.RTT.Max
+	for _, change := range link.Changes {
+		class.Changes = append(class.Changes, netem.LinkChange{
+			At: change.At, Bandwidth: convertRange(change.Bandwidth), Loss: convertRange(change.Loss),
+		})
+	}
+	return class
+}
+
+func convertRange[T ~int64 | ~float64](values *scenario.Range[T]) *netem.Range[float64] {
+	if values == nil {
+		return nil
+	}
+	return &netem.Range[float64]{Min: float64(values.Min), Max: float64(values.Max)}
+}

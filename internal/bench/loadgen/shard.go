@@ -1,0 +1,160 @@
+package loadgen
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench/history"
+	"github.com/bolero-sports/spillway/internal/bench/netem"
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
+	"github.com/bolero-sports/spillway/internal/udp"
+	"github.com/bolero-sports/spillway/internal/wire"
+)
+
+const (
+	// pollInterval is the loop's period while it keeps up. Arriving datagrams
+	// wake nothing: they carry a kernel timestamp, and still have a link to cross.
+	pollInterval = 500 * time.Microsecond
+	// socketBufferSize holds 100 ms of a shard's traffic at 5 Gbit/s. Without
+	// CAP_NET_ADMIN the kernel limits it to net.core.rmem_max.
+	socketBufferSize = 64 << 20
+	receiveBatchSize = 32
+	// maxBatchesPerIteration bounds the datagrams that wait in memory while a shard is behind.
+	maxBatchesPerIteration = 8
+)
+
+// shard is one event loop with its own socket and viewers.
+//
+// Viewers run on emulated time: a datagram is handled at exactly its emulated
+// arrival time, and a timer at exactly its deadline, however late the loop is.
+type shard struct {
+	config   *Config
+	plan     *scenario.Scenario
+	facts    *history.Run
+	network  *network
+	observer *observer
+	random   netem.Random
+	buffers  bufferPool
+
+	socket   *udp.Socket
+	receiver *udp.Receiver
+	sender   *udp.Sender
+
+	// pendingVisits holds the viewers that have not joined, in order of join time.
+	pendingVisits []visit
+	viewers       map[*viewer]struct{}
+	sessions      map[wire.SessionID]*viewer
+	wakeUps       *timerWheel[*viewer]
+	upstream      *timerWheel[packet]
+	// horizon is the emulated time up to which every datagram has been read from the socket.
+	horizon time.Duration
+	// event and departures are scratch space.
+	event      history.Event
+	departures []time.Duration
+
+	receivedMessageCount, receivedDatagramCount, sentDatagramCount int64
+}
+
+// packet is a datagram on an emulated link, to or from server.
+type packet struct {
+	arrival time.Duration
+	data    []byte
+	server  *server
+}
+
+func newShard(generator *Generator, index int, visits []visit) (*shard, error) {
+	config := &generator.config
+	socket, err := udp.Listen(netip.AddrPortFrom(config.BindAddress, 0),
+		udp.Options{ReceiveBufferSize: socketBufferSize, SendBufferSize: socketBufferSize, GRO: true, Timestamps: true})
+	if err != nil {
+		return nil, fmt.Errorf("open a viewer socket on %s: %w", config.BindAddress, err)
+	}
+	now := time.Since(config.Start)
+	return &shard{
+		config: config, plan: config.Scenario, facts: generator.run, network: generator.network,
+		observer: newObserver(generator.run, generator.history),
+		random:   netem.NewRandom(config.Scenario.Seed, uint64(config.MachineIndex)<<machineIDShift|uint64(index)),
+		socket:   socket, receiver: socket.NewReceiver(receiveBatchSize, udp.MaxMessageLength), sender: socket.NewSender(),
+		pendingVisits: visits, viewers: make(map[*viewer]struct{}), sessions: make(map[wire.SessionID]*viewer),
+		wakeUps: newTimerWheel[*viewer](now), upstream: newTimerWheel[packet](now), horizon: now,
+	}, nil
+}
+
+func (s *shard) getTime() time.Duration { return time.Since(s.config.Start) }
+
+func (s *shard) run(ctx context.Context) error {
+	defer s.stopViewers()
+	for s.horizon < s.plan.Duration {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		start := s.getTime()
+		isDrained, err := s.receiveDatagrams()
+		if err == nil {
+			err = s.startDueViewers()
+		}
+		if err != nil {
+			return err
+		}
+		s.wakeUps.expire(s.horizon, s.wakeViewer)
+		s.sendDueDatagrams(s.getTime())
+		end := s.getTime()
+		if len(s.viewers) > 0 {
+			s.observer.recorder.GetResult().Health.LoopLag.AddDuration(end - s.horizon)
+		}
+		if isDrained {
+			time.Sleep(start + pollInterval - end)
+		}
+	}
+	return nil
+}
+
+func (s *shard) startDueViewers() error {
+	now := s.getTime()
+	for len(s.pendingVisits) > 0 && s.pendingVisits[0].join <= now {
+		if err := s.startViewer(&s.pendingVisits[0]); err != nil {
+			return err
+		}
+		s.pendingVisits = s.pendingVisits[1:]
+	}
+	return nil
+}
+
+func (s *shard) wakeViewer(slot int64, viewer *viewer) {
+	// An entry is stale if the viewer was since scheduled for an earlier slot.
+	if viewer.wakeSlot == slot {
+		viewer.wakeSlot = notScheduled
+		viewer.runUntil(s.horizon)
+	}
+}
+
+func (s *shard) sendDueDatagrams(now time.Duration) {
+	s.upstream.expire(now, func(_ int64, packet packet) {
+		s.sender.Add(packet.server.address, packet.data)
+		s.buffers.release(packet.data)
+		s.sentDatagramCount++
+	})
+	s.sender.Flush()
+}
+
+// stopViewers ends the run for the remaining viewers. Their last datagrams are not sent.
+func (s *shard) stopViewers() {
+	for viewer := range s.viewers {
+		viewer.leaveTime = min(viewer.leaveTime, max(viewer.clock, s.horizon))
+		viewer.runUntil(viewer.leaveTime)
+	}
+}
+
+// close records the socket's losses and closes it.
+func (s *shard) close() error {
+	stats := s.socket.GetStats()
+	// The kernel counts a dropped message once, however many datagrams it held.
+	datagramsPerMessage := max(1, float64(s.receivedDatagramCount)/float64(max(1, s.receivedMessageCount)))
+	receiveDropCount := int64(float64(stats.ReceiveDrops+stats.TruncatedMessages) * datagramsPerMessage)
+	health := &s.observer.recorder.GetResult().Health
+	health.DatagramCount = s.receivedDatagramCount + receiveDropCount + s.sentDatagramCount
+	health.DroppedDatagramCount = receiveDropCount + int64(stats.SendDrops)
+	return s.socket.Close()
+}

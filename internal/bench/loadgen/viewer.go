@@ -1,0 +1,174 @@
+package loadgen
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench/history"
+	"github.com/bolero-sports/spillway/internal/bench/netem"
+	"github.com/bolero-sports/spillway/internal/playout"
+)
+
+// notScheduled is the wakeSlot of a viewer that has no entry in the timer wheel.
+const notScheduled = math.MaxInt64
+
+// viewer is one playout.Viewer with its emulated link. It is the state machine's playout.Host.
+type viewer struct {
+	shard   *shard
+	playout *playout.Viewer
+	inbox   inbox
+	// clock is the emulated time of the latest call to playout.
+	clock     time.Duration
+	leaveTime time.Duration
+	wakeSlot  int64
+	sentBytes int64
+	region    int
+	link      netem.Link
+
+	// edge is the server of the latest event, or nil. edgeDropCount is how many
+	// packets to or from it the link has dropped since one last arrived.
+	edge            *server
+	edgeDropCount   int
+	followsLinkLoss bool
+
+	visit    *visit
+	observed observedViewer
+}
+
+func (s *shard) startViewer(visit *visit) error {
+	v := &viewer{
+		shard: s, visit: visit, clock: visit.join, leaveTime: min(visit.leave, s.plan.Duration), wakeSlot: notScheduled,
+		region: int(visit.region), link: netem.NewLink(&s.network.linkClasses[visit.link], visit.linkSeed, visit.linkStart),
+	}
+	channel := s.plan.Channels[visit.channel].Name
+	token, err := s.config.IssueToken(visit.id, channel)
+	if err == nil {
+		v.playout, err = playout.NewViewer(playout.Config{
+			Token: token, Channel: channel, Steering: s.network.steering[visit.region], ReplayOffset: visit.replayOffset,
+			RegionHint: s.plan.Regions[visit.region].Name, NetworkHint: s.network.hints[visit.region][visit.link],
+		}, v)
+	}
+	if err != nil {
+		return fmt.Errorf("create viewer %d: %w", visit.id, err)
+	}
+	s.viewers[v] = struct{}{}
+	event := v.startEvent(history.KindJoin)
+	event.Profile = history.Profile{
+		Region: v.region, Link: int(visit.link), Channel: int(visit.channel), IsReplay: visit.replayOffset > 0,
+		JoinFloor: 2 * (v.link.GetRTT() + v.link.GetJitter()), Goodput: v.getGoodput(),
+	}
+	s.observer.observeEvent(&v.observed, event)
+	v.playout.Start(v.clock)
+	v.scheduleWakeUp(min(v.playout.GetDeadline(), v.leaveTime))
+	return nil
+}
+
+// runUntil handles, in order of time, the arrivals, timeouts and departure that are due at horizon.
+func (v *viewer) runUntil(horizon time.Duration) {
+	// timedOutAt stops a deadline that a timeout leaves in the past from spinning the loop.
+	timedOutAt := never
+	for {
+		arrival, deadline := v.inbox.getNextArrival(), v.playout.GetDeadline()
+		if deadline <= timedOutAt && timedOutAt != never {
+			deadline = timedOutAt + pollInterval
+		}
+		next := min(arrival, deadline, v.leaveTime)
+		if next > horizon {
+			v.scheduleWakeUp(next)
+			return
+		}
+		v.clock = max(v.clock, next)
+		switch next {
+		case v.leaveTime:
+			v.leave()
+			return
+		case arrival:
+			v.deliverPacket(v.inbox.pop())
+		default:
+			timedOutAt = v.clock
+			v.playout.HandleTimeout(v.clock)
+		}
+	}
+}
+
+func (v *viewer) deliverPacket(packet packet) {
+	if packet.server == v.edge {
+		v.edgeDropCount = 0
+	}
+	v.playout.HandleDatagram(v.clock, packet.server.address, packet.data)
+	v.shard.buffers.release(packet.data)
+}
+
+// scheduleWakeUp leaves an earlier wake-up in place, which then schedules the next.
+func (v *viewer) scheduleWakeUp(due time.Duration) {
+	if slot := v.shard.wakeUps.getSlot(due); slot < v.wakeSlot {
+		v.wakeSlot = slot
+		v.shard.wakeUps.add(slot, v)
+	}
+}
+
+func (v *viewer) leave() {
+	v.playout.Stop(v.clock)
+	v.shard.observer.observeEvent(&v.observed, v.startEvent(history.KindLeave))
+	for v.inbox.getNextArrival() != never {
+		v.shard.buffers.release(v.inbox.pop().data)
+	}
+	v.wakeSlot = notScheduled
+	delete(v.shard.viewers, v)
+}
+
+// passDownstream puts a copy of datagram, which left server at departure, on the viewer's link.
+func (v *viewer) passDownstream(server *server, datagram []byte, departure, faultDelay time.Duration) {
+	length := len(datagram) + netem.IPv4HeaderLength
+	if length > netem.MaxPacketLength {
+		return
+	}
+	// The path's delay is added after the link's queue, which is equivalent and
+	// keeps the queue's input in the order of the socket.
+	arrival, isDelivered := v.link.SendDownstream(departure, length)
+	if !isDelivered {
+		v.countLinkDrop(server)
+		return
+	}
+	arrival += v.getRegionDelay(server) + faultDelay
+	v.inbox.push(packet{arrival: arrival, data: v.copyDatagram(datagram), server: server})
+	v.scheduleWakeUp(arrival)
+}
+
+// passUpstream queues a copy of datagram for the socket until it has crossed the link.
+func (v *viewer) passUpstream(server *server, datagram []byte) {
+	arrival, isDelivered := v.link.SendUpstream(v.clock)
+	if !isDelivered {
+		v.countLinkDrop(server)
+		return
+	}
+	conditions := v.shard.facts.GetConditions(server.node, arrival)
+	if v.shard.drawLoss(conditions.Loss) {
+		return
+	}
+	arrival += v.getRegionDelay(server) + conditions.Delay
+	upstream := v.shard.upstream
+	upstream.add(upstream.getSlot(arrival), packet{arrival: arrival, data: v.copyDatagram(datagram), server: server})
+}
+
+func (v *viewer) copyDatagram(datagram []byte) []byte {
+	buffer := v.shard.buffers.acquire(len(datagram))
+	copy(buffer, datagram)
+	return buffer
+}
+
+func (v *viewer) countLinkDrop(server *server) {
+	if server == v.edge {
+		v.edgeDropCount++
+	}
+}
+
+func (v *viewer) getRegionDelay(server *server) time.Duration {
+	if server.region == v.region {
+		return 0
+	}
+	return v.shard.plan.GetRegionRTT(v.region, server.region) / 2
+}
+
+func (v *viewer) getGoodput() float64 { return v.link.GetBandwidth() * (1 - v.link.GetLoss()) }

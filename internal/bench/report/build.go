@@ -1,0 +1,218 @@
+package report
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench/checker"
+	"github.com/bolero-sports/spillway/internal/bench/history"
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
+)
+
+// The limits of a valid run.
+const (
+	maxJoinLatenessMilliseconds = 20
+	maxDropRatio                = 0.001
+)
+
+// UsableShare is the part of a link's goodput, and of the edges' capacity, that references may fill.
+const UsableShare = 0.85
+
+const bitsPerGigabit = 1e9
+
+// builder holds what all windows of a report share.
+type builder struct {
+	plan    *scenario.Scenario
+	result  *Result
+	servers *Servers
+	run     *history.Run
+
+	all            *Network
+	links, regions []*Network
+	sentBytes      history.Series
+	// referenceFactors scales each tick's references down to the edges' capacity.
+	referenceFactors []float64
+	// loadRatios holds each tick's largest load ratio, or 0 without a sample.
+	loadRatios []float64
+}
+
+// Build computes the report of plan from the merged result of all generators.
+func Build(plan *scenario.Scenario, result *Result, servers Servers) *Report {
+	b := newBuilder(plan, result, &servers)
+	checks := checker.CheckCapacity(plan, result.Edges)
+	checks.Merge(&result.Checks)
+	report := &Report{
+		Version: Version, Valid: true, Seed: plan.Seed, Scale: plan.Scale, ProcessCounts: servers.ProcessCounts,
+		Violations: make(map[checker.Kind]int64), ViolationExamples: checks.Examples,
+		Windows: make(map[string]*Window), Faults: b.listFaultMarks(), TimeSeries: b.buildTimeSeries(),
+	}
+	for _, kind := range checker.Kinds {
+		report.Violations[kind] = checks.Counts[kind]
+	}
+	for index, window := range listWindows(plan) {
+		report.Windows[window.Name] = b.buildWindow(index, window)
+	}
+	report.judgeGenerator(&result.Health)
+	return report
+}
+
+func newBuilder(plan *scenario.Scenario, result *Result, servers *Servers) *builder {
+	b := &builder{plan: plan, result: result, servers: servers, run: history.NewRun(plan), all: newNetwork(plan)}
+	for _, fault := range result.Faults {
+		b.run.AddFault(fault)
+	}
+	for range plan.Links {
+		b.links = append(b.links, newNetwork(plan))
+	}
+	for range plan.Regions {
+		b.regions = append(b.regions, newNetwork(plan))
+	}
+	for key, network := range result.Networks {
+		b.all.merge(network)
+		b.links[key%len(plan.Links)].merge(network)
+		b.regions[key/len(plan.Links)].merge(network)
+	}
+	for _, load := range result.Edges {
+		b.sentBytes.Add(load.SentBytes)
+	}
+	b.referenceFactors = b.computeReferenceFactors()
+	b.loadRatios = b.computeLoadRatios()
+	return b
+}
+
+func (r *Report) judgeGenerator(health *Health) {
+	r.Generator = GeneratorMetrics{
+		JoinLateness: health.JoinLateness.Summarize(),
+		LoopLag:      health.LoopLag.Summarize(),
+		DropRatio:    float64(health.DroppedDatagramCount) / float64(max(1, health.DatagramCount)),
+		CPUSeconds:   health.CPUSeconds,
+		FirstError:   health.FirstError,
+	}
+	if lateness := r.Generator.JoinLateness; lateness != nil && lateness.P99 > maxJoinLatenessMilliseconds {
+		r.Invalidate(fmt.Sprintf("the generator started joins %.1f ms late at p99, above %d ms", lateness.P99, maxJoinLatenessMilliseconds))
+	}
+	if r.Generator.DropRatio > maxDropRatio {
+		r.Invalidate(fmt.Sprintf("the generator's sockets dropped %.2f%% of datagrams, above %g%%", 100*r.Generator.DropRatio, 100*maxDropRatio))
+	}
+}
+
+func (b *builder) buildWindow(index int, interval scenario.Window) *Window {
+	window := &Window{
+		StartSeconds: interval.Start.Seconds(), EndSeconds: interval.End.Seconds(),
+		ViewerMetrics: *b.buildViewerMetrics(b.all, index, interval),
+		MaxLoadRatio:  b.findMaxLoadRatio(interval.Start, interval.End),
+		Links:         make(map[string]*ViewerMetrics), Regions: make(map[string]*ViewerMetrics),
+		EdgeJoinCounts: make(map[string]int64),
+	}
+	verifiedBytes := float64(b.all.Windows[index].VerifiedBytes)
+	// The edges' own counts include what they sent to viewers that had left.
+	window.OverheadRatio = divide(float64(b.sentBytes.Sum(interval.Start, interval.End))-verifiedBytes, verifiedBytes)
+	if usage, isKnown := b.servers.measureInterval(interval.Start, interval.End); isKnown {
+		window.OriginFetchesPerSegment = divide(usage.OriginSegmentCount, usage.DistinctSegmentCount)
+		window.FillRatio = divide(usage.FillBytes, verifiedBytes)
+		window.EdgeGbpsPerCore = divide(8*verifiedBytes/bitsPerGigabit, usage.EdgeCPUSeconds)
+	}
+	for link, network := range b.links {
+		window.Links[b.plan.Links[link].Name] = b.buildViewerMetrics(network, index, interval)
+	}
+	for region, network := range b.regions {
+		window.Regions[b.plan.Regions[region].Name] = b.buildViewerMetrics(network, index, interval)
+	}
+	for edge := 0; edge < b.plan.EdgeCount && index < len(b.result.EdgeJoinCounts); edge++ {
+		window.EdgeJoinCounts[b.plan.Nodes[edge].Name] = b.result.EdgeJoinCounts[index][edge]
+	}
+	return window
+}
+
+func (b *builder) buildViewerMetrics(network *Network, index int, interval scenario.Window) *ViewerMetrics {
+	totals := &network.Windows[index]
+	return &ViewerMetrics{
+		Join:                    totals.Join.Summarize(),
+		JoinOverFloor:           totals.JoinOverFloor.Summarize(),
+		JoinCount:               totals.JoinCount,
+		UnfinishedJoinCount:     totals.UnfinishedJoinCount,
+		RefusedViewerCount:      totals.RefusedViewerCount,
+		FirstRefusal:            totals.FirstRefusal.Summarize(),
+		FailedViewerCount:       totals.FailedViewerCount,
+		PeakViewerCount:         findMax(network.ViewerChanges.ComputeLevels(), interval.Start, interval.End),
+		StallRatio:              divide(totals.FrozenSeconds+totals.SkippedSeconds, totals.WatchSeconds),
+		StalledViewerRatio:      divide(float64(totals.StalledViewerCount), float64(totals.PlayingViewerCount)),
+		FrozenSeconds:           roundSignificant(totals.FrozenSeconds),
+		SkippedSeconds:          roundSignificant(totals.SkippedSeconds),
+		BitrateRatio:            b.computeBitrateRatio(network.PlayedChanges.ComputeLevels(), network.ReferenceChanges.ComputeLevels(), interval.Start, interval.End),
+		RenditionSwitchCount:    totals.RenditionSwitchCount,
+		OverheadRatio:           divide(float64(totals.SentBytes-totals.VerifiedBytes), float64(totals.VerifiedBytes)),
+		VerifiedGbps:            roundSignificant(computeGbps(totals.VerifiedBytes, interval.End-interval.Start)),
+		Failover:                totals.Failover.Summarize(),
+		MovedViewerCount:        totals.MovedViewerCount,
+		MovedStalledViewerCount: totals.MovedStalledViewerCount,
+	}
+}
+
+func (b *builder) listFaultMarks() []FaultMark {
+	var marks []FaultMark
+	for _, fault := range b.result.Faults {
+		mark := FaultMark{AtSeconds: fault.At.Seconds(), DurationSeconds: fault.Duration.Seconds(), Action: fault.Action}
+		for _, node := range fault.Nodes {
+			mark.Nodes = append(mark.Nodes, b.plan.Nodes[node].Name)
+		}
+		marks = append(marks, mark)
+	}
+	return marks
+}
+
+func (b *builder) buildTimeSeries() TimeSeries {
+	var series TimeSeries
+	viewerCounts := b.all.ViewerChanges.ComputeLevels()
+	played, references := b.all.PlayedChanges.ComputeLevels(), b.all.ReferenceChanges.ComputeLevels()
+	for index := range b.result.Seconds {
+		second := &b.result.Seconds[index]
+		start := time.Duration(index) * time.Second
+		end := min(start+time.Second, b.plan.Duration)
+		var joinP50, joinP99 *float64
+		if join := second.Join.Summarize(); join != nil {
+			joinP50, joinP99 = &join.P50, &join.P99
+		}
+		series.ViewerCount = append(series.ViewerCount, new(float64(findMax(viewerCounts, start, end))))
+		series.JoinCount = append(series.JoinCount, new(float64(second.JoinCount)))
+		series.JoinP50, series.JoinP99 = append(series.JoinP50, joinP50), append(series.JoinP99, joinP99)
+		series.RefusalCount = append(series.RefusalCount, new(float64(second.RefusalCount)))
+		series.MoveCount = append(series.MoveCount, new(float64(second.MoveCount)))
+		series.StalledViewerCount = append(series.StalledViewerCount, divide(second.StallSeconds, (end-start).Seconds()))
+		series.BitrateRatio = append(series.BitrateRatio, b.computeBitrateRatio(played, references, start, end))
+		series.SentGbps = append(series.SentGbps, new(roundSignificant(computeGbps(b.sentBytes.Sum(start, end), end-start))))
+		series.MaxLoadRatio = append(series.MaxLoadRatio, b.findMaxLoadRatio(start, end))
+	}
+	return series
+}
+
+// findMax returns the largest value, or 0, among the ticks in [start, end).
+func findMax[S ~[]T, T int64 | float64](values S, start, end time.Duration) T {
+	var largest T
+	for tick := history.GetNextTick(start); tick < min(history.GetNextTick(end), len(values)); tick++ {
+		largest = max(largest, values[tick])
+	}
+	return largest
+}
+
+func computeGbps(byteCount int64, interval time.Duration) float64 {
+	return 8 * float64(byteCount) / bitsPerGigabit / interval.Seconds()
+}
+
+// divide returns nil if denominator is not positive.
+func divide(numerator, denominator float64) *float64 {
+	if denominator <= 0 {
+		return nil
+	}
+	return new(roundSignificant(numerator / denominator))
+}
+
+// roundSignificant keeps six digits, which hides the order of floating-point additions.
+func roundSignificant(value float64) float64 {
+	if value == 0 {
+		return 0
+	}
+	scale := math.Pow(10, 5-math.Floor(math.Log10(math.Abs(value))))
+	return math.Round(value*scale) / scale
+}

@@ -1,0 +1,88 @@
+package report
+
+import (
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench/history"
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
+)
+
+// A region gives a sample of max_load_ratio only above these levels, below
+// which the ratio measures the granularity of single viewers.
+const (
+	minSampledUtilisation    = 0.1
+	minSampledViewersPerEdge = 100
+)
+
+func (b *builder) computeReferenceFactors() []float64 {
+	references := b.all.ReferenceChanges.ComputeLevels()
+	factors := make([]float64, len(references))
+	for tick, reference := range references {
+		var capacity float64
+		for edge := range b.plan.EdgeCount {
+			capacity += b.run.GetRealCapacity(edge, history.GetTickTime(tick))
+		}
+		factors[tick] = min(1, UsableShare*capacity/float64(max(1, reference)))
+	}
+	return factors
+}
+
+func (b *builder) computeBitrateRatio(played, references history.Series, start, end time.Duration) *float64 {
+	var playedSum, referenceSum float64
+	for tick := history.GetNextTick(start); tick < min(history.GetNextTick(end), len(b.referenceFactors)); tick++ {
+		playedSum += float64(played[tick])
+		referenceSum += float64(references[tick]) * b.referenceFactors[tick]
+	}
+	return divide(playedSum, referenceSum)
+}
+
+func (b *builder) findMaxLoadRatio(start, end time.Duration) *float64 {
+	if ratio := findMax(b.loadRatios, start, end); ratio > 0 {
+		return new(roundSignificant(ratio))
+	}
+	return nil
+}
+
+// regionLoad sums the working edges of one region at one tick.
+type regionLoad struct {
+	edgeCount, viewerCount int64
+	references, capacity   float64
+	maxUtilisation         float64
+}
+
+func (b *builder) computeLoadRatios() []float64 {
+	ratios := make([]float64, len(b.referenceFactors))
+	for region := range b.plan.Regions {
+		loads := make([]regionLoad, len(ratios))
+		for _, edge := range b.plan.ListNodes(scenario.RoleEdge, region) {
+			b.addEdgeLoad(edge, loads)
+		}
+		for tick, load := range loads {
+			utilisation := load.references / load.capacity
+			if utilisation > minSampledUtilisation && load.viewerCount >= minSampledViewersPerEdge*load.edgeCount {
+				ratios[tick] = max(ratios[tick], load.maxUtilisation/utilisation)
+			}
+		}
+	}
+	return ratios
+}
+
+func (b *builder) addEdgeLoad(edge int, loads []regionLoad) {
+	load := history.EdgeLoad{ViewerChanges: make(history.Series, len(loads)), ReferenceChanges: make(history.Series, len(loads))}
+	if observed := b.result.Edges[edge]; observed != nil {
+		load.Add(observed)
+	}
+	viewerCounts, references := load.ViewerChanges.ComputeLevels(), load.ReferenceChanges.ComputeLevels()
+	capacity := float64(b.plan.Nodes[edge].Capacity)
+	for tick := range loads {
+		if !b.run.GetConditions(edge, history.GetTickTime(tick)).IsWorking {
+			continue
+		}
+		region := &loads[tick]
+		region.edgeCount++
+		region.viewerCount += viewerCounts[tick]
+		region.references += float64(references[tick])
+		region.capacity += capacity
+		region.maxUtilisation = max(region.maxUtilisation, float64(references[tick])/capacity)
+	}
+}

@@ -1,0 +1,144 @@
+package report
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/bolero-sports/spillway/internal/bench/checker"
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
+)
+
+// Version identifies the JSON form of a Report.
+const Version = 1
+
+// Report is the outcome of a run. docs/metrics.md defines every field. A nil
+// distribution or ratio has no sample.
+type Report struct {
+	Version int `json:"version"`
+	// Name labels the report in plots. The caller of Build may set it.
+	Name              string                             `json:"name,omitempty"`
+	Valid             bool                               `json:"valid"`
+	InvalidReasons    []string                           `json:"invalid_reasons,omitempty"`
+	Seed              uint64                             `json:"seed"`
+	Scale             scenario.Scale                     `json:"scale"`
+	ProcessCounts     map[string]int                     `json:"process_counts"`
+	Violations        map[checker.Kind]int64             `json:"violations"`
+	ViolationExamples map[checker.Kind][]checker.Example `json:"violation_examples,omitempty"`
+	Generator         GeneratorMetrics                   `json:"generator"`
+	Windows           map[string]*Window                 `json:"windows"`
+	Faults            []FaultMark                        `json:"faults,omitempty"`
+	TimeSeries        TimeSeries                         `json:"time_series"`
+}
+
+// GeneratorMetrics shows whether the load generator kept up.
+type GeneratorMetrics struct {
+	JoinLateness *Distribution `json:"join_lateness_ms"`
+	LoopLag      *Distribution `json:"loop_lag_ms"`
+	DropRatio    float64       `json:"drop_ratio"`
+	CPUSeconds   float64       `json:"cpu_seconds"`
+	FirstError   string        `json:"first_viewer_error,omitempty"`
+}
+
+// ViewerMetrics describes some viewers in one window.
+type ViewerMetrics struct {
+	Join                    *Distribution `json:"join_ms"`
+	JoinOverFloor           *Distribution `json:"join_over_floor_ms"`
+	JoinCount               int64         `json:"join_count"`
+	UnfinishedJoinCount     int64         `json:"unfinished_join_count"`
+	RefusedViewerCount      int64         `json:"refused_viewer_count"`
+	FirstRefusal            *Distribution `json:"first_refusal_ms"`
+	FailedViewerCount       int64         `json:"failed_viewer_count"`
+	PeakViewerCount         int64         `json:"peak_viewer_count"`
+	StallRatio              *float64      `json:"stall_ratio"`
+	StalledViewerRatio      *float64      `json:"stalled_viewer_ratio"`
+	FrozenSeconds           float64       `json:"frozen_seconds"`
+	SkippedSeconds          float64       `json:"skipped_seconds"`
+	BitrateRatio            *float64      `json:"bitrate_ratio"`
+	RenditionSwitchCount    int64         `json:"rendition_switch_count"`
+	OverheadRatio           *float64      `json:"overhead_ratio"`
+	VerifiedGbps            float64       `json:"verified_gbps"`
+	Failover                *Distribution `json:"failover_ms"`
+	MovedViewerCount        int64         `json:"moved_viewer_count"`
+	MovedStalledViewerCount int64         `json:"moved_stalled_viewer_count"`
+}
+
+// Window describes all viewers and the servers in one interval.
+type Window struct {
+	StartSeconds float64 `json:"start_seconds"`
+	EndSeconds   float64 `json:"end_seconds"`
+	ViewerMetrics
+	MaxLoadRatio            *float64                  `json:"max_load_ratio"`
+	OriginFetchesPerSegment *float64                  `json:"origin_fetches_per_segment"`
+	FillRatio               *float64                  `json:"fill_ratio"`
+	EdgeGbpsPerCore         *float64                  `json:"edge_gbps_per_core"`
+	Links                   map[string]*ViewerMetrics `json:"links"`
+	Regions                 map[string]*ViewerMetrics `json:"regions"`
+	EdgeJoinCounts          map[string]int64          `json:"edge_join_counts"`
+}
+
+// FaultMark is a fault as it was injected.
+type FaultMark struct {
+	AtSeconds       float64         `json:"at_seconds"`
+	DurationSeconds float64         `json:"duration_seconds,omitempty"`
+	Action          scenario.Action `json:"action"`
+	Nodes           []string        `json:"nodes"`
+}
+
+// TimeSeries holds one element for each second from time 0.
+type TimeSeries struct {
+	ViewerCount        []*float64 `json:"viewer_count"`
+	JoinCount          []*float64 `json:"join_count"`
+	JoinP50            []*float64 `json:"join_ms_p50"`
+	JoinP99            []*float64 `json:"join_ms_p99"`
+	RefusalCount       []*float64 `json:"refusal_count"`
+	MoveCount          []*float64 `json:"move_count"`
+	StalledViewerCount []*float64 `json:"stalled_viewer_count"`
+	BitrateRatio       []*float64 `json:"bitrate_ratio"`
+	SentGbps           []*float64 `json:"sent_gbps"`
+	MaxLoadRatio       []*float64 `json:"max_load_ratio"`
+}
+
+// Invalidate marks the run as invalid for reason.
+func (r *Report) Invalidate(reason string) {
+	r.Valid, r.InvalidReasons = false, append(r.InvalidReasons, reason)
+}
+
+// IsPassing reports whether the run is valid and has no violation.
+func (r *Report) IsPassing() bool { return r.Valid && r.getChecks().CountViolations() == 0 }
+
+// WriteJSON writes the report file.
+func (r *Report) WriteJSON(output io.Writer) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(r)
+}
+
+// ReadFile reads a report file. A report without a name takes the file's.
+func ReadFile(path string) (*Report, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	report := &Report{Name: strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))}
+	if err := json.Unmarshal(bytes.TrimPrefix(data, []byte("\ufeff")), report); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if report.Version != Version {
+		return nil, fmt.Errorf("%s: report version must be %d, got %d", path, Version, report.Version)
+	}
+	maps.DeleteFunc(report.Windows, func(_ string, window *Window) bool { return window == nil })
+	if report.Windows[WholeRun] == nil {
+		return nil, fmt.Errorf("%s: windows.%s is missing", path, WholeRun)
+	}
+	return report, nil
+}
+
+func (r *Report) getChecks() *checker.Result {
+	return &checker.Result{Counts: r.Violations, Examples: r.ViolationExamples}
+}

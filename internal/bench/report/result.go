@@ -1,0 +1,195 @@
+// Package report measures a run as docs/metrics.md defines. A Recorder turns
+// viewers' events into a Result; the Results of all threads and machines
+// merge; and Build turns their sum into a Report, which has text and HTML forms.
+package report
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench/checker"
+	"github.com/bolero-sports/spillway/internal/bench/history"
+)
+
+// ResultVersion identifies the JSON form of a Result.
+const ResultVersion = 1
+
+// Result is what one or more generators observed. Its size depends on the
+// run's duration and on the edges that were used, not on the number of viewers.
+type Result struct {
+	Version int `json:"version"`
+	// Checks holds every kind of violation except capacity, which needs the merged Edges.
+	Checks checker.Result `json:"checks"`
+	Health Health         `json:"health"`
+	// Networks is keyed by region index x link class count + link class index.
+	Networks map[int]*Network          `json:"networks"`
+	Edges    map[int]*history.EdgeLoad `json:"edges"`
+	// EdgeJoinCounts holds the joins of each window, by edge index.
+	EdgeJoinCounts []map[int]int64 `json:"edge_join_counts"`
+	// Seconds holds one element for each second from time 0.
+	Seconds []Second         `json:"seconds"`
+	Faults  []*history.Fault `json:"faults"`
+}
+
+// Network is the measurements of one link class in one region.
+type Network struct {
+	// Windows holds the whole run, then the scenario's windows.
+	Windows []Totals `json:"windows"`
+	// ViewerChanges is the level of playing viewers.
+	ViewerChanges history.Series `json:"viewer_changes"`
+	// PlayedChanges and ReferenceChanges are the levels, in bit/s, of the played
+	// and reference bitrates of viewers past their third segment.
+	PlayedChanges    history.Series `json:"played_changes"`
+	ReferenceChanges history.Series `json:"reference_changes"`
+}
+
+// Totals is the additive measurements of some viewers in one window. Times are
+// float seconds, because the watch time of a large run overflows a time.Duration.
+type Totals struct {
+	Join          Sketch `json:"join,omitzero"`
+	JoinOverFloor Sketch `json:"join_over_floor,omitzero"`
+	FirstRefusal  Sketch `json:"first_refusal,omitzero"`
+	Failover      Sketch `json:"failover,omitzero"`
+
+	JoinCount               int64 `json:"join_count"`
+	UnfinishedJoinCount     int64 `json:"unfinished_join_count"`
+	RefusedViewerCount      int64 `json:"refused_viewer_count"`
+	FailedViewerCount       int64 `json:"failed_viewer_count"`
+	PlayingViewerCount      int64 `json:"playing_viewer_count"`
+	StalledViewerCount      int64 `json:"stalled_viewer_count"`
+	MovedViewerCount        int64 `json:"moved_viewer_count"`
+	MovedStalledViewerCount int64 `json:"moved_stalled_viewer_count"`
+	RenditionSwitchCount    int64 `json:"rendition_switch_count"`
+	VerifiedBytes           int64 `json:"verified_bytes"`
+	SentBytes               int64 `json:"sent_bytes"`
+
+	WatchSeconds   float64 `json:"watch_seconds"`
+	FrozenSeconds  float64 `json:"frozen_seconds"`
+	SkippedSeconds float64 `json:"skipped_seconds"`
+}
+
+// Second is the additive measurements of one second, for the plots.
+type Second struct {
+	Join         Sketch  `json:"join,omitzero"`
+	JoinCount    int64   `json:"joins,omitempty"`
+	RefusalCount int64   `json:"refusals,omitempty"`
+	MoveCount    int64   `json:"moves,omitempty"`
+	StallSeconds float64 `json:"stall,omitempty"`
+}
+
+// Health is the generator's account of its own errors.
+type Health struct {
+	// JoinLateness is the time from a scheduled join to its start.
+	JoinLateness Sketch `json:"join_lateness"`
+	// LoopLag is how far behind real time the event loops ran.
+	LoopLag Sketch `json:"loop_lag"`
+	// DatagramCount counts datagrams received or sent, including the dropped ones.
+	DatagramCount        int64   `json:"datagram_count"`
+	DroppedDatagramCount int64   `json:"dropped_datagram_count"`
+	CPUSeconds           float64 `json:"cpu_seconds"`
+	// FirstError is the first reason for which a viewer stopped by itself.
+	FirstError string `json:"first_error,omitempty"`
+}
+
+// NewResult returns an empty Result.
+func NewResult() *Result { return &Result{Version: ResultVersion} }
+
+// Merge adds other, a Result of the same scenario, and keeps no reference to its counters.
+func (r *Result) Merge(other *Result) error {
+	if other.Version != ResultVersion {
+		return fmt.Errorf("result version must be %d, got %d", ResultVersion, other.Version)
+	}
+	r.Version = ResultVersion
+	r.Checks.Merge(&other.Checks)
+	r.Health.merge(&other.Health)
+	mergeMaps(&r.Networks, other.Networks, (*Network).merge)
+	mergeMaps(&r.Edges, other.Edges, (*history.EdgeLoad).Add)
+	mergeSlices(&r.EdgeJoinCounts, other.EdgeJoinCounts, mergeCounts)
+	mergeSlices(&r.Seconds, other.Seconds, (*Second).merge)
+	// Every generator is told of every fault.
+	if len(other.Faults) > len(r.Faults) {
+		r.Faults = other.Faults
+	}
+	return nil
+}
+
+func (n *Network) merge(other *Network) {
+	mergeSlices(&n.Windows, other.Windows, (*Totals).merge)
+	n.ViewerChanges.Add(other.ViewerChanges)
+	n.PlayedChanges.Add(other.PlayedChanges)
+	n.ReferenceChanges.Add(other.ReferenceChanges)
+}
+
+func (t *Totals) merge(other *Totals) {
+	t.Join.Merge(&other.Join)
+	t.JoinOverFloor.Merge(&other.JoinOverFloor)
+	t.FirstRefusal.Merge(&other.FirstRefusal)
+	t.Failover.Merge(&other.Failover)
+	t.JoinCount += other.JoinCount
+	t.UnfinishedJoinCount += other.UnfinishedJoinCount
+	t.RefusedViewerCount += other.RefusedViewerCount
+	t.FailedViewerCount += other.FailedViewerCount
+	t.PlayingViewerCount += other.PlayingViewerCount
+	t.StalledViewerCount += other.StalledViewerCount
+	t.MovedViewerCount += other.MovedViewerCount
+	t.MovedStalledViewerCount += other.MovedStalledViewerCount
+	t.RenditionSwitchCount += other.RenditionSwitchCount
+	t.VerifiedBytes += other.VerifiedBytes
+	t.SentBytes += other.SentBytes
+	t.WatchSeconds += other.WatchSeconds
+	t.FrozenSeconds += other.FrozenSeconds
+	t.SkippedSeconds += other.SkippedSeconds
+}
+
+func (s *Second) merge(other *Second) {
+	s.Join.Merge(&other.Join)
+	s.JoinCount += other.JoinCount
+	s.RefusalCount += other.RefusalCount
+	s.MoveCount += other.MoveCount
+	s.StallSeconds += other.StallSeconds
+}
+
+func (h *Health) merge(other *Health) {
+	h.JoinLateness.Merge(&other.JoinLateness)
+	h.LoopLag.Merge(&other.LoopLag)
+	h.DatagramCount += other.DatagramCount
+	h.DroppedDatagramCount += other.DroppedDatagramCount
+	h.CPUSeconds += other.CPUSeconds
+	if h.FirstError == "" {
+		h.FirstError = other.FirstError
+	}
+}
+
+func mergeCounts(counts, other *map[int]int64) {
+	if *counts == nil {
+		*counts = make(map[int]int64)
+	}
+	for key, count := range *other {
+		(*counts)[key] += count
+	}
+}
+
+func mergeSlices[T any](values *[]T, others []T, merge func(value, other *T)) {
+	if missingCount := len(others) - len(*values); missingCount > 0 {
+		*values = append(*values, make([]T, missingCount)...)
+	}
+	for index := range others {
+		merge(&(*values)[index], &others[index])
+	}
+}
+
+func mergeMaps[T any](values *map[int]*T, others map[int]*T, merge func(value, other *T)) {
+	if *values == nil {
+		*values = make(map[int]*T)
+	}
+	for key, other := range others {
+		if (*values)[key] == nil {
+			(*values)[key] = new(T)
+		}
+		if other != nil {
+			merge((*values)[key], other)
+		}
+	}
+}
+
+func countSeconds(duration time.Duration) int { return int((duration + time.Second - 1) / time.Second) }

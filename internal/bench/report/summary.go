@@ -1,0 +1,115 @@
+package report
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+)
+
+// noValue stands for a metric without a sample.
+const noValue = "-"
+
+var summaryColumns = []string{
+	"window", "peak", "joins", "join p50", "join p99", "over floor p99", "refused", "stall", "bitrate",
+	"overhead", "Gbit/s", "failover p99", "moved", "load", "origin", "Gbit/s/core",
+}
+
+// WriteSummary prints the key figures of each window, the generator's health and the verdicts.
+func (r *Report) WriteSummary(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	for _, row := range r.buildSummaryRows() {
+		fmt.Fprintln(table, strings.Join(row, "\t"))
+	}
+	fmt.Fprintf(table, "\nTimes are in ms. Scale: %s.\n", r.formatScale())
+	return errors.Join(table.Flush(), r.writeVerdicts(output))
+}
+
+func (r *Report) writeVerdicts(output io.Writer) error {
+	generator := &r.Generator
+	text := fmt.Appendf(nil, "Generator: joins %s ms late and loops %s ms behind at p99, %.3f%% of datagrams dropped, %.0f CPU seconds.\n",
+		formatP99(generator.JoinLateness), formatP99(generator.LoopLag), 100*generator.DropRatio, generator.CPUSeconds)
+	if generator.FirstError != "" {
+		text = fmt.Appendf(text, "%d viewers failed, the first with: %s\n", r.Windows[WholeRun].FailedViewerCount, generator.FirstError)
+	}
+	for _, reason := range r.InvalidReasons {
+		text = fmt.Appendf(text, "INVALID: %s.\n", reason)
+	}
+	_, err := fmt.Fprintf(output, "%s\n", text)
+	return errors.Join(err, r.getChecks().WriteSummary(output))
+}
+
+// buildSummaryRows returns the column names, each window, and the link classes of the whole run.
+func (r *Report) buildSummaryRows() [][]string {
+	rows := [][]string{summaryColumns}
+	for _, name := range r.listWindowNames() {
+		window := r.Windows[name]
+		rows = append(rows, append(formatViewerMetrics(name, &window.ViewerMetrics),
+			formatNumber(window.MaxLoadRatio, 2), formatNumber(window.OriginFetchesPerSegment, 1), formatNumber(window.EdgeGbpsPerCore, 2)))
+		if name != WholeRun || len(window.Links) < 2 {
+			continue
+		}
+		for _, link := range slices.Sorted(maps.Keys(window.Links)) {
+			if metrics := window.Links[link]; metrics != nil {
+				rows = append(rows, append(formatViewerMetrics("  "+link, metrics), "", "", ""))
+			}
+		}
+	}
+	return rows
+}
+
+// listWindowNames returns the whole run, then the other windows in order of their start.
+func (r *Report) listWindowNames() []string {
+	getStart := func(name string) float64 {
+		if name == WholeRun {
+			return -1
+		}
+		return r.Windows[name].StartSeconds
+	}
+	return slices.SortedFunc(maps.Keys(r.Windows), func(a, b string) int {
+		return cmp.Or(cmp.Compare(getStart(a), getStart(b)), cmp.Compare(a, b))
+	})
+}
+
+func (r *Report) formatScale() string {
+	return fmt.Sprintf("viewers=%g, nodes=%g, bytes=%g, media=%g", r.Scale.Viewers, r.Scale.Nodes, r.Scale.Bytes, r.Scale.Media)
+}
+
+func formatViewerMetrics(name string, metrics *ViewerMetrics) []string {
+	joinP50 := noValue
+	if metrics.Join != nil {
+		joinP50 = formatMilliseconds(metrics.Join.P50)
+	}
+	return []string{
+		name, strconv.FormatInt(metrics.PeakViewerCount, 10), strconv.FormatInt(metrics.JoinCount, 10),
+		joinP50, formatP99(metrics.Join), formatP99(metrics.JoinOverFloor), strconv.FormatInt(metrics.RefusedViewerCount, 10),
+		formatNumber(metrics.StallRatio, 5), formatNumber(metrics.BitrateRatio, 3), formatNumber(metrics.OverheadRatio, 3),
+		formatNumber(&metrics.VerifiedGbps, 2), formatP99(metrics.Failover), strconv.FormatInt(metrics.MovedViewerCount, 10),
+	}
+}
+
+func formatP99(distribution *Distribution) string {
+	if distribution == nil {
+		return noValue
+	}
+	return formatMilliseconds(distribution.P99)
+}
+
+func formatMilliseconds(value float64) string {
+	if value >= UnfinishedMilliseconds {
+		return "never"
+	}
+	return formatNumber(&value, 0)
+}
+
+func formatNumber(value *float64, decimalCount int) string {
+	if value == nil {
+		return noValue
+	}
+	return strconv.FormatFloat(*value, 'f', decimalCount, 64)
+}
