@@ -79,8 +79,8 @@ func (v *Viewer) sendAttach(now time.Duration, candidate int) {
 	pending := v.pending
 	attach := wire.Attach{
 		Ticket: pending.ticket.sealed, Cookie: pending.handshake.cookies[candidate],
-		Replay: v.player.IsReplay(), Sequence: v.player.GetNextSequence(),
-		Deadline: v.player.GetBufferedDuration(now), MaxBitrate: v.config.MaxBitrate,
+		Replay: v.player.isReplay, Sequence: v.player.nextSequence,
+		Deadline: v.player.getBufferedDuration(now), MaxBitrate: v.config.MaxBitrate,
 	}
 	if attach.Replay && attach.Sequence == 0 {
 		attach.Offset = v.config.ReplayOffset

@@ -73,12 +73,16 @@ func (c *connection) accepts(address netip.AddrPort) bool {
 	return c.edge.Address == address || !c.edge.Address.IsValid()
 }
 
+func (c *connection) releaseBuffers(host Host) {
+	for index := range c.transfers {
+		c.transfers[index].finish(host, wire.TransferNone)
+	}
+}
+
 // release frees the connection that *slot points to, if any.
 func (v *Viewer) release(slot **connection) {
 	if c := *slot; c != nil {
-		for index := range c.transfers {
-			c.transfers[index].finish(v.host, wire.TransferNone)
-		}
+		c.releaseBuffers(v.host)
 		v.host.ReleaseSessionID(c.id)
 		*slot = nil
 	}
@@ -98,6 +102,6 @@ type scratch struct {
 
 var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
 
-func acquireScratch() *scratch { return scratchPool.Get().(*scratch) } //nolint:forcetypeassert // The pool holds one type.
+func acquireScratch() *scratch { return scratchPool.Get().(*scratch) }
 
 func (s *scratch) release() { scratchPool.Put(s) }

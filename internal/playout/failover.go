@@ -16,6 +16,8 @@ const (
 	maxSilence = 2750 * time.Millisecond
 	// probeInterval is stretched by an eighth of the round trip.
 	probeInterval = 60 * time.Millisecond
+	// streamProbeInterval lets TCP time out three times in a row before the edge has failed.
+	streamProbeInterval = 175 * time.Millisecond
 	// A ticket is requested with probe number ticketProbeCount, and used when the
 	// edge has left the probes before number failedProbeCount unanswered.
 	ticketProbeCount = 5
@@ -30,7 +32,10 @@ const (
 
 func (c *connection) hasFailed() bool { return c.probeCount >= failedProbeCount }
 
-func (v *Viewer) hasAnsweringEdge() bool { return v.active != nil && v.active.probeCount == 0 }
+// hasAnsweringEdge allows for the few unanswered probes that loss or a slow link causes.
+func (v *Viewer) hasAnsweringEdge() bool {
+	return v.active != nil && v.active.probeCount < ticketProbeCount
+}
 
 // markHeard records a datagram from the active edge, and cancels a failover that its silence began.
 func (v *Viewer) markHeard(now time.Duration) {
@@ -52,6 +57,8 @@ func (v *Viewer) getProbeTime() time.Duration {
 	switch {
 	case active.hasFailed():
 		return active.lastProbe + failedProbeInterval
+	case active.probeCount > 0 && v.isStreamPath:
+		return active.lastProbe + streamProbeInterval
 	case active.probeCount > 0:
 		return active.lastProbe + probeInterval + v.roundTrip/8
 	case active.hasUnfinishedTransfer():
@@ -96,7 +103,7 @@ func (v *Viewer) searchNow(now time.Duration) {
 		v.startJoin(now)
 	}
 	if v.join != nil || v.pending != nil {
-		v.search.unreachableTime = now + unreachableTimeout
+		v.search.unreachableTime = min(v.search.unreachableTime, now+unreachableTimeout)
 	}
 }
 
@@ -112,14 +119,15 @@ func (v *Viewer) checkMove(now time.Duration) {
 // no steering node answers. It reports whether there are any.
 func (v *Viewer) reuseTicket(now time.Duration) bool {
 	failed := v.active
+	if failed == nil || !failed.hasFailed() {
+		return false
+	}
 	spare := failed.ticket
 	spare.candidates = slices.DeleteFunc(slices.Clone(spare.candidates), func(c wire.Candidate) bool { return c.ID == failed.edge.ID })
 	if len(spare.candidates) == 0 {
 		return false
 	}
-	for index := range failed.transfers {
-		failed.transfers[index].finish(v.host, wire.TransferNone)
-	}
+	failed.releaseBuffers(v.host)
 	v.endJoin()
 	v.active, v.pending = nil, newConnection(failed.id, spare)
 	v.continueAttach(now)

@@ -32,7 +32,7 @@ func (v *Viewer) sendFeedback(now time.Duration, options feedbackOptions) {
 	feedback := &memory.feedback
 	*feedback = wire.Feedback{
 		EdgeNoncePrefix: active.edgeNoncePrefix, Cookie: options.cookie, Probe: options.isProbe, Close: options.isClose,
-		NextSequence: v.player.GetNextSequence(), Deadline: v.player.GetBufferedDuration(now),
+		NextSequence: v.player.nextSequence, Deadline: v.player.getBufferedDuration(now),
 		Measurement: active.meter.TakeMeasurement(now),
 	}
 	for slot := range active.transfers {

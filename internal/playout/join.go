@@ -15,6 +15,8 @@ const (
 	// that answers counts a placement, so earlier copies go to one node only.
 	otherNodeAttempt   = 3
 	otherRegionAttempt = 6
+	// ticketReuseAttempt (about 1.3 s) is when a viewer without an edge stops waiting for steering.
+	ticketReuseAttempt = 8
 	// regionsPerAttempt bounds the other regions that one copy goes to.
 	regionsPerAttempt = 3
 	// minRetryDelay keeps a server that says "retry at once" from causing a busy loop.
@@ -53,6 +55,7 @@ type search struct {
 	// failureCount is the number of consecutive tickets that no edge accepted.
 	failureCount int
 	excluded     []wire.EdgeID
+	wasRefused   bool
 }
 
 func (s *search) exclude(edge wire.EdgeID) {
@@ -84,7 +87,7 @@ func (v *Viewer) startJoin(now time.Duration) {
 	v.random.Seed(uint64(id), 0)
 	v.join = &joinExchange{id: id, startTime: now, node: int(v.random.Uint64() >> 40)}
 	v.search.retryTime = NoDeadline
-	if v.active != nil && (v.active.isMoveRequested || v.active.probeCount > 0) {
+	if v.active != nil && (v.active.isMoveRequested || !v.hasAnsweringEdge()) && !v.search.wasRefused {
 		v.search.exclude(v.active.edge.ID)
 	}
 	if !v.hasAnsweringEdge() && v.search.unreachableTime == NoDeadline {
@@ -153,7 +156,7 @@ func (v *Viewer) handleJoinReply(now time.Duration, from netip.AddrPort, datagra
 	case result.Status == wire.JoinAccepted:
 		v.join = nil // The connection takes over the session ID.
 		v.pending = newConnection(result.Session, ticket{sealed: result.Ticket, secret: result.Secret, candidates: result.Candidates})
-		v.pending.isHeld = v.active != nil && !v.active.isMoveRequested && !v.active.hasFailed() && v.active.probeCount > 0
+		v.pending.isHeld = v.active != nil && !v.active.isMoveRequested && !v.active.hasFailed() && !v.hasAnsweringEdge()
 		v.continueAttach(now)
 	case result.Status.IsRetryable():
 		v.waitForRetry(now, result.RetryAfter)
@@ -185,7 +188,7 @@ func (v *Viewer) waitForRetry(now, delay time.Duration) {
 	v.endJoin()
 	v.release(&v.pending)
 	v.search.retryTime, v.search.unreachableTime = now+max(delay, minRetryDelay), NoDeadline
-	v.search.excluded = nil
+	v.search.excluded, v.search.wasRefused = nil, true
 	if !v.hasAnsweringEdge() {
 		v.reportRefusal(now)
 	}

@@ -2,32 +2,19 @@ package playout
 
 import "time"
 
-// GetJumpTime returns when the playhead passes the lag limit if no segment arrives.
-func (p *Player) GetJumpTime() time.Duration {
+// getJumpTime returns when the playhead passes the lag limit if no segment arrives.
+func (p *player) getJumpTime() time.Duration {
 	if !p.isLive() {
 		return NoDeadline
 	}
 	return p.live.getExpiryTime(p.bufferEnd)
 }
 
-// EnforceLagLimit jumps if the playhead is past the lag limit, or if it is
-// playing and will be when the next segment is saved. It reports whether it jumped.
-func (p *Player) EnforceLagLimit(now time.Duration) bool { return p.enforceLagLimit(now, SkipLate) }
-
-// ReturnToLive ends a replay. Segments between the buffer and the live point are skipped.
-func (p *Player) ReturnToLive(now time.Duration) {
-	p.isReplay = false
-	p.enforceLagLimit(now, SkipRequested)
-}
-
-// Postpone delays the playhead by duration, as a pause of that length would.
-func (p *Player) Postpone(duration time.Duration) { p.bufferEndTime += duration }
-
-func (p *Player) isLive() bool { return p.isStarted && !p.isReplay && p.live.isKnown() }
+func (p *player) isLive() bool { return p.isStarted && !p.isReplay && p.live.isKnown() }
 
 // getPollStart returns from when the live point must be polled, because statuses
 // that only accompany transfers would reveal a lag violation too late.
-func (p *Player) getPollStart(now time.Duration) time.Duration {
+func (p *player) getPollStart(now time.Duration) time.Duration {
 	switch {
 	case !p.isLive():
 		return NoDeadline
@@ -39,17 +26,19 @@ func (p *Player) getPollStart(now time.Duration) time.Duration {
 }
 
 // getTargetPosition returns the playhead position that has the target delay.
-func (p *Player) getTargetPosition(now time.Duration) time.Duration {
+func (p *player) getTargetPosition(now time.Duration) time.Duration {
 	return p.live.getPosition(now) - p.live.targetDuration - p.live.scale(targetDelay)
 }
 
-func (p *Player) enforceLagLimit(now time.Duration, reason SkipReason) bool {
+// enforceLagLimit jumps if the playhead is past the lag limit, or if it is
+// playing and will be when the next segment is saved. It reports whether it jumped.
+func (p *player) enforceLagLimit(now time.Duration, reason SkipReason) bool {
 	if !p.isLive() {
 		return false
 	}
 	buffered := max(0, p.bufferEndTime-now)
 	playhead := p.bufferEnd - buffered
-	isExpired := now >= p.GetJumpTime()
+	isExpired := now >= p.getJumpTime()
 	if !isExpired && (buffered == 0 || p.live.getPosition(now)-playhead <= p.live.getLagLimit()) {
 		return false
 	}
@@ -71,7 +60,7 @@ func (p *Player) enforceLagLimit(now time.Duration, reason SkipReason) bool {
 
 // findInBuffer returns the segment and offset at distance before the end of the
 // buffer. If the history is too short, it returns a smaller distance.
-func (p *Player) findInBuffer(distance time.Duration) (sequence uint64, offset, foundDistance time.Duration) {
+func (p *player) findInBuffer(distance time.Duration) (sequence uint64, offset, foundDistance time.Duration) {
 	sequence = p.nextSequence
 	for foundDistance < distance && sequence > 1 && p.nextSequence-sequence < historyLength {
 		sequence--
@@ -84,7 +73,7 @@ func (p *Player) findInBuffer(distance time.Duration) (sequence uint64, offset, 
 // skipSegments moves the end of the buffer to the segment at the target position.
 // After a skip that brought no segment it moves to the newest one instead, which
 // gives a link below the lowest rendition three segment durations for one transfer.
-func (p *Player) skipSegments(now time.Duration, reason SkipReason) {
+func (p *player) skipSegments(now time.Duration, reason SkipReason) {
 	live := &p.live
 	target := p.getTargetPosition(now)
 	if p.hasSkipped {

@@ -25,15 +25,9 @@ const (
 	historyLength = 8
 )
 
-// EventHandler receives events in order.
-type EventHandler interface {
-	HandleEvent(event Event)
-}
-
-// Player is the part of a viewer that does not depend on the transport. It turns
-// segments in sequence order into events, and keeps the playhead within the lag limit.
-type Player struct {
-	handler EventHandler
+// player turns segments in sequence order into events, and keeps the playhead within the lag limit.
+type player struct {
+	handler interface{ HandleEvent(event Event) }
 	live    livePoint
 
 	// nextSequence is the oldest segment that is neither delivered nor skipped, or 0 while unknown.
@@ -53,27 +47,16 @@ type Player struct {
 	hasSkipped bool
 }
 
-// NewPlayer returns a Player whose first segment is the first one delivered to it.
-func NewPlayer(now time.Duration, isReplay bool, handler EventHandler) Player {
-	return Player{handler: handler, isReplay: isReplay, lastEventTime: now}
-}
-
-// GetNextSequence returns the segment that Deliver expects, or 0 if any is accepted.
-func (p *Player) GetNextSequence() uint64 { return p.nextSequence }
-
-// GetBufferedDuration returns the time until the playhead needs the next segment. It is negative during a stall.
-func (p *Player) GetBufferedDuration(now time.Duration) time.Duration {
+// getBufferedDuration returns the time until the playhead needs the next segment. It is negative during a stall.
+func (p *player) getBufferedDuration(now time.Duration) time.Duration {
 	if !p.isStarted {
 		return 0
 	}
 	return p.bufferEndTime - now
 }
 
-// IsReplay reports whether the lag limit is off.
-func (p *Player) IsReplay() bool { return p.isReplay }
-
-// ObserveStatus records the live point, from a status that took transitTime to arrive.
-func (p *Player) ObserveStatus(now, transitTime time.Duration, status *wire.Status) {
+// observeStatus records the live point, from a status that took transitTime to arrive.
+func (p *player) observeStatus(now, transitTime time.Duration, status *wire.Status) {
 	p.live.observe(now-transitTime, status)
 	if status.Late && p.isWaitingForSource() && p.lateSequence != status.NewestSequence+1 {
 		p.lateSequence = status.NewestSequence + 1
@@ -81,8 +64,8 @@ func (p *Player) ObserveStatus(now, transitTime time.Duration, status *wire.Stat
 	}
 }
 
-// Deliver emits the next segment, whose verified bytes are data, or its gap.
-func (p *Player) Deliver(now time.Duration, segment *wire.Announcement, data []byte) {
+// deliver emits the next segment, whose verified bytes are data, or its gap.
+func (p *player) deliver(now time.Duration, segment *wire.Announcement, data []byte) {
 	event := Event{Kind: EventSegment, Sequence: segment.Sequence, Duration: segment.Duration}
 	p.schedule(now, segment, &event)
 	if segment.Length == 0 {
@@ -103,7 +86,7 @@ func (p *Player) Deliver(now time.Duration, segment *wire.Announcement, data []b
 }
 
 // schedule appends segment to the buffer, and sets the event's play time.
-func (p *Player) schedule(now time.Duration, segment *wire.Announcement, event *Event) {
+func (p *player) schedule(now time.Duration, segment *wire.Announcement, event *Event) {
 	if !p.isStarted {
 		p.bufferEndTime = now
 	}
@@ -127,23 +110,16 @@ func (p *Player) schedule(now time.Duration, segment *wire.Announcement, event *
 	p.nextSequence, p.isStarted, p.hasSkipped = segment.Sequence+1, true, false
 }
 
-// GetNoticeTime returns when HandleNoticeTimeout is due if no event precedes it.
-func (p *Player) GetNoticeTime() time.Duration {
+// getNoticeTime returns when the application must be told something, if no event precedes it.
+func (p *player) getNoticeTime() time.Duration {
 	return p.lastEventTime + max(noticeInterval, p.live.scale(2250))
 }
 
-// HandleNoticeTimeout reports an overdue segment. The transport calls it only while its edge answers.
-func (p *Player) HandleNoticeTimeout(now time.Duration) {
-	if now >= p.GetNoticeTime() {
-		p.reportLate(now)
-	}
-}
-
-func (p *Player) isWaitingForSource() bool {
+func (p *player) isWaitingForSource() bool {
 	return p.nextSequence == 0 || p.nextSequence > p.live.newestSequence
 }
 
-func (p *Player) reportLate(now time.Duration) {
+func (p *player) reportLate(now time.Duration) {
 	cause := ErrTransferSlow
 	if p.isWaitingForSource() {
 		cause = ErrSourceLate
@@ -152,7 +128,7 @@ func (p *Player) reportLate(now time.Duration) {
 }
 
 // emit sends an event that tells the application about its playback, and so postpones the next notice.
-func (p *Player) emit(now time.Duration, event Event) {
+func (p *player) emit(now time.Duration, event Event) {
 	event.Time, p.lastEventTime = now, now
 	p.handler.HandleEvent(event)
 }

@@ -152,7 +152,7 @@ func (v *Viewer) acceptSegment(now time.Duration, announcement *wire.Announcemen
 		v.releaseData(data)
 	case announcement.Sequence == v.player.nextSequence:
 		v.active.jumpHoldTime = now
-		v.player.Deliver(now, announcement, data)
+		v.player.deliver(now, announcement, data)
 		v.followPlayhead(now)
 	default:
 		v.ready = readySegment{announcement: *announcement, data: data}
@@ -163,7 +163,7 @@ func (v *Viewer) acceptSegment(now time.Duration, announcement *wire.Announcemen
 func (v *Viewer) followPlayhead(now time.Duration) {
 	if ready := &v.ready; ready.announcement.Sequence != 0 && ready.announcement.Sequence <= v.player.nextSequence {
 		if ready.announcement.Sequence == v.player.nextSequence {
-			v.player.Deliver(now, &ready.announcement, ready.data)
+			v.player.deliver(now, &ready.announcement, ready.data)
 		} else {
 			v.releaseData(ready.data)
 		}

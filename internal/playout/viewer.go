@@ -17,7 +17,7 @@ import (
 // NoDeadline is the result of GetDeadline when no timer is pending.
 const NoDeadline time.Duration = math.MaxInt64
 
-// Viewer plays one channel over UDP. It is not safe for concurrent use.
+// Viewer plays one channel. It is not safe for concurrent use.
 type Viewer struct {
 	host Host
 	// active is the session that delivers segments. While the viewer looks for its
@@ -27,17 +27,18 @@ type Viewer struct {
 	join    *joinExchange
 	search  search
 
-	player Player
+	player player
 	ready  readySegment
 
 	// roundTrip is the shortest join exchange so far, an upper bound on the round-trip time.
 	roundTrip time.Duration
 	// homeRegion indexes Config.Steering; it is -1 until a region is chosen by round-trip time.
-	homeRegion int
-	random     rand.PCG
-	config     Config
-	credential *auth.Credential
-	isRunning  bool
+	homeRegion   int
+	random       rand.PCG
+	config       Config
+	credential   *auth.Credential
+	isRunning    bool
+	isStreamPath bool
 }
 
 // NewViewer validates config and returns a viewer that is idle until Start.
@@ -70,13 +71,8 @@ func (c *Config) validate() error {
 
 // Start sends the first join request.
 func (v *Viewer) Start(now time.Duration) {
-	v.Resume(now, NewPlayer(now, v.config.ReplayOffset > 0, v.host))
-}
-
-// Resume starts like Start, but continues the playback of player, which another transport has fed.
-func (v *Viewer) Resume(now time.Duration, player Player) {
-	v.player, v.isRunning = player, true
-	v.player.handler = (*eventForwarder)(v)
+	v.player = player{handler: (*eventForwarder)(v), isReplay: v.config.ReplayOffset > 0, lastEventTime: now}
+	v.isRunning = true
 	v.startJoin(now)
 }
 
@@ -88,21 +84,58 @@ func (v *Viewer) Stop(now time.Duration) {
 	v.ready, v.isRunning = readySegment{}, false
 }
 
-// GetPlayer returns the playback state, which stays valid after Stop.
-func (v *Viewer) GetPlayer() *Player { return &v.player }
+// Postpone delays the playhead of a replay by duration, as a pause of that length
+// would, so that the edge sends later. It has no effect on live playback.
+func (v *Viewer) Postpone(duration time.Duration) {
+	if v.player.isReplay {
+		v.player.bufferEndTime += duration
+		v.player.lastEventTime += duration
+	}
+}
+
+// ChangePath tells the viewer that the host now carries its datagrams another way,
+// so that an unanswered request is repeated at once. isStream marks a reliable
+// stream, on which one lost packet silences the edge for a retransmission timeout.
+func (v *Viewer) ChangePath(now time.Duration, isStream bool) {
+	v.isStreamPath = isStream
+	if v.join != nil {
+		v.join.timer = retransmitTimer{dueTime: now}
+	}
+	if v.pending != nil {
+		v.pending.handshake.timer = retransmitTimer{dueTime: now}
+	}
+	if v.active != nil {
+		v.sendFeedback(now, feedbackOptions{isProbe: true})
+	}
+}
+
+// GetHTTPSHost returns the HTTPS host and port of the edge with UDP address, if a current ticket names it.
+func (v *Viewer) GetHTTPSHost(address netip.AddrPort) (string, bool) {
+	for _, c := range [...]*connection{v.active, v.pending} {
+		if c == nil {
+			continue
+		}
+		if candidate := c.ticket.findCandidate(address); candidate >= 0 {
+			return c.ticket.candidates[candidate].HTTPSHost, true
+		}
+	}
+	return "", false
+}
 
 // ReturnToLive ends a replay. It jumps at once, and then opens a new session,
 // because edges shed replay sessions first.
 func (v *Viewer) ReturnToLive(now time.Duration) {
-	if !v.isRunning || !v.player.IsReplay() {
+	if !v.isRunning || !v.player.isReplay {
 		return
 	}
 	if !v.player.isStarted {
 		v.Stop(now)
-		v.Resume(now, NewPlayer(now, false, v.host))
+		v.config.ReplayOffset = 0
+		v.Start(now)
 		return
 	}
-	v.player.ReturnToLive(now)
+	v.player.isReplay = false
+	v.player.enforceLagLimit(now, SkipRequested)
 	v.followPlayhead(now)
 	if v.active != nil {
 		v.sendFeedback(now, feedbackOptions{})
@@ -152,13 +185,13 @@ func (v *Viewer) GetDeadline() time.Duration {
 		deadline = min(deadline, v.active.getFeedbackTime(), v.getProbeTime())
 	}
 	if v.hasAnsweringEdge() {
-		deadline = min(deadline, v.getPollTime(), v.player.GetNoticeTime())
-		// Symbols bring a report timer within 60 ms, so the division in GetJumpTime stays off their path.
+		deadline = min(deadline, v.getPollTime(), v.player.getNoticeTime())
+		// Symbols bring a report timer within 60 ms, so the division in getJumpTime stays off their path.
 		if _, isReportDue := v.active.meter.GetReportTime(); !isReportDue {
-			deadline = min(deadline, max(v.player.GetJumpTime(), v.active.jumpHoldTime))
+			deadline = min(deadline, max(v.player.getJumpTime(), v.active.jumpHoldTime))
 		}
 	} else if v.search.retryTime != NoDeadline {
-		deadline = min(deadline, v.player.GetNoticeTime())
+		deadline = min(deadline, v.player.getNoticeTime())
 	}
 	return deadline
 }
@@ -172,13 +205,13 @@ func (v *Viewer) HandleTimeout(now time.Duration) {
 	case now >= v.search.retryTime:
 		v.startJoin(now)
 	case v.search.retryTime != NoDeadline:
-		if now >= v.player.GetNoticeTime() {
+		if now >= v.player.getNoticeTime() {
 			v.reportRefusal(now)
 		}
 	case v.pending != nil:
 		v.continueAttach(now)
 	case v.join != nil && now >= v.join.timer.dueTime:
-		if v.join.timer.attempt <= otherRegionAttempt+1 || v.active == nil || !v.active.hasFailed() || !v.reuseTicket(now) {
+		if v.join.timer.attempt < ticketReuseAttempt || !v.reuseTicket(now) {
 			v.sendJoin(now)
 		}
 	}
@@ -199,7 +232,9 @@ func (v *Viewer) runSessionTimers(now time.Duration) {
 		v.sendFeedback(now, feedbackOptions{isProbe: isPollDue})
 	}
 	if v.hasAnsweringEdge() {
-		v.player.HandleNoticeTimeout(now)
+		if now >= v.player.getNoticeTime() {
+			v.player.reportLate(now)
+		}
 		v.checkMove(now)
 	}
 }
@@ -207,7 +242,7 @@ func (v *Viewer) runSessionTimers(now time.Duration) {
 // enforceLagLimit reports whether the playhead jumped. A viewer whose edge is
 // silent does not jump, because it must resume at its next segment.
 func (v *Viewer) enforceLagLimit(now time.Duration) bool {
-	if !v.hasAnsweringEdge() || now < v.active.jumpHoldTime || !v.player.EnforceLagLimit(now) {
+	if !v.hasAnsweringEdge() || now < v.active.jumpHoldTime || !v.player.enforceLagLimit(now, SkipLate) {
 		return false
 	}
 	v.followPlayhead(now)
