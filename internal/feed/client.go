@@ -28,7 +28,7 @@ func NewClient(httpClient *http.Client, baseURL string) *Client {
 	return &Client{httpClient, baseURL}
 }
 
-// CheckHealth returns nil if the node responds and its timeline is not stale.
+// CheckHealth returns nil if the node responds and a quorum has recently confirmed its timeline.
 func (c *Client) CheckHealth(ctx context.Context) error {
 	body, err := c.openBody(ctx, healthPath)
 	if err != nil {

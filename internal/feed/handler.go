@@ -18,6 +18,9 @@ const (
 	// ProgressInterval is the period of "102 Processing" responses while a
 	// segment is on its way. They tell a slow upstream path from a hung node.
 	ProgressInterval = 100 * time.Millisecond
+	// healthyAge is the oldest confirmation that passes a health check. It is below StaleAge, so that
+	// a client that has just become stale does not move to a node that lost the origin at the same time.
+	healthyAge = 2 * HeartbeatInterval
 	// writeTimeout frees the resources of a client that has stopped reading.
 	writeTimeout = 20 * time.Second
 	// maxReplayResponses bounds the replay segments that a node sends at one time.
@@ -58,7 +61,7 @@ func NewHandler(source Source, registerer prometheus.Registerer) http.Handler {
 }
 
 func (h *handler) serveHealth(writer http.ResponseWriter, _ *http.Request) {
-	if h.source.GetWindow().GetStatus().IsStale(time.Now()) {
+	if time.Since(h.source.GetWindow().GetStatus().ConfirmedTime) > healthyAge {
 		writeError(writer, ErrUnavailable)
 	}
 }
@@ -164,10 +167,12 @@ func (h *handler) serveSegment(writer http.ResponseWriter, request *http.Request
 	}
 }
 
-// startProgress sends "102 Processing" every ProgressInterval until stop is
-// called. A node whose own timeline is behind stays silent: it has probably
-// lost the origin, and its client should hedge.
+// startProgress sends "102 Processing" every ProgressInterval until stop is called, while a FetchingSource expects the segment.
 func (h *handler) startProgress(writer http.ResponseWriter, request SegmentRequest) (stop func()) {
+	source, isFetching := h.source.(FetchingSource)
+	if !isFetching {
+		return func() {}
+	}
 	var mutex sync.Mutex
 	var timer *time.Timer
 	mutex.Lock()
@@ -178,9 +183,7 @@ func (h *handler) startProgress(writer http.ResponseWriter, request SegmentReque
 		if timer == nil {
 			return
 		}
-		window := h.source.GetWindow()
-		recent := window.ListRecent(request.Channel)
-		if recent != nil && recent[len(recent)-1].Sequence >= request.Sequence && !window.GetStatus().IsStale(time.Now()) {
+		if source.ExpectsSegment(request) {
 			extendWriteDeadline(writer)
 			writer.WriteHeader(http.StatusProcessing)
 		}

@@ -76,6 +76,14 @@ type Source interface {
 	FindEntry(ctx context.Context, channel string, offset time.Duration) (*media.Entry, error)
 
 	// OpenSegment returns the request.Length bytes of a saved segment. It fails
-	// at once if the node lacks them. The caller closes the result.
+	// at once if the node cannot get them. The caller closes the result.
 	OpenSegment(ctx context.Context, request SegmentRequest) (io.ReadCloser, error)
+}
+
+// FetchingSource is a Source whose OpenSegment may wait for another node.
+type FetchingSource interface {
+	Source
+	// ExpectsSegment reports whether the node has reason to expect that its
+	// fetch succeeds. While it does, the Handler tells the client to keep waiting.
+	ExpectsSegment(request SegmentRequest) bool
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,7 +25,7 @@ type follower struct {
 	relay *Relay
 	// listCandidates returns upstreams in the order of preference.
 	listCandidates func() []*upstream
-	// confirmedTime is the latest confirmation on this follower's streams.
+	// confirmedTime is the latest confirmation on the current stream.
 	confirmedTime atomic.Pointer[time.Time]
 }
 
@@ -59,30 +60,35 @@ func (f *follower) followTimeline(ctx context.Context) {
 	}
 }
 
+// runStream returns when the stream fails or another upstream is better.
 func (f *follower) runStream(ctx context.Context, current *upstream) {
+	f.relay.metrics.streamCount.Inc()
+	f.confirmedTime.Store(&time.Time{})
 	streamContext, cancel := context.WithCancel(ctx)
-	// The stream has feed.StaleAge to deliver its first confirmation.
-	openTime := time.Now().Add(current.getRoundTrip())
-	f.confirmedTime.Store(&openTime)
-	watcherDone := make(chan struct{})
-	go func() {
-		defer close(watcherDone)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer cancel()
+	firstUpdate := make(chan struct{})
+	watcher.Go(func() {
+		select {
+		case <-firstUpdate:
+		case <-time.After(feed.StaleAge + current.getRoundTrip()):
+		case <-streamContext.Done():
+		}
 		f.waitForBetterUpstream(streamContext)
 		cancel()
-	}()
-	f.relay.metrics.streamCount.Inc()
-	known := f.relay.window.GetStatus()
-	isFirst := true
+	})
+	known, isFirst := f.relay.window.GetStatus(), true
 	err := current.client.StreamTimeline(streamContext, known, func(update feed.Update) error {
-		isSnapshot := isFirst && update.TimelineID != known.TimelineID
-		isFirst = false
-		if err := f.relay.applyUpdate(update, isSnapshot); err != nil {
+		if err := f.relay.applyUpdate(update, isFirst && update.TimelineID != known.TimelineID); err != nil {
 			return err
 		}
-		if update.ConfirmedTime.After(*f.confirmedTime.Load()) {
-			f.confirmedTime.Store(&update.ConfirmedTime)
+		f.confirmedTime.Store(&update.ConfirmedTime)
+		if isFirst {
+			close(firstUpdate)
+			isFirst = false
 		}
-		if candidates := f.listCandidates(); len(candidates) > 0 && candidates[0] != current && !candidates[0].isSuspect() && !update.IsStale(time.Now()) {
+		if f.hasPreferredUpstream(current) && !update.IsStale(time.Now()) {
 			return errPreferredUpstream
 		}
 		return nil
@@ -90,15 +96,19 @@ func (f *follower) runStream(ctx context.Context, current *upstream) {
 	if streamContext.Err() == nil && !errors.Is(err, errPreferredUpstream) {
 		current.markSuspect(err)
 	}
-	cancel()
-	<-watcherDone
+}
+
+// hasPreferredUpstream reports whether the stream should move, as when a failed shield has recovered.
+func (f *follower) hasPreferredUpstream(current *upstream) bool {
+	candidates := f.listCandidates()
+	return len(candidates) > 0 && candidates[0] != current && !candidates[0].isSuspect()
 }
 
 // waitForBetterUpstream returns when the stream is stale and some upstream is
 // not, having made that upstream the first candidate. While the origin has no
 // quorum every upstream is stale, and the stream stays where it is.
 func (f *follower) waitForBetterUpstream(ctx context.Context) {
-	for delay := feed.StaleAge; sleep(ctx, delay); {
+	for delay := time.Duration(0); sleep(ctx, delay); {
 		if delay = f.getTimeUntilStale(); delay > 0 {
 			continue
 		}
@@ -141,9 +151,11 @@ func (r *Relay) applyUpdate(update feed.Update, isSnapshot bool) error {
 
 // sleep waits for delay, and reports false if ctx is done.
 func sleep(ctx context.Context, delay time.Duration) bool {
-	select {
-	case <-time.After(delay):
-	case <-ctx.Done():
+	if delay > 0 {
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
 	}
 	return ctx.Err() == nil
 }

@@ -51,13 +51,27 @@ func (r *Relay) PrefetchSegment(entry *media.Entry, renditionIndex int) {
 	_, _ = r.GetSegment(ctx, entry, renditionIndex, Live)
 }
 
-// OpenSegment implements feed.Source.
+// OpenSegment implements feed.Source. A node that is cut off from the origin
+// refuses a segment that it has not heard of, so that its client moves on at once.
 func (r *Relay) OpenSegment(ctx context.Context, request feed.SegmentRequest) (io.ReadCloser, error) {
+	if !r.hasSequence(request) && r.GetStatus().IsStale(time.Now()) {
+		return nil, feed.ErrUnavailable
+	}
 	segment, err := r.getSegment(ctx, request, r.computeNodeKey())
 	if err != nil {
 		return nil, err
 	}
 	return io.NopCloser(bytes.NewReader(segment)), nil
+}
+
+// ExpectsSegment implements feed.FetchingSource. A node whose timeline is
+// behind its client's has probably lost the origin.
+func (r *Relay) ExpectsSegment(request feed.SegmentRequest) bool {
+	return r.hasSequence(request) && !r.GetStatus().IsStale(time.Now())
+}
+
+func (r *Relay) hasSequence(request feed.SegmentRequest) bool {
+	return getLastSequence(r.ListRecent(request.Channel)) >= request.Sequence
 }
 
 func isGap(entry *media.Entry, renditionIndex int) bool {
