@@ -33,6 +33,7 @@ type connection struct {
 	// symbolWaitEnd is when a transfer that has had no symbol counts as blocked, or NoDeadline.
 	symbolWaitEnd time.Duration
 	transfers     [wire.TransferSlotCount]transfer
+	queue         queueEstimator
 	meter         congestion.Meter
 	// firstSlot is the slot of the first symbol received, or -1.
 	firstSlot int

@@ -81,7 +81,7 @@ func (v *Viewer) handleStatus(now time.Duration, status *wire.Status) {
 	active := v.active
 	v.markHeard(now)
 	active.statusTime, active.nextSendTime = now, now+status.NextSend
-	v.player.observeStatus(now, v.roundTrip/2, status)
+	v.player.observeStatus(now, v.roundTrip/2, active.queue.takeDelay(now), status)
 	if status.Move && !active.isMoveRequested {
 		active.isMoveRequested, active.moveTime = true, now+status.TargetDuration/2
 	}

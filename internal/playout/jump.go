@@ -2,6 +2,9 @@ package playout
 
 import "time"
 
+// repeatedSkipDistance is the most segments between two skips that show a persistently slow link.
+const repeatedSkipDistance = 8
+
 // getJumpTime returns when the playhead passes the lag limit if no segment arrives.
 func (p *player) getJumpTime() time.Duration {
 	if !p.isLive() {
@@ -71,12 +74,12 @@ func (p *player) findInBuffer(distance time.Duration) (sequence uint64, offset, 
 }
 
 // skipSegments moves the end of the buffer to the segment at the target position.
-// After a skip that brought no segment it moves to the newest one instead, which
+// Soon after another skip it moves to the newest one instead, which
 // gives a link below the lowest rendition three segment durations for one transfer.
 func (p *player) skipSegments(now time.Duration, reason SkipReason) {
 	live := &p.live
 	target := p.getTargetPosition(now)
-	if p.hasSkipped {
+	if p.skipTarget != 0 && p.nextSequence-p.skipTarget <= repeatedSkipDistance {
 		target = live.getPosition(now) - live.targetDuration
 	}
 	// Segments that were never announced are assumed to have the target duration.
@@ -90,5 +93,8 @@ func (p *player) skipSegments(now time.Duration, reason SkipReason) {
 	start := max(p.bufferEnd, newestStart+time.Duration(fromNewest)*live.targetDuration)
 
 	p.emit(now, Event{Kind: EventSkip, Sequence: p.nextSequence, LastSequence: sequence - 1, SkipReason: reason, Duration: start - p.bufferEnd})
-	p.nextSequence, p.bufferEnd, p.hasSkipped = sequence, start, reason == SkipLate
+	p.nextSequence, p.bufferEnd = sequence, start
+	if reason == SkipLate {
+		p.skipTarget = sequence
+	}
 }

@@ -23,12 +23,18 @@ type livePoint struct {
 	isOverdue bool
 }
 
-// observe records a status that left the edge at sentAt.
-func (l *livePoint) observe(sentAt time.Duration, status *wire.Status) {
+// observe records a status that left the edge at sentAt, or up to queueDelay earlier.
+func (l *livePoint) observe(sentAt, queueDelay time.Duration, status *wire.Status) {
 	if status.TargetDuration <= 0 || status.NewestSequence < max(1, l.newestSequence) {
 		return
 	}
 	savedAt := sentAt - status.NewestAge
+	// Queueing explains a save that seems late, but never makes one early.
+	if onTime := l.getOffset() + status.NewestEnd; l.isKnown() {
+		savedAt = max(savedAt-queueDelay, min(savedAt, onTime))
+	} else {
+		savedAt -= queueDelay
+	}
 	offset := savedAt - status.NewestEnd
 	switch {
 	case !l.isKnown():
@@ -76,11 +82,11 @@ func (l *livePoint) getExpiryTime(position time.Duration) time.Duration {
 	case l.isOverdue:
 		return NoDeadline
 	default:
-		return l.savedAt + (slack/l.targetDuration+1)*l.targetDuration
+		return l.savedAt + slack.Truncate(l.targetDuration) + l.targetDuration
 	}
 }
 
 // scale returns perMille thousandths of the target duration.
-func (l *livePoint) scale(perMille time.Duration) time.Duration {
-	return l.targetDuration * perMille / 1000
+func (l *livePoint) scale(perMille int) time.Duration {
+	return l.targetDuration * time.Duration(perMille) / 1000
 }

@@ -40,11 +40,10 @@ type player struct {
 
 	bitrate       int64
 	lastEventTime time.Duration
-	lateSequence  uint64
-	isReplay      bool
-	isStarted     bool
-	// hasSkipped says that no segment has been delivered since a SkipLate.
-	hasSkipped bool
+	// lateSequence is the last segment reported as late, and skipTarget the segment after the last SkipLate.
+	lateSequence, skipTarget uint64
+	isReplay                 bool
+	isStarted                bool
 }
 
 // getBufferedDuration returns the time until the playhead needs the next segment. It is negative during a stall.
@@ -55,9 +54,10 @@ func (p *player) getBufferedDuration(now time.Duration) time.Duration {
 	return p.bufferEndTime - now
 }
 
-// observeStatus records the live point, from a status that took transitTime to arrive.
-func (p *player) observeStatus(now, transitTime time.Duration, status *wire.Status) {
-	p.live.observe(now-transitTime, status)
+// observeStatus records the live point, from a status that took transitTime, and up
+// to queueDelay more, to arrive.
+func (p *player) observeStatus(now, transitTime, queueDelay time.Duration, status *wire.Status) {
+	p.live.observe(now-transitTime, queueDelay, status)
 	if status.Late && p.isWaitingForSource() && p.lateSequence != status.NewestSequence+1 {
 		p.lateSequence = status.NewestSequence + 1
 		p.reportLate(now)
@@ -107,7 +107,7 @@ func (p *player) schedule(now time.Duration, segment *wire.Announcement, event *
 		p.bufferEndTime += segment.Duration - event.StartOffset
 	}
 	p.durations[segment.Sequence%historyLength] = segment.Duration
-	p.nextSequence, p.isStarted, p.hasSkipped = segment.Sequence+1, true, false
+	p.nextSequence, p.isStarted = segment.Sequence+1, true
 }
 
 // getNoticeTime returns when the application must be told something, if no event precedes it.

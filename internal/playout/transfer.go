@@ -68,6 +68,7 @@ func (v *Viewer) handleSymbol(now time.Duration, c *connection, datagram []byte)
 	}
 	c.symbolWaitEnd = NoDeadline
 	c.meter.Observe(now, &symbol)
+	c.queue.observe(now, symbol.SendTime)
 	slot := symbol.Transfer.GetSlot()
 	t := &c.transfers[slot]
 	if t.isReplacedBy(symbol.Transfer) {
