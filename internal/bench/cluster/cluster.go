@@ -170,6 +170,9 @@ func (c *Cluster) GetSecrets() secrets.Directory {
 // GetHost returns the address of this machine.
 func (c *Cluster) GetHost() netip.Addr { return c.options.Hosts[c.options.MachineIndex] }
 
+// GetBasePort returns the port that precedes those of the nodes on every machine.
+func (c *Cluster) GetBasePort() uint16 { return c.options.BasePort }
+
 // GetDirectory returns the directory of the configuration and the logs.
 func (c *Cluster) GetDirectory() string { return c.options.Directory }
 

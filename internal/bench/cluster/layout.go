@@ -101,3 +101,11 @@ func packRegions(regions []scenario.Region, firstMachine, machineCount int) [][]
 	}
 	return machines
 }
+
+// ListViewerMachines returns the sorted machines that run viewers of region, which may be scenario.Any.
+func (l *Layout) ListViewerMachines(region int) []int {
+	if region != scenario.Any {
+		return l.ViewerMachines[region]
+	}
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(l.ViewerMachines...))))
+}

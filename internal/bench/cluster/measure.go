@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
-	"github.com/bolero-sports/spillway/internal/bench/usage"
 	"github.com/bolero-sports/spillway/internal/node"
 )
 
@@ -140,15 +139,4 @@ func (r *requestedSegments) takeUnreported() []string {
 		r.isReported[segment] = true
 	}
 	return segments
-}
-
-// ReadFootprints returns the footprint of each running local process, by role.
-func (c *Cluster) ReadFootprints() map[scenario.Role][]usage.Footprint {
-	footprints := map[scenario.Role][]usage.Footprint{}
-	for _, m := range c.selectMembers(c.LocalNodes) {
-		if footprint, err := usage.GetFootprint(c.GetProcessID(m.index)); err == nil {
-			footprints[m.Role] = append(footprints[m.Role], footprint)
-		}
-	}
-	return footprints
 }

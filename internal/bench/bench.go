@@ -1,0 +1,209 @@
+// Package bench runs a scenario: it starts this machine's nodes and viewers, injects the
+// faults, and returns a partial result that Merge turns into the report.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bolero-sports/spillway/internal/auth"
+	"github.com/bolero-sports/spillway/internal/bench/cluster"
+	"github.com/bolero-sports/spillway/internal/bench/exchange"
+	"github.com/bolero-sports/spillway/internal/bench/loadgen"
+	"github.com/bolero-sports/spillway/internal/bench/report"
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
+	"github.com/bolero-sports/spillway/internal/publisher"
+)
+
+const (
+	// publisherStartDelay lets the publisher's process start before its first segment is due.
+	publisherStartDelay = 200 * time.Millisecond
+	// tokenLifetimeMargin keeps tokens valid beyond the end of the run.
+	tokenLifetimeMargin = time.Hour
+	progressInterval    = time.Second
+)
+
+// Options describes one machine's part in a run.
+type Options struct {
+	Scenario *scenario.Scenario
+	Cluster  cluster.Options
+	// WarmUpStart must be the same on every machine. By default, the warm-up starts once the nodes are ready.
+	WarmUpStart time.Time
+	// ExternalOutages lists the machines that something else will destroy or cut off.
+	ExternalOutages []ExternalOutage
+	// History, if not nil, receives everything that viewers and the publisher observe.
+	History io.Writer
+	// ShardCount is the number of generator threads; 0 derives it from the core count.
+	ShardCount int
+	// Profiles names the nodes, roles or "generator" whose profiles go to the cluster's directory.
+	Profiles []string
+	Observer Observer
+}
+
+// Observer follows a run. Its methods may be called concurrently.
+type Observer interface {
+	// HandleReady is called once the nodes are ready, before the warm-up.
+	HandleReady(nodes *cluster.Cluster)
+	// HandleStep receives a description of each phase and fault.
+	HandleStep(description string)
+	// HandleProgress is called every second from time 0.
+	HandleProgress(at time.Duration, progress report.Progress)
+}
+
+// run is the state of one call of Run.
+type run struct {
+	Options
+	cluster   *cluster.Cluster
+	generator *loadgen.Generator
+	// start is the scenario's time 0.
+	start           time.Time
+	publisherEvents exchange.Log[publisher.Event]
+	// viewerCounts has, for each fault, the local viewers of each edge shortly before it.
+	viewerCounts []exchange.Log[map[int]int]
+	heartbeats   exchange.Log[struct{}]
+	// initialTransferredBytes is indexed by process ID.
+	initialTransferredBytes map[int]uint64
+
+	mutex   sync.Mutex
+	partial Partial
+}
+
+// Run executes this machine's part of the scenario, and stops every process that it started.
+func Run(ctx context.Context, options Options) (partial *Partial, err error) {
+	r := &run{Options: options, viewerCounts: make([]exchange.Log[map[int]int], len(options.Scenario.Faults))}
+	r.Cluster.HandlePublisherEvent = r.publisherEvents.Append
+	if r.cluster, err = cluster.New(r.Scenario, r.Cluster); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, r.cluster.Close()) }()
+	if r.isDistributed() {
+		server, err := r.publishObservations(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer server.Close()
+	}
+	if err := r.startCluster(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.createGenerator(); err != nil {
+		return nil, err
+	}
+	if err := r.execute(ctx); err != nil {
+		return nil, err
+	}
+	return r.finishPartial()
+}
+
+func (r *run) startCluster(ctx context.Context) error {
+	r.reportStep("starting %d processes on %s", len(r.cluster.LocalNodes), r.cluster.GetHost())
+	if !r.WarmUpStart.IsZero() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, r.WarmUpStart)
+		defer cancel()
+	}
+	if err := r.cluster.Start(ctx); err != nil {
+		return fmt.Errorf("start the cluster before the warm-up: %w", err)
+	}
+	r.readInitialUsage()
+	r.Observer.HandleReady(r.cluster)
+	delay := publisherStartDelay
+	if !r.WarmUpStart.IsZero() {
+		delay = time.Until(r.WarmUpStart)
+	}
+	// Adding to the present time keeps the monotonic clock reading.
+	r.start = time.Now().Add(delay + scenario.WarmUp)
+	r.reportStep("nodes are ready; the measurement starts in %v", time.Until(r.start).Round(time.Second))
+	return r.cluster.StartPublisher(r.start.Add(-scenario.WarmUp))
+}
+
+func (r *run) createGenerator() error {
+	keys, err := r.cluster.GetSecrets().ReadTokenKeys()
+	if err != nil {
+		return err
+	}
+	expiry := r.start.Add(r.Scenario.Duration + tokenLifetimeMargin)
+	r.generator, err = loadgen.New(loadgen.Config{
+		Scenario:        r.Scenario,
+		Start:           r.start,
+		ViewerAddresses: r.cluster.ViewerAddresses,
+		RegionShares:    r.cluster.Layout.GetViewerShares(r.Cluster.MachineIndex),
+		MachineIndex:    r.Cluster.MachineIndex,
+		BindAddress:     r.cluster.GetHost(),
+		ShardCount:      r.ShardCount,
+		History:         r.History,
+		IssueToken: func(viewerID uint64, channel string) (string, error) {
+			return auth.MintToken(keys[0], auth.Claims{
+				Audience: auth.AudienceUDP, Subject: strconv.FormatUint(viewerID, 36), Channels: []string{channel}, ExpiresAt: expiry,
+			})
+		},
+	})
+	return err
+}
+
+// execute runs the scenario and the read-back, and waits for the publisher's last observation.
+func (r *run) execute(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return r.followPublisher(ctx) })
+	group.Go(func() error {
+		if err := r.measure(ctx); err != nil {
+			return err
+		}
+		r.readFinalUsage()
+		r.cluster.StopPublisher()
+		defer r.publisherEvents.Close()
+		return r.readBack(ctx)
+	})
+	return group.Wait()
+}
+
+// measure runs everything that ends with the scenario's duration.
+func (r *run) measure(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, task := range []func(context.Context) error{
+		r.generator.Run, r.injectFaults, r.takeSamples, r.takeProfiles, r.reportProgress, r.sendHeartbeats, r.watchExternalOutages,
+	} {
+		group.Go(func() error { return task(ctx) })
+	}
+	return group.Wait()
+}
+
+func (r *run) reportProgress(ctx context.Context) error {
+	for at := time.Duration(0); at <= r.Scenario.Duration; at += progressInterval {
+		if err := r.sleepUntil(ctx, at); err != nil {
+			return err
+		}
+		r.Observer.HandleProgress(at, r.generator.GetProgress())
+	}
+	return nil
+}
+
+// sleepUntil returns at the scenario time at, or with the error of ctx.
+func (r *run) sleepUntil(ctx context.Context, at time.Duration) error {
+	select {
+	case <-time.After(at - r.getTime()):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (r *run) getTime() time.Duration { return time.Since(r.start) }
+
+func (r *run) reportStep(format string, arguments ...any) {
+	r.Observer.HandleStep(fmt.Sprintf(format, arguments...))
+}
+
+// invalidate records a reason for which the run's figures cannot be trusted.
+func (r *run) invalidate(format string, arguments ...any) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.partial.InvalidReasons = append(r.partial.InvalidReasons, fmt.Sprintf(format, arguments...))
+}

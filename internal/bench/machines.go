@@ -1,0 +1,188 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bolero-sports/spillway/internal/bench/exchange"
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
+	"github.com/bolero-sports/spillway/internal/pki"
+)
+
+const (
+	publisherLogName = "publisher-events"
+	heartbeatLogName = "heartbeats"
+
+	// viewerCountLead is how long before a fault the machines count viewers, so that all have the sum in time.
+	viewerCountLead = 500 * time.Millisecond
+	// viewerCountTimeout ends a run in which a machine with viewers has failed.
+	viewerCountTimeout = 10 * time.Second
+
+	heartbeatInterval = 50 * time.Millisecond
+	// outageSilence is below the time after which a viewer leaves a silent edge,
+	// so the checker learns of an outage before it sees the viewers move.
+	outageSilence = 350 * time.Millisecond
+)
+
+// ExternalOutage announces that something other than bench will destroy or cut off a machine.
+// Machines with viewers find the start of the outage from its heartbeats.
+type ExternalOutage struct {
+	MachineIndex int
+	// Duration is 0 for a machine that does not return.
+	Duration time.Duration
+}
+
+func (r *run) isDistributed() bool { return len(r.Cluster.Hosts) > 1 }
+
+func (r *run) getPublisherMachine() int {
+	return r.cluster.Layout.NodeMachines[r.Scenario.ListNodes(scenario.RolePublisher, scenario.Any)[0]]
+}
+
+func formatViewerCountLogName(faultIndex int) string {
+	return "viewer-counts-" + strconv.Itoa(faultIndex)
+}
+
+func (r *run) publishObservations(ctx context.Context) (*exchange.Server, error) {
+	identity, err := r.cluster.GetSecrets().ReadIdentity(pki.RoleShield)
+	if err != nil {
+		return nil, err
+	}
+	server, err := exchange.Listen(ctx, r.getMachineAddress(r.Cluster.MachineIndex), identity)
+	if err != nil {
+		return nil, err
+	}
+	exchange.Publish(server, publisherLogName, &r.publisherEvents)
+	exchange.Publish(server, heartbeatLogName, &r.heartbeats)
+	for index := range r.viewerCounts {
+		exchange.Publish(server, formatViewerCountLogName(index), &r.viewerCounts[index])
+	}
+	return server, nil
+}
+
+func (r *run) getMachineAddress(machine int) netip.AddrPort {
+	return netip.AddrPortFrom(r.Cluster.Hosts[machine], r.cluster.GetBasePort())
+}
+
+// followLog follows a log of any machine; local is this machine's log of that name.
+func followLog[T any](ctx context.Context, r *run, machine int, name string, local *exchange.Log[T], handle func(T)) error {
+	if machine == r.Cluster.MachineIndex {
+		return local.Follow(ctx, 0, handle)
+	}
+	return exchange.Follow(ctx, r.cluster.AdminClient, r.getMachineAddress(machine), name, handle)
+}
+
+// followPublisher passes the publisher's events to the checker. Their log ends after the
+// read-back, so waiting for it also keeps this machine's origin replicas running until then.
+func (r *run) followPublisher(ctx context.Context) error {
+	ctx, cancel := context.WithDeadline(ctx, r.start.Add(r.Scenario.Duration+2*readBackTimeout))
+	defer cancel()
+	err := followLog(ctx, r, r.getPublisherMachine(), publisherLogName, &r.publisherEvents, r.generator.RecordPublisherEvent)
+	if ctx.Err() == context.DeadlineExceeded {
+		r.invalidate("the publisher's observations are incomplete: %v", err)
+		return nil
+	}
+	return err
+}
+
+// countViewersBeforeFault returns each edge's viewers on the machines of the fault's region. Every machine gets the same result.
+func (r *run) countViewersBeforeFault(ctx context.Context, faultIndex int) ([]int, error) {
+	fault := &r.Scenario.Faults[faultIndex]
+	countTime := fault.At
+	if r.isDistributed() {
+		countTime -= viewerCountLead
+	}
+	if err := r.sleepUntil(ctx, countTime); err != nil {
+		return nil, err
+	}
+	localCounts := map[int]int{}
+	for edge, count := range r.generator.CountViewersByEdge() {
+		if count > 0 {
+			localCounts[edge] = count
+		}
+	}
+	r.viewerCounts[faultIndex].Append(localCounts)
+	r.viewerCounts[faultIndex].Close()
+
+	ctx, cancel := context.WithTimeout(ctx, viewerCountTimeout)
+	defer cancel()
+	var group errgroup.Group
+	var mutex sync.Mutex
+	totals := make([]int, r.Scenario.EdgeCount)
+	for _, machine := range r.cluster.Layout.ListViewerMachines(fault.Region) {
+		group.Go(func() error {
+			return followLog(ctx, r, machine, formatViewerCountLogName(faultIndex), &r.viewerCounts[faultIndex], func(counts map[int]int) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				for edge := range totals {
+					totals[edge] += counts[edge]
+				}
+			})
+		})
+	}
+	return totals, group.Wait()
+}
+
+func (r *run) sendHeartbeats(ctx context.Context) error {
+	defer r.heartbeats.Close()
+	if !slices.ContainsFunc(r.ExternalOutages, func(outage ExternalOutage) bool { return outage.MachineIndex == r.Cluster.MachineIndex }) {
+		return nil
+	}
+	for r.getTime() < r.Scenario.Duration {
+		r.heartbeats.Append(struct{}{})
+		if err := r.sleepUntil(ctx, r.getTime()+heartbeatInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) watchExternalOutages(ctx context.Context) error {
+	if !slices.Contains(r.cluster.Layout.ListViewerMachines(scenario.Any), r.Cluster.MachineIndex) {
+		return nil
+	}
+	if err := r.sleepUntil(ctx, scenario.InitialJoinEnd); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithDeadline(ctx, r.start.Add(r.Scenario.Duration))
+	defer cancel()
+	var group sync.WaitGroup
+	for _, outage := range r.ExternalOutages {
+		group.Go(func() { r.watchExternalOutage(ctx, outage) })
+	}
+	group.Wait()
+	return nil
+}
+
+// watchExternalOutage records the outage as a kill or a pause, neither of which the generator emulates.
+func (r *run) watchExternalOutage(ctx context.Context, outage ExternalOutage) {
+	watchCtx, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	silence := time.AfterFunc(-scenario.InitialJoinEnd, stopWatching)
+	defer silence.Stop()
+	lastHeartbeatTime := r.getTime()
+	err := followLog(watchCtx, r, outage.MachineIndex, heartbeatLogName, &r.heartbeats, func(struct{}) {
+		lastHeartbeatTime = r.getTime()
+		silence.Reset(outageSilence)
+	})
+	if err == nil || ctx.Err() != nil {
+		r.invalidate("the announced outage of machine %d did not happen", outage.MachineIndex)
+		return
+	}
+	fault := scenario.Fault{At: lastHeartbeatTime, Action: scenario.ActionKill, Duration: outage.Duration, Region: scenario.Any}
+	if outage.Duration > 0 {
+		fault.Action = scenario.ActionPause
+	}
+	r.generator.RecordFault(fault, r.cluster.Layout.ListNodes(outage.MachineIndex))
+	description := fmt.Sprintf("machine %d went silent at %v", outage.MachineIndex, lastHeartbeatTime.Round(time.Millisecond))
+	r.Observer.HandleStep(description)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.partial.Outages = append(r.partial.Outages, ObservedOutage{MachineIndex: outage.MachineIndex, StartSeconds: lastHeartbeatTime.Seconds()})
+}
