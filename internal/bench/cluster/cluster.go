@@ -34,6 +34,9 @@ const (
 	readinessPollInterval = 50 * time.Millisecond
 )
 
+// ErrDirectoryNotEmpty means that Options.Directory already contains files.
+var ErrDirectoryNotEmpty = errors.New("the directory is not empty")
+
 // Options describes where a cluster runs. The zero value runs it on this machine, in a temporary directory.
 type Options struct {
 	// Executable is the spillway program. It defaults to the running one.
@@ -107,7 +110,7 @@ func (c *Cluster) createDirectory() (err error) {
 	if c.isTemporary = directory == ""; c.isTemporary {
 		directory, err = os.MkdirTemp("", "spillway-")
 	} else if entries, _ := os.ReadDir(directory); len(entries) > 0 {
-		err = fmt.Errorf("the output directory %s is not empty", directory)
+		err = fmt.Errorf("%s: %w", directory, ErrDirectoryNotEmpty)
 	}
 	if err != nil {
 		return err

@@ -98,8 +98,9 @@ func (c *Cluster) sendConditions(fault *ActiveFault) {
 	}
 }
 
+// sendConditionsLocked skips a paused process, whose pipe could fill; resume sends the newest conditions.
 func (m *member) sendConditionsLocked() {
-	if m.isRunning {
+	if m.isRunning && m.pauseCount == 0 {
 		// A write fails only if the process has crashed, which its exit reports.
 		_ = json.NewEncoder(m.control).Encode(m.cluster.buildConditions(m.index))
 	}
@@ -110,9 +111,9 @@ func (c *Cluster) buildConditions(node int) impair.Conditions {
 		RTTs:         map[string]time.Duration{},
 		MayPartition: slices.ContainsFunc(c.scenario.Faults, func(fault scenario.Fault) bool { return fault.Action == scenario.ActionPartition }),
 	}
-	// No node dials an edge, so the conditions omit them.
-	for peer := c.scenario.EdgeCount; peer < len(c.scenario.Nodes); peer++ {
-		if rtt := c.scenario.GetRegionRTT(c.scenario.Nodes[node].Region, c.scenario.Nodes[peer].Region); rtt > 0 {
+	region := c.scenario.Nodes[node].Region
+	for peer := range c.scenario.Nodes {
+		if rtt := c.scenario.GetRegionRTT(region, c.scenario.Nodes[peer].Region); rtt > 0 && c.isKnownInRegion(peer, region) {
 			conditions.RTTs[c.Addresses[peer].String()] = rtt
 		}
 	}
@@ -122,7 +123,7 @@ func (c *Cluster) buildConditions(node int) impair.Conditions {
 		isTarget := slices.Contains(fault.Nodes, node)
 		switch {
 		case fault.Action == scenario.ActionPartition:
-			conditions.Partitions = append(conditions.Partitions, impair.Partition{Addresses: c.listDialedAddresses(fault.Nodes), IsInside: isTarget})
+			conditions.Partitions = append(conditions.Partitions, impair.Partition{Addresses: c.listKnownAddresses(fault.Nodes, region), IsInside: isTarget})
 		case fault.Action == scenario.ActionDelayReports && isTarget:
 			conditions.ReportDelay += fault.Delay
 		case fault.Action == scenario.ActionDropReports && isTarget:
@@ -132,10 +133,15 @@ func (c *Cluster) buildConditions(node int) impair.Conditions {
 	return conditions
 }
 
-func (c *Cluster) listDialedAddresses(nodes []int) []string {
+// isKnownInRegion reports whether the processes of region can dial node. They know no other region's edges.
+func (c *Cluster) isKnownInRegion(node, region int) bool {
+	return node >= c.scenario.EdgeCount || c.scenario.Nodes[node].Region == region
+}
+
+func (c *Cluster) listKnownAddresses(nodes []int, region int) []string {
 	var addresses []string
 	for _, node := range nodes {
-		if node >= c.scenario.EdgeCount {
+		if c.isKnownInRegion(node, region) {
 			addresses = append(addresses, c.Addresses[node].String())
 		}
 	}

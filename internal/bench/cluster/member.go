@@ -207,6 +207,7 @@ func (m *member) resume() {
 	defer m.mutex.Unlock()
 	if m.pauseCount = max(0, m.pauseCount-1); m.pauseCount == 0 {
 		m.signalLocked(syscall.SIGCONT)
+		m.sendConditionsLocked()
 	}
 }
 

@@ -1,0 +1,147 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bolero-sports/spillway/internal/bench"
+	"github.com/bolero-sports/spillway/internal/bench/cluster"
+	"github.com/bolero-sports/spillway/internal/bench/report"
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
+	"github.com/bolero-sports/spillway/internal/strictyaml"
+)
+
+// benchProgressInterval keeps a 6-minute run to one screen.
+const benchProgressInterval = 5 * time.Second
+
+type benchFlags struct {
+	options     bench.Options
+	scale       string
+	seed        uint64
+	historyPath string
+	report      *reportFlags
+	machines    *machineFlags
+}
+
+func newBenchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "bench SCENARIO.yaml",
+		Short: "Run a scenario on a cluster of real processes, and check the promises",
+		Long: `Start the scenario's cluster, run its audience and faults, check the promises, and stop every process.
+
+The exit code is 0 if the run is valid and no promise is violated, 1 otherwise, and 2 for a usage error.
+See docs/scenarios.md for the file format, and docs/bench.md for runs on several machines.`,
+		Example: "  spillway bench scenarios/kickoff.yaml --scale viewers=0.05,nodes=0.5 --report kickoff.json",
+		Args:    cobra.ExactArgs(1),
+	}
+	var f benchFlags
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&f.scale, "scale", "", "`factors` that replace the file's, such as viewers=0.1,nodes=0.5")
+	flags.Uint64Var(&f.seed, "seed", 0, "seed that replaces the file's")
+	f.report = addReportFlags(command)
+	flags.StringVar(&f.historyPath, "history", "", "write what viewers and the publisher observed to `file`, for spillway check")
+	flags.StringArrayVar(&f.options.Cluster.Settings, "set", nil, "override the nodes' configuration with `section.key=value`; repeatable")
+	flags.StringArrayVar(&f.options.Cluster.Environment, "node-env", nil, "add `NAME=value` to the nodes' environment; repeatable")
+	flags.StringVar(&f.options.Cluster.Directory, "output-directory", "", "keep the configuration, logs and profiles in this new `directory`")
+	flags.StringSliceVar(&f.options.Profiles, "profile", nil, "write CPU and heap profiles of these `targets`: roles, node names or generator")
+	flags.IntVar(&f.options.ShardCount, "generator-threads", 0, "threads that run viewers; 0 derives the `count` from the cores")
+	f.machines = addMachineFlags(command, &f.options)
+	command.RunE = func(command *cobra.Command, arguments []string) error { return f.runBench(command, arguments[0]) }
+	command.AddCommand(newMergeCommand(), newBenchSecretsCommand(), newPeerCommand())
+	return command
+}
+
+func (f *benchFlags) runBench(command *cobra.Command, scenarioPath string) (err error) {
+	if err := f.completeOptions(command, scenarioPath); err != nil {
+		return newUsageError("%w", err)
+	}
+	if f.historyPath != "" {
+		file, createErr := os.Create(f.historyPath)
+		if createErr != nil {
+			return newUsageError("--history: %w", createErr)
+		}
+		defer func() { err = errors.Join(err, file.Close()) }()
+		f.options.History = file
+	}
+	partial, err := bench.Run(command.Context(), f.options)
+	if _, isSettingError := errors.AsType[*strictyaml.KeyError](err); isSettingError {
+		return newUsageError("--set: %w", err)
+	} else if errors.Is(err, cluster.ErrDirectoryNotEmpty) {
+		return newUsageError("--output-directory: %w", err)
+	} else if err != nil {
+		return errors.Join(err, f.report.writeFiles(bench.BuildFailureReport(f.options.Scenario, err)))
+	}
+	if f.machines.partialPath != "" {
+		return writeOutputFile(f.machines.partialPath, func(output io.Writer) error { return json.NewEncoder(output).Encode(partial) })
+	}
+	return f.report.mergeAndWrite(command, f.options.Scenario, []*bench.Partial{partial})
+}
+
+func (f *benchFlags) completeOptions(command *cobra.Command, scenarioPath string) (err error) {
+	var overrides scenario.Overrides
+	if overrides.Scale, err = scenario.ParseScale(f.scale); err != nil {
+		return fmt.Errorf("--scale: %w", err)
+	}
+	if command.Flags().Changed("seed") {
+		overrides.Seed = &f.seed
+	}
+	if f.options.Scenario, err = scenario.Load(scenarioPath, overrides); err != nil {
+		return err
+	}
+	if f.options.ShardCount < 0 {
+		return fmt.Errorf("--generator-threads must not be negative, got %d", f.options.ShardCount)
+	}
+	for _, target := range f.options.Profiles {
+		if err := bench.ValidateProfileTarget(f.options.Scenario, target); err != nil {
+			return fmt.Errorf("--profile: %w", err)
+		}
+		if f.options.Cluster.Directory == "" {
+			return errors.New("--profile needs --output-directory")
+		}
+	}
+	f.options.Observer = &bench.Printer{Output: command.ErrOrStderr(), Interval: benchProgressInterval}
+	return errors.Join(f.machines.completeOptions(), checkOutputPaths(f.report.jsonPath, f.report.htmlPath, f.machines.partialPath))
+}
+
+// reportFlags names the files that receive a report.
+type reportFlags struct {
+	jsonPath, htmlPath string
+}
+
+func addReportFlags(command *cobra.Command) *reportFlags {
+	var f reportFlags
+	command.Flags().StringVar(&f.jsonPath, "report", "", "write the report to `file` as JSON")
+	command.Flags().StringVar(&f.htmlPath, "html", "", "write the report's plots to `file` as a web page")
+	return &f
+}
+
+// mergeAndWrite prints and writes the report, and returns an error unless the run passes.
+func (f *reportFlags) mergeAndWrite(command *cobra.Command, s *scenario.Scenario, partials []*bench.Partial) error {
+	result, deployment, err := bench.Merge(s, partials)
+	if err != nil {
+		return newUsageError("%w", err)
+	}
+	output := command.OutOrStdout()
+	return errors.Join(f.writeFiles(result), deployment.WriteSummary(output), result.WriteSummary(output), requirePassingRun(result))
+}
+
+func requirePassingRun(result *report.Report) error {
+	if !result.IsPassing() {
+		return errors.New("the run is invalid or a promise is violated")
+	}
+	return nil
+}
+
+func (f *reportFlags) writeFiles(result *report.Report) error {
+	return errors.Join(
+		writeOutputFile(f.jsonPath, result.WriteJSON),
+		writeOutputFile(f.htmlPath, func(output io.Writer) error { return report.WriteHTML(output, result) }),
+	)
+}

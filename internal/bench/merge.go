@@ -1,0 +1,125 @@
+package bench
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench/cluster"
+	"github.com/bolero-sports/spillway/internal/bench/report"
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
+)
+
+// Merge builds the report of s from the partial results of its machines, which it consumes.
+// A run is invalid without the result of a machine, unless that machine had an observed outage and no viewers.
+func Merge(s *scenario.Scenario, partials []*Partial) (*report.Report, *Deployment, error) {
+	if err := validatePartials(s, partials); err != nil {
+		return nil, nil, err
+	}
+	layout, err := cluster.NewLayout(s, partials[0].Run.MachineCount, partials[0].Run.ViewerMachineCount)
+	if err != nil {
+		return nil, nil, err
+	}
+	samples := mergeSamples(partials)
+	deployment := describeDeployment(s, layout, partials, samples)
+	servers := report.Servers{ProcessCounts: map[string]int{}, Deployment: deployment, Samples: convertSamples(samples)}
+	for _, node := range s.Nodes {
+		if node.Role != scenario.RolePublisher {
+			servers.ProcessCounts[string(node.Role)]++
+		}
+	}
+	for machine := range partials[0].Run.MachineCount {
+		hasResult := slices.ContainsFunc(partials, func(partial *Partial) bool { return partial.MachineIndex == machine })
+		hadOutage := slices.ContainsFunc(deployment.Outages, func(outage ObservedOutage) bool { return outage.MachineIndex == machine })
+		if !hasResult && (!hadOutage || slices.Contains(layout.ListViewerMachines(scenario.Any), machine)) {
+			servers.InvalidReasons = append(servers.InvalidReasons, fmt.Sprintf("the result of machine %d is missing", machine))
+		}
+	}
+	viewers := partials[0].Viewers
+	for index, partial := range partials {
+		servers.InvalidReasons = append(servers.InvalidReasons, partial.InvalidReasons...)
+		if index > 0 {
+			viewers.Merge(partial.Viewers)
+		}
+	}
+	return report.Build(s, viewers, servers), deployment, nil
+}
+
+func validatePartials(s *scenario.Scenario, partials []*Partial) error {
+	first, sampleCount := partials[0], len(listSampleTimes(s))
+	if digest := computeScenarioDigest(s); first.Run.ScenarioDigest != digest {
+		return fmt.Errorf("the results are of another scenario: scenario_digest is %s, expected %s", first.Run.ScenarioDigest, digest)
+	}
+	isSeen := map[int]bool{}
+	for _, partial := range partials {
+		switch {
+		case partial.Run != first.Run:
+			return fmt.Errorf("machines %d and %d are of different runs: %+v and %+v", first.MachineIndex, partial.MachineIndex, first.Run, partial.Run)
+		case isSeen[partial.MachineIndex]:
+			return fmt.Errorf("machine %d has two results", partial.MachineIndex)
+		case len(partial.Samples) != sampleCount:
+			return fmt.Errorf("machine %d has %d samples, expected %d", partial.MachineIndex, len(partial.Samples), sampleCount)
+		}
+		isSeen[partial.MachineIndex] = true
+	}
+	return nil
+}
+
+// mergeSamples sums the machines' samples of each time. A segment is new only the first time that any replica lists it.
+func mergeSamples(partials []*Partial) []Sample {
+	samples := make([]Sample, len(partials[0].Samples))
+	isRequested := map[string]bool{}
+	for index := range samples {
+		total := Sample{At: partials[0].Samples[index].At, CPUSeconds: map[scenario.Role]float64{}}
+		for _, partial := range partials {
+			sample := &partial.Samples[index]
+			total.Origin, total.Shield = total.Origin.Add(sample.Origin), total.Shield.Add(sample.Shield)
+			for role, seconds := range sample.CPUSeconds {
+				total.CPUSeconds[role] += seconds
+			}
+			for _, segment := range sample.NewSegments {
+				if !isRequested[segment] {
+					isRequested[segment] = true
+					total.NewSegments = append(total.NewSegments, segment)
+				}
+			}
+		}
+		samples[index] = total
+	}
+	return samples
+}
+
+func convertSamples(samples []Sample) []report.ServerSample {
+	var converted []report.ServerSample
+	distinctCount := 0
+	for _, sample := range samples {
+		distinctCount += len(sample.NewSegments)
+		converted = append(converted, report.ServerSample{
+			Time:                 sample.At,
+			EdgeCPUSeconds:       sample.CPUSeconds[scenario.RoleEdge],
+			OriginSegmentCount:   sample.Origin.SegmentCount,
+			DistinctSegmentCount: float64(distinctCount),
+			FillBytes:            sample.Shield.SegmentBytes,
+		})
+	}
+	return converted
+}
+
+// computePeakCores returns the most cores that roles used together between two samples.
+func computePeakCores(samples []Sample, roles ...scenario.Role) (peak float64) {
+	for index := 1; index < len(samples); index++ {
+		if samples[index].At-samples[index-1].At >= time.Second {
+			peak = max(peak, computeCores(&samples[index-1], &samples[index], roles...))
+		}
+	}
+	return peak
+}
+
+// computeCores returns the mean number of cores that roles used together from first to last.
+func computeCores(first, last *Sample, roles ...scenario.Role) float64 {
+	var seconds float64
+	for _, role := range roles {
+		seconds += last.CPUSeconds[role] - first.CPUSeconds[role]
+	}
+	return seconds / (last.At - first.At).Seconds()
+}
