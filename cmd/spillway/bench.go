@@ -17,8 +17,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/strictyaml"
 )
 
-// benchProgressInterval keeps a 6-minute run to one screen.
-const benchProgressInterval = 5 * time.Second
+// benchProgressInterval is a multiple of the usual segment duration, so that the printed rate is steady.
+const benchProgressInterval = 4 * time.Second
 
 type benchFlags struct {
 	options     bench.Options

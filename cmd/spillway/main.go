@@ -44,7 +44,8 @@ func newRootCommand() *cobra.Command {
 	})
 	addCommandGroup(root, "Run one node:", newNodeCommands())
 	addCommandGroup(root, "Measure:", []*cobra.Command{
-		// demo, bench
+		newDemoCommand(),
+		newBenchCommand(),
 		newCheckCommand(),
 		newPlotCommand(),
 	})

@@ -10,7 +10,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
 )
 
-// Merge builds the report of s from the partial results of its machines, which it consumes.
+// Merge builds the report of s from the partial results of its machines.
 // A run is invalid without the result of a machine, unless that machine had an observed outage and no viewers.
 func Merge(s *scenario.Scenario, partials []*Partial) (*report.Report, *Deployment, error) {
 	if err := validatePartials(s, partials); err != nil {
@@ -22,27 +22,48 @@ func Merge(s *scenario.Scenario, partials []*Partial) (*report.Report, *Deployme
 	}
 	samples := mergeSamples(partials)
 	deployment := describeDeployment(s, layout, partials, samples)
-	servers := report.Servers{ProcessCounts: map[string]int{}, Deployment: deployment, Samples: convertSamples(samples)}
+	viewers, invalidReasons := report.NewResult(), listMissingMachines(layout, partials, deployment.Outages)
+	for _, partial := range partials {
+		if err := viewers.Merge(partial.Viewers); err != nil {
+			return nil, nil, fmt.Errorf("machine %d: %w", partial.MachineIndex, err)
+		}
+		invalidReasons = append(invalidReasons, partial.InvalidReasons...)
+	}
+	result := report.Build(s, viewers, report.Servers{ProcessCounts: countProcesses(s), Samples: convertSamples(samples)})
+	result.Deployment = deployment
+	for _, reason := range invalidReasons {
+		result.Invalidate(reason)
+	}
+	return result, deployment, nil
+}
+
+// BuildFailureReport returns the invalid report of a run that ended with cause.
+func BuildFailureReport(s *scenario.Scenario, cause error) *report.Report {
+	result := report.Build(s, report.NewResult(), report.Servers{ProcessCounts: countProcesses(s)})
+	result.Invalidate("the run did not finish: " + cause.Error())
+	return result
+}
+
+func countProcesses(s *scenario.Scenario) map[string]int {
+	counts := map[string]int{}
 	for _, node := range s.Nodes {
 		if node.Role != scenario.RolePublisher {
-			servers.ProcessCounts[string(node.Role)]++
+			counts[string(node.Role)]++
 		}
 	}
+	return counts
+}
+
+func listMissingMachines(layout *cluster.Layout, partials []*Partial, outages []ObservedOutage) (reasons []string) {
+	viewerMachines := layout.ListViewerMachines(scenario.Any)
 	for machine := range partials[0].Run.MachineCount {
 		hasResult := slices.ContainsFunc(partials, func(partial *Partial) bool { return partial.MachineIndex == machine })
-		hadOutage := slices.ContainsFunc(deployment.Outages, func(outage ObservedOutage) bool { return outage.MachineIndex == machine })
-		if !hasResult && (!hadOutage || slices.Contains(layout.ListViewerMachines(scenario.Any), machine)) {
-			servers.InvalidReasons = append(servers.InvalidReasons, fmt.Sprintf("the result of machine %d is missing", machine))
+		hadOutage := slices.ContainsFunc(outages, func(outage ObservedOutage) bool { return outage.MachineIndex == machine })
+		if !hasResult && (!hadOutage || slices.Contains(viewerMachines, machine)) {
+			reasons = append(reasons, fmt.Sprintf("the result of machine %d is missing", machine))
 		}
 	}
-	viewers := partials[0].Viewers
-	for index, partial := range partials {
-		servers.InvalidReasons = append(servers.InvalidReasons, partial.InvalidReasons...)
-		if index > 0 {
-			viewers.Merge(partial.Viewers)
-		}
-	}
-	return report.Build(s, viewers, servers), deployment, nil
+	return reasons
 }
 
 func validatePartials(s *scenario.Scenario, partials []*Partial) error {

@@ -18,7 +18,7 @@ import (
 
 const (
 	partialFormatVersion = 1
-	maxPartialSize = 1 << 30
+	maxPartialSize       = 1 << 30
 )
 
 // Partial is the result of one machine.
@@ -87,7 +87,7 @@ func computeScenarioDigest(s *scenario.Scenario) string {
 }
 
 func readHardware() Hardware {
-	hardware := Hardware{Processor: runtime.GOARCH, CoreCount: runtime.NumCPU()}
+	hardware := Hardware{Processor: runtime.GOARCH, CoreCount: runtime.GOMAXPROCS(0)}
 	if filesystem, err := procfs.NewDefaultFS(); err == nil {
 		if processors, _ := filesystem.CPUInfo(); len(processors) > 0 && processors[0].ModelName != "" {
 			hardware.Processor = processors[0].ModelName

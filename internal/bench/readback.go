@@ -21,7 +21,7 @@ const (
 	readBackTimeout       = 30 * time.Second
 	readBackRetryInterval = 200 * time.Millisecond
 	// replicaTimeout moves on from a replica that is cut off.
-	replicaTimeout       = 5 * time.Second
+	replicaTimeout      = 5 * time.Second
 	readBackParallelism = 4
 )
 

@@ -244,7 +244,7 @@ func (c *Cluster) selectMembers(nodes []int) []*member {
 
 func visitConcurrently(members []*member, visit func(*member) error) error {
 	var group errgroup.Group
-	group.SetLimit(2 * runtime.NumCPU())
+	group.SetLimit(2 * runtime.GOMAXPROCS(0))
 	for _, m := range members {
 		group.Go(func() error { return visit(m) })
 	}

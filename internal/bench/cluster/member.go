@@ -110,13 +110,13 @@ func (m *member) launch(arguments []string) (*process.Process, error) {
 // chooseThreadCount returns GOMAXPROCS: an equal share of the cores among the local nodes of the role.
 func (m *member) chooseThreadCount() int {
 	if m.Role == scenario.RoleOrigin || m.Role == scenario.RolePublisher {
-		return min(originThreadCount, runtime.NumCPU())
+		return min(originThreadCount, runtime.GOMAXPROCS(0))
 	}
 	if len(m.cluster.LocalNodes) > denseNodeCount {
 		return 1
 	}
 	if m.Role == scenario.RoleEdge {
-		return max(2, runtime.NumCPU()/2/len(m.cluster.listMembers(m.Role)))
+		return max(2, runtime.GOMAXPROCS(0)/2/len(m.cluster.listMembers(m.Role)))
 	}
 	return 2
 }

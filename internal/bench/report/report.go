@@ -34,6 +34,8 @@ type Report struct {
 	Windows           map[string]*Window                 `json:"windows"`
 	Faults            []FaultMark                        `json:"faults,omitempty"`
 	TimeSeries        TimeSeries                         `json:"time_series"`
+	// Deployment describes the machines and what each role used. The caller of Build may set it.
+	Deployment any `json:"deployment,omitempty"`
 }
 
 // GeneratorMetrics shows whether the load generator kept up.
