@@ -1,0 +1,92 @@
+// Package browsertest drives headless Chromium in tests.
+package browsertest
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/bolero-sports/spillway/internal/node/nodetest"
+)
+
+// pollInterval leaves the browser most of a small machine.
+const pollInterval = 50 * time.Millisecond
+
+// Page is a tab in a browser of its own, which accepts any certificate.
+type Page struct {
+	ctx context.Context
+	t   testing.TB
+}
+
+// FindChromium returns the path of Chromium. Without one, it skips the test outside CI.
+func FindChromium(t testing.TB) string {
+	t.Helper()
+	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
+		if path, err := exec.LookPath(name); err == nil {
+			return path
+		}
+	}
+	nodetest.SkipOutsideCI(t, "chromium is not on PATH")
+	return ""
+}
+
+// OpenPage starts a browser, which ends with the test, and loads url.
+func OpenPage(t testing.TB, url string) *Page {
+	t.Helper()
+	options := append([]chromedp.ExecAllocatorOption{
+		chromedp.ExecPath(FindChromium(t)),
+		chromedp.DisableGPU,
+		chromedp.IgnoreCertErrors,
+		chromedp.WindowSize(1200, 900),
+		chromedp.Flag("disable-quic", true),
+		chromedp.Flag("disable-component-update", true),
+		chromedp.Flag("no-sandbox", os.Geteuid() == 0), // Chromium does not start as root with its sandbox
+	}, chromedp.DefaultExecAllocatorOptions[:]...)
+	allocatorContext, cancelAllocator := chromedp.NewExecAllocator(context.Background(), options...)
+	t.Cleanup(cancelAllocator)
+	ctx, cancel := chromedp.NewContext(allocatorContext)
+	t.Cleanup(cancel)
+	page := &Page{ctx: ctx, t: t}
+	runAction(page, chromedp.Navigate(url))
+	return page
+}
+
+// Evaluate runs a JavaScript expression in page and decodes its JSON value.
+func Evaluate[Result any](page *Page, expression string) Result {
+	page.t.Helper()
+	return runAction(page, chromedp.Evaluate[Result](expression))
+}
+
+// RunScript runs JavaScript statements and ignores their value.
+func (p *Page) RunScript(script string) {
+	p.t.Helper()
+	Evaluate[chromedp.Void](p, script)
+}
+
+// WaitUntil polls a JavaScript expression until it is truthy.
+func (p *Page) WaitUntil(expression string) {
+	p.t.Helper()
+	nodetest.WaitUntil(p.t, expression, func() bool {
+		time.Sleep(pollInterval)
+		return Evaluate[bool](p, "Boolean("+expression+")")
+	})
+}
+
+// CaptureScreenshot returns the visible part of the page in PNG format.
+func (p *Page) CaptureScreenshot() []byte {
+	p.t.Helper()
+	return runAction(p, chromedp.CaptureScreenshot())
+}
+
+func runAction[Result any](page *Page, action chromedp.Action[Result]) Result {
+	page.t.Helper()
+	result, err := chromedp.Run(page.ctx, action)
+	if err != nil {
+		page.t.Fatalf("browser: %v", err)
+	}
+	return result
+}
