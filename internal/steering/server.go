@@ -20,6 +20,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/pki"
 	"github.com/bolero-sports/spillway/internal/placement"
 	"github.com/bolero-sports/spillway/internal/udp"
+	"github.com/bolero-sports/spillway/internal/viewerhttp"
 )
 
 // server is one steering node.
@@ -65,6 +66,10 @@ func Run(ctx context.Context, env *node.Environment) error {
 		return err
 	}
 	defer socket.Close()
+	listener, err := viewerhttp.Listen(ctx, env.GetNode().ViewerListenAddress, env.Logger)
+	if err != nil {
+		return err
+	}
 
 	env.Handle("POST "+loadreport.Path, http.HandlerFunc(s.handleReport), pki.RoleEdge)
 	env.Handle("GET "+summaryPath, http.HandlerFunc(s.handleSummaryRequest), pki.RoleSteering)
@@ -73,6 +78,7 @@ func Run(ctx context.Context, env *node.Environment) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.serveJoins(ctx, socket) })
+	group.Go(func() error { return s.serveHTTPViewers(ctx, listener) })
 	group.Go(func() error { s.runMaintenance(ctx); return nil })
 	env.SetReady(true)
 	return group.Wait()

@@ -12,7 +12,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"golang.org/x/sys/unix"
 )
 
@@ -81,7 +80,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 		ConnContext: attachConnection,
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	listener = batchingListener{netutil.LimitListener(listener, options.MaxConnectionCount)}
+	listener = &viewerListener{Listener: listener, slots: make(chan struct{}, options.MaxConnectionCount), done: ctx.Done()}
 	if err := server.Serve(tls.NewListener(listener, tlsConfig)); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve HTTPS viewers: %w", err)
 	}

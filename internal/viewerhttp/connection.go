@@ -6,6 +6,9 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // MaxBatchLength is the largest write for which WriteBatch does not allocate.
@@ -25,10 +28,28 @@ func WriteBatch(writer http.ResponseWriter, request *http.Request, data []byte) 
 		}
 		return http.NewResponseController(writer).Flush()
 	}
-	if connection, ok := request.Context().Value(connectionKey{}).(*batchingConnection); ok {
+	if connection := getConnection(request); connection != nil {
 		return connection.batchWrites(write)
 	}
 	return write()
+}
+
+// TakeRetransmittedLength returns the bytes that TCP has retransmitted on the
+// request's connection since the previous call, or 0 if the kernel does not say.
+func TakeRetransmittedLength(request *http.Request) int {
+	connection := getConnection(request)
+	if connection == nil {
+		return 0
+	}
+	previousLength := connection.retransmittedLength
+	if raw, err := connection.Conn.(syscall.Conn).SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { // fails only on a closed connection
+			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				connection.retransmittedLength = info.Bytes_retrans
+			}
+		})
+	}
+	return int(connection.retransmittedLength - previousLength)
 }
 
 type connectionKey struct{}
@@ -37,25 +58,46 @@ func attachConnection(ctx context.Context, connection net.Conn) context.Context 
 	return context.WithValue(ctx, connectionKey{}, connection.(*tls.Conn).NetConn())
 }
 
-type batchingListener struct{ net.Listener }
-
-func (l batchingListener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return &batchingConnection{Conn: connection}, nil
+// getConnection returns nil for a request that did not come through Serve.
+func getConnection(request *http.Request) *viewerConnection {
+	connection, _ := request.Context().Value(connectionKey{}).(*viewerConnection)
+	return connection
 }
 
-// batchingConnection lies below TLS, and can collect records in a buffer.
-type batchingConnection struct {
+// viewerListener accepts at most cap(slots) connections at a time. netutil.LimitListener would hide their descriptors.
+type viewerListener struct {
+	net.Listener
+	slots chan struct{}
+	done  <-chan struct{}
+}
+
+func (l *viewerListener) Accept() (net.Conn, error) {
+	select {
+	case l.slots <- struct{}{}:
+	case <-l.done:
+		return nil, http.ErrServerClosed
+	}
+	releaseSlot := sync.OnceFunc(func() { <-l.slots })
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		releaseSlot()
+		return nil, err
+	}
+	return &viewerConnection{Conn: connection, releaseSlot: releaseSlot}, nil
+}
+
+// viewerConnection lies below TLS, and can collect records in a buffer.
+type viewerConnection struct {
 	net.Conn
+	releaseSlot         func()
+	retransmittedLength uint64
+
 	// mutex orders the handler's writes with the alerts that TLS sends from other goroutines.
 	mutex sync.Mutex
 	batch []byte // nil outside batchWrites
 }
 
-func (c *batchingConnection) Write(data []byte) (int, error) {
+func (c *viewerConnection) Write(data []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.batch == nil {
@@ -65,8 +107,13 @@ func (c *batchingConnection) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+func (c *viewerConnection) Close() error {
+	c.releaseSlot()
+	return c.Conn.Close()
+}
+
 // batchWrites collects all that write sends, and then passes it to the kernel.
-func (c *batchingConnection) batchWrites(write func() error) error {
+func (c *viewerConnection) batchWrites(write func() error) error {
 	buffer := batchBuffers.Get().(*[MaxBatchLength + batchOverhead]byte)
 	defer batchBuffers.Put(buffer)
 	c.mutex.Lock()

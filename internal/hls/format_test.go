@@ -1,0 +1,101 @@
+package hls
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	reference "github.com/bluenviron/gohlslib/v2/pkg/playlist"
+	"pgregory.net/rapid"
+
+	"github.com/bolero-sports/spillway/internal/auth"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/wire"
+)
+
+// An independent parser must find each entry's numbers in every window of a timeline.
+func TestMediaPlaylistParsesToItsEntries(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var entries []*media.Entry
+		discontinuity := rapid.Uint32Range(0, 5).Draw(t, "discontinuity")
+		firstSequence := rapid.Uint64Range(1, 1<<30).Draw(t, "firstSequence")
+		for index := range rapid.IntRange(1, 10).Draw(t, "entryCount") {
+			discontinuity += rapid.Uint32Range(0, 1).Draw(t, "step")
+			entries = append(entries, &media.Entry{
+				Sequence: firstSequence + uint64(index), Discontinuity: discontinuity, Container: media.ContainerMPEGTS,
+				Duration: time.Duration(rapid.IntRange(1, 2400).Draw(t, "milliseconds")) * time.Millisecond, TargetDuration: 2 * time.Second,
+				Renditions: []media.Rendition{{Length: rapid.IntRange(0, 1).Draw(t, "length")}},
+			})
+		}
+		text := renderMediaPlaylist(entries, rapid.IntRange(0, 1).Draw(t, "renditionIndex"), LivePlaylist)
+		var parsed reference.Media
+		if err := parsed.Unmarshal(text); err != nil || len(parsed.Segments) != len(entries) || parsed.TargetDuration != 2 {
+			t.Fatalf("error %v, expected %d segments and target duration 2:\n%s", err, len(entries), text)
+		}
+		parsedDiscontinuity := *parsed.DiscontinuitySequence
+		for index, segment := range parsed.Segments {
+			if segment.Discontinuity {
+				parsedDiscontinuity++
+			}
+			entry := entries[index]
+			sequence, _, _ := parseFileNumber(segment.URI)
+			if sequence != entry.Sequence || uint64(parsed.MediaSequence+index) != sequence || uint32(parsedDiscontinuity) != entry.Discontinuity ||
+				segment.Gap != entry.Renditions[0].IsGap() || segment.Duration.Round(time.Millisecond) != entry.Duration {
+				t.Fatalf("segment %d is %+v, expected %+v:\n%s", index, segment, entry, text)
+			}
+		}
+	})
+}
+
+func TestMultivariantPlaylistListsBothEdges(t *testing.T) {
+	playlist := Multivariant{
+		Ticket: "T", ReplayOffset: 90 * time.Second,
+		Edges: []wire.Candidate{{ID: 1, HTTPSHost: "a.test:443"}, {ID: 2, HTTPSHost: "b.test:443"}},
+		Renditions: []media.Rendition{
+			{Bitrate: 400, Codecs: "avc1.42c01e,mp4a.40.2", Width: 426, Height: 240},
+			{Bitrate: 800, Codecs: "x\"\n#EXT-X-ENDLIST"},
+		},
+	}
+	expected := strings.Join([]string{
+		`#EXTM3U`,
+		`#EXT-X-INDEPENDENT-SEGMENTS`,
+		`#EXT-X-START:TIME-OFFSET=-90.000`,
+		`#EXT-X-CONTENT-STEERING:SERVER-URI="https://b.test:443/hls/T/steering.json",PATHWAY-ID="0000000000000001"`,
+		`#EXT-X-STREAM-INF:BANDWIDTH=500,AVERAGE-BANDWIDTH=400,CODECS="avc1.42c01e,mp4a.40.2",RESOLUTION=426x240,STABLE-VARIANT-ID="0",PATHWAY-ID="0000000000000001"`,
+		`https://a.test:443/hls/T/0/replay.m3u8`,
+		`#EXT-X-STREAM-INF:BANDWIDTH=1000,AVERAGE-BANDWIDTH=800,STABLE-VARIANT-ID="1",PATHWAY-ID="0000000000000001"`,
+		`https://a.test:443/hls/T/1/replay.m3u8`,
+		`#EXT-X-STREAM-INF:BANDWIDTH=500,AVERAGE-BANDWIDTH=400,CODECS="avc1.42c01e,mp4a.40.2",RESOLUTION=426x240,STABLE-VARIANT-ID="0",PATHWAY-ID="0000000000000002"`,
+		`https://b.test:443/hls/T/0/replay.m3u8`,
+		`#EXT-X-STREAM-INF:BANDWIDTH=1000,AVERAGE-BANDWIDTH=800,STABLE-VARIANT-ID="1",PATHWAY-ID="0000000000000002"`,
+		`https://b.test:443/hls/T/1/replay.m3u8`,
+		``,
+	}, "\n")
+	if actual := string(playlist.Render()); actual != expected {
+		t.Errorf("playlist:\n%s\nexpected:\n%s", actual, expected)
+	}
+}
+
+func FuzzOpenTicket(f *testing.F) {
+	cipher := newTestCipher(f)
+	f.Add(SealTicket(cipher, &auth.Ticket{Channel: testChannel}))
+	f.Fuzz(func(t *testing.T, text string) {
+		if ticket, err := OpenTicket(cipher, text); err == nil && ticket.Channel != testChannel {
+			t.Errorf("%q opens to %+v, which was never sealed", text, ticket)
+		}
+	})
+}
+
+func FuzzParseFileNumber(f *testing.F) {
+	f.Add("17.ts")
+	f.Add("init-3.mp4")
+	f.Fuzz(func(t *testing.T, name string) {
+		number, isInit, ok := parseFileNumber(name)
+		if !ok || isInit {
+			return
+		}
+		if reparsed, _, _ := parseFileNumber(formatSegmentName(&media.Entry{Sequence: number})); reparsed != number {
+			t.Errorf("%q parses to %d, whose name parses to %d", name, number, reparsed)
+		}
+	})
+}

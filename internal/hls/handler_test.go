@@ -1,0 +1,418 @@
+package hls
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"github.com/bolero-sports/spillway/internal/admission"
+	"github.com/bolero-sports/spillway/internal/auth"
+	"github.com/bolero-sports/spillway/internal/feed/feedtest"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/relay/relaytest"
+	"github.com/bolero-sports/spillway/internal/wire"
+)
+
+const (
+	testChannel                   = "final"
+	primaryID, backupID           = wire.EdgeID(1), wire.EdgeID(2)
+	ampleCapacity, testMaxViewers = 1e9, 100
+	testReplayWindow              = 2 * time.Minute
+)
+
+var testBitrates = []int64{100_000, 200_000, 800_000}
+
+// testEdge is a Handler over a real relay. Its tests run in a synctest bubble.
+type testEdge struct {
+	*Handler
+	t            *testing.T
+	startTime    time.Time
+	cipher       *auth.TicketCipher
+	isDraining   atomic.Bool
+	failedEdge   atomic.Uint64
+	arrivalCount atomic.Int64
+}
+
+func (e *testEdge) GetTicketCipher() *auth.TicketCipher { return e.cipher }
+func (e *testEdge) GetTime() time.Duration              { return time.Since(e.startTime) }
+func (e *testEdge) ShouldViewersMove() bool             { return e.isDraining.Load() }
+func (e *testEdge) RecordArrival(*auth.Ticket)          { e.arrivalCount.Add(1) }
+func (e *testEdge) IsEdgeReady(_ context.Context, id wire.EdgeID) bool {
+	return uint64(id) != e.failedEdge.Load()
+}
+
+func newTestCipher(t testing.TB) *auth.TicketCipher {
+	cipher, err := auth.NewTicketCipher([][]byte{make([]byte, 32)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return cipher
+}
+
+func startTestEdge(t *testing.T, source *feedtest.Source, capacity float64) *testEdge {
+	edge := &testEdge{t: t, startTime: time.Now(), cipher: newTestCipher(t)}
+	edge.Handler = NewHandler(Options{
+		ID: primaryID, Edge: edge, Timeline: relaytest.Start(t, source), ReplayWindow: testReplayWindow,
+		Ledger: admission.NewLedger(capacity, testMaxViewers), Pacer: admission.NewPacer(capacity), Metrics: prometheus.NewRegistry(),
+	})
+	go edge.Run(t.Context())
+	return edge
+}
+
+// newTestSource returns an origin with entryCount entries, of which the newest was just saved.
+func newTestSource(entryCount int, container media.Container) *feedtest.Source {
+	source := feedtest.NewSource()
+	for index := range entryCount {
+		if index > 0 {
+			time.Sleep(feedtest.SegmentDuration)
+		}
+		appendEntry(source, container, 0)
+	}
+	return source
+}
+
+func formatInitSection(renditionIndex int, discontinuity uint32) string {
+	return fmt.Sprintf("init %d %d", renditionIndex, discontinuity)
+}
+
+func appendEntry(source *feedtest.Source, container media.Container, discontinuity uint32, gapIndices ...int) *media.Entry {
+	entry := media.Entry{
+		Channel: testChannel, Duration: feedtest.SegmentDuration, TargetDuration: feedtest.SegmentDuration,
+		Container: container, Discontinuity: discontinuity,
+	}
+	segments := make([][]byte, len(testBitrates))
+	for index, bitrate := range testBitrates {
+		rendition := media.Rendition{Bitrate: bitrate}
+		if !slices.Contains(gapIndices, index) {
+			initSection := formatInitSection(index, discontinuity)
+			segments[index] = make([]byte, bitrate/4)
+			copy(segments[index], fmt.Sprint(initSection, time.Now(), source.GetWindow().GetStatus().Position))
+			if container == media.ContainerFMP4 {
+				rendition.InitLength = len(initSection)
+			}
+		}
+		entry.Renditions = append(entry.Renditions, rendition)
+	}
+	return source.Append(entry, segments...)
+}
+
+func (e *testEdge) issueTicket() string {
+	return SealTicket(e.cipher, &auth.Ticket{Channel: testChannel, IssuedAt: time.Now(), Candidates: []wire.EdgeID{primaryID, backupID}})
+}
+
+func (e *testEdge) sendRequest(ticket, target string) *httptest.ResponseRecorder {
+	recorder := httptest.NewRecorder()
+	request := httptest.NewRequest(http.MethodGet, PathPrefix+ticket+"/"+target, nil)
+	request.Header.Set("Accept-Encoding", "gzip")
+	e.ServeHTTP(recorder, request)
+	return recorder
+}
+
+func (e *testEdge) expectStatus(ticket, target string, expected int) *httptest.ResponseRecorder {
+	e.t.Helper()
+	response := e.sendRequest(ticket, target)
+	if response.Code != expected {
+		e.t.Errorf("GET %s: status %d, expected %d; body %.80q", target, response.Code, expected, response.Body)
+	}
+	if expected >= http.StatusTooManyRequests && response.Header().Get("Retry-After") == "" {
+		e.t.Errorf("GET %s: the refusal has no Retry-After", target)
+	}
+	return response
+}
+
+func (e *testEdge) getText(ticket, target string) string {
+	e.t.Helper()
+	response := e.expectStatus(ticket, target, http.StatusOK)
+	if response.Header().Get("Content-Encoding") != "gzip" {
+		return response.Body.String()
+	}
+	reader, err := gzip.NewReader(response.Body)
+	if err != nil {
+		e.t.Fatal(err)
+	}
+	text, err := io.ReadAll(reader)
+	if err != nil {
+		e.t.Fatal(err)
+	}
+	return string(text)
+}
+
+func TestPlaylistsAgreeAcrossEdgesAndRenditions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(30, media.ContainerFMP4)
+		oldEdge := startTestEdge(t, source, ampleCapacity)
+		oldEdge.getText(oldEdge.issueTicket(), "0/replay.m3u8")
+		// Rendition 1 is missing across a restart, and one of its segments arrives late.
+		for index := range 50 {
+			time.Sleep(feedtest.SegmentDuration)
+			switch discontinuity := uint32(index / 47); index {
+			case 46, 47:
+				source.AddLateSegment(appendEntry(source, media.ContainerFMP4, discontinuity, 1, 2), 2, []byte{byte(index)})
+			default:
+				appendEntry(source, media.ContainerFMP4, discontinuity)
+			}
+			synctest.Wait()
+			oldEdge.getText(oldEdge.issueTicket(), "0/replay.m3u8")
+		}
+		newEdge := startTestEdge(t, source, ampleCapacity)
+		for _, test := range []struct {
+			target                  string
+			firstSequence, gapCount int
+		}{
+			{"0/live.m3u8", 75, 0}, {"1/live.m3u8", 75, 2}, {"2/live.m3u8", 75, 2},
+			{"0/replay.m3u8", 20, 0}, {"1/replay.m3u8", 20, 2}, {"2/replay.m3u8", 20, 0},
+		} {
+			text := oldEdge.getText(oldEdge.issueTicket(), test.target)
+			if other := newEdge.getText(newEdge.issueTicket(), test.target); other != text {
+				t.Errorf("%s differs between edges:\n%s\n%s", test.target, text, other)
+			}
+			_, afterDiscontinuity, _ := strings.Cut(text, "#EXT-X-DISCONTINUITY\n")
+			if !strings.Contains(text, fmt.Sprintf("#EXT-X-MEDIA-SEQUENCE:%d\n", test.firstSequence)) ||
+				strings.Count(text, "#EXT-X-GAP") != test.gapCount || strings.Count(afterDiscontinuity, "#EXTINF") != 3 {
+				t.Errorf("%s: expected %+v and 3 entries after the discontinuity:\n%s", test.target, test, text)
+			}
+		}
+	})
+}
+
+func TestBlockingReloadRendersOncePerChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(3, media.ContainerMPEGTS)
+		edge := startTestEdge(t, source, ampleCapacity)
+		var viewers sync.WaitGroup
+		for range 50 {
+			viewers.Go(func() {
+				if text := edge.getText(edge.issueTicket(), "1/live.m3u8?_HLS_msn=4"); !strings.HasSuffix(text, "\n4.ts\n") {
+					t.Errorf("the playlist does not end with segment 4:\n%s", text)
+				}
+			})
+		}
+		time.Sleep(feedtest.SegmentDuration)
+		appendEntry(source, media.ContainerMPEGTS, 0)
+		viewers.Wait()
+		if renderCount := testutil.ToFloat64(edge.metrics.playlistRenders); renderCount != 1 {
+			t.Errorf("%v renders, expected 1", renderCount)
+		}
+		ticket := edge.issueTicket()
+		edge.expectStatus(ticket, "1/live.m3u8?_HLS_msn=7", http.StatusBadRequest)
+		startTime := time.Now()
+		edge.expectStatus(ticket, "1/live.m3u8?_HLS_msn=5", http.StatusServiceUnavailable)
+		if elapsed := time.Since(startTime); elapsed != 3*feedtest.SegmentDuration {
+			t.Errorf("the reload blocked for %s, expected 3 target durations", elapsed)
+		}
+	})
+}
+
+func TestEarlySegmentRequestsShareOneFetch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(3, media.ContainerMPEGTS)
+		edge := startTestEdge(t, source, ampleCapacity)
+		var viewers sync.WaitGroup
+		bodies := make([]string, 20)
+		for index := range bodies {
+			viewers.Go(func() { bodies[index] = edge.getText(edge.issueTicket(), "2/4.ts") })
+		}
+		time.Sleep(time.Second)
+		entry := appendEntry(source, media.ContainerMPEGTS, 0)
+		viewers.Wait()
+		digest := entry.Renditions[2].Digest
+		if slices.ContainsFunc(bodies, func(body string) bool { return media.ComputeDigest([]byte(body)) != digest }) {
+			t.Error("a viewer received other bytes than the saved segment")
+		}
+		if fetchCount, delay := source.GetFetchCount(digest), time.Since(entry.SavedAt); fetchCount != 1 || delay > 100*time.Millisecond {
+			t.Errorf("%d fetches and a delay of %s, expected 1 fetch and no polling delay", fetchCount, delay)
+		}
+	})
+}
+
+func TestInitSectionAndSegmentFormTheSavedBytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := feedtest.NewSource()
+		var entries []*media.Entry
+		for index := range 40 {
+			entries = append(entries, appendEntry(source, media.ContainerFMP4, uint32(index/10)))
+		}
+		edge := startTestEdge(t, source, ampleCapacity)
+		ticket := edge.issueTicket()
+		for _, entry := range []*media.Entry{entries[0], entries[39]} {
+			actual := edge.getText(ticket, "1/"+formatInitName(entry.Discontinuity)) + edge.getText(ticket, "1/"+formatSegmentName(entry))
+			if media.ComputeDigest([]byte(actual)) != entry.Renditions[1].Digest {
+				t.Errorf("segment %d differs from the saved one", entry.Sequence)
+			}
+		}
+		source.ExpireBefore(testChannel, 10)
+		for _, target := range []string{"1/init-9.mp4", "1/43.m4s", "1/0.m4s", "1/x.m4s", "8/live.m3u8", "-1/live.m3u8"} {
+			edge.expectStatus(ticket, target, http.StatusNotFound)
+		}
+	})
+}
+
+func TestFullEdgeLowersRenditionAndRaisesItAgain(t *testing.T) {
+	for container, expectedStatus := range map[media.Container]int{
+		media.ContainerMPEGTS: http.StatusFound, media.ContainerFMP4: http.StatusTooManyRequests,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			source := newTestSource(2, container)
+			edge := startTestEdge(t, source, ampleCapacity)
+			ticket, name := edge.issueTicket(), formatSegmentName(source.GetWindow().ListRecent(testChannel)[0])
+			edge.expectStatus(ticket, "2/"+name, http.StatusOK)
+
+			edge.options.Ledger.SetLimits(250_000, testMaxViewers)
+			header := edge.expectStatus(ticket, "2/"+name, expectedStatus).Header()
+			if container == media.ContainerMPEGTS && path.Join("2", header.Get("Location")) != "1/"+name {
+				t.Errorf("Location = %q, expected rendition 1", header.Get("Location"))
+			}
+			edge.expectStatus(ticket, "1/"+name, http.StatusOK)
+			if limit := edge.sendRequest(ticket, "1/live.m3u8").Header().Get(HeaderMaxRendition); limit != "1" {
+				t.Errorf("%s = %q, expected 1", HeaderMaxRendition, limit)
+			}
+			if demand := edge.options.Ledger.GetLoad().Demand; demand < float64(testBitrates[2]) {
+				t.Errorf("demand = %v, expected that of the top rendition", demand)
+			}
+
+			edge.options.Ledger.SetLimits(ampleCapacity, testMaxViewers)
+			if limit := edge.sendRequest(ticket, "1/live.m3u8").Header().Get(HeaderMaxRendition); limit != "" {
+				t.Errorf("%s = %q, expected no limit", HeaderMaxRendition, limit)
+			}
+			edge.expectStatus(ticket, "2/"+name, http.StatusOK)
+		})
+	}
+}
+
+func TestAdmissionFollowsTheLedger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// Two floors of 104 kbit/s fit.
+		edge := startTestEdge(t, newTestSource(2, media.ContainerMPEGTS), 250_000)
+		first, second, third := edge.issueTicket(), edge.issueTicket(), edge.issueTicket()
+		edge.expectStatus(first, "0/live.m3u8", http.StatusOK)
+		edge.expectStatus(first, "1/live.m3u8", http.StatusOK)
+		time.Sleep(time.Second)
+		edge.expectStatus(second, "0/live.m3u8", http.StatusOK)
+		edge.expectStatus(third, "0/live.m3u8", http.StatusTooManyRequests)
+		edge.expectStatus(third, steeringFileName, http.StatusOK)
+		if arrivalCount := edge.arrivalCount.Load(); arrivalCount != 2 {
+			t.Errorf("%d arrivals, expected 2", arrivalCount)
+		}
+
+		edge.options.Ledger.SetLimits(150_000, testMaxViewers)
+		time.Sleep(2 * sweepInterval)
+		edge.expectStatus(second, "0/live.m3u8", http.StatusTooManyRequests)
+		edge.expectStatus(first, "0/live.m3u8", http.StatusOK)
+
+		time.Sleep(idleSegmentCount*feedtest.SegmentDuration + 2*sweepInterval)
+		if load := edge.options.Ledger.GetLoad(); load.ViewerCount != 0 || load.Granted != 0 {
+			t.Errorf("%+v, expected an empty ledger after the idle timeout", load)
+		}
+		edge.expectStatus(third, "0/live.m3u8", http.StatusOK)
+	})
+}
+
+func TestViewersStayWithinTheirPartOfTheBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const capacity, viewerCount = 20e6, 10
+		edge := startTestEdge(t, newTestSource(2, media.ContainerMPEGTS), capacity)
+		// A UDP viewer has as large a grant as all HLS viewers together.
+		edge.options.Ledger.Admit(admission.Request{Floor: viewerCount * 832_000})
+		var viewers sync.WaitGroup
+		startTime := time.Now()
+		for range viewerCount {
+			viewers.Go(func() { edge.getText(edge.issueTicket(), "2/2.ts") })
+		}
+		time.Sleep(time.Second)
+		if backlog := edge.options.Pacer.GetSendTime() - edge.GetTime(); backlog > 20*time.Millisecond {
+			t.Errorf("a UDP viewer would wait %s for the budget", backlog)
+		}
+		viewers.Wait()
+		rate := 8 * testutil.ToFloat64(edge.metrics.sentBytes) / time.Since(startTime).Seconds()
+		if rate > capacity/2 || rate < 0.8*capacity/2 {
+			t.Errorf("HLS viewers received %.0f bit/s, expected just under half of %.0f", rate, capacity)
+		}
+	})
+}
+
+func TestSharedTicketCannotMultiplyItsGrant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startTestEdge(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity)
+		ticket := edge.issueTicket()
+		var viewers sync.WaitGroup
+		var deliveredCount atomic.Int64
+		for range 100 {
+			viewers.Go(func() {
+				if edge.sendRequest(ticket, "0/2.ts").Code == http.StatusOK {
+					deliveredCount.Add(1)
+				}
+			})
+		}
+		viewers.Wait()
+		if count := deliveredCount.Load(); count < burstSegmentCount || count > burstSegmentCount+4 {
+			t.Errorf("%d of 100 requests succeeded, expected about %d", count, burstSegmentCount)
+		}
+	})
+}
+
+func TestDrainingEdgeAsksViewersToMove(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startTestEdge(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity)
+		ticket := edge.issueTicket()
+		edge.expectStatus(ticket, "0/live.m3u8", http.StatusOK)
+		edge.isDraining.Store(true)
+		if edge.expectStatus(ticket, "0/2.ts", http.StatusOK).Header().Get(HeaderMove) == "" {
+			t.Errorf("the response has no %s header", HeaderMove)
+		}
+		edge.expectStatus(edge.issueTicket(), "0/live.m3u8", http.StatusTooManyRequests)
+	})
+}
+
+func TestSteeringManifestMovesOnlyFromFailedEdge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startTestEdge(t, feedtest.NewSource(), ampleCapacity)
+		for _, test := range []struct{ current, failed, expected wire.EdgeID }{
+			{primaryID, 0, primaryID}, {primaryID, primaryID, backupID}, {primaryID, backupID, primaryID},
+			{backupID, 0, backupID}, {backupID, backupID, primaryID},
+		} {
+			edge.failedEdge.Store(uint64(test.failed))
+			var manifest struct {
+				Priority []string `json:"PATHWAY-PRIORITY"`
+			}
+			text := edge.getText(edge.issueTicket(), steeringFileName+"?_HLS_pathway="+FormatPathwayID(test.current))
+			if err := json.Unmarshal([]byte(text), &manifest); err != nil || len(manifest.Priority) != 2 || manifest.Priority[0] != FormatPathwayID(test.expected) {
+				t.Errorf("%+v: manifest %s, error %v", test, text, err)
+			}
+		}
+	})
+}
+
+func TestOnlyCurrentHLSTicketsForThisEdgeAreAccepted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startTestEdge(t, newTestSource(1, media.ContainerMPEGTS), ampleCapacity)
+		valid := auth.Ticket{Channel: testChannel, IssuedAt: time.Now(), Candidates: []wire.EdgeID{primaryID}}
+		expired, foreign := valid, valid
+		expired.IssuedAt, foreign.Candidates = time.Now().Add(-maxTicketAge-time.Second), []wire.EdgeID{backupID}
+		udpTicket := slices.Concat(edge.cipher.Seal(nil, &valid), bytes.Repeat([]byte{1}, ticketTagSize))
+		for _, ticket := range []string{
+			"x", edge.issueTicket() + "%0A", base64.RawURLEncoding.EncodeToString(udpTicket),
+			SealTicket(edge.cipher, &expired), SealTicket(edge.cipher, &foreign),
+		} {
+			edge.expectStatus(ticket, "0/live.m3u8", http.StatusForbidden)
+			edge.expectStatus(ticket, steeringFileName, http.StatusForbidden)
+		}
+		edge.expectStatus(SealTicket(edge.cipher, &valid), "0/live.m3u8", http.StatusOK)
+	})
+}

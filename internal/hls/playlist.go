@@ -1,0 +1,45 @@
+package hls
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+// liveWindowLength is twice the 3 entries that a stock player stays behind the
+// live point, so that it still finds its next segment after a failover.
+const liveWindowLength = 6
+
+// clampRenditionIndex keeps a player's variant valid when a restarted encoder has fewer renditions.
+func clampRenditionIndex(entry *media.Entry, index int) int {
+	return min(index, len(entry.Renditions)-1)
+}
+
+// renderMediaPlaylist lists entries, which are contiguous and not empty. The
+// result depends on nothing else, so it is the same on every edge.
+func renderMediaPlaylist(entries []*media.Entry, renditionIndex int, kind PlaylistKind) []byte {
+	first, newest := entries[0], entries[len(entries)-1]
+	text := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-INDEPENDENT-SEGMENTS\n#EXT-X-TARGETDURATION:%d\n",
+		(newest.TargetDuration+time.Second-1)/time.Second)
+	if kind == LivePlaylist {
+		text = append(text, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n"...)
+	}
+	text = fmt.Appendf(text, "#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", first.Sequence, first.Discontinuity)
+
+	discontinuity, hasMap := first.Discontinuity, false
+	for _, entry := range entries {
+		for ; discontinuity < entry.Discontinuity; discontinuity++ {
+			text, hasMap = append(text, "#EXT-X-DISCONTINUITY\n"...), false
+		}
+		rendition := &entry.Renditions[clampRenditionIndex(entry, renditionIndex)]
+		switch {
+		case rendition.IsGap() || rendition.Late && kind == LivePlaylist:
+			text = append(text, "#EXT-X-GAP\n"...)
+		case rendition.InitLength > 0 && !hasMap:
+			text, hasMap = fmt.Appendf(text, "#EXT-X-MAP:URI=\"%s\"\n", formatInitName(discontinuity)), true
+		}
+		text = fmt.Appendf(text, "#EXTINF:%.3f,\n%s\n", entry.Duration.Seconds(), formatSegmentName(entry))
+	}
+	return text
+}

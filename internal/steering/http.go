@@ -1,0 +1,139 @@
+package steering
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/auth"
+	"github.com/bolero-sports/spillway/internal/hls"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/player"
+	"github.com/bolero-sports/spillway/internal/tunnel"
+	"github.com/bolero-sports/spillway/internal/units"
+	"github.com/bolero-sports/spillway/internal/viewerhttp"
+	"github.com/bolero-sports/spillway/internal/wire"
+)
+
+const (
+	// maxHTTPConnectionCount holds an idle timeout's worth of one core's TLS handshakes, in under 2 GiB.
+	maxHTTPConnectionCount = 60_000
+	// tunnelIdleTimeout outlasts the retries of one join.
+	tunnelIdleTimeout = 10 * time.Second
+	// unknownChannelRetryAfter is for viewers who arrive before the stream begins.
+	unknownChannelRetryAfter = 2 * time.Second
+)
+
+// serveHTTPViewers serves HLS joins, the player page and tunnelled joins until ctx is cancelled.
+func (s *server) serveHTTPViewers(ctx context.Context, listener net.Listener) error {
+	renditions := newRenditionCache(ctx, s.fetchNewestEntry)
+	mux := http.NewServeMux()
+	mux.HandleFunc(hls.JoinPattern, func(writer http.ResponseWriter, request *http.Request) {
+		s.serveHLSJoin(writer, request, renditions)
+	})
+	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(tunnelIdleTimeout, s.serveTunnel))
+	mux.Handle("GET "+player.PathPrefix, player.NewHandler())
+	mux.Handle("GET /{$}", http.RedirectHandler(player.PathPrefix, http.StatusFound))
+	return viewerhttp.Serve(ctx, listener, mux, viewerhttp.Options{
+		TLSConfig: s.env.NewViewerTLSConfig(), MaxConnectionCount: maxHTTPConnectionCount, Logger: s.env.Logger,
+	})
+}
+
+func (s *server) serveTunnel(request *http.Request, conn *tunnel.Conn) {
+	handler, address := joinHandler{server: s}, viewerhttp.GetRemoteAddress(request).Addr()
+	for buffer := make([]byte, wire.MaxDatagramSize); ; {
+		datagram, err := conn.Receive(buffer)
+		if err != nil {
+			return
+		}
+		if reply := handler.handleDatagram(time.Now(), address, datagram, false); reply != nil && conn.Send(reply) != nil {
+			return
+		}
+	}
+}
+
+func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request, cache *renditionCache) {
+	join, replayOffset, err := parseHLSJoin(request.PathValue("channel"), request.URL.Query())
+	if err != nil {
+		s.counters.malformed.Add(1)
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+		return
+	}
+	keys := s.getKeys()
+	if _, err := keys.verifier.VerifyToken(request.PathValue("token"), auth.AudienceHLS, join.Channel, time.Now()); err != nil {
+		s.counters.denied.Add(1)
+		http.Error(writer, err.Error(), http.StatusForbidden)
+		return
+	}
+	renditions, err := cache.getRenditions(request.Context(), join.Channel)
+	if errors.Is(err, media.ErrUnknownChannel) {
+		viewerhttp.WriteRefusal(writer, http.StatusNotFound, unknownChannelRetryAfter, "channel "+join.Channel+" has not started")
+		return
+	} else if err != nil {
+		viewerhttp.WriteRefusal(writer, http.StatusServiceUnavailable, unknownChannelRetryAfter, "no shield answers")
+		return
+	}
+	for join.Bitrate > 0 && len(renditions) > 1 && renditions[len(renditions)-1].Bitrate > join.Bitrate {
+		renditions = renditions[:len(renditions)-1]
+	}
+	ticket, edges, retryAfter := s.placeViewer(join, viewerhttp.GetRemoteAddress(request).Addr())
+	if len(edges) == 0 {
+		// Stock hls.js retries a join once after 503, and never after 429.
+		viewerhttp.WriteRefusal(writer, http.StatusServiceUnavailable, retryAfter, "all edges are full")
+		return
+	}
+	edgeCount := min(len(edges), hls.PathwayCount)
+	ticket.Candidates = ticket.Candidates[:edgeCount]
+	playlist := hls.Multivariant{
+		Ticket: hls.SealTicket(keys.ticketCipher, &ticket), Edges: edges[:edgeCount], Renditions: renditions, ReplayOffset: replayOffset,
+	}
+	writer.Header().Set("Content-Type", hls.PlaylistContentType)
+	_, _ = writer.Write(playlist.Render()) // an error means that the viewer has disconnected
+}
+
+// parseHLSJoin ignores unknown parameters, because players add their own.
+func parseHLSJoin(channel string, query url.Values) (join *wire.JoinRequest, replayOffset time.Duration, err error) {
+	if err := media.ValidateChannelName(channel); err != nil {
+		return nil, 0, err
+	}
+	join = &wire.JoinRequest{
+		Session: wire.SessionID(rand.Uint64()), Channel: channel, RegionHint: query.Get("region"), NetworkHint: query.Get("network"),
+	}
+	if length := max(len(join.RegionHint), len(join.NetworkHint)); length > wire.MaxHintLength {
+		return nil, 0, fmt.Errorf("region and network must have at most %d bytes, got %d", wire.MaxHintLength, length)
+	}
+	if text := query.Get("replay"); text != "" {
+		if replayOffset, err = units.ParseDuration(text); err != nil || replayOffset < 0 {
+			return nil, 0, fmt.Errorf("replay must be a duration such as 10m, got %q", text)
+		}
+	}
+	if text := query.Get("max_bitrate"); text != "" {
+		bitrate, err := units.ParseRate(text)
+		if err != nil {
+			return nil, 0, fmt.Errorf("max_bitrate: %w", err)
+		}
+		join.Bitrate = int64(bitrate)
+	}
+	join.Excluded, err = parseExcludedEdges(query.Get("exclude"))
+	return join, replayOffset, err
+}
+
+func parseExcludedEdges(list string) ([]wire.EdgeID, error) {
+	var ids []wire.EdgeID
+	for text := range strings.FieldsFuncSeq(list, func(r rune) bool { return r == ',' }) {
+		id, err := hls.ParsePathwayID(text)
+		if err != nil {
+			return nil, fmt.Errorf("exclude: %w", err)
+		}
+		if ids = append(ids, id); len(ids) > wire.MaxExcludedEdgeCount {
+			return nil, fmt.Errorf("exclude must have at most %d pathway IDs", wire.MaxExcludedEdgeCount)
+		}
+	}
+	return ids, nil
+}
