@@ -38,6 +38,7 @@ type server struct {
 	catalog       *catalog
 	shared        *delivery.Shared
 	workers       []*worker
+	https         *httpsService
 	departure     departure
 	statistics    statistics
 	joinSeconds   prometheus.Histogram
@@ -58,7 +59,8 @@ func Run(ctx context.Context, env *node.Environment) error {
 	for _, w := range s.workers {
 		group.Go(func() error { return w.run(serveContext) })
 	}
-	for _, run := range []func(context.Context){s.relay.Run, s.supervise, s.runReporter} {
+	group.Go(func() error { return s.https.serve(serveContext) })
+	for _, run := range []func(context.Context){s.relay.Run, s.https.handler.Run, s.supervise, s.runReporter} {
 		group.Go(func() error {
 			run(serveContext)
 			return nil
@@ -98,6 +100,9 @@ func newServer(env *node.Environment) (*server, error) {
 		}
 	})
 	if err := s.createWorkers(entry); err != nil {
+		return nil, err
+	}
+	if s.https, err = newHTTPSService(env, s.shared, s.relay, s.workers[0].socket.GetLocalAddress()); err != nil {
 		return nil, err
 	}
 	s.catalog = newCatalog(s.relay, env.GetConfig().Edge.Cache, s.shared.Epoch, s.workers)

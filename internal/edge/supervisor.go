@@ -53,8 +53,9 @@ func (s *server) updateCapacity(estimator *admission.CapacityEstimator, interval
 	s.shared.Pacer.SetCapacity(capacity)
 }
 
-// shed ends that fraction of the UDP sessions.
+// shed ends that fraction of the sessions.
 func (s *server) shed(fraction float64, reason wire.RefusalReason) {
+	s.https.handler.Shed(fraction)
 	post(s.workers, func(requests *workerRequests) {
 		requests.shedFraction, requests.shedReason = max(requests.shedFraction, fraction), reason
 	})

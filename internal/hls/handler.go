@@ -49,8 +49,9 @@ type Edge interface {
 	ShouldViewersMove() bool
 	// IsEdgeReady reports whether the edge with id, which may be this one, can serve viewers.
 	IsEdgeReady(ctx context.Context, id wire.EdgeID) bool
-	// RecordArrival counts an admission in the load reports.
-	RecordArrival(ticket *auth.Ticket)
+	// RecordArrival and RecordEgress count an admission and sent IP bytes in the load reports.
+	RecordArrival()
+	RecordEgress(byteCount int)
 }
 
 // Options connects a Handler to the state that it shares with the edge's UDP viewers.
@@ -96,19 +97,22 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	h.mux.ServeHTTP(writer, request)
 }
 
-// Run ends idle and excess sessions until ctx is done.
+// Run ends idle sessions until ctx is done.
 func (h *Handler) Run(ctx context.Context) {
 	ticker := time.NewTicker(sweepInterval)
 	defer ticker.Stop()
 	for {
 		select {
 		case now := <-ticker.C:
-			h.sessions.releaseSessions(now)
+			h.sessions.releaseIdleSessions(now)
 		case <-ctx.Done():
 			return
 		}
 	}
 }
+
+// Shed ends that fraction of the sessions, newest first. Their next request asks for admission again.
+func (h *Handler) Shed(fraction float64) { h.sessions.releaseNewestSessions(min(fraction, 1)) }
 
 // mediaRequest is a request of an admitted viewer for a playlist, segment or initialization section.
 type mediaRequest struct {
@@ -174,7 +178,7 @@ func (h *Handler) openSession(ticketText string, isReplay bool) (*session, error
 		return nil, errFull
 	}
 	if isNew {
-		h.options.Edge.RecordArrival(&ticket)
+		h.options.Edge.RecordArrival()
 	}
 	return s, nil
 }

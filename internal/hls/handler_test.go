@@ -48,12 +48,14 @@ type testEdge struct {
 	isDraining   atomic.Bool
 	failedEdge   atomic.Uint64
 	arrivalCount atomic.Int64
+	sentBytes    atomic.Int64
 }
 
 func (e *testEdge) GetTicketCipher() *auth.TicketCipher { return e.cipher }
 func (e *testEdge) GetTime() time.Duration              { return time.Since(e.startTime) }
 func (e *testEdge) ShouldViewersMove() bool             { return e.isDraining.Load() }
-func (e *testEdge) RecordArrival(*auth.Ticket)          { e.arrivalCount.Add(1) }
+func (e *testEdge) RecordArrival()                      { e.arrivalCount.Add(1) }
+func (e *testEdge) RecordEgress(byteCount int)          { e.sentBytes.Add(int64(byteCount)) }
 func (e *testEdge) IsEdgeReady(_ context.Context, id wire.EdgeID) bool {
 	return uint64(id) != e.failedEdge.Load()
 }
@@ -312,7 +314,7 @@ func TestAdmissionFollowsTheLedger(t *testing.T) {
 		}
 
 		edge.options.Ledger.SetLimits(150_000, testMaxViewers)
-		time.Sleep(2 * sweepInterval)
+		edge.Shed(0.3)
 		edge.expectStatus(second, "0/live.m3u8", http.StatusTooManyRequests)
 		edge.expectStatus(first, "0/live.m3u8", http.StatusOK)
 
@@ -340,7 +342,7 @@ func TestViewersStayWithinTheirPartOfTheBudget(t *testing.T) {
 			t.Errorf("a UDP viewer would wait %s for the budget", backlog)
 		}
 		viewers.Wait()
-		rate := 8 * testutil.ToFloat64(edge.metrics.sentBytes) / time.Since(startTime).Seconds()
+		rate := 8 * float64(edge.sentBytes.Load()) / time.Since(startTime).Seconds()
 		if rate > capacity/2 || rate < 0.8*capacity/2 {
 			t.Errorf("HLS viewers received %.0f bit/s, expected just under half of %.0f", rate, capacity)
 		}

@@ -174,6 +174,7 @@ func (h *Handler) sendBody(r *mediaRequest, contentType, cacheControl string, bo
 			return
 		}
 		h.metrics.sentBytes.Add(float64(wireLength))
+		h.options.Edge.RecordEgress(wireLength)
 	}
 }
 

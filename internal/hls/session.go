@@ -120,8 +120,7 @@ func (t *sessionTable) renewGrant(s *session, entry *media.Entry) (grantedIndex 
 	return s.grantedIndex, s.grantedIndex < len(wireRates)-1
 }
 
-// releaseSessions ends idle sessions, and the newest ones whose floors no longer fit.
-func (t *sessionTable) releaseSessions(now time.Time) {
+func (t *sessionTable) releaseIdleSessions(now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for ticketText, s := range t.sessions {
@@ -129,13 +128,16 @@ func (t *sessionTable) releaseSessions(now time.Time) {
 			t.releaseSession(ticketText)
 		}
 	}
-	if excessCount := int(math.Ceil(t.ledger.GetFloorExcess() * float64(len(t.sessions)))); excessCount > 0 {
-		newestFirst := slices.SortedFunc(maps.Keys(t.sessions), func(a, b string) int {
-			return t.sessions[b].admittedAt.Compare(t.sessions[a].admittedAt)
-		})
-		for _, ticketText := range newestFirst[:excessCount] {
-			t.releaseSession(ticketText)
-		}
+}
+
+func (t *sessionTable) releaseNewestSessions(fraction float64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	newestFirst := slices.SortedFunc(maps.Keys(t.sessions), func(a, b string) int {
+		return t.sessions[b].admittedAt.Compare(t.sessions[a].admittedAt)
+	})
+	for _, ticketText := range newestFirst[:int(math.Ceil(fraction*float64(len(newestFirst))))] {
+		t.releaseSession(ticketText)
 	}
 }
 

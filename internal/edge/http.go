@@ -1,0 +1,106 @@
+package edge
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/netip"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/auth"
+	"github.com/bolero-sports/spillway/internal/cache"
+	"github.com/bolero-sports/spillway/internal/delivery"
+	"github.com/bolero-sports/spillway/internal/hls"
+	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/relay"
+	"github.com/bolero-sports/spillway/internal/tunnel"
+	"github.com/bolero-sports/spillway/internal/viewerhttp"
+	"github.com/bolero-sports/spillway/internal/wire"
+)
+
+const (
+	// connectionsPerViewer covers playlists and segments, and the steering manifest of a viewer whose backup this edge is.
+	connectionsPerViewer = 4
+	// spareConnectionCount lets a full edge still send refusals.
+	spareConnectionCount = 1024
+	// tunnelIdleTimeout is above the longest silence of a session with 10 s segments.
+	tunnelIdleTimeout = 15 * time.Second
+
+	// A peer's readiness is probed at most once per peerProbeLifetime, however many viewers ask.
+	peerProbeLifetime = 500 * time.Millisecond
+	peerProbeTimeout  = 750 * time.Millisecond
+	maxPeerCount      = 4096
+)
+
+// httpsService serves HLS and tunnels on the viewer port. It implements hls.Edge.
+type httpsService struct {
+	env           *node.Environment
+	shared        *delivery.Shared
+	listener      net.Listener
+	udpAddress    netip.AddrPort
+	handler       *hls.Handler
+	peerReadiness *cache.Cache[wire.EdgeID, bool]
+}
+
+func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *relay.Relay, udpAddress netip.AddrPort) (*httpsService, error) {
+	listener, err := viewerhttp.Listen(context.Background(), udpAddress.String(), env.Logger)
+	if err != nil {
+		return nil, err
+	}
+	s := &httpsService{
+		env: env, shared: shared, listener: listener, udpAddress: udpAddress,
+		peerReadiness: cache.New[wire.EdgeID](cache.Options[bool]{
+			Capacity: maxPeerCount, Lifetime: peerProbeLifetime, GetSize: func(bool) int64 { return 1 },
+		}),
+	}
+	s.handler = hls.NewHandler(hls.Options{
+		ID: shared.EdgeID, Edge: s, Timeline: source, Ledger: shared.Ledger, Pacer: shared.Pacer,
+		ReplayWindow: 2 * time.Hour, Metrics: env.Metrics,
+	})
+	return s, nil
+}
+
+func (s *httpsService) serve(ctx context.Context) error {
+	mux := http.NewServeMux()
+	mux.Handle(hls.PathPrefix, s.handler)
+	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(tunnelIdleTimeout, func(_ *http.Request, conn *tunnel.Conn) {
+		s.env.Logger.Debug("tunnel ended", "error", tunnel.Bridge(conn, s.udpAddress))
+	}))
+	return viewerhttp.Serve(ctx, s.listener, mux, viewerhttp.Options{
+		TLSConfig: s.env.NewViewerTLSConfig(), Logger: s.env.Logger,
+		MaxConnectionCount: connectionsPerViewer*s.env.GetNode().MaxViewers + spareConnectionCount,
+	})
+}
+
+func (s *httpsService) GetTicketCipher() *auth.TicketCipher { return s.shared.Tickets.Load() }
+func (s *httpsService) GetTime() time.Duration              { return time.Since(s.shared.Epoch) }
+func (s *httpsService) ShouldViewersMove() bool             { return s.shared.IsLeaving.Load() }
+func (s *httpsService) RecordArrival()                      { s.shared.Counters.Arrivals.Add(1) }
+func (s *httpsService) RecordEgress(byteCount int) {
+	s.shared.Counters.SentBytes.Add(uint64(byteCount))
+}
+
+func (s *httpsService) IsEdgeReady(ctx context.Context, id wire.EdgeID) bool {
+	if id == s.shared.EdgeID {
+		return s.env.IsReady()
+	}
+	isReady, _ := s.peerReadiness.Get(ctx, id, func() (bool, error) { return s.probePeer(id), nil }) // fails only if the viewer has left
+	return isReady
+}
+
+// probePeer assumes that an edge is ready if this edge's configuration does not list it yet.
+func (s *httpsService) probePeer(id wire.EdgeID) bool {
+	for _, peer := range s.env.GetConfig().ListNodes() {
+		if wire.ComputeEdgeID(peer.Name) != id {
+			continue
+		}
+		client := http.Client{Transport: s.env.HTTPClient.Transport, Timeout: peerProbeTimeout}
+		response, err := client.Head("https://" + peer.Address + node.ReadinessPath)
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		return response.StatusCode == http.StatusOK
+	}
+	return true
+}
