@@ -86,17 +86,15 @@ func (h *edgeHealth) hasSteadyStream() bool {
 	return h.hasStream && h.heartbeatTime-h.streamStartTime >= minHeartbeatLead
 }
 
-func (h *edgeHealth) observeArrivals(now time.Duration, placedCount, arrivedCount float64) {
+func (h *edgeHealth) observeArrivals(placedCount, arrivedCount float64) {
 	h.missingArrivalCount += placedCount
 	if arrivedCount > 0 {
 		h.missingArrivalCount = 0
 	}
-	if h.missingArrivalCount >= maxMissingArrivalCount {
-		// One more missing arrival after the suspension renews it.
-		h.missingArrivalCount = maxMissingArrivalCount - 1
-		h.suspensionEndTime = now + suspensionDuration
-	}
 }
+
+// isMissingArrivals limits an edge to one unreported placement, which serves as a probe.
+func (h *edgeHealth) isMissingArrivals() bool { return h.missingArrivalCount >= maxMissingArrivalCount }
 
 // recordComplaint counts a join that names the edge as failed, and reports
 // whether that justifies a suspension. viewerShare is the number of the edge's
@@ -134,7 +132,7 @@ func (e *edge) classify(now, silenceTimeout time.Duration, progress *streamProgr
 		return EdgeDraining
 	case e.health.isUnreachable:
 		return EdgeUnreachable
-	case now < e.health.suspensionEndTime:
+	case now < e.health.suspensionEndTime, e.health.isMissingArrivals() && e.pending.total.count > 0:
 		return EdgeSuspended
 	case progress.isAheadOf(e):
 		return EdgeLagging

@@ -186,6 +186,9 @@ func (p *Placer) chargeFirstCandidate(now time.Duration, pool *pool, request *Re
 	}
 	decision.IsRemote = pool != p.local
 	pool.charge(now, decision.edges[0], weight)
+	if decision.edges[0].health.isMissingArrivals() {
+		p.refreshLocal(now)
+	}
 }
 
 // addLastResortCandidates names local edges that seem to have failed, because

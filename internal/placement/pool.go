@@ -112,11 +112,14 @@ func (p *pool) applyReport(now time.Duration, e *edge, report *loadreport.Report
 	if !hasBaseline {
 		return
 	}
-	e.health.observeArrivals(now, placedCount, arrivedCount)
 	// Each edge reports once per interval, so the counts cover about one interval.
 	retention := 1 - 1/float64(len(p.edges)+1)
 	p.ownArrivalCount = p.ownArrivalCount*retention + placedCount
 	p.regionArrivalCount = p.regionArrivalCount*retention + arrivedCount
+	// Tickets that go unused on every edge are no evidence against this one.
+	if p.regionArrivalCount >= 1 {
+		e.health.observeArrivals(placedCount, arrivedCount)
+	}
 }
 
 // estimatePendingScale sets pendingScale to the inverse of this node's observed share of the region's arrivals.
