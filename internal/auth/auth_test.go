@@ -3,6 +3,7 @@ package auth_test
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"net/netip"
 	"reflect"
 	"strings"
@@ -89,9 +90,7 @@ func TestTokenChecks(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			signToken := func(audience auth.Audience) string {
 				claims := jwt.MapClaims{"aud": audience, "exp": testTime.Unix() + hour, "channels": []string{"semi", "final"}}
-				for key, value := range test.claims {
-					claims[key] = value
-				}
+				maps.Copy(claims, test.claims)
 				if test.key == nil {
 					test.key = currentKey
 				}

@@ -2,9 +2,6 @@ package config
 
 import (
 	"cmp"
-	"fmt"
-	"slices"
-	"strings"
 
 	"github.com/bolero-sports/spillway/internal/strictyaml"
 	"github.com/bolero-sports/spillway/internal/units"
@@ -29,14 +26,9 @@ const (
 )
 
 // UnmarshalText implements encoding.TextUnmarshaler. It ignores letter case.
-func (a *Algorithm) UnmarshalText(text []byte) error {
-	algorithms := []Algorithm{AlgorithmBoundedRings, AlgorithmTextbook, AlgorithmTwoChoices, AlgorithmWeightedRandom}
-	algorithm := Algorithm(strings.ToLower(string(text)))
-	if !slices.Contains(algorithms, algorithm) {
-		return fmt.Errorf("must be one of %v, got %q", algorithms, text)
-	}
-	*a = algorithm
-	return nil
+func (a *Algorithm) UnmarshalText(text []byte) (err error) {
+	*a, err = parseChoice(text, AlgorithmBoundedRings, AlgorithmTextbook, AlgorithmTwoChoices, AlgorithmWeightedRandom)
+	return err
 }
 
 // SteeringSettings is the `steering` section, which applies to every steering node.

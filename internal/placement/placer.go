@@ -38,16 +38,22 @@ type Placer struct {
 
 // NewPlacer returns a Placer without edges. Equal seeds and inputs give equal decisions.
 func NewPlacer(settings Settings, seed uint64) *Placer {
-	return &Placer{
-		settings: settings,
-		random:   rand.New(rand.NewPCG(seed, mixBits(seed))),
-		local:    newPool(),
-		repeats:  make([]repeatEntry, repeatTableSize),
+	p := &Placer{
+		random:  rand.New(rand.NewPCG(seed, mixBits(seed))),
+		local:   newPool(),
+		repeats: make([]repeatEntry, repeatTableSize),
 	}
+	p.SetSettings(settings)
+	return p
 }
 
 // SetSettings replaces the settings.
-func (p *Placer) SetSettings(settings Settings) { p.settings = settings }
+func (p *Placer) SetSettings(settings Settings) {
+	if settings.NodeCount != p.settings.NodeCount {
+		p.local.pendingScale = float64(settings.NodeCount) // Until reports say otherwise, joins split evenly.
+	}
+	p.settings = settings
+}
 
 // SetConfiguredEdges lists the edges to use before, or without, their reports.
 // Each entry needs Name, Address, HTTPSHost, Capacity and MaxViewers.
@@ -71,7 +77,7 @@ func (p *Placer) HandleReport(now time.Duration, report *loadreport.Report) (loa
 	if reporter == nil {
 		return loadreport.Reply{}, ErrTooManyEdges
 	}
-	p.local.applyReport(now, reporter, report)
+	p.local.applyReport(now, reporter, report, p.settings.NodeCount)
 	p.refreshLocal(now)
 
 	isPeerWithRoom := func(e *edge) bool { return e != reporter && e.state.isUsable() && e.getCertainRoom() >= 1 }
@@ -91,7 +97,6 @@ func (p *Placer) refreshLocal(now time.Duration) {
 	for _, e := range p.local.edges {
 		p.progress.include(e)
 	}
-	p.local.estimatePendingScale(p.settings.NodeCount)
 	p.local.refresh(now, reportTimeout, &p.progress)
 }
 

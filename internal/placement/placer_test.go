@@ -143,10 +143,10 @@ func TestRestartedNodeTakesLoadsFromASibling(t *testing.T) {
 func TestOnlyAStandingQueueIsShed(t *testing.T) {
 	var monitor placement.QueueMonitor
 	for _, step := range []struct {
-		nowMilliseconds, delayMilliseconds time.Duration
+		nowMilliseconds, delayMilliseconds int
 		expected                           bool
 	}{{10_000, 9000, false}, {10_200, 300, false}, {10_300, 1, false}, {10_600, 150, false}, {11_100, 150, true}, {11_200, 50, false}} {
-		if got := monitor.ShouldShed(step.nowMilliseconds*time.Millisecond, step.delayMilliseconds*time.Millisecond); got != step.expected {
+		if got := monitor.ShouldShed(time.Duration(step.nowMilliseconds)*time.Millisecond, time.Duration(step.delayMilliseconds)*time.Millisecond); got != step.expected {
 			t.Errorf("step %+v: got %v", step, got)
 		}
 	}

@@ -14,8 +14,8 @@ const (
 	MaxEdgeCount = 4096
 	// maxScaleFactor bounds pendingScale at this multiple of the steering node count.
 	maxScaleFactor = 4
-	// priorArrivalCount is the weight, in own placements, of the prior that joins split evenly.
-	priorArrivalCount = 10
+	// minScaleWeight, in placements, keeps a trickle of joins from moving pendingScale at random.
+	minScaleWeight = 30
 	// extrapolationTimeout is how long a load is extrapolated from placements
 	// alone. Departures are invisible, so after it the region's mean is a better guess.
 	extrapolationTimeout = 10 * loadreport.Interval
@@ -44,9 +44,10 @@ type pool struct {
 	quality   qualityTable
 
 	// pendingScale is the number of placements by all nodes that one placement
-	// by this node stands for. The two counts below estimate it.
-	pendingScale                        float64
-	ownArrivalCount, regionArrivalCount float64
+	// by this node stands for.
+	pendingScale float64
+	// arrivalsEndTime is when the last arrival on any edge stops being recent.
+	arrivalsEndTime time.Duration
 
 	// The fields below are derived by refresh.
 	usable totals
@@ -100,7 +101,7 @@ func (p *pool) removeEdges(shouldRemove func(*edge) bool) {
 }
 
 // applyReport stores a report that came directly from e.
-func (p *pool) applyReport(now time.Duration, e *edge, report *loadreport.Report) {
+func (p *pool) applyReport(now time.Duration, e *edge, report *loadreport.Report, nodeCount int) {
 	sampleTime, isNewest := e.estimateSampleTime(now, report)
 	if !isNewest {
 		return
@@ -112,19 +113,23 @@ func (p *pool) applyReport(now time.Duration, e *edge, report *loadreport.Report
 	if !hasBaseline {
 		return
 	}
-	// Each edge reports once per interval, so the counts cover about one interval.
-	retention := 1 - 1/float64(len(p.edges)+1)
-	p.ownArrivalCount = p.ownArrivalCount*retention + placedCount
-	p.regionArrivalCount = p.regionArrivalCount*retention + arrivedCount
+	p.updatePendingScale(placedCount, arrivedCount, nodeCount)
+	if arrivedCount > 0 {
+		p.arrivalsEndTime = now + reportTimeout
+	}
 	// Tickets that go unused on every edge are no evidence against this one.
-	if p.regionArrivalCount >= 1 {
+	if now < p.arrivalsEndTime {
 		e.health.observeArrivals(placedCount, arrivedCount)
 	}
 }
 
-// estimatePendingScale sets pendingScale to the inverse of this node's observed share of the region's arrivals.
-func (p *pool) estimatePendingScale(nodeCount int) {
-	scale := (p.regionArrivalCount + priorArrivalCount*float64(nodeCount)) / (p.ownArrivalCount + priorArrivalCount)
+// updatePendingScale moves pendingScale toward one report's ratio of all
+// arrivals to own placements. The old value weighs as much as the unreported
+// placements. That matters at the start of a shock, when a report covers few
+// placements and many of those viewers are still on their way.
+func (p *pool) updatePendingScale(placedCount, arrivedCount float64, nodeCount int) {
+	weight := minScaleWeight + p.usable.pending.count
+	scale := (weight*p.pendingScale + arrivedCount) / (weight + placedCount)
 	p.pendingScale = min(max(scale, 1), maxScaleFactor*float64(nodeCount))
 }
 
