@@ -14,8 +14,8 @@ const (
 	MaxEdgeCount = 4096
 	// maxScaleFactor bounds pendingScale at this multiple of the steering node count.
 	maxScaleFactor = 4
-	// minScaleWeight, in placements, keeps a trickle of joins from moving pendingScale at random.
-	minScaleWeight = 30
+	// minScaleWeight, in placements, keeps the sampling error of pendingScale near 3% at any join rate.
+	minScaleWeight = 300
 	// extrapolationTimeout is how long a load is extrapolated from placements
 	// alone. Departures are invisible, so after it the region's mean is a better guess.
 	extrapolationTimeout = 10 * loadreport.Interval
