@@ -99,7 +99,7 @@ func (c *Checker) describeViewer(step *history.Step) string {
 	plan, session := c.run.Scenario, step.Session
 	return fmt.Sprintf("viewer %d (%s, %s, %s, joined at %s, %d segments, edge %s)", step.Event.Viewer,
 		plan.Regions[session.Region].Name, plan.Links[session.Link].Name, plan.Channels[session.Channel].Name,
-		formatTime(session.JoinTime), session.SegmentCount, c.getEdgeName(session.Edge))
+		formatTime(session.JoinTime), session.SegmentCount, c.getEdgeName(session.LastEdge))
 }
 
 func (c *Checker) getEdgeName(edge int) string {

@@ -74,11 +74,11 @@ func (c *Checker) canReachSteering(session *history.Session, now time.Duration) 
 // period after the viewer could first be held to it.
 func (c *Checker) checkLiveLag(viewer *Viewer, step *history.Step) {
 	session := step.Session
-	if session.IsReplay || viewer.hasLiveLag || session.Edge == history.NoEdge {
+	if session.IsReplay || viewer.hasLiveLag || step.HeldEdge == history.NoEdge {
 		return
 	}
 	saves := c.run.ListSaves(session.Channel)
-	judgedSince := max(session.EdgeSince, session.PlayingSince)
+	judgedSince := max(step.HeldEdgeSince, session.PlayingSince)
 	if viewer.nextSaveIndex == 0 && len(step.Intervals) > 0 {
 		viewer.nextSaveIndex = max(0, sort.Search(len(saves), func(index int) bool { return saves[index].Time > judgedSince })-1)
 	}
@@ -104,7 +104,7 @@ func (c *Checker) checkPlayhead(viewer *Viewer, step *history.Step, save history
 	segmentDuration := c.run.Scenario.Channels[step.Session.Channel].SegmentDuration
 	lag := time.Duration(save.Sequence)*segmentDuration - playhead
 	if lag <= liveLagSegments*segmentDuration || viewer.hasLiveLag ||
-		c.hasFault(step.Session.Edge, (*history.Fault).IsDeath, step.Session.EdgeSince, now) {
+		c.hasFault(step.HeldEdge, (*history.Fault).IsDeath, step.HeldEdgeSince, now) {
 		return
 	}
 	viewer.hasLiveLag = true

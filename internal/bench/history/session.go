@@ -10,20 +10,20 @@ const maxFlightTime = 500 * time.Millisecond
 type Session struct {
 	Profile
 	JoinTime time.Duration
-	// Edge is the current edge or NoEdge, and has been since EdgeSince.
-	Edge      int
-	EdgeSince time.Duration
+	// LastEdge is the viewer's current or most recent edge, or NoEdge before the first.
+	LastEdge int
 	// SegmentCount counts the delivered segments; the first came at PlayingSince.
 	SegmentCount int
 	PlayingSince time.Duration
 	Reference    int64
 
-	// lastEdge is the most recent edge; lastEventTime is the time of the previous event.
-	lastEdge      int
-	lastEventTime time.Duration
-	player        player
-	failover      Failover
-	lastOutage    *Fault
+	// edge is the current edge or NoEdge. The viewer certainly held a slot there
+	// from edgeSince to edgeConfirmedAt.
+	edge                       int
+	edgeSince, edgeConfirmedAt time.Duration
+	player                     player
+	failover                   Failover
+	lastOutage                 *Fault
 }
 
 // Failover is one viewer's recovery from the outage of its edge.
@@ -42,6 +42,10 @@ type Step struct {
 	Session *Session
 	// Intervals covers the playhead from the viewer's previous event to this one.
 	Intervals []Interval
+	// HeldEdge is the edge that the viewer has had since HeldEdgeSince and
+	// throughout Intervals, or NoEdge.
+	HeldEdge      int
+	HeldEdgeSince time.Duration
 	// MovedFrom is the viewer's former edge if the event shows another one, and otherwise NoEdge.
 	MovedFrom int
 	// IsFirstAttach is set if the event is the first that shows an edge.
@@ -54,56 +58,65 @@ type Step struct {
 func (s *Session) Apply(run *Run, event *Event, step *Step) {
 	*step = Step{Event: event, Session: s, Intervals: step.Intervals[:0], MovedFrom: NoEdge}
 	if event.Kind == KindJoin {
-		*s = Session{Profile: event.Profile, JoinTime: event.Time, Edge: NoEdge, lastEdge: NoEdge}
+		*s = Session{Profile: event.Profile, JoinTime: event.Time, edge: NoEdge, LastEdge: NoEdge}
 	}
 	s.detectOutage(run, event.Time)
 	s.updateEdge(run, step)
 	s.updatePlayer(run.Scenario.Channels[s.Channel].SegmentDuration, step)
 	s.updateFailover(step)
-	s.lastEventTime = event.Time
 }
 
 func (s *Session) detectOutage(run *Run, now time.Duration) {
-	if s.Edge == NoEdge {
+	if s.edge == NoEdge {
 		return
 	}
-	for _, fault := range run.ListNodeFaults(s.Edge) {
+	for _, fault := range run.ListNodeFaults(s.edge) {
 		isNew := s.lastOutage == nil || fault.At > s.lastOutage.At
-		if isNew && fault.IsOutage() && fault.Overlaps(s.EdgeSince, now) && fault.At > s.EdgeSince-maxFlightTime {
-			s.failover, s.lastOutage = Failover{Fault: fault, Edge: s.Edge}, fault
+		if isNew && fault.IsOutage() && fault.Overlaps(s.edgeSince, now) && fault.At > s.edgeSince-maxFlightTime {
+			s.failover, s.lastOutage = Failover{Fault: fault, Edge: s.edge}, fault
 		}
 	}
 }
 
 func (s *Session) updateEdge(run *Run, step *Step) {
 	event := step.Event
-	if event.Edge != s.Edge {
-		s.changeEdge(run, step)
+	edge := event.Edge
+	switch event.Kind {
+	case KindRetryAfter, KindUnreachable, KindFailed:
+		// A viewer names its failed edge until another one admits it.
+		edge = NoEdge
+	case KindLeave:
+		edge = NoEdge
+		if s.failover.Fault == nil {
+			s.edgeConfirmedAt = event.Time
+		}
+	default:
 	}
-	reference := event.Reference
-	switch {
-	case s.Edge == NoEdge:
-	case event.Kind == KindLeave:
-		run.changeEdgeLoad(s.Edge, event.Time, -1, -s.Reference)
-	case reference != s.Reference:
-		run.changeEdgeLoad(s.Edge, event.Time, 0, reference-s.Reference)
+	step.HeldEdge, step.HeldEdgeSince = s.edge, s.edgeSince
+	if edge != s.edge || event.Kind == KindAttached {
+		s.changeEdge(run, step, edge)
+		if event.Kind != KindLeave {
+			step.HeldEdge = NoEdge
+		}
 	}
-	s.Reference = reference
+	if s.edge != NoEdge && event.Reference != s.Reference {
+		run.changeEdgeLoad(s.edge, event.Time, 0, event.Reference-s.Reference)
+	}
+	s.Reference, s.edgeConfirmedAt = event.Reference, event.Time
 }
 
-func (s *Session) changeEdge(run *Run, step *Step) {
-	if s.Edge != NoEdge {
-		// The former edge may have freed the slot at any time after the previous event.
-		run.changeEdgeLoad(s.Edge, s.lastEventTime, -1, -s.Reference)
+func (s *Session) changeEdge(run *Run, step *Step, edge int) {
+	if s.edge != NoEdge {
+		run.changeEdgeLoad(s.edge, s.edgeConfirmedAt, -1, -s.Reference)
 	}
-	s.Edge, s.EdgeSince = step.Event.Edge, step.Event.Time
-	if s.Edge == NoEdge {
+	s.edge, s.edgeSince = edge, step.Event.Time
+	if edge == NoEdge {
 		return
 	}
-	run.changeEdgeLoad(s.Edge, s.EdgeSince, 1, s.Reference)
-	step.IsFirstAttach = s.lastEdge == NoEdge
-	if s.Edge != s.lastEdge {
-		step.MovedFrom, s.lastEdge = s.lastEdge, s.Edge
+	run.changeEdgeLoad(edge, s.edgeSince, 1, s.Reference)
+	step.IsFirstAttach = s.LastEdge == NoEdge
+	if edge != s.LastEdge {
+		step.MovedFrom, s.LastEdge = s.LastEdge, edge
 	}
 }
 

@@ -140,6 +140,7 @@ func (b *builder) buildViewerMetrics(network *Network, index int, interval scena
 		StalledViewerRatio:      divide(float64(totals.StalledViewerCount), float64(totals.PlayingViewerCount)),
 		FrozenSeconds:           roundSignificant(totals.FrozenSeconds),
 		SkippedSeconds:          roundSignificant(totals.SkippedSeconds),
+		LateNoticeCount:         totals.LateNoticeCount,
 		BitrateRatio:            b.computeBitrateRatio(network.PlayedChanges.ComputeLevels(), network.ReferenceChanges.ComputeLevels(), interval.Start, interval.End),
 		RenditionSwitchCount:    totals.RenditionSwitchCount,
 		OverheadRatio:           divide(float64(totals.SentBytes-totals.VerifiedBytes), float64(totals.VerifiedBytes)),

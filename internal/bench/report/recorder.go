@@ -77,6 +77,10 @@ func (r *Recorder) Observe(viewer *Viewer, step *history.Step) {
 		r.recordSegment(viewer, step)
 	case history.KindRetryAfter:
 		r.recordRefusal(viewer, step)
+	case history.KindStreamLate:
+		for totals := range r.findTotals(viewer, event.Time) {
+			totals.LateNoticeCount++
+		}
 	case history.KindFailed:
 		r.recordFailure(viewer, event)
 	case history.KindLeave:

@@ -61,6 +61,7 @@ type ViewerMetrics struct {
 	StalledViewerRatio      *float64      `json:"stalled_viewer_ratio"`
 	FrozenSeconds           float64       `json:"frozen_seconds"`
 	SkippedSeconds          float64       `json:"skipped_seconds"`
+	LateNoticeCount         int64         `json:"late_notice_count"`
 	BitrateRatio            *float64      `json:"bitrate_ratio"`
 	RenditionSwitchCount    int64         `json:"rendition_switch_count"`
 	OverheadRatio           *float64      `json:"overhead_ratio"`

@@ -60,6 +60,7 @@ type Totals struct {
 	MovedViewerCount        int64 `json:"moved_viewer_count"`
 	MovedStalledViewerCount int64 `json:"moved_stalled_viewer_count"`
 	RenditionSwitchCount    int64 `json:"rendition_switch_count"`
+	LateNoticeCount         int64 `json:"late_notice_count"`
 	VerifiedBytes           int64 `json:"verified_bytes"`
 	SentBytes               int64 `json:"sent_bytes"`
 
@@ -134,6 +135,7 @@ func (t *Totals) merge(other *Totals) {
 	t.MovedViewerCount += other.MovedViewerCount
 	t.MovedStalledViewerCount += other.MovedStalledViewerCount
 	t.RenditionSwitchCount += other.RenditionSwitchCount
+	t.LateNoticeCount += other.LateNoticeCount
 	t.VerifiedBytes += other.VerifiedBytes
 	t.SentBytes += other.SentBytes
 	t.WatchSeconds += other.WatchSeconds
