@@ -141,7 +141,7 @@ func TestEgressQueueMatchesSingleClockForOrderedInput(t *testing.T) {
 			now += time.Duration(gap)
 			departure, isAccepted := queue.Enqueue(now, 1200)
 			wait := busyUntil - now
-			if isAccepted && wait > EgressQueueDepth+1<<egressSlotShift || !isAccepted && wait <= EgressQueueDepth {
+			if isAccepted && wait > EgressQueueDepth+egressSlotDuration || !isAccepted && wait <= EgressQueueDepth {
 				t.Fatalf("accepted = %t with a wait of %s", isAccepted, wait)
 			}
 			if isAccepted {

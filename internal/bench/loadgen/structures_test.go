@@ -1,0 +1,77 @@
+package loadgen
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+func TestTimerWheelExpiresEachItemOnceAndNeverEarly(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		now := -3 * time.Second
+		wheel := newTimerWheel[time.Duration](now)
+		var pending []time.Duration
+		t.Repeat(map[string]func(*rapid.T){
+			"add": func(t *rapid.T) {
+				due := now + time.Duration(rapid.Int64Range(0, int64(10*time.Second)).Draw(t, "delay"))
+				wheel.add(wheel.getSlot(due), due)
+				pending = append(pending, due)
+			},
+			"expire": func(t *rapid.T) {
+				now += time.Duration(rapid.Int64Range(0, int64(2*time.Second)).Draw(t, "interval"))
+				wheel.expire(now, func(_ int64, due time.Duration) {
+					index := slices.Index(pending, due)
+					if index < 0 || due > now {
+						t.Fatalf("item due at %s expired at %s; pending: %v", due, now, pending)
+					}
+					pending = slices.Delete(pending, index, index+1)
+				})
+				if len(pending) > 0 && slices.Min(pending) <= now-1<<wheelSlotShift {
+					t.Fatalf("item due at %s is pending at %s", slices.Min(pending), now)
+				}
+			},
+		})
+	})
+}
+
+func TestInboxPopsInOrderOfArrival(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var packets inbox
+		expected := []time.Duration{never}
+		t.Repeat(map[string]func(*rapid.T){
+			"push": func(t *rapid.T) {
+				arrival := time.Duration(rapid.Int64Range(0, 50).Draw(t, "arrival"))
+				packets.push(packet{arrival: arrival})
+				expected = append(expected, arrival)
+				slices.Sort(expected)
+			},
+			"pop": func(t *rapid.T) {
+				if arrival := packets.getNextArrival(); arrival != expected[0] {
+					t.Fatalf("next arrival = %s, expected %s", arrival, expected[0])
+				}
+				if expected[0] != never {
+					packets.pop()
+					expected = expected[1:]
+				}
+			},
+		})
+	})
+}
+
+func TestBufferPoolReusesAndBoundsWaste(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var pool bufferPool
+		length := rapid.IntRange(1, 1<<22).Draw(t, "length")
+		first := pool.acquire(length)
+		if len(first) != length || cap(first) > max(1<<minBufferShift, length+length/4) {
+			t.Fatalf("buffer for %d bytes has length %d and capacity %d", length, len(first), cap(first))
+		}
+		pool.release(first[:0])
+		larger := pool.acquire(cap(first) + 1)
+		if second := pool.acquire(length); &second[0] != &first[0] || &larger[0] == &first[0] {
+			t.Fatalf("buffer for %d bytes was not reused for its own class only", length)
+		}
+	})
+}
