@@ -8,7 +8,8 @@ func newPeerCommand() *cobra.Command {
 		Short: "Compare one part with existing software, in alternating runs on the same path",
 	}
 	command.AddCommand(
-	// One line for each package in internal/bench/baseline.
+		// One line for each package in internal/bench/baseline.
+		newHLSPeerCommand(),
 	)
 	return command
 }

@@ -1,0 +1,160 @@
+package hlsthroughput
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"path"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bolero-sports/spillway/internal/bench/testbed"
+	"github.com/bolero-sports/spillway/internal/bench/usage"
+	"github.com/bolero-sports/spillway/internal/hls"
+)
+
+// warmUpDuration covers the TLS handshakes and TCP's start-up, which are not measured.
+const warmUpDuration = time.Second
+
+// workload is a closed loop of viewers who each fetch a playlist and then a segment, and compare both with files.
+type workload struct {
+	options     Options
+	authorities *x509.CertPool
+	// sessionURLs holds each session's directory on the edge.
+	sessionURLs []string
+	// files is indexed by the path within a session's directory, and segmentPaths lists its segments.
+	files        map[string][]byte
+	segmentPaths []string
+}
+
+func (w *workload) newClient() *http.Client {
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: w.authorities}, DisableCompression: true}}
+}
+
+// openSessions joins through steering, and copies the live playlists and their segments from the edge.
+func (w *workload) openSessions(ctx context.Context, joinURL string) error {
+	client := w.newClient()
+	defer client.CloseIdleConnections()
+	var variantURLs []string
+	for range sessionCount {
+		var playlist bytes.Buffer
+		if err := download(ctx, client, joinURL, &playlist); err != nil {
+			return err
+		}
+		variantURLs = listURIs(playlist.Bytes())
+		w.sessionURLs = append(w.sessionURLs, strings.TrimSuffix(variantURLs[0], "0/"+string(hls.LivePlaylist)))
+	}
+	for rendition := range variantURLs {
+		playlistPath := fmt.Sprintf("%d/%s", rendition, hls.LivePlaylist)
+		if err := w.copyFile(ctx, client, w.sessionURLs[rendition], playlistPath); err != nil {
+			return err
+		}
+		for _, name := range listURIs(w.files[playlistPath]) {
+			segmentPath := path.Join(path.Dir(playlistPath), name)
+			if err := w.copyFile(ctx, client, w.sessionURLs[rendition], segmentPath); err != nil {
+				return err
+			}
+			w.segmentPaths = append(w.segmentPaths, segmentPath)
+		}
+	}
+	return nil
+}
+
+func (w *workload) copyFile(ctx context.Context, client *http.Client, baseURL, filePath string) error {
+	var content bytes.Buffer
+	err := download(ctx, client, baseURL+filePath, &content)
+	w.files[filePath] = content.Bytes()
+	return err
+}
+
+func listURIs(playlist []byte) (uris []string) {
+	for line := range strings.Lines(string(playlist)) {
+		if !strings.HasPrefix(line, "#") {
+			uris = append(uris, strings.TrimSpace(line))
+		}
+	}
+	return uris
+}
+
+// measure loads the server with processID, and takes turns among baseURLs.
+func (w *workload) measure(ctx context.Context, processID int, baseURLs []string) (testbed.Figures, error) {
+	var requestCount, byteCount atomic.Int64
+	var isStopping atomic.Bool
+	group, ctx := errgroup.WithContext(ctx)
+	for range w.options.ConnectionCount {
+		group.Go(func() (err error) {
+			client := w.newClient()
+			defer client.CloseIdleConnections()
+			for err == nil && !isStopping.Load() {
+				err = w.playSegment(ctx, client, baseURLs[int(requestCount.Add(1))%len(baseURLs)], &byteCount)
+			}
+			return err
+		})
+	}
+	time.Sleep(warmUpDuration)
+	startTime, startBytes := time.Now(), byteCount.Load()
+	startCPUTime, startErr := usage.GetCPUTime(processID)
+	time.Sleep(w.options.Duration)
+	elapsed, gigabits := time.Since(startTime), float64(byteCount.Load()-startBytes)*8/1e9
+	endCPUTime, endErr := usage.GetCPUTime(processID)
+	isStopping.Store(true)
+	return testbed.Figures{
+		"gbit_per_cpu_second": gigabits / (endCPUTime - startCPUTime).Seconds(),
+		"gbit_per_second":     gigabits / elapsed.Seconds(),
+	}, errors.Join(group.Wait(), startErr, endErr)
+}
+
+func (w *workload) playSegment(ctx context.Context, client *http.Client, baseURL string, byteCount *atomic.Int64) error {
+	segmentPath := w.segmentPaths[rand.IntN(len(w.segmentPaths))]
+	for _, filePath := range []string{path.Join(path.Dir(segmentPath), string(hls.LivePlaylist)), segmentPath} {
+		checker := &contentChecker{remaining: w.files[filePath], byteCount: byteCount}
+		if err := download(ctx, client, baseURL+filePath, checker); err != nil {
+			return err
+		}
+		if len(checker.remaining) > 0 {
+			return fmt.Errorf("%s lacks its last %d bytes", filePath, len(checker.remaining))
+		}
+	}
+	return nil
+}
+
+// contentChecker is a writer that accepts only the expected bytes.
+type contentChecker struct {
+	remaining []byte
+	byteCount *atomic.Int64
+}
+
+func (c *contentChecker) Write(data []byte) (int, error) {
+	var isExpected bool
+	if c.remaining, isExpected = bytes.CutPrefix(c.remaining, data); !isExpected {
+		return 0, errors.New("the response differs from the first download")
+	}
+	c.byteCount.Add(int64(len(data)))
+	return len(data), nil
+}
+
+func download(ctx context.Context, client *http.Client, url string, destination io.Writer) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("GET %s: status %s", path.Base(url), response.Status)
+	}
+	_, err = io.Copy(destination, response.Body)
+	return err
+}

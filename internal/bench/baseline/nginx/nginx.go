@@ -1,0 +1,142 @@
+// Package nginx runs nginx as a static file server with TLS, tuned for throughput, as a peer in benchmarks.
+package nginx
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/process"
+)
+
+const (
+	startTimeout = 10 * time.Second
+	pollInterval = 10 * time.Millisecond
+)
+
+// configFormat has one worker, no access log, cached descriptors, connections that are never recycled,
+// and the cipher that Go chooses. Its 64 KiB buffers are the fastest of those in journal/hls-throughput.md.
+const configFormat = `daemon off;
+master_process off;
+pid nginx.pid;
+worker_rlimit_nofile 65536;
+events { worker_connections 32768; }
+http {
+	access_log off;
+	client_body_temp_path temporary;
+	proxy_temp_path temporary;
+	fastcgi_temp_path temporary;
+	uwsgi_temp_path temporary;
+	scgi_temp_path temporary;
+	open_file_cache max=1000;
+	keepalive_requests 1000000000;
+	sendfile on;
+	tcp_nopush on;
+	output_buffers 2 64k;
+	server {
+		listen %s ssl backlog=4096;
+		ssl_protocols TLSv1.3;
+		ssl_conf_command Ciphersuites TLS_AES_128_GCM_SHA256;
+		ssl_buffer_size 64k;
+		ssl_certificate server.pem;
+		ssl_certificate_key server.pem;
+		root files;
+	}
+}
+`
+
+// Options describes a server.
+type Options struct {
+	Address     netip.AddrPort
+	Certificate *tls.Certificate
+	// Files maps a URL path to its content.
+	Files map[string][]byte
+	// PrepareCommand, if not nil, may change the command, as to pin it or run it in a namespace.
+	PrepareCommand func(*exec.Cmd)
+}
+
+// Server is a running nginx, which is one process.
+type Server struct {
+	*process.Process
+	directory string
+}
+
+// Start returns once nginx listens. The caller must close the Server.
+func Start(ctx context.Context, options Options) (*Server, error) {
+	directory, err := os.MkdirTemp("", "spillway-nginx-")
+	if err != nil {
+		return nil, err
+	}
+	server := &Server{directory: directory}
+	if err := server.start(ctx, options); err != nil {
+		server.Close()
+		return nil, fmt.Errorf("start nginx: %w", err)
+	}
+	return server, nil
+}
+
+func (s *Server) start(ctx context.Context, options Options) error {
+	key, err := x509.MarshalPKCS8PrivateKey(options.Certificate.PrivateKey)
+	if err != nil {
+		return err
+	}
+	keyPair := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})
+	for _, certificate := range options.Certificate.Certificate {
+		keyPair = append(keyPair, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})...)
+	}
+	files := map[string][]byte{"nginx.conf": fmt.Appendf(nil, configFormat, options.Address), "server.pem": keyPair}
+	for urlPath, content := range options.Files {
+		files[filepath.Join("files", urlPath)] = content
+	}
+	for name, content := range files {
+		path := filepath.Join(s.directory, name)
+		if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+			return err
+		}
+		if err := os.WriteFile(path, content, 0o600); err != nil {
+			return err
+		}
+	}
+	command := exec.Command("nginx", "-p", s.directory, "-c", "nginx.conf", "-e", "stderr")
+	command.Stderr = os.Stderr
+	if options.PrepareCommand != nil {
+		options.PrepareCommand(command)
+	}
+	if s.Process, err = process.Start(command); err != nil {
+		return err
+	}
+	return s.waitUntilListening(ctx)
+}
+
+// waitUntilListening waits for the PID file, which nginx writes after it has opened its sockets.
+func (s *Server) waitUntilListening(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	for {
+		if _, err := os.Stat(filepath.Join(s.directory, "nginx.pid")); err == nil {
+			return nil
+		}
+		select {
+		case <-time.After(pollInterval):
+		case <-s.Done():
+			return fmt.Errorf("it exited: %w", s.Wait())
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// Close kills nginx and deletes its files.
+func (s *Server) Close() {
+	if s.Process != nil {
+		s.Kill()
+	}
+	_ = os.RemoveAll(s.directory) // a leftover temporary directory does not affect the result
+}
