@@ -56,7 +56,10 @@ type Writer struct {
 // NewWriter starts the history of a run of plan.
 func NewWriter(output io.Writer, plan *scenario.Scenario) *Writer {
 	writer := &Writer{output: bufio.NewWriterSize(output, writeBufferSize)}
-	writer.Write(Record{Header: &Header{Version: FileVersion, Scenario: plan}})
+	// The faults that were injected have records of their own.
+	described := *plan
+	described.Faults = nil
+	writer.Write(Record{Header: &Header{Version: FileVersion, Scenario: &described}})
 	return writer
 }
 

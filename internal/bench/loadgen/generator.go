@@ -129,7 +129,7 @@ func (g *Generator) Run(ctx context.Context) error {
 // RecordFault applies the viewer-side effects of fault on nodes, from fault.At
 // until it ends, and tells the checker of it. Call it for every fault.
 func (g *Generator) RecordFault(fault scenario.Fault, nodes []int) {
-	injected := &history.Fault{Fault: fault, Nodes: slices.Clone(nodes)}
+	injected := history.NewFault(&fault, nodes)
 	g.writeHistory(history.Record{Fault: injected})
 	g.run.AddFault(injected)
 }

@@ -39,13 +39,13 @@ type Fault struct {
 	// Duration is 0 for ActionKill.
 	Duration time.Duration
 	// Role is empty for all roles, and Region is Any for all regions.
-	Role   Role `json:",omitempty"`
+	Role   Role
 	Region int
 	Count  TargetCount
 	// SelectBusiest selects the edges with the most viewers instead of random nodes.
 	SelectBusiest bool
 
-	Disk        Disk `json:",omitempty"`
+	Disk        Disk
 	SnapshotAge time.Duration
 	// KeepsViewerTraffic is set for a partition with "peers: servers".
 	KeepsViewerTraffic bool

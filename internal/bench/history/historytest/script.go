@@ -74,7 +74,7 @@ func getDigest(sequence uint64, bitrate int64) history.Digest {
 
 // AddFault injects fault into nodes.
 func (s *Script) AddFault(fault scenario.Fault, nodes ...int) {
-	s.Faults = append(s.Faults, &history.Fault{Fault: fault, Nodes: nodes})
+	s.Faults = append(s.Faults, history.NewFault(&fault, nodes))
 }
 
 // Encode returns the history file.
