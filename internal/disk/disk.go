@@ -1,0 +1,133 @@
+// Package disk holds the file operations that the origin and the publisher's spool need to survive a power loss.
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
+)
+
+// Only the owner may read stored segments.
+const (
+	FileMode      = 0o600
+	directoryMode = 0o700
+)
+
+const (
+	lockName      = "lock"
+	temporaryName = "tmp"
+)
+
+// Directory is a data directory that one process at a time owns.
+type Directory struct {
+	path string
+	lock *os.File
+}
+
+// OpenDirectory creates path if necessary, locks it, and removes the temporary files of an earlier process.
+func OpenDirectory(path string) (*Directory, error) {
+	path = filepath.Clean(path)
+	if err := CreateDirectory(path); err != nil {
+		return nil, err
+	}
+	lock, err := os.OpenFile(filepath.Join(path, lockName), os.O_CREATE|os.O_RDWR, FileMode)
+	if err != nil {
+		return nil, err
+	}
+	directory := &Directory{path: path, lock: lock}
+	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		lock.Close()
+		return nil, fmt.Errorf("directory %s is in use by another process: %w", path, err)
+	}
+	temporaryPath := directory.GetPath(temporaryName)
+	if err := errors.Join(os.RemoveAll(temporaryPath), os.Mkdir(temporaryPath, directoryMode)); err != nil {
+		lock.Close()
+		return nil, err
+	}
+	return directory, nil
+}
+
+// Close releases the lock.
+func (d *Directory) Close() error { return d.lock.Close() }
+
+// GetPath returns the path of a file in the directory.
+func (d *Directory) GetPath(elements ...string) string {
+	return filepath.Join(d.path, filepath.Join(elements...))
+}
+
+// GetFreeSpace returns the bytes that an unprivileged process can still write to the file system.
+func (d *Directory) GetFreeSpace() (int64, error) {
+	var statistics unix.Statfs_t
+	if err := unix.Fstatfs(int(d.lock.Fd()), &statistics); err != nil {
+		return 0, fmt.Errorf("get free space of %s: %w", d.path, err)
+	}
+	return int64(statistics.Bavail * uint64(statistics.Bsize)), nil
+}
+
+// PendingFile is invisible until Commit. The caller always calls Cleanup.
+type PendingFile struct {
+	*renameio.PendingFile
+	path string
+}
+
+// CreateFile starts a file that will replace path, which is inside the directory.
+func (d *Directory) CreateFile(path string) (*PendingFile, error) {
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(d.GetPath(temporaryName)), renameio.WithPermissions(FileMode))
+	if err != nil {
+		return nil, err
+	}
+	return &PendingFile{file, path}, nil
+}
+
+// Commit syncs the file, renames it, and syncs its directory.
+func (f *PendingFile) Commit() error {
+	if err := f.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return SyncDirectory(filepath.Dir(f.path))
+}
+
+// WriteFile atomically and durably replaces path with the concatenation of parts.
+func (d *Directory) WriteFile(path string, parts ...[]byte) error {
+	file, err := d.CreateFile(path)
+	if err != nil {
+		return err
+	}
+	defer file.Cleanup() //nolint:errcheck // OpenDirectory removes a file that remains.
+	for _, part := range parts {
+		if _, err := file.Write(part); err != nil {
+			return err
+		}
+	}
+	return file.Commit()
+}
+
+// CreateDirectory durably creates path and its missing parents.
+func CreateDirectory(path string) error {
+	parent := filepath.Dir(path)
+	if _, err := os.Stat(parent); errors.Is(err, os.ErrNotExist) {
+		if err := CreateDirectory(parent); err != nil {
+			return err
+		}
+	}
+	if err := os.Mkdir(path, directoryMode); errors.Is(err, os.ErrExist) {
+		// An earlier process may have stopped between a rename and its sync.
+		return SyncDirectory(path)
+	} else if err != nil {
+		return err
+	}
+	return SyncDirectory(parent)
+}
+
+// SyncDirectory makes the names in the directory at path durable.
+func SyncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

@@ -1,0 +1,15 @@
+package node
+
+import (
+	"context"
+	"time"
+)
+
+// Sleep waits for duration. It returns the error of ctx as soon as that is done.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,142 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/origin/replica"
+	"github.com/bolero-sports/spillway/internal/origin/storage"
+)
+
+const (
+	// maxQueuedRecordCount is reached only if the disk hangs for seconds under load.
+	maxQueuedRecordCount = 4096
+	logRetryInterval     = 500 * time.Millisecond
+	// maintenanceInterval is the period of free space checks and file removal.
+	maintenanceInterval = 200 * time.Millisecond
+	// scrubRate, in bytes per second, verifies a 15 GB window in 8 minutes with under 2% of a core.
+	scrubRate = 32 << 20
+)
+
+// logQueue holds the records that are not yet synced.
+type logQueue struct {
+	records    []*replica.Record
+	writeError error
+	wakeup     chan struct{}
+}
+
+func newLogQueue() logQueue { return logQueue{wakeup: make(chan struct{}, 1)} }
+
+func (q *logQueue) checkWritable() error {
+	if q.writeError == nil && len(q.records) >= maxQueuedRecordCount {
+		return fmt.Errorf("%d log records are waiting for the disk", len(q.records))
+	}
+	return q.writeError
+}
+
+// WriteRecord implements replica.Host.
+func (s *server) WriteRecord(record *replica.Record) {
+	s.logQueue.records = append(s.logQueue.records, record)
+	select {
+	case s.logQueue.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// writeLog syncs all queued records at once, so that concurrent uploads share a sync.
+func (s *server) writeLog(ctx context.Context) {
+	var retry <-chan time.Time
+	for {
+		select {
+		case <-s.logQueue.wakeup:
+		case <-retry:
+		case <-ctx.Done():
+			return
+		}
+		var records []*replica.Record
+		s.updateReplica(func() { records = s.logQueue.records })
+		if len(records) == 0 {
+			continue
+		}
+		err := s.storage.Log.WriteRecords(records)
+		if err != nil {
+			retry = time.After(logRetryInterval)
+		}
+		s.updateReplica(func() { s.finishLogWrite(len(records), err) })
+	}
+}
+
+func (s *server) finishLogWrite(recordCount int, err error) {
+	if err != nil && s.logQueue.writeError == nil {
+		s.env.Logger.Error("log write failed; the replica pauses until it succeeds", "error", err)
+	}
+	s.logQueue.writeError = err
+	if err == nil {
+		clear(s.logQueue.records[:recordCount])
+		s.logQueue.records = s.logQueue.records[recordCount:]
+		s.replica.HandleRecordsSynced(recordCount)
+	}
+}
+
+// RemoveFile implements replica.Host.
+func (s *server) RemoveFile(digest media.Digest) { s.storage.Segments.ScheduleRemoval(digest) }
+
+func (s *server) maintainDisk(ctx context.Context) {
+	wasFull := false
+	for stopErr := ctx.Err(); stopErr == nil; stopErr = node.Sleep(ctx, maintenanceInterval) {
+		removalErr := s.storage.Segments.RemoveScheduled()
+		freeSpace, spaceErr := s.storage.GetFreeSpace()
+		if err := errors.Join(removalErr, spaceErr); err != nil {
+			s.env.Logger.Error("disk maintenance failed", "error", err)
+		}
+		isFull := freeSpace < int64(s.settings.MinFreeSpace)
+		if isFull != wasFull {
+			s.env.Logger.Warn("free disk space crossed origin.min_free_space", "free_bytes", freeSpace, "accepts_uploads", !isFull)
+		}
+		wasFull = isFull
+		s.metrics.freeSpace.Set(float64(freeSpace))
+		s.updateReplica(func() { s.replica.SetDiskFull(isFull) })
+	}
+}
+
+// readSegment returns verified bytes, and has the replica refetch a file that is damaged.
+func (s *server) readSegment(digest media.Digest) ([]byte, error) {
+	var wasPresent bool
+	s.updateReplica(func() { wasPresent = s.replica.HasFile(digest) })
+	data, err := s.storage.Segments.ReadSegment(digest)
+	if wasPresent && errors.Is(err, storage.ErrDamaged) {
+		s.updateReplica(func() {
+			// A file that has expired since the first check is not damaged.
+			if s.replica.HasFile(digest) {
+				s.env.Logger.Warn("segment file is damaged; fetching another copy", "digest", digest)
+				s.metrics.damagedFiles.Inc()
+				s.replica.HandleFileDamaged(digest)
+			}
+		})
+	}
+	return data, err
+}
+
+// scrubFiles finds damaged and deleted files that nobody reads, before their other copies are needed.
+func (s *server) scrubFiles(ctx context.Context) {
+	limiter := rate.NewLimiter(scrubRate, media.MaxSegmentLength)
+	for stopErr := ctx.Err(); stopErr == nil; stopErr = node.Sleep(ctx, s.settings.ScrubInterval) {
+		var digests []media.Digest
+		s.updateReplica(func() { digests = s.replica.ListFiles() })
+		for _, digest := range digests {
+			data, err := s.readSegment(digest)
+			if err != nil && !errors.Is(err, storage.ErrDamaged) {
+				s.env.Logger.Error("segment file cannot be verified", "error", err)
+			}
+			if limiter.WaitN(ctx, len(data)) != nil {
+				return
+			}
+		}
+	}
+}

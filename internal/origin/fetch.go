@@ -1,0 +1,107 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/origin/replica"
+	"github.com/bolero-sports/spillway/internal/origin/storage"
+	"github.com/bolero-sports/spillway/internal/upload"
+)
+
+// filesPath, followed by a digest, returns a segment file. Status 410 means that
+// the replica has no intact copy; 404 could also come from a replica of another version.
+const filesPath = "/origin/v1/files/"
+
+// CancelFetches implements replica.Host.
+func (s *server) CancelFetches(peerID uint64) {
+	peer := s.peers[peerID]
+	peer.cancelFetches()
+	peer.fetchContext, peer.cancelFetches = context.WithCancel(s.lifetime)
+}
+
+// FetchFile implements replica.Host.
+func (s *server) FetchFile(peerID uint64, segment upload.Segment) {
+	if s.isStopped {
+		return
+	}
+	peer := s.peers[peerID]
+	ctx := peer.fetchContext
+	s.tasks.Go(func() {
+		result := replica.FetchStored
+		if err := s.copyFile(ctx, peer.address, segment); err == nil {
+			s.metrics.fetchedBytes.Add(float64(segment.Length))
+		} else {
+			s.env.Logger.Debug("fetch from a peer failed", "peer", peer.name, "error", err)
+			result = replica.FetchFailed
+			if errors.Is(err, errNoCopy) {
+				result = replica.FetchNotFound
+			}
+		}
+		s.updateReplica(func() {
+			s.replica.HandleFetchResult(segment.Digest, result)
+			s.signalProgress()
+		})
+	})
+}
+
+func (s *server) copyFile(ctx context.Context, address string, segment upload.Segment) error {
+	if err := s.storage.Segments.CheckSpace(segment); err != nil {
+		return err
+	}
+	body, err := s.openPeerResource(ctx, "https://"+address+filesPath+segment.Digest.String())
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	commit, err := s.storage.Segments.ReceiveSegment(body, segment)
+	if err != nil {
+		return err
+	}
+	return commit()
+}
+
+var errNoCopy = errors.New("peer has no intact copy")
+
+func (s *server) openPeerResource(ctx context.Context, url string) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := s.env.HTTPClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusGone {
+		return nil, errNoCopy
+	}
+	return nil, fmt.Errorf("GET %s: %w", url, upload.ReadStatusError(response))
+}
+
+// serveFile answers in every phase: a digest proves the bytes, and peers that recover together need each other's files.
+func (s *server) serveFile(writer http.ResponseWriter, request *http.Request) {
+	var digest media.Digest
+	if err := digest.UnmarshalText([]byte(request.PathValue("digest"))); err != nil {
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+		return
+	}
+	switch data, err := s.readSegment(digest); {
+	case errors.Is(err, storage.ErrDamaged):
+		writer.WriteHeader(http.StatusGone)
+	case err != nil:
+		http.Error(writer, err.Error(), http.StatusInternalServerError)
+	default:
+		writer.Header().Set("Content-Type", "application/octet-stream")
+		writer.Header().Set("Content-Length", strconv.Itoa(len(data)))
+		_, _ = writer.Write(data) // The peer repeats a failed fetch.
+	}
+}

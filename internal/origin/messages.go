@@ -1,0 +1,179 @@
+package origin
+
+import (
+	"context"
+	"encoding/gob"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/origin/replica"
+)
+
+const (
+	// messagesPath, followed by the caller's replica ID, streams the messages for the caller.
+	// The receiver opens the stream, because it is the side that notices silence.
+	messagesPath = "/origin/v1/messages/"
+	// outboxLength bounds the messages that wait for a peer. Raft repeats a dropped one.
+	outboxLength = 2048
+	// streamTimeout is the silence after which a stream is reopened. A peer sends at least every 100 ms.
+	// It ends TCP's exponential backoff soon after a partition heals.
+	streamTimeout     = 2 * time.Second
+	reconnectInterval = 50 * time.Millisecond
+)
+
+// peerLink holds the connections to another replica. The server's mutex guards its fields.
+type peerLink struct {
+	name, address string
+	// outbox is nil while the peer has no stream open.
+	outbox chan *replica.Message
+	// fetchContext is the context of all running fetches from the peer.
+	fetchContext  context.Context
+	cancelFetches context.CancelFunc
+}
+
+func newPeerLinks(ctx context.Context, env *node.Environment, ownID uint64) map[uint64]*peerLink {
+	peers := make(map[uint64]*peerLink)
+	for index, origin := range env.GetConfig().Origins {
+		if id := getReplicaID(index); id != ownID {
+			peer := &peerLink{name: origin.Name, address: origin.Address}
+			peer.fetchContext, peer.cancelFetches = context.WithCancel(ctx)
+			peers[id] = peer
+		}
+	}
+	return peers
+}
+
+// wireMessage is the gob encoding of a replica.Message, whose protocol buffers gob cannot encode.
+type wireMessage struct {
+	Envelope       replica.Envelope
+	Raft, LogReply []byte
+}
+
+func encodeMessage(encoder *gob.Encoder, message *replica.Message) error {
+	encoded := wireMessage{Envelope: message.Envelope}
+	var err error
+	if encoded.Raft, err = proto.Marshal(message.Raft); err != nil {
+		return err
+	}
+	if encoded.LogReply, err = proto.Marshal(message.LogReply); err != nil {
+		return err
+	}
+	return encoder.Encode(&encoded)
+}
+
+func decodeMessage(decoder *gob.Decoder) (*replica.Message, error) {
+	var encoded wireMessage
+	err := decoder.Decode(&encoded)
+	if err != nil {
+		return nil, err
+	}
+	message := &replica.Message{Envelope: encoded.Envelope}
+	if message.Raft, err = decodePayload(encoded.Raft); err != nil {
+		return nil, err
+	}
+	message.LogReply, err = decodePayload(encoded.LogReply)
+	return message, err
+}
+
+func decodePayload(data []byte) (*raftpb.Message, error) {
+	if len(data) == 0 {
+		return nil, nil
+	}
+	payload := &raftpb.Message{}
+	return payload, proto.Unmarshal(data, payload)
+}
+
+// SendMessage implements replica.Host.
+func (s *server) SendMessage(message *replica.Message) {
+	select {
+	case s.peers[message.To].outbox <- message:
+	default:
+	}
+}
+
+func (s *server) serveMessages(writer http.ResponseWriter, request *http.Request) {
+	receiverID, _ := strconv.ParseUint(request.PathValue("receiver"), 10, 64)
+	peer := s.peers[receiverID]
+	if peer == nil {
+		http.Error(writer, fmt.Sprintf("receiver %q is not a peer of this replica; the order of origins must be the same on all replicas",
+			request.PathValue("receiver")), http.StatusBadRequest)
+		return
+	}
+	outbox := make(chan *replica.Message, outboxLength)
+	s.updateReplica(func() {
+		if peer.outbox != nil {
+			close(peer.outbox)
+		}
+		peer.outbox = outbox
+	})
+	defer s.updateReplica(func() {
+		if peer.outbox == outbox {
+			peer.outbox = nil
+		}
+	})
+	encoder, controller := gob.NewEncoder(writer), http.NewResponseController(writer)
+	for {
+		select {
+		case message, isOpen := <-outbox:
+			if !isOpen || encodeMessage(encoder, message) != nil || len(outbox) == 0 && controller.Flush() != nil {
+				return
+			}
+		case <-request.Context().Done():
+			return
+		}
+	}
+}
+
+// receiveMessages keeps a stream from peer open until ctx is cancelled.
+func (s *server) receiveMessages(ctx context.Context, peer *peerLink, ownID uint64) {
+	url := fmt.Sprintf("https://%s%s%d", peer.address, messagesPath, ownID)
+	isFailureLogged := false
+	for stopErr := ctx.Err(); stopErr == nil; stopErr = node.Sleep(ctx, reconnectInterval) {
+		err := s.readMessageStream(ctx, url, func(message *replica.Message) {
+			isFailureLogged = false
+			s.feedReplica(func() { s.replica.HandleMessage(message) })
+		})
+		if !isFailureLogged && ctx.Err() == nil {
+			s.env.Logger.Warn("no messages from a peer; reconnecting", "peer", peer.name, "error", err)
+			isFailureLogged = true
+		}
+	}
+}
+
+func (s *server) readMessageStream(ctx context.Context, url string, handleMessage func(*replica.Message)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(streamTimeout, cancel)
+	defer watchdog.Stop()
+	body, err := s.openPeerResource(ctx, url)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	decoder := gob.NewDecoder(watchedReader{body, watchdog})
+	for {
+		message, err := decodeMessage(decoder)
+		if err != nil {
+			return err
+		}
+		handleMessage(message)
+	}
+}
+
+// watchedReader restarts its watchdog on every read, so that a large message may take longer than streamTimeout.
+type watchedReader struct {
+	io.Reader
+	watchdog *time.Timer
+}
+
+func (r watchedReader) Read(buffer []byte) (int, error) {
+	r.watchdog.Reset(streamTimeout)
+	return r.Reader.Read(buffer)
+}

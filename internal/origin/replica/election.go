@@ -1,0 +1,131 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/bolero-sports/spillway/internal/origin/timeline"
+)
+
+// The library draws its election timeouts from crypto/rand, which a seeded
+// simulation cannot repeat. So only a leader ticks it, and this file times elections.
+const (
+	// heartbeatTicks is 50 ms.
+	heartbeatTicks = 2
+	// quorumCheckTicks is 500 ms. A leader that hears no follower for that long steps down.
+	quorumCheckTicks = 20
+	// leaseTicks is 250 ms. A follower ignores candidates for that long after hearing its leader.
+	leaseTicks = 10
+	// campaignTicks is 300 ms: six heartbeats, and under a third of the 1 s that a failover may cost an upload.
+	campaignTicks = 12
+	// staggerTicks is the 100 ms for which a replica defers to each live peer with a lower ID, to avoid a split vote.
+	staggerTicks = 4
+	// The timeout doubles on every second campaign, up to 8 times, for slow disks and long round trips.
+	maxCampaignShift = 3
+	// snapshotRetryTicks is 5 s, after which an unanswered snapshot is sent again.
+	snapshotRetryTicks = 200
+	// clockStepTicks is the interval of the leader's clock commands. Half of
+	// MaxClockStep leaves room for the time that a command takes to commit.
+	clockStepTicks = uint64(timeline.MaxClockStep / 2 / TickInterval)
+)
+
+type election struct {
+	leaderID uint64
+	term     uint64
+	// silenceTicks counts from the last leader contact, term change or campaign.
+	silenceTicks  uint64
+	jitterTicks   uint64
+	campaignCount int
+	// leaderTicks counts from this replica's election.
+	leaderTicks uint64
+}
+
+func isElectionRequest(messageType raftpb.MessageType) bool {
+	return messageType == raftpb.MsgPreVote || messageType == raftpb.MsgVote || messageType == raftpb.MsgTimeoutNow
+}
+
+func (r *Replica) isLeader() bool { return r.election.leaderID == r.config.ID }
+
+func (r *Replica) noteLeader(leaderID uint64) {
+	if leaderID != r.election.leaderID {
+		r.config.Logger.Info("leader changed", "leader_id", leaderID, "term", r.getTerm())
+	}
+	r.election.leaderID, r.election.leaderTicks = leaderID, 0
+}
+
+func (r *Replica) noteLeaderContact(message *raftpb.Message) {
+	if message.GetType() == raftpb.MsgHeartbeat && message.GetTerm() >= r.getTerm() {
+		r.election.silenceTicks, r.election.campaignCount = 0, 0
+	}
+}
+
+func (r *Replica) tickElection() {
+	if r.isLeader() {
+		r.election.silenceTicks, r.election.campaignCount = 0, 0
+		r.tickLeader()
+		return
+	}
+	if term := r.getTerm(); term != r.election.term {
+		r.election.term, r.election.silenceTicks = term, 0
+	}
+	r.election.silenceTicks++
+	if r.election.silenceTicks >= leaseTicks {
+		mustSucceed(r.node.ForgetLeader())
+	}
+	if r.phase == PhaseActive && r.election.silenceTicks >= r.getCampaignTimeout() {
+		r.election.silenceTicks, r.election.jitterTicks = 0, r.random.Uint64N(staggerTicks)
+		r.election.campaignCount++
+		mustSucceed(r.node.Campaign())
+	}
+}
+
+func (r *Replica) getCampaignTimeout() uint64 {
+	timeoutTicks := uint64(campaignTicks)
+	for _, peer := range r.peers {
+		if peer.id < r.config.ID && peer.report.Phase == PhaseActive && r.tick-peer.lastHeardTick < leaseTicks {
+			timeoutTicks += staggerTicks
+		}
+	}
+	if r.election.campaignCount > 0 {
+		timeoutTicks += r.election.jitterTicks
+	}
+	return timeoutTicks << min(r.election.campaignCount/2, maxCampaignShift)
+}
+
+func (r *Replica) tickLeader() {
+	r.node.Tick()
+	for _, peer := range r.peers {
+		if r.tick == peer.snapshotRetryTick {
+			r.node.ReportSnapshot(peer.id, raft.SnapshotFailure)
+		}
+	}
+	r.election.leaderTicks++
+	if r.election.leaderTicks%clockStepTicks != 0 {
+		return
+	}
+	r.proposeCommand(&timeline.Command{
+		ID:        r.drawNonce(),
+		Elapsed:   time.Duration(clockStepTicks) * TickInterval,
+		Retention: r.config.Retention,
+	})
+	// Every upload passes through the leader's disk.
+	if successor := r.findPeerWithRoom(); r.isDiskFull && successor != nil && successor.report.Phase == PhaseActive {
+		r.node.TransferLeader(successor.id)
+	}
+}
+
+func (r *Replica) findPeerWithRoom() *peer {
+	for _, peer := range r.peers {
+		if peer.isReachable && !peer.report.IsDiskFull {
+			return peer
+		}
+	}
+	return nil
+}
+
+// proposeCommand reports whether Raft has appended the command or forwarded it to a leader.
+func (r *Replica) proposeCommand(command *timeline.Command) bool {
+	return r.node.Propose(encodeCommand(command)) == nil
+}

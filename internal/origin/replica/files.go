@@ -1,0 +1,171 @@
+package replica
+
+import (
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/upload"
+)
+
+// orphanTicks is the 10 s for which a file outlives its last reference. A
+// repeated message or a peer that applies the expiry later still finds it.
+const orphanTicks = 400
+
+// file is the state of one segment on this replica.
+type file struct {
+	segment upload.Segment
+	// referenceCount counts the timeline entries, log entries and held messages that need the file.
+	referenceCount int32
+	// pinCount counts the uploads that are storing the file.
+	pinCount  int32
+	isPresent bool
+	// isRequired marks a file of the recovered log that the replica needs before it votes.
+	isRequired bool
+	// removalTick is nonzero while the file is in fileTable.orphans.
+	removalTick uint64
+	fetch       fetchState
+}
+
+func (f *file) isMissing() bool { return f.referenceCount > 0 && !f.isPresent }
+
+// isLost reports whether both peers have said that they lack the missing file.
+func (f *file) isLost() bool { return f.isMissing() && f.fetch.notFoundCount() == Count-1 }
+
+func (f *file) isOrphan() bool {
+	return f.referenceCount == 0 && f.pinCount == 0 && f.fetch.stage != stageRunning
+}
+
+type orphan struct {
+	file        *file
+	removalTick uint64
+}
+
+// fileTable tracks which files are on disk, which are needed, and which to fetch or remove.
+type fileTable struct {
+	tick     uint64
+	byDigest map[media.Digest]*file
+	// orphans is in order of removalTick. An element is stale if its file has another removalTick.
+	orphans []orphan
+	fetchQueues
+
+	presentCount, missingCount, lostCount, requiredCount int
+	missingLength                                        int64
+}
+
+// HasFile reports whether the replica believes that it has an intact copy of a segment.
+func (r *Replica) HasFile(digest media.Digest) bool {
+	file := r.files.byDigest[digest]
+	return file != nil && file.isPresent
+}
+
+func (t *fileTable) loadDigests(digests []media.Digest) {
+	t.byDigest = make(map[media.Digest]*file, len(digests))
+	for _, digest := range digests {
+		t.updateSegment(upload.Segment{Digest: digest}, func(f *file) { f.isPresent = true })
+	}
+}
+
+func (t *fileTable) updateSegment(segment upload.Segment, change func(*file)) {
+	f := t.byDigest[segment.Digest]
+	if f == nil {
+		f = &file{}
+		t.byDigest[segment.Digest] = f
+	}
+	t.updateFile(f, func(f *file) {
+		f.segment = segment
+		change(f)
+	})
+}
+
+// updateFile applies change, and derives the counters and queue memberships that follow from it.
+func (t *fileTable) updateFile(f *file, change func(*file)) {
+	t.countFile(f, -1)
+	change(f)
+	f.isRequired = f.isRequired && f.isMissing() && !f.isLost()
+	t.updateFetchStage(f)
+	switch {
+	case !f.isOrphan():
+		f.removalTick = 0
+	case f.removalTick == 0:
+		f.removalTick = t.tick + orphanTicks
+		t.orphans = append(t.orphans, orphan{f, f.removalTick})
+	}
+	t.countFile(f, 1)
+}
+
+func (t *fileTable) countFile(f *file, sign int) {
+	if f.isPresent {
+		t.presentCount += sign
+	}
+	if f.isMissing() {
+		t.missingCount += sign
+		t.missingLength += int64(sign * f.segment.Length)
+	}
+	if f.isLost() {
+		t.lostCount += sign
+	}
+	if f.isRequired {
+		t.requiredCount += sign
+	}
+}
+
+func (t *fileTable) updateSegments(segments []upload.Segment, change func(*file)) {
+	for _, segment := range segments {
+		t.updateSegment(segment, change)
+	}
+}
+
+func (t *fileTable) addReferences(segments []upload.Segment) {
+	t.updateSegments(segments, func(f *file) { f.referenceCount++ })
+}
+
+func (t *fileTable) dropReferences(segments []upload.Segment) {
+	t.updateSegments(segments, func(f *file) { f.referenceCount-- })
+}
+
+func (t *fileTable) addPins(segments []upload.Segment) {
+	t.updateSegments(segments, func(f *file) { f.pinCount++ })
+}
+
+func (t *fileTable) dropPins(segments []upload.Segment) {
+	t.updateSegments(segments, func(f *file) { f.pinCount-- })
+}
+
+func (t *fileTable) markAbsent(digest media.Digest) {
+	if f := t.byDigest[digest]; f != nil {
+		t.updateFile(f, func(f *file) { f.isPresent = false })
+	}
+}
+
+// requireMissingFiles makes the end of recovery wait for every file that is missing now.
+func (t *fileTable) requireMissingFiles() {
+	for _, f := range t.byDigest {
+		// The flag changes no queue, so the iteration order has no effect.
+		if f.isMissing() {
+			t.updateFile(f, func(f *file) { f.isRequired = true })
+		}
+	}
+}
+
+func (t *fileTable) removeOrphans(removeFile func(media.Digest)) {
+	for len(t.orphans) > 0 && t.orphans[0].removalTick <= t.tick {
+		next := t.orphans[0]
+		t.orphans = t.orphans[1:]
+		if next.file.removalTick != next.removalTick {
+			continue
+		}
+		next.file.removalTick = 0
+		t.countFile(next.file, -1)
+		delete(t.byDigest, next.file.segment.Digest)
+		removeFile(next.file.segment.Digest)
+	}
+}
+
+// ListFiles returns the digests for which HasFile is true, in no particular order.
+func (r *Replica) ListFiles() []media.Digest {
+	digests := make([]media.Digest, 0, r.files.presentCount)
+	for digest, f := range r.files.byDigest {
+		if f.isPresent {
+			digests = append(digests, digest)
+		}
+	}
+	return digests
+}

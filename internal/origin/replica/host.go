@@ -1,0 +1,144 @@
+// Package replica is the state machine of one origin replica: Raft, recovery
+// after every start, and the bookkeeping of segment files. It has no I/O, clock
+// or goroutine, so the server and the simulation run the same code.
+// docs/origin.md gives the safety argument.
+package replica
+
+import (
+	"log/slog"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/upload"
+)
+
+// TickInterval is the period at which the host calls Tick. All timeouts count
+// ticks, so a paused process or a clock that jumps fires none of them early.
+const TickInterval = 25 * time.Millisecond
+
+// Count is the number of replicas. Their IDs are 1 to Count.
+const Count = 3
+
+// Config holds the parameters of one incarnation, which lasts from New until the process stops.
+type Config struct {
+	ID uint64
+	// Seed determines the incarnation's nonces. It must differ on every start.
+	Seed [32]byte
+	// Retention is the length of the replay window.
+	Retention time.Duration
+	// CompactionLength is the least number of log bytes between two snapshots.
+	CompactionLength int
+	Logger           *slog.Logger
+}
+
+// Disk is what a replica finds in its data directory. It may be empty, old or incomplete.
+type Disk struct {
+	// Records holds the records of Host.WriteRecord from the last snapshot on.
+	Records []*Record
+	// Digests lists the segment files. Their contents are verified when they are read.
+	Digests []media.Digest
+}
+
+// Record is an atomic change of the log: the hard state in Term, Vote and
+// Commit, and optionally Entries and a Snapshot. A Record with a Snapshot
+// replaces all earlier ones.
+type Record = raftpb.Message
+
+// Host performs the effects of a Replica. Its methods must not block or call the Replica.
+type Host interface {
+	// SendMessage may lose, delay, reorder or duplicate the message.
+	SendMessage(message *Message)
+	// WriteRecord syncs records in call order, and reports them with HandleRecordsSynced.
+	WriteRecord(record *Record)
+	// FetchFile copies a segment from a peer, verifies and syncs it, and calls HandleFetchResult.
+	FetchFile(peerID uint64, segment upload.Segment)
+	// CancelFetches makes the running fetches from a peer fail.
+	CancelFetches(peerID uint64)
+	// RemoveFile deletes a segment file. It must not delete a copy that is stored after the call.
+	RemoveFile(digest media.Digest)
+	// PublishEntries announces the entries and revisions that were committed up to logIndex.
+	PublishEntries(timelineID, logIndex uint64, entries []*media.Entry)
+	// FinishUpload reports the committed result of an upload.
+	FinishUpload(uploadID uint64, result upload.Result)
+}
+
+// FetchResult is the outcome of Host.FetchFile.
+type FetchResult uint8
+
+// A fetch is repeated after every result but FetchStored.
+const (
+	FetchStored FetchResult = iota
+	// FetchNotFound means that the peer has no intact copy.
+	FetchNotFound
+	FetchFailed
+)
+
+// Message is what replicas exchange. At most one of Raft, LogRequest and LogReply is set.
+type Message struct {
+	Envelope
+	Raft *raftpb.Message
+	// LogReply holds the sender's log: a snapshot and the entries after it, or
+	// the entries after the position in Index and LogTerm.
+	LogReply *Record
+}
+
+// Envelope is the part of a Message that is not a protocol buffer.
+type Envelope struct {
+	From, To uint64
+	// Incarnation is random, and is drawn by the sender at its start.
+	Incarnation uint64
+	// Nonce was drawn by the sender when it first heard from the receiver's
+	// incarnation, and Echo is the receiver's latest Nonce. A message counts
+	// only if Echo is current, which proves that it was created after the two
+	// running incarnations learned of each other.
+	Nonce, Echo uint64
+	Report      Report
+	// LogRequest is the last committed position of a recovering sender.
+	LogRequest *Position
+	// LostFiles lists the segments of the enclosed entries that no replica has.
+	LostFiles []media.Digest
+}
+
+// Report is the state of a Message's sender. It is the answer that a recovering receiver waits for.
+type Report struct {
+	Phase        Phase
+	Term         uint64
+	LastPosition Position
+	IsDiskFull   bool
+}
+
+// Position identifies a log entry.
+type Position struct{ Term, Index uint64 }
+
+// isBehind is Raft's order on logs, given their last entries.
+func (p Position) isBehind(other Position) bool {
+	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
+}
+
+// Phase is the progress of a replica's recovery.
+type Phase string
+
+// Every incarnation passes through the phases in this order.
+const (
+	// PhasePolling waits for answers from both peers, and copies the most recent log.
+	PhasePolling Phase = "polling"
+	// PhaseRepairing follows the leader and copies missing files. It does not vote or serve.
+	PhaseRepairing Phase = "repairing"
+	// PhaseActive is a full member of the quorum.
+	PhaseActive Phase = "active"
+)
+
+// mustGet returns value. An error from the in-memory log or from decoding
+// checksummed data is a bug, after which the replica must not continue.
+func mustGet[T any](value T, err error) T {
+	mustSucceed(err)
+	return value
+}
+
+func mustSucceed(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

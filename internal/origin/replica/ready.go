@@ -1,0 +1,177 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/bolero-sports/spillway/internal/feed"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/origin/timeline"
+	"github.com/bolero-sports/spillway/internal/upload"
+)
+
+// unsyncedRecord holds the votes and acknowledgements that wait for a record.
+type unsyncedRecord struct{ responses []*raftpb.Message }
+
+type tailEntry struct {
+	index   uint64
+	command *timeline.Command
+}
+
+// HandleRecordsSynced reports that the oldest recordCount records of Host.WriteRecord are on disk.
+func (r *Replica) HandleRecordsSynced(recordCount int) {
+	synced := r.unsynced[:recordCount]
+	r.unsynced = r.unsynced[recordCount:]
+	for _, record := range synced {
+		r.routeMessages(record.responses)
+	}
+	r.advance()
+}
+
+func (r *Replica) writeRecord(record *Record) {
+	r.log.applyRecord(record)
+	r.submitRecord(record)
+}
+
+func (r *Replica) submitRecord(record *Record) {
+	r.unsynced = append(r.unsynced, unsyncedRecord{})
+	r.host.WriteRecord(record)
+}
+
+// processReady performs everything that Raft has asked for.
+func (r *Replica) processReady() {
+	for r.node.HasReady() {
+		ready := r.node.Ready()
+		r.reads.addReadStates(ready.ReadStates, r.incarnation)
+		if ready.SoftState != nil {
+			r.noteLeader(ready.Lead)
+		}
+		// The log is extended first, so that the Report of every message covers its entries.
+		var responses []*raftpb.Message
+		for _, message := range ready.Messages {
+			if message.GetType() == raftpb.MsgStorageAppend {
+				responses = r.storeEntries(message)
+			}
+		}
+		r.routeMessages(ready.Messages)
+		r.routeMessages(responses)
+	}
+	r.reads.confirmReads(r.appliedIndex)
+	r.compactLog()
+}
+
+func (r *Replica) routeMessages(messages []*raftpb.Message) {
+	for _, message := range messages {
+		switch receiver := r.getPeer(message.GetTo()); {
+		case receiver != nil:
+			if message.GetType() == raftpb.MsgSnap {
+				receiver.snapshotRetryTick = r.tick + snapshotRetryTicks
+			}
+			r.sendMessage(receiver, &Message{Raft: message})
+		case message.GetType() == raftpb.MsgStorageApply:
+			r.applyEntries(len(message.GetEntries()))
+			r.routeMessages(message.GetResponses())
+		case message.GetTo() == r.config.ID:
+			r.stepRaft(message)
+		}
+	}
+}
+
+func (r *Replica) stepRaft(message *raftpb.Message) {
+	if err := r.node.Step(message); err != nil {
+		r.config.Logger.Debug("raft dropped a message", "type", message.GetType(), "error", err)
+	}
+}
+
+// storeEntries handles a MsgStorageAppend. It returns the responses that need not wait for the disk.
+func (r *Replica) storeEntries(request *raftpb.Message) []*raftpb.Message {
+	record := r.log.newRecord()
+	hasNewVote := false
+	if request.Term != nil {
+		hasNewVote = request.GetTerm() != record.GetTerm() || request.GetVote() != record.GetVote()
+		record.Term, record.Vote, record.Commit = request.Term, request.Vote, request.Commit
+	}
+	record.Snapshot, record.Entries = request.GetSnapshot(), request.GetEntries()
+	r.log.applyRecord(record)
+	if record.GetSnapshot() != nil {
+		r.installSnapshot(record.GetSnapshot())
+	}
+	r.extendTail(record.GetEntries())
+	// A new commit index alone is not worth a sync; the next record carries it.
+	if hasNewVote || record.GetSnapshot() != nil || len(record.GetEntries()) > 0 {
+		r.submitRecord(record)
+	}
+	if len(r.unsynced) == 0 {
+		return request.GetResponses()
+	}
+	last := &r.unsynced[len(r.unsynced)-1]
+	last.responses = append(last.responses, request.GetResponses()...)
+	return nil
+}
+
+// extendTail appends entries, which replace those with the same and higher indexes.
+func (r *Replica) extendTail(entries []*raftpb.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	keptCount := entries[0].GetIndex() - r.appliedIndex - 1
+	replaced := slices.Clone(r.tail[keptCount:])
+	r.tail = r.tail[:keptCount]
+	for _, entry := range entries {
+		command := decodeCommand(entry)
+		r.files.addReferences(upload.ListSegments(command.Entries))
+		r.tail = append(r.tail, tailEntry{entry.GetIndex(), command})
+	}
+	r.releaseTailEntries(replaced)
+}
+
+func (r *Replica) releaseTailEntries(entries []tailEntry) {
+	for _, entry := range entries {
+		r.files.dropReferences(upload.ListSegments(entry.command.Entries))
+	}
+}
+
+// applyEntries applies the first entryCount entries of the tail, which are committed.
+func (r *Replica) applyEntries(entryCount int) {
+	var saved []*media.Entry
+	committed := r.tail[:entryCount]
+	results := make([]upload.Result, entryCount)
+	for index, entry := range committed {
+		change := r.state.Apply(entry.command)
+		r.files.addReferences(change.Added)
+		r.files.dropReferences(change.Removed)
+		saved, results[index] = append(saved, change.Entries...), change.Result
+		r.appliedIndex = entry.index
+	}
+	r.tail = r.tail[entryCount:]
+	r.releaseTailEntries(committed)
+	r.host.PublishEntries(r.state.ID, r.appliedIndex, saved)
+	for index, entry := range committed {
+		r.finishUpload(entry.command.ID, results[index])
+	}
+}
+
+func (r *Replica) installSnapshot(snapshot *raftpb.Snapshot) {
+	previous := r.state
+	r.state, r.appliedIndex = mustGet(timeline.Decode(snapshot.GetData())), snapshot.GetMetadata().GetIndex()
+	r.files.addReferences(r.state.ListSegments())
+	r.files.dropReferences(previous.ListSegments())
+	r.releaseTailEntries(r.tail)
+	r.tail = nil
+	var recent []*media.Entry
+	for _, channel := range r.state.ListChannels() {
+		recent = append(recent, channel.Entries[max(0, len(channel.Entries)-feed.WindowLength):]...)
+	}
+	r.host.PublishEntries(r.state.ID, r.appliedIndex, recent)
+}
+
+// compactLog takes a snapshot when the log has grown by the size of the last
+// one, which bounds the log and keeps the cost per entry constant.
+func (r *Replica) compactLog() {
+	if r.log.appendedLength < max(r.config.CompactionLength, r.log.snapshotLength) || r.appliedIndex <= r.log.snapshotIndex {
+		return
+	}
+	r.log.compactEntries(r.appliedIndex, mustGet(r.state.Encode()))
+	r.submitRecord(r.log.exportAll())
+}

@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"math/rand/v2"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/origin/timeline"
+)
+
+// Replica is one incarnation of an origin replica. It is not safe for concurrent use.
+type Replica struct {
+	config      Config
+	host        Host
+	random      *rand.Rand
+	incarnation uint64
+	tick        uint64
+	phase       Phase
+	isDiskFull  bool
+	peers       [Count - 1]*peer
+
+	log raftLog
+	// unsynced has one element per record that the host is writing.
+	unsynced []unsyncedRecord
+	// node and state are nil in PhasePolling.
+	node  *raft.RawNode
+	state *timeline.State
+	// tail holds the log entries after appliedIndex, each of which refers to its files.
+	tail         []tailEntry
+	appliedIndex uint64
+
+	recovery recovery
+	election election
+	reads    reads
+	files    fileTable
+	uploads  []*pendingUpload
+}
+
+// New starts an incarnation in PhasePolling, whatever disk holds.
+func New(config Config, disk Disk, host Host) *Replica {
+	r := &Replica{config: config, host: host, random: rand.New(rand.NewChaCha8(config.Seed)), phase: PhasePolling}
+	r.incarnation = r.drawNonce()
+	for index := range r.peers {
+		r.peers[index] = &peer{id: (config.ID+uint64(index))%Count + 1}
+	}
+	r.files.loadDigests(disk.Digests)
+	for _, record := range disk.Records {
+		r.log.applyRecord(record)
+	}
+	if len(disk.Records) == 0 {
+		r.writeRecord(newInitialRecord())
+	}
+	return r
+}
+
+// drawNonce returns a random number other than 0, which means "none".
+func (r *Replica) drawNonce() uint64 { return r.random.Uint64() | 1 }
+
+// Tick advances time by TickInterval.
+func (r *Replica) Tick() {
+	r.tick++
+	r.tickPeers()
+	r.files.tick = r.tick
+	r.files.queueDueRetries()
+	if r.phase == PhasePolling {
+		r.requestLog()
+	} else {
+		r.tickElection()
+	}
+	if r.phase == PhaseActive {
+		r.files.removeOrphans(r.host.RemoveFile)
+	}
+	r.advance()
+}
+
+// HandleMessage processes a message from a peer.
+func (r *Replica) HandleMessage(message *Message) {
+	sender := r.getPeer(message.From)
+	if sender == nil || message.To != r.config.ID || !r.acceptMessage(sender, message) {
+		return
+	}
+	switch {
+	case message.LogRequest != nil:
+		r.sendMessage(sender, &Message{LogReply: r.log.exportAfter(*message.LogRequest)})
+	case message.LogReply != nil && r.phase == PhasePolling:
+		r.holdMessage(sender, message)
+	case message.Raft != nil && r.phase != PhasePolling:
+		r.handleRaftMessage(sender, message)
+	}
+	r.advance()
+}
+
+// HandleFileDamaged reports that a segment file is absent or fails its digest.
+func (r *Replica) HandleFileDamaged(digest media.Digest) {
+	r.files.markAbsent(digest)
+	r.advance()
+}
+
+// SetDiskFull reports whether the disk lacks room for new uploads.
+func (r *Replica) SetDiskFull(isDiskFull bool) { r.isDiskFull = isDiskFull }
+
+// GetTimelines returns the applied state, which is valid until the next call
+// of another method. It is nil until the replica has recovered.
+func (r *Replica) GetTimelines() *timeline.State {
+	if r.phase != PhaseActive {
+		return nil
+	}
+	return r.state
+}
+
+// advance performs all work that the last input has made possible.
+func (r *Replica) advance() {
+	r.releaseHeldMessages()
+	if r.phase == PhasePolling {
+		r.finishPolling()
+	}
+	if r.phase != PhasePolling {
+		r.processReady()
+		r.proposeUploads()
+		r.processReady()
+		r.finishRepair()
+	}
+	r.startFetches()
+}

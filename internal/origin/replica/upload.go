@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/origin/timeline"
+	"github.com/bolero-sports/spillway/internal/upload"
+)
+
+const (
+	// maxUploadCount bounds the uploads in progress.
+	maxUploadCount = 1024
+	// proposalRetryTicks is 1 s, after which a proposal may have been lost on its way to the leader.
+	proposalRetryTicks = 40
+)
+
+// The reasons for which a replica accepts no upload. Another replica, or a later attempt, may.
+var (
+	ErrRecovering     = errors.New("replica is recovering")
+	ErrDiskFull       = errors.New("free disk space is below origin.min_free_space on this replica or on its peers")
+	ErrNoPeer         = errors.New("replica reaches no peer")
+	ErrTooManyUploads = errors.New("too many concurrent uploads")
+)
+
+type pendingUpload struct {
+	command  timeline.Command
+	segments []upload.Segment
+	// proposedTerm is the term of the last proposal, which is repeated at retryTick or in a new term.
+	proposedTerm uint64
+	retryTick    uint64
+	isProposing  bool
+}
+
+// CheckUploadsAccepted returns the reason for which the host must not call BeginUpload, or nil.
+func (r *Replica) CheckUploadsAccepted() error {
+	switch {
+	case r.phase != PhaseActive:
+		return ErrRecovering
+	case !r.peers[0].isReachable && !r.peers[1].isReachable:
+		return ErrNoPeer
+	case r.isDiskFull || r.findPeerWithRoom() == nil:
+		return ErrDiskFull
+	case len(r.uploads) >= maxUploadCount:
+		return ErrTooManyUploads
+	}
+	return nil
+}
+
+// BeginUpload protects the segments of entries from removal until EndUpload.
+// The host has called CheckUploadsAccepted, and stores the segments next.
+func (r *Replica) BeginUpload(entries []upload.Entry) (uploadID uint64) {
+	pending := &pendingUpload{command: timeline.Command{ID: r.drawNonce(), Entries: entries}, segments: upload.ListSegments(entries)}
+	r.files.addPins(pending.segments)
+	r.uploads = append(r.uploads, pending)
+	return pending.command.ID
+}
+
+// SubmitUpload reports that the host has synced all segments of an upload. The
+// replica proposes its entries until it calls Host.FinishUpload or the host calls EndUpload.
+func (r *Replica) SubmitUpload(uploadID uint64, wallTime time.Time) {
+	pending := r.uploads[r.findUpload(uploadID)]
+	pending.command.SavedAt, pending.isProposing = wallTime, true
+	r.files.updateSegments(pending.segments, func(f *file) { f.isPresent = true })
+	r.advance()
+}
+
+// EndUpload releases an upload, after the host has stopped storing its
+// segments. If it is unfinished, its entries may still be committed.
+func (r *Replica) EndUpload(uploadID uint64) {
+	if index := r.findUpload(uploadID); index >= 0 {
+		r.files.dropPins(r.uploads[index].segments)
+		r.uploads = slices.Delete(r.uploads, index, index+1)
+	}
+}
+
+func (r *Replica) findUpload(uploadID uint64) int {
+	return slices.IndexFunc(r.uploads, func(pending *pendingUpload) bool { return pending.command.ID == uploadID })
+}
+
+func (r *Replica) hasFiles(segments []upload.Segment) bool {
+	return !slices.ContainsFunc(segments, func(segment upload.Segment) bool { return !r.HasFile(segment.Digest) })
+}
+
+func (r *Replica) proposeUploads() {
+	if len(r.uploads) == 0 || r.election.leaderID == 0 {
+		return
+	}
+	term := r.getTerm()
+	for _, pending := range r.uploads {
+		isDue := pending.isProposing && (pending.proposedTerm != term || r.tick >= pending.retryTick)
+		if isDue && r.hasFiles(pending.segments) && r.proposeCommand(&pending.command) {
+			pending.proposedTerm, pending.retryTick = term, r.tick+proposalRetryTicks
+		}
+	}
+}
+
+func (r *Replica) finishUpload(commandID uint64, result upload.Result) {
+	index := r.findUpload(commandID)
+	if index < 0 {
+		return
+	}
+	// A file that was damaged since the proposal may have been committed as lost.
+	if pending := r.uploads[index]; pending.isProposing && r.hasFiles(pending.segments) {
+		pending.isProposing = false
+		r.host.FinishUpload(commandID, result)
+	}
+}

@@ -1,0 +1,222 @@
+// Package origin is the server of an origin replica. It connects the state
+// machine of package replica to the disk, the peers, publishers and shields.
+package origin
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/feed"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/origin/replica"
+	"github.com/bolero-sports/spillway/internal/origin/storage"
+	"github.com/bolero-sports/spillway/internal/pki"
+	"github.com/bolero-sports/spillway/internal/upload"
+)
+
+const (
+	// compactionLength is the least log growth between snapshots. A restart
+	// replays at most this much, or as much as the snapshot holds.
+	compactionLength = 1 << 20
+	// readInterval is the period of quorum confirmations. It is below
+	// feed.HeartbeatInterval, because a lookup that asserts absence waits for the next one.
+	readInterval = 100 * time.Millisecond
+	// maxReadDelay is the time after which the answer to a read no longer shows that the replica is current.
+	maxReadDelay = feed.StaleAge
+)
+
+type server struct {
+	env        *node.Environment
+	settings   config.OriginSettings
+	storage    *storage.Storage
+	failpoints storage.FailpointHook
+	window     *feed.Window
+	metrics    *metrics
+	startTime  time.Time
+	peers      map[uint64]*peerLink
+	// lifetime is cancelled when the replica stops, which is before the requests' contexts are.
+	lifetime context.Context
+	// tasks holds the goroutines that use the storage.
+	tasks sync.WaitGroup
+
+	// mutex guards the fields below, and is held during every replica.Host call.
+	mutex     sync.Mutex
+	replica   *replica.Replica
+	isStopped bool
+	logQueue  logQueue
+	// uploadResults has the waiter of each upload in progress.
+	uploadResults map[uint64]chan upload.Result
+	// confirmedReadID is the latest confirmed read. A read's ID is the uptime at which it was requested.
+	confirmedReadID uint64
+	// progress is closed and replaced when a read is confirmed or a fetch ends.
+	progress chan struct{}
+}
+
+// Run runs an origin replica until ctx is cancelled.
+func Run(ctx context.Context, env *node.Environment) error {
+	return runWithFailpoints(ctx, env, func(storage.Failpoint) error { return nil })
+}
+
+func runWithFailpoints(ctx context.Context, env *node.Environment, failpoints storage.FailpointHook) error {
+	s := &server{
+		lifetime: ctx, env: env, settings: env.GetConfig().Origin, failpoints: failpoints, window: feed.NewWindow(), startTime: time.Now(),
+		logQueue: newLogQueue(), uploadResults: make(map[uint64]chan upload.Result), progress: make(chan struct{}),
+	}
+	var contents replica.Disk
+	var err error
+	s.storage, contents, err = storage.Open(storage.Options{
+		Path: env.GetNode().DataDirectory, ReservedSpace: int64(s.settings.MinFreeSpace / 2), Failpoints: failpoints, Logger: env.Logger,
+	})
+	if err != nil {
+		return fmt.Errorf("open data_directory: %w", err)
+	}
+	defer s.storage.Close()
+
+	replicaConfig := replica.Config{
+		ID: getReplicaID(env.GetNode().Index), Retention: s.settings.Retention, CompactionLength: compactionLength, Logger: env.Logger,
+	}
+	rand.Read(replicaConfig.Seed[:])
+	s.peers = newPeerLinks(ctx, env, replicaConfig.ID)
+	s.replica = replica.New(replicaConfig, contents, s)
+	s.metrics = newMetrics(env.Metrics, s.getStatus)
+	s.registerHandlers()
+	env.SetStatusSource(func() any { return s.getStatus() })
+
+	for _, task := range []func(context.Context){s.writeLog, s.maintainDisk, s.scrubFiles} {
+		s.tasks.Go(func() { task(ctx) })
+	}
+	for _, peer := range s.peers {
+		s.tasks.Go(func() { s.receiveMessages(ctx, peer, replicaConfig.ID) })
+	}
+	s.runTimers(ctx)
+	s.updateReplica(func() { s.isStopped = true })
+	s.tasks.Wait()
+	return nil
+}
+
+func getReplicaID(configIndex int) uint64 { return uint64(configIndex) + 1 }
+
+func (s *server) registerHandlers() {
+	s.env.Handle("GET "+messagesPath+"{receiver}", http.HandlerFunc(s.serveMessages), pki.RoleOrigin)
+	s.env.Handle("GET "+filesPath+"{digest}", http.HandlerFunc(s.serveFile), pki.RoleOrigin)
+	s.env.Handle("GET "+RequestedSegmentsPath, http.HandlerFunc(s.serveRequestedSegments), pki.RoleAdmin, pki.RoleMonitor)
+	s.env.Handle("POST "+upload.EntriesPath, http.HandlerFunc(s.serveUpload), pki.RolePublisher)
+	s.env.Handle("GET "+upload.ChannelsPath+"{channel}", http.HandlerFunc(s.serveChannelStatus), pki.RolePublisher)
+	s.env.Handle("GET "+upload.HealthPath, http.HandlerFunc(s.serveUploadHealth), pki.RolePublisher)
+	s.env.Handle(feed.PathPrefix, s.requireRecovered(feed.NewHandler(s, s.env.Metrics)), pki.RoleShield, pki.RoleAdmin)
+}
+
+func (s *server) requireRecovered(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !s.env.IsReady() {
+			http.Error(writer, replica.ErrRecovering.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		handler.ServeHTTP(writer, request)
+	})
+}
+
+// updateReplica runs action with exclusive access to the replica, and publishes a newly confirmed read.
+func (s *server) updateReplica(action func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	action()
+	readID := s.replica.GetConfirmedReadID()
+	if readID == s.confirmedReadID {
+		return
+	}
+	s.confirmedReadID = readID
+	if s.isCurrent() {
+		s.window.Confirm(time.Now())
+	}
+	s.signalProgress()
+}
+
+// getConfirmedTime returns a time before which no entry was committed that the replica lacks.
+func (s *server) getConfirmedTime() time.Time {
+	return s.startTime.Add(time.Duration(s.confirmedReadID))
+}
+
+// isCurrent reports whether a quorum has recently confirmed that the replica lacks no entry.
+func (s *server) isCurrent() bool {
+	return s.confirmedReadID != 0 && time.Since(s.getConfirmedTime()) < maxReadDelay
+}
+
+func (s *server) signalProgress() {
+	close(s.progress)
+	s.progress = make(chan struct{})
+}
+
+// waitUntil returns once isDone, which runs under the mutex after each progress signal, is true.
+func (s *server) waitUntil(ctx context.Context, isDone func() bool) error {
+	for {
+		var progress chan struct{}
+		s.updateReplica(func() {
+			if !isDone() {
+				progress = s.progress
+			}
+		})
+		if progress == nil {
+			return nil
+		}
+		select {
+		case <-progress:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (s *server) runTimers(ctx context.Context) {
+	tickTicker, readTicker := time.NewTicker(replica.TickInterval), time.NewTicker(readInterval)
+	defer tickTicker.Stop()
+	defer readTicker.Stop()
+	for {
+		select {
+		case <-tickTicker.C:
+			s.feedReplica(func() {
+				s.replica.Tick()
+				s.env.SetReady(s.replica.GetTimelines() != nil)
+			})
+		case <-readTicker.C:
+			s.feedReplica(func() { s.replica.RequestRead(uint64(time.Since(s.startTime))) })
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// feedReplica is updateReplica for ticks and messages. It drops them while the
+// log cannot be written, so that the replica behaves like a paused one and its queues stay bounded.
+func (s *server) feedReplica(action func()) {
+	s.updateReplica(func() {
+		if s.logQueue.checkWritable() == nil {
+			action()
+		}
+	})
+}
+
+// PublishEntries implements replica.Host.
+func (s *server) PublishEntries(timelineID, logIndex uint64, entries []*media.Entry) {
+	if timelineID == 0 {
+		return
+	}
+	now := time.Now()
+	// A current replica applies an entry as it is committed, and needs no other machine's clock.
+	isCurrent := s.isCurrent()
+	update := feed.Update{Status: feed.Status{TimelineID: timelineID, Position: logIndex}}
+	for _, entry := range entries {
+		record := feed.Record{Entry: entry, SavedTime: now}
+		if !isCurrent {
+			record.SavedTime = now.Add(-max(0, now.Sub(entry.SavedAt)))
+		}
+		update.Records = append(update.Records, record)
+	}
+	s.window.Apply(update)
+}

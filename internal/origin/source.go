@@ -1,0 +1,137 @@
+package origin
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/feed"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/origin/storage"
+	"github.com/bolero-sports/spillway/internal/origin/timeline"
+)
+
+// readTimeout bounds a lookup's wait for a quorum, and a segment request's wait for a peer's copy.
+const readTimeout = time.Second
+
+// errNotApplied means that the answer depends on entries that this replica may not have applied yet.
+var errNotApplied = errors.New("answer needs a quorum confirmation")
+
+// GetWindow implements feed.Source.
+func (s *server) GetWindow() *feed.Window { return s.window }
+
+// waitForConfirmation returns once the replica has applied every entry that was committed before the call.
+func (s *server) waitForConfirmation(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	callTime := time.Now()
+	if s.waitUntil(ctx, func() bool { return s.getConfirmedTime().After(callTime) }) != nil {
+		return feed.ErrUnavailable
+	}
+	return nil
+}
+
+// readChannel calls read under the mutex. If the channel is unknown or read
+// returns errNotApplied, it waits for a confirmation and calls read again.
+func (s *server) readChannel(ctx context.Context, name string, read func(channel *timeline.Channel, isConfirmed bool) error) error {
+	attempt := func(isConfirmed bool) (err error) {
+		s.updateReplica(func() {
+			switch channel := s.replica.GetTimelines().Channels[name]; {
+			case channel != nil:
+				err = read(channel, isConfirmed)
+			case isConfirmed:
+				err = media.ErrUnknownChannel
+			default:
+				err = errNotApplied
+			}
+		})
+		return err
+	}
+	if err := attempt(false); !errors.Is(err, errNotApplied) {
+		return err
+	}
+	if err := s.waitForConfirmation(ctx); err != nil {
+		return err
+	}
+	return attempt(true)
+}
+
+// ListEntries implements feed.Source.
+func (s *server) ListEntries(ctx context.Context, name string, from uint64, count int) (entries []*media.Entry, err error) {
+	err = s.readChannel(ctx, name, func(channel *timeline.Channel, isConfirmed bool) error {
+		// Expiry is permanent, so even a replica that is behind may report it.
+		if firstSequence := channel.GetFirstSequence(); from+uint64(count) <= firstSequence && from < firstSequence {
+			return media.ErrExpired
+		}
+		entries = slices.Clone(feed.ClipEntries(channel.Entries, from, count))
+		// An empty result denies an entry, and a gap denies a late segment.
+		if !isConfirmed && (len(entries) == 0 || slices.ContainsFunc(entries, hasGap)) {
+			return errNotApplied
+		}
+		return nil
+	})
+	return entries, err
+}
+
+func hasGap(entry *media.Entry) bool {
+	return slices.ContainsFunc(entry.Renditions, func(rendition media.Rendition) bool { return rendition.IsGap() })
+}
+
+// FindEntry implements feed.Source.
+func (s *server) FindEntry(ctx context.Context, name string, offset time.Duration) (entry *media.Entry, err error) {
+	err = s.readChannel(ctx, name, func(channel *timeline.Channel, isConfirmed bool) error {
+		if len(channel.Entries) > 0 {
+			entry = feed.SearchEntries(channel.Entries, offset)
+		}
+		switch {
+		case !isConfirmed && (entry == nil || hasGap(entry) || !s.isCurrent()):
+			return errNotApplied
+		case entry == nil:
+			return media.ErrExpired
+		}
+		return nil
+	})
+	return entry, err
+}
+
+// OpenSegment implements feed.Source. A replica that lacks a saved segment fetches it from a peer first.
+func (s *server) OpenSegment(ctx context.Context, request feed.SegmentRequest) (io.ReadCloser, error) {
+	s.metrics.requested.addDigest(request.Digest)
+	data, err := s.readSavedSegment(ctx, request)
+	if errors.Is(err, storage.ErrDamaged) {
+		data, err = s.readSavedSegment(ctx, request)
+	}
+	if err == nil && len(data) != request.Length {
+		err = feed.ErrUnavailable
+	}
+	if err != nil {
+		return nil, err
+	}
+	return io.NopCloser(bytes.NewReader(data)), nil
+}
+
+func (s *server) readSavedSegment(ctx context.Context, request feed.SegmentRequest) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	var err error
+	isSettled := func() bool {
+		channel := s.replica.GetTimelines().Channels[request.Channel]
+		switch {
+		case s.replica.HasFile(request.Digest):
+			err = nil
+		case channel != nil && request.Sequence < channel.GetFirstSequence():
+			err = media.ErrExpired
+		default:
+			err = feed.ErrUnavailable
+			return !s.replica.ExpediteFetch(request.Digest)
+		}
+		return true
+	}
+	if s.waitUntil(ctx, isSettled) != nil || err != nil {
+		return nil, err
+	}
+	return s.readSegment(request.Digest)
+}

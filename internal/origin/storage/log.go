@@ -1,0 +1,136 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/bolero-sports/spillway/internal/disk"
+	"github.com/bolero-sports/spillway/internal/origin/replica"
+)
+
+const (
+	logName = "log"
+	// logFormat is the payload of the first frame. Each further frame is one
+	// record. It also versions the commands, the snapshot and the directory layout.
+	logFormat = "spillway origin log, version 1"
+)
+
+// Log is the file of a replica's records. It is not safe for concurrent use.
+type Log struct {
+	directory  *disk.Directory
+	failpoints FailpointHook
+	// length is the end of the last synced record.
+	length int64
+}
+
+// openLog returns the records before the first damaged one. To a replica,
+// which recovers on every start, a damaged log is no worse than an old one.
+func openLog(directory *disk.Directory, options Options) (*Log, []*replica.Record, error) {
+	path := directory.GetPath(logName)
+	data, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, nil, err
+	}
+	records, intactLength, err := decodeLog(data)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if intactLength < len(data) {
+		options.Logger.Warn("discarding the damaged end of the log", "path", path, "offset", intactLength, "bytes", len(data)-intactLength)
+	}
+	log := &Log{directory: directory, failpoints: options.Failpoints, length: int64(intactLength)}
+	if len(records) > 0 {
+		// An earlier process may have written records without syncing them.
+		err = log.appendFrames(nil)
+	}
+	return log, records, err
+}
+
+func decodeLog(data []byte) (records []*replica.Record, intactLength int, err error) {
+	payload, rest, isIntact := disk.CutFrame(data)
+	if !isIntact {
+		return nil, 0, nil
+	}
+	if string(payload) != logFormat {
+		return nil, 0, fmt.Errorf("format must be %q, got %.64q", logFormat, payload)
+	}
+	for {
+		if payload, rest, isIntact = disk.CutFrame(rest); !isIntact {
+			return records, len(data) - len(rest), nil
+		}
+		record := &replica.Record{}
+		if err := proto.Unmarshal(payload, record); err != nil {
+			return nil, 0, fmt.Errorf("record %d: %w", len(records), err)
+		}
+		records = append(records, record)
+	}
+}
+
+// WriteRecords makes records durable with one sync. After an error, the caller
+// repeats the call with the same records, and possibly later ones.
+func (l *Log) WriteRecords(records []*replica.Record) error {
+	var frames []byte
+	isRewrite := false
+	for _, record := range records {
+		if record.GetSnapshot() != nil {
+			frames, isRewrite = disk.AppendFrame(frames[:0], []byte(logFormat)), true
+		}
+		payload, err := proto.Marshal(record)
+		if err != nil {
+			return fmt.Errorf("encode log record: %w", err)
+		}
+		frames = disk.AppendFrame(frames, payload)
+	}
+	if err := l.failpoints(BeforeLogWrite); err != nil {
+		return err
+	}
+	write := l.appendFrames
+	if isRewrite {
+		write = l.replaceFrames
+	}
+	if err := write(frames); err != nil {
+		return fmt.Errorf("write %d bytes to the log: %w", len(frames), err)
+	}
+	return nil
+}
+
+func (l *Log) replaceFrames(frames []byte) error {
+	if err := l.directory.WriteFile(l.directory.GetPath(logName), frames); err != nil {
+		return err
+	}
+	return l.finishWrite(int64(len(frames)))
+}
+
+// appendFrames overwrites whatever a failed write has left. After a failed
+// sync the kernel may have dropped those pages, so a second sync alone would not do.
+func (l *Log) appendFrames(frames []byte) error {
+	file, err := os.OpenFile(l.directory.GetPath(logName), os.O_WRONLY|os.O_APPEND, disk.FileMode)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := file.Truncate(l.length); err != nil {
+		return err
+	}
+	if _, err := file.Write(frames); err != nil {
+		return err
+	}
+	if err := l.failpoints(BeforeLogSync); err != nil {
+		return err
+	}
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	return l.finishWrite(l.length + int64(len(frames)))
+}
+
+func (l *Log) finishWrite(length int64) error {
+	if err := l.failpoints(AfterLogSync); err != nil {
+		return err
+	}
+	l.length = length
+	return nil
+}

@@ -1,0 +1,158 @@
+package origin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bolero-sports/spillway/internal/origin/storage"
+	"github.com/bolero-sports/spillway/internal/upload"
+)
+
+const (
+	// uploadTimeout frees the resources of a publisher that has stopped sending.
+	uploadTimeout = time.Minute
+	// quorumTimeout is the time without a quorum after which a replica sends publishers elsewhere. It outlasts an election.
+	quorumTimeout = 1500 * time.Millisecond
+	// maxConcurrentSyncs bounds one upload's open files. Concurrent syncs share a journal commit.
+	maxConcurrentSyncs = 8
+)
+
+var errNoQuorum = errors.New("replica has no quorum")
+
+func (s *server) serveUploadHealth(writer http.ResponseWriter, _ *http.Request) {
+	var err error
+	s.updateReplica(func() { err = s.checkUploadsAccepted() })
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	writer.WriteHeader(http.StatusNoContent)
+}
+
+func (s *server) checkUploadsAccepted() error {
+	if err := errors.Join(s.logQueue.checkWritable(), s.replica.CheckUploadsAccepted()); err != nil {
+		return err
+	}
+	if s.isStopped || s.confirmedReadID == 0 || time.Since(s.getConfirmedTime()) > quorumTimeout {
+		return errNoQuorum
+	}
+	return nil
+}
+
+func (s *server) serveChannelStatus(writer http.ResponseWriter, request *http.Request) {
+	if err := s.waitForConfirmation(request.Context()); err != nil {
+		http.Error(writer, errNoQuorum.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	var status upload.ChannelStatus
+	s.updateReplica(func() { status.LastSequence = s.replica.GetTimelines().GetLastSequence(request.PathValue("channel")) })
+	writeJSON(writer, status)
+}
+
+func (s *server) serveUpload(writer http.ResponseWriter, request *http.Request) {
+	startTime := time.Now()
+	ctx, cancel := context.WithTimeout(request.Context(), uploadTimeout)
+	defer cancel()
+	defer context.AfterFunc(s.lifetime, cancel)()
+	controller := http.NewResponseController(writer)
+	// This fails only on a closed connection, which the next read reports.
+	defer context.AfterFunc(ctx, func() { _ = controller.SetReadDeadline(time.Now()) })()
+	entries, err := upload.ReadManifest(request.Body)
+	if err != nil {
+		s.refuseUpload(writer, err, http.StatusBadRequest)
+		return
+	}
+	result, err := s.saveEntries(ctx, entries, request.Body)
+	switch {
+	case errors.Is(err, storage.ErrDamaged):
+		s.refuseUpload(writer, err, http.StatusBadRequest)
+	case err != nil:
+		s.refuseUpload(writer, err, http.StatusServiceUnavailable)
+	default:
+		s.metrics.uploads.WithLabelValues(string(result.Outcome)).Inc()
+		s.metrics.uploadDuration.Observe(time.Since(startTime).Seconds())
+		writeJSON(writer, result)
+		if controller.Flush() == nil {
+			_ = s.failpoints(storage.AfterAcknowledgement) // No step remains that could fail.
+		}
+	}
+}
+
+func (s *server) refuseUpload(writer http.ResponseWriter, err error, statusCode int) {
+	outcome := "unavailable"
+	if statusCode == http.StatusBadRequest {
+		outcome = "invalid"
+	}
+	s.metrics.uploads.WithLabelValues(outcome).Inc()
+	s.env.Logger.Debug("upload failed", "error", err)
+	http.Error(writer, err.Error(), statusCode)
+}
+
+// saveEntries stores the segments that follow the manifest in body, and waits for the log's decision.
+func (s *server) saveEntries(ctx context.Context, entries []upload.Entry, body io.Reader) (upload.Result, error) {
+	results := make(chan upload.Result, 1)
+	var uploadID uint64
+	var err error
+	s.updateReplica(func() {
+		if err = s.checkUploadsAccepted(); err == nil {
+			uploadID = s.replica.BeginUpload(entries)
+			s.uploadResults[uploadID] = results
+			s.tasks.Add(1)
+		}
+	})
+	if err != nil {
+		return upload.Result{}, err
+	}
+	defer s.updateReplica(func() {
+		s.replica.EndUpload(uploadID)
+		delete(s.uploadResults, uploadID)
+		s.tasks.Done()
+	})
+	if err := s.storeSegments(upload.ListSegments(entries), body); err != nil {
+		return upload.Result{}, err
+	}
+	s.updateReplica(func() { s.replica.SubmitUpload(uploadID, time.Now().UTC()) })
+	select {
+	case result := <-results:
+		return result, s.failpoints(storage.BeforeAcknowledgement)
+	case <-ctx.Done():
+		return upload.Result{}, ctx.Err()
+	}
+}
+
+// storeSegments syncs each segment while it receives the next one.
+func (s *server) storeSegments(segments []upload.Segment, body io.Reader) error {
+	var syncs errgroup.Group
+	syncs.SetLimit(maxConcurrentSyncs)
+	for _, segment := range segments {
+		commit, err := s.storage.Segments.ReceiveSegment(body, segment)
+		if err != nil {
+			return errors.Join(err, syncs.Wait())
+		}
+		syncs.Go(commit)
+	}
+	return syncs.Wait()
+}
+
+// FinishUpload implements replica.Host.
+func (s *server) FinishUpload(uploadID uint64, result upload.Result) {
+	s.uploadResults[uploadID] <- result
+}
+
+func writeJSON(writer http.ResponseWriter, value any) {
+	document, err := json.Marshal(value)
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	writer.Header().Set("Content-Length", strconv.Itoa(len(document)))
+	_, _ = writer.Write(document) // The caller repeats a request that gets no reply.
+}
