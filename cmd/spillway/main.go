@@ -29,7 +29,8 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	addCommandGroup(root, "Publish and play:", []*cobra.Command{
-		// publish, watch
+		newPublishCommand(),
+		// watch
 	})
 	addCommandGroup(root, "Operate a deployment:", []*cobra.Command{
 		newInitCommand(),

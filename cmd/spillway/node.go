@@ -7,6 +7,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/edge"
 	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/origin"
 	"github.com/bolero-sports/spillway/internal/pki"
 	"github.com/bolero-sports/spillway/internal/shield"
 	"github.com/bolero-sports/spillway/internal/steering"
@@ -15,7 +16,7 @@ import (
 
 // nodeRunFuncs maps each node role to its implementation.
 var nodeRunFuncs = map[pki.Role]node.RunFunc{
-	// pki.RoleOrigin:   origin.Run,
+	pki.RoleOrigin: origin.Run,
 
 	pki.RoleShield: shield.Run,
 

@@ -1,6 +1,10 @@
 package publisher
 
 import (
+	"encoding/json"
+	"io"
+	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -32,4 +36,17 @@ type Event struct {
 	Renditions []media.Rendition `json:"renditions"`
 	// Reason explains an EventRefused.
 	Reason string `json:"reason,omitempty"`
+}
+
+// NewEventWriter returns an Options.OnEvent that writes each event as a line of JSON.
+func NewEventWriter(output io.Writer, logger *slog.Logger) func(Event) {
+	var mutex sync.Mutex
+	encoder := json.NewEncoder(output)
+	return func(event Event) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if err := encoder.Encode(event); err != nil {
+			logger.Error("event was not written", "error", err)
+		}
+	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
 	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/origin"
 )
 
 // Counters is the segment traffic that origin replicas or shields have served.
@@ -101,13 +102,9 @@ func (m *member) readCounters(ctx context.Context) {
 }
 
 func (m *member) readRequestedSegments(ctx context.Context) {
-	var status struct {
-		Details struct {
-			RequestedSegments []string `json:"requested_segments"`
-		} `json:"details"`
-	}
-	if body, err := m.fetchIfRunning(ctx, node.StatusPath); err == nil && json.Unmarshal(body, &status) == nil {
-		m.cluster.requested.add(status.Details.RequestedSegments)
+	var segments []string
+	if body, err := m.fetchIfRunning(ctx, origin.RequestedSegmentsPath); err == nil && json.Unmarshal(body, &segments) == nil {
+		m.cluster.requested.add(segments)
 	}
 }
 

@@ -1,6 +1,8 @@
 package synthetic
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
@@ -19,6 +21,17 @@ type Schedule struct {
 	History time.Duration `json:"history,omitempty"`
 	// Phase is the delay from the live start to the first segment after the history.
 	Phase time.Duration `json:"phase,omitempty"`
+}
+
+// ParsePlan decodes and validates the JSON form of a Plan. An unknown key is an error.
+func ParsePlan(data []byte) (*Plan, error) {
+	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\uFEFF"))))
+	decoder.DisallowUnknownFields()
+	plan := &Plan{}
+	if err := decoder.Decode(plan); err != nil {
+		return nil, err
+	}
+	return plan, plan.Validate()
 }
 
 // Validate reports the first invalid or duplicate schedule.

@@ -1,0 +1,164 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bolero-sports/spillway/internal/disk"
+	"github.com/bolero-sports/spillway/internal/media/synthetic"
+	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/pki"
+	"github.com/bolero-sports/spillway/internal/publisher"
+	"github.com/bolero-sports/spillway/internal/telemetry"
+	"github.com/bolero-sports/spillway/internal/units"
+)
+
+func newPublishCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "publish",
+		Short: "Send channels to the origin",
+		Long: "Send channels to the origin.\n\nEvery segment waits in the spool directory until two replicas have saved it. " +
+			"After a restart, each channel continues where it stopped.",
+		Example: "  spillway publish --channel match\n  spillway publish --channel match --renditions 400kbps,2Mbps --history 10m",
+		Args:    cobra.NoArgs,
+	}
+	common, source := addPublisherFlags(command), addSyntheticFlags(command)
+	command.RunE = func(*cobra.Command, []string) error {
+		plan, err := source.buildPlan()
+		if err != nil {
+			return newUsageError("%w", err)
+		}
+		return common.runPublisher(func(ctx context.Context, p *publisher.Publisher) error {
+			if source.isHistoryOnly {
+				return publisher.SaveHistory(ctx, p, plan)
+			}
+			if err := publisher.RunPlan(ctx, p, plan, source.start); !errors.Is(err, context.Canceled) {
+				return err
+			}
+			return nil
+		})
+	}
+	return command
+}
+
+// publisherFlags are the flags that every source of segments shares.
+type publisherFlags struct {
+	command     *cobra.Command
+	configFile  *configFlag
+	impairments *impairFlag
+	options     publisher.Options
+	eventsPath  string
+}
+
+func addPublisherFlags(command *cobra.Command) *publisherFlags {
+	f := &publisherFlags{command: command, configFile: addConfigFlag(command), impairments: addImpairFlag(command)}
+	f.options.MaxSpoolSize = publisher.DefaultMaxSpoolSize
+	command.Flags().StringVar(&f.options.SpoolDirectory, "spool", "spool", "`directory` for segments that the origin has not yet saved")
+	command.Flags().Var(&f.options.MaxSpoolSize, "max-spool-size", "limit of the spool directory")
+	command.Flags().StringVar(&f.eventsPath, "events", "", "append a JSON line per upload and acknowledgement to `file`; - is standard output")
+	return f
+}
+
+// runPublisher uploads what source submits, until source returns.
+func (f *publisherFlags) runPublisher(source func(context.Context, *publisher.Publisher) error) error {
+	deployment, err := f.configFile.loadConfig()
+	if err != nil {
+		return err
+	}
+	network, err := f.impairments.openNetwork()
+	if err != nil {
+		return err
+	}
+	options := f.options
+	if options.HTTPClient, err = node.NewClient(deployment, pki.RolePublisher, network); err != nil {
+		return err
+	}
+	for _, origin := range deployment.Origins {
+		options.OriginAddresses = append(options.OriginAddresses, origin.Address)
+	}
+	options.Logger = telemetry.NewLogger(f.command.ErrOrStderr(), deployment.LogLevel)
+	if f.eventsPath == "-" {
+		options.OnEvent = publisher.NewEventWriter(f.command.OutOrStdout(), options.Logger)
+	} else if f.eventsPath != "" {
+		file, err := os.OpenFile(f.eventsPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, disk.FileMode)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		options.OnEvent = publisher.NewEventWriter(file, options.Logger)
+	}
+	p, err := publisher.Open(options)
+	if err != nil {
+		return err
+	}
+	defer p.Close()
+	return p.RunSource(f.command.Context(), func(ctx context.Context) error { return source(ctx, p) })
+}
+
+// syntheticFlags describe synthetic channels, one by one or in a plan file.
+type syntheticFlags struct {
+	channels, renditions []string
+	template             synthetic.Schedule
+	sizeVariation        units.Percentage
+	planPath             string
+	start                time.Time
+	isHistoryOnly        bool
+}
+
+func addSyntheticFlags(command *cobra.Command) *syntheticFlags {
+	f := &syntheticFlags{sizeVariation: 0.2}
+	flags := command.Flags()
+	flags.StringSliceVar(&f.channels, "channel", nil, "`names` of the synthetic channels")
+	flags.StringSliceVar(&f.renditions, "renditions", []string{"400kbps", "1Mbps", "2.5Mbps", "5Mbps", "8Mbps"}, "ascending `bitrates`")
+	flags.DurationVar(&f.template.SegmentDuration, "segment-duration", 2*time.Second, "duration of a segment")
+	flags.Var(&f.sizeVariation, "size-variation", "largest deviation of a segment from its nominal size")
+	flags.DurationVar(&f.template.History, "history", 0, "length of stream that a new channel saves at once, for replay")
+	flags.Uint64Var(&f.template.Seed, "seed", 1, "determines the bytes of every segment")
+	flags.StringVar(&f.planPath, "plan", "", "JSON `file` with a schedule per channel, in place of --channel and its flags")
+	flags.TimeVar(&f.start, "start", time.Time{}, []string{time.RFC3339Nano}, "RFC 3339 `time` at which the history ends (default now)")
+	flags.BoolVar(&f.isHistoryOnly, "history-only", false, "exit once the history is saved")
+	command.MarkFlagsOneRequired("channel", "plan")
+	for _, name := range []string{"channel", "renditions", "segment-duration", "size-variation", "history", "seed"} {
+		command.MarkFlagsMutuallyExclusive("plan", name)
+	}
+	return f
+}
+
+func (f *syntheticFlags) buildPlan() (*synthetic.Plan, error) {
+	if f.planPath != "" {
+		return readPlan(f.planPath)
+	}
+	schedule := f.template
+	schedule.MinSizeFactor, schedule.MaxSizeFactor = 1-float64(f.sizeVariation), 1+float64(f.sizeVariation)
+	for _, text := range f.renditions {
+		bitrate, err := units.ParseRate(text)
+		if err != nil {
+			return nil, fmt.Errorf("--renditions: %w", err)
+		}
+		schedule.Bitrates = append(schedule.Bitrates, int64(bitrate))
+	}
+	plan := &synthetic.Plan{}
+	for index, channel := range f.channels {
+		// Even phases spread the channels' uploads over the segment interval.
+		schedule.Channel, schedule.Phase = channel, schedule.SegmentDuration*time.Duration(index)/time.Duration(len(f.channels))
+		plan.Schedules = append(plan.Schedules, schedule)
+	}
+	return plan, plan.Validate()
+}
+
+func readPlan(path string) (*synthetic.Plan, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := synthetic.ParsePlan(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return plan, nil
+}

@@ -1,0 +1,209 @@
+// Package publisher saves channels at the origin. It syncs each submission to
+// a spool directory, and uploads it until the origin acknowledges it.
+package publisher
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/bolero-sports/spillway/internal/disk"
+	"github.com/bolero-sports/spillway/internal/feed"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/units"
+)
+
+const (
+	// DefaultMaxSpoolSize holds 2 hours of five renditions from 0.4 to 8 Mbit/s.
+	DefaultMaxSpoolSize = 16 * units.GiB
+	// maxBufferedLength bounds the segments in memory for uploads, and fits two of the largest entries.
+	maxBufferedLength = 2 * media.MaxRenditionCount * media.MaxSegmentLength
+)
+
+// ErrSpoolFull means that a submission was not stored, because the spool has reached its size limit.
+var ErrSpoolFull = errors.New("spool is full")
+
+// Options configures a Publisher.
+type Options struct {
+	SpoolDirectory string
+	// MaxSpoolSize defaults to DefaultMaxSpoolSize.
+	MaxSpoolSize units.Size
+	// OriginAddresses holds each replica's host:port. The first is tried first.
+	OriginAddresses []string
+	// HTTPClient has the publisher's certificate.
+	HTTPClient *http.Client
+	Logger     *slog.Logger
+	// OnEvent is optional. It is called concurrently for different channels.
+	OnEvent func(Event)
+}
+
+// Publisher is a spool with its uploads. Its methods are safe for concurrent use.
+type Publisher struct {
+	options     Options
+	spool       spool
+	publisherID uint64
+	origin      *originClient
+	buffers     *semaphore.Weighted
+	// newChannels hands each channel to Run.
+	newChannels chan *channelQueue
+
+	// mutex guards the fields below, and the records of every channel.
+	mutex       sync.Mutex
+	channels    map[string]*channelQueue
+	spoolLength int64
+	recordCount int
+	// changed is closed and replaced when a record leaves the spool.
+	changed chan struct{}
+}
+
+// Open locks the spool directory and loads the submissions that an earlier process has left.
+func Open(options Options) (*Publisher, error) {
+	options.MaxSpoolSize = cmp.Or(options.MaxSpoolSize, DefaultMaxSpoolSize)
+	directory, err := disk.OpenDirectory(options.SpoolDirectory)
+	if err != nil {
+		return nil, fmt.Errorf("open spool: %w", err)
+	}
+	p := &Publisher{
+		options: options, spool: spool{directory}, buffers: semaphore.NewWeighted(maxBufferedLength),
+		origin:      newOriginClient(options),
+		newChannels: make(chan *channelQueue, feed.MaxChannelCount),
+		channels:    make(map[string]*channelQueue), changed: make(chan struct{}),
+	}
+	if err := p.loadSpool(); err != nil {
+		return nil, errors.Join(fmt.Errorf("load spool: %w", err), directory.Close())
+	}
+	return p, nil
+}
+
+func (p *Publisher) loadSpool() (err error) {
+	if p.publisherID, err = p.spool.loadPublisherID(); err != nil {
+		return err
+	}
+	directories, err := os.ReadDir(p.spool.GetPath(channelsName))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	for _, directory := range directories {
+		if directory.IsDir() {
+			if err := p.loadChannel(directory.Name()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Close unlocks the spool directory, after Run has returned.
+func (p *Publisher) Close() error { return p.spool.Close() }
+
+// Run uploads until ctx is cancelled, and then returns nil. It retries every
+// failure of the origin, and returns an error only for one that no retry can fix.
+func (p *Publisher) Run(ctx context.Context) error {
+	uploaders, groupCtx := errgroup.WithContext(ctx)
+	for {
+		select {
+		case queue := <-p.newChannels:
+			uploaders.Go(func() error { return queue.uploadRecords(groupCtx) })
+		case <-groupCtx.Done():
+			if err := uploaders.Wait(); ctx.Err() == nil {
+				return err
+			}
+			return nil
+		}
+	}
+}
+
+// RunSource is Run while source submits. It returns when source does, or when either fails.
+func (p *Publisher) RunSource(ctx context.Context, source func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	uploadErr := make(chan error, 1)
+	go func() {
+		defer cancel()
+		uploadErr <- p.Run(ctx)
+	}()
+	sourceErr := source(ctx)
+	cancel()
+	return cmp.Or(<-uploadErr, sourceErr)
+}
+
+// Submit returns once submission is synced in the spool. It follows the
+// channel's earlier submissions at the origin. The index identifies it in SubmitLate.
+func (p *Publisher) Submit(ctx context.Context, submission *Submission) (index uint64, err error) {
+	stored, err := submission.newRecord(p.publisherID)
+	if err != nil {
+		return 0, err
+	}
+	err = p.addRecord(ctx, stored, submission.Segments)
+	return stored.Index, err
+}
+
+// SubmitLate fills gaps of the submission that had index. Only the late elements of Segments are set.
+func (p *Publisher) SubmitLate(ctx context.Context, index uint64, submission *Submission) error {
+	stored, err := submission.newRecord(p.publisherID)
+	if err != nil {
+		return err
+	}
+	stored.Index, stored.Entry.IsLate = index, true
+	return p.addRecord(ctx, stored, submission.Segments)
+}
+
+// Flush returns once the origin has acknowledged or refused every submission.
+func (p *Publisher) Flush(ctx context.Context) error {
+	return p.waitUntil(ctx, func() bool { return p.recordCount == 0 })
+}
+
+// waitUntil returns once isDone, which runs under the mutex whenever the spool shrinks, is true.
+func (p *Publisher) waitUntil(ctx context.Context, isDone func() bool) error {
+	for {
+		p.mutex.Lock()
+		isFinished, changed := isDone(), p.changed
+		p.mutex.Unlock()
+		if isFinished {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (p *Publisher) addRecord(ctx context.Context, stored *record, segments [][]byte) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	queue, err := p.getOrAddChannel(stored.Entry.Channel)
+	if err != nil {
+		return err
+	}
+	return queue.appendRecord(stored, segments)
+}
+
+func (p *Publisher) getOrAddChannel(name string) (*channelQueue, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if queue := p.channels[name]; queue != nil {
+		return queue, nil
+	}
+	if len(p.channels) == cap(p.newChannels) {
+		return nil, fmt.Errorf("channel %s exceeds the limit of %d channels", name, cap(p.newChannels))
+	}
+	queue := &channelQueue{Publisher: p, name: name, wakeup: make(chan struct{}, 1)}
+	p.channels[name] = queue
+	p.newChannels <- queue
+	return queue, nil
+}
+
+func (p *Publisher) reportDamage(err error) {
+	p.options.Logger.Error("spooled data is lost", "error", err)
+}

@@ -1,0 +1,152 @@
+package publisher
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+
+	"github.com/bolero-sports/spillway/internal/disk"
+	"github.com/bolero-sports/spillway/internal/upload"
+)
+
+// maxBatchLength bounds an upload of several records, which amortizes the round trips of a backlog.
+const maxBatchLength = 32 << 20
+
+// channelQueue holds the records of one channel in upload order.
+type channelQueue struct {
+	*Publisher
+	name   string
+	wakeup chan struct{}
+	// records is guarded by the Publisher's mutex.
+	records []*record
+
+	// appendMutex orders appends, and guards the three fields below.
+	appendMutex           sync.Mutex
+	lastSerial, lastIndex uint64
+	hasAppended           bool
+
+	// The remaining fields belong to uploadRecords.
+
+	// numbering is zero until the end of the origin's timeline is known.
+	numbering numbering
+	// busySequence is the origin's last sequence number in the previous ChannelBusy result, or 0.
+	busySequence uint64
+}
+
+func (p *Publisher) loadChannel(name string) error {
+	records, err := p.spool.loadRecords(name, p.reportDamage)
+	if err != nil {
+		return err
+	}
+	if len(records) == 0 {
+		// The indexes start again, so the numbering must not outlive them.
+		return errors.Join(os.RemoveAll(p.spool.GetPath(channelsName, name)), disk.SyncDirectory(p.spool.GetPath(channelsName)))
+	}
+	queue, err := p.getOrAddChannel(name)
+	if err != nil {
+		return err
+	}
+	for _, stored := range records {
+		queue.enqueueRecord(stored)
+	}
+	if err := readHeader(p.spool.getNumberingPath(name), &queue.numbering); !isAbsentOrDamaged(err) {
+		return err
+	}
+	return nil
+}
+
+// appendRecord syncs a record. It assigns the next index unless the record is late or pinned.
+func (q *channelQueue) appendRecord(stored *record, segments [][]byte) error {
+	q.appendMutex.Lock()
+	defer q.appendMutex.Unlock()
+	if err := q.checkRoom(stored.getLength()); err != nil {
+		return err
+	}
+	if !stored.Entry.IsLate && !stored.IsPinned {
+		stored.Index = q.lastIndex + 1
+		// The source has restarted with this process.
+		stored.Entry.Discontinuity = stored.Entry.Discontinuity || !q.hasAppended
+	}
+	if !q.hasAppended {
+		if err := disk.CreateDirectory(q.spool.GetPath(channelsName, q.name)); err != nil {
+			return fmt.Errorf("spool channel %s: %w", q.name, err)
+		}
+	}
+	stored.serial = q.lastSerial + 1
+	if err := q.spool.writeFrames(q.spool.getRecordPath(q.name, stored.serial), stored, segments...); err != nil {
+		return fmt.Errorf("spool channel %s: %w", q.name, err)
+	}
+	q.hasAppended = true
+	q.enqueueRecord(stored)
+	return nil
+}
+
+func (q *channelQueue) checkRoom(length int64) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.spoolLength+length > int64(q.options.MaxSpoolSize) {
+		return fmt.Errorf("%w: %d bytes wait for the origin, and the limit is %s", ErrSpoolFull, q.spoolLength, q.options.MaxSpoolSize)
+	}
+	return nil
+}
+
+func (q *channelQueue) enqueueRecord(stored *record) {
+	q.lastSerial, q.lastIndex = stored.serial, max(q.lastIndex, stored.Index)
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.records = append(q.records, stored)
+	q.spoolLength += stored.getLength()
+	q.recordCount++
+	select {
+	case q.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// waitForBatch returns the oldest records that fit one upload, and their size.
+func (q *channelQueue) waitForBatch(ctx context.Context) (batch []*record, length int64, err error) {
+	for {
+		if batch, length = q.getBatch(); len(batch) > 0 {
+			return batch, length, nil
+		}
+		select {
+		case <-q.wakeup:
+		case <-ctx.Done():
+			return nil, 0, ctx.Err()
+		}
+	}
+}
+
+func (q *channelQueue) getBatch() (batch []*record, length int64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, next := range q.records {
+		// A late record goes first in its batch, where an outdated numbering is detected.
+		if len(batch) > 0 && (len(batch) == upload.MaxEntryCount || length+next.getLength() > maxBatchLength ||
+			next.Entry.IsLate || next.IsPinned != batch[0].IsPinned) {
+			break
+		}
+		batch, length = append(batch, next), length+next.getLength()
+	}
+	return batch, length
+}
+
+// removeOldest deletes the oldest record. It does not sync: uploading it again is harmless.
+func (q *channelQueue) removeOldest() error {
+	q.mutex.Lock()
+	oldest := q.records[0]
+	q.mutex.Unlock()
+	if err := os.RemoveAll(q.spool.getRecordPath(q.name, oldest.serial)); err != nil {
+		return err
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.records[0], q.records = nil, q.records[1:]
+	q.spoolLength -= oldest.getLength()
+	q.recordCount--
+	close(q.changed)
+	q.changed = make(chan struct{})
+	return nil
+}

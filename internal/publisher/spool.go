@@ -1,0 +1,171 @@
+package publisher
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/disk"
+	"github.com/bolero-sports/spillway/internal/upload"
+)
+
+// The spool directory holds identityName and channelsName/CHANNEL/. A channel's
+// directory holds numberingName and one file per record, named by its serial number.
+const (
+	spoolVersion  = 1
+	identityName  = "identity"
+	channelsName  = "channels"
+	numberingName = "numbering"
+	// maxHeaderLength exceeds the JSON of any valid record.
+	maxHeaderLength = 16 << 10
+)
+
+var errDamaged = errors.New("file is truncated or corrupt")
+
+// record is a submission in the spool. Its file is a frame with this JSON and a frame per segment.
+type record struct {
+	Version int `json:"version"`
+	// Index is the position in the channel's submissions. The channel's numbering maps it to a sequence number.
+	Index uint64 `json:"index"`
+	// IsPinned makes Index the sequence number, for segments whose bytes depend on it.
+	IsPinned bool         `json:"pinned,omitempty"`
+	Entry    upload.Entry `json:"entry"`
+
+	serial uint64
+	// uploadStart is the time of the EventUpload for Entry.Sequence, or zero before it.
+	uploadStart time.Time
+}
+
+func (r *record) getLength() (length int64) {
+	for _, rendition := range r.Entry.Renditions {
+		length += int64(rendition.Length)
+	}
+	return length
+}
+
+// numbering maps the indexes from FirstIndex on to sequence numbers. It is
+// synced before any upload uses it, so that a repeated upload has the same number.
+type numbering struct {
+	FirstIndex    uint64 `json:"first_index"`
+	FirstSequence uint64 `json:"first_sequence"`
+}
+
+type identity struct {
+	Version     int    `json:"version"`
+	PublisherID uint64 `json:"publisher_id"`
+}
+
+// spool performs the file operations of a Publisher.
+type spool struct{ *disk.Directory }
+
+// writeFrames durably replaces path with a frame that holds header as JSON, and a frame per segment.
+func (s spool) writeFrames(path string, header any, segments ...[]byte) error {
+	document, err := json.Marshal(header)
+	if err != nil {
+		return err
+	}
+	parts := [][]byte{disk.AppendFrame(nil, document)}
+	for _, segment := range segments {
+		parts = append(parts, disk.NewFrameHeader(segment), segment)
+	}
+	return s.WriteFile(path, parts...)
+}
+
+func readHeader(path string, header any) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, maxHeaderLength))
+	if err != nil {
+		return err
+	}
+	document, _, isIntact := disk.CutFrame(data)
+	if !isIntact {
+		return fmt.Errorf("%s: %w", path, errDamaged)
+	}
+	return json.Unmarshal(document, header)
+}
+
+func isAbsentOrDamaged(err error) bool {
+	return errors.Is(err, os.ErrNotExist) || errors.Is(err, errDamaged)
+}
+
+// loadPublisherID returns the ID that lets a restarted publisher continue its channels at once.
+func (s spool) loadPublisherID() (uint64, error) {
+	path := s.GetPath(identityName)
+	var stored identity
+	err := readHeader(path, &stored)
+	if isAbsentOrDamaged(err) {
+		stored = identity{spoolVersion, rand.Uint64()}
+		err = s.writeFrames(path, stored)
+	}
+	if err == nil && stored.Version != spoolVersion {
+		err = fmt.Errorf("%s: version must be %d, got %d", path, spoolVersion, stored.Version)
+	}
+	return stored.PublisherID, err
+}
+
+func (s spool) getNumberingPath(channel string) string {
+	return s.GetPath(channelsName, channel, numberingName)
+}
+
+func (s spool) getRecordPath(channel string, serial uint64) string {
+	return s.GetPath(channelsName, channel, fmt.Sprintf("%020d", serial))
+}
+
+// loadRecords returns a channel's records in the order of submission. It removes and reports those with a damaged header.
+func (s spool) loadRecords(channel string, reportDamage func(error)) ([]*record, error) {
+	files, err := os.ReadDir(s.GetPath(channelsName, channel))
+	if err != nil {
+		return nil, err
+	}
+	var records []*record
+	for _, file := range files {
+		serial, err := strconv.ParseUint(file.Name(), 10, 64)
+		if err != nil {
+			continue
+		}
+		loaded, path := &record{serial: serial}, s.getRecordPath(channel, serial)
+		if err = readHeader(path, loaded); err == nil {
+			records = append(records, loaded)
+		} else if errors.Is(err, errDamaged) {
+			reportDamage(err)
+			err = os.Remove(path)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return records, nil
+}
+
+// readSegments returns the entry of a record and its segments. A damaged segment becomes a gap.
+func (s spool) readSegments(stored *record, reportDamage func(error)) (upload.Entry, [][]byte, error) {
+	path := s.getRecordPath(stored.Entry.Channel, stored.serial)
+	data, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return upload.Entry{}, nil, err
+	}
+	_, data, _ = disk.CutFrame(data)
+	entry := stored.Entry
+	entry.Renditions = slices.Clone(entry.Renditions)
+	var segments [][]byte
+	for index, rendition := range stored.Entry.Renditions {
+		if segment, _, isIntact := disk.CutFrame(data); isIntact && len(segment) == rendition.Length {
+			segments = append(segments, segment)
+		} else {
+			reportDamage(fmt.Errorf("%s: rendition %d: %w", path, index, errDamaged))
+			markGap(&entry.Renditions[index])
+		}
+		data = data[min(len(data), disk.FrameHeaderLength+rendition.Length):]
+	}
+	return entry, segments, nil
+}

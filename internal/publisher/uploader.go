@@ -1,0 +1,151 @@
+package publisher
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/upload"
+)
+
+// standbyInterval is the period at which a publisher retries a channel that another one is extending.
+const standbyInterval = 500 * time.Millisecond
+
+// uploadRecords uploads the channel's records in order, one batch at a time.
+func (q *channelQueue) uploadRecords(ctx context.Context) error {
+	for {
+		batch, length, err := q.waitForBatch(ctx)
+		if err == nil {
+			err = q.uploadBatch(ctx, batch, length)
+		}
+		if err != nil {
+			return fmt.Errorf("channel %s: %w", q.name, err)
+		}
+	}
+}
+
+func (q *channelQueue) uploadBatch(ctx context.Context, batch []*record, length int64) error {
+	if oldest := batch[0]; !oldest.IsPinned {
+		if oldest.Entry.IsLate && (q.numbering == numbering{} || oldest.Index < q.numbering.FirstIndex) {
+			return q.discardRecord(oldest, "the entry that the late segment belongs to was not saved")
+		}
+		if q.numbering == (numbering{}) || oldest.Index < q.numbering.FirstIndex {
+			status, err := q.origin.getChannelStatus(ctx, q.name)
+			if err != nil {
+				return err
+			}
+			return q.renumberRecords(oldest, status.LastSequence)
+		}
+	}
+	entries, result, err := q.sendBatch(ctx, batch, length)
+	if err != nil {
+		return err
+	}
+	for index, saved := range batch[:result.SavedCount] {
+		q.reportEvent(EventAcknowledged, saved, &entries[index], "")
+		if err := q.removeOldest(); err != nil {
+			return err
+		}
+	}
+	if result.Outcome == upload.Saved {
+		q.busySequence = 0
+		return nil
+	}
+	return q.handleRefusal(ctx, batch[result.SavedCount:], result)
+}
+
+func (q *channelQueue) sendBatch(ctx context.Context, batch []*record, length int64) ([]upload.Entry, upload.Result, error) {
+	if err := q.buffers.Acquire(ctx, length); err != nil {
+		return nil, upload.Result{}, err
+	}
+	defer q.buffers.Release(length)
+	var entries []upload.Entry
+	var segments [][]byte
+	for _, stored := range batch {
+		q.assignSequence(stored)
+		entry, entrySegments, err := q.spool.readSegments(stored, q.reportDamage)
+		if err != nil {
+			return nil, upload.Result{}, err
+		}
+		entries, segments = append(entries, entry), append(segments, entrySegments...)
+		if stored.uploadStart.IsZero() {
+			stored.uploadStart = time.Now()
+			q.reportEvent(EventUpload, stored, &entry, "")
+		}
+	}
+	result, err := q.origin.uploadEntries(ctx, entries, segments)
+	return entries, result, err
+}
+
+func (q *channelQueue) assignSequence(stored *record) {
+	sequence := stored.Index
+	if !stored.IsPinned {
+		sequence = q.numbering.FirstSequence + stored.Index - q.numbering.FirstIndex
+		stored.Entry.Discontinuity = stored.Entry.Discontinuity || stored.Index == q.numbering.FirstIndex
+	}
+	if sequence != stored.Entry.Sequence {
+		stored.Entry.Sequence, stored.uploadStart = sequence, time.Time{}
+	}
+}
+
+// renumberRecords makes oldest the successor of the origin's last sequence number.
+func (q *channelQueue) renumberRecords(oldest *record, lastSequence uint64) error {
+	q.numbering = numbering{FirstIndex: oldest.Index, FirstSequence: lastSequence + 1}
+	return q.spool.writeFrames(q.spool.getNumberingPath(q.name), q.numbering)
+}
+
+// handleRefusal acts on the origin's refusal of unsaved[0].
+func (q *channelQueue) handleRefusal(ctx context.Context, unsaved []*record, result upload.Result) error {
+	oldest := unsaved[0]
+	switch {
+	case result.Outcome == upload.TooManyChannels:
+		return errors.New("the origin has reached its limit of channels")
+	case oldest.Entry.IsLate, oldest.IsPinned && oldest.Index <= result.LastSequence:
+		return q.discardRecord(oldest, "the sequence number holds other segments, or has expired")
+	case result.Outcome == upload.ChannelBusy:
+		return q.waitAsStandby(ctx, unsaved, result.LastSequence)
+	case oldest.IsPinned:
+		return fmt.Errorf("the origin ends at sequence %d, but the spool continues at %d; remove %s to generate the segments between them",
+			result.LastSequence, oldest.Index, q.spool.GetPath(channelsName, q.name))
+	default:
+		return q.renumberRecords(oldest, result.LastSequence)
+	}
+}
+
+// waitAsStandby keeps the records until the other publisher saves another entry,
+// which shows that it is alive. If it is not, they continue the channel when its lease ends.
+func (q *channelQueue) waitAsStandby(ctx context.Context, unsaved []*record, lastSequence uint64) error {
+	isOtherAlive := q.busySequence != 0 && lastSequence > q.busySequence
+	q.busySequence = lastSequence
+	if isOtherAlive && !unsaved[0].IsPinned {
+		for _, stored := range unsaved {
+			if err := q.discardRecord(stored, "another publisher is extending the channel"); err != nil {
+				return err
+			}
+		}
+	}
+	return node.Sleep(ctx, standbyInterval)
+}
+
+// discardRecord removes oldest, which is the first record of the queue.
+func (q *channelQueue) discardRecord(oldest *record, reason string) error {
+	q.options.Logger.Warn("entry was not saved", "channel", q.name, "sequence", oldest.Entry.Sequence, "reason", reason)
+	q.reportEvent(EventRefused, oldest, &oldest.Entry, reason)
+	return q.removeOldest()
+}
+
+func (q *channelQueue) reportEvent(eventType EventType, stored *record, entry *upload.Entry, reason string) {
+	if q.options.OnEvent == nil {
+		return
+	}
+	event := Event{
+		Type: eventType, Time: time.Now(), StartedAt: stored.uploadStart, Channel: q.name,
+		Sequence: entry.Sequence, Duration: entry.Duration, Renditions: entry.Renditions, Reason: reason,
+	}
+	if eventType == EventUpload {
+		event.Time = event.StartedAt
+	}
+	q.options.OnEvent(event)
+}
