@@ -10,6 +10,7 @@ func newPeerCommand() *cobra.Command {
 	command.AddCommand(
 		// One line for each package in internal/bench/baseline.
 		newHLSPeerCommand(),
+		newPeerSteeringCommand(),
 	)
 	return command
 }
