@@ -28,6 +28,9 @@ const (
 	convergenceTime = 300 * time.Millisecond
 	// The limit grows by these factors per report: before the first congestion, and after it.
 	startupGrowth, steadyGrowth = 2, 1.06
+	// cautiousGrowth applies until the limit is overflowMargin times the rate of the last overflow,
+	// because a policer's bucket hides the excess for many reports.
+	cautiousGrowth, overflowMargin = 1.008, 1.15
 	// deliveryDecay is the weight that earlier delivery samples keep at each report.
 	deliveryDecay = 0.6
 
@@ -45,7 +48,7 @@ type Controller struct {
 	loss      lossFilter
 	baseDelay baseDelayFilter
 
-	limit, burstLimit float64
+	limit, burstLimit, overflowRate float64
 	// deliveredBits and deliveryTime are decaying sums over reports with no idle period between them.
 	deliveredBits, deliveryTime float64
 	// rtt is the latest sample, with queueing. pathRTT excludes the queue that a burst builds for itself.

@@ -87,11 +87,16 @@ func (c *Controller) updateLimit(now, echoTime, queueDelay time.Duration, hasOve
 	case hasOverflowed:
 		c.burstLimit = max(0.6*float64(c.GetBurstCount(int(c.packetSize))), minBurstCount)
 		c.limit, c.overflowTime, c.hasCongested = max(min(delivered, 0.9*c.GetRate()), c.GetRate()/2), now, true
+		c.overflowRate = c.limit
 	case queueDelay > queueThreshold:
 		correction := (queueTarget - delivered*queueDelay.Seconds()) / convergenceTime.Seconds()
 		c.limit, c.hasCongested = delivered+min(max(correction, -0.4*delivered), 0.1*delivered), true
 	case c.hasCongested:
-		c.limit *= steadyGrowth
+		if c.limit < overflowMargin*c.overflowRate {
+			c.limit *= cautiousGrowth
+		} else {
+			c.limit *= steadyGrowth
+		}
 		c.burstLimit = min(c.burstLimit+burstGrowth, MaxBurstCount)
 	default:
 		c.limit *= startupGrowth

@@ -16,9 +16,10 @@ const (
 	spreadPerUtilisation = 1.12
 	// quickJoin is a first transfer short enough that the second can wait for its report.
 	quickJoin = 0.1
+	// joinAdvantage ranks a first segment ahead of every transfer but those that have used this much of their reserve.
+	joinAdvantage = 0.2
 
-	// joinAdvantage ranks a first segment ahead of every other transfer, and replayPenalty ranks replay behind live.
-	joinAdvantage = time.Hour
+	// replayPenalty ranks replay behind live.
 	replayPenalty = 500 * time.Millisecond
 	// Start times are rounded so that about viewersPerStart coincide, but by at most maxStartGranularity.
 	viewersPerStart     = 4
@@ -66,7 +67,7 @@ func (e *Engine) schedule(now time.Duration, s *session) {
 		if t == nil {
 			wakeTime = min(wakeTime, e.getStartTime(s))
 		}
-		s.priority = s.computePriority(max(wakeTime, now))
+		s.priority = s.computePriority()
 	}
 	if wakeTime <= now {
 		e.ready.put(s, s.priority)
@@ -75,17 +76,16 @@ func (e *Engine) schedule(now time.Duration, s *session) {
 	}
 }
 
-// computePriority ranks the next transfer by its start, so that one in progress
-// is not overtaken, unless the viewer's buffer is running out.
-func (s *session) computePriority(startTime time.Duration) time.Duration {
-	if !s.hasStarted {
-		return startTime - joinAdvantage
+// computePriority ranks the next transfer by the latest time at which it may start.
+func (s *session) computePriority() time.Duration {
+	switch {
+	case !s.hasStarted:
+		return s.attachTime - scaleDuration(s.segmentDuration, joinAdvantage)
+	case s.isReplay:
+		return s.getLatestStartTime() + replayPenalty
+	default:
+		return s.getLatestStartTime()
 	}
-	priority := min(startTime, s.getLatestStartTime())
-	if s.isReplay {
-		priority += replayPenalty
-	}
-	return priority
 }
 
 func (s *session) getLatestStartTime() time.Duration {

@@ -13,7 +13,7 @@ const (
 	// silenceTimeout ends a session. A confirmed one gets a segment duration more, because it is idle between transfers.
 	silenceTimeout = 3 * time.Second
 	// allowanceFactor bounds a viewer's long-run traffic relative to its grant, whatever it reports.
-	allowanceFactor = 1.3
+	allowanceFactor = 1.15
 	// allowanceSegments is how many segment durations of unused allowance a viewer may catch up with.
 	allowanceSegments = 3
 )

@@ -78,7 +78,7 @@ func (e *Engine) startNextTransfer(now time.Duration, s *session) wire.RefusalRe
 	s.stopWaiting()
 	s.isFetching, s.seekCount = false, 0
 	t := e.openTransfer(now, s, s.sendSequence, segment, rendition, encoding)
-	t.priority = s.computePriority(now)
+	t.priority = s.computePriority()
 	s.sendSequence++
 	s.hasStarted = true
 	if encoding == nil {
