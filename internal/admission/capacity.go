@@ -10,19 +10,18 @@ const (
 	// congestedFraction of the observed viewers must report congestion together.
 	congestedFraction = 0.6
 	// cutFactor puts the estimate below the delivered rate, so that the uplink's queue drains.
-	cutFactor = 0.95
+	cutFactor = 0.94
 	// retrialFactor deepens a cut that did not end the congestion.
 	retrialFactor = 0.8
 	// deepestCut bounds one cut, whatever the viewers report.
 	deepestCut = 0.25
 	// trialLength is how many observations a cut has to take effect.
-	trialLength = 5
+	trialLength = 7
 	// maxTrialCount cuts without effect mean that the signal is not caused by this edge's traffic.
 	maxTrialCount = 3
-	// growthDelay is how many observations pass between a cut and renewed growth.
-	growthDelay = 15
-	// growthFactor applies per observation: 30% of capacity returns within about 12 s.
-	growthFactor = 1.006
+	// growthAcceleration is added to the growth per observation with each one since the
+	// last cut. The estimate stays near that cut at first, and is 40% above it after 12 s.
+	growthAcceleration = 0.0002
 )
 
 // Observation sums the feedback of one interval. Each viewer counts once.
@@ -86,9 +85,7 @@ func (e *CapacityEstimator) Update(observation Observation, interval time.Durati
 	if isObserved {
 		e.congestedRun, e.trialCount = 0, 0
 	}
-	if e.observationsSinceCut > growthDelay {
-		e.fraction = min(1, e.fraction*growthFactor)
-	}
+	e.fraction = min(1, e.fraction*(1+growthAcceleration*float64(e.observationsSinceCut)))
 }
 
 func (e *CapacityEstimator) handleCongestion(deliveredFraction float64) {

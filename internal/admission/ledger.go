@@ -6,20 +6,25 @@ package admission
 import (
 	"math"
 	"sync"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
 )
 
 const (
 	// floorFraction of capacity may be reserved as floors. The rest covers size variation.
-	floorFraction = 0.93
+	floorFraction = 0.91
 	// replayFraction of the floors and viewer slots is open to replay, so that live viewers are refused last.
 	replayFraction = 0.9
 	// grantFraction of capacity is shared as renditions. It is below floorFraction
 	// because larger segments queue longer, and joins must still find room.
 	grantFraction = 0.88
 	// raiseHysteresis keeps a raised viewer on its rendition while the fair share moves slightly.
-	raiseHysteresis = 0.08
+	raiseHysteresis = 0.03
+	// Renditions give way so that the backlog of joins clears within backlogClearTime.
+	// Joins are refused while it would take the whole capacity more than maxBacklog.
+	backlogClearTime = 2 * time.Second
+	maxBacklog       = time.Second
 )
 
 // Reservation is one viewer's entry in a Ledger.
@@ -43,7 +48,9 @@ type Request struct {
 	Floor float64
 	// Demand is the rate at which the viewer counts until its first Grant.
 	Demand float64
-	Replay bool
+	// BufferBits is what the viewer receives at once, beyond its rate, to fill its buffer.
+	BufferBits float64
+	Replay     bool
 }
 
 // Load is a snapshot of a Ledger.
@@ -63,6 +70,8 @@ type Ledger struct {
 	measuredDemand float64
 	measuredCount  int
 	admittedCount  uint64
+	// backlogBits is the part of all BufferBits for which no spare capacity has passed yet.
+	backlogBits float64
 	// extraDemands holds each viewer's demand above its floor.
 	extraDemands demandHistogram
 }
@@ -81,6 +90,13 @@ func (l *Ledger) SetLimits(capacity float64, maxViewers int) {
 	l.load.Capacity, l.load.FloorCapacity, l.load.MaxViewers = capacity, floorFraction*capacity, maxViewers
 }
 
+// AdvanceTime lets the capacity that is not granted clear the backlog of joins for interval.
+func (l *Ledger) AdvanceTime(interval time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.backlogBits = max(l.backlogBits-max(pacedFraction*l.load.Capacity-l.load.Granted, 0)*interval.Seconds(), 0)
+}
+
 // Admit reserves a viewer slot and request.Floor, or returns false if either does not fit.
 func (l *Ledger) Admit(request Request) (Reservation, bool) {
 	l.mutex.Lock()
@@ -92,6 +108,10 @@ func (l *Ledger) Admit(request Request) (Reservation, bool) {
 	if float64(l.load.ViewerCount) >= fraction*float64(l.load.MaxViewers) || l.load.Floor+request.Floor > fraction*l.load.FloorCapacity {
 		return Reservation{}, false
 	}
+	if request.BufferBits > 0 && l.backlogBits > maxBacklog.Seconds()*l.load.Capacity {
+		return Reservation{}, false
+	}
+	l.backlogBits += request.BufferBits
 	// Multiples of the golden ratio are spread more evenly over [0, 1) than random draws.
 	l.admittedCount++
 	_, rank := math.Modf(float64(l.admittedCount) * math.Phi)
@@ -117,7 +137,7 @@ func (l *Ledger) Grant(reservation *Reservation, wireRates []float64) int {
 	previousRendition := int(reservation.rendition)
 	reservation.floor, reservation.demand, reservation.isMeasured = wireRates[0], wireRates[len(wireRates)-1], true
 
-	budget := grantFraction * l.load.Capacity
+	budget := grantFraction*l.load.Capacity - l.backlogBits/backlogClearTime.Seconds()
 	rendition := len(wireRates) - 1
 	if l.load.Demand+reservation.demand > budget {
 		extraBudget := budget - l.load.Floor - reservation.floor

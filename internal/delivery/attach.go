@@ -21,6 +21,8 @@ const (
 	MaxTicketAge = 6 * time.Hour
 	// freshTicketAge is how long a ticket proves the viewer's address.
 	freshTicketAge = 5 * time.Second
+	// joinBufferSegments is how much more than its rate a new viewer receives at first, on average.
+	joinBufferSegments = 1.3
 	// A refusal's retry time lies between minRetryAfter and three times that, so that retries do not arrive together.
 	minRetryAfter = 500 * time.Millisecond
 )
@@ -41,23 +43,26 @@ func (e *Engine) handleAttach(now time.Duration, id wire.SessionID, from netip.A
 	}
 
 	ticketAge := e.shared.Epoch.Add(now).Sub(ticket.IssuedAt)
-	use, isKnown := e.guard.find(now, id)
-	isFresh := ticket.Address == from.Addr() && ticketAge.Abs() <= freshTicketAge && ticketAge <= now && !use.hadSession && !e.guard.isFull(now)
+	use := e.guard.find(now, id)
+	isFresh := ticket.Address == from.Addr() && ticketAge.Abs() <= freshTicketAge && ticketAge <= now && !use.hadSession() && !e.guard.isFull(now)
 	reason := wire.RefusalTicket
 	if ticketAge <= MaxTicketAge && slices.Contains(ticket.Candidates, e.shared.EdgeID) {
 		if !isFresh && !e.guard.verifyCookie(now, id, from.Addr(), e.attach.Cookie) {
 			e.sendChallenge(now, &sealer, id, from)
 			return nil
 		}
-		reason = e.admit(now, &ticket, sealer, from)
+		// Copies of a refused request get the same answer: the viewer has turned to another edge.
+		if reason = use.refusal; reason == 0 || now-use.time > minRetryAfter {
+			reason = e.admit(now, &ticket, sealer, from)
+		}
 	}
-	if !isKnown {
+	if !use.isKnown {
 		e.shared.Counters.Arrivals.Add(1)
 	}
 	if reason != 0 {
-		if !isKnown {
+		if !use.isKnown {
 			e.shared.Counters.Refusals[reason].Add(1)
-			e.guard.record(now, id, false)
+			e.guard.record(now, id, reason)
 		}
 		e.sendUnsolicited(now, from, sealer.Seal(e.buffer[:0], id, newRefusal(reason, id)))
 	}
@@ -76,6 +81,9 @@ func (e *Engine) admit(now time.Duration, ticket *auth.Ticket, sealer wire.Seale
 	newest := getNewest(channel.ListRecent())
 	prior := e.shared.Networks.GetPrior(ticket.Network)
 	request := admission.Request{Floor: e.computeWireRate(newest, 0, prior.Loss), Demand: float64(ticket.Demand), Replay: e.attach.Replay}
+	if e.attach.Sequence == 0 {
+		request.BufferBits = request.Floor * joinBufferSegments * newest.TargetDuration.Seconds()
+	}
 	if request.Demand == 0 {
 		request.Demand = e.computeWireRate(newest, len(newest.Renditions)-1, prior.Loss)
 	}

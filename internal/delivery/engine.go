@@ -168,5 +168,5 @@ func (e *Engine) closeSession(now time.Duration, s *session) {
 	s.stopWaiting()
 	delete(e.sessions, s.id)
 	e.shared.Ledger.Release(&s.reservation)
-	e.guard.record(now, s.id, true)
+	e.guard.record(now, s.id, 0)
 }

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
@@ -34,9 +35,12 @@ type replayGuard struct {
 
 type ticketUse struct {
 	time time.Duration
-	// hadSession is false if the ticket was only refused.
-	hadSession bool
+	// refusal is 0 if the ticket opened a session.
+	refusal wire.RefusalReason
+	isKnown bool
 }
+
+func (u ticketUse) hadSession() bool { return u.isKnown && u.refusal == 0 }
 
 func newReplayGuard() replayGuard {
 	return replayGuard{mac: hmac.New(sha256.New, []byte(rand.Text())), overflowEndTime: distantPast, rotationTime: distantPast}
@@ -49,23 +53,20 @@ func (g *replayGuard) rotate(now time.Duration) {
 }
 
 // record notes that the session of id ended at now, or that its ticket was refused.
-func (g *replayGuard) record(now time.Duration, id wire.SessionID, hadSession bool) {
+func (g *replayGuard) record(now time.Duration, id wire.SessionID, refusal wire.RefusalReason) {
 	g.rotate(now)
+	hadSession := refusal == 0
 	// Refusals only keep counters exact, so they leave half of the table to sessions.
 	if len(g.current) < maxGuardRecords/2 || hadSession && len(g.current) < maxGuardRecords {
-		g.current[id] = ticketUse{time: now, hadSession: hadSession}
+		g.current[id] = ticketUse{time: now, refusal: refusal, isKnown: true}
 	} else if hadSession {
 		g.overflowEndTime = now + guardGeneration
 	}
 }
 
-func (g *replayGuard) find(now time.Duration, id wire.SessionID) (ticketUse, bool) {
+func (g *replayGuard) find(now time.Duration, id wire.SessionID) ticketUse {
 	g.rotate(now)
-	use, isKnown := g.current[id]
-	if !isKnown {
-		use, isKnown = g.previous[id]
-	}
-	return use, isKnown
+	return cmp.Or(g.current[id], g.previous[id])
 }
 
 // isFull reports whether a recent use may be missing from the records.
@@ -86,7 +87,7 @@ func (g *replayGuard) verifyCookie(now time.Duration, id wire.SessionID, address
 		return false
 	}
 	issueTime := time.Duration(binary.BigEndian.Uint64(cookie))
-	if use, _ := g.find(now, id); use.hadSession && issueTime < use.time {
+	if use := g.find(now, id); use.hadSession() && issueTime < use.time {
 		return false
 	}
 	return hmac.Equal(cookie, g.createCookie(issueTime, id, address)) && now-issueTime <= cookieLifetime

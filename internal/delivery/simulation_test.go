@@ -91,6 +91,7 @@ func (s *simulation) superviseCapacity(maxViewers int) {
 		s.estimator.Update(observation, admission.ObservationInterval)
 	}
 	s.shared.Ledger.SetLimits(s.estimator.GetCapacity(), maxViewers)
+	s.shared.Ledger.AdvanceTime(admission.ObservationInterval)
 	s.shared.Pacer.SetCapacity(s.estimator.GetCapacity())
 	s.scheduleAt(s.now+admission.ObservationInterval, func() { s.superviseCapacity(maxViewers) })
 }

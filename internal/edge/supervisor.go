@@ -50,6 +50,7 @@ func (s *server) updateCapacity(estimator *admission.CapacityEstimator, interval
 		s.env.Logger.Info("uplink is congested; lowering capacity", "capacity", int64(capacity), "configured", int64(entry.Capacity))
 	}
 	s.shared.Ledger.SetLimits(capacity, entry.MaxViewers)
+	s.shared.Ledger.AdvanceTime(interval)
 	s.shared.Pacer.SetCapacity(capacity)
 }
 
