@@ -21,8 +21,8 @@ const (
 	MaxTicketAge = 6 * time.Hour
 	// freshTicketAge is how long a ticket proves the viewer's address.
 	freshTicketAge = 5 * time.Second
-	// joinBufferSegments is how much more than its rate a new viewer receives at first, on average.
-	joinBufferSegments = 1.3
+	// joinBufferSegments is how much more than its rate a new viewer can receive at first.
+	joinBufferSegments = 2
 	// A refusal's retry time lies between minRetryAfter and three times that, so that retries do not arrive together.
 	minRetryAfter = 500 * time.Millisecond
 )
