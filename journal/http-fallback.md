@@ -1,0 +1,30 @@
+# What the Go client does when UDP is blocked
+
+## Problem
+
+Some networks drop all UDP, or all large datagrams. The client must continue over HTTPS, verify digests and emit the same
+events. The first design had it play HLS from the same edges.
+
+## Options
+
+Only the second was built. The comparison is by reading, not by measurement.
+
+| | Pull segments, as an HLS player does | Tunnel the datagrams |
+|---|---|---|
+| Client | A second state machine: join, rendition choice, playhead, jumps, failure detection, failover. The playlist would also need digests. | The same state machine with another transport. |
+| Promises | Must be proved twice. The load generator exercises only one of the two machines. | Hold by the same code. |
+| Change in mid-stream | A new join and a second admission, while the UDP session still holds its reservation. | An address change: one Challenge, and the transfer continues. |
+| Edge cost per viewer | That of HLS. | Two goroutines, a loopback socket and one more copy, on top of TLS. |
+| Lossy links | TCP's. | TCP's, and retransmission delays look like queueing to the rate controller. |
+
+## Decision
+
+Tunnel (`internal/tunnel`, about 200 lines for both ends). The networks that block UDP are mostly wired ones with little loss,
+and their viewers are a small minority, so one implementation of the promises matters more than their cost per viewer.
+
+The tunnel is an HTTP/1.1 upgrade with length-prefixed datagrams, which the standard library supports on both ends, including
+through a `CONNECT` proxy. A proxy that terminates TLS and allows only WebSocket upgrades blocks it; such viewers need HLS.
+
+The edge bridges each tunnel to its own UDP port instead of feeding the engines directly, so they have no second input path.
+The bridge's socket buffer is the bound on a viewer that reads slowly: it drops datagrams, as a congested link would.
+Steering answers tunnelled joins directly, because it needs the viewer's real address to choose a region.
