@@ -72,20 +72,23 @@ func TestTokenChecks(t *testing.T) {
 		key      []byte
 		expected error
 	}{
-		"valid":               {},
-		"previous key":        {key: previousKey},
-		"all channels":        {claims: jwt.MapClaims{"channels": "*"}},
-		"other claims":        {claims: jwt.MapClaims{"iss": "caf\u00e9 <\"shop\">", "plan": map[string]any{"exp": 1, "tiers": []int{1}}}},
-		"fractional expiry":   {claims: jwt.MapClaims{"exp": float64(testTime.Unix()) + 0.5}},
-		"within clock leeway": {claims: jwt.MapClaims{"exp": testTime.Unix() - 10, "nbf": testTime.Unix() + 10}},
-		"unknown key":         {key: unknownKey, expected: auth.ErrInvalidToken},
-		"no expiry":           {claims: jwt.MapClaims{"exp": nil}, expected: auth.ErrInvalidToken},
-		"other audience":      {claims: jwt.MapClaims{"aud": "shop"}, expected: auth.ErrInvalidToken},
-		"both audiences":      {claims: jwt.MapClaims{"aud": []auth.Audience{auth.AudienceUDP, auth.AudienceHLS}}, expected: auth.ErrInvalidToken},
-		"expired":             {claims: jwt.MapClaims{"exp": testTime.Unix() - hour}, expected: auth.ErrExpiredToken},
-		"not valid yet":       {claims: jwt.MapClaims{"nbf": testTime.Unix() + hour}, expected: auth.ErrExpiredToken},
-		"other channel":       {claims: jwt.MapClaims{"channels": []string{"finale"}}, expected: auth.ErrChannelDenied},
-		"no channel":          {claims: jwt.MapClaims{"channels": nil}, expected: auth.ErrChannelDenied},
+		"valid":                 {},
+		"previous key":          {key: previousKey},
+		"all channels":          {claims: jwt.MapClaims{"channels": "*"}},
+		"other claims":          {claims: jwt.MapClaims{"iss": "caf\u00e9 <\"shop\">", "plan": map[string]any{"exp": 1, "tiers": []int{1}}}},
+		"fractional expiry":     {claims: jwt.MapClaims{"exp": float64(testTime.Unix()) + 0.5}},
+		"within clock leeway":   {claims: jwt.MapClaims{"exp": testTime.Unix() - 10, "nbf": testTime.Unix() + 10}},
+		"unknown key":           {key: unknownKey, expected: auth.ErrInvalidToken},
+		"no expiry":             {claims: jwt.MapClaims{"exp": nil}, expected: auth.ErrInvalidToken},
+		"other audience":        {claims: jwt.MapClaims{"aud": "shop"}, expected: auth.ErrInvalidToken},
+		"both audiences":        {claims: jwt.MapClaims{"aud": []auth.Audience{auth.AudienceUDP, auth.AudienceHLS}}, expected: auth.ErrInvalidToken},
+		"expired":               {claims: jwt.MapClaims{"exp": testTime.Unix() - hour}, expected: auth.ErrExpiredToken},
+		"expiry as text":        {claims: jwt.MapClaims{"exp": "1900000000"}, expected: auth.ErrInvalidToken},
+		"start as text":         {claims: jwt.MapClaims{"nbf": "1900000000"}, expected: auth.ErrInvalidToken},
+		"channels in an object": {claims: jwt.MapClaims{"channels": map[string]string{"denied": "final"}}, expected: auth.ErrChannelDenied},
+		"not valid yet":         {claims: jwt.MapClaims{"nbf": testTime.Unix() + hour}, expected: auth.ErrExpiredToken},
+		"other channel":         {claims: jwt.MapClaims{"channels": []string{"finale"}}, expected: auth.ErrChannelDenied},
+		"no channel":            {claims: jwt.MapClaims{"channels": nil}, expected: auth.ErrChannelDenied},
 	} {
 		t.Run(name, func(t *testing.T) {
 			signToken := func(audience auth.Audience) string {

@@ -6,11 +6,9 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"hash"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -36,8 +34,6 @@ const (
 	// MaxTokenLength lets a join request with the longest channel name, hints
 	// and exclusion list fit one datagram.
 	MaxTokenLength = 900
-	// clockLeeway is the tolerated clock difference between a token's issuer and its verifier.
-	clockLeeway = 30 * time.Second
 )
 
 // Reasons for rejecting a token.
@@ -60,7 +56,7 @@ type Claims struct {
 // jwtClaims is the JSON form of Claims.
 type jwtClaims struct {
 	jwt.RegisteredClaims
-	Channels jwt.ClaimStrings `json:"channels"`
+	Channels []string `json:"channels"`
 }
 
 // MintToken returns a JWT (HS256) for claims, signed with key.
@@ -160,30 +156,6 @@ func (v *TokenVerifier) findSignature(signingInput []byte, signature *[sha256.Si
 		}
 	}
 	return false
-}
-
-// checkClaims validates the payload of an authenticated token and returns its expiry time.
-func checkClaims(signingInput []byte, audience Audience, channel string, now time.Time) (time.Time, error) {
-	payload, err := base64.RawURLEncoding.AppendDecode(nil, signingInput[slices.Index(signingInput, '.')+1:])
-	var claims jwtClaims
-	if err != nil || json.Unmarshal(payload, &claims) != nil ||
-		claims.ExpiresAt == nil || !hasOnlyAudience(claims.Audience, audience) {
-		return time.Time{}, ErrInvalidToken
-	}
-	if now.After(claims.ExpiresAt.Add(clockLeeway)) || claims.NotBefore != nil && claims.NotBefore.After(now.Add(clockLeeway)) {
-		return time.Time{}, ErrExpiredToken
-	}
-	if !slices.Contains(claims.Channels, channel) && !slices.Contains(claims.Channels, AllChannels) {
-		return time.Time{}, ErrChannelDenied
-	}
-	return claims.ExpiresAt.Time, nil
-}
-
-// hasOnlyAudience rejects a token for both audiences: its use in a URL would
-// disclose the signature from which its UDP session keys derive.
-func hasOnlyAudience(audiences []string, expected Audience) bool {
-	return slices.Contains(audiences, string(AudienceUDP)) == (expected == AudienceUDP) &&
-		slices.Contains(audiences, string(AudienceHLS)) == (expected == AudienceHLS)
 }
 
 func validateTokenLength(token string) error {

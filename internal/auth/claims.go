@@ -1,0 +1,70 @@
+package auth
+
+import (
+	"bytes"
+	"encoding/base64"
+	"time"
+
+	"github.com/tidwall/gjson"
+)
+
+const (
+	// clockLeeway is the tolerated clock difference between a token's issuer and its verifier.
+	clockLeeway = 30 * time.Second
+	// maxNumericDate is the start of the year 10000, in seconds since 1970.
+	maxNumericDate = 253402300800
+)
+
+// checkClaims validates the payload of an authenticated token and returns its
+// expiry time. It scans with gjson because encoding/json took a third of a
+// steering node's CPU time (journal/steering-throughput.md).
+func checkClaims(signingInput []byte, audience Audience, channel string, now time.Time) (time.Time, error) {
+	var buffer [MaxTokenLength]byte
+	payload, err := base64.RawURLEncoding.AppendDecode(buffer[:0], signingInput[bytes.IndexByte(signingInput, '.')+1:])
+	if err != nil {
+		return time.Time{}, ErrInvalidToken
+	}
+	var audiences, channels, expiry, start gjson.Result
+	gjson.ParseBytes(payload).ForEach(func(name, value gjson.Result) bool {
+		switch name.Str {
+		case "aud":
+			audiences = value
+		case "channels":
+			channels = value
+		case "exp":
+			expiry = value
+		case "nbf":
+			start = value
+		}
+		return true
+	})
+	// A token for both audiences is invalid: its use in a URL would disclose
+	// the signature from which its UDP session keys derive.
+	hasOnlyAudience := containsString(audiences, string(AudienceUDP)) == (audience == AudienceUDP) &&
+		containsString(audiences, string(AudienceHLS)) == (audience == AudienceHLS)
+	switch {
+	case !hasOnlyAudience, expiry.Type != gjson.Number, start.Type != gjson.Number && start.Type != gjson.Null:
+		return time.Time{}, ErrInvalidToken
+	case now.Sub(convertNumericDate(expiry)) > clockLeeway, convertNumericDate(start).Sub(now) > clockLeeway:
+		return time.Time{}, ErrExpiredToken
+	case !containsString(channels, channel) && !containsString(channels, AllChannels):
+		return time.Time{}, ErrChannelDenied
+	}
+	return convertNumericDate(expiry), nil
+}
+
+func convertNumericDate(claim gjson.Result) time.Time {
+	return time.Unix(int64(min(max(claim.Num, 0), maxNumericDate)), 0)
+}
+
+// containsString reports whether claim is the string expected, or an array that contains it.
+func containsString(claim gjson.Result, expected string) bool {
+	isFound := false
+	if !claim.IsObject() {
+		claim.ForEach(func(_, element gjson.Result) bool {
+			isFound = element.Type == gjson.String && element.Str == expected
+			return !isFound
+		})
+	}
+	return isFound
+}
