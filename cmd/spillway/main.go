@@ -30,7 +30,7 @@ func newRootCommand() *cobra.Command {
 	}
 	addCommandGroup(root, "Publish and play:", []*cobra.Command{
 		newPublishCommand(),
-		// watch
+		newWatchCommand(),
 	})
 	addCommandGroup(root, "Operate a deployment:", []*cobra.Command{
 		newInitCommand(),

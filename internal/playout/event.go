@@ -30,7 +30,7 @@ const (
 	EventStreamLate
 	// EventAttached reports that Edge admitted the viewer, at the join or after a move.
 	EventAttached
-	// EventUnreachable reports that UDP delivers no media. Err is ErrNoAnswer,
+	// EventUnreachable reports that the path delivers no media. Err is ErrNoAnswer,
 	// ErrSymbolsDropped or ErrCorrupt. The viewer keeps trying.
 	EventUnreachable
 	// EventFailed reports Err. It is the last event: the viewer has stopped.
@@ -56,7 +56,7 @@ const (
 var (
 	ErrSourceLate     = errors.New("the segment has not reached the edge")
 	ErrTransferSlow   = errors.New("the segment's transfer is too slow")
-	ErrNoAnswer       = errors.New("no edge answers over UDP")
+	ErrNoAnswer       = errors.New("no edge answers")
 	ErrSymbolsDropped = errors.New("the network passes small UDP datagrams but drops large ones")
 	ErrCorrupt        = errors.New("consecutive segments failed their digest")
 	ErrOutsideWindow  = errors.New("the requested start is outside the replay window")

@@ -3,6 +3,7 @@
 //
 // It has no I/O, clock or goroutine. The host passes the time, as a duration on
 // any monotonic clock, to every method, and reads GetDeadline after each call.
+// A datagram may be passed with its arrival time, even if a timeout has run since.
 package playout
 
 import (

@@ -143,7 +143,7 @@ func TestPostponedReplayIsSentLater(t *testing.T) {
 	s.start()
 	s.runFor(second)
 	segmentCount := len(s.listEvents(EventSegment))
-	s.viewer.Postpone(20 * second)
+	s.viewer.Postpone(s.now, 20 * second)
 	s.runFor(15 * second)
 	if count := len(s.listEvents(EventSegment)); count > segmentCount+1 {
 		t.Errorf("%d segments arrived during the pause", count-segmentCount)

@@ -86,10 +86,14 @@ func (v *Viewer) Stop(now time.Duration) {
 
 // Postpone delays the playhead of a replay by duration, as a pause of that length
 // would, so that the edge sends later. It has no effect on live playback.
-func (v *Viewer) Postpone(duration time.Duration) {
-	if v.player.isReplay {
-		v.player.bufferEndTime += duration
-		v.player.lastEventTime += duration
+func (v *Viewer) Postpone(now, duration time.Duration) {
+	if !v.player.isReplay {
+		return
+	}
+	v.player.bufferEndTime += duration
+	v.player.lastEventTime += duration
+	if v.active != nil {
+		v.sendFeedback(now, feedbackOptions{})
 	}
 }
 

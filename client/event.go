@@ -1,0 +1,177 @@
+package client
+
+import (
+	"errors"
+	"net/netip"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/auth"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/playout"
+)
+
+// Errors that end a stream. ReadEvent returns them.
+var (
+	ErrClosed        = errors.New("stream is closed")
+	ErrInvalidToken  = auth.ErrInvalidToken
+	ErrExpiredToken  = auth.ErrExpiredToken
+	ErrChannelDenied = auth.ErrChannelDenied
+	ErrOutsideWindow = playout.ErrOutsideWindow
+)
+
+// Causes of a StreamLate event.
+var (
+	ErrSourceLate   = playout.ErrSourceLate
+	ErrTransferSlow = playout.ErrTransferSlow
+)
+
+// Causes of an Unreachable event.
+var (
+	ErrNoAnswer       = playout.ErrNoAnswer
+	ErrSymbolsDropped = playout.ErrSymbolsDropped
+	ErrCorrupt        = playout.ErrCorrupt
+)
+
+// Event is one of Segment, Skip, Jump, RenditionChange, RetryAfter, StreamLate,
+// EdgeChange, TransportChange and Unreachable.
+type Event interface{ isEvent() }
+
+// Container is the format of a segment.
+type Container string
+
+// The formats that a channel can have.
+const (
+	ContainerSynthetic Container = "synthetic"
+	ContainerMPEGTS    Container = "mpegts"
+	ContainerFMP4      Container = "fmp4"
+)
+
+// Segment is the next segment, byte for byte as the origin saved it. It arrives before it is due to play.
+type Segment struct {
+	Sequence uint64
+	// Data belongs to the caller.
+	Data []byte
+	// Digest is the SHA-256 hash of Data.
+	Digest    [32]byte
+	Container Container
+	// InitLength is the size of the fMP4 initialization section that begins Data.
+	InitLength int
+	// Discontinuity rises when timestamps or encoding parameters start anew.
+	Discontinuity uint32
+	// Bitrate is the nominal rate of the rendition, in bit/s.
+	Bitrate  int64
+	Duration time.Duration
+	// PlayAt is when playback should be at StartOffset within the segment.
+	PlayAt      time.Time
+	StartOffset time.Duration
+	// Stall is how long playback was frozen, waiting for this segment.
+	Stall time.Duration
+}
+
+// SkipReason says why segments were not delivered.
+type SkipReason string
+
+const (
+	// SkipGap means that the channel has no media for the sequence numbers.
+	SkipGap SkipReason = "gap"
+	// SkipLate means that the segments could not arrive within three segment durations of the live point.
+	SkipLate SkipReason = "late"
+	// SkipExpired means that the segments have left the replay window.
+	SkipExpired SkipReason = "expired"
+	// SkipRequested follows Stream.ReturnToLive.
+	SkipRequested SkipReason = "requested"
+	// SkipSlowReader means that the application did not call ReadEvent in time.
+	SkipSlowReader SkipReason = "slow_reader"
+)
+
+// Skip marks the sequence numbers from First to Last, inclusive, as never delivered.
+type Skip struct {
+	First, Last uint64
+	Duration    time.Duration
+	Reason      SkipReason
+}
+
+// Jump moves playback forward by Distance, to Offset within segment Sequence.
+// Segments that were already delivered play that much earlier than their PlayAt.
+type Jump struct {
+	Sequence uint64
+	Offset   time.Duration
+	Distance time.Duration
+}
+
+// RenditionChange precedes the first Segment with a new bitrate.
+type RenditionChange struct {
+	PreviousBitrate, Bitrate int64
+}
+
+// RetryAfter reports that no edge has room. The stream tries again by itself after Delay.
+type RetryAfter struct {
+	Delay time.Duration
+}
+
+// StreamLate reports that segment Sequence is overdue. Cause is ErrSourceLate or ErrTransferSlow.
+type StreamLate struct {
+	Sequence uint64
+	Cause    error
+}
+
+// EdgeChange reports the edge that now serves the stream, at the join and after each move.
+type EdgeChange struct {
+	Edge netip.AddrPort
+}
+
+// TransportChange reports that TransportAuto has changed between UDP and HTTPS.
+type TransportChange struct {
+	Transport Transport
+}
+
+// Unreachable reports that no media arrives on the current transport. The stream
+// keeps trying. Cause is ErrNoAnswer, ErrSymbolsDropped or ErrCorrupt.
+type Unreachable struct {
+	Cause error
+}
+
+func (Segment) isEvent()         {}
+func (Skip) isEvent()            {}
+func (Jump) isEvent()            {}
+func (RenditionChange) isEvent() {}
+func (RetryAfter) isEvent()      {}
+func (StreamLate) isEvent()      {}
+func (EdgeChange) isEvent()      {}
+func (TransportChange) isEvent() {}
+func (Unreachable) isEvent()     {}
+
+var (
+	containers = map[media.Container]Container{
+		media.ContainerSynthetic: ContainerSynthetic, media.ContainerMPEGTS: ContainerMPEGTS, media.ContainerFMP4: ContainerFMP4,
+	}
+	skipReasons = map[playout.SkipReason]SkipReason{
+		playout.SkipGap: SkipGap, playout.SkipLate: SkipLate, playout.SkipExpired: SkipExpired, playout.SkipRequested: SkipRequested,
+	}
+)
+
+// convertEvent returns the public form of any event but EventFailed. Its times count from epoch.
+func convertEvent(event *playout.Event, epoch time.Time) Event {
+	switch event.Kind {
+	case playout.EventSegment:
+		return Segment{
+			Sequence: event.Sequence, Data: event.Data, Digest: event.Digest, Container: containers[event.Container],
+			InitLength: event.InitLength, Discontinuity: event.Discontinuity, Bitrate: event.Bitrate,
+			Duration: event.Duration, PlayAt: epoch.Add(event.PlayAt), StartOffset: event.StartOffset, Stall: event.Stall,
+		}
+	case playout.EventSkip:
+		return Skip{First: event.Sequence, Last: event.LastSequence, Duration: event.Duration, Reason: skipReasons[event.SkipReason]}
+	case playout.EventJump:
+		return Jump{Sequence: event.Sequence, Offset: event.StartOffset, Distance: event.Duration}
+	case playout.EventRenditionChange:
+		return RenditionChange{PreviousBitrate: event.PreviousBitrate, Bitrate: event.Bitrate}
+	case playout.EventRetryAfter:
+		return RetryAfter{Delay: event.Duration}
+	case playout.EventStreamLate:
+		return StreamLate{Sequence: event.Sequence, Cause: event.Err}
+	case playout.EventAttached:
+		return EdgeChange{Edge: event.Edge}
+	default:
+		return Unreachable{Cause: event.Err}
+	}
+}

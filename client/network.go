@@ -1,0 +1,134 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/netip"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/tunnel"
+	"github.com/bolero-sports/spillway/internal/wire"
+)
+
+// maxTunnelCount bounds the connections of a search that asks many steering regions.
+const maxTunnelCount = 16
+
+// network carries a stream's datagrams over UDP, HTTPS tunnels, or both. Its
+// methods run with the stream's mutex held.
+//
+// Silence does not tell blocked UDP from dead servers. So after it both transports
+// are used, and the one that brings the first symbol is kept. See journal/https-fallback.md.
+type network struct {
+	stream        *Stream
+	logger        *slog.Logger
+	socket        socket
+	httpClient    *http.Client
+	steeringHosts map[netip.AddrPort]string
+	tunnels       map[netip.AddrPort]*tunnelWriter
+
+	isAutomatic          bool
+	usesUDP, usesTunnels bool
+	hasPathChanged       bool
+	// reported is the transport that the application last heard of.
+	reported Transport
+}
+
+func openNetwork(stream *Stream, options *Options, steeringHosts map[netip.AddrPort]string, openSocket socketOpener) (*network, error) {
+	n := &network{
+		stream: stream, logger: options.Logger, httpClient: tunnel.NewClient(options.TLSConfig),
+		steeringHosts: steeringHosts, tunnels: map[netip.AddrPort]*tunnelWriter{},
+		isAutomatic: options.Transport == TransportAuto, reported: TransportUDP,
+	}
+	if options.Transport == TransportHTTPS {
+		n.setTransports(false, true)
+		return n, nil
+	}
+	var err error
+	if n.socket, err = openSocket(options.Logger); err != nil {
+		return nil, fmt.Errorf("open UDP socket: %w", err)
+	}
+	n.usesUDP = true
+	stream.goroutines.Go(func() {
+		n.socket.receive(func(at time.Time, from netip.AddrPort, datagram []byte) {
+			stream.handleDatagram(at, TransportUDP, from, datagram)
+		})
+	})
+	return n, nil
+}
+
+func (n *network) send(to netip.AddrPort, datagram []byte) {
+	if n.usesUDP {
+		n.socket.send(to, datagram)
+	}
+	if !n.usesTunnels {
+		return
+	}
+	if n.tunnels[to] == nil && len(n.tunnels) < maxTunnelCount {
+		hostPort, isKnown := n.stream.viewer.GetHTTPSHost(to)
+		if !isKnown {
+			hostPort, isKnown = n.steeringHosts[to]
+		}
+		if isKnown {
+			n.tunnels[to] = n.startTunnel(to, hostPort)
+		}
+	}
+	if writer := n.tunnels[to]; writer != nil {
+		writer.enqueue(datagram)
+	}
+}
+
+func (n *network) handleUnreachable(cause error) {
+	switch {
+	case !n.isAutomatic:
+	case errors.Is(cause, ErrNoAnswer):
+		n.setTransports(true, true)
+	case n.usesUDP:
+		n.setTransports(false, true)
+	}
+}
+
+// selectTransport ends a race on its first symbol, and reports whether the application must be told.
+func (n *network) selectTransport(transport Transport, datagram []byte) bool {
+	if !n.isAutomatic || transport == TransportUDP && !n.usesUDP || transport == TransportHTTPS && !n.usesTunnels {
+		return false
+	}
+	if header, err := wire.ParseHeader(datagram); err != nil || header.Type != wire.TypeSymbol {
+		return false
+	}
+	n.setTransports(transport == TransportUDP, transport == TransportHTTPS)
+	isChanged := transport != n.reported
+	n.reported = transport
+	return isChanged
+}
+
+func (n *network) setTransports(usesUDP, usesTunnels bool) {
+	if usesUDP == n.usesUDP && usesTunnels == n.usesTunnels {
+		return
+	}
+	n.usesUDP, n.usesTunnels, n.hasPathChanged = usesUDP, usesTunnels, true
+	if !usesTunnels {
+		n.closeTunnels()
+	}
+}
+
+func (n *network) takePathChange() bool {
+	hasChanged := n.hasPathChanged
+	n.hasPathChanged = false
+	return hasChanged
+}
+
+func (n *network) closeTunnels() {
+	for _, writer := range n.tunnels {
+		writer.close()
+	}
+	clear(n.tunnels)
+}
+
+func (n *network) close() {
+	n.closeTunnels()
+	if n.socket != nil {
+		n.socket.close()
+	}
+}

@@ -1,0 +1,142 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bolero-sports/spillway/internal/playout"
+)
+
+// Transport is the way that datagrams travel between a Stream and the servers.
+type Transport string
+
+const (
+	// TransportAuto starts with UDP and changes to HTTPS if UDP delivers no media.
+	TransportAuto Transport = ""
+	// TransportUDP has the fastest join and tolerates loss best.
+	TransportUDP Transport = "udp"
+	// TransportHTTPS carries the same protocol inside TLS, on the same port numbers.
+	TransportHTTPS Transport = "https"
+)
+
+// Region is the steering nodes of one region.
+type Region struct {
+	// Name is optional. It is compared with Options.RegionHint.
+	Name string
+	// Steering lists host:port addresses. Every IP address of a host name counts as a node.
+	Steering []string
+}
+
+// Options describes what to play. Token, Channel and Regions are required.
+type Options struct {
+	// Token is the playback token from the broadcaster's backend.
+	Token   string
+	Channel string
+	// Regions lists where to ask for an edge. A second region keeps the stream
+	// playing when the first is lost.
+	Regions []Region
+	// RegionHint names the viewer's home region. Without it, the region that answers
+	// first is used, and its steering places the viewer by address prefix if it can.
+	RegionHint string
+	// NetworkHint names the viewer's access network, such as a mobile operator.
+	// Without it, steering judges network quality by address prefix.
+	NetworkHint string
+	// ReplayOffset is how far behind the live point playback starts; 0 plays live.
+	ReplayOffset time.Duration
+	// MaxBitrate limits the rendition, in bit/s; 0 means no limit.
+	MaxBitrate int64
+	Transport  Transport
+	// TLSConfig verifies the servers of TransportHTTPS; nil uses the system's authorities.
+	TLSConfig *tls.Config
+	// Logger receives warnings about sockets and tunnels; nil discards them.
+	Logger *slog.Logger
+}
+
+// resolve returns the viewer's configuration, and the host:port of each steering address.
+func (o *Options) resolve(ctx context.Context) (playout.Config, map[netip.AddrPort]string, error) {
+	config := playout.Config{
+		Token: o.Token, Channel: o.Channel, RegionHint: o.RegionHint, NetworkHint: o.NetworkHint,
+		ReplayOffset: o.ReplayOffset, MaxBitrate: o.MaxBitrate, ChooseRegionByRTT: true,
+	}
+	if !slices.Contains([]Transport{TransportAuto, TransportUDP, TransportHTTPS}, o.Transport) {
+		return config, nil, fmt.Errorf("transport must be empty, %q or %q, got %q", TransportUDP, TransportHTTPS, o.Transport)
+	}
+	lookups, err := lookUpRegions(ctx, o.Regions)
+	hosts := map[netip.AddrPort]string{}
+	for index, region := range o.Regions {
+		var nodes []netip.AddrPort
+		for _, lookup := range lookups[index] {
+			nodes = append(nodes, lookup.addresses...)
+			for _, address := range lookup.addresses {
+				hosts[address] = lookup.hostPort
+			}
+			if lookup.err != nil {
+				o.Logger.Warn("steering address is unusable", "error", lookup.err)
+			}
+		}
+		switch {
+		case len(nodes) == 0:
+		case o.RegionHint != "" && strings.EqualFold(region.Name, o.RegionHint):
+			config.Steering, config.ChooseRegionByRTT, config.RegionHint = slices.Insert(config.Steering, 0, nodes), false, region.Name
+		default:
+			config.Steering = append(config.Steering, nodes)
+		}
+	}
+	if len(hosts) == 0 {
+		return config, nil, errors.Join(errors.New("regions contain no usable steering address"), err)
+	}
+	return config, hosts, nil
+}
+
+type lookup struct {
+	hostPort  string
+	addresses []netip.AddrPort
+	err       error
+}
+
+// lookUpRegions resolves all steering addresses concurrently, and also returns the first error.
+func lookUpRegions(ctx context.Context, regions []Region) ([][]lookup, error) {
+	var group errgroup.Group
+	lookups := make([][]lookup, len(regions))
+	for regionIndex, region := range regions {
+		lookups[regionIndex] = make([]lookup, len(region.Steering))
+		for index, hostPort := range region.Steering {
+			result := &lookups[regionIndex][index]
+			result.hostPort = strings.TrimSpace(hostPort)
+			group.Go(func() error {
+				if result.addresses, result.err = lookUpAddress(ctx, result.hostPort); result.err != nil {
+					result.err = fmt.Errorf("steering address %q: %w", hostPort, result.err)
+				}
+				return result.err
+			})
+		}
+	}
+	return lookups, group.Wait()
+}
+
+func lookUpAddress(ctx context.Context, hostPort string) ([]netip.AddrPort, error) {
+	host, service, err := net.SplitHostPort(hostPort)
+	if err != nil {
+		return nil, err
+	}
+	port, err := net.DefaultResolver.LookupPort(ctx, "udp", service)
+	if err != nil {
+		return nil, err
+	}
+	hostAddresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	var addresses []netip.AddrPort
+	for _, address := range hostAddresses {
+		addresses = append(addresses, netip.AddrPortFrom(address.Unmap(), uint16(port)))
+	}
+	return addresses, err
+}

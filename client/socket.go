@@ -1,0 +1,62 @@
+package client
+
+import (
+	"errors"
+	"log/slog"
+	"net"
+	"net/netip"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/wire"
+)
+
+// receiveBufferSize holds 20 ms of a 400 Mbit/s burst, so that a delayed reader does not look like loss.
+const receiveBufferSize = 1 << 20
+
+// datagramHandler receives a datagram that arrived at the given time, and does not retain it.
+type datagramHandler func(at time.Time, from netip.AddrPort, datagram []byte)
+
+// socket is a dual-stack UDP socket. A failed send is a lost datagram.
+type socket interface {
+	send(to netip.AddrPort, datagram []byte)
+	// receive calls handle for each datagram until close.
+	receive(handle datagramHandler)
+	close()
+}
+
+type socketOpener func(logger *slog.Logger) (socket, error)
+
+// portableSocket works on every system, at one system call per datagram.
+type portableSocket struct {
+	connection *net.UDPConn
+}
+
+func openPortableSocket(logger *slog.Logger) (socket, error) {
+	connection, err := net.ListenUDP("udp", nil)
+	if err != nil {
+		return nil, err
+	}
+	if err := connection.SetReadBuffer(receiveBufferSize); err != nil {
+		logger.Warn("UDP receive buffer keeps its default size", "requested_bytes", receiveBufferSize, "error", err)
+	}
+	return portableSocket{connection}, nil
+}
+
+func (s portableSocket) send(to netip.AddrPort, datagram []byte) {
+	_, _ = s.connection.WriteToUDPAddrPort(datagram, to)
+}
+
+func (s portableSocket) receive(handle datagramHandler) {
+	buffer := make([]byte, wire.MaxDatagramSize)
+	for {
+		length, from, err := s.connection.ReadFromUDPAddrPort(buffer)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err == nil {
+			handle(time.Now(), netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), buffer[:length])
+		}
+	}
+}
+
+func (s portableSocket) close() { _ = s.connection.Close() }

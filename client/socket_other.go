@@ -1,0 +1,5 @@
+//go:build !linux
+
+package client
+
+var openSocket socketOpener = openPortableSocket

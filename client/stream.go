@@ -1,0 +1,176 @@
+// Package client plays a Spillway channel, live or from the replay window.
+//
+// A Stream joins through steering, verifies every segment, changes edges when
+// one fails, and falls back to HTTPS on networks that block UDP. The application
+// reads its events in order. To change channels, close the Stream and open another.
+package client
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/playout"
+)
+
+// pauseLead is how far ahead a replay is postponed while its events are unread.
+// It exceeds the longest interval between the viewer's timers, which renew it.
+const pauseLead = 4 * time.Second
+
+// Stream is the playback of one channel. Its methods are safe for concurrent use.
+type Stream struct {
+	epoch      time.Time
+	goroutines sync.WaitGroup
+	// wakeup holds a token when the queue or err may have changed.
+	wakeup chan struct{}
+
+	mutex   sync.Mutex
+	viewer  *playout.Viewer
+	network *network
+	queue   eventQueue
+	// err is set once the stream has ended.
+	err      error
+	isReplay bool
+	timer       *time.Timer
+	timerTime   time.Duration
+	pausedUntil time.Duration
+}
+
+// OpenStream starts playback and returns without waiting for a server. ctx limits
+// only the resolution of host names. The caller must call Close.
+func OpenStream(ctx context.Context, options Options) (*Stream, error) {
+	return openStream(ctx, options, openSocket)
+}
+
+func openStream(ctx context.Context, options Options, openSocket socketOpener) (*Stream, error) {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	config, steeringHosts, err := options.resolve(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s := &Stream{epoch: time.Now(), wakeup: make(chan struct{}, 1), isReplay: options.ReplayOffset > 0, timerTime: playout.NoDeadline}
+	if s.viewer, err = playout.NewViewer(config, (*host)(s)); err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.network, err = openNetwork(s, &options, steeringHosts, openSocket); err != nil {
+		return nil, err
+	}
+	s.timer = time.AfterFunc(playout.NoDeadline, func() {
+		s.update(time.Now(), func(now time.Duration) {
+			s.timerTime = playout.NoDeadline
+			s.viewer.HandleTimeout(now)
+		})
+	})
+	s.viewer.Start(0)
+	s.finishUpdate(0)
+	return s, nil
+}
+
+// ReadEvent waits for the next event. Apart from ctx's, an error is final, and
+// follows all earlier events. If live segments stay unread they become a Skip and
+// a Jump; a replay pauses instead.
+func (s *Stream) ReadEvent(ctx context.Context) (Event, error) {
+	for {
+		s.mutex.Lock()
+		event, hasEvent := s.queue.pop()
+		err := s.err
+		if len(s.queue.events) > 0 || err != nil {
+			s.notifyReader() // Another reader may be waiting too.
+		}
+		s.mutex.Unlock()
+		if hasEvent {
+			return event, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		select {
+		case <-s.wakeup:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// ReturnToLive ends a replay, with a Skip and a Jump to the live point. It has no effect on a live stream.
+func (s *Stream) ReturnToLive() {
+	s.update(time.Now(), func(now time.Duration) {
+		s.isReplay = false
+		s.viewer.ReturnToLive(now)
+	})
+}
+
+// Close tells the edge that the viewer leaves, discards unread events, and waits for the stream's goroutines.
+func (s *Stream) Close() {
+	s.update(time.Now(), func(now time.Duration) {
+		s.viewer.Stop(now)
+		s.err = ErrClosed
+	})
+	s.mutex.Lock()
+	s.queue = eventQueue{}
+	s.mutex.Unlock()
+	s.goroutines.Wait()
+}
+
+// update calls the viewer through action, unless the stream has ended.
+func (s *Stream) update(at time.Time, action func(now time.Duration)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.err == nil {
+		now := at.Sub(s.epoch)
+		action(now)
+		s.finishUpdate(now)
+	}
+}
+
+// finishUpdate does what the viewer's callbacks may not, and schedules its next timeout.
+func (s *Stream) finishUpdate(now time.Duration) {
+	if s.err != nil {
+		s.timer.Stop()
+		s.network.close()
+		s.notifyReader()
+		return
+	}
+	if s.network.takePathChange() {
+		s.viewer.ChangePath(now, s.network.usesTunnels)
+	}
+	if s.isReplay && s.queue.segmentCount >= pauseSegmentCount && s.pausedUntil-now < pauseLead-pauseLead/8 {
+		s.viewer.Postpone(now, now+pauseLead-max(now, s.pausedUntil))
+		s.pausedUntil = now + pauseLead
+	}
+	// Most datagrams postpone the deadline. Letting the timer fire early is cheaper than resetting it for each.
+	if deadline := s.viewer.GetDeadline(); deadline < s.timerTime {
+		s.timerTime = deadline
+		s.timer.Reset(deadline - time.Since(s.epoch))
+	}
+}
+
+func (s *Stream) handleDatagram(at time.Time, transport Transport, from netip.AddrPort, datagram []byte) {
+	s.update(at, func(now time.Duration) {
+		if s.network.selectTransport(transport, datagram) {
+			s.pushEvent(TransportChange{Transport: transport})
+		}
+		s.viewer.HandleDatagram(now, from, datagram)
+	})
+}
+
+func (s *Stream) pushEvent(event Event) {
+	maxSegmentCount := maxLiveSegmentCount
+	if s.isReplay {
+		maxSegmentCount = maxReplaySegmentCount
+	}
+	s.queue.push(event, maxSegmentCount)
+	s.notifyReader()
+}
+
+func (s *Stream) notifyReader() {
+	select {
+	case s.wakeup <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,104 @@
+package client
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/tunnel"
+)
+
+const (
+	// tunnelQueueLength bounds the datagrams that wait for a handshake or a full
+	// window. The protocol repeats every message, so the rest can be dropped.
+	tunnelQueueLength = 8
+	dialTimeout       = 5 * time.Second
+	// redialDelay follows a failed handshake.
+	redialDelay = 250 * time.Millisecond
+	// tunnelIdleTimeout ends a tunnel to a server that the viewer no longer talks to.
+	// Feedback to the current edge is never this far apart.
+	tunnelIdleTimeout = 5 * time.Second
+	// flushTimeout is how long a closing tunnel may take to send the viewer's last datagrams.
+	flushTimeout = 200 * time.Millisecond
+)
+
+// tunnelWriter is the sending side of the tunnel to one server.
+type tunnelWriter struct {
+	datagrams chan []byte
+	cancel    context.CancelFunc
+}
+
+func (w *tunnelWriter) enqueue(datagram []byte) {
+	select {
+	case w.datagrams <- slices.Clone(datagram):
+	default:
+	}
+}
+
+func (w *tunnelWriter) close() {
+	close(w.datagrams)
+	w.cancel()
+}
+
+// startTunnel dials in the background. When the tunnel ends it leaves the table, so the next datagram dials again.
+func (n *network) startTunnel(address netip.AddrPort, hostPort string) *tunnelWriter {
+	ctx, cancel := context.WithCancel(context.Background())
+	writer := &tunnelWriter{datagrams: make(chan []byte, tunnelQueueLength), cancel: cancel}
+	n.stream.goroutines.Go(func() {
+		defer cancel()
+		if err := n.runTunnel(ctx, writer, address, hostPort); err != nil && ctx.Err() == nil {
+			n.logger.Warn("HTTPS tunnel failed", "server", hostPort, "error", err)
+			select {
+			case <-ctx.Done():
+			case <-time.After(redialDelay):
+			}
+		}
+		n.stream.mutex.Lock()
+		defer n.stream.mutex.Unlock()
+		if n.tunnels[address] == writer {
+			delete(n.tunnels, address)
+		}
+	})
+	return writer
+}
+
+// runTunnel returns an error only for a failed handshake.
+func (n *network) runTunnel(ctx context.Context, writer *tunnelWriter, address netip.AddrPort, hostPort string) error {
+	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	connection, err := tunnel.Dial(dialContext, n.httpClient, hostPort)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(flushTimeout, func() { _ = connection.Close() }) })()
+	receiverDone := make(chan struct{})
+	n.stream.goroutines.Go(func() {
+		defer close(receiverDone)
+		n.receiveFromTunnel(connection, address)
+	})
+	for {
+		select {
+		case datagram, isOpen := <-writer.datagrams:
+			if !isOpen || connection.Send(datagram) != nil {
+				return nil
+			}
+		case <-receiverDone:
+			return nil
+		case <-time.After(tunnelIdleTimeout):
+			return nil
+		}
+	}
+}
+
+func (n *network) receiveFromTunnel(connection *tunnel.Conn, address netip.AddrPort) {
+	buffer := make([]byte, tunnel.MaxDatagramLength)
+	for {
+		datagram, err := connection.Receive(buffer)
+		if err != nil {
+			return
+		}
+		n.stream.handleDatagram(time.Now(), TransportHTTPS, address, datagram)
+	}
+}

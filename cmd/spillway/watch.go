@@ -1,0 +1,185 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bolero-sports/spillway/client"
+	"github.com/bolero-sports/spillway/internal/auth"
+	"github.com/bolero-sports/spillway/internal/secrets"
+	"github.com/bolero-sports/spillway/internal/units"
+	"github.com/bolero-sports/spillway/internal/watch"
+)
+
+// watchTokenLifetime is the validity of the token that watch mints from a deployment's secrets.
+const watchTokenLifetime = 24 * time.Hour
+
+type watchFlags struct {
+	configFile                               *configFlag
+	options                                  client.Options
+	settings                                 watch.Settings
+	steering                                 []string
+	tokenPath, caPath, outputPath, transport string
+	maxBitrate                               units.Rate
+	duration                                 time.Duration
+}
+
+func newWatchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "watch CHANNEL",
+		Short: "Play a channel, live or replay",
+		Long: "Play a channel: events go to the terminal, and media to a file or pipe.\n\n" +
+			"A viewer passes --steering and a token, in SPILLWAY_TOKEN or --token-file. Without --steering,\n" +
+			"the addresses come from the configuration file, and the token from its secrets.",
+		Example: "  spillway watch final --output - | ffplay -\n" +
+			"  spillway watch final --from 10m --replay-for 30s --output goal.ts\n" +
+			"  spillway watch final --steering a.example.com:443,b.example.com:443 --token-file viewer.token",
+		Args: cobra.ExactArgs(1),
+	}
+	f := &watchFlags{configFile: addConfigFlag(command)}
+	flags := command.Flags()
+	flags.StringArrayVar(&f.steering, "steering", nil, "steering nodes of one region, as `[REGION=]HOST:PORT,...`; repeat it for each region")
+	flags.StringVar(&f.tokenPath, "token-file", "", "`file` with the playback token")
+	flags.StringVar(&f.caPath, "ca-file", "", "PEM `file` of the authorities to trust for HTTPS, besides the system's")
+	flags.DurationVar(&f.options.ReplayOffset, "from", 0, "start this far behind the live point")
+	flags.DurationVar(&f.settings.ReplayDuration, "replay-for", 0, "return to live after this much replay")
+	flags.StringVarP(&f.outputPath, "output", "o", "", "write the media to `file`; - is standard output, and moves the events to standard error")
+	flags.BoolVar(&f.settings.IsRaw, "raw", false, "write fMP4 segments unchanged instead of as MPEG-TS")
+	flags.BoolVar(&f.settings.IsJSON, "json", false, "print each event as a JSON object")
+	flags.DurationVar(&f.duration, "duration", 0, "stop after this time")
+	flags.IntVar(&f.settings.SegmentCount, "segments", 0, "stop after this many segments")
+	flags.Var(&f.maxBitrate, "max-bitrate", "highest rendition to play, such as 2.5Mbps")
+	flags.StringVar(&f.options.RegionHint, "region", "", "home region; by default the one that answers first")
+	flags.StringVar(&f.options.NetworkHint, "network", "", "name of the access network, for steering")
+	flags.StringVar(&f.transport, "transport", "auto", "auto, udp or https")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		f.options.Channel = arguments[0]
+		if err := f.completeOptions(); err != nil {
+			return newUsageError("%w", err)
+		}
+		return f.runWatch(command)
+	}
+	return command
+}
+
+func (f *watchFlags) completeOptions() error {
+	switch {
+	case min(f.duration, f.settings.ReplayDuration) < 0 || f.settings.SegmentCount < 0:
+		return fmt.Errorf("--duration, --replay-for and --segments must not be negative, got %s, %s and %d",
+			f.duration, f.settings.ReplayDuration, f.settings.SegmentCount)
+	case f.settings.ReplayDuration > 0 && f.options.ReplayOffset == 0:
+		return errors.New("--replay-for needs --from")
+	}
+	transports := map[string]client.Transport{"auto": client.TransportAuto, "udp": client.TransportUDP, "https": client.TransportHTTPS}
+	transport, isKnown := transports[strings.ToLower(f.transport)]
+	if !isKnown {
+		return fmt.Errorf("--transport must be auto, udp or https, got %q", f.transport)
+	}
+	f.options.Transport, f.options.MaxBitrate, f.options.Token = transport, int64(f.maxBitrate), os.Getenv("SPILLWAY_TOKEN")
+	if f.tokenPath != "" {
+		token, err := os.ReadFile(f.tokenPath)
+		if err != nil {
+			return err
+		}
+		f.options.Token = strings.TrimPrefix(string(token), "\ufeff")
+	}
+	for _, text := range f.steering {
+		name, addresses, hasName := strings.Cut(text, "=")
+		if !hasName {
+			name, addresses = "", text
+		}
+		f.options.Regions = append(f.options.Regions, client.Region{Name: name, Steering: strings.Split(addresses, ",")})
+	}
+	if len(f.steering) == 0 {
+		if err := f.readDeployment(); err != nil {
+			return fmt.Errorf("without --steering: %w", err)
+		}
+	} else if f.options.Token == "" {
+		return errors.New("--steering needs a token in SPILLWAY_TOKEN or --token-file")
+	}
+	return f.readAuthorities()
+}
+
+// readDeployment takes the steering addresses from the configuration, and what else is missing from its secrets.
+func (f *watchFlags) readDeployment() error {
+	deployment, err := f.configFile.loadConfig()
+	if err != nil {
+		return err
+	}
+	for _, region := range deployment.Regions {
+		var addresses []string
+		for _, node := range region.Steering {
+			addresses = append(addresses, node.ViewerAddress)
+		}
+		f.options.Regions = append(f.options.Regions, client.Region{Name: region.Name, Steering: addresses})
+	}
+	if f.options.Token != "" {
+		return nil
+	}
+	directory := secrets.Directory(deployment.SecretsDirectory)
+	f.caPath = cmp.Or(f.caPath, directory.GetTrustPath())
+	keys, err := directory.ReadTokenKeys()
+	if err != nil {
+		return err
+	}
+	f.options.Token, err = auth.MintToken(keys[0], auth.Claims{
+		Audience: auth.AudienceUDP, Channels: []string{f.options.Channel}, ExpiresAt: time.Now().Add(watchTokenLifetime),
+	})
+	return err
+}
+
+func (f *watchFlags) readAuthorities() error {
+	if f.caPath == "" {
+		return nil
+	}
+	text, err := os.ReadFile(f.caPath)
+	if err != nil {
+		return err
+	}
+	authorities, err := x509.SystemCertPool()
+	if err != nil {
+		return err
+	}
+	if !authorities.AppendCertsFromPEM(text) {
+		return fmt.Errorf("--ca-file %s contains no PEM certificate", f.caPath)
+	}
+	f.options.TLSConfig = &tls.Config{RootCAs: authorities}
+	return nil
+}
+
+func (f *watchFlags) runWatch(command *cobra.Command) (err error) {
+	ctx := command.Context()
+	if f.duration > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, f.duration)
+		defer cancel()
+	}
+	f.options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+	stream, err := client.OpenStream(ctx, f.options)
+	if err != nil {
+		return newUsageError("%w", err)
+	}
+	defer stream.Close()
+	f.settings.Events = command.OutOrStdout()
+	if f.outputPath == "-" {
+		f.settings.Events, f.settings.Media = command.ErrOrStderr(), command.OutOrStdout()
+	} else if f.outputPath != "" {
+		file, openError := os.OpenFile(f.outputPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o666)
+		if openError != nil {
+			return openError
+		}
+		defer func() { err = errors.Join(err, file.Close()) }()
+		f.settings.Media = file
+	}
+	return watch.Run(ctx, stream, f.settings)
+}

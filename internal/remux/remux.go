@@ -1,0 +1,149 @@
+// Package remux converts fMP4 segments into one MPEG-TS stream.
+//
+// Players that read a pipe or file use only the first fMP4 initialization section,
+// so they cannot follow a rendition change. MPEG-TS carries the parameter sets with
+// each key frame, and allows timestamps to restart.
+package remux
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+	"reflect"
+	"slices"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
+	mp4codecs "github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
+	tscodecs "github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/codecs"
+)
+
+const (
+	clockRate = 90_000
+	// timestampOffset keeps the program clock, which runs ahead of the first frames, from being negative.
+	timestampOffset = clockRate
+)
+
+// Writer writes the samples of consecutive fMP4 segments as MPEG-TS.
+type Writer struct {
+	output *bufio.Writer
+	// muxer is kept across segments, so that continuity counters continue.
+	muxer *mpegts.Writer
+}
+
+// NewWriter returns a Writer to output.
+func NewWriter(output io.Writer) *Writer { return &Writer{output: bufio.NewWriterSize(output, 1<<16)} }
+
+// frame is one sample with its timestamps at clockRate.
+type frame struct {
+	trackIndex int
+	pts, dts   int64
+	sample     *fmp4.Sample
+}
+
+// WriteSegment converts segment, whose first initLength bytes are its initialization section.
+func (w *Writer) WriteSegment(segment []byte, initLength int) error {
+	var init fmp4.Init
+	if err := init.Unmarshal(bytes.NewReader(segment[:initLength])); err != nil {
+		return fmt.Errorf("parse fMP4 initialization section: %w", err)
+	}
+	var parts fmp4.Parts
+	if err := parts.Unmarshal(segment[initLength:]); err != nil {
+		return fmt.Errorf("parse fMP4 fragments: %w", err)
+	}
+	if err := w.prepareMuxer(init.Tracks); err != nil {
+		return err
+	}
+	for _, frame := range listFrames(init.Tracks, parts) {
+		if err := w.writeFrame(init.Tracks[frame.trackIndex].Codec, frame); err != nil {
+			return err
+		}
+	}
+	return w.output.Flush()
+}
+
+// prepareMuxer replaces the muxer if the kinds of tracks have changed.
+func (w *Writer) prepareMuxer(initTracks []*fmp4.InitTrack) error {
+	var tracks []*mpegts.Track
+	for _, track := range initTracks {
+		if track.TimeScale == 0 {
+			return fmt.Errorf("fMP4 track %d has time scale 0", track.ID)
+		}
+		switch codec := track.Codec.(type) {
+		case *mp4codecs.H264:
+			tracks = append(tracks, &mpegts.Track{Codec: &tscodecs.H264{}})
+		case *mp4codecs.H265:
+			tracks = append(tracks, &mpegts.Track{Codec: &tscodecs.H265{}})
+		case *mp4codecs.MPEG4Audio:
+			tracks = append(tracks, &mpegts.Track{Codec: &tscodecs.MPEG4Audio{Config: codec.Config}})
+		default:
+			return fmt.Errorf("fMP4 track %d has codec %T; only H.264, H.265 and AAC can be converted to MPEG-TS", track.ID, codec)
+		}
+	}
+	if w.muxer != nil && slices.EqualFunc(tracks, w.muxer.Tracks, func(a, b *mpegts.Track) bool { return reflect.DeepEqual(a.Codec, b.Codec) }) {
+		return nil
+	}
+	w.muxer = &mpegts.Writer{W: w.output, Tracks: tracks}
+	return w.muxer.Initialize()
+}
+
+// listFrames returns the samples of all tracks in decoding order.
+func listFrames(tracks []*fmp4.InitTrack, parts fmp4.Parts) []frame {
+	var frames []frame
+	for _, part := range parts {
+		for _, fragment := range part.Tracks {
+			index := slices.IndexFunc(tracks, func(track *fmp4.InitTrack) bool { return track.ID == fragment.ID })
+			if index < 0 {
+				continue
+			}
+			time, scale := int64(fragment.BaseTime), int64(tracks[index].TimeScale)
+			for _, sample := range fragment.Samples {
+				frames = append(frames, frame{
+					trackIndex: index, sample: sample, dts: convertTime(time, scale), pts: convertTime(time+int64(sample.PTSOffset), scale),
+				})
+				time += int64(sample.Duration)
+			}
+		}
+	}
+	slices.SortStableFunc(frames, func(a, b frame) int { return cmp.Compare(a.dts, b.dts) })
+	return frames
+}
+
+// convertTime divides first, because epoch-based times would overflow the product.
+func convertTime(time, scale int64) int64 {
+	return timestampOffset + time/scale*clockRate + time%scale*clockRate/scale
+}
+
+func (w *Writer) writeFrame(codec mp4codecs.Codec, frame frame) error {
+	track := w.muxer.Tracks[frame.trackIndex]
+	switch codec := codec.(type) {
+	case *mp4codecs.H264:
+		units, err := frame.listUnits(frame.sample.GetH264, codec.SPS, codec.PPS)
+		if err != nil {
+			return err
+		}
+		return w.muxer.WriteH264(track, frame.pts, frame.dts, units)
+	case *mp4codecs.H265:
+		units, err := frame.listUnits(frame.sample.GetH265, codec.VPS, codec.SPS, codec.PPS)
+		if err != nil {
+			return err
+		}
+		return w.muxer.WriteH265(track, frame.pts, frame.dts, units)
+	default:
+		return w.muxer.WriteMPEG4Audio(track, frame.pts, [][]byte{frame.sample.Payload})
+	}
+}
+
+// listUnits returns the NAL units of a video frame, after parameterSets if it is a key frame.
+func (f frame) listUnits(parse func() ([][]byte, error), parameterSets ...[]byte) ([][]byte, error) {
+	units, err := parse()
+	if err != nil {
+		return nil, fmt.Errorf("parse fMP4 video sample: %w", err)
+	}
+	if f.sample.IsNonSyncSample {
+		return units, nil
+	}
+	return slices.Concat(parameterSets, units), nil
+}
