@@ -55,7 +55,7 @@ func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *rel
 	}
 	s.handler = hls.NewHandler(hls.Options{
 		ID: shared.EdgeID, Edge: s, Timeline: source, Ledger: shared.Ledger, Pacer: shared.Pacer,
-		ReplayWindow: 2 * time.Hour, Metrics: env.Metrics,
+		ReplayWindow: env.GetConfig().Origin.Retention, Metrics: env.Metrics,
 	})
 	return s, nil
 }
