@@ -9,6 +9,7 @@ func newPeerCommand() *cobra.Command {
 	}
 	command.AddCommand(
 		// One line for each package in internal/bench/baseline.
+		newEgressPeerCommand(),
 		newHLSPeerCommand(),
 		newPeerSteeringCommand(),
 	)

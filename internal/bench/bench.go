@@ -7,13 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strconv"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/bolero-sports/spillway/internal/auth"
 	"github.com/bolero-sports/spillway/internal/bench/cluster"
 	"github.com/bolero-sports/spillway/internal/bench/exchange"
 	"github.com/bolero-sports/spillway/internal/bench/loadgen"
@@ -25,8 +23,6 @@ import (
 const (
 	// publisherStartDelay lets the publisher's process start before its first segment is due.
 	publisherStartDelay = 200 * time.Millisecond
-	// tokenLifetimeMargin keeps tokens valid beyond the end of the run.
-	tokenLifetimeMargin = time.Hour
 	progressInterval    = time.Second
 )
 
@@ -42,6 +38,8 @@ type Options struct {
 	History io.Writer
 	// ShardCount is the number of generator threads; 0 derives it from the core count.
 	ShardCount int
+	// NewGenerator, if not nil, replaces loadgen.New, as to open the viewers' sockets in another network namespace.
+	NewGenerator func(loadgen.Config) (*loadgen.Generator, error)
 	// Profiles names the nodes, roles or "generator" whose profiles go to the cluster's directory.
 	Profiles []string
 	Observer Observer
@@ -129,22 +127,21 @@ func (r *run) createGenerator() error {
 	if err != nil {
 		return err
 	}
-	expiry := r.start.Add(r.Scenario.Duration + tokenLifetimeMargin)
-	r.generator, err = loadgen.New(loadgen.Config{
+	config := loadgen.Config{
 		Scenario:        r.Scenario,
 		Start:           r.start,
 		ViewerAddresses: r.cluster.ViewerAddresses,
+		TokenKey:        keys[0],
 		RegionShares:    r.cluster.Layout.GetViewerShares(r.Cluster.MachineIndex),
 		MachineIndex:    r.Cluster.MachineIndex,
 		BindAddress:     r.cluster.GetHost(),
 		ShardCount:      r.ShardCount,
 		History:         r.History,
-		IssueToken: func(viewerID uint64, channel string) (string, error) {
-			return auth.MintToken(keys[0], auth.Claims{
-				Audience: auth.AudienceUDP, Subject: strconv.FormatUint(viewerID, 36), Channels: []string{channel}, ExpiresAt: expiry,
-			})
-		},
-	})
+	}
+	if r.NewGenerator == nil {
+		r.NewGenerator = loadgen.New
+	}
+	r.generator, err = r.NewGenerator(config)
 	return err
 }
 

@@ -33,8 +33,8 @@ type Config struct {
 	Start time.Time
 	// ViewerAddresses holds the UDP address of each edge and steering node, by node index.
 	ViewerAddresses []netip.AddrPort
-	// IssueToken returns a playback token. Shards call it concurrently.
-	IssueToken func(viewerID uint64, channel string) (string, error)
+	// TokenKey signs a playback token for each viewer.
+	TokenKey []byte
 	// RegionShares is the part of each region's audience that this generator runs; nil means all of it.
 	RegionShares []float64
 	// MachineIndex separates the random draws and viewer IDs of a run's generators.

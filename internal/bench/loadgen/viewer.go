@@ -3,8 +3,10 @@ package loadgen
 import (
 	"fmt"
 	"math"
+	"strconv"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/auth"
 	"github.com/bolero-sports/spillway/internal/bench/history"
 	"github.com/bolero-sports/spillway/internal/bench/netem"
 	"github.com/bolero-sports/spillway/internal/playout"
@@ -12,6 +14,9 @@ import (
 
 // notScheduled is the wakeSlot of a viewer that has no entry in the timer wheel.
 const notScheduled = math.MaxInt64
+
+// tokenLifetimeMargin keeps tokens valid beyond the end of the run, whatever the clock skew.
+const tokenLifetimeMargin = time.Hour
 
 // viewer is one playout.Viewer with its emulated link. It is the state machine's playout.Host.
 type viewer struct {
@@ -42,7 +47,10 @@ func (s *shard) startViewer(visit *visit) error {
 		region: int(visit.region), link: netem.NewLink(&s.network.linkClasses[visit.link], visit.linkSeed, visit.linkStart),
 	}
 	channel := s.plan.Channels[visit.channel].Name
-	token, err := s.config.IssueToken(visit.id, channel)
+	token, err := auth.MintToken(s.config.TokenKey, auth.Claims{
+		Audience: auth.AudienceUDP, Subject: strconv.FormatUint(visit.id, 36), Channels: []string{channel},
+		ExpiresAt: s.config.Start.Add(s.plan.Duration + tokenLifetimeMargin),
+	})
 	if err == nil {
 		v.playout, err = playout.NewViewer(playout.Config{
 			Token: token, Channel: channel, Steering: s.network.steering[visit.region], ReplayOffset: visit.replayOffset,

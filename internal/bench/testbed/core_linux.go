@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"slices"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -37,8 +38,15 @@ func ReserveCore() (Core, error) {
 }
 
 // Pin changes command so that it runs on the core alone, under its own process ID.
-func (c Core) Pin(command *exec.Cmd) {
-	pinned := exec.Command("taskset", slices.Concat([]string{"--cpu-list", strconv.Itoa(int(c)), command.Path}, command.Args[1:])...)
+func (c Core) Pin(command *exec.Cmd) { PinToCores(command, c) }
+
+// PinToCores changes command so that it runs on cores alone, under its own process ID.
+func PinToCores(command *exec.Cmd, cores ...Core) {
+	var numbers []string
+	for _, core := range cores {
+		numbers = append(numbers, strconv.Itoa(int(core)))
+	}
+	pinned := exec.Command("taskset", slices.Concat([]string{"--cpu-list", strings.Join(numbers, ","), command.Path}, command.Args[1:])...)
 	command.Path, command.Args, command.Err = pinned.Path, pinned.Args, errors.Join(command.Err, pinned.Err)
-	command.Env = append(command.Environ(), "GOMAXPROCS=1")
+	command.Env = append(command.Environ(), "GOMAXPROCS="+strconv.Itoa(len(cores)))
 }

@@ -42,6 +42,7 @@ http {
 	output_buffers 2 64k;
 	server {
 		listen %s ssl backlog=4096;
+		%s
 		ssl_protocols TLSv1.3;
 		ssl_conf_command Ciphersuites TLS_AES_128_GCM_SHA256;
 		ssl_buffer_size 64k;
@@ -56,6 +57,8 @@ http {
 type Options struct {
 	Address     netip.AddrPort
 	Certificate *tls.Certificate
+	// PlainAddress, if valid, serves the same files without TLS.
+	PlainAddress netip.AddrPort
 	// Files maps a URL path to its content.
 	Files map[string][]byte
 	// PrepareCommand, if not nil, may change the command, as to pin it or run it in a namespace.
@@ -91,7 +94,11 @@ func (s *Server) start(ctx context.Context, options Options) error {
 	for _, certificate := range options.Certificate.Certificate {
 		keyPair = append(keyPair, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})...)
 	}
-	files := map[string][]byte{"nginx.conf": fmt.Appendf(nil, configFormat, options.Address), "server.pem": keyPair}
+	plainListener := ""
+	if options.PlainAddress.IsValid() {
+		plainListener = fmt.Sprintf("listen %s backlog=4096;", options.PlainAddress)
+	}
+	files := map[string][]byte{"nginx.conf": fmt.Appendf(nil, configFormat, options.Address, plainListener), "server.pem": keyPair}
 	for urlPath, content := range options.Files {
 		files[filepath.Join("files", urlPath)] = content
 	}

@@ -1,0 +1,214 @@
+package egress
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
+	"regexp"
+	"strconv"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench"
+	"github.com/bolero-sports/spillway/internal/bench/cluster"
+	"github.com/bolero-sports/spillway/internal/bench/loadgen"
+	"github.com/bolero-sports/spillway/internal/bench/report"
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
+	"github.com/bolero-sports/spillway/internal/bench/testbed"
+	"github.com/bolero-sports/spillway/internal/bench/usage"
+	"github.com/bolero-sports/spillway/internal/wire"
+)
+
+const (
+	// edgeIndex is the only edge's index among the scenario's nodes.
+	edgeIndex = 0
+	// settleTime lets the viewers of the warm-up reach their renditions.
+	settleTime     = 4 * time.Second
+	measuredWindow = "measured"
+)
+
+// scenarioFormat has one edge, and the channel and links of scenarios/kickoff.yaml.
+const scenarioFormat = `
+duration: %[1]s
+regions: [{name: local, edges: [{count: 1, %[2]s}]}]
+channels: [{name: final, renditions: [400kbps, 1Mbps, 2.5Mbps, 5Mbps, 8Mbps], segment_size_factor: 80%%..120%%}]
+links:
+  - {name: fiber, share: 45%%, bandwidth: 50Mbps..300Mbps, rtt: 5ms..20ms, jitter: 1ms, queue_depth: 30ms}
+  - {name: broadband, share: 35%%, bandwidth: 8Mbps..50Mbps, rtt: 15ms..40ms, jitter: 3ms, loss: 0%%..0.5%%}
+  - {name: mobile, share: 20%%, bandwidth: 3Mbps..20Mbps, rtt: 30ms..80ms, jitter: 10ms, loss: 1.5%%..7.5%%,
+     burst_loss: {time_fraction: 0.5%%, mean_duration: 20ms}, queue_depth: 200ms, mean_bandwidth_change_interval: 30s}
+audience: [{viewers: %[3]s}]
+windows: {` + measuredWindow + `: %[4]s..%[1]s}
+`
+
+// parseScenario returns a scenario whose measured window follows settleTime and lasts for duration.
+func parseScenario(duration time.Duration, edge, curve string, scale scenario.Scale) (*scenario.Scenario, error) {
+	text := fmt.Appendf(nil, scenarioFormat, fmt.Sprint((settleTime+duration).Seconds(), "s"), edge, curve, settleTime)
+	return scenario.Parse(text, scenario.Overrides{Scale: scale})
+}
+
+// edgeRun is one scenario with its edge on reserved cores. It is its own bench.Observer.
+type edgeRun struct {
+	plan      *scenario.Scenario
+	coreCount int
+	// actions run at whole seconds of the scenario's time.
+	actions map[time.Duration]func() error
+
+	nodes *cluster.Cluster
+	// viewers is the generator's configuration, from before the first action.
+	viewers loadgen.Config
+	err     error
+}
+
+func (r *edgeRun) HandleReady(nodes *cluster.Cluster) { r.nodes = nodes }
+
+func (*edgeRun) HandleStep(string) {}
+
+func (r *edgeRun) HandleProgress(at time.Duration, _ report.Progress) {
+	if action := r.actions[at]; action != nil {
+		r.err = errors.Join(r.err, action())
+	}
+}
+
+// execute returns the run's measured window, and figures that say whether it counts.
+func (b *benchmark) execute(ctx context.Context, run *edgeRun) (*report.Window, testbed.Figures, error) {
+	options := bench.Options{
+		Scenario: run.plan, Observer: run,
+		Cluster: cluster.Options{
+			Hosts:    []netip.Addr{b.pair.Server.Address},
+			Settings: append([]string{"edge.workers=" + strconv.Itoa(run.coreCount)}, b.Settings...),
+			PrepareCommand: func(node scenario.Node, command *exec.Cmd) {
+				if node.Role == scenario.RoleEdge {
+					testbed.PinToCores(command, b.cores[:run.coreCount]...)
+				}
+			},
+		},
+		NewGenerator: func(config loadgen.Config) (*loadgen.Generator, error) {
+			run.viewers = config
+			return b.newGenerator(config)
+		},
+	}
+	if b.ProfileDirectory != "" {
+		directory, err := os.MkdirTemp(b.ProfileDirectory, "run-")
+		if err != nil {
+			return nil, nil, err
+		}
+		options.Cluster.Directory, options.Profiles = directory, []string{string(scenario.RoleEdge), "generator"}
+		fmt.Fprintln(b.output, "profiles:", directory)
+	}
+	partial, err := bench.Run(ctx, options)
+	if err = errors.Join(err, run.err); err != nil {
+		return nil, nil, err
+	}
+	result, _, err := bench.Merge(run.plan, []*bench.Partial{partial})
+	if err != nil {
+		return nil, nil, err
+	}
+	window := result.Windows[measuredWindow]
+	figures := testbed.Figures{"passed": 1}
+	if !result.IsPassing() {
+		figures["passed"] = 0
+		err = result.WriteSummary(b.output)
+	}
+	addFigure(figures, "stall_ratio", window.StallRatio)
+	return window, figures, err
+}
+
+// newGenerator opens the viewers' sockets in the client namespace.
+func (b *benchmark) newGenerator(config loadgen.Config) (generator *loadgen.Generator, err error) {
+	config.BindAddress = b.pair.Client.Address
+	err = b.pair.Client.Enter(func() (err error) {
+		generator, err = loadgen.New(config)
+		return err
+	})
+	return generator, err
+}
+
+func addFigure(figures testbed.Figures, name string, value *float64) {
+	if value != nil {
+		figures[name] = *value
+	}
+}
+
+// measureThroughput gives the edge 10 Mbit/s of capacity for each viewer, which never limits a rendition.
+func (b *benchmark) measureThroughput(ctx context.Context, coreCount, viewerCount int) (testbed.Figures, error) {
+	edge := fmt.Sprintf("capacity: %dMbps, max_viewers: %d", 10*viewerCount, 2*viewerCount)
+	plan, err := parseScenario(b.Duration, edge, fmt.Sprintf("{0s: %d}", viewerCount), scenario.Scale{})
+	if err != nil {
+		return nil, err
+	}
+	run := &edgeRun{plan: plan, coreCount: coreCount}
+	var first, last memoryStats
+	run.actions = map[time.Duration]func() error{
+		settleTime:    func() error { return run.readMemory(ctx, false, &first) },
+		plan.Duration: func() error { return run.readMemory(ctx, false, &last) },
+	}
+	window, figures, err := b.execute(ctx, run)
+	if err != nil {
+		return nil, err
+	}
+	if window.VerifiedGbps == 0 {
+		return nil, errors.New("no viewer received a segment")
+	}
+	datagramCount := window.VerifiedGbps * 1e9 * b.Duration.Seconds() / 8 / wire.MaxDatagramSize
+	figures["allocations_per_datagram"] = (last.allocationCount - first.allocationCount) / datagramCount
+	addFigure(figures, "bitrate_ratio", window.BitrateRatio)
+	addFigure(figures, "overhead_ratio", window.OverheadRatio)
+	addThroughputFigures(figures, window.VerifiedGbps, window.VerifiedGbps / *window.EdgeGbpsPerCore)
+	return figures, nil
+}
+
+func addThroughputFigures(figures testbed.Figures, gbps, busyCoreCount float64) {
+	figures["gbps"], figures["busy_cores"], figures["gbps_per_core"] = gbps, busyCoreCount, gbps/busyCoreCount
+}
+
+// measureMemory compares the edge before and after 20,000 joins. Segments are
+// 0.2% of their size, so that the cache does not grow noticeably in between.
+func (b *benchmark) measureMemory(ctx context.Context) (testbed.Figures, error) {
+	const addedViewerCount = 20_000
+	curve := fmt.Sprintf("{4s: 1000, 8s: %d}", 1000+addedViewerCount)
+	plan, err := parseScenario(12*time.Second, "capacity: 1000Gbps, max_viewers: 50000", curve, scenario.Scale{Media: 0.002})
+	if err != nil {
+		return nil, err
+	}
+	run := &edgeRun{plan: plan, coreCount: 1}
+	var before, after memoryStats
+	run.actions = map[time.Duration]func() error{
+		settleTime - time.Second:    func() error { return run.readMemory(ctx, true, &before) },
+		plan.Duration - time.Second: func() error { return run.readMemory(ctx, true, &after) },
+	}
+	window, figures, err := b.execute(ctx, run)
+	if err != nil {
+		return nil, err
+	}
+	figures["viewers"] = float64(window.PeakViewerCount)
+	figures["heap_bytes_per_viewer"] = (after.heapBytes - before.heapBytes) / addedViewerCount
+	figures["resident_bytes_per_viewer"] = (after.residentBytes - before.residentBytes) / addedViewerCount
+	return figures, nil
+}
+
+type memoryStats struct{ heapBytes, residentBytes, allocationCount float64 }
+
+var memoryStatsPattern = regexp.MustCompile(`(?s)# Mallocs = (\d+).*# HeapAlloc = (\d+)`)
+
+// readMemory reads the runtime.MemStats that end the edge's heap profile. After
+// a collection, heapBytes is the live heap.
+func (r *edgeRun) readMemory(ctx context.Context, collectsGarbage bool, stats *memoryStats) error {
+	path := "/debug/pprof/heap?debug=1"
+	if collectsGarbage {
+		path += "&gc=1"
+	}
+	profile, err := r.nodes.Fetch(ctx, edgeIndex, path)
+	if err != nil {
+		return err
+	}
+	values := memoryStatsPattern.ReplaceAll(memoryStatsPattern.Find(profile), []byte("$1 $2"))
+	if _, err := fmt.Sscan(string(values), &stats.allocationCount, &stats.heapBytes); err != nil {
+		return fmt.Errorf("parse the edge's memory statistics: %w", err)
+	}
+	footprint, err := usage.GetFootprint(r.nodes.GetProcessID(edgeIndex))
+	stats.residentBytes = float64(footprint.ProportionalBytes)
+	return err
+}

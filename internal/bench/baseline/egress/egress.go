@@ -1,0 +1,161 @@
+// Package egress measures one edge's UDP delivery: its throughput for each core
+// against nginx, its scaling over cores, its memory for each viewer, and its
+// behaviour under a flood of attach requests.
+//
+// Servers and viewers are in two network namespaces, joined by a veth pair at
+// MTU 1500. The server under test has cores of its own.
+package egress
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench/testbed"
+	"github.com/bolero-sports/spillway/internal/process"
+)
+
+// The parts of the benchmark.
+const (
+	PartPeer      = "peer"
+	PartNoOffload = "no-offload"
+	PartCores     = "cores"
+	PartMemory    = "memory"
+	PartFlood     = "flood"
+)
+
+// Parts lists every part in the order in which they run.
+var Parts = []string{PartPeer, PartNoOffload, PartCores, PartMemory, PartFlood}
+
+const (
+	// pairVariable passes the namespaces to the process that runs inside one.
+	pairVariable = "SPILLWAY_BENCH_NAMESPACES"
+	stopTimeout  = 10 * time.Second
+	// scaledCoreCount is the larger edge of PartCores.
+	scaledCoreCount = 4
+	// noOffloadDivisor reduces the audience, because each datagram then crosses the kernel alone.
+	noOffloadDivisor = 5
+)
+
+// Options sizes the benchmark.
+type Options struct {
+	Parts      []string
+	RoundCount int
+	// ViewerCount is the number of viewers, or of nginx's connections, for each server core.
+	ViewerCount int
+	// Duration is the measured time of each run.
+	Duration time.Duration
+	// Settings override the nodes' configuration, each as "section.key=value".
+	Settings []string
+	// ProfileDirectory, if not empty, receives the edge's profiles and logs of each run.
+	ProfileDirectory string
+}
+
+// benchmark is the state of the process inside the server namespace.
+type benchmark struct {
+	Options
+	pair   testbed.Pair
+	cores  []testbed.Core
+	output io.Writer
+}
+
+// Run prints the figures of each part. It needs root. Because the harness must
+// reach the nodes, Run repeats this process's command line in the server namespace.
+func Run(ctx context.Context, output io.Writer, options Options) error {
+	encodedPair, isInside := os.LookupEnv(pairVariable)
+	if !isInside {
+		return repeatInNamespace(ctx, output)
+	}
+	b := &benchmark{Options: options, output: output}
+	if err := json.Unmarshal([]byte(encodedPair), &b.pair); err != nil {
+		return fmt.Errorf("%s: %w", pairVariable, err)
+	}
+	coreCount := 1
+	if slices.Contains(options.Parts, PartCores) {
+		coreCount = scaledCoreCount
+	}
+	for range coreCount {
+		core, err := testbed.ReserveCore()
+		if err != nil {
+			return err
+		}
+		b.cores = append(b.cores, core)
+	}
+	for _, part := range options.Parts {
+		fmt.Fprintf(output, "\n== %s ==\n", part)
+		if err := b.runPart(ctx, part); err != nil {
+			return fmt.Errorf("%s: %w", part, err)
+		}
+	}
+	return nil
+}
+
+func repeatInNamespace(ctx context.Context, output io.Writer) (err error) {
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	pair, err := testbed.NewPair()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, pair.Close()) }()
+	encodedPair, err := json.Marshal(pair)
+	if err != nil {
+		return err
+	}
+	command := pair.Server.NewCommand(executable, os.Args[1:]...)
+	command.Env = append(os.Environ(), pairVariable+"="+string(encodedPair))
+	command.Stdout, command.Stderr = output, os.Stderr
+	child, err := process.Start(command)
+	if err != nil {
+		return err
+	}
+	select {
+	case <-child.Done():
+		return child.Wait()
+	case <-ctx.Done():
+		return child.Stop(stopTimeout)
+	}
+}
+
+func (b *benchmark) runPart(ctx context.Context, part string) error {
+	offload := "on"
+	if part == PartNoOffload {
+		offload = "off"
+	}
+	if err := b.pair.Server.Run("ethtool", "--offload", testbed.InterfaceName, "tso", offload, "tx-udp-segmentation", offload); err != nil {
+		return err
+	}
+	return testbed.Compare(ctx, b.output, b.RoundCount, b.listContenders(part)...)
+}
+
+func (b *benchmark) listContenders(part string) []testbed.Contender {
+	newEdge := func(name string, coreCount, viewerCount int) testbed.Contender {
+		return testbed.Contender{Name: name, Measure: func(ctx context.Context) (testbed.Figures, error) {
+			return b.measureThroughput(ctx, coreCount, viewerCount)
+		}}
+	}
+	newNginx := func(name, scheme string, connectionCount int) testbed.Contender {
+		return testbed.Contender{Name: name, Measure: func(ctx context.Context) (testbed.Figures, error) {
+			return b.measureNginx(ctx, scheme, connectionCount)
+		}}
+	}
+	viewerCount := b.ViewerCount
+	switch part {
+	case PartCores:
+		return []testbed.Contender{newEdge("1 core", 1, viewerCount), newEdge(fmt.Sprint(scaledCoreCount, " cores"), scaledCoreCount, scaledCoreCount*viewerCount)}
+	case PartMemory:
+		return []testbed.Contender{{Name: "spillway", Measure: b.measureMemory}}
+	case PartFlood:
+		return []testbed.Contender{{Name: "spillway", Measure: b.measureFlood}}
+	case PartNoOffload:
+		viewerCount = max(1, viewerCount/noOffloadDivisor)
+	}
+	return []testbed.Contender{newNginx("nginx TLS", "https", viewerCount), newNginx("nginx plain", "http", viewerCount), newEdge("spillway", 1, viewerCount)}
+}
