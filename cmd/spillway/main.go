@@ -37,6 +37,7 @@ func newRootCommand() *cobra.Command {
 		newConfigCommand(),
 		newClusterCommand(),
 		newStatusCommand(),
+		newDashboardCommand(),
 		newTokenCommand(),
 		newDrainCommand(),
 		newReloadCommand(),

@@ -80,7 +80,7 @@ func WriteStatusTable(output io.Writer, statuses []NodeStatus, now time.Time) er
 	for _, status := range statuses {
 		uptime, details := "-", status.Error
 		if status.Error == "" {
-			uptime, details = now.Sub(status.StartTime).Round(time.Second).String(), string(status.Details)
+			uptime, details = now.Sub(status.StartTime).Round(time.Second).String(), summarizeDetails(status.Status)
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", status.Name, status.Role, cmp.Or(status.Region, "-"),
 			status.GetState(), cmp.Or(status.Version, "-"), uptime, details)
