@@ -111,7 +111,7 @@ linters:
             - {pkg: github.com/bolero-sports/spillway, desc: shared types and formats are the lowest layer}
         decisions:
           files:
-            - "**/internal/{admission,congestion,fec,placement,playout}/**"
+            - "**/internal/{admission,congestion,delivery,fec,placement,playout}/**"
             - "!$test"
           deny:
             - {pkg: net$, desc: a decision package does no I/O}

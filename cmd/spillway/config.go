@@ -1,6 +1,10 @@
 package main
 
-import "github.com/spf13/cobra"
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/bolero-sports/spillway/internal/operations"
+)
 
 func newConfigCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -9,10 +13,16 @@ func newConfigCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	configFile := addConfigFlag(command)
+	isQuiet := command.Flags().BoolP("quiet", "q", false, "print only errors")
+	printsTargets := command.Flags().Bool("prometheus-targets", false, "print the nodes for Prometheus's file_sd_configs instead")
+	command.MarkFlagsMutuallyExclusive("quiet", "prometheus-targets")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		deployment, err := configFile.loadConfig()
-		if err != nil {
+		if err != nil || *isQuiet {
 			return err
+		}
+		if *printsTargets {
+			return operations.WritePrometheusTargets(command.OutOrStdout(), deployment.ListNodes())
 		}
 		return deployment.Encode(command.OutOrStdout())
 	}

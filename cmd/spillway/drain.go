@@ -13,17 +13,23 @@ import (
 
 func newDrainCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "drain SELECTOR...",
-		Short:   "Move the viewers of edges to other edges",
-		Long:    "Move the viewers of the selected edges to other edges, and wait until they are empty.",
+		Use:   "drain SELECTOR...",
+		Short: "Move the viewers of edges to other edges",
+		Long: "Move the viewers of the selected edges to other edges, and wait until they are empty.\n" +
+			"A drained edge keeps running, and admits no viewer until --cancel or a restart.",
 		Example: "  spillway drain edge-2 --deadline 20s",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	deadline := command.Flags().Duration("deadline", 30*time.Second, "time by which every viewer has moved")
+	isCancel := command.Flags().Bool("cancel", false, "admit viewers again")
+	command.MarkFlagsMutuallyExclusive("deadline", "cancel")
 	setControlFunc(command, []pki.Role{pki.RoleAdmin}, func(session controlSession) error {
 		edges := slices.DeleteFunc(session.targets, func(target config.Node) bool { return target.Role != pki.RoleEdge })
 		if len(edges) == 0 {
 			return newUsageError("only edges can be drained, and %q selects none", command.Flags().Args())
+		}
+		if *isCancel {
+			return session.client.CancelDrain(command.Context(), edges)
 		}
 		if *deadline <= 0 {
 			return newUsageError("--deadline must be positive, got %v", *deadline)

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -185,14 +186,16 @@ func TestPageFollowsASurgeOn2400Edges(t *testing.T) {
 	}
 	page.WaitUntil(`document.querySelectorAll("*").length < 600`)
 	page.WaitUntil(`performance.getEntriesByType("resource").every((entry) => entry.name.startsWith(location.origin))`)
-	page.Evaluate(`{
+	page.RunScript(`{
 		const canvas = document.querySelector("#regions canvas");
 		const { right, top } = canvas.getBoundingClientRect();
 		canvas.dispatchEvent(new PointerEvent("pointermove", { clientX: right - 2, clientY: top + 1 }));
-	}`, nil)
+	}`)
 	waitForText("region-1-edge-60: active")
 	if *screenshotPath != "" {
-		page.SaveScreenshot(*screenshotPath)
+		if err := os.WriteFile(*screenshotPath, page.CaptureScreenshot(), 0o644); err != nil {
+			t.Error(err)
+		}
 	}
 	server.Close()
 	waitForText("No current data")

@@ -17,10 +17,8 @@ type processMetrics struct {
 func newProcessMetrics(env *Environment) *processMetrics {
 	factory := promauto.With(env.Metrics)
 	factory.NewGauge(prometheus.GaugeOpts{
-		Name: "spillway_node_info", Help: "Always 1. The labels identify the node.",
-		ConstLabels: prometheus.Labels{
-			"node": env.Name, "role": string(env.Role), "region": env.Region, "version": telemetry.GetVersion(),
-		},
+		Name: "spillway_build_info", Help: "Always 1. The label is the version of the executable.",
+		ConstLabels: prometheus.Labels{"version": telemetry.GetVersion()},
 	}).Set(1)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "spillway_node_ready", Help: "1 if the node is ready, otherwise 0.",

@@ -68,8 +68,12 @@ func (c *Client) GetStatus(ctx context.Context, target config.Node) (node.Status
 
 // Reload makes each of targets read its configuration and secrets again. The error names every node that did not.
 func (c *Client) Reload(ctx context.Context, targets []config.Node) error {
+	return c.sendToNodes(ctx, http.MethodPost, targets, node.ReloadPath)
+}
+
+func (c *Client) sendToNodes(ctx context.Context, method string, targets []config.Node, path string) error {
 	return runOnNodes(targets, func(_ int, target config.Node) error {
-		_, err := c.sendRequest(ctx, http.MethodPost, target, node.ReloadPath)
+		_, err := c.sendRequest(ctx, method, target, path)
 		return err
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/bolero-sports/spillway/internal/loadreport"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/origin"
 	"github.com/bolero-sports/spillway/internal/origin/replica"
@@ -12,6 +13,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/placement"
 	"github.com/bolero-sports/spillway/internal/relay"
 	"github.com/bolero-sports/spillway/internal/steering"
+	"github.com/bolero-sports/spillway/internal/units"
 )
 
 // DecodeDetails returns the role-specific part of status. ok is false if the node sent none.
@@ -44,7 +46,7 @@ func summarizeDetails(status node.Status) string {
 	case pki.RoleSteering:
 		return summarizeAs(status, summarizeSteering)
 	default:
-		return string(status.Details)
+		return summarizeAs(status, summarizeEdge)
 	}
 }
 
@@ -83,4 +85,13 @@ func summarizeShield(report *relay.Report) string {
 func summarizeSteering(status *steering.Status) string {
 	return fmt.Sprintf("active edges %d/%d, utilization %.0f%%, placements %d, refusals %d",
 		status.CountEdges(placement.EdgeActive), len(status.Edges), 100*status.Utilization, status.PlacementCount, status.RefusalCount)
+}
+
+func summarizeEdge(report *loadreport.Report) string {
+	summary := fmt.Sprintf("viewers %d/%d, egress %s/%s", report.ViewerCount, report.MaxViewers,
+		units.Rate(report.Egress).FormatRounded(), units.Rate(report.Capacity).FormatRounded())
+	if report.Draining {
+		summary += ", draining"
+	}
+	return summary
 }
