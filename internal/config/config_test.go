@@ -1,8 +1,10 @@
 package config
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
+	"maps"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -10,6 +12,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"go.yaml.in/yaml/v3"
 
 	"github.com/bolero-sports/spillway/internal/pki"
 	"github.com/bolero-sports/spillway/internal/strictyaml"
@@ -128,12 +132,39 @@ func TestStarterFileEqualsTheDefaults(t *testing.T) {
 		}
 		actual := NewDefault()
 		if err := strictyaml.DecodeFile(path, actual); err != nil || !reflect.DeepEqual(actual, expected) {
-			t.Errorf("starter.yaml.tmpl differs from the defaults:\nexpected %+v\ngot      %+v, %v", expected, actual, err)
+			t.Errorf("starter.yaml.tmpl or settings.yaml differs from the defaults:\nexpected %+v\ngot      %+v, %v", expected, actual, err)
 		}
 		if err := WriteStarter(path, expected); !errors.Is(err, fs.ErrExist) {
 			t.Errorf("expected a refusal to overwrite, got %v", err)
 		}
 	}
+}
+
+func TestSettingsFileListsEveryKey(t *testing.T) {
+	var encoded bytes.Buffer
+	var expected, actual map[string]any
+	if err := errors.Join(
+		NewDefault().Encode(&encoded), yaml.Unmarshal(encoded.Bytes(), &expected), yaml.Unmarshal([]byte(commentedSettings), &actual),
+	); err != nil {
+		t.Fatal(err)
+	}
+	for _, role := range pki.ListNodeRoles() {
+		expectedKeys, actualKeys := listKeys(string(role), expected[string(role)]), listKeys(string(role), actual[string(role)])
+		if !slices.Equal(expectedKeys, actualKeys) {
+			t.Errorf("settings.yaml must have the keys\n%v, got\n%v", expectedKeys, actualKeys)
+		}
+	}
+}
+
+func listKeys(parentKey string, value any) (keys []string) {
+	section, isSection := value.(map[string]any)
+	if !isSection {
+		return []string{parentKey}
+	}
+	for _, key := range slices.Sorted(maps.Keys(section)) {
+		keys = append(keys, listKeys(parentKey+"."+key, section[key])...)
+	}
+	return keys
 }
 
 func FuzzDecodeConfig(f *testing.F) {

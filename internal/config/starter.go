@@ -16,6 +16,9 @@ import (
 //go:embed starter.yaml.tmpl
 var starterTemplate string
 
+//go:embed settings.yaml
+var commentedSettings string
+
 // The first node of a role on a host listens on the base port plus 1, the second on the base port plus 2.
 const (
 	originBasePort         = 7100
@@ -72,7 +75,7 @@ func NewStarter(hosts []string, edgeCapacity units.Rate, edgeMaxViewers int) (*C
 // WriteStarter writes a configuration from NewStarter to a new file, with a comment on every key.
 // The error matches fs.ErrExist if path exists.
 func WriteStarter(path string, starter *Config) error {
-	parsed, err := template.New("starter").Parse(starterTemplate)
+	parsed, err := template.New("starter").Parse(starterTemplate + "\n" + commentedSettings)
 	if err != nil {
 		return err
 	}

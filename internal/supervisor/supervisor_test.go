@@ -1,0 +1,94 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/node/nodetest"
+	"github.com/bolero-sports/spillway/internal/pki"
+)
+
+// nodeScript appends its events to the file $2. The node named "crashing" exits after its first start.
+const nodeScript = `
+trap 'echo "reload $1" >>"$2"' HUP
+trap 'echo "stop $1" >>"$2"; exit' TERM
+if [ "$1" = crashing ] && mkdir "$2.crashed" 2>/dev/null; then exit 1; fi
+echo "start $1" >>"$2"
+while :; do sleep 0.02; done`
+
+func TestSupervisorFollowsTheNodeListAndStopsEdgesFirst(t *testing.T) {
+	eventPath := filepath.Join(t.TempDir(), "events")
+	readEvents := func() []string {
+		data, _ := os.ReadFile(eventPath)
+		return strings.FieldsFunc(string(data), func(r rune) bool { return r == '\n' })
+	}
+	checkedCount := 0
+	expectEvents := func(expected ...string) {
+		t.Helper()
+		nodetest.WaitUntil(t, strings.Join(expected, ", "), func() bool { return len(readEvents()) >= checkedCount+len(expected) })
+		if actual := slices.Sorted(slices.Values(readEvents()[checkedCount:][:len(expected)])); !slices.Equal(actual, expected) {
+			t.Fatalf("expected events %q, got %q", expected, actual)
+		}
+		checkedCount += len(expected)
+	}
+	origin, crashing := config.Node{Name: "origin", Role: pki.RoleOrigin}, config.Node{Name: "crashing", Role: pki.RoleShield}
+	nodeLists := [][]config.Node{{origin, crashing}, nil, {origin, {Name: "edge", Role: pki.RoleEdge}}}
+	listNodes := func() (nodes []config.Node, err error) {
+		if nodes, nodeLists = nodeLists[0], nodeLists[1:]; nodes == nil {
+			err = errors.New("invalid configuration")
+		}
+		return nodes, err
+	}
+	supervisor := Supervisor{
+		StopTimeout: time.Minute, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		NewCommand: func(node config.Node) *exec.Cmd {
+			return exec.Command("sh", "-c", nodeScript, "sh", node.Name, eventPath)
+		},
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	reloadSignals, result := make(chan os.Signal), make(chan error)
+	go func() { result <- supervisor.Run(ctx, reloadSignals, listNodes) }()
+	defer func() {
+		cancel()
+		if err := <-result; err != nil {
+			t.Error(err)
+		}
+	}()
+
+	expectEvents("start crashing", "start origin")
+	reloadSignals <- syscall.SIGHUP
+	reloadSignals <- syscall.SIGHUP
+	expectEvents("reload origin", "start edge", "stop crashing")
+	cancel()
+	expectEvents("stop edge")
+	expectEvents("stop origin")
+}
+
+func TestRestartDelayDoublesInACrashLoopAndResetsAfterAStableRun(t *testing.T) {
+	var delay time.Duration
+	for _, expected := range []time.Duration{100, 200, 400, 800, 1600, 3200, 5000, 5000} {
+		if delay = computeRestartDelay(delay, time.Second); delay != expected*time.Millisecond {
+			t.Fatalf("expected %d ms, got %v", expected, delay)
+		}
+	}
+	if delay = computeRestartDelay(delay, stableRunDuration); delay != minRestartDelay {
+		t.Errorf("expected %v, got %v", minRestartDelay, delay)
+	}
+}
+
+func TestListLocalNodes(t *testing.T) {
+	nodes := []config.Node{{Name: "a", Address: "127.3.2.1:1"}, {Name: "b", Address: "[2001:db8::1]:1"}, {Name: "c", Address: "[::1]:1"}}
+	if local, err := ListLocalNodes(t.Context(), nodes); err != nil || !slices.Equal(local, []config.Node{nodes[0], nodes[2]}) {
+		t.Errorf("got %v, %v", local, err)
+	}
+}
