@@ -77,7 +77,9 @@ func (s *simulation) listStatuses(step int) []operations.NodeStatus {
 	}
 	for _, region := range s.regions {
 		shield := relay.Report{LiveCache: cache.Statistics{LoadCount: uint64(2 * step), MergedCount: uint64(98 * step)}}
-		placer := steering.Status{RefusalCount: uint64(4 * step), Status: placement.Status{Edges: s.listEdges(region.Name, step)}}
+		placer := steering.Status{RefusalCount: uint64(4 * step), Status: placement.Status{
+			Algorithm: config.AlgorithmBoundedRings, Edges: s.listEdges(region.Name, step),
+		}}
 		for index := range 3 {
 			statuses = append(statuses,
 				newStatus(pki.RoleShield, region.Name, fmt.Sprint(region.Name, "-shield-", index), shield),

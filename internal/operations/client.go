@@ -128,10 +128,8 @@ func waitUntil(ctx context.Context, timeout time.Duration, check func() error) e
 		if time.Now().After(deadline) {
 			return fmt.Errorf("timed out after %v: %w", timeout, err)
 		}
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-time.After(pollInterval):
+		if err := node.Sleep(ctx, pollInterval); err != nil {
+			return err
 		}
 	}
 }

@@ -57,10 +57,8 @@ func (c *Client) restartSequentially(ctx context.Context, targets []config.Node,
 			return fmt.Errorf("%s: %w", target.Name, err)
 		}
 		options.OnRestarted(target, time.Since(startTime))
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-time.After(options.Pause):
+		if err := node.Sleep(ctx, options.Pause); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -1,0 +1,61 @@
+# Each section below applies to every node of one role and shows the defaults. Any key may be omitted.
+# A reload applies a change, unless the comment says "Restart".
+
+origin:
+  # The replay window: a saved segment is kept for at least this long. Restart.
+  retention: 2h
+  # Free disk space below which a replica refuses uploads. Restart.
+  min_free_space: 512MiB
+  # Pause between two verifications of all of a replica's segment files. Restart.
+  scrub_interval: 10m
+
+shield:
+  # Fetch the lowest rendition of every channel before an edge asks, so that a first viewer does not wait for the origin.
+  prefetch_lowest_rendition: true
+  # Segments in memory. Replay never evicts live. Restart.
+  cache:
+    # Memory for live segments, and the time that one is kept after its fetch.
+    live_size: 1GiB
+    live_lifetime: 40s
+    # The same for replayed segments.
+    replay_size: 1GiB
+    replay_lifetime: 5m
+    # Concurrent upstream fetches for replay. Further ones wait up to 1 s and are then refused.
+    max_replay_fetches: 32
+    # Concurrent misses of one segment share one fetch. Set to false only to measure a stampede.
+    merge_misses: true
+
+steering:
+  # bounded_rings, or a baseline for comparison: textbook, two_choices or weighted_random.
+  algorithm: bounded_rings
+  # An edge above (1 + epsilon) times the region's utilization gets no new viewers.
+  epsilon: 0.1
+  # A ring's share of the region's capacity, as a multiple of its channel's share of joins.
+  # A lower value saves shield traffic; a higher one spreads a surge over more edges.
+  ring_factor: 4
+  # Avoid an edge whose round-trip time or loss to a client network is worse than its peers'.
+  network_quality: true
+  # Demand, as a share of the region's capacity, above which new viewers go to a region with headroom.
+  spill_utilization: 95%
+  # Joins per second at which one steering node lets refused viewers return.
+  retry_rate: 20000
+  # Spread a small channel over one ring per rendition. Useful only if viewers keep one rendition.
+  draw_rendition: false
+
+edge:
+  # UDP sockets, each with its own thread. 0 means one per 5 Gbps of capacity, up to the number of cores. Restart.
+  workers: 0
+  # Time for viewers to move to other edges after SIGTERM.
+  drain_timeout: 10s
+  # Repair symbols sent in advance: tail, or a baseline for comparison: sized, fixed or feedback.
+  repair: tail
+  # Count repair against each viewer's share and the edge's capacity. Set to false only to reproduce a repair spiral.
+  shared_budget: true
+  # The keys have the same meaning as in shield.cache. Restart.
+  cache:
+    live_size: 512MiB
+    live_lifetime: 6s
+    replay_size: 256MiB
+    replay_lifetime: 30s
+    max_replay_fetches: 16
+    merge_misses: true
