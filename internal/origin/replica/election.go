@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"time"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -26,9 +24,8 @@ const (
 	maxCampaignShift = 3
 	// snapshotRetryTicks is 5 s, after which an unanswered snapshot is sent again.
 	snapshotRetryTicks = 200
-	// clockStepTicks is the interval of the leader's clock commands. Half of
-	// MaxClockStep leaves room for the time that a command takes to commit.
-	clockStepTicks = uint64(timeline.MaxClockStep / 2 / TickInterval)
+	// clockStepTicks is the interval of the leader's clock commands.
+	clockStepTicks = uint64(timeline.ClockStep / TickInterval)
 )
 
 type election struct {
@@ -40,6 +37,8 @@ type election struct {
 	campaignCount int
 	// leaderTicks counts from this replica's election.
 	leaderTicks uint64
+	// clockStepIndex is the log index of the leader's last clock command, or of its first entry.
+	clockStepIndex uint64
 }
 
 func isElectionRequest(messageType raftpb.MessageType) bool {
@@ -53,6 +52,7 @@ func (r *Replica) noteLeader(leaderID uint64) {
 		r.config.Logger.Info("leader changed", "leader_id", leaderID, "term", r.getTerm())
 	}
 	r.election.leaderID, r.election.leaderTicks = leaderID, 0
+	r.election.clockStepIndex = r.log.getLastPosition().Index + 1
 }
 
 func (r *Replica) noteLeaderContact(message *raftpb.Message) {
@@ -105,14 +105,22 @@ func (r *Replica) tickLeader() {
 	if r.election.leaderTicks%clockStepTicks != 0 {
 		return
 	}
-	r.proposeCommand(&timeline.Command{
-		ID:        r.drawNonce(),
-		Elapsed:   time.Duration(clockStepTicks) * TickInterval,
-		Retention: r.config.Retention,
-	})
+	r.advanceClock()
 	// Every upload passes through the leader's disk.
 	if successor := r.findPeerWithRoom(); r.isDiskFull && successor != nil && successor.report.Phase == PhaseActive {
 		r.node.TransferLeader(successor.id)
+	}
+}
+
+// advanceClock keeps at most one clock command uncommitted. Otherwise an entry
+// that waits for a quorum would age before it is saved, and expire early.
+func (r *Replica) advanceClock() {
+	if r.appliedIndex < r.election.clockStepIndex {
+		return
+	}
+	r.election.clockStepIndex = r.log.getLastPosition().Index + 1
+	if !r.proposeCommand(&timeline.Command{ID: r.drawNonce(), Elapsed: timeline.ClockStep, Retention: r.config.Retention}) {
+		r.election.clockStepIndex = 0
 	}
 }
 

@@ -130,7 +130,7 @@ func (r *Replica) dropHeldMessages(sender *peer, shouldDrop func(*heldMessage) b
 // listLostFiles returns the files of message that no replica has. Without this
 // exception, one corrupt file of an uncommitted entry would block the log forever.
 func (r *Replica) listLostFiles(message *Message) []media.Digest {
-	if r.files.lostCount == 0 || message.Raft.GetType() == raftpb.MsgProp {
+	if r.files.lostCount == 0 || message.LogReply == nil && message.Raft.GetType() != raftpb.MsgApp {
 		return nil
 	}
 	var digests []media.Digest

@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	// MaxClockStep bounds a Command's Elapsed, and so how far Clock trails real time while a leader runs.
-	MaxClockStep = time.Second
+	// ClockStep is the Elapsed of a leader's periodic Command.
+	ClockStep = 500 * time.Millisecond
+	// saveClockSlack covers the two steps after an entry in the log, which may measure time before it was committed.
+	saveClockSlack = 2 * ClockStep
 	// MaxChannelCount bounds a State. A channel counts even after its last
 	// entry expires, so that its sequence numbers are never used twice.
 	MaxChannelCount = feed.MaxChannelCount
@@ -146,8 +148,7 @@ func (s *State) saveEntry(request *upload.Entry, savedAt time.Time, change *Chan
 	if request.Sequence != channel.LastSequence+1 || request.IsLate {
 		return upload.Conflict
 	}
-	// The next clock step includes time that passed before this entry was saved.
-	channel.appendEntry(request, savedAt, s.Clock+MaxClockStep, change)
+	channel.appendEntry(request, savedAt, s.Clock+saveClockSlack, change)
 	s.Channels[request.Channel] = channel
 	return upload.Saved
 }

@@ -1,0 +1,183 @@
+package replica_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/origin/replica"
+	"github.com/bolero-sports/spillway/internal/origin/timeline"
+	"github.com/bolero-sports/spillway/internal/upload"
+)
+
+const channelName = "match"
+
+// checker judges the invariants from what replicas send, publish and leave on their disks.
+type checker struct {
+	*simulation
+	violation error
+	// visible holds every sequence number that any replica has published, from 1 on.
+	visible                  []visibleEntry
+	visibleDigests           map[media.Digest]uint64
+	lastAcknowledgedSequence uint64
+	leaderByTerm             map[uint64]*process
+	votes                    map[ballot]uint64
+}
+
+type visibleEntry struct {
+	digest media.Digest
+	time   time.Duration
+}
+
+// ballot identifies the one vote that a replica has in a term.
+type ballot struct{ voterID, term uint64 }
+
+type read struct{ id, minSequence uint64 }
+
+func newChecker(s *simulation) *checker {
+	return &checker{
+		simulation: s, visibleDigests: make(map[media.Digest]uint64), leaderByTerm: make(map[uint64]*process),
+		votes: make(map[ballot]uint64),
+	}
+}
+
+func getDigest(renditions []media.Rendition) media.Digest { return renditions[0].Digest }
+
+func (c *checker) reportViolation(format string, arguments ...any) {
+	if c.violation == nil {
+		c.violation = fmt.Errorf("at %s: %s", c.now, fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (c *checker) checkPublishedEntry(p *process, entry *media.Entry) {
+	digest := getDigest(entry.Renditions)
+	switch {
+	case entry.Sequence == uint64(len(c.visible))+1:
+		c.visible = append(c.visible, visibleEntry{digest, c.now})
+		c.visibleDigests[digest] = entry.Sequence
+	case entry.Sequence > uint64(len(c.visible)):
+		c.reportViolation("agreement: replica %d skipped to sequence %d", p.id, entry.Sequence)
+	case c.visible[entry.Sequence-1].digest != digest:
+		c.reportViolation("agreement: replica %d published a second version of sequence %d", p.id, entry.Sequence)
+	}
+}
+
+// checkAcknowledgement requires two disks with the entry and its file. A disk that was lost during the upload counts.
+func (c *checker) checkAcknowledgement(entry upload.Entry, startTime time.Duration) {
+	digest := getDigest(entry.Renditions)
+	if c.visibleDigests[digest] != entry.Sequence {
+		c.reportViolation("agreement: sequence %d was acknowledged with other bytes than were published", entry.Sequence)
+	}
+	copyCount := 0
+	for _, machine := range c.machines {
+		_, hasFile := machine.disk.files[digest]
+		if machine.lastDiskLoss >= startTime || hasFile && hasEntry(machine.disk.records, entry.Sequence, digest) {
+			copyCount++
+		}
+	}
+	if copyCount < 2 {
+		c.reportViolation("durability: sequence %d was acknowledged with %d synced copies", entry.Sequence, copyCount)
+	}
+	c.lastAcknowledgedSequence = max(c.lastAcknowledgedSequence, entry.Sequence)
+}
+
+func hasEntry(records []*replica.Record, sequence uint64, digest media.Digest) bool {
+	if len(records) == 0 {
+		return false
+	}
+	var log []*raftpb.Entry
+	for _, record := range records {
+		if entries := record.GetEntries(); len(entries) > 0 {
+			keptCount := sort.Search(len(log), func(index int) bool { return log[index].GetIndex() >= entries[0].GetIndex() })
+			log = append(log[:keptCount], entries...)
+		}
+	}
+	digestText := []byte(digest.String())
+	if slices.ContainsFunc(log, func(entry *raftpb.Entry) bool { return bytes.Contains(entry.GetData(), digestText) }) {
+		return true
+	}
+	state, err := timeline.Decode(records[0].GetSnapshot().GetData())
+	return err == nil && state.GetLastSequence(channelName) >= sequence
+}
+
+func (c *checker) isRetained(sequence uint64) bool {
+	return c.now-c.visible[sequence-1].time < c.conditions.retention
+}
+
+func (c *checker) checkRemoval(p *process, digest media.Digest) {
+	// A replica that is behind may remove a file that it has fetched early, or stored for an abandoned upload.
+	sequence := c.visibleDigests[digest]
+	if sequence != 0 && sequence <= p.replica.GetTimelines().GetLastSequence(channelName) && c.isRetained(sequence) {
+		c.reportViolation("retention: replica %d removed the file of sequence %d early", p.id, sequence)
+	}
+}
+
+func (c *checker) checkMessage(p *process, message *replica.Message) {
+	payload := message.Raft
+	isVote := payload.GetType() == raftpb.MsgVoteResp && !payload.GetReject()
+	if (isVote || payload.GetType() == raftpb.MsgVote) && message.Report.Phase != replica.PhaseActive {
+		c.reportViolation("recovery: replica %d sent %s in phase %s", p.id, payload.GetType(), message.Report.Phase)
+	}
+	if !isVote {
+		return
+	}
+	key := ballot{p.id, payload.GetTerm()}
+	if earlier, hasVoted := c.votes[key]; hasVoted && earlier != message.To {
+		c.reportViolation("election: replica %d voted for %d and %d in term %d", p.id, earlier, message.To, key.term)
+	}
+	c.votes[key] = message.To
+}
+
+func (c *checker) requestRead(p *process) {
+	if p.isActive() {
+		p.reads = append(p.reads, read{uint64(c.now), uint64(len(c.visible))})
+		p.replica.RequestRead(uint64(c.now))
+	}
+}
+
+// checkProcess runs after every input of p.
+func (c *checker) checkProcess(p *process) {
+	if status := p.replica.GetStatus(); status.IsLeader {
+		if other := c.leaderByTerm[status.Term]; other != nil && other != p {
+			c.reportViolation("election: replicas %d and %d both led term %d", other.id, p.id, status.Term)
+		}
+		c.leaderByTerm[status.Term] = p
+	}
+	for ; len(p.reads) > 0 && p.reads[0].id <= p.replica.GetConfirmedReadID(); p.reads = p.reads[1:] {
+		c.checkConfirmedRead(p, p.reads[0])
+	}
+}
+
+func (c *checker) checkConfirmedRead(p *process, confirmed read) {
+	state := p.replica.GetTimelines()
+	if lastSequence := state.GetLastSequence(channelName); lastSequence < confirmed.minSequence {
+		c.reportViolation("absence: replica %d denied sequence %d, which was saved", p.id, lastSequence+1)
+	}
+	if channel := state.Channels[channelName]; channel != nil && channel.GetFirstSequence() > 1 && c.isRetained(channel.GetFirstSequence()-1) {
+		c.reportViolation("retention: replica %d expired sequence %d early", p.id, channel.GetFirstSequence()-1)
+	}
+}
+
+// hasConverged reports whether every replica has all entries, and exactly the files of those that it retains.
+func (c *checker) hasConverged() bool {
+	for _, machine := range c.machines {
+		if !machine.isActive() {
+			return false
+		}
+		channel := machine.process.replica.GetTimelines().Channels[channelName]
+		if channel == nil || channel.LastSequence != uint64(len(c.visible)) || len(channel.Entries) != len(machine.disk.files) {
+			return false
+		}
+		for _, entry := range channel.Entries {
+			if !machine.disk.files[getDigest(entry.Renditions)] {
+				return false
+			}
+		}
+	}
+	return true
+}

@@ -1,0 +1,121 @@
+package replica_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bolero-sports/spillway/internal/origin/replica"
+)
+
+var (
+	seedCount = flag.Uint64("seeds", 16, "number of seeds that TestRandomFaults simulates")
+	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults")
+)
+
+func drawConditions(random *rand.Rand) conditions {
+	return conditions{
+		maxDelay:         []time.Duration{time.Millisecond, 35 * time.Millisecond, 100 * time.Millisecond}[random.IntN(3)],
+		maxSyncDelay:     []time.Duration{time.Millisecond, 20 * time.Millisecond, 300 * time.Millisecond}[random.IntN(3)],
+		lossRate:         []float64{0, 0.02, 0.2}[random.IntN(3)],
+		retention:        []time.Duration{5 * time.Second, time.Hour}[random.IntN(2)],
+		compactionLength: []int{200, 4000, 1 << 20}[random.IntN(3)],
+	}
+}
+
+// simulateSeed runs 30 s of faults. It then requires recovery, progress under a
+// fault that never heals, and finally three copies of exactly the retained files.
+func simulateSeed(seed uint64, modifyConditions func(*conditions)) (s *simulation, faultCounts map[string]int) {
+	initial := drawConditions(rand.New(rand.NewPCG(seed, 1)))
+	modifyConditions(&initial)
+	s = newSimulation(seed, initial)
+	defer func() {
+		if cause := recover(); cause != nil {
+			s.checker.reportViolation("panic: %v\n%s", cause, debug.Stack())
+		}
+	}()
+	publishers := []*publisher{s.startPublisher(1), s.startPublisher(2)}
+	injector := &faultInjector{simulation: s, meanInterval: 300*time.Millisecond + s.drawDuration(2*time.Second), counts: map[string]int{}}
+	s.schedule(s.drawDuration(time.Second), injector.injectNext)
+	s.runFor(30 * time.Second)
+
+	injector.isStopped, s.conditions.lossRate = true, 0
+	s.runFor(6 * time.Second)
+	s.requireWithin(time.Minute, "all replicas are active", s.areAllActive)
+
+	faultyIndex, isSendBlocked := s.random.IntN(replica.Count), s.drawEvent(0.5)
+	for other := range s.machines {
+		s.isBlocked[faultyIndex][other], s.isBlocked[other][faultyIndex] = isSendBlocked, !isSendBlocked
+	}
+	expectedSequence := uint64(len(s.checker.visible)) + 5
+	s.requireWithin(time.Minute, "uploads succeed during a one-way partition", func() bool {
+		return s.checker.lastAcknowledgedSequence >= expectedSequence
+	})
+
+	s.setIsolated(s.machines[faultyIndex], false)
+	for _, publisher := range publishers {
+		publisher.isStopped = true
+	}
+	s.runFor(2 * uploadTimeout)
+	s.requireWithin(time.Minute, "all replicas hold exactly the retained files", s.checker.hasConverged)
+	return s, injector.counts
+}
+
+func keepConditions(*conditions) {}
+
+func TestRandomFaults(t *testing.T) {
+	var mutex sync.Mutex
+	totals := make(map[string]int)
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		workers.Go(func() error {
+			s, faultCounts := simulateSeed(seed, keepConditions)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if s.checker.violation != nil {
+				t.Errorf("-first-seed=%d -seeds=1: %v", seed, s.checker.violation)
+			}
+			totals["saved entry"] += len(s.checker.visible)
+			totals["election"] += len(s.checker.leaderByTerm)
+			totals["simulated second"] += int(s.now.Seconds())
+			for name, count := range faultCounts {
+				totals[name] += count
+			}
+			return nil
+		})
+	}
+	_ = workers.Wait()
+	t.Logf("totals: %v", totals)
+}
+
+func TestSimulationIsDeterministic(t *testing.T) {
+	getTrace := func(seed uint64) uint64 {
+		s, _ := simulateSeed(seed, keepConditions)
+		return s.trace
+	}
+	first, repeated, other := getTrace(1), getTrace(1), getTrace(2)
+	if first != repeated || first == other {
+		t.Errorf("expected only equal seeds to give equal traces, got %x, %x and %x", first, repeated, other)
+	}
+}
+
+func TestCheckerDetectsBrokenHost(t *testing.T) {
+	for name, breakHost := range map[string]func(*conditions){
+		"fetched files are not stored": func(c *conditions) { c.dropsFetchedFiles = true },
+		"the log is not synced":        func(c *conditions) { c.skipsLogSync = true },
+	} {
+		s, _ := simulateSeed(1, breakHost)
+		if !strings.Contains(fmt.Sprint(s.checker.violation), "durability") {
+			t.Errorf("%s: expected a durability violation, got %v", name, s.checker.violation)
+		}
+	}
+}

@@ -1,0 +1,147 @@
+package replica_test
+
+import (
+	"container/heap"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/origin/replica"
+)
+
+const traceMultiplier = 1_000_003
+
+// simulation runs three replicas on a virtual clock, network and disks. The seed determines everything.
+type simulation struct {
+	random     *rand.Rand
+	now        time.Duration
+	events     eventQueue
+	eventCount int
+	// trace is a polynomial hash of all messages.
+	trace uint64
+
+	conditions conditions
+	machines   [replica.Count]*machine
+	// isBlocked is indexed by the sender's and the receiver's machine index.
+	isBlocked [replica.Count][replica.Count]bool
+	// tamperMessage lets a test change or drop (nil) a message.
+	tamperMessage func(*replica.Message) *replica.Message
+	checker       *checker
+}
+
+// conditions are the parameters that do not change during a phase of the simulation.
+type conditions struct {
+	maxDelay, maxSyncDelay time.Duration
+	// lossRate also gives the rates of duplicated and of very late messages, and of failed fetches.
+	lossRate         float64
+	retention        time.Duration
+	compactionLength int
+	// The last two break the host's contract, to show that the checker notices.
+	dropsFetchedFiles, skipsLogSync bool
+}
+
+func newCalmConditions() conditions {
+	return conditions{maxDelay: 2 * time.Millisecond, maxSyncDelay: 2 * time.Millisecond, retention: time.Hour, compactionLength: 1 << 20}
+}
+
+func newSimulation(seed uint64, initial conditions) *simulation {
+	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), conditions: initial}
+	s.checker = newChecker(s)
+	for index := range s.machines {
+		s.machines[index] = &machine{simulation: s, id: uint64(index + 1), disk: newSimulatedDisk()}
+	}
+	for _, machine := range s.machines {
+		machine.start()
+	}
+	return s
+}
+
+type event struct {
+	time   time.Duration
+	serial int
+	run    func()
+}
+
+type eventQueue []event
+
+func (q eventQueue) Len() int      { return len(q) }
+func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+func (q eventQueue) Less(i, j int) bool {
+	return q[i].time < q[j].time || q[i].time == q[j].time && q[i].serial < q[j].serial
+}
+func (q *eventQueue) Push(element any) { *q = append(*q, element.(event)) }
+func (q *eventQueue) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return last
+}
+
+func (s *simulation) schedule(delay time.Duration, run func()) {
+	s.eventCount++
+	heap.Push(&s.events, event{s.now + delay, s.eventCount, run})
+}
+
+// runUntil runs events until isDone, a violation or the timeout, and reports whether isDone became true.
+func (s *simulation) runUntil(timeout time.Duration, isDone func() bool) bool {
+	deadline := s.now + timeout
+	for s.checker.violation == nil && !isDone() {
+		if len(s.events) == 0 || s.events[0].time > deadline {
+			s.now = deadline
+			return false
+		}
+		next := heap.Pop(&s.events).(event)
+		s.now = next.time
+		next.run()
+	}
+	return s.checker.violation == nil
+}
+
+func (s *simulation) runFor(duration time.Duration) {
+	s.runUntil(duration, func() bool { return false })
+}
+
+// requireWithin records a violation unless isDone becomes true within timeout.
+func (s *simulation) requireWithin(timeout time.Duration, description string, isDone func() bool) {
+	if s.runUntil(timeout, isDone) {
+		return
+	}
+	statuses := ""
+	for _, machine := range s.machines {
+		if machine.isRunning() {
+			statuses += fmt.Sprintf("\n  %d: %+v", machine.id, machine.process.replica.GetStatus())
+		}
+	}
+	s.checker.reportViolation("liveness: not within %s: %s%s", timeout, description, statuses)
+}
+
+func (s *simulation) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(s.random.Int64N(int64(limit) + 1))
+}
+
+func (s *simulation) drawEvent(probability float64) bool { return s.random.Float64() < probability }
+
+func (s *simulation) drawMachine() *machine { return s.machines[s.random.IntN(replica.Count)] }
+
+func (s *simulation) getMachine(id uint64) *machine { return s.machines[id-1] }
+
+func (s *simulation) canSend(from, to uint64) bool { return !s.isBlocked[from-1][to-1] }
+
+func (s *simulation) setIsolated(isolated *machine, isIsolated bool) {
+	for other := range s.machines {
+		s.isBlocked[isolated.id-1][other], s.isBlocked[other][isolated.id-1] = isIsolated, isIsolated
+	}
+}
+
+// findLeader returns a running leader, or nil.
+func (s *simulation) findLeader() *machine {
+	for _, machine := range s.machines {
+		if machine.isRunning() && !machine.process.isPaused && machine.process.replica.GetStatus().IsLeader {
+			return machine
+		}
+	}
+	return nil
+}
+
+func (s *simulation) areAllActive() bool {
+	return s.machines[0].isActive() && s.machines[1].isActive() && s.machines[2].isActive()
+}

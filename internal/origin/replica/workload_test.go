@@ -1,0 +1,160 @@
+package replica_test
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/origin/replica"
+	"github.com/bolero-sports/spillway/internal/upload"
+)
+
+const (
+	uploadInterval = 100 * time.Millisecond
+	uploadTimeout  = 2 * time.Second
+)
+
+func newEntry(publisherID, sequence uint64) upload.Entry {
+	digest := media.ComputeDigest(fmt.Appendf(nil, "%d/%d", publisherID, sequence))
+	return upload.Entry{
+		Channel: channelName, Sequence: sequence, PublisherID: publisherID, Duration: uploadInterval, TargetDuration: uploadInterval,
+		Renditions: []media.Rendition{{Bitrate: 1, Length: 1, Digest: digest}},
+	}
+}
+
+// publisher uploads its next sequence number to a random replica every uploadInterval, whatever is in flight.
+type publisher struct {
+	*simulation
+	id, nextSequence uint64
+	isStopped        bool
+}
+
+func (s *simulation) startPublisher(id uint64) *publisher {
+	p := &publisher{simulation: s, id: id, nextSequence: 1}
+	p.uploadNext()
+	return p
+}
+
+func (p *publisher) uploadNext() {
+	if p.isStopped {
+		return
+	}
+	if target := p.drawMachine().process; target != nil {
+		target.uploadEntry(newEntry(p.id, p.nextSequence), uploadTimeout, func(result upload.Result) {
+			p.nextSequence = max(p.nextSequence, result.LastSequence+1)
+		})
+	}
+	p.schedule(p.drawDuration(2*uploadInterval), p.uploadNext)
+}
+
+// faultInjector starts random faults. At most one disk is lost at a time; nothing else is limited.
+type faultInjector struct {
+	*simulation
+	meanInterval time.Duration
+	backups      [replica.Count][]simulatedDisk
+	isStopped    bool
+	counts       map[string]int
+}
+
+func (f *faultInjector) injectNext() {
+	if f.isStopped {
+		return
+	}
+	target := f.drawMachine()
+	if leader := f.findLeader(); leader != nil && f.drawEvent(0.3) {
+		target = leader
+	}
+	f.backups[target.id-1] = append(f.backups[target.id-1], target.disk.clone())
+	// Short faults overlap messages in flight; long ones outlast every timeout.
+	duration := f.drawDuration([]time.Duration{5 * time.Millisecond, 300 * time.Millisecond, 3 * time.Second}[f.random.IntN(3)])
+	faults := []func(*machine, time.Duration){
+		f.restartMachine, f.loseDisk, f.loseDisk, f.loseDisk, f.cutPower, f.pauseMachine, f.blockLink, f.isolateMachine, f.corruptFile, f.fillDisk,
+	}
+	faults[f.random.IntN(len(faults))](target, duration)
+	f.schedule(f.drawDuration(2*f.meanInterval), f.injectNext)
+}
+
+func (f *faultInjector) restartMachine(target *machine, duration time.Duration) {
+	if target.isRunning() {
+		f.counts["restart"]++
+		target.crash()
+		f.schedule(duration, target.start)
+	}
+}
+
+func (f *faultInjector) loseDisk(target *machine, duration time.Duration) {
+	for _, other := range f.machines {
+		if other != target && other.hasLostDisk || !target.isRunning() {
+			return
+		}
+	}
+	f.restartMachine(target, duration)
+	backups := f.backups[target.id-1]
+	disk := backups[max(0, len(backups)-1-f.random.IntN(4))].clone()
+	switch f.random.IntN(3) {
+	case 0:
+		f.counts["wipe"]++
+		disk = newSimulatedDisk()
+	case 1:
+		f.counts["corrupt log"]++
+		disk.records = disk.records[:f.random.IntN(len(disk.records)+1)]
+	default:
+		f.counts["rollback"]++
+	}
+	// A corrupt file that returns with a backup would be a second fault.
+	for digest, isIntact := range disk.files {
+		if !isIntact {
+			delete(disk.files, digest)
+		}
+	}
+	target.replaceDisk(disk)
+}
+
+func (f *faultInjector) cutPower(_ *machine, duration time.Duration) {
+	f.counts["power loss"]++
+	for _, machine := range f.machines {
+		f.restartMachine(machine, f.drawDuration(duration))
+	}
+}
+
+func (f *faultInjector) pauseMachine(target *machine, duration time.Duration) {
+	if process := target.process; process != nil {
+		f.counts["pause"]++
+		process.isPaused = true
+		f.schedule(duration, process.resume)
+	}
+}
+
+func (f *faultInjector) blockLink(target *machine, duration time.Duration) {
+	f.counts["one-way partition"]++
+	isBlocked := &f.isBlocked[target.id-1][f.drawMachine().id-1]
+	*isBlocked = true
+	f.schedule(2*duration, func() { *isBlocked = false })
+}
+
+func (f *faultInjector) isolateMachine(target *machine, duration time.Duration) {
+	f.counts["isolation"]++
+	f.setIsolated(target, true)
+	f.schedule(2*duration, func() { f.setIsolated(target, false) })
+}
+
+// corruptFile damages a saved segment that has three copies.
+func (f *faultInjector) corruptFile(target *machine, _ time.Duration) {
+	if f.checker.lastAcknowledgedSequence == 0 {
+		return
+	}
+	digest := f.checker.visible[f.random.Uint64N(f.checker.lastAcknowledgedSequence)].digest
+	for _, machine := range f.machines {
+		if !machine.disk.files[digest] || !machine.isRunning() || !machine.process.replica.HasFile(digest) {
+			return
+		}
+	}
+	f.counts["corrupt file"]++
+	target.disk.files[digest] = false
+}
+
+func (f *faultInjector) fillDisk(target *machine, duration time.Duration) {
+	f.counts["full disk"]++
+	target.isDiskFull = true
+	f.schedule(duration, func() { target.isDiskFull = false })
+}
