@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"path"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -105,7 +106,7 @@ func (h *pageHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	writer.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'")
 	writer.Header().Set("Cache-Control", "no-store")
 	if request.URL.Path != "/snapshot.json" {
-		http.ServeFileFS(writer, request, staticFiles, "static"+request.URL.Path)
+		http.ServeFileFS(writer, request, staticFiles, path.Join("static", request.URL.Path))
 		return
 	}
 	encoded := h.snapshotJSON.Load()
