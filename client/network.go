@@ -46,7 +46,7 @@ func openNetwork(stream *Stream, options *Options, steeringHosts map[netip.AddrP
 		return n, nil
 	}
 	var err error
-	if n.socket, err = openSocket(options.Logger); err != nil {
+	if n.socket, err = openSocket(options.LocalAddress, options.Logger); err != nil {
 		return nil, fmt.Errorf("open UDP socket: %w", err)
 	}
 	n.usesUDP = true

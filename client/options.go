@@ -56,6 +56,8 @@ type Options struct {
 	// MaxBitrate limits the rendition, in bit/s; 0 means no limit.
 	MaxBitrate int64
 	Transport  Transport
+	// LocalAddress is the source address of the UDP socket, on a host with several; the zero value lets the system choose.
+	LocalAddress netip.Addr
 	// TLSConfig verifies the servers of TransportHTTPS; nil uses the system's authorities.
 	TLSConfig *tls.Config
 	// Logger receives warnings about sockets and tunnels; nil discards them.

@@ -24,15 +24,16 @@ type socket interface {
 	close()
 }
 
-type socketOpener func(logger *slog.Logger) (socket, error)
+// socketOpener binds a free port of address, or of all addresses if it is the zero value.
+type socketOpener func(address netip.Addr, logger *slog.Logger) (socket, error)
 
 // portableSocket works on every system, at one system call per datagram.
 type portableSocket struct {
 	connection *net.UDPConn
 }
 
-func openPortableSocket(logger *slog.Logger) (socket, error) {
-	connection, err := net.ListenUDP("udp", nil)
+func openPortableSocket(address netip.Addr, logger *slog.Logger) (socket, error) {
+	connection, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(address, 0)))
 	if err != nil {
 		return nil, err
 	}

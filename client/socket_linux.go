@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"log/slog"
 	"net/netip"
 	"time"
@@ -27,10 +28,10 @@ type batchSocket struct {
 	logger *slog.Logger
 }
 
-func openSocket(logger *slog.Logger) (socket, error) {
+func openSocket(address netip.Addr, logger *slog.Logger) (socket, error) {
 	options := udp.Options{ReceiveBufferSize: receiveBufferSize, Timestamps: true, Logger: logger}
-	opened, err := udp.Listen(netip.AddrPortFrom(netip.IPv6Unspecified(), 0), options)
-	if err != nil { // The kernel may have no IPv6.
+	opened, err := udp.Listen(netip.AddrPortFrom(cmp.Or(address, netip.IPv6Unspecified()), 0), options)
+	if err != nil && !address.IsValid() { // The kernel may have no IPv6.
 		opened, err = udp.Listen(netip.AddrPortFrom(netip.IPv4Unspecified(), 0), options)
 	}
 	return batchSocket{opened, logger}, err

@@ -79,6 +79,9 @@ func (s *Stream) ReadEvent(ctx context.Context) (Event, error) {
 		s.mutex.Lock()
 		event, hasEvent := s.queue.pop()
 		err := s.err
+		if err == nil && s.pausedUntil != 0 {
+			s.finishUpdate(time.Since(s.epoch))
+		}
 		if len(s.queue.events) > 0 || err != nil {
 			s.notifyReader() // Another reader may be waiting too.
 		}
@@ -139,14 +142,24 @@ func (s *Stream) finishUpdate(now time.Duration) {
 	if s.network.takePathChange() {
 		s.viewer.ChangePath(now, s.network.usesTunnels)
 	}
-	if s.isReplay && s.queue.segmentCount >= pauseSegmentCount && s.pausedUntil-now < pauseLead-pauseLead/8 {
-		s.viewer.Postpone(now, now+pauseLead-max(now, s.pausedUntil))
-		s.pausedUntil = now + pauseLead
-	}
+	s.updatePause(now)
 	// Most datagrams postpone the deadline. Letting the timer fire early is cheaper than resetting it for each.
 	if deadline := s.viewer.GetDeadline(); deadline < s.timerTime {
 		s.timerTime = deadline
 		s.timer.Reset(deadline - time.Since(s.epoch))
+	}
+}
+
+// updatePause keeps a replay postponed while its segments are unread, and takes back the unused lead afterwards.
+func (s *Stream) updatePause(now time.Duration) {
+	lead := max(0, s.pausedUntil-now)
+	switch isBlocked := s.isReplay && s.queue.segmentCount >= pauseSegmentCount; {
+	case isBlocked && lead < pauseLead-pauseLead/8:
+		s.viewer.Postpone(now, pauseLead-lead)
+		s.pausedUntil = now + pauseLead
+	case !isBlocked && s.pausedUntil != 0:
+		s.viewer.Postpone(now, -lead)
+		s.pausedUntil = 0
 	}
 }
 

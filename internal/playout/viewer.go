@@ -85,7 +85,8 @@ func (v *Viewer) Stop(now time.Duration) {
 }
 
 // Postpone delays the playhead of a replay by duration, as a pause of that length
-// would, so that the edge sends later. It has no effect on live playback.
+// would, so that the edge sends later. A negative duration takes back a part of
+// an earlier one. It has no effect on live playback.
 func (v *Viewer) Postpone(now, duration time.Duration) {
 	if !v.player.isReplay {
 		return
