@@ -52,6 +52,7 @@ See docs/scenarios.md for the file format, and docs/bench.md for runs on several
 	flags.StringVar(&f.options.Cluster.Directory, "output-directory", "", "keep the configuration, logs and profiles in this new `directory`")
 	flags.StringSliceVar(&f.options.Profiles, "profile", nil, "write CPU and heap profiles of these `targets`: roles, node names or generator")
 	flags.IntVar(&f.options.ShardCount, "generator-threads", 0, "threads that run viewers; 0 derives the `count` from the cores")
+	flags.BoolVar(&f.options.ServesDashboard, "dashboard", false, "serve the live dashboard on loopback and print its address")
 	f.machines = addMachineFlags(command, &f.options)
 	command.RunE = func(command *cobra.Command, arguments []string) error { return f.runBench(command, arguments[0]) }
 	command.AddCommand(newMergeCommand(), newBenchSecretsCommand(), newPeerCommand())

@@ -43,6 +43,8 @@ type Options struct {
 	// Profiles names the nodes, roles or "generator" whose profiles go to the cluster's directory.
 	Profiles []string
 	Observer Observer
+	// ServesDashboard serves the live dashboard on loopback, and reports its address as a step.
+	ServesDashboard bool
 }
 
 // Observer follows a run. Its methods may be called concurrently.
@@ -166,6 +168,7 @@ func (r *run) measure(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, task := range []func(context.Context) error{
 		r.generator.Run, r.injectFaults, r.takeSamples, r.takeProfiles, r.reportProgress, r.sendHeartbeats, r.watchExternalOutages,
+		r.serveDashboard,
 	} {
 		group.Go(func() error { return task(ctx) })
 	}

@@ -30,7 +30,7 @@ func listFaultSteps(s *scenario.Scenario) []faultStep {
 	var steps []faultStep
 	for index, fault := range s.Faults {
 		steps = append(steps, faultStep{at: fault.At, index: index})
-		if fault.Action != scenario.ActionKill {
+		if fault.Action != scenario.ActionKill && fault.Action != scenario.ActionRollingRestart {
 			steps = append(steps, faultStep{at: min(fault.At+fault.Duration, s.Duration), index: index, isEnd: true})
 		}
 	}
@@ -74,7 +74,11 @@ func (r *run) injectFaults(ctx context.Context) error {
 			}
 			fault.Nodes = r.Scenario.SelectTargets(targets, fault.viewerCounts)
 			targets = append(targets, fault.Nodes)
-			r.startFault(ctx, &fault.ActiveFault)
+			if fault.Action == scenario.ActionRollingRestart {
+				group.Go(func() error { return r.restartSequentially(ctx, &fault.ActiveFault) })
+			} else {
+				r.startFault(ctx, &fault.ActiveFault)
+			}
 		}
 		return nil
 	})
@@ -108,6 +112,25 @@ func (r *run) startFault(ctx context.Context, fault *cluster.ActiveFault) {
 	r.generator.RecordFault(recorded, fault.Nodes)
 	r.cluster.StartFault(fault)
 	r.reportStep("%s", r.describeFault(fault))
+}
+
+// restartSequentially gives each target an equal interval of the fault's duration.
+// A target that is not ready by the end of its interval delays the next.
+func (r *run) restartSequentially(ctx context.Context, fault *cluster.ActiveFault) error {
+	for index, node := range fault.Nodes {
+		step := cluster.ActiveFault{Fault: fault.Fault, Nodes: []int{node}}
+		step.Duration /= time.Duration(len(fault.Nodes))
+		if err := r.sleepUntil(ctx, fault.At+time.Duration(index)*step.Duration); err != nil {
+			return err
+		}
+		step.At = r.getTime()
+		r.generator.RecordFault(step.Fault, step.Nodes)
+		if err := r.cluster.RestartGracefully(ctx, node); err != nil {
+			return err
+		}
+		r.reportStep("%s took %v", r.describeFault(&step), (r.getTime() - step.At).Round(time.Millisecond))
+	}
+	return nil
 }
 
 func (r *run) describeFault(fault *cluster.ActiveFault) string {

@@ -35,7 +35,9 @@ func Run(ctx context.Context, output io.Writer) error {
 	fmt.Fprintf(output, "A kickoff on %d cores: the audience grows from %d to %d viewers, a fifth of them on links\n"+
 		"with 2%% to 8%% loss. At %v the busiest of %d edges is killed. This takes under a minute.\n\n",
 		coreCount, curve[0].ViewerCount, curve[len(curve)-1].ViewerCount, s.Faults[0].At, s.EdgeCount)
-	partial, err := bench.Run(ctx, bench.Options{Scenario: s, Observer: &bench.Printer{Output: output, Interval: progressInterval}})
+	partial, err := bench.Run(ctx, bench.Options{
+		Scenario: s, Observer: &bench.Printer{Output: output, Interval: progressInterval}, ServesDashboard: true,
+	})
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ const (
 	ActionKill           Action = "kill"
 	ActionPause          Action = "pause"
 	ActionRestart        Action = "restart"
+	ActionRollingRestart Action = "rolling_restart"
 	ActionPartition      Action = "partition"
 	ActionLimitCapacity  Action = "limit_capacity"
 	ActionDegradeNetwork Action = "degrade_network"

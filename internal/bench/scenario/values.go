@@ -103,7 +103,7 @@ func (d *Disk) UnmarshalText(text []byte) error {
 
 // UnmarshalText accepts the name of an action in any letter case.
 func (a *Action) UnmarshalText(text []byte) error {
-	return parseChoice(a, text, ActionKill, ActionPause, ActionRestart, ActionPartition,
+	return parseChoice(a, text, ActionKill, ActionPause, ActionRestart, ActionRollingRestart, ActionPartition,
 		ActionLimitCapacity, ActionDegradeNetwork, ActionDelayReports, ActionDropReports)
 }
 
