@@ -1,0 +1,172 @@
+package ingest
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/ingest/remux"
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+const (
+	// maxLateness is how long after a slot's creation a rendition can still fill its gap.
+	maxLateness = 10 * time.Second
+	// maxSlotCount bounds the slots that are kept for late renditions when the encoder runs faster than real time.
+	maxSlotCount = 32
+	// maxOutage is the longest loss of media that becomes gaps. A longer one is a discontinuity.
+	maxOutage = 10 * time.Minute
+	// outageSlackSegments is how far a forward jump may exceed the elapsed time and still count as an outage.
+	outageSlackSegments = 5
+)
+
+// piece is one track's media for one slot.
+type piece struct {
+	track           string
+	start, duration time.Duration
+	// digest identifies the upload that the piece is from.
+	digest media.Digest
+	// bitrate is that upload's mean rate in bit/s.
+	bitrate int64
+	// clip is nil if the media was unusable. The piece then only keeps time, and becomes a gap.
+	clip *remux.Clip
+}
+
+// slot is one future entry of the timeline: the pieces of all tracks that begin at the same media time.
+type slot struct {
+	start, duration time.Duration
+	// epoch counts the timestamp discontinuities up to this slot.
+	epoch        int
+	creationTime time.Time
+	pieces       map[string]piece
+	hasVideoTime bool
+	// submission is nil until the slot is submitted.
+	submission *submittedSlot
+}
+
+// aligner groups pieces into slots by media time, because file numbers restart
+// with the encoder and drift apart between tracks after an outage. It has no I/O or clock.
+type aligner struct {
+	targetDuration time.Duration
+	// slots is in timeline order. The last one is kept however old it is.
+	slots []*slot
+	// newest holds each track's latest piece in the current epoch, without its clip.
+	newest map[string]piece
+	epoch  int
+}
+
+func newAligner(targetDuration time.Duration) *aligner {
+	return &aligner{targetDuration: targetDuration, newest: make(map[string]piece)}
+}
+
+// isDuplicate reports whether digest is the track's previous upload. An older one
+// is no duplicate: an encoder that restarts on a file repeats its bytes exactly.
+func (a *aligner) isDuplicate(track string, digest media.Digest) bool {
+	return a.newest[track].digest == digest
+}
+
+// addPiece puts next into an existing slot or a new one, and returns that slot.
+func (a *aligner) addPiece(now time.Time, next piece) (*slot, error) {
+	a.removeOldSlots(now)
+	target := a.findSlot(next)
+	if target == nil {
+		previous, hasPrevious := a.newest[next.track]
+		switch {
+		case len(a.slots) == 0:
+		case a.followsLastSlot(next):
+			a.bridgeJump(now, next.start)
+		case hasPrevious && next.start <= previous.start:
+			a.beginEpoch()
+		default:
+			return nil, fmt.Errorf("no other rendition has a segment that starts near %v; keyframes must be aligned, and at most %v late", next.start, maxLateness)
+		}
+		target = a.appendSlot(now, next.start, next.duration)
+	}
+	if len(target.pieces) == maxTrackCount {
+		return nil, fmt.Errorf("a channel must have at most %d tracks", maxTrackCount)
+	}
+	target.pieces[next.track] = next
+	if hasVideo := next.clip != nil && next.clip.HasVideo(); hasVideo && !target.hasVideoTime && target.submission == nil {
+		target.start, target.duration, target.hasVideoTime = next.start, next.duration, true
+	}
+	if previous, ok := a.newest[next.track]; target.epoch == a.epoch && (!ok && len(a.newest) < maxTrackCount || ok && next.start > previous.start) {
+		next.clip = nil
+		a.newest[next.track] = next
+	}
+	return target, nil
+}
+
+// findSlot returns the newest slot that starts when next does and lacks its track. A slot
+// of an earlier epoch does not qualify if next also continues the current one.
+func (a *aligner) findSlot(next piece) *slot {
+	for _, candidate := range slices.Backward(a.slots) {
+		if candidate.epoch != a.epoch && isNear(a.getEnd(), next.start, a.targetDuration) {
+			break
+		}
+		if isNear(candidate.start, next.start, max(candidate.duration, next.duration)) {
+			if _, hasTrack := candidate.pieces[next.track]; !hasTrack {
+				return candidate
+			}
+		}
+	}
+	return nil
+}
+
+// isNear reports whether two start times belong to the same segment of the given duration.
+func isNear(a, b, duration time.Duration) bool { return (a - b).Abs() < duration/2 }
+
+func (a *aligner) followsLastSlot(next piece) bool {
+	last := a.slots[len(a.slots)-1]
+	return next.start >= last.start+last.duration/2
+}
+
+func (a *aligner) getEnd() time.Duration {
+	last := a.slots[len(a.slots)-1]
+	return last.start + last.duration
+}
+
+// bridgeJump covers the media time from the last slot to start with empty slots.
+// A jump that no outage explains is a change of timestamps instead.
+func (a *aligner) bridgeJump(now time.Time, start time.Duration) {
+	end := a.getEnd()
+	jump := start - end
+	elapsed := now.Sub(a.slots[len(a.slots)-1].creationTime)
+	if jump > min(elapsed+outageSlackSegments*a.targetDuration, maxOutage) {
+		a.beginEpoch()
+		return
+	}
+	if jump < a.targetDuration/2 {
+		return
+	}
+	// The tolerance keeps a jump of 4.02 s at two gaps of 2.01 s.
+	tolerance := a.targetDuration / 10
+	gapCount := (jump - tolerance + a.targetDuration - 1) / a.targetDuration
+	for index := range gapCount {
+		a.appendSlot(now, end+jump*index/gapCount, jump/gapCount)
+	}
+}
+
+func (a *aligner) beginEpoch() {
+	a.epoch++
+	clear(a.newest)
+}
+
+func (a *aligner) appendSlot(now time.Time, start, duration time.Duration) *slot {
+	added := &slot{start: start, duration: duration, epoch: a.epoch, creationTime: now, pieces: make(map[string]piece)}
+	a.slots = append(a.slots, added)
+	return added
+}
+
+func (a *aligner) removeOldSlots(now time.Time) {
+	for len(a.slots) > 1 && a.slots[0].submission != nil && (len(a.slots) > maxSlotCount || now.Sub(a.slots[0].creationTime) > maxLateness) {
+		a.slots = slices.Delete(a.slots, 0, 1)
+	}
+}
+
+// findPendingSlot returns the oldest slot that is not submitted, or nil.
+func (a *aligner) findPendingSlot() *slot {
+	if index := slices.IndexFunc(a.slots, func(s *slot) bool { return s.submission == nil }); index >= 0 {
+		return a.slots[index]
+	}
+	return nil
+}

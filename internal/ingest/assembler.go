@@ -1,0 +1,240 @@
+package ingest
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/ingest/remux"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/publisher"
+)
+
+// submittedSlot is what a late rendition needs to know about its entry.
+type submittedSlot struct {
+	// index is the spool's. The caller of takeOutputs sets it and isSpooled.
+	index     uint64
+	isSpooled bool
+	ladder    ladder
+	// header is the Submission without segments, and isFilled marks the renditions that are no gaps.
+	header   publisher.Submission
+	isFilled []bool
+}
+
+// output is a Submission to make. A late one fills gaps of the slot's earlier Submission.
+type output struct {
+	submission *publisher.Submission
+	slot       *submittedSlot
+	isLate     bool
+}
+
+// encoding is the part of a rendition whose change is a discontinuity.
+type encoding struct {
+	remux.Description
+	container  media.Container
+	initDigest media.Digest
+}
+
+// assembler turns the segments of one channel's tracks into Submissions. It has no I/O or clock.
+type assembler struct {
+	channel           string
+	renditionDeadline time.Duration
+	aligner           *aligner
+
+	// declaredLadder is from the last multivariant playlist. activeLadder is that of the last Submission.
+	declaredLadder, activeLadder ladder
+	lastEpoch                    int
+	container                    media.Container
+	encodings                    map[string]encoding
+
+	outputs []output
+	errs    []error
+}
+
+func newAssembler(channel string, targetDuration, renditionDeadline time.Duration) *assembler {
+	return &assembler{
+		channel: channel, renditionDeadline: renditionDeadline, aligner: newAligner(targetDuration),
+		encodings: make(map[string]encoding),
+	}
+}
+
+// getMaxDuration returns the longest duration that HLS rounds to no more than the target duration.
+func (a *assembler) getMaxDuration() time.Duration {
+	return a.aligner.targetDuration + min(a.aligner.targetDuration/4, time.Second/2) - time.Millisecond
+}
+
+// addSegment parses and aligns segment. An overlong one is split, and a part that stays overlong becomes gaps.
+func (a *assembler) addSegment(now time.Time, segment trackSegment) {
+	digest := media.ComputeDigest(segment.body)
+	if a.aligner.isDuplicate(segment.track, digest) {
+		return
+	}
+	clip, err := parseSegment(segment)
+	if err != nil {
+		a.recordError(segment.path, err)
+		return
+	}
+	whole := piece{track: segment.track, digest: digest, bitrate: int64(float64(8*len(segment.body)) / clip.GetDuration().Seconds())}
+	for _, part := range clip.Split(a.aligner.targetDuration, a.getMaxDuration()) {
+		next := whole
+		next.clip, next.start, next.duration = part, part.GetStart(), part.GetDuration()
+		if next.duration > a.getMaxDuration() {
+			a.recordError(segment.path, fmt.Errorf("keyframe interval must be at most %v for a segment duration of %v, got %v",
+				a.getMaxDuration(), a.aligner.targetDuration, next.duration))
+			// The next piece makes the aligner cover the rest with gaps.
+			next.clip, next.duration = nil, a.aligner.targetDuration
+		}
+		if target, err := a.aligner.addPiece(now, next); err != nil {
+			a.recordError(segment.path, err)
+		} else if target.submission != nil {
+			a.submitLate(target)
+		}
+	}
+}
+
+func parseSegment(segment trackSegment) (clip *remux.Clip, err error) {
+	if segment.initSection != nil {
+		clip, err = remux.ParseFMP4(segment.initSection, segment.body)
+	} else {
+		clip, err = remux.ParseMPEGTS(segment.body)
+	}
+	if err == nil && clip.GetDuration() > maxOutage {
+		return nil, fmt.Errorf("segment duration must be at most %v, got %v", maxOutage, clip.GetDuration())
+	}
+	return clip, err
+}
+
+func (a *assembler) recordError(subject string, err error) {
+	a.errs = append(a.errs, fmt.Errorf("%s: %w", subject, err))
+}
+
+// getDeadline returns when takeOutputs must next be called.
+func (a *assembler) getDeadline() (time.Time, bool) {
+	if pending := a.aligner.findPendingSlot(); pending != nil {
+		return pending.creationTime.Add(a.renditionDeadline), true
+	}
+	return time.Time{}, false
+}
+
+// takeOutputs returns the Submissions that are complete or due at now, in order, and the errors since the last call.
+func (a *assembler) takeOutputs(now time.Time) ([]output, []error) {
+	for pending := a.aligner.findPendingSlot(); pending != nil; pending = a.aligner.findPendingSlot() {
+		variants, isCertain := a.chooseLadder(pending)
+		isComplete := isCertain && !slices.ContainsFunc(variants, func(v variant) bool { return !v.hasArrived(pending.pieces) })
+		if !isComplete && now.Sub(pending.creationTime) < a.renditionDeadline {
+			break
+		}
+		a.submitSlot(pending, variants)
+	}
+	outputs, errs := a.outputs, a.errs
+	a.outputs, a.errs = nil, nil
+	return outputs, errs
+}
+
+// chooseLadder returns the ladder of pending. An uncertain one is inferred from
+// the tracks that have arrived so far, so it is used only at the deadline.
+func (a *assembler) chooseLadder(pending *slot) (variants ladder, isCertain bool) {
+	tracks := slices.Collect(maps.Keys(pending.pieces))
+	usable := maps.Clone(pending.pieces)
+	maps.DeleteFunc(usable, func(_ string, p piece) bool { return p.clip == nil })
+	switch {
+	case slices.ContainsFunc(tracks, a.declaredLadder.hasTrack):
+		return a.declaredLadder, true
+	case len(usable) == 0:
+		return a.activeLadder, true
+	case a.activeLadder != nil && pending.epoch == a.lastEpoch && !slices.ContainsFunc(tracks, func(track string) bool { return a.isNewVideoTrack(usable[track]) }):
+		return a.activeLadder, true
+	default:
+		return inferLadder(usable), false
+	}
+}
+
+func (a *assembler) isNewVideoTrack(candidate piece) bool {
+	return candidate.clip != nil && candidate.clip.HasVideo() && !a.activeLadder.hasTrack(candidate.track) && len(a.activeLadder) < media.MaxRenditionCount
+}
+
+func (a *assembler) submitSlot(pending *slot, variants ladder) {
+	pending.submission = &submittedSlot{ladder: variants, isFilled: make([]bool, len(variants))}
+	if variants == nil {
+		return
+	}
+	submission := &publisher.Submission{
+		Channel: a.channel, Duration: pending.duration, TargetDuration: a.aligner.targetDuration,
+		Discontinuity: pending.epoch != a.lastEpoch || !slices.Equal(variants, a.activeLadder),
+		Renditions:    make([]media.Rendition, len(variants)), Segments: make([][]byte, len(variants)),
+	}
+	encodings := make(map[string]encoding)
+	for index, variant := range variants {
+		current, wasKnown := a.encodings[variant.Track]
+		if encoded, ok := a.encodeRendition(pending, index, submission); ok {
+			submission.Discontinuity = submission.Discontinuity || wasKnown && encoded != current
+			current, wasKnown, a.container = encoded, true, encoded.container
+		}
+		if wasKnown {
+			encodings[variant.Track] = current
+		}
+		rendition := &submission.Renditions[index]
+		rendition.Bitrate, rendition.Codecs = variant.Bitrate, cmp.Or(current.Codecs, variant.Codecs)
+		rendition.Width, rendition.Height = current.Width, current.Height
+	}
+	submission.Container = cmp.Or(a.container, media.ContainerMPEGTS)
+	a.activeLadder, a.lastEpoch, a.encodings = variants, pending.epoch, encodings
+	pending.submission.header = *submission
+	pending.submission.header.Segments = nil
+	a.outputs = append(a.outputs, output{submission, pending.submission, false})
+	releaseClips(pending)
+}
+
+func (a *assembler) submitLate(target *slot) {
+	submission := target.submission.header
+	submission.Renditions = slices.Clone(submission.Renditions)
+	submission.Segments = make([][]byte, len(submission.Renditions))
+	hasSegment := false
+	for index := range submission.Renditions {
+		_, ok := a.encodeRendition(target, index, &submission)
+		hasSegment = hasSegment || ok
+	}
+	if hasSegment {
+		a.outputs = append(a.outputs, output{&submission, target.submission, true})
+	}
+	releaseClips(target)
+}
+
+// encodeRendition puts the segment at index into submission, if source has its pieces and it is not submitted yet.
+func (a *assembler) encodeRendition(source *slot, index int, submission *publisher.Submission) (encoding, bool) {
+	variant := source.submission.ladder[index]
+	if source.submission.isFilled[index] || !variant.isComplete(source.pieces) {
+		return encoding{}, false
+	}
+	source.submission.isFilled[index] = true
+	clip, err := variant.mergePieces(source.pieces)
+	var segment []byte
+	var initLength int
+	if err == nil {
+		segment, initLength, err = clip.Encode()
+	}
+	switch {
+	case err != nil:
+	case len(segment) > media.MaxSegmentLength:
+		err = fmt.Errorf("segment length must be at most %d bytes, got %d", media.MaxSegmentLength, len(segment))
+	case submission.Container != media.ContainerSynthetic && submission.Container != clip.Container:
+		err = errors.New("all renditions must have the same container")
+	default:
+		submission.Container, submission.Segments[index], submission.Renditions[index].InitLength = clip.Container, segment, initLength
+		return encoding{clip.Describe(), clip.Container, media.ComputeDigest(segment[:initLength])}, true
+	}
+	a.recordError(variant.Track, err)
+	return encoding{}, false
+}
+
+// releaseClips frees the media of a slot without gaps.
+func releaseClips(submitted *slot) {
+	if !slices.Contains(submitted.submission.isFilled, false) {
+		for track := range submitted.pieces {
+			submitted.pieces[track] = piece{}
+		}
+	}
+}

@@ -1,0 +1,230 @@
+package ingest
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/codecs"
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+const twoVariants = "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=900000\nhigh/index.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=400000\nlow/index.m3u8\n"
+
+// encodeVideo returns an MPEG-TS segment with 2 frames a second. All times are in seconds.
+func encodeVideo(t testing.TB, start, duration, keyframeInterval int) []byte {
+	var output bytes.Buffer
+	track := &mpegts.Track{Codec: &codecs.H264{}}
+	writer := &mpegts.Writer{W: &output, Tracks: []*mpegts.Track{track}}
+	err := writer.Initialize()
+	for frame := range 2 * duration {
+		const idrSlice, nonIDRSlice = 5, 1
+		unit := []byte{nonIDRSlice, 1, 2}
+		if frame%(2*keyframeInterval) == 0 {
+			unit[0] = idrSlice
+		}
+		timestamp := int64(2*start+frame) * 45_000
+		err = errors.Join(err, writer.WriteH264(track, timestamp, timestamp, [][]byte{unit}))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return output.Bytes()
+}
+
+// encoder is a scripted source. It runs inside testing/synctest.
+type encoder struct {
+	t       *testing.T
+	channel *channel
+	sink    *recordingSink
+}
+
+func (e *encoder) putFile(path string, body []byte) {
+	if err := e.channel.addUpload(upload{path, body, time.Now()}); err != nil {
+		e.t.Fatal(err)
+	}
+}
+
+// putSegment sends the playlist first for odd file numbers, and the segment first for even ones.
+func (e *encoder) putSegment(track string, start int, body []byte) {
+	number := start / 2
+	steps := []func(){
+		func() { e.putFile(fmt.Sprintf("%s/%d.ts", track, number), body) },
+		func() {
+			e.putFile(track+"/index.m3u8", fmt.Appendf(nil, "#EXTM3U\r\n#EXT-X-TARGETDURATION:6\r\n#EXTINF:2,\r\n%d.ts\r\n", number))
+		},
+	}
+	steps[number%2]()
+	steps[1-number%2]()
+}
+
+// putTracks sends a 2 s segment of each of tracks.
+func (e *encoder) putTracks(start int, tracks ...string) {
+	for _, track := range tracks {
+		e.putSegment(track, start, encodeVideo(e.t, start, 2, 2))
+	}
+}
+
+// putRound is putTracks followed by one segment interval.
+func (e *encoder) putRound(start int, tracks ...string) {
+	e.putTracks(start, tracks...)
+	time.Sleep(2 * time.Second)
+}
+
+// putRounds sends both tracks in real time.
+func (e *encoder) putRounds(starts ...int) {
+	for _, start := range starts {
+		e.putRound(start, "low", "high")
+	}
+}
+
+// timelineCases run after a multivariant playlist with the tracks low and high.
+var timelineCases = map[string]struct {
+	script        func(e *encoder)
+	expected      string
+	expectedError string
+}{
+	"steady":                      {script: func(e *encoder) { e.putRounds(0, 2, 4) }, expected: "|2xx 2xx 2xx"},
+	"duplicate":                   {script: func(e *encoder) { e.putRounds(0, 2, 2, 4) }, expected: "|2xx 2xx 2xx"},
+	"restart with the same bytes": {script: func(e *encoder) { e.putRounds(0, 2, 4, 0, 2) }, expected: "|2xx 2xx 2xx |2xx 2xx"},
+	"timestamps jump forward":     {script: func(e *encoder) { e.putRounds(0, 5000, 5002) }, expected: "|2xx |2xx 2xx"},
+	"outage":                      {script: func(e *encoder) { e.putRounds(0, 6) }, expected: "|2xx 2-- 2-- 2xx"},
+	"missing rendition": {
+		script:   func(e *encoder) { e.putRounds(0); e.putRound(2, "high"); e.putRounds(4) },
+		expected: "|2xx 2-x 2xx",
+	},
+	"late rendition": {
+		script:   func(e *encoder) { e.putRound(0, "low"); e.putRounds(2); e.putRound(0, "high"); e.putRounds(4) },
+		expected: "|2xx+ 2xx 2xx",
+	},
+	"out of order within the deadline": {
+		script:   func(e *encoder) { e.putRounds(0); e.putTracks(4, "low", "high"); e.putRounds(2) },
+		expected: "|2xx 2xx 2xx",
+	},
+	"rendition dropped across a restart": {
+		script:   func(e *encoder) { e.putRounds(0, 2); e.putRound(4, "low"); e.putRound(0, "low"); e.putRounds(2, 4) },
+		expected: "|2xx 2xx 2x- |2x- 2xx 2xx",
+	},
+	"rendition delayed across a restart": {
+		script: func(e *encoder) {
+			e.putRounds(0, 2, 4)
+			e.putRound(6, "low")
+			e.putRounds(0)
+			e.putTracks(6, "high")
+			e.putRounds(2)
+		},
+		expected: "|2xx 2xx 2xx 2xx+ |2xx 2xx",
+	},
+	"rendition too late": {
+		script: func(e *encoder) {
+			e.putRounds(0)
+			for start := 2; start <= 16; start += 2 {
+				e.putRound(start, "low")
+			}
+			e.putRound(2, "high")
+		},
+		expected: "|2xx" + strings.Repeat(" 2x-", 8), expectedError: "at most 10s late",
+	},
+	"overlong segment is split": {
+		script: func(e *encoder) {
+			e.putRounds(0)
+			e.putSegment("low", 2, encodeVideo(e.t, 2, 6, 1))
+			e.putTracks(2, "high")
+			e.putSegment("high", 4, encodeVideo(e.t, 4, 4, 2))
+			e.putRounds(8)
+		},
+		expected: "|2xx 2xx 2xx 2xx 2xx",
+	},
+	"overlong segment without keyframes": {
+		script: func(e *encoder) {
+			e.putRounds(0)
+			e.putSegment("low", 2, encodeVideo(e.t, 2, 6, 6))
+			e.putSegment("high", 2, encodeVideo(e.t, 2, 6, 6))
+			e.putRounds(8)
+		},
+		expected: "|2xx 2-- 2-- 2-- 2xx", expectedError: "keyframe interval must be at most 2.499s for a segment duration of 2s, got 6s",
+	},
+	"truncated segment": {
+		script: func(e *encoder) {
+			e.putSegment("low", 0, encodeVideo(e.t, 0, 2, 2)[:500])
+			e.putRound(0, "high")
+		},
+		expected: "|2-x", expectedError: "low/0.ts: MPEG-TS length must be a multiple of 188, got 500",
+	},
+	"segment without a playlist": {
+		script: func(e *encoder) {
+			e.putFile("stray.ts", encodeVideo(e.t, 0, 2, 2))
+			time.Sleep(pendingTimeout + time.Second)
+			e.putRounds(0)
+		},
+		expected: "|2xx", expectedError: "stray.ts: no media playlist lists the segment",
+	},
+	"other encoder without a multivariant playlist": {
+		script: func(e *encoder) {
+			e.putRounds(0)
+			for start := 100; start <= 102; start += 2 {
+				e.putRound(start, "a", "b", "c")
+			}
+		},
+		expected: "|2xx |2xxx 2xxx",
+	},
+	"spool refuses a segment": {
+		script: func(e *encoder) {
+			e.putRounds(0)
+			e.sink.err = errors.New("spool is full")
+			e.putRounds(2)
+			e.sink.err = nil
+			e.putRounds(4, 6)
+		},
+		expected: "|2xx |2xx 2xx", expectedError: "segment is lost: spool is full",
+	},
+	"shutdown submits an incomplete segment": {
+		script:   func(e *encoder) { e.putTracks(0, "low"); e.channel.closeChannel() },
+		expected: "|2x-",
+	},
+}
+
+func TestTimeline(t *testing.T) {
+	for name, testCase := range timelineCases {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				options, sink := newTestOptions(t)
+				reporter := newReporter(options.Logger, prometheus.NewRegistry())
+				source := &encoder{t, newChannel("final", &options, reporter), sink}
+				source.putFile("master.m3u8", []byte("\uFEFF"+twoVariants))
+				testCase.script(source)
+				if timeline := sink.formatTimeline(); timeline != testCase.expected {
+					t.Errorf("timeline is %q, expected %q", timeline, testCase.expected)
+				}
+				lastError := reporter.getStatus().Channels["final"].LastError
+				if !strings.Contains(lastError, testCase.expectedError) || testCase.expectedError == "" && lastError != "" {
+					t.Errorf("last error is %q, expected %q", lastError, testCase.expectedError)
+				}
+			})
+		})
+	}
+}
+
+func FuzzAddUpload(f *testing.F) {
+	const listing = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\n0.ts\n"
+	f.Add([]byte(twoVariants), []byte(listing), encodeVideo(f, 0, 6, 2), encodeVideo(f, 10, 2, 2))
+	f.Fuzz(func(t *testing.T, multivariant, listing, first, second []byte) {
+		options, sink := newTestOptions(t)
+		target := newChannel("final", &options, newReporter(options.Logger, prometheus.NewRegistry()))
+		for _, file := range []upload{{path: "master.m3u8", body: multivariant}, {path: "low/index.m3u8", body: listing}, {path: "low/0.ts", body: first}, {path: "low/0.ts", body: second}} {
+			file.arrivalTime = time.Now()
+			_ = target.addUpload(file)
+		}
+		target.closeChannel()
+		for _, submission := range sink.listSubmissions() {
+			if submission.Duration <= 0 || submission.Duration.Round(time.Second) > submission.TargetDuration {
+				t.Errorf("duration is %v, expected a positive one that rounds to at most %v", submission.Duration, submission.TargetDuration)
+			}
+		}
+	})
+}

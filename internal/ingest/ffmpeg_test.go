@@ -1,0 +1,201 @@
+package ingest
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/node/nodetest"
+	"github.com/bolero-sports/spillway/internal/publisher"
+)
+
+const (
+	frameRate     = 25
+	muxedAudio    = "-map 1:a -map 1:a -var_stream_map v:0,a:0~v:1,a:1"
+	separateAudio = "-map 1:a -var_stream_map v:0,agroup:a~v:1,agroup:a~a:0,agroup:a"
+)
+
+var containerFlags = map[media.Container]string{
+	media.ContainerMPEGTS: "-hls_segment_filename PREFIX/%v/%d.ts",
+	media.ContainerFMP4:   "-hls_segment_type fmp4 -hls_segment_filename PREFIX/%v/%d.m4s",
+}
+
+// newFFmpeg returns a command that encodes two renditions with B-frames to
+// prefix, a URL or a directory. In flags, '~' is a space inside an argument.
+func newFFmpeg(t *testing.T, prefix, inputFlags string, flags ...string) *exec.Cmd {
+	if _, err := exec.LookPath("ffmpeg"); err != nil {
+		nodetest.SkipOutsideCI(t, "ffmpeg is not installed")
+	}
+	arguments := strings.Fields(fmt.Sprintf(`-v error -nostdin %s -f lavfi -i testsrc2=size=128x72:rate=%d -f lavfi -i sine=sample_rate=48000
+		-map 0:v -map 0:v -s:v:1 64x36 -c:v libx264 -preset superfast -threads 1 -g 50 -sc_threshold 0 -b:v:0 100k -b:v:1 40k -c:a aac -b:a 32k
+		-f hls -hls_time 2 -hls_list_size 10 -master_pl_name master.m3u8 %s PREFIX/%%v/index.m3u8`, inputFlags, frameRate, strings.Join(flags, " ")))
+	for index, argument := range arguments {
+		arguments[index] = strings.NewReplacer("~", " ", "PREFIX", prefix).Replace(argument)
+	}
+	command := exec.CommandContext(t.Context(), "ffmpeg", arguments...)
+	command.Stderr = t.Output()
+	return command
+}
+
+// startPushServer starts a server whose deadline a loaded test machine cannot miss.
+func startPushServer(t *testing.T) (prefix string, sink *recordingSink, stop func()) {
+	options, sink := newTestOptions(t)
+	options.RenditionDeadline = maxLateness
+	url, stop := startServer(t, options)
+	return url + "/token/" + testToken + "/ingest/final", sink, stop
+}
+
+func waitForSubmissions(t *testing.T, sink *recordingSink, count int) {
+	nodetest.WaitUntil(t, fmt.Sprint(count, " segments are submitted"), func() bool { return len(sink.listSubmissions()) >= count })
+}
+
+// checkPlayback decodes the concatenation of each rendition, as a player receives it.
+func checkPlayback(t *testing.T, submissions []*publisher.Submission, expectedSeconds int) {
+	t.Helper()
+	for index := range submissions[0].Renditions {
+		var stream []byte
+		for position, submission := range submissions {
+			stream = append(stream, submission.Segments[index][min(position, 1)*submission.Renditions[index].InitLength:]...)
+		}
+		var warnings bytes.Buffer
+		command := exec.CommandContext(t.Context(), "ffprobe", strings.Fields("-v warning -count_frames -show_entries stream=start_time,nb_read_frames -of default=nw=1:nk=1 -")...)
+		command.Stdin, command.Stderr = bytes.NewReader(stream), &warnings
+		output, err := command.Output()
+		var values []float64
+		for _, field := range strings.Fields(string(output)) {
+			value, _ := strconv.ParseFloat(field, 64)
+			values = append(values, value)
+		}
+		if err != nil || warnings.Len() > 0 || len(values) < 4 {
+			t.Fatalf("rendition %d: ffprobe printed %q and %q, error %v", index, output, warnings.String(), err)
+		}
+		const audioFrameSeconds = 1024.0 / 48000
+		videoStart, videoFrames, audioStart, audioSeconds := values[0], values[1], values[2], values[3]*audioFrameSeconds
+		// The AAC encoder's priming frame precedes the first picture.
+		if offset := videoStart - audioStart; offset < 0.015 || offset > 0.03 {
+			t.Errorf("rendition %d: video starts %.3f s after audio, expected one audio frame", index, offset)
+		}
+		if int(videoFrames) != expectedSeconds*frameRate || audioSeconds < float64(expectedSeconds) || audioSeconds > float64(expectedSeconds)+0.1 {
+			t.Errorf("rendition %d has %v video frames and %.2f s of audio, expected %d s of each", index, videoFrames, audioSeconds, expectedSeconds)
+		}
+	}
+}
+
+// runForAllFormats runs test in parallel for each container and audio layout.
+func runForAllFormats(t *testing.T, test func(t *testing.T, container media.Container, flags string)) {
+	for container, containerName := range map[media.Container]string{media.ContainerMPEGTS: "ts", media.ContainerFMP4: "fmp4"} {
+		for audioName, audioFlags := range map[string]string{"muxed": muxedAudio, "separate": separateAudio} {
+			t.Run(containerName+" "+audioName, func(t *testing.T) {
+				t.Parallel()
+				test(t, container, containerFlags[container]+" "+audioFlags)
+			})
+		}
+	}
+}
+
+func TestFFmpegPushIsPlayable(t *testing.T) {
+	runForAllFormats(t, func(t *testing.T, container media.Container, flags string) {
+		prefix, sink, stop := startPushServer(t)
+		if err := newFFmpeg(t, prefix, "-readrate 4", flags, "-t 7 -method PUT -hls_flags delete_segments").Run(); err != nil {
+			t.Fatal(err)
+		}
+		waitForSubmissions(t, sink, 4)
+		stop()
+		if timeline, expected := sink.formatTimeline(), "|2xx 2xx 2xx 1xx"; timeline != expected {
+			t.Fatalf("timeline is %q, expected %q", timeline, expected)
+		}
+		first := sink.listSubmissions()[0]
+		low, high := first.Renditions[0], first.Renditions[1]
+		if first.Container != container || low.Height != 36 || high.Width != 128 || low.Bitrate >= high.Bitrate ||
+			!strings.HasPrefix(low.Codecs, "avc1.64") || !strings.HasSuffix(low.Codecs, ",mp4a.40.2") {
+			t.Errorf("container is %d and renditions are %+v", first.Container, first.Renditions)
+		}
+		checkPlayback(t, sink.listSubmissions(), 7)
+	})
+}
+
+// putFiles uploads the files of directory that match patterns, in that order.
+func putFiles(t *testing.T, prefix, directory string, patterns ...string) {
+	for _, pattern := range patterns {
+		paths, _ := filepath.Glob(filepath.Join(directory, pattern))
+		for _, path := range paths {
+			body, err := os.ReadFile(path)
+			if code, text := sendRequest(t, "PUT", prefix+strings.TrimPrefix(path, directory), "", bytes.NewReader(body)); err != nil || code != 200 {
+				t.Fatalf("%s: got %d %q and error %v", path, code, text, err)
+			}
+		}
+	}
+}
+
+func TestOverlongFFmpegSegmentsAreSplitWithoutLoss(t *testing.T) {
+	runForAllFormats(t, func(t *testing.T, _ media.Container, flags string) {
+		directory := t.TempDir()
+		if err := newFFmpeg(t, directory, "", flags, "-t 10 -hls_time 6").Run(); err != nil {
+			t.Fatal(err)
+		}
+		prefix, sink, stop := startPushServer(t)
+		putFiles(t, prefix, directory, "*.m3u8", "*/*.m3u8", "*/init*", "*/0.*", "*/1.*")
+		stop()
+		if timeline, expected := sink.formatTimeline(), "|2xx 2xx 2xx 2xx 2xx"; timeline != expected {
+			t.Fatalf("timeline is %q, expected %q", timeline, expected)
+		}
+		checkPlayback(t, sink.listSubmissions(), 10)
+	})
+}
+
+func TestServerRestartKeepsHeadersThatFFmpegSendsOnce(t *testing.T) {
+	directory := t.TempDir()
+	if err := newFFmpeg(t, directory, "", containerFlags[media.ContainerFMP4], separateAudio, "-t 4").Run(); err != nil {
+		t.Fatal(err)
+	}
+	options, sink := newTestOptions(t)
+	options.RenditionDeadline = maxLateness
+	for _, patterns := range [][]string{{"*/0.*", "*/*.m3u8", "*/init*", "*.m3u8"}, {"*/1.*", "*/*.m3u8"}} {
+		url, stop := startServer(t, options)
+		putFiles(t, url+"/token/"+testToken+"/ingest/final", directory, patterns...)
+		stop()
+	}
+	submissions := sink.listSubmissions()
+	if timeline, expected := sink.formatTimeline(), "|2xx |2xx"; timeline != expected || !slices.Equal(submissions[0].Renditions, submissions[1].Renditions) {
+		t.Fatalf("timeline is %q, expected %q with the same renditions twice", timeline, expected)
+	}
+	checkPlayback(t, submissions, 4)
+}
+
+func TestFFmpegRestartIsOneDiscontinuity(t *testing.T) {
+	for container, signal := range map[media.Container]syscall.Signal{media.ContainerMPEGTS: syscall.SIGTERM, media.ContainerFMP4: syscall.SIGKILL} {
+		t.Run(signal.String(), func(t *testing.T) {
+			t.Parallel()
+			prefix, sink, stop := startPushServer(t)
+			first := newFFmpeg(t, prefix, "-readrate 4", containerFlags[container], muxedAudio, "-method PUT")
+			if err := first.Start(); err != nil {
+				t.Fatal(err)
+			}
+			waitForSubmissions(t, sink, 3)
+			if err := first.Process.Signal(signal); err != nil {
+				t.Fatal(err)
+			}
+			// The exit status only names the signal.
+			_ = first.Wait()
+			if err := newFFmpeg(t, prefix, "-readrate 4", containerFlags[container], muxedAudio, "-t 5 -method PUT").Run(); err != nil {
+				t.Fatal(err)
+			}
+			const secondRun = " |2xx 2xx 1xx"
+			nodetest.WaitUntil(t, "the timeline ends with the second run", func() bool { return strings.HasSuffix(sink.formatTimeline(), secondRun) })
+			stop()
+			if timeline := sink.formatTimeline(); strings.Count(timeline, "|") != 2 {
+				t.Errorf("timeline is %q, expected one discontinuity per run", timeline)
+			}
+			submissions := sink.listSubmissions()
+			checkPlayback(t, submissions[len(submissions)-3:], 5)
+		})
+	}
+}

@@ -1,0 +1,98 @@
+package ingest
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/publisher"
+)
+
+const testToken = "0123456789abcdef"
+
+// recordingSink keeps every Submission, with late segments merged in.
+type recordingSink struct {
+	mutex       sync.Mutex
+	submissions []*publisher.Submission
+	lateCounts  map[uint64]int
+	err         error
+}
+
+func (s *recordingSink) Submit(_ context.Context, submission *publisher.Submission) (uint64, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.err != nil {
+		return 0, s.err
+	}
+	s.submissions = append(s.submissions, submission)
+	return uint64(len(s.submissions) - 1), nil
+}
+
+func (s *recordingSink) SubmitLate(_ context.Context, index uint64, late *publisher.Submission) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for renditionIndex, segment := range late.Segments {
+		if segment != nil {
+			s.submissions[index].Segments[renditionIndex] = segment
+			s.submissions[index].Renditions[renditionIndex] = late.Renditions[renditionIndex]
+			s.lateCounts[index]++
+		}
+	}
+	return nil
+}
+
+func (s *recordingSink) listSubmissions() []*publisher.Submission {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.submissions
+}
+
+// formatTimeline writes one word per Submission: '|' for a discontinuity, the
+// duration in seconds, 'x' or '-' for each segment or gap, and '+' for each late segment.
+func (s *recordingSink) formatTimeline() string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var words []string
+	for index, submission := range s.submissions {
+		word := fmt.Sprint(submission.Duration.Round(100 * time.Millisecond).Seconds())
+		if submission.Discontinuity {
+			word = "|" + word
+		}
+		for _, segment := range submission.Segments {
+			word += map[bool]string{true: "x", false: "-"}[segment != nil]
+		}
+		words = append(words, word+strings.Repeat("+", s.lateCounts[uint64(index)]))
+	}
+	return strings.Join(words, " ")
+}
+
+func newTestOptions(t *testing.T) (Options, *recordingSink) {
+	sink := &recordingSink{lateCounts: make(map[uint64]int)}
+	return Options{
+		Sink: sink, Token: testToken, StateDirectory: t.TempDir(), SegmentDuration: 2 * time.Second,
+		RenditionDeadline: DefaultRenditionDeadline, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+	}, sink
+}
+
+// startServer returns the server's URL, and a function that stops it and waits for its last submissions.
+func startServer(t *testing.T, options Options) (url string, stop func()) {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var group sync.WaitGroup
+	group.Go(func() {
+		if err := Serve(ctx, listener, options); err != nil {
+			t.Error(err)
+		}
+	})
+	stop = func() { cancel(); group.Wait() }
+	t.Cleanup(stop)
+	return "http://" + listener.Addr().String(), stop
+}

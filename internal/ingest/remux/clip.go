@@ -1,0 +1,181 @@
+// Package remux reads, splits and merges MPEG-TS and fMP4 segments without decoding their media.
+package remux
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/asticode/go-astits"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
+
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+var errNoSamples = errors.New("segment has no audio or video samples")
+
+// Clip is the media of one segment. It is immutable.
+type Clip struct {
+	Container media.Container
+	// tracks is not empty. The first is the video track if there is one; it has samples and defines the Clip's times.
+	tracks []*track
+	// initSection and body are the bytes that the Clip was parsed from, as long as they describe it.
+	initSection, body []byte
+}
+
+type track struct {
+	codec     codecDescription
+	isVideo   bool
+	timeScale int64
+	samples   []sample
+
+	// stream describes an MPEG-TS track.
+	stream *astits.PMTElementaryStream
+	// initTrack describes an fMP4 track, and editOffset is the shift of its edit list.
+	initTrack  *fmp4.InitTrack
+	editOffset time.Duration
+}
+
+// sample is an fMP4 sample or a PES packet. Its times are in units of the track's timeScale.
+type sample struct {
+	decodeTime         int64
+	presentationOffset int64
+	duration           int64
+	isSync             bool
+	payload            []byte
+}
+
+// Description is what a playlist says about a Clip. A change of it is a discontinuity.
+type Description struct {
+	// Codecs is an RFC 6381 list, or empty if a codec is not recognized.
+	Codecs        string
+	Width, Height int
+}
+
+func newClip(container media.Container, tracks []*track, initSection, body []byte) (*Clip, error) {
+	if index := slices.IndexFunc(tracks, func(t *track) bool { return t.isVideo }); index > 0 {
+		tracks[0], tracks[index] = tracks[index], tracks[0]
+	}
+	if len(tracks) == 0 || len(tracks[0].samples) == 0 {
+		return nil, errNoSamples
+	}
+	clip := &Clip{container, tracks, initSection, body}
+	if clip.GetDuration() <= 0 {
+		return nil, errors.New("segment timestamps do not increase")
+	}
+	return clip, nil
+}
+
+// HasVideo reports whether the Clip has a video track.
+func (c *Clip) HasVideo() bool { return c.tracks[0].isVideo }
+
+// GetStart returns the presentation time of the first sample.
+func (c *Clip) GetStart() time.Duration { return c.tracks[0].getSampleTime(0) }
+
+// GetDuration returns the time from the first sample to the end of the last.
+func (c *Clip) GetDuration() time.Duration {
+	return c.tracks[0].measureSamples(0, len(c.tracks[0].samples))
+}
+
+// Describe returns the Clip's codecs and picture size.
+func (c *Clip) Describe() Description {
+	description := Description{Width: c.tracks[0].codec.width, Height: c.tracks[0].codec.height}
+	var names []string
+	for _, track := range c.tracks {
+		if track.codec.name == "" {
+			return description
+		}
+		names = append(names, track.codec.name)
+	}
+	description.Codecs = strings.Join(names, ",")
+	return description
+}
+
+// Encode returns the segment, which for fMP4 begins with an initialization section
+// of initLength bytes. A Clip that was neither split nor merged keeps the encoder's bytes.
+func (c *Clip) Encode() (segment []byte, initLength int, err error) {
+	initSection, body := c.initSection, c.body
+	switch {
+	case body != nil:
+	case c.Container == media.ContainerMPEGTS:
+		body, err = encodeMPEGTS(c.tracks)
+	default:
+		initSection, body, err = encodeFMP4(c.tracks, initSection)
+	}
+	return slices.Concat(initSection, body), len(initSection), err
+}
+
+// Merge returns a Clip with the tracks of c and those of audio, which has the same Container.
+func (c *Clip) Merge(audio *Clip) *Clip {
+	return &Clip{Container: c.Container, tracks: slices.Concat(c.tracks, audio.tracks)}
+}
+
+// Split cuts a Clip that is longer than maxDuration at the sync samples nearest
+// to multiples of targetDuration. A part stays longer if it has no such sample.
+func (c *Clip) Split(targetDuration, maxDuration time.Duration) []*Clip {
+	var parts []*Clip
+	for c.GetDuration() > maxDuration {
+		cutIndex := c.tracks[0].findCut(targetDuration, maxDuration)
+		if cutIndex == 0 {
+			break
+		}
+		var head *Clip
+		head, c = c.cutAt(cutIndex)
+		parts = append(parts, head)
+	}
+	return append(parts, c)
+}
+
+// cutAt splits the first track before cutIndex, and the others at the same time.
+func (c *Clip) cutAt(cutIndex int) (head, tail *Clip) {
+	head = &Clip{Container: c.Container, initSection: c.initSection}
+	tail = &Clip{Container: c.Container, initSection: c.initSection}
+	cutTime := c.tracks[0].getSampleTime(cutIndex)
+	for trackIndex, whole := range c.tracks {
+		if trackIndex > 0 {
+			cutIndex = 0
+			for cutIndex < len(whole.samples) && whole.getSampleTime(cutIndex) < cutTime {
+				cutIndex++
+			}
+		}
+		first, second := *whole, *whole
+		first.samples, second.samples = whole.samples[:cutIndex], whole.samples[cutIndex:]
+		head.tracks, tail.tracks = append(head.tracks, &first), append(tail.tracks, &second)
+	}
+	return head, tail
+}
+
+// findCut returns the index of the sync sample nearest to targetDuration within
+// maxDuration, or else of the first one after it, or else 0.
+func (t *track) findCut(targetDuration, maxDuration time.Duration) int {
+	bestIndex := 0
+	for index := 1; index < len(t.samples); index++ {
+		if !t.samples[index].isSync {
+			continue
+		}
+		duration := t.measureSamples(0, index)
+		if bestIndex == 0 || duration <= maxDuration && (duration-targetDuration).Abs() < (t.measureSamples(0, bestIndex)-targetDuration).Abs() {
+			bestIndex = index
+		}
+		if duration > maxDuration {
+			break
+		}
+	}
+	return bestIndex
+}
+
+func (t *track) getSampleTime(index int) time.Duration {
+	return convertTicks(t.samples[index].decodeTime+t.samples[index].presentationOffset, t.timeScale)
+}
+
+// measureSamples returns the duration of the samples in [from, to).
+func (t *track) measureSamples(from, to int) time.Duration {
+	last := t.samples[to-1]
+	return convertTicks(last.decodeTime+last.duration-t.samples[from].decodeTime, t.timeScale)
+}
+
+// convertTicks avoids the overflow of ticks times 1e9, which a 90 kHz clock reaches after 28 hours.
+func convertTicks(ticks, timeScale int64) time.Duration {
+	return time.Duration(ticks/timeScale)*time.Second + time.Duration(ticks%timeScale)*time.Second/time.Duration(timeScale)
+}

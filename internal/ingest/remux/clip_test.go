@@ -1,0 +1,76 @@
+package remux
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/asticode/go-astits"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+// encodeSample returns a segment of 6 sync samples of 1 s each, from firstTick of a 90 kHz clock.
+func encodeSample(t testing.TB, container media.Container, firstTick int64) (initSection, body []byte) {
+	source := &track{
+		timeScale: mpegTSTimeScale,
+		stream:    &astits.PMTElementaryStream{StreamType: astits.StreamTypeMPEG1Audio},
+		initTrack: &fmp4.InitTrack{TimeScale: mpegTSTimeScale, Codec: &codecs.Opus{ChannelCount: 2}},
+	}
+	for index := range int64(6) {
+		source.samples = append(source.samples, sample{firstTick + index*mpegTSTimeScale, 0, mpegTSTimeScale, true, bytes.Repeat([]byte{byte(index)}, 30)})
+	}
+	segment, initLength, err := (&Clip{Container: container, tracks: []*track{source}}).Encode()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return segment[:initLength], segment[initLength:]
+}
+
+func TestSegmentAcrossTimestampWrapIsSplit(t *testing.T) {
+	_, body := encodeSample(t, media.ContainerMPEGTS, timestampModulus-3*mpegTSTimeScale)
+	clip, err := ParseMPEGTS(body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	parts := clip.Split(2*time.Second, 2499*time.Millisecond)
+	for index, part := range parts {
+		if expected := clip.GetStart() + time.Duration(index)*2*time.Second; len(parts) != 3 || part.GetStart() != expected || part.GetDuration() != 2*time.Second {
+			t.Errorf("part %d of %d starts at %v and lasts %v, expected %v and 2s", index, len(parts), part.GetStart(), part.GetDuration(), expected)
+		}
+	}
+}
+
+// checkSplit verifies that splitting loses no sample, and that the parts can be merged and encoded without a panic.
+func checkSplit(t *testing.T, clip *Clip) {
+	sampleCount := 0
+	for _, part := range clip.Split(2*time.Second, 2499*time.Millisecond) {
+		sampleCount += len(part.tracks[0].samples)
+		_, _, _ = part.Merge(part).Encode()
+	}
+	if sampleCount != len(clip.tracks[0].samples) {
+		t.Errorf("parts have %d samples, expected %d", sampleCount, len(clip.tracks[0].samples))
+	}
+}
+
+func FuzzParseMPEGTS(f *testing.F) {
+	_, body := encodeSample(f, media.ContainerMPEGTS, 0)
+	f.Add(body)
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if clip, err := ParseMPEGTS(body); err == nil {
+			checkSplit(t, clip)
+		}
+	})
+}
+
+func FuzzParseFMP4(f *testing.F) {
+	initSection, body := encodeSample(f, media.ContainerFMP4, 0)
+	f.Add(initSection, body)
+	f.Fuzz(func(t *testing.T, initSection, body []byte) {
+		if clip, err := ParseFMP4(initSection, body); err == nil {
+			checkSplit(t, clip)
+		}
+	})
+}
