@@ -24,11 +24,16 @@ func newPublishCommand() *cobra.Command {
 		Short: "Send channels to the origin",
 		Long: "Send channels to the origin.\n\nEvery segment waits in the spool directory until two replicas have saved it. " +
 			"After a restart, each channel continues where it stopped.",
-		Example: "  spillway publish --channel match\n  spillway publish --channel match --renditions 400kbps,2Mbps --history 10m",
-		Args:    cobra.NoArgs,
+		Example: "  spillway publish --channel match\n  spillway publish --channel match --renditions 400kbps,2Mbps --history 10m\n" +
+			"  spillway publish --listen 127.0.0.1:8080",
+		Args: cobra.NoArgs,
 	}
-	common, source := addPublisherFlags(command), addSyntheticFlags(command)
+	common, source, server := addPublisherFlags(command), addSyntheticFlags(command), addListenFlags(command)
+	command.MarkFlagsOneRequired("channel", "plan", "listen")
 	command.RunE = func(*cobra.Command, []string) error {
+		if server.address != "" {
+			return server.runIngest(common, source.template.SegmentDuration)
+		}
 		plan, err := source.buildPlan()
 		if err != nil {
 			return newUsageError("%w", err)
@@ -74,7 +79,7 @@ func (f *publisherFlags) runPublisher(source func(context.Context, *publisher.Pu
 	if err != nil {
 		return err
 	}
-	options := f.options
+	options := &f.options
 	if options.HTTPClient, err = node.NewClient(deployment, pki.RolePublisher, network); err != nil {
 		return err
 	}
@@ -92,7 +97,7 @@ func (f *publisherFlags) runPublisher(source func(context.Context, *publisher.Pu
 		defer file.Close()
 		options.OnEvent = publisher.NewEventWriter(file, options.Logger)
 	}
-	p, err := publisher.Open(options)
+	p, err := publisher.Open(*options)
 	if err != nil {
 		return err
 	}
@@ -122,7 +127,6 @@ func addSyntheticFlags(command *cobra.Command) *syntheticFlags {
 	flags.StringVar(&f.planPath, "plan", "", "JSON `file` with a schedule per channel, in place of --channel and its flags")
 	flags.TimeVar(&f.start, "start", time.Time{}, []string{time.RFC3339Nano}, "RFC 3339 `time` at which the history ends (default now)")
 	flags.BoolVar(&f.isHistoryOnly, "history-only", false, "exit once the history is saved")
-	command.MarkFlagsOneRequired("channel", "plan")
 	for _, name := range []string{"channel", "renditions", "segment-duration", "size-variation", "history", "seed"} {
 		command.MarkFlagsMutuallyExclusive("plan", name)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/feed"
+	"github.com/bolero-sports/spillway/internal/node"
 )
 
 var (
@@ -48,7 +49,7 @@ func (r *Relay) createFollowers() []*follower {
 // followTimeline reconnects at once after a stream ends, and backs off while streams keep failing.
 func (f *follower) followTimeline(ctx context.Context) {
 	var retryDelay time.Duration
-	for sleep(ctx, retryDelay) {
+	for node.Sleep(ctx, retryDelay) == nil {
 		startTime := time.Now()
 		if candidates := f.listCandidates(); len(candidates) > 0 {
 			f.runStream(ctx, candidates[0])
@@ -108,7 +109,7 @@ func (f *follower) hasPreferredUpstream(current *upstream) bool {
 // not, having made that upstream the first candidate. While the origin has no
 // quorum every upstream is stale, and the stream stays where it is.
 func (f *follower) waitForBetterUpstream(ctx context.Context) {
-	for delay := time.Duration(0); sleep(ctx, delay); {
+	for delay := time.Duration(0); node.Sleep(ctx, delay) == nil; {
 		if delay = f.getTimeUntilStale(); delay > 0 {
 			continue
 		}
@@ -147,15 +148,4 @@ func (r *Relay) applyUpdate(update feed.Update, isSnapshot bool) error {
 		}
 	}
 	return nil
-}
-
-// sleep waits for delay, and reports false if ctx is done.
-func sleep(ctx context.Context, delay time.Duration) bool {
-	if delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }

@@ -1,0 +1,72 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"net"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bolero-sports/spillway/internal/ingest"
+	"github.com/bolero-sports/spillway/internal/publisher"
+)
+
+// listenFlags describe the server that receives an encoder's HLS push.
+type listenFlags struct {
+	address, tokenPath       string
+	certificatePath, keyPath string
+	renditionDeadline        time.Duration
+}
+
+func addListenFlags(command *cobra.Command) *listenFlags {
+	f := &listenFlags{}
+	flags := command.Flags()
+	flags.StringVar(&f.address, "listen", "", "receive an encoder's HLS push at this `host:port`, in place of synthetic channels")
+	flags.StringVar(&f.tokenPath, "token-file", "", "`file` with the encoder's token, created if missing (default SPOOL/ingest.token)")
+	flags.StringVar(&f.certificatePath, "tls-certificate", "", "PEM `file` that makes --listen serve HTTPS")
+	flags.StringVar(&f.keyPath, "tls-key", "", "PEM `file` with the key of --tls-certificate")
+	flags.DurationVar(&f.renditionDeadline, "rendition-deadline", ingest.DefaultRenditionDeadline, "how long a segment waits for its other renditions")
+	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
+	for _, name := range []string{"channel", "plan", "renditions", "size-variation", "history", "history-only", "seed", "start"} {
+		command.MarkFlagsMutuallyExclusive("listen", name)
+	}
+	return f
+}
+
+// runIngest publishes what encoders push until the command is interrupted.
+func (f *listenFlags) runIngest(common *publisherFlags, segmentDuration time.Duration) error {
+	spoolDirectory := common.options.SpoolDirectory
+	options := ingest.Options{
+		StateDirectory: filepath.Join(spoolDirectory, "ingest"), SegmentDuration: segmentDuration, RenditionDeadline: f.renditionDeadline,
+	}
+	if err := options.Validate(); err != nil {
+		return newUsageError("%w", err)
+	}
+	return common.runPublisher(func(ctx context.Context, p *publisher.Publisher) (err error) {
+		options.Sink, options.Logger = p, common.options.Logger
+		tokenPath := cmp.Or(f.tokenPath, filepath.Join(spoolDirectory, "ingest.token"))
+		if options.Token, err = ingest.LoadOrCreateToken(tokenPath); err != nil {
+			return newUsageError("--token-file: %w", err)
+		}
+		listener, err := f.openListener(ctx)
+		if err != nil {
+			return err
+		}
+		options.Logger.Info("waiting for an encoder", "address", listener.Addr().String(), "token_file", tokenPath)
+		return ingest.Serve(ctx, listener, options)
+	})
+}
+
+func (f *listenFlags) openListener(ctx context.Context) (net.Listener, error) {
+	if f.certificatePath == "" {
+		return new(net.ListenConfig).Listen(ctx, "tcp", f.address)
+	}
+	certificate, err := tls.LoadX509KeyPair(f.certificatePath, f.keyPath)
+	if err != nil {
+		return nil, newUsageError("--tls-certificate and --tls-key: %w", err)
+	}
+	return tls.Listen("tcp", f.address, &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12})
+}
