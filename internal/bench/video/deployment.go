@@ -1,0 +1,182 @@
+// Package video plays a test picture from ffmpeg through a cluster of local processes.
+package video
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/auth"
+	"github.com/bolero-sports/spillway/internal/bench/cluster"
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
+	"github.com/bolero-sports/spillway/internal/feed"
+	"github.com/bolero-sports/spillway/internal/hls"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/player"
+	"github.com/bolero-sports/spillway/internal/process"
+	"github.com/bolero-sports/spillway/internal/units"
+)
+
+// Channel is the name of the test picture's channel.
+const Channel = "picture"
+
+const (
+	startTimeout  = time.Minute
+	pollInterval  = 50 * time.Millisecond
+	tokenLifetime = 24 * time.Hour
+)
+
+// scenarioFormat describes the nodes. A scenario must have a synthetic channel and an audience, which are not used.
+const scenarioFormat = `
+duration: 1s
+regions: [{name: local, edges: [{count: %d, capacity: %s, max_viewers: %d}]}]
+channels: [{name: unused, renditions: [100kbps]}]
+links: [{name: unused, bandwidth: 1Gbps, rtt: 1ms}]
+audience: [{viewers: {0s: 1}}]
+`
+
+// Options describes a Deployment.
+type Options struct {
+	Cluster      cluster.Options
+	EdgeCount    int
+	EdgeCapacity units.Rate
+	MaxViewers   int
+	Container    media.Container
+	// Renditions holds each rendition's Width, Height and video Bitrate, in ascending order.
+	Renditions []media.Rendition
+	// LogOutput receives the messages of ffmpeg and the publisher.
+	LogOutput io.Writer
+}
+
+// Deployment is a running cluster with a publisher and an encoder. Edge i is node i of the Cluster.
+type Deployment struct {
+	*cluster.Cluster
+	// Encoder is the ffmpeg process that StartEncoder last started.
+	Encoder *process.Process
+	// JoinURL is for any HLS player, and PageURL for a browser.
+	JoinURL, PageURL string
+
+	options   Options
+	publisher *process.Process
+	ingestURL string
+}
+
+// Start returns once enough segments are saved for a live viewer. The caller must close the Deployment.
+func Start(ctx context.Context, options Options) (*Deployment, error) {
+	if _, err := exec.LookPath("ffmpeg"); err != nil {
+		return nil, fmt.Errorf("the test picture needs ffmpeg: %w", err)
+	}
+	s, err := scenario.Parse(fmt.Appendf(nil, scenarioFormat, options.EdgeCount, options.EdgeCapacity, options.MaxViewers), scenario.Overrides{})
+	if err != nil {
+		return nil, err
+	}
+	d := &Deployment{options: options}
+	if d.Cluster, err = cluster.New(s, options.Cluster); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	// The scenario's publisher never runs, so its address is free.
+	ingestAddress := d.Addresses[s.ListNodes(scenario.RolePublisher, 0)[0]]
+	for _, step := range []func() error{
+		func() error { return d.buildURLs(d.ViewerAddresses[s.ListNodes(scenario.RoleSteering, 0)[0]].String()) },
+		func() error { return d.Cluster.Start(ctx) },
+		func() error { return d.startIngest(ctx, ingestAddress) },
+		d.StartEncoder,
+		func() error { return d.waitForSegments(ctx) },
+	} {
+		if err := step(); err != nil {
+			return nil, errors.Join(err, d.Close())
+		}
+	}
+	return d, nil
+}
+
+func (d *Deployment) buildURLs(steeringAddress string) error {
+	keys, err := d.GetSecrets().ReadTokenKeys()
+	if err != nil {
+		return err
+	}
+	token, err := auth.MintToken(keys[0], auth.Claims{Audience: auth.AudienceHLS, Channels: []string{Channel}, ExpiresAt: time.Now().Add(tokenLifetime)})
+	d.JoinURL, d.PageURL = hls.FormatJoinURL(steeringAddress, token, Channel), player.FormatURL(steeringAddress, token, Channel)
+	return err
+}
+
+func (d *Deployment) startIngest(ctx context.Context, address netip.AddrPort) error {
+	token, tokenPath := rand.Text(), filepath.Join(d.GetDirectory(), "ingest.token")
+	d.ingestURL = fmt.Sprintf("http://%s/token/%s/ingest/%s", address, token, Channel)
+	executable, err := os.Executable()
+	if err := errors.Join(err, os.WriteFile(tokenPath, []byte(token), 0o600)); err != nil {
+		return err
+	}
+	command := exec.Command(cmp.Or(d.options.Cluster.Executable, executable), "publish", "--config", d.GetConfigPath(),
+		"--listen", address.String(), "--token-file", tokenPath, "--spool", filepath.Join(d.GetDirectory(), "data", "ingest"))
+	command.Stderr = d.options.LogOutput
+	if d.publisher, err = process.Start(command); err != nil {
+		return err
+	}
+	return waitUntilSuccess(ctx, d.publisher, func() error {
+		connection, err := net.Dial("tcp", address.String())
+		if err != nil {
+			return fmt.Errorf("the publisher does not listen: %w", err)
+		}
+		return connection.Close()
+	})
+}
+
+// StartEncoder starts ffmpeg. The previous Encoder must have exited.
+func (d *Deployment) StartEncoder() (err error) {
+	command := newEncoderCommand(d.ingestURL, d.options.Container, d.options.Renditions)
+	command.Stderr = d.options.LogOutput
+	d.Encoder, err = process.Start(command)
+	return err
+}
+
+// ListSavedEntries returns the channel's timeline from the first origin replica.
+func (d *Deployment) ListSavedEntries(ctx context.Context) ([]*media.Entry, error) {
+	return feed.NewClient(d.AdminClient, "https://"+d.Config.Origins[0].Address).ListEntries(ctx, Channel, 1, feed.MaxListCount)
+}
+
+func (d *Deployment) waitForSegments(ctx context.Context) error {
+	return waitUntilSuccess(ctx, d.Encoder, func() error {
+		if entries, err := d.ListSavedEntries(ctx); len(entries) < media.MaxLiveLagSegments {
+			return errors.Join(fmt.Errorf("the origin has saved %d segments from ffmpeg", len(entries)), err)
+		}
+		return nil
+	})
+}
+
+// waitUntilSuccess repeats check while child runs, and otherwise returns its last error.
+func waitUntilSuccess(ctx context.Context, child *process.Process, check func() error) error {
+	for {
+		err := check()
+		select {
+		case <-child.Done():
+			return errors.Join(err, child.Wait())
+		default:
+		}
+		if err == nil || node.Sleep(ctx, pollInterval) != nil {
+			return err
+		}
+	}
+}
+
+// Close kills every process and deletes the data.
+func (d *Deployment) Close() error {
+	for _, child := range []*process.Process{d.Encoder, d.publisher} {
+		if child != nil {
+			child.Kill()
+		}
+	}
+	return d.Cluster.Close()
+}
