@@ -15,6 +15,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/node"
 )
 
 // FlagName is the hidden flag that makes a command read Conditions from standard input.
@@ -47,15 +49,9 @@ func (c *Conditions) isReachable(address string) bool {
 	})
 }
 
-// Network is the network on which an Emulator builds, and which it implements.
-type Network interface {
-	DialContext(ctx context.Context, network, address string) (net.Conn, error)
-	Listen(ctx context.Context, network, address string) (net.Listener, error)
-}
-
-// Emulator is a Network that applies Conditions to the connections that it dials.
+// Emulator is a node.Network that applies Conditions to the connections that it dials.
 type Emulator struct {
-	Network
+	node.Network
 
 	mutex      sync.Mutex
 	conditions *Conditions
@@ -65,7 +61,7 @@ type Emulator struct {
 
 // Follow returns an Emulator that applies each Conditions value in control.
 // It waits for the first one, so that no connection is made without it.
-func Follow(control io.Reader, network Network) (*Emulator, error) {
+func Follow(control io.Reader, network node.Network) (*Emulator, error) {
 	decoder := json.NewDecoder(control)
 	emulator := &Emulator{Network: network, conditions: new(Conditions), changed: make(chan struct{})}
 	if err := decoder.Decode(emulator.conditions); err != nil {
