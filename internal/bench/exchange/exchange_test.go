@@ -12,7 +12,7 @@ import (
 func TestFollowResumesAfterLostConnection(t *testing.T) {
 	deployment := nodetest.NewDeployment(t, nodetest.Layout{})
 	address := netip.MustParseAddrPort(deployment.Config.Origins[0].Address)
-	identity, err := deployment.Secrets.ReadIdentity(pki.RoleShield)
+	identity, err := deployment.Secrets.ReadIdentity(pki.RoleOrigin)
 	if err != nil {
 		t.Fatal(err)
 	}
