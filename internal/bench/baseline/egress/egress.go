@@ -8,16 +8,12 @@ package egress
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/testbed"
-	"github.com/bolero-sports/spillway/internal/process"
 )
 
 // The parts of the benchmark.
@@ -33,9 +29,6 @@ const (
 var Parts = []string{PartPeer, PartNoOffload, PartCores, PartMemory, PartFlood}
 
 const (
-	// pairVariable passes the namespaces to the process that runs inside one.
-	pairVariable = "SPILLWAY_BENCH_NAMESPACES"
-	stopTimeout  = 10 * time.Second
 	// scaledCoreCount is the larger edge of PartCores.
 	scaledCoreCount = 4
 	// noOffloadDivisor reduces the audience, because each datagram then crosses the kernel alone.
@@ -64,19 +57,16 @@ type benchmark struct {
 	output io.Writer
 }
 
-// Run prints the figures of each part. It needs root. Because the harness must
-// reach the nodes, Run repeats this process's command line in the server namespace.
+// Run prints the figures of each part. It needs root.
 func Run(ctx context.Context, output io.Writer, options Options) error {
-	encodedPair, isInside := os.LookupEnv(pairVariable)
-	if !isInside {
-		return repeatInNamespace(ctx, output)
-	}
-	b := &benchmark{Options: options, output: output}
-	if err := json.Unmarshal([]byte(encodedPair), &b.pair); err != nil {
-		return fmt.Errorf("%s: %w", pairVariable, err)
-	}
+	return testbed.RunInServerNamespace(ctx, output, func(pair testbed.Pair) error {
+		return (&benchmark{Options: options, pair: pair, output: output}).runParts(ctx)
+	})
+}
+
+func (b *benchmark) runParts(ctx context.Context) error {
 	coreCount := 1
-	if slices.Contains(options.Parts, PartCores) {
+	if slices.Contains(b.Parts, PartCores) {
 		coreCount = scaledCoreCount
 	}
 	for range coreCount {
@@ -86,42 +76,13 @@ func Run(ctx context.Context, output io.Writer, options Options) error {
 		}
 		b.cores = append(b.cores, core)
 	}
-	for _, part := range options.Parts {
-		fmt.Fprintf(output, "\n== %s ==\n", part)
+	for _, part := range b.Parts {
+		fmt.Fprintf(b.output, "\n== %s ==\n", part)
 		if err := b.runPart(ctx, part); err != nil {
 			return fmt.Errorf("%s: %w", part, err)
 		}
 	}
 	return nil
-}
-
-func repeatInNamespace(ctx context.Context, output io.Writer) (err error) {
-	executable, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	pair, err := testbed.NewPair()
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, pair.Close()) }()
-	encodedPair, err := json.Marshal(pair)
-	if err != nil {
-		return err
-	}
-	command := pair.Server.NewCommand(executable, os.Args[1:]...)
-	command.Env = append(os.Environ(), pairVariable+"="+string(encodedPair))
-	command.Stdout, command.Stderr = output, os.Stderr
-	child, err := process.Start(command)
-	if err != nil {
-		return err
-	}
-	select {
-	case <-child.Done():
-		return child.Wait()
-	case <-ctx.Done():
-		return child.Stop(stopTimeout)
-	}
 }
 
 func (b *benchmark) runPart(ctx context.Context, part string) error {
