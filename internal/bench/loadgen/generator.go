@@ -14,6 +14,7 @@ import (
 	"net/netip"
 	"runtime"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -53,6 +54,7 @@ type Generator struct {
 	config    Config
 	run       *history.Run
 	network   *network
+	arena     *arena
 	shards    []*shard
 	history   *history.Writer
 	readBacks []history.ReadBack
@@ -89,6 +91,7 @@ func (g *Generator) createShards(visits []visit) error {
 	if shardCount <= 0 {
 		shardCount = chooseShardCount(len(visits))
 	}
+	g.arena = newArena(estimateBufferBytes(g.config.Scenario, visits) + int64(shardCount)*chunkSize)
 	for index := range shardCount {
 		var ownVisits []visit
 		for position := index; position < len(visits); position += shardCount {
@@ -113,15 +116,44 @@ func chooseShardCount(visitCount int) int {
 	return max(1, min(runtime.GOMAXPROCS(0), visitCount/minVisitsPerShard))
 }
 
+// shardsPerPreparer leaves most threads to the shards while memory is made resident.
+const shardsPerPreparer = 3
+
+// receivingShare is the share of viewers that is expected to be in the middle of a transfer at once.
+const receivingShare = 0.6
+
+// estimateBufferBytes returns the expected size of the segment buffers at the audience's peak.
+func estimateBufferBytes(plan *scenario.Scenario, visits []visit) int64 {
+	sizes := make([]int64, len(plan.Channels))
+	for index := range plan.Channels {
+		sizes[index] = int64(getSegmentBufferSize(&plan.Channels[index], len(plan.Channels[index].Renditions)-1))
+	}
+	changes := history.NewSeries(plan.Duration)
+	for _, visit := range visits {
+		changes.RaiseLevel(visit.join, min(visit.leave, plan.Duration), sizes[visit.channel])
+	}
+	// The edges' capacity limits what all viewers together receive in one segment duration.
+	var capacityBytes float64
+	for _, edge := range plan.Nodes[:plan.EdgeCount] {
+		capacityBytes += float64(edge.Capacity) / 8 * plan.Channels[0].SegmentDuration.Seconds()
+	}
+	return int64(receivingShare * min(capacityBytes, float64(slices.Max(changes.ComputeLevels()))))
+}
+
 // Run plays the audience until the scenario's duration has passed or ctx is
 // cancelled. Every remaining viewer then leaves.
 func (g *Generator) Run(ctx context.Context) error {
 	cpuTimeBefore := measureCPUTime()
+	var preparers sync.WaitGroup
 	group, ctx := errgroup.WithContext(ctx)
-	for _, shard := range g.shards {
+	for index, shard := range g.shards {
+		if index%shardsPerPreparer == 0 {
+			preparers.Go(func() { g.arena.prepareChunks(ctx) })
+		}
 		group.Go(func() error { return errors.Join(shard.run(ctx), shard.close()) })
 	}
 	err := group.Wait()
+	preparers.Wait()
 	g.cpuTime = measureCPUTime() - cpuTimeBefore
 	return err
 }
@@ -171,8 +203,11 @@ func (g *Generator) GetProgress() report.Progress {
 	return progress
 }
 
-// Finish completes the history and returns the result. Run must have returned.
+// Finish frees the buffers, completes the history and returns the result. Run must have returned.
 func (g *Generator) Finish() (*report.Result, error) {
+	if err := g.arena.close(); err != nil {
+		return nil, err
+	}
 	result := report.NewResult()
 	var checkers []*checker.Checker
 	for _, shard := range g.shards {

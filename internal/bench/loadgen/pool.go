@@ -1,45 +1,82 @@
 package loadgen
 
 import (
-	"math/bits"
+	"math"
+	"slices"
+
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
+	"github.com/bolero-sports/spillway/internal/fec"
+	"github.com/bolero-sports/spillway/internal/udp"
 )
 
 const (
-	// minBufferShift makes the smallest buffer 128 bytes, which holds most control datagrams.
-	minBufferShift = 7
-	// classStepBits gives four size classes in each doubling, so that at most 20% of a buffer is unused.
-	classStepBits = 2
-	classCount    = (bits.UintSize - minBufferShift) << classStepBits
+	// cacheLineSize aligns every buffer.
+	cacheLineSize = 64
+	// minBufferSize holds most control datagrams.
+	minBufferSize = 2 * cacheLineSize
 )
 
-// bufferPool recycles datagram and segment buffers by size class. It holds no
+// listBufferSizes returns the size classes for plan, in ascending order: a
+// geometric series for messages, and the largest segment of each rendition.
+// Segments vary in size from one to the next, for all viewers at once, so with
+// finer classes each would grow to hold a whole audience.
+func listBufferSizes(plan *scenario.Scenario) []int {
+	var sizes []int
+	for size := minBufferSize; size/2 < udp.MaxMessageLength; size *= 2 {
+		sizes = append(sizes, size, size+size/2)
+	}
+	for index := range plan.Channels {
+		for rendition := range plan.Channels[index].Renditions {
+			sizes = append(sizes, getSegmentBufferSize(&plan.Channels[index], rendition))
+		}
+	}
+	slices.Sort(sizes)
+	return slices.Compact(sizes)
+}
+
+func getSegmentBufferSize(channel *scenario.Channel, rendition int) int {
+	length := math.Ceil(float64(channel.Renditions[rendition]) / 8 * channel.SegmentDuration.Seconds() * channel.SegmentSizeFactor.Max)
+	// The margin covers the padding of shorter segments, which is not monotonic in their length.
+	size := fec.NewLayout(int(length)).GetBufferLength()
+	return (size + size/64 + cacheLineSize) &^ (cacheLineSize - 1)
+}
+
+// bufferPool recycles message and segment buffers by size class. It holds no
 // more than the peak that was in use. It is not safe for concurrent use.
 type bufferPool struct {
-	free [classCount][][]byte
+	arena *arena
+	// unused is the rest of the latest chunk.
+	unused []byte
+	sizes  []int
+	free   [][][]byte
+}
+
+func newBufferPool(arena *arena, sizes []int) *bufferPool {
+	return &bufferPool{arena: arena, sizes: sizes, free: make([][][]byte, len(sizes))}
 }
 
 // acquire returns a buffer of length bytes with arbitrary contents.
 func (p *bufferPool) acquire(length int) []byte {
-	class, capacity := getSizeClass(length)
-	free := p.free[class]
-	if len(free) == 0 {
-		return make([]byte, length, capacity)
+	class, _ := slices.BinarySearch(p.sizes, length)
+	if class == len(p.sizes) {
+		return make([]byte, length)
 	}
-	p.free[class] = free[:len(free)-1]
-	return free[len(free)-1][:length]
+	if free := p.free[class]; len(free) > 0 {
+		p.free[class] = free[:len(free)-1]
+		return free[len(free)-1][:length]
+	}
+	size := p.sizes[class]
+	if len(p.unused) < size {
+		p.unused = p.arena.takeChunk()
+	}
+	buffer := p.unused[:length:size]
+	p.unused = p.unused[size:]
+	return buffer
 }
 
 // release takes back a prefix of a buffer from acquire.
 func (p *bufferPool) release(buffer []byte) {
-	if class, capacity := getSizeClass(cap(buffer)); capacity == cap(buffer) {
+	if class, isPooled := slices.BinarySearch(p.sizes, cap(buffer)); isPooled {
 		p.free[class] = append(p.free[class], buffer)
 	}
-}
-
-// getSizeClass returns the index and capacity of the smallest class that holds length bytes.
-func getSizeClass(length int) (class, capacity int) {
-	last := uint(max(length, 1<<minBufferShift) - 1)
-	shift := bits.Len(last) - 1 - classStepBits
-	steps := int(last >> shift)
-	return (shift-minBufferShift+classStepBits)<<classStepBits + steps, (steps + 1) << shift
 }

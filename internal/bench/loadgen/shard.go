@@ -36,7 +36,7 @@ type shard struct {
 	network  *network
 	observer *observer
 	random   netem.Random
-	buffers  bufferPool
+	buffers  *bufferPool
 
 	socket   *udp.Socket
 	receiver *udp.Receiver
@@ -76,6 +76,7 @@ func newShard(generator *Generator, index int, visits []visit) (*shard, error) {
 		config: config, plan: config.Scenario, facts: generator.run, network: generator.network,
 		observer: newObserver(generator.run, generator.history),
 		random:   netem.NewRandom(config.Scenario.Seed, uint64(config.MachineIndex)<<machineIDShift|uint64(index)),
+		buffers:  newBufferPool(generator.arena, listBufferSizes(config.Scenario)),
 		socket:   socket, receiver: socket.NewReceiver(receiveBatchSize, udp.MaxMessageLength), sender: socket.NewSender(),
 		pendingVisits: visits, viewers: make(map[*viewer]struct{}), sessions: make(map[wire.SessionID]*viewer),
 		wakeUps: newTimerWheel[*viewer](now), upstream: newTimerWheel[packet](now), horizon: now,
@@ -100,12 +101,8 @@ func (s *shard) run(ctx context.Context) error {
 		}
 		s.wakeUps.expire(s.horizon, s.wakeViewer)
 		s.sendDueDatagrams(s.getTime())
-		end := s.getTime()
-		if len(s.viewers) > 0 {
-			s.observer.recorder.GetResult().Health.LoopLag.AddDuration(end - s.horizon)
-		}
 		if isDrained {
-			time.Sleep(start + pollInterval - end)
+			time.Sleep(start + pollInterval - s.getTime())
 		}
 	}
 	return nil

@@ -60,13 +60,15 @@ func TestInboxPopsInOrderOfArrival(t *testing.T) {
 	})
 }
 
-func TestBufferPoolReusesAndBoundsWaste(t *testing.T) {
+func TestBufferPoolReusesBySizeClass(t *testing.T) {
+	sizes := listBufferSizes(parseAudience(t, `viewers: {0s: 1}`))
 	rapid.Check(t, func(t *rapid.T) {
-		var pool bufferPool
-		length := rapid.IntRange(1, 1<<22).Draw(t, "length")
+		pool := newBufferPool(newArena(0), sizes)
+		defer pool.arena.close()
+		length := rapid.IntRange(1, slices.Max(sizes)).Draw(t, "length")
 		first := pool.acquire(length)
-		if len(first) != length || cap(first) > max(1<<minBufferShift, length+length/4) {
-			t.Fatalf("buffer for %d bytes has length %d and capacity %d", length, len(first), cap(first))
+		if len(first) != length {
+			t.Fatalf("buffer for %d bytes has length %d", length, len(first))
 		}
 		pool.release(first[:0])
 		larger := pool.acquire(cap(first) + 1)

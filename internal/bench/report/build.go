@@ -84,7 +84,7 @@ func newBuilder(plan *scenario.Scenario, result *Result, servers *Servers) *buil
 func (r *Report) judgeGenerator(health *Health) {
 	r.Generator = GeneratorMetrics{
 		JoinLateness: health.JoinLateness.Summarize(),
-		LoopLag:      health.LoopLag.Summarize(),
+		DeliveryLag:  health.DeliveryLag.Summarize(),
 		DropRatio:    float64(health.DroppedDatagramCount) / float64(max(1, health.DatagramCount)),
 		CPUSeconds:   health.CPUSeconds,
 		FirstError:   health.FirstError,

@@ -106,6 +106,7 @@ func (r *Recorder) recordSegment(viewer *Viewer, step *history.Step) {
 		}
 	}
 	viewer.bitrate = event.Bitrate
+	r.result.Health.DeliveryLag.AddDuration(event.Lag)
 	if session.SegmentCount > 1 {
 		return
 	}

@@ -41,7 +41,7 @@ type Report struct {
 // GeneratorMetrics shows whether the load generator kept up.
 type GeneratorMetrics struct {
 	JoinLateness *Distribution `json:"join_lateness_ms"`
-	LoopLag      *Distribution `json:"loop_lag_ms"`
+	DeliveryLag  *Distribution `json:"delivery_lag_ms"`
 	DropRatio    float64       `json:"drop_ratio"`
 	CPUSeconds   float64       `json:"cpu_seconds"`
 	FirstError   string        `json:"first_viewer_error,omitempty"`

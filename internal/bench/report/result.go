@@ -82,8 +82,8 @@ type Second struct {
 type Health struct {
 	// JoinLateness is the time from a scheduled join to its start.
 	JoinLateness Sketch `json:"join_lateness"`
-	// LoopLag is how far behind real time the event loops ran.
-	LoopLag Sketch `json:"loop_lag"`
+	// DeliveryLag is the time from the emulated completion of a segment until the generator handled it.
+	DeliveryLag Sketch `json:"delivery_lag"`
 	// DatagramCount counts datagrams received or sent, including the dropped ones.
 	DatagramCount        int64   `json:"datagram_count"`
 	DroppedDatagramCount int64   `json:"dropped_datagram_count"`
@@ -153,7 +153,7 @@ func (s *Second) merge(other *Second) {
 
 func (h *Health) merge(other *Health) {
 	h.JoinLateness.Merge(&other.JoinLateness)
-	h.LoopLag.Merge(&other.LoopLag)
+	h.DeliveryLag.Merge(&other.DeliveryLag)
 	h.DatagramCount += other.DatagramCount
 	h.DroppedDatagramCount += other.DroppedDatagramCount
 	h.CPUSeconds += other.CPUSeconds

@@ -32,8 +32,8 @@ func (r *Report) WriteSummary(output io.Writer) error {
 
 func (r *Report) writeVerdicts(output io.Writer) error {
 	generator := &r.Generator
-	text := fmt.Appendf(nil, "Generator: joins %s ms late and loops %s ms behind at p99, %.3f%% of datagrams dropped, %.0f CPU seconds.\n",
-		formatP99(generator.JoinLateness), formatP99(generator.LoopLag), 100*generator.DropRatio, generator.CPUSeconds)
+	text := fmt.Appendf(nil, "Generator: joins %s ms and segments %s ms late at p99, %.3f%% of datagrams dropped, %.0f CPU seconds.\n",
+		formatP99(generator.JoinLateness), formatP99(generator.DeliveryLag), 100*generator.DropRatio, generator.CPUSeconds)
 	if generator.FirstError != "" {
 		text = fmt.Appendf(text, "%d viewers failed, the first with: %s\n", r.Windows[WholeRun].FailedViewerCount, generator.FirstError)
 	}
