@@ -13,6 +13,8 @@ const (
 	priorMemory = 200
 	// maxIdleRotations is how many calls of Rotate a network outlives its last sample.
 	maxIdleRotations = 150
+	// maxSampleLoss keeps a few viewers that overflow their own links from dominating a network's mean loss.
+	maxSampleLoss = 0.25
 )
 
 // defaultPrior suits a mobile link. On a faster one it costs the first segment under 100 ms.
@@ -47,8 +49,9 @@ type networkState struct {
 }
 
 type periodTotals struct {
-	sampleCount, sentCount, lostCount int
-	rttSum                            time.Duration
+	sampleCount int
+	lossSum     float64
+	rttSum      time.Duration
 }
 
 // moments is a running mean and variance that forgets samples beyond priorMemory.
@@ -97,8 +100,7 @@ func (t *NetworkTable) Record(network uint32, summary PathSummary) {
 	state.idleRotations = 0
 	state.period.sampleCount++
 	state.period.rttSum += summary.RTT
-	state.period.sentCount += summary.SentCount
-	state.period.lostCount += summary.LostCount
+	state.period.lossSum += min(max(float64(summary.LostCount)/float64(max(summary.SentCount, 1)), 0), maxSampleLoss)
 }
 
 // Rotate returns the quality of each network with samples since the previous call, and starts a new period.
@@ -107,10 +109,10 @@ func (t *NetworkTable) Rotate() []NetworkQuality {
 	defer t.mutex.Unlock()
 	var qualities []NetworkQuality
 	for network, state := range t.networks {
-		if period := state.period; period.sentCount > 0 {
+		if period := state.period; period.sampleCount > 0 {
 			qualities = append(qualities, NetworkQuality{
 				Network: network, SampleCount: period.sampleCount, RTT: period.rttSum / time.Duration(period.sampleCount),
-				Loss: min(max(float64(period.lostCount)/float64(period.sentCount), 0), 1),
+				Loss: period.lossSum / float64(period.sampleCount),
 			})
 		}
 		state.period = periodTotals{}

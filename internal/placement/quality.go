@@ -13,6 +13,8 @@ const (
 	// minSampleViewerCount is the fewest viewers whose mean can mark a path as
 	// worse. One or two lossy viewers say nothing about the edge.
 	minSampleViewerCount = 3
+	// largeSampleViewerCount viewers mark a path as worse with one report.
+	largeSampleViewerCount = 50
 	// sampleTimeout is how long a path's last measurement stands without a new one.
 	sampleTimeout = time.Minute
 	// maxSampleCount bounds the networks remembered per edge.
@@ -32,12 +34,25 @@ const (
 type networkSample struct {
 	loadreport.NetworkQuality
 	time time.Duration
+	// confirmedRTT and confirmedLoss are what the path is judged by.
+	confirmedRTT  time.Duration
+	confirmedLoss float64
+}
+
+// newNetworkSample confirms a small sample only as far as previous agrees. A path
+// then turns worse after two reports, and recovers after one.
+func newNetworkSample(now time.Duration, quality loadreport.NetworkQuality, previous *networkSample) networkSample {
+	sample := networkSample{NetworkQuality: quality, time: now, confirmedRTT: quality.RTT, confirmedLoss: quality.Loss}
+	if quality.ViewerCount < largeSampleViewerCount {
+		sample.confirmedRTT, sample.confirmedLoss = min(quality.RTT, previous.RTT), min(quality.Loss, previous.Loss)
+	}
+	return sample
 }
 
 // isWorseThan allows for sampling error by assuming that single viewers vary by as much as the peers' mean.
 func (s *networkSample) isWorseThan(peerRTT time.Duration, peerLoss float64) bool {
 	factor := 1 + relativeMargin + 1/math.Sqrt(float64(s.ViewerCount))
-	return s.RTT > time.Duration(factor*float64(peerRTT))+minExcessRTT || s.Loss > factor*peerLoss+minExcessLoss
+	return s.confirmedRTT > time.Duration(factor*float64(peerRTT))+minExcessRTT || s.confirmedLoss > factor*peerLoss+minExcessLoss
 }
 
 // avoidance is the set of edges to avoid for one client network. nil is the empty set.
@@ -87,9 +102,9 @@ func (t *qualityTable) recordSamples(now time.Duration, e *edge, networks []load
 		e.samples = map[uint32]networkSample{}
 	}
 	for _, quality := range networks {
-		_, isKnown := e.samples[quality.Network]
+		previous, isKnown := e.samples[quality.Network]
 		if quality.ViewerCount >= minSampleViewerCount && (isKnown || len(e.samples) < maxSampleCount) {
-			e.samples[quality.Network] = networkSample{NetworkQuality: quality, time: now}
+			e.samples[quality.Network] = newNetworkSample(now, quality, &previous)
 		}
 	}
 }
