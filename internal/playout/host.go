@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/wire"
 )
 
@@ -46,4 +47,7 @@ type Config struct {
 	ReplayOffset time.Duration
 	// MaxBitrate limits the rendition, in bit/s; 0 means no limit.
 	MaxBitrate int64
+	// ComputeDigest, if not nil, replaces media.ComputeDigest and must return the same
+	// value. A host with many viewers can use it to hash each distinct segment once.
+	ComputeDigest func(segment []byte) media.Digest
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/fec"
-	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/wire"
 )
 
@@ -134,7 +133,7 @@ func (v *Viewer) isNeeded(sequence uint64) bool {
 func (v *Viewer) verify(now time.Duration, t *transfer) {
 	active := v.active
 	data := t.assembler.Decrypt(t.announcement.Key)
-	if media.ComputeDigest(data) != t.announcement.Digest {
+	if v.config.ComputeDigest(data) != t.announcement.Digest {
 		t.finish(v.host, wire.TransferCorrupt)
 		if active.corruptCount++; active.corruptCount%maxCorruptCount == 0 {
 			v.emit(now, Event{Kind: EventUnreachable, Err: ErrCorrupt})

@@ -47,6 +47,9 @@ func NewViewer(config Config, host Host) (*Viewer, error) {
 	if err = errors.Join(err, config.validate()); err != nil {
 		return nil, err
 	}
+	if config.ComputeDigest == nil {
+		config.ComputeDigest = media.ComputeDigest
+	}
 	viewer := &Viewer{host: host, config: config, credential: credential, roundTrip: maxRoundTrip}
 	if config.ChooseRegionByRTT {
 		viewer.homeRegion = -1

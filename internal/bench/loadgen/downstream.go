@@ -36,19 +36,22 @@ func (s *shard) receiveDatagrams() (isDrained bool, err error) {
 
 // routeMessage passes each datagram of message through its edge's egress queue,
 // any fault on the path, and its viewer's link.
-func (s *shard) routeMessage(message *udp.Message, sentAt time.Duration) {
+func (s *shard) routeMessage(received *udp.Message, sentAt time.Duration) {
 	s.receivedMessageCount++
-	server := s.network.serversByAddress[message.From]
+	server := s.network.serversByAddress[received.From]
 	if server == nil {
 		return
 	}
 	conditions := s.facts.GetConditions(server.node, sentAt)
-	s.computeDepartures(server, message, sentAt, &conditions)
+	s.computeDepartures(server, received, sentAt, &conditions)
 	s.receivedDatagramCount += int64(len(s.departures))
+	copied := s.copyMessage(server, received.Data)
+	defer s.releaseMessage(copied)
 	var session wire.SessionID
 	var viewer *viewer
 	for index, departure := range s.departures {
-		datagram := message.Data[index*message.SegmentSize : min((index+1)*message.SegmentSize, len(message.Data))]
+		offset := index * received.SegmentSize
+		datagram := received.Data[offset:min(offset+received.SegmentSize, len(received.Data))]
 		header, err := wire.ParseHeader(datagram)
 		if err != nil {
 			continue
@@ -63,7 +66,7 @@ func (s *shard) routeMessage(message *udp.Message, sentAt time.Duration) {
 			viewer.sentBytes += int64(len(datagram) + netem.IPv4HeaderLength)
 		}
 		if departure != never && !s.drawLoss(conditions.Loss) {
-			viewer.passDownstream(server, datagram, departure, conditions.Delay)
+			viewer.passDownstream(packet{message: copied, offset: uint16(offset), length: uint16(len(datagram))}, departure, conditions.Delay)
 		}
 	}
 }

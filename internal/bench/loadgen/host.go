@@ -46,7 +46,8 @@ func (v *viewer) HandleEvent(source playout.Event) {
 	switch kind {
 	case history.KindSegment:
 		event.Bitrate, event.Length, event.PlayAt = source.Bitrate, len(source.Data), source.PlayAt
-		event.Digest = v.shard.observer.computeDigest(source.Data)
+		// Integrity is judged on the delivered bytes, not on the digest that the viewer reports.
+		event.Digest = v.shard.computeDigest(source.Data)
 		v.ReleaseBuffer(source.Data)
 	case history.KindSkip:
 		event.LastSequence = source.LastSequence

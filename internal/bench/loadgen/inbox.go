@@ -2,6 +2,15 @@ package loadgen
 
 import "time"
 
+// packet is one datagram of a message, on a viewer's link.
+type packet struct {
+	arrival        time.Duration
+	message        *message
+	offset, length uint16
+}
+
+func (p *packet) getDatagram() []byte { return p.message.data[p.offset:][:p.length:p.length] }
+
 // inbox holds the packets on one viewer's link, in order of arrival.
 type inbox struct {
 	// packets[head:] are in flight.

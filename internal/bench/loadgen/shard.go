@@ -9,6 +9,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/history"
 	"github.com/bolero-sports/spillway/internal/bench/netem"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/udp"
 	"github.com/bolero-sports/spillway/internal/wire"
 )
@@ -37,6 +38,8 @@ type shard struct {
 	observer *observer
 	random   netem.Random
 	buffers  *bufferPool
+	// computeDigest is that of the shard's digestCache, which its viewers share.
+	computeDigest func([]byte) media.Digest
 
 	socket   *udp.Socket
 	receiver *udp.Receiver
@@ -47,21 +50,15 @@ type shard struct {
 	viewers       map[*viewer]struct{}
 	sessions      map[wire.SessionID]*viewer
 	wakeUps       *timerWheel[*viewer]
-	upstream      *timerWheel[packet]
+	upstream      *timerWheel[*message]
 	// horizon is the emulated time up to which every datagram has been read from the socket.
-	horizon time.Duration
+	horizon      time.Duration
+	freeMessages []*message
 	// event and departures are scratch space.
 	event      history.Event
 	departures []time.Duration
 
 	receivedMessageCount, receivedDatagramCount, sentDatagramCount int64
-}
-
-// packet is a datagram on an emulated link, to or from server.
-type packet struct {
-	arrival time.Duration
-	data    []byte
-	server  *server
 }
 
 func newShard(generator *Generator, index int, visits []visit) (*shard, error) {
@@ -74,12 +71,13 @@ func newShard(generator *Generator, index int, visits []visit) (*shard, error) {
 	now := time.Since(config.Start)
 	return &shard{
 		config: config, plan: config.Scenario, facts: generator.run, network: generator.network,
-		observer: newObserver(generator.run, generator.history),
-		random:   netem.NewRandom(config.Scenario.Seed, uint64(config.MachineIndex)<<machineIDShift|uint64(index)),
-		buffers:  newBufferPool(generator.arena, listBufferSizes(config.Scenario)),
-		socket:   socket, receiver: socket.NewReceiver(receiveBatchSize, udp.MaxMessageLength), sender: socket.NewSender(),
+		observer:      newObserver(generator.run, generator.history),
+		random:        netem.NewRandom(config.Scenario.Seed, uint64(config.MachineIndex)<<machineIDShift|uint64(index)),
+		computeDigest: make(digestCache).computeDigest,
+		buffers:       newBufferPool(generator.arena, listBufferSizes(config.Scenario)),
+		socket:        socket, receiver: socket.NewReceiver(receiveBatchSize, udp.MaxMessageLength), sender: socket.NewSender(),
 		pendingVisits: visits, viewers: make(map[*viewer]struct{}), sessions: make(map[wire.SessionID]*viewer),
-		wakeUps: newTimerWheel[*viewer](now), upstream: newTimerWheel[packet](now), horizon: now,
+		wakeUps: newTimerWheel[*viewer](now), upstream: newTimerWheel[*message](now), horizon: now,
 	}, nil
 }
 
@@ -128,9 +126,9 @@ func (s *shard) wakeViewer(slot int64, viewer *viewer) {
 }
 
 func (s *shard) sendDueDatagrams(now time.Duration) {
-	s.upstream.expire(now, func(_ int64, packet packet) {
-		s.sender.Add(packet.server.address, packet.data)
-		s.buffers.release(packet.data)
+	s.upstream.expire(now, func(_ int64, message *message) {
+		s.sender.Add(message.server.address, message.data)
+		s.releaseMessage(message)
 		s.sentDatagramCount++
 	})
 	s.sender.Flush()

@@ -55,6 +55,7 @@ func (s *shard) startViewer(visit *visit) error {
 		v.playout, err = playout.NewViewer(playout.Config{
 			Token: token, Channel: channel, Steering: s.network.steering[visit.region], ReplayOffset: visit.replayOffset,
 			RegionHint: s.plan.Regions[visit.region].Name, NetworkHint: s.network.hints[visit.region][visit.link],
+			ComputeDigest: s.computeDigest,
 		}, v)
 	}
 	if err != nil {
@@ -101,11 +102,12 @@ func (v *viewer) runUntil(horizon time.Duration) {
 }
 
 func (v *viewer) deliverPacket(packet packet) {
-	if packet.server == v.edge {
+	server := packet.message.server
+	if server == v.edge {
 		v.edgeDropCount = 0
 	}
-	v.playout.HandleDatagram(v.clock, packet.server.address, packet.data)
-	v.shard.buffers.release(packet.data)
+	v.playout.HandleDatagram(v.clock, server.address, packet.getDatagram())
+	v.shard.releaseMessage(packet.message)
 }
 
 // scheduleWakeUp leaves an earlier wake-up in place, which then schedules the next.
@@ -120,15 +122,15 @@ func (v *viewer) leave() {
 	v.playout.Stop(v.clock)
 	v.shard.observer.observeEvent(&v.observed, v.startEvent(history.KindLeave))
 	for v.inbox.getNextArrival() != never {
-		v.shard.buffers.release(v.inbox.pop().data)
+		v.shard.releaseMessage(v.inbox.pop().message)
 	}
 	v.wakeSlot = notScheduled
 	delete(v.shard.viewers, v)
 }
 
-// passDownstream puts a copy of datagram, which left server at departure, on the viewer's link.
-func (v *viewer) passDownstream(server *server, datagram []byte, departure, faultDelay time.Duration) {
-	length := len(datagram) + netem.IPv4HeaderLength
+// passDownstream puts packet, which left its server at departure, on the viewer's link.
+func (v *viewer) passDownstream(packet packet, departure, faultDelay time.Duration) {
+	server, length := packet.message.server, int(packet.length)+netem.IPv4HeaderLength
 	if length > netem.MaxPacketLength {
 		return
 	}
@@ -139,9 +141,10 @@ func (v *viewer) passDownstream(server *server, datagram []byte, departure, faul
 		v.countLinkDrop(server)
 		return
 	}
-	arrival += v.getRegionDelay(server) + faultDelay
-	v.inbox.push(packet{arrival: arrival, data: v.copyDatagram(datagram), server: server})
-	v.scheduleWakeUp(arrival)
+	packet.arrival = arrival + v.getRegionDelay(server) + faultDelay
+	packet.message.referenceCount++
+	v.inbox.push(packet)
+	v.scheduleWakeUp(packet.arrival)
 }
 
 // passUpstream queues a copy of datagram for the socket until it has crossed the link.
@@ -157,13 +160,7 @@ func (v *viewer) passUpstream(server *server, datagram []byte) {
 	}
 	arrival += v.getRegionDelay(server) + conditions.Delay
 	upstream := v.shard.upstream
-	upstream.add(upstream.getSlot(arrival), packet{arrival: arrival, data: v.copyDatagram(datagram), server: server})
-}
-
-func (v *viewer) copyDatagram(datagram []byte) []byte {
-	buffer := v.shard.buffers.acquire(len(datagram))
-	copy(buffer, datagram)
-	return buffer
+	upstream.add(upstream.getSlot(arrival), v.shard.copyMessage(server, datagram))
 }
 
 func (v *viewer) countLinkDrop(server *server) {
