@@ -97,6 +97,8 @@ type Upload struct {
 	Sequence uint64        `json:"sequence"`
 	// IsAcknowledged is false for the start of an upload, whose result is unknown.
 	IsAcknowledged bool `json:"acknowledged,omitempty"`
+	// StartTime is the Time at which the upload began.
+	StartTime time.Duration `json:"start_time"`
 	// Digests is indexed by rendition. A zero digest is a rendition that was not uploaded.
 	Digests []Digest `json:"digests"`
 }

@@ -175,7 +175,7 @@ func (g *Generator) RecordPublisherEvent(event publisher.Event) {
 	}
 	upload := history.Upload{
 		Time: event.Time.Sub(g.config.Start), Channel: channel, Sequence: event.Sequence,
-		IsAcknowledged: event.Type == publisher.EventAcknowledged,
+		StartTime: event.StartedAt.Sub(g.config.Start), IsAcknowledged: event.Type == publisher.EventAcknowledged,
 	}
 	for _, rendition := range event.Renditions {
 		upload.Digests = append(upload.Digests, rendition.Digest)
@@ -217,7 +217,7 @@ func (g *Generator) Finish() (*report.Result, error) {
 		}
 	}
 	result.Checks = *checker.Finish(g.run, checkers, g.readBacks)
-	result.Edges, result.Faults = g.run.GetEdgeLoads(), g.run.ListFaults()
+	result.SetSharedFacts(g.run)
 	result.Health.CPUSeconds = g.cpuTime.Seconds()
 	if g.history == nil {
 		return result, nil

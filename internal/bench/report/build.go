@@ -113,6 +113,9 @@ func (b *builder) buildWindow(index int, interval scenario.Window) *Window {
 		window.FillRatio = divide(usage.FillBytes, verifiedBytes)
 		window.EdgeGbpsPerCore = divide(8*verifiedBytes/bitsPerGigabit, usage.EdgeCPUSeconds)
 	}
+	if index < len(b.result.Uploads) {
+		window.Upload = b.result.Uploads[index].Summarize()
+	}
 	for link, network := range b.links {
 		window.Links[b.plan.Links[link].Name] = b.buildViewerMetrics(network, index, interval)
 	}

@@ -80,6 +80,7 @@ type Window struct {
 	OriginFetchesPerSegment *float64                  `json:"origin_fetches_per_segment"`
 	FillRatio               *float64                  `json:"fill_ratio"`
 	EdgeGbpsPerCore         *float64                  `json:"edge_gbps_per_core"`
+	Upload                  *Distribution             `json:"upload_ms"`
 	Links                   map[string]*ViewerMetrics `json:"links"`
 	Regions                 map[string]*ViewerMetrics `json:"regions"`
 	EdgeJoinCounts          map[string]int64          `json:"edge_join_counts"`

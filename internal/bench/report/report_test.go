@@ -31,6 +31,9 @@ func recordViewers(script *historytest.Script, viewers []*historytest.Viewer) *r
 	for _, fault := range script.Faults {
 		run.AddFault(fault)
 	}
+	for _, upload := range script.Uploads {
+		run.AddUpload(upload)
+	}
 	for _, viewer := range viewers {
 		var session history.Session
 		var state report.Viewer
@@ -41,7 +44,7 @@ func recordViewers(script *historytest.Script, viewers []*historytest.Viewer) *r
 		}
 	}
 	result := recorder.GetResult()
-	result.Edges, result.Faults = run.GetEdgeLoads(), run.ListFaults()
+	result.SetSharedFacts(run)
 	return result
 }
 
@@ -218,6 +221,14 @@ func TestServerRatios(t *testing.T) {
 	expectNear(t, "origin_fetches_per_segment", early.OriginFetchesPerSegment, 3)
 	expectNear(t, "fill_ratio", early.FillRatio, 0.2)
 	expectNear(t, "edge_gbps_per_core", early.EdgeGbpsPerCore, 4)
+}
+
+func TestUploadTimes(t *testing.T) {
+	script := historytest.NewScript(t)
+	script.Uploads[10].StartTime = 19 * second
+	windows := buildReport(script).Windows
+	expectNear(t, "early upload_ms.max", &windows["early"].Upload.Max, 1000)
+	expectNear(t, "late upload_ms.max", &windows["late"].Upload.Max, 10)
 }
 
 func TestValidity(t *testing.T) {

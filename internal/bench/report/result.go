@@ -27,8 +27,10 @@ type Result struct {
 	// EdgeJoinCounts holds the joins of each window, by edge index.
 	EdgeJoinCounts []map[int]int64 `json:"edge_join_counts"`
 	// Seconds holds one element for each second from time 0.
-	Seconds []Second         `json:"seconds"`
+	Seconds []Second `json:"seconds"`
+	// Faults and Uploads are the same for every generator. Uploads holds the acknowledgement times of each window.
 	Faults  []*history.Fault `json:"faults"`
+	Uploads []Sketch         `json:"uploads"`
 }
 
 // Network is the measurements of one link class in one region.
@@ -95,6 +97,20 @@ type Health struct {
 // NewResult returns an empty Result.
 func NewResult() *Result { return &Result{Version: ResultVersion} }
 
+// SetSharedFacts copies from run, after its last event, what belongs to no single recorder.
+func (r *Result) SetSharedFacts(run *history.Run) {
+	r.Edges, r.Faults, r.Uploads = run.GetEdgeLoads(), run.ListFaults(), nil
+	for _, window := range listWindows(run.Scenario) {
+		var times Sketch
+		for _, upload := range run.ListUploads() {
+			if upload.IsAcknowledged && window.Start <= upload.StartTime && upload.StartTime < window.End {
+				times.AddDuration(upload.Time - upload.StartTime)
+			}
+		}
+		r.Uploads = append(r.Uploads, times)
+	}
+}
+
 // Merge adds other, a Result of the same scenario, and keeps no reference to its counters.
 func (r *Result) Merge(other *Result) error {
 	if other.Version != ResultVersion {
@@ -107,7 +123,9 @@ func (r *Result) Merge(other *Result) error {
 	mergeMaps(&r.Edges, other.Edges, (*history.EdgeLoad).Add)
 	mergeSlices(&r.EdgeJoinCounts, other.EdgeJoinCounts, mergeCounts)
 	mergeSlices(&r.Seconds, other.Seconds, (*Second).merge)
-	// Every generator is told of every fault.
+	if len(r.Uploads) == 0 {
+		r.Uploads = other.Uploads
+	}
 	if len(other.Faults) > len(r.Faults) {
 		r.Faults = other.Faults
 	}

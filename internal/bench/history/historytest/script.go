@@ -59,7 +59,9 @@ func NewScript(t testing.TB) *Script {
 	script := &Script{Scenario: plan, Trailer: history.Trailer{SentBytes: make(map[int]history.Series)}}
 	for sequence := uint64(1); GetSaveTime(sequence) < plan.Duration; sequence++ {
 		digests := []history.Digest{getDigest(sequence, LowBitrate), getDigest(sequence, HighBitrate)}
-		script.Uploads = append(script.Uploads, history.Upload{Time: GetSaveTime(sequence), Sequence: sequence, IsAcknowledged: true, Digests: digests})
+		script.Uploads = append(script.Uploads, history.Upload{
+			Time: GetSaveTime(sequence), StartTime: GetSaveTime(sequence) - 10*time.Millisecond, Sequence: sequence, IsAcknowledged: true, Digests: digests,
+		})
 		script.Trailer.ReadBacks = append(script.Trailer.ReadBacks, history.ReadBack{Channel: "match", Sequence: sequence, Digests: digests})
 	}
 	return script
