@@ -11,7 +11,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/pki"
 	"github.com/bolero-sports/spillway/internal/shield"
 	"github.com/bolero-sports/spillway/internal/steering"
-	"github.com/bolero-sports/spillway/internal/strictyaml"
 )
 
 // nodeRunFuncs maps each node role to its implementation.
@@ -48,7 +47,7 @@ func newNodeCommand(role pki.Role, summary string) *cobra.Command {
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		options := node.Options{ConfigPath: configFile.path, Name: *name, Role: role, LogOutput: command.ErrOrStderr()}
 		err := impairments.runNode(options, nodeRunFuncs[role])
-		if _, isConfigError := errors.AsType[*strictyaml.KeyError](err); isConfigError {
+		if _, isConfigError := errors.AsType[node.ConfigError](err); isConfigError {
 			return newUsageError("%w", err)
 		}
 		return err

@@ -40,6 +40,7 @@ type Status struct {
 // Handle registers handler on the mutual TLS listener for an http.ServeMux pattern.
 // A caller whose role is not among allowedRoles gets status 403.
 func (e *Environment) Handle(pattern string, handler http.Handler, allowedRoles ...pki.Role) {
+	e.Logger.Debug("serving endpoint", "pattern", pattern, "roles", allowedRoles)
 	e.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 		if role := GetPeerRole(request); !slices.Contains(allowedRoles, role) {
 			e.metrics.forbiddenRequests.Inc()

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -80,31 +79,13 @@ func TestListenerRefusesInvalidCertificates(t *testing.T) {
 	for name, certificate := range map[string]tls.Certificate{
 		"valid": admin.Certificate, "missing": {}, "other authority": foreignAdmin.Certificate,
 		"wrong private key": wrongKey, "viewer listener": *viewerCertificate,
-		"expired": issueAdminCertificate(t, deployment, time.Now().AddDate(-3, 0, 0)),
+		"expired": nodetest.IssueCertificate(t, deployment.Secrets, pki.RoleAdmin, time.Now().AddDate(-3, 0, 0)),
 	} {
-		tlsConfig := admin.NewClientConfig(pki.AnyNodeServerName)
-		tlsConfig.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &certificate, nil }
-		client := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}
+		client := nodetest.NewClientWithCertificate(admin, certificate)
 		if status, body := sendRequest(client, http.MethodGet, shield, node.HealthPath); (status != 0) != (name == "valid") {
 			t.Errorf("%s certificate got %d %q", name, status, body)
 		}
 	}
-}
-
-func issueAdminCertificate(t *testing.T, deployment *nodetest.Deployment, issueTime time.Time) tls.Certificate {
-	t.Helper()
-	readFile := func(name string) []byte {
-		data, err := os.ReadFile(filepath.Join(string(deployment.Secrets), name))
-		requireSuccess(t, err)
-		return data
-	}
-	authority, err := pki.ParseAuthority(pki.KeyPair{CertificatePEM: readFile("authority.crt"), PrivateKeyPEM: readFile("authority.key")})
-	requireSuccess(t, err)
-	keyPair, err := authority.IssueRole(pki.RoleAdmin, issueTime)
-	requireSuccess(t, err)
-	certificate, err := tls.X509KeyPair(keyPair.CertificatePEM, keyPair.PrivateKeyPEM)
-	requireSuccess(t, err)
-	return certificate
 }
 
 func TestClientRefusesAServerWithAnotherRole(t *testing.T) {

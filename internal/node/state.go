@@ -21,17 +21,20 @@ type state struct {
 	ticketKeys        secrets.Keys
 }
 
+// ConfigError reports a configuration file that is unreadable, is invalid or lacks the requested node.
+type ConfigError struct{ error }
+
 func loadState(options Options) (*state, error) {
 	deployment, err := config.Load(options.ConfigPath)
 	if err != nil {
-		return nil, err
+		return nil, ConfigError{err}
 	}
 	entry, isConfigured := deployment.FindNode(options.Name)
 	if !isConfigured {
-		return nil, fmt.Errorf("%s has no node named %q", options.ConfigPath, options.Name)
+		return nil, ConfigError{fmt.Errorf("%s has no node named %q", options.ConfigPath, options.Name)}
 	}
 	if options.Role != "" && entry.Role != options.Role {
-		return nil, fmt.Errorf("node %q has role %s in %s, not %s", entry.Name, entry.Role, options.ConfigPath, options.Role)
+		return nil, ConfigError{fmt.Errorf("node %q has role %s in %s, not %s", entry.Name, entry.Role, options.ConfigPath, options.Role)}
 	}
 	return loadSecrets(deployment, entry)
 }

@@ -67,6 +67,15 @@ func (d Directory) ReadTrustedAuthorities() (*x509.CertPool, error) {
 	return pki.ParseAuthorities(data)
 }
 
+// ReadAuthority returns the signing authority, which only the directory that Create wrote contains.
+func (d Directory) ReadAuthority() (*pki.Authority, error) {
+	keyPair, err := d.readKeyPair(authorityName)
+	if err != nil {
+		return nil, err
+	}
+	return pki.ParseAuthority(keyPair)
+}
+
 // ReadIdentity returns the certificate of role and the trusted authorities.
 func (d Directory) ReadIdentity(role pki.Role) (*pki.Identity, error) {
 	keyPair, keyPairErr := d.readKeyPair(string(role))
@@ -118,11 +127,7 @@ func (d Directory) issueViewerCertificate(viewerHosts []string) error {
 }
 
 func (d Directory) issueCertificate(name string, issue func(*pki.Authority) (pki.KeyPair, error)) error {
-	authorityKeyPair, err := d.readKeyPair(authorityName)
-	if err != nil {
-		return err
-	}
-	authority, err := pki.ParseAuthority(authorityKeyPair)
+	authority, err := d.ReadAuthority()
 	if err != nil {
 		return err
 	}

@@ -54,7 +54,7 @@ func NewDeployment(t testing.TB, layout Layout) *Deployment {
 		t:          t,
 	}
 	deployment.Secrets = secrets.Directory(deployment.Config.SecretsDirectory)
-	deployment.requireSuccess(deployment.Secrets.Create(deployment.Config.ListViewerHosts()))
+	requireSuccess(t, deployment.Secrets.Create(deployment.Config.ListViewerHosts()))
 	deployment.UpdateConfig(func(*config.Config) {})
 	return deployment
 }
@@ -100,14 +100,14 @@ func newConfig(directory string, layout Layout) *config.Config {
 func (d *Deployment) UpdateConfig(modify func(*config.Config)) {
 	d.t.Helper()
 	modify(d.Config)
-	d.requireSuccess(config.Write(d.ConfigPath, d.Config))
+	requireSuccess(d.t, config.Write(d.ConfigPath, d.Config))
 }
 
 // NewClient returns a mutual TLS client with the credential of role.
 func (d *Deployment) NewClient(role pki.Role) *http.Client {
 	d.t.Helper()
 	client, err := node.NewClient(d.Config, role, d.Network)
-	d.requireSuccess(err)
+	requireSuccess(d.t, err)
 	d.t.Cleanup(client.CloseIdleConnections)
 	return client
 }
@@ -116,7 +116,7 @@ func (d *Deployment) NewClient(role pki.Role) *http.Client {
 func (d *Deployment) NewEnvironment(name string) *node.Environment {
 	d.t.Helper()
 	env, err := node.NewEnvironment(node.Options{ConfigPath: d.ConfigPath, Name: name, LogOutput: d.t.Output(), Network: d.Network})
-	d.requireSuccess(err)
+	requireSuccess(d.t, err)
 	d.t.Cleanup(env.HTTPClient.CloseIdleConnections)
 	return env
 }
@@ -153,7 +153,7 @@ func (d *Deployment) Start(name string, run node.RunFunc) *Node {
 	case <-listening:
 	case err := <-result:
 		result <- nil
-		d.requireSuccess(err)
+		requireSuccess(d.t, err)
 	}
 	return &Node{Environment: env, Stop: stop, t: d.t}
 }
@@ -197,9 +197,9 @@ func SkipOutsideCI(t testing.TB, reason string) {
 	t.Skip(reason)
 }
 
-func (d *Deployment) requireSuccess(err error) {
-	d.t.Helper()
+func requireSuccess(t testing.TB, err error) {
+	t.Helper()
 	if err != nil {
-		d.t.Fatal(err)
+		t.Fatal(err)
 	}
 }
