@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -23,16 +24,21 @@ func newInitCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	configFile := addConfigFlag(command)
-	edgeCapacity := units.Gbps
-	hosts := command.Flags().StringSlice("hosts", []string{"127.0.0.1"}, "IP addresses or DNS names of the machines")
-	command.Flags().Var(&edgeCapacity, "edge-capacity", "egress rate of each edge")
-	edgeMaxViewers := command.Flags().Int("edge-max-viewers", 1000, "concurrent viewers of each edge")
+	options := config.StarterOptions{EdgeCapacity: units.Gbps}
+	flags := command.Flags()
+	flags.StringSliceVar(&options.Hosts, "hosts", []string{"127.0.0.1"}, "IP addresses or DNS names of the machines")
+	flags.StringVar(&options.DataDirectory, "data-directory", "data", "`directory` for the origin's data, absolute or relative to the configuration")
+	flags.Var(&options.EdgeCapacity, "edge-capacity", "egress rate of each edge")
+	flags.IntVar(&options.EdgeMaxViewers, "edge-max-viewers", 1000, "concurrent viewers of each edge")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		starter, err := config.NewStarter(*hosts, edgeCapacity, *edgeMaxViewers)
+		for index, host := range options.Hosts {
+			options.Hosts[index] = strings.TrimSpace(host)
+		}
+		starter, err := config.NewStarter(options)
 		if err != nil {
 			return newUsageError("the flags give an invalid configuration: %w", err)
 		}
-		hasLayoutFlags := slices.ContainsFunc([]string{"hosts", "edge-capacity", "edge-max-viewers"}, command.Flags().Changed)
+		hasLayoutFlags := slices.ContainsFunc([]string{"hosts", "data-directory", "edge-capacity", "edge-max-viewers"}, flags.Changed)
 		if err := config.WriteStarter(configFile.path, starter); err == nil {
 			fmt.Fprintf(command.OutOrStdout(), "Wrote %s.\n", configFile.path)
 		} else if hasLayoutFlags || !errors.Is(err, fs.ErrExist) {

@@ -32,9 +32,19 @@ const (
 // redundantNodeCount is the number of shields and steering nodes of a region, and the minimum of edges.
 const redundantNodeCount = 3
 
-// NewStarter returns a configuration with one region, whose nodes are spread over hosts.
-// It has at least 3 edges and the same number on every host. Each has edgeCapacity and edgeMaxViewers.
-func NewStarter(hosts []string, edgeCapacity units.Rate, edgeMaxViewers int) (*Config, error) {
+// StarterOptions describes the machines of a starter configuration.
+type StarterOptions struct {
+	Hosts []string
+	// DataDirectory is the parent of each origin replica's directory.
+	DataDirectory  string
+	EdgeCapacity   units.Rate
+	EdgeMaxViewers int
+}
+
+// NewStarter returns a configuration with one region, whose nodes are spread over the hosts.
+// It has at least 3 edges, and the same number on every host.
+func NewStarter(options StarterOptions) (*Config, error) {
+	hosts := options.Hosts
 	if len(hosts) == 0 {
 		return nil, fmt.Errorf("expected at least 1 host, got %d", len(hosts))
 	}
@@ -48,7 +58,8 @@ func NewStarter(hosts []string, edgeCapacity units.Rate, edgeMaxViewers int) (*C
 	for index := range OriginReplicaCount {
 		name := formatName("origin", index)
 		starter.Origins = append(starter.Origins, OriginNode{
-			Name: name, Address: formatAddress(originBasePort, index), Region: region.Name, DataDirectory: "data/" + name,
+			Name: name, Address: formatAddress(originBasePort, index), Region: region.Name,
+			DataDirectory: filepath.Join(options.DataDirectory, name),
 		})
 	}
 	for index := range redundantNodeCount {
@@ -65,7 +76,7 @@ func NewStarter(hosts []string, edgeCapacity units.Rate, edgeMaxViewers int) (*C
 		region.Edges = append(region.Edges, EdgeNode{
 			Name: formatName("edge", index), Address: formatAddress(edgeBasePort, index),
 			ViewerAddress: formatAddress(edgeViewerBasePort, index),
-			Capacity:      edgeCapacity, MaxViewers: edgeMaxViewers,
+			Capacity:      options.EdgeCapacity, MaxViewers: options.EdgeMaxViewers,
 		})
 	}
 	starter.Regions = []Region{region}

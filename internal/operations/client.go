@@ -114,7 +114,8 @@ func runOnNodes(targets []config.Node, operation func(index int, target config.N
 			return nil
 		})
 	}
-	return errors.Join(append(errs, group.Wait())...)
+	_ = group.Wait() // Each error is in errs.
+	return errors.Join(errs...)
 }
 
 // waitUntil calls check until it returns nil. After timeout it returns check's last error.

@@ -2,6 +2,7 @@ package strictyaml
 
 import (
 	"errors"
+	"fmt"
 	"reflect"
 	"strings"
 	"testing"
@@ -97,11 +98,11 @@ func TestDecodeErrorsNameLineKeyAndValue(t *testing.T) {
 }
 
 func TestDecodeBoundsAliasExpansion(t *testing.T) {
-	text := "nested:\n  - &a {}\n"
+	text := []byte("nested:\n  - &a {}\n")
 	for anchor := 'b'; anchor <= 'j'; anchor++ {
-		text += "  - &" + string(anchor) + " {nested: [" + strings.Repeat("*"+string(anchor-1)+", ", 9) + "]}\n"
+		text = fmt.Appendf(text, "  - &%c {nested: [%s]}\n", anchor, strings.Repeat("*"+string(anchor-1)+", ", 9))
 	}
-	if err := Decode([]byte(text), new(testDocument)); err == nil || !strings.Contains(err.Error(), "exceeds the limit") {
+	if err := Decode(text, new(testDocument)); err == nil || !strings.Contains(err.Error(), "exceeds the limit") {
 		t.Errorf("expected a limit error, got %v", err)
 	}
 }

@@ -76,8 +76,8 @@ func TestSupervisorFollowsTheNodeListAndStopsEdgesFirst(t *testing.T) {
 
 func TestRestartDelayDoublesInACrashLoopAndResetsAfterAStableRun(t *testing.T) {
 	var delay time.Duration
-	for _, expected := range []time.Duration{100, 200, 400, 800, 1600, 3200, 5000, 5000} {
-		if delay = computeRestartDelay(delay, time.Second); delay != expected*time.Millisecond {
+	for _, expected := range []int64{100, 200, 400, 800, 1600, 3200, 5000, 5000} {
+		if delay = computeRestartDelay(delay, time.Second); delay.Milliseconds() != expected {
 			t.Fatalf("expected %d ms, got %v", expected, delay)
 		}
 	}
