@@ -18,6 +18,8 @@ const (
 	maxOutage = 10 * time.Minute
 	// outageSlackSegments is how far a forward jump may exceed the elapsed time and still count as an outage.
 	outageSlackSegments = 5
+	// earlyAudioSegments is how many segment durations audio waits for its video.
+	earlyAudioSegments = 2
 )
 
 // piece is one track's media for one slot.
@@ -31,6 +33,8 @@ type piece struct {
 	// clip is nil if the media was unusable. The piece then only keeps time, and becomes a gap.
 	clip *remux.Clip
 }
+
+func (p piece) hasVideo() bool { return p.clip != nil && p.clip.HasVideo() }
 
 // slot is one future entry of the timeline: the pieces of all tracks that begin at the same media time.
 type slot struct {
@@ -53,6 +57,13 @@ type aligner struct {
 	// newest holds each track's latest piece in the current epoch, without its clip.
 	newest map[string]piece
 	epoch  int
+	// earlyAudio holds the separate audio that arrived before its video, oldest first.
+	earlyAudio []earlyPiece
+}
+
+type earlyPiece struct {
+	piece
+	arrivalTime time.Time
 }
 
 func newAligner(targetDuration time.Duration) *aligner {
@@ -81,12 +92,13 @@ func (a *aligner) addPiece(now time.Time, next piece) (*slot, error) {
 			return nil, fmt.Errorf("no other rendition has a segment that starts near %v; keyframes must be aligned, and at most %v late", next.start, maxLateness)
 		}
 		target = a.appendSlot(now, next.start, next.duration)
+		a.attachEarlyAudio(now, target)
 	}
-	if len(target.pieces) == maxTrackCount {
+	if len(target.pieces) >= maxTrackCount {
 		return nil, fmt.Errorf("a channel must have at most %d tracks", maxTrackCount)
 	}
 	target.pieces[next.track] = next
-	if hasVideo := next.clip != nil && next.clip.HasVideo(); hasVideo && !target.hasVideoTime && target.submission == nil {
+	if next.hasVideo() && !target.hasVideoTime && target.submission == nil {
 		target.start, target.duration, target.hasVideoTime = next.start, next.duration, true
 	}
 	if previous, ok := a.newest[next.track]; target.epoch == a.epoch && (!ok && len(a.newest) < maxTrackCount || ok && next.start > previous.start) {
@@ -94,6 +106,34 @@ func (a *aligner) addPiece(now time.Time, next piece) (*slot, error) {
 		a.newest[next.track] = next
 	}
 	return target, nil
+}
+
+// addAudio puts a piece of a separate audio track into its slot, or keeps it for
+// one that video has yet to create and returns nil. Audio creates no slot: during an
+// outage ffmpeg cuts it into fragments that have no relation to the video's segments.
+func (a *aligner) addAudio(now time.Time, next piece) *slot {
+	if target := a.findSlot(next); target != nil && target.fitsAudio(next) {
+		target.pieces[next.track] = next
+		return target
+	}
+	a.earlyAudio = append(a.earlyAudio[max(0, len(a.earlyAudio)+1-maxTrackCount):], earlyPiece{next, now})
+	return nil
+}
+
+func (a *aligner) attachEarlyAudio(now time.Time, target *slot) {
+	a.earlyAudio = slices.DeleteFunc(a.earlyAudio, func(early earlyPiece) bool {
+		isExpired := now.Sub(early.arrivalTime) > earlyAudioSegments*a.targetDuration
+		if !isExpired && target.fitsAudio(early.piece) {
+			target.pieces[early.track] = early.piece
+			return true
+		}
+		return isExpired
+	})
+}
+
+// fitsAudio accepts 2 s of audio for a video segment of up to 2.5 s, but no fragment.
+func (s *slot) fitsAudio(audio piece) bool {
+	return isNear(s.start, audio.start, max(s.duration, audio.duration)) && 3*audio.duration >= 2*s.duration
 }
 
 // findSlot returns the newest slot that starts when next does and lacks its track. A slot
@@ -128,8 +168,7 @@ func (a *aligner) getEnd() time.Duration {
 // bridgeJump covers the media time from the last slot to start with empty slots.
 // A jump that no outage explains is a change of timestamps instead.
 func (a *aligner) bridgeJump(now time.Time, start time.Duration) {
-	end := a.getEnd()
-	jump := start - end
+	jump := start - a.getEnd()
 	elapsed := now.Sub(a.slots[len(a.slots)-1].creationTime)
 	if jump > min(elapsed+outageSlackSegments*a.targetDuration, maxOutage) {
 		a.beginEpoch()
@@ -140,9 +179,9 @@ func (a *aligner) bridgeJump(now time.Time, start time.Duration) {
 	}
 	// The tolerance keeps a jump of 4.02 s at two gaps of 2.01 s.
 	tolerance := a.targetDuration / 10
-	gapCount := (jump - tolerance + a.targetDuration - 1) / a.targetDuration
-	for index := range gapCount {
-		a.appendSlot(now, end+jump*index/gapCount, jump/gapCount)
+	gapCount := int((jump - tolerance + a.targetDuration - 1) / a.targetDuration)
+	for range gapCount {
+		a.appendSlot(now, a.getEnd(), jump/time.Duration(gapCount))
 	}
 }
 

@@ -66,7 +66,7 @@ func (a *assembler) getMaxDuration() time.Duration {
 	return a.aligner.targetDuration + min(a.aligner.targetDuration/4, time.Second/2) - time.Millisecond
 }
 
-// addSegment parses and aligns segment. An overlong one is split, and a part that stays overlong becomes gaps.
+// addSegment parses and aligns segment. An overlong one is split, and a part that cannot be decoded becomes a gap.
 func (a *assembler) addSegment(now time.Time, segment trackSegment) {
 	digest := media.ComputeDigest(segment.body)
 	if a.aligner.isDuplicate(segment.track, digest) {
@@ -78,21 +78,32 @@ func (a *assembler) addSegment(now time.Time, segment trackSegment) {
 		return
 	}
 	whole := piece{track: segment.track, digest: digest, bitrate: int64(float64(8*len(segment.body)) / clip.GetDuration().Seconds())}
-	for _, part := range clip.Split(a.aligner.targetDuration, a.getMaxDuration()) {
+	for index, part := range clip.Split(a.aligner.targetDuration, a.getMaxDuration()) {
 		next := whole
 		next.clip, next.start, next.duration = part, part.GetStart(), part.GetDuration()
-		if next.duration > a.getMaxDuration() {
-			a.recordError(segment.path, fmt.Errorf("keyframe interval must be at most %v for a segment duration of %v, got %v",
-				a.getMaxDuration(), a.aligner.targetDuration, next.duration))
-			// The next piece makes the aligner cover the rest with gaps.
-			next.clip, next.duration = nil, a.aligner.targetDuration
+		if isDecodable := index == 0 || part.BeginsWithSync(); !isDecodable || next.duration <= 0 || next.duration > a.getMaxDuration() {
+			next.clip, next.duration = nil, min(max(next.duration, time.Millisecond), a.aligner.targetDuration)
+			err = fmt.Errorf("segment of %v has no keyframe within %v, so part of it is a gap; after an outage this is expected, "+
+				"and otherwise the keyframe interval must be %v", clip.GetDuration(), a.getMaxDuration(), a.aligner.targetDuration)
 		}
-		if target, err := a.aligner.addPiece(now, next); err != nil {
-			a.recordError(segment.path, err)
-		} else if target.submission != nil {
-			a.submitLate(target)
-		}
+		err = cmp.Or(a.addPiece(now, next), err)
 	}
+	if err != nil {
+		a.recordError(segment.path, err)
+	}
+}
+
+func (a *assembler) addPiece(now time.Time, next piece) (err error) {
+	var target *slot
+	if !next.hasVideo() && (a.declaredLadder.hasAudioTrack(next.track) || a.activeLadder.hasAudioTrack(next.track)) {
+		target = a.aligner.addAudio(now, next)
+	} else {
+		target, err = a.aligner.addPiece(now, next)
+	}
+	if target != nil && target.submission != nil {
+		a.submitLate(target)
+	}
+	return err
 }
 
 func parseSegment(segment trackSegment) (clip *remux.Clip, err error) {
@@ -153,7 +164,7 @@ func (a *assembler) chooseLadder(pending *slot) (variants ladder, isCertain bool
 }
 
 func (a *assembler) isNewVideoTrack(candidate piece) bool {
-	return candidate.clip != nil && candidate.clip.HasVideo() && !a.activeLadder.hasTrack(candidate.track) && len(a.activeLadder) < media.MaxRenditionCount
+	return candidate.hasVideo() && !a.activeLadder.hasTrack(candidate.track) && len(a.activeLadder) < media.MaxRenditionCount
 }
 
 func (a *assembler) submitSlot(pending *slot, variants ladder) {

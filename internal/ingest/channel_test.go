@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/codecs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -32,6 +34,19 @@ func encodeVideo(t testing.TB, start, duration, keyframeInterval int) []byte {
 		err = errors.Join(err, writer.WriteH264(track, timestamp, timestamp, [][]byte{unit}))
 	}
 	if err != nil {
+		t.Fatal(err)
+	}
+	return output.Bytes()
+}
+
+// encodeAudio returns an MPEG-TS segment of AAC frames of 128 ms. Times are in milliseconds.
+func encodeAudio(t testing.TB, start, duration int) []byte {
+	var output bytes.Buffer
+	config := mpeg4audio.AudioSpecificConfig{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: 8000, ChannelConfig: 1}
+	track := &mpegts.Track{Codec: &codecs.MPEG4Audio{Config: config}}
+	writer := &mpegts.Writer{W: &output, Tracks: []*mpegts.Track{track}}
+	frames := slices.Repeat([][]byte{{1, 2, 3}}, (duration+127)/128)
+	if err := errors.Join(writer.Initialize(), writer.WriteMPEG4Audio(track, int64(start)*90, frames)); err != nil {
 		t.Fatal(err)
 	}
 	return output.Bytes()
@@ -147,7 +162,23 @@ var timelineCases = map[string]struct {
 			e.putSegment("high", 2, encodeVideo(e.t, 2, 6, 6))
 			e.putRounds(8)
 		},
-		expected: "|2xx 2-- 2-- 2-- 2xx", expectedError: "keyframe interval must be at most 2.499s for a segment duration of 2s, got 6s",
+		expected: "|2xx 2xx 2-- 2-- 2xx", expectedError: "segment of 6s has no keyframe within 2.499s",
+	},
+	"separate audio early, late and in fragments as ffmpeg sends it after an outage": {
+		script: func(e *encoder) {
+			e.putFile("master.m3u8", []byte("#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",NAME=\"a\",URI=\"audio/index.m3u8\"\n"+
+				strings.ReplaceAll(strings.TrimPrefix(twoVariants, "#EXTM3U\n"), "BANDWIDTH", `AUDIO="a",BANDWIDTH`)))
+			e.putRounds(0)
+			for number, times := range [][2]int{{0, 2000}, {2000, 2000}, {7010, 20}, {7030, 950}} {
+				e.putSegment("audio", 2*number, encodeAudio(e.t, times[0], times[1]))
+			}
+			time.Sleep(time.Second)
+			e.putSegment("low", 2, encodeVideo(e.t, 2, 6, 6))
+			e.putSegment("high", 2, encodeVideo(e.t, 2, 6, 6))
+			e.putRounds(8)
+			e.putSegment("audio", 8, encodeAudio(e.t, 8000, 2000))
+		},
+		expected: "|2xx++ 2xx 2-- 2-- 2xx++", expectedError: "no keyframe",
 	},
 	"truncated segment": {
 		script: func(e *encoder) {

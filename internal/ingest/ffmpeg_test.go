@@ -70,7 +70,7 @@ func checkPlayback(t *testing.T, submissions []*publisher.Submission, expectedSe
 		command.Stdin, command.Stderr = bytes.NewReader(stream), &warnings
 		output, err := command.Output()
 		var values []float64
-		for _, field := range strings.Fields(string(output)) {
+		for field := range strings.FieldsSeq(string(output)) {
 			value, _ := strconv.ParseFloat(field, 64)
 			values = append(values, value)
 		}

@@ -68,7 +68,7 @@ func inferLadder(clips map[string]piece) ladder {
 	var videoTracks []string
 	var audioTrack string
 	for _, track := range tracks {
-		if clips[track].clip.HasVideo() {
+		if clips[track].hasVideo() {
 			videoTracks = append(videoTracks, track)
 		} else {
 			audioTrack = cmp.Or(audioTrack, track)
@@ -97,6 +97,10 @@ func (l ladder) sortByBitrate() ladder {
 
 func (l ladder) hasTrack(track string) bool {
 	return slices.ContainsFunc(l, func(v variant) bool { return v.Track == track || v.AudioTrack == track })
+}
+
+func (l ladder) hasAudioTrack(track string) bool {
+	return slices.ContainsFunc(l, func(v variant) bool { return v.AudioTrack == track })
 }
 
 // hasArrived reports whether pieces has all the variant's tracks, usable or not.

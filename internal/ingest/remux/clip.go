@@ -2,6 +2,7 @@
 package remux
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -70,6 +71,9 @@ func newClip(container media.Container, tracks []*track, initSection, body []byt
 // HasVideo reports whether the Clip has a video track.
 func (c *Clip) HasVideo() bool { return c.tracks[0].isVideo }
 
+// BeginsWithSync reports whether the first sample is marked as decodable by itself.
+func (c *Clip) BeginsWithSync() bool { return c.tracks[0].samples[0].isSync }
+
 // GetStart returns the presentation time of the first sample.
 func (c *Clip) GetStart() time.Duration { return c.tracks[0].getSampleTime(0) }
 
@@ -111,17 +115,13 @@ func (c *Clip) Merge(audio *Clip) *Clip {
 	return &Clip{Container: c.Container, tracks: slices.Concat(c.tracks, audio.tracks)}
 }
 
-// Split cuts a Clip that is longer than maxDuration at the sync samples nearest
-// to multiples of targetDuration. A part stays longer if it has no such sample.
+// Split cuts a Clip that is longer than maxDuration into parts of about
+// targetDuration, at sync samples where it can. Only a single sample can remain longer.
 func (c *Clip) Split(targetDuration, maxDuration time.Duration) []*Clip {
 	var parts []*Clip
-	for c.GetDuration() > maxDuration {
-		cutIndex := c.tracks[0].findCut(targetDuration, maxDuration)
-		if cutIndex == 0 {
-			break
-		}
+	for c.GetDuration() > maxDuration && len(c.tracks[0].samples) > 1 {
 		var head *Clip
-		head, c = c.cutAt(cutIndex)
+		head, c = c.cutAt(c.tracks[0].findCut(targetDuration, maxDuration))
 		parts = append(parts, head)
 	}
 	return append(parts, c)
@@ -147,22 +147,19 @@ func (c *Clip) cutAt(cutIndex int) (head, tail *Clip) {
 }
 
 // findCut returns the index of the sync sample nearest to targetDuration within
-// maxDuration, or else of the first one after it, or else 0.
+// maxDuration, or else of the first sample from targetDuration on. t has at least 2 samples.
 func (t *track) findCut(targetDuration, maxDuration time.Duration) int {
-	bestIndex := 0
-	for index := 1; index < len(t.samples); index++ {
-		if !t.samples[index].isSync {
-			continue
+	getDistance := func(index int) time.Duration { return (t.measureSamples(0, index) - targetDuration).Abs() }
+	syncIndex, targetIndex := 0, 1
+	for index := 1; index < len(t.samples) && t.measureSamples(0, index) <= maxDuration; index++ {
+		if t.samples[index].isSync && (syncIndex == 0 || getDistance(index) < getDistance(syncIndex)) {
+			syncIndex = index
 		}
-		duration := t.measureSamples(0, index)
-		if bestIndex == 0 || duration <= maxDuration && (duration-targetDuration).Abs() < (t.measureSamples(0, bestIndex)-targetDuration).Abs() {
-			bestIndex = index
-		}
-		if duration > maxDuration {
-			break
+		if t.measureSamples(0, targetIndex) < targetDuration {
+			targetIndex = index
 		}
 	}
-	return bestIndex
+	return cmp.Or(syncIndex, targetIndex)
 }
 
 func (t *track) getSampleTime(index int) time.Duration {

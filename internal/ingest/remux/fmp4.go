@@ -117,13 +117,12 @@ func appendRun(t *track, run *fmp4.PartTrack) {
 
 // isRandomAccess inspects the first sample of a run, whose flags the fmp4 package does not report.
 func isRandomAccess(codec codecs.Codec, first *fmp4.Sample) bool {
+	var units h264.AVCC
 	switch codec.(type) {
 	case *codecs.H264:
-		units, err := first.GetH264()
-		return err == nil && h264.IsRandomAccess(units)
+		return units.Unmarshal(first.Payload) == nil && h264.IsRandomAccess(units)
 	case *codecs.H265:
-		units, err := first.GetH265()
-		return err == nil && h265.IsRandomAccess(units)
+		return units.Unmarshal(first.Payload) == nil && h265.IsRandomAccess(units)
 	default:
 		return true
 	}
