@@ -11,6 +11,8 @@ func newPeerCommand() *cobra.Command {
 		// One line for each package in internal/bench/baseline.
 		newEgressPeerCommand(),
 		newHLSPeerCommand(),
+		newReadyPeerCommand(),
+		newShieldPeerCommand(),
 		newPeerSteeringCommand(),
 	)
 	return command

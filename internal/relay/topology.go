@@ -17,7 +17,7 @@ const fallbackShieldCount = 3
 // NewForEdge returns a Relay over the shields of env's region, and a few of
 // other regions as a fallback. It follows reloads of the configuration.
 func NewForEdge(env *node.Environment) (*Relay, error) {
-	listUpstreams := func(deployment *config.Config) []Upstream { return listShields(deployment, env.Region, env.Name) }
+	listUpstreams := func(deployment *config.Config) []Upstream { return ListShields(deployment, env.Region, env.Name) }
 	if len(listUpstreams(env.GetConfig())) == 0 {
 		return nil, fmt.Errorf("edge %q needs a shield, but no region has one", env.Name)
 	}
@@ -54,10 +54,10 @@ func listReplicas(deployment *config.Config, regionName string) []Upstream {
 	return upstreams
 }
 
-// listShields returns the shields of regionName in configuration order, then one
+// ListShields returns the shields of regionName in configuration order, then one
 // shield of each of the next regions. edgeName selects that shield, so that a
 // region that fails over spreads its edges.
-func listShields(deployment *config.Config, regionName, edgeName string) []Upstream {
+func ListShields(deployment *config.Config, regionName, edgeName string) []Upstream {
 	regions := deployment.Regions
 	homeIndex := slices.IndexFunc(regions, func(region config.Region) bool { return region.Name == regionName })
 	var upstreams []Upstream

@@ -4,8 +4,6 @@ package nginx
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
-	"encoding/pem"
 	"fmt"
 	"net/netip"
 	"os"
@@ -13,6 +11,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/bench/testbed"
 	"github.com/bolero-sports/spillway/internal/process"
 )
 
@@ -86,13 +85,9 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 }
 
 func (s *Server) start(ctx context.Context, options Options) error {
-	key, err := x509.MarshalPKCS8PrivateKey(options.Certificate.PrivateKey)
+	keyPair, err := testbed.EncodeKeyPair(options.Certificate)
 	if err != nil {
 		return err
-	}
-	keyPair := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})
-	for _, certificate := range options.Certificate.Certificate {
-		keyPair = append(keyPair, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})...)
 	}
 	plainListener := ""
 	if options.PlainAddress.IsValid() {
