@@ -95,9 +95,12 @@ func (s *server) maintainDisk(ctx context.Context) {
 		if err := errors.Join(removalErr, spaceErr); err != nil {
 			s.env.Logger.Error("disk maintenance failed", "error", err)
 		}
-		isFull := freeSpace < int64(s.settings.MinFreeSpace)
-		if isFull != wasFull {
-			s.env.Logger.Warn("free disk space crossed origin.min_free_space", "free_bytes", freeSpace, "accepts_uploads", !isFull)
+		writeErr := s.storage.Segments.GetRecentFailure()
+		isFull := freeSpace < int64(s.settings.MinFreeSpace) || writeErr != nil
+		if isFull && !wasFull {
+			s.env.Logger.Error("disk is full or failing; the replica refuses uploads", "free_bytes", freeSpace, "error", writeErr)
+		} else if wasFull && !isFull {
+			s.env.Logger.Info("disk has room; the replica accepts uploads", "free_bytes", freeSpace)
 		}
 		wasFull = isFull
 		s.metrics.freeSpace.Set(float64(freeSpace))

@@ -71,7 +71,7 @@ func (s *server) serveUpload(writer http.ResponseWriter, request *http.Request) 
 	}
 	result, err := s.saveEntries(ctx, entries, request.Body)
 	switch {
-	case errors.Is(err, storage.ErrDamaged):
+	case errors.Is(err, storage.ErrDamaged), errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, io.EOF):
 		s.refuseUpload(writer, err, http.StatusBadRequest)
 	case err != nil:
 		s.refuseUpload(writer, err, http.StatusServiceUnavailable)

@@ -27,12 +27,8 @@ type channelQueue struct {
 	lastSerial, lastIndex uint64
 	hasAppended           bool
 
-	// The remaining fields belong to uploadRecords.
-
-	// numbering is zero until the end of the origin's timeline is known.
+	// numbering belongs to uploadRecords. It is zero until the end of the origin's timeline is known.
 	numbering numbering
-	// busySequence is the origin's last sequence number in the previous ChannelBusy result, or 0.
-	busySequence uint64
 }
 
 func (p *Publisher) loadChannel(name string) error {

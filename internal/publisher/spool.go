@@ -40,6 +40,8 @@ type record struct {
 	serial uint64
 	// uploadStart is the time of the EventUpload for Entry.Sequence, or zero before it.
 	uploadStart time.Time
+	// busySequence is the origin's last sequence number when it first refused the record with ChannelBusy, or 0.
+	busySequence uint64
 }
 
 func (r *record) getLength() (length int64) {

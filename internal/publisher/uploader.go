@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,7 +51,6 @@ func (q *channelQueue) uploadBatch(ctx context.Context, batch []*record, length 
 		}
 	}
 	if result.Outcome == upload.Saved {
-		q.busySequence = 0
 		return nil
 	}
 	return q.handleRefusal(ctx, batch[result.SavedCount:], result)
@@ -114,13 +114,12 @@ func (q *channelQueue) handleRefusal(ctx context.Context, unsaved []*record, res
 	}
 }
 
-// waitAsStandby keeps the records until the other publisher saves another entry,
-// which shows that it is alive. If it is not, they continue the channel when its lease ends.
+// waitAsStandby keeps each record until the other publisher saves a later entry,
+// which shows that it is alive. If it is not, the records continue the channel when its lease ends.
 func (q *channelQueue) waitAsStandby(ctx context.Context, unsaved []*record, lastSequence uint64) error {
-	isOtherAlive := q.busySequence != 0 && lastSequence > q.busySequence
-	q.busySequence = lastSequence
-	if isOtherAlive && !unsaved[0].IsPinned {
-		for _, stored := range unsaved {
+	for _, stored := range unsaved {
+		stored.busySequence = cmp.Or(stored.busySequence, lastSequence)
+		if stored.busySequence < lastSequence && !stored.IsPinned {
 			if err := q.discardRecord(stored, "another publisher is extending the channel"); err != nil {
 				return err
 			}

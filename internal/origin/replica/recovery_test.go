@@ -111,13 +111,14 @@ func TestAcknowledgementOfEarlierIncarnationDoesNotCount(t *testing.T) {
 
 func TestRecoveredReplicaDoesNotVoteAgainInATerm(t *testing.T) {
 	s, a, b, c := startCluster(t)
-	term := a.process.replica.GetStatus().Term
+	term := a.process.replica.GetStatus().Term + 1
 	b.restartWithDisk(newSimulatedDisk())
-	// b recovers but hears no leader, and then gets a vote request for the current term in an envelope of c.
+	// c reports a term without entries, as a candidate does. b recovers, hears no leader, and gets a vote request for that term.
 	var envelope replica.Envelope
 	var response *raftpb.Message
 	s.tamperMessage = func(message *replica.Message) *replica.Message {
 		if message.From == c.id && message.To == b.id {
+			message.Report.Term = term
 			envelope = message.Envelope
 		}
 		if message.Raft.GetType() == raftpb.MsgVoteResp {
@@ -136,6 +137,42 @@ func TestRecoveredReplicaDoesNotVoteAgainInATerm(t *testing.T) {
 	if !response.GetReject() {
 		t.Errorf("expected no vote in term %d, in which the earlier incarnation may have voted", term)
 	}
+}
+
+func TestRecoveryPrefersHigherTermToLongerLog(t *testing.T) {
+	s, a, b, c := startCluster(t)
+	s.setIsolated(a, true)
+	for range 20 {
+		a.process.uploadEntry(newEntry(2, 1), time.Second, func(upload.Result) {})
+	}
+	b.saveSequence(1)
+	s.runFor(time.Second)
+	a.crash()
+	b.crash()
+	s.setIsolated(a, false)
+	c.restartWithDisk(newSimulatedDisk())
+	a.start()
+	b.start()
+	s.requireConvergence()
+}
+
+func TestReplicaCopiesFilesBeforeItVotes(t *testing.T) {
+	s, a, b, _ := startCluster(t)
+	a.saveSequence(1)
+	s.requireConvergence()
+	b.isDiskFull = true
+	b.restartWithDisk(newSimulatedDisk())
+	s.runFor(10 * time.Second)
+	if status := b.process.replica.GetStatus(); status.Phase != replica.PhaseRepairing || status.RecoveryFileCount != 1 {
+		t.Errorf("expected phase repairing with 1 file to copy, got %+v", status)
+	}
+	a.crash()
+	s.runFor(10 * time.Second)
+	if s.findLeader() != nil {
+		t.Error("expected no election while the second voter lacks a file")
+	}
+	b.isDiskFull = false
+	s.requireWithin(time.Minute, "a leader is elected", func() bool { return s.findLeader() != nil })
 }
 
 func TestCorruptOnlyCopyOfUncommittedEntryDoesNotBlockTheLog(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/origin/replica"
@@ -105,13 +106,13 @@ func (s *simulation) requireWithin(timeout time.Duration, description string, is
 	if s.runUntil(timeout, isDone) {
 		return
 	}
-	statuses := ""
+	var statuses strings.Builder
 	for _, machine := range s.machines {
 		if machine.isRunning() {
-			statuses += fmt.Sprintf("\n  %d: %+v", machine.id, machine.process.replica.GetStatus())
+			fmt.Fprintf(&statuses, "\n  %d: %+v", machine.id, machine.process.replica.GetStatus())
 		}
 	}
-	s.checker.reportViolation("liveness: not within %s: %s%s", timeout, description, statuses)
+	s.checker.reportViolation("liveness: not within %s: %s%s", timeout, description, &statuses)
 }
 
 func (s *simulation) drawDuration(limit time.Duration) time.Duration {

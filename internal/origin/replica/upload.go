@@ -19,7 +19,7 @@ const (
 // The reasons for which a replica accepts no upload. Another replica, or a later attempt, may.
 var (
 	ErrRecovering     = errors.New("replica is recovering")
-	ErrDiskFull       = errors.New("free disk space is below origin.min_free_space on this replica or on its peers")
+	ErrDiskFull       = errors.New("the disk of this replica, or of each reachable peer, is below origin.min_free_space or fails")
 	ErrNoPeer         = errors.New("replica reaches no peer")
 	ErrTooManyUploads = errors.New("too many concurrent uploads")
 )

@@ -7,7 +7,9 @@ import (
 	"io"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/disk"
 	"github.com/bolero-sports/spillway/internal/media"
@@ -18,6 +20,8 @@ const (
 	segmentsName = "segments"
 	// copyBufferLength needs 8 write calls for a 2 MB segment, and fits the L2 cache for hashing.
 	copyBufferLength = 256 << 10
+	// failureMemory is how long a failed write marks the disk as unusable. It outlasts a change of leader.
+	failureMemory = 3 * time.Second
 )
 
 // ErrDamaged means that a segment's bytes are absent, truncated or do not match its digest.
@@ -27,13 +31,19 @@ var copyBuffers = sync.Pool{New: func() any { return new([copyBufferLength]byte)
 
 // Segments holds one file per segment, named by its digest. Its methods are safe for concurrent use.
 type Segments struct {
-	directory *disk.Directory
-	options   Options
+	directory   *disk.Directory
+	options     Options
+	lastFailure atomic.Pointer[writeFailure]
 
 	// unlinkMutex is held from the moment a digest leaves removals until its file is gone.
 	unlinkMutex   sync.Mutex
 	removalsMutex sync.Mutex
 	removals      map[media.Digest]struct{}
+}
+
+type writeFailure struct {
+	time time.Time
+	err  error
 }
 
 func openSegments(directory *disk.Directory, options Options) (*Segments, []media.Digest, error) {
@@ -71,12 +81,28 @@ func (s *Segments) ReceiveSegment(source io.Reader, segment upload.Segment) (com
 	}
 	file, err := s.directory.CreateFile(s.getPath(segment.Digest))
 	if err != nil {
-		return nil, err
+		return nil, s.noteFailure(err)
 	}
 	if err := s.copySegment(file, source, segment); err != nil {
 		return nil, errors.Join(err, file.Cleanup())
 	}
-	return func() error { return errors.Join(s.commitSegment(file, segment.Digest), file.Cleanup()) }, nil
+	return func() error { return s.noteFailure(errors.Join(s.commitSegment(file, segment.Digest), file.Cleanup())) }, nil
+}
+
+// noteFailure records an error of the local disk, and returns it.
+func (s *Segments) noteFailure(err error) error {
+	if err != nil {
+		s.lastFailure.Store(&writeFailure{time.Now(), err})
+	}
+	return err
+}
+
+// GetRecentFailure returns the error of a recent write, or nil. A quota or a failing disk shows only in such errors.
+func (s *Segments) GetRecentFailure() error {
+	if failure := s.lastFailure.Load(); failure != nil && time.Since(failure.time) < failureMemory {
+		return failure.err
+	}
+	return nil
 }
 
 // CheckSpace fails if storing segment would use the reserved space.
@@ -90,7 +116,7 @@ func (s *Segments) CheckSpace(segment upload.Segment) error {
 
 func (s *Segments) copySegment(file io.Writer, source io.Reader, segment upload.Segment) error {
 	if err := s.options.Failpoints(BeforeSegmentWrite); err != nil {
-		return err
+		return s.noteFailure(err)
 	}
 	buffer := copyBuffers.Get().(*[copyBufferLength]byte)
 	defer copyBuffers.Put(buffer)
@@ -103,7 +129,7 @@ func (s *Segments) copySegment(file io.Writer, source io.Reader, segment upload.
 		}
 		hash.Write(chunk)
 		if _, err := file.Write(chunk); err != nil {
-			return err
+			return s.noteFailure(err)
 		}
 	}
 	if media.Digest(hash.Sum(nil)) != segment.Digest {

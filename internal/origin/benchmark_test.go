@@ -1,0 +1,141 @@
+package origin
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media/synthetic"
+	"github.com/bolero-sports/spillway/internal/publisher"
+)
+
+// These benchmarks run three replica processes on one machine. Run each once, with -benchtime 1x.
+
+var windowLength = flag.Duration("window", 10*time.Minute, "length of stream that BenchmarkWindow stores; 2h needs 46 GB of disk")
+
+func newFullSizeStream(channel string) synthetic.Stream {
+	return synthetic.Stream{
+		Seed: 1, Channel: channel, Bitrates: []int64{400_000, 1_000_000, 2_500_000, 5_000_000, 8_000_000},
+		SegmentDuration: 2 * time.Second, MinSizeFactor: 0.8, MaxSizeFactor: 1.2,
+	}
+}
+
+// startLiveLoad publishes full-size channels with evenly spread phases.
+func (c *testCluster) startLiveLoad(first *member, channelCount int) (p *testPublisher, stop func()) {
+	p = c.startPublisher(c.TempDir(), first)
+	plan := &synthetic.Plan{}
+	for index := range channelCount {
+		stream := newFullSizeStream(fmt.Sprint("live-", index))
+		plan.Schedules = append(plan.Schedules, synthetic.Schedule{
+			Stream: stream, Phase: stream.SegmentDuration * time.Duration(index) / time.Duration(channelCount),
+		})
+	}
+	return p, c.startTask(func(ctx context.Context) error { return publisher.RunPlan(ctx, p.Publisher, plan, time.Time{}) })
+}
+
+// reportLatency reports the time from upload to acknowledgement.
+func reportLatency(b *testing.B, prefix string, acknowledgements []publisher.Event) {
+	var latencies []time.Duration
+	for _, event := range acknowledgements {
+		latencies = append(latencies, event.Time.Sub(event.StartedAt))
+	}
+	slices.Sort(latencies)
+	for name, percentile := range map[string]int{"p50": 50, "p99": 99, "max": 100} {
+		b.ReportMetric(latencies[(len(latencies)*percentile+99)/100-1].Seconds()*1000, prefix+name+"-ms")
+	}
+}
+
+func BenchmarkUpload(b *testing.B) {
+	for index, receiver := range []string{"leader", "follower"} {
+		b.Run("to="+receiver, func(b *testing.B) {
+			c := startCluster(b)
+			p, _ := c.startLiveLoad(c.members[(slices.Index(c.members, c.findLeader())+index)%len(c.members)], 20)
+			p.waitForAcknowledgements(b, 300)
+			reportLatency(b, "", p.listEvents(publisher.EventAcknowledged))
+		})
+	}
+}
+
+// BenchmarkLeaderFailure fails the leader 8 times. An upload starts every 100 ms.
+func BenchmarkLeaderFailure(b *testing.B) {
+	for _, fault := range []struct {
+		name       string
+		begin, end func(*member)
+	}{
+		{"kill", func(m *member) { m.process.Kill() }, (*member).start},
+		{"pause", func(m *member) { m.sendSignal(syscall.SIGSTOP) }, func(m *member) { m.sendSignal(syscall.SIGCONT) }},
+	} {
+		b.Run("fault="+fault.name, func(b *testing.B) {
+			c := startCluster(b)
+			p, _ := c.startLiveLoad(c.findLeader(), 20)
+			for round := range 8 {
+				p.waitForAcknowledgements(b, 40*round+15)
+				leader := c.findLeader()
+				fault.begin(leader)
+				p.waitForAcknowledgements(b, 40*round+40)
+				fault.end(leader)
+				c.waitUntilComplete()
+			}
+			reportLatency(b, "", p.listEvents(publisher.EventAcknowledged))
+		})
+	}
+}
+
+func BenchmarkHistoryOfManyChannels(b *testing.B) {
+	c, plan := startCluster(b), &synthetic.Plan{}
+	for index := range 200 {
+		plan.Schedules = append(plan.Schedules, synthetic.Schedule{Stream: newFullSizeStream(fmt.Sprint("channel-", index)), History: 6 * time.Second})
+	}
+	p := c.startPublisher(b.TempDir(), c.members[0])
+	b.ResetTimer()
+	c.requireSuccess(publisher.SaveHistory(b.Context(), p.Publisher, plan))
+	b.StopTimer()
+}
+
+// BenchmarkWindow loads a replay window. Under live load it then restarts the
+// leader, wipes it, and compares the rebuilt replica with the published bytes.
+func BenchmarkWindow(b *testing.B) {
+	c, stream := startCluster(b), newFullSizeStream("match")
+	lastSequence := int(*windowLength / stream.SegmentDuration)
+	measureSeconds := func(action func()) float64 {
+		startTime := time.Now()
+		action()
+		return time.Since(startTime).Seconds()
+	}
+	loadSeconds := measureSeconds(func() { c.saveSequences(c.startPublisher(b.TempDir(), c.members[0]), stream, lastSequence) })
+	c.waitUntilComplete()
+
+	victim := c.findLeader()
+	live, stopLive := c.startLiveLoad(victim, 4)
+	live.waitForAcknowledgements(b, 4)
+	waitForQuorum := func() {
+		for !victim.getStatus().HasQuorum {
+			time.Sleep(5 * time.Millisecond)
+		}
+	}
+	victim.process.Kill()
+	b.ReportMetric(measureSeconds(func() { victim.start(); waitForQuorum() }), "restart-s")
+
+	victim.restartWithDisk("")
+	earlierCount := len(live.listEvents(publisher.EventAcknowledged))
+	rebuildSeconds := measureSeconds(waitForQuorum)
+	stopLive()
+	reportLatency(b, "rebuild-upload-", live.listEvents(publisher.EventAcknowledged)[earlierCount:])
+
+	// The peers stop, so that every byte comes from the rebuilt disk.
+	for _, m := range c.members {
+		if m != victim {
+			m.process.Kill()
+		}
+	}
+	var megabytes float64
+	replaySeconds := measureSeconds(func() { megabytes = float64(victim.requireStream(stream, lastSequence)) / 1e6 })
+	b.ReportMetric(megabytes, "window-MB")
+	b.ReportMetric(megabytes/loadSeconds, "load-MB/s")
+	b.ReportMetric(megabytes/rebuildSeconds, "rebuild-MB/s")
+	b.ReportMetric(megabytes/replaySeconds, "replay-MB/s")
+}

@@ -1,0 +1,315 @@
+package origin
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/feed"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/synthetic"
+	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/node/nodetest"
+	"github.com/bolero-sports/spillway/internal/origin/replica"
+	"github.com/bolero-sports/spillway/internal/origin/storage"
+	"github.com/bolero-sports/spillway/internal/pki"
+	"github.com/bolero-sports/spillway/internal/process"
+	"github.com/bolero-sports/spillway/internal/publisher"
+	"github.com/bolero-sports/spillway/internal/units"
+)
+
+// The test binary runs as a replica when configVariable is set.
+const (
+	configVariable = "SPILLWAY_TEST_CONFIG"
+	nameVariable   = "SPILLWAY_TEST_NODE"
+	// A file in failpointsVariable arms the failpoint of its name. It holds actionCrash or actionNoSpace.
+	failpointsVariable = "SPILLWAY_TEST_FAILPOINTS"
+	actionCrash        = "crash"
+	actionNoSpace      = "no space"
+)
+
+func TestMain(m *testing.M) {
+	if os.Getenv(configVariable) == "" {
+		os.Exit(m.Run())
+	}
+	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	options := node.Options{ConfigPath: os.Getenv(configVariable), Name: os.Getenv(nameVariable), LogOutput: os.Stderr}
+	err := node.RunProcess(ctx, options, func(ctx context.Context, env *node.Environment) error {
+		return runWithFailpoints(ctx, env, runFailpoint)
+	})
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func runFailpoint(failpoint storage.Failpoint) error {
+	action, _ := os.ReadFile(filepath.Join(os.Getenv(failpointsVariable), string(failpoint)))
+	switch string(action) {
+	case actionCrash:
+		_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
+		select {}
+	case actionNoSpace:
+		return syscall.ENOSPC
+	}
+	return nil
+}
+
+// testCluster is three replicas, each in its own process.
+type testCluster struct {
+	testing.TB
+	deployment *nodetest.Deployment
+	members    []*member
+}
+
+type member struct {
+	*testCluster
+	name, address, dataDirectory string
+	failpointDirectory           string
+	process                      *process.Process
+	feed                         *feed.Client
+	monitorClient                *http.Client
+}
+
+func startCluster(t testing.TB, modifySettings ...func(*config.OriginSettings)) *testCluster {
+	c := &testCluster{TB: t, deployment: nodetest.NewDeployment(t, nodetest.Layout{})}
+	c.deployment.UpdateConfig(func(deployment *config.Config) {
+		deployment.Origin.MinFreeSpace = 16 * units.MiB
+		for _, modify := range modifySettings {
+			modify(&deployment.Origin)
+		}
+	})
+	for _, origin := range c.deployment.Config.Origins {
+		m := &member{testCluster: c, name: origin.Name, address: origin.Address, dataDirectory: origin.DataDirectory, failpointDirectory: t.TempDir()}
+		m.feed = feed.NewClient(c.deployment.NewClient(pki.RoleShield), "https://"+origin.Address)
+		m.monitorClient = c.deployment.NewClient(pki.RoleMonitor)
+		c.members = append(c.members, m)
+		m.start()
+	}
+	c.waitUntilComplete()
+	return c
+}
+
+func (c *testCluster) requireSuccess(err error) {
+	c.Helper()
+	if err != nil {
+		c.Fatal(err)
+	}
+}
+
+func (m *member) start() {
+	executable, err := os.Executable()
+	m.requireSuccess(err)
+	var output bytes.Buffer
+	command := exec.Command(executable)
+	command.Stderr = &output
+	command.Env = append(os.Environ(),
+		configVariable+"="+m.deployment.ConfigPath, nameVariable+"="+m.name, failpointsVariable+"="+m.failpointDirectory)
+	started, err := process.Start(command)
+	m.requireSuccess(err)
+	m.process = started
+	m.Cleanup(func() {
+		started.Kill()
+		if text := output.String(); m.Failed() || strings.Contains(text, "DATA RACE") || strings.Contains(text, "panic") {
+			m.Errorf("output of %s:\n%s", m.name, text)
+		}
+	})
+}
+
+func (m *member) sendSignal(signal syscall.Signal) { m.requireSuccess(m.process.Signal(signal)) }
+
+func (m *member) isRunning() bool {
+	select {
+	case <-m.process.Done():
+		return false
+	default:
+		return true
+	}
+}
+
+func (m *member) setFailpoint(failpoint storage.Failpoint, action string) {
+	m.requireSuccess(os.WriteFile(filepath.Join(m.failpointDirectory, string(failpoint)), []byte(action), 0o600))
+}
+
+// restartWithDisk replaces the data directory with the one at path, or with none if path is empty.
+func (m *member) restartWithDisk(path string) {
+	m.process.Kill()
+	m.requireSuccess(os.RemoveAll(m.dataDirectory))
+	if path != "" {
+		m.requireSuccess(os.Rename(path, m.dataDirectory))
+	}
+	m.start()
+}
+
+// backUpDisk restarts the replica, and returns a copy of its data directory.
+func (m *member) backUpDisk() string {
+	m.process.Kill()
+	path := filepath.Join(m.TempDir(), "backup")
+	m.requireSuccess(os.CopyFS(path, os.DirFS(m.dataDirectory)))
+	m.start()
+	return path
+}
+
+// getStatus returns the zero Status if the replica does not answer.
+func (m *member) getStatus() Status {
+	var status struct{ Details Status }
+	response, err := m.monitorClient.Get("https://" + m.address + node.StatusPath)
+	if err != nil {
+		return Status{}
+	}
+	defer response.Body.Close()
+	_ = json.NewDecoder(response.Body).Decode(&status)
+	return status.Details
+}
+
+func (m *member) isComplete() bool {
+	status := m.getStatus()
+	return status.Phase == replica.PhaseActive && status.HasQuorum && status.MissingFileCount == 0
+}
+
+func (c *testCluster) waitUntilComplete() {
+	c.Helper()
+	for _, m := range c.members {
+		nodetest.WaitUntil(c, m.name+" has a quorum and all files", m.isComplete)
+	}
+}
+
+func (c *testCluster) findLeader() (leader *member) {
+	nodetest.WaitUntil(c, "a leader exists", func() bool {
+		index := slices.IndexFunc(c.members, func(m *member) bool { return m.getStatus().IsLeader })
+		if index >= 0 {
+			leader = c.members[index]
+		}
+		return index >= 0
+	})
+	return leader
+}
+
+// testPublisher is a running publisher that records its events.
+type testPublisher struct {
+	*publisher.Publisher
+	stop   func()
+	mutex  sync.Mutex
+	events []publisher.Event
+}
+
+// startPublisher uploads to first until it fails.
+func (c *testCluster) startPublisher(spoolDirectory string, first *member) *testPublisher {
+	p := &testPublisher{}
+	options := publisher.Options{
+		SpoolDirectory: spoolDirectory, HTTPClient: c.deployment.NewClient(pki.RolePublisher), Logger: slog.New(slog.DiscardHandler),
+		OnEvent: func(event publisher.Event) {
+			p.mutex.Lock()
+			defer p.mutex.Unlock()
+			p.events = append(p.events, event)
+		},
+	}
+	for offset := range c.members {
+		options.OriginAddresses = append(options.OriginAddresses, c.members[(slices.Index(c.members, first)+offset)%len(c.members)].address)
+	}
+	var err error
+	p.Publisher, err = publisher.Open(options)
+	c.requireSuccess(err)
+	stopRun := c.startTask(p.Run)
+	p.stop = sync.OnceFunc(func() {
+		stopRun()
+		c.requireSuccess(p.Close())
+	})
+	c.Cleanup(p.stop)
+	return p
+}
+
+// startTask runs task until stop is called or the test ends.
+func (c *testCluster) startTask(task func(context.Context) error) (stop func()) {
+	ctx, cancel := context.WithCancel(c.Context())
+	var group sync.WaitGroup
+	group.Go(func() {
+		if err := task(ctx); ctx.Err() == nil && err != nil {
+			c.Error(err)
+		}
+	})
+	stop = func() { cancel(); group.Wait() }
+	c.Cleanup(stop)
+	return stop
+}
+
+func (p *testPublisher) listEvents(eventType publisher.EventType) []publisher.Event {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(p.events), func(event publisher.Event) bool { return event.Type != eventType })
+}
+
+func (p *testPublisher) waitForAcknowledgements(t testing.TB, count int) {
+	t.Helper()
+	nodetest.WaitUntil(t, fmt.Sprint(count, " uploads are acknowledged"), func() bool {
+		return len(p.listEvents(publisher.EventAcknowledged)) >= count
+	})
+}
+
+func newTestStream() synthetic.Stream {
+	return synthetic.Stream{
+		Seed: 1, Channel: "match", Bitrates: []int64{400_000, 2_000_000}, SegmentDuration: 50 * time.Millisecond, MinSizeFactor: 0.8, MaxSizeFactor: 1.2,
+	}
+}
+
+// saveSequences saves stream up to lastSequence.
+func (c *testCluster) saveSequences(p *testPublisher, stream synthetic.Stream, lastSequence int) {
+	schedule := synthetic.Schedule{Stream: stream, History: time.Duration(lastSequence) * stream.SegmentDuration}
+	c.requireSuccess(publisher.SaveHistory(c.Context(), p.Publisher, &synthetic.Plan{Schedules: []synthetic.Schedule{schedule}}))
+}
+
+// listEntries retries until the replica has the entries from 1 to count.
+func (m *member) listEntries(channel string, count int) (entries []*media.Entry) {
+	m.Helper()
+	nodetest.WaitUntil(m, fmt.Sprint(m.name, " lists ", count, " entries"), func() bool {
+		entries, _ = m.feed.ListEntries(m.Context(), channel, 1, count)
+		return len(entries) == count
+	})
+	return entries
+}
+
+func (m *member) fetchSegment(entry *media.Entry, renditionIndex int) (segment []byte) {
+	m.Helper()
+	nodetest.WaitUntil(m, fmt.Sprint(m.name, " serves sequence ", entry.Sequence), func() bool {
+		segment, _ = m.feed.FetchSegment(m.Context(), feed.NewSegmentRequest(entry, renditionIndex, feed.Replay), func() {})
+		return segment != nil
+	})
+	return segment
+}
+
+// requireStream compares what the replica serves with the generated bytes, and returns their total length.
+func (m *member) requireStream(stream synthetic.Stream, lastSequence int) (byteCount int) {
+	m.Helper()
+	for _, entry := range m.listEntries(stream.Channel, lastSequence) {
+		for index := range stream.Bitrates {
+			segment := m.fetchSegment(entry, index)
+			if !bytes.Equal(segment, stream.GenerateSegment(index, entry.Sequence)) {
+				m.Fatalf("%s serves other bytes for sequence %d, rendition %d", m.name, entry.Sequence, index)
+			}
+			byteCount += len(segment)
+		}
+	}
+	return byteCount
+}
+
+func (c *testCluster) requireStreamEverywhere(stream synthetic.Stream, lastSequence int) {
+	c.Helper()
+	c.waitUntilComplete()
+	for _, m := range c.members {
+		m.requireStream(stream, lastSequence)
+	}
+}

@@ -1,0 +1,215 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/feed"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/synthetic"
+	"github.com/bolero-sports/spillway/internal/node/nodetest"
+	"github.com/bolero-sports/spillway/internal/origin/replica"
+	"github.com/bolero-sports/spillway/internal/origin/storage"
+	"github.com/bolero-sports/spillway/internal/publisher"
+	"github.com/bolero-sports/spillway/internal/units"
+)
+
+func TestCrashAtEveryFailpoint(t *testing.T) {
+	t.Parallel()
+	c, stream := startCluster(t), newTestStream()
+	lastSequence := 0
+	for _, failpoint := range []storage.Failpoint{
+		storage.BeforeSegmentWrite, storage.BeforeSegmentSync, storage.AfterSegmentSync,
+		storage.BeforeLogWrite, storage.BeforeLogSync, storage.AfterLogSync,
+		storage.BeforeAcknowledgement, storage.AfterAcknowledgement,
+	} {
+		// The victim receives the uploads, and is the leader in every second round.
+		for _, victimOffset := range []int{0, 1} {
+			victim := c.members[(slices.Index(c.members, c.findLeader())+victimOffset)%len(c.members)]
+			victim.setFailpoint(failpoint, actionCrash)
+			nodetest.WaitUntil(t, "the replica reaches "+string(failpoint), func() bool {
+				p := c.startPublisher(t.TempDir(), victim)
+				defer p.stop()
+				lastSequence++
+				c.saveSequences(p, stream, lastSequence)
+				return !victim.isRunning()
+			})
+			victim.setFailpoint(failpoint, "")
+			victim.start()
+			c.waitUntilComplete()
+		}
+	}
+	c.requireStreamEverywhere(stream, lastSequence)
+}
+
+func TestEachReplicaIsKilledWipedAndRolledBackUnderLoad(t *testing.T) {
+	t.Parallel()
+	c, stream := startCluster(t), newTestStream()
+	p := c.startPublisher(t.TempDir(), c.members[0])
+	stopPlan := c.startTask(func(ctx context.Context) error {
+		return publisher.RunPlan(ctx, p.Publisher, &synthetic.Plan{Schedules: []synthetic.Schedule{{Stream: stream}}}, time.Time{})
+	})
+	waitForProgress := func() {
+		c.waitUntilComplete()
+		p.waitForAcknowledgements(t, len(p.listEvents(publisher.EventAcknowledged))+3)
+	}
+	for _, m := range c.members {
+		backup := m.backUpDisk()
+		waitForProgress()
+		m.restartWithDisk("")
+		waitForProgress()
+		m.restartWithDisk(backup)
+		waitForProgress()
+	}
+	for _, m := range c.members {
+		m.process.Kill()
+	}
+	for _, m := range c.members {
+		m.start()
+	}
+	waitForProgress()
+	stopPlan()
+	c.requireStreamEverywhere(stream, len(p.listEvents(publisher.EventAcknowledged)))
+}
+
+func TestOldDiskDoesNotDenySegmentOfAbsentReplica(t *testing.T) {
+	t.Parallel()
+	cluster, stream := startCluster(t), newTestStream()
+	a, b, c := cluster.members[0], cluster.members[1], cluster.members[2]
+	p := cluster.startPublisher(t.TempDir(), a)
+	cluster.saveSequences(p, stream, 1)
+	oldDisk := a.backUpDisk()
+	cluster.waitUntilComplete()
+	c.process.Kill()
+	cluster.saveSequences(p, stream, 2)
+	b.process.Kill()
+	a.restartWithDisk(oldDisk)
+	c.start()
+
+	// A second publisher offers other bytes for sequence 2.
+	other := cluster.startPublisher(t.TempDir(), a)
+	_, err := other.Submit(t.Context(), newSubmission(stream.Channel, "other", "bytes"))
+	cluster.requireSuccess(err)
+	for _, m := range []*member{a, c} {
+		nodetest.WaitUntil(t, m.name+" waits only for "+b.name, func() bool { return slices.Equal(m.getStatus().WaitingFor, []string{b.name}) })
+		entries, err := m.feed.ListEntries(t.Context(), stream.Channel, 2, 1)
+		if err == nil || errors.Is(err, media.ErrExpired) || errors.Is(err, media.ErrUnknownChannel) {
+			t.Errorf("expected an indefinite error from %s, got %v and %v", m.name, entries, err)
+		}
+	}
+	b.start()
+	other.waitForAcknowledgements(t, 1)
+	cluster.requireStreamEverywhere(stream, 2)
+}
+
+func TestReplicaWithoutQuorumServesButAssertsNoAbsence(t *testing.T) {
+	t.Parallel()
+	c, stream := startCluster(t), newTestStream()
+	c.saveSequences(c.startPublisher(t.TempDir(), c.members[0]), stream, 2)
+	c.requireStreamEverywhere(stream, 2)
+	survivor := c.members[2]
+	nodetest.WaitUntil(t, "an unknown channel is reported", func() bool {
+		_, err := survivor.feed.ListEntries(t.Context(), "unknown", 1, 1)
+		return errors.Is(err, media.ErrUnknownChannel)
+	})
+	c.members[0].process.Kill()
+	c.members[1].process.Kill()
+	survivor.requireStream(stream, 2)
+	for _, channel := range []string{"unknown", stream.Channel} {
+		if entries, err := survivor.feed.ListEntries(t.Context(), channel, 3, 1); !errors.Is(err, feed.ErrUnavailable) {
+			t.Errorf("channel %s: expected ErrUnavailable, got %v and %v", channel, entries, err)
+		}
+	}
+}
+
+func TestUploadLeavesPausedLeader(t *testing.T) {
+	t.Parallel()
+	c, stream := startCluster(t), newTestStream()
+	leader := c.findLeader()
+	p := c.startPublisher(t.TempDir(), leader)
+	c.saveSequences(p, stream, 1)
+	leader.sendSignal(syscall.SIGSTOP)
+	c.saveSequences(p, stream, 3)
+	leader.sendSignal(syscall.SIGCONT)
+	c.requireStreamEverywhere(stream, 3)
+}
+
+func TestDamagedFilesAreRepairedWithoutReaders(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, func(settings *config.OriginSettings) { settings.ScrubInterval = 100 * time.Millisecond })
+	stream, victim := newTestStream(), c.members[1]
+	c.saveSequences(c.startPublisher(t.TempDir(), c.members[0]), stream, 3)
+	c.requireStreamEverywhere(stream, 3)
+	for index, damageFile := range []func(path string) error{
+		os.Remove,
+		func(path string) error { return os.Truncate(path, 10) },
+		func(path string) error { return os.WriteFile(path, make([]byte, stream.GetLength(0, 3)), 0o600) },
+	} {
+		expected := stream.GenerateSegment(0, uint64(index+1))
+		path := filepath.Join(victim.dataDirectory, "segments", media.ComputeDigest(expected).String())
+		c.requireSuccess(damageFile(path))
+		nodetest.WaitUntil(t, "the file is repaired", func() bool {
+			actual, _ := os.ReadFile(path)
+			return slices.Equal(actual, expected)
+		})
+	}
+}
+
+func TestCorruptLogIsRecovered(t *testing.T) {
+	t.Parallel()
+	c, stream := startCluster(t), newTestStream()
+	c.saveSequences(c.startPublisher(t.TempDir(), c.members[0]), stream, 5)
+	for index, m := range c.members {
+		c.requireSuccess(m.process.Stop(time.Minute))
+		path := filepath.Join(m.dataDirectory, "log")
+		data, err := os.ReadFile(path)
+		c.requireSuccess(err)
+		data[len(data)*index/len(c.members)] ^= 1
+		c.requireSuccess(os.WriteFile(path, data, 0o600))
+		m.start()
+		c.requireStreamEverywhere(stream, 5)
+	}
+}
+
+func TestFullDiskCostsOnlyItsReplica(t *testing.T) {
+	t.Parallel()
+	c, stream := startCluster(t), newTestStream()
+	for index, failpoint := range []storage.Failpoint{storage.BeforeSegmentWrite, storage.BeforeLogSync} {
+		leader := c.findLeader()
+		leader.setFailpoint(failpoint, actionNoSpace)
+		c.saveSequences(c.startPublisher(t.TempDir(), leader), stream, 2*index+2)
+		leader.setFailpoint(failpoint, "")
+		c.requireStreamEverywhere(stream, 2*index+2)
+	}
+}
+
+func TestUploadsAreRefusedBelowMinFreeSpace(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, func(settings *config.OriginSettings) { settings.MinFreeSpace = 1000 * units.TiB })
+	nodetest.WaitUntil(t, "the status names the full disk", func() bool {
+		return c.members[0].getStatus().UploadError == replica.ErrDiskFull.Error()
+	})
+}
+
+func TestExpiredEntriesAreReportedAsExpired(t *testing.T) {
+	t.Parallel()
+	c, stream := startCluster(t, func(settings *config.OriginSettings) { settings.Retention = time.Second }), newTestStream()
+	p := c.startPublisher(t.TempDir(), c.members[0])
+	c.saveSequences(p, stream, 2)
+	nodetest.WaitUntil(t, "the entries expire", func() bool {
+		_, listErr := c.members[0].feed.ListEntries(t.Context(), stream.Channel, 1, 2)
+		_, findErr := c.members[0].feed.FindEntry(t.Context(), stream.Channel, 0)
+		return errors.Is(listErr, media.ErrExpired) && errors.Is(findErr, media.ErrExpired)
+	})
+	c.saveSequences(p, stream, 3)
+	if events := p.listEvents(publisher.EventAcknowledged); len(events) != 3 || events[2].Sequence != 3 {
+		t.Errorf("expected the channel to continue at sequence 3, got %+v", events)
+	}
+}

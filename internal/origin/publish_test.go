@@ -1,0 +1,200 @@
+package origin
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/node/nodetest"
+	"github.com/bolero-sports/spillway/internal/pki"
+	"github.com/bolero-sports/spillway/internal/publisher"
+	"github.com/bolero-sports/spillway/internal/upload"
+)
+
+// newSubmission has one rendition per element of segments; an empty one is a gap.
+func newSubmission(channel string, segments ...string) *publisher.Submission {
+	submission := &publisher.Submission{Channel: channel, Duration: 100 * time.Millisecond, TargetDuration: 100 * time.Millisecond}
+	for index, segment := range segments {
+		submission.Renditions = append(submission.Renditions, media.Rendition{Bitrate: int64(index + 1)})
+		submission.Segments = append(submission.Segments, []byte(segment))
+	}
+	return submission
+}
+
+func (c *testCluster) submit(p *testPublisher, segments ...string) (index uint64) {
+	index, err := p.Submit(c.Context(), newSubmission("match", segments...))
+	c.requireSuccess(err)
+	return index
+}
+
+// requireTimeline compares each entry, written as "DISCONTINUITY:SEGMENT,SEGMENT", on every replica.
+func (c *testCluster) requireTimeline(expected ...string) {
+	c.Helper()
+	for _, m := range c.members {
+		var actual []string
+		for _, entry := range m.listEntries("match", len(expected)) {
+			segments := make([]string, len(entry.Renditions))
+			for index, rendition := range entry.Renditions {
+				if !rendition.IsGap() {
+					segments[index] = string(m.fetchSegment(entry, index))
+				}
+			}
+			actual = append(actual, fmt.Sprintf("%d:%s", entry.Discontinuity, strings.Join(segments, ",")))
+		}
+		if !slices.Equal(actual, expected) {
+			c.Errorf("%s: expected the timeline %q, got %q", m.name, expected, actual)
+		}
+	}
+}
+
+func TestSpoolSurvivesOutageAndPublisherRestart(t *testing.T) {
+	t.Parallel()
+	c, spoolDirectory := startCluster(t), t.TempDir()
+	p := c.startPublisher(spoolDirectory, c.members[0])
+	c.submit(p, "a")
+	c.requireSuccess(p.Flush(t.Context()))
+	for _, m := range c.members {
+		m.process.Kill()
+	}
+	c.submit(p, "b")
+	c.submit(p, "c")
+	p.stop()
+	p = c.startPublisher(spoolDirectory, c.members[0])
+	c.submit(p, "d")
+	for _, m := range c.members {
+		m.start()
+	}
+	c.requireSuccess(p.Flush(t.Context()))
+	p.stop()
+	// A source that starts over with the bytes of sequence 1 is not a repeated upload.
+	p = c.startPublisher(spoolDirectory, c.members[0])
+	c.submit(p, "a")
+	c.requireTimeline("0:a", "0:b", "0:c", "1:d", "2:a")
+}
+
+func TestUnacknowledgedRecordIsNotSavedTwice(t *testing.T) {
+	t.Parallel()
+	c, spoolDirectory := startCluster(t), t.TempDir()
+	p := c.startPublisher(spoolDirectory, c.members[0])
+	c.submit(p, "a")
+	c.requireSuccess(p.Flush(t.Context()))
+	for _, m := range c.members {
+		m.process.Kill()
+	}
+	c.submit(p, "b")
+	beforeUpload := filepath.Join(t.TempDir(), "spool")
+	c.requireSuccess(os.CopyFS(beforeUpload, os.DirFS(spoolDirectory)))
+	for _, m := range c.members {
+		m.start()
+	}
+	c.requireSuccess(p.Flush(t.Context()))
+	p.stop()
+	c.submit(c.startPublisher(beforeUpload, c.members[1]), "c")
+	c.requireTimeline("0:a", "0:b", "1:c")
+}
+
+func TestCorruptSpooledSegmentBecomesGap(t *testing.T) {
+	t.Parallel()
+	c, spoolDirectory := startCluster(t), t.TempDir()
+	p := c.startPublisher(spoolDirectory, c.members[0])
+	c.members[0].process.Kill()
+	c.members[1].process.Kill()
+	c.submit(p, "damaged", "intact")
+	p.stop()
+	paths, err := filepath.Glob(filepath.Join(spoolDirectory, "channels", "match", "0*"))
+	c.requireSuccess(err)
+	data, err := os.ReadFile(paths[0])
+	c.requireSuccess(err)
+	c.requireSuccess(os.WriteFile(paths[0], bytes.Replace(data, []byte("damaged"), []byte("DAMAGED"), 1), 0o600))
+	c.members[0].start()
+	c.members[1].start()
+	c.startPublisher(spoolDirectory, c.members[0])
+	c.requireTimeline("0:,intact")
+}
+
+func TestLateSegmentFillsGap(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	p := c.startPublisher(t.TempDir(), c.members[0])
+	index := c.submit(p, "low", "")
+	c.submit(p, "next", "")
+	c.requireSuccess(p.SubmitLate(t.Context(), index, newSubmission("match", "", "late")))
+	c.requireSuccess(p.Flush(t.Context()))
+	c.requireTimeline("0:low,late", "0:next,")
+	if entry := c.members[0].listEntries("match", 1)[0]; entry.Revision != 1 || !entry.Renditions[1].Late {
+		t.Errorf("expected revision 1 with a late rendition, got %+v", entry)
+	}
+}
+
+func TestStandbyPublisherTakesOverWithDiscontinuity(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	primary, standby := c.startPublisher(t.TempDir(), c.members[0]), c.startPublisher(t.TempDir(), c.members[1])
+	var expected []string
+	submitPrimary := func() {
+		// The long target duration keeps the lease alive on a slow machine.
+		submission := newSubmission("match", "primary")
+		submission.TargetDuration = time.Minute
+		_, err := primary.Submit(t.Context(), submission)
+		c.requireSuccess(errors.Join(err, primary.Flush(t.Context())))
+		expected = append(expected, "0:primary")
+	}
+	submitPrimary()
+	c.submit(standby, "refused")
+	nodetest.WaitUntil(t, "the standby discards its entry", func() bool {
+		submitPrimary()
+		return len(standby.listEvents(publisher.EventRefused)) == 1
+	})
+	c.submit(primary, "last")
+	c.requireSuccess(primary.Flush(t.Context()))
+	c.submit(standby, "standby")
+	c.requireTimeline(append(expected, "0:last", "1:standby")...)
+}
+
+func TestInvalidUploadsAreRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	entry := upload.Entry{
+		Channel: "match", Sequence: 1, Duration: time.Second, TargetDuration: time.Second,
+		Renditions: []media.Rendition{{Bitrate: 1, Length: 5, Digest: media.ComputeDigest([]byte("bytes"))}},
+	}
+	manifest, err := upload.EncodeManifest([]upload.Entry{entry})
+	c.requireSuccess(err)
+	for _, testCase := range []struct {
+		role           pki.Role
+		body, expected string
+		statusCode     int
+	}{
+		{pki.RolePublisher, "GET / HTTP/1.1", "manifest must have at most", http.StatusBadRequest},
+		{pki.RolePublisher, string(manifest) + "other", "does not match its digest", http.StatusBadRequest},
+		{pki.RolePublisher, string(manifest) + "by", "unexpected EOF", http.StatusBadRequest},
+		{pki.RoleShield, string(manifest) + "bytes", "", http.StatusForbidden},
+	} {
+		client := c.deployment.NewClient(testCase.role)
+		var statusCode int
+		var message []byte
+		nodetest.WaitUntil(t, "the replica is available", func() bool {
+			response, err := client.Post("https://"+c.members[0].address+upload.EntriesPath, "", strings.NewReader(testCase.body))
+			c.requireSuccess(err)
+			defer response.Body.Close()
+			statusCode = response.StatusCode
+			message, _ = io.ReadAll(response.Body)
+			return statusCode != http.StatusServiceUnavailable
+		})
+		if statusCode != testCase.statusCode || !strings.Contains(string(message), testCase.expected) {
+			t.Errorf("expected status %d and %q, got %d and %q", testCase.statusCode, testCase.expected, statusCode, message)
+		}
+	}
+	if status := c.members[0].getStatus(); status.EntryCount != 0 {
+		t.Errorf("expected no saved entry, got %d", status.EntryCount)
+	}
+}

@@ -1,0 +1,134 @@
+package timeline
+
+import (
+	"fmt"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/upload"
+)
+
+// newEntry has one rendition per element of segments; an empty one is a gap.
+func newEntry(publisherID, sequence uint64, segments ...string) upload.Entry {
+	entry := upload.Entry{Channel: "match", Sequence: sequence, PublisherID: publisherID, Duration: 2 * time.Second, TargetDuration: 2 * time.Second}
+	for index, segment := range segments {
+		rendition := media.Rendition{Bitrate: int64(index + 1), Length: len(segment)}
+		if segment != "" {
+			rendition.Digest = media.ComputeDigest([]byte(segment))
+		}
+		entry.Renditions = append(entry.Renditions, rendition)
+	}
+	return entry
+}
+
+func newState(t *testing.T, entries ...upload.Entry) *State {
+	state, err := Decode(nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if result := state.Apply(&Command{ID: 7, Entries: entries}).Result; result.Outcome != upload.Saved {
+		t.Fatalf("expected the initial entries to be saved, got %+v", result)
+	}
+	return state
+}
+
+func TestUploadOutcomes(t *testing.T) {
+	lateWithoutEntry := newEntry(1, 2, "", "late")
+	lateWithoutEntry.IsLate = true
+	for name, testCase := range map[string]struct {
+		elapsed    time.Duration
+		entry      upload.Entry
+		expected   upload.Outcome
+		addedCount int
+	}{
+		"next sequence":                   {0, newEntry(1, 2, "c", "d"), upload.Saved, 2},
+		"repeat":                          {0, newEntry(1, 1, "a", ""), upload.Saved, 0},
+		"repeat by another publisher":     {0, newEntry(2, 1, "a", ""), upload.Saved, 0},
+		"late segment":                    {0, newEntry(1, 1, "", "late"), upload.Saved, 1},
+		"late segment of another":         {time.Minute, newEntry(2, 1, "", "late"), upload.Conflict, 0},
+		"late segment without its entry":  {0, lateWithoutEntry, upload.Conflict, 0},
+		"other bytes":                     {0, newEntry(1, 1, "other", "late"), upload.Conflict, 0},
+		"other renditions":                {0, newEntry(1, 1, "a"), upload.Conflict, 0},
+		"skipped sequence":                {0, newEntry(1, 3, "c", "d"), upload.Conflict, 0},
+		"another publisher in the lease":  {6 * time.Second, newEntry(2, 2, "c", "d"), upload.ChannelBusy, 0},
+		"another publisher after it":      {7 * time.Second, newEntry(2, 2, "c", "d"), upload.Saved, 2},
+		"expired sequence":                {2 * time.Hour, newEntry(1, 1, "a", ""), upload.Conflict, 0},
+		"next sequence after full expiry": {2 * time.Hour, newEntry(1, 2, "c", "d"), upload.Saved, 2},
+	} {
+		state := newState(t, newEntry(1, 1, "a", ""))
+		state.Apply(&Command{Elapsed: testCase.elapsed, Retention: time.Hour})
+		change := state.Apply(&Command{Entries: []upload.Entry{testCase.entry}})
+		if change.Result.Outcome != testCase.expected || len(change.Added) != testCase.addedCount {
+			t.Errorf("%s: expected %s with %d new segments, got %+v", name, testCase.expected, testCase.addedCount, change)
+		}
+	}
+}
+
+func TestUploadStopsAtFirstRefusal(t *testing.T) {
+	state := newState(t)
+	result := state.Apply(&Command{Entries: []upload.Entry{newEntry(1, 1, "a"), newEntry(1, 1, "other"), newEntry(1, 2, "b")}}).Result
+	if result.SavedCount != 1 || result.Outcome != upload.Conflict || result.LastSequence != 1 {
+		t.Errorf("expected 1 saved entry and a conflict, got %+v", result)
+	}
+}
+
+func TestExpiryIgnoresWallClock(t *testing.T) {
+	state := newState(t, newEntry(1, 1, "a"))
+	state.Apply(&Command{Entries: []upload.Entry{newEntry(1, 2, "b")}, SavedAt: time.Now().AddDate(100, 0, 0)})
+	if change := state.Apply(&Command{Elapsed: time.Hour, Retention: time.Hour}); len(change.Removed) != 0 {
+		t.Errorf("expected no expiry within the retention, got %+v", change.Removed)
+	}
+	if change := state.Apply(&Command{Elapsed: 2 * time.Second, Retention: time.Hour}); len(change.Removed) != 2 {
+		t.Errorf("expected both segments to expire, got %+v", change.Removed)
+	}
+}
+
+func TestChannelLimit(t *testing.T) {
+	state, entry := newState(t), newEntry(1, 1, "a")
+	for index := range MaxChannelCount + 1 {
+		entry.Channel = fmt.Sprint(index)
+		outcome := state.Apply(&Command{Entries: []upload.Entry{entry}}).Result.Outcome
+		if (outcome == upload.TooManyChannels) != (index == MaxChannelCount) {
+			t.Fatalf("channel %d: unexpected outcome %s", index, outcome)
+		}
+	}
+}
+
+func TestSnapshotRoundTrip(t *testing.T) {
+	state := newState(t, newEntry(1, 1, "a", ""), newEntry(1, 2, "b", "c"), newEntry(1, 1, "", "late"))
+	data, err := state.Encode()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if decoded, err := Decode(data); err != nil || !reflect.DeepEqual(decoded, state) {
+		t.Errorf("expected %+v, got %+v and %v", state, decoded, err)
+	}
+}
+
+// BenchmarkSnapshot encodes and decodes 2 hours of 200 channels.
+func BenchmarkSnapshot(b *testing.B) {
+	state, _ := Decode(nil)
+	for sequence := range uint64(3600) {
+		entry := newEntry(1, sequence+1, "a", "b", "c", "d", "e")
+		for channel := range 200 {
+			entry.Channel = fmt.Sprint(channel)
+			state.Apply(&Command{Entries: []upload.Entry{entry}, SavedAt: time.Now()})
+		}
+	}
+	var data []byte
+	b.Run("encode", func(b *testing.B) {
+		for b.Loop() {
+			data, _ = state.Encode()
+		}
+		b.ReportMetric(float64(len(data))/1e6, "MB")
+	})
+	b.Run("decode", func(b *testing.B) {
+		for b.Loop() {
+			if _, err := Decode(data); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
+}

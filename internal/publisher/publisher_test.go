@@ -1,0 +1,107 @@
+package publisher
+
+// The tests that need replicas are in package origin.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/node"
+)
+
+func TestSpoolLimitHoldsAcrossRestart(t *testing.T) {
+	options := Options{SpoolDirectory: t.TempDir(), MaxSpoolSize: 10, Logger: slog.New(slog.DiscardHandler)}
+	submission := &Submission{
+		Channel: "match", Duration: time.Second, TargetDuration: time.Second,
+		Renditions: []media.Rendition{{Bitrate: 1}}, Segments: [][]byte{[]byte("four")},
+	}
+	for restartCount, expected := range []error{nil, nil, ErrSpoolFull} {
+		p, err := Open(options)
+		if err != nil {
+			t.Fatal(err)
+		}
+		index, err := p.Submit(t.Context(), submission)
+		if !errors.Is(err, expected) || err == nil && index != uint64(restartCount+1) {
+			t.Errorf("start %d: expected the error %v, got index %d and %v", restartCount, expected, index, err)
+		}
+		p.Close()
+	}
+}
+
+func TestInvalidSubmissionIsRefused(t *testing.T) {
+	submission := &Submission{Channel: "../match", Renditions: []media.Rendition{{Bitrate: 1}}}
+	for _, expected := range []string{"one segment per rendition", `"../match"`} {
+		if _, err := submission.newRecord(1); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("expected an error with %q, got %v", expected, err)
+		}
+		submission.Segments = [][]byte{nil}
+	}
+}
+
+// fakeReplica answers uploads after uploadDelay, and health probes after probeDelay.
+type fakeReplica struct {
+	uploadDelay, probeDelay time.Duration
+	err                     error
+}
+
+type fakeReplicas map[string]fakeReplica
+
+func (f fakeReplicas) RoundTrip(request *http.Request) (*http.Response, error) {
+	replica := f[request.URL.Host]
+	if err := cmp.Or(node.Sleep(request.Context(), replica.probeDelay), replica.err); err != nil {
+		return nil, err
+	}
+	return &http.Response{StatusCode: http.StatusNoContent, Body: http.NoBody}, nil
+}
+
+func TestFailover(t *testing.T) {
+	healthy, paused := fakeReplica{}, fakeReplica{uploadDelay: time.Hour, probeDelay: time.Hour}
+	dead := fakeReplica{err: errors.New("connection refused")}
+	for name, testCase := range map[string]struct {
+		replicas         fakeReplicas
+		expectedAttempts []string
+		expectedAnswer   string
+		expectedDuration time.Duration
+	}{
+		"slow upload is not repeated": {fakeReplicas{"a": {uploadDelay: time.Minute}}, []string{"a"}, "a", time.Minute},
+		"dead replica":                {fakeReplicas{"a": dead, "b": healthy}, []string{"a", "b"}, "b", 0},
+		"paused replica":              {fakeReplicas{"a": paused, "b": healthy}, []string{"a", "b"}, "b", probeInterval + probeTimeout},
+		"suspected replica answers": {
+			fakeReplicas{"a": {uploadDelay: 5 * time.Second, probeDelay: time.Hour}, "b": dead, "c": dead}, []string{"a", "b", "c"}, "a", 5 * time.Second,
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			client := newOriginClient(Options{
+				OriginAddresses: []string{"a", "b", "c"}, HTTPClient: &http.Client{Transport: testCase.replicas}, Logger: slog.New(slog.DiscardHandler),
+			})
+			var mutex sync.Mutex
+			var attempts []string
+			startTime := time.Now()
+			answer, err := callReplicas(t.Context(), client, func(ctx context.Context, address string) (string, error) {
+				mutex.Lock()
+				attempts = append(attempts, address)
+				mutex.Unlock()
+				replica := testCase.replicas[address]
+				return address, cmp.Or(node.Sleep(ctx, replica.uploadDelay), replica.err)
+			})
+			duration := time.Since(startTime)
+			time.Sleep(retryProbeTimeout) // Virtual time, in which the last probes end.
+			if err != nil || answer != testCase.expectedAnswer || duration != testCase.expectedDuration || !slices.Equal(attempts, testCase.expectedAttempts) {
+				t.Errorf("%s: expected %+v, got answer %s after %s, attempts %v and %v", name, testCase, answer, duration, attempts, err)
+			}
+			if preferred := client.addresses[client.preferredIndex.Load()]; preferred != answer {
+				t.Errorf("%s: expected the next call to start at %s, got %s", name, answer, preferred)
+			}
+		})
+	}
+}
