@@ -36,7 +36,7 @@ steering:
   # Avoid an edge whose round-trip time or loss to a client network is worse than its peers'.
   network_quality: true
   # Demand, as a share of the region's capacity, above which new viewers go to a region with headroom.
-  spill_utilization: 95%
+  spill_utilization: 90%
   # Joins per second at which one steering node lets refused viewers return.
   retry_rate: 20000
   # Spread a small channel over one ring per rendition. Useful only if viewers keep one rendition.

@@ -60,7 +60,7 @@ func newDefaultSteeringSettings() SteeringSettings {
 		Epsilon:          0.1,
 		RingFactor:       4,
 		NetworkQuality:   true,
-		SpillUtilization: 0.95,
+		SpillUtilization: 0.9,
 		RetryRate:        20_000,
 	}
 }
