@@ -29,10 +29,15 @@ func (f *lossFilter) getLoss() float64 { return min(max(f.lost/f.sent, 0), MaxLo
 
 // update records one report and returns true on overflow, whose drops it excludes
 // from the loss. lostCount is negative when reordered symbols have arrived.
-func (f *lossFilter) update(sentCount, lostCount, tailDeficit int) bool {
+func (f *lossFilter) update(sentCount, lostCount, tailDeficit int, isQueueStanding bool) bool {
 	sent, lost := float64(sentCount), float64(lostCount)
 	decay := lossMemory / (lossMemory + sent)
-	f.lost, f.sent = f.lost*decay+lost, f.sent*decay+sent
+	randomLost := lost
+	if isQueueStanding {
+		// A full queue can drop whole bursts, which leaves no deficit.
+		randomLost = min(lost, 1+2*f.getLoss()*sent)
+	}
+	f.lost, f.sent = f.lost*decay+randomLost, f.sent*decay+sent
 	decay = overflowMemory / (overflowMemory + sent)
 	f.recentLost, f.recentDeficit = f.recentLost*decay+lost, f.recentDeficit*decay+float64(tailDeficit)
 	// Under random loss the deficit has mean 0 and variance recentLost.

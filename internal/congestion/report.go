@@ -56,7 +56,8 @@ func (c *Controller) updateEstimates(now time.Duration, measurement *wire.Measur
 	// Reordered symbols of the previous interval can raise the count above sentCount, but not without limit.
 	receivedCount := min(int(measurement.ReceivedCount-c.previous.ReceivedCount), sentCount+MaxBurstCount)
 	tailDeficit := int(int16(measurement.TailDeficit - c.previous.TailDeficit))
-	hasOverflowed := c.loss.update(sentCount, sentCount-receivedCount, tailDeficit)
+	queueDelay := c.baseDelay.update(now, measurement.MinDelay)
+	hasOverflowed := c.loss.update(sentCount, sentCount-receivedCount, tailDeficit, queueDelay > queueThreshold)
 	deliveredBytes := float64(receivedCount) * float64(c.packetSize) / (1 - c.GetLoss())
 
 	previousEchoTime := now - wire.NewTimestamp(now).Sub(c.previous.EchoTime)
@@ -68,7 +69,6 @@ func (c *Controller) updateEstimates(now time.Duration, measurement *wire.Measur
 		c.deliveredBits, c.deliveryTime = 0, 0
 	}
 
-	queueDelay := c.baseDelay.update(now, measurement.MinDelay)
 	c.updateLimit(now, now-echoAge, queueDelay, hasOverflowed)
 	return Sample{
 		SentCount: sentCount, LostCount: sentCount - receivedCount, DeliveredBytes: deliveredBytes,

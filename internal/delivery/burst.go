@@ -64,7 +64,7 @@ func (e *Engine) appendSymbols(s *session, t *transfer, first congestion.PacketR
 				index %= totalCount
 				repairCount++
 			}
-			symbol.Block, symbol.Index, symbol.Flags = uint8(blockIndex), uint8(index), burstFlags|getHalfFlag(position, count)
+			symbol.Block, symbol.Index, symbol.Flags = uint8(blockIndex), uint8(index), burstFlags|wire.GetHalfFlag(position, count)
 			symbol.PutHeader((*[wire.SymbolHeaderSize]byte)(e.output.Reserve(wire.SymbolHeaderSize)), s.id)
 			e.output.Append(t.encoding.GetSymbol(blockIndex, index))
 			symbol.PacketNumber++
@@ -74,16 +74,4 @@ func (e *Engine) appendSymbols(s *session, t *transfer, first congestion.PacketR
 		block.lastPacket = congestion.PacketRecord{Number: symbol.PacketNumber - 1, SendTime: first.SendTime}
 	}
 	return repairCount
-}
-
-// getHalfFlag returns the half of a burst of count symbols that position is in. The middle of an odd burst is in neither.
-func getHalfFlag(position, count int) wire.SymbolFlags {
-	switch {
-	case position < count/2:
-		return wire.SymbolLeading
-	case position >= count-count/2:
-		return wire.SymbolTrailing
-	default:
-		return 0
-	}
 }

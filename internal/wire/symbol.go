@@ -51,6 +51,18 @@ const (
 	SymbolFlush
 )
 
+// GetHalfFlag returns the half of a burst of count symbols that position is in. The middle of an odd burst is in neither.
+func GetHalfFlag(position, count int) SymbolFlags {
+	switch {
+	case position < count/2:
+		return SymbolLeading
+	case position >= count-count/2:
+		return SymbolTrailing
+	default:
+		return 0
+	}
+}
+
 // Symbol is one source or repair symbol of an encrypted segment. It is not
 // authenticated; the digest in the Announcement covers the assembled segment.
 type Symbol struct {

@@ -1,0 +1,41 @@
+package admission
+
+import "testing"
+
+const configuredCapacity = 1e9
+
+func feedObservations(estimator *CapacityEstimator, count, viewerCount, congestedCount int, deliveredRate float64) {
+	for range count {
+		estimator.Update(Observation{
+			ViewerCount: viewerCount, CongestedCount: congestedCount, DeliveredBytes: deliveredRate / 8 * ObservationInterval.Seconds(),
+		}, ObservationInterval)
+	}
+}
+
+func TestCommonCongestionCutsToTheDeliveredRateUntilItEnds(t *testing.T) {
+	estimator := NewCapacityEstimator(configuredCapacity)
+	feedObservations(estimator, 3, 100, 90, 700e6)
+	feedObservations(estimator, 1, 100, 5, 600e6)
+	if capacity := estimator.GetCapacity(); capacity < 600e6 || capacity >= 700e6 || estimator.IsOnTrial() {
+		t.Errorf("got capacity %v, on trial %t; expected a settled value just under 700e6", capacity, estimator.IsOnTrial())
+	}
+	feedObservations(estimator, 75, 100, 5, 600e6)
+	if capacity := estimator.GetCapacity(); capacity != configuredCapacity {
+		t.Errorf("got capacity %v after 15 s without congestion", capacity)
+	}
+}
+
+func TestSignalsThatAreNotTheUplinkLeaveTheCapacity(t *testing.T) {
+	for name, test := range map[string]struct{ count, viewerCount, congestedCount int }{
+		"a minority":                  {10, 100, 50},
+		"too few viewers":             {10, minObservedViewers - 1, minObservedViewers - 1},
+		"one interval":                {1, 100, 100},
+		"delay that no cut can lower": {2 + maxTrialCount*trialLength, 100, 100},
+	} {
+		estimator := NewCapacityEstimator(configuredCapacity)
+		feedObservations(estimator, test.count, test.viewerCount, test.congestedCount, 300e6)
+		if capacity := estimator.GetCapacity(); capacity != configuredCapacity {
+			t.Errorf("%s lowered the capacity to %v", name, capacity)
+		}
+	}
+}

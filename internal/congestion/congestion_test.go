@@ -1,0 +1,172 @@
+package congestion
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench/netem"
+	"github.com/bolero-sports/spillway/internal/wire"
+)
+
+// flow is a Controller that always has data, and its Meter behind an emulated link.
+type flow struct {
+	now        time.Duration
+	link       netem.Link
+	controller Controller
+	meter      Meter
+	inFlight   []arrivingSymbol
+	reports    []arrivingReport
+	// crossRate is unresponsive traffic through the same queue, in bit/s, that stops at crossQueue of delay.
+	crossRate  float64
+	crossQueue time.Duration
+}
+
+type arrivingSymbol struct {
+	time   time.Duration
+	symbol wire.Symbol
+}
+
+type arrivingReport struct {
+	time        time.Duration
+	measurement wire.Measurement
+}
+
+const testRTT = 60 * time.Millisecond
+
+var testPayload = make([]byte, 1152)
+
+func newFlow(bandwidth, loss float64, jitter time.Duration, changes ...netem.LinkChange) *flow {
+	class := &netem.LinkClass{
+		Bandwidth: netem.NewConstant(bandwidth), Loss: netem.NewConstant(loss), RTT: netem.NewConstant(testRTT),
+		Jitter: jitter, QueueDepth: 200 * time.Millisecond, Changes: changes,
+	}
+	return &flow{link: netem.NewLink(class, 1, 0), controller: NewController(0, defaultPrior)}
+}
+
+func (f *flow) runUntil(endTime time.Duration) {
+	// The viewer's clock has an arbitrary offset.
+	const clockOffset = 1234567 * time.Millisecond
+	for ; f.now < endTime; f.now += time.Millisecond {
+		f.sendCrossTraffic()
+		if f.controller.GetSendTime() <= f.now && !f.controller.IsWindowFull() {
+			f.sendBurst()
+		}
+		for ; len(f.inFlight) > 0 && f.inFlight[0].time <= f.now; f.inFlight = f.inFlight[1:] {
+			f.meter.Observe(clockOffset+f.inFlight[0].time, &f.inFlight[0].symbol)
+		}
+		if f.now%ReportInterval == 0 {
+			f.reports = append(f.reports, arrivingReport{f.now + testRTT/2, f.meter.TakeMeasurement(clockOffset + f.now)})
+		}
+		for ; len(f.reports) > 0 && f.reports[0].time <= f.now; f.reports = f.reports[1:] {
+			f.controller.HandleReport(f.now, &f.reports[0].measurement)
+		}
+	}
+}
+
+func (f *flow) sendCrossTraffic() {
+	if f.crossRate > 0 && f.measureQueueDelay() < f.crossQueue {
+		f.link.SendDownstream(f.now, int(f.crossRate/8/1000))
+	}
+}
+
+func (f *flow) measureQueueDelay() time.Duration {
+	arrival, _ := f.link.SendDownstream(f.now, 0)
+	return arrival - f.now - testRTT/2
+}
+
+func (f *flow) sendBurst() {
+	packetSize := wire.GetSymbolWireSize(len(testPayload))
+	count := f.controller.GetBurstCount(packetSize)
+	first := f.controller.StartBurst(f.now, count, packetSize)
+	for position := range count {
+		symbol := wire.Symbol{
+			PacketNumber: first.Number + uint16(position), SendTime: first.SendTime, Flags: wire.GetHalfFlag(position, count), Payload: testPayload,
+		}
+		if arrival, isDelivered := f.link.SendDownstream(f.now, packetSize); isDelivered {
+			f.inFlight = append(f.inFlight, arrivingSymbol{arrival, symbol})
+		}
+	}
+	slices.SortStableFunc(f.inFlight, func(a, b arrivingSymbol) int { return cmp.Compare(a.time, b.time) })
+}
+
+func requireRate(t *testing.T, f *flow, low, high float64) {
+	t.Helper()
+	if rate := f.controller.GetRate(); rate < low || rate > high {
+		t.Errorf("at %v the rate is %.3g bit/s, expected %.3g to %.3g", f.now, rate, low, high)
+	}
+}
+
+func TestRateAndLossAreFoundThroughLossAndReordering(t *testing.T) {
+	for _, bandwidth := range []float64{1e6, 5e6, 20e6, 100e6} {
+		for _, loss := range []float64{0, 0.08} {
+			f := newFlow(bandwidth, loss, 10*time.Millisecond)
+			// 10 s at 100 Mbit/s wraps both the packet number and the timestamp.
+			f.runUntil(10 * time.Second)
+			// Where jitter exceeds a burst's duration the fit is coarse, and the delay bounds the rate instead.
+			requireRate(t, f, 0.75*bandwidth, 1.3*bandwidth)
+			if delay := f.measureQueueDelay(); delay > 2*burstDuration {
+				t.Errorf("at %v bit/s the queue delay is %v", bandwidth, delay)
+			}
+			if actual := f.controller.GetLoss(); math.Abs(actual-loss) > 0.03 {
+				t.Errorf("at %v bit/s the loss is %.3f, expected %v", bandwidth, actual, loss)
+			}
+		}
+	}
+}
+
+func TestRateFollowsTheLinkBothWays(t *testing.T) {
+	slow, fast := netem.NewConstant(3e6), netem.NewConstant(20e6)
+	f := newFlow(20e6, 0.05, 5*time.Millisecond,
+		netem.LinkChange{At: 3 * time.Second, Bandwidth: &slow}, netem.LinkChange{At: 6 * time.Second, Bandwidth: &fast})
+	f.runUntil(4 * time.Second)
+	requireRate(t, f, 1.5e6, 3.3e6)
+	f.runUntil(8 * time.Second)
+	requireRate(t, f, 16e6, 22e6)
+}
+
+func TestFlowYieldsToTrafficThatFillsTheQueue(t *testing.T) {
+	f := newFlow(10e6, 0, 0)
+	f.runUntil(2 * time.Second)
+	f.crossRate, f.crossQueue = 10e6, 90*time.Millisecond
+	f.runUntil(8 * time.Second)
+	requireRate(t, f, 2.5e6, 7.5e6)
+}
+
+func TestImpossibleReportIsIgnored(t *testing.T) {
+	f := newFlow(10e6, 0, 0)
+	f.runUntil(time.Second)
+	before := f.controller
+	f.controller.HandleReport(f.now, &wire.Measurement{HasSymbols: true, HighestPacket: before.lastPacket + 1, SpacingWeight: 1e6})
+	if f.controller != before {
+		t.Error("a report of a packet that was never sent changed the controller")
+	}
+}
+
+func TestNetworkTableLearnsAndForgets(t *testing.T) {
+	var table NetworkTable
+	for range 20 {
+		table.Record(1, PathSummary{Rate: 100e6, Loss: 0.01, RTT: 10 * time.Millisecond, SentCount: 100, LostCount: 1})
+	}
+	if prior := table.GetPrior(1); math.Abs(prior.Rate-100e6) > 1e3 || math.Abs(prior.Loss-0.01) > 1e-6 {
+		t.Errorf("got prior %+v, expected 100 Mbit/s and 1%% loss", prior)
+	}
+	expected := []NetworkQuality{{Network: 1, SampleCount: 20, RTT: 10 * time.Millisecond, Loss: 0.01}}
+	if actual := table.Rotate(); !slices.Equal(actual, expected) {
+		t.Errorf("got %+v, expected %+v", actual, expected)
+	}
+	for range maxIdleRotations {
+		table.Rotate()
+	}
+	if prior := table.GetPrior(1); prior != defaultPrior {
+		t.Errorf("an idle network has prior %+v, expected %+v", prior, defaultPrior)
+	}
+	for network := range uint32(2 * maxNetworkCount) {
+		table.Record(network, PathSummary{Rate: 1e6})
+	}
+	if count := len(table.networks); count != maxNetworkCount {
+		t.Errorf("the table has %d networks, expected %d", count, maxNetworkCount)
+	}
+}

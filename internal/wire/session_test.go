@@ -1,0 +1,126 @@
+package wire
+
+import (
+	"bytes"
+	"errors"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+var sessionSecret = [16]byte{1, 2, 3}
+
+func listSessionMessages() []Message {
+	status := Status{
+		NewestSequence: 1 << 40, NewestEnd: 400 * 24 * time.Hour, NewestAge: 1500 * time.Millisecond,
+		TargetDuration: 2 * time.Second, NextSend: 250 * time.Millisecond, Late: true, Move: true,
+	}
+	return []Message{
+		&Attach{Ticket: []byte("ticket"), Cookie: []byte("cookie"), Replay: true, Sequence: 7, Offset: time.Hour, Deadline: -time.Second, MaxBitrate: 8e6},
+		&Challenge{Cookie: []byte("cookie")},
+		&Refusal{Reason: RefusalFull, RetryAfter: time.Second},
+		&status,
+		&Announcement{Status: status, Transfer: 3, Sequence: 9, Start: time.Minute, Duration: time.Second, Expired: true},
+		&Announcement{
+			Status: status, Transfer: 254, Sequence: 10, Start: time.Minute, Duration: time.Second, Length: media.MaxSegmentLength,
+			Rendition: 4, Bitrate: 8e6, Container: media.ContainerFMP4, Discontinuity: 2, InitLength: 900, Digest: media.Digest{5}, Key: [16]byte{6},
+		},
+		&Feedback{
+			EdgeNoncePrefix: 99, Cookie: []byte{}, Probe: true, NextSequence: 11, Deadline: -time.Millisecond,
+			Measurement: Measurement{
+				HighestPacket: 65535, ReceivedCount: 2, TailDeficit: 3, EchoTime: 4, ArrivalTime: 5, HoldTime: time.Millisecond,
+				HasSymbols: true, MinDelay: 6, ReorderDistance: 7, Spacing: -time.Millisecond, SpacingWeight: 8,
+			},
+			Transfers: [TransferSlotCount]TransferReport{{2, TransferReceiving, []uint8{0, 128}}, {3, TransferComplete, []uint8{}}},
+		},
+	}
+}
+
+func newEmptyMessage(like Message) Message {
+	message, _ := reflect.New(reflect.TypeOf(like).Elem()).Interface().(Message)
+	return message
+}
+
+func TestSealedMessagesRoundTrip(t *testing.T) {
+	sender, receiver := NewSealer(sessionSecret, 1), NewSealer(sessionSecret, 2)
+	for index, expected := range listSessionMessages() {
+		actual := newEmptyMessage(expected)
+		nonce, err := receiver.Open(sender.Seal(nil, 42, expected), actual)
+		if err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("got %+v and error %v, expected %+v", actual, err, expected)
+		}
+		if expectedNonce := (Nonce{Prefix: 1, Counter: uint32(index + 1)}); nonce != expectedNonce {
+			t.Errorf("got nonce %+v, expected %+v", nonce, expectedNonce)
+		}
+	}
+}
+
+func TestEveryChangedOrTruncatedByteIsRejected(t *testing.T) {
+	sealer := NewSealer(sessionSecret, 1)
+	for _, message := range listSessionMessages() {
+		datagram := sealer.Seal(nil, 42, message)
+		for index := range datagram {
+			changed := bytes.Clone(datagram)
+			changed[index] ^= 1
+			if _, err := sealer.Open(changed, newEmptyMessage(message)); err == nil {
+				t.Errorf("%T opened with byte %d changed", message, index)
+			}
+			if _, err := sealer.Open(bytes.Clone(datagram[:index]), newEmptyMessage(message)); err == nil {
+				t.Errorf("%T opened with only %d bytes", message, index)
+			}
+		}
+	}
+}
+
+func TestOtherVersionIsRejected(t *testing.T) {
+	datagram := Header{Type: TypeStatus, Session: 1}.Append(nil)
+	datagram[0] += 1 << 4
+	if _, err := ParseHeader(datagram); !errors.Is(err, ErrVersion) {
+		t.Errorf("got error %v, expected %v", err, ErrVersion)
+	}
+}
+
+func TestSymbolRoundTrip(t *testing.T) {
+	expected := Symbol{
+		Transfer: 255, Flags: SymbolTrailing | SymbolFlush, SegmentLength: media.MaxSegmentLength,
+		Block: 113, Index: 255, PacketNumber: 65535, SendTime: 40000, Payload: []byte("payload"),
+	}
+	var header [SymbolHeaderSize]byte
+	expected.PutHeader(&header, 42)
+	var actual Symbol
+	if err := actual.Parse(append(header[:], expected.Payload...)); err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("got %+v and error %v, expected %+v", actual, err, expected)
+	}
+}
+
+func TestComparisonsAllowForWraparound(t *testing.T) {
+	if !TransferID(0).IsNewerThan(254) || TransferID(254).IsNewerThan(0) {
+		t.Error("transfer ID 0 must be newer than 254")
+	}
+	const wrapTime = 65536 * TimestampUnit
+	if actual := NewTimestamp(wrapTime + time.Millisecond).Sub(NewTimestamp(wrapTime - time.Millisecond)); actual != 2*time.Millisecond {
+		t.Errorf("got a difference of %v, expected 2ms", actual)
+	}
+}
+
+// FuzzSessionMessages checks that whatever parses is encoded in a form that parses to the same message.
+func FuzzSessionMessages(f *testing.F) {
+	messages := listSessionMessages()
+	for index, message := range messages {
+		f.Add(uint8(index), message.appendFields(nil))
+	}
+	f.Fuzz(func(t *testing.T, index uint8, plaintext []byte) {
+		_, _ = ParseAttachTicket(plaintext)
+		_ = new(Symbol).Parse(plaintext)
+		like := messages[int(index)%len(messages)]
+		first, second := newEmptyMessage(like), newEmptyMessage(like)
+		if first.parseFields(plaintext) != nil {
+			return
+		}
+		if err := second.parseFields(first.appendFields(nil)); err != nil || !bytes.Equal(first.appendFields(nil), second.appendFields(nil)) {
+			t.Errorf("got %+v and error %v after a round trip of %+v", second, err, first)
+		}
+	})
+}
