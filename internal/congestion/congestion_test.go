@@ -94,7 +94,7 @@ func (f *flow) sendBurst() {
 
 func requireRate(t *testing.T, f *flow, low, high float64) {
 	t.Helper()
-	if rate := f.controller.GetRate(); rate < low || rate > high {
+	if rate := f.controller.GetSustainedRate(); rate < low || rate > high {
 		t.Errorf("at %v the rate is %.3g bit/s, expected %.3g to %.3g", f.now, rate, low, high)
 	}
 }
@@ -105,8 +105,7 @@ func TestRateAndLossAreFoundThroughLossAndReordering(t *testing.T) {
 			f := newFlow(bandwidth, loss, 10*time.Millisecond)
 			// 10 s at 100 Mbit/s wraps both the packet number and the timestamp.
 			f.runUntil(10 * time.Second)
-			// Where jitter exceeds a burst's duration the fit is coarse, and the delay bounds the rate instead.
-			requireRate(t, f, 0.75*bandwidth, 1.3*bandwidth)
+			requireRate(t, f, 0.75*bandwidth, 1.15*bandwidth)
 			if delay := f.measureQueueDelay(); delay > 2*burstDuration {
 				t.Errorf("at %v bit/s the queue delay is %v", bandwidth, delay)
 			}

@@ -26,11 +26,22 @@ const (
 	queueTarget = 8 * 40e3
 	// convergenceTime is the time in which a flow corrects its share of the queue. It must exceed the feedback delay.
 	convergenceTime = 300 * time.Millisecond
+	// One report corrects the delivery rate by at most these fractions.
+	maxDecrease, maxIncrease = 0.4, 0.1
+	// A standing queue also lowers the rate below the link's, down to congestedLinkFraction. On a slow
+	// link, where queueTarget would fill the queue, that drains the queue or leaves room for other flows.
+	congestedLinkFraction = 0.72
+	// An overflow multiplies the burst size and the rate by at most these factors.
+	overflowBurstFactor, overflowRateFactor = 0.6, 0.9
+	// maxLimitFactor keeps the limit near the link rate, so that it soon binds if that estimate jumps.
+	maxLimitFactor = 1.5
 	// The limit grows by these factors per report: before the first congestion, and after it.
 	startupGrowth, steadyGrowth = 2, 1.06
 	// cautiousGrowth applies until the limit is overflowMargin times the rate of the last overflow,
 	// because a policer's bucket hides the excess for many reports.
 	cautiousGrowth, overflowMargin = 1.008, 1.15
+	// meanLimitWeight averages the limit over about a second of reports.
+	meanLimitWeight = 0.06
 	// deliveryDecay is the weight that earlier delivery samples keep at each report.
 	deliveryDecay = 0.6
 
@@ -48,7 +59,7 @@ type Controller struct {
 	loss      lossFilter
 	baseDelay baseDelayFilter
 
-	limit, burstLimit, overflowRate float64
+	limit, meanLimit, burstLimit, overflowRate float64
 	// deliveredBits and deliveryTime are decaying sums over reports with no idle period between them.
 	deliveredBits, deliveryTime float64
 	// rtt is the latest sample, with queueing. pathRTT excludes the queue that a burst builds for itself.
@@ -93,6 +104,11 @@ func NewController(now time.Duration, prior Prior) Controller {
 
 // GetRate returns the pacing rate in bit/s.
 func (c *Controller) GetRate() float64 { return min(linkFraction*c.link.getRate(), c.limit) }
+
+// GetSustainedRate is like GetRate, but ignores a limit that is lowered only briefly to drain a queue.
+func (c *Controller) GetSustainedRate() float64 {
+	return min(linkFraction*c.link.getRate(), max(c.limit, c.meanLimit))
+}
 
 // GetLoss returns the probability of random loss.
 func (c *Controller) GetLoss() float64 { return c.loss.getLoss() }

@@ -7,8 +7,12 @@ const (
 	MaxLoss = 0.3
 	// lossMemory is the number of symbols over which the loss is averaged.
 	lossMemory = 1500
+	// minReportCount is the symbols by which a report ages the average at least, so that a slow link forgets too.
+	minReportCount = 25
 	// priorLossWeight makes the client network's loss worth this many symbols.
 	priorLossWeight = 30
+	// standingQueueWeight discounts reports from a standing queue, which can drop whole bursts and leave no deficit.
+	standingQueueWeight = 0.1
 	// overflowMemory is the number of symbols over which the tail deficit is summed.
 	overflowMemory = 400
 )
@@ -31,13 +35,12 @@ func (f *lossFilter) getLoss() float64 { return min(max(f.lost/f.sent, 0), MaxLo
 // from the loss. lostCount is negative when reordered symbols have arrived.
 func (f *lossFilter) update(sentCount, lostCount, tailDeficit int, isQueueStanding bool) bool {
 	sent, lost := float64(sentCount), float64(lostCount)
-	decay := lossMemory / (lossMemory + sent)
-	randomLost := lost
+	weight := 1.0
 	if isQueueStanding {
-		// A full queue can drop whole bursts, which leaves no deficit.
-		randomLost = min(lost, 1+2*f.getLoss()*sent)
+		weight = standingQueueWeight
 	}
-	f.lost, f.sent = f.lost*decay+randomLost, f.sent*decay+sent
+	decay := lossMemory / (lossMemory + weight*max(sent, minReportCount))
+	f.lost, f.sent = f.lost*decay+weight*lost, f.sent*decay+weight*sent
 	decay = overflowMemory / (overflowMemory + sent)
 	f.recentLost, f.recentDeficit = f.recentLost*decay+lost, f.recentDeficit*decay+float64(tailDeficit)
 	// Under random loss the deficit has mean 0 and variance recentLost.

@@ -26,8 +26,9 @@ type Meter struct {
 	measurement    wire.Measurement
 	highestArrival time.Duration
 	reportTime     time.Duration
-	// bursts holds the newest burst and the one before it, whose symbols jitter can still interleave.
-	bursts [2]burstFit
+	// bursts is a ring of the latest bursts, whose symbols jitter can interleave.
+	bursts      [4]burstFit
+	newestBurst int
 	// covariance and variance pool the fits that are not yet reported.
 	covariance, variance float64
 }
@@ -40,6 +41,7 @@ type burstFit struct {
 	tailDeficit   int16
 	isOpen        bool
 	originArrival time.Duration
+	lastArrival   time.Duration
 	count         float64
 	sumX, sumY    float64
 	sumXX, sumXY  float64
@@ -75,7 +77,12 @@ func (m *Meter) GetReportTime() (time.Duration, bool) { return m.reportTime, m.m
 // TakeMeasurement returns the Measurement for a Feedback, and starts a new interval.
 func (m *Meter) TakeMeasurement(now time.Duration) wire.Measurement {
 	for index := range m.bursts {
-		m.poolFit(&m.bursts[index])
+		// A short burst that is still arriving would be fitted to its early symbols only, which overstates the rate.
+		if burst := &m.bursts[index]; now-burst.lastArrival >= reorderWindow {
+			m.retireBurst(burst)
+		} else if now-burst.originArrival >= 2*reorderWindow {
+			m.poolFit(burst)
+		}
 	}
 	measurement := m.measurement
 	measurement.HoldTime = now - m.highestArrival
@@ -88,19 +95,26 @@ func (m *Meter) TakeMeasurement(now time.Duration) wire.Measurement {
 	return measurement
 }
 
-// findBurst returns the fit of symbol's burst, and retires the older fit if the burst is new.
+// findBurst returns the fit of symbol's burst, and retires the oldest fit if the burst is new.
 func (m *Meter) findBurst(now time.Duration, symbol *wire.Symbol) *burstFit {
-	for index := range m.bursts {
-		if burst := &m.bursts[index]; burst.isOpen && burst.sendTime == symbol.SendTime {
+	for age := range len(m.bursts) {
+		if burst := &m.bursts[(m.newestBurst+len(m.bursts)-age)%len(m.bursts)]; burst.isOpen && burst.sendTime == symbol.SendTime {
 			return burst
 		}
 	}
-	// Only a finished burst adds to TailDeficit: one in progress always lacks its trailing half.
-	m.poolFit(&m.bursts[1])
-	m.measurement.TailDeficit += uint16(m.bursts[1].tailDeficit)
-	m.bursts[1] = m.bursts[0]
-	m.bursts[0] = burstFit{isOpen: true, sendTime: symbol.SendTime, originPacket: symbol.PacketNumber, originArrival: now}
-	return &m.bursts[0]
+	m.newestBurst = (m.newestBurst + 1) % len(m.bursts)
+	burst := &m.bursts[m.newestBurst]
+	m.retireBurst(burst)
+	*burst = burstFit{isOpen: true, sendTime: symbol.SendTime, originPacket: symbol.PacketNumber, originArrival: now}
+	return burst
+}
+
+// retireBurst reports a burst as finished. One in progress must not add to
+// TailDeficit, because it always lacks its trailing half.
+func (m *Meter) retireBurst(burst *burstFit) {
+	m.poolFit(burst)
+	m.measurement.TailDeficit += uint16(burst.tailDeficit)
+	burst.tailDeficit = 0
 }
 
 // poolFit moves the points of burst into the pooled fit.
@@ -115,6 +129,7 @@ func (m *Meter) poolFit(burst *burstFit) {
 func (b *burstFit) add(now time.Duration, symbol *wire.Symbol) {
 	offset := int(int16(symbol.PacketNumber-b.originPacket)) * wire.GetSymbolWireSize(len(symbol.Payload))
 	x, y := float64(offset)*(1.0/spacingUnit), float64(now-b.originArrival)
+	b.lastArrival = now
 	b.count++
 	b.sumX += x
 	b.sumY += y

@@ -23,13 +23,14 @@ func (c *Controller) HandleReport(now time.Duration, measurement *wire.Measureme
 		return Sample{}
 	}
 	var sample Sample
-	if measurement.HasSymbols {
+	switch {
+	case measurement.HasSymbols:
 		sample = c.updateEstimates(now, measurement, sentCount)
 		c.previous, c.hasReport = *measurement, true
 		c.settledPacket = c.lastPacket - min(c.lastPacket-c.settledPacket, c.lastPacket-measurement.HighestPacket)
-	} else if sentCount == 0 {
+	case sentCount == 0:
 		c.previous.HoldTime = measurement.HoldTime
-	} else {
+	default:
 		// The report that covered these symbols was lost. Its counts are cumulative, and this one repeats them.
 		repeated := *measurement
 		repeated.HasSymbols, repeated.MinDelay = true, c.previous.MinDelay
@@ -85,12 +86,14 @@ func (c *Controller) updateLimit(now, echoTime, queueDelay time.Duration, hasOve
 	switch {
 	case echoTime < c.overflowTime-wire.TimestampUnit:
 	case hasOverflowed:
-		c.burstLimit = max(0.6*float64(c.GetBurstCount(int(c.packetSize))), minBurstCount)
-		c.limit, c.overflowTime, c.hasCongested = max(min(delivered, 0.9*c.GetRate()), c.GetRate()/2), now, true
+		c.burstLimit = max(overflowBurstFactor*float64(c.GetBurstCount(int(c.packetSize))), minBurstCount)
+		c.limit, c.overflowTime, c.hasCongested = max(min(delivered, overflowRateFactor*c.GetRate()), c.GetRate()/2), now, true
 		c.overflowRate = c.limit
 	case queueDelay > queueThreshold:
 		correction := (queueTarget - delivered*queueDelay.Seconds()) / convergenceTime.Seconds()
-		c.limit, c.hasCongested = delivered+min(max(correction, -0.4*delivered), 0.1*delivered), true
+		correction = min(max(correction, -maxDecrease*delivered), maxIncrease*delivered)
+		ceiling := max(linkFraction-queueDelay.Seconds()/convergenceTime.Seconds(), congestedLinkFraction) * c.link.getRate()
+		c.limit, c.hasCongested = min(delivered+correction, ceiling), true
 	case c.hasCongested:
 		if c.limit < overflowMargin*c.overflowRate {
 			c.limit *= cautiousGrowth
@@ -101,5 +104,6 @@ func (c *Controller) updateLimit(now, echoTime, queueDelay time.Duration, hasOve
 	default:
 		c.limit *= startupGrowth
 	}
-	c.limit = max(min(c.limit, 1.5*c.link.getRate()), MinRate)
+	c.limit = max(min(c.limit, maxLimitFactor*c.link.getRate()), MinRate)
+	c.meanLimit += (c.limit - c.meanLimit) * meanLimitWeight
 }

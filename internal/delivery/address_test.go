@@ -81,6 +81,19 @@ func TestReplayedDatagramsStartNoStream(t *testing.T) {
 	}
 }
 
+func TestReplayedAttachDoesNotRedirectASession(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1e9, 10, smallLadder...)
+	viewer := s.addViewer(0, newFixedLink(20e6, 0))
+	attach := recordUpstream(s, viewer, 100*time.Millisecond, false)[0]
+	otherPort := netip.AddrPortFrom(viewer.address.Addr(), viewer.address.Port()+1)
+	s.deliverToEdge(viewer.address, bytes.Clone(attach))
+	s.deliverToEdge(otherPort, attach)
+	s.runUntil(2 * time.Second)
+	requireAtLeast(t, "bytes sent to the viewer", s.sentBytes[viewer.address], 20_000)
+	requireAtMost(t, "bytes sent to the other port", s.sentBytes[otherPort], 0)
+}
+
 func TestTicketFromBeforeTheEdgesStartNeedsAChallenge(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(t, 1e9, 10, smallLadder...)

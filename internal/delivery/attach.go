@@ -38,7 +38,8 @@ func (e *Engine) handleAttach(now time.Duration, id wire.SessionID, from netip.A
 		return err
 	}
 	sealer := wire.NewSealer(ticket.Secret, drawNoncePrefix())
-	if _, err := sealer.Open(datagram, &e.attach); err != nil || ticket.Session != id {
+	nonce, err := sealer.Open(datagram, &e.attach)
+	if err != nil || ticket.Session != id {
 		return wire.ErrAuthentication
 	}
 
@@ -53,7 +54,7 @@ func (e *Engine) handleAttach(now time.Duration, id wire.SessionID, from netip.A
 		}
 		// Copies of a refused request get the same answer: the viewer has turned to another edge.
 		if reason = use.refusal; reason == 0 || now-use.time > minRetryAfter {
-			reason = e.admit(now, &ticket, sealer, from)
+			reason = e.admit(now, &ticket, sealer, nonce, from)
 		}
 	}
 	if !use.isKnown {
@@ -70,7 +71,7 @@ func (e *Engine) handleAttach(now time.Duration, id wire.SessionID, from netip.A
 }
 
 // admit creates the session that e.attach asks for, or returns the reason for a refusal.
-func (e *Engine) admit(now time.Duration, ticket *auth.Ticket, sealer wire.Sealer, from netip.AddrPort) wire.RefusalReason {
+func (e *Engine) admit(now time.Duration, ticket *auth.Ticket, sealer wire.Sealer, nonce wire.Nonce, from netip.AddrPort) wire.RefusalReason {
 	channel, err := e.getChannel(ticket.Channel)
 	if errors.Is(err, media.ErrUnknownChannel) {
 		return wire.RefusalUnknownChannel
@@ -96,7 +97,7 @@ func (e *Engine) admit(now time.Duration, ticket *auth.Ticket, sealer wire.Seale
 	e.admittedCount++
 	_, phase := math.Modf(float64(e.admittedCount) * math.Sqrt2)
 	s := &session{
-		id: ticket.Session, address: from, sealer: sealer, channel: channel, network: ticket.Network,
+		id: ticket.Session, address: from, sealer: sealer, viewerCounter: nonce.Counter, channel: channel, network: ticket.Network,
 		reservation: reservation, controller: congestion.NewController(now, prior), phase: float32(phase),
 		isReplay: e.attach.Replay, maxBitrate: e.attach.MaxBitrate, segmentDuration: newest.TargetDuration,
 		deadline: now + min(e.attach.Deadline, maxReportedDeadline), attachTime: now, lastHeardTime: now, allowanceTime: distantPast,

@@ -94,8 +94,7 @@ func (e *Engine) HandleFetch(now time.Duration) { e.wakeAll(now, &e.fetchWaiters
 
 func (e *Engine) wakeAll(now time.Duration, list *waitList) {
 	// Backwards, because a session that still has to wait joins the end of the list.
-	for index := len(*list) - 1; index >= 0; index-- {
-		s := (*list)[index]
+	for _, s := range slices.Backward(*list) {
 		s.stopWaiting()
 		s.fetchRetryTime = now
 		e.schedule(now, s)

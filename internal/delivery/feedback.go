@@ -126,7 +126,7 @@ func (e *Engine) completeTransfer(now time.Duration, s *session, t *transfer) {
 		e.shared.ObserveJoin(now - s.attachTime + s.controller.GetRTT())
 	}
 	e.shared.Networks.Record(s.network, congestion.PathSummary{
-		Rate: s.controller.GetRate(), Loss: s.controller.GetLoss(), RTT: s.controller.GetRTT(),
+		Rate: s.controller.GetSustainedRate(), Loss: s.controller.GetLoss(), RTT: s.controller.GetRTT(),
 		SentCount: int(s.sentCount), LostCount: int(s.lostCount),
 	})
 	s.sentCount, s.lostCount = 0, 0

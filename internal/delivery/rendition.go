@@ -75,7 +75,7 @@ func (e *Engine) listLinkRates(s *session, segment *Segment, wireRates []float64
 			fraction = keepLinkFraction
 		}
 		isAboveLimit := s.maxBitrate > 0 && segment.Renditions[index].Bitrate > s.maxBitrate
-		if index > 0 && (isAboveLimit || wireRate > fraction*s.controller.GetRate()) {
+		if index > 0 && (isAboveLimit || wireRate > fraction*s.controller.GetSustainedRate()) {
 			break
 		}
 		wireRates = append(wireRates, wireRate)
@@ -102,7 +102,7 @@ func findAvailableRendition(segment *Segment, lowest int) int {
 }
 
 func (s *session) estimateSendDuration(length int) time.Duration {
-	return s.controller.GetSendDuration(computeWireBytes(float64(length), s.controller.GetLoss()))
+	return scaleDuration(time.Second, 8*computeWireBytes(float64(length), s.controller.GetLoss())/s.controller.GetSustainedRate())
 }
 
 // abandonIfLate replaces t, of which the viewer lacks missingLength bytes, by a lower rendition if it would end too late.

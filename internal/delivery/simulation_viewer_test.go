@@ -27,8 +27,8 @@ var (
 	}
 )
 
-func newMillisecondRange(low, high time.Duration) netem.Range[time.Duration] {
-	return netem.Range[time.Duration]{Min: low * time.Millisecond, Max: high * time.Millisecond}
+func newMillisecondRange(low, high int) netem.Range[time.Duration] {
+	return netem.Range[time.Duration]{Min: time.Duration(low) * time.Millisecond, Max: time.Duration(high) * time.Millisecond}
 }
 
 // newFixedLink returns links with one bandwidth and loss, 40 ms RTT and a 100 ms queue.

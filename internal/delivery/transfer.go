@@ -54,7 +54,7 @@ func (e *Engine) openTransfer(now time.Duration, s *session, sequence uint64, se
 	layout := encoding.GetLayout()
 	t.blocks = slices.Grow(t.blocks, layout.GetBlockCount())[:layout.GetBlockCount()]
 	clear(t.blocks)
-	for index := len(t.blocks) - 1; index >= 0; index-- {
+	for index := range slices.Backward(t.blocks) {
 		e.queueSymbols(s, t, index, layout.GetSourceCount(index))
 	}
 	return t

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -146,7 +147,7 @@ func (c *catalogChannel) prefetch() {
 	recent := c.ListRecent()
 	newest := recent[len(recent)-1]
 	isWatched := false
-	for rendition := len(newest.Renditions) - 1; rendition >= 0; rendition-- {
+	for rendition := range slices.Backward(newest.Renditions) {
 		usedSequence := c.usedSequences[rendition].Load()
 		isWatched = isWatched || usedSequence+feed.WindowLength >= newest.Sequence
 		if (usedSequence+1 >= newest.Sequence || rendition == 0 && isWatched) && !newest.Renditions[rendition].IsGap() {

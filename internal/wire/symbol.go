@@ -42,6 +42,7 @@ func (t Timestamp) Sub(other Timestamp) time.Duration {
 // SymbolFlags describe a symbol's position in its burst.
 type SymbolFlags uint8
 
+// The values are part of the wire format.
 const (
 	// SymbolLeading and SymbolTrailing mark the two halves of a burst, which are
 	// equal in size. Random loss hits both alike; a full queue drops the second.
