@@ -1,6 +1,9 @@
 package admission
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// ObservationInterval is the period that one Observation covers.
@@ -22,6 +25,13 @@ const (
 	// growthAcceleration is added to the growth per observation with each one since the
 	// last cut. The estimate stays near that cut at first, and is 40% above it after 12 s.
 	growthAcceleration = 0.0002
+	// A cut is confirmed by another to a similar rate, within similarRatio and confirmationLength
+	// observations. Until then it may be a coincidence, and growth accelerates faster.
+	similarRatio, confirmationLength = 1.3, 100
+	unconfirmedAcceleration          = 0.003
+	// peakLength observations cover a segment interval. An uplink is not what congests viewers
+	// while the edge delivers under peakFraction of its peak in that time.
+	peakLength, peakFraction = 11, 0.6
 )
 
 // Observation sums the feedback of one interval. Each viewer counts once.
@@ -46,10 +56,14 @@ type CapacityEstimator struct {
 	configured float64
 	// fraction is the estimate relative to configured, and fractionBeforeTrial its value to restore.
 	fraction, fractionBeforeTrial float64
-	previousRate                  float64
-	congestedRun                  int
-	observationsSinceCut          int
-	trialCount                    int
+	// deliveredFractions holds the latest delivered rates relative to configured, newest first.
+	deliveredFractions [peakLength]float64
+	// cutFraction is the delivered rate at the start of the latest trial.
+	cutFraction          float64
+	isConfirmed          bool
+	congestedRun         int
+	observationsSinceCut int
+	trialCount           int
 }
 
 // NewCapacityEstimator starts at the configured capacity.
@@ -72,20 +86,26 @@ func (e *CapacityEstimator) IsOnTrial() bool {
 
 // Update takes the observation of the last interval.
 func (e *CapacityEstimator) Update(observation Observation, interval time.Duration) {
-	rate := 8 * observation.DeliveredBytes / interval.Seconds()
+	copy(e.deliveredFractions[1:], e.deliveredFractions[:])
+	e.deliveredFractions[0] = 8 * observation.DeliveredBytes / interval.Seconds() / e.configured
 	// The higher of two intervals is the one in which the uplink was busy throughout.
-	deliveredFraction := max(rate, e.previousRate) / e.configured
-	e.previousRate = rate
+	deliveredFraction := max(e.deliveredFractions[0], e.deliveredFractions[1])
 	e.observationsSinceCut++
 	isObserved := observation.ViewerCount >= minObservedViewers
-	if isObserved && float64(observation.CongestedCount) >= congestedFraction*float64(observation.ViewerCount) {
+	isCongested := isObserved && float64(observation.CongestedCount) >= congestedFraction*float64(observation.ViewerCount)
+	if isCongested && deliveredFraction >= peakFraction*slices.Max(e.deliveredFractions[:]) {
 		e.handleCongestion(deliveredFraction)
 		return
 	}
-	if isObserved {
-		e.congestedRun, e.trialCount = 0, 0
+	e.congestedRun = 0
+	if isObserved && !isCongested || e.observationsSinceCut > confirmationLength {
+		e.trialCount = 0
 	}
-	e.fraction = min(1, e.fraction*(1+growthAcceleration*float64(e.observationsSinceCut)))
+	acceleration := unconfirmedAcceleration
+	if e.isConfirmed {
+		acceleration = growthAcceleration
+	}
+	e.fraction = min(1, e.fraction*(1+acceleration*float64(e.observationsSinceCut)))
 }
 
 func (e *CapacityEstimator) handleCongestion(deliveredFraction float64) {
@@ -94,14 +114,15 @@ func (e *CapacityEstimator) handleCongestion(deliveredFraction float64) {
 		return
 	}
 	e.trialCount++
-	e.observationsSinceCut = 0
 	delivered := max(min(e.fraction, deliveredFraction), e.fraction*deepestCut)
 	switch {
 	case e.trialCount == 1:
-		e.fractionBeforeTrial, e.fraction = e.fraction, cutFactor*delivered
+		e.isConfirmed = e.observationsSinceCut <= confirmationLength && max(delivered, e.cutFraction) < similarRatio*min(delivered, e.cutFraction)
+		e.fractionBeforeTrial, e.fraction, e.cutFraction = e.fraction, cutFactor*delivered, delivered
 	case e.trialCount <= maxTrialCount:
 		e.fraction = retrialFactor * delivered
 	default:
 		e.fraction = e.fractionBeforeTrial
 	}
+	e.observationsSinceCut = 0
 }

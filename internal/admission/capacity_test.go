@@ -25,6 +25,29 @@ func TestCommonCongestionCutsToTheDeliveredRateUntilItEnds(t *testing.T) {
 	}
 }
 
+func TestOnlyARepeatedCutHoldsTheCapacityDown(t *testing.T) {
+	estimator := NewCapacityEstimator(configuredCapacity)
+	for _, expected := range []struct{ low, high float64 }{{configuredCapacity, configuredCapacity}, {470e6, 550e6}} {
+		feedObservations(estimator, 2, 100, 90, 500e6)
+		feedObservations(estimator, 25, 100, 5, 400e6)
+		if capacity := estimator.GetCapacity(); capacity < expected.low || capacity > expected.high {
+			t.Errorf("got capacity %v 5 s after a cut, expected %+v", capacity, expected)
+		}
+	}
+}
+
+func TestCongestedViewersAtTheEndOfAnIntervalLeaveTheCapacity(t *testing.T) {
+	estimator := NewCapacityEstimator(configuredCapacity)
+	for range 5 {
+		feedObservations(estimator, 5, 100, 10, 400e6)
+		feedObservations(estimator, 1, 20, 10, 30e6)
+		feedObservations(estimator, 4, 10, 10, 20e6)
+		if capacity := estimator.GetCapacity(); capacity != configuredCapacity {
+			t.Fatalf("slow links lowered the capacity to %v", capacity)
+		}
+	}
+}
+
 func TestSignalsThatAreNotTheUplinkLeaveTheCapacity(t *testing.T) {
 	for name, test := range map[string]struct{ count, viewerCount, congestedCount int }{
 		"a minority":                  {10, 100, 50},

@@ -147,12 +147,12 @@ func TestImpossibleReportIsIgnored(t *testing.T) {
 func TestNetworkTableLearnsAndForgets(t *testing.T) {
 	var table NetworkTable
 	for range 20 {
-		table.Record(1, PathSummary{Rate: 100e6, Loss: 0.01, RTT: 10 * time.Millisecond, SentCount: 100, LostCount: 1})
+		table.Record(1, PathSummary{Rate: 100e6, Loss: 0.01, RTT: 10 * time.Millisecond, SentCount: 64, LostCount: 1})
 	}
 	if prior := table.GetPrior(1); math.Abs(prior.Rate-100e6) > 1e3 || math.Abs(prior.Loss-0.01) > 1e-6 {
 		t.Errorf("got prior %+v, expected 100 Mbit/s and 1%% loss", prior)
 	}
-	expected := []NetworkQuality{{Network: 1, SampleCount: 20, RTT: 10 * time.Millisecond, Loss: 0.01}}
+	expected := []NetworkQuality{{Network: 1, SampleCount: 20, RTT: 10 * time.Millisecond, Loss: 1.0 / 64}}
 	if actual := table.Rotate(); !slices.Equal(actual, expected) {
 		t.Errorf("got %+v, expected %+v", actual, expected)
 	}

@@ -55,9 +55,9 @@ const (
 // rate, from the spacing of arrivals inside bursts, and a limit that follows the
 // delivery rate while a queue stands or overflows. Random loss changes neither.
 type Controller struct {
-	link      linkRateFilter
-	loss      lossFilter
-	baseDelay baseDelayFilter
+	link                   linkRateFilter
+	loss                   lossFilter
+	baseDelay, recentDelay baseDelayFilter
 
 	limit, meanLimit, burstLimit, overflowRate float64
 	// deliveredBits and deliveryTime are decaying sums over reports with no idle period between them.

@@ -22,6 +22,8 @@ const (
 	priorSpacingWeight = 15
 	// baseDelayWindow is how long the smallest delay is remembered, at least. A route change looks like a queue for up to twice that.
 	baseDelayWindow = 15 * time.Second
+	// recentDelayWindow is the same for the signal that an edge sums over its viewers, which must forget a route change soon.
+	recentDelayWindow = 1500 * time.Millisecond
 )
 
 // linkRateFilter averages the bottleneck's time per byte, and restarts when a fit contradicts it.
@@ -56,13 +58,13 @@ type baseDelayFilter struct {
 	rotationTime      time.Duration
 }
 
-// update records delay and returns its excess over the base.
-func (f *baseDelayFilter) update(now time.Duration, delay wire.Timestamp) time.Duration {
+// update records delay and returns its excess over the smallest one of the last one to two windows.
+func (f *baseDelayFilter) update(now, window time.Duration, delay wire.Timestamp) time.Duration {
 	switch {
 	case !f.isSet:
-		*f = baseDelayFilter{current: delay, previous: delay, isSet: true, rotationTime: now + baseDelayWindow}
+		*f = baseDelayFilter{current: delay, previous: delay, isSet: true, rotationTime: now + window}
 	case now >= f.rotationTime:
-		f.previous, f.current, f.rotationTime = f.current, delay, now+baseDelayWindow
+		f.previous, f.current, f.rotationTime = f.current, delay, now+window
 	case delay.Sub(f.current) < 0:
 		f.current = delay
 	}

@@ -11,7 +11,7 @@ type Sample struct {
 	SentCount, LostCount int
 	// DeliveredBytes passed the bottleneck: the bytes received, plus those lost at random after it.
 	DeliveredBytes float64
-	// IsCongested is set by a standing queue or an overflow.
+	// IsCongested is set by a recent rise in delay or an overflow.
 	IsCongested bool
 }
 
@@ -57,7 +57,7 @@ func (c *Controller) updateEstimates(now time.Duration, measurement *wire.Measur
 	// Reordered symbols of the previous interval can raise the count above sentCount, but not without limit.
 	receivedCount := min(int(measurement.ReceivedCount-c.previous.ReceivedCount), sentCount+MaxBurstCount)
 	tailDeficit := int(int16(measurement.TailDeficit - c.previous.TailDeficit))
-	queueDelay := c.baseDelay.update(now, measurement.MinDelay)
+	queueDelay := c.baseDelay.update(now, baseDelayWindow, measurement.MinDelay)
 	hasOverflowed := c.loss.update(sentCount, sentCount-receivedCount, tailDeficit, queueDelay > queueThreshold)
 	deliveredBytes := float64(receivedCount) * float64(c.packetSize) / (1 - c.GetLoss())
 
@@ -73,7 +73,7 @@ func (c *Controller) updateEstimates(now time.Duration, measurement *wire.Measur
 	c.updateLimit(now, now-echoAge, queueDelay, hasOverflowed)
 	return Sample{
 		SentCount: sentCount, LostCount: sentCount - receivedCount, DeliveredBytes: deliveredBytes,
-		IsCongested: hasOverflowed || queueDelay > queueThreshold,
+		IsCongested: c.recentDelay.update(now, recentDelayWindow, measurement.MinDelay) > queueThreshold || hasOverflowed,
 	}
 }
 
