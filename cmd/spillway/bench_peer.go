@@ -13,6 +13,7 @@ func newPeerCommand() *cobra.Command {
 		newHLSPeerCommand(),
 		newReadyPeerCommand(),
 		newShieldPeerCommand(),
+		newLossyPeerCommand(),
 		newPeerSteeringCommand(),
 	)
 	return command

@@ -1,0 +1,61 @@
+package lossylinks
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bolero-sports/spillway/internal/bench/netem"
+)
+
+// cell is one row of a part's table.
+type cell struct {
+	bandwidth             float64
+	roundTrip, queueDepth time.Duration
+	loss                  float64
+	congestionControl     string
+}
+
+// runCells calls measure for all cells at once, each with its own emulator, and then prints the emulators' accuracy.
+func (b *benchmark) runCells(ctx context.Context, cells []cell, measure func(ctx context.Context, index int, links *emulator) error) (err error) {
+	var emulators []*emulator
+	defer func() {
+		var packetCount, lateCount int64
+		for _, links := range emulators {
+			err = errors.Join(err, links.close())
+			packetCount, lateCount = packetCount+links.packetCount.Load(), lateCount+links.lateCount.Load()
+		}
+		fmt.Fprintf(b.output, "The emulators delivered %d packets, %.2f%% of them over %s late.\n",
+			packetCount, 100*float64(lateCount)/float64(max(1, packetCount)), lateThreshold)
+	}()
+	for _, c := range cells {
+		b.emulatorCount++
+		links, err := startEmulator(&b.pair, b.emulatorCount, netem.LinkClass{
+			Bandwidth: netem.NewConstant(c.bandwidth), RTT: netem.NewConstant(c.roundTrip), Loss: netem.NewConstant(c.loss), QueueDepth: c.queueDepth,
+		}, c.congestionControl, b.Seed)
+		if err != nil {
+			return err
+		}
+		emulators = append(emulators, links)
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	for index, links := range emulators {
+		group.Go(func() error { return measure(groupContext, index, links) })
+	}
+	return errors.Join(group.Wait(), ctx.Err())
+}
+
+// dialTCP connects from an address in the client namespace.
+func (b *benchmark) dialTCP(ctx context.Context, from netip.Addr, to string) (connection net.Conn, err error) {
+	err = b.pair.Client.Enter(func() error {
+		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: from.AsSlice()}}
+		connection, err = dialer.DialContext(ctx, "tcp4", to)
+		return err
+	})
+	return connection, err
+}

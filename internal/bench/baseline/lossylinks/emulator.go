@@ -1,0 +1,204 @@
+package lossylinks
+
+import (
+	"container/heap"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/bolero-sports/spillway/internal/bench/netem"
+	"github.com/bolero-sports/spillway/internal/bench/testbed"
+)
+
+const (
+	// Offsets in an IPv4 header.
+	protocolOffset, sourceOffset, destinationOffset = 9, 12, 16
+	ipv4HeaderLength                                = 20
+	// lateThreshold is the delay beyond the model's at which a packet counts as late.
+	lateThreshold = 2 * time.Millisecond
+	// maxWait bounds the time that close waits for the forwarding loop.
+	maxWait = 50 * time.Millisecond
+	// maxClientCount is the number of addresses in an emulator's /16.
+	maxClientCount = 1<<16 - 2
+)
+
+// emulator gives each client address of one /16 its own link of one class.
+type emulator struct {
+	class  netem.LinkClass
+	seed   uint64
+	prefix netip.Prefix
+	// serverDevice and clientDevice are the descriptors of the TUN devices.
+	serverDevice, clientDevice int
+
+	links    map[netip.Addr]*netem.Link
+	inFlight packetHeap
+	isClosed atomic.Bool
+	result   chan error
+
+	// tcpBytes and udpBytes count the IP bytes delivered to clients.
+	tcpBytes, udpBytes     atomic.Int64
+	packetCount, lateCount atomic.Int64
+}
+
+type packet struct {
+	arrival time.Duration
+	device  int
+	data    []byte
+}
+
+type packetHeap []packet
+
+func (h packetHeap) Len() int           { return len(h) }
+func (h packetHeap) Less(i, j int) bool { return h[i].arrival < h[j].arrival }
+func (h packetHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *packetHeap) Push(value any)    { *h = append(*h, value.(packet)) }
+func (h *packetHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+// startEmulator routes 10.index.0.0/16 through new TUN devices. TCP connections
+// to those addresses use congestionControl. The caller must close the emulator.
+func startEmulator(pair *testbed.Pair, index int, class netem.LinkClass, congestionControl string, seed uint64) (*emulator, error) {
+	e := &emulator{
+		class: class, seed: seed + uint64(index)<<32, prefix: netip.PrefixFrom(netip.AddrFrom4([4]byte{10, byte(index)}), 16),
+		links: map[netip.Addr]*netem.Link{}, result: make(chan error, 1),
+	}
+	device, table := fmt.Sprintf("tun%d", index), 1000+index
+	var serverError, clientError error
+	e.serverDevice, serverError = openDevice(&pair.Server, device,
+		fmt.Sprintf("route add %s dev %s congctl %s", e.prefix, device, congestionControl))
+	e.clientDevice, clientError = openDevice(&pair.Client, device,
+		fmt.Sprintf("route add local %s dev %s", e.prefix, device),
+		fmt.Sprintf("address add %s dev %s", e.getAddress(0), device),
+		fmt.Sprintf("route add default dev %s table %d", device, table),
+		fmt.Sprintf("rule add from %s table %d", e.prefix, table),
+		// A socket without a bound address uses the first link of the newest emulator.
+		fmt.Sprintf("route replace %s dev %s src %s", pair.Server.Address, device, e.getAddress(0)))
+	if err := errors.Join(serverError, clientError); err != nil {
+		e.closeDevices()
+		return nil, err
+	}
+	go func() { e.result <- e.forwardPackets() }()
+	return e, nil
+}
+
+// openDevice creates a TUN device, and runs the ip commands that configure it.
+func openDevice(namespace *testbed.Namespace, name string, commands ...string) (int, error) {
+	descriptor := -1
+	err := namespace.Enter(func() error {
+		request, err := unix.NewIfreq(name)
+		if err != nil {
+			return err
+		}
+		if descriptor, err = unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err != nil {
+			return err
+		}
+		request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
+		return unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request)
+	})
+	if err != nil {
+		return descriptor, fmt.Errorf("create TUN device %s: %w", name, err)
+	}
+	// The long queue leaves all dropping to the model.
+	for _, command := range slices.Insert(commands, 0, "link set "+name+" txqueuelen 20000 up") {
+		if err := namespace.Run("ip", strings.Fields(command)...); err != nil {
+			return descriptor, err
+		}
+	}
+	return descriptor, nil
+}
+
+// getAddress returns the address of a client. index must be below maxClientCount.
+func (e *emulator) getAddress(index int) netip.Addr {
+	octets := e.prefix.Addr().As4()
+	octets[2], octets[3] = byte((index+1)>>8), byte(index+1)
+	return netip.AddrFrom4(octets)
+}
+
+func (e *emulator) close() error {
+	e.isClosed.Store(true)
+	err := <-e.result
+	e.closeDevices()
+	return err
+}
+
+func (e *emulator) closeDevices() {
+	_, _ = unix.Close(e.serverDevice), unix.Close(e.clientDevice) // One that was never opened is -1.
+}
+
+// forwardPackets waits in ppoll, because Go's timers would release packets in steps of 1 ms.
+func (e *emulator) forwardPackets() error {
+	epoch, buffer := time.Now(), make([]byte, netem.MaxPacketLength)
+	devices := []unix.PollFd{{Fd: int32(e.serverDevice), Events: unix.POLLIN}, {Fd: int32(e.clientDevice), Events: unix.POLLIN}}
+	for !e.isClosed.Load() {
+		for len(e.inFlight) > 0 && e.inFlight[0].arrival <= time.Since(epoch) {
+			e.deliverPacket(time.Since(epoch), heap.Pop(&e.inFlight).(packet))
+		}
+		wait := maxWait
+		if len(e.inFlight) > 0 {
+			wait = min(wait, max(0, e.inFlight[0].arrival-time.Since(epoch)))
+		}
+		timeout := unix.NsecToTimespec(wait.Nanoseconds())
+		if _, err := unix.Ppoll(devices, &timeout, nil); err != nil && !errors.Is(err, unix.EINTR) {
+			return fmt.Errorf("poll TUN devices: %w", err)
+		}
+		for _, device := range devices {
+			if device.Revents == 0 {
+				continue
+			}
+			if length, err := unix.Read(int(device.Fd), buffer); err == nil {
+				e.acceptPacket(time.Since(epoch), int(device.Fd) == e.serverDevice, buffer[:length])
+			}
+		}
+	}
+	return nil
+}
+
+func (e *emulator) acceptPacket(now time.Duration, isDownstream bool, data []byte) {
+	if len(data) < ipv4HeaderLength || data[0]>>4 != 4 {
+		return
+	}
+	next, isDelivered := packet{device: e.serverDevice}, false
+	if isDownstream {
+		next.device = e.clientDevice
+		next.arrival, isDelivered = e.getLink(now, data[destinationOffset:]).SendDownstream(now, len(data))
+	} else {
+		next.arrival, isDelivered = e.getLink(now, data[sourceOffset:]).SendUpstream(now)
+	}
+	if isDelivered {
+		next.data = slices.Clone(data)
+		heap.Push(&e.inFlight, next)
+	}
+}
+
+func (e *emulator) getLink(now time.Duration, addressField []byte) *netem.Link {
+	address := netip.AddrFrom4([4]byte(addressField))
+	if e.links[address] == nil {
+		link := netem.NewLink(&e.class, e.seed+uint64(len(e.links))<<8, now)
+		e.links[address] = &link
+	}
+	return e.links[address]
+}
+
+func (e *emulator) deliverPacket(now time.Duration, due packet) {
+	_, _ = unix.Write(due.device, due.data) // A failed write is a lost packet.
+	e.packetCount.Add(1)
+	if now-due.arrival > lateThreshold {
+		e.lateCount.Add(1)
+	}
+	switch {
+	case due.device != e.clientDevice:
+	case due.data[protocolOffset] == unix.IPPROTO_TCP:
+		e.tcpBytes.Add(int64(len(due.data)))
+	default:
+		e.udpBytes.Add(int64(len(due.data)))
+	}
+}

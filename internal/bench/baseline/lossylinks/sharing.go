@@ -1,0 +1,121 @@
+package lossylinks
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"text/tabwriter"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bolero-sports/spillway/internal/node"
+)
+
+const (
+	sharedBandwidth = 10e6
+	sharedRoundTrip = 40 * time.Millisecond
+	// headStart is how long the first of the two flows runs alone.
+	headStart = 10 * time.Second
+)
+
+// shares is the fraction of the link that each side's IP packets took.
+type shares struct {
+	tcp, spillway float64
+	playback      playback
+}
+
+// measureSharing runs one viewer beside one TCP download on a clean link, with each of them first.
+func (b *benchmark) measureSharing(ctx context.Context) error {
+	listener, err := net.Listen("tcp4", netip.AddrPortFrom(b.pair.Server.Address, 0).String())
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	go serveEndlessDownloads(listener)
+	firstFlows := [...]string{"tcp", "spillway"}
+	var cells []cell
+	for _, congestionControl := range []string{"cubic", "bbr"} {
+		for _, queueDepth := range []time.Duration{30 * time.Millisecond, 100 * time.Millisecond, 400 * time.Millisecond} {
+			for range firstFlows {
+				cells = append(cells, cell{bandwidth: sharedBandwidth, roundTrip: sharedRoundTrip, queueDepth: queueDepth, congestionControl: congestionControl})
+			}
+		}
+	}
+	results := make([]shares, len(cells))
+	if err := b.runCells(ctx, cells, func(ctx context.Context, index int, links *emulator) (err error) {
+		results[index], err = b.shareLink(ctx, links, listener.Addr().String(), index%len(firstFlows) == 0)
+		return err
+	}); err != nil {
+		return err
+	}
+	table := tabwriter.NewWriter(b.output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "TCP\tqueue\tfirst\tTCP share\tspillway share\tstall s\tplayed Mbit/s")
+	for index, result := range results {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%.2f\t%.2f\t%.2f\t%.2f\n", cells[index].congestionControl, cells[index].queueDepth, firstFlows[index%len(firstFlows)],
+			result.tcp, result.spillway, result.playback.stall.Seconds(), result.playback.getMegabitRate())
+	}
+	return table.Flush()
+}
+
+func serveEndlessDownloads(listener net.Listener) {
+	for {
+		connection, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		go func() {
+			defer connection.Close()
+			chunk := make([]byte, 1<<16)
+			for err := error(nil); err == nil; {
+				_, err = connection.Write(chunk)
+			}
+		}()
+	}
+}
+
+func (b *benchmark) shareLink(ctx context.Context, links *emulator, downloadAddress string, isTCPFirst bool) (result shares, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	measureTime := time.Now().Add(headStart + warmUp)
+	tcpDelay, viewerDelay := headStart, time.Duration(0)
+	if isTCPFirst {
+		tcpDelay, viewerDelay = viewerDelay, tcpDelay
+	}
+	group.Go(func() error {
+		if err := node.Sleep(ctx, tcpDelay); err != nil {
+			return err
+		}
+		connection, err := b.dialTCP(ctx, links.getAddress(0), downloadAddress)
+		if err != nil {
+			return err
+		}
+		context.AfterFunc(ctx, func() { _ = connection.Close() })
+		if _, err = io.Copy(io.Discard, connection); ctx.Err() == nil {
+			return fmt.Errorf("TCP download ended early: %w", cmp.Or(err, io.EOF))
+		}
+		return nil
+	})
+	group.Go(func() (err error) {
+		if err = node.Sleep(ctx, viewerDelay); err == nil {
+			result.playback, err = b.playSpillway(ctx, viewerPlan{
+				address: links.getAddress(0), network: links.prefix.String(), startTime: time.Now(), measureTime: measureTime,
+			})
+		}
+		return err
+	})
+	// A sleep ends early only if a flow has failed, and Wait returns that error.
+	_ = node.Sleep(ctx, time.Until(measureTime))
+	links.tcpBytes.Store(0)
+	links.udpBytes.Store(0)
+	_ = node.Sleep(ctx, b.Duration)
+	linkBytes := sharedBandwidth / 8 * b.Duration.Seconds()
+	result.tcp, result.spillway = float64(links.tcpBytes.Load())/linkBytes, float64(links.udpBytes.Load())/linkBytes
+	cancel()
+	err = group.Wait()
+	return result, err
+}
