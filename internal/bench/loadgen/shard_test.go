@@ -1,0 +1,164 @@
+package loadgen
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/auth"
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
+	"github.com/bolero-sports/spillway/internal/udp"
+	"github.com/bolero-sports/spillway/internal/wire"
+)
+
+const (
+	millisecond = time.Millisecond
+	// With its IP header, a datagram of this length takes 1 ms on the link and 0.1 ms on an edge's uplink.
+	datagramLength = 1222
+	nearEdge       = 0
+	farEdge        = 1
+)
+
+// testShard is a shard with one viewer that joined at time 0. The test is its
+// clock and its network: nothing passes through the socket.
+type testShard struct {
+	*shard
+	generator *Generator
+	viewer    *viewer
+	session   wire.SessionID
+}
+
+func newTestShard(t *testing.T) *testShard {
+	plan := parseScenario(t, `
+duration: 100s
+region_rtt: 60ms
+regions:
+  - {name: near, edges: [{count: 1, capacity: 100Mbps, max_viewers: 10}]}
+  - {name: far, edges: [{count: 1, capacity: 100Mbps, max_viewers: 10}]}
+channels: [{name: match, renditions: [1Mbps, 8Mbps, 9Mbps]}]
+links: [{name: fixed, bandwidth: 10Mbps, rtt: 20ms, queue_depth: 10s}]
+audience: [{viewers: {0s: 0}}]`)
+	config := Config{Scenario: plan, Start: time.Now().Add(time.Second), TokenKey: make([]byte, auth.MinKeyLength)}
+	for node := range plan.Nodes {
+		config.ViewerAddresses = append(config.ViewerAddresses, netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(node+1)))
+	}
+	generator, err := New(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &testShard{shard: generator.shards[0], generator: generator}
+	s.wakeUps, s.upstream = newTimerWheel[*viewer](0), newTimerWheel[*message](0)
+	t.Cleanup(func() {
+		_ = s.close()
+		_ = generator.arena.close()
+	})
+	if err := s.startViewer(&visit{leave: never}); err != nil {
+		t.Fatal(err)
+	}
+	for session, viewer := range s.sessions {
+		s.session, s.viewer = session, viewer
+	}
+	return s
+}
+
+func (s *testShard) buildBurst(edge int, session wire.SessionID, datagramCount int) *udp.Message {
+	datagram := make([]byte, datagramLength)
+	wire.Header{Type: wire.TypeSymbol, Session: session}.Append(datagram[:0])
+	return &udp.Message{Data: slices.Repeat(datagram, datagramCount), From: s.config.ViewerAddresses[edge], SegmentSize: datagramLength}
+}
+
+// sendBurst returns the arrival times, after sentAt, of a burst for the viewer.
+func (s *testShard) sendBurst(edge int, sentAt time.Duration, datagramCount int) (delays []time.Duration) {
+	s.routeMessage(s.buildBurst(edge, s.session, datagramCount), sentAt)
+	for s.viewer.inbox.getNextArrival() != never {
+		delays = append(delays, s.viewer.inbox.pop().arrival-sentAt)
+	}
+	return delays
+}
+
+func expectDelays(t *testing.T, name string, actual []time.Duration, expectedMilliseconds ...float64) {
+	t.Helper()
+	if !slices.EqualFunc(actual, expectedMilliseconds, func(delay time.Duration, expected float64) bool {
+		return (delay - time.Duration(expected*float64(millisecond))).Abs() < time.Microsecond
+	}) {
+		t.Errorf("%s: delays = %v, expected %v ms", name, actual, expectedMilliseconds)
+	}
+}
+
+func TestDownstreamPath(t *testing.T) {
+	s := newTestShard(t)
+	expectDelays(t, "own region", s.sendBurst(nearEdge, time.Second, 3), 11.1, 12.1, 13.1)
+	expectDelays(t, "other region", s.sendBurst(farEdge, 2*time.Second, 1), 41.1)
+
+	s.routeMessage(s.buildBurst(nearEdge, s.session+1, 50), 3*time.Second)
+	expectDelays(t, "behind another viewer's burst", s.sendBurst(nearEdge, 3*time.Second, 1), 16.1)
+	for range 10 {
+		s.routeMessage(s.buildBurst(nearEdge, s.session+1, 52), 4*time.Second)
+	}
+	expectDelays(t, "full egress queue", s.sendBurst(nearEdge, 4*time.Second, 1))
+	sentBytes := s.facts.GetEdgeLoads()[nearEdge].SentBytes.Sum(4*time.Second, 5*time.Second)
+	expectNear(t, "bytes sent, dropped ones included", float64(sentBytes), 521*1250, 0)
+}
+
+func TestFaultsApplyForTheirDuration(t *testing.T) {
+	s := newTestShard(t)
+	for index, fault := range []scenario.Fault{
+		{Action: scenario.ActionPartition},
+		{Action: scenario.ActionPartition, KeepsViewerTraffic: true},
+		{Action: scenario.ActionLimitCapacity, CapacityFactor: 0.05},
+		{Action: scenario.ActionDegradeNetwork, Delay: 60 * millisecond},
+		{Action: scenario.ActionDegradeNetwork, Loss: 0.5},
+	} {
+		fault.At, fault.Duration = time.Duration(index+1)*time.Second, time.Second
+		s.generator.RecordFault(fault, []int{nearEdge})
+	}
+	expectDelays(t, "partition", s.sendBurst(nearEdge, time.Second, 2))
+	expectDelays(t, "edge without a fault", s.sendBurst(farEdge, time.Second, 1), 41.1)
+	expectDelays(t, "partition from servers", s.sendBurst(nearEdge, 2*time.Second, 1), 11.1)
+	expectDelays(t, "limit_capacity", s.sendBurst(nearEdge, 3*time.Second, 2), 13, 15)
+	expectDelays(t, "degrade_network", s.sendBurst(nearEdge, 4*time.Second, 1), 71.1)
+	expectNear(t, "datagrams of 50 at 50% loss", float64(len(s.sendBurst(nearEdge, 5*time.Second, 50))), 25, 0.5)
+	expectDelays(t, "after the faults", s.sendBurst(nearEdge, 6*time.Second, 1), 11.1)
+}
+
+func TestUpstreamPath(t *testing.T) {
+	s := newTestShard(t)
+	s.generator.RecordFault(scenario.Fault{Action: scenario.ActionPartition, Duration: time.Second}, []int{nearEdge})
+	s.viewer.SendDatagram(s.config.ViewerAddresses[nearEdge], []byte("partitioned"))
+	s.viewer.SendDatagram(s.config.ViewerAddresses[farEdge], []byte("far"))
+	s.viewer.SendDatagram(netip.MustParseAddrPort("127.0.0.1:999"), []byte("not a server"))
+	arrivals := make(map[string]time.Duration)
+	for now := time.Duration(0); now < time.Second; now += millisecond {
+		s.upstream.expire(now, func(_ int64, sent *message) {
+			if header, err := wire.ParseHeader(sent.data); err == nil && header.Type == wire.TypeJoin {
+				arrivals["join in "+s.plan.Regions[sent.server.region].Name] = now
+			} else {
+				arrivals[string(sent.data)] = now
+			}
+		})
+	}
+	if len(arrivals) != 2 || arrivals["join in near"] != 11*millisecond || arrivals["far"] != 41*millisecond {
+		t.Errorf("arrivals = %v, expected the join at 11ms and far at 41ms", arrivals)
+	}
+}
+
+func TestReferenceIsWithinTheUsableShareOfTheLink(t *testing.T) {
+	expectNear(t, "reference", float64(newTestShard(t).viewer.computeReference()), 8e6, 0)
+}
+
+func TestDatagramPathDoesNotAllocate(t *testing.T) {
+	s := newTestShard(t)
+	// Without the state machine's retries, every allocation is the generator's.
+	s.viewer.playout.Stop(0)
+	s.sessions[s.session] = s.viewer
+	burst := s.buildBurst(nearEdge, s.session, 40)
+	allocationCount := testing.AllocsPerRun(100, func() {
+		s.routeMessage(burst, s.horizon)
+		s.horizon += 100 * millisecond
+		s.wakeUps.expire(s.horizon, s.wakeViewer)
+	})
+	if allocationCount > 0 || s.viewer.inbox.getNextArrival() != never {
+		t.Errorf("a burst caused %g allocations, and the next arrival is %s; expected none of either", allocationCount, s.viewer.inbox.getNextArrival())
+	}
+}
