@@ -1,0 +1,86 @@
+package edge
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/delivery"
+	"github.com/bolero-sports/spillway/internal/feed"
+	"github.com/bolero-sports/spillway/internal/feed/feedtest"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/relay/relaytest"
+)
+
+var testBitrates = []int64{10e3, 20e3, 40e3}
+
+// runWithChannel calls test with a channel that has more entries than the live window.
+func runWithChannel(t *testing.T, test func(*testing.T, *feedtest.Source, delivery.Channel)) {
+	synctest.Test(t, func(t *testing.T) {
+		source := feedtest.NewSource()
+		for range 2 * feed.WindowLength {
+			source.AppendRandom("final", testBitrates...)
+		}
+		settings := config.CacheSettings{LiveSize: 1 << 20, LiveLifetime: time.Minute, ReplaySize: 1 << 20, ReplayLifetime: time.Minute}
+		c := newCatalog(relaytest.Start(t, source), settings, time.Now(), nil)
+		synctest.Wait()
+		if _, err := c.GetChannel("other"); !errors.Is(err, media.ErrUnknownChannel) {
+			t.Errorf("got error %v for another channel, expected %v", err, media.ErrUnknownChannel)
+		}
+		channel, err := c.GetChannel("final")
+		if err != nil {
+			t.Fatal(err)
+		}
+		test(t, source, channel)
+	})
+}
+
+func getNewestSegment(channel delivery.Channel) *delivery.Segment {
+	recent := channel.ListRecent()
+	return recent[len(recent)-1]
+}
+
+func TestViewersShareOneFetchAndOneEncoding(t *testing.T) {
+	runWithChannel(t, func(t *testing.T, source *feedtest.Source, channel delivery.Channel) {
+		segment := getNewestSegment(channel)
+		for range 100 {
+			_, _ = channel.GetEncoding(segment, 1)
+		}
+		synctest.Wait()
+		first, _ := channel.GetEncoding(segment, 1)
+		second, _ := channel.GetEncoding(segment, 1)
+		if count := source.GetFetchCount(segment.Renditions[1].Digest); first == nil || first != second || count != 1 {
+			t.Errorf("got encodings %p and %p from %d fetches, expected one of each", first, second, count)
+		}
+	})
+}
+
+func TestPrefetchCoversTheLowestAndTheUsedRenditions(t *testing.T) {
+	runWithChannel(t, func(t *testing.T, source *feedtest.Source, channel delivery.Channel) {
+		_, _ = channel.GetEncoding(getNewestSegment(channel), 2)
+		entry := source.AppendRandom("final", testBitrates...)
+		synctest.Wait()
+		for rendition, expected := range []int{1, 0, 1} {
+			if actual := source.GetFetchCount(entry.Renditions[rendition].Digest); actual != expected {
+				t.Errorf("rendition %d was fetched %d times, expected %d", rendition, actual, expected)
+			}
+		}
+	})
+}
+
+func TestOlderSegmentIsFetchedOrExpired(t *testing.T) {
+	runWithChannel(t, func(t *testing.T, source *feedtest.Source, channel delivery.Channel) {
+		source.ExpireBefore("final", 5)
+		_, _ = channel.GetOlder(4)
+		_, _ = channel.GetOlder(5)
+		synctest.Wait()
+		if _, err := channel.GetOlder(4); !errors.Is(err, media.ErrExpired) {
+			t.Errorf("got error %v for sequence 4, expected %v", err, media.ErrExpired)
+		}
+		if segment, err := channel.GetOlder(5); segment == nil || segment.Sequence != 5 {
+			t.Errorf("got segment %+v and error %v for sequence 5", segment, err)
+		}
+	})
+}
