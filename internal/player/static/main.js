@@ -1,6 +1,9 @@
 import { Playback } from "./playback.js";
 import { formatSeconds, reportEvent, sourceForm, video } from "./view.js";
 
+/** The random delay before a new join is below this limit, which doubles with each playback that never starts. */
+const MIN_BACKOFF_SECONDS = 0.25;
+const MAX_BACKOFF_SECONDS = 4;
 const NATIVE_RETRY_SECONDS = 3;
 
 /** Defined by hls.min.js, which only a release build contains. */
@@ -27,15 +30,19 @@ function buildJoinURL(source) {
  * @param {URL} joinURL
  */
 async function playWithLibrary(library, joinURL) {
+  let backoffSeconds = MIN_BACKOFF_SECONDS;
+  video.addEventListener("playing", () => (backoffSeconds = MIN_BACKOFF_SECONDS));
   for (;;) {
     const { reason, retrySeconds, failedPathways } = await new Playback(library, joinURL).ended;
     if (retrySeconds === undefined) {
       reportEvent("error", `Cannot play: ${reason}.`);
       return;
     }
-    reportEvent("refusal", `Retrying in ${formatSeconds(retrySeconds)}: ${reason}.`);
+    const delaySeconds = retrySeconds + Math.random() * backoffSeconds;
+    backoffSeconds = Math.min(2 * backoffSeconds, MAX_BACKOFF_SECONDS);
+    reportEvent("refusal", `Joining again in ${formatSeconds(delaySeconds)}: ${reason}.`);
     joinURL.searchParams.set("exclude", failedPathways.join(","));
-    await new Promise((resolve) => setTimeout(resolve, retrySeconds * 1000));
+    await new Promise((resolve) => setTimeout(resolve, delaySeconds * 1000));
   }
 }
 

@@ -6,7 +6,7 @@ import { Watchdog } from "./watchdog.js";
 /**
  * @typedef {object} Outcome
  * @property {string} reason
- * @property {number | undefined} retrySeconds Undefined if another join cannot succeed.
+ * @property {number | undefined} retrySeconds The server's Retry-After, or 0; undefined if another join cannot succeed.
  * @property {string[]} failedPathways The edges that the next join should exclude.
  */
 
@@ -39,14 +39,6 @@ function buildLoadPolicy(timeoutMs, maxRetryCount) {
   return { default: { maxTimeToFirstByteMs: timeoutMs, maxLoadTimeMs: timeoutMs, timeoutRetry: null, errorRetry } };
 }
 
-/**
- * Returns the Retry-After of a failed request, or else up to 1 s, with jitter.
- * @param {XMLHttpRequest | undefined} request
- */
-function getRetrySeconds(request) {
-  return Number(request?.getResponseHeader("Retry-After")) + Math.random();
-}
-
 /** @param {Level} level */
 function formatRendition(level) {
   return `${level.height ? `${level.height}p, ` : ""}${(level.averageBitrate / 1e6).toFixed(1)} Mbps`;
@@ -64,10 +56,11 @@ export class Playback {
   #lifetime = new AbortController();
   /** @type {Map<string, string>} The pathway ID of each edge's host. */
   #pathways = new Map();
+  #host = "";
   /** @type {Set<string>} */
   #abandonedHosts = new Set();
-  /** @type {string[]} */
-  #failedPathways = [];
+  /** @type {Set<string>} */
+  #failedPathways = new Set();
   /** When the origin saved the newest segment, on the clock of performance.now. */
   #savedTime = performance.now();
   #isLate = false;
@@ -114,6 +107,7 @@ export class Playback {
     // Deferred, so that hls.js finishes its own handling first.
     hls.on(events.ERROR, (_, error) => queueMicrotask(() => signal.aborted || this.#handleError(error)));
     video.addEventListener("waiting", () => video.seeking || video.played.length === 0 || reportEvent("stall", "Buffering."), { signal });
+    video.addEventListener("canplay", () => this.#alignStart(), { signal, once: true });
     const timer = setInterval(() => this.#handleTick(), TICK_INTERVAL_MS);
     signal.addEventListener("abort", () => clearInterval(timer));
   }
@@ -130,6 +124,14 @@ export class Playback {
   #getTargetLag(details) {
     const ageSeconds = (performance.now() - this.#savedTime) / 1000;
     return PEAK_LAG_SEGMENTS * details.targetduration - Math.min(ageSeconds, details.targetduration);
+  }
+
+  /** hls.js sometimes starts at the beginning of a segment instead of at its target latency. */
+  #alignStart() {
+    const details = this.#hls.latestLevelDetails;
+    if (this.#isLive && details) {
+      video.currentTime = Math.max(video.currentTime, details.edge - this.#getTargetLag(details));
+    }
   }
 
   /**
@@ -155,7 +157,7 @@ export class Playback {
         this.#limitRendition(Number(maxRendition ?? -1));
       }
       if (request.getResponseHeader("Spillway-Move")) {
-        queueMicrotask(() => this.#leaveEdge(url.host, "the edge asked its viewers to move", Math.random(), true));
+        queueMicrotask(() => this.#leaveEdge(url.host, "the edge asked its viewers to move", 0, true));
       }
     });
   }
@@ -174,16 +176,19 @@ export class Playback {
     const status = request?.status ?? 0;
     const text = status >= 400 && request?.responseType === "text" ? request.responseText.trim() : "";
     const reason = text || (status === 429 ? "the edge refused a request" : "the server does not answer");
+    const retrySeconds = Number(request?.getResponseHeader("Retry-After") ?? 0);
+    const isRenditionRefusal = status === 429 && request?.getResponseHeader("Spillway-Max-Rendition");
+    const isEdgeError = /^(level|frag)Load/.test(error.details) && status !== 404 && status !== 503 && !isRenditionRefusal;
     if (error.details.startsWith("manifest")) {
       const isDenied = status === 400 || status === 401 || status === 403;
-      this.#end(reason, isDenied ? undefined : getRetrySeconds(request));
+      this.#end(reason, isDenied ? undefined : retrySeconds);
     } else if (error.details === "fragGap") {
       this.#watchdog.isLoadingSegment = false;
       reportEvent("skip", `Segment ${error.frag?.sn} is missing from the stream and was skipped.`);
-    } else if (/^(level|frag)Load/.test(error.details) && status !== 404 && status !== 503 && !request?.getResponseHeader("Spillway-Max-Rendition")) {
-      this.#leaveEdge(new URL(error.frag?.url ?? error.url ?? location.href).host, reason, getRetrySeconds(request), status !== 429);
+    } else if (isEdgeError) {
+      this.#leaveEdge(new URL(error.frag?.url ?? error.url ?? location.href).host, reason, retrySeconds, status !== 429);
     } else if (error.fatal) {
-      this.#end(`playback failed (${error.details})`, getRetrySeconds(request));
+      this.#end(`playback failed (${error.details})`, retrySeconds);
     }
   }
 
@@ -201,7 +206,7 @@ export class Playback {
     }
     this.#abandonedHosts.add(host);
     if (hasFailed) {
-      this.#failedPathways.push(pathway);
+      this.#failedPathways.add(pathway);
     }
     const backup = [...this.#pathways].find(([otherHost]) => !this.#abandonedHosts.has(otherHost));
     if (!backup) {
@@ -222,7 +227,7 @@ export class Playback {
   #end(reason, retrySeconds) {
     this.#lifetime.abort();
     this.#hls.destroy();
-    this.#resolveEnded({ reason, retrySeconds, failedPathways: this.#failedPathways });
+    this.#resolveEnded({ reason, retrySeconds, failedPathways: [...this.#failedPathways] });
   }
 
   async #handleTick() {
@@ -232,15 +237,26 @@ export class Playback {
       return;
     }
     const host = new URL(level.uri).host;
-    // A steering manifest can bring the player back to an edge that it had left.
-    this.#abandonedHosts.delete(host);
-    showStatistic("edge", host);
+    if (host !== this.#host) {
+      this.#followPathwayChange(host);
+    }
     if (details && video.played.length > 0) {
       this.#followLivePoint(details);
     }
     if (await this.#watchdog.detectFailure(level.uri, details?.targetduration ?? 0)) {
-      this.#leaveEdge(host, "the edge does not answer", Math.random(), true);
+      this.#leaveEdge(host, "the edge does not answer", 0, true);
     }
+  }
+
+  /**
+   * Notes a new edge. The steering manifest can choose one too, even one that the page had left.
+   * @param {string} host
+   */
+  #followPathwayChange(host) {
+    this.#abandonedHosts.delete(host);
+    this.#leaveEdge(this.#host, "the edge is not ready", 0, true);
+    this.#host = host;
+    showStatistic("edge", host);
   }
 
   /** @param {LevelDetails} details */
