@@ -98,9 +98,13 @@ func (t *NetworkTable) Record(network uint32, summary PathSummary) {
 	state.logRate.add(math.Log(summary.Rate))
 	state.loss.add(summary.Loss)
 	state.idleRotations = 0
+	if summary.SentCount == 0 {
+		return
+	}
 	state.period.sampleCount++
 	state.period.rttSum += summary.RTT
-	state.period.lossSum += min(max(float64(summary.LostCount)/float64(max(summary.SentCount, 1)), 0), maxSampleLoss)
+	// LostCount is negative when packets that an earlier summary missed turn out to be reordered.
+	state.period.lossSum += min(max(float64(summary.LostCount)/float64(summary.SentCount), -maxSampleLoss), maxSampleLoss)
 }
 
 // Rotate returns the quality of each network with samples since the previous call, and starts a new period.
@@ -112,7 +116,7 @@ func (t *NetworkTable) Rotate() []NetworkQuality {
 		if period := state.period; period.sampleCount > 0 {
 			qualities = append(qualities, NetworkQuality{
 				Network: network, SampleCount: period.sampleCount, RTT: period.rttSum / time.Duration(period.sampleCount),
-				Loss: period.lossSum / float64(period.sampleCount),
+				Loss: max(period.lossSum/float64(period.sampleCount), 0),
 			})
 		}
 		state.period = periodTotals{}
