@@ -54,7 +54,7 @@ func newWatchCommand() *cobra.Command {
 	flags.DurationVar(&f.options.ReplayOffset, "from", 0, "start this far behind the live point")
 	flags.DurationVar(&f.settings.ReplayDuration, "replay-for", 0, "return to live after this much replay")
 	flags.StringVarP(&f.outputPath, "output", "o", "", "write the media to `file`; - is standard output, and moves the events to standard error")
-	flags.BoolVar(&f.settings.IsRaw, "raw", false, "write fMP4 segments unchanged instead of as MPEG-TS")
+	flags.BoolVar(&f.settings.IsRaw, "raw", false, "write the segments unchanged instead of as one MPEG-TS stream")
 	flags.BoolVar(&f.settings.IsJSON, "json", false, "print each event as a JSON object")
 	flags.DurationVar(&f.duration, "duration", 0, "stop after this time")
 	flags.IntVar(&f.settings.SegmentCount, "segments", 0, "stop after this many segments")

@@ -1,4 +1,4 @@
-// Package remux converts fMP4 segments into one MPEG-TS stream.
+// Package remux joins the segments of any renditions into one MPEG-TS stream.
 //
 // Players that read a pipe or file use only the first fMP4 initialization section,
 // so they cannot follow a rendition change. MPEG-TS carries the parameter sets with
@@ -6,14 +6,14 @@
 package remux
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"fmt"
 	"io"
-	"reflect"
 	"slices"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 	mp4codecs "github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
@@ -26,15 +26,15 @@ const (
 	timestampOffset = clockRate
 )
 
-// Writer writes the samples of consecutive fMP4 segments as MPEG-TS.
+// Writer writes consecutive segments as MPEG-TS.
 type Writer struct {
-	output *bufio.Writer
-	// muxer is kept across segments, so that continuity counters continue.
-	muxer *mpegts.Writer
+	output io.Writer
+	// counters holds the last continuity counter of each of the 8,192 packet IDs in use.
+	counters map[uint16]byte
 }
 
 // NewWriter returns a Writer to output.
-func NewWriter(output io.Writer) *Writer { return &Writer{output: bufio.NewWriterSize(output, 1<<16)} }
+func NewWriter(output io.Writer) *Writer { return &Writer{output: output, counters: map[uint16]byte{}} }
 
 // frame is one sample with its timestamps at clockRate.
 type frame struct {
@@ -43,8 +43,8 @@ type frame struct {
 	sample     *fmp4.Sample
 }
 
-// WriteSegment converts segment, whose first initLength bytes are its initialization section.
-func (w *Writer) WriteSegment(segment []byte, initLength int) error {
+// WriteFMP4 converts segment, whose first initLength bytes are its initialization section.
+func (w *Writer) WriteFMP4(segment []byte, initLength int) error {
 	var init fmp4.Init
 	if err := init.Unmarshal(bytes.NewReader(segment[:initLength])); err != nil {
 		return fmt.Errorf("parse fMP4 initialization section: %w", err)
@@ -53,23 +53,24 @@ func (w *Writer) WriteSegment(segment []byte, initLength int) error {
 	if err := parts.Unmarshal(segment[initLength:]); err != nil {
 		return fmt.Errorf("parse fMP4 fragments: %w", err)
 	}
-	if err := w.prepareMuxer(init.Tracks); err != nil {
+	var converted bytes.Buffer
+	muxer, err := createMuxer(&converted, init.Tracks)
+	if err != nil {
 		return err
 	}
 	for _, frame := range listFrames(init.Tracks, parts) {
-		if err := w.writeFrame(init.Tracks[frame.trackIndex].Codec, frame); err != nil {
+		if err := writeFrame(muxer, init.Tracks[frame.trackIndex].Codec, frame); err != nil {
 			return err
 		}
 	}
-	return w.output.Flush()
+	return w.WriteMPEGTS(converted.Bytes())
 }
 
-// prepareMuxer replaces the muxer if the kinds of tracks have changed.
-func (w *Writer) prepareMuxer(initTracks []*fmp4.InitTrack) error {
+func createMuxer(output io.Writer, initTracks []*fmp4.InitTrack) (*mpegts.Writer, error) {
 	var tracks []*mpegts.Track
 	for _, track := range initTracks {
 		if track.TimeScale == 0 {
-			return fmt.Errorf("fMP4 track %d has time scale 0", track.ID)
+			return nil, fmt.Errorf("fMP4 track %d has time scale 0", track.ID)
 		}
 		switch codec := track.Codec.(type) {
 		case *mp4codecs.H264:
@@ -79,14 +80,11 @@ func (w *Writer) prepareMuxer(initTracks []*fmp4.InitTrack) error {
 		case *mp4codecs.MPEG4Audio:
 			tracks = append(tracks, &mpegts.Track{Codec: &tscodecs.MPEG4Audio{Config: codec.Config}})
 		default:
-			return fmt.Errorf("fMP4 track %d has codec %T; only H.264, H.265 and AAC can be converted to MPEG-TS", track.ID, codec)
+			return nil, fmt.Errorf("fMP4 track %d has codec %T; only H.264, H.265 and AAC can be converted to MPEG-TS", track.ID, codec)
 		}
 	}
-	if w.muxer != nil && slices.EqualFunc(tracks, w.muxer.Tracks, func(a, b *mpegts.Track) bool { return reflect.DeepEqual(a.Codec, b.Codec) }) {
-		return nil
-	}
-	w.muxer = &mpegts.Writer{W: w.output, Tracks: tracks}
-	return w.muxer.Initialize()
+	muxer := &mpegts.Writer{W: output, Tracks: tracks}
+	return muxer, muxer.Initialize()
 }
 
 // listFrames returns the samples of all tracks in decoding order.
@@ -116,33 +114,34 @@ func convertTime(time, scale int64) int64 {
 	return timestampOffset + time/scale*clockRate + time%scale*clockRate/scale
 }
 
-func (w *Writer) writeFrame(codec mp4codecs.Codec, frame frame) error {
-	track := w.muxer.Tracks[frame.trackIndex]
+func writeFrame(muxer *mpegts.Writer, codec mp4codecs.Codec, frame frame) error {
+	track := muxer.Tracks[frame.trackIndex]
 	switch codec := codec.(type) {
 	case *mp4codecs.H264:
-		units, err := frame.listUnits(frame.sample.GetH264, codec.SPS, codec.PPS)
+		units, err := listUnits(frame.sample.GetH264, h264.IsRandomAccess, codec.SPS, codec.PPS)
 		if err != nil {
 			return err
 		}
-		return w.muxer.WriteH264(track, frame.pts, frame.dts, units)
+		return muxer.WriteH264(track, frame.pts, frame.dts, units)
 	case *mp4codecs.H265:
-		units, err := frame.listUnits(frame.sample.GetH265, codec.VPS, codec.SPS, codec.PPS)
+		units, err := listUnits(frame.sample.GetH265, h265.IsRandomAccess, codec.VPS, codec.SPS, codec.PPS)
 		if err != nil {
 			return err
 		}
-		return w.muxer.WriteH265(track, frame.pts, frame.dts, units)
+		return muxer.WriteH265(track, frame.pts, frame.dts, units)
 	default:
-		return w.muxer.WriteMPEG4Audio(track, frame.pts, [][]byte{frame.sample.Payload})
+		return muxer.WriteMPEG4Audio(track, frame.pts, [][]byte{frame.sample.Payload})
 	}
 }
 
 // listUnits returns the NAL units of a video frame, after parameterSets if it is a key frame.
-func (f frame) listUnits(parse func() ([][]byte, error), parameterSets ...[]byte) ([][]byte, error) {
+// The sample's own flag is not used, because the parser ignores the first_sample_flags that ffmpeg writes.
+func listUnits(parse func() ([][]byte, error), isKeyFrame func([][]byte) bool, parameterSets ...[]byte) ([][]byte, error) {
 	units, err := parse()
 	if err != nil {
 		return nil, fmt.Errorf("parse fMP4 video sample: %w", err)
 	}
-	if f.sample.IsNonSyncSample {
+	if !isKeyFrame(units) {
 		return units, nil
 	}
 	return slices.Concat(parameterSets, units), nil

@@ -21,7 +21,7 @@ type Settings struct {
 	// Events receives one line per event: text, or a JSON object if IsJSON is set.
 	Events io.Writer
 	IsJSON bool
-	// Media receives the segments, if it is not nil. fMP4 is converted to MPEG-TS unless IsRaw is set.
+	// Media receives the segments, if it is not nil: as one MPEG-TS stream, or unchanged if IsRaw is set.
 	Media io.Writer
 	IsRaw bool
 	// SegmentCount ends playback after that many segments; 0 means no limit.
@@ -87,11 +87,13 @@ func (s *Settings) writeMedia(converter *remux.Writer, segment *client.Segment) 
 	switch {
 	case s.Media == nil:
 		return nil
-	case segment.Container == client.ContainerFMP4 && !s.IsRaw:
-		return converter.WriteSegment(segment.Data, segment.InitLength)
-	default:
+	case s.IsRaw || segment.Container == client.ContainerSynthetic:
 		_, err := s.Media.Write(segment.Data)
 		return err
+	case segment.Container == client.ContainerFMP4:
+		return converter.WriteFMP4(segment.Data, segment.InitLength)
+	default:
+		return converter.WriteMPEGTS(segment.Data)
 	}
 }
 

@@ -1,0 +1,88 @@
+package watch
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bolero-sports/spillway/client"
+)
+
+type fakeStream struct {
+	events []client.Event
+	// remainingAtReturn is the number of unread events at the first ReturnToLive.
+	remainingAtReturn int
+}
+
+func (s *fakeStream) ReadEvent(context.Context) (client.Event, error) {
+	if len(s.events) == 0 {
+		return nil, client.ErrExpiredToken
+	}
+	event := s.events[0]
+	s.events = s.events[1:]
+	return event, nil
+}
+
+func (s *fakeStream) ReturnToLive() { s.remainingAtReturn = max(s.remainingAtReturn, len(s.events)) }
+
+func createSegment(sequence uint64, data string) client.Segment {
+	return client.Segment{Sequence: sequence, Data: []byte(data), Container: client.ContainerSynthetic, Duration: 2 * time.Second, Bitrate: 400e3}
+}
+
+func TestEveryEventIsPrintedUntilStreamFails(t *testing.T) {
+	events := []client.Event{
+		client.RetryAfter{Delay: time.Second}, client.Unreachable{Cause: client.ErrNoAnswer},
+		client.TransportChange{Transport: client.TransportHTTPS}, client.EdgeChange{Edge: netip.MustParseAddrPort("192.0.2.1:443")},
+		createSegment(7, "a"), client.StreamLate{Sequence: 8, Cause: client.ErrSourceLate},
+		client.Skip{First: 8, Last: 9, Reason: client.SkipLate}, client.Jump{Sequence: 10}, client.RenditionChange{Bitrate: 1e6},
+	}
+	expected := strings.Fields("retry_after unreachable transport_change edge_change segment stream_late skip jump rendition_change")
+	for _, isJSON := range []bool{false, true} {
+		var output bytes.Buffer
+		if err := Run(t.Context(), &fakeStream{events: events}, Settings{Events: &output, IsJSON: isJSON}); !errors.Is(err, client.ErrExpiredToken) {
+			t.Errorf("error is %v", err)
+		}
+		var names []string
+		for line := range strings.Lines(output.String()) {
+			var object struct{ Event string }
+			if !isJSON {
+				object.Event = strings.Fields(line)[1]
+			} else if err := json.Unmarshal([]byte(line), &object); err != nil {
+				t.Fatal(err)
+			}
+			names = append(names, object.Event)
+		}
+		if !slices.Equal(names, expected) {
+			t.Errorf("output is:\n%s", &output)
+		}
+	}
+}
+
+func TestSegmentCountAndReplayDuration(t *testing.T) {
+	stream := &fakeStream{events: []client.Event{createSegment(1, "a"), createSegment(2, "b"), createSegment(3, "c"), createSegment(4, "d")}}
+	var media bytes.Buffer
+	err := Run(t.Context(), stream, Settings{Events: io.Discard, Media: &media, SegmentCount: 3, ReplayDuration: 3 * time.Second})
+	if err != nil || media.String() != "abc" || stream.remainingAtReturn != 2 {
+		t.Errorf("wrote %q, returned to live with %d segments left, error %v", &media, stream.remainingAtReturn, err)
+	}
+}
+
+func TestBlockedPipeDoesNotPreventExit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, writer := io.Pipe()
+		defer reader.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if err := Run(ctx, &fakeStream{events: []client.Event{createSegment(1, "a")}}, Settings{Events: io.Discard, Media: writer}); err != nil {
+			t.Error(err)
+		}
+	})
+}
