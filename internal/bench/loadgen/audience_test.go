@@ -54,8 +54,8 @@ func expectNear(t *testing.T, name string, actual, expected, tolerance float64) 
 func TestVisitsFollowTheCurve(t *testing.T) {
 	plan := parseAudience(t, `{viewers: {10s: 1000, 30s: 9000, 50s: 9000, 70s: 2000, 120s: 7000}, mean_session_duration: 40s, mean_channel_switch_interval: 30s}`)
 	visits := drawVisits(plan, wholeAudience, 0)
-	for now, tolerance := range map[time.Duration]float64{0: 0, 10: 0, 20: 0.03, 30: 0, 45: 0, 60: 0.03, 70: 0, 99: 0.03} {
-		now *= time.Second
+	for second, tolerance := range map[int]float64{0: 0, 10: 0, 20: 0.03, 30: 0, 45: 0, 60: 0.03, 70: 0, 99: 0.03} {
+		now := time.Duration(second) * time.Second
 		expectNear(t, "viewers at "+now.String(), countPresent(visits, now), history.InterpolateCurve(plan.Audience[0].Viewers, now), tolerance)
 	}
 	expectNear(t, "viewers at -6s", countPresent(visits, -6*time.Second), 0, 0)

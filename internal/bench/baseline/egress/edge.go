@@ -1,6 +1,7 @@
 package egress
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,7 +55,7 @@ type edgeRun struct {
 	plan      *scenario.Scenario
 	coreCount int
 	// actions run at whole seconds of the scenario's time.
-	actions map[time.Duration]func() error
+	actions map[time.Duration]func()
 
 	nodes *cluster.Cluster
 	// viewers is the generator's configuration, from before the first action.
@@ -68,7 +69,7 @@ func (*edgeRun) HandleStep(string) {}
 
 func (r *edgeRun) HandleProgress(at time.Duration, _ report.Progress) {
 	if action := r.actions[at]; action != nil {
-		r.err = errors.Join(r.err, action())
+		action()
 	}
 }
 
@@ -141,9 +142,9 @@ func (b *benchmark) measureThroughput(ctx context.Context, coreCount, viewerCoun
 	}
 	run := &edgeRun{plan: plan, coreCount: coreCount}
 	var first, last memoryStats
-	run.actions = map[time.Duration]func() error{
-		settleTime:    func() error { return run.readMemory(ctx, false, &first) },
-		plan.Duration: func() error { return run.readMemory(ctx, false, &last) },
+	run.actions = map[time.Duration]func(){
+		settleTime:    func() { first = run.readMemory(ctx, false) },
+		plan.Duration: func() { last = run.readMemory(ctx, false) },
 	}
 	window, figures, err := b.execute(ctx, run)
 	if err != nil {
@@ -175,9 +176,9 @@ func (b *benchmark) measureMemory(ctx context.Context) (testbed.Figures, error) 
 	}
 	run := &edgeRun{plan: plan, coreCount: 1}
 	var before, after memoryStats
-	run.actions = map[time.Duration]func() error{
-		settleTime - time.Second:    func() error { return run.readMemory(ctx, true, &before) },
-		plan.Duration - time.Second: func() error { return run.readMemory(ctx, true, &after) },
+	run.actions = map[time.Duration]func(){
+		settleTime - time.Second:    func() { before = run.readMemory(ctx, true) },
+		plan.Duration - time.Second: func() { after = run.readMemory(ctx, true) },
 	}
 	window, figures, err := b.execute(ctx, run)
 	if err != nil {
@@ -194,21 +195,19 @@ type memoryStats struct{ heapBytes, residentBytes, allocationCount float64 }
 var memoryStatsPattern = regexp.MustCompile(`(?s)# Mallocs = (\d+).*# HeapAlloc = (\d+)`)
 
 // readMemory reads the runtime.MemStats that end the edge's heap profile. After
-// a collection, heapBytes is the live heap.
-func (r *edgeRun) readMemory(ctx context.Context, collectsGarbage bool, stats *memoryStats) error {
+// a collection, heapBytes is the live heap. An error fails the run.
+func (r *edgeRun) readMemory(ctx context.Context, collectsGarbage bool) (stats memoryStats) {
 	path := "/debug/pprof/heap?debug=1"
 	if collectsGarbage {
 		path += "&gc=1"
 	}
-	profile, err := r.nodes.Fetch(ctx, edgeIndex, path)
-	if err != nil {
-		return err
-	}
+	profile, fetchErr := r.nodes.Fetch(ctx, edgeIndex, path)
 	values := memoryStatsPattern.ReplaceAll(memoryStatsPattern.Find(profile), []byte("$1 $2"))
-	if _, err := fmt.Sscan(string(values), &stats.allocationCount, &stats.heapBytes); err != nil {
-		return fmt.Errorf("parse the edge's memory statistics: %w", err)
+	_, scanErr := fmt.Sscan(string(values), &stats.allocationCount, &stats.heapBytes)
+	footprint, footprintErr := usage.GetFootprint(r.nodes.GetProcessID(edgeIndex))
+	if err := cmp.Or(fetchErr, scanErr, footprintErr); err != nil {
+		r.err = fmt.Errorf("read the edge's memory statistics: %w", err)
 	}
-	footprint, err := usage.GetFootprint(r.nodes.GetProcessID(edgeIndex))
 	stats.residentBytes = float64(footprint.ProportionalBytes)
-	return err
+	return stats
 }

@@ -33,13 +33,15 @@ const (
 	scaledCoreCount = 4
 	// noOffloadDivisor reduces the audience, because each datagram then crosses the kernel alone.
 	noOffloadDivisor = 5
+	// tlsDivisor keeps nginx with TLS below saturation, where it could not serve each connection in time.
+	tlsDivisor = 3
 )
 
 // Options sizes the benchmark.
 type Options struct {
 	Parts      []string
 	RoundCount int
-	// ViewerCount is the number of viewers, or of nginx's connections, for each server core.
+	// ViewerCount is the number of viewers, or of nginx's plain connections, for each server core.
 	ViewerCount int
 	// Duration is the measured time of each run.
 	Duration time.Duration
@@ -118,5 +120,5 @@ func (b *benchmark) listContenders(part string) []testbed.Contender {
 	case PartNoOffload:
 		viewerCount = max(1, viewerCount/noOffloadDivisor)
 	}
-	return []testbed.Contender{newNginx("nginx TLS", "https", viewerCount), newNginx("nginx plain", "http", viewerCount), newEdge("spillway", 1, viewerCount)}
+	return []testbed.Contender{newNginx("nginx TLS", "https", max(1, viewerCount/tlsDivisor)), newNginx("nginx plain", "http", viewerCount), newEdge("spillway", 1, viewerCount)}
 }

@@ -41,12 +41,11 @@ func (b *benchmark) measureFlood(ctx context.Context) (testbed.Figures, error) {
 	run := &edgeRun{plan: plan, coreCount: 1}
 	var flood *report.Report
 	var group errgroup.Group
-	run.actions = map[time.Duration]func() error{0: func() error {
+	run.actions = map[time.Duration]func(){0: func() {
 		group.Go(func() (err error) {
 			flood, err = b.runFlood(ctx, run)
 			return err
 		})
-		return nil
 	}}
 	window, figures, err := b.execute(ctx, run)
 	if err = errors.Join(err, group.Wait()); err != nil {
