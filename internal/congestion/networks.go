@@ -68,7 +68,7 @@ func (m *moments) getQuantile(standardDeviations float64) float64 {
 	return m.mean + standardDeviations*math.Sqrt(m.variance)
 }
 
-// GetPrior returns a rate that most links of network carry, and a loss that few exceed.
+// GetPrior returns the median rate of the links of network, and a loss that few exceed.
 func (t *NetworkTable) GetPrior(network uint32) Prior {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -77,7 +77,7 @@ func (t *NetworkTable) GetPrior(network uint32) Prior {
 	if state == nil || state.loss.count < minSampleCount {
 		return defaultPrior
 	}
-	return Prior{Rate: max(math.Exp(state.logRate.getQuantile(-0.5)), MinRate), Loss: min(state.loss.getQuantile(1), MaxLoss/2)}
+	return Prior{Rate: max(math.Exp(state.logRate.mean), MinRate), Loss: min(state.loss.getQuantile(1), MaxLoss/2)}
 }
 
 // Record adds one viewer's summary to network.
