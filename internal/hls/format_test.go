@@ -78,9 +78,9 @@ func TestMultivariantPlaylistListsBothEdges(t *testing.T) {
 
 func FuzzOpenTicket(f *testing.F) {
 	cipher := newTestCipher(f)
-	f.Add(SealTicket(cipher, &auth.Ticket{Channel: testChannel}))
+	f.Add(SealTicket(cipher, &auth.Ticket{Channel: testChannel}, time.Now().Add(time.Hour)))
 	f.Fuzz(func(t *testing.T, text string) {
-		if ticket, err := OpenTicket(cipher, text); err == nil && ticket.Channel != testChannel {
+		if ticket, err := OpenTicket(cipher, text, time.Now()); err == nil && ticket.Channel != testChannel {
 			t.Errorf("%q opens to %+v, which was never sealed", text, ticket)
 		}
 	})

@@ -30,8 +30,6 @@ const (
 )
 
 const (
-	// maxTicketAge must outlast a match, because a player never asks for new variant URLs.
-	maxTicketAge = 6 * time.Hour
 	// steeringTTL is the reload interval of the steering manifest. With 2 s, stock
 	// hls.js leaves a hung edge at about the time that its buffer runs out.
 	steeringTTL = 2 * time.Second
@@ -184,8 +182,8 @@ func (h *Handler) openSession(ticketText string, isReplay bool) (*session, error
 }
 
 func (h *Handler) openTicket(text string) (auth.Ticket, error) {
-	ticket, err := OpenTicket(h.options.Edge.GetTicketCipher(), text)
-	if err != nil || time.Since(ticket.IssuedAt) > maxTicketAge || !slices.Contains(ticket.Candidates, h.options.ID) {
+	ticket, err := OpenTicket(h.options.Edge.GetTicketCipher(), text, time.Now())
+	if err != nil || !slices.Contains(ticket.Candidates, h.options.ID) {
 		return auth.Ticket{}, errForbidden
 	}
 	return ticket, nil

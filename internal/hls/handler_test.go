@@ -116,7 +116,7 @@ func appendEntry(source *feedtest.Source, container media.Container, discontinui
 }
 
 func (e *testEdge) issueTicket() string {
-	return SealTicket(e.cipher, &auth.Ticket{Channel: testChannel, IssuedAt: time.Now(), Candidates: []wire.EdgeID{primaryID, backupID}})
+	return SealTicket(e.cipher, &auth.Ticket{Channel: testChannel, Candidates: []wire.EdgeID{primaryID, backupID}}, time.Now().Add(time.Hour))
 }
 
 func (e *testEdge) sendRequest(ticket, target string) *httptest.ResponseRecorder {
@@ -404,17 +404,16 @@ func TestSteeringManifestMovesOnlyFromFailedEdge(t *testing.T) {
 func TestOnlyCurrentHLSTicketsForThisEdgeAreAccepted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		edge := startTestEdge(t, newTestSource(1, media.ContainerMPEGTS), ampleCapacity)
-		valid := auth.Ticket{Channel: testChannel, IssuedAt: time.Now(), Candidates: []wire.EdgeID{primaryID}}
-		expired, foreign := valid, valid
-		expired.IssuedAt, foreign.Candidates = time.Now().Add(-maxTicketAge-time.Second), []wire.EdgeID{backupID}
-		udpTicket := slices.Concat(edge.cipher.Seal(nil, &valid), bytes.Repeat([]byte{1}, ticketTagSize))
+		valid := auth.Ticket{Channel: testChannel, Candidates: []wire.EdgeID{primaryID}}
+		foreign := auth.Ticket{Channel: testChannel, Candidates: []wire.EdgeID{backupID}}
+		udpTicket := slices.Concat(edge.cipher.Seal(nil, &valid), bytes.Repeat([]byte{1}, ticketTrailerSize))
 		for _, ticket := range []string{
 			"x", edge.issueTicket() + "%0A", base64.RawURLEncoding.EncodeToString(udpTicket),
-			SealTicket(edge.cipher, &expired), SealTicket(edge.cipher, &foreign),
+			SealTicket(edge.cipher, &valid, time.Now().Add(-time.Second)), SealTicket(edge.cipher, &foreign, time.Now()),
 		} {
 			edge.expectStatus(ticket, "0/live.m3u8", http.StatusForbidden)
 			edge.expectStatus(ticket, steeringFileName, http.StatusForbidden)
 		}
-		edge.expectStatus(SealTicket(edge.cipher, &valid), "0/live.m3u8", http.StatusOK)
+		edge.expectStatus(SealTicket(edge.cipher, &valid, time.Now()), "0/live.m3u8", http.StatusOK)
 	})
 }

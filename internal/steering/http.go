@@ -66,7 +66,8 @@ func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request,
 		return
 	}
 	keys := s.getKeys()
-	if _, err := keys.verifier.VerifyToken(request.PathValue("token"), auth.AudienceHLS, join.Channel, time.Now()); err != nil {
+	expiresAt, err := keys.verifier.VerifyToken(request.PathValue("token"), auth.AudienceHLS, join.Channel, time.Now())
+	if err != nil {
 		s.counters.denied.Add(1)
 		http.Error(writer, err.Error(), http.StatusForbidden)
 		return
@@ -91,7 +92,8 @@ func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request,
 	edgeCount := min(len(edges), hls.PathwayCount)
 	ticket.Candidates = ticket.Candidates[:edgeCount]
 	playlist := hls.Multivariant{
-		Ticket: hls.SealTicket(keys.ticketCipher, &ticket), Edges: edges[:edgeCount], Renditions: renditions, ReplayOffset: replayOffset,
+		Ticket: hls.SealTicket(keys.ticketCipher, &ticket, expiresAt), Edges: edges[:edgeCount],
+		Renditions: renditions, ReplayOffset: replayOffset,
 	}
 	writer.Header().Set("Content-Type", hls.PlaylistContentType)
 	_, _ = writer.Write(playlist.Render()) // an error means that the viewer has disconnected
