@@ -7,7 +7,10 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/pki"
@@ -25,6 +28,8 @@ const (
 	maxIdleConnections        = 1024
 	// clientIdleTimeout is below serverIdleTimeout, so that a request never races the server's close.
 	clientIdleTimeout = 90 * time.Second
+	// identityRefreshInterval keeps a burst of connections from reading the same files.
+	identityRefreshInterval = time.Second
 )
 
 // ErrStalled is returned by a read of a response body that received no byte for StallTimeout.
@@ -32,13 +37,25 @@ var ErrStalled = fmt.Errorf("the peer sent no data for %v", StallTimeout)
 
 // NewClient returns a mutual TLS client with the credential of role, for programs that are not nodes.
 // Request URLs have the form https://ADDRESS/PATH. A nil network means SystemNetwork.
+// New connections use the current files of the secrets directory, so a publisher follows a rotation without a restart.
 func NewClient(deployment *config.Config, role pki.Role, network Network) (*http.Client, error) {
-	identity, err := secrets.Directory(deployment.SecretsDirectory).ReadIdentity(role)
+	directory := secrets.Directory(deployment.SecretsDirectory)
+	identity, err := directory.ReadIdentity(role)
 	if err != nil {
 		return nil, err
 	}
-	fixedState := &state{config: deployment, identity: identity}
-	return newClient(getNetworkOrDefault(network), func() *state { return fixedState }), nil
+	refresh := rate.Sometimes{Interval: identityRefreshInterval}
+	var current atomic.Pointer[state]
+	current.Store(&state{config: deployment, identity: identity})
+	return newClient(getNetworkOrDefault(network), func() *state {
+		refresh.Do(func() {
+			// While the files are being replaced they may not match, and the previous identity stays in use.
+			if identity, err := directory.ReadIdentity(role); err == nil {
+				current.Store(&state{config: deployment, identity: identity})
+			}
+		})
+		return current.Load()
+	}), nil
 }
 
 func getNetworkOrDefault(network Network) Network {

@@ -154,6 +154,21 @@ func TestReloadAppliesValidFilesAndKeepsThePreviousOnesOtherwise(t *testing.T) {
 	}
 }
 
+func TestClientFollowsARotationOfTheAuthority(t *testing.T) {
+	deployment := nodetest.NewDeployment(t, layout)
+	origin, publisher := deployment.StartHandlers("origin-1", registerNothing), deployment.NewClient(pki.RolePublisher)
+	canConnect := func() bool {
+		defer publisher.CloseIdleConnections()
+		status, _ := sendRequest(publisher, http.MethodGet, origin, node.HealthPath)
+		return status == http.StatusOK
+	}
+	for _, step := range []secrets.Step{secrets.StepAdd, secrets.StepPromote, secrets.StepRetire} {
+		requireSuccess(t, deployment.Secrets.Rotate(secrets.KindAuthority, step, nil))
+		requireSuccess(t, origin.Reload())
+		nodetest.WaitUntil(t, "the publisher connects after step "+string(step), canConnect)
+	}
+}
+
 func TestListenerStaysOpenWhileTheNodeDrains(t *testing.T) {
 	deployment := nodetest.NewDeployment(t, layout)
 	admin := deployment.NewClient(pki.RoleAdmin)

@@ -83,14 +83,19 @@ func parseDocument(data []byte) (*yaml.Node, error) {
 	if err := parser.Decode(&document); errors.Is(err, io.EOF) {
 		return nil, errors.New("the document is empty")
 	} else if err != nil {
-		return nil, err
+		return nil, addSyntaxHint(err)
 	}
 	if err := parser.Decode(&extraDocument); err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
+		return nil, addSyntaxHint(err)
 	} else if err == nil && !isNull(extraDocument.Content[0]) {
 		return nil, &KeyError{Line: extraDocument.Line, Reason: "expected one YAML document, got a second"}
 	}
 	return document.Content[0], nil
+}
+
+// addSyntaxHint names the usual causes of a syntax error, which are invisible in an editor or come from pasting.
+func addSyntaxHint(err error) error {
+	return fmt.Errorf("%w (check for uneven indentation, tabs, non-breaking spaces and Markdown fences)", err)
 }
 
 type decoder struct {

@@ -83,6 +83,7 @@ func TestDecodeErrorsNameLineKeyAndValue(t *testing.T) {
 		"links:\n  - name: a\n    Name: b":      `line 3: links[0].Name: duplicate key with value "b"`,
 		"links:\n  - name: a\n  - count: 2":     `line 3: links[1].name: required key is missing`,
 		"links:\n  - name: a\n    count: -1":    `line 3: links[0].count: must be positive, got -1`,
+		"links:\n\t- name: a":                   `line 2: found character that cannot start any token (check for uneven indentation, tabs`,
 		"links: home":                           `line 1: links: expected a list, got "home"`,
 		"viewers:\n  60s: 1\n  1m: 2":           `line 3: viewers.1m: duplicate key with value "2"`,
 		"viewers:\n  60s: -1":                   `line 2: viewers.60s: expected a non-negative integer, got "-1"`,

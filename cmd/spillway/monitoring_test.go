@@ -1,0 +1,60 @@
+package main
+
+import (
+	"net/http"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/bolero-sports/spillway/internal/browsertest"
+	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/node/nodetest"
+	"github.com/bolero-sports/spillway/internal/pki"
+)
+
+func TestDashboardFollowsASurgeOfRealViewers(t *testing.T) {
+	t.Parallel()
+	browsertest.FindChromium(t)
+	d := startDeployment(t)
+	d.startCommand("dashboard", "--port", "0")
+	var url string
+	nodetest.WaitUntil(t, "the dashboard prints its address", func() bool {
+		url = regexp.MustCompile(`http://\S+/`).FindString(d.readFile("dashboard.log"))
+		return url != ""
+	})
+	page := browsertest.OpenPage(t, url)
+	page.WaitUntil(`/Audience\s+0\s*viewers, of at most 3,000/.test(document.body.innerText)`)
+
+	d.startViewer().waitForSegment()
+	for range 19 {
+		d.startViewer()
+	}
+	for _, pattern := range []string{`\d ms\s*p99`, `Audience\s+20\s*viewers`, `edge 3\/3`, `origin-\d\s+leader`, `on rendition 2`} {
+		page.WaitUntil("/" + pattern + "/.test(document.body.innerText)")
+	}
+	d.requireCommand("drain", "edge-2")
+	page.WaitUntil(`document.body.innerText.includes("edge-2: draining")`)
+}
+
+func TestAlertRulesAndManualNameOnlyExistingMetrics(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	d.startViewer().waitForSegment()
+	httpClient, err := node.NewClient(d.config, pki.RoleMonitor, nil)
+	requireSuccess(t, err)
+	var exposition strings.Builder
+	for _, target := range d.config.ListNodes() {
+		_, body := sendRequest(t, httpClient, http.MethodGet, "https://"+target.Address+node.MetricsPath)
+		exposition.WriteString(body)
+	}
+	for _, path := range []string{"../../packaging/prometheus/alerts.yaml", "../../docs/operations.md"} {
+		text, err := os.ReadFile(path)
+		requireSuccess(t, err)
+		for _, name := range regexp.MustCompile(`spillway_[a-z_]+`).FindAllString(string(text), -1) {
+			if !strings.Contains(exposition.String(), "# TYPE "+name+" ") {
+				t.Errorf("%s names the metric %s, which no node exports", path, name)
+			}
+		}
+	}
+}
