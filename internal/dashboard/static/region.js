@@ -4,7 +4,7 @@ import { formatCompact, formatInteger, formatPercentage, formatRate } from "./fo
 /** @import { Edge, Region } from "./types.js" */
 
 /** A bar of at least this width in pixels has room for its edge's name. */
-const minLabelledBarWidth = 84;
+const minLabelledBarWidth = 72;
 const labelHeight = 14;
 
 /** @param {Edge} edge */

@@ -1,0 +1,36 @@
+# The dashboard
+
+## Problem
+
+The page must show 2,400 edges every 2 s without loading the nodes that carry the surge, and must still be readable.
+
+## Source of the data
+
+| Option | Requests per poll | Result |
+|---|---|---|
+| Scrape every node | 2,643 | Rejected without building: 2,400 more TLS connections, and the bound is known only to steering. |
+| One steering node per region, plus shields and origin | 163 | Rejected: refusals are counted per node, and a dead steering node would go unseen. |
+| Every steering node, shield and origin replica (chosen) | 243 | 70 to 84 ms of one core per poll, and a 405 kB snapshot. |
+
+The cost is from `go test ./internal/dashboard -run '^$' -bench Poll` (three runs, AMD EPYC, simulated statuses, no network), and equals
+4% of a core. Each region's edges are decoded three times; removing that is not worth a second endpoint.
+Load reports gained two fields for this: the egress rate and a histogram of join times.
+
+Polls and load reports both have a 2 s period and no common phase. A difference between two polls would count some reports twice and
+others never, so join rates come from each edge's own two reports and its own clock.
+
+## Drawing
+
+One element per edge would be thousands of DOM updates per poll. Each region is one canvas, and the browser test holds the whole page under 600
+elements with 2,400 edges. A heat map was considered, but a color cannot show a load against two different limits. Bars scaled to each edge's
+capacity put the bound and the cap on straight lines across the region, so an edge that crosses either stands out at 4 pixels wide.
+
+In a kickoff with 1,500 viewers the page showed a p99 join time of about 400 to 650 ms per 2 s sample, while the load generator measured
+396 ms over the run. A sample has only about 150 joins, and the histogram has no boundary between 500 and 750 ms. Use the page for trends
+and `bench` for figures.
+
+## Access
+
+A password over plain HTTP protects little, and TLS needs a certificate that the operator's browser trusts. The page listens on loopback only,
+and SSH supplies the authentication. Loopback alone is not enough, because a web page can point its own DNS name at 127.0.0.1, so the
+server also checks the `Host` header.
