@@ -184,7 +184,12 @@ func (c *Cluster) GetDirectory() string { return c.options.Directory }
 func (c *Cluster) Start(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
 	defer cancel()
-	if err := c.startRoles(ctx, scenario.RoleOrigin); err != nil {
+	// Replicas become ready only together.
+	origins := c.listMembers(scenario.RoleOrigin)
+	if err := visitConcurrently(origins, (*member).start); err != nil {
+		return err
+	}
+	if err := visitConcurrently(origins, func(m *member) error { return m.waitUntilReady(ctx) }); err != nil {
 		return err
 	}
 	for _, publisher := range c.listMembers(scenario.RolePublisher) {
@@ -192,18 +197,13 @@ func (c *Cluster) Start(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := c.startRoles(ctx, scenario.RoleShield); err != nil {
-		return err
+	// Only a few nodes start at once. Hundreds would saturate the machine with TLS handshakes.
+	for _, role := range []scenario.Role{scenario.RoleShield, scenario.RoleSteering, scenario.RoleEdge} {
+		if err := visitConcurrently(c.listMembers(role), func(m *member) error { return m.startAndWait(ctx) }); err != nil {
+			return err
+		}
 	}
-	return c.startRoles(ctx, scenario.RoleSteering, scenario.RoleEdge)
-}
-
-func (c *Cluster) startRoles(ctx context.Context, roles ...scenario.Role) error {
-	members := c.listMembers(roles...)
-	if err := visitConcurrently(members, (*member).start); err != nil {
-		return err
-	}
-	return visitConcurrently(members, func(m *member) error { return m.waitUntilReady(ctx) })
+	return nil
 }
 
 // StartPublisher starts live publishing at liveStart, if the publisher is on this machine.
@@ -244,7 +244,7 @@ func (c *Cluster) selectMembers(nodes []int) []*member {
 
 func visitConcurrently(members []*member, visit func(*member) error) error {
 	var group errgroup.Group
-	group.SetLimit(2 * runtime.GOMAXPROCS(0))
+	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, m := range members {
 		group.Go(func() error { return visit(m) })
 	}

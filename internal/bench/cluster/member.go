@@ -121,6 +121,13 @@ func (m *member) chooseThreadCount() int {
 	return 2
 }
 
+func (m *member) startAndWait(ctx context.Context) error {
+	if err := m.start(); err != nil {
+		return err
+	}
+	return m.waitUntilReady(ctx)
+}
+
 func (m *member) waitUntilReady(ctx context.Context) error {
 	for {
 		_, err := m.cluster.Fetch(ctx, m.index, node.ReadinessPath)
