@@ -120,14 +120,15 @@ func (e *Engine) completeTransfer(now time.Duration, s *session, t *transfer) {
 		return
 	}
 	e.shared.Counters.CompletedTransfers.Add(1)
-	if !s.hasPlayed {
+	summary := congestion.PathSummary{Rate: s.controller.GetSustainedRate(), Loss: s.controller.GetLoss(), RTT: s.controller.GetRTT()}
+	if s.hasPlayed {
+		// The first segment's counts wait for the second: alone, its reordered tail would pass for loss.
+		summary.SentCount, summary.LostCount = int(s.sentCount), int(s.lostCount)
+		s.sentCount, s.lostCount = 0, 0
+	} else {
 		s.hasPlayed = true
 		// The exchange with steering took about one round trip more.
 		e.shared.ObserveJoin(now - s.attachTime + s.controller.GetRTT())
 	}
-	e.shared.Networks.Record(s.network, congestion.PathSummary{
-		Rate: s.controller.GetSustainedRate(), Loss: s.controller.GetLoss(), RTT: s.controller.GetRTT(),
-		SentCount: int(s.sentCount), LostCount: int(s.lostCount),
-	})
-	s.sentCount, s.lostCount = 0, 0
+	e.shared.Networks.Record(s.network, summary)
 }
