@@ -90,7 +90,7 @@ func Start(ctx context.Context, options Options) (*Deployment, error) {
 	ingestAddress := d.Addresses[s.ListNodes(scenario.RolePublisher, 0)[0]]
 	for _, step := range []func() error{
 		func() error { return d.buildURLs(d.ViewerAddresses[s.ListNodes(scenario.RoleSteering, 0)[0]].String()) },
-		func() error { return d.Cluster.Start(ctx) },
+		func() error { return d.Start(ctx) },
 		func() error { return d.startIngest(ctx, ingestAddress) },
 		d.StartEncoder,
 		func() error { return d.waitForSegments(ctx) },
