@@ -215,14 +215,25 @@ func (s *faultySocket) receive(handle datagramHandler) {
 		if isClosed {
 			return
 		}
-		current.receive(func(at time.Time, from netip.AddrPort, datagram []byte) {
-			s.mutex.Lock()
-			isPassed := current == s.current && s.filter(from, datagram)
-			s.mutex.Unlock()
-			if isPassed {
-				handle(at, from, datagram)
-			}
-		})
+		current.receive(s.wrapHandler(current, handle))
+	}
+}
+
+func (s *faultySocket) drain(handle datagramHandler) int {
+	s.mutex.Lock()
+	current := s.current
+	s.mutex.Unlock()
+	return current.drain(s.wrapHandler(current, handle))
+}
+
+func (s *faultySocket) wrapHandler(source socket, handle datagramHandler) datagramHandler {
+	return func(at time.Time, from netip.AddrPort, datagram []byte) {
+		s.mutex.Lock()
+		isPassed := source == s.current && s.filter(from, datagram)
+		s.mutex.Unlock()
+		if isPassed {
+			handle(at, from, datagram)
+		}
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 const maxTunnelCount = 16
 
 // network carries a stream's datagrams over UDP, HTTPS tunnels, or both. Its
-// methods run with the stream's mutex held.
+// fields are guarded by the stream's mutex.
 //
 // Silence does not tell blocked UDP from dead servers. So after it both transports
 // are used, and the one that brings the first symbol is kept. See journal/https-fallback.md.
@@ -50,12 +50,12 @@ func openNetwork(stream *Stream, options *Options, steeringHosts map[netip.AddrP
 		return nil, fmt.Errorf("open UDP socket: %w", err)
 	}
 	n.usesUDP = true
-	stream.goroutines.Go(func() {
-		n.socket.receive(func(at time.Time, from netip.AddrPort, datagram []byte) {
-			stream.handleDatagram(at, TransportUDP, from, datagram)
-		})
-	})
+	stream.goroutines.Go(func() { n.socket.receive(n.handleUDP) })
 	return n, nil
+}
+
+func (n *network) handleUDP(at time.Time, from netip.AddrPort, datagram []byte) {
+	n.stream.handleDatagram(at, TransportUDP, from, datagram)
 }
 
 func (n *network) send(to netip.AddrPort, datagram []byte) {

@@ -21,6 +21,8 @@ type socket interface {
 	send(to netip.AddrPort, datagram []byte)
 	// receive calls handle for each datagram until close.
 	receive(handle datagramHandler)
+	// drain handles the datagrams that receive has left waiting on purpose, and returns their number.
+	drain(handle datagramHandler) int
 	close()
 }
 
@@ -59,5 +61,7 @@ func (s portableSocket) receive(handle datagramHandler) {
 		}
 	}
 }
+
+func (portableSocket) drain(datagramHandler) int { return 0 }
 
 func (s portableSocket) close() { _ = s.connection.Close() }

@@ -4,18 +4,20 @@ import (
 	"cmp"
 	"log/slog"
 	"net/netip"
+	"sync"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/congestion"
 	"github.com/bolero-sports/spillway/internal/udp"
 	"github.com/bolero-sports/spillway/internal/wire"
 )
 
 const (
 	receiveBatchSize = 64
-	// batchDelay is how long symbols collect in the socket before the next read.
+	// maxBatchDelay is how long symbols collect in the socket before the next read.
 	// Waking for each one costs more than processing it (journal/client-cpu.md).
 	// Kernel timestamps keep their arrival times exact for the rate controller.
-	batchDelay = 4 * time.Millisecond
+	maxBatchDelay = 10 * time.Millisecond
 	// maxDatagramAge limits the error that a step of the wall clock causes.
 	maxDatagramAge = 100 * time.Millisecond
 	// joinDuration is the time after opening in which every datagram is read at once.
@@ -26,6 +28,9 @@ const (
 type batchSocket struct {
 	socket *udp.Socket
 	logger *slog.Logger
+	// mutex serializes the use of receiver.
+	mutex    sync.Mutex
+	receiver *udp.Receiver
 }
 
 func openSocket(address netip.Addr, logger *slog.Logger) (socket, error) {
@@ -34,31 +39,45 @@ func openSocket(address netip.Addr, logger *slog.Logger) (socket, error) {
 	if err != nil && !address.IsValid() { // The kernel may have no IPv6.
 		opened, err = udp.Listen(netip.AddrPortFrom(netip.IPv4Unspecified(), 0), options)
 	}
-	return batchSocket{opened, logger}, err
+	if err != nil {
+		return nil, err
+	}
+	return &batchSocket{socket: opened, logger: logger, receiver: opened.NewReceiver(receiveBatchSize, wire.MaxDatagramSize)}, nil
 }
 
-func (s batchSocket) send(to netip.AddrPort, datagram []byte) { s.socket.Send(to, datagram) }
+func (s *batchSocket) send(to netip.AddrPort, datagram []byte) { s.socket.Send(to, datagram) }
 
-func (s batchSocket) receive(handle datagramHandler) {
-	receiver := s.socket.NewReceiver(receiveBatchSize, wire.MaxDatagramSize)
+func (s *batchSocket) receive(handle datagramHandler) {
+	// At the highest sending rate, one delay may fill half of the buffer that the kernel granted.
+	fillSeconds := 8 * float64(s.socket.GetStats().ReceiveBufferSize) / congestion.MaxRate
+	batchDelay := min(maxBatchDelay, time.Duration(fillSeconds/2*float64(time.Second)))
 	joinEnd := time.Now().Add(joinDuration)
-	for {
-		messages, err := receiver.Receive(time.Time{})
-		if err != nil {
-			return
+	for err := error(nil); err == nil; {
+		if s.drain(handle) > 0 && time.Now().After(joinEnd) {
+			err = s.socket.Sleep(time.Now().Add(batchDelay))
+		} else {
+			err = s.socket.Wait(time.Time{})
 		}
+	}
+}
+
+func (s *batchSocket) drain(handle datagramHandler) (count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for {
+		messages, _ := s.receiver.Poll() // A closed socket also ends Wait and Sleep.
 		now := time.Now()
 		for _, message := range messages {
 			// ReceivedAt has no monotonic reading, so only its age is used.
 			handle(now.Add(-min(max(0, now.Sub(message.ReceivedAt)), maxDatagramAge)), message.From, message.Data)
 		}
-		if len(messages) < receiveBatchSize && now.After(joinEnd) && s.socket.Sleep(now.Add(batchDelay)) != nil {
-			return
+		if count += len(messages); len(messages) < receiveBatchSize {
+			return count
 		}
 	}
 }
 
-func (s batchSocket) close() {
+func (s *batchSocket) close() {
 	if dropCount := s.socket.GetStats().ReceiveDrops; dropCount > 0 {
 		s.logger.Warn("UDP receive buffer overflowed", "dropped_datagram_count", dropCount)
 	}

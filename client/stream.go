@@ -32,8 +32,8 @@ type Stream struct {
 	network *network
 	queue   eventQueue
 	// err is set once the stream has ended.
-	err      error
-	isReplay bool
+	err         error
+	isReplay    bool
 	timer       *time.Timer
 	timerTime   time.Duration
 	pausedUntil time.Duration
@@ -60,12 +60,7 @@ func openStream(ctx context.Context, options Options, openSocket socketOpener) (
 	if s.network, err = openNetwork(s, &options, steeringHosts, openSocket); err != nil {
 		return nil, err
 	}
-	s.timer = time.AfterFunc(playout.NoDeadline, func() {
-		s.update(time.Now(), func(now time.Duration) {
-			s.timerTime = playout.NoDeadline
-			s.viewer.HandleTimeout(now)
-		})
-	})
+	s.timer = time.AfterFunc(playout.NoDeadline, s.handleTimeout)
 	s.viewer.Start(0)
 	s.finishUpdate(0)
 	return s, nil
@@ -161,6 +156,17 @@ func (s *Stream) updatePause(now time.Duration) {
 		s.viewer.Postpone(now, -lead)
 		s.pausedUntil = 0
 	}
+}
+
+func (s *Stream) handleTimeout() {
+	// A report must not count as lost what is waiting in the socket.
+	if socket := s.network.socket; socket != nil {
+		socket.drain(s.network.handleUDP)
+	}
+	s.update(time.Now(), func(now time.Duration) {
+		s.timerTime = playout.NoDeadline
+		s.viewer.HandleTimeout(now)
+	})
 }
 
 func (s *Stream) handleDatagram(at time.Time, transport Transport, from netip.AddrPort, datagram []byte) {
