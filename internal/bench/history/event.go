@@ -55,7 +55,7 @@ type Event struct {
 	Kind   Kind          `json:"kind"`
 	Viewer uint64        `json:"viewer"`
 	Time   time.Duration `json:"time"`
-	// Lag is how long after Time the generator processed the event.
+	// Lag is how much later than planned the generator processed the event.
 	Lag time.Duration `json:"lag,omitempty"`
 	// Edge is the index of the viewer's edge, or NoEdge.
 	Edge int `json:"edge"`

@@ -12,26 +12,23 @@ import (
 // receiveDatagrams moves datagrams from the socket onto the viewers' links and
 // advances the horizon. It reports whether the socket is empty.
 func (s *shard) receiveDatagrams() (isDrained bool, err error) {
-	for range maxBatchesPerIteration {
-		wallTime := time.Now()
-		now := wallTime.Sub(s.config.Start)
-		messages, err := s.receiver.Poll()
-		if err != nil {
-			return false, err
-		}
-		for index := range messages {
-			message := &messages[index]
-			// The timestamp is on the wall clock, which can be stepped, so only its age is used.
-			sentAt := now - wallTime.Sub(message.ReceivedAt)
-			s.horizon = max(s.horizon, min(sentAt, now))
-			s.routeMessage(message, sentAt)
-		}
-		if len(messages) < receiveBatchSize {
-			s.horizon = now
-			return true, nil
-		}
+	wallTime := time.Now()
+	now := wallTime.Sub(s.config.Start)
+	messages, err := s.receiver.Poll()
+	if err != nil {
+		return false, err
 	}
-	return false, nil
+	for index := range messages {
+		message := &messages[index]
+		// The timestamp is on the wall clock, which can be stepped, so only its age is used.
+		sentAt := now - wallTime.Sub(message.ReceivedAt)
+		s.horizon = max(s.horizon, min(sentAt, now))
+		s.routeMessage(message, sentAt)
+	}
+	if isDrained = len(messages) < receiveBatchSize; isDrained {
+		s.horizon = now
+	}
+	return isDrained, nil
 }
 
 // routeMessage passes each datagram of message through its edge's egress queue,

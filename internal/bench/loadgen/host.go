@@ -47,7 +47,7 @@ func (v *viewer) HandleEvent(source playout.Event) {
 	case history.KindSegment:
 		event.Bitrate, event.Length, event.PlayAt = source.Bitrate, len(source.Data), source.PlayAt
 		// Integrity is judged on the delivered bytes, not on the digest that the viewer reports.
-		event.Digest = v.shard.computeDigest(source.Data)
+		event.Digest = v.shard.digests.takeDigest(source.Data)
 		v.ReleaseBuffer(source.Data)
 	case history.KindSkip:
 		event.LastSequence = source.LastSequence
@@ -58,7 +58,7 @@ func (v *viewer) HandleEvent(source playout.Event) {
 	}
 	v.shard.observer.observeEvent(&v.observed, event)
 	if kind == history.KindSegment {
-		v.followsLinkLoss = false
+		v.followsLinkLoss, v.slack = false, max(0, v.link.GetRTT()/2-maxLoopDelay)
 	}
 }
 
@@ -92,7 +92,7 @@ func (v *viewer) startEvent(kind history.Kind) *history.Event {
 	v.link.Advance(v.clock)
 	event := &v.shard.event
 	*event = history.Event{
-		Kind: kind, Viewer: v.visit.id, Time: v.clock, Lag: max(0, v.shard.getTime()-v.clock), Edge: history.NoEdge,
+		Kind: kind, Viewer: v.visit.id, Time: v.clock, Lag: max(0, v.shard.getTime()-v.clock-v.slack), Edge: history.NoEdge,
 		Reference: v.computeReference(), SentBytes: v.sentBytes, FollowsLinkLoss: v.followsLinkLoss,
 	}
 	if v.edge != nil {

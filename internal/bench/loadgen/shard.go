@@ -9,7 +9,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/history"
 	"github.com/bolero-sports/spillway/internal/bench/netem"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
-	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/udp"
 	"github.com/bolero-sports/spillway/internal/wire"
 )
@@ -18,12 +17,13 @@ const (
 	// pollInterval is the loop's period while it keeps up. Arriving datagrams
 	// wake nothing: they carry a kernel timestamp, and still have a link to cross.
 	pollInterval = 500 * time.Microsecond
+	// maxLoopDelay is how late a loop that keeps up handles a timer: its sleep, which Go rounds up to 1 ms, and a wheel slot.
+	maxLoopDelay = 1500 * time.Microsecond
 	// socketBufferSize holds 100 ms of a shard's traffic at 5 Gbit/s. Without
 	// CAP_NET_ADMIN the kernel limits it to net.core.rmem_max.
 	socketBufferSize = 64 << 20
+	// receiveBatchSize also bounds one iteration, so that a shard that is behind still starts joins and sends on time.
 	receiveBatchSize = 32
-	// maxBatchesPerIteration bounds the datagrams that wait in memory while a shard is behind.
-	maxBatchesPerIteration = 8
 )
 
 // shard is one event loop with its own socket and viewers.
@@ -38,8 +38,7 @@ type shard struct {
 	observer *observer
 	random   netem.Random
 	buffers  *bufferPool
-	// computeDigest is that of the shard's digestCache, which its viewers share.
-	computeDigest func([]byte) media.Digest
+	digests  digestCache
 
 	socket   *udp.Socket
 	receiver *udp.Receiver
@@ -71,11 +70,10 @@ func newShard(generator *Generator, index int, visits []visit) (*shard, error) {
 	now := time.Since(config.Start)
 	return &shard{
 		config: config, plan: config.Scenario, facts: generator.run, network: generator.network,
-		observer:      newObserver(generator.run, generator.history),
-		random:        netem.NewRandom(config.Scenario.Seed, uint64(config.MachineIndex)<<machineIDShift|uint64(index)),
-		computeDigest: make(digestCache).computeDigest,
-		buffers:       newBufferPool(generator.arena, listBufferSizes(config.Scenario)),
-		socket:        socket, receiver: socket.NewReceiver(receiveBatchSize, udp.MaxMessageLength), sender: socket.NewSender(),
+		observer: newObserver(generator.run, generator.history),
+		random:   netem.NewRandom(config.Scenario.Seed, uint64(config.MachineIndex)<<machineIDShift|uint64(index)),
+		buffers:  newBufferPool(generator.arena, listBufferSizes(config.Scenario)),
+		socket:   socket, receiver: socket.NewReceiver(receiveBatchSize, udp.MaxMessageLength), sender: socket.NewSender(),
 		pendingVisits: visits, viewers: make(map[*viewer]struct{}), sessions: make(map[wire.SessionID]*viewer),
 		wakeUps: newTimerWheel[*viewer](now), upstream: newTimerWheel[*message](now), horizon: now,
 	}, nil

@@ -27,6 +27,10 @@ type viewer struct {
 	clock     time.Duration
 	leaveTime time.Duration
 	wakeSlot  int64
+	// slack is how late the viewer may run without any visible effect, because
+	// what it sends is not due at the socket until it has crossed the link.
+	// Running late handles more packets at once. It is 0 until the first segment.
+	slack     time.Duration
 	sentBytes int64
 	region    int
 	link      netem.Link
@@ -55,7 +59,7 @@ func (s *shard) startViewer(visit *visit) error {
 		v.playout, err = playout.NewViewer(playout.Config{
 			Token: token, Channel: channel, Steering: s.network.steering[visit.region], ReplayOffset: visit.replayOffset,
 			RegionHint: s.plan.Regions[visit.region].Name, NetworkHint: s.network.hints[visit.region][visit.link],
-			ComputeDigest: s.computeDigest,
+			ComputeDigest: s.digests.computeDigest,
 		}, v)
 	}
 	if err != nil {
@@ -112,7 +116,7 @@ func (v *viewer) deliverPacket(packet packet) {
 
 // scheduleWakeUp leaves an earlier wake-up in place, which then schedules the next.
 func (v *viewer) scheduleWakeUp(due time.Duration) {
-	if slot := v.shard.wakeUps.getSlot(due); slot < v.wakeSlot {
+	if slot := v.shard.wakeUps.getSlot(due + v.slack); slot < v.wakeSlot {
 		v.wakeSlot = slot
 		v.shard.wakeUps.add(slot, v)
 	}
