@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -106,11 +107,12 @@ func (c *Client) FetchSegment(ctx context.Context, request SegmentRequest, onPro
 		return nil, err
 	}
 	defer body.Close()
-	segment := make([]byte, request.Length)
-	if _, err := io.ReadFull(progressReader{body, onProgress}, segment); err != nil {
+	// Hashing each piece as it arrives overlaps with the transfer of the next.
+	segment, hash := make([]byte, request.Length), sha256.New()
+	if _, err := io.ReadFull(progressReader{io.TeeReader(body, hash), onProgress}, segment); err != nil {
 		return nil, fmt.Errorf("read segment %s: %w", request.Digest, err)
 	}
-	if media.ComputeDigest(segment) != request.Digest {
+	if media.Digest(hash.Sum(nil)) != request.Digest {
 		return nil, fmt.Errorf("%w %s", ErrCorrupt, request.Digest)
 	}
 	return segment, nil

@@ -47,7 +47,7 @@ func TestOnlyTheOriginDeniesAChannel(t *testing.T) {
 		if _, err := edge.FindEntry(t.Context(), channel, 0); !errors.Is(err, media.ErrUnknownChannel) {
 			t.Errorf("error is %v, expected ErrUnknownChannel", err)
 		}
-		f.setLinks(append([]string{"shield-remote"}, nearShields...), replicaNames, blocked)
+		f.setLinks(allShields, replicaNames, blocked)
 		f.appendEntries(1)
 		if _, err := edge.GetEntry(t.Context(), channel, 1); err == nil || feed.IsDefinite(err) {
 			t.Errorf("error while the shields are cut off is %v, expected an indefinite one", err)
@@ -87,7 +87,6 @@ func TestEdgeCatchesUpWithTrueAgesAfterPartition(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			f, edge := startRegion(t)
 			entries := f.appendEntries(1)
-			allShields := append([]string{"shield-remote"}, nearShields...)
 			f.setLinks([]string{"edge"}, allShields, blocked)
 			for range missedCount {
 				entries = append(entries, f.appendEntries(1)...)

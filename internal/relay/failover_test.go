@@ -154,11 +154,40 @@ func TestOriginWithoutQuorumMakesEdgeStaleWithoutFailover(t *testing.T) {
 	})
 }
 
+// Each connection costs both ends a TLS handshake. If slowness caused many, an overloaded region would never recover.
+func TestSlowRegionCausesFewNewConnections(t *testing.T) {
+	const roundCount = 30
+	for _, chunkDelay := range []time.Duration{200 * time.Millisecond, 400 * time.Millisecond, 1200 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			f, edge := startRegion(t)
+			f.deliverEntry(edge)
+			initialCount := f.network.GetDialCount()
+			f.setLinks([]string{"edge"}, allShields, feedtest.Link{ChunkDelay: chunkDelay})
+			for range roundCount {
+				entry := f.source.AppendRandom(channel, 1000, 2000, 3000, 4000, 5000)
+				for index := range entry.Renditions {
+					edge.PrefetchSegment(entry, index)
+				}
+				time.Sleep(feedtest.SegmentDuration)
+			}
+			dialCount := f.network.GetDialCount() - initialCount
+			t.Logf("delay %v: %d new connections", chunkDelay, dialCount)
+			if fetchCount := roundCount * len(bitrates); dialCount > fetchCount/2 {
+				t.Errorf("delay %v: %d fetches opened %d connections, expected at most half as many", chunkDelay, fetchCount, dialCount)
+			}
+			f.setLinks([]string{"edge"}, allShields, feedtest.Link{})
+			time.Sleep(10 * time.Second)
+			if delay := f.deliverEntry(edge); delay > 0 {
+				t.Errorf("delay after the overload is %v, expected 0", delay)
+			}
+		})
+	}
+}
+
 func TestTotalOutageFailsAllWaitersAndIsNotCached(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, edge := startRegion(t)
 		entry := f.appendEntries(1)[0]
-		allShields := append([]string{"shield-remote"}, nearShields...)
 		f.setLinks([]string{"edge"}, allShields, blocked)
 		const waiterCount = 20
 		results := make(chan error)
@@ -211,7 +240,7 @@ func TestSetUpstreamsMovesStreamAndFetches(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				f, edge := startRegion(t)
 				edge.SetUpstreams(listUpstreams(relay.TierNear, name))
-				time.Sleep(time.Second)
+				time.Sleep(5 * time.Second)
 				f.setLinks([]string{"edge"}, nearShields, blocked)
 				f.network.SetLink("edge", name, feedtest.Link{})
 				if delay := f.deliverEntry(edge); delay > 0 {

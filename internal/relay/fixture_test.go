@@ -29,6 +29,7 @@ var (
 	bitrates     = []int64{40_000, 100_000, 250_000, 500_000, 800_000}
 	replicaNames = []string{"origin-0", "origin-1", "origin-2"}
 	nearShields  = []string{"shield-0", "shield-1", "shield-2"}
+	allShields   = append([]string{"shield-remote"}, nearShields...)
 )
 
 // fixture is three replicas of one source, a region's three shields, one shield of another region, and edges.
@@ -90,7 +91,7 @@ func (f *fixture) serveHandler(name string, handler http.Handler) {
 }
 
 func (f *fixture) startShields() {
-	for _, name := range append([]string{"shield-remote"}, nearShields...) {
+	for _, name := range allShields {
 		f.serveSource(name, f.startRelay(name, true, listUpstreams(relay.TierFar, replicaNames...)))
 	}
 }

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/bolero-sports/spillway/internal/feed"
 	"github.com/bolero-sports/spillway/internal/node"
@@ -18,17 +21,41 @@ var (
 	errOtherTimeline     = errors.New("upstream follows another timeline")
 )
 
-// healthPolicy visits each upstream once. A hung one delays the next by one progress interval.
-var healthPolicy = hedgePolicy{feed.ProgressInterval, healthTimeout, healthTimeout, false}
+const (
+	// maxSearchInterval ends the doubling of the time between searches for a better upstream.
+	maxSearchInterval = 4 * time.Second
+	// calmPeriod is the time without a search after which the next fault is a new one.
+	calmPeriod = 2 * maxSearchInterval
+	// minStreamLifetime keeps a working stream from following every change of suspicion.
+	minStreamLifetime = 4 * time.Second
+)
+
+// searchPolicy visits each upstream once. A hung one delays the next by one progress interval.
+var searchPolicy = hedgePolicy{feed.ProgressInterval, 2 * time.Second, 2 * time.Second, false}
 
 // follower keeps one timeline stream open to the best of its candidates.
 type follower struct {
 	relay *Relay
 	// listCandidates returns upstreams in the order of preference.
 	listCandidates func() []*upstream
-	// confirmedTime is the latest confirmation on the current stream.
-	confirmedTime atomic.Pointer[time.Time]
+	// The backoff of searches lasts across streams, because each move costs a connection.
+	searchInterval time.Duration
+	nextSearchTime time.Time
 }
+
+// streamWatch tells when a stream is stale. Each update postpones its timer, so a healthy stream causes no extra wake-up.
+type streamWatch struct {
+	staleTime atomic.Pointer[time.Time]
+	timer     *time.Timer
+}
+
+func (w *streamWatch) setStaleTime(staleTime time.Time) {
+	w.staleTime.Store(&staleTime)
+	// An already expired timer can crash the race detector inside testing/synctest.
+	w.timer.Reset(max(time.Until(staleTime), time.Nanosecond))
+}
+
+func (w *streamWatch) isStale() bool { return !time.Now().Before(*w.staleTime.Load()) }
 
 func (r *Relay) createFollowers() []*follower {
 	if !r.options.StreamFromAll {
@@ -64,32 +91,25 @@ func (f *follower) followTimeline(ctx context.Context) {
 // runStream returns when the stream fails or another upstream is better.
 func (f *follower) runStream(ctx context.Context, current *upstream) {
 	f.relay.metrics.streamCount.Inc()
-	f.confirmedTime.Store(&time.Time{})
+	watch := &streamWatch{timer: time.NewTimer(feed.StaleAge)}
+	defer watch.timer.Stop()
+	watch.setStaleTime(time.Now().Add(feed.StaleAge + current.getRoundTrip()))
 	streamContext, cancel := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	defer cancel()
-	firstUpdate := make(chan struct{})
 	watcher.Go(func() {
-		select {
-		case <-firstUpdate:
-		case <-time.After(feed.StaleAge + current.getRoundTrip()):
-		case <-streamContext.Done():
-		}
-		f.waitForBetterUpstream(streamContext)
+		f.waitForBetterUpstream(streamContext, watch)
 		cancel()
 	})
-	known, isFirst := f.relay.window.GetStatus(), true
+	known, isFirst, openTime := f.relay.window.GetStatus(), true, time.Now()
 	err := current.client.StreamTimeline(streamContext, known, func(update feed.Update) error {
 		if err := f.relay.applyUpdate(update, isFirst && update.TimelineID != known.TimelineID); err != nil {
 			return err
 		}
-		f.confirmedTime.Store(&update.ConfirmedTime)
-		if isFirst {
-			close(firstUpdate)
-			isFirst = false
-		}
-		if f.hasPreferredUpstream(current) && !update.IsStale(time.Now()) {
+		isFirst = false
+		watch.setStaleTime(update.ConfirmedTime.Add(feed.StaleAge))
+		if time.Since(openTime) > minStreamLifetime && !watch.isStale() && f.hasPreferredUpstream(current) {
 			return errPreferredUpstream
 		}
 		return nil
@@ -108,28 +128,45 @@ func (f *follower) hasPreferredUpstream(current *upstream) bool {
 // waitForBetterUpstream returns when the stream is stale and some upstream is
 // not, having made that upstream the first candidate. While the origin has no
 // quorum every upstream is stale, and the stream stays where it is.
-func (f *follower) waitForBetterUpstream(ctx context.Context) {
-	for delay := time.Duration(0); node.Sleep(ctx, delay) == nil; {
-		if delay = f.getTimeUntilStale(); delay > 0 {
-			continue
-		}
-		candidates := f.listCandidates()
-		healthy, err := runHedged(ctx, candidates, healthPolicy, func(ctx context.Context, upstream *upstream, _ func()) (*upstream, error) {
-			return upstream, upstream.client.CheckHealth(ctx)
-		})
-		if err == nil && f.getTimeUntilStale() <= 0 {
-			for index := 0; candidates[index] != healthy; index++ {
-				candidates[index].markSuspect(errStaleTimeline)
-			}
-			healthy.markHealthy()
+func (f *follower) waitForBetterUpstream(ctx context.Context, watch *streamWatch) {
+	for {
+		select {
+		case <-watch.timer.C:
+		case <-ctx.Done():
 			return
 		}
-		delay = feed.HeartbeatInterval
+		for node.Sleep(ctx, time.Until(f.nextSearchTime)) == nil && watch.isStale() {
+			if f.searchUpstreams(ctx, watch) {
+				return
+			}
+		}
 	}
 }
 
-func (f *follower) getTimeUntilStale() time.Duration {
-	return time.Until(f.confirmedTime.Load().Add(feed.StaleAge))
+// searchUpstreams reports whether it found a healthy upstream while the stream stayed stale.
+func (f *follower) searchUpstreams(ctx context.Context, watch *streamWatch) bool {
+	if time.Since(f.nextSearchTime) > calmPeriod {
+		f.searchInterval = 0
+	}
+	candidates := f.listCandidates()
+	// Health checks are shared and keep their connections, so they need no budget.
+	healthy, err := runHedged(ctx, candidates, searchPolicy, rate.NewLimiter(rate.Inf, 0), func(ctx context.Context, upstream *upstream, _ func()) (*upstream, error) {
+		select {
+		case result := <-upstream.startHealthCheck():
+			return upstream, result.Err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	})
+	f.searchInterval = min(max(2*f.searchInterval, feed.HeartbeatInterval), maxSearchInterval)
+	f.nextSearchTime = time.Now().Add(f.searchInterval/2 + rand.N(f.searchInterval/2))
+	if err != nil || !watch.isStale() {
+		return false
+	}
+	for index := 0; candidates[index] != healthy; index++ {
+		candidates[index].markSuspect(errStaleTimeline)
+	}
+	return true
 }
 
 // applyUpdate merges update and notifies the subscribers. Another timeline

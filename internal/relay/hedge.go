@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/bolero-sports/spillway/internal/feed"
 )
 
@@ -16,6 +18,10 @@ const (
 	// later retry of the same upstream waits twice as long, up to maxRetryDelay.
 	firstRetryDelay = 20 * time.Millisecond
 	maxRetryDelay   = 250 * time.Millisecond
+	// hedgeRate, per second, and hedgeBurst bound a node's hedges. When every upstream is
+	// slow, each hedge only adds a transfer and, once its loser is cancelled, a handshake.
+	hedgeRate  = 0.25
+	hedgeBurst = 8
 )
 
 var errOvertaken = errors.New("a request that was sent later to another upstream finished first")
@@ -66,6 +72,7 @@ type attemptResult[T any] struct {
 // hedgedRequest is the state of one runHedged call.
 type hedgedRequest[T any] struct {
 	policy    hedgePolicy
+	budget    *rate.Limiter
 	attempt   attemptFunc[T]
 	startTime time.Time
 	// queue holds the upstreams to try, and running those being tried, oldest first.
@@ -80,11 +87,11 @@ type hedgedRequest[T any] struct {
 // runHedged returns the first success or definite error from upstreams. It
 // moves to the next upstream on failure, silence or slowness, and leaves earlier
 // attempts running, because a hedge may be the slower one.
-func runHedged[T any](ctx context.Context, upstreams []*upstream, policy hedgePolicy, attempt attemptFunc[T]) (value T, err error) {
+func runHedged[T any](ctx context.Context, upstreams []*upstream, policy hedgePolicy, budget *rate.Limiter, attempt attemptFunc[T]) (value T, err error) {
 	ctx, cancel := context.WithTimeout(ctx, policy.timeout)
 	defer cancel()
 	request := &hedgedRequest[T]{
-		policy: policy, attempt: attempt, startTime: time.Now(),
+		policy: policy, budget: budget, attempt: attempt, startTime: time.Now(),
 		results: make(chan attemptResult[T], len(upstreams)), lastErr: feed.ErrUnavailable,
 	}
 	for _, upstream := range upstreams {
@@ -95,8 +102,11 @@ func runHedged[T any](ctx context.Context, upstreams []*upstream, policy hedgePo
 		if len(request.queue) > 0 {
 			delay := time.Until(request.computeNextAttemptTime())
 			if delay <= 0 {
-				request.startAttempt(ctx)
-				continue
+				if request.isAttemptAllowed() {
+					request.startAttempt(ctx)
+					continue
+				}
+				delay = feed.ProgressInterval
 			}
 			nextAttempt = time.After(delay)
 		}
@@ -119,7 +129,7 @@ func (h *hedgedRequest[T]) computeNextAttemptTime() time.Time {
 		return readyTime
 	}
 	roundTrip := h.running[len(h.running)-1].getRoundTrip()
-	offset := time.Duration(h.progressOffset.Load()) + h.policy.silenceTimeout + min(roundTrip, h.policy.silenceTimeout)
+	offset := time.Duration(h.progressOffset.Load()) + h.policy.silenceTimeout + roundTrip
 	if len(h.running) == 1 {
 		offset = min(offset, h.policy.slowTimeout)
 	}
@@ -127,6 +137,12 @@ func (h *hedgedRequest[T]) computeNextAttemptTime() time.Time {
 		return hedgeTime
 	}
 	return readyTime
+}
+
+// isAttemptAllowed charges the budget for a hedge, except for the move from a
+// suspect upstream to one that is not: one hung shield can hold any number of fetches.
+func (h *hedgedRequest[T]) isAttemptAllowed() bool {
+	return len(h.running) == 0 || len(h.running) == 1 && h.running[0].isSuspect() && !h.queue[0].upstream.isSuspect() || h.budget.Allow()
 }
 
 func (h *hedgedRequest[T]) recordProgress() { h.progressOffset.Store(int64(time.Since(h.startTime))) }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/bolero-sports/spillway/internal/cache"
 	"github.com/bolero-sports/spillway/internal/config"
@@ -61,6 +62,8 @@ type Relay struct {
 	lookups        *cache.Cache[lookupKey, []*media.Entry]
 	replayLimiter  *feed.ReplayLimiter
 	lookupLimiter  *feed.ReplayLimiter
+	// hedgeBudget is shared by all segment fetches and lookups.
+	hedgeBudget *rate.Limiter
 	// overdueLiveCount is the number of live fetches that have run for livePolicy.slowTimeout.
 	overdueLiveCount atomic.Int32
 }
@@ -74,6 +77,7 @@ func New(options Options) *Relay {
 		liveSegments:   newSegmentCache(int64(settings.LiveSize), settings.LiveLifetime, settings.MergeMisses),
 		replaySegments: newSegmentCache(int64(settings.ReplaySize), settings.ReplayLifetime, settings.MergeMisses),
 		lookups:        newLookupCache(),
+		hedgeBudget:    rate.NewLimiter(hedgeRate, hedgeBurst),
 		replayLimiter:  feed.NewReplayLimiter(settings.MaxReplayFetches),
 		lookupLimiter:  feed.NewReplayLimiter(maxConcurrentLookups),
 	}
@@ -95,8 +99,8 @@ func (r *Relay) Run(ctx context.Context) {
 	defer ticker.Stop()
 	for {
 		for _, upstream := range r.getUpstreams() {
-			if upstream.claimHealthCheck(time.Now()) {
-				group.Go(func() { upstream.checkHealth(ctx) })
+			if upstream.needsHealthCheck(time.Now()) {
+				upstream.startHealthCheck()
 			}
 		}
 		r.liveSegments.RemoveExpired()

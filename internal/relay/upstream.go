@@ -9,16 +9,19 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/bolero-sports/spillway/internal/feed"
 )
 
 const (
+	// maxRoundTrip bounds the allowance for distance. A slower health check has measured a fault.
+	maxRoundTrip = 300 * time.Millisecond
 	// warmInterval is the period of health checks that keep a pooled connection
 	// open, so that the first viewer of a channel does not wait for a TLS handshake.
 	warmInterval = 30 * time.Second
-	// healthTimeout allows a connection, a handshake and a request across the world.
-	healthTimeout = 2 * time.Second
+	// healthTimeout is long because a timeout closes the connection, and a new handshake would add to an overload.
+	healthTimeout = 10 * time.Second
 )
 
 // Tier ranks upstreams. A lower tier is used while it has a member that is not suspect.
@@ -44,10 +47,12 @@ type upstream struct {
 	Upstream
 	client *feed.Client
 	logger *slog.Logger
+	// lifetime is the Relay's. healthChecks keeps one check in flight, however many callers wait for it.
+	lifetime     context.Context
+	healthChecks singleflight.Group
 
 	mutex         sync.Mutex
 	suspect       bool
-	isChecking    bool
 	lastCheckTime time.Time
 	// roundTrip is the duration of the last health check that succeeded.
 	roundTrip time.Duration
@@ -64,6 +69,7 @@ func (r *Relay) SetUpstreams(descriptions []Upstream) {
 		upstreams[index] = cmp.Or(previous[description], &upstream{
 			Upstream: description,
 			client:   feed.NewClient(r.options.HTTPClient, description.URL),
+			lifetime: r.lifetime,
 			logger:   r.options.Logger.With("upstream", description.Name),
 		})
 	}
@@ -118,7 +124,7 @@ func (u *upstream) isSuspect() bool {
 func (u *upstream) getRoundTrip() time.Duration {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	return u.roundTrip
+	return min(u.roundTrip, maxRoundTrip)
 }
 
 func (u *upstream) markSuspect(cause error) {
@@ -130,45 +136,33 @@ func (u *upstream) markSuspect(cause error) {
 	u.suspect = true
 }
 
-// claimHealthCheck reports whether the caller must now call checkHealth.
-func (u *upstream) claimHealthCheck(now time.Time) bool {
+// needsHealthCheck reports whether the upstream is suspect, or its connection needs to be kept warm.
+func (u *upstream) needsHealthCheck(now time.Time) bool {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	needsWarming := u.Tier != TierFallback && now.Sub(u.lastCheckTime) >= warmInterval
-	if u.isChecking || !u.suspect && !needsWarming {
-		return false
-	}
-	u.isChecking, u.lastCheckTime = true, now
-	return true
+	return u.suspect || u.Tier != TierFallback && now.Sub(u.lastCheckTime) >= warmInterval
 }
 
-func (u *upstream) checkHealth(ctx context.Context) {
-	checkContext, cancel := context.WithTimeout(ctx, healthTimeout)
-	defer cancel()
-	startTime := time.Now()
-	err := u.client.CheckHealth(checkContext)
-	if ctx.Err() == nil && isNodeFailure(err) {
-		u.markSuspect(err)
-	}
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	u.isChecking = false
-	if err == nil {
-		u.roundTrip = time.Since(startTime)
-		u.clearSuspicion()
-	}
-}
-
-// markHealthy records a successful health check that was made elsewhere.
-func (u *upstream) markHealthy() {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	u.clearSuspicion()
-}
-
-func (u *upstream) clearSuspicion() {
-	if u.suspect {
-		u.logger.Info("upstream is healthy")
-	}
-	u.suspect = false
+// startHealthCheck joins the check in flight or starts one. No caller can cancel
+// it, since that would close its connection. A success clears the suspicion.
+func (u *upstream) startHealthCheck() <-chan singleflight.Result {
+	return u.healthChecks.DoChan("", func() (any, error) {
+		ctx, cancel := context.WithTimeout(u.lifetime, healthTimeout)
+		defer cancel()
+		startTime := time.Now()
+		err := u.client.CheckHealth(ctx)
+		if u.lifetime.Err() == nil && isNodeFailure(err) {
+			u.markSuspect(err)
+		}
+		u.mutex.Lock()
+		defer u.mutex.Unlock()
+		u.lastCheckTime = startTime
+		if err == nil {
+			if u.suspect {
+				u.logger.Info("upstream is healthy")
+			}
+			u.suspect, u.roundTrip = false, time.Since(startTime)
+		}
+		return nil, err
+	})
 }

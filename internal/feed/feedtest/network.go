@@ -37,6 +37,7 @@ type Network struct {
 	mutex     sync.Mutex
 	listeners map[string]*listener
 	links     map[[2]string]Link
+	dialCount int
 }
 
 // NewNetwork returns a Network that is closed at the end of the test.
@@ -76,9 +77,17 @@ func (n *Network) SetLink(clientHost, serverHost string, link Link) {
 	n.links[[2]string{clientHost, serverHost}] = link
 }
 
+// GetDialCount returns the number of connections that clients have tried to open.
+func (n *Network) GetDialCount() int {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.dialCount
+}
+
 func (n *Network) connectHosts(ctx context.Context, clientHost, serverHost string) (net.Conn, error) {
 	n.mutex.Lock()
 	accepting := n.listeners[serverHost]
+	n.dialCount++
 	n.mutex.Unlock()
 	if accepting == nil {
 		return nil, fmt.Errorf("no server at host %q", serverHost)
