@@ -26,10 +26,10 @@ The YAML library's strict mode rejects unknown keys, but an error from a value's
 runs afterwards has no line. `internal/strictyaml` walks the library's node tree instead, so both kinds of error get line, key and value.
 The library still does all lexing.
 
-Walking the tree bypasses the library's protection against aliases. An anchor that contains itself recursed until the limit on the
-number of values, at a depth of up to 2 million, so there is now a depth limit too.
+Walking the tree bypasses the library's protection against aliases. An anchor that contains itself would recurse until the limit on the
+number of values, at a depth of up to 2 million, so there is a depth limit too.
 
 32 variants of the generated file were tried (line endings, byte-order marks, letter case, quoting, pasted characters). 19 gave the same
-result and none was misread. Seven were node names outside ASCII, an empty value and an empty file gave clear errors, and one failed
+result and none was misread. Nine gave clear errors (seven node names outside ASCII, an empty value and an empty file), and one failed
 in the shell wrapper of the experiment. Three (a tab, a non-breaking space, a Markdown fence) gave the library's "found character that
 cannot start any token" or a similar message, so syntax errors now name those causes.
