@@ -4,6 +4,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/tlsbatch"
 )
 
 const (
@@ -159,7 +161,7 @@ func (h *handler) serveSegment(writer http.ResponseWriter, request *http.Request
 	writer.Header().Set("Content-Type", "application/octet-stream")
 	writer.Header().Set("Content-Length", strconv.Itoa(segmentRequest.Length))
 	extendWriteDeadline(writer)
-	byteCount, err := io.Copy(writer, segment)
+	byteCount, err := io.Copy(batchWriter{writer, request}, segment)
 	priority := segmentRequest.Priority.String()
 	h.segmentBytes.WithLabelValues(priority).Add(float64(byteCount))
 	if err == nil {
@@ -195,6 +197,22 @@ func (h *handler) startProgress(writer http.ResponseWriter, request SegmentReque
 		timer.Stop()
 		timer = nil
 	}
+}
+
+// batchWriter sends a body with one system call per tlsbatch.MaxLength bytes (journal/shield-fetch.md).
+type batchWriter struct {
+	writer  http.ResponseWriter
+	request *http.Request
+}
+
+func (w batchWriter) Write(data []byte) (writtenLength int, err error) {
+	for chunk := range slices.Chunk(data, tlsbatch.MaxLength) {
+		if err := tlsbatch.Write(w.writer, w.request, chunk); err != nil {
+			return writtenLength, err
+		}
+		writtenLength += len(chunk)
+	}
+	return writtenLength, nil
 }
 
 func writeFrame(writer http.ResponseWriter, frame []byte) error {

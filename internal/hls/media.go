@@ -12,6 +12,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/admission"
 	"github.com/bolero-sports/spillway/internal/feed"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/tlsbatch"
 	"github.com/bolero-sports/spillway/internal/viewerhttp"
 )
 
@@ -162,14 +163,14 @@ func (h *Handler) sendBody(r *mediaRequest, contentType, cacheControl string, bo
 	}
 	deadline := time.Now().Add(sendSegmentCount * r.getNewestEntry().TargetDuration)
 	_ = http.NewResponseController(r.writer).SetWriteDeadline(deadline) // a closed connection fails the write too
-	chunkLength := min(max(h.options.Pacer.GetMaxBurstSize(), minChunkLength), viewerhttp.MaxBatchLength)
+	chunkLength := min(max(h.options.Pacer.GetMaxBurstSize(), minChunkLength), tlsbatch.MaxLength)
 	for retransmittedLength := viewerhttp.TakeRetransmittedLength(r.Request); len(body) > 0; retransmittedLength = 0 {
 		chunk := body[:min(chunkLength, len(body))]
 		body = body[len(chunk):]
 		wireLength := int(float64(len(chunk)+retransmittedLength) * wireOverheadFactor)
 		h.waitForBudget(h.sessions.pacer, wireLength)
 		h.waitForBudget(h.options.Pacer, wireLength)
-		if viewerhttp.WriteBatch(r.writer, r.Request, chunk) != nil {
+		if tlsbatch.Write(r.writer, r.Request, chunk) != nil {
 			h.metrics.abortedResponses.Inc()
 			return
 		}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/pki"
 	"github.com/bolero-sports/spillway/internal/telemetry"
+	"github.com/bolero-sports/spillway/internal/tlsbatch"
 )
 
 const (
@@ -66,7 +67,7 @@ func (e *Environment) Run(ctx context.Context, run RunFunc) error {
 	serveResult := make(chan error, 1)
 	go func() {
 		defer cancelRun()
-		serveResult <- server.Serve(tls.NewListener(netutil.LimitListener(listener, maxConnections), e.newServerTLSConfig()))
+		serveResult <- server.Serve(tlsbatch.NewListener(netutil.LimitListener(listener, maxConnections), e.newServerTLSConfig()))
 	}()
 
 	runErr := run(runCtx, e)
@@ -86,6 +87,7 @@ func (e *Environment) newServer(requestCtx context.Context) *http.Server {
 	return &http.Server{
 		Handler:           http.HandlerFunc(e.routeRequest),
 		BaseContext:       func(net.Listener) context.Context { return requestCtx },
+		ConnContext:       tlsbatch.AttachConnection,
 		ReadHeaderTimeout: StallTimeout,
 		IdleTimeout:       serverIdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/bolero-sports/spillway/internal/tlsbatch"
 )
 
 const (
@@ -77,11 +79,11 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 		// Failed handshakes are routine on a public port.
 		ErrorLog:    slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 		BaseContext: func(net.Listener) context.Context { return ctx },
-		ConnContext: attachConnection,
+		ConnContext: tlsbatch.AttachConnection,
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	listener = &viewerListener{Listener: listener, slots: make(chan struct{}, options.MaxConnectionCount), done: ctx.Done()}
-	if err := server.Serve(tls.NewListener(listener, tlsConfig)); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(tlsbatch.NewListener(listener, tlsConfig)); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve HTTPS viewers: %w", err)
 	}
 	return nil

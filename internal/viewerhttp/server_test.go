@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/bolero-sports/spillway/internal/tlsbatch"
 )
 
 // startServer returns the server's address and a client that trusts it.
@@ -51,11 +53,11 @@ func sendRequest(t *testing.T, client *http.Client, address string) *http.Respon
 }
 
 func TestBatchedResponsesArriveIntactOnOneConnection(t *testing.T) {
-	expected := make([]byte, 3*MaxBatchLength+1)
+	expected := make([]byte, 3*tlsbatch.MaxLength+1)
 	rand.Read(expected)
 	address, client := startServer(t, 1, func(writer http.ResponseWriter, request *http.Request) {
-		for chunk := range slices.Chunk(expected, MaxBatchLength) {
-			if err := WriteBatch(writer, request, chunk); err != nil {
+		for chunk := range slices.Chunk(expected, tlsbatch.MaxLength) {
+			if err := tlsbatch.Write(writer, request, chunk); err != nil {
 				t.Error(err)
 			}
 		}
@@ -92,8 +94,8 @@ func TestViewerThatStopsReadingHoldsBoundedDataAndIsDisconnected(t *testing.T) {
 		if request.URL.Path != "/endless" {
 			return
 		}
-		for length, chunk := 0, make([]byte, MaxBatchLength); ; length += len(chunk) {
-			if err := WriteBatch(writer, request, chunk); err != nil {
+		for length, chunk := 0, make([]byte, tlsbatch.MaxLength); ; length += len(chunk) {
+			if err := tlsbatch.Write(writer, request, chunk); err != nil {
 				if !errors.Is(err, os.ErrDeadlineExceeded) {
 					t.Errorf("error %v, expected a timeout", err)
 				}

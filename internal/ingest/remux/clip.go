@@ -79,7 +79,7 @@ func (c *Clip) GetStart() time.Duration { return c.tracks[0].getSampleTime(0) }
 
 // GetDuration returns the time from the first sample to the end of the last.
 func (c *Clip) GetDuration() time.Duration {
-	return c.tracks[0].measureSamples(0, len(c.tracks[0].samples))
+	return c.tracks[0].measureSamples(len(c.tracks[0].samples))
 }
 
 // Describe returns the Clip's codecs and picture size.
@@ -149,13 +149,13 @@ func (c *Clip) cutAt(cutIndex int) (head, tail *Clip) {
 // findCut returns the index of the sync sample nearest to targetDuration within
 // maxDuration, or else of the first sample from targetDuration on. t has at least 2 samples.
 func (t *track) findCut(targetDuration, maxDuration time.Duration) int {
-	getDistance := func(index int) time.Duration { return (t.measureSamples(0, index) - targetDuration).Abs() }
+	getDistance := func(index int) time.Duration { return (t.measureSamples(index) - targetDuration).Abs() }
 	syncIndex, targetIndex := 0, 1
-	for index := 1; index < len(t.samples) && t.measureSamples(0, index) <= maxDuration; index++ {
+	for index := 1; index < len(t.samples) && t.measureSamples(index) <= maxDuration; index++ {
 		if t.samples[index].isSync && (syncIndex == 0 || getDistance(index) < getDistance(syncIndex)) {
 			syncIndex = index
 		}
-		if t.measureSamples(0, targetIndex) < targetDuration {
+		if t.measureSamples(targetIndex) < targetDuration {
 			targetIndex = index
 		}
 	}
@@ -166,10 +166,10 @@ func (t *track) getSampleTime(index int) time.Duration {
 	return convertTicks(t.samples[index].decodeTime+t.samples[index].presentationOffset, t.timeScale)
 }
 
-// measureSamples returns the duration of the samples in [from, to).
-func (t *track) measureSamples(from, to int) time.Duration {
-	last := t.samples[to-1]
-	return convertTicks(last.decodeTime+last.duration-t.samples[from].decodeTime, t.timeScale)
+// measureSamples returns the duration of the samples before endIndex.
+func (t *track) measureSamples(endIndex int) time.Duration {
+	last := t.samples[endIndex-1]
+	return convertTicks(last.decodeTime+last.duration-t.samples[0].decodeTime, t.timeScale)
 }
 
 // convertTicks avoids the overflow of ticks times 1e9, which a 90 kHz clock reaches after 28 hours.

@@ -59,10 +59,11 @@ func loadWorkload(ctx context.Context, nodes deployment, options Options) (*work
 	replica := feed.NewClient(httpClient, "https://"+nodes.Config.Origins[0].Address)
 	w := &workload{options: options, segments: make(map[string][]byte)}
 	err = retryUntilStarted(ctx, func() (err error) {
-		if w.entries, err = replica.ListEntries(ctx, channel, 1, feed.MaxListCount); len(w.entries) <= options.RoundCount*options.SegmentCount {
-			return fmt.Errorf("the history has only %d entries (error %v)", len(w.entries), err) //nolint:errorlint // err may be nil
+		w.entries, err = replica.ListEntries(ctx, channel, 1, feed.MaxListCount)
+		if usedCount := options.RoundCount * options.SegmentCount; err == nil && len(w.entries) <= usedCount {
+			return fmt.Errorf("the history must have more than %d entries, got %d", usedCount, len(w.entries))
 		}
-		return nil
+		return err
 	})
 	maxLength := 0
 	for index := 0; err == nil && index < len(w.entries)*len(measuredRenditions); index++ {
