@@ -11,7 +11,7 @@ const (
 	pacedFraction = 0.98
 	// pacerCredit is how much unused time a sender may make up. It exceeds the
 	// timer granularity, and stays well below a typical uplink queue.
-	pacerCredit = 8 * time.Millisecond
+	pacerCredit = 11 * time.Millisecond
 	// maxBurstDuration bounds one burst, as time at the paced rate.
 	maxBurstDuration = 10 * time.Millisecond
 )

@@ -15,7 +15,7 @@ const (
 	// burstGrowth is added to the burst limit at each report without overflow.
 	burstGrowth = 0.1
 	// pacingCredit is how much timer lateness a flow may make up.
-	pacingCredit = 4 * time.Millisecond
+	pacingCredit = 10 * time.Millisecond
 
 	// linkFraction of the measured link rate leaves the queue empty between bursts.
 	linkFraction = 0.97

@@ -19,6 +19,10 @@ const (
 	NoDeadline time.Duration = math.MaxInt64
 	// maxBurstsPerAdvance keeps the time that the caller passed accurate, and joins from waiting behind a backlog.
 	maxBurstsPerAdvance = 32
+	// A wake-up costs as much as several bursts, so an engine is run only every
+	// longTick, except for joinPeriod after an admission. See journal/edge-send-path.md.
+	shortTick, longTick = 2 * time.Millisecond, 8 * time.Millisecond
+	joinPeriod          = time.Second
 )
 
 // Output receives an Engine's datagrams. *udp.Sender implements it.
@@ -43,6 +47,7 @@ type Engine struct {
 	fetchWaiters  waitList
 	guard         replayGuard
 	admittedCount uint64
+	joinPeriodEnd time.Duration
 
 	// Messages are reused, so that the datagram paths do not allocate.
 	attach       wire.Attach
@@ -126,6 +131,14 @@ func (e *Engine) GetDeadline() time.Duration {
 	default:
 		return NoDeadline
 	}
+}
+
+// GetTickInterval returns how long a busy caller may let datagrams and deadlines collect.
+func (e *Engine) GetTickInterval(now time.Duration) time.Duration {
+	if now < e.joinPeriodEnd {
+		return shortTick
+	}
+	return longTick
 }
 
 // BroadcastStatus tells every viewer of a change in Shared.IsLeaving without waiting for its next transfer.

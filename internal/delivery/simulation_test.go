@@ -18,7 +18,6 @@ const (
 	testChannelName = "final"
 	// simulationStart leaves time for the segments that precede the first join, and ages the edge past fresh tickets.
 	simulationStart = 20 * time.Second
-	workerTick      = 2 * time.Millisecond
 )
 
 var (
@@ -120,6 +119,7 @@ func (s *simulation) advanceEngine() {
 		s.engine.Advance(s.now)
 	}
 	s.flush()
+	workerTick := s.engine.GetTickInterval(s.now)
 	if deadline := s.engine.GetDeadline(); deadline < s.wakeTime-workerTick {
 		wakeTime := deadline.Truncate(workerTick) + workerTick
 		s.wakeTime = wakeTime

@@ -12,12 +12,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/wire"
 )
 
-const (
-	// tickInterval is how long a busy worker lets datagrams and timers collect. A
-	// wake-up costs about as much as a burst, and a join waits half a tick on average.
-	tickInterval     = 2 * time.Millisecond
-	receiveBatchSize = 64
-)
+const receiveBatchSize = 64
 
 // worker runs one engine on one socket of the edge's group.
 type worker struct {
@@ -88,6 +83,7 @@ func (w *worker) runStep(receiver *udp.Receiver) error {
 	w.engine.Advance(now)
 	w.sender.Flush()
 
+	tickInterval := w.engine.GetTickInterval(now)
 	switch deadline := w.engine.GetDeadline(); {
 	case deadline <= now || len(messages) == receiveBatchSize:
 		return nil
