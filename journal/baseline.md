@@ -1,0 +1,21 @@
+# The baseline
+
+Later versions are measured against the tag `baseline`, commit `2980908`: the first on the main branch that we saw carry
+`scenarios/kickoff.yaml` with a valid run and no violation.
+
+    spillway bench scenarios/kickoff.yaml --scale viewers=0.2
+
+12 cores of a 32 vCPU AMD EPYC KVM guest, Linux 7.3, Go 1.26, loopback, while the other cores were busy. One run, seed 1.
+
+| Figure | Value |
+|---|---|
+| Join p50 / p99 in `kickoff` | 91 / 406 ms |
+| Join p99 over the link floor | 134 ms |
+| Stall ratio, bitrate ratio, overhead ratio | 0.00002, 0.971, 0.075 |
+| Failover p99, viewers moved | 2,521 ms, 145 |
+| Largest load ratio | 1.06 |
+| Edge Gbit/s per core, at 0.6 Gbit/s per edge | 3.9 |
+
+The first run of the whole path, a few commits earlier, had no violation either but was invalid: the generator started joins 102 ms
+late at p99 and reported a join p99 of 878 ms. It was touching 4 GB of segment buffers for the first time, which is slow in a virtual
+machine. Without the validity check we would have looked for those 470 ms in the protocol.
