@@ -22,6 +22,9 @@ const (
 type Pacer struct {
 	nanosecondsPerByte atomic.Uint64 // bits of a float64
 	sendTime           atomic.Int64
+	// WakeInterval is the time for which senders sleep at least. The credit and the burst size are at least as long.
+	// Set it before the first use.
+	WakeInterval time.Duration
 }
 
 // NewPacer returns a Pacer for capacity.
@@ -42,7 +45,7 @@ func (p *Pacer) GetSendTime() time.Duration { return time.Duration(p.sendTime.Lo
 
 // GetMaxBurstSize returns the most bytes that one burst should have.
 func (p *Pacer) GetMaxBurstSize() int {
-	return int(float64(maxBurstDuration) / math.Float64frombits(p.nanosecondsPerByte.Load()))
+	return int(float64(max(maxBurstDuration, p.WakeInterval)) / math.Float64frombits(p.nanosecondsPerByte.Load()))
 }
 
 // Charge accounts for byteCount bytes, and returns the time from which they fit
@@ -51,7 +54,7 @@ func (p *Pacer) Charge(now time.Duration, byteCount int) time.Duration {
 	cost := int64(float64(byteCount) * math.Float64frombits(p.nanosecondsPerByte.Load()))
 	for {
 		previous := p.sendTime.Load()
-		start := max(previous, int64(now-pacerCredit))
+		start := max(previous, int64(now-max(pacerCredit, p.WakeInterval)))
 		if p.sendTime.CompareAndSwap(previous, start+cost) {
 			return time.Duration(start)
 		}

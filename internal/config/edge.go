@@ -13,6 +13,9 @@ import (
 // maxWorkerCount bounds EdgeSettings.Workers.
 const maxWorkerCount = 256
 
+// maxWakeInterval keeps the bytes of one wake-up within an uplink queue of 50 ms.
+const maxWakeInterval = 40 * time.Millisecond
+
 // RepairMode selects the repair symbols that an edge sends before a viewer asks
 // for them. Every mode also sends what feedback reports as missing.
 // journal/repair-share.md compares them.
@@ -50,6 +53,10 @@ type EdgeSettings struct {
 	// Workers is the number of UDP sockets, each with its own thread. 0 means one per 5 Gbps of capacity,
 	// up to the number of cores. A change takes effect at the next start.
 	Workers int `yaml:"workers"`
+	// WakeInterval, if not 0, is the only period at which a worker with viewers wakes. It saves most of the
+	// CPU of an edge with few viewers, and is off because it adds half of itself to each join. Set it when
+	// dozens of edges share one core, as in a benchmark: see journal/scale.md. A change takes effect at the next start.
+	WakeInterval time.Duration `yaml:"wake_interval"`
 	// DrainTimeout is how long viewers have to move after SIGTERM.
 	DrainTimeout time.Duration `yaml:"drain_timeout"`
 	// Repair is tail, or one of the baselines sized, fixed and feedback.
@@ -68,6 +75,7 @@ func newDefaultEdgeSettings() EdgeSettings {
 func (s *EdgeSettings) validate() error {
 	return cmp.Or(
 		strictyaml.Require(s.Workers >= 0 && s.Workers <= maxWorkerCount, "workers", fmt.Sprintf("from 0 to %d", maxWorkerCount), s.Workers),
+		strictyaml.Require(s.WakeInterval >= 0 && s.WakeInterval <= maxWakeInterval, "wake_interval", "from 0s to 40ms", s.WakeInterval),
 		strictyaml.Require(s.DrainTimeout >= 0, "drain_timeout", "at least 0s", s.DrainTimeout),
 		strictyaml.Prefix("cache", s.Cache.validate()),
 	)

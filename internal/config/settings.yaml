@@ -45,6 +45,8 @@ steering:
 edge:
   # UDP sockets, each with its own thread. 0 means one per 5 Gbps of capacity, up to the number of cores. Restart.
   workers: 0
+  # If not 0s, workers wake only at this period, which delays joins. For dozens of edges on one core. Restart.
+  wake_interval: 0s
   # Time for viewers to move to other edges after SIGTERM.
   drain_timeout: 10s
   # Repair symbols sent in advance: tail, or a baseline for comparison: sized, fixed or feedback.

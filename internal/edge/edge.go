@@ -91,6 +91,7 @@ func newServer(env *node.Environment) (*server, error) {
 		EdgeID: wire.ComputeEdgeID(env.Name), Epoch: time.Now(), ObserveJoin: s.observeJoin,
 		Ledger: admission.NewLedger(float64(entry.Capacity), entry.MaxViewers), Pacer: admission.NewPacer(float64(entry.Capacity)),
 	}
+	s.shared.Pacer.WakeInterval = env.GetConfig().Edge.WakeInterval
 	if err := s.applyConfig(env.GetConfig()); err != nil {
 		return nil, err
 	}

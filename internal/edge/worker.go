@@ -20,6 +20,8 @@ type worker struct {
 	sender *udp.Sender
 	engine *delivery.Engine
 	epoch  time.Time
+	// wakeInterval is 0, or the only period at which the worker wakes while it has sessions.
+	wakeInterval time.Duration
 
 	hasRequests   atomic.Bool
 	requestsMutex sync.Mutex
@@ -38,7 +40,7 @@ type workerRequests struct {
 func newWorker(socket *udp.Socket, shared *delivery.Shared) *worker {
 	sender := socket.NewSender()
 	return &worker{
-		socket: socket, sender: sender, engine: delivery.NewEngine(shared, sender), epoch: shared.Epoch,
+		socket: socket, sender: sender, engine: delivery.NewEngine(shared, sender), epoch: shared.Epoch, wakeInterval: shared.Pacer.WakeInterval,
 		requests: workerRequests{changedChannels: map[string]struct{}{}},
 	}
 }
@@ -87,6 +89,8 @@ func (w *worker) runStep(receiver *udp.Receiver) error {
 	switch deadline := w.engine.GetDeadline(); {
 	case deadline <= now || len(messages) == receiveBatchSize:
 		return nil
+	case w.wakeInterval > 0 && deadline != delivery.NoDeadline:
+		return w.socket.Sleep(w.epoch.Add(now.Truncate(w.wakeInterval) + w.wakeInterval))
 	case deadline <= now+2*tickInterval || len(messages) > 1:
 		return w.socket.Sleep(w.epoch.Add(now + tickInterval))
 	case deadline == delivery.NoDeadline:
