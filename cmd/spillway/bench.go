@@ -49,6 +49,7 @@ See docs/scenarios.md for the file format, and docs/bench.md for runs on several
 	flags.StringVar(&f.historyPath, "history", "", "write what viewers and the publisher observed to `file`, for spillway check")
 	flags.StringArrayVar(&f.options.Cluster.Settings, "set", nil, "override the nodes' configuration with `section.key=value`; repeatable")
 	flags.StringArrayVar(&f.options.Cluster.Environment, "node-env", nil, "add `NAME=value` to the nodes' environment; repeatable")
+	flags.DurationVar(&f.options.Cluster.TimerSlack, "timer-slack", 0, "`delay` that the kernel may add to the nodes' timers; the default depends on the edges per core")
 	flags.StringVar(&f.options.Cluster.Directory, "output-directory", "", "keep the configuration, logs and profiles in this new `directory`")
 	flags.StringSliceVar(&f.options.Profiles, "profile", nil, "write CPU and heap profiles of these `targets`: roles, node names or generator")
 	flags.IntVar(&f.options.ShardCount, "generator-threads", 0, "threads that run viewers; 0 derives the `count` from the cores")
@@ -96,8 +97,8 @@ func (f *benchFlags) completeOptions(command *cobra.Command, scenarioPath string
 	if f.options.Scenario, err = scenario.Load(scenarioPath, overrides); err != nil {
 		return err
 	}
-	if f.options.ShardCount < 0 {
-		return fmt.Errorf("--generator-threads must not be negative, got %d", f.options.ShardCount)
+	if f.options.ShardCount < 0 || f.options.Cluster.TimerSlack < 0 {
+		return fmt.Errorf("--generator-threads and --timer-slack must not be negative, got %d and %v", f.options.ShardCount, f.options.Cluster.TimerSlack)
 	}
 	for _, target := range f.options.Profiles {
 		if err := bench.ValidateProfileTarget(f.options.Scenario, target); err != nil {

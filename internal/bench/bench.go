@@ -62,6 +62,9 @@ type run struct {
 	Options
 	cluster   *cluster.Cluster
 	generator *loadgen.Generator
+	// server is nil on a single machine, and router also when viewers have their own machines.
+	server *exchange.Server
+	router *router
 	// start is the scenario's time 0.
 	start           time.Time
 	publisherEvents exchange.Log[publisher.Event]
@@ -84,11 +87,15 @@ func Run(ctx context.Context, options Options) (partial *Partial, err error) {
 	}
 	defer func() { err = errors.Join(err, r.cluster.Close()) }()
 	if r.isDistributed() {
-		server, err := r.publishObservations(ctx)
-		if err != nil {
+		if r.server, err = r.publishObservations(ctx); err != nil {
 			return nil, err
 		}
-		defer server.Close()
+		defer r.server.Close()
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if r.isDistributed() && r.Cluster.ViewerMachineCount == 0 {
+		r.router = newRouter(ctx, r)
 	}
 	if err := r.startCluster(ctx); err != nil {
 		return nil, err
@@ -104,19 +111,20 @@ func Run(ctx context.Context, options Options) (partial *Partial, err error) {
 
 func (r *run) startCluster(ctx context.Context) error {
 	r.reportStep("starting %d processes on %s", len(r.cluster.LocalNodes), r.cluster.GetHost())
-	if !r.WarmUpStart.IsZero() {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, r.WarmUpStart)
-		defer cancel()
+	if wakeInterval := r.cluster.Config.Edge.WakeInterval; wakeInterval > 0 {
+		r.reportStep("edges wake every %v with a timer slack of %v, which adds to join times", wakeInterval, r.cluster.GetTimerSlack())
 	}
 	if err := r.cluster.Start(ctx); err != nil {
-		return fmt.Errorf("start the cluster before the warm-up: %w", err)
+		return fmt.Errorf("start the cluster: %w", err)
 	}
 	r.readInitialUsage()
 	r.Observer.HandleReady(r.cluster)
 	delay := publisherStartDelay
 	if !r.WarmUpStart.IsZero() {
 		delay = time.Until(r.WarmUpStart)
+	}
+	if delay < 0 {
+		r.invalidate("machine %d was ready %v after the start time", r.Cluster.MachineIndex, -delay.Round(time.Millisecond))
 	}
 	// Adding to the present time keeps the monotonic clock reading.
 	r.start = time.Now().Add(delay + scenario.WarmUp)
@@ -143,7 +151,12 @@ func (r *run) createGenerator() error {
 	if r.NewGenerator == nil {
 		r.NewGenerator = loadgen.New
 	}
-	r.generator, err = r.NewGenerator(config)
+	if r.router != nil {
+		config.Router = r.router
+	}
+	if r.generator, err = r.NewGenerator(config); err == nil && r.router != nil {
+		exchange.Receive(r.server, handoffStreamName, r.router.receiveHandoff)
+	}
 	return err
 }
 

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"text/tabwriter"
 
-	"github.com/bolero-sports/spillway/internal/bench/cluster"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
 	"github.com/bolero-sports/spillway/internal/units"
 )
@@ -19,10 +18,10 @@ type Deployment struct {
 	MachineCounts map[string]int `json:"machine_counts"`
 	// MaxMachineUtilization is the highest share of its cores that the processes of one machine used between two samples.
 	MaxMachineUtilization float64 `json:"max_machine_utilization"`
-	// RemoteViewerShare is the share of viewers that is expected on an edge of another machine, without spill between regions.
-	RemoteViewerShare float64                     `json:"remote_viewer_share"`
-	Outages           []ObservedOutage            `json:"outages,omitempty"`
-	Roles             map[scenario.Role]RoleUsage `json:"roles"`
+	// Handoffs counts the viewers that moved to their edge's machine.
+	Handoffs HandoffCounts        `json:"handoffs,omitzero"`
+	Outages  []ObservedOutage     `json:"outages,omitempty"`
+	Roles    map[string]RoleUsage `json:"roles"`
 }
 
 // RoleUsage is the resource use of one role. Memory and sockets are read at the end of the run.
@@ -39,18 +38,18 @@ type RoleUsage struct {
 	StreamKiBPerSecond float64 `json:"stream_kib_per_second"`
 }
 
-func describeDeployment(s *scenario.Scenario, layout *cluster.Layout, partials []*Partial, samples []Sample) *Deployment {
+func describeDeployment(s *scenario.Scenario, partials []*Partial, samples []Sample) *Deployment {
 	deployment := &Deployment{
-		RunIdentity:       partials[0].Run,
-		MachineCounts:     map[string]int{},
-		RemoteViewerShare: computeRemoteViewerShare(s, layout),
-		Roles:             map[scenario.Role]RoleUsage{},
+		RunIdentity:   partials[0].Run,
+		MachineCounts: map[string]int{},
+		Roles:         map[string]RoleUsage{},
 	}
-	allRoles := append([]scenario.Role{roleGenerator}, scenario.Roles...)
-	totals := map[scenario.Role]RoleTotals{}
+	totals := map[string]RoleTotals{}
 	for _, partial := range partials {
-		deployment.MachineCounts[fmt.Sprintf("%d cores of %s", partial.Hardware.CoreCount, partial.Hardware.Processor)]++
-		utilization := computePeakCores(partial.Samples, allRoles...) / float64(partial.Hardware.CoreCount)
+		deployment.MachineCounts[partial.Hardware.String()]++
+		deployment.Handoffs.Sent += partial.Handoffs.Sent
+		deployment.Handoffs.Received += partial.Handoffs.Received
+		utilization := computePeakCores(partial.Samples, slices.Collect(maps.Keys(partial.Samples[0].CPUSeconds))...) / float64(partial.Hardware.CoreCount)
 		deployment.MaxMachineUtilization = max(deployment.MaxMachineUtilization, utilization)
 		deployment.Outages = append(deployment.Outages, partial.Outages...)
 		for role, roleTotals := range partial.Roles {
@@ -70,21 +69,6 @@ func describeDeployment(s *scenario.Scenario, layout *cluster.Layout, partials [
 		}
 	}
 	return deployment
-}
-
-func computeRemoteViewerShare(s *scenario.Scenario, layout *cluster.Layout) float64 {
-	var remoteShare float64
-	for region, machines := range layout.ViewerMachines {
-		edges := s.ListNodes(scenario.RoleEdge, region)
-		remotePairCount := 0
-		for _, edge := range edges {
-			if remotePairCount += len(machines); slices.Contains(machines, layout.NodeMachines[edge]) {
-				remotePairCount--
-			}
-		}
-		remoteShare += s.Regions[region].Share * float64(remotePairCount) / float64(len(edges)*len(machines))
-	}
-	return remoteShare
 }
 
 // WriteSummary prints the resource use of each role as a table.

@@ -21,13 +21,16 @@ func Merge(s *scenario.Scenario, partials []*Partial) (*report.Report, *Deployme
 		return nil, nil, err
 	}
 	samples := mergeSamples(partials)
-	deployment := describeDeployment(s, layout, partials, samples)
+	deployment := describeDeployment(s, partials, samples)
 	viewers, invalidReasons := report.NewResult(), listMissingMachines(layout, partials, deployment.Outages)
 	for _, partial := range partials {
 		if err := viewers.Merge(partial.Viewers); err != nil {
 			return nil, nil, fmt.Errorf("machine %d: %w", partial.MachineIndex, err)
 		}
 		invalidReasons = append(invalidReasons, partial.InvalidReasons...)
+	}
+	if handoffs := deployment.Handoffs; handoffs.Sent != handoffs.Received {
+		invalidReasons = append(invalidReasons, fmt.Sprintf("generators handed off %d viewers and received %d", handoffs.Sent, handoffs.Received))
 	}
 	result := report.Build(s, viewers, report.Servers{ProcessCounts: countProcesses(s), Samples: convertSamples(samples)})
 	result.Deployment = deployment
@@ -91,7 +94,7 @@ func mergeSamples(partials []*Partial) []Sample {
 	samples := make([]Sample, len(partials[0].Samples))
 	isRequested := map[string]bool{}
 	for index := range samples {
-		total := Sample{At: partials[0].Samples[index].At, CPUSeconds: map[scenario.Role]float64{}}
+		total := Sample{At: partials[0].Samples[index].At, CPUSeconds: map[string]float64{}}
 		for _, partial := range partials {
 			sample := &partial.Samples[index]
 			total.Origin, total.Shield = total.Origin.Add(sample.Origin), total.Shield.Add(sample.Shield)
@@ -117,7 +120,7 @@ func convertSamples(samples []Sample) []report.ServerSample {
 		distinctCount += len(sample.NewSegments)
 		converted = append(converted, report.ServerSample{
 			Time:                 sample.At,
-			EdgeCPUSeconds:       sample.CPUSeconds[scenario.RoleEdge],
+			EdgeCPUSeconds:       sample.CPUSeconds[string(scenario.RoleEdge)],
 			OriginSegmentCount:   sample.Origin.SegmentCount,
 			DistinctSegmentCount: float64(distinctCount),
 			FillBytes:            sample.Shield.SegmentBytes,
@@ -127,7 +130,7 @@ func convertSamples(samples []Sample) []report.ServerSample {
 }
 
 // computePeakCores returns the most cores that roles used together between two samples.
-func computePeakCores(samples []Sample, roles ...scenario.Role) (peak float64) {
+func computePeakCores(samples []Sample, roles ...string) (peak float64) {
 	for index := 1; index < len(samples); index++ {
 		if samples[index].At-samples[index-1].At >= time.Second {
 			peak = max(peak, computeCores(&samples[index-1], &samples[index], roles...))
@@ -137,7 +140,7 @@ func computePeakCores(samples []Sample, roles ...scenario.Role) (peak float64) {
 }
 
 // computeCores returns the mean number of cores that roles used together from first to last.
-func computeCores(first, last *Sample, roles ...scenario.Role) float64 {
+func computeCores(first, last *Sample, roles ...string) float64 {
 	var seconds float64
 	for _, role := range roles {
 		seconds += last.CPUSeconds[role] - first.CPUSeconds[role]

@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 	"strings"
+	"time"
 
 	"github.com/prometheus/procfs"
 
@@ -25,14 +26,15 @@ const (
 type Partial struct {
 	FormatVersion int `json:"format_version"`
 	// Run is the same for all machines of a run.
-	Run            RunIdentity                  `json:"run"`
-	MachineIndex   int                          `json:"machine_index"`
-	Hardware       Hardware                     `json:"hardware"`
-	Viewers        *report.Result               `json:"viewers"`
-	Samples        []Sample                     `json:"samples"`
-	Roles          map[scenario.Role]RoleTotals `json:"roles"`
-	Outages        []ObservedOutage             `json:"outages,omitempty"`
-	InvalidReasons []string                     `json:"invalid_reasons,omitempty"`
+	Run            RunIdentity           `json:"run"`
+	MachineIndex   int                   `json:"machine_index"`
+	Hardware       Hardware              `json:"hardware"`
+	Viewers        *report.Result        `json:"viewers"`
+	Samples        []Sample              `json:"samples"`
+	Roles          map[string]RoleTotals `json:"roles"`
+	Outages        []ObservedOutage      `json:"outages,omitempty"`
+	Handoffs       HandoffCounts         `json:"handoffs"`
+	InvalidReasons []string              `json:"invalid_reasons,omitempty"`
 }
 
 // RunIdentity holds what the machines of one run must agree on.
@@ -53,6 +55,17 @@ type Hardware struct {
 	Processor string `json:"processor"`
 	// CoreCount counts the cores that the run was allowed to use.
 	CoreCount int `json:"core_count"`
+	// WakeInterval and TimerSlack are 0 unless the machine is dense or they were set.
+	WakeInterval time.Duration `json:"wake_interval,omitempty"`
+	TimerSlack   time.Duration `json:"timer_slack,omitempty"`
+}
+
+func (h Hardware) String() string {
+	description := fmt.Sprintf("%d cores of %s", h.CoreCount, h.Processor)
+	if h.WakeInterval > 0 || h.TimerSlack > 0 {
+		description += fmt.Sprintf(", edge.wake_interval %v, timer slack %v", h.WakeInterval, h.TimerSlack)
+	}
+	return description
 }
 
 // ObservedOutage is an ExternalOutage that happened.
@@ -75,6 +88,10 @@ func (r *run) finishPartial() (*Partial, error) {
 	if !r.WarmUpStart.IsZero() {
 		partial.Run.WarmUpStartUnixMs = r.WarmUpStart.UnixMilli()
 	}
+	if r.router != nil {
+		partial.Handoffs = HandoffCounts{Sent: r.router.sentCount.Load(), Received: r.router.receivedCount.Load()}
+	}
+	partial.Hardware.WakeInterval, partial.Hardware.TimerSlack = r.cluster.Config.Edge.WakeInterval, r.cluster.GetTimerSlack()
 	var err error
 	partial.Viewers, err = r.generator.Finish()
 	return partial, err

@@ -20,7 +20,7 @@ const profileDuration = 10 * time.Second
 
 // ValidateProfileTarget checks that target is "generator", or a server's name or role.
 func ValidateProfileTarget(s *scenario.Scenario, target string) error {
-	if target == string(roleGenerator) || slices.ContainsFunc(s.Nodes, func(node scenario.Node) bool { return isProfileTarget(node, target) }) {
+	if target == roleGenerator || slices.ContainsFunc(s.Nodes, func(node scenario.Node) bool { return isProfileTarget(node, target) }) {
 		return nil
 	}
 	return fmt.Errorf("must be generator, or the name or role of a server, got %q", target)
@@ -53,7 +53,7 @@ func (r *run) profileTarget(ctx context.Context, target string, at time.Duration
 	duration := min(profileDuration, r.Scenario.Duration-at)
 	var cpuProfile, heapProfile []byte
 	var err error
-	if target == string(roleGenerator) {
+	if target == roleGenerator {
 		cpuProfile, heapProfile, err = r.profileGenerator(ctx, at+duration)
 	} else {
 		cpuProfile, heapProfile, err = r.profileNode(ctx, target, duration)

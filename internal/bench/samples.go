@@ -18,12 +18,12 @@ const (
 )
 
 // roleGenerator stands for the bench process, which runs the viewers.
-const roleGenerator scenario.Role = "generator"
+const roleGenerator = "generator"
 
 // Sample is one machine's cumulative counters at one time.
 type Sample struct {
-	At         time.Duration             `json:"at"`
-	CPUSeconds map[scenario.Role]float64 `json:"cpu_seconds"`
+	At         time.Duration      `json:"at"`
+	CPUSeconds map[string]float64 `json:"cpu_seconds"`
 	cluster.Traffic
 }
 
@@ -80,10 +80,10 @@ func (r *run) takeSamples(ctx context.Context) error {
 }
 
 // readFootprints visits bench itself and each running local node.
-func (r *run) readFootprints(visit func(role scenario.Role, processID int, footprint usage.Footprint)) {
-	roles := map[int]scenario.Role{os.Getpid(): roleGenerator}
+func (r *run) readFootprints(visit func(role string, processID int, footprint usage.Footprint)) {
+	roles := map[int]string{os.Getpid(): roleGenerator}
 	for _, node := range r.cluster.LocalNodes {
-		roles[r.cluster.GetProcessID(node)] = r.Scenario.Nodes[node].Role
+		roles[r.cluster.GetProcessID(node)] = string(r.Scenario.Nodes[node].Role)
 	}
 	for processID, role := range roles {
 		// An error means that the process is not running.
@@ -95,14 +95,14 @@ func (r *run) readFootprints(visit func(role scenario.Role, processID int, footp
 
 func (r *run) readInitialUsage() {
 	r.initialTransferredBytes = map[int]uint64{}
-	r.readFootprints(func(_ scenario.Role, processID int, footprint usage.Footprint) {
+	r.readFootprints(func(_ string, processID int, footprint usage.Footprint) {
 		r.initialTransferredBytes[processID] = footprint.TransferredBytes
 	})
 }
 
 func (r *run) readFinalUsage() {
-	r.partial.Roles = map[scenario.Role]RoleTotals{}
-	r.readFootprints(func(role scenario.Role, processID int, footprint usage.Footprint) {
+	r.partial.Roles = map[string]RoleTotals{}
+	r.readFootprints(func(role string, processID int, footprint usage.Footprint) {
 		r.partial.Roles[role] = r.partial.Roles[role].add(RoleTotals{
 			ProcessCount:     1,
 			MemoryBytes:      float64(footprint.ProportionalBytes),

@@ -20,7 +20,10 @@ type Process struct {
 
 // Start starts command in its own process group, so that a terminal's Ctrl-C reaches only the parent.
 // On Linux the kernel kills the child when the parent exits for any reason. The caller must not call command.Wait.
-func Start(command *exec.Cmd) (*Process, error) {
+func Start(command *exec.Cmd) (*Process, error) { return StartWithTimerSlack(command, 0) }
+
+// StartWithTimerSlack is Start for a child whose timers the kernel may delay by timerSlack, to merge wake-ups.
+func StartWithTimerSlack(command *exec.Cmd, timerSlack time.Duration) (*Process, error) {
 	if command.SysProcAttr == nil {
 		command.SysProcAttr = &syscall.SysProcAttr{}
 	}
@@ -32,7 +35,9 @@ func Start(command *exec.Cmd) (*Process, error) {
 		// The parent-death signal fires when the creating thread exits, so hold that thread until the child has ended.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
+		setTimerSlack(timerSlack)
 		err := command.Start()
+		setTimerSlack(0)
 		startResult <- err
 		if err == nil {
 			child.waitErr = command.Wait()

@@ -2,7 +2,13 @@
 
 package process
 
-import "syscall"
+import (
+	"syscall"
+	"time"
+)
 
 // setParentDeathSignal does nothing, because the parent-death signal is specific to Linux.
 func setParentDeathSignal(*syscall.SysProcAttr) {}
+
+// setTimerSlack does nothing, because timer slack is specific to Linux.
+func setTimerSlack(time.Duration) {}

@@ -48,6 +48,9 @@ type Options struct {
 	Settings []string
 	// Environment is added to the environment of each node, as "NAME=value".
 	Environment []string
+	// TimerSlack is the delay that the kernel may add to the timers of edges, shields and steering nodes.
+	// By default only a dense machine has one.
+	TimerSlack time.Duration
 	// PrepareCommand, if not nil, may change a node's command, as to pin it or run it in a namespace.
 	PrepareCommand func(node scenario.Node, command *exec.Cmd)
 	// HandlePublisherEvent, if not nil, receives the publisher's events in order.
@@ -78,6 +81,7 @@ type Cluster struct {
 	scenario    *scenario.Scenario
 	options     Options
 	isTemporary bool
+	isDense     bool
 	hostClaim   io.Closer
 	// members is nil for the nodes of other machines.
 	members []*member
@@ -96,7 +100,7 @@ type Cluster struct {
 func New(s *scenario.Scenario, options Options) (*Cluster, error) {
 	c := &Cluster{scenario: s, options: options, members: make([]*member, len(s.Nodes)), crashed: make(chan struct{})}
 	c.requested.isReported = map[string]bool{}
-	for _, step := range []func() error{c.createDirectory, c.planMachines, c.assignAddresses, c.writeFiles} {
+	for _, step := range []func() error{c.createDirectory, c.planMachines, c.applyDensity, c.assignAddresses, c.writeFiles} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, c.Close())
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
+	"github.com/bolero-sports/spillway/internal/units"
 )
 
 // Layout assigns a scenario's nodes and viewers to machines. It is a pure
@@ -30,13 +31,25 @@ func NewLayout(s *scenario.Scenario, machineCount, viewerMachineCount int) (*Lay
 	if viewerMachineCount > 0 {
 		layout.ViewerMachines = assignRegions(s.Regions, serverMachineCount, viewerMachineCount)
 	}
-	nodeCounts := make([]int, len(s.Regions))
-	for _, node := range s.Nodes {
-		machines := serverMachines[node.Region]
-		layout.NodeMachines = append(layout.NodeMachines, machines[nodeCounts[node.Region]%len(machines)])
-		nodeCounts[node.Region]++
+	layout.NodeMachines = make([]int, len(s.Nodes))
+	for region, machines := range serverMachines {
+		layout.assignNodes(s, s.ListNodes("", region), machines)
 	}
 	return layout, nil
+}
+
+// assignNodes gives machines equal edge capacity, largest edge first, and the other nodes in turn.
+func (l *Layout) assignNodes(s *scenario.Scenario, nodes, machines []int) {
+	slices.SortStableFunc(nodes, func(a, b int) int { return cmp.Compare(s.Nodes[b].Capacity, s.Nodes[a].Capacity) })
+	capacities := make([]units.Rate, len(machines))
+	for position, node := range nodes {
+		index := position % len(machines)
+		if s.Nodes[node].Role == scenario.RoleEdge {
+			index = slices.Index(capacities, slices.Min(capacities))
+			capacities[index] += s.Nodes[node].Capacity
+		}
+		l.NodeMachines[node] = machines[index]
+	}
 }
 
 // ListNodes returns the indexes of the nodes on machine.

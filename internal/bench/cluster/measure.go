@@ -43,12 +43,12 @@ type requestedSegments struct {
 }
 
 // ReadCPUSeconds returns the user and system time of all local processes of each role, dead ones included.
-func (c *Cluster) ReadCPUSeconds() map[scenario.Role]float64 {
-	seconds := map[scenario.Role]float64{}
+func (c *Cluster) ReadCPUSeconds() map[string]float64 {
+	seconds := map[string]float64{}
 	for _, m := range c.selectMembers(c.LocalNodes) {
 		m.mutex.Lock()
 		m.updateCPUTimeLocked()
-		seconds[m.Role] += (m.earlierCPUTime + m.cpuTime).Seconds()
+		seconds[string(m.Role)] += (m.earlierCPUTime + m.cpuTime).Seconds()
 		m.mutex.Unlock()
 	}
 	return seconds

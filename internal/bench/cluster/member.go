@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
-	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -23,14 +22,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/process"
 )
 
-const (
-	// denseNodeCount is the number of local nodes above which each edge, shield and steering node gets
-	// one thread for Go code. 2,643 processes then need about 12,000 of the default 32,768 process IDs.
-	denseNodeCount = 500
-	// originThreadCount lets a replica hash, replicate and serve at once.
-	originThreadCount = 4
-	logTailLineCount  = 40
-)
+const logTailLineCount = 40
 
 var errNotRunning = errors.New("the process is not running")
 
@@ -83,7 +75,8 @@ func (m *member) launch(arguments []string) (*process.Process, error) {
 	}
 	defer log.Close()
 	command := exec.Command(c.options.Executable, append(arguments, "--config", c.getRegionConfigPath(m.Region), "--"+impair.FlagName)...)
-	command.Env = slices.Concat(os.Environ(), []string{"GOMAXPROCS=" + strconv.Itoa(m.chooseThreadCount())}, c.options.Environment)
+	threadCount, timerSlack := m.chooseScheduling()
+	command.Env = slices.Concat(os.Environ(), []string{"GOMAXPROCS=" + strconv.Itoa(threadCount)}, c.options.Environment)
 	command.Stdout, command.Stderr = log, log
 	if m.Role == scenario.RolePublisher {
 		command.Stdout = &eventWriter{handleEvent: c.options.HandlePublisherEvent}
@@ -96,7 +89,7 @@ func (m *member) launch(arguments []string) (*process.Process, error) {
 	if m.control, err = command.StdinPipe(); err != nil {
 		return nil, err
 	}
-	child, err := process.Start(command)
+	child, err := process.StartWithTimerSlack(command, timerSlack)
 	if err != nil {
 		return nil, err
 	}
@@ -105,20 +98,6 @@ func (m *member) launch(arguments []string) (*process.Process, error) {
 	m.earlierCounters, m.counters = m.earlierCounters.Add(m.counters), Counters{}
 	m.sendConditionsLocked()
 	return child, nil
-}
-
-// chooseThreadCount returns GOMAXPROCS: an equal share of the cores among the local nodes of the role.
-func (m *member) chooseThreadCount() int {
-	if m.Role == scenario.RoleOrigin || m.Role == scenario.RolePublisher {
-		return min(originThreadCount, runtime.GOMAXPROCS(0))
-	}
-	if len(m.cluster.LocalNodes) > denseNodeCount {
-		return 1
-	}
-	if m.Role == scenario.RoleEdge {
-		return max(2, runtime.GOMAXPROCS(0)/2/len(m.cluster.listMembers(m.Role)))
-	}
-	return 2
 }
 
 func (m *member) startAndWait(ctx context.Context) error {

@@ -1,5 +1,5 @@
-// Package exchange lets the machines of one benchmark run read each other's observations.
-// A machine serves append-only logs over mutual TLS; it accepts no command and no data.
+// Package exchange carries data between the machines of one benchmark run, over mutual TLS:
+// append-only logs of observations, and streams of viewers. It carries no command.
 package exchange
 
 import (
@@ -82,9 +82,7 @@ func Follow[T any](ctx context.Context, client *http.Client, address netip.AddrP
 		if err == nil {
 			return nil
 		}
-		select {
-		case <-time.After(retryInterval):
-		case <-ctx.Done():
+		if node.Sleep(ctx, retryInterval) != nil {
 			return fmt.Errorf("read the %s of %s: %w", name, address, errors.Join(ctx.Err(), err))
 		}
 	}
@@ -103,7 +101,11 @@ func readItems[T any](ctx context.Context, client *http.Client, url string, hand
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("status %d", response.StatusCode)
 	}
-	for decoder := json.NewDecoder(response.Body); ; {
+	return decodeItems(response.Body, handle)
+}
+
+func decodeItems[T any](input io.Reader, handle func(T)) error {
+	for decoder := json.NewDecoder(input); ; {
 		var item T
 		if err := decoder.Decode(&item); errors.Is(err, io.EOF) {
 			return nil

@@ -44,6 +44,8 @@ type Config struct {
 	BindAddress netip.Addr
 	// ShardCount is the number of event loops; 0 derives it from the audience and GOMAXPROCS.
 	ShardCount int
+	// Router, if not nil, moves each joining viewer to the generator on its edge's machine.
+	Router Router
 	// History receives every observation, for `spillway check`. It may be nil.
 	History io.Writer
 }

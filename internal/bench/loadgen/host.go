@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"net/netip"
 
@@ -27,7 +28,11 @@ var eventKinds = map[playout.EventKind]history.Kind{
 
 // SendDatagram implements playout.Host. It sends only to the scenario's own servers.
 func (v *viewer) SendDatagram(to netip.AddrPort, datagram []byte) {
-	if server := v.findServer(to); server != nil {
+	server := v.findServer(to)
+	if v.transit != nil && server != nil && server.isEdge {
+		v.routeToEdge(server)
+	}
+	if server != nil && !v.isMuted {
 		v.passUpstream(server, datagram)
 	}
 }
@@ -35,7 +40,7 @@ func (v *viewer) SendDatagram(to netip.AddrPort, datagram []byte) {
 // HandleEvent implements playout.Host.
 func (v *viewer) HandleEvent(source playout.Event) {
 	kind, isObserved := eventKinds[source.Kind]
-	if !isObserved {
+	if !isObserved || v.isMuted {
 		return
 	}
 	if edge := v.findServer(source.Edge); edge != v.edge {
@@ -72,7 +77,13 @@ func (v *viewer) ReleaseBuffer(buffer []byte) { v.shard.buffers.release(buffer) 
 // remember them, and one cluster may serve several runs.
 func (v *viewer) AcquireSessionID() wire.SessionID {
 	v.followsLinkLoss = v.followsLinkLoss || v.edgeDropCount >= minLinkLossDropCount
-	id := wire.SessionID(rand.Uint64())
+	id := cmp.Or(v.nextSessionID, wire.SessionID(rand.Uint64()))
+	v.nextSessionID = 0
+	if v.transit != nil && v.transit.sessionID == 0 {
+		v.transit.sessionID = id
+	} else {
+		v.settle()
+	}
 	v.shard.sessions[id] = v
 	return id
 }
@@ -89,6 +100,7 @@ func (v *viewer) findServer(address netip.AddrPort) *server {
 
 // startEvent returns the shard's scratch event with the fields that all kinds share.
 func (v *viewer) startEvent(kind history.Kind) *history.Event {
+	v.settle()
 	v.link.Advance(v.clock)
 	event := &v.shard.event
 	*event = history.Event{

@@ -46,8 +46,12 @@ func newNetwork(config *Config) *network {
 		server := &n.servers[index]
 		server.node, server.region, server.address = index, node.Region, config.ViewerAddresses[index]
 		server.isEdge = node.Role == scenario.RoleEdge
-		// Generators that share a region share its edges' capacity in the same proportion.
+		// Generators that share a region share its edges' capacity in the same proportion,
+		// unless viewers follow their edge.
 		server.capacity = float64(node.Capacity) * cmp.Or(config.RegionShares[node.Region], 1)
+		if config.Router != nil && config.Router.IsLocal(index) {
+			server.capacity = float64(node.Capacity)
+		}
 		n.serversByAddress[server.address] = server
 		if !server.isEdge {
 			steeringByRegion[node.Region] = append(steeringByRegion[node.Region], server.address)

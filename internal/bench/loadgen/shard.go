@@ -46,6 +46,7 @@ type shard struct {
 
 	// pendingVisits holds the viewers that have not joined, in order of join time.
 	pendingVisits []visit
+	handoffs      chan *Handoff
 	viewers       map[*viewer]struct{}
 	sessions      map[wire.SessionID]*viewer
 	wakeUps       *timerWheel[*viewer]
@@ -74,6 +75,7 @@ func newShard(generator *Generator, index int, visits []visit) (*shard, error) {
 		random:   netem.NewRandom(config.Scenario.Seed, uint64(config.MachineIndex)<<machineIDShift|uint64(index)),
 		buffers:  newBufferPool(generator.arena, listBufferSizes(config.Scenario)),
 		socket:   socket, receiver: socket.NewReceiver(receiveBatchSize, udp.MaxMessageLength), sender: socket.NewSender(),
+		handoffs:      make(chan *Handoff, handoffQueueLength),
 		pendingVisits: visits, viewers: make(map[*viewer]struct{}), sessions: make(map[wire.SessionID]*viewer),
 		wakeUps: newTimerWheel[*viewer](now), upstream: newTimerWheel[*message](now), horizon: now,
 	}, nil
@@ -112,7 +114,7 @@ func (s *shard) startDueViewers() error {
 		}
 		s.pendingVisits = s.pendingVisits[1:]
 	}
-	return nil
+	return s.resumeHandoffs()
 }
 
 func (s *shard) wakeViewer(slot int64, viewer *viewer) {

@@ -10,6 +10,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/history"
 	"github.com/bolero-sports/spillway/internal/bench/netem"
 	"github.com/bolero-sports/spillway/internal/playout"
+	"github.com/bolero-sports/spillway/internal/wire"
 )
 
 // notScheduled is the wakeSlot of a viewer that has no entry in the timer wheel.
@@ -41,11 +42,33 @@ type viewer struct {
 	edgeDropCount   int
 	followsLinkLoss bool
 
+	// transit is nil once the viewer is certain to stay on this generator.
+	transit *transit
+	// isMuted discards the viewer's datagrams and events: after a handoff, and while one is resumed.
+	isMuted bool
+	// nextSessionID, if not 0, is the ID that a resumed join had.
+	nextSessionID wire.SessionID
+
 	visit    *visit
 	observed observedViewer
 }
 
 func (s *shard) startViewer(visit *visit) error {
+	v, err := s.createViewer(visit)
+	if err != nil {
+		return err
+	}
+	if event := v.startJoinEvent(); s.config.Router == nil {
+		s.observer.observeEvent(&v.observed, event)
+	} else {
+		v.transit = &transit{joinEvent: *event}
+	}
+	v.playout.Start(v.clock)
+	v.scheduleWakeUp(min(v.playout.GetDeadline(), v.leaveTime))
+	return nil
+}
+
+func (s *shard) createViewer(visit *visit) (*viewer, error) {
 	v := &viewer{
 		shard: s, visit: visit, clock: visit.join, leaveTime: min(visit.leave, s.plan.Duration), wakeSlot: notScheduled,
 		region: int(visit.region), link: netem.NewLink(&s.network.linkClasses[visit.link], visit.linkSeed, visit.linkStart),
@@ -63,18 +86,20 @@ func (s *shard) startViewer(visit *visit) error {
 		}, v)
 	}
 	if err != nil {
-		return fmt.Errorf("create viewer %d: %w", visit.id, err)
+		return nil, fmt.Errorf("create viewer %d: %w", visit.id, err)
 	}
 	s.viewers[v] = struct{}{}
+	return v, nil
+}
+
+func (v *viewer) startJoinEvent() *history.Event {
+	visit := v.visit
 	event := v.startEvent(history.KindJoin)
 	event.Profile = history.Profile{
 		Region: v.region, Link: int(visit.link), Channel: int(visit.channel), IsReplay: visit.replayOffset > 0,
 		JoinFloor: 2 * (v.link.GetRTT() + v.link.GetJitter()), Goodput: v.getGoodput(),
 	}
-	s.observer.observeEvent(&v.observed, event)
-	v.playout.Start(v.clock)
-	v.scheduleWakeUp(min(v.playout.GetDeadline(), v.leaveTime))
-	return nil
+	return event
 }
 
 // runUntil handles, in order of time, the arrivals, timeouts and departure that are due at horizon.
@@ -110,6 +135,9 @@ func (v *viewer) deliverPacket(packet packet) {
 	if server == v.edge {
 		v.edgeDropCount = 0
 	}
+	if v.transit != nil {
+		v.transit.delivery = packet
+	}
 	v.playout.HandleDatagram(v.clock, server.address, packet.getDatagram())
 	v.shard.releaseMessage(packet.message)
 }
@@ -124,7 +152,9 @@ func (v *viewer) scheduleWakeUp(due time.Duration) {
 
 func (v *viewer) leave() {
 	v.playout.Stop(v.clock)
-	v.shard.observer.observeEvent(&v.observed, v.startEvent(history.KindLeave))
+	if !v.isMuted {
+		v.shard.observer.observeEvent(&v.observed, v.startEvent(history.KindLeave))
+	}
 	for v.inbox.getNextArrival() != never {
 		v.shard.releaseMessage(v.inbox.pop().message)
 	}
@@ -140,6 +170,7 @@ func (v *viewer) passDownstream(packet packet, departure, faultDelay time.Durati
 	}
 	// The path's delay is added after the link's queue, which is equivalent and
 	// keeps the queue's input in the order of the socket.
+	v.countLinkPacket()
 	arrival, isDelivered := v.link.SendDownstream(departure, length)
 	if !isDelivered {
 		v.countLinkDrop(server)
@@ -153,6 +184,7 @@ func (v *viewer) passDownstream(packet packet, departure, faultDelay time.Durati
 
 // passUpstream queues a copy of datagram for the socket until it has crossed the link.
 func (v *viewer) passUpstream(server *server, datagram []byte) {
+	v.countLinkPacket()
 	arrival, isDelivered := v.link.SendUpstream(v.clock)
 	if !isDelivered {
 		v.countLinkDrop(server)

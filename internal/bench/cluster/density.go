@@ -1,0 +1,65 @@
+package cluster
+
+import (
+	"fmt"
+	"runtime"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
+)
+
+// A machine is dense when so many edges share a core that their wake-ups cost more than their
+// viewers. Its edges then wake less often, which adds to join times. See journal/scale.md.
+const (
+	denseEdgesPerCore = 10
+	// wakeIntervalPerEdge limits the wake-ups of all edges on a core to 2,500 per second.
+	wakeIntervalPerEdge = 400 * time.Microsecond
+	maxWakeInterval     = 30 * time.Millisecond
+	// timerSlackDivisor relates the timer slack to the wake interval. The slack slows the Go
+	// runtime's monitor thread, which otherwise polls every 20 µs while a process waits for a core.
+	timerSlackDivisor = 8
+
+	// originThreadCount lets a replica hash, replicate and serve at once.
+	originThreadCount = 4
+)
+
+// computeWakeInterval returns edge.wake_interval for this machine, which is 0 unless it is dense.
+func (c *Cluster) computeWakeInterval() time.Duration {
+	edgesPerCore := len(c.listMembers(scenario.RoleEdge)) / runtime.GOMAXPROCS(0)
+	if edgesPerCore < denseEdgesPerCore {
+		return 0
+	}
+	return min(time.Duration(edgesPerCore)*wakeIntervalPerEdge, maxWakeInterval)
+}
+
+// applyDensity sets the options that the caller left open.
+func (c *Cluster) applyDensity() error {
+	if wakeInterval := c.computeWakeInterval(); wakeInterval > 0 {
+		c.isDense = true
+		c.options.Settings = append([]string{fmt.Sprint("edge.wake_interval=", wakeInterval)}, c.options.Settings...)
+		if c.options.TimerSlack == 0 {
+			c.options.TimerSlack = wakeInterval / timerSlackDivisor
+		}
+	}
+	return nil
+}
+
+// GetTimerSlack returns the timer slack of edges, shields and steering nodes, or 0 for the system's.
+func (c *Cluster) GetTimerSlack() time.Duration { return c.options.TimerSlack }
+
+// chooseScheduling returns the GOMAXPROCS and the timer slack of the node's process.
+func (m *member) chooseScheduling() (threadCount int, timerSlack time.Duration) {
+	c, coreCount := m.cluster, runtime.GOMAXPROCS(0)
+	switch {
+	case m.Role == scenario.RoleOrigin || m.Role == scenario.RolePublisher:
+		return min(originThreadCount, coreCount), 0
+	case c.isDense:
+		// 2,643 processes then need about 15,000 of the default 32,768 process IDs.
+		return 1, c.options.TimerSlack
+	case m.Role == scenario.RoleEdge:
+		// Half of the cores are left to the generator.
+		return max(2, coreCount/2/len(c.listMembers(m.Role))), c.options.TimerSlack
+	default:
+		return 2, c.options.TimerSlack
+	}
+}
