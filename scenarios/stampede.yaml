@@ -1,7 +1,7 @@
 # Every edge misses the same new segments at the same instant: 2 regions of 60 edges, without faults.
 # origin_fetches_per_segment should be the number of regions. Compare with --set shield.cache.merge_misses=false.
 seed: 1
-duration: 16s
+duration: 20s
 scale: {media: 0.05}
 
 regions:
@@ -20,4 +20,4 @@ links:
   - {name: slow, share: 50%, bandwidth: 1Mbps..8Mbps, rtt: 5ms..40ms}
 
 audience:
-  - viewers: {0s: 2400}
+  - viewers: {0s: 1200}
