@@ -46,6 +46,7 @@ func RunDemo(ctx context.Context, output, logOutput io.Writer) (err error) {
 
 func (d *Deployment) printInstructions(output io.Writer) {
 	fmt.Fprintf(output, "\nPlayer page (accept the browser's warning about the demo's certificate):\n  %s\n", d.PageURL)
+	fmt.Fprintln(output, "  A browser that keeps exceptions per port also needs one for each edge below.")
 	if !player.HasLibrary() {
 		fmt.Fprintln(output, "  This build uses the browser's native HLS. For failover, build with hls.js:\n"+
 			"  npm ci && npm run build && go build -tags release ./cmd/spillway")

@@ -1,5 +1,5 @@
 import { Playback } from "./playback.js";
-import { formatSeconds, reportEvent, sourceForm, video } from "./view.js";
+import { formatSeconds, reportEvent, showStatistic, sourceForm, video } from "./view.js";
 
 /** The random delay before a new join is below this limit, which doubles with each playback that never starts. */
 const MIN_BACKOFF_SECONDS = 0.25;
@@ -58,6 +58,7 @@ function playNatively(joinURL) {
     reportEvent("refusal", `Playback failed. Retrying in ${formatSeconds(NATIVE_RETRY_SECONDS)}.`);
     setTimeout(() => video.load(), NATIVE_RETRY_SECONDS * 1000);
   });
+  video.addEventListener("resize", () => showStatistic("rendition", `${video.videoHeight}p`));
   video.src = joinURL.href;
 }
 

@@ -21,7 +21,7 @@ const (
 )
 
 // configFormat has one worker, no access log, cached descriptors, connections that are never recycled,
-// and the cipher that Go chooses. Its 64 KiB buffers are the fastest of those in journal/hls-throughput.md.
+// and the cipher that Go chooses. Its buffer sizes had the best median of those in journal/hls-throughput.md.
 const configFormat = `daemon off;
 master_process off;
 pid nginx.pid;
@@ -44,7 +44,6 @@ http {
 		%s
 		ssl_protocols TLSv1.3;
 		ssl_conf_command Ciphersuites TLS_AES_128_GCM_SHA256;
-		ssl_buffer_size 64k;
 		ssl_certificate server.pem;
 		ssl_certificate_key server.pem;
 		root files;
