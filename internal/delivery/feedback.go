@@ -9,8 +9,13 @@ import (
 	"github.com/bolero-sports/spillway/internal/wire"
 )
 
-// maxReportedDeadline bounds the deadline that a viewer can claim, in either direction.
-const maxReportedDeadline = time.Minute
+const (
+	// maxReportedDeadline bounds the deadline that a viewer can claim, in either direction.
+	maxReportedDeadline = time.Minute
+	// minLossSampleCount is the fewest packets in a viewer's sample of its network's loss.
+	// In a shorter one, packets that are only reordered would pass for several percent of loss.
+	minLossSampleCount = 32
+)
 
 func (e *Engine) handleFeedback(now time.Duration, s *session, from netip.AddrPort, datagram []byte) error {
 	feedback := &e.feedback
@@ -121,11 +126,11 @@ func (e *Engine) completeTransfer(now time.Duration, s *session, t *transfer) {
 	}
 	e.shared.Counters.CompletedTransfers.Add(1)
 	summary := congestion.PathSummary{Rate: s.controller.GetSustainedRate(), Loss: s.controller.GetLoss(), RTT: s.controller.GetRTT()}
-	if s.hasPlayed {
-		// The first segment's counts wait for the second: alone, its reordered tail would pass for loss.
+	if s.sentCount >= minLossSampleCount {
 		summary.SentCount, summary.LostCount = int(s.sentCount), int(s.lostCount)
 		s.sentCount, s.lostCount = 0, 0
-	} else {
+	}
+	if !s.hasPlayed {
 		s.hasPlayed = true
 		// The exchange with steering took about one round trip more.
 		e.shared.ObserveJoin(now - s.attachTime + s.controller.GetRTT())

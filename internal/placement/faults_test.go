@@ -27,7 +27,7 @@ func setExtraRTT(s *simulation, edges []*simulatedEdge, extraRTT time.Duration) 
 	for _, edge := range edges {
 		edge.extraRTT = extraRTT
 	}
-	s.runFor(4 * time.Second)
+	s.runFor(5 * time.Second)
 }
 
 func TestWorsePathsAreAvoidedUntilTheyRecover(t *testing.T) {
@@ -42,6 +42,17 @@ func TestWorsePathsAreAvoidedUntilTheyRecover(t *testing.T) {
 		if share := measureJoinShare(s, region, 3000, badEdges); share < float64(badCount)/12 {
 			t.Errorf("%d recovered edges got %.3f of joins, expected at least their share of capacity", badCount, share)
 		}
+	}
+}
+
+func TestChangeOnAllPathsCountsAgainstNoEdge(t *testing.T) {
+	s, region := startRegion(3000)
+	for _, edge := range region.edges {
+		edge.extraRTT = 120 * time.Millisecond
+	}
+	s.maxLoadRatio = 0
+	if s.runJoins(region, 8000, 2*time.Second); s.maxLoadRatio > loadRatioLimit {
+		t.Errorf("load ratio is %.3f, expected at most %v", s.maxLoadRatio, loadRatioLimit)
 	}
 }
 

@@ -13,8 +13,6 @@ const (
 	// minSampleViewerCount is the fewest viewers whose mean can mark a path as
 	// worse. One or two lossy viewers say nothing about the edge.
 	minSampleViewerCount = 3
-	// largeSampleViewerCount viewers mark a path as worse with one report.
-	largeSampleViewerCount = 50
 	// sampleTimeout is how long a path's last measurement stands without a new one.
 	sampleTimeout = time.Minute
 	// maxSampleCount bounds the networks remembered per edge.
@@ -39,14 +37,14 @@ type networkSample struct {
 	confirmedLoss float64
 }
 
-// newNetworkSample confirms a small sample only as far as previous agrees. A path
-// then turns worse after two reports, and recovers after one.
+// newNetworkSample confirms a sample only as far as previous agrees, so a path
+// turns worse after two reports and recovers after one. With one, a change that
+// affects all edges would count against the first edge to report it.
 func newNetworkSample(now time.Duration, quality loadreport.NetworkQuality, previous *networkSample) networkSample {
-	sample := networkSample{NetworkQuality: quality, time: now, confirmedRTT: quality.RTT, confirmedLoss: quality.Loss}
-	if quality.ViewerCount < largeSampleViewerCount {
-		sample.confirmedRTT, sample.confirmedLoss = min(quality.RTT, previous.RTT), min(quality.Loss, previous.Loss)
+	return networkSample{
+		NetworkQuality: quality, time: now,
+		confirmedRTT: min(quality.RTT, previous.RTT), confirmedLoss: min(quality.Loss, previous.Loss),
 	}
-	return sample
 }
 
 // isWorseThan allows for sampling error by assuming that single viewers vary by as much as the peers' mean.
