@@ -39,7 +39,7 @@ regions:
 channels: [{name: match, renditions: [1Mbps, 8Mbps, 9Mbps]}]
 links: [{name: fixed, bandwidth: 10Mbps, rtt: 20ms, queue_depth: 10s}]
 audience: [{viewers: {0s: 0}}]`)
-	config := Config{Scenario: plan, Start: time.Now().Add(time.Second), TokenKey: make([]byte, auth.MinKeyLength)}
+	config := Config{Scenario: plan, Start: time.Now().Add(time.Hour), TokenKey: make([]byte, auth.MinKeyLength)}
 	for node := range plan.Nodes {
 		config.ViewerAddresses = append(config.ViewerAddresses, netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(node+1)))
 	}
@@ -160,5 +160,18 @@ func TestDatagramPathDoesNotAllocate(t *testing.T) {
 	})
 	if allocationCount > 0 || s.viewer.inbox.getNextArrival() != never {
 		t.Errorf("a burst caused %g allocations, and the next arrival is %s; expected none of either", allocationCount, s.viewer.inbox.getNextArrival())
+	}
+}
+
+func TestLateShardDoesNotRetransmitBecauseOfItsOwnDelay(t *testing.T) {
+	countJoinRequests := func(lag time.Duration) (count int) {
+		s := newTestShard(t)
+		s.config.Start = time.Now().Add(-lag)
+		s.viewer.runUntil(500 * millisecond)
+		s.upstream.expire(time.Second, func(int64, *message) { count++ })
+		return count
+	}
+	if onTime, late := countJoinRequests(-time.Hour), countJoinRequests(time.Hour); late >= onTime/2 {
+		t.Errorf("a late shard sent %d join requests and a punctual one %d, expected under half as many", late, onTime)
 	}
 }

@@ -31,7 +31,11 @@ type viewer struct {
 	// slack is how late the viewer may run without any visible effect, because
 	// what it sends is not due at the socket until it has crossed the link.
 	// Running late handles more packets at once. It is 0 until the first segment.
-	slack     time.Duration
+	slack time.Duration
+	// sendLag is how late a shard that is behind sends the viewer's unanswered
+	// datagram. Its timeouts wait that much longer: retransmitting because of the
+	// generator's own delay would add to that delay without limit.
+	sendLag   time.Duration
 	sentBytes int64
 	region    int
 	link      netem.Link
@@ -104,13 +108,11 @@ func (v *viewer) startJoinEvent() *history.Event {
 
 // runUntil handles, in order of time, the arrivals, timeouts and departure that are due at horizon.
 func (v *viewer) runUntil(horizon time.Duration) {
-	// timedOutAt stops a deadline that a timeout leaves in the past from spinning the loop.
-	timedOutAt := never
+	// earliestTimeout stops a deadline that a timeout leaves in the past from spinning the loop.
+	earliestTimeout := v.clock
 	for {
-		arrival, deadline := v.inbox.getNextArrival(), v.playout.GetDeadline()
-		if deadline <= timedOutAt && timedOutAt != never {
-			deadline = timedOutAt + pollInterval
-		}
+		arrival, deadline := v.inbox.getNextArrival(), max(earliestTimeout, v.playout.GetDeadline())
+		deadline += min(v.sendLag, never-max(0, deadline))
 		next := min(arrival, deadline, v.leaveTime)
 		if next > horizon {
 			v.scheduleWakeUp(next)
@@ -124,7 +126,7 @@ func (v *viewer) runUntil(horizon time.Duration) {
 		case arrival:
 			v.deliverPacket(v.inbox.pop())
 		default:
-			timedOutAt = v.clock
+			earliestTimeout = v.clock + pollInterval
 			v.playout.HandleTimeout(v.clock)
 		}
 	}
@@ -138,6 +140,7 @@ func (v *viewer) deliverPacket(packet packet) {
 	if v.transit != nil {
 		v.transit.delivery = packet
 	}
+	v.sendLag = 0
 	v.playout.HandleDatagram(v.clock, server.address, packet.getDatagram())
 	v.shard.releaseMessage(packet.message)
 }
@@ -195,6 +198,7 @@ func (v *viewer) passUpstream(server *server, datagram []byte) {
 		return
 	}
 	arrival += v.getRegionDelay(server) + conditions.Delay
+	v.sendLag = max(0, v.shard.getTime()-arrival-maxLoopDelay)
 	upstream := v.shard.upstream
 	upstream.add(upstream.getSlot(arrival), v.shard.copyMessage(server, datagram))
 }
