@@ -11,9 +11,9 @@ const (
 	maxLead = 1.95
 	// failoverReserve is the buffer that must remain when a transfer ends: time to detect a dead edge and join another.
 	failoverReserve = 0.55
-	// Transfers spread over at least minSpread and at most maxSpread, in proportion to the edge's utilisation.
+	// Transfers spread over at least minSpread and at most maxSpread, in proportion to the edge's utilization.
 	minSpread, maxSpread = 0.4, 0.95
-	spreadPerUtilisation = 1.12
+	spreadPerUtilization = 1.25
 	// quickJoin is a first transfer short enough that the second can wait for its report.
 	quickJoin = 0.1
 	// joinAdvantage ranks a first segment ahead of every transfer but those that have used this much of their reserve.
@@ -142,7 +142,7 @@ func (s *session) predictStartTime(recent []*Segment) time.Duration {
 // the segment interval. A viewer that needs most of the interval starts at once.
 func (e *Engine) planNextTransfer(s *session, sendDuration time.Duration) {
 	load := e.shared.Ledger.GetLoad()
-	spread := min(max(spreadPerUtilisation*load.Granted/load.Capacity, minSpread), maxSpread)
+	spread := min(max(spreadPerUtilization*load.Granted/load.Capacity, minSpread), maxSpread)
 	// Starts that coincide share one wake-up of the worker.
 	granularity := min(s.segmentDuration*viewersPerStart/time.Duration(load.ViewerCount), maxStartGranularity)
 	s.expectedSendDuration = sendDuration
