@@ -59,11 +59,11 @@ func TestPermanentErrorEndsStream(t *testing.T) {
 		modify(&cluster.options)
 		viewer := cluster.openViewer(passAll)
 		var err error
-		for event := Event(nil); err == nil; {
-			if event, err = viewer.ReadEvent(t.Context()); event != nil {
-				if _, isSegment := event.(Segment); isSegment {
-					t.Fatalf("got a segment, expected %q", expected)
-				}
+		for err == nil {
+			var event Event
+			event, err = viewer.ReadEvent(t.Context())
+			if _, isSegment := event.(Segment); isSegment {
+				t.Fatalf("got a segment, expected %q", expected)
 			}
 		}
 		if !errors.Is(err, expected) {

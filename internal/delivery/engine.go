@@ -23,6 +23,8 @@ const (
 	// longTick, except for joinPeriod after an admission. See journal/edge-send-path.md.
 	shortTick, longTick = 2 * time.Millisecond, 8 * time.Millisecond
 	joinPeriod          = time.Second
+	// earlyThreshold, in segment durations, is how early a save must be for viewers to be told at once.
+	earlyThreshold = 0.125
 )
 
 // Output receives an Engine's datagrams. *udp.Sender implements it.
@@ -91,6 +93,27 @@ func (e *Engine) HandleDatagram(now time.Duration, from netip.AddrPort, datagram
 func (e *Engine) HandleEntry(now time.Duration, channel string) {
 	if state := e.channels[channel]; state != nil {
 		e.wakeAll(now, &state.waiting)
+		e.pushEarlySave(now, state)
+	}
+}
+
+// pushEarlySave tells live viewers at once of a segment that was saved sooner than its
+// duration after the one before. It can put a viewer that set its playhead by a late
+// save past the lag limit, and the next announcement may be most of a segment away.
+func (e *Engine) pushEarlySave(now time.Duration, state *channelState) {
+	recent := state.ListRecent()
+	if len(recent) < 2 || getNewest(recent).Sequence == state.pushedSequence {
+		return
+	}
+	newest, previous := getNewest(recent), recent[len(recent)-2]
+	if newest.SavedTime-previous.SavedTime >= newest.Duration-scaleDuration(newest.TargetDuration, earlyThreshold) {
+		return
+	}
+	state.pushedSequence = newest.Sequence
+	for _, s := range e.sessions {
+		if s.channel == state && s.isConfirmed && !s.isReplay {
+			e.sendStatus(now, s)
+		}
 	}
 }
 

@@ -194,6 +194,18 @@ func TestLateStreamIsReported(t *testing.T) {
 	requireContiguous(t, viewer)
 }
 
+func TestEarlySaveMakesViewersJumpAtOnce(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 10e9, 100, smallLadder...)
+	viewers := s.addViewers(20, time.Second, newFixedLink(20e6, 0))
+	s.runUntil(7 * time.Second)
+	s.channel.saveEntry()
+	s.runUntil(7*time.Second + 100*time.Millisecond)
+	for _, viewer := range viewers {
+		requireAtLeast(t, "jumps", len(viewer.listEvents(playout.EventJump)), 1)
+	}
+}
+
 func TestReplayStartsAtItsOffsetAndPlaysAtNormalSpeed(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(t, 10e9, 10, smallLadder...)

@@ -80,6 +80,8 @@ type session struct {
 type channelState struct {
 	Channel
 	waiting waitList
+	// pushedSequence is the newest early segment of which the sessions were told.
+	pushedSequence uint64
 }
 
 func (s *session) getExpiryTime() time.Duration {

@@ -38,9 +38,13 @@ func newTestChannel(s *simulation, bitrates []int64) *testChannel {
 func (c *testChannel) publish() {
 	s := c.simulation
 	s.scheduleAt(s.now+testSegmentDuration, c.publish)
-	if c.isPaused {
-		return
+	if !c.isPaused {
+		c.saveEntry()
 	}
+}
+
+func (c *testChannel) saveEntry() {
+	s := c.simulation
 	entry := &media.Entry{
 		Channel: testChannelName, Sequence: uint64(len(c.segments) + 1), Duration: testSegmentDuration,
 		TargetDuration: testSegmentDuration, Start: time.Duration(len(c.segments)) * testSegmentDuration,

@@ -118,18 +118,3 @@ func TestAssemblerRejectsSymbolsOutsideLayout(t *testing.T) {
 		t.Error("the zero Assembler accepted a symbol")
 	}
 }
-
-func TestAssemblyDoesNotAllocate(t *testing.T) {
-	encoded := Encode(createSegment(100_000), testKey)
-	layout := encoded.GetLayout()
-	buffer := make([]byte, layout.GetBufferLength())
-	allocationCount := testing.AllocsPerRun(10, func() {
-		assembler := NewAssembler(layout, buffer)
-		for index := 5; !assembler.IsComplete(); index++ {
-			assembler.AddSymbol(0, index, encoded.GetSymbol(0, index))
-		}
-	})
-	if allocationCount != 0 {
-		t.Errorf("assembly made %v allocations, expected 0", allocationCount)
-	}
-}

@@ -39,6 +39,9 @@ func (l *livePoint) observe(sentAt, queueDelay time.Duration, status *wire.Statu
 	switch {
 	case !l.isKnown():
 		l.previousOffset, l.irregularUntil = offset, sentAt
+		if status.NewestAge > status.TargetDuration {
+			l.irregularUntil += 2 * status.TargetDuration
+		}
 	case status.NewestSequence == l.newestSequence:
 		savedAt = min(savedAt, l.savedAt) // Queueing only ever makes the estimate late.
 	default:

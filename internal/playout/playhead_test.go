@@ -94,6 +94,24 @@ func TestPublisherOutage(t *testing.T) {
 	}
 }
 
+func TestJoinDuringLateSaveStaysWithinLagLimit(t *testing.T) {
+	for phase := time.Duration(0); phase < 2*second; phase += 100 * millisecond {
+		s := newSimulation(t, 1)
+		s.getSaveTime = func(sequence uint64) time.Duration {
+			if sequence == 50 {
+				return 51*segmentDuration - 50*millisecond
+			}
+			return time.Duration(sequence) * segmentDuration
+		}
+		s.now += phase
+		s.start()
+		s.runFor(10 * second)
+		s.expectLagWithinLimit(0)
+		s.expectLastDelayInRange()
+		s.finish()
+	}
+}
+
 func TestLinkBelowLowestRenditionSkipsAndRecovers(t *testing.T) {
 	for _, bandwidth := range []float64{20e3, 45e3, 70e3} { // The stream has 80 kbit/s.
 		s := newSimulation(t, 1)
@@ -143,7 +161,7 @@ func TestPostponedReplayIsSentLater(t *testing.T) {
 	s.start()
 	s.runFor(second)
 	segmentCount := len(s.listEvents(EventSegment))
-	s.viewer.Postpone(s.now, 20 * second)
+	s.viewer.Postpone(s.now, 20*second)
 	s.runFor(15 * second)
 	if count := len(s.listEvents(EventSegment)); count > segmentCount+1 {
 		t.Errorf("%d segments arrived during the pause", count-segmentCount)

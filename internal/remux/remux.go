@@ -118,13 +118,13 @@ func writeFrame(muxer *mpegts.Writer, codec mp4codecs.Codec, frame frame) error 
 	track := muxer.Tracks[frame.trackIndex]
 	switch codec := codec.(type) {
 	case *mp4codecs.H264:
-		units, err := listUnits(frame.sample.GetH264, h264.IsRandomAccess, codec.SPS, codec.PPS)
+		units, err := listUnits(frame.sample, h264.IsRandomAccess, codec.SPS, codec.PPS)
 		if err != nil {
 			return err
 		}
 		return muxer.WriteH264(track, frame.pts, frame.dts, units)
 	case *mp4codecs.H265:
-		units, err := listUnits(frame.sample.GetH265, h265.IsRandomAccess, codec.VPS, codec.SPS, codec.PPS)
+		units, err := listUnits(frame.sample, h265.IsRandomAccess, codec.VPS, codec.SPS, codec.PPS)
 		if err != nil {
 			return err
 		}
@@ -136,13 +136,13 @@ func writeFrame(muxer *mpegts.Writer, codec mp4codecs.Codec, frame frame) error 
 
 // listUnits returns the NAL units of a video frame, after parameterSets if it is a key frame.
 // The sample's own flag is not used, because the parser ignores the first_sample_flags that ffmpeg writes.
-func listUnits(parse func() ([][]byte, error), isKeyFrame func([][]byte) bool, parameterSets ...[]byte) ([][]byte, error) {
-	units, err := parse()
-	if err != nil {
+func listUnits(sample *fmp4.Sample, isKeyFrame func([][]byte) bool, parameterSets ...[]byte) ([][]byte, error) {
+	var units h264.AVCC // H.265 samples have the same length prefixes.
+	if err := units.Unmarshal(sample.Payload); err != nil {
 		return nil, fmt.Errorf("parse fMP4 video sample: %w", err)
 	}
 	if !isKeyFrame(units) {
 		return units, nil
 	}
-	return slices.Concat(parameterSets, units), nil
+	return append(parameterSets, units...), nil
 }
