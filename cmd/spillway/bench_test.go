@@ -1,0 +1,165 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench"
+	"github.com/bolero-sports/spillway/internal/bench/checker"
+	"github.com/bolero-sports/spillway/internal/bench/report"
+	"github.com/bolero-sports/spillway/internal/node/nodetest"
+	"github.com/bolero-sports/spillway/internal/process"
+)
+
+// smallScenario schedules exactly 40 joins after time 0.
+const smallScenario = `duration: 6s
+scale: {media: 0.01}
+regions: [{name: city, edges: [{count: 4, capacity: 1Gbps, max_viewers: 100}]}]
+channels: [{name: final, renditions: [400kbps, 2.5Mbps], segment_duration: 1s}]
+links: [{name: mobile, bandwidth: 10Mbps, rtt: 20ms, loss: 2%}]
+audience: [{viewers: {0s: 20, 1s: 60}}]
+`
+
+const everyFault = `faults:
+  - {at: 0s, action: delay_reports, role: edge, count: 1, delay: 1s, duration: 2s}
+  - {at: 0s, action: drop_reports, role: edge, count: 1, duration: 2s}
+  - {at: 1s, action: restart, role: origin, count: 1, disk: snapshot, snapshot_age: 5s, duration: 0s}
+  - {at: 1s, action: limit_capacity, role: edge, count: 1, capacity_factor: 50%, duration: 1s}
+  - {at: 2s, action: degrade_network, role: edge, count: 1, loss: 5%, delay: 10ms, duration: 1s}
+  - {at: 2s, action: kill, role: edge, count: 1, select: busiest}
+  - {at: 3s, action: restart, role: publisher, disk: wipe, duration: 500ms}
+  - {at: 3s, action: pause, role: steering, count: 1, duration: 1s}
+  - {at: 4s, action: partition, role: shield, peers: servers, duration: 1m}
+`
+
+func newBenchWorkspace(t *testing.T, scenarioText string) *workspace {
+	t.Parallel()
+	w := newWorkspace(t)
+	requireSuccess(t, os.WriteFile(w.getPath("scenario.yaml"), []byte(scenarioText), 0o600))
+	return w
+}
+
+// checkReport checks report.json for everything that does not depend on the machine's speed.
+func (w *workspace) checkReport(output string, exitCode int) *report.Report {
+	w.t.Helper()
+	result, err := report.ReadFile(w.getPath("report.json"))
+	if err != nil {
+		w.t.Fatalf("%v; output:\n%s", err, output)
+	}
+	isUnexpected := func(reason string) bool {
+		return !strings.HasPrefix(reason, "the generator") && !strings.HasSuffix(reason, "after the start time")
+	}
+	all, violations := result.Windows[report.WholeRun], result.Violations
+	if (exitCode == exitSuccess) != result.IsPassing() || slices.ContainsFunc(result.InvalidReasons, isUnexpected) ||
+		violations[checker.Durability]+violations[checker.Integrity]+violations[checker.Order] > 0 || all.PeakViewerCount == 0 {
+		w.t.Errorf("exit code %d with output:\n%s", exitCode, output)
+	}
+	return result
+}
+
+func TestBenchInjectsEveryFault(t *testing.T) {
+	w := newBenchWorkspace(t, smallScenario+everyFault)
+	result := w.checkReport(w.runCommand("bench", "scenario.yaml", "--report", "report.json", "--history", "history", "--output-directory", "run"))
+	if joinCount := result.Windows[report.WholeRun].JoinCount; len(result.Faults) != 9 || joinCount != 40 {
+		t.Errorf("the report has %d faults and %d joins, expected 9 and 40", len(result.Faults), joinCount)
+	}
+	restartedOrigin := result.Faults[2].Nodes[0]
+	if startCount := strings.Count(w.readFile("run/logs/"+restartedOrigin+".log"), `"msg":"starting"`); startCount != 2 {
+		t.Errorf("%s started %d times, expected 2", restartedOrigin, startCount)
+	}
+	if output, exitCode := w.runCommand("check", "history"); exitCode == exitUsage {
+		t.Errorf("check rejects the history: %s", output)
+	}
+	if processIDs := listProcessesIn(w.getPath("run")); len(processIDs) > 0 {
+		t.Errorf("processes %v outlived bench", processIDs)
+	}
+}
+
+func TestBenchOnTwoMachines(t *testing.T) {
+	w := newBenchWorkspace(t, smallScenario+"faults: [{at: 3s, action: kill, role: edge, count: 1, select: busiest}]")
+	w.requireCommand("bench", "secrets", "secrets")
+	hosts := fmt.Sprintf("127.%[1]d.%[2]d.1,127.%[1]d.%[2]d.2", 1+rand.IntN(254), rand.IntN(256))
+	start := time.Now().Add(5 * time.Second).Format(time.RFC3339)
+	var machines sync.WaitGroup
+	for _, index := range []string{"0", "1"} {
+		machines.Go(func() {
+			output, exitCode := w.runCommand("bench", "scenario.yaml", "--hosts", hosts, "--machine-index", index,
+				"--start", start, "--secrets", "secrets", "--partial", index+".json")
+			if exitCode != exitSuccess {
+				t.Errorf("machine %s exited with %d:\n%s", index, exitCode, output)
+			}
+		})
+	}
+	machines.Wait()
+	result := w.checkReport(w.runCommand("bench", "merge", "scenario.yaml", "0.json", "1.json", "--report", "report.json"))
+	var extras struct{ Deployment bench.Deployment }
+	requireSuccess(t, json.Unmarshal([]byte(w.readFile("report.json")), &extras))
+	if joinCount := result.Windows[report.WholeRun].JoinCount; joinCount != 40 || extras.Deployment.Handoffs.Received == 0 {
+		t.Errorf("%d joins and handoffs %+v, expected 40 joins and some handoffs", joinCount, extras.Deployment.Handoffs)
+	}
+	if edgeCount := extras.Deployment.Roles["edge"].ProcessCount; edgeCount != 3 {
+		t.Errorf("%d edges survived, expected the machines to kill the same one of 4", edgeCount)
+	}
+	w.expectFailure(exitFailure, "the result of machine 1 is missing", "bench", "merge", "scenario.yaml", "0.json")
+	w.expectFailure(exitUsage, "machine 0 has two results", "bench", "merge", "scenario.yaml", "0.json", "0.json")
+	requireSuccess(t, os.WriteFile(w.getPath("other.yaml"), []byte(smallScenario), 0o600))
+	w.expectFailure(exitUsage, "the results are of another scenario", "bench", "merge", "other.yaml", "0.json", "1.json")
+}
+
+func (w *workspace) expectFailure(expectedCode int, expectedText string, arguments ...string) {
+	w.t.Helper()
+	if output, exitCode := w.runCommand(arguments...); exitCode != expectedCode || !strings.Contains(output, expectedText) {
+		w.t.Errorf("%v exited with %d, expected %d and %q in:\n%s", arguments, exitCode, expectedCode, expectedText, output)
+	}
+}
+
+func TestBenchUsageErrors(t *testing.T) {
+	w := newBenchWorkspace(t, smallScenario)
+	for arguments, expected := range map[string]string{
+		"missing.yaml":                              "missing.yaml",
+		"scenario.yaml --scale viewers=2":           "--scale: viewers: must be above 0 and at most 1, got 2",
+		"scenario.yaml --set edge.colour=red":       `--set: edge.colour: unknown key with value "red"`,
+		"scenario.yaml --report absent/report.json": "the directory of the output file absent/report.json",
+		"scenario.yaml --profile edge":              "--profile needs --output-directory",
+		"scenario.yaml --output-directory .":        "the directory is not empty",
+		"scenario.yaml --hosts 127.0.0.1":           "missing [machine-index partial secrets start]",
+		"scenario.yaml --viewer-machines 1":         "the number of viewer machines must be between 0 and 0, got 1",
+		"merge scenario.yaml scenario.yaml":         "scenario.yaml: invalid character",
+	} {
+		w.expectFailure(exitUsage, expected, append([]string{"bench"}, strings.Fields(arguments)...)...)
+	}
+}
+
+func TestKilledBenchLeavesNoProcess(t *testing.T) {
+	const processCount = 12
+	w := newBenchWorkspace(t, smallScenario)
+	launcher, err := process.Start(w.newCommand("bench", "scenario.yaml", "--output-directory", "run"))
+	requireSuccess(t, err)
+	defer launcher.Kill()
+	nodetest.WaitUntil(t, "all processes run", func() bool { return len(listProcessesIn(w.getPath("run"))) == processCount })
+	launcher.Kill()
+	nodetest.WaitUntil(t, "no process runs", func() bool { return len(listProcessesIn(w.getPath("run"))) == 0 })
+}
+
+// listProcessesIn returns the processes whose arguments name a file in directory.
+func listProcessesIn(directory string) []int {
+	var processIDs []int
+	paths, _ := filepath.Glob("/proc/[0-9]*/cmdline")
+	for _, path := range paths {
+		if arguments, _ := os.ReadFile(path); bytes.Contains(arguments, []byte(directory+"/")) {
+			processID, _ := strconv.Atoi(filepath.Base(filepath.Dir(path)))
+			processIDs = append(processIDs, processID)
+		}
+	}
+	return processIDs
+}
