@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -108,12 +109,13 @@ func (s *server) maintainDisk(ctx context.Context) {
 	}
 }
 
-// readSegment returns verified bytes, and has the replica refetch a file that is damaged.
-func (s *server) readSegment(digest media.Digest) ([]byte, error) {
-	var wasPresent bool
-	s.updateReplica(func() { wasPresent = s.replica.HasFile(digest) })
-	data, err := s.storage.Segments.ReadSegment(digest)
-	if wasPresent && errors.Is(err, storage.ErrDamaged) {
+// openSegment opens a file that the replica holds, and has the replica refetch it if it proves damaged.
+func (s *server) openSegment(digest media.Digest) (*storage.SegmentReader, error) {
+	var isPresent bool
+	if s.updateReplica(func() { isPresent = s.replica.HasFile(digest) }); !isPresent {
+		return nil, storage.ErrDamaged
+	}
+	return s.storage.Segments.OpenSegment(digest, func() {
 		s.updateReplica(func() {
 			// A file that has expired since the first check is not damaged.
 			if s.replica.HasFile(digest) {
@@ -122,8 +124,17 @@ func (s *server) readSegment(digest media.Digest) ([]byte, error) {
 				s.replica.HandleFileDamaged(digest)
 			}
 		})
+	})
+}
+
+// verifyFile returns the number of bytes that it has read.
+func (s *server) verifyFile(digest media.Digest) (int64, error) {
+	reader, err := s.openSegment(digest)
+	if err != nil {
+		return 0, err
 	}
-	return data, err
+	defer reader.Close()
+	return io.Copy(io.Discard, reader)
 }
 
 // scrubFiles finds damaged and deleted files that nobody reads, before their other copies are needed.
@@ -133,11 +144,11 @@ func (s *server) scrubFiles(ctx context.Context) {
 		var digests []media.Digest
 		s.updateReplica(func() { digests = s.replica.ListFiles() })
 		for _, digest := range digests {
-			data, err := s.readSegment(digest)
+			byteCount, err := s.verifyFile(digest)
 			if err != nil && !errors.Is(err, storage.ErrDamaged) {
 				s.env.Logger.Error("segment file cannot be verified", "error", err)
 			}
-			if limiter.WaitN(ctx, len(data)) != nil {
+			if limiter.WaitN(ctx, min(int(byteCount), limiter.Burst())) != nil {
 				return
 			}
 		}

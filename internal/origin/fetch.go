@@ -94,14 +94,15 @@ func (s *server) serveFile(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
 	}
-	switch data, err := s.readSegment(digest); {
+	switch reader, err := s.openSegment(digest); {
 	case errors.Is(err, storage.ErrDamaged):
 		writer.WriteHeader(http.StatusGone)
 	case err != nil:
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
 	default:
+		defer reader.Close()
 		writer.Header().Set("Content-Type", "application/octet-stream")
-		writer.Header().Set("Content-Length", strconv.Itoa(len(data)))
-		_, _ = writer.Write(data) // The peer repeats a failed fetch.
+		writer.Header().Set("Content-Length", strconv.Itoa(reader.Length))
+		_, _ = io.Copy(writer, reader) // The peer repeats a fetch that ends early.
 	}
 }

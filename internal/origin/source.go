@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -100,20 +99,22 @@ func (s *server) FindEntry(ctx context.Context, name string, offset time.Duratio
 // OpenSegment implements feed.Source. A replica that lacks a saved segment fetches it from a peer first.
 func (s *server) OpenSegment(ctx context.Context, request feed.SegmentRequest) (io.ReadCloser, error) {
 	s.metrics.requested.addDigest(request.Digest)
-	data, err := s.readSavedSegment(ctx, request)
+	reader, err := s.openSavedSegment(ctx, request)
 	if errors.Is(err, storage.ErrDamaged) {
-		data, err = s.readSavedSegment(ctx, request)
-	}
-	if err == nil && len(data) != request.Length {
-		err = feed.ErrUnavailable
+		reader, err = s.openSavedSegment(ctx, request)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return io.NopCloser(bytes.NewReader(data)), nil
+	if reader.Length != request.Length {
+		// Either the file or the request is wrong. Reading the file repairs the former.
+		_, err := io.Copy(io.Discard, reader)
+		return nil, errors.Join(feed.ErrUnavailable, err, reader.Close())
+	}
+	return reader, nil
 }
 
-func (s *server) readSavedSegment(ctx context.Context, request feed.SegmentRequest) ([]byte, error) {
+func (s *server) openSavedSegment(ctx context.Context, request feed.SegmentRequest) (*storage.SegmentReader, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	var err error
@@ -133,5 +134,5 @@ func (s *server) readSavedSegment(ctx context.Context, request feed.SegmentReque
 	if s.waitUntil(ctx, isSettled) != nil || err != nil {
 		return nil, err
 	}
-	return s.readSegment(request.Digest)
+	return s.openSegment(request.Digest)
 }

@@ -149,18 +149,6 @@ func (s *Segments) commitSegment(file *disk.PendingFile, digest media.Digest) er
 	return s.options.Failpoints(AfterSegmentSync)
 }
 
-// ReadSegment returns verified bytes. The error is ErrDamaged if the file cannot give them.
-func (s *Segments) ReadSegment(digest media.Digest) ([]byte, error) {
-	data, err := os.ReadFile(s.getPath(digest))
-	switch {
-	case errors.Is(err, os.ErrNotExist), errors.Is(err, syscall.EIO), err == nil && media.ComputeDigest(data) != digest:
-		return nil, fmt.Errorf("read segment %s: %w", digest, ErrDamaged)
-	case err != nil:
-		return nil, err
-	}
-	return data, nil
-}
-
 // ScheduleRemoval marks a file for RemoveScheduled, unless it is stored again first. It does no I/O.
 func (s *Segments) ScheduleRemoval(digest media.Digest) {
 	s.removalsMutex.Lock()
