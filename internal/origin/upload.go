@@ -136,7 +136,13 @@ func (s *server) storeSegments(segments []upload.Segment, body io.Reader) error 
 		if err != nil {
 			return errors.Join(err, syncs.Wait())
 		}
-		syncs.Go(commit)
+		syncs.Go(func() error {
+			if err := commit(); err != nil {
+				return err
+			}
+			s.updateReplica(func() { s.replica.HandleFileStored(segment) })
+			return nil
+		})
 	}
 	return syncs.Wait()
 }

@@ -149,7 +149,7 @@ func (s spool) loadRecords(channel string, reportDamage func(error)) ([]*record,
 	return records, nil
 }
 
-// readSegments returns the entry of a record and its segments. A damaged segment becomes a gap.
+// readSegments returns the entry of a record and its segments in upload order. A damaged segment becomes a gap.
 func (s spool) readSegments(stored *record, reportDamage func(error)) (upload.Entry, [][]byte, error) {
 	path := s.getRecordPath(stored.Entry.Channel, stored.serial)
 	data, err := os.ReadFile(path)
@@ -169,5 +169,6 @@ func (s spool) readSegments(stored *record, reportDamage func(error)) (upload.En
 		}
 		data = data[min(len(data), disk.FrameHeaderLength+rendition.Length):]
 	}
+	slices.Reverse(segments)
 	return entry, segments, nil
 }

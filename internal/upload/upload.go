@@ -81,7 +81,8 @@ type Segment struct {
 	Length int
 }
 
-// ListSegments returns the segments of entries in the order of an upload's body.
+// ListSegments returns the segments of entries in the order of an upload's body: each entry's
+// from the highest bitrate down, so that the replicas copy the largest while the others arrive.
 func ListSegments(entries []Entry) []Segment {
 	var segments []Segment
 	for index := range entries {
@@ -90,9 +91,9 @@ func ListSegments(entries []Entry) []Segment {
 	return segments
 }
 
-// AppendSegments appends the renditions that are not gaps to segments.
+// AppendSegments appends the renditions that are not gaps to segments, last first.
 func AppendSegments(segments []Segment, renditions []media.Rendition) []Segment {
-	for _, rendition := range renditions {
+	for _, rendition := range slices.Backward(renditions) {
 		if !rendition.IsGap() {
 			segments = append(segments, Segment{rendition.Digest, rendition.Length})
 		}

@@ -19,13 +19,13 @@ const (
 	holdTicks = 120
 )
 
-// heldMessage is a proposal, append or log reply that waits for files.
+// heldMessage is an offer, proposal, append or log reply that waits for files.
 type heldMessage struct {
 	message    *Message
 	expiryTick uint64
 	// segments holds the files that the message refers to.
 	segments []upload.Segment
-	// indexes is parallel to segments, and holds their log indexes; 0 in a proposal.
+	// indexes is parallel to segments, and holds their log indexes; 0 in an offer or a proposal.
 	indexes []uint64
 }
 
@@ -56,10 +56,14 @@ func (r *Replica) handleRaftMessage(sender *peer, message *Message) {
 }
 
 func (r *Replica) holdMessage(sender *peer, message *Message) {
-	if len(sender.held) >= maxHeldCount {
+	// Offers only save time, so they leave half of the room to other messages.
+	if len(sender.held) >= maxHeldCount || message.Offer != nil && len(sender.held) >= maxHeldCount/2 {
 		return
 	}
 	held := &heldMessage{message: message, expiryTick: r.tick + holdTicks}
+	if message.Offer != nil {
+		held.segments, held.indexes = []upload.Segment{*message.Offer}, []uint64{0}
+	}
 	for _, entry := range getPayload(message).GetEntries() {
 		if isKnownCommitted(sender, message, entry.GetIndex()) {
 			continue
@@ -109,7 +113,7 @@ func (r *Replica) releaseHeldMessages() {
 			}
 			if payload != nil {
 				r.stepRaft(payload)
-			} else {
+			} else if held.message.LogReply != nil {
 				r.adoptLog(held.message)
 			}
 			return true

@@ -75,7 +75,7 @@ const (
 	FetchFailed
 )
 
-// Message is what replicas exchange. At most one of Raft, LogRequest and LogReply is set.
+// Message is what replicas exchange. At most one of Raft, LogRequest, LogReply and Offer is set.
 type Message struct {
 	Envelope
 	Raft *raftpb.Message
@@ -97,6 +97,8 @@ type Envelope struct {
 	Report      Report
 	// LogRequest is the last committed position of a recovering sender.
 	LogRequest *Position
+	// Offer is a segment of an upload in progress. The receiver fetches it ahead of its entry.
+	Offer *upload.Segment
 	// LostFiles lists the segments of the enclosed entries that no replica has.
 	LostFiles []media.Digest
 }

@@ -264,6 +264,7 @@ func (p *process) uploadEntry(entry upload.Entry, timeout time.Duration, handleR
 	}
 	p.scheduleInput(p.drawDuration(p.conditions.maxSyncDelay), func() {
 		p.disk.files[getDigest(entry.Renditions)] = true
+		p.replica.HandleFileStored(upload.ListSegments([]upload.Entry{entry})[0])
 		p.replica.SubmitUpload(uploadID, time.Time{})
 		p.scheduleInput(timeout, func() {
 			p.replica.EndUpload(uploadID)

@@ -83,7 +83,7 @@ func (r *Replica) HandleMessage(message *Message) {
 	switch {
 	case message.LogRequest != nil:
 		r.sendMessage(sender, &Message{LogReply: r.log.exportAfter(*message.LogRequest)})
-	case message.LogReply != nil && r.phase == PhasePolling:
+	case message.LogReply != nil && r.phase == PhasePolling, message.Offer != nil:
 		r.holdMessage(sender, message)
 	case message.Raft != nil && r.phase != PhasePolling:
 		r.handleRaftMessage(sender, message)

@@ -57,12 +57,19 @@ func (r *Replica) BeginUpload(entries []upload.Entry) (uploadID uint64) {
 	return pending.command.ID
 }
 
-// SubmitUpload reports that the host has synced all segments of an upload. The
+// HandleFileStored reports that the host has synced one segment of an upload. The peers copy it while the next ones arrive.
+func (r *Replica) HandleFileStored(segment upload.Segment) {
+	r.files.updateSegment(segment, func(f *file) { f.isPresent = true })
+	for _, peer := range r.peers {
+		r.sendMessage(peer, &Message{Envelope: Envelope{Offer: &segment}})
+	}
+}
+
+// SubmitUpload reports that the host has stored all segments of an upload. The
 // replica proposes its entries until it calls Host.FinishUpload or the host calls EndUpload.
 func (r *Replica) SubmitUpload(uploadID uint64, wallTime time.Time) {
 	pending := r.uploads[r.findUpload(uploadID)]
 	pending.command.SavedAt, pending.isProposing = wallTime, true
-	r.files.updateSegments(pending.segments, func(f *file) { f.isPresent = true })
 	r.advance()
 }
 
