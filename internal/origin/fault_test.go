@@ -52,13 +52,14 @@ func TestCrashAtEveryFailpoint(t *testing.T) {
 func TestEachReplicaIsKilledWipedAndRolledBackUnderLoad(t *testing.T) {
 	t.Parallel()
 	c, stream := startCluster(t), newTestStream()
+	stream.SegmentDuration = 250 * time.Millisecond
 	p := c.startPublisher(t.TempDir(), c.members[0])
 	stopPlan := c.startTask(func(ctx context.Context) error {
 		return publisher.RunPlan(ctx, p.Publisher, &synthetic.Plan{Schedules: []synthetic.Schedule{{Stream: stream}}}, time.Time{})
 	})
 	waitForProgress := func() {
 		c.waitUntilComplete()
-		p.waitForAcknowledgements(t, len(p.listEvents(publisher.EventAcknowledged))+3)
+		p.waitForAcknowledgements(t, len(p.listEvents(publisher.EventAcknowledged))+2)
 	}
 	for _, m := range c.members {
 		backup := m.backUpDisk()

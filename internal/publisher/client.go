@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"sync/atomic"
 
-	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"github.com/bolero-sports/spillway/internal/upload"
@@ -26,14 +25,14 @@ type originClient struct {
 	logger     *slog.Logger
 	// preferredIndex selects the replica that answered last.
 	preferredIndex atomic.Int64
-	// probes lets the channels share one health request per replica.
-	probes     singleflight.Group
-	failureLog rate.Sometimes
+	health         healthTable
+	failureLog     rate.Sometimes
 }
 
 func newOriginClient(options Options) *originClient {
 	return &originClient{
 		addresses: options.OriginAddresses, httpClient: options.HTTPClient, logger: options.Logger,
+		health:     healthTable{isSuspected: make([]bool, len(options.OriginAddresses)), changed: make(chan struct{})},
 		failureLog: rate.Sometimes{Interval: failureLogInterval},
 	}
 }

@@ -1,28 +1,24 @@
 package publisher
 
 import (
-	"cmp"
 	"context"
-	"fmt"
-	"net/http"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/node"
-	"github.com/bolero-sports/spillway/internal/upload"
 )
 
-// A request's duration cannot tell a large upload from a paused replica, so the
-// client probes the replica's health meanwhile. It notices a pause within 550 ms.
 const (
-	probeInterval = 150 * time.Millisecond
-	// probeTimeout fits a TCP and a TLS handshake and a request at a round trip of 130 ms.
-	probeTimeout = 400 * time.Millisecond
-	// retryProbeTimeout lets a retry reach a replica that is too distant for probeTimeout.
-	retryProbeTimeout = 2 * time.Second
-	// retryDelay precedes each attempt after every replica has failed.
-	retryDelay         = 100 * time.Millisecond
+	// The delay before another attempt on a replica that has failed doubles between these bounds.
+	minRetryDelay      = 50 * time.Millisecond
+	maxRetryDelay      = 2 * time.Second
 	failureLogInterval = 5 * time.Second
 )
+
+// attemptState is one request's history with one replica.
+type attemptState struct {
+	isRunning  bool
+	retryDelay time.Duration
+}
 
 type attemptResult[T any] struct {
 	replicaIndex int
@@ -30,100 +26,60 @@ type attemptResult[T any] struct {
 	err          error
 }
 
-// replicaCall is one idempotent request, with at most one attempt per replica at a time.
-type replicaCall[T any] struct {
-	*originClient
-	send      func(ctx context.Context, address string) (T, error)
-	isRunning []bool
-	results   chan attemptResult[T]
-}
-
-// callReplicas tries the replicas in turn until send succeeds or ctx is done. An
-// attempt on a suspected replica continues, so a wrong suspicion loses no progress.
-func callReplicas[T any](ctx context.Context, client *originClient, send func(context.Context, string) (T, error)) (T, error) {
+// callReplicas repeats the idempotent send until it succeeds or ctx is done. An attempt
+// on a replica that becomes suspected continues, so a wrong suspicion loses no progress.
+func callReplicas[T any](ctx context.Context, client *originClient, send func(context.Context, string) (T, error)) (value T, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	replicaCount := len(client.addresses)
-	call := &replicaCall[T]{client, send, make([]bool, replicaCount), make(chan attemptResult[T], replicaCount)}
+	attempts, results := make([]attemptState, len(client.addresses)), make(chan attemptResult[T], len(client.addresses))
 	firstIndex := int(client.preferredIndex.Load())
-	for attemptCount := 0; ; attemptCount++ {
-		replicaIndex := (firstIndex + attemptCount) % replicaCount
-		call.startAttempt(ctx, replicaIndex, attemptCount >= replicaCount)
-		result := call.waitForResult(ctx, replicaIndex)
-		if result.err == nil {
-			client.preferredIndex.Store(int64(result.replicaIndex))
-			return result.value, nil
-		}
-		if ctx.Err() != nil {
-			return result.value, ctx.Err()
-		}
-		client.failureLog.Do(func() {
-			client.logger.Warn("origin replica failed; trying the next one", "address", client.addresses[replicaIndex], "error", result.err)
-		})
-	}
-}
-
-// startAttempt calls send unless an attempt is running. A retry first waits and
-// probes, so that an outage does not transfer every segment again and again.
-func (c *replicaCall[T]) startAttempt(ctx context.Context, replicaIndex int, isRetry bool) {
-	if c.isRunning[replicaIndex] {
-		return
-	}
-	c.isRunning[replicaIndex] = true
-	go func() {
-		result := attemptResult[T]{replicaIndex: replicaIndex}
-		if isRetry {
-			result.err = cmp.Or(node.Sleep(ctx, retryDelay), c.probeHealth(ctx, replicaIndex, retryProbeTimeout))
-		}
-		if result.err == nil {
-			result.value, result.err = c.send(ctx, c.addresses[replicaIndex])
-		}
-		c.results <- result
-	}()
-}
-
-// waitForResult returns the first success of any attempt, or the failure of the replica at replicaIndex.
-func (c *replicaCall[T]) waitForResult(ctx context.Context, replicaIndex int) attemptResult[T] {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	probeFailure := make(chan error, 1)
-	go func() { probeFailure <- c.watchHealth(ctx, replicaIndex) }()
 	for {
+		isSuspected, healthChanged := client.health.getSnapshot()
+		if replicaIndex, isNeeded := selectReplica(attempts, isSuspected, firstIndex); isNeeded {
+			attempts[replicaIndex].isRunning = true
+			go func(delay time.Duration) {
+				result := attemptResult[T]{replicaIndex: replicaIndex}
+				if result.err = node.Sleep(ctx, delay); result.err == nil {
+					result.value, result.err = send(ctx, client.addresses[replicaIndex])
+				}
+				results <- result
+			}(attempts[replicaIndex].retryDelay)
+		}
 		select {
-		case result := <-c.results:
-			c.isRunning[result.replicaIndex] = false
-			if result.err == nil || result.replicaIndex == replicaIndex {
-				return result
+		case result := <-results:
+			if result.err == nil {
+				client.preferredIndex.Store(int64(result.replicaIndex))
+				return result.value, nil
 			}
-		case err := <-probeFailure:
-			return attemptResult[T]{replicaIndex: replicaIndex, err: err}
+			failed := &attempts[result.replicaIndex]
+			*failed = attemptState{retryDelay: min(max(2*failed.retryDelay, minRetryDelay), maxRetryDelay)}
+			firstIndex = result.replicaIndex + 1
+			if ctx.Err() == nil {
+				client.logFailure(result.replicaIndex, result.err)
+			}
+		case <-healthChanged:
+		case <-ctx.Done():
+			return value, ctx.Err()
 		}
 	}
 }
 
-// watchHealth returns an error when a probe fails or ctx is done.
-func (c *originClient) watchHealth(ctx context.Context, replicaIndex int) error {
-	for {
-		if err := node.Sleep(ctx, probeInterval); err != nil {
-			return err
-		}
-		if err := c.probeHealth(ctx, replicaIndex, probeTimeout); err != nil {
-			return err
+// selectReplica returns the first healthy replica from firstIndex on, unless an attempt is running on a healthy one.
+func selectReplica(attempts []attemptState, isSuspected []bool, firstIndex int) (replicaIndex int, isNeeded bool) {
+	for offset := range attempts {
+		switch index := (firstIndex + offset) % len(attempts); {
+		case isSuspected[index]:
+		case attempts[index].isRunning:
+			return 0, false
+		case !isNeeded:
+			replicaIndex, isNeeded = index, true
 		}
 	}
+	return replicaIndex, isNeeded
 }
 
-func (c *originClient) probeHealth(ctx context.Context, replicaIndex int, timeout time.Duration) error {
-	address := c.addresses[replicaIndex]
-	probe := c.probes.DoChan(fmt.Sprint(address, timeout), func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
-		defer cancel()
-		return nil, c.sendRequest(ctx, http.MethodGet, address, upload.HealthPath, nil, nil)
+func (c *originClient) logFailure(replicaIndex int, err error) {
+	c.failureLog.Do(func() {
+		c.logger.Warn("request to an origin replica failed; retrying", "address", c.addresses[replicaIndex], "error", err)
 	})
-	select {
-	case result := <-probe:
-		return result.Err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -108,6 +108,10 @@ func (p *Publisher) Close() error { return p.spool.Close() }
 // failure of the origin, and returns an error only for one that no retry can fix.
 func (p *Publisher) Run(ctx context.Context) error {
 	uploaders, groupCtx := errgroup.WithContext(ctx)
+	uploaders.Go(func() error {
+		p.origin.monitorHealth(groupCtx)
+		return nil
+	})
 	for {
 		select {
 		case queue := <-p.newChannels:

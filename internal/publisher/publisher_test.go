@@ -51,14 +51,14 @@ func TestInvalidSubmissionIsRefused(t *testing.T) {
 // fakeReplica answers uploads after uploadDelay, and health probes after probeDelay.
 type fakeReplica struct {
 	uploadDelay, probeDelay time.Duration
-	err                     error
+	uploadErr, probeErr     error
 }
 
 type fakeReplicas map[string]fakeReplica
 
 func (f fakeReplicas) RoundTrip(request *http.Request) (*http.Response, error) {
 	replica := f[request.URL.Host]
-	if err := cmp.Or(node.Sleep(request.Context(), replica.probeDelay), replica.err); err != nil {
+	if err := cmp.Or(node.Sleep(request.Context(), replica.probeDelay), replica.probeErr); err != nil {
 		return nil, err
 	}
 	return &http.Response{StatusCode: http.StatusNoContent, Body: http.NoBody}, nil
@@ -66,7 +66,7 @@ func (f fakeReplicas) RoundTrip(request *http.Request) (*http.Response, error) {
 
 func TestFailover(t *testing.T) {
 	healthy, paused := fakeReplica{}, fakeReplica{uploadDelay: time.Hour, probeDelay: time.Hour}
-	dead := fakeReplica{err: errors.New("connection refused")}
+	dead := fakeReplica{probeErr: errors.New("connection refused")}
 	for name, testCase := range map[string]struct {
 		replicas         fakeReplicas
 		expectedAttempts []string
@@ -74,10 +74,14 @@ func TestFailover(t *testing.T) {
 		expectedDuration time.Duration
 	}{
 		"slow upload is not repeated": {fakeReplicas{"a": {uploadDelay: time.Minute}}, []string{"a"}, "a", time.Minute},
-		"dead replica":                {fakeReplicas{"a": dead, "b": healthy}, []string{"a", "b"}, "b", 0},
-		"paused replica":              {fakeReplicas{"a": paused, "b": healthy}, []string{"a", "b"}, "b", probeInterval + probeTimeout},
+		"dead replica":                {fakeReplicas{"a": dead, "b": healthy}, []string{"b"}, "b", 0},
+		"failed upload":               {fakeReplicas{"a": {uploadErr: errors.New("status 503")}, "b": healthy}, []string{"a", "b"}, "b", 0},
+		"paused replica":              {fakeReplicas{"a": paused, "b": healthy}, []string{"a", "b"}, "b", minSuspicionDelay},
 		"suspected replica answers": {
-			fakeReplicas{"a": {uploadDelay: 5 * time.Second, probeDelay: time.Hour}, "b": dead, "c": dead}, []string{"a", "b", "c"}, "a", 5 * time.Second,
+			fakeReplicas{"a": {uploadDelay: 5 * time.Second, probeDelay: time.Hour}, "b": dead, "c": dead}, []string{"a"}, "a", 5 * time.Second,
+		},
+		"distant replicas": {
+			fakeReplicas{"a": {uploadDelay: time.Minute, probeDelay: time.Second}, "b": dead, "c": dead}, []string{"a"}, "a", time.Minute,
 		},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -87,15 +91,16 @@ func TestFailover(t *testing.T) {
 			var mutex sync.Mutex
 			var attempts []string
 			startTime := time.Now()
+			go client.monitorHealth(t.Context())
+			synctest.Wait()
 			answer, err := callReplicas(t.Context(), client, func(ctx context.Context, address string) (string, error) {
 				mutex.Lock()
 				attempts = append(attempts, address)
 				mutex.Unlock()
 				replica := testCase.replicas[address]
-				return address, cmp.Or(node.Sleep(ctx, replica.uploadDelay), replica.err)
+				return address, cmp.Or(node.Sleep(ctx, replica.uploadDelay), replica.uploadErr)
 			})
 			duration := time.Since(startTime)
-			time.Sleep(retryProbeTimeout) // Virtual time, in which the last probes end.
 			if err != nil || answer != testCase.expectedAnswer || duration != testCase.expectedDuration || !slices.Equal(attempts, testCase.expectedAttempts) {
 				t.Errorf("%s: expected %+v, got answer %s after %s, attempts %v and %v", name, testCase, answer, duration, attempts, err)
 			}
