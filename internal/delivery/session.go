@@ -115,7 +115,8 @@ func (s *session) getSendTime() time.Duration {
 }
 
 // chargeAllowance accounts for byteCount bytes of a rendition with wireRate.
+// Below minControlRate, the repair of one lost symbol would exhaust the allowance for seconds.
 func (s *session) chargeAllowance(now time.Duration, byteCount int, wireRate float64) {
-	cost := scaleDuration(time.Second, 8*float64(byteCount)/(allowanceFactor*max(wireRate, s.reservation.GetGrant())))
+	cost := scaleDuration(time.Second, 8*float64(byteCount)/(allowanceFactor*max(wireRate, s.reservation.GetGrant(), minControlRate)))
 	s.allowanceTime = max(s.allowanceTime, now-allowanceSegments*s.segmentDuration) + cost
 }
