@@ -202,6 +202,13 @@ func (s *server) feedReplica(action func()) {
 	})
 }
 
+// RunInBackground implements replica.Host.
+func (s *server) RunInBackground(work func() func()) {
+	if !s.isStopped {
+		s.tasks.Go(func() { s.updateReplica(work()) })
+	}
+}
+
 // PublishEntries implements replica.Host.
 func (s *server) PublishEntries(timelineID, logIndex uint64, entries []*media.Entry) {
 	if timelineID == 0 {

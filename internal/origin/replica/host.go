@@ -52,6 +52,8 @@ type Host interface {
 	SendMessage(message *Message)
 	// WriteRecord syncs records in call order, and reports them with HandleRecordsSynced.
 	WriteRecord(record *Record)
+	// RunInBackground calls work concurrently with the Replica, and then its result like a method of the Replica.
+	RunInBackground(work func() (finish func()))
 	// FetchFile copies a segment from a peer, verifies and syncs it, and calls HandleFetchResult.
 	FetchFile(peerID uint64, segment upload.Segment)
 	// CancelFetches makes the running fetches from a peer fail.

@@ -194,6 +194,10 @@ func (p *process) scheduleSync() {
 	})
 }
 
+func (p *process) RunInBackground(work func() func()) {
+	p.scheduleInput(p.drawDuration(10*p.conditions.maxSyncDelay), func() { work()() })
+}
+
 // FetchFile hangs until CancelFetches or a 15 s timeout if the peer is paused or cut off.
 func (p *process) FetchFile(peerID uint64, segment upload.Segment) {
 	running := &fetch{peerID: peerID, digest: segment.Digest}

@@ -33,10 +33,8 @@ func drawConditions(random *rand.Rand) conditions {
 
 // simulateSeed runs 30 s of faults. It then requires recovery, progress under a
 // fault that never heals, and finally three copies of exactly the retained files.
-func simulateSeed(seed uint64, modifyConditions func(*conditions)) (s *simulation, faultCounts map[string]int) {
-	initial := drawConditions(rand.New(rand.NewPCG(seed, 1)))
-	modifyConditions(&initial)
-	s = newSimulation(seed, initial)
+func simulateSeed(seed uint64) (s *simulation, faultCounts map[string]int) {
+	s = newSimulation(seed, drawConditions(rand.New(rand.NewPCG(seed, 1))))
 	defer func() {
 		if cause := recover(); cause != nil {
 			s.checker.reportViolation("panic: %v\n%s", cause, debug.Stack())
@@ -69,8 +67,6 @@ func simulateSeed(seed uint64, modifyConditions func(*conditions)) (s *simulatio
 	return s, injector.counts
 }
 
-func keepConditions(*conditions) {}
-
 func TestRandomFaults(t *testing.T) {
 	var mutex sync.Mutex
 	totals := make(map[string]int)
@@ -78,7 +74,7 @@ func TestRandomFaults(t *testing.T) {
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		workers.Go(func() error {
-			s, faultCounts := simulateSeed(seed, keepConditions)
+			s, faultCounts := simulateSeed(seed)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if s.checker.violation != nil {
@@ -99,7 +95,7 @@ func TestRandomFaults(t *testing.T) {
 
 func TestSimulationIsDeterministic(t *testing.T) {
 	getTrace := func(seed uint64) uint64 {
-		s, _ := simulateSeed(seed, keepConditions)
+		s, _ := simulateSeed(seed)
 		return s.trace
 	}
 	first, repeated, other := getTrace(1), getTrace(1), getTrace(2)
@@ -113,7 +109,11 @@ func TestCheckerDetectsBrokenHost(t *testing.T) {
 		"fetched files are not stored": func(c *conditions) { c.dropsFetchedFiles = true },
 		"the log is not synced":        func(c *conditions) { c.skipsLogSync = true },
 	} {
-		s, _ := simulateSeed(1, breakHost)
+		broken := newCalmConditions()
+		breakHost(&broken)
+		s := newSimulation(1, broken)
+		s.startPublisher(1)
+		s.runFor(5 * time.Second)
 		if !strings.Contains(fmt.Sprint(s.checker.violation), "durability") {
 			t.Errorf("%s: expected a durability violation, got %v", name, s.checker.violation)
 		}

@@ -169,9 +169,24 @@ func (r *Replica) installSnapshot(snapshot *raftpb.Snapshot) {
 // compactLog takes a snapshot when the log has grown by the size of the last
 // one, which bounds the log and keeps the cost per entry constant.
 func (r *Replica) compactLog() {
-	if r.log.appendedLength < max(r.config.CompactionLength, r.log.snapshotLength) || r.appliedIndex <= r.log.snapshotIndex {
+	isDue := r.log.appendedLength >= max(r.config.CompactionLength, r.log.snapshotLength) && r.appliedIndex > r.log.snapshotIndex
+	if !isDue || r.isCompacting {
 		return
 	}
-	r.log.compactEntries(r.appliedIndex, mustGet(r.state.Encode()))
-	r.submitRecord(r.log.exportAll())
+	// Encoding 2 hours of 200 channels takes seconds, and all replicas get here at the same index.
+	r.isCompacting = true
+	index, state := r.appliedIndex, r.state.Clone()
+	r.host.RunInBackground(func() func() {
+		data := mustGet(state.Encode())
+		return func() { r.finishCompaction(index, data) }
+	})
+}
+
+func (r *Replica) finishCompaction(index uint64, state []byte) {
+	r.isCompacting = false
+	// The leader may have sent a later snapshot meanwhile.
+	if index > r.log.snapshotIndex {
+		r.log.compactEntries(index, state)
+		r.submitRecord(r.log.exportAll())
+	}
 }

@@ -20,7 +20,8 @@ type Replica struct {
 	isDiskFull  bool
 	peers       [Count - 1]*peer
 
-	log raftLog
+	log          raftLog
+	isCompacting bool
 	// unsynced has one element per record that the host is writing.
 	unsynced []unsyncedRecord
 	// node and state are nil in PhasePolling.

@@ -70,6 +70,17 @@ func Decode(data []byte) (*State, error) {
 	return state, nil
 }
 
+// Clone returns a copy that later commands do not change. It shares the immutable entries.
+func (s *State) Clone() *State {
+	clone := &State{ID: s.ID, Clock: s.Clock, Channels: make(map[string]*Channel, len(s.Channels))}
+	for name, channel := range s.Channels {
+		copied := *channel
+		copied.Entries, copied.SaveClocks = slices.Clone(channel.Entries), slices.Clone(channel.SaveClocks)
+		clone.Channels[name] = &copied
+	}
+	return clone
+}
+
 // Encode serializes the State.
 func (s *State) Encode() ([]byte, error) {
 	var buffer bytes.Buffer

@@ -118,6 +118,11 @@ func BenchmarkSnapshot(b *testing.B) {
 		}
 	}
 	var data []byte
+	b.Run("clone", func(b *testing.B) {
+		for b.Loop() {
+			state.Clone()
+		}
+	})
 	b.Run("encode", func(b *testing.B) {
 		for b.Loop() {
 			data, _ = state.Encode()
