@@ -122,7 +122,7 @@ func chooseShardCount(visitCount int) int {
 const shardsPerPreparer = 3
 
 // receivingShare is the share of viewers that is expected to be in the middle of a transfer at once.
-const receivingShare = 0.6
+const receivingShare = 0.75
 
 // estimateBufferBytes returns the expected size of the segment buffers at the audience's peak.
 func estimateBufferBytes(plan *scenario.Scenario, visits []visit) int64 {

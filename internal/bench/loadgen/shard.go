@@ -19,6 +19,8 @@ const (
 	pollInterval = 500 * time.Microsecond
 	// maxLoopDelay is how late a loop that keeps up handles a timer: its sleep, which Go rounds up to 1 ms, and a wheel slot.
 	maxLoopDelay = 1500 * time.Microsecond
+	// maxBacklogAge bounds the datagrams that wait in memory. Beyond it they wait in the socket.
+	maxBacklogAge = 250 * time.Millisecond
 	// socketBufferSize holds 100 ms of a shard's traffic at 5 Gbit/s. Without
 	// CAP_NET_ADMIN the kernel limits it to net.core.rmem_max.
 	socketBufferSize = 64 << 20
@@ -50,6 +52,7 @@ type shard struct {
 	viewers       map[*viewer]struct{}
 	sessions      map[wire.SessionID]*viewer
 	wakeUps       *timerWheel[*viewer]
+	backlog       backlog
 	upstream      *timerWheel[*message]
 	// horizon is the emulated time up to which every datagram has been read from the socket.
 	horizon      time.Duration
@@ -90,20 +93,36 @@ func (s *shard) run(ctx context.Context) error {
 			return err
 		}
 		start := s.getTime()
-		isDrained, err := s.receiveDatagrams()
-		if err == nil {
-			err = s.startDueViewers()
-		}
+		isIdle, err := s.runIteration()
 		if err != nil {
 			return err
 		}
-		s.wakeUps.expire(s.horizon, s.wakeViewer)
-		s.sendDueDatagrams(s.getTime())
-		if isDrained {
+		if isIdle {
 			time.Sleep(start + pollInterval - s.getTime())
 		}
 	}
 	return nil
+}
+
+// runIteration does a bounded amount of work, and reports whether none is left.
+// The socket and the joining viewers come before the backlog of playing viewers,
+// so that a join does not wait for the segments of others.
+func (s *shard) runIteration() (isIdle bool, err error) {
+	isDrained, isBacklogFull := false, s.backlog.getAge(s.horizon) > maxBacklogAge
+	if !isBacklogFull {
+		if isDrained, err = s.receiveDatagrams(); err != nil {
+			return false, err
+		}
+	}
+	if err := s.startDueViewers(); err != nil {
+		return false, err
+	}
+	s.wakeUps.expire(s.horizon, s.wakeViewer)
+	if isDrained || isBacklogFull {
+		s.runBacklog()
+	}
+	s.sendDueDatagrams(s.getTime())
+	return isDrained && s.backlog.isEmpty(), nil
 }
 
 func (s *shard) startDueViewers() error {
@@ -119,10 +138,26 @@ func (s *shard) startDueViewers() error {
 
 func (s *shard) wakeViewer(slot int64, viewer *viewer) {
 	// An entry is stale if the viewer was since scheduled for an earlier slot.
-	if viewer.wakeSlot == slot {
-		viewer.wakeSlot = notScheduled
-		viewer.runUntil(s.horizon)
+	switch {
+	case viewer.wakeSlot != slot:
+	case viewer.observed.session.SegmentCount == 0:
+		s.runViewer(viewer)
+	default:
+		viewer.wakeSlot = inBacklog
+		s.backlog.push(viewer, s.horizon)
 	}
+}
+
+// runBacklog runs playing viewers, in the order in which they became due, for up to pollInterval.
+func (s *shard) runBacklog() {
+	for end := s.getTime() + pollInterval; !s.backlog.isEmpty() && s.getTime() < end; {
+		s.runViewer(s.backlog.pop())
+	}
+}
+
+func (s *shard) runViewer(viewer *viewer) {
+	viewer.wakeSlot = notScheduled
+	viewer.runUntil(s.horizon)
 }
 
 func (s *shard) sendDueDatagrams(now time.Duration) {

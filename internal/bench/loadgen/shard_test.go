@@ -175,3 +175,22 @@ func TestLateShardDoesNotRetransmitBecauseOfItsOwnDelay(t *testing.T) {
 		t.Errorf("a late shard sent %d join requests and a punctual one %d, expected under half as many", late, onTime)
 	}
 }
+
+func TestOnlyPlayingViewersWaitInTheBacklog(t *testing.T) {
+	for segmentCount := range 2 {
+		s := newTestShard(t)
+		s.viewer.observed.session.SegmentCount = segmentCount
+		s.routeMessage(s.buildBurst(nearEdge, s.session, 1), 0)
+		s.horizon = 15 * millisecond
+		s.wakeUps.expire(s.horizon, s.wakeViewer)
+		if isWaiting := s.viewer.inbox.getNextArrival() != never; isWaiting != (segmentCount > 0) {
+			t.Errorf("with %d segments: waiting = %t", segmentCount, isWaiting)
+		}
+		for !s.backlog.isEmpty() {
+			s.runBacklog()
+		}
+		if expected := 11100 * time.Microsecond; s.viewer.clock != expected {
+			t.Errorf("with %d segments: the packet was handled at %s, expected %s", segmentCount, s.viewer.clock, expected)
+		}
+	}
+}

@@ -13,8 +13,12 @@ import (
 	"github.com/bolero-sports/spillway/internal/wire"
 )
 
-// notScheduled is the wakeSlot of a viewer that has no entry in the timer wheel.
-const notScheduled = math.MaxInt64
+// The wakeSlot of a viewer that has no entry in the timer wheel.
+const (
+	notScheduled = math.MaxInt64
+	// inBacklog precedes every slot, because the viewer is already due.
+	inBacklog = math.MinInt64
+)
 
 // tokenLifetimeMargin keeps tokens valid beyond the end of the run, whatever the clock skew.
 const tokenLifetimeMargin = time.Hour
@@ -28,6 +32,9 @@ type viewer struct {
 	clock     time.Duration
 	leaveTime time.Duration
 	wakeSlot  int64
+	// nextInBacklog and dueSince belong to the shard's backlog.
+	nextInBacklog *viewer
+	dueSince      time.Duration
 	// slack is how late the viewer may run without any visible effect, because
 	// what it sends is not due at the socket until it has crossed the link.
 	// Running late handles more packets at once. It is 0 until the first segment.
