@@ -56,6 +56,9 @@ func describeDeployment(s *scenario.Scenario, partials []*Partial, samples []Sam
 			totals[role] = totals[role].add(roleTotals)
 		}
 	}
+	// Every machine with viewers observes every outage.
+	slices.SortStableFunc(deployment.Outages, func(a, b ObservedOutage) int { return a.MachineIndex - b.MachineIndex })
+	deployment.Outages = slices.CompactFunc(deployment.Outages, func(a, b ObservedOutage) bool { return a.MachineIndex == b.MachineIndex })
 	for role, total := range totals {
 		count := float64(total.ProcessCount)
 		deployment.Roles[role] = RoleUsage{
