@@ -23,7 +23,6 @@ audience:
   - viewers: {0s: 400}
     mean_session_duration: 40s
 
-# Most faults begin just before a segment is due, which is the worst moment.
 faults:
   - {at: 3900ms, action: restart, role: shield, count: 2, duration: 4s}
   - {at: 11900ms, action: pause, role: shield, count: 2, duration: 5s}
