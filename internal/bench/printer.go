@@ -8,7 +8,6 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/bench/cluster"
 	"github.com/bolero-sports/spillway/internal/bench/report"
-	"github.com/bolero-sports/spillway/internal/bench/scenario"
 	"github.com/bolero-sports/spillway/internal/units"
 )
 
@@ -34,18 +33,14 @@ func (p *Printer) HandleStep(description string) {
 
 // HandleProgress implements Observer.
 func (p *Printer) HandleProgress(at time.Duration, progress report.Progress) {
-	if at%p.Interval != 0 {
+	if at == 0 || at%p.Interval != 0 {
 		return
 	}
 	joinTime := "-"
 	if joins := progress.GetJoinTimes(); joins != nil {
 		joinTime = fmt.Sprintf("%.0f ms", joins.P99)
 	}
-	elapsed := p.Interval
-	if at == 0 {
-		elapsed = -scenario.InitialJoinStart
-	}
-	rate := units.Rate(8 * float64(progress.VerifiedBytes-p.verifiedBytes) / elapsed.Seconds())
+	rate := units.Rate(8 * float64(progress.VerifiedBytes-p.verifiedBytes) / p.Interval.Seconds())
 	p.verifiedBytes = progress.VerifiedBytes
 	p.HandleStep(fmt.Sprintf("%4.0fs %9d viewers %10s   join p99 %7s   refused %d, stalled %d, moved %d", at.Seconds(),
 		progress.ViewerCount, rate.FormatRounded(), joinTime, progress.RefusedViewerCount, progress.StalledViewerCount, progress.MovedViewerCount))
