@@ -2,6 +2,7 @@ package loadgen
 
 import (
 	"cmp"
+	"fmt"
 	"net/netip"
 	"slices"
 	"sync"
@@ -60,8 +61,8 @@ func newNetwork(config *Config) *network {
 	for region := range plan.Regions {
 		n.steering = append(n.steering, sortByDistance(plan, region, steeringByRegion))
 		var hints []string
-		for _, link := range plan.Links {
-			hints = append(hints, plan.Regions[region].Name+"/"+link.Name)
+		for link := range plan.Links {
+			hints = append(hints, fmt.Sprintf("network-%d-%d", region, link))
 		}
 		n.hints = append(n.hints, hints)
 	}
