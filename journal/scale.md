@@ -1,0 +1,73 @@
+# Running 2,400 edges and 6.6 million viewers
+
+The goal was `cup-final.yaml` with every node a process and every viewer a real session. Unless noted, a machine here is an 8-vCPU
+AMD EPYC KVM guest on shared hosts, and a figure is from one run. The same work varied by 40% in CPU time between two runs on one
+such machine, so only large differences mean anything.
+
+## 1. The first guess was wrong by a factor of five
+
+We expected about 20 µs per viewer and segment, from the system call costs. The largest region (412,000 viewers) would then just fit
+on one machine, and 40 machines would carry the event with no viewer traffic between them.
+
+One such region at `media=0.002` collapsed at 61,000 viewers, and at 92,000 with a slower ramp. That is 170 µs or more per segment.
+A system-wide profile at 60,000 viewers, in steady state after the generator had been tuned, gave 1.45 cores for the edges and 0.96 for
+the generator. Of the edges' share, 0.64 was the Go scheduler, 0.28 sending and receiving, and 0.22 our own code. An edge with 1,000
+viewers wakes hundreds of times a second to do almost nothing.
+
+The collapse does not heal. Once a machine is 250 ms behind, each viewer probes 16 times a second instead of reporting once in two
+seconds, and the probes keep it behind. In production an edge has its own cores and the viewers have theirs; here they share them.
+
+## 2. Wake-ups: 75 edges on each core
+
+Full topology on 32 cores is 75 edges per core. We tuned on a quarter of it: 600 edges on 8 cores, `viewers=0.05,media=0.01`.
+
+| Variant (GOMAXPROCS=1) | Viewers | Edge cores | Context switches/s | Result |
+|---|---|---|---|---|
+| Unchanged | about 16,000, rising | 2.7 | 130,000 when nearly idle | Join p99 already 522 ms |
+| Workers wake only every 30 ms | 5,700 | saturated | 909,000 | Collapse |
+| The same, with 4 ms of timer slack | 40,000 | 2.3 | 131,000 | Valid, join p99 226 ms |
+
+The fixed wake interval was the obvious fix, and by itself it did not help. The cost was the runtime's monitor thread: it sleeps 20 µs at
+a time for as long as its process is runnable, and with 600 processes waiting for 8 cores they nearly always are. The more they wait,
+the more it polls. Timer slack (`PR_SET_TIMERSLACK`, inherited from the launcher) stretches those sleeps with no change to the node. We did
+not run the slack without the wake interval. Both stay off by default, because they add about 15 ms to a join; `bench` applies them from
+10 edges per core.
+
+GOMAXPROCS=1 alone, with 60 edges on 8 cores, cut context switches from 179,000 to 77,000 a second and did not cut CPU time
+(2.6 cores against 2.3, within the noise).
+
+## 3. A handshake storm that never ended
+
+The first start of 600 edges on 8 cores had not finished after 170 s. With no viewers, the machine made about a million TCP connections and the
+edges changed between isolated and available 38,000 times. Starting together saturated the CPU, so heartbeats were late, so every
+edge asked six shields for their health four times a second. A cancelled HTTP/1.1 request closes its connection, so each round cost new
+mutual TLS handshakes, which kept the CPU saturated.
+
+Two changes followed. The relay keeps one health check per upstream in flight, never cancels it, and backs off. The launcher starts only
+as many nodes at once as there are cores.
+
+## 4. A region on several machines
+
+A large region needs 6 to 8 machines, so most of its viewers would be on another machine than their edge. Between these machines,
+packets cross a single-threaded tunnel. With viewers on one machine and edges on another, it carried about 150,000 packets/s one way and
+115,000 the other, and dropped packets from about 10,000 viewers. We needed 50,000 per machine.
+
+| Option | Why not, or result |
+|---|---|
+| Let the traffic cross | Measured above: 17,000 of 24,000 viewers stalled. |
+| Bundle datagrams in a gateway on each machine | Not built. It doubles the system calls per datagram, and still sends 400 Mbit/s each way through every tunnel. |
+| Split a region into one zone per machine, each with its own steering nodes | Not built. Steering would balance 7 edges instead of 60, which avoids the problem under test. By arithmetic, one dead edge would also raise its zone's load by up to 38%. |
+| **Move the viewer to its edge's machine** | Chosen. 410,000 viewers on 8 machines: valid, 44% CPU at the peak, load ratio 1.04. |
+
+The move needs no serialization of the viewer's state. A join request is a pure function of the token and the session ID. So the first
+generator sends the session ID, the link's seed and steering's reply, and the second repeats the viewer's steps without sending
+anything. Three details:
+
+- The ticket names the first machine's address, so the edge challenges the viewer. This adds a round trip: join p99 was 291 ms with
+  the move and 198 ms without, on the same links. We kept it, because it errs against us and the alternative needs a second request to steering.
+- The second generator must skip the link's random draws that the first used. Otherwise the draw that delivered the reply also delivers
+  the attach request, and lossy joins look better than they are.
+- A lost move would make a viewer vanish without a trace, so both ends count, and the run is invalid if the sums differ.
+
+A viewer that fails over stays on its machine, so 11,000 viewers of a dead edge do cross the tunnel. They all resumed within 5 s.
+
