@@ -2,8 +2,12 @@ package node
 
 import (
 	"context"
+	"errors"
 	"net"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Network opens the TCP connections between nodes. A benchmark wraps it to add delay and faults.
@@ -29,4 +33,14 @@ func (SystemNetwork) Listen(ctx context.Context, network, address string) (net.L
 	listenConfig := net.ListenConfig{KeepAliveConfig: keepAlive, Control: setWriteStallTimeout}
 	listenConfig.SetMultipathTCP(false) // MPTCP sockets do not support TCP_USER_TIMEOUT.
 	return listenConfig.Listen(ctx, network, address)
+}
+
+// setWriteStallTimeout makes the kernel close a connection whose peer has neither acknowledged data nor
+// opened its receive window for StallTimeout. Accepted sockets inherit the option from their listener.
+func setWriteStallTimeout(_, _ string, connection syscall.RawConn) error {
+	var optionErr error
+	controlErr := connection.Control(func(descriptor uintptr) {
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(StallTimeout.Milliseconds()))
+	})
+	return errors.Join(controlErr, optionErr)
 }

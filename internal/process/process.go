@@ -9,6 +9,8 @@ import (
 	"runtime"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Process is a started child.
@@ -19,7 +21,7 @@ type Process struct {
 }
 
 // Start starts command in its own process group, so that a terminal's Ctrl-C reaches only the parent.
-// On Linux the kernel kills the child when the parent exits for any reason. The caller must not call command.Wait.
+// The kernel kills the child when the parent exits for any reason. The caller must not call command.Wait.
 func Start(command *exec.Cmd) (*Process, error) { return StartWithTimerSlack(command, 0) }
 
 // StartWithTimerSlack is Start for a child whose timers the kernel may delay by timerSlack, to merge wake-ups.
@@ -28,7 +30,7 @@ func StartWithTimerSlack(command *exec.Cmd, timerSlack time.Duration) (*Process,
 		command.SysProcAttr = &syscall.SysProcAttr{}
 	}
 	command.SysProcAttr.Setpgid = true
-	setParentDeathSignal(command.SysProcAttr)
+	command.SysProcAttr.Pdeathsig = syscall.SIGKILL
 	child := &Process{command: command, done: make(chan struct{})}
 	startResult := make(chan error)
 	go func() {
@@ -88,4 +90,9 @@ func (p *Process) Stop(timeout time.Duration) error {
 		p.Kill()
 	}
 	return p.waitErr
+}
+
+// setTimerSlack sets the slack of the calling thread, which its children inherit. 0 restores the default.
+func setTimerSlack(slack time.Duration) {
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0) // It accepts every value.
 }

@@ -5,7 +5,6 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -51,9 +50,6 @@ func startAndReadLine(t *testing.T, command *exec.Cmd) (*Process, io.Reader) {
 }
 
 func TestChildEndsWhenItsParentIsKilled(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("the parent-death signal is specific to Linux")
-	}
 	command := exec.Command(os.Args[0])
 	command.Env = append(os.Environ(), parentModeVariable+"=1")
 	parent, output := startAndReadLine(t, command)
