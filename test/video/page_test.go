@@ -153,7 +153,7 @@ func (d *deployment) addViewers(count int) (stop func()) {
 func TestPageStepsDownWithoutStallWhenEdgeFills(t *testing.T) {
 	for name, container := range containers {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+			// Not parallel: an encoder that is short of CPU would cause stalls of its own.
 			d := startDeployment(t, container, 1, 10*units.Mbps, 100)
 			page := d.openPage("")
 			page.waitUntilPlaying(topHeight, 1)
@@ -172,7 +172,6 @@ func TestPageStepsDownWithoutStallWhenEdgeFills(t *testing.T) {
 }
 
 func TestPageStartsAfterRefusalAndJumpsAfterPause(t *testing.T) {
-	t.Parallel()
 	d := startDeployment(t, media.ContainerMPEGTS, 1, units.Gbps, 1)
 	stopViewer := d.addViewers(1)
 	page := d.openPage("")
