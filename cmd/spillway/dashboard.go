@@ -14,11 +14,11 @@ func newDashboardCommand() *cobra.Command {
 		Use:   "dashboard",
 		Short: "Serve a live web page about the deployment",
 		Long: "Serve a live web page about the deployment. It has no authentication, so it listens only on loopback.\n" +
-			"To see it from another machine, forward the port: ssh -L 8080:localhost:8080 HOST",
+			"To see it from another machine, forward the port: ssh -L 7080:localhost:7080 HOST",
 		Args: cobra.NoArgs,
 	}
 	configFile := addConfigFlag(command)
-	port := command.Flags().Uint16("port", 8080, "TCP port on 127.0.0.1; 0 picks a free one")
+	port := command.Flags().Uint16("port", 7080, "TCP port on 127.0.0.1; 0 picks a free one")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		deployment, err := configFile.loadConfig()
 		if err != nil {
