@@ -5,47 +5,55 @@ import (
 	"time"
 )
 
+// ObservationInterval is the period that one Observation covers.
+const ObservationInterval = 200 * time.Millisecond
+
+// What counts as a congested uplink. See journal/shared-budget.md.
 const (
-	// ObservationInterval is the period that one Observation covers.
-	ObservationInterval = 200 * time.Millisecond
-	// minObservedViewers keeps a few congested access links, or a few false reports, from passing for the uplink.
+	// minObservedViewers keeps a few congested access links, or a few false reports, from passing
+	// for the uplink. Half as many suffice after a cut, which leaves fewer transfers under way.
 	minObservedViewers = 8
-	// congestedFraction of the observed viewers must report congestion together.
-	congestedFraction = 0.6
+	// congestedFraction of the observed viewers must report congestion together,
+	// or maxUnexplainedLoss of the bytes must be lost beyond the viewers' random loss.
+	congestedFraction, maxUnexplainedLoss = 0.6, 0.2
+	// peakLength observations cover a segment interval. An uplink is not what congests viewers
+	// while the edge sends under peakFraction of its peak in that time.
+	peakLength, peakFraction = 11, 0.6
+)
+
+// How the estimate moves. Lengths are in observations.
+const (
 	// cutFactor puts the estimate below the delivered rate, so that the uplink's queue drains.
-	cutFactor = 0.94
-	// retrialFactor deepens a cut that did not end the congestion.
-	retrialFactor = 0.8
+	// retrialFactor deepens a cut that did not end the congestion within trialLength.
+	cutFactor, retrialFactor, trialLength = 0.96, 0.85, 7
 	// deepestCut bounds one cut, whatever the viewers report.
-	deepestCut = 0.25
-	// trialLength is how many observations a cut has to take effect.
-	trialLength = 7
+	deepestCut = 0.1
 	// maxTrialCount cuts without effect mean that the signal is not caused by this edge's traffic.
 	maxTrialCount = 3
 	// growthAcceleration is added to the growth per observation with each one since the
 	// last cut. The estimate stays near that cut at first, and is 40% above it after 12 s.
 	growthAcceleration = 0.0002
-	// A cut is confirmed by another to a similar rate, within similarRatio and confirmationLength
-	// observations. Until then it may be a coincidence, and growth accelerates faster.
-	similarRatio, confirmationLength = 1.3, 100
-	unconfirmedAcceleration          = 0.003
-	// peakLength observations cover a segment interval. An uplink is not what congests viewers
-	// while the edge delivers under peakFraction of its peak in that time.
-	peakLength, peakFraction = 11, 0.6
+	// A cut is confirmed by another to a similar rate, within similarRatio and confirmationLength.
+	// Until then it may be a coincidence, and growth has unconfirmedAcceleration.
+	similarRatio, confirmationLength, unconfirmedAcceleration = 1.3, 100, 0.003
 )
 
 // Observation sums the feedback of one interval. Each viewer counts once.
 type Observation struct {
-	ViewerCount    int
-	CongestedCount int
-	// DeliveredBytes passed the uplink: what viewers received, plus their random loss.
-	DeliveredBytes float64
+	ViewerCount int
+	// CongestedCount viewers saw an overflow or a recent rise in delay.
+	// QueuedCount viewers saw a standing queue, which a route change also resembles.
+	CongestedCount, QueuedCount int
+	// SentBytes is what the feedback covers. DeliveredBytes passed the uplink: what viewers received, plus their random loss.
+	SentBytes, DeliveredBytes float64
 }
 
 // Add merges other into o.
 func (o *Observation) Add(other Observation) {
 	o.ViewerCount += other.ViewerCount
 	o.CongestedCount += other.CongestedCount
+	o.QueuedCount += other.QueuedCount
+	o.SentBytes += other.SentBytes
 	o.DeliveredBytes += other.DeliveredBytes
 }
 
@@ -54,16 +62,16 @@ func (o *Observation) Add(other Observation) {
 // rate. If that does not end the signal, the path has changed, and the cut is undone.
 type CapacityEstimator struct {
 	configured float64
-	// fraction is the estimate relative to configured, and fractionBeforeTrial its value to restore.
+	// Fractions are rates relative to configured. fraction is the estimate.
 	fraction, fractionBeforeTrial float64
-	// deliveredFractions holds the latest delivered rates relative to configured, newest first.
-	deliveredFractions [peakLength]float64
-	// cutFraction is the delivered rate at the start of the latest trial.
-	cutFraction          float64
-	isConfirmed          bool
-	congestedRun         int
-	observationsSinceCut int
-	trialCount           int
+	// trialDelivered is the delivered fraction that started the latest trial, and previousDelivered that of the last observation.
+	trialDelivered, previousDelivered float64
+	// sentRates holds the latest rates, newest first.
+	sentRates [peakLength]float64
+
+	observationsSinceCut      int
+	trialCount                int
+	wasCongested, isConfirmed bool
 }
 
 // NewCapacityEstimator starts at the configured capacity.
@@ -72,9 +80,7 @@ func NewCapacityEstimator(configured float64) *CapacityEstimator {
 }
 
 // SetConfigured changes the configured capacity, and scales the estimate with it.
-func (e *CapacityEstimator) SetConfigured(configured float64) {
-	e.configured = configured
-}
+func (e *CapacityEstimator) SetConfigured(configured float64) { e.configured = configured }
 
 // GetCapacity returns the lower of the configured and the estimated capacity.
 func (e *CapacityEstimator) GetCapacity() float64 { return e.fraction * e.configured }
@@ -86,21 +92,37 @@ func (e *CapacityEstimator) IsOnTrial() bool {
 
 // Update takes the observation of the last interval.
 func (e *CapacityEstimator) Update(observation Observation, interval time.Duration) {
-	copy(e.deliveredFractions[1:], e.deliveredFractions[:])
-	e.deliveredFractions[0] = 8 * observation.DeliveredBytes / interval.Seconds() / e.configured
-	// The higher of two intervals is the one in which the uplink was busy throughout.
-	deliveredFraction := max(e.deliveredFractions[0], e.deliveredFractions[1])
+	copy(e.sentRates[1:], e.sentRates[:])
+	e.sentRates[0] = observation.SentBytes / interval.Seconds()
+	delivered := 8 * observation.DeliveredBytes / interval.Seconds() / e.configured
 	e.observationsSinceCut++
-	isObserved := observation.ViewerCount >= minObservedViewers
-	isCongested := isObserved && float64(observation.CongestedCount) >= congestedFraction*float64(observation.ViewerCount)
-	if isCongested && deliveredFraction >= peakFraction*slices.Max(e.deliveredFractions[:]) {
-		e.handleCongestion(deliveredFraction)
-		return
-	}
-	e.congestedRun = 0
-	if isObserved && !isCongested || e.observationsSinceCut > confirmationLength {
+
+	isObserved := observation.ViewerCount >= minObservedViewers || e.fraction < 1 && observation.ViewerCount >= minObservedViewers/2
+	hasSignal := e.hasSignal(observation)
+	isCongested := isObserved && hasSignal && max(e.sentRates[0], e.sentRates[1]) >= peakFraction*slices.Max(e.sentRates[:])
+	isCutRecent := e.observationsSinceCut <= confirmationLength
+	if isObserved && !hasSignal || !isCutRecent {
 		e.trialCount = 0
 	}
+	if isCongested && e.wasCongested {
+		e.cut((delivered + e.previousDelivered) / 2)
+	} else if !hasSignal || !isCutRecent {
+		e.grow()
+	}
+	e.wasCongested, e.previousDelivered = isCongested, delivered
+}
+
+func (e *CapacityEstimator) hasSignal(observation Observation) bool {
+	count := observation.CongestedCount
+	if e.fraction < 1 {
+		// An uplink queue that has stayed full shows no rise any more.
+		count = max(count, observation.QueuedCount)
+	}
+	return count > 0 && float64(count) >= congestedFraction*float64(observation.ViewerCount) ||
+		observation.DeliveredBytes < (1-maxUnexplainedLoss)*observation.SentBytes
+}
+
+func (e *CapacityEstimator) grow() {
 	acceleration := unconfirmedAcceleration
 	if e.isConfirmed {
 		acceleration = growthAcceleration
@@ -108,17 +130,17 @@ func (e *CapacityEstimator) Update(observation Observation, interval time.Durati
 	e.fraction = min(1, e.fraction*(1+acceleration*float64(e.observationsSinceCut)))
 }
 
-func (e *CapacityEstimator) handleCongestion(deliveredFraction float64) {
-	e.congestedRun++
-	if e.congestedRun < 2 || e.trialCount > maxTrialCount || e.trialCount > 0 && e.observationsSinceCut < trialLength {
+// cut starts, deepens or undoes a trial, unless the last step has not had its time.
+func (e *CapacityEstimator) cut(delivered float64) {
+	if e.trialCount > maxTrialCount || e.trialCount > 0 && e.observationsSinceCut < trialLength {
 		return
 	}
 	e.trialCount++
-	delivered := max(min(e.fraction, deliveredFraction), e.fraction*deepestCut)
+	delivered = max(min(e.fraction, delivered), e.fraction*deepestCut)
 	switch {
 	case e.trialCount == 1:
-		e.isConfirmed = e.observationsSinceCut <= confirmationLength && max(delivered, e.cutFraction) < similarRatio*min(delivered, e.cutFraction)
-		e.fractionBeforeTrial, e.fraction, e.cutFraction = e.fraction, cutFactor*delivered, delivered
+		e.isConfirmed = e.observationsSinceCut <= confirmationLength && max(delivered, e.trialDelivered) < similarRatio*min(delivered, e.trialDelivered)
+		e.fractionBeforeTrial, e.fraction, e.trialDelivered = e.fraction, cutFactor*delivered, delivered
 	case e.trialCount <= maxTrialCount:
 		e.fraction = retrialFactor * delivered
 	default:

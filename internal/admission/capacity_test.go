@@ -6,8 +6,9 @@ const configuredCapacity = 1e9
 
 func feedObservations(estimator *CapacityEstimator, count, viewerCount, congestedCount int, deliveredRate float64) {
 	for range count {
+		byteCount := deliveredRate / 8 * ObservationInterval.Seconds()
 		estimator.Update(Observation{
-			ViewerCount: viewerCount, CongestedCount: congestedCount, DeliveredBytes: deliveredRate / 8 * ObservationInterval.Seconds(),
+			ViewerCount: viewerCount, CongestedCount: congestedCount, SentBytes: byteCount, DeliveredBytes: byteCount,
 		}, ObservationInterval)
 	}
 }
@@ -22,6 +23,16 @@ func TestCommonCongestionCutsToTheDeliveredRateUntilItEnds(t *testing.T) {
 	feedObservations(estimator, 75, 100, 5, 600e6)
 	if capacity := estimator.GetCapacity(); capacity != configuredCapacity {
 		t.Errorf("got capacity %v after 15 s without congestion", capacity)
+	}
+}
+
+func TestLossOfWholeBurstsCutsWithoutADelaySignal(t *testing.T) {
+	estimator := NewCapacityEstimator(configuredCapacity)
+	for range 2 {
+		estimator.Update(Observation{ViewerCount: 100, SentBytes: 25e6, DeliveredBytes: 10e6}, ObservationInterval)
+	}
+	if capacity := estimator.GetCapacity(); capacity < 350e6 || capacity >= 400e6 {
+		t.Errorf("got capacity %v, expected just under 400e6", capacity)
 	}
 }
 

@@ -6,6 +6,7 @@ package admission
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -19,6 +20,8 @@ const (
 	// grantFraction of capacity is shared as renditions. It is below floorFraction
 	// because larger segments queue longer, and joins must still find room.
 	grantFraction = 0.88
+	// overcommitFraction of capacity, granted for one segment, would use up about half of a viewer's buffer.
+	overcommitFraction = 1.4
 	// raiseHysteresis keeps a raised viewer on its rendition while the fair share moves slightly.
 	raiseHysteresis = 0.03
 	// Renditions give way so that the backlog of joins clears within backlogClearTime.
@@ -71,7 +74,8 @@ type Ledger struct {
 	measuredCount  int
 	admittedCount  uint64
 	// backlogBits is the part of all BufferBits for which no spare capacity has passed yet.
-	backlogBits float64
+	backlogBits     float64
+	isOvercommitted atomic.Bool
 	// extraDemands holds each viewer's demand above its floor.
 	extraDemands demandHistogram
 }
@@ -88,7 +92,12 @@ func (l *Ledger) SetLimits(capacity float64, maxViewers int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.load.Capacity, l.load.FloorCapacity, l.load.MaxViewers = capacity, floorFraction*capacity, maxViewers
+	l.isOvercommitted.Store(l.load.Granted > overcommitFraction*capacity)
 }
+
+// IsOvercommitted reports whether, at the last SetLimits, the grants were so far
+// above the capacity that viewers should not finish their current segments. It takes no lock.
+func (l *Ledger) IsOvercommitted() bool { return l.isOvercommitted.Load() }
 
 // AdvanceTime lets the capacity that is not granted clear the backlog of joins for interval.
 func (l *Ledger) AdvanceTime(interval time.Duration) {

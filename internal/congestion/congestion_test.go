@@ -147,7 +147,7 @@ func TestImpossibleReportIsIgnored(t *testing.T) {
 func TestNetworkTableLearnsAndForgets(t *testing.T) {
 	var table NetworkTable
 	for range 20 {
-		table.Record(1, PathSummary{Rate: 100e6, Loss: 0.01, RTT: 10 * time.Millisecond, SentCount: 64, LostCount: 1})
+		table.Record(1, PathSummary{Prior: Prior{Rate: 100e6, Loss: 0.01, RTT: 10 * time.Millisecond}, SentCount: 64, LostCount: 1})
 	}
 	if prior := table.GetPrior(1); math.Abs(prior.Rate-100e6) > 1e3 || math.Abs(prior.Loss-0.01) > 1e-6 {
 		t.Errorf("got prior %+v, expected 100 Mbit/s and 1%% loss", prior)
@@ -163,7 +163,7 @@ func TestNetworkTableLearnsAndForgets(t *testing.T) {
 		t.Errorf("an idle network has prior %+v, expected %+v", prior, defaultPrior)
 	}
 	for network := range uint32(2 * maxNetworkCount) {
-		table.Record(network, PathSummary{Rate: 1e6})
+		table.Record(network, PathSummary{Prior: defaultPrior})
 	}
 	if count := len(table.networks); count != maxNetworkCount {
 		t.Errorf("the table has %d networks, expected %d", count, maxNetworkCount)

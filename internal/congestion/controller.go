@@ -10,12 +10,14 @@ const (
 	// MaxBurstCount is the most symbols that fit one GSO message beside an announcement.
 	MaxBurstCount = 54
 	minBurstCount = 2
+	// shallowBurstLimit is a burst limit that one chance overflow does not reach.
+	shallowBurstLimit = 30
 	// burstDuration is the queue that one burst may build at the bottleneck. Longer bursts cost less CPU.
 	burstDuration = 40 * time.Millisecond
 	// burstGrowth is added to the burst limit at each report without overflow.
 	burstGrowth = 0.1
-	// pacingCredit is how much timer lateness a flow may make up.
-	pacingCredit = 10 * time.Millisecond
+	// pacingCredit is how much timer lateness a flow may make up, and shallowPacingCredit the same for a shallow queue.
+	pacingCredit, shallowPacingCredit = 10 * time.Millisecond, 2 * time.Millisecond
 
 	// linkFraction of the measured link rate leaves the queue empty between bursts.
 	linkFraction = 0.97
@@ -45,8 +47,6 @@ const (
 	// deliveryDecay is the weight that earlier delivery samples keep at each report.
 	deliveryDecay = 0.6
 
-	// initialRTT applies until the first report.
-	initialRTT = 150 * time.Millisecond
 	// initialWindow is the bytes that may be sent before the first report, and the smallest window after it.
 	initialWindow = 256 << 10
 )
@@ -85,6 +85,9 @@ type Controller struct {
 type Prior struct {
 	Rate float64
 	Loss float64
+	// BurstLimit is the most packets that the link's queue takes at once.
+	BurstLimit float64
+	RTT        time.Duration
 }
 
 // NewController returns the Controller of a session that starts at now.
@@ -93,9 +96,9 @@ func NewController(now time.Duration, prior Prior) Controller {
 		link:         linkRateFilter{spacing: convertSpacing(prior.Rate / linkFraction), weight: priorSpacingWeight},
 		loss:         newLossFilter(prior.Loss),
 		limit:        prior.Rate,
-		burstLimit:   MaxBurstCount,
-		rtt:          initialRTT,
-		pathRTT:      initialRTT,
+		burstLimit:   prior.BurstLimit,
+		rtt:          prior.RTT,
+		pathRTT:      prior.RTT,
 		sendTime:     now,
 		activeSince:  now,
 		overflowTime: now,
@@ -130,6 +133,17 @@ func (c *Controller) GetBurstCount(packetSize int) int {
 	return max(int(min(count, c.burstLimit)), minBurstCount)
 }
 
+// IsQueueShallow reports whether the bottleneck overflows with less than pacingCredit of
+// traffic. Bursts must then be sent on time, because late ones would arrive together.
+func (c *Controller) IsQueueShallow() bool {
+	return c.burstLimit < shallowBurstLimit && c.GetSendDuration(c.burstLimit*float64(c.packetSize)) < pacingCredit
+}
+
+// GetEstimates returns what the session has learned, as the Prior for similar links.
+func (c *Controller) GetEstimates() Prior {
+	return Prior{Rate: c.GetSustainedRate(), Loss: c.GetLoss(), BurstLimit: c.burstLimit, RTT: c.pathRTT}
+}
+
 // IsWindowFull reports whether so much is unreported that the viewer may have stopped receiving.
 func (c *Controller) IsWindowFull() bool {
 	window := float64(initialWindow)
@@ -159,7 +173,11 @@ func (c *Controller) StartBurst(now time.Duration, count, packetSize int) Packet
 	if now > c.sendTime+reorderWindow {
 		c.activeSince = now
 	}
-	c.sendTime = max(c.sendTime, now-pacingCredit) + c.GetSendDuration(float64(count*packetSize))
+	credit := pacingCredit
+	if c.IsQueueShallow() {
+		credit = shallowPacingCredit
+	}
+	c.sendTime = max(c.sendTime, now-credit) + c.GetSendDuration(float64(count*packetSize))
 	timestamp := wire.NewTimestamp(now)
 	if timestamp == c.lastTimestamp {
 		timestamp++

@@ -18,12 +18,11 @@ const (
 )
 
 // defaultPrior suits a mobile link. On a faster one it costs the first segment under 100 ms.
-var defaultPrior = Prior{Rate: 8e6, Loss: 0.06}
+var defaultPrior = Prior{Rate: 8e6, Loss: 0.06, BurstLimit: MaxBurstCount, RTT: 100 * time.Millisecond}
 
 // PathSummary is one viewer's path over one segment.
 type PathSummary struct {
-	Rate, Loss           float64
-	RTT                  time.Duration
+	Prior
 	SentCount, LostCount int
 }
 
@@ -43,9 +42,9 @@ type NetworkTable struct {
 }
 
 type networkState struct {
-	logRate, loss moments
-	idleRotations int
-	period        periodTotals
+	logRate, loss, burstLimit, rtt moments
+	idleRotations                  int
+	period                         periodTotals
 }
 
 type periodTotals struct {
@@ -68,7 +67,7 @@ func (m *moments) getQuantile(standardDeviations float64) float64 {
 	return m.mean + standardDeviations*math.Sqrt(m.variance)
 }
 
-// GetPrior returns the median rate of the links of network, and a loss that few exceed.
+// GetPrior returns the median rate of the links of network, and a loss and an RTT that few exceed.
 func (t *NetworkTable) GetPrior(network uint32) Prior {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -77,7 +76,11 @@ func (t *NetworkTable) GetPrior(network uint32) Prior {
 	if state == nil || state.loss.count < minSampleCount {
 		return defaultPrior
 	}
-	return Prior{Rate: max(math.Exp(state.logRate.mean), MinRate), Loss: min(state.loss.getQuantile(1), MaxLoss/2)}
+	return Prior{
+		Rate: max(math.Exp(state.logRate.mean), MinRate), Loss: min(state.loss.getQuantile(1), MaxLoss/2),
+		// Erring high lets the prior recover: viewers report a lower limit only where they need it.
+		BurstLimit: min(1.25*state.burstLimit.getQuantile(1), MaxBurstCount), RTT: time.Duration(state.rtt.getQuantile(1)),
+	}
 }
 
 // Record adds one viewer's summary to network.
@@ -97,6 +100,8 @@ func (t *NetworkTable) Record(network uint32, summary PathSummary) {
 	}
 	state.logRate.add(math.Log(summary.Rate))
 	state.loss.add(summary.Loss)
+	state.burstLimit.add(summary.BurstLimit)
+	state.rtt.add(float64(summary.RTT))
 	state.idleRotations = 0
 	if summary.SentCount == 0 {
 		return

@@ -11,8 +11,11 @@ type Sample struct {
 	SentCount, LostCount int
 	// DeliveredBytes passed the bottleneck: the bytes received, plus those lost at random after it.
 	DeliveredBytes float64
+	SentBytes      float64
 	// IsCongested is set by a recent rise in delay or an overflow.
 	IsCongested bool
+	// IsQueued is set by a standing queue, however old.
+	IsQueued bool
 }
 
 // HandleReport updates the estimates from a measurement that arrived at now.
@@ -72,8 +75,10 @@ func (c *Controller) updateEstimates(now time.Duration, measurement *wire.Measur
 
 	c.updateLimit(now, now-echoAge, queueDelay, hasOverflowed)
 	return Sample{
-		SentCount: sentCount, LostCount: sentCount - receivedCount, DeliveredBytes: deliveredBytes,
+		SentCount: sentCount, LostCount: sentCount - receivedCount,
+		DeliveredBytes: deliveredBytes, SentBytes: float64(sentCount) * float64(c.packetSize),
 		IsCongested: c.recentDelay.update(now, recentDelayWindow, measurement.MinDelay) > queueThreshold || hasOverflowed,
+		IsQueued:    queueDelay > queueThreshold,
 	}
 }
 

@@ -114,7 +114,7 @@ func (e *Engine) admit(now time.Duration, ticket *auth.Ticket, sealer wire.Seale
 	} else {
 		e.shared.Counters.Resumes.Add(1)
 	}
-	e.sessions[s.id], e.joinPeriodEnd = s, now+joinPeriod
+	e.sessions[s.id], e.shortTickEnd = s, now+shortTickPeriod
 	if s.sendSequence > newest.Sequence {
 		e.sendStatus(now, s)
 	}

@@ -71,6 +71,18 @@ func TestEdgeFindsItsRealCapacityAndRecovers(t *testing.T) {
 	requireAtLeast(t, "mean bitrate after recovery", s.measurePlayback(74*time.Second, viewers...).meanBitrate, 0.9*before.meanBitrate)
 }
 
+func TestDeepCapacityDropLeavesNoViewerWithoutSegments(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 60e6, 1000, 100e3, 400e3, 2.5e6)
+	viewers := s.addViewers(60, 2*time.Second, newFixedLink(50e6, 0))
+	s.runUntil(10 * time.Second)
+	s.uplink.SetCapacity(12e6)
+	requireAtMost(t, "stall ratio", s.measurePlayback(30*time.Second, viewers...).stallRatio, 0.005)
+	for _, viewer := range viewers {
+		requireContiguous(t, viewer)
+	}
+}
+
 func TestFalseLossCostsNoMoreThanTheViewersShare(t *testing.T) {
 	t.Parallel()
 	const capacity, viewerCount = 6e6, 12

@@ -41,6 +41,9 @@ func (e *Engine) sendBurst(now time.Duration, s *session, t *transfer) {
 	e.shared.Pacer.Charge(now, byteCount)
 	s.chargeAllowance(now, byteCount, t.wireRate)
 	s.reminderTime = now + s.controller.GetReportTimeout()
+	if s.controller.IsQueueShallow() {
+		e.shortTickEnd = now + shortTickPeriod
+	}
 }
 
 // appendSymbols adds count pending symbols, lowest block first, and returns how many of them are repair.

@@ -20,9 +20,10 @@ const (
 	// maxBurstsPerAdvance keeps the time that the caller passed accurate, and joins from waiting behind a backlog.
 	maxBurstsPerAdvance = 32
 	// A wake-up costs as much as several bursts, so an engine is run only every
-	// longTick, except for joinPeriod after an admission. See journal/edge-send-path.md.
+	// longTick, except for shortTickPeriod after an admission or a burst into a shallow queue.
+	// See journal/edge-send-path.md.
 	shortTick, longTick = 2 * time.Millisecond, 8 * time.Millisecond
-	joinPeriod          = time.Second
+	shortTickPeriod     = time.Second
 	// earlyThreshold, in segment durations, is how early a save must be for viewers to be told at once.
 	earlyThreshold = 0.125
 )
@@ -49,7 +50,7 @@ type Engine struct {
 	fetchWaiters  waitList
 	guard         replayGuard
 	admittedCount uint64
-	joinPeriodEnd time.Duration
+	shortTickEnd  time.Duration
 
 	// Messages are reused, so that the datagram paths do not allocate.
 	attach       wire.Attach
@@ -158,7 +159,7 @@ func (e *Engine) GetDeadline() time.Duration {
 
 // GetTickInterval returns how long a busy caller may let datagrams and deadlines collect.
 func (e *Engine) GetTickInterval(now time.Duration) time.Duration {
-	if now < e.joinPeriodEnd {
+	if now < e.shortTickEnd {
 		return shortTick
 	}
 	return longTick

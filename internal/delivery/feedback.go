@@ -69,11 +69,14 @@ func (e *Engine) recordSample(now time.Duration, s *session, sample congestion.S
 	}
 	s.sentCount += int32(sample.SentCount)
 	s.lostCount += int32(sample.LostCount)
-	observation := admission.Observation{DeliveredBytes: sample.DeliveredBytes}
+	observation := admission.Observation{SentBytes: sample.SentBytes, DeliveredBytes: sample.DeliveredBytes}
 	if interval := uint32(now/admission.ObservationInterval) + 1; interval != s.observedInterval && s.hasPlayed {
 		s.observedInterval, observation.ViewerCount = interval, 1
 		if sample.IsCongested {
 			observation.CongestedCount = 1
+		}
+		if sample.IsQueued {
+			observation.QueuedCount = 1
 		}
 	}
 	e.shared.addObservation(observation)
@@ -125,7 +128,7 @@ func (e *Engine) completeTransfer(now time.Duration, s *session, t *transfer) {
 		return
 	}
 	e.shared.Counters.CompletedTransfers.Add(1)
-	summary := congestion.PathSummary{Rate: s.controller.GetSustainedRate(), Loss: s.controller.GetLoss(), RTT: s.controller.GetRTT()}
+	summary := congestion.PathSummary{Prior: s.controller.GetEstimates()}
 	if s.sentCount >= minLossSampleCount {
 		summary.SentCount, summary.LostCount = int(s.sentCount), int(s.lostCount)
 		s.sentCount, s.lostCount = 0, 0

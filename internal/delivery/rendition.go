@@ -50,20 +50,33 @@ func (e *Engine) chooseRendition(now time.Duration, s *session, segment *Segment
 		s.expectedSendDuration = s.estimateSendDuration(segment.Renditions[0].Length)
 		return findAvailableRendition(segment, 0)
 	}
-	var buffer [media.MaxRenditionCount]float64
-	wireRates := e.listLinkRates(s, segment, buffer[:0])
-	s.linkRendition = uint8(len(wireRates) - 1)
-	granted := e.shared.Ledger.Grant(&s.reservation, wireRates)
+	granted, nextWireRate := e.requestGrant(s, segment)
 	// Planning for one step above the grant leaves time for that step when it is granted.
-	plannedBits := sizeAllowance * wireRates[min(granted+1, len(wireRates)-1)] * s.segmentDuration.Seconds()
+	plannedBits := sizeAllowance * nextWireRate * s.segmentDuration.Seconds()
 	e.planNextTransfer(s, s.controller.GetSendDuration(plannedBits/8))
 
 	if s.holdCount > 0 {
 		granted = min(granted, int(s.rendition))
 	}
 	deadline := s.getDeadline(s.sendSequence)
+	// A viewer that is into its reserve takes less than its share, or a backlog at the edge would never clear.
+	if buffered := deadline - now; buffered < scaleDuration(s.segmentDuration, abandonReserve) {
+		granted = 0
+	} else if buffered < scaleDuration(s.segmentDuration, failoverReserve) {
+		granted = max(granted-1, 0)
+	}
 	finishTime := max(deadline-scaleDuration(s.segmentDuration, failoverReserve), now+(deadline-now)/2)
 	return s.findTimelyRendition(segment, granted, finishTime-now)
+}
+
+// requestGrant returns the highest rendition that the viewer's link and its share
+// of the edge allow, and the wire rate of the next one up if the link carries that.
+func (e *Engine) requestGrant(s *session, segment *Segment) (rendition int, nextWireRate float64) {
+	var buffer [media.MaxRenditionCount]float64
+	wireRates := e.listLinkRates(s, segment, buffer[:0])
+	s.linkRendition = uint8(len(wireRates) - 1)
+	rendition = e.shared.Ledger.Grant(&s.reservation, wireRates)
+	return rendition, wireRates[min(rendition+1, len(wireRates)-1)]
 }
 
 // listLinkRates appends the wire rate of each rendition that the viewer's link carries, and always the lowest.
@@ -105,14 +118,26 @@ func (s *session) estimateSendDuration(length int) time.Duration {
 	return scaleDuration(time.Second, 8*computeWireBytes(float64(length), s.controller.GetLoss())/s.controller.GetSustainedRate())
 }
 
-// abandonIfLate replaces t, of which the viewer lacks missingLength bytes, by a lower rendition if it would end too late.
+// abandonIfLate replaces t, of which the viewer lacks missingLength bytes, by a lower
+// rendition if it would end too late, or if the edge's capacity no longer covers it.
 func (e *Engine) abandonIfLate(now time.Duration, s *session, t *transfer, missingLength int) {
-	available := s.getDeadline(t.sequence) - scaleDuration(s.segmentDuration, abandonReserve) - now
-	if t.rendition == 0 || !s.hasPlayed || s.estimateSendDuration(missingLength) <= available {
+	if t.rendition == 0 || !s.hasPlayed {
 		return
 	}
-	// The link has just slowed, and may not have finished doing so.
-	rendition := s.findTimelyRendition(t.segment, int(t.rendition)-1, available/2)
+	rendition := int(t.rendition)
+	if e.shared.Ledger.IsOvercommitted() {
+		granted, _ := e.requestGrant(s, t.segment)
+		rendition = min(rendition, granted)
+	}
+	available := s.getDeadline(t.sequence) - scaleDuration(s.segmentDuration, abandonReserve) - now
+	if s.estimateSendDuration(missingLength) > available {
+		rendition = min(rendition, int(t.rendition)-1)
+	}
+	if rendition == int(t.rendition) {
+		return
+	}
+	// The path has just slowed, and may not have finished doing so.
+	rendition = s.findTimelyRendition(t.segment, rendition, available/2)
 	if float64(t.segment.Renditions[rendition].Length) > abandonFraction*float64(missingLength) {
 		return
 	}

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// liveStartAge is the smallest age of a live viewer's first segment, in segment durations.
-	// With the transfer, it gives nearly the largest buffer that the live lag limit allows.
+	// liveStartAge is the smallest age of a live viewer's first segment on arrival, in segment durations.
+	// It gives nearly the largest buffer that the live lag limit allows.
 	liveStartAge = 1.7
 	// maxSeekCount bounds the entries read to find a replay's start on a timeline with uneven durations.
 	maxSeekCount = 8
@@ -24,16 +24,17 @@ func (s *session) chooseFirstSequence(now time.Duration, attach *wire.Attach) bo
 		s.seekPosition, s.seekCount = newest.Start+newest.Duration-max(attach.Offset, 1), maxSeekCount
 		s.sendSequence = estimateSequence(newest, s.seekPosition)
 	default:
-		s.sendSequence = findLiveStart(now, recent).Sequence
+		transitTime := s.estimateSendDuration(newest.Renditions[0].Length) + s.controller.GetRTT()
+		s.sendSequence = findLiveStart(now, min(transitTime, newest.TargetDuration/2), recent).Sequence
 	}
 	s.nextSequence = s.sendSequence
 	return s.seekPosition >= 0
 }
 
 // findLiveStart measures age along the timeline, because segments that were saved together still play apart.
-func findLiveStart(now time.Duration, recent []*Segment) *Segment {
+func findLiveStart(now, transitTime time.Duration, recent []*Segment) *Segment {
 	newest := getNewest(recent)
-	livePosition := newest.Start + min(now-newest.SavedTime, newest.TargetDuration)
+	livePosition := newest.Start + min(now-newest.SavedTime, newest.TargetDuration) + transitTime
 	for index := len(recent) - 1; index > 0; index-- {
 		if livePosition-recent[index].Start >= scaleDuration(newest.TargetDuration, liveStartAge) {
 			return recent[index]
