@@ -41,12 +41,12 @@ type Output interface {
 
 // Engine serves a share of an edge's sessions. It is not safe for concurrent use.
 type Engine struct {
-	shared   *Shared
-	output   Output
-	sessions map[wire.SessionID]*session
-	channels map[string]*channelState
-	// timers orders sessions by wake time. ready orders those that are due by priority.
-	timers, ready sessionQueue
+	shared        *Shared
+	output        Output
+	sessions      map[wire.SessionID]*session
+	channels      map[string]*channelState
+	timers        timerWheel
+	ready         readyQueue
 	fetchWaiters  waitList
 	guard         replayGuard
 	admittedCount uint64
@@ -133,10 +133,7 @@ func (e *Engine) wakeAll(now time.Duration, list *waitList) {
 // Advance sends what is due at now, in order of priority and within the edge's
 // budget. It may leave work for the next call, which GetDeadline then reports.
 func (e *Engine) Advance(now time.Duration) {
-	for len(e.timers) > 0 && e.timers[0].key <= now {
-		s := e.timers[0].session
-		e.ready.put(s, s.priority)
-	}
+	e.timers.expire(now, &e.ready)
 	for range maxBurstsPerAdvance {
 		if len(e.ready) == 0 || e.shared.Pacer.GetSendTime() > now {
 			return
@@ -147,14 +144,13 @@ func (e *Engine) Advance(now time.Duration) {
 
 // GetDeadline returns when Advance is next due.
 func (e *Engine) GetDeadline() time.Duration {
-	switch {
-	case len(e.ready) > 0:
+	if len(e.ready) > 0 {
 		return e.shared.Pacer.GetSendTime()
-	case len(e.timers) > 0:
-		return e.timers[0].key
-	default:
-		return NoDeadline
 	}
+	if tick, isFound := e.timers.findFirstTick(); isFound {
+		return time.Duration(tick) * wheelResolution
+	}
+	return NoDeadline
 }
 
 // GetTickInterval returns how long a busy caller may let datagrams and deadlines collect.
@@ -200,7 +196,7 @@ func (e *Engine) endSession(now time.Duration, s *session, reason wire.RefusalRe
 }
 
 func (e *Engine) closeSession(now time.Duration, s *session) {
-	s.leaveQueue()
+	s.unschedule()
 	s.stopWaiting()
 	delete(e.sessions, s.id)
 	e.shared.Ledger.Release(&s.reservation)

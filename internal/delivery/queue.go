@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// sessionQueue is a min-heap of sessions. A session is in at most one.
-type sessionQueue []queueItem
+// readyQueue is a min-heap of the sessions that are due, by priority.
+type readyQueue []queueItem
 
 // queueItem keeps the key beside the pointer, so that comparisons stay in the heap's own cache lines.
 type queueItem struct {
@@ -14,46 +14,45 @@ type queueItem struct {
 	session *session
 }
 
-func (q sessionQueue) Len() int           { return len(q) }
-func (q sessionQueue) Less(i, j int) bool { return q[i].key < q[j].key }
+func (q readyQueue) Len() int           { return len(q) }
+func (q readyQueue) Less(i, j int) bool { return q[i].key < q[j].key }
 
-func (q sessionQueue) Swap(i, j int) {
+func (q readyQueue) Swap(i, j int) {
 	q[i], q[j] = q[j], q[i]
-	q[i].session.queueIndex, q[j].session.queueIndex = int32(i), int32(j)
+	q[i].session.readyIndex, q[j].session.readyIndex = int32(i), int32(j)
 }
 
 // Push takes a *session, which converts to an interface without allocating.
-func (q *sessionQueue) Push(value any) {
+func (q *readyQueue) Push(value any) {
 	s, _ := value.(*session)
-	s.queue, s.queueIndex = q, int32(len(*q))
-	*q = append(*q, queueItem{key: s.queueKey, session: s})
+	s.readyQueue, s.readyIndex = q, int32(len(*q))
+	*q = append(*q, queueItem{key: s.priority, session: s})
 }
 
-func (q *sessionQueue) Pop() any {
+func (q *readyQueue) Pop() any {
 	last := len(*q) - 1
 	s := (*q)[last].session
-	(*q)[last], s.queue = queueItem{}, nil
+	(*q)[last], s.readyQueue = queueItem{}, nil
 	*q = (*q)[:last]
 	return s
 }
 
-// put moves s into q with key, from whichever queue holds it.
-func (q *sessionQueue) put(s *session, key time.Duration) {
-	s.queueKey = key
-	if s.queue == q {
-		if item := &(*q)[s.queueIndex]; item.key != key {
-			item.key = key
-			heap.Fix(q, int(s.queueIndex))
-		}
-		return
+// put moves s into q at its priority, from wherever it is scheduled.
+func (q *readyQueue) put(s *session) {
+	s.cancelTimer()
+	if s.readyQueue == nil {
+		heap.Push(q, s)
+	} else if item := &(*q)[s.readyIndex]; item.key != s.priority {
+		item.key = s.priority
+		heap.Fix(q, int(s.readyIndex))
 	}
-	s.leaveQueue()
-	heap.Push(q, s)
 }
 
-func (s *session) leaveQueue() {
-	if s.queue != nil {
-		heap.Remove(s.queue, int(s.queueIndex))
+// unschedule removes s from the ready queue or the timer wheel.
+func (s *session) unschedule() {
+	s.cancelTimer()
+	if s.readyQueue != nil {
+		heap.Remove(s.readyQueue, int(s.readyIndex))
 	}
 }
 

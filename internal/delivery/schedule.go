@@ -70,7 +70,7 @@ func (e *Engine) schedule(now time.Duration, s *session) {
 		s.priority = s.computePriority()
 	}
 	if wakeTime <= now {
-		e.ready.put(s, s.priority)
+		e.ready.put(s)
 	} else {
 		e.timers.put(s, wakeTime)
 	}

@@ -50,10 +50,12 @@ type session struct {
 	// priority orders sessions that are ready at once; lower is earlier.
 	priority time.Duration
 
-	queue                 *sessionQueue
-	queueKey              time.Duration
+	// A session is either in the ready queue, or in a list of the timer wheel, where timerLink points at it.
+	readyQueue            *readyQueue
+	timerNext             *session
+	timerLink             **session
 	waitList              *waitList
-	queueIndex, waitIndex int32
+	readyIndex, waitIndex int32
 
 	network       uint32
 	viewerCounter uint32

@@ -12,7 +12,12 @@ import (
 	"github.com/bolero-sports/spillway/internal/wire"
 )
 
-const receiveBatchSize = 64
+const (
+	receiveBatchSize = 64
+	// maxDatagramsPerStep lets a saturated worker keep up with requests and feedback,
+	// and still leaves its bursts a tenth of the time under a flood.
+	maxDatagramsPerStep = 16 * receiveBatchSize
+)
 
 // worker runs one engine on one socket of the edge's group.
 type worker struct {
@@ -69,9 +74,9 @@ func (w *worker) run(ctx context.Context) error {
 	return errors.Join(err, w.socket.Close())
 }
 
-// runStep handles one batch of datagrams and bursts, then waits if nothing more is due.
+// runStep handles the queued datagrams and a batch of bursts, then waits if nothing more is due.
 func (w *worker) runStep(receiver *udp.Receiver) error {
-	messages, err := receiver.Poll()
+	datagramCount, err := w.receiveDatagrams(receiver)
 	if err != nil {
 		return err
 	}
@@ -79,24 +84,36 @@ func (w *worker) runStep(receiver *udp.Receiver) error {
 	if w.hasRequests.Swap(false) {
 		w.handleRequests(now)
 	}
-	for index := range messages {
-		w.engine.HandleDatagram(now, messages[index].From, messages[index].Data)
-	}
 	w.engine.Advance(now)
 	w.sender.Flush()
 
 	tickInterval := w.engine.GetTickInterval(now)
 	switch deadline := w.engine.GetDeadline(); {
-	case deadline <= now || len(messages) == receiveBatchSize:
+	case deadline <= now || datagramCount == maxDatagramsPerStep:
 		return nil
 	case w.wakeInterval > 0 && deadline != delivery.NoDeadline:
 		return w.socket.Sleep(w.epoch.Add(now.Truncate(w.wakeInterval) + w.wakeInterval))
-	case deadline <= now+2*tickInterval || len(messages) > 1:
+	case deadline <= now+2*tickInterval || datagramCount > 1:
 		return w.socket.Sleep(w.epoch.Add(now + tickInterval))
 	case deadline == delivery.NoDeadline:
 		return w.socket.Wait(time.Time{})
 	default:
 		return w.socket.Wait(w.epoch.Add(deadline))
+	}
+}
+
+// receiveDatagrams passes the queued datagrams to the engine, and returns their number.
+func (w *worker) receiveDatagrams(receiver *udp.Receiver) (int, error) {
+	datagramCount := 0
+	for {
+		messages, err := receiver.Poll()
+		now := time.Since(w.epoch)
+		for index := range messages {
+			w.engine.HandleDatagram(now, messages[index].From, messages[index].Data)
+		}
+		if datagramCount += len(messages); len(messages) < receiveBatchSize || datagramCount == maxDatagramsPerStep {
+			return datagramCount, err
+		}
 	}
 }
 
