@@ -53,6 +53,7 @@ type simulation struct {
 	sentCounts  map[wire.Type]int
 	sessionIDs  map[wire.SessionID]bool
 	bufferCount int
+	searchCount int
 }
 
 func createLinkClass(bandwidth float64, roundTrip time.Duration, loss float64) *netem.LinkClass {
@@ -260,6 +261,7 @@ func (s *simulation) ReleaseBuffer([]byte) { s.bufferCount-- }
 
 func (s *simulation) AcquireSessionID() wire.SessionID {
 	id := wire.SessionID(s.random.Uint64())
+	s.searchCount++
 	if s.sessionIDs[id] = true; len(s.sessionIDs) > 2 {
 		s.t.Errorf("viewer holds %d session IDs", len(s.sessionIDs))
 	}

@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"runtime"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,12 +25,14 @@ type cell struct {
 }
 
 // runCells calls measure for all cells at once, each with its own emulator, and then prints the emulators' accuracy.
-func (b *benchmark) runCells(ctx context.Context, cells []cell, measure func(ctx context.Context, index int, links *emulator) error) (err error) {
+func (b *benchmark) runCells(ctx context.Context, cells []cell, cellsPerThread int, measure func(ctx context.Context, index int, links *emulator) error) error {
+	// Each forwarding thread holds a processor slot while it sleeps.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + len(cells)/cellsPerThread))
 	var emulators []*emulator
 	defer func() {
 		var packetCount, lateCount int64
 		for _, links := range emulators {
-			err = errors.Join(err, links.close())
+			links.close()
 			packetCount, lateCount = packetCount+links.packetCount.Load(), lateCount+links.lateCount.Load()
 		}
 		fmt.Fprintf(b.output, "The emulators delivered %d packets, %.2f%% of them over %s late.\n",
@@ -35,13 +40,20 @@ func (b *benchmark) runCells(ctx context.Context, cells []cell, measure func(ctx
 	}()
 	for _, c := range cells {
 		b.emulatorCount++
-		links, err := startEmulator(&b.pair, b.emulatorCount, netem.LinkClass{
+		links, err := newEmulator(&b.pair, b.emulatorCount, netem.LinkClass{
 			Bandwidth: netem.NewConstant(c.bandwidth), RTT: netem.NewConstant(c.roundTrip), Loss: netem.NewConstant(c.loss), QueueDepth: c.queueDepth,
 		}, c.congestionControl, b.Seed)
 		if err != nil {
 			return err
 		}
 		emulators = append(emulators, links)
+	}
+	var forwarders sync.WaitGroup
+	defer forwarders.Wait()
+	forwardContext, stopForwarding := context.WithCancel(ctx)
+	defer stopForwarding()
+	for chunk := range slices.Chunk(emulators, cellsPerThread) {
+		forwarders.Go(func() { forwardPackets(forwardContext, chunk) })
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	for index, links := range emulators {

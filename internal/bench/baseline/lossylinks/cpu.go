@@ -19,8 +19,8 @@ func (b *benchmark) measureCPU(ctx context.Context) error {
 		return err
 	}
 	cells := []cell{{bandwidth: 20e6, roundTrip: 60 * time.Millisecond, queueDepth: 100 * time.Millisecond, loss: 0.05, congestionControl: "bbr"}}
-	return b.runCells(ctx, cells, func(ctx context.Context, _ int, links *emulator) error {
-		command := b.pair.Client.NewCommand(executable, "watch", channel, "--steering", b.steering.String(), "--transport", "udp", "--output", os.DevNull)
+	return b.runCells(ctx, cells, 1, func(ctx context.Context, _ int, links *emulator) error {
+		command := b.pair.Client.NewCommand(executable, "watch", channel, "--steering", b.getSteeringAddress(links), "--transport", "udp", "--output", os.DevNull)
 		command.Env, command.Stderr = append(os.Environ(), "SPILLWAY_TOKEN="+b.token), os.Stderr
 		viewer, err := process.Start(command)
 		if err != nil {

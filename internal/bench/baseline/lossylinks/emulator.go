@@ -2,6 +2,7 @@ package lossylinks
 
 import (
 	"container/heap"
+	"context"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -22,14 +23,16 @@ const (
 	ipv4HeaderLength                                = 20
 	// lateThreshold is the delay beyond the model's at which a packet counts as late.
 	lateThreshold = 2 * time.Millisecond
-	// maxWait bounds the time that close waits for the forwarding loop.
-	maxWait = 50 * time.Millisecond
+	// forwardInterval is the resolution of packet times. Waking for each packet
+	// instead costs so much in a virtual machine that packets are later.
+	forwardInterval = 200 * time.Microsecond
 	// maxClientCount is the number of addresses in an emulator's /16.
 	maxClientCount = 1<<16 - 2
 )
 
 // emulator gives each client address of one /16 its own link of one class.
 type emulator struct {
+	index  int
 	class  netem.LinkClass
 	seed   uint64
 	prefix netip.Prefix
@@ -38,12 +41,10 @@ type emulator struct {
 
 	links    map[netip.Addr]*netem.Link
 	inFlight packetHeap
-	isClosed atomic.Bool
-	result   chan error
 
-	// tcpBytes and udpBytes count the IP bytes delivered to clients.
-	tcpBytes, udpBytes     atomic.Int64
-	packetCount, lateCount atomic.Int64
+	// tcpBytes and udpBytes count the IP bytes delivered to clients, and droppedBytes the rest.
+	tcpBytes, udpBytes, droppedBytes atomic.Int64
+	packetCount, lateCount           atomic.Int64
 }
 
 type packet struct {
@@ -64,12 +65,12 @@ func (h *packetHeap) Pop() any {
 	return last
 }
 
-// startEmulator routes 10.index.0.0/16 through new TUN devices. TCP connections
+// newEmulator routes 10.index.0.0/16 through new TUN devices. TCP connections
 // to those addresses use congestionControl. The caller must close the emulator.
-func startEmulator(pair *testbed.Pair, index int, class netem.LinkClass, congestionControl string, seed uint64) (*emulator, error) {
+func newEmulator(pair *testbed.Pair, index int, class netem.LinkClass, congestionControl string, seed uint64) (*emulator, error) {
 	e := &emulator{
-		class: class, seed: seed + uint64(index)<<32, prefix: netip.PrefixFrom(netip.AddrFrom4([4]byte{10, byte(index)}), 16),
-		links: map[netip.Addr]*netem.Link{}, result: make(chan error, 1),
+		index: index, class: class, seed: seed + uint64(index)<<32, prefix: netip.PrefixFrom(netip.AddrFrom4([4]byte{10, byte(index)}), 16),
+		links: map[netip.Addr]*netem.Link{},
 	}
 	device, table := fmt.Sprintf("tun%d", index), 1000+index
 	var serverError, clientError error
@@ -83,10 +84,9 @@ func startEmulator(pair *testbed.Pair, index int, class netem.LinkClass, congest
 		// A socket without a bound address uses the first link of the newest emulator.
 		fmt.Sprintf("route replace %s dev %s src %s", pair.Server.Address, device, e.getAddress(0)))
 	if err := errors.Join(serverError, clientError); err != nil {
-		e.closeDevices()
+		e.close()
 		return nil, err
 	}
-	go func() { e.result <- e.forwardPackets() }()
 	return e, nil
 }
 
@@ -123,43 +123,28 @@ func (e *emulator) getAddress(index int) netip.Addr {
 	return netip.AddrFrom4(octets)
 }
 
-func (e *emulator) close() error {
-	e.isClosed.Store(true)
-	err := <-e.result
-	e.closeDevices()
-	return err
-}
-
-func (e *emulator) closeDevices() {
+func (e *emulator) close() {
 	_, _ = unix.Close(e.serverDevice), unix.Close(e.clientDevice) // One that was never opened is -1.
 }
 
-// forwardPackets waits in ppoll, because Go's timers would release packets in steps of 1 ms.
-func (e *emulator) forwardPackets() error {
+// forwardPackets runs emulators until ctx is done. It sleeps in the kernel,
+// because Go's timers would release packets in steps of 1 ms.
+func forwardPackets(ctx context.Context, emulators []*emulator) {
 	epoch, buffer := time.Now(), make([]byte, netem.MaxPacketLength)
-	devices := []unix.PollFd{{Fd: int32(e.serverDevice), Events: unix.POLLIN}, {Fd: int32(e.clientDevice), Events: unix.POLLIN}}
-	for !e.isClosed.Load() {
-		for len(e.inFlight) > 0 && e.inFlight[0].arrival <= time.Since(epoch) {
-			e.deliverPacket(time.Since(epoch), heap.Pop(&e.inFlight).(packet))
-		}
-		wait := maxWait
-		if len(e.inFlight) > 0 {
-			wait = min(wait, max(0, e.inFlight[0].arrival-time.Since(epoch)))
-		}
-		timeout := unix.NsecToTimespec(wait.Nanoseconds())
-		if _, err := unix.Ppoll(devices, &timeout, nil); err != nil && !errors.Is(err, unix.EINTR) {
-			return fmt.Errorf("poll TUN devices: %w", err)
-		}
-		for _, device := range devices {
-			if device.Revents == 0 {
-				continue
+	interval := unix.NsecToTimespec(forwardInterval.Nanoseconds())
+	for ctx.Err() == nil {
+		for _, e := range emulators {
+			for len(e.inFlight) > 0 && e.inFlight[0].arrival <= time.Since(epoch) {
+				e.deliverPacket(time.Since(epoch), heap.Pop(&e.inFlight).(packet))
 			}
-			if length, err := unix.Read(int(device.Fd), buffer); err == nil {
-				e.acceptPacket(time.Since(epoch), int(device.Fd) == e.serverDevice, buffer[:length])
+			for _, device := range [...]int{e.serverDevice, e.clientDevice} {
+				for length, err := unix.Read(device, buffer); err == nil; length, err = unix.Read(device, buffer) {
+					e.acceptPacket(time.Since(epoch), device == e.serverDevice, buffer[:length])
+				}
 			}
 		}
+		_ = unix.Nanosleep(&interval, nil) // An interrupted sleep is only shorter.
 	}
-	return nil
 }
 
 func (e *emulator) acceptPacket(now time.Duration, isDownstream bool, data []byte) {
@@ -176,6 +161,8 @@ func (e *emulator) acceptPacket(now time.Duration, isDownstream bool, data []byt
 	if isDelivered {
 		next.data = slices.Clone(data)
 		heap.Push(&e.inFlight, next)
+	} else if isDownstream {
+		e.droppedBytes.Add(int64(len(data)))
 	}
 }
 

@@ -65,7 +65,7 @@ func (b *benchmark) compareUnderLoss(ctx context.Context) error {
 		}
 	}
 	tallies := make([][contenderCount]tally, len(cells))
-	if err := b.runCells(ctx, cells, func(ctx context.Context, cellIndex int, links *emulator) error {
+	if err := b.runCells(ctx, cells, 1, func(ctx context.Context, cellIndex int, links *emulator) error {
 		group, ctx := errgroup.WithContext(ctx)
 		for index := range contenders {
 			b.scheduleViewers(ctx, group, links, index, &contenders[index], &tallies[cellIndex][index])
@@ -94,7 +94,7 @@ func (b *benchmark) scheduleViewers(ctx context.Context, group *errgroup.Group, 
 	now := time.Now()
 	for index := range b.JoinCount + b.PlayerCount {
 		plan := viewerPlan{
-			address: links.getAddress(index*contenderCount + contenderIndex), network: links.prefix.String(), isJoinOnly: index < b.JoinCount,
+			address: links.getAddress(index*contenderCount + contenderIndex), links: links, isJoinOnly: index < b.JoinCount,
 		}
 		timeout := joinTimeout
 		switch {

@@ -46,10 +46,11 @@ const (
 // bitrates must equal the renditions of scenarioText.
 var bitrates = []int64{400e3, 1e6, 2.5e6, 5e6, 8e6}
 
-// scenarioText has a capacity that never limits. Its links and audience are not used.
+// scenarioText has a capacity that never limits. Its links and audience are not used. Each
+// cell has its own region, because an edge whose viewers are all congested suspects its uplink.
 const scenarioText = `
 duration: 24h
-regions: [{name: local, edges: [{count: 1, capacity: 10Gbps, max_viewers: 5000}]}]
+regions: [{name: cell, count: 16, edges: [{count: 1, capacity: 10Gbps, max_viewers: 5000}]}]
 channels: [{name: ` + channel + `, renditions: [400kbps, 1Mbps, 2.5Mbps, 5Mbps, 8Mbps]}]
 links: [{name: unused, bandwidth: 1Gbps, rtt: 1ms}]
 audience: [{viewers: {0s: 1}}]
@@ -70,10 +71,11 @@ type Options struct {
 // benchmark is the state of the process inside the server namespace.
 type benchmark struct {
 	Options
-	pair      testbed.Pair
-	output    io.Writer
-	nodes     *cluster.Cluster
-	steering  netip.AddrPort
+	pair   testbed.Pair
+	output io.Writer
+	nodes  *cluster.Cluster
+	// steering holds one node of each region.
+	steering  []netip.AddrPort
 	token     string
 	tlsConfig *tls.Config
 	// emulatorCount numbers the emulators, so that no client address is used twice.
@@ -96,7 +98,9 @@ func (b *benchmark) runParts(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, b.nodes.Close()) }()
-	b.steering = b.nodes.ViewerAddresses[plan.ListNodes(scenario.RoleSteering, 0)[0]]
+	for region := range plan.Regions {
+		b.steering = append(b.steering, b.nodes.ViewerAddresses[plan.ListNodes(scenario.RoleSteering, region)[0]])
+	}
 	if err := b.startCluster(ctx); err != nil {
 		return err
 	}
@@ -134,6 +138,11 @@ func (b *benchmark) startCluster(ctx context.Context) error {
 	return node.Sleep(ctx, publishLead)
 }
 
+// getSteeringAddress gives concurrent emulators, whose indexes are consecutive, different regions.
+func (b *benchmark) getSteeringAddress(links *emulator) string {
+	return b.steering[links.index%len(b.steering)].String()
+}
+
 // playback is what one viewer observed.
 type playback struct {
 	// joinTime is 0 if no segment arrived.
@@ -157,9 +166,8 @@ func (p *playback) getMegabitRate() float64 { return p.playedBits / max(p.played
 
 // viewerPlan says where and how long one viewer plays.
 type viewerPlan struct {
-	address netip.Addr
-	// network names the viewer's cell to steering.
-	network   string
+	address   netip.Addr
+	links     *emulator
 	startTime time.Time
 	// measureTime is the earliest play time that counts in the figures.
 	measureTime time.Time
@@ -172,8 +180,8 @@ func (b *benchmark) playSpillway(ctx context.Context, plan viewerPlan) (result p
 	var stream *client.Stream
 	if err := b.pair.Client.Enter(func() (err error) {
 		stream, err = client.OpenStream(ctx, client.Options{
-			Token: b.token, Channel: channel, Regions: []client.Region{{Steering: []string{b.steering.String()}}},
-			NetworkHint: plan.network, Transport: client.TransportUDP, LocalAddress: plan.address,
+			Token: b.token, Channel: channel, Regions: []client.Region{{Steering: []string{b.getSteeringAddress(plan.links)}}},
+			NetworkHint: plan.links.prefix.String(), Transport: client.TransportUDP, LocalAddress: plan.address,
 		})
 		return err
 	}); err != nil {

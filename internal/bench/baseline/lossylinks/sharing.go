@@ -22,10 +22,15 @@ const (
 	headStart = 10 * time.Second
 )
 
+// viewerCounts are the sizes of the cells in which viewers share a link only with each other.
+var viewerCounts = []int{2, 3, 5, 12}
+
 // shares is the fraction of the link that each side's IP packets took.
 type shares struct {
 	tcp, spillway float64
-	playback      playback
+	// dropRatio is the fraction of all offered bytes that the queue dropped.
+	dropRatio float64
+	playback  playback
 }
 
 // measureSharing runs one viewer beside one TCP download on a clean link, with each of them first.
@@ -45,18 +50,31 @@ func (b *benchmark) measureSharing(ctx context.Context) error {
 			}
 		}
 	}
+	tcpCellCount := len(cells)
+	for range viewerCounts {
+		cells = append(cells, cell{bandwidth: sharedBandwidth, roundTrip: sharedRoundTrip, queueDepth: 100 * time.Millisecond, congestionControl: "cubic"})
+	}
 	results := make([]shares, len(cells))
-	if err := b.runCells(ctx, cells, func(ctx context.Context, index int, links *emulator) (err error) {
-		results[index], err = b.shareLink(ctx, links, listener.Addr().String(), index%len(firstFlows) == 0)
+	if err := b.runCells(ctx, cells, len(cells), func(ctx context.Context, index int, links *emulator) (err error) {
+		if index < tcpCellCount {
+			results[index], err = b.shareLink(ctx, links, listener.Addr().String(), index%len(firstFlows) == 0)
+		} else {
+			results[index], err = b.shareAmongViewers(ctx, links, viewerCounts[index-tcpCellCount])
+		}
 		return err
 	}); err != nil {
 		return err
 	}
 	table := tabwriter.NewWriter(b.output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "TCP\tqueue\tfirst\tTCP share\tspillway share\tstall s\tplayed Mbit/s")
-	for index, result := range results {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%.2f\t%.2f\t%.2f\t%.2f\n", cells[index].congestionControl, cells[index].queueDepth, firstFlows[index%len(firstFlows)],
-			result.tcp, result.spillway, result.playback.stall.Seconds(), result.playback.getMegabitRate())
+	fmt.Fprintln(table, "TCP\tqueue\tfirst\tTCP share\tspillway share\tdropped\tstall s\tplayed Mbit/s")
+	for index, result := range results[:tcpCellCount] {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%.2f\t%.2f\t%.3f\t%.2f\t%.2f\n", cells[index].congestionControl, cells[index].queueDepth, firstFlows[index%len(firstFlows)],
+			result.tcp, result.spillway, result.dropRatio, result.playback.stall.Seconds(), result.playback.getMegabitRate())
+	}
+	fmt.Fprintln(table, "\nviewers, no TCP\tshare\tdropped\tstall s\tplayed Mbit/s")
+	for index, result := range results[tcpCellCount:] {
+		fmt.Fprintf(table, "%d\t%.2f\t%.3f\t%.2f\t%.2f\n", viewerCounts[index],
+			result.spillway, result.dropRatio, result.playback.stall.Seconds(), result.playback.getMegabitRate())
 	}
 	return table.Flush()
 }
@@ -101,21 +119,52 @@ func (b *benchmark) shareLink(ctx context.Context, links *emulator, downloadAddr
 		return nil
 	})
 	group.Go(func() (err error) {
-		if err = node.Sleep(ctx, viewerDelay); err == nil {
-			result.playback, err = b.playSpillway(ctx, viewerPlan{
-				address: links.getAddress(0), network: links.prefix.String(), startTime: time.Now(), measureTime: measureTime,
-			})
-		}
+		result.playback, err = b.playSharing(ctx, links, viewerDelay, measureTime)
 		return err
 	})
-	// A sleep ends early only if a flow has failed, and Wait returns that error.
-	_ = node.Sleep(ctx, time.Until(measureTime))
-	links.tcpBytes.Store(0)
-	links.udpBytes.Store(0)
-	_ = node.Sleep(ctx, b.Duration)
-	linkBytes := sharedBandwidth / 8 * b.Duration.Seconds()
-	result.tcp, result.spillway = float64(links.tcpBytes.Load())/linkBytes, float64(links.udpBytes.Load())/linkBytes
+	b.measureShares(ctx, links, measureTime, &result)
 	cancel()
 	err = group.Wait()
 	return result, err
+}
+
+func (b *benchmark) shareAmongViewers(ctx context.Context, links *emulator, viewerCount int) (result shares, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	measureTime, playbacks := time.Now().Add(headStart+warmUp), make([]playback, viewerCount)
+	for index := range playbacks {
+		group.Go(func() (err error) {
+			playbacks[index], err = b.playSharing(ctx, links, headStart/time.Duration(viewerCount)*time.Duration(index), measureTime)
+			return err
+		})
+	}
+	b.measureShares(ctx, links, measureTime, &result)
+	cancel()
+	err = group.Wait()
+	for _, observed := range playbacks {
+		result.playback.add(observed)
+	}
+	return result, err
+}
+
+// playSharing plays on the emulator's first link, after delay.
+func (b *benchmark) playSharing(ctx context.Context, links *emulator, delay time.Duration, measureTime time.Time) (playback, error) {
+	if err := node.Sleep(ctx, delay); err != nil {
+		return playback{}, err
+	}
+	return b.playSpillway(ctx, viewerPlan{address: links.getAddress(0), links: links, startTime: time.Now(), measureTime: measureTime})
+}
+
+// measureShares returns early if ctx is done, whose cause the caller reports.
+func (b *benchmark) measureShares(ctx context.Context, links *emulator, measureTime time.Time, result *shares) {
+	_ = node.Sleep(ctx, time.Until(measureTime))
+	links.tcpBytes.Store(0)
+	links.udpBytes.Store(0)
+	links.droppedBytes.Store(0)
+	_ = node.Sleep(ctx, b.Duration)
+	linkBytes := sharedBandwidth / 8 * b.Duration.Seconds()
+	result.tcp, result.spillway = float64(links.tcpBytes.Load())/linkBytes, float64(links.udpBytes.Load())/linkBytes
+	dropped := float64(links.droppedBytes.Load()) / linkBytes
+	result.dropRatio = dropped / (dropped + result.tcp + result.spillway)
 }
