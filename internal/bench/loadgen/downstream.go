@@ -9,25 +9,28 @@ import (
 	"github.com/bolero-sports/spillway/internal/wire"
 )
 
-// receiveDatagrams moves datagrams from the socket onto the viewers' links and
-// advances the horizon. It reports whether the socket is empty.
+// receiveDatagrams moves one batch from each socket onto the viewers' links and
+// advances the horizon. It reports whether all sockets are empty.
 func (s *shard) receiveDatagrams() (isDrained bool, err error) {
 	wallTime := time.Now()
 	now := wallTime.Sub(s.config.Start)
-	messages, err := s.receiver.Poll()
-	if err != nil {
-		return false, err
+	horizon, isDrained := now, true
+	for _, port := range s.ports {
+		messages, err := port.receiver.Poll()
+		if err != nil {
+			return false, err
+		}
+		var sentAt time.Duration
+		for index := range messages {
+			// The timestamp is on the wall clock, which can be stepped, so only its age is used.
+			sentAt = now - wallTime.Sub(messages[index].ReceivedAt)
+			s.routeMessage(&messages[index], sentAt)
+		}
+		if len(messages) == port.batchSize {
+			horizon, isDrained = min(horizon, sentAt), false
+		}
 	}
-	for index := range messages {
-		message := &messages[index]
-		// The timestamp is on the wall clock, which can be stepped, so only its age is used.
-		sentAt := now - wallTime.Sub(message.ReceivedAt)
-		s.horizon = max(s.horizon, min(sentAt, now))
-		s.routeMessage(message, sentAt)
-	}
-	if isDrained = len(messages) < receiveBatchSize; isDrained {
-		s.horizon = now
-	}
+	s.horizon = max(s.horizon, horizon)
 	return isDrained, nil
 }
 

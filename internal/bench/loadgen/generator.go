@@ -1,6 +1,6 @@
 // Package loadgen runs a scenario's audience against a cluster. Each viewer is
 // the real playout.Viewer behind its own emulated link. Viewers are divided
-// among shards, each of which is one event loop with one UDP socket.
+// among shards, each of which is one event loop with its own UDP sockets.
 //
 // Every impairment between viewers and servers is applied here, so the servers
 // use plain sockets. journal/load-generator.md explains the design.
@@ -89,10 +89,10 @@ func New(config Config) (*Generator, error) {
 }
 
 func (g *Generator) createShards(visits []visit) error {
-	shardCount := g.config.ShardCount
-	if shardCount <= 0 {
-		shardCount = chooseShardCount(len(visits))
+	if g.config.ShardCount <= 0 {
+		g.config.ShardCount = chooseShardCount(len(visits))
 	}
+	shardCount := g.config.ShardCount
 	g.arena = newArena(estimateBufferBytes(g.config.Scenario, visits) + int64(shardCount)*chunkSize)
 	for index := range shardCount {
 		var ownVisits []visit
@@ -102,7 +102,7 @@ func (g *Generator) createShards(visits []visit) error {
 		shard, err := newShard(g, index, ownVisits)
 		if err != nil {
 			for _, opened := range g.shards {
-				err = errors.Join(err, opened.socket.Close())
+				err = errors.Join(err, closePorts(opened.ports))
 			}
 			return err
 		}

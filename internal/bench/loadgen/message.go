@@ -5,6 +5,8 @@ package loadgen
 type message struct {
 	data   []byte
 	server *server
+	// port sends an upstream message.
+	port *port
 	// referenceCount is the number of packets that have not arrived, plus one while it is being routed.
 	referenceCount int
 }

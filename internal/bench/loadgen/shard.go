@@ -2,14 +2,11 @@ package loadgen
 
 import (
 	"context"
-	"fmt"
-	"net/netip"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/history"
 	"github.com/bolero-sports/spillway/internal/bench/netem"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
-	"github.com/bolero-sports/spillway/internal/udp"
 	"github.com/bolero-sports/spillway/internal/wire"
 )
 
@@ -21,14 +18,9 @@ const (
 	maxLoopDelay = 1500 * time.Microsecond
 	// maxBacklogAge bounds the datagrams that wait in memory. Beyond it they wait in the socket.
 	maxBacklogAge = 250 * time.Millisecond
-	// socketBufferSize holds 100 ms of a shard's traffic at 5 Gbit/s. Without
-	// CAP_NET_ADMIN the kernel limits it to net.core.rmem_max.
-	socketBufferSize = 64 << 20
-	// receiveBatchSize also bounds one iteration, so that a shard that is behind still starts joins and sends on time.
-	receiveBatchSize = 32
 )
 
-// shard is one event loop with its own socket and viewers.
+// shard is one event loop with its own sockets and viewers.
 //
 // Viewers run on emulated time: a datagram is handled at exactly its emulated
 // arrival time, and a timer at exactly its deadline, however late the loop is.
@@ -42,9 +34,9 @@ type shard struct {
 	buffers  *bufferPool
 	digests  digestCache
 
-	socket   *udp.Socket
-	receiver *udp.Receiver
-	sender   *udp.Sender
+	ports []*port
+	// createdViewerCount assigns viewers to ports in turn.
+	createdViewerCount int
 
 	// pendingVisits holds the viewers that have not joined, in order of join time.
 	pendingVisits []visit
@@ -66,19 +58,17 @@ type shard struct {
 
 func newShard(generator *Generator, index int, visits []visit) (*shard, error) {
 	config := &generator.config
-	socket, err := udp.Listen(netip.AddrPortFrom(config.BindAddress, 0),
-		udp.Options{ReceiveBufferSize: socketBufferSize, SendBufferSize: socketBufferSize, GRO: true, Timestamps: true})
+	ports, err := openPorts(config.BindAddress, shardBufferSize, config.ShardCount)
 	if err != nil {
-		return nil, fmt.Errorf("open a viewer socket on %s: %w", config.BindAddress, err)
+		return nil, err
 	}
 	now := time.Since(config.Start)
 	return &shard{
 		config: config, plan: config.Scenario, facts: generator.run, network: generator.network,
-		observer: newObserver(generator.run, generator.history),
-		random:   netem.NewRandom(config.Scenario.Seed, uint64(config.MachineIndex)<<machineIDShift|uint64(index)),
-		buffers:  newBufferPool(generator.arena, listBufferSizes(config.Scenario)),
-		socket:   socket, receiver: socket.NewReceiver(receiveBatchSize, udp.MaxMessageLength), sender: socket.NewSender(),
-		handoffs:      make(chan *Handoff, handoffQueueLength),
+		observer:      newObserver(generator.run, generator.history),
+		random:        netem.NewRandom(config.Scenario.Seed, uint64(config.MachineIndex)<<machineIDShift|uint64(index)),
+		buffers:       newBufferPool(generator.arena, listBufferSizes(config.Scenario)),
+		ports:         ports,
 		pendingVisits: visits, viewers: make(map[*viewer]struct{}), sessions: make(map[wire.SessionID]*viewer),
 		wakeUps: newTimerWheel[*viewer](now), upstream: newTimerWheel[*message](now), horizon: now,
 	}, nil
@@ -162,11 +152,13 @@ func (s *shard) runViewer(viewer *viewer) {
 
 func (s *shard) sendDueDatagrams(now time.Duration) {
 	s.upstream.expire(now, func(_ int64, message *message) {
-		s.sender.Add(message.server.address, message.data)
+		message.port.sender.Add(message.server.address, message.data)
 		s.releaseMessage(message)
 		s.sentDatagramCount++
 	})
-	s.sender.Flush()
+	for _, port := range s.ports {
+		port.sender.Flush()
+	}
 }
 
 // stopViewers ends the run for the remaining viewers. Their last datagrams are not sent.
@@ -177,14 +169,17 @@ func (s *shard) stopViewers() {
 	}
 }
 
-// close records the socket's losses and closes it.
+// close records the sockets' losses and closes them.
 func (s *shard) close() error {
-	stats := s.socket.GetStats()
 	// The kernel counts a dropped message once, however many datagrams it held.
 	datagramsPerMessage := max(1, float64(s.receivedDatagramCount)/float64(max(1, s.receivedMessageCount)))
-	receiveDropCount := int64(float64(stats.ReceiveDrops+stats.TruncatedMessages) * datagramsPerMessage)
 	health := &s.observer.recorder.GetResult().Health
-	health.DatagramCount = s.receivedDatagramCount + receiveDropCount + s.sentDatagramCount
-	health.DroppedDatagramCount = receiveDropCount + int64(stats.SendDrops)
-	return s.socket.Close()
+	health.DatagramCount = s.receivedDatagramCount + s.sentDatagramCount
+	for _, port := range s.ports {
+		stats := port.socket.GetStats()
+		receiveDropCount := int64(float64(stats.ReceiveDrops+stats.TruncatedMessages) * datagramsPerMessage)
+		health.DatagramCount += receiveDropCount
+		health.DroppedDatagramCount += receiveDropCount + int64(stats.SendDrops)
+	}
+	return closePorts(s.ports)
 }

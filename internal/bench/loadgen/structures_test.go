@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -76,4 +77,14 @@ func TestBufferPoolReusesBySizeClass(t *testing.T) {
 			t.Fatalf("buffer for %d bytes was not reused for its own class only", length)
 		}
 	})
+}
+
+func TestSmallSocketBuffersAreMadeUpByMoreSockets(t *testing.T) {
+	ports, err := openPorts(netip.MustParseAddr("127.0.0.1"), 100<<10, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := closePorts(ports); err != nil || len(ports) != maxPortCount {
+		t.Errorf("opened %d ports, expected %d; close error: %v", len(ports), maxPortCount, err)
+	}
 }

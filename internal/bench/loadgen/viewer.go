@@ -26,6 +26,7 @@ const tokenLifetimeMargin = time.Hour
 // viewer is one playout.Viewer with its emulated link. It is the state machine's playout.Host.
 type viewer struct {
 	shard   *shard
+	port    *port
 	playout *playout.Viewer
 	inbox   inbox
 	// clock is the emulated time of the latest call to playout.
@@ -81,7 +82,7 @@ func (s *shard) startViewer(visit *visit) error {
 
 func (s *shard) createViewer(visit *visit) (*viewer, error) {
 	v := &viewer{
-		shard: s, visit: visit, clock: visit.join, leaveTime: min(visit.leave, s.plan.Duration), wakeSlot: notScheduled,
+		shard: s, port: s.ports[s.createdViewerCount%len(s.ports)], visit: visit, clock: visit.join, leaveTime: min(visit.leave, s.plan.Duration), wakeSlot: notScheduled,
 		region: int(visit.region), link: netem.NewLink(&s.network.linkClasses[visit.link], visit.linkSeed, visit.linkStart),
 	}
 	channel := s.plan.Channels[visit.channel].Name
@@ -100,6 +101,7 @@ func (s *shard) createViewer(visit *visit) (*viewer, error) {
 		return nil, fmt.Errorf("create viewer %d: %w", visit.id, err)
 	}
 	s.viewers[v] = struct{}{}
+	s.createdViewerCount++
 	return v, nil
 }
 
@@ -207,7 +209,9 @@ func (v *viewer) passUpstream(server *server, datagram []byte) {
 	arrival += v.getRegionDelay(server) + conditions.Delay
 	v.sendLag = max(0, v.shard.getTime()-arrival-maxLoopDelay)
 	upstream := v.shard.upstream
-	upstream.add(upstream.getSlot(arrival), v.shard.copyMessage(server, datagram))
+	message := v.shard.copyMessage(server, datagram)
+	message.port = v.port
+	upstream.add(upstream.getSlot(arrival), message)
 }
 
 func (v *viewer) countLinkDrop(server *server) {
