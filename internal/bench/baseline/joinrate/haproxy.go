@@ -67,12 +67,12 @@ func (c *comparison) measureHAProxy(ctx context.Context, checksTokens bool) (tes
 		fmt.Fprintf(&balancer, "  server %s %s\n", edge.Name, edge.ViewerAddress)
 		fmt.Fprintf(&edges, "  bind %s\n", edge.ViewerAddress)
 	}
-	edgeServer, err := c.startHAProxy(ctx, c.clientCores, "edges.cfg", edges.String())
+	edgeServer, err := c.startHAProxy(ctx, false, "edges.cfg", edges.String())
 	if err != nil {
 		return nil, err
 	}
 	defer edgeServer.Kill()
-	server, err := c.startHAProxy(ctx, c.serverCore, "balancer.cfg", balancer.String())
+	server, err := c.startHAProxy(ctx, true, "balancer.cfg", balancer.String())
 	if err != nil {
 		return nil, err
 	}
@@ -88,12 +88,12 @@ func (c *comparison) measureHAProxy(ctx context.Context, checksTokens bool) (tes
 	})
 }
 
-func (c *comparison) startHAProxy(ctx context.Context, cores, fileName, configuration string) (*process.Process, error) {
+func (c *comparison) startHAProxy(ctx context.Context, isServer bool, fileName, configuration string) (*process.Process, error) {
 	path := filepath.Join(c.cluster.GetDirectory(), fileName)
 	if err := os.WriteFile(path, []byte(configuration), 0o600); err != nil {
 		return nil, err
 	}
-	return startOnCores(ctx, cores, "haproxy", "-db", "-f", path)
+	return c.startProgram(ctx, isServer, "haproxy", "-db", "-f", path)
 }
 
 // sendRequests sends one request at a time on one connection, until it fails or ctx ends.

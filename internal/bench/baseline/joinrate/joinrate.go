@@ -13,8 +13,6 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -59,10 +57,9 @@ type Options struct {
 // comparison is the state that all runs share.
 type comparison struct {
 	Options
-	cluster *cluster.Cluster
-	// serverCore and clientCores are CPU lists for taskset.
-	serverCore, clientCores string
-	tokens                  []string
+	cluster    *cluster.Cluster
+	serverCore testbed.Core
+	tokens     []string
 }
 
 // Run measures the contenders alternately and prints the figures.
@@ -73,9 +70,10 @@ func Run(ctx context.Context, output io.Writer, options Options) (err error) {
 		}
 	}
 	c := &comparison{Options: options}
-	if err := c.divideCores(ctx); err != nil {
+	if c.serverCore, err = testbed.ReserveCore(); err != nil {
 		return err
 	}
+	runtime.SetDefaultGOMAXPROCS()
 	region, err := scenario.Parse([]byte(regionScenario), scenario.Overrides{})
 	if err != nil {
 		return err
@@ -84,26 +82,12 @@ func Run(ctx context.Context, output io.Writer, options Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, c.cluster.Close()) }()
-	fmt.Fprintf(output, "server on core %s, clients on cores %s, %d requests in flight\n", c.serverCore, c.clientCores, c.Concurrency)
+	fmt.Fprintf(output, "server on core %d, %d requests in flight\n", c.serverCore, c.Concurrency)
 	return testbed.Compare(ctx, output, c.RoundCount,
 		testbed.Contender{Name: "haproxy without token check", Measure: func(ctx context.Context) (testbed.Figures, error) { return c.measureHAProxy(ctx, false) }},
 		testbed.Contender{Name: "haproxy", Measure: func(ctx context.Context) (testbed.Figures, error) { return c.measureHAProxy(ctx, true) }},
 		testbed.Contender{Name: "spillway", Measure: c.measureSteering},
 	)
-}
-
-// divideCores reserves the last permitted core for the server, and moves this process to the others.
-func (c *comparison) divideCores(ctx context.Context) error {
-	cores, err := listPermittedCores()
-	if err != nil {
-		return err
-	}
-	if len(cores) < 2 {
-		return fmt.Errorf("the comparison needs at least 2 cores, got %d", len(cores))
-	}
-	c.serverCore, c.clientCores = cores[len(cores)-1], strings.Join(cores[:len(cores)-1], ",")
-	runtime.GOMAXPROCS(len(cores) - 1)
-	return exec.CommandContext(ctx, "taskset", "--all-tasks", "--pid", "--cpu-list", c.clientCores, strconv.Itoa(os.Getpid())).Run()
 }
 
 // mintTokens replaces c.tokens with tokens signed by key.
@@ -118,10 +102,13 @@ func (c *comparison) mintTokens(key []byte) (err error) {
 	return err
 }
 
-// startOnCores starts a program that is confined to cores. It ends with ctx, or with Kill.
-func startOnCores(ctx context.Context, cores string, arguments ...string) (*process.Process, error) {
-	command := exec.CommandContext(ctx, "taskset", append([]string{"--cpu-list", cores}, arguments...)...)
+// startProgram starts a program on the server's core, or else on the clients'. It ends with ctx, or with Kill.
+func (c *comparison) startProgram(ctx context.Context, isServer bool, name string, arguments ...string) (*process.Process, error) {
+	command := exec.CommandContext(ctx, name, arguments...)
 	command.Stderr = os.Stderr
+	if isServer {
+		c.serverCore.Pin(command)
+	}
 	return process.Start(command)
 }
 

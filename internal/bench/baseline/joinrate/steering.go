@@ -56,7 +56,7 @@ func (c *comparison) measureSteering(ctx context.Context) (testbed.Figures, erro
 	if err != nil {
 		return nil, err
 	}
-	server, err := startOnCores(ctx, c.serverCore, executable, "steering", "--config", c.cluster.GetConfigPath(), "--name", region.Steering[0].Name)
+	server, err := c.startProgram(ctx, true, executable, "steering", "--config", c.cluster.GetConfigPath(), "--name", region.Steering[0].Name)
 	if err != nil {
 		return nil, err
 	}
