@@ -19,14 +19,10 @@ var (
 	ErrOutsideWindow = playout.ErrOutsideWindow
 )
 
-// Causes of a StreamLate event.
+// Causes of StreamLate and Unreachable events.
 var (
-	ErrSourceLate   = playout.ErrSourceLate
-	ErrTransferSlow = playout.ErrTransferSlow
-)
-
-// Causes of an Unreachable event.
-var (
+	ErrSourceLate     = playout.ErrSourceLate
+	ErrTransferSlow   = playout.ErrTransferSlow
 	ErrNoAnswer       = playout.ErrNoAnswer
 	ErrSymbolsDropped = playout.ErrSymbolsDropped
 	ErrCorrupt        = playout.ErrCorrupt
@@ -109,7 +105,8 @@ type RetryAfter struct {
 	Delay time.Duration
 }
 
-// StreamLate reports that segment Sequence is overdue. Cause is ErrSourceLate or ErrTransferSlow.
+// StreamLate reports that segment Sequence is overdue. Cause is ErrSourceLate,
+// ErrTransferSlow or ErrNoAnswer. Sequence is 0 until the first segment is known.
 type StreamLate struct {
 	Sequence uint64
 	Cause    error

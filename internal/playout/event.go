@@ -25,8 +25,8 @@ const (
 	EventRenditionChange
 	// EventRetryAfter reports a refusal. The viewer retries by itself within Duration.
 	EventRetryAfter
-	// EventStreamLate reports that segment Sequence is overdue although the edge
-	// answers. Err is ErrSourceLate or ErrTransferSlow.
+	// EventStreamLate reports that segment Sequence is overdue. Err is ErrSourceLate,
+	// ErrTransferSlow or ErrNoAnswer. Sequence is 0 until the first segment is known.
 	EventStreamLate
 	// EventAttached reports that Edge admitted the viewer, at the join or after a move.
 	EventAttached

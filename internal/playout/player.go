@@ -20,6 +20,8 @@ const (
 const (
 	// noticeInterval keeps the time between events under the promised 5 s.
 	noticeInterval = 4500 * time.Millisecond
+	// longSegmentNoticeInterval replaces it, in thousandths of the target duration, for segments that are longer still.
+	longSegmentNoticeInterval = 2250
 	// historyLength bounds how many delivered segments a jump can target. The lag
 	// limit allows three of the target duration; the rest is for short segments.
 	historyLength = 8
@@ -60,7 +62,7 @@ func (p *player) observeStatus(now, transitTime, queueDelay time.Duration, statu
 	p.live.observe(now-transitTime, queueDelay, status)
 	if status.Late && p.isWaitingForSource() && p.lateSequence != status.NewestSequence+1 {
 		p.lateSequence = status.NewestSequence + 1
-		p.reportLate(now)
+		p.reportLate(now, ErrSourceLate)
 	}
 }
 
@@ -112,18 +114,17 @@ func (p *player) schedule(now time.Duration, segment *wire.Announcement, event *
 
 // getNoticeTime returns when the application must be told something, if no event precedes it.
 func (p *player) getNoticeTime() time.Duration {
-	return p.lastEventTime + max(noticeInterval, p.live.scale(2250))
+	if p.live.targetDuration > noticeInterval {
+		return p.lastEventTime + p.live.scale(longSegmentNoticeInterval)
+	}
+	return p.lastEventTime + noticeInterval
 }
 
 func (p *player) isWaitingForSource() bool {
 	return p.nextSequence == 0 || p.nextSequence > p.live.newestSequence
 }
 
-func (p *player) reportLate(now time.Duration) {
-	cause := ErrTransferSlow
-	if p.isWaitingForSource() {
-		cause = ErrSourceLate
-	}
+func (p *player) reportLate(now time.Duration, cause error) {
 	p.emit(now, Event{Kind: EventStreamLate, Sequence: p.nextSequence, Err: cause})
 }
 

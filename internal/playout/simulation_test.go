@@ -141,6 +141,9 @@ func (s *simulation) finish() {
 	var next uint64
 	lastTime := s.events[0].Time
 	for _, event := range s.events {
+		if event.Kind == EventAttached || event.Kind == EventUnreachable {
+			continue
+		}
 		if event.Time-lastTime >= 5*second {
 			s.t.Errorf("no event from %s to %s", lastTime, event.Time)
 		}

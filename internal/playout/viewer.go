@@ -182,7 +182,10 @@ func (v *Viewer) HandleDatagram(now time.Duration, from netip.AddrPort, datagram
 
 // GetDeadline returns when HandleTimeout is next due. The result may be in the past.
 func (v *Viewer) GetDeadline() time.Duration {
-	deadline := min(v.search.retryTime, v.search.unreachableTime)
+	if !v.isRunning {
+		return NoDeadline
+	}
+	deadline := min(v.search.retryTime, v.search.unreachableTime, v.player.getNoticeTime())
 	if v.join != nil {
 		deadline = min(deadline, v.join.timer.dueTime)
 	}
@@ -193,13 +196,11 @@ func (v *Viewer) GetDeadline() time.Duration {
 		deadline = min(deadline, v.active.getFeedbackTime(), v.getProbeTime())
 	}
 	if v.hasAnsweringEdge() {
-		deadline = min(deadline, v.getPollTime(), v.player.getNoticeTime())
+		deadline = min(deadline, v.getPollTime())
 		// Symbols bring a report timer within 60 ms, so the division in getJumpTime stays off their path.
 		if _, isReportDue := v.active.meter.GetReportTime(); !isReportDue {
 			deadline = min(deadline, max(v.player.getJumpTime(), v.active.jumpHoldTime))
 		}
-	} else if v.search.retryTime != NoDeadline {
-		deadline = min(deadline, v.player.getNoticeTime())
 	}
 	return deadline
 }
@@ -212,10 +213,6 @@ func (v *Viewer) HandleTimeout(now time.Duration) {
 	switch {
 	case now >= v.search.retryTime:
 		v.startJoin(now)
-	case v.search.retryTime != NoDeadline:
-		if now >= v.player.getNoticeTime() {
-			v.reportRefusal(now)
-		}
 	case v.pending != nil:
 		v.continueAttach(now)
 	case v.join != nil && now >= v.join.timer.dueTime:
@@ -226,6 +223,23 @@ func (v *Viewer) HandleTimeout(now time.Duration) {
 	if now >= v.search.unreachableTime {
 		v.search.unreachableTime = now + noticeInterval
 		v.emit(now, Event{Kind: EventUnreachable, Err: ErrNoAnswer})
+	}
+	if v.isRunning && now >= v.player.getNoticeTime() {
+		v.reportWaiting(now)
+	}
+}
+
+// reportWaiting tells an application that has had no event for a while what the viewer is waiting for.
+func (v *Viewer) reportWaiting(now time.Duration) {
+	switch {
+	case v.hasAnsweringEdge() && v.player.isWaitingForSource():
+		v.player.reportLate(now, ErrSourceLate)
+	case v.hasAnsweringEdge():
+		v.player.reportLate(now, ErrTransferSlow)
+	case v.search.retryTime != NoDeadline:
+		v.reportRefusal(now)
+	default:
+		v.player.reportLate(now, ErrNoAnswer)
 	}
 }
 
@@ -240,9 +254,6 @@ func (v *Viewer) runSessionTimers(now time.Duration) {
 		v.sendFeedback(now, feedbackOptions{isProbe: isPollDue})
 	}
 	if v.hasAnsweringEdge() {
-		if now >= v.player.getNoticeTime() {
-			v.player.reportLate(now)
-		}
 		v.checkMove(now)
 	}
 }
