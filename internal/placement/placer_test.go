@@ -140,6 +140,21 @@ func TestRestartedNodeTakesLoadsFromASibling(t *testing.T) {
 	}
 }
 
+func TestDeadRegionDoesNotHideTheOthers(t *testing.T) {
+	placer, regions := newPlacer(t, 0), []string{"a", "b", "c"}
+	placer.SetRemoteRegions(regions)
+	var fetched []string
+	for now := time.Duration(0); now < 3*time.Second; now += placement.TickInterval {
+		for _, name := range placer.Tick(now).FetchRegions {
+			placer.HandleSummaryFailure(name)
+			fetched = append(fetched, name)
+		}
+	}
+	if slices.Sort(fetched); !slices.Equal(fetched, regions) {
+		t.Errorf("fetched %v in 3 s, expected each of %v once", fetched, regions)
+	}
+}
+
 func TestOnlyAStandingQueueIsShed(t *testing.T) {
 	var monitor placement.QueueMonitor
 	for _, step := range []struct {

@@ -43,8 +43,9 @@ type remoteRegion struct {
 	isAvailable bool
 	summaryTime time.Duration
 
-	isFetching, wasFetched bool
-	fetchTime              time.Duration
+	isFetching bool
+	fetchCount int
+	fetchTime  time.Duration
 	// homeEndTime is when the region stops counting as some viewers' home.
 	homeEndTime time.Duration
 }
@@ -81,32 +82,58 @@ func (p *Placer) IsShortOfCapacity() bool {
 // listDueSummaries returns the regions whose summary should be fetched now.
 func (p *Placer) listDueSummaries(now time.Duration) []string {
 	var names []string
+	fetchIfDue := func(r *remoteRegion, interval time.Duration) {
+		if !r.isFetching && (r.fetchCount == 0 || now-r.fetchTime >= interval) {
+			r.isFetching, r.fetchTime = true, now
+			r.fetchCount++
+			names = append(names, r.name)
+		}
+	}
 	isBusy := p.IsShortOfCapacity()
-	neighborCount, headroomCount := 0, 0
+	for _, r := range p.listNeighbors() {
+		// A neighbor without edges is starting or has failed, and may return at any time.
+		if isBusy || !r.isAvailable || len(r.pool.edges) == 0 {
+			fetchIfDue(r, busySummaryInterval)
+		} else {
+			fetchIfDue(r, idleSummaryInterval)
+		}
+	}
 	for _, r := range p.remotes {
-		isHome := now < r.homeEndTime
-		isNeighbor := r.rtt > 0 && neighborCount < maxNeighborCount && headroomCount < targetNeighborCount
-		if isNeighbor {
-			neighborCount++
+		if now < r.homeEndTime {
+			fetchIfDue(r, busySummaryInterval)
+		}
+	}
+	if r := p.findUnmeasuredRegion(); r != nil && now >= p.nextDiscoveryTime {
+		p.nextDiscoveryTime = now + discoveryInterval
+		fetchIfDue(r, busySummaryInterval)
+	}
+	return names
+}
+
+// listNeighbors returns the nearest regions, as far as needed to include targetNeighborCount with headroom.
+func (p *Placer) listNeighbors() []*remoteRegion {
+	var neighbors []*remoteRegion
+	headroomCount := 0
+	for _, r := range p.remotes {
+		if r.rtt > 0 && len(neighbors) < maxNeighborCount && headroomCount < targetNeighborCount {
+			neighbors = append(neighbors, r)
 			if r.isAvailable && r.pool.hasHeadroom(float64(p.settings.SpillUtilization)-busyMargin) {
 				headroomCount++
 			}
 		}
-		interval := idleSummaryInterval
-		if isHome || isBusy || !r.isAvailable && isNeighbor || len(p.remotes) <= maxNeighborCount && len(r.pool.edges) == 0 {
-			interval = busySummaryInterval
-		}
-		isDiscovery := r.rtt == 0 && now >= p.nextDiscoveryTime
-		if r.isFetching || r.wasFetched && now-r.fetchTime < interval || !isHome && !isNeighbor && !isDiscovery {
-			continue
-		}
-		if isDiscovery {
-			p.nextDiscoveryTime = now + discoveryInterval
-		}
-		r.isFetching, r.wasFetched, r.fetchTime = true, true, now
-		names = append(names, r.name)
 	}
-	return names
+	return neighbors
+}
+
+// findUnmeasuredRegion returns the least tried region without an RTT, so that a dead one does not hide the others.
+func (p *Placer) findUnmeasuredRegion() *remoteRegion {
+	var found *remoteRegion
+	for _, r := range p.remotes {
+		if r.rtt == 0 && !r.isFetching && (found == nil || r.fetchCount < found.fetchCount) {
+			found = r
+		}
+	}
+	return found
 }
 
 // HandleSummary stores a summary that Tick asked for. rtt is the round trip to the node that sent it.
