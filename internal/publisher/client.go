@@ -32,7 +32,7 @@ type originClient struct {
 func newOriginClient(options Options) *originClient {
 	return &originClient{
 		addresses: options.OriginAddresses, httpClient: options.HTTPClient, logger: options.Logger,
-		health:     healthTable{isSuspected: make([]bool, len(options.OriginAddresses)), changed: make(chan struct{})},
+		health:     healthTable{states: make([]health, len(options.OriginAddresses)), changed: make(chan struct{})},
 		failureLog: rate.Sometimes{Interval: failureLogInterval},
 	}
 }

@@ -2,6 +2,7 @@ package publisher
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/node"
@@ -16,7 +17,8 @@ const (
 
 // attemptState is one request's history with one replica.
 type attemptState struct {
-	isRunning  bool
+	// cancel is nil unless an attempt is running.
+	cancel     context.CancelFunc
 	retryDelay time.Duration
 }
 
@@ -27,17 +29,20 @@ type attemptResult[T any] struct {
 }
 
 // callReplicas repeats the idempotent send until it succeeds or ctx is done. An attempt
-// on a replica that becomes suspected continues, so a wrong suspicion loses no progress.
+// on a suspected replica continues, so a wrong suspicion loses no progress.
 func callReplicas[T any](ctx context.Context, client *originClient, send func(context.Context, string) (T, error)) (value T, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	attempts, results := make([]attemptState, len(client.addresses)), make(chan attemptResult[T], len(client.addresses))
 	firstIndex := int(client.preferredIndex.Load())
 	for {
-		isSuspected, healthChanged := client.health.getSnapshot()
-		if replicaIndex, isNeeded := selectReplica(attempts, isSuspected, firstIndex); isNeeded {
-			attempts[replicaIndex].isRunning = true
+		states, healthChanged := client.health.getSnapshot()
+		cancelFailedAttempts(attempts, states)
+		if replicaIndex, isNeeded := selectReplica(attempts, states, firstIndex); isNeeded {
+			ctx, cancel := context.WithCancel(ctx)
+			attempts[replicaIndex].cancel = cancel
 			go func(delay time.Duration) {
+				defer cancel()
 				result := attemptResult[T]{replicaIndex: replicaIndex}
 				if result.err = node.Sleep(ctx, delay); result.err == nil {
 					result.value, result.err = send(ctx, client.addresses[replicaIndex])
@@ -51,10 +56,10 @@ func callReplicas[T any](ctx context.Context, client *originClient, send func(co
 				client.preferredIndex.Store(int64(result.replicaIndex))
 				return result.value, nil
 			}
-			failed := &attempts[result.replicaIndex]
-			*failed = attemptState{retryDelay: min(max(2*failed.retryDelay, minRetryDelay), maxRetryDelay)}
+			attempt := &attempts[result.replicaIndex]
+			*attempt = attemptState{retryDelay: min(max(2*attempt.retryDelay, minRetryDelay), maxRetryDelay)}
 			firstIndex = result.replicaIndex + 1
-			if ctx.Err() == nil {
+			if !errors.Is(result.err, context.Canceled) {
 				client.logFailure(result.replicaIndex, result.err)
 			}
 		case <-healthChanged:
@@ -64,12 +69,22 @@ func callReplicas[T any](ctx context.Context, client *originClient, send func(co
 	}
 }
 
+// cancelFailedAttempts ends the attempts on failed replicas. After a power loss
+// their connections are never closed, and they would block a retry once the replica is back.
+func cancelFailedAttempts(attempts []attemptState, states []health) {
+	for index, attempt := range attempts {
+		if states[index] == failed && attempt.cancel != nil {
+			attempt.cancel()
+		}
+	}
+}
+
 // selectReplica returns the first healthy replica from firstIndex on, unless an attempt is running on a healthy one.
-func selectReplica(attempts []attemptState, isSuspected []bool, firstIndex int) (replicaIndex int, isNeeded bool) {
+func selectReplica(attempts []attemptState, states []health, firstIndex int) (replicaIndex int, isNeeded bool) {
 	for offset := range attempts {
 		switch index := (firstIndex + offset) % len(attempts); {
-		case isSuspected[index]:
-		case attempts[index].isRunning:
+		case states[index] != healthy:
+		case attempts[index].cancel != nil:
 			return 0, false
 		case !isNeeded:
 			replicaIndex, isNeeded = index, true

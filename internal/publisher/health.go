@@ -23,32 +23,40 @@ const (
 	probeTimeout      = 3 * time.Second
 )
 
-// healthTable holds the result of each replica's last probe. A replica counts as healthy before its first one.
+// health is the result of a replica's last probe. A replica counts as healthy before its first one.
+type health uint8
+
+const (
+	healthy health = iota
+	// suspected means that a probe is late. The replica may only be slow.
+	suspected
+	failed
+)
+
 type healthTable struct {
-	mutex       sync.Mutex
-	isSuspected []bool
-	// changed is closed and replaced when isSuspected changes.
+	mutex  sync.Mutex
+	states []health
+	// changed is closed and replaced when states changes.
 	changed chan struct{}
 }
 
-// getSnapshot returns an immutable isSuspected, and a channel that is closed when it is outdated.
-func (t *healthTable) getSnapshot() (isSuspected []bool, changed <-chan struct{}) {
+// getSnapshot returns an immutable copy of states, and a channel that is closed when it is outdated.
+func (t *healthTable) getSnapshot() (states []health, changed <-chan struct{}) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.isSuspected, t.changed
+	return t.states, t.changed
 }
 
-func (t *healthTable) setSuspected(replicaIndex int, isSuspected bool) (hasChanged bool) {
+func (t *healthTable) setHealth(replicaIndex int, state health) (previous health) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.isSuspected[replicaIndex] == isSuspected {
-		return false
+	if previous = t.states[replicaIndex]; previous != state {
+		t.states = slices.Clone(t.states)
+		t.states[replicaIndex] = state
+		close(t.changed)
+		t.changed = make(chan struct{})
 	}
-	t.isSuspected = slices.Clone(t.isSuspected)
-	t.isSuspected[replicaIndex] = isSuspected
-	close(t.changed)
-	t.changed = make(chan struct{})
-	return true
+	return previous
 }
 
 // monitorHealth probes the replicas until ctx is done.
@@ -67,9 +75,9 @@ func (c *originClient) monitorReplica(ctx context.Context, replicaIndex int) {
 		err := c.probeReplica(ctx, replicaIndex, suspicionDelay)
 		if err == nil {
 			suspicionDelay = max(minSuspicionDelay, 2*time.Since(startTime))
-		}
-		if ctx.Err() == nil {
-			c.reportHealth(replicaIndex, err)
+			c.reportHealth(replicaIndex, healthy, nil)
+		} else if ctx.Err() == nil {
+			c.reportHealth(replicaIndex, failed, err)
 		}
 		if node.Sleep(ctx, probeInterval) != nil {
 			return
@@ -89,16 +97,16 @@ func (c *originClient) probeReplica(ctx context.Context, replicaIndex int, suspi
 	case err := <-result:
 		return err
 	case <-time.After(suspicionDelay):
-		c.reportHealth(replicaIndex, fmt.Errorf("no answer within %s", suspicionDelay))
+		c.reportHealth(replicaIndex, suspected, fmt.Errorf("no answer within %s", suspicionDelay))
 		return <-result
 	}
 }
 
-func (c *originClient) reportHealth(replicaIndex int, err error) {
-	switch hasChanged := c.health.setSuspected(replicaIndex, err != nil); {
-	case hasChanged && err != nil:
-		c.logger.Warn("origin replica is unavailable", "address", c.addresses[replicaIndex], "error", err)
-	case hasChanged:
+func (c *originClient) reportHealth(replicaIndex int, state health, cause error) {
+	switch previous := c.health.setHealth(replicaIndex, state); {
+	case previous == healthy && state != healthy:
+		c.logger.Warn("origin replica is unavailable", "address", c.addresses[replicaIndex], "error", cause)
+	case previous != healthy && state == healthy:
 		c.logger.Info("origin replica is available", "address", c.addresses[replicaIndex])
 	}
 }

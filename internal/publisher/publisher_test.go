@@ -65,7 +65,7 @@ func (f fakeReplicas) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 func TestFailover(t *testing.T) {
-	healthy, paused := fakeReplica{}, fakeReplica{uploadDelay: time.Hour, probeDelay: time.Hour}
+	fast, paused := fakeReplica{}, fakeReplica{uploadDelay: time.Hour, probeDelay: time.Hour}
 	dead := fakeReplica{probeErr: errors.New("connection refused")}
 	for name, testCase := range map[string]struct {
 		replicas         fakeReplicas
@@ -74,11 +74,11 @@ func TestFailover(t *testing.T) {
 		expectedDuration time.Duration
 	}{
 		"slow upload is not repeated": {fakeReplicas{"a": {uploadDelay: time.Minute}}, []string{"a"}, "a", time.Minute},
-		"dead replica":                {fakeReplicas{"a": dead, "b": healthy}, []string{"b"}, "b", 0},
-		"failed upload":               {fakeReplicas{"a": {uploadErr: errors.New("status 503")}, "b": healthy}, []string{"a", "b"}, "b", 0},
-		"paused replica":              {fakeReplicas{"a": paused, "b": healthy}, []string{"a", "b"}, "b", minSuspicionDelay},
+		"dead replica":                {fakeReplicas{"a": dead, "b": fast}, []string{"b"}, "b", 0},
+		"failed upload":               {fakeReplicas{"a": {uploadErr: errors.New("status 503")}, "b": fast}, []string{"a", "b"}, "b", 0},
+		"paused replica":              {fakeReplicas{"a": paused, "b": fast}, []string{"a", "b"}, "b", minSuspicionDelay},
 		"suspected replica answers": {
-			fakeReplicas{"a": {uploadDelay: 5 * time.Second, probeDelay: time.Hour}, "b": dead, "c": dead}, []string{"a"}, "a", 5 * time.Second,
+			fakeReplicas{"a": {uploadDelay: 2 * time.Second, probeDelay: time.Hour}, "b": dead, "c": dead}, []string{"a"}, "a", 2 * time.Second,
 		},
 		"distant replicas": {
 			fakeReplicas{"a": {uploadDelay: time.Minute, probeDelay: time.Second}, "b": dead, "c": dead}, []string{"a"}, "a", time.Minute,
@@ -109,4 +109,23 @@ func TestFailover(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A power loss leaves the connection of an upload open.
+func TestUploadIsRepeatedWhenReplicaReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := newOriginClient(Options{OriginAddresses: []string{"a"}, Logger: slog.New(slog.DiscardHandler)})
+		time.AfterFunc(time.Second, func() { client.health.setHealth(0, failed) })
+		time.AfterFunc(2*time.Second, func() { client.health.setHealth(0, healthy) })
+		attemptCount := 0
+		answer, err := callReplicas(t.Context(), client, func(ctx context.Context, _ string) (int, error) {
+			if attemptCount++; attemptCount == 1 {
+				return attemptCount, node.Sleep(ctx, time.Hour)
+			}
+			return attemptCount, nil
+		})
+		if answer != 2 || err != nil {
+			t.Errorf("expected the answer of attempt 2, got %d and %v", answer, err)
+		}
+	})
 }
