@@ -66,3 +66,12 @@ rules therefore have a scripted test each in `recovery_test.go`.
   every upload hung. A failed write now counts as a full disk for 3 s.
 - **Snapshots stopped all three replicas.** They compact at the same index, and encoding 2 hours of 200 channels (234 MB) took 6.0 s on a loaded machine
   (`BenchmarkSnapshot`). The encoding now runs on a clone, outside the replica's lock. Writing that snapshot still delays the log, once per window.
+
+## Real faults
+
+- **Power loss**, on one virtual machine per replica that drops unsynced writes: 12 losses of all three at once, one wipe and one 3-hour jump of a replica's
+  clock, under 20 uploads per second. Every acknowledged segment was then read from each replica. As a control, a build without the syncs lost about 20
+  sequence numbers per channel in one power loss, so the test can fail.
+- **Full disks**, three 160 MiB tmpfs mounts with 8 s of retention and more input than fits: uploads alternate between refused and accepted as segments expire,
+  and the spool takes the rest. With the leader's disk then filled to the last byte, the other two elected a leader and continued.
+  The two thresholds exist because equal disks fill together, and expiry needs room in the log.
