@@ -1,12 +1,16 @@
 package loadgen
 
 import (
+	"context"
 	"net/netip"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"pgregory.net/rapid"
+
+	"github.com/bolero-sports/spillway/internal/media"
 )
 
 func TestTimerWheelExpiresEachItemOnceAndNeverEarly(t *testing.T) {
@@ -87,4 +91,38 @@ func TestSmallSocketBuffersAreMadeUpByMoreSockets(t *testing.T) {
 	if err := closePorts(ports); err != nil || len(ports) != maxPortCount {
 		t.Errorf("opened %d ports, expected %d; close error: %v", len(ports), maxPortCount, err)
 	}
+}
+
+func TestDigestCacheSeesEveryChangedByte(t *testing.T) {
+	var cache digestCache
+	segment := make([]byte, 4096)
+	for index := range segment {
+		if cache.computeDigest(segment) != media.ComputeDigest(segment) || cache.takeDigest(segment) != media.ComputeDigest(segment) {
+			t.Fatalf("wrong digest before byte %d changed", index)
+		}
+		// A viewer that delivers a reused buffer without verifying it must not get the earlier digest.
+		if segment[index]++; cache.takeDigest(segment) != media.ComputeDigest(segment) {
+			t.Fatalf("wrong digest after byte %d changed", index)
+		}
+	}
+}
+
+func TestArenaPreparesExpectedDemandAndThenReplacesTakenChunks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := newArena(chunkSize + 1)
+		ctx, cancel := context.WithCancel(t.Context())
+		go memory.prepareChunks(ctx)
+		for takenCount := range 2 {
+			synctest.Wait()
+			if len(memory.ready) != 2 || len(memory.mapped) != 2+takenCount {
+				t.Errorf("%d chunks ready and %d mapped after taking %d", len(memory.ready), len(memory.mapped), takenCount)
+			}
+			memory.takeChunk()
+		}
+		cancel()
+		synctest.Wait()
+		if err := memory.close(); err != nil {
+			t.Error(err)
+		}
+	})
 }
