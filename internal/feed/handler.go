@@ -29,6 +29,9 @@ const (
 	maxReplayResponses = 64
 )
 
+// copyBuffers lets a segment that is read from a file fill whole batches.
+var copyBuffers = sync.Pool{New: func() any { return new([tlsbatch.MaxLength]byte) }}
+
 type handler struct {
 	source        Source
 	replayLimiter *ReplayLimiter
@@ -161,7 +164,9 @@ func (h *handler) serveSegment(writer http.ResponseWriter, request *http.Request
 	writer.Header().Set("Content-Type", "application/octet-stream")
 	writer.Header().Set("Content-Length", strconv.Itoa(segmentRequest.Length))
 	extendWriteDeadline(writer)
-	byteCount, err := io.Copy(batchWriter{writer, request}, segment)
+	buffer := copyBuffers.Get().(*[tlsbatch.MaxLength]byte)
+	defer copyBuffers.Put(buffer)
+	byteCount, err := io.CopyBuffer(batchWriter{writer, request}, segment, buffer[:])
 	priority := segmentRequest.Priority.String()
 	h.segmentBytes.WithLabelValues(priority).Add(float64(byteCount))
 	if err == nil {
