@@ -58,7 +58,7 @@ type Report struct {
 	// Egress is the rate actually sent since the previous report.
 	Egress int64 `json:"egress"`
 	// JoinTimeCounts covers all joins since the edge's start.
-	JoinTimeCounts JoinTimeHistogram `json:"join_time_counts"`
+	JoinTimeCounts JoinTimeHistogram `json:"join_time_counts,omitzero"`
 	// Networks describes the client networks with the most viewers.
 	Networks []NetworkQuality `json:"networks,omitempty"`
 

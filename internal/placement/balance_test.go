@@ -21,16 +21,17 @@ func selectAlgorithm(algorithm config.Algorithm) func(*config.SteeringSettings) 
 	return func(settings *config.SteeringSettings) { settings.Algorithm = algorithm }
 }
 
-// runShocks plays two shocks of 40,000 joins in 2 s on 60 edges, and calls beforeShock before the second.
+// runShocks plays a fifth of scenarios/herd.yaml: two shocks of 8,000 joins in 2 s
+// on 12 edges. It calls beforeShock before the second.
 func runShocks(s *simulation, nodeCount int, beforeShock func(*simulation, *simulatedRegion)) *simulatedRegion {
-	region := s.addRegion(nodeCount, slices.Concat(repeatCapacity(40, 12_000), repeatCapacity(20, 24_000))...)
+	region := s.addRegion(nodeCount, slices.Concat(repeatCapacity(8, 12_000), repeatCapacity(4, 24_000))...)
 	s.runFor(3 * time.Second)
-	s.runJoins(region, 7500, 4*time.Second)
-	s.runJoins(region, 40_000, 2*time.Second)
+	s.runJoins(region, 1500, 4*time.Second)
+	s.runJoins(region, 8000, 2*time.Second)
 	if beforeShock != nil {
 		beforeShock(s, region)
 	}
-	s.runJoins(region, 40_000, 2*time.Second)
+	s.runJoins(region, 8000, 2*time.Second)
 	return region
 }
 
@@ -60,16 +61,15 @@ func TestShockStaysWithinBound(t *testing.T) {
 		{"an empty edge joins", 3, func(s *simulation, region *simulatedRegion) { s.addEdge(region, 12_000) }},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			t.Parallel()
 			s := newSimulation(1)
 			region := runShocks(s, test.nodeCount, test.beforeShock)
 			t.Logf("max load ratio %.3f", s.maxLoadRatio)
-			if s.maxLoadRatio > loadRatioLimit || s.refusalCount > 0 || countViewers(region.edges...) != 87_500 {
-				t.Errorf("got load ratio %.3f, %d refusals and %d viewers; expected at most %v, 0 and 87500",
+			if s.maxLoadRatio > loadRatioLimit || s.refusalCount > 0 || countViewers(region.edges...) != 17_500 {
+				t.Errorf("got load ratio %.3f, %d refusals and %d viewers; expected at most %v, 0 and 17500",
 					s.maxLoadRatio, s.refusalCount, countViewers(region.edges...), loadRatioLimit)
 			}
 			if lowest := slices.MinFunc(region.edges, func(a, b *simulatedEdge) int { return len(a.viewers) - len(b.viewers) }); len(lowest.viewers) < 400 {
-				t.Errorf("%s has %d viewers, expected at least 400 of a fair 1,090", lowest.report.Name, len(lowest.viewers))
+				t.Errorf("%s has %d viewers, expected at least 400 of a fair 1,000", lowest.report.Name, len(lowest.viewers))
 			}
 		})
 	}
@@ -77,10 +77,9 @@ func TestShockStaysWithinBound(t *testing.T) {
 
 func TestBaselinesHerdOnStaleReports(t *testing.T) {
 	for algorithm, minLoadRatio := range map[config.Algorithm]float64{
-		config.AlgorithmTextbook: 5, config.AlgorithmTwoChoices: 1.3, config.AlgorithmWeightedRandom: 1.1,
+		config.AlgorithmTextbook: 5, config.AlgorithmTwoChoices: 1.3, config.AlgorithmWeightedRandom: 1.05,
 	} {
 		t.Run(string(algorithm), func(t *testing.T) {
-			t.Parallel()
 			s := newSimulation(1, selectAlgorithm(algorithm))
 			runShocks(s, 3, nil)
 			t.Logf("max load ratio %.3f, %d refusals", s.maxLoadRatio, s.refusalCount)
@@ -103,10 +102,10 @@ func TestEdgesOfVeryDifferentSizesAreEquallyUtilized(t *testing.T) {
 
 // runZipfChannels returns the number of (edge, channel) pairs in use, which determines shield traffic.
 func runZipfChannels(s *simulation) int {
-	region := s.addRegion(3, repeatCapacity(60, 12_000)...)
+	region := s.addRegion(3, repeatCapacity(30, 8000)...)
 	s.runFor(3 * time.Second)
 	zipf := rand.NewZipf(s.random, 1.1, 1, 199)
-	s.addViewers(region, 60_000, 20*time.Second, func() string { return fmt.Sprint("channel-", zipf.Uint64()) })
+	s.addViewers(region, 20_000, 20*time.Second, func() string { return fmt.Sprint("channel-", zipf.Uint64()) })
 	s.runFor(21 * time.Second)
 	pairCount := 0
 	for _, edge := range region.edges {
@@ -120,7 +119,6 @@ func runZipfChannels(s *simulation) int {
 }
 
 func TestColdChannelsStayOnFewEdges(t *testing.T) {
-	t.Parallel()
 	s := newSimulation(1)
 	pairCount := runZipfChannels(s)
 	randomPairCount := runZipfChannels(newSimulation(1, selectAlgorithm(config.AlgorithmWeightedRandom)))

@@ -14,6 +14,8 @@ const (
 	idleSummaryInterval = 10 * time.Second
 	busySummaryInterval = time.Second
 	summaryTimeout      = idleSummaryInterval + 5*time.Second
+	// fullSummaryInterval applies to a neighbor without headroom. At a global peak that is every neighbor.
+	fullSummaryInterval = 5 * time.Second
 	// discoveryInterval paces the first fetch from each region, which measures its RTT.
 	discoveryInterval = time.Second
 	// homeRequestTimeout is how long a region stays busy after a join that names it as home.
@@ -91,12 +93,7 @@ func (p *Placer) listDueSummaries(now time.Duration) []string {
 	}
 	isBusy := p.IsShortOfCapacity()
 	for _, r := range p.listNeighbors() {
-		// A neighbor without edges is starting or has failed, and may return at any time.
-		if isBusy || !r.isAvailable || len(r.pool.edges) == 0 {
-			fetchIfDue(r, busySummaryInterval)
-		} else {
-			fetchIfDue(r, idleSummaryInterval)
-		}
+		fetchIfDue(r, p.chooseSummaryInterval(r, isBusy))
 	}
 	for _, r := range p.remotes {
 		if now < r.homeEndTime {
@@ -108,6 +105,22 @@ func (p *Placer) listDueSummaries(now time.Duration) []string {
 		fetchIfDue(r, busySummaryInterval)
 	}
 	return names
+}
+
+func (p *Placer) chooseSummaryInterval(neighbor *remoteRegion, isBusy bool) time.Duration {
+	switch {
+	case !neighbor.isAvailable || len(neighbor.pool.edges) == 0:
+		return busySummaryInterval // It is starting or has failed, and may return at any time.
+	case !isBusy:
+		return idleSummaryInterval
+	case neighbor.pool.usable.pending.count > 0 || p.canTakeSpill(neighbor):
+		return busySummaryInterval
+	}
+	return fullSummaryInterval
+}
+
+func (p *Placer) canTakeSpill(r *remoteRegion) bool {
+	return r.pool.hasHeadroom(float64(p.settings.SpillUtilization) - spillMargin)
 }
 
 // listNeighbors returns the nearest regions, as far as needed to include targetNeighborCount with headroom.
@@ -183,7 +196,7 @@ func (p *Placer) chooseRegion(now time.Duration, request *Request) *remoteRegion
 		return nil
 	}
 	for _, r := range p.remotes {
-		if r.canServe(request) && r.pool.hasHeadroom(limit-spillMargin) {
+		if r.canServe(request) && p.canTakeSpill(r) {
 			return r
 		}
 	}

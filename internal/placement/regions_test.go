@@ -86,6 +86,20 @@ func TestViewersOfALostRegionResumeElsewhere(t *testing.T) {
 	}
 }
 
+func TestFullRegionsFetchFewSummaries(t *testing.T) {
+	const regionCount, nodeCount, seconds = 5, 15, 20
+	s := startRegions(regionCount)
+	for _, edge := range s.edges {
+		edge.report.Demand = edge.report.Capacity
+	}
+	s.runFor(5 * time.Second)
+	s.summaryRequestCount = 0
+	s.runFor(seconds * time.Second)
+	if rate := float64(s.summaryRequestCount) / nodeCount / seconds; rate > 1 {
+		t.Errorf("a node fetches %.2f summaries/s from 4 full regions, expected at most 1", rate)
+	}
+}
+
 func TestIdleNodesFetchFewSummaries(t *testing.T) {
 	const regionCount, nodeCount, seconds = 20, 60, 20
 	s := startRegions(regionCount)

@@ -32,8 +32,10 @@ func (p *Placer) Summarize(now time.Duration) Summary {
 	var summary Summary
 	for _, e := range p.local.edges {
 		if e.hasReport && e.state.isUsable() {
+			report := e.report
+			report.JoinTimeCounts = loadreport.JoinTimeHistogram{}
 			summary.Edges = append(summary.Edges, EdgeSummary{
-				Report:        e.report,
+				Report:        report,
 				Age:           now - e.sampleTime,
 				PendingCount:  e.foreignPending.count + p.local.pendingScale*e.pending.total.count,
 				PendingWeight: e.foreignPending.weight + p.local.pendingScale*e.pending.total.weight,
