@@ -45,5 +45,5 @@ older than a neighbour's, so the neighbour still passed the health check; and a 
 
 ## Not solved
 
-Every edge mirrors every channel, watched or not: about 14 KiB and one wake-up per segment for each. That is cheap for hundreds of channels. Near the limit of
+Every edge mirrors every channel, watched or not: an estimated 11 KiB, and one wake-up per segment for each. That is cheap for hundreds of channels. Near the limit of
 4,096, edges should subscribe to the channels in use, which would cost the first viewer a round trip to the shield.

@@ -23,7 +23,9 @@ var (
 
 const (
 	// maxSearchInterval ends the doubling of the time between searches for a better upstream.
+	// maxMoveInterval does so after a search that moved the stream, which costs a handshake.
 	maxSearchInterval = 4 * time.Second
+	maxMoveInterval   = 8 * time.Second
 	// calmPeriod is the time without a search after which the next fault is a new one.
 	calmPeriod = 2 * maxSearchInterval
 	// minStreamLifetime keeps a working stream from following every change of suspicion.
@@ -158,9 +160,14 @@ func (f *follower) searchUpstreams(ctx context.Context, watch *streamWatch) bool
 			return nil, ctx.Err()
 		}
 	})
-	f.searchInterval = min(max(2*f.searchInterval, feed.HeartbeatInterval), maxSearchInterval)
+	isFound := err == nil && watch.isStale()
+	maxInterval := maxSearchInterval
+	if isFound {
+		maxInterval = maxMoveInterval
+	}
+	f.searchInterval = min(max(2*f.searchInterval, feed.HeartbeatInterval), maxInterval)
 	f.nextSearchTime = time.Now().Add(f.searchInterval/2 + rand.N(f.searchInterval/2))
-	if err != nil || !watch.isStale() {
+	if !isFound {
 		return false
 	}
 	for index := 0; candidates[index] != healthy; index++ {
