@@ -100,7 +100,8 @@ func (e *Engine) admit(now time.Duration, ticket *auth.Ticket, sealer wire.Seale
 		id: ticket.Session, address: from, sealer: sealer, viewerCounter: nonce.Counter, channel: channel, network: ticket.Network,
 		reservation: reservation, controller: congestion.NewController(now, prior), phase: float32(phase),
 		isReplay: e.attach.Replay, maxBitrate: e.attach.MaxBitrate, segmentDuration: newest.TargetDuration,
-		deadline: now + min(e.attach.Deadline, maxReportedDeadline), attachTime: now, lastHeardTime: now, allowanceTime: distantPast,
+		deadline: now + min(e.attach.Deadline, maxReportedDeadline), attachTime: now, lastHeardTime: now,
+		allowanceTime: distantPast, startAllowanceTime: distantPast,
 	}
 	for slot := range s.transfers {
 		s.transfers[slot].id = wire.TransferID(slot)

@@ -40,6 +40,8 @@ type Segment struct {
 // NewSegment wraps entry. previous is the preceding Segment, or nil if it is not known.
 func NewSegment(entry *media.Entry, savedTime time.Duration, previous *Segment) *Segment {
 	segment := &Segment{Entry: entry, SavedTime: savedTime}
+	// An entry counts in proportion to its duration, because a very short one is mostly a key frame.
+	memory := entry.Duration + (meanLengthMemory-1)*entry.TargetDuration
 	for index := range entry.Renditions {
 		rendition := &entry.Renditions[index]
 		mean := float64(rendition.Bitrate) / 8
@@ -47,7 +49,7 @@ func NewSegment(entry *media.Entry, savedTime time.Duration, previous *Segment) 
 			mean = previous.meanByteRates[index]
 		}
 		if !rendition.IsGap() {
-			mean += (float64(rendition.Length)/entry.Duration.Seconds() - mean) / meanLengthMemory
+			mean += (float64(rendition.Length) - mean*entry.Duration.Seconds()) / memory.Seconds()
 		}
 		segment.meanByteRates[index] = mean
 		if index > 0 {

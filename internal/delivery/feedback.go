@@ -43,6 +43,7 @@ func (e *Engine) handleFeedback(now time.Duration, s *session, from netip.AddrPo
 	for slot := range s.transfers {
 		if t := &s.transfers[slot]; t.isOpen {
 			e.applyReport(now, s, t, &feedback.Transfers[slot])
+			e.renewExpiredGrant(now, s, t)
 		}
 	}
 	if feedback.Probe {

@@ -22,6 +22,8 @@ const (
 	abandonReserve = 0.25
 	// abandonFraction of the remaining bytes is the most that a replacement may have.
 	abandonFraction = 0.75
+	// grantSegments is how many segment durations a transfer keeps its grant. A live viewer has jumped by then.
+	grantSegments = media.MaxLiveLagSegments + 1
 	// controlBytesPerSegment is one announcement and the padding of the last symbol.
 	controlBytesPerSegment = 240
 )
@@ -36,11 +38,22 @@ func computeWireBytes(length, loss float64) float64 {
 
 // computeWireRate returns the mean wire rate of a rendition at loss, in bit/s.
 func (e *Engine) computeWireRate(segment *Segment, rendition int, loss float64) float64 {
+	return e.convertByteRate(segment, segment.meanByteRates[rendition], loss)
+}
+
+// computeRealTimeRate is like computeWireRate, but also covers this segment if it is larger than the mean.
+func (e *Engine) computeRealTimeRate(segment *Segment, rendition int, loss float64) float64 {
+	byteRate := float64(segment.Renditions[rendition].Length) / segment.TargetDuration.Seconds()
+	return e.convertByteRate(segment, max(byteRate, segment.meanByteRates[rendition]), loss)
+}
+
+// convertByteRate returns the wire rate, in bit/s, of segments like segment that hold byteRate bytes per second.
+func (e *Engine) convertByteRate(segment *Segment, byteRate, loss float64) float64 {
 	if !e.shared.Settings.Load().SharedBudget {
 		loss = 0
 	}
 	seconds := segment.TargetDuration.Seconds()
-	return 8 * computeWireBytes(segment.meanByteRates[rendition]*seconds, loss) / seconds
+	return 8 * computeWireBytes(byteRate*seconds, loss) / seconds
 }
 
 // chooseRendition returns the highest rendition of segment that the viewer's
@@ -77,6 +90,14 @@ func (e *Engine) requestGrant(s *session, segment *Segment) (rendition int, next
 	s.linkRendition = uint8(len(wireRates) - 1)
 	rendition = e.shared.Ledger.Grant(&s.reservation, wireRates)
 	return rendition, wireRates[min(rendition+1, len(wireRates)-1)]
+}
+
+// renewExpiredGrant keeps a viewer that never finishes t from holding the share and the priority with which t began.
+func (e *Engine) renewExpiredGrant(now time.Duration, s *session, t *transfer) {
+	if t.encoding != nil && now >= t.grantEndTime {
+		e.requestGrant(s, t.segment)
+		t.wireRate, t.priority = 0, now
+	}
 }
 
 // listLinkRates appends the wire rate of each rendition that the viewer's link carries, and always the lowest.

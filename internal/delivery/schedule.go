@@ -106,7 +106,7 @@ func (e *Engine) getStartTime(s *session) time.Duration {
 	if s.isFetching {
 		return s.fetchRetryTime
 	}
-	return s.predictStartTime(recent)
+	return max(s.predictStartTime(recent), s.startAllowanceTime)
 }
 
 func (s *session) canStartTransfer() bool {

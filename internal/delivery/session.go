@@ -16,6 +16,9 @@ const (
 	allowanceFactor = 1.15
 	// allowanceSegments is how many segment durations of unused allowance a viewer may catch up with.
 	allowanceSegments = 3
+	// A viewer may start maxStartsPerSegment transfers per segment duration, after a burst of startBurstCount.
+	// Each can cost a fetch and adds a sample to its network's prior, even if no symbol is sent.
+	maxStartsPerSegment, startBurstCount = 4, 16
 )
 
 // session is one viewer at one edge.
@@ -41,8 +44,8 @@ type session struct {
 	maxBitrate                        int64
 
 	attachTime, lastHeardTime time.Duration
-	// allowanceTime is when the viewer's allowance permits the next burst.
-	allowanceTime time.Duration
+	// allowanceTime is when the viewer's allowance permits the next burst, and startAllowanceTime the next transfer.
+	allowanceTime, startAllowanceTime time.Duration
 	// reminderTime is when open transfers are announced again, for lack of feedback.
 	reminderTime time.Duration
 	// fetchStartTime and fetchRetryTime are set while isFetching.
@@ -121,4 +124,10 @@ func (s *session) getSendTime() time.Duration {
 func (s *session) chargeAllowance(now time.Duration, byteCount int, wireRate float64) {
 	cost := scaleDuration(time.Second, 8*float64(byteCount)/(allowanceFactor*max(wireRate, s.reservation.GetGrant(), minControlRate)))
 	s.allowanceTime = max(s.allowanceTime, now-allowanceSegments*s.segmentDuration) + cost
+}
+
+// chargeStart accounts for the first attempt to start the transfer of a sequence number.
+func (s *session) chargeStart(now time.Duration) {
+	cost := s.segmentDuration / maxStartsPerSegment
+	s.startAllowanceTime = max(s.startAllowanceTime, now-startBurstCount*cost) + cost
 }

@@ -58,6 +58,9 @@ func estimateSequence(known *Segment, position time.Duration) uint64 {
 // startNextTransfer opens the transfer of s.sendSequence, or makes s wait for a
 // fetch. It returns a reason other than 0 if the session cannot continue.
 func (e *Engine) startNextTransfer(now time.Duration, s *session) wire.RefusalReason {
+	if !s.isFetching {
+		s.chargeStart(now)
+	}
 	segment, err := s.findNextSegment()
 	var encoding *Encoding
 	rendition := gapRendition
@@ -71,7 +74,9 @@ func (e *Engine) startNextTransfer(now time.Duration, s *session) wire.RefusalRe
 	case err != nil && s.seekCount > 0:
 		return wire.RefusalOutsideWindow
 	case err != nil:
+		// An expired entry takes no time to play, so a viewer may cross any number of them.
 		segment, rendition = nil, gapRendition
+		s.startAllowanceTime -= s.segmentDuration / maxStartsPerSegment
 	case segment == nil || rendition != gapRendition && encoding == nil:
 		e.waitForFetch(now, s)
 		return 0
@@ -79,7 +84,7 @@ func (e *Engine) startNextTransfer(now time.Duration, s *session) wire.RefusalRe
 	s.stopWaiting()
 	s.isFetching, s.seekCount = false, 0
 	t := e.openTransfer(now, s, s.sendSequence, segment, rendition, encoding)
-	t.priority = s.computePriority()
+	t.priority, t.grantEndTime = s.computePriority(), now+grantSegments*s.segmentDuration
 	s.sendSequence++
 	s.hasStarted = true
 	if encoding == nil {

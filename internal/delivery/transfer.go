@@ -18,7 +18,9 @@ type transfer struct {
 	priority time.Duration
 	// announceTime is when the announcement was last sent.
 	announceTime time.Duration
+	// wireRate is the least rate of the viewer's allowance until grantEndTime. Afterwards only its grant counts.
 	wireRate     float64
+	grantEndTime time.Duration
 	// pendingCount is the sum of the blocks' pendingCount.
 	pendingCount int32
 	id           wire.TransferID
@@ -41,7 +43,7 @@ func (s *session) getSlot(sequence uint64) *transfer {
 func (e *Engine) openTransfer(now time.Duration, s *session, sequence uint64, segment *Segment, rendition int, encoding *Encoding) *transfer {
 	t := s.getSlot(sequence)
 	*t = transfer{
-		segment: segment, encoding: encoding, blocks: t.blocks[:0], sequence: sequence, priority: t.priority,
+		segment: segment, encoding: encoding, blocks: t.blocks[:0], sequence: sequence, priority: t.priority, grantEndTime: t.grantEndTime,
 		id: t.id + wire.TransferSlotCount, announceTime: distantPast, isOpen: true,
 	}
 	s.reminderTime, s.reminderCount = now, 0
@@ -49,7 +51,7 @@ func (e *Engine) openTransfer(now time.Duration, s *session, sequence uint64, se
 		return t
 	}
 	s.recordRendition(uint8(rendition))
-	t.rendition, t.wireRate = uint8(rendition), e.computeWireRate(segment, rendition, s.controller.GetLoss())
+	t.rendition, t.wireRate = uint8(rendition), e.computeRealTimeRate(segment, rendition, s.controller.GetLoss())
 
 	layout := encoding.GetLayout()
 	t.blocks = slices.Grow(t.blocks, layout.GetBlockCount())[:layout.GetBlockCount()]

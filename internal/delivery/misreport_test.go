@@ -1,0 +1,84 @@
+package delivery
+
+import (
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/auth"
+	"github.com/bolero-sports/spillway/internal/congestion"
+	"github.com/bolero-sports/spillway/internal/wire"
+)
+
+// attachScriptedViewer admits a viewer at sequence 1 that sends what fillFeedback states, once per interval.
+// It reads the edge's session in place of the datagrams that it would receive.
+func (s *simulation) attachScriptedViewer(interval time.Duration, fillFeedback func(*session, *wire.Feedback)) {
+	ticket := auth.Ticket{
+		Session: 1, Channel: testChannelName, Address: unprovenAddress.Addr(), IssuedAt: s.shared.Epoch.Add(s.now),
+		Candidates: []wire.EdgeID{s.shared.EdgeID},
+	}
+	sealer := wire.NewSealer(ticket.Secret, 1)
+	s.deliverToEdge(unprovenAddress, sealer.Seal(nil, ticket.Session, &wire.Attach{Ticket: s.shared.Tickets.Load().Seal(nil, &ticket), Sequence: 1}))
+	var highestPacket uint16
+	var sendFeedback func()
+	sendFeedback = func() {
+		attached := s.engine.sessions[ticket.Session]
+		feedback := &wire.Feedback{EdgeNoncePrefix: attached.sealer.GetNoncePrefix(), NextSequence: attached.nextSequence}
+		for _, open := range attached.transfers {
+			for _, block := range open.blocks {
+				highestPacket = max(highestPacket, block.lastPacket.Number)
+			}
+		}
+		feedback.Measurement = wire.Measurement{
+			HasSymbols: true, HighestPacket: highestPacket, ReceivedCount: highestPacket,
+			EchoTime: wire.NewTimestamp(s.now), ArrivalTime: wire.NewTimestamp(s.now),
+		}
+		fillFeedback(attached, feedback)
+		s.deliverToEdge(unprovenAddress, sealer.Seal(nil, ticket.Session, feedback))
+		s.scheduleAt(s.now+interval, sendFeedback)
+	}
+	s.scheduleAt(s.now+interval, sendFeedback)
+}
+
+func reportOpenTransfers(attached *session, feedback *wire.Feedback, state wire.TransferState) {
+	for slot, open := range attached.transfers {
+		feedback.Transfers[slot] = wire.TransferReport{Transfer: open.id, State: state}
+	}
+}
+
+func TestFalseCompletionsDoNotFetchTheReplayWindow(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1e9, 10, 100e3)
+	for range 1000 {
+		s.channel.saveEntry()
+	}
+	s.attachScriptedViewer(time.Millisecond, func(attached *session, feedback *wire.Feedback) {
+		feedback.NextSequence = attached.sendSequence
+		reportOpenTransfers(attached, feedback, wire.TransferComplete)
+	})
+	s.runUntil(10 * time.Second)
+	requireAtMost(t, "segments fetched in 5 segment durations", len(s.channel.encodings), 40)
+}
+
+func TestUnfinishedTransferDoesNotKeepItsGrant(t *testing.T) {
+	t.Parallel()
+	const capacity, viewerCount = 4e6, 20
+	s := newSimulation(t, capacity, viewerCount, smallLadder...)
+	s.attachScriptedViewer(5*congestion.ReportInterval, func(attached *session, feedback *wire.Feedback) {
+		if attached.rendition == uint8(len(smallLadder)-1) {
+			feedback.Deadline = maxReportedDeadline
+			reportOpenTransfers(attached, feedback, wire.TransferCorrupt)
+		} else {
+			feedback.NextSequence, feedback.Deadline = attached.sendSequence, 3*testSegmentDuration/2
+			reportOpenTransfers(attached, feedback, wire.TransferComplete)
+		}
+	})
+	s.runUntil(4 * time.Second)
+	requireAtLeast(t, "grant with room", s.engine.sessions[1].reservation.GetGrant(), 1e6)
+	s.addViewers(viewerCount-1, 2*time.Second, newFixedLink(20e6, 0))
+	s.runUntil(20 * time.Second)
+	before := s.sentBytes[unprovenAddress]
+	s.runUntil(60 * time.Second)
+	// The fair share lies between the two lower renditions.
+	share := s.engine.computeWireRate(getNewest(s.channel.segments), 1, congestion.MaxLoss)
+	requireAtMost(t, "bit rate", 8*float64(s.sentBytes[unprovenAddress]-before)/40, allowanceFactor*share)
+}
