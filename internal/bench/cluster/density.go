@@ -3,6 +3,7 @@ package cluster
 import (
 	"fmt"
 	"runtime"
+	"syscall"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
@@ -12,12 +13,14 @@ import (
 // viewers. Its edges then wake less often, which adds to join times. See journal/scale.md.
 const (
 	denseEdgesPerCore = 10
-	// wakeIntervalPerEdge limits the wake-ups of all edges on a core to 2,500 per second.
-	wakeIntervalPerEdge = 400 * time.Microsecond
-	maxWakeInterval     = 30 * time.Millisecond
+	// wakeIntervalPerEdge limits the wake-ups of all edges on a core to about 1,800 per second.
+	wakeIntervalPerEdge = 550 * time.Microsecond
+	maxWakeInterval     = 40 * time.Millisecond
 	// timerSlackDivisor relates the timer slack to the wake interval. The slack slows the Go
 	// runtime's monitor thread, which otherwise polls every 20 µs while a process waits for a core.
-	timerSlackDivisor = 8
+	timerSlackDivisor = 3
+	// denseEdgeNiceness keeps hundreds of runnable edges from starving the generator, shields and steering.
+	denseEdgeNiceness = 10
 
 	// originThreadCount lets a replica hash, replicate and serve at once.
 	originThreadCount = 4
@@ -46,6 +49,14 @@ func (c *Cluster) applyDensity() error {
 
 // GetTimerSlack returns the timer slack of edges, shields and steering nodes, or 0 for the system's.
 func (c *Cluster) GetTimerSlack() time.Duration { return c.options.TimerSlack }
+
+// lowerPriority renices every thread of a dense machine's edge. Threads that it starts later inherit the value.
+func (m *member) lowerPriority(processGroupID int) {
+	if m.cluster.isDense && m.Role == scenario.RoleEdge {
+		// It fails only if the priority is already lower, or if the process has crashed.
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, processGroupID, denseEdgeNiceness)
+	}
+}
 
 // chooseScheduling returns the GOMAXPROCS and the timer slack of the node's process.
 func (m *member) chooseScheduling() (threadCount int, timerSlack time.Duration) {

@@ -93,6 +93,7 @@ func (m *member) launch(arguments []string) (*process.Process, error) {
 	if err != nil {
 		return nil, err
 	}
+	m.lowerPriority(child.GetID())
 	m.child, m.isRunning, m.pauseCount = child, true, 0
 	m.earlierCPUTime, m.cpuTime = m.earlierCPUTime+m.cpuTime, 0
 	m.earlierCounters, m.counters = m.earlierCounters.Add(m.counters), Counters{}
