@@ -31,7 +31,7 @@ steering:
   # An edge above (1 + epsilon) times the region's utilization gets no new viewers.
   epsilon: 0.1
   # A ring's share of the region's capacity, as a multiple of its channel's share of joins.
-  # A lower value saves shield traffic; a higher one spreads a surge over more edges.
+  # A higher value evens out load and costs shield traffic. Lower values make rings overflow.
   ring_factor: 4
   # Avoid an edge whose round-trip time or loss to a client network is worse than its peers'.
   network_quality: true

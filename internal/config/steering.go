@@ -38,7 +38,7 @@ type SteeringSettings struct {
 	// Epsilon bounds load: an edge above (1 + epsilon) times the region's utilization gets no new viewers.
 	Epsilon float64 `yaml:"epsilon"`
 	// RingFactor is a ring's share of the region's capacity, as a multiple of its key's share of joins.
-	// A lower value saves shield traffic; a higher one spreads a surge over more edges.
+	// A higher value evens out load and costs shield traffic. Lower values make rings overflow.
 	RingFactor float64 `yaml:"ring_factor"`
 	// NetworkQuality avoids an edge whose RTT or loss to a client network is worse than its peers'.
 	NetworkQuality bool `yaml:"network_quality"`

@@ -1,0 +1,94 @@
+# Placing a flash crowd on 2-second reports
+
+## The problem
+
+In `scenarios/herd.yaml`, 40,000 joins arrive within one report interval. Bounded-load consistent hashing assumes that the balancer
+knows every load. Ours is up to 2 s old, and three steering nodes place viewers without talking to each other.
+
+We built the textbook version first and kept it (`steering.algorithm=textbook`). On the real cluster (20 cores, seed 1) it fills
+edge after edge to `max_viewers` while they still look idle:
+
+| Algorithm | Load ratio, first / second shock | Join p99, first shock | Refused viewers | Bitrate ratio |
+|---|---|---|---|---|
+| Textbook | 19.7 / 6.3 | 1,246 ms | 654 | 0.42 |
+| Bounded rings | 1.05 / 1.03 | 200 ms | 0 | 0.997 |
+
+The bitrate is the lasting damage: a viewer is never moved for balance, so the crowded edges stayed at low renditions to the end.
+
+## What each part contributes
+
+All figures in this section are simulated: `go test -v ./internal/placement` at commit `dabd133`, with 60 edges, two shocks of
+40,000, and one part removed at a time. The complete design has a load ratio of 1.06 in each case.
+
+| Removed or replaced | Case | Load ratio |
+|---|---|---|
+| Everything: textbook | 3 nodes | 59.5 (these edges have no viewer limit to stop it) |
+| Two random choices on reports | 3 nodes | 1.71 |
+| Weighted random, no load at all | 3 nodes | 1.17 |
+| Unreported placements not counted | 3 nodes | 1.57 |
+| Counted once, not scaled | 3 nodes; 16 nodes | 1.33; 1.45 |
+| Scaled by the node count, not by the observed share | 3 nodes; 16 nodes; one node takes 80% | 1.07; 1.08; 1.07 |
+| A report is dated by its arrival | Half of the reports 5 s late | 1.18 |
+| Edges without reports get no viewers | Half of the reports lost | 1.50 |
+| Edges without reports are taken as idle | The only node restarts; one of 3 | 1.33; 1.12 |
+
+Stale load is worse than none: weighted random beats both baselines that read reports. It is also nearly good enough for one
+channel. What it cannot do is keep cold channels together, refill an emptied edge, or tell that a region is full.
+
+Learning the share gained almost nothing here, which we had not expected. With one hot channel every node draws from the whole
+region, so an error in the scale is common to all edges and cancels in the ratio. We kept it because spill compares the region's
+total with a fixed threshold, where it does not cancel, and because hedged joins are counted at two nodes: after the loss of a region
+we saw it settle at 2.0 on a region with 3 nodes.
+
+## Two mistakes in estimating the share
+
+The first estimator divided the edges' arrivals by the node's own placements, both summed over about one interval. At the start of a
+shock those sums are small, and many of the placed viewers are still on their way. The scale fell from 3 to 2.1, and in the
+region-loss simulation a region went to 1.07 of its capacity before it spilled, with its neighbor at 0.73.
+
+We made the old value weigh as much as the placements that are still unreported, plus 30. That fixed the overshoot (0.98) and made the
+first shock worse, 1.105 against 1.07: the last few joins before a pause now set the scale for the next surge. With 300 instead of 30
+both are right (0.97 and 1.06).
+
+## Dating a late report
+
+A report acknowledges the placements made before it was taken. Synchronized clocks would be one more thing to fail, and echoing each
+steering node's clock needs a different report for each node. A report carries the edge's uptime instead, and the node takes the
+fastest report of that edge as having had no delay. This is blind to a delay that was there from the edge's first report.
+
+## Missing reports
+
+Dropping an edge after 4.5 s of silence is the usual rule, and it halves the region when half of the reports are lost. Keeping it sends
+joins to dead edges. So a silent edge is asked for `/readyz`, which costs nothing while reports flow. On the real cluster
+(`scenarios/stale-reports.yaml`) the load ratio is 1.05 with half of the reports late, and 1.02 with half or all of them lost.
+
+A probe takes up to 3 s to find a death. The viewers of the dead edge are faster, and they name it in their joins, so a tenth of
+them suspend it. An edge that is cut off from viewers passes the probe and looks ever emptier. Suspending it for 5 s whenever 16
+placed viewers failed to arrive still sent it 344 of 4,000 simulated joins, because it looked idle after each suspension. Allowing
+it one unreported viewer at a time sends it 63.
+
+## The ring key
+
+The plan was one ring per channel and rendition, with the rendition drawn from the observed mix. But an adaptive viewer starts at the
+lowest rendition and climbs, so its edge fetches several whatever the key was. Drawing only spreads each cold channel over more edges.
+Simulated, with 200 channels of Zipf popularity on 60 edges:
+
+| Key | `ring_factor` | (Edge, channel) pairs | Load ratio |
+|---|---|---|---|
+| Channel | 2 | 903 | 1.15 |
+| **Channel** | **4** | **651** | **1.11** |
+| Channel | 8 | 985 | 1.09 |
+| Channel and drawn rendition (`draw_rendition`) | 4 | 1,502 | |
+| None (weighted random) | | 8,981 | |
+
+Smaller rings use more pairs, not fewer, presumably because they fill up and their overflow wanders over the edges behind them.
+A viewer that states a bitrate limit still gets the ring of that bitrate.
+
+We also left out shrinking all rings while a region is nearly idle. It would save shield traffic when there is little of it, and
+leave most edges with a cold cache and no path measurements at kickoff. We did not measure that.
+
+## Refusing
+
+An estimate that multiplies by the share can be too high, and a wrong refusal costs a viewer a second or more. So a node refuses only when its
+own placements alone have used up the reported room, and otherwise lets the edges refuse. That costs an excess viewer up to two tickets of
+three attach requests. In `scenarios/overload.yaml` the slowest first refusal took 0.82 s.
