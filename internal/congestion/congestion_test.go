@@ -134,6 +134,33 @@ func TestFlowYieldsToTrafficThatFillsTheQueue(t *testing.T) {
 	requireRate(t, f, 2.5e6, 7.5e6)
 }
 
+func TestFlowKeepsItsShareOfADeepQueue(t *testing.T) {
+	f := newFlow(10e6, 0, 0)
+	f.runUntil(2 * time.Second)
+	f.crossRate, f.crossQueue = 10e6, 150*time.Millisecond
+	f.runUntil(12 * time.Second)
+	requireRate(t, f, 4e6, 5e6)
+}
+
+func TestFloorFallsOnlyUnderHeavyLoss(t *testing.T) {
+	floor := newRateFloor()
+	applyLoss := func(lostCount int, randomLoss float64) (isQueueFull bool) {
+		for range 100 {
+			isQueueFull = floor.update(100, lostCount, randomLoss)
+		}
+		return isQueueFull
+	}
+	if applyLoss(8, 0.08) || !applyLoss(8, 0) || floor.share != maxFloorShare {
+		t.Errorf("8%% loss must show a full queue only on a clean link, and keep the share; got %+v", floor)
+	}
+	if applyLoss(30, 0); floor.share > maxFloorShare/10 {
+		t.Errorf("at 30%% loss the share is %v", floor.share)
+	}
+	if applyLoss(0, 0); floor.share < maxFloorShare/2 {
+		t.Errorf("without loss the share returned only to %v", floor.share)
+	}
+}
+
 func TestImpossibleReportIsIgnored(t *testing.T) {
 	f := newFlow(10e6, 0, 0)
 	f.runUntil(time.Second)

@@ -24,7 +24,7 @@ const (
 	// queueThreshold is the standing delay that counts as congestion. It exceeds what jitter adds to a minimum.
 	queueThreshold = 18 * time.Millisecond
 	// queueTarget is the bits that a flow keeps in a congested queue. Flows with equal
-	// targets share equally, and one beside TCP keeps queueTarget / queue delay.
+	// targets share equally.
 	queueTarget = 8 * 40e3
 	// convergenceTime is the time in which a flow corrects its share of the queue. It must exceed the feedback delay.
 	convergenceTime = 300 * time.Millisecond
@@ -58,6 +58,7 @@ type Controller struct {
 	link                   linkRateFilter
 	loss                   lossFilter
 	baseDelay, recentDelay baseDelayFilter
+	floor                  rateFloor
 
 	limit, meanLimit, burstLimit, overflowRate float64
 	// deliveredBits and deliveryTime are decaying sums over reports with no idle period between them.
@@ -95,6 +96,7 @@ func NewController(now time.Duration, prior Prior) Controller {
 	return Controller{
 		link:         linkRateFilter{spacing: convertSpacing(prior.Rate / linkFraction), weight: priorSpacingWeight},
 		loss:         newLossFilter(prior.Loss),
+		floor:        newRateFloor(),
 		limit:        prior.Rate,
 		burstLimit:   prior.BurstLimit,
 		rtt:          prior.RTT,

@@ -62,6 +62,7 @@ func (c *Controller) updateEstimates(now time.Duration, measurement *wire.Measur
 	tailDeficit := int(int16(measurement.TailDeficit - c.previous.TailDeficit))
 	queueDelay := c.baseDelay.update(now, baseDelayWindow, measurement.MinDelay)
 	hasOverflowed := c.loss.update(sentCount, sentCount-receivedCount, tailDeficit, queueDelay > queueThreshold)
+	isQueueFull := queueDelay > queueThreshold && c.floor.update(sentCount, sentCount-receivedCount, c.GetLoss())
 	deliveredBytes := float64(receivedCount) * float64(c.packetSize) / (1 - c.GetLoss())
 
 	previousEchoTime := now - wire.NewTimestamp(now).Sub(c.previous.EchoTime)
@@ -73,7 +74,7 @@ func (c *Controller) updateEstimates(now time.Duration, measurement *wire.Measur
 		c.deliveredBits, c.deliveryTime = 0, 0
 	}
 
-	c.updateLimit(now, now-echoAge, queueDelay, hasOverflowed)
+	c.updateLimit(now, now-echoAge, queueDelay, hasOverflowed, isQueueFull)
 	return Sample{
 		SentCount: sentCount, LostCount: sentCount - receivedCount,
 		DeliveredBytes: deliveredBytes, SentBytes: float64(sentCount) * float64(c.packetSize),
@@ -83,15 +84,17 @@ func (c *Controller) updateEstimates(now time.Duration, measurement *wire.Measur
 }
 
 // updateLimit applies one report, whose newest symbol was sent at echoTime.
-func (c *Controller) updateLimit(now, echoTime, queueDelay time.Duration, hasOverflowed bool) {
-	delivered := c.GetRate()
+func (c *Controller) updateLimit(now, echoTime, queueDelay time.Duration, hasOverflowed, isQueueFull bool) {
+	delivered, previousLimit := c.GetRate(), c.limit
 	if c.deliveryTime >= ReportInterval.Seconds()/2 {
 		delivered = min(delivered*steadyGrowth, c.deliveredBits/c.deliveryTime)
 	}
 	switch {
 	case echoTime < c.overflowTime-wire.TimestampUnit:
-	case hasOverflowed:
-		c.burstLimit = max(overflowBurstFactor*float64(c.GetBurstCount(int(c.packetSize))), minBurstCount)
+	case hasOverflowed || isQueueFull:
+		if hasOverflowed {
+			c.burstLimit = max(overflowBurstFactor*float64(c.GetBurstCount(int(c.packetSize))), minBurstCount)
+		}
 		c.limit, c.overflowTime, c.hasCongested = max(min(delivered, overflowRateFactor*c.GetRate()), c.GetRate()/2), now, true
 		c.overflowRate = c.limit
 	case queueDelay > queueThreshold:
@@ -108,6 +111,9 @@ func (c *Controller) updateLimit(now, echoTime, queueDelay time.Duration, hasOve
 		c.burstLimit = min(c.burstLimit+burstGrowth, MaxBurstCount)
 	default:
 		c.limit *= startupGrowth
+	}
+	if queueDelay > queueThreshold {
+		c.limit = max(c.limit, min(float64(c.floor.share)*c.link.getRate(), steadyGrowth*previousLimit))
 	}
 	c.limit = max(min(c.limit, maxLimitFactor*c.link.getRate()), MinRate)
 	c.meanLimit += (c.limit - c.meanLimit) * meanLimitWeight

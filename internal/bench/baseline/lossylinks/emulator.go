@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -130,6 +131,10 @@ func (e *emulator) close() {
 // forwardPackets runs emulators until ctx is done. It sleeps in the kernel,
 // because Go's timers would release packets in steps of 1 ms.
 func forwardPackets(ctx context.Context, emulators []*emulator) {
+	// Real-time priority keeps the processes that a packet wakes from delaying the next
+	// packet. The thread ends with the goroutine. Without the priority, more packets count as late.
+	runtime.LockOSThread()
+	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1, Flags: unix.SCHED_FLAG_RESET_ON_FORK}, 0)
 	epoch, buffer := time.Now(), make([]byte, netem.MaxPacketLength)
 	interval := unix.NsecToTimespec(forwardInterval.Nanoseconds())
 	for ctx.Err() == nil {
