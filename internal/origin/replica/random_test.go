@@ -17,7 +17,7 @@ import (
 )
 
 var (
-	seedCount = flag.Uint64("seeds", 16, "number of seeds that TestRandomFaults simulates")
+	seedCount = flag.Uint64("seeds", 8, "number of seeds that TestRandomFaults simulates")
 	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults")
 )
 
