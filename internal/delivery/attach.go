@@ -116,7 +116,8 @@ func (e *Engine) admit(now time.Duration, ticket *auth.Ticket, sealer wire.Seale
 		e.shared.Counters.Resumes.Add(1)
 	}
 	e.sessions[s.id], e.shortTickEnd = s, now+shortTickPeriod
-	if s.sendSequence > newest.Sequence {
+	// A viewer whose first burst must wait would otherwise take the silence for loss, and ask another edge too.
+	if s.sendSequence > newest.Sequence || len(e.ready) > maxBurstsPerAdvance {
 		e.sendStatus(now, s)
 	}
 	e.schedule(now, s)
