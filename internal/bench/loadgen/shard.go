@@ -69,6 +69,7 @@ func newShard(generator *Generator, index int, visits []visit) (*shard, error) {
 		random:        netem.NewRandom(config.Scenario.Seed, uint64(config.MachineIndex)<<machineIDShift|uint64(index)),
 		buffers:       newBufferPool(generator.arena, listBufferSizes(config.Scenario)),
 		ports:         ports,
+		handoffs:      make(chan *Handoff, handoffQueueLength),
 		pendingVisits: visits, viewers: make(map[*viewer]struct{}), sessions: make(map[wire.SessionID]*viewer),
 		wakeUps: newTimerWheel[*viewer](now), upstream: newTimerWheel[*message](now), horizon: now,
 	}, nil
