@@ -194,3 +194,15 @@ func TestOnlyPlayingViewersWaitInTheBacklog(t *testing.T) {
 		}
 	}
 }
+
+func TestAcceptedHandoffContinuesItsSession(t *testing.T) {
+	s := newTestShard(t)
+	session := s.session + 1
+	s.generator.AcceptHandoff(t.Context(), &Handoff{ViewerID: 7, Leave: never, SessionID: session, ReplyArrival: 20 * millisecond})
+	if err := s.startDueViewers(); err != nil {
+		t.Fatal(err)
+	}
+	if resumed := s.sessions[session]; resumed == nil || resumed.visit.id != 7 || resumed.clock != 20*millisecond {
+		t.Errorf("session %d belongs to %+v, expected viewer 7 at 20ms", session, resumed)
+	}
+}
