@@ -19,7 +19,7 @@ const maxTunnelCount = 16
 // fields are guarded by the stream's mutex.
 //
 // Silence does not tell blocked UDP from dead servers. So after it both transports
-// are used, and the one that brings the first symbol is kept. See journal/https-fallback.md.
+// are used, and the one that brings the first symbol is kept. See journal/http-fallback.md.
 type network struct {
 	stream        *Stream
 	logger        *slog.Logger

@@ -28,3 +28,14 @@ through a `CONNECT` proxy. A proxy that terminates TLS and allows only WebSocket
 The edge bridges each tunnel to its own UDP port instead of feeding the engines directly, so they have no second input path.
 The bridge's socket buffer is the bound on a viewer that reads slowly: it drops datagrams, as a congested link would.
 Steering answers tunnelled joins directly, because it needs the viewer's real address to choose a region.
+
+## When to change
+
+The viewer cannot tell blocked UDP from dead servers: the loss of a region also gives a second without an answer. Changing to
+HTTPS on silence would leave all of that region's viewers on the costlier transport. So silence starts a race, in which every
+datagram goes both ways and the transport that brings the first symbol is kept. UDP wins whenever it works, because the tunnel needs
+three more round trips. A control message cannot decide the race, because those also pass on a path that drops large datagrams.
+
+Dropped large datagrams and repeated digest failures are evidence against UDP itself, and change the transport without a race.
+When UDP is blocked, the race starts 1 s after a join. During playback it starts within 3.7 s, most of which is the wait for the
+next transfer (simulated, 2 s segments, 40 ms RTT).

@@ -32,8 +32,8 @@ func newLossyPeerCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringSliceVar(&options.Parts, "parts", lossylinks.Parts, "the `parts` to run")
 	flags.DurationVar(&options.Duration, "duration", time.Minute, "measured time of each part")
-	flags.IntVar(&options.JoinCount, "joins", 1000, "viewers that leave after their first segment, for each link and contender")
-	flags.IntVar(&options.PlayerCount, "players", 10, "viewers that play throughout, for each link and contender")
+	flags.IntVar(&options.JoinCount, "joins", 600, "viewers that leave after their first segment, for each link and contender")
+	flags.IntVar(&options.PlayerCount, "players", 4, "viewers that play throughout, for each link and contender")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the links' losses")
 	flags.StringArrayVar(&options.Settings, "set", nil, "override the nodes' configuration with `section.key=value`; repeatable")
 	return command

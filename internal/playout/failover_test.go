@@ -66,6 +66,19 @@ func TestLosingEdgeCausesNoStall(t *testing.T) {
 	}
 }
 
+// The host needs the rest of 5 s to continue over HTTPS.
+func TestBlockedPathIsReportedInTime(t *testing.T) {
+	for phase := time.Duration(0); phase < segmentDuration; phase += 50 * millisecond {
+		s := newSimulation(t, 1)
+		s.start()
+		s.runFor(6*second + phase)
+		s.setLink(createLinkClass(20e6, 40*millisecond, 1))
+		s.runFor(3700 * millisecond)
+		s.expectCounts(map[EventKind]int{EventUnreachable: 1})
+		s.finish()
+	}
+}
+
 func TestLongFailoverResumesAtNextSegmentAndThenJumps(t *testing.T) {
 	s := newSimulation(t, 1)
 	s.start()

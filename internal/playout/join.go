@@ -23,8 +23,8 @@ const (
 	minRetryDelay = 100 * time.Millisecond
 	// deniedRetryDelay separates joins whose token is denied while the current edge still serves.
 	deniedRetryDelay = 5 * time.Second
-	// maxRoundTrip caps an estimate that includes the wait for a lost or unanswered request.
-	maxRoundTrip = 400 * time.Millisecond
+	// maxRoundTrip caps an estimate that includes the wait for a lost or unanswered request. It allows for a satellite link.
+	maxRoundTrip = 700 * time.Millisecond
 )
 
 var joinErrors = map[wire.JoinStatus]error{
@@ -154,6 +154,9 @@ func (v *Viewer) handleJoinReply(now time.Duration, from netip.AddrPort, datagra
 	v.roundTrip = min(v.roundTrip, now-v.join.startTime)
 	switch {
 	case result.Status == wire.JoinAccepted:
+		if v.search.failureCount == 0 {
+			v.search.unreachableTime = max(v.search.unreachableTime, now+2*v.roundTrip)
+		}
 		v.join = nil // The connection takes over the session ID.
 		v.pending = newConnection(result.Session, ticket{sealed: result.Ticket, secret: result.Secret, candidates: result.Candidates})
 		v.pending.isHeld = v.active != nil && !v.active.isMoveRequested && !v.active.hasFailed() && !v.hasAnsweringEdge()

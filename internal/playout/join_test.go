@@ -79,6 +79,19 @@ func TestCleanJoinAsksOneSteeringNodeAndOneEdge(t *testing.T) {
 	}
 }
 
+func TestSatelliteLinkIsNotTakenForAFault(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.setLink(createLinkClass(20e6, 600*millisecond, 0))
+	s.start()
+	s.runFor(30 * second)
+	s.expectJoinWithin(1250 * millisecond)
+	s.expectCounts(map[EventKind]int{EventAttached: 1, EventUnreachable: 0})
+	if len(s.edges[1].sessions) != 0 {
+		t.Error("a second edge was asked")
+	}
+	s.finish()
+}
+
 func TestHedgedEdgeThatAlsoAdmitsIsClosed(t *testing.T) {
 	s := newSimulation(t, 1)
 	s.start()

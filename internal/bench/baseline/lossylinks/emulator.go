@@ -156,7 +156,8 @@ func (e *emulator) acceptPacket(now time.Duration, isDownstream bool, data []byt
 	if len(data) < ipv4HeaderLength || data[0]>>4 != 4 {
 		return
 	}
-	next, isDelivered := packet{device: e.serverDevice}, false
+	next := packet{device: e.serverDevice}
+	var isDelivered bool
 	if isDownstream {
 		next.device = e.clientDevice
 		next.arrival, isDelivered = e.getLink(now, data[destinationOffset:]).SendDownstream(now, len(data))

@@ -172,6 +172,7 @@ func (p *hlsPlayer) download(ctx context.Context, path string, isLate func(lengt
 		return err
 	}
 	defer response.Body.Close()
+	body := response.Body
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("GET %s: status %s", path, response.Status)
 	}
@@ -180,7 +181,7 @@ func (p *hlsPlayer) download(ctx context.Context, path string, isLate func(lengt
 	var counter byteCounter
 	result := make(chan error, 1)
 	go func() {
-		_, err := io.Copy(&counter, response.Body)
+		_, err := io.Copy(&counter, body)
 		result <- err
 	}()
 	for ticks, isDone := time.Tick(abandonInterval), false; !isDone; {

@@ -1,0 +1,30 @@
+# Telling a dead edge from a lossy link
+
+## Problem
+
+A viewer has about 1.1 s of reserve when its transfer is due to end, so it must leave a dead edge quickly. But at 8% loss one probe
+in seven fails, and bursts silence a link completely. A false move discards a transfer. Even a false request for a ticket counts at
+steering as a placement, and as evidence against the edge.
+
+## Options
+
+Probing starts 250 ms after the edge was due, with one probe every 60 ms plus an eighth of the round trip.
+`go test -run xxx -bench FalseMoves -benchtime 1x ./internal/playout` simulates 10 viewer-hours against a healthy edge, at 150 ms RTT
+and 8% loss, with total outages for 1% of the time. The figures are per viewer-hour; the rows differ in two constants of `failover.go`.
+
+| Ticket at probe, move at probe | Silence before a move | 40 ms outages: tickets, moves | 200 ms outages: tickets, moves |
+|---|---|---|---|
+| 2, 4 | 490 ms | 221, 0 | 211, 3.5 |
+| 4, 7 | 720 ms | 9.9, 0 | 17, 0.9 |
+| **5, 10** | 960 ms | 1.7, 0 | 7.7, 0.1 |
+
+## Decision
+
+5 and 10. The ticket is fetched during the last probes, so it adds nothing to the failover. In the tests, at 40 ms RTT, no
+viewer stalls at any phase of an edge's death, with or without its region's steering nodes.
+
+We expected the short setting to cause many false moves. It causes few, because the old session stays open until the new edge
+answers, and any datagram from the old edge cancels the move. What rules it out is one ticket every 16 s from each lossy viewer.
+
+Probes are counted instead of timed, so a viewer whose own process was suspended does not blame its edge. Over HTTPS they are 175 ms
+apart, because one lost TCP segment silences the edge for a retransmission timeout; that value is reasoned, not measured.

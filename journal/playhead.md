@@ -1,0 +1,37 @@
+# Where the playhead stands
+
+## Problem
+
+The playhead may trail the end of the newest segment by three durations, so a 2 s segment must play within 4 s of its save. All of
+that delay is buffer for pacing and failover, so it should be as near to 4 s as possible. But the viewer learns of a save only from
+a status, which comes with the next transfer up to 1.9 s later, and a violation counts after 500 ms.
+
+## Design
+
+- The target delay is 3.9 s, reached by starting inside the first segment. Starting at a segment's beginning would give any delay
+  from 2 to 4 s, depending on the moment of the join, and half the viewers too little for a failover.
+- The viewer extrapolates the live point at normal speed. While it plays, its distance to that point is constant, so it is checked
+  only when a status or a segment arrives. While it is frozen, a timer fires at the save that would break the limit.
+- It does not extrapolate an overdue stream. After an outage, either a burst of segments follows or the cadence has shifted, and
+  the viewer cannot know which. A wrong prediction would skip segments that do not exist yet, so it polls every 250 ms instead.
+
+## Failures, in the order found
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Simulated 20 kbit/s link: over the limit for 670 ms | Statuses waited in the link's queue, so saves seemed later than they were. | Subtract the queueing delay seen on the preceding symbols. |
+| With that, a needless jump of 950 ms | That delay is an upper bound for a status, not a lower one. | The correction may move a save back to the previous cadence, and no further. |
+| At 56% of the lowest rendition's rate, one segment in five played | A skip of one segment leaves 2 s for a transfer that needs 3.6 s, and each skip discards its progress. | A second skip within eight segments goes to the newest, which leaves 6 s. One in four then plays. |
+| `shield-failures.yaml`: 10 lag violations, all of viewers that joined while the origin's leader was paused | They set their playhead by a late save. The next one was on time, and they heard of it only with their next transfer. | A viewer that joins an overdue stream polls. The edge pushes a status when a save comes over 250 ms early. |
+| 9 silent stalls in a run with links at 20 to 30% loss | The notice at 4.5 s was given only while the edge answered. | It is given whatever the viewer waits for, with the cause. |
+
+The first guess at the first row was that unanswered probes held the jump back. Allowing jumps during probing raised the excess to
+970 ms, and a trace of the events showed the queue.
+
+Polling by every new viewer until it has seen two saves would also have fixed the fourth row. It was not built: it adds about eight
+exchanges to each join at kickoff, while the edge knows of an early save for free.
+
+## Limit
+
+After a failover the viewer must resume at its next segment, and then be within the lag limit 500 ms after it attaches. At a 600 ms
+round trip one repair exchange breaks one of the two. The viewer keeps the first: it holds jumps for up to one segment duration.
