@@ -135,6 +135,30 @@ func TestLateSegmentFillsGap(t *testing.T) {
 	}
 }
 
+func TestRestartWithOnlyALateSegmentInTheSpoolReusesNoSequence(t *testing.T) {
+	t.Parallel()
+	c, spoolDirectory := startCluster(t), t.TempDir()
+	p := c.startPublisher(spoolDirectory, c.members[0])
+	index := c.submit(p, "a", "")
+	c.submit(p, "", "")
+	c.requireSuccess(p.Flush(t.Context()))
+	for _, m := range c.members {
+		m.process.Kill()
+	}
+	c.requireSuccess(p.SubmitLate(t.Context(), index, newSubmission("match", "", "late")))
+	p.stop()
+	p = c.startPublisher(spoolDirectory, c.members[0])
+	c.submit(p, "b", "c")
+	for _, m := range c.members {
+		m.start()
+	}
+	c.requireSuccess(p.Flush(t.Context()))
+	if entry := c.members[0].listEntries("match", 2)[1]; !entry.Renditions[0].IsGap() {
+		t.Fatalf("expected sequence 2 to stay a gap, got %+v", entry)
+	}
+	c.requireTimeline("0:a,late", "0:,", "1:b,c")
+}
+
 func TestStandbyPublisherTakesOverWithDiscontinuity(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)

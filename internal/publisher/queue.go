@@ -60,7 +60,9 @@ func (q *channelQueue) appendRecord(stored *record, segments [][]byte) error {
 	if err := q.checkRoom(stored.getLength()); err != nil {
 		return err
 	}
-	if !stored.Entry.IsLate && !stored.IsPinned {
+	if stored.Entry.IsLate {
+		stored.LastIndex = q.lastIndex
+	} else if !stored.IsPinned {
 		stored.Index = q.lastIndex + 1
 		// The source has restarted with this process.
 		stored.Entry.Discontinuity = stored.Entry.Discontinuity || !q.hasAppended
@@ -89,7 +91,7 @@ func (q *channelQueue) checkRoom(length int64) error {
 }
 
 func (q *channelQueue) enqueueRecord(stored *record) {
-	q.lastSerial, q.lastIndex = stored.serial, max(q.lastIndex, stored.Index)
+	q.lastSerial, q.lastIndex = stored.serial, max(q.lastIndex, stored.Index, stored.LastIndex)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.records = append(q.records, stored)

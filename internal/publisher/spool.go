@@ -33,6 +33,9 @@ type record struct {
 	Version int `json:"version"`
 	// Index is the position in the channel's submissions. The channel's numbering maps it to a sequence number.
 	Index uint64 `json:"index"`
+	// LastIndex is the channel's highest Index when a late record was submitted. If only
+	// late records outlive a process, it keeps the next one from using an index again.
+	LastIndex uint64 `json:"last_index,omitempty"`
 	// IsPinned makes Index the sequence number, for segments whose bytes depend on it.
 	IsPinned bool         `json:"pinned,omitempty"`
 	Entry    upload.Entry `json:"entry"`
