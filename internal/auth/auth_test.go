@@ -69,6 +69,7 @@ func TestTokenChecks(t *testing.T) {
 	hour := time.Hour.Milliseconds() / 1000
 	for name, test := range map[string]struct {
 		claims   jwt.MapClaims
+		header   map[string]any
 		key      []byte
 		expected error
 	}{
@@ -78,6 +79,9 @@ func TestTokenChecks(t *testing.T) {
 		"other claims":          {claims: jwt.MapClaims{"iss": "caf\u00e9 <\"shop\">", "plan": map[string]any{"exp": 1, "tiers": []int{1}}}},
 		"fractional expiry":     {claims: jwt.MapClaims{"exp": float64(testTime.Unix()) + 0.5}},
 		"within clock leeway":   {claims: jwt.MapClaims{"exp": testTime.Unix() - 10, "nbf": testTime.Unix() + 10}},
+		"key ID in the header":  {header: map[string]any{"kid": "2027"}},
+		"other algorithm":       {header: map[string]any{"alg": "none"}, expected: auth.ErrInvalidToken},
+		"critical extension":    {header: map[string]any{"crit": []string{"device"}, "device": 7}, expected: auth.ErrInvalidToken},
 		"unknown key":           {key: unknownKey, expected: auth.ErrInvalidToken},
 		"no expiry":             {claims: jwt.MapClaims{"exp": nil}, expected: auth.ErrInvalidToken},
 		"other audience":        {claims: jwt.MapClaims{"aud": "shop"}, expected: auth.ErrInvalidToken},
@@ -97,7 +101,9 @@ func TestTokenChecks(t *testing.T) {
 				if test.key == nil {
 					test.key = currentKey
 				}
-				return requireValue(jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(test.key))
+				token := jwt.NewWithClaims(jwt.SigningMethodHS256, claims)
+				maps.Copy(token.Header, test.header)
+				return requireValue(token.SignedString(test.key))
 			}
 			if _, err := verifier.VerifyToken(signToken(auth.AudienceHLS), auth.AudienceHLS, "final", testTime); !errors.Is(err, test.expected) {
 				t.Errorf("VerifyToken: got %v, expected %v", err, test.expected)

@@ -15,13 +15,17 @@ const (
 	maxNumericDate = 253402300800
 )
 
-// checkClaims validates the payload of an authenticated token and returns its
+// usualHeader is what most JWT libraries write, and needs no parsing.
+var usualHeader = base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"HS256","typ":"JWT"}`))
+
+// checkClaims validates the header and the payload of an authenticated token and returns its
 // expiry time. It scans with gjson because encoding/json took a third of a
 // steering node's CPU time (journal/steering-throughput.md).
 func checkClaims(signingInput []byte, audience Audience, channel string, now time.Time) (time.Time, error) {
 	var buffer [MaxTokenLength]byte
-	payload, err := base64.RawURLEncoding.AppendDecode(buffer[:0], signingInput[bytes.IndexByte(signingInput, '.')+1:])
-	if err != nil {
+	encodedHeader, encodedPayload, _ := bytes.Cut(signingInput, []byte("."))
+	payload, err := base64.RawURLEncoding.AppendDecode(buffer[:0], encodedPayload)
+	if err != nil || !isSupportedHeader(encodedHeader) {
 		return time.Time{}, ErrInvalidToken
 	}
 	var audiences, channels, expiry, start gjson.Result
@@ -51,6 +55,16 @@ func checkClaims(signingInput []byte, audience Audience, channel string, now tim
 		return time.Time{}, ErrChannelDenied
 	}
 	return convertNumericDate(expiry), nil
+}
+
+// isSupportedHeader requires the algorithm with which the token was verified (RFC 8725,
+// section 3.1), and no extension that a verifier must understand (RFC 7515, section 4.1.11).
+func isSupportedHeader(encoded []byte) bool {
+	if string(encoded) == usualHeader {
+		return true
+	}
+	header, err := base64.RawURLEncoding.AppendDecode(nil, encoded)
+	return err == nil && gjson.GetBytes(header, "alg").Str == "HS256" && !gjson.GetBytes(header, "crit").Exists()
 }
 
 func convertNumericDate(claim gjson.Result) time.Time {

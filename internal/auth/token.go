@@ -143,7 +143,7 @@ func (v *TokenVerifier) VerifyToken(token string, audience Audience, channel str
 }
 
 // findSignature writes the HS256 signature of signingInput under each key to
-// signature, until isMatch returns true. The token's "alg" header is never consulted.
+// signature, until isMatch returns true. The token's "alg" header selects nothing.
 func (v *TokenVerifier) findSignature(signingInput []byte, signature *[sha256.Size]byte, isMatch func() bool) bool {
 	signers, _ := v.signers.Get().(*[]hash.Hash)
 	defer v.signers.Put(signers)
