@@ -47,6 +47,18 @@ func TestMediaPlaylistParsesToItsEntries(t *testing.T) {
 	})
 }
 
+// RFC 8216, section 4.3.3.1: no rounded EXTINF may exceed the target duration.
+func TestTargetDurationCoversEntriesOfAnEarlierEncoder(t *testing.T) {
+	renditions := []media.Rendition{{Length: 1}}
+	text := renderMediaPlaylist([]*media.Entry{
+		{Sequence: 1, Duration: 6 * time.Second, TargetDuration: 6 * time.Second, Renditions: renditions},
+		{Sequence: 2, Duration: 2 * time.Second, TargetDuration: 2 * time.Second, Renditions: renditions, Discontinuity: 1},
+	}, 0, LivePlaylist)
+	if !strings.Contains(string(text), "#EXT-X-TARGETDURATION:6\n") {
+		t.Errorf("expected target duration 6:\n%s", text)
+	}
+}
+
 func TestMultivariantPlaylistListsBothEdges(t *testing.T) {
 	playlist := Multivariant{
 		Ticket: "T", ReplayOffset: 90 * time.Second,

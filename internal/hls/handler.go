@@ -231,7 +231,7 @@ var (
 	errFull        = &statusError{http.StatusTooManyRequests, "full", "the edge is full"}
 	errLeaving     = &statusError{http.StatusTooManyRequests, "leaving", "the edge is draining or behind its peers"}
 	errRendition   = &statusError{http.StatusTooManyRequests, "rendition", "the edge has capacity only for a lower rendition"}
-	errTooFast     = &statusError{http.StatusTooManyRequests, "too_fast", "the session fetches segments faster than it can play them"}
+	errTooFast     = &statusError{http.StatusTooManyRequests, "too_fast", "the session fetches faster than playback needs"}
 	errUnavailable = &statusError{http.StatusTooManyRequests, "unavailable", "the edge cannot get this data from its upstream"}
 	errStreamLate  = &statusError{http.StatusServiceUnavailable, "stream_late", "the stream is late"}
 )

@@ -350,23 +350,30 @@ func TestViewersStayWithinTheirPartOfTheBudget(t *testing.T) {
 }
 
 func TestSharedTicketCannotMultiplyItsGrant(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		edge := startTestEdge(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity)
-		ticket := edge.issueTicket()
-		var viewers sync.WaitGroup
-		var deliveredCount atomic.Int64
-		for range 100 {
-			viewers.Go(func() {
-				if edge.sendRequest(ticket, "0/2.ts").Code == http.StatusOK {
-					deliveredCount.Add(1)
-				}
-			})
-		}
-		viewers.Wait()
-		if count := deliveredCount.Load(); count < burstSegmentCount || count > burstSegmentCount+4 {
-			t.Errorf("%d of 100 requests succeeded, expected about %d", count, burstSegmentCount)
-		}
-	})
+	const requestCount = 1000
+	for target, limits := range map[string]struct{ least, most int64 }{
+		"0/2.m4s":                     {burstSegmentCount, burstSegmentCount + 4},
+		"0/" + string(ReplayPlaylist): {burstSegmentCount, 100},
+		"0/" + formatInitName(0):      {burstSegmentCount, 100},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			edge := startTestEdge(t, newTestSource(2, media.ContainerFMP4), ampleCapacity)
+			ticket := edge.issueTicket()
+			var viewers sync.WaitGroup
+			var deliveredCount atomic.Int64
+			for range requestCount {
+				viewers.Go(func() {
+					if edge.sendRequest(ticket, target).Code == http.StatusOK {
+						deliveredCount.Add(1)
+					}
+				})
+			}
+			viewers.Wait()
+			if count := deliveredCount.Load(); count < limits.least || count > limits.most {
+				t.Errorf("%d of %d requests for %s succeeded, expected %d to %d", count, requestCount, target, limits.least, limits.most)
+			}
+		})
+	}
 }
 
 func TestDrainingEdgeAsksViewersToMove(t *testing.T) {

@@ -33,6 +33,9 @@ const (
 func (h *Handler) servePlaylist(r *mediaRequest, kind PlaylistKind) error {
 	ctx, cancel := r.newWaitContext()
 	defer cancel()
+	if r.session.metadataLimiter.Wait(ctx) != nil {
+		return errTooFast
+	}
 	if text := r.URL.Query().Get("_HLS_msn"); text != "" {
 		sequence, err := strconv.ParseUint(text, 10, 64)
 		if err != nil || sequence > r.getNewestEntry().Sequence+maxSequenceLead {
@@ -108,6 +111,9 @@ func (h *Handler) lowerRendition(r *mediaRequest, entry *media.Entry, grantedInd
 func (h *Handler) serveInitSection(r *mediaRequest, discontinuity uint64) error {
 	ctx, cancel := r.newWaitContext()
 	defer cancel()
+	if r.session.metadataLimiter.Wait(ctx) != nil {
+		return errTooFast
+	}
 	entry, err := h.store.findInitEntry(ctx, r.session.channel, r.renditionIndex, discontinuity)
 	if err != nil {
 		return err

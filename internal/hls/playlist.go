@@ -19,9 +19,13 @@ func clampRenditionIndex(entry *media.Entry, index int) int {
 // renderMediaPlaylist lists entries, which are contiguous and not empty. The
 // result depends on nothing else, so it is the same on every edge.
 func renderMediaPlaylist(entries []*media.Entry, renditionIndex int, kind PlaylistKind) []byte {
-	first, newest := entries[0], entries[len(entries)-1]
+	first, targetDuration := entries[0], time.Duration(0)
+	for _, entry := range entries {
+		// Entries from before a change of the encoder's settings can be longer than the newest target.
+		targetDuration = max(targetDuration, entry.TargetDuration, entry.Duration.Round(time.Second))
+	}
 	text := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-INDEPENDENT-SEGMENTS\n#EXT-X-TARGETDURATION:%d\n",
-		(newest.TargetDuration+time.Second-1)/time.Second)
+		(targetDuration+time.Second-1)/time.Second)
 	if kind == LivePlaylist {
 		text = append(text, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n"...)
 	}

@@ -25,6 +25,9 @@ const (
 	// URL near its grant. ffmpeg opens a stream with up to 3 segments of every rendition.
 	maxDownloadSpeed  = 1.25
 	burstSegmentCount = 3 * media.MaxRenditionCount
+	// A session may fetch metadataRequestCount playlists and initialization sections per target
+	// duration, and twice that at once. A player reloads an unchanged playlist twice in that time.
+	metadataRequestCount = 2 * media.MaxRenditionCount
 )
 
 // session is one ticket's admission. HTTP has no end of session, so it lasts until it is idle.
@@ -34,6 +37,8 @@ type session struct {
 	idleTimeout time.Duration
 	// mediaLimiter has one token per millisecond of media.
 	mediaLimiter *rate.Limiter
+	// metadataLimiter has one token per playlist or initialization section.
+	metadataLimiter *rate.Limiter
 
 	// sessionTable.mutex guards the remaining fields.
 	reservation     admission.Reservation
@@ -85,8 +90,9 @@ func (t *sessionTable) admitSession(ticketText string, ticket *auth.Ticket, newe
 	}
 	s = &session{
 		channel: ticket.Channel, admittedAt: now, idleTimeout: idleSegmentCount * newest.TargetDuration,
-		mediaLimiter: rate.NewLimiter(maxDownloadSpeed*1000, int(burstSegmentCount*newest.TargetDuration.Milliseconds())),
-		reservation:  reservation, lastRequestTime: now, demandedIndex: -1,
+		mediaLimiter:    rate.NewLimiter(maxDownloadSpeed*1000, int(burstSegmentCount*newest.TargetDuration.Milliseconds())),
+		metadataLimiter: rate.NewLimiter(rate.Every(newest.TargetDuration/metadataRequestCount), 2*metadataRequestCount),
+		reservation:     reservation, lastRequestTime: now, demandedIndex: -1,
 	}
 	t.sessions[ticketText] = s
 	t.addGrantedRate(reservation.GetGrant())
