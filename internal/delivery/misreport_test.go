@@ -1,11 +1,16 @@
 package delivery
 
 import (
+	"math"
 	"testing"
 	"time"
 
+	"pgregory.net/rapid"
+
 	"github.com/bolero-sports/spillway/internal/auth"
 	"github.com/bolero-sports/spillway/internal/congestion"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/upload"
 	"github.com/bolero-sports/spillway/internal/wire"
 )
 
@@ -22,6 +27,9 @@ func (s *simulation) attachScriptedViewer(interval time.Duration, fillFeedback f
 	var sendFeedback func()
 	sendFeedback = func() {
 		attached := s.engine.sessions[ticket.Session]
+		if attached == nil {
+			return
+		}
 		feedback := &wire.Feedback{EdgeNoncePrefix: attached.sealer.GetNoncePrefix(), NextSequence: attached.nextSequence}
 		for _, open := range attached.transfers {
 			for _, block := range open.blocks {
@@ -81,4 +89,45 @@ func TestUnfinishedTransferDoesNotKeepItsGrant(t *testing.T) {
 	// The fair share lies between the two lower renditions.
 	share := s.engine.computeWireRate(getNewest(s.channel.segments), 1, congestion.MaxLoss)
 	requireAtMost(t, "bit rate", 8*float64(s.sentBytes[unprovenAddress]-before)/40, allowanceFactor*share)
+}
+
+// The simulation fails on an engine that makes no progress, and on an oversized datagram.
+func TestArbitraryFeedbackAndTimelinesLeaveTheLedgerExact(t *testing.T) {
+	t.Parallel()
+	drawDuration := rapid.SampledFrom([]time.Duration{1, time.Millisecond, testSegmentDuration, upload.MaxDuration}).Draw
+	drawClaim := rapid.SampledFrom([]time.Duration{-1 << 60, -time.Second, 0, time.Millisecond, 3 * time.Second, 1 << 60}).Draw
+	rapid.Check(t, func(source *rapid.T) {
+		s := newSimulation(t, 10e6, 10, 10e3, 40e3, 100e3)
+		s.channel.editEntry = func(entry *media.Entry) {
+			if rapid.IntRange(0, 9).Draw(source, "restart") == 0 {
+				s.channel.segments, entry.Sequence, entry.Start = nil, 1, 0
+			}
+			entry.Duration, entry.TargetDuration = drawDuration(source, "duration"), drawDuration(source, "target")
+			entry.Renditions = entry.Renditions[:rapid.IntRange(1, len(entry.Renditions)).Draw(source, "renditionCount")]
+			if index := rapid.IntRange(0, 5).Draw(source, "gap"); index < len(entry.Renditions) {
+				entry.Renditions[index].Length = 0
+			}
+		}
+		s.attachScriptedViewer(100*time.Millisecond, func(attached *session, feedback *wire.Feedback) {
+			feedback.NextSequence = rapid.SampledFrom([]uint64{0, attached.nextSequence, attached.sendSequence}).Draw(source, "sequence")
+			if rapid.IntRange(0, 300).Draw(source, "jump") == 150 {
+				feedback.NextSequence = math.MaxInt64
+			}
+			feedback.Deadline, feedback.Probe = drawClaim(source, "deadline"), rapid.Bool().Draw(source, "probe")
+			if measurement := &feedback.Measurement; rapid.Bool().Draw(source, "isFalse") {
+				measurement.HoldTime, measurement.Spacing = drawClaim(source, "hold"), drawClaim(source, "spacing")
+				measurement.SpacingWeight, measurement.ReceivedCount = rapid.Uint32().Draw(source, "weight"), rapid.Uint16().Draw(source, "count")
+				measurement.TailDeficit, measurement.MinDelay = rapid.Uint16().Draw(source, "deficit"), wire.Timestamp(rapid.Uint16().Draw(source, "delay"))
+			}
+			reportOpenTransfers(attached, feedback, wire.TransferState(rapid.IntRange(0, 5).Draw(source, "state")))
+			for slot := range feedback.Transfers {
+				feedback.Transfers[slot].Missing = []uint8{rapid.Uint8().Draw(source, "missing")}
+			}
+		})
+		s.runUntil(20 * time.Second)
+		s.engine.Shed(s.now, 1, wire.RefusalFull)
+		if load := s.shared.Ledger.GetLoad(); load.ViewerCount != 0 || load.Floor != 0 || load.Demand != 0 || load.Granted != 0 {
+			source.Fatalf("got %+v after the last viewer, expected no load", load)
+		}
+	})
 }
