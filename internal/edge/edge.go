@@ -4,10 +4,12 @@ package edge
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net/netip"
 	"runtime"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -134,9 +136,7 @@ func (s *server) createWorkers(entry config.Node) error {
 	if workerCount == 0 {
 		workerCount = min(int(math.Ceil(float64(entry.Capacity)/capacityPerWorker)), runtime.GOMAXPROCS(0))
 	}
-	sockets, err := udp.ListenGroup(address, workerCount, udp.Options{
-		ReceiveBufferSize: socketBufferSize, SendBufferSize: socketBufferSize, Logger: s.env.Logger,
-	})
+	sockets, err := s.listenForViewers(address, workerCount)
 	if err != nil {
 		return err
 	}
@@ -144,4 +144,17 @@ func (s *server) createWorkers(entry config.Node) error {
 		s.workers = append(s.workers, newWorker(socket, s.shared))
 	}
 	return nil
+}
+
+// listenForViewers replaces a wildcard by the viewer address, unless the machine lacks that address, as behind a NAT.
+// Viewers accept datagrams only from there, and on a wildcard the routing table would choose the source.
+func (s *server) listenForViewers(address netip.AddrPort, socketCount int) ([]*udp.Socket, error) {
+	options := udp.Options{ReceiveBufferSize: socketBufferSize, SendBufferSize: socketBufferSize, Logger: s.env.Logger}
+	if address.Addr().IsUnspecified() {
+		sockets, err := udp.ListenGroup(netip.AddrPortFrom(s.viewerAddress.Addr(), address.Port()), socketCount, options)
+		if !errors.Is(err, syscall.EADDRNOTAVAIL) {
+			return sockets, err
+		}
+	}
+	return udp.ListenGroup(address, socketCount, options)
 }

@@ -43,7 +43,7 @@ type httpsService struct {
 }
 
 func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *relay.Relay, udpAddress netip.AddrPort) (*httpsService, error) {
-	listener, err := viewerhttp.Listen(context.Background(), udpAddress.String(), env.Logger)
+	listener, err := viewerhttp.Listen(context.Background(), env.GetNode().ViewerListenAddress, env.Logger)
 	if err != nil {
 		return nil, err
 	}

@@ -40,7 +40,7 @@ func (s *server) serveJoins(ctx context.Context, socket *udp.Socket) error {
 			message := &messages[i]
 			shouldShed := queue.ShouldShed(now.Sub(s.startTime), now.Sub(message.ReceivedAt))
 			if reply := handler.handleDatagram(now, message.From.Addr(), message.Data, shouldShed); reply != nil {
-				sender.Add(message.From, reply)
+				sender.AddReply(message, reply)
 			}
 		}
 		sender.Flush()

@@ -137,7 +137,7 @@ func (s *server) listenForJoins() (*udp.Socket, error) {
 		return nil, fmt.Errorf("viewer_address: %w", err)
 	}
 	return udp.Listen(address, udp.Options{
-		ReceiveBufferSize: socketBufferSize, SendBufferSize: socketBufferSize, Timestamps: true, Logger: s.env.Logger,
+		ReceiveBufferSize: socketBufferSize, SendBufferSize: socketBufferSize, Timestamps: true, LocalAddresses: true, Logger: s.env.Logger,
 	})
 }
 

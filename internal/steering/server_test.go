@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/auth"
+	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/loadreport"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/nodetest"
@@ -115,6 +116,20 @@ func TestJoinGetsATicketForTheLiveEdge(t *testing.T) {
 		t.Errorf("token with an unknown key: got %v", result.Status)
 	}
 	waitForStatus(t, deployment, target, "the counts", func(status *steering.Status) bool { return status.PlacementCount > 0 && status.DenialCount > 0 })
+}
+
+// The kernel's own choice of source is 127.0.0.1, which the viewer's connected socket discards.
+func TestWildcardListenerRepliesFromTheRequestedAddress(t *testing.T) {
+	t.Parallel()
+	deployment := nodetest.NewDeployment(t, nodetest.Layout{ShieldCount: 1, SteeringCount: 1, EdgeCount: 1})
+	deployment.UpdateConfig(func(deployed *config.Config) {
+		entry := &deployed.Regions[0].Steering[0]
+		entry.ViewerAddress, entry.ViewerListenAddress = nodetest.FindWildcardAddress(t, entry.ViewerAddress)
+	})
+	target := deployment.Start("steering-1", steering.Run).WaitUntilReady()
+	if result := exchangeJoin(t, target, make([]byte, auth.MinKeyLength), wire.JoinRequest{}); result.Status != wire.JoinInvalidToken {
+		t.Errorf("got %v, expected %v", result.Status, wire.JoinInvalidToken)
+	}
 }
 
 func TestFullRegionRefusesAndThenSpills(t *testing.T) {

@@ -40,3 +40,23 @@ func (a *socketAddress) decode() netip.AddrPort {
 	}
 	return netip.AddrPortFrom(netip.AddrFrom16([16]byte(a[ipv6Offset:])).Unmap(), port)
 }
+
+// sourceControl is an IP_PKTINFO or IPV6_PKTINFO control message. The zero value is none.
+type sourceControl struct {
+	unix.Cmsghdr
+	info [unix.SizeofInet6Pktinfo]byte
+}
+
+// localAddressOffset is the position of ipi_spec_dst in a struct in_pktinfo. A struct in6_pktinfo begins with its address.
+const localAddressOffset = 4
+
+// encode selects address as the source of a message, and leaves the interface to the routing table.
+func (c *sourceControl) encode(address netip.Addr, isIPv6Socket bool) {
+	if isIPv6Socket {
+		c.Level, c.Type, *(*[16]byte)(c.info[:]) = unix.SOL_IPV6, unix.IPV6_PKTINFO, address.As16()
+		c.SetLen(unix.CmsgLen(unix.SizeofInet6Pktinfo))
+	} else {
+		c.Level, c.Type, *(*[4]byte)(c.info[localAddressOffset:]) = unix.SOL_IP, unix.IP_PKTINFO, address.As4()
+		c.SetLen(unix.CmsgLen(unix.SizeofInet4Pktinfo))
+	}
+}

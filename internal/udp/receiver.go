@@ -13,14 +13,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// receiveControlLength holds a timestamp and a GRO segment size, with their headers.
-const receiveControlLength = 64
+// receiveControlLength holds a timestamp, a GRO segment size and a local address, with their headers.
+const receiveControlLength = 96
 
 // Message is one datagram or, with Options.GRO, several from the same sender.
 type Message struct {
 	// Data is never empty, and is valid until the Receiver's next call to Poll.
 	Data []byte
 	From netip.AddrPort
+	// To is the local address at which the message arrived, if Options.LocalAddresses is set and the socket has several.
+	To netip.Addr
 	// SegmentSize is the length of each datagram in Data; the last may be shorter.
 	SegmentSize int
 	// ReceivedAt is the kernel's wall clock on arrival, if Options.Timestamps is set.
@@ -119,6 +121,10 @@ func (m *Message) parseControl(control []byte) {
 			m.SegmentSize = int(binary.NativeEndian.Uint32(data))
 		case header.Level == unix.SOL_SOCKET && header.Type == unix.SCM_TIMESTAMPNS:
 			m.ReceivedAt = time.Unix((*unix.Timespec)(unsafe.Pointer(&data[0])).Unix())
+		case header.Level == unix.SOL_IP && header.Type == unix.IP_PKTINFO:
+			m.To = netip.AddrFrom4([4]byte(data[localAddressOffset:]))
+		case header.Level == unix.SOL_IPV6 && header.Type == unix.IPV6_PKTINFO:
+			m.To = netip.AddrFrom16([16]byte(data)).Unmap()
 		}
 		control = remainder
 	}

@@ -38,12 +38,13 @@ type Sender struct {
 	scratch  []byte
 	// isScratchLast is true when the current message ends with the end of scratch.
 	isScratchLast bool
-	// fallback sends the datagrams of segmented messages one by one once GSO is off.
+	// fallback sends the datagrams of segmented messages one by one where GSO fails.
 	fallback *Sender
 }
 
 type sendSlot struct {
 	control     segmentControl
+	source      sourceControl
 	destination socketAddress
 	firstVector int
 	length      int
@@ -90,7 +91,7 @@ func (s *Sender) Begin(destination netip.AddrPort, segmentSize int) {
 func (s *Sender) Append(data []byte) {
 	s.vectors = s.vectors[:len(s.vectors)+1]
 	s.vectors[len(s.vectors)-1] = makeVector(data)
-	s.slots[len(s.slots)-1].length += len(data)
+	s.getCurrentSlot().length += len(data)
 	s.isScratchLast = false
 }
 
@@ -104,7 +105,7 @@ func (s *Sender) Reserve(length int) []byte {
 	if s.isScratchLast {
 		vector := &s.vectors[len(s.vectors)-1]
 		vector.SetLen(int(vector.Len) + length)
-		s.slots[len(s.slots)-1].length += length
+		s.getCurrentSlot().length += length
 	} else {
 		s.Append(space)
 		s.isScratchLast = length > 0
@@ -117,6 +118,16 @@ func (s *Sender) Add(destination netip.AddrPort, datagram []byte) {
 	s.Begin(destination, 0)
 	copy(s.Reserve(len(datagram)), datagram)
 }
+
+// AddReply is like Add to the sender of request, from the address at which request arrived. See Options.LocalAddresses.
+func (s *Sender) AddReply(request *Message, datagram []byte) {
+	s.Add(request.From, datagram)
+	if request.To.IsValid() {
+		s.getCurrentSlot().source.encode(request.To, s.socket.localAddress.Addr().Is6())
+	}
+}
+
+func (s *Sender) getCurrentSlot() *sendSlot { return &s.slots[len(s.slots)-1] }
 
 // Flush sends the batch and never blocks. A message that the kernel refuses is
 // counted in Stats.SendDrops, and the remaining messages are still sent.
@@ -140,6 +151,9 @@ func (s *Sender) completeHeader(index int) {
 		slot.control.SetLen(unix.CmsgLen(int(unsafe.Sizeof(slot.control.segmentSize))))
 		header.Control = (*byte)(unsafe.Pointer(&slot.control))
 		header.SetControllen(int(unsafe.Sizeof(slot.control)))
+	} else if slot.source.Len > 0 {
+		header.Control = (*byte)(unsafe.Pointer(&slot.source))
+		header.SetControllen(int(slot.source.Len))
 	}
 }
 
@@ -162,7 +176,7 @@ func (s *sendSlot) countDatagrams() int {
 func (s *Sender) sendFrom(index int) int {
 	isSegmented := func(slot sendSlot) bool { return slot.countDatagrams() > 1 }
 	if !s.socket.gsoEnabled.Load() && slices.ContainsFunc(s.slots[index:], isSegmented) {
-		s.sendWithoutGSO(index)
+		s.sendWithoutGSO(index, len(s.slots))
 		return len(s.slots) - index
 	}
 	count, errno := s.transfer(unix.SYS_SENDMMSG, s.headers[index:len(s.slots)])
@@ -177,19 +191,23 @@ func (s *Sender) sendFrom(index int) int {
 			s.socket.logger.Warn("sendmmsg returned EIO; UDP segmentation offload is now off", "address", s.socket.localAddress)
 		}
 		return 0
+	case (errno == unix.EMSGSIZE || errno == unix.EINVAL) && isSegmented(s.slots[index]):
+		// The kernel fragments a datagram above the path MTU, but refuses such a segment; before Linux 6.14 with EINVAL.
+		s.sendWithoutGSO(index, index+1)
+		return 1
 	default:
 		s.socket.sendDrops.Add(uint64(s.slots[index].countDatagrams()))
 		return 1
 	}
 }
 
-// sendWithoutGSO sends each datagram of the messages from firstIndex on as its own message.
-func (s *Sender) sendWithoutGSO(firstIndex int) {
+// sendWithoutGSO sends each datagram of the messages in [firstIndex, endIndex) as its own message.
+func (s *Sender) sendWithoutGSO(firstIndex, endIndex int) {
 	if s.fallback == nil {
 		s.fallback = s.socket.NewSender()
 		s.fallback.transfer = s.transfer
 	}
-	for index := firstIndex; index < len(s.slots); index++ {
+	for index := firstIndex; index < endIndex; index++ {
 		slot := &s.slots[index]
 		segmentSize := slot.length
 		if slot.countDatagrams() > 1 {
@@ -200,6 +218,7 @@ func (s *Sender) sendWithoutGSO(firstIndex int) {
 			for data := unsafe.Slice(vector.Base, vector.Len); len(data) > 0; {
 				if missingLength == 0 {
 					s.fallback.Begin(slot.destination.decode(), 0)
+					s.fallback.getCurrentSlot().source = slot.source
 					missingLength = segmentSize
 				}
 				length := min(missingLength, len(data))

@@ -28,6 +28,9 @@ type Options struct {
 	GRO bool
 	// Timestamps fills Message.ReceivedAt.
 	Timestamps bool
+	// LocalAddresses fills Message.To on a wildcard address. Without it the routing table
+	// chooses the source of a reply, which a peer or its NAT may then discard.
+	LocalAddresses bool
 	// Logger receives warnings about clamped buffers and lost GSO support; nil discards them.
 	Logger *slog.Logger
 }
@@ -101,6 +104,8 @@ func (s *Socket) initialize(address netip.AddrPort, options Options, reusePort b
 		{"SO_REUSEPORT", reusePort, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1},
 		{"SO_TIMESTAMPNS", options.Timestamps, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1},
 		{"UDP_GRO", options.GRO, unix.SOL_UDP, unix.UDP_GRO, 1},
+		{"IP_PKTINFO", options.LocalAddresses && address.Addr() == netip.IPv4Unspecified(), unix.SOL_IP, unix.IP_PKTINFO, 1},
+		{"IPV6_RECVPKTINFO", options.LocalAddresses && address.Addr() == netip.IPv6Unspecified(), unix.SOL_IPV6, unix.IPV6_RECVPKTINFO, 1},
 		{"IPV6_V6ONLY", address.Addr().Is6(), unix.SOL_IPV6, unix.IPV6_V6ONLY, 0},
 	} {
 		if !option.isNeeded {

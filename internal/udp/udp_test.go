@@ -151,6 +151,44 @@ func TestBatchIsResentWithoutGSOAfterEIO(t *testing.T) {
 	}
 }
 
+func TestDatagramsAboveThePathMTUAreSentWithoutGSO(t *testing.T) {
+	const minIPv6MTU = 1280
+	address := netip.MustParseAddrPort("[::1]:0")
+	source, destination := openSocket(t, address, Options{}), openSocket(t, address, Options{})
+	if err := unix.SetsockoptInt(source.descriptor, unix.SOL_IPV6, unix.IPV6_MTU, minIPv6MTU); err != nil {
+		t.Fatal(err)
+	}
+	sender, data := source.NewSender(), make([]byte, 3*minIPv6MTU)
+	rand.Read(data)
+	sender.Begin(destination.GetLocalAddress(), minIPv6MTU)
+	sender.Append(data)
+	expected := append(slices.Collect(slices.Chunk(data, minIPv6MTU)), addSymbols(sender, destination.GetLocalAddress(), 2)...)
+	sender.Flush()
+	if stats := source.GetStats(); !stats.GSO || stats.SendDrops != 0 {
+		t.Fatalf("%+v, expected GSO on and no drops", stats)
+	}
+	expectDatagrams(t, destination, expected)
+}
+
+func TestReplyLeavesFromTheAddressOfItsRequest(t *testing.T) {
+	for _, test := range []struct{ server, client, target string }{
+		{"0.0.0.0:0", "127.0.0.1:0", "127.0.0.2"}, {"[::]:0", "127.0.0.1:0", "127.0.0.2"}, {"[::]:0", "[::1]:0", "::1"},
+	} {
+		t.Run(test.server+" at "+test.target, func(t *testing.T) {
+			server := openSocket(t, netip.MustParseAddrPort(test.server), Options{LocalAddresses: true, Timestamps: true, GRO: true})
+			client := openSocket(t, netip.MustParseAddrPort(test.client), Options{})
+			target := netip.AddrPortFrom(netip.MustParseAddr(test.target), server.GetLocalAddress().Port())
+			client.Send(target, []byte("request"))
+			request, sender := expectDatagrams(t, server, [][]byte{[]byte("request")}), server.NewSender()
+			sender.AddReply(&request, []byte("reply"))
+			sender.Flush()
+			if reply := expectDatagrams(t, client, [][]byte{[]byte("reply")}); request.To != target.Addr() || reply.From != target {
+				t.Errorf("the request arrived at %s and the reply came from %s, expected %s", request.To, reply.From, target)
+			}
+		})
+	}
+}
+
 func TestGroupRoutesBySessionID(t *testing.T) {
 	const socketCount = 3
 	sockets, err := ListenGroup(loopback, socketCount, Options{})
