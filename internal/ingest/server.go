@@ -17,9 +17,9 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/net/netutil"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/bolero-sports/spillway/internal/connlimit"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/publisher"
 	"github.com/bolero-sports/spillway/internal/telemetry"
@@ -102,7 +102,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	}
 	defer httpServer.Close()
 	serveErr := make(chan error, 1)
-	go func() { serveErr <- httpServer.Serve(netutil.LimitListener(listener, maxConnectionCount)) }()
+	go func() { serveErr <- httpServer.Serve(connlimit.NewListener(listener, maxConnectionCount)) }()
 	select {
 	case err := <-serveErr:
 		return err

@@ -14,9 +14,9 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"golang.org/x/time/rate"
 
+	"github.com/bolero-sports/spillway/internal/connlimit"
 	"github.com/bolero-sports/spillway/internal/pki"
 	"github.com/bolero-sports/spillway/internal/telemetry"
 	"github.com/bolero-sports/spillway/internal/tlsbatch"
@@ -67,7 +67,7 @@ func (e *Environment) Run(ctx context.Context, run RunFunc) error {
 	serveResult := make(chan error, 1)
 	go func() {
 		defer cancelRun()
-		serveResult <- server.Serve(tlsbatch.NewListener(netutil.LimitListener(listener, maxConnections), e.newServerTLSConfig()))
+		serveResult <- server.Serve(tlsbatch.NewListener(connlimit.NewListener(listener, maxConnections), e.newServerTLSConfig()))
 	}()
 
 	runErr := run(runCtx, e)

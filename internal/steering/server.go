@@ -35,6 +35,8 @@ type server struct {
 	// mutex guards the fields below.
 	mutex  sync.Mutex
 	placer *placement.Placer
+	// handshakeQueue watches the viewers' new HTTPS connections.
+	handshakeQueue placement.QueueMonitor
 	// spillingNodes maps a node of another region to the time of its last summary request while short of capacity.
 	spillingNodes map[string]time.Time
 }

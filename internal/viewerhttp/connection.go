@@ -1,15 +1,19 @@
 package viewerhttp
 
 import (
+	"errors"
 	"net"
 	"net/http"
-	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/bolero-sports/spillway/internal/connlimit"
 	"github.com/bolero-sports/spillway/internal/tlsbatch"
 )
+
+var errOverloaded = errors.New("handshake refused because the server is overloaded")
 
 // TakeRetransmittedLength returns the bytes that TCP has retransmitted on the
 // request's connection since the previous call, or 0 if the kernel does not say.
@@ -19,13 +23,7 @@ func TakeRetransmittedLength(request *http.Request) int {
 		return 0
 	}
 	previousLength := connection.retransmittedLength
-	if raw, err := connection.Conn.(syscall.Conn).SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) { // fails only on a closed connection
-			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				connection.retransmittedLength = info.Bytes_retrans
-			}
-		})
-	}
+	connection.retransmittedLength = max(previousLength, connection.getTCPInfo().Bytes_retrans)
 	return int(connection.retransmittedLength - previousLength)
 }
 
@@ -35,36 +33,50 @@ func getConnection(request *http.Request) *viewerConnection {
 	return connection
 }
 
-// viewerListener accepts at most cap(slots) connections at a time. netutil.LimitListener would hide their descriptors.
+// viewerListener wraps the result of connlimit.NewListener.
 type viewerListener struct {
 	net.Listener
-	slots chan struct{}
-	done  <-chan struct{}
+	shouldShed func(queueDelay time.Duration) bool
 }
 
 func (l *viewerListener) Accept() (net.Conn, error) {
-	select {
-	case l.slots <- struct{}{}:
-	case <-l.done:
-		return nil, http.ErrServerClosed
-	}
-	releaseSlot := sync.OnceFunc(func() { <-l.slots })
 	connection, err := l.Listener.Accept()
 	if err != nil {
-		releaseSlot()
 		return nil, err
 	}
-	return &viewerConnection{Conn: connection, releaseSlot: releaseSlot}, nil
+	return &viewerConnection{Conn: connection, socket: connection.(*connlimit.Conn).Conn.(syscall.Conn), shouldShed: l.shouldShed}, nil
 }
 
-// viewerConnection lies below TLS, and frees its slot when closed.
+// viewerConnection lies below TLS.
 type viewerConnection struct {
 	net.Conn
-	releaseSlot         func()
+	socket syscall.Conn
+	// shouldShed is nil after the first read.
+	shouldShed          func(queueDelay time.Duration) bool
 	retransmittedLength uint64
 }
 
-func (c *viewerConnection) Close() error {
-	c.releaseSlot()
-	return c.Conn.Close()
+// Read offers the connection for shedding when its ClientHello is read, before any costly step of the handshake.
+func (c *viewerConnection) Read(buffer []byte) (int, error) {
+	length, err := c.Conn.Read(buffer)
+	if shouldShed := c.shouldShed; shouldShed != nil && err == nil {
+		c.shouldShed = nil
+		// The kernel's arrival time covers the wait in the backlog and for a core, and not the viewer's round trip.
+		if shouldShed(time.Duration(c.getTCPInfo().Last_data_recv) * time.Millisecond) {
+			return 0, errOverloaded
+		}
+	}
+	return length, err
+}
+
+// getTCPInfo returns the zero value for a closed connection.
+func (c *viewerConnection) getTCPInfo() (info unix.TCPInfo) {
+	if raw, err := c.socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			if current, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				info = *current
+			}
+		})
+	}
+	return info
 }

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/bolero-sports/spillway/internal/connlimit"
 	"github.com/bolero-sports/spillway/internal/tlsbatch"
 )
 
@@ -34,9 +35,12 @@ const (
 // Options configures Serve.
 type Options struct {
 	TLSConfig *tls.Config
-	// MaxConnectionCount is the limit above which new connections wait in the kernel's backlog.
+	// MaxConnectionCount is the limit above which new connections are closed at once.
 	MaxConnectionCount int
-	Logger             *slog.Logger
+	// ShouldShed is optional, and is called concurrently. It gets the time for which a new
+	// connection's first bytes waited, and returns true to close it without a handshake.
+	ShouldShed func(queueDelay time.Duration) bool
+	Logger     *slog.Logger
 }
 
 // Listen opens a TCP listener whose connections use BBR if the kernel offers it.
@@ -82,7 +86,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 		ConnContext: tlsbatch.AttachConnection,
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	listener = &viewerListener{Listener: listener, slots: make(chan struct{}, options.MaxConnectionCount), done: ctx.Done()}
+	listener = &viewerListener{Listener: connlimit.NewListener(listener, options.MaxConnectionCount), shouldShed: options.ShouldShed}
 	if err := server.Serve(tlsbatch.NewListener(listener, tlsConfig)); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve HTTPS viewers: %w", err)
 	}

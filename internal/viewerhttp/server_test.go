@@ -2,7 +2,6 @@ package viewerhttp
 
 import (
 	"bytes"
-	"context"
 	"crypto/rand"
 	"errors"
 	"io"
@@ -18,6 +17,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/bolero-sports/spillway/internal/connlimit"
+	"github.com/bolero-sports/spillway/internal/node/nodetest"
 	"github.com/bolero-sports/spillway/internal/tlsbatch"
 )
 
@@ -116,20 +117,54 @@ func TestViewerThatStopsReadingHoldsBoundedDataAndIsDisconnected(t *testing.T) {
 	}
 }
 
-func TestConnectionsAboveTheLimitWait(t *testing.T) {
+func TestConnectionsAboveTheLimitAreRefused(t *testing.T) {
 	address, client := startServer(t, 1, func(http.ResponseWriter, *http.Request) {})
 	occupant, err := net.Dial("tcp", address)
 	if err != nil {
 		t.Fatal(err)
 	}
-	client.Timeout = 100 * time.Millisecond
-	if response, err := client.Get("https://" + address); !errors.Is(err, context.DeadlineExceeded) {
-		t.Errorf("error %v, expected a timeout", err)
+	client.Timeout = readTimeout / 2
+	if response, err := client.Get("https://" + address); err == nil {
+		t.Error("the request succeeded, expected a closed connection")
 		_ = response.Body.Close()
+	} else if os.IsTimeout(err) {
+		t.Errorf("error %v, expected a closed connection", err)
 	}
 	_ = occupant.Close()
-	client.Timeout = 0
-	_ = sendRequest(t, client, address).Body.Close()
+	nodetest.WaitUntil(t, "a connection is accepted", func() bool {
+		response, err := client.Get("https://" + address)
+		return err == nil && response.Body.Close() == nil
+	})
+}
+
+func TestConnectionWhoseFirstBytesWaitedIsShed(t *testing.T) {
+	listener, err := Listen(t.Context(), "127.0.0.1:0", slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	client, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	if _, err := client.Write([]byte("hello")); err != nil {
+		t.Fatal(err)
+	}
+	const maxQueueDelay = 20 * time.Millisecond
+	shouldShed := func(queueDelay time.Duration) bool { return queueDelay > maxQueueDelay }
+	connection, err := (&viewerListener{Listener: connlimit.NewListener(listener, 1), shouldShed: shouldShed}).Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer connection.Close()
+	nodetest.WaitUntil(t, "the first bytes have waited", func() bool {
+		info := connection.(*viewerConnection).getTCPInfo()
+		return info.Bytes_received > 0 && shouldShed(time.Duration(info.Last_data_recv)*time.Millisecond)
+	})
+	if _, err := connection.Read(make([]byte, 1)); !errors.Is(err, errOverloaded) {
+		t.Errorf("error %v, expected %v", err, errOverloaded)
+	}
 }
 
 func TestConnectionsUseBBR(t *testing.T) {
@@ -137,7 +172,7 @@ func TestConnectionsUseBBR(t *testing.T) {
 		t.Skip("the kernel does not offer BBR")
 	}
 	address, client := startServer(t, 1, func(_ http.ResponseWriter, request *http.Request) {
-		raw, _ := getConnection(request).Conn.(*net.TCPConn).SyscallConn()
+		raw, _ := getConnection(request).socket.SyscallConn()
 		_ = raw.Control(func(descriptor uintptr) {
 			if name, err := unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION); name != "bbr" {
 				t.Errorf("congestion control %q and error %v, expected bbr", name, err)
