@@ -85,6 +85,14 @@ func TestBenchInjectsEveryFault(t *testing.T) {
 	}
 }
 
+func TestBenchReportsLostSegments(t *testing.T) {
+	w := newBenchWorkspace(t, smallScenario+`faults:
+  - {at: 5s, action: kill, role: publisher}
+  - {at: 5s, action: restart, role: origin, disk: wipe, duration: 0s}
+`)
+	w.expectFailure(exitFailure, "durability    VIOLATED", "bench", "scenario.yaml")
+}
+
 func TestBenchOnTwoMachines(t *testing.T) {
 	w := newBenchWorkspace(t, smallScenario+"faults: [{at: 3s, action: kill, role: edge, count: 1, select: busiest}]")
 	w.requireCommand("bench", "secrets", "secrets")
