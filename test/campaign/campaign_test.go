@@ -1,0 +1,120 @@
+package campaign_test
+
+import (
+	"flag"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/node/nodetest"
+	"github.com/bolero-sports/spillway/internal/process"
+	"github.com/bolero-sports/spillway/test/campaign"
+	"github.com/bolero-sports/spillway/test/campaign/check"
+	"github.com/bolero-sports/spillway/test/campaign/record"
+	"github.com/bolero-sports/spillway/test/campaign/sandbox"
+
+	// The campaign runs these in another executable. Importing them makes `go test` notice changes.
+	_ "github.com/bolero-sports/spillway/internal/edge"
+	_ "github.com/bolero-sports/spillway/internal/ingest"
+	_ "github.com/bolero-sports/spillway/internal/origin"
+	_ "github.com/bolero-sports/spillway/internal/shield"
+	_ "github.com/bolero-sports/spillway/internal/steering"
+)
+
+const (
+	// directoryVariable is set in the process that runs inside the namespaces.
+	directoryVariable = "SPILLWAY_CAMPAIGN_DIRECTORY"
+	// shortFaultCount is the first two rounds of a plan.
+	shortFaultCount = 4
+	retention       = 3 * time.Minute
+)
+
+var (
+	seed            = flag.Uint64("seed", 1, "seed of the faults and the audience")
+	faultCount      = flag.Int("faults", 0, "run the long form, with at least this many faults, clock skew and the time bounds")
+	soakDuration    = flag.Duration("soak", 0, "run the long form for this long, and check that resource use levels off")
+	outputDirectory = flag.String("output", "", "keep the logs and record.json in this new directory")
+	recordPath      = flag.String("record", "", "check this record.json again, in place of a run")
+)
+
+func isLongForm() bool { return *faultCount > 0 || *soakDuration > 0 || *recordPath != "" }
+
+func TestCampaign(t *testing.T) {
+	switch directory := os.Getenv(directoryVariable); {
+	case *recordPath != "":
+		run, err := record.Read(*recordPath)
+		requireSuccess(t, err)
+		checkRecord(t, run)
+	case directory == "":
+		rerunInNamespaces(t)
+	default:
+		run, err := campaign.Run(t.Context(), campaign.Options{
+			Options: sandbox.Options{Executable: filepath.Join(directory, "spillway"), Directory: directory, Retention: retention},
+			Seed:    *seed, MinFaultCount: max(*faultCount, shortFaultCount), MinDuration: *soakDuration,
+			WithClockSkew: isLongForm(), KeepFirstNodes: *soakDuration > 0, Log: t.Logf,
+		})
+		if err != nil {
+			t.Error(err)
+		}
+		requireSuccess(t, run.Write(filepath.Join(directory, "record.json")))
+		checkRecord(t, run)
+	}
+}
+
+func rerunInNamespaces(t *testing.T) {
+	if err := sandbox.CheckPrerequisites(); err != nil {
+		nodetest.SkipOutsideCI(t, err.Error())
+	}
+	directory := t.TempDir()
+	if *outputDirectory != "" {
+		var err error
+		directory, err = filepath.Abs(*outputDirectory)
+		requireSuccess(t, err)
+		requireSuccess(t, os.Mkdir(directory, 0o700))
+	}
+	moduleDirectory, err := filepath.Abs("../..")
+	requireSuccess(t, err)
+	_, err = sandbox.Build(moduleDirectory, directory, isLongForm())
+	requireSuccess(t, err)
+
+	arguments := []string{"-test.run=^TestCampaign$", "-test.v"}
+	for _, name := range []string{"seed", "faults", "soak"} {
+		arguments = append(arguments, "-"+name+"="+flag.Lookup(name).Value.String())
+	}
+	command := sandbox.NewIsolatedCommand(os.Args[0], arguments...)
+	command.Env = append(os.Environ(), directoryVariable+"="+directory)
+	command.Stdout = t.Output()
+	command.Stderr = command.Stdout
+	child, err := process.Start(command)
+	requireSuccess(t, err)
+	requireSuccess(t, child.Wait())
+}
+
+// checkRecord enforces the time bounds only in the long form, because the short form shares its cores with other tests.
+func checkRecord(t *testing.T, run *record.Record) {
+	result := check.CheckRecord(run)
+	for _, violation := range result.Violations {
+		switch {
+		case violation.IsExplainedByScheduling():
+			t.Logf("inconclusive: %s", violation)
+		case violation.IsTimeBound() && !isLongForm():
+			t.Logf("not enforced: %s", violation)
+		default:
+			t.Error(violation)
+		}
+	}
+	t.Log(result.FormatSummary())
+	for _, name := range []string{check.Integrity, check.Order, check.Durability} {
+		if result.CaseCounts[name] == 0 {
+			t.Errorf("check %s had no case to judge", name)
+		}
+	}
+}
+
+func requireSuccess(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

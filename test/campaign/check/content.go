@@ -1,0 +1,137 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/test/campaign/record"
+)
+
+type entryKey struct {
+	channel  string
+	sequence uint64
+}
+
+type segmentKey struct {
+	entryKey
+	bitrate int64
+}
+
+// timeline indexes the publishers' uploads.
+type timeline struct {
+	sentDigests map[segmentKey][]string
+	// firstAcknowledgements holds the earliest acknowledgement of each entry.
+	firstAcknowledgements map[entryKey]record.Upload
+	// acknowledgementsByChannel holds the same uploads in order of time.
+	acknowledgementsByChannel map[string][]record.Upload
+}
+
+func newTimeline(uploads []record.Upload) *timeline {
+	t := &timeline{map[segmentKey][]string{}, map[entryKey]record.Upload{}, map[string][]record.Upload{}}
+	for _, upload := range uploads {
+		entry := entryKey{upload.Channel, upload.Sequence}
+		for _, rendition := range upload.Renditions {
+			key := segmentKey{entry, rendition.Bitrate}
+			t.sentDigests[key] = append(t.sentDigests[key], rendition.Digest)
+		}
+		if _, isRepeat := t.firstAcknowledgements[entry]; upload.IsAcknowledged && !isRepeat {
+			t.firstAcknowledgements[entry] = upload
+			t.acknowledgementsByChannel[upload.Channel] = append(t.acknowledgementsByChannel[upload.Channel], upload)
+		}
+	}
+	return t
+}
+
+// hasMedia reports whether upload has a segment of bitrate or, if bitrate is 0, of any bitrate.
+func hasMedia(upload record.Upload, bitrate int64) bool {
+	return slices.ContainsFunc(upload.Renditions, func(rendition record.Rendition) bool {
+		return rendition.Length > 0 && (bitrate == 0 || rendition.Bitrate == bitrate)
+	})
+}
+
+func (c *checker) checkHealth() {
+	c.CaseCounts[Health] = len(c.run.Faults) + len(c.run.Sessions)
+	for _, failure := range c.run.Failures {
+		c.addViolation(Health, failure.Time, "%s", failure.Message)
+	}
+	for _, session := range c.run.Sessions {
+		for _, event := range listEvents(session, record.EventFailure) {
+			c.addViolation(Health, event.Time, "%s failed: %s", describeSession(session), event.Detail)
+		}
+	}
+}
+
+// checkDurability requires that every readback within the replay window succeeded, and that no acknowledged segment changed.
+func (c *checker) checkDurability() {
+	for _, readback := range c.run.Readbacks {
+		// The entry was saved after its first upload began, and repeated acknowledgements do not extend its life.
+		saved := c.timeline.firstAcknowledgements[entryKey{readback.Channel, readback.Sequence}]
+		if readback.Time-saved.Time > c.run.Retention {
+			continue
+		}
+		c.CaseCounts[Durability]++
+		if readback.Error != "" {
+			c.addViolation(Durability, readback.Time, "%s %d from %s: %s", readback.Channel, readback.Sequence, readback.Source, readback.Error)
+		}
+	}
+}
+
+// checkIntegrity requires that every delivered segment was uploaded, and that all
+// acknowledgements and deliveries of one segment have the same bytes.
+func (c *checker) checkIntegrity() {
+	digests := map[segmentKey]string{}
+	compareDigest := func(key segmentKey, digest, source string, at time.Duration) {
+		c.CaseCounts[Integrity]++
+		if expected, isKnown := digests[key]; isKnown && expected != digest {
+			c.addViolation(Integrity, at, "%s: segment %v has digest %s, expected %s", source, key, digest, expected)
+		} else if !slices.Contains(c.timeline.sentDigests[key], digest) {
+			c.addViolation(Integrity, at, "%s: segment %v has digest %s, which no publisher sent", source, key, digest)
+		} else {
+			digests[key] = digest
+		}
+	}
+	for _, upload := range c.run.Uploads {
+		for _, rendition := range upload.Renditions {
+			if upload.IsAcknowledged && rendition.Length > 0 {
+				compareDigest(segmentKey{entryKey{upload.Channel, upload.Sequence}, rendition.Bitrate}, rendition.Digest, "acknowledgement", upload.Time)
+			}
+		}
+	}
+	for _, session := range c.run.Sessions {
+		for _, event := range listEvents(session, record.EventSegment) {
+			compareDigest(segmentKey{entryKey{session.Channel, event.Sequence}, event.Bitrate}, event.Digest, describeSession(session), event.Time)
+		}
+	}
+}
+
+// checkOrder requires that segments and skips cover consecutive sequence numbers, each once.
+func (c *checker) checkOrder(session *record.Session) {
+	var expected uint64
+	for index, event := range listEvents(session, record.EventSegment, record.EventSkip) {
+		c.CaseCounts[Order]++
+		last := event.Sequence
+		if event.Type == record.EventSkip {
+			last = event.LastSequence
+		}
+		if index > 0 && event.Sequence != expected || last < event.Sequence {
+			c.addViolation(Order, event.Time, "%s: %s of %d to %d, expected %d", describeSession(session), event.Type, event.Sequence, last, expected)
+		}
+		expected = last + 1
+	}
+}
+
+// checkAbsence requires that no viewer is told that a saved segment is a gap or has expired, and that a replay loses nothing else.
+func (c *checker) checkAbsence(session *record.Session) {
+	for _, skip := range listEvents(session, record.EventSkip) {
+		if skip.Detail != record.SkipGap && skip.Detail != record.SkipExpired && session.ReplayOffset == 0 {
+			continue
+		}
+		for sequence := skip.Sequence; sequence <= skip.LastSequence; sequence++ {
+			c.CaseCounts[Absence]++
+			saved := c.timeline.firstAcknowledgements[entryKey{session.Channel, sequence}]
+			if hasMedia(saved, skip.Bitrate) && skip.Time-saved.Time < c.run.Retention {
+				c.addViolation(Absence, skip.Time, "%s: saved segment %d was skipped as %q", describeSession(session), sequence, skip.Detail)
+			}
+		}
+	}
+}

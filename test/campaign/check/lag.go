@@ -1,0 +1,64 @@
+package check
+
+import (
+	"time"
+
+	"github.com/bolero-sports/spillway/test/campaign/record"
+)
+
+const (
+	maxLagSegments = 3
+	// maxNoticeTime is how long the news of a saved segment may take to move a viewer's playhead.
+	maxNoticeTime = 500 * time.Millisecond
+)
+
+// playhead follows a viewer's position in the stream, at which segment s begins at s segment durations.
+// It advances in real time from the client's PlayAt, stops at the end of the received media, and moves with jumps.
+type playhead struct {
+	segmentDuration      time.Duration
+	time, position       time.Duration
+	bufferEnd            time.Duration
+	hasStarted, isFrozen bool
+}
+
+func (p *playhead) advanceTo(now time.Duration) {
+	unlimited := p.position + now - p.time
+	p.time, p.position, p.isFrozen = now, max(p.position, min(unlimited, p.bufferEnd)), unlimited >= p.bufferEnd
+}
+
+func (p *playhead) applyEvent(event record.Event) {
+	p.advanceTo(event.Time)
+	start := time.Duration(event.Sequence) * p.segmentDuration
+	if event.Type == record.EventJump {
+		p.position = max(p.position, start+event.Offset)
+		return
+	}
+	// The client chooses when a segment plays, but cannot play it before it has arrived.
+	p.position = start + event.Offset - max(0, event.PlayAt-event.Time)
+	p.bufferEnd, p.hasStarted = start+p.segmentDuration, true
+}
+
+// checkLiveLag requires that, maxNoticeTime after each acknowledgement, a playing live viewer is at most maxLagSegments
+// behind the end of that segment. A frozen viewer is judged by checkSilence, and again when it plays.
+func (c *checker) checkLiveLag(session *record.Session) {
+	if session.ReplayOffset > 0 {
+		return
+	}
+	events := listEvents(session, record.EventSegment, record.EventJump)
+	head := playhead{segmentDuration: c.run.SegmentDuration}
+	for _, saved := range c.timeline.acknowledgementsByChannel[session.Channel] {
+		now := saved.Time + maxNoticeTime
+		for ; len(events) > 0 && events[0].Time <= now; events = events[1:] {
+			head.applyEvent(events[0])
+		}
+		if head.advanceTo(now); !head.hasStarted || head.isFrozen || now > session.End {
+			continue
+		}
+		c.CaseCounts[LiveLag]++
+		lag := time.Duration(saved.Sequence+1)*c.run.SegmentDuration - head.position
+		if excess := lag - maxLagSegments*c.run.SegmentDuration; excess > 0 {
+			c.addTimeViolation(LiveLag, record.Interval{Start: saved.Time, End: now}, min(excess, maxNoticeTime),
+				"%s played %v behind the end of segment %d", describeSession(session), lag.Round(time.Millisecond), saved.Sequence)
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package check
+
+import (
+	"time"
+
+	"github.com/bolero-sports/spillway/test/campaign/record"
+)
+
+const (
+	maxSilence = 5 * time.Second
+	// maxRecoveryTime is how long a viewer may lack segments while nothing is wrong.
+	maxRecoveryTime = 5 * time.Second
+)
+
+// forEachPause calls visit with each period of the session that has no event of one of types.
+func (c *checker) forEachPause(session *record.Session, visit func(record.Interval), types ...record.EventType) {
+	start := session.Start
+	for _, event := range listEvents(session, types...) {
+		visit(record.Interval{Start: start, End: event.Time})
+		start = event.Time
+	}
+	visit(record.Interval{Start: start, End: session.End})
+}
+
+// checkSilence requires a segment or an explanation every maxSilence, under any fault.
+func (c *checker) checkSilence(session *record.Session) {
+	c.forEachPause(session, func(pause record.Interval) {
+		c.CaseCounts[SilentStall]++
+		if excess := pause.End - pause.Start - maxSilence; excess > 0 {
+			c.addTimeViolation(SilentStall, pause, excess, "%s received nothing since %.2fs", describeSession(session), pause.Start.Seconds())
+		}
+	}, record.EventSegment, record.EventSkip, record.EventRetryAfter, record.EventLate, record.EventUnreachable)
+}
+
+// checkProgress requires a segment within maxRecoveryTime while no fault or overload is active. Notices do not satisfy it.
+func (c *checker) checkProgress(session *record.Session) {
+	c.forEachPause(session, func(pause record.Interval) {
+		c.CaseCounts[Progress]++
+		if pause.End-pause.Start <= maxRecoveryTime {
+			return
+		}
+		healthyTime := pause.End - pause.Start
+		for instant := pause.Start; instant < pause.End; instant += progressStep {
+			if step := (record.Interval{Start: instant, End: instant + progressStep}); len(c.listFaults(step)) > 0 || c.isOverloaded(step) {
+				healthyTime -= progressStep
+			}
+		}
+		if excess := healthyTime - maxRecoveryTime; excess > 0 {
+			c.addTimeViolation(Progress, pause, excess, "%s received no segment since %.2fs", describeSession(session), pause.Start.Seconds())
+		}
+	}, record.EventSegment, record.EventSkip)
+}
+
+// progressStep is the resolution with which checkProgress subtracts overlapping faults.
+const progressStep = 10 * time.Millisecond
+
+// checkContinuity requires that one faulty replica, shield or steering node makes no viewer on a clean link skip a segment.
+func (c *checker) checkContinuity(session *record.Session) {
+	if session.IsLossy {
+		return
+	}
+	for _, event := range listEvents(session, record.EventSegment, record.EventSkip) {
+		period := record.Interval{Start: event.Time - maxLagSegments*c.run.SegmentDuration, End: event.Time}
+		faults := c.listFaults(period)
+		isCovered := len(faults) == 0 || len(faults) == 1 && faults[0].Role != record.RoleEdge && faults[0].Role != record.RolePublisher
+		if !isCovered || c.isOverloaded(period) {
+			continue
+		}
+		c.CaseCounts[Continuity]++
+		if event.Type == record.EventSkip && event.Detail != record.SkipGap {
+			c.addTimeViolation(Continuity, period, c.run.SegmentDuration,
+				"%s skipped segment %d as %q under faults %v", describeSession(session), event.Sequence, event.Detail, faults)
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package record
+
+// FaultKind is what happens to a process or its machine.
+type FaultKind string
+
+// The faults of any role.
+const (
+	// FaultKill sends SIGKILL, and restarts the process with its disk.
+	FaultKill FaultKind = "kill"
+	// FaultTerminate sends SIGTERM, and restarts the process with its disk.
+	FaultTerminate FaultKind = "terminate"
+	FaultPause     FaultKind = "pause"
+	// FaultPowerLoss ends the process without closing its connections, and discards unsynced writes.
+	FaultPowerLoss FaultKind = "power_loss"
+	FaultIsolate   FaultKind = "isolate"
+	// FaultDropInbound and FaultDropOutbound are one-way partitions from everything else.
+	FaultDropInbound  FaultKind = "drop_inbound"
+	FaultDropOutbound FaultKind = "drop_outbound"
+	// FaultCutUpstream partitions a process from the role that it reads from or, for a publisher or replica, from one replica.
+	FaultCutUpstream FaultKind = "cut_upstream"
+	// FaultCutDownstream partitions a process from the role that reads from it, or from the viewers.
+	FaultCutDownstream FaultKind = "cut_downstream"
+	FaultPacketLoss    FaultKind = "packet_loss"
+	// FaultClockSkew steps the wall clock, and steps it back at the end.
+	FaultClockSkew FaultKind = "clock_skew"
+)
+
+// The faults of the roles that have a disk.
+const (
+	FaultOldDisk     FaultKind = "old_disk"
+	FaultEmptyDisk   FaultKind = "empty_disk"
+	FaultCorruptDisk FaultKind = "corrupt_disk"
+	FaultSlowDisk    FaultKind = "slow_disk"
+	FaultHungDisk    FaultKind = "hung_disk"
+	FaultFullDisk    FaultKind = "full_disk"
+)
+
+// LosesData reports whether the fault destroys synced data.
+func (k FaultKind) LosesData() bool {
+	return k == FaultOldDisk || k == FaultEmptyDisk || k == FaultCorruptDisk
+}
+
+// EndsProcess reports whether the fault restarts the process.
+func (k FaultKind) EndsProcess() bool {
+	return k == FaultKill || k == FaultTerminate || k == FaultPowerLoss || k.LosesData()
+}
+
+// Fault is an injected fault. Its interval ends when every node is ready again.
+type Fault struct {
+	Interval
+	Kind   FaultKind
+	Node   string
+	Role   Role
+	Region string `json:",omitempty"`
+}

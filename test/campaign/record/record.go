@@ -1,0 +1,162 @@
+// Package record holds what the clients of a fault campaign sent and received, and the faults that it injected.
+package record
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+)
+
+// Version is the format version of a record file.
+const Version = 1
+
+// Role is the function of a process.
+type Role string
+
+// The roles that a fault can target.
+const (
+	RolePublisher Role = "publisher"
+	RoleOrigin    Role = "origin"
+	RoleShield    Role = "shield"
+	RoleSteering  Role = "steering"
+	RoleEdge      Role = "edge"
+)
+
+// Record is one run. Every time is a duration since the start of the run.
+type Record struct {
+	Version         int
+	SegmentDuration time.Duration
+	Retention       time.Duration
+	// MaxViewers is the limit of each edge.
+	MaxViewers int
+	End        time.Duration
+
+	Uploads   []Upload
+	Sessions  []*Session
+	Readbacks []Readback
+	Faults    []Fault
+	// Overloads are the periods in which the audience exceeded the slots that remain after an edge's death.
+	Overloads []Interval
+	// SchedulingDelays are the periods in which the recording process was runnable but did not run.
+	SchedulingDelays []Interval
+	Samples          []ResourceSample
+	// Failures are unexpected process exits, recoveries that timed out, and ffmpeg's decoding errors.
+	Failures []Failure
+}
+
+// Interval is a period of the run.
+type Interval struct{ Start, End time.Duration }
+
+// GetOverlap returns the length of the intersection with other.
+func (i Interval) GetOverlap(other Interval) time.Duration {
+	return max(0, min(i.End, other.End)-max(i.Start, other.Start))
+}
+
+// Upload is the start or the acknowledgement of a publisher's upload.
+type Upload struct {
+	Time           time.Duration
+	Channel        string
+	Sequence       uint64
+	IsAcknowledged bool
+	// Renditions ascend by bitrate.
+	Renditions []Rendition
+}
+
+// Rendition is one segment of an upload. A Length of 0 is a gap.
+type Rendition struct {
+	Bitrate int64
+	Length  int
+	// Digest is the SHA-256 hash in hexadecimal.
+	Digest string
+}
+
+// Readback is the result of asking one node for an acknowledged segment.
+type Readback struct {
+	Time     time.Duration
+	Source   string
+	Channel  string
+	Sequence uint64
+	// Error is empty if the node had the expected bytes.
+	Error string `json:",omitempty"`
+}
+
+// ResourceSample is the resource use of one process, by resource name.
+type ResourceSample struct {
+	Time      time.Duration
+	Node      string
+	ProcessID int
+	Values    map[string]float64
+}
+
+// The keys of ResourceSample.Values.
+const (
+	ResourceMemory      = "resident_bytes"
+	ResourceGoroutines  = "go_goroutines"
+	ResourceDescriptors = "descriptors"
+	ResourceDisk        = "disk_bytes"
+)
+
+// Failure is a violation that needs no further judgement.
+type Failure struct {
+	Time    time.Duration
+	Message string
+}
+
+// Write saves the record as JSON.
+func (r *Record) Write(path string) error {
+	data, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, data, 0o600)
+}
+
+// Read loads a file that Record.Write saved.
+func Read(path string) (*Record, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var run Record
+	if err := json.Unmarshal(data, &run); err != nil {
+		return nil, fmt.Errorf("parse %s: %w", path, err)
+	}
+	if run.Version != Version {
+		return nil, fmt.Errorf("%s has version %d, expected %d", path, run.Version, Version)
+	}
+	return &run, nil
+}
+
+// Recorder builds a Record. It is safe for concurrent use.
+type Recorder struct {
+	startTime time.Time
+	mutex     sync.Mutex
+	run       *Record
+}
+
+// NewRecorder starts the clock of run.
+func NewRecorder(run *Record) *Recorder {
+	run.Version = Version
+	return &Recorder{startTime: time.Now(), run: run}
+}
+
+// GetTime returns the time since the start of the run.
+func (r *Recorder) GetTime() time.Duration { return r.ConvertTime(time.Now()) }
+
+// ConvertTime returns instant as a time of the run.
+func (r *Recorder) ConvertTime(instant time.Time) time.Duration { return instant.Sub(r.startTime) }
+
+// Update calls function with exclusive access to the record.
+func (r *Recorder) Update(function func(*Record)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	function(r.run)
+}
+
+// AddFailure records a Failure.
+func (r *Recorder) AddFailure(format string, arguments ...any) {
+	failure := Failure{Time: r.GetTime(), Message: fmt.Sprintf(format, arguments...)}
+	r.Update(func(run *Record) { run.Failures = append(run.Failures, failure) })
+}

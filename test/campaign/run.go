@@ -1,0 +1,246 @@
+package campaign
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/bolero-sports/spillway/test/campaign/record"
+	"github.com/bolero-sports/spillway/test/campaign/sandbox"
+	"github.com/bolero-sports/spillway/test/campaign/workload"
+)
+
+const (
+	segmentDuration = 2 * time.Second
+	// recoveryTimeout is long, so that only a deployment that is stuck exceeds it.
+	recoveryTimeout = 90 * time.Second
+	// settleTime separates the effects of two rounds, and ages the backup that an old disk restores.
+	settleTime        = 4 * time.Second
+	eventPollInterval = 20 * time.Millisecond
+)
+
+// Options configures Run.
+type Options struct {
+	sandbox.Options
+	Seed uint64
+	// The run ends after the first round that reaches both MinFaultCount and MinDuration.
+	MinFaultCount int
+	MinDuration   time.Duration
+	// WithClockSkew needs an executable that sandbox.Build has built for it.
+	WithClockSkew bool
+	// KeepFirstNodes never restarts the first process of each role, so that a leak would accumulate in it.
+	KeepFirstNodes bool
+	Log            func(format string, arguments ...any)
+}
+
+type runner struct {
+	options  Options
+	recorder *record.Recorder
+	sandbox  *sandbox.Sandbox
+	workload *workload.Workload
+	audience *audience
+}
+
+// Run performs a campaign inside the namespaces of sandbox.NewIsolatedCommand. An error means that
+// the campaign could not continue; the record then covers the time before it.
+func Run(ctx context.Context, options Options) (run *record.Record, err error) {
+	run = &record.Record{SegmentDuration: segmentDuration, Retention: options.Retention, MaxViewers: sandbox.MaxViewers}
+	r := &runner{options: options, recorder: record.NewRecorder(run)}
+	r.sandbox, err = sandbox.Start(options.Options, r.recorder)
+	defer func() { err = errors.Join(err, r.sandbox.Close()) }()
+	if err != nil {
+		return run, err
+	}
+	if r.workload, err = workload.New(options.Executable, r.sandbox.GetConfigPath(), r.recorder); err != nil {
+		return run, err
+	}
+	stopProbes := startTasks(ctx, r.workload.ProbeScheduler, r.followUploads, func(ctx context.Context) {
+		if err := workload.Encode(ctx, r.sandbox.GetIngestURL()); err != nil && ctx.Err() == nil {
+			r.recorder.AddFailure("start the encoder: %v", err)
+		}
+	})
+	defer stopProbes()
+	if err := r.waitForRecovery(ctx); err != nil {
+		return run, err
+	}
+	r.audience = &audience{
+		workload: r.workload, recorder: r.recorder, replayStart: r.recorder.GetTime(),
+		maxReplayOffset: options.Retention / 2, lossyAddress: netip.MustParseAddr(sandbox.LossyViewerAddress),
+	}
+	stopAudience := startTasks(ctx, func(ctx context.Context) { r.audience.runSteady(ctx, options.Seed) })
+	defer stopAudience()
+	err = r.runRounds(ctx)
+	r.recorder.Update(func(run *record.Record) { run.End = r.recorder.GetTime() })
+	return run, err
+}
+
+// startTasks runs tasks concurrently, and returns a function that cancels them and waits for them.
+func startTasks(ctx context.Context, tasks ...func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	for _, task := range tasks {
+		group.Go(func() { task(ctx) })
+	}
+	return func() {
+		cancel()
+		group.Wait()
+	}
+}
+
+func (r *runner) followUploads(ctx context.Context) {
+	var logs []*workload.UploadLog
+	for _, path := range r.sandbox.ListEventPaths() {
+		logs = append(logs, &workload.UploadLog{Path: path})
+	}
+	for isActive := true; isActive; {
+		isActive = workload.Sleep(ctx, eventPollInterval)
+		for _, log := range logs {
+			if err := log.ReadNewEvents(r.recorder); err != nil {
+				r.recorder.AddFailure("read the publisher's events: %v", err)
+				return
+			}
+		}
+	}
+}
+
+func (r *runner) runRounds(ctx context.Context) error {
+	plan := newPlanner(r.options.Seed, r.options.WithClockSkew)
+	var lastAudit time.Duration
+	for faultCount := 0; faultCount < r.options.MinFaultCount || r.recorder.GetTime() < r.options.MinDuration; {
+		// Each segment is read back several times before it expires.
+		if r.recorder.GetTime()-lastAudit > r.options.Retention/3 {
+			r.auditContent(ctx)
+			lastAudit = r.recorder.GetTime()
+		}
+		injectedCount, err := r.runRound(ctx, plan.drawRound(), newRandom(plan.random.Uint64()))
+		if err != nil {
+			return err
+		}
+		faultCount += injectedCount
+	}
+	r.auditContent(ctx)
+	return nil
+}
+
+// auditContent reads back the replay window, and has ffmpeg decode the video channel.
+func (r *runner) auditContent(ctx context.Context) {
+	// The oldest tenth may expire during the readback.
+	r.workload.ReadBack(ctx, r.workload.ListAcknowledged(r.recorder.GetTime()-r.options.Retention*9/10))
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	if err := r.workload.DecodeVideo(ctx, sandbox.VideoChannel); err != nil {
+		r.recorder.AddFailure("%v", err)
+	}
+}
+
+// runRound returns the number of faults that it injected.
+func (r *runner) runRound(ctx context.Context, planned round, random *rand.Rand) (int, error) {
+	targets := r.selectTargets(ctx, planned.faults)
+	for node, fault := range targets {
+		if fault.kind == record.FaultOldDisk {
+			if err := node.BackUpDisk(); err != nil {
+				return 0, err
+			}
+		}
+	}
+	workload.Sleep(ctx, settleTime)
+	if r.options.KeepFirstNodes {
+		if err := r.sampleResources(ctx); err != nil {
+			return 0, err
+		}
+	}
+	startTime, surgeSeed := r.recorder.GetTime(), random.Uint64()
+	stopSurge := startTasks(ctx, func(ctx context.Context) { r.audience.runSurge(ctx, planned.surge, surgeSeed) })
+	faults, err := r.injectFaults(targets)
+	if err == nil {
+		err = r.waitForRecovery(ctx)
+	}
+	stopSurge()
+	endTime := r.recorder.GetTime()
+	r.recorder.Update(func(run *record.Record) {
+		for _, fault := range faults {
+			fault.End = endTime
+			run.Faults = append(run.Faults, fault)
+		}
+		if planned.surge == overloadingSurge {
+			run.Overloads = append(run.Overloads, record.Interval{Start: startTime, End: endTime + hlsReleaseTime})
+		}
+	})
+	if planned.surge == overloadingSurge {
+		workload.Sleep(ctx, hlsReleaseTime-settleTime)
+	}
+	return len(faults), err
+}
+
+// hlsReleaseTime is how long an edge keeps the slot of an HLS viewer who has left.
+const hlsReleaseTime = 4 * segmentDuration
+
+// selectTargets gives each fault its own node, and drops a fault for which none is left.
+func (r *runner) selectTargets(ctx context.Context, faults []plannedFault) map[*sandbox.Node]plannedFault {
+	targets := map[*sandbox.Node]plannedFault{}
+	for _, fault := range faults {
+		nodes := r.sandbox.ListNodes(fault.role)
+		firstIndex := int(fault.seed % uint64(len(nodes)))
+		// Two of three draws select the leader.
+		if fault.role == record.RoleOrigin && firstIndex > 0 {
+			firstIndex = r.workload.FindLeaderIndex(ctx)
+		}
+		for _, node := range slices.Concat(nodes[firstIndex:], nodes[:firstIndex]) {
+			_, isTaken := targets[node]
+			if isKept := r.options.KeepFirstNodes && node == nodes[0] && fault.kind.EndsProcess(); !isTaken && !isKept {
+				targets[node] = fault
+				break
+			}
+		}
+	}
+	return targets
+}
+
+func (r *runner) injectFaults(targets map[*sandbox.Node]plannedFault) ([]record.Fault, error) {
+	type result struct {
+		fault record.Fault
+		err   error
+	}
+	results := make(chan result)
+	for node, planned := range targets {
+		time.AfterFunc(planned.delay, func() {
+			r.options.Log("%.1fs: %s %s for %.1fs", r.recorder.GetTime().Seconds(), planned.kind, node.Name, planned.duration.Seconds())
+			fault, err := node.InjectFault(planned.kind, planned.duration, newRandom(planned.seed))
+			results <- result{fault, err}
+		})
+	}
+	var faults []record.Fault
+	var err error
+	for range targets {
+		next := <-results
+		faults, err = append(faults, next.fault), errors.Join(err, next.err)
+	}
+	return faults, err
+}
+
+// waitForRecovery waits until every node is ready, and every channel has saved a new segment.
+func (r *runner) waitForRecovery(ctx context.Context) error {
+	startTime := r.recorder.GetTime()
+	if err := r.sandbox.RestartExited(); err != nil {
+		return err
+	}
+	if err := r.workload.WaitUntilReady(recoveryTimeout); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	return workload.Retry(ctx, func() error {
+		uploads := r.workload.ListAcknowledged(startTime)
+		for _, channel := range channels {
+			if !slices.ContainsFunc(uploads, func(upload record.Upload) bool { return upload.Channel == channel }) {
+				return fmt.Errorf("channel %s saved no segment within %v after the last fault", channel, recoveryTimeout)
+			}
+		}
+		return nil
+	})
+}

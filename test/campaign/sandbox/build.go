@@ -1,0 +1,92 @@
+package sandbox
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+)
+
+// clockOffsetVariable names the file from which a process reads the offset of its wall clock, in seconds.
+const clockOffsetVariable = "CLOCK_OFFSET_FILE"
+
+// clockOffsetSource is appended to package time.
+const clockOffsetSource = `
+var WallOffsetSeconds atomic.Int64
+
+func init() {
+	path, isSet := syscall.Getenv("` + clockOffsetVariable + `")
+	if !isSet {
+		return
+	}
+	loadOffset := func() {
+		text, _ := readFile(path)
+		if seconds, err := atoi(text); err == nil && len(text) > 0 {
+			WallOffsetSeconds.Store(int64(seconds))
+		}
+	}
+	loadOffset()
+	go func() {
+		for {
+			Sleep(200 * Millisecond)
+			loadOffset()
+		}
+	}()
+}
+`
+
+// Build compiles the spillway command of the module in moduleDirectory into outputDirectory, and returns its path.
+//
+// Linux has one wall clock, and a Go program does not read it through libc. With withClockSkew,
+// a build overlay therefore adds an offset to time.Now and to the kernel's receive timestamps.
+// That recompiles most of the standard library once.
+func Build(moduleDirectory, outputDirectory string, withClockSkew bool) (string, error) {
+	executable := filepath.Join(outputDirectory, "spillway")
+	arguments := []string{"build", "-C", moduleDirectory, "-o", executable}
+	if withClockSkew {
+		overlayPath, err := writeClockOverlay(moduleDirectory, outputDirectory)
+		if err != nil {
+			return "", err
+		}
+		arguments = append(arguments, "-overlay", overlayPath)
+	}
+	return executable, runProgram("go", append(arguments, "./cmd/spillway")...)
+}
+
+func writeClockOverlay(moduleDirectory, outputDirectory string) (string, error) {
+	goRoot, err := exec.Command("go", "env", "GOROOT").Output()
+	if err != nil {
+		return "", err
+	}
+	timeDirectory := filepath.Join(strings.TrimSpace(string(goRoot)), "src/time")
+	patches := []struct{ path, anchor, addition string }{
+		{timeDirectory + "/time.go", "func Now() Time {\n\tsec, nsec, mono := runtimeNow()", "\n\tsec += WallOffsetSeconds.Load()"},
+		{moduleDirectory + "/internal/udp/receiver.go", "(&data[0])).Unix())", ".Add(time.Duration(time.WallOffsetSeconds.Load()) * time.Second)"},
+	}
+	sources := map[string]string{timeDirectory + "/offset.go": `package time; import ("sync/atomic"; "syscall")` + clockOffsetSource}
+	for _, patch := range patches {
+		source, err := os.ReadFile(patch.path)
+		if err != nil {
+			return "", err
+		}
+		if count := strings.Count(string(source), patch.anchor); count != 1 {
+			return "", fmt.Errorf("%s has %d occurrences of %q, expected 1", patch.path, count, patch.anchor)
+		}
+		sources[patch.path] = strings.Replace(string(source), patch.anchor, patch.anchor+patch.addition, 1)
+	}
+	replacements := map[string]string{}
+	for path, source := range sources {
+		replacements[path] = filepath.Join(outputDirectory, filepath.Base(path)+".overlay")
+		if err := os.WriteFile(replacements[path], []byte(source), 0o600); err != nil {
+			return "", err
+		}
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+	if err != nil {
+		return "", err
+	}
+	overlayPath := filepath.Join(outputDirectory, "overlay.json")
+	return overlayPath, os.WriteFile(overlayPath, overlay, 0o600)
+}

@@ -1,0 +1,140 @@
+package sandbox
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/bolero-sports/spillway/test/campaign/record"
+)
+
+const (
+	faultLossPercent = 20
+	// A slow disk blocks writes for slowDiskFreeze, and then accepts them for slowDiskThaw.
+	slowDiskFreeze = 400 * time.Millisecond
+	slowDiskThaw   = 20 * time.Millisecond
+)
+
+// clockOffsets straddle the 5 s of a ticket's proof, the 30 s allowed for a token, and the retention.
+var clockOffsets = []time.Duration{-3 * time.Hour, -time.Minute, -8 * time.Second, 8 * time.Second, time.Minute, 3 * time.Hour}
+
+// undoFunc ends a fault.
+type undoFunc func() error
+
+// InjectFault applies kind to the node, and ends it after duration. It records the start,
+// and returns the fault without its end. random draws the fault's details.
+func (n *Node) InjectFault(kind record.FaultKind, duration time.Duration, random *rand.Rand) (record.Fault, error) {
+	fault := record.Fault{Kind: kind, Node: n.Name, Role: n.Role, Region: n.Region}
+	fault.Start = n.sandbox.recorder.GetTime()
+	endTime := time.Now().Add(duration)
+	undo, err := n.beginFault(kind, endTime, random)
+	if err == nil {
+		time.Sleep(time.Until(endTime))
+		err = undo()
+	}
+	if err != nil {
+		return fault, fmt.Errorf("inject %s into %s: %w", kind, n.Name, err)
+	}
+	return fault, nil
+}
+
+func (n *Node) beginFault(kind record.FaultKind, endTime time.Time, random *rand.Rand) (undoFunc, error) {
+	switch kind {
+	case record.FaultKill:
+		return n.start, n.kill()
+	case record.FaultTerminate:
+		return n.start, n.terminate()
+	case record.FaultPause:
+		return func() error { return n.sendSignal(syscall.SIGCONT) }, n.sendSignal(syscall.SIGSTOP)
+	case record.FaultPowerLoss:
+		reconnect, err := n.dropBothWays(testPrefix, "")
+		if err != nil {
+			return nil, err
+		}
+		return func() error { return runSteps(n.resetConnections, reconnect, n.start) }, n.cutPower()
+	case record.FaultIsolate:
+		return n.dropBothWays(testPrefix, "")
+	case record.FaultDropInbound:
+		return n.dropInbound(testPrefix, "")
+	case record.FaultDropOutbound:
+		return n.dropOutbound(testPrefix, "")
+	case record.FaultCutUpstream:
+		return n.dropBothWays(n.selectUpstream(random), "")
+	case record.FaultCutDownstream:
+		return n.dropBothWays(n.selectDownstream(), "")
+	case record.FaultPacketLoss:
+		return n.dropBothWays(testPrefix, formatLoss(faultLossPercent))
+	case record.FaultClockSkew:
+		return func() error { return n.setClockOffset(0) }, n.setClockOffset(clockOffsets[random.IntN(len(clockOffsets))])
+	default:
+		return n.beginDiskFault(kind, endTime, random)
+	}
+}
+
+func (n *Node) beginDiskFault(kind record.FaultKind, endTime time.Time, random *rand.Rand) (undoFunc, error) {
+	doNothing := func() error { return nil }
+	switch kind {
+	case record.FaultOldDisk:
+		return n.start, runSteps(n.kill, n.disk.restoreBackup)
+	case record.FaultEmptyDisk:
+		return n.start, runSteps(n.kill, n.disk.erase)
+	case record.FaultCorruptDisk:
+		return n.start, runSteps(n.kill, func() error { return n.disk.corrupt(random) })
+	case record.FaultFullDisk:
+		return n.disk.fill()
+	case record.FaultHungDisk:
+		return doNothing, n.disk.freeze(time.Until(endTime))
+	case record.FaultSlowDisk:
+		for ; time.Now().Before(endTime); time.Sleep(slowDiskThaw) {
+			if err := n.disk.freeze(slowDiskFreeze); err != nil {
+				return nil, err
+			}
+		}
+		return doNothing, nil
+	default:
+		return nil, fmt.Errorf("unknown fault kind %q", kind)
+	}
+}
+
+// resetConnections destroys the sockets that are still closing, so that peers do not learn of a power loss from them.
+func (n *Node) resetConnections() error {
+	return runCommand(n.newCommand("ss", "--kill", "--tcp", "state", "connected"))
+}
+
+func (n *Node) selectUpstream(random *rand.Rand) string {
+	switch n.Role {
+	case record.RoleShield:
+		return joinHosts(n.sandbox.ListNodes(record.RoleOrigin))
+	case record.RoleEdge:
+		return joinHosts(n.sandbox.ListNodes(record.RoleShield))
+	case record.RoleSteering:
+		return joinHosts(n.sandbox.ListNodes(record.RoleEdge))
+	default:
+		replicas := slices.DeleteFunc(n.sandbox.ListNodes(record.RoleOrigin), func(replica *Node) bool { return replica == n })
+		return replicas[random.IntN(len(replicas))].Host
+	}
+}
+
+func (n *Node) selectDownstream() string {
+	switch n.Role {
+	case record.RoleOrigin:
+		return joinHosts(n.sandbox.ListNodes(record.RoleShield))
+	case record.RoleShield:
+		return joinHosts(n.sandbox.ListNodes(record.RoleEdge))
+	case record.RolePublisher:
+		return joinHosts(n.sandbox.ListNodes(record.RoleOrigin))
+	default:
+		return viewerPrefix
+	}
+}
+
+func joinHosts(nodes []*Node) string {
+	var hosts []string
+	for _, node := range nodes {
+		hosts = append(hosts, node.Host)
+	}
+	return strings.Join(hosts, ", ")
+}

@@ -1,0 +1,105 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+)
+
+// The calling process's namespace routes between the nodes, and holds the viewers.
+// RFC 2544 reserves 198.18.0.0/15 for tests.
+const (
+	// ViewerAddress is the default source address of the calling process.
+	ViewerAddress = "198.19.0.1"
+	// LossyViewerAddress loses lossyViewerPercent of the packets that are sent to it.
+	LossyViewerAddress = "198.19.0.2"
+	viewerPrefix       = "198.19.0.0/24"
+	testPrefix         = "198.18.0.0/15"
+	nodeAddressFormat  = "198.18.0.%d"
+
+	lossyViewerPercent = 5
+	namespaceDirectory = "/run/netns"
+)
+
+// filterCount numbers the nftables tables, so that overlapping filters are removed independently.
+var filterCount atomic.Int64
+
+func createRouter() error {
+	return runSteps(
+		func() error { return mountMemory(namespaceDirectory) },
+		func() error { return os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0) },
+		func() error {
+			return runBatch(exec.Command, "link set lo up", "address add "+ViewerAddress+" dev lo", "address add "+LossyViewerAddress+" dev lo")
+		},
+		func() error {
+			_, err := addFilter(exec.Command, "ip daddr "+LossyViewerAddress+formatLoss(lossyViewerPercent))
+			return err
+		})
+}
+
+func mountMemory(directory string) error {
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return err
+	}
+	return os.NewSyscallError("mount "+directory, syscall.Mount("tmpfs", directory, "tmpfs", 0, ""))
+}
+
+// commandFactory returns a command that runs in one network namespace.
+type commandFactory func(program string, arguments ...string) *exec.Cmd
+
+// newCommand uses nsenter, because `ip netns exec` would copy the mounts and keep a detached disk in use.
+func (n *Node) newCommand(program string, arguments ...string) *exec.Cmd {
+	return exec.Command("nsenter", slices.Concat([]string{"--net=" + namespaceDirectory + "/" + n.Name, program}, arguments)...)
+}
+
+func (n *Node) connectToRouter() error {
+	err := runBatch(exec.Command,
+		"netns add "+n.Name,
+		fmt.Sprintf("link add %[1]s type veth peer name eth0 netns %[1]s", n.Name),
+		fmt.Sprintf("address add %s peer %s dev %s", ViewerAddress, n.Host, n.Name),
+		"link set "+n.Name+" up")
+	if err != nil {
+		return err
+	}
+	return runBatch(n.newCommand,
+		"link set lo up",
+		fmt.Sprintf("address add %s peer %s dev eth0", n.Host, ViewerAddress),
+		"link set eth0 up",
+		"route add default via "+ViewerAddress)
+}
+
+func runBatch(newCommand commandFactory, lines ...string) error {
+	command := newCommand("ip", "-batch", "-")
+	command.Stdin = strings.NewReader(strings.Join(lines, "\n") + "\n")
+	return runCommand(command)
+}
+
+// addFilter drops the arriving packets that satisfy match. A filter on output would report an error to the sender.
+func addFilter(newCommand commandFactory, match string) (undoFunc, error) {
+	table := fmt.Sprintf("ip filter%d", filterCount.Add(1))
+	rules := fmt.Sprintf("table %s { chain arrivals { type filter hook prerouting priority 0; %s drop; }; }", table, match)
+	remove := func() error { return runCommand(newCommand("nft", "delete table "+table)) }
+	return remove, runCommand(newCommand("nft", rules))
+}
+
+func formatLoss(percent int) string { return fmt.Sprintf(" numgen random mod 100 < %d", percent) }
+
+// dropInbound drops packets from peers, a list of addresses or prefixes, that satisfy condition.
+func (n *Node) dropInbound(peers, condition string) (undoFunc, error) {
+	return addFilter(n.newCommand, fmt.Sprintf("iifname eth0 ip saddr { %s }%s", peers, condition))
+}
+
+func (n *Node) dropOutbound(peers, condition string) (undoFunc, error) {
+	return addFilter(exec.Command, fmt.Sprintf("ip saddr %s ip daddr { %s }%s", n.Host, peers, condition))
+}
+
+func (n *Node) dropBothWays(peers, condition string) (undoFunc, error) {
+	undoInbound, inboundErr := n.dropInbound(peers, condition)
+	undoOutbound, outboundErr := n.dropOutbound(peers, condition)
+	return func() error { return runSteps(undoInbound, undoOutbound) }, errors.Join(inboundErr, outboundErr)
+}

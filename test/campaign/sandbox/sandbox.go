@@ -1,0 +1,187 @@
+package sandbox
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/units"
+	"github.com/bolero-sports/spillway/test/campaign/record"
+)
+
+// The deployment is small, and its edges reach both of their limits.
+const (
+	// MaxViewers is the limit of each edge.
+	MaxViewers = 30
+	// edgeCapacity is less than MaxViewers need for the highest rendition.
+	edgeCapacity   = units.Rate(20_000_000)
+	edgesPerRegion = 3
+	// nodesPerRegion is the number of shields, and of steering nodes.
+	nodesPerRegion = 2
+	originCount    = 3
+	minFreeSpace   = 32 << 20
+
+	nodePort   = "7000"
+	viewerPort = "8000"
+	ingestPort = "8080"
+	// ingestToken is not a secret, because nothing outside the sandbox can reach the publisher.
+	ingestToken = "campaign-ingest-token"
+)
+
+// VideoChannel is the channel that an encoder must push to GetIngestURL.
+const VideoChannel = "video"
+
+var regionNames = []string{"west", "east"}
+
+// Options configures a Sandbox.
+type Options struct {
+	Executable string
+	// Directory receives the configuration, the secrets, the logs and the publishers' events.
+	Directory string
+	Retention time.Duration
+}
+
+// Sandbox is a deployment with a synthetic publisher and one for an encoder.
+type Sandbox struct {
+	options  Options
+	recorder *record.Recorder
+	nodes    []*Node
+}
+
+// Start creates the machines and starts every process. It records unexpected exits in recorder.
+func Start(options Options, recorder *record.Recorder) (*Sandbox, error) {
+	s := &Sandbox{options: options, recorder: recorder}
+	deployment := s.addServers()
+	s.addPublishers()
+	steps := []func() error{
+		createRouter,
+		func() error { return mountMemory(s.getDiskDirectory()) },
+		func() error { return config.Write(s.GetConfigPath(), deployment) },
+		func() error { return runProgram(options.Executable, "init", "--config", s.GetConfigPath()) },
+		func() error {
+			return os.WriteFile(filepath.Join(options.Directory, "ingest.token"), []byte(ingestToken), 0o600)
+		},
+	}
+	for _, node := range s.nodes {
+		steps = append(steps, node.connectToRouter)
+		if node.disk != nil {
+			steps = append(steps, node.disk.create)
+		}
+	}
+	for _, node := range s.nodes {
+		steps = append(steps, node.start)
+	}
+	return s, runSteps(steps...)
+}
+
+func (s *Sandbox) addNode(role record.Role, region string) *Node {
+	node := &Node{
+		Name: fmt.Sprintf("%s-%d", role, len(s.ListNodes(role))+1), Role: role, Region: region,
+		Host: fmt.Sprintf(nodeAddressFormat, len(s.nodes)+1), sandbox: s,
+	}
+	node.listArguments = func(int) []string { return []string{string(role), "--name", node.Name} }
+	if role == record.RoleOrigin || role == record.RolePublisher {
+		mountPath := filepath.Join(s.getDiskDirectory(), node.Name)
+		node.disk = &disk{imagePath: mountPath + ".ext4", mountPath: mountPath}
+	}
+	s.nodes = append(s.nodes, node)
+	return node
+}
+
+func (n *Node) getAddress(port string) string { return net.JoinHostPort(n.Host, port) }
+
+func (s *Sandbox) addServers() *config.Config {
+	deployment := config.NewDefault()
+	deployment.Origin.Retention = s.options.Retention
+	deployment.Origin.MinFreeSpace = minFreeSpace
+	for range originCount {
+		node := s.addNode(record.RoleOrigin, "")
+		deployment.Origins = append(deployment.Origins,
+			config.OriginNode{Name: node.Name, Address: node.getAddress(nodePort), DataDirectory: node.disk.getDataDirectory()})
+	}
+	for _, name := range regionNames {
+		region := config.Region{Name: name}
+		for range nodesPerRegion {
+			shield, steering := s.addNode(record.RoleShield, name), s.addNode(record.RoleSteering, name)
+			region.Shields = append(region.Shields, config.ShieldNode{Name: shield.Name, Address: shield.getAddress(nodePort)})
+			region.Steering = append(region.Steering,
+				config.SteeringNode{Name: steering.Name, Address: steering.getAddress(nodePort), ViewerAddress: steering.getAddress(viewerPort)})
+		}
+		for range edgesPerRegion {
+			edge := s.addNode(record.RoleEdge, name)
+			region.Edges = append(region.Edges, config.EdgeNode{
+				Name: edge.Name, Address: edge.getAddress(nodePort), ViewerAddress: edge.getAddress(viewerPort),
+				Capacity: edgeCapacity, MaxViewers: MaxViewers,
+			})
+		}
+		deployment.Regions = append(deployment.Regions, region)
+	}
+	return deployment
+}
+
+func (s *Sandbox) addPublishers() {
+	addPublisher := func(listSourceArguments func(node *Node, startCount int) []string) {
+		node := s.addNode(record.RolePublisher, "")
+		node.listArguments = func(startCount int) []string {
+			common := []string{"publish", "--spool", node.disk.getDataDirectory(), "--events", node.getPath(".events")}
+			return append(common, listSourceArguments(node, startCount)...)
+		}
+	}
+	// Each start has another seed, so that a reused sequence number has other bytes.
+	addPublisher(func(_ *Node, startCount int) []string {
+		return []string{"--channel", "final,studio", "--renditions", "100kbps,300kbps,800kbps", "--seed", strconv.Itoa(startCount)}
+	})
+	addPublisher(func(node *Node, _ int) []string {
+		return []string{"--listen", node.getAddress(ingestPort), "--token-file", "ingest.token"}
+	})
+}
+
+func (s *Sandbox) getDiskDirectory() string { return filepath.Join(s.options.Directory, "disks") }
+
+// GetConfigPath returns the path of the deployment's configuration.
+func (s *Sandbox) GetConfigPath() string { return filepath.Join(s.options.Directory, "spillway.yaml") }
+
+// GetIngestURL returns the base URL for the encoder of VideoChannel.
+func (s *Sandbox) GetIngestURL() string {
+	publisher := s.ListNodes(record.RolePublisher)[1]
+	return fmt.Sprintf("http://%s/token/%s/ingest/%s", publisher.getAddress(ingestPort), ingestToken, VideoChannel)
+}
+
+// ListEventPaths returns the publishers' --events files.
+func (s *Sandbox) ListEventPaths() []string {
+	var paths []string
+	for _, publisher := range s.ListNodes(record.RolePublisher) {
+		paths = append(paths, publisher.getPath(".events"))
+	}
+	return paths
+}
+
+// ListNodes returns the nodes that have one of roles or, without roles, all nodes.
+func (s *Sandbox) ListNodes(roles ...record.Role) []*Node {
+	return slices.DeleteFunc(slices.Clone(s.nodes), func(node *Node) bool { return len(roles) > 0 && !slices.Contains(roles, node.Role) })
+}
+
+// RestartExited starts each process that has exited by itself, as a supervisor would. No fault may be active.
+func (s *Sandbox) RestartExited() error {
+	var steps []func() error
+	for _, node := range s.nodes {
+		if node.GetProcessID() == 0 {
+			steps = append(steps, node.start)
+		}
+	}
+	return runSteps(steps...)
+}
+
+// Close kills every process and detaches the disks.
+func (s *Sandbox) Close() error {
+	var steps []func() error
+	for _, node := range s.nodes {
+		steps = append(steps, node.kill)
+	}
+	return runSteps(append(steps, func() error { return runProgram("umount", "--no-mtab", "--lazy", s.getDiskDirectory()) })...)
+}

@@ -1,0 +1,53 @@
+package workload
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os/exec"
+	"strings"
+
+	"github.com/bolero-sports/spillway/internal/process"
+)
+
+const (
+	// encoderArguments follow docs/ingest.md, with two small renditions at 10 frames per second.
+	encoderArguments = "-loglevel quiet -re -f lavfi -i testsrc2=size=160x90:rate=10 -map 0:v -map 0:v " +
+		"-c:v libx264 -preset ultrafast -threads 1 -pix_fmt yuv420p -g 20 -sc_threshold 0 -b:v:0 60k -b:v:1 150k " +
+		"-f hls -hls_time 2 -master_pl_name master.m3u8 -master_pl_publish_rate 5 -method PUT -ignore_io_errors 1 -timeout 2"
+	// decodedFrameCount is one segment.
+	decodedFrameCount = 20
+)
+
+// Encode pushes a test picture to ingestURL until ctx ends. It restarts ffmpeg if that exits.
+func Encode(ctx context.Context, ingestURL string) error {
+	arguments := append(strings.Fields(encoderArguments),
+		"-var_stream_map", "v:0 v:1", "-hls_segment_filename", ingestURL+"/%v/%d.ts", ingestURL+"/%v/index.m3u8")
+	for {
+		encoder, err := process.Start(exec.CommandContext(ctx, "ffmpeg", arguments...))
+		if err != nil {
+			return err
+		}
+		<-encoder.Done()
+		if !Sleep(ctx, playlistPollInterval) {
+			return nil
+		}
+	}
+}
+
+// DecodeVideo has ffmpeg join channel over HLS and decode its newest segment, without an error.
+func (w *Workload) DecodeVideo(ctx context.Context, channel string) error {
+	command := exec.CommandContext(ctx, "ffmpeg", "-loglevel", "error", "-xerror", "-live_start_index", "-1",
+		"-analyzeduration", "1", "-i", w.formatJoinURL(channel, 0),
+		"-map", "0:v:0", "-frames:v", fmt.Sprint(decodedFrameCount), "-f", "framecrc", "-")
+	var errorOutput bytes.Buffer
+	command.Stderr = &errorOutput
+	output, err := command.Output()
+	if err != nil {
+		return fmt.Errorf("ffmpeg: %w: %s", err, &errorOutput)
+	}
+	if frameCount := bytes.Count(output, []byte("\n0, ")); frameCount != decodedFrameCount {
+		return fmt.Errorf("ffmpeg decoded %d frames, expected %d: %s", frameCount, decodedFrameCount, &errorOutput)
+	}
+	return nil
+}

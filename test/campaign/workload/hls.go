@@ -1,0 +1,139 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"path"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/bolero-sports/spillway/test/campaign/record"
+)
+
+const (
+	playlistPollInterval = time.Second
+	// skipWindow is the detail of a skip that the player causes, by falling out of the live playlist.
+	skipWindow = "window"
+)
+
+// errProtocol marks a response that no correct server sends.
+var errProtocol = errors.New("protocol violation")
+
+// hlsPlayer follows a live playlist, and joins again after any error.
+type hlsPlayer struct {
+	workload   *Workload
+	httpClient *http.Client
+	addEvent   func(record.Event)
+	// nextSequence is 0 before the first playlist.
+	nextSequence uint64
+}
+
+// formatJoinURL selects the steering node by choice.
+func (w *Workload) formatJoinURL(channel string, choice int) string {
+	region := w.regions[choice%len(w.regions)]
+	steering := region.Steering[choice/len(w.regions)%len(region.Steering)]
+	return fmt.Sprintf("https://%s/hls/%s/%s/index.m3u8", steering, w.hlsToken, channel)
+}
+
+func (w *Workload) joinHLS(ctx context.Context, httpClient *http.Client, channel string, choice int) ([]variant, error) {
+	playlist, _, err := fetchURL(ctx, httpClient, w.formatJoinURL(channel, choice))
+	if err != nil {
+		return nil, err
+	}
+	variants, err := parseVariants(playlist)
+	if err != nil {
+		return nil, errors.Join(errProtocol, err)
+	}
+	return variants, nil
+}
+
+func fetchEntries(ctx context.Context, httpClient *http.Client, playlistURL *url.URL) ([]playlistEntry, error) {
+	playlist, _, err := fetchURL(ctx, httpClient, playlistURL.String())
+	if err != nil {
+		return nil, err
+	}
+	entries, err := parseEntries(playlist)
+	if err != nil {
+		return nil, errors.Join(errProtocol, err)
+	}
+	return entries, nil
+}
+
+func (w *Workload) playHLS(ctx context.Context, viewer Viewer, addEvent func(record.Event)) error {
+	player := &hlsPlayer{workload: w, httpClient: newHTTPClient(w.viewerTLS), addEvent: addEvent}
+	defer player.httpClient.CloseIdleConnections()
+	for attempt := viewer.Choice; ; attempt++ {
+		variants, err := w.joinHLS(ctx, player.httpClient, viewer.Channel, attempt)
+		if err == nil {
+			err = player.followPlaylist(ctx, variants, viewer.Choice%len(variants))
+		}
+		event := record.Event{Type: record.EventUnreachable, Detail: err.Error()}
+		if response, isResponse := errors.AsType[*statusError](err); isResponse {
+			// The channel exists, the token is valid and only listed segments are requested, so no denial is correct.
+			if response.status != http.StatusTooManyRequests && response.status != http.StatusServiceUnavailable {
+				return err
+			}
+			if response.header.Get("Retry-After") == "" {
+				return fmt.Errorf("no Retry-After header: %w", err)
+			}
+			event.Type = record.EventRetryAfter
+		}
+		if errors.Is(err, errProtocol) || ctx.Err() != nil {
+			return err
+		}
+		addEvent(event)
+		Sleep(ctx, playlistPollInterval)
+	}
+}
+
+// followPlaylist plays one rendition from one edge until a request fails.
+func (p *hlsPlayer) followPlaylist(ctx context.Context, variants []variant, index int) error {
+	edge := p.workload.edgeNames[variants[index].url.Host]
+	p.addEvent(record.Event{Type: record.EventEdge, Edge: edge})
+	for {
+		entries, err := fetchEntries(ctx, p.httpClient, variants[index].url)
+		if err != nil {
+			return err
+		}
+		if p.nextSequence == 0 {
+			p.nextSequence = entries[len(entries)-1].sequence
+		} else if first := entries[0].sequence; p.nextSequence < first {
+			p.addEvent(record.Event{Type: record.EventSkip, Edge: edge, Sequence: p.nextSequence, LastSequence: first - 1, Detail: skipWindow})
+			p.nextSequence = first
+		}
+		for _, entry := range slices.DeleteFunc(entries, func(entry playlistEntry) bool { return entry.sequence < p.nextSequence }) {
+			event, err := p.fetchSegment(ctx, variants, index, entry)
+			if err != nil {
+				return fmt.Errorf("%s: segment %d: %w", edge, entry.sequence, err)
+			}
+			event.Edge = edge
+			p.addEvent(event)
+			p.nextSequence++
+		}
+		if !Sleep(ctx, playlistPollInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (p *hlsPlayer) fetchSegment(ctx context.Context, variants []variant, index int, entry playlistEntry) (record.Event, error) {
+	if entry.isGap {
+		return record.Event{
+			Type: record.EventSkip, Sequence: entry.sequence, LastSequence: entry.sequence, Bitrate: variants[index].bitrate, Detail: record.SkipGap,
+		}, nil
+	}
+	data, finalURL, err := fetchURL(ctx, p.httpClient, variants[index].url.JoinPath("..", entry.fileName).String())
+	if err != nil {
+		return record.Event{}, err
+	}
+	// A full edge redirects to a lower rendition.
+	servedIndex, err := strconv.Atoi(path.Base(path.Dir(finalURL)))
+	if err != nil || servedIndex > index {
+		return record.Event{}, fmt.Errorf("%w: rendition %d was redirected to %s", errProtocol, index, finalURL)
+	}
+	return record.Event{Type: record.EventSegment, Sequence: entry.sequence, Bitrate: variants[servedIndex].bitrate, Digest: computeDigest(data)}, nil
+}

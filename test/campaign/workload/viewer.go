@@ -1,0 +1,101 @@
+package workload
+
+import (
+	"context"
+	"net/netip"
+	"time"
+
+	"github.com/bolero-sports/spillway/client"
+	"github.com/bolero-sports/spillway/test/campaign/record"
+)
+
+// Viewer describes one session.
+type Viewer struct {
+	Channel string
+	// Transport is "udp", "https" or record.TransportHLS.
+	Transport    string
+	ReplayOffset time.Duration
+	// Choice selects the home region and, for HLS, the rendition and the first steering node.
+	Choice int
+	// LossyAddress, if valid, is a source address whose link drops packets.
+	LossyAddress netip.Addr
+}
+
+// Watch plays until ctx ends, and records the session.
+func (w *Workload) Watch(ctx context.Context, viewer Viewer) {
+	session := &record.Session{
+		Channel: viewer.Channel, Transport: viewer.Transport, ReplayOffset: viewer.ReplayOffset, IsLossy: viewer.LossyAddress.IsValid(),
+	}
+	session.Start = w.recorder.GetTime()
+	addEvent := func(event record.Event) {
+		event.Time = w.recorder.GetTime()
+		session.Events = append(session.Events, event)
+	}
+	play := w.playStream
+	if viewer.Transport == record.TransportHLS {
+		play = w.playHLS
+	}
+	if err := play(ctx, viewer, addEvent); ctx.Err() == nil {
+		addEvent(record.Event{Type: record.EventFailure, Detail: err.Error()})
+	}
+	session.End = w.recorder.GetTime()
+	w.recorder.Update(func(run *record.Record) {
+		session.ID = len(run.Sessions)
+		run.Sessions = append(run.Sessions, session)
+	})
+}
+
+// playStream returns the error that ended the stream.
+func (w *Workload) playStream(ctx context.Context, viewer Viewer, addEvent func(record.Event)) error {
+	transport := client.TransportAuto
+	if viewer.Transport == string(client.TransportHTTPS) {
+		transport = client.TransportHTTPS
+	}
+	stream, err := client.OpenStream(ctx, client.Options{
+		Token: w.udpToken, Channel: viewer.Channel, Regions: w.regions, RegionHint: w.regions[viewer.Choice%len(w.regions)].Name,
+		ReplayOffset: viewer.ReplayOffset, Transport: transport, LocalAddress: viewer.LossyAddress, TLSConfig: w.viewerTLS,
+	})
+	if err != nil {
+		return err
+	}
+	// Close waits for the stream's goroutines, which must not extend the session.
+	defer func() { go stream.Close() }()
+	var edge string
+	for {
+		received, err := stream.ReadEvent(ctx)
+		if err != nil {
+			return err
+		}
+		if change, isChange := received.(client.EdgeChange); isChange {
+			edge = w.edgeNames[change.Edge.String()]
+		}
+		if event := w.convertEvent(received); event.Type != "" {
+			event.Edge = edge
+			addEvent(event)
+		}
+	}
+}
+
+func (w *Workload) convertEvent(received client.Event) record.Event {
+	switch event := received.(type) {
+	case client.Segment:
+		return record.Event{
+			Type: record.EventSegment, Sequence: event.Sequence, Bitrate: event.Bitrate, Digest: computeDigest(event.Data),
+			PlayAt: w.recorder.ConvertTime(event.PlayAt), Offset: event.StartOffset,
+		}
+	case client.Skip:
+		return record.Event{Type: record.EventSkip, Sequence: event.First, LastSequence: event.Last, Detail: string(event.Reason)}
+	case client.Jump:
+		return record.Event{Type: record.EventJump, Sequence: event.Sequence, Offset: event.Offset, Distance: event.Distance}
+	case client.EdgeChange:
+		return record.Event{Type: record.EventEdge}
+	case client.RetryAfter:
+		return record.Event{Type: record.EventRetryAfter, Distance: event.Delay}
+	case client.StreamLate:
+		return record.Event{Type: record.EventLate, Sequence: event.Sequence, Detail: event.Cause.Error()}
+	case client.Unreachable:
+		return record.Event{Type: record.EventUnreachable, Detail: event.Cause.Error()}
+	default:
+		return record.Event{}
+	}
+}
