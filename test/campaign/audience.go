@@ -23,13 +23,17 @@ const (
 // surgeViewerCounts add to the steady viewers, on edges with 180 slots in all.
 var surgeViewerCounts = map[surge]int{fittingSurge: 60, overloadingSurge: 200}
 
-// channels lists a channel once for each share of the audience.
-var channels = []string{"final", "final", "final", "final", "studio", sandbox.VideoChannel}
+// A channel is listed once for each share of the audience.
+var (
+	syntheticChannels = []string{"final", "final", "final", "final", "studio"}
+	allChannels       = append([]string{sandbox.VideoChannel}, syntheticChannels...)
+)
 
 // audience draws and runs viewers.
 type audience struct {
 	workload *workload.Workload
 	recorder *record.Recorder
+	channels []string
 	// replayStart is the time from which every channel has segments.
 	replayStart     time.Duration
 	maxReplayOffset time.Duration
@@ -38,7 +42,7 @@ type audience struct {
 
 // drawViewer returns, of 20 viewers: 2 on HLS, 1 on the HTTPS tunnel, 3 in replay, 4 on a lossy link, and 10 others.
 func (a *audience) drawViewer(random *rand.Rand) workload.Viewer {
-	viewer := workload.Viewer{Channel: channels[random.IntN(len(channels))], Transport: "udp", Choice: random.IntN(1 << 16)}
+	viewer := workload.Viewer{Channel: a.channels[random.IntN(len(a.channels))], Transport: "udp", Choice: random.IntN(1 << 16)}
 	maxOffset := min(a.maxReplayOffset, a.recorder.GetTime()-a.replayStart)
 	switch draw := random.IntN(20); {
 	case draw < 2:

@@ -1,6 +1,7 @@
 package campaign_test
 
 import (
+	"errors"
 	"flag"
 	"os"
 	"path/filepath"
@@ -31,11 +32,12 @@ const (
 )
 
 var (
-	seed            = flag.Uint64("seed", 1, "seed of the faults and the audience")
-	faultCount      = flag.Int("faults", 0, "run the long form, with at least this many faults, clock skew and the time bounds")
-	soakDuration    = flag.Duration("soak", 0, "run the long form for this long, and check that resource use levels off")
-	outputDirectory = flag.String("output", "", "keep the logs and record.json in this new directory")
-	recordPath      = flag.String("record", "", "check this record.json again, in place of a run")
+	seed              = flag.Uint64("seed", 1, "seed of the faults and the audience")
+	faultCount        = flag.Int("faults", 0, "run the long form, with at least this many faults, clock skew and the time bounds")
+	soakDuration      = flag.Duration("soak", 0, "run the long form for this long, and check that resource use levels off")
+	outputDirectory   = flag.String("output", "", "keep the logs and record.json in this new directory")
+	recordPath        = flag.String("record", "", "check this record.json again, in place of a run")
+	observedDirectory = flag.String("observe", "", "directory with the spillway, spillway.yaml and publisher.events of a running deployment, for TestObserve")
 )
 
 func isLongForm() bool { return *faultCount > 0 || *soakDuration > 0 || *recordPath != "" }
@@ -60,6 +62,18 @@ func TestCampaign(t *testing.T) {
 		requireSuccess(t, run.Write(filepath.Join(directory, "record.json")))
 		checkRecord(t, run)
 	}
+}
+
+// TestObserve records a deployment on other machines for the duration of -soak. The record is checked with -record, once its Faults are added.
+func TestObserve(t *testing.T) {
+	if *observedDirectory == "" {
+		t.Skip("-observe is not set")
+	}
+	getPath := func(name string) string { return filepath.Join(*observedDirectory, name) }
+	run, err := campaign.Observe(t.Context(), campaign.ObserveOptions{
+		Executable: getPath("spillway"), ConfigPath: getPath("spillway.yaml"), EventsPath: getPath("publisher.events"), Seed: *seed, Duration: *soakDuration,
+	})
+	requireSuccess(t, errors.Join(err, run.Write(getPath("record.json"))))
 }
 
 func rerunInNamespaces(t *testing.T) {

@@ -20,8 +20,9 @@ const (
 	// recoveryTimeout is long, so that only a deployment that is stuck exceeds it.
 	recoveryTimeout = 90 * time.Second
 	// settleTime separates the effects of two rounds, and ages the backup that an old disk restores.
-	settleTime        = 4 * time.Second
-	eventPollInterval = 20 * time.Millisecond
+	settleTime = 4 * time.Second
+	// hlsReleaseTime is how long an edge keeps the slot of an HLS viewer who has left.
+	hlsReleaseTime = 4 * segmentDuration
 )
 
 // Options configures Run.
@@ -49,7 +50,7 @@ type runner struct {
 // Run performs a campaign inside the namespaces of sandbox.NewIsolatedCommand. An error means that
 // the campaign could not continue; the record then covers the time before it.
 func Run(ctx context.Context, options Options) (run *record.Record, err error) {
-	run = &record.Record{SegmentDuration: segmentDuration, Retention: options.Retention, MaxViewers: sandbox.MaxViewers}
+	run = &record.Record{SegmentDuration: segmentDuration}
 	r := &runner{options: options, recorder: record.NewRecorder(run)}
 	r.sandbox, err = sandbox.Start(options.Options, r.recorder)
 	defer func() { err = errors.Join(err, r.sandbox.Close()) }()
@@ -59,7 +60,8 @@ func Run(ctx context.Context, options Options) (run *record.Record, err error) {
 	if r.workload, err = workload.New(options.Executable, r.sandbox.GetConfigPath(), r.recorder); err != nil {
 		return run, err
 	}
-	stopProbes := startTasks(ctx, r.workload.ProbeScheduler, r.followUploads, func(ctx context.Context) {
+	followUploads := func(ctx context.Context) { r.workload.FollowUploads(ctx, r.sandbox.ListEventPaths()...) }
+	stopProbes := startTasks(ctx, r.workload.ProbeScheduler, followUploads, func(ctx context.Context) {
 		if err := workload.Encode(ctx, r.sandbox.GetIngestURL()); err != nil && ctx.Err() == nil {
 			r.recorder.AddFailure("start the encoder: %v", err)
 		}
@@ -69,14 +71,12 @@ func Run(ctx context.Context, options Options) (run *record.Record, err error) {
 		return run, err
 	}
 	r.audience = &audience{
-		workload: r.workload, recorder: r.recorder, replayStart: r.recorder.GetTime(),
+		workload: r.workload, recorder: r.recorder, channels: allChannels, replayStart: r.recorder.GetTime(),
 		maxReplayOffset: options.Retention / 2, lossyAddress: netip.MustParseAddr(sandbox.LossyViewerAddress),
 	}
 	stopAudience := startTasks(ctx, func(ctx context.Context) { r.audience.runSteady(ctx, options.Seed) })
 	defer stopAudience()
-	err = r.runRounds(ctx)
-	r.recorder.Update(func(run *record.Record) { run.End = r.recorder.GetTime() })
-	return run, err
+	return run, r.runRounds(ctx)
 }
 
 // startTasks runs tasks concurrently, and returns a function that cancels them and waits for them.
@@ -89,22 +89,6 @@ func startTasks(ctx context.Context, tasks ...func(context.Context)) (stop func(
 	return func() {
 		cancel()
 		group.Wait()
-	}
-}
-
-func (r *runner) followUploads(ctx context.Context) {
-	var logs []*workload.UploadLog
-	for _, path := range r.sandbox.ListEventPaths() {
-		logs = append(logs, &workload.UploadLog{Path: path})
-	}
-	for isActive := true; isActive; {
-		isActive = workload.Sleep(ctx, eventPollInterval)
-		for _, log := range logs {
-			if err := log.ReadNewEvents(r.recorder); err != nil {
-				r.recorder.AddFailure("read the publisher's events: %v", err)
-				return
-			}
-		}
 	}
 }
 
@@ -129,8 +113,7 @@ func (r *runner) runRounds(ctx context.Context) error {
 
 // auditContent reads back the replay window, and has ffmpeg decode the video channel.
 func (r *runner) auditContent(ctx context.Context) {
-	// The oldest tenth may expire during the readback.
-	r.workload.ReadBack(ctx, r.workload.ListAcknowledged(r.recorder.GetTime()-r.options.Retention*9/10))
+	r.workload.ReadBack(ctx)
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	if err := r.workload.DecodeVideo(ctx, sandbox.VideoChannel); err != nil {
@@ -176,9 +159,6 @@ func (r *runner) runRound(ctx context.Context, planned round, random *rand.Rand)
 	}
 	return len(faults), err
 }
-
-// hlsReleaseTime is how long an edge keeps the slot of an HLS viewer who has left.
-const hlsReleaseTime = 4 * segmentDuration
 
 // selectTargets gives each fault its own node, and drops a fault for which none is left.
 func (r *runner) selectTargets(ctx context.Context, faults []plannedFault) map[*sandbox.Node]plannedFault {
@@ -236,7 +216,7 @@ func (r *runner) waitForRecovery(ctx context.Context) error {
 	defer cancel()
 	return workload.Retry(ctx, func() error {
 		uploads := r.workload.ListAcknowledged(startTime)
-		for _, channel := range channels {
+		for _, channel := range allChannels {
 			if !slices.ContainsFunc(uploads, func(upload record.Upload) bool { return upload.Channel == channel }) {
 				return fmt.Errorf("channel %s saved no segment within %v after the last fault", channel, recoveryTimeout)
 			}

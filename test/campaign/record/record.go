@@ -27,11 +27,11 @@ const (
 // Record is one run. Every time is a duration since the start of the run.
 type Record struct {
 	Version         int
+	StartTime       time.Time
 	SegmentDuration time.Duration
 	Retention       time.Duration
-	// MaxViewers is the limit of each edge.
+	// MaxViewers is the largest limit of any edge.
 	MaxViewers int
-	End        time.Duration
 
 	Uploads   []Upload
 	Sessions  []*Session
@@ -138,8 +138,8 @@ type Recorder struct {
 
 // NewRecorder starts the clock of run.
 func NewRecorder(run *Record) *Recorder {
-	run.Version = Version
-	return &Recorder{startTime: time.Now(), run: run}
+	run.Version, run.StartTime = Version, time.Now()
+	return &Recorder{startTime: run.StartTime, run: run}
 }
 
 // GetTime returns the time since the start of the run.

@@ -16,9 +16,8 @@ import (
 
 // The deployment is small, and its edges reach both of their limits.
 const (
-	// MaxViewers is the limit of each edge.
-	MaxViewers = 30
-	// edgeCapacity is less than MaxViewers need for the highest rendition.
+	maxViewers = 30
+	// edgeCapacity is less than maxViewers need for the highest rendition.
 	edgeCapacity   = units.Rate(20_000_000)
 	edgesPerRegion = 3
 	// nodesPerRegion is the number of shields, and of steering nodes.
@@ -116,7 +115,7 @@ func (s *Sandbox) addServers() *config.Config {
 			edge := s.addNode(record.RoleEdge, name)
 			region.Edges = append(region.Edges, config.EdgeNode{
 				Name: edge.Name, Address: edge.getAddress(nodePort), ViewerAddress: edge.getAddress(viewerPort),
-				Capacity: edgeCapacity, MaxViewers: MaxViewers,
+				Capacity: edgeCapacity, MaxViewers: maxViewers,
 			})
 		}
 		deployment.Regions = append(deployment.Regions, region)

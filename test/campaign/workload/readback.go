@@ -14,8 +14,10 @@ import (
 // readbackTimeout limits the retries of all requests of one ReadBack.
 const readbackTimeout = 60 * time.Second
 
-// ReadBack asks every replica for the bytes of uploads, and an edge for their timeline entries.
-func (w *Workload) ReadBack(ctx context.Context, uploads []record.Upload) {
+// ReadBack asks every replica for the bytes of the acknowledged uploads in the replay window, and an edge for their timeline entries.
+func (w *Workload) ReadBack(ctx context.Context) {
+	// The oldest tenth may expire during the readback.
+	uploads := w.ListAcknowledged(w.recorder.GetTime() - w.deployment.Origin.Retention*9/10)
 	retryContext, cancel := context.WithTimeout(ctx, readbackTimeout)
 	defer cancel()
 	readAll := func(source string, read func(record.Upload) error) {

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,17 +14,35 @@ import (
 	"github.com/bolero-sports/spillway/test/campaign/record"
 )
 
-// UploadLog follows a publisher's --events file.
-type UploadLog struct {
-	Path string
+// eventPollInterval limits the error of an upload's time.
+const eventPollInterval = 20 * time.Millisecond
+
+// FollowUploads records the lines of publishers' --events files until ctx ends.
+// They get the recorder's time, because a publisher's wall clock may be skewed.
+func (w *Workload) FollowUploads(ctx context.Context, paths ...string) {
+	var logs []*uploadLog
+	for _, path := range paths {
+		logs = append(logs, &uploadLog{path: path})
+	}
+	for isActive := true; isActive; {
+		isActive = Sleep(ctx, eventPollInterval)
+		for _, log := range logs {
+			if err := log.readNewEvents(w.recorder); err != nil {
+				w.recorder.AddFailure("read the publisher's events: %v", err)
+				return
+			}
+		}
+	}
+}
+
+type uploadLog struct {
+	path string
 	// offset is the end of the last complete line.
 	offset int64
 }
 
-// ReadNewEvents records the lines that were added since the last call. They get the recorder's
-// time, because the publisher's wall clock may be skewed, so call it often.
-func (l *UploadLog) ReadNewEvents(recorder *record.Recorder) error {
-	file, err := os.Open(l.Path)
+func (l *uploadLog) readNewEvents(recorder *record.Recorder) error {
+	file, err := os.Open(l.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -43,7 +62,7 @@ func (l *UploadLog) ReadNewEvents(recorder *record.Recorder) error {
 			Renditions    []record.Rendition
 		}
 		if err := json.Unmarshal(line, &event); err != nil {
-			return fmt.Errorf("parse %s: %w", l.Path, err)
+			return fmt.Errorf("parse %s: %w", l.path, err)
 		}
 		upload := record.Upload{
 			Time: recorder.GetTime(), Channel: event.Channel, Sequence: event.Sequence,

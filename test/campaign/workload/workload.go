@@ -37,13 +37,14 @@ type Workload struct {
 	adminClient        *http.Client
 }
 
-// New reads the configuration and the secrets, and mints playback tokens with executable.
+// New reads the configuration and the secrets, records the limits, and mints playback tokens with executable.
 func New(executable, configPath string, recorder *record.Recorder) (*Workload, error) {
 	deployment, err := config.Load(configPath)
 	if err != nil {
 		return nil, err
 	}
 	w := &Workload{recorder: recorder, executable: executable, configPath: configPath, deployment: deployment, edgeNames: map[string]string{}}
+	var maxViewers int
 	for _, region := range deployment.Regions {
 		var addresses []string
 		for _, steering := range region.Steering {
@@ -52,8 +53,10 @@ func New(executable, configPath string, recorder *record.Recorder) (*Workload, e
 		w.regions = append(w.regions, client.Region{Name: region.Name, Steering: addresses})
 		for _, edge := range region.Edges {
 			w.edgeNames[edge.ViewerAddress] = edge.Name
+			maxViewers = max(maxViewers, edge.MaxViewers)
 		}
 	}
+	recorder.Update(func(run *record.Record) { run.Retention, run.MaxViewers = deployment.Origin.Retention, maxViewers })
 	if w.udpToken, err = w.runSpillway("token", "*"); err != nil {
 		return nil, err
 	}

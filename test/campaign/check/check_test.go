@@ -1,0 +1,174 @@
+package check_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/test/campaign/check"
+	"github.com/bolero-sports/spillway/test/campaign/record"
+)
+
+const (
+	segmentDuration = 2 * time.Second
+	segmentCount    = 20
+	bitrate         = 100
+)
+
+func getSavedTime(sequence uint64) time.Duration { return time.Duration(sequence) * segmentDuration }
+
+// newCorrectRecord returns a run in which one viewer plays every segment 1 s after it is saved.
+// Event i of its session delivers sequence number i.
+func newCorrectRecord() *record.Record {
+	run := &record.Record{SegmentDuration: segmentDuration, Retention: time.Hour, MaxViewers: 1}
+	session := &record.Session{Interval: record.Interval{End: getSavedTime(segmentCount)}, Channel: "a", Transport: "udp"}
+	for sequence := range uint64(segmentCount) {
+		saved, digest := getSavedTime(sequence), fmt.Sprint("digest", sequence)
+		run.Uploads = append(run.Uploads, record.Upload{
+			Time: saved, Channel: "a", Sequence: sequence, IsAcknowledged: true, Renditions: []record.Rendition{{Bitrate: bitrate, Length: 1, Digest: digest}},
+		})
+		run.Readbacks = append(run.Readbacks, record.Readback{Time: session.End, Channel: "a", Sequence: sequence})
+		session.Events = append(session.Events, record.Event{
+			Time: saved + 100*time.Millisecond, Type: record.EventSegment, Edge: "edge-1", Sequence: sequence, Bitrate: bitrate, Digest: digest, PlayAt: saved + time.Second,
+		})
+	}
+	run.Sessions = []*record.Session{session}
+	return run
+}
+
+func addFault(run *record.Record, role record.Role, node string) {
+	run.Faults = append(run.Faults, record.Fault{Interval: record.Interval{Start: 9 * time.Second, End: 20 * time.Second}, Kind: record.FaultKill, Role: role, Node: node})
+}
+
+// moveViewer changes the edge from sequence number 5, which follows the start of addFault.
+func moveViewer(run *record.Record) {
+	for index := 5; index < segmentCount; index++ {
+		run.Sessions[0].Events[index].Edge = "edge-2"
+	}
+}
+
+// delayUntil delivers no segment from sequence number 5 before resumeTime.
+func delayUntil(run *record.Record, resumeTime time.Duration) {
+	for index := 5; index < segmentCount; index++ {
+		event := &run.Sessions[0].Events[index]
+		event.Time = max(event.Time, resumeTime)
+	}
+}
+
+func addLateNotice(run *record.Record) {
+	session := run.Sessions[0]
+	session.Events = slices.Insert(session.Events, 5, record.Event{Time: 11 * time.Second, Type: record.EventLate})
+}
+
+func skipSegment(run *record.Record, reason string) {
+	event := &run.Sessions[0].Events[5]
+	event.Type, event.LastSequence, event.Detail = record.EventSkip, event.Sequence, reason
+}
+
+func addSamples(run *record.Record, getValue func(minute int) float64) {
+	for minute := range 30 {
+		run.Samples = append(run.Samples, record.ResourceSample{
+			Time: time.Duration(minute) * time.Minute, ProcessID: 1, Values: map[string]float64{record.ResourceGoroutines: getValue(minute)},
+		})
+	}
+}
+
+func TestCheckRecord(t *testing.T) {
+	cases := []struct {
+		name     string
+		modify   func(run *record.Record)
+		expected []string
+	}{
+		{"correct run", func(*record.Record) {}, nil},
+		{"failed readback", func(run *record.Record) { run.Readbacks[3].Error = "status 404" }, []string{check.Durability}},
+		{"failed readback after expiry", func(run *record.Record) { run.Readbacks[3].Error, run.Retention = "status 410", time.Second }, nil},
+		{"other bytes", func(run *record.Record) { run.Sessions[0].Events[3].Digest = "other" }, []string{check.Integrity}},
+		{"bytes that nobody sent", func(run *record.Record) { run.Uploads = run.Uploads[:segmentCount-1] }, []string{check.Integrity}},
+		{"two acknowledged versions", func(run *record.Record) {
+			second := run.Uploads[3]
+			second.Renditions = []record.Rendition{{Bitrate: bitrate, Length: 1, Digest: "other"}}
+			run.Uploads = append(run.Uploads, second)
+		}, []string{check.Integrity}},
+		{"unmarked skip", func(run *record.Record) { run.Sessions[0].Events = slices.Delete(run.Sessions[0].Events, 5, 6) }, []string{check.Order}},
+		{"repeated segment", func(run *record.Record) {
+			run.Sessions[0].Events = slices.Insert(run.Sessions[0].Events, 5, run.Sessions[0].Events[5])
+		}, []string{check.Order}},
+		{"false gap", func(run *record.Record) { skipSegment(run, record.SkipGap) }, []string{check.Absence}},
+		{"true gap", func(run *record.Record) { skipSegment(run, record.SkipGap); run.Uploads[5].Renditions[0].Length = 0 }, nil},
+		{"skip in a replay", func(run *record.Record) {
+			skipSegment(run, "late")
+			run.Sessions[0].ReplayOffset, run.Sessions[0].IsLossy = time.Minute, true
+		}, []string{check.Absence}},
+		{"crash", func(run *record.Record) { run.Failures = []record.Failure{{Message: "exited"}} }, []string{check.Health}},
+		{"false denial", func(run *record.Record) {
+			run.Sessions[0].Events = append(run.Sessions[0].Events, record.Event{Type: record.EventFailure})
+		}, []string{check.Health}},
+		{"too many viewers", func(run *record.Record) { run.Sessions = append(run.Sessions, run.Sessions[0]) }, []string{check.Capacity}},
+		{"silent stall", func(run *record.Record) {
+			addFault(run, record.RolePublisher, "publisher-1")
+			delayUntil(run, 14*time.Second)
+		}, []string{check.SilentStall}},
+		{"announced stall under a fault", func(run *record.Record) {
+			addFault(run, record.RolePublisher, "publisher-1")
+			delayUntil(run, 14*time.Second)
+			addLateNotice(run)
+		}, nil},
+		{"announced stall without a fault", func(run *record.Record) { delayUntil(run, 14*time.Second); addLateNotice(run) }, []string{check.Progress}},
+		{"timely failover", func(run *record.Record) {
+			addFault(run, record.RoleEdge, "edge-1")
+			moveViewer(run)
+			delayUntil(run, 12*time.Second)
+		}, nil},
+		{"slow failover", func(run *record.Record) {
+			addFault(run, record.RoleEdge, "edge-1")
+			moveViewer(run)
+			delayUntil(run, 14100*time.Millisecond)
+			addLateNotice(run)
+		}, []string{check.Failover}},
+		{"failover with a skip", func(run *record.Record) {
+			addFault(run, record.RoleEdge, "edge-1")
+			moveViewer(run)
+			skipSegment(run, "late")
+		}, []string{check.Failover}},
+		{"viewer of another edge moves", func(run *record.Record) { addFault(run, record.RoleEdge, "edge-3"); moveViewer(run) }, []string{check.Bystander}},
+		{"skip after one shield's death", func(run *record.Record) { addFault(run, record.RoleShield, "shield-1"); skipSegment(run, "late") }, []string{check.Continuity}},
+		{"playback 7 s behind", func(run *record.Record) {
+			for index := range run.Sessions[0].Events {
+				run.Sessions[0].Events[index].PlayAt += 4 * time.Second
+			}
+		}, []string{check.LiveLag}},
+		{"goroutine leak", func(run *record.Record) { addSamples(run, func(minute int) float64 { return float64(50 + 10*minute) }) }, []string{check.Resources}},
+		{"goroutines level off", func(run *record.Record) {
+			addSamples(run, func(minute int) float64 { return float64(50 + 10*min(minute, 9)) })
+		}, nil},
+	}
+	for _, testCase := range cases {
+		t.Run(testCase.name, func(t *testing.T) {
+			run := newCorrectRecord()
+			testCase.modify(run)
+			violations := check.CheckRecord(run).Violations
+			var names []string
+			for _, violation := range violations {
+				names = append(names, violation.Check)
+			}
+			if slices.Sort(names); !slices.Equal(slices.Compact(names), testCase.expected) {
+				t.Errorf("violations are %v, expected those of checks %v", violations, testCase.expected)
+			}
+		})
+	}
+}
+
+func TestSchedulingDelayExplainsOnlyItsOwnLength(t *testing.T) {
+	for delay, expected := range map[time.Duration]bool{800 * time.Millisecond: false, time.Second: true} {
+		run := newCorrectRecord()
+		addFault(run, record.RolePublisher, "publisher-1")
+		delayUntil(run, 14*time.Second) // 0.9 s over the limit
+		run.Readbacks[0].Error = "status 404"
+		run.SchedulingDelays = []record.Interval{{Start: 10 * time.Second, End: 10*time.Second + delay}, {Start: 30 * time.Second, End: time.Minute}}
+		violations := check.CheckRecord(run).Violations
+		if len(violations) != 2 || violations[0].IsExplainedByScheduling() != expected || violations[1].IsExplainedByScheduling() {
+			t.Errorf("delay %v: violations are %v, expected a silent stall with explanation %t and an unexplained loss", delay, violations, expected)
+		}
+	}
+}

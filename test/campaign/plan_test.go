@@ -1,0 +1,48 @@
+package campaign
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/bolero-sports/spillway/test/campaign/record"
+)
+
+func drawRounds(seed uint64, faultCount int) []round {
+	var rounds []round
+	for plan := newPlanner(seed, true); faultCount > 0; faultCount -= len(rounds[len(rounds)-1].faults) {
+		rounds = append(rounds, plan.drawRound())
+	}
+	return rounds
+}
+
+func TestSeedDeterminesPlan(t *testing.T) {
+	if !reflect.DeepEqual(drawRounds(1, 50), drawRounds(1, 50)) || reflect.DeepEqual(drawRounds(1, 50), drawRounds(2, 50)) {
+		t.Error("expected equal plans for equal seeds only")
+	}
+}
+
+func TestPlanCoversEveryFaultWithinTheFaultModel(t *testing.T) {
+	for seed := range uint64(20) {
+		usedKinds := map[record.Role]map[record.FaultKind]bool{}
+		for _, role := range allRoles {
+			usedKinds[role] = map[record.FaultKind]bool{}
+		}
+		for _, planned := range drawRounds(seed, 200) {
+			lostDiskCount := 0
+			for _, fault := range planned.faults {
+				usedKinds[fault.role][fault.kind] = true
+				if fault.role == record.RoleOrigin && fault.kind.LosesData() {
+					lostDiskCount++
+				}
+			}
+			if lostDiskCount > 1 {
+				t.Errorf("seed %d: %d replicas lose their disks in one round", seed, lostDiskCount)
+			}
+		}
+		for role, kinds := range faultsByRole {
+			if len(usedKinds[role]) != len(kinds) {
+				t.Errorf("seed %d: role %s has faults %v, expected %v", seed, role, usedKinds[role], kinds)
+			}
+		}
+	}
+}
