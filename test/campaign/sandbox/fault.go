@@ -46,7 +46,8 @@ func (n *Node) beginFault(kind record.FaultKind, endTime time.Time, random *rand
 	case record.FaultKill:
 		return n.start, n.kill()
 	case record.FaultTerminate:
-		return n.start, n.terminate()
+		n.terminate()
+		return n.start, nil
 	case record.FaultPause:
 		return func() error { return n.sendSignal(syscall.SIGCONT) }, n.sendSignal(syscall.SIGSTOP)
 	case record.FaultPowerLoss:

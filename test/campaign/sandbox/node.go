@@ -73,13 +73,12 @@ func (n *Node) kill() error {
 	return nil
 }
 
-func (n *Node) terminate() error {
+func (n *Node) terminate() {
 	if child := n.running.Swap(nil); child != nil {
 		if err := child.Stop(stopTimeout); err != nil {
 			n.sandbox.recorder.AddFailure("%s did not exit cleanly after SIGTERM: %v", n.Name, err)
 		}
 	}
-	return nil
 }
 
 func (n *Node) sendSignal(signal syscall.Signal) error {
