@@ -8,6 +8,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -15,7 +16,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/synthetic"
 	"github.com/bolero-sports/spillway/internal/node"
 )
 
@@ -36,6 +40,26 @@ func TestSpoolLimitHoldsAcrossRestart(t *testing.T) {
 		}
 		p.Close()
 	}
+}
+
+func TestSyntheticSourceOutlastsDiskError(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, err := Open(Options{SpoolDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer p.Close()
+		// Every write fails while the directory of temporary files is missing.
+		temporaryPath := p.spool.GetPath("tmp")
+		if err := os.Remove(temporaryPath); err != nil {
+			t.Fatal(err)
+		}
+		time.AfterFunc(time.Minute, func() { _ = os.Mkdir(temporaryPath, 0o700) })
+		stream := &synthetic.Stream{Channel: "match", Bitrates: []int64{8000}, SegmentDuration: time.Second, MinSizeFactor: 1, MaxSizeFactor: 1}
+		if err := (planRun{p, semaphore.NewWeighted(1)}).submitSequence(t.Context(), stream, 1); err != nil || p.recordCount != 1 {
+			t.Errorf("expected 1 spooled record, got %d and %v", p.recordCount, err)
+		}
+	})
 }
 
 func TestInvalidSubmissionIsRefused(t *testing.T) {

@@ -2,7 +2,9 @@ package publisher
 
 import (
 	"context"
+	"errors"
 	"math"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +21,8 @@ const (
 	maxSyntheticBacklog = 256 << 20
 	// maxGeneratorCount bounds the entries that are in memory for the spool.
 	maxGeneratorCount = 16
+	// spoolRetryInterval limits the warnings about a full or failing disk.
+	spoolRetryInterval = time.Second
 )
 
 // planRun publishes the channels of a plan.
@@ -112,5 +116,15 @@ func (r planRun) submitSequence(ctx context.Context, stream *synthetic.Stream, s
 		return err
 	}
 	stored.Index, stored.IsPinned = sequence, true
-	return r.addRecord(ctx, stored, submission.Segments)
+	// Returning a disk error would also stop the uploads, which are what frees the disk.
+	for {
+		err := r.addRecord(ctx, stored, submission.Segments)
+		if _, isDiskError := errors.AsType[syscall.Errno](err); !isDiskError {
+			return err
+		}
+		r.options.Logger.Warn("spool write failed; retrying", "error", err)
+		if err := node.Sleep(ctx, spoolRetryInterval); err != nil {
+			return err
+		}
+	}
 }
