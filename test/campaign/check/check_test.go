@@ -85,6 +85,10 @@ func TestCheckRecord(t *testing.T) {
 		{"failed readback after expiry", func(run *record.Record) { run.Readbacks[3].Error, run.Retention = "status 410", time.Second }, nil},
 		{"other bytes", func(run *record.Record) { run.Sessions[0].Events[3].Digest = "other" }, []string{check.Integrity}},
 		{"bytes that nobody sent", func(run *record.Record) { run.Uploads = run.Uploads[:segmentCount-1] }, []string{check.Integrity}},
+		{"another rendition's bytes over HLS", func(run *record.Record) {
+			run.Sessions[0].Transport = record.TransportHLS
+			run.Uploads[3].Renditions = slices.Insert(run.Uploads[3].Renditions, 0, record.Rendition{Bitrate: 1, Length: 1, Digest: "lower"})
+		}, []string{check.Integrity}},
 		{"two acknowledged versions", func(run *record.Record) {
 			second := run.Uploads[3]
 			second.Renditions = []record.Rendition{{Bitrate: bitrate, Length: 1, Digest: "other"}}

@@ -20,6 +20,8 @@ type segmentKey struct {
 // timeline indexes the publishers' uploads.
 type timeline struct {
 	sentDigests map[segmentKey][]string
+	// ladders holds the renditions of each entry's first acknowledgement or, without one, of its last upload.
+	ladders map[entryKey][]record.Rendition
 	// firstAcknowledgements holds the earliest acknowledgement of each entry.
 	firstAcknowledgements map[entryKey]record.Upload
 	// acknowledgementsByChannel holds the same uploads in order of time.
@@ -27,19 +29,33 @@ type timeline struct {
 }
 
 func newTimeline(uploads []record.Upload) *timeline {
-	t := &timeline{map[segmentKey][]string{}, map[entryKey]record.Upload{}, map[string][]record.Upload{}}
+	t := &timeline{map[segmentKey][]string{}, map[entryKey][]record.Rendition{}, map[entryKey]record.Upload{}, map[string][]record.Upload{}}
 	for _, upload := range uploads {
 		entry := entryKey{upload.Channel, upload.Sequence}
 		for _, rendition := range upload.Renditions {
 			key := segmentKey{entry, rendition.Bitrate}
 			t.sentDigests[key] = append(t.sentDigests[key], rendition.Digest)
 		}
-		if _, isRepeat := t.firstAcknowledgements[entry]; upload.IsAcknowledged && !isRepeat {
+		if _, isSaved := t.firstAcknowledgements[entry]; isSaved {
+			continue
+		}
+		t.ladders[entry] = upload.Renditions
+		if upload.IsAcknowledged {
 			t.firstAcknowledgements[entry] = upload
 			t.acknowledgementsByChannel[upload.Channel] = append(t.acknowledgementsByChannel[upload.Channel], upload)
 		}
 	}
 	return t
+}
+
+// findBitrate returns the rendition to which event refers for one sequence number, or 0 for all of them.
+func (t *timeline) findBitrate(session *record.Session, event record.Event, sequence uint64) int64 {
+	ladder := t.ladders[entryKey{session.Channel, sequence}]
+	if session.Transport != record.TransportHLS || len(ladder) == 0 {
+		return event.Bitrate
+	}
+	// The playlists above the top of a shorter ladder carry its highest rendition.
+	return ladder[min(event.RenditionIndex, len(ladder)-1)].Bitrate
 }
 
 // hasMedia reports whether upload has a segment of bitrate or, if bitrate is 0, of any bitrate.
@@ -99,7 +115,8 @@ func (c *checker) checkIntegrity() {
 	}
 	for _, session := range c.run.Sessions {
 		for _, event := range listEvents(session, record.EventSegment) {
-			compareDigest(segmentKey{entryKey{session.Channel, event.Sequence}, event.Bitrate}, event.Digest, describeSession(session), event.Time)
+			key := segmentKey{entryKey{session.Channel, event.Sequence}, c.timeline.findBitrate(session, event, event.Sequence)}
+			compareDigest(key, event.Digest, describeSession(session), event.Time)
 		}
 	}
 }
@@ -129,7 +146,7 @@ func (c *checker) checkAbsence(session *record.Session) {
 		for sequence := skip.Sequence; sequence <= skip.LastSequence; sequence++ {
 			c.CaseCounts[Absence]++
 			saved := c.timeline.firstAcknowledgements[entryKey{session.Channel, sequence}]
-			if hasMedia(saved, skip.Bitrate) && skip.Time-saved.Time < c.run.Retention {
+			if hasMedia(saved, c.timeline.findBitrate(session, skip, sequence)) && skip.Time-saved.Time < c.run.Retention {
 				c.addViolation(Absence, skip.Time, "%s: saved segment %d was skipped as %q", describeSession(session), sequence, skip.Detail)
 			}
 		}

@@ -49,8 +49,10 @@ type Event struct {
 	// Sequence is that of a segment, the first of a skip, or the target of a jump.
 	Sequence     uint64 `json:",omitempty"`
 	LastSequence uint64 `json:",omitempty"`
-	// Bitrate identifies the rendition of a segment, or of a gap in a playlist.
+	// Bitrate identifies a segment's rendition for the client package.
 	Bitrate int64 `json:",omitempty"`
+	// RenditionIndex identifies the rendition of a segment or gap in HLS, where a restarted encoder can change its bitrate.
+	RenditionIndex int `json:",omitempty"`
 	// Digest is computed by the recorder from the received bytes.
 	Digest string `json:",omitempty"`
 	// PlayAt is when playback is at Offset within the segment.

@@ -39,7 +39,7 @@ func (w *Workload) formatJoinURL(channel string, choice int) string {
 	return fmt.Sprintf("https://%s/hls/%s/%s/index.m3u8", steering, w.hlsToken, channel)
 }
 
-func (w *Workload) joinHLS(ctx context.Context, httpClient *http.Client, channel string, choice int) ([]variant, error) {
+func (w *Workload) joinHLS(ctx context.Context, httpClient *http.Client, channel string, choice int) ([]*url.URL, error) {
 	playlist, _, err := fetchURL(ctx, httpClient, w.formatJoinURL(channel, choice))
 	if err != nil {
 		return nil, err
@@ -91,11 +91,11 @@ func (w *Workload) playHLS(ctx context.Context, viewer Viewer, addEvent func(rec
 }
 
 // followPlaylist plays one rendition from one edge until a request fails.
-func (p *hlsPlayer) followPlaylist(ctx context.Context, variants []variant, index int) error {
-	edge := p.workload.edgeNames[variants[index].url.Host]
+func (p *hlsPlayer) followPlaylist(ctx context.Context, variants []*url.URL, index int) error {
+	edge := p.workload.edgeNames[variants[index].Host]
 	p.addEvent(record.Event{Type: record.EventEdge, Edge: edge})
 	for {
-		entries, err := fetchEntries(ctx, p.httpClient, variants[index].url)
+		entries, err := fetchEntries(ctx, p.httpClient, variants[index])
 		if err != nil {
 			return err
 		}
@@ -120,13 +120,13 @@ func (p *hlsPlayer) followPlaylist(ctx context.Context, variants []variant, inde
 	}
 }
 
-func (p *hlsPlayer) fetchSegment(ctx context.Context, variants []variant, index int, entry playlistEntry) (record.Event, error) {
+func (p *hlsPlayer) fetchSegment(ctx context.Context, variants []*url.URL, index int, entry playlistEntry) (record.Event, error) {
 	if entry.isGap {
 		return record.Event{
-			Type: record.EventSkip, Sequence: entry.sequence, LastSequence: entry.sequence, Bitrate: variants[index].bitrate, Detail: record.SkipGap,
+			Type: record.EventSkip, Sequence: entry.sequence, LastSequence: entry.sequence, RenditionIndex: index, Detail: record.SkipGap,
 		}, nil
 	}
-	data, finalURL, err := fetchURL(ctx, p.httpClient, variants[index].url.JoinPath("..", entry.fileName).String())
+	data, finalURL, err := fetchURL(ctx, p.httpClient, variants[index].JoinPath("..", entry.fileName).String())
 	if err != nil {
 		return record.Event{}, err
 	}
@@ -135,5 +135,5 @@ func (p *hlsPlayer) fetchSegment(ctx context.Context, variants []variant, index 
 	if err != nil || servedIndex > index {
 		return record.Event{}, fmt.Errorf("%w: rendition %d was redirected to %s", errProtocol, index, finalURL)
 	}
-	return record.Event{Type: record.EventSegment, Sequence: entry.sequence, Bitrate: variants[servedIndex].bitrate, Digest: computeDigest(data)}, nil
+	return record.Event{Type: record.EventSegment, Sequence: entry.sequence, RenditionIndex: servedIndex, Digest: computeDigest(data)}, nil
 }

@@ -7,29 +7,19 @@ import (
 	"strings"
 )
 
-// variant is one stream of a multivariant playlist.
-type variant struct {
-	bitrate int64
-	url     *url.URL
-}
-
-// parseVariants returns the variants of the primary edge, from the lowest bitrate up.
-func parseVariants(playlist []byte) ([]variant, error) {
-	var variants []variant
-	var bitrate int64
+// parseVariants returns the primary edge's media playlists, from the lowest bitrate up.
+func parseVariants(playlist []byte) ([]*url.URL, error) {
+	var variants []*url.URL
 	for line := range strings.FieldsSeq(string(playlist)) {
-		if _, value, found := strings.Cut(line, "AVERAGE-BANDWIDTH="); found {
-			if _, err := fmt.Sscanf(value, "%d", &bitrate); err != nil {
-				return nil, fmt.Errorf("line %q: %w", line, err)
-			}
-		} else if strings.HasPrefix(line, "https://") {
-			location, err := url.Parse(line)
-			if err != nil {
-				return nil, err
-			}
-			if len(variants) == 0 || location.Host == variants[0].url.Host {
-				variants = append(variants, variant{bitrate, location})
-			}
+		if strings.HasPrefix(line, "#") {
+			continue
+		}
+		location, err := url.Parse(line)
+		if err != nil {
+			return nil, err
+		}
+		if len(variants) == 0 || location.Host == variants[0].Host {
+			variants = append(variants, location)
 		}
 	}
 	if len(variants) == 0 {

@@ -90,5 +90,5 @@ func (w *Workload) fetchReplayPlaylist(ctx context.Context, channel string) ([]p
 	if err != nil {
 		return nil, err
 	}
-	return fetchEntries(ctx, httpClient, variants[0].url.JoinPath("..", "replay.m3u8"))
+	return fetchEntries(ctx, httpClient, variants[0].JoinPath("..", "replay.m3u8"))
 }
