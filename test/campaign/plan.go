@@ -14,6 +14,8 @@ const (
 	// A fault's duration straddles the timeouts of the product, from 250 ms to 8 s.
 	minFaultDuration = 500 * time.Millisecond
 	maxFaultDuration = 9 * time.Second
+	// longFaultExtension outlasts every timeout of a connection or session, and the 16 entries that a relay mirrors.
+	longFaultExtension = 32 * time.Second
 	// maxFaultDelay spreads the faults of a round over more than one segment.
 	maxFaultDelay = 3 * time.Second
 	// surgeDuration is the time in which the viewers of a surge arrive. Faults begin in its second half.
@@ -54,19 +56,28 @@ type roundShape struct {
 	// roles has one entry per fault. An empty role is drawn at random.
 	roles []record.Role
 	surge surge
+	// commonKind, if set, strikes all the targets at the same instant.
+	commonKind record.FaultKind
+	// isLong adds longFaultExtension to each fault.
+	isLong bool
 }
 
-var roundShapes = []roundShape{
-	{[]record.Role{record.RoleEdge, record.RoleOrigin, record.RoleShield}, fittingSurge},
-	{[]record.Role{""}, noSurge},
-	{[]record.Role{record.RoleOrigin, record.RoleOrigin, record.RoleOrigin}, noSurge},
-	{[]record.Role{record.RoleEdge}, noSurge},
-	{[]record.Role{"", "", ""}, noSurge},
-	{[]record.Role{""}, fittingSurge},
-	{[]record.Role{record.RoleEdge, record.RoleSteering}, overloadingSurge},
-	{[]record.Role{record.RoleOrigin}, noSurge},
-	{[]record.Role{record.RolePublisher, "", "", ""}, noSurge},
-}
+var (
+	allReplicas = []record.Role{record.RoleOrigin, record.RoleOrigin, record.RoleOrigin}
+	roundShapes = []roundShape{
+		{roles: []record.Role{record.RoleEdge, record.RoleOrigin, record.RoleShield}, surge: fittingSurge},
+		{roles: []record.Role{record.RolePublisher}},
+		{roles: allReplicas},
+		{roles: []record.Role{record.RoleEdge}},
+		{roles: []record.Role{"", "", ""}, isLong: true},
+		{roles: []record.Role{""}, surge: fittingSurge},
+		{roles: []record.Role{record.RoleEdge, record.RoleSteering}, surge: overloadingSurge},
+		{roles: allReplicas, commonKind: record.FaultPowerLoss},
+		{roles: []record.Role{record.RoleOrigin}},
+		{roles: []record.Role{record.RolePublisher, "", "", ""}},
+		{roles: []record.Role{record.RoleShield, record.RoleShield, record.RoleSteering, record.RoleSteering}, surge: fittingSurge},
+	}
+)
 
 // round is a set of overlapping faults. The deployment recovers between rounds.
 type round struct {
@@ -109,11 +120,19 @@ func (p *planner) drawRound() round {
 			role = allRoles[p.random.IntN(len(allRoles))]
 		}
 		fault := plannedFault{
-			role: role, kind: p.drawKind(role, next.faults), seed: p.random.Uint64(),
+			role: role, kind: shape.commonKind, seed: p.random.Uint64(),
 			delay: drawDuration(p.random, 0, maxFaultDelay), duration: drawDuration(p.random, minFaultDuration, maxFaultDuration),
 		}
 		if shape.surge != noSurge {
 			fault.delay = drawDuration(p.random, surgeDuration/2, surgeDuration)
+		}
+		if shape.commonKind == "" {
+			fault.kind = p.drawKind(role, next.faults)
+		} else if len(next.faults) > 0 {
+			fault.delay = next.faults[0].delay
+		}
+		if shape.isLong {
+			fault.duration += longFaultExtension
 		}
 		next.faults = append(next.faults, fault)
 	}
