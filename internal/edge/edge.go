@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	// capacityPerWorker is about what one core sends without segmentation offload, in bit/s.
+	// capacityPerWorker, in bit/s, is a quarter of what one core sends. That leaves room for peaks and slower cores.
 	capacityPerWorker = 5e9
 	// socketBufferSize holds a herd of attach requests, or a few milliseconds of bursts.
 	socketBufferSize = 4 << 20
