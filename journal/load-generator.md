@@ -93,6 +93,18 @@ Neither run is valid: the limit is CPU time. A playing viewer costs 2.6 kernel m
 considered and left out: an edge with several workers routes a whole message by its first session ID, and there is about
 one datagram for each edge and millisecond to pack.
 
+With joins ahead of the backlog, the edge's timer wheel and a quieter machine, the same kind of run gave:
+
+| Viewers, joins per second, cores | Result | Peak cores: generator, edges |
+|---|---|---|
+| 120,000, 4,500, 8 | valid, segments 12 ms late at p99 | 3.5, 1.7 |
+| The same with `GOGC=400` (left at the default) | valid, 7 ms; 0.5 GB more memory for 5% less CPU time | 3.7, 1.7 |
+| 180,000, 6,300, 8 | valid, 54 ms | 4.2, 2.2 |
+| 450,000, 11,800, 20, at a load average of 88 | invalid: joins slowed from about 190,000 viewers, 1.7% dropped at the end | 11.2, 7.5 |
+
+So the goal of a million viewers on 32 cores is missed. The rate of the 8-core runs would give about 700,000, and the
+20-core run shows that we cannot count on it. Beyond that, viewers need more machines.
+
 ## Small socket buffers
 
 As root the generator takes a 64 MiB receive buffer. Other users get `net.core.rmem_max`, which is 208 KiB on many
@@ -105,3 +117,6 @@ kernels. With that size forced, `kickoff.yaml --scale viewers=0.05,nodes=0.5` on
 | 128 | 0.05% | 0.96 |
 
 A shard now opens sockets until their buffers add up to 64 MiB, up to 128.
+
+That change also deleted the line that creates a shard's handoff queue. No test failed; the linter's "unused constant"
+showed it 13 minutes later. There is now a test.
