@@ -22,7 +22,7 @@ const (
 type Pacer struct {
 	nanosecondsPerByte atomic.Uint64 // bits of a float64
 	sendTime           atomic.Int64
-	// WakeInterval is the time for which senders sleep at least. The credit and the burst size are at least as long.
+	// WakeInterval is the time for which senders sleep at least. The credit exceeds it by an eighth, for late wake-ups.
 	// Set it before the first use.
 	WakeInterval time.Duration
 }
@@ -44,8 +44,16 @@ func (p *Pacer) SetCapacity(capacity float64) {
 func (p *Pacer) GetSendTime() time.Duration { return time.Duration(p.sendTime.Load()) }
 
 // GetMaxBurstSize returns the most bytes that one burst should have.
-func (p *Pacer) GetMaxBurstSize() int {
-	return int(float64(max(maxBurstDuration, p.WakeInterval)) / math.Float64frombits(p.nanosecondsPerByte.Load()))
+func (p *Pacer) GetMaxBurstSize() int { return p.getByteCount(maxBurstDuration) }
+
+// GetMaxBurstSizeAt is GetMaxBurstSize, raised to the credit that a WakeInterval has left at now.
+// A burst within the credit adds nothing to the uplink's longest queue.
+func (p *Pacer) GetMaxBurstSizeAt(now time.Duration) int {
+	return p.getByteCount(max(maxBurstDuration, now-max(p.GetSendTime(), now-p.WakeInterval)))
+}
+
+func (p *Pacer) getByteCount(duration time.Duration) int {
+	return int(float64(duration) / math.Float64frombits(p.nanosecondsPerByte.Load()))
 }
 
 // Charge accounts for byteCount bytes, and returns the time from which they fit
@@ -54,7 +62,7 @@ func (p *Pacer) Charge(now time.Duration, byteCount int) time.Duration {
 	cost := int64(float64(byteCount) * math.Float64frombits(p.nanosecondsPerByte.Load()))
 	for {
 		previous := p.sendTime.Load()
-		start := max(previous, int64(now-max(pacerCredit, p.WakeInterval)))
+		start := max(previous, int64(now-max(pacerCredit, p.WakeInterval*9/8)))
 		if p.sendTime.CompareAndSwap(previous, start+cost) {
 			return time.Duration(start)
 		}

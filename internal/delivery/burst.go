@@ -14,7 +14,7 @@ const repeatAnnouncementLoss = 0.005
 func (e *Engine) sendBurst(now time.Duration, s *session, t *transfer) {
 	symbolSize := t.encoding.GetLayout().GetSymbolSize()
 	packetSize := wire.GetSymbolWireSize(symbolSize)
-	count := min(int(t.pendingCount), s.controller.GetBurstCount(packetSize), max(e.shared.Pacer.GetMaxBurstSize()/packetSize, 1))
+	count := min(int(t.pendingCount), s.controller.GetBurstCount(packetSize), max(e.shared.Pacer.GetMaxBurstSizeAt(now)/packetSize, 1))
 	datagramSize := wire.SymbolHeaderSize + symbolSize
 
 	e.output.Begin(s.address, datagramSize)

@@ -15,10 +15,10 @@ const (
 	denseEdgesPerCore = 10
 	// wakeIntervalPerEdge limits the wake-ups of all edges on a core to about 1,800 per second.
 	wakeIntervalPerEdge = 550 * time.Microsecond
-	maxWakeInterval     = 40 * time.Millisecond
+	maxWakeInterval     = 36 * time.Millisecond
 	// timerSlackDivisor relates the timer slack to the wake interval. The slack slows the Go
 	// runtime's monitor thread, which otherwise polls every 20 µs while a process waits for a core.
-	timerSlackDivisor = 3
+	timerSlackDivisor = 4
 	// denseEdgeNiceness keeps hundreds of runnable edges from starving the generator, shields and steering.
 	denseEdgeNiceness = 10
 
