@@ -117,6 +117,27 @@ func TestSilentViewerCostsOneWindowAndExpires(t *testing.T) {
 	requireAtMost(t, "viewers", s.shared.Ledger.GetLoad().ViewerCount, 0)
 }
 
+func TestSessionOutlivesAnUnreportedBurst(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1e9, 10, 100e3)
+	viewer := s.addViewer(0, newFixedLink(12e6, 0))
+	s.runUntil(7900 * time.Millisecond)
+	viewer.filterUpstream = func([]byte) bool { return false }
+	var lastSymbolTime time.Duration
+	viewer.filterDownstream = func(datagram []byte) bool {
+		if header, _ := wire.ParseHeader(datagram); header.Type == wire.TypeSymbol {
+			lastSymbolTime = s.now - simulationStart
+		}
+		return true
+	}
+	s.runUntil(11 * time.Second)
+	// The viewer may first probe 2.75 s after the last symbol, and keeps probing for 0.7 s.
+	s.runUntil(lastSymbolTime + 3450*time.Millisecond)
+	requireAtLeast(t, "viewers while the viewer may still probe", s.shared.Ledger.GetLoad().ViewerCount, 1)
+	s.runUntil(lastSymbolTime + 5*time.Second)
+	requireAtMost(t, "viewers afterwards", s.shared.Ledger.GetLoad().ViewerCount, 0)
+}
+
 func TestShedTakesReplayThenTheNewest(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(t, 1e9, 10, smallLadder...)

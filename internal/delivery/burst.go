@@ -40,7 +40,7 @@ func (e *Engine) sendBurst(now time.Duration, s *session, t *transfer) {
 	}
 	e.shared.Pacer.Charge(now, byteCount)
 	s.chargeAllowance(now, byteCount, t.wireRate)
-	s.reminderTime = now + s.controller.GetReportTimeout()
+	s.lastBurstTime, s.reminderTime = now, now+s.controller.GetReportTimeout()
 	if s.controller.IsQueueShallow() {
 		e.shortTickEnd = now + shortTickPeriod
 	}

@@ -12,6 +12,9 @@ import (
 const (
 	// silenceTimeout ends a session. A confirmed one gets a segment duration more, because it is idle between transfers.
 	silenceTimeout = 3 * time.Second
+	// burstAnswerTimeout is how long a confirmed session outlives its last burst. A viewer whose report on that
+	// burst is lost waits up to 2.75 s before it probes, and a backlogged edge does not remind it in time.
+	burstAnswerTimeout = 4 * time.Second
 	// allowanceFactor bounds a viewer's long-run traffic relative to its grant, whatever it reports.
 	allowanceFactor = 1.15
 	// allowanceSegments is how many segment durations of unused allowance a viewer may catch up with.
@@ -43,7 +46,7 @@ type session struct {
 	startOffset, expectedSendDuration time.Duration
 	maxBitrate                        int64
 
-	attachTime, lastHeardTime time.Duration
+	attachTime, lastHeardTime, lastBurstTime time.Duration
 	// allowanceTime is when the viewer's allowance permits the next burst, and startAllowanceTime the next transfer.
 	allowanceTime, startAllowanceTime time.Duration
 	// reminderTime is when open transfers are announced again, for lack of feedback.
@@ -91,7 +94,7 @@ type channelState struct {
 
 func (s *session) getExpiryTime() time.Duration {
 	if s.isConfirmed {
-		return s.lastHeardTime + silenceTimeout + s.segmentDuration
+		return max(s.lastHeardTime+silenceTimeout+s.segmentDuration, s.lastBurstTime+burstAnswerTimeout)
 	}
 	return s.lastHeardTime + silenceTimeout
 }
