@@ -17,7 +17,7 @@ const (
 	// maxBatchDelay is how long symbols collect in the socket before the next read.
 	// Waking for each one costs more than processing it (journal/client-cpu.md).
 	// Kernel timestamps keep their arrival times exact for the rate controller.
-	maxBatchDelay = 10 * time.Millisecond
+	maxBatchDelay = 20 * time.Millisecond
 	// maxDatagramAge limits the error that a step of the wall clock causes.
 	maxDatagramAge = 100 * time.Millisecond
 	// joinDuration is the time after opening in which every datagram is read at once.
@@ -48,16 +48,23 @@ func openSocket(address netip.Addr, logger *slog.Logger) (socket, error) {
 func (s *batchSocket) send(to netip.AddrPort, datagram []byte) { s.socket.Send(to, datagram) }
 
 func (s *batchSocket) receive(handle datagramHandler) {
-	// At the highest sending rate, one delay may fill half of the buffer that the kernel granted.
-	fillSeconds := 8 * float64(s.socket.GetStats().ReceiveBufferSize) / congestion.MaxRate
-	batchDelay := min(maxBatchDelay, time.Duration(fillSeconds/2*float64(time.Second)))
+	// One delay may fill half of the buffer that the kernel granted: at the highest
+	// sending rate for the first delay, and at the observed rate afterwards.
+	batchBytes := float64(s.socket.GetStats().ReceiveBufferSize) / 2
 	joinEnd := time.Now().Add(joinDuration)
+	var delay time.Duration
 	for err := error(nil); err == nil; {
-		if s.drain(handle) > 0 && time.Now().After(joinEnd) {
-			err = s.socket.Sleep(time.Now().Add(batchDelay))
-		} else {
-			err = s.socket.Wait(time.Time{})
+		count := s.drain(handle)
+		if count == 0 || time.Now().Before(joinEnd) {
+			delay, err = 0, s.socket.Wait(time.Time{})
+			continue
 		}
+		byteRate := congestion.MaxRate / 8
+		if delay > 0 {
+			byteRate = float64(count*wire.MaxDatagramSize) / delay.Seconds()
+		}
+		delay = min(maxBatchDelay, time.Duration(batchBytes/byteRate*float64(time.Second)))
+		err = s.socket.Sleep(time.Now().Add(delay))
 	}
 }
 

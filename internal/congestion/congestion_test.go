@@ -150,8 +150,8 @@ func TestFloorFallsOnlyUnderHeavyLoss(t *testing.T) {
 		}
 		return isQueueFull
 	}
-	if applyLoss(8, 0.08) || !applyLoss(8, 0) || floor.share != maxFloorShare {
-		t.Errorf("8%% loss must show a full queue only on a clean link, and keep the share; got %+v", floor)
+	if applyLoss(2, 0.02) || !applyLoss(2, 0) || floor.share != maxFloorShare {
+		t.Errorf("2%% loss must show a full queue only on a clean link, and keep the share; got %+v", floor)
 	}
 	if applyLoss(30, 0); floor.share > maxFloorShare/10 {
 		t.Errorf("at 30%% loss the share is %v", floor.share)

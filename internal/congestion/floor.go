@@ -7,8 +7,8 @@ const (
 	// maxFloorShare of the link rate is too little to build a queue, so a queue that stands at this rate is another flow's.
 	maxFloorShare = 0.45
 	// floorLossLimit is the loss, beyond the link's random loss, above which the share falls.
-	// Beside BBR, which keeps a short queue full, a flow loses up to this much at any rate.
-	floorLossLimit = 0.18
+	// Viewers that crowd one link lose about this much.
+	floorLossLimit = 0.03
 	// maxExcusedLoss bounds that random loss, whose estimate slowly absorbs a persistent overflow.
 	maxExcusedLoss = 0.08
 	// floorLossMemory is the number of symbols over which that loss is averaged.

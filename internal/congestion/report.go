@@ -89,6 +89,8 @@ func (c *Controller) updateLimit(now, echoTime, queueDelay time.Duration, hasOve
 	if c.deliveryTime >= ReportInterval.Seconds()/2 {
 		delivered = min(delivered*steadyGrowth, c.deliveredBits/c.deliveryTime)
 	}
+	// A queue that is full while it is short shows only as loss. That lowers the rate to the floor's share, and no further.
+	isQueueFull = isQueueFull && overflowRateFactor*c.GetRate() > maxFloorShare*c.link.getRate()
 	switch {
 	case echoTime < c.overflowTime-wire.TimestampUnit:
 	case hasOverflowed || isQueueFull:

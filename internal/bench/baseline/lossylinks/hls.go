@@ -24,7 +24,7 @@ const (
 	// bandwidthFactor and bufferFactor are the shares of the estimated throughput
 	// and of the buffer that a rendition's predicted download may take.
 	bandwidthFactor = 0.95
-	bufferFactor    = 0.7
+	bufferFactor    = 0.9
 	// fastHalfLife and slowHalfLife weight the throughput samples, as in hls.js.
 	fastHalfLife = 3 * time.Second
 	slowHalfLife = 9 * time.Second
