@@ -91,7 +91,7 @@ linters:
       benchmark: {begin: false}
       tb: {begin: false, name: false}
 
-    # The layers of docs/architecture.md. A package imports from its own layer and the layers below it.
+    # The layers of docs/architecture.md. A package imports from its own layer and the layers that precede it in that table.
     depguard:
       rules:
         formats:
@@ -124,6 +124,7 @@ linters:
             - {pkg: github.com/bolero-sports/spillway/internal/node, desc: mechanisms are a higher layer}
             - {pkg: github.com/bolero-sports/spillway/internal/relay, desc: mechanisms are a higher layer}
             - {pkg: github.com/bolero-sports/spillway/internal/udp, desc: mechanisms are a higher layer}
+            - {pkg: github.com/bolero-sports/spillway/internal/wait, desc: a decision package has no clock}
         edge:
           files: ["!**/internal/{edge,bench,operations,dashboard}/**", "!**/cmd/**", "!$test"]
           deny:

@@ -11,7 +11,7 @@ import (
 
 	"go.uber.org/goleak"
 
-	"github.com/bolero-sports/spillway/internal/node/nodetest"
+	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/wire"
 )
 
@@ -160,7 +160,7 @@ func TestHTTPSOnlyOpensNoSocket(t *testing.T) {
 }
 
 func (v *testViewer) waitForQueue(description string, condition func(*eventQueue) bool) {
-	nodetest.WaitUntil(v.cluster.t, description, func() bool {
+	testutil.WaitUntil(v.cluster.t, description, func() bool {
 		v.mutex.Lock()
 		defer v.mutex.Unlock()
 		return condition(&v.queue)

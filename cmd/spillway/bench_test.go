@@ -17,8 +17,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench"
 	"github.com/bolero-sports/spillway/internal/bench/checker"
 	"github.com/bolero-sports/spillway/internal/bench/report"
-	"github.com/bolero-sports/spillway/internal/node/nodetest"
 	"github.com/bolero-sports/spillway/internal/process"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 // smallScenario schedules exactly 40 joins after time 0.
@@ -45,7 +45,7 @@ const everyFault = `faults:
 func newBenchWorkspace(t *testing.T, scenarioText string) *workspace {
 	t.Parallel()
 	w := newWorkspace(t)
-	requireSuccess(t, os.WriteFile(w.getPath("scenario.yaml"), []byte(scenarioText), 0o600))
+	testutil.RequireSuccess(t, os.WriteFile(w.getPath("scenario.yaml"), []byte(scenarioText), 0o600))
 	return w
 }
 
@@ -111,7 +111,7 @@ func TestBenchOnTwoMachines(t *testing.T) {
 	machines.Wait()
 	result := w.checkReport(w.runCommand("bench", "merge", "scenario.yaml", "0.json", "1.json", "--report", "report.json"))
 	var extras struct{ Deployment bench.Deployment }
-	requireSuccess(t, json.Unmarshal([]byte(w.readFile("report.json")), &extras))
+	testutil.RequireSuccess(t, json.Unmarshal([]byte(w.readFile("report.json")), &extras))
 	if joinCount := result.Windows[report.WholeRun].JoinCount; joinCount != 40 || extras.Deployment.Handoffs.Received == 0 {
 		t.Errorf("%d joins and handoffs %+v, expected 40 joins and some handoffs", joinCount, extras.Deployment.Handoffs)
 	}
@@ -120,7 +120,7 @@ func TestBenchOnTwoMachines(t *testing.T) {
 	}
 	w.expectFailure(exitFailure, "the result of machine 1 is missing", "bench", "merge", "scenario.yaml", "0.json")
 	w.expectFailure(exitUsage, "machine 0 has two results", "bench", "merge", "scenario.yaml", "0.json", "0.json")
-	requireSuccess(t, os.WriteFile(w.getPath("other.yaml"), []byte(smallScenario), 0o600))
+	testutil.RequireSuccess(t, os.WriteFile(w.getPath("other.yaml"), []byte(smallScenario), 0o600))
 	w.expectFailure(exitUsage, "the results are of another scenario", "bench", "merge", "other.yaml", "0.json", "1.json")
 }
 
@@ -152,11 +152,11 @@ func TestKilledBenchLeavesNoProcess(t *testing.T) {
 	const processCount = 12
 	w := newBenchWorkspace(t, smallScenario)
 	launcher, err := process.Start(w.newCommand("bench", "scenario.yaml", "--output-directory", "run"))
-	requireSuccess(t, err)
+	testutil.RequireSuccess(t, err)
 	defer launcher.Kill()
-	nodetest.WaitUntil(t, "all processes run", func() bool { return len(listProcessesIn(w.getPath("run"))) == processCount })
+	testutil.WaitUntil(t, "all processes run", func() bool { return len(listProcessesIn(w.getPath("run"))) == processCount })
 	launcher.Kill()
-	nodetest.WaitUntil(t, "no process runs", func() bool { return len(listProcessesIn(w.getPath("run"))) == 0 })
+	testutil.WaitUntil(t, "no process runs", func() bool { return len(listProcessesIn(w.getPath("run"))) == 0 })
 }
 
 // listProcessesIn returns the processes whose arguments name a file in directory.

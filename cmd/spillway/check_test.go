@@ -8,6 +8,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/bench/history/historytest"
 	"github.com/bolero-sports/spillway/internal/bench/report"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 func TestCheckAndPlot(t *testing.T) {
@@ -15,12 +16,12 @@ func TestCheckAndPlot(t *testing.T) {
 	w := newWorkspace(t)
 	script := historytest.NewScript(t)
 	script.Start(0, 3).Leave(0)
-	requireSuccess(t, os.WriteFile(w.getPath("good"), script.Encode(t), 0o600))
+	testutil.RequireSuccess(t, os.WriteFile(w.getPath("good"), script.Encode(t), 0o600))
 	script.Join(0).Leave(6 * time.Second)
-	requireSuccess(t, os.WriteFile(w.getPath("bad"), script.Encode(t), 0o600))
+	testutil.RequireSuccess(t, os.WriteFile(w.getPath("bad"), script.Encode(t), 0o600))
 	var file strings.Builder
-	requireSuccess(t, report.Build(script.Scenario, report.NewResult(), report.Servers{}).WriteJSON(&file))
-	requireSuccess(t, os.WriteFile(w.getPath("run.json"), []byte(file.String()), 0o600))
+	testutil.RequireSuccess(t, report.Build(script.Scenario, report.NewResult(), report.Servers{}).WriteJSON(&file))
+	testutil.RequireSuccess(t, os.WriteFile(w.getPath("run.json"), []byte(file.String()), 0o600))
 
 	for commandLine, expected := range map[string]struct {
 		exitCode int

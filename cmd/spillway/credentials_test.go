@@ -21,6 +21,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/nodetest"
 	"github.com/bolero-sports/spillway/internal/pki"
+	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/wire"
 )
 
@@ -38,7 +39,7 @@ func TestEveryListenerRefusesInvalidCredentials(t *testing.T) {
 // sendRequest returns status 0 if there is no response.
 func sendRequest(t *testing.T, httpClient *http.Client, method, url string) (int, string) {
 	request, err := http.NewRequestWithContext(t.Context(), method, url, nil)
-	requireSuccess(t, err)
+	testutil.RequireSuccess(t, err)
 	request.Close = true
 	response, err := httpClient.Do(request)
 	if err != nil {
@@ -52,7 +53,7 @@ func sendRequest(t *testing.T, httpClient *http.Client, method, url string) (int
 func checkNodeCertificates(t *testing.T, d *testDeployment) {
 	foreign := nodetest.NewDeployment(t, nodetest.Layout{})
 	admin, err := d.secrets.ReadIdentity(pki.RoleAdmin)
-	requireSuccess(t, err)
+	testutil.RequireSuccess(t, err)
 	for name, certificate := range map[string]tls.Certificate{
 		"valid":   nodetest.IssueCertificate(t, d.secrets, pki.RoleAdmin, time.Now()),
 		"expired": nodetest.IssueCertificate(t, d.secrets, pki.RoleAdmin, time.Now().AddDate(-3, 0, 0)),
@@ -71,7 +72,7 @@ func checkNodeCertificates(t *testing.T, d *testDeployment) {
 // checkNodeRoles calls every endpoint that a node has logged, with every role that docs/security.md does not list for it.
 func checkNodeRoles(t *testing.T, d *testDeployment) {
 	manual, err := os.ReadFile("../../docs/security.md")
-	requireSuccess(t, err)
+	testutil.RequireSuccess(t, err)
 	rows := regexp.MustCompile("(?m)^\\| ([a-z ]+) \\| (`.+`) \\| ([a-z, ]+) \\|$").FindAllStringSubmatch(string(manual), -1)
 	endpoints := listLogRecords[struct{ Node, Pattern string }](d, "serving endpoint")
 	if len(endpoints) < len(d.config.ListNodes()) {
@@ -79,7 +80,7 @@ func checkNodeRoles(t *testing.T, d *testDeployment) {
 	}
 	for _, role := range pki.ListRoles() {
 		httpClient, err := node.NewClient(d.config, role, nil)
-		requireSuccess(t, err)
+		testutil.RequireSuccess(t, err)
 		for _, endpoint := range endpoints {
 			target, _ := d.config.FindNode(endpoint.Node)
 			rowIndex := slices.IndexFunc(rows, func(row []string) bool {
@@ -105,10 +106,10 @@ func checkNodeRoles(t *testing.T, d *testDeployment) {
 // mintInvalidTokens maps tokens that a listener for audience must refuse to the reason.
 func mintInvalidTokens(t *testing.T, d *testDeployment, audience, otherAudience auth.Audience) map[string]error {
 	keys, err := d.secrets.ReadTokenKeys()
-	requireSuccess(t, err)
+	testutil.RequireSuccess(t, err)
 	mint := func(key []byte, audience auth.Audience, channel string, lifetime time.Duration) string {
 		token, err := auth.MintToken(key, auth.Claims{Audience: audience, Channels: []string{channel}, ExpiresAt: time.Now().Add(lifetime)})
-		requireSuccess(t, err)
+		testutil.RequireSuccess(t, err)
 		return token
 	}
 	return map[string]error{
@@ -146,7 +147,7 @@ func checkHLSCredentials(t *testing.T, d *testDeployment) {
 
 	token := d.requireCommand("token", testChannel, "--protocol", "hls")
 	var mediaURL []string
-	nodetest.WaitUntil(t, "a valid token gets a playlist from an edge", func() bool {
+	testutil.WaitUntil(t, "a valid token gets a playlist from an edge", func() bool {
 		_, playlist := sendRequest(t, httpClient, http.MethodGet, hls.FormatJoinURL(steeringAddress, token, testChannel))
 		if mediaURL = regexp.MustCompile(`(?m)^(https://[^/]+/hls/)([^/]+)(/.+)$`).FindStringSubmatch(playlist); mediaURL == nil {
 			return false
@@ -172,7 +173,7 @@ func checkAttachDatagrams(t *testing.T, d *testDeployment) {
 	spoofer.send(edgeAddress, attach)
 	viewer.send(edgeAddress, attach)
 	// The edge challenges the viewer if the ticket has aged or counts as used. Its stream ends the wait for the others.
-	nodetest.WaitUntil(t, "the ticket's owner receives symbols", func() bool {
+	testutil.WaitUntil(t, "the ticket's owner receives symbols", func() bool {
 		var challenge wire.Challenge
 		if _, err := sealer.Open(viewer.receive(), &challenge); err == nil {
 			viewer.send(edgeAddress, sealer.Seal(nil, ticket.Session, &wire.Attach{Ticket: ticket.Ticket, Cookie: challenge.Cookie}))
@@ -191,10 +192,10 @@ func checkAttachDatagrams(t *testing.T, d *testDeployment) {
 
 func requestTicket(t *testing.T, d *testDeployment, viewer *udpPeer) (result auth.JoinResult) {
 	credential, err := auth.ParseCredential(d.requireCommand("token", testChannel))
-	requireSuccess(t, err)
+	testutil.RequireSuccess(t, err)
 	join, err := auth.NewJoin(credential, wire.JoinRequest{Session: 1, Channel: testChannel})
-	requireSuccess(t, err)
-	nodetest.WaitUntil(t, "steering issues a ticket", func() bool {
+	testutil.RequireSuccess(t, err)
+	testutil.WaitUntil(t, "steering issues a ticket", func() bool {
 		viewer.send(netip.MustParseAddrPort(d.config.Regions[0].Steering[0].ViewerAddress), join.Datagram)
 		result, err = join.OpenReply(viewer.receive())
 		return err == nil && result.Status == wire.JoinAccepted
@@ -210,19 +211,19 @@ type udpPeer struct {
 
 func listenUDP(t *testing.T, host string) *udpPeer {
 	connection, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.ParseIP(host)})
-	requireSuccess(t, err)
+	testutil.RequireSuccess(t, err)
 	t.Cleanup(func() { connection.Close() })
 	return &udpPeer{t: t, connection: connection}
 }
 
 func (p *udpPeer) send(to netip.AddrPort, datagram []byte) {
 	_, err := p.connection.WriteToUDPAddrPort(datagram, to)
-	requireSuccess(p.t, err)
+	testutil.RequireSuccess(p.t, err)
 }
 
 // receive returns nil if no datagram arrives within 500 ms.
 func (p *udpPeer) receive() []byte {
-	requireSuccess(p.t, p.connection.SetReadDeadline(time.Now().Add(500*time.Millisecond)))
+	testutil.RequireSuccess(p.t, p.connection.SetReadDeadline(time.Now().Add(500*time.Millisecond)))
 	buffer := make([]byte, 1500)
 	length, err := p.connection.Read(buffer)
 	if err != nil {

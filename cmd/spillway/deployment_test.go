@@ -19,10 +19,10 @@ import (
 
 	"github.com/bolero-sports/spillway/client"
 	"github.com/bolero-sports/spillway/internal/config"
-	"github.com/bolero-sports/spillway/internal/node/nodetest"
 	"github.com/bolero-sports/spillway/internal/operations"
 	"github.com/bolero-sports/spillway/internal/process"
 	"github.com/bolero-sports/spillway/internal/secrets"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 const (
@@ -38,13 +38,6 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // workspace is a directory in which a test runs spillway commands as processes.
 type workspace struct {
 	t         *testing.T
@@ -57,7 +50,7 @@ func (w *workspace) getPath(name string) string { return filepath.Join(w.directo
 
 func (w *workspace) newCommand(arguments ...string) *exec.Cmd {
 	executable, err := os.Executable()
-	requireSuccess(w.t, err)
+	testutil.RequireSuccess(w.t, err)
 	command := exec.Command(executable, arguments...)
 	command.Dir = w.directory
 	command.Env = append(os.Environ(), runMainVariable+"=1", "SPILLWAY_CONFIG=", "GOMAXPROCS=2", "GORACE=atexit_sleep_ms=0")
@@ -83,12 +76,12 @@ func (w *workspace) requireCommand(arguments ...string) string {
 // startCommand runs a command until the end of the test, with its output in the file COMMAND.log.
 func (w *workspace) startCommand(arguments ...string) *process.Process {
 	logFile, err := os.Create(w.getPath(arguments[0] + ".log"))
-	requireSuccess(w.t, err)
+	testutil.RequireSuccess(w.t, err)
 	defer logFile.Close()
 	command := w.newCommand(arguments...)
 	command.Stdout, command.Stderr = logFile, logFile
 	child, err := process.Start(command)
-	requireSuccess(w.t, err)
+	testutil.RequireSuccess(w.t, err)
 	w.t.Cleanup(func() {
 		err := child.Stop(time.Minute)
 		output := w.readFile(arguments[0] + ".log")
@@ -101,7 +94,7 @@ func (w *workspace) startCommand(arguments ...string) *process.Process {
 
 func (w *workspace) readFile(name string) string {
 	data, err := os.ReadFile(w.getPath(name))
-	requireSuccess(w.t, err)
+	testutil.RequireSuccess(w.t, err)
 	return string(data)
 }
 
@@ -111,7 +104,7 @@ func (w *workspace) replaceInConfig(old, replacement string) {
 	if !strings.Contains(text, old) {
 		w.t.Fatalf("spillway.yaml does not contain %q", old)
 	}
-	requireSuccess(w.t, os.WriteFile(w.getPath("spillway.yaml"), []byte(strings.ReplaceAll(text, old, replacement)), 0o600))
+	testutil.RequireSuccess(w.t, os.WriteFile(w.getPath("spillway.yaml"), []byte(strings.ReplaceAll(text, old, replacement)), 0o600))
 }
 
 // testDeployment is the result of init, cluster and publish.
@@ -129,7 +122,7 @@ func startDeployment(t *testing.T) *testDeployment {
 	d.replaceInConfig("log_level: info", "log_level: debug")
 	var err error
 	d.config, err = config.Load(d.getPath("spillway.yaml"))
-	requireSuccess(t, err)
+	testutil.RequireSuccess(t, err)
 	d.secrets = secrets.Directory(d.config.SecretsDirectory)
 	d.cluster = d.startCommand("cluster")
 	d.requireCommand("status", "--wait", "1m")
@@ -141,7 +134,7 @@ func startDeployment(t *testing.T) *testDeployment {
 func (d *testDeployment) getStatus(nodeName string) operations.NodeStatus {
 	output, _ := d.newCommand("status", "--json", nodeName).Output()
 	var statuses []operations.NodeStatus
-	requireSuccess(d.t, json.Unmarshal(output, &statuses))
+	testutil.RequireSuccess(d.t, json.Unmarshal(output, &statuses))
 	return statuses[0]
 }
 
@@ -158,7 +151,7 @@ func listLogRecords[Record any](d *testDeployment, message string) (records []Re
 
 func (d *testDeployment) newViewerTLSConfig() *tls.Config {
 	authorities, err := d.secrets.ReadTrustedAuthorities()
-	requireSuccess(d.t, err)
+	testutil.RequireSuccess(d.t, err)
 	return &tls.Config{RootCAs: authorities}
 }
 
@@ -170,7 +163,7 @@ func (d *testDeployment) openStream(token string, transport client.Transport) *c
 	stream, err := client.OpenStream(d.t.Context(), client.Options{
 		Token: token, Channel: testChannel, Regions: []client.Region{region}, Transport: transport, TLSConfig: d.newViewerTLSConfig(),
 	})
-	requireSuccess(d.t, err)
+	testutil.RequireSuccess(d.t, err)
 	d.t.Cleanup(stream.Close)
 	return stream
 }
@@ -213,7 +206,7 @@ func (v *testViewer) readEvents(stream *client.Stream) error {
 func (v *testViewer) waitForSegment() {
 	v.t.Helper()
 	segmentCount := v.segmentCount.Load()
-	nodetest.WaitUntil(v.t, "the viewer receives a segment", func() bool { return v.segmentCount.Load() > segmentCount })
+	testutil.WaitUntil(v.t, "the viewer receives a segment", func() bool { return v.segmentCount.Load() > segmentCount })
 }
 
 func (d *testDeployment) findEdgeName(viewer *testViewer) string {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/browsertest"
 	"github.com/bolero-sports/spillway/internal/node"
-	"github.com/bolero-sports/spillway/internal/node/nodetest"
 	"github.com/bolero-sports/spillway/internal/pki"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 func TestDashboardFollowsASurgeOfRealViewers(t *testing.T) {
@@ -19,7 +19,7 @@ func TestDashboardFollowsASurgeOfRealViewers(t *testing.T) {
 	d := startDeployment(t)
 	d.startCommand("dashboard", "--port", "0")
 	var url string
-	nodetest.WaitUntil(t, "the dashboard prints its address", func() bool {
+	testutil.WaitUntil(t, "the dashboard prints its address", func() bool {
 		url = regexp.MustCompile(`http://\S+/`).FindString(d.readFile("dashboard.log"))
 		return url != ""
 	})
@@ -42,7 +42,7 @@ func TestAlertRulesAndManualNameOnlyExistingMetrics(t *testing.T) {
 	d := startDeployment(t)
 	d.startViewer().waitForSegment()
 	httpClient, err := node.NewClient(d.config, pki.RoleMonitor, nil)
-	requireSuccess(t, err)
+	testutil.RequireSuccess(t, err)
 	var exposition strings.Builder
 	for _, target := range d.config.ListNodes() {
 		_, body := sendRequest(t, httpClient, http.MethodGet, "https://"+target.Address+node.MetricsPath)
@@ -50,7 +50,7 @@ func TestAlertRulesAndManualNameOnlyExistingMetrics(t *testing.T) {
 	}
 	for _, path := range []string{"../../packaging/prometheus/alerts.yaml", "../../docs/operations.md"} {
 		text, err := os.ReadFile(path)
-		requireSuccess(t, err)
+		testutil.RequireSuccess(t, err)
 		for _, name := range regexp.MustCompile(`spillway_[a-z_]+`).FindAllString(string(text), -1) {
 			if !strings.Contains(exposition.String(), "# TYPE "+name+" ") {
 				t.Errorf("%s names the metric %s, which no node exports", path, name)

@@ -12,15 +12,15 @@ import (
 
 	"github.com/bolero-sports/spillway/client"
 	"github.com/bolero-sports/spillway/internal/loadreport"
-	"github.com/bolero-sports/spillway/internal/node/nodetest"
 	"github.com/bolero-sports/spillway/internal/operations"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 func TestExitCodesAndMessages(t *testing.T) {
 	t.Parallel()
 	w := newWorkspace(t)
 	w.requireCommand("init", "--hosts", "127.255.255.1")
-	requireSuccess(t, os.WriteFile(w.getPath("bad.yaml"), []byte("\nlog_level: loud\n"), 0o600))
+	testutil.RequireSuccess(t, os.WriteFile(w.getPath("bad.yaml"), []byte("\nlog_level: loud\n"), 0o600))
 	for commandLine, expected := range map[string]struct {
 		exitCode int
 		output   string
@@ -55,8 +55,8 @@ func TestViewerPlaysThroughReloadAndKeyRotation(t *testing.T) {
 	secretText := d.readFile("secrets/token.keys") + d.readFile("secrets/ticket.keys")
 
 	d.replaceInConfig("max_viewers: 1000", "max_viewers: 777")
-	requireSuccess(t, d.cluster.Signal(syscall.SIGHUP))
-	nodetest.WaitUntil(t, "edge-1 has the new limit", func() bool {
+	testutil.RequireSuccess(t, d.cluster.Signal(syscall.SIGHUP))
+	testutil.WaitUntil(t, "edge-1 has the new limit", func() bool {
 		report, _ := operations.DecodeDetails[loadreport.Report](d.getStatus("edge-1").Status)
 		return report.MaxViewers == 777
 	})
@@ -89,7 +89,7 @@ func TestViewerPlaysThroughDrainCrashAndRollingRestart(t *testing.T) {
 
 	drainedEdge := d.findEdgeName(viewer)
 	d.requireCommand("drain", drainedEdge)
-	nodetest.WaitUntil(t, "the viewer has another edge", func() bool { return d.findEdgeName(viewer) != drainedEdge })
+	testutil.WaitUntil(t, "the viewer has another edge", func() bool { return d.findEdgeName(viewer) != drainedEdge })
 	if d.getStatus(drainedEdge).IsReady {
 		t.Errorf("%s is ready after its drain", drainedEdge)
 	}
@@ -103,7 +103,7 @@ func TestViewerPlaysThroughDrainCrashAndRollingRestart(t *testing.T) {
 	crashedEdge := d.findEdgeName(viewer)
 	for _, record := range listLogRecords[startRecord](d, "started node") {
 		if record.Node == crashedEdge {
-			requireSuccess(t, syscall.Kill(record.PID, syscall.SIGKILL))
+			testutil.RequireSuccess(t, syscall.Kill(record.PID, syscall.SIGKILL))
 		}
 	}
 	viewer.waitForSegment()

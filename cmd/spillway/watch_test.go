@@ -7,13 +7,14 @@ import (
 	"testing"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 func TestWatch(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t)
 	token := d.requireCommand("token", testChannel)
-	requireSuccess(t, os.WriteFile(d.getPath("viewer.token"), []byte("\ufeff"+token+"\r\n"), 0o600))
+	testutil.RequireSuccess(t, os.WriteFile(d.getPath("viewer.token"), []byte("\ufeff"+token+"\r\n"), 0o600))
 	remote := "--steering home=" + d.config.Regions[0].Steering[0].ViewerAddress + " --region HOME --token-file viewer.token"
 
 	for _, flags := range []string{"", "--transport HTTPS", remote, "--from 4s --max-bitrate 100kbps"} {

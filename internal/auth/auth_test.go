@@ -13,6 +13,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/bolero-sports/spillway/internal/auth"
+	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/wire"
 )
 
@@ -22,25 +23,18 @@ var (
 	unknownKey  = bytes.Repeat([]byte{3}, auth.MinKeyLength)
 	testTime    = time.UnixMilli(1_800_000_000_000)
 
-	verifier     = requireValue(auth.NewTokenVerifier([][]byte{currentKey, previousKey}))
-	ticketCipher = requireValue(auth.NewTicketCipher([][]byte{currentKey, previousKey}))
+	verifier     = testutil.RequireValue(auth.NewTokenVerifier([][]byte{currentKey, previousKey}))
+	ticketCipher = testutil.RequireValue(auth.NewTicketCipher([][]byte{currentKey, previousKey}))
 )
 
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func mintToken(key []byte, audience auth.Audience) string {
-	return requireValue(auth.MintToken(key, auth.Claims{
+	return testutil.RequireValue(auth.MintToken(key, auth.Claims{
 		Audience: audience, Subject: "viewer-1", Channels: []string{"final"}, ExpiresAt: testTime.Add(time.Hour),
 	}))
 }
 
 func newJoin(token, channel string) *auth.Join {
-	return requireValue(auth.NewJoin(requireValue(auth.ParseCredential(token)), wire.JoinRequest{Session: 42, Channel: channel}))
+	return testutil.RequireValue(auth.NewJoin(testutil.RequireValue(auth.ParseCredential(token)), wire.JoinRequest{Session: 42, Channel: channel}))
 }
 
 func newTicket() auth.Ticket {
@@ -103,7 +97,7 @@ func TestTokenChecks(t *testing.T) {
 				}
 				token := jwt.NewWithClaims(jwt.SigningMethodHS256, claims)
 				maps.Copy(token.Header, test.header)
-				return requireValue(token.SignedString(test.key))
+				return testutil.RequireValue(token.SignedString(test.key))
 			}
 			if _, err := verifier.VerifyToken(signToken(auth.AudienceHLS), auth.AudienceHLS, "final", testTime); !errors.Is(err, test.expected) {
 				t.Errorf("VerifyToken: got %v, expected %v", err, test.expected)
@@ -125,7 +119,7 @@ func TestAudiencesAreSeparate(t *testing.T) {
 		t.Errorf("UDP token for HLS: got %v", err)
 	}
 	join := newJoin(mintToken(currentKey, auth.AudienceHLS), "final")
-	if result := requireValue(join.OpenReply(answerJoin(&auth.JoinResponder{}, nil, join.Datagram, 20))); result.Status != wire.JoinInvalidToken {
+	if result := testutil.RequireValue(join.OpenReply(answerJoin(&auth.JoinResponder{}, nil, join.Datagram, 20))); result.Status != wire.JoinInvalidToken {
 		t.Errorf("HLS token for UDP: got %v", result.Status)
 	}
 }
@@ -149,13 +143,13 @@ func TestViewerAndEdgeShareAFreshSecret(t *testing.T) {
 		t.Error("request contains the token's signature")
 	}
 	var responder auth.JoinResponder
-	result := requireValue(join.OpenReply(answerJoin(&responder, nil, join.Datagram, 20)))
+	result := testutil.RequireValue(join.OpenReply(answerJoin(&responder, nil, join.Datagram, 20)))
 	expected := newTicket()
 	expected.Secret = result.Secret
-	if ticket := requireValue(ticketCipher.Open(result.Ticket)); !reflect.DeepEqual(ticket, expected) {
+	if ticket := testutil.RequireValue(ticketCipher.Open(result.Ticket)); !reflect.DeepEqual(ticket, expected) {
 		t.Errorf("got ticket %+v, expected %+v", ticket, expected)
 	}
-	if repeat := requireValue(join.OpenReply(answerJoin(&responder, nil, join.Datagram, 20))); repeat.Secret == result.Secret {
+	if repeat := testutil.RequireValue(join.OpenReply(answerJoin(&responder, nil, join.Datagram, 20))); repeat.Secret == result.Secret {
 		t.Error("a replayed request got the same secret")
 	}
 }
@@ -164,8 +158,8 @@ func TestEveryChangedByteIsRejected(t *testing.T) {
 	join := newJoin(mintToken(currentKey, auth.AudienceUDP), "final")
 	var responder auth.JoinResponder
 	reply := answerJoin(&responder, nil, join.Datagram, 20)
-	sealedTicket := requireValue(join.OpenReply(reply)).Ticket
-	padding := requireValue((&wire.JoinRequest{}).Parse(join.Datagram))[wire.JoinTagSize:]
+	sealedTicket := testutil.RequireValue(join.OpenReply(reply)).Ticket
+	padding := testutil.RequireValue((&wire.JoinRequest{}).Parse(join.Datagram))[wire.JoinTagSize:]
 	for name, test := range map[string]struct {
 		message    []byte
 		length     int
@@ -189,7 +183,7 @@ func TestEveryChangedByteIsRejected(t *testing.T) {
 func TestTicketKeyRotation(t *testing.T) {
 	ticket := newTicket()
 	for key, expected := range map[string]error{string(previousKey): nil, string(unknownKey): auth.ErrInvalidTicket} {
-		sealed := requireValue(auth.NewTicketCipher([][]byte{[]byte(key)})).Seal(nil, &ticket)
+		sealed := testutil.RequireValue(auth.NewTicketCipher([][]byte{[]byte(key)})).Seal(nil, &ticket)
 		if _, err := ticketCipher.Open(sealed); !errors.Is(err, expected) {
 			t.Errorf("got %v, expected %v", err, expected)
 		}
@@ -198,16 +192,16 @@ func TestTicketKeyRotation(t *testing.T) {
 
 func TestSizesStayWithinLimits(t *testing.T) {
 	longName := strings.Repeat("c", wire.MaxHintLength)
-	token := requireValue(auth.MintToken(currentKey, auth.Claims{Audience: auth.AudienceUDP, Channels: []string{auth.AllChannels}, ExpiresAt: testTime}))
+	token := testutil.RequireValue(auth.MintToken(currentKey, auth.Claims{Audience: auth.AudienceUDP, Channels: []string{auth.AllChannels}, ExpiresAt: testTime}))
 	for _, channel := range []string{"c", longName} {
 		join := newJoin(token, channel)
 		reply := answerJoin(&auth.JoinResponder{}, nil, join.Datagram, 259)
-		if result := requireValue(join.OpenReply(reply)); len(reply) > wire.AmplificationLimit*len(join.Datagram) || len(result.Candidates) == 0 {
+		if result := testutil.RequireValue(join.OpenReply(reply)); len(reply) > wire.AmplificationLimit*len(join.Datagram) || len(result.Candidates) == 0 {
 			t.Errorf("a request of %d bytes got %d bytes and %d candidates", len(join.Datagram), len(reply), len(result.Candidates))
 		}
 	}
 	longToken := strings.Repeat("t", auth.MaxTokenLength-len(token)) + token
-	join := requireValue(auth.NewJoin(requireValue(auth.ParseCredential(longToken)), wire.JoinRequest{
+	join := testutil.RequireValue(auth.NewJoin(testutil.RequireValue(auth.ParseCredential(longToken)), wire.JoinRequest{
 		Channel: longName, NetworkHint: longName, RegionHint: longName, Bitrate: 1 << 62, Excluded: make([]wire.EdgeID, 20),
 	}))
 	if len(join.Datagram) > wire.MaxDatagramSize {
@@ -220,7 +214,7 @@ func FuzzJoinExchange(f *testing.F) {
 	reply := answerJoin(&auth.JoinResponder{}, nil, join.Datagram, 20)
 	f.Add(join.Datagram)
 	f.Add(reply)
-	f.Add(requireValue(join.OpenReply(reply)).Ticket)
+	f.Add(testutil.RequireValue(join.OpenReply(reply)).Ticket)
 	f.Add([]byte(mintToken(currentKey, auth.AudienceHLS)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if reply := answerJoin(&auth.JoinResponder{}, nil, data, 259); len(reply) > wire.AmplificationLimit*len(data) {
@@ -253,6 +247,6 @@ func BenchmarkOpenTicket(b *testing.B) {
 	sealed := ticketCipher.Seal(nil, &ticket)
 	b.ReportAllocs()
 	for b.Loop() {
-		requireValue(ticketCipher.Open(sealed))
+		testutil.RequireValue(ticketCipher.Open(sealed))
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/report"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
 	"github.com/bolero-sports/spillway/internal/publisher"
+	"github.com/bolero-sports/spillway/internal/wait"
 )
 
 const (
@@ -200,12 +201,7 @@ func (r *run) reportProgress(ctx context.Context) error {
 
 // sleepUntil returns at the scenario time at, or with the error of ctx.
 func (r *run) sleepUntil(ctx context.Context, at time.Duration) error {
-	select {
-	case <-time.After(at - r.getTime()):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return wait.Sleep(ctx, at-r.getTime())
 }
 
 func (r *run) getTime() time.Duration { return time.Since(r.start) }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"github.com/bolero-sports/spillway/internal/node/nodetest"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 // pollInterval leaves the browser most of a small machine.
@@ -30,7 +30,7 @@ func FindChromium(t testing.TB) string {
 			return path
 		}
 	}
-	nodetest.SkipOutsideCI(t, "chromium is not on PATH")
+	testutil.SkipOutsideCI(t, "chromium is not on PATH")
 	return ""
 }
 
@@ -70,7 +70,7 @@ func (p *Page) RunScript(script string) {
 // WaitUntil polls a JavaScript expression until it is truthy.
 func (p *Page) WaitUntil(expression string) {
 	p.t.Helper()
-	nodetest.WaitUntil(p.t, expression, func() bool {
+	testutil.WaitUntil(p.t, expression, func() bool {
 		time.Sleep(pollInterval)
 		return Evaluate[bool](p, "Boolean("+expression+")")
 	})

@@ -3,8 +3,6 @@ package config
 import (
 	"cmp"
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/strictyaml"
@@ -34,18 +32,8 @@ const (
 )
 
 // UnmarshalText implements encoding.TextUnmarshaler. It ignores letter case.
-func (m *RepairMode) UnmarshalText(text []byte) (err error) {
-	*m, err = parseChoice(text, RepairTail, RepairSized, RepairFixed, RepairFeedback)
-	return err
-}
-
-// parseChoice returns the one of choices that text names, in any letter case.
-func parseChoice[Choice ~string](text []byte, choices ...Choice) (Choice, error) {
-	choice := Choice(strings.ToLower(string(text)))
-	if !slices.Contains(choices, choice) {
-		return "", fmt.Errorf("must be one of %v, got %q", choices, text)
-	}
-	return choice, nil
+func (m *RepairMode) UnmarshalText(text []byte) error {
+	return strictyaml.ParseChoice(m, text, RepairTail, RepairSized, RepairFixed, RepairFeedback)
 }
 
 // EdgeSettings is the `edge` section, which applies to every edge node.

@@ -26,9 +26,8 @@ const (
 )
 
 // UnmarshalText implements encoding.TextUnmarshaler. It ignores letter case.
-func (a *Algorithm) UnmarshalText(text []byte) (err error) {
-	*a, err = parseChoice(text, AlgorithmBoundedRings, AlgorithmTextbook, AlgorithmTwoChoices, AlgorithmWeightedRandom)
-	return err
+func (a *Algorithm) UnmarshalText(text []byte) error {
+	return strictyaml.ParseChoice(a, text, AlgorithmBoundedRings, AlgorithmTextbook, AlgorithmTwoChoices, AlgorithmWeightedRandom)
 }
 
 // SteeringSettings is the `steering` section, which applies to every steering node.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/playout"
+	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/wire"
 )
 
@@ -35,7 +36,7 @@ func TestSessionSurvivesRebinding(t *testing.T) {
 // recordUpstream returns the datagrams that viewer sends to the edge until offset. They arrive only if shouldDeliver.
 func recordUpstream(s *simulation, viewer *testViewer, offset time.Duration, shouldDeliver bool) (datagrams [][]byte) {
 	viewer.filterUpstream = func(datagram []byte) bool {
-		if must(wire.ParseHeader(datagram)).Type == wire.TypeJoin {
+		if testutil.RequireValue(wire.ParseHeader(datagram)).Type == wire.TypeJoin {
 			return true
 		}
 		datagrams = append(datagrams, bytes.Clone(datagram))

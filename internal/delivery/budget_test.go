@@ -6,6 +6,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/congestion"
 	"github.com/bolero-sports/spillway/internal/playout"
+	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/wire"
 )
 
@@ -94,7 +95,7 @@ func TestFalseLossCostsNoMoreThanTheViewersShare(t *testing.T) {
 	symbolCount := 0
 	viewer.filterDownstream = func(datagram []byte) bool {
 		symbolCount++
-		return must(wire.ParseHeader(datagram)).Type != wire.TypeSymbol || symbolCount%10 == 0
+		return testutil.RequireValue(wire.ParseHeader(datagram)).Type != wire.TypeSymbol || symbolCount%10 == 0
 	}
 	before := s.sentBytes[viewer.address]
 	others := s.measurePlayback(68*time.Second, viewers[1:]...)

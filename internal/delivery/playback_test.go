@@ -9,6 +9,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/netem"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/playout"
+	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/wire"
 )
 
@@ -150,7 +151,7 @@ func TestCorruptSegmentIsSentAgain(t *testing.T) {
 	viewer := s.addViewer(0, newFixedLink(20e6, 0))
 	s.runUntil(5 * time.Second)
 	viewer.filterDownstream = func(datagram []byte) bool {
-		if must(wire.ParseHeader(datagram)).Type == wire.TypeSymbol {
+		if testutil.RequireValue(wire.ParseHeader(datagram)).Type == wire.TypeSymbol {
 			datagram[wire.SymbolHeaderSize] ^= 1
 			viewer.filterDownstream = nil
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/auth"
 	"github.com/bolero-sports/spillway/internal/bench/netem"
 	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/wire"
 )
 
@@ -66,9 +67,9 @@ func newSimulation(tb testing.TB, capacity float64, maxViewers int, bitrates ...
 		Ledger: admission.NewLedger(capacity, maxViewers), Pacer: admission.NewPacer(capacity),
 	}
 	s.shared.Settings.Store(&config.EdgeSettings{Repair: config.RepairTail, SharedBudget: true})
-	s.shared.Tickets.Store(must(auth.NewTicketCipher(testKeys)))
-	s.verifier = must(auth.NewTokenVerifier(testKeys))
-	s.token = must(auth.MintToken(testKeys[0], auth.Claims{
+	s.shared.Tickets.Store(testutil.RequireValue(auth.NewTicketCipher(testKeys)))
+	s.verifier = testutil.RequireValue(auth.NewTokenVerifier(testKeys))
+	s.token = testutil.RequireValue(auth.MintToken(testKeys[0], auth.Claims{
 		Audience: auth.AudienceUDP, Channels: []string{testChannelName}, ExpiresAt: s.shared.Epoch.Add(time.Hour),
 	}))
 	s.engine = NewEngine(s.shared, s)
@@ -76,13 +77,6 @@ func newSimulation(tb testing.TB, capacity float64, maxViewers int, bitrates ...
 	s.superviseCapacity(maxViewers)
 	s.runUntil(0)
 	return s
-}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }
 
 func (s *simulation) superviseCapacity(maxViewers int) {

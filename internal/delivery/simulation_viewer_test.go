@@ -8,6 +8,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/bench/netem"
 	"github.com/bolero-sports/spillway/internal/playout"
+	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/wire"
 )
 
@@ -72,7 +73,7 @@ func (s *simulation) addViewer(offset time.Duration, class *netem.LinkClass, opt
 	for _, option := range options {
 		option(&viewerConfig)
 	}
-	v.Viewer = must(playout.NewViewer(viewerConfig, v))
+	v.Viewer = testutil.RequireValue(playout.NewViewer(viewerConfig, v))
 	s.viewers[v.address] = v
 	s.scheduleAt(v.joinTime, func() {
 		v.Start(s.now)

@@ -12,6 +12,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/node/nodetest"
 	"github.com/bolero-sports/spillway/internal/pki"
 	"github.com/bolero-sports/spillway/internal/relay/relaytest"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -44,7 +45,7 @@ func startEdge(t *testing.T, reply string) *testEdge {
 
 func (e *testEdge) waitUntilLeaving(t *testing.T) {
 	t.Helper()
-	nodetest.WaitUntil(t, "the edge is not ready", func() bool { return !e.IsReady() })
+	testutil.WaitUntil(t, "the edge is not ready", func() bool { return !e.IsReady() })
 }
 
 func TestEdgeBehindItsPeersLeaves(t *testing.T) {
@@ -90,6 +91,6 @@ func TestDrainEndpoint(t *testing.T) {
 		if err := response.Body.Close(); err != nil || response.StatusCode != step.expectedStatus {
 			t.Errorf("%+v: got status %d and error %v", step, response.StatusCode, err)
 		}
-		nodetest.WaitUntil(t, "readiness follows the drain", func() bool { return e.IsReady() != step.isDraining })
+		testutil.WaitUntil(t, "readiness follows the drain", func() bool { return e.IsReady() != step.isDraining })
 	}
 }

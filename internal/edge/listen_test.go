@@ -8,6 +8,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/auth"
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/node/nodetest"
+	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/wire"
 )
 
@@ -31,7 +32,7 @@ func TestWildcardListenerRepliesFromTheViewerAddress(t *testing.T) {
 	defer connection.Close()
 	ticket := auth.Ticket{Session: 1, Channel: "final", Address: connection.LocalAddr().(*net.UDPAddr).AddrPort().Addr()}
 	sealer := wire.NewSealer(ticket.Secret, 1)
-	nodetest.WaitUntil(t, "a refusal of the expired ticket", func() bool {
+	testutil.WaitUntil(t, "a refusal of the expired ticket", func() bool {
 		_, _ = connection.Write(sealer.Seal(nil, ticket.Session, &wire.Attach{Ticket: tickets.Seal(nil, &ticket)}))
 		_ = connection.SetReadDeadline(time.Now().Add(time.Second))
 		buffer := make([]byte, wire.MaxDatagramSize)

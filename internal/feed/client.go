@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/httpcall"
 	"github.com/bolero-sports/spillway/internal/media"
 )
 
@@ -119,19 +120,11 @@ func (c *Client) FetchSegment(ctx context.Context, request SegmentRequest, onPro
 }
 
 func (c *Client) openBody(ctx context.Context, target string) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.baseURL+target, nil)
-	if err != nil {
-		return nil, err
+	body, err := httpcall.OpenURL(ctx, c.httpClient, c.baseURL+target)
+	if status, ok := errors.AsType[*httpcall.StatusError](err); ok {
+		return nil, convertStatusError(status)
 	}
-	response, err := c.httpClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	if response.StatusCode != http.StatusOK {
-		defer response.Body.Close()
-		return nil, readError(response)
-	}
-	return response.Body, nil
+	return body, err
 }
 
 type progressReader struct {

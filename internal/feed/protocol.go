@@ -3,12 +3,11 @@ package feed
 import (
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"strconv"
-	"strings"
 
+	"github.com/bolero-sports/spillway/internal/httpcall"
 	"github.com/bolero-sports/spillway/internal/media"
 )
 
@@ -25,8 +24,6 @@ const (
 	// errorHeader names a protocolError. A status code alone, such as the 404 of
 	// a node with another protocol version, must never read as a definite answer.
 	errorHeader = "Spillway-Error"
-	// maxErrorLength bounds the response text that is quoted in an error.
-	maxErrorLength = 512
 )
 
 // protocolErrors maps the errors that keep their identity across a hop. The last is the default.
@@ -56,15 +53,14 @@ func writeError(writer http.ResponseWriter, err error) {
 	}
 }
 
-func readError(response *http.Response) error {
-	// The text is only a diagnostic, so a failure to read it changes nothing.
-	text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorLength))
+// convertStatusError is the inverse of writeError.
+func convertStatusError(status *httpcall.StatusError) error {
 	for _, candidate := range protocolErrors {
-		if response.Header.Get(errorHeader) == candidate.name {
+		if status.Header.Get(errorHeader) == candidate.name {
 			return candidate.err
 		}
 	}
-	return fmt.Errorf("HTTP status %d: %q", response.StatusCode, strings.TrimSpace(string(text)))
+	return status
 }
 
 // FormatSegmentTarget returns the path and query of the HTTP request for a segment.

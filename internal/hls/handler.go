@@ -2,7 +2,6 @@ package hls
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"math/rand/v2"
 	"net/http"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/admission"
 	"github.com/bolero-sports/spillway/internal/auth"
+	"github.com/bolero-sports/spillway/internal/httpcall"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/viewerhttp"
 	"github.com/bolero-sports/spillway/internal/wire"
@@ -207,10 +207,7 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 	for _, id := range edges {
 		pathways = append(pathways, FormatPathwayID(id))
 	}
-	writer.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(writer).Encode(map[string]any{ // an error means that the viewer has disconnected
-		"VERSION": 1, "TTL": steeringTTL.Seconds(), "PATHWAY-PRIORITY": pathways,
-	})
+	httpcall.WriteJSON(writer, map[string]any{"VERSION": 1, "TTL": steeringTTL.Seconds(), "PATHWAY-PRIORITY": pathways})
 	return nil
 }
 

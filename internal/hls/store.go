@@ -125,7 +125,7 @@ func (s *store) listHistory(ctx context.Context, channel string) ([]*media.Entry
 	olderCount := int(recent[0].Sequence - from)
 	older := feed.ClipEntries(playlists.history, from, olderCount)
 	isContiguous := len(older) > 0 && older[len(older)-1].Sequence+1 == recent[0].Sequence
-	isOutdated := time.Since(playlists.historyFetchTime) > historyRefreshInterval && slices.ContainsFunc(older, hasGap)
+	isOutdated := time.Since(playlists.historyFetchTime) > historyRefreshInterval && slices.ContainsFunc(older, (*media.Entry).HasGap)
 	if olderCount > 0 && s.isRetained(recent[0], newest) && (!isContiguous || isOutdated) {
 		// The range includes one recent entry, so that it has not expired as a whole.
 		fetched, err := s.timeline.ListEntries(ctx, channel, from, olderCount+1)
@@ -145,10 +145,6 @@ func (s *store) listHistory(ctx context.Context, channel string) ([]*media.Entry
 // isRetained uses the origin's clock and not the edge's, so that all edges agree on a playlist's first entry.
 func (s *store) isRetained(entry, newest *media.Entry) bool {
 	return newest.SavedAt.Sub(entry.SavedAt) <= s.replayWindow
-}
-
-func hasGap(entry *media.Entry) bool {
-	return slices.ContainsFunc(entry.Renditions, func(rendition media.Rendition) bool { return rendition.IsGap() })
 }
 
 // findInitEntry returns an entry whose segment begins with the initialization section of discontinuity.

@@ -13,8 +13,8 @@ import (
 	"testing"
 
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/node/nodetest"
 	"github.com/bolero-sports/spillway/internal/publisher"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 const (
@@ -32,7 +32,7 @@ var containerFlags = map[media.Container]string{
 // prefix, a URL or a directory. In flags, '~' is a space inside an argument.
 func newFFmpeg(t *testing.T, prefix, inputFlags string, flags ...string) *exec.Cmd {
 	if _, err := exec.LookPath("ffmpeg"); err != nil {
-		nodetest.SkipOutsideCI(t, "ffmpeg is not installed")
+		testutil.SkipOutsideCI(t, "ffmpeg is not installed")
 	}
 	arguments := strings.Fields(fmt.Sprintf(`-v error -nostdin %s -f lavfi -i testsrc2=size=128x72:rate=%d -f lavfi -i sine=sample_rate=48000
 		-map 0:v -map 0:v -s:v:1 64x36 -c:v libx264 -preset superfast -threads 1 -g 50 -sc_threshold 0 -b:v:0 100k -b:v:1 40k -c:a aac -b:a 32k
@@ -54,7 +54,7 @@ func startPushServer(t *testing.T) (prefix string, sink *recordingSink, stop fun
 }
 
 func waitForSubmissions(t *testing.T, sink *recordingSink, count int) {
-	nodetest.WaitUntil(t, fmt.Sprint(count, " segments are submitted"), func() bool { return len(sink.listSubmissions()) >= count })
+	testutil.WaitUntil(t, fmt.Sprint(count, " segments are submitted"), func() bool { return len(sink.listSubmissions()) >= count })
 }
 
 // checkPlayback decodes the concatenation of each rendition, as a player receives it.
@@ -189,7 +189,7 @@ func TestFFmpegRestartIsOneDiscontinuity(t *testing.T) {
 				t.Fatal(err)
 			}
 			const secondRun = " |2xx 2xx 1xx"
-			nodetest.WaitUntil(t, "the timeline ends with the second run", func() bool { return strings.HasSuffix(sink.formatTimeline(), secondRun) })
+			testutil.WaitUntil(t, "the timeline ends with the second run", func() bool { return strings.HasSuffix(sink.formatTimeline(), secondRun) })
 			stop()
 			if timeline := sink.formatTimeline(); strings.Count(timeline, "|") != 2 {
 				t.Errorf("timeline is %q, expected one discontinuity per run", timeline)

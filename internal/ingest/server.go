@@ -5,7 +5,6 @@ package ingest
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -20,6 +19,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/bolero-sports/spillway/internal/connlimit"
+	"github.com/bolero-sports/spillway/internal/httpcall"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/publisher"
 	"github.com/bolero-sports/spillway/internal/telemetry"
@@ -148,9 +148,7 @@ func (s *server) refuseRequest(writer http.ResponseWriter, channel string, statu
 }
 
 func (s *server) serveStatus(writer http.ResponseWriter, _ *http.Request) {
-	writer.Header().Set("Content-Type", "application/json")
-	// A failed write means that the client has gone.
-	_ = json.NewEncoder(writer).Encode(s.reporter.getStatus())
+	httpcall.WriteJSON(writer, s.reporter.getStatus())
 }
 
 func (s *server) serveUpload(writer http.ResponseWriter, request *http.Request) {

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"testing/iotest"
 
-	"github.com/bolero-sports/spillway/internal/node/nodetest"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 // sendRequest returns the status code and body of the response, or 0 and the error.
@@ -85,7 +85,7 @@ func TestIncompleteOrOversizedUploadIsNotSubmitted(t *testing.T) {
 		prefix := url + "/token/" + testToken + "/ingest/final/"
 		sendRequest(t, http.MethodPut, prefix+"index.m3u8", "", strings.NewReader("#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\n0.ts\n"))
 		sendRequest(t, http.MethodPut, prefix+"0.ts", "", body)
-		nodetest.WaitUntil(t, "the status reports "+expectedError, func() bool {
+		testutil.WaitUntil(t, "the status reports "+expectedError, func() bool {
 			return strings.Contains(fetchStatus(t, url).Channels["final"].LastError, expectedError)
 		})
 		stop()

@@ -5,14 +5,14 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"fmt"
-	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/httpcall"
 )
 
 // requestTimeout exceeds Interval because a late report is still useful. It
@@ -93,16 +93,8 @@ func (r *Reporter) postReport(ctx context.Context, address string, report *Repor
 	if err != nil {
 		return Reply{}, err
 	}
-	response, err := r.Client.Do(request)
-	if err != nil {
+	if body, err = httpcall.FetchBody(r.Client, request, MaxSize); err != nil {
 		return Reply{}, err
-	}
-	defer response.Body.Close()
-	if body, err = io.ReadAll(io.LimitReader(response.Body, MaxSize)); err != nil {
-		return Reply{}, err
-	}
-	if response.StatusCode != http.StatusOK {
-		return Reply{}, fmt.Errorf("status %d: %s", response.StatusCode, bytes.TrimSpace(body))
 	}
 	var reply Reply
 	err = json.Unmarshal(body, &reply)

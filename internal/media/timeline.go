@@ -3,6 +3,7 @@ package media
 
 import (
 	"errors"
+	"slices"
 	"time"
 )
 
@@ -52,6 +53,11 @@ type Entry struct {
 	Container     Container `json:"container,omitempty"`
 	// Renditions is in ascending order of Bitrate, and is never empty.
 	Renditions []Rendition `json:"renditions"`
+}
+
+// HasGap reports whether any rendition has no segment.
+func (e *Entry) HasGap() bool {
+	return slices.ContainsFunc(e.Renditions, func(rendition Rendition) bool { return rendition.IsGap() })
 }
 
 // Rendition describes one quality level of an Entry and its segment. Audio is

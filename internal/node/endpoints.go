@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/bolero-sports/spillway/internal/httpcall"
 	"github.com/bolero-sports/spillway/internal/pki"
 	"github.com/bolero-sports/spillway/internal/telemetry"
 )
@@ -103,8 +104,7 @@ func (e *Environment) serveStatus(writer http.ResponseWriter, _ *http.Request) {
 		}
 		status.Details = details
 	}
-	writer.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(writer).Encode(status) // An error means that the caller has disconnected.
+	httpcall.WriteJSON(writer, status)
 }
 
 func (e *Environment) serveReload(writer http.ResponseWriter, _ *http.Request) {

@@ -19,6 +19,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/node/nodetest"
 	"github.com/bolero-sports/spillway/internal/pki"
 	"github.com/bolero-sports/spillway/internal/secrets"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 var layout = nodetest.Layout{ShieldCount: 1, SteeringCount: 1, EdgeCount: 1}
@@ -26,13 +27,6 @@ var layout = nodetest.Layout{ShieldCount: 1, SteeringCount: 1, EdgeCount: 1}
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 func registerNothing(*node.Environment) {}
-
-func requireSuccess(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // sendRequest returns status 0 and the error's text if there is no response.
 func sendRequest(client *http.Client, method string, server *nodetest.Node, path string) (int, string) {
@@ -68,11 +62,11 @@ func TestListenerRefusesInvalidCertificates(t *testing.T) {
 	deployment := nodetest.NewDeployment(t, layout)
 	shield := deployment.StartHandlers("shield-1", registerNothing)
 	admin, err := deployment.Secrets.ReadIdentity(pki.RoleAdmin)
-	requireSuccess(t, err)
+	testutil.RequireSuccess(t, err)
 	foreignAdmin, err := nodetest.NewDeployment(t, layout).Secrets.ReadIdentity(pki.RoleAdmin)
-	requireSuccess(t, err)
+	testutil.RequireSuccess(t, err)
 	viewerCertificate, err := deployment.Secrets.ReadViewerCertificate()
-	requireSuccess(t, err)
+	testutil.RequireSuccess(t, err)
 	wrongKey := admin.Certificate
 	wrongKey.PrivateKey = foreignAdmin.Certificate.PrivateKey
 
@@ -126,7 +120,7 @@ func TestReloadAppliesValidFilesAndKeepsThePreviousOnesOtherwise(t *testing.T) {
 		env.OnReload(func(reloaded *config.Config) { reloadedConfigs <- reloaded })
 	})
 	deployment.UpdateConfig(func(c *config.Config) { c.Regions[0].Edges[0].MaxViewers = 7 })
-	requireSuccess(t, deployment.Secrets.Rotate(secrets.KindTicket, secrets.StepAdd, nil))
+	testutil.RequireSuccess(t, deployment.Secrets.Rotate(secrets.KindTicket, secrets.StepAdd, nil))
 	if status, body := sendRequest(admin, http.MethodPost, edge, node.ReloadPath); status != http.StatusNoContent {
 		t.Fatalf("reload failed: %d %s", status, body)
 	}
@@ -138,7 +132,7 @@ func TestReloadAppliesValidFilesAndKeepsThePreviousOnesOtherwise(t *testing.T) {
 	if _, body := sendRequest(admin, http.MethodPost, edge, node.ReloadPath); !strings.Contains(body, "viewer_address requires a restart") {
 		t.Errorf("unexpected response %q", body)
 	}
-	requireSuccess(t, os.WriteFile(deployment.ConfigPath, []byte("log_levl: debug"), 0o600))
+	testutil.RequireSuccess(t, os.WriteFile(deployment.ConfigPath, []byte("log_levl: debug"), 0o600))
 	for _, path := range []string{node.ReloadPath, node.StopPath} {
 		if _, body := sendRequest(admin, http.MethodPost, edge, path); !strings.Contains(body, "line 1: log_levl") {
 			t.Errorf("unexpected response %q from %s", body, path)
@@ -163,9 +157,9 @@ func TestClientFollowsARotationOfTheAuthority(t *testing.T) {
 		return status == http.StatusOK
 	}
 	for _, step := range []secrets.Step{secrets.StepAdd, secrets.StepPromote, secrets.StepRetire} {
-		requireSuccess(t, deployment.Secrets.Rotate(secrets.KindAuthority, step, nil))
-		requireSuccess(t, origin.Reload())
-		nodetest.WaitUntil(t, "the publisher connects after step "+string(step), canConnect)
+		testutil.RequireSuccess(t, deployment.Secrets.Rotate(secrets.KindAuthority, step, nil))
+		testutil.RequireSuccess(t, origin.Reload())
+		testutil.WaitUntil(t, "the publisher connects after step "+string(step), canConnect)
 	}
 }
 
@@ -203,9 +197,9 @@ func BenchmarkSegmentTransfer(b *testing.B) {
 		b.SetBytes(int64(len(segment)))
 		for b.Loop() {
 			response, err := client.Get(url)
-			requireSuccess(b, err)
+			testutil.RequireSuccess(b, err)
 			_, err = io.ReadFull(response.Body, buffer)
-			requireSuccess(b, err)
+			testutil.RequireSuccess(b, err)
 			response.Body.Close()
 		}
 	}

@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// maxConnections allows 6 connections from each of 2,700 nodes. Further ones wait in the kernel's backlog.
+	// maxConnections allows 6 connections from each of 2,700 nodes. Further ones are closed at once.
 	maxConnections    = 16384
 	maxHeaderBytes    = 64 << 10
 	serverIdleTimeout = 2 * clientIdleTimeout

@@ -6,15 +6,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/httpcall"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/pki"
 )
@@ -86,17 +85,9 @@ func (c *Client) sendRequest(ctx context.Context, method string, target config.N
 	if err != nil {
 		return nil, err
 	}
-	response, err := c.httpClient.Do(request)
-	if err != nil {
-		if urlError, ok := errors.AsType[*url.Error](err); ok {
-			return nil, urlError.Err
-		}
-		return nil, err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseSize))
-	if err == nil && response.StatusCode >= http.StatusMultipleChoices {
-		return nil, fmt.Errorf("%s: %s", response.Status, strings.TrimSpace(string(body)))
+	body, err := httpcall.FetchBody(c.httpClient, request, maxResponseSize)
+	if urlError, ok := errors.AsType[*url.Error](err); ok {
+		return nil, urlError.Err
 	}
 	return body, err
 }
@@ -116,21 +107,4 @@ func runOnNodes(targets []config.Node, operation func(index int, target config.N
 	}
 	_ = group.Wait() // Each error is in errs.
 	return errors.Join(errs...)
-}
-
-// waitUntil calls check until it returns nil. After timeout it returns check's last error.
-func waitUntil(ctx context.Context, timeout time.Duration, check func() error) error {
-	deadline := time.Now().Add(timeout)
-	for {
-		err := check()
-		if err == nil {
-			return nil
-		}
-		if time.Now().After(deadline) {
-			return fmt.Errorf("timed out after %v: %w", timeout, err)
-		}
-		if err := node.Sleep(ctx, pollInterval); err != nil {
-			return err
-		}
-	}
 }

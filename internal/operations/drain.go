@@ -10,6 +10,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/edge"
 	"github.com/bolero-sports/spillway/internal/loadreport"
+	"github.com/bolero-sports/spillway/internal/wait"
 )
 
 // drainGracePeriod is the time after the deadline in which an edge closes its last sessions.
@@ -22,7 +23,7 @@ func (c *Client) Drain(ctx context.Context, edges []config.Node, deadline time.D
 	if err != nil {
 		return err
 	}
-	return waitUntil(ctx, deadline+drainGracePeriod, func() error {
+	return wait.PollUntilSuccess(ctx, pollInterval, deadline+drainGracePeriod, func() error {
 		return runOnNodes(edges, func(_ int, target config.Node) error { return c.requireNoViewers(ctx, target) })
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/pki"
+	"github.com/bolero-sports/spillway/internal/wait"
 )
 
 // RestartOptions controls RestartNodes.
@@ -57,7 +58,7 @@ func (c *Client) restartSequentially(ctx context.Context, targets []config.Node,
 			return fmt.Errorf("%s: %w", target.Name, err)
 		}
 		options.OnRestarted(target, time.Since(startTime))
-		if err := node.Sleep(ctx, options.Pause); err != nil {
+		if err := wait.Sleep(ctx, options.Pause); err != nil {
 			return err
 		}
 	}
@@ -72,7 +73,7 @@ func (c *Client) restartNode(ctx context.Context, target config.Node, timeout ti
 	if _, err := c.sendRequest(ctx, http.MethodPost, target, node.StopPath); err != nil {
 		return err
 	}
-	return waitUntil(ctx, timeout, func() error {
+	return wait.PollUntilSuccess(ctx, pollInterval, timeout, func() error {
 		after, err := c.GetStatus(ctx, target)
 		switch {
 		case err != nil:

@@ -10,6 +10,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/wait"
 )
 
 // NodeStatus is a node's status, or the reason why it is unknown.
@@ -40,7 +41,7 @@ func (c *Client) CollectStatuses(ctx context.Context, targets []config.Node) []N
 func (c *Client) CollectReadyStatuses(ctx context.Context, targets []config.Node, timeout time.Duration) []NodeStatus {
 	var statuses []NodeStatus
 	// After a timeout, statuses shows which nodes are not ready.
-	_ = waitUntil(ctx, timeout, func() error {
+	_ = wait.PollUntilSuccess(ctx, pollInterval, timeout, func() error {
 		statuses = c.CollectStatuses(ctx, targets)
 		return RequireAllReady(statuses)
 	})

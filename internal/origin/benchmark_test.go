@@ -11,6 +11,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/media/synthetic"
 	"github.com/bolero-sports/spillway/internal/publisher"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 // These benchmarks run three replica processes on one machine. Run each once, with -benchtime 1x.
@@ -92,7 +93,7 @@ func BenchmarkHistoryOfManyChannels(b *testing.B) {
 	}
 	p := c.startPublisher(b.TempDir(), c.members[0])
 	b.ResetTimer()
-	c.requireSuccess(publisher.SaveHistory(b.Context(), p.Publisher, plan))
+	testutil.RequireSuccess(c, publisher.SaveHistory(b.Context(), p.Publisher, plan))
 	b.StopTimer()
 }
 

@@ -29,6 +29,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/pki"
 	"github.com/bolero-sports/spillway/internal/process"
 	"github.com/bolero-sports/spillway/internal/publisher"
+	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/units"
 )
 
@@ -104,23 +105,16 @@ func startCluster(t testing.TB, modifySettings ...func(*config.OriginSettings)) 
 	return c
 }
 
-func (c *testCluster) requireSuccess(err error) {
-	c.Helper()
-	if err != nil {
-		c.Fatal(err)
-	}
-}
-
 func (m *member) start() {
 	executable, err := os.Executable()
-	m.requireSuccess(err)
+	testutil.RequireSuccess(m, err)
 	var output bytes.Buffer
 	command := exec.Command(executable)
 	command.Stderr = &output
 	command.Env = append(os.Environ(),
 		configVariable+"="+m.deployment.ConfigPath, nameVariable+"="+m.name, failpointsVariable+"="+m.failpointDirectory)
 	started, err := process.Start(command)
-	m.requireSuccess(err)
+	testutil.RequireSuccess(m, err)
 	m.process = started
 	m.Cleanup(func() {
 		started.Kill()
@@ -130,7 +124,9 @@ func (m *member) start() {
 	})
 }
 
-func (m *member) sendSignal(signal syscall.Signal) { m.requireSuccess(m.process.Signal(signal)) }
+func (m *member) sendSignal(signal syscall.Signal) {
+	testutil.RequireSuccess(m, m.process.Signal(signal))
+}
 
 func (m *member) isRunning() bool {
 	select {
@@ -142,15 +138,15 @@ func (m *member) isRunning() bool {
 }
 
 func (m *member) setFailpoint(failpoint storage.Failpoint, action string) {
-	m.requireSuccess(os.WriteFile(filepath.Join(m.failpointDirectory, string(failpoint)), []byte(action), 0o600))
+	testutil.RequireSuccess(m, os.WriteFile(filepath.Join(m.failpointDirectory, string(failpoint)), []byte(action), 0o600))
 }
 
 // restartWithDisk replaces the data directory with the one at path, or with none if path is empty.
 func (m *member) restartWithDisk(path string) {
 	m.process.Kill()
-	m.requireSuccess(os.RemoveAll(m.dataDirectory))
+	testutil.RequireSuccess(m, os.RemoveAll(m.dataDirectory))
 	if path != "" {
-		m.requireSuccess(os.Rename(path, m.dataDirectory))
+		testutil.RequireSuccess(m, os.Rename(path, m.dataDirectory))
 	}
 	m.start()
 }
@@ -159,7 +155,7 @@ func (m *member) restartWithDisk(path string) {
 func (m *member) backUpDisk() string {
 	m.process.Kill()
 	path := filepath.Join(m.TempDir(), "backup")
-	m.requireSuccess(os.CopyFS(path, os.DirFS(m.dataDirectory)))
+	testutil.RequireSuccess(m, os.CopyFS(path, os.DirFS(m.dataDirectory)))
 	m.start()
 	return path
 }
@@ -184,12 +180,12 @@ func (m *member) isComplete() bool {
 func (c *testCluster) waitUntilComplete() {
 	c.Helper()
 	for _, m := range c.members {
-		nodetest.WaitUntil(c, m.name+" has a quorum and all files", m.isComplete)
+		testutil.WaitUntil(c, m.name+" has a quorum and all files", m.isComplete)
 	}
 }
 
 func (c *testCluster) findLeader() (leader *member) {
-	nodetest.WaitUntil(c, "a leader exists", func() bool {
+	testutil.WaitUntil(c, "a leader exists", func() bool {
 		index := slices.IndexFunc(c.members, func(m *member) bool { return m.getStatus().IsLeader })
 		if index >= 0 {
 			leader = c.members[index]
@@ -223,11 +219,11 @@ func (c *testCluster) startPublisher(spoolDirectory string, first *member) *test
 	}
 	var err error
 	p.Publisher, err = publisher.Open(options)
-	c.requireSuccess(err)
+	testutil.RequireSuccess(c, err)
 	stopRun := c.startTask(p.Run)
 	p.stop = sync.OnceFunc(func() {
 		stopRun()
-		c.requireSuccess(p.Close())
+		testutil.RequireSuccess(c, p.Close())
 	})
 	c.Cleanup(p.stop)
 	return p
@@ -255,7 +251,7 @@ func (p *testPublisher) listEvents(eventType publisher.EventType) []publisher.Ev
 
 func (p *testPublisher) waitForAcknowledgements(t testing.TB, count int) {
 	t.Helper()
-	nodetest.WaitUntil(t, fmt.Sprint(count, " uploads are acknowledged"), func() bool {
+	testutil.WaitUntil(t, fmt.Sprint(count, " uploads are acknowledged"), func() bool {
 		return len(p.listEvents(publisher.EventAcknowledged)) >= count
 	})
 }
@@ -269,13 +265,13 @@ func newTestStream() synthetic.Stream {
 // saveSequences saves stream up to lastSequence.
 func (c *testCluster) saveSequences(p *testPublisher, stream synthetic.Stream, lastSequence int) {
 	schedule := synthetic.Schedule{Stream: stream, History: time.Duration(lastSequence) * stream.SegmentDuration}
-	c.requireSuccess(publisher.SaveHistory(c.Context(), p.Publisher, &synthetic.Plan{Schedules: []synthetic.Schedule{schedule}}))
+	testutil.RequireSuccess(c, publisher.SaveHistory(c.Context(), p.Publisher, &synthetic.Plan{Schedules: []synthetic.Schedule{schedule}}))
 }
 
 // listEntries retries until the replica has the entries from 1 to count.
 func (m *member) listEntries(channel string, count int) (entries []*media.Entry) {
 	m.Helper()
-	nodetest.WaitUntil(m, fmt.Sprint(m.name, " lists ", count, " entries"), func() bool {
+	testutil.WaitUntil(m, fmt.Sprint(m.name, " lists ", count, " entries"), func() bool {
 		entries, _ = m.feed.ListEntries(m.Context(), channel, 1, count)
 		return len(entries) == count
 	})
@@ -284,7 +280,7 @@ func (m *member) listEntries(channel string, count int) (entries []*media.Entry)
 
 func (m *member) fetchSegment(entry *media.Entry, renditionIndex int) (segment []byte) {
 	m.Helper()
-	nodetest.WaitUntil(m, fmt.Sprint(m.name, " serves sequence ", entry.Sequence), func() bool {
+	testutil.WaitUntil(m, fmt.Sprint(m.name, " serves sequence ", entry.Sequence), func() bool {
 		segment, _ = m.feed.FetchSegment(m.Context(), feed.NewSegmentRequest(entry, renditionIndex, feed.Replay), func() {})
 		return segment != nil
 	})

@@ -10,9 +10,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/origin/replica"
 	"github.com/bolero-sports/spillway/internal/origin/storage"
+	"github.com/bolero-sports/spillway/internal/wait"
 )
 
 const (
@@ -90,7 +90,7 @@ func (s *server) RemoveFile(digest media.Digest) { s.storage.Segments.ScheduleRe
 
 func (s *server) maintainDisk(ctx context.Context) {
 	wasFull := false
-	for stopErr := ctx.Err(); stopErr == nil; stopErr = node.Sleep(ctx, maintenanceInterval) {
+	for stopErr := ctx.Err(); stopErr == nil; stopErr = wait.Sleep(ctx, maintenanceInterval) {
 		removalErr := s.storage.Segments.RemoveScheduled()
 		freeSpace, spaceErr := s.storage.GetFreeSpace()
 		if err := errors.Join(removalErr, spaceErr); err != nil {
@@ -140,7 +140,7 @@ func (s *server) verifyFile(digest media.Digest) (int64, error) {
 // scrubFiles finds damaged and deleted files that nobody reads, before their other copies are needed.
 func (s *server) scrubFiles(ctx context.Context) {
 	limiter := rate.NewLimiter(scrubRate, media.MaxSegmentLength)
-	for stopErr := ctx.Err(); stopErr == nil; stopErr = node.Sleep(ctx, s.settings.ScrubInterval) {
+	for stopErr := ctx.Err(); stopErr == nil; stopErr = wait.Sleep(ctx, s.settings.ScrubInterval) {
 		var digests []media.Digest
 		s.updateReplica(func() { digests = s.replica.ListFiles() })
 		for _, digest := range digests {

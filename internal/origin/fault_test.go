@@ -14,10 +14,10 @@ import (
 	"github.com/bolero-sports/spillway/internal/feed"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/synthetic"
-	"github.com/bolero-sports/spillway/internal/node/nodetest"
 	"github.com/bolero-sports/spillway/internal/origin/replica"
 	"github.com/bolero-sports/spillway/internal/origin/storage"
 	"github.com/bolero-sports/spillway/internal/publisher"
+	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/units"
 )
 
@@ -34,7 +34,7 @@ func TestCrashAtEveryFailpoint(t *testing.T) {
 		for _, victimOffset := range []int{0, 1} {
 			victim := c.members[(slices.Index(c.members, c.findLeader())+victimOffset)%len(c.members)]
 			victim.setFailpoint(failpoint, actionCrash)
-			nodetest.WaitUntil(t, "the replica reaches "+string(failpoint), func() bool {
+			testutil.WaitUntil(t, "the replica reaches "+string(failpoint), func() bool {
 				p := c.startPublisher(t.TempDir(), victim)
 				defer p.stop()
 				lastSequence++
@@ -97,9 +97,9 @@ func TestOldDiskDoesNotDenySegmentOfAbsentReplica(t *testing.T) {
 	// A second publisher offers other bytes for sequence 2.
 	other := cluster.startPublisher(t.TempDir(), a)
 	_, err := other.Submit(t.Context(), newSubmission(stream.Channel, "other", "bytes"))
-	cluster.requireSuccess(err)
+	testutil.RequireSuccess(cluster, err)
 	for _, m := range []*member{a, c} {
-		nodetest.WaitUntil(t, m.name+" waits only for "+b.name, func() bool { return slices.Equal(m.getStatus().WaitingFor, []string{b.name}) })
+		testutil.WaitUntil(t, m.name+" waits only for "+b.name, func() bool { return slices.Equal(m.getStatus().WaitingFor, []string{b.name}) })
 		entries, err := m.feed.ListEntries(t.Context(), stream.Channel, 2, 1)
 		if err == nil || errors.Is(err, media.ErrExpired) || errors.Is(err, media.ErrUnknownChannel) {
 			t.Errorf("expected an indefinite error from %s, got %v and %v", m.name, entries, err)
@@ -116,7 +116,7 @@ func TestReplicaWithoutQuorumServesButAssertsNoAbsence(t *testing.T) {
 	c.saveSequences(c.startPublisher(t.TempDir(), c.members[0]), stream, 2)
 	c.requireStreamEverywhere(stream, 2)
 	survivor := c.members[2]
-	nodetest.WaitUntil(t, "an unknown channel is reported", func() bool {
+	testutil.WaitUntil(t, "an unknown channel is reported", func() bool {
 		_, err := survivor.feed.ListEntries(t.Context(), "unknown", 1, 1)
 		return errors.Is(err, media.ErrUnknownChannel)
 	})
@@ -155,8 +155,8 @@ func TestDamagedFilesAreRepairedWithoutReaders(t *testing.T) {
 	} {
 		expected := stream.GenerateSegment(0, uint64(index+1))
 		path := filepath.Join(victim.dataDirectory, "segments", media.ComputeDigest(expected).String())
-		c.requireSuccess(damageFile(path))
-		nodetest.WaitUntil(t, "the file is repaired", func() bool {
+		testutil.RequireSuccess(c, damageFile(path))
+		testutil.WaitUntil(t, "the file is repaired", func() bool {
 			actual, _ := os.ReadFile(path)
 			return slices.Equal(actual, expected)
 		})
@@ -168,12 +168,12 @@ func TestCorruptLogIsRecovered(t *testing.T) {
 	c, stream := startCluster(t), newTestStream()
 	c.saveSequences(c.startPublisher(t.TempDir(), c.members[0]), stream, 5)
 	for index, m := range c.members {
-		c.requireSuccess(m.process.Stop(time.Minute))
+		testutil.RequireSuccess(c, m.process.Stop(time.Minute))
 		path := filepath.Join(m.dataDirectory, "log")
 		data, err := os.ReadFile(path)
-		c.requireSuccess(err)
+		testutil.RequireSuccess(c, err)
 		data[len(data)*index/len(c.members)] ^= 1
-		c.requireSuccess(os.WriteFile(path, data, 0o600))
+		testutil.RequireSuccess(c, os.WriteFile(path, data, 0o600))
 		m.start()
 		c.requireStreamEverywhere(stream, 5)
 	}
@@ -194,7 +194,7 @@ func TestFullDiskCostsOnlyItsReplica(t *testing.T) {
 func TestUploadsAreRefusedBelowMinFreeSpace(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, func(settings *config.OriginSettings) { settings.MinFreeSpace = 1000 * units.TiB })
-	nodetest.WaitUntil(t, "the status names the full disk", func() bool {
+	testutil.WaitUntil(t, "the status names the full disk", func() bool {
 		return c.members[0].getStatus().UploadError == replica.ErrDiskFull.Error()
 	})
 }
@@ -204,7 +204,7 @@ func TestExpiredEntriesAreReportedAsExpired(t *testing.T) {
 	c, stream := startCluster(t, func(settings *config.OriginSettings) { settings.Retention = time.Second }), newTestStream()
 	p := c.startPublisher(t.TempDir(), c.members[0])
 	c.saveSequences(p, stream, 2)
-	nodetest.WaitUntil(t, "the entries expire", func() bool {
+	testutil.WaitUntil(t, "the entries expire", func() bool {
 		_, listErr := c.members[0].feed.ListEntries(t.Context(), stream.Channel, 1, 2)
 		_, findErr := c.members[0].feed.FindEntry(t.Context(), stream.Channel, 0)
 		return errors.Is(listErr, media.ErrExpired) && errors.Is(findErr, media.ErrExpired)

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strconv"
 
+	"github.com/bolero-sports/spillway/internal/httpcall"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/origin/replica"
 	"github.com/bolero-sports/spillway/internal/origin/storage"
@@ -69,22 +70,15 @@ func (s *server) copyFile(ctx context.Context, address string, segment upload.Se
 var errNoCopy = errors.New("peer has no intact copy")
 
 func (s *server) openPeerResource(ctx context.Context, url string) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return nil, err
+	body, err := httpcall.OpenURL(ctx, s.env.HTTPClient, url)
+	status, isStatusError := errors.AsType[*httpcall.StatusError](err)
+	if !isStatusError {
+		return body, err
 	}
-	response, err := s.env.HTTPClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	if response.StatusCode == http.StatusOK {
-		return response.Body, nil
-	}
-	defer response.Body.Close()
-	if response.StatusCode == http.StatusGone {
+	if status.StatusCode == http.StatusGone {
 		return nil, errNoCopy
 	}
-	return nil, fmt.Errorf("GET %s: %w", url, upload.ReadStatusError(response))
+	return nil, fmt.Errorf("GET %s: %w", url, err)
 }
 
 // serveFile answers in every phase: a digest proves the bytes, and peers that recover together need each other's files.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/origin/replica"
+	"github.com/bolero-sports/spillway/internal/wait"
 )
 
 const (
@@ -135,7 +136,7 @@ func (s *server) serveMessages(writer http.ResponseWriter, request *http.Request
 func (s *server) receiveMessages(ctx context.Context, peer *peerLink, ownID uint64) {
 	url := fmt.Sprintf("https://%s%s%d", peer.address, messagesPath, ownID)
 	isFailureLogged := false
-	for stopErr := ctx.Err(); stopErr == nil; stopErr = node.Sleep(ctx, reconnectInterval) {
+	for stopErr := ctx.Err(); stopErr == nil; stopErr = wait.Sleep(ctx, reconnectInterval) {
 		err := s.readMessageStream(ctx, url, func(message *replica.Message) {
 			isFailureLogged = false
 			s.feedReplica(func() { s.replica.HandleMessage(message) })

@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/node/nodetest"
 	"github.com/bolero-sports/spillway/internal/pki"
 	"github.com/bolero-sports/spillway/internal/publisher"
+	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/upload"
 )
 
@@ -32,7 +32,7 @@ func newSubmission(channel string, segments ...string) *publisher.Submission {
 
 func (c *testCluster) submit(p *testPublisher, segments ...string) (index uint64) {
 	index, err := p.Submit(c.Context(), newSubmission("match", segments...))
-	c.requireSuccess(err)
+	testutil.RequireSuccess(c, err)
 	return index
 }
 
@@ -61,7 +61,7 @@ func TestSpoolSurvivesOutageAndPublisherRestart(t *testing.T) {
 	c, spoolDirectory := startCluster(t), t.TempDir()
 	p := c.startPublisher(spoolDirectory, c.members[0])
 	c.submit(p, "a")
-	c.requireSuccess(p.Flush(t.Context()))
+	testutil.RequireSuccess(c, p.Flush(t.Context()))
 	for _, m := range c.members {
 		m.process.Kill()
 	}
@@ -73,7 +73,7 @@ func TestSpoolSurvivesOutageAndPublisherRestart(t *testing.T) {
 	for _, m := range c.members {
 		m.start()
 	}
-	c.requireSuccess(p.Flush(t.Context()))
+	testutil.RequireSuccess(c, p.Flush(t.Context()))
 	p.stop()
 	// A source that starts over with the bytes of sequence 1 is not a repeated upload.
 	p = c.startPublisher(spoolDirectory, c.members[0])
@@ -86,17 +86,17 @@ func TestUnacknowledgedRecordIsNotSavedTwice(t *testing.T) {
 	c, spoolDirectory := startCluster(t), t.TempDir()
 	p := c.startPublisher(spoolDirectory, c.members[0])
 	c.submit(p, "a")
-	c.requireSuccess(p.Flush(t.Context()))
+	testutil.RequireSuccess(c, p.Flush(t.Context()))
 	for _, m := range c.members {
 		m.process.Kill()
 	}
 	c.submit(p, "b")
 	beforeUpload := filepath.Join(t.TempDir(), "spool")
-	c.requireSuccess(os.CopyFS(beforeUpload, os.DirFS(spoolDirectory)))
+	testutil.RequireSuccess(c, os.CopyFS(beforeUpload, os.DirFS(spoolDirectory)))
 	for _, m := range c.members {
 		m.start()
 	}
-	c.requireSuccess(p.Flush(t.Context()))
+	testutil.RequireSuccess(c, p.Flush(t.Context()))
 	p.stop()
 	c.submit(c.startPublisher(beforeUpload, c.members[1]), "c")
 	c.requireTimeline("0:a", "0:b", "1:c")
@@ -111,10 +111,10 @@ func TestCorruptSpooledSegmentBecomesGap(t *testing.T) {
 	c.submit(p, "damaged", "intact")
 	p.stop()
 	paths, err := filepath.Glob(filepath.Join(spoolDirectory, "channels", "match", "0*"))
-	c.requireSuccess(err)
+	testutil.RequireSuccess(c, err)
 	data, err := os.ReadFile(paths[0])
-	c.requireSuccess(err)
-	c.requireSuccess(os.WriteFile(paths[0], bytes.Replace(data, []byte("damaged"), []byte("DAMAGED"), 1), 0o600))
+	testutil.RequireSuccess(c, err)
+	testutil.RequireSuccess(c, os.WriteFile(paths[0], bytes.Replace(data, []byte("damaged"), []byte("DAMAGED"), 1), 0o600))
 	c.members[0].start()
 	c.members[1].start()
 	c.startPublisher(spoolDirectory, c.members[0])
@@ -127,8 +127,8 @@ func TestLateSegmentFillsGap(t *testing.T) {
 	p := c.startPublisher(t.TempDir(), c.members[0])
 	index := c.submit(p, "low", "")
 	c.submit(p, "next", "")
-	c.requireSuccess(p.SubmitLate(t.Context(), index, newSubmission("match", "", "late")))
-	c.requireSuccess(p.Flush(t.Context()))
+	testutil.RequireSuccess(c, p.SubmitLate(t.Context(), index, newSubmission("match", "", "late")))
+	testutil.RequireSuccess(c, p.Flush(t.Context()))
 	c.requireTimeline("0:low,late", "0:next,")
 	if entry := c.members[0].listEntries("match", 1)[0]; entry.Revision != 1 || !entry.Renditions[1].Late {
 		t.Errorf("expected revision 1 with a late rendition, got %+v", entry)
@@ -141,18 +141,18 @@ func TestRestartWithOnlyALateSegmentInTheSpoolReusesNoSequence(t *testing.T) {
 	p := c.startPublisher(spoolDirectory, c.members[0])
 	index := c.submit(p, "a", "")
 	c.submit(p, "", "")
-	c.requireSuccess(p.Flush(t.Context()))
+	testutil.RequireSuccess(c, p.Flush(t.Context()))
 	for _, m := range c.members {
 		m.process.Kill()
 	}
-	c.requireSuccess(p.SubmitLate(t.Context(), index, newSubmission("match", "", "late")))
+	testutil.RequireSuccess(c, p.SubmitLate(t.Context(), index, newSubmission("match", "", "late")))
 	p.stop()
 	p = c.startPublisher(spoolDirectory, c.members[0])
 	c.submit(p, "b", "c")
 	for _, m := range c.members {
 		m.start()
 	}
-	c.requireSuccess(p.Flush(t.Context()))
+	testutil.RequireSuccess(c, p.Flush(t.Context()))
 	if entry := c.members[0].listEntries("match", 2)[1]; !entry.Renditions[0].IsGap() {
 		t.Fatalf("expected sequence 2 to stay a gap, got %+v", entry)
 	}
@@ -169,17 +169,17 @@ func TestStandbyPublisherTakesOverWithDiscontinuity(t *testing.T) {
 		submission := newSubmission("match", "primary")
 		submission.TargetDuration = time.Minute
 		_, err := primary.Submit(t.Context(), submission)
-		c.requireSuccess(errors.Join(err, primary.Flush(t.Context())))
+		testutil.RequireSuccess(c, errors.Join(err, primary.Flush(t.Context())))
 		expected = append(expected, "0:primary")
 	}
 	submitPrimary()
 	c.submit(standby, "refused")
-	nodetest.WaitUntil(t, "the standby discards its entry", func() bool {
+	testutil.WaitUntil(t, "the standby discards its entry", func() bool {
 		submitPrimary()
 		return len(standby.listEvents(publisher.EventRefused)) == 1
 	})
 	c.submit(primary, "last")
-	c.requireSuccess(primary.Flush(t.Context()))
+	testutil.RequireSuccess(c, primary.Flush(t.Context()))
 	c.submit(standby, "standby")
 	c.requireTimeline(append(expected, "0:last", "1:standby")...)
 }
@@ -192,7 +192,7 @@ func TestInvalidUploadsAreRefused(t *testing.T) {
 		Renditions: []media.Rendition{{Bitrate: 1, Length: 5, Digest: media.ComputeDigest([]byte("bytes"))}},
 	}
 	manifest, err := upload.EncodeManifest([]upload.Entry{entry})
-	c.requireSuccess(err)
+	testutil.RequireSuccess(c, err)
 	for _, testCase := range []struct {
 		role           pki.Role
 		body, expected string
@@ -206,9 +206,9 @@ func TestInvalidUploadsAreRefused(t *testing.T) {
 		client := c.deployment.NewClient(testCase.role)
 		var statusCode int
 		var message []byte
-		nodetest.WaitUntil(t, "the replica is available", func() bool {
+		testutil.WaitUntil(t, "the replica is available", func() bool {
 			response, err := client.Post("https://"+c.members[0].address+upload.EntriesPath, "", strings.NewReader(testCase.body))
-			c.requireSuccess(err)
+			testutil.RequireSuccess(c, err)
 			defer response.Body.Close()
 			statusCode = response.StatusCode
 			message, _ = io.ReadAll(response.Body)

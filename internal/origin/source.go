@@ -67,16 +67,12 @@ func (s *server) ListEntries(ctx context.Context, name string, from uint64, coun
 		}
 		entries = slices.Clone(feed.ClipEntries(channel.Entries, from, count))
 		// An empty result denies an entry, and a gap denies a late segment.
-		if !isConfirmed && (len(entries) == 0 || slices.ContainsFunc(entries, hasGap)) {
+		if !isConfirmed && (len(entries) == 0 || slices.ContainsFunc(entries, (*media.Entry).HasGap)) {
 			return errNotApplied
 		}
 		return nil
 	})
 	return entries, err
-}
-
-func hasGap(entry *media.Entry) bool {
-	return slices.ContainsFunc(entry.Renditions, func(rendition media.Rendition) bool { return rendition.IsGap() })
 }
 
 // FindEntry implements feed.Source.
@@ -86,7 +82,7 @@ func (s *server) FindEntry(ctx context.Context, name string, offset time.Duratio
 			entry = feed.SearchEntries(channel.Entries, offset)
 		}
 		switch {
-		case !isConfirmed && (entry == nil || hasGap(entry) || !s.isCurrent()):
+		case !isConfirmed && (entry == nil || entry.HasGap() || !s.isCurrent()):
 			return errNotApplied
 		case entry == nil:
 			return media.ErrExpired

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/bolero-sports/spillway/internal/httpcall"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/origin/replica"
 )
@@ -146,5 +147,5 @@ func (s *server) serveRequestedSegments(writer http.ResponseWriter, _ *http.Requ
 	for _, prefix := range s.metrics.requested.listPrefixes() {
 		identifiers = append(identifiers, hex.EncodeToString(prefix[:]))
 	}
-	writeJSON(writer, identifiers)
+	httpcall.WriteJSON(writer, identifiers)
 }

@@ -2,15 +2,14 @@ package origin
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
-	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/bolero-sports/spillway/internal/httpcall"
 	"github.com/bolero-sports/spillway/internal/origin/storage"
 	"github.com/bolero-sports/spillway/internal/upload"
 )
@@ -53,7 +52,7 @@ func (s *server) serveChannelStatus(writer http.ResponseWriter, request *http.Re
 	}
 	var status upload.ChannelStatus
 	s.updateReplica(func() { status.LastSequence = s.replica.GetTimelines().GetLastSequence(request.PathValue("channel")) })
-	writeJSON(writer, status)
+	httpcall.WriteJSON(writer, status)
 }
 
 func (s *server) serveUpload(writer http.ResponseWriter, request *http.Request) {
@@ -78,7 +77,7 @@ func (s *server) serveUpload(writer http.ResponseWriter, request *http.Request) 
 	default:
 		s.metrics.uploads.WithLabelValues(string(result.Outcome)).Inc()
 		s.metrics.uploadDuration.Observe(time.Since(startTime).Seconds())
-		writeJSON(writer, result)
+		httpcall.WriteJSON(writer, result)
 		if controller.Flush() == nil {
 			_ = s.failpoints(storage.AfterAcknowledgement) // No step remains that could fail.
 		}
@@ -150,15 +149,4 @@ func (s *server) storeSegments(segments []upload.Segment, body io.Reader) error 
 // FinishUpload implements replica.Host.
 func (s *server) FinishUpload(uploadID uint64, result upload.Result) {
 	s.uploadResults[uploadID] <- result
-}
-
-func writeJSON(writer http.ResponseWriter, value any) {
-	document, err := json.Marshal(value)
-	if err != nil {
-		http.Error(writer, err.Error(), http.StatusInternalServerError)
-		return
-	}
-	writer.Header().Set("Content-Type", "application/json")
-	writer.Header().Set("Content-Length", strconv.Itoa(len(document)))
-	_, _ = writer.Write(document) // The caller repeats a request that gets no reply.
 }

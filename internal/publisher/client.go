@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/bolero-sports/spillway/internal/httpcall"
 	"github.com/bolero-sports/spillway/internal/upload"
 )
 
@@ -77,15 +78,7 @@ func (c *originClient) sendRequest(ctx context.Context, method, address, path st
 	if len(readers) > 0 {
 		request.Body = io.NopCloser(io.MultiReader(readers...))
 	}
-	response, err := c.httpClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK && response.StatusCode != http.StatusNoContent {
-		return upload.ReadStatusError(response)
-	}
-	document, err := io.ReadAll(io.LimitReader(response.Body, maxReplyLength))
+	document, err := httpcall.FetchBody(c.httpClient, request, maxReplyLength)
 	if err != nil || result == nil {
 		return err
 	}

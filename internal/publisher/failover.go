@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/wait"
 )
 
 const (
@@ -44,7 +44,7 @@ func callReplicas[T any](ctx context.Context, client *originClient, send func(co
 			go func(delay time.Duration) {
 				defer cancel()
 				result := attemptResult[T]{replicaIndex: replicaIndex}
-				if result.err = node.Sleep(ctx, delay); result.err == nil {
+				if result.err = wait.Sleep(ctx, delay); result.err == nil {
 					result.value, result.err = send(ctx, client.addresses[replicaIndex])
 				}
 				results <- result

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/upload"
+	"github.com/bolero-sports/spillway/internal/wait"
 )
 
 // A request's duration cannot tell a large upload from a paused replica, so the
@@ -79,7 +79,7 @@ func (c *originClient) monitorReplica(ctx context.Context, replicaIndex int) {
 		} else if ctx.Err() == nil {
 			c.reportHealth(replicaIndex, failed, err)
 		}
-		if node.Sleep(ctx, probeInterval) != nil {
+		if wait.Sleep(ctx, probeInterval) != nil {
 			return
 		}
 	}

@@ -20,7 +20,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/synthetic"
-	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/wait"
 )
 
 func TestSpoolLimitHoldsAcrossRestart(t *testing.T) {
@@ -82,7 +82,7 @@ type fakeReplicas map[string]fakeReplica
 
 func (f fakeReplicas) RoundTrip(request *http.Request) (*http.Response, error) {
 	replica := f[request.URL.Host]
-	if err := cmp.Or(node.Sleep(request.Context(), replica.probeDelay), replica.probeErr); err != nil {
+	if err := cmp.Or(wait.Sleep(request.Context(), replica.probeDelay), replica.probeErr); err != nil {
 		return nil, err
 	}
 	return &http.Response{StatusCode: http.StatusNoContent, Body: http.NoBody}, nil
@@ -122,7 +122,7 @@ func TestFailover(t *testing.T) {
 				attempts = append(attempts, address)
 				mutex.Unlock()
 				replica := testCase.replicas[address]
-				return address, cmp.Or(node.Sleep(ctx, replica.uploadDelay), replica.uploadErr)
+				return address, cmp.Or(wait.Sleep(ctx, replica.uploadDelay), replica.uploadErr)
 			})
 			duration := time.Since(startTime)
 			if err != nil || answer != testCase.expectedAnswer || duration != testCase.expectedDuration || !slices.Equal(attempts, testCase.expectedAttempts) {
@@ -144,7 +144,7 @@ func TestUploadIsRepeatedWhenReplicaReturns(t *testing.T) {
 		attemptCount := 0
 		answer, err := callReplicas(t.Context(), client, func(ctx context.Context, _ string) (int, error) {
 			if attemptCount++; attemptCount == 1 {
-				return attemptCount, node.Sleep(ctx, time.Hour)
+				return attemptCount, wait.Sleep(ctx, time.Hour)
 			}
 			return attemptCount, nil
 		})

@@ -12,8 +12,8 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/synthetic"
-	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/upload"
+	"github.com/bolero-sports/spillway/internal/wait"
 )
 
 const (
@@ -87,7 +87,7 @@ func (r planRun) submitRange(ctx context.Context, schedule *synthetic.Schedule, 
 		return len(queue.records) == 0 || r.spoolLength < maxBacklog && len(queue.records) < 2*upload.MaxEntryCount
 	}
 	for sequence := first; sequence <= last; sequence++ {
-		if err := node.Sleep(ctx, time.Until(start.Add(schedule.GetDueOffset(sequence)))); err != nil {
+		if err := wait.SleepUntil(ctx, start.Add(schedule.GetDueOffset(sequence))); err != nil {
 			return err
 		}
 		if err := r.waitUntil(ctx, hasRoom); err != nil {
@@ -123,7 +123,7 @@ func (r planRun) submitSequence(ctx context.Context, stream *synthetic.Stream, s
 			return err
 		}
 		r.options.Logger.Warn("spool write failed; retrying", "error", err)
-		if err := node.Sleep(ctx, spoolRetryInterval); err != nil {
+		if err := wait.Sleep(ctx, spoolRetryInterval); err != nil {
 			return err
 		}
 	}

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/upload"
+	"github.com/bolero-sports/spillway/internal/wait"
 )
 
 // standbyInterval is the period at which a publisher retries a channel that another one is extending.
@@ -125,7 +125,7 @@ func (q *channelQueue) waitAsStandby(ctx context.Context, unsaved []*record, las
 			}
 		}
 	}
-	return node.Sleep(ctx, standbyInterval)
+	return wait.Sleep(ctx, standbyInterval)
 }
 
 // discardRecord removes oldest, which is the first record of the queue.

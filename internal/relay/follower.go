@@ -12,7 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/bolero-sports/spillway/internal/feed"
-	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/wait"
 )
 
 var (
@@ -78,7 +78,7 @@ func (r *Relay) createFollowers() []*follower {
 // followTimeline reconnects at once after a stream ends, and backs off while streams keep failing.
 func (f *follower) followTimeline(ctx context.Context) {
 	var retryDelay time.Duration
-	for node.Sleep(ctx, retryDelay) == nil {
+	for wait.Sleep(ctx, retryDelay) == nil {
 		startTime := time.Now()
 		if candidates := f.listCandidates(); len(candidates) > 0 {
 			f.runStream(ctx, candidates[0])
@@ -137,7 +137,7 @@ func (f *follower) waitForBetterUpstream(ctx context.Context, watch *streamWatch
 		case <-ctx.Done():
 			return
 		}
-		for node.Sleep(ctx, time.Until(f.nextSearchTime)) == nil && watch.isStale() {
+		for wait.SleepUntil(ctx, f.nextSearchTime) == nil && watch.isStale() {
 			if f.searchUpstreams(ctx, watch) {
 				return
 			}

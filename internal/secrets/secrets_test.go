@@ -13,29 +13,23 @@ import (
 	"testing"
 
 	"github.com/bolero-sports/spillway/internal/pki"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
-
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func createDirectory(t *testing.T) Directory {
 	t.Helper()
 	directory := Directory(filepath.Join(t.TempDir(), "secrets"))
-	requireSuccess(t, directory.Create([]string{"edge.example"}))
+	testutil.RequireSuccess(t, directory.Create([]string{"edge.example"}))
 	return directory
 }
 
 func TestCreateKeepsSecretsPrivateAndNeverOverwrites(t *testing.T) {
 	directory := createDirectory(t)
 	entries, err := os.ReadDir(string(directory))
-	requireSuccess(t, err)
+	testutil.RequireSuccess(t, err)
 	for _, entry := range entries {
 		info, err := entry.Info()
-		requireSuccess(t, err)
+		testutil.RequireSuccess(t, err)
 		if filepath.Ext(entry.Name()) != certificateExtension && info.Mode().Perm() != 0o600 {
 			t.Errorf("%s has mode %v", entry.Name(), info.Mode())
 		}
@@ -48,11 +42,11 @@ func TestCreateKeepsSecretsPrivateAndNeverOverwrites(t *testing.T) {
 func TestReadIdentityRejectsAnotherRoleAndAnotherAuthority(t *testing.T) {
 	directory := createDirectory(t)
 	edgeKeyPair, err := directory.readKeyPair("edge")
-	requireSuccess(t, err)
+	testutil.RequireSuccess(t, err)
 	foreignKeyPair, err := createDirectory(t).readKeyPair("admin")
-	requireSuccess(t, err)
+	testutil.RequireSuccess(t, err)
 	for expected, keyPair := range map[string]pki.KeyPair{`got role "edge"`: edgeKeyPair, "unknown authority": foreignKeyPair} {
-		requireSuccess(t, directory.writeKeyPair("admin", keyPair))
+		testutil.RequireSuccess(t, directory.writeKeyPair("admin", keyPair))
 		if _, err := directory.ReadIdentity(pki.RoleAdmin); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("expected %s, got %v", expected, err)
 		}
@@ -67,9 +61,9 @@ func TestExportCopiesOnlyTheFilesOfARole(t *testing.T) {
 		pki.RoleSteering:  "ca.crt steering.crt steering.key ticket.keys token.keys viewer.crt viewer.key",
 	} {
 		destination := t.TempDir()
-		requireSuccess(t, directory.Export(Directory(destination), []pki.Role{role}))
+		testutil.RequireSuccess(t, directory.Export(Directory(destination), []pki.Role{role}))
 		entries, err := os.ReadDir(destination)
-		requireSuccess(t, err)
+		testutil.RequireSuccess(t, err)
 		var names []string
 		for _, entry := range entries {
 			names = append(names, entry.Name())
@@ -83,9 +77,9 @@ func TestExportCopiesOnlyTheFilesOfARole(t *testing.T) {
 func TestKeyRotationSteps(t *testing.T) {
 	directory := createDirectory(t)
 	rotate := func(step Step) Keys {
-		requireSuccess(t, directory.Rotate(KindToken, step, nil))
+		testutil.RequireSuccess(t, directory.Rotate(KindToken, step, nil))
 		keys, err := directory.ReadTokenKeys()
-		requireSuccess(t, err)
+		testutil.RequireSuccess(t, err)
 		return keys
 	}
 	requireRefusal := func(step Step) {
@@ -94,7 +88,7 @@ func TestKeyRotationSteps(t *testing.T) {
 		}
 	}
 	original, err := directory.ReadTokenKeys()
-	requireSuccess(t, err)
+	testutil.RequireSuccess(t, err)
 	requireRefusal(StepPromote)
 	added := rotate(StepAdd)
 	if len(added) != 2 || !bytes.Equal(added[0], original[0]) || bytes.Equal(added[0], added[1]) {
@@ -114,7 +108,7 @@ func TestAdjacentStepsOfAnAuthorityRotationTrustEachOther(t *testing.T) {
 	directory := createDirectory(t)
 	readIdentity := func() *pki.Identity {
 		identity, err := directory.ReadIdentity(pki.RoleEdge)
-		requireSuccess(t, err)
+		testutil.RequireSuccess(t, err)
 		return identity
 	}
 	isTrusted := func(verifier, peer *pki.Identity) bool {
@@ -124,7 +118,7 @@ func TestAdjacentStepsOfAnAuthorityRotationTrustEachOther(t *testing.T) {
 	original := readIdentity()
 	previous := original
 	for _, step := range []Step{StepAdd, StepPromote, StepRetire} {
-		requireSuccess(t, directory.Rotate(KindAuthority, step, []string{"new.example"}))
+		testutil.RequireSuccess(t, directory.Rotate(KindAuthority, step, []string{"new.example"}))
 		current := readIdentity()
 		if !isTrusted(previous, current) || !isTrusted(current, previous) {
 			t.Errorf("nodes before and after step %s do not trust each other", step)
@@ -135,15 +129,15 @@ func TestAdjacentStepsOfAnAuthorityRotationTrustEachOther(t *testing.T) {
 		t.Error("a certificate of the retired authority is still trusted")
 	}
 	viewerCertificate, err := directory.ReadViewerCertificate()
-	requireSuccess(t, err)
+	testutil.RequireSuccess(t, err)
 	_, err = viewerCertificate.Leaf.Verify(x509.VerifyOptions{Roots: previous.Authorities, DNSName: "new.example"})
-	requireSuccess(t, err)
+	testutil.RequireSuccess(t, err)
 }
 
 func TestKeysStayOutOfErrorsAndLogs(t *testing.T) {
 	digits := strings.Repeat("ab", KeyLength)
 	keys, err := parseKeys("\ufeff# comment\r\nV1:" + strings.ToUpper(digits) + " \r\n")
-	requireSuccess(t, err)
+	testutil.RequireSuccess(t, err)
 	if !slices.Equal(keys[0], bytes.Repeat([]byte{0xab}, KeyLength)) {
 		t.Error("a key file with a byte-order mark, CRLF and upper case was misread")
 	}

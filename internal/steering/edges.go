@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/httpcall"
 	"github.com/bolero-sports/spillway/internal/loadreport"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/placement"
@@ -27,12 +28,7 @@ func (s *server) handleReport(writer http.ResponseWriter, request *http.Request)
 		return
 	}
 	s.counters.reports.Add(1)
-	writeJSON(writer, reply)
-}
-
-func writeJSON(writer http.ResponseWriter, value any) {
-	writer.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(writer).Encode(value) // A failed write means that the caller is gone.
+	httpcall.WriteJSON(writer, reply)
 }
 
 // runMaintenance advances the placer's timers and performs the I/O that it asks for, until ctx is cancelled.

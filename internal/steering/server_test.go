@@ -19,6 +19,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/pki"
 	"github.com/bolero-sports/spillway/internal/placement"
 	"github.com/bolero-sports/spillway/internal/steering"
+	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/wire"
 )
 
@@ -64,7 +65,7 @@ func exchangeJoin(t *testing.T, target *nodetest.Node, key []byte, request wire.
 	failOnError(t, err)
 	defer connection.Close()
 	buffer := make([]byte, wire.MaxDatagramSize)
-	nodetest.WaitUntil(t, "a join reply", func() bool {
+	testutil.WaitUntil(t, "a join reply", func() bool {
 		_, _ = connection.Write([]byte("not a join"))
 		_, _ = connection.Write(join.Datagram)
 		failOnError(t, connection.SetReadDeadline(time.Now().Add(time.Second)))
@@ -78,7 +79,7 @@ func exchangeJoin(t *testing.T, target *nodetest.Node, key []byte, request wire.
 func waitForStatus(t *testing.T, deployment *nodetest.Deployment, target *nodetest.Node, description string, condition func(*steering.Status) bool) {
 	t.Helper()
 	client := deployment.NewClient(pki.RoleMonitor)
-	nodetest.WaitUntil(t, description, func() bool {
+	testutil.WaitUntil(t, description, func() bool {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+target.GetNode().Address+node.StatusPath, http.NoBody)
 		failOnError(t, err)
 		response, err := client.Do(request)
@@ -138,7 +139,7 @@ func TestFullRegionRefusesAndThenSpills(t *testing.T) {
 	home := deployment.Start("steering-1", steering.Run).WaitUntilReady()
 	startReportingEdge(deployment, "edge-1", edgeMaxViewers)
 	var result auth.JoinResult
-	nodetest.WaitUntil(t, "a refusal", func() bool {
+	testutil.WaitUntil(t, "a refusal", func() bool {
 		result = exchangeJoin(t, home, home.GetTokenKeys()[0], wire.JoinRequest{})
 		return result.Status == wire.JoinNoCapacity
 	})
@@ -148,7 +149,7 @@ func TestFullRegionRefusesAndThenSpills(t *testing.T) {
 
 	deployment.Start("steering-2", steering.Run).WaitUntilReady()
 	startReportingEdge(deployment, "edge-2", 0)
-	nodetest.WaitUntil(t, "a ticket for the other region", func() bool {
+	testutil.WaitUntil(t, "a ticket for the other region", func() bool {
 		result = exchangeJoin(t, home, home.GetTokenKeys()[0], wire.JoinRequest{})
 		return len(result.Candidates) > 0 && result.Candidates[0].ID == wire.ComputeEdgeID("edge-2")
 	})

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"net/http"
 	"net/http/httptrace"
@@ -13,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/httpcall"
 	"github.com/bolero-sports/spillway/internal/placement"
 )
 
@@ -43,7 +43,7 @@ func (s *server) handleSummaryRequest(writer http.ResponseWriter, request *http.
 		summary = s.placer.Summarize(now)
 		summary.SpillingNodeCount = len(s.spillingNodes)
 	})
-	writeJSON(writer, summary)
+	httpcall.WriteJSON(writer, summary)
 }
 
 // loadSiblingSummary gives a restarted node the region's loads a report interval before the edges would.
@@ -115,14 +115,5 @@ func (s *server) fetchBody(ctx context.Context, address, path string) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
-	response, err := s.env.HTTPClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxSummarySize))
-	if err == nil && response.StatusCode != http.StatusOK {
-		err = fmt.Errorf("GET %s: status %d", request.URL, response.StatusCode)
-	}
-	return body, err
+	return httpcall.FetchBody(s.env.HTTPClient, request, maxSummarySize)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -50,5 +51,15 @@ func setBool(target reflect.Value, text string) error {
 	default:
 		return fmt.Errorf("expected true or false, got %q", text)
 	}
+	return nil
+}
+
+// ParseChoice sets target to the one of choices that text names, in any letter case. It serves UnmarshalText methods.
+func ParseChoice[Choice ~string](target *Choice, text []byte, choices ...Choice) error {
+	choice := Choice(strings.ToLower(string(text)))
+	if !slices.Contains(choices, choice) {
+		return fmt.Errorf("must be one of %v, got %q", choices, text)
+	}
+	*target = choice
 	return nil
 }

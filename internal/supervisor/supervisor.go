@@ -14,6 +14,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/pki"
 	"github.com/bolero-sports/spillway/internal/process"
+	"github.com/bolero-sports/spillway/internal/wait"
 )
 
 const (
@@ -119,10 +120,7 @@ func (s *Supervisor) restartUntilCancelled(ctx context.Context, child *child) {
 		}
 		delay = computeRestartDelay(delay, time.Since(startTime))
 		s.Logger.Warn("node exited; restarting it", "node", child.node.Name, "error", err, "delay", delay)
-		select {
-		case <-ctx.Done():
-		case <-time.After(delay):
-		}
+		_ = wait.Sleep(ctx, delay) // The loop condition tests ctx.
 	}
 }
 

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
-	"github.com/bolero-sports/spillway/internal/node/nodetest"
 	"github.com/bolero-sports/spillway/internal/pki"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 // nodeScript appends its events to the file $2. The node named "crashing" exits after its first start.
@@ -35,7 +35,7 @@ func TestSupervisorFollowsTheNodeListAndStopsEdgesFirst(t *testing.T) {
 	checkedCount := 0
 	expectEvents := func(expected ...string) {
 		t.Helper()
-		nodetest.WaitUntil(t, strings.Join(expected, ", "), func() bool { return len(readEvents()) >= checkedCount+len(expected) })
+		testutil.WaitUntil(t, strings.Join(expected, ", "), func() bool { return len(readEvents()) >= checkedCount+len(expected) })
 		if actual := slices.Sorted(slices.Values(readEvents()[checkedCount:][:len(expected)])); !slices.Equal(actual, expected) {
 			t.Fatalf("expected events %q, got %q", expected, actual)
 		}

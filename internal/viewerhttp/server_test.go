@@ -18,7 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/bolero-sports/spillway/internal/connlimit"
-	"github.com/bolero-sports/spillway/internal/node/nodetest"
+	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/tlsbatch"
 )
 
@@ -131,7 +131,7 @@ func TestConnectionsAboveTheLimitAreRefused(t *testing.T) {
 		t.Errorf("error %v, expected a closed connection", err)
 	}
 	_ = occupant.Close()
-	nodetest.WaitUntil(t, "a connection is accepted", func() bool {
+	testutil.WaitUntil(t, "a connection is accepted", func() bool {
 		response, err := client.Get("https://" + address)
 		return err == nil && response.Body.Close() == nil
 	})
@@ -158,7 +158,7 @@ func TestConnectionWhoseFirstBytesWaitedIsShed(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer connection.Close()
-	nodetest.WaitUntil(t, "the first bytes have waited", func() bool {
+	testutil.WaitUntil(t, "the first bytes have waited", func() bool {
 		info := connection.(*viewerConnection).getTCPInfo()
 		return info.Bytes_received > 0 && shouldShed(time.Duration(info.Last_data_recv)*time.Millisecond)
 	})

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/client"
-	"github.com/bolero-sports/spillway/internal/remux"
+	"github.com/bolero-sports/spillway/internal/watch/tsstream"
 )
 
 // flushTimeout lets the last segment reach a file, without waiting for a paused player.
@@ -55,7 +55,7 @@ func Run(ctx context.Context, stream Stream, settings Settings) error {
 }
 
 func copyEvents(ctx context.Context, stream Stream, settings Settings) error {
-	startTime, converter := time.Now(), remux.NewWriter(settings.Media)
+	startTime, converter := time.Now(), tsstream.NewWriter(settings.Media)
 	var playedDuration time.Duration
 	for segmentCount := 0; settings.SegmentCount == 0 || segmentCount < settings.SegmentCount; {
 		event, err := stream.ReadEvent(ctx)
@@ -83,7 +83,7 @@ func copyEvents(ctx context.Context, stream Stream, settings Settings) error {
 	return nil
 }
 
-func (s *Settings) writeMedia(converter *remux.Writer, segment *client.Segment) error {
+func (s *Settings) writeMedia(converter *tsstream.Writer, segment *client.Segment) error {
 	switch {
 	case s.Media == nil:
 		return nil

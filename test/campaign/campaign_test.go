@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/node/nodetest"
 	"github.com/bolero-sports/spillway/internal/process"
+	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/test/campaign"
 	"github.com/bolero-sports/spillway/test/campaign/check"
 	"github.com/bolero-sports/spillway/test/campaign/record"
@@ -78,7 +78,7 @@ func TestObserve(t *testing.T) {
 
 func rerunInNamespaces(t *testing.T) {
 	if err := sandbox.CheckPrerequisites(); err != nil {
-		nodetest.SkipOutsideCI(t, err.Error())
+		testutil.SkipOutsideCI(t, err.Error())
 	}
 	directory := t.TempDir()
 	if *outputDirectory != "" {

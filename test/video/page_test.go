@@ -15,7 +15,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
 	"github.com/bolero-sports/spillway/internal/browsertest"
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/node/nodetest"
+	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/units"
 )
 
@@ -115,11 +115,11 @@ func (d *deployment) checkSteeringManifestDemotesPausedEdge() {
 		return strings.Contains(string(d.fetchWithCacheControl(match[1], "no-store")), `["`+match[2])
 	}
 	primaryURL, err := url.Parse(listURIs(playlist)[0])
-	requireSuccess(d.t, err)
-	nodetest.WaitUntil(d.t, "the manifest prefers the primary edge", isPrimaryFirst)
+	testutil.RequireSuccess(d.t, err)
+	testutil.WaitUntil(d.t, "the manifest prefers the primary edge", isPrimaryFirst)
 	fault := d.startFault(scenario.ActionPause, d.findEdge(primaryURL.Host))
-	nodetest.WaitUntil(d.t, "the manifest prefers the backup edge", func() bool { return !isPrimaryFirst() })
-	requireSuccess(d.t, d.EndFault(fault))
+	testutil.WaitUntil(d.t, "the manifest prefers the backup edge", func() bool { return !isPrimaryFirst() })
+	testutil.RequireSuccess(d.t, d.EndFault(fault))
 }
 
 // addViewers keeps count HLS viewers of the top rendition admitted, until the returned function is called.

@@ -17,7 +17,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/bench/video"
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/node/nodetest"
+	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/units"
 )
 
@@ -36,11 +36,11 @@ func TestPlaybackAcrossEncoderRestart(t *testing.T) {
 			page := d.openPage("")
 			page.waitUntilPlaying(topHeight, 1)
 
-			requireSuccess(t, d.Encoder.Signal(signal))
+			testutil.RequireSuccess(t, d.Encoder.Signal(signal))
 			<-d.Encoder.Done()
 			before := d.listSavedEntries()
-			requireSuccess(t, d.StartEncoder())
-			nodetest.WaitUntil(t, "a segment follows a discontinuity", func() bool {
+			testutil.RequireSuccess(t, d.StartEncoder())
+			testutil.WaitUntil(t, "a segment follows a discontinuity", func() bool {
 				entries := d.listSavedEntries()
 				return entries[len(entries)-1].Discontinuity > before[len(before)-1].Discontinuity
 			})
@@ -105,8 +105,8 @@ func (d *deployment) watchUntilBitrate(t *testing.T, bitrate int64, arguments ..
 		"--config", d.GetConfigPath(), "--json", "--duration", "1m", "--max-bitrate", strconv.FormatInt(bitrate, 10) + "bps"}, arguments...)...)
 	command.Stderr = t.Output()
 	events, err := command.StdoutPipe()
-	requireSuccess(t, err)
-	requireSuccess(t, command.Start())
+	testutil.RequireSuccess(t, err)
+	testutil.RequireSuccess(t, command.Start())
 	matchCount := 0
 	for decoder := json.NewDecoder(events); decoder.More(); {
 		var event struct {
@@ -114,7 +114,7 @@ func (d *deployment) watchUntilBitrate(t *testing.T, bitrate int64, arguments ..
 			Bitrate  int64
 			Digest   *media.Digest
 		}
-		requireSuccess(t, decoder.Decode(&event))
+		testutil.RequireSuccess(t, decoder.Decode(&event))
 		if event.Digest == nil {
 			continue
 		}
@@ -126,7 +126,7 @@ func (d *deployment) watchUntilBitrate(t *testing.T, bitrate int64, arguments ..
 			continue
 		}
 		if matchCount++; matchCount == 2 {
-			requireSuccess(t, command.Process.Signal(os.Interrupt))
+			testutil.RequireSuccess(t, command.Process.Signal(os.Interrupt))
 		}
 	}
 	if err := command.Wait(); err != nil || matchCount < 2 {

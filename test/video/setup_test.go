@@ -19,7 +19,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/video"
 	"github.com/bolero-sports/spillway/internal/browsertest"
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/node/nodetest"
+	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/units"
 
 	// The tests run these in another executable. Importing them makes `go test` notice changes.
@@ -75,10 +75,10 @@ func startDeployment(t *testing.T, container media.Container, edgeCount int, cap
 	t.Helper()
 	browsertest.FindChromium(t)
 	if _, err := exec.LookPath("ffmpeg"); err != nil {
-		nodetest.SkipOutsideCI(t, "ffmpeg is not on PATH")
+		testutil.SkipOutsideCI(t, "ffmpeg is not on PATH")
 	}
 	if _, err := os.Stat(filepath.Join(repositoryRoot, "internal/player/hls.min.js")); err != nil {
-		nodetest.SkipOutsideCI(t, "hls.js is missing; run `npm ci && npm run build`")
+		testutil.SkipOutsideCI(t, "hls.js is missing; run `npm ci && npm run build`")
 	}
 	if output, err := buildExecutable(); err != nil {
 		t.Fatalf("build: %v\n%s", err, output)
@@ -87,25 +87,18 @@ func startDeployment(t *testing.T, container media.Container, edgeCount int, cap
 		Cluster:   cluster.Options{Executable: executablePath},
 		EdgeCount: edgeCount, EdgeCapacity: capacity, MaxViewers: maxViewers, Container: container, Renditions: renditions, LogOutput: t.Output(),
 	})
-	requireSuccess(t, err)
+	testutil.RequireSuccess(t, err)
 	t.Cleanup(func() {
 		for _, crash := range started.ListCrashes() {
 			t.Error(crash)
 		}
-		requireSuccess(t, started.Close())
+		testutil.RequireSuccess(t, started.Close())
 	})
 	authorities, err := started.GetSecrets().ReadTrustedAuthorities()
-	requireSuccess(t, err)
+	testutil.RequireSuccess(t, err)
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}}}
 	t.Cleanup(client.CloseIdleConnections)
 	return &deployment{Deployment: started, t: t, client: client}
-}
-
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // fetchURL returns an error for any status but 200.
@@ -126,7 +119,7 @@ func (d *deployment) fetchURL(url string) ([]byte, http.Header, error) {
 func (d *deployment) fetchWithCacheControl(url, expected string) []byte {
 	d.t.Helper()
 	body, header, err := d.fetchURL(url)
-	requireSuccess(d.t, err)
+	testutil.RequireSuccess(d.t, err)
 	if actual := header.Get("Cache-Control"); actual != expected {
 		d.t.Errorf("GET %s: Cache-Control %q, expected %q", url, actual, expected)
 	}
@@ -137,7 +130,7 @@ func (d *deployment) fetchWithCacheControl(url, expected string) []byte {
 func (d *deployment) listSavedEntries() []*media.Entry {
 	d.t.Helper()
 	entries, err := d.ListSavedEntries(d.t.Context())
-	requireSuccess(d.t, err)
+	testutil.RequireSuccess(d.t, err)
 	return entries
 }
 
@@ -145,7 +138,7 @@ func (d *deployment) listSavedEntries() []*media.Entry {
 func (d *deployment) waitForSavedEntry(sequence uint64) *media.Entry {
 	d.t.Helper()
 	var entries []*media.Entry
-	nodetest.WaitUntil(d.t, fmt.Sprintf("the origin lists segment %d", sequence), func() bool {
+	testutil.WaitUntil(d.t, fmt.Sprintf("the origin lists segment %d", sequence), func() bool {
 		entries = d.listSavedEntries()
 		return uint64(len(entries)) >= sequence
 	})

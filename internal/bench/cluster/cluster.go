@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/bolero-sports/spillway/internal/auth"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/node"
@@ -167,6 +168,15 @@ func (c *Cluster) writeFiles() (err error) {
 	}
 	plan, err := json.Marshal(c.scenario.BuildPlan())
 	return cmp.Or(err, os.WriteFile(c.getPlanPath(), plan, 0o644), c.writeConfigs())
+}
+
+// MintToken returns a playback token for channel that outlasts any run.
+func (c *Cluster) MintToken(audience auth.Audience, channel string) (string, error) {
+	keys, err := c.GetSecrets().ReadTokenKeys()
+	if err != nil {
+		return "", err
+	}
+	return auth.MintToken(keys[0], auth.Claims{Audience: audience, Channels: []string{channel}, ExpiresAt: time.Now().Add(24 * time.Hour)})
 }
 
 // GetSecrets returns the deployment's secrets.

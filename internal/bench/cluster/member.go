@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"os"
 	"os/exec"
@@ -18,6 +19,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/impair"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
 	"github.com/bolero-sports/spillway/internal/bench/usage"
+	"github.com/bolero-sports/spillway/internal/httpcall"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/process"
 )
@@ -135,16 +137,11 @@ func (c *Cluster) Fetch(ctx context.Context, node int, path string) ([]byte, err
 	}
 	// An idle connection would count in the node's footprint.
 	request.Close = true
-	response, err := c.AdminClient.Do(request)
+	body, err := httpcall.FetchBody(c.AdminClient, request, math.MaxInt64)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("GET %s of %s: %w", path, c.scenario.Nodes[node].Name, err)
 	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if err == nil && response.StatusCode != http.StatusOK {
-		err = fmt.Errorf("GET %s of %s: status %d: %s", path, c.scenario.Nodes[node].Name, response.StatusCode, bytes.TrimSpace(body))
-	}
-	return body, err
+	return body, nil
 }
 
 // describeFailure returns an error that ends with the process's panic, or else the end of its log.

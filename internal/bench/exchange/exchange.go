@@ -15,8 +15,10 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/httpcall"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/pki"
+	"github.com/bolero-sports/spillway/internal/wait"
 )
 
 const (
@@ -82,26 +84,19 @@ func Follow[T any](ctx context.Context, client *http.Client, address netip.AddrP
 		if err == nil {
 			return nil
 		}
-		if node.Sleep(ctx, retryInterval) != nil {
+		if wait.Sleep(ctx, retryInterval) != nil {
 			return fmt.Errorf("read the %s of %s: %w", name, address, errors.Join(ctx.Err(), err))
 		}
 	}
 }
 
 func readItems[T any](ctx context.Context, client *http.Client, url string, handle func(T)) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	body, err := httpcall.OpenURL(ctx, client, url)
 	if err != nil {
 		return err
 	}
-	response, err := client.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("status %d", response.StatusCode)
-	}
-	return decodeItems(response.Body, handle)
+	defer body.Close()
+	return decodeItems(body, handle)
 }
 
 func decodeItems[T any](input io.Reader, handle func(T)) error {

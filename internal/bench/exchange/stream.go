@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"net/netip"
 
-	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/wait"
 )
 
 const streamPathPrefix = "/v1/streams/"
@@ -26,7 +26,7 @@ func Receive[T any](server *Server, name string, handle func(context.Context, T)
 // a failure, which loses the items in flight; the caller must count both ends to notice.
 func Send[T any](ctx context.Context, client *http.Client, address netip.AddrPort, name string, items <-chan T) {
 	url := fmt.Sprintf("https://%s%s%s", address, streamPathPrefix, name)
-	for sendItems(ctx, client, url, items); node.Sleep(ctx, retryInterval) == nil; {
+	for sendItems(ctx, client, url, items); wait.Sleep(ctx, retryInterval) == nil; {
 		sendItems(ctx, client, url, items)
 	}
 }

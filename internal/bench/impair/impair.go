@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/wait"
 )
 
 // FlagName is the hidden flag that makes a command read Conditions from standard input.
@@ -104,8 +105,9 @@ func (e *Emulator) DialContext(ctx context.Context, network, address string) (ne
 
 // waitForDelivery returns once arrivalTime has passed and address is reachable.
 func (e *Emulator) waitForDelivery(ctx context.Context, address string, arrivalTime time.Time) error {
-	if err := sleep(ctx, time.Until(arrivalTime)); err != nil {
-		return err
+	// Data that is already due is delivered even if ctx is done.
+	if delay := time.Until(arrivalTime); delay > 0 && wait.Sleep(ctx, delay) != nil {
+		return ctx.Err()
 	}
 	for {
 		conditions, changed := e.getConditions()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/loadreport"
+	"github.com/bolero-sports/spillway/internal/wait"
 )
 
 // lateReportTimeout bounds a delayed request whose sender has stopped waiting.
@@ -33,9 +34,9 @@ func (t *reportTransport) RoundTrip(request *http.Request) (*http.Response, erro
 		return nil, ctx.Err()
 	}
 	arrivalTime := time.Now().Add(conditions.ReportDelay)
-	if err := sleep(ctx, conditions.ReportDelay); err != nil {
+	if conditions.ReportDelay > 0 && wait.Sleep(ctx, conditions.ReportDelay) != nil {
 		time.AfterFunc(time.Until(arrivalTime), func() { t.deliverLateReport(request) })
-		return nil, err
+		return nil, ctx.Err()
 	}
 	return t.next.RoundTrip(request)
 }
@@ -46,17 +47,5 @@ func (t *reportTransport) deliverLateReport(request *http.Request) {
 	defer cancel()
 	if response, err := t.next.RoundTrip(request.WithContext(ctx)); err == nil {
 		response.Body.Close()
-	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	if duration <= 0 {
-		return nil
-	}
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }

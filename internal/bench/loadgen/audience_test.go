@@ -1,13 +1,13 @@
 package loadgen
 
 import (
-	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/history"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 func parseScenario(t *testing.T, text string) *scenario.Scenario {
@@ -44,24 +44,17 @@ func countPresent(visits []visit, now time.Duration) float64 {
 	return countVisits(visits, func(v visit) bool { return v.join <= now && now < v.leave })
 }
 
-func expectNear(t *testing.T, name string, actual, expected, tolerance float64) {
-	t.Helper()
-	if math.Abs(actual-expected) > tolerance*expected {
-		t.Errorf("%s = %g, expected %g within %g%%", name, actual, expected, 100*tolerance)
-	}
-}
-
 func TestVisitsFollowTheCurve(t *testing.T) {
 	plan := parseAudience(t, `{viewers: {10s: 1000, 30s: 9000, 50s: 9000, 70s: 2000, 120s: 7000}, mean_session_duration: 40s, mean_channel_switch_interval: 30s}`)
 	visits := drawVisits(plan, wholeAudience, 0)
 	for second, tolerance := range map[int]float64{0: 0, 10: 0, 20: 0.03, 30: 0, 45: 0, 60: 0.03, 70: 0, 99: 0.03} {
 		now := time.Duration(second) * time.Second
-		expectNear(t, "viewers at "+now.String(), countPresent(visits, now), history.InterpolateCurve(plan.Audience[0].Viewers, now), tolerance)
+		testutil.ExpectNear(t, "viewers at "+now.String(), countPresent(visits, now), history.InterpolateCurve(plan.Audience[0].Viewers, now), tolerance)
 	}
-	expectNear(t, "viewers at -6s", countPresent(visits, -6*time.Second), 0, 0)
-	expectNear(t, "viewers at -4s", countPresent(visits, -4*time.Second), 500, 0.005)
+	testutil.ExpectNear(t, "viewers at -6s", countPresent(visits, -6*time.Second), 0, 0)
+	testutil.ExpectNear(t, "viewers at -4s", countPresent(visits, -4*time.Second), 500, 0.005)
 	steadyJoinCount := countVisits(visits, func(v visit) bool { return v.join >= 30*time.Second && v.join < 50*time.Second })
-	expectNear(t, "joins while the curve is flat", steadyJoinCount, 9000*(20.0/40+20.0/30), 0.04)
+	testutil.ExpectNear(t, "joins while the curve is flat", steadyJoinCount, 9000*(20.0/40+20.0/30), 0.04)
 	if !slices.Equal(visits, drawVisits(plan, wholeAudience, 0)) {
 		t.Error("the same seed gave another schedule")
 	}
@@ -69,21 +62,21 @@ func TestVisitsFollowTheCurve(t *testing.T) {
 
 func TestVisitsAreDrawnByShare(t *testing.T) {
 	visits := drawVisits(parseAudience(t, `viewers: {0s: 40000}`), wholeAudience, 0)
-	expectNear(t, "south", countVisits(visits, func(v visit) bool { return v.region == 1 }), 10000, 0.04)
-	expectNear(t, "mobile", countVisits(visits, func(v visit) bool { return v.link == 1 }), 4000, 0.06)
-	expectNear(t, "third channel", countVisits(visits, func(v visit) bool { return v.channel == 2 }), 40000*2.0/11, 0.04)
+	testutil.ExpectNear(t, "south", countVisits(visits, func(v visit) bool { return v.region == 1 }), 10000, 0.04)
+	testutil.ExpectNear(t, "mobile", countVisits(visits, func(v visit) bool { return v.link == 1 }), 4000, 0.06)
+	testutil.ExpectNear(t, "third channel", countVisits(visits, func(v visit) bool { return v.channel == 2 }), 40000*2.0/11, 0.04)
 }
 
 func TestGroupFixesRegionChannelAndReplayOffset(t *testing.T) {
 	visits := drawVisits(parseAudience(t, `{viewers: {0s: 100}, region: south, channel: match-2, replay_offset: 10s..20s}`), wholeAudience, 0)
-	expectNear(t, "matching visits", countVisits(visits, func(v visit) bool {
+	testutil.ExpectNear(t, "matching visits", countVisits(visits, func(v visit) bool {
 		return v.region == 1 && v.channel == 1 && v.replayOffset >= 10*time.Second && v.replayOffset <= 20*time.Second
 	}), 100, 0)
 }
 
 func TestSwitchKeepsLinkAndChangesChannel(t *testing.T) {
 	visits := drawVisits(parseAudience(t, `{viewers: {0s: 1}, mean_channel_switch_interval: 1s}`), wholeAudience, 0)
-	expectNear(t, "visits", float64(len(visits)), 104, 0.4)
+	testutil.ExpectNear(t, "visits", float64(len(visits)), 104, 0.4)
 	for index, next := range visits[1:] {
 		if previous := visits[index]; next.join != previous.leave || next.channel == previous.channel ||
 			next.linkSeed != previous.linkSeed || next.linkStart != previous.linkStart {
@@ -97,10 +90,10 @@ func TestGeneratorsDivideTheAudience(t *testing.T) {
 	ids := make(map[uint64]bool)
 	for machine, shares := range [][]float64{{0.5, 0}, {0.5, 0}, {0, 1}} {
 		visits := drawVisits(plan, shares, machine)
-		expectNear(t, "viewers in own region", countVisits(visits, func(v visit) bool { return shares[v.region] > 0 }), 6000*shares[0]+2000*shares[1], 0)
+		testutil.ExpectNear(t, "viewers in own region", countVisits(visits, func(v visit) bool { return shares[v.region] > 0 }), 6000*shares[0]+2000*shares[1], 0)
 		for _, visit := range visits {
 			ids[visit.id] = true
 		}
 	}
-	expectNear(t, "distinct viewer IDs", float64(len(ids)), 8000, 0)
+	testutil.ExpectNear(t, "distinct viewer IDs", float64(len(ids)), 8000, 0)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/auth"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
+	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/udp"
 	"github.com/bolero-sports/spillway/internal/wire"
 )
@@ -98,7 +99,7 @@ func TestDownstreamPath(t *testing.T) {
 	}
 	expectDelays(t, "full egress queue", s.sendBurst(nearEdge, 4*time.Second, 1))
 	sentBytes := s.facts.GetEdgeLoads()[nearEdge].SentBytes.Sum(4*time.Second, 5*time.Second)
-	expectNear(t, "bytes sent, dropped ones included", float64(sentBytes), 521*1250, 0)
+	testutil.ExpectNear(t, "bytes sent, dropped ones included", float64(sentBytes), 521*1250, 0)
 }
 
 func TestFaultsApplyForTheirDuration(t *testing.T) {
@@ -118,7 +119,7 @@ func TestFaultsApplyForTheirDuration(t *testing.T) {
 	expectDelays(t, "partition from servers", s.sendBurst(nearEdge, 2*time.Second, 1), 11.1)
 	expectDelays(t, "limit_capacity", s.sendBurst(nearEdge, 3*time.Second, 2), 13, 15)
 	expectDelays(t, "degrade_network", s.sendBurst(nearEdge, 4*time.Second, 1), 71.1)
-	expectNear(t, "datagrams of 50 at 50% loss", float64(len(s.sendBurst(nearEdge, 5*time.Second, 50))), 25, 0.5)
+	testutil.ExpectNear(t, "datagrams of 50 at 50% loss", float64(len(s.sendBurst(nearEdge, 5*time.Second, 50))), 25, 0.5)
 	expectDelays(t, "after the faults", s.sendBurst(nearEdge, 6*time.Second, 1), 11.1)
 }
 
@@ -144,7 +145,7 @@ func TestUpstreamPath(t *testing.T) {
 }
 
 func TestReferenceIsWithinTheUsableShareOfTheLink(t *testing.T) {
-	expectNear(t, "reference", float64(newTestShard(t).viewer.computeReference()), 8e6, 0)
+	testutil.ExpectNear(t, "reference", float64(newTestShard(t).viewer.computeReference()), 8e6, 0)
 }
 
 func TestDatagramPathDoesNotAllocate(t *testing.T) {

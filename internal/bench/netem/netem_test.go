@@ -1,11 +1,12 @@
 package netem
 
 import (
-	"math"
 	"testing"
 	"time"
 
 	"pgregory.net/rapid"
+
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 const millisecond = time.Millisecond
@@ -13,13 +14,6 @@ const millisecond = time.Millisecond
 // newClass returns a link on which a 1,500-byte packet takes 1 ms.
 func newClass() *LinkClass {
 	return &LinkClass{Bandwidth: NewConstant(12e6), RTT: NewConstant(40 * millisecond), QueueDepth: 10 * millisecond}
-}
-
-func expectNear(t *testing.T, name string, actual, expected, tolerance float64) {
-	t.Helper()
-	if math.Abs(actual-expected) > tolerance*expected {
-		t.Errorf("%s = %g, expected %g within %g%%", name, actual, expected, 100*tolerance)
-	}
 }
 
 func TestLinkSpacesAndDropsBurst(t *testing.T) {
@@ -69,8 +63,8 @@ func TestLossAndJitterInEachDirection(t *testing.T) {
 				}
 			}
 		}
-		expectNear(t, name+" loss", 1-deliveredCount/packetCount, 0.05, 0.06)
-		expectNear(t, name+" mean delay", delaySum.Seconds()/deliveredCount, 0.025, 0.01)
+		testutil.ExpectNear(t, name+" loss", 1-deliveredCount/packetCount, 0.05, 0.06)
+		testutil.ExpectNear(t, name+" mean delay", delaySum.Seconds()/deliveredCount, 0.025, 0.01)
 	}
 }
 
@@ -95,8 +89,8 @@ func TestBurstsHitBothDirectionsForTheirFractionOfTime(t *testing.T) {
 		}
 		wasDelivered = isDelivered
 	}
-	expectNear(t, "time fraction", dropCount/packetCount, 0.1, 0.06)
-	expectNear(t, "mean burst in ms", dropCount/burstCount, 40, 0.06)
+	testutil.ExpectNear(t, "time fraction", dropCount/packetCount, 0.1, 0.06)
+	testutil.ExpectNear(t, "mean burst in ms", dropCount/burstCount, 40, 0.06)
 }
 
 func TestChangesApplyToOldAndNewLinks(t *testing.T) {
@@ -116,7 +110,7 @@ func TestChangesApplyToOldAndNewLinks(t *testing.T) {
 				t.Fatalf("at %s: bandwidth = %g, loss = %g", now, link.GetBandwidth(), link.GetLoss())
 			}
 		}
-		expectNear(t, "bandwidth changes in 1,000 s", float64(len(bandwidths)), 1000, 0.1)
+		testutil.ExpectNear(t, "bandwidth changes in 1,000 s", float64(len(bandwidths)), 1000, 0.1)
 	}
 }
 
@@ -171,12 +165,12 @@ func offerWithLag(load float64, lag time.Duration) (acceptedGbps float64, maxDel
 
 func TestEgressQueueIgnoresLagBetweenCallers(t *testing.T) {
 	acceptedGbps, maxDelay := offerWithLag(0.3, 80*millisecond)
-	expectNear(t, "accepted rate below capacity", acceptedGbps, 0.3, 0.001)
+	testutil.ExpectNear(t, "accepted rate below capacity", acceptedGbps, 0.3, 0.001)
 	if maxDelay > millisecond {
 		t.Errorf("maximum delay = %s below capacity, expected at most 1 ms", maxDelay)
 	}
 	acceptedGbps, _ = offerWithLag(2, 5*millisecond)
-	expectNear(t, "accepted rate above capacity", acceptedGbps, 1.025, 0.01)
+	testutil.ExpectNear(t, "accepted rate above capacity", acceptedGbps, 1.025, 0.01)
 }
 
 func BenchmarkSendDownstream(b *testing.B) {

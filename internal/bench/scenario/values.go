@@ -2,11 +2,11 @@ package scenario
 
 import (
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/strictyaml"
 	"github.com/bolero-sports/spillway/internal/units"
 )
 
@@ -86,24 +86,24 @@ func (r *factorRange) UnmarshalText(text []byte) error {
 }
 
 func (s *selection) UnmarshalText(text []byte) error {
-	return parseChoice(s, text, selectRandom, selectBusiest)
+	return strictyaml.ParseChoice(s, text, selectRandom, selectBusiest)
 }
 
 func (p *peerSet) UnmarshalText(text []byte) error {
-	return parseChoice(p, text, peersAll, peersServers)
+	return strictyaml.ParseChoice(p, text, peersAll, peersServers)
 }
 
 // UnmarshalText accepts the name of a role in any letter case.
-func (r *Role) UnmarshalText(text []byte) error { return parseChoice(r, text, Roles...) }
+func (r *Role) UnmarshalText(text []byte) error { return strictyaml.ParseChoice(r, text, Roles...) }
 
 // UnmarshalText accepts the name of a disk state in any letter case.
 func (d *Disk) UnmarshalText(text []byte) error {
-	return parseChoice(d, text, DiskKeep, DiskWipe, DiskSnapshot)
+	return strictyaml.ParseChoice(d, text, DiskKeep, DiskWipe, DiskSnapshot)
 }
 
 // UnmarshalText accepts the name of an action in any letter case.
 func (a *Action) UnmarshalText(text []byte) error {
-	return parseChoice(a, text, ActionKill, ActionPause, ActionRestart, ActionRollingRestart, ActionPartition,
+	return strictyaml.ParseChoice(a, text, ActionKill, ActionPause, ActionRestart, ActionRollingRestart, ActionPartition,
 		ActionLimitCapacity, ActionDegradeNetwork, ActionDelayReports, ActionDropReports)
 }
 
@@ -149,9 +149,4 @@ func (r *Range[T]) parse(text []byte, parseValue func(string) (T, error)) (err e
 	}
 	r.Max, err = parseValue(strings.TrimSpace(maxText))
 	return requireValue(err, r.Min <= r.Max, "a range from the lower to the higher value", string(text))
-}
-
-func parseChoice[T ~string](target *T, text []byte, choices ...T) error {
-	*target = T(strings.ToLower(string(text)))
-	return requireValue(nil, slices.Contains(choices, *target), fmt.Sprint("one of ", choices), string(text))
 }

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/bolero-sports/spillway/internal/node/nodetest"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 func TestCompareAlternatesAndPrintsMedians(t *testing.T) {
@@ -28,7 +28,7 @@ func TestCompareAlternatesAndPrintsMedians(t *testing.T) {
 func TestPairConnectsItsNamespaces(t *testing.T) {
 	pair, err := NewPair()
 	if err != nil {
-		nodetest.SkipOutsideCI(t, err.Error())
+		testutil.SkipOutsideCI(t, err.Error())
 	}
 	defer pair.Close()
 	var listener net.Listener

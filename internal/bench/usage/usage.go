@@ -23,23 +23,6 @@ func GetCPUTime(processID int) (time.Duration, error) {
 	return time.Duration(value.Nano()), nil
 }
 
-// GetGroupCPUTime sums GetCPUTime over the running members of a process group, such as a server and its workers.
-func GetGroupCPUTime(groupID int) (time.Duration, error) {
-	processes, err := procfs.AllProcs()
-	if err != nil {
-		return 0, err
-	}
-	var total time.Duration
-	for _, process := range processes {
-		// An error means that the process has exited since it was listed.
-		if groupOfProcess, err := unix.Getpgid(process.PID); err == nil && groupOfProcess == groupID {
-			cpuTime, _ := GetCPUTime(process.PID)
-			total += cpuTime
-		}
-	}
-	return total, nil
-}
-
 // Footprint is what a process holds at one time, and what it has transferred until then.
 type Footprint struct {
 	// ProportionalBytes is resident memory, with each shared page divided among its users.

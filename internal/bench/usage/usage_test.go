@@ -16,7 +16,7 @@ func TestCPUTimeAgreesWithGetrusage(t *testing.T) {
 	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &resources); err != nil {
 		t.Fatal(err)
 	}
-	after, afterErr := GetGroupCPUTime(syscall.Getpgrp())
+	after, afterErr := GetCPUTime(os.Getpid())
 	reference := time.Duration(resources.Utime.Nano() + resources.Stime.Nano())
 	if beforeErr != nil || afterErr != nil || before <= 0 || before > reference+rounding || after < reference {
 		t.Errorf("CPU times %v (%v) and %v (%v) do not enclose %v", before, beforeErr, after, afterErr, reference)

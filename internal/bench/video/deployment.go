@@ -21,19 +21,18 @@ import (
 	"github.com/bolero-sports/spillway/internal/feed"
 	"github.com/bolero-sports/spillway/internal/hls"
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/player"
 	"github.com/bolero-sports/spillway/internal/process"
 	"github.com/bolero-sports/spillway/internal/units"
+	"github.com/bolero-sports/spillway/internal/wait"
 )
 
 // Channel is the name of the test picture's channel.
 const Channel = "picture"
 
 const (
-	startTimeout  = time.Minute
-	pollInterval  = 50 * time.Millisecond
-	tokenLifetime = 24 * time.Hour
+	startTimeout = time.Minute
+	pollInterval = 50 * time.Millisecond
 )
 
 // scenarioFormat describes the nodes. A scenario must have a synthetic channel and an audience, which are not used.
@@ -103,11 +102,7 @@ func Start(ctx context.Context, options Options) (*Deployment, error) {
 }
 
 func (d *Deployment) buildURLs(steeringAddress string) error {
-	keys, err := d.GetSecrets().ReadTokenKeys()
-	if err != nil {
-		return err
-	}
-	token, err := auth.MintToken(keys[0], auth.Claims{Audience: auth.AudienceHLS, Channels: []string{Channel}, ExpiresAt: time.Now().Add(tokenLifetime)})
+	token, err := d.MintToken(auth.AudienceHLS, Channel)
 	d.JoinURL, d.PageURL = hls.FormatJoinURL(steeringAddress, token, Channel), player.FormatURL(steeringAddress, token, Channel)
 	return err
 }
@@ -165,7 +160,7 @@ func waitUntilSuccess(ctx context.Context, child *process.Process, check func() 
 			return errors.Join(err, child.Wait())
 		default:
 		}
-		if err == nil || node.Sleep(ctx, pollInterval) != nil {
+		if err == nil || wait.Sleep(ctx, pollInterval) != nil {
 			return err
 		}
 	}

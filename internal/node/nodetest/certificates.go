@@ -8,17 +8,18 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/pki"
 	"github.com/bolero-sports/spillway/internal/secrets"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 // IssueCertificate returns a certificate for role that the authority in directory issued at issueTime.
 func IssueCertificate(t testing.TB, directory secrets.Directory, role pki.Role, issueTime time.Time) tls.Certificate {
 	t.Helper()
 	authority, err := directory.ReadAuthority()
-	requireSuccess(t, err)
+	testutil.RequireSuccess(t, err)
 	keyPair, err := authority.IssueRole(role, issueTime)
-	requireSuccess(t, err)
+	testutil.RequireSuccess(t, err)
 	certificate, err := tls.X509KeyPair(keyPair.CertificatePEM, keyPair.PrivateKeyPEM)
-	requireSuccess(t, err)
+	testutil.RequireSuccess(t, err)
 	return certificate
 }
 

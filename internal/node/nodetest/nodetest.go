@@ -6,25 +6,20 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"os"
 	"path/filepath"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/pki"
 	"github.com/bolero-sports/spillway/internal/secrets"
+	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/units"
 )
 
-const (
-	// firstPort is below Linux's ephemeral range, so no outgoing connection occupies a node's port.
-	firstPort    = 21000
-	waitTimeout  = 60 * time.Second
-	pollInterval = 5 * time.Millisecond
-)
+// firstPort is below Linux's ephemeral range, so no outgoing connection occupies a node's port.
+const firstPort = 21000
 
 // Layout gives the node counts per region. There are always origin-1 to origin-3 and at least one region.
 // Names are numbered across regions: region-1, shield-1, steering-1, edge-1 and so on.
@@ -54,7 +49,7 @@ func NewDeployment(t testing.TB, layout Layout) *Deployment {
 		t:          t,
 	}
 	deployment.Secrets = secrets.Directory(deployment.Config.SecretsDirectory)
-	requireSuccess(t, deployment.Secrets.Create(deployment.Config.ListViewerHosts()))
+	testutil.RequireSuccess(t, deployment.Secrets.Create(deployment.Config.ListViewerHosts()))
 	deployment.UpdateConfig(func(*config.Config) {})
 	return deployment
 }
@@ -100,14 +95,14 @@ func newConfig(directory string, layout Layout) *config.Config {
 func (d *Deployment) UpdateConfig(modify func(*config.Config)) {
 	d.t.Helper()
 	modify(d.Config)
-	requireSuccess(d.t, config.Write(d.ConfigPath, d.Config))
+	testutil.RequireSuccess(d.t, config.Write(d.ConfigPath, d.Config))
 }
 
 // NewClient returns a mutual TLS client with the credential of role.
 func (d *Deployment) NewClient(role pki.Role) *http.Client {
 	d.t.Helper()
 	client, err := node.NewClient(d.Config, role, d.Network)
-	requireSuccess(d.t, err)
+	testutil.RequireSuccess(d.t, err)
 	d.t.Cleanup(client.CloseIdleConnections)
 	return client
 }
@@ -116,7 +111,7 @@ func (d *Deployment) NewClient(role pki.Role) *http.Client {
 func (d *Deployment) NewEnvironment(name string) *node.Environment {
 	d.t.Helper()
 	env, err := node.NewEnvironment(node.Options{ConfigPath: d.ConfigPath, Name: name, LogOutput: d.t.Output(), Network: d.Network})
-	requireSuccess(d.t, err)
+	testutil.RequireSuccess(d.t, err)
 	d.t.Cleanup(env.HTTPClient.CloseIdleConnections)
 	return env
 }
@@ -153,7 +148,7 @@ func (d *Deployment) Start(name string, run node.RunFunc) *Node {
 	case <-listening:
 	case err := <-result:
 		result <- nil
-		requireSuccess(d.t, err)
+		testutil.RequireSuccess(d.t, err)
 	}
 	return &Node{Environment: env, Stop: stop, t: d.t}
 }
@@ -172,34 +167,6 @@ func (d *Deployment) StartHandlers(name string, register func(*node.Environment)
 // WaitUntilReady waits for the node's SetReady(true) and returns the node.
 func (n *Node) WaitUntilReady() *Node {
 	n.t.Helper()
-	WaitUntil(n.t, n.Name+" is ready", n.IsReady)
+	testutil.WaitUntil(n.t, n.Name+" is ready", n.IsReady)
 	return n
-}
-
-// WaitUntil polls condition, and fails the test with description if it stays false for 60 s.
-func WaitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	deadline := time.Now().Add(waitTimeout)
-	for !condition() {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out after %v waiting until %s", waitTimeout, description)
-		}
-		time.Sleep(pollInterval)
-	}
-}
-
-// SkipOutsideCI skips a test whose prerequisite is missing. With CI=true it fails the test instead.
-func SkipOutsideCI(t testing.TB, reason string) {
-	t.Helper()
-	if os.Getenv("CI") == "true" {
-		t.Fatalf("a prerequisite is missing and CI=true: %s", reason)
-	}
-	t.Skip(reason)
-}
-
-func requireSuccess(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }

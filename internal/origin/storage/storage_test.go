@@ -15,6 +15,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/disk"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/origin/replica"
+	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/upload"
 )
 
@@ -22,17 +23,10 @@ func newOptions(t *testing.T) Options {
 	return Options{Path: t.TempDir(), Failpoints: func(Failpoint) error { return nil }, Logger: slog.New(slog.DiscardHandler)}
 }
 
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // useStorage opens the storage, calls use, and returns the terms of the records that it found.
 func useStorage(t *testing.T, options Options, use func(*Storage)) (terms []uint64) {
 	storage, contents, err := Open(options)
-	requireSuccess(t, err)
+	testutil.RequireSuccess(t, err)
 	defer storage.Close()
 	use(storage)
 	for _, record := range contents.Records {
@@ -55,7 +49,7 @@ func newSnapshotRecord(term uint64) *replica.Record {
 }
 
 func writeRecords(t *testing.T, options Options, records ...*replica.Record) {
-	useStorage(t, options, func(storage *Storage) { requireSuccess(t, storage.Log.WriteRecords(records)) })
+	useStorage(t, options, func(storage *Storage) { testutil.RequireSuccess(t, storage.Log.WriteRecords(records)) })
 }
 
 func TestSnapshotReplacesEarlierRecords(t *testing.T) {
@@ -72,8 +66,8 @@ func TestLogContinuesAfterTornRecord(t *testing.T) {
 	writeRecords(t, options, newSnapshotRecord(1), newRecord(2))
 	path := filepath.Join(options.Path, logName)
 	data, err := os.ReadFile(path)
-	requireSuccess(t, err)
-	requireSuccess(t, os.Truncate(path, int64(len(data)-1)))
+	testutil.RequireSuccess(t, err)
+	testutil.RequireSuccess(t, os.Truncate(path, int64(len(data)-1)))
 	writeRecords(t, options, newRecord(3))
 	requireTerms(t, options, 1, 3)
 }
@@ -94,7 +88,7 @@ func TestRepeatedWriteReplacesFailedWrite(t *testing.T) {
 			t.Errorf("expected %v, got %v", injected, err)
 		}
 		injected = nil
-		requireSuccess(t, storage.Log.WriteRecords([]*replica.Record{newRecord(2), newRecord(3)}))
+		testutil.RequireSuccess(t, storage.Log.WriteRecords([]*replica.Record{newRecord(2), newRecord(3)}))
 	})
 	requireTerms(t, options, 1, 2, 3)
 }
@@ -106,7 +100,7 @@ func TestOpenRefusesOtherVersionAndSecondProcess(t *testing.T) {
 			t.Errorf("expected a locked directory, got %v", err)
 		}
 	})
-	requireSuccess(t, os.WriteFile(filepath.Join(options.Path, logName), disk.AppendFrame(nil, []byte("version 99")), disk.FileMode))
+	testutil.RequireSuccess(t, os.WriteFile(filepath.Join(options.Path, logName), disk.AppendFrame(nil, []byte("version 99")), disk.FileMode))
 	if _, _, err := Open(options); err == nil || !strings.Contains(err.Error(), "version 99") {
 		t.Errorf("expected an error that names the version, got %v", err)
 	}
@@ -123,11 +117,11 @@ func storeSegment(segments *Segments, text string) error {
 func TestStoringAgainCancelsRemoval(t *testing.T) {
 	useStorage(t, newOptions(t), func(storage *Storage) {
 		for _, text := range []string{"removed", "kept"} {
-			requireSuccess(t, storeSegment(storage.Segments, text))
+			testutil.RequireSuccess(t, storeSegment(storage.Segments, text))
 			storage.Segments.ScheduleRemoval(media.ComputeDigest([]byte(text)))
 		}
-		requireSuccess(t, storeSegment(storage.Segments, "kept"))
-		requireSuccess(t, storage.Segments.RemoveScheduled())
+		testutil.RequireSuccess(t, storeSegment(storage.Segments, "kept"))
+		testutil.RequireSuccess(t, storage.Segments.RemoveScheduled())
 		digests, err := storage.Segments.listDigests()
 		if err != nil || !slices.Equal(digests, []media.Digest{media.ComputeDigest([]byte("kept"))}) {
 			t.Errorf("expected only the file that was stored again, got %v and %v", digests, err)
@@ -142,7 +136,7 @@ func TestSegmentsLeaveReservedSpace(t *testing.T) {
 		if err := storeSegment(storage.Segments, "segment"); !errors.Is(err, syscall.ENOSPC) {
 			t.Errorf("expected ENOSPC, got %v", err)
 		}
-		requireSuccess(t, storage.Log.WriteRecords([]*replica.Record{newSnapshotRecord(1)}))
+		testutil.RequireSuccess(t, storage.Log.WriteRecords([]*replica.Record{newSnapshotRecord(1)}))
 	})
 }
 

@@ -23,6 +23,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/testbed"
 	"github.com/bolero-sports/spillway/internal/bench/usage"
 	"github.com/bolero-sports/spillway/internal/secrets"
+	"github.com/bolero-sports/spillway/internal/wait"
 )
 
 const (
@@ -61,10 +62,10 @@ func (b *benchmark) measureNginx(ctx context.Context, scheme string, connectionC
 			return load.runConnection(ctx, load.segmentDuration*time.Duration(index)/time.Duration(connectionCount))
 		})
 	}
-	firstErr := sleepUntil(ctx, load.start.Add(settleTime))
+	firstErr := wait.SleepUntil(ctx, load.start.Add(settleTime))
 	firstBytes := load.verifiedBytes.Load()
 	firstCPUTime, firstCPUErr := usage.GetCPUTime(server.GetID())
-	lastErr := sleepUntil(ctx, load.end)
+	lastErr := wait.SleepUntil(ctx, load.end)
 	gigabits := float64(load.verifiedBytes.Load()-firstBytes) * 8 / 1e9
 	lastCPUTime, lastCPUErr := usage.GetCPUTime(server.GetID())
 	figures := testbed.Figures{}
@@ -119,7 +120,7 @@ func (l *httpLoad) runConnection(ctx context.Context, phase time.Duration) error
 		if due.After(l.end) {
 			break
 		}
-		if err := sleepUntil(ctx, due); err != nil {
+		if err := wait.SleepUntil(ctx, due); err != nil {
 			return err
 		}
 		if err := l.fetchSegment(ctx, transport, index%fileCount, buffer); err != nil {
@@ -154,13 +155,4 @@ func (l *httpLoad) fetchSegment(ctx context.Context, transport *http.Transport, 
 	}
 	l.verifiedBytes.Add(length)
 	return err
-}
-
-func sleepUntil(ctx context.Context, deadline time.Time) error {
-	select {
-	case <-time.After(time.Until(deadline)):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

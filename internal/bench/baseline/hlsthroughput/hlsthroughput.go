@@ -95,11 +95,7 @@ func prepareWorkload(ctx context.Context, nodes *cluster.Cluster, steering netip
 	if err != nil {
 		return nil, err
 	}
-	keys, err := nodes.GetSecrets().ReadTokenKeys()
-	if err != nil {
-		return nil, err
-	}
-	token, err := auth.MintToken(keys[0], auth.Claims{Audience: auth.AudienceHLS, Channels: []string{channel}, ExpiresAt: time.Now().Add(time.Hour)})
+	token, err := nodes.MintToken(auth.AudienceHLS, channel)
 	if err != nil {
 		return nil, err
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/testbed"
 	"github.com/bolero-sports/spillway/internal/bench/usage"
 	"github.com/bolero-sports/spillway/internal/hls"
+	"github.com/bolero-sports/spillway/internal/httpcall"
 )
 
 // warmUpDuration covers the TLS handshakes and TCP's start-up, which are not measured.
@@ -47,7 +48,7 @@ func (w *workload) openSessions(ctx context.Context, joinURL string) error {
 	var variantURLs []string
 	for range sessionCount {
 		var playlist bytes.Buffer
-		if err := download(ctx, client, joinURL, &playlist); err != nil {
+		if err := downloadFile(ctx, client, joinURL, &playlist); err != nil {
 			return err
 		}
 		variantURLs = listURIs(playlist.Bytes())
@@ -71,7 +72,7 @@ func (w *workload) openSessions(ctx context.Context, joinURL string) error {
 
 func (w *workload) copyFile(ctx context.Context, client *http.Client, baseURL, filePath string) error {
 	var content bytes.Buffer
-	err := download(ctx, client, baseURL+filePath, &content)
+	err := downloadFile(ctx, client, baseURL+filePath, &content)
 	w.files[filePath] = content.Bytes()
 	return err
 }
@@ -117,7 +118,7 @@ func (w *workload) playSegment(ctx context.Context, client *http.Client, baseURL
 	segmentPath := w.segmentPaths[rand.IntN(len(w.segmentPaths))]
 	for _, filePath := range []string{path.Join(path.Dir(segmentPath), string(hls.LivePlaylist)), segmentPath} {
 		checker := &contentChecker{remaining: w.files[filePath], byteCount: byteCount}
-		if err := download(ctx, client, baseURL+filePath, checker); err != nil {
+		if err := downloadFile(ctx, client, baseURL+filePath, checker); err != nil {
 			return err
 		}
 		if len(checker.remaining) > 0 {
@@ -142,19 +143,12 @@ func (c *contentChecker) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func download(ctx context.Context, client *http.Client, url string, destination io.Writer) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+func downloadFile(ctx context.Context, client *http.Client, url string, destination io.Writer) error {
+	body, err := httpcall.OpenURL(ctx, client, url)
 	if err != nil {
-		return err
+		return fmt.Errorf("GET %s: %w", path.Base(url), err)
 	}
-	response, err := client.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("GET %s: status %s", path.Base(url), response.Status)
-	}
-	_, err = io.Copy(destination, response.Body)
+	defer body.Close()
+	_, err = io.Copy(destination, body)
 	return err
 }

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/usage"
-	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/process"
+	"github.com/bolero-sports/spillway/internal/wait"
 )
 
 // measureCPU runs the watch command on a link that carries the highest rendition at 5% loss.
@@ -27,12 +27,12 @@ func (b *benchmark) measureCPU(ctx context.Context) error {
 			return err
 		}
 		defer viewer.Kill()
-		if err := node.Sleep(ctx, warmUp); err != nil {
+		if err := wait.Sleep(ctx, warmUp); err != nil {
 			return err
 		}
 		links.udpBytes.Store(0)
 		startCPU, startError := usage.GetCPUTime(viewer.GetID())
-		sleepError := node.Sleep(ctx, b.Duration)
+		sleepError := wait.Sleep(ctx, b.Duration)
 		endCPU, endError := usage.GetCPUTime(viewer.GetID())
 		if err := errors.Join(startError, sleepError, endError); err != nil {
 			return err

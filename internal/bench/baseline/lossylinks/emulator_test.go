@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/testbed"
-	"github.com/bolero-sports/spillway/internal/node/nodetest"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 // The test has only lower bounds on times, so a slow machine cannot fail it.
@@ -18,7 +18,7 @@ func TestTCPCrossesEmulatedLink(t *testing.T) {
 	link := cell{bandwidth: 8e6, roundTrip: 30 * time.Millisecond, queueDepth: time.Second, loss: 0.03, congestionControl: "reno"}
 	pair, err := testbed.NewPair()
 	if err != nil {
-		nodetest.SkipOutsideCI(t, err.Error())
+		testutil.SkipOutsideCI(t, err.Error())
 	}
 	defer pair.Close()
 	var listener net.Listener

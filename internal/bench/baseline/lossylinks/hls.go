@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/wait"
 )
 
 // The player's values are the best that journal/peer-lossy-links.md found for nginx.
@@ -132,14 +132,14 @@ func (p *hlsPlayer) play(ctx context.Context, hasSteering bool) (result playback
 
 func (p *hlsPlayer) downloadUntilDone(ctx context.Context, path string) {
 	for ctx.Err() == nil && p.download(ctx, path, func(int64, time.Duration) bool { return false }) != nil {
-		_ = node.Sleep(ctx, abandonInterval) // The loop's condition sees the same error.
+		_ = wait.Sleep(ctx, abandonInterval) // The loop's condition sees the same error.
 	}
 }
 
 // downloadSegment steps down while downloads will be late. It does not close a
 // connection for the lowest rendition, because a new one would be slower still.
 func (p *hlsPlayer) downloadSegment(ctx context.Context, sequence int, dueTime time.Time) (rendition int, isDelivered bool) {
-	if node.Sleep(ctx, time.Until(p.getPublishTime(sequence))) != nil {
+	if wait.SleepUntil(ctx, p.getPublishTime(sequence)) != nil {
 		return 0, false
 	}
 	for limit := len(bitrates) - 1; ctx.Err() == nil && time.Since(dueTime) < segmentDuration; limit = max(0, rendition-1) {

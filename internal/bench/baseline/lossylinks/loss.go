@@ -14,7 +14,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/bench/baseline/nginx"
 	"github.com/bolero-sports/spillway/internal/bench/report"
-	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/wait"
 )
 
 const (
@@ -107,7 +107,7 @@ func (b *benchmark) scheduleViewers(ctx context.Context, group *errgroup.Group, 
 		}
 		plan.measureTime = plan.startTime.Add(warmUp)
 		group.Go(func() error {
-			if err := node.Sleep(ctx, time.Until(plan.startTime)); err != nil {
+			if err := wait.SleepUntil(ctx, plan.startTime); err != nil {
 				return err
 			}
 			ctx, cancel := context.WithDeadline(ctx, plan.startTime.Add(timeout))

@@ -21,7 +21,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/cluster"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
 	"github.com/bolero-sports/spillway/internal/bench/testbed"
-	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/wait"
 )
 
 // The parts of the benchmark.
@@ -114,13 +114,8 @@ func (b *benchmark) runParts(ctx context.Context) (err error) {
 	return nil
 }
 
-func (b *benchmark) startCluster(ctx context.Context) error {
-	keys, err := b.nodes.GetSecrets().ReadTokenKeys()
-	if err != nil {
-		return err
-	}
-	b.token, err = auth.MintToken(keys[0], auth.Claims{Audience: auth.AudienceUDP, Channels: []string{channel}, ExpiresAt: time.Now().Add(24 * time.Hour)})
-	if err != nil {
+func (b *benchmark) startCluster(ctx context.Context) (err error) {
+	if b.token, err = b.nodes.MintToken(auth.AudienceUDP, channel); err != nil {
 		return err
 	}
 	authorities, err := b.nodes.GetSecrets().ReadTrustedAuthorities()
@@ -135,7 +130,7 @@ func (b *benchmark) startCluster(ctx context.Context) error {
 	if err := b.nodes.StartPublisher(time.Now()); err != nil {
 		return err
 	}
-	return node.Sleep(ctx, publishLead)
+	return wait.Sleep(ctx, publishLead)
 }
 
 // getSteeringAddress gives concurrent emulators, whose indexes are consecutive, different regions.

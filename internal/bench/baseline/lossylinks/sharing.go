@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/wait"
 )
 
 const (
@@ -105,7 +105,7 @@ func (b *benchmark) shareLink(ctx context.Context, links *emulator, downloadAddr
 		tcpDelay, viewerDelay = viewerDelay, tcpDelay
 	}
 	group.Go(func() error {
-		if err := node.Sleep(ctx, tcpDelay); err != nil {
+		if err := wait.Sleep(ctx, tcpDelay); err != nil {
 			return err
 		}
 		connection, err := b.dialTCP(ctx, links.getAddress(0), downloadAddress)
@@ -150,7 +150,7 @@ func (b *benchmark) shareAmongViewers(ctx context.Context, links *emulator, view
 
 // playSharing plays on the emulator's first link, after delay.
 func (b *benchmark) playSharing(ctx context.Context, links *emulator, delay time.Duration, measureTime time.Time) (playback, error) {
-	if err := node.Sleep(ctx, delay); err != nil {
+	if err := wait.Sleep(ctx, delay); err != nil {
 		return playback{}, err
 	}
 	return b.playSpillway(ctx, viewerPlan{address: links.getAddress(0), links: links, startTime: time.Now(), measureTime: measureTime})
@@ -158,11 +158,11 @@ func (b *benchmark) playSharing(ctx context.Context, links *emulator, delay time
 
 // measureShares returns early if ctx is done, whose cause the caller reports.
 func (b *benchmark) measureShares(ctx context.Context, links *emulator, measureTime time.Time, result *shares) {
-	_ = node.Sleep(ctx, time.Until(measureTime))
+	_ = wait.SleepUntil(ctx, measureTime)
 	links.tcpBytes.Store(0)
 	links.udpBytes.Store(0)
 	links.droppedBytes.Store(0)
-	_ = node.Sleep(ctx, b.Duration)
+	_ = wait.Sleep(ctx, b.Duration)
 	linkBytes := sharedBandwidth / 8 * b.Duration.Seconds()
 	result.tcp, result.spillway = float64(links.tcpBytes.Load())/linkBytes, float64(links.udpBytes.Load())/linkBytes
 	dropped := float64(links.droppedBytes.Load()) / linkBytes

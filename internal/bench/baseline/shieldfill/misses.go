@@ -12,13 +12,18 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/bench/testbed"
 	"github.com/bolero-sports/spillway/internal/feed"
+	"github.com/bolero-sports/spillway/internal/httpcall"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/pki"
+	"github.com/bolero-sports/spillway/internal/wait"
 )
 
-// startTimeout bounds the wait for a server's first answer. Varnish compiles its configuration at start.
-const startTimeout = 30 * time.Second
+const (
+	// startTimeout bounds the wait for a server's first answer. Varnish compiles its configuration at start.
+	startTimeout = 30 * time.Second
+	pollInterval = 100 * time.Millisecond
+)
 
 // measuredRenditions are the smallest and the largest.
 var measuredRenditions = []struct {
@@ -58,7 +63,7 @@ func loadWorkload(ctx context.Context, nodes deployment, options Options) (*work
 	}
 	replica := feed.NewClient(httpClient, "https://"+nodes.Config.Origins[0].Address)
 	w := &workload{options: options, segments: make(map[string][]byte)}
-	err = retryUntilStarted(ctx, func() (err error) {
+	err = wait.PollUntilSuccess(ctx, pollInterval, startTimeout, func() (err error) {
 		w.entries, err = replica.ListEntries(ctx, channel, 1, feed.MaxListCount)
 		if usedCount := options.RoundCount * options.SegmentCount; err == nil && len(w.entries) <= usedCount {
 			return fmt.Errorf("the history must have more than %d entries, got %d", usedCount, len(w.entries))
@@ -77,14 +82,6 @@ func loadWorkload(ctx context.Context, nodes deployment, options Options) (*work
 	return w, err
 }
 
-func retryUntilStarted(ctx context.Context, attempt func() error) error {
-	for deadline := time.Now().Add(startTimeout); ; {
-		if err := attempt(); err == nil || time.Now().After(deadline) || node.Sleep(ctx, 100*time.Millisecond) != nil {
-			return err
-		}
-	}
-}
-
 // connectTarget opens one connection per edge. Each run of the result uses the next unused sequence numbers.
 func (w *workload) connectTarget(ctx context.Context, server target) (testbed.Contender, error) {
 	clients := make([]*http.Client, w.options.EdgeCount)
@@ -94,7 +91,7 @@ func (w *workload) connectTarget(ctx context.Context, server target) (testbed.Co
 			return testbed.Contender{}, err
 		}
 	}
-	err := retryUntilStarted(ctx, func() error {
+	err := wait.PollUntilSuccess(ctx, pollInterval, startTimeout, func() error {
 		_, err := w.requestConcurrently(ctx, server.url, clients, w.entries[0], len(w.entries[0].Renditions)-1)
 		return err
 	})
@@ -145,18 +142,11 @@ func (w *workload) requestConcurrently(ctx context.Context, url string, clients 
 }
 
 func downloadSegment(ctx context.Context, client *http.Client, url string, buffer []byte) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	body, err := httpcall.OpenURL(ctx, client, url)
 	if err != nil {
-		return err
+		return fmt.Errorf("GET %s: %w", url, err)
 	}
-	response, err := client.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("GET %s: status must be 200, got %d", url, response.StatusCode)
-	}
-	_, err = io.ReadFull(response.Body, buffer)
+	defer body.Close()
+	_, err = io.ReadFull(body, buffer)
 	return err
 }

@@ -1,4 +1,4 @@
-package remux
+package tsstream
 
 const (
 	packetSize = 188

@@ -1,9 +1,9 @@
-// Package remux joins the segments of any renditions into one MPEG-TS stream.
+// Package tsstream joins the segments of any renditions into one MPEG-TS stream.
 //
 // Players that read a pipe or file use only the first fMP4 initialization section,
 // so they cannot follow a rendition change. MPEG-TS carries the parameter sets with
 // each key frame, and allows timestamps to restart.
-package remux
+package tsstream
 
 import (
 	"bytes"

@@ -1,4 +1,4 @@
-package remux
+package tsstream
 
 import (
 	"bytes"
@@ -12,7 +12,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/bolero-sports/spillway/internal/node/nodetest"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 const framesPerSegment = 10
@@ -33,7 +33,7 @@ func encodeRendition(t *testing.T, codec, segmentType, size string) string {
 
 func TestEveryFrameDecodesAcrossRenditionChanges(t *testing.T) {
 	if _, err := exec.LookPath("ffprobe"); err != nil {
-		nodetest.SkipOutsideCI(t, "ffmpeg is not installed")
+		testutil.SkipOutsideCI(t, "ffmpeg is not installed")
 	}
 	for _, c := range [][2]string{{"libx264", "mpegts"}, {"libx264", "fmp4"}, {"libx265", "fmp4"}} {
 		t.Run(c[0]+" in "+c[1], func(t *testing.T) {

@@ -1,0 +1,71 @@
+// Package httpcall holds both ends of a plain HTTP call: a request that must succeed, and a JSON response.
+package httpcall
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+)
+
+// maxErrorLength bounds the text that is read from an error response of OpenURL.
+const maxErrorLength = 512
+
+// StatusError is a response whose status is not 2xx.
+type StatusError struct {
+	StatusCode int
+	Header     http.Header
+	// Message is the start of the response body.
+	Message string
+}
+
+func (e *StatusError) Error() string { return fmt.Sprintf("status %d: %s", e.StatusCode, e.Message) }
+
+func sendRequest(client *http.Client, request *http.Request, maxMessageLength int64) (io.ReadCloser, error) {
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode >= http.StatusOK && response.StatusCode < http.StatusMultipleChoices {
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	// The status alone is a sufficient error if the body cannot be read.
+	message, _ := io.ReadAll(io.LimitReader(response.Body, maxMessageLength))
+	return nil, &StatusError{response.StatusCode, response.Header, string(bytes.TrimSpace(message))}
+}
+
+// OpenURL sends a GET and returns the body of a 2xx response, which the caller must close. Any other status is a *StatusError.
+func OpenURL(ctx context.Context, client *http.Client, url string) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	return sendRequest(client, request, maxErrorLength)
+}
+
+// FetchBody sends request and reads up to maxLength bytes of the response. A status other than 2xx is a *StatusError.
+func FetchBody(client *http.Client, request *http.Request, maxLength int64) ([]byte, error) {
+	body, err := sendRequest(client, request, maxLength)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return io.ReadAll(io.LimitReader(body, maxLength))
+}
+
+// WriteJSON responds with value, or with status 500 if value cannot be encoded.
+func WriteJSON(writer http.ResponseWriter, value any) {
+	document, err := json.Marshal(value)
+	if err != nil {
+		http.Error(writer, "encode response: "+err.Error(), http.StatusInternalServerError)
+		return
+	}
+	document = append(document, '\n')
+	writer.Header().Set("Content-Type", "application/json")
+	writer.Header().Set("Content-Length", strconv.Itoa(len(document)))
+	_, _ = writer.Write(document) // An error means that the caller has disconnected.
+}
