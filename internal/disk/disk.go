@@ -51,8 +51,10 @@ func OpenDirectory(path string) (*Directory, error) {
 	return directory, nil
 }
 
-// Close releases the lock.
-func (d *Directory) Close() error { return d.lock.Close() }
+// Close releases the lock. Closing the file alone would not, while a child between fork and exec shares it.
+func (d *Directory) Close() error {
+	return errors.Join(unix.Flock(int(d.lock.Fd()), unix.LOCK_UN), d.lock.Close())
+}
 
 // GetPath returns the path of a file in the directory.
 func (d *Directory) GetPath(elements ...string) string {
