@@ -71,3 +71,24 @@ anything. Three details:
 
 A viewer that fails over stays on its machine, so 11,000 viewers of a dead edge do cross the tunnel. They all resumed within 5 s.
 
+## 5. The full runs
+
+| Run | Machines | Result |
+|---|---|---|
+| 1 (`cup-final-108-machines`) | 108, up to 72,000 viewers each | Invalid. All targets held until 290 s, except for one `failover` violation. Then one machine, whose host had made the same work twice as slow, saturated in the penalty surge and collapsed as in section 1: 77,274 silent stalls. |
+| 2 | 152 | Void, and no report was kept. A refactoring had left the queue for moved viewers nil, so most of them vanished. We did not look at the viewer count until the end. The two-machine test would have caught it in 20 s. |
+| 3 (`cup-final-152-machines`) | 152, up to 52,000 each | Valid, at most 54% CPU on any machine, every figure on target, and two `failover` violations. |
+
+With 108 machines, the slowest decides the run. Mean CPU use in run 1 was 33%.
+
+**The violations were a real bug that only shows once in millions of sessions.** Run 3 had about 1,200 moves with no death nearby, at the same
+seconds in all regions, while edges were full. Four edges with 14,000 mostly lossy viewers and larger size variation gave a few such moves in 30 s.
+
+- Wrong guess: the viewer's byte allowance was in debt, so the edge ignored its probes. A trace showed no ignored probe. The guess still
+  found something: below 32 kbps, repairing one symbol used seconds of allowance. A minimum rate took the stall ratio at 15% loss from 0.003 to 0.
+- The cause: the edge ended a session 5 s after it last heard the viewer. A large segment made a full edge send one transfer 2.8 s after the
+  one before. The viewer's only report on it was lost, the edge's reminders waited behind its backlog, and the viewer had been told not
+  to expect anything for 2 s. Its first probe found no session. A session now also lives for 4 s after its last burst.
+
+Steering's region summaries were the other cost that only this scale showed. When all regions are nearly full, every node polled 8 neighbours
+each second: 415 KiB/s per node in run 1. Polling full neighbours every 5 s left 130 KiB/s in run 3.
