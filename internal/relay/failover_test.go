@@ -5,9 +5,13 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/bolero-sports/spillway/internal/feed"
 	"github.com/bolero-sports/spillway/internal/feed/feedtest"
@@ -150,6 +154,32 @@ func TestOriginWithoutQuorumMakesEdgeStaleWithoutFailover(t *testing.T) {
 		time.Sleep(time.Millisecond)
 		if edge.GetReport().IsStale {
 			t.Error("the timeline is still stale after a confirmation")
+		}
+	})
+}
+
+// A power loss closes no connection, so the streams that were open before it stay silent.
+func TestShieldsReconnectSoonAfterPowerLossOfOrigin(t *testing.T) {
+	const maxDelay = 150 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		var current atomic.Value
+		current.Store(feed.NewHandler(f.source, prometheus.NewRegistry()))
+		for _, name := range replicaNames {
+			f.serveHandler(name, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { current.Load().(http.Handler).ServeHTTP(w, r) }))
+		}
+		f.startShields()
+		f.stopHeartbeats()
+		time.Sleep(20 * time.Second)
+
+		f.source = feedtest.NewSource()
+		current.Store(feed.NewHandler(f.source, prometheus.NewRegistry()))
+		f.startHeartbeats()
+		time.Sleep(maxDelay)
+		for _, name := range allShields {
+			if f.relays[name].GetReport().IsStale {
+				t.Errorf("%s is stale %v after the origin has returned", name, maxDelay)
+			}
 		}
 	})
 }

@@ -26,6 +26,9 @@ const (
 	// maxMoveInterval does so after a search that moved the stream, which costs a handshake.
 	maxSearchInterval = 4 * time.Second
 	maxMoveInterval   = 8 * time.Second
+	// replicaSearchInterval separates a shield's checks of a replica that has no quorum. A power loss leaves the stream
+	// open but silent, and a publisher saves its backlog 100 ms after the quorum returns, so these checks do not back off.
+	replicaSearchInterval = 100 * time.Millisecond
 	// calmPeriod is the time without a search after which the next fault is a new one.
 	calmPeriod = 2 * maxSearchInterval
 	// minStreamLifetime keeps a working stream from following every change of suspicion.
@@ -161,6 +164,10 @@ func (f *follower) searchUpstreams(ctx context.Context, watch *streamWatch) bool
 		}
 	})
 	isFound := err == nil && watch.isStale()
+	if !isFound && f.relay.options.StreamFromAll {
+		f.nextSearchTime = time.Now().Add(replicaSearchInterval)
+		return false
+	}
 	maxInterval := maxSearchInterval
 	if isFound {
 		maxInterval = maxMoveInterval
