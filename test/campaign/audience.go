@@ -34,16 +34,15 @@ type audience struct {
 	workload *workload.Workload
 	recorder *record.Recorder
 	channels []string
-	// replayStart is the time from which every channel has segments.
-	replayStart     time.Duration
-	maxReplayOffset time.Duration
-	lossyAddress    netip.Addr
+	// maxReplayAge leaves a replay time to survive a fault before its segments expire.
+	maxReplayAge time.Duration
+	lossyAddress netip.Addr
 }
 
 // drawViewer returns, of 20 viewers: 2 on HLS, 1 on the HTTPS tunnel, 3 in replay, 4 on a lossy link, and 10 others.
 func (a *audience) drawViewer(random *rand.Rand) workload.Viewer {
 	viewer := workload.Viewer{Channel: a.channels[random.IntN(len(a.channels))], Transport: "udp", Choice: random.IntN(1 << 16)}
-	maxOffset := min(a.maxReplayOffset, a.recorder.GetTime()-a.replayStart)
+	maxOffset := a.measureReplayWindow(viewer.Channel)
 	switch draw := random.IntN(20); {
 	case draw < 2:
 		viewer.Transport = record.TransportHLS
@@ -55,6 +54,18 @@ func (a *audience) drawViewer(random *rand.Rand) workload.Viewer {
 		viewer.LossyAddress = a.lossyAddress
 	}
 	return viewer
+}
+
+// measureReplayWindow returns the duration of the media that channel has saved within maxReplayAge. An outage shortens it.
+func (a *audience) measureReplayWindow(channel string) time.Duration {
+	sequences := map[uint64]bool{}
+	for _, upload := range a.workload.ListAcknowledged(a.recorder.GetTime() - a.maxReplayAge) {
+		if upload.Channel == channel {
+			sequences[upload.Sequence] = true
+		}
+	}
+	// An edge with a stale timeline counts from an older live point.
+	return time.Duration(len(sequences))*segmentDuration - minReplayOffset
 }
 
 // runSteady keeps steadyViewerCount viewers joining and leaving until ctx ends.

@@ -31,7 +31,7 @@ func Observe(ctx context.Context, options ObserveOptions) (*record.Record, error
 	}
 	stopProbes := startTasks(ctx, clients.ProbeScheduler, func(ctx context.Context) { clients.FollowUploads(ctx, options.EventsPath) })
 	defer stopProbes()
-	viewers := &audience{workload: clients, recorder: recorder, channels: syntheticChannels, maxReplayOffset: run.Retention / 2}
+	viewers := &audience{workload: clients, recorder: recorder, channels: syntheticChannels, maxReplayAge: run.Retention / 2}
 	stopAudience := startTasks(ctx, func(ctx context.Context) { viewers.runSteady(ctx, options.Seed) })
 	defer stopAudience()
 	for random := newRandom(options.Seed); recorder.GetTime() < options.Duration && workload.Sleep(ctx, observedSurgeDuration); {

@@ -71,8 +71,8 @@ func Run(ctx context.Context, options Options) (run *record.Record, err error) {
 		return run, err
 	}
 	r.audience = &audience{
-		workload: r.workload, recorder: r.recorder, channels: allChannels, replayStart: r.recorder.GetTime(),
-		maxReplayOffset: options.Retention / 2, lossyAddress: netip.MustParseAddr(sandbox.LossyViewerAddress),
+		workload: r.workload, recorder: r.recorder, channels: allChannels,
+		maxReplayAge: options.Retention / 2, lossyAddress: netip.MustParseAddr(sandbox.LossyViewerAddress),
 	}
 	stopAudience := startTasks(ctx, func(ctx context.Context) { r.audience.runSteady(ctx, options.Seed) })
 	defer stopAudience()
