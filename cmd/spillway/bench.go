@@ -47,7 +47,7 @@ See docs/scenarios.md for the file format, and docs/bench.md for runs on several
 	flags.Uint64Var(&f.seed, "seed", 0, "seed that replaces the file's")
 	f.report = addReportFlags(command)
 	flags.StringVar(&f.historyPath, "history", "", "write what viewers and the publisher observed to `file`, for spillway check")
-	flags.StringArrayVar(&f.options.Cluster.Settings, "set", nil, "override the nodes' configuration with `section.key=value`; repeatable")
+	addSettingsFlag(command, &f.options.Cluster.Settings)
 	flags.StringArrayVar(&f.options.Cluster.Environment, "node-env", nil, "add `NAME=value` to the nodes' environment; repeatable")
 	flags.DurationVar(&f.options.Cluster.TimerSlack, "timer-slack", 0, "`delay` that the kernel may add to the nodes' timers; the default depends on the edges per core")
 	flags.StringVar(&f.options.Cluster.Directory, "output-directory", "", "keep the configuration, logs and profiles in this new `directory`")

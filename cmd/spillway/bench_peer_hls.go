@@ -13,7 +13,9 @@ func newHLSPeerCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "hls",
 		Short: "HLS throughput of one edge core against nginx with TLS",
-		Args:  cobra.NoArgs,
+		Long: "HLS throughput of one edge core against nginx with TLS.\n\n" +
+			"Needs nginx and taskset.",
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if options.RoundCount < 1 || options.ConnectionCount < 1 || options.Duration <= 0 {
 				return newUsageError("--rounds, --connections and --duration must be positive, got %d, %d and %s",

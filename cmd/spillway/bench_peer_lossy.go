@@ -1,7 +1,6 @@
 package main
 
 import (
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,17 +13,16 @@ func newLossyPeerCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "lossy",
 		Short: "Joins, stalls and bitrate under loss against HLS from nginx, sharing with TCP, and client CPU",
-		Long:  "Needs root, iproute2, nginx, /dev/net/tun, the kernel's BBR and about 8 cores.",
-		Args:  cobra.NoArgs,
+		Long: "Joins, stalls and bitrate under loss against HLS from nginx, sharing with TCP, and client CPU.\n\n" +
+			"Needs root, iproute2, nginx, /dev/net/tun, the kernel's BBR and about 8 cores.",
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if min(options.JoinCount, options.PlayerCount) < 1 || options.JoinCount+options.PlayerCount > lossylinks.MaxViewerCount || options.Duration <= 0 {
 				return newUsageError("--joins, --players and --duration must be positive, with at most %d viewers in all, got %d, %d and %s",
 					lossylinks.MaxViewerCount, options.JoinCount, options.PlayerCount, options.Duration)
 			}
-			for _, part := range options.Parts {
-				if !slices.Contains(lossylinks.Parts, part) {
-					return newUsageError("--parts must be among %v, got %q", lossylinks.Parts, part)
-				}
+			if err := normalizeParts(options.Parts, lossylinks.Parts); err != nil {
+				return err
 			}
 			return lossylinks.Run(command.Context(), command.OutOrStdout(), options)
 		},
@@ -35,6 +33,6 @@ func newLossyPeerCommand() *cobra.Command {
 	flags.IntVar(&options.JoinCount, "joins", 600, "viewers that leave after their first segment, for each link and contender")
 	flags.IntVar(&options.PlayerCount, "players", 4, "viewers that play throughout, for each link and contender")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the links' losses")
-	flags.StringArrayVar(&options.Settings, "set", nil, "override the nodes' configuration with `section.key=value`; repeatable")
+	addSettingsFlag(command, &options.Settings)
 	return command
 }

@@ -13,7 +13,8 @@ func newShieldPeerCommand() *cobra.Command {
 	return newFillCommand(200, shieldfill.CompareMisses, &cobra.Command{
 		Use:   "shield",
 		Short: "Concurrent misses of a cold segment at one shield against Varnish",
-		Long:  "Needs varnishd, haproxy and taskset, and about 8 cores, of which the servers get 2.",
+		Long: "Concurrent misses of a cold segment at one shield against Varnish.\n\n" +
+			"Needs varnishd, haproxy and taskset, and about 8 cores, of which the servers get 2.",
 	})
 }
 
@@ -38,6 +39,6 @@ func newFillCommand(defaultEdgeCount int, run func(context.Context, io.Writer, s
 	flags.IntVar(&options.RoundCount, "rounds", 3, "runs of each contender")
 	flags.IntVar(&options.SegmentCount, "segments", 10, "sequence numbers in each run")
 	flags.IntVar(&options.EdgeCount, "edges", defaultEdgeCount, "concurrent requests for each segment")
-	flags.StringArrayVar(&options.Settings, "set", nil, "override the nodes' configuration with `section.key=value`; repeatable")
+	addSettingsFlag(command, &options.Settings)
 	return command
 }

@@ -8,13 +8,14 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/baseline/joinrate"
 )
 
-func newPeerSteeringCommand() *cobra.Command {
+func newSteeringPeerCommand() *cobra.Command {
 	var options joinrate.Options
 	command := &cobra.Command{
 		Use:   "steering",
-		Short: "Compare placements per steering core with HAProxy's hash-balance-factor",
-		Long:  "Compare placements per steering core with HAProxy's hash-balance-factor.\n\nIt needs haproxy 2.5 or later and taskset; 4 cores saturate both servers.",
-		Args:  cobra.NoArgs,
+		Short: "Placements per steering core against HAProxy's hash-balance-factor",
+		Long: "Placements per steering core against HAProxy's hash-balance-factor.\n\n" +
+			"Needs haproxy 2.5 or later and taskset; 4 cores saturate both servers.",
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if options.RoundCount < 1 || options.Duration <= 0 || options.Concurrency < 1 {
 				return newUsageError("--rounds, --duration and --concurrency must be positive, got %d, %v and %d",

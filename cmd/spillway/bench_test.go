@@ -136,7 +136,7 @@ func TestBenchUsageErrors(t *testing.T) {
 	for arguments, expected := range map[string]string{
 		"missing.yaml":                              "missing.yaml",
 		"scenario.yaml --scale viewers=2":           "--scale: viewers: must be above 0 and at most 1, got 2",
-		"scenario.yaml --set edge.colour=red":       `--set: edge.colour: unknown key with value "red"`,
+		"scenario.yaml --set edge.color=red":        `--set: edge.color: unknown key with value "red"`,
 		"scenario.yaml --report absent/report.json": "the directory of the output file absent/report.json",
 		"scenario.yaml --profile edge":              "--profile needs --output-directory",
 		"scenario.yaml --output-directory .":        "the directory is not empty",

@@ -169,20 +169,20 @@ func checkAttachDatagrams(t *testing.T, d *testDeployment) {
 	forgedTicket := slices.Clone(ticket.Ticket)
 	forgedTicket[len(forgedTicket)/2] ^= 1
 
-	forger.send(edgeAddress, sealer.Seal(nil, ticket.Session, &wire.Attach{Ticket: forgedTicket}))
-	spoofer.send(edgeAddress, attach)
-	viewer.send(edgeAddress, attach)
+	forger.sendDatagram(edgeAddress, sealer.Seal(nil, ticket.Session, &wire.Attach{Ticket: forgedTicket}))
+	spoofer.sendDatagram(edgeAddress, attach)
+	viewer.sendDatagram(edgeAddress, attach)
 	// The edge challenges the viewer if the ticket has aged or counts as used. Its stream ends the wait for the others.
 	testutil.WaitUntil(t, "the ticket's owner receives symbols", func() bool {
 		var challenge wire.Challenge
-		if _, err := sealer.Open(viewer.receive(), &challenge); err == nil {
-			viewer.send(edgeAddress, sealer.Seal(nil, ticket.Session, &wire.Attach{Ticket: ticket.Ticket, Cookie: challenge.Cookie}))
+		if _, err := sealer.Open(viewer.receiveDatagram(), &challenge); err == nil {
+			viewer.sendDatagram(edgeAddress, sealer.Seal(nil, ticket.Session, &wire.Attach{Ticket: ticket.Ticket, Cookie: challenge.Cookie}))
 		}
 		return viewer.receivedBytes > 10_000
 	})
-	replayer.send(edgeAddress, attach)
+	replayer.sendDatagram(edgeAddress, attach)
 	for name, peer := range map[string]*udpPeer{"forged": forger, "spoofed": spoofer, "replayed": replayer} {
-		for peer.receive() != nil {
+		for peer.receiveDatagram() != nil {
 		}
 		if peer.receivedBytes > wire.AmplificationLimit*len(attach) || name == "forged" && peer.receivedBytes > 0 {
 			t.Errorf("a %s datagram of %d bytes got %d bytes", name, len(attach), peer.receivedBytes)
@@ -196,8 +196,8 @@ func requestTicket(t *testing.T, d *testDeployment, viewer *udpPeer) (result aut
 	join, err := auth.NewJoin(credential, wire.JoinRequest{Session: 1, Channel: testChannel})
 	testutil.RequireSuccess(t, err)
 	testutil.WaitUntil(t, "steering issues a ticket", func() bool {
-		viewer.send(netip.MustParseAddrPort(d.config.Regions[0].Steering[0].ViewerAddress), join.Datagram)
-		result, err = join.OpenReply(viewer.receive())
+		viewer.sendDatagram(netip.MustParseAddrPort(d.config.Regions[0].Steering[0].ViewerAddress), join.Datagram)
+		result, err = join.OpenReply(viewer.receiveDatagram())
 		return err == nil && result.Status == wire.JoinAccepted
 	})
 	return result
@@ -216,13 +216,13 @@ func listenUDP(t *testing.T, host string) *udpPeer {
 	return &udpPeer{t: t, connection: connection}
 }
 
-func (p *udpPeer) send(to netip.AddrPort, datagram []byte) {
+func (p *udpPeer) sendDatagram(to netip.AddrPort, datagram []byte) {
 	_, err := p.connection.WriteToUDPAddrPort(datagram, to)
 	testutil.RequireSuccess(p.t, err)
 }
 
-// receive returns nil if no datagram arrives within 500 ms.
-func (p *udpPeer) receive() []byte {
+// receiveDatagram returns nil if no datagram arrives within 500 ms.
+func (p *udpPeer) receiveDatagram() []byte {
 	testutil.RequireSuccess(p.t, p.connection.SetReadDeadline(time.Now().Add(500*time.Millisecond)))
 	buffer := make([]byte, 1500)
 	length, err := p.connection.Read(buffer)

@@ -40,7 +40,7 @@ func executeCommand(ctx context.Context, root *cobra.Command) int {
 	if withCode, ok := errors.AsType[*exitError](err); ok {
 		return withCode.code
 	}
-	root.PrintErrf("Run '%s --help' for usage.\n", command.CommandPath())
+	root.PrintErrf("Usage: %s\nRun '%s --help' for details.\n", command.UseLine(), command.CommandPath())
 	return exitUsage
 }
 

@@ -51,6 +51,7 @@ func newRootCommand() *cobra.Command {
 		newCheckCommand(),
 		newPlotCommand(),
 	})
+	wrapDurationFlags(root)
 	return root
 }
 

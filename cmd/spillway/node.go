@@ -15,13 +15,10 @@ import (
 
 // nodeRunFuncs maps each node role to its implementation.
 var nodeRunFuncs = map[pki.Role]node.RunFunc{
-	pki.RoleOrigin: origin.Run,
-
-	pki.RoleShield: shield.Run,
-
+	pki.RoleOrigin:   origin.Run,
+	pki.RoleShield:   shield.Run,
 	pki.RoleSteering: steering.Run,
-
-	pki.RoleEdge: edge.Run,
+	pki.RoleEdge:     edge.Run,
 }
 
 func newNodeCommands() []*cobra.Command {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -149,7 +150,7 @@ func (f *syntheticFlags) buildPlan() (*synthetic.Plan, error) {
 	plan := &synthetic.Plan{}
 	for index, channel := range f.channels {
 		// Even phases spread the channels' uploads over the segment interval.
-		schedule.Channel, schedule.Phase = channel, schedule.SegmentDuration*time.Duration(index)/time.Duration(len(f.channels))
+		schedule.Channel, schedule.Phase = strings.TrimSpace(channel), schedule.SegmentDuration*time.Duration(index)/time.Duration(len(f.channels))
 		plan.Schedules = append(plan.Schedules, schedule)
 	}
 	return plan, plan.Validate()

@@ -1,0 +1,15 @@
+package main
+
+import "testing"
+
+func TestMistypedCommandLinesAreUsageErrors(t *testing.T) {
+	w := newBenchWorkspace(t, smallScenario)
+	w.expectFailure(exitUsage, `unknown command "hsl"`, "bench", "peer", "hsl")
+	w.expectFailure(exitUsage, "Usage: spillway watch CHANNEL", "watch")
+	w.expectFailure(exitUsage, "write one with `spillway init`", "status")
+	w.expectFailure(exitUsage, `such as 20ms, 1.5s or 2h, got "2d"`, "token", "final", "--lifetime", "2d")
+	w.expectFailure(exitUsage, `got "x"`, "bench", "peer", "egress", "--parts", "Peer, Flood,x")
+	w.requireCommand("init", "--hosts", "127.0.0.1")
+	w.requireCommand("token", "final", "--lifetime", "30 M")
+	w.expectFailure(exitUsage, "--timeout must be positive, got 0s", "restart", "--timeout", "0")
+}
