@@ -98,7 +98,7 @@ type testViewer struct {
 func (c *testCluster) openViewer(filter datagramFilter) *testViewer {
 	v := &testViewer{cluster: c, socket: &faultySocket{filter: filter}}
 	var err error
-	if v.Stream, err = openStream(c.t.Context(), c.options, v.socket.open); err != nil {
+	if v.Stream, err = openStream(c.t.Context(), c.options, v.socket.openSocket); err != nil {
 		c.t.Fatal(err)
 	}
 	c.t.Cleanup(v.Close)
@@ -176,7 +176,7 @@ type faultySocket struct {
 	isClosed bool
 }
 
-func (s *faultySocket) open(address netip.Addr, logger *slog.Logger) (socket, error) {
+func (s *faultySocket) openSocket(address netip.Addr, logger *slog.Logger) (socket, error) {
 	var err error
 	s.current, err = openSocket(address, logger)
 	return s, err
@@ -188,8 +188,8 @@ func (s *faultySocket) setFilter(filter datagramFilter) {
 	s.filter = filter
 }
 
-// rebind must be called from a filter.
-func (s *faultySocket) rebind(t *testing.T) {
+// rebindPort must be called from a filter.
+func (s *faultySocket) rebindPort(t *testing.T) {
 	next, err := openPortableSocket(netip.Addr{}, slog.Default())
 	if err != nil {
 		t.Error(err)
@@ -199,15 +199,15 @@ func (s *faultySocket) rebind(t *testing.T) {
 	s.current = next
 }
 
-func (s *faultySocket) send(to netip.AddrPort, datagram []byte) {
+func (s *faultySocket) sendDatagram(to netip.AddrPort, datagram []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.filter(to, datagram) {
-		s.current.send(to, datagram)
+		s.current.sendDatagram(to, datagram)
 	}
 }
 
-func (s *faultySocket) receive(handle datagramHandler) {
+func (s *faultySocket) receiveDatagrams(handle datagramHandler) {
 	for {
 		s.mutex.Lock()
 		current, isClosed := s.current, s.isClosed
@@ -215,15 +215,15 @@ func (s *faultySocket) receive(handle datagramHandler) {
 		if isClosed {
 			return
 		}
-		current.receive(s.wrapHandler(current, handle))
+		current.receiveDatagrams(s.wrapHandler(current, handle))
 	}
 }
 
-func (s *faultySocket) drain(handle datagramHandler) int {
+func (s *faultySocket) drainDatagrams(handle datagramHandler) int {
 	s.mutex.Lock()
 	current := s.current
 	s.mutex.Unlock()
-	return current.drain(s.wrapHandler(current, handle))
+	return current.drainDatagrams(s.wrapHandler(current, handle))
 }
 
 func (s *faultySocket) wrapHandler(source socket, handle datagramHandler) datagramHandler {

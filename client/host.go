@@ -12,7 +12,7 @@ import (
 // host implements playout.Host without adding its methods to Stream. They run with the stream's mutex held.
 type host Stream
 
-func (h *host) SendDatagram(to netip.AddrPort, datagram []byte) { h.network.send(to, datagram) }
+func (h *host) SendDatagram(to netip.AddrPort, datagram []byte) { h.network.sendDatagram(to, datagram) }
 
 func (h *host) HandleEvent(event playout.Event) {
 	if event.Kind == playout.EventFailed {

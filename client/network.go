@@ -50,7 +50,7 @@ func openNetwork(stream *Stream, options *Options, steeringHosts map[netip.AddrP
 		return nil, fmt.Errorf("open UDP socket: %w", err)
 	}
 	n.usesUDP = true
-	stream.goroutines.Go(func() { n.socket.receive(n.handleUDP) })
+	stream.goroutines.Go(func() { n.socket.receiveDatagrams(n.handleUDP) })
 	return n, nil
 }
 
@@ -58,9 +58,9 @@ func (n *network) handleUDP(at time.Time, from netip.AddrPort, datagram []byte) 
 	n.stream.handleDatagram(at, TransportUDP, from, datagram)
 }
 
-func (n *network) send(to netip.AddrPort, datagram []byte) {
+func (n *network) sendDatagram(to netip.AddrPort, datagram []byte) {
 	if n.usesUDP {
-		n.socket.send(to, datagram)
+		n.socket.sendDatagram(to, datagram)
 	}
 	if !n.usesTunnels {
 		return
@@ -75,7 +75,7 @@ func (n *network) send(to netip.AddrPort, datagram []byte) {
 		}
 	}
 	if writer := n.tunnels[to]; writer != nil {
-		writer.enqueue(datagram)
+		writer.enqueueDatagram(datagram)
 	}
 }
 

@@ -64,8 +64,8 @@ type Options struct {
 	Logger *slog.Logger
 }
 
-// resolve returns the viewer's configuration, and the host:port of each steering address.
-func (o *Options) resolve(ctx context.Context) (playout.Config, map[netip.AddrPort]string, error) {
+// resolveConfig returns the viewer's configuration, and the host:port of each steering address.
+func (o *Options) resolveConfig(ctx context.Context) (playout.Config, map[netip.AddrPort]string, error) {
 	config := playout.Config{
 		Token: o.Token, Channel: o.Channel, RegionHint: o.RegionHint, NetworkHint: o.NetworkHint,
 		ReplayOffset: o.ReplayOffset, MaxBitrate: o.MaxBitrate, ChooseRegionByRTT: true,

@@ -17,7 +17,7 @@ func TestHintedRegionIsAskedFirst(t *testing.T) {
 		"South": "[[127.0.0.2:2 [::1]:3] [127.0.0.1:1]] false south",
 	} {
 		options.RegionHint = hint
-		config, _, err := options.resolve(t.Context())
+		config, _, err := options.resolveConfig(t.Context())
 		if actual := fmt.Sprintf("%v %t %s", config.Steering, config.ChooseRegionByRTT, config.RegionHint); err != nil || actual != expected {
 			t.Errorf("hint %q gives %q and error %v, expected %q", hint, actual, err, expected)
 		}

@@ -24,7 +24,7 @@ type eventQueue struct {
 	segmentCount int
 }
 
-func (q *eventQueue) pop() (Event, bool) {
+func (q *eventQueue) popEvent() (Event, bool) {
 	if len(q.events) == 0 {
 		return nil, false
 	}
@@ -36,7 +36,7 @@ func (q *eventQueue) pop() (Event, bool) {
 	return event, true
 }
 
-func (q *eventQueue) push(event Event, maxSegmentCount int) {
+func (q *eventQueue) pushEvent(event Event, maxSegmentCount int) {
 	q.events = append(q.events, event)
 	if _, isSegment := event.(Segment); isSegment {
 		q.segmentCount++
@@ -69,9 +69,9 @@ func (q *eventQueue) summarizePrefix(length int) {
 		switch event := event.(type) {
 		case Segment:
 			q.segmentCount--
-			skip.extend(Skip{First: event.Sequence, Last: event.Sequence, Duration: event.Duration})
+			skip.extendRange(Skip{First: event.Sequence, Last: event.Sequence, Duration: event.Duration})
 		case Skip:
-			skip.extend(event)
+			skip.extendRange(event)
 		default:
 			summary = append(slices.DeleteFunc(summary, func(other Event) bool { return reflect.TypeOf(other) == reflect.TypeOf(event) }), event)
 		}
@@ -83,7 +83,7 @@ func (q *eventQueue) summarizePrefix(length int) {
 	q.events = slices.Replace(q.events, 0, length, summary...)
 }
 
-func (s *Skip) extend(next Skip) {
+func (s *Skip) extendRange(next Skip) {
 	if s.First == 0 {
 		s.First = next.First
 	}

@@ -11,7 +11,7 @@ func TestQueueIsBoundedAndAccountsForEverySequenceNumber(t *testing.T) {
 		var queue eventQueue
 		pushed, expected := uint64(1), uint64(1)
 		read := func() bool {
-			event, hasEvent := queue.pop()
+			event, hasEvent := queue.popEvent()
 			covered, isCovering := event.(Skip)
 			if segment, isSegment := event.(Segment); isSegment {
 				covered, isCovering = Skip{First: segment.Sequence, Last: segment.Sequence}, true
@@ -29,14 +29,14 @@ func TestQueueIsBoundedAndAccountsForEverySequenceNumber(t *testing.T) {
 			case 0:
 				read()
 			case 1:
-				queue.push(Skip{First: pushed, Last: pushed + 1}, maxLiveSegmentCount)
+				queue.pushEvent(Skip{First: pushed, Last: pushed + 1}, maxLiveSegmentCount)
 				pushed += 2
 			case 2:
 				for range 100 {
-					queue.push(StreamLate{}, maxLiveSegmentCount)
+					queue.pushEvent(StreamLate{}, maxLiveSegmentCount)
 				}
 			default:
-				queue.push(Segment{Sequence: pushed}, maxLiveSegmentCount)
+				queue.pushEvent(Segment{Sequence: pushed}, maxLiveSegmentCount)
 				pushed++
 			}
 			if queue.segmentCount > maxLiveSegmentCount || len(queue.events) > maxEventCount {

@@ -18,11 +18,11 @@ type datagramHandler func(at time.Time, from netip.AddrPort, datagram []byte)
 
 // socket is a dual-stack UDP socket. A failed send is a lost datagram.
 type socket interface {
-	send(to netip.AddrPort, datagram []byte)
-	// receive calls handle for each datagram until close.
-	receive(handle datagramHandler)
-	// drain handles the datagrams that receive has left waiting on purpose, and returns their number.
-	drain(handle datagramHandler) int
+	sendDatagram(to netip.AddrPort, datagram []byte)
+	// receiveDatagrams calls handle for each datagram until close.
+	receiveDatagrams(handle datagramHandler)
+	// drainDatagrams handles the datagrams that receive has left waiting on purpose, and returns their number.
+	drainDatagrams(handle datagramHandler) int
 	close()
 }
 
@@ -45,11 +45,11 @@ func openPortableSocket(address netip.Addr, logger *slog.Logger) (socket, error)
 	return portableSocket{connection}, nil
 }
 
-func (s portableSocket) send(to netip.AddrPort, datagram []byte) {
+func (s portableSocket) sendDatagram(to netip.AddrPort, datagram []byte) {
 	_, _ = s.connection.WriteToUDPAddrPort(datagram, to)
 }
 
-func (s portableSocket) receive(handle datagramHandler) {
+func (s portableSocket) receiveDatagrams(handle datagramHandler) {
 	buffer := make([]byte, wire.MaxDatagramSize)
 	for {
 		length, from, err := s.connection.ReadFromUDPAddrPort(buffer)
@@ -62,6 +62,6 @@ func (s portableSocket) receive(handle datagramHandler) {
 	}
 }
 
-func (portableSocket) drain(datagramHandler) int { return 0 }
+func (portableSocket) drainDatagrams(datagramHandler) int { return 0 }
 
 func (s portableSocket) close() { _ = s.connection.Close() }

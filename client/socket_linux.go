@@ -45,16 +45,16 @@ func openSocket(address netip.Addr, logger *slog.Logger) (socket, error) {
 	return &batchSocket{socket: opened, logger: logger, receiver: opened.NewReceiver(receiveBatchSize, wire.MaxDatagramSize)}, nil
 }
 
-func (s *batchSocket) send(to netip.AddrPort, datagram []byte) { s.socket.Send(to, datagram) }
+func (s *batchSocket) sendDatagram(to netip.AddrPort, datagram []byte) { s.socket.Send(to, datagram) }
 
-func (s *batchSocket) receive(handle datagramHandler) {
+func (s *batchSocket) receiveDatagrams(handle datagramHandler) {
 	// One delay may fill half of the buffer that the kernel granted: at the highest
 	// sending rate for the first delay, and at the observed rate afterwards.
 	batchBytes := float64(s.socket.GetStats().ReceiveBufferSize) / 2
 	joinEnd := time.Now().Add(joinDuration)
 	var delay time.Duration
 	for err := error(nil); err == nil; {
-		count := s.drain(handle)
+		count := s.drainDatagrams(handle)
 		if count == 0 || time.Now().Before(joinEnd) {
 			delay, err = 0, s.socket.Wait(time.Time{})
 			continue
@@ -68,7 +68,7 @@ func (s *batchSocket) receive(handle datagramHandler) {
 	}
 }
 
-func (s *batchSocket) drain(handle datagramHandler) (count int) {
+func (s *batchSocket) drainDatagrams(handle datagramHandler) (count int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for {

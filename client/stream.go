@@ -47,7 +47,7 @@ func OpenStream(ctx context.Context, options Options) (*Stream, error) {
 
 func openStream(ctx context.Context, options Options, openSocket socketOpener) (*Stream, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	config, steeringHosts, err := options.resolve(ctx)
+	config, steeringHosts, err := options.resolveConfig(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +72,7 @@ func openStream(ctx context.Context, options Options, openSocket socketOpener) (
 func (s *Stream) ReadEvent(ctx context.Context) (Event, error) {
 	for {
 		s.mutex.Lock()
-		event, hasEvent := s.queue.pop()
+		event, hasEvent := s.queue.popEvent()
 		err := s.err
 		if err == nil && s.pausedUntil != 0 {
 			s.finishUpdate(time.Since(s.epoch))
@@ -97,7 +97,7 @@ func (s *Stream) ReadEvent(ctx context.Context) (Event, error) {
 
 // ReturnToLive ends a replay, with a Skip and a Jump to the live point. It has no effect on a live stream.
 func (s *Stream) ReturnToLive() {
-	s.update(time.Now(), func(now time.Duration) {
+	s.updateViewer(time.Now(), func(now time.Duration) {
 		s.isReplay = false
 		s.viewer.ReturnToLive(now)
 	})
@@ -105,7 +105,7 @@ func (s *Stream) ReturnToLive() {
 
 // Close tells the edge that the viewer leaves, discards unread events, and waits for the stream's goroutines.
 func (s *Stream) Close() {
-	s.update(time.Now(), func(now time.Duration) {
+	s.updateViewer(time.Now(), func(now time.Duration) {
 		s.viewer.Stop(now)
 		s.err = ErrClosed
 	})
@@ -115,8 +115,8 @@ func (s *Stream) Close() {
 	s.goroutines.Wait()
 }
 
-// update calls the viewer through action, unless the stream has ended.
-func (s *Stream) update(at time.Time, action func(now time.Duration)) {
+// updateViewer calls the viewer through action, unless the stream has ended.
+func (s *Stream) updateViewer(at time.Time, action func(now time.Duration)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.err == nil {
@@ -161,16 +161,16 @@ func (s *Stream) updatePause(now time.Duration) {
 func (s *Stream) handleTimeout() {
 	// A report must not count as lost what is waiting in the socket.
 	if socket := s.network.socket; socket != nil {
-		socket.drain(s.network.handleUDP)
+		socket.drainDatagrams(s.network.handleUDP)
 	}
-	s.update(time.Now(), func(now time.Duration) {
+	s.updateViewer(time.Now(), func(now time.Duration) {
 		s.timerTime = playout.NoDeadline
 		s.viewer.HandleTimeout(now)
 	})
 }
 
 func (s *Stream) handleDatagram(at time.Time, transport Transport, from netip.AddrPort, datagram []byte) {
-	s.update(at, func(now time.Duration) {
+	s.updateViewer(at, func(now time.Duration) {
 		if s.network.selectTransport(transport, datagram) {
 			s.pushEvent(TransportChange{Transport: transport})
 		}
@@ -183,7 +183,7 @@ func (s *Stream) pushEvent(event Event) {
 	if s.isReplay {
 		maxSegmentCount = maxReplaySegmentCount
 	}
-	s.queue.push(event, maxSegmentCount)
+	s.queue.pushEvent(event, maxSegmentCount)
 	s.notifyReader()
 }
 

@@ -102,7 +102,7 @@ func TestPortChangeDuringSegmentKeepsSession(t *testing.T) {
 	viewer.socket.setFilter(func(_ netip.AddrPort, datagram []byte) bool {
 		if isSymbol(datagram) {
 			if symbolCount++; symbolCount == 10 {
-				viewer.socket.rebind(t)
+				viewer.socket.rebindPort(t)
 			}
 		}
 		return true

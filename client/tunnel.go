@@ -29,7 +29,7 @@ type tunnelWriter struct {
 	cancel    context.CancelFunc
 }
 
-func (w *tunnelWriter) enqueue(datagram []byte) {
+func (w *tunnelWriter) enqueueDatagram(datagram []byte) {
 	select {
 	case w.datagrams <- slices.Clone(datagram):
 	default:

@@ -24,7 +24,7 @@ with jitter. The mobile p95 is roughly the whole audience's p99.
 first transfer. At 25 ms a fibre viewer (5 to 20 ms) sends no copy at all; at 10 ms most would, and they are 45% of the audience.
 The shorter schedule does nothing for p99.9, where a burst of loss covers several copies.
 
-Copies go to the same node for the first 100 ms, because a node recognises a repeat, while a second node would count a second
+Copies go to the same node for the first 100 ms, because a node recognizes a repeat, while a second node would count a second
 placement. A second edge is asked later still, after 1.25 round trips and 120 ms: two edges that both admit send two first segments
 down one slow link, and the hedge then lengthens the join that it was meant to shorten.
 

@@ -90,5 +90,5 @@ seconds in all regions, while edges were full. Four edges with 14,000 mostly los
   one before. The viewer's only report on it was lost, the edge's reminders waited behind its backlog, and the viewer had been told not
   to expect anything for 2 s. Its first probe found no session. A session now also lives for 4 s after its last burst.
 
-Steering's region summaries were the other cost that only this scale showed. When all regions are nearly full, every node polled 8 neighbours
-each second: 415 KiB/s per node in run 1. Polling full neighbours every 5 s left 130 KiB/s in run 3.
+Steering's region summaries were the other cost that only this scale showed. When all regions are nearly full, every node polled 8 neighbors
+each second: 415 KiB/s per node in run 1. Polling full neighbors every 5 s left 130 KiB/s in run 3.

@@ -35,7 +35,7 @@ test that fails when `media.Entry` gains a field that the encoding lacks.
 ## A bug that the simulated clock found
 
 When all shields of a region lost the origin, the edge needed up to 1.5 s to reach another region. Its shield's last confirmation was one heartbeat
-older than a neighbour's, so the neighbour still passed the health check; and a new stream had a fresh 750 ms to prove itself.
+older than a neighbor's, so the neighbor still passed the health check; and a new stream had a fresh 750 ms to prove itself.
 
 | Change, cumulative | Worst delay |
 |---|---|

@@ -1,5 +1,5 @@
 # One region's demand grows to twice its capacity while its neighbors are
-# lightly loaded. Then the crowd leaves, and new viewers stay at home.
+# lightly loaded. Then that audience leaves, and new viewers stay at home.
 seed: 1
 duration: 45s
 region_rtt: 20ms..60ms

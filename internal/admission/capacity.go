@@ -105,9 +105,9 @@ func (e *CapacityEstimator) Update(observation Observation, interval time.Durati
 		e.trialCount = 0
 	}
 	if isCongested && e.wasCongested {
-		e.cut((delivered + e.previousDelivered) / 2)
+		e.lowerEstimate((delivered + e.previousDelivered) / 2)
 	} else if !hasSignal || !isCutRecent {
-		e.grow()
+		e.raiseEstimate()
 	}
 	e.wasCongested, e.previousDelivered = isCongested, delivered
 }
@@ -122,7 +122,7 @@ func (e *CapacityEstimator) hasSignal(observation Observation) bool {
 		observation.DeliveredBytes < (1-maxUnexplainedLoss)*observation.SentBytes
 }
 
-func (e *CapacityEstimator) grow() {
+func (e *CapacityEstimator) raiseEstimate() {
 	acceleration := unconfirmedAcceleration
 	if e.isConfirmed {
 		acceleration = growthAcceleration
@@ -130,8 +130,8 @@ func (e *CapacityEstimator) grow() {
 	e.fraction = min(1, e.fraction*(1+acceleration*float64(e.observationsSinceCut)))
 }
 
-// cut starts, deepens or undoes a trial, unless the last step has not had its time.
-func (e *CapacityEstimator) cut(delivered float64) {
+// lowerEstimate starts, deepens or undoes a trial, unless the last step has not had its time.
+func (e *CapacityEstimator) lowerEstimate(delivered float64) {
 	if e.trialCount > maxTrialCount || e.trialCount > 0 && e.observationsSinceCut < trialLength {
 		return
 	}

@@ -16,8 +16,8 @@ type demandHistogram struct {
 	totalCount int
 }
 
-// add counts demand sign times.
-func (h *demandHistogram) add(demand float64, sign int) {
+// addDemand counts demand sign times.
+func (h *demandHistogram) addDemand(demand float64, sign int) {
 	bucket := getBucket(demand)
 	h.counts[bucket] += sign
 	h.sums[bucket] += float64(sign) * demand
@@ -31,8 +31,8 @@ func getBucket(demand float64) int {
 // computeFairShare returns the level at which the demands, with ownDemand
 // added and each limited to that level, sum to budget.
 func (h *demandHistogram) computeFairShare(budget, ownDemand float64) float64 {
-	h.add(ownDemand, 1)
-	defer h.add(ownDemand, -1)
+	h.addDemand(ownDemand, 1)
+	defer h.addDemand(ownDemand, -1)
 	unsatisfiedCount := h.totalCount
 	for bucket, count := range h.counts {
 		if count == 0 {

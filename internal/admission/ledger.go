@@ -125,7 +125,7 @@ func (l *Ledger) Admit(request Request) (Reservation, bool) {
 	l.admittedCount++
 	_, rank := math.Modf(float64(l.admittedCount) * math.Phi)
 	reservation := Reservation{floor: request.Floor, demand: max(request.Demand, request.Floor), grant: request.Floor, rank: float32(rank)}
-	l.account(&reservation, 1)
+	l.accountReservation(&reservation, 1)
 	return reservation, true
 }
 
@@ -133,7 +133,7 @@ func (l *Ledger) Admit(request Request) (Reservation, bool) {
 func (l *Ledger) Release(reservation *Reservation) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.account(reservation, -1)
+	l.accountReservation(reservation, -1)
 }
 
 // Grant returns the index of the highest rendition that the viewer may receive
@@ -142,7 +142,7 @@ func (l *Ledger) Release(reservation *Reservation) {
 func (l *Ledger) Grant(reservation *Reservation, wireRates []float64) int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.account(reservation, -1)
+	l.accountReservation(reservation, -1)
 	previousRendition := int(reservation.rendition)
 	reservation.floor, reservation.demand, reservation.isMeasured = wireRates[0], wireRates[len(wireRates)-1], true
 
@@ -158,7 +158,7 @@ func (l *Ledger) Grant(reservation *Reservation, wireRates []float64) int {
 		}
 	}
 	reservation.grant, reservation.rendition = wireRates[rendition], uint8(rendition)
-	l.account(reservation, 1)
+	l.accountReservation(reservation, 1)
 	return rendition
 }
 
@@ -198,8 +198,8 @@ func (l *Ledger) GetExcess() float64 {
 	return 1 - min(1, load.Capacity/load.Floor, float64(load.MaxViewers)/float64(load.ViewerCount))
 }
 
-// account adds reservation to the totals if sign is 1, and removes it if sign is -1.
-func (l *Ledger) account(reservation *Reservation, sign int) {
+// accountReservation adds reservation to the totals if sign is 1, and removes it if sign is -1.
+func (l *Ledger) accountReservation(reservation *Reservation, sign int) {
 	// Whole numbers keep the sums exact, so they return to zero with the last viewer.
 	factor := float64(sign)
 	floor, demand := math.Round(reservation.floor), math.Round(reservation.demand)
@@ -212,5 +212,5 @@ func (l *Ledger) account(reservation *Reservation, sign int) {
 		l.measuredCount += sign
 		l.measuredDemand += factor * demand
 	}
-	l.extraDemands.add(demand-floor, sign)
+	l.extraDemands.addDemand(demand-floor, sign)
 }

@@ -42,8 +42,8 @@ func (d *deriver) setSignature(signature *[sha256.Size]byte) {
 	d.mac = hmac.New(sha256.New, signature[:])
 }
 
-// derive returns the first block of HKDF-Expand, truncated, for the info label | prefix | message.
-func (d *deriver) derive(label byte, prefix, message []byte) derivedValue {
+// deriveValue returns the first block of HKDF-Expand, truncated, for the info label | prefix | message.
+func (d *deriver) deriveValue(label byte, prefix, message []byte) derivedValue {
 	const firstBlockCounter = 1
 	d.scratch[0], d.scratch[1] = label, firstBlockCounter
 	d.mac.Reset()
@@ -89,7 +89,7 @@ func NewJoin(credential *Credential, request wire.JoinRequest) (*Join, error) {
 	datagram := request.Append(make([]byte, 0, wire.MinJoinSize))
 	var keys deriver
 	keys.setSignature(&credential.signature)
-	tag := keys.derive(labelRequest, nil, datagram)
+	tag := keys.deriveValue(labelRequest, nil, datagram)
 	datagram = append(datagram, tag[:]...)
 	datagram = append(datagram, make([]byte, max(0, wire.MinJoinSize-len(datagram)))...)
 	return &Join{Datagram: datagram, credential: credential, tag: tag}, nil
@@ -116,7 +116,7 @@ func (j *Join) OpenReply(datagram []byte) (JoinResult, error) {
 	}
 	var keys deriver
 	keys.setSignature(&j.credential.signature)
-	expectedTag := keys.derive(labelReply, j.tag[:], datagram[:len(datagram)-len(tag)])
+	expectedTag := keys.deriveValue(labelReply, j.tag[:], datagram[:len(datagram)-len(tag)])
 	if !hmac.Equal(tag, expectedTag[:]) {
 		return JoinResult{}, wire.ErrAuthentication
 	}
@@ -125,7 +125,7 @@ func (j *Join) OpenReply(datagram []byte) (JoinResult, error) {
 			return JoinResult{}, wire.ErrMalformed
 		}
 		result.Ticket = bytes.Clone(result.Ticket)
-		result.Secret = keys.derive(labelSecret, j.tag[:], result.Ticket[:ticketHeaderSize])
+		result.Secret = keys.deriveValue(labelSecret, j.tag[:], result.Ticket[:ticketHeaderSize])
 	}
 	return result, nil
 }
@@ -181,7 +181,7 @@ func (r *JoinResponder) Verify(verifier *TokenVerifier, now time.Time) wire.Join
 
 func (r *JoinResponder) hasValidTag() bool {
 	r.keys.setSignature(&r.signature)
-	expectedTag := r.keys.derive(labelRequest, nil, r.message)
+	expectedTag := r.keys.deriveValue(labelRequest, nil, r.message)
 	return hmac.Equal(r.tag[:], expectedTag[:])
 }
 
@@ -201,7 +201,7 @@ func (r *JoinResponder) AppendRefusal(buffer []byte, status wire.JoinStatus, ret
 // first always fits if its HTTPSHost is a valid DNS name and port.
 func (r *JoinResponder) AppendAcceptance(buffer []byte, ticketCipher *TicketCipher, ticket *Ticket, candidates []wire.Candidate) []byte {
 	r.ticket = ticketCipher.appendHeader(r.ticket[:0])
-	ticket.Secret = r.keys.derive(labelSecret, r.tag[:], r.ticket)
+	ticket.Secret = r.keys.deriveValue(labelSecret, r.tag[:], r.ticket)
 	r.ticket = ticketCipher.appendSealedFields(r.ticket, ticket)
 
 	start := len(buffer)
@@ -215,6 +215,6 @@ func (r *JoinResponder) AppendAcceptance(buffer []byte, ticketCipher *TicketCiph
 }
 
 func (r *JoinResponder) appendReplyTag(buffer []byte, start int) []byte {
-	tag := r.keys.derive(labelReply, r.tag[:], buffer[start:])
+	tag := r.keys.deriveValue(labelReply, r.tag[:], buffer[start:])
 	return append(buffer, tag[:]...)
 }

@@ -104,7 +104,7 @@ func Run(ctx context.Context, options Options) (partial *Partial, err error) {
 	if err := r.createGenerator(); err != nil {
 		return nil, err
 	}
-	if err := r.execute(ctx); err != nil {
+	if err := r.executeScenario(ctx); err != nil {
 		return nil, err
 	}
 	return r.finishPartial()
@@ -125,7 +125,7 @@ func (r *run) startCluster(ctx context.Context) error {
 		delay = time.Until(r.WarmUpStart)
 	}
 	if delay < 0 {
-		r.invalidate("machine %d was ready %v after the start time", r.Cluster.MachineIndex, -delay.Round(time.Millisecond))
+		r.invalidateRun("machine %d was ready %v after the start time", r.Cluster.MachineIndex, -delay.Round(time.Millisecond))
 	}
 	// Adding to the present time keeps the monotonic clock reading.
 	r.start = time.Now().Add(delay + scenario.WarmUp)
@@ -156,17 +156,17 @@ func (r *run) createGenerator() error {
 		config.Router = r.router
 	}
 	if r.generator, err = r.NewGenerator(config); err == nil && r.router != nil {
-		exchange.Receive(r.server, handoffStreamName, r.router.receiveHandoff)
+		exchange.ReceiveItems(r.server, handoffStreamName, r.router.receiveHandoff)
 	}
 	return err
 }
 
-// execute runs the scenario and the read-back, and waits for the publisher's last observation.
-func (r *run) execute(ctx context.Context) error {
+// executeScenario runs the scenario and the read-back, and waits for the publisher's last observation.
+func (r *run) executeScenario(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.followPublisher(ctx) })
 	group.Go(func() error {
-		if err := r.measure(ctx); err != nil {
+		if err := r.measureScenario(ctx); err != nil {
 			return err
 		}
 		r.readFinalUsage()
@@ -177,8 +177,8 @@ func (r *run) execute(ctx context.Context) error {
 	return group.Wait()
 }
 
-// measure runs everything that ends with the scenario's duration.
-func (r *run) measure(ctx context.Context) error {
+// measureScenario runs everything that ends with the scenario's duration.
+func (r *run) measureScenario(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, task := range []func(context.Context) error{
 		r.generator.Run, r.injectFaults, r.takeSamples, r.takeProfiles, r.reportProgress, r.sendHeartbeats, r.watchExternalOutages,
@@ -210,8 +210,8 @@ func (r *run) reportStep(format string, arguments ...any) {
 	r.Observer.HandleStep(fmt.Sprintf(format, arguments...))
 }
 
-// invalidate records a reason for which the run's figures cannot be trusted.
-func (r *run) invalidate(format string, arguments ...any) {
+// invalidateRun records a reason for which the run's figures cannot be trusted.
+func (r *run) invalidateRun(format string, arguments ...any) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.partial.InvalidReasons = append(r.partial.InvalidReasons, fmt.Sprintf(format, arguments...))

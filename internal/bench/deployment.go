@@ -53,7 +53,7 @@ func describeDeployment(s *scenario.Scenario, partials []*Partial, samples []Sam
 		deployment.MaxMachineUtilization = max(deployment.MaxMachineUtilization, utilization)
 		deployment.Outages = append(deployment.Outages, partial.Outages...)
 		for role, roleTotals := range partial.Roles {
-			totals[role] = totals[role].add(roleTotals)
+			totals[role] = totals[role].addTotals(roleTotals)
 		}
 	}
 	// Every machine with viewers observes every outage.

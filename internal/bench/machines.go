@@ -58,10 +58,10 @@ func (r *run) publishObservations(ctx context.Context) (*exchange.Server, error)
 	if err != nil {
 		return nil, err
 	}
-	exchange.Publish(server, publisherLogName, &r.publisherEvents)
-	exchange.Publish(server, heartbeatLogName, &r.heartbeats)
+	exchange.PublishLog(server, publisherLogName, &r.publisherEvents)
+	exchange.PublishLog(server, heartbeatLogName, &r.heartbeats)
 	for index := range r.viewerCounts {
-		exchange.Publish(server, formatViewerCountLogName(index), &r.viewerCounts[index])
+		exchange.PublishLog(server, formatViewerCountLogName(index), &r.viewerCounts[index])
 	}
 	return server, nil
 }
@@ -85,7 +85,7 @@ func (r *run) followPublisher(ctx context.Context) error {
 	defer cancel()
 	err := followLog(ctx, r, r.getPublisherMachine(), publisherLogName, &r.publisherEvents, r.generator.RecordPublisherEvent)
 	if ctx.Err() == context.DeadlineExceeded {
-		r.invalidate("the publisher's observations are incomplete: %v", err)
+		r.invalidateRun("the publisher's observations are incomplete: %v", err)
 		return nil
 	}
 	return err
@@ -172,7 +172,7 @@ func (r *run) watchExternalOutage(ctx context.Context, outage ExternalOutage) {
 		silence.Reset(outageSilence)
 	})
 	if err == nil || ctx.Err() != nil {
-		r.invalidate("the announced outage of machine %d did not happen", outage.MachineIndex)
+		r.invalidateRun("the announced outage of machine %d did not happen", outage.MachineIndex)
 		return
 	}
 	fault := scenario.Fault{At: lastHeartbeatTime, Action: scenario.ActionKill, Duration: outage.Duration, Region: scenario.Any}

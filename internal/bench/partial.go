@@ -76,7 +76,7 @@ type ObservedOutage struct {
 
 func (r *run) finishPartial() (*Partial, error) {
 	for _, crash := range r.cluster.ListCrashes() {
-		r.invalidate("%v", crash)
+		r.invalidateRun("%v", crash)
 	}
 	partial := &r.partial
 	partial.FormatVersion, partial.MachineIndex, partial.Hardware = partialFormatVersion, r.Cluster.MachineIndex, readHardware()

@@ -41,7 +41,7 @@ func newRouter(ctx context.Context, r *run) *router {
 	return &router{
 		run: r, queues: map[int]chan *loadgen.Handoff{},
 		startStream: func(machine int, queue <-chan *loadgen.Handoff) {
-			go exchange.Send(ctx, r.cluster.AdminClient, r.getMachineAddress(machine), handoffStreamName, queue)
+			go exchange.StreamItems(ctx, r.cluster.AdminClient, r.getMachineAddress(machine), handoffStreamName, queue)
 		},
 	}
 }

@@ -37,7 +37,7 @@ type RoleTotals struct {
 	TransferredBytes float64 `json:"transferred_bytes"`
 }
 
-func (t RoleTotals) add(other RoleTotals) RoleTotals {
+func (t RoleTotals) addTotals(other RoleTotals) RoleTotals {
 	return RoleTotals{
 		ProcessCount:     t.ProcessCount + other.ProcessCount,
 		MemoryBytes:      t.MemoryBytes + other.MemoryBytes,
@@ -103,7 +103,7 @@ func (r *run) readInitialUsage() {
 func (r *run) readFinalUsage() {
 	r.partial.Roles = map[string]RoleTotals{}
 	r.readFootprints(func(role string, processID int, footprint usage.Footprint) {
-		r.partial.Roles[role] = r.partial.Roles[role].add(RoleTotals{
+		r.partial.Roles[role] = r.partial.Roles[role].addTotals(RoleTotals{
 			ProcessCount:     1,
 			MemoryBytes:      float64(footprint.ProportionalBytes),
 			MaxMemoryBytes:   float64(footprint.ProportionalBytes),

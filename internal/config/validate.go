@@ -58,12 +58,12 @@ func (c *Config) validateNodes() error {
 	for listKey, node := range c.iterateNodes() {
 		err := cmp.Or(
 			c.validateNode(node),
-			names.add("name", node.Name),
-			addresses.add("address", node.Address),
-			addresses.add("viewer_address", node.ViewerAddress),
+			names.addValue("name", node.Name),
+			addresses.addValue("address", node.Address),
+			addresses.addValue("viewer_address", node.ViewerAddress),
 		)
 		if node.DataDirectory != "" {
-			err = cmp.Or(err, directories.add("data_directory", node.GetHost()+":"+filepath.Clean(node.DataDirectory)))
+			err = cmp.Or(err, directories.addValue("data_directory", node.GetHost()+":"+filepath.Clean(node.DataDirectory)))
 		}
 		if err != nil {
 			return strictyaml.Prefix(strictyaml.FormatIndex(listKey, node.Index), err)
@@ -120,8 +120,8 @@ func isReachableHost(host string) bool {
 
 type uniqueValues map[string]bool
 
-// add returns an error for key if a non-empty value was added before.
-func (u uniqueValues) add(key, value string) error {
+// addValue returns an error for key if a non-empty value was added before.
+func (u uniqueValues) addValue(key, value string) error {
 	isDuplicate := u[value] && value != ""
 	u[value] = true
 	return strictyaml.Require(!isDuplicate, key, "unique", value)

@@ -146,7 +146,7 @@ func TestFloorFallsOnlyUnderHeavyLoss(t *testing.T) {
 	floor := newRateFloor()
 	applyLoss := func(lostCount int, randomLoss float64) (isQueueFull bool) {
 		for range 100 {
-			isQueueFull = floor.update(100, lostCount, randomLoss)
+			isQueueFull = floor.updateFloor(100, lostCount, randomLoss)
 		}
 		return isQueueFull
 	}

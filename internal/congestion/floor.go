@@ -26,9 +26,9 @@ type rateFloor struct {
 
 func newRateFloor() rateFloor { return rateFloor{share: maxFloorShare} }
 
-// update records a report from a standing queue. It returns true if the report has
+// updateFloor records a report from a standing queue. It returns true if the report has
 // losses and the recent ones exceed what random loss explains, so that the queue is full.
-func (f *rateFloor) update(sentCount, lostCount int, randomLoss float64) bool {
+func (f *rateFloor) updateFloor(sentCount, lostCount int, randomLoss float64) bool {
 	decay := floorLossMemory / float32(floorLossMemory+max(sentCount, minReportCount))
 	f.lost, f.sent = f.lost*decay+float32(lostCount), f.sent*decay+float32(sentCount)
 	if limit := float32(floorLossLimit + min(randomLoss, maxExcusedLoss)); f.lost <= limit*f.sent {

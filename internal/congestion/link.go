@@ -39,7 +39,7 @@ func (f *linkRateFilter) getRate() float64 {
 	return max(convertSpacing(max(f.spacing, convertSpacing(MaxRate))), MinRate)
 }
 
-func (f *linkRateFilter) update(measurement *wire.Measurement) {
+func (f *linkRateFilter) updateRate(measurement *wire.Measurement) {
 	if measurement.SpacingWeight == 0 {
 		return
 	}
@@ -58,8 +58,8 @@ type baseDelayFilter struct {
 	rotationTime      time.Duration
 }
 
-// update records delay and returns its excess over the smallest one of the last one to two windows.
-func (f *baseDelayFilter) update(now, window time.Duration, delay wire.Timestamp) time.Duration {
+// updateDelay records delay and returns its excess over the smallest one of the last one to two windows.
+func (f *baseDelayFilter) updateDelay(now, window time.Duration, delay wire.Timestamp) time.Duration {
 	switch {
 	case !f.isSet:
 		*f = baseDelayFilter{current: delay, previous: delay, isSet: true, rotationTime: now + window}

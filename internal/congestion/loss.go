@@ -31,9 +31,9 @@ func newLossFilter(priorLoss float64) lossFilter {
 
 func (f *lossFilter) getLoss() float64 { return min(max(f.lost/f.sent, 0), MaxLoss) }
 
-// update records one report and returns true on overflow, whose drops it excludes
+// updateLoss records one report and returns true on overflow, whose drops it excludes
 // from the loss. lostCount is negative when reordered symbols have arrived.
-func (f *lossFilter) update(sentCount, lostCount, tailDeficit int, isQueueStanding bool) bool {
+func (f *lossFilter) updateLoss(sentCount, lostCount, tailDeficit int, isQueueStanding bool) bool {
 	sent, lost := float64(sentCount), float64(lostCount)
 	weight := 1.0
 	if isQueueStanding {

@@ -68,7 +68,7 @@ func (m *Meter) Observe(now time.Duration, symbol *wire.Symbol) {
 	} else {
 		measurement.ReorderDistance = max(measurement.ReorderDistance, uint8(min(-int(advance), math.MaxUint8)))
 	}
-	m.findBurst(now, symbol).add(now, symbol)
+	m.findBurst(now, symbol).addSymbol(now, symbol)
 }
 
 // GetReportTime returns when the next Feedback is due, and false if no symbol is unreported.
@@ -126,7 +126,7 @@ func (m *Meter) poolFit(burst *burstFit) {
 	burst.count, burst.sumX, burst.sumY, burst.sumXX, burst.sumXY = 0, 0, 0, 0, 0
 }
 
-func (b *burstFit) add(now time.Duration, symbol *wire.Symbol) {
+func (b *burstFit) addSymbol(now time.Duration, symbol *wire.Symbol) {
 	offset := int(int16(symbol.PacketNumber-b.originPacket)) * wire.GetSymbolWireSize(len(symbol.Payload))
 	x, y := float64(offset)*(1.0/spacingUnit), float64(now-b.originArrival)
 	b.lastArrival = now

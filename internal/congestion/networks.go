@@ -56,7 +56,7 @@ type periodTotals struct {
 // moments is a running mean and variance that forgets samples beyond priorMemory.
 type moments struct{ count, mean, variance float64 }
 
-func (m *moments) add(value float64) {
+func (m *moments) addValue(value float64) {
 	m.count = min(m.count+1, priorMemory)
 	deviation := value - m.mean
 	m.mean += deviation / m.count
@@ -98,10 +98,10 @@ func (t *NetworkTable) Record(network uint32, summary PathSummary) {
 		state = &networkState{}
 		t.networks[network] = state
 	}
-	state.logRate.add(math.Log(summary.Rate))
-	state.loss.add(summary.Loss)
-	state.burstLimit.add(summary.BurstLimit)
-	state.rtt.add(float64(summary.RTT))
+	state.logRate.addValue(math.Log(summary.Rate))
+	state.loss.addValue(summary.Loss)
+	state.burstLimit.addValue(summary.BurstLimit)
+	state.rtt.addValue(float64(summary.RTT))
 	state.idleRotations = 0
 	if summary.SentCount == 0 {
 		return

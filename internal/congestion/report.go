@@ -55,14 +55,14 @@ func (c *Controller) updateEstimates(now time.Duration, measurement *wire.Measur
 		c.rtt, c.pathRTT = rtt, rtt-min(max(burstDelay, 0), rtt)
 	}
 	c.reorderDistance = max(float32(measurement.ReorderDistance), 0.95*c.reorderDistance)
-	c.link.update(measurement)
+	c.link.updateRate(measurement)
 
 	// Reordered symbols of the previous interval can raise the count above sentCount, but not without limit.
 	receivedCount := min(int(measurement.ReceivedCount-c.previous.ReceivedCount), sentCount+MaxBurstCount)
 	tailDeficit := int(int16(measurement.TailDeficit - c.previous.TailDeficit))
-	queueDelay := c.baseDelay.update(now, baseDelayWindow, measurement.MinDelay)
-	hasOverflowed := c.loss.update(sentCount, sentCount-receivedCount, tailDeficit, queueDelay > queueThreshold)
-	isQueueFull := queueDelay > queueThreshold && c.floor.update(sentCount, sentCount-receivedCount, c.GetLoss())
+	queueDelay := c.baseDelay.updateDelay(now, baseDelayWindow, measurement.MinDelay)
+	hasOverflowed := c.loss.updateLoss(sentCount, sentCount-receivedCount, tailDeficit, queueDelay > queueThreshold)
+	isQueueFull := queueDelay > queueThreshold && c.floor.updateFloor(sentCount, sentCount-receivedCount, c.GetLoss())
 	deliveredBytes := float64(receivedCount) * float64(c.packetSize) / (1 - c.GetLoss())
 
 	previousEchoTime := now - wire.NewTimestamp(now).Sub(c.previous.EchoTime)
@@ -78,7 +78,7 @@ func (c *Controller) updateEstimates(now time.Duration, measurement *wire.Measur
 	return Sample{
 		SentCount: sentCount, LostCount: sentCount - receivedCount,
 		DeliveredBytes: deliveredBytes, SentBytes: float64(sentCount) * float64(c.packetSize),
-		IsCongested: c.recentDelay.update(now, recentDelayWindow, measurement.MinDelay) > queueThreshold || hasOverflowed,
+		IsCongested: c.recentDelay.updateDelay(now, recentDelayWindow, measurement.MinDelay) > queueThreshold || hasOverflowed,
 		IsQueued:    queueDelay > queueThreshold,
 	}
 }

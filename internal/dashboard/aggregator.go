@@ -117,7 +117,7 @@ func (p *poll) addEdges(regions []config.Region) {
 				continue // Its last report is obsolete.
 			}
 			p.joins[edge.Name] = p.previous.joins[edge.Name].addReport(&edge.Report)
-			rates.add(p.joins[edge.Name].rates)
+			rates.addRates(p.joins[edge.Name].rates)
 			repairEgress += edge.RepairShare * float64(edge.Egress)
 			p.totals.addEdge(&edge)
 		}

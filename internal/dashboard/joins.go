@@ -32,7 +32,7 @@ func (e edgeJoins) addReport(report *loadreport.Report) edgeJoins {
 	return next
 }
 
-func (r *joinRates) add(other joinRates) {
+func (r *joinRates) addRates(other joinRates) {
 	for index, rate := range other {
 		r[index] += rate
 	}

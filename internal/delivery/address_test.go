@@ -24,7 +24,7 @@ func TestSessionSurvivesRebinding(t *testing.T) {
 			s := newSimulation(t, 1e9, 10, smallLadder...)
 			viewer := s.addViewer(0, newFixedLink(2e6, 0.02))
 			s.runUntil(8400 * time.Millisecond)
-			viewer.rebind(getAddress(viewer.address))
+			viewer.rebindAddress(getAddress(viewer.address))
 			result := s.measurePlayback(16*time.Second, viewer)
 			requireAtLeast(t, "segments", result.segmentCount, 4)
 			requireAtMost(t, "stall ratio", result.stallRatio, 0)
@@ -112,7 +112,7 @@ func TestViewerAnswersAChallengeAndPlays(t *testing.T) {
 	s := newSimulation(t, 1e9, 10, smallLadder...)
 	viewer := s.addViewer(0, newFixedLink(20e6, 0))
 	s.runUntil(30 * time.Millisecond)
-	viewer.rebind(unprovenAddress)
+	viewer.rebindAddress(unprovenAddress)
 	requireAtLeast(t, "segments", s.measurePlayback(500*time.Millisecond, viewer).segmentCount, 1)
 	requireAtLeast(t, "challenges", int(s.shared.Counters.Challenges.Load()), 1)
 }

@@ -44,7 +44,7 @@ func (e *Engine) handleAttach(now time.Duration, id wire.SessionID, from netip.A
 	}
 
 	ticketAge := e.shared.Epoch.Add(now).Sub(ticket.IssuedAt)
-	use := e.guard.find(now, id)
+	use := e.guard.findUse(now, id)
 	isFresh := ticket.Address == from.Addr() && ticketAge.Abs() <= freshTicketAge && ticketAge <= now && !use.hadSession() && !e.guard.isFull(now)
 	reason := wire.RefusalTicket
 	if ticketAge <= MaxTicketAge && slices.Contains(ticket.Candidates, e.shared.EdgeID) {
@@ -54,7 +54,7 @@ func (e *Engine) handleAttach(now time.Duration, id wire.SessionID, from netip.A
 		}
 		// Copies of a refused request get the same answer: the viewer has turned to another edge.
 		if reason = use.refusal; reason == 0 || now-use.time > minRetryAfter {
-			reason = e.admit(now, &ticket, sealer, nonce, from)
+			reason = e.admitViewer(now, &ticket, sealer, nonce, from)
 		}
 	}
 	if !use.isKnown {
@@ -63,15 +63,15 @@ func (e *Engine) handleAttach(now time.Duration, id wire.SessionID, from netip.A
 	if reason != 0 {
 		if !use.isKnown {
 			e.shared.Counters.Refusals[reason].Add(1)
-			e.guard.record(now, id, reason)
+			e.guard.recordUse(now, id, reason)
 		}
 		e.sendUnsolicited(now, from, sealer.Seal(e.buffer[:0], id, newRefusal(reason, id)))
 	}
 	return nil
 }
 
-// admit creates the session that e.attach asks for, or returns the reason for a refusal.
-func (e *Engine) admit(now time.Duration, ticket *auth.Ticket, sealer wire.Sealer, nonce wire.Nonce, from netip.AddrPort) wire.RefusalReason {
+// admitViewer creates the session that e.attach asks for, or returns the reason for a refusal.
+func (e *Engine) admitViewer(now time.Duration, ticket *auth.Ticket, sealer wire.Sealer, nonce wire.Nonce, from netip.AddrPort) wire.RefusalReason {
 	channel, err := e.getChannel(ticket.Channel)
 	if errors.Is(err, media.ErrUnknownChannel) {
 		return wire.RefusalUnknownChannel
@@ -120,7 +120,7 @@ func (e *Engine) admit(now time.Duration, ticket *auth.Ticket, sealer wire.Seale
 	if s.sendSequence > newest.Sequence || len(e.ready) > maxBurstsPerAdvance {
 		e.sendStatus(now, s)
 	}
-	e.schedule(now, s)
+	e.scheduleSession(now, s)
 	return 0
 }
 

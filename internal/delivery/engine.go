@@ -126,19 +126,19 @@ func (e *Engine) wakeAll(now time.Duration, list *waitList) {
 	for _, s := range slices.Backward(*list) {
 		s.stopWaiting()
 		s.fetchRetryTime = now
-		e.schedule(now, s)
+		e.scheduleSession(now, s)
 	}
 }
 
 // Advance sends what is due at now, in order of priority and within the edge's
 // budget. It may leave work for the next call, which GetDeadline then reports.
 func (e *Engine) Advance(now time.Duration) {
-	e.timers.expire(now, &e.ready)
+	e.timers.expireSessions(now, &e.ready)
 	for range maxBurstsPerAdvance {
 		if len(e.ready) == 0 || e.shared.Pacer.GetSendTime() > now {
 			return
 		}
-		e.serve(now, e.ready[0].session)
+		e.serveSession(now, e.ready[0].session)
 	}
 }
 
@@ -200,5 +200,5 @@ func (e *Engine) closeSession(now time.Duration, s *session) {
 	s.stopWaiting()
 	delete(e.sessions, s.id)
 	e.shared.Ledger.Release(&s.reservation)
-	e.guard.record(now, s.id, 0)
+	e.guard.recordUse(now, s.id, 0)
 }

@@ -49,7 +49,7 @@ func (e *Engine) handleFeedback(now time.Duration, s *session, from netip.AddrPo
 	if feedback.Probe {
 		e.sendStatus(now, s)
 	}
-	e.schedule(now, s)
+	e.scheduleSession(now, s)
 	return nil
 }
 

@@ -46,15 +46,15 @@ func newReplayGuard() replayGuard {
 	return replayGuard{mac: hmac.New(sha256.New, []byte(rand.Text())), overflowEndTime: distantPast, rotationTime: distantPast}
 }
 
-func (g *replayGuard) rotate(now time.Duration) {
+func (g *replayGuard) rotateGenerations(now time.Duration) {
 	if now >= g.rotationTime {
 		g.previous, g.current, g.rotationTime = g.current, map[wire.SessionID]ticketUse{}, now+guardGeneration
 	}
 }
 
-// record notes that the session of id ended at now, or that its ticket was refused.
-func (g *replayGuard) record(now time.Duration, id wire.SessionID, refusal wire.RefusalReason) {
-	g.rotate(now)
+// recordUse notes that the session of id ended at now, or that its ticket was refused.
+func (g *replayGuard) recordUse(now time.Duration, id wire.SessionID, refusal wire.RefusalReason) {
+	g.rotateGenerations(now)
 	hadSession := refusal == 0
 	// Refusals only keep counters exact, so they leave half of the table to sessions.
 	if len(g.current) < maxGuardRecords/2 || hadSession && len(g.current) < maxGuardRecords {
@@ -64,8 +64,8 @@ func (g *replayGuard) record(now time.Duration, id wire.SessionID, refusal wire.
 	}
 }
 
-func (g *replayGuard) find(now time.Duration, id wire.SessionID) ticketUse {
-	g.rotate(now)
+func (g *replayGuard) findUse(now time.Duration, id wire.SessionID) ticketUse {
+	g.rotateGenerations(now)
 	return cmp.Or(g.current[id], g.previous[id])
 }
 
@@ -87,7 +87,7 @@ func (g *replayGuard) verifyCookie(now time.Duration, id wire.SessionID, address
 		return false
 	}
 	issueTime := time.Duration(binary.BigEndian.Uint64(cookie))
-	if use := g.find(now, id); use.hadSession() && issueTime < use.time {
+	if use := g.findUse(now, id); use.hadSession() && issueTime < use.time {
 		return false
 	}
 	return hmac.Equal(cookie, g.createCookie(issueTime, id, address)) && now-issueTime <= cookieLifetime

@@ -37,8 +37,8 @@ func (q *readyQueue) Pop() any {
 	return s
 }
 
-// put moves s into q at its priority, from wherever it is scheduled.
-func (q *readyQueue) put(s *session) {
+// putSession moves s into q at its priority, from wherever it is scheduled.
+func (q *readyQueue) putSession(s *session) {
 	s.cancelTimer()
 	if s.readyQueue == nil {
 		heap.Push(q, s)
@@ -59,7 +59,7 @@ func (s *session) unschedule() {
 // waitList holds the sessions that wait for one kind of event. A session is in at most one.
 type waitList []*session
 
-func (l *waitList) add(s *session) {
+func (l *waitList) addSession(s *session) {
 	if s.waitList != l {
 		s.stopWaiting()
 		s.waitList, s.waitIndex = l, int32(len(*l))

@@ -32,8 +32,8 @@ const (
 	distantPast time.Duration = math.MinInt64 / 2
 )
 
-// serve does whatever is due for s, and schedules it again.
-func (e *Engine) serve(now time.Duration, s *session) {
+// serveSession does whatever is due for s, and schedules it again.
+func (e *Engine) serveSession(now time.Duration, s *session) {
 	if now >= s.getExpiryTime() {
 		e.closeSession(now, s)
 		return
@@ -51,11 +51,11 @@ func (e *Engine) serve(now time.Duration, s *session) {
 	} else if s.hasOpenTransfer() && s.reminderTime <= now {
 		e.repeatAnnouncements(now, s)
 	}
-	e.schedule(now, s)
+	e.scheduleSession(now, s)
 }
 
-// schedule queues s for the next time at which serve has work for it.
-func (e *Engine) schedule(now time.Duration, s *session) {
+// scheduleSession queues s for the next time at which serve has work for it.
+func (e *Engine) scheduleSession(now time.Duration, s *session) {
 	wakeTime := s.getExpiryTime()
 	t := s.findSendable()
 	if t != nil && !s.controller.IsWindowFull() {
@@ -70,9 +70,9 @@ func (e *Engine) schedule(now time.Duration, s *session) {
 		s.priority = s.computePriority()
 	}
 	if wakeTime <= now {
-		e.ready.put(s)
+		e.ready.putSession(s)
 	} else {
-		e.timers.put(s, wakeTime)
+		e.timers.putSession(s, wakeTime)
 	}
 }
 
@@ -100,7 +100,7 @@ func (e *Engine) getStartTime(s *session) time.Duration {
 	}
 	recent := s.channel.ListRecent()
 	if s.sendSequence > getNewest(recent).Sequence {
-		s.channel.waiting.add(s)
+		s.channel.waiting.addSession(s)
 		return NoDeadline
 	}
 	if s.isFetching {

@@ -35,9 +35,9 @@ func newTestChannel(s *simulation, bitrates []int64) *testChannel {
 	return &testChannel{simulation: s, bitrates: bitrates, contents: map[media.Digest][]byte{}, encodings: map[media.Digest]*Encoding{}}
 }
 
-func (c *testChannel) publish() {
+func (c *testChannel) publishSegment() {
 	s := c.simulation
-	s.scheduleAt(s.now+testSegmentDuration, c.publish)
+	s.scheduleAt(s.now+testSegmentDuration, c.publishSegment)
 	if !c.isPaused {
 		c.saveEntry()
 	}

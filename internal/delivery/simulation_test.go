@@ -73,7 +73,7 @@ func newSimulation(tb testing.TB, capacity float64, maxViewers int, bitrates ...
 		Audience: auth.AudienceUDP, Channels: []string{testChannelName}, ExpiresAt: s.shared.Epoch.Add(time.Hour),
 	}))
 	s.engine = NewEngine(s.shared, s)
-	s.channel.publish()
+	s.channel.publishSegment()
 	s.superviseCapacity(maxViewers)
 	s.runUntil(0)
 	return s
@@ -112,7 +112,7 @@ func (s *simulation) advanceEngine() {
 		}
 		s.engine.Advance(s.now)
 	}
-	s.flush()
+	s.flushDatagrams()
 	workerTick := s.engine.GetTickInterval(s.now)
 	if deadline := s.engine.GetDeadline(); deadline < s.wakeTime-workerTick {
 		wakeTime := deadline.Truncate(workerTick) + workerTick
@@ -143,7 +143,7 @@ func (s *simulation) answerJoin(viewer *testViewer, datagram []byte) {
 		Network: viewer.network, Candidates: []wire.EdgeID{s.shared.EdgeID},
 	}
 	candidates := []wire.Candidate{{ID: s.shared.EdgeID, Address: edgeAddress, HTTPSHost: edgeAddress.String()}}
-	viewer.receive(s.now, steeringAddress, responder.AppendAcceptance(nil, s.shared.Tickets.Load(), &ticket, candidates))
+	viewer.receiveDatagram(s.now, steeringAddress, responder.AppendAcceptance(nil, s.shared.Tickets.Load(), &ticket, candidates))
 }
 
 func (s *simulation) Add(destination netip.AddrPort, datagram []byte) {
@@ -152,7 +152,7 @@ func (s *simulation) Add(destination netip.AddrPort, datagram []byte) {
 }
 
 func (s *simulation) Begin(destination netip.AddrPort, segmentSize int) {
-	s.flush()
+	s.flushDatagrams()
 	s.message = outputMessage{destination: destination, segmentSize: segmentSize}
 }
 
@@ -163,8 +163,8 @@ func (s *simulation) Reserve(length int) []byte {
 
 func (s *simulation) Append(data []byte) { s.message.data = append(s.message.data, data...) }
 
-// flush cuts the current message into datagrams, and passes them through the uplink.
-func (s *simulation) flush() {
+// flushDatagrams cuts the current message into datagrams, and passes them through the uplink.
+func (s *simulation) flushDatagrams() {
 	for data := s.message.data; len(data) > 0; {
 		length := min(len(data), s.message.segmentSize)
 		if length > wire.MaxDatagramSize || len(s.message.data) > 65507 {
@@ -173,7 +173,7 @@ func (s *simulation) flush() {
 		s.sentBytes[s.message.destination] += length + wire.IPOverhead
 		departure, isAccepted := s.uplink.Enqueue(s.now, length+wire.IPOverhead)
 		if viewer := s.viewers[s.message.destination]; isAccepted && viewer != nil {
-			viewer.receive(departure, edgeAddress, data[:length:length])
+			viewer.receiveDatagram(departure, edgeAddress, data[:length:length])
 		}
 		data = data[length:]
 	}

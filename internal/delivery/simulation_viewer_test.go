@@ -91,8 +91,8 @@ func (s *simulation) addViewers(count int, period time.Duration, class *netem.Li
 	return viewers
 }
 
-// rebind gives the viewer a new public address, as a NAT does.
-func (v *testViewer) rebind(address netip.AddrPort) {
+// rebindAddress gives the viewer a new public address, as a NAT does.
+func (v *testViewer) rebindAddress(address netip.AddrPort) {
 	delete(v.simulation.viewers, v.address)
 	v.address, v.simulation.viewers[address] = address, v
 }
@@ -110,7 +110,7 @@ func (v *testViewer) armTimer() {
 	}
 }
 
-func (v *testViewer) receive(sendTime time.Duration, from netip.AddrPort, datagram []byte) {
+func (v *testViewer) receiveDatagram(sendTime time.Duration, from netip.AddrPort, datagram []byte) {
 	if v.filterDownstream != nil && !v.filterDownstream(datagram) {
 		return
 	}

@@ -121,5 +121,5 @@ func (e *Engine) waitForFetch(now time.Duration, s *session) {
 		s.isFetching, s.fetchStartTime = true, now
 	}
 	s.fetchRetryTime = now + fetchRetryInterval
-	e.fetchWaiters.add(s)
+	e.fetchWaiters.addSession(s)
 }

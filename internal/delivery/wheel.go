@@ -11,7 +11,7 @@ const (
 )
 
 // timerWheel holds sessions by wake time, rounded up to wheelResolution. Unlike
-// a heap it touches no other session's memory but two neighbours. A time beyond
+// a heap it touches no other session's memory but two neighbors. A time beyond
 // one revolution is brought forward, which is harmless: serve schedules it again.
 type timerWheel struct {
 	heads [wheelSlotCount]*session
@@ -21,8 +21,8 @@ type timerWheel struct {
 	nextTick int64
 }
 
-// put moves s into the wheel, from wherever it is scheduled.
-func (w *timerWheel) put(s *session, wakeTime time.Duration) {
+// putSession moves s into the wheel, from wherever it is scheduled.
+func (w *timerWheel) putSession(s *session, wakeTime time.Duration) {
 	s.unschedule()
 	tick := min(max(int64((wakeTime+wheelResolution-1)/wheelResolution), w.nextTick), w.nextTick+wheelSlotCount-1)
 	slot := tick % wheelSlotCount
@@ -64,8 +64,8 @@ func (w *timerWheel) findFirstTick() (int64, bool) {
 	return 0, false
 }
 
-// expire moves the sessions that are due at now to ready.
-func (w *timerWheel) expire(now time.Duration, ready *readyQueue) {
+// expireSessions moves the sessions that are due at now to ready.
+func (w *timerWheel) expireSessions(now time.Duration, ready *readyQueue) {
 	lastTick := int64(now / wheelResolution)
 	for w.nextTick <= lastTick {
 		tick, isFound := w.findFirstTick()
@@ -74,7 +74,7 @@ func (w *timerWheel) expire(now time.Duration, ready *readyQueue) {
 			return
 		}
 		for head := &w.heads[tick%wheelSlotCount]; *head != nil; {
-			ready.put(*head)
+			ready.putSession(*head)
 		}
 		w.nextTick = tick + 1
 	}

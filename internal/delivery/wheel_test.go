@@ -20,7 +20,7 @@ func TestWheelAgreesWithAListOfWakeTimes(t *testing.T) {
 			"put": func(t *rapid.T) {
 				s := drawSession()
 				wakeTimes[s] = now + time.Duration(rapid.Int64Range(1, int64(horizon)).Draw(t, "delay"))
-				wheel.put(s, wakeTimes[s])
+				wheel.putSession(s, wakeTimes[s])
 			},
 			"unschedule": func(*rapid.T) {
 				s := drawSession()
@@ -29,7 +29,7 @@ func TestWheelAgreesWithAListOfWakeTimes(t *testing.T) {
 			},
 			"expire": func(t *rapid.T) {
 				now += time.Duration(rapid.Int64Range(0, int64(2*horizon)).Draw(t, "step"))
-				wheel.expire(now, &ready)
+				wheel.expireSessions(now, &ready)
 				for s, wakeTime := range wakeTimes {
 					if isReady := s.readyQueue != nil; isReady && wakeTime > now || !isReady && wakeTime+wheelResolution <= now {
 						t.Fatalf("at %v, a session with wake time %v has ready = %t", now, wakeTime, isReady)

@@ -88,7 +88,7 @@ func (c *catalog) GetChannel(name string) (delivery.Channel, error) {
 		return channel, nil
 	}
 	channel := &catalogChannel{catalog: c, name: name}
-	if !channel.refresh() {
+	if !channel.refreshEntries() {
 		if c.relay.GetStatus().IsStale(time.Now()) {
 			return nil, errTimelineStale
 		}
@@ -101,11 +101,11 @@ func (c *catalog) GetChannel(name string) (delivery.Channel, error) {
 func (c *catalog) handleEntry(entry *media.Entry) {
 	c.mutex.Lock()
 	channel := c.channels[entry.Channel]
-	isRefreshed := channel != nil && channel.refresh()
+	isRefreshed := channel != nil && channel.refreshEntries()
 	c.mutex.Unlock()
 	if isRefreshed {
-		channel.prefetch()
-		post(c.workers, func(requests *workerRequests) { requests.changedChannels[entry.Channel] = struct{}{} })
+		channel.prefetchRenditions()
+		postRequest(c.workers, func(requests *workerRequests) { requests.changedChannels[entry.Channel] = struct{}{} })
 	}
 }
 
@@ -117,8 +117,8 @@ func (c *catalog) removeExpired() {
 
 func (c *catalog) waitForFetches() { c.fetches.Wait() }
 
-// refresh copies the relay's recent entries, and returns false if there are none. The caller holds the mutex.
-func (c *catalogChannel) refresh() bool {
+// refreshEntries copies the relay's recent entries, and returns false if there are none. The caller holds the mutex.
+func (c *catalogChannel) refreshEntries() bool {
 	entries := c.relay.ListRecent(c.name)
 	if len(entries) == 0 {
 		return false
@@ -141,9 +141,9 @@ func (c *catalogChannel) refresh() bool {
 	return true
 }
 
-// prefetch loads the newest segment in the renditions in which the one before it
+// prefetchRenditions loads the newest segment in the renditions in which the one before it
 // was sent, and in the lowest, which every join needs, while the channel has viewers.
-func (c *catalogChannel) prefetch() {
+func (c *catalogChannel) prefetchRenditions() {
 	recent := c.ListRecent()
 	newest := recent[len(recent)-1]
 	isWatched := false
@@ -228,7 +228,7 @@ func getOrFetch[K comparable, V any](c *catalog, values *cache.Cache[K, *V], key
 	_, _ = values.Get(cancelled, key, load)
 	c.fetches.Go(func() {
 		if _, err := values.Get(context.Background(), key, load); err == nil {
-			post(c.workers, func(requests *workerRequests) { requests.hasFetched = true })
+			postRequest(c.workers, func(requests *workerRequests) { requests.hasFetched = true })
 		}
 	})
 	return nil, nil

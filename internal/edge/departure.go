@@ -64,7 +64,7 @@ func (s *server) updateDeparture(now time.Time) {
 	hasChanged := s.shared.IsLeaving.Swap(isLeaving) != isLeaving
 	if hasChanged && !timeline.ConfirmedTime.IsZero() {
 		s.env.Logger.Info("availability changed", "draining", isDraining, "isolated", isIsolated)
-		post(s.workers, func(requests *workerRequests) { requests.shouldBroadcast = true })
+		postRequest(s.workers, func(requests *workerRequests) { requests.shouldBroadcast = true })
 	}
 	if hasChanged || timeline.IsStale(now) && now.Sub(d.staleReportTime) >= staleReportInterval {
 		d.staleReportTime = now
@@ -74,7 +74,7 @@ func (s *server) updateDeparture(now time.Time) {
 		}
 	}
 	if isDraining && now.After(d.drainDeadline) {
-		s.shed(1, wire.RefusalUnavailable)
+		s.shedViewers(1, wire.RefusalUnavailable)
 	}
 }
 

@@ -61,8 +61,8 @@ func Run(ctx context.Context, env *node.Environment) error {
 	for _, w := range s.workers {
 		group.Go(func() error { return w.run(serveContext) })
 	}
-	group.Go(func() error { return s.https.serve(serveContext) })
-	for _, run := range []func(context.Context){s.relay.Run, s.https.handler.Run, s.supervise, s.runReporter} {
+	group.Go(func() error { return s.https.serveViewers(serveContext) })
+	for _, run := range []func(context.Context){s.relay.Run, s.https.handler.Run, s.superviseWorkers, s.runReporter} {
 		group.Go(func() error {
 			run(serveContext)
 			return nil

@@ -60,7 +60,7 @@ func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *rel
 	return s, nil
 }
 
-func (s *httpsService) serve(ctx context.Context) error {
+func (s *httpsService) serveViewers(ctx context.Context) error {
 	mux := http.NewServeMux()
 	mux.Handle(hls.PathPrefix, s.handler)
 	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(tunnelIdleTimeout, func(_ *http.Request, conn *tunnel.Conn) {

@@ -11,8 +11,8 @@ import (
 // sweepInterval is the period of the work that need not follow every observation.
 const sweepInterval = time.Second
 
-// supervise follows the edge's capacity and the state of its timeline until ctx is cancelled.
-func (s *server) supervise(ctx context.Context) {
+// superviseWorkers follows the edge's capacity and the state of its timeline until ctx is cancelled.
+func (s *server) superviseWorkers(ctx context.Context) {
 	estimator := admission.NewCapacityEstimator(float64(s.env.GetNode().Capacity))
 	ticker := time.NewTicker(admission.ObservationInterval)
 	defer ticker.Stop()
@@ -31,7 +31,7 @@ func (s *server) supervise(ctx context.Context) {
 			sweepTime = now
 			s.catalog.removeExpired()
 			if excess := s.shared.Ledger.GetExcess(); excess > 0 && !estimator.IsOnTrial() {
-				s.shed(excess, wire.RefusalFull)
+				s.shedViewers(excess, wire.RefusalFull)
 			}
 		}
 	}
@@ -54,10 +54,10 @@ func (s *server) updateCapacity(estimator *admission.CapacityEstimator, interval
 	s.shared.Pacer.SetCapacity(capacity)
 }
 
-// shed ends that fraction of the sessions.
-func (s *server) shed(fraction float64, reason wire.RefusalReason) {
+// shedViewers ends that fraction of the sessions.
+func (s *server) shedViewers(fraction float64, reason wire.RefusalReason) {
 	s.https.handler.Shed(fraction)
-	post(s.workers, func(requests *workerRequests) {
+	postRequest(s.workers, func(requests *workerRequests) {
 		requests.shedFraction, requests.shedReason = max(requests.shedFraction, fraction), reason
 	})
 }

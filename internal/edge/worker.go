@@ -50,8 +50,8 @@ func newWorker(socket *udp.Socket, shared *delivery.Shared) *worker {
 	}
 }
 
-// post applies update to the requests of every worker, and wakes them.
-func post(workers []*worker, update func(*workerRequests)) {
+// postRequest applies update to the requests of every worker, and wakes them.
+func postRequest(workers []*worker, update func(*workerRequests)) {
 	for _, w := range workers {
 		w.requestsMutex.Lock()
 		update(&w.requests)

@@ -61,9 +61,6 @@ func (a *Assembler) GetBuffer() []byte { return a.buffer }
 // GetMissingCount returns how many more distinct symbols block needs.
 func (a *Assembler) GetMissingCount(block int) int { return int(a.getBlockState(block)[missingOffset]) }
 
-// GetSegmentMissingCount returns the sum of GetMissingCount over all blocks.
-func (a *Assembler) GetSegmentMissingCount() int { return int(a.missingCount) }
-
 // IsComplete reports whether every block is decoded.
 func (a *Assembler) IsComplete() bool { return a.missingCount == 0 }
 
@@ -86,12 +83,12 @@ func (a *Assembler) AddSymbol(block, index int, symbol []byte) bool {
 	case state.hasBit(filledBitOffset + index):
 		// A reordered source symbol displaces the repair symbol at its position.
 		destination := state.claimPosition()
-		copy(symbols.get(destination), symbols.get(index))
+		copy(symbols.getSymbol(destination), symbols.getSymbol(index))
 		slots[destination] = slots[index]
 	default:
 		state.setBit(filledBitOffset + index)
 	}
-	copy(symbols.get(position), symbol)
+	copy(symbols.getSymbol(position), symbol)
 	slots[position] = byte(index)
 	state.setBit(index)
 	a.missingCount--

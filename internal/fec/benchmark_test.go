@@ -34,7 +34,7 @@ func createShards() [][]byte {
 	symbols := symbolArray{data: createSegment(2 * blockLength), size: MaxSymbolSize}
 	shards := make([][]byte, MaxSourceCount+RepairCount)
 	for index := range shards {
-		shards[index] = symbols.get(index)
+		shards[index] = symbols.getSymbol(index)
 	}
 	return shards
 }

@@ -31,9 +31,9 @@ func recoverBlock(symbols symbolArray, slots []byte) {
 		if int(index) != position {
 			continue
 		}
-		source := symbols.get(position)
+		source := symbols.getSymbol(position)
 		for _, target := range erased {
-			field.GalMulSliceXor(getCoefficient(int(slots[target]), position), source, symbols.get(int(target)))
+			field.GalMulSliceXor(getCoefficient(int(slots[target]), position), source, symbols.getSymbol(int(target)))
 		}
 	}
 	solveErasures(symbols, slots, erased)
@@ -47,18 +47,18 @@ func solveErasures(symbols symbolArray, slots, erased []byte) {
 	matrix := symbolArray{data: storage[:], size: len(erased)}
 	for row, position := range erased {
 		for column, unknown := range erased {
-			matrix.get(row)[column] = getCoefficient(int(slots[position]), int(unknown))
+			matrix.getSymbol(row)[column] = getCoefficient(int(slots[position]), int(unknown))
 		}
 	}
 	for pivot, position := range erased {
-		pivotRow, pivotSymbol := matrix.get(pivot), symbols.get(int(position))
+		pivotRow, pivotSymbol := matrix.getSymbol(pivot), symbols.getSymbol(int(position))
 		inverse := reedsolomon.Inv(pivotRow[pivot])
 		field.GalMulSlice(inverse, pivotRow, pivotRow)
 		field.GalMulSlice(inverse, pivotSymbol, pivotSymbol)
 		for row, other := range erased {
-			if factor := matrix.get(row)[pivot]; row != pivot {
-				field.GalMulSliceXor(factor, pivotRow, matrix.get(row))
-				field.GalMulSliceXor(factor, pivotSymbol, symbols.get(int(other)))
+			if factor := matrix.getSymbol(row)[pivot]; row != pivot {
+				field.GalMulSliceXor(factor, pivotRow, matrix.getSymbol(row))
+				field.GalMulSliceXor(factor, pivotSymbol, symbols.getSymbol(int(other)))
 			}
 		}
 	}

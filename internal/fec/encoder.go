@@ -31,7 +31,7 @@ func (e *Encoded) GetLayout() Layout { return e.layout }
 func (e *Encoded) GetSymbol(block, index int) []byte {
 	sourceCount, size := e.layout.GetSourceCount(block), e.layout.GetSymbolSize()
 	if index < sourceCount {
-		return symbolArray{data: e.ciphertext, size: size}.get(e.layout.GetSourceOffset(block) + index)
+		return symbolArray{data: e.ciphertext, size: size}.getSymbol(e.layout.GetSourceOffset(block) + index)
 	}
 	cached := &e.repair[block*RepairCount:][:RepairCount][index-sourceCount]
 	symbol := cached.Load()
@@ -47,7 +47,7 @@ func (e *Encoded) computeRepairSymbol(block, index int) *[MaxSymbolSize]byte {
 	symbol := new([MaxSymbolSize]byte)
 	sources := e.layout.getBlock(e.ciphertext, block)
 	for position := range e.layout.GetSourceCount(block) {
-		field.GalMulSliceXor(getCoefficient(index, position), sources.get(position), symbol[:sources.size])
+		field.GalMulSliceXor(getCoefficient(index, position), sources.getSymbol(position), symbol[:sources.size])
 	}
 	return symbol
 }

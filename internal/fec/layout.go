@@ -89,7 +89,7 @@ type symbolArray struct {
 	size int
 }
 
-func (a symbolArray) get(index int) []byte {
+func (a symbolArray) getSymbol(index int) []byte {
 	end := (index + 1) * a.size
 	return a.data[end-a.size : end : end]
 }

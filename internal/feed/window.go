@@ -84,11 +84,6 @@ func (w *Window) Confirm(now time.Time) {
 	w.Apply(Update{Status: Status{TimelineID: w.GetStatus().TimelineID, ConfirmedTime: now}})
 }
 
-// SetTimelineID names the log whose entries follow. A new ID empties the Window.
-func (w *Window) SetTimelineID(timelineID uint64) {
-	w.Apply(Update{Status: Status{TimelineID: timelineID}})
-}
-
 // Apply merges update and returns the entries and revisions that were new.
 // Duplicate and outdated records are ignored, so several streams can feed one Window.
 func (w *Window) Apply(update Update) []*media.Entry {

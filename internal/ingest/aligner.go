@@ -16,8 +16,8 @@ const (
 	maxSlotCount = 32
 	// maxOutage is the longest loss of media that becomes gaps. A longer one is a discontinuity.
 	maxOutage = 10 * time.Minute
-	// outageSlackSegments is how far a forward jump may exceed the elapsed time and still count as an outage.
-	outageSlackSegments = 5
+	// outageToleranceSegments is how far a forward jump may exceed the elapsed time and still count as an outage.
+	outageToleranceSegments = 5
 	// earlyAudioSegments is how many segment durations audio waits for its video.
 	earlyAudioSegments = 2
 )
@@ -170,7 +170,7 @@ func (a *aligner) getEnd() time.Duration {
 func (a *aligner) bridgeJump(now time.Time, start time.Duration) {
 	jump := start - a.getEnd()
 	elapsed := now.Sub(a.slots[len(a.slots)-1].creationTime)
-	if jump > min(elapsed+outageSlackSegments*a.targetDuration, maxOutage) {
+	if jump > min(elapsed+outageToleranceSegments*a.targetDuration, maxOutage) {
 		a.beginEpoch()
 		return
 	}

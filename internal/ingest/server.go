@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	// DefaultRenditionDeadline is about half of a viewer's slack.
+	// DefaultRenditionDeadline is about half of a viewer's margin.
 	DefaultRenditionDeadline = 700 * time.Millisecond
 	// MaxUploadLength holds the one long segment that ffmpeg sends at 8 Mbit/s after an outage of a minute.
 	MaxUploadLength = 64 << 20

@@ -67,7 +67,7 @@ func BenchmarkLeaderFailure(b *testing.B) {
 		name       string
 		begin, end func(*member)
 	}{
-		{"kill", func(m *member) { m.process.Kill() }, (*member).start},
+		{"kill", func(m *member) { m.process.Kill() }, (*member).startProcess},
 		{"pause", func(m *member) { m.sendSignal(syscall.SIGSTOP) }, func(m *member) { m.sendSignal(syscall.SIGCONT) }},
 	} {
 		b.Run("fault="+fault.name, func(b *testing.B) {
@@ -110,18 +110,18 @@ func BenchmarkWindow(b *testing.B) {
 	loadSeconds := measureSeconds(func() { c.saveSequences(c.startPublisher(b.TempDir(), c.members[0]), stream, lastSequence) })
 	c.waitUntilComplete()
 
-	victim := c.findLeader()
-	live, stopLive := c.startLiveLoad(victim, 4)
+	target := c.findLeader()
+	live, stopLive := c.startLiveLoad(target, 4)
 	live.waitForAcknowledgements(b, 4)
 	waitForQuorum := func() {
-		for !victim.getStatus().HasQuorum {
+		for !target.getStatus().HasQuorum {
 			time.Sleep(5 * time.Millisecond)
 		}
 	}
-	victim.process.Kill()
-	b.ReportMetric(measureSeconds(func() { victim.start(); waitForQuorum() }), "restart-s")
+	target.process.Kill()
+	b.ReportMetric(measureSeconds(func() { target.startProcess(); waitForQuorum() }), "restart-s")
 
-	victim.restartWithDisk("")
+	target.restartWithDisk("")
 	earlierCount := len(live.listEvents(publisher.EventAcknowledged))
 	rebuildSeconds := measureSeconds(waitForQuorum)
 	stopLive()
@@ -129,12 +129,12 @@ func BenchmarkWindow(b *testing.B) {
 
 	// The peers stop, so that every byte comes from the rebuilt disk.
 	for _, m := range c.members {
-		if m != victim {
+		if m != target {
 			m.process.Kill()
 		}
 	}
 	var megabytes float64
-	replaySeconds := measureSeconds(func() { megabytes = float64(victim.requireStream(stream, lastSequence)) / 1e6 })
+	replaySeconds := measureSeconds(func() { megabytes = float64(target.requireStream(stream, lastSequence)) / 1e6 })
 	b.ReportMetric(megabytes, "window-MB")
 	b.ReportMetric(megabytes/loadSeconds, "load-MB/s")
 	b.ReportMetric(megabytes/rebuildSeconds, "rebuild-MB/s")

@@ -99,13 +99,13 @@ func startCluster(t testing.TB, modifySettings ...func(*config.OriginSettings)) 
 		m.feed = feed.NewClient(c.deployment.NewClient(pki.RoleShield), "https://"+origin.Address)
 		m.monitorClient = c.deployment.NewClient(pki.RoleMonitor)
 		c.members = append(c.members, m)
-		m.start()
+		m.startProcess()
 	}
 	c.waitUntilComplete()
 	return c
 }
 
-func (m *member) start() {
+func (m *member) startProcess() {
 	executable, err := os.Executable()
 	testutil.RequireSuccess(m, err)
 	var output bytes.Buffer
@@ -148,7 +148,7 @@ func (m *member) restartWithDisk(path string) {
 	if path != "" {
 		testutil.RequireSuccess(m, os.Rename(path, m.dataDirectory))
 	}
-	m.start()
+	m.startProcess()
 }
 
 // backUpDisk restarts the replica, and returns a copy of its data directory.
@@ -156,7 +156,7 @@ func (m *member) backUpDisk() string {
 	m.process.Kill()
 	path := filepath.Join(m.TempDir(), "backup")
 	testutil.RequireSuccess(m, os.CopyFS(path, os.DirFS(m.dataDirectory)))
-	m.start()
+	m.startProcess()
 	return path
 }
 

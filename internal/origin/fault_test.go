@@ -30,19 +30,19 @@ func TestCrashAtEveryFailpoint(t *testing.T) {
 		storage.BeforeLogWrite, storage.BeforeLogSync, storage.AfterLogSync,
 		storage.BeforeAcknowledgement, storage.AfterAcknowledgement,
 	} {
-		// The victim receives the uploads, and is the leader in every second round.
-		for _, victimOffset := range []int{0, 1} {
-			victim := c.members[(slices.Index(c.members, c.findLeader())+victimOffset)%len(c.members)]
-			victim.setFailpoint(failpoint, actionCrash)
+		// The target receives the uploads, and is the leader in every second round.
+		for _, targetOffset := range []int{0, 1} {
+			target := c.members[(slices.Index(c.members, c.findLeader())+targetOffset)%len(c.members)]
+			target.setFailpoint(failpoint, actionCrash)
 			testutil.WaitUntil(t, "the replica reaches "+string(failpoint), func() bool {
-				p := c.startPublisher(t.TempDir(), victim)
+				p := c.startPublisher(t.TempDir(), target)
 				defer p.stop()
 				lastSequence++
 				c.saveSequences(p, stream, lastSequence)
-				return !victim.isRunning()
+				return !target.isRunning()
 			})
-			victim.setFailpoint(failpoint, "")
-			victim.start()
+			target.setFailpoint(failpoint, "")
+			target.startProcess()
 			c.waitUntilComplete()
 		}
 	}
@@ -73,7 +73,7 @@ func TestEachReplicaIsKilledWipedAndRolledBackUnderLoad(t *testing.T) {
 		m.process.Kill()
 	}
 	for _, m := range c.members {
-		m.start()
+		m.startProcess()
 	}
 	waitForProgress()
 	stopPlan()
@@ -92,7 +92,7 @@ func TestOldDiskDoesNotDenySegmentOfAbsentReplica(t *testing.T) {
 	cluster.saveSequences(p, stream, 2)
 	b.process.Kill()
 	a.restartWithDisk(oldDisk)
-	c.start()
+	c.startProcess()
 
 	// A second publisher offers other bytes for sequence 2.
 	other := cluster.startPublisher(t.TempDir(), a)
@@ -105,7 +105,7 @@ func TestOldDiskDoesNotDenySegmentOfAbsentReplica(t *testing.T) {
 			t.Errorf("expected an indefinite error from %s, got %v and %v", m.name, entries, err)
 		}
 	}
-	b.start()
+	b.startProcess()
 	other.waitForAcknowledgements(t, 1)
 	cluster.requireStreamEverywhere(stream, 2)
 }
@@ -115,16 +115,16 @@ func TestReplicaWithoutQuorumServesButAssertsNoAbsence(t *testing.T) {
 	c, stream := startCluster(t), newTestStream()
 	c.saveSequences(c.startPublisher(t.TempDir(), c.members[0]), stream, 2)
 	c.requireStreamEverywhere(stream, 2)
-	survivor := c.members[2]
+	remainingReplica := c.members[2]
 	testutil.WaitUntil(t, "an unknown channel is reported", func() bool {
-		_, err := survivor.feed.ListEntries(t.Context(), "unknown", 1, 1)
+		_, err := remainingReplica.feed.ListEntries(t.Context(), "unknown", 1, 1)
 		return errors.Is(err, media.ErrUnknownChannel)
 	})
 	c.members[0].process.Kill()
 	c.members[1].process.Kill()
-	survivor.requireStream(stream, 2)
+	remainingReplica.requireStream(stream, 2)
 	for _, channel := range []string{"unknown", stream.Channel} {
-		if entries, err := survivor.feed.ListEntries(t.Context(), channel, 3, 1); !errors.Is(err, feed.ErrUnavailable) {
+		if entries, err := remainingReplica.feed.ListEntries(t.Context(), channel, 3, 1); !errors.Is(err, feed.ErrUnavailable) {
 			t.Errorf("channel %s: expected ErrUnavailable, got %v and %v", channel, entries, err)
 		}
 	}
@@ -145,7 +145,7 @@ func TestUploadLeavesPausedLeader(t *testing.T) {
 func TestDamagedFilesAreRepairedWithoutReaders(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, func(settings *config.OriginSettings) { settings.ScrubInterval = 100 * time.Millisecond })
-	stream, victim := newTestStream(), c.members[1]
+	stream, target := newTestStream(), c.members[1]
 	c.saveSequences(c.startPublisher(t.TempDir(), c.members[0]), stream, 3)
 	c.requireStreamEverywhere(stream, 3)
 	for index, damageFile := range []func(path string) error{
@@ -154,7 +154,7 @@ func TestDamagedFilesAreRepairedWithoutReaders(t *testing.T) {
 		func(path string) error { return os.WriteFile(path, make([]byte, stream.GetLength(0, 3)), 0o600) },
 	} {
 		expected := stream.GenerateSegment(0, uint64(index+1))
-		path := filepath.Join(victim.dataDirectory, "segments", media.ComputeDigest(expected).String())
+		path := filepath.Join(target.dataDirectory, "segments", media.ComputeDigest(expected).String())
 		testutil.RequireSuccess(c, damageFile(path))
 		testutil.WaitUntil(t, "the file is repaired", func() bool {
 			actual, _ := os.ReadFile(path)
@@ -174,7 +174,7 @@ func TestCorruptLogIsRecovered(t *testing.T) {
 		testutil.RequireSuccess(c, err)
 		data[len(data)*index/len(c.members)] ^= 1
 		testutil.RequireSuccess(c, os.WriteFile(path, data, 0o600))
-		m.start()
+		m.startProcess()
 		c.requireStreamEverywhere(stream, 5)
 	}
 }

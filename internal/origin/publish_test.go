@@ -30,7 +30,7 @@ func newSubmission(channel string, segments ...string) *publisher.Submission {
 	return submission
 }
 
-func (c *testCluster) submit(p *testPublisher, segments ...string) (index uint64) {
+func (c *testCluster) submitSegments(p *testPublisher, segments ...string) (index uint64) {
 	index, err := p.Submit(c.Context(), newSubmission("match", segments...))
 	testutil.RequireSuccess(c, err)
 	return index
@@ -60,24 +60,24 @@ func TestSpoolSurvivesOutageAndPublisherRestart(t *testing.T) {
 	t.Parallel()
 	c, spoolDirectory := startCluster(t), t.TempDir()
 	p := c.startPublisher(spoolDirectory, c.members[0])
-	c.submit(p, "a")
+	c.submitSegments(p, "a")
 	testutil.RequireSuccess(c, p.Flush(t.Context()))
 	for _, m := range c.members {
 		m.process.Kill()
 	}
-	c.submit(p, "b")
-	c.submit(p, "c")
+	c.submitSegments(p, "b")
+	c.submitSegments(p, "c")
 	p.stop()
 	p = c.startPublisher(spoolDirectory, c.members[0])
-	c.submit(p, "d")
+	c.submitSegments(p, "d")
 	for _, m := range c.members {
-		m.start()
+		m.startProcess()
 	}
 	testutil.RequireSuccess(c, p.Flush(t.Context()))
 	p.stop()
 	// A source that starts over with the bytes of sequence 1 is not a repeated upload.
 	p = c.startPublisher(spoolDirectory, c.members[0])
-	c.submit(p, "a")
+	c.submitSegments(p, "a")
 	c.requireTimeline("0:a", "0:b", "0:c", "1:d", "2:a")
 }
 
@@ -85,20 +85,20 @@ func TestUnacknowledgedRecordIsNotSavedTwice(t *testing.T) {
 	t.Parallel()
 	c, spoolDirectory := startCluster(t), t.TempDir()
 	p := c.startPublisher(spoolDirectory, c.members[0])
-	c.submit(p, "a")
+	c.submitSegments(p, "a")
 	testutil.RequireSuccess(c, p.Flush(t.Context()))
 	for _, m := range c.members {
 		m.process.Kill()
 	}
-	c.submit(p, "b")
+	c.submitSegments(p, "b")
 	beforeUpload := filepath.Join(t.TempDir(), "spool")
 	testutil.RequireSuccess(c, os.CopyFS(beforeUpload, os.DirFS(spoolDirectory)))
 	for _, m := range c.members {
-		m.start()
+		m.startProcess()
 	}
 	testutil.RequireSuccess(c, p.Flush(t.Context()))
 	p.stop()
-	c.submit(c.startPublisher(beforeUpload, c.members[1]), "c")
+	c.submitSegments(c.startPublisher(beforeUpload, c.members[1]), "c")
 	c.requireTimeline("0:a", "0:b", "1:c")
 }
 
@@ -108,15 +108,15 @@ func TestCorruptSpooledSegmentBecomesGap(t *testing.T) {
 	p := c.startPublisher(spoolDirectory, c.members[0])
 	c.members[0].process.Kill()
 	c.members[1].process.Kill()
-	c.submit(p, "damaged", "intact")
+	c.submitSegments(p, "damaged", "intact")
 	p.stop()
 	paths, err := filepath.Glob(filepath.Join(spoolDirectory, "channels", "match", "0*"))
 	testutil.RequireSuccess(c, err)
 	data, err := os.ReadFile(paths[0])
 	testutil.RequireSuccess(c, err)
 	testutil.RequireSuccess(c, os.WriteFile(paths[0], bytes.Replace(data, []byte("damaged"), []byte("DAMAGED"), 1), 0o600))
-	c.members[0].start()
-	c.members[1].start()
+	c.members[0].startProcess()
+	c.members[1].startProcess()
 	c.startPublisher(spoolDirectory, c.members[0])
 	c.requireTimeline("0:,intact")
 }
@@ -125,8 +125,8 @@ func TestLateSegmentFillsGap(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	p := c.startPublisher(t.TempDir(), c.members[0])
-	index := c.submit(p, "low", "")
-	c.submit(p, "next", "")
+	index := c.submitSegments(p, "low", "")
+	c.submitSegments(p, "next", "")
 	testutil.RequireSuccess(c, p.SubmitLate(t.Context(), index, newSubmission("match", "", "late")))
 	testutil.RequireSuccess(c, p.Flush(t.Context()))
 	c.requireTimeline("0:low,late", "0:next,")
@@ -139,8 +139,8 @@ func TestRestartWithOnlyALateSegmentInTheSpoolReusesNoSequence(t *testing.T) {
 	t.Parallel()
 	c, spoolDirectory := startCluster(t), t.TempDir()
 	p := c.startPublisher(spoolDirectory, c.members[0])
-	index := c.submit(p, "a", "")
-	c.submit(p, "", "")
+	index := c.submitSegments(p, "a", "")
+	c.submitSegments(p, "", "")
 	testutil.RequireSuccess(c, p.Flush(t.Context()))
 	for _, m := range c.members {
 		m.process.Kill()
@@ -148,9 +148,9 @@ func TestRestartWithOnlyALateSegmentInTheSpoolReusesNoSequence(t *testing.T) {
 	testutil.RequireSuccess(c, p.SubmitLate(t.Context(), index, newSubmission("match", "", "late")))
 	p.stop()
 	p = c.startPublisher(spoolDirectory, c.members[0])
-	c.submit(p, "b", "c")
+	c.submitSegments(p, "b", "c")
 	for _, m := range c.members {
-		m.start()
+		m.startProcess()
 	}
 	testutil.RequireSuccess(c, p.Flush(t.Context()))
 	if entry := c.members[0].listEntries("match", 2)[1]; !entry.Renditions[0].IsGap() {
@@ -165,7 +165,7 @@ func TestStandbyPublisherTakesOverWithDiscontinuity(t *testing.T) {
 	primary, standby := c.startPublisher(t.TempDir(), c.members[0]), c.startPublisher(t.TempDir(), c.members[1])
 	var expected []string
 	submitPrimary := func() {
-		// The long target duration keeps the lease alive on a slow machine.
+		// The long target duration keeps the lease from expiring on a slow machine.
 		submission := newSubmission("match", "primary")
 		submission.TargetDuration = time.Minute
 		_, err := primary.Submit(t.Context(), submission)
@@ -173,14 +173,14 @@ func TestStandbyPublisherTakesOverWithDiscontinuity(t *testing.T) {
 		expected = append(expected, "0:primary")
 	}
 	submitPrimary()
-	c.submit(standby, "refused")
+	c.submitSegments(standby, "refused")
 	testutil.WaitUntil(t, "the standby discards its entry", func() bool {
 		submitPrimary()
 		return len(standby.listEvents(publisher.EventRefused)) == 1
 	})
-	c.submit(primary, "last")
+	c.submitSegments(primary, "last")
 	testutil.RequireSuccess(c, primary.Flush(t.Context()))
-	c.submit(standby, "standby")
+	c.submitSegments(standby, "standby")
 	c.requireTimeline(append(expected, "0:last", "1:standby")...)
 }
 

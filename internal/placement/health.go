@@ -114,7 +114,7 @@ type streamProgress struct {
 	position      uint64
 }
 
-func (s *streamProgress) include(e *edge) {
+func (s *streamProgress) includeEdge(e *edge) {
 	if e.health.hasSteadyStream() && (!s.isKnown || e.health.heartbeatTime > s.heartbeatTime) {
 		*s = streamProgress{isKnown: true, heartbeatTime: e.health.heartbeatTime, position: e.report.TimelinePosition}
 	}
@@ -125,8 +125,8 @@ func (s *streamProgress) isAheadOf(e *edge) bool {
 		s.heartbeatTime-e.health.heartbeatTime >= minHeartbeatLead && s.position >= e.report.TimelinePosition
 }
 
-// classify returns the state of e. Its reports count as missing after silenceTimeout.
-func (e *edge) classify(now, silenceTimeout time.Duration, progress *streamProgress) EdgeState {
+// classifyState returns the state of e. Its reports count as missing after silenceTimeout.
+func (e *edge) classifyState(now, silenceTimeout time.Duration, progress *streamProgress) EdgeState {
 	switch {
 	case e.report.Draining:
 		return EdgeDraining

@@ -18,7 +18,7 @@ type placements struct {
 	weight float64
 }
 
-func (p *placements) add(other placements) {
+func (p *placements) addPlacements(other placements) {
 	p.count += other.count
 	p.weight += other.weight
 }
@@ -34,13 +34,13 @@ type pendingQueue struct {
 	buckets []pendingBucket
 }
 
-func (q *pendingQueue) push(now time.Duration, added placements) {
+func (q *pendingQueue) pushPlacements(now time.Duration, added placements) {
 	length := len(q.buckets)
 	if length == 0 || now-q.buckets[length-1].startTime >= pendingBucketDuration && length < maxPendingBucketCount {
 		q.buckets = append(q.buckets, pendingBucket{startTime: now})
 	}
-	q.buckets[len(q.buckets)-1].add(added)
-	q.total.add(added)
+	q.buckets[len(q.buckets)-1].addPlacements(added)
+	q.total.addPlacements(added)
 }
 
 // removeBefore drops the placements made before cutoff and returns their number.
@@ -49,7 +49,7 @@ func (q *pendingQueue) removeBefore(cutoff time.Duration) float64 {
 	q.buckets = slices.DeleteFunc(q.buckets, func(bucket pendingBucket) bool { return bucket.startTime < cutoff })
 	q.total = placements{}
 	for _, bucket := range q.buckets {
-		q.total.add(bucket.placements)
+		q.total.addPlacements(bucket.placements)
 	}
 	return previousCount - q.total.count
 }

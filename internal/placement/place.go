@@ -163,7 +163,7 @@ func (p *Placer) avoidWorsePaths(now time.Duration, s *selection, network uint32
 	preferred := s.pool.usable
 	for _, e := range avoided.edges {
 		if e.state.isUsable() {
-			preferred.add(e, -1)
+			preferred.addEdge(e, -1)
 		}
 		if decision.edgeCount == 0 && e.needsPathProbe(now, network) && s.isEligible(e) {
 			e.nextPathProbeTime = now + pathProbeInterval
@@ -185,7 +185,7 @@ func (p *Placer) chargeFirstCandidate(now time.Duration, pool *pool, request *Re
 		decision.Demand = int64(weight * pool.meanDemand)
 	}
 	decision.IsRemote = pool != p.local
-	pool.charge(now, decision.edges[0], weight)
+	pool.chargePlacement(now, decision.edges[0], weight)
 	if decision.edges[0].health.isMissingArrivals() {
 		p.refreshLocal(now)
 	}

@@ -95,9 +95,9 @@ func (p *Placer) HandleReport(now time.Duration, report *loadreport.Report) (loa
 
 func (p *Placer) refreshLocal(now time.Duration) {
 	for _, e := range p.local.edges {
-		p.progress.include(e)
+		p.progress.includeEdge(e)
 	}
-	p.local.refresh(now, reportTimeout, &p.progress)
+	p.local.refreshStates(now, reportTimeout, &p.progress)
 }
 
 // Tasks is the I/O that a Tick asks for.
@@ -115,7 +115,7 @@ func (p *Placer) Tick(now time.Duration) Tasks {
 		r.isAvailable = r.isAvailable && now-r.summaryTime < summaryTimeout
 		if r.isAvailable {
 			for _, e := range r.pool.edges {
-				p.progress.include(e)
+				p.progress.includeEdge(e)
 			}
 		}
 	}
@@ -124,7 +124,7 @@ func (p *Placer) Tick(now time.Duration) Tasks {
 	})
 	p.local.assumeMeanLoad(now)
 	p.refreshLocal(now)
-	p.local.quality.rebuild(p.local.edges)
+	p.local.quality.rebuildAvoidances(p.local.edges)
 	return Tasks{ProbeEdges: p.listDueProbes(now), FetchRegions: p.listDueSummaries(now)}
 }
 

@@ -28,12 +28,12 @@ type totals struct {
 	pending            placements
 }
 
-func (t *totals) add(e *edge, sign float64) {
+func (t *totals) addEdge(e *edge, sign float64) {
 	t.capacity += sign * e.capacity
 	t.baseLoad += sign * e.baseLoad
 	t.slots += sign * e.slots
 	t.freeSlots += sign * (e.freeSlots - e.foreignPending.count)
-	t.pending.add(placements{count: sign * e.pending.total.count, weight: sign * e.pending.total.weight})
+	t.pending.addPlacements(placements{count: sign * e.pending.total.count, weight: sign * e.pending.total.weight})
 }
 
 // pool is the edges of one region, as seen by this steering node.
@@ -133,15 +133,15 @@ func (p *pool) updatePendingScale(placedCount, arrivedCount float64, nodeCount i
 	p.pendingScale = min(max(scale, 1), maxScaleFactor*float64(nodeCount))
 }
 
-// refresh recomputes the derived fields of the pool and its edges.
-func (p *pool) refresh(now, silenceTimeout time.Duration, progress *streamProgress) {
+// refreshStates recomputes the derived fields of the pool and its edges.
+func (p *pool) refreshStates(now, silenceTimeout time.Duration, progress *streamProgress) {
 	meanFloor := p.deriveMeans()
 	p.usable, p.hasActiveEdge = totals{}, false
 	for _, e := range p.edges {
-		e.state = e.classify(now, silenceTimeout, progress)
+		e.state = e.classifyState(now, silenceTimeout, progress)
 		e.deriveLoad(p.meanDemand, meanFloor)
 		if e.state.isUsable() {
-			p.usable.add(e, 1)
+			p.usable.addEdge(e, 1)
 		}
 		p.hasActiveEdge = p.hasActiveEdge || e.state == EdgeActive
 	}
@@ -178,7 +178,7 @@ func (p *pool) assumeMeanLoad(now time.Duration) {
 	var reference totals
 	for _, e := range p.edges {
 		if e.state == EdgeActive || !p.hasActiveEdge && e.state.isUsable() {
-			reference.add(e, 1)
+			reference.addEdge(e, 1)
 		}
 	}
 	if reference.capacity == 0 {
@@ -221,11 +221,11 @@ func (p *pool) hasHeadroom(maxUtilization float64) bool {
 	return p.usable.capacity > 0 && p.getUtilization(&p.usable) < maxUtilization && p.getRoomFraction(&p.usable) > 0
 }
 
-// charge records a placement on e.
-func (p *pool) charge(now time.Duration, e *edge, weight float64) {
+// chargePlacement records a placement on e.
+func (p *pool) chargePlacement(now time.Duration, e *edge, weight float64) {
 	added := placements{count: 1, weight: weight}
-	e.pending.push(now, added)
+	e.pending.pushPlacements(now, added)
 	if e.state.isUsable() {
-		p.usable.pending.add(added)
+		p.usable.pending.addPlacements(added)
 	}
 }

@@ -60,7 +60,7 @@ type avoidance struct {
 	isAvoided []bool
 }
 
-func (a *avoidance) contains(e *edge) bool { return a != nil && a.isAvoided[e.index] }
+func (a *avoidance) containsEdge(e *edge) bool { return a != nil && a.isAvoided[e.index] }
 
 func newAvoidance(edges []*edge, shouldAvoid func(*edge) bool) *avoidance {
 	avoided := slices.DeleteFunc(slices.Clone(edges), func(e *edge) bool { return !shouldAvoid(e) })
@@ -113,8 +113,8 @@ type pathKey struct {
 	network uint32
 }
 
-// rebuild recomputes the sets if a sample changed.
-func (t *qualityTable) rebuild(edges []*edge) {
+// rebuildAvoidances recomputes the sets if a sample changed.
+func (t *qualityTable) rebuildAvoidances(edges []*edge) {
 	if !t.isStale {
 		return
 	}
@@ -138,7 +138,7 @@ func (t *qualityTable) rebuild(edges []*edge) {
 	for network := range t.byNetwork {
 		t.byNetwork[network] = newAvoidance(edges, func(e *edge) bool {
 			isWorsePath, isCompared := isWorse[pathKey{e, network}]
-			return isWorsePath || !isCompared && t.general.contains(e)
+			return isWorsePath || !isCompared && t.general.containsEdge(e)
 		})
 	}
 }

@@ -61,7 +61,7 @@ func TestViewerIsPlacedInItsHomeRegionByAnyNode(t *testing.T) {
 	for range 100 {
 		viewer := &simulatedViewer{region: s.regions[0], demand: meanDemand}
 		viewer.request.Channel, viewer.request.HomeRegion = "final", s.regions[2].name
-		s.join(viewer)
+		s.joinViewer(viewer)
 	}
 	s.runFor(time.Second)
 	if count := countViewers(s.regions[2].edges...); count != 100 {

@@ -78,11 +78,11 @@ func newSimulation(seed uint64, modify ...func(*config.SteeringSettings)) *simul
 	for _, apply := range modify {
 		apply(&s.settings)
 	}
-	s.repeat(250*time.Millisecond, s.sampleLoadRatio)
+	s.repeatEvent(250*time.Millisecond, s.sampleLoadRatio)
 	return s
 }
 
-func (s *simulation) schedule(delay time.Duration, event func()) {
+func (s *simulation) scheduleEvent(delay time.Duration, event func()) {
 	at := s.now + max(delay.Round(simulationStep), simulationStep)
 	s.events[at] = append(s.events[at], event)
 }
@@ -91,11 +91,11 @@ func (s *simulation) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(s.random.Int64N(int64(limit)))
 }
 
-// repeat runs event every interval, at a random phase.
-func (s *simulation) repeat(interval time.Duration, event func()) {
+// repeatEvent runs event every interval, at a random phase.
+func (s *simulation) repeatEvent(interval time.Duration, event func()) {
 	var run func()
-	run = func() { event(); s.schedule(interval, run) }
-	s.schedule(s.drawDuration(interval), run)
+	run = func() { event(); s.scheduleEvent(interval, run) }
+	s.scheduleEvent(s.drawDuration(interval), run)
 }
 
 func (s *simulation) runFor(duration time.Duration) {
@@ -119,7 +119,7 @@ func (s *simulation) addRegion(nodeCount int, capacities ...int64) *simulatedReg
 	region.nodes = make([]*placement.Placer, nodeCount)
 	for index := range nodeCount {
 		s.restartNode(region, index)
-		s.repeat(placement.TickInterval, func() { s.tickNode(region, region.nodes[index]) })
+		s.repeatEvent(placement.TickInterval, func() { s.tickNode(region, region.nodes[index]) })
 	}
 	for _, other := range s.regions {
 		for _, node := range other.nodes {
@@ -156,9 +156,9 @@ func (s *simulation) addEdge(region *simulatedRegion, capacity int64) *simulated
 		Capacity: capacity * megabit, MaxViewers: int(capacity * megabit / floorRate), MeanDemand: meanDemand,
 	}}
 	region.edges, s.edges[wire.ComputeEdgeID(edge.report.Name)] = append(region.edges, edge), edge
-	s.schedule(0, func() { s.sendReport(edge) })
-	s.repeat(loadreport.Interval, func() { s.sendReport(edge) })
-	s.repeat(heartbeatInterval, func() {
+	s.scheduleEvent(0, func() { s.sendReport(edge) })
+	s.repeatEvent(loadreport.Interval, func() { s.sendReport(edge) })
+	s.repeatEvent(heartbeatInterval, func() {
 		if !edge.isCutOffFromStream {
 			edge.lastHeartbeatTime = s.now
 		}
@@ -174,7 +174,7 @@ func (s *simulation) sendReport(edge *simulatedEdge) {
 	report.Uptime, report.HeartbeatAge = s.now, s.now-edge.lastHeartbeatTime
 	report.Networks = s.measureNetworks(edge)
 	report.RenditionViewerCounts = [8]int{1, 1, 1, 1, 4}
-	s.schedule(edge.reportDelay, func() {
+	s.scheduleEvent(edge.reportDelay, func() {
 		for _, node := range edge.region.nodes {
 			reply, err := node.HandleReport(s.now, &report)
 			if err != nil {
@@ -200,7 +200,7 @@ func (s *simulation) measureNetworks(edge *simulatedEdge) []loadreport.NetworkQu
 func (s *simulation) tickNode(region *simulatedRegion, node *placement.Placer) {
 	tasks := node.Tick(s.now)
 	for _, name := range tasks.ProbeEdges {
-		s.schedule(0, func() { node.HandleProbe(s.now, name, !s.edges[wire.ComputeEdgeID(name)].isDead) })
+		s.scheduleEvent(0, func() { node.HandleProbe(s.now, name, !s.edges[wire.ComputeEdgeID(name)].isDead) })
 	}
 	for _, name := range tasks.FetchRegions {
 		for _, other := range s.regions {
@@ -214,7 +214,7 @@ func (s *simulation) tickNode(region *simulatedRegion, node *placement.Placer) {
 func (s *simulation) fetchSummary(region *simulatedRegion, node *placement.Placer, other *simulatedRegion) {
 	s.summaryRequestCount++
 	if other.isDown {
-		s.schedule(time.Second, func() { node.HandleSummaryFailure(other.name) })
+		s.scheduleEvent(time.Second, func() { node.HandleSummaryFailure(other.name) })
 		return
 	}
 	summary := other.nodes[0].Summarize(s.now)
@@ -224,7 +224,7 @@ func (s *simulation) fetchSummary(region *simulatedRegion, node *placement.Place
 		}
 	}
 	rtt := (20 * time.Millisecond * time.Duration(region.index-other.index)).Abs()
-	s.schedule(rtt, func() { node.HandleSummary(s.now, other.name, &summary, rtt) })
+	s.scheduleEvent(rtt, func() { node.HandleSummary(s.now, other.name, &summary, rtt) })
 }
 
 // addViewers schedules count joins over duration, on channels that drawChannel names.
@@ -232,7 +232,7 @@ func (s *simulation) addViewers(region *simulatedRegion, count int, duration tim
 	for range count {
 		viewer := &simulatedViewer{region: region, demand: viewerDemands[s.random.IntN(len(viewerDemands))]}
 		viewer.request = placement.Request{Channel: drawChannel(), Network: uint32(s.random.IntN(5) / 4)}
-		s.schedule(s.drawDuration(duration), func() { viewer.joinTime = s.now; s.join(viewer) })
+		s.scheduleEvent(s.drawDuration(duration), func() { viewer.joinTime = s.now; s.joinViewer(viewer) })
 	}
 }
 
@@ -241,7 +241,7 @@ func (s *simulation) runJoins(region *simulatedRegion, count int, duration time.
 	s.runFor(duration + 4*time.Second)
 }
 
-func (s *simulation) join(viewer *simulatedViewer) {
+func (s *simulation) joinViewer(viewer *simulatedViewer) {
 	region := viewer.region
 	node := region.nodes[s.random.IntN(len(region.nodes))]
 	if s.random.Float64() < region.firstNodeShare {
@@ -251,29 +251,29 @@ func (s *simulation) join(viewer *simulatedViewer) {
 	viewer.request.ID = s.random.Uint64()
 	decision := node.Place(s.now, &viewer.request)
 	if candidates := decision.AppendCandidates(nil); len(candidates) > 0 {
-		s.attach(viewer, candidates, 0)
+		s.attachViewer(viewer, candidates, 0)
 		return
 	}
 	s.refusalCount++
-	s.schedule(decision.RetryAfter, func() { s.join(viewer) })
+	s.scheduleEvent(decision.RetryAfter, func() { s.joinViewer(viewer) })
 }
 
-func (s *simulation) attach(viewer *simulatedViewer, candidates []wire.Candidate, delay time.Duration) {
+func (s *simulation) attachViewer(viewer *simulatedViewer, candidates []wire.Candidate, delay time.Duration) {
 	if len(candidates) == 0 {
 		s.refusalCount++
-		s.schedule(time.Second+s.drawDuration(time.Second), func() { s.join(viewer) })
+		s.scheduleEvent(time.Second+s.drawDuration(time.Second), func() { s.joinViewer(viewer) })
 		return
 	}
-	s.schedule(delay+20*time.Millisecond+s.drawDuration(60*time.Millisecond), func() {
+	s.scheduleEvent(delay+20*time.Millisecond+s.drawDuration(60*time.Millisecond), func() {
 		edge := s.edges[candidates[0].ID]
 		if edge.isDead || edge.isCutOffFromViewers {
 			s.missedAttachCount++
-			s.attach(viewer, candidates[1:], attachTimeout)
+			s.attachViewer(viewer, candidates[1:], attachTimeout)
 			return
 		}
 		edge.report.ArrivalCount++
 		if len(edge.viewers) >= edge.report.MaxViewers || edge.report.FloorLoad+floorRate > edge.report.Capacity {
-			s.attach(viewer, candidates[1:], 0)
+			s.attachViewer(viewer, candidates[1:], 0)
 			return
 		}
 		edge.setViewers(append(edge.viewers, viewer), edge.report.Demand+viewer.demand)
@@ -294,7 +294,7 @@ func (s *simulation) killEdge(edge *simulatedEdge, region *simulatedRegion) {
 		}
 		viewer.region, viewer.joinTime = region, s.now
 		viewer.request.Excluded = []wire.EdgeID{wire.ComputeEdgeID(edge.report.Name)}
-		s.schedule(700*time.Millisecond+s.drawDuration(time.Second), func() { s.join(viewer) })
+		s.scheduleEvent(700*time.Millisecond+s.drawDuration(time.Second), func() { s.joinViewer(viewer) })
 	}
 	edge.isDead = true
 	edge.setViewers(nil, 0)

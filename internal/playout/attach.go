@@ -66,11 +66,11 @@ func (v *Viewer) continueAttach(now time.Duration) {
 		return
 	}
 	for index, candidate := range pending.ticket.candidates[:state.askedCount] {
-		if !state.hasRefused[index] && pending.accepts(candidate.Address) {
+		if !state.hasRefused[index] && pending.acceptsAddress(candidate.Address) {
 			v.sendAttach(now, index)
 		}
 	}
-	state.timer.advance(now, &v.random)
+	state.timer.advanceDeadline(now, &v.random)
 }
 
 func (v *Viewer) getHedgeDelay() time.Duration { return v.roundTrip*5/4 + hedgeMargin }
@@ -99,7 +99,7 @@ func (v *Viewer) selectCandidate(now time.Duration, candidate int) {
 	state.askedCount = len(pending.ticket.candidates)
 	state.hedgeTime = now + lastCandidateFactor*v.getHedgeDelay()
 	state.timer = retransmitTimer{}
-	state.timer.advance(now, &v.random)
+	state.timer.advanceDeadline(now, &v.random)
 }
 
 func (v *Viewer) handleAttachChallenge(now time.Duration, candidate int, cookie []byte) {
@@ -122,7 +122,7 @@ func (v *Viewer) handleAttachRefusal(now time.Duration, candidate int, refusal *
 	case state.hasRefused[candidate]:
 		return
 	case refusal.Reason == wire.RefusalOutsideWindow:
-		v.fail(now, ErrOutsideWindow)
+		v.failPlayback(now, ErrOutsideWindow)
 		return
 	case !slices.Contains(state.hasRefused[:], true) || refusal.RetryAfter < state.retryAfter:
 		state.retryAfter = refusal.RetryAfter
@@ -145,20 +145,20 @@ func (v *Viewer) abandonTicket(now time.Duration) {
 	}
 	for index, candidate := range v.pending.ticket.candidates {
 		if !state.hasRefused[index] && (!wasSelected || v.pending.edge.ID == candidate.ID) {
-			v.search.exclude(candidate.ID)
+			v.search.excludeEdge(candidate.ID)
 		}
 	}
-	v.release(&v.pending)
+	v.releaseConnection(&v.pending)
 	v.startJoin(now)
 }
 
-// establish makes the pending connection the active one, after the first sealed answer of candidate.
-func (v *Viewer) establish(now time.Duration, candidate int, noncePrefix uint64) {
+// establishConnection makes the pending connection the active one, after the first sealed answer of candidate.
+func (v *Viewer) establishConnection(now time.Duration, candidate int, noncePrefix uint64) {
 	next := v.pending
 	next.edge, next.edgeNoncePrefix, next.handshake = next.ticket.candidates[candidate], noncePrefix, nil
 	next.jumpHoldTime = now + v.player.live.targetDuration
 	v.closeActive(now)
 	v.active, v.pending = next, nil
 	v.endSearch()
-	v.emit(now, Event{Kind: EventAttached})
+	v.emitEvent(now, Event{Kind: EventAttached})
 }

@@ -69,8 +69,8 @@ func newConnection(id wire.SessionID, ticket ticket) *connection {
 	}
 }
 
-// accepts reports whether address is the selected edge, or may still become it.
-func (c *connection) accepts(address netip.AddrPort) bool {
+// acceptsAddress reports whether address is the selected edge, or may still become it.
+func (c *connection) acceptsAddress(address netip.AddrPort) bool {
 	return c.edge.Address == address || !c.edge.Address.IsValid()
 }
 
@@ -80,8 +80,8 @@ func (c *connection) releaseBuffers(host Host) {
 	}
 }
 
-// release frees the connection that *slot points to, if any.
-func (v *Viewer) release(slot **connection) {
+// releaseConnection frees the connection that *slot points to, if any.
+func (v *Viewer) releaseConnection(slot **connection) {
 	if c := *slot; c != nil {
 		c.releaseBuffers(v.host)
 		v.host.ReleaseSessionID(c.id)

@@ -20,7 +20,7 @@ func (v *Viewer) handleControl(now time.Duration, c *connection, from netip.Addr
 		var challenge wire.Challenge
 		nonce, err := c.sealer.Open(datagram, &challenge)
 		switch {
-		case err != nil || !c.accepts(from):
+		case err != nil || !c.acceptsAddress(from):
 		case c == v.pending:
 			v.handleAttachChallenge(now, candidate, challenge.Cookie)
 		case nonce.Prefix == c.edgeNoncePrefix && len(challenge.Cookie) <= maxCookieLength:
@@ -30,7 +30,7 @@ func (v *Viewer) handleControl(now time.Duration, c *connection, from netip.Addr
 		var refusal wire.Refusal
 		nonce, err := c.sealer.Open(datagram, &refusal)
 		switch {
-		case err != nil || !c.accepts(from):
+		case err != nil || !c.acceptsAddress(from):
 		case c == v.pending:
 			v.handleAttachRefusal(now, candidate, &refusal)
 		case nonce.Prefix == c.edgeNoncePrefix:
@@ -52,7 +52,7 @@ func (v *Viewer) handleStatusMessage(now time.Duration, c *connection, candidate
 	if err != nil {
 		return
 	}
-	if from := c.ticket.candidates[candidate].Address; !c.accepts(from) {
+	if from := c.ticket.candidates[candidate].Address; !c.acceptsAddress(from) {
 		// A hedged candidate admitted the session too.
 		memory.feedback = wire.Feedback{EdgeNoncePrefix: nonce.Prefix, Close: true}
 		v.host.SendDatagram(from, c.sealer.Seal(memory.datagram[:0], c.id, &memory.feedback))
@@ -60,7 +60,7 @@ func (v *Viewer) handleStatusMessage(now time.Duration, c *connection, candidate
 	}
 	needsFeedback := c == v.pending
 	if c == v.pending {
-		v.establish(now, candidate, nonce.Prefix)
+		v.establishConnection(now, candidate, nonce.Prefix)
 	} else if nonce.Prefix != c.edgeNoncePrefix {
 		return
 	}
@@ -87,16 +87,16 @@ func (v *Viewer) handleStatus(now time.Duration, status *wire.Status) {
 	}
 	if now >= active.symbolWaitEnd && active.hasUnfinishedTransfer() {
 		active.symbolWaitEnd = now + noticeInterval
-		v.emit(now, Event{Kind: EventUnreachable, Err: ErrSymbolsDropped})
+		v.emitEvent(now, Event{Kind: EventUnreachable, Err: ErrSymbolsDropped})
 	}
 }
 
 // handleEviction processes a refusal that ends the active session.
 func (v *Viewer) handleEviction(now time.Duration, refusal *wire.Refusal) {
 	if refusal.Reason == wire.RefusalOutsideWindow {
-		v.fail(now, ErrOutsideWindow)
+		v.failPlayback(now, ErrOutsideWindow)
 		return
 	}
-	v.release(&v.active)
+	v.releaseConnection(&v.active)
 	v.searchNow(now)
 }

@@ -44,7 +44,7 @@ func TestLosingEdgeCausesNoStall(t *testing.T) {
 		"drain": {func(s *simulation) { s.edges[0].isDraining = true }, 4100 * millisecond},
 		"eviction": {func(s *simulation) {
 			session := s.edges[0].sessions[0]
-			session.send(&wire.Refusal{Reason: wire.RefusalFull})
+			session.sendMessage(&wire.Refusal{Reason: wire.RefusalFull})
 			session.isClosed, s.edges[0].refusal = true, wire.RefusalFull
 		}, 2200 * millisecond},
 	} {

@@ -108,10 +108,10 @@ func (e *fakeEdge) handleAttach(id wire.SessionID, datagram []byte) {
 	}
 	switch {
 	case e.refusal != 0:
-		s.send(&wire.Refusal{Reason: e.refusal, RetryAfter: second})
+		s.sendMessage(&wire.Refusal{Reason: e.refusal, RetryAfter: second})
 		return
 	case e.needsCookie && string(s.attach.Cookie) != "cookie":
-		s.send(&wire.Challenge{Cookie: []byte("cookie")})
+		s.sendMessage(&wire.Challenge{Cookie: []byte("cookie")})
 		return
 	case s.attach.Sequence != 0:
 		s.sequence = s.attach.Sequence
@@ -124,7 +124,7 @@ func (e *fakeEdge) handleAttach(id wire.SessionID, datagram []byte) {
 	s.runSender()
 }
 
-func (s *fakeSession) send(message wire.Message) {
+func (s *fakeSession) sendMessage(message wire.Message) {
 	s.sendDownstream(s.Address, s.sealer.Seal(nil, s.id, message))
 }
 
@@ -141,9 +141,9 @@ func (s *fakeSession) getStatus() wire.Status {
 func (s *fakeSession) sendStatus() {
 	s.announcement.Status = s.getStatus()
 	if s.announcement.Sequence == s.sequence {
-		s.send(&s.announcement)
+		s.sendMessage(&s.announcement)
 	} else {
-		s.send(&s.announcement.Status)
+		s.sendMessage(&s.announcement.Status)
 	}
 }
 
@@ -159,7 +159,7 @@ func (s *fakeSession) runSender() {
 	if !s.isDead && s.queuedCount > 0 {
 		interval = s.sendSymbol()
 	}
-	s.schedule(s.now+interval, s.runSender)
+	s.scheduleEvent(s.now+interval, s.runSender)
 }
 
 func (s *fakeSession) startTransfer() {

@@ -58,5 +58,5 @@ func (v *Viewer) closeActive(now time.Duration) {
 	for range closeCopyCount {
 		v.sendFeedback(now, feedbackOptions{isClose: true})
 	}
-	v.release(&v.active)
+	v.releaseConnection(&v.active)
 }

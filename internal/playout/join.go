@@ -58,7 +58,7 @@ type search struct {
 	wasRefused   bool
 }
 
-func (s *search) exclude(edge wire.EdgeID) {
+func (s *search) excludeEdge(edge wire.EdgeID) {
 	if !slices.Contains(s.excluded, edge) {
 		s.excluded = append(s.excluded[max(0, len(s.excluded)+1-wire.MaxExcludedEdgeCount):], edge)
 	}
@@ -71,7 +71,7 @@ func (v *Viewer) isSearching() bool {
 // endSearch abandons any join or attach in progress.
 func (v *Viewer) endSearch() {
 	v.endJoin()
-	v.release(&v.pending)
+	v.releaseConnection(&v.pending)
 	v.search = search{retryTime: NoDeadline, unreachableTime: NoDeadline, region: max(0, v.homeRegion)}
 }
 
@@ -88,7 +88,7 @@ func (v *Viewer) startJoin(now time.Duration) {
 	v.join = &joinExchange{id: id, startTime: now, node: int(v.random.Uint64() >> 40)}
 	v.search.retryTime = NoDeadline
 	if v.active != nil && (v.active.isMoveRequested || !v.hasAnsweringEdge()) && !v.search.wasRefused {
-		v.search.exclude(v.active.edge.ID)
+		v.search.excludeEdge(v.active.edge.ID)
 	}
 	if !v.hasAnsweringEdge() && v.search.unreachableTime == NoDeadline {
 		v.search.unreachableTime = now + unreachableTimeout
@@ -98,7 +98,7 @@ func (v *Viewer) startJoin(now time.Duration) {
 		Bitrate: v.config.MaxBitrate, Excluded: v.search.excluded,
 	})
 	if err != nil {
-		v.fail(now, err)
+		v.failPlayback(now, err)
 		return
 	}
 	v.join.request = request
@@ -123,7 +123,7 @@ func (v *Viewer) sendJoin(now time.Duration) {
 		distance := 1 + (max(0, attempt-otherRegionAttempt)*regionsPerAttempt+index)%(regionCount-1)
 		v.sendJoinTo((v.search.region+distance)%regionCount, join.node+attempt)
 	}
-	join.timer.advance(now, &v.random)
+	join.timer.advanceDeadline(now, &v.random)
 }
 
 func (v *Viewer) getSteeringNode(region, node int) netip.AddrPort {
@@ -166,7 +166,7 @@ func (v *Viewer) handleJoinReply(now time.Duration, from netip.AddrPort, datagra
 	case v.hasAnsweringEdge():
 		v.waitForRetry(now, deniedRetryDelay)
 	default:
-		v.fail(now, joinErrors[result.Status])
+		v.failPlayback(now, joinErrors[result.Status])
 	}
 }
 
@@ -189,7 +189,7 @@ func (v *Viewer) tryNextNode(from netip.AddrPort) bool {
 // recovered by the next one, and may be the only ones with room.
 func (v *Viewer) waitForRetry(now, delay time.Duration) {
 	v.endJoin()
-	v.release(&v.pending)
+	v.releaseConnection(&v.pending)
 	v.search.retryTime, v.search.unreachableTime = now+max(delay, minRetryDelay), NoDeadline
 	v.search.excluded, v.search.wasRefused = nil, true
 	if !v.hasAnsweringEdge() {
@@ -198,5 +198,5 @@ func (v *Viewer) waitForRetry(now, delay time.Duration) {
 }
 
 func (v *Viewer) reportRefusal(now time.Duration) {
-	v.player.emit(now, Event{Kind: EventRetryAfter, Duration: v.search.retryTime - now})
+	v.player.emitEvent(now, Event{Kind: EventRetryAfter, Duration: v.search.retryTime - now})
 }

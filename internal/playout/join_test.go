@@ -98,7 +98,7 @@ func TestHedgedEdgeThatAlsoAdmitsIsClosed(t *testing.T) {
 	s.runFor(41 * millisecond)
 	s.setLink(createLinkClass(20e6, 400*millisecond, 0))
 	s.edges[0].isDead = true
-	s.schedule(s.now+100*millisecond, func() { s.edges[0].isDead = false })
+	s.scheduleEvent(s.now+100*millisecond, func() { s.edges[0].isDead = false })
 	s.runFor(3 * second)
 	if first, hedged := s.edges[0].sessions, s.edges[1].sessions; len(hedged) != 1 || !hedged[0].isClosed || first[0].isClosed {
 		t.Errorf("expected only the hedged session to be closed")

@@ -30,7 +30,7 @@ func (p *player) getPollStart(now time.Duration) time.Duration {
 
 // getTargetPosition returns the playhead position that has the target delay.
 func (p *player) getTargetPosition(now time.Duration) time.Duration {
-	return p.live.getPosition(now) - p.live.targetDuration - p.live.scale(targetDelay)
+	return p.live.getPosition(now) - p.live.targetDuration - p.live.scaleTargetDuration(targetDelay)
 }
 
 // enforceLagLimit jumps if the playhead is past the lag limit, or if it is
@@ -57,7 +57,7 @@ func (p *player) enforceLagLimit(now time.Duration, reason SkipReason) bool {
 		p.bufferEndTime = min(p.bufferEndTime, now)
 	}
 	event.Duration = p.bufferEnd - buffered - playhead
-	p.emit(now, event)
+	p.emitEvent(now, event)
 	return true
 }
 
@@ -92,7 +92,7 @@ func (p *player) skipSegments(now time.Duration, reason SkipReason) {
 	sequence := live.newestSequence + uint64(fromNewest)
 	start := max(p.bufferEnd, newestStart+time.Duration(fromNewest)*live.targetDuration)
 
-	p.emit(now, Event{Kind: EventSkip, Sequence: p.nextSequence, LastSequence: sequence - 1, SkipReason: reason, Duration: start - p.bufferEnd})
+	p.emitEvent(now, Event{Kind: EventSkip, Sequence: p.nextSequence, LastSequence: sequence - 1, SkipReason: reason, Duration: start - p.bufferEnd})
 	p.nextSequence, p.bufferEnd = sequence, start
 	if reason == SkipLate {
 		p.skipTarget = sequence

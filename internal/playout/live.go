@@ -23,8 +23,8 @@ type livePoint struct {
 	isOverdue bool
 }
 
-// observe records a status that left the edge at sentAt, or up to queueDelay earlier.
-func (l *livePoint) observe(sentAt, queueDelay time.Duration, status *wire.Status) {
+// observeStatus records a status that left the edge at sentAt, or up to queueDelay earlier.
+func (l *livePoint) observeStatus(sentAt, queueDelay time.Duration, status *wire.Status) {
 	if status.TargetDuration <= 0 || status.NewestSequence < max(1, l.newestSequence) {
 		return
 	}
@@ -78,18 +78,18 @@ func (l *livePoint) getNominalSaveTime(end time.Duration) time.Duration {
 
 // getExpiryTime returns when a playhead that is frozen at position passes the lag limit.
 func (l *livePoint) getExpiryTime(position time.Duration) time.Duration {
-	slack := l.getLagLimit() - (l.newestEnd - position)
+	margin := l.getLagLimit() - (l.newestEnd - position)
 	switch {
-	case slack < 0:
+	case margin < 0:
 		return l.savedAt
 	case l.isOverdue:
 		return NoDeadline
 	default:
-		return l.savedAt + slack.Truncate(l.targetDuration) + l.targetDuration
+		return l.savedAt + margin.Truncate(l.targetDuration) + l.targetDuration
 	}
 }
 
-// scale returns perMille thousandths of the target duration.
-func (l *livePoint) scale(perMille int) time.Duration {
+// scaleTargetDuration returns perMille thousandths of the target duration.
+func (l *livePoint) scaleTargetDuration(perMille int) time.Duration {
 	return l.targetDuration * time.Duration(perMille) / 1000
 }

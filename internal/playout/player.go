@@ -59,44 +59,44 @@ func (p *player) getBufferedDuration(now time.Duration) time.Duration {
 // observeStatus records the live point, from a status that took transitTime, and up
 // to queueDelay more, to arrive.
 func (p *player) observeStatus(now, transitTime, queueDelay time.Duration, status *wire.Status) {
-	p.live.observe(now-transitTime, queueDelay, status)
+	p.live.observeStatus(now-transitTime, queueDelay, status)
 	if status.Late && p.isWaitingForSource() && p.lateSequence != status.NewestSequence+1 {
 		p.lateSequence = status.NewestSequence + 1
 		p.reportLate(now, ErrSourceLate)
 	}
 }
 
-// deliver emits the next segment, whose verified bytes are data, or its gap.
-func (p *player) deliver(now time.Duration, segment *wire.Announcement, data []byte) {
+// deliverSegment emits the next segment, whose verified bytes are data, or its gap.
+func (p *player) deliverSegment(now time.Duration, segment *wire.Announcement, data []byte) {
 	event := Event{Kind: EventSegment, Sequence: segment.Sequence, Duration: segment.Duration}
-	p.schedule(now, segment, &event)
+	p.scheduleSegment(now, segment, &event)
 	if segment.Length == 0 {
 		event.Kind, event.LastSequence, event.SkipReason = EventSkip, segment.Sequence, SkipGap
 		if segment.Expired {
 			event.SkipReason = SkipExpired
 		}
-		p.emit(now, event)
+		p.emitEvent(now, event)
 		return
 	}
 	if p.bitrate != 0 && p.bitrate != segment.Bitrate {
-		p.emit(now, Event{Kind: EventRenditionChange, Sequence: segment.Sequence, Bitrate: segment.Bitrate, PreviousBitrate: p.bitrate})
+		p.emitEvent(now, Event{Kind: EventRenditionChange, Sequence: segment.Sequence, Bitrate: segment.Bitrate, PreviousBitrate: p.bitrate})
 	}
 	p.bitrate = segment.Bitrate
 	event.Bitrate, event.Data, event.Digest = segment.Bitrate, data, segment.Digest
 	event.Container, event.InitLength, event.Discontinuity = segment.Container, segment.InitLength, segment.Discontinuity
-	p.emit(now, event)
+	p.emitEvent(now, event)
 }
 
-// schedule appends segment to the buffer, and sets the event's play time.
-func (p *player) schedule(now time.Duration, segment *wire.Announcement, event *Event) {
+// scheduleSegment appends segment to the buffer, and sets the event's play time.
+func (p *player) scheduleSegment(now time.Duration, segment *wire.Announcement, event *Event) {
 	if !p.isStarted {
 		p.bufferEndTime = now
 	}
 	end := segment.Start + segment.Duration
 	event.PlayAt = max(now, p.bufferEndTime)
 	if !p.isReplay && p.live.isKnown() {
-		if savedAt := p.live.getNominalSaveTime(end); event.PlayAt-savedAt < p.live.scale(minDelay) {
-			event.PlayAt = savedAt + p.live.scale(rebufferDelay)
+		if savedAt := p.live.getNominalSaveTime(end); event.PlayAt-savedAt < p.live.scaleTargetDuration(minDelay) {
+			event.PlayAt = savedAt + p.live.scaleTargetDuration(rebufferDelay)
 		} else if !p.isStarted {
 			event.StartOffset = max(0, min(p.getTargetPosition(now)-segment.Start, segment.Duration-time.Millisecond))
 		}
@@ -115,7 +115,7 @@ func (p *player) schedule(now time.Duration, segment *wire.Announcement, event *
 // getNoticeTime returns when the application must be told something, if no event precedes it.
 func (p *player) getNoticeTime() time.Duration {
 	if p.live.targetDuration > noticeInterval {
-		return p.lastEventTime + p.live.scale(longSegmentNoticeInterval)
+		return p.lastEventTime + p.live.scaleTargetDuration(longSegmentNoticeInterval)
 	}
 	return p.lastEventTime + noticeInterval
 }
@@ -125,11 +125,11 @@ func (p *player) isWaitingForSource() bool {
 }
 
 func (p *player) reportLate(now time.Duration, cause error) {
-	p.emit(now, Event{Kind: EventStreamLate, Sequence: p.nextSequence, Err: cause})
+	p.emitEvent(now, Event{Kind: EventStreamLate, Sequence: p.nextSequence, Err: cause})
 }
 
-// emit sends an event that tells the application about its playback, and so postpones the next notice.
-func (p *player) emit(now time.Duration, event Event) {
+// emitEvent sends an event that tells the application about its playback, and so postpones the next notice.
+func (p *player) emitEvent(now time.Duration, event Event) {
 	event.Time, p.lastEventTime = now, now
 	p.handler.HandleEvent(event)
 }

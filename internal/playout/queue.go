@@ -19,7 +19,7 @@ type queueEstimator struct {
 	hasSample            bool
 }
 
-func (q *queueEstimator) observe(now time.Duration, sendTime wire.Timestamp) {
+func (q *queueEstimator) observeArrival(now time.Duration, sendTime wire.Timestamp) {
 	q.lastArrival, q.lastDelay = now, wire.NewTimestamp(now)-sendTime
 	if !q.hasSample || q.lastDelay.Sub(q.baseDelay) < 0 {
 		q.baseDelay, q.hasSample = q.lastDelay, true

@@ -24,8 +24,8 @@ type retransmitTimer struct {
 	attempt int
 }
 
-// advance schedules the copy after the one that is sent at now.
-func (t *retransmitTimer) advance(now time.Duration, random *rand.PCG) {
+// advanceDeadline schedules the copy after the one that is sent at now.
+func (t *retransmitTimer) advanceDeadline(now time.Duration, random *rand.PCG) {
 	interval := retransmitIntervals[min(t.attempt, len(retransmitIntervals)-1)]
 	if t.attempt >= firstJitteredAttempt {
 		interval += time.Duration(random.Uint64()%uint64(interval/2)) - interval/4

@@ -103,7 +103,7 @@ func (s *simulation) start() {
 	s.viewer.Start(s.now)
 }
 
-func (s *simulation) schedule(at time.Duration, run func()) {
+func (s *simulation) scheduleEvent(at time.Duration, run func()) {
 	index := sort.Search(len(s.actions), func(i int) bool { return s.actions[i].time > at })
 	s.actions = slices.Insert(s.actions, index, scheduledAction{at, run})
 }
@@ -217,7 +217,7 @@ func (s *simulation) sendDownstream(from netip.AddrPort, datagram []byte) {
 		return
 	}
 	if arrival, isDelivered := s.link.SendDownstream(s.now, len(datagram)+wire.IPOverhead); isDelivered {
-		s.schedule(arrival, func() { s.viewer.HandleDatagram(s.now, from, datagram) })
+		s.scheduleEvent(arrival, func() { s.viewer.HandleDatagram(s.now, from, datagram) })
 	}
 }
 
@@ -234,12 +234,12 @@ func (s *simulation) SendDatagram(to netip.AddrPort, datagram []byte) {
 	datagram = slices.Clone(datagram)
 	for _, node := range s.steering {
 		if node.address == to {
-			s.schedule(arrival+node.extraDelay, func() { node.handleJoin(datagram) })
+			s.scheduleEvent(arrival+node.extraDelay, func() { node.handleJoin(datagram) })
 		}
 	}
 	for _, edge := range s.edges {
 		if edge.Address == to {
-			s.schedule(arrival, func() { edge.handleDatagram(header, datagram) })
+			s.scheduleEvent(arrival, func() { edge.handleDatagram(header, datagram) })
 		}
 	}
 }

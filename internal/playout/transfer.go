@@ -67,7 +67,7 @@ func (v *Viewer) handleSymbol(now time.Duration, c *connection, datagram []byte)
 	}
 	c.symbolWaitEnd = NoDeadline
 	c.meter.Observe(now, &symbol)
-	c.queue.observe(now, symbol.SendTime)
+	c.queue.observeArrival(now, symbol.SendTime)
 	slot := symbol.Transfer.GetSlot()
 	t := &c.transfers[slot]
 	if t.isReplacedBy(symbol.Transfer) {
@@ -81,7 +81,7 @@ func (v *Viewer) handleSymbol(now time.Duration, c *connection, datagram []byte)
 	}
 	if t.assembler.AddSymbol(int(symbol.Block), int(symbol.Index), symbol.Payload) &&
 		t.assembler.IsComplete() && t.state == wire.TransferReceiving {
-		v.verify(now, t)
+		v.verifyTransfer(now, t)
 		v.enforceLagLimit(now)
 		v.sendFeedback(now, feedbackOptions{})
 		v.checkMove(now)
@@ -120,7 +120,7 @@ func (v *Viewer) handleAnnouncement(now time.Duration, announcement *wire.Announ
 	}
 	t.state, t.announcement = wire.TransferReceiving, *announcement
 	if t.assembler.IsComplete() {
-		v.verify(now, t)
+		v.verifyTransfer(now, t)
 	}
 	return !t.isUnfinished()
 }
@@ -129,14 +129,14 @@ func (v *Viewer) isNeeded(sequence uint64) bool {
 	return sequence >= v.player.nextSequence && sequence != v.ready.announcement.Sequence
 }
 
-// verify decrypts the complete transfer, and delivers it if its digest matches.
-func (v *Viewer) verify(now time.Duration, t *transfer) {
+// verifyTransfer decrypts the complete transfer, and delivers it if its digest matches.
+func (v *Viewer) verifyTransfer(now time.Duration, t *transfer) {
 	active := v.active
 	data := t.assembler.Decrypt(t.announcement.Key)
 	if v.config.ComputeDigest(data) != t.announcement.Digest {
 		t.finish(v.host, wire.TransferCorrupt)
 		if active.corruptCount++; active.corruptCount%maxCorruptCount == 0 {
-			v.emit(now, Event{Kind: EventUnreachable, Err: ErrCorrupt})
+			v.emitEvent(now, Event{Kind: EventUnreachable, Err: ErrCorrupt})
 		}
 		return
 	}
@@ -152,7 +152,7 @@ func (v *Viewer) acceptSegment(now time.Duration, announcement *wire.Announcemen
 		v.releaseData(data)
 	case announcement.Sequence == v.player.nextSequence:
 		v.active.jumpHoldTime = now
-		v.player.deliver(now, announcement, data)
+		v.player.deliverSegment(now, announcement, data)
 		v.followPlayhead(now)
 	default:
 		v.ready = readySegment{announcement: *announcement, data: data}
@@ -163,7 +163,7 @@ func (v *Viewer) acceptSegment(now time.Duration, announcement *wire.Announcemen
 func (v *Viewer) followPlayhead(now time.Duration) {
 	if ready := &v.ready; ready.announcement.Sequence != 0 && ready.announcement.Sequence <= v.player.nextSequence {
 		if ready.announcement.Sequence == v.player.nextSequence {
-			v.player.deliver(now, &ready.announcement, ready.data)
+			v.player.deliverSegment(now, &ready.announcement, ready.data)
 		} else {
 			v.releaseData(ready.data)
 		}

@@ -172,7 +172,7 @@ func (v *Viewer) HandleDatagram(now time.Duration, from netip.AddrPort, datagram
 		v.handleControl(now, c, from, header.Type, datagram)
 	case from == c.edge.Address:
 		v.handleSymbol(now, c, datagram)
-	case c.accepts(from):
+	case c.acceptsAddress(from):
 		if candidate := c.ticket.findCandidate(from); candidate >= 0 {
 			v.selectCandidate(now, candidate)
 			v.handleSymbol(now, c, datagram)
@@ -222,7 +222,7 @@ func (v *Viewer) HandleTimeout(now time.Duration) {
 	}
 	if now >= v.search.unreachableTime {
 		v.search.unreachableTime = now + noticeInterval
-		v.emit(now, Event{Kind: EventUnreachable, Err: ErrNoAnswer})
+		v.emitEvent(now, Event{Kind: EventUnreachable, Err: ErrNoAnswer})
 	}
 	if v.isRunning && now >= v.player.getNoticeTime() {
 		v.reportWaiting(now)
@@ -268,13 +268,13 @@ func (v *Viewer) enforceLagLimit(now time.Duration) bool {
 	return true
 }
 
-func (v *Viewer) fail(now time.Duration, err error) {
+func (v *Viewer) failPlayback(now time.Duration, err error) {
 	v.Stop(now)
-	v.emit(now, Event{Kind: EventFailed, Err: err})
+	v.emitEvent(now, Event{Kind: EventFailed, Err: err})
 }
 
-// emit sends an event about the transport.
-func (v *Viewer) emit(now time.Duration, event Event) {
+// emitEvent sends an event about the transport.
+func (v *Viewer) emitEvent(now time.Duration, event Event) {
 	event.Time = now
 	(*eventForwarder)(v).HandleEvent(event)
 }

@@ -70,7 +70,7 @@ var faults = map[string]func(f *fixture, index int){
 	"replica hung":    func(f *fixture, index int) { f.serveSource(replicaNames[index], hungSource{f.source}) },
 }
 
-func TestFaultDelaysNoSegmentBeyondViewerSlack(t *testing.T) {
+func TestFaultDelaysNoSegmentBeyondViewerMargin(t *testing.T) {
 	for name, injectFault := range faults {
 		t.Run(name, func(t *testing.T) {
 			var worstDelay time.Duration
@@ -91,8 +91,8 @@ func TestFaultDelaysNoSegmentBeyondViewerSlack(t *testing.T) {
 				}
 			}
 			t.Logf("%s: worst delay %v", name, worstDelay)
-			if worstDelay >= viewerSlack {
-				t.Errorf("worst delay is %v, expected less than %v", worstDelay, viewerSlack)
+			if worstDelay >= viewerMargin {
+				t.Errorf("worst delay is %v, expected less than %v", worstDelay, viewerMargin)
 			}
 		})
 	}
@@ -245,7 +245,7 @@ func TestEdgeFollowsNewTimelineAfterAllReplicasAreWiped(t *testing.T) {
 		f.appendEntries(5)
 		f.stopHeartbeats()
 		replacement := feedtest.NewSource()
-		replacement.GetWindow().SetTimelineID(7)
+		replacement.GetWindow().Apply(feed.Update{Status: feed.Status{TimelineID: 7}})
 
 		// One empty replica, which no quorum confirms, must not erase the timeline.
 		f.serveSource(replicaNames[0], replacement)

@@ -21,8 +21,8 @@ import (
 
 const (
 	channel = "final"
-	// viewerSlack is the delay after saving from which a late segment stalls a viewer.
-	viewerSlack = 1500 * time.Millisecond
+	// viewerMargin is the delay after saving from which a late segment stalls a viewer.
+	viewerMargin = 1500 * time.Millisecond
 )
 
 var (

@@ -40,7 +40,7 @@ type hedgePolicy struct {
 
 var (
 	// livePolicy detects a hung upstream after 3 missed progress responses, and
-	// a slow one early enough to refetch within a viewer's 1.5 s of slack.
+	// a slow one early enough to refetch within a viewer's 1.5 s of margin.
 	livePolicy = hedgePolicy{3 * feed.ProgressInterval, 900 * time.Millisecond, 6 * time.Second, true}
 	// replayPolicy hedges late and does not retry, so that it adds little load under pressure.
 	replayPolicy = hedgePolicy{1500 * time.Millisecond, 5 * time.Second, 15 * time.Second, false}

@@ -68,28 +68,28 @@ func (h *joinHandler) handleDatagram(now time.Time, address netip.Addr, datagram
 		var retryAfter time.Duration
 		h.server.updatePlacer(func(now time.Duration) { retryAfter = h.server.placer.ScheduleRetry(now) })
 		h.server.counters.shed.Add(1)
-		return h.refuse(wire.JoinOverloaded, retryAfter)
+		return h.refuseJoin(wire.JoinOverloaded, retryAfter)
 	}
 	keys := h.server.getKeys()
 	if status := h.responder.Verify(keys.verifier, now); status != wire.JoinAccepted {
 		h.server.counters.denied.Add(1)
-		return h.refuse(status, 0)
+		return h.refuseJoin(status, 0)
 	}
 	tag := h.responder.GetTag()
-	if retryAfter := h.place(now, binary.BigEndian.Uint64(tag[:]), &h.responder.Request, address); len(h.candidates) == 0 {
-		return h.refuse(wire.JoinNoCapacity, retryAfter)
+	if retryAfter := h.placeViewer(now, binary.BigEndian.Uint64(tag[:]), &h.responder.Request, address); len(h.candidates) == 0 {
+		return h.refuseJoin(wire.JoinNoCapacity, retryAfter)
 	}
 	h.reply = h.responder.AppendAcceptance(h.reply[:0], keys.ticketCipher, &h.ticket, h.candidates)
 	return h.reply
 }
 
-func (h *joinHandler) refuse(status wire.JoinStatus, retryAfter time.Duration) []byte {
+func (h *joinHandler) refuseJoin(status wire.JoinStatus, retryAfter time.Duration) []byte {
 	h.reply = h.responder.AppendRefusal(h.reply[:0], status, retryAfter)
 	return h.reply
 }
 
-// place sets h.ticket and h.candidates. Without candidates, it returns the time after which to retry.
-func (h *joinHandler) place(now time.Time, requestID uint64, join *wire.JoinRequest, address netip.Addr) time.Duration {
+// placeViewer sets h.ticket and h.candidates. Without candidates, it returns the time after which to retry.
+func (h *joinHandler) placeViewer(now time.Time, requestID uint64, join *wire.JoinRequest, address netip.Addr) time.Duration {
 	s := h.server
 	request := placement.Request{
 		ID:       requestID,
@@ -121,6 +121,6 @@ func (h *joinHandler) place(now time.Time, requestID uint64, join *wire.JoinRequ
 // has no secret. Without candidates, the viewer must retry after retryAfter.
 func (s *server) placeViewer(request *wire.JoinRequest, address netip.Addr) (ticket auth.Ticket, candidates []wire.Candidate, retryAfter time.Duration) {
 	handler := joinHandler{server: s}
-	retryAfter = handler.place(time.Now(), rand.Uint64(), request, address)
+	retryAfter = handler.placeViewer(time.Now(), rand.Uint64(), request, address)
 	return handler.ticket, handler.candidates, retryAfter
 }

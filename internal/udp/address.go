@@ -17,9 +17,9 @@ const (
 	ipv6Offset = 8
 )
 
-// encode stores address and returns the length of the structure. An IPv6 socket
+// encodeAddress stores address and returns the length of the structure. An IPv6 socket
 // gets IPv4 addresses in mapped form. Zones are not supported.
-func (a *socketAddress) encode(address netip.AddrPort, isIPv6Socket bool) uint32 {
+func (a *socketAddress) encodeAddress(address netip.AddrPort, isIPv6Socket bool) uint32 {
 	*a = socketAddress{}
 	binary.BigEndian.PutUint16(a[portOffset:], address.Port())
 	if ip := address.Addr().Unmap(); ip.Is4() && !isIPv6Socket {
@@ -32,8 +32,8 @@ func (a *socketAddress) encode(address netip.AddrPort, isIPv6Socket bool) uint32
 	return unix.SizeofSockaddrInet6
 }
 
-// decode returns the stored address, with IPv4 never in mapped form.
-func (a *socketAddress) decode() netip.AddrPort {
+// decodeAddress returns the stored address, with IPv4 never in mapped form.
+func (a *socketAddress) decodeAddress() netip.AddrPort {
 	port := binary.BigEndian.Uint16(a[portOffset:])
 	if binary.NativeEndian.Uint16(a[:]) == unix.AF_INET {
 		return netip.AddrPortFrom(netip.AddrFrom4([4]byte(a[ipv4Offset:])), port)
@@ -50,8 +50,8 @@ type sourceControl struct {
 // localAddressOffset is the position of ipi_spec_dst in a struct in_pktinfo. A struct in6_pktinfo begins with its address.
 const localAddressOffset = 4
 
-// encode selects address as the source of a message, and leaves the interface to the routing table.
-func (c *sourceControl) encode(address netip.Addr, isIPv6Socket bool) {
+// encodeSource selects address as the source of a message, and leaves the interface to the routing table.
+func (c *sourceControl) encodeSource(address netip.Addr, isIPv6Socket bool) {
 	if isIPv6Socket {
 		c.Level, c.Type, *(*[16]byte)(c.info[:]) = unix.SOL_IPV6, unix.IPV6_PKTINFO, address.As16()
 		c.SetLen(unix.CmsgLen(unix.SizeofInet6Pktinfo))

@@ -22,7 +22,7 @@ func ListenGroup(address netip.AddrPort, socketCount int, options Options) ([]*S
 	sockets := make([]*Socket, 0, socketCount)
 	for index := range socketCount {
 		// The first bind is exclusive, so that it fails instead of joining another process's group.
-		socket, err := listen(address, options, index > 0)
+		socket, err := createSocket(address, options, index > 0)
 		if err == nil {
 			sockets = append(sockets, socket)
 			address = socket.localAddress

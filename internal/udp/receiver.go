@@ -84,7 +84,7 @@ func (r *Receiver) Poll() ([]Message, error) {
 		if header.Flags&unix.MSG_TRUNC != 0 {
 			r.socket.truncatedMessages.Add(1)
 		} else if length := int(header.length); length > 0 {
-			messages = append(messages, Message{Data: slot.buffer[:length], From: slot.source.decode(), SegmentSize: length})
+			messages = append(messages, Message{Data: slot.buffer[:length], From: slot.source.decodeAddress(), SegmentSize: length})
 			messages[len(messages)-1].parseControl(slot.control[:header.Controllen])
 		}
 		resetReceiveHeader(header)

@@ -82,7 +82,7 @@ func (s *Sender) Begin(destination netip.AddrPort, segmentSize int) {
 	slot.control.segmentSize = uint16(segmentSize)
 	s.headers[index] = messageHeader{Msghdr: unix.Msghdr{
 		Name:    &slot.destination[0],
-		Namelen: slot.destination.encode(destination, s.socket.localAddress.Addr().Is6()),
+		Namelen: slot.destination.encodeAddress(destination, s.socket.localAddress.Addr().Is6()),
 	}}
 	s.isScratchLast = false
 }
@@ -123,7 +123,7 @@ func (s *Sender) Add(destination netip.AddrPort, datagram []byte) {
 func (s *Sender) AddReply(request *Message, datagram []byte) {
 	s.Add(request.From, datagram)
 	if request.To.IsValid() {
-		s.getCurrentSlot().source.encode(request.To, s.socket.localAddress.Addr().Is6())
+		s.getCurrentSlot().source.encodeSource(request.To, s.socket.localAddress.Addr().Is6())
 	}
 }
 
@@ -217,7 +217,7 @@ func (s *Sender) sendWithoutGSO(firstIndex, endIndex int) {
 		for _, vector := range s.getVectors(index) {
 			for data := unsafe.Slice(vector.Base, vector.Len); len(data) > 0; {
 				if missingLength == 0 {
-					s.fallback.Begin(slot.destination.decode(), 0)
+					s.fallback.Begin(slot.destination.decodeAddress(), 0)
 					s.fallback.getCurrentSlot().source = slot.source
 					missingLength = segmentSize
 				}
@@ -233,7 +233,7 @@ func (s *Sender) sendWithoutGSO(firstIndex, endIndex int) {
 // Send sends one datagram at once, for callers that have too few for a Sender. A failure is counted in Stats.SendDrops.
 func (s *Socket) Send(destination netip.AddrPort, datagram []byte) {
 	var name socketAddress
-	nameLength := name.encode(destination, s.localAddress.Addr().Is6())
+	nameLength := name.encodeAddress(destination, s.localAddress.Addr().Is6())
 	vector := makeVector(datagram)
 	headers := [1]messageHeader{{Msghdr: unix.Msghdr{Name: &name[0], Namelen: nameLength, Iov: &vector, Iovlen: 1}}}
 	if _, errno := s.transferMessages(unix.SYS_SENDMMSG, headers[:]); errno != 0 {

@@ -69,10 +69,10 @@ type Socket struct {
 // Listen binds a socket to address. Port 0 selects a free port, and the IPv6
 // unspecified address accepts IPv4 as well.
 func Listen(address netip.AddrPort, options Options) (*Socket, error) {
-	return listen(address, options, false)
+	return createSocket(address, options, false)
 }
 
-func listen(address netip.AddrPort, options Options, reusePort bool) (*Socket, error) {
+func createSocket(address netip.AddrPort, options Options, reusePort bool) (*Socket, error) {
 	if !address.IsValid() {
 		return nil, errors.New("listen udp: address is not set")
 	}
@@ -89,13 +89,13 @@ func listen(address netip.AddrPort, options Options, reusePort bool) (*Socket, e
 	if socket.logger == nil {
 		socket.logger = slog.New(slog.DiscardHandler)
 	}
-	if err := socket.initialize(address, options, reusePort); err != nil {
+	if err := socket.configureDescriptor(address, options, reusePort); err != nil {
 		return nil, errors.Join(fmt.Errorf("listen udp %s: %w", address, err), unix.Close(descriptor))
 	}
 	return socket, nil
 }
 
-func (s *Socket) initialize(address netip.AddrPort, options Options, reusePort bool) error {
+func (s *Socket) configureDescriptor(address netip.AddrPort, options Options, reusePort bool) error {
 	for _, option := range []struct {
 		label              string
 		isNeeded           bool
@@ -121,7 +121,7 @@ func (s *Socket) initialize(address netip.AddrPort, options Options, reusePort b
 	if err := errors.Join(
 		s.setBufferSize(unix.SO_RCVBUFFORCE, unix.SO_RCVBUF, options.ReceiveBufferSize, "net.core.rmem_max"),
 		s.setBufferSize(unix.SO_SNDBUFFORCE, unix.SO_SNDBUF, options.SendBufferSize, "net.core.wmem_max"),
-		s.bind(address),
+		s.bindAddress(address),
 	); err != nil {
 		return err
 	}
@@ -153,9 +153,9 @@ func (s *Socket) setBufferSize(forceOption, option, size int, sysctlName string)
 // kernelBufferFactor is the factor by which Linux multiplies a requested buffer size to cover its bookkeeping.
 const kernelBufferFactor = 2
 
-func (s *Socket) bind(address netip.AddrPort) error {
+func (s *Socket) bindAddress(address netip.AddrPort) error {
 	var name socketAddress
-	length := name.encode(address, address.Addr().Is6())
+	length := name.encodeAddress(address, address.Addr().Is6())
 	descriptor := uintptr(s.descriptor)
 	if _, _, errno := unix.Syscall(unix.SYS_BIND, descriptor, uintptr(unsafe.Pointer(&name)), uintptr(length)); errno != 0 {
 		return os.NewSyscallError("bind", errno)
@@ -164,7 +164,7 @@ func (s *Socket) bind(address netip.AddrPort) error {
 	if errno != 0 {
 		return os.NewSyscallError("getsockname", errno)
 	}
-	s.localAddress = name.decode()
+	s.localAddress = name.decodeAddress()
 	return nil
 }
 

@@ -43,7 +43,7 @@ func newWaiter(socketDescriptor int) (*waiter, error) {
 // deadline may be up to 1 ms late in an idle process. The only error is net.ErrClosed.
 func (s *Socket) Wait(deadline time.Time) error {
 	s.watchEvents(unix.EPOLLIN | unix.EPOLLONESHOT)
-	isReadable, err := s.waiter.park(deadline, consumeEvent)
+	isReadable, err := s.waiter.parkUntil(deadline, consumeEvent)
 	if !isReadable {
 		s.watchEvents(0)
 	}
@@ -52,7 +52,7 @@ func (s *Socket) Wait(deadline time.Time) error {
 
 // Sleep is like Wait, but arriving datagrams neither end it nor wake a thread.
 func (s *Socket) Sleep(deadline time.Time) error {
-	_, err := s.waiter.park(deadline, func(uintptr) bool { return false })
+	_, err := s.waiter.parkUntil(deadline, func(uintptr) bool { return false })
 	return err
 }
 
@@ -72,8 +72,8 @@ func (s *Socket) watchEvents(events uint32) {
 	}
 }
 
-// park blocks until isReady returns true, which it reports, or until deadline or an interrupt.
-func (w *waiter) park(deadline time.Time, isReady func(descriptor uintptr) bool) (bool, error) {
+// parkUntil blocks until isReady returns true, which it reports, or until deadline or an interrupt.
+func (w *waiter) parkUntil(deadline time.Time, isReady func(descriptor uintptr) bool) (bool, error) {
 	// The deadline is set before the flag is read, so a concurrent Interrupt is never overwritten unseen.
 	if w.file.SetReadDeadline(deadline) != nil {
 		return false, net.ErrClosed

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
-	"time"
 )
 
 // Rate is a data rate in bit/s.
@@ -39,18 +38,13 @@ func ParseRate(text string) (Rate, error) {
 // GetBytesPerSecond returns the rate in byte/s.
 func (r Rate) GetBytesPerSecond() float64 { return float64(r) / bitsPerByte }
 
-// GetByteCount returns the number of bytes that the rate transfers in duration.
-func (r Rate) GetByteCount(duration time.Duration) int64 {
-	return int64(r.GetBytesPerSecond() * duration.Seconds())
-}
-
 // String returns the exact rate in the largest unit that does not exceed it.
-func (r Rate) String() string { return r.format(-1) }
+func (r Rate) String() string { return r.formatDecimals(-1) }
 
 // FormatRounded returns the rate with one decimal, for display.
-func (r Rate) FormatRounded() string { return r.format(1) }
+func (r Rate) FormatRounded() string { return r.formatDecimals(1) }
 
-func (r Rate) format(decimalCount int) string {
+func (r Rate) formatDecimals(decimalCount int) string {
 	for _, known := range rateUnits {
 		if int64(r) >= known.multiplier {
 			return strconv.FormatFloat(float64(r)/float64(known.multiplier), 'f', decimalCount, 64) + known.symbol

@@ -13,12 +13,12 @@ func CheckCapacity(plan *scenario.Scenario, loads map[int]*history.EdgeLoad) *Re
 		node := &plan.Nodes[edge]
 		viewerCounts := load.ViewerChanges.ComputeLevels()
 		for _, tick := range findExcursions(viewerCounts, int64(node.MaxViewers)) {
-			result.add(Capacity, 1, history.GetTickTime(tick), "%s had %d viewers, above max_viewers %d",
+			result.addViolations(Capacity, 1, history.GetTickTime(tick), "%s had %d viewers, above max_viewers %d",
 				node.Name, viewerCounts[tick], node.MaxViewers)
 		}
 		rates := computeMeanRates(load.SentBytes)
 		for _, tick := range findExcursions(rates, int64(node.Capacity)) {
-			result.add(Capacity, 1, history.GetTickTime(tick+1), "%s sent %d bit/s over %s, above capacity %d",
+			result.addViolations(Capacity, 1, history.GetTickTime(tick+1), "%s sent %d bit/s over %s, above capacity %d",
 				node.Name, rates[tick], capacityInterval, int64(node.Capacity))
 		}
 	}

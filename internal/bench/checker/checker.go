@@ -85,14 +85,14 @@ func Finish(run *history.Run, checkers []*Checker, readBacks []history.ReadBack)
 		findUnreadableSegments(run, published, readBacks, lost)
 	}
 	for key, example := range lost {
-		result.add(Durability, 1, example.Time, "segment %d of %s was acknowledged, but %s",
+		result.addViolations(Durability, 1, example.Time, "segment %d of %s was acknowledged, but %s",
 			key.sequence, run.Scenario.Channels[key.channel].Name, example.Detail)
 	}
 	return result
 }
 
 func (c *Checker) addViolation(kind Kind, count int64, step *history.Step, format string, arguments ...any) {
-	c.result.add(kind, count, step.Event.Time, "%s "+format, append([]any{c.describeViewer(step)}, arguments...)...)
+	c.result.addViolations(kind, count, step.Event.Time, "%s "+format, append([]any{c.describeViewer(step)}, arguments...)...)
 }
 
 func (c *Checker) describeViewer(step *history.Step) string {

@@ -76,7 +76,7 @@ func (r *Result) WriteSummary(output io.Writer) error {
 	return err
 }
 
-func (r *Result) add(kind Kind, count int64, now time.Duration, format string, arguments ...any) {
+func (r *Result) addViolations(kind Kind, count int64, now time.Duration, format string, arguments ...any) {
 	if examples := r.Examples[kind]; len(examples) == maxExampleCount && now > examples[maxExampleCount-1].Time {
 		r.Counts[kind] += count
 		return

@@ -91,7 +91,7 @@ func (c *Checker) checkIntegrity(published map[segmentKey]*publishedEntry, resul
 			}
 		}
 		if !isPublished {
-			result.add(Integrity, tally.count, tally.firstTime, "%s got segment %d at %d bit/s with digest %s, which was not published",
+			result.addViolations(Integrity, tally.count, tally.firstTime, "%s got segment %d at %d bit/s with digest %s, which was not published",
 				tally.viewer, delivered.sequence, delivered.bitrate, delivered.digest)
 		}
 	}

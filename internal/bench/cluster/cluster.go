@@ -200,7 +200,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 	defer cancel()
 	// Replicas become ready only together.
 	origins := c.listMembers(scenario.RoleOrigin)
-	if err := visitConcurrently(origins, (*member).start); err != nil {
+	if err := visitConcurrently(origins, (*member).startProcess); err != nil {
 		return err
 	}
 	if err := visitConcurrently(origins, func(m *member) error { return m.waitUntilReady(ctx) }); err != nil {
@@ -225,13 +225,13 @@ func (c *Cluster) StartPublisher(liveStart time.Time) error {
 	c.mutex.Lock()
 	c.liveStart = liveStart
 	c.mutex.Unlock()
-	return visitConcurrently(c.listMembers(scenario.RolePublisher), (*member).start)
+	return visitConcurrently(c.listMembers(scenario.RolePublisher), (*member).startProcess)
 }
 
 // StopPublisher ends the publisher, and returns after its last event was handled.
 func (c *Cluster) StopPublisher() {
 	for _, publisher := range c.listMembers(scenario.RolePublisher) {
-		publisher.kill()
+		publisher.killProcess()
 		publisher.waitForExit()
 	}
 }
@@ -285,7 +285,7 @@ func (c *Cluster) Close() error {
 	members := c.selectMembers(c.LocalNodes)
 	// Downstream nodes come first in the scenario, so few live to log the death of their upstream.
 	for _, m := range members {
-		m.kill()
+		m.killProcess()
 	}
 	for _, m := range members {
 		m.waitForExit()

@@ -97,7 +97,7 @@ func TestSettingsReachTheNodes(t *testing.T) {
 
 func TestInvalidSettingNamesKeyAndValue(t *testing.T) {
 	for setting, expected := range map[string]string{
-		"edge.colour=red":                 `edge.colour: unknown key with value "red"`,
+		"edge.color=red":                  `edge.color: unknown key with value "red"`,
 		"shield.cache.merge_misses=maybe": `shield.cache.merge_misses: expected true or false, got "maybe"`,
 		"edge":                            `a setting must be SECTION.KEY=VALUE with a YAML value, got "edge"`,
 	} {
@@ -127,7 +127,7 @@ func TestSnapshotRestoresEarlierFiles(t *testing.T) {
 		t.Fatal(err)
 	}
 	snapshot, err := c.TakeSnapshot(&scenario.Fault{Role: scenario.RoleOrigin, Region: scenario.Any})
-	if err := errors.Join(err, os.WriteFile(path, []byte("new"), 0o644), os.RemoveAll(directory), snapshot.restore(origin)); err != nil {
+	if err := errors.Join(err, os.WriteFile(path, []byte("new"), 0o644), os.RemoveAll(directory), snapshot.restoreDirectory(origin)); err != nil {
 		t.Fatal(err)
 	}
 	if content, err := os.ReadFile(path); string(content) != "old" {

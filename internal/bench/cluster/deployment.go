@@ -22,7 +22,7 @@ const (
 	// DefaultBasePort leaves room for 11,000 nodes below Linux's ephemeral ports.
 	DefaultBasePort = 10000
 	portsPerNode    = 2
-	// maxClaimAttemptCount gives up when a wildcard listener occupies the base port of every address.
+	// maxClaimAttemptCount ends the search when a wildcard listener occupies the base port of every address.
 	maxClaimAttemptCount = 20
 )
 

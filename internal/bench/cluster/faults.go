@@ -39,9 +39,9 @@ func (c *Cluster) StartFault(fault *ActiveFault) {
 	for _, m := range c.selectMembers(fault.Nodes) {
 		switch fault.Action {
 		case scenario.ActionKill, scenario.ActionRestart:
-			m.kill()
+			m.killProcess()
 		case scenario.ActionPause:
-			m.pause()
+			m.pauseProcess()
 		default:
 		}
 	}
@@ -57,16 +57,16 @@ func (c *Cluster) EndFault(fault *ActiveFault) error {
 	return visitConcurrently(c.selectMembers(fault.Nodes), func(m *member) error {
 		switch fault.Action {
 		case scenario.ActionRestart:
-			return m.restart(fault)
+			return m.restartProcess(fault)
 		case scenario.ActionPause:
-			m.resume()
+			m.resumeProcess()
 		default:
 		}
 		return nil
 	})
 }
 
-func (m *member) restart(fault *ActiveFault) error {
+func (m *member) restartProcess(fault *ActiveFault) error {
 	m.waitForExit()
 	if fault.Disk == scenario.DiskWipe || fault.Disk == scenario.DiskSnapshot {
 		if err := os.RemoveAll(m.cluster.getDataDirectory(m.index)); err != nil {
@@ -74,11 +74,11 @@ func (m *member) restart(fault *ActiveFault) error {
 		}
 	}
 	if fault.Disk == scenario.DiskSnapshot {
-		if err := fault.Snapshot.restore(m); err != nil {
+		if err := fault.Snapshot.restoreDirectory(m); err != nil {
 			return err
 		}
 	}
-	return m.start()
+	return m.startProcess()
 }
 
 // sendConditions updates the processes whose network changes when fault starts or ends.

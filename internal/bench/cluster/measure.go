@@ -104,7 +104,7 @@ func (m *member) readCounters(ctx context.Context) {
 func (m *member) readRequestedSegments(ctx context.Context) {
 	var segments []string
 	if body, err := m.fetchIfRunning(ctx, origin.RequestedSegmentsPath); err == nil && json.Unmarshal(body, &segments) == nil {
-		m.cluster.requested.add(segments)
+		m.cluster.requested.addSegments(segments)
 	}
 }
 
@@ -118,7 +118,7 @@ func (m *member) fetchIfRunning(ctx context.Context, path string) ([]byte, error
 	return m.cluster.Fetch(ctx, m.index, path)
 }
 
-func (r *requestedSegments) add(segments []string) {
+func (r *requestedSegments) addSegments(segments []string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, segment := range segments {

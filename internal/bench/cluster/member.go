@@ -47,12 +47,12 @@ type member struct {
 	counters, earlierCounters Counters
 }
 
-func (m *member) start() error {
+func (m *member) startProcess() error {
 	arguments := []string{string(m.Role), "--name", m.Name}
 	if m.Role == scenario.RolePublisher {
 		arguments = m.listLiveArguments()
 	}
-	child, err := m.launch(arguments)
+	child, err := m.launchCommand(arguments)
 	if err != nil {
 		return err
 	}
@@ -69,7 +69,7 @@ func (m *member) start() error {
 	return nil
 }
 
-func (m *member) launch(arguments []string) (*process.Process, error) {
+func (m *member) launchCommand(arguments []string) (*process.Process, error) {
 	c := m.cluster
 	log, err := os.OpenFile(c.getLogPath(m.index), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
@@ -104,7 +104,7 @@ func (m *member) launch(arguments []string) (*process.Process, error) {
 }
 
 func (m *member) startAndWait(ctx context.Context) error {
-	if err := m.start(); err != nil {
+	if err := m.startProcess(); err != nil {
 		return err
 	}
 	return m.waitUntilReady(ctx)
@@ -161,8 +161,8 @@ func (m *member) describeFailure(problem string, cause error) error {
 	return fmt.Errorf("%s %s: %w\n%s", m.Name, problem, cause, excerpt)
 }
 
-// kill sends SIGKILL without waiting, so that many processes die at the same instant.
-func (m *member) kill() {
+// killProcess sends SIGKILL without waiting, so that many processes die at the same instant.
+func (m *member) killProcess() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.updateCPUTimeLocked()
@@ -179,14 +179,14 @@ func (m *member) waitForExit() {
 	}
 }
 
-func (m *member) pause() {
+func (m *member) pauseProcess() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.pauseCount++
 	m.signalLocked(syscall.SIGSTOP)
 }
 
-func (m *member) resume() {
+func (m *member) resumeProcess() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.pauseCount = max(0, m.pauseCount-1); m.pauseCount == 0 {

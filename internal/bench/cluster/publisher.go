@@ -22,11 +22,11 @@ func (m *member) listLiveArguments() []string {
 
 // saveHistory runs the publisher until the origin has saved the history of every channel.
 func (m *member) saveHistory(ctx context.Context) error {
-	child, err := m.launch(append(m.listPublishArguments(), "--history-only"))
+	child, err := m.launchCommand(append(m.listPublishArguments(), "--history-only"))
 	if err != nil {
 		return err
 	}
-	defer m.kill()
+	defer m.killProcess()
 	select {
 	case <-child.Done():
 		err = child.Wait()

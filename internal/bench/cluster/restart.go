@@ -30,7 +30,7 @@ func (m *member) restartGracefully(ctx context.Context) error {
 	if err := child.Stop(gracefulRestartTimeout); err != nil {
 		return m.describeFailure("did not exit cleanly after SIGTERM", err)
 	}
-	if err := m.start(); err != nil || m.Role == scenario.RolePublisher {
+	if err := m.startProcess(); err != nil || m.Role == scenario.RolePublisher {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, gracefulRestartTimeout)

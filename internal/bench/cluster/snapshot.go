@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// modificationTimeSlack covers coarse file timestamps.
-	modificationTimeSlack = time.Second
+	// modificationTimeTolerance covers coarse file timestamps.
+	modificationTimeTolerance = time.Second
 	// stopTimeout bounds the wait for SIGSTOP, which a thread in fsync takes only afterwards.
 	stopTimeout      = 5 * time.Second
 	stopPollInterval = 200 * time.Microsecond
@@ -48,15 +48,15 @@ func (c *Cluster) TakeSnapshot(fault *scenario.Fault) (*Snapshot, error) {
 // copyDataDirectory copies while the process runs, then pauses it only to copy what has changed since.
 func (s *Snapshot) copyDataDirectory(m *member) error {
 	source, destination := m.cluster.getDataDirectory(m.index), filepath.Join(s.directory, m.Name)
-	draft, unchangedBefore := destination+".draft", time.Now().Add(-modificationTimeSlack)
+	draft, unchangedBefore := destination+".draft", time.Now().Add(-modificationTimeTolerance)
 	defer os.RemoveAll(draft)
 	if err := walkTree(source, draft, func(path string, _ fs.FileInfo) error {
 		return copyFile(filepath.Join(source, path), filepath.Join(draft, path))
 	}); err != nil {
 		return err
 	}
-	m.pause()
-	defer m.resume()
+	m.pauseProcess()
+	defer m.resumeProcess()
 	waitUntilStopped(m.cluster.GetProcessID(m.index))
 	return walkTree(source, destination, func(path string, info fs.FileInfo) error {
 		if info.ModTime().Before(unchangedBefore) && os.Rename(filepath.Join(draft, path), filepath.Join(destination, path)) == nil {
@@ -66,7 +66,7 @@ func (s *Snapshot) copyDataDirectory(m *member) error {
 	})
 }
 
-func (s *Snapshot) restore(m *member) error {
+func (s *Snapshot) restoreDirectory(m *member) error {
 	err := os.Rename(filepath.Join(s.directory, m.Name), m.cluster.getDataDirectory(m.index))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil // The node had no data directory.

@@ -55,8 +55,8 @@ func (s *Server) Close() {
 	}
 }
 
-// Publish serves source under name, as one line of JSON per item.
-func Publish[T any](server *Server, name string, source *Log[T]) {
+// PublishLog serves source under name, as one line of JSON per item.
+func PublishLog[T any](server *Server, name string, source *Log[T]) {
 	server.mux.HandleFunc("GET "+pathPrefix+name, func(writer http.ResponseWriter, request *http.Request) {
 		firstIndex, err := strconv.Atoi(request.FormValue("from"))
 		if err != nil || firstIndex < 0 {

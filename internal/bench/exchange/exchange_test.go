@@ -22,7 +22,7 @@ func TestFollowResumesAfterLostConnection(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		Publish(server, "numbers", &numbers)
+		PublishLog(server, "numbers", &numbers)
 		t.Cleanup(server.Close)
 		return server
 	}

@@ -15,12 +15,12 @@ type Log[T any] struct {
 }
 
 // Append adds item.
-func (l *Log[T]) Append(item T) { l.update(func() { l.items = append(l.items, item) }) }
+func (l *Log[T]) Append(item T) { l.applyChange(func() { l.items = append(l.items, item) }) }
 
 // Close tells readers that no item will follow.
-func (l *Log[T]) Close() { l.update(func() { l.isClosed = true }) }
+func (l *Log[T]) Close() { l.applyChange(func() { l.isClosed = true }) }
 
-func (l *Log[T]) update(change func()) {
+func (l *Log[T]) applyChange(change func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	change()

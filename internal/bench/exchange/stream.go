@@ -13,8 +13,8 @@ import (
 
 const streamPathPrefix = "/v1/streams/"
 
-// Receive passes each item that other machines Send under name to handle.
-func Receive[T any](server *Server, name string, handle func(context.Context, T)) {
+// ReceiveItems passes each item that other machines Send under name to handle.
+func ReceiveItems[T any](server *Server, name string, handle func(context.Context, T)) {
 	server.mux.HandleFunc("POST "+streamPathPrefix+name, func(writer http.ResponseWriter, request *http.Request) {
 		if err := decodeItems(request.Body, func(item T) { handle(request.Context(), item) }); err != nil {
 			http.Error(writer, err.Error(), http.StatusBadRequest)
@@ -22,9 +22,9 @@ func Receive[T any](server *Server, name string, handle func(context.Context, T)
 	})
 }
 
-// Send streams items to the machine at address until ctx ends. It reconnects after
+// StreamItems streams items to the machine at address until ctx ends. It reconnects after
 // a failure, which loses the items in flight; the caller must count both ends to notice.
-func Send[T any](ctx context.Context, client *http.Client, address netip.AddrPort, name string, items <-chan T) {
+func StreamItems[T any](ctx context.Context, client *http.Client, address netip.AddrPort, name string, items <-chan T) {
 	url := fmt.Sprintf("https://%s%s%s", address, streamPathPrefix, name)
 	for sendItems(ctx, client, url, items); wait.Sleep(ctx, retryInterval) == nil; {
 		sendItems(ctx, client, url, items)

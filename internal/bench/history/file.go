@@ -100,7 +100,7 @@ func ReadRecords(input io.Reader, handle func(*Record) error) error {
 		var record Record
 		err := json.Unmarshal(line, &record)
 		if err == nil {
-			err = state.accept(&record)
+			err = state.acceptRecord(&record)
 		}
 		if err == nil {
 			err = handle(&record)

@@ -50,8 +50,8 @@ type player struct {
 	finishedSegmentCount int
 }
 
-// advance moves the clock to now and appends what happened to intervals.
-func (p *player) advance(now time.Duration, intervals []Interval) []Interval {
+// advancePlayhead moves the clock to now and appends what happened to intervals.
+func (p *player) advancePlayhead(now time.Duration, intervals []Interval) []Interval {
 	for p.clock < now {
 		interval := p.startInterval()
 		switch {
@@ -77,8 +77,8 @@ func (p *player) advance(now time.Duration, intervals []Interval) []Interval {
 	return intervals
 }
 
-// jump moves the playhead forward to target.
-func (p *player) jump(target time.Duration, intervals []Interval) []Interval {
+// jumpPlayhead moves the playhead forward to target.
+func (p *player) jumpPlayhead(target time.Duration, intervals []Interval) []Interval {
 	if target <= p.position {
 		return intervals
 	}

@@ -39,36 +39,36 @@ func NewRun(plan *scenario.Scenario) *Run {
 
 // AddFault records fault, which must not be modified afterwards.
 func (r *Run) AddFault(fault *Fault) {
-	r.faults.add(fault)
+	r.faults.addItem(fault)
 	for _, node := range fault.Nodes {
-		r.nodeFaults[node].add(fault)
+		r.nodeFaults[node].addItem(fault)
 	}
 }
 
 // AddUpload records a publisher's observation.
 func (r *Run) AddUpload(upload Upload) {
-	r.uploads.add(upload)
+	r.uploads.addItem(upload)
 	if !upload.IsAcknowledged {
 		return
 	}
 	r.saveMutex.Lock()
 	defer r.saveMutex.Unlock()
 	if saves := r.ListSaves(upload.Channel); len(saves) == 0 || saves[len(saves)-1].Sequence < upload.Sequence {
-		r.saves[upload.Channel].add(Save{Time: upload.Time, Sequence: upload.Sequence})
+		r.saves[upload.Channel].addItem(Save{Time: upload.Time, Sequence: upload.Sequence})
 	}
 }
 
 // ListFaults returns all faults so far.
-func (r *Run) ListFaults() []*Fault { return r.faults.load() }
+func (r *Run) ListFaults() []*Fault { return r.faults.listItems() }
 
 // ListNodeFaults returns the faults that have hit node so far.
-func (r *Run) ListNodeFaults(node int) []*Fault { return r.nodeFaults[node].load() }
+func (r *Run) ListNodeFaults(node int) []*Fault { return r.nodeFaults[node].listItems() }
 
 // ListUploads returns the publisher's observations so far.
-func (r *Run) ListUploads() []Upload { return r.uploads.load() }
+func (r *Run) ListUploads() []Upload { return r.uploads.listItems() }
 
 // ListSaves returns the progress of a channel's live point, in ascending order.
-func (r *Run) ListSaves(channel int) []Save { return r.saves[channel].load() }
+func (r *Run) ListSaves(channel int) []Save { return r.saves[channel].listItems() }
 
 // appendOnlyList gives readers an immutable snapshot without a lock.
 type appendOnlyList[T any] struct {
@@ -76,17 +76,17 @@ type appendOnlyList[T any] struct {
 	items atomic.Pointer[[]T]
 }
 
-func (l *appendOnlyList[T]) load() []T {
+func (l *appendOnlyList[T]) listItems() []T {
 	if items := l.items.Load(); items != nil {
 		return *items
 	}
 	return nil
 }
 
-func (l *appendOnlyList[T]) add(item T) {
+func (l *appendOnlyList[T]) addItem(item T) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	items := append(l.load(), item)
+	items := append(l.listItems(), item)
 	l.items.Store(&items)
 }
 

@@ -131,7 +131,7 @@ func (s *Session) updatePlayer(segmentDuration time.Duration, step *Step) {
 		s.PlayingSince = event.Time
 		s.player = player{clock: event.Time, position: position}
 	}
-	step.Intervals = s.player.advance(event.Time, step.Intervals)
+	step.Intervals = s.player.advancePlayhead(event.Time, step.Intervals)
 	switch event.Kind {
 	case KindSegment:
 		s.SegmentCount++
@@ -140,7 +140,7 @@ func (s *Session) updatePlayer(segmentDuration time.Duration, step *Step) {
 		end := time.Duration(event.LastSequence) * segmentDuration
 		s.player.buffer = append(s.player.buffer, span{start: end, end: end, notBefore: noHold})
 	case KindJump:
-		step.Intervals = s.player.jump(position, step.Intervals)
+		step.Intervals = s.player.jumpPlayhead(position, step.Intervals)
 	default:
 	}
 }

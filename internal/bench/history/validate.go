@@ -19,7 +19,7 @@ type fileState struct {
 	hasTrailer bool
 }
 
-func (f *fileState) accept(record *Record) error {
+func (f *fileState) acceptRecord(record *Record) error {
 	isSet := []bool{record.Header != nil, record.Event != nil, record.Upload != nil, record.Fault != nil, record.Trailer != nil}
 	if fieldCount := len(slices.DeleteFunc(isSet, func(value bool) bool { return !value })); fieldCount != 1 {
 		return fmt.Errorf("record must have one of header, event, upload, fault and trailer, got %d", fieldCount)

@@ -31,14 +31,14 @@ type chunk struct {
 
 func (e *Emulator) wrapConnection(socket net.Conn, address string, delay time.Duration) net.Conn {
 	nodeEnd, relayEnd := net.Pipe()
-	go e.relay(socket, relayEnd, address, delay)
-	go e.relay(relayEnd, socket, address, delay)
+	go e.relayData(socket, relayEnd, address, delay)
+	go e.relayData(relayEnd, socket, address, delay)
 	return &connection{Conn: nodeEnd, socket: socket}
 }
 
-// relay copies source to destination after delay, then closes destination. A
+// relayData copies source to destination after delay, then closes destination. A
 // partition holds back data and the close alike, as TCP retransmission would.
-func (e *Emulator) relay(destination io.WriteCloser, source io.Reader, address string, delay time.Duration) {
+func (e *Emulator) relayData(destination io.WriteCloser, source io.Reader, address string, delay time.Duration) {
 	defer destination.Close()
 	chunks := make(chan chunk, maxChunkCount)
 	go readChunks(source, delay, chunks)

@@ -63,18 +63,18 @@ func newGroupDrawer(plan *scenario.Scenario, group *scenario.Group, regionShares
 	for index, region := range plan.Regions {
 		switch group.Region {
 		case scenario.Any:
-			drawer.regions.add(region.Share * regionShares[index])
+			drawer.regions.addWeight(region.Share * regionShares[index])
 		case index:
-			drawer.regions.add(regionShares[index])
+			drawer.regions.addWeight(regionShares[index])
 		default:
-			drawer.regions.add(0)
+			drawer.regions.addWeight(0)
 		}
 	}
 	for _, link := range plan.Links {
-		drawer.links.add(link.Share)
+		drawer.links.addWeight(link.Share)
 	}
 	for _, channel := range plan.Channels {
-		drawer.channels.add(channel.Share)
+		drawer.channels.addWeight(channel.Share)
 	}
 	return drawer
 }
@@ -114,10 +114,10 @@ func (d *groupDrawer) appendVisits(visits []visit, seat seat) []visit {
 		end := min(seat.end, d.drawEnd(start, d.group.MeanSessionDuration))
 		current := visit{
 			leave: start, linkSeed: d.random.Uint64(), linkStart: start,
-			region: d.regions.draw(d.random), link: d.links.draw(d.random), channel: int32(d.group.Channel),
+			region: d.regions.drawIndex(d.random), link: d.links.drawIndex(d.random), channel: int32(d.group.Channel),
 		}
 		if d.group.Channel == scenario.Any {
-			current.channel = d.channels.draw(d.random)
+			current.channel = d.channels.drawIndex(d.random)
 		}
 		for current.leave < min(end, d.plan.Duration) {
 			current.join, current.leave = current.leave, end
@@ -146,7 +146,7 @@ func (d *groupDrawer) drawEnd(start, mean time.Duration) time.Duration {
 // weights holds cumulative weights, from which an index is drawn.
 type weights []float64
 
-func (w *weights) add(weight float64) { *w = append(*w, w.getTotal()+weight) }
+func (w *weights) addWeight(weight float64) { *w = append(*w, w.getTotal()+weight) }
 
 func (w weights) getTotal() float64 { return w.getStart(int32(len(w))) }
 
@@ -160,7 +160,9 @@ func (w weights) getStart(index int32) float64 {
 
 func (w weights) hasOther(index int32) bool { return w.getStart(index) > 0 || w[index] < w.getTotal() }
 
-func (w weights) draw(random *rand.Rand) int32 { return w.findIndex(random.Float64() * w.getTotal()) }
+func (w weights) drawIndex(random *rand.Rand) int32 {
+	return w.findIndex(random.Float64() * w.getTotal())
+}
 
 // drawOther draws any index but excluded.
 func (w weights) drawOther(random *rand.Rand, excluded int32) int32 {

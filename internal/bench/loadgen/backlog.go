@@ -15,7 +15,7 @@ func (b *backlog) getAge(now time.Duration) time.Duration {
 	return now - b.first.dueSince
 }
 
-func (b *backlog) push(added *viewer, now time.Duration) {
+func (b *backlog) pushViewer(added *viewer, now time.Duration) {
 	added.dueSince, added.nextInBacklog = now, nil
 	if b.isEmpty() {
 		b.first = added
@@ -25,7 +25,7 @@ func (b *backlog) push(added *viewer, now time.Duration) {
 	b.last = added
 }
 
-func (b *backlog) pop() *viewer {
+func (b *backlog) popViewer() *viewer {
 	first := b.first
 	b.first, first.nextInBacklog = first.nextInBacklog, nil
 	return first

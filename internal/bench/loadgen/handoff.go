@@ -57,8 +57,8 @@ func (g *Generator) AcceptHandoff(ctx context.Context, handoff *Handoff) {
 	}
 }
 
-// settle keeps the viewer on this generator.
-func (v *viewer) settle() {
+// finishHandoff keeps the viewer on this generator.
+func (v *viewer) finishHandoff() {
 	if transit := v.transit; transit != nil {
 		v.transit = nil
 		v.shard.observer.observeEvent(&v.observed, &transit.joinEvent)
@@ -75,7 +75,7 @@ func (v *viewer) countLinkPacket() {
 func (v *viewer) routeToEdge(edge *server) {
 	router, transit, visit := v.shard.config.Router, v.transit, v.visit
 	if router.IsLocal(edge.node) {
-		v.settle()
+		v.finishHandoff()
 		return
 	}
 	router.SendHandoff(edge.node, &Handoff{

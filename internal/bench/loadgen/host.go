@@ -63,15 +63,15 @@ func (v *viewer) HandleEvent(source playout.Event) {
 	}
 	v.shard.observer.observeEvent(&v.observed, event)
 	if kind == history.KindSegment {
-		v.followsLinkLoss, v.slack = false, max(0, v.link.GetRTT()/2-maxLoopDelay)
+		v.followsLinkLoss, v.delayTolerance = false, max(0, v.link.GetRTT()/2-maxLoopDelay)
 	}
 }
 
 // AcquireBuffer implements playout.Host.
-func (v *viewer) AcquireBuffer(length int) []byte { return v.shard.buffers.acquire(length) }
+func (v *viewer) AcquireBuffer(length int) []byte { return v.shard.buffers.acquireBuffer(length) }
 
 // ReleaseBuffer implements playout.Host.
-func (v *viewer) ReleaseBuffer(buffer []byte) { v.shard.buffers.release(buffer) }
+func (v *viewer) ReleaseBuffer(buffer []byte) { v.shard.buffers.releaseBuffer(buffer) }
 
 // AcquireSessionID implements playout.Host. The IDs are not seeded: servers
 // remember them, and one cluster may serve several runs.
@@ -82,7 +82,7 @@ func (v *viewer) AcquireSessionID() wire.SessionID {
 	if v.transit != nil && v.transit.sessionID == 0 {
 		v.transit.sessionID = id
 	} else {
-		v.settle()
+		v.finishHandoff()
 	}
 	v.shard.sessions[id] = v
 	return id
@@ -100,11 +100,11 @@ func (v *viewer) findServer(address netip.AddrPort) *server {
 
 // startEvent returns the shard's scratch event with the fields that all kinds share.
 func (v *viewer) startEvent(kind history.Kind) *history.Event {
-	v.settle()
+	v.finishHandoff()
 	v.link.Advance(v.clock)
 	event := &v.shard.event
 	*event = history.Event{
-		Kind: kind, Viewer: v.visit.id, Time: v.clock, Lag: max(0, v.shard.getTime()-v.clock-v.slack), Edge: history.NoEdge,
+		Kind: kind, Viewer: v.visit.id, Time: v.clock, Lag: max(0, v.shard.getTime()-v.clock-v.delayTolerance), Edge: history.NoEdge,
 		Reference: v.computeReference(), SentBytes: v.sentBytes, FollowsLinkLoss: v.followsLinkLoss,
 	}
 	if v.edge != nil {

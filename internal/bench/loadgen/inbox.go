@@ -26,8 +26,8 @@ func (b *inbox) getNextArrival() time.Duration {
 	return b.packets[b.head].arrival
 }
 
-// push inserts from the back, because only jitter puts a packet before earlier ones.
-func (b *inbox) push(added packet) {
+// pushPacket inserts from the back, because only jitter puts a packet before earlier ones.
+func (b *inbox) pushPacket(added packet) {
 	if len(b.packets) == cap(b.packets) && b.head > len(b.packets)/2 {
 		b.packets, b.head = b.packets[:copy(b.packets, b.packets[b.head:])], 0
 	}
@@ -39,7 +39,7 @@ func (b *inbox) push(added packet) {
 	b.packets[index] = added
 }
 
-func (b *inbox) pop() packet {
+func (b *inbox) popPacket() packet {
 	first := b.packets[b.head]
 	if b.head++; b.head == len(b.packets) {
 		b.packets, b.head = b.packets[:0], 0

@@ -19,14 +19,14 @@ func (s *shard) copyMessage(server *server, data []byte) *message {
 	} else {
 		copied = new(message)
 	}
-	*copied = message{data: s.buffers.acquire(len(data)), server: server, referenceCount: 1}
+	*copied = message{data: s.buffers.acquireBuffer(len(data)), server: server, referenceCount: 1}
 	copy(copied.data, data)
 	return copied
 }
 
 func (s *shard) releaseMessage(released *message) {
 	if released.referenceCount--; released.referenceCount == 0 {
-		s.buffers.release(released.data)
+		s.buffers.releaseBuffer(released.data)
 		s.freeMessages = append(s.freeMessages, released)
 	}
 }

@@ -55,8 +55,8 @@ func newBufferPool(arena *arena, sizes []int) *bufferPool {
 	return &bufferPool{arena: arena, sizes: sizes, free: make([][][]byte, len(sizes))}
 }
 
-// acquire returns a buffer of length bytes with arbitrary contents.
-func (p *bufferPool) acquire(length int) []byte {
+// acquireBuffer returns a buffer of length bytes with arbitrary contents.
+func (p *bufferPool) acquireBuffer(length int) []byte {
 	class, _ := slices.BinarySearch(p.sizes, length)
 	if class == len(p.sizes) {
 		return make([]byte, length)
@@ -74,8 +74,8 @@ func (p *bufferPool) acquire(length int) []byte {
 	return buffer
 }
 
-// release takes back a prefix of a buffer from acquire.
-func (p *bufferPool) release(buffer []byte) {
+// releaseBuffer takes back a prefix of a buffer from acquire.
+func (p *bufferPool) releaseBuffer(buffer []byte) {
 	if class, isPooled := slices.BinarySearch(p.sizes, cap(buffer)); isPooled {
 		p.free[class] = append(p.free[class], buffer)
 	}

@@ -108,7 +108,7 @@ func (s *shard) runIteration() (isIdle bool, err error) {
 	if err := s.startDueViewers(); err != nil {
 		return false, err
 	}
-	s.wakeUps.expire(s.horizon, s.wakeViewer)
+	s.wakeUps.expireItems(s.horizon, s.wakeViewer)
 	if isDrained || isBacklogFull {
 		s.runBacklog()
 	}
@@ -135,14 +135,14 @@ func (s *shard) wakeViewer(slot int64, viewer *viewer) {
 		s.runViewer(viewer)
 	default:
 		viewer.wakeSlot = inBacklog
-		s.backlog.push(viewer, s.horizon)
+		s.backlog.pushViewer(viewer, s.horizon)
 	}
 }
 
 // runBacklog runs playing viewers, in the order in which they became due, for up to pollInterval.
 func (s *shard) runBacklog() {
 	for end := s.getTime() + pollInterval; !s.backlog.isEmpty() && s.getTime() < end; {
-		s.runViewer(s.backlog.pop())
+		s.runViewer(s.backlog.popViewer())
 	}
 }
 
@@ -152,7 +152,7 @@ func (s *shard) runViewer(viewer *viewer) {
 }
 
 func (s *shard) sendDueDatagrams(now time.Duration) {
-	s.upstream.expire(now, func(_ int64, message *message) {
+	s.upstream.expireItems(now, func(_ int64, message *message) {
 		message.port.sender.Add(message.server.address, message.data)
 		s.releaseMessage(message)
 		s.sentDatagramCount++

@@ -73,7 +73,7 @@ func (s *testShard) buildBurst(edge int, session wire.SessionID, datagramCount i
 func (s *testShard) sendBurst(edge int, sentAt time.Duration, datagramCount int) (delays []time.Duration) {
 	s.routeMessage(s.buildBurst(edge, s.session, datagramCount), sentAt)
 	for s.viewer.inbox.getNextArrival() != never {
-		delays = append(delays, s.viewer.inbox.pop().arrival-sentAt)
+		delays = append(delays, s.viewer.inbox.popPacket().arrival-sentAt)
 	}
 	return delays
 }
@@ -131,7 +131,7 @@ func TestUpstreamPath(t *testing.T) {
 	s.viewer.SendDatagram(netip.MustParseAddrPort("127.0.0.1:999"), []byte("not a server"))
 	arrivals := make(map[string]time.Duration)
 	for now := time.Duration(0); now < time.Second; now += millisecond {
-		s.upstream.expire(now, func(_ int64, sent *message) {
+		s.upstream.expireItems(now, func(_ int64, sent *message) {
 			if header, err := wire.ParseHeader(sent.data); err == nil && header.Type == wire.TypeJoin {
 				arrivals["join in "+s.plan.Regions[sent.server.region].Name] = now
 			} else {
@@ -157,7 +157,7 @@ func TestDatagramPathDoesNotAllocate(t *testing.T) {
 	allocationCount := testing.AllocsPerRun(100, func() {
 		s.routeMessage(burst, s.horizon)
 		s.horizon += 100 * millisecond
-		s.wakeUps.expire(s.horizon, s.wakeViewer)
+		s.wakeUps.expireItems(s.horizon, s.wakeViewer)
 	})
 	if allocationCount > 0 || s.viewer.inbox.getNextArrival() != never {
 		t.Errorf("a burst caused %g allocations, and the next arrival is %s; expected none of either", allocationCount, s.viewer.inbox.getNextArrival())
@@ -169,7 +169,7 @@ func TestLateShardDoesNotRetransmitBecauseOfItsOwnDelay(t *testing.T) {
 		s := newTestShard(t)
 		s.config.Start = time.Now().Add(-lag)
 		s.viewer.runUntil(500 * millisecond)
-		s.upstream.expire(time.Second, func(int64, *message) { count++ })
+		s.upstream.expireItems(time.Second, func(int64, *message) { count++ })
 		return count
 	}
 	if onTime, late := countJoinRequests(-time.Hour), countJoinRequests(time.Hour); late >= onTime/2 {
@@ -183,7 +183,7 @@ func TestOnlyPlayingViewersWaitInTheBacklog(t *testing.T) {
 		s.viewer.observed.session.SegmentCount = segmentCount
 		s.routeMessage(s.buildBurst(nearEdge, s.session, 1), 0)
 		s.horizon = 15 * millisecond
-		s.wakeUps.expire(s.horizon, s.wakeViewer)
+		s.wakeUps.expireItems(s.horizon, s.wakeViewer)
 		if isWaiting := s.viewer.inbox.getNextArrival() != never; isWaiting != (segmentCount > 0) {
 			t.Errorf("with %d segments: waiting = %t", segmentCount, isWaiting)
 		}

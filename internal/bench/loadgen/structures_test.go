@@ -21,12 +21,12 @@ func TestTimerWheelExpiresEachItemOnceAndNeverEarly(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"add": func(t *rapid.T) {
 				due := now + time.Duration(rapid.Int64Range(0, int64(10*time.Second)).Draw(t, "delay"))
-				wheel.add(wheel.getSlot(due), due)
+				wheel.addItem(wheel.getSlot(due), due)
 				pending = append(pending, due)
 			},
 			"expire": func(t *rapid.T) {
 				now += time.Duration(rapid.Int64Range(0, int64(2*time.Second)).Draw(t, "interval"))
-				wheel.expire(now, func(_ int64, due time.Duration) {
+				wheel.expireItems(now, func(_ int64, due time.Duration) {
 					index := slices.Index(pending, due)
 					if index < 0 || due > now {
 						t.Fatalf("item due at %s expired at %s; pending: %v", due, now, pending)
@@ -48,7 +48,7 @@ func TestInboxPopsInOrderOfArrival(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"push": func(t *rapid.T) {
 				arrival := time.Duration(rapid.Int64Range(0, 50).Draw(t, "arrival"))
-				packets.push(packet{arrival: arrival})
+				packets.pushPacket(packet{arrival: arrival})
 				expected = append(expected, arrival)
 				slices.Sort(expected)
 			},
@@ -57,7 +57,7 @@ func TestInboxPopsInOrderOfArrival(t *testing.T) {
 					t.Fatalf("next arrival = %s, expected %s", arrival, expected[0])
 				}
 				if expected[0] != never {
-					packets.pop()
+					packets.popPacket()
 					expected = expected[1:]
 				}
 			},
@@ -71,13 +71,13 @@ func TestBufferPoolReusesBySizeClass(t *testing.T) {
 		pool := newBufferPool(newArena(0), sizes)
 		defer pool.arena.close()
 		length := rapid.IntRange(1, slices.Max(sizes)).Draw(t, "length")
-		first := pool.acquire(length)
+		first := pool.acquireBuffer(length)
 		if len(first) != length {
 			t.Fatalf("buffer for %d bytes has length %d", length, len(first))
 		}
-		pool.release(first[:0])
-		larger := pool.acquire(cap(first) + 1)
-		if second := pool.acquire(length); &second[0] != &first[0] || &larger[0] == &first[0] {
+		pool.releaseBuffer(first[:0])
+		larger := pool.acquireBuffer(cap(first) + 1)
+		if second := pool.acquireBuffer(length); &second[0] != &first[0] || &larger[0] == &first[0] {
 			t.Fatalf("buffer for %d bytes was not reused for its own class only", length)
 		}
 	})

@@ -36,10 +36,10 @@ type viewer struct {
 	// nextInBacklog and dueSince belong to the shard's backlog.
 	nextInBacklog *viewer
 	dueSince      time.Duration
-	// slack is how late the viewer may run without any visible effect, because
+	// delayTolerance is how late the viewer may run without any visible effect, because
 	// what it sends is not due at the socket until it has crossed the link.
 	// Running late handles more packets at once. It is 0 until the first segment.
-	slack time.Duration
+	delayTolerance time.Duration
 	// sendLag is how late a shard that is behind sends the viewer's unanswered
 	// datagram. Its timeouts wait that much longer: retransmitting because of the
 	// generator's own delay would add to that delay without limit.
@@ -130,10 +130,10 @@ func (v *viewer) runUntil(horizon time.Duration) {
 		v.clock = max(v.clock, next)
 		switch next {
 		case v.leaveTime:
-			v.leave()
+			v.endVisit()
 			return
 		case arrival:
-			v.deliverPacket(v.inbox.pop())
+			v.deliverPacket(v.inbox.popPacket())
 		default:
 			earliestTimeout = v.clock + pollInterval
 			v.playout.HandleTimeout(v.clock)
@@ -156,19 +156,19 @@ func (v *viewer) deliverPacket(packet packet) {
 
 // scheduleWakeUp leaves an earlier wake-up in place, which then schedules the next.
 func (v *viewer) scheduleWakeUp(due time.Duration) {
-	if slot := v.shard.wakeUps.getSlot(due + v.slack); slot < v.wakeSlot {
+	if slot := v.shard.wakeUps.getSlot(due + v.delayTolerance); slot < v.wakeSlot {
 		v.wakeSlot = slot
-		v.shard.wakeUps.add(slot, v)
+		v.shard.wakeUps.addItem(slot, v)
 	}
 }
 
-func (v *viewer) leave() {
+func (v *viewer) endVisit() {
 	v.playout.Stop(v.clock)
 	if !v.isMuted {
 		v.shard.observer.observeEvent(&v.observed, v.startEvent(history.KindLeave))
 	}
 	for v.inbox.getNextArrival() != never {
-		v.shard.releaseMessage(v.inbox.pop().message)
+		v.shard.releaseMessage(v.inbox.popPacket().message)
 	}
 	v.wakeSlot = notScheduled
 	delete(v.shard.viewers, v)
@@ -190,7 +190,7 @@ func (v *viewer) passDownstream(packet packet, departure, faultDelay time.Durati
 	}
 	packet.arrival = arrival + v.getRegionDelay(server) + faultDelay
 	packet.message.referenceCount++
-	v.inbox.push(packet)
+	v.inbox.pushPacket(packet)
 	v.scheduleWakeUp(packet.arrival)
 }
 
@@ -211,7 +211,7 @@ func (v *viewer) passUpstream(server *server, datagram []byte) {
 	upstream := v.shard.upstream
 	message := v.shard.copyMessage(server, datagram)
 	message.port = v.port
-	upstream.add(upstream.getSlot(arrival), message)
+	upstream.addItem(upstream.getSlot(arrival), message)
 }
 
 func (v *viewer) countLinkDrop(server *server) {

@@ -32,8 +32,8 @@ func (w *timerWheel[T]) getSlot(due time.Duration) int64 {
 	return max(w.nextSlot, int64(due>>wheelSlotShift))
 }
 
-// add keeps item until slot, a result of getSlot, expires.
-func (w *timerWheel[T]) add(slot int64, item T) {
+// addItem keeps item until slot, a result of getSlot, expires.
+func (w *timerWheel[T]) addItem(slot int64, item T) {
 	entries := &w.slots[slot&(wheelSlotCount-1)]
 	if last := len(w.spares) - 1; *entries == nil && last >= 0 {
 		*entries, w.spares = w.spares[last], w.spares[:last]
@@ -41,8 +41,8 @@ func (w *timerWheel[T]) add(slot int64, item T) {
 	*entries = append(*entries, wheelEntry[T]{slot, item})
 }
 
-// expire calls handle for the items of each slot that has ended at now. handle may add items.
-func (w *timerWheel[T]) expire(now time.Duration, handle func(slot int64, item T)) {
+// expireItems calls handle for the items of each slot that has ended at now. handle may add items.
+func (w *timerWheel[T]) expireItems(now time.Duration, handle func(slot int64, item T)) {
 	for w.nextSlot < int64(now>>wheelSlotShift) {
 		slot := w.nextSlot
 		w.nextSlot++
@@ -53,7 +53,7 @@ func (w *timerWheel[T]) expire(now time.Duration, handle func(slot int64, item T
 		w.slots[slot&(wheelSlotCount-1)] = nil
 		for _, entry := range entries {
 			if entry.slot > slot {
-				w.add(entry.slot, entry.item)
+				w.addItem(entry.slot, entry.item)
 			} else {
 				handle(slot, entry.item)
 			}

@@ -57,7 +57,7 @@ func (q *EgressQueue) Enqueue(now time.Duration, length int) (departure time.Dur
 	}
 	for remaining := getTransmissionTime(length, q.capacity); ; number++ {
 		var end time.Duration
-		if end, remaining = q.getSlot(number).reserve(max(0, now-getSlotStart(number)), remaining); remaining == 0 {
+		if end, remaining = q.getSlot(number).reserveTime(max(0, now-getSlotStart(number)), remaining); remaining == 0 {
 			return getSlotStart(number) + end, true
 		}
 	}
@@ -89,9 +89,9 @@ func (s *egressSlot) hasRoom(start time.Duration) bool {
 	return s.busyUntil < egressSlotDuration || s.idle > 0 && start < s.idleEnd
 }
 
-// reserve takes up to duration from offset start on. It returns the offset at
+// reserveTime takes up to duration from offset start on. It returns the offset at
 // which the reservation ends and the part of duration that did not fit.
-func (s *egressSlot) reserve(start, duration time.Duration) (end, remaining time.Duration) {
+func (s *egressSlot) reserveTime(start, duration time.Duration) (end, remaining time.Duration) {
 	if start < s.idleEnd {
 		used := min(duration, s.idle)
 		s.idle -= used

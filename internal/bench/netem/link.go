@@ -83,9 +83,6 @@ func (l *Link) GetBandwidth() float64 { return l.bandwidth }
 // GetLoss returns the independent drop probability as of the latest packet or Advance.
 func (l *Link) GetLoss() float64 { return l.loss }
 
-// GetNextChangeTime returns when the bandwidth or the loss changes next.
-func (l *Link) GetNextChangeTime() time.Duration { return l.nextUpdate }
-
 // SendDownstream passes a packet from a server through the queue, the loss and
 // the delay. It returns the arrival time at the viewer, or false for a drop.
 // Jitter can make a packet arrive before one that was sent earlier.
@@ -98,16 +95,16 @@ func (l *Link) SendDownstream(now time.Duration, length int) (arrival time.Durat
 		return 0, false
 	}
 	l.busyUntil = departure
-	return l.propagate(now, departure)
+	return l.propagatePacket(now, departure)
 }
 
 // SendUpstream returns the arrival time of a viewer's packet at a server, or false for a drop.
 func (l *Link) SendUpstream(now time.Duration) (arrival time.Duration, delivered bool) {
 	l.Advance(now)
-	return l.propagate(now, now)
+	return l.propagatePacket(now, now)
 }
 
-func (l *Link) propagate(now, departure time.Duration) (time.Duration, bool) {
+func (l *Link) propagatePacket(now, departure time.Duration) (time.Duration, bool) {
 	if l.bursts.isActive(l.class, now, departure) {
 		return 0, false
 	}

@@ -107,11 +107,11 @@ func (b *builder) buildWindow(index int, interval scenario.Window) *Window {
 	}
 	verifiedBytes := float64(b.all.Windows[index].VerifiedBytes)
 	// The edges' own counts include what they sent to viewers that had left.
-	window.OverheadRatio = divide(float64(b.sentBytes.Sum(interval.Start, interval.End))-verifiedBytes, verifiedBytes)
+	window.OverheadRatio = computeRatio(float64(b.sentBytes.Sum(interval.Start, interval.End))-verifiedBytes, verifiedBytes)
 	if usage, isKnown := b.servers.measureInterval(interval.Start, interval.End); isKnown {
-		window.OriginFetchesPerSegment = divide(usage.OriginSegmentCount, usage.DistinctSegmentCount)
-		window.FillRatio = divide(usage.FillBytes, verifiedBytes)
-		window.EdgeGbpsPerCore = divide(8*verifiedBytes/bitsPerGigabit, usage.EdgeCPUSeconds)
+		window.OriginFetchesPerSegment = computeRatio(usage.OriginSegmentCount, usage.DistinctSegmentCount)
+		window.FillRatio = computeRatio(usage.FillBytes, verifiedBytes)
+		window.EdgeGbpsPerCore = computeRatio(8*verifiedBytes/bitsPerGigabit, usage.EdgeCPUSeconds)
 	}
 	if index < len(b.result.Uploads) {
 		window.Upload = b.result.Uploads[index].Summarize()
@@ -139,14 +139,14 @@ func (b *builder) buildViewerMetrics(network *Network, index int, interval scena
 		FirstRefusal:            totals.FirstRefusal.Summarize(),
 		FailedViewerCount:       totals.FailedViewerCount,
 		PeakViewerCount:         findMax(network.ViewerChanges.ComputeLevels(), interval.Start, interval.End),
-		StallRatio:              divide(totals.FrozenSeconds+totals.SkippedSeconds, totals.WatchSeconds),
-		StalledViewerRatio:      divide(float64(totals.StalledViewerCount), float64(totals.PlayingViewerCount)),
+		StallRatio:              computeRatio(totals.FrozenSeconds+totals.SkippedSeconds, totals.WatchSeconds),
+		StalledViewerRatio:      computeRatio(float64(totals.StalledViewerCount), float64(totals.PlayingViewerCount)),
 		FrozenSeconds:           roundSignificant(totals.FrozenSeconds),
 		SkippedSeconds:          roundSignificant(totals.SkippedSeconds),
 		LateNoticeCount:         totals.LateNoticeCount,
 		BitrateRatio:            b.computeBitrateRatio(network.PlayedChanges.ComputeLevels(), network.ReferenceChanges.ComputeLevels(), interval.Start, interval.End),
 		RenditionSwitchCount:    totals.RenditionSwitchCount,
-		OverheadRatio:           divide(float64(totals.SentBytes-totals.VerifiedBytes), float64(totals.VerifiedBytes)),
+		OverheadRatio:           computeRatio(float64(totals.SentBytes-totals.VerifiedBytes), float64(totals.VerifiedBytes)),
 		VerifiedGbps:            roundSignificant(computeGbps(totals.VerifiedBytes, interval.End-interval.Start)),
 		Failover:                totals.Failover.Summarize(),
 		MovedViewerCount:        totals.MovedViewerCount,
@@ -183,7 +183,7 @@ func (b *builder) buildTimeSeries() TimeSeries {
 		series.JoinP50, series.JoinP99 = append(series.JoinP50, joinP50), append(series.JoinP99, joinP99)
 		series.RefusalCount = append(series.RefusalCount, new(float64(second.RefusalCount)))
 		series.MoveCount = append(series.MoveCount, new(float64(second.MoveCount)))
-		series.StalledViewerCount = append(series.StalledViewerCount, divide(second.StallSeconds, (end-start).Seconds()))
+		series.StalledViewerCount = append(series.StalledViewerCount, computeRatio(second.StallSeconds, (end-start).Seconds()))
 		series.BitrateRatio = append(series.BitrateRatio, b.computeBitrateRatio(played, references, start, end))
 		series.SentGbps = append(series.SentGbps, new(roundSignificant(computeGbps(b.sentBytes.Sum(start, end), end-start))))
 		series.MaxLoadRatio = append(series.MaxLoadRatio, b.findMaxLoadRatio(start, end))
@@ -204,8 +204,8 @@ func computeGbps(byteCount int64, interval time.Duration) float64 {
 	return 8 * float64(byteCount) / bitsPerGigabit / interval.Seconds()
 }
 
-// divide returns nil if denominator is not positive.
-func divide(numerator, denominator float64) *float64 {
+// computeRatio returns nil if denominator is not positive.
+func computeRatio(numerator, denominator float64) *float64 {
 	if denominator <= 0 {
 		return nil
 	}

@@ -17,7 +17,7 @@ const (
 	targetAxisTickCount     = 5
 )
 
-// lineColors can be told apart with the common kinds of colour blindness.
+// lineColors can be told apart with the common kinds of color blindness.
 var lineColors = [...]string{"#0072b2", "#d55e00", "#009e73", "#cc79a7"}
 
 // MaxOverlayCount is the number of reports that one plot can show.

@@ -10,7 +10,7 @@ import (
 // A region gives a sample of max_load_ratio only above these levels, below
 // which the ratio measures the granularity of single viewers.
 const (
-	minSampledUtilisation    = 0.1
+	minSampledUtilization    = 0.1
 	minSampledViewersPerEdge = 100
 )
 
@@ -33,7 +33,7 @@ func (b *builder) computeBitrateRatio(played, references history.Series, start, 
 		playedSum += float64(played[tick])
 		referenceSum += float64(references[tick]) * b.referenceFactors[tick]
 	}
-	return divide(playedSum, referenceSum)
+	return computeRatio(playedSum, referenceSum)
 }
 
 func (b *builder) findMaxLoadRatio(start, end time.Duration) *float64 {
@@ -47,7 +47,7 @@ func (b *builder) findMaxLoadRatio(start, end time.Duration) *float64 {
 type regionLoad struct {
 	edgeCount, viewerCount int64
 	references, capacity   float64
-	maxUtilisation         float64
+	maxUtilization         float64
 }
 
 func (b *builder) computeLoadRatios() []float64 {
@@ -58,9 +58,9 @@ func (b *builder) computeLoadRatios() []float64 {
 			b.addEdgeLoad(edge, loads)
 		}
 		for tick, load := range loads {
-			utilisation := load.references / load.capacity
-			if utilisation > minSampledUtilisation && load.viewerCount >= minSampledViewersPerEdge*load.edgeCount {
-				ratios[tick] = max(ratios[tick], load.maxUtilisation/utilisation)
+			utilization := load.references / load.capacity
+			if utilization > minSampledUtilization && load.viewerCount >= minSampledViewersPerEdge*load.edgeCount {
+				ratios[tick] = max(ratios[tick], load.maxUtilization/utilization)
 			}
 		}
 	}
@@ -83,6 +83,6 @@ func (b *builder) addEdgeLoad(edge int, loads []regionLoad) {
 		region.viewerCount += viewerCounts[tick]
 		region.references += float64(references[tick])
 		region.capacity += capacity
-		region.maxUtilisation = max(region.maxUtilisation, float64(references[tick])/capacity)
+		region.maxUtilization = max(region.maxUtilization, float64(references[tick])/capacity)
 	}
 }

@@ -132,10 +132,10 @@ func (r *Recorder) recordLeave(viewer *Viewer, step *history.Step) {
 }
 
 func (r *Recorder) addJoinSample(viewer *Viewer, session *history.Session, joinTime, overFloor float64) {
-	r.getSecond(session.JoinTime).Join.add(coarseMapping, joinTime)
+	r.getSecond(session.JoinTime).Join.addValue(coarseMapping, joinTime)
 	for totals := range r.findTotals(viewer, session.JoinTime) {
-		totals.Join.add(fineMapping, joinTime)
-		totals.JoinOverFloor.add(fineMapping, overFloor)
+		totals.Join.addValue(fineMapping, joinTime)
+		totals.JoinOverFloor.addValue(fineMapping, overFloor)
 	}
 }
 
@@ -196,7 +196,7 @@ func (r *Recorder) recordFailover(viewer *Viewer, step *history.Step) {
 		sample = UnfinishedMilliseconds
 	}
 	for totals := range r.findTotals(viewer, failover.Fault.At) {
-		totals.Failover.add(fineMapping, sample)
+		totals.Failover.addValue(fineMapping, sample)
 	}
 }
 

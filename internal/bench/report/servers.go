@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Servers is what the harness measured of the servers.
+// Servers is what a run measured of the servers.
 type Servers struct {
 	// ProcessCounts is keyed by role.
 	ProcessCounts map[string]int

@@ -45,9 +45,9 @@ type Sketch struct {
 }
 
 // AddDuration adds one sample.
-func (s *Sketch) AddDuration(value time.Duration) { s.add(fineMapping, toMilliseconds(value)) }
+func (s *Sketch) AddDuration(value time.Duration) { s.addValue(fineMapping, toMilliseconds(value)) }
 
-func (s *Sketch) add(indexMapping mapping.IndexMapping, value float64) {
+func (s *Sketch) addValue(indexMapping mapping.IndexMapping, value float64) {
 	if s.bins == nil {
 		s.bins, s.max = ddsketch.NewDDSketchFromStoreProvider(indexMapping, store.DefaultProvider), value
 	}

@@ -14,7 +14,7 @@ func (b *builder) addFaults() error {
 		if err := cmp.Or(err, entry.validateKeys()); err != nil {
 			return err
 		}
-		fault := entry.convert(region)
+		fault := entry.convertEntry(region)
 		b.result.Faults = append(b.result.Faults, fault)
 		return cmp.Or(
 			strictyaml.Require(fault.At <= b.result.Duration, "at", "within the duration of "+b.Duration.String(), entry.At),
@@ -28,7 +28,7 @@ func (b *builder) addFaults() error {
 	return err
 }
 
-func (e *faultEntry) convert(region int) Fault {
+func (e *faultEntry) convertEntry(region int) Fault {
 	fault := Fault{
 		At:                 time.Duration(e.At),
 		Action:             e.Action,

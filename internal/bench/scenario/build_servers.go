@@ -27,7 +27,7 @@ func (b *builder) addRegions() error {
 	}
 	var inventories []regionServers
 	if err := visitEntries("regions", b.Regions, func(index int, entry *regionEntry) error {
-		instances, expandErr := entry.expand(shares[index], b.regionNames, maxRegionCount)
+		instances, expandErr := entry.expandInstances(shares[index], b.regionNames, maxRegionCount)
 		inventory, scaleErr := entry.scaleServers(b.result.Scale)
 		for _, instance := range instances {
 			b.result.Regions = append(b.result.Regions, Region{Name: instance.name, Share: instance.share})
@@ -76,7 +76,7 @@ func (b *builder) addChannels() error {
 		return err
 	}
 	return visitEntries("channels", b.Channels, func(index int, entry *channelEntry) error {
-		instances, expandErr := entry.expand(shares[index], b.channelNames, maxChannelCount)
+		instances, expandErr := entry.expandInstances(shares[index], b.channelNames, maxChannelCount)
 		channel, scaleErr := entry.scaleChannel(b.result.Scale)
 		for _, instance := range instances {
 			channel.Name, channel.Share = instance.name, instance.share

@@ -17,7 +17,7 @@ func (b *builder) addLinks() error {
 	}
 	names := instanceNames{}
 	return visitEntries("links", b.Links, func(index int, entry *linkEntry) error {
-		burstLoss, burstErr := entry.BurstLoss.convert()
+		burstLoss, burstErr := entry.BurstLoss.convertEntry()
 		changes, changesErr := b.convertChanges(entry.Changes)
 		b.result.Links = append(b.result.Links, Link{
 			Name:       entry.Name,
@@ -32,7 +32,7 @@ func (b *builder) addLinks() error {
 
 			MeanBandwidthChangeInterval: time.Duration(entry.MeanBandwidthChangeInterval),
 		})
-		return cmp.Or(entry.validateName(), names.add(entry.Name), strictyaml.Prefix("burst_loss", burstErr), changesErr)
+		return cmp.Or(entry.validateName(), names.addName(entry.Name), strictyaml.Prefix("burst_loss", burstErr), changesErr)
 	})
 }
 
@@ -41,7 +41,7 @@ func (b *builder) scaleBandwidth(bandwidth rateRange) Range[units.Rate] {
 	return Range[units.Rate]{scaleRate(bandwidth.Min, factor), scaleRate(bandwidth.Max, factor)}
 }
 
-func (e *burstLossEntry) convert() (BurstLoss, error) {
+func (e *burstLossEntry) convertEntry() (BurstLoss, error) {
 	if e == nil {
 		return BurstLoss{}, nil
 	}

@@ -64,7 +64,7 @@ type TargetCount struct {
 // roundingTolerance absorbs binary rounding error, so that 7% of 100 is 7 and not 8.
 const roundingTolerance = 1e-9
 
-func (c TargetCount) resolve(candidateCount int) int {
+func (c TargetCount) resolveCount(candidateCount int) int {
 	if c.Number > 0 {
 		return min(c.Number, candidateCount)
 	}
@@ -100,7 +100,7 @@ func (s *Scenario) SelectTargets(earlierTargets [][]int, viewerCounts []int) []i
 	if fault.SelectBusiest {
 		slices.SortStableFunc(candidates, func(a, b int) int { return cmp.Compare(viewerCounts[b], viewerCounts[a]) })
 	}
-	targets := candidates[:fault.Count.resolve(len(candidates))]
+	targets := candidates[:fault.Count.resolveCount(len(candidates))]
 	slices.Sort(targets)
 	return targets
 }

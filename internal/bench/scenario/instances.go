@@ -53,8 +53,8 @@ type instance struct {
 	share float64
 }
 
-// expand divides share among the entry's instances and adds them to names, which may hold maxCount.
-func (e *expandedEntry) expand(share float64, names instanceNames, maxCount int) ([]instance, error) {
+// expandInstances divides share among the entry's instances and adds them to names, which may hold maxCount.
+func (e *expandedEntry) expandInstances(share float64, names instanceNames, maxCount int) ([]instance, error) {
 	count := *cmp.Or(e.Count, new(1))
 	if err := cmp.Or(
 		e.validateName(),
@@ -70,7 +70,7 @@ func (e *expandedEntry) expand(share float64, names instanceNames, maxCount int)
 		if e.Count != nil {
 			instances[index].name = fmt.Sprintf("%s-%d", e.Name, index+1)
 		}
-		if err := names.add(instances[index].name); err != nil {
+		if err := names.addName(instances[index].name); err != nil {
 			return nil, err
 		}
 		weightSum += instances[index].share
@@ -84,7 +84,7 @@ func (e *expandedEntry) expand(share float64, names instanceNames, maxCount int)
 // instanceNames maps the lower-case names of a list's instances to their indexes.
 type instanceNames map[string]int
 
-func (n instanceNames) add(name string) error {
+func (n instanceNames) addName(name string) error {
 	if _, exists := n[strings.ToLower(name)]; exists {
 		return strictyaml.Errorf("name", "must be unique, got %q twice", name)
 	}

@@ -57,7 +57,7 @@ func (v *probability) UnmarshalText(text []byte) (err error) {
 }
 
 func (r *timeRange) UnmarshalText(text []byte) error {
-	return (*Range[time.Duration])(r).parse(text, parseTime)
+	return (*Range[time.Duration])(r).parseBounds(text, parseTime)
 }
 
 func (r *replayOffset) UnmarshalText(text []byte) error {
@@ -68,18 +68,18 @@ func (r *replayOffset) UnmarshalText(text []byte) error {
 }
 
 func (r *rateRange) UnmarshalText(text []byte) error {
-	return (*Range[units.Rate])(r).parse(text, func(text string) (units.Rate, error) {
+	return (*Range[units.Rate])(r).parseBounds(text, func(text string) (units.Rate, error) {
 		rate, err := units.ParseRate(text)
 		return rate, requireValue(err, rate > 0, "positive", text)
 	})
 }
 
 func (r *probabilityRange) UnmarshalText(text []byte) error {
-	return (*Range[float64])(r).parse(text, parseProbability)
+	return (*Range[float64])(r).parseBounds(text, parseProbability)
 }
 
 func (r *factorRange) UnmarshalText(text []byte) error {
-	return (*Range[float64])(r).parse(text, func(text string) (float64, error) {
+	return (*Range[float64])(r).parseBounds(text, func(text string) (float64, error) {
 		factor, err := units.ParsePercentage(text)
 		return float64(factor), requireValue(err, factor > 0, "above 0%", text)
 	})
@@ -138,8 +138,8 @@ func parseProbability(text string) (float64, error) {
 	return float64(fraction), requireValue(err, fraction >= 0 && fraction <= 1, "between 0% and 100%", text)
 }
 
-// parse accepts "MIN..MAX" and a single value.
-func (r *Range[T]) parse(text []byte, parseValue func(string) (T, error)) (err error) {
+// parseBounds accepts "MIN..MAX" and a single value.
+func (r *Range[T]) parseBounds(text []byte, parseValue func(string) (T, error)) (err error) {
 	minText, maxText, hasBoth := strings.Cut(string(text), "..")
 	if !hasBoth {
 		maxText = minText

@@ -4,7 +4,7 @@ import { formatCompact, formatInteger, formatPercentage, formatRate } from "./fo
 /** @import { Edge, Region } from "./types.js" */
 
 /** A bar of at least this width in pixels has room for its edge's name. */
-const minLabelledBarWidth = 72;
+const minLabeledBarWidth = 72;
 const labelHeight = 14;
 
 /** @param {Edge} edge */
@@ -36,7 +36,7 @@ export class RegionChart {
 
     const { context, width, height } = prepareCanvas(this.canvas);
     const pitch = width / region.edges.length;
-    const hasLabels = pitch >= minLabelledBarWidth;
+    const hasLabels = pitch >= minLabeledBarWidth;
     const plotHeight = hasLabels ? height - labelHeight : height;
     const gap = Math.min(pitch / 4, 14);
     const getY = (/** @type {number} */ share) => plotHeight * (1 - Math.min(share / axisMaximum, 1));

@@ -47,7 +47,7 @@ func isElectionRequest(messageType raftpb.MessageType) bool {
 
 func (r *Replica) isLeader() bool { return r.election.leaderID == r.config.ID }
 
-func (r *Replica) noteLeader(leaderID uint64) {
+func (r *Replica) recordLeader(leaderID uint64) {
 	if leaderID != r.election.leaderID {
 		r.config.Logger.Info("leader changed", "leader_id", leaderID, "term", r.getTerm())
 	}
@@ -55,7 +55,7 @@ func (r *Replica) noteLeader(leaderID uint64) {
 	r.election.clockStepIndex = r.log.getLastPosition().Index + 1
 }
 
-func (r *Replica) noteLeaderContact(message *raftpb.Message) {
+func (r *Replica) recordLeaderContact(message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgHeartbeat && message.GetTerm() >= r.getTerm() {
 		r.election.silenceTicks, r.election.campaignCount = 0, 0
 	}
@@ -107,7 +107,7 @@ func (r *Replica) tickLeader() {
 	}
 	r.advanceClock()
 	// Every upload passes through the leader's disk.
-	if successor := r.findPeerWithRoom(); r.isDiskFull && successor != nil && successor.report.Phase == PhaseActive {
+	if successor := r.findPeerWithFreeSpace(); r.isDiskFull && successor != nil && successor.report.Phase == PhaseActive {
 		r.node.TransferLeader(successor.id)
 	}
 }
@@ -124,7 +124,7 @@ func (r *Replica) advanceClock() {
 	}
 }
 
-func (r *Replica) findPeerWithRoom() *peer {
+func (r *Replica) findPeerWithFreeSpace() *peer {
 	for _, peer := range r.peers {
 		if peer.isReachable && !peer.report.IsDiskFull {
 			return peer

@@ -41,7 +41,7 @@ type fetchState struct {
 	retryTick uint64
 }
 
-func (s *fetchState) notFoundCount() int { return bits.OnesCount8(s.notFoundMask) }
+func (s *fetchState) countNotFound() int { return bits.OnesCount8(s.notFoundMask) }
 
 // fetchQueues order the missing files. An element whose file is in another stage is stale, and is skipped.
 type fetchQueues struct {
@@ -60,7 +60,7 @@ func (r *Replica) ExpediteFetch(digest media.Digest) bool {
 		return false
 	}
 	r.files.expediteFetch(digest, f.fetch.sourceID)
-	r.advance()
+	r.processPendingWork()
 	return true
 }
 
@@ -76,13 +76,13 @@ func (r *Replica) HandleFetchResult(digest media.Digest, result FetchResult) {
 		f.fetch.stage = stageIdle
 		f.isPresent = f.isPresent || result == FetchStored
 		if f.isMissing() {
-			r.noteFetchFailure(f, result)
+			r.recordFetchFailure(f, result)
 		}
 	})
-	r.advance()
+	r.processPendingWork()
 }
 
-func (r *Replica) noteFetchFailure(f *file, result FetchResult) {
+func (r *Replica) recordFetchFailure(f *file, result FetchResult) {
 	state := &f.fetch
 	if result == FetchNotFound {
 		state.notFoundMask |= 1 << state.sourceID

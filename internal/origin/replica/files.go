@@ -27,7 +27,7 @@ type file struct {
 func (f *file) isMissing() bool { return f.referenceCount > 0 && !f.isPresent }
 
 // isLost reports whether both peers have said that they lack the missing file.
-func (f *file) isLost() bool { return f.isMissing() && f.fetch.notFoundCount() == Count-1 }
+func (f *file) isLost() bool { return f.isMissing() && f.fetch.countNotFound() == Count-1 }
 
 func (f *file) isOrphan() bool {
 	return f.referenceCount == 0 && f.pinCount == 0 && f.fetch.stage != stageRunning

@@ -39,7 +39,7 @@ func getPayload(message *Message) *raftpb.Message {
 
 func (r *Replica) handleRaftMessage(sender *peer, message *Message) {
 	payload := message.Raft
-	r.noteLeaderContact(payload)
+	r.recordLeaderContact(payload)
 	switch messageType := payload.GetType(); {
 	case messageType == raftpb.MsgApp:
 		if commit := (Position{payload.GetTerm(), payload.GetCommit()}); sender.commit.isBehind(commit) {

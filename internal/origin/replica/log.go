@@ -35,7 +35,7 @@ func (l *raftLog) applyRecord(record *Record) {
 		// A recovering replica may adopt a snapshot that is older than its own, which ApplySnapshot refuses.
 		l.MemoryStorage = raft.NewMemoryStorage()
 		mustSucceed(l.ApplySnapshot(snapshot))
-		l.noteSnapshot(snapshot)
+		l.recordSnapshot(snapshot)
 	}
 	mustSucceed(l.Append(record.GetEntries()))
 	for _, entry := range record.GetEntries() {
@@ -44,7 +44,7 @@ func (l *raftLog) applyRecord(record *Record) {
 	mustSucceed(l.SetHardState(&raftpb.HardState{Term: record.Term, Vote: record.Vote, Commit: record.Commit}))
 }
 
-func (l *raftLog) noteSnapshot(snapshot *raftpb.Snapshot) {
+func (l *raftLog) recordSnapshot(snapshot *raftpb.Snapshot) {
 	l.snapshotIndex, l.snapshotLength, l.appendedLength = snapshot.GetMetadata().GetIndex(), len(snapshot.GetData()), 0
 }
 
@@ -54,7 +54,7 @@ func (l *raftLog) compactEntries(index uint64, state []byte) {
 	if l.snapshotIndex >= mustGet(l.FirstIndex()) {
 		mustSucceed(l.Compact(l.snapshotIndex))
 	}
-	l.noteSnapshot(mustGet(l.CreateSnapshot(index, nil, state)))
+	l.recordSnapshot(mustGet(l.CreateSnapshot(index, nil, state)))
 }
 
 func (l *raftLog) getHardState() *raftpb.HardState {

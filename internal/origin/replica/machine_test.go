@@ -110,7 +110,7 @@ func (p *process) resume() {
 
 // scheduleInput runs input after delay, unless the process has stopped, and later if it is paused.
 func (p *process) scheduleInput(delay time.Duration, input func()) {
-	p.schedule(delay, func() { p.runInput(input) })
+	p.scheduleEvent(delay, func() { p.runInput(input) })
 }
 
 func (p *process) runInput(input func()) {
@@ -167,7 +167,7 @@ func (p *process) SendMessage(message *replica.Message) {
 
 func (p *process) deliverMessage(message *replica.Message, delay time.Duration) {
 	copied := &replica.Message{Envelope: message.Envelope, Raft: proto.CloneOf(message.Raft), LogReply: proto.CloneOf(message.LogReply)}
-	p.schedule(delay, func() {
+	p.scheduleEvent(delay, func() {
 		if receiver := p.getMachine(message.To).process; receiver != nil {
 			receiver.runInput(func() { receiver.replica.HandleMessage(copied) })
 		}
@@ -202,7 +202,7 @@ func (p *process) RunInBackground(work func() func()) {
 func (p *process) FetchFile(peerID uint64, segment upload.Segment) {
 	running := &fetch{peerID: peerID, digest: segment.Digest}
 	p.fetches = append(p.fetches, running)
-	p.schedule(p.drawDuration(p.conditions.maxDelay), func() {
+	p.scheduleEvent(p.drawDuration(p.conditions.maxDelay), func() {
 		source := p.getMachine(peerID)
 		delay, result := p.drawDuration(p.conditions.maxDelay+p.conditions.maxSyncDelay), replica.FetchFailed
 		switch {

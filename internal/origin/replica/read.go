@@ -28,7 +28,7 @@ func (r *Replica) RequestRead(readID uint64) {
 	}
 	// The incarnation distinguishes the reply from one that a leader still owes an earlier incarnation.
 	r.node.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, r.incarnation), readID))
-	r.advance()
+	r.processPendingWork()
 }
 
 // GetConfirmedReadID returns the highest readID such that GetTimelines holds

@@ -26,7 +26,7 @@ func (r *Replica) HandleRecordsSynced(recordCount int) {
 	for _, record := range synced {
 		r.routeMessages(record.responses)
 	}
-	r.advance()
+	r.processPendingWork()
 }
 
 func (r *Replica) writeRecord(record *Record) {
@@ -45,7 +45,7 @@ func (r *Replica) processReady() {
 		ready := r.node.Ready()
 		r.reads.addReadStates(ready.ReadStates, r.incarnation)
 		if ready.SoftState != nil {
-			r.noteLeader(ready.Lead)
+			r.recordLeader(ready.Lead)
 		}
 		// The log is extended first, so that the Report of every message covers its entries.
 		var responses []*raftpb.Message

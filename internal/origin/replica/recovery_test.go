@@ -234,7 +234,7 @@ func TestLogStaysBounded(t *testing.T) {
 		t.Fatalf("expected at least 1000 saved entries and no violation, got %d and %v", len(s.checker.visible), s.checker.violation)
 	}
 	for _, machine := range s.machines {
-		// 5 s of retention, 1.5 s of clock slack and 10 s until removal, at 10 entries per second.
+		// 5 s of retention, 1.5 s of clock margin and 10 s until removal, at 10 entries per second.
 		if recordCount, fileCount := len(machine.disk.records), len(machine.disk.files); recordCount > 100 || fileCount > 200 {
 			t.Errorf("replica %d: expected at most 100 records and 200 files, got %d and %d", machine.id, recordCount, fileCount)
 		}

@@ -72,7 +72,7 @@ func (r *Replica) Tick() {
 	if r.phase == PhaseActive {
 		r.files.removeOrphans(r.host.RemoveFile)
 	}
-	r.advance()
+	r.processPendingWork()
 }
 
 // HandleMessage processes a message from a peer.
@@ -89,13 +89,13 @@ func (r *Replica) HandleMessage(message *Message) {
 	case message.Raft != nil && r.phase != PhasePolling:
 		r.handleRaftMessage(sender, message)
 	}
-	r.advance()
+	r.processPendingWork()
 }
 
 // HandleFileDamaged reports that a segment file is absent or fails its digest.
 func (r *Replica) HandleFileDamaged(digest media.Digest) {
 	r.files.markAbsent(digest)
-	r.advance()
+	r.processPendingWork()
 }
 
 // SetDiskFull reports whether the disk lacks room for new uploads.
@@ -110,8 +110,8 @@ func (r *Replica) GetTimelines() *timeline.State {
 	return r.state
 }
 
-// advance performs all work that the last input has made possible.
-func (r *Replica) advance() {
+// processPendingWork performs all work that the last input has made possible.
+func (r *Replica) processPendingWork() {
 	r.releaseHeldMessages()
 	if r.phase == PhasePolling {
 		r.finishPolling()

@@ -77,7 +77,7 @@ func (q *eventQueue) Pop() any {
 	return last
 }
 
-func (s *simulation) schedule(delay time.Duration, run func()) {
+func (s *simulation) scheduleEvent(delay time.Duration, run func()) {
 	s.eventCount++
 	heap.Push(&s.events, event{s.now + delay, s.eventCount, run})
 }

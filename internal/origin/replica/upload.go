@@ -40,7 +40,7 @@ func (r *Replica) CheckUploadsAccepted() error {
 		return ErrRecovering
 	case !r.peers[0].isReachable && !r.peers[1].isReachable:
 		return ErrNoPeer
-	case r.isDiskFull || r.findPeerWithRoom() == nil:
+	case r.isDiskFull || r.findPeerWithFreeSpace() == nil:
 		return ErrDiskFull
 	case len(r.uploads) >= maxUploadCount:
 		return ErrTooManyUploads
@@ -70,7 +70,7 @@ func (r *Replica) HandleFileStored(segment upload.Segment) {
 func (r *Replica) SubmitUpload(uploadID uint64, wallTime time.Time) {
 	pending := r.uploads[r.findUpload(uploadID)]
 	pending.command.SavedAt, pending.isProposing = wallTime, true
-	r.advance()
+	r.processPendingWork()
 }
 
 // EndUpload releases an upload, after the host has stopped storing its

@@ -44,7 +44,7 @@ func (p *publisher) uploadNext() {
 			p.nextSequence = max(p.nextSequence, result.LastSequence+1)
 		})
 	}
-	p.schedule(p.drawDuration(2*uploadInterval), p.uploadNext)
+	p.scheduleEvent(p.drawDuration(2*uploadInterval), p.uploadNext)
 }
 
 // faultInjector starts random faults. At most one disk is lost at a time; nothing else is limited.
@@ -71,14 +71,14 @@ func (f *faultInjector) injectNext() {
 		f.restartMachine, f.loseDisk, f.loseDisk, f.loseDisk, f.cutPower, f.pauseMachine, f.blockLink, f.isolateMachine, f.corruptFile, f.fillDisk,
 	}
 	faults[f.random.IntN(len(faults))](target, duration)
-	f.schedule(f.drawDuration(2*f.meanInterval), f.injectNext)
+	f.scheduleEvent(f.drawDuration(2*f.meanInterval), f.injectNext)
 }
 
 func (f *faultInjector) restartMachine(target *machine, duration time.Duration) {
 	if target.isRunning() {
 		f.counts["restart"]++
 		target.crash()
-		f.schedule(duration, target.start)
+		f.scheduleEvent(duration, target.start)
 	}
 }
 
@@ -121,7 +121,7 @@ func (f *faultInjector) pauseMachine(target *machine, duration time.Duration) {
 	if process := target.process; process != nil {
 		f.counts["pause"]++
 		process.isPaused = true
-		f.schedule(duration, process.resume)
+		f.scheduleEvent(duration, process.resume)
 	}
 }
 
@@ -129,13 +129,13 @@ func (f *faultInjector) blockLink(target *machine, duration time.Duration) {
 	f.counts["one-way partition"]++
 	isBlocked := &f.isBlocked[target.id-1][f.drawMachine().id-1]
 	*isBlocked = true
-	f.schedule(2*duration, func() { *isBlocked = false })
+	f.scheduleEvent(2*duration, func() { *isBlocked = false })
 }
 
 func (f *faultInjector) isolateMachine(target *machine, duration time.Duration) {
 	f.counts["isolation"]++
 	f.setIsolated(target, true)
-	f.schedule(2*duration, func() { f.setIsolated(target, false) })
+	f.scheduleEvent(2*duration, func() { f.setIsolated(target, false) })
 }
 
 // corruptFile damages a saved segment that has three copies.
@@ -156,5 +156,5 @@ func (f *faultInjector) corruptFile(target *machine, _ time.Duration) {
 func (f *faultInjector) fillDisk(target *machine, duration time.Duration) {
 	f.counts["full disk"]++
 	target.isDiskFull = true
-	f.schedule(duration, func() { target.isDiskFull = false })
+	f.scheduleEvent(duration, func() { target.isDiskFull = false })
 }

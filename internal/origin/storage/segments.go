@@ -81,16 +81,18 @@ func (s *Segments) ReceiveSegment(source io.Reader, segment upload.Segment) (com
 	}
 	file, err := s.directory.CreateFile(s.getPath(segment.Digest))
 	if err != nil {
-		return nil, s.noteFailure(err)
+		return nil, s.recordFailure(err)
 	}
 	if err := s.copySegment(file, source, segment); err != nil {
 		return nil, errors.Join(err, file.Cleanup())
 	}
-	return func() error { return s.noteFailure(errors.Join(s.commitSegment(file, segment.Digest), file.Cleanup())) }, nil
+	return func() error {
+		return s.recordFailure(errors.Join(s.commitSegment(file, segment.Digest), file.Cleanup()))
+	}, nil
 }
 
-// noteFailure records an error of the local disk, and returns it.
-func (s *Segments) noteFailure(err error) error {
+// recordFailure records an error of the local disk, and returns it.
+func (s *Segments) recordFailure(err error) error {
 	if err != nil {
 		s.lastFailure.Store(&writeFailure{time.Now(), err})
 	}
@@ -116,7 +118,7 @@ func (s *Segments) CheckSpace(segment upload.Segment) error {
 
 func (s *Segments) copySegment(file io.Writer, source io.Reader, segment upload.Segment) error {
 	if err := s.options.Failpoints(BeforeSegmentWrite); err != nil {
-		return s.noteFailure(err)
+		return s.recordFailure(err)
 	}
 	buffer := copyBuffers.Get().(*[copyBufferLength]byte)
 	defer copyBuffers.Put(buffer)
@@ -129,7 +131,7 @@ func (s *Segments) copySegment(file io.Writer, source io.Reader, segment upload.
 		}
 		hash.Write(chunk)
 		if _, err := file.Write(chunk); err != nil {
-			return s.noteFailure(err)
+			return s.recordFailure(err)
 		}
 	}
 	if media.Digest(hash.Sum(nil)) != segment.Digest {

@@ -18,8 +18,8 @@ import (
 const (
 	// ClockStep is the Elapsed of a leader's periodic Command.
 	ClockStep = 500 * time.Millisecond
-	// saveClockSlack covers the two steps after an entry in the log, which may measure time before it was committed.
-	saveClockSlack = 2 * ClockStep
+	// saveClockMargin covers the two steps after an entry in the log, which may measure time before it was committed.
+	saveClockMargin = 2 * ClockStep
 	// MaxChannelCount bounds a State. A channel counts even after its last
 	// entry expires, so that its sequence numbers are never used twice.
 	MaxChannelCount = feed.MaxChannelCount
@@ -159,7 +159,7 @@ func (s *State) saveEntry(request *upload.Entry, savedAt time.Time, change *Chan
 	if request.Sequence != channel.LastSequence+1 || request.IsLate {
 		return upload.Conflict
 	}
-	channel.appendEntry(request, savedAt, s.Clock+saveClockSlack, change)
+	channel.appendEntry(request, savedAt, s.Clock+saveClockMargin, change)
 	s.Channels[request.Channel] = channel
 	return upload.Saved
 }

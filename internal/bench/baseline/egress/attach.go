@@ -49,7 +49,7 @@ func (b *benchmark) sendAttachRequests(ctx context.Context, run *edgeRun, start 
 		return nil, err
 	}
 	defer socket.Close()
-	return &flood.answers, flood.run(ctx, socket, run.nodes.ViewerAddresses[edgeIndex])
+	return &flood.answers, flood.sendRequests(ctx, socket, run.nodes.ViewerAddresses[edgeIndex])
 }
 
 // sealRequests gives each request the ticket that steering would issue at its scheduled time.
@@ -79,7 +79,7 @@ func (f *attachFlood) getDueTime(index int) time.Time {
 	return f.start.Add(time.Duration(index) * floodInterval)
 }
 
-func (f *attachFlood) run(ctx context.Context, socket *udp.Socket, edge netip.AddrPort) error {
+func (f *attachFlood) sendRequests(ctx context.Context, socket *udp.Socket, edge netip.AddrPort) error {
 	receiver, sender := socket.NewReceiver(attachBatchSize, udp.MaxMessageLength), socket.NewSender()
 	end := f.getDueTime(len(f.requests)).Add(answerTimeout)
 	for sentCount := 0; time.Now().Before(end) && ctx.Err() == nil; {

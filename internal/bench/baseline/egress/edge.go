@@ -73,8 +73,8 @@ func (r *edgeRun) HandleProgress(at time.Duration, _ report.Progress) {
 	}
 }
 
-// execute returns the run's measured window, and figures that say whether it counts.
-func (b *benchmark) execute(ctx context.Context, run *edgeRun) (*report.Window, testbed.Figures, error) {
+// executeRun returns the run's measured window, and figures that say whether it counts.
+func (b *benchmark) executeRun(ctx context.Context, run *edgeRun) (*report.Window, testbed.Figures, error) {
 	options := bench.Options{
 		Scenario: run.plan, Observer: run,
 		Cluster: cluster.Options{
@@ -146,7 +146,7 @@ func (b *benchmark) measureThroughput(ctx context.Context, coreCount, viewerCoun
 		settleTime:    func() { first = run.readMemory(ctx, false) },
 		plan.Duration: func() { last = run.readMemory(ctx, false) },
 	}
-	window, figures, err := b.execute(ctx, run)
+	window, figures, err := b.executeRun(ctx, run)
 	if err != nil {
 		return nil, err
 	}
@@ -180,7 +180,7 @@ func (b *benchmark) measureMemory(ctx context.Context) (testbed.Figures, error) 
 		settleTime - time.Second:    func() { before = run.readMemory(ctx, true) },
 		plan.Duration - time.Second: func() { after = run.readMemory(ctx, true) },
 	}
-	window, figures, err := b.execute(ctx, run)
+	window, figures, err := b.executeRun(ctx, run)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,6 @@
 // Package egress measures one edge's UDP delivery: its throughput for each core
 // against nginx, its scaling over cores, its memory for each viewer, and its
-// behaviour under a flood of attach requests.
+// behavior under a flood of attach requests.
 //
 // Servers and viewers are in two network namespaces, joined by a veth pair at
 // MTU 1500. The server under test has cores of its own.

@@ -32,12 +32,12 @@ func (b *benchmark) measureFlood(ctx context.Context) (testbed.Figures, error) {
 		return nil, err
 	}
 	run := &edgeRun{plan: plan, coreCount: 1}
-	var newcomers *report.Report
+	var joiningViewers *report.Report
 	var answers *attachAnswers
 	var group errgroup.Group
 	run.actions = map[time.Duration]func(){0: func() {
 		group.Go(func() (err error) {
-			newcomers, err = b.runNewcomers(ctx, run)
+			joiningViewers, err = b.runJoiningViewers(ctx, run)
 			return err
 		})
 		group.Go(func() (err error) {
@@ -46,24 +46,24 @@ func (b *benchmark) measureFlood(ctx context.Context) (testbed.Figures, error) {
 			return err
 		})
 	}}
-	window, figures, err := b.execute(ctx, run)
+	window, figures, err := b.executeRun(ctx, run)
 	if err = errors.Join(err, group.Wait()); err != nil {
 		return nil, err
 	}
-	delays, joined := answers.delays.Summarize(), newcomers.Windows[measuredWindow]
+	delays, joined := answers.delays.Summarize(), joiningViewers.Windows[measuredWindow]
 	figures["viewers"] = float64(window.PeakViewerCount + joined.PeakViewerCount)
 	figures["refusals"] = float64(answers.refusalCount)
 	figures["answer_ms_p50"], figures["answer_ms_p99"] = delays.P50, delays.P99
 	figures["newcomer_join_ms_p99"] = cmp.Or(joined.Join, &report.Distribution{}).P99
 	addFigure(figures, "newcomer_stall_ratio", joined.StallRatio)
-	if !newcomers.Valid {
+	if !joiningViewers.Valid {
 		figures["passed"] = 0
 	}
 	return figures, nil
 }
 
-// runNewcomers runs the viewers that fill the edge, in a generator of their own.
-func (b *benchmark) runNewcomers(ctx context.Context, run *edgeRun) (*report.Report, error) {
+// runJoiningViewers runs the viewers that fill the edge, in a generator of their own.
+func (b *benchmark) runJoiningViewers(ctx context.Context, run *edgeRun) (*report.Report, error) {
 	config, plan := run.viewers, *run.plan
 	curve := []scenario.CurvePoint{{At: settleTime}, {At: settleTime + freeSlotCount*floodInterval, ViewerCount: freeSlotCount}}
 	plan.Audience = []scenario.Group{{Viewers: curve}}

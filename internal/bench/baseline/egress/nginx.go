@@ -112,7 +112,7 @@ func createCertificate(host netip.Addr) (*tls.Certificate, *tls.Config, error) {
 }
 
 func (l *httpLoad) runConnection(ctx context.Context, phase time.Duration) error {
-	transport := &http.Transport{TLSClientConfig: l.tlsConfig, DialContext: l.dial, DisableCompression: true}
+	transport := &http.Transport{TLSClientConfig: l.tlsConfig, DialContext: l.dialServer, DisableCompression: true}
 	defer transport.CloseIdleConnections()
 	buffer := make([]byte, readBufferSize)
 	for index := 0; time.Now().Before(l.end); index++ {
@@ -130,7 +130,7 @@ func (l *httpLoad) runConnection(ctx context.Context, phase time.Duration) error
 	return nil
 }
 
-func (l *httpLoad) dial(ctx context.Context, network, address string) (connection net.Conn, err error) {
+func (l *httpLoad) dialServer(ctx context.Context, network, address string) (connection net.Conn, err error) {
 	err = l.client.Enter(func() (err error) {
 		connection, err = new(net.Dialer).DialContext(ctx, network, address)
 		return err

@@ -83,10 +83,10 @@ func Run(ctx context.Context, output io.Writer, options Options) (err error) {
 	defer peer.Close()
 	return testbed.Compare(ctx, output, options.RoundCount,
 		testbed.Contender{Name: "nginx", Measure: func(ctx context.Context) (testbed.Figures, error) {
-			return workload.measure(ctx, peer.GetID(), []string{fmt.Sprintf("https://%s/", nginxAddress)})
+			return workload.measureServer(ctx, peer.GetID(), []string{fmt.Sprintf("https://%s/", nginxAddress)})
 		}},
 		testbed.Contender{Name: "spillway", Measure: func(ctx context.Context) (testbed.Figures, error) {
-			return workload.measure(ctx, nodes.GetProcessID(edgeIndex), workload.sessionURLs)
+			return workload.measureServer(ctx, nodes.GetProcessID(edgeIndex), workload.sessionURLs)
 		}})
 }
 

@@ -86,8 +86,8 @@ func listURIs(playlist []byte) (uris []string) {
 	return uris
 }
 
-// measure loads the server with processID, and takes turns among baseURLs.
-func (w *workload) measure(ctx context.Context, processID int, baseURLs []string) (testbed.Figures, error) {
+// measureServer loads the server with processID, and takes turns among baseURLs.
+func (w *workload) measureServer(ctx context.Context, processID int, baseURLs []string) (testbed.Figures, error) {
 	var requestCount, byteCount atomic.Int64
 	var isStopping atomic.Bool
 	group, ctx := errgroup.WithContext(ctx)

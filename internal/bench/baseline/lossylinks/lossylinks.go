@@ -122,7 +122,7 @@ func (b *benchmark) startCluster(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	// X25519 alone keeps the ClientHello in one packet, which favours TCP under loss.
+	// X25519 alone keeps the ClientHello in one packet, which favors TCP under loss.
 	b.tlsConfig = &tls.Config{RootCAs: authorities, CurvePreferences: []tls.CurveID{tls.X25519}}
 	if err := b.nodes.Start(ctx); err != nil {
 		return err

@@ -76,14 +76,14 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 		return nil, err
 	}
 	server := &Server{directory: directory}
-	if err := server.start(ctx, options); err != nil {
+	if err := server.startProcess(ctx, options); err != nil {
 		server.Close()
 		return nil, fmt.Errorf("start nginx: %w", err)
 	}
 	return server, nil
 }
 
-func (s *Server) start(ctx context.Context, options Options) error {
+func (s *Server) startProcess(ctx context.Context, options Options) error {
 	keyPair, err := testbed.EncodeKeyPair(options.Certificate)
 	if err != nil {
 		return err

@@ -1,0 +1,58 @@
+package origin
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/bolero-sports/spillway/internal/origin/replica"
+)
+
+type metrics struct {
+	uploads        *prometheus.CounterVec
+	uploadDuration prometheus.Histogram
+	fetchedBytes   prometheus.Counter
+	damagedFiles   prometheus.Counter
+	freeSpace      prometheus.Gauge
+	requested      requestedSegments
+}
+
+func newMetrics(registerer prometheus.Registerer, getStatus func() Status) *metrics {
+	factory := promauto.With(prometheus.WrapRegistererWithPrefix("spillway_origin_", registerer))
+	addGauge := func(name, help string, getValue func(Status) int64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue(getStatus())) })
+	}
+	addFlag := func(name, help string, isSet func(Status) bool) {
+		addGauge(name, help, func(status Status) int64 {
+			if isSet(status) {
+				return 1
+			}
+			return 0
+		})
+	}
+	addFlag("recovered", "1 once the replica votes and serves.", func(s Status) bool { return s.Phase == replica.PhaseActive })
+	addFlag("leader", "1 on the leader.", func(s Status) bool { return s.IsLeader })
+	addFlag("quorum", "1 if a quorum has recently confirmed that the replica is current.", func(s Status) bool { return s.HasQuorum })
+	addGauge("term", "Raft term; it rises with every election.", func(s Status) int64 { return int64(s.Term) })
+	addGauge("entries", "Retained timeline entries.", func(s Status) int64 { return int64(s.EntryCount) })
+	addGauge("missing_files", "Segments that the replica needs and lacks.", func(s Status) int64 { return int64(s.MissingFileCount) })
+	addGauge("missing_bytes", "Size of the missing segments.", func(s Status) int64 { return s.MissingBytes })
+	addGauge("lost_files", "Missing segments that both peers lack too.", func(s Status) int64 { return int64(s.LostFileCount) })
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	return &metrics{
+		uploads: factory.NewCounterVec(prometheus.CounterOpts{Name: "uploads_total", Help: "Upload requests."}, []string{"outcome"}),
+		uploadDuration: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "upload_duration_seconds", Help: "Time from an upload's first byte to its committed result.",
+			Buckets: prometheus.ExponentialBuckets((5 * time.Millisecond).Seconds(), 2, 11),
+		}),
+		fetchedBytes: newCounter("fetched_bytes_total", "Segment bytes copied from peers."),
+		damagedFiles: newCounter("damaged_files_total", "Segment files that were absent or failed their digest."),
+		freeSpace:    factory.NewGauge(prometheus.GaugeOpts{Name: "free_bytes", Help: "Free space in the data directory."}),
+		requested: requestedSegments{
+			distinctCount: newCounter("segments_requested_distinct_total", "Segments that shields have asked for, not counting repeats."),
+		},
+	}
+}
