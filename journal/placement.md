@@ -13,6 +13,9 @@ edge after edge to `max_viewers` while they still look idle:
 | Textbook | 19.7 / 6.3 | 1,246 ms | 654 | 0.42 |
 | Bounded rings | 1.05 / 1.03 | 200 ms | 0 | 0.997 |
 
+At a fifth of that size (12 edges) the first shock gave 1.71 with two random choices, 1.07 with weighted random and 1.04 with bounded rings.
+The weighted random run was invalid, with joins started 38 ms late.
+
 The bitrate is the lasting damage: a viewer is never moved for balance, so the crowded edges stayed at low renditions to the end.
 
 ## What each part contributes
@@ -82,6 +85,7 @@ Simulated, with 200 channels of Zipf popularity on 60 edges:
 | None (weighted random) | | 8,981 | |
 
 Smaller rings use more pairs, not fewer, presumably because they fill up and their overflow wanders over the edges behind them.
+On the real cluster (`scenarios/many-channels.yaml`, 16 edges) `fill_ratio` was 0.037 by channel, 0.044 with `draw_rendition` and 0.21 with weighted random.
 A viewer that states a bitrate limit still gets the ring of that bitrate.
 
 We also left out shrinking all rings while a region is nearly idle. It would save shield traffic when there is little of it, and

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash"
+	"sync"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -14,12 +16,12 @@ import (
 )
 
 // The viewer and steering both know a token's signature, which never crosses
-// the network. It is uniformly random, so it serves as the pseudorandom key of
-// HKDF-Expand (RFC 5869, section 3.3), from which three values derive:
+// the network. It is the shared secret of a one-step key derivation with HMAC-SHA-256
+// (NIST SP 800-56C, section 4.1, option 2), which gives three values:
 //
-//	request tag    = Expand(labelRequest | request)
-//	session secret = Expand(labelSecret  | request tag | ticket header)
-//	reply tag      = Expand(labelReply   | request tag | reply)
+//	request tag    = Derive(labelRequest | request)
+//	session secret = Derive(labelSecret  | request tag | ticket header)
+//	reply tag      = Derive(labelReply   | request tag | reply)
 //
 // The request has the viewer's random session ID and the ticket header has
 // steering's nonce, so a replayed request yields a different secret.
@@ -32,26 +34,36 @@ const (
 // derivedValue is a tag or a session secret.
 type derivedValue = [wire.JoinTagSize]byte
 
-// deriver computes the values above under one signature.
+// derivationSalt keys the HMAC of the key derivation. It is public and constant,
+// so one HMAC state serves every token; keying one per token cost steering a sixth of its rate.
+const derivationSalt = "spillway join"
+
+// deriver computes the values above. The zero value is ready for use.
 type deriver struct {
-	mac     hash.Hash
-	scratch [sha256.Size]byte
+	mac   hash.Hash
+	input []byte
 }
 
-func (d *deriver) setSignature(signature *[sha256.Size]byte) {
-	d.mac = hmac.New(sha256.New, signature[:])
-}
+// viewerDerivers holds *deriver, so that a Join keeps no hash state.
+var viewerDerivers = sync.Pool{New: func() any { return &deriver{} }}
 
-// deriveValue returns the first block of HKDF-Expand, truncated, for the info label | prefix | message.
-func (d *deriver) deriveValue(label byte, prefix, message []byte) derivedValue {
+func (d *deriver) deriveValue(signature *[sha256.Size]byte, label byte, prefix, message []byte) derivedValue {
 	const firstBlockCounter = 1
-	d.scratch[0], d.scratch[1] = label, firstBlockCounter
+	if d.mac == nil {
+		d.mac = hmac.New(sha256.New, []byte(derivationSalt))
+	}
+	d.input = binary.BigEndian.AppendUint32(d.input[:0], firstBlockCounter)
+	d.input = append(append(d.input, signature[:]...), label)
+	d.input = append(append(d.input, prefix...), message...)
 	d.mac.Reset()
-	d.mac.Write(d.scratch[:1])
-	d.mac.Write(prefix)
-	d.mac.Write(message)
-	d.mac.Write(d.scratch[1:2])
-	return derivedValue(d.mac.Sum(d.scratch[:0]))
+	d.mac.Write(d.input)
+	return derivedValue(d.mac.Sum(d.input[:0]))
+}
+
+func (c *Credential) deriveValue(label byte, prefix, message []byte) derivedValue {
+	keys, _ := viewerDerivers.Get().(*deriver)
+	defer viewerDerivers.Put(keys)
+	return keys.deriveValue(&c.signature, label, prefix, message)
 }
 
 // isSentUnverified reports whether steering can send status without knowing
@@ -87,9 +99,7 @@ func NewJoin(credential *Credential, request wire.JoinRequest) (*Join, error) {
 	request.Excluded = request.Excluded[max(0, len(request.Excluded)-wire.MaxExcludedEdgeCount):]
 
 	datagram := request.Append(make([]byte, 0, wire.MinJoinSize))
-	var keys deriver
-	keys.setSignature(&credential.signature)
-	tag := keys.deriveValue(labelRequest, nil, datagram)
+	tag := credential.deriveValue(labelRequest, nil, datagram)
 	datagram = append(datagram, tag[:]...)
 	datagram = append(datagram, make([]byte, max(0, wire.MinJoinSize-len(datagram)))...)
 	return &Join{Datagram: datagram, credential: credential, tag: tag}, nil
@@ -114,9 +124,7 @@ func (j *Join) OpenReply(datagram []byte) (JoinResult, error) {
 	if isSentUnverified(result.Status) && hmac.Equal(tag, j.tag[:]) {
 		return result, nil
 	}
-	var keys deriver
-	keys.setSignature(&j.credential.signature)
-	expectedTag := keys.deriveValue(labelReply, j.tag[:], datagram[:len(datagram)-len(tag)])
+	expectedTag := j.credential.deriveValue(labelReply, j.tag[:], datagram[:len(datagram)-len(tag)])
 	if !hmac.Equal(tag, expectedTag[:]) {
 		return JoinResult{}, wire.ErrAuthentication
 	}
@@ -125,7 +133,7 @@ func (j *Join) OpenReply(datagram []byte) (JoinResult, error) {
 			return JoinResult{}, wire.ErrMalformed
 		}
 		result.Ticket = bytes.Clone(result.Ticket)
-		result.Secret = keys.deriveValue(labelSecret, j.tag[:], result.Ticket[:ticketHeaderSize])
+		result.Secret = j.credential.deriveValue(labelSecret, j.tag[:], result.Ticket[:ticketHeaderSize])
 	}
 	return result, nil
 }
@@ -180,8 +188,7 @@ func (r *JoinResponder) Verify(verifier *TokenVerifier, now time.Time) wire.Join
 }
 
 func (r *JoinResponder) hasValidTag() bool {
-	r.keys.setSignature(&r.signature)
-	expectedTag := r.keys.deriveValue(labelRequest, nil, r.message)
+	expectedTag := r.keys.deriveValue(&r.signature, labelRequest, nil, r.message)
 	return hmac.Equal(r.tag[:], expectedTag[:])
 }
 
@@ -201,7 +208,7 @@ func (r *JoinResponder) AppendRefusal(buffer []byte, status wire.JoinStatus, ret
 // first always fits if its HTTPSHost is a valid DNS name and port.
 func (r *JoinResponder) AppendAcceptance(buffer []byte, ticketCipher *TicketCipher, ticket *Ticket, candidates []wire.Candidate) []byte {
 	r.ticket = ticketCipher.appendHeader(r.ticket[:0])
-	ticket.Secret = r.keys.deriveValue(labelSecret, r.tag[:], r.ticket)
+	ticket.Secret = r.keys.deriveValue(&r.signature, labelSecret, r.tag[:], r.ticket)
 	r.ticket = ticketCipher.appendSealedFields(r.ticket, ticket)
 
 	start := len(buffer)
@@ -215,6 +222,6 @@ func (r *JoinResponder) AppendAcceptance(buffer []byte, ticketCipher *TicketCiph
 }
 
 func (r *JoinResponder) appendReplyTag(buffer []byte, start int) []byte {
-	tag := r.keys.deriveValue(labelReply, r.tag[:], buffer[start:])
+	tag := r.keys.deriveValue(&r.signature, labelReply, r.tag[:], buffer[start:])
 	return append(buffer, tag[:]...)
 }

@@ -160,8 +160,8 @@ func TestOnlyAStandingQueueIsShed(t *testing.T) {
 	for _, step := range []struct {
 		nowMilliseconds, delayMilliseconds int
 		expected                           bool
-	}{{10_000, 9000, false}, {10_200, 300, false}, {10_300, 1, false}, {10_600, 150, false}, {11_100, 150, true}, {11_200, 50, false}} {
-		if got := monitor.ShouldShed(time.Duration(step.nowMilliseconds)*time.Millisecond, time.Duration(step.delayMilliseconds)*time.Millisecond); got != step.expected {
+	}{{10_000, 9000, false}, {10_200, 300, false}, {10_300, 1, false}, {10_600, 150, false}, {11_100, 150, true}, {11_101, 150, false}, {11_102, 150, true}, {11_200, 50, false}, {11_201, 50, false}} {
+		if got := monitor.ShouldShedJoin(time.Duration(step.nowMilliseconds)*time.Millisecond, time.Duration(step.delayMilliseconds)*time.Millisecond); got != step.expected {
 			t.Errorf("step %+v: got %v", step, got)
 		}
 	}

@@ -48,7 +48,7 @@ func (s *server) serveHTTPViewers(ctx context.Context, listener net.Listener) er
 
 // shouldShedConnection applies the overload rule of UDP joins to TLS handshakes, which are most of an HLS join's cost.
 func (s *server) shouldShedConnection(queueDelay time.Duration) (shouldShed bool) {
-	s.updatePlacer(func(now time.Duration) { shouldShed = s.handshakeQueue.ShouldShed(now, queueDelay) })
+	s.updatePlacer(func(now time.Duration) { shouldShed = s.handshakeQueue.HasStandingQueue(now, queueDelay) })
 	if shouldShed {
 		s.counters.shed.Add(1)
 	}

@@ -38,7 +38,7 @@ func (s *server) serveJoins(ctx context.Context, socket *udp.Socket) error {
 		now := time.Now()
 		for i := range messages {
 			message := &messages[i]
-			shouldShed := queue.ShouldShed(now.Sub(s.startTime), now.Sub(message.ReceivedAt))
+			shouldShed := queue.ShouldShedJoin(now.Sub(s.startTime), now.Sub(message.ReceivedAt))
 			if reply := handler.handleDatagram(now, message.From.Addr(), message.Data, shouldShed); reply != nil {
 				sender.AddReply(message, reply)
 			}
