@@ -11,8 +11,8 @@ import (
 // maxWorkerCount bounds EdgeSettings.Workers.
 const maxWorkerCount = 256
 
-// maxWakeInterval keeps the bytes of one wake-up within an uplink queue of 50 ms.
-const maxWakeInterval = 36 * time.Millisecond
+// MaxWakeInterval keeps the bytes of one wake-up within an uplink queue of 50 ms.
+const MaxWakeInterval = 36 * time.Millisecond
 
 // RepairMode selects the repair symbols that an edge sends before a viewer asks
 // for them. Every mode also sends what feedback reports as missing.
@@ -63,7 +63,7 @@ func newDefaultEdgeSettings() EdgeSettings {
 func (s *EdgeSettings) validate() error {
 	return cmp.Or(
 		strictyaml.Require(s.Workers >= 0 && s.Workers <= maxWorkerCount, "workers", fmt.Sprintf("from 0 to %d", maxWorkerCount), s.Workers),
-		strictyaml.Require(s.WakeInterval >= 0 && s.WakeInterval <= maxWakeInterval, "wake_interval", "from 0s to 36ms", s.WakeInterval),
+		strictyaml.Require(s.WakeInterval >= 0 && s.WakeInterval <= MaxWakeInterval, "wake_interval", fmt.Sprint("from 0s to ", MaxWakeInterval), s.WakeInterval),
 		strictyaml.Require(s.DrainTimeout >= 0, "drain_timeout", "at least 0s", s.DrainTimeout),
 		strictyaml.Prefix("cache", s.Cache.validate()),
 	)

@@ -16,8 +16,7 @@ const (
 	WindowLength = 16
 	// MaxChannelCount bounds a Window. One more channel evicts the least recently updated.
 	MaxChannelCount = 4096
-	// HeartbeatInterval is the period of the origin's quorum confirmations, and
-	// the longest silence on a healthy timeline stream.
+	// HeartbeatInterval is the longest silence on a healthy timeline stream.
 	HeartbeatInterval = 250 * time.Millisecond
 	// StaleAge is the confirmation age from which a node counts as cut off from
 	// the origin. A healthy edge sees up to two heartbeat intervals, one per hop.
@@ -79,7 +78,7 @@ func (w *Window) Publish(position uint64, records ...Record) {
 }
 
 // Confirm records that a quorum has just confirmed that no saved entry is
-// missing from the Window. A replica calls it every HeartbeatInterval.
+// missing from the Window. A replica calls it at least every HeartbeatInterval.
 func (w *Window) Confirm(now time.Time) {
 	w.Apply(Update{Status: Status{TimelineID: w.GetStatus().TimelineID, ConfirmedTime: now}})
 }

@@ -57,7 +57,7 @@ func (p *Publisher) loadChannel(name string) error {
 func (q *channelQueue) appendRecord(stored *record, segments [][]byte) error {
 	q.appendMutex.Lock()
 	defer q.appendMutex.Unlock()
-	if err := q.checkRoom(stored.getLength()); err != nil {
+	if err := q.checkFreeSpace(stored.getLength()); err != nil {
 		return err
 	}
 	if stored.Entry.IsLate {
@@ -81,7 +81,7 @@ func (q *channelQueue) appendRecord(stored *record, segments [][]byte) error {
 	return nil
 }
 
-func (q *channelQueue) checkRoom(length int64) error {
+func (q *channelQueue) checkFreeSpace(length int64) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.spoolLength+length > int64(q.options.MaxSpoolSize) {

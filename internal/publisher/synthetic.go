@@ -83,14 +83,14 @@ func (r planRun) submitRange(ctx context.Context, schedule *synthetic.Schedule, 
 	}
 	maxBacklog := min(maxSyntheticBacklog, int64(r.options.MaxSpoolSize)/2)
 	// An empty queue always has room, so that one channel's history does not delay the others.
-	hasRoom := func() bool {
+	hasFreeSpace := func() bool {
 		return len(queue.records) == 0 || r.spoolLength < maxBacklog && len(queue.records) < 2*upload.MaxEntryCount
 	}
 	for sequence := first; sequence <= last; sequence++ {
 		if err := wait.SleepUntil(ctx, start.Add(schedule.GetDueOffset(sequence))); err != nil {
 			return err
 		}
-		if err := r.waitUntil(ctx, hasRoom); err != nil {
+		if err := r.waitUntil(ctx, hasFreeSpace); err != nil {
 			return err
 		}
 		if err := r.submitSequence(ctx, &schedule.Stream, sequence); err != nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
+	"github.com/bolero-sports/spillway/internal/config"
 )
 
 // A machine is dense when so many edges share a core that their wake-ups cost more than their
@@ -15,7 +16,6 @@ const (
 	denseEdgesPerCore = 10
 	// wakeIntervalPerEdge limits the wake-ups of all edges on a core to about 1,800 per second.
 	wakeIntervalPerEdge = 550 * time.Microsecond
-	maxWakeInterval     = 36 * time.Millisecond
 	// timerSlackDivisor relates the timer slack to the wake interval. The slack slows the Go
 	// runtime's monitor thread, which otherwise polls every 20 µs while a process waits for a core.
 	timerSlackDivisor = 4
@@ -32,7 +32,7 @@ func (c *Cluster) computeWakeInterval() time.Duration {
 	if edgesPerCore < denseEdgesPerCore {
 		return 0
 	}
-	return min(time.Duration(edgesPerCore)*wakeIntervalPerEdge, maxWakeInterval)
+	return min(time.Duration(edgesPerCore)*wakeIntervalPerEdge, config.MaxWakeInterval)
 }
 
 // applyDensity sets the options that the caller left open.
