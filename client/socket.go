@@ -21,7 +21,7 @@ type socket interface {
 	sendDatagram(to netip.AddrPort, datagram []byte)
 	// receiveDatagrams calls handle for each datagram until close.
 	receiveDatagrams(handle datagramHandler)
-	// drainDatagrams handles the datagrams that receive has left waiting on purpose, and returns their number.
+	// drainDatagrams handles the datagrams that receiveDatagrams has left waiting on purpose, and returns their number.
 	drainDatagrams(handle datagramHandler) int
 	close()
 }

@@ -2,12 +2,15 @@
 package docs
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 var (
@@ -15,6 +18,7 @@ var (
 	codeSpanPattern    = regexp.MustCompile("`[^`\n]*`")
 	linkPattern        = regexp.MustCompile(`\]\(([^)\s]+)\)`)
 	headingPattern     = regexp.MustCompile(`(?m)^#+ +(.+)$`)
+	pagePathPattern    = regexp.MustCompile(`\b(docs|journal)/[\w-]+\.md\b`)
 	punctuationPattern = regexp.MustCompile(`[^\pL\pN _-]`)
 )
 
@@ -59,5 +63,28 @@ func TestRelativeLinksResolve(t *testing.T) {
 	}
 	if linkCount == 0 {
 		t.Error("found no link to check")
+	}
+}
+
+// Comments and help texts name pages by their path from the root of the repository.
+func TestPagesNamedInSourceFilesExist(t *testing.T) {
+	referenceCount := 0
+	for _, directory := range []string{"client", "cmd", "internal", "packaging", "scenarios", "test"} {
+		testutil.RequireSuccess(t, filepath.WalkDir(filepath.Join("..", directory), func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || !slices.Contains([]string{".go", ".yaml"}, filepath.Ext(entry.Name())) {
+				return err
+			}
+			text, err := os.ReadFile(path)
+			for _, page := range pagePathPattern.FindAllString(string(text), -1) {
+				referenceCount++
+				if _, err := os.Stat(filepath.Join("..", page)); err != nil {
+					t.Errorf("%s names %s: %v", path, page, err)
+				}
+			}
+			return err
+		}))
+	}
+	if referenceCount == 0 {
+		t.Error("found no reference to check")
 	}
 }

@@ -54,7 +54,7 @@ func (e *Engine) serveSession(now time.Duration, s *session) {
 	e.scheduleSession(now, s)
 }
 
-// scheduleSession queues s for the next time at which serve has work for it.
+// scheduleSession queues s for the next time at which serveSession has work for it.
 func (e *Engine) scheduleSession(now time.Duration, s *session) {
 	wakeTime := s.getExpiryTime()
 	t := s.findSendable()

@@ -12,7 +12,7 @@ const (
 
 // timerWheel holds sessions by wake time, rounded up to wheelResolution. Unlike
 // a heap it touches no other session's memory but two neighbors. A time beyond
-// one revolution is brought forward, which is harmless: serve schedules it again.
+// one revolution is brought forward, which is harmless: serveSession schedules it again.
 type timerWheel struct {
 	heads [wheelSlotCount]*session
 	// occupied has a bit for each slot that may be non-empty.

@@ -21,7 +21,7 @@ const (
 	findPath     = PathPrefix + "find"
 	segmentsPath = PathPrefix + "segments/"
 
-	// errorHeader names a protocolError. A status code alone, such as the 404 of
+	// errorHeader names one of protocolErrors. A status code alone, such as the 404 of
 	// a node with another protocol version, must never read as a definite answer.
 	errorHeader = "Spillway-Error"
 )

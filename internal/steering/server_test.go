@@ -25,13 +25,6 @@ import (
 
 const edgeMaxViewers = 100
 
-func failOnError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // startReportingEdge runs an edge that only reports viewerCount viewers.
 func startReportingEdge(deployment *nodetest.Deployment, name string, viewerCount int) *nodetest.Node {
 	return deployment.Start(name, func(ctx context.Context, env *node.Environment) error {
@@ -55,20 +48,20 @@ func startReportingEdge(deployment *nodetest.Deployment, name string, viewerCoun
 func exchangeJoin(t *testing.T, target *nodetest.Node, key []byte, request wire.JoinRequest) (result auth.JoinResult) {
 	t.Helper()
 	token, err := auth.MintToken(key, auth.Claims{Audience: auth.AudienceUDP, Channels: []string{"final"}, ExpiresAt: time.Now().Add(time.Hour)})
-	failOnError(t, err)
+	testutil.RequireSuccess(t, err)
 	credential, err := auth.ParseCredential(token)
-	failOnError(t, err)
+	testutil.RequireSuccess(t, err)
 	request.Session, request.Channel = wire.SessionID(rand.Uint64()), "final"
 	join, err := auth.NewJoin(credential, request)
-	failOnError(t, err)
+	testutil.RequireSuccess(t, err)
 	connection, err := (&net.Dialer{}).DialContext(t.Context(), "udp", target.GetNode().ViewerAddress)
-	failOnError(t, err)
+	testutil.RequireSuccess(t, err)
 	defer connection.Close()
 	buffer := make([]byte, wire.MaxDatagramSize)
 	testutil.WaitUntil(t, "a join reply", func() bool {
 		_, _ = connection.Write([]byte("not a join"))
 		_, _ = connection.Write(join.Datagram)
-		failOnError(t, connection.SetReadDeadline(time.Now().Add(time.Second)))
+		testutil.RequireSuccess(t, connection.SetReadDeadline(time.Now().Add(time.Second)))
 		length, _ := connection.Read(buffer)
 		result, err = join.OpenReply(buffer[:length])
 		return err == nil
@@ -81,12 +74,12 @@ func waitForStatus(t *testing.T, deployment *nodetest.Deployment, target *nodete
 	client := deployment.NewClient(pki.RoleMonitor)
 	testutil.WaitUntil(t, description, func() bool {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+target.GetNode().Address+node.StatusPath, http.NoBody)
-		failOnError(t, err)
+		testutil.RequireSuccess(t, err)
 		response, err := client.Do(request)
-		failOnError(t, err)
+		testutil.RequireSuccess(t, err)
 		defer response.Body.Close()
 		var status struct{ Details steering.Status }
-		failOnError(t, json.NewDecoder(response.Body).Decode(&status))
+		testutil.RequireSuccess(t, json.NewDecoder(response.Body).Decode(&status))
 		return condition(&status.Details)
 	})
 }
@@ -105,9 +98,9 @@ func TestJoinGetsATicketForTheLiveEdge(t *testing.T) {
 		t.Fatalf("got %+v, expected only edge-1", result.JoinReply)
 	}
 	ticketCipher, err := auth.NewTicketCipher(edge.GetTicketKeys())
-	failOnError(t, err)
+	testutil.RequireSuccess(t, err)
 	ticket, err := ticketCipher.Open(result.Ticket)
-	failOnError(t, err)
+	testutil.RequireSuccess(t, err)
 	if ticket.Secret != result.Secret || ticket.Session != result.Session || ticket.Channel != "final" || !ticket.Address.IsLoopback() ||
 		ticket.Candidates[0] != wire.ComputeEdgeID("edge-1") || ticket.Demand != 1e6 {
 		t.Errorf("ticket %+v does not match reply %+v", ticket, result)
@@ -181,10 +174,10 @@ func TestBadReportsAreRejected(t *testing.T) {
 		{pki.RoleEdge, "{", http.StatusBadRequest},
 	} {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+target.GetNode().Address+loadreport.Path, strings.NewReader(test.body))
-		failOnError(t, err)
+		testutil.RequireSuccess(t, err)
 		response, err := deployment.NewClient(test.role).Do(request)
-		failOnError(t, err)
-		failOnError(t, response.Body.Close())
+		testutil.RequireSuccess(t, err)
+		testutil.RequireSuccess(t, response.Body.Close())
 		if response.StatusCode != test.expected {
 			t.Errorf("%+v: got status %d", test, response.StatusCode)
 		}
