@@ -1,3 +1,6 @@
+// The nodes that these tests start run only on Linux.
+//go:build linux
+
 package client
 
 import (
