@@ -1,7 +1,9 @@
 package testbed
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"os"
 	"runtime"
 
@@ -27,4 +29,13 @@ func (n *Namespace) Enter(function func() error) error {
 		result <- function()
 	}()
 	return <-result
+}
+
+// DialTCP connects to an IPv4 address from inside the namespace.
+func (n *Namespace) DialTCP(ctx context.Context, dialer *net.Dialer, address string) (connection net.Conn, err error) {
+	err = n.Enter(func() (err error) {
+		connection, err = dialer.DialContext(ctx, "tcp4", address)
+		return err
+	})
+	return connection, err
 }

@@ -130,12 +130,8 @@ func (l *httpLoad) runConnection(ctx context.Context, phase time.Duration) error
 	return nil
 }
 
-func (l *httpLoad) dialServer(ctx context.Context, network, address string) (connection net.Conn, err error) {
-	err = l.client.Enter(func() (err error) {
-		connection, err = new(net.Dialer).DialContext(ctx, network, address)
-		return err
-	})
-	return connection, err
+func (l *httpLoad) dialServer(ctx context.Context, _, address string) (net.Conn, error) {
+	return l.client.DialTCP(ctx, &net.Dialer{}, address)
 }
 
 func (l *httpLoad) fetchSegment(ctx context.Context, transport *http.Transport, index int, buffer []byte) error {

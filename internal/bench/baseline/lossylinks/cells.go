@@ -63,11 +63,6 @@ func (b *benchmark) runCells(ctx context.Context, cells []cell, cellsPerThread i
 }
 
 // dialTCP connects from an address in the client namespace.
-func (b *benchmark) dialTCP(ctx context.Context, from netip.Addr, to string) (connection net.Conn, err error) {
-	err = b.pair.Client.Enter(func() error {
-		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: from.AsSlice()}}
-		connection, err = dialer.DialContext(ctx, "tcp4", to)
-		return err
-	})
-	return connection, err
+func (b *benchmark) dialTCP(ctx context.Context, from netip.Addr, to string) (net.Conn, error) {
+	return b.pair.Client.DialTCP(ctx, &net.Dialer{LocalAddr: &net.TCPAddr{IP: from.AsSlice()}}, to)
 }

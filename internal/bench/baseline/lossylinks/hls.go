@@ -90,9 +90,9 @@ func (p *hlsPlayer) getPublishTime(sequence int) time.Time {
 	return p.epoch.Add(time.Duration(sequence) * segmentDuration)
 }
 
-// play plays until ctx is done. With hasSteering, the multivariant playlist comes
+// playStream plays until ctx is done. With hasSteering, the multivariant playlist comes
 // from another connection, as from a steering host that names the edge in it.
-func (p *hlsPlayer) play(ctx context.Context, hasSteering bool) (result playback) {
+func (p *hlsPlayer) playStream(ctx context.Context, hasSteering bool) (result playback) {
 	p.transport = &http.Transport{
 		TLSClientConfig: p.tlsConfig.Clone(), DisableCompression: true,
 		DialContext: func(_ context.Context, _, address string) (net.Conn, error) {
@@ -131,7 +131,7 @@ func (p *hlsPlayer) play(ctx context.Context, hasSteering bool) (result playback
 }
 
 func (p *hlsPlayer) downloadUntilDone(ctx context.Context, path string) {
-	for ctx.Err() == nil && p.download(ctx, path, func(int64, time.Duration) bool { return false }) != nil {
+	for ctx.Err() == nil && p.downloadFile(ctx, path, func(int64, time.Duration) bool { return false }) != nil {
 		_ = wait.Sleep(ctx, abandonInterval) // The loop's condition sees the same error.
 	}
 }
@@ -144,7 +144,7 @@ func (p *hlsPlayer) downloadSegment(ctx context.Context, sequence int, dueTime t
 	}
 	for limit := len(bitrates) - 1; ctx.Err() == nil && time.Since(dueTime) < segmentDuration; limit = max(0, rendition-1) {
 		rendition = min(limit, p.chooseRendition(time.Until(dueTime)))
-		err := p.download(ctx, formatSegmentPath(rendition), func(length int64, elapsed time.Duration) bool {
+		err := p.downloadFile(ctx, formatSegmentPath(rendition), func(length int64, elapsed time.Duration) bool {
 			byteRate := float64(max(length, 1)) / elapsed.Seconds()
 			remainingSeconds := float64(getSegmentLength(rendition)-length) / byteRate
 			// A new connection costs two more round trips than a request.
@@ -158,8 +158,8 @@ func (p *hlsPlayer) downloadSegment(ctx context.Context, sequence int, dueTime t
 	return 0, false
 }
 
-// download reads one file, and asks isLate at intervals whether to abandon it.
-func (p *hlsPlayer) download(ctx context.Context, path string, isLate func(length int64, elapsed time.Duration) bool) error {
+// downloadFile reads one file, and asks isLate at intervals whether to abandon it.
+func (p *hlsPlayer) downloadFile(ctx context.Context, path string, isLate func(length int64, elapsed time.Duration) bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+p.server.String()+path, nil)

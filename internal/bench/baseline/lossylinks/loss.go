@@ -50,7 +50,7 @@ func (b *benchmark) compareUnderLoss(ctx context.Context) error {
 	epoch := time.Now()
 	newHLSPlayer := func(hasSteering bool) func(context.Context, viewerPlan) (playback, error) {
 		return func(ctx context.Context, plan viewerPlan) (playback, error) {
-			return (&hlsPlayer{benchmark: b, plan: plan, server: address, epoch: epoch}).play(ctx, hasSteering), nil
+			return (&hlsPlayer{benchmark: b, plan: plan, server: address, epoch: epoch}).playStream(ctx, hasSteering), nil
 		}
 	}
 	contenders := [contenderCount]contender{
@@ -117,7 +117,7 @@ func (b *benchmark) scheduleViewers(ctx context.Context, group *errgroup.Group, 
 			defer result.mutex.Unlock()
 			result.joins.AddDuration(cmp.Or(observed.joinTime, timeout))
 			if !plan.isJoinOnly {
-				result.playback.add(observed)
+				result.playback.addPlayback(observed)
 			}
 			return err
 		})

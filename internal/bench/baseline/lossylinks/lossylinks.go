@@ -152,7 +152,7 @@ func (p *playback) addSegment(bitrate int64) {
 	p.playedBits += float64(bitrate) * segmentDuration.Seconds()
 }
 
-func (p *playback) add(other playback) {
+func (p *playback) addPlayback(other playback) {
 	p.stall, p.played, p.playedBits = p.stall+other.stall, p.played+other.played, p.playedBits+other.playedBits
 }
 

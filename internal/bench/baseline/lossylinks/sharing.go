@@ -143,7 +143,7 @@ func (b *benchmark) shareAmongViewers(ctx context.Context, links *emulator, view
 	cancel()
 	err = group.Wait()
 	for _, observed := range playbacks {
-		result.playback.add(observed)
+		result.playback.addPlayback(observed)
 	}
 	return result, err
 }
