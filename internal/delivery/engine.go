@@ -26,6 +26,9 @@ const (
 	shortTickPeriod     = time.Second
 	// earlyThreshold, in segment durations, is how early a save must be for viewers to be told at once.
 	earlyThreshold = 0.125
+	// No feedback confirms that status, so it is sent earlyPushCount times, over more than a burst of loss.
+	earlyPushCount    = 3
+	earlyPushInterval = 150 * time.Millisecond
 )
 
 // Output receives an Engine's datagrams. *udp.Sender implements it.
@@ -113,9 +116,17 @@ func (e *Engine) pushEarlySave(now time.Duration, state *channelState) {
 	state.pushedSequence = newest.Sequence
 	for _, s := range e.sessions {
 		if s.channel == state && s.isConfirmed && !s.isReplay {
-			e.sendStatus(now, s)
+			s.pendingPushCount = earlyPushCount
+			e.pushStatus(now, s)
+			e.scheduleSession(now, s)
 		}
 	}
+}
+
+func (e *Engine) pushStatus(now time.Duration, s *session) {
+	e.sendStatus(now, s)
+	s.pendingPushCount--
+	s.pushTime = now + earlyPushInterval
 }
 
 // HandleFetch wakes the sessions that wait for an older entry or for an encoding.

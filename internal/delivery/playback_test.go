@@ -207,6 +207,22 @@ func TestEarlySaveMakesViewersJumpAtOnce(t *testing.T) {
 	}
 }
 
+func TestEarlySaveIsRepeatedAfterLoss(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 10e9, 100, smallLadder...)
+	viewers := s.addViewers(20, time.Second, newFixedLink(20e6, 0))
+	s.runUntil(7 * time.Second)
+	lossEnd := s.now + 200*time.Millisecond
+	for _, viewer := range viewers {
+		viewer.filterDownstream = func([]byte) bool { return s.now > lossEnd }
+	}
+	s.channel.saveEntry()
+	s.runUntil(7*time.Second + 400*time.Millisecond)
+	for _, viewer := range viewers {
+		requireAtLeast(t, "jumps", len(viewer.listEvents(playout.EventJump)), 1)
+	}
+}
+
 func TestReplayStartsAtItsOffsetAndPlaysAtNormalSpeed(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(t, 10e9, 10, smallLadder...)

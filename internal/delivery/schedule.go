@@ -38,6 +38,9 @@ func (e *Engine) serveSession(now time.Duration, s *session) {
 		e.closeSession(now, s)
 		return
 	}
+	if s.pendingPushCount > 0 && s.pushTime <= now {
+		e.pushStatus(now, s)
+	}
 	if s.findSendable() == nil && e.getStartTime(s) <= now {
 		if reason := e.startNextTransfer(now, s); reason != 0 {
 			e.endSession(now, s, reason)
@@ -57,6 +60,9 @@ func (e *Engine) serveSession(now time.Duration, s *session) {
 // scheduleSession queues s for the next time at which serveSession has work for it.
 func (e *Engine) scheduleSession(now time.Duration, s *session) {
 	wakeTime := s.getExpiryTime()
+	if s.pendingPushCount > 0 {
+		wakeTime = min(wakeTime, s.pushTime)
+	}
 	t := s.findSendable()
 	if t != nil && !s.controller.IsWindowFull() {
 		wakeTime, s.priority = min(wakeTime, s.getSendTime()), t.priority

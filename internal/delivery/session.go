@@ -51,6 +51,9 @@ type session struct {
 	allowanceTime, startAllowanceTime time.Duration
 	// reminderTime is when open transfers are announced again, for lack of feedback.
 	reminderTime time.Duration
+	// pushTime is when the next of pendingPushCount statuses about an early save is due.
+	pushTime         time.Duration
+	pendingPushCount uint8
 	// fetchStartTime and fetchRetryTime are set while isFetching.
 	fetchStartTime, fetchRetryTime time.Duration
 	// priority orders sessions that are ready at once; lower is earlier.
