@@ -11,8 +11,8 @@ const (
 	maxFailoverTime = 5 * time.Second
 	// maxInjectionTime covers the start of a filter's process, and segments in flight.
 	maxInjectionTime = 500 * time.Millisecond
-	// failureDetectionTime is the silence after which a viewer begins to probe its edge.
-	failureDetectionTime = 250 * time.Millisecond
+	// failureDetectionTime is the shortest silence after which a viewer leaves its edge.
+	failureDetectionTime = 850 * time.Millisecond
 )
 
 // stopsServing lists the faults after which an edge's viewers can get nothing more from it.

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/test/campaign/record"
@@ -56,8 +57,13 @@ func (c *checker) checkLiveLag(session *record.Session) {
 		}
 		c.CaseCounts[LiveLag]++
 		lag := time.Duration(saved.Sequence+1)*c.run.SegmentDuration - head.position
-		if excess := lag - maxLagSegments*c.run.SegmentDuration; excess > 0 {
-			c.addTimeViolation(LiveLag, record.Interval{Start: saved.Time, End: now}, min(excess, maxNoticeTime),
+		if lag > maxLagSegments*c.run.SegmentDuration {
+			// A delay would explain the time by which the next jump was late.
+			period := record.Interval{Start: saved.Time, End: session.End}
+			if index := slices.IndexFunc(events, func(event record.Event) bool { return event.Type == record.EventJump }); index >= 0 {
+				period.End = events[index].Time
+			}
+			c.addTimeViolation(LiveLag, period, period.End-now,
 				"%s played %v behind the end of segment %d", describeSession(session), lag.Round(time.Millisecond), saved.Sequence)
 		}
 	}

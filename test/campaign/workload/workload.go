@@ -9,6 +9,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os/exec"
 	"strings"
@@ -30,7 +31,7 @@ type Workload struct {
 	executable, configPath string
 	deployment             *config.Config
 	regions                []client.Region
-	// edgeNames is keyed by viewer address.
+	// edgeNames is keyed by viewer address, both with the host name of a playlist and with the IP address of the client.
 	edgeNames          map[string]string
 	udpToken, hlsToken string
 	viewerTLS          *tls.Config
@@ -52,7 +53,11 @@ func New(executable, configPath string, recorder *record.Recorder) (*Workload, e
 		}
 		w.regions = append(w.regions, client.Region{Name: region.Name, Steering: addresses})
 		for _, edge := range region.Edges {
-			w.edgeNames[edge.ViewerAddress] = edge.Name
+			address, err := net.ResolveUDPAddr("udp", edge.ViewerAddress)
+			if err != nil {
+				return nil, err
+			}
+			w.edgeNames[edge.ViewerAddress], w.edgeNames[address.String()] = edge.Name, edge.Name
 			maxViewers = max(maxViewers, edge.MaxViewers)
 		}
 	}
