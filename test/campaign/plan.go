@@ -28,11 +28,11 @@ var (
 		record.FaultDropOutbound, record.FaultCutUpstream, record.FaultCutDownstream, record.FaultPacketLoss, record.FaultClockSkew,
 	}
 	diskFaults = []record.FaultKind{
-		record.FaultOldDisk, record.FaultEmptyDisk, record.FaultSlowDisk, record.FaultHungDisk, record.FaultFullDisk,
+		record.FaultOldDisk, record.FaultEmptyDisk, record.FaultSlowDisk, record.FaultHungDisk, record.FaultFullDisk, record.FaultCorruptDisk,
 	}
 	faultsByRole = map[record.Role][]record.FaultKind{
 		record.RolePublisher: slices.Concat(commonFaults, diskFaults),
-		record.RoleOrigin:    slices.Concat(commonFaults, diskFaults, []record.FaultKind{record.FaultCorruptDisk}),
+		record.RoleOrigin:    slices.Concat(commonFaults, diskFaults),
 		record.RoleShield:    commonFaults,
 		record.RoleSteering:  commonFaults,
 		record.RoleEdge:      commonFaults,
