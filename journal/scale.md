@@ -1,6 +1,7 @@
 # Running 2,400 edges and 6.6 million viewers
 
-The goal was `cup-final.yaml` with every node a process and every viewer a real session. Unless noted, a machine here is an 8-vCPU
+The goal was `cup-final.yaml` with every node a process and every viewer a real session.
+Reports are in `results/scale/`. Unless noted, a machine here is an 8-vCPU
 AMD EPYC KVM guest on shared hosts, and a figure is from one run. The same work varied by 40% in CPU time between two runs on one
 such machine, so only large differences mean anything.
 
@@ -30,8 +31,31 @@ Full topology on 32 cores is 75 edges per core. We tuned on a quarter of it: 600
 The fixed wake interval was the obvious fix, and by itself it did not help. The cost was the runtime's monitor thread: it sleeps 20 µs at
 a time for as long as its process is runnable, and with 600 processes waiting for 8 cores they nearly always are. The more they wait,
 the more it polls. Timer slack (`PR_SET_TIMERSLACK`, inherited from the launcher) stretches those sleeps with no change to the node. We did
-not run the slack without the wake interval. Both stay off by default, because they add about 15 ms to a join; `bench` applies them from
+not run the slack without the wake interval. Both stay off by default, because they add about one interval to a join; `bench` applies them from
 10 edges per core.
+
+That was half the audience. At the full 82,500 viewers per 8 cores, each variant below ran once, on its own machine:
+
+| Wake interval, slack | Other change | Stall ratio | Peak CPU |
+|---|---|---|---|
+| 30 ms, 4 ms | None | 0.34 | saturated |
+| 30 ms, 4 ms | Edges at nice 10 / `SCHED_BATCH` / both | 0.31 / 0.13 / 0.20 | saturated |
+| 30 ms, 4 ms | Nice 10, `GOGC=400`, 4 generator threads | 0.55 | saturated |
+| 30 ms, 10 ms | Nice 10, 4 generator threads | 0.056 | 93% |
+| 10 ms, 30 ms | Nice 10 | 0.073, at half the bitrate | saturated |
+| 40 ms, 15 ms | Nice 10 | 0.00003 | 94% |
+| 40 ms, 13 ms | Nice 10, 6 generator threads | 0 | 82% |
+| The same on a busier host | | 0.079 | 96% |
+
+The host mattered as much as any setting. We kept nice 10 because without it one run starved the generator (joins 4.4 s late, against 70 ms).
+Reading the pacer then showed that a 40 ms wake-up could send 80 ms of capacity into a 50 ms queue. Bursts are now limited to the
+remaining credit, and the interval to 36 ms; we did not measure this change alone. Spreading transfers over 95% of the segment interval
+at any load, to flatten the CPU peaks, delayed the collapse but stalled 3,400 viewers before it, and was dropped.
+
+**The run on 32 cores missed.** It held to 245,000 of 330,000 viewers. Half the audience still fell behind once, because the cost hardly
+depends on viewers: scaling them down also scales each edge's capacity, so segments leave in more pieces. A nearly full edge exchanged 7.6
+messages per segment, and a half-empty one 3.5. The next steps would be fewer messages per segment on full edges, and a backoff of the
+viewers' probes when their edge is slow rather than dead.
 
 GOMAXPROCS=1 alone, with 60 edges on 8 cores, cut context switches from 179,000 to 77,000 a second and did not cut CPU time
 (2.6 cores against 2.3, within the noise).
@@ -78,6 +102,7 @@ A viewer that fails over stays on its machine, so 11,000 viewers of a dead edge 
 | 1 (`cup-final-108-machines`) | 108, up to 72,000 viewers each | Invalid. All targets held until 290 s, except for one `failover` violation. Then one machine, whose host had made the same work twice as slow, saturated in the penalty surge and collapsed as in section 1: 77,274 silent stalls. |
 | 2 | 152 | Void, and no report was kept. A refactoring had left the queue for moved viewers nil, so most of them vanished. We did not look at the viewer count until the end. The two-machine test would have caught it in 20 s. |
 | 3 (`cup-final-152-machines`) | 152, up to 52,000 each | Valid, at most 54% CPU on any machine, every figure on target, and two `failover` violations. |
+| 4 (`cup-final-128-machines`) | 128, with the fix below | Valid, no violation, every figure on target. No viewer moved except those of the dead edges. |
 
 With 108 machines, the slowest decides the run. Mean CPU use in run 1 was 33%.
 
