@@ -16,6 +16,9 @@ import (
 // flushTimeout lets the last segment reach a file, without waiting for a paused player.
 const flushTimeout = time.Second
 
+// ErrNoSegment is the result of Run if the deadline of its context passes before the first segment.
+var ErrNoSegment = errors.New("no segment arrived before the end of the duration")
+
 // Settings says what to do with a stream.
 type Settings struct {
 	// Events receives one line per event: text, or a JSON object if IsJSON is set.
@@ -36,7 +39,7 @@ type Stream interface {
 	ReturnToLive()
 }
 
-// Run plays stream until ctx is done, which is not an error, or until settings.SegmentCount is reached.
+// Run plays stream until ctx is done, which is not an error except for ErrNoSegment, or until settings.SegmentCount is reached.
 // It abandons a write that is still blocked flushTimeout after ctx is done.
 func Run(ctx context.Context, stream Stream, settings Settings) error {
 	result := make(chan error, 1)
@@ -60,6 +63,9 @@ func copyEvents(ctx context.Context, stream Stream, settings Settings) error {
 	for segmentCount := 0; settings.SegmentCount == 0 || segmentCount < settings.SegmentCount; {
 		event, err := stream.ReadEvent(ctx)
 		if err != nil {
+			if errors.Is(err, context.DeadlineExceeded) && segmentCount == 0 {
+				return ErrNoSegment
+			}
 			if errors.Is(err, ctx.Err()) {
 				return nil
 			}

@@ -86,3 +86,16 @@ func TestBlockedPipeDoesNotPreventExit(t *testing.T) {
 		}
 	})
 }
+
+// endedStream is a Stream whose context ended before any event.
+type endedStream struct{ fakeStream }
+
+func (*endedStream) ReadEvent(ctx context.Context) (client.Event, error) { return nil, ctx.Err() }
+
+func TestDurationWithoutSegmentIsAnError(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	if err := copyEvents(ctx, &endedStream{}, Settings{Events: io.Discard}); !errors.Is(err, ErrNoSegment) {
+		t.Errorf("got error %v, expected %v", err, ErrNoSegment)
+	}
+}
