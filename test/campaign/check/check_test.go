@@ -130,6 +130,13 @@ func TestCheckRecord(t *testing.T) {
 			delayUntil(run, 14100*time.Millisecond)
 			addLateNotice(run)
 		}, []string{check.Failover}},
+		{"slow failover after a segment from the failing edge", func(run *record.Record) {
+			addFault(run, record.RoleEdge, "edge-1")
+			run.Faults[0].Start = 7 * time.Second
+			moveViewer(run)
+			delayUntil(run, 14*time.Second)
+			addLateNotice(run)
+		}, []string{check.Failover}},
 		{"failover with a skip", func(run *record.Record) {
 			addFault(run, record.RoleEdge, "edge-1")
 			moveViewer(run)

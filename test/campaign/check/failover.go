@@ -21,43 +21,47 @@ var stopsServing = []record.FaultKind{
 	record.FaultDropInbound, record.FaultDropOutbound, record.FaultCutDownstream,
 }
 
-// checkFailover requires that the viewer of a dead edge gets its next segment within maxFailoverTime, if
-// the other edges have room, at most one node of each role is faulty, and that segment is saved in time.
+// checkFailover judges the segment that follows the last one from a dead edge.
 func (c *checker) checkFailover(session *record.Session) {
-	events := listEvents(session, record.EventSegment, record.EventSkip)
+	// The final event stands for a segment that never came.
+	events := append(listEvents(session, record.EventSegment, record.EventSkip), record.Event{Time: session.End})
 	for _, fault := range c.listFaults(session.Interval) {
-		period := record.Interval{Start: fault.Start, End: fault.Start + maxFailoverTime}
-		if fault.Role != record.RoleEdge || !slices.Contains(stopsServing, fault.Kind) || session.End < period.End ||
-			c.isOverloaded(period) || hasRepeatedRole(c.listFaults(period)) {
+		if fault.Role != record.RoleEdge || !slices.Contains(stopsServing, fault.Kind) {
 			continue
 		}
-		nextIndex := slices.IndexFunc(events, func(event record.Event) bool {
-			return event.Time > fault.Start && (event.Edge != fault.Node || event.Time > fault.Start+maxInjectionTime)
-		})
-		if nextIndex < 0 {
-			nextIndex = len(events)
+		for index := 1; index < len(events); index++ {
+			previous, next := events[index-1], events[index]
+			if previous.Edge != fault.Node || previous.Type != record.EventSegment || next.Time <= fault.Start || previous.Time >= fault.End {
+				continue
+			}
+			// An edge that drains, or only hears nothing, can still send some segments.
+			deathTime := fault.Start
+			if previous.Time > fault.Start+maxInjectionTime {
+				deathTime = previous.Time
+			}
+			if c.isFailoverPossible(session, deathTime, previous.Sequence+1) {
+				c.judgeFailover(session, fault, deathTime, next)
+			}
 		}
-		if nextIndex == 0 || events[nextIndex-1].Edge != fault.Node || events[nextIndex-1].Type != record.EventSegment {
-			continue
-		}
-		sequence := events[nextIndex-1].Sequence + 1
-		saved := c.timeline.firstAcknowledgements[entryKey{session.Channel, sequence}]
-		if !hasMedia(saved, 0) || saved.Time > period.End-c.run.SegmentDuration {
-			continue
-		}
-		next := record.Event{Time: session.End}
-		if nextIndex < len(events) {
-			next = events[nextIndex]
-		}
-		c.judgeFailover(session, fault, next)
 	}
 }
 
-func (c *checker) judgeFailover(session *record.Session, fault record.Fault, next record.Event) {
-	c.CaseCounts[Failover]++
-	period := record.Interval{Start: fault.Start, End: next.Time}
+// isFailoverPossible reports whether the viewer stayed, the other edges had room, at most
+// one node of each role was faulty, and the segment with nextSequence was saved in time.
+func (c *checker) isFailoverPossible(session *record.Session, deathTime time.Duration, nextSequence uint64) bool {
+	period := record.Interval{Start: deathTime, End: deathTime + maxFailoverTime}
+	saved := c.timeline.firstAcknowledgements[entryKey{session.Channel, nextSequence}]
+	return session.End >= period.End && !c.isOverloaded(period) && !hasRepeatedRole(c.listFaults(period)) &&
+		hasMedia(saved, 0) && saved.Time <= period.End-c.run.SegmentDuration
+}
+
+func (c *checker) judgeFailover(session *record.Session, fault record.Fault, deathTime time.Duration, next record.Event) {
+	period := record.Interval{Start: deathTime, End: next.Time}
 	failoverTime := period.End - period.Start
-	c.failoverTimes = append(c.failoverTimes, failoverTime)
+	if next.Edge != fault.Node {
+		c.CaseCounts[Failover]++
+		c.failoverTimes = append(c.failoverTimes, failoverTime)
+	}
 	if excess := failoverTime - maxFailoverTime; excess > 0 {
 		c.addTimeViolation(Failover, period, excess, "%s had no segment for %v after %s of %s", describeSession(session), failoverTime, fault.Kind, fault.Node)
 	} else if next.Type == record.EventSkip {
