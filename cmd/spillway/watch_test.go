@@ -42,7 +42,7 @@ func TestWatch(t *testing.T) {
 		exitCode int
 		output   string
 	}{
-		"absent --duration 100ms":                       {exitSuccess, ""},
+		"absent --duration 100ms":                       {exitFailure, "no segment arrived"},
 		"final --from 3h":                               {exitFailure, "outside the replay window"},
 		"other " + remote:                               {exitFailure, "does not cover the channel"},
 		"final --output missing/media":                  {exitFailure, "missing/media"},
