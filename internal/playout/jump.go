@@ -93,6 +93,10 @@ func (p *player) skipSegments(now time.Duration, reason SkipReason) {
 	start := max(p.bufferEnd, newestStart+time.Duration(fromNewest)*live.targetDuration)
 
 	p.emitEvent(now, Event{Kind: EventSkip, Sequence: p.nextSequence, LastSequence: sequence - 1, SkipReason: reason, Duration: start - p.bufferEnd})
+	// The segment after the skip can arrive early, so a later jump can end among the skipped ones.
+	for count := range min(sequence-p.nextSequence, historyLength) {
+		p.durations[(sequence-1-count)%historyLength] = live.targetDuration
+	}
 	p.nextSequence, p.bufferEnd = sequence, start
 	if reason == SkipLate {
 		p.skipTarget = sequence
