@@ -19,3 +19,16 @@ Later versions are measured against the tag `baseline`, commit `2980908`: the fi
 The first run of the whole path, a few commits earlier, had no violation either but was invalid: the generator started joins 102 ms
 late at p99 and reported a join p99 of 878 ms. It was touching 4 GB of segment buffers for the first time, which is slow in a virtual
 machine. Without the validity check we would have looked for those 470 ms in the protocol.
+
+## Later comparisons
+
+`kickoff.yaml` at full scale on an otherwise idle machine, seeds 1 to 3, alternately with the baseline. Join p99 in `kickoff`, and in brackets over the link floor, ms.
+The last series is in [performance](../docs/performance.md#kickoff).
+
+| Commit | Result | Baseline in the same series |
+|---|---|---|
+| `b90f6fc` | 527 (385), 398 (151), 391 (177) | 484 (375), 411 (207), 404 (228) |
+| `496a607`, whose generator runs joining viewers first | 389 (84), 385 (78), 379 (75) | 434 (255), 409 (193), 406 (215) |
+
+At a fifth of the audience, where neither generator is late, the two are within each other's spread. The protocol's join time was near the link floor from the
+start; what improved at full scale is mainly the measurement.
