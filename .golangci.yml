@@ -91,60 +91,76 @@ linters:
       benchmark: {begin: false}
       tb: {begin: false, name: false}
 
-    # The layers of docs/architecture.md. A package imports from its own layer and the layers that precede it in that table.
+    # The import rules of docs/architecture.md.
     depguard:
       rules:
-        formats:
-          files:
-            - "**/internal/{auth,config,media,pki,secrets,strictyaml,telemetry,units,wire}/**"
-            - "!$test"
+        types:
+          files: ["**/internal/{media,config}/**", "!$test"]
           list-mode: lax
           allow:
-            - github.com/bolero-sports/spillway/internal/auth
             - github.com/bolero-sports/spillway/internal/config
             - github.com/bolero-sports/spillway/internal/media
-            - github.com/bolero-sports/spillway/internal/pki
-            - github.com/bolero-sports/spillway/internal/strictyaml
-            - github.com/bolero-sports/spillway/internal/units
-            - github.com/bolero-sports/spillway/internal/wire
+            - github.com/bolero-sports/spillway/internal/node/pki
           deny:
-            - {pkg: github.com/bolero-sports/spillway, desc: shared types and formats are the lowest layer}
+            - {pkg: github.com/bolero-sports/spillway, desc: shared types are the lowest layer}
+        protocol:
+          files: ["**/internal/protocol/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/bolero-sports/spillway/internal/config/units
+            - github.com/bolero-sports/spillway/internal/media
+            - github.com/bolero-sports/spillway/internal/protocol
+            - github.com/bolero-sports/spillway/internal/transport/httpcall
+          deny:
+            - {pkg: github.com/bolero-sports/spillway, desc: a format depends only on shared types}
+        transport:
+          files: ["**/internal/{transport,system}/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/bolero-sports/spillway/internal/config/units
+            - github.com/bolero-sports/spillway/internal/protocol
+            - github.com/bolero-sports/spillway/internal/system
+            - github.com/bolero-sports/spillway/internal/transport
+          deny:
+            - {pkg: github.com/bolero-sports/spillway, desc: a transport knows no node}
         decisions:
-          files:
-            - "**/internal/{admission,congestion,delivery,fec,placement,playout}/**"
-            - "!$test"
+          files: ["**/internal/edge/{admission,congestion,delivery}/**", "**/internal/steering/placement/**", "**/internal/viewer/**", "**/internal/protocol/{fec,linkmeter,wire}/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/bolero-sports/spillway/internal/config
+            - github.com/bolero-sports/spillway/internal/edge/admission
+            - github.com/bolero-sports/spillway/internal/edge/congestion
+            - github.com/bolero-sports/spillway/internal/media
+            - github.com/bolero-sports/spillway/internal/protocol
+            - github.com/bolero-sports/spillway/internal/steering/placement
+            - github.com/bolero-sports/spillway/internal/transport/pacing
+            - github.com/bolero-sports/spillway/internal/viewer
           deny:
+            - {pkg: github.com/bolero-sports/spillway, desc: a decision package imports no mechanism}
             - {pkg: net$, desc: a decision package does no I/O}
             - {pkg: net/http, desc: a decision package does no I/O}
             - {pkg: os, desc: a decision package does no I/O}
             - {pkg: log, desc: a decision package does no I/O}
-            - {pkg: github.com/bolero-sports/spillway/internal/cache, desc: mechanisms are a higher layer}
-            - {pkg: github.com/bolero-sports/spillway/internal/feed, desc: mechanisms are a higher layer}
-            - {pkg: github.com/bolero-sports/spillway/internal/hls, desc: mechanisms are a higher layer}
-            - {pkg: github.com/bolero-sports/spillway/internal/node, desc: mechanisms are a higher layer}
-            - {pkg: github.com/bolero-sports/spillway/internal/relay, desc: mechanisms are a higher layer}
-            - {pkg: github.com/bolero-sports/spillway/internal/udp, desc: mechanisms are a higher layer}
-            - {pkg: github.com/bolero-sports/spillway/internal/wait, desc: a decision package has no clock}
         edge:
-          files: ["!**/internal/{edge,bench,operations,dashboard}/**", "!**/cmd/**", "!$test"]
+          files: ["!**/internal/{edge,bench,operations}/**", "!**/cmd/**", "!$test"]
           deny:
             - {pkg: github.com/bolero-sports/spillway/internal/edge, desc: only tools import a node}
         origin:
-          files: ["!**/internal/{origin,bench,operations,dashboard}/**", "!**/cmd/**", "!$test"]
+          files: ["!**/internal/{origin,bench,operations}/**", "!**/cmd/**", "!$test"]
           deny:
             - {pkg: github.com/bolero-sports/spillway/internal/origin, desc: only tools import a node}
         shield:
-          files: ["!**/internal/{shield,bench,operations,dashboard}/**", "!**/cmd/**", "!$test"]
+          files: ["!**/internal/{shield,bench,operations}/**", "!**/cmd/**", "!$test"]
           deny:
             - {pkg: github.com/bolero-sports/spillway/internal/shield, desc: only tools import a node}
         steering:
-          files: ["!**/internal/{steering,bench,operations,dashboard}/**", "!**/cmd/**", "!$test"]
+          files: ["!**/internal/{steering,bench,operations}/**", "!**/cmd/**", "!$test"]
           deny:
             - {pkg: github.com/bolero-sports/spillway/internal/steering, desc: only tools import a node}
         publisher:
-          files: ["!**/internal/{publisher,ingest,bench}/**", "!**/cmd/**", "!$test"]
+          files: ["!**/internal/{publisher,bench,operations}/**", "!**/cmd/**", "!$test"]
           deny:
-            - {pkg: github.com/bolero-sports/spillway/internal/publisher, desc: only tools and ingest import the publisher}
+            - {pkg: github.com/bolero-sports/spillway/internal/publisher, desc: only tools import a node}
         bench:
           files: ["!**/internal/bench/**", "!**/cmd/**", "!$test"]
           deny:
@@ -154,6 +170,6 @@ linters:
           list-mode: lax
           allow:
             - github.com/bolero-sports/spillway/internal/bench
-            - github.com/bolero-sports/spillway/internal/units
+            - github.com/bolero-sports/spillway/internal/config/units
           deny:
             - {pkg: github.com/bolero-sports/spillway, desc: the checker shares no logic with the nodes}

@@ -14,12 +14,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/auth"
+	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
+	"github.com/bolero-sports/spillway/internal/distribution/relay/relaytest"
 	"github.com/bolero-sports/spillway/internal/edge"
-	"github.com/bolero-sports/spillway/internal/feed/feedtest"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/node/nodetest"
-	"github.com/bolero-sports/spillway/internal/relay/relaytest"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/steering"
 )
 

@@ -5,9 +5,9 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/auth"
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/playout"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/viewer"
 )
 
 // Errors that end a stream. ReadEvent returns them.
@@ -16,16 +16,16 @@ var (
 	ErrInvalidToken  = auth.ErrInvalidToken
 	ErrExpiredToken  = auth.ErrExpiredToken
 	ErrChannelDenied = auth.ErrChannelDenied
-	ErrOutsideWindow = playout.ErrOutsideWindow
+	ErrOutsideWindow = viewer.ErrOutsideWindow
 )
 
 // Causes of StreamLate and Unreachable events.
 var (
-	ErrSourceLate     = playout.ErrSourceLate
-	ErrTransferSlow   = playout.ErrTransferSlow
-	ErrNoAnswer       = playout.ErrNoAnswer
-	ErrSymbolsDropped = playout.ErrSymbolsDropped
-	ErrCorrupt        = playout.ErrCorrupt
+	ErrSourceLate     = viewer.ErrSourceLate
+	ErrTransferSlow   = viewer.ErrTransferSlow
+	ErrNoAnswer       = viewer.ErrNoAnswer
+	ErrSymbolsDropped = viewer.ErrSymbolsDropped
+	ErrCorrupt        = viewer.ErrCorrupt
 )
 
 // Event is one of Segment, Skip, Jump, RenditionChange, RetryAfter, StreamLate,
@@ -142,31 +142,31 @@ var (
 	containers = map[media.Container]Container{
 		media.ContainerSynthetic: ContainerSynthetic, media.ContainerMPEGTS: ContainerMPEGTS, media.ContainerFMP4: ContainerFMP4,
 	}
-	skipReasons = map[playout.SkipReason]SkipReason{
-		playout.SkipGap: SkipGap, playout.SkipLate: SkipLate, playout.SkipExpired: SkipExpired, playout.SkipRequested: SkipRequested,
+	skipReasons = map[viewer.SkipReason]SkipReason{
+		viewer.SkipGap: SkipGap, viewer.SkipLate: SkipLate, viewer.SkipExpired: SkipExpired, viewer.SkipRequested: SkipRequested,
 	}
 )
 
 // convertEvent returns the public form of any event but EventFailed. Its times count from epoch.
-func convertEvent(event *playout.Event, epoch time.Time) Event {
+func convertEvent(event *viewer.Event, epoch time.Time) Event {
 	switch event.Kind {
-	case playout.EventSegment:
+	case viewer.EventSegment:
 		return Segment{
 			Sequence: event.Sequence, Data: event.Data, Digest: event.Digest, Container: containers[event.Container],
 			InitLength: event.InitLength, Discontinuity: event.Discontinuity, Bitrate: event.Bitrate,
 			Duration: event.Duration, PlayAt: epoch.Add(event.PlayAt), StartOffset: event.StartOffset, Stall: event.Stall,
 		}
-	case playout.EventSkip:
+	case viewer.EventSkip:
 		return Skip{First: event.Sequence, Last: event.LastSequence, Duration: event.Duration, Reason: skipReasons[event.SkipReason]}
-	case playout.EventJump:
+	case viewer.EventJump:
 		return Jump{Sequence: event.Sequence, Offset: event.StartOffset, Distance: event.Duration}
-	case playout.EventRenditionChange:
+	case viewer.EventRenditionChange:
 		return RenditionChange{PreviousBitrate: event.PreviousBitrate, Bitrate: event.Bitrate}
-	case playout.EventRetryAfter:
+	case viewer.EventRetryAfter:
 		return RetryAfter{Delay: event.Duration}
-	case playout.EventStreamLate:
+	case viewer.EventStreamLate:
 		return StreamLate{Sequence: event.Sequence, Cause: event.Err}
-	case playout.EventAttached:
+	case viewer.EventAttached:
 		return EdgeChange{Edge: event.Edge}
 	default:
 		return Unreachable{Cause: event.Err}

@@ -5,21 +5,21 @@ import (
 	"encoding/binary"
 	"net/netip"
 
-	"github.com/bolero-sports/spillway/internal/playout"
-	"github.com/bolero-sports/spillway/internal/wire"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/viewer"
 )
 
-// host implements playout.Host without adding its methods to Stream. They run with the stream's mutex held.
+// host implements viewer.Host without adding its methods to Stream. They run with the stream's mutex held.
 type host Stream
 
 func (h *host) SendDatagram(to netip.AddrPort, datagram []byte) { h.network.sendDatagram(to, datagram) }
 
-func (h *host) HandleEvent(event playout.Event) {
-	if event.Kind == playout.EventFailed {
+func (h *host) HandleEvent(event viewer.Event) {
+	if event.Kind == viewer.EventFailed {
 		h.err = event.Err
 		return
 	}
-	if event.Kind == playout.EventUnreachable {
+	if event.Kind == viewer.EventUnreachable {
 		h.network.handleUnreachable(event.Err)
 	}
 	(*Stream)(h).pushEvent(convertEvent(&event, h.epoch))

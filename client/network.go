@@ -8,8 +8,8 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/tunnel"
-	"github.com/bolero-sports/spillway/internal/wire"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/transport/tunnel"
 )
 
 // maxTunnelCount bounds the connections of a search that asks many steering regions.

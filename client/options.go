@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/bolero-sports/spillway/internal/playout"
+	"github.com/bolero-sports/spillway/internal/viewer"
 )
 
 // Transport is the way that datagrams travel between a Stream and the servers.
@@ -65,8 +65,8 @@ type Options struct {
 }
 
 // resolveConfig returns the viewer's configuration, and the host:port of each steering address.
-func (o *Options) resolveConfig(ctx context.Context) (playout.Config, map[netip.AddrPort]string, error) {
-	config := playout.Config{
+func (o *Options) resolveConfig(ctx context.Context) (viewer.Config, map[netip.AddrPort]string, error) {
+	config := viewer.Config{
 		Token: o.Token, Channel: o.Channel, RegionHint: o.RegionHint, NetworkHint: o.NetworkHint,
 		ReplayOffset: o.ReplayOffset, MaxBitrate: o.MaxBitrate, ChooseRegionByRTT: true,
 	}

@@ -7,7 +7,7 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/wire"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
 // receiveBufferSize holds 20 ms of a 400 Mbit/s burst, so that a delayed reader does not look like loss.

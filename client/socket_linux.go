@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/congestion"
-	"github.com/bolero-sports/spillway/internal/udp"
-	"github.com/bolero-sports/spillway/internal/wire"
+	"github.com/bolero-sports/spillway/internal/protocol/linkmeter"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/transport/udp"
 )
 
 const (
@@ -59,7 +59,7 @@ func (s *batchSocket) receiveDatagrams(handle datagramHandler) {
 			delay, err = 0, s.socket.Wait(time.Time{})
 			continue
 		}
-		byteRate := congestion.MaxRate / 8
+		byteRate := linkmeter.MaxRate / 8
 		if delay > 0 {
 			byteRate = float64(count*wire.MaxDatagramSize) / delay.Seconds()
 		}

@@ -13,7 +13,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/playout"
+	"github.com/bolero-sports/spillway/internal/viewer"
 )
 
 // pauseLead is how far ahead a replay is postponed while its events are unread.
@@ -28,7 +28,7 @@ type Stream struct {
 	wakeup chan struct{}
 
 	mutex   sync.Mutex
-	viewer  *playout.Viewer
+	viewer  *viewer.Viewer
 	network *network
 	queue   eventQueue
 	// err is set once the stream has ended.
@@ -51,8 +51,8 @@ func openStream(ctx context.Context, options Options, openSocket socketOpener) (
 	if err != nil {
 		return nil, err
 	}
-	s := &Stream{epoch: time.Now(), wakeup: make(chan struct{}, 1), isReplay: options.ReplayOffset > 0, timerTime: playout.NoDeadline}
-	if s.viewer, err = playout.NewViewer(config, (*host)(s)); err != nil {
+	s := &Stream{epoch: time.Now(), wakeup: make(chan struct{}, 1), isReplay: options.ReplayOffset > 0, timerTime: viewer.NoDeadline}
+	if s.viewer, err = viewer.NewViewer(config, (*host)(s)); err != nil {
 		return nil, err
 	}
 	s.mutex.Lock()
@@ -60,7 +60,7 @@ func openStream(ctx context.Context, options Options, openSocket socketOpener) (
 	if s.network, err = openNetwork(s, &options, steeringHosts, openSocket); err != nil {
 		return nil, err
 	}
-	s.timer = time.AfterFunc(playout.NoDeadline, s.handleTimeout)
+	s.timer = time.AfterFunc(viewer.NoDeadline, s.handleTimeout)
 	s.viewer.Start(0)
 	s.finishUpdate(0)
 	return s, nil
@@ -164,7 +164,7 @@ func (s *Stream) handleTimeout() {
 		socket.drainDatagrams(s.network.handleUDP)
 	}
 	s.updateViewer(time.Now(), func(now time.Duration) {
-		s.timerTime = playout.NoDeadline
+		s.timerTime = viewer.NoDeadline
 		s.viewer.HandleTimeout(now)
 	})
 }

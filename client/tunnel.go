@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/tunnel"
+	"github.com/bolero-sports/spillway/internal/transport/tunnel"
 )
 
 const (

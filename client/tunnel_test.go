@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/testutil"
-	"github.com/bolero-sports/spillway/internal/tunnel"
+	"github.com/bolero-sports/spillway/internal/transport/tunnel"
 )
 
 // After a change of network, a TCP connection accepts writes for minutes and delivers nothing.

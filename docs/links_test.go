@@ -18,7 +18,7 @@ var (
 	codeSpanPattern    = regexp.MustCompile("`[^`\n]*`")
 	linkPattern        = regexp.MustCompile(`\]\(([^)\s]+)\)`)
 	headingPattern     = regexp.MustCompile(`(?m)^#+ +(.+)$`)
-	pagePathPattern    = regexp.MustCompile(`\b(docs|journal)/[\w-]+\.md\b`)
+	pagePathPattern    = regexp.MustCompile(`\b(docs|journal)/[\w/-]+\.md\b`)
 	punctuationPattern = regexp.MustCompile(`[^\pL\pN _-]`)
 )
 
@@ -42,8 +42,9 @@ func listAnchors(prose string) (anchors []string) {
 func TestRelativeLinksResolve(t *testing.T) {
 	topLevelPages, _ := filepath.Glob("../*.md")
 	nestedPages, _ := filepath.Glob("../*/*.md")
+	manualPages, _ := filepath.Glob("*/*.md")
 	linkCount := 0
-	for _, page := range append(topLevelPages, nestedPages...) {
+	for _, page := range slices.Concat(topLevelPages, nestedPages, manualPages) {
 		for _, link := range linkPattern.FindAllStringSubmatch(codeSpanPattern.ReplaceAllString(readProse(t, page), ""), -1) {
 			if strings.Contains(link[1], "://") {
 				continue

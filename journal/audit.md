@@ -28,10 +28,10 @@ cores in the second.
 | After a power loss of all three replicas, viewers played up to 13 s behind live, and jumped 0.6 to 1.1 s after the backlog was saved (2 of 4 seeds). | A power loss closes no connection. A shield replaced its silent stream only after a successful search, and the searches had backed off to 4 s during the outage. The publisher probes every 100 ms. | A shield's searches that find nothing repeat every 100 ms. Only moves back off, because only they cost a handshake. | `TestShieldsReconnectSoonAfterPowerLossOfOrigin` |
 | One viewer on a 5% loss link stayed 0.5 s past the lag limit for 1 s, while four others jumped at once. | An outage had ended with a save 0.7 s late, so the next was early. The edge's status about that was a single unconfirmed datagram. The record does not show packets, but losing it reproduces the symptom. | The status is sent three times, 150 ms apart. | `TestEarlySaveIsRepeatedAfterLoss` |
 | Five viewers that had joined during an outage seemed 0.2 s past the lag limit. | They were within it, but a jump that ended among skipped segments named a position one segment too early: skipped segments had no recorded duration. | A skip records them. | `TestJumpTargetCountsSkippedSegments` |
-| A viewer behind a partitioned edge jumped up to 1.9 s late: four incidents in 1,000 faults. The first pass left this open, and did not loosen the check. | The viewer stopped its estimate of the live point when its edge said that a segment was overdue, which a cut-off edge also says. | It assumes the encoder's pace. [That search](lag-behind-stale-edge.md) also fixed four other faults of the client. | `internal/playout/partition_test.go` |
+| A viewer behind a partitioned edge jumped up to 1.9 s late: four incidents in 1,000 faults. The first pass left this open, and did not loosen the check. | The viewer stopped its estimate of the live point when its edge said that a segment was overdue, which a cut-off edge also says. | It assumes the encoder's pace. [That search](lag-behind-stale-edge.md) also fixed four other faults of the client. | `internal/viewer/partition_test.go` |
 | A viewer had no segment or notice for 6.4 s during an outage of the origin. | A jump of 0.1 s within its buffer restarted the timer of the late notice. | A jump leaves that timer alone. | `TestJumpDoesNotPostponeLateNotice` |
 | A hung disk on one replica stopped all acknowledgements for 6.5 s. The checks passed that run, until `progress` also judged single faults. | A leader's heartbeats do not touch the disk, so it kept the leadership, and its health check kept the publisher. | A replica whose sync takes 500 ms hands over the leadership and refuses uploads. | See [the origin's review](origin-audit.md). |
-| An fMP4 channel never resumed after its publisher came back with an empty disk. | ffmpeg sends the initialization section once, and the only copy was in the spool. | [Ingest](../docs/ingest.md) now gives ffmpeg `-hls_fmp4_init_resend 1`, and the publisher's error names that option. | The campaign's fMP4 channel |
+| An fMP4 channel never resumed after its publisher came back with an empty disk. | ffmpeg sends the initialization section once, and the only copy was in the spool. | [Ingest](../docs/guides/ingest.md) now gives ffmpeg `-hls_fmp4_init_resend 1`, and the publisher's error names that option. | The campaign's fMP4 channel |
 
 The reviews that accompanied the campaign list their own faults, each with its cause and fix: [the origin and the publisher](origin-audit.md),
 [libraries and standards](dependency-review.md), and [the maintainer's reading](maintainer-review.md). The faults found under load are in

@@ -12,7 +12,7 @@ The page must show 2,400 edges every 2 s without loading the nodes that carry th
 | One steering node per region, plus shields and origin | 163 | Rejected: refusals are counted per node, and a dead steering node would go unseen. |
 | Every steering node, shield and origin replica (chosen) | 243 | 70 to 84 ms of one core per poll, and a 405 kB snapshot. |
 
-The cost is from `go test ./internal/dashboard -run '^$' -bench Poll` (three runs, AMD EPYC, simulated statuses, no network), and equals
+The cost is from `go test ./internal/operations/dashboard -run '^$' -bench Poll` (three runs, AMD EPYC, simulated statuses, no network), and equals
 4% of a core. Each region's edges are decoded three times; removing that is not worth a second endpoint.
 Load reports gained two fields for this: the egress rate and a histogram of join times.
 

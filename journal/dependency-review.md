@@ -19,7 +19,7 @@ Every fault below has a test, unless its row says otherwise.
 | 8 | One HLS ticket got 1,000 of 1,000 simultaneous requests for an initialization section; playlists took the same path | Only segments were limited, and all HLS viewers share one pacer. | 16 per target duration, after a burst of 32. | hls `TestSharedTicketCannotMultiplyItsGrant` |
 | 9 | A playlist with target duration 2 listed a 6 s segment | The target came from the newest entry, and `--segment-duration` had changed. | The largest listed value. | `TestTargetDurationCoversEntriesOfAnEarlierEncoder` |
 | 10 | A correctly signed token with `alg: none`, or an unknown `crit` extension, was accepted | The header was never read. Only a holder of the key can make such a token. | Both are checked; the usual header costs one comparison. | auth `TestTokenChecks` |
-| 11 | A connection above a listener's limit waited until its client timed out | The limit stopped calling `accept`. | `internal/connlimit` accepts and closes it, for viewers, nodes and ingest. | viewerhttp `TestConnectionsAboveTheLimitAreRefused` |
+| 11 | A connection above a listener's limit waited until its client timed out | The limit stopped calling `accept`. | `internal/transport/connlimit` accepts and closes it, for viewers, nodes and ingest. | viewerhttp `TestConnectionsAboveTheLimitAreRefused` |
 
 The first fix for 4 was wrong. It also counted expired entries, which take no time to play, so a replay that had fallen out of the window reached
 sequence 14 instead of 120 in the same time. `TestReplayCrossesExpiredEntriesFasterThanItMayFetch` keeps that case.
@@ -64,7 +64,7 @@ Now 200 is the default, the publisher adds 204, and the operations client adds 2
 ## Faults of the third pass
 
 The first two passes knew the JWT standards only from quotations, and the rules of AES-GCM and HKDF from memory. This pass opened these texts, and
-compared `internal/auth`, `wire/sealer.go` and `hls/ticket.go` with them.
+compared `internal/protocol/auth`, `wire/sealer.go` and `hls/ticket.go` with them.
 
 | Text | What was read | Copy on GitHub |
 |---|---|---|
@@ -100,7 +100,7 @@ These differences from the texts remain on purpose.
 | RFC 5869 3.3 advises against one HMAC over both the secret and its context, which is what the join's derivation is. | It is the one-step method of SP 800-56C, not HKDF, and its secret is already an HMAC output. [Steering's throughput](steering-throughput.md) has the gain. |
 | `"nbf": null` counts as absent, although RFC 7519 4.1.5 requires a number. `cty` is ignored. | Serializers write null for an unset field, and refusing it protects nothing. A nested token fails anyway, because its payload is not JSON. |
 | RFC 8725 3.8 requires a check of `iss` and `sub` if they are present. | A deployment has one issuer, the holder of the key, and no list of subjects. |
-| Under `GODEBUG=fips140=only`, the client panics in `hmac.New`. | Go then refuses the 13-byte salt, and explicit GCM nonces too. Support would need another wire format, so `docs/security.md` states the limit. |
+| Under `GODEBUG=fips140=only`, the client panics in `hmac.New`. | Go then refuses the 13-byte salt, and explicit GCM nonces too. Support would need another wire format, so `docs/reference/security.md` states the limit. |
 
 ## Shedding HLS joins
 
@@ -122,7 +122,7 @@ The price is that a burst which would have cleared in a second or two now loses 
 | Code | Source | What was checked |
 |---|---|---|
 | `origin/replica` | `go.etcd.io/raft/v3` 3.7.0: `rawnode.go`, `raft.go`, `read_only.go`, `storage.go` | Votes and append responses wait for every earlier record. Skipping the sync for a commit index agrees with `MustSync`. Only stable entries are applied. Removing and adding a voter resets its match index and cannot commit more. Read contexts are counters within a term, in which a restarted replica never leads. `MemoryStorage` copies snapshots, so the log writer shares none. |
-| The recovery argument in `docs/origin.md` | The same, by reasoning | Double votes, adopting a log that truncates, stale messages between incarnations, files of uncommitted entries, removal of orphans. No way was found to lose or change an acknowledged segment. |
+| The recovery argument in `docs/reference/origin.md` | The same, by reasoning | Double votes, adopting a log that truncates, stale messages between incarnations, files of uncommitted entries, removal of orphans. No way was found to lose or change an acknowledged segment. |
 | `disk`, `origin/storage`, the spool | The rules of `fsync` and `rename`, from memory | File sync, rename, directory sync. A failed append is rewritten, not synced again. A removal cannot overtake a new copy. The numbering is synced before its first use. |
 | `wire`, `delivery`, `admission`, `congestion`, `edge` | Reading, and 3,000 cases of `TestArbitraryFeedbackAndTimelinesLeaveTheLedgerExact` | No panic, busy loop or ledger drift with durations from 1 ns to 10 min, changing ladders, gaps, restarted timelines and arbitrary measurements. Nonce prefixes, counters and cookies, by reading. |
 | `fec` | `klauspost/reedsolomon` 1.15.0: `LowLevel`, the amd64 and arm64 `galMulSlice` | The zero `LowLevel` is valid, multiplication in place is safe, and source and repair indexes are disjoint, as a Cauchy matrix needs. |

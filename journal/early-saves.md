@@ -12,7 +12,7 @@ the time of that save, and its viewers set their playheads by it. The next segme
 
 ## Making it frequent
 
-`internal/delivery/lag_test.go` runs the real edge engine and real viewers on mobile links. Four viewers are already playing, eight join during the irregular saves,
+`internal/edge/delivery/lag_test.go` runs the real edge engine and real viewers on mobile links. Four viewers are already playing, eight join during the irregular saves,
 and a fault begins within 2 s after one of those saves. The tables count the viewers, of 2,400 in 200 seeds, that broke the campaign's rule. They come from
 that file's functions, with more seeds and sources than its tests keep.
 
@@ -63,7 +63,7 @@ for an encoder that is 7 s late plays nothing. We replayed the recorded saves th
 | Two late saves at least 1.5 s apart start one | 203 | 84 | A lossy publisher produces such pairs, and then catches up. |
 | Two late saves with the same delay, or eight that do not catch up | 22 | 8 | Rejected. An uplink at 1.3 times the bitrate would show nothing for about 50 s after an outage of 20 s. |
 | The same, but follow the saves 5 s after the first that is 1.8 s late | 86 | 26 | A second outage often followed one save, and used up the time. |
-| The same, but follow them from the fourth such save, not counting bursts | 59 | 19 | **Chosen.** [The protocol](../docs/protocol.md) has the rule. |
+| The same, but follow them from the fourth such save, not counting bursts | 59 | 19 | **Chosen.** [The protocol](../docs/reference/protocol.md) has the rule. |
 
 Three details came from reading the rule against other cases:
 

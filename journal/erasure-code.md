@@ -10,7 +10,7 @@ symbols together, and their decoding cost does not fall with the number of erasu
 ## Options
 
 One block of 128 source symbols of 1,152 bytes, with 128 repair symbols. Median of three runs in microseconds,
-one core of an AMD EPYC KVM guest with GFNI: `go test -bench . -cpu 1 ./internal/fec`. The two library codecs stay
+one core of an AMD EPYC KVM guest with GFNI: `go test -bench . -cpu 1 ./internal/protocol/fec`. The two library codecs stay
 in that benchmark as baselines.
 
 | Option | First repair symbol | Decode 1 erasure | 7 | 16 | 64 |

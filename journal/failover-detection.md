@@ -9,7 +9,7 @@ steering as a placement, and as evidence against the edge.
 ## Options
 
 Probing starts 250 ms after the edge was due, with one probe every 60 ms plus an eighth of the round trip.
-`go test -run xxx -bench FalseMoves -benchtime 1x ./internal/playout` simulates 10 viewer-hours against a healthy edge, at 150 ms RTT
+`go test -run xxx -bench FalseMoves -benchtime 1x ./internal/viewer` simulates 10 viewer-hours against a healthy edge, at 150 ms RTT
 and 8% loss, with total outages for 1% of the time. The figures are per viewer-hour; the rows differ in two constants of `failover.go`.
 
 | Ticket at probe, move at probe | Silence before a move | 40 ms outages: tickets, moves | 200 ms outages: tickets, moves |

@@ -7,7 +7,7 @@ But a second request to another shield makes the region fetch the segment twice,
 
 ## Options
 
-Worst time from saved to ready on a simulated clock (`go test ./internal/relay -run ViewerMargin -v`):
+Worst time from saved to ready on a simulated clock (`go test ./internal/distribution/relay -run ViewerMargin -v`):
 
 | Rule | Shield paused | Replica paused | Shield stuck | Origin fetches when its path takes 0.5 s |
 |---|---|---|---|---|

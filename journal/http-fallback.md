@@ -19,7 +19,7 @@ Only the second was built. The comparison is by reading, not by measurement.
 
 ## Decision
 
-Tunnel (`internal/tunnel`, about 200 lines for both ends). The networks that block UDP are mostly wired ones with little loss,
+Tunnel (`internal/transport/tunnel`, about 200 lines for both ends). The networks that block UDP are mostly wired ones with little loss,
 and their viewers are a small minority, so one implementation of the promises matters more than their cost per viewer.
 
 The tunnel is an HTTP/1.1 upgrade with length-prefixed datagrams, which the standard library supports on both ends, including
@@ -40,6 +40,6 @@ Dropped large datagrams and repeated digest failures are evidence against UDP it
 When UDP is blocked, the race starts 1 s after a join. During playback it starts within 3.7 s, most of which is the wait for the
 next transfer (simulated, 2 s segments, 40 ms RTT).
 
-We later timed the real client in a network namespace with nftables rules; `docs/client.md` has the figures. The worst of 60 viewers had its first segment over
+We later timed the real client in a network namespace with nftables rules; `docs/guides/client.md` has the figures. The worst of 60 viewers had its first segment over
 HTTPS after 3.9 s, inside the 5 s of a failover. That link had no delay, because the kernel lacked `netem`, so the tunnel's round trips are not in the figure.
 Dropping only large datagrams is the slower case: control messages still arrive, so the client needs 1.5 s of evidence instead of silence.

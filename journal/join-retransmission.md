@@ -7,7 +7,7 @@ A fifth of viewers have lossy links, so the cost of one loss is the audience's p
 
 ## Options
 
-`go test -run xxx -bench Retransmission -benchtime 1x ./internal/playout` simulates 20,000 joins on the mobile links of
+`go test -run xxx -bench Retransmission -benchtime 1x ./internal/viewer` simulates 20,000 joins on the mobile links of
 `kickoff.yaml`, against scripted servers. The figures are the time until an edge's first sealed answer, minus two round trips
 with jitter. The mobile p95 is roughly the whole audience's p99.
 

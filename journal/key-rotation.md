@@ -23,7 +23,7 @@ What was wrong at first:
 ## Decoding YAML
 
 The YAML library's strict mode rejects unknown keys, but an error from a value's own parser has no key path, and a semantic check that
-runs afterwards has no line. `internal/strictyaml` walks the library's node tree instead, so both kinds of error get line, key and value.
+runs afterwards has no line. `internal/config/strictyaml` walks the library's node tree instead, so both kinds of error get line, key and value.
 The library still does all lexing.
 
 Walking the tree bypasses the library's protection against aliases. An anchor that contains itself would recurse until the limit on the

@@ -24,7 +24,7 @@ and the viewer then played old segments from that edge's cache while the origin 
 
 Its price is that a viewer who joins a stopped stream receives the last segments with a jump to their end, and so sees up to 4 s less of them.
 
-Cases of 300 seeds in which a playing viewer was over the limit for more than 500 ms (`internal/playout/partition_test.go`):
+Cases of 300 seeds in which a playing viewer was over the limit for more than 500 ms (`internal/viewer/partition_test.go`):
 
 | Change | Edge isolated | Join at an edge without shields | Edge dies before a backlog is saved | Unsaved segments skipped |
 |---|---|---|---|---|

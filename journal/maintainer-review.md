@@ -14,8 +14,8 @@ interface, so a count of each identifier's uses found 4 more.
 
 | Copies | Now |
 |---|---|
-| 10 of "send a request and check its status", with different limits on the error text, and 5 JSON writers | `internal/httpcall`. Every caller accepts any 2xx status; no node answers one other than those that its callers expected. |
-| 5 cancellable sleeps and 2 polling loops | `internal/wait` |
+| 10 of "send a request and check its status", with different limits on the error text, and 5 JSON writers | `internal/transport/httpcall`. Every caller accepts any 2xx status; no node answers one other than those that its callers expected. |
+| 5 cancellable sleeps and 2 polling loops | `internal/system/wait` |
 | 9 of `requireSuccess`, 2 of `must`, 2 of `expectNear` | `internal/testutil` |
 | 2 parsers of a keyword | `strictyaml.ParseChoice` |
 | 3 that mint a benchmark's token, 2 of `hasGap`, 2 of the wake interval's limit | `Cluster.MintToken`, `Entry.HasGap`, `config.MaxWakeInterval` |
@@ -53,7 +53,7 @@ This pass read the production code of `internal/bench`, `cmd/spillway`, `config`
 ### Checks that could not fail
 
 Every published result rests on the checker, so each of its exemptions was read with one question: what is the worst client that still passes?
-Four exemptions were wider than the definitions in `docs/metrics.md`. Each now has a scripted history in `checker_test.go` that passed before the fix.
+Four exemptions were wider than the definitions in `docs/reference/metrics.md`. Each now has a scripted history in `checker_test.go` that passed before the fix.
 
 | Check | The history that passed | Cause | Fix |
 |---|---|---|---|
@@ -95,7 +95,7 @@ which moved to a file of its own, such as `bench/outages.go` and `cmd/spillway/b
 ### The manual
 
 The README's deployment, and most commands of the pages on operations, security, ingest, HLS and benchmarks, were run from a fresh clone, the
-peer benchmarks with small sizes. The three-machine deployment and the long measurements were not repeated. The limits in `docs/capacity.md` were compared
+peer benchmarks with small sizes. The three-machine deployment and the long measurements were not repeated. The limits in `docs/guides/capacity.md` were compared
 with the constants, and the metric names with a running deployment. `TestManualNamesOnlyExistingCommandsFlagsAndScenarios` now checks every command
 line of the manual against the executable; it found no error.
 
@@ -120,7 +120,7 @@ In one deployment the live viewers of both versions jumped by 1.5 s, because the
 
 | Finding | Why |
 |---|---|
-| `live_lag` does not cover the time between a viewer's last event and its move. | The generator does not know when the viewer gave up its edge. `docs/metrics.md` states it. |
+| `live_lag` does not cover the time between a viewer's last event and its move. | The generator does not know when the viewer gave up its edge. `docs/reference/metrics.md` states it. |
 | `stall_ratio` offsets a skip against any earlier freeze that no skip has made up for, however old. | For a live viewer that freeze is what later forces the jump. For a replay viewer a skip is a `durability` violation anyway. |
 | One host name that does not resolve keeps `spillway cluster` from starting. | Treating it as remote would silently leave a local node down. The error names the node, and selectors avoid the lookup. |
 | YAML merge keys (`<<`) are refused as unknown keys. | The error is clear, and plain aliases work. |
@@ -177,8 +177,8 @@ The scenarios' windows `first_shock` and `second_shock` keep their names, becaus
 
 ### The manual and its input
 
-These ran from a fresh clone as written: the README's demo and deployment, the five-rendition push of `docs/ingest.md`, and the drain, readiness check,
-key rotations and rolling restart of `docs/operations.md` and `docs/security.md`. All worked. A viewer played through the rotations without a skip, but had
+These ran from a fresh clone as written: the README's demo and deployment, the five-rendition push of `docs/guides/ingest.md`, and the drain, readiness check,
+key rotations and rolling restart of `docs/guides/operations.md` and `docs/reference/security.md`. All worked. A viewer played through the rotations without a skip, but had
 ended before the edges restarted. Every metric of the four node roles that the manual or an alert names was in a scrape.
 
 Two configuration files, three scenarios, a key file and a token file were saved in 168 other ways. None was misread, and one error did not name its cause.

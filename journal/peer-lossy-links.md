@@ -3,7 +3,7 @@
 ## Problem
 
 The load generator emulates links inside its own process, which TCP cannot use. A fair comparison needs both protocols behind one
-link model, a good HLS player, and evidence that the model is right. Current figures are in [docs/client.md](../docs/client.md).
+link model, a good HLS player, and evidence that the model is right. Current figures are in [docs/guides/client.md](../docs/guides/client.md).
 
 ## The emulator
 

@@ -20,7 +20,7 @@ The bitrate is the lasting damage: a viewer is never moved for balance, so the c
 
 ## What each part contributes
 
-All figures in this section are simulated: `go test -v ./internal/placement` at commit `dabd133`, with 60 edges, two shocks of
+All figures in this section are simulated: `go test -v ./internal/steering/placement` at commit `dabd133`, with 60 edges, two shocks of
 40,000, and one part removed at a time. The complete design has a load ratio of 1.06 in each case.
 
 | Removed or replaced | Case | Load ratio |

@@ -7,7 +7,7 @@ the join time, so there is no time for slow start. The edge also needs bursts of
 ([udp-system-calls](udp-system-calls.md)), and a controller that paces packet by packet would forbid them.
 
 All figures here are **simulated**: the production engine and viewer on a virtual clock, behind the bench link model
-(`go test ./internal/delivery -run '^$' -bench 'MobileJoin|Playback' -benchtime 1x`). Mobile links have 3 to 20 Mbit/s, 30 to
+(`go test ./internal/edge/delivery -run '^$' -bench 'MobileJoin|Playback' -benchtime 1x`). Mobile links have 3 to 20 Mbit/s, 30 to
 80 ms RTT, 10 ms jitter and 2 to 8% loss. They are a fifth of the audience, so their p95 is about the whole audience's p99.
 
 ## Design: the bursts are the measurement

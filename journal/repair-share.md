@@ -8,7 +8,7 @@ saves rounds and costs bytes, and bytes are what a repair spiral is made of.
 ## Options
 
 `edge.repair` selects each. All of them also answer feedback. The figures are **simulated** on mobile links (2 to 8% loss, 30 to 80 ms):
-3,000 joins, and 100 viewers for 60 s (`go test ./internal/delivery -run '^$' -bench 'MobileJoin|Playback/mobile' -benchtime 1x`).
+3,000 joins, and 100 viewers for 60 s (`go test ./internal/edge/delivery -run '^$' -bench 'MobileJoin|Playback/mobile' -benchtime 1x`).
 Overhead includes 4.2% of headers and about 5% that replaces lost symbols.
 
 | Mode | Join p50 / p95 / p99, ms | Stall ratio in the first 1.5 s | Overhead | Mbps |

@@ -19,7 +19,7 @@ The first runs missed in 11 of 12 cells, and we blamed the controller for all of
 
 ## Options
 
-Two mechanisms, in `internal/congestion/floor.go`:
+Two mechanisms, in `internal/edge/congestion/floor.go`:
 
 - **Floor.** In a standing queue the rate does not fall below 45% of the measured link rate. A flow at that rate cannot build a
   queue, so the queue is another's. The share shrinks while loss exceeds a limit, so that many viewers on one link still back off.

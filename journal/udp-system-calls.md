@@ -3,7 +3,7 @@
 ## Problem
 
 An edge should send 30 Gbit/s per core. One `sendto` of 1,200 bytes costs about 4 µs on loopback, which is 2.4 Gbit/s, so
-nearly all of the budget is the kernel's. Three choices in `internal/udp` were open: whether the kernel gathers each
+nearly all of the budget is the kernel's. Three choices in `internal/transport/udp` were open: whether the kernel gathers each
 viewer's headers and the shared symbols or we copy them together first, whether system calls tell the Go scheduler, and
 whether the socket is registered with Go's poller.
 
@@ -11,7 +11,7 @@ All figures are from one core of a 32 vCPU AMD EPYC KVM guest, Linux 7.3, Go 1.2
 
 ## Gather or copy, raw or scheduled
 
-`go test ./internal/udp -run '^$' -bench Send -cpu 1 -benchtime 150ms`, 15 alternating runs. Each message is a run of
+`go test ./internal/transport/udp -run '^$' -bench Send -cpu 1 -benchtime 150ms`, 15 alternating runs. Each message is a run of
 1,152-byte symbols from a shared 5 MiB buffer, each behind its own 20-byte header, to one of 256 sockets.
 Payload Gbit/s, median (min to max):
 
@@ -36,7 +36,7 @@ Payload Gbit/s, median (min to max):
 Go registers every `net.UDPConn` with its epoll instance. A worker that sleeps and polls once per tick has no use for that,
 but an idle thread in `epoll_wait` is still woken by arrivals. On loopback the sender pays for the wake-up.
 
-`go test ./internal/udp -run '^$' -bench Arrival -cpu 2 -benchtime 500ms`, 5 runs, µs per 100-byte datagram sent:
+`go test ./internal/transport/udp -run '^$' -bench Arrival -cpu 2 -benchtime 500ms`, 5 runs, µs per 100-byte datagram sent:
 
 | Receiver that polls every millisecond | Median (min to max) |
 |---|---|

@@ -14,7 +14,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/cluster"
 	"github.com/bolero-sports/spillway/internal/bench/loadgen"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
-	"github.com/bolero-sports/spillway/internal/strictyaml"
+	"github.com/bolero-sports/spillway/internal/config/strictyaml"
 )
 
 // benchProgressInterval is a multiple of the usual segment duration, so that the printed rate is steady.
@@ -36,7 +36,7 @@ func newBenchCommand() *cobra.Command {
 		Long: `Start the scenario's cluster, run its audience and faults, check the promises, and stop every process.
 
 The exit code is 0 if the run is valid and no promise is violated, 1 otherwise, and 2 for a usage error.
-See docs/scenarios.md for the file format, and docs/bench.md for runs on several machines.`,
+See docs/reference/scenarios.md for the file format, and docs/guides/bench.md for runs on several machines.`,
 		Example: "  spillway bench scenarios/kickoff.yaml --scale viewers=0.05,nodes=0.5 --report kickoff.json",
 		Args:    cobra.ExactArgs(1),
 	}

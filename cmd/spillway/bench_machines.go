@@ -14,8 +14,8 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/bench"
 	"github.com/bolero-sports/spillway/internal/bench/cluster"
-	"github.com/bolero-sports/spillway/internal/secrets"
-	"github.com/bolero-sports/spillway/internal/units"
+	"github.com/bolero-sports/spillway/internal/config/units"
+	"github.com/bolero-sports/spillway/internal/node/secrets"
 )
 
 // machineFlags are the flags of a run on several machines.

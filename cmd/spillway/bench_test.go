@@ -17,7 +17,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench"
 	"github.com/bolero-sports/spillway/internal/bench/checker"
 	"github.com/bolero-sports/spillway/internal/bench/report"
-	"github.com/bolero-sports/spillway/internal/process"
+	"github.com/bolero-sports/spillway/internal/system/process"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 

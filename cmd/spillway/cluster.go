@@ -14,8 +14,8 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/node"
-	"github.com/bolero-sports/spillway/internal/supervisor"
-	"github.com/bolero-sports/spillway/internal/telemetry"
+	"github.com/bolero-sports/spillway/internal/node/telemetry"
+	"github.com/bolero-sports/spillway/internal/operations/supervisor"
 )
 
 func newClusterCommand() *cobra.Command {

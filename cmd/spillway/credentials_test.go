@@ -15,13 +15,13 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/client"
-	"github.com/bolero-sports/spillway/internal/auth"
-	"github.com/bolero-sports/spillway/internal/hls"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/nodetest"
-	"github.com/bolero-sports/spillway/internal/pki"
+	"github.com/bolero-sports/spillway/internal/node/pki"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/testutil"
-	"github.com/bolero-sports/spillway/internal/wire"
 )
 
 func TestEveryListenerRefusesInvalidCredentials(t *testing.T) {
@@ -62,9 +62,9 @@ func checkNodeCertificates(t *testing.T, d *testDeployment) {
 	}
 }
 
-// checkNodeRoles calls every endpoint that a node has logged, with every role that docs/security.md does not list for it.
+// checkNodeRoles calls every endpoint that a node has logged, with every role that docs/reference/security.md does not list for it.
 func checkNodeRoles(t *testing.T, d *testDeployment) {
-	manual, err := os.ReadFile("../../docs/security.md")
+	manual, err := os.ReadFile("../../docs/reference/security.md")
 	testutil.RequireSuccess(t, err)
 	rows := regexp.MustCompile("(?m)^\\| ([a-z ]+) \\| (`.+`) \\| ([a-z, ]+) \\|$").FindAllStringSubmatch(string(manual), -1)
 	endpoints := listLogRecords[struct{ Node, Pattern string }](d, "serving endpoint")
@@ -80,7 +80,7 @@ func checkNodeRoles(t *testing.T, d *testDeployment) {
 				return (row[1] == "every node" || row[1] == string(target.Role)) && strings.Contains(row[2], "`"+endpoint.Pattern+"`")
 			})
 			if rowIndex < 0 {
-				t.Fatalf("the endpoint table in docs/security.md lacks `%s` of role %s", endpoint.Pattern, target.Role)
+				t.Fatalf("the endpoint table in docs/reference/security.md lacks `%s` of role %s", endpoint.Pattern, target.Role)
 			}
 			if allowed := rows[rowIndex][3]; target.Index > 0 || allowed == "any role" || strings.Contains(allowed, string(role)) {
 				continue
@@ -133,15 +133,15 @@ func checkHLSCredentials(t *testing.T, d *testDeployment) {
 		}
 	}
 	steeringAddress := d.config.Regions[0].Steering[0].ViewerAddress
-	requireRefusal(hls.FormatJoinURL(steeringAddress, "none", testChannel))
+	requireRefusal(hlsformat.FormatJoinURL(steeringAddress, "none", testChannel))
 	for token := range mintInvalidTokens(t, d, auth.AudienceHLS, auth.AudienceUDP) {
-		requireRefusal(hls.FormatJoinURL(steeringAddress, token, testChannel))
+		requireRefusal(hlsformat.FormatJoinURL(steeringAddress, token, testChannel))
 	}
 
 	token := d.requireCommand("token", testChannel, "--protocol", "hls")
 	var mediaURL []string
 	testutil.WaitUntil(t, "a valid token gets a playlist from an edge", func() bool {
-		_, playlist := sendRequest(t, httpClient, http.MethodGet, hls.FormatJoinURL(steeringAddress, token, testChannel))
+		_, playlist := sendRequest(t, httpClient, http.MethodGet, hlsformat.FormatJoinURL(steeringAddress, token, testChannel))
 		if mediaURL = regexp.MustCompile(`(?m)^(https://[^/]+/hls/)([^/]+)(/.+)$`).FindStringSubmatch(playlist); mediaURL == nil {
 			return false
 		}

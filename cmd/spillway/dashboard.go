@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bolero-sports/spillway/internal/dashboard"
+	"github.com/bolero-sports/spillway/internal/operations/dashboard"
 )
 
 func newDashboardCommand() *cobra.Command {

@@ -19,9 +19,9 @@ import (
 
 	"github.com/bolero-sports/spillway/client"
 	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/node/secrets"
 	"github.com/bolero-sports/spillway/internal/operations"
-	"github.com/bolero-sports/spillway/internal/process"
-	"github.com/bolero-sports/spillway/internal/secrets"
+	"github.com/bolero-sports/spillway/internal/system/process"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/bolero-sports/spillway/internal/config"
-	"github.com/bolero-sports/spillway/internal/units"
+	"github.com/bolero-sports/spillway/internal/config/units"
 )
 
 // configFlag is the --config flag.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/bench/impair"
 	"github.com/bolero-sports/spillway/internal/node"
-	"github.com/bolero-sports/spillway/internal/pki"
+	"github.com/bolero-sports/spillway/internal/node/pki"
 )
 
 // impairFlag is the hidden flag with which `spillway bench` starts its processes.

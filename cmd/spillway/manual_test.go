@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -18,7 +19,9 @@ func TestManualNamesOnlyExistingCommandsFlagsAndScenarios(t *testing.T) {
 	root := newRootCommand()
 	root.InitDefaultCompletionCmd()
 	commandCount := 0
-	for _, page := range append(testutil.RequireValue(filepath.Glob(repository+"/docs/*.md")), repository+"/README.md") {
+	pages := slices.Concat(testutil.RequireValue(filepath.Glob(repository+"/docs/*.md")),
+		testutil.RequireValue(filepath.Glob(repository+"/docs/*/*.md")))
+	for _, page := range append(pages, repository+"/README.md") {
 		text := strings.ReplaceAll(string(testutil.RequireValue(os.ReadFile(page))), "\\\n", " ")
 		for _, match := range commandLinePattern.FindAllStringSubmatch(text, -1) {
 			commandCount++

@@ -7,10 +7,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/bolero-sports/spillway/internal/browsertest"
 	"github.com/bolero-sports/spillway/internal/node"
-	"github.com/bolero-sports/spillway/internal/pki"
+	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/internal/testutil/browsertest"
 )
 
 func TestDashboardFollowsASurgeOfRealViewers(t *testing.T) {
@@ -48,7 +48,7 @@ func TestAlertRulesAndManualNameOnlyExistingMetrics(t *testing.T) {
 		_, body := sendRequest(t, httpClient, http.MethodGet, "https://"+target.Address+node.MetricsPath)
 		exposition.WriteString(body)
 	}
-	for _, path := range []string{"../../packaging/prometheus/alerts.yaml", "../../docs/operations.md"} {
+	for _, path := range []string{"../../packaging/prometheus/alerts.yaml", "../../docs/guides/operations.md"} {
 		text, err := os.ReadFile(path)
 		testutil.RequireSuccess(t, err)
 		for _, name := range regexp.MustCompile(`spillway_[a-z_]+`).FindAllString(string(text), -1) {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/edge"
 	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/origin"
-	"github.com/bolero-sports/spillway/internal/pki"
 	"github.com/bolero-sports/spillway/internal/shield"
 	"github.com/bolero-sports/spillway/internal/steering"
 )

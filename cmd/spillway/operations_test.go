@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/client"
-	"github.com/bolero-sports/spillway/internal/loadreport"
 	"github.com/bolero-sports/spillway/internal/operations"
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 

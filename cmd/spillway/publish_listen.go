@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bolero-sports/spillway/internal/ingest"
 	"github.com/bolero-sports/spillway/internal/publisher"
+	"github.com/bolero-sports/spillway/internal/publisher/ingest"
 )
 
 // listenFlags describe the server that receives an encoder's HLS push.

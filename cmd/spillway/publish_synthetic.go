@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bolero-sports/spillway/internal/config/units"
 	"github.com/bolero-sports/spillway/internal/media/synthetic"
-	"github.com/bolero-sports/spillway/internal/units"
 )
 
 // syntheticFlags describe synthetic channels, one by one or in a plan file.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bolero-sports/spillway/internal/secrets"
+	"github.com/bolero-sports/spillway/internal/node/secrets"
 )
 
 const distributionReminder = "Copy the secrets to every machine, then run `spillway reload`."

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/operations"
-	"github.com/bolero-sports/spillway/internal/pki"
 )
 
 func newStatusCommand() *cobra.Command {

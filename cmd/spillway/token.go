@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bolero-sports/spillway/internal/auth"
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/secrets"
+	"github.com/bolero-sports/spillway/internal/node/secrets"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
 )
 
 func newTokenCommand() *cobra.Command {

@@ -15,10 +15,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bolero-sports/spillway/client"
-	"github.com/bolero-sports/spillway/internal/auth"
-	"github.com/bolero-sports/spillway/internal/secrets"
-	"github.com/bolero-sports/spillway/internal/units"
-	"github.com/bolero-sports/spillway/internal/watch"
+	"github.com/bolero-sports/spillway/internal/config/units"
+	"github.com/bolero-sports/spillway/internal/node/secrets"
+	"github.com/bolero-sports/spillway/internal/operations/watch"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
 )
 
 // watchTokenLifetime is the validity of the token that watch mints from a deployment's secrets.

@@ -18,7 +18,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/report"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
 	"github.com/bolero-sports/spillway/internal/publisher"
-	"github.com/bolero-sports/spillway/internal/wait"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"net"
 
 	"github.com/bolero-sports/spillway/internal/config"
-	"github.com/bolero-sports/spillway/internal/dashboard"
+	"github.com/bolero-sports/spillway/internal/operations/dashboard"
 )
 
 // serveDashboard serves the cluster's dashboard on a free loopback port until the scenario's end.

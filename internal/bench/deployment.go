@@ -8,7 +8,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
-	"github.com/bolero-sports/spillway/internal/units"
+	"github.com/bolero-sports/spillway/internal/config/units"
 )
 
 // Deployment is the report's description of the machines and of what each role used.

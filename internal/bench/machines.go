@@ -11,7 +11,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/bench/exchange"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
-	"github.com/bolero-sports/spillway/internal/pki"
+	"github.com/bolero-sports/spillway/internal/node/pki"
 )
 
 const (

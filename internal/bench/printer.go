@@ -8,7 +8,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/bench/cluster"
 	"github.com/bolero-sports/spillway/internal/bench/report"
-	"github.com/bolero-sports/spillway/internal/units"
+	"github.com/bolero-sports/spillway/internal/config/units"
 )
 
 // Printer is an Observer that prints each step, and a line of progress every Interval.

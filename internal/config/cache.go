@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/strictyaml"
-	"github.com/bolero-sports/spillway/internal/units"
+	"github.com/bolero-sports/spillway/internal/config/strictyaml"
+	"github.com/bolero-sports/spillway/internal/config/units"
 )
 
 // minCacheSize holds the largest segment that the origin accepts.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/strictyaml"
+	"github.com/bolero-sports/spillway/internal/config/strictyaml"
 )
 
 // maxWorkerCount bounds EdgeSettings.Workers.

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"iter"
 
-	"github.com/bolero-sports/spillway/internal/pki"
-	"github.com/bolero-sports/spillway/internal/strictyaml"
-	"github.com/bolero-sports/spillway/internal/units"
+	"github.com/bolero-sports/spillway/internal/config/strictyaml"
+	"github.com/bolero-sports/spillway/internal/config/units"
+	"github.com/bolero-sports/spillway/internal/node/pki"
 )
 
 // Node is the entry of a node of any role. Fields that the role does not have are zero.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/bolero-sports/spillway/internal/pki"
+	"github.com/bolero-sports/spillway/internal/node/pki"
 )
 
 // SelectNodes returns the nodes that match any of selectors, in the order of ListNodes.

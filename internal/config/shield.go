@@ -1,6 +1,6 @@
 package config
 
-import "github.com/bolero-sports/spillway/internal/strictyaml"
+import "github.com/bolero-sports/spillway/internal/config/strictyaml"
 
 // ShieldSettings is the `shield` section, which applies to every shield node.
 type ShieldSettings struct {

@@ -3,8 +3,8 @@ package config
 import (
 	"cmp"
 
-	"github.com/bolero-sports/spillway/internal/strictyaml"
-	"github.com/bolero-sports/spillway/internal/units"
+	"github.com/bolero-sports/spillway/internal/config/strictyaml"
+	"github.com/bolero-sports/spillway/internal/config/units"
 )
 
 // Algorithm selects how steering chooses an edge within a region.

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
-	"github.com/bolero-sports/spillway/internal/delivery"
-	"github.com/bolero-sports/spillway/internal/feed"
-	"github.com/bolero-sports/spillway/internal/feed/feedtest"
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
+	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
+	"github.com/bolero-sports/spillway/internal/distribution/relay/relaytest"
+	"github.com/bolero-sports/spillway/internal/edge/delivery"
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/relay/relaytest"
 )
 
 var testBitrates = []int64{10e3, 20e3, 40e3}

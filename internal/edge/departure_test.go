@@ -8,14 +8,14 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/bolero-sports/spillway/internal/feed"
-	"github.com/bolero-sports/spillway/internal/feed/feedtest"
-	"github.com/bolero-sports/spillway/internal/httpcall"
-	"github.com/bolero-sports/spillway/internal/loadreport"
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
+	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/nodetest"
-	"github.com/bolero-sports/spillway/internal/pki"
+	"github.com/bolero-sports/spillway/internal/node/pki"
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
 // stalledSource has a current timeline, but delivers no segment.

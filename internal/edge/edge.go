@@ -15,14 +15,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/bolero-sports/spillway/internal/admission"
-	"github.com/bolero-sports/spillway/internal/auth"
 	"github.com/bolero-sports/spillway/internal/config"
-	"github.com/bolero-sports/spillway/internal/delivery"
+	"github.com/bolero-sports/spillway/internal/distribution/relay"
+	"github.com/bolero-sports/spillway/internal/edge/admission"
+	"github.com/bolero-sports/spillway/internal/edge/delivery"
 	"github.com/bolero-sports/spillway/internal/node"
-	"github.com/bolero-sports/spillway/internal/relay"
-	"github.com/bolero-sports/spillway/internal/udp"
-	"github.com/bolero-sports/spillway/internal/wire"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/transport/pacing"
+	"github.com/bolero-sports/spillway/internal/transport/udp"
 )
 
 const (
@@ -96,7 +97,7 @@ func newServer(env *node.Environment) (*server, error) {
 	}
 	s.shared = &delivery.Shared{
 		EdgeID: wire.ComputeEdgeID(env.Name), Epoch: time.Now(), ObserveJoin: s.observeJoin,
-		Ledger: admission.NewLedger(float64(entry.Capacity), entry.MaxViewers), Pacer: admission.NewPacer(float64(entry.Capacity)),
+		Ledger: admission.NewLedger(float64(entry.Capacity), entry.MaxViewers), Pacer: pacing.NewPacer(float64(entry.Capacity)),
 	}
 	s.shared.Pacer.WakeInterval = env.GetConfig().Edge.WakeInterval
 	if err := s.applyConfig(env.GetConfig()); err != nil {

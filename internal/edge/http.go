@@ -7,15 +7,16 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/auth"
-	"github.com/bolero-sports/spillway/internal/cache"
-	"github.com/bolero-sports/spillway/internal/delivery"
-	"github.com/bolero-sports/spillway/internal/hls"
+	"github.com/bolero-sports/spillway/internal/distribution/cache"
+	"github.com/bolero-sports/spillway/internal/distribution/relay"
+	"github.com/bolero-sports/spillway/internal/edge/delivery"
+	"github.com/bolero-sports/spillway/internal/edge/hls"
 	"github.com/bolero-sports/spillway/internal/node"
-	"github.com/bolero-sports/spillway/internal/relay"
-	"github.com/bolero-sports/spillway/internal/tunnel"
-	"github.com/bolero-sports/spillway/internal/viewerhttp"
-	"github.com/bolero-sports/spillway/internal/wire"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/transport/tunnel"
+	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
 const (
@@ -64,7 +65,7 @@ func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *rel
 
 func (s *httpsService) serveViewers(ctx context.Context) error {
 	mux := http.NewServeMux()
-	mux.Handle(hls.PathPrefix, s.handler)
+	mux.Handle(hlsformat.PathPrefix, s.handler)
 	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(tunnelIdleTimeout, s.serveTunnel))
 	return viewerhttp.Serve(ctx, s.listener, mux, viewerhttp.Options{
 		TLSConfig: s.env.NewViewerTLSConfig(), Meter: s.meter, Logger: s.env.Logger,

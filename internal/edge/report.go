@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/loadreport"
-	"github.com/bolero-sports/spillway/internal/relay"
+	"github.com/bolero-sports/spillway/internal/distribution/relay"
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 )
 
 // statistics holds the figures that cover the period between two load reports.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/admission"
-	"github.com/bolero-sports/spillway/internal/wire"
+	"github.com/bolero-sports/spillway/internal/edge/admission"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
 // sweepInterval is the period of the work that need not follow every observation.

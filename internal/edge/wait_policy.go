@@ -3,7 +3,7 @@ package edge
 import (
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/delivery"
+	"github.com/bolero-sports/spillway/internal/edge/delivery"
 )
 
 // waitMode is how a worker waits between two steps.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/delivery"
+	"github.com/bolero-sports/spillway/internal/edge/delivery"
 )
 
 func TestChooseWait(t *testing.T) {

@@ -15,9 +15,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/bolero-sports/spillway/internal/config"
-	"github.com/bolero-sports/spillway/internal/pki"
-	"github.com/bolero-sports/spillway/internal/secrets"
-	"github.com/bolero-sports/spillway/internal/telemetry"
+	"github.com/bolero-sports/spillway/internal/node/pki"
+	"github.com/bolero-sports/spillway/internal/node/secrets"
+	"github.com/bolero-sports/spillway/internal/node/telemetry"
 )
 
 // RunFunc runs a node. When ctx is cancelled, it drains and returns nil.

@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/bolero-sports/spillway/internal/telemetry"
+	"github.com/bolero-sports/spillway/internal/node/telemetry"
 )
 
 // processMetrics are the metrics that every role has.

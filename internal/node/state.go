@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"github.com/bolero-sports/spillway/internal/config"
-	"github.com/bolero-sports/spillway/internal/pki"
-	"github.com/bolero-sports/spillway/internal/secrets"
+	"github.com/bolero-sports/spillway/internal/node/pki"
+	"github.com/bolero-sports/spillway/internal/node/secrets"
 )
 
 // state is everything that a reload replaces. It is immutable.

@@ -5,15 +5,15 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/bolero-sports/spillway/internal/loadreport"
+	"github.com/bolero-sports/spillway/internal/config/units"
+	"github.com/bolero-sports/spillway/internal/distribution/relay"
 	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/origin"
 	"github.com/bolero-sports/spillway/internal/origin/replica"
-	"github.com/bolero-sports/spillway/internal/pki"
-	"github.com/bolero-sports/spillway/internal/placement"
-	"github.com/bolero-sports/spillway/internal/relay"
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/steering"
-	"github.com/bolero-sports/spillway/internal/units"
+	"github.com/bolero-sports/spillway/internal/steering/placement"
 )
 
 // DecodeDetails returns the role-specific part of status. ok is false if the node sent none.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/edge"
-	"github.com/bolero-sports/spillway/internal/loadreport"
-	"github.com/bolero-sports/spillway/internal/wait"
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
 // drainGracePeriod is the time after the deadline in which an edge closes its last sessions.

@@ -11,10 +11,10 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/edge"
-	"github.com/bolero-sports/spillway/internal/loadreport"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/nodetest"
-	"github.com/bolero-sports/spillway/internal/pki"
+	"github.com/bolero-sports/spillway/internal/node/pki"
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 )
 
 func newAdminClient(t *testing.T, deployment *nodetest.Deployment) *Client {

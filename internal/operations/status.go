@@ -10,7 +10,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/node"
-	"github.com/bolero-sports/spillway/internal/wait"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
 // NodeStatus is a node's status, or the reason why it is unknown.

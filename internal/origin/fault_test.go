@@ -10,14 +10,14 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
-	"github.com/bolero-sports/spillway/internal/feed"
+	"github.com/bolero-sports/spillway/internal/config/units"
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/synthetic"
 	"github.com/bolero-sports/spillway/internal/origin/replica"
 	"github.com/bolero-sports/spillway/internal/origin/storage"
 	"github.com/bolero-sports/spillway/internal/publisher"
 	"github.com/bolero-sports/spillway/internal/testutil"
-	"github.com/bolero-sports/spillway/internal/units"
 )
 
 func TestCrashAtEveryFailpoint(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/origin/replica"
-	"github.com/bolero-sports/spillway/internal/wait"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
 const (

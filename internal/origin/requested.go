@@ -9,8 +9,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/bolero-sports/spillway/internal/httpcall"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
 // RequestedSegmentsPath returns a JSON array with an identifier of each segment that shields have

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/feed"
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/origin/storage"
 	"github.com/bolero-sports/spillway/internal/origin/timeline"

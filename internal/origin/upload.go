@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/bolero-sports/spillway/internal/httpcall"
 	"github.com/bolero-sports/spillway/internal/origin/storage"
-	"github.com/bolero-sports/spillway/internal/upload"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
+	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/bolero-sports/spillway/internal/httpcall"
-	"github.com/bolero-sports/spillway/internal/upload"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
+	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
 // maxReplyLength exceeds any reply of the upload protocol.

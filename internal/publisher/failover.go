@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/wait"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/upload"
-	"github.com/bolero-sports/spillway/internal/wait"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
 // A request's duration cannot tell a large upload from a paused replica, so the

@@ -20,8 +20,8 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/synthetic"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/testutil"
-	"github.com/bolero-sports/spillway/internal/wait"
 )
 
 func TestSpoolLimitHoldsAcrossRestart(t *testing.T) {

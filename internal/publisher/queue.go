@@ -8,8 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/bolero-sports/spillway/internal/disk"
-	"github.com/bolero-sports/spillway/internal/upload"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
+	"github.com/bolero-sports/spillway/internal/system/disk"
 )
 
 // maxBatchLength bounds an upload of several records, which amortizes the round trips of a backlog.

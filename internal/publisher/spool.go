@@ -14,9 +14,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/disk"
-	"github.com/bolero-sports/spillway/internal/upload"
-	"github.com/bolero-sports/spillway/internal/wait"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
+	"github.com/bolero-sports/spillway/internal/system/disk"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
 // The spool directory holds identityName and channelsName/CHANNEL/. A channel's

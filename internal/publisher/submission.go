@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/upload"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
 // Submission is the next segment of a channel, in all renditions.

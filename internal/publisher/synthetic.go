@@ -10,8 +10,8 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/synthetic"
-	"github.com/bolero-sports/spillway/internal/upload"
-	"github.com/bolero-sports/spillway/internal/wait"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/upload"
-	"github.com/bolero-sports/spillway/internal/wait"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
 // standbyInterval is the period at which a publisher retries a channel that another one is extending.

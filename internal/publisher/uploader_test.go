@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
 	"github.com/bolero-sports/spillway/internal/testutil"
-	"github.com/bolero-sports/spillway/internal/upload"
 )
 
 // recordingOrigin saves every upload of one channel.

@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/feed"
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
+	"github.com/bolero-sports/spillway/internal/distribution/relay"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/node"
-	"github.com/bolero-sports/spillway/internal/pki"
-	"github.com/bolero-sports/spillway/internal/relay"
+	"github.com/bolero-sports/spillway/internal/node/pki"
 )
 
 // Status is a shield's part of /v1/status.

@@ -5,10 +5,10 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/bolero-sports/spillway/internal/feed/feedtest"
+	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
+	"github.com/bolero-sports/spillway/internal/distribution/relay"
+	"github.com/bolero-sports/spillway/internal/distribution/relay/relaytest"
 	"github.com/bolero-sports/spillway/internal/node/nodetest"
-	"github.com/bolero-sports/spillway/internal/relay"
-	"github.com/bolero-sports/spillway/internal/relay/relaytest"
 	"github.com/bolero-sports/spillway/internal/shield"
 )
 

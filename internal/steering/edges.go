@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/httpcall"
-	"github.com/bolero-sports/spillway/internal/loadreport"
 	"github.com/bolero-sports/spillway/internal/node"
-	"github.com/bolero-sports/spillway/internal/placement"
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/steering/placement"
+	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
 // probeTimeout is far above a round trip inside a region, including a TLS handshake on a busy edge.

@@ -12,14 +12,14 @@ import (
 	"strings"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/auth"
-	"github.com/bolero-sports/spillway/internal/hls"
+	"github.com/bolero-sports/spillway/internal/config/units"
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/player"
-	"github.com/bolero-sports/spillway/internal/tunnel"
-	"github.com/bolero-sports/spillway/internal/units"
-	"github.com/bolero-sports/spillway/internal/viewerhttp"
-	"github.com/bolero-sports/spillway/internal/wire"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/steering/player"
+	"github.com/bolero-sports/spillway/internal/transport/tunnel"
+	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
 const (
@@ -35,7 +35,7 @@ const (
 func (s *server) serveHTTPViewers(ctx context.Context, listener net.Listener) error {
 	renditions := newRenditionCache(ctx, s.fetchNewestEntry)
 	mux := http.NewServeMux()
-	mux.HandleFunc(hls.JoinPattern, func(writer http.ResponseWriter, request *http.Request) {
+	mux.HandleFunc(hlsformat.JoinPattern, func(writer http.ResponseWriter, request *http.Request) {
 		s.serveHLSJoin(writer, request, renditions)
 	})
 	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(tunnelIdleTimeout, s.serveTunnel))
@@ -100,13 +100,13 @@ func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request,
 		viewerhttp.WriteRefusal(writer, http.StatusServiceUnavailable, retryAfter, "all edges are full")
 		return
 	}
-	edgeCount := min(len(edges), hls.PathwayCount)
+	edgeCount := min(len(edges), hlsformat.PathwayCount)
 	ticket.Candidates = ticket.Candidates[:edgeCount]
-	playlist := hls.Multivariant{
-		Ticket: hls.SealTicket(keys.ticketCipher, &ticket, acceptedUntil), Edges: edges[:edgeCount],
+	playlist := hlsformat.Multivariant{
+		Ticket: hlsformat.SealTicket(keys.ticketCipher, &ticket, acceptedUntil), Edges: edges[:edgeCount],
 		Renditions: renditions, ReplayOffset: replayOffset,
 	}
-	writer.Header().Set("Content-Type", hls.PlaylistContentType)
+	writer.Header().Set("Content-Type", hlsformat.PlaylistContentType)
 	_, _ = writer.Write(playlist.Render()) // an error means that the viewer has disconnected
 }
 
@@ -148,7 +148,7 @@ func parseHLSJoin(channel string, query url.Values) (join *wire.JoinRequest, rep
 func parseExcludedEdges(list string) ([]wire.EdgeID, error) {
 	var ids []wire.EdgeID
 	for text := range strings.FieldsFuncSeq(list, func(r rune) bool { return r == ',' }) {
-		id, err := hls.ParsePathwayID(text)
+		id, err := hlsformat.ParsePathwayID(text)
 		if err != nil {
 			return nil, fmt.Errorf("exclude: %w", err)
 		}

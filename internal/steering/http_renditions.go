@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/feed"
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
 )
 

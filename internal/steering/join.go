@@ -8,10 +8,10 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/auth"
-	"github.com/bolero-sports/spillway/internal/placement"
-	"github.com/bolero-sports/spillway/internal/udp"
-	"github.com/bolero-sports/spillway/internal/wire"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/steering/placement"
+	"github.com/bolero-sports/spillway/internal/transport/udp"
 )
 
 const (

@@ -11,16 +11,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/auth"
 	"github.com/bolero-sports/spillway/internal/config"
-	"github.com/bolero-sports/spillway/internal/loadreport"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/nodetest"
-	"github.com/bolero-sports/spillway/internal/pki"
-	"github.com/bolero-sports/spillway/internal/placement"
+	"github.com/bolero-sports/spillway/internal/node/pki"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/steering"
+	"github.com/bolero-sports/spillway/internal/steering/placement"
 	"github.com/bolero-sports/spillway/internal/testutil"
-	"github.com/bolero-sports/spillway/internal/wire"
 )
 
 const edgeMaxViewers = 100

@@ -6,8 +6,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/bolero-sports/spillway/internal/placement"
-	"github.com/bolero-sports/spillway/internal/udp"
+	"github.com/bolero-sports/spillway/internal/steering/placement"
+	"github.com/bolero-sports/spillway/internal/transport/udp"
 )
 
 // Status is the "details" of a steering node's status. Counts are since the node's start.

@@ -12,8 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/httpcall"
-	"github.com/bolero-sports/spillway/internal/placement"
+	"github.com/bolero-sports/spillway/internal/steering/placement"
+	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/process"
+	"github.com/bolero-sports/spillway/internal/system/process"
 	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/test/campaign"
 	"github.com/bolero-sports/spillway/test/campaign/check"
@@ -17,8 +17,8 @@ import (
 
 	// The campaign runs these in another executable. Importing them makes `go test` notice changes.
 	_ "github.com/bolero-sports/spillway/internal/edge"
-	_ "github.com/bolero-sports/spillway/internal/ingest"
 	_ "github.com/bolero-sports/spillway/internal/origin"
+	_ "github.com/bolero-sports/spillway/internal/publisher/ingest"
 	_ "github.com/bolero-sports/spillway/internal/shield"
 	_ "github.com/bolero-sports/spillway/internal/steering"
 )

@@ -16,9 +16,9 @@ import (
 	"testing"
 
 	"github.com/bolero-sports/spillway/internal/bench/video"
+	"github.com/bolero-sports/spillway/internal/config/units"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/testutil"
-	"github.com/bolero-sports/spillway/internal/units"
 )
 
 const framesPerSegment = 50

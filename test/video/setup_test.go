@@ -17,23 +17,23 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/bench/cluster"
 	"github.com/bolero-sports/spillway/internal/bench/video"
-	"github.com/bolero-sports/spillway/internal/browsertest"
+	"github.com/bolero-sports/spillway/internal/config/units"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/testutil"
-	"github.com/bolero-sports/spillway/internal/units"
+	"github.com/bolero-sports/spillway/internal/testutil/browsertest"
 
 	// The tests run these in another executable. Importing them makes `go test` notice changes.
 	_ "github.com/bolero-sports/spillway/internal/edge"
-	_ "github.com/bolero-sports/spillway/internal/ingest"
+	_ "github.com/bolero-sports/spillway/internal/operations/watch"
 	_ "github.com/bolero-sports/spillway/internal/origin"
+	_ "github.com/bolero-sports/spillway/internal/publisher/ingest"
 	_ "github.com/bolero-sports/spillway/internal/shield"
 	_ "github.com/bolero-sports/spillway/internal/steering"
-	_ "github.com/bolero-sports/spillway/internal/watch"
 )
 
 const (
 	repositoryRoot = "../.."
-	libraryPath    = repositoryRoot + "/internal/player/hls.min.js"
+	libraryPath    = repositoryRoot + "/internal/steering/player/hls.min.js"
 )
 
 // renditions are small enough to encode and decode beside a cluster on two cores.

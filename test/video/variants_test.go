@@ -8,12 +8,13 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/bolero-sports/spillway/internal/browsertest"
-	"github.com/bolero-sports/spillway/internal/hls"
+	"github.com/bolero-sports/spillway/internal/edge/hls"
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/player"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/steering/player"
 	"github.com/bolero-sports/spillway/internal/testutil"
-	"github.com/bolero-sports/spillway/internal/wire"
+	"github.com/bolero-sports/spillway/internal/testutil/browsertest"
 )
 
 const supportedCodecs, unsupportedCodecs = "avc1.42c01e,mp4a.40.2", "avc1.ffffff,mp4a.40.2"
@@ -26,9 +27,9 @@ func openPageWithVariants(t *testing.T, serveMedia http.HandlerFunc, backups []w
 	mux := http.NewServeMux()
 	mux.Handle(player.PathPrefix, player.NewHandler())
 	mux.HandleFunc(player.PathPrefix+"hls.min.js", func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(library) })
-	mux.Handle(hls.PathPrefix, serveMedia)
-	mux.HandleFunc(hls.JoinPattern, func(writer http.ResponseWriter, request *http.Request) {
-		playlist := hls.Multivariant{Ticket: "ticket", Edges: append([]wire.Candidate{{ID: 1, HTTPSHost: request.Host}}, backups...)}
+	mux.Handle(hlsformat.PathPrefix, serveMedia)
+	mux.HandleFunc(hlsformat.JoinPattern, func(writer http.ResponseWriter, request *http.Request) {
+		playlist := hlsformat.Multivariant{Ticket: "ticket", Edges: append([]wire.Candidate{{ID: 1, HTTPSHost: request.Host}}, backups...)}
 		for index, list := range codecs {
 			playlist.Renditions = append(playlist.Renditions, media.Rendition{Bitrate: int64(index+1) * 100_000, Codecs: list})
 		}

@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// Kind is a type of violation, as docs/metrics.md defines it.
+// Kind is a type of violation, as docs/reference/metrics.md defines it.
 type Kind string
 
 // The kinds of violation.

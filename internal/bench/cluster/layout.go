@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
-	"github.com/bolero-sports/spillway/internal/units"
+	"github.com/bolero-sports/spillway/internal/config/units"
 )
 
 // Layout assigns a scenario's nodes and viewers to machines. It is a pure

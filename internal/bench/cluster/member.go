@@ -19,9 +19,9 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/impair"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
 	"github.com/bolero-sports/spillway/internal/bench/usage"
-	"github.com/bolero-sports/spillway/internal/httpcall"
 	"github.com/bolero-sports/spillway/internal/node"
-	"github.com/bolero-sports/spillway/internal/process"
+	"github.com/bolero-sports/spillway/internal/system/process"
+	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
 const logTailLineCount = 40

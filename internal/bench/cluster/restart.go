@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
-	"github.com/bolero-sports/spillway/internal/process"
+	"github.com/bolero-sports/spillway/internal/system/process"
 )
 
 // gracefulRestartTimeout bounds each of the stop and the start. It is far above an edge's drain timeout.

@@ -15,10 +15,10 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/httpcall"
 	"github.com/bolero-sports/spillway/internal/node"
-	"github.com/bolero-sports/spillway/internal/pki"
-	"github.com/bolero-sports/spillway/internal/wait"
+	"github.com/bolero-sports/spillway/internal/node/pki"
+	"github.com/bolero-sports/spillway/internal/system/wait"
+	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
 const (

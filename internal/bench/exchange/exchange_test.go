@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/bolero-sports/spillway/internal/node/nodetest"
-	"github.com/bolero-sports/spillway/internal/pki"
+	"github.com/bolero-sports/spillway/internal/node/pki"
 )
 
 func TestFollowResumesAfterLostConnection(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/node"
-	"github.com/bolero-sports/spillway/internal/wait"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
 // FlagName is the hidden flag that makes a command read Conditions from standard input.

@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/loadreport"
-	"github.com/bolero-sports/spillway/internal/wait"
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
 // lateReportTimeout bounds a delayed request whose sender has stopped waiting.

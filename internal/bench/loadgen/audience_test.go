@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
+	"github.com/bolero-sports/spillway/internal/config/units"
 	"github.com/bolero-sports/spillway/internal/testutil"
-	"github.com/bolero-sports/spillway/internal/units"
 )
 
 func parseScenario(t *testing.T, text string) *scenario.Scenario {

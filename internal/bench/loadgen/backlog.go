@@ -3,7 +3,7 @@ package loadgen
 import "time"
 
 // backlog is a first-in, first-out list of playing viewers that are due to run.
-type backlog struct{ first, last *viewer }
+type backlog struct{ first, last *emulatedViewer }
 
 func (b *backlog) isEmpty() bool { return b.first == nil }
 
@@ -15,7 +15,7 @@ func (b *backlog) getAge(now time.Duration) time.Duration {
 	return now - b.first.dueSince
 }
 
-func (b *backlog) pushViewer(added *viewer, now time.Duration) {
+func (b *backlog) pushViewer(added *emulatedViewer, now time.Duration) {
 	added.dueSince, added.nextInBacklog = now, nil
 	if b.isEmpty() {
 		b.first = added
@@ -25,7 +25,7 @@ func (b *backlog) pushViewer(added *viewer, now time.Duration) {
 	b.last = added
 }
 
-func (b *backlog) popViewer() *viewer {
+func (b *backlog) popViewer() *emulatedViewer {
 	first := b.first
 	b.first, first.nextInBacklog = first.nextInBacklog, nil
 	return first

@@ -5,8 +5,8 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/bench/history"
 	"github.com/bolero-sports/spillway/internal/bench/netem"
-	"github.com/bolero-sports/spillway/internal/udp"
-	"github.com/bolero-sports/spillway/internal/wire"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/transport/udp"
 )
 
 // receiveDatagrams moves one batch from each socket onto the viewers' links and
@@ -48,7 +48,7 @@ func (s *shard) routeMessage(received *udp.Message, sentAt time.Duration) {
 	copied := s.copyMessage(server, received.Data)
 	defer s.releaseMessage(copied)
 	var session wire.SessionID
-	var viewer *viewer
+	var viewer *emulatedViewer
 	for index, departure := range s.departures {
 		offset := index * received.SegmentSize
 		datagram := received.Data[offset:min(offset+received.SegmentSize, len(received.Data))]

@@ -1,5 +1,5 @@
 // Package loadgen runs a scenario's audience against a cluster. Each viewer is
-// the real playout.Viewer behind its own emulated link. Viewers are divided
+// the real viewer.Viewer behind its own emulated link. Viewers are divided
 // among shards, each of which is one event loop with its own UDP sockets.
 //
 // Every impairment between viewers and servers is applied here, so the servers

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/history"
-	"github.com/bolero-sports/spillway/internal/wire"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
 // handoffQueueLength is the number of viewers that can wait for one shard.
@@ -58,21 +58,21 @@ func (g *Generator) AcceptHandoff(ctx context.Context, handoff *Handoff) {
 }
 
 // finishHandoff keeps the viewer on this generator.
-func (v *viewer) finishHandoff() {
+func (v *emulatedViewer) finishHandoff() {
 	if pending := v.pending; pending != nil {
 		v.pending = nil
 		v.shard.observer.observeEvent(&v.observed, &pending.joinEvent)
 	}
 }
 
-func (v *viewer) countLinkPacket() {
+func (v *emulatedViewer) countLinkPacket() {
 	if v.pending != nil {
 		v.pending.linkPacketCount++
 	}
 }
 
 // routeToEdge is called before a viewer that may be handed off first sends to an edge.
-func (v *viewer) routeToEdge(edge *server) {
+func (v *emulatedViewer) routeToEdge(edge *server) {
 	router, pending, visit := v.shard.config.Router, v.pending, v.visit
 	if router.IsLocal(edge.node) {
 		v.finishHandoff()
@@ -110,17 +110,17 @@ func (s *shard) resumeViewer(handoff *Handoff) error {
 	s.observer.observeEvent(&v.observed, joinEvent)
 
 	v.discardsOutput, v.nextSessionID = true, handoff.SessionID
-	v.playout.Start(v.clock)
-	for deadline := v.playout.GetDeadline(); deadline > v.clock && deadline < handoff.ReplyArrival; deadline = v.playout.GetDeadline() {
+	v.machine.Start(v.clock)
+	for deadline := v.machine.GetDeadline(); deadline > v.clock && deadline < handoff.ReplyArrival; deadline = v.machine.GetDeadline() {
 		v.clock = deadline
-		v.playout.HandleTimeout(v.clock)
+		v.machine.HandleTimeout(v.clock)
 	}
 	v.discardsOutput, v.clock = false, handoff.ReplyArrival
 	// Reusing the draws that delivered the reply would spare the next packets their loss.
 	for range handoff.LinkPacketCount {
 		v.link.SendUpstream(v.clock)
 	}
-	v.playout.HandleDatagram(v.clock, s.network.servers[handoff.Steering].address, handoff.Reply)
-	v.scheduleWakeUp(min(v.playout.GetDeadline(), v.leaveTime))
+	v.machine.HandleDatagram(v.clock, s.network.servers[handoff.Steering].address, handoff.Reply)
+	v.scheduleWakeUp(min(v.machine.GetDeadline(), v.leaveTime))
 	return nil
 }

@@ -8,27 +8,27 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/bench/history"
 	"github.com/bolero-sports/spillway/internal/bench/report"
-	"github.com/bolero-sports/spillway/internal/playout"
-	"github.com/bolero-sports/spillway/internal/wire"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/viewer"
 )
 
 // minLinkLossDropCount is how many drops on its own link explain a viewer's move, or a wait without an answer.
 const minLinkLossDropCount = 2
 
-// eventKinds omits playout.EventRenditionChange, which the segments' bitrates imply.
-var eventKinds = map[playout.EventKind]history.Kind{
-	playout.EventSegment:     history.KindSegment,
-	playout.EventSkip:        history.KindSkip,
-	playout.EventJump:        history.KindJump,
-	playout.EventRetryAfter:  history.KindRetryAfter,
-	playout.EventStreamLate:  history.KindStreamLate,
-	playout.EventAttached:    history.KindAttached,
-	playout.EventUnreachable: history.KindUnreachable,
-	playout.EventFailed:      history.KindFailed,
+// eventKinds omits viewer.EventRenditionChange, which the segments' bitrates imply.
+var eventKinds = map[viewer.EventKind]history.Kind{
+	viewer.EventSegment:     history.KindSegment,
+	viewer.EventSkip:        history.KindSkip,
+	viewer.EventJump:        history.KindJump,
+	viewer.EventRetryAfter:  history.KindRetryAfter,
+	viewer.EventStreamLate:  history.KindStreamLate,
+	viewer.EventAttached:    history.KindAttached,
+	viewer.EventUnreachable: history.KindUnreachable,
+	viewer.EventFailed:      history.KindFailed,
 }
 
-// SendDatagram implements playout.Host. It sends only to the scenario's own servers.
-func (v *viewer) SendDatagram(to netip.AddrPort, datagram []byte) {
+// SendDatagram implements viewer.Host. It sends only to the scenario's own servers.
+func (v *emulatedViewer) SendDatagram(to netip.AddrPort, datagram []byte) {
 	server := v.findServer(to)
 	if v.pending != nil && server != nil && server.isEdge {
 		v.routeToEdge(server)
@@ -38,8 +38,8 @@ func (v *viewer) SendDatagram(to netip.AddrPort, datagram []byte) {
 	}
 }
 
-// HandleEvent implements playout.Host.
-func (v *viewer) HandleEvent(source playout.Event) {
+// HandleEvent implements viewer.Host.
+func (v *emulatedViewer) HandleEvent(source viewer.Event) {
 	kind, isObserved := eventKinds[source.Kind]
 	if !isObserved || v.discardsOutput {
 		return
@@ -57,9 +57,9 @@ func (v *viewer) HandleEvent(source playout.Event) {
 		v.ReleaseBuffer(source.Data)
 	case history.KindSkip:
 		event.LastSequence = source.LastSequence
-		event.IsMissing = source.SkipReason == playout.SkipGap || source.SkipReason == playout.SkipExpired
+		event.IsMissing = source.SkipReason == viewer.SkipGap || source.SkipReason == viewer.SkipExpired
 	case history.KindStreamLate:
-		event.IsUnanswered = errors.Is(source.Err, playout.ErrNoAnswer) && v.dropCountSinceSegment < minLinkLossDropCount
+		event.IsUnanswered = errors.Is(source.Err, viewer.ErrNoAnswer) && v.dropCountSinceSegment < minLinkLossDropCount
 	case history.KindFailed:
 		event.Error = source.Err.Error()
 	default:
@@ -71,15 +71,17 @@ func (v *viewer) HandleEvent(source playout.Event) {
 	}
 }
 
-// AcquireBuffer implements playout.Host.
-func (v *viewer) AcquireBuffer(length int) []byte { return v.shard.buffers.acquireBuffer(length) }
+// AcquireBuffer implements viewer.Host.
+func (v *emulatedViewer) AcquireBuffer(length int) []byte {
+	return v.shard.buffers.acquireBuffer(length)
+}
 
-// ReleaseBuffer implements playout.Host.
-func (v *viewer) ReleaseBuffer(buffer []byte) { v.shard.buffers.releaseBuffer(buffer) }
+// ReleaseBuffer implements viewer.Host.
+func (v *emulatedViewer) ReleaseBuffer(buffer []byte) { v.shard.buffers.releaseBuffer(buffer) }
 
-// AcquireSessionID implements playout.Host. The IDs are not seeded: servers
+// AcquireSessionID implements viewer.Host. The IDs are not seeded: servers
 // remember them, and one cluster may serve several runs.
-func (v *viewer) AcquireSessionID() wire.SessionID {
+func (v *emulatedViewer) AcquireSessionID() wire.SessionID {
 	v.followsLinkLoss = v.followsLinkLoss || v.edgeDropCount >= minLinkLossDropCount
 	id := cmp.Or(v.nextSessionID, wire.SessionID(rand.Uint64()))
 	v.nextSessionID = 0
@@ -92,10 +94,10 @@ func (v *viewer) AcquireSessionID() wire.SessionID {
 	return id
 }
 
-// ReleaseSessionID implements playout.Host.
-func (v *viewer) ReleaseSessionID(id wire.SessionID) { delete(v.shard.sessions, id) }
+// ReleaseSessionID implements viewer.Host.
+func (v *emulatedViewer) ReleaseSessionID(id wire.SessionID) { delete(v.shard.sessions, id) }
 
-func (v *viewer) findServer(address netip.AddrPort) *server {
+func (v *emulatedViewer) findServer(address netip.AddrPort) *server {
 	if v.edge != nil && v.edge.address == address {
 		return v.edge
 	}
@@ -103,7 +105,7 @@ func (v *viewer) findServer(address netip.AddrPort) *server {
 }
 
 // startEvent returns the shard's scratch event with the fields that all kinds share.
-func (v *viewer) startEvent(kind history.Kind) *history.Event {
+func (v *emulatedViewer) startEvent(kind history.Kind) *history.Event {
 	v.finishHandoff()
 	v.link.Advance(v.clock)
 	event := &v.shard.event
@@ -119,7 +121,7 @@ func (v *viewer) startEvent(kind history.Kind) *history.Event {
 }
 
 // computeReference returns the highest rendition within the usable share of the link, or else the lowest.
-func (v *viewer) computeReference() int64 {
+func (v *emulatedViewer) computeReference() int64 {
 	renditions := v.shard.plan.Channels[v.visit.channel].Renditions
 	reference := renditions[0]
 	for _, bitrate := range renditions {

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
-	"github.com/bolero-sports/spillway/internal/fec"
-	"github.com/bolero-sports/spillway/internal/udp"
+	"github.com/bolero-sports/spillway/internal/protocol/fec"
+	"github.com/bolero-sports/spillway/internal/transport/udp"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 
-	"github.com/bolero-sports/spillway/internal/udp"
+	"github.com/bolero-sports/spillway/internal/transport/udp"
 )
 
 const (

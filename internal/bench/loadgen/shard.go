@@ -7,7 +7,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/history"
 	"github.com/bolero-sports/spillway/internal/bench/netem"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
-	"github.com/bolero-sports/spillway/internal/wire"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
 const (
@@ -41,9 +41,9 @@ type shard struct {
 	// pendingVisits holds the viewers that have not joined, in order of join time.
 	pendingVisits []visit
 	handoffs      chan *Handoff
-	viewers       map[*viewer]struct{}
-	sessions      map[wire.SessionID]*viewer
-	wakeUps       *timerWheel[*viewer]
+	viewers       map[*emulatedViewer]struct{}
+	sessions      map[wire.SessionID]*emulatedViewer
+	wakeUps       *timerWheel[*emulatedViewer]
 	backlog       backlog
 	upstream      *timerWheel[*message]
 	// horizon is the emulated time up to which every datagram has been read from the socket.
@@ -70,8 +70,8 @@ func newShard(generator *Generator, index int, visits []visit) (*shard, error) {
 		buffers:       newBufferPool(generator.arena, listBufferSizes(config.Scenario)),
 		ports:         ports,
 		handoffs:      make(chan *Handoff, handoffQueueLength),
-		pendingVisits: visits, viewers: make(map[*viewer]struct{}), sessions: make(map[wire.SessionID]*viewer),
-		wakeUps: newTimerWheel[*viewer](now), upstream: newTimerWheel[*message](now), horizon: now,
+		pendingVisits: visits, viewers: make(map[*emulatedViewer]struct{}), sessions: make(map[wire.SessionID]*emulatedViewer),
+		wakeUps: newTimerWheel[*emulatedViewer](now), upstream: newTimerWheel[*message](now), horizon: now,
 	}, nil
 }
 
@@ -127,7 +127,7 @@ func (s *shard) startDueViewers() error {
 	return s.resumeHandoffs()
 }
 
-func (s *shard) wakeViewer(slot int64, viewer *viewer) {
+func (s *shard) wakeViewer(slot int64, viewer *emulatedViewer) {
 	// An entry is stale if the viewer was since scheduled for an earlier slot.
 	switch {
 	case viewer.wakeSlot != slot:
@@ -146,7 +146,7 @@ func (s *shard) runBacklog() {
 	}
 }
 
-func (s *shard) runViewer(viewer *viewer) {
+func (s *shard) runViewer(viewer *emulatedViewer) {
 	viewer.wakeSlot = notScheduled
 	viewer.runUntil(s.horizon)
 }

@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/auth"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
-	"github.com/bolero-sports/spillway/internal/playout"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/testutil"
-	"github.com/bolero-sports/spillway/internal/udp"
-	"github.com/bolero-sports/spillway/internal/wire"
+	"github.com/bolero-sports/spillway/internal/transport/udp"
+	"github.com/bolero-sports/spillway/internal/viewer"
 )
 
 const (
@@ -27,7 +27,7 @@ const (
 type testShard struct {
 	*shard
 	generator *Generator
-	viewer    *viewer
+	viewer    *emulatedViewer
 	session   wire.SessionID
 }
 
@@ -50,7 +50,7 @@ audience: [{viewers: {0s: 0}}]`)
 		t.Fatal(err)
 	}
 	s := &testShard{shard: generator.shards[0], generator: generator}
-	s.wakeUps, s.upstream = newTimerWheel[*viewer](0), newTimerWheel[*message](0)
+	s.wakeUps, s.upstream = newTimerWheel[*emulatedViewer](0), newTimerWheel[*message](0)
 	t.Cleanup(func() {
 		_ = s.close()
 		_ = generator.arena.close()
@@ -152,7 +152,7 @@ func TestReferenceIsWithinTheUsableShareOfTheLink(t *testing.T) {
 func TestDatagramPathDoesNotAllocate(t *testing.T) {
 	s := newTestShard(t)
 	// Without the state machine's retries, every allocation is the generator's.
-	s.viewer.playout.Stop(0)
+	s.viewer.machine.Stop(0)
 	s.sessions[s.session] = s.viewer
 	burst := s.buildBurst(nearEdge, s.session, 40)
 	allocationCount := testing.AllocsPerRun(100, func() {
@@ -215,15 +215,15 @@ func TestNoticeWithoutAnAnswerIsMarkedUnlessTheLinkDropsPackets(t *testing.T) {
 		dropCount int
 		expected  bool
 	}{
-		{playout.ErrNoAnswer, 0, true},
-		{playout.ErrNoAnswer, minLinkLossDropCount, false},
-		{playout.ErrSourceLate, 0, false},
+		{viewer.ErrNoAnswer, 0, true},
+		{viewer.ErrNoAnswer, minLinkLossDropCount, false},
+		{viewer.ErrSourceLate, 0, false},
 	} {
 		s := newTestShard(t)
 		for range testCase.dropCount {
 			s.viewer.countLinkDrop(&s.network.servers[nearEdge])
 		}
-		s.viewer.HandleEvent(playout.Event{Kind: playout.EventStreamLate, Err: testCase.cause})
+		s.viewer.HandleEvent(viewer.Event{Kind: viewer.EventStreamLate, Err: testCase.cause})
 		if s.event.IsUnanswered != testCase.expected {
 			t.Errorf("%+v: IsUnanswered = %t", testCase, s.event.IsUnanswered)
 		}

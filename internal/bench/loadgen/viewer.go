@@ -6,11 +6,11 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/auth"
 	"github.com/bolero-sports/spillway/internal/bench/history"
 	"github.com/bolero-sports/spillway/internal/bench/netem"
-	"github.com/bolero-sports/spillway/internal/playout"
-	"github.com/bolero-sports/spillway/internal/wire"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/viewer"
 )
 
 // The wakeSlot of a viewer that has no entry in the timer wheel.
@@ -23,18 +23,18 @@ const (
 // tokenLifetimeMargin keeps tokens valid beyond the end of the run, whatever the clock skew.
 const tokenLifetimeMargin = time.Hour
 
-// viewer is one playout.Viewer with its emulated link. It is the state machine's playout.Host.
-type viewer struct {
+// emulatedViewer is one viewer.Viewer with its emulated link. It is the state machine's viewer.Host.
+type emulatedViewer struct {
 	shard   *shard
 	port    *port
-	playout *playout.Viewer
+	machine *viewer.Viewer
 	inbox   inbox
 	// clock is the emulated time of the latest call to playout.
 	clock     time.Duration
 	leaveTime time.Duration
 	wakeSlot  int64
 	// nextInBacklog and dueSince belong to the shard's backlog.
-	nextInBacklog *viewer
+	nextInBacklog *emulatedViewer
 	dueSince      time.Duration
 	// delayTolerance is how late the viewer may run without any visible effect, because
 	// what it sends is not due at the socket until it has crossed the link.
@@ -77,13 +77,13 @@ func (s *shard) startViewer(visit *visit) error {
 	} else {
 		v.pending = &pendingHandoff{joinEvent: *event}
 	}
-	v.playout.Start(v.clock)
-	v.scheduleWakeUp(min(v.playout.GetDeadline(), v.leaveTime))
+	v.machine.Start(v.clock)
+	v.scheduleWakeUp(min(v.machine.GetDeadline(), v.leaveTime))
 	return nil
 }
 
-func (s *shard) createViewer(visit *visit) (*viewer, error) {
-	v := &viewer{
+func (s *shard) createViewer(visit *visit) (*emulatedViewer, error) {
+	v := &emulatedViewer{
 		shard: s, port: s.ports[s.createdViewerCount%len(s.ports)], visit: visit, clock: visit.join, leaveTime: min(visit.leave, s.plan.Duration), wakeSlot: notScheduled,
 		region: int(visit.region), link: netem.NewLink(&s.network.linkClasses[visit.link], visit.linkSeed, visit.linkStart),
 	}
@@ -93,7 +93,7 @@ func (s *shard) createViewer(visit *visit) (*viewer, error) {
 		ExpiresAt: s.config.Start.Add(s.plan.Duration + tokenLifetimeMargin),
 	})
 	if err == nil {
-		v.playout, err = playout.NewViewer(playout.Config{
+		v.machine, err = viewer.NewViewer(viewer.Config{
 			Token: token, Channel: channel, Steering: s.network.steering[visit.region], ReplayOffset: visit.replayOffset,
 			RegionHint: s.plan.Regions[visit.region].Name, NetworkHint: s.network.hints[visit.region][visit.link],
 			ComputeDigest: s.digests.computeDigest,
@@ -107,7 +107,7 @@ func (s *shard) createViewer(visit *visit) (*viewer, error) {
 	return v, nil
 }
 
-func (v *viewer) startJoinEvent() *history.Event {
+func (v *emulatedViewer) startJoinEvent() *history.Event {
 	visit := v.visit
 	event := v.startEvent(history.KindJoin)
 	event.Profile = history.Profile{
@@ -118,11 +118,11 @@ func (v *viewer) startJoinEvent() *history.Event {
 }
 
 // runUntil handles, in order of time, the arrivals, timeouts and departure that are due at horizon.
-func (v *viewer) runUntil(horizon time.Duration) {
+func (v *emulatedViewer) runUntil(horizon time.Duration) {
 	// earliestTimeout stops a deadline that a timeout leaves in the past from spinning the loop.
 	earliestTimeout := v.clock
 	for {
-		arrival, deadline := v.inbox.getNextArrival(), max(earliestTimeout, v.playout.GetDeadline())
+		arrival, deadline := v.inbox.getNextArrival(), max(earliestTimeout, v.machine.GetDeadline())
 		deadline += min(v.sendLag, never-max(0, deadline))
 		next := min(arrival, deadline, v.leaveTime)
 		if next > horizon {
@@ -138,12 +138,12 @@ func (v *viewer) runUntil(horizon time.Duration) {
 			v.deliverPacket(v.inbox.popPacket())
 		default:
 			earliestTimeout = v.clock + pollInterval
-			v.playout.HandleTimeout(v.clock)
+			v.machine.HandleTimeout(v.clock)
 		}
 	}
 }
 
-func (v *viewer) deliverPacket(packet packet) {
+func (v *emulatedViewer) deliverPacket(packet packet) {
 	server := packet.message.server
 	if server == v.edge {
 		v.edgeDropCount = 0
@@ -152,20 +152,20 @@ func (v *viewer) deliverPacket(packet packet) {
 		v.pending.delivery = packet
 	}
 	v.sendLag = 0
-	v.playout.HandleDatagram(v.clock, server.address, packet.getDatagram())
+	v.machine.HandleDatagram(v.clock, server.address, packet.getDatagram())
 	v.shard.releaseMessage(packet.message)
 }
 
 // scheduleWakeUp leaves an earlier wake-up in place, which then schedules the next.
-func (v *viewer) scheduleWakeUp(due time.Duration) {
+func (v *emulatedViewer) scheduleWakeUp(due time.Duration) {
 	if slot := v.shard.wakeUps.getSlot(due + v.delayTolerance); slot < v.wakeSlot {
 		v.wakeSlot = slot
 		v.shard.wakeUps.addItem(slot, v)
 	}
 }
 
-func (v *viewer) endVisit() {
-	v.playout.Stop(v.clock)
+func (v *emulatedViewer) endVisit() {
+	v.machine.Stop(v.clock)
 	if !v.discardsOutput {
 		v.shard.observer.observeEvent(&v.observed, v.startEvent(history.KindLeave))
 	}
@@ -177,7 +177,7 @@ func (v *viewer) endVisit() {
 }
 
 // passDownstream puts packet, which left its server at departure, on the viewer's link.
-func (v *viewer) passDownstream(packet packet, departure, faultDelay time.Duration) {
+func (v *emulatedViewer) passDownstream(packet packet, departure, faultDelay time.Duration) {
 	server, length := packet.message.server, int(packet.length)+netem.IPv4HeaderLength
 	if length > netem.MaxPacketLength {
 		return
@@ -197,7 +197,7 @@ func (v *viewer) passDownstream(packet packet, departure, faultDelay time.Durati
 }
 
 // passUpstream queues a copy of datagram for the socket until it has crossed the link.
-func (v *viewer) passUpstream(server *server, datagram []byte) {
+func (v *emulatedViewer) passUpstream(server *server, datagram []byte) {
 	v.countLinkPacket()
 	arrival, isDelivered := v.link.SendUpstream(v.clock)
 	if !isDelivered {
@@ -216,18 +216,18 @@ func (v *viewer) passUpstream(server *server, datagram []byte) {
 	upstream.addItem(upstream.getSlot(arrival), message)
 }
 
-func (v *viewer) countLinkDrop(server *server) {
+func (v *emulatedViewer) countLinkDrop(server *server) {
 	v.dropCountSinceSegment++
 	if server == v.edge {
 		v.edgeDropCount++
 	}
 }
 
-func (v *viewer) getRegionDelay(server *server) time.Duration {
+func (v *emulatedViewer) getRegionDelay(server *server) time.Duration {
 	if server.region == v.region {
 		return 0
 	}
 	return v.shard.plan.GetRegionRTT(v.region, server.region) / 2
 }
 
-func (v *viewer) getGoodput() float64 { return v.link.GetBandwidth() * (1 - v.link.GetLoss()) }
+func (v *emulatedViewer) getGoodput() float64 { return v.link.GetBandwidth() * (1 - v.link.GetLoss()) }

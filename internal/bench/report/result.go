@@ -1,4 +1,4 @@
-// Package report measures a run as docs/metrics.md defines. A Recorder turns
+// Package report measures a run as docs/reference/metrics.md defines. A Recorder turns
 // viewers' events into a Result; the Results of all threads and machines
 // merge; and Build turns their sum into a Report, which has text and HTML forms.
 package report

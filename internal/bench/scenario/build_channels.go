@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/config/strictyaml"
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/strictyaml"
 )
 
 func (b *builder) addChannels() error {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/strictyaml"
+	"github.com/bolero-sports/spillway/internal/config/strictyaml"
 )
 
 func (b *builder) addFaults() error {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/strictyaml"
+	"github.com/bolero-sports/spillway/internal/config/strictyaml"
 )
 
 // Limits that keep a typing mistake from exhausting memory.

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/strictyaml"
-	"github.com/bolero-sports/spillway/internal/units"
+	"github.com/bolero-sports/spillway/internal/config/strictyaml"
+	"github.com/bolero-sports/spillway/internal/config/units"
 )
 
 func (b *builder) addLinks() error {

@@ -3,10 +3,10 @@ package scenario
 import (
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/units"
+	"github.com/bolero-sports/spillway/internal/config/units"
 )
 
-// Defaults of the keys that docs/scenarios.md gives one.
+// Defaults of the keys that docs/reference/scenarios.md gives one.
 const (
 	defaultRegionRTT       = 30 * time.Millisecond
 	defaultSegmentDuration = 2 * time.Second

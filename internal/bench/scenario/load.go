@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/strictyaml"
+	"github.com/bolero-sports/spillway/internal/config/strictyaml"
 )
 
 // Overrides replace values of the file.

@@ -3,7 +3,7 @@ package scenario
 import (
 	"fmt"
 
-	"github.com/bolero-sports/spillway/internal/units"
+	"github.com/bolero-sports/spillway/internal/config/units"
 )
 
 // Role is the kind of a process.

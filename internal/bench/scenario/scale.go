@@ -7,8 +7,8 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/bolero-sports/spillway/internal/strictyaml"
-	"github.com/bolero-sports/spillway/internal/units"
+	"github.com/bolero-sports/spillway/internal/config/strictyaml"
+	"github.com/bolero-sports/spillway/internal/config/units"
 )
 
 // Scale holds the factors in (0, 1] that shrink a scenario.

@@ -1,4 +1,4 @@
-// Package scenario reads the benchmark scenario format of docs/scenarios.md.
+// Package scenario reads the benchmark scenario format of docs/reference/scenarios.md.
 // A Scenario is expanded and scaled: its users see instances and final values.
 package scenario
 
@@ -8,7 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/bolero-sports/spillway/internal/units"
+	"github.com/bolero-sports/spillway/internal/config/units"
 )
 
 // The warm-up, relative to time 0. Publishing starts at -WarmUp, and the

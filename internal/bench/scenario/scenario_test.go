@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/units"
+	"github.com/bolero-sports/spillway/internal/config/units"
 )
 
 const minimalScenario = `duration: 30s

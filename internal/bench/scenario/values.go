@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/strictyaml"
-	"github.com/bolero-sports/spillway/internal/units"
+	"github.com/bolero-sports/spillway/internal/config/strictyaml"
+	"github.com/bolero-sports/spillway/internal/config/units"
 )
 
 // maxTime keeps sums of scenario times far from overflow.

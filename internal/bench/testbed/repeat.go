@@ -9,7 +9,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/process"
+	"github.com/bolero-sports/spillway/internal/system/process"
 )
 
 const (

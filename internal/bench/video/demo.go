@@ -8,9 +8,9 @@ import (
 	"net/netip"
 
 	"github.com/bolero-sports/spillway/internal/bench/cluster"
+	"github.com/bolero-sports/spillway/internal/config/units"
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/player"
-	"github.com/bolero-sports/spillway/internal/units"
+	"github.com/bolero-sports/spillway/internal/steering/player"
 )
 
 const demoEdgeCount = 3

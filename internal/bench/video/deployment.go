@@ -15,15 +15,15 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/auth"
 	"github.com/bolero-sports/spillway/internal/bench/cluster"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
-	"github.com/bolero-sports/spillway/internal/feed"
-	"github.com/bolero-sports/spillway/internal/hls"
+	"github.com/bolero-sports/spillway/internal/config/units"
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/player"
-	"github.com/bolero-sports/spillway/internal/process"
-	"github.com/bolero-sports/spillway/internal/units"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/steering/player"
+	"github.com/bolero-sports/spillway/internal/system/process"
 )
 
 // Channel is the name of the test picture's channel.
@@ -102,7 +102,7 @@ func Start(ctx context.Context, options Options) (*Deployment, error) {
 
 func (d *Deployment) buildURLs(steeringAddress string) error {
 	token, err := d.MintToken(auth.AudienceHLS, Channel)
-	d.JoinURL, d.PageURL = hls.FormatJoinURL(steeringAddress, token, Channel), player.FormatURL(steeringAddress, token, Channel)
+	d.JoinURL, d.PageURL = hlsformat.FormatJoinURL(steeringAddress, token, Channel), player.FormatURL(steeringAddress, token, Channel)
 	return err
 }
 

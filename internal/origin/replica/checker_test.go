@@ -12,7 +12,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/origin/replica"
 	"github.com/bolero-sports/spillway/internal/origin/timeline"
-	"github.com/bolero-sports/spillway/internal/upload"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
 const channelName = "match"

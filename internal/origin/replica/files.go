@@ -2,7 +2,7 @@ package replica
 
 import (
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/upload"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
 // orphanTicks is the 10 s for which a file outlives its last reference. A

@@ -1,7 +1,7 @@
 // Package replica is the state machine of one origin replica: Raft, recovery
 // after every start, and the bookkeeping of segment files. It has no I/O, clock
 // or goroutine, so the server and the simulation run the same code.
-// docs/origin.md gives the safety argument.
+// docs/reference/origin.md gives the safety argument.
 package replica
 
 import (
@@ -11,7 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/upload"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
 // TickInterval is the period at which the host calls Tick. All timeouts count

@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/bolero-sports/spillway/internal/origin/replica"
-	"github.com/bolero-sports/spillway/internal/upload"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
 func TestOldDiskWaitsForTheOnlyOtherCopy(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/origin/replica"
-	"github.com/bolero-sports/spillway/internal/upload"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
 // startCluster returns a cluster without random faults, whose leader is a. A violation fails the test.

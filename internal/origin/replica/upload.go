@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/origin/timeline"
-	"github.com/bolero-sports/spillway/internal/upload"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
 const (

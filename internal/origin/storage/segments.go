@@ -11,9 +11,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/disk"
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/upload"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
+	"github.com/bolero-sports/spillway/internal/system/disk"
 )
 
 const (

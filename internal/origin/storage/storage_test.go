@@ -12,11 +12,11 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/bolero-sports/spillway/internal/disk"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/origin/replica"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
+	"github.com/bolero-sports/spillway/internal/system/disk"
 	"github.com/bolero-sports/spillway/internal/testutil"
-	"github.com/bolero-sports/spillway/internal/upload"
 )
 
 func newOptions(t *testing.T) Options {

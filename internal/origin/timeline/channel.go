@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/upload"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
 // leaseSegments is the silence, in segment durations, after which another

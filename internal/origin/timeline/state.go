@@ -10,9 +10,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/feed"
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/upload"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/upload"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
 // newEntry has one rendition per element of segments; an empty one is a gap.

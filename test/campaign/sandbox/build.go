@@ -62,7 +62,7 @@ func writeClockOverlay(moduleDirectory, outputDirectory string) (string, error) 
 	timeDirectory := filepath.Join(strings.TrimSpace(string(goRoot)), "src/time")
 	patches := []struct{ path, anchor, addition string }{
 		{timeDirectory + "/time.go", "func Now() Time {\n\tsec, nsec, mono := runtimeNow()", "\n\tsec += WallOffsetSeconds.Load()"},
-		{moduleDirectory + "/internal/udp/receiver.go", "(&data[0])).Unix())", ".Add(time.Duration(time.WallOffsetSeconds.Load()) * time.Second)"},
+		{moduleDirectory + "/internal/transport/udp/receiver.go", "(&data[0])).Unix())", ".Add(time.Duration(time.WallOffsetSeconds.Load()) * time.Second)"},
 	}
 	sources := map[string]string{timeDirectory + "/offset.go": `package time; import ("sync/atomic"; "syscall")` + clockOffsetSource}
 	for _, patch := range patches {

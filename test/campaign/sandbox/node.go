@@ -13,7 +13,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"github.com/bolero-sports/spillway/internal/process"
+	"github.com/bolero-sports/spillway/internal/system/process"
 	"github.com/bolero-sports/spillway/test/campaign/record"
 )
 

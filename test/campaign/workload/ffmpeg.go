@@ -7,11 +7,11 @@ import (
 	"os/exec"
 	"strings"
 
-	"github.com/bolero-sports/spillway/internal/process"
+	"github.com/bolero-sports/spillway/internal/system/process"
 )
 
 const (
-	// encoderArguments follow docs/ingest.md, with two small renditions at 10 frames per second.
+	// encoderArguments follow docs/guides/ingest.md, with two small renditions at 10 frames per second.
 	encoderArguments = "-loglevel quiet -re -f lavfi -i testsrc2=size=160x90:rate=10 -map 0:v -map 0:v " +
 		"-c:v libx264 -preset ultrafast -threads 1 -pix_fmt yuv420p -g 20 -sc_threshold 0 -b:v:0 60k -b:v:1 150k " +
 		"-f hls -hls_time 2 -master_pl_name master.m3u8 -master_pl_publish_rate 5 -method PUT -ignore_io_errors 1 -timeout 2"

@@ -22,8 +22,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
 	"github.com/bolero-sports/spillway/internal/bench/testbed"
 	"github.com/bolero-sports/spillway/internal/bench/usage"
-	"github.com/bolero-sports/spillway/internal/secrets"
-	"github.com/bolero-sports/spillway/internal/wait"
+	"github.com/bolero-sports/spillway/internal/node/secrets"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
 const (

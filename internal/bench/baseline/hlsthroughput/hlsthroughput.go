@@ -9,12 +9,12 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/auth"
 	"github.com/bolero-sports/spillway/internal/bench/baseline/nginx"
 	"github.com/bolero-sports/spillway/internal/bench/cluster"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
 	"github.com/bolero-sports/spillway/internal/bench/testbed"
-	"github.com/bolero-sports/spillway/internal/hls"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 )
 
 const (
@@ -94,5 +94,5 @@ func prepareWorkload(ctx context.Context, nodes *cluster.Cluster, steering netip
 		return nil, err
 	}
 	w := &workload{options: options, authorities: authorities, files: map[string][]byte{}}
-	return w, w.openSessions(ctx, hls.FormatJoinURL(steering.String(), token, channel))
+	return w, w.openSessions(ctx, hlsformat.FormatJoinURL(steering.String(), token, channel))
 }

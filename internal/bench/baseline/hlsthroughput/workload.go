@@ -19,8 +19,8 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/bench/testbed"
 	"github.com/bolero-sports/spillway/internal/bench/usage"
-	"github.com/bolero-sports/spillway/internal/hls"
-	"github.com/bolero-sports/spillway/internal/httpcall"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
 // warmUpDuration covers the TLS handshakes and TCP's start-up, which are not measured.
@@ -52,10 +52,10 @@ func (w *workload) openSessions(ctx context.Context, joinURL string) error {
 			return err
 		}
 		variantURLs = listURIs(playlist.Bytes())
-		w.sessionURLs = append(w.sessionURLs, strings.TrimSuffix(variantURLs[0], "0/"+string(hls.LivePlaylist)))
+		w.sessionURLs = append(w.sessionURLs, strings.TrimSuffix(variantURLs[0], "0/"+string(hlsformat.LivePlaylist)))
 	}
 	for rendition := range variantURLs {
-		playlistPath := fmt.Sprintf("%d/%s", rendition, hls.LivePlaylist)
+		playlistPath := fmt.Sprintf("%d/%s", rendition, hlsformat.LivePlaylist)
 		if err := w.copyFile(ctx, client, w.sessionURLs[rendition], playlistPath); err != nil {
 			return err
 		}
@@ -116,7 +116,7 @@ func (w *workload) measureServer(ctx context.Context, processID int, baseURLs []
 
 func (w *workload) playSegment(ctx context.Context, client *http.Client, baseURL string, byteCount *atomic.Int64) error {
 	segmentPath := w.segmentPaths[rand.IntN(len(w.segmentPaths))]
-	for _, filePath := range []string{path.Join(path.Dir(segmentPath), string(hls.LivePlaylist)), segmentPath} {
+	for _, filePath := range []string{path.Join(path.Dir(segmentPath), string(hlsformat.LivePlaylist)), segmentPath} {
 		checker := &contentChecker{remaining: w.files[filePath], byteCount: byteCount}
 		if err := downloadFile(ctx, client, baseURL+filePath, checker); err != nil {
 			return err

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/testbed"
-	"github.com/bolero-sports/spillway/internal/process"
+	"github.com/bolero-sports/spillway/internal/system/process"
 )
 
 // HAProxy bounds loads by the requests in flight through it, so it must proxy

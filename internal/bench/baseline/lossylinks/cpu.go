@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/usage"
-	"github.com/bolero-sports/spillway/internal/process"
-	"github.com/bolero-sports/spillway/internal/wait"
+	"github.com/bolero-sports/spillway/internal/system/process"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
 // measureCPU runs the watch command on a link that carries the highest rendition at 5% loss.

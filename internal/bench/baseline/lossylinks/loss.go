@@ -14,7 +14,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/bench/baseline/nginx"
 	"github.com/bolero-sports/spillway/internal/bench/report"
-	"github.com/bolero-sports/spillway/internal/wait"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/testbed"
-	"github.com/bolero-sports/spillway/internal/process"
+	"github.com/bolero-sports/spillway/internal/system/process"
 )
 
 const (

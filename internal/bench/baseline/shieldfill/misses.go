@@ -11,12 +11,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bolero-sports/spillway/internal/bench/testbed"
-	"github.com/bolero-sports/spillway/internal/feed"
-	"github.com/bolero-sports/spillway/internal/httpcall"
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/node"
-	"github.com/bolero-sports/spillway/internal/pki"
-	"github.com/bolero-sports/spillway/internal/wait"
+	"github.com/bolero-sports/spillway/internal/node/pki"
+	"github.com/bolero-sports/spillway/internal/system/wait"
+	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
 const (

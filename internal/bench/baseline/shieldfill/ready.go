@@ -13,10 +13,10 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/bench/cluster"
 	"github.com/bolero-sports/spillway/internal/bench/testbed"
+	"github.com/bolero-sports/spillway/internal/distribution/relay"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/node"
-	"github.com/bolero-sports/spillway/internal/pki"
-	"github.com/bolero-sports/spillway/internal/relay"
+	"github.com/bolero-sports/spillway/internal/node/pki"
 )
 
 const regionShieldCount = 3

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/testbed"
-	"github.com/bolero-sports/spillway/internal/process"
+	"github.com/bolero-sports/spillway/internal/system/process"
 )
 
 // terminatorFormat puts TLS in front of Varnish, which has none, as its users do: a TCP proxy

@@ -1,0 +1,159 @@
+package feed
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+const (
+	frameHeaderLength = 4
+	// maxFrameLength holds a full Window: MaxChannelCount times WindowLength entries of 1 KiB.
+	maxFrameLength = MaxChannelCount * WindowLength << 10
+	// maxAge replaces the age of a zero time, and keeps time arithmetic from overflowing.
+	maxAge = 365 * 24 * time.Hour
+)
+
+// appendUpdateFrame encodes update. Times travel as ages at now, so clocks need
+// not agree. sendOffset is the time since the stream began.
+func appendUpdateFrame(buffer []byte, update Update, now time.Time, sendOffset time.Duration) []byte {
+	return appendFrame(buffer, func(buffer []byte) []byte {
+		buffer = binary.AppendUvarint(buffer, uint64(sendOffset))
+		buffer = binary.BigEndian.AppendUint64(buffer, update.TimelineID)
+		buffer = binary.AppendUvarint(buffer, update.Position)
+		buffer = appendAge(buffer, now, update.ConfirmedTime)
+		buffer = binary.AppendUvarint(buffer, uint64(len(update.Records)))
+		for _, record := range update.Records {
+			buffer = appendEntry(appendAge(buffer, now, record.SavedTime), record.Entry)
+		}
+		return buffer
+	})
+}
+
+// parseUpdate decodes the payload of a frame. getSendTime converts the frame's send offset to local time.
+func parseUpdate(payload []byte, getSendTime func(sendOffset time.Duration) time.Time) (Update, error) {
+	reader := wire.NewReader(payload)
+	sendTime := getSendTime(readDuration(&reader))
+	var update Update
+	update.TimelineID = reader.ReadUint64()
+	update.Position = reader.ReadUvarint(math.MaxUint64)
+	if age := readDuration(&reader); age < maxAge {
+		update.ConfirmedTime = sendTime.Add(-age)
+	}
+	for count := reader.ReadUvarint(MaxChannelCount * WindowLength); count > 0 && reader.Err() == nil; count-- {
+		savedTime := sendTime.Add(-readDuration(&reader))
+		update.Records = append(update.Records, Record{SavedTime: savedTime, Entry: readEntry(&reader)})
+	}
+	return update, reader.Err()
+}
+
+func appendEntriesFrame(buffer []byte, entries []*media.Entry) []byte {
+	return appendFrame(buffer, func(buffer []byte) []byte {
+		buffer = binary.AppendUvarint(buffer, uint64(len(entries)))
+		for _, entry := range entries {
+			buffer = appendEntry(buffer, entry)
+		}
+		return buffer
+	})
+}
+
+func parseEntries(payload []byte) ([]*media.Entry, error) {
+	reader := wire.NewReader(payload)
+	var entries []*media.Entry
+	for count := reader.ReadUvarint(MaxListCount); count > 0 && reader.Err() == nil; count-- {
+		entries = append(entries, readEntry(&reader))
+	}
+	return entries, reader.Err()
+}
+
+// appendFrame appends a big-endian length and the payload that appendPayload writes.
+func appendFrame(buffer []byte, appendPayload func([]byte) []byte) []byte {
+	start := len(buffer)
+	buffer = appendPayload(append(buffer, make([]byte, frameHeaderLength)...))
+	binary.BigEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-frameHeaderLength))
+	return buffer
+}
+
+// readFrame returns the payload of the next frame.
+func readFrame(reader io.Reader) ([]byte, error) {
+	var header [frameHeaderLength]byte
+	if _, err := io.ReadFull(reader, header[:]); err != nil {
+		return nil, err
+	}
+	length := binary.BigEndian.Uint32(header[:])
+	if length > maxFrameLength {
+		return nil, fmt.Errorf("frame length must be at most %d, got %d", maxFrameLength, length)
+	}
+	payload := make([]byte, length)
+	_, err := io.ReadFull(reader, payload)
+	return payload, err
+}
+
+func appendAge(buffer []byte, now, past time.Time) []byte {
+	return binary.AppendUvarint(buffer, uint64(min(max(now.Sub(past), 0), maxAge)))
+}
+
+func readDuration(reader *wire.Reader) time.Duration {
+	return time.Duration(reader.ReadUvarint(math.MaxInt64))
+}
+
+func appendUvarints(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return buffer
+}
+
+func appendEntry(buffer []byte, entry *media.Entry) []byte {
+	buffer = wire.AppendPrefixed(buffer, entry.Channel)
+	buffer = appendUvarints(buffer, entry.Sequence, uint64(entry.Revision), uint64(entry.Duration),
+		uint64(entry.Start), uint64(entry.TargetDuration), uint64(entry.SavedAt.UnixNano()),
+		uint64(entry.Discontinuity), uint64(entry.Container), uint64(len(entry.Renditions)))
+	for index := range entry.Renditions {
+		rendition := &entry.Renditions[index]
+		var lateFlag uint64
+		if rendition.Late {
+			lateFlag = 1
+		}
+		buffer = appendUvarints(buffer, uint64(rendition.Bitrate), uint64(rendition.Width), uint64(rendition.Height),
+			uint64(rendition.Length), uint64(rendition.InitLength), lateFlag)
+		buffer = append(wire.AppendPrefixed(buffer, rendition.Codecs), rendition.Digest[:]...)
+	}
+	return buffer
+}
+
+func readEntry(reader *wire.Reader) *media.Entry {
+	entry := &media.Entry{
+		Channel:        string(reader.ReadPrefixed()),
+		Sequence:       reader.ReadUvarint(math.MaxUint64),
+		Revision:       uint32(reader.ReadUvarint(math.MaxUint32)),
+		Duration:       readDuration(reader),
+		Start:          readDuration(reader),
+		TargetDuration: readDuration(reader),
+		SavedAt:        time.Unix(0, int64(reader.ReadUvarint(math.MaxUint64))).UTC(),
+		Discontinuity:  uint32(reader.ReadUvarint(math.MaxUint32)),
+		Container:      media.Container(reader.ReadUvarint(math.MaxUint8)),
+		Renditions:     make([]media.Rendition, reader.ReadUvarint(media.MaxRenditionCount)),
+	}
+	for index := range entry.Renditions {
+		entry.Renditions[index] = media.Rendition{
+			Bitrate:    int64(reader.ReadUvarint(math.MaxInt64)),
+			Width:      int(reader.ReadUvarint(math.MaxInt)),
+			Height:     int(reader.ReadUvarint(math.MaxInt)),
+			Length:     int(reader.ReadUvarint(media.MaxSegmentLength)),
+			InitLength: int(reader.ReadUvarint(media.MaxSegmentLength)),
+			Late:       reader.ReadUvarint(1) == 1,
+			Codecs:     string(reader.ReadPrefixed()),
+		}
+		reader.ReadInto(entry.Renditions[index].Digest[:])
+	}
+	if len(entry.Renditions) == 0 {
+		reader.Fail()
+	}
+	return entry
+}

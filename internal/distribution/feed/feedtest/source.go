@@ -1,0 +1,199 @@
+// Package feedtest provides an in-memory feed.Source for tests.
+package feedtest
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+// SegmentDuration is the duration of the entries that AppendRandom creates.
+const SegmentDuration = 2 * time.Second
+
+// Source stands in for an origin that is never behind.
+type Source struct {
+	window *feed.Window
+
+	mutex       sync.Mutex
+	position    uint64
+	channels    map[string][]*media.Entry
+	segments    map[media.Digest][]byte
+	fetchCounts map[media.Digest]int
+}
+
+// NewSource returns a Source without channels.
+func NewSource() *Source {
+	return &Source{
+		window:      feed.NewWindow(),
+		channels:    make(map[string][]*media.Entry),
+		segments:    make(map[media.Digest][]byte),
+		fetchCounts: make(map[media.Digest]int),
+	}
+}
+
+// SendHeartbeats confirms the timeline every feed.HeartbeatInterval until ctx is done.
+func (s *Source) SendHeartbeats(ctx context.Context) {
+	ticker := time.NewTicker(feed.HeartbeatInterval)
+	defer ticker.Stop()
+	for {
+		s.window.Confirm(time.Now())
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// ReplaceTimeline discards all channels, as a wipe of every replica does.
+func (s *Source) ReplaceTimeline() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	clear(s.channels)
+	s.window.Apply(feed.Update{Status: feed.Status{TimelineID: s.window.GetStatus().TimelineID + 1, ConfirmedTime: time.Now()}})
+}
+
+// AppendRandom saves the next entry of channel, with one segment of random
+// bytes and of nominal length for each of bitrates, which are in bit/s and ascending.
+func (s *Source) AppendRandom(channel string, bitrates ...int64) *media.Entry {
+	entry := media.Entry{Channel: channel, Duration: SegmentDuration, TargetDuration: SegmentDuration}
+	segments := make([][]byte, len(bitrates))
+	for index, bitrate := range bitrates {
+		entry.Renditions = append(entry.Renditions, media.Rendition{Bitrate: bitrate})
+		segments[index] = make([]byte, int(float64(bitrate)/8*SegmentDuration.Seconds()))
+		rand.Read(segments[index])
+	}
+	return s.Append(entry, segments...)
+}
+
+// Append saves entry as the next of its channel, with one of segments per
+// rendition; an empty segment is a gap. It sets Sequence, Start, SavedAt if it
+// is zero, and each rendition's Length and Digest.
+func (s *Source) Append(entry media.Entry, segments ...[]byte) *media.Entry {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	entry.Sequence, entry.Start = 1, 0
+	if entries := s.channels[entry.Channel]; len(entries) > 0 {
+		newest := entries[len(entries)-1]
+		entry.Sequence, entry.Start = newest.Sequence+1, newest.Start+newest.Duration
+	}
+	if entry.SavedAt.IsZero() {
+		entry.SavedAt = time.Now()
+	}
+	entry.Renditions = slices.Clone(entry.Renditions)
+	for index, segment := range segments {
+		s.storeSegment(&entry.Renditions[index], segment)
+	}
+	s.channels[entry.Channel] = append(s.channels[entry.Channel], &entry)
+	s.publishEntry(&entry)
+	return &entry
+}
+
+// AddLateSegment fills the gap of entry at renditionIndex, and returns the new revision.
+func (s *Source) AddLateSegment(entry *media.Entry, renditionIndex int, segment []byte) *media.Entry {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	revision := *entry
+	revision.Revision++
+	revision.Renditions = slices.Clone(entry.Renditions)
+	revision.Renditions[renditionIndex].Late = true
+	s.storeSegment(&revision.Renditions[renditionIndex], segment)
+	entries := slices.Clone(s.channels[entry.Channel])
+	entries[entry.Sequence-entries[0].Sequence] = &revision
+	s.channels[entry.Channel] = entries
+	s.publishEntry(&revision)
+	return &revision
+}
+
+func (s *Source) storeSegment(rendition *media.Rendition, segment []byte) {
+	rendition.Length, rendition.Digest = len(segment), media.Digest{}
+	if len(segment) > 0 {
+		rendition.Digest = media.ComputeDigest(segment)
+		s.segments[rendition.Digest] = segment
+	}
+}
+
+func (s *Source) publishEntry(entry *media.Entry) {
+	s.position++
+	s.window.Publish(s.position, feed.Record{Entry: entry, SavedTime: entry.SavedAt})
+}
+
+// ExpireBefore removes the entries of channel below sequence, which is at most the newest one's.
+func (s *Source) ExpireBefore(channel string, sequence uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	entries := s.channels[channel]
+	s.channels[channel] = entries[sequence-entries[0].Sequence:]
+}
+
+// GetSegment returns the saved bytes with digest, or nil. It does not count as a fetch.
+func (s *Source) GetSegment(digest media.Digest) []byte {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.segments[digest]
+}
+
+// GetFetchCount returns the number of successful OpenSegment calls for digest.
+func (s *Source) GetFetchCount(digest media.Digest) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.fetchCounts[digest]
+}
+
+// GetWindow implements feed.Source.
+func (s *Source) GetWindow() *feed.Window { return s.window }
+
+// ListEntries implements feed.Source.
+func (s *Source) ListEntries(_ context.Context, channel string, from uint64, count int) ([]*media.Entry, error) {
+	entries, err := s.getEntries(channel)
+	if err != nil {
+		return nil, err
+	}
+	if from+uint64(count) <= entries[0].Sequence {
+		return nil, media.ErrExpired
+	}
+	return feed.ClipEntries(entries, from, count), nil
+}
+
+// FindEntry implements feed.Source.
+func (s *Source) FindEntry(_ context.Context, channel string, offset time.Duration) (*media.Entry, error) {
+	entries, err := s.getEntries(channel)
+	if err != nil {
+		return nil, err
+	}
+	if entry := feed.SearchEntries(entries, offset); entry != nil {
+		return entry, nil
+	}
+	return nil, media.ErrExpired
+}
+
+// OpenSegment implements feed.Source.
+func (s *Source) OpenSegment(ctx context.Context, request feed.SegmentRequest) (io.ReadCloser, error) {
+	if _, err := s.ListEntries(ctx, request.Channel, request.Sequence, 1); err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	segment, ok := s.segments[request.Digest]
+	if !ok {
+		return nil, feed.ErrUnavailable
+	}
+	s.fetchCounts[request.Digest]++
+	return io.NopCloser(bytes.NewReader(segment)), nil
+}
+
+func (s *Source) getEntries(channel string) ([]*media.Entry, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if entries := s.channels[channel]; len(entries) > 0 {
+		return entries, nil
+	}
+	return nil, media.ErrUnknownChannel
+}

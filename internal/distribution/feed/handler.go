@@ -1,0 +1,234 @@
+package feed
+
+import (
+	"io"
+	"math"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
+)
+
+const (
+	// ProgressInterval is the period of "102 Processing" responses while a
+	// segment is on its way. They tell a slow upstream path from a hung node.
+	ProgressInterval = 100 * time.Millisecond
+	// healthyAge is the oldest confirmation that passes a health check. It is below StaleAge, so that
+	// a client that has just become stale does not move to a node that lost the origin at the same time.
+	healthyAge = 2 * HeartbeatInterval
+	// writeTimeout frees the resources of a client that has stopped reading.
+	writeTimeout = 20 * time.Second
+	// maxReplayResponses bounds the replay segments that a node sends at one time.
+	maxReplayResponses = 64
+)
+
+// copyBuffers lets a segment that is read from a file fill whole batches.
+var copyBuffers = sync.Pool{New: func() any { return new([tlsbatch.MaxLength]byte) }}
+
+type handler struct {
+	source        Source
+	replayLimiter *ReplayLimiter
+	segmentCount  *prometheus.CounterVec
+	segmentBytes  *prometheus.CounterVec
+	streamCount   prometheus.Gauge
+}
+
+// NewHandler serves source under PathPrefix. A timeline stream lasts until its request's context is done.
+func NewHandler(source Source, registerer prometheus.Registerer) http.Handler {
+	factory := promauto.With(registerer)
+	h := &handler{
+		source:        source,
+		replayLimiter: NewReplayLimiter(maxReplayResponses),
+		segmentCount: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "spillway_feed_segments_served_total", Help: "Complete segments sent to downstream nodes.",
+		}, []string{"priority"}),
+		segmentBytes: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "spillway_feed_segment_bytes_served_total", Help: "Segment bytes sent to downstream nodes.",
+		}, []string{"priority"}),
+		streamCount: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "spillway_feed_timeline_streams", Help: "Open timeline streams to downstream nodes.",
+		}),
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+healthPath, h.serveHealth)
+	mux.HandleFunc("GET "+timelinePath, h.serveTimeline)
+	mux.HandleFunc("GET "+entriesPath, h.serveEntries)
+	mux.HandleFunc("GET "+findPath, h.serveFind)
+	mux.HandleFunc("GET "+segmentsPath+"{digest}", h.serveSegment)
+	return mux
+}
+
+func (h *handler) serveHealth(writer http.ResponseWriter, _ *http.Request) {
+	if time.Since(h.source.GetWindow().GetStatus().ConfirmedTime) > healthyAge {
+		writeError(writer, ErrUnavailable)
+	}
+}
+
+// serveTimeline sends what the client lacks, then every change, and a heartbeat
+// when idle. It keeps a position, not a queue, so a slow client costs no memory.
+func (h *handler) serveTimeline(writer http.ResponseWriter, request *http.Request) {
+	query := queryParser{values: request.URL.Query()}
+	known := Status{
+		TimelineID: query.parseInteger("timeline_id", math.MaxUint64),
+		Position:   query.parseInteger("position", math.MaxUint64),
+	}
+	if query.err != nil {
+		http.Error(writer, query.err.Error(), http.StatusBadRequest)
+		return
+	}
+	h.streamCount.Inc()
+	defer h.streamCount.Dec()
+	window, startTime := h.source.GetWindow(), time.Now()
+	heartbeat := time.NewTimer(HeartbeatInterval)
+	defer heartbeat.Stop()
+	for isFirst := true; ; isFirst = false {
+		changed := window.WatchChanges()
+		update := window.GetUpdate(known)
+		if !isFirst && update.TimelineID != known.TimelineID {
+			return
+		}
+		now := time.Now()
+		if writeFrame(writer, appendUpdateFrame(nil, update, now, now.Sub(startTime))) != nil {
+			return
+		}
+		known = update.Status
+		heartbeat.Reset(HeartbeatInterval)
+		select {
+		case <-changed:
+		case <-heartbeat.C:
+		case <-request.Context().Done():
+			return
+		}
+	}
+}
+
+func (h *handler) serveEntries(writer http.ResponseWriter, request *http.Request) {
+	query := queryParser{values: request.URL.Query()}
+	channel, from, count := query.parseChannel(), query.parseInteger("from", MaxSequence), query.parseInteger("count", MaxListCount)
+	answerLookup(writer, query.err, func() ([]*media.Entry, error) {
+		return h.source.ListEntries(request.Context(), channel, from, int(count))
+	})
+}
+
+func (h *handler) serveFind(writer http.ResponseWriter, request *http.Request) {
+	query := queryParser{values: request.URL.Query()}
+	channel, offset := query.parseChannel(), query.parseInteger("offset_ns", math.MaxInt64)
+	answerLookup(writer, query.err, func() ([]*media.Entry, error) {
+		entry, err := h.source.FindEntry(request.Context(), channel, time.Duration(offset))
+		return []*media.Entry{entry}, err
+	})
+}
+
+func answerLookup(writer http.ResponseWriter, queryErr error, lookUp func() ([]*media.Entry, error)) {
+	if queryErr != nil {
+		http.Error(writer, queryErr.Error(), http.StatusBadRequest)
+		return
+	}
+	entries, err := lookUp()
+	if err != nil {
+		writeError(writer, err)
+		return
+	}
+	// A client that fails to receive the answer asks again.
+	_ = writeFrame(writer, appendEntriesFrame(nil, entries))
+}
+
+func (h *handler) serveSegment(writer http.ResponseWriter, request *http.Request) {
+	segmentRequest, err := parseSegmentRequest(request)
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+		return
+	}
+	if segmentRequest.Priority == Replay {
+		if err := h.replayLimiter.AcquireSlot(request.Context()); err != nil {
+			writeError(writer, err)
+			return
+		}
+		defer h.replayLimiter.ReleaseSlot()
+	}
+	stopProgress := h.startProgress(writer, segmentRequest)
+	segment, err := h.source.OpenSegment(request.Context(), segmentRequest)
+	stopProgress()
+	if err != nil {
+		writeError(writer, err)
+		return
+	}
+	defer segment.Close()
+	writer.Header().Set("Content-Type", "application/octet-stream")
+	writer.Header().Set("Content-Length", strconv.Itoa(segmentRequest.Length))
+	extendWriteDeadline(writer)
+	buffer := copyBuffers.Get().(*[tlsbatch.MaxLength]byte)
+	defer copyBuffers.Put(buffer)
+	byteCount, err := io.CopyBuffer(batchWriter{writer, request}, segment, buffer[:])
+	priority := segmentRequest.Priority.String()
+	h.segmentBytes.WithLabelValues(priority).Add(float64(byteCount))
+	if err == nil {
+		h.segmentCount.WithLabelValues(priority).Inc()
+	}
+}
+
+// startProgress sends "102 Processing" every ProgressInterval until stop is called, while a FetchingSource expects the segment.
+func (h *handler) startProgress(writer http.ResponseWriter, request SegmentRequest) (stop func()) {
+	source, isFetching := h.source.(FetchingSource)
+	if !isFetching {
+		return func() {}
+	}
+	var mutex sync.Mutex
+	var timer *time.Timer
+	mutex.Lock()
+	defer mutex.Unlock()
+	timer = time.AfterFunc(ProgressInterval, func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if timer == nil {
+			return
+		}
+		if source.ExpectsSegment(request) {
+			extendWriteDeadline(writer)
+			writer.WriteHeader(http.StatusProcessing)
+		}
+		timer.Reset(ProgressInterval)
+	})
+	return func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		timer.Stop()
+		timer = nil
+	}
+}
+
+// batchWriter sends a body with one system call per tlsbatch.MaxLength bytes (journal/shield-fetch.md).
+type batchWriter struct {
+	writer  http.ResponseWriter
+	request *http.Request
+}
+
+func (w batchWriter) Write(data []byte) (writtenLength int, err error) {
+	for chunk := range slices.Chunk(data, tlsbatch.MaxLength) {
+		if err := tlsbatch.Write(w.writer, w.request, chunk); err != nil {
+			return writtenLength, err
+		}
+		writtenLength += len(chunk)
+	}
+	return writtenLength, nil
+}
+
+func writeFrame(writer http.ResponseWriter, frame []byte) error {
+	extendWriteDeadline(writer)
+	if _, err := writer.Write(frame); err != nil {
+		return err
+	}
+	return http.NewResponseController(writer).Flush()
+}
+
+func extendWriteDeadline(writer http.ResponseWriter) {
+	// This fails only on a closed connection, which the next write reports.
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeTimeout))
+}

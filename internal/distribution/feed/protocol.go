@@ -1,0 +1,107 @@
+package feed
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/transport/httpcall"
+)
+
+// PathPrefix begins every path of the protocol, and holds its version.
+const PathPrefix = "/feed/v1/"
+
+const (
+	healthPath   = PathPrefix + "health"
+	timelinePath = PathPrefix + "timeline"
+	entriesPath  = PathPrefix + "entries"
+	findPath     = PathPrefix + "find"
+	segmentsPath = PathPrefix + "segments/"
+
+	// errorHeader names one of protocolErrors. A status code alone, such as the 404 of
+	// a node with another protocol version, must never read as a definite answer.
+	errorHeader = "Spillway-Error"
+)
+
+// protocolErrors maps the errors that keep their identity across a hop. The last is the default.
+var protocolErrors = []struct {
+	err        error
+	name       string
+	statusCode int
+}{
+	{media.ErrUnknownChannel, "unknown-channel", http.StatusNotFound},
+	{media.ErrExpired, "expired", http.StatusGone},
+	{ErrOverloaded, "overloaded", http.StatusTooManyRequests},
+	{ErrUnavailable, "unavailable", http.StatusServiceUnavailable},
+}
+
+// IsDefinite reports whether err is an answer that no other node or later request can change.
+func IsDefinite(err error) bool {
+	return errors.Is(err, media.ErrExpired) || errors.Is(err, media.ErrUnknownChannel)
+}
+
+func writeError(writer http.ResponseWriter, err error) {
+	for index, candidate := range protocolErrors {
+		if errors.Is(err, candidate.err) || index == len(protocolErrors)-1 {
+			writer.Header().Set(errorHeader, candidate.name)
+			http.Error(writer, err.Error(), candidate.statusCode)
+			return
+		}
+	}
+}
+
+// convertStatusError is the inverse of writeError.
+func convertStatusError(status *httpcall.StatusError) error {
+	for _, candidate := range protocolErrors {
+		if status.Header.Get(errorHeader) == candidate.name {
+			return candidate.err
+		}
+	}
+	return status
+}
+
+// FormatSegmentTarget returns the path and query of the HTTP request for a segment.
+func FormatSegmentTarget(request SegmentRequest) string {
+	return fmt.Sprintf("%s%s?channel=%s&sequence=%d&length=%d&priority=%s", segmentsPath, request.Digest,
+		url.QueryEscape(request.Channel), request.Sequence, request.Length, request.Priority)
+}
+
+func parseSegmentRequest(request *http.Request) (SegmentRequest, error) {
+	query := queryParser{values: request.URL.Query()}
+	parsed := SegmentRequest{
+		Channel:  query.parseChannel(),
+		Sequence: query.parseInteger("sequence", MaxSequence),
+		Length:   int(query.parseInteger("length", media.MaxSegmentLength)),
+	}
+	if query.values.Get("priority") != Live.String() {
+		parsed.Priority = Replay
+	}
+	return parsed, errors.Join(query.err, parsed.Digest.UnmarshalText([]byte(request.PathValue("digest"))))
+}
+
+// MaxSequence bounds the sequence numbers in requests. It leaves room to add a count to a sequence number without overflow.
+const MaxSequence = 1 << 63
+
+// queryParser reads query parameters and collects their errors in err.
+type queryParser struct {
+	values url.Values
+	err    error
+}
+
+func (p *queryParser) parseInteger(key string, maximum uint64) uint64 {
+	text := p.values.Get(key)
+	value, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || value > maximum {
+		p.err = errors.Join(p.err, fmt.Errorf("%s must be an integer from 0 to %d, got %q", key, maximum, text))
+	}
+	return value
+}
+
+func (p *queryParser) parseChannel() string {
+	channel := p.values.Get("channel")
+	p.err = errors.Join(p.err, media.ValidateChannelName(channel))
+	return channel
+}

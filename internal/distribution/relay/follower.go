@@ -1,0 +1,228 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
+	"github.com/bolero-sports/spillway/internal/system/wait"
+)
+
+var (
+	errStaleTimeline     = errors.New("timeline is not confirmed by a quorum")
+	errPreferredUpstream = errors.New("a preferred upstream is available")
+	errOtherTimeline     = errors.New("upstream follows another timeline")
+)
+
+const (
+	// maxSearchInterval ends the doubling of the time between searches for a better upstream.
+	// maxMoveInterval does so after a search that moved the stream, which costs a handshake.
+	maxSearchInterval = 4 * time.Second
+	maxMoveInterval   = 8 * time.Second
+	// replicaSearchInterval separates a shield's checks of a replica that has no quorum. A power loss leaves the stream
+	// open but silent, and a publisher saves its backlog 100 ms after the quorum returns, so these checks do not back off.
+	replicaSearchInterval = 100 * time.Millisecond
+	// calmPeriod is the time without a search after which the next fault is a new one.
+	calmPeriod = 2 * maxSearchInterval
+	// minStreamLifetime keeps a working stream from following every change of suspicion.
+	minStreamLifetime = 4 * time.Second
+	// standbyHoldTime keeps a second stream, stale or not, from adding handshakes to an overloaded region.
+	standbyHoldTime = 30 * time.Second
+)
+
+// searchPolicy visits each upstream once. A hung one delays the next by one progress interval.
+var searchPolicy = hedgePolicy{feed.ProgressInterval, 2 * time.Second, 2 * time.Second, false}
+
+// follower keeps one timeline stream open to the best of its candidates.
+type follower struct {
+	relay *Relay
+	// listCandidates returns upstreams in the order of preference.
+	listCandidates func() []*upstream
+	// holdTime is how long after its start only an error ends a stream.
+	holdTime time.Duration
+	// The backoff of searches lasts across streams, because each move costs a connection.
+	searchInterval time.Duration
+	nextSearchTime time.Time
+}
+
+// streamWatch tells when a stream is stale. Each update postpones its timer, so a healthy stream causes no extra wake-up.
+type streamWatch struct {
+	staleTime atomic.Pointer[time.Time]
+	timer     *time.Timer
+}
+
+func (w *streamWatch) setStaleTime(staleTime time.Time) {
+	w.staleTime.Store(&staleTime)
+	// An already expired timer can crash the race detector inside testing/synctest.
+	w.timer.Reset(max(time.Until(staleTime), time.Nanosecond))
+}
+
+func (w *streamWatch) isStale() bool { return !time.Now().Before(*w.staleTime.Load()) }
+
+func (r *Relay) createFollowers() []*follower {
+	if !r.options.StreamFromAll {
+		return []*follower{
+			{relay: r, listCandidates: r.listStreamCandidates},
+			{relay: r, listCandidates: r.listStandbyCandidates, holdTime: standbyHoldTime},
+		}
+	}
+	followers := make([]*follower, len(r.getUpstreams()))
+	for index := range followers {
+		followers[index] = &follower{relay: r, listCandidates: func() []*upstream {
+			upstreams := r.getUpstreams()
+			return upstreams[min(index, len(upstreams)):min(index+1, len(upstreams))]
+		}}
+	}
+	return followers
+}
+
+func (r *Relay) listStreamCandidates() []*upstream {
+	return orderUpstreams(r.getUpstreams(), r.computeNodeKey())
+}
+
+// listStandbyCandidates returns the upstreams for a second stream, which hides the time that the first
+// needs to leave a hung upstream. It uses no other region and no suspect. See journal/early-saves.md.
+func (r *Relay) listStandbyCandidates() []*upstream {
+	candidates := r.listStreamCandidates()
+	return slices.DeleteFunc(candidates[min(1, len(candidates)):], func(candidate *upstream) bool {
+		return candidate.Tier == TierFallback || candidate.isSuspect()
+	})
+}
+
+// followTimeline reconnects at once after a stream ends, and backs off while streams keep failing.
+func (f *follower) followTimeline(ctx context.Context) {
+	var retryDelay time.Duration
+	for wait.Sleep(ctx, retryDelay) == nil {
+		startTime := time.Now()
+		if candidates := f.listCandidates(); len(candidates) > 0 {
+			f.runStream(ctx, candidates[0])
+		}
+		retryDelay = min(max(2*retryDelay, firstRetryDelay), maxRetryDelay)
+		if time.Since(startTime) > maxRetryDelay {
+			retryDelay = 0
+		}
+	}
+}
+
+// runStream returns when the stream fails or another upstream is better.
+func (f *follower) runStream(ctx context.Context, current *upstream) {
+	f.relay.metrics.streamCount.Inc()
+	watch := &streamWatch{timer: time.NewTimer(feed.StaleAge)}
+	defer watch.timer.Stop()
+	watch.setStaleTime(time.Now().Add(feed.StaleAge + current.getRoundTrip()))
+	streamContext, cancel := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer cancel()
+	watcher.Go(func() {
+		if wait.Sleep(streamContext, f.holdTime) == nil {
+			f.waitForBetterUpstream(streamContext, watch)
+		}
+		cancel()
+	})
+	known, isFirst, openTime := f.relay.window.GetStatus(), true, time.Now()
+	err := current.client.StreamTimeline(streamContext, known, func(update feed.Update) error {
+		if err := f.relay.applyUpdate(update, isFirst && update.TimelineID != known.TimelineID); err != nil {
+			return err
+		}
+		isFirst = false
+		watch.setStaleTime(update.ConfirmedTime.Add(feed.StaleAge))
+		if time.Since(openTime) > max(minStreamLifetime, f.holdTime) && !watch.isStale() && f.hasPreferredUpstream(current) {
+			return errPreferredUpstream
+		}
+		return nil
+	})
+	if streamContext.Err() == nil && !errors.Is(err, errPreferredUpstream) {
+		current.markSuspect(err)
+	}
+}
+
+// hasPreferredUpstream reports whether the stream should move, as when a failed shield has recovered.
+func (f *follower) hasPreferredUpstream(current *upstream) bool {
+	candidates := f.listCandidates()
+	return len(candidates) > 0 && candidates[0] != current && !candidates[0].isSuspect()
+}
+
+// waitForBetterUpstream returns when the stream is stale and some upstream is
+// not, having made that upstream the first candidate. While the origin has no
+// quorum every upstream is stale, and the stream stays where it is.
+func (f *follower) waitForBetterUpstream(ctx context.Context, watch *streamWatch) {
+	for {
+		select {
+		case <-watch.timer.C:
+		case <-ctx.Done():
+			return
+		}
+		for wait.SleepUntil(ctx, f.nextSearchTime) == nil && watch.isStale() {
+			if f.searchUpstreams(ctx, watch) {
+				return
+			}
+		}
+	}
+}
+
+// searchUpstreams reports whether it found a healthy upstream while the stream stayed stale.
+func (f *follower) searchUpstreams(ctx context.Context, watch *streamWatch) bool {
+	if time.Since(f.nextSearchTime) > calmPeriod {
+		f.searchInterval = 0
+	}
+	candidates := f.listCandidates()
+	// Health checks are shared and keep their connections, so they need no budget.
+	healthy, err := runHedged(ctx, candidates, searchPolicy, rate.NewLimiter(rate.Inf, 0), func(ctx context.Context, upstream *upstream, _ func()) (*upstream, error) {
+		select {
+		case result := <-upstream.startHealthCheck():
+			return upstream, result.Err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	})
+	isFound := err == nil && watch.isStale()
+	if !isFound && f.relay.options.StreamFromAll {
+		f.nextSearchTime = time.Now().Add(replicaSearchInterval)
+		return false
+	}
+	maxInterval := maxSearchInterval
+	if isFound {
+		maxInterval = maxMoveInterval
+	}
+	f.searchInterval = min(max(2*f.searchInterval, feed.HeartbeatInterval), maxInterval)
+	f.nextSearchTime = time.Now().Add(f.searchInterval/2 + rand.N(f.searchInterval/2))
+	if !isFound {
+		return false
+	}
+	for index := 0; candidates[index] != healthy; index++ {
+		candidates[index].markSuspect(errStaleTimeline)
+	}
+	return true
+}
+
+// applyUpdate merges update and notifies the subscribers. Another timeline
+// replaces a known one only as a complete snapshot that a quorum has confirmed.
+func (r *Relay) applyUpdate(update feed.Update, isSnapshot bool) error {
+	r.applyMutex.Lock()
+	defer r.applyMutex.Unlock()
+	known := r.window.GetStatus()
+	isOther := update.TimelineID != known.TimelineID
+	isReset := isOther && known.Position > 0
+	if isOther && !isSnapshot || isReset && update.IsStale(time.Now()) {
+		return fmt.Errorf("%w: expected ID %d, got %d", errOtherTimeline, known.TimelineID, update.TimelineID)
+	}
+	added := r.window.Apply(update)
+	if isReset && r.onReset != nil {
+		r.onReset()
+	}
+	for _, entry := range added {
+		for _, onEntry := range r.subscribers {
+			onEntry(entry)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,154 @@
+// Package relay mirrors the origin's timeline and caches its segments. A shield
+// runs one Relay over the origin replicas, and an edge runs one over the shields.
+package relay
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/distribution/cache"
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+// Priorities of GetSegment.
+const (
+	Live   = feed.Live
+	Replay = feed.Replay
+)
+
+// maintenanceInterval is the period of health checks of suspect upstreams, and of freeing expired values.
+const maintenanceInterval = time.Second
+
+// Options configures a Relay.
+type Options struct {
+	// Name is this node's name. It spreads the nodes of one tier over their upstreams.
+	Name      string
+	Upstreams []Upstream
+	// StreamFromAll opens a timeline stream to every upstream instead of two.
+	// The earliest copy of each entry wins, and a failure delays nothing.
+	StreamFromAll bool
+	Cache         config.CacheSettings
+	HTTPClient    *http.Client
+	Logger        *slog.Logger
+	Metrics       prometheus.Registerer
+}
+
+// Relay is safe for concurrent use. It implements feed.Source.
+type Relay struct {
+	options   Options
+	window    *feed.Window
+	upstreams atomic.Pointer[[]*upstream]
+	metrics   *metrics
+
+	// lifetime ends shared loads when Run returns.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+
+	// applyMutex orders updates from several streams and their callbacks, and guards subscribers and onReset.
+	applyMutex  sync.Mutex
+	subscribers []func(*media.Entry)
+	onReset     func()
+
+	liveSegments   *cache.Cache[media.Digest, []byte]
+	replaySegments *cache.Cache[media.Digest, []byte]
+	lookups        *cache.Cache[lookupKey, []*media.Entry]
+	replayLimiter  *feed.ReplayLimiter
+	lookupLimiter  *feed.ReplayLimiter
+	// hedgeBudget is shared by live fetches and lookups. Replay has its own, so that it cannot use up theirs.
+	hedgeBudget, replayHedgeBudget *rate.Limiter
+	// overdueLiveCount is the number of live fetches that have run for livePolicy.slowTimeout.
+	overdueLiveCount atomic.Int32
+}
+
+// New returns a Relay that is empty until Run has connected it.
+func New(options Options) *Relay {
+	settings := options.Cache
+	r := &Relay{
+		options:           options,
+		window:            feed.NewWindow(),
+		liveSegments:      newSegmentCache(int64(settings.LiveSize), settings.LiveLifetime, settings.MergeMisses),
+		replaySegments:    newSegmentCache(int64(settings.ReplaySize), settings.ReplayLifetime, settings.MergeMisses),
+		lookups:           newLookupCache(),
+		hedgeBudget:       rate.NewLimiter(hedgeRate, hedgeBurst),
+		replayHedgeBudget: rate.NewLimiter(hedgeRate, hedgeBurst),
+		replayLimiter:     feed.NewReplayLimiter(settings.MaxReplayFetches),
+		lookupLimiter:     feed.NewReplayLimiter(maxConcurrentLookups),
+	}
+	r.lifetime, r.endLifetime = context.WithCancel(context.Background())
+	r.metrics = newMetrics(r)
+	r.SetUpstreams(options.Upstreams)
+	return r
+}
+
+// Run follows the timeline until ctx is done, and then fails the fetches in progress.
+func (r *Relay) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer r.endLifetime()
+	for _, follower := range r.createFollowers() {
+		group.Go(func() { follower.followTimeline(ctx) })
+	}
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	for {
+		for _, upstream := range r.getUpstreams() {
+			if upstream.needsHealthCheck(time.Now()) {
+				upstream.startHealthCheck()
+			}
+		}
+		r.liveSegments.RemoveExpired()
+		r.replaySegments.RemoveExpired()
+		r.lookups.RemoveExpired()
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// Subscribe calls onEntry for every later entry and revision, one call at a
+// time and in sequence order within a channel. That includes the entries that a
+// new or interrupted Relay catches up on. onEntry must not block.
+func (r *Relay) Subscribe(onEntry func(*media.Entry)) {
+	r.applyMutex.Lock()
+	defer r.applyMutex.Unlock()
+	r.subscribers = append(r.subscribers, onEntry)
+}
+
+// SetResetHandler calls onReset when another timeline replaces the mirrored one, which follows
+// a wipe of all replicas. It precedes the new timeline's entries, and must not block.
+func (r *Relay) SetResetHandler(onReset func()) {
+	r.applyMutex.Lock()
+	defer r.applyMutex.Unlock()
+	r.onReset = onReset
+}
+
+// GetWindow returns the mirror of the timeline.
+func (r *Relay) GetWindow() *feed.Window { return r.window }
+
+// GetStatus returns the timeline position and the time of its last confirmation by a quorum.
+func (r *Relay) GetStatus() feed.Status { return r.window.GetStatus() }
+
+// ListRecent returns an immutable snapshot of the newest entries of channel in
+// ascending order, or nil if this node knows of none. It does not block.
+func (r *Relay) ListRecent(channel string) []*media.Entry { return r.window.ListRecent(channel) }
+
+// GetSavedTime returns the local monotonic time at which the origin saved entry,
+// plus the network delay since. For an entry that ListRecent no longer returns,
+// it is the origin's wall clock.
+func (r *Relay) GetSavedTime(entry *media.Entry) time.Time {
+	if record, ok := r.window.FindRecord(entry.Channel, entry.Sequence); ok {
+		return record.SavedTime
+	}
+	return entry.SavedAt
+}

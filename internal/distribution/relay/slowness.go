@@ -1,0 +1,48 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
+)
+
+// See journal/lossy-edge.md for these values.
+const (
+	// slowTransferTime is how long an upstream may take to deliver a live segment, without
+	// the time in which it waits for its own upstream. It is more than half of a viewer's margin.
+	slowTransferTime = 900 * time.Millisecond
+	// slowTransferMemory spans several segments, because on a lossy link only some transfers are slow.
+	slowTransferMemory = 10 * time.Second
+	// minSlowUpstreamCount keeps one faulty upstream from counting against this node.
+	minSlowUpstreamCount = 2
+)
+
+// HasSlowFetches reports whether live transfers from several upstreams have recently been slow.
+// Then either this node's own link is faulty, or its whole upstream tier is overloaded.
+func (r *Relay) HasSlowFetches(now time.Time) bool {
+	slowCount := 0
+	for _, upstream := range r.getUpstreams() {
+		if now.Sub(upstream.getSlowTime()) < slowTransferMemory {
+			slowCount++
+		}
+	}
+	return slowCount >= minSlowUpstreamCount
+}
+
+// recordSlowTransfer ignores replay, which an upstream may queue. It also ignores a transfer
+// while the timeline is stale, because an upstream that has lost the origin waits without saying so.
+func (r *Relay) recordSlowTransfer(upstream *upstream, priority feed.Priority) {
+	now := time.Now()
+	if priority != Live || r.GetStatus().IsStale(now) {
+		return
+	}
+	upstream.mutex.Lock()
+	defer upstream.mutex.Unlock()
+	upstream.slowTime = now
+}
+
+func (u *upstream) getSlowTime() time.Time {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.slowTime
+}

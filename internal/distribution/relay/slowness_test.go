@@ -1,0 +1,91 @@
+package relay_test
+
+import (
+	"maps"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
+	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
+	"github.com/bolero-sports/spillway/internal/distribution/relay"
+)
+
+// slowLink passes heartbeats in time, and takes over 1 s for each of the two highest renditions.
+var slowLink = feedtest.Link{ChunkDelay: 150 * time.Millisecond}
+
+// detectSlowFetches fetches all renditions of 4 new entries, and reports whether edge had slow fetches after any of them.
+func (f *fixture) detectSlowFetches(edge *relay.Relay, priority feed.Priority) (isDetected bool) {
+	for range 4 {
+		entry := f.source.AppendRandom(channel, bitrates...)
+		for index := range bitrates {
+			// A fault may fail the fetch.
+			f.group.Go(func() { _ = f.fetchAndCompare(edge, entry, index, priority) })
+		}
+		time.Sleep(feedtest.SegmentDuration)
+		isDetected = isDetected || edge.HasSlowFetches(time.Now())
+	}
+	return isDetected
+}
+
+func TestSlowLinkIsDetectedUntilItRecovers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, edge := startRegion(t)
+		f.setLinks([]string{"edge"}, allShields, slowLink)
+		f.deliverEntry(edge)
+		if !edge.HasSlowFetches(time.Now()) {
+			t.Fatal("HasSlowFetches is false after one entry over a slow link")
+		}
+		f.setLinks([]string{"edge"}, allShields, feedtest.Link{})
+		time.Sleep(10 * time.Second)
+		if f.detectSlowFetches(edge, relay.Live) {
+			t.Error("HasSlowFetches is true 10 s after the link recovered")
+		}
+	})
+}
+
+func TestUpstreamFaultIsNotDetectedAsSlowFetches(t *testing.T) {
+	upstreamFaults := maps.Clone(faults)
+	upstreamFaults["origin slow"] = func(f *fixture, _ int) { f.setLinks(allShields, replicaNames, slowLink) }
+	upstreamFaults["origin hung"] = func(f *fixture, _ int) {
+		for _, name := range replicaNames {
+			f.serveSource(name, hungSource{f.source})
+		}
+	}
+	for name, injectFault := range upstreamFaults {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f, edge := startRegion(t)
+				injectFault(f, 0)
+				if f.detectSlowFetches(edge, relay.Live) {
+					t.Error("HasSlowFetches is true, expected false")
+				}
+			})
+		})
+	}
+}
+
+func TestLossOfOriginDuringFetchesIsNotDetectedAsSlowFetches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, edge := startRegion(t)
+		entry := f.appendEntries(1)[0]
+		f.setLinks(allShields, replicaNames, blocked)
+		for index := range bitrates {
+			edge.PrefetchSegment(entry, index)
+		}
+		time.Sleep(5 * time.Second)
+		if edge.HasSlowFetches(time.Now()) {
+			t.Error("HasSlowFetches is true, expected false")
+		}
+	})
+}
+
+func TestSlowReplayIsNotDetectedAsSlowFetches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, edge := startRegion(t)
+		f.setLinks([]string{"edge"}, allShields, slowLink)
+		if f.detectSlowFetches(edge, relay.Replay) {
+			t.Error("HasSlowFetches is true, expected false")
+		}
+	})
+}

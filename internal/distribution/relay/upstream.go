@@ -1,0 +1,170 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
+)
+
+const (
+	// maxRoundTrip bounds the allowance for distance. A slower health check has measured a fault.
+	maxRoundTrip = 300 * time.Millisecond
+	// warmInterval is the period of health checks that keep a pooled connection
+	// open, so that the first viewer of a channel does not wait for a TLS handshake.
+	warmInterval = 30 * time.Second
+	// healthTimeout is long because a timeout closes the connection, and a new handshake would add to an overload.
+	healthTimeout = 10 * time.Second
+)
+
+// Tier ranks upstreams. A lower tier is used while it has a member that is not suspect.
+type Tier uint8
+
+// A Relay keeps connections open to all tiers but TierFallback.
+const (
+	TierNear Tier = iota
+	TierFar
+	TierFallback
+)
+
+// Upstream is a node that serves the feed protocol.
+type Upstream struct {
+	Name string
+	// URL is the scheme and address, such as "https://10.0.0.1:7000".
+	URL  string
+	Tier Tier
+}
+
+// upstream adds the observed health. A suspect upstream is tried last, until it passes a health check.
+type upstream struct {
+	Upstream
+	client *feed.Client
+	logger *slog.Logger
+	// lifetime is the Relay's. healthChecks keeps one check in flight, however many callers wait for it.
+	lifetime     context.Context
+	healthChecks singleflight.Group
+
+	mutex         sync.Mutex
+	suspect       bool
+	lastCheckTime time.Time
+	// roundTrip is the duration of the last health check that succeeded.
+	roundTrip time.Duration
+	// slowTime is when a live transfer last reached slowTransferTime.
+	slowTime time.Time
+}
+
+// SetUpstreams replaces the upstreams. Those that stay keep their health and timeline stream.
+func (r *Relay) SetUpstreams(descriptions []Upstream) {
+	previous := make(map[Upstream]*upstream)
+	for _, upstream := range r.getUpstreams() {
+		previous[upstream.Upstream] = upstream
+	}
+	upstreams := make([]*upstream, len(descriptions))
+	for index, description := range descriptions {
+		upstreams[index] = cmp.Or(previous[description], &upstream{
+			Upstream: description,
+			client:   feed.NewClient(r.options.HTTPClient, description.URL),
+			lifetime: r.lifetime,
+			logger:   r.options.Logger.With("upstream", description.Name),
+		})
+	}
+	slices.SortStableFunc(upstreams, func(a, b *upstream) int { return cmp.Compare(a.Tier, b.Tier) })
+	r.upstreams.Store(&upstreams)
+}
+
+func (r *Relay) getUpstreams() []*upstream {
+	if upstreams := r.upstreams.Load(); upstreams != nil {
+		return *upstreams
+	}
+	return nil
+}
+
+// ComputeSegmentKey returns the key whose remainder by the number of shields in
+// a region is the index of the shield that fetches a rendition. Consecutive
+// renditions get consecutive keys, so the largest ones never share a shield.
+func ComputeSegmentKey(channel string, renditionIndex int) uint64 {
+	return xxhash.Sum64String(channel)>>1 + uint64(renditionIndex)
+}
+
+func (r *Relay) computeNodeKey() uint64 { return xxhash.Sum64String(r.options.Name) }
+
+// orderUpstreams returns upstreams, which is sorted by tier, in the order of
+// preference for key: each tier rotated by key, and then the suspects moved to the end.
+func orderUpstreams(upstreams []*upstream, key uint64) []*upstream {
+	ordered := make([]*upstream, 0, len(upstreams))
+	var suspects []*upstream
+	for len(upstreams) > 0 {
+		tierSize := 1
+		for tierSize < len(upstreams) && upstreams[tierSize].Tier == upstreams[0].Tier {
+			tierSize++
+		}
+		for offset := range tierSize {
+			if next := upstreams[(int(key%uint64(tierSize))+offset)%tierSize]; next.isSuspect() {
+				suspects = append(suspects, next)
+			} else {
+				ordered = append(ordered, next)
+			}
+		}
+		upstreams = upstreams[tierSize:]
+	}
+	return append(ordered, suspects...)
+}
+
+func (u *upstream) isSuspect() bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.suspect
+}
+
+func (u *upstream) getRoundTrip() time.Duration {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return min(u.roundTrip, maxRoundTrip)
+}
+
+func (u *upstream) markSuspect(cause error) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if !u.suspect {
+		u.logger.Warn("upstream is suspect", "error", cause)
+	}
+	u.suspect = true
+}
+
+// needsHealthCheck reports whether the upstream is suspect, or its connection needs to be kept warm.
+func (u *upstream) needsHealthCheck(now time.Time) bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.suspect || u.Tier != TierFallback && now.Sub(u.lastCheckTime) >= warmInterval
+}
+
+// startHealthCheck joins the check in flight or starts one. No caller can cancel
+// it, since that would close its connection. A success clears the suspicion.
+func (u *upstream) startHealthCheck() <-chan singleflight.Result {
+	return u.healthChecks.DoChan("", func() (any, error) {
+		ctx, cancel := context.WithTimeout(u.lifetime, healthTimeout)
+		defer cancel()
+		startTime := time.Now()
+		err := u.client.CheckHealth(ctx)
+		if u.lifetime.Err() == nil && isNodeFailure(err) {
+			u.markSuspect(err)
+		}
+		u.mutex.Lock()
+		defer u.mutex.Unlock()
+		u.lastCheckTime = startTime
+		if err == nil {
+			if u.suspect {
+				u.logger.Info("upstream is healthy")
+			}
+			u.suspect, u.roundTrip = false, time.Since(startTime)
+		}
+		return nil, err
+	})
+}

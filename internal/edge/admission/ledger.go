@@ -1,0 +1,232 @@
+// Package admission keeps an edge within its cap. The Ledger admits viewers and
+// shares capacity among them, the Pacer limits the bytes sent, and the
+// CapacityEstimator finds the real capacity. All rates are wire rates in bit/s.
+package admission
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/transport/pacing"
+)
+
+const (
+	// floorFraction of capacity may be reserved as floors. The rest covers size variation.
+	floorFraction = 0.91
+	// replayFraction of the floors and viewer slots is open to replay, so that live viewers are refused last.
+	replayFraction = 0.9
+	// grantFraction of capacity is shared as renditions. It is below floorFraction
+	// because larger segments queue longer, and joins must still find room.
+	grantFraction = 0.88
+	// overcommitFraction of capacity, granted for one segment, would use up about half of a viewer's buffer.
+	overcommitFraction = 1.4
+	// raiseHysteresis keeps a raised viewer on its rendition while the fair share moves slightly.
+	raiseHysteresis = 0.03
+	// Renditions give way so that the backlog clears within backlogClearTime.
+	backlogClearTime = 2 * time.Second
+	// joinBufferSegments is how much more than its rate a new viewer receives at first.
+	joinBufferSegments = 2
+	// Joins are refused while the backlog would take the whole capacity more than maxBacklogSegments
+	// segment durations. At twice that, the last viewer's segment ends after its deadline.
+	maxBacklogSegments = 0.5
+)
+
+// Reservation is one viewer's entry in a Ledger.
+type Reservation struct {
+	floor, demand, grant float64
+	// rank, in [0, 1), orders viewers for the remainder that raises some of them one step.
+	rank       float32
+	rendition  uint8
+	isMeasured bool
+}
+
+// GetGrant returns the wire rate of the viewer's current rendition.
+func (r *Reservation) GetGrant() float64 { return r.grant }
+
+// GetRendition returns the result of the latest Grant.
+func (r *Reservation) GetRendition() int { return int(r.rendition) }
+
+// Request describes a viewer that asks for admission.
+type Request struct {
+	// Floor is the wire rate of the lowest rendition.
+	Floor float64
+	// Demand is the rate at which the viewer counts until its first Grant.
+	Demand float64
+	// SegmentDuration is set if the viewer has no buffer yet, and so receives several segments at once.
+	SegmentDuration time.Duration
+	Replay          bool
+}
+
+// Load is a snapshot of a Ledger.
+type Load struct {
+	Capacity, FloorCapacity float64
+	Floor, Demand, Granted  float64
+	// MeanDemand is the mean over viewers with a measured link; 0 without any.
+	MeanDemand              float64
+	ViewerCount, MaxViewers int
+	RenditionViewerCounts   [media.MaxRenditionCount]int
+	// DepartureCount is the number of reservations released so far.
+	DepartureCount uint64
+}
+
+// Ledger is the authority on one edge's cap. It is safe for concurrent use.
+type Ledger struct {
+	mutex          sync.Mutex
+	load           Load
+	measuredDemand float64
+	measuredCount  int
+	admittedCount  uint64
+	// backlogBits is what is due beyond the grants, and for which no spare capacity has passed yet.
+	backlogBits     float64
+	isOvercommitted atomic.Bool
+	// extraDemands holds each viewer's demand above its floor.
+	extraDemands demandHistogram
+}
+
+// NewLedger returns an empty Ledger.
+func NewLedger(capacity float64, maxViewers int) *Ledger {
+	ledger := &Ledger{}
+	ledger.SetLimits(capacity, maxViewers)
+	return ledger
+}
+
+// SetLimits changes the cap. Viewers that no longer fit keep their reservations; see GetExcess.
+func (l *Ledger) SetLimits(capacity float64, maxViewers int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.load.Capacity, l.load.FloorCapacity, l.load.MaxViewers = capacity, floorFraction*capacity, maxViewers
+	l.isOvercommitted.Store(l.load.Granted > overcommitFraction*capacity)
+}
+
+// IsOvercommitted reports whether, at the last SetLimits, the grants were so far
+// above the capacity that viewers should not finish their current segments. It takes no lock.
+func (l *Ledger) IsOvercommitted() bool { return l.isOvercommitted.Load() }
+
+// AdvanceTime lets the capacity that is not granted clear the backlog for interval.
+func (l *Ledger) AdvanceTime(interval time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.backlogBits = max(l.backlogBits-max(pacing.PacedFraction*l.load.Capacity-l.load.Granted, 0)*interval.Seconds(), 0)
+}
+
+// AddBacklog records that a segment which no lower rendition can replace has
+// excessBits more than its viewer's grant covers. It is negative for a small segment.
+func (l *Ledger) AddBacklog(excessBits float64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.backlogBits = max(l.backlogBits+excessBits, 0)
+}
+
+// Admit reserves a viewer slot and request.Floor, or returns false if either does not fit.
+func (l *Ledger) Admit(request Request) (Reservation, bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	fraction := 1.0
+	if request.Replay {
+		fraction = replayFraction
+	}
+	if float64(l.load.ViewerCount) >= fraction*float64(l.load.MaxViewers) || l.load.Floor+request.Floor > fraction*l.load.FloorCapacity {
+		return Reservation{}, false
+	}
+	segmentSeconds := request.SegmentDuration.Seconds()
+	if segmentSeconds > 0 && l.backlogBits > maxBacklogSegments*segmentSeconds*l.load.Capacity {
+		return Reservation{}, false
+	}
+	l.backlogBits += joinBufferSegments * segmentSeconds * request.Floor
+	// Multiples of the golden ratio are spread more evenly over [0, 1) than random draws.
+	l.admittedCount++
+	_, rank := math.Modf(float64(l.admittedCount) * math.Phi)
+	reservation := Reservation{floor: request.Floor, demand: max(request.Demand, request.Floor), grant: request.Floor, rank: float32(rank)}
+	l.accountReservation(&reservation, 1)
+	return reservation, true
+}
+
+// Release returns a reservation. It must be called once per admission.
+func (l *Ledger) Release(reservation *Reservation) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.accountReservation(reservation, -1)
+	l.load.DepartureCount++
+}
+
+// Grant returns the index of the highest rendition that the viewer may receive
+// next. wireRates is ascending and not empty, includes the viewer's repair, and
+// ends at the highest rendition that its link carries.
+func (l *Ledger) Grant(reservation *Reservation, wireRates []float64) int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.accountReservation(reservation, -1)
+	previousRendition := int(reservation.rendition)
+	reservation.floor, reservation.demand, reservation.isMeasured = wireRates[0], wireRates[len(wireRates)-1], true
+
+	budget := grantFraction*l.load.Capacity - l.backlogBits/backlogClearTime.Seconds()
+	rendition := len(wireRates) - 1
+	if l.load.Demand+reservation.demand > budget {
+		extraBudget := budget - l.load.Floor - reservation.floor
+		share := reservation.floor + l.extraDemands.computeFairShare(extraBudget, reservation.demand-reservation.floor)
+		rendition = roundShare(share, wireRates, float64(reservation.rank), previousRendition)
+		// Raising must also wait until the viewers above their share have stepped down.
+		for rendition > previousRendition && l.load.Granted+wireRates[rendition] > l.load.FloorCapacity {
+			rendition--
+		}
+	}
+	reservation.grant, reservation.rendition = wireRates[rendition], uint8(rendition)
+	l.accountReservation(reservation, 1)
+	return rendition
+}
+
+// roundShare returns the rendition just below share, or the one just above it
+// for the fraction of ranks that makes the mean rate equal share.
+func roundShare(share float64, wireRates []float64, rank float64, previousRendition int) int {
+	for rendition := len(wireRates) - 1; rendition > 0; rendition-- {
+		lower, upper := wireRates[rendition-1], wireRates[rendition]
+		threshold := rank
+		if rendition <= previousRendition {
+			threshold -= raiseHysteresis / 2
+		} else {
+			threshold += raiseHysteresis / 2
+		}
+		if share >= lower+min(max(threshold, 0), 1)*(upper-lower) && share > lower {
+			return rendition
+		}
+	}
+	return 0
+}
+
+// GetLoad returns the current totals.
+func (l *Ledger) GetLoad() Load {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	load := l.load
+	if l.measuredCount > 0 {
+		load.MeanDemand = l.measuredDemand / float64(l.measuredCount)
+	}
+	return load
+}
+
+// GetExcess returns the fraction of the viewers that must leave, because the
+// limits fell or repair grew until their floors or their number no longer fit.
+func (l *Ledger) GetExcess() float64 {
+	load := l.GetLoad()
+	return 1 - min(1, load.Capacity/load.Floor, float64(load.MaxViewers)/float64(load.ViewerCount))
+}
+
+// accountReservation adds reservation to the totals if sign is 1, and removes it if sign is -1.
+func (l *Ledger) accountReservation(reservation *Reservation, sign int) {
+	// Whole numbers keep the sums exact, so they return to zero with the last viewer.
+	factor := float64(sign)
+	floor, demand := math.Round(reservation.floor), math.Round(reservation.demand)
+	l.load.ViewerCount += sign
+	l.load.RenditionViewerCounts[reservation.rendition] += sign
+	l.load.Floor += factor * floor
+	l.load.Demand += factor * demand
+	l.load.Granted += factor * math.Round(reservation.grant)
+	if reservation.isMeasured {
+		l.measuredCount += sign
+		l.measuredDemand += factor * demand
+	}
+	l.extraDemands.addDemand(demand-floor, sign)
+}

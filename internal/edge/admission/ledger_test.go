@@ -1,0 +1,132 @@
+package admission
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+var wireRates = []float64{400e3, 1e6, 2.5e6, 5e6, 8e6}
+
+func admitViewers(ledger *Ledger, count int, request Request) []Reservation {
+	var reservations []Reservation
+	for range count {
+		if reservation, isAdmitted := ledger.Admit(request); isAdmitted {
+			reservations = append(reservations, reservation)
+		}
+	}
+	return reservations
+}
+
+func TestConcurrentAdmissionsStopAtTheCap(t *testing.T) {
+	for name, test := range map[string]struct {
+		capacity             float64
+		maxViewers, expected int
+	}{
+		"max_viewers": {capacity: 1e12, maxViewers: 100, expected: 100},
+		"floors":      {capacity: 100.5 * wireRates[0] / floorFraction, maxViewers: 1000, expected: 100},
+	} {
+		ledger := NewLedger(test.capacity, test.maxViewers)
+		var admittedCount atomic.Int64
+		var group sync.WaitGroup
+		for range 8 {
+			group.Go(func() { admittedCount.Add(int64(len(admitViewers(ledger, 50, Request{Floor: wireRates[0]})))) })
+		}
+		group.Wait()
+		if actual := int(admittedCount.Load()); actual != test.expected {
+			t.Errorf("%s: admitted %d viewers, expected %d", name, actual, test.expected)
+		}
+	}
+}
+
+func TestReplayIsRefusedBeforeLive(t *testing.T) {
+	ledger := NewLedger(1e12, 100)
+	replayCount := len(admitViewers(ledger, 200, Request{Floor: 1, Replay: true}))
+	if liveCount := len(admitViewers(ledger, 200, Request{Floor: 1})); replayCount != 90 || liveCount != 10 {
+		t.Errorf("admitted %d replay and then %d live viewers, expected 90 and 10", replayCount, liveCount)
+	}
+}
+
+func TestBacklogRefusesJoinsButNotResumes(t *testing.T) {
+	ledger := NewLedger(10e6, 1000)
+	join := Request{Floor: 1e6, SegmentDuration: 2 * time.Second}
+	if count := len(admitViewers(ledger, 10, join)); count != 3 {
+		t.Errorf("admitted %d joins, expected 3", count)
+	}
+	if _, isAdmitted := ledger.Admit(Request{Floor: 1e3}); !isAdmitted {
+		t.Error("a viewer with a full buffer was refused")
+	}
+	ledger.AdvanceTime(time.Second)
+	if _, isAdmitted := ledger.Admit(join); !isAdmitted {
+		t.Error("a join was refused after the backlog had cleared")
+	}
+}
+
+func TestBacklogLimitFollowsSegmentSizesAndDuration(t *testing.T) {
+	ledger := NewLedger(10e6, 1000)
+	ledger.AddBacklog(6e6)
+	for segmentDuration, expected := range map[time.Duration]bool{time.Second: false, 2 * time.Second: true} {
+		if _, isAdmitted := ledger.Admit(Request{Floor: 1e3, SegmentDuration: segmentDuration}); isAdmitted != expected {
+			t.Errorf("with 0.6 s of backlog and %v segments, admitted = %t, expected %t", segmentDuration, isAdmitted, expected)
+		}
+	}
+}
+
+func TestGrantsAreMaxMinFairAndFillTheBudget(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const viewerCount = 300
+		capacity := viewerCount * rapid.Float64Range(0.5e6, 10e6).Draw(t, "capacity per viewer")
+		slowCount := rapid.IntRange(0, viewerCount/2).Draw(t, "viewers on slow links")
+		ledger := NewLedger(capacity, viewerCount)
+		reservations := admitViewers(ledger, viewerCount, Request{Floor: wireRates[0], Demand: 8e6})
+		for range 3 {
+			for index := range reservations {
+				rates := wireRates
+				if index < slowCount {
+					rates = wireRates[:2]
+				}
+				ledger.Grant(&reservations[index], rates)
+			}
+		}
+		lowest, highest := len(wireRates), 0
+		for _, reservation := range reservations[slowCount:] {
+			lowest, highest = min(lowest, reservation.GetRendition()), max(highest, reservation.GetRendition())
+		}
+		if highest-lowest > 1 {
+			t.Errorf("equal viewers have renditions %d to %d", lowest, highest)
+		}
+		load := ledger.GetLoad()
+		if expected := min(load.Demand, grantFraction*capacity); load.Granted < 0.95*expected || load.Granted > floorFraction*capacity {
+			t.Errorf("granted %v, expected about %v", load.Granted, expected)
+		}
+		for index := range reservations {
+			ledger.Release(&reservations[index])
+		}
+		expected := NewLedger(capacity, viewerCount).GetLoad()
+		expected.DepartureCount = viewerCount
+		if load = ledger.GetLoad(); load != expected {
+			t.Errorf("an empty ledger has load %+v", load)
+		}
+	})
+}
+
+func TestExcessFollowsLowerLimits(t *testing.T) {
+	ledger := NewLedger(1e9, 100)
+	if excess := ledger.GetExcess(); excess != 0 {
+		t.Errorf("an empty ledger has excess %v", excess)
+	}
+	admitViewers(ledger, 100, Request{Floor: 1e6})
+	for _, test := range []struct {
+		capacity   float64
+		maxViewers int
+		expected   float64
+	}{{100e6, 100, 0}, {75e6, 100, 0.25}, {1e9, 50, 0.5}} {
+		ledger.SetLimits(test.capacity, test.maxViewers)
+		if actual := ledger.GetExcess(); actual != test.expected {
+			t.Errorf("got excess %v for %+v", actual, test)
+		}
+	}
+}

@@ -1,0 +1,172 @@
+package delivery
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/edge/admission"
+	"github.com/bolero-sports/spillway/internal/edge/congestion"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+const (
+	// MaxTicketAge outlasts a match, because a viewer falls back on its ticket's other edges when no steering node answers.
+	MaxTicketAge = 6 * time.Hour
+	// freshTicketAge is how long a ticket proves the viewer's address.
+	freshTicketAge = 5 * time.Second
+	// A refusal's retry time lies between minRetryAfter and three times that, so that retries do not arrive together.
+	minRetryAfter = 500 * time.Millisecond
+)
+
+// handleAttach admits, challenges or refuses a viewer that has no session.
+func (e *Engine) handleAttach(now time.Duration, id wire.SessionID, from netip.AddrPort, datagram []byte) error {
+	sealedTicket, err := wire.ParseAttachTicket(datagram)
+	if err != nil {
+		return err
+	}
+	ticket, err := e.shared.Tickets.Load().Open(sealedTicket)
+	if err != nil {
+		return err
+	}
+	sealer := wire.NewSealer(ticket.Secret, drawNoncePrefix())
+	nonce, err := sealer.Open(datagram, &e.attach)
+	if err != nil || ticket.Session != id {
+		return wire.ErrAuthentication
+	}
+
+	ticketAge := e.shared.Epoch.Add(now).Sub(ticket.IssuedAt)
+	use := e.guard.findUse(now, id)
+	isFresh := ticket.Address == from.Addr() && ticketAge.Abs() <= freshTicketAge && ticketAge <= now && !use.hadSession() && !e.guard.isFull(now)
+	reason := wire.RefusalTicket
+	if ticketAge <= MaxTicketAge && slices.Contains(ticket.Candidates, e.shared.EdgeID) {
+		if !isFresh && !e.guard.verifyCookie(now, id, from.Addr(), e.attach.Cookie) {
+			e.sendChallenge(now, &sealer, id, from)
+			return nil
+		}
+		// Copies of a refused request get the same answer: the viewer has turned to another edge.
+		if reason = use.refusal; reason == 0 || now-use.time > minRetryAfter {
+			reason = e.admitViewer(now, &ticket, sealer, nonce, from)
+		}
+	}
+	if !use.isKnown {
+		e.shared.Counters.Arrivals.Add(1)
+	}
+	if reason != 0 {
+		if !use.isKnown {
+			e.shared.Counters.Refusals[reason].Add(1)
+			e.guard.recordUse(now, id, reason)
+		}
+		e.sendUnsolicited(now, from, sealer.Seal(e.buffer[:0], id, newRefusal(reason, id)))
+	}
+	return nil
+}
+
+// admitViewer creates the session that e.attach asks for, or returns the reason for a refusal.
+func (e *Engine) admitViewer(now time.Duration, ticket *auth.Ticket, sealer wire.Sealer, nonce wire.Nonce, from netip.AddrPort) wire.RefusalReason {
+	channel, err := e.getChannel(ticket.Channel)
+	if errors.Is(err, media.ErrUnknownChannel) {
+		return wire.RefusalUnknownChannel
+	}
+	if err != nil || e.shared.IsLeaving.Load() {
+		return wire.RefusalUnavailable
+	}
+	recent := channel.ListRecent()
+	if reason := checkResumeSequence(now, recent, e.attach.Sequence); reason != 0 {
+		return reason
+	}
+	newest := getNewest(recent)
+	prior := e.shared.Networks.GetPrior(ticket.Network)
+	prior.Rate = chooseInitialRate(prior, newest.Renditions[0].Length)
+	request := admission.Request{Floor: e.computeWireRate(newest, 0, prior.Loss), Demand: float64(ticket.Demand), Replay: e.attach.Replay}
+	if e.attach.Sequence == 0 {
+		request.SegmentDuration = newest.TargetDuration
+	}
+	if request.Demand == 0 {
+		request.Demand = e.computeWireRate(newest, len(newest.Renditions)-1, prior.Loss)
+	}
+	reservation, isAdmitted := e.shared.Ledger.Admit(request)
+	if !isAdmitted {
+		return wire.RefusalFull
+	}
+
+	// Multiples of an irrational number spread the phases evenly for any number of viewers.
+	e.admittedCount++
+	_, phase := math.Modf(float64(e.admittedCount) * math.Sqrt2)
+	s := &session{
+		id: ticket.Session, address: from, sealer: sealer, viewerCounter: nonce.Counter, channel: channel, network: ticket.Network,
+		reservation: reservation, controller: congestion.NewController(now, prior), phase: float32(phase),
+		isReplay: e.attach.Replay, maxBitrate: e.attach.MaxBitrate, segmentDuration: newest.TargetDuration,
+		deadline: now + min(e.attach.Deadline, maxReportedDeadline), attachTime: now, lastHeardTime: now,
+		allowanceTime: distantPast, startAllowanceTime: distantPast,
+	}
+	for slot := range s.transfers {
+		s.transfers[slot].id = wire.TransferID(slot)
+	}
+	if !s.chooseFirstSequence(now, &e.attach, prior) {
+		e.shared.Ledger.Release(&s.reservation)
+		return wire.RefusalOutsideWindow
+	}
+	if e.attach.Sequence == 0 {
+		e.shared.Counters.Joins.Add(1)
+	} else {
+		e.shared.Counters.Resumes.Add(1)
+	}
+	e.sessions[s.id], e.shortTickEnd = s, now+shortTickPeriod
+	// A viewer whose first burst must wait would otherwise take the silence for loss, and ask another edge too.
+	if s.sendSequence > newest.Sequence || len(e.ready) > maxBurstsPerAdvance {
+		e.sendStatus(now, s)
+	}
+	e.scheduleSession(now, s)
+	return 0
+}
+
+// handleRepeatedAttach answers a viewer that has not heard from its session yet.
+func (e *Engine) handleRepeatedAttach(now time.Duration, s *session, from netip.AddrPort, datagram []byte) error {
+	nonce, err := s.sealer.Open(datagram, &e.attach)
+	if err != nil || s.isConfirmed || nonce.Counter <= s.viewerCounter || from.Addr() != s.address.Addr() {
+		return err
+	}
+	s.address, s.viewerCounter = from, nonce.Counter
+	if t := s.getSlot(s.nextSequence); t.isOpen {
+		e.sendControl(now, s, e.sealAnnouncement(now, s, t))
+	} else {
+		e.sendStatus(now, s)
+	}
+	return nil
+}
+
+func (e *Engine) getChannel(name string) (*channelState, error) {
+	if state := e.channels[name]; state != nil {
+		return state, nil
+	}
+	channel, err := e.shared.Catalog.GetChannel(name)
+	if err != nil {
+		return nil, err
+	}
+	state := &channelState{Channel: channel}
+	e.channels[name] = state
+	return state, nil
+}
+
+func (e *Engine) sendChallenge(now time.Duration, sealer *wire.Sealer, id wire.SessionID, to netip.AddrPort) {
+	e.shared.Counters.Challenges.Add(1)
+	e.sendUnsolicited(now, to, sealer.Seal(e.buffer[:0], id, &wire.Challenge{Cookie: e.guard.createCookie(now, id, to.Addr())}))
+}
+
+// newRefusal takes its jitter from the session ID, which is random.
+func newRefusal(reason wire.RefusalReason, id wire.SessionID) *wire.Refusal {
+	return &wire.Refusal{Reason: reason, RetryAfter: minRetryAfter + time.Duration(uint64(id)%uint64(2*minRetryAfter))}
+}
+
+func drawNoncePrefix() uint64 {
+	var prefix [8]byte
+	rand.Read(prefix[:])
+	return binary.BigEndian.Uint64(prefix[:])
+}

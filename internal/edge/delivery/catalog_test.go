@@ -1,0 +1,78 @@
+package delivery
+
+import (
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	playout "github.com/bolero-sports/spillway/internal/viewer"
+)
+
+// An encoder that stops just after a key frame leaves such a segment. A floor that rises with it makes a full edge shed viewers.
+func TestSegmentOfOneFrameBarelyMovesTheMeanRate(t *testing.T) {
+	t.Parallel()
+	const byteRate = 50e3
+	segment := NewSegment(&media.Entry{
+		Duration: 20 * time.Millisecond, TargetDuration: testSegmentDuration, Renditions: []media.Rendition{{Bitrate: 8 * byteRate, Length: 20e3}},
+	}, 0, nil)
+	requireAtMost(t, "mean byte rate", segment.meanByteRates[0], 1.01*byteRate)
+}
+
+func TestReplayAboveTheNominalBitrateDoesNotStall(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1e9, 10, 400e3)
+	s.runUntil(2 * time.Minute)
+	// An edge knows no predecessor of an older entry, so its mean rate is the nominal one.
+	s.channel.bitrates[0] = 250e3
+	for index, segment := range s.channel.segments {
+		segment.Renditions[0].Bitrate = s.channel.bitrates[0]
+		s.channel.segments[index] = NewSegment(segment.Entry, segment.SavedTime, nil)
+	}
+	viewer := s.addViewer(2*time.Minute, newFixedLink(20e6, 0), func(config *playout.Config) { config.ReplayOffset = 2 * time.Minute })
+	result := s.measurePlayback(3*time.Minute, viewer)
+	requireAtLeast(t, "segments", result.segmentCount, 30)
+	requireAtMost(t, "stall ratio", result.stallRatio, 0)
+}
+
+func TestReplayCrossesExpiredEntriesFasterThanItMayFetch(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1e9, 10, 100e3)
+	s.runUntil(5 * time.Minute)
+	viewer := s.addViewer(5*time.Minute, newFixedLink(20e6, 0), func(config *playout.Config) { config.ReplayOffset = 5 * time.Minute })
+	s.runUntil(5*time.Minute + time.Second)
+	s.channel.oldestSequence = 120
+	s.runUntil(5*time.Minute + 15*time.Second)
+	segments := viewer.listEvents(playout.EventSegment)
+	requireAtLeast(t, "newest sequence number", int(segments[len(segments)-1].Sequence), 120)
+}
+
+func TestLateFetchLowersRenditionBeforeTheBufferIsUsed(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		name            string
+		fetchDelay      time.Duration
+		hasSlowViewer   bool
+		expectedBitrate float64
+	}{
+		{"a fetch within the margin keeps the rendition", time.Second, false, 1e6},
+		{"the lowest rendition is fetched", time.Minute, false, 100e3},
+		{"another viewer's rendition is ready", time.Minute, true, 400e3},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			s := newSimulation(t, 1e9, 10, smallLadder...)
+			viewer := s.addViewer(0, newFixedLink(20e6, 0))
+			if test.hasSlowViewer {
+				s.addViewer(0, newFixedLink(700e3, 0))
+			}
+			s.runUntil(10 * time.Second)
+			s.channel.extraFetchDelays[2] = test.fetchDelay
+			s.runUntil(14 * time.Second)
+			if measured := s.measurePlayback(30*time.Second, viewer); measured.meanBitrate != test.expectedBitrate {
+				t.Errorf("mean bitrate is %v, expected %v", measured.meanBitrate, test.expectedBitrate)
+			}
+			for _, event := range viewer.listEvents(playout.EventSegment)[2:] {
+				requireAtLeast(t, "buffer at the arrival of a segment", event.PlayAt-event.Time, 1500*time.Millisecond)
+			}
+		})
+	}
+}

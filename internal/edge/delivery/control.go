@@ -1,0 +1,135 @@
+package delivery
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+const (
+	// lateThreshold is how long a segment may be overdue, in segment durations, before viewers are told.
+	lateThreshold = 0.25
+	// earlyThreshold, in segment durations, is how early a save must be for viewers to be told at once.
+	earlyThreshold = 0.125
+	// No feedback confirms that status, so it is sent earlyPushCount times, over more than a burst of loss.
+	earlyPushCount    = 3
+	earlyPushInterval = 150 * time.Millisecond
+	// overdueProbeInterval is the NextSend of a viewer whose transfer is overdue, and so its interval between probes.
+	overdueProbeInterval = 250 * time.Millisecond
+	// maxControlDebt is how far replies may overdraw a viewer's allowance before its requests are ignored.
+	maxControlDebt = 2 * time.Second
+	// minControlRate, in bit/s, keeps a very low rendition from starving a viewer's own probes.
+	minControlRate = 32e3
+	// maxUnsolicitedDebt is how far datagrams outside any session may overdraw the edge's budget.
+	maxUnsolicitedDebt = 50 * time.Millisecond
+)
+
+// buildStatus describes the live point and the next transfer of s.
+func (e *Engine) buildStatus(now time.Duration, s *session) wire.Status {
+	recent := s.channel.ListRecent()
+	newest := getNewest(recent)
+	status := wire.Status{
+		NewestSequence: newest.Sequence, NewestEnd: newest.Start + newest.Duration, NewestAge: max(now-newest.GetDueTime(), 0),
+		TargetDuration: newest.TargetDuration, Move: e.shared.IsLeaving.Load(),
+		// The upper bound makes an idle viewer probe before its session expires.
+		NextSend: min(s.predictStartTime(recent)-now, s.segmentDuration+silenceTimeout/2),
+	}
+	threshold := scaleDuration(newest.TargetDuration, lateThreshold)
+	status.Late = s.sendSequence > newest.Sequence && now-newest.SavedTime > newest.TargetDuration+threshold || s.isFetchLate(now)
+	if status.NextSend < 0 {
+		status.NextSend = 0
+		if !s.hasOpenTransfer() {
+			status.NextSend = overdueProbeInterval
+		}
+	}
+	return status
+}
+
+func (e *Engine) sendStatus(now time.Duration, s *session) {
+	e.status = e.buildStatus(now, s)
+	e.sendControl(now, s, s.sealer.Seal(e.buffer[:0], s.id, &e.status))
+}
+
+// pushEarlySave tells live viewers at once of a segment that was saved sooner than they expect.
+// It can put them past the lag limit, and the next announcement may be most of a segment away.
+func (e *Engine) pushEarlySave(now time.Duration, state *channelState) {
+	recent := state.ListRecent()
+	if len(recent) < 2 || getNewest(recent).Sequence == state.pushedSequence {
+		return
+	}
+	newest, previous := getNewest(recent), recent[len(recent)-2]
+	previousTime := previous.GetDueTime()
+	if previous.cadence.unplayableCount > 0 {
+		previousTime = previous.SavedTime // Frozen viewers skip only the segments that they know to be saved.
+	}
+	if newest.SavedTime-previousTime >= newest.Duration-scaleDuration(newest.TargetDuration, earlyThreshold) {
+		return
+	}
+	state.pushedSequence = newest.Sequence
+	for _, s := range e.sessions {
+		if s.channel == state && s.isConfirmed && !s.isReplay {
+			s.pendingPushCount = earlyPushCount
+			e.pushStatus(now, s)
+			e.scheduleSession(now, s)
+		}
+	}
+}
+
+func (e *Engine) pushStatus(now time.Duration, s *session) {
+	e.sendStatus(now, s)
+	s.pendingPushCount--
+	s.pushTime = now + earlyPushInterval
+}
+
+// sealAnnouncement returns the announcement of t, valid until the next message is sealed.
+func (e *Engine) sealAnnouncement(now time.Duration, s *session, t *transfer) []byte {
+	t.announceTime = now
+	announcement := &e.announcement
+	*announcement = wire.Announcement{
+		Status: e.buildStatus(now, s), Transfer: t.id, Sequence: t.sequence, Duration: s.segmentDuration, Expired: t.segment == nil,
+	}
+	if t.segment != nil {
+		announcement.Start, announcement.Duration = t.segment.Start, t.segment.Duration
+	}
+	if t.encoding != nil {
+		rendition := &t.segment.Renditions[t.rendition]
+		announcement.Rendition, announcement.Bitrate = t.rendition, rendition.Bitrate
+		announcement.Container, announcement.Discontinuity = t.segment.Container, t.segment.Discontinuity
+		announcement.Length, announcement.InitLength = rendition.Length, rendition.InitLength
+		announcement.Digest, announcement.Key = rendition.Digest, t.encoding.Key
+	}
+	return s.sealer.Seal(e.buffer[:0], s.id, announcement)
+}
+
+// repeatAnnouncements announces each open transfer, which makes the viewer report on it.
+func (e *Engine) repeatAnnouncements(now time.Duration, s *session) {
+	for slot := range s.transfers {
+		if t := &s.transfers[slot]; t.isOpen {
+			e.sendControl(now, s, e.sealAnnouncement(now, s, t))
+		}
+	}
+	s.reminderTime = now + s.controller.GetReportTimeout()<<s.reminderCount
+	s.reminderCount = min(s.reminderCount+1, maxReminderShift)
+}
+
+// sendControl sends a sealed message of s at once, ahead of the pacing but within the budgets.
+func (e *Engine) sendControl(now time.Duration, s *session, datagram []byte) {
+	if s.allowanceTime <= now+maxControlDebt {
+		s.chargeAllowance(now, wire.IPOverhead+len(datagram), minControlRate)
+		e.sendDatagram(now, s.address, datagram)
+	}
+}
+
+// sendUnsolicited sends a datagram that no viewer's allowance covers.
+func (e *Engine) sendUnsolicited(now time.Duration, to netip.AddrPort, datagram []byte) {
+	if e.shared.Pacer.GetSendTime() <= now+maxUnsolicitedDebt {
+		e.sendDatagram(now, to, datagram)
+	}
+}
+
+func (e *Engine) sendDatagram(now time.Duration, to netip.AddrPort, datagram []byte) {
+	e.shared.Pacer.Charge(now, wire.IPOverhead+len(datagram))
+	e.shared.Counters.SentBytes.Add(uint64(wire.IPOverhead + len(datagram)))
+	e.output.Add(to, datagram)
+}

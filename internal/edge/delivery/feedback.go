@@ -1,0 +1,149 @@
+package delivery
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/edge/admission"
+	"github.com/bolero-sports/spillway/internal/edge/congestion"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+const (
+	// maxReportedDeadline bounds the deadline that a viewer can claim, in either direction.
+	maxReportedDeadline = time.Minute
+	// minLossSampleCount is the fewest packets in a viewer's sample of its network's loss.
+	// In a shorter one, packets that are only reordered would pass for several percent of loss.
+	minLossSampleCount = 32
+	// A bottleneck slower than accessLinkFraction of all grants is the viewer's own link, because the uplink
+	// passes each burst at its full rate. What follows from such a link's slowdown says nothing about the uplink.
+	accessLinkFraction = 0.1
+)
+
+func (e *Engine) handleFeedback(now time.Duration, s *session, from netip.AddrPort, datagram []byte) error {
+	feedback := &e.feedback
+	nonce, err := s.sealer.Open(datagram, feedback)
+	if err != nil {
+		return err
+	}
+	if feedback.EdgeNoncePrefix != s.sealer.GetNoncePrefix() {
+		return wire.ErrAuthentication
+	}
+	if nonce.Counter <= s.viewerCounter {
+		return nil
+	}
+	s.viewerCounter, s.lastHeardTime, s.isConfirmed, s.reminderCount = nonce.Counter, now, true, 0
+	if feedback.Close {
+		e.closeSession(now, s)
+		return nil
+	}
+	if !e.followAddress(now, s, from, feedback.Cookie) {
+		return nil
+	}
+
+	e.recordSample(now, s, s.controller.HandleReport(now, &feedback.Measurement))
+	e.applyPosition(now, s, feedback)
+	for slot := range s.transfers {
+		if t := &s.transfers[slot]; t.isOpen {
+			e.applyReport(now, s, t, &feedback.Transfers[slot])
+			e.renewExpiredGrant(now, s, t)
+		}
+	}
+	if feedback.Probe {
+		e.sendStatus(now, s)
+	}
+	e.scheduleSession(now, s)
+	return nil
+}
+
+// followAddress moves s to from, and returns false if that address must first answer a challenge.
+func (e *Engine) followAddress(now time.Duration, s *session, from netip.AddrPort, cookie []byte) bool {
+	if from.Addr() != s.address.Addr() && !e.guard.verifyCookie(now, s.id, from.Addr(), cookie) {
+		e.sendChallenge(now, &s.sealer, s.id, from)
+		return false
+	}
+	s.address = from
+	return true
+}
+
+// recordSample adds a report to the viewer's path summary and to the edge's view of its uplink.
+func (e *Engine) recordSample(now time.Duration, s *session, sample congestion.Sample) {
+	if sample.DeliveredBytes == 0 {
+		return
+	}
+	s.sentCount += int32(sample.SentCount)
+	s.lostCount += int32(sample.LostCount)
+	observation := admission.Observation{SentBytes: sample.SentBytes, DeliveredBytes: sample.DeliveredBytes}
+	if sample.HasSlowed && s.controller.GetLinkRate() < accessLinkFraction*e.shared.Ledger.GetLoad().Granted {
+		observation.DeliveredBytes, sample.IsCongested, sample.IsQueued = observation.SentBytes, false, false
+	}
+	if interval := uint32(now/admission.ObservationInterval) + 1; interval != s.observedInterval && s.hasPlayed {
+		s.observedInterval, observation.ViewerCount = interval, 1
+		if sample.IsCongested {
+			observation.CongestedCount = 1
+		}
+		if sample.IsQueued {
+			observation.QueuedCount = 1
+		}
+	}
+	e.shared.addObservation(observation)
+}
+
+// applyPosition follows the viewer's next sequence number, which acknowledges or abandons all earlier ones.
+func (e *Engine) applyPosition(now time.Duration, s *session, feedback *wire.Feedback) {
+	if feedback.NextSequence < s.nextSequence {
+		return
+	}
+	s.nextSequence = feedback.NextSequence
+	// The report is half a round trip old, and a symbol needs the other half.
+	s.deadline = now + min(max(feedback.Deadline, -maxReportedDeadline), maxReportedDeadline) - s.controller.GetRTT()
+	if s.nextSequence > s.sendSequence {
+		e.shared.Counters.SkippedSegments.Add(min(s.nextSequence-s.sendSequence, uint64(maxReportedDeadline/s.segmentDuration)))
+		s.sendSequence, s.isFetching, s.seekCount = s.nextSequence, false, 0
+	}
+}
+
+// applyReport updates the open transfer t from the report on its slot.
+func (e *Engine) applyReport(now time.Duration, s *session, t *transfer, report *wire.TransferReport) {
+	state := report.State
+	if report.Transfer != t.id {
+		state = wire.TransferNone
+	}
+	switch {
+	case state == wire.TransferComplete:
+		e.completeTransfer(now, s, t)
+	case t.sequence < s.nextSequence:
+		t.close()
+	case state == wire.TransferCorrupt && t.encoding != nil:
+		e.shared.Counters.CorruptTransfers.Add(1)
+		e.openTransfer(now, s, t.sequence, t.segment, int(t.rendition), t.encoding)
+	default:
+		t.isAnnounced = state == wire.TransferReceiving
+		if !t.isAnnounced && t.announceTime != distantPast && now-t.announceTime > s.controller.GetRTT() {
+			e.sendControl(now, s, e.sealAnnouncement(now, s, t))
+		}
+		if state != wire.TransferNone && t.encoding != nil && len(report.Missing) == len(t.blocks) {
+			e.abandonIfLate(now, s, t, e.applyMissing(now, s, t, report.Missing))
+		}
+	}
+}
+
+func (e *Engine) completeTransfer(now time.Duration, s *session, t *transfer) {
+	hasSegment := t.encoding != nil
+	t.close()
+	if !hasSegment {
+		return
+	}
+	e.shared.Counters.CompletedTransfers.Add(1)
+	summary := congestion.PathSummary{Prior: s.controller.GetEstimates()}
+	if s.sentCount >= minLossSampleCount {
+		summary.SentCount, summary.LostCount = int(s.sentCount), int(s.lostCount)
+		s.sentCount, s.lostCount = 0, 0
+	}
+	if !s.hasPlayed {
+		s.hasPlayed = true
+		// The exchange with steering took about one round trip more.
+		e.shared.ObserveJoin(now - s.attachTime + s.controller.GetRTT())
+	}
+	e.shared.Networks.Record(s.network, summary)
+}

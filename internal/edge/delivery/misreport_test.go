@@ -1,0 +1,134 @@
+package delivery
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/bolero-sports/spillway/internal/edge/congestion"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/linkmeter"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+// attachScriptedViewer admits a viewer at sequence 1 that sends what fillFeedback states, once per interval.
+// It reads the edge's session in place of the datagrams that it would receive.
+func (s *simulation) attachScriptedViewer(interval time.Duration, fillFeedback func(*session, *wire.Feedback)) {
+	ticket := auth.Ticket{
+		Session: 1, Channel: testChannelName, Address: unprovenAddress.Addr(), IssuedAt: s.shared.Epoch.Add(s.now),
+		Candidates: []wire.EdgeID{s.shared.EdgeID},
+	}
+	sealer := wire.NewSealer(ticket.Secret, 1)
+	s.deliverToEdge(unprovenAddress, sealer.Seal(nil, ticket.Session, &wire.Attach{Ticket: s.shared.Tickets.Load().Seal(nil, &ticket), Sequence: 1}))
+	var highestPacket uint16
+	var sendFeedback func()
+	sendFeedback = func() {
+		attached := s.engine.sessions[ticket.Session]
+		if attached == nil {
+			return
+		}
+		feedback := &wire.Feedback{EdgeNoncePrefix: attached.sealer.GetNoncePrefix(), NextSequence: attached.nextSequence}
+		for _, open := range attached.transfers {
+			for _, block := range open.blocks {
+				highestPacket = max(highestPacket, block.lastPacket.Number)
+			}
+		}
+		feedback.Measurement = wire.Measurement{
+			HasSymbols: true, HighestPacket: highestPacket, ReceivedCount: highestPacket,
+			EchoTime: wire.NewTimestamp(s.now), ArrivalTime: wire.NewTimestamp(s.now),
+		}
+		fillFeedback(attached, feedback)
+		s.deliverToEdge(unprovenAddress, sealer.Seal(nil, ticket.Session, feedback))
+		s.scheduleAt(s.now+interval, sendFeedback)
+	}
+	s.scheduleAt(s.now+interval, sendFeedback)
+}
+
+func reportOpenTransfers(attached *session, feedback *wire.Feedback, state wire.TransferState) {
+	for slot, open := range attached.transfers {
+		feedback.Transfers[slot] = wire.TransferReport{Transfer: open.id, State: state}
+	}
+}
+
+func TestFalseCompletionsDoNotFetchTheReplayWindow(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1e9, 10, 100e3)
+	for range 1000 {
+		s.channel.saveEntry()
+	}
+	s.attachScriptedViewer(time.Millisecond, func(attached *session, feedback *wire.Feedback) {
+		feedback.NextSequence = attached.sendSequence
+		reportOpenTransfers(attached, feedback, wire.TransferComplete)
+	})
+	s.runUntil(10 * time.Second)
+	requireAtMost(t, "segments fetched in 5 segment durations", len(s.channel.encodings), 40)
+}
+
+func TestUnfinishedTransferDoesNotKeepItsGrant(t *testing.T) {
+	t.Parallel()
+	const capacity, viewerCount = 4e6, 20
+	s := newSimulation(t, capacity, viewerCount, smallLadder...)
+	s.attachScriptedViewer(5*linkmeter.ReportInterval, func(attached *session, feedback *wire.Feedback) {
+		if attached.rendition == uint8(len(smallLadder)-1) {
+			feedback.Deadline = maxReportedDeadline
+			reportOpenTransfers(attached, feedback, wire.TransferCorrupt)
+		} else {
+			feedback.NextSequence, feedback.Deadline = attached.sendSequence, 3*testSegmentDuration/2
+			reportOpenTransfers(attached, feedback, wire.TransferComplete)
+		}
+	})
+	s.runUntil(4 * time.Second)
+	requireAtLeast(t, "grant with room", s.engine.sessions[1].reservation.GetGrant(), 1e6)
+	s.addViewers(viewerCount-1, 2*time.Second, newFixedLink(20e6, 0))
+	s.runUntil(20 * time.Second)
+	before := s.sentBytes[unprovenAddress]
+	s.runUntil(60 * time.Second)
+	// The fair share lies between the two lower renditions.
+	share := s.engine.computeWireRate(getNewest(s.channel.segments), 1, congestion.MaxLoss)
+	requireAtMost(t, "bit rate", 8*float64(s.sentBytes[unprovenAddress]-before)/40, allowanceFactor*share)
+}
+
+// The simulation fails on an engine that makes no progress, and on an oversized datagram.
+func TestArbitraryFeedbackAndTimelinesLeaveTheLedgerExact(t *testing.T) {
+	t.Parallel()
+	drawDuration := rapid.SampledFrom([]time.Duration{1, time.Millisecond, testSegmentDuration, upload.MaxDuration}).Draw
+	drawClaim := rapid.SampledFrom([]time.Duration{-1 << 60, -time.Second, 0, time.Millisecond, 3 * time.Second, 1 << 60}).Draw
+	rapid.Check(t, func(source *rapid.T) {
+		s := newSimulation(t, 10e6, 10, 10e3, 40e3, 100e3)
+		s.channel.editEntry = func(entry *media.Entry) {
+			if rapid.IntRange(0, 9).Draw(source, "restart") == 0 {
+				s.channel.segments, entry.Sequence, entry.Start = nil, 1, 0
+			}
+			entry.Duration, entry.TargetDuration = drawDuration(source, "duration"), drawDuration(source, "target")
+			entry.Renditions = entry.Renditions[:rapid.IntRange(1, len(entry.Renditions)).Draw(source, "renditionCount")]
+			if index := rapid.IntRange(0, 5).Draw(source, "gap"); index < len(entry.Renditions) {
+				entry.Renditions[index].Length = 0
+			}
+		}
+		s.attachScriptedViewer(100*time.Millisecond, func(attached *session, feedback *wire.Feedback) {
+			feedback.NextSequence = rapid.SampledFrom([]uint64{0, attached.nextSequence, attached.sendSequence}).Draw(source, "sequence")
+			if rapid.IntRange(0, 300).Draw(source, "jump") == 150 {
+				feedback.NextSequence = math.MaxInt64
+			}
+			feedback.Deadline, feedback.Probe = drawClaim(source, "deadline"), rapid.Bool().Draw(source, "probe")
+			if measurement := &feedback.Measurement; rapid.Bool().Draw(source, "isFalse") {
+				measurement.HoldTime, measurement.Spacing = drawClaim(source, "hold"), drawClaim(source, "spacing")
+				measurement.SpacingWeight, measurement.ReceivedCount = rapid.Uint32().Draw(source, "weight"), rapid.Uint16().Draw(source, "count")
+				measurement.TailDeficit, measurement.MinDelay = rapid.Uint16().Draw(source, "deficit"), wire.Timestamp(rapid.Uint16().Draw(source, "delay"))
+			}
+			reportOpenTransfers(attached, feedback, wire.TransferState(rapid.IntRange(0, 5).Draw(source, "state")))
+			for slot := range feedback.Transfers {
+				feedback.Transfers[slot].Missing = []uint8{rapid.Uint8().Draw(source, "missing")}
+			}
+		})
+		s.runUntil(20 * time.Second)
+		s.engine.Shed(s.now, 1, wire.RefusalFull)
+		if load := s.shared.Ledger.GetLoad(); load.ViewerCount != 0 || load.Floor != 0 || load.Demand != 0 || load.Granted != 0 {
+			source.Fatalf("got %+v after the last viewer, expected no load", load)
+		}
+	})
+}

@@ -1,0 +1,193 @@
+package delivery
+
+import (
+	"math"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/fec"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+const (
+	// gapRendition stands for a rendition index where no segment can be sent.
+	gapRendition = -1
+	// A link carries a new rendition up to raiseLinkFraction of its rate, and keeps one up to keepLinkFraction.
+	raiseLinkFraction, keepLinkFraction = 0.88, 0.95
+	// lateHoldCount is the number of segments for which a rendition lowered by a deadline does not rise.
+	lateHoldCount = 2
+	// sizeAllowance is the segment size, relative to the mean, for which the next transfer is planned.
+	sizeAllowance = 1.2
+	// abandonReserve is the buffer, in segment durations, below which a transfer is replaced by a smaller one.
+	abandonReserve = 0.25
+	// fetchReserve is the buffer, in segment durations, below which a viewer stops waiting for a late fetch.
+	// That leaves time to fetch and send a lower rendition before failoverReserve is touched.
+	fetchReserve = 1.0
+	// abandonFraction of the remaining bytes is the most that a replacement may have.
+	abandonFraction = 0.75
+	// grantSegments is how many segment durations a transfer keeps its grant. A live viewer has jumped by then.
+	grantSegments = media.MaxLiveLagSegments + 1
+	// controlBytesPerSegment is one announcement and the padding of the last symbol.
+	controlBytesPerSegment = 240
+)
+
+// computeWireBytes returns the expected IP bytes that deliver length bytes at loss, with the tail's repair.
+func computeWireBytes(length, loss float64) float64 {
+	symbolCount := length/fec.MaxSymbolSize + 1
+	sourceBytes := length + symbolCount*(wire.IPOverhead+wire.SymbolHeaderSize)
+	surplusCount := math.Sqrt(min(symbolCount, 4*fec.MaxSourceCount) * loss)
+	return sourceBytes/(1-loss) + surplusCount*sourceBytes/symbolCount + controlBytesPerSegment
+}
+
+// computeWireRate returns the mean wire rate of a rendition at loss, in bit/s.
+func (e *Engine) computeWireRate(segment *Segment, rendition int, loss float64) float64 {
+	return e.convertByteRate(segment, segment.meanByteRates[rendition], loss)
+}
+
+// computeRealTimeRate is like computeWireRate, but also covers this segment if it is larger than the mean.
+func (e *Engine) computeRealTimeRate(segment *Segment, rendition int, loss float64) float64 {
+	byteRate := float64(segment.Renditions[rendition].Length) / segment.TargetDuration.Seconds()
+	return e.convertByteRate(segment, max(byteRate, segment.meanByteRates[rendition]), loss)
+}
+
+// convertByteRate returns the wire rate, in bit/s, of segments like segment that hold byteRate bytes per second.
+func (e *Engine) convertByteRate(segment *Segment, byteRate, loss float64) float64 {
+	if !e.shared.Settings.Load().SharedBudget {
+		loss = 0
+	}
+	seconds := segment.TargetDuration.Seconds()
+	return 8 * computeWireBytes(byteRate*seconds, loss) / seconds
+}
+
+// chooseRendition returns the highest rendition of segment that the viewer's
+// link, its share of the edge and its deadline all allow.
+func (e *Engine) chooseRendition(now time.Duration, s *session, segment *Segment) int {
+	if !s.hasPlayed {
+		s.expectedSendDuration = s.estimateSendDuration(segment.Renditions[0].Length)
+		return findAvailableRendition(segment, 0)
+	}
+	granted, nextWireRate := e.requestGrant(s, segment)
+	// Planning for one step above the grant leaves time for that step when it is granted.
+	plannedBits := sizeAllowance * nextWireRate * s.segmentDuration.Seconds()
+	e.planNextTransfer(s, s.controller.GetSendDuration(plannedBits/8))
+
+	if s.holdCount > 0 {
+		granted = min(granted, int(s.rendition))
+	}
+	deadline := s.getDeadline(s.sendSequence)
+	// A viewer that is into its reserve takes less than its share, or a backlog at the edge would never clear.
+	if buffered := deadline - now; buffered < scaleDuration(s.segmentDuration, abandonReserve) {
+		granted = 0
+	} else if buffered < scaleDuration(s.segmentDuration, failoverReserve) {
+		granted = max(granted-1, 0)
+	}
+	finishTime := max(deadline-scaleDuration(s.segmentDuration, failoverReserve), now+(deadline-now)/2)
+	return s.findTimelyRendition(segment, granted, finishTime-now)
+}
+
+// requestGrant returns the highest rendition that the viewer's link and its share
+// of the edge allow, and the wire rate of the next one up if the link carries that.
+func (e *Engine) requestGrant(s *session, segment *Segment) (rendition int, nextWireRate float64) {
+	var buffer [media.MaxRenditionCount]float64
+	wireRates := e.listLinkRates(s, segment, buffer[:0])
+	s.linkRendition = uint8(len(wireRates) - 1)
+	rendition = e.shared.Ledger.Grant(&s.reservation, wireRates)
+	return rendition, wireRates[min(rendition+1, len(wireRates)-1)]
+}
+
+// renewExpiredGrant keeps a viewer that never finishes t from holding the share and the priority with which t began.
+func (e *Engine) renewExpiredGrant(now time.Duration, s *session, t *transfer) {
+	if t.encoding != nil && now >= t.grantEndTime {
+		e.requestGrant(s, t.segment)
+		t.wireRate, t.priority = 0, now
+	}
+}
+
+// listLinkRates appends the wire rate of each rendition that the viewer's link carries, and always the lowest.
+func (e *Engine) listLinkRates(s *session, segment *Segment, wireRates []float64) []float64 {
+	for index := range segment.Renditions {
+		wireRate := e.computeWireRate(segment, index, s.controller.GetLoss())
+		fraction := raiseLinkFraction
+		if index <= int(s.linkRendition) {
+			fraction = keepLinkFraction
+		}
+		isAboveLimit := s.maxBitrate > 0 && segment.Renditions[index].Bitrate > s.maxBitrate
+		if index > 0 && (isAboveLimit || wireRate > fraction*s.controller.GetSustainedRate()) {
+			break
+		}
+		wireRates = append(wireRates, wireRate)
+	}
+	return wireRates
+}
+
+// findTimelyRendition returns the highest rendition up to highest that can be sent within available, or else the lowest.
+func (s *session) findTimelyRendition(segment *Segment, highest int, available time.Duration) int {
+	for highest > 0 && (segment.Renditions[highest].IsGap() || s.estimateSendDuration(segment.Renditions[highest].Length) > available) {
+		highest--
+	}
+	return findAvailableRendition(segment, highest)
+}
+
+// findEncoding returns the encoding of rendition, or nil during its fetch. If that fetch is late and
+// the viewer's buffer is low, it turns to the highest lower rendition that is ready, or else to the lowest.
+func (s *session) findEncoding(now time.Duration, segment *Segment, rendition int) (int, *Encoding, error) {
+	encoding, err := s.channel.GetEncoding(segment, rendition)
+	isBufferLow := s.getDeadline(s.sendSequence)-now < scaleDuration(s.segmentDuration, fetchReserve)
+	if encoding != nil || err != nil || !s.isFetchLate(now) || !isBufferLow {
+		return rendition, encoding, err
+	}
+	for rendition > 0 && !s.channel.HasEncoding(segment, rendition) {
+		rendition--
+	}
+	rendition = findAvailableRendition(segment, rendition)
+	encoding, err = s.channel.GetEncoding(segment, rendition)
+	return rendition, encoding, err
+}
+
+func (s *session) isFetchLate(now time.Duration) bool {
+	return s.isFetching && now-s.fetchStartTime > scaleDuration(s.segmentDuration, lateThreshold)
+}
+
+// findAvailableRendition returns the first rendition from lowest upwards that is not a gap.
+func findAvailableRendition(segment *Segment, lowest int) int {
+	for index := lowest; index < len(segment.Renditions); index++ {
+		if !segment.Renditions[index].IsGap() {
+			return index
+		}
+	}
+	return gapRendition
+}
+
+func (s *session) estimateSendDuration(length int) time.Duration {
+	return scaleDuration(time.Second, 8*computeWireBytes(float64(length), s.controller.GetLoss())/s.controller.GetSustainedRate())
+}
+
+// abandonIfLate replaces t, of which the viewer lacks missingLength bytes, by a lower
+// rendition if it would end too late, or if the edge's capacity no longer covers it.
+func (e *Engine) abandonIfLate(now time.Duration, s *session, t *transfer, missingLength int) {
+	if t.rendition == 0 || !s.hasPlayed {
+		return
+	}
+	rendition := int(t.rendition)
+	if e.shared.Ledger.IsOvercommitted() {
+		granted, _ := e.requestGrant(s, t.segment)
+		rendition = min(rendition, granted)
+	}
+	available := s.getDeadline(t.sequence) - scaleDuration(s.segmentDuration, abandonReserve) - now
+	if s.estimateSendDuration(missingLength) > available {
+		rendition = min(rendition, int(t.rendition)-1)
+	}
+	if rendition == int(t.rendition) {
+		return
+	}
+	// The path has just slowed, and may not have finished doing so.
+	rendition = s.findTimelyRendition(t.segment, rendition, available/2)
+	if float64(t.segment.Renditions[rendition].Length) > abandonFraction*float64(missingLength) {
+		return
+	}
+	if encoding, _ := s.channel.GetEncoding(t.segment, rendition); encoding != nil {
+		e.shared.Counters.AbandonedTransfers.Add(1)
+		e.openTransfer(now, s, t.sequence, t.segment, rendition, encoding)
+		t.priority = min(t.priority, now+available-s.segmentDuration)
+	}
+}

@@ -1,0 +1,139 @@
+package delivery
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/edge/admission"
+	"github.com/bolero-sports/spillway/internal/edge/congestion"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+const (
+	// silenceTimeout ends a session. A confirmed one gets a segment duration more, because it is idle between transfers.
+	silenceTimeout = 3 * time.Second
+	// burstAnswerTimeout is how long a confirmed session outlives its last burst. A viewer whose report on that
+	// burst is lost waits up to 2.75 s before it probes, and a backlogged edge does not remind it in time.
+	burstAnswerTimeout = 4 * time.Second
+	// allowanceFactor bounds a viewer's long-run traffic relative to its grant, whatever it reports.
+	allowanceFactor = 1.15
+	// allowanceSegments is how many segment durations of unused allowance a viewer may catch up with.
+	allowanceSegments = 3
+	// A viewer may start maxStartsPerSegment transfers per segment duration, after a burst of startBurstCount.
+	// Each can cost a fetch and adds a sample to its network's prior, even if no symbol is sent.
+	maxStartsPerSegment, startBurstCount = 4, 16
+)
+
+// session is one viewer at one edge.
+type session struct {
+	id      wire.SessionID
+	address netip.AddrPort
+	sealer  wire.Sealer
+	channel *channelState
+
+	reservation admission.Reservation
+	controller  congestion.Controller
+	transfers   [wire.TransferSlotCount]transfer
+
+	// nextSequence is the oldest segment that the viewer needs, and deadline when
+	// the edge must have sent it. sendSequence is the next one to start.
+	nextSequence, sendSequence uint64
+	deadline                   time.Duration
+	// seekPosition is the timeline position at which a replay starts, while seekCount is positive.
+	seekPosition    time.Duration
+	segmentDuration time.Duration
+	// startOffset delays a transfer after its segment is due, and expectedSendDuration is how long it should take.
+	startOffset, expectedSendDuration time.Duration
+	maxBitrate                        int64
+
+	attachTime, lastHeardTime, lastBurstTime time.Duration
+	// allowanceTime is when the viewer's allowance permits the next burst, and startAllowanceTime the next transfer.
+	allowanceTime, startAllowanceTime time.Duration
+	// reminderTime is when open transfers are announced again, for lack of feedback.
+	reminderTime time.Duration
+	// pushTime is when the next of pendingPushCount statuses about an early save is due.
+	pushTime         time.Duration
+	pendingPushCount uint8
+	// fetchStartTime and fetchRetryTime are set while isFetching.
+	fetchStartTime, fetchRetryTime time.Duration
+	// priority orders sessions that are ready at once; lower is earlier.
+	priority time.Duration
+
+	// A session is either in the ready queue, or in a list of the timer wheel, where timerLink points at it.
+	readyQueue            *readyQueue
+	timerNext             *session
+	timerLink             **session
+	waitList              *waitList
+	readyIndex, waitIndex int32
+
+	network       uint32
+	viewerCounter uint32
+	// observedInterval is the latest admission.Observation in which the viewer was counted.
+	observedInterval uint32
+	// sentCount and lostCount cover the symbols since the latest congestion.PathSummary.
+	sentCount, lostCount int32
+	// phase, in [0, 1), is the viewer's position in the spread of transfers.
+	phase float32
+
+	// rendition is that of the latest transfer, and linkRendition the highest that the link carried then.
+	rendition, linkRendition uint8
+	// holdCount is the number of segments for which the rendition may not rise.
+	holdCount     uint8
+	reminderCount uint8
+	seekCount     uint8
+
+	isReplay, isFetching bool
+	// isConfirmed is set by the first feedback, hasStarted by the first transfer and hasPlayed by the first complete one.
+	isConfirmed, hasStarted, hasPlayed bool
+}
+
+// channelState is a Channel and the sessions of one Engine that wait for its next entry.
+type channelState struct {
+	Channel
+	waiting waitList
+	// pushedSequence is the newest early segment of which the sessions were told.
+	pushedSequence uint64
+}
+
+func (s *session) getExpiryTime() time.Duration {
+	if s.isConfirmed {
+		return max(s.lastHeardTime+silenceTimeout+s.segmentDuration, s.lastBurstTime+burstAnswerTimeout)
+	}
+	return s.lastHeardTime + silenceTimeout
+}
+
+// getDeadline returns when the last symbol of sequence must have been sent.
+func (s *session) getDeadline(sequence uint64) time.Duration {
+	return s.deadline + time.Duration(min(sequence-s.nextSequence, wire.TransferSlotCount))*s.segmentDuration
+}
+
+// findSendable returns the open transfer with the lowest sequence number that has symbols to send, or nil.
+func (s *session) findSendable() *transfer {
+	var found *transfer
+	for slot := range s.transfers {
+		if t := &s.transfers[slot]; t.pendingCount > 0 && (found == nil || t.sequence < found.sequence) {
+			found = t
+		}
+	}
+	return found
+}
+
+func (s *session) hasOpenTransfer() bool { return s.transfers[0].isOpen || s.transfers[1].isOpen }
+
+// getSendTime returns when the rate and the allowance permit the next burst.
+func (s *session) getSendTime() time.Duration {
+	return max(s.controller.GetSendTime(), s.allowanceTime)
+}
+
+// chargeAllowance accounts for byteCount bytes of a rendition with wireRate.
+// Below minControlRate, the repair of one lost symbol would exhaust the allowance for seconds.
+func (s *session) chargeAllowance(now time.Duration, byteCount int, wireRate float64) {
+	cost := scaleDuration(time.Second, 8*float64(byteCount)/(allowanceFactor*max(wireRate, s.reservation.GetGrant(), minControlRate)))
+	s.allowanceTime = max(s.allowanceTime, now-allowanceSegments*s.segmentDuration) + cost
+}
+
+// chargeStart accounts for the first attempt to start the transfer of a sequence number.
+func (s *session) chargeStart(now time.Duration) {
+	cost := s.segmentDuration / maxStartsPerSegment
+	s.startAllowanceTime = max(s.startAllowanceTime, now-startBurstCount*cost) + cost
+}

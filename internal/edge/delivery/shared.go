@@ -1,0 +1,71 @@
+package delivery
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/edge/admission"
+	"github.com/bolero-sports/spillway/internal/edge/congestion"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/transport/pacing"
+)
+
+// Shared is the state that all engines of one edge have in common. It is safe for concurrent use.
+type Shared struct {
+	EdgeID  wire.EdgeID
+	Catalog Catalog
+	Ledger  *admission.Ledger
+	Pacer   *pacing.Pacer
+	// Epoch is the wall-clock time at which the engines' clock reads 0. Tickets issued before it may have been used.
+	Epoch time.Time
+	// ObserveJoin receives the estimated time from a viewer's join request to its first complete segment.
+	ObserveJoin func(time.Duration)
+
+	Tickets  atomic.Pointer[auth.TicketCipher]
+	Settings atomic.Pointer[config.EdgeSettings]
+	// IsLeaving makes engines refuse new viewers and ask the attached ones to move.
+	IsLeaving atomic.Bool
+
+	Networks congestion.NetworkTable
+	Counters Counters
+
+	observationMutex sync.Mutex
+	observation      admission.Observation
+}
+
+// Counters are cumulative since the edge started.
+type Counters struct {
+	// SentBytes counts IP bytes of every kind, and RepairBytes the repair symbols among them.
+	SentBytes, RepairBytes atomic.Uint64
+	// Arrivals counts distinct sessions with a valid ticket, admitted or not.
+	Arrivals atomic.Uint64
+	// Joins and Resumes count admissions without and with a sequence number from an earlier edge.
+	Joins, Resumes atomic.Uint64
+	// Refusals is indexed by wire.RefusalReason.
+	Refusals           [wire.RefusalOutsideWindow + 1]atomic.Uint64
+	Challenges         atomic.Uint64
+	InvalidDatagrams   atomic.Uint64
+	CompletedTransfers atomic.Uint64
+	AbandonedTransfers atomic.Uint64
+	CorruptTransfers   atomic.Uint64
+	// SkippedSegments counts segments that viewers jumped over.
+	SkippedSegments atomic.Uint64
+}
+
+// TakeObservation returns the feedback totals since the previous call.
+func (s *Shared) TakeObservation() admission.Observation {
+	s.observationMutex.Lock()
+	defer s.observationMutex.Unlock()
+	observation := s.observation
+	s.observation = admission.Observation{}
+	return observation
+}
+
+func (s *Shared) addObservation(observation admission.Observation) {
+	s.observationMutex.Lock()
+	defer s.observationMutex.Unlock()
+	s.observation.Add(observation)
+}

@@ -1,0 +1,34 @@
+package delivery
+
+import (
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+func TestResumeFarBeyondTheLivePointIsRefused(t *testing.T) {
+	const duration = testSegmentDuration
+	for name, testCase := range map[string]struct {
+		// saveInterval lies between the two newest saves, and lead between the newest segment and the viewer's.
+		saveInterval, newestAge, lead time.Duration
+		expected                      wire.RefusalReason
+	}{
+		"within the lead":          {duration, 0, maxResumeLead, 0},
+		"edge is cut off":          {duration, time.Hour, time.Hour + maxResumeLead, 0},
+		"replaced timeline":        {duration, 0, 2 * maxResumeLead, wire.RefusalOutsideWindow},
+		"first save of a backlog":  {time.Hour, 0, time.Hour, wire.RefusalUnavailable},
+		"later save of a backlog":  {duration / 10, 0, time.Hour, wire.RefusalUnavailable},
+		"cut off within a backlog": {0, time.Minute, time.Hour, wire.RefusalUnavailable},
+	} {
+		recent := []*Segment{
+			{Entry: &media.Entry{Sequence: 1, Duration: duration, TargetDuration: duration}},
+			{Entry: &media.Entry{Sequence: 2, Start: duration, Duration: duration, TargetDuration: duration}, SavedTime: testCase.saveInterval},
+		}
+		now, sequence := testCase.saveInterval+testCase.newestAge, 2+uint64(testCase.lead/duration)
+		if actual := checkResumeSequence(now, recent, sequence); actual != testCase.expected {
+			t.Errorf("%s: got %v, expected %v", name, actual, testCase.expected)
+		}
+	}
+}

@@ -1,0 +1,162 @@
+package hls
+
+import (
+	"compress/gzip"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
+	"github.com/bolero-sports/spillway/internal/distribution/relay/relaytest"
+	"github.com/bolero-sports/spillway/internal/edge/admission"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/transport/pacing"
+)
+
+const (
+	testChannel                   = "final"
+	primaryID, backupID           = wire.EdgeID(1), wire.EdgeID(2)
+	ampleCapacity, testMaxViewers = 1e9, 100
+	testReplayWindow              = 2 * time.Minute
+)
+
+var testBitrates = []int64{100_000, 200_000, 800_000}
+
+// testEdge is a Handler over a real relay. Its tests run in a synctest bubble.
+type testEdge struct {
+	*Handler
+	t            *testing.T
+	startTime    time.Time
+	cipher       *auth.TicketCipher
+	pacer        *pacing.Pacer
+	isDraining   atomic.Bool
+	failedEdge   atomic.Uint64
+	arrivalCount atomic.Int64
+	sentBytes    atomic.Int64
+	// retransmittedLength is what TCP retransmits for each write.
+	retransmittedLength int
+}
+
+func (e *testEdge) GetTicketCipher() *auth.TicketCipher { return e.cipher }
+func (e *testEdge) GetTime() time.Duration              { return time.Since(e.startTime) }
+func (e *testEdge) ShouldViewersMove() bool             { return e.isDraining.Load() }
+func (e *testEdge) RecordArrival()                      { e.arrivalCount.Add(1) }
+func (e *testEdge) RecordEgress(byteCount int)          { e.sentBytes.Add(int64(byteCount)) }
+func (e *testEdge) IsEdgeReady(_ context.Context, id wire.EdgeID) bool {
+	return uint64(id) != e.failedEdge.Load()
+}
+
+func (e *testEdge) GetMaxWriteLength() int                    { return e.pacer.GetMaxBurstSize() }
+func (e *testEdge) TakeRetransmittedLength(*http.Request) int { return e.retransmittedLength }
+func (e *testEdge) WaitToWrite(_ *http.Request, wireLength int, _ time.Time) error {
+	time.Sleep(e.pacer.Charge(e.GetTime(), wireLength) - e.GetTime())
+	return nil
+}
+
+func newTestCipher(t testing.TB) *auth.TicketCipher {
+	cipher, err := auth.NewTicketCipher([][]byte{make([]byte, 32)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return cipher
+}
+
+func startTestEdge(t *testing.T, source *feedtest.Source, capacity float64) *testEdge {
+	edge := &testEdge{t: t, startTime: time.Now(), cipher: newTestCipher(t), pacer: pacing.NewPacer(capacity)}
+	edge.Handler = NewHandler(Options{
+		ID: primaryID, Edge: edge, Timeline: relaytest.Start(t, source), ReplayWindow: testReplayWindow,
+		Ledger: admission.NewLedger(capacity, testMaxViewers), Meter: edge, Metrics: prometheus.NewRegistry(),
+	})
+	go edge.Run(t.Context())
+	return edge
+}
+
+// newTestSource returns an origin with entryCount entries, of which the newest was just saved.
+func newTestSource(entryCount int, container media.Container) *feedtest.Source {
+	source := feedtest.NewSource()
+	for index := range entryCount {
+		if index > 0 {
+			time.Sleep(feedtest.SegmentDuration)
+		}
+		appendEntry(source, container, 0)
+	}
+	return source
+}
+
+func formatInitSection(renditionIndex int, discontinuity uint32) string {
+	return fmt.Sprintf("init %d %d", renditionIndex, discontinuity)
+}
+
+func appendEntry(source *feedtest.Source, container media.Container, discontinuity uint32, gapIndices ...int) *media.Entry {
+	entry := media.Entry{
+		Channel: testChannel, Duration: feedtest.SegmentDuration, TargetDuration: feedtest.SegmentDuration,
+		Container: container, Discontinuity: discontinuity,
+	}
+	segments := make([][]byte, len(testBitrates))
+	for index, bitrate := range testBitrates {
+		rendition := media.Rendition{Bitrate: bitrate}
+		if !slices.Contains(gapIndices, index) {
+			initSection := formatInitSection(index, discontinuity)
+			segments[index] = make([]byte, bitrate/4)
+			copy(segments[index], fmt.Sprint(initSection, time.Now(), source.GetWindow().GetStatus().Position))
+			if container == media.ContainerFMP4 {
+				rendition.InitLength = len(initSection)
+			}
+		}
+		entry.Renditions = append(entry.Renditions, rendition)
+	}
+	return source.Append(entry, segments...)
+}
+
+func (e *testEdge) issueTicket() string {
+	ticket := &auth.Ticket{Channel: testChannel, IssuedAt: time.Now(), Candidates: []wire.EdgeID{primaryID, backupID}}
+	return hlsformat.SealTicket(e.cipher, ticket, time.Now().Add(time.Hour))
+}
+
+func (e *testEdge) sendRequest(ticket, target string) *httptest.ResponseRecorder {
+	recorder := httptest.NewRecorder()
+	request := httptest.NewRequest(http.MethodGet, hlsformat.PathPrefix+ticket+"/"+target, nil)
+	request.Header.Set("Accept-Encoding", "gzip")
+	e.ServeHTTP(recorder, request)
+	return recorder
+}
+
+func (e *testEdge) expectStatus(ticket, target string, expected int) *httptest.ResponseRecorder {
+	e.t.Helper()
+	response := e.sendRequest(ticket, target)
+	if response.Code != expected {
+		e.t.Errorf("GET %s: status %d, expected %d; body %.80q", target, response.Code, expected, response.Body)
+	}
+	if expected >= http.StatusTooManyRequests && response.Header().Get("Retry-After") == "" {
+		e.t.Errorf("GET %s: the refusal has no Retry-After", target)
+	}
+	return response
+}
+
+func (e *testEdge) getText(ticket, target string) string {
+	e.t.Helper()
+	response := e.expectStatus(ticket, target, http.StatusOK)
+	if response.Header().Get("Content-Encoding") != "gzip" {
+		return response.Body.String()
+	}
+	reader, err := gzip.NewReader(response.Body)
+	if err != nil {
+		e.t.Fatal(err)
+	}
+	text, err := io.ReadAll(reader)
+	if err != nil {
+		e.t.Fatal(err)
+	}
+	return string(text)
+}

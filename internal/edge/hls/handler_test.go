@@ -1,0 +1,335 @@
+package hls
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
+	"github.com/bolero-sports/spillway/internal/edge/admission"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+func TestPlaylistsAgreeAcrossEdgesAndRenditions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(30, media.ContainerFMP4)
+		oldEdge := startTestEdge(t, source, ampleCapacity)
+		oldEdge.getText(oldEdge.issueTicket(), "0/replay.m3u8")
+		// Rendition 1 is missing across a restart, and one of its segments arrives late.
+		for index := range 50 {
+			time.Sleep(feedtest.SegmentDuration)
+			switch discontinuity := uint32(index / 47); index {
+			case 46, 47:
+				source.AddLateSegment(appendEntry(source, media.ContainerFMP4, discontinuity, 1, 2), 2, []byte{byte(index)})
+			default:
+				appendEntry(source, media.ContainerFMP4, discontinuity)
+			}
+			source.ExpireBefore(testChannel, uint64(max(index-29, 1)))
+			synctest.Wait()
+			oldEdge.getText(oldEdge.issueTicket(), "0/replay.m3u8")
+		}
+		newEdge := startTestEdge(t, source, ampleCapacity)
+		for _, test := range []struct {
+			target                  string
+			firstSequence, gapCount int
+		}{
+			{"0/live.m3u8", 75, 0}, {"1/live.m3u8", 75, 2}, {"2/live.m3u8", 75, 2},
+			{"0/replay.m3u8", 20, 0}, {"1/replay.m3u8", 20, 2}, {"2/replay.m3u8", 20, 0},
+		} {
+			text := oldEdge.getText(oldEdge.issueTicket(), test.target)
+			if other := newEdge.getText(newEdge.issueTicket(), test.target); other != text {
+				t.Errorf("%s differs between edges:\n%s\n%s", test.target, text, other)
+			}
+			_, afterDiscontinuity, _ := strings.Cut(text, "#EXT-X-DISCONTINUITY\n")
+			if !strings.Contains(text, fmt.Sprintf("#EXT-X-MEDIA-SEQUENCE:%d\n", test.firstSequence)) ||
+				strings.Count(text, "#EXT-X-GAP") != test.gapCount || strings.Count(afterDiscontinuity, "#EXTINF") != 3 {
+				t.Errorf("%s: expected %+v and 3 entries after the discontinuity:\n%s", test.target, test, text)
+			}
+		}
+	})
+}
+
+func TestBlockingReloadRendersOncePerChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(3, media.ContainerMPEGTS)
+		edge := startTestEdge(t, source, ampleCapacity)
+		var viewers sync.WaitGroup
+		for range 50 {
+			viewers.Go(func() {
+				if text := edge.getText(edge.issueTicket(), "1/live.m3u8?_HLS_msn=4"); !strings.HasSuffix(text, "\n4.ts\n") {
+					t.Errorf("the playlist does not end with segment 4:\n%s", text)
+				}
+			})
+		}
+		time.Sleep(feedtest.SegmentDuration)
+		appendEntry(source, media.ContainerMPEGTS, 0)
+		viewers.Wait()
+		if renderCount := testutil.ToFloat64(edge.metrics.playlistRenders); renderCount != 1 {
+			t.Errorf("%v renders, expected 1", renderCount)
+		}
+		ticket := edge.issueTicket()
+		edge.expectStatus(ticket, "1/live.m3u8?_HLS_msn=7", http.StatusBadRequest)
+		edge.expectStatus(ticket, "1/live.m3u8?_HLS_part=0", http.StatusBadRequest)
+		startTime := time.Now()
+		edge.expectStatus(ticket, "1/live.m3u8?_HLS_msn=5", http.StatusServiceUnavailable)
+		if elapsed := time.Since(startTime); elapsed != 3*feedtest.SegmentDuration {
+			t.Errorf("the reload blocked for %s, expected 3 target durations", elapsed)
+		}
+	})
+}
+
+func TestEarlySegmentRequestsShareOneFetch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(3, media.ContainerMPEGTS)
+		edge := startTestEdge(t, source, ampleCapacity)
+		var viewers sync.WaitGroup
+		bodies := make([]string, 20)
+		for index := range bodies {
+			viewers.Go(func() { bodies[index] = edge.getText(edge.issueTicket(), "2/4.ts") })
+		}
+		time.Sleep(time.Second)
+		entry := appendEntry(source, media.ContainerMPEGTS, 0)
+		viewers.Wait()
+		digest := entry.Renditions[2].Digest
+		if slices.ContainsFunc(bodies, func(body string) bool { return media.ComputeDigest([]byte(body)) != digest }) {
+			t.Error("a viewer received other bytes than the saved segment")
+		}
+		if fetchCount, delay := source.GetFetchCount(digest), time.Since(entry.SavedAt); fetchCount != 1 || delay > 100*time.Millisecond {
+			t.Errorf("%d fetches and a delay of %s, expected 1 fetch and no polling delay", fetchCount, delay)
+		}
+	})
+}
+
+func TestInitSectionAndSegmentFormTheSavedBytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := feedtest.NewSource()
+		var entries []*media.Entry
+		for index := range 40 {
+			entries = append(entries, appendEntry(source, media.ContainerFMP4, uint32(index/10)))
+		}
+		edge := startTestEdge(t, source, ampleCapacity)
+		ticket := edge.issueTicket()
+		for _, entry := range []*media.Entry{entries[0], entries[39]} {
+			actual := edge.getText(ticket, "1/"+hlsformat.FormatInitName(entry.Discontinuity)) + edge.getText(ticket, "1/"+hlsformat.FormatSegmentName(entry))
+			if media.ComputeDigest([]byte(actual)) != entry.Renditions[1].Digest {
+				t.Errorf("segment %d differs from the saved one", entry.Sequence)
+			}
+		}
+		source.ExpireBefore(testChannel, 10)
+		for _, target := range []string{"1/init-9.mp4", "1/43.m4s", "1/0.m4s", "1/x.m4s", "8/live.m3u8", "-1/live.m3u8"} {
+			edge.expectStatus(ticket, target, http.StatusNotFound)
+		}
+	})
+}
+
+func TestFullEdgeLowersRenditionAndRaisesItAgain(t *testing.T) {
+	for container, expectedStatus := range map[media.Container]int{
+		media.ContainerMPEGTS: http.StatusFound, media.ContainerFMP4: http.StatusTooManyRequests,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			source := newTestSource(2, container)
+			edge := startTestEdge(t, source, ampleCapacity)
+			ticket, name := edge.issueTicket(), hlsformat.FormatSegmentName(source.GetWindow().ListRecent(testChannel)[0])
+			edge.expectStatus(ticket, "2/"+name, http.StatusOK)
+
+			edge.options.Ledger.SetLimits(250_000, testMaxViewers)
+			header := edge.expectStatus(ticket, "2/"+name, expectedStatus).Header()
+			if container == media.ContainerMPEGTS && path.Join("2", header.Get("Location")) != "1/"+name {
+				t.Errorf("Location = %q, expected rendition 1", header.Get("Location"))
+			}
+			edge.expectStatus(ticket, "1/"+name, http.StatusOK)
+			if limit := edge.sendRequest(ticket, "1/live.m3u8").Header().Get(HeaderMaxRendition); limit != "1" {
+				t.Errorf("%s = %q, expected 1", HeaderMaxRendition, limit)
+			}
+			if demand := edge.options.Ledger.GetLoad().Demand; demand < float64(testBitrates[2]) {
+				t.Errorf("demand = %v, expected that of the top rendition", demand)
+			}
+
+			edge.options.Ledger.SetLimits(ampleCapacity, testMaxViewers)
+			if limit := edge.sendRequest(ticket, "1/live.m3u8").Header().Get(HeaderMaxRendition); limit != "" {
+				t.Errorf("%s = %q, expected no limit", HeaderMaxRendition, limit)
+			}
+			edge.expectStatus(ticket, "2/"+name, http.StatusOK)
+		})
+	}
+}
+
+func TestAdmissionFollowsTheLedger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// Two floors of 104 kbit/s fit.
+		edge := startTestEdge(t, newTestSource(2, media.ContainerMPEGTS), 250_000)
+		first, second, third := edge.issueTicket(), edge.issueTicket(), edge.issueTicket()
+		edge.expectStatus(first, "0/live.m3u8", http.StatusOK)
+		edge.expectStatus(first, "1/live.m3u8", http.StatusOK)
+		time.Sleep(time.Second)
+		edge.expectStatus(second, "0/live.m3u8", http.StatusOK)
+		edge.expectStatus(third, "0/live.m3u8", http.StatusTooManyRequests)
+		edge.expectStatus(third, hlsformat.SteeringFileName, http.StatusOK)
+		if arrivalCount := edge.arrivalCount.Load(); arrivalCount != 2 {
+			t.Errorf("%d arrivals, expected 2", arrivalCount)
+		}
+
+		edge.options.Ledger.SetLimits(150_000, testMaxViewers)
+		edge.Shed(0.3)
+		edge.expectStatus(second, "0/live.m3u8", http.StatusTooManyRequests)
+		edge.expectStatus(first, "0/live.m3u8", http.StatusOK)
+
+		time.Sleep(idleSegmentCount*feedtest.SegmentDuration + 2*sweepInterval)
+		if load := edge.options.Ledger.GetLoad(); load.ViewerCount != 0 || load.Granted != 0 {
+			t.Errorf("%+v, expected an empty ledger after the idle timeout", load)
+		}
+		edge.expectStatus(third, "0/live.m3u8", http.StatusOK)
+	})
+}
+
+func TestViewersStayWithinTheirPartOfTheBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const capacity, viewerCount = 20e6, 10
+		edge := startTestEdge(t, newTestSource(2, media.ContainerMPEGTS), capacity)
+		// A UDP viewer has as large a grant as all HLS viewers together.
+		edge.options.Ledger.Admit(admission.Request{Floor: viewerCount * 832_000})
+		var viewers sync.WaitGroup
+		startTime := time.Now()
+		for range viewerCount {
+			viewers.Go(func() { edge.getText(edge.issueTicket(), "2/2.ts") })
+		}
+		time.Sleep(time.Second)
+		if backlog := edge.pacer.GetSendTime() - edge.GetTime(); backlog > 20*time.Millisecond {
+			t.Errorf("a UDP viewer would wait %s for the budget", backlog)
+		}
+		viewers.Wait()
+		rate := 8 * float64(edge.sentBytes.Load()) / time.Since(startTime).Seconds()
+		if rate > capacity/2 || rate < 0.8*capacity/2 {
+			t.Errorf("HLS viewers received %.0f bit/s, expected just under half of %.0f", rate, capacity)
+		}
+	})
+}
+
+func TestRetransmissionsCountAgainstTheHLSPartOfTheBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const capacity, viewerCount = 20e6, 10
+		edge := startTestEdge(t, newTestSource(2, media.ContainerMPEGTS), capacity)
+		edge.retransmittedLength = edge.GetMaxWriteLength() / 4
+		edge.options.Ledger.Admit(admission.Request{Floor: viewerCount * 832_000})
+		var viewers sync.WaitGroup
+		startTime := time.Now()
+		for range viewerCount {
+			viewers.Go(func() { edge.getText(edge.issueTicket(), "2/2.ts") })
+		}
+		viewers.Wait()
+		if rate := 1.25 * 8 * float64(edge.sentBytes.Load()) / time.Since(startTime).Seconds(); rate > capacity/2 {
+			t.Errorf("HLS viewers took %.0f bit/s with retransmissions, expected at most half of %.0f", rate, capacity)
+		}
+	})
+}
+
+func TestSharedTicketCannotMultiplyItsGrant(t *testing.T) {
+	const requestCount = 1000
+	// A request waits for up to 3 target durations. In that time a session gains 1.25 segments, or 16 other requests, per target duration.
+	const segmentLimit, metadataLimit = 24 + 3, 32 + 3*16
+	for _, test := range []struct {
+		container media.Container
+		target    string
+		limit     int64
+	}{
+		{media.ContainerMPEGTS, "0/2.ts", segmentLimit},
+		{media.ContainerFMP4, "0/2.m4s", segmentLimit},
+		{media.ContainerFMP4, "0/" + string(hlsformat.ReplayPlaylist), metadataLimit},
+		{media.ContainerFMP4, "0/" + hlsformat.FormatInitName(0), metadataLimit},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			edge := startTestEdge(t, newTestSource(2, test.container), ampleCapacity)
+			ticket := edge.issueTicket()
+			var viewers sync.WaitGroup
+			var deliveredCount atomic.Int64
+			for range requestCount {
+				viewers.Go(func() {
+					if edge.sendRequest(ticket, test.target).Code == http.StatusOK {
+						deliveredCount.Add(1)
+					}
+				})
+			}
+			viewers.Wait()
+			// The last metadata request is due at the instant of its timeout.
+			if count := deliveredCount.Load(); count < test.limit-1 || count > test.limit {
+				t.Errorf("%d of %d requests for %s succeeded, expected %d to %d", count, requestCount, test.target, test.limit-1, test.limit)
+			}
+		})
+	}
+}
+
+func TestDrainingEdgeAsksViewersToMove(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startTestEdge(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity)
+		ticket := edge.issueTicket()
+		edge.expectStatus(ticket, "0/live.m3u8", http.StatusOK)
+		edge.isDraining.Store(true)
+		if edge.expectStatus(ticket, "0/2.ts", http.StatusOK).Header().Get(HeaderMove) == "" {
+			t.Errorf("the response has no %s header", HeaderMove)
+		}
+		edge.expectStatus(edge.issueTicket(), "0/live.m3u8", http.StatusTooManyRequests)
+	})
+}
+
+func TestNewTimelineInvalidatesEarlierTickets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startTestEdge(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity)
+		ticket := edge.issueTicket()
+		edge.expectStatus(ticket, "0/2.ts", http.StatusOK)
+		time.Sleep(time.Second)
+		edge.ResetTimeline(time.Now())
+		edge.expectStatus(ticket, "0/2.ts", http.StatusForbidden)
+		edge.expectStatus(edge.issueTicket(), "0/2.ts", http.StatusOK)
+	})
+}
+
+func TestSteeringManifestMovesOnlyFromFailedEdge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startTestEdge(t, feedtest.NewSource(), ampleCapacity)
+		for _, test := range []struct{ current, failed, expected wire.EdgeID }{
+			{primaryID, 0, primaryID}, {primaryID, primaryID, backupID}, {primaryID, backupID, primaryID},
+			{backupID, 0, backupID}, {backupID, backupID, primaryID},
+		} {
+			edge.failedEdge.Store(uint64(test.failed))
+			var manifest struct {
+				Priority []string `json:"PATHWAY-PRIORITY"`
+			}
+			text := edge.getText(edge.issueTicket(), hlsformat.SteeringFileName+"?_HLS_pathway="+hlsformat.FormatPathwayID(test.current))
+			if err := json.Unmarshal([]byte(text), &manifest); err != nil || len(manifest.Priority) != 2 || manifest.Priority[0] != hlsformat.FormatPathwayID(test.expected) {
+				t.Errorf("%+v: manifest %s, error %v", test, text, err)
+			}
+		}
+	})
+}
+
+func TestOnlyCurrentHLSTicketsForThisEdgeAreAccepted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startTestEdge(t, newTestSource(1, media.ContainerMPEGTS), ampleCapacity)
+		valid := auth.Ticket{Channel: testChannel, Candidates: []wire.EdgeID{primaryID}}
+		foreign := auth.Ticket{Channel: testChannel, Candidates: []wire.EdgeID{backupID}}
+		udpTicket := slices.Concat(edge.cipher.Seal(nil, &valid), bytes.Repeat([]byte{1}, hlsformat.TicketTrailerSize))
+		for _, ticket := range []string{
+			"x", edge.issueTicket() + "%0A", base64.RawURLEncoding.EncodeToString(udpTicket),
+			hlsformat.SealTicket(edge.cipher, &valid, time.Now().Add(-time.Second)), hlsformat.SealTicket(edge.cipher, &foreign, time.Now()),
+		} {
+			edge.expectStatus(ticket, "0/live.m3u8", http.StatusForbidden)
+			edge.expectStatus(ticket, hlsformat.SteeringFileName, http.StatusForbidden)
+		}
+		edge.expectStatus(hlsformat.SealTicket(edge.cipher, &valid, time.Now()), "0/live.m3u8", http.StatusOK)
+	})
+}

@@ -1,0 +1,48 @@
+package hls
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+func (e *testEdge) expectFirstReplaySequence(expected uint64) {
+	e.t.Helper()
+	synctest.Wait()
+	if text := e.getText(e.issueTicket(), "0/replay.m3u8"); !strings.Contains(text, fmt.Sprintf("#EXT-X-MEDIA-SEQUENCE:%d\n", expected)) {
+		e.t.Errorf("expected the first sequence number %d in:\n%.200s", expected, text)
+	}
+}
+
+func TestReplayPlaylistBeginsAtTheOriginsOldestEntry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// These entries span twice the replay window, as when the origin has had no leader for half of that time.
+		source := newTestSource(int(2*testReplayWindow/feedtest.SegmentDuration), media.ContainerMPEGTS)
+		edge := startTestEdge(t, source, ampleCapacity)
+		edge.expectFirstReplaySequence(1)
+		// A backlog expires all at once.
+		for _, firstSequence := range []uint64{2, 5, 50, 51} {
+			time.Sleep(feedtest.SegmentDuration)
+			source.ExpireBefore(testChannel, firstSequence)
+			appendEntry(source, media.ContainerMPEGTS, 0)
+			edge.expectFirstReplaySequence(firstSequence)
+		}
+	})
+}
+
+func TestReplayPlaylistOmitsRecentEntriesFromBeforeALongPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(30, media.ContainerMPEGTS)
+		edge := startTestEdge(t, source, ampleCapacity)
+		edge.expectFirstReplaySequence(1)
+		time.Sleep(testReplayWindow + time.Second)
+		entry := appendEntry(source, media.ContainerMPEGTS, 1)
+		source.ExpireBefore(testChannel, entry.Sequence)
+		edge.expectFirstReplaySequence(entry.Sequence)
+	})
+}

@@ -1,0 +1,168 @@
+// Package secrets creates, reads and rotates the certificates and keys of a deployment.
+package secrets
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/bolero-sports/spillway/internal/node/pki"
+)
+
+// Base names of the files in a secrets directory. A key pair is NAME.crt and NAME.key.
+const (
+	// trustFileName holds the certificates of the trusted authorities.
+	trustFileName      = "ca.crt"
+	authorityName      = "authority"
+	viewerName         = "viewer"
+	tokenKeysFileName  = "token.keys"
+	ticketKeysFileName = "ticket.keys"
+
+	certificateExtension = ".crt"
+	privateKeyExtension  = ".key"
+)
+
+// Directory is the path of a secrets directory.
+type Directory string
+
+// Create generates every secret of a deployment. The viewer certificate is valid for loopback and viewerHosts.
+// It fails if the directory already contains files.
+func (d Directory) Create(viewerHosts []string) error {
+	if entries, _ := os.ReadDir(string(d)); len(entries) > 0 {
+		return fmt.Errorf("secrets directory %s is not empty; refusing to overwrite it", d)
+	}
+	if err := os.MkdirAll(string(d), 0o700); err != nil {
+		return err
+	}
+	authority, err := pki.GenerateAuthority(time.Now())
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		d.writeKeyPair(authorityName, authority),
+		writePublicFile(d.GetTrustPath(), authority.CertificatePEM),
+		writePrivateFile(d.getPath(tokenKeysFileName), formatKey(generateKey(), currentLabel)),
+		writePrivateFile(d.getPath(ticketKeysFileName), formatKey(generateKey(), currentLabel)),
+		d.issueRoleCertificates(),
+		d.issueViewerCertificate(viewerHosts),
+	)
+}
+
+// GetTrustPath returns the path of the PEM file of trusted authorities. It is not secret.
+func (d Directory) GetTrustPath() string { return d.getPath(trustFileName) }
+
+// ReadTrustedAuthorities returns the authorities under which the generated viewer certificate is valid.
+func (d Directory) ReadTrustedAuthorities() (*x509.CertPool, error) {
+	data, err := readTextFile(d.GetTrustPath())
+	if err != nil {
+		return nil, err
+	}
+	return pki.ParseAuthorities(data)
+}
+
+// ReadAuthority returns the signing authority, which only the directory that Create wrote contains.
+func (d Directory) ReadAuthority() (*pki.Authority, error) {
+	keyPair, err := d.readKeyPair(authorityName)
+	if err != nil {
+		return nil, err
+	}
+	return pki.ParseAuthority(keyPair)
+}
+
+// ReadIdentity returns the certificate of role and the trusted authorities.
+func (d Directory) ReadIdentity(role pki.Role) (*pki.Identity, error) {
+	keyPair, keyPairErr := d.readKeyPair(string(role))
+	authorities, trustErr := d.ReadTrustedAuthorities()
+	if err := errors.Join(keyPairErr, trustErr); err != nil {
+		return nil, fmt.Errorf("read the %s credential: %w", role, err)
+	}
+	identity, err := pki.ParseIdentity(role, keyPair, authorities)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", d.getPath(string(role)+certificateExtension), err)
+	}
+	return identity, nil
+}
+
+// ReadViewerCertificate returns the certificate of the HTTPS listeners that viewers use.
+func (d Directory) ReadViewerCertificate() (*tls.Certificate, error) {
+	keyPair, err := d.readKeyPair(viewerName)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := tls.X509KeyPair(keyPair.CertificatePEM, keyPair.PrivateKeyPEM)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", d.getPath(viewerName+certificateExtension), err)
+	}
+	return &certificate, nil
+}
+
+// ReadTokenKeys returns the keys of playback tokens.
+func (d Directory) ReadTokenKeys() (Keys, error) { return readKeys(d.getPath(tokenKeysFileName)) }
+
+// ReadTicketKeys returns the keys with which steering seals tickets for edges.
+func (d Directory) ReadTicketKeys() (Keys, error) { return readKeys(d.getPath(ticketKeysFileName)) }
+
+func (d Directory) issueRoleCertificates() error {
+	for _, role := range pki.ListRoles() {
+		err := d.issueCertificate(string(role), func(authority *pki.Authority) (pki.KeyPair, error) {
+			return authority.IssueRole(role, time.Now())
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d Directory) issueViewerCertificate(viewerHosts []string) error {
+	hosts := append([]string{"localhost", "127.0.0.1", "::1"}, viewerHosts...)
+	slices.Sort(hosts)
+	return d.issueCertificate(viewerName, func(authority *pki.Authority) (pki.KeyPair, error) {
+		return authority.IssueViewerServer(slices.Compact(hosts), time.Now())
+	})
+}
+
+func (d Directory) issueCertificate(name string, issue func(*pki.Authority) (pki.KeyPair, error)) error {
+	authority, err := d.ReadAuthority()
+	if err != nil {
+		return err
+	}
+	keyPair, err := issue(authority)
+	if err != nil {
+		return err
+	}
+	return d.writeKeyPair(name, keyPair)
+}
+
+func (d Directory) getPath(fileName string) string { return filepath.Join(string(d), fileName) }
+
+func (d Directory) readKeyPair(name string) (pki.KeyPair, error) {
+	certificatePEM, certificateErr := readTextFile(d.getPath(name + certificateExtension))
+	privateKeyPEM, keyErr := readTextFile(d.getPath(name + privateKeyExtension))
+	return pki.KeyPair{CertificatePEM: certificatePEM, PrivateKeyPEM: privateKeyPEM}, errors.Join(certificateErr, keyErr)
+}
+
+func (d Directory) writeKeyPair(name string, keyPair pki.KeyPair) error {
+	return errors.Join(
+		writePrivateFile(d.getPath(name+privateKeyExtension), keyPair.PrivateKeyPEM),
+		writePublicFile(d.getPath(name+certificateExtension), keyPair.CertificatePEM),
+	)
+}
+
+// readTextFile removes a byte-order mark, after which encoding/pem would skip the first block.
+func readTextFile(path string) ([]byte, error) {
+	data, err := os.ReadFile(path)
+	return bytes.TrimPrefix(data, []byte("\ufeff")), err
+}
+
+// writePrivateFile and writePublicFile keep the mode of a file that they replace.
+func writePrivateFile(path string, data []byte) error { return renameio.WriteFile(path, data, 0o600) }
+func writePublicFile(path string, data []byte) error  { return renameio.WriteFile(path, data, 0o644) }

@@ -1,0 +1,47 @@
+package secrets
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/bolero-sports/spillway/internal/node/pki"
+)
+
+// listRoleFiles returns the names of the files that the holder of role reads.
+func listRoleFiles(role pki.Role) []string {
+	fileNames := []string{trustFileName, string(role) + certificateExtension, string(role) + privateKeyExtension}
+	if role == pki.RoleEdge || role == pki.RoleSteering {
+		fileNames = append(fileNames, viewerName+certificateExtension, viewerName+privateKeyExtension, ticketKeysFileName)
+	}
+	if role == pki.RoleSteering {
+		fileNames = append(fileNames, tokenKeysFileName)
+	}
+	return fileNames
+}
+
+// Export copies to destination only the files that roles need. It never copies the authority's private key.
+func (d Directory) Export(destination Directory, roles []pki.Role) error {
+	var fileNames []string
+	for _, role := range roles {
+		fileNames = append(fileNames, listRoleFiles(role)...)
+	}
+	if err := os.MkdirAll(string(destination), 0o700); err != nil {
+		return err
+	}
+	slices.Sort(fileNames)
+	for _, fileName := range slices.Compact(fileNames) {
+		data, err := os.ReadFile(d.getPath(fileName))
+		if err != nil {
+			return err
+		}
+		writeFile := writePrivateFile
+		if filepath.Ext(fileName) == certificateExtension {
+			writeFile = writePublicFile
+		}
+		if err := writeFile(destination.getPath(fileName), data); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,154 @@
+// Package supervisor keeps a set of node processes running.
+package supervisor
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"os/exec"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/node/pki"
+	"github.com/bolero-sports/spillway/internal/system/process"
+	"github.com/bolero-sports/spillway/internal/system/wait"
+)
+
+const (
+	minRestartDelay = 100 * time.Millisecond
+	maxRestartDelay = 5 * time.Second
+	// stableRunDuration is the run time after which an exit is not part of a crash loop.
+	stableRunDuration = 10 * time.Second
+)
+
+// Supervisor runs one process per node.
+type Supervisor struct {
+	// NewCommand returns the command that runs node.
+	NewCommand func(node config.Node) *exec.Cmd
+	// StopTimeout is the time between SIGTERM and SIGKILL.
+	StopTimeout time.Duration
+	Logger      *slog.Logger
+
+	children map[string]*child
+}
+
+type child struct {
+	node           config.Node
+	reloadRequests chan struct{}
+	cancel         context.CancelFunc
+	done           chan struct{}
+}
+
+// Run supervises the nodes that listNodes returns until ctx is cancelled, and then stops them.
+// It calls listNodes again for each value from reloadSignals. Only the first call's error ends Run.
+func (s *Supervisor) Run(ctx context.Context, reloadSignals <-chan os.Signal, listNodes func() ([]config.Node, error)) error {
+	nodes, err := listNodes()
+	if err != nil {
+		return err
+	}
+	s.setNodes(nodes)
+	for {
+		select {
+		case <-ctx.Done():
+			s.setNodes(nil)
+			return nil
+		case <-reloadSignals:
+			if nodes, err := listNodes(); err != nil {
+				s.Logger.Error("reload failed; the running nodes are unchanged", "error", err)
+			} else {
+				s.setNodes(nodes)
+			}
+		}
+	}
+}
+
+// setNodes starts the nodes that are new or have a new role, sends SIGHUP to those that remain, and stops the others.
+func (s *Supervisor) setNodes(nodes []config.Node) {
+	previous := s.children
+	s.children = make(map[string]*child, len(nodes))
+	for _, node := range nodes {
+		existing, isRunning := previous[node.Name]
+		if !isRunning || existing.node.Role != node.Role {
+			s.children[node.Name] = s.startChild(node)
+			continue
+		}
+		select {
+		case existing.reloadRequests <- struct{}{}:
+		default: // A pending request covers this one.
+		}
+		s.children[node.Name] = existing
+		delete(previous, node.Name)
+	}
+	stopChildren(previous)
+}
+
+// stopChildren stops edges first, because their viewers need the other roles while they drain.
+func stopChildren(children map[string]*child) {
+	for _, role := range slices.Backward(pki.ListNodeRoles()) {
+		var group sync.WaitGroup
+		for _, child := range children {
+			if child.node.Role == role {
+				child.cancel()
+				group.Go(func() { <-child.done })
+			}
+		}
+		group.Wait()
+	}
+}
+
+func (s *Supervisor) startChild(node config.Node) *child {
+	ctx, cancel := context.WithCancel(context.Background())
+	started := &child{node: node, reloadRequests: make(chan struct{}, 1), cancel: cancel, done: make(chan struct{})}
+	go func() {
+		defer close(started.done)
+		s.restartUntilCancelled(ctx, started)
+	}()
+	return started
+}
+
+func (s *Supervisor) restartUntilCancelled(ctx context.Context, child *child) {
+	var delay time.Duration
+	for ctx.Err() == nil {
+		startTime := time.Now()
+		err := s.runProcess(ctx, child)
+		if ctx.Err() != nil {
+			s.Logger.Info("stopped node", "node", child.node.Name, "error", err)
+			return
+		}
+		delay = computeRestartDelay(delay, time.Since(startTime))
+		s.Logger.Warn("node exited; restarting it", "node", child.node.Name, "error", err, "delay", delay)
+		_ = wait.Sleep(ctx, delay) // The loop condition tests ctx.
+	}
+}
+
+// computeRestartDelay doubles previousDelay while a node keeps exiting soon after its start.
+func computeRestartDelay(previousDelay, runDuration time.Duration) time.Duration {
+	if runDuration >= stableRunDuration {
+		return minRestartDelay
+	}
+	return min(max(2*previousDelay, minRestartDelay), maxRestartDelay)
+}
+
+// runProcess returns when the process has exited.
+func (s *Supervisor) runProcess(ctx context.Context, child *child) error {
+	running, err := process.Start(s.NewCommand(child.node))
+	if err != nil {
+		return err
+	}
+	s.Logger.Info("started node", "node", child.node.Name, "pid", running.GetID())
+	for {
+		select {
+		case <-running.Done():
+			return running.Wait()
+		case <-ctx.Done():
+			return running.Stop(s.StopTimeout)
+		case <-child.reloadRequests:
+			if err := running.Signal(syscall.SIGHUP); err != nil {
+				s.Logger.Error("cannot send SIGHUP", "node", child.node.Name, "error", err)
+			}
+		}
+	}
+}

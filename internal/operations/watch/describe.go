@@ -1,0 +1,76 @@
+package watch
+
+import (
+	"encoding/hex"
+	"fmt"
+	"time"
+
+	"github.com/bolero-sports/spillway/client"
+	"github.com/bolero-sports/spillway/internal/config/units"
+)
+
+type fields = map[string]any
+
+// description is an event for a person and for a program.
+type description struct {
+	name, text string
+	fields     fields
+}
+
+func describeEvent(event client.Event) description {
+	switch event := event.(type) {
+	case client.Segment:
+		return describeSegment(&event)
+	case client.Skip:
+		return description{
+			"skip", fmt.Sprintf("segments %d to %d: %s", event.First, event.Last, event.Reason),
+			fields{"first": event.First, "last": event.Last, "reason": event.Reason, "duration_ms": event.Duration.Milliseconds()},
+		}
+	case client.Jump:
+		return description{
+			"jump", fmt.Sprintf("forward %s, to %s into segment %d", roundDuration(event.Distance), roundDuration(event.Offset), event.Sequence),
+			fields{"sequence": event.Sequence, "offset_ms": event.Offset.Milliseconds(), "distance_ms": event.Distance.Milliseconds()},
+		}
+	case client.RenditionChange:
+		return description{
+			"rendition_change", fmt.Sprintf("%s to %s", formatBitrate(event.PreviousBitrate), formatBitrate(event.Bitrate)),
+			fields{"previous_bitrate": event.PreviousBitrate, "bitrate": event.Bitrate},
+		}
+	case client.RetryAfter:
+		return description{
+			"retry_after", fmt.Sprintf("all edges are full or the channel has not started; retrying in %s", roundDuration(event.Delay)),
+			fields{"delay_ms": event.Delay.Milliseconds()},
+		}
+	case client.StreamLate:
+		return description{
+			"stream_late", fmt.Sprintf("segment %d: %v", event.Sequence, event.Cause),
+			fields{"sequence": event.Sequence, "cause": event.Cause.Error()},
+		}
+	case client.EdgeChange:
+		return description{"edge_change", event.Edge.String(), fields{"edge": event.Edge}}
+	case client.TransportChange:
+		return description{"transport_change", string(event.Transport), fields{"transport": event.Transport}}
+	case client.Unreachable:
+		return description{"unreachable", event.Cause.Error(), fields{"cause": event.Cause.Error()}}
+	default:
+		panic(fmt.Sprintf("event type %T has no description", event))
+	}
+}
+
+func describeSegment(segment *client.Segment) description {
+	playsIn := max(0, time.Until(segment.PlayAt))
+	text := fmt.Sprintf("%d  %s  %d bytes  plays in %s", segment.Sequence, formatBitrate(segment.Bitrate), len(segment.Data), roundDuration(playsIn))
+	if segment.Stall > 0 {
+		text += fmt.Sprintf("  after a stall of %s", roundDuration(segment.Stall))
+	}
+	return description{"segment", text, fields{
+		"sequence": segment.Sequence, "bitrate": segment.Bitrate, "length": len(segment.Data),
+		"digest": hex.EncodeToString(segment.Digest[:]), "container": segment.Container, "discontinuity": segment.Discontinuity,
+		"duration_ms": segment.Duration.Milliseconds(), "plays_in_ms": playsIn.Milliseconds(),
+		"start_offset_ms": segment.StartOffset.Milliseconds(), "stall_ms": segment.Stall.Milliseconds(),
+	}}
+}
+
+func roundDuration(duration time.Duration) time.Duration { return duration.Round(time.Millisecond) }
+
+func formatBitrate(bitrate int64) string { return units.Rate(bitrate).FormatRounded() }

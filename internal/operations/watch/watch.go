@@ -1,0 +1,114 @@
+// Package watch implements the watch command: it prints a stream's events and writes its media.
+package watch
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/bolero-sports/spillway/client"
+	"github.com/bolero-sports/spillway/internal/operations/watch/tsstream"
+)
+
+// flushTimeout lets the last segment reach a file, without waiting for a paused player.
+const flushTimeout = time.Second
+
+// ErrNoSegment is the result of Run if the deadline of its context passes before the first segment.
+var ErrNoSegment = errors.New("no segment arrived before the end of the duration")
+
+// Settings says what to do with a stream.
+type Settings struct {
+	// Events receives one line per event: text, or a JSON object if IsJSON is set.
+	Events io.Writer
+	IsJSON bool
+	// Media receives the segments, if it is not nil: as one MPEG-TS stream, or unchanged if IsRaw is set.
+	Media io.Writer
+	IsRaw bool
+	// SegmentCount ends playback after that many segments; 0 means no limit.
+	SegmentCount int
+	// ReplayDuration is the media duration after which a replay returns to live; 0 means never.
+	ReplayDuration time.Duration
+}
+
+// Stream is the part of client.Stream that Run uses.
+type Stream interface {
+	ReadEvent(ctx context.Context) (client.Event, error)
+	ReturnToLive()
+}
+
+// Run plays stream until ctx is done, which is not an error except for ErrNoSegment, or until settings.SegmentCount is reached.
+// It abandons a write that is still blocked flushTimeout after ctx is done.
+func Run(ctx context.Context, stream Stream, settings Settings) error {
+	result := make(chan error, 1)
+	go func() { result <- copyEvents(ctx, stream, settings) }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(flushTimeout):
+		return nil
+	}
+}
+
+func copyEvents(ctx context.Context, stream Stream, settings Settings) error {
+	startTime, converter := time.Now(), tsstream.NewWriter(settings.Media)
+	var playedDuration time.Duration
+	for segmentCount := 0; settings.SegmentCount == 0 || segmentCount < settings.SegmentCount; {
+		event, err := stream.ReadEvent(ctx)
+		if err != nil {
+			if errors.Is(err, context.DeadlineExceeded) && segmentCount == 0 {
+				return ErrNoSegment
+			}
+			if errors.Is(err, ctx.Err()) {
+				return nil
+			}
+			return err
+		}
+		if err := settings.printEvent(time.Since(startTime), event); err != nil {
+			return fmt.Errorf("print event: %w", err)
+		}
+		segment, isSegment := event.(client.Segment)
+		if !isSegment {
+			continue
+		}
+		if err := settings.writeMedia(converter, &segment); err != nil {
+			return fmt.Errorf("write segment %d: %w", segment.Sequence, err)
+		}
+		segmentCount++
+		if playedDuration += segment.Duration; settings.ReplayDuration > 0 && playedDuration >= settings.ReplayDuration {
+			stream.ReturnToLive()
+		}
+	}
+	return nil
+}
+
+func (s *Settings) writeMedia(converter *tsstream.Writer, segment *client.Segment) error {
+	switch {
+	case s.Media == nil:
+		return nil
+	case s.IsRaw || segment.Container == client.ContainerSynthetic:
+		_, err := s.Media.Write(segment.Data)
+		return err
+	case segment.Container == client.ContainerFMP4:
+		return converter.WriteFMP4(segment.Data, segment.InitLength)
+	default:
+		return converter.WriteMPEGTS(segment.Data)
+	}
+}
+
+func (s *Settings) printEvent(elapsed time.Duration, event client.Event) error {
+	line := describeEvent(event)
+	if s.IsJSON {
+		line.fields["event"], line.fields["time_ms"] = line.name, elapsed.Milliseconds()
+		return json.NewEncoder(s.Events).Encode(line.fields)
+	}
+	_, err := fmt.Fprintf(s.Events, "%8.3f  %-16s %s\n", elapsed.Seconds(), line.name, line.text)
+	return err
+}

@@ -1,0 +1,147 @@
+package auth
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+// A sealed ticket is: version, nonce, AES-128-GCM ciphertext of the fields, tag.
+const (
+	ticketVersion    = 1
+	ticketKeySize    = 16
+	ticketNonceSize  = 12
+	ticketHeaderSize = 1 + ticketNonceSize
+)
+
+// SecretSize is the length of a session secret in bytes.
+const SecretSize = 16
+
+// ErrInvalidTicket is returned for a ticket that no configured key opens.
+var ErrInvalidTicket = errors.New("ticket is malformed or sealed with an unknown key")
+
+// Ticket is what steering tells an edge about one join, by way of the viewer.
+type Ticket struct {
+	Session wire.SessionID
+	// Secret is shared by the viewer and the edge, which derive their session keys from it.
+	Secret  [SecretSize]byte
+	Channel string
+	// Address is the viewer's IP address as steering saw it, never IPv4-mapped.
+	Address netip.Addr
+	// IssuedAt is the steering node's wall clock, to the millisecond.
+	IssuedAt time.Time
+	// Network identifies the viewer's client network in load reports.
+	Network uint32
+	// Candidates is the edges that may accept the ticket, in order of preference.
+	Candidates []wire.EdgeID
+	// Demand is the rate in bit/s that steering charged to the first candidate.
+	Demand int64
+}
+
+// TicketCipher seals and opens tickets. It is safe for concurrent use.
+type TicketCipher struct {
+	aeads []cipher.AEAD
+	// Nonces count up from a random 96-bit value. Independent random nonces
+	// would limit a key to 2^32 tickets, which is 72 minutes at 1 million joins/s.
+	noncePrefix  [ticketNonceSize - 8]byte
+	nonceCounter atomic.Uint64
+}
+
+// NewTicketCipher seals with the first of keys and opens with any of them.
+func NewTicketCipher(keys [][]byte) (*TicketCipher, error) {
+	if err := validateKeys("ticket", keys); err != nil {
+		return nil, err
+	}
+	ticketCipher := &TicketCipher{}
+	for i, key := range keys {
+		aead, err := newTicketAEAD(key)
+		if err != nil {
+			return nil, fmt.Errorf("ticket key %d: %w", i+1, err)
+		}
+		ticketCipher.aeads = append(ticketCipher.aeads, aead)
+	}
+	var firstNonce [ticketNonceSize]byte
+	_, _ = rand.Read(firstNonce[:]) // crypto/rand.Read never fails.
+	prefixSize := copy(ticketCipher.noncePrefix[:], firstNonce[:])
+	ticketCipher.nonceCounter.Store(binary.BigEndian.Uint64(firstNonce[prefixSize:]))
+	return ticketCipher, nil
+}
+
+func newTicketAEAD(key []byte) (cipher.AEAD, error) {
+	derivedKey, err := hkdf.Key(sha256.New, key, nil, "spillway ticket", ticketKeySize)
+	if err != nil {
+		return nil, err
+	}
+	block, err := aes.NewCipher(derivedKey)
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCM(block)
+}
+
+// Seal appends the sealed form of ticket to buffer.
+func (c *TicketCipher) Seal(buffer []byte, ticket *Ticket) []byte {
+	return c.appendSealedFields(c.appendHeader(buffer), ticket)
+}
+
+// appendHeader appends the version and a nonce that is never used again.
+func (c *TicketCipher) appendHeader(buffer []byte) []byte {
+	buffer = append(append(buffer, ticketVersion), c.noncePrefix[:]...)
+	return binary.BigEndian.AppendUint64(buffer, c.nonceCounter.Add(1))
+}
+
+// appendSealedFields completes the ticket whose header ends buffer.
+func (c *TicketCipher) appendSealedFields(buffer []byte, ticket *Ticket) []byte {
+	start := len(buffer)
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(ticket.Session))
+	buffer = append(buffer, ticket.Secret[:]...)
+	buffer = wire.AppendPrefixed(buffer, ticket.Channel)
+	buffer = wire.AppendAddress(buffer, ticket.Address.Unmap())
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(ticket.IssuedAt.UnixMilli()))
+	buffer = binary.BigEndian.AppendUint32(buffer, ticket.Network)
+	buffer = wire.AppendEdgeIDs(buffer, ticket.Candidates)
+	buffer = binary.AppendUvarint(buffer, uint64(ticket.Demand))
+	header := buffer[start-ticketHeaderSize : start]
+	return c.aeads[0].Seal(buffer[:start], header[1:], buffer[start:], header[:1])
+}
+
+// Open authenticates and decodes sealed, which it does not modify or retain.
+// The caller checks the ticket's age, address and candidates.
+func (c *TicketCipher) Open(sealed []byte) (Ticket, error) {
+	if len(sealed) < ticketHeaderSize || sealed[0] != ticketVersion {
+		return Ticket{}, ErrInvalidTicket
+	}
+	for _, aead := range c.aeads {
+		if fields, err := aead.Open(nil, sealed[1:ticketHeaderSize], sealed[ticketHeaderSize:], sealed[:1]); err == nil {
+			return parseTicketFields(fields)
+		}
+	}
+	return Ticket{}, ErrInvalidTicket
+}
+
+func parseTicketFields(fields []byte) (Ticket, error) {
+	reader := wire.NewReader(fields)
+	ticket := Ticket{Session: wire.SessionID(reader.ReadUint64())}
+	reader.ReadInto(ticket.Secret[:])
+	ticket.Channel = string(reader.ReadPrefixed())
+	ticket.Address = reader.ReadAddress()
+	ticket.IssuedAt = time.UnixMilli(int64(reader.ReadUint64()))
+	ticket.Network = reader.ReadUint32()
+	ticket.Candidates = reader.ReadEdgeIDs(make([]wire.EdgeID, 0, wire.MaxCandidateCount), wire.MaxCandidateCount)
+	ticket.Demand = int64(reader.ReadUvarint(math.MaxInt64))
+	if reader.Err() != nil {
+		return Ticket{}, ErrInvalidTicket
+	}
+	return ticket, nil
+}

@@ -1,0 +1,91 @@
+package loadreport_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"log/slog"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+)
+
+// fakeSteering answers for the host "healthy", and never for any other.
+type fakeSteering struct {
+	mutex   sync.Mutex
+	reports []loadreport.Report
+	replies []loadreport.Reply
+}
+
+func (s *fakeSteering) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Host != "healthy" {
+		<-request.Context().Done()
+		return nil, request.Context().Err()
+	}
+	var report loadreport.Report
+	err := json.NewDecoder(request.Body).Decode(&report)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.reports = append(s.reports, report)
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"peers_ahead":true}`))}, err
+}
+
+func (s *fakeSteering) recordReply(reply loadreport.Reply) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.replies = append(s.replies, reply)
+}
+
+func TestReporterKeepsItsIntervalBesideAStalledNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		networks := make([]loadreport.NetworkQuality, 100)
+		for index := range networks {
+			networks[index].ViewerCount = index
+		}
+		var log bytes.Buffer
+		steering, trigger := &fakeSteering{}, make(chan struct{})
+		reporter := &loadreport.Reporter{
+			Client:                &http.Client{Transport: steering},
+			Logger:                slog.New(slog.NewTextHandler(&log, nil)),
+			ListSteeringAddresses: func() []string { return []string{"stalled", "healthy"} },
+			CollectReport:         func() loadreport.Report { return loadreport.Report{Networks: networks} },
+			HandleReply:           steering.recordReply,
+			Trigger:               trigger,
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 10*loadreport.Interval+1)
+		defer cancel()
+		time.AfterFunc(time.Second, func() { trigger <- struct{}{} })
+		reporter.Run(ctx)
+
+		// One at the start, one triggered and one per interval.
+		if len(steering.reports) != 12 || len(steering.replies) != 12 || !steering.replies[0].PeersAhead {
+			t.Fatalf("got %d reports and replies %+v, expected 12 of each", len(steering.reports), steering.replies)
+		}
+		last, previous := steering.reports[11], steering.reports[10]
+		if last.Uptime-previous.Uptime != loadreport.Interval || last.Incarnation != previous.Incarnation {
+			t.Errorf("consecutive reports have uptimes %v and %v, incarnations %d and %d", previous.Uptime, last.Uptime, previous.Incarnation, last.Incarnation)
+		}
+		if len(last.Networks) != loadreport.MaxNetworkCount || last.Networks[0].ViewerCount != 99 {
+			t.Errorf("got networks %+v, expected the %d largest", last.Networks, loadreport.MaxNetworkCount)
+		}
+		if lineCount := strings.Count(log.String(), "\n"); lineCount != 1 {
+			t.Errorf("got %d log lines for one outage, expected 1", lineCount)
+		}
+	})
+}
+
+func TestJoinTimeHistogramBoundsAreInclusive(t *testing.T) {
+	var histogram loadreport.JoinTimeHistogram
+	for _, joinTime := range []time.Duration{0, 50 * time.Millisecond, 51 * time.Millisecond, time.Hour} {
+		histogram.Observe(joinTime)
+	}
+	if expected := (loadreport.JoinTimeHistogram{0: 2, 1: 1, 11: 1}); histogram != expected {
+		t.Errorf("got %v, expected %v", histogram, expected)
+	}
+}

@@ -1,0 +1,69 @@
+// Package wire encodes the datagrams that viewers exchange with steering nodes
+// and edges. docs/reference/protocol.md describes the exchanges.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// Version is the protocol version, carried in the high four bits of every datagram.
+const Version = 1
+
+const (
+	// MaxDatagramSize is the largest UDP payload. It fits a 1,280-byte IPv6 path.
+	MaxDatagramSize = 1200
+	// HeaderSize is the length of the prefix that every datagram shares.
+	HeaderSize = 9
+	// AmplificationLimit bounds the bytes sent to an unproven address per byte received from it.
+	AmplificationLimit = 3
+)
+
+// Parse errors. They are constants because the receive path must not allocate for bad input.
+var (
+	ErrMalformed      = errors.New("datagram is truncated or has an invalid field")
+	ErrVersion        = errors.New("datagram has an unsupported protocol version")
+	ErrAuthentication = errors.New("datagram failed authentication")
+)
+
+// Type identifies the message in a datagram.
+type Type uint8
+
+// The values are part of the wire format.
+const (
+	TypeJoin         Type = iota + 1 // viewer to steering
+	TypeJoinReply                    // steering to viewer
+	TypeAttach                       // viewer to edge
+	TypeChallenge                    // edge to viewer
+	TypeRefusal                      // edge to viewer
+	TypeAnnouncement                 // edge to viewer
+	TypeSymbol                       // edge to viewer
+	TypeStatus                       // edge to viewer
+	TypeFeedback                     // viewer to edge
+)
+
+// SessionID is the random number by which a viewer names one join and the
+// edge session that follows it. It is independent of the viewer's address.
+type SessionID uint64
+
+// Header is the prefix of every datagram.
+type Header struct {
+	Type    Type
+	Session SessionID
+}
+
+// Append appends the encoded header to buffer.
+func (h Header) Append(buffer []byte) []byte {
+	return binary.BigEndian.AppendUint64(append(buffer, Version<<4|byte(h.Type)), uint64(h.Session))
+}
+
+// ParseHeader decodes the first HeaderSize bytes of datagram.
+func ParseHeader(datagram []byte) (Header, error) {
+	if len(datagram) < HeaderSize {
+		return Header{}, ErrMalformed
+	}
+	if datagram[0]>>4 != Version {
+		return Header{}, ErrVersion
+	}
+	return Header{Type: Type(datagram[0] & 0x0f), Session: SessionID(binary.BigEndian.Uint64(datagram[1:]))}, nil
+}

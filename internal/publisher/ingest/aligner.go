@@ -1,0 +1,200 @@
+package ingest
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/publisher/ingest/remux"
+)
+
+const (
+	// maxLateness is how long after a slot's creation a rendition can still fill its gap.
+	maxLateness = 10 * time.Second
+	// maxSlotCount bounds the slots that are kept for late renditions when the encoder runs faster than real time.
+	maxSlotCount = 32
+	// maxOutage is the longest loss of media that becomes gaps. A longer one is a discontinuity.
+	maxOutage = 10 * time.Minute
+	// outageToleranceSegments is how far a forward jump may exceed the elapsed time and still count as an outage.
+	outageToleranceSegments = 5
+)
+
+// trackPart is one track's media for one slot.
+type trackPart struct {
+	track           string
+	start, duration time.Duration
+	// digest identifies the upload that the part is from.
+	digest media.Digest
+	// bitrate is that upload's mean rate in bit/s.
+	bitrate int64
+	// clip is nil if the media was unusable. The part then only keeps time, and becomes a gap.
+	clip *remux.Clip
+}
+
+func (p trackPart) hasVideo() bool { return p.clip != nil && p.clip.HasVideo() }
+
+func (p trackPart) getEnd() time.Duration { return p.start + p.duration }
+
+// withClip returns p with the media and times of clip, which may be nil.
+func (p trackPart) withClip(clip *remux.Clip) trackPart {
+	if p.clip = clip; clip != nil {
+		p.start, p.duration = clip.GetStart(), clip.GetDuration()
+	}
+	return p
+}
+
+// slot is one future entry of the timeline: the parts of all tracks that begin at the same media time.
+type slot struct {
+	start, duration time.Duration
+	// epoch counts the timestamp discontinuities up to this slot.
+	epoch        int
+	creationTime time.Time
+	parts        map[string]trackPart
+	hasVideoTime bool
+	// submission is nil until the slot is submitted.
+	submission *submittedSlot
+}
+
+// aligner groups parts into slots by media time, because file numbers restart
+// with the encoder and drift apart between tracks after an outage. It has no I/O or clock.
+type aligner struct {
+	targetDuration time.Duration
+	// slots is in timeline order. The last one is kept however old it is.
+	slots []*slot
+	// newest holds each track's latest part in the current epoch, without its clip.
+	newest map[string]trackPart
+	epoch  int
+	// audioQueue is in order of arrival.
+	audioQueue []queuedAudio
+}
+
+func newAligner(targetDuration time.Duration) *aligner {
+	return &aligner{targetDuration: targetDuration, newest: make(map[string]trackPart)}
+}
+
+// isDuplicate reports whether digest is the track's previous upload. An older one
+// is no duplicate: an encoder that restarts on a file repeats its bytes exactly.
+func (a *aligner) isDuplicate(track string, digest media.Digest) bool {
+	return a.newest[track].digest == digest
+}
+
+// addToSlot puts next into an existing slot or a new one, and returns that slot.
+func (a *aligner) addToSlot(now time.Time, next trackPart) (*slot, error) {
+	a.removeOldSlots(now)
+	target := a.findSlot(next)
+	if target == nil {
+		previous, hasPrevious := a.newest[next.track]
+		switch {
+		case len(a.slots) == 0:
+		case a.followsLastSlot(next):
+			a.bridgeJump(now, next.start)
+		case hasPrevious && next.start <= previous.start:
+			a.beginEpoch()
+		default:
+			return nil, fmt.Errorf("no other rendition has a segment that starts near %v; keyframes must be aligned, and at most %v late", next.start, maxLateness)
+		}
+		target = a.appendSlot(now, next.start, next.duration)
+	}
+	if len(target.parts) >= maxTrackCount {
+		return nil, fmt.Errorf("a channel must have at most %d tracks", maxTrackCount)
+	}
+	target.parts[next.track] = next
+	if next.hasVideo() && !target.hasVideoTime && target.submission == nil {
+		target.start, target.duration, target.hasVideoTime = next.start, next.duration, true
+	}
+	if previous, ok := a.newest[next.track]; target.epoch == a.epoch && (!ok || next.start > previous.start) {
+		a.recordNewest(next)
+	}
+	return target, nil
+}
+
+func (a *aligner) recordNewest(next trackPart) {
+	if _, ok := a.newest[next.track]; ok || len(a.newest) < maxTrackCount {
+		a.newest[next.track] = next.withClip(nil)
+	}
+}
+
+// hasRecentVideo reports whether video has arrived for a slot within maxLateness.
+func (a *aligner) hasRecentVideo(now time.Time) bool {
+	return slices.ContainsFunc(a.slots, func(s *slot) bool { return s.hasVideoTime && now.Sub(s.creationTime) <= maxLateness })
+}
+
+// findSlot returns the newest slot that starts when next does and lacks its track. A slot
+// of an earlier epoch does not qualify if next also continues the current one.
+func (a *aligner) findSlot(next trackPart) *slot {
+	for _, candidate := range slices.Backward(a.slots) {
+		if candidate.epoch != a.epoch && isNear(a.getEnd(), next.start, a.targetDuration) {
+			break
+		}
+		// The shorter duration keeps a short segment out of the slots next to its own.
+		if isNear(candidate.start, next.start, min(candidate.duration, next.duration)) {
+			if _, hasTrack := candidate.parts[next.track]; !hasTrack {
+				return candidate
+			}
+		}
+	}
+	return nil
+}
+
+// isNear reports whether two start times belong to the same segment of the given duration.
+func isNear(a, b, duration time.Duration) bool { return (a - b).Abs() < duration/2 }
+
+func (a *aligner) followsLastSlot(next trackPart) bool {
+	last := a.slots[len(a.slots)-1]
+	return next.start >= last.start+last.duration/2
+}
+
+// getEnd returns the media time at which the last slot ends, or 0.
+func (a *aligner) getEnd() time.Duration {
+	if len(a.slots) == 0 {
+		return 0
+	}
+	last := a.slots[len(a.slots)-1]
+	return last.start + last.duration
+}
+
+// bridgeJump covers the media time from the last slot to start with empty slots.
+// A jump that no outage explains is a change of timestamps instead.
+func (a *aligner) bridgeJump(now time.Time, start time.Duration) {
+	jump := start - a.getEnd()
+	elapsed := now.Sub(a.slots[len(a.slots)-1].creationTime)
+	if jump > min(elapsed+outageToleranceSegments*a.targetDuration, maxOutage) {
+		a.beginEpoch()
+		return
+	}
+	if jump < a.targetDuration/2 {
+		return
+	}
+	// The tolerance keeps a jump of 4.02 s at two gaps of 2.01 s.
+	tolerance := a.targetDuration / 10
+	gapCount := int((jump - tolerance + a.targetDuration - 1) / a.targetDuration)
+	for range gapCount {
+		a.appendSlot(now, a.getEnd(), jump/time.Duration(gapCount))
+	}
+}
+
+func (a *aligner) beginEpoch() {
+	a.epoch++
+	clear(a.newest)
+}
+
+func (a *aligner) appendSlot(now time.Time, start, duration time.Duration) *slot {
+	added := &slot{start: start, duration: duration, epoch: a.epoch, creationTime: now, parts: make(map[string]trackPart)}
+	a.slots = append(a.slots, added)
+	return added
+}
+
+func (a *aligner) removeOldSlots(now time.Time) {
+	for len(a.slots) > 1 && a.slots[0].submission != nil && (len(a.slots) > maxSlotCount || now.Sub(a.slots[0].creationTime) > maxLateness) {
+		a.slots = slices.Delete(a.slots, 0, 1)
+	}
+}
+
+// findPendingSlot returns the oldest slot that is not submitted, or nil.
+func (a *aligner) findPendingSlot() *slot {
+	if index := slices.IndexFunc(a.slots, func(s *slot) bool { return s.submission == nil }); index >= 0 {
+		return a.slots[index]
+	}
+	return nil
+}

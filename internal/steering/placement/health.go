@@ -1,0 +1,164 @@
+package placement
+
+import (
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+// EdgeState says whether an edge receives new viewers, and why not.
+type EdgeState string
+
+const (
+	// EdgeActive edges report on time and receive viewers.
+	EdgeActive EdgeState = "active"
+	// EdgeSilent edges miss reports but have not failed a probe. They still receive viewers.
+	EdgeSilent EdgeState = "silent"
+	// EdgeUnreachable edges failed a probe and have not reported since.
+	EdgeUnreachable EdgeState = "unreachable"
+	// EdgeSuspended edges lost many viewers at once, or placed viewers did not arrive.
+	EdgeSuspended EdgeState = "suspended"
+	// EdgeLagging edges miss timeline heartbeats that other edges receive, or fetch segments slowly while other edges do not.
+	EdgeLagging EdgeState = "lagging"
+	// EdgeDraining edges asked for no new viewers.
+	EdgeDraining EdgeState = "draining"
+)
+
+// ListEdgeStates returns every EdgeState.
+func ListEdgeStates() []EdgeState {
+	return []EdgeState{EdgeActive, EdgeSilent, EdgeUnreachable, EdgeSuspended, EdgeLagging, EdgeDraining}
+}
+
+func (s EdgeState) isUsable() bool { return s == EdgeActive || s == EdgeSilent }
+
+const (
+	// reportTimeout is the silence after which an edge is probed.
+	reportTimeout = loadreport.Interval + 300*time.Millisecond
+	// probeInterval is the time between probes of a silent edge.
+	probeInterval = time.Second
+	// suspensionDuration outlasts reportTimeout plus a probe, so a dead edge is
+	// unreachable before its suspension ends.
+	suspensionDuration = 5 * time.Second
+
+	// An edge is suspended when, within failureReportWindow, at least
+	// minFailureReportCount joins and failureReportFraction of its viewers name it as failed.
+	failureReportWindow   = time.Second
+	minFailureReportCount = 3
+	failureReportFraction = 0.1
+	// maxMissingArrivalCount is the number of consecutive placements without an
+	// arrival after which an edge is taken to be cut off from viewers.
+	maxMissingArrivalCount = 16
+)
+
+// edgeHealth is the evidence about an edge other than its load.
+type edgeHealth struct {
+	isUnreachable bool
+	nextProbeTime time.Duration
+
+	suspensionEndTime   time.Duration
+	failureWindowStart  time.Duration
+	failureReportCount  int
+	missingArrivalCount float64
+
+	// heartbeatTime is the edge's last timeline heartbeat, and streamStartTime
+	// the start of its current run of reports with timely heartbeats.
+	heartbeatTime, streamStartTime time.Duration
+	hasStream                      bool
+
+	// slowStartTime is when the edge's current run of reports with slow fetches began.
+	slowStartTime     time.Duration
+	isSlowerThanPeers bool
+}
+
+func (h *edgeHealth) observeArrivals(placedCount, arrivedCount float64) {
+	h.missingArrivalCount += placedCount
+	if arrivedCount > 0 {
+		h.missingArrivalCount = 0
+	}
+}
+
+// isMissingArrivals limits an edge to one unreported placement, which serves as a probe.
+func (h *edgeHealth) isMissingArrivals() bool { return h.missingArrivalCount >= maxMissingArrivalCount }
+
+// recordFailureReport counts a join that names the edge as failed, and reports
+// whether that justifies a suspension. viewerShare is the number of the edge's
+// viewers that would ask this steering node.
+func (h *edgeHealth) recordFailureReport(now time.Duration, viewerShare float64) bool {
+	if now-h.failureWindowStart > failureReportWindow {
+		h.failureWindowStart, h.failureReportCount = now, 0
+	}
+	h.failureReportCount++
+	return float64(h.failureReportCount) >= max(minFailureReportCount, failureReportFraction*viewerShare)
+}
+
+func (e *edge) isSilent(now, timeout time.Duration) bool {
+	return !e.hasReport || now-e.receiveTime > timeout
+}
+
+func (e *edge) isLagging(progress *streamProgress) bool {
+	return progress.isAheadOf(e) || e.health.isSlowerThanPeers
+}
+
+// hasFreeSlots reports whether the edge can admit a viewer now.
+func (e *edge) hasFreeSlots() bool { return e.state.isUsable() && e.getMaxFreeSlots(0) >= 1 }
+
+// classifyState returns the state of e. Its reports count as missing after silenceTimeout.
+func (e *edge) classifyState(now, silenceTimeout time.Duration, progress *streamProgress) EdgeState {
+	switch {
+	case e.report.Draining:
+		return EdgeDraining
+	case e.health.isUnreachable:
+		return EdgeUnreachable
+	case now < e.health.suspensionEndTime, e.health.isMissingArrivals() && e.pending.total.count > 0:
+		return EdgeSuspended
+	case e.isLagging(progress):
+		return EdgeLagging
+	case e.isSilent(now, silenceTimeout):
+		return EdgeSilent
+	}
+	return EdgeActive
+}
+
+func (p *Placer) listDueProbes(now time.Duration) []string {
+	var names []string
+	for _, e := range p.local.edges {
+		if e.isSilent(now, reportTimeout) && now >= e.health.nextProbeTime {
+			e.health.nextProbeTime = now + probeInterval
+			names = append(names, e.report.Name)
+		}
+	}
+	return names
+}
+
+// HandleProbe records whether the edge called name answered as ready. It tells
+// an edge that is down from one whose reports are lost.
+func (p *Placer) HandleProbe(now time.Duration, name string, isReady bool) {
+	e := p.local.edgesByID[wire.ComputeEdgeID(name)]
+	if e == nil || !e.isSilent(now, reportTimeout) {
+		return
+	}
+	e.health.isUnreachable = !isReady
+	p.refreshLocal(now)
+}
+
+// recordFailureReport counts a viewer's report that a local edge failed. That is the
+// first evidence of a death, up to 3 s before a probe. Viewers are not trusted
+// with more than half of the edges.
+func (p *Placer) recordFailureReport(now time.Duration, id wire.EdgeID) {
+	e := p.local.edgesByID[id]
+	if e == nil || !e.state.isUsable() ||
+		!e.health.recordFailureReport(now, float64(e.report.ViewerCount)/float64(p.settings.NodeCount)) {
+		return
+	}
+	suspendedCount := 1
+	for _, other := range p.local.edges {
+		if other.state == EdgeSuspended {
+			suspendedCount++
+		}
+	}
+	if 2*suspendedCount <= len(p.local.edges) {
+		e.health.suspensionEndTime = now + suspensionDuration
+		p.refreshLocal(now)
+	}
+}

@@ -1,0 +1,225 @@
+package placement
+
+import (
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+const (
+	// repeatTableSize holds the requests of the last 100 ms at 30,000 joins/s
+	// with under 10% collisions. A collision only counts a viewer twice.
+	repeatTableSize = 1 << 15
+	// repeatTimeout covers a viewer's retransmissions, and ends before it may retry a refusal.
+	repeatTimeout = minRetryAfter
+)
+
+// Request is one authenticated join.
+type Request struct {
+	// ID is equal for repeats of a request and otherwise uniformly random.
+	ID      uint64
+	Channel string
+	// Bitrate is the highest rendition that the viewer will play, in bit/s; 0 means no limit.
+	Bitrate int64
+	Network uint32
+	// HomeRegion is the viewer's region, if it is known and not the local one.
+	HomeRegion string
+	// Excluded lists edges that failed the viewer, most recent last.
+	Excluded []wire.EdgeID
+}
+
+// Decision is the answer to a Request: candidates, or else a time to retry.
+type Decision struct {
+	RetryAfter time.Duration
+	// Demand is the rate in bit/s charged to the first candidate; 0 if unknown.
+	Demand int64
+	// IsRemote is set if the first candidate is in another region.
+	IsRemote bool
+	// IsRepeat is set if the decision was made for an earlier copy of the request.
+	IsRepeat bool
+
+	edgeCount uint8
+	edges     [wire.MaxCandidateCount]*edge
+}
+
+// AppendCandidates appends the chosen edges in order of preference; none for a
+// refusal. It reads the Placer's state, so the same lock must guard both.
+func (d *Decision) AppendCandidates(candidates []wire.Candidate) []wire.Candidate {
+	for _, e := range d.edges[:d.edgeCount] {
+		candidates = append(candidates, e.candidate)
+	}
+	return candidates
+}
+
+func (d *Decision) addEdge(e *edge) {
+	d.edges[d.edgeCount] = e
+	d.edgeCount++
+}
+
+type repeatEntry struct {
+	requestID  uint64
+	expiryTime time.Duration
+	decision   Decision
+}
+
+// Place decides request. A repeat gets the same decision and is not counted again.
+func (p *Placer) Place(now time.Duration, request *Request) Decision {
+	entry := &p.repeats[request.ID%repeatTableSize]
+	if entry.requestID == request.ID && now < entry.expiryTime {
+		entry.decision.IsRepeat = true
+		return entry.decision
+	}
+	*entry = repeatEntry{requestID: request.ID, expiryTime: now + repeatTimeout}
+	if len(request.Excluded) > 0 {
+		p.recordFailureReport(now, request.Excluded[len(request.Excluded)-1])
+	}
+	if p.chooseCandidates(now, request, &entry.decision); entry.decision.edgeCount == 0 {
+		entry.decision.RetryAfter = p.ScheduleRetry(now)
+	}
+	return entry.decision
+}
+
+// ScheduleRetry returns the retry-after time for a viewer that is refused.
+func (p *Placer) ScheduleRetry(now time.Duration) time.Duration {
+	return p.retries.scheduleRetry(now, float64(p.settings.RetryRate), p.random)
+}
+
+// chooseCandidates applies the overload order: a region with headroom, the
+// local region at lower renditions, any region with a free slot, and edges that
+// seem to have failed if there are no others.
+func (p *Placer) chooseCandidates(now time.Duration, request *Request, decision *Decision) {
+	if remote := p.chooseRegion(now, request); remote != nil {
+		// The last candidate is local, in case the summary is outdated.
+		p.addCandidates(now, remote.pool, request, decision, wire.MaxCandidateCount-1)
+	}
+	p.addCandidates(now, p.local, request, decision, wire.MaxCandidateCount)
+	for _, remote := range p.remotes {
+		if decision.edgeCount > 0 {
+			return
+		}
+		if remote.canServe(request) {
+			p.addCandidates(now, remote.pool, request, decision, wire.MaxCandidateCount)
+		}
+	}
+	if decision.edgeCount == 0 && len(request.Excluded) > 0 {
+		// An excluded edge that still reports may have restarted, or the viewer's own link failed.
+		unrestricted := *request
+		unrestricted.Excluded = nil
+		p.addCandidates(now, p.local, &unrestricted, decision, wire.MaxCandidateCount)
+	}
+	if decision.edgeCount == 0 {
+		p.addLastResortCandidates(request, decision)
+	}
+}
+
+// addCandidates extends decision to maxCount candidates from pool, and charges the first.
+func (p *Placer) addCandidates(now time.Duration, pool *pool, request *Request, decision *Decision, maxCount uint8) {
+	if pool.usable.capacity == 0 {
+		return
+	}
+	order, keyShare := pool.rings.recordJoin(p.computeKey(pool, request), pool.edges)
+	s := selection{pool: pool, random: p.random, order: order, excluded: request.Excluded}
+	s.setBounds(&pool.usable, p.settings.Epsilon)
+	isFirstPool := decision.edgeCount == 0
+	if p.settings.NetworkQuality {
+		p.avoidWorsePaths(now, &s, request.Network, decision)
+	}
+	ringLength := order.getPrefixLength(p.settings.RingFactor * keyShare)
+	for decision.edgeCount < maxCount {
+		if decision.edgeCount == wire.MaxCandidateCount-1 {
+			ringLength = len(order.edges) // The last candidate survives the loss of the whole ring.
+		}
+		s.chosen = decision.edges[:decision.edgeCount]
+		if e := p.selectEdge(&s, ringLength); e != nil {
+			decision.addEdge(e)
+		} else if s.avoided != nil {
+			s.avoided = nil
+		} else {
+			break
+		}
+	}
+	if isFirstPool && decision.edgeCount > 0 {
+		p.chargeFirstCandidate(now, pool, request, decision)
+	}
+}
+
+func (p *Placer) selectEdge(s *selection, ringLength int) *edge {
+	if p.settings.Algorithm == config.AlgorithmBoundedRings {
+		return s.selectBounded(ringLength)
+	}
+	return s.selectWithBaseline(p.settings.Algorithm, p.settings.Epsilon)
+}
+
+// avoidWorsePaths restricts s to the edges with a good path to network, unless
+// those are at capacity. It may add an avoided edge to decision as a probe.
+func (p *Placer) avoidWorsePaths(now time.Duration, s *selection, network uint32, decision *Decision) {
+	avoided := s.pool.quality.getAvoidance(network)
+	if avoided == nil {
+		return
+	}
+	preferred := s.pool.usable
+	for _, e := range avoided.edges {
+		if e.state.isUsable() {
+			preferred.addEdge(e, -1)
+		}
+		if decision.edgeCount == 0 && e.needsPathProbe(now, network) && s.isEligible(e) {
+			e.nextPathProbeTime = now + pathProbeInterval
+			decision.addEdge(e)
+		}
+	}
+	if preferred.capacity >= 1 && s.pool.getUtilization(&preferred) < max(1, s.bound) {
+		s.avoided = avoided
+		s.setBounds(&preferred, p.settings.Epsilon)
+	}
+}
+
+func (p *Placer) chargeFirstCandidate(now time.Duration, pool *pool, request *Request, decision *Decision) {
+	weight := 1.0
+	if pool.isDemandKnown {
+		if request.Bitrate > 0 {
+			weight = min(1, float64(request.Bitrate)/pool.meanDemand)
+		}
+		decision.Demand = int64(weight * pool.meanDemand)
+	}
+	decision.IsRemote = pool != p.local
+	pool.chargePlacement(now, decision.edges[0], weight)
+	if decision.edges[0].health.isMissingArrivals() {
+		p.refreshLocal(now)
+	}
+}
+
+// addLastResortCandidates names local edges that seem to have failed, because
+// this node may be the one that is cut off. A viewer that has tried a whole
+// ticket of them gets none, and so an explicit refusal.
+func (p *Placer) addLastResortCandidates(request *Request, decision *Decision) {
+	if p.local.usable.capacity > 0 || len(request.Excluded) >= wire.MaxCandidateCount {
+		return
+	}
+	s := selection{pool: p.local, random: p.random, order: &ringOrder{edges: p.local.edges}, excluded: request.Excluded, isLastResort: true}
+	for decision.edgeCount < wire.MaxCandidateCount {
+		s.chosen = decision.edges[:decision.edgeCount]
+		e := s.drawByCapacity(s.isEligible)
+		if e == nil {
+			return
+		}
+		decision.addEdge(e)
+	}
+}
+
+// computeKey hashes the channel and the requested rendition. A viewer without a
+// limit moves through all renditions, so such viewers share one key per channel.
+func (p *Placer) computeKey(pool *pool, request *Request) uint64 {
+	rendition := uint64(request.Bitrate)
+	if rendition == 0 && p.settings.DrawRendition {
+		var countSum int
+		for index, count := range pool.renditionCounts {
+			if countSum += count; count > 0 && p.random.IntN(countSum) < count {
+				rendition = uint64(index)
+			}
+		}
+	}
+	return xxhash.Sum64String(request.Channel) ^ mixBits(rendition)
+}

@@ -1,0 +1,122 @@
+package placement
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+const (
+	// TickInterval is how often the caller must call Placer.Tick.
+	TickInterval = 250 * time.Millisecond
+	// removalTimeout is how long an unreachable edge that is not in the configuration is remembered.
+	removalTimeout = 10 * time.Minute
+)
+
+// ErrTooManyEdges is returned for the report of a new edge when the region has MaxEdgeCount.
+var ErrTooManyEdges = fmt.Errorf("region already has the maximum of %d edges", MaxEdgeCount)
+
+// Placer is the state of one steering node. It is not safe for concurrent use.
+type Placer struct {
+	settings Settings
+	random   *rand.Rand
+
+	local        *pool
+	isConfigured map[wire.EdgeID]bool
+	// remotes is in ascending order of RTT.
+	remotes           []*remoteRegion
+	nextDiscoveryTime time.Duration
+	progress          streamProgress
+
+	retries retryScheduler
+	repeats []repeatEntry
+}
+
+// NewPlacer returns a Placer without edges. Equal seeds and inputs give equal decisions.
+func NewPlacer(settings Settings, seed uint64) *Placer {
+	p := &Placer{
+		random:  rand.New(rand.NewPCG(seed, mixBits(seed))),
+		local:   newPool(),
+		repeats: make([]repeatEntry, repeatTableSize),
+	}
+	p.SetSettings(settings)
+	return p
+}
+
+// SetSettings replaces the settings.
+func (p *Placer) SetSettings(settings Settings) {
+	if settings.NodeCount != p.settings.NodeCount {
+		p.local.pendingScale = float64(settings.NodeCount) // Until reports say otherwise, joins split evenly.
+	}
+	p.settings = settings
+}
+
+// SetConfiguredEdges lists the edges to use before, or without, their reports.
+// Each entry needs Name, Address, HTTPSHost, Capacity and MaxViewers.
+func (p *Placer) SetConfiguredEdges(now time.Duration, edges []loadreport.Report) {
+	p.isConfigured = map[wire.EdgeID]bool{}
+	for i := range edges {
+		if e := p.local.findOrAddEdge(now, &edges[i]); e != nil {
+			p.isConfigured[e.candidate.ID] = true
+		}
+	}
+	p.local.removeEdges(func(e *edge) bool { return !e.hasReport && !p.isConfigured[e.candidate.ID] })
+	p.refreshLocal(now)
+}
+
+// HandleReport stores the report of a local edge, and returns the reply to it.
+func (p *Placer) HandleReport(now time.Duration, report *loadreport.Report) (loadreport.Reply, error) {
+	if err := report.Validate(); err != nil {
+		return loadreport.Reply{}, err
+	}
+	reporter := p.local.findOrAddEdge(now, report)
+	if reporter == nil {
+		return loadreport.Reply{}, ErrTooManyEdges
+	}
+	p.local.applyReport(now, reporter, report, p.settings.NodeCount)
+	p.refreshLocal(now)
+
+	reply := loadreport.Reply{PeersAhead: reporter.isLagging(&p.progress)}
+	if p.local.isDemandKnown {
+		reply.MeanDemand = int64(p.local.meanDemand)
+	}
+	return reply, nil
+}
+
+func (p *Placer) refreshLocal(now time.Duration) {
+	for _, e := range p.local.edges {
+		p.progress.includeEdge(e)
+	}
+	p.local.refreshStates(now, reportTimeout, &p.progress)
+}
+
+// Tasks is the I/O that a Tick asks for.
+type Tasks struct {
+	// ProbeEdges names local edges whose readiness to check, for HandleProbe.
+	ProbeEdges []string
+	// FetchRegions names regions whose summary to fetch. Each needs one call of
+	// HandleSummary or HandleSummaryFailure.
+	FetchRegions []string
+}
+
+// Tick applies timeouts and compares network quality.
+func (p *Placer) Tick(now time.Duration) Tasks {
+	for _, r := range p.remotes {
+		r.isAvailable = r.isAvailable && now-r.summaryTime < summaryTimeout
+		if r.isAvailable {
+			for _, e := range r.pool.edges {
+				p.progress.includeEdge(e)
+			}
+		}
+	}
+	p.local.removeEdges(func(e *edge) bool {
+		return e.health.isUnreachable && now-e.receiveTime > removalTimeout && !p.isConfigured[e.candidate.ID]
+	})
+	p.local.assumeMeanLoad(now)
+	p.refreshLocal(now)
+	p.local.quality.rebuildAvoidances(p.local.edges)
+	return Tasks{ProbeEdges: p.listDueProbes(now), FetchRegions: p.listDueSummaries(now)}
+}

@@ -1,0 +1,109 @@
+package viewerhttp
+
+import (
+	"errors"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/bolero-sports/spillway/internal/transport/connlimit"
+	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
+)
+
+var errOverloaded = errors.New("handshake refused because the server is overloaded")
+
+// getConnection returns the connection of a request that Serve received.
+func getConnection(request *http.Request) *viewerConnection {
+	return tlsbatch.GetConnection(request).(*viewerConnection)
+}
+
+// viewerListener wraps the result of connlimit.NewListener.
+type viewerListener struct {
+	net.Listener
+	options Options
+}
+
+func (l *viewerListener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	socket, _ := accepted.(*connlimit.Conn).Conn.(syscall.Conn).SyscallConn() // fails only for a nil connection
+	connection := &viewerConnection{Conn: accepted, socket: socket, shouldShed: l.options.ShouldShed, meter: l.options.Meter}
+	if connection.meter != nil {
+		connection.limitUnsentLength(min(connection.meter.GetMaxWriteLength(), maxUnsentLength))
+	}
+	return connection, nil
+}
+
+// viewerConnection lies below TLS.
+type viewerConnection struct {
+	net.Conn
+	socket syscall.RawConn
+	// shouldShed is nil after the first read.
+	shouldShed func(queueDelay time.Duration) bool
+
+	// meter is optional. isActive is set while the connection awaits its next reconciliation.
+	meter    *Meter
+	isActive atomic.Bool
+	account  account
+}
+
+// Read offers the connection for shedding when its ClientHello is read, before any costly step of the handshake.
+func (c *viewerConnection) Read(buffer []byte) (int, error) {
+	length, err := c.Conn.Read(buffer)
+	if shouldShed := c.shouldShed; shouldShed != nil && err == nil {
+		c.shouldShed = nil
+		// The kernel's arrival time covers the wait in the backlog and for a core, and not the viewer's round trip.
+		if shouldShed(time.Duration(c.getTCPInfo().Last_data_recv) * time.Millisecond) {
+			return 0, errOverloaded
+		}
+	}
+	return length, err
+}
+
+func (c *viewerConnection) Write(data []byte) (int, error) {
+	if c.meter != nil {
+		c.meter.waitForOverhead(c, len(data))
+		// The first call covers a write that blocks, and the second a reconciliation that came before the kernel had the data.
+		c.meter.markActive(c)
+		defer c.meter.markActive(c)
+	}
+	return c.Conn.Write(data)
+}
+
+func (c *viewerConnection) Close() error {
+	if c.meter != nil {
+		c.meter.reconcileClosing(c)
+	}
+	return c.Conn.Close()
+}
+
+// limitUnsentLength makes the socket writable only while under half of length is unsent.
+func (c *viewerConnection) limitUnsentLength(length int) {
+	_ = c.socket.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, length) // Listen has logged a lack of support
+	})
+}
+
+// waitUntilWritable is stricter than a blocking write, which the kernel accepts while the last 64 KiB buffer of the queue is not full.
+func (c *viewerConnection) waitUntilWritable() error {
+	return c.socket.Write(func(descriptor uintptr) bool {
+		readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLOUT}}, 0)
+		return readyCount != 0
+	})
+}
+
+// getTCPInfo returns the zero value for a closed connection.
+func (c *viewerConnection) getTCPInfo() (info unix.TCPInfo) {
+	_ = c.socket.Control(func(descriptor uintptr) {
+		if current, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = *current
+		}
+	})
+	return info
+}

@@ -1,0 +1,126 @@
+package viewerhttp
+
+import (
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/transport/pacing"
+)
+
+const (
+	// reconcileInterval is how long the pacer may lack the bytes that the kernel has sent on its own schedule.
+	reconcileInterval = 50 * time.Millisecond
+	// maxChargeAge is how long a charge entitles its bytes to be written. It exceeds the delays of a busy scheduler.
+	maxChargeAge = 40 * time.Millisecond
+	// maxOverheadFraction of the capacity is for writes that follow no WaitToWrite: handshakes, headers and error responses.
+	// Any client can cause them, and without a limit their charges would silence the UDP viewers.
+	maxOverheadFraction = 0.25
+)
+
+// Meter keeps the viewers' connections within an egress budget (journal/tcp-egress.md). Bytes are charged before they are
+// written, but the kernel sends them later, and some of them again. So the Meter also reconciles the charges with the kernel's
+// counters, for as long as a connection has unacknowledged data. It is safe for concurrent use.
+type Meter struct {
+	options MeterOptions
+	// overheadPacer enforces maxOverheadFraction.
+	overheadPacer *pacing.Pacer
+
+	mutex sync.Mutex
+	// active holds the connections of the next reconciliation, which is scheduled if there are any.
+	active []*viewerConnection
+}
+
+// MeterOptions configures NewMeter.
+type MeterOptions struct {
+	Pacer *pacing.Pacer
+	// Epoch is the time at which the clock of Pacer reads 0.
+	Epoch time.Time
+	// RecordRetransmission is called concurrently.
+	RecordRetransmission func(byteCount int)
+}
+
+// NewMeter returns a Meter for Options.Meter.
+func NewMeter(options MeterOptions) *Meter {
+	return &Meter{options: options, overheadPacer: pacing.NewPacer(maxOverheadFraction * options.Pacer.GetCapacity())}
+}
+
+// GetMaxWriteLength returns the most bytes that one write should have.
+func (m *Meter) GetMaxWriteLength() int { return m.options.Pacer.GetMaxBurstSize() }
+
+// WaitToWrite waits until the request's connection has sent most of its earlier writes, and wireLength more bytes
+// fit the budget. chargeTime is when the sender of those bytes charged them itself, or zero.
+// It fails if the connection is closed or its write deadline passes.
+func (m *Meter) WaitToWrite(request *http.Request, wireLength int, chargeTime time.Time) error {
+	connection := getConnection(request)
+	if err := connection.waitUntilWritable(); err != nil {
+		return err
+	}
+	if time.Since(chargeTime) > maxChargeAge {
+		time.Sleep(m.chargePacer(wireLength))
+	}
+	connection.account.addCharge(wireLength)
+	return nil
+}
+
+// TakeRetransmittedLength returns the retransmitted bytes that were charged for the request's connection since the previous call.
+func (m *Meter) TakeRetransmittedLength(request *http.Request) int {
+	return getConnection(request).account.takeRetransmittedLength()
+}
+
+// chargePacer returns the time until byteCount fits the budget. A negative byteCount is a refund.
+func (m *Meter) chargePacer(byteCount int) time.Duration {
+	now := time.Since(m.options.Epoch)
+	return m.options.Pacer.Charge(now, byteCount) - now
+}
+
+// waitForOverhead delays a write of length bytes for the part of it that WaitToWrite has not covered.
+func (m *Meter) waitForOverhead(connection *viewerConnection, length int) {
+	if overheadLength := connection.account.consumeCredit(length); overheadLength > 0 {
+		m.overheadPacer.SetCapacity(maxOverheadFraction * m.options.Pacer.GetCapacity())
+		now := time.Since(m.options.Epoch)
+		time.Sleep(m.overheadPacer.Charge(now, overheadLength+packetHeaderLength) - now)
+	}
+}
+
+// markActive includes connection in the next reconciliation.
+func (m *Meter) markActive(connection *viewerConnection) {
+	if connection.isActive.Swap(true) {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.active = append(m.active, connection); len(m.active) == 1 {
+		time.AfterFunc(reconcileInterval, m.reconcileActive)
+	}
+}
+
+func (m *Meter) reconcileActive() {
+	m.mutex.Lock()
+	connections := m.active
+	m.active = nil
+	m.mutex.Unlock()
+
+	var total correction
+	for _, connection := range connections {
+		connection.isActive.Store(false)
+		info := connection.getTCPInfo()
+		total.add(connection.account.reconcileCharges(&info))
+		if info.Unacked > 0 || info.Notsent_bytes > 0 {
+			m.markActive(connection)
+		}
+	}
+	m.applyCorrection(total)
+}
+
+// reconcileClosing charges the unsent bytes too, because the kernel sends them after the close.
+func (m *Meter) reconcileClosing(connection *viewerConnection) {
+	info := connection.getTCPInfo()
+	info.Bytes_sent += uint64(info.Notsent_bytes)
+	m.applyCorrection(connection.account.reconcileCharges(&info))
+}
+
+func (m *Meter) applyCorrection(total correction) {
+	m.chargePacer(total.unchargedLength)
+	m.options.RecordRetransmission(total.retransmittedLength)
+}

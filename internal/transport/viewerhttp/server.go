@@ -1,0 +1,95 @@
+// Package viewerhttp is the HTTPS server that steering nodes and edges offer to viewers.
+package viewerhttp
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/bolero-sports/spillway/internal/transport/connlimit"
+	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
+)
+
+const (
+	// readTimeout covers a TLS handshake or a request with several retransmissions.
+	readTimeout = 10 * time.Second
+	// writeTimeout covers a blocking playlist reload. Segment responses set their own deadline.
+	writeTimeout = 30 * time.Second
+	// idleTimeout spans several playlist reloads.
+	idleTimeout = 15 * time.Second
+	// maxHeaderLength leaves room for a token, client telemetry and cookies.
+	maxHeaderLength = 16 << 10
+	// maxUnsentLength bounds the kernel memory of a viewer that stops reading.
+	maxUnsentLength = 512 << 10
+)
+
+// Options configures Serve.
+type Options struct {
+	TLSConfig *tls.Config
+	// MaxConnectionCount is the limit above which new connections are closed at once.
+	MaxConnectionCount int
+	// ShouldShed is optional, and is called concurrently. It gets the time for which a new
+	// connection's first bytes waited, and returns true to close it without a handshake.
+	ShouldShed func(queueDelay time.Duration) bool
+	// Meter is optional. It counts every byte that the connections send.
+	Meter  *Meter
+	Logger *slog.Logger
+}
+
+// Listen opens a TCP listener whose connections use BBR if the kernel offers it.
+func Listen(ctx context.Context, address string, logger *slog.Logger) (net.Listener, error) {
+	listenConfig := net.ListenConfig{
+		KeepAlive: -1, // every connection has a deadline
+		Control: func(_, _ string, connection syscall.RawConn) error {
+			return connection.Control(func(descriptor uintptr) { tuneSocket(int(descriptor), logger) })
+		},
+	}
+	listenConfig.SetMultipathTCP(false)
+	listener, err := listenConfig.Listen(ctx, "tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("listen for HTTPS viewers: %w", err)
+	}
+	return listener, nil
+}
+
+// tuneSocket sets options that accepted connections inherit.
+func tuneSocket(descriptor int, logger *slog.Logger) {
+	if err := unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr"); err != nil {
+		logger.Warn("HTTPS viewers on lossy links will be slow without BBR; add bbr to net.ipv4.tcp_allowed_congestion_control", "error", err)
+	}
+	if err := unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentLength); err != nil {
+		logger.Warn("cannot set TCP_NOTSENT_LOWAT", "error", err)
+	}
+}
+
+// Serve answers requests on listener until ctx is done, and then closes all connections.
+// It offers HTTP/1.1 only (journal/hls-throughput.md).
+func Serve(ctx context.Context, listener net.Listener, handler http.Handler, options Options) error {
+	tlsConfig := options.TLSConfig.Clone()
+	tlsConfig.NextProtos = []string{"http/1.1"}
+	server := &http.Server{
+		Handler:        allowCrossOrigin(handler),
+		ReadTimeout:    readTimeout,
+		WriteTimeout:   writeTimeout,
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: maxHeaderLength,
+		// Failed handshakes are routine on a public port.
+		ErrorLog:    slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
+		BaseContext: func(net.Listener) context.Context { return ctx },
+		ConnContext: tlsbatch.AttachConnection,
+	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	listener = &viewerListener{Listener: connlimit.NewListener(listener, options.MaxConnectionCount), options: options}
+	if err := server.Serve(tlsbatch.NewListener(listener, tlsConfig)); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("serve HTTPS viewers: %w", err)
+	}
+	return nil
+}

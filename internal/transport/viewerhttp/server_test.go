@@ -1,0 +1,181 @@
+package viewerhttp
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/internal/transport/connlimit"
+	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
+)
+
+// startServer returns the server's address and a client that trusts it.
+func startServer(t *testing.T, options Options, handler http.HandlerFunc) (string, *http.Client) {
+	t.Helper()
+	certificateSource := httptest.NewTLSServer(nil)
+	t.Cleanup(certificateSource.Close)
+	logger := slog.New(slog.DiscardHandler)
+	listener, err := Listen(t.Context(), "127.0.0.1:0", logger)
+	if err != nil {
+		t.Fatal(err)
+	}
+	result := make(chan error)
+	options.TLSConfig, options.Logger = certificateSource.TLS, logger
+	go func() { result <- Serve(t.Context(), listener, handler, options) }()
+	t.Cleanup(func() {
+		if err := <-result; err != nil {
+			t.Error(err)
+		}
+	})
+	return listener.Addr().String(), certificateSource.Client()
+}
+
+func sendRequest(t *testing.T, client *http.Client, address string) *http.Response {
+	t.Helper()
+	response, err := client.Get("https://" + address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return response
+}
+
+func TestBatchedResponsesArriveIntactOnOneConnection(t *testing.T) {
+	expected := make([]byte, 3*tlsbatch.MaxLength+1)
+	rand.Read(expected)
+	address, client := startServer(t, Options{MaxConnectionCount: 1}, func(writer http.ResponseWriter, request *http.Request) {
+		for chunk := range slices.Chunk(expected, tlsbatch.MaxLength) {
+			if err := tlsbatch.Write(writer, request, chunk); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	for range 3 {
+		response := sendRequest(t, client, address)
+		if actual, err := io.ReadAll(response.Body); err != nil || !bytes.Equal(actual, expected) {
+			t.Errorf("received %d bytes and error %v, expected the %d sent", len(actual), err, len(expected))
+		}
+		_ = response.Body.Close()
+	}
+}
+
+func TestRefusalIsReadableAcrossOriginsAndNotCached(t *testing.T) {
+	address, client := startServer(t, Options{MaxConnectionCount: 1}, func(writer http.ResponseWriter, _ *http.Request) {
+		WriteRefusal(writer, http.StatusTooManyRequests, 1100*time.Millisecond, "full")
+	})
+	response := sendRequest(t, client, address)
+	defer response.Body.Close()
+	for name, expected := range map[string]string{
+		"Retry-After": "2", "Cache-Control": "no-store", "Access-Control-Allow-Origin": "*", "Access-Control-Expose-Headers": "*",
+	} {
+		if actual := response.Header.Get(name); actual != expected {
+			t.Errorf("%s = %q, expected %q", name, actual, expected)
+		}
+	}
+}
+
+func TestViewerThatStopsReadingHoldsBoundedDataAndIsDisconnected(t *testing.T) {
+	// The bound covers the viewer's receive buffer and the server's unsent data.
+	const maxAcceptedLength = 32 << 20
+	acceptedLengths := make(chan int)
+	address, client := startServer(t, Options{MaxConnectionCount: 2}, func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != "/endless" {
+			return
+		}
+		for length, chunk := 0, make([]byte, tlsbatch.MaxLength); ; length += len(chunk) {
+			if err := tlsbatch.Write(writer, request, chunk); err != nil {
+				if !errors.Is(err, os.ErrDeadlineExceeded) {
+					t.Errorf("error %v, expected a timeout", err)
+				}
+				acceptedLengths <- length
+				return
+			}
+			_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(200 * time.Millisecond))
+		}
+	})
+	stalled := sendRequest(t, client, address+"/endless")
+	defer stalled.Body.Close()
+	_ = sendRequest(t, client, address).Body.Close()
+	if length := <-acceptedLengths; length > maxAcceptedLength {
+		t.Errorf("the server wrote %d bytes, expected at most %d", length, maxAcceptedLength)
+	}
+	if _, err := io.Copy(io.Discard, stalled.Body); err == nil {
+		t.Error("the response ended normally, expected a closed connection")
+	}
+}
+
+func TestConnectionsAboveTheLimitAreRefused(t *testing.T) {
+	address, client := startServer(t, Options{MaxConnectionCount: 1}, func(http.ResponseWriter, *http.Request) {})
+	occupant, err := net.Dial("tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	client.Timeout = readTimeout / 2
+	if response, err := client.Get("https://" + address); err == nil {
+		t.Error("the request succeeded, expected a closed connection")
+		_ = response.Body.Close()
+	} else if os.IsTimeout(err) {
+		t.Errorf("error %v, expected a closed connection", err)
+	}
+	_ = occupant.Close()
+	testutil.WaitUntil(t, "a connection is accepted", func() bool {
+		response, err := client.Get("https://" + address)
+		return err == nil && response.Body.Close() == nil
+	})
+}
+
+func TestConnectionWhoseFirstBytesWaitedIsShed(t *testing.T) {
+	listener, err := Listen(t.Context(), "127.0.0.1:0", slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	client, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	if _, err := client.Write([]byte("hello")); err != nil {
+		t.Fatal(err)
+	}
+	const maxQueueDelay = 20 * time.Millisecond
+	shouldShed := func(queueDelay time.Duration) bool { return queueDelay > maxQueueDelay }
+	connection, err := (&viewerListener{Listener: connlimit.NewListener(listener, 1), options: Options{ShouldShed: shouldShed}}).Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer connection.Close()
+	testutil.WaitUntil(t, "the first bytes have waited", func() bool {
+		info := connection.(*viewerConnection).getTCPInfo()
+		return info.Bytes_received > 0 && shouldShed(time.Duration(info.Last_data_recv)*time.Millisecond)
+	})
+	if _, err := connection.Read(make([]byte, 1)); !errors.Is(err, errOverloaded) {
+		t.Errorf("error %v, expected %v", err, errOverloaded)
+	}
+}
+
+func TestConnectionsUseBBR(t *testing.T) {
+	if allowed, _ := os.ReadFile("/proc/sys/net/ipv4/tcp_allowed_congestion_control"); !strings.Contains(string(allowed), "bbr") {
+		t.Skip("the kernel does not offer BBR")
+	}
+	address, client := startServer(t, Options{MaxConnectionCount: 1}, func(_ http.ResponseWriter, request *http.Request) {
+		_ = getConnection(request).socket.Control(func(descriptor uintptr) {
+			if name, err := unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION); name != "bbr" {
+				t.Errorf("congestion control %q and error %v, expected bbr", name, err)
+			}
+		})
+	})
+	_ = sendRequest(t, client, address).Body.Close()
+}

@@ -1,0 +1,261 @@
+package viewer
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench/netem"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+func createLossyLinkClass(loss float64) *netem.LinkClass {
+	class := createLinkClass(5e6, 150*millisecond, loss)
+	class.Jitter, class.BurstTimeFraction, class.MeanBurstDuration = 10*millisecond, 0.01, 40*millisecond
+	return class
+}
+
+// getResumeDelay returns the time from faultTime to the first segment from another edge than the first.
+func (s *simulation) getResumeDelay(faultTime time.Duration) time.Duration {
+	s.t.Helper()
+	for _, event := range s.listEvents(EventSegment) {
+		if event.Edge != s.edges[0].Address {
+			return event.Time - faultTime
+		}
+	}
+	s.t.Fatalf("no segment from another edge; events: %+v", s.events)
+	return 0
+}
+
+func TestLosingEdgeCausesNoStall(t *testing.T) {
+	for name, c := range map[string]struct {
+		injectFault func(*simulation)
+		resumeLimit time.Duration
+	}{
+		"death": {func(s *simulation) { s.edges[0].isDead = true }, 3100 * millisecond},
+		"death of the region": {func(s *simulation) {
+			s.edges[0].isDead, s.steering[0].isDead, s.steering[1].isDead = true, true, true
+		}, 3300 * millisecond},
+		"death of all steering": {func(s *simulation) {
+			s.edges[0].isDead = true
+			for _, node := range s.steering {
+				node.isDead = true
+			}
+		}, 4200 * millisecond},
+		"drain": {func(s *simulation) { s.edges[0].isDraining = true }, 4100 * millisecond},
+		"eviction": {func(s *simulation) {
+			session := s.edges[0].sessions[0]
+			session.sendMessage(&wire.Refusal{Reason: wire.RefusalFull})
+			session.isClosed, s.edges[0].refusal = true, wire.RefusalFull
+		}, 2200 * millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for phase := time.Duration(0); phase < segmentDuration; phase += 97 * millisecond {
+				s := newSimulation(t, uint64(phase))
+				s.start()
+				s.runFor(6*second + phase)
+				faultTime := s.now
+				c.injectFault(s)
+				s.runFor(10 * second)
+				if delay, stall := s.getResumeDelay(faultTime), s.getTotalStall(); delay > c.resumeLimit || stall != 0 {
+					t.Errorf("phase %s: resumed after %s with a stall of %s", phase, delay, stall)
+				}
+				s.expectCounts(map[EventKind]int{EventAttached: 2, EventSkip: 0, EventJump: 0, EventRetryAfter: 0})
+				s.finish()
+			}
+		})
+	}
+}
+
+// The host needs the rest of 5 s to continue over HTTPS.
+func TestBlockedPathIsReportedInTime(t *testing.T) {
+	for phase := time.Duration(0); phase < segmentDuration; phase += 50 * millisecond {
+		s := newSimulation(t, 1)
+		s.start()
+		s.runFor(6*second + phase)
+		s.setLink(createLinkClass(20e6, 40*millisecond, 1))
+		s.runFor(3700 * millisecond)
+		s.expectCounts(map[EventKind]int{EventUnreachable: 1})
+		s.finish()
+	}
+}
+
+// resumeAfterOutage stops every edge for outage, and returns the events from the viewer's next attach on.
+// The link is slow afterwards, so that no segment arrives within the tolerance of the lag limit.
+func (s *simulation) resumeAfterOutage(outage time.Duration) []Event {
+	for _, edge := range s.edges {
+		edge.isDead = true
+	}
+	s.runFor(outage)
+	eventCount := len(s.events)
+	s.setLink(createLinkClass(200e3, 40*millisecond, 0))
+	s.edges[2].isDead = false
+	s.runFor(15 * second)
+	events := s.events[eventCount:]
+	return events[slices.IndexFunc(events, func(event Event) bool { return event.Kind == EventAttached }):]
+}
+
+func TestSlowFailoverResumesAtNextSegmentAndThenJumps(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.start()
+	s.runFor(5 * second)
+	// The edges die during a transfer that is late, so the lag limit passes before the 5 s of the failover do.
+	s.setLink(createLinkClass(30e3, 40*millisecond, 0))
+	s.runFor(4 * second)
+	events := s.resumeAfterOutage(3200 * millisecond)
+	if events[1].Kind != EventSegment || events[2].Time != events[1].Time || events[2].Kind != EventJump {
+		t.Fatalf("events after the attach are %+v, expected a segment and a jump", events[1:3])
+	}
+	s.expectLagWithinLimit(events[1].Time)
+	s.expectLastDelayInRange()
+	s.finish()
+}
+
+func TestViewerJumpsAtOnceAfterLongOutage(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.start()
+	s.runFor(5 * second)
+	attach := s.resumeAfterOutage(15 * second)[0]
+	s.expectCounts(map[EventKind]int{EventSkip: 1})
+	s.expectLagWithinLimit(attach.Time)
+	s.expectLastDelayInRange()
+	s.finish()
+}
+
+func TestViewerReturnsToRestartedOnlyEdge(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.edges = s.edges[:1]
+	s.start()
+	s.runFor(5 * second)
+	s.edges[0].sessions[0].isClosed = true
+	s.runFor(10 * second)
+	s.expectCounts(map[EventKind]int{EventAttached: 2, EventSkip: 0})
+	s.finish()
+}
+
+func TestDrainedEdgeKeepsViewerThatNoOtherEdgeAccepts(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.start()
+	s.runFor(5 * second)
+	s.edges[0].isDraining = true
+	for _, edge := range s.edges {
+		edge.refusal = wire.RefusalFull
+	}
+	s.runFor(20 * second)
+	s.expectCounts(map[EventKind]int{EventAttached: 1, EventRetryAfter: 0, EventSegment: 15})
+	s.edges[2].refusal = 0
+	s.runFor(5 * second)
+	if s.getTotalStall() != 0 || !s.edges[0].sessions[0].isClosed {
+		t.Error("the viewer stalled, or did not move")
+	}
+	s.finish()
+}
+
+func TestWithdrawnMoveRequestEndsSearch(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.start()
+	s.runFor(5 * second)
+	s.edges[0].isDraining, s.edges[1].refusal, s.edges[2].refusal = true, wire.RefusalFull, wire.RefusalFull
+	s.edges[0].refusal = wire.RefusalUnavailable
+	s.runFor(5 * second)
+	s.edges[0].isDraining = false
+	s.runFor(segmentDuration + second)
+	searchCount := s.searchCount
+	s.edges[1].refusal = 0
+	s.runFor(10 * second)
+	s.expectCounts(map[EventKind]int{EventAttached: 1})
+	if s.searchCount != searchCount {
+		t.Errorf("the viewer started %d joins after the edge withdrew its request", s.searchCount-searchCount)
+	}
+	s.finish()
+}
+
+func TestReturnToLiveOutlastsShortOutage(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.config.ReplayOffset = 60 * second
+	s.start()
+	s.runFor(5 * second)
+	s.edges[0].refusal, s.edges[1].refusal, s.edges[2].refusal = wire.RefusalFull, wire.RefusalFull, wire.RefusalFull
+	s.viewer.ReturnToLive(s.now)
+	s.edges[0].isDead = true
+	s.runFor(4 * second)
+	s.edges[0].isDead = false
+	s.runFor(2 * second)
+	s.edges[0].refusal = 0
+	s.runFor(10 * second)
+	if sessions := s.edges[0].sessions; len(sessions) != 2 || !sessions[0].isClosed || sessions[1].attach.Replay {
+		t.Errorf("the replay session was not replaced by a live one: %d sessions", len(sessions))
+	}
+	s.finish()
+}
+
+func TestReturnToLiveDuringFailoverEndsInLiveSession(t *testing.T) {
+	for delay := time.Duration(0); delay < 3*second; delay += 30 * millisecond {
+		s := newSimulation(t, 1)
+		s.config.ReplayOffset = 60 * second
+		s.start()
+		s.runFor(5 * second)
+		s.edges[0].isDead = true
+		s.runFor(delay)
+		s.viewer.ReturnToLive(s.now)
+		s.runFor(6 * second)
+		sessions := slices.DeleteFunc(slices.Concat(s.edges[1].sessions, s.edges[2].sessions), func(session *fakeSession) bool { return session.isClosed })
+		if len(sessions) != 1 || sessions[0].attach.Replay {
+			t.Errorf("return %s after the edge's death: %d sessions are open, expected one, which is not a replay", delay, len(sessions))
+		}
+		s.finish()
+	}
+}
+
+func TestLossAndShortOutagesCauseNoMove(t *testing.T) {
+	for seed := range uint64(20) {
+		s := newSimulation(t, seed)
+		s.setLink(createLossyLinkClass(0.08))
+		s.filterDownstream = func([]byte) bool { return s.now%(7*second) > 400*millisecond }
+		s.start()
+		s.runFor(2 * time.Minute)
+		s.expectCounts(map[EventKind]int{EventAttached: 1, EventSkip: 0})
+		s.expectLagWithinLimit(0)
+		s.finish()
+	}
+}
+
+func TestSuspendedViewerDoesNotBlameItsEdge(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.start()
+	s.runFor(4500 * millisecond)
+	s.now += 2900 * millisecond
+	s.viewer.HandleTimeout(s.now)
+	s.runFor(5 * second)
+	s.expectCounts(map[EventKind]int{EventAttached: 1})
+	s.finish()
+}
+
+// TestRandomFaultsKeepOrderAndEndInPlayback relies on finish for order, silence and leaks.
+func TestRandomFaultsKeepOrderAndEndInPlayback(t *testing.T) {
+	for seed := range uint64(200) {
+		s := newSimulation(t, seed)
+		s.start()
+		for range 12 {
+			edge := s.edges[s.random.IntN(len(s.edges))]
+			edge.isDead, edge.isDraining, edge.needsCookie = s.random.IntN(2) == 0, s.random.IntN(4) == 0, s.random.IntN(2) == 0
+			edge.refusal = wire.RefusalReason(max(0, s.random.IntN(10)-5))
+			s.steering[s.random.IntN(len(s.steering))].isDead = s.random.IntN(2) == 0
+			s.setLink(createLossyLinkClass(s.random.Float64() * 0.4))
+			s.runFor(time.Duration(s.random.Int64N(int64(5 * second))))
+		}
+		s.setLink(createLossyLinkClass(0))
+		s.steering[3].isDead = false
+		for _, edge := range s.edges {
+			edge.isDead, edge.isDraining, edge.refusal = false, false, 0
+		}
+		s.runFor(20 * second)
+		if segments := s.listEvents(EventSegment); len(segments) == 0 || segments[len(segments)-1].Time < s.now-3*second {
+			t.Errorf("playback did not resume")
+		}
+		s.expectLagWithinLimit(s.now - 10*second)
+		if s.finish(); t.Failed() {
+			t.Fatalf("seed %d", seed)
+		}
+	}
+}

@@ -1,0 +1,251 @@
+package viewer
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/fec"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+var (
+	testTicketCipher, _ = auth.NewTicketCipher(testKeys)
+	testVerifier, _     = auth.NewTokenVerifier(testKeys)
+)
+
+// fakeSteering names the edges that are not excluded, in order.
+type fakeSteering struct {
+	*simulation
+	address    netip.AddrPort
+	extraDelay time.Duration
+	isDead     bool
+	refusal    wire.JoinStatus
+	retryAfter time.Duration
+	joinCount  int
+}
+
+func (n *fakeSteering) handleJoin(datagram []byte) {
+	var responder auth.JoinResponder
+	if n.isDead || responder.Parse(datagram) != nil {
+		return
+	}
+	n.joinCount++
+	status := responder.Verify(testVerifier, time.Now())
+	var candidates []wire.Candidate
+	for _, edge := range n.edges {
+		if !slices.Contains(responder.Request.Excluded, edge.ID) {
+			candidates = append(candidates, edge.Candidate)
+		}
+	}
+	switch {
+	case n.refusal != 0:
+		status = n.refusal
+	case len(candidates) == 0:
+		status = wire.JoinNoCapacity
+	}
+	if status != wire.JoinAccepted {
+		n.sendDownstream(n.address, responder.AppendRefusal(nil, status, n.retryAfter))
+		return
+	}
+	ticket := auth.Ticket{Session: responder.Request.Session, Channel: "final", Address: n.address.Addr(), IssuedAt: time.Now()}
+	n.sendDownstream(n.address, responder.AppendAcceptance(nil, testTicketCipher, &ticket, candidates))
+}
+
+// fakeEdge follows docs/reference/protocol.md with one transfer at a time, paced at the link's bandwidth.
+type fakeEdge struct {
+	*simulation
+	wire.Candidate
+	isDead, isDraining, needsCookie bool
+	refusal                         wire.RefusalReason
+	sessions                        []*fakeSession
+	// From cutStart to cutEnd, the edge learns of no new segment.
+	cutStart, cutEnd time.Duration
+	// Without pushesEarlySaves, a viewer learns of an early save only by its own polls.
+	pushesEarlySaves bool
+}
+
+// getTimelineTime returns the time up to which the edge knows the saves.
+func (e *fakeEdge) getTimelineTime() time.Duration {
+	if e.now < e.cutEnd {
+		return min(e.now, e.cutStart)
+	}
+	return e.now
+}
+
+type fakeSession struct {
+	*fakeEdge
+	id       wire.SessionID
+	sealer   wire.Sealer
+	attach   wire.Attach
+	isClosed bool
+
+	sequence     uint64
+	deadline     time.Duration
+	announcement wire.Announcement
+	encoded      *fec.Encoded
+	transferID   wire.TransferID
+	packetNumber uint16
+	nextIndex    int
+	// queuedCount is the number of symbols to send, and repairTime when more may be requested.
+	queuedCount int
+	repairTime  time.Duration
+	// knownSequence is the newest segment at the last run of the sender.
+	knownSequence uint64
+}
+
+func (e *fakeEdge) handleDatagram(header wire.Header, datagram []byte) {
+	index := slices.IndexFunc(e.sessions, func(s *fakeSession) bool { return s.id == header.Session })
+	switch {
+	case e.isDead:
+	case index < 0 && header.Type == wire.TypeAttach:
+		e.handleAttach(header.Session, datagram)
+	case index < 0 || e.sessions[index].isClosed:
+	case header.Type == wire.TypeAttach:
+		e.sessions[index].sendStatus()
+	default:
+		e.sessions[index].handleFeedback(datagram)
+	}
+}
+
+func (e *fakeEdge) handleAttach(id wire.SessionID, datagram []byte) {
+	sealed, _ := wire.ParseAttachTicket(datagram)
+	ticket, err := testTicketCipher.Open(sealed)
+	if err != nil {
+		e.t.Fatal(err)
+	}
+	s := &fakeSession{fakeEdge: e, id: id, sealer: wire.NewSealer(ticket.Secret, e.random.Uint64())}
+	if _, err := s.sealer.Open(datagram, &s.attach); err != nil {
+		e.t.Fatal(err)
+	}
+	switch {
+	case e.refusal != 0:
+		s.sendMessage(&wire.Refusal{Reason: e.refusal, RetryAfter: second})
+		return
+	case e.needsCookie && string(s.attach.Cookie) != "cookie":
+		s.sendMessage(&wire.Challenge{Cookie: []byte("cookie")})
+		return
+	case s.attach.Sequence != 0:
+		s.sequence = s.attach.Sequence
+	case s.attach.Replay:
+		s.sequence = e.getNewestSequence(e.now - s.attach.Offset)
+	default:
+		s.sequence = e.getNewestSequence(e.getTimelineTime() - segmentDuration*17/10)
+	}
+	e.sessions = append(e.sessions, s)
+	s.runSender()
+}
+
+func (s *fakeSession) sendMessage(message wire.Message) {
+	s.sendDownstream(s.Address, s.sealer.Seal(nil, s.id, message))
+}
+
+func (s *fakeSession) getStatus() wire.Status {
+	newest := s.getNewestSequence(s.getTimelineTime())
+	age := s.now - s.getSaveTime(newest)
+	return wire.Status{
+		NewestSequence: newest, NewestEnd: time.Duration(newest) * segmentDuration, NewestAge: age, TargetDuration: segmentDuration,
+		NextSend: max(0, segmentDuration-age), Late: age > segmentDuration*5/4, Move: s.isDraining,
+	}
+}
+
+// sendStatus sends the announcement of the current transfer, if there is one.
+func (s *fakeSession) sendStatus() {
+	s.announcement.Status = s.getStatus()
+	if s.announcement.Sequence == s.sequence {
+		s.sendMessage(&s.announcement)
+	} else {
+		s.sendMessage(&s.announcement.Status)
+	}
+}
+
+func (s *fakeSession) runSender() {
+	if s.isClosed {
+		return
+	}
+	newest := s.getNewestSequence(s.getTimelineTime())
+	if s.pushesEarlySaves && newest != s.knownSequence && s.getSaveTime(newest)-s.getSaveTime(newest-1) < segmentDuration*7/8 {
+		s.pushStatus()
+	}
+	s.knownSequence = newest
+	isDue := s.sequence <= newest && (!s.attach.Replay || s.deadline-s.now < 2*segmentDuration)
+	if !s.isDead && s.announcement.Sequence != s.sequence && isDue {
+		s.startTransfer()
+	}
+	interval := 10 * millisecond
+	if !s.isDead && s.queuedCount > 0 {
+		interval = s.sendSymbol()
+	}
+	s.scheduleEvent(s.now+interval, s.runSender)
+}
+
+func (s *fakeSession) pushStatus() {
+	for _, delay := range []time.Duration{0, 150 * millisecond, 300 * millisecond} {
+		s.scheduleEvent(s.now+delay, func() {
+			if !s.isDead {
+				s.sendStatus()
+			}
+		})
+	}
+}
+
+func (s *fakeSession) startTransfer() {
+	s.transferID += wire.TransferSlotCount
+	s.announcement = wire.Announcement{
+		Transfer: s.transferID + wire.TransferID(s.sequence%wire.TransferSlotCount), Sequence: s.sequence,
+		Start: time.Duration(s.sequence-1) * segmentDuration, Duration: segmentDuration,
+	}
+	if !s.isGap(s.sequence) {
+		segment := s.createSegment(s.sequence)
+		s.announcement.Length, s.announcement.Digest = len(segment), media.ComputeDigest(segment)
+		s.announcement.Key, s.announcement.Bitrate = fec.Key{byte(s.ID)}, int64(s.segmentLength)*4
+		s.encoded = fec.Encode(segment, s.announcement.Key)
+		s.nextIndex, s.queuedCount = 0, s.encoded.GetLayout().GetSourceCount(0)
+	}
+	s.sendStatus()
+}
+
+// sendSymbol returns the symbol's transmission time. Segments have one block.
+func (s *fakeSession) sendSymbol() time.Duration {
+	s.packetNumber++
+	s.queuedCount--
+	symbol := wire.Symbol{
+		Transfer: s.announcement.Transfer, SegmentLength: s.announcement.Length, Index: uint8(s.nextIndex),
+		PacketNumber: s.packetNumber, SendTime: wire.NewTimestamp(s.now),
+	}
+	var header [wire.SymbolHeaderSize]byte
+	symbol.PutHeader(&header, s.id)
+	payload := s.encoded.GetSymbol(0, s.nextIndex)
+	s.sendDownstream(s.Address, append(header[:], payload...))
+	s.nextIndex = (s.nextIndex + 1) % s.encoded.GetLayout().GetTotalCount(0)
+	s.repairTime = s.now + s.link.GetRTT()
+	return time.Duration(float64(wire.GetSymbolWireSize(len(payload))*8) / s.link.GetBandwidth() * float64(second))
+}
+
+func (s *fakeSession) handleFeedback(datagram []byte) {
+	var feedback wire.Feedback
+	if _, err := s.sealer.Open(datagram, &feedback); err != nil || feedback.EdgeNoncePrefix != s.sealer.GetNoncePrefix() {
+		s.t.Fatalf("invalid feedback %+v, error %v", feedback, err)
+	}
+	s.isClosed, s.deadline = feedback.Close, s.now+feedback.Deadline
+	if s.isClosed {
+		return
+	}
+	if feedback.NextSequence > s.sequence {
+		s.sequence, s.queuedCount = feedback.NextSequence, 0
+	}
+	report := feedback.Transfers[s.announcement.Transfer.GetSlot()]
+	isCurrent := s.announcement.Sequence == s.sequence && report.Transfer == s.announcement.Transfer && report.State != wire.TransferNone
+	if feedback.Probe || isCurrent && report.State == wire.TransferUnannounced {
+		s.sendStatus()
+	}
+	switch {
+	case !isCurrent:
+	case report.State == wire.TransferCorrupt:
+		s.startTransfer()
+	case len(report.Missing) > 0 && s.queuedCount == 0 && s.now >= s.repairTime:
+		s.queuedCount = int(report.Missing[0])
+	}
+}

@@ -1,0 +1,93 @@
+package viewer
+
+import (
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+// livePoint is the viewer's estimate of where the channel's timeline ends.
+type livePoint struct {
+	newestSequence uint64
+	newestEnd      time.Duration
+	// savedAt is when the newest segment was saved, on the local clock.
+	savedAt        time.Duration
+	targetDuration time.Duration
+	// previousOffset is getOffset as it was for the previous newest segment.
+	previousOffset time.Duration
+	// irregularUntil ends the period after a late or early save in which more
+	// segments may be saved at once, as when a publisher catches up.
+	irregularUntil time.Duration
+	// isOverdue says that the next segment was due but not saved at the last status.
+	isOverdue bool
+}
+
+// observeStatus records a status that left the edge at sentAt, or up to queueDelay earlier.
+func (l *livePoint) observeStatus(sentAt, queueDelay time.Duration, status *wire.Status) {
+	if status.TargetDuration <= 0 || status.NewestSequence < max(1, l.newestSequence) {
+		return
+	}
+	savedAt := sentAt - status.NewestAge
+	// Queueing explains a save that seems late, but never makes one early.
+	if onTime := l.getOffset() + status.NewestEnd; l.isKnown() {
+		savedAt = max(savedAt-queueDelay, min(savedAt, onTime))
+	} else {
+		savedAt -= queueDelay
+	}
+	offset := savedAt - status.NewestEnd
+	switch {
+	case !l.isKnown():
+		l.previousOffset, l.irregularUntil = offset, sentAt
+		if status.NewestAge > status.TargetDuration {
+			l.irregularUntil += 2 * status.TargetDuration
+		}
+	case status.NewestSequence == l.newestSequence:
+		savedAt = min(savedAt, l.savedAt) // Queueing only ever makes the estimate late.
+	default:
+		l.previousOffset = l.getOffset()
+		if (offset - l.previousOffset).Abs() > status.TargetDuration/2 {
+			l.irregularUntil = sentAt + 2*status.TargetDuration
+		}
+	}
+	l.newestSequence, l.newestEnd, l.savedAt = status.NewestSequence, status.NewestEnd, savedAt
+	l.targetDuration, l.isOverdue = status.TargetDuration, status.NewestAge > status.TargetDuration
+}
+
+func (l *livePoint) isKnown() bool { return l.newestSequence != 0 }
+
+// getOffset returns the local time at which timeline position 0 would have been saved.
+func (l *livePoint) getOffset() time.Duration { return l.savedAt - l.newestEnd }
+
+func (l *livePoint) getLagLimit() time.Duration { return media.MaxLiveLagSegments * l.targetDuration }
+
+// getPosition returns the position that the encoder has reached if it kept its pace. An overdue
+// segment is no evidence that it did not, because the edge may be cut off from the origin.
+func (l *livePoint) getPosition(now time.Duration) time.Duration {
+	return l.newestEnd + now - l.savedAt
+}
+
+// getNominalSaveTime returns when the segment that ends at position end was due.
+// One late save does not move it.
+func (l *livePoint) getNominalSaveTime(end time.Duration) time.Duration {
+	return end + min(l.getOffset(), l.previousOffset)
+}
+
+// getExpiryTime returns when a playhead that is frozen at position passes the lag limit,
+// or NoDeadline if a skip would rest on a save that may not happen.
+func (l *livePoint) getExpiryTime(position time.Duration) time.Duration {
+	margin := l.getLagLimit() - (l.newestEnd - position)
+	switch {
+	case margin < 0:
+		return l.savedAt
+	case l.isOverdue || position >= l.newestEnd:
+		return NoDeadline
+	default:
+		return l.savedAt + margin.Truncate(l.targetDuration) + l.targetDuration
+	}
+}
+
+// scaleTargetDuration returns perMille thousandths of the target duration.
+func (l *livePoint) scaleTargetDuration(perMille int) time.Duration {
+	return l.targetDuration * time.Duration(perMille) / 1000
+}

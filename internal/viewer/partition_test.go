@@ -1,0 +1,147 @@
+package viewer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+// partitionCount is the number of seeded cases of each test.
+const partitionCount = 100
+
+func (s *simulation) drawDuration(maximum time.Duration) time.Duration {
+	return time.Duration(s.random.Int64N(int64(maximum)))
+}
+
+// runPartitions calls schedule for each seed, which starts the viewer and returns when its edge is current again.
+// Before that time the viewer cannot know the live point, so it may be frozen, but must play nothing that is too old.
+func runPartitions(t *testing.T, schedule func(s *simulation, edge *fakeEdge) (recoveryTime time.Duration)) {
+	t.Helper()
+	failureCount, worstExcess := 0, time.Duration(0)
+	for seed := range uint64(partitionCount) {
+		s := newSimulation(t, seed)
+		s.edges = s.edges[:1]
+		s.edges[0].pushesEarlySaves = true
+		s.setLink(createLinkClass(200e3+s.random.Float64()*2e6, 20*millisecond+s.drawDuration(100*millisecond), 0.05*s.random.Float64()))
+		recoveryTime := schedule(s, s.edges[0])
+		s.runFor(recoveryTime + 10*second - s.now)
+		if excess := s.getLongestLagExcess(0, recoveryTime+2*segmentDuration); excess > lagTolerance {
+			failureCount, worstExcess = failureCount+1, max(worstExcess, excess)
+		}
+		for _, skip := range s.listEvents(EventSkip) {
+			if saveTime := s.getSaveTime(skip.LastSequence); saveTime > skip.Time {
+				t.Errorf("seed %d: segment %d was skipped at %s, before its save at %s", seed, skip.LastSequence, skip.Time, saveTime)
+			}
+		}
+		if segments := s.listEvents(EventSegment); s.now-segments[len(segments)-1].Time > 2*segmentDuration {
+			t.Errorf("seed %d: playback did not resume", seed)
+		}
+		s.finish()
+	}
+	if failureCount > 0 {
+		t.Errorf("lag was over the limit in %d of %d cases, for up to %s", failureCount, partitionCount, worstExcess)
+	}
+}
+
+// isolateEdge cuts edge off from the viewer and the timeline, while all other edges are full. The timeline returns last.
+func (s *simulation) isolateEdge(edge *fakeEdge) {
+	s.start()
+	s.runFor(4*second + s.drawDuration(segmentDuration))
+	edge.isDead, edge.cutStart = true, s.now+s.drawDuration(segmentDuration)
+	for _, node := range s.steering {
+		node.refusal, node.retryAfter = wire.JoinNoCapacity, 3*second
+	}
+	healTime := s.now + second + s.drawDuration(8*second)
+	edge.cutEnd = healTime + s.drawDuration(4*second)
+	s.scheduleEvent(healTime, func() { edge.isDead = false })
+}
+
+func TestViewerPlaysNothingOldFromEdgeThatWasIsolated(t *testing.T) {
+	runPartitions(t, func(s *simulation, edge *fakeEdge) time.Duration {
+		s.isolateEdge(edge)
+		return edge.cutEnd
+	})
+}
+
+func TestViewerSkipsNoUnsavedSegmentIfEncoderStoppedDuringIsolation(t *testing.T) {
+	runPartitions(t, func(s *simulation, edge *fakeEdge) time.Duration {
+		const outage = 20 * second
+		s.isolateEdge(edge)
+		lastSequence := s.getNewestSequence(edge.cutStart)
+		s.getSaveTime = func(sequence uint64) time.Duration {
+			if sequence > lastSequence {
+				return time.Duration(sequence)*segmentDuration + outage
+			}
+			return time.Duration(sequence) * segmentDuration
+		}
+		return s.getSaveTime(lastSequence + 1)
+	})
+}
+
+func TestViewerPlaysNothingOldAfterJoiningEdgeWithoutShields(t *testing.T) {
+	runPartitions(t, func(s *simulation, edge *fakeEdge) time.Duration {
+		s.now += s.drawDuration(segmentDuration)
+		edge.cutStart, edge.cutEnd = s.now-s.drawDuration(6*second), s.now+s.drawDuration(6*second)
+		s.start()
+		return edge.cutEnd
+	})
+}
+
+func TestViewerPlaysNothingOldIfEdgeDiesBeforeBacklogIsSaved(t *testing.T) {
+	runPartitions(t, func(s *simulation, edge *fakeEdge) time.Duration {
+		outageStart, outageEnd := s.now-s.drawDuration(10*second), s.now+second+s.drawDuration(2*second)
+		s.getSaveTime = func(sequence uint64) time.Duration {
+			nominal := time.Duration(sequence) * segmentDuration
+			if nominal > outageStart {
+				return max(nominal, outageEnd)
+			}
+			return nominal
+		}
+		healTime := outageEnd + s.drawDuration(3*second)
+		s.scheduleEvent(outageEnd-s.drawDuration(500*millisecond), func() { edge.isDead = true })
+		s.scheduleEvent(healTime, func() { edge.isDead = false })
+		s.start()
+		return healTime
+	})
+}
+
+func TestJumpDoesNotPostponeLateNotice(t *testing.T) {
+	p := &player{handler: discardEvents{}}
+	p.reportLate(second, ErrSourceLate)
+	p.emitEvent(3*second, Event{Kind: EventJump})
+	if actual, expected := p.getNoticeTime(), second+noticeInterval; actual != expected {
+		t.Errorf("next notice is due at %s, expected %s", actual, expected)
+	}
+}
+
+func TestViewerJumpsInItsBufferAsSoonAsItHasMoved(t *testing.T) {
+	const lateSequence, lateSaveTime = 53, 116 * second
+	s := newSimulation(t, 1)
+	// The rest of the backlog is saved when the late segment has arrived and its edge has died.
+	const deathTime = lateSaveTime + 1300*millisecond
+	s.getSaveTime = func(sequence uint64) time.Duration {
+		nominal := time.Duration(sequence) * segmentDuration
+		switch {
+		case sequence < lateSequence:
+			return nominal
+		case sequence == lateSequence:
+			return lateSaveTime
+		default:
+			return max(nominal, deathTime)
+		}
+	}
+	s.scheduleEvent(deathTime, func() { s.edges[0].isDead = true })
+	s.start()
+	s.runFor(10 * second)
+	s.setLink(createLinkClass(150e3, 40*millisecond, 0))
+	s.runFor(20 * second)
+	moveTime := s.listEvents(EventAttached)[1].Time
+	if jump := s.listEvents(EventJump)[0]; jump.Time != moveTime || jump.Sequence != lateSequence+1 {
+		t.Errorf("first jump is %+v, expected one to segment %d at %s", jump, lateSequence+1, moveTime)
+	}
+	if skip := s.listEvents(EventSkip)[0]; skip.Sequence != lateSequence+2 {
+		t.Errorf("first skip is %+v, expected playback to resume at segment %d", skip, lateSequence+1)
+	}
+	s.finish()
+}

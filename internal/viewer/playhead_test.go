@@ -1,0 +1,233 @@
+package viewer
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+// lagTolerance is the time for which docs/reference/metrics.md lets the lag exceed its limit.
+const lagTolerance = 500 * millisecond
+
+func (s *simulation) expectLagWithinLimit(since time.Duration) {
+	s.t.Helper()
+	if excess := s.getLongestLagExcess(since, since); excess > lagTolerance {
+		s.t.Errorf("lag was over the limit for %s", excess)
+	}
+}
+
+func (s *simulation) expectLastDelayInRange() {
+	s.t.Helper()
+	segments := s.listEvents(EventSegment)
+	last := segments[len(segments)-1]
+	if delay := last.PlayAt - last.StartOffset - s.getSaveTime(last.Sequence); delay < 3400*millisecond || delay > 2*segmentDuration {
+		s.t.Errorf("segment %d plays %s after it was saved", last.Sequence, delay)
+	}
+}
+
+func TestEveryJoinPhasePlaysSmoothlyWithinLagLimit(t *testing.T) {
+	for phase := time.Duration(0); phase < segmentDuration; phase += 50 * millisecond {
+		s := newSimulation(t, 1)
+		s.now += phase
+		s.start()
+		s.runFor(20 * second)
+		s.expectLastDelayInRange()
+		s.expectCounts(map[EventKind]int{EventJump: 0, EventSkip: 0, EventStreamLate: 0})
+		if stall, excess := s.getTotalStall(), s.getLongestLagExcess(0, 0); stall != 0 || excess != 0 {
+			t.Errorf("phase %s: stall %s, lag excess %s", phase, stall, excess)
+		}
+		s.finish()
+	}
+}
+
+func TestGapIsMarkedAndRenditionChangeIsReported(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.isGap = func(sequence uint64) bool { return sequence == 52 }
+	s.start()
+	s.runFor(7 * second)
+	s.segmentLength *= 2
+	s.runFor(4 * second)
+	s.expectCounts(map[EventKind]int{EventSkip: 1, EventJump: 0, EventRenditionChange: 1})
+	if skip := s.listEvents(EventSkip)[0]; skip.Sequence != 52 || skip.LastSequence != 52 || skip.SkipReason != SkipGap {
+		t.Errorf("skip is %+v", skip)
+	}
+	s.expectLastDelayInRange()
+	s.finish()
+}
+
+func TestPublisherOutage(t *testing.T) {
+	const firstLate = 53
+	for _, outage := range []time.Duration{second, 3 * second, 4500 * millisecond, 7 * second, 20 * second} {
+		for _, isCatchingUp := range []bool{true, false} {
+			t.Run(fmt.Sprintf("%s, catching up: %t", outage, isCatchingUp), func(t *testing.T) {
+				s := newSimulation(t, 1)
+				s.getSaveTime = func(sequence uint64) time.Duration {
+					nominal := time.Duration(sequence) * segmentDuration
+					switch {
+					case sequence < firstLate:
+						return nominal
+					case isCatchingUp:
+						return max(nominal, firstLate*segmentDuration+outage+time.Duration(sequence-firstLate)*60*millisecond)
+					default:
+						return nominal + outage
+					}
+				}
+				s.start()
+				s.runFor(40 * second)
+				if notices := s.listEvents(EventStreamLate); len(notices) == 0 || !errors.Is(notices[0].Err, ErrSourceLate) {
+					t.Errorf("notices are %+v", notices)
+				}
+				if stall := s.getTotalStall(); (stall > 0) != (outage > second) && !isCatchingUp || stall > outage {
+					t.Errorf("total stall is %s", stall)
+				}
+				if isCatchingUp || outage > second {
+					s.expectLastDelayInRange()
+				}
+				s.expectCounts(map[EventKind]int{EventAttached: 1})
+				s.expectLagWithinLimit(0)
+				s.finish()
+			})
+		}
+	}
+}
+
+func TestJoinDuringLateSaveStaysWithinLagLimit(t *testing.T) {
+	for phase := time.Duration(0); phase < 2*second; phase += 100 * millisecond {
+		s := newSimulation(t, 1)
+		s.getSaveTime = func(sequence uint64) time.Duration {
+			if sequence == 50 {
+				return 51*segmentDuration - 50*millisecond
+			}
+			return time.Duration(sequence) * segmentDuration
+		}
+		s.now += phase
+		s.start()
+		s.runFor(10 * second)
+		s.expectLagWithinLimit(0)
+		s.expectLastDelayInRange()
+		s.finish()
+	}
+}
+
+func TestLinkBelowLowestRenditionSkipsAndRecovers(t *testing.T) {
+	for _, bandwidth := range []float64{20e3, 45e3, 70e3} { // The stream has 80 kbit/s.
+		s := newSimulation(t, 1)
+		s.start()
+		s.runFor(5 * second)
+		s.setLink(createLinkClass(bandwidth, 40*millisecond, 0))
+		s.runFor(10 * second)
+		segmentCount := len(s.listEvents(EventSegment))
+		s.runFor(30 * second)
+		if bandwidth > 40e3 && len(s.listEvents(EventSegment)) < segmentCount+3 {
+			t.Errorf("at %v bit/s, playback made no progress", bandwidth)
+		}
+		if len(s.listEvents(EventSkip)) == 0 || len(s.listEvents(EventJump)) == 0 {
+			t.Errorf("at %v bit/s, nothing was skipped", bandwidth)
+		}
+		s.setLink(createLinkClass(20e6, 40*millisecond, 0))
+		s.runFor(10 * second)
+		s.expectLagWithinLimit(0)
+		s.finish()
+	}
+}
+
+func TestReplayKeepsItsOffsetUntilReturnToLive(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.config.ReplayOffset = 60 * second
+	s.start()
+	s.runFor(20 * second)
+	s.expectCounts(map[EventKind]int{EventJump: 0, EventSkip: 0})
+	if segments := s.listEvents(EventSegment); segments[0].Sequence != 20 || len(segments) > 13 || s.getTotalStall() != 0 {
+		t.Errorf("replay has %d segments from %d", len(segments), segments[0].Sequence)
+	}
+	returnTime := s.now
+	s.viewer.ReturnToLive(s.now)
+	s.runFor(10 * second)
+	s.expectCounts(map[EventKind]int{EventSkip: 1, EventAttached: 2})
+	if sessions := s.edges[0].sessions; !sessions[0].isClosed || sessions[1].attach.Replay || s.listEvents(EventSkip)[0].SkipReason != SkipRequested {
+		t.Error("the replay session was not replaced by a live one")
+	}
+	s.expectLastDelayInRange()
+	s.expectLagWithinLimit(returnTime)
+	s.finish()
+}
+
+func TestPostponedReplayIsSentLater(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.config.ReplayOffset = 60 * second
+	s.start()
+	s.runFor(second)
+	segmentCount := len(s.listEvents(EventSegment))
+	s.viewer.Postpone(s.now, 20*second)
+	s.runFor(15 * second)
+	if count := len(s.listEvents(EventSegment)); count > segmentCount+1 {
+		t.Errorf("%d segments arrived during the pause", count-segmentCount)
+	}
+	s.runFor(15 * second)
+	if len(s.listEvents(EventSegment)) < segmentCount+4 || s.getTotalStall() != 0 {
+		t.Error("replay did not continue after the pause")
+	}
+}
+
+func TestCorruptSegmentIsFetchedAgainAndReportedIfItRepeats(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.filterDownstream = func(datagram []byte) bool {
+		if len(datagram) > 1000 && s.now < startTime+150*millisecond {
+			datagram[100] ^= 1
+		}
+		return true
+	}
+	s.start()
+	s.runFor(5 * second)
+	s.expectJoinWithin(300 * millisecond)
+	if reports := s.listEvents(EventUnreachable); len(reports) != 1 || !errors.Is(reports[0].Err, ErrCorrupt) {
+		t.Errorf("reports are %+v", reports)
+	}
+	s.finish()
+}
+
+func TestPathThatDropsLargeDatagramsIsReported(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.filterDownstream = func(datagram []byte) bool { return len(datagram) < 600 }
+	s.start()
+	s.runFor(2 * second)
+	if reports := s.listEvents(EventUnreachable); len(reports) != 1 || !errors.Is(reports[0].Err, ErrSymbolsDropped) {
+		t.Errorf("reports are %+v", reports)
+	}
+	s.finish()
+}
+
+func TestSymbolsDoNotAllocate(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.start()
+	s.runFor(second)
+	datagram := make([]byte, wire.SymbolHeaderSize+1152)
+	symbol := wire.Symbol{Transfer: 100, SegmentLength: 1_000_000}
+	allocationCount := testing.AllocsPerRun(100, func() {
+		symbol.PutHeader((*[wire.SymbolHeaderSize]byte)(datagram), s.edges[0].sessions[0].id)
+		s.viewer.HandleDatagram(s.now, s.edges[0].Address, datagram)
+		s.viewer.GetDeadline()
+		symbol.Index++
+	})
+	if allocationCount != 0 || s.bufferCount != 1 {
+		t.Errorf("%v allocations per symbol, %d buffers", allocationCount, s.bufferCount)
+	}
+}
+
+// FuzzHandleDatagram sends arbitrary datagrams with the session's ID and the edge's address.
+func FuzzHandleDatagram(f *testing.F) {
+	f.Add(byte(wire.TypeSymbol), append([]byte{8, 0, 1, 0, 0, 0, 0, 0, 9, 0, 0}, make([]byte, 256)...))
+	f.Add(byte(wire.TypeRefusal), make([]byte, 40))
+	f.Fuzz(func(t *testing.T, messageType byte, body []byte) {
+		s := newSimulation(t, 1)
+		s.start()
+		s.runFor(second)
+		header := wire.Header{Type: wire.Type(messageType % 16), Session: s.edges[0].sessions[0].id}
+		s.viewer.HandleDatagram(s.now, s.edges[0].Address, append(header.Append(nil), body...))
+		s.runFor(6 * second)
+		s.finish()
+	})
+}

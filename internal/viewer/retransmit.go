@@ -1,0 +1,35 @@
+package viewer
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// retransmitIntervals separate the copies of a join or attach request. The first
+// are shorter than most round trips, because a request that waited for its answer
+// would double the join time of every viewer that loses one. See journal/join-retransmission.md.
+var retransmitIntervals = [...]time.Duration{
+	25 * time.Millisecond, 25 * time.Millisecond, 50 * time.Millisecond, 75 * time.Millisecond,
+	125 * time.Millisecond, 200 * time.Millisecond, 300 * time.Millisecond, 500 * time.Millisecond, time.Second,
+}
+
+// firstJitteredAttempt is where intervals start to vary by ±25%, so that viewers
+// that lost a server at the same instant do not retry in step.
+const firstJitteredAttempt = 4
+
+// retransmitTimer schedules the copies of one request.
+type retransmitTimer struct {
+	dueTime time.Duration
+	// attempt is the number of copies sent so far.
+	attempt int
+}
+
+// advanceDeadline schedules the copy after the one that is sent at now.
+func (t *retransmitTimer) advanceDeadline(now time.Duration, random *rand.PCG) {
+	interval := retransmitIntervals[min(t.attempt, len(retransmitIntervals)-1)]
+	if t.attempt >= firstJitteredAttempt {
+		interval += time.Duration(random.Uint64()%uint64(interval/2)) - interval/4
+	}
+	t.dueTime = now + interval
+	t.attempt++
+}
