@@ -189,7 +189,7 @@ func requestTicket(t *testing.T, d *testDeployment, viewer *udpPeer) (result aut
 	join, err := auth.NewJoin(credential, wire.JoinRequest{Session: 1, Channel: testChannel})
 	testutil.RequireSuccess(t, err)
 	testutil.WaitUntil(t, "steering issues a ticket", func() bool {
-		viewer.sendDatagram(netip.MustParseAddrPort(d.config.Regions[0].Steering[0].ViewerAddress), join.Datagram)
+		viewer.sendDatagram(netip.MustParseAddrPort(d.config.Regions[0].Steering[0].ViewerAddress), join.AppendCopy(nil, 0, 0))
 		result, err = join.OpenReply(viewer.receiveDatagram())
 		return err == nil && result.Status == wire.JoinAccepted
 	})

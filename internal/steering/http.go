@@ -77,7 +77,7 @@ func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request,
 		return
 	}
 	keys := s.getKeys()
-	acceptedUntil, err := keys.verifier.VerifyToken(request.PathValue("token"), auth.AudienceHLS, join.Channel, time.Now())
+	grant, err := keys.verifier.VerifyToken(request.PathValue("token"), auth.AudienceHLS, join.Channel, time.Now())
 	if err != nil {
 		s.counters.denied.Add(1)
 		http.Error(writer, err.Error(), http.StatusForbidden)
@@ -102,8 +102,9 @@ func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request,
 	}
 	edgeCount := min(len(edges), hlsformat.PathwayCount)
 	ticket.Candidates = ticket.Candidates[:edgeCount]
+	ticket.Subject, ticket.ExpiresAt = grant.Subject, grant.AcceptedUntil
 	playlist := hlsformat.Multivariant{
-		Ticket: hlsformat.SealTicket(keys.ticketCipher, &ticket, acceptedUntil), Edges: edges[:edgeCount],
+		Ticket: hlsformat.SealTicket(keys.ticketCipher, &ticket, grant.AcceptedUntil), Edges: edges[:edgeCount],
 		Renditions: renditions, ReplayOffset: replayOffset,
 	}
 	writer.Header().Set("Content-Type", hlsformat.PlaylistContentType)

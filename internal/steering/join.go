@@ -78,7 +78,8 @@ func (h *joinHandler) handleDatagram(now time.Time, address netip.Addr, datagram
 	if retryAfter := h.placeViewer(now, binary.BigEndian.Uint64(tag[:]), &h.responder.Request, address); len(h.candidates) == 0 {
 		return h.refuseJoin(wire.JoinNoCapacity, retryAfter)
 	}
-	h.reply = h.responder.AppendAcceptance(h.reply[:0], keys.ticketCipher, &h.ticket, h.candidates)
+	h.ticket.Subject, h.ticket.ExpiresAt = h.responder.Grant.Subject, h.responder.Grant.AcceptedUntil
+	h.reply = h.responder.AppendAcceptance(h.reply[:0], keys.ticketCipher, &h.ticket, h.candidates, nil)
 	return h.reply
 }
 

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/distribution/relay"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
@@ -31,6 +32,8 @@ type server struct {
 	keys      atomic.Pointer[keySet]
 	regions   atomic.Pointer[regionIndex]
 	counters  counters
+	// relay mirrors the timeline, for the media that steering sends itself.
+	relay *relay.Relay
 
 	// mutex guards the fields below.
 	mutex  sync.Mutex
@@ -52,6 +55,7 @@ func Run(ctx context.Context, env *node.Environment) error {
 	s := &server{
 		env:           env,
 		startTime:     time.Now(),
+		relay:         relay.NewOverShields(env),
 		placer:        placement.NewPlacer(placement.Settings{}, rand.Uint64()),
 		spillingNodes: map[string]time.Time{},
 	}
@@ -82,6 +86,7 @@ func Run(ctx context.Context, env *node.Environment) error {
 	group.Go(func() error { return s.serveJoins(ctx, socket) })
 	group.Go(func() error { return s.serveHTTPViewers(ctx, listener) })
 	group.Go(func() error { s.runMaintenance(ctx); return nil })
+	group.Go(func() error { s.relay.Run(ctx); return nil })
 	env.SetReady(true)
 	return group.Wait()
 }

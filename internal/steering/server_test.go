@@ -60,7 +60,7 @@ func exchangeJoin(t *testing.T, target *nodetest.Node, key []byte, request wire.
 	buffer := make([]byte, wire.MaxDatagramSize)
 	testutil.WaitUntil(t, "a join reply", func() bool {
 		_, _ = connection.Write([]byte("not a join"))
-		_, _ = connection.Write(join.Datagram)
+		_, _ = connection.Write(join.AppendCopy(nil, 0, 0))
 		testutil.RequireSuccess(t, connection.SetReadDeadline(time.Now().Add(time.Second)))
 		length, _ := connection.Read(buffer)
 		result, err = join.OpenReply(buffer[:length])

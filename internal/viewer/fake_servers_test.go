@@ -51,7 +51,7 @@ func (n *fakeSteering) handleJoin(datagram []byte) {
 		return
 	}
 	ticket := auth.Ticket{Session: responder.Request.Session, Channel: "final", Address: n.address.Addr(), IssuedAt: time.Now()}
-	n.sendDownstream(n.address, responder.AppendAcceptance(nil, testTicketCipher, &ticket, candidates))
+	n.sendDownstream(n.address, responder.AppendAcceptance(nil, testTicketCipher, &ticket, candidates, nil))
 }
 
 // fakeEdge follows docs/reference/protocol.md with one transfer at a time, paced at the link's bandwidth.

@@ -132,7 +132,7 @@ func (v *Viewer) getSteeringNode(region, node int) netip.AddrPort {
 }
 
 func (v *Viewer) sendJoinTo(region, node int) {
-	v.host.SendDatagram(v.getSteeringNode(region, node), v.join.request.Datagram)
+	v.host.SendDatagram(v.getSteeringNode(region, node), v.join.request.AppendCopy(nil, 0, 0))
 }
 
 func (v *Viewer) handleJoinReply(now time.Duration, from netip.AddrPort, datagram []byte) {

@@ -14,14 +14,19 @@ import (
 // origin is down, when it searches all its upstreams for a current one.
 const fallbackShieldCount = 3
 
-// NewForEdge returns a Relay over the shields of env's region, and a few of
-// other regions as a fallback. It follows reloads of the configuration.
+// NewForEdge is NewOverShields for a node that cannot work without a shield.
 func NewForEdge(env *node.Environment) (*Relay, error) {
-	listUpstreams := func(deployment *config.Config) []Upstream { return ListShields(deployment, env.Region, env.Name) }
-	if len(listUpstreams(env.GetConfig())) == 0 {
+	if len(ListShields(env.GetConfig(), env.Region, env.Name)) == 0 {
 		return nil, fmt.Errorf("edge %q needs a shield, but no region has one", env.Name)
 	}
-	return newForNode(env, Options{Cache: env.GetConfig().Edge.Cache}, listUpstreams), nil
+	return NewOverShields(env), nil
+}
+
+// NewOverShields returns a Relay over the shields of env's region, and a few of
+// other regions as a fallback. It follows reloads of the configuration.
+func NewOverShields(env *node.Environment) *Relay {
+	listUpstreams := func(deployment *config.Config) []Upstream { return ListShields(deployment, env.Region, env.Name) }
+	return newForNode(env, Options{Cache: env.GetConfig().Edge.Cache}, listUpstreams)
 }
 
 // NewForShield returns a Relay over the origin replicas. It follows reloads of the configuration.

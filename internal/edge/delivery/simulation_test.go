@@ -153,7 +153,7 @@ func (s *simulation) answerJoin(viewer *testViewer, datagram []byte) {
 		Network: viewer.network, Candidates: []wire.EdgeID{s.shared.EdgeID},
 	}
 	candidates := []wire.Candidate{{ID: s.shared.EdgeID, Address: edgeAddress, HTTPSHost: edgeAddress.String()}}
-	viewer.receiveDatagram(s.now, steeringAddress, responder.AppendAcceptance(nil, s.shared.Tickets.Load(), &ticket, candidates))
+	viewer.receiveDatagram(s.now, steeringAddress, responder.AppendAcceptance(nil, s.shared.Tickets.Load(), &ticket, candidates, nil))
 }
 
 func (s *simulation) Add(destination netip.AddrPort, datagram []byte) {

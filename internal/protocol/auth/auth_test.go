@@ -57,7 +57,7 @@ func answerJoin(responder *auth.JoinResponder, buffer, datagram []byte, hostLeng
 	ticket := newTicket()
 	ticket.Channel = responder.Request.Channel
 	candidate := wire.Candidate{ID: 1, Address: netip.MustParseAddrPort("[2001:db8::2]:443"), HTTPSHost: strings.Repeat("h", hostLength)}
-	return responder.AppendAcceptance(buffer, ticketCipher, &ticket, []wire.Candidate{candidate, candidate, candidate})
+	return responder.AppendAcceptance(buffer, ticketCipher, &ticket, []wire.Candidate{candidate, candidate, candidate}, nil)
 }
 
 // TestTokenChecks uses tokens as a broadcaster's backend would write them, on both paths.
@@ -109,7 +109,7 @@ func TestTokenChecks(t *testing.T) {
 				auth.ErrExpiredToken: wire.JoinExpiredToken, auth.ErrChannelDenied: wire.JoinChannelDenied,
 			}[test.expected]
 			join := newJoin(signToken(auth.AudienceUDP), "final")
-			if result, err := join.OpenReply(answerJoin(&auth.JoinResponder{}, nil, join.Datagram, 20)); err != nil || result.Status != expectedStatus {
+			if result, err := join.OpenReply(answerJoin(&auth.JoinResponder{}, nil, join.AppendCopy(nil, 0, 0), 20)); err != nil || result.Status != expectedStatus {
 				t.Errorf("join: got %v and error %v, expected %v", result.Status, err, expectedStatus)
 			}
 		})
@@ -147,7 +147,7 @@ func TestTokenWithLineBreakOrInvalidUTF8IsRejected(t *testing.T) {
 // An HLS ticket expires at the returned time, so an earlier one would make edges refuse a join that steering accepted.
 func TestVerifyTokenReturnsTheLastTimeOfAcceptance(t *testing.T) {
 	token := mintToken(currentKey, auth.AudienceHLS)
-	endTime := testutil.RequireValue(verifier.VerifyToken(token, auth.AudienceHLS, "final", testTime))
+	endTime := testutil.RequireValue(verifier.VerifyToken(token, auth.AudienceHLS, "final", testTime)).AcceptedUntil
 	for offset, expected := range map[time.Duration]error{0: nil, time.Millisecond: auth.ErrExpiredToken} {
 		if _, err := verifier.VerifyToken(token, auth.AudienceHLS, "final", endTime.Add(offset)); !errors.Is(err, expected) {
 			t.Errorf("%v after the returned time: got %v, expected %v", offset, err, expected)
@@ -182,7 +182,7 @@ func TestAudiencesAreSeparate(t *testing.T) {
 		t.Errorf("UDP token for HLS: got %v", err)
 	}
 	join := newJoin(mintToken(currentKey, auth.AudienceHLS), "final")
-	if result := testutil.RequireValue(join.OpenReply(answerJoin(&auth.JoinResponder{}, nil, join.Datagram, 20))); result.Status != wire.JoinInvalidToken {
+	if result := testutil.RequireValue(join.OpenReply(answerJoin(&auth.JoinResponder{}, nil, join.AppendCopy(nil, 0, 0), 20))); result.Status != wire.JoinInvalidToken {
 		t.Errorf("HLS token for UDP: got %v", result.Status)
 	}
 }
@@ -205,17 +205,17 @@ func TestParseCredentialNamesTheProblem(t *testing.T) {
 func TestViewerAndEdgeShareAFreshSecret(t *testing.T) {
 	token := mintToken(currentKey, auth.AudienceUDP)
 	join := newJoin(token, "final")
-	if signature := token[strings.LastIndexByte(token, '.')+1:]; bytes.Contains(join.Datagram, []byte(signature)) {
+	if signature := token[strings.LastIndexByte(token, '.')+1:]; bytes.Contains(join.AppendCopy(nil, 0, 0), []byte(signature)) {
 		t.Error("request contains the token's signature")
 	}
 	var responder auth.JoinResponder
-	result := testutil.RequireValue(join.OpenReply(answerJoin(&responder, nil, join.Datagram, 20)))
+	result := testutil.RequireValue(join.OpenReply(answerJoin(&responder, nil, join.AppendCopy(nil, 0, 0), 20)))
 	expected := newTicket()
 	expected.Secret = result.Secret
 	if ticket := testutil.RequireValue(ticketCipher.Open(result.Ticket)); !reflect.DeepEqual(ticket, expected) {
 		t.Errorf("got ticket %+v, expected %+v", ticket, expected)
 	}
-	if repeat := testutil.RequireValue(join.OpenReply(answerJoin(&responder, nil, join.Datagram, 20))); repeat.Secret == result.Secret {
+	if repeat := testutil.RequireValue(join.OpenReply(answerJoin(&responder, nil, join.AppendCopy(nil, 0, 0), 20))); repeat.Secret == result.Secret {
 		t.Error("a replayed request got the same secret")
 	}
 }
@@ -223,15 +223,15 @@ func TestViewerAndEdgeShareAFreshSecret(t *testing.T) {
 func TestEveryChangedByteIsRejected(t *testing.T) {
 	join := newJoin(mintToken(currentKey, auth.AudienceUDP), "final")
 	var responder auth.JoinResponder
-	reply := answerJoin(&responder, nil, join.Datagram, 20)
+	reply := answerJoin(&responder, nil, join.AppendCopy(nil, 0, 0), 20)
 	sealedTicket := testutil.RequireValue(join.OpenReply(reply)).Ticket
-	padding := testutil.RequireValue((&wire.JoinRequest{}).Parse(join.Datagram))[wire.JoinTagSize:]
+	padding := testutil.RequireValue((&wire.JoinRequest{}).Parse(join.AppendCopy(nil, 0, 0)))[wire.JoinTagSize:]
 	for name, test := range map[string]struct {
 		message    []byte
 		length     int
 		isAccepted func([]byte) bool
 	}{
-		"request": {join.Datagram, len(join.Datagram) - len(padding), func(changed []byte) bool {
+		"request": {join.AppendCopy(nil, 0, 0), len(join.AppendCopy(nil, 0, 0)) - len(padding), func(changed []byte) bool {
 			return responder.Parse(changed) == nil && responder.Verify(verifier, testTime) == wire.JoinAccepted
 		}},
 		"reply":  {reply, len(reply), func(changed []byte) bool { _, err := join.OpenReply(changed); return err == nil }},
@@ -261,24 +261,24 @@ func TestSizesStayWithinLimits(t *testing.T) {
 	token := testutil.RequireValue(auth.MintToken(currentKey, auth.Claims{Audience: auth.AudienceUDP, Channels: []string{auth.AllChannels}, ExpiresAt: testTime}))
 	for _, channel := range []string{"c", longName} {
 		join := newJoin(token, channel)
-		reply := answerJoin(&auth.JoinResponder{}, nil, join.Datagram, 259)
-		if result := testutil.RequireValue(join.OpenReply(reply)); len(reply) > wire.AmplificationLimit*len(join.Datagram) || len(result.Candidates) == 0 {
-			t.Errorf("a request of %d bytes got %d bytes and %d candidates", len(join.Datagram), len(reply), len(result.Candidates))
+		reply := answerJoin(&auth.JoinResponder{}, nil, join.AppendCopy(nil, 0, 0), 259)
+		if result := testutil.RequireValue(join.OpenReply(reply)); len(reply) > wire.AmplificationLimit*len(join.AppendCopy(nil, 0, 0)) || len(result.Candidates) == 0 {
+			t.Errorf("a request of %d bytes got %d bytes and %d candidates", len(join.AppendCopy(nil, 0, 0)), len(reply), len(result.Candidates))
 		}
 	}
 	longToken := strings.Repeat("t", auth.MaxTokenLength-len(token)) + token
 	join := testutil.RequireValue(auth.NewJoin(testutil.RequireValue(auth.ParseCredential(longToken)), wire.JoinRequest{
 		Channel: longName, NetworkHint: longName, RegionHint: longName, Bitrate: 1 << 62, Excluded: make([]wire.EdgeID, 20),
 	}))
-	if len(join.Datagram) > wire.MaxDatagramSize {
-		t.Errorf("largest request has %d bytes, expected at most %d", len(join.Datagram), wire.MaxDatagramSize)
+	if len(join.AppendCopy(nil, 0, 0)) > wire.MaxDatagramSize {
+		t.Errorf("largest request has %d bytes, expected at most %d", len(join.AppendCopy(nil, 0, 0)), wire.MaxDatagramSize)
 	}
 }
 
 func FuzzJoinExchange(f *testing.F) {
 	join := newJoin(mintToken(currentKey, auth.AudienceUDP), "final")
-	reply := answerJoin(&auth.JoinResponder{}, nil, join.Datagram, 20)
-	f.Add(join.Datagram)
+	reply := answerJoin(&auth.JoinResponder{}, nil, join.AppendCopy(nil, 0, 0), 20)
+	f.Add(join.AppendCopy(nil, 0, 0))
 	f.Add(reply)
 	f.Add(testutil.RequireValue(join.OpenReply(reply)).Ticket)
 	f.Add([]byte(mintToken(currentKey, auth.AudienceHLS)))
@@ -304,7 +304,7 @@ func BenchmarkAnswerJoin(b *testing.B) {
 	var reply []byte
 	b.ReportAllocs()
 	for b.Loop() {
-		reply = answerJoin(&responder, reply[:0], join.Datagram, 1)
+		reply = answerJoin(&responder, reply[:0], join.AppendCopy(nil, 0, 0), 1)
 	}
 }
 

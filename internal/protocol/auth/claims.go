@@ -2,7 +2,9 @@ package auth
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/base64"
+	"encoding/hex"
 	"time"
 	"unicode/utf8"
 
@@ -12,6 +14,8 @@ import (
 const (
 	// clockLeeway is the tolerated clock difference between a token's issuer and its verifier.
 	clockLeeway = 30 * time.Second
+	// maxSubjectLength bounds the subject in a ticket, in bytes.
+	maxSubjectLength = 96
 	// maxNumericDate is the start of the year 10000, in seconds since 1970.
 	maxNumericDate = 253402300800
 )
@@ -19,17 +23,25 @@ const (
 // usualHeader is what most JWT libraries write, and needs no parsing.
 var usualHeader = base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"HS256","typ":"JWT"}`))
 
-// checkClaims validates the header and the payload of an authenticated token and returns its
-// expiry time plus clockLeeway. It scans with gjson because encoding/json took a third of a
+// Grant is what a valid token says of its holder.
+type Grant struct {
+	// Subject is the "sub" claim, or its SHA-256 hash in hexadecimal if it has over maxSubjectLength bytes.
+	Subject string
+	// AcceptedUntil is the token's expiry time plus clockLeeway.
+	AcceptedUntil time.Time
+}
+
+// checkClaims validates the header and the payload of an authenticated token.
+// It scans with gjson because encoding/json took a third of a
 // steering node's CPU time (journal/steering-throughput.md).
-func checkClaims(signingInput []byte, audience Audience, channel string, now time.Time) (time.Time, error) {
+func checkClaims(signingInput []byte, audience Audience, channel string, now time.Time) (Grant, error) {
 	var buffer [MaxTokenLength]byte
 	encodedHeader, encodedPayload, _ := bytes.Cut(signingInput, []byte("."))
 	payload, isValid := decodeJSONPart(buffer[:0], encodedPayload)
 	if !isValid || !isSupportedHeader(encodedHeader) {
-		return time.Time{}, ErrInvalidToken
+		return Grant{}, ErrInvalidToken
 	}
-	var audiences, channels, expiry, start gjson.Result
+	var audiences, channels, expiry, start, subject gjson.Result
 	gjson.ParseBytes(payload).ForEach(func(name, value gjson.Result) bool {
 		switch name.Str {
 		case "aud":
@@ -38,6 +50,8 @@ func checkClaims(signingInput []byte, audience Audience, channel string, now tim
 			channels = value
 		case "exp":
 			expiry = value
+		case "sub":
+			subject = value
 		case "nbf":
 			start = value
 		}
@@ -50,13 +64,28 @@ func checkClaims(signingInput []byte, audience Audience, channel string, now tim
 	endTime := convertNumericDate(expiry).Add(clockLeeway)
 	switch {
 	case !hasOnlyAudience, expiry.Type != gjson.Number, start.Type != gjson.Number && start.Type != gjson.Null:
-		return time.Time{}, ErrInvalidToken
+		return Grant{}, ErrInvalidToken
 	case now.After(endTime), convertNumericDate(start).Sub(now) > clockLeeway:
-		return time.Time{}, ErrExpiredToken
+		return Grant{}, ErrExpiredToken
 	case !containsString(channels, channel) && !containsString(channels, AllChannels):
-		return time.Time{}, ErrChannelDenied
+		return Grant{}, ErrChannelDenied
 	}
-	return endTime, nil
+	return Grant{Subject: shortenSubject(subject.String()), AcceptedUntil: endTime}, nil
+}
+
+func shortenSubject(subject string) string {
+	if len(subject) <= maxSubjectLength {
+		return subject
+	}
+	digest := sha256.Sum256([]byte(subject))
+	return hex.EncodeToString(digest[:])
+}
+
+// GetExpiryTime returns the "exp" claim, which it does not verify.
+func (c *Credential) GetExpiryTime() time.Time {
+	_, encodedPayload, _ := bytes.Cut(c.signingInput, []byte("."))
+	payload, _ := decodeJSONPart(nil, encodedPayload)
+	return convertNumericDate(gjson.GetBytes(payload, "exp"))
 }
 
 // decodeJSONPart decodes a header or a payload into buffer. RFC 7519, section 7.2, forbids

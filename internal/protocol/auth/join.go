@@ -3,6 +3,7 @@ package auth
 import (
 	"bytes"
 	"crypto/hmac"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -30,6 +31,12 @@ const (
 	labelSecret
 	labelReply
 )
+
+// joinTrailerSize is the length of a request's tag and Timestamp.
+const joinTrailerSize = wire.JoinTagSize + 2
+
+// maxTokenLifetime bounds the lifetime that a reply states, because the wire format has no longer durations than decades.
+const maxTokenLifetime = 365 * 24 * time.Hour
 
 // derivedValue is a tag or a session secret.
 type derivedValue = [wire.JoinTagSize]byte
@@ -74,15 +81,14 @@ func isSentUnverified(status wire.JoinStatus) bool {
 
 // Join is the viewer's end of one join exchange.
 type Join struct {
-	// Datagram is the request. It may be sent any number of times, to any steering node.
-	Datagram []byte
-
+	// message is the request and its tag.
+	message    []byte
 	credential *Credential
 	tag        derivedValue
 }
 
-// NewJoin encodes and authenticates request. It fills in request.Token, and
-// keeps the last wire.MaxExcludedEdgeCount of request.Excluded.
+// NewJoin encodes and authenticates request. It fills in request.Token, keeps the last
+// wire.MaxExcludedEdgeCount of request.Excluded, and omits an address proof that does not fit the datagram.
 func NewJoin(credential *Credential, request wire.JoinRequest) (*Join, error) {
 	if err := media.ValidateChannelName(request.Channel); err != nil {
 		return nil, err
@@ -98,11 +104,21 @@ func NewJoin(credential *Credential, request wire.JoinRequest) (*Join, error) {
 	request.Token = credential.signingInput
 	request.Excluded = request.Excluded[max(0, len(request.Excluded)-wire.MaxExcludedEdgeCount):]
 
-	datagram := request.Append(make([]byte, 0, wire.MinJoinSize))
-	tag := credential.deriveValue(labelRequest, nil, datagram)
-	datagram = append(datagram, tag[:]...)
-	datagram = append(datagram, make([]byte, max(0, wire.MinJoinSize-len(datagram)))...)
-	return &Join{Datagram: datagram, credential: credential, tag: tag}, nil
+	message := request.Append(make([]byte, 0, wire.MinJoinSize))
+	if len(message)+joinTrailerSize > wire.MaxDatagramSize {
+		request.AddressProof = nil
+		message = request.Append(message[:0])
+	}
+	tag := credential.deriveValue(labelRequest, nil, message)
+	return &Join{message: append(message, tag[:]...), credential: credential, tag: tag}, nil
+}
+
+// AppendCopy appends one copy of the request, which it pads to at least size bytes. Any number
+// of copies may be sent, to any steering node. The reply to this one echoes sendTime.
+func (j *Join) AppendCopy(buffer []byte, sendTime wire.Timestamp, size int) []byte {
+	end := len(buffer) + max(size, wire.MinJoinSize)
+	buffer = binary.BigEndian.AppendUint16(append(buffer, j.message...), uint16(sendTime))
+	return append(buffer, make([]byte, max(0, end-len(buffer)))...)
 }
 
 // JoinResult is an authenticated reply.
@@ -132,7 +148,7 @@ func (j *Join) OpenReply(datagram []byte) (JoinResult, error) {
 		if len(result.Ticket) < ticketHeaderSize {
 			return JoinResult{}, wire.ErrMalformed
 		}
-		result.Ticket = bytes.Clone(result.Ticket)
+		result.Ticket, result.FirstPart = bytes.Clone(result.Ticket), bytes.Clone(result.FirstPart)
 		result.Secret = j.credential.deriveValue(labelSecret, j.tag[:], result.Ticket[:ticketHeaderSize])
 	}
 	return result, nil
@@ -143,13 +159,16 @@ func (j *Join) OpenReply(datagram []byte) (JoinResult, error) {
 type JoinResponder struct {
 	// Request is the last request parsed. It aliases its datagram.
 	Request wire.JoinRequest
+	// Grant is set by a Verify that accepts.
+	Grant Grant
 
-	message      []byte // the bytes that tag covers
-	tag          derivedValue
-	maxReplySize int
-	signature    [sha256.Size]byte
-	keys         deriver
-	ticket       []byte
+	message           []byte // the bytes that tag covers
+	tag               derivedValue
+	echoTime          wire.Timestamp
+	maxReplySize      int
+	signature         [sha256.Size]byte
+	keys              deriver
+	ticket, firstPart []byte
 }
 
 // Parse decodes a request. A datagram that it rejects gets no reply.
@@ -158,11 +177,11 @@ func (r *JoinResponder) Parse(datagram []byte) error {
 	if err != nil {
 		return err
 	}
-	if len(datagram) < wire.MinJoinSize || len(trailer) < wire.JoinTagSize {
+	if len(datagram) < wire.MinJoinSize || len(trailer) < joinTrailerSize {
 		return wire.ErrMalformed
 	}
 	r.message = datagram[:len(datagram)-len(trailer)]
-	r.tag = derivedValue(trailer)
+	r.tag, r.echoTime = derivedValue(trailer), wire.Timestamp(binary.BigEndian.Uint16(trailer[wire.JoinTagSize:]))
 	r.maxReplySize = min(wire.AmplificationLimit*len(datagram), wire.MaxDatagramSize)
 	return nil
 }
@@ -175,7 +194,8 @@ func (r *JoinResponder) Verify(verifier *TokenVerifier, now time.Time) wire.Join
 	if !verifier.findSignature(r.Request.Token, &r.signature, r.hasValidTag) {
 		return wire.JoinInvalidToken
 	}
-	_, err := checkClaims(r.Request.Token, AudienceUDP, r.Request.Channel, now)
+	var err error
+	r.Grant, err = checkClaims(r.Request.Token, AudienceUDP, r.Request.Channel, now)
 	switch {
 	case errors.Is(err, ErrExpiredToken):
 		return wire.JoinExpiredToken
@@ -195,7 +215,7 @@ func (r *JoinResponder) hasValidTag() bool {
 // AppendRefusal appends a reply without a ticket. Only wire.JoinOverloaded may be sent before Verify.
 func (r *JoinResponder) AppendRefusal(buffer []byte, status wire.JoinStatus, retryAfter time.Duration) []byte {
 	start := len(buffer)
-	reply := wire.JoinReply{Session: r.Request.Session, Status: status, RetryAfter: retryAfter}
+	reply := wire.JoinReply{Session: r.Request.Session, Status: status, EchoTime: r.echoTime, RetryAfter: retryAfter}
 	buffer = reply.Append(buffer)
 	if isSentUnverified(status) {
 		return append(buffer, r.tag[:]...)
@@ -203,22 +223,39 @@ func (r *JoinResponder) AppendRefusal(buffer []byte, status wire.JoinStatus, ret
 	return r.appendReplyTag(buffer, start)
 }
 
-// AppendAcceptance sets ticket.Secret, seals ticket and appends the reply. It
-// omits trailing candidates that would break wire.AmplificationLimit; the
+// AppendAcceptance sets ticket.Secret, seals ticket and appends the reply, with firstPart unless that is nil.
+// It omits trailing candidates that would break wire.AmplificationLimit; the
 // first always fits if its HTTPSHost is a valid DNS name and port.
-func (r *JoinResponder) AppendAcceptance(buffer []byte, ticketCipher *TicketCipher, ticket *Ticket, candidates []wire.Candidate) []byte {
+func (r *JoinResponder) AppendAcceptance(buffer []byte, ticketCipher *TicketCipher, ticket *Ticket,
+	candidates []wire.Candidate, firstPart *wire.Announcement,
+) []byte {
 	r.ticket = ticketCipher.appendHeader(r.ticket[:0])
 	ticket.Secret = r.keys.deriveValue(&r.signature, labelSecret, r.tag[:], r.ticket)
 	r.ticket = ticketCipher.appendSealedFields(r.ticket, ticket)
 
 	start := len(buffer)
-	reply := wire.JoinReply{Session: r.Request.Session, Status: wire.JoinAccepted, Ticket: r.ticket, Candidates: candidates}
+	reply := wire.JoinReply{
+		Session: r.Request.Session, Status: wire.JoinAccepted, EchoTime: r.echoTime,
+		Ticket: r.ticket, Candidates: candidates, TokenLifetime: max(0, min(ticket.ExpiresAt.Sub(ticket.IssuedAt), maxTokenLifetime)) - clockLeeway,
+	}
+	if firstPart != nil {
+		sealer := wire.NewSealer(ticket.Secret, DrawNoncePrefix())
+		r.firstPart = sealer.Seal(r.firstPart[:0], r.Request.Session, firstPart)
+		reply.FirstPart = r.firstPart
+	}
 	buffer = reply.Append(buffer)
 	for len(buffer)-start+wire.JoinTagSize > r.maxReplySize && len(reply.Candidates) > 1 {
 		reply.Candidates = reply.Candidates[:len(reply.Candidates)-1]
 		buffer = reply.Append(buffer[:start])
 	}
 	return r.appendReplyTag(buffer, start)
+}
+
+// DrawNoncePrefix returns a random prefix for a new wire.Sealer.
+func DrawNoncePrefix() uint64 {
+	var prefix [8]byte
+	rand.Read(prefix[:])
+	return binary.BigEndian.Uint64(prefix[:])
 }
 
 func (r *JoinResponder) appendReplyTag(buffer []byte, start int) []byte {

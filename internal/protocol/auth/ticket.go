@@ -19,10 +19,12 @@ import (
 
 // A sealed ticket is: version, nonce, AES-128-GCM ciphertext of the fields, tag.
 const (
-	ticketVersion    = 1
-	ticketKeySize    = 16
-	ticketNonceSize  = 12
-	ticketHeaderSize = 1 + ticketNonceSize
+	ticketVersion = 2
+	// oldestTicketVersion is still opened, because a running HLS player cannot replace the ticket in its URLs.
+	oldestTicketVersion = 1
+	ticketKeySize       = 16
+	ticketNonceSize     = 12
+	ticketHeaderSize    = 1 + ticketNonceSize
 )
 
 // SecretSize is the length of a session secret in bytes.
@@ -47,6 +49,9 @@ type Ticket struct {
 	Candidates []wire.EdgeID
 	// Demand is the rate in bit/s that steering charged to the first candidate.
 	Demand int64
+	// Subject and ExpiresAt come from the token. Both are zero in a ticket of version 1.
+	Subject   string
+	ExpiresAt time.Time
 }
 
 // TicketCipher seals and opens tickets. It is safe for concurrent use.
@@ -112,6 +117,7 @@ func (c *TicketCipher) appendSealedFields(buffer []byte, ticket *Ticket) []byte 
 	buffer = binary.BigEndian.AppendUint32(buffer, ticket.Network)
 	buffer = wire.AppendEdgeIDs(buffer, ticket.Candidates)
 	buffer = binary.AppendUvarint(buffer, uint64(ticket.Demand))
+	buffer = binary.AppendUvarint(wire.AppendPrefixed(buffer, ticket.Subject), uint64(max(ticket.ExpiresAt.Unix(), 0)))
 	header := buffer[start-ticketHeaderSize : start]
 	return c.aeads[0].Seal(buffer[:start], header[1:], buffer[start:], header[:1])
 }
@@ -119,18 +125,18 @@ func (c *TicketCipher) appendSealedFields(buffer []byte, ticket *Ticket) []byte 
 // Open authenticates and decodes sealed, which it does not modify or retain.
 // The caller checks the ticket's age, address and candidates.
 func (c *TicketCipher) Open(sealed []byte) (Ticket, error) {
-	if len(sealed) < ticketHeaderSize || sealed[0] != ticketVersion {
+	if len(sealed) < ticketHeaderSize || sealed[0] < oldestTicketVersion || sealed[0] > ticketVersion {
 		return Ticket{}, ErrInvalidTicket
 	}
 	for _, aead := range c.aeads {
 		if fields, err := aead.Open(nil, sealed[1:ticketHeaderSize], sealed[ticketHeaderSize:], sealed[:1]); err == nil {
-			return parseTicketFields(fields)
+			return parseTicketFields(sealed[0], fields)
 		}
 	}
 	return Ticket{}, ErrInvalidTicket
 }
 
-func parseTicketFields(fields []byte) (Ticket, error) {
+func parseTicketFields(version byte, fields []byte) (Ticket, error) {
 	reader := wire.NewReader(fields)
 	ticket := Ticket{Session: wire.SessionID(reader.ReadUint64())}
 	reader.ReadInto(ticket.Secret[:])
@@ -140,6 +146,12 @@ func parseTicketFields(fields []byte) (Ticket, error) {
 	ticket.Network = reader.ReadUint32()
 	ticket.Candidates = reader.ReadEdgeIDs(make([]wire.EdgeID, 0, wire.MaxCandidateCount), wire.MaxCandidateCount)
 	ticket.Demand = int64(reader.ReadUvarint(math.MaxInt64))
+	if version > oldestTicketVersion {
+		ticket.Subject = string(reader.ReadPrefixed())
+		if expiry := reader.ReadUvarint(math.MaxInt64); expiry > 0 {
+			ticket.ExpiresAt = time.Unix(int64(expiry), 0)
+		}
+	}
 	if reader.Err() != nil {
 		return Ticket{}, ErrInvalidTicket
 	}

@@ -129,18 +129,18 @@ func NewTokenVerifier(keys [][]byte) (*TokenVerifier, error) {
 	return verifier, nil
 }
 
-// VerifyToken checks a complete token and returns the last time at which it is accepted.
+// VerifyToken checks a complete token.
 // The error is ErrInvalidToken, ErrExpiredToken or ErrChannelDenied.
-func (v *TokenVerifier) VerifyToken(token string, audience Audience, channel string, now time.Time) (time.Time, error) {
+func (v *TokenVerifier) VerifyToken(token string, audience Audience, channel string, now time.Time) (Grant, error) {
 	credential, err := ParseCredential(token)
 	if err != nil {
-		return time.Time{}, ErrInvalidToken
+		return Grant{}, ErrInvalidToken
 	}
 	var signature [sha256.Size]byte
 	if !v.findSignature(credential.signingInput, &signature, func() bool {
 		return hmac.Equal(signature[:], credential.signature[:])
 	}) {
-		return time.Time{}, ErrInvalidToken
+		return Grant{}, ErrInvalidToken
 	}
 	return checkClaims(credential.signingInput, audience, channel, now)
 }

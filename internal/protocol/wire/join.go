@@ -29,8 +29,25 @@ type EdgeID uint64
 // ComputeEdgeID derives the ID of the edge called name.
 func ComputeEdgeID(name string) EdgeID { return EdgeID(xxhash.Sum64String(name)) }
 
+// JoinReason says why a viewer asks for a ticket.
+type JoinReason uint8
+
+// The values are part of the wire format.
+const (
+	ReasonJoin      JoinReason = iota // the viewer starts a channel, or another position in it
+	ReasonFailover                    // its edge is silent, or has ended the session
+	ReasonLeave                       // its edge drains, is cut off or is overloaded, and still serves it
+	ReasonRebalance                   // its edge works, but another may serve it better
+	ReasonPrepare                     // it needs only an address proof, and is not placed
+)
+
+// String returns the reason as a metric label.
+func (r JoinReason) String() string {
+	return [...]string{"join", "failover", "leave", "rebalance", "prepare", "unknown"}[min(r, ReasonPrepare+1)]
+}
+
 // JoinRequest asks a steering node for a ticket. On the wire it is followed by
-// a tag and padding, which package auth adds and checks.
+// a tag, the copy's Timestamp and padding, which package auth adds and checks.
 type JoinRequest struct {
 	Session SessionID
 	// Token is the playback token without its signature.
@@ -45,6 +62,14 @@ type JoinRequest struct {
 	// Excluded lists edges that failed this viewer, most recent last. An edge
 	// that only refused the viewer does not belong here.
 	Excluded []EdgeID
+	Reason   JoinReason
+	// CurrentEdge and CurrentBitrate describe the session that a moving viewer has, or had.
+	CurrentEdge    EdgeID
+	CurrentBitrate int64
+	// NeedsFirstPart asks steering to send the first part of a live viewer's first segment.
+	NeedsFirstPart bool
+	// AddressProof is a ticket that the viewer received earlier, or empty. It lifts AmplificationLimit once.
+	AddressProof []byte
 }
 
 // Append appends the header and the fields of r to buffer.
@@ -55,11 +80,14 @@ func (r *JoinRequest) Append(buffer []byte) []byte {
 	buffer = AppendPrefixed(buffer, r.NetworkHint)
 	buffer = AppendPrefixed(buffer, r.RegionHint)
 	buffer = binary.AppendUvarint(buffer, uint64(r.Bitrate))
-	return AppendEdgeIDs(buffer, r.Excluded)
+	buffer = append(AppendEdgeIDs(buffer, r.Excluded), byte(r.Reason), packFlags(r.NeedsFirstPart))
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(r.CurrentEdge))
+	buffer = binary.AppendUvarint(buffer, uint64(r.CurrentBitrate))
+	return AppendPrefixed(buffer, r.AddressProof)
 }
 
-// Parse decodes a request into r and returns the bytes after it. r.Token
-// aliases datagram, and the storage of r is reused.
+// Parse decodes a request into r and returns the bytes after it. r.Token and
+// r.AddressProof alias datagram, and the storage of r is reused.
 func (r *JoinRequest) Parse(datagram []byte) (trailer []byte, err error) {
 	reader, session, err := openJoinMessage(datagram, TypeJoin)
 	if err != nil {
@@ -75,6 +103,10 @@ func (r *JoinRequest) Parse(datagram []byte) (trailer []byte, err error) {
 	}
 	r.Bitrate = int64(reader.ReadUvarint(math.MaxInt64))
 	r.Excluded = reader.ReadEdgeIDs(r.Excluded[:0], MaxExcludedEdgeCount)
+	r.Reason = JoinReason(reader.ReadUvarint(uint64(ReasonPrepare)))
+	reader.readFlags(&r.NeedsFirstPart)
+	r.CurrentEdge, r.CurrentBitrate = EdgeID(reader.ReadUint64()), int64(reader.ReadUvarint(math.MaxInt64))
+	r.AddressProof = reader.ReadPrefixed()
 	trailer = reader.ReadRemaining()
 	return trailer, reader.Err()
 }
@@ -116,21 +148,29 @@ type Candidate struct {
 type JoinReply struct {
 	Session SessionID
 	Status  JoinStatus
+	// EchoTime is the Timestamp of the copy of the request that this answers.
+	EchoTime Timestamp
 	// RetryAfter is set for a retryable Status. It already includes jitter.
 	RetryAfter time.Duration
 	// Ticket is opaque to the viewer.
 	Ticket []byte
-	// Candidates is in order of preference. An accepted reply has at least one.
+	// Candidates is in order of preference. It is empty after ReasonPrepare, and after
+	// ReasonRebalance if the viewer should stay.
 	Candidates []Candidate
+	// TokenLifetime is the time for which the token remains valid, by steering's clock.
+	TokenLifetime time.Duration
+	// FirstPart is an Announcement that is sealed with the session secret, if steering sends symbols of its first part.
+	FirstPart []byte
 }
 
 // Append appends the header and the fields of r to buffer.
 func (r *JoinReply) Append(buffer []byte) []byte {
 	buffer = Header{Type: TypeJoinReply, Session: r.Session}.Append(buffer)
-	buffer = append(buffer, byte(r.Status))
+	buffer = binary.BigEndian.AppendUint16(append(buffer, byte(r.Status)), uint16(r.EchoTime))
 	if r.Status != JoinAccepted {
 		return AppendDuration(buffer, r.RetryAfter)
 	}
+	buffer = AppendPrefixed(AppendDuration(buffer, r.TokenLifetime), r.FirstPart)
 	buffer = append(AppendPrefixed(buffer, r.Ticket), byte(len(r.Candidates)))
 	for i := range r.Candidates {
 		candidate := &r.Candidates[i]
@@ -142,14 +182,15 @@ func (r *JoinReply) Append(buffer []byte) []byte {
 	return buffer
 }
 
-// Parse decodes a reply into r and returns the bytes after it. r.Ticket aliases datagram.
+// Parse decodes a reply into r and returns the bytes after it. r.Ticket and r.FirstPart alias datagram.
 func (r *JoinReply) Parse(datagram []byte) (trailer []byte, err error) {
 	reader, session, err := openJoinMessage(datagram, TypeJoinReply)
 	if err != nil {
 		return nil, err
 	}
-	*r = JoinReply{Session: session, Status: JoinStatus(reader.ReadUint8())}
+	*r = JoinReply{Session: session, Status: JoinStatus(reader.ReadUint8()), EchoTime: Timestamp(reader.ReadUint16())}
 	if r.Status == JoinAccepted {
+		r.TokenLifetime, r.FirstPart = reader.ReadDuration(), reader.ReadPrefixed()
 		r.Ticket = reader.ReadPrefixed()
 		r.Candidates = readCandidates(&reader)
 	} else {
@@ -164,9 +205,6 @@ func (r *JoinReply) Parse(datagram []byte) (trailer []byte, err error) {
 
 func readCandidates(reader *Reader) []Candidate {
 	candidates := make([]Candidate, reader.ReadUvarint(MaxCandidateCount))
-	if len(candidates) == 0 {
-		reader.Fail()
-	}
 	for i := range candidates {
 		candidates[i].ID = EdgeID(reader.ReadUint64())
 		candidates[i].Address = netip.AddrPortFrom(reader.ReadAddress(), reader.ReadUint16())

@@ -13,11 +13,13 @@ import (
 var (
 	sampleJoinRequest = wire.JoinRequest{
 		Session: 1, Token: []byte("header.claims"), Channel: "final", NetworkHint: "carrier", RegionHint: "north",
-		Bitrate: 2_500_000, Excluded: []wire.EdgeID{2, 3},
+		Bitrate: 2_500_000,
+		Reason:  wire.ReasonLeave, CurrentEdge: 2, CurrentBitrate: 1e6, NeedsFirstPart: true, AddressProof: []byte("earlier ticket"),
+		Excluded: []wire.EdgeID{2, 3},
 	}
 	sampleJoinReplies = []wire.JoinReply{
 		{Session: 1, Status: wire.JoinNoCapacity, RetryAfter: time.Second},
-		{Session: 1, Status: wire.JoinAccepted, Ticket: []byte("ticket"), Candidates: []wire.Candidate{
+		{Session: 1, Status: wire.JoinAccepted, EchoTime: 7, TokenLifetime: time.Hour, FirstPart: []byte("announcement"), Ticket: []byte("ticket"), Candidates: []wire.Candidate{
 			{ID: 2, Address: netip.MustParseAddrPort("192.0.2.1:443"), HTTPSHost: "edge-1.example.com:443"},
 			{ID: 3, Address: netip.MustParseAddrPort("[2001:db8::1]:8443")},
 		}},

@@ -122,7 +122,7 @@ func (r *steeringRun) runClient(ctx context.Context, counts *outcomeCounts, wind
 			if joins[session], err = newJoin(r.tokens[counts.getNextTokenIndex()], session); err != nil {
 				return err
 			}
-			sender.Add(r.address, joins[session].Datagram)
+			sender.Add(r.address, joins[session].AppendCopy(nil, 0, 0))
 		}
 		sender.Flush()
 		deadline := time.Now().Add(replyTimeout)
