@@ -1,0 +1,39 @@
+package steering
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/steering/placement"
+)
+
+// placeViewer sets h.ticket and h.candidates. Without candidates, it returns the time after which to retry.
+func (h *joinHandler) placeViewer(now time.Time, requestID uint64, join *wire.JoinRequest, address netip.Addr) time.Duration {
+	s := h.server
+	request := placement.Request{
+		ID:       requestID,
+		Channel:  join.Channel,
+		Bitrate:  join.Bitrate,
+		Network:  computeNetworkID(join.NetworkHint, address),
+		Excluded: join.Excluded,
+	}
+	if home := s.regions.Load().findHomeRegion(join.RegionHint, address); home != s.env.Region {
+		request.HomeRegion = home
+	}
+	s.mutex.Lock()
+	decision := s.placer.Place(now.Sub(s.startTime), &request)
+	h.candidates = decision.AppendCandidates(h.candidates[:0])
+	s.mutex.Unlock()
+	s.counters.countDecision(&decision, len(h.candidates))
+
+	h.ticket = auth.Ticket{
+		Session: join.Session, Channel: join.Channel, Address: address.Unmap(), IssuedAt: now,
+		Network: request.Network, Demand: decision.Demand, Candidates: h.ticket.Candidates[:0],
+	}
+	for i := range h.candidates {
+		h.ticket.Candidates = append(h.ticket.Candidates, h.candidates[i].ID)
+	}
+	return decision.RetryAfter
+}
