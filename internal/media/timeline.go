@@ -11,7 +11,11 @@ import (
 const (
 	MaxChannelNameLength = 64
 	MaxRenditionCount    = 8
+	MaxTrackCount        = 24
 	MaxSegmentLength     = 1<<24 - 1
+	// MaxTagsLength bounds Entry.Tags and Entry.Declarations, and MaxTextLength every other string of an Entry.
+	MaxTagsLength = 8 << 10
+	MaxTextLength = 256
 )
 
 // MaxLiveLagSegments is how many segment durations a live playhead may trail
@@ -32,6 +36,8 @@ const (
 	ContainerSynthetic Container = iota
 	ContainerMPEGTS
 	ContainerFMP4
+	// ContainerWebVTT occurs only in a Track.
+	ContainerWebVTT
 )
 
 // Entry is one sequence number of a channel's timeline, in all renditions.
@@ -53,6 +59,30 @@ type Entry struct {
 	Container     Container `json:"container,omitempty"`
 	// Renditions is in ascending order of Bitrate, and is never empty.
 	Renditions []Rendition `json:"renditions"`
+	Program
+}
+
+// Program is what the encoder says about an Entry besides its renditions. It passes unchanged from the publisher to viewers.
+type Program struct {
+	// Tracks holds the audio and text that a viewer can select.
+	Tracks []Track `json:"tracks,omitempty"`
+	// ProgramTime is the wall-clock time of the first frame, or zero if the source gave none. Read it with GetProgramTime.
+	ProgramTime time.Time `json:"program_time,omitzero"`
+	// Tags holds the lines that precede the segment in the encoder's media playlist, such as
+	// advertisement cues. Declarations holds those of its multivariant playlist. Each line ends in a newline.
+	Tags         string `json:"tags,omitempty"`
+	Declarations string `json:"declarations,omitempty"`
+	// IsEnd marks the entry that follows the last segment of a stream. It has only gaps, and
+	// is not played. An entry after it begins the channel's next stream.
+	IsEnd bool `json:"end,omitempty"`
+}
+
+// GetProgramTime returns the wall-clock time of the first frame, estimated from the save if the source gave none.
+func (e *Entry) GetProgramTime() time.Time {
+	if e.ProgramTime.IsZero() {
+		return e.SavedAt.Add(-e.Duration)
+	}
+	return e.ProgramTime
 }
 
 // RoundTargetDuration returns the whole seconds that an HLS playlist states for a nominal segment duration. It
@@ -62,19 +92,26 @@ func RoundTargetDuration(nominal time.Duration) time.Duration {
 	return max(time.Second, (nominal - tolerance + time.Second - 1).Truncate(time.Second))
 }
 
-// HasGap reports whether any rendition has no segment.
+// HasGap reports whether any rendition or track lacks its segment.
 func (e *Entry) HasGap() bool {
-	return slices.ContainsFunc(e.Renditions, func(rendition Rendition) bool { return rendition.IsGap() })
+	return slices.ContainsFunc(e.Renditions, func(rendition Rendition) bool { return rendition.IsGap() }) ||
+		slices.ContainsFunc(e.Tracks, func(track Track) bool { return track.IsGap() && !track.IsEmbedded })
 }
 
-// Rendition describes one quality level of an Entry and its segment. Audio is
-// multiplexed into every rendition.
+// Rendition describes one quality level of an Entry and its segment. It contains
+// the audio, unless the Entry has audio tracks that are not embedded.
 type Rendition struct {
 	// Bitrate is the nominal rate in bit/s.
 	Bitrate int64  `json:"bitrate"`
 	Codecs  string `json:"codecs,omitempty"`
 	Width   int    `json:"width,omitempty"`
 	Height  int    `json:"height,omitempty"`
+	// FrameRate is in frames per second, or 0 if it is not known.
+	FrameRate float64 `json:"frame_rate,omitempty"`
+	// AudioGroup is the Group of the audio tracks that play with the rendition.
+	AudioGroup string `json:"audio_group,omitempty"`
+	// Attributes is the rest of the encoder's attribute list, such as VIDEO-RANGE=PQ.
+	Attributes string `json:"attributes,omitempty"`
 
 	// Length is the segment size in bytes; 0 marks a gap.
 	Length int    `json:"length,omitempty"`

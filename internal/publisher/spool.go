@@ -22,12 +22,13 @@ import (
 // The spool directory holds identityName and channelsName/CHANNEL/. A channel's
 // directory holds numberingName and one file per record, named by its serial number.
 const (
-	spoolVersion  = 1
+	// Version 2 added the fields of media.Program, so a file of version 1 is also valid.
+	spoolVersion  = 2
 	identityName  = "identity"
 	channelsName  = "channels"
 	numberingName = "numbering"
 	// maxHeaderLength exceeds the JSON of any valid record.
-	maxHeaderLength = 16 << 10
+	maxHeaderLength = upload.MaxEncodedEntryLength
 	// diskRetryInterval limits the warnings about a full or failing disk.
 	diskRetryInterval = time.Second
 )
@@ -54,8 +55,8 @@ type record struct {
 }
 
 func (r *record) getLength() (length int64) {
-	for _, rendition := range r.Entry.Renditions {
-		length += int64(rendition.Length)
+	for _, segment := range upload.AppendSegments(nil, r.Entry.Renditions, r.Entry.Tracks...) {
+		length += int64(segment.Length)
 	}
 	return length
 }
@@ -131,13 +132,16 @@ func (s spool) loadPublisherID() (uint64, error) {
 	path := s.GetPath(identityName)
 	var stored identity
 	err := readHeader(path, &stored)
-	if isAbsentOrDamaged(err) {
-		stored = identity{spoolVersion, rand.Uint64()}
-		err = s.writeFrames(path, stored)
+	switch {
+	case isAbsentOrDamaged(err):
+		stored.PublisherID = rand.Uint64()
+	case err != nil || stored.Version == spoolVersion:
+		return stored.PublisherID, err
+	case stored.Version > spoolVersion:
+		return 0, fmt.Errorf("%s: version must be at most %d, got %d", path, spoolVersion, stored.Version)
 	}
-	if err == nil && stored.Version != spoolVersion {
-		err = fmt.Errorf("%s: version must be %d, got %d", path, spoolVersion, stored.Version)
-	}
+	// The new version keeps an older program from uploading records without their tracks.
+	err = s.writeFrames(path, identity{spoolVersion, stored.PublisherID})
 	return stored.PublisherID, err
 }
 
@@ -184,17 +188,19 @@ func (s spool) readSegments(stored *record, reportDamage func(error)) (upload.En
 	}
 	_, data, _ = disk.CutFrame(data)
 	entry := stored.Entry
-	entry.Renditions = slices.Clone(entry.Renditions)
+	descriptions := detachSegments(&entry)
 	var segments [][]byte
-	for index, rendition := range stored.Entry.Renditions {
-		if segment, _, isIntact := disk.CutFrame(data); isIntact && len(segment) == rendition.Length {
-			segments = append(segments, segment)
-		} else {
-			reportDamage(fmt.Errorf("%s: rendition %d: %w", path, index, errDamaged))
-			markGap(&entry.Renditions[index])
+	for index := range descriptions.CountSegments() {
+		length := descriptions.GetSegment(index).Length
+		segment, _, isIntact := disk.CutFrame(data)
+		if !isIntact || len(segment) != length {
+			segment = nil
+			reportDamage(fmt.Errorf("%s: segment %d: %w", path, index, errDamaged))
+			markGap(descriptions.GetSegment(index))
 		}
-		data = data[min(len(data), disk.FrameHeaderLength+rendition.Length):]
+		segments = append(segments, segment)
+		data = data[min(len(data), disk.FrameHeaderLength+length):]
 	}
-	slices.Reverse(segments)
+	slices.Reverse(segments[:len(entry.Renditions)])
 	return entry, segments, nil
 }

@@ -19,21 +19,25 @@ type Submission struct {
 	Discontinuity bool
 	// Renditions is in ascending order of Bitrate. The publisher computes Length and Digest.
 	Renditions []media.Rendition
-	// Segments is parallel to Renditions; an empty element is a gap.
+	media.Program
+	// Omissions names what the source cannot carry.
+	Omissions []string
+	// Segments has an element for each rendition and then for each track. An empty one is a gap.
 	Segments [][]byte
 }
 
 // newRecord validates the submission and describes its segments.
 func (s *Submission) newRecord(publisherID uint64) (*record, error) {
-	if len(s.Segments) != len(s.Renditions) {
-		return nil, fmt.Errorf("submission must have one segment per rendition, got %d and %d", len(s.Segments), len(s.Renditions))
+	if expected := len(s.Renditions) + len(s.Tracks); len(s.Segments) != expected {
+		return nil, fmt.Errorf("submission must have one segment per rendition and track, got %d and %d", len(s.Segments), expected)
 	}
 	entry := upload.Entry{
 		Channel: s.Channel, Sequence: 1, PublisherID: publisherID, Duration: s.Duration, TargetDuration: s.TargetDuration,
-		Container: s.Container, Discontinuity: s.Discontinuity, Renditions: slices.Clone(s.Renditions),
+		Container: s.Container, Discontinuity: s.Discontinuity, Renditions: s.Renditions, Program: s.Program, Omissions: s.Omissions,
 	}
+	descriptions := detachSegments(&entry)
 	for index, segment := range s.Segments {
-		rendition := &entry.Renditions[index]
+		rendition := descriptions.GetSegment(index)
 		rendition.Late = false
 		if len(segment) == 0 {
 			markGap(rendition)
@@ -49,4 +53,10 @@ func (s *Submission) newRecord(publisherID uint64) (*record, error) {
 
 func markGap(rendition *media.Rendition) {
 	rendition.Length, rendition.Digest, rendition.InitLength = 0, media.Digest{}, 0
+}
+
+// detachSegments gives entry its own copy of the segments' descriptions, and returns a view through which they can be changed.
+func detachSegments(entry *upload.Entry) *media.Entry {
+	entry.Renditions, entry.Tracks = slices.Clone(entry.Renditions), slices.Clone(entry.Tracks)
+	return &media.Entry{Renditions: entry.Renditions, Program: entry.Program}
 }

@@ -55,6 +55,7 @@ func (q *channelQueue) uploadBatch(ctx context.Context, batch []*record, length 
 }
 
 func (q *channelQueue) sendBatch(ctx context.Context, batch []*record, length int64) ([]upload.Entry, upload.Result, error) {
+	length = min(length, maxBufferedLength)
 	if err := q.buffers.Acquire(ctx, length); err != nil {
 		return nil, upload.Result{}, err
 	}

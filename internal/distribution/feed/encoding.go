@@ -13,8 +13,8 @@ import (
 
 const (
 	frameHeaderLength = 4
-	// maxFrameLength holds a full Window: MaxChannelCount times WindowLength entries of 1 KiB.
-	maxFrameLength = MaxChannelCount * WindowLength << 10
+	// maxFrameLength holds a full Window: MaxChannelCount times WindowLength entries of 4 KiB.
+	maxFrameLength = MaxChannelCount * WindowLength * 4 << 10
 	// maxAge replaces the age of a zero time, and keeps time arithmetic from overflowing.
 	maxAge = 365 * 24 * time.Hour
 )
@@ -29,7 +29,8 @@ func appendUpdateFrame(buffer []byte, update Update, now time.Time, sendOffset t
 		buffer = appendAge(buffer, now, update.ConfirmedTime)
 		buffer = binary.AppendUvarint(buffer, uint64(len(update.Records)))
 		for _, record := range update.Records {
-			buffer = appendEntry(appendAge(buffer, now, record.SavedTime), record.Entry)
+			buffer = appendAge(appendAge(buffer, now, record.SavedTime), record.SavedTime, record.DueTime)
+			buffer = appendEntry(buffer, record.Entry)
 		}
 		return buffer
 	})
@@ -47,7 +48,8 @@ func parseUpdate(payload []byte, getSendTime func(sendOffset time.Duration) time
 	}
 	for count := reader.ReadUvarint(MaxChannelCount * WindowLength); count > 0 && reader.Err() == nil; count-- {
 		savedTime := sendTime.Add(-readDuration(&reader))
-		update.Records = append(update.Records, Record{SavedTime: savedTime, Entry: readEntry(&reader)})
+		dueTime := savedTime.Add(-readDuration(&reader))
+		update.Records = append(update.Records, Record{SavedTime: savedTime, DueTime: dueTime, Entry: readEntry(&reader)})
 	}
 	return update, reader.Err()
 }
@@ -100,60 +102,4 @@ func appendAge(buffer []byte, now, past time.Time) []byte {
 
 func readDuration(reader *wire.Reader) time.Duration {
 	return time.Duration(reader.ReadUvarint(math.MaxInt64))
-}
-
-func appendUvarints(buffer []byte, values ...uint64) []byte {
-	for _, value := range values {
-		buffer = binary.AppendUvarint(buffer, value)
-	}
-	return buffer
-}
-
-func appendEntry(buffer []byte, entry *media.Entry) []byte {
-	buffer = wire.AppendPrefixed(buffer, entry.Channel)
-	buffer = appendUvarints(buffer, entry.Sequence, uint64(entry.Revision), uint64(entry.Duration),
-		uint64(entry.Start), uint64(entry.TargetDuration), uint64(entry.SavedAt.UnixNano()),
-		uint64(entry.Discontinuity), uint64(entry.Container), uint64(len(entry.Renditions)))
-	for index := range entry.Renditions {
-		rendition := &entry.Renditions[index]
-		var lateFlag uint64
-		if rendition.Late {
-			lateFlag = 1
-		}
-		buffer = appendUvarints(buffer, uint64(rendition.Bitrate), uint64(rendition.Width), uint64(rendition.Height),
-			uint64(rendition.Length), uint64(rendition.InitLength), lateFlag)
-		buffer = append(wire.AppendPrefixed(buffer, rendition.Codecs), rendition.Digest[:]...)
-	}
-	return buffer
-}
-
-func readEntry(reader *wire.Reader) *media.Entry {
-	entry := &media.Entry{
-		Channel:        string(reader.ReadPrefixed()),
-		Sequence:       reader.ReadUvarint(math.MaxUint64),
-		Revision:       uint32(reader.ReadUvarint(math.MaxUint32)),
-		Duration:       readDuration(reader),
-		Start:          readDuration(reader),
-		TargetDuration: readDuration(reader),
-		SavedAt:        time.Unix(0, int64(reader.ReadUvarint(math.MaxUint64))).UTC(),
-		Discontinuity:  uint32(reader.ReadUvarint(math.MaxUint32)),
-		Container:      media.Container(reader.ReadUvarint(math.MaxUint8)),
-		Renditions:     make([]media.Rendition, reader.ReadUvarint(media.MaxRenditionCount)),
-	}
-	for index := range entry.Renditions {
-		entry.Renditions[index] = media.Rendition{
-			Bitrate:    int64(reader.ReadUvarint(math.MaxInt64)),
-			Width:      int(reader.ReadUvarint(math.MaxInt)),
-			Height:     int(reader.ReadUvarint(math.MaxInt)),
-			Length:     int(reader.ReadUvarint(media.MaxSegmentLength)),
-			InitLength: int(reader.ReadUvarint(media.MaxSegmentLength)),
-			Late:       reader.ReadUvarint(1) == 1,
-			Codecs:     string(reader.ReadPrefixed()),
-		}
-		reader.ReadInto(entry.Renditions[index].Digest[:])
-	}
-	if len(entry.Renditions) == 0 {
-		reader.Fail()
-	}
-	return entry
 }

@@ -13,14 +13,24 @@ var sampleEntry = &media.Entry{
 	Channel: "final", Sequence: 1 << 40, Revision: 2, Duration: 2_005_333_333, Start: 1000 * time.Hour,
 	TargetDuration: 2 * time.Second, SavedAt: time.Unix(1_800_000_000, 123).UTC(), Discontinuity: 3, Container: media.ContainerFMP4,
 	Renditions: []media.Rendition{
-		{Bitrate: 400_000, Codecs: "avc1.42c015,mp4a.40.2", Width: 426, Height: 240, Length: 100_000, Digest: media.Digest{1, 2}, InitLength: 800, Late: true},
+		{
+			Bitrate: 400_000, Codecs: "avc1.42c015,mp4a.40.2", Width: 426, Height: 240, FrameRate: 29.97, AudioGroup: "stereo",
+			Attributes: "VIDEO-RANGE=PQ", Length: 100_000, Digest: media.Digest{1, 2}, InitLength: 800, Late: true,
+		},
 		{Bitrate: 8_000_000},
+	},
+	Program: media.Program{
+		ProgramTime: time.Unix(1_799_999_998, 456).UTC(), Tags: "#EXT-X-CUE-OUT:30\n", Declarations: "#EXT-X-INDEPENDENT-SEGMENTS\n", IsEnd: true,
+		Tracks: []media.Track{{
+			Kind: media.TrackSubtitles, Group: "text", Name: "Español", Language: "es", IsDefault: true, IsEmbedded: true,
+			Container: media.ContainerWebVTT, Rendition: media.Rendition{Bitrate: 1, Length: 7, Digest: media.Digest{3}},
+		}},
 	},
 }
 
 func TestEntriesRoundTripEveryField(t *testing.T) {
-	for _, sample := range []reflect.Value{reflect.ValueOf(*sampleEntry), reflect.ValueOf(sampleEntry.Renditions[0])} {
-		for field, value := range sample.Fields() {
+	for _, sample := range []any{*sampleEntry, sampleEntry.Renditions[0], sampleEntry.Program, sampleEntry.Tracks[0]} {
+		for field, value := range reflect.ValueOf(sample).Fields() {
 			if value.IsZero() {
 				t.Errorf("sampleEntry does not set %s, so its encoding is untested", field.Name)
 			}
@@ -37,8 +47,8 @@ func TestEntriesRoundTripEveryField(t *testing.T) {
 
 func TestUpdateTimesDoNotDependOnTheSendersClock(t *testing.T) {
 	senderTime, receiverTime := time.Unix(1000, 0), time.Unix(900_000, 0)
-	sent := Update{Status{7, 9, senderTime.Add(-time.Second)}, []Record{{Entry: sampleEntry, SavedTime: senderTime.Add(-time.Minute)}}}
-	expected := Update{Status{7, 9, receiverTime.Add(-time.Second)}, []Record{{Entry: sampleEntry, SavedTime: receiverTime.Add(-time.Minute)}}}
+	sent := Update{Status{7, 9, senderTime.Add(-time.Second)}, []Record{{Entry: sampleEntry, SavedTime: senderTime.Add(-time.Minute), DueTime: senderTime.Add(-time.Hour)}}}
+	expected := Update{Status{7, 9, receiverTime.Add(-time.Second)}, []Record{{Entry: sampleEntry, SavedTime: receiverTime.Add(-time.Minute), DueTime: receiverTime.Add(-time.Hour)}}}
 	for _, pair := range [][2]Update{{sent, expected}, {}} {
 		payload := appendUpdateFrame(nil, pair[0], senderTime, 0)[frameHeaderLength:]
 		update, err := parseUpdate(payload, func(time.Duration) time.Time { return receiverTime })

@@ -12,7 +12,7 @@ import (
 )
 
 // PathPrefix begins every path of the protocol, and holds its version.
-const PathPrefix = "/feed/v1/"
+const PathPrefix = "/feed/v2/"
 
 const (
 	healthPath   = PathPrefix + "health"

@@ -50,9 +50,9 @@ type SegmentRequest struct {
 	Priority Priority
 }
 
-// NewSegmentRequest describes the segment of entry at renditionIndex.
-func NewSegmentRequest(entry *media.Entry, renditionIndex int, priority Priority) SegmentRequest {
-	rendition := &entry.Renditions[renditionIndex]
+// NewSegmentRequest describes the segment of entry at index, which is that of Entry.GetSegment.
+func NewSegmentRequest(entry *media.Entry, index int, priority Priority) SegmentRequest {
+	rendition := entry.GetSegment(index)
 	return SegmentRequest{entry.Channel, entry.Sequence, rendition.Digest, rendition.Length, priority}
 }
 

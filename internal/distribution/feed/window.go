@@ -27,6 +27,8 @@ const (
 type Record struct {
 	Entry     *media.Entry
 	SavedTime time.Time
+	// DueTime is when the entry was due by the encoder's cadence. The origin leaves it zero, and its Window computes it.
+	DueTime time.Time
 	// ArrivalTime is when the entry entered the local Window, which sets it.
 	ArrivalTime time.Time
 	// position is the Window position from which this revision is known.
@@ -121,7 +123,7 @@ func (w *Window) getOrAddChannel(name string) *channelWindow {
 		if len(w.channels) == MaxChannelCount {
 			w.removeOldestChannel()
 		}
-		channel = &channelWindow{name: name, changed: make(chan struct{})}
+		channel = &channelWindow{name: name, epoch: time.Now(), changed: make(chan struct{})}
 		channel.element = w.recency.PushFront(channel)
 		w.channels[name] = channel
 	}
@@ -240,6 +242,9 @@ type channelWindow struct {
 	entries []*media.Entry
 	// position is the highest position in records.
 	position uint64
+	// cadence counts time from epoch.
+	cadence Cadence
+	epoch   time.Time
 }
 
 func (c *channelWindow) findIndex(sequence uint64) (int, bool) {
@@ -255,15 +260,14 @@ func (c *channelWindow) insertRecord(record Record) bool {
 	sequence := record.Entry.Sequence
 	switch index, ok := c.findIndex(sequence); {
 	case ok && record.Entry.Revision > c.entries[index].Revision:
-		record.SavedTime, record.ArrivalTime = c.records[index].SavedTime, c.records[index].ArrivalTime
-		c.records[index] = record
+		c.records[index].Entry, c.records[index].position = record.Entry, record.position
 	case ok || len(c.entries) > 0 && sequence < c.entries[0].Sequence:
 		return false
 	case index == len(c.entries):
-		c.records = append(slices.Delete(c.records, 0, max(0, len(c.records)+1-WindowLength)), record)
+		c.records = append(slices.Delete(c.records, 0, max(0, len(c.records)+1-WindowLength)), c.addDueTime(record))
 	default:
 		// More than WindowLength entries were missed: the old ones are no longer contiguous.
-		c.records = []Record{record}
+		c.records = []Record{c.addDueTime(record)}
 	}
 	c.entries = make([]*media.Entry, len(c.records))
 	for index := range c.records {
@@ -273,4 +277,12 @@ func (c *channelWindow) insertRecord(record Record) bool {
 	close(c.changed)
 	c.changed = make(chan struct{})
 	return true
+}
+
+func (c *channelWindow) addDueTime(record Record) Record {
+	if record.DueTime.IsZero() {
+		savedTime := record.SavedTime.Sub(c.epoch)
+		record.DueTime = record.SavedTime.Add(c.cadence.AddSave(record.Entry, savedTime) - savedTime)
+	}
+	return record
 }

@@ -26,8 +26,8 @@ func newSegmentCache(capacity int64, lifetime time.Duration, mergeMisses bool) *
 	})
 }
 
-// GetSegment returns the verified bytes of entry at renditionIndex, which the
-// caller must not modify. Concurrent calls share one fetch. The error is ErrGap,
+// GetSegment returns the verified bytes of entry at renditionIndex, an index of Entry.GetSegment.
+// The caller must not modify them. Concurrent calls share one fetch. The error is ErrGap,
 // media.ErrExpired, feed.ErrOverloaded for a shed replay, or one worth a retry.
 func (r *Relay) GetSegment(ctx context.Context, entry *media.Entry, renditionIndex int, priority feed.Priority) ([]byte, error) {
 	if isGap(entry, renditionIndex) {
@@ -69,7 +69,7 @@ func (r *Relay) hasSequence(request feed.SegmentRequest) bool {
 }
 
 func isGap(entry *media.Entry, renditionIndex int) bool {
-	return renditionIndex < 0 || renditionIndex >= len(entry.Renditions) || entry.Renditions[renditionIndex].IsGap()
+	return renditionIndex < 0 || renditionIndex >= entry.CountSegments() || entry.GetSegment(renditionIndex).IsGap()
 }
 
 func (r *Relay) peekSegment(digest media.Digest) []byte {

@@ -57,7 +57,7 @@ func (r *Replica) CheckUploadsAccepted() error {
 // BeginUpload protects the segments of entries from removal until EndUpload.
 // The host has called CheckUploadsAccepted, and stores the segments next.
 func (r *Replica) BeginUpload(entries []upload.Entry) (uploadID uint64) {
-	pending := &pendingUpload{command: timeline.Command{ID: r.drawNonce(), Entries: entries}, segments: upload.ListSegments(entries)}
+	pending := &pendingUpload{command: timeline.NewUploadCommand(r.drawNonce(), entries), segments: upload.ListSegments(entries)}
 	r.files.addPins(pending.segments)
 	r.uploads = append(r.uploads, pending)
 	return pending.command.ID

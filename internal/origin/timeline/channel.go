@@ -8,9 +8,14 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
-// leaseSegments is the silence, in segment durations, after which another
-// publisher may extend a channel. Live viewers have run out of media by then.
-const leaseSegments = media.MaxLiveLagSegments
+// getLeaseDuration returns the silence after entry from which another publisher may extend its
+// channel. Live viewers still have media then, so a backup publisher takes over without a stall.
+func getLeaseDuration(entry *media.Entry, version int) time.Duration {
+	if version < commandVersion {
+		return media.MaxLiveLagSegments * entry.TargetDuration
+	}
+	return entry.TargetDuration * 3 / 2
+}
 
 // Channel is the timeline of one channel.
 type Channel struct {
@@ -30,12 +35,15 @@ type Channel struct {
 	PublisherID            uint64
 	PublisherFirstSequence uint64
 	LeaseEnd               time.Duration
+
+	// Omissions is that of the newest upload.
+	Omissions []string
 }
 
 // GetFirstSequence returns the lowest sequence number that has not expired.
 func (c *Channel) GetFirstSequence() uint64 { return c.LastSequence + 1 - uint64(len(c.Entries)) }
 
-func (c *Channel) appendEntry(request *upload.Entry, savedAt time.Time, saveClock time.Duration, change *Change) {
+func (c *Channel) appendEntry(request *upload.Entry, command *Command, saveClock time.Duration, change *Change) {
 	isNewPublisher := c.LastSequence == 0 || request.PublisherID != c.PublisherID
 	if isNewPublisher {
 		c.PublisherID, c.PublisherFirstSequence = request.PublisherID, request.Sequence
@@ -49,18 +57,20 @@ func (c *Channel) appendEntry(request *upload.Entry, savedAt time.Time, saveCloc
 		Duration:       request.Duration,
 		Start:          c.End,
 		TargetDuration: request.TargetDuration,
-		SavedAt:        savedAt,
+		SavedAt:        command.SavedAt,
 		Discontinuity:  c.Discontinuity,
 		Container:      request.Container,
 		Renditions:     request.Renditions,
+		Program:        request.Program,
 	}
 	c.Entries = append(c.Entries, entry)
 	c.SaveClocks = append(c.SaveClocks, saveClock)
 	c.LastSequence = entry.Sequence
 	c.End += entry.Duration
-	c.LeaseEnd = saveClock + leaseSegments*entry.TargetDuration
+	c.LeaseEnd = saveClock + getLeaseDuration(entry, command.Version)
+	c.Omissions = request.Omissions
 	change.Entries = append(change.Entries, entry)
-	change.Added = upload.AppendSegments(change.Added, entry.Renditions)
+	change.Added = upload.AppendSegments(change.Added, entry.Renditions, entry.Tracks...)
 }
 
 // mergeEntry reports whether request agrees with a retained entry. If so, its
@@ -70,8 +80,7 @@ func (c *Channel) mergeEntry(request *upload.Entry, change *Change) bool {
 		return false
 	}
 	index := request.Sequence - c.GetFirstSequence()
-	saved := c.Entries[index]
-	renditions, added, isCompatible := mergeRenditions(saved.Renditions, request.Renditions)
+	revised, added, isCompatible := mergeSegments(c.Entries[index], request)
 	if !isCompatible {
 		return false
 	}
@@ -81,29 +90,29 @@ func (c *Channel) mergeEntry(request *upload.Entry, change *Change) bool {
 	if request.PublisherID != c.PublisherID || request.Sequence < c.PublisherFirstSequence {
 		return false
 	}
-	revised := *saved
 	revised.Revision++
-	revised.Renditions = renditions
-	c.Entries[index] = &revised
-	change.Entries = append(change.Entries, &revised)
+	c.Entries[index] = revised
+	change.Entries = append(change.Entries, revised)
 	change.Added = append(change.Added, added...)
 	return true
 }
 
-// mergeRenditions returns saved with its gaps filled from uploaded, and the segments that fill them.
-func mergeRenditions(saved, uploaded []media.Rendition) (merged []media.Rendition, added []upload.Segment, isCompatible bool) {
-	if len(saved) != len(uploaded) {
+// mergeSegments returns a copy of saved with its gaps filled from request, and the segments that fill them.
+func mergeSegments(saved *media.Entry, request *upload.Entry) (merged *media.Entry, added []upload.Segment, isCompatible bool) {
+	if len(saved.Renditions) != len(request.Renditions) || len(saved.Tracks) != len(request.Tracks) || saved.IsEnd != request.IsEnd {
 		return nil, nil, false
 	}
-	merged = slices.Clone(saved)
-	for index, rendition := range uploaded {
-		switch {
+	merged = new(*saved)
+	merged.Renditions, merged.Tracks = slices.Clone(saved.Renditions), slices.Clone(saved.Tracks)
+	uploaded := media.Entry{Renditions: request.Renditions, Program: request.Program}
+	for index := range saved.CountSegments() {
+		switch rendition, target := *uploaded.GetSegment(index), merged.GetSegment(index); {
 		case rendition.IsGap():
-		case saved[index].IsGap():
-			rendition.Bitrate, rendition.Late = saved[index].Bitrate, true
-			merged[index] = rendition
+		case target.IsGap():
+			rendition.Bitrate, rendition.Late = target.Bitrate, true
+			*target = rendition
 			added = append(added, upload.Segment{Digest: rendition.Digest, Length: rendition.Length})
-		case saved[index].Digest != rendition.Digest:
+		case target.Digest != rendition.Digest:
 			return nil, nil, false
 		}
 	}
@@ -114,7 +123,7 @@ func mergeRenditions(saved, uploaded []media.Rendition) (merged []media.Renditio
 func (c *Channel) expireEntries(cutoff time.Duration, change *Change) {
 	expiredCount, _ := slices.BinarySearch(c.SaveClocks, cutoff)
 	for _, entry := range c.Entries[:expiredCount] {
-		change.Removed = upload.AppendSegments(change.Removed, entry.Renditions)
+		change.Removed = upload.AppendSegments(change.Removed, entry.Renditions, entry.Tracks...)
 	}
 	clear(c.Entries[:expiredCount])
 	c.Entries, c.SaveClocks = c.Entries[expiredCount:], c.SaveClocks[expiredCount:]

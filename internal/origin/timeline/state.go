@@ -20,8 +20,9 @@ const (
 	ClockStep = 500 * time.Millisecond
 	// saveClockMargin covers the two steps after an entry in the log, which may measure time before it was committed.
 	saveClockMargin = 2 * ClockStep
-	// MaxChannelCount bounds a State. A channel counts even after its last
-	// entry expires, so that its sequence numbers are never used twice.
+	// commandVersion selects the rules for an upload, so that a log's older commands keep their outcomes.
+	commandVersion = 2
+	// MaxChannelCount bounds the channels that have retained entries.
 	MaxChannelCount = feed.MaxChannelCount
 )
 
@@ -29,6 +30,8 @@ const (
 type Command struct {
 	// ID is random. It matches an upload's result to its request.
 	ID uint64 `json:"id"`
+	// Version is 0 in a clock step, and in the uploads of version 1.
+	Version int `json:"version,omitempty"`
 
 	Entries []upload.Entry `json:"entries,omitempty"`
 	// SavedAt is the proposer's wall clock. It decides nothing in the timeline's state.
@@ -37,6 +40,11 @@ type Command struct {
 	// Elapsed advances the Clock, after which entries older than Retention expire.
 	Elapsed   time.Duration `json:"elapsed,omitempty"`
 	Retention time.Duration `json:"retention,omitempty"`
+}
+
+// NewUploadCommand returns the Command that saves entries.
+func NewUploadCommand(id uint64, entries []upload.Entry) Command {
+	return Command{ID: id, Version: commandVersion, Entries: entries}
 }
 
 // Change is the effect of one Command.
@@ -56,6 +64,9 @@ type State struct {
 	// reads no wall clock, so a clock that jumps expires nothing.
 	Clock    time.Duration
 	Channels map[string]*Channel
+	// Retired has the highest LastSequence, End and Discontinuity of the channels whose names were freed.
+	// A channel that is not in Channels continues from it, so that no name uses a sequence number twice.
+	Retired Channel
 }
 
 // Decode returns the State that Encode serialized. Empty data is the initial State.
@@ -72,7 +83,7 @@ func Decode(data []byte) (*State, error) {
 
 // Clone returns a copy that later commands do not change. It shares the immutable entries.
 func (s *State) Clone() *State {
-	clone := &State{ID: s.ID, Clock: s.Clock, Channels: make(map[string]*Channel, len(s.Channels))}
+	clone := &State{ID: s.ID, Clock: s.Clock, Retired: s.Retired, Channels: make(map[string]*Channel, len(s.Channels))}
 	for name, channel := range s.Channels {
 		copied := *channel
 		copied.Entries, copied.SaveClocks = slices.Clone(channel.Entries), slices.Clone(channel.SaveClocks)
@@ -104,18 +115,18 @@ func (s *State) ListSegments() []upload.Segment {
 	var segments []upload.Segment
 	for _, channel := range s.ListChannels() {
 		for _, entry := range channel.Entries {
-			segments = upload.AppendSegments(segments, entry.Renditions)
+			segments = upload.AppendSegments(segments, entry.Renditions, entry.Tracks...)
 		}
 	}
 	return segments
 }
 
-// GetLastSequence returns the highest sequence number that channel has ever had, or 0.
+// GetLastSequence returns the sequence number that precedes the next entry of channel.
 func (s *State) GetLastSequence(channel string) uint64 {
 	if found := s.Channels[channel]; found != nil {
 		return found.LastSequence
 	}
-	return 0
+	return s.Retired.LastSequence
 }
 
 // Apply executes a committed command.
@@ -132,7 +143,7 @@ func (s *State) Apply(command *Command) Change {
 	}
 	for index := range command.Entries {
 		request := &command.Entries[index]
-		change.Result.Outcome = s.saveEntry(request, command.SavedAt, &change)
+		change.Result.Outcome = s.saveEntry(request, command, &change)
 		change.Result.LastSequence = s.GetLastSequence(request.Channel)
 		if change.Result.Outcome != upload.Saved {
 			break
@@ -142,13 +153,13 @@ func (s *State) Apply(command *Command) Change {
 	return change
 }
 
-func (s *State) saveEntry(request *upload.Entry, savedAt time.Time, change *Change) upload.Outcome {
+func (s *State) saveEntry(request *upload.Entry, command *Command, change *Change) upload.Outcome {
 	channel := s.Channels[request.Channel]
 	if channel == nil {
-		if len(s.Channels) >= MaxChannelCount {
+		if len(s.Channels) >= MaxChannelCount && (command.Version < commandVersion || !s.retireChannels()) {
 			return upload.TooManyChannels
 		}
-		channel = &Channel{}
+		channel = new(s.Retired)
 	}
 	if channel.mergeEntry(request, change) {
 		return upload.Saved
@@ -159,7 +170,22 @@ func (s *State) saveEntry(request *upload.Entry, savedAt time.Time, change *Chan
 	if request.Sequence != channel.LastSequence+1 || request.IsLate {
 		return upload.Conflict
 	}
-	channel.appendEntry(request, savedAt, s.Clock+saveClockMargin, change)
+	channel.appendEntry(request, command, s.Clock+saveClockMargin, change)
 	s.Channels[request.Channel] = channel
 	return upload.Saved
+}
+
+// retireChannels frees the names of the channels without retained entries, and reports whether there was one.
+func (s *State) retireChannels() bool {
+	for name, channel := range s.Channels {
+		if len(channel.Entries) == 0 {
+			s.Retired = Channel{
+				LastSequence:  max(s.Retired.LastSequence, channel.LastSequence),
+				End:           max(s.Retired.End, channel.End),
+				Discontinuity: max(s.Retired.Discontinuity, channel.Discontinuity),
+			}
+			delete(s.Channels, name)
+		}
+	}
+	return len(s.Channels) < MaxChannelCount
 }

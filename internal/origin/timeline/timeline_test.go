@@ -145,3 +145,44 @@ func TestEndedChannelKeepsNoArrays(t *testing.T) {
 		t.Errorf("expected nil slices and sequence 3, got %#v", channel)
 	}
 }
+
+func TestExpiredChannelsFreeTheirNames(t *testing.T) {
+	state := newState(t, newEntry(1, 1, "a"), newEntry(1, 2, "b"))
+	saveEntry := func(channel string) upload.Outcome {
+		entry := newEntry(1, state.GetLastSequence(channel)+1, "c")
+		entry.Channel = channel
+		return state.Apply(new(NewUploadCommand(1, []upload.Entry{entry}))).Result.Outcome
+	}
+	state.Apply(&Command{Elapsed: time.Hour, Retention: time.Minute})
+	for index := range MaxChannelCount - 1 {
+		saveEntry(fmt.Sprint("channel-", index))
+	}
+	// The first attempt frees "match", and learns the sequence number at which new names now begin.
+	if first, second := saveEntry("new"), saveEntry("new"); first != upload.Conflict || second != upload.Saved {
+		t.Fatalf("expected a conflict and then a save in place of the expired channel, got %s and %s", first, second)
+	}
+	if outcome := saveEntry("match"); outcome != upload.TooManyChannels {
+		t.Fatalf("expected a refusal while every channel has entries, got %s", outcome)
+	}
+	if sequence := state.Clone().GetLastSequence("match"); sequence != 2 {
+		t.Errorf("expected the freed name to continue after sequence 2, got %d", sequence)
+	}
+}
+
+func TestTracksAreSavedFilledAndExpiredLikeRenditions(t *testing.T) {
+	withTracks := func(segments ...string) upload.Entry {
+		entry := newEntry(1, 1, "video")
+		for _, rendition := range newEntry(1, 1, segments...).Renditions {
+			entry.Tracks = append(entry.Tracks, media.Track{Rendition: rendition})
+		}
+		return entry
+	}
+	state := newState(t, withTracks("english", ""))
+	if change := state.Apply(&Command{Entries: []upload.Entry{withTracks("", "spanish")}}); len(change.Added) != 1 || change.Entries[0].HasGap() {
+		t.Errorf("expected the late track to fill its gap, got %+v", change)
+	}
+	listedCount := len(state.ListSegments())
+	if change := state.Apply(&Command{Elapsed: time.Hour, Retention: time.Minute}); listedCount != 3 || len(change.Removed) != 3 {
+		t.Errorf("expected 3 listed and expired segments, got %d and %d", listedCount, len(change.Removed))
+	}
+}

@@ -7,8 +7,11 @@ import (
 	"io"
 )
 
-// maxManifestLength fits MaxEntryCount entries with the largest valid renditions.
-const maxManifestLength = 1 << 20
+// maxManifestLength fits MaxEntryCount entries.
+const maxManifestLength = MaxEntryCount * MaxEncodedEntryLength
+
+// MaxEncodedEntryLength exceeds the JSON of a valid Entry in which every byte of text needs an escape sequence.
+const MaxEncodedEntryLength = 448 << 10
 
 // EncodeManifest returns the start of an upload's body: a 4-byte big-endian
 // length and entries as JSON. The segments follow in the order of ListSegments.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -15,11 +16,11 @@ import (
 // The endpoints of an origin replica. The version is that of the manifest and of the replies.
 const (
 	// EntriesPath takes a POST of a manifest followed by its segments, and replies with a Result.
-	EntriesPath = "/upload/v1/entries"
+	EntriesPath = "/upload/v2/entries"
 	// ChannelsPath, followed by a channel name, replies with a quorum-confirmed ChannelStatus.
-	ChannelsPath = "/upload/v1/channels/"
+	ChannelsPath = "/upload/v2/channels/"
 	// HealthPath replies with status 204 if the replica accepts uploads.
-	HealthPath = "/upload/v1/health"
+	HealthPath = "/upload/v2/health"
 )
 
 const (
@@ -27,8 +28,8 @@ const (
 	MaxEntryCount = 64
 	// MaxDuration bounds a segment's duration. It is far above any live encoder's setting.
 	MaxDuration = 10 * time.Minute
-	// maxCodecsLength bounds the only free text in an Entry.
-	maxCodecsLength = 128
+	// MaxOmissionCount bounds Entry.Omissions.
+	MaxOmissionCount = 16
 )
 
 // Entry asks the origin to save one sequence number of a channel.
@@ -44,6 +45,9 @@ type Entry struct {
 	// IsLate restricts the Entry to filling gaps of a saved sequence number.
 	IsLate     bool              `json:"late,omitempty"`
 	Renditions []media.Rendition `json:"renditions"`
+	media.Program
+	// Omissions names what the encoder sends and the publisher cannot carry. The origin's status shows the newest.
+	Omissions []string `json:"omissions,omitempty"`
 }
 
 // Outcome is the origin's decision on an Entry.
@@ -82,23 +86,31 @@ type Segment struct {
 }
 
 // ListSegments returns the segments of entries in the order of an upload's body: each entry's
-// from the highest bitrate down, so that the replicas copy the largest while the others arrive.
+// from the highest bitrate down, so that the replicas copy the largest while the others arrive, and then its tracks.
 func ListSegments(entries []Entry) []Segment {
 	var segments []Segment
 	for index := range entries {
-		segments = AppendSegments(segments, entries[index].Renditions)
+		segments = AppendSegments(segments, entries[index].Renditions, entries[index].Tracks...)
 	}
 	return segments
 }
 
-// AppendSegments appends the renditions that are not gaps to segments, last first.
-func AppendSegments(segments []Segment, renditions []media.Rendition) []Segment {
+// AppendSegments appends the segments that are not gaps: the renditions, last first, and then the tracks.
+func AppendSegments(segments []Segment, renditions []media.Rendition, tracks ...media.Track) []Segment {
 	for _, rendition := range slices.Backward(renditions) {
-		if !rendition.IsGap() {
-			segments = append(segments, Segment{rendition.Digest, rendition.Length})
-		}
+		segments = appendSegment(segments, &rendition)
+	}
+	for index := range tracks {
+		segments = appendSegment(segments, &tracks[index].Rendition)
 	}
 	return segments
+}
+
+func appendSegment(segments []Segment, rendition *media.Rendition) []Segment {
+	if rendition.IsGap() {
+		return segments
+	}
+	return append(segments, Segment{rendition.Digest, rendition.Length})
 }
 
 // Validate reports the first field that is outside the limits of package media.
@@ -125,6 +137,51 @@ func (e *Entry) Validate() error {
 			return fmt.Errorf("renditions[%d]: %w", index, err)
 		}
 	}
+	if len(e.Omissions) > MaxOmissionCount {
+		return fmt.Errorf("omissions must have at most %d elements, got %d", MaxOmissionCount, len(e.Omissions))
+	}
+	return errors.Join(validateProgram(&e.Program), validateText(e.Omissions...))
+}
+
+func validateProgram(program *media.Program) error {
+	if len(program.Tracks) > media.MaxTrackCount {
+		return fmt.Errorf("tracks must have at most %d elements, got %d", media.MaxTrackCount, len(program.Tracks))
+	}
+	for index := range program.Tracks {
+		if err := validateTrack(&program.Tracks[index]); err != nil {
+			return fmt.Errorf("tracks[%d]: %w", index, err)
+		}
+	}
+	for _, tags := range []string{program.Tags, program.Declarations} {
+		if len(tags) > media.MaxTagsLength {
+			return fmt.Errorf("tags and declarations must have at most %d bytes, got %d", media.MaxTagsLength, len(tags))
+		}
+		for line := range strings.Lines(tags) {
+			if !strings.HasPrefix(line, "#") || strings.IndexAny(line, "\r\n") != len(line)-1 {
+				return fmt.Errorf("a tag must begin with '#' and end in one newline, got %q", line)
+			}
+		}
+	}
+	return nil
+}
+
+func validateTrack(track *media.Track) error {
+	switch {
+	case track.Kind > media.TrackCaptions:
+		return fmt.Errorf("kind must be at most %d, got %d", media.TrackCaptions, track.Kind)
+	case track.Container > media.ContainerWebVTT:
+		return fmt.Errorf("container must be at most %d, got %d", media.ContainerWebVTT, track.Container)
+	}
+	return errors.Join(validateRendition(&track.Rendition), validateText(track.Group, track.Name, track.Language))
+}
+
+// validateText accepts strings that stay within one line of a playlist or log.
+func validateText(texts ...string) error {
+	for _, text := range texts {
+		if len(text) > media.MaxTextLength || strings.ContainsAny(text, "\r\n") {
+			return fmt.Errorf("text must be one line of at most %d bytes, got %.64q of %d bytes", media.MaxTextLength, text, len(text))
+		}
+	}
 	return nil
 }
 
@@ -138,8 +195,11 @@ func validateRendition(rendition *media.Rendition) error {
 		return fmt.Errorf("init_length must be in [0, %d], got %d", rendition.Length, rendition.InitLength)
 	case rendition.Width < 0 || rendition.Height < 0:
 		return fmt.Errorf("width and height must not be negative, got %d and %d", rendition.Width, rendition.Height)
-	case len(rendition.Codecs) > maxCodecsLength:
-		return fmt.Errorf("codecs must have at most %d bytes, got %d", maxCodecsLength, len(rendition.Codecs))
+	case rendition.FrameRate < 0:
+		return fmt.Errorf("frame_rate must not be negative, got %v", rendition.FrameRate)
+	}
+	if err := validateText(rendition.Codecs, rendition.AudioGroup, rendition.Attributes); err != nil {
+		return fmt.Errorf("codecs, audio_group or attributes: %w", err)
 	}
 	return nil
 }

@@ -30,7 +30,7 @@ func TestValidateNamesTheField(t *testing.T) {
 		"[1]: length":      func(e *Entry) { e.Renditions[1].Length = media.MaxSegmentLength + 1 },
 		"init_length":      func(e *Entry) { e.Renditions[0].InitLength = 11 },
 		"width and height": func(e *Entry) { e.Renditions[0].Width = -1 },
-		"codecs":           func(e *Entry) { e.Renditions[0].Codecs = strings.Repeat("a", 129) },
+		"codecs":           func(e *Entry) { e.Renditions[0].Codecs = strings.Repeat("a", media.MaxTextLength+1) },
 	} {
 		entry := newValidEntry()
 		modify(&entry)

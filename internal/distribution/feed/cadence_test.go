@@ -1,0 +1,42 @@
+package feed
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+func TestDueTimeFollowsOnlyPersistentDelay(t *testing.T) {
+	const duration, restartIndex = 2 * time.Second, 2
+	// Each delay is that of a save against the encoder's first cadence, in milliseconds.
+	for name, testCase := range map[string]struct {
+		delays, expectedLateness []time.Duration
+		hasRestart               bool
+	}{
+		"one late save":           {delays: []time.Duration{0, 0, 1500, 0}, expectedLateness: []time.Duration{0, 0, 1500, 0}},
+		"outage and backlog":      {delays: []time.Duration{0, 9000, 7000, 5000, 3000, 1000, 0}, expectedLateness: []time.Duration{0, 9000, 7000, 5000, 3000, 1000, 0}},
+		"encoder gets ahead":      {delays: []time.Duration{0, -1000, -1000, 0}, expectedLateness: []time.Duration{0, 0, 0, 1000}},
+		"history before the live": {delays: []time.Duration{5000, 3000, 1000, -1000, 0, 0}, expectedLateness: []time.Duration{0, 0, 0, 0, 0, 0}},
+		"restart":                 {delays: []time.Duration{0, 0, 7000, 7000}, expectedLateness: []time.Duration{0, 0, 0, 0}, hasRestart: true},
+		"persistent delay": {
+			delays:           []time.Duration{0, 7000, 7000, 7000, 7000, 7000, 7000, 7000, 7000},
+			expectedLateness: []time.Duration{0, 7000, 7000, 1800, 1800, 1800, 1800, 1800, 0},
+		},
+	} {
+		var cadence Cadence
+		var lateness []time.Duration
+		for index, delay := range testCase.delays {
+			entry := &media.Entry{Start: time.Duration(index) * duration, Duration: duration, TargetDuration: duration}
+			if testCase.hasRestart && index >= restartIndex {
+				entry.Discontinuity = 1
+			}
+			savedTime := time.Hour + entry.Start + delay*time.Millisecond
+			lateness = append(lateness, (savedTime-cadence.AddSave(entry, savedTime))/time.Millisecond)
+		}
+		if !slices.Equal(lateness, testCase.expectedLateness) {
+			t.Errorf("%s: expected saves %d ms after their due times, got %d", name, testCase.expectedLateness, lateness)
+		}
+	}
+}
