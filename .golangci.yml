@@ -133,6 +133,7 @@ linters:
             - github.com/bolero-sports/spillway/internal/media
             - github.com/bolero-sports/spillway/internal/protocol
             - github.com/bolero-sports/spillway/internal/steering/placement
+            - github.com/bolero-sports/spillway/internal/transport/owners
             - github.com/bolero-sports/spillway/internal/transport/pacing
             - github.com/bolero-sports/spillway/internal/viewer
           deny:

@@ -1,6 +1,6 @@
-// Package admission keeps an edge within its cap. The Ledger admits viewers and
-// shares capacity among them, the Pacer limits the bytes sent, and the
-// CapacityEstimator finds the real capacity. All rates are wire rates in bit/s.
+// Package admission is an edge's session model, for every transport. The Ledger admits viewers, shares capacity
+// among them, evicts them and collects their path samples, from which the CapacityEstimator finds the real capacity.
+// All rates are wire rates in bit/s. A viewer's floor is the wire rate of its lowest rendition.
 package admission
 
 import (
@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/transport/owners"
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
 )
 
@@ -38,9 +39,10 @@ const (
 type Reservation struct {
 	floor, demand, grant float64
 	// rank, in [0, 1), orders viewers for the remainder that raises some of them one step.
-	rank       float32
-	rendition  uint8
-	isMeasured bool
+	rank                   float32
+	rendition              uint8
+	transport              Transport
+	isMeasured, isReleased bool
 }
 
 // GetGrant returns the wire rate of the viewer's current rendition.
@@ -49,8 +51,12 @@ func (r *Reservation) GetGrant() float64 { return r.grant }
 // GetRendition returns the result of the latest Grant.
 func (r *Reservation) GetRendition() int { return int(r.rendition) }
 
+// IsLimited reports whether the edge's capacity holds the viewer below the rendition that its link carries.
+func (r *Reservation) IsLimited() bool { return r.isMeasured && r.grant < r.demand }
+
 // Request describes a viewer that asks for admission.
 type Request struct {
+	Viewer
 	// Floor is the wire rate of the lowest rendition.
 	Floor float64
 	// Demand is the rate at which the viewer counts until its first Grant.
@@ -70,6 +76,12 @@ type Load struct {
 	RenditionViewerCounts   [media.MaxRenditionCount]int
 	// DepartureCount is the number of reservations released so far.
 	DepartureCount uint64
+	// TransportViewerCounts and TransportGranted divide ViewerCount and Granted by Transport.
+	TransportViewerCounts [transportCount]int
+	TransportGranted      [transportCount]float64
+	// YieldableCount sessions of YieldingSubject would give way to other subjects if the edge were full.
+	YieldingSubject string
+	YieldableCount  int
 }
 
 // Ledger is the authority on one edge's cap. It is safe for concurrent use.
@@ -84,6 +96,13 @@ type Ledger struct {
 	isOvercommitted atomic.Bool
 	// extraDemands holds each viewer's demand above its floor.
 	extraDemands demandHistogram
+	sessions     []*Session
+	subjects     owners.Index[*Session]
+	// moveIndex is the index in sessions at which RequestMoves last stopped.
+	moveIndex int
+
+	observationMutex sync.Mutex
+	observation      Observation
 }
 
 // NewLedger returns an empty Ledger.
@@ -124,31 +143,48 @@ func (l *Ledger) AddBacklog(excessBits float64) {
 func (l *Ledger) Admit(request Request) (Reservation, bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	fraction := 1.0
-	if request.Replay {
-		fraction = replayFraction
-	}
-	if float64(l.load.ViewerCount) >= fraction*float64(l.load.MaxViewers) || l.load.Floor+request.Floor > fraction*l.load.FloorCapacity {
+	if !l.hasRoom(&request) || l.isBacklogged(&request) {
 		return Reservation{}, false
 	}
-	segmentSeconds := request.SegmentDuration.Seconds()
-	if segmentSeconds > 0 && l.backlogBits > maxBacklogSegments*segmentSeconds*l.load.Capacity {
-		return Reservation{}, false
-	}
-	l.backlogBits += joinBufferSegments * segmentSeconds * request.Floor
-	// Multiples of the golden ratio are spread more evenly over [0, 1) than random draws.
-	l.admittedCount++
-	_, rank := math.Modf(float64(l.admittedCount) * math.Phi)
-	reservation := Reservation{floor: request.Floor, demand: max(request.Demand, request.Floor), grant: request.Floor, rank: float32(rank)}
-	l.accountReservation(&reservation, 1)
-	return reservation, true
+	return l.reserveFloor(&request), true
 }
 
 // Release returns a reservation. It must be called once per admission.
 func (l *Ledger) Release(reservation *Reservation) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.releaseReservation(reservation)
+}
+
+// hasRoom reports whether a viewer slot and request.Floor are free.
+func (l *Ledger) hasRoom(request *Request) bool {
+	fraction := 1.0
+	if request.Replay {
+		fraction = replayFraction
+	}
+	return float64(l.load.ViewerCount) < fraction*float64(l.load.MaxViewers) && l.load.Floor+request.Floor <= fraction*l.load.FloorCapacity
+}
+
+// isBacklogged reports whether a viewer without a buffer would wait too long for its first segments.
+func (l *Ledger) isBacklogged(request *Request) bool {
+	return request.SegmentDuration > 0 && l.backlogBits > maxBacklogSegments*request.SegmentDuration.Seconds()*l.load.Capacity
+}
+
+func (l *Ledger) reserveFloor(request *Request) Reservation {
+	l.backlogBits += joinBufferSegments * request.SegmentDuration.Seconds() * request.Floor
+	// Multiples of the golden ratio are spread more evenly over [0, 1) than random draws.
+	l.admittedCount++
+	_, rank := math.Modf(float64(l.admittedCount) * math.Phi)
+	reservation := Reservation{
+		floor: request.Floor, demand: max(request.Demand, request.Floor), grant: request.Floor, rank: float32(rank), transport: request.Transport,
+	}
+	l.accountReservation(&reservation, 1)
+	return reservation
+}
+
+func (l *Ledger) releaseReservation(reservation *Reservation) {
 	l.accountReservation(reservation, -1)
+	reservation.isReleased = true
 	l.load.DepartureCount++
 }
 
@@ -158,6 +194,9 @@ func (l *Ledger) Release(reservation *Reservation) {
 func (l *Ledger) Grant(reservation *Reservation, wireRates []float64) int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if reservation.isReleased {
+		return 0
+	}
 	l.accountReservation(reservation, -1)
 	previousRendition := int(reservation.rendition)
 	reservation.floor, reservation.demand, reservation.isMeasured = wireRates[0], wireRates[len(wireRates)-1], true
@@ -204,6 +243,9 @@ func (l *Ledger) GetLoad() Load {
 	if l.measuredCount > 0 {
 		load.MeanDemand = l.measuredDemand / float64(l.measuredCount)
 	}
+	if largest := l.subjects.GetLargest(); l.countYieldable(largest) > 0 {
+		load.YieldingSubject, load.YieldableCount = largest.Owner, l.countYieldable(largest)
+	}
 	return load
 }
 
@@ -224,6 +266,8 @@ func (l *Ledger) accountReservation(reservation *Reservation, sign int) {
 	l.load.Floor += factor * floor
 	l.load.Demand += factor * demand
 	l.load.Granted += factor * math.Round(reservation.grant)
+	l.load.TransportViewerCounts[reservation.transport] += sign
+	l.load.TransportGranted[reservation.transport] += factor * math.Round(reservation.grant)
 	if reservation.isMeasured {
 		l.measuredCount += sign
 		l.measuredDemand += factor * demand

@@ -5,9 +5,12 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
+	"strconv"
+	"strings"
 	"time"
 	"unicode/utf8"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/gjson"
 )
 
@@ -16,6 +19,8 @@ const (
 	clockLeeway = 30 * time.Second
 	// maxSubjectLength bounds the subject in a ticket, in bytes.
 	maxSubjectLength = 96
+	// anonymousPrefix begins the subject of a token without a "sub" claim.
+	anonymousPrefix = "token:"
 	// maxNumericDate is the start of the year 10000, in seconds since 1970.
 	maxNumericDate = 253402300800
 )
@@ -26,6 +31,7 @@ var usualHeader = base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"HS256","t
 // Grant is what a valid token says of its holder.
 type Grant struct {
 	// Subject is the "sub" claim, or its SHA-256 hash in hexadecimal if it has over maxSubjectLength bytes.
+	// A token without the claim is its own subject: anonymousPrefix and a hash of the token.
 	Subject string
 	// AcceptedUntil is the token's expiry time plus clockLeeway.
 	AcceptedUntil time.Time
@@ -70,7 +76,15 @@ func checkClaims(signingInput []byte, audience Audience, channel string, now tim
 	case !containsString(channels, channel) && !containsString(channels, AllChannels):
 		return Grant{}, ErrChannelDenied
 	}
+	if subject.String() == "" {
+		return Grant{Subject: anonymousPrefix + strconv.FormatUint(xxhash.Sum64(signingInput), 36), AcceptedUntil: endTime}, nil
+	}
 	return Grant{Subject: shortenSubject(subject.String()), AcceptedUntil: endTime}, nil
+}
+
+// IsAnonymousSubject reports whether subject stands for a token without a "sub" claim.
+func IsAnonymousSubject(subject string) bool {
+	return subject == "" || strings.HasPrefix(subject, anonymousPrefix)
 }
 
 func shortenSubject(subject string) string {

@@ -21,7 +21,14 @@ func getConnection(request *http.Request) *viewerConnection {
 	return tlsbatch.GetConnection(request).(*viewerConnection)
 }
 
-// viewerListener wraps the result of connlimit.NewListener.
+// SetOwner counts the connection of an authenticated request for subject instead of for its address.
+func SetOwner(request *http.Request, subject string) {
+	if connection, ok := tlsbatch.GetConnection(request).(*viewerConnection); ok {
+		connection.Conn.(*connlimit.Conn).SetOwner(subject)
+	}
+}
+
+// viewerListener wraps the result of connlimit.NewFairListener.
 type viewerListener struct {
 	net.Listener
 	options Options

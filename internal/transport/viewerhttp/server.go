@@ -34,7 +34,7 @@ const (
 // Options configures Serve.
 type Options struct {
 	TLSConfig *tls.Config
-	// MaxConnectionCount is the limit above which new connections are closed at once.
+	// MaxConnectionCount is the limit above which a new connection replaces one of the client with the most.
 	MaxConnectionCount int
 	// ShouldShed is optional, and is called concurrently. It gets the time for which a new
 	// connection's first bytes waited, and returns true to close it without a handshake.
@@ -87,7 +87,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 		ConnContext: tlsbatch.AttachConnection,
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	listener = &viewerListener{Listener: connlimit.NewListener(listener, options.MaxConnectionCount), options: options}
+	listener = &viewerListener{Listener: connlimit.NewFairListener(listener, options.MaxConnectionCount), options: options}
 	if err := server.Serve(tlsbatch.NewListener(listener, tlsConfig)); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve HTTPS viewers: %w", err)
 	}

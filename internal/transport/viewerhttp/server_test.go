@@ -116,24 +116,19 @@ func TestViewerThatStopsReadingHoldsBoundedDataAndIsDisconnected(t *testing.T) {
 	}
 }
 
-func TestConnectionsAboveTheLimitAreRefused(t *testing.T) {
+func TestIdleConnectionYieldsItsSlotAtTheLimit(t *testing.T) {
 	address, client := startServer(t, Options{MaxConnectionCount: 1}, func(http.ResponseWriter, *http.Request) {})
 	occupant, err := net.Dial("tcp", address)
 	if err != nil {
 		t.Fatal(err)
 	}
+	defer occupant.Close()
 	client.Timeout = readTimeout / 2
-	if response, err := client.Get("https://" + address); err == nil {
-		t.Error("the request succeeded, expected a closed connection")
-		_ = response.Body.Close()
-	} else if os.IsTimeout(err) {
-		t.Errorf("error %v, expected a closed connection", err)
+	_ = sendRequest(t, client, address).Body.Close()
+	testutil.RequireSuccess(t, occupant.SetReadDeadline(time.Now().Add(readTimeout/2)))
+	if _, err := occupant.Read(make([]byte, 1)); err == nil || os.IsTimeout(err) {
+		t.Errorf("the idle connection has error %v, expected it to be closed", err)
 	}
-	_ = occupant.Close()
-	testutil.WaitUntil(t, "a connection is accepted", func() bool {
-		response, err := client.Get("https://" + address)
-		return err == nil && response.Body.Close() == nil
-	})
 }
 
 func TestConnectionWhoseFirstBytesWaitedIsShed(t *testing.T) {

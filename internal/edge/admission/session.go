@@ -1,0 +1,228 @@
+package admission
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/transport/owners"
+)
+
+// Transport is the protocol by which a session receives media.
+type Transport uint8
+
+// A tunnelled or WebTransport viewer counts as TransportUDP, whose datagrams it carries.
+const (
+	TransportUDP Transport = iota
+	TransportHLS
+	transportCount
+)
+
+const (
+	// protectedSessionCount is how many sessions a subject keeps on a full edge: one household's screens.
+	protectedSessionCount = 4
+	// protectedAnonymousFraction of the sessions is what a token without a subject keeps. A backend
+	// mints such tokens alike for all viewers of one second, and those must not displace each other.
+	protectedAnonymousFraction = 0.125
+)
+
+// Viewer is what a ticket says of a session's viewer, and its transport.
+type Viewer struct {
+	ID         wire.SessionID
+	Subject    string
+	Network    uint32
+	HomeRegion wire.RegionID
+	// EarliestMoveTime is when the viewer may first be asked to move for a better edge.
+	EarliestMoveTime time.Time
+	Transport        Transport
+}
+
+// NewViewer describes the holder of ticket.
+func NewViewer(ticket *auth.Ticket, transport Transport) Viewer {
+	return Viewer{
+		ID: ticket.Session, Subject: ticket.Subject, Network: ticket.Network, HomeRegion: ticket.HomeRegion,
+		EarliestMoveTime: ticket.IssuedAt.Add(ticket.MoveHold), Transport: transport,
+	}
+}
+
+// Session is one admitted viewer, on any transport. The exported fields do not change.
+type Session struct {
+	Reservation
+	Viewer
+	IsReplay bool
+
+	// The Ledger's mutex guards the next three fields.
+	admissionNumber uint64
+	index           int
+	subjectEntry    owners.Entry[*Session]
+
+	// observedInterval is the latest Observation in which the viewer was counted. The Ledger's observationMutex guards it.
+	observedInterval uint32
+	eviction         atomic.Uint32
+	isMoveRequested  atomic.Bool
+}
+
+// GetEviction returns why the Ledger has closed the session, or 0. The transport must
+// check it before it sends media, and then tell the viewer.
+func (s *Session) GetEviction() wire.RefusalReason { return wire.RefusalReason(s.eviction.Load()) }
+
+// TakeMoveRequest reports whether RequestMoves has chosen the session since the previous call.
+func (s *Session) TakeMoveRequest() bool {
+	return s.isMoveRequested.Load() && s.isMoveRequested.Swap(false)
+}
+
+// Open admits a viewer, or returns nil. While the edge has room it refuses no subject. When it
+// is full, the subject with the most sessions yields its newest to a subject with fewer.
+func (l *Ledger) Open(request Request) *Session {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isBacklogged(&request) {
+		return nil
+	}
+	for !l.hasRoom(&request) {
+		largest := l.subjects.GetLargest()
+		if request.Replay || l.countYieldable(largest) == 0 || largest.GetCount() <= l.subjects.GetCount(request.Subject)+1 {
+			return nil
+		}
+		l.evictSession(largest.GetNewest(), wire.RefusalFull)
+	}
+	s := &Session{Reservation: l.reserveFloor(&request), Viewer: request.Viewer, IsReplay: request.Replay, index: len(l.sessions)}
+	s.admissionNumber = l.admittedCount
+	s.subjectEntry = l.subjects.Add(s.Subject, s)
+	l.sessions = append(l.sessions, s)
+	return s
+}
+
+// Close releases the slot and the rates of s, unless an eviction has done so.
+func (l *Ledger) Close(s *Session) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.closeSession(s)
+}
+
+func (l *Ledger) closeSession(s *Session) {
+	if s.isReleased {
+		return
+	}
+	l.releaseReservation(&s.Reservation)
+	l.subjects.Remove(s.subjectEntry)
+	lastIndex := len(l.sessions) - 1
+	last := l.sessions[lastIndex]
+	l.sessions[s.index], last.index = last, s.index
+	l.sessions[lastIndex], l.sessions = nil, l.sessions[:lastIndex]
+}
+
+func (l *Ledger) evictSession(s *Session, reason wire.RefusalReason) {
+	s.eviction.Store(uint32(reason))
+	l.closeSession(s)
+}
+
+// countYieldable returns how many sessions of group, which may be nil, other subjects can take.
+func (l *Ledger) countYieldable(group *owners.Group[*Session]) int {
+	if group == nil {
+		return 0
+	}
+	protectedCount := protectedSessionCount
+	if auth.IsAnonymousSubject(group.Owner) {
+		protectedCount = max(protectedCount, int(protectedAnonymousFraction*float64(len(l.sessions))))
+	}
+	return max(group.GetCount()-protectedCount, 0)
+}
+
+// Evict closes that fraction of all sessions: replay first, then those that a subject must yield, then the newest.
+func (l *Ledger) Evict(fraction float64, reason wire.RefusalReason) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	remainingCount := len(l.sessions) - int(math.Ceil(min(fraction, 1)*float64(len(l.sessions))))
+	for _, s := range l.listInEvictionOrder() {
+		for largest := l.subjects.GetLargest(); !s.IsReplay && len(l.sessions) > remainingCount && l.countYieldable(largest) > 0; largest = l.subjects.GetLargest() {
+			l.evictSession(largest.GetNewest(), reason)
+		}
+		if len(l.sessions) == remainingCount {
+			return
+		}
+		l.evictSession(s, reason)
+	}
+}
+
+func (l *Ledger) listInEvictionOrder() []*Session {
+	return slices.SortedFunc(slices.Values(l.sessions), func(a, b *Session) int {
+		switch {
+		case a.IsReplay == b.IsReplay:
+			return cmp.Compare(b.admissionNumber, a.admissionNumber)
+		case a.IsReplay:
+			return -1
+		default:
+			return 1
+		}
+	})
+}
+
+// RequestMoves asks up to count sessions for which accept returns true to find another edge, and returns
+// their number. Successive calls continue where the last one ended, so a viewer that stays is not asked
+// again before all others. accept must not call the Ledger.
+func (l *Ledger) RequestMoves(count int, accept func(*Session) bool) (requestedCount int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for visitedCount := 0; visitedCount < len(l.sessions) && requestedCount < count; visitedCount++ {
+		l.moveIndex = (l.moveIndex + 1) % len(l.sessions)
+		if s := l.sessions[l.moveIndex]; !s.isMoveRequested.Load() && accept(s) {
+			s.isMoveRequested.Store(true)
+			requestedCount++
+		}
+	}
+	return requestedCount
+}
+
+// VisitSessions calls visit, which must not call the Ledger, for each open session.
+func (l *Ledger) VisitSessions(visit func(*Session)) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, s := range l.sessions {
+		visit(s)
+	}
+}
+
+// PathSample is what a transport has learned of one session's path since its previous sample.
+type PathSample struct {
+	// SentBytes is the IP bytes whose fate is known. DeliveredBytes is those among them that passed the edge's uplink.
+	SentBytes, DeliveredBytes float64
+	// HasVerdict is set if the sample can tell the uplink from the viewer's own link. Otherwise only its bytes count.
+	HasVerdict bool
+	// IsCongested is set by an overflow or a recent rise in delay, and IsQueued by a standing queue.
+	IsCongested, IsQueued bool
+}
+
+// RecordPath adds sample to the current Observation, in which s counts once.
+func (l *Ledger) RecordPath(now time.Duration, s *Session, sample PathSample) {
+	l.observationMutex.Lock()
+	defer l.observationMutex.Unlock()
+	observation := &l.observation
+	observation.SentBytes += sample.SentBytes
+	observation.DeliveredBytes += sample.DeliveredBytes
+	interval := uint32(now/ObservationInterval) + 1
+	if !sample.HasVerdict || interval == s.observedInterval {
+		return
+	}
+	s.observedInterval = interval
+	observation.ViewerCount++
+	if sample.IsCongested {
+		observation.CongestedCount++
+	}
+	if sample.IsQueued {
+		observation.QueuedCount++
+	}
+}
+
+// TakeObservation returns the sum of the samples since the previous call.
+func (l *Ledger) TakeObservation() Observation {
+	l.observationMutex.Lock()
+	defer l.observationMutex.Unlock()
+	observation := l.observation
+	l.observation = Observation{}
+	return observation
+}
