@@ -54,10 +54,15 @@ type EdgeSettings struct {
 	SharedBudget bool `yaml:"shared_budget"`
 	// Cache holds the segments that the edge's viewers receive.
 	Cache CacheSettings `yaml:"cache"`
+	// SessionLog controls the record of each session.
+	SessionLog SessionLogSettings `yaml:"session_log"`
 }
 
 func newDefaultEdgeSettings() EdgeSettings {
-	return EdgeSettings{DrainTimeout: 10 * time.Second, Repair: RepairTail, SharedBudget: true, Cache: newDefaultEdgeCacheSettings()}
+	return EdgeSettings{
+		DrainTimeout: 10 * time.Second, Repair: RepairTail, SharedBudget: true, Cache: newDefaultEdgeCacheSettings(),
+		SessionLog: newDefaultSessionLogSettings(),
+	}
 }
 
 func (s *EdgeSettings) validate() error {
@@ -66,5 +71,6 @@ func (s *EdgeSettings) validate() error {
 		strictyaml.Require(s.WakeInterval >= 0 && s.WakeInterval <= MaxWakeInterval, "wake_interval", fmt.Sprint("from 0s to ", MaxWakeInterval), s.WakeInterval),
 		strictyaml.Require(s.DrainTimeout >= 0, "drain_timeout", "at least 0s", s.DrainTimeout),
 		strictyaml.Prefix("cache", s.Cache.validate()),
+		strictyaml.Prefix("session_log", s.SessionLog.validate()),
 	)
 }

@@ -61,3 +61,10 @@ edge:
     replay_lifetime: 30s
     max_replay_fetches: 16
     merge_misses: true
+  # The log line "session ended", which describes one viewer's playback.
+  session_log:
+    # Share of token subjects whose sessions are logged. All edges choose the same subjects.
+    sample: 100%
+    # Leading bits of the viewer's address that are logged. 0 logs none.
+    ipv4_prefix_length: 24
+    ipv6_prefix_length: 48

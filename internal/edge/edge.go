@@ -18,6 +18,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/distribution/relay"
 	"github.com/bolero-sports/spillway/internal/edge/admission"
+	"github.com/bolero-sports/spillway/internal/edge/audience"
 	"github.com/bolero-sports/spillway/internal/edge/delivery"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
@@ -44,6 +45,8 @@ type server struct {
 	https         *httpsService
 	departure     departure
 	statistics    statistics
+	audience      audience.Collector
+	sessionLog    *sessionLog
 	joinSeconds   prometheus.Histogram
 	// reportTrigger requests a load report ahead of its interval.
 	reportTrigger chan struct{}
@@ -68,7 +71,7 @@ func (s *server) serveViewers(ctx context.Context) error {
 		group.Go(func() error { return w.run(serveContext) })
 	}
 	group.Go(func() error { return s.https.serveViewers(serveContext) })
-	for _, run := range []func(context.Context){s.relay.Run, s.https.handler.Run, s.superviseWorkers, s.runReporter} {
+	for _, run := range []func(context.Context){s.relay.Run, s.https.handler.Run, s.superviseWorkers, s.runReporter, s.sessionLog.writeRecords} {
 		group.Go(func() error {
 			run(serveContext)
 			return nil
@@ -82,6 +85,7 @@ func (s *server) serveViewers(ctx context.Context) error {
 	stopServing()
 	err := group.Wait()
 	s.catalog.waitForFetches()
+	s.sessionLog.flushRecords()
 	return err
 }
 
@@ -95,6 +99,8 @@ func newServer(env *node.Environment) (*server, error) {
 	if s.relay, err = relay.NewForEdge(env); err != nil {
 		return nil, err
 	}
+	s.sessionLog = newSessionLog(env.Logger, func() *config.SessionLogSettings { return &env.GetConfig().Edge.SessionLog })
+	s.audience.HandleRecord = s.sessionLog.addRecord
 	s.shared = &delivery.Shared{
 		EdgeID: wire.ComputeEdgeID(env.Name), Epoch: time.Now(), ObserveJoin: s.observeJoin,
 		Ledger: admission.NewLedger(float64(entry.Capacity), entry.MaxViewers), Pacer: pacing.NewPacer(float64(entry.Capacity)),

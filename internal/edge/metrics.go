@@ -8,7 +8,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/bolero-sports/spillway/internal/edge/admission"
+	"github.com/bolero-sports/spillway/internal/node/telemetry"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/protocol/qoe"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/transport/udp"
 )
@@ -20,6 +22,7 @@ func (s *server) registerMetrics() {
 	s.registerLoadMetrics(factory)
 	s.registerCounterMetrics(factory)
 	s.registerSocketMetrics(factory)
+	s.env.Metrics.MustRegister(telemetry.NewPlaybackCollector(func() []qoe.Group { return s.audience.ListCumulative(time.Since(s.shared.Epoch)) }))
 	var buckets []float64
 	for _, bound := range loadreport.JoinTimeBounds {
 		buckets = append(buckets, bound.Seconds())
@@ -67,6 +70,7 @@ func (s *server) registerCounterMetrics(factory promauto.Factory) {
 	addCounter("challenges_total", "Address challenges sent.", nil, &counters.Challenges)
 	addCounter("invalid_datagrams_total", "Datagrams that were malformed or failed authentication.", nil, &counters.InvalidDatagrams)
 	addCounter("skipped_segments_total", "Segments that viewers jumped over.", nil, &counters.SkippedSegments)
+	addCounter("dropped_session_records_total", "Session records that were not logged, because the log was too slow.", nil, &s.sessionLog.droppedCount)
 	for kind, counter := range map[string]*atomic.Uint64{"new": &counters.Joins, "failover": &counters.Resumes} {
 		addCounter("joins_total", "UDP viewers admitted.", prometheus.Labels{"kind": kind}, counter)
 	}

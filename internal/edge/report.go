@@ -84,7 +84,7 @@ func (s *server) buildReport() loadreport.Report {
 		ViewerCount: load.ViewerCount, MaxViewers: load.MaxViewers, RenditionViewerCounts: load.RenditionViewerCounts,
 		ArrivalCount: s.shared.Counters.Arrivals.Load(), DepartureCount: load.DepartureCount,
 		TimelinePosition: timeline.Position, HeartbeatAge: time.Since(timeline.ConfirmedTime), Draining: s.departure.isDraining(),
-		HasSlowFetches: s.relay.HasSlowFetches(time.Now()),
+		HasSlowFetches: s.relay.HasSlowFetches(time.Now()), Playback: s.audience.ListRecent(time.Since(s.shared.Epoch)),
 	}
 	if report.MeanDemand == 0 {
 		report.MeanDemand = s.estimateUnmeasuredDemand()

@@ -96,6 +96,7 @@ func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request,
 	}
 	ticket, edges, retryAfter := s.placeHLSViewer(join, viewerhttp.GetRemoteAddress(request).Addr())
 	if len(edges) == 0 {
+		s.recordRefusal(time.Now(), join.Channel, wire.PlayerHLS, 0, retryAfter)
 		// Stock hls.js retries a join once after 503, and never after 429.
 		viewerhttp.WriteRefusal(writer, http.StatusServiceUnavailable, retryAfter, "all edges are full")
 		return

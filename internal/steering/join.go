@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/qoe"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
 	"github.com/bolero-sports/spillway/internal/transport/udp"
@@ -67,6 +68,7 @@ func (h *joinHandler) handleDatagram(now time.Time, address netip.Addr, datagram
 		var retryAfter time.Duration
 		h.server.updatePlacer(func(now time.Duration) { retryAfter = h.server.placer.ScheduleRetry(now) })
 		h.server.counters.shed.Add(1)
+		h.server.recordRefusal(now, qoe.OtherChannels, wire.PlayerNative, 0, retryAfter)
 		return h.refuseJoin(wire.JoinOverloaded, retryAfter)
 	}
 	keys := h.server.getKeys()
@@ -76,6 +78,7 @@ func (h *joinHandler) handleDatagram(now time.Time, address netip.Addr, datagram
 	}
 	tag := h.responder.GetTag()
 	if retryAfter := h.placeViewer(now, binary.BigEndian.Uint64(tag[:]), &h.responder.Request, address); len(h.candidates) == 0 {
+		h.server.recordRefusal(now, h.responder.Request.Channel, wire.PlayerNative, 0, retryAfter)
 		return h.refuseJoin(wire.JoinNoCapacity, retryAfter)
 	}
 	h.ticket.Subject, h.ticket.ExpiresAt = h.responder.Grant.Subject, h.responder.Grant.AcceptedUntil

@@ -19,6 +19,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/protocol/qoe"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
 	"github.com/bolero-sports/spillway/internal/transport/udp"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
@@ -32,6 +33,7 @@ type server struct {
 	keys      atomic.Pointer[keySet]
 	regions   atomic.Pointer[regionIndex]
 	counters  counters
+	refusals  qoe.Table
 	// relay mirrors the timeline, for the media that steering sends itself.
 	relay *relay.Relay
 
@@ -79,8 +81,9 @@ func Run(ctx context.Context, env *node.Environment) error {
 
 	env.Handle("POST "+loadreport.Path, http.HandlerFunc(s.handleReport), pki.RoleEdge)
 	env.Handle("GET "+summaryPath, http.HandlerFunc(s.handleSummaryRequest), pki.RoleSteering)
-	env.SetStatusSource(func() any { return s.getStatus() })
+	env.SetStatusSource(func() any { return s.getFullStatus() })
 	s.registerMetrics(socket)
+	s.registerAudienceMetrics()
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.serveJoins(ctx, socket) })

@@ -19,6 +19,8 @@ type Status struct {
 	// RefusalCount is the retry-after replies, and DenialCount the rejected tokens.
 	RefusalCount uint64 `json:"refusal_count"`
 	DenialCount  uint64 `json:"denial_count"`
+	// Audience describes the region's viewers and channels.
+	Audience AudienceStatus `json:"audience"`
 }
 
 // counters has one count per outcome of a join request, and the count of load reports.

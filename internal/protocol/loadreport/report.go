@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/qoe"
 )
 
 const (
@@ -61,6 +62,8 @@ type Report struct {
 	Egress int64 `json:"egress"`
 	// JoinTimeCounts covers all joins since the edge's start.
 	JoinTimeCounts JoinTimeHistogram `json:"join_time_counts,omitzero"`
+	// Playback describes what the viewers see, by channel and kind of player.
+	Playback []qoe.Group `json:"playback,omitempty"`
 	// Networks describes the client networks with the most viewers.
 	Networks []NetworkQuality `json:"networks,omitempty"`
 

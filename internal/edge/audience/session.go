@@ -1,0 +1,152 @@
+// Package audience turns what viewers report, or what the edge observes of a stock
+// player, into the edge's qoe.Table and one Record per session. It does no I/O.
+package audience
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/qoe"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+// A viewer can report anything. These limits give it the weight of one viewer.
+const (
+	// maxCarriedDuration is the most watch time that one report adds. It covers the time between two edges.
+	maxCarriedDuration = 30 * time.Second
+	// minEventInterval is the watch time that one stall, skipped segment or jump needs.
+	minEventInterval = 500 * time.Millisecond
+	// maxLag separates live viewers from those in a replay.
+	maxLag       = time.Minute
+	maxStartTime = 10 * time.Minute
+)
+
+// Collector holds the figures of one edge. The zero value is ready, and it is safe for concurrent use.
+type Collector struct {
+	qoe.Table
+	// HandleRecord, if not nil, receives the record of each session that ends. It must not block.
+	HandleRecord func(*Record)
+}
+
+// Record describes one session. It holds no credential.
+type Record struct {
+	Subject, Channel string
+	Address          netip.Addr
+	Player           wire.PlayerKind
+	// Reason says why the viewer came, and EndReason why the session ended.
+	Reason    wire.JoinReason
+	EndReason string
+	Duration  time.Duration
+	// StartTime is 0 unless playback started in this session.
+	StartTime time.Duration
+	wire.PlaybackCounters
+	PlayedKilobits int64
+	// Lag and IsFrozen are from the last report.
+	Lag      time.Duration
+	IsFrozen bool
+}
+
+// Session follows one admitted viewer. It is not safe for concurrent use.
+type Session struct {
+	collector            *Collector
+	key                  qoe.Key
+	openTime, reportTime time.Duration
+	// allowances has one token bucket for each counter that a report can raise.
+	allowances [5]time.Duration
+	// record holds the counters that were accepted so far.
+	record    Record
+	hasReport bool
+}
+
+// OpenSession counts the holder of ticket as a viewer until Session.Close.
+func (c *Collector) OpenSession(now time.Duration, ticket *auth.Ticket, player wire.PlayerKind) *Session {
+	return &Session{
+		collector: c, openTime: now, reportTime: now - maxCarriedDuration,
+		key:    c.Add(now, qoe.Key{Channel: ticket.Channel, Player: player.String()}, &qoe.Summary{ViewerCount: 1}),
+		record: Record{Subject: ticket.Subject, Channel: ticket.Channel, Address: ticket.Address, Player: player},
+	}
+}
+
+// CountRefusal counts a viewer that the edge did not admit.
+func (c *Collector) CountRefusal(now time.Duration, channel string, player wire.PlayerKind) {
+	c.Add(now, qoe.Key{Channel: channel, Player: player.String()}, &qoe.Summary{Totals: qoe.Totals{RefusalCount: 1}})
+}
+
+// AddReport counts what report adds to the earlier ones. maxBitrate, in bit/s, bounds the bitrate that it may claim.
+func (s *Session) AddReport(now time.Duration, report *wire.PlaybackReport, maxBitrate int64) {
+	if !report.IsPresent {
+		return
+	}
+	var change qoe.Summary
+	if !s.hasReport {
+		s.acceptFirstReport(now, report, &change)
+	}
+	if s.record.StartTime == 0 && report.StartTime > 0 {
+		s.record.StartTime = min(report.StartTime, maxStartTime)
+		change.StartTimes.Observe(s.record.StartTime)
+		change.StartMilliseconds = s.record.StartTime.Milliseconds()
+		change.RefusedStartCount = int64(min(report.RefusalCount, 1))
+	}
+	s.acceptCounters(now, &report.PlaybackCounters, &change)
+	change.PlayedKilobits = max(change.WatchMilliseconds-change.StallMilliseconds, 0) * min(report.Bitrate, maxBitrate) / 1e6
+	s.record.PlayedKilobits += change.PlayedKilobits
+	if s.record.Lag = report.Lag; report.Lag > 0 && report.Lag <= maxLag {
+		change.LiveMilliseconds, change.LagIntegral = change.WatchMilliseconds, change.WatchMilliseconds*report.Lag.Milliseconds()
+	}
+	change.FrozenCount = countIf(report.IsFrozen) - countIf(s.record.IsFrozen)
+	s.record.IsFrozen = report.IsFrozen
+	s.collector.Add(now, s.key, &change)
+}
+
+// acceptFirstReport takes the kind of player and the reason, which later reports cannot change.
+func (s *Session) acceptFirstReport(now time.Duration, report *wire.PlaybackReport, change *qoe.Summary) {
+	s.hasReport, s.record.Reason = true, report.Reason
+	if report.Player != s.record.Player {
+		s.collector.Add(now, s.key, &qoe.Summary{ViewerCount: -1})
+		s.record.Player = report.Player
+		s.key = s.collector.Add(now, qoe.Key{Channel: s.record.Channel, Player: report.Player.String()}, &qoe.Summary{ViewerCount: 1})
+	}
+	change.FailoverCount = int64(countIf(report.Reason == wire.ReasonFailover))
+	change.LeaveCount = int64(countIf(report.Reason == wire.ReasonLeave))
+	change.RebalanceCount = int64(countIf(report.Reason == wire.ReasonRebalance))
+}
+
+// acceptCounters counts the increase of the reported counters, as far as the time since the previous report allows.
+func (s *Session) acceptCounters(now time.Duration, reported *wire.PlaybackCounters, change *qoe.Summary) {
+	elapsed := now - s.reportTime
+	s.reportTime = now
+	accepted := &s.record.PlaybackCounters
+	change.WatchMilliseconds = raiseCounter(&accepted.WatchMilliseconds, reported.WatchMilliseconds, &s.allowances[0], elapsed, time.Millisecond)
+	change.StallMilliseconds = raiseCounter(&accepted.StallMilliseconds, reported.StallMilliseconds, &s.allowances[1], elapsed, time.Millisecond)
+	change.StallCount = raiseCounter(&accepted.StallCount, reported.StallCount, &s.allowances[2], elapsed, minEventInterval)
+	change.SkippedSegmentCount = raiseCounter(&accepted.SkippedSegmentCount, reported.SkippedSegmentCount, &s.allowances[3], elapsed, minEventInterval)
+	change.JumpCount = raiseCounter(&accepted.JumpCount, reported.JumpCount, &s.allowances[4], elapsed, minEventInterval)
+	accepted.RefusalCount = reported.RefusalCount
+}
+
+// raiseCounter raises counter toward reported, which may have wrapped, and returns the increase. allowance
+// is a token bucket that elapsed refills up to maxCarriedDuration, and from which each unit takes unitCost.
+func raiseCounter(counter *uint32, reported uint32, allowance *time.Duration, elapsed, unitCost time.Duration) int64 {
+	*allowance = min(*allowance+elapsed, maxCarriedDuration)
+	increase := max(min(int64(int32(reported-*counter)), int64(*allowance/unitCost)), 0)
+	*allowance -= time.Duration(increase) * unitCost
+	*counter += uint32(increase)
+	return increase
+}
+
+// Close ends the session. endReason is a short phrase for the record.
+func (s *Session) Close(now time.Duration, endReason string) {
+	s.collector.Add(now, s.key, &qoe.Summary{ViewerCount: -1, FrozenCount: -countIf(s.record.IsFrozen)})
+	if s.collector.HandleRecord != nil {
+		s.record.EndReason, s.record.Duration = endReason, now-s.openTime
+		s.collector.HandleRecord(&s.record)
+	}
+}
+
+func countIf(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}

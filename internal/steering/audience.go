@@ -1,0 +1,116 @@
+package steering
+
+import (
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/bolero-sports/spillway/internal/node/telemetry"
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/protocol/qoe"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/steering/placement"
+)
+
+const (
+	// maxCurrentReportAge is the age beyond which a load report no longer describes an edge's viewers.
+	maxCurrentReportAge = loadreport.Interval * 3 / 2
+	// maxListedChannelCount bounds AudienceStatus.Channels and the series of the age metric.
+	maxListedChannelCount = 64
+)
+
+// AudienceStatus is what one steering node knows of its region's viewers.
+type AudienceStatus struct {
+	// Playback adds up the current reports of the region's edges.
+	Playback []qoe.Group `json:"playback,omitempty"`
+	// Refusals covers this node only.
+	Refusals []qoe.Group `json:"refusals,omitempty"`
+	// Channels lists the channels in Playback, and then those with the newest segments.
+	Channels []ChannelStatus `json:"channels,omitempty"`
+}
+
+// ChannelStatus describes the newest segment of a channel that has reached the region's shields.
+type ChannelStatus struct {
+	Name           string        `json:"name"`
+	NewestAge      time.Duration `json:"newest_age"`
+	TargetDuration time.Duration `json:"target_duration"`
+	// HasEnded is set if the publisher has marked the end of the stream.
+	HasEnded bool `json:"has_ended,omitempty"`
+}
+
+// HasCurrentReport reports whether edge's figures count toward AudienceStatus.Playback.
+func HasCurrentReport(edge *placement.EdgeStatus) bool {
+	return edge.Incarnation != 0 && edge.ReportAge <= maxCurrentReportAge && edge.State != placement.EdgeUnreachable
+}
+
+// SummarizePlayback returns the sum of the edges' groups. It merges each edge's own
+// groups into one, so that the size of a status does not grow with edges times channels.
+func SummarizePlayback(edges []placement.EdgeStatus) []qoe.Group {
+	var merged []qoe.Group
+	for index := range edges {
+		edge := &edges[index]
+		if HasCurrentReport(edge) {
+			merged = append(merged, edge.Playback...)
+		}
+		edge.Playback = []qoe.Group{{Key: qoe.Key{Channel: qoe.OtherChannels}, Summary: qoe.SumGroups(edge.Playback)}}
+	}
+	return qoe.MergeGroups(merged, qoe.MaxReportedGroupCount)
+}
+
+func (s *server) getAudienceStatus(edges []placement.EdgeStatus) AudienceStatus {
+	playback := SummarizePlayback(edges)
+	return AudienceStatus{Playback: playback, Refusals: s.refusals.ListRecent(time.Since(s.startTime)), Channels: s.listChannels(playback)}
+}
+
+func (s *server) listChannels(playback []qoe.Group) []ChannelStatus {
+	var watched, others []ChannelStatus
+	for _, name := range s.relay.GetWindow().ListChannels() {
+		entries := s.relay.ListRecent(name)
+		if len(entries) == 0 {
+			continue
+		}
+		newest := entries[len(entries)-1]
+		channel := ChannelStatus{Name: name, NewestAge: time.Since(s.relay.GetSavedTime(newest)), TargetDuration: newest.TargetDuration, HasEnded: newest.IsEnd}
+		if slices.ContainsFunc(playback, func(group qoe.Group) bool { return group.Channel == name }) {
+			watched = append(watched, channel)
+		} else {
+			others = append(others, channel)
+		}
+	}
+	slices.SortFunc(others, func(a, b ChannelStatus) int { return int(a.NewestAge - b.NewestAge) })
+	return append(watched, others[:min(len(others), maxListedChannelCount-len(watched))]...)
+}
+
+// recordRefusal counts a viewer that has waited for waitTime, or 0 if that is unknown, and must wait for retryAfter.
+func (s *server) recordRefusal(now time.Time, channel string, player wire.PlayerKind, waitTime, retryAfter time.Duration) {
+	change := qoe.Summary{Totals: qoe.Totals{RefusalCount: 1, RetryMilliseconds: retryAfter.Milliseconds()}}
+	if waitTime > 0 {
+		change.WaitTimes.Observe(waitTime)
+	}
+	s.refusals.Add(now.Sub(s.startTime), qoe.Key{Channel: channel, Player: player.String()}, &change)
+}
+
+func (s *server) registerAudienceMetrics() {
+	const prefix = "spillway_channel_"
+	age := prometheus.NewDesc(prefix+"newest_segment_age_seconds", "Time since the origin saved the newest segment that has reached the region.", []string{"channel"}, nil)
+	target := prometheus.NewDesc(prefix+"target_duration_seconds", "Nominal duration of the channel's segments.", []string{"channel"}, nil)
+	s.env.Metrics.MustRegister(
+		telemetry.NewRefusalCollector(func() []qoe.Group { return s.refusals.ListCumulative(time.Since(s.startTime)) }),
+		prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
+			for _, channel := range s.getFullStatus().Audience.Channels {
+				if channel.HasEnded {
+					continue
+				}
+				metrics <- prometheus.MustNewConstMetric(age, prometheus.GaugeValue, channel.NewestAge.Seconds(), channel.Name)
+				metrics <- prometheus.MustNewConstMetric(target, prometheus.GaugeValue, channel.TargetDuration.Seconds(), channel.Name)
+			}
+		}))
+}
+
+// getFullStatus adds the audience to getStatus.
+func (s *server) getFullStatus() Status {
+	status := s.getStatus()
+	status.Audience = s.getAudienceStatus(status.Edges)
+	return status
+}
