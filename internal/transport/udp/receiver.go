@@ -69,12 +69,15 @@ func (s *Socket) NewReceiver(batchSize, bufferSize int) *Receiver {
 
 // Poll returns the queued messages, up to the batch size, and never blocks.
 func (r *Receiver) Poll() ([]Message, error) {
-	count, errno := r.socket.transferMessages(unix.SYS_RECVMMSG, r.headers)
+	count, errno := r.socket.transferMessages(unix.SYS_RECVMMSG, r.headers, 0)
 	switch {
 	case errno == unix.EAGAIN || errno == unix.EINTR:
 		return nil, nil
 	case errno == unix.EBADF:
 		return nil, net.ErrClosed
+	case errno != 0 && r.socket.hasErrorQueue:
+		// The error is that of an ICMP message, and the next call returns the datagrams.
+		return nil, nil
 	case errno != 0:
 		return nil, os.NewSyscallError("recvmmsg", errno)
 	}

@@ -28,10 +28,10 @@ const (
 // Sender collects messages and sends them in batches. It is not safe for
 // concurrent use, but a Socket may have several.
 //
-// A message is built by Begin, followed by any sequence of Reserve and Append.
+// A message is built by Begin, followed by any sequence of Reserve, Append and AppendShared.
 type Sender struct {
 	socket   *Socket
-	transfer func(trap uintptr, headers []messageHeader) (int, unix.Errno)
+	transfer func(trap uintptr, headers []messageHeader, flags int) (int, unix.Errno)
 	headers  []messageHeader
 	slots    []sendSlot
 	vectors  []unix.Iovec
@@ -40,14 +40,26 @@ type Sender struct {
 	isScratchLast bool
 	// fallback sends the datagrams of segmented messages one by one where GSO fails.
 	fallback *Sender
+	// errorQueue is nil without Options.SendErrors.
+	errorQueue *errorQueue
+
+	method   SendMethod
+	zeroCopy *zeroCopyState
+	// owners keeps the batch's Pages mapped.
+	owners []*Pages
 }
 
 type sendSlot struct {
+	// The kernel reads control and source as one buffer.
 	control     segmentControl
 	source      sourceControl
 	destination socketAddress
 	firstVector int
 	length      int
+	// The first sharedVectorCount slices are in Pages, and have sharedLength bytes in fragmentCount pages.
+	sharedVectorCount, sharedLength, fragmentCount int
+	method                                         SendMethod
+	isRepeated                                     bool
 }
 
 // segmentControl is the UDP_SEGMENT control message.
@@ -58,14 +70,19 @@ type segmentControl struct {
 
 // NewSender returns an empty batch.
 func (s *Socket) NewSender() *Sender {
-	return &Sender{
+	sender := &Sender{
 		socket:   s,
 		transfer: s.transferMessages,
 		headers:  make([]messageHeader, sendBatchSize),
 		slots:    make([]sendSlot, 0, sendBatchSize),
 		vectors:  make([]unix.Iovec, 0, vectorCapacity),
 		scratch:  make([]byte, 0, scratchLength),
+		method:   MethodCopy,
 	}
+	if s.hasErrorQueue {
+		sender.errorQueue = new(errorQueue)
+	}
+	return sender
 }
 
 // Begin starts a message, after flushing the batch if it is full. The kernel
@@ -122,8 +139,13 @@ func (s *Sender) Add(destination netip.AddrPort, datagram []byte) {
 // AddReply is like Add to the sender of request, from the address at which request arrived. See Options.LocalAddresses.
 func (s *Sender) AddReply(request *Message, datagram []byte) {
 	s.Add(request.From, datagram)
-	if request.To.IsValid() {
-		s.getCurrentSlot().source.encodeSource(request.To, s.socket.localAddress.Addr().Is6())
+	s.SetSource(request.To)
+}
+
+// SetSource makes the current message leave from a local address, unless that is the zero value.
+func (s *Sender) SetSource(address netip.Addr) {
+	if address.IsValid() {
+		s.getCurrentSlot().source.encodeSource(address, s.socket.localAddress.Addr().Is6())
 	}
 }
 
@@ -138,8 +160,16 @@ func (s *Sender) Flush() {
 	for index := 0; index < len(s.slots); {
 		index += s.sendFrom(index)
 	}
+	if s.zeroCopy != nil {
+		s.zeroCopy.discardUntil(0) // The pipe is not empty if GSO was turned off in the middle of the batch.
+	}
 	clear(s.vectors) // releases the callers' slices
-	s.slots, s.vectors, s.scratch = s.slots[:0], s.vectors[:0], s.scratch[:0]
+	clear(s.owners)
+	s.slots, s.vectors, s.scratch, s.owners = s.slots[:0], s.vectors[:0], s.scratch[:0], s.owners[:0]
+	if s.errorQueue != nil {
+		s.errorQueue.drainEntries(s.socket)
+		s.adaptMethod()
+	}
 }
 
 func (s *Sender) completeHeader(index int) {
@@ -150,11 +180,12 @@ func (s *Sender) completeHeader(index int) {
 		slot.control.Level, slot.control.Type = unix.SOL_UDP, unix.UDP_SEGMENT
 		slot.control.SetLen(unix.CmsgLen(int(unsafe.Sizeof(slot.control.segmentSize))))
 		header.Control = (*byte)(unsafe.Pointer(&slot.control))
-		header.SetControllen(int(unsafe.Sizeof(slot.control)))
+		header.SetControllen(int(unsafe.Sizeof(slot.control)) + int(slot.source.Len))
 	} else if slot.source.Len > 0 {
 		header.Control = (*byte)(unsafe.Pointer(&slot.source))
 		header.SetControllen(int(slot.source.Len))
 	}
+	slot.method = s.chooseMethod(slot)
 }
 
 func (s *Sender) getVectors(index int) []unix.Iovec {
@@ -172,31 +203,56 @@ func (s *sendSlot) countDatagrams() int {
 	return (s.length + segmentSize - 1) / segmentSize
 }
 
-// sendFrom sends messages starting at index, and returns how many were sent or dropped.
+// sendFrom sends the messages from index that have the same method, and returns how many were sent or dropped.
 func (s *Sender) sendFrom(index int) int {
-	isSegmented := func(slot sendSlot) bool { return slot.countDatagrams() > 1 }
-	if !s.socket.gsoEnabled.Load() && slices.ContainsFunc(s.slots[index:], isSegmented) {
+	if !s.socket.gsoEnabled.Load() && slices.ContainsFunc(s.slots[index:], func(slot sendSlot) bool { return slot.countDatagrams() > 1 }) {
 		s.sendWithoutGSO(index, len(s.slots))
 		return len(s.slots) - index
 	}
-	count, errno := s.transfer(unix.SYS_SENDMMSG, s.headers[index:len(s.slots)])
+	method, endIndex, flags := s.slots[index].method, index+1, 0
+	for endIndex < len(s.slots) && s.slots[endIndex].method == method {
+		endIndex++
+	}
+	if method == MethodSplice {
+		return s.spliceMessages(index, endIndex)
+	}
+	if method == MethodZeroCopy {
+		flags = unix.MSG_ZEROCOPY
+	}
+	count, errno := s.transfer(unix.SYS_SENDMMSG, s.headers[index:endIndex], flags)
+	if errno != 0 {
+		return s.handleSendError(index, errno)
+	}
+	return count
+}
+
+// handleSendError returns 0 if the message at index is to be sent again, and 1 if it has been sent or dropped.
+func (s *Sender) handleSendError(index int, errno unix.Errno) int {
+	slot := &s.slots[index]
+	isSegmented := slot.countDatagrams() > 1
 	switch {
-	case errno == 0:
-		return count
 	case errno == unix.EINTR:
 		return 0
-	case errno == unix.EIO && isSegmented(s.slots[index]):
+	case slot.method == MethodZeroCopy:
+		// The limit on locked memory gives the same error as a full queue.
+		slot.method = MethodCopy
+		return 0
+	case errno == unix.EIO && isSegmented:
 		// The kernel accepts UDP_SEGMENT even where the route cannot offload checksums.
 		if s.socket.gsoEnabled.Swap(false) {
 			s.socket.logger.Warn("sendmmsg returned EIO; UDP segmentation offload is now off", "address", s.socket.localAddress)
 		}
 		return 0
-	case (errno == unix.EMSGSIZE || errno == unix.EINVAL) && isSegmented(s.slots[index]):
+	case (errno == unix.EMSGSIZE || errno == unix.EINVAL) && isSegmented:
 		// The kernel fragments a datagram above the path MTU, but refuses such a segment; before Linux 6.14 with EINVAL.
 		s.sendWithoutGSO(index, index+1)
 		return 1
+	case errno != unix.ENOBUFS && errno != unix.EAGAIN && s.errorQueue != nil && !slot.isRepeated:
+		// The kernel reports an ICMP error about any destination as the result of the next send.
+		slot.isRepeated = true
+		return 0
 	default:
-		s.socket.sendDrops.Add(uint64(s.slots[index].countDatagrams()))
+		s.socket.sendDrops.Add(uint64(slot.countDatagrams()))
 		return 1
 	}
 }
@@ -236,7 +292,7 @@ func (s *Socket) Send(destination netip.AddrPort, datagram []byte) {
 	nameLength := name.encodeAddress(destination, s.localAddress.Addr().Is6())
 	vector := makeVector(datagram)
 	headers := [1]messageHeader{{Msghdr: unix.Msghdr{Name: &name[0], Namelen: nameLength, Iov: &vector, Iovlen: 1}}}
-	if _, errno := s.transferMessages(unix.SYS_SENDMMSG, headers[:]); errno != 0 {
+	if _, errno := s.transferMessages(unix.SYS_SENDMMSG, headers[:], 0); errno != 0 {
 		s.sendDrops.Add(1)
 	}
 }

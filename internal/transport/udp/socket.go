@@ -31,6 +31,9 @@ type Options struct {
 	// LocalAddresses fills Message.To on a wildcard address. Without it the routing table
 	// chooses the source of a reply, which a peer or its NAT may then discard.
 	LocalAddresses bool
+	// SendErrors adds the drops in this machine's queueing discipline to Stats.SendDrops. The
+	// kernel then also queues ICMP errors, so a Sender's Flush must follow each Wait.
+	SendErrors bool
 	// Logger receives warnings about clamped buffers and lost GSO support; nil discards them.
 	Logger *slog.Logger
 }
@@ -57,9 +60,10 @@ type Socket struct {
 	closeMutex sync.RWMutex
 	descriptor int // -1 once closed
 
-	localAddress netip.AddrPort
-	logger       *slog.Logger
-	waiter       *waiter
+	localAddress  netip.AddrPort
+	logger        *slog.Logger
+	waiter        *waiter
+	hasErrorQueue bool
 
 	gsoEnabled        atomic.Bool
 	sendDrops         atomic.Uint64
@@ -85,7 +89,7 @@ func createSocket(address netip.AddrPort, options Options, reusePort bool) (*Soc
 	if err != nil {
 		return nil, fmt.Errorf("listen udp %s: %w", address, err)
 	}
-	socket := &Socket{descriptor: descriptor, logger: options.Logger}
+	socket := &Socket{descriptor: descriptor, logger: options.Logger, hasErrorQueue: options.SendErrors}
 	if socket.logger == nil {
 		socket.logger = slog.New(slog.DiscardHandler)
 	}
@@ -106,6 +110,8 @@ func (s *Socket) configureDescriptor(address netip.AddrPort, options Options, re
 		{"UDP_GRO", options.GRO, unix.SOL_UDP, unix.UDP_GRO, 1},
 		{"IP_PKTINFO", options.LocalAddresses && address.Addr() == netip.IPv4Unspecified(), unix.SOL_IP, unix.IP_PKTINFO, 1},
 		{"IPV6_RECVPKTINFO", options.LocalAddresses && address.Addr() == netip.IPv6Unspecified(), unix.SOL_IPV6, unix.IPV6_RECVPKTINFO, 1},
+		{"IP_RECVERR", options.SendErrors, unix.SOL_IP, unix.IP_RECVERR, 1},
+		{"IPV6_RECVERR", options.SendErrors && address.Addr().Is6(), unix.SOL_IPV6, unix.IPV6_RECVERR, 1},
 		{"IPV6_V6ONLY", address.Addr().Is6(), unix.SOL_IPV6, unix.IPV6_V6ONLY, 0},
 	} {
 		if !option.isNeeded {
@@ -209,10 +215,10 @@ type messageHeader struct {
 
 // transferMessages calls sendmmsg or recvmmsg. The socket never blocks, so the
 // call bypasses the scheduler (journal/udp-system-calls.md).
-func (s *Socket) transferMessages(trap uintptr, headers []messageHeader) (int, unix.Errno) {
+func (s *Socket) transferMessages(trap uintptr, headers []messageHeader, flags int) (int, unix.Errno) {
 	s.closeMutex.RLock()
 	defer s.closeMutex.RUnlock()
 	count, _, errno := unix.RawSyscall6(trap, uintptr(s.descriptor),
-		uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), 0, 0, 0)
+		uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), uintptr(flags), 0, 0)
 	return int(count), errno
 }

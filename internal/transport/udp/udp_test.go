@@ -130,7 +130,7 @@ func TestFullBatchIsFlushedAndRefusedMessageIsSkipped(t *testing.T) {
 func TestBatchIsResentWithoutGSOAfterEIO(t *testing.T) {
 	source, destination := openSocket(t, loopback, Options{}), openSocket(t, loopback, Options{})
 	sender, failureCount := source.NewSender(), 0
-	sender.transfer = func(trap uintptr, headers []messageHeader) (int, unix.Errno) {
+	sender.transfer = func(trap uintptr, headers []messageHeader, flags int) (int, unix.Errno) {
 		switch index := slices.IndexFunc(headers, func(header messageHeader) bool { return header.Control != nil }); {
 		case index == 0:
 			failureCount++
@@ -138,7 +138,7 @@ func TestBatchIsResentWithoutGSOAfterEIO(t *testing.T) {
 		case index > 0:
 			headers = headers[:index]
 		}
-		return source.transferMessages(trap, headers)
+		return source.transferMessages(trap, headers, flags)
 	}
 	for range 2 {
 		sender.Add(destination.GetLocalAddress(), []byte("first"))

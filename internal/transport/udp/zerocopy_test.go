@@ -1,0 +1,162 @@
+package udp
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+const datagramLength = headerLength + symbolLength
+
+var allMethods = []SendMethod{MethodCopy, MethodSplice, MethodZeroCopy, MethodAuto}
+
+// sharedSender sends slices of one Pages with random contents.
+type sharedSender struct {
+	*Sender
+	data  []byte
+	owner *Pages
+}
+
+func newSharedSender(t testing.TB, address netip.AddrPort, method SendMethod) *sharedSender {
+	const length = 5 << 20 // One sequence number of five renditions.
+	sender := &sharedSender{Sender: openSocket(t, address, Options{SendErrors: true, SendBufferSize: 4 << 20}).NewSender()}
+	if err := sender.SetMethod(method); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = sender.Close() })
+	sender.data, sender.owner = AllocatePages(length, length)
+	rand.Read(sender.data)
+	return sender
+}
+
+// addRuns adds one message with a run of each of datagramCounts and then tail, and returns its datagrams.
+func (s *sharedSender) addRuns(destination netip.AddrPort, tail string, datagramCounts ...int) (datagrams [][]byte) {
+	s.Begin(destination, datagramLength)
+	for index, count := range datagramCounts {
+		run := s.data[index*100_003+4000:][:count*datagramLength]
+		s.AppendShared(run, s.owner)
+		datagrams = slices.AppendSeq(datagrams, slices.Chunk(run, datagramLength))
+	}
+	if tail != "" {
+		copy(s.Reserve(len(tail)), tail)
+		datagrams = append(datagrams, []byte(tail))
+	}
+	return datagrams
+}
+
+func TestEveryMethodDeliversTheSameDatagrams(t *testing.T) {
+	for _, method := range allMethods {
+		for _, addresses := range [][2]string{{"127.0.0.1:0", "127.0.0.1:0"}, {"[::1]:0", "[::1]:0"}, {"[::]:0", "127.0.0.1:0"}} {
+			t.Run(fmt.Sprint(method, addresses), func(t *testing.T) {
+				sender := newSharedSender(t, netip.MustParseAddrPort(addresses[0]), method)
+				destination := openSocket(t, netip.MustParseAddrPort(addresses[1]), Options{GRO: true})
+				for _, tail := range []string{"", "tail"} {
+					for _, runs := range [][]int{{55}, {2}, {30, 4}, {20, 3, 20, 2, 9}} {
+						expected := sender.addRuns(destination.GetLocalAddress(), tail, runs...)
+						sender.Flush()
+						expectDatagrams(t, destination, expected)
+						// A failed splice changes the method of its message.
+						if slot := &sender.slots[:1][0]; slot.method != sender.chooseMethod(slot) {
+							t.Errorf("runs %v with tail %q fell back from %s to %s", runs, tail, sender.chooseMethod(slot), slot.method)
+						}
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestSpliceSendsThePagesThemselves(t *testing.T) {
+	sender, destination := newSharedSender(t, loopback, MethodSplice), openSocket(t, loopback, Options{GRO: true})
+	expected := sender.addRuns(destination.GetLocalAddress(), "", 40)
+	sender.Flush()
+	expected[7][7]++ // The receiver sees this change only if nothing was copied.
+	expectDatagrams(t, destination, expected)
+}
+
+func TestFailedMessageLeavesTheOthersIntact(t *testing.T) {
+	for _, method := range allMethods {
+		t.Run(string(method), func(t *testing.T) {
+			sender := newSharedSender(t, loopback, method)
+			closed := openSocket(t, loopback, Options{})
+			_ = closed.Close()
+			// The batch is larger than the pipe.
+			destinations, expected := make([]*Socket, 20), make([][][]byte, 20)
+			for index := range destinations {
+				destinations[index] = openSocket(t, loopback, Options{GRO: true})
+				expected[index] = sender.addRuns(destinations[index].GetLocalAddress(), "", 54-index)
+				sender.addRuns(closed.GetLocalAddress(), "", 50) // causes an ICMP error
+				if index == 10 {
+					sender.addRuns(loopback, "", 30) // port 0 is invalid as a destination
+				}
+			}
+			sender.Flush()
+			for index, destination := range destinations {
+				expectDatagrams(t, destination, expected[index])
+			}
+			sender.socket.Send(closed.GetLocalAddress(), []byte{1})
+			if _, err := sender.socket.NewReceiver(1, 1).Poll(); err != nil {
+				t.Errorf("Poll after an ICMP error: %v", err)
+			}
+			if drops := sender.socket.GetStats().SendDrops; drops != 30 {
+				t.Errorf("SendDrops = %d, expected 30", drops)
+			}
+		})
+	}
+}
+
+func TestAutomaticMethodSplicesWhereTheKernelCopies(t *testing.T) {
+	sender, destination := newSharedSender(t, loopback, MethodAuto), openSocket(t, loopback, Options{GRO: true})
+	for range 2 * trialMessageCount {
+		expected := sender.addRuns(destination.GetLocalAddress(), "", 20)
+		sender.Flush()
+		expectDatagrams(t, destination, expected)
+	}
+	if method := sender.GetMethod(); method != MethodSplice {
+		t.Errorf("method on loopback = %s, expected %s", method, MethodSplice)
+	}
+}
+
+// discardAddress is reached through a device that drops each packet, as a physical one frees it, without reading it.
+var discardAddress = netip.MustParseAddrPort("198.18.0.2:9")
+
+// enterDiscardNamespace moves the calling goroutine into a new network namespace with a route to discardAddress.
+func enterDiscardNamespace(t testing.TB, moreCommands ...string) {
+	runtime.LockOSThread() // The thread ends with the goroutine.
+	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
+		t.Skipf("a network namespace needs root: %v", err)
+	}
+	for _, command := range append([]string{
+		"ip link add name veth0 type veth peer name veth1", "ip address add 198.18.0.1/24 dev veth0", "ip link set veth0 up",
+		"ip link set veth1 up", "ip neighbor add 198.18.0.2 lladdr 02:00:00:00:00:02 dev veth0",
+	}, moreCommands...) {
+		words := strings.Fields(command)
+		if output, err := exec.Command(words[0], words[1:]...).CombinedOutput(); errors.Is(err, exec.ErrNotFound) {
+			t.Skipf("iproute2 is not installed: %v", err)
+		} else if err != nil {
+			t.Fatalf("%s: %v: %s", command, err, output)
+		}
+	}
+}
+
+func TestDropsInTheQueueingDisciplineAreCounted(t *testing.T) {
+	enterDiscardNamespace(t, "tc qdisc add dev veth0 root pfifo limit 0")
+	for _, method := range allMethods {
+		sender := newSharedSender(t, netip.MustParseAddrPort("198.18.0.1:0"), method)
+		sender.addRuns(discardAddress, "", 54)
+		sender.addRuns(discardAddress, "tail", 20)
+		sender.Add(discardAddress, []byte{1})
+		sender.Flush()
+		if drops := sender.socket.GetStats().SendDrops; drops != 76 {
+			t.Errorf("SendDrops with %s = %d, expected 76", method, drops)
+		}
+	}
+}
