@@ -12,6 +12,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/exchange"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
 	"github.com/bolero-sports/spillway/internal/node/pki"
+	"github.com/bolero-sports/spillway/internal/publisher"
 )
 
 const (
@@ -63,17 +64,23 @@ func followLog[T any](ctx context.Context, r *run, machine int, name string, loc
 	return exchange.Follow(ctx, r.cluster.AdminClient, r.getMachineAddress(machine), name, handle)
 }
 
-// followPublisher passes the publisher's events to the checker. Their log ends after the
+// followPublisher passes the publisher's events to the checker, and inspects the copies. Their log ends after the
 // read-back, so waiting for it also keeps this machine's origin replicas running until then.
 func (r *run) followPublisher(ctx context.Context) error {
-	ctx, cancel := context.WithDeadline(ctx, r.start.Add(r.Scenario.Duration+2*readBackTimeout))
+	followCtx, cancel := context.WithDeadline(ctx, r.start.Add(r.Scenario.Duration+2*readBackTimeout))
 	defer cancel()
-	err := followLog(ctx, r, r.getPublisherMachine(), publisherLogName, &r.publisherEvents, r.generator.RecordPublisherEvent)
-	if ctx.Err() == context.DeadlineExceeded {
+	inspector := newCopyInspector(r)
+	err := followLog(followCtx, r, r.getPublisherMachine(), publisherLogName, &r.publisherEvents, func(event publisher.Event) {
+		inspector.inspectAcknowledgement(event)
+		r.generator.RecordPublisherEvent(event)
+	})
+	if followCtx.Err() == context.DeadlineExceeded {
 		r.invalidateRun("the publisher's observations are incomplete: %v", err)
 		return nil
+	} else if err != nil {
+		return err
 	}
-	return err
+	return inspector.inspectRecovery(ctx)
 }
 
 // countViewersBeforeFault returns each edge's viewers on the machines of the fault's region. Every machine gets the same result.

@@ -121,6 +121,7 @@ func convertSamples(samples []Sample) []report.ServerSample {
 		converted = append(converted, report.ServerSample{
 			Time:                 sample.At,
 			EdgeCPUSeconds:       sample.CPUSeconds[string(scenario.RoleEdge)],
+			SteeringCPUSeconds:   sample.CPUSeconds[string(scenario.RoleSteering)],
 			OriginSegmentCount:   sample.Origin.SegmentCount,
 			DistinctSegmentCount: float64(distinctCount),
 			FillBytes:            sample.Shield.SegmentBytes,

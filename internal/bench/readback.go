@@ -63,14 +63,10 @@ func (r *run) readBack(ctx context.Context) error {
 
 // listAcknowledged returns one ReadBack with zero digests for each acknowledged sequence number.
 func listAcknowledged(events []publisher.Event) []history.ReadBack {
-	type entryKey struct {
-		channel  string
-		sequence uint64
-	}
 	var results []history.ReadBack
-	isListed := map[entryKey]bool{}
+	isListed := map[sequenceKey]bool{}
 	for _, event := range events {
-		if key := (entryKey{event.Channel, event.Sequence}); event.Type == publisher.EventAcknowledged && !isListed[key] {
+		if key := (sequenceKey{event.Channel, event.Sequence}); event.Type == publisher.EventAcknowledged && !isListed[key] {
 			isListed[key] = true
 			results = append(results, history.ReadBack{Channel: event.Channel, Sequence: event.Sequence})
 		}

@@ -10,6 +10,7 @@ import (
 func CheckCapacity(plan *scenario.Scenario, loads map[int]*history.EdgeLoad) *Result {
 	result := &Result{}
 	for edge, load := range loads {
+		result.markChecked(Capacity)
 		node := &plan.Nodes[edge]
 		viewerCounts := load.ViewerChanges.ComputeLevels()
 		for _, tick := range findLimitCrossings(viewerCounts, int64(node.MaxViewers)) {

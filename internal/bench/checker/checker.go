@@ -11,6 +11,8 @@ import (
 // from the product, so that a change in it cannot move them.
 const (
 	silenceLimit       = 5 * time.Second
+	starvationLimit    = 10 * time.Second
+	minCopyCount       = 2
 	liveLagSegments    = 3
 	liveLagGracePeriod = 500 * time.Millisecond
 	capacityInterval   = 4 * time.Second
@@ -27,6 +29,8 @@ type Checker struct {
 	// Their size follows the number of segments, not of viewers.
 	deliveries    map[delivery]*observationCounter
 	missingRanges map[missingRange]*observationCounter
+	// slotCounts caches countServingSlots. Its size follows the run's duration.
+	slotCounts map[slotCountKey]float64
 }
 
 // observationCounter counts equal observations and describes the first.
@@ -39,7 +43,13 @@ type observationCounter struct {
 // Viewer is the checker's state for one viewer. The zero value is ready for a join.
 type Viewer struct {
 	// nextSequence is 0 before the first segment or skip.
-	nextSequence   uint64
+	nextSequence uint64
+	// heldLength is the length of the parts of segment nextSequence that have arrived, which have partBitrate.
+	heldLength  int
+	partBitrate int64
+	// starvedSince is the latest segment, refusal or time at which the link was too slow.
+	starvedSince   time.Duration
+	rebalance      rebalancingMove
 	lastNoticeTime time.Duration
 	lastJumpTime   time.Duration
 	// nextSaveIndex is the first of the channel's saves whose lag limit is not yet judged.
@@ -52,26 +62,32 @@ type Viewer struct {
 
 // New returns a checker for the viewers of run.
 func New(run *history.Run) *Checker {
-	return &Checker{run: run, deliveries: make(map[delivery]*observationCounter), missingRanges: make(map[missingRange]*observationCounter)}
+	return &Checker{
+		run: run, deliveries: make(map[delivery]*observationCounter), missingRanges: make(map[missingRange]*observationCounter),
+		slotCounts: make(map[slotCountKey]float64),
+	}
 }
 
 // Observe judges one step of viewer's session.
 func (c *Checker) Observe(viewer *Viewer, step *history.Step) {
 	if event := step.Event; event.Kind == history.KindJoin {
-		*viewer = Viewer{lastNoticeTime: event.Time, lastJumpTime: event.Time}
+		*viewer = Viewer{lastNoticeTime: event.Time, lastJumpTime: event.Time, starvedSince: event.Time}
+		c.markChecked(SilentStall, step)
 		return
 	}
 	c.checkFailover(viewer, step)
 	c.checkMove(viewer, step)
+	c.checkRebalancing(viewer, step)
 	c.checkLiveLag(viewer, step)
 	c.checkSilence(viewer, step)
+	c.checkStarvation(viewer, step)
 	c.checkOrder(viewer, step)
 	c.countSegments(step)
 }
 
 // Finish combines the checkers of run after its last event, and judges
 // integrity and durability. readBacks is nil if another machine reads the
-// segments back. Capacity is judged separately, by CheckCapacity.
+// segments back. CheckCapacity and CheckCopies judge what needs the sum of all machines.
 func Finish(run *history.Run, checkers []*Checker, readBacks []history.ReadBack) *Result {
 	result := &Result{}
 	published := indexUploads(run)
@@ -81,7 +97,8 @@ func Finish(run *history.Run, checkers []*Checker, readBacks []history.ReadBack)
 		checker.checkIntegrity(published, result)
 		checker.findMissingSegments(published, lost)
 	}
-	if readBacks != nil {
+	if readBacks != nil && len(published) > 0 {
+		result.markChecked(Durability)
 		findUnreadableSegments(run, published, readBacks, lost)
 	}
 	for key, example := range lost {
@@ -92,7 +109,23 @@ func Finish(run *history.Run, checkers []*Checker, readBacks []history.ReadBack)
 }
 
 func (c *Checker) addViolation(kind Kind, count int64, step *history.Step, format string, arguments ...any) {
+	if !isPromised(kind, step.Session) {
+		c.result.addUnpromised(kind, count)
+		return
+	}
+	c.markChecked(kind, step)
 	c.result.addViolations(kind, count, step.Event.Time, "%s "+format, append([]any{c.describeViewer(step)}, arguments...)...)
+}
+
+func (c *Checker) markChecked(kind Kind, step *history.Step) {
+	if isPromised(kind, step.Session) {
+		c.result.markChecked(kind)
+	}
+}
+
+// isPromised follows the table of docs/guides/hls.md for a stock player with its default settings.
+func isPromised(kind Kind, session *history.Session) bool {
+	return !session.IsHLS || kind != SilentStall && kind != Failover && kind != LiveLag
 }
 
 func (c *Checker) describeViewer(step *history.Step) string {

@@ -316,7 +316,7 @@ func TestCheckHistoryValidatesFile(t *testing.T) {
 		{"CRLF and byte-order mark", "\ufeff" + strings.ReplaceAll(file, "\n", "\r\n"), ""},
 		{"empty", "", "no trailer"},
 		{"truncated", strings.Split(file, `{"trailer"`)[0], "no trailer"},
-		{"other version", strings.Replace(file, `"version":1`, `"version":9`, 1), "line 1: header.version must be 1, got 9"},
+		{"other version", strings.Replace(file, `"version":2`, `"version":9`, 1), "line 1: header.version must be between 1 and 2, got 9"},
 		{"unknown edge", strings.Replace(file, `"edge":0`, `"edge":44`, 1), "event.edge must be in [0, 4), got 44"},
 		{"no join", strings.Replace(file, `"kind":"join"`, `"kind":"jump"`, 1), "must be a join"},
 		{"no leave", strings.Replace(file, `"kind":"leave"`, `"kind":"jump"`, 1), "no leave event"},

@@ -7,6 +7,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/bench/history"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
+	"github.com/bolero-sports/spillway/internal/config/units"
 )
 
 const (
@@ -25,6 +26,7 @@ func (c *Checker) checkFailover(viewer *Viewer, step *history.Step) {
 	if failover.Fault == nil || !failover.Fault.IsDeath() || viewer.hasFailoverViolation {
 		return
 	}
+	c.markChecked(Failover, step)
 	start := failover.Fault.At
 	elapsed := step.Event.Time - start
 	if elapsed <= history.FailoverLimit && failover.FirstSkipped == 0 {
@@ -40,9 +42,10 @@ func (c *Checker) checkFailover(viewer *Viewer, step *history.Step) {
 		failover.IsResumed, failover.FirstSkipped != 0, failover.WasRefused)
 }
 
-// checkMove finds a playing viewer that left a healthy edge soon after another edge died.
+// checkMove finds a playing viewer that left a healthy edge soon after another edge died. A move
+// that the viewer calls a rebalancing one has the rules of checkRebalancing instead.
 func (c *Checker) checkMove(viewer *Viewer, step *history.Step) {
-	if step.MovedFrom == history.NoEdge || step.Session.SegmentCount == 0 ||
+	if step.MovedFrom == history.NoEdge || !step.Session.IsPlaying || step.Event.Reason == history.ReasonRebalance ||
 		step.Event.FollowsLinkLoss || viewer.hasFailoverViolation {
 		return
 	}
@@ -52,26 +55,13 @@ func (c *Checker) checkMove(viewer *Viewer, step *history.Step) {
 			!slices.ContainsFunc(fault.Nodes, func(node int) bool { return node < c.run.Scenario.EdgeCount }) {
 			continue
 		}
-		if !c.wasImpaired(step.MovedFrom, min(viewer.lastNoticeTime, now-history.FailoverLimit), now) {
+		if !c.run.WasImpaired(step.MovedFrom, min(viewer.lastNoticeTime, now-history.FailoverLimit), now) {
 			viewer.hasFailoverViolation = true
 			c.addViolation(Failover, 1, step, "left the healthy edge %s after the %s at %s",
 				c.getEdgeName(step.MovedFrom), fault.Action, formatTime(fault.At))
 		}
 		return
 	}
-}
-
-// wasImpaired reports whether edge, or a shield of its region, had a fault in [start, end].
-func (c *Checker) wasImpaired(edge int, start, end time.Duration) bool {
-	nodes := c.run.Scenario.Nodes
-	for _, fault := range c.run.ListFaults() {
-		if fault.Overlaps(start, end) && slices.ContainsFunc(fault.Nodes, func(node int) bool {
-			return node == edge || nodes[node].Role == scenario.RoleShield && nodes[node].Region == nodes[edge].Region
-		}) {
-			return true
-		}
-	}
-	return false
 }
 
 // hadStream reports whether nextSequence was saved in time and a shield could pass it on.
@@ -91,14 +81,18 @@ func (c *Checker) hadCapacity(failover *history.Failover, session *history.Sessi
 	if !c.canReachSteering(session, start) || !c.canReachSteering(session, end) {
 		return false
 	}
-	floor := floorFactor * float64(plan.Channels[session.Channel].Renditions[0])
 	var slotCount float64
 	for edge := range plan.EdgeCount {
 		capacity := min(c.run.GetRealCapacity(edge, start), c.run.GetRealCapacity(edge, end))
-		slotCount += min(float64(plan.Nodes[edge].MaxViewers), capacity/floor)
+		slotCount += countSlots(&plan.Nodes[edge], capacity, plan.Channels[session.Channel].Renditions[0])
 	}
 	audienceSize := max(countAudience(plan, start), countAudience(plan, end))
 	return slotCount > 0 && (!failover.WasRefused || audienceSize <= fullOccupancy*slotCount)
+}
+
+// countSlots returns how many viewers of lowestBitrate fit on an edge whose real capacity is capacity.
+func countSlots(edge *scenario.Node, capacity float64, lowestBitrate units.Rate) float64 {
+	return min(float64(edge.MaxViewers), capacity/(floorFactor*float64(lowestBitrate)))
 }
 
 func countAudience(plan *scenario.Scenario, now time.Duration) float64 {
@@ -113,15 +107,9 @@ func countAudience(plan *scenario.Scenario, now time.Duration) float64 {
 func (c *Checker) hasNodeWithout(role scenario.Role, matches func(*history.Fault) bool, start, end time.Duration) bool {
 	nodes := c.run.Scenario.Nodes
 	for node := c.run.Scenario.EdgeCount; node < len(nodes); node++ {
-		if nodes[node].Role == role && !c.hasFault(node, matches, start, end) {
+		if nodes[node].Role == role && !c.run.HasFault(node, matches, start, end) {
 			return true
 		}
 	}
 	return false
-}
-
-func (c *Checker) hasFault(node int, matches func(*history.Fault) bool, start, end time.Duration) bool {
-	return slices.ContainsFunc(c.run.ListNodeFaults(node), func(fault *history.Fault) bool {
-		return matches(fault) && fault.Overlaps(start, end)
-	})
 }

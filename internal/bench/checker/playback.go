@@ -11,9 +11,11 @@ import (
 // checkOrder requires segments and skip markers to cover consecutive sequence numbers.
 func (c *Checker) checkOrder(viewer *Viewer, step *history.Step) {
 	event := step.Event
-	if event.Kind != history.KindSegment && event.Kind != history.KindSkip {
+	if event.Kind != history.KindPart && event.Kind != history.KindSegment && event.Kind != history.KindSkip {
 		return
 	}
+	c.markChecked(Order, step)
+	c.checkPartOrder(viewer, step)
 	first, last := event.Sequence, max(event.Sequence, event.LastSequence)
 	switch expected := viewer.nextSequence; {
 	case expected == 0 || first == expected:
@@ -22,7 +24,27 @@ func (c *Checker) checkOrder(viewer *Viewer, step *history.Step) {
 	default:
 		c.addViolation(Order, int64(first-expected), step, "passed sequence numbers %d to %d without a skip marker", expected, first-1)
 	}
-	viewer.nextSequence = max(viewer.nextSequence, last+1)
+	if event.Kind != history.KindPart {
+		last++
+	}
+	viewer.nextSequence = max(viewer.nextSequence, last)
+}
+
+// checkPartOrder requires the parts of a segment to cover consecutive bytes of one rendition.
+func (c *Checker) checkPartOrder(viewer *Viewer, step *history.Step) {
+	event, heldLength := step.Event, viewer.heldLength
+	if event.Sequence != viewer.nextSequence {
+		heldLength = 0
+	}
+	offset := event.PartOffset
+	if event.Kind == history.KindSegment && heldLength > 0 {
+		offset = event.Length
+	}
+	if event.Kind != history.KindSkip && (offset != heldLength || heldLength > 0 && event.Bitrate != viewer.partBitrate) {
+		c.addViolation(Order, 1, step, "got a %s of segment %d at offset %d and %d bit/s, after %d bytes at %d bit/s",
+			event.Kind, event.Sequence, offset, event.Bitrate, heldLength, viewer.partBitrate)
+	}
+	viewer.heldLength, viewer.partBitrate = event.PartOffset+event.PartLength, event.Bitrate
 }
 
 // checkSilence bounds the time between the events that tell a viewer where it stands.
@@ -42,25 +64,10 @@ func (c *Checker) checkSilence(viewer *Viewer, step *history.Step) {
 	if event.Time-start <= silenceLimit || viewer.hasSilentStall {
 		return
 	}
-	if c.findLongestReachableTime(step.Session, start, event.Time) > silenceLimit {
+	if findLongestTime(start, event.Time, func(now time.Duration) bool { return c.canReachSteering(step.Session, now) }) > silenceLimit {
 		viewer.hasSilentStall = true
 		c.addViolation(SilentStall, 1, step, "got nothing from %s until this %s", formatTime(start), event.Kind)
 	}
-}
-
-// findLongestReachableTime returns the longest part of [start, end] in which
-// the viewer's link was up and a steering node was alive. Reachability changes
-// only at faults and link changes, so it is sampled at each tick.
-func (c *Checker) findLongestReachableTime(session *history.Session, start, end time.Duration) time.Duration {
-	var longest time.Duration
-	reachableSince := start
-	for now := start; now < end; now += history.TickInterval {
-		if !c.canReachSteering(session, now) {
-			longest = max(longest, now-reachableSince)
-			reachableSince = now + history.TickInterval
-		}
-	}
-	return max(longest, end-reachableSince)
 }
 
 func (c *Checker) canReachSteering(session *history.Session, now time.Duration) bool {
@@ -105,13 +112,14 @@ func (c *Checker) checkLiveLag(viewer *Viewer, step *history.Step) {
 }
 
 func (c *Checker) checkPlayhead(viewer *Viewer, step *history.Step, save history.Save, now, playhead time.Duration) {
+	c.markChecked(LiveLag, step)
 	segmentDuration := c.run.Scenario.Channels[step.Session.Channel].SegmentDuration
 	lag := time.Duration(save.Sequence)*segmentDuration - playhead
 	if lag <= liveLagSegments*segmentDuration || viewer.hasLiveLag {
 		return
 	}
 	// checkFailover covers a viewer whose edge is dead, or returned less than the failover limit ago.
-	if c.hasFault(step.HeldEdge, (*history.Fault).IsDeath, max(step.HeldEdgeSince, now-history.FailoverLimit), now) {
+	if c.run.HasFault(step.HeldEdge, (*history.Fault).IsDeath, max(step.HeldEdgeSince, now-history.FailoverLimit), now) {
 		return
 	}
 	viewer.hasLiveLag = true

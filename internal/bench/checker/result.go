@@ -41,6 +41,10 @@ type Example struct {
 type Result struct {
 	Counts   map[Kind]int64     `json:"counts,omitempty"`
 	Examples map[Kind][]Example `json:"examples,omitempty"`
+	// Checked lists the kinds for which the run had anything to judge.
+	Checked []Kind `json:"checked,omitempty"`
+	// UnpromisedCounts holds what would be violations by HLS viewers, if the manual made them those promises.
+	UnpromisedCounts map[Kind]int64 `json:"unpromised_counts,omitempty"`
 }
 
 // Merge adds the violations of other.
@@ -48,6 +52,45 @@ func (r *Result) Merge(other *Result) {
 	for kind, count := range other.Counts {
 		r.addExamples(kind, count, other.Examples[kind]...)
 	}
+	for kind, count := range other.UnpromisedCounts {
+		r.addUnpromised(kind, count)
+	}
+	for _, kind := range other.Checked {
+		r.markChecked(kind)
+	}
+}
+
+// ListUnchecked returns the kinds for which the run had nothing to judge.
+func (r *Result) ListUnchecked() []Kind {
+	return slices.DeleteFunc(slices.Clone(Kinds), func(kind Kind) bool { return r.Counts[kind] > 0 || slices.Contains(r.Checked, kind) })
+}
+
+// FormatVerdict returns "ok", "not checked" or the number of violations of kind.
+func (r *Result) FormatVerdict(kind Kind) string {
+	verdict := "not checked"
+	if count := r.Counts[kind]; count > 0 {
+		verdict = fmt.Sprintf("VIOLATED (%d)", count)
+	} else if slices.Contains(r.Checked, kind) {
+		verdict = "ok"
+	}
+	if count := r.UnpromisedCounts[kind]; count > 0 {
+		verdict += fmt.Sprintf("; missed by %d HLS viewers, to which it is not promised", count)
+	}
+	return verdict
+}
+
+func (r *Result) markChecked(kind Kind) {
+	if !slices.Contains(r.Checked, kind) {
+		r.Checked = append(r.Checked, kind)
+		slices.Sort(r.Checked)
+	}
+}
+
+func (r *Result) addUnpromised(kind Kind, count int64) {
+	if r.UnpromisedCounts == nil {
+		r.UnpromisedCounts = make(map[Kind]int64)
+	}
+	r.UnpromisedCounts[kind] += count
 }
 
 // CountViolations returns the total of all kinds.
@@ -63,11 +106,7 @@ func (r *Result) CountViolations() int64 {
 func (r *Result) WriteSummary(output io.Writer) error {
 	var text []byte
 	for _, kind := range Kinds {
-		verdict := "ok"
-		if count := r.Counts[kind]; count > 0 {
-			verdict = fmt.Sprintf("VIOLATED (%d)", count)
-		}
-		text = fmt.Appendf(text, "%-13s %s\n", kind, verdict)
+		text = fmt.Appendf(text, "%-13s %s\n", kind, r.FormatVerdict(kind))
 		for _, example := range r.Examples[kind] {
 			text = fmt.Appendf(text, "    at %s: %s\n", formatTime(example.Time), example.Detail)
 		}

@@ -36,7 +36,7 @@ type lostSegments map[segmentKey]Example
 func (c *Checker) countSegments(step *history.Step) {
 	event, channel := step.Event, step.Session.Channel
 	switch {
-	case event.Kind == history.KindSegment:
+	case event.Kind == history.KindSegment || event.Kind == history.KindPart:
 		countObservation(c, c.deliveries, delivery{segmentKey{channel, event.Sequence}, event.Bitrate, event.Digest}, step)
 	case event.Kind == history.KindSkip && event.IsMissing && step.Session.IsReplay:
 		countObservation(c, c.missingRanges, missingRange{channel, event.Sequence, event.LastSequence}, step)
@@ -83,6 +83,7 @@ func indexUploads(run *history.Run) map[segmentKey]*publishedEntry {
 func (c *Checker) checkIntegrity(published map[segmentKey]*publishedEntry, result *Result) {
 	for delivered, counter := range c.deliveries {
 		channel := &c.run.Scenario.Channels[delivered.channel]
+		result.markChecked(Integrity)
 		isPublished := false
 		if entry := published[delivered.segmentKey]; entry != nil {
 			for rendition, bitrate := range channel.Renditions {
@@ -91,7 +92,7 @@ func (c *Checker) checkIntegrity(published map[segmentKey]*publishedEntry, resul
 			}
 		}
 		if !isPublished {
-			result.addViolations(Integrity, counter.count, counter.firstTime, "%s got segment %d at %d bit/s with digest %s, which was not published",
+			result.addViolations(Integrity, counter.count, counter.firstTime, "%s got bytes of segment %d at %d bit/s with digest %s, which was not published",
 				counter.viewer, delivered.sequence, delivered.bitrate, delivered.digest)
 		}
 	}
@@ -129,10 +130,15 @@ func findUnreadableSegments(run *history.Run, published map[segmentKey]*publishe
 
 // isRetained reports whether an entry is acknowledged and inside the replay window at the end of the run.
 func isRetained(run *history.Run, key segmentKey, entry *publishedEntry) bool {
-	saves := run.ListSaves(key.channel)
-	if len(entry.acknowledged) == 0 || len(saves) == 0 {
+	return len(entry.acknowledged) > 0 && IsInReplayWindow(run, key.channel, key.sequence)
+}
+
+// IsInReplayWindow reports whether the origin must still hold a sequence number, given the saves so far.
+func IsInReplayWindow(run *history.Run, channel int, sequence uint64) bool {
+	saves := run.ListSaves(channel)
+	if len(saves) == 0 {
 		return false
 	}
-	age := time.Duration(saves[len(saves)-1].Sequence-key.sequence+1) * run.Scenario.Channels[key.channel].SegmentDuration
+	age := time.Duration(saves[len(saves)-1].Sequence-sequence+1) * run.Scenario.Channels[channel].SegmentDuration
 	return age <= replayWindow
 }

@@ -3,6 +3,7 @@ package demo
 import (
 	"fmt"
 	"io"
+	"slices"
 	"text/tabwriter"
 
 	"github.com/bolero-sports/spillway/internal/bench/checker"
@@ -41,6 +42,9 @@ func writeResult(output io.Writer, result *report.Report) error {
 	for _, promise := range promises {
 		verdict, details := "HELD", ""
 		for _, kind := range promise.kinds {
+			if verdict == "HELD" && slices.Contains(result.Unchecked, kind) {
+				verdict = "NOT CHECKED"
+			}
 			if count := result.Violations[kind]; count > 0 {
 				verdict, details = "VIOLATED", fmt.Sprintf("%s (%s: %d)", details, kind, count)
 			}

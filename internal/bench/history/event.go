@@ -26,6 +26,7 @@ type Kind string
 const (
 	KindJoin        Kind = "join"
 	KindAttached    Kind = "attached"
+	KindPart        Kind = "part"
 	KindSegment     Kind = "segment"
 	KindSkip        Kind = "skip"
 	KindJump        Kind = "jump"
@@ -36,6 +37,17 @@ const (
 	KindLeave       Kind = "leave"
 )
 
+// MoveReason is the reason that a viewer gives for attaching to an edge. It is a claim: see Session.isRebalancing.
+type MoveReason string
+
+// The reasons of a KindAttached. A viewer that gives none has the empty string.
+const (
+	ReasonJoin      MoveReason = "join"
+	ReasonFailover  MoveReason = "failover"
+	ReasonLeave     MoveReason = "leave"
+	ReasonRebalance MoveReason = "rebalance"
+)
+
 // Profile is what is known of a viewer when it joins. Region, Link and Channel
 // are indexes into the scenario's lists.
 type Profile struct {
@@ -43,6 +55,8 @@ type Profile struct {
 	Link     int  `json:"link"`
 	Channel  int  `json:"channel"`
 	IsReplay bool `json:"replay,omitempty"`
+	// IsHLS is set for a stock HLS player, and clear for a viewer that embeds the client.
+	IsHLS bool `json:"hls,omitempty"`
 	// JoinFloor is the shortest join time that the viewer's link allows,
 	// without the transfer of the first segment.
 	JoinFloor time.Duration `json:"join_floor"`
@@ -61,25 +75,36 @@ type Event struct {
 	Edge int `json:"edge"`
 	// Reference is the highest rendition that the viewer's link allows, in bit/s.
 	Reference int64 `json:"reference"`
-	// SentBytes counts the IP bytes that edges sent to the viewer since its previous event.
+	// SentBytes counts the IP bytes that edges, and steering as media, sent to the viewer since its previous event.
 	SentBytes int64 `json:"sent_bytes,omitempty"`
 	// FollowsLinkLoss is set if the viewer's own link had dropped consecutive
 	// packets of its edge when the viewer last began to look for another.
 	FollowsLinkLoss bool `json:"follows_link_loss,omitempty"`
+	// IsLinkTooSlow is set if the link did not carry the lowest rendition at some time since the viewer's previous event.
+	IsLinkTooSlow bool `json:"link_too_slow,omitempty"`
 
 	// Profile is set for KindJoin.
 	Profile Profile `json:"profile,omitzero"`
+	// Reason is set for KindAttached.
+	Reason MoveReason `json:"reason,omitempty"`
 
 	// Sequence is the segment, the first skipped segment, or the target of a jump.
 	Sequence uint64 `json:"sequence,omitempty"`
 	// StartOffset is the position in segment Sequence at which playback starts or continues.
 	StartOffset time.Duration `json:"start_offset,omitempty"`
 
-	// The following are set for KindSegment. Digest is the hash of the delivered bytes.
+	// The following are set for KindSegment and KindPart. Length is that of the whole segment. Digest is the hash of
+	// the delivered bytes or, for a part that equals its range of a generated segment, the hash of that segment.
 	Bitrate int64         `json:"bitrate,omitempty"`
 	Length  int           `json:"length,omitempty"`
 	Digest  Digest        `json:"digest,omitzero"`
 	PlayAt  time.Duration `json:"play_at,omitempty"`
+	// Speed is the playback speed, where 0 means 1.
+	Speed float64 `json:"speed,omitempty"`
+
+	// PartOffset and PartLength are the byte range of a KindPart. The KindSegment follows a segment's last part.
+	PartOffset int `json:"part_offset,omitempty"`
+	PartLength int `json:"part_length,omitempty"`
 
 	// The following are set for KindSkip. IsMissing means that the viewer was
 	// told that the segments do not exist.
@@ -113,4 +138,27 @@ type ReadBack struct {
 	Sequence uint64 `json:"sequence"`
 	// Digests holds the hashes of the returned bytes, by rendition; zero for a failed read.
 	Digests []Digest `json:"digests"`
+}
+
+// Copies is what one or more machines found in the data directories of their origin replicas.
+type Copies struct {
+	// InspectedCount is the number of pairs of a replica and an acknowledged sequence number that were inspected.
+	InspectedCount int64         `json:"inspected_count,omitempty"`
+	Missing        []MissingCopy `json:"missing,omitempty"`
+}
+
+// Merge adds the findings of other.
+func (c *Copies) Merge(other *Copies) {
+	c.InspectedCount += other.InspectedCount
+	c.Missing = append(c.Missing, other.Missing...)
+}
+
+// MissingCopy is an acknowledged segment of which one replica had no synced file.
+type MissingCopy struct {
+	Channel   int    `json:"channel"`
+	Sequence  uint64 `json:"sequence"`
+	Rendition int    `json:"rendition"`
+	// AcknowledgedAt is the time of the acknowledgement, at which the file was missing unless IsAfterRecovery is set.
+	AcknowledgedAt  time.Duration `json:"acknowledged_at"`
+	IsAfterRecovery bool          `json:"after_recovery,omitempty"`
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
 )
 
-// FileVersion identifies the format of a history file.
-const FileVersion = 1
+// FileVersion identifies the format of a history file. A file of version 1 is also valid as version 2.
+const FileVersion = 2
 
 const (
 	// maxLineLength leaves room for the header of a scenario with 100,000 nodes.
@@ -44,6 +44,8 @@ type Trailer struct {
 	SentBytes map[int]Series `json:"sent_bytes"`
 	// ReadBacks is nil if this generator's machine did not read the segments back.
 	ReadBacks []ReadBack `json:"read_backs"`
+	// Copies covers the origin replicas of this generator's machine.
+	Copies Copies `json:"copies,omitzero"`
 }
 
 // Writer writes a history file as JSON lines. It is safe for concurrent use.

@@ -27,6 +27,14 @@ func (r *Run) AddSentBytes(edge int, now time.Duration, byteCount int64) {
 	atomic.AddInt64(r.getEdgeLoad(edge).SentBytes.GetElement(GetTick(now)), byteCount)
 }
 
+// AddSteeringMediaBytes records that a steering node sent byteCount IP bytes of media at time now.
+func (r *Run) AddSteeringMediaBytes(now time.Duration, byteCount int64) {
+	atomic.AddInt64(r.steeringMediaBytes.GetElement(GetTick(now)), byteCount)
+}
+
+// GetSteeringMediaBytes returns the sums of AddSteeringMediaBytes. They may be read only after the last event.
+func (r *Run) GetSteeringMediaBytes() Series { return r.steeringMediaBytes }
+
 // CountViewersByEdge returns the number of attached viewers, by edge index.
 func (r *Run) CountViewersByEdge() []int {
 	counts := make([]int, len(r.edgeLoads))

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -14,6 +15,8 @@ type Interval struct {
 	Position time.Duration
 	// Bitrate is that of the segment being played, and 0 otherwise.
 	Bitrate int64
+	// Speed is the playback speed, and 0 unless a segment is being played.
+	Speed float64
 	// Skipped is the media time that was passed without being played. Start equals End then.
 	Skipped time.Duration
 	// FinishedSegmentCount is the number of segments that the playhead has left behind.
@@ -28,22 +31,37 @@ func (i *Interval) GetPosition(now time.Duration) time.Duration {
 	if i.Bitrate == 0 {
 		return i.Position + i.Skipped
 	}
-	return i.Position + now - i.Start
+	return i.Position + scaleDuration(now-i.Start, i.Speed)
 }
 
 // noHold is the notBefore of a span that plays as soon as the playhead reaches it.
 const noHold = time.Duration(math.MinInt64)
 
-// span is buffered media. An empty span marks the end of skipped segments.
-type span struct {
-	start, end time.Duration
-	notBefore  time.Duration
-	bitrate    int64
+const (
+	// minSpeed and maxSpeed bound the playback speed. A viewer that plays slower freezes for the difference.
+	minSpeed, maxSpeed = 0.95, 1.05
+	// holdTolerance absorbs the rounding difference between a viewer's playhead and the derived one.
+	holdTolerance = time.Millisecond
+)
+
+func clampSpeed(speed float64) float64 { return min(max(cmp.Or(speed, 1), minSpeed), maxSpeed) }
+
+func scaleDuration(duration time.Duration, factor float64) time.Duration {
+	return time.Duration(math.Round(float64(duration) * factor))
 }
 
-// player derives the playhead from the delivered segments: it plays them at
-// normal speed and freezes when it has none. It takes from the viewer only the
-// start offsets, the jumps and any deliberate wait, never its account of stalls.
+// span is buffered media. An empty span marks the end of skipped segments.
+type span struct {
+	start, end  time.Duration
+	notBefore   time.Duration
+	bitrate     int64
+	speed       float64
+	endsSegment bool
+}
+
+// player derives the playhead from the delivered media: it plays that and
+// freezes when it has none. It takes from the viewer only the start offsets,
+// the speed, the jumps and any deliberate wait, never its account of stalls.
 type player struct {
 	clock, position      time.Duration
 	buffer               []span
@@ -63,13 +81,11 @@ func (p *player) advancePlayhead(now time.Duration, intervals []Interval) []Inte
 		case p.buffer[0].start > p.position:
 			interval.Skipped = p.buffer[0].start - p.position
 			p.position = p.buffer[0].start
-		case p.buffer[0].notBefore > p.clock:
+		case p.buffer[0].notBefore > p.clock+holdTolerance:
 			p.clock = min(now, p.buffer[0].notBefore)
 		default:
-			played := min(now-p.clock, p.buffer[0].end-p.position)
-			interval.Bitrate = p.buffer[0].bitrate
-			p.clock += played
-			p.position += played
+			interval.Bitrate, interval.Speed = p.buffer[0].bitrate, p.buffer[0].speed
+			p.playFirstSpan(now)
 		}
 		interval.End = p.clock
 		intervals = append(intervals, interval)
@@ -77,7 +93,16 @@ func (p *player) advancePlayhead(now time.Duration, intervals []Interval) []Inte
 	return intervals
 }
 
-// jumpPlayhead moves the playhead forward to target.
+func (p *player) playFirstSpan(now time.Duration) {
+	first := &p.buffer[0]
+	if endTime := p.clock + scaleDuration(first.end-p.position, 1/first.speed); endTime <= now {
+		p.clock, p.position = endTime, first.end
+		return
+	}
+	p.clock, p.position = now, p.position+scaleDuration(now-p.clock, first.speed)
+}
+
+// jumpPlayhead moves the playhead forward to target. The buffered media then plays at speed 1.
 func (p *player) jumpPlayhead(target time.Duration, intervals []Interval) []Interval {
 	if target <= p.position {
 		return intervals
@@ -86,7 +111,7 @@ func (p *player) jumpPlayhead(target time.Duration, intervals []Interval) []Inte
 	interval.Skipped = target - p.position
 	p.position = target
 	for index := range p.buffer {
-		p.buffer[index].notBefore = noHold
+		p.buffer[index].notBefore, p.buffer[index].speed = noHold, 1
 	}
 	return append(intervals, interval)
 }
@@ -96,7 +121,7 @@ func (p *player) startInterval() Interval {
 }
 
 func (p *player) removeFirstSpan() {
-	if p.buffer[0].bitrate != 0 {
+	if p.buffer[0].endsSegment {
 		p.finishedSegmentCount++
 	}
 	p.buffer = slices.Delete(p.buffer, 0, 1)

@@ -25,6 +25,8 @@ type Run struct {
 	saves      []appendOnlyList[Save]
 	saveMutex  sync.Mutex
 	edgeLoads  []atomic.Pointer[EdgeLoad]
+	// steeringMediaBytes is the IP bytes of media that steering nodes sent in each tick.
+	steeringMediaBytes Series
 }
 
 // NewRun returns a run of plan in which nothing has happened.
@@ -34,6 +36,8 @@ func NewRun(plan *scenario.Scenario) *Run {
 		nodeFaults: make([]appendOnlyList[*Fault], len(plan.Nodes)),
 		saves:      make([]appendOnlyList[Save], len(plan.Channels)),
 		edgeLoads:  make([]atomic.Pointer[EdgeLoad], plan.EdgeCount),
+
+		steeringMediaBytes: NewSeries(plan.Duration),
 	}
 }
 

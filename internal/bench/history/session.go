@@ -19,8 +19,11 @@ type Session struct {
 	JoinTime time.Duration
 	// LastEdge is the viewer's current or most recent edge, or NoEdge before the first.
 	LastEdge int
-	// SegmentCount counts the delivered segments; the first came at PlayingSince.
+	// SegmentCount counts the delivered segments. The latest had Bitrate.
 	SegmentCount int
+	Bitrate      int64
+	// IsPlaying is set once the viewer holds enough to start playback, which it did at PlayingSince.
+	IsPlaying    bool
 	PlayingSince time.Duration
 	Reference    int64
 
@@ -31,6 +34,14 @@ type Session struct {
 	player                     player
 	failover                   Failover
 	lastOutage                 *Fault
+	// partialSequence is the segment of which parts have arrived, or 0.
+	partialSequence uint64
+	// bufferedUntil is the media time at which the latest part or segment ends.
+	bufferedUntil time.Duration
+	// lastSegmentTime is the time of the latest segment or, before the first, of the start of playback.
+	lastSegmentTime time.Duration
+	// wasRefused is set if a refusal came after the latest event that showed an edge.
+	wasRefused bool
 }
 
 // Failover is one viewer's recovery from the outage of its edge.
@@ -57,6 +68,12 @@ type Step struct {
 	HeldEdgeSince time.Duration
 	// MovedFrom is the viewer's former edge if the event shows another one, and otherwise NoEdge.
 	MovedFrom int
+	// IsRebalancing is set if a playing viewer left MovedFrom for its own gain.
+	IsRebalancing bool
+	// FormerEdge is Session.LastEdge before the event.
+	FormerEdge int
+	// IsStart is set if the event lets playback start.
+	IsStart bool
 	// IsFirstAttach is set if the event is the first that shows an edge.
 	IsFirstAttach bool
 	// Failover has a Fault if the event ends a failover.
@@ -69,8 +86,11 @@ func (s *Session) Apply(run *Run, event *Event, step *Step) {
 	if event.Kind == KindJoin {
 		*s = Session{Profile: event.Profile, JoinTime: event.Time, edge: NoEdge, LastEdge: NoEdge}
 	}
+	step.FormerEdge = s.LastEdge
 	s.detectOutage(run, event.Time)
 	s.updateEdge(run, step)
+	step.IsRebalancing = step.MovedFrom != NoEdge && s.IsPlaying && s.isRebalancing(run, step)
+	s.wasRefused = s.edge == NoEdge && (s.wasRefused || event.Kind == KindRetryAfter)
 	s.updatePlayer(run.Scenario.Channels[s.Channel].SegmentDuration, step)
 	s.updateFailover(step)
 }
@@ -140,31 +160,6 @@ func (s *Session) changeEdge(run *Run, step *Step, edge int) {
 	step.IsFirstAttach = s.LastEdge == NoEdge
 	if edge != s.LastEdge {
 		step.MovedFrom, s.LastEdge = s.LastEdge, edge
-	}
-}
-
-func (s *Session) updatePlayer(segmentDuration time.Duration, step *Step) {
-	event := step.Event
-	segmentStart := (time.Duration(event.Sequence) - 1) * segmentDuration
-	position := segmentStart + event.StartOffset
-	if s.SegmentCount == 0 {
-		if event.Kind != KindSegment {
-			return
-		}
-		s.PlayingSince = event.Time
-		s.player = player{clock: event.Time, position: position}
-	}
-	step.Intervals = s.player.advancePlayhead(event.Time, step.Intervals)
-	switch event.Kind {
-	case KindSegment:
-		s.SegmentCount++
-		s.player.buffer = append(s.player.buffer, span{position, segmentStart + segmentDuration, event.PlayAt, event.Bitrate})
-	case KindSkip:
-		end := time.Duration(event.LastSequence) * segmentDuration
-		s.player.buffer = append(s.player.buffer, span{start: end, end: end, notBefore: noHold})
-	case KindJump:
-		step.Intervals = s.player.jumpPlayhead(position, step.Intervals)
-	default:
 	}
 }
 

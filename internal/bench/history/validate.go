@@ -9,7 +9,7 @@ import (
 )
 
 var kinds = []Kind{
-	KindJoin, KindAttached, KindSegment, KindSkip, KindJump,
+	KindJoin, KindAttached, KindPart, KindSegment, KindSkip, KindJump,
 	KindRetryAfter, KindStreamLate, KindUnreachable, KindFailed, KindLeave,
 }
 
@@ -47,8 +47,8 @@ func (f *fileState) acceptRecord(record *Record) error {
 func validateHeader(header *Header) error {
 	plan := header.Scenario
 	switch {
-	case header.Version != FileVersion:
-		return fmt.Errorf("header.version must be %d, got %d", FileVersion, header.Version)
+	case header.Version < 1 || header.Version > FileVersion:
+		return fmt.Errorf("header.version must be between 1 and %d, got %d", FileVersion, header.Version)
 	case plan == nil:
 		return errors.New("header.scenario is missing")
 	case plan.Duration <= 0 || plan.Duration > maxDuration:
@@ -68,6 +68,9 @@ func (f *fileState) validateEvent(event *Event) error {
 	}
 	if event.Time < -maxDuration || event.Time > maxDuration {
 		return fmt.Errorf("event.time must be within %s of the start, got %s", maxDuration, event.Time)
+	}
+	if event.Kind == KindPart && (event.PartOffset < 0 || event.PartLength <= 0 || event.PartLength > event.Length-event.PartOffset) {
+		return fmt.Errorf("event.part_offset and part_length must be a range within length %d, got %d and %d", event.Length, event.PartOffset, event.PartLength)
 	}
 	var edgeErr error
 	if event.Edge != NoEdge {
@@ -89,6 +92,11 @@ func (f *fileState) validateFault(fault *Fault) error {
 }
 
 func (f *fileState) validateTrailer(trailer *Trailer) error {
+	for _, missing := range trailer.Copies.Missing {
+		if err := validateIndex("trailer.copies.missing.channel", missing.Channel, len(f.plan.Channels)); err != nil {
+			return err
+		}
+	}
 	for edge := range trailer.SentBytes {
 		if err := validateIndex("trailer.sent_bytes key", edge, f.plan.EdgeCount); err != nil {
 			return err

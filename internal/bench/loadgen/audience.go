@@ -2,11 +2,13 @@ package loadgen
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/bench/netem"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
 )
 
@@ -26,6 +28,31 @@ type visit struct {
 	linkStart             time.Duration
 	replayOffset          time.Duration
 	region, link, channel int32
+}
+
+// The streams of a visit's linkSeed that netem.Link does not use.
+const (
+	clientNetworkStream = 100 + iota
+	playerStream
+)
+
+// getClientNetwork returns the index of the viewer's client network within its region.
+func (v *visit) getClientNetwork(plan *scenario.Scenario) int {
+	if plan.ClientNetworkCount == 0 {
+		return int(v.link)
+	}
+	random := netem.NewRandom(v.linkSeed, clientNetworkStream)
+	return int(random.DrawFraction() * float64(plan.ClientNetworkCount))
+}
+
+func (v *visit) formatNetworkHint(plan *scenario.Scenario) string {
+	return fmt.Sprintf("network-%d-%d", v.region, v.getClientNetwork(plan))
+}
+
+// isHLS reports whether the viewer is a stock HLS player.
+func (v *visit) isHLS(plan *scenario.Scenario) bool {
+	random := netem.NewRandom(v.linkSeed, playerStream)
+	return random.DrawFraction() < plan.Links[v.link].HLSShare
 }
 
 // audienceSlot is one unit of an audience curve, which successive viewers occupy.

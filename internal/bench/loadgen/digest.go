@@ -9,14 +9,12 @@ import (
 // maxCachedDigestCount bounds a digestCache at about 3 MiB.
 const maxCachedDigestCount = 1 << 16
 
-// digestCache maps the xxHash of a segment to its SHA-256 digest. Almost every
+// digestCache maps the xxHash of a segment to its SHA-256 digest, for the viewers' own checks.
+// Almost every
 // delivery repeats an earlier one, and xxHash reads all of its bytes ten times
 // faster. Two different segments are confused with a probability of 2^-64.
 type digestCache struct {
 	digests map[uint64]media.Digest
-	// latest is the segment of the latest call to computeDigest, and latestDigest its result.
-	latest       []byte
-	latestDigest media.Digest
 }
 
 func (c *digestCache) computeDigest(segment []byte) media.Digest {
@@ -29,16 +27,5 @@ func (c *digestCache) computeDigest(segment []byte) media.Digest {
 		digest = media.ComputeDigest(segment)
 		c.digests[key] = digest
 	}
-	c.latest, c.latestDigest = segment, digest
 	return digest
-}
-
-// takeDigest returns the digest of a delivered segment, and reads it again
-// unless it is the one that a viewer has just verified.
-func (c *digestCache) takeDigest(segment []byte) media.Digest {
-	if len(segment) == 0 || len(segment) != len(c.latest) || &segment[0] != &c.latest[0] {
-		c.computeDigest(segment)
-	}
-	c.latest = nil
-	return c.latestDigest
 }

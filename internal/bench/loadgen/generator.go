@@ -61,6 +61,7 @@ type Generator struct {
 	shards    []*shard
 	history   *history.Writer
 	readBacks []history.ReadBack
+	copies    history.Copies
 	// cpuTime is the CPU time of this process during Run.
 	cpuTime time.Duration
 }
@@ -174,6 +175,14 @@ func (g *Generator) RecordReadBack(readBacks []history.ReadBack) {
 	g.readBacks = append([]history.ReadBack{}, readBacks...)
 }
 
+// RecordCopies tells the checker what the data directories of this machine's origin replicas held.
+func (g *Generator) RecordCopies(copies history.Copies) { g.copies = copies }
+
+// IsInReplayWindow reports whether the origin must still hold a sequence number of the channel with this index.
+func (g *Generator) IsInReplayWindow(channel int, sequence uint64) bool {
+	return checker.IsInReplayWindow(g.run, channel, sequence)
+}
+
 // CountViewersByEdge returns the number of this generator's attached viewers, by edge index.
 func (g *Generator) CountViewersByEdge() []int { return g.run.CountViewersByEdge() }
 
@@ -200,12 +209,13 @@ func (g *Generator) Finish() (*report.Result, error) {
 		}
 	}
 	result.Checks = *checker.Finish(g.run, checkers, g.readBacks)
+	result.Copies = g.copies
 	result.SetSharedResults(g.run)
 	result.Health.CPUSeconds = g.cpuTime.Seconds()
 	if g.history == nil {
 		return result, nil
 	}
-	trailer := &history.Trailer{SentBytes: make(map[int]history.Series), ReadBacks: g.readBacks}
+	trailer := &history.Trailer{SentBytes: make(map[int]history.Series), ReadBacks: g.readBacks, Copies: g.copies}
 	for edge, load := range result.Edges {
 		trailer.SentBytes[edge] = load.SentBytes
 	}

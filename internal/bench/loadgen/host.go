@@ -7,7 +7,6 @@ import (
 	"net/netip"
 
 	"github.com/bolero-sports/spillway/internal/bench/history"
-	"github.com/bolero-sports/spillway/internal/bench/report"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/viewer"
 )
@@ -53,7 +52,7 @@ func (v *emulatedViewer) HandleEvent(source viewer.Event) {
 	case history.KindSegment:
 		event.Bitrate, event.Length, event.PlayAt = source.Bitrate, len(source.Data), source.PlayAt
 		// Integrity is judged on the delivered bytes, not on the digest that the viewer reports.
-		event.Digest = v.shard.digests.takeDigest(source.Data)
+		event.Digest = v.shard.network.references.computeDigest(int(v.visit.channel), event, source.Data)
 		v.ReleaseBuffer(source.Data)
 	case history.KindSkip:
 		event.LastSequence = source.LastSequence
@@ -107,27 +106,15 @@ func (v *emulatedViewer) findServer(address netip.AddrPort) *server {
 // startEvent returns the shard's scratch event with the fields that all kinds share.
 func (v *emulatedViewer) startEvent(kind history.Kind) *history.Event {
 	v.finishHandoff()
-	v.link.Advance(v.clock)
 	event := &v.shard.event
 	*event = history.Event{
 		Kind: kind, Viewer: v.visit.id, Time: v.clock, Lag: max(0, v.shard.getTime()-v.clock-v.delayTolerance), Edge: history.NoEdge,
-		Reference: v.computeReference(), SentBytes: v.sentBytes, FollowsLinkLoss: v.followsLinkLoss,
+		SentBytes: v.sentBytes, FollowsLinkLoss: v.followsLinkLoss,
 	}
-	if v.edge != nil {
+	describeLink(event, &v.link, &v.shard.plan.Channels[v.visit.channel], v.clock)
+	if v.edge != nil && v.edge.isEdge {
 		event.Edge = v.edge.node
 	}
 	v.sentBytes = 0
 	return event
-}
-
-// computeReference returns the highest rendition within the usable share of the link, or else the lowest.
-func (v *emulatedViewer) computeReference() int64 {
-	renditions := v.shard.plan.Channels[v.visit.channel].Renditions
-	reference := renditions[0]
-	for _, bitrate := range renditions {
-		if float64(bitrate) <= report.UsableShare*v.getGoodput() {
-			reference = bitrate
-		}
-	}
-	return int64(reference)
 }

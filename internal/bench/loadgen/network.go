@@ -2,7 +2,6 @@ package loadgen
 
 import (
 	"cmp"
-	"fmt"
 	"net/netip"
 	"slices"
 	"sync"
@@ -16,10 +15,9 @@ type network struct {
 	servers          []server
 	serversByAddress map[netip.AddrPort]*server
 	linkClasses      []netem.LinkClass
+	references       *referenceCache
 	// steering holds, for the viewers of each region, the steering nodes of all regions, nearest first.
 	steering [][][]netip.AddrPort
-	// hints names each client network, by region and link class.
-	hints [][]string
 }
 
 // server is a node that viewers talk to.
@@ -39,6 +37,7 @@ type server struct {
 func newNetwork(config *Config) *network {
 	plan := config.Scenario
 	n := &network{servers: make([]server, len(plan.Nodes)), serversByAddress: make(map[netip.AddrPort]*server)}
+	n.references = newReferenceCache(plan.BuildPlan())
 	steeringByRegion := make([][]netip.AddrPort, len(plan.Regions))
 	for index, node := range plan.Nodes {
 		if node.Role != scenario.RoleEdge && node.Role != scenario.RoleSteering {
@@ -60,11 +59,6 @@ func newNetwork(config *Config) *network {
 	}
 	for region := range plan.Regions {
 		n.steering = append(n.steering, sortByDistance(plan, region, steeringByRegion))
-		var hints []string
-		for link := range plan.Links {
-			hints = append(hints, fmt.Sprintf("network-%d-%d", region, link))
-		}
-		n.hints = append(n.hints, hints)
 	}
 	for index := range plan.Links {
 		n.linkClasses = append(n.linkClasses, convertLinkClass(&plan.Links[index]))
@@ -94,6 +88,7 @@ func sortByDistance[T any](plan *scenario.Scenario, origin int, values []T) []T 
 func convertLinkClass(link *scenario.Link) netem.LinkClass {
 	class := netem.LinkClass{
 		Bandwidth:                   *convertRange(&link.Bandwidth),
+		UpstreamBandwidth:           *convertRange(&link.UpstreamBandwidth),
 		Jitter:                      link.Jitter,
 		Loss:                        *convertRange(&link.Loss),
 		BurstTimeFraction:           link.BurstLoss.TimeFraction,

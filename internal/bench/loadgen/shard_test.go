@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/bench/history"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
@@ -146,7 +147,7 @@ func TestUpstreamPath(t *testing.T) {
 }
 
 func TestReferenceIsWithinTheUsableShareOfTheLink(t *testing.T) {
-	testutil.ExpectNear(t, "reference", float64(newTestShard(t).viewer.computeReference()), 8e6, 0)
+	testutil.ExpectNear(t, "reference", float64(newTestShard(t).viewer.startEvent(history.KindJoin).Reference), 8e6, 0)
 }
 
 func TestDatagramPathDoesNotAllocate(t *testing.T) {

@@ -10,7 +10,9 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/bolero-sports/spillway/internal/bench/history"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/synthetic"
 )
 
 func TestTimerWheelExpiresEachItemOnceAndNeverEarly(t *testing.T) {
@@ -95,15 +97,32 @@ func TestSmallSocketBuffersAreMadeUpByMoreSockets(t *testing.T) {
 
 func TestDigestCacheSeesEveryChangedByte(t *testing.T) {
 	var cache digestCache
-	segment := make([]byte, 4096)
+	segment := make([]byte, 300)
 	for index := range segment {
-		if cache.computeDigest(segment) != media.ComputeDigest(segment) || cache.takeDigest(segment) != media.ComputeDigest(segment) {
-			t.Fatalf("wrong digest before byte %d changed", index)
-		}
-		// A viewer that delivers a reused buffer without verifying it must not get the earlier digest.
-		if segment[index]++; cache.takeDigest(segment) != media.ComputeDigest(segment) {
+		if segment[index]++; cache.computeDigest(segment) != media.ComputeDigest(segment) {
 			t.Fatalf("wrong digest after byte %d changed", index)
 		}
+	}
+}
+
+func TestReferenceCacheSeesEveryChangedByte(t *testing.T) {
+	stream := synthetic.Stream{Channel: "match", Bitrates: []int64{1000, 2000}, SegmentDuration: time.Second, MinSizeFactor: 1, MaxSizeFactor: 1}
+	cache := newReferenceCache(&synthetic.Plan{Schedules: []synthetic.Schedule{{Stream: stream}}})
+	segment := stream.GenerateSegment(1, 7)
+	published := media.ComputeDigest(segment)
+	event := history.Event{Sequence: 7, Bitrate: 2000, Length: len(segment), PartOffset: 100}
+	part := segment[100:200]
+	for index := range part {
+		if cache.computeDigest(0, &event, part) != published {
+			t.Fatal("a published part does not have its segment's digest")
+		}
+		if part[index]++; cache.computeDigest(0, &event, part) == published {
+			t.Fatalf("a part has its segment's digest after byte %d changed", index)
+		}
+		part[index]--
+	}
+	if event.PartOffset++; cache.computeDigest(0, &event, part) == published {
+		t.Error("a part at another offset has its segment's digest")
 	}
 }
 

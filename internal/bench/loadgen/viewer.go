@@ -95,7 +95,7 @@ func (s *shard) createViewer(visit *visit) (*emulatedViewer, error) {
 	if err == nil {
 		v.machine, err = viewer.NewViewer(viewer.Config{
 			Token: token, Channel: channel, Steering: s.network.steering[visit.region], ReplayOffset: visit.replayOffset,
-			RegionHint: s.plan.Regions[visit.region].Name, NetworkHint: s.network.hints[visit.region][visit.link],
+			RegionHint: s.plan.Regions[visit.region].Name, NetworkHint: visit.formatNetworkHint(s.plan),
 			ComputeDigest: s.digests.computeDigest,
 		}, v)
 	}
@@ -108,12 +108,8 @@ func (s *shard) createViewer(visit *visit) (*emulatedViewer, error) {
 }
 
 func (v *emulatedViewer) startJoinEvent() *history.Event {
-	visit := v.visit
 	event := v.startEvent(history.KindJoin)
-	event.Profile = history.Profile{
-		Region: v.region, Link: int(visit.link), Channel: int(visit.channel), IsReplay: visit.replayOffset > 0,
-		JoinFloor: 2 * (v.link.GetRTT() + v.link.GetJitter()), Goodput: v.getGoodput(),
-	}
+	event.Profile = v.visit.buildProfile(v.shard.plan, &v.link)
 	return event
 }
 
@@ -199,7 +195,7 @@ func (v *emulatedViewer) passDownstream(packet packet, departure, faultDelay tim
 // passUpstream queues a copy of datagram for the socket until it has crossed the link.
 func (v *emulatedViewer) passUpstream(server *server, datagram []byte) {
 	v.countLinkPacket()
-	arrival, isDelivered := v.link.SendUpstream(v.clock)
+	arrival, isDelivered := v.link.SendUpstreamPacket(v.clock, len(datagram)+netem.IPv4HeaderLength)
 	if !isDelivered {
 		v.countLinkDrop(server)
 		return
@@ -229,5 +225,3 @@ func (v *emulatedViewer) getRegionDelay(server *server) time.Duration {
 	}
 	return v.shard.plan.GetRegionRTT(v.region, server.region) / 2
 }
-
-func (v *emulatedViewer) getGoodput() float64 { return v.link.GetBandwidth() * (1 - v.link.GetLoss()) }

@@ -7,6 +7,8 @@ import "time"
 type burstProcess struct {
 	random     Random
 	start, end time.Duration
+	// longestDuration covers the bursts that ended since the previous takeLongestDuration.
+	longestDuration time.Duration
 }
 
 func newBurstProcess(class *LinkClass, random Random, now time.Duration) burstProcess {
@@ -28,9 +30,7 @@ func (p *burstProcess) isActive(class *LinkClass, now, departure time.Duration) 
 	if departure < p.start {
 		return false
 	}
-	for p.end <= now {
-		p.drawNextBurst(class)
-	}
+	p.skipEndedBursts(class, now)
 	// A copy looks ahead to departure: upstream packets that are sent before
 	// then must still meet the earlier bursts.
 	future := *p
@@ -38,6 +38,23 @@ func (p *burstProcess) isActive(class *LinkClass, now, departure time.Duration) 
 		future.drawNextBurst(class)
 	}
 	return departure >= future.start
+}
+
+func (p *burstProcess) skipEndedBursts(class *LinkClass, now time.Duration) {
+	for p.end <= now {
+		p.longestDuration = max(p.longestDuration, p.end-p.start)
+		p.drawNextBurst(class)
+	}
+}
+
+// takeLongestDuration returns the duration of the longest burst that was active since its previous call.
+func (p *burstProcess) takeLongestDuration(class *LinkClass, now time.Duration) time.Duration {
+	p.skipEndedBursts(class, now)
+	longest := p.longestDuration
+	if p.longestDuration = 0; p.start <= now {
+		longest = max(longest, p.end-p.start)
+	}
+	return longest
 }
 
 func (p *burstProcess) drawNextBurst(class *LinkClass) {

@@ -2,14 +2,19 @@ package netem
 
 import "time"
 
-// minQueuePacketCount is the size of the shallowest downstream queue.
+// minQueuePacketCount is the size of the shallowest queue.
 const minQueuePacketCount = 2
+
+// minOutageDuration is the shortest burst of loss during which a link counts as carrying nothing.
+const minOutageDuration = time.Second
 
 // LinkClass describes a population of access links.
 type LinkClass struct {
-	// Bandwidth is the downstream rate. The upstream rate is not limited.
+	// Bandwidth is the downstream rate.
 	Bandwidth Range[float64]
-	RTT       Range[time.Duration]
+	// UpstreamBandwidth is the zero range if the upstream rate is unlimited.
+	UpstreamBandwidth Range[float64]
+	RTT               Range[time.Duration]
 	// Jitter is the largest additional delay of a packet, in each direction.
 	Jitter time.Duration
 	// Loss is the independent drop probability of a packet, in each direction.
@@ -17,7 +22,7 @@ type LinkClass struct {
 	// BurstTimeFraction is the fraction of time in which the link drops every packet.
 	BurstTimeFraction float64
 	MeanBurstDuration time.Duration
-	// QueueDepth is the size of the downstream drop-tail queue, as time at the current bandwidth.
+	// QueueDepth is the size of the drop-tail queue in each direction, as time at the current bandwidth.
 	QueueDepth time.Duration
 	// MeanBandwidthChangeInterval is 0 if a link keeps its bandwidth.
 	MeanBandwidthChangeInterval time.Duration
@@ -49,6 +54,11 @@ type Link struct {
 	nextBandwidthChange time.Duration
 	nextUpdate          time.Duration
 	busyUntil           time.Duration
+
+	upstreamBandwidth float64
+	upstreamBusyUntil time.Duration
+	// lowestGoodput covers the time since the previous TakeLowestGoodput.
+	lowestGoodput float64
 }
 
 // NewLink draws a link of class that exists from time now.
@@ -62,12 +72,15 @@ func NewLink(class *LinkClass, seed uint64, now time.Duration) Link {
 		nextBandwidthChange: never,
 		nextUpdate:          now,
 		busyUntil:           now,
+		upstreamBusyUntil:   now,
 	}
 	link.rtt = class.RTT.Draw(&link.parameterRandom)
 	link.bandwidth = class.Bandwidth.Draw(&link.parameterRandom)
 	link.loss = class.Loss.Draw(&link.parameterRandom)
 	link.scheduleBandwidthChange(now)
+	link.upstreamBandwidth = class.UpstreamBandwidth.Draw(new(NewRandom(seed, 3)))
 	link.Advance(now)
+	link.lowestGoodput = link.GetGoodput()
 	return link
 }
 
@@ -83,25 +96,50 @@ func (l *Link) GetBandwidth() float64 { return l.bandwidth }
 // GetLoss returns the independent drop probability as of the latest packet or Advance.
 func (l *Link) GetLoss() float64 { return l.loss }
 
+// GetGoodput returns bandwidth x (1 - loss) as of the latest packet or Advance.
+func (l *Link) GetGoodput() float64 { return l.bandwidth * (1 - l.loss) }
+
+// TakeLowestGoodput returns the lowest goodput since its previous call, which is 0 after a burst of minOutageDuration.
+func (l *Link) TakeLowestGoodput(now time.Duration) float64 {
+	l.Advance(now)
+	lowest := l.lowestGoodput
+	if l.bursts.takeLongestDuration(l.class, now) >= minOutageDuration {
+		lowest = 0
+	}
+	l.lowestGoodput = l.GetGoodput()
+	return lowest
+}
+
 // SendDownstream passes a packet from a server through the queue, the loss and
 // the delay. It returns the arrival time at the viewer, or false for a drop.
 // Jitter can make a packet arrive before one that was sent earlier.
 func (l *Link) SendDownstream(now time.Duration, length int) (arrival time.Duration, delivered bool) {
 	l.Advance(now)
-	start := max(now, l.busyUntil)
-	departure := start + getTransmissionTime(length, l.bandwidth)
-	if departure-now > l.class.QueueDepth &&
-		departure-now > getTransmissionTime(minQueuePacketCount*MaxPacketLength, l.bandwidth) {
-		return 0, false
-	}
-	l.busyUntil = departure
-	return l.propagatePacket(now, departure)
+	return l.enqueuePacket(now, length, l.bandwidth, &l.busyUntil)
 }
 
-// SendUpstream returns the arrival time of a viewer's packet at a server, or false for a drop.
+// SendUpstream is SendUpstreamPacket for a packet whose transmission time is negligible.
 func (l *Link) SendUpstream(now time.Duration) (arrival time.Duration, delivered bool) {
+	return l.SendUpstreamPacket(now, 0)
+}
+
+// SendUpstreamPacket is SendDownstream for a packet from the viewer to a server.
+func (l *Link) SendUpstreamPacket(now time.Duration, length int) (arrival time.Duration, delivered bool) {
 	l.Advance(now)
-	return l.propagatePacket(now, now)
+	if l.upstreamBandwidth == 0 {
+		return l.propagatePacket(now, now)
+	}
+	return l.enqueuePacket(now, length, l.upstreamBandwidth, &l.upstreamBusyUntil)
+}
+
+func (l *Link) enqueuePacket(now time.Duration, length int, bandwidth float64, busyUntil *time.Duration) (time.Duration, bool) {
+	departure := max(now, *busyUntil) + getTransmissionTime(length, bandwidth)
+	if departure-now > l.class.QueueDepth &&
+		departure-now > getTransmissionTime(minQueuePacketCount*MaxPacketLength, bandwidth) {
+		return 0, false
+	}
+	*busyUntil = departure
+	return l.propagatePacket(now, departure)
 }
 
 func (l *Link) propagatePacket(now, departure time.Duration) (time.Duration, bool) {
@@ -141,6 +179,7 @@ func (l *Link) applyDueChanges(now time.Duration) {
 			l.bandwidth = l.bandwidthRange.Draw(&l.parameterRandom)
 			l.scheduleBandwidthChange(l.nextUpdate)
 		}
+		l.lowestGoodput = min(l.lowestGoodput, l.GetGoodput())
 	}
 }
 

@@ -28,9 +28,9 @@ type builder struct {
 	servers *Servers
 	run     *history.Run
 
-	all            *Network
-	links, regions []*Network
-	sentBytes      history.Series
+	all                     *Network
+	links, regions, players []*Network
+	sentBytes               history.Series
 	// referenceFactors scales each tick's references down to the edges' capacity.
 	referenceFactors []float64
 	// loadRatios holds each tick's largest load ratio, or 0 without a sample.
@@ -41,10 +41,12 @@ type builder struct {
 func Build(plan *scenario.Scenario, result *Result, servers Servers) *Report {
 	b := newBuilder(plan, result, &servers)
 	checks := checker.CheckCapacity(plan, result.Edges)
+	checks.Merge(checker.CheckCopies(plan, &result.Copies))
 	checks.Merge(&result.Checks)
 	report := &Report{
 		Version: Version, Valid: true, Seed: plan.Seed, Scale: plan.Scale, ProcessCounts: servers.ProcessCounts,
 		Violations: make(map[checker.Kind]int64), ViolationExamples: checks.Examples,
+		Unchecked: checks.ListUnchecked(), UnpromisedMisses: checks.UnpromisedCounts,
 		Windows: make(map[string]*Window), Faults: b.listFaultMarks(), TimeSeries: b.buildTimeSeries(),
 	}
 	for _, kind := range checker.Kinds {
@@ -68,11 +70,16 @@ func newBuilder(plan *scenario.Scenario, result *Result, servers *Servers) *buil
 	for range plan.Regions {
 		b.regions = append(b.regions, newNetwork(plan))
 	}
+	for range playerNames {
+		b.players = append(b.players, newNetwork(plan))
+	}
 	for key, network := range result.Networks {
 		b.all.merge(network)
 		b.links[key%len(plan.Links)].merge(network)
-		b.regions[key/len(plan.Links)].merge(network)
+		b.regions[key/len(plan.Links)%len(plan.Regions)].merge(network)
+		b.players[key/len(plan.Links)/len(plan.Regions)].merge(network)
 	}
+	b.sentBytes.Add(result.SteeringMediaBytes)
 	for _, load := range result.Edges {
 		b.sentBytes.Add(load.SentBytes)
 	}
@@ -103,15 +110,19 @@ func (b *builder) buildWindow(index int, interval scenario.Window) *Window {
 		ViewerMetrics: *b.buildViewerMetrics(b.all, index, interval),
 		MaxLoadRatio:  b.findMaxLoadRatio(interval.Start, interval.End),
 		Links:         make(map[string]*ViewerMetrics), Regions: make(map[string]*ViewerMetrics),
-		EdgeJoinCounts: make(map[string]int64),
+		Players: make(map[string]*ViewerMetrics), EdgeJoinCounts: make(map[string]int64),
 	}
 	verifiedBytes := float64(b.all.Windows[index].VerifiedBytes)
-	// The edges' own counts include what they sent to viewers that had left.
+	// The servers' own counts include what they sent to viewers that had left.
 	window.OverheadRatio = computeRatio(float64(b.sentBytes.Sum(interval.Start, interval.End))-verifiedBytes, verifiedBytes)
 	if usage, isKnown := b.servers.measureInterval(interval.Start, interval.End); isKnown {
 		window.OriginFetchesPerSegment = computeRatio(usage.OriginSegmentCount, usage.DistinctSegmentCount)
 		window.FillRatio = computeRatio(usage.FillBytes, verifiedBytes)
-		window.EdgeGbpsPerCore = computeRatio(8*verifiedBytes/bitsPerGigabit, usage.EdgeCPUSeconds)
+		cpuSeconds := usage.EdgeCPUSeconds
+		if b.result.SteeringMediaBytes.Sum(-scenario.WarmUp, b.plan.Duration) > 0 {
+			cpuSeconds += usage.SteeringCPUSeconds
+		}
+		window.EdgeGbpsPerCore = computeRatio(8*verifiedBytes/bitsPerGigabit, cpuSeconds)
 	}
 	if index < len(b.result.Uploads) {
 		window.Upload = b.result.Uploads[index].Summarize()
@@ -121,6 +132,9 @@ func (b *builder) buildWindow(index int, interval scenario.Window) *Window {
 	}
 	for region, network := range b.regions {
 		window.Regions[b.plan.Regions[region].Name] = b.buildViewerMetrics(network, index, interval)
+	}
+	for player, network := range b.players {
+		window.Players[playerNames[player]] = b.buildViewerMetrics(network, index, interval)
 	}
 	for edge := 0; edge < b.plan.EdgeCount && index < len(b.result.EdgeJoinCounts); edge++ {
 		window.EdgeJoinCounts[b.plan.Nodes[edge].Name] = b.result.EdgeJoinCounts[index][edge]
@@ -132,6 +146,7 @@ func (b *builder) buildViewerMetrics(network *Network, index int, interval scena
 	totals := &network.Windows[index]
 	return &ViewerMetrics{
 		Join:                    totals.Join.Summarize(),
+		Start:                   totals.Start.Summarize(),
 		JoinOverFloor:           totals.JoinOverFloor.Summarize(),
 		JoinCount:               totals.JoinCount,
 		UnfinishedJoinCount:     totals.UnfinishedJoinCount,
@@ -141,6 +156,8 @@ func (b *builder) buildViewerMetrics(network *Network, index int, interval scena
 		PeakViewerCount:         findMax(network.ViewerChanges.ComputeLevels(), interval.Start, interval.End),
 		StallRatio:              computeRatio(totals.FrozenSeconds+totals.SkippedSeconds, totals.WatchSeconds),
 		StalledViewerRatio:      computeRatio(float64(totals.StalledViewerCount), float64(totals.PlayingViewerCount)),
+		EarlyStalledViewerRatio: computeRatio(float64(totals.EarlyStalledViewerCount), float64(totals.StartedViewerCount)),
+		AdjustedSpeedRatio:      computeRatio(totals.AdjustedSpeedSeconds, totals.WatchSeconds-totals.FrozenSeconds),
 		FrozenSeconds:           roundSignificant(totals.FrozenSeconds),
 		SkippedSeconds:          roundSignificant(totals.SkippedSeconds),
 		LateNoticeCount:         totals.LateNoticeCount,
@@ -151,6 +168,8 @@ func (b *builder) buildViewerMetrics(network *Network, index int, interval scena
 		Failover:                totals.Failover.Summarize(),
 		MovedViewerCount:        totals.MovedViewerCount,
 		MovedStalledViewerCount: totals.MovedStalledViewerCount,
+		RebalancedViewerCount:   totals.RebalancedViewerCount,
+		RemoteViewerRatio:       computeRatio(totals.RemoteSeconds, totals.WatchSeconds),
 	}
 }
 

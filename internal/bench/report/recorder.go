@@ -31,11 +31,13 @@ type Recorder struct {
 type Viewer struct {
 	network *Network
 	// These times make a viewer count once in each window.
-	lastPlayTime, lastStallTime, lastRefusalTime, lastMoveTime, lastStalledMoveTime time.Duration
+	lastPlayTime, lastStallTime, lastRefusalTime, lastMoveTime, lastStalledMoveTime, lastRebalanceTime time.Duration
 	// unmatchedFrozen is frozen time that no skip has made up for, and
 	// unmatchedSkipped is the current interruption's skipped time beyond that.
 	unmatchedFrozen, unmatchedSkipped time.Duration
-	bitrate                           int64
+	// uncountedSkipped is skipped time that the next seconds of watch time will count.
+	uncountedSkipped time.Duration
+	bitrate          int64
 }
 
 // NewRecorder returns a recorder for viewers of plan.
@@ -58,11 +60,14 @@ func (r *Recorder) Observe(viewer *Viewer, step *history.Step) {
 	if event.Kind == history.KindJoin {
 		*viewer = Viewer{
 			network: r.getNetwork(&event.Profile), lastPlayTime: minTime, lastStallTime: minTime,
-			lastRefusalTime: minTime, lastMoveTime: minTime, lastStalledMoveTime: minTime,
+			lastRefusalTime: minTime, lastMoveTime: minTime, lastStalledMoveTime: minTime, lastRebalanceTime: minTime,
 		}
 	}
 	for index := range step.Intervals {
-		r.recordInterval(viewer, step.Session, &step.Intervals[index])
+		r.recordInterval(viewer, step, &step.Intervals[index])
+	}
+	if step.IsStart {
+		r.recordStart(viewer, step)
 	}
 	r.recordEdgeChange(viewer, step)
 	r.recordFailover(viewer, step)
@@ -96,6 +101,15 @@ func (r *Recorder) recordJoin(viewer *Viewer, event *history.Event) {
 	}
 }
 
+func (r *Recorder) recordStart(viewer *Viewer, step *history.Step) {
+	event, session := step.Event, step.Session
+	viewer.network.ViewerChanges.RaiseLevel(event.Time, r.plan.Duration, 1)
+	for totals := range r.findTotals(viewer, session.JoinTime) {
+		totals.StartedViewerCount++
+		totals.Start.AddDuration(max(session.PlayingSince, event.Time+event.Lag) - session.JoinTime)
+	}
+}
+
 func (r *Recorder) recordSegment(viewer *Viewer, step *history.Step) {
 	event, session := step.Event, step.Session
 	for totals := range r.findTotals(viewer, event.Time) {
@@ -109,7 +123,6 @@ func (r *Recorder) recordSegment(viewer *Viewer, step *history.Step) {
 	if session.SegmentCount > 1 {
 		return
 	}
-	viewer.network.ViewerChanges.RaiseLevel(event.Time, r.plan.Duration, 1)
 	// All renditions of a sequence number have the same size factor.
 	lowestBits := 8 * float64(event.Length) * float64(r.plan.Channels[session.Channel].Renditions[0]) / float64(event.Bitrate)
 	floor := toMilliseconds(session.JoinFloor) + 1000*lowestBits/session.Goodput
@@ -119,13 +132,17 @@ func (r *Recorder) recordSegment(viewer *Viewer, step *history.Step) {
 
 func (r *Recorder) recordLeave(viewer *Viewer, step *history.Step) {
 	now, session := step.Event.Time, step.Session
-	switch {
-	case session.SegmentCount > 0:
+	if session.IsPlaying {
 		viewer.network.ViewerChanges.RaiseLevel(now, r.plan.Duration, -1)
-	case now-session.JoinTime >= minUnfinishedWait:
-		r.addJoinSample(viewer, session, UnfinishedMilliseconds, UnfinishedMilliseconds)
-		for totals := range r.findTotals(viewer, session.JoinTime) {
-			totals.UnfinishedJoinCount++
+	}
+	if session.SegmentCount > 0 || now-session.JoinTime < minUnfinishedWait {
+		return
+	}
+	r.addJoinSample(viewer, session, UnfinishedMilliseconds, UnfinishedMilliseconds)
+	for totals := range r.findTotals(viewer, session.JoinTime) {
+		totals.UnfinishedJoinCount++
+		if !session.IsPlaying {
+			totals.Start.addValue(fineMapping, UnfinishedMilliseconds)
 		}
 	}
 }
@@ -173,10 +190,13 @@ func (r *Recorder) recordEdgeChange(viewer *Viewer, step *history.Step) {
 			}
 		}
 	}
-	if step.MovedFrom != history.NoEdge && session.SegmentCount > 0 {
+	if step.MovedFrom != history.NoEdge && session.IsPlaying {
 		r.getSecond(event.Time).MoveCount++
 		r.countViewerOnce(viewer, &viewer.lastMoveTime, event.Time, event.Time, func(totals *Totals) { totals.MovedViewerCount++ })
 		r.recordStalledMove(viewer)
+	}
+	if step.IsRebalancing {
+		r.countViewerOnce(viewer, &viewer.lastRebalanceTime, event.Time, event.Time, func(totals *Totals) { totals.RebalancedViewerCount++ })
 	}
 }
 
@@ -221,8 +241,20 @@ func (r *Recorder) countViewerOnce(viewer *Viewer, previous *time.Duration, firs
 	*previous = last
 }
 
+// playerNames is indexed by the player index of a network key.
+var playerNames = [...]string{"native", "hls"}
+
+// getNetworkKey returns (player index x region count + region index) x link class count + link class index.
+func getNetworkKey(plan *scenario.Scenario, profile *history.Profile) int {
+	group := profile.Region
+	if profile.IsHLS {
+		group += len(plan.Regions)
+	}
+	return group*len(plan.Links) + profile.Link
+}
+
 func (r *Recorder) getNetwork(profile *history.Profile) *Network {
-	key := profile.Region*len(r.plan.Links) + profile.Link
+	key := getNetworkKey(r.plan, profile)
 	if r.result.Networks[key] == nil {
 		r.result.Networks[key] = newNetwork(r.plan)
 	}

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/bolero-sports/spillway/internal/bench/checker"
@@ -30,10 +31,14 @@ type Report struct {
 	ProcessCounts     map[string]int                     `json:"process_counts"`
 	Violations        map[checker.Kind]int64             `json:"violations"`
 	ViolationExamples map[checker.Kind][]checker.Example `json:"violation_examples,omitempty"`
-	Generator         GeneratorMetrics                   `json:"generator"`
-	Windows           map[string]*Window                 `json:"windows"`
-	Faults            []FaultMark                        `json:"faults,omitempty"`
-	TimeSeries        TimeSeries                         `json:"time_series"`
+	// Unchecked lists the kinds of violation for which the run had nothing to judge.
+	Unchecked []checker.Kind `json:"unchecked,omitempty"`
+	// UnpromisedMisses is checker.Result.UnpromisedCounts.
+	UnpromisedMisses map[checker.Kind]int64 `json:"unpromised_hls_misses,omitempty"`
+	Generator        GeneratorMetrics       `json:"generator"`
+	Windows          map[string]*Window     `json:"windows"`
+	Faults           []FaultMark            `json:"faults,omitempty"`
+	TimeSeries       TimeSeries             `json:"time_series"`
 	// Deployment describes the machines and what each role used. The caller of Build may set it.
 	Deployment any `json:"deployment,omitempty"`
 }
@@ -50,6 +55,7 @@ type GeneratorMetrics struct {
 // ViewerMetrics describes some viewers in one window.
 type ViewerMetrics struct {
 	Join                    *Distribution `json:"join_ms"`
+	Start                   *Distribution `json:"start_ms"`
 	JoinOverFloor           *Distribution `json:"join_over_floor_ms"`
 	JoinCount               int64         `json:"join_count"`
 	UnfinishedJoinCount     int64         `json:"unfinished_join_count"`
@@ -59,6 +65,8 @@ type ViewerMetrics struct {
 	PeakViewerCount         int64         `json:"peak_viewer_count"`
 	StallRatio              *float64      `json:"stall_ratio"`
 	StalledViewerRatio      *float64      `json:"stalled_viewer_ratio"`
+	EarlyStalledViewerRatio *float64      `json:"early_stalled_viewer_ratio"`
+	AdjustedSpeedRatio      *float64      `json:"adjusted_speed_ratio"`
 	FrozenSeconds           float64       `json:"frozen_seconds"`
 	SkippedSeconds          float64       `json:"skipped_seconds"`
 	LateNoticeCount         int64         `json:"late_notice_count"`
@@ -69,6 +77,8 @@ type ViewerMetrics struct {
 	Failover                *Distribution `json:"failover_ms"`
 	MovedViewerCount        int64         `json:"moved_viewer_count"`
 	MovedStalledViewerCount int64         `json:"moved_stalled_viewer_count"`
+	RebalancedViewerCount   int64         `json:"rebalanced_viewer_count"`
+	RemoteViewerRatio       *float64      `json:"remote_viewer_ratio"`
 }
 
 // Window describes all viewers and the servers in one interval.
@@ -83,6 +93,7 @@ type Window struct {
 	Upload                  *Distribution             `json:"upload_ms"`
 	Links                   map[string]*ViewerMetrics `json:"links"`
 	Regions                 map[string]*ViewerMetrics `json:"regions"`
+	Players                 map[string]*ViewerMetrics `json:"players"`
 	EdgeJoinCounts          map[string]int64          `json:"edge_join_counts"`
 }
 
@@ -144,5 +155,6 @@ func ReadFile(path string) (*Report, error) {
 }
 
 func (r *Report) getChecks() *checker.Result {
-	return &checker.Result{Counts: r.Violations, Examples: r.ViolationExamples}
+	checked := slices.DeleteFunc(slices.Clone(checker.Kinds), func(kind checker.Kind) bool { return slices.Contains(r.Unchecked, kind) })
+	return &checker.Result{Counts: r.Violations, Examples: r.ViolationExamples, Checked: checked, UnpromisedCounts: r.UnpromisedMisses}
 }

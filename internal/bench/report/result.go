@@ -11,19 +11,22 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/history"
 )
 
-// ResultVersion identifies the JSON form of a Result.
-const ResultVersion = 1
+// ResultVersion identifies the JSON form of a Result. Version 1 has no start times, HLS viewers or list of checked kinds.
+const ResultVersion = 2
 
 // Result is what one or more generators observed. Its size depends on the
 // run's duration and on the edges that were used, not on the number of viewers.
 type Result struct {
 	Version int `json:"version"`
-	// Checks holds every kind of violation except capacity, which needs the merged Edges.
+	// Checks holds every kind of violation except those that need the merged Edges and Copies.
 	Checks checker.Result `json:"checks"`
+	Copies history.Copies `json:"copies,omitzero"`
 	Health Health         `json:"health"`
-	// Networks is keyed by region index x link class count + link class index.
+	// Networks is keyed by getNetworkKey.
 	Networks map[int]*Network          `json:"networks"`
 	Edges    map[int]*history.EdgeLoad `json:"edges"`
+	// SteeringMediaBytes is the IP bytes of media that steering nodes sent in each tick.
+	SteeringMediaBytes history.Series `json:"steering_media_bytes,omitempty"`
 	// EdgeJoinCounts holds the joins of each window, by edge index.
 	EdgeJoinCounts []map[int]int64 `json:"edge_join_counts"`
 	// Seconds holds one element for each second from time 0.
@@ -33,7 +36,7 @@ type Result struct {
 	Uploads []Sketch         `json:"uploads"`
 }
 
-// Network is the measurements of one link class in one region.
+// Network is the measurements of one kind of player on one link class in one region.
 type Network struct {
 	// Windows holds the whole run, then the scenario's windows.
 	Windows []Totals `json:"windows"`
@@ -49,6 +52,7 @@ type Network struct {
 // float seconds, because the watch time of a large run overflows a time.Duration.
 type Totals struct {
 	Join          Sketch `json:"join,omitzero"`
+	Start         Sketch `json:"start,omitzero"`
 	JoinOverFloor Sketch `json:"join_over_floor,omitzero"`
 	FirstRefusal  Sketch `json:"first_refusal,omitzero"`
 	Failover      Sketch `json:"failover,omitzero"`
@@ -61,14 +65,20 @@ type Totals struct {
 	StalledViewerCount      int64 `json:"stalled_viewer_count"`
 	MovedViewerCount        int64 `json:"moved_viewer_count"`
 	MovedStalledViewerCount int64 `json:"moved_stalled_viewer_count"`
+	RebalancedViewerCount   int64 `json:"rebalanced_viewer_count"`
+	// StartedViewerCount and EarlyStalledViewerCount belong to the window of the join.
+	StartedViewerCount      int64 `json:"started_viewer_count"`
+	EarlyStalledViewerCount int64 `json:"early_stalled_viewer_count"`
 	RenditionSwitchCount    int64 `json:"rendition_switch_count"`
 	LateNoticeCount         int64 `json:"late_notice_count"`
 	VerifiedBytes           int64 `json:"verified_bytes"`
 	SentBytes               int64 `json:"sent_bytes"`
 
-	WatchSeconds   float64 `json:"watch_seconds"`
-	FrozenSeconds  float64 `json:"frozen_seconds"`
-	SkippedSeconds float64 `json:"skipped_seconds"`
+	WatchSeconds         float64 `json:"watch_seconds"`
+	FrozenSeconds        float64 `json:"frozen_seconds"`
+	SkippedSeconds       float64 `json:"skipped_seconds"`
+	RemoteSeconds        float64 `json:"remote_seconds"`
+	AdjustedSpeedSeconds float64 `json:"adjusted_speed_seconds"`
 }
 
 // Second is the additive measurements of one second, for the plots.
@@ -100,6 +110,7 @@ func NewResult() *Result { return &Result{Version: ResultVersion} }
 // SetSharedResults copies from run, after its last event, what belongs to no single recorder.
 func (r *Result) SetSharedResults(run *history.Run) {
 	r.Edges, r.Faults, r.Uploads = run.GetEdgeLoads(), run.ListFaults(), nil
+	r.SteeringMediaBytes = run.GetSteeringMediaBytes()
 	for _, window := range listWindows(run.Scenario) {
 		var times Sketch
 		for _, upload := range run.ListUploads() {
@@ -113,13 +124,21 @@ func (r *Result) SetSharedResults(run *history.Run) {
 
 // Merge adds other, a Result of the same scenario, and keeps no reference to its counters.
 func (r *Result) Merge(other *Result) error {
-	if other.Version != ResultVersion {
-		return fmt.Errorf("result version must be %d, got %d", ResultVersion, other.Version)
+	if other.Version < 1 || other.Version > ResultVersion {
+		return fmt.Errorf("result version must be between 1 and %d, got %d", ResultVersion, other.Version)
 	}
 	r.Version = ResultVersion
 	r.Checks.Merge(&other.Checks)
+	r.Copies.Merge(&other.Copies)
 	r.Health.merge(&other.Health)
-	mergeMaps(&r.Networks, other.Networks, (*Network).merge)
+	r.SteeringMediaBytes.Add(other.SteeringMediaBytes)
+	mergeMaps(&r.Networks, other.Networks, func(network, added *Network) {
+		network.merge(added)
+		for index := 0; other.Version == 1 && index < len(added.Windows); index++ {
+			// Those viewers started with their first complete segment.
+			network.Windows[index].Start.Merge(&added.Windows[index].Join)
+		}
+	})
 	mergeMaps(&r.Edges, other.Edges, (*history.EdgeLoad).Add)
 	mergeSlices(&r.EdgeJoinCounts, other.EdgeJoinCounts, mergeCounts)
 	mergeSlices(&r.Seconds, other.Seconds, (*Second).merge)
@@ -141,6 +160,7 @@ func (n *Network) merge(other *Network) {
 
 func (t *Totals) merge(other *Totals) {
 	t.Join.Merge(&other.Join)
+	t.Start.Merge(&other.Start)
 	t.JoinOverFloor.Merge(&other.JoinOverFloor)
 	t.FirstRefusal.Merge(&other.FirstRefusal)
 	t.Failover.Merge(&other.Failover)
@@ -152,6 +172,9 @@ func (t *Totals) merge(other *Totals) {
 	t.StalledViewerCount += other.StalledViewerCount
 	t.MovedViewerCount += other.MovedViewerCount
 	t.MovedStalledViewerCount += other.MovedStalledViewerCount
+	t.RebalancedViewerCount += other.RebalancedViewerCount
+	t.StartedViewerCount += other.StartedViewerCount
+	t.EarlyStalledViewerCount += other.EarlyStalledViewerCount
 	t.RenditionSwitchCount += other.RenditionSwitchCount
 	t.LateNoticeCount += other.LateNoticeCount
 	t.VerifiedBytes += other.VerifiedBytes
@@ -159,6 +182,8 @@ func (t *Totals) merge(other *Totals) {
 	t.WatchSeconds += other.WatchSeconds
 	t.FrozenSeconds += other.FrozenSeconds
 	t.SkippedSeconds += other.SkippedSeconds
+	t.RemoteSeconds += other.RemoteSeconds
+	t.AdjustedSpeedSeconds += other.AdjustedSpeedSeconds
 }
 
 func (s *Second) merge(other *Second) {

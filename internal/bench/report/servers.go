@@ -18,6 +18,8 @@ type ServerSample struct {
 	Time time.Duration
 	// EdgeCPUSeconds is the user and system time of all edge processes.
 	EdgeCPUSeconds float64
+	// SteeringCPUSeconds is the same for the steering processes.
+	SteeringCPUSeconds float64
 	// OriginSegmentCount counts the segment bodies that the origin sent to
 	// shields, and DistinctSegmentCount the segments that shields requested.
 	OriginSegmentCount   float64
@@ -36,6 +38,7 @@ func (s *Servers) measureInterval(start, end time.Duration) (ServerSample, bool)
 	}
 	return ServerSample{
 		EdgeCPUSeconds:       measureIncrease(func(sample *ServerSample) float64 { return sample.EdgeCPUSeconds }),
+		SteeringCPUSeconds:   measureIncrease(func(sample *ServerSample) float64 { return sample.SteeringCPUSeconds }),
 		OriginSegmentCount:   measureIncrease(func(sample *ServerSample) float64 { return sample.OriginSegmentCount }),
 		DistinctSegmentCount: measureIncrease(func(sample *ServerSample) float64 { return sample.DistinctSegmentCount }),
 		FillBytes:            measureIncrease(func(sample *ServerSample) float64 { return sample.FillBytes }),

@@ -19,7 +19,7 @@ const noValue = "-"
 const deliveryLagWarningMilliseconds = 50
 
 var summaryColumns = []string{
-	"window", "peak", "joins", "join p50", "join p99", "over floor p99", "refused", "stall", "bitrate",
+	"window", "peak", "joins", "start p50", "start p99", "join p50", "join p99", "over floor p99", "refused", "stall", "bitrate",
 	"overhead", "Gbit/s", "failover p99", "moved", "load", "origin", "Gbit/s/core",
 }
 
@@ -50,20 +50,27 @@ func (r *Report) writeVerdicts(output io.Writer) error {
 	return errors.Join(err, r.getChecks().WriteSummary(output))
 }
 
-// buildSummaryRows returns the column names, each window, and the link classes of the whole run.
+// buildSummaryRows returns the column names, each window with its kinds of player, and the link classes of the whole run.
 func (r *Report) buildSummaryRows() [][]string {
 	rows := [][]string{summaryColumns}
 	for _, name := range r.listWindowNames() {
 		window := r.Windows[name]
 		rows = append(rows, append(formatViewerMetrics(name, &window.ViewerMetrics),
 			formatNumber(window.MaxLoadRatio, 2), formatNumber(window.OriginFetchesPerSegment, 1), formatNumber(window.EdgeGbpsPerCore, 2)))
-		if name != WholeRun || len(window.Links) < 2 {
-			continue
+		if name == WholeRun && len(window.Links) > 1 {
+			rows = appendGroupRows(rows, window.Links)
 		}
-		for _, link := range slices.Sorted(maps.Keys(window.Links)) {
-			if metrics := window.Links[link]; metrics != nil {
-				rows = append(rows, append(formatViewerMetrics("  "+link, metrics), "", "", ""))
-			}
+		if hls := window.Players[playerNames[1]]; hls != nil && hls.JoinCount+hls.PeakViewerCount > 0 {
+			rows = appendGroupRows(rows, window.Players)
+		}
+	}
+	return rows
+}
+
+func appendGroupRows(rows [][]string, groups map[string]*ViewerMetrics) [][]string {
+	for _, name := range slices.Sorted(maps.Keys(groups)) {
+		if metrics := groups[name]; metrics != nil {
+			rows = append(rows, append(formatViewerMetrics("  "+name, metrics), "", "", ""))
 		}
 	}
 	return rows
@@ -87,16 +94,20 @@ func (r *Report) formatScale() string {
 }
 
 func formatViewerMetrics(name string, metrics *ViewerMetrics) []string {
-	joinP50 := noValue
-	if metrics.Join != nil {
-		joinP50 = formatMilliseconds(metrics.Join.P50)
-	}
 	return []string{
 		name, strconv.FormatInt(metrics.PeakViewerCount, 10), strconv.FormatInt(metrics.JoinCount, 10),
-		joinP50, formatP99(metrics.Join), formatP99(metrics.JoinOverFloor), strconv.FormatInt(metrics.RefusedViewerCount, 10),
+		formatP50(metrics.Start), formatP99(metrics.Start), formatP50(metrics.Join), formatP99(metrics.Join),
+		formatP99(metrics.JoinOverFloor), strconv.FormatInt(metrics.RefusedViewerCount, 10),
 		formatNumber(metrics.StallRatio, 5), formatNumber(metrics.BitrateRatio, 3), formatNumber(metrics.OverheadRatio, 3),
 		formatNumber(&metrics.VerifiedGbps, 2), formatP99(metrics.Failover), strconv.FormatInt(metrics.MovedViewerCount, 10),
 	}
+}
+
+func formatP50(distribution *Distribution) string {
+	if distribution == nil {
+		return noValue
+	}
+	return formatMilliseconds(distribution.P50)
 }
 
 func formatP99(distribution *Distribution) string {

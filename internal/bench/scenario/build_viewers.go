@@ -30,6 +30,8 @@ func (b *builder) addLinks() error {
 			QueueDepth: time.Duration(entry.QueueDepth),
 			Changes:    changes,
 
+			HLSShare:                    float64(entry.HLSShare),
+			UpstreamBandwidth:           Range[units.Rate](entry.UpstreamBandwidth),
 			MeanBandwidthChangeInterval: time.Duration(entry.MeanBandwidthChangeInterval),
 		})
 		return cmp.Or(entry.validateName(), names.addName(entry.Name), strictyaml.Prefix("burst_loss", burstErr), changesErr)

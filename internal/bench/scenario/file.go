@@ -27,6 +27,8 @@ type scenarioFile struct {
 	Audience  []groupEntry         `yaml:"audience" required:"true"`
 	Faults    []faultEntry         `yaml:"faults"`
 	Windows   map[string]timeRange `yaml:"windows"`
+
+	ClientNetworkCount *int `yaml:"client_network_count"`
 }
 
 // SetDefaults implements strictyaml.Defaulter.
@@ -91,7 +93,9 @@ type linkEntry struct {
 	QueueDepth  timeValue        `yaml:"queue_depth"`
 	Changes     []changeEntry    `yaml:"changes"`
 
-	MeanBandwidthChangeInterval meanInterval `yaml:"mean_bandwidth_change_interval"`
+	HLSShare                    probability       `yaml:"hls_share"`
+	UpstreamBandwidth           optionalRateRange `yaml:"upstream_bandwidth"`
+	MeanBandwidthChangeInterval meanInterval      `yaml:"mean_bandwidth_change_interval"`
 }
 
 // SetDefaults implements strictyaml.Defaulter.

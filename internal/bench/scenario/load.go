@@ -51,11 +51,14 @@ func (b *builder) Validate() error {
 		Seed:     *cmp.Or(b.overrides.Seed, &b.Seed),
 		Duration: time.Duration(b.Duration),
 		Scale:    b.Scale.applyOverride(b.overrides.Scale),
+
+		ClientNetworkCount: getOrZero(b.ClientNetworkCount),
 	}
 	b.regionNames, b.channelNames = instanceNames{}, instanceNames{}
 	if err := cmp.Or(
 		strictyaml.Require(b.Duration > 0, "duration", "above 0s", b.Duration),
 		strictyaml.Prefix("scale", b.Scale.validate()),
+		requireCount("client_network_count", *cmp.Or(b.ClientNetworkCount, new(1)), 1, maxViewerCount),
 		strictyaml.Require(len(b.Audience) > 0, "audience", "a list of at least 1 group", 0),
 	); err != nil {
 		return err

@@ -4,6 +4,7 @@ package scenario
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -32,6 +33,8 @@ type Scenario struct {
 	Channels []Channel
 	Links    []Link
 	Audience []Group
+	// ClientNetworkCount is the number of client networks in each region, or 0 for one per link class.
+	ClientNetworkCount int `json:",omitzero"`
 	// Faults is in order of At.
 	Faults []Fault
 	// Windows is in order of Start, and does not include the whole run.
@@ -76,6 +79,10 @@ type Link struct {
 	MeanBandwidthChangeInterval time.Duration
 	// Changes is in order of At.
 	Changes []LinkChange
+	// HLSShare is the fraction of the class's viewers that are stock HLS players.
+	HLSShare float64 `json:",omitzero"`
+	// UpstreamBandwidth is the zero range if the upstream rate is unlimited.
+	UpstreamBandwidth Range[units.Rate] `json:",omitzero"`
 }
 
 // BurstLoss describes outages of a link. The zero value means none.
@@ -140,6 +147,11 @@ type Range[T ~int64 | ~float64] struct {
 // Draw maps uniform, a random number in [0, 1), into the range.
 func (r Range[T]) Draw(uniform float64) T {
 	return r.Min + T(uniform*float64(r.Max-r.Min))
+}
+
+// HasHLSViewers reports whether any viewer can be a stock HLS player.
+func (s *Scenario) HasHLSViewers() bool {
+	return slices.ContainsFunc(s.Links, func(link Link) bool { return link.Share > 0 && link.HLSShare > 0 })
 }
 
 // GetRegionRTT returns the round-trip time added between two regions, 0 inside one.

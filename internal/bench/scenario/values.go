@@ -15,16 +15,17 @@ const maxTime = 720 * time.Hour
 
 // The scalar types of the file. Each implements encoding.TextUnmarshaler and checks its own bounds.
 type (
-	timeValue        time.Duration
-	meanInterval     time.Duration
-	probability      float64
-	timeRange        Range[time.Duration]
-	replayOffset     Range[time.Duration]
-	rateRange        Range[units.Rate]
-	probabilityRange Range[float64]
-	factorRange      Range[float64]
-	selection        string
-	peerSet          string
+	timeValue         time.Duration
+	meanInterval      time.Duration
+	probability       float64
+	timeRange         Range[time.Duration]
+	replayOffset      Range[time.Duration]
+	rateRange         Range[units.Rate]
+	optionalRateRange Range[units.Rate]
+	probabilityRange  Range[float64]
+	factorRange       Range[float64]
+	selection         string
+	peerSet           string
 )
 
 const (
@@ -49,6 +50,13 @@ func (v *meanInterval) UnmarshalText(text []byte) (err error) {
 		return fmt.Errorf("must be above 0s, got %q", text)
 	}
 	return err
+}
+
+func (r *optionalRateRange) UnmarshalText(text []byte) error {
+	if strings.EqualFold(string(text), "unlimited") {
+		return nil
+	}
+	return (*rateRange)(r).UnmarshalText(text)
 }
 
 func (v *probability) UnmarshalText(text []byte) (err error) {

@@ -148,6 +148,14 @@ func (v *Viewer) Deliver(now time.Duration, sequence uint64) *history.Event {
 	return event
 }
 
+// DeliverQuarter appends the quarter with the given index of a published segment, to be played from playAt.
+func (v *Viewer) DeliverQuarter(now time.Duration, sequence uint64, index int, playAt time.Duration) *history.Event {
+	event := v.Deliver(now, sequence)
+	event.Kind, event.PlayAt, event.StartOffset = history.KindPart, playAt, time.Duration(index)*SegmentDuration/4
+	event.PartOffset, event.PartLength = index*event.Length/4, event.Length/4
+	return event
+}
+
 // Play delivers the segments from first to last, each DeliveryDelay after its save.
 func (v *Viewer) Play(first, last uint64) {
 	for sequence := first; sequence <= last; sequence++ {

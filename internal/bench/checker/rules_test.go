@@ -1,0 +1,150 @@
+package checker_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench/checker"
+	"github.com/bolero-sports/spillway/internal/bench/history"
+	"github.com/bolero-sports/spillway/internal/bench/history/historytest"
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
+)
+
+func TestCopies(t *testing.T) {
+	missing := history.MissingCopy{Sequence: 3, Rendition: 1}
+	otherRendition, afterRecovery := missing, missing
+	otherRendition.Rendition, afterRecovery.IsAfterRecovery = 0, true
+	record := func(copies ...history.MissingCopy) func(*historytest.Script) {
+		return func(s *historytest.Script) { s.Trailer.Copies = history.Copies{InspectedCount: 90, Missing: copies} }
+	}
+	runCases(t, []checkCase{
+		{"two copies at every stage", record(missing, otherRendition, afterRecovery), nil},
+		{"one copy at the acknowledgement", record(missing, missing), counts{checker.Durability: 1}},
+		{"one copy after recovery", record(afterRecovery, afterRecovery), counts{checker.Durability: 1}},
+		{"no copy counts once", record(missing, missing, missing, afterRecovery, afterRecovery), counts{checker.Durability: 1}},
+	})
+}
+
+func TestParts(t *testing.T) {
+	deliverQuarters := func(script *historytest.Script, indexes ...int) *historytest.Viewer {
+		viewer := script.Start(0, 3)
+		for _, index := range indexes {
+			viewer.DeliverQuarter(8*second, 4, index, 8*second)
+		}
+		return viewer
+	}
+	order := counts{checker.Order: 1}
+	runCases(t, []checkCase{
+		{"in order", func(s *historytest.Script) { deliverQuarters(s, 0, 1, 2, 3).Play(4, 6) }, nil},
+		{"skip after a part", func(s *historytest.Script) {
+			viewer := deliverQuarters(s, 0)
+			viewer.Skip(10*second, 4, 4)
+			viewer.Play(5, 6)
+		}, nil},
+		{"twice", func(s *historytest.Script) { deliverQuarters(s, 0, 1, 1) }, order},
+		{"omitted", func(s *historytest.Script) { deliverQuarters(s, 0, 2) }, order},
+		{"segment before its last part", func(s *historytest.Script) { deliverQuarters(s, 0, 1).Play(4, 4) }, order},
+		{"next segment without a skip marker", func(s *historytest.Script) { deliverQuarters(s, 0).Play(5, 5) }, order},
+		{"two renditions", func(s *historytest.Script) {
+			viewer := deliverQuarters(s, 0)
+			viewer.Bitrate = historytest.LowBitrate
+			viewer.DeliverQuarter(8*second, 4, 1, 8*second).PartOffset *= 4
+		}, order},
+		{"other bytes", func(s *historytest.Script) { deliverQuarters(s, 0).Events[5].Digest[0]++ }, counts{checker.Integrity: 1}},
+	})
+}
+
+func TestStarvation(t *testing.T) {
+	// starve gives a replay viewer, to which live_lag does not apply, only its own notices from 6.5 s until it leaves.
+	starve := func(script *historytest.Script, duration time.Duration) *historytest.Viewer {
+		viewer := script.Start(0, 3)
+		viewer.Events[0].Profile.IsReplay = true
+		viewer.Add(history.KindStreamLate, 10*second)
+		viewer.Skip(14*second, 4, 6)
+		viewer.Add(history.KindLeave, 6500*millisecond+duration)
+		return viewer
+	}
+	runCases(t, []checkCase{
+		{"own notices and skips", func(s *historytest.Script) { starve(s, 10100*millisecond) }, counts{checker.SilentStall: 1}},
+		{"within the limit", func(s *historytest.Script) { starve(s, 9900*millisecond) }, nil},
+		{"refusal", func(s *historytest.Script) { starve(s, 11*second).Events[5].Kind = history.KindRetryAfter }, nil},
+		{"slow link", func(s *historytest.Script) { starve(s, 11*second).Events[5].IsLinkTooSlow = true }, nil},
+		{"stream is not saved", func(s *historytest.Script) {
+			s.Uploads = s.Uploads[:5]
+			starve(s, 11*second)
+		}, nil},
+		{"no room", func(s *historytest.Script) {
+			s.Scenario.Audience[0].Viewers[0].ViewerCount = 800
+			starve(s, 11*second)
+		}, nil},
+		{"no shield", func(s *historytest.Script) {
+			s.AddFault(killAt(7*second), s.Scenario.ListNodes(scenario.RoleShield, scenario.Any)...)
+			starve(s, 11*second)
+		}, nil},
+		{"another region has the stream", func(s *historytest.Script) {
+			s.AddFault(killAt(7*second), s.Scenario.ListNodes(scenario.RoleShield, 0)...)
+			starve(s, 11*second)
+		}, counts{checker.SilentStall: 1}},
+		{"not promised to a stock player", func(s *historytest.Script) { starve(s, 11*second).Events[0].Profile.IsHLS = true }, nil},
+	})
+}
+
+func TestRebalancing(t *testing.T) {
+	// move takes a viewer from edge 1 to edge 2 at 15 s, after segment 7.
+	move := func(script *historytest.Script, reason history.MoveReason) *historytest.Viewer {
+		viewer := script.Start(1, 7)
+		viewer.Attach(15*second, 2).Reason = reason
+		return viewer
+	}
+	lowerRendition := func(script *historytest.Script, reason history.MoveReason) {
+		viewer := move(script, reason)
+		viewer.Bitrate = historytest.LowBitrate
+		viewer.Play(8, 12)
+	}
+	moveAfterDeath := func(script *historytest.Script, deathTime time.Duration, deadEdge int) {
+		script.AddFault(killAt(deathTime), deadEdge)
+		move(script, history.ReasonRebalance).Play(8, 12)
+	}
+	moveTwice := func(script *historytest.Script, last uint64) {
+		viewer := move(script, history.ReasonRebalance)
+		viewer.Play(8, last)
+		viewer.Attach(historytest.GetSaveTime(last)+3*second, 0).Reason = history.ReasonRebalance
+	}
+	violation := counts{checker.Failover: 1}
+	runCases(t, []checkCase{
+		{"no effect", func(s *historytest.Script) { move(s, history.ReasonRebalance).Play(8, 12) }, nil},
+		{"stall", func(s *historytest.Script) { move(s, history.ReasonRebalance).Deliver(16700*millisecond, 8) }, violation},
+		{"skip", func(s *historytest.Script) { move(s, history.ReasonRebalance).Skip(16*second, 8, 8) }, violation},
+		{"lower rendition", func(s *historytest.Script) { lowerRendition(s, history.ReasonRebalance) }, violation},
+		{"claim of a failover from a working edge", func(s *historytest.Script) { lowerRendition(s, history.ReasonFailover) }, violation},
+		{"claim of an overload at the full rendition", func(s *historytest.Script) { lowerRendition(s, history.ReasonLeave) }, violation},
+		{"move from an overloaded edge", func(s *historytest.Script) {
+			s.AddFault(scenario.Fault{At: 10 * second, Duration: 30 * second, Action: scenario.ActionLimitCapacity, CapacityFactor: 0.1}, 1)
+			lowerRendition(s, history.ReasonLeave)
+		}, nil},
+		{"lower rendition on a slower link", func(s *historytest.Script) {
+			lowerRendition(s, history.ReasonRebalance)
+			s.Viewers[0].Events[10].Reference = historytest.LowBitrate
+		}, nil},
+		{"2 s after a death", func(s *historytest.Script) { moveAfterDeath(s, 13*second, 0) }, nil},
+		{"4 s after a death", func(s *historytest.Script) { moveAfterDeath(s, 11*second, 0) }, violation},
+		{"11 s after a death", func(s *historytest.Script) { moveAfterDeath(s, 4*second, 0) }, nil},
+		{"4 s after a death in another region", func(s *historytest.Script) { moveAfterDeath(s, 11*second, 3) }, nil},
+		{"second move after 28 s", func(s *historytest.Script) { moveTwice(s, 21) }, violation},
+		{"second move after 32 s", func(s *historytest.Script) { moveTwice(s, 23) }, nil},
+	})
+}
+
+func TestFailoverIsUncheckedWithoutADeath(t *testing.T) {
+	script := historytest.NewScript(t)
+	script.Start(0, 10).Leave(0)
+	result, err := checker.CheckHistory(bytes.NewReader(script.Encode(t)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if unchecked := result.ListUnchecked(); !slices.Equal(unchecked, []checker.Kind{checker.Failover}) || result.FormatVerdict(checker.Failover) != "not checked" {
+		t.Errorf("unchecked kinds = %v, expected only failover", unchecked)
+	}
+}

@@ -1,0 +1,76 @@
+package loadgen
+
+import (
+	"bytes"
+	"sync"
+
+	"github.com/bolero-sports/spillway/internal/bench/history"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/synthetic"
+)
+
+// maxReferenceBytes bounds each of the two generations of a referenceCache.
+const maxReferenceBytes = 128 << 20
+
+// referenceCache regenerates the published segments, so that integrity is judged on every byte
+// that the application receives, with nothing that a viewer computed. It is safe for concurrent use.
+type referenceCache struct {
+	plan *synthetic.Plan
+
+	mutex sync.Mutex
+	// current replaces previous when it holds maxReferenceBytes.
+	current, previous map[referenceKey]*referenceSegment
+	currentBytes      int
+}
+
+type referenceKey struct {
+	channel, rendition int
+	sequence           uint64
+}
+
+type referenceSegment struct {
+	once   sync.Once
+	data   []byte
+	digest media.Digest
+}
+
+func newReferenceCache(plan *synthetic.Plan) *referenceCache {
+	return &referenceCache{plan: plan, current: make(map[referenceKey]*referenceSegment)}
+}
+
+// computeDigest returns the history.Event.Digest of data, which is the part or segment of event.
+func (c *referenceCache) computeDigest(channel int, event *history.Event, data []byte) media.Digest {
+	// Scaling can give several renditions one bitrate.
+	for rendition, bitrate := range c.plan.Schedules[channel].Bitrates {
+		if bitrate != event.Bitrate {
+			continue
+		}
+		segment := c.getSegment(referenceKey{channel, rendition, event.Sequence})
+		if len(segment.data) == event.Length && bytes.HasPrefix(segment.data[min(event.PartOffset, event.Length):], data) {
+			return segment.digest
+		}
+	}
+	return media.ComputeDigest(data)
+}
+
+func (c *referenceCache) getSegment(key referenceKey) *referenceSegment {
+	stream := &c.plan.Schedules[key.channel].Stream
+	c.mutex.Lock()
+	segment := c.current[key]
+	if segment == nil {
+		if segment = c.previous[key]; segment == nil {
+			segment = new(referenceSegment)
+		}
+		if c.currentBytes >= maxReferenceBytes {
+			c.previous, c.current, c.currentBytes = c.current, make(map[referenceKey]*referenceSegment), 0
+		}
+		c.current[key] = segment
+		c.currentBytes += stream.GetLength(key.rendition, key.sequence)
+	}
+	c.mutex.Unlock()
+	segment.once.Do(func() {
+		segment.data = stream.GenerateSegment(key.rendition, key.sequence)
+		segment.digest = media.ComputeDigest(segment.data)
+	})
+	return segment
+}
