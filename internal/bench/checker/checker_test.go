@@ -147,7 +147,7 @@ func TestSilentStall(t *testing.T) {
 		viewer := script.Join(0)
 		viewer.Add(kind, 4*second)
 		viewer.Add(kind, 8*second)
-		viewer.Leave(4 * second)
+		viewer.Leave(1900 * millisecond)
 	}
 	runCases(t, []checkCase{
 		{"join without an answer", func(s *historytest.Script) { s.Join(0).Leave(5100 * millisecond) }, counts{checker.SilentStall: 1}},
@@ -200,7 +200,7 @@ func TestFailover(t *testing.T) {
 		resume(viewer, 16*second)
 	}
 	moveBystander := func(script *historytest.Script, deathTime time.Duration) *history.Event {
-		script.AddFault(killAt(deathTime), 0)
+		script.AddFault(killAt(deathTime), 3)
 		return script.Start(1, 4).Attach(10*second, 2)
 	}
 	violation := counts{checker.Failover: 1}

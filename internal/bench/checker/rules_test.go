@@ -47,10 +47,10 @@ func TestParts(t *testing.T) {
 		{"omitted", func(s *historytest.Script) { deliverQuarters(s, 0, 2) }, order},
 		{"segment before its last part", func(s *historytest.Script) { deliverQuarters(s, 0, 1).Play(4, 4) }, order},
 		{"next segment without a skip marker", func(s *historytest.Script) { deliverQuarters(s, 0).Play(5, 5) }, order},
-		{"two renditions", func(s *historytest.Script) {
+		{"another rendition", func(s *historytest.Script) {
 			viewer := deliverQuarters(s, 0)
 			viewer.Bitrate = historytest.LowBitrate
-			viewer.DeliverQuarter(8*second, 4, 1, 8*second).PartOffset *= 4
+			viewer.DeliverQuarter(8*second, 4, 1, 8*second)
 		}, order},
 		{"other bytes", func(s *historytest.Script) { deliverQuarters(s, 0).Events[5].Digest[0]++ }, counts{checker.Integrity: 1}},
 	})

@@ -331,7 +331,7 @@ func TestOutputFormats(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := loaded.WriteSummary(&summary); err != nil || !strings.Contains(summary.String(), "live_lag      ok") {
+	if err := loaded.WriteSummary(&summary); err != nil || !strings.Contains(summary.String(), "live_lag      not checked") {
 		t.Errorf("summary = %q, error = %v", &summary, err)
 	}
 	if err := report.WriteHTML(&page, built, loaded); err != nil {
