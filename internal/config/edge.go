@@ -36,6 +36,14 @@ func (m *RepairMode) UnmarshalText(text []byte) error {
 	return strictyaml.ParseChoice(m, text, RepairTail, RepairSized, RepairFixed, RepairFeedback)
 }
 
+// SendMethod selects how an edge passes symbols to the kernel. journal/zero-copy.md compares the methods.
+type SendMethod string
+
+// UnmarshalText implements encoding.TextUnmarshaler. It ignores letter case.
+func (m *SendMethod) UnmarshalText(text []byte) error {
+	return strictyaml.ParseChoice(m, text, "auto", "zerocopy", "splice", "copy")
+}
+
 // EdgeSettings is the `edge` section, which applies to every edge node.
 type EdgeSettings struct {
 	// Workers is the number of UDP sockets, each with its own thread. 0 means one per 5 Gbps of capacity,
@@ -45,6 +53,9 @@ type EdgeSettings struct {
 	// CPU of an edge with few viewers, and is off because it adds half of itself to each join. Set it when
 	// dozens of edges share one core, as in a benchmark: see journal/scale.md. A change takes effect at the next start.
 	WakeInterval time.Duration `yaml:"wake_interval"`
+	// SendMethod is auto, which chooses between zerocopy and splice, or one of those, or copy. Set copy only
+	// for a driver that mishandles shared pages: it costs half as much again. A change takes effect at the next start.
+	SendMethod SendMethod `yaml:"send_method"`
 	// DrainTimeout is how long viewers have to move after SIGTERM.
 	DrainTimeout time.Duration `yaml:"drain_timeout"`
 	// Repair is tail, or one of the baselines sized, fixed and feedback.
@@ -60,7 +71,7 @@ type EdgeSettings struct {
 
 func newDefaultEdgeSettings() EdgeSettings {
 	return EdgeSettings{
-		DrainTimeout: 10 * time.Second, Repair: RepairTail, SharedBudget: true, Cache: newDefaultEdgeCacheSettings(),
+		SendMethod: "auto", DrainTimeout: 10 * time.Second, Repair: RepairTail, SharedBudget: true, Cache: newDefaultEdgeCacheSettings(),
 		SessionLog: newDefaultSessionLogSettings(),
 	}
 }

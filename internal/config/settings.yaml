@@ -47,6 +47,8 @@ edge:
   workers: 0
   # If not 0s, workers wake only at this period, which delays joins. For dozens of edges on one core. Restart.
   wake_interval: 0s
+  # How symbols reach the kernel: auto, or zerocopy, splice or copy. Restart.
+  send_method: auto
   # Time for viewers to move to other edges after SIGTERM.
   drain_timeout: 10s
   # Repair symbols sent in advance: tail, or a baseline for comparison: sized, fixed or feedback.

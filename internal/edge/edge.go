@@ -28,7 +28,7 @@ import (
 )
 
 const (
-	// capacityPerWorker, in bit/s, is a quarter of what one core sends. That leaves room for peaks and slower cores.
+	// capacityPerWorker, in bit/s, is what one core sends without segmentation offload, about. With it, a core sends five times as much.
 	capacityPerWorker = 5e9
 	// socketBufferSize holds a herd of attach requests, or a few milliseconds of bursts.
 	socketBufferSize = 4 << 20
@@ -48,6 +48,9 @@ type server struct {
 	audience      audience.Collector
 	sessionLog    *sessionLog
 	joinSeconds   prometheus.Histogram
+	// processorMeter and processorEstimator belong to superviseWorkers.
+	processorMeter     processorMeter
+	processorEstimator admission.ProcessorEstimator
 	// reportTrigger requests a load report ahead of its interval.
 	reportTrigger chan struct{}
 }
@@ -91,7 +94,7 @@ func (s *server) serveViewers(ctx context.Context) error {
 
 func newServer(env *node.Environment) (*server, error) {
 	entry := env.GetNode()
-	s := &server{env: env, reportTrigger: make(chan struct{}, 1)}
+	s := &server{env: env, processorMeter: newProcessorMeter(), reportTrigger: make(chan struct{}, 1)}
 	var err error
 	if s.viewerAddress, err = udp.ResolveAddress(entry.ViewerAddress); err != nil {
 		return nil, fmt.Errorf("viewer_address: %w", err)
@@ -154,7 +157,11 @@ func (s *server) createWorkers(entry config.Node) error {
 		return err
 	}
 	for _, socket := range sockets {
-		s.workers = append(s.workers, newWorker(socket, s.shared))
+		sender := socket.NewSender()
+		if err := sender.SetMethod(udp.SendMethod(s.env.GetConfig().Edge.SendMethod)); err != nil {
+			s.env.Logger.Warn("edge.send_method is not available; the worker copies each burst", "error", err)
+		}
+		s.workers = append(s.workers, newWorker(socket, sender, s.shared))
 	}
 	return nil
 }
@@ -162,7 +169,7 @@ func (s *server) createWorkers(entry config.Node) error {
 // listenForViewers replaces a wildcard by the viewer address, unless the machine lacks that address, as behind a NAT.
 // Viewers accept datagrams only from there, and on a wildcard the routing table would choose the source.
 func (s *server) listenForViewers(address netip.AddrPort, socketCount int) ([]*udp.Socket, error) {
-	options := udp.Options{ReceiveBufferSize: socketBufferSize, SendBufferSize: socketBufferSize, Logger: s.env.Logger}
+	options := udp.Options{ReceiveBufferSize: socketBufferSize, SendBufferSize: socketBufferSize, SendErrors: true, Logger: s.env.Logger}
 	if address.Addr().IsUnspecified() {
 		sockets, err := udp.ListenGroup(netip.AddrPortFrom(s.viewerAddress.Addr(), address.Port()), socketCount, options)
 		if !errors.Is(err, syscall.EADDRNOTAVAIL) {

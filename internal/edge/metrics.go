@@ -47,9 +47,11 @@ func (s *server) registerLoadMetrics(factory promauto.Factory) {
 		})
 	}
 	addGauge("viewers", "Admitted viewers.", func(load admission.Load) float64 { return float64(load.ViewerCount) })
-	addGauge("max_viewers", "Configured limit on viewers.", func(load admission.Load) float64 { return float64(load.MaxViewers) })
-	addGauge("capacity_bits_per_second", "Lower of the configured and the estimated capacity.",
+	addGauge("max_viewers", "Lower of the configured limit on viewers and the number that the CPU allows.", func(load admission.Load) float64 { return float64(load.MaxViewers) })
+	addGauge("capacity_bits_per_second", "Lowest of the configured capacity, the uplink's and the CPU's.",
 		func(load admission.Load) float64 { return load.Capacity })
+	addGauge("cpu_utilization_ratio", "Busy fraction of the busiest worker, or of the process's cores if that is higher.",
+		func(admission.Load) float64 { return s.shared.GetUtilization() })
 	addGauge("floor_bits_per_second", "Rate reserved for the viewers' lowest renditions.",
 		func(load admission.Load) float64 { return load.Floor })
 	addGauge("demand_bits_per_second", "Rate that the viewers would use without a limit.",
@@ -90,7 +92,7 @@ func (s *server) registerSocketMetrics(factory promauto.Factory) {
 		"send":    func(stats udp.Stats) uint64 { return stats.SendDrops },
 	} {
 		factory.NewCounterFunc(prometheus.CounterOpts{
-			Name: metricPrefix + "socket_drops_total", Help: "Datagrams dropped in this machine's own sockets.",
+			Name: metricPrefix + "socket_drops_total", Help: "Datagrams dropped in this machine's own sockets and queueing disciplines.",
 			ConstLabels: prometheus.Labels{"direction": direction},
 		}, func() float64 {
 			var dropCount uint64

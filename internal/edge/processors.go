@@ -3,6 +3,11 @@ package edge
 import (
 	"runtime"
 	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/bolero-sports/spillway/internal/edge/admission"
 )
 
 // processorsMutex orders the changes of GOMAXPROCS by the edges of one process.
@@ -26,4 +31,36 @@ func addProcessors(count int) {
 	processorsMutex.Lock()
 	defer processorsMutex.Unlock()
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + count)
+}
+
+// processorMeter measures how busy the edge's scarcest processor is. That is a worker, whose steps also
+// include the time that other processes take from it, or else the cores of the whole process, which serve HLS too.
+type processorMeter struct {
+	// coreCount is GOMAXPROCS before reserveProcessors, and so follows the affinity and the container's limit.
+	coreCount   int
+	processTime time.Duration
+	sentBytes   uint64
+}
+
+func newProcessorMeter() processorMeter {
+	return processorMeter{coreCount: runtime.GOMAXPROCS(0), processTime: getProcessTime()}
+}
+
+// takeSample returns the sample of the interval since the previous call. sentBytes is cumulative.
+func (m *processorMeter) takeSample(interval time.Duration, workers []*worker, sentBytes uint64) admission.ProcessorSample {
+	processTime := getProcessTime()
+	sample := admission.ProcessorSample{
+		Interval: interval, BusyTime: (processTime - m.processTime) / time.Duration(m.coreCount), SentBytes: float64(sentBytes - m.sentBytes),
+	}
+	for _, w := range workers {
+		sample.BusyTime = max(sample.BusyTime, time.Duration(w.busyTime.Swap(0)))
+	}
+	m.processTime, m.sentBytes = processTime, sentBytes
+	return sample
+}
+
+func getProcessTime() time.Duration {
+	var reading unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &reading) // It fails only for an unknown clock.
+	return time.Duration(reading.Nano())
 }

@@ -49,7 +49,10 @@ func (s *server) updateCapacity(estimator *admission.CapacityEstimator, interval
 	if capacity < previousCapacity {
 		s.env.Logger.Info("uplink is congested; lowering capacity", "capacity", int64(capacity), "configured", int64(entry.Capacity))
 	}
-	s.shared.Ledger.SetLimits(capacity, entry.MaxViewers)
+	load := s.shared.Ledger.GetLoad()
+	s.processorEstimator.Update(s.processorMeter.takeSample(interval, s.workers, s.shared.Counters.SentBytes.Load()), load.ViewerCount)
+	s.shared.SetUtilization(s.processorEstimator.GetUtilization())
+	s.shared.Ledger.SetLimits(s.processorEstimator.LimitLoad(load, capacity, entry.MaxViewers))
 	s.shared.Ledger.AdvanceTime(interval)
 	s.shared.Pacer.SetCapacity(capacity)
 }

@@ -14,9 +14,11 @@ import (
 
 const (
 	receiveBatchSize = 64
-	// maxDatagramsPerStep lets a saturated worker keep up with requests and feedback,
-	// and still leaves its bursts a tenth of the time under a flood.
-	maxDatagramsPerStep = 16 * receiveBatchSize
+	// maxDatagramsPerStep is several times the feedback on one step's bursts, and takes about as long as they do.
+	// A flood of datagrams therefore leaves media half of the time, and the kernel drops its excess.
+	maxDatagramsPerStep = 3 * receiveBatchSize
+	// maxStepDuration is the most that one step adds to busyTime. A longer one was suspended.
+	maxStepDuration = 50 * time.Millisecond
 )
 
 // worker runs one engine on one socket of the edge's group.
@@ -26,6 +28,8 @@ type worker struct {
 	engine     *delivery.Engine
 	epoch      time.Time
 	waitPolicy waitPolicy
+	// busyTime is the nanoseconds spent in steps since the processorMeter last took them.
+	busyTime atomic.Int64
 
 	hasRequests   atomic.Bool
 	requestsMutex sync.Mutex
@@ -42,8 +46,7 @@ type workerRequests struct {
 	shedReason      wire.RefusalReason
 }
 
-func newWorker(socket *udp.Socket, shared *delivery.Shared) *worker {
-	sender := socket.NewSender()
+func newWorker(socket *udp.Socket, sender *udp.Sender, shared *delivery.Shared) *worker {
 	return &worker{
 		socket: socket, sender: sender, engine: delivery.NewEngine(shared, sender), epoch: shared.Epoch,
 		waitPolicy: waitPolicy{wakeInterval: shared.Pacer.WakeInterval},
@@ -72,11 +75,12 @@ func (w *worker) run(ctx context.Context) error {
 	}
 	w.engine.Shed(time.Since(w.epoch), 1, wire.RefusalUnavailable)
 	w.sender.Flush()
-	return errors.Join(err, w.socket.Close())
+	return errors.Join(err, w.sender.Close(), w.socket.Close())
 }
 
 // runStep handles the queued datagrams and a batch of bursts, then waits if nothing more is due.
 func (w *worker) runStep(receiver *udp.Receiver) error {
+	startTime := time.Since(w.epoch)
 	datagramCount, err := w.receiveDatagrams(receiver)
 	if err != nil {
 		return err
@@ -87,7 +91,8 @@ func (w *worker) runStep(receiver *udp.Receiver) error {
 	}
 	w.engine.Advance(now)
 	w.sender.Flush()
-	if datagramCount == maxDatagramsPerStep {
+	w.busyTime.Add(int64(min(time.Since(w.epoch)-startTime, maxStepDuration)))
+	if datagramCount >= maxDatagramsPerStep {
 		return nil
 	}
 	return w.waitForWork(now, datagramCount > 1)
@@ -120,7 +125,7 @@ func (w *worker) receiveDatagrams(receiver *udp.Receiver) (int, error) {
 		for index := range messages {
 			w.engine.HandleDatagram(now, messages[index].From, messages[index].Data)
 		}
-		if datagramCount += len(messages); len(messages) < receiveBatchSize || datagramCount == maxDatagramsPerStep {
+		if datagramCount += len(messages); len(messages) < receiveBatchSize || datagramCount >= maxDatagramsPerStep {
 			return datagramCount, err
 		}
 	}

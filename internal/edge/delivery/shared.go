@@ -28,6 +28,8 @@ type Shared struct {
 	Settings atomic.Pointer[config.EdgeSettings]
 	// IsLeaving makes engines refuse new viewers and ask the attached ones to move.
 	IsLeaving atomic.Bool
+	// utilization holds the bits of a float64.
+	utilization atomic.Uint64
 
 	Networks congestion.NetworkTable
 	Counters Counters

@@ -1,0 +1,103 @@
+package admission
+
+import (
+	"testing"
+	"time"
+)
+
+// modelEdge is a ledger on a core whose costs differ from those that the estimator assumes.
+type modelEdge struct {
+	ledger    *Ledger
+	estimator ProcessorEstimator
+	sessions  []*Session
+	wireRates []float64
+	// A viewer takes viewerCost of the core, and one bit/s takes bitCost.
+	viewerCost, bitCost float64
+	// foreignLoad is the part of the core that viewers do not cause.
+	foreignLoad float64
+}
+
+const modelCapacity, modelMaxViewers = 1e12, 1_000_000
+
+func (m *modelEdge) getUtilization() float64 {
+	load := m.ledger.GetLoad()
+	return m.foreignLoad + m.viewerCost*float64(load.ViewerCount) + m.bitCost*load.Granted
+}
+
+// runFor offers joinCount viewers in each observation interval, and grants each viewer once in ten.
+func (m *modelEdge) runFor(duration time.Duration, joinCount int) {
+	for step := range int(duration / ObservationInterval) {
+		for range joinCount {
+			if session := m.ledger.Open(Request{Floor: m.wireRates[0], Demand: m.wireRates[len(m.wireRates)-1]}); session != nil {
+				m.sessions = append(m.sessions, session)
+			}
+		}
+		for index := step % 10; index < len(m.sessions); index += 10 {
+			if session := m.sessions[index]; session.GetEviction() == 0 {
+				m.ledger.Grant(&session.Reservation, m.wireRates)
+			}
+		}
+		load, utilization := m.ledger.GetLoad(), m.getUtilization()
+		m.estimator.Update(ProcessorSample{
+			Interval: ObservationInterval, BusyTime: time.Duration(utilization * float64(ObservationInterval)),
+			SentBytes: load.Granted / max(utilization, 1) / 8 * ObservationInterval.Seconds(),
+		}, load.ViewerCount)
+		m.ledger.SetLimits(m.estimator.LimitLoad(load, modelCapacity, modelMaxViewers))
+		if excess := m.ledger.GetExcess(); excess > 0 && step%5 == 0 {
+			m.ledger.Evict(excess, 1)
+		}
+	}
+}
+
+func newModelEdge(mediaScale, viewerCost float64) *modelEdge {
+	return &modelEdge{
+		ledger: NewLedger(modelCapacity, modelMaxViewers), viewerCost: viewerCost, bitCost: 1 / 4e9,
+		wireRates: []float64{4e5 * mediaScale, 1e6 * mediaScale, 2.5e6 * mediaScale, 8e6 * mediaScale},
+	}
+}
+
+func TestSurgeStopsAtTheProcessorLimit(t *testing.T) {
+	for _, viewerCost := range []float64{0.4e-4, 1e-4, 3e-4} {
+		for _, mediaScale := range []float64{0.01, 1} {
+			edge := newModelEdge(mediaScale, viewerCost)
+			edge.runFor(time.Minute, 100)
+			load := edge.ledger.GetLoad()
+			if utilization := edge.getUtilization(); utilization < 0.85 || utilization > saturatedUtilization || load.DepartureCount > 0 {
+				t.Errorf("cost %g, scale %g: utilization %.2f with %d viewers shed, expected about 0.9 with none", viewerCost, mediaScale, utilization, load.DepartureCount)
+			}
+			// Renditions give way only where that makes room for many more viewers.
+			if isLowered := load.Granted < 0.9*load.Demand; isLowered != (mediaScale == 1) {
+				t.Errorf("cost %g, scale %g: granted %.3g of a demand of %.3g", viewerCost, mediaScale, load.Granted, load.Demand)
+			}
+		}
+	}
+}
+
+func TestLostProcessorTimeShedsOnlyIfItLasts(t *testing.T) {
+	edge := newModelEdge(0.01, 1e-4)
+	edge.runFor(20*time.Second, 100)
+	viewerCount := edge.ledger.GetLoad().ViewerCount
+	edge.foreignLoad = 0.4
+	edge.runFor(3*time.Second, 0)
+	if count := edge.ledger.GetLoad().ViewerCount; count != viewerCount {
+		t.Errorf("%d of %d viewers remain after 3 s of saturation, expected all", count, viewerCount)
+	}
+	edge.runFor(20*time.Second, 0)
+	if utilization := edge.getUtilization(); utilization < 0.8 || utilization > 1 {
+		t.Errorf("utilization after 23 s of saturation = %.2f, expected 0.8 to 1", utilization)
+	}
+	edge.foreignLoad = 0
+	edge.runFor(20*time.Second, 100)
+	if count := edge.ledger.GetLoad().ViewerCount; count < viewerCount*95/100 {
+		t.Errorf("%d viewers after the recovery, expected about %d", count, viewerCount)
+	}
+}
+
+func TestIdleProcessorSetsNoLimit(t *testing.T) {
+	edge := newModelEdge(1, 1e-4)
+	edge.foreignLoad = 0.3
+	edge.runFor(10*time.Second, 1)
+	if load := edge.ledger.GetLoad(); load.Capacity != modelCapacity || load.MaxViewers != modelMaxViewers {
+		t.Errorf("limits = %g bit/s and %d viewers, expected the configured ones", load.Capacity, load.MaxViewers)
+	}
+}
