@@ -108,7 +108,7 @@ func (s *server) drainBeforeExit(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		if s.shared.Ledger.GetLoad().ViewerCount == 0 {
+		if s.shared.Ledger.GetLoad().ViewerCount == 0 && !s.https.handler.HasManifestViewers() {
 			return
 		}
 	}

@@ -7,14 +7,15 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/distribution/cache"
+	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/distribution/relay"
 	"github.com/bolero-sports/spillway/internal/edge/delivery"
 	"github.com/bolero-sports/spillway/internal/edge/hls"
 	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
-	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 	"github.com/bolero-sports/spillway/internal/transport/tunnel"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
@@ -26,22 +27,17 @@ const (
 	spareConnectionCount = 1024
 	// tunnelIdleTimeout is above the longest silence of a session with 10 s segments.
 	tunnelIdleTimeout = 15 * time.Second
-
-	// A peer's readiness is probed at most once per peerProbeLifetime, however many viewers ask.
-	peerProbeLifetime = 500 * time.Millisecond
-	peerProbeTimeout  = 750 * time.Millisecond
-	maxPeerCount      = 4096
 )
 
 // httpsService serves HLS and tunnels on the viewer port. It implements hls.Edge.
 type httpsService struct {
-	env           *node.Environment
-	shared        *delivery.Shared
-	listener      net.Listener
-	udpAddress    netip.AddrPort
-	meter         *viewerhttp.Meter
-	handler       *hls.Handler
-	peerReadiness *cache.Cache[wire.EdgeID, bool]
+	env        *node.Environment
+	shared     *delivery.Shared
+	listener   net.Listener
+	udpAddress netip.AddrPort
+	meter      *viewerhttp.Meter
+	handler    *hls.Handler
+	peers      peerDirectory
 }
 
 func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *relay.Relay, udpAddress netip.AddrPort) (*httpsService, error) {
@@ -49,17 +45,17 @@ func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *rel
 	if err != nil {
 		return nil, err
 	}
-	s := &httpsService{
-		env: env, shared: shared, listener: listener, udpAddress: udpAddress,
-		peerReadiness: cache.New[wire.EdgeID](cache.Options[bool]{
-			Capacity: maxPeerCount, Lifetime: peerProbeLifetime, GetSize: func(bool) int64 { return 1 },
-		}),
-	}
+	s := &httpsService{env: env, shared: shared, listener: listener, udpAddress: udpAddress}
+	s.peers.update(env.GetConfig(), env.Name)
+	env.OnReload(func(deployment *config.Config) { s.peers.update(deployment, env.Name) })
 	s.meter = viewerhttp.NewMeter(viewerhttp.MeterOptions{Pacer: shared.Pacer, Epoch: shared.Epoch, RecordRetransmission: s.RecordEgress})
 	s.handler = hls.NewHandler(hls.Options{
 		ID: shared.EdgeID, Edge: s, Timeline: source, Ledger: shared.Ledger, Meter: s.meter,
 		ReplayWindow: env.GetConfig().Origin.Retention, Metrics: env.Metrics,
 	})
+	env.Handle("GET "+hls.StatusPath, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		httpcall.WriteJSON(writer, s.handler.GetStatus())
+	}), pki.RoleEdge)
 	return s, nil
 }
 
@@ -89,27 +85,6 @@ func (s *httpsService) RecordEgress(byteCount int) {
 	s.shared.Counters.SentBytes.Add(uint64(byteCount))
 }
 
-func (s *httpsService) IsEdgeReady(ctx context.Context, id wire.EdgeID) bool {
-	if id == s.shared.EdgeID {
-		return s.env.IsReady()
-	}
-	isReady, _ := s.peerReadiness.Get(ctx, id, func() (bool, error) { return s.probePeer(id), nil }) // fails only if the viewer has left
-	return isReady
-}
-
-// probePeer assumes that an edge is ready if this edge's configuration does not list it yet.
-func (s *httpsService) probePeer(id wire.EdgeID) bool {
-	for _, peer := range s.env.GetConfig().ListNodes() {
-		if wire.ComputeEdgeID(peer.Name) != id {
-			continue
-		}
-		client := http.Client{Transport: s.env.HTTPClient.Transport, Timeout: peerProbeTimeout}
-		response, err := client.Head("https://" + peer.Address + node.ReadinessPath)
-		if err != nil {
-			return false
-		}
-		defer response.Body.Close()
-		return response.StatusCode == http.StatusOK
-	}
-	return true
+func (s *httpsService) RecordQuality(network uint32, rtt time.Duration, loss float64) {
+	s.shared.Networks.RecordQuality(network, rtt, loss)
 }

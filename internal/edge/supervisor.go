@@ -39,6 +39,7 @@ func (s *server) superviseWorkers(ctx context.Context) {
 
 func (s *server) updateCapacity(estimator *admission.CapacityEstimator, interval time.Duration) {
 	entry, observation := s.env.GetNode(), s.shared.TakeObservation()
+	observation.Add(s.shared.Ledger.TakeObservation())
 	if !s.shared.Settings.Load().SharedBudget {
 		observation = admission.Observation{}
 	}
@@ -67,7 +68,7 @@ func (s *server) resetTimeline() {
 
 // shedViewers ends that fraction of the sessions.
 func (s *server) shedViewers(fraction float64, reason wire.RefusalReason) {
-	s.https.handler.Shed(fraction)
+	s.shared.Ledger.Evict(fraction, reason)
 	postRequest(s.workers, func(requests *workerRequests) {
 		requests.shedFraction, requests.shedReason = max(requests.shedFraction, fraction), reason
 	})

@@ -28,6 +28,7 @@ func (s *server) handleReport(writer http.ResponseWriter, request *http.Request)
 		return
 	}
 	s.counters.reports.Add(1)
+	s.yields.recordReport(time.Now(), &report)
 	httpcall.WriteJSON(writer, reply)
 }
 

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"net/netip"
 	"net/url"
 	"strings"
 	"time"
@@ -27,17 +26,20 @@ const (
 	maxHTTPConnectionCount = 60_000
 	// tunnelIdleTimeout outlasts the retries of one join.
 	tunnelIdleTimeout = 10 * time.Second
+	// shieldTimeout covers a TLS handshake with a shield of another region.
+	shieldTimeout = 2 * time.Second
 	// unknownChannelRetryAfter is for viewers who arrive before the stream begins.
 	unknownChannelRetryAfter = 2 * time.Second
 )
 
 // serveHTTPViewers serves HLS joins, the player page and tunnelled joins until ctx is cancelled.
 func (s *server) serveHTTPViewers(ctx context.Context, listener net.Listener) error {
-	renditions := newRenditionCache(ctx, s.fetchNewestEntry)
+	start := newStartServer(s)
 	mux := http.NewServeMux()
 	mux.HandleFunc(hlsformat.JoinPattern, func(writer http.ResponseWriter, request *http.Request) {
-		s.serveHLSJoin(writer, request, renditions)
+		s.serveHLSJoin(writer, request, start)
 	})
+	mux.Handle(hlsformat.MediaPattern, start)
 	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(tunnelIdleTimeout, s.serveTunnel))
 	mux.Handle("GET "+player.PathPrefix, player.NewHandler())
 	mux.Handle("GET /{$}", http.RedirectHandler(player.PathPrefix, http.StatusFound))
@@ -69,7 +71,7 @@ func (s *server) serveTunnel(request *http.Request, conn *tunnel.Conn) {
 	}
 }
 
-func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request, cache *renditionCache) {
+func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request, start *startServer) {
 	join, replayOffset, err := parseHLSJoin(request.PathValue("channel"), request.URL.Query())
 	if err != nil {
 		s.counters.malformed.Add(1)
@@ -83,7 +85,8 @@ func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request,
 		http.Error(writer, err.Error(), http.StatusForbidden)
 		return
 	}
-	renditions, err := cache.getRenditions(request.Context(), join.Channel)
+	viewerhttp.SetOwner(request, grant.Subject)
+	newest, err := s.findNewestEntry(request.Context(), join.Channel)
 	if errors.Is(err, media.ErrUnknownChannel) {
 		viewerhttp.WriteRefusal(writer, http.StatusNotFound, unknownChannelRetryAfter, "channel "+join.Channel+" has not started")
 		return
@@ -91,33 +94,43 @@ func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request,
 		viewerhttp.WriteRefusal(writer, http.StatusServiceUnavailable, unknownChannelRetryAfter, "no shield answers")
 		return
 	}
+	renditions := newest.Renditions
 	for join.Bitrate > 0 && len(renditions) > 1 && renditions[len(renditions)-1].Bitrate > join.Bitrate {
 		renditions = renditions[:len(renditions)-1]
 	}
-	ticket, edges, retryAfter := s.placeHLSViewer(join, viewerhttp.GetRemoteAddress(request).Addr())
-	if len(edges) == 0 {
-		s.recordRefusal(time.Now(), join.Channel, wire.PlayerHLS, 0, retryAfter)
+	now, handler := time.Now(), joinHandler{server: s}
+	retryAfter := handler.placeViewer(now, rand.Uint64(), join, viewerhttp.GetRemoteAddress(request).Addr())
+	if len(handler.candidates) == 0 && !handler.placeOnYieldingEdge(now, grant.Subject) {
+		s.recordRefusal(now, join.Channel, wire.PlayerHLS, 0, retryAfter)
 		// Stock hls.js retries a join once after 503, and never after 429.
 		viewerhttp.WriteRefusal(writer, http.StatusServiceUnavailable, retryAfter, "all edges are full")
 		return
 	}
-	edgeCount := min(len(edges), hlsformat.PathwayCount)
-	ticket.Candidates = ticket.Candidates[:edgeCount]
-	ticket.Subject, ticket.ExpiresAt = grant.Subject, grant.AcceptedUntil
+	edges, ticket := handler.candidates[:min(len(handler.candidates), hlsformat.PathwayCount)], &handler.ticket
+	ticket.Candidates, ticket.Subject, ticket.ExpiresAt = ticket.Candidates[:len(edges)], grant.Subject, grant.AcceptedUntil
 	playlist := hlsformat.Multivariant{
-		Ticket: hlsformat.SealTicket(keys.ticketCipher, &ticket, grant.AcceptedUntil), Edges: edges[:edgeCount],
-		Renditions: renditions, ReplayOffset: replayOffset,
+		Ticket: hlsformat.SealTicket(keys.ticketCipher, ticket, grant.AcceptedUntil), Edges: edges, Renditions: renditions, ReplayOffset: replayOffset,
+		// A native player may lack Content Steering, and would then stay on this node.
+		HasStartPathway: viewerhttp.IsFromScript(request) && request.URL.Query().Get("start") != "edge" && replayOffset == 0 &&
+			start.canServeJoin(now, join.Channel, edges[0].ID),
 	}
-	writer.Header().Set("Content-Type", hlsformat.PlaylistContentType)
-	_, _ = writer.Write(playlist.Render()) // an error means that the viewer has disconnected
+	header := writer.Header()
+	header.Set("Content-Type", hlsformat.PlaylistContentType)
+	header.Set("Link", "<https://"+edges[0].HTTPSHost+">; rel=preconnect; crossorigin")
+	writeBody(writer, request, viewerhttp.NewText(playlist.Render()).Encode(header, request, ""))
 }
 
-// placeHLSViewer places a viewer whose token the caller has verified. The ticket
-// has no secret. Without candidates, the viewer must retry after retryAfter.
-func (s *server) placeHLSViewer(request *wire.JoinRequest, address netip.Addr) (ticket auth.Ticket, candidates []wire.Candidate, retryAfter time.Duration) {
-	handler := joinHandler{server: s}
-	retryAfter = handler.placeViewer(time.Now(), rand.Uint64(), request, address)
-	return handler.ticket, handler.candidates, retryAfter
+// findNewestEntry asks a shield only while this node has no current timeline.
+func (s *server) findNewestEntry(ctx context.Context, channel string) (*media.Entry, error) {
+	if recent := s.relay.ListRecent(channel); len(recent) > 0 {
+		return recent[len(recent)-1], nil
+	}
+	if !s.relay.GetStatus().IsStale(time.Now()) {
+		return nil, media.ErrUnknownChannel
+	}
+	ctx, cancel := context.WithTimeout(ctx, shieldTimeout)
+	defer cancel()
+	return s.relay.FindEntry(ctx, channel, 0)
 }
 
 // parseHLSJoin ignores unknown parameters, because players add their own.

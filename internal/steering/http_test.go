@@ -1,16 +1,12 @@
 package steering
 
 import (
-	"context"
 	"net/url"
 	"strings"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/distribution/feed"
-	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
@@ -40,33 +36,21 @@ func FuzzParseHLSJoin(f *testing.F) {
 	})
 }
 
-func TestRenditionCacheMergesFetchesAndOutlivesShields(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var fetchCount atomic.Int64
-		cache := newRenditionCache(t.Context(), func(context.Context, string) (*media.Entry, error) {
-			time.Sleep(shieldTimeout)
-			if fetchCount.Add(1) > 1 {
-				return nil, feed.ErrUnavailable
-			}
-			return &media.Entry{Renditions: make([]media.Rendition, 5)}, nil
-		})
-		expectRenditions := func(expectedDelay time.Duration) {
-			startTime := time.Now()
-			renditions, err := cache.getRenditions(t.Context(), "final")
-			if delay := time.Since(startTime); len(renditions) != 5 || err != nil || delay != expectedDelay {
-				t.Errorf("%d renditions and error %v after %s, expected 5 after %s", len(renditions), err, delay, expectedDelay)
-			}
+func TestYieldingEdgeIsTheLastResortOfOtherSubjects(t *testing.T) {
+	var table yieldTable
+	now := time.Now()
+	report := &loadreport.Report{Name: "edge-1", YieldingSubject: "mallory", YieldableCount: 2}
+	table.recordReport(now, report)
+	for index, test := range []struct {
+		subject  string
+		expected int
+	}{{"mallory", 0}, {"alice", 1}, {"bob", 1}, {"carol", 0}} {
+		if candidates := table.appendCandidates(now, nil, test.subject); len(candidates) != test.expected {
+			t.Errorf("join %d of %s has %d candidates, expected %d", index, test.subject, len(candidates), test.expected)
 		}
-		for range 10 {
-			go expectRenditions(shieldTimeout)
-		}
-		for range 3 {
-			time.Sleep(time.Minute)
-			expectRenditions(0)
-		}
-		time.Sleep(time.Minute)
-		if count := fetchCount.Load(); count != 4 {
-			t.Errorf("%d fetches, expected one for the first joins and one for each later join", count)
-		}
-	})
+	}
+	table.recordReport(now, report)
+	if candidates := table.appendCandidates(now.Add(2*yieldLifetime), nil, "alice"); len(candidates) > 0 {
+		t.Errorf("got %v from an expired report", candidates)
+	}
 }

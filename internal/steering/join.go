@@ -55,6 +55,8 @@ type joinHandler struct {
 	ticket     auth.Ticket
 	candidates []wire.Candidate
 	reply      []byte
+	// knownNetwork, if not 0, is the client network from an earlier ticket, and replaces the one of the request.
+	knownNetwork uint32
 }
 
 // handleDatagram returns the reply to a join request from address, or nil for
@@ -77,7 +79,7 @@ func (h *joinHandler) handleDatagram(now time.Time, address netip.Addr, datagram
 		return h.refuseJoin(status, 0)
 	}
 	tag := h.responder.GetTag()
-	if retryAfter := h.placeViewer(now, binary.BigEndian.Uint64(tag[:]), &h.responder.Request, address); len(h.candidates) == 0 {
+	if retryAfter := h.placeViewer(now, binary.BigEndian.Uint64(tag[:]), &h.responder.Request, address); len(h.candidates) == 0 && !h.placeOnYieldingEdge(now, h.responder.Grant.Subject) {
 		h.server.recordRefusal(now, h.responder.Request.Channel, wire.PlayerNative, 0, retryAfter)
 		return h.refuseJoin(wire.JoinNoCapacity, retryAfter)
 	}

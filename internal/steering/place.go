@@ -1,6 +1,7 @@
 package steering
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -16,7 +17,7 @@ func (h *joinHandler) placeViewer(now time.Time, requestID uint64, join *wire.Jo
 		ID:       requestID,
 		Channel:  join.Channel,
 		Bitrate:  join.Bitrate,
-		Network:  computeNetworkID(join.NetworkHint, address),
+		Network:  cmp.Or(h.knownNetwork, computeNetworkID(join.NetworkHint, address)),
 		Excluded: join.Excluded,
 	}
 	if home := s.regions.Load().findHomeRegion(join.RegionHint, address); home != s.env.Region {

@@ -18,8 +18,10 @@ import (
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/protocol/qoe"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
 	"github.com/bolero-sports/spillway/internal/transport/udp"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
@@ -33,6 +35,9 @@ type server struct {
 	keys      atomic.Pointer[keySet]
 	regions   atomic.Pointer[regionIndex]
 	counters  counters
+	yields    yieldTable
+	// edgeHosts holds the viewer address of every configured edge.
+	edgeHosts atomic.Pointer[map[wire.EdgeID]string]
 	refusals  qoe.Table
 	// relay mirrors the timeline, for the media that steering sends itself.
 	relay *relay.Relay
@@ -80,6 +85,7 @@ func Run(ctx context.Context, env *node.Environment) error {
 	}
 
 	env.Handle("POST "+loadreport.Path, http.HandlerFunc(s.handleReport), pki.RoleEdge)
+	env.Handle("POST "+hlsformat.MovePath, http.HandlerFunc(s.handleHLSMove), pki.RoleEdge)
 	env.Handle("GET "+summaryPath, http.HandlerFunc(s.handleSummaryRequest), pki.RoleSteering)
 	env.SetStatusSource(func() any { return s.getFullStatus() })
 	s.registerMetrics(socket)
@@ -109,11 +115,16 @@ func (s *server) applyConfig(deployment *config.Config) error {
 	s.regions.Store(newRegionIndex(deployment.Regions))
 
 	var remoteNames []string
+	edgeHosts := map[wire.EdgeID]string{}
 	for _, region := range deployment.Regions {
+		for _, edge := range region.Edges {
+			edgeHosts[wire.ComputeEdgeID(edge.Name)] = edge.ViewerAddress
+		}
 		if region.Name != s.env.Region && len(region.Steering) > 0 {
 			remoteNames = append(remoteNames, region.Name)
 		}
 	}
+	s.edgeHosts.Store(&edgeHosts)
 	region := deployment.FindRegion(s.env.Region)
 	edges := s.resolveEdges(region.Edges)
 	s.updatePlacer(func(now time.Duration) {

@@ -88,10 +88,34 @@ func (t *NetworkTable) GetPrior(network uint32) Prior {
 func (t *NetworkTable) Record(network uint32, summary PathSummary) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	state := t.touchNetwork(network)
+	if state == nil {
+		return
+	}
+	state.logRate.addValue(math.Log(summary.Rate))
+	state.loss.addValue(summary.Loss)
+	state.burstLimit.addValue(summary.BurstLimit)
+	state.rtt.addValue(float64(summary.RTT))
+	if summary.SentCount > 0 {
+		state.period.addSample(summary.RTT, float64(summary.LostCount)/float64(summary.SentCount))
+	}
+}
+
+// RecordQuality adds a TCP viewer's path to the quality of network. The prior, which only UDP sessions use, is unchanged.
+func (t *NetworkTable) RecordQuality(network uint32, rtt time.Duration, loss float64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if state := t.touchNetwork(network); state != nil {
+		state.period.addSample(rtt, loss)
+	}
+}
+
+// touchNetwork finds or adds network and marks it as active. It returns nil if the table is full.
+func (t *NetworkTable) touchNetwork(network uint32) *networkState {
 	state := t.networks[network]
 	if state == nil {
 		if len(t.networks) >= maxNetworkCount {
-			return
+			return nil
 		}
 		if t.networks == nil {
 			t.networks = map[uint32]*networkState{}
@@ -99,18 +123,15 @@ func (t *NetworkTable) Record(network uint32, summary PathSummary) {
 		state = &networkState{}
 		t.networks[network] = state
 	}
-	state.logRate.addValue(math.Log(summary.Rate))
-	state.loss.addValue(summary.Loss)
-	state.burstLimit.addValue(summary.BurstLimit)
-	state.rtt.addValue(float64(summary.RTT))
 	state.idleRotations = 0
-	if summary.SentCount == 0 {
-		return
-	}
-	state.period.sampleCount++
-	state.period.rttSum += summary.RTT
-	// LostCount is negative when packets that an earlier summary missed turn out to be reordered.
-	state.period.lossSum += min(max(float64(summary.LostCount)/float64(summary.SentCount), -maxSampleLoss), maxSampleLoss)
+	return state
+}
+
+func (p *periodTotals) addSample(rtt time.Duration, loss float64) {
+	p.sampleCount++
+	p.rttSum += rtt
+	// loss is negative when packets that an earlier summary missed turn out to be reordered.
+	p.lossSum += min(max(loss, -maxSampleLoss), maxSampleLoss)
 }
 
 // Rotate returns the quality of each network with samples since the previous call, and starts a new period.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -22,6 +23,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
+	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
 const (
@@ -30,6 +32,8 @@ const (
 	ampleCapacity, testMaxViewers = 1e9, 100
 	testReplayWindow              = 2 * time.Minute
 )
+
+var spareEdge = wire.Candidate{ID: 3, HTTPSHost: "spare.test:443"}
 
 var testBitrates = []int64{100_000, 200_000, 800_000}
 
@@ -44,19 +48,42 @@ type testEdge struct {
 	failedEdge   atomic.Uint64
 	arrivalCount atomic.Int64
 	sentBytes    atomic.Int64
+	pathObserver atomic.Pointer[viewerhttp.PathObserver]
+	// peer is another edge, and placement is the answer of steering.
+	peer      *testEdge
+	placement []wire.Candidate
 	// retransmittedLength is what TCP retransmits for each write.
 	retransmittedLength int
 }
 
-func (e *testEdge) GetTicketCipher() *auth.TicketCipher { return e.cipher }
-func (e *testEdge) GetTime() time.Duration              { return time.Since(e.startTime) }
-func (e *testEdge) ShouldViewersMove() bool             { return e.isDraining.Load() }
-func (e *testEdge) RecordArrival()                      { e.arrivalCount.Add(1) }
-func (e *testEdge) RecordEgress(byteCount int)          { e.sentBytes.Add(int64(byteCount)) }
-func (e *testEdge) IsEdgeReady(_ context.Context, id wire.EdgeID) bool {
-	return uint64(id) != e.failedEdge.Load()
+func (e *testEdge) GetTicketCipher() *auth.TicketCipher          { return e.cipher }
+func (e *testEdge) GetTime() time.Duration                       { return time.Since(e.startTime) }
+func (e *testEdge) ShouldViewersMove() bool                      { return e.isDraining.Load() }
+func (e *testEdge) RecordArrival()                               { e.arrivalCount.Add(1) }
+func (e *testEdge) RecordEgress(byteCount int)                   { e.sentBytes.Add(int64(byteCount)) }
+func (e *testEdge) RecordQuality(uint32, time.Duration, float64) {}
+func (e *testEdge) ListPeers() []wire.Candidate {
+	return []wire.Candidate{spareEdge, {ID: backupID, HTTPSHost: "backup.test:443"}}
+}
+func (e *testEdge) RequestPlacement(context.Context, hlsformat.MoveRequest) []wire.Candidate {
+	return e.placement
 }
 
+// FetchStatus lets a failed edge time out.
+func (e *testEdge) FetchStatus(ctx context.Context, id wire.EdgeID) (Status, error) {
+	if uint64(id) == e.failedEdge.Load() {
+		<-ctx.Done()
+		return Status{}, ctx.Err()
+	}
+	if e.peer != nil && id == e.peer.options.ID {
+		return e.peer.GetStatus(), nil
+	}
+	return Status{}, nil
+}
+
+func (e *testEdge) SetPathObserver(_ *http.Request, observer viewerhttp.PathObserver) {
+	e.pathObserver.Store(&observer)
+}
 func (e *testEdge) GetMaxWriteLength() int                    { return e.pacer.GetMaxBurstSize() }
 func (e *testEdge) TakeRetransmittedLength(*http.Request) int { return e.retransmittedLength }
 func (e *testEdge) WaitToWrite(_ *http.Request, wireLength int, _ time.Time) error {
@@ -73,9 +100,13 @@ func newTestCipher(t testing.TB) *auth.TicketCipher {
 }
 
 func startTestEdge(t *testing.T, source *feedtest.Source, capacity float64) *testEdge {
+	return startEdgeWithID(t, source, capacity, primaryID)
+}
+
+func startEdgeWithID(t *testing.T, source *feedtest.Source, capacity float64, id wire.EdgeID) *testEdge {
 	edge := &testEdge{t: t, startTime: time.Now(), cipher: newTestCipher(t), pacer: pacing.NewPacer(capacity)}
 	edge.Handler = NewHandler(Options{
-		ID: primaryID, Edge: edge, Timeline: relaytest.Start(t, source), ReplayWindow: testReplayWindow,
+		ID: id, Edge: edge, Timeline: relaytest.Start(t, source), ReplayWindow: testReplayWindow,
 		Ledger: admission.NewLedger(capacity, testMaxViewers), Meter: edge, Metrics: prometheus.NewRegistry(),
 	})
 	go edge.Run(t.Context())
@@ -120,14 +151,19 @@ func appendEntry(source *feedtest.Source, container media.Container, discontinui
 }
 
 func (e *testEdge) issueTicket() string {
-	ticket := &auth.Ticket{Channel: testChannel, IssuedAt: time.Now(), Candidates: []wire.EdgeID{primaryID, backupID}}
+	ticket := &auth.Ticket{Session: wire.SessionID(rand.Uint64()), Channel: testChannel, IssuedAt: time.Now(), Candidates: []wire.EdgeID{primaryID, backupID}}
 	return hlsformat.SealTicket(e.cipher, ticket, time.Now().Add(time.Hour))
 }
 
-func (e *testEdge) sendRequest(ticket, target string) *httptest.ResponseRecorder {
+// sendRequest sends what a browser would. fields holds pairs of a name and a value.
+func (e *testEdge) sendRequest(ticket, target string, fields ...string) *httptest.ResponseRecorder {
 	recorder := httptest.NewRecorder()
 	request := httptest.NewRequest(http.MethodGet, hlsformat.PathPrefix+ticket+"/"+target, nil)
 	request.Header.Set("Accept-Encoding", "gzip")
+	request.Header.Set("Origin", "https://page.test")
+	for index := 0; index < len(fields); index += 2 {
+		request.Header.Set(fields[index], fields[index+1])
+	}
 	e.ServeHTTP(recorder, request)
 	return recorder
 }

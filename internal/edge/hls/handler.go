@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -18,7 +17,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
-	"github.com/bolero-sports/spillway/internal/transport/httpcall"
+	"github.com/bolero-sports/spillway/internal/transport/pacing"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
@@ -30,15 +29,14 @@ const (
 	HeaderMove = "Spillway-Move"
 	// HeaderAge is the time in milliseconds since a playlist's newest entry was saved.
 	HeaderAge = "Spillway-Age"
+	// HeaderLoss is the fraction of the session's recent packets that TCP sent again without a queue. It is absent while unknown.
+	HeaderLoss = "Spillway-Loss"
 )
 
 const (
-	// steeringTTL is the reload interval of the steering manifest. With 2 s, stock
-	// hls.js leaves a hung edge at about the time that its buffer runs out.
-	steeringTTL = 2 * time.Second
 	// minRetryAfter is doubled at random, so that refused viewers do not return together.
 	minRetryAfter = 2 * time.Second
-	sweepInterval = time.Second
+	sweepInterval = 200 * time.Millisecond
 )
 
 // Edge is what a Handler needs from its edge. The methods are safe for concurrent use.
@@ -48,8 +46,14 @@ type Edge interface {
 	GetTime() time.Duration
 	// ShouldViewersMove reports whether the edge is draining or behind its peers.
 	ShouldViewersMove() bool
-	// IsEdgeReady reports whether the edge with id, which may be this one, can serve viewers.
-	IsEdgeReady(ctx context.Context, id wire.EdgeID) bool
+	// FetchStatus asks another edge for its StatusPath.
+	FetchStatus(ctx context.Context, id wire.EdgeID) (Status, error)
+	// ListPeers returns other edges in random order, those of this region first.
+	ListPeers() []wire.Candidate
+	// RequestPlacement asks steering for a viewer's next edges. It returns none if no steering node answers.
+	RequestPlacement(ctx context.Context, request hlsformat.MoveRequest) []wire.Candidate
+	// RecordQuality adds one viewer's path to the quality of its client network.
+	RecordQuality(network uint32, rtt time.Duration, loss float64)
 	// RecordArrival and RecordEgress count an admission and sent IP bytes in the load reports.
 	RecordArrival()
 	RecordEgress(byteCount int)
@@ -58,6 +62,7 @@ type Edge interface {
 // Meter is the edge's egress budget. [viewerhttp.Meter] implements it.
 type Meter interface {
 	GetMaxWriteLength() int
+	SetPathObserver(request *http.Request, observer viewerhttp.PathObserver)
 	TakeRetransmittedLength(request *http.Request) int
 	WaitToWrite(request *http.Request, wireLength int, chargeTime time.Time) error
 }
@@ -78,26 +83,47 @@ type Handler struct {
 	options  Options
 	mux      *http.ServeMux
 	store    *store
-	sessions *sessionTable
+	sessions sessionTable
+	peers    peerTable
 	metrics  *metrics
+	// pacer limits HLS viewers together to their part of the capacity. They ask for
+	// a segment at nearly the same instant, and would otherwise silence the UDP viewers.
+	pacer *pacing.Pacer
+	// lifetime ends when Run returns.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	moves       atomic.Pointer[map[wire.SessionID]Move]
+	// lastManifestTime is when a steering manifest last named this edge for the next one, on the edge's clock.
+	lastManifestTime atomic.Int64
 	// resetTime is the time of the last ResetTimeline, or nil.
 	resetTime atomic.Pointer[time.Time]
 }
 
 // NewHandler returns a Handler, whose Run must be called.
 func NewHandler(options Options) *Handler {
-	h := &Handler{options: options, mux: http.NewServeMux(), sessions: newSessionTable(options.Ledger)}
-	h.metrics = newMetrics(options.Metrics, h.sessions)
+	h := &Handler{options: options, mux: http.NewServeMux(), pacer: pacing.NewPacer(options.Ledger.GetLoad().Capacity)}
+	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
+	h.sessions.sessions = map[string]*session{}
+	h.peers = peerTable{fetchStatus: h.fetchStatus, isLeaving: options.Edge.ShouldViewersMove, peers: map[wire.EdgeID]*peer{}}
+	h.collectMoves(time.Now())
+	h.metrics = newMetrics(options.Metrics, options.Ledger)
 	h.store = &store{timeline: options.Timeline, replayWindow: options.ReplayWindow, renders: h.metrics.playlistRenders}
-	h.addRoute("{ticket}/"+hlsformat.SteeringFileName, h.serveSteeringManifest)
-	h.addRoute("{ticket}/{rendition}/{file}", h.serveMedia)
+	h.addRoute("GET "+hlsformat.PathPrefix+"{ticket}/"+hlsformat.SteeringFileName, h.serveSteeringManifest)
+	h.addRoute(hlsformat.MediaPattern, h.serveMedia)
 	return h
 }
 
+func (h *Handler) fetchStatus(ctx context.Context, id wire.EdgeID) (Status, error) {
+	if id == h.options.ID {
+		return h.GetStatus(), nil
+	}
+	return h.options.Edge.FetchStatus(ctx, id)
+}
+
 func (h *Handler) addRoute(pattern string, serve func(http.ResponseWriter, *http.Request) error) {
-	h.mux.HandleFunc("GET "+hlsformat.PathPrefix+pattern, func(writer http.ResponseWriter, request *http.Request) {
+	h.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 		if err := serve(writer, request); err != nil {
-			h.writeError(writer, err)
+			h.writeError(writer, request, err)
 		}
 	})
 }
@@ -107,29 +133,29 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	h.mux.ServeHTTP(writer, request)
 }
 
-// Run ends idle sessions until ctx is done.
+// Run ends idle sessions and finds those that should move, until ctx is done.
 func (h *Handler) Run(ctx context.Context) {
+	defer h.endLifetime()
 	ticker := time.NewTicker(sweepInterval)
 	defer ticker.Stop()
 	for {
 		select {
 		case now := <-ticker.C:
-			h.sessions.releaseIdleSessions(now)
+			h.sessions.closeIdleSessions(now)
+			h.collectMoves(now)
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-// Shed ends that fraction of the sessions, newest first. Their next request asks for admission again.
-func (h *Handler) Shed(fraction float64) { h.sessions.releaseNewestSessions(min(fraction, 1)) }
-
 // ResetTimeline ends every session and invalidates the tickets issued before now, because the
 // origin's sequence numbers have started again and a segment's URL must keep its bytes.
 func (h *Handler) ResetTimeline(now time.Time) {
 	h.resetTime.Store(new(now.Truncate(time.Millisecond)))
 	h.store.clearChannels()
-	h.Shed(1)
+	// No session is active after the longest idle timeout.
+	h.sessions.closeIdleSessions(now.Add(24 * time.Hour))
 }
 
 // mediaRequest is a request of an admitted viewer for a playlist, segment or initialization section.
@@ -155,11 +181,16 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 	if r.session, err = h.openSession(request.PathValue("ticket"), kind == hlsformat.ReplayPlaylist); err != nil {
 		return err
 	}
-	if r.recent, err = h.store.listRecent(r.session.channel); err != nil {
+	viewerhttp.SetOwner(request, r.session.ticket.Subject)
+	h.options.Meter.SetPathObserver(request, r.session)
+	if r.recent, err = h.store.listRecent(r.session.ticket.Channel); err != nil {
 		return err
 	}
 	if h.options.Edge.ShouldViewersMove() {
 		writer.Header().Set(HeaderMove, "1")
+	}
+	if loss, isKnown := r.session.getLoss(); isKnown {
+		writer.Header().Set(HeaderLoss, strconv.FormatFloat(loss, 'f', 3, 64))
 	}
 	switch number, isInit, ok := hlsformat.ParseFileNumber(fileName); {
 	case kind == hlsformat.LivePlaylist || kind == hlsformat.ReplayPlaylist:
@@ -191,45 +222,26 @@ func (h *Handler) openSession(ticketText string, isReplay bool) (*session, error
 	if err != nil {
 		return nil, err
 	}
-	s, isNew := h.sessions.admitSession(ticketText, &ticket, recent[len(recent)-1], isReplay, now)
+	newest := recent[len(recent)-1]
+	created := newSession(&h.options, &ticket, newest.TargetDuration)
+	s := h.sessions.admitSession(ticketText, created, newest, isReplay, now)
 	if s == nil {
 		return nil, errFull
 	}
-	if isNew {
+	if s == created {
 		h.options.Edge.RecordArrival()
 	}
 	return s, nil
 }
 
+// openTicket accepts a ticket that names other edges, because a player cannot replace the ticket in its URLs when it moves.
 func (h *Handler) openTicket(text string) (auth.Ticket, error) {
 	ticket, err := hlsformat.OpenTicket(h.options.Edge.GetTicketCipher(), text, time.Now())
 	resetTime := h.resetTime.Load()
-	if err != nil || !slices.Contains(ticket.Candidates, h.options.ID) || resetTime != nil && ticket.IssuedAt.Before(*resetTime) {
+	if err != nil || len(ticket.Candidates) == 0 || resetTime != nil && ticket.IssuedAt.Before(*resetTime) {
 		return auth.Ticket{}, errForbidden
 	}
 	return ticket, nil
-}
-
-// serveSteeringManifest keeps the player's current pathway first for as long as its edge is ready.
-// It admits nobody: a player stops polling after one refusal.
-func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *http.Request) error {
-	ticket, err := h.openTicket(request.PathValue("ticket"))
-	if err != nil {
-		return err
-	}
-	edges := ticket.Candidates
-	if hlsformat.FormatPathwayID(edges[len(edges)-1]) == request.URL.Query().Get("_HLS_pathway") {
-		slices.Reverse(edges)
-	}
-	if !h.options.Edge.IsEdgeReady(request.Context(), edges[0]) && h.options.Edge.IsEdgeReady(request.Context(), edges[len(edges)-1]) {
-		slices.Reverse(edges)
-	}
-	var pathways []string
-	for _, id := range edges {
-		pathways = append(pathways, hlsformat.FormatPathwayID(id))
-	}
-	httpcall.WriteJSON(writer, map[string]any{"VERSION": 1, "TTL": steeringTTL.Seconds(), "PATHWAY-PRIORITY": pathways})
-	return nil
 }
 
 // statusError is an error with its HTTP status. label is its value in metrics.
@@ -240,12 +252,11 @@ type statusError struct {
 
 func (e *statusError) Error() string { return e.message }
 
-// An edge refuses with 429 wherever it can. hls.js then changes rendition or
-// pathway at once, whereas it retries 503 until it stalls.
 var (
-	errForbidden   = &statusError{http.StatusForbidden, "invalid_ticket", "the ticket is invalid, expired or for another edge"}
+	errForbidden   = &statusError{http.StatusForbidden, "invalid_ticket", "the ticket is invalid or has expired"}
 	errNotFound    = &statusError{http.StatusNotFound, "not_found", "no such playlist or segment"}
 	errBadSequence = &statusError{http.StatusBadRequest, "invalid_sequence", "_HLS_msn must be a number at most 2 above the newest sequence number"}
+	errBadQuery    = &statusError{http.StatusBadRequest, "invalid_query", "replay must be a duration, and edge a pathway ID"}
 	errFull        = &statusError{http.StatusTooManyRequests, "full", "the edge is full"}
 	errLeaving     = &statusError{http.StatusTooManyRequests, "leaving", "the edge is draining or behind its peers"}
 	errRendition   = &statusError{http.StatusTooManyRequests, "rendition", "the edge has capacity only for a lower rendition"}
@@ -254,7 +265,7 @@ var (
 	errStreamLate  = &statusError{http.StatusServiceUnavailable, "stream_late", "the stream is late"}
 )
 
-func (h *Handler) writeError(writer http.ResponseWriter, err error) {
+func (h *Handler) writeError(writer http.ResponseWriter, request *http.Request, err error) {
 	var response *statusError
 	switch {
 	case errors.As(err, &response):
@@ -271,5 +282,10 @@ func (h *Handler) writeError(writer http.ResponseWriter, err error) {
 		http.Error(writer, response.message, response.status)
 		return
 	}
-	viewerhttp.WriteRefusal(writer, response.status, minRetryAfter+rand.N(minRetryAfter), response.message)
+	// After 429 hls.js changes rendition or pathway at once, whereas it retries 503 until it stalls. Media3 does the opposite.
+	status := response.status
+	if !viewerhttp.IsFromScript(request) {
+		status = http.StatusServiceUnavailable
+	}
+	viewerhttp.WriteRefusal(writer, status, minRetryAfter+rand.N(minRetryAfter), response.message)
 }

@@ -3,10 +3,10 @@ package hls
 import (
 	"bytes"
 	"encoding/base64"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -137,36 +137,113 @@ func TestInitSectionAndSegmentFormTheSavedBytes(t *testing.T) {
 	})
 }
 
-func TestFullEdgeLowersRenditionAndRaisesItAgain(t *testing.T) {
-	for container, expectedStatus := range map[media.Container]int{
-		media.ContainerMPEGTS: http.StatusFound, media.ContainerFMP4: http.StatusTooManyRequests,
+func TestFullEdgeListsLowerRenditionAndRaisesItAgain(t *testing.T) {
+	for container, expected := range map[media.Container]string{
+		media.ContainerMPEGTS: "1.ts 2.ts ../1/3.ts 4.ts",
+		media.ContainerFMP4:   "init-0.mp4 1.m4s 2.m4s ../1/init-0.mp4 ../1/3.m4s init-0.mp4 4.m4s",
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			source := newTestSource(2, container)
 			edge := startTestEdge(t, source, ampleCapacity)
-			ticket, name := edge.issueTicket(), hlsformat.FormatSegmentName(source.GetWindow().ListRecent(testChannel)[0])
-			edge.expectStatus(ticket, "2/"+name, http.StatusOK)
+			ticket := edge.issueTicket()
+			edge.getText(ticket, "2/live.m3u8")
 
+			edge.options.Ledger.AdvanceTime(time.Minute)
 			edge.options.Ledger.SetLimits(250_000, testMaxViewers)
-			header := edge.expectStatus(ticket, "2/"+name, expectedStatus).Header()
-			if container == media.ContainerMPEGTS && path.Join("2", header.Get("Location")) != "1/"+name {
-				t.Errorf("Location = %q, expected rendition 1", header.Get("Location"))
-			}
-			edge.expectStatus(ticket, "1/"+name, http.StatusOK)
-			if limit := edge.sendRequest(ticket, "1/live.m3u8").Header().Get(HeaderMaxRendition); limit != "1" {
+			name := hlsformat.FormatSegmentName(appendEntry(source, container, 0))
+			synctest.Wait()
+			if limit := edge.sendRequest(ticket, "2/live.m3u8").Header().Get(HeaderMaxRendition); limit != "1" {
 				t.Errorf("%s = %q, expected 1", HeaderMaxRendition, limit)
 			}
+			edge.expectStatus(ticket, "1/"+name, http.StatusOK)
+			edge.expectStatus(ticket, "2/"+name, http.StatusTooManyRequests)
 			if demand := edge.options.Ledger.GetLoad().Demand; demand < float64(testBitrates[2]) {
 				t.Errorf("demand = %v, expected that of the top rendition", demand)
 			}
 
 			edge.options.Ledger.SetLimits(ampleCapacity, testMaxViewers)
-			if limit := edge.sendRequest(ticket, "1/live.m3u8").Header().Get(HeaderMaxRendition); limit != "" {
-				t.Errorf("%s = %q, expected no limit", HeaderMaxRendition, limit)
+			appendEntry(source, container, 0)
+			synctest.Wait()
+			text := edge.getText(ticket, "2/live.m3u8")
+			uris := regexp.MustCompile(`[-./\w]+\.(ts|m4s|mp4)`).FindAllString(text, -1)
+			if strings.Join(uris, " ") != expected {
+				t.Errorf("expected the URIs %s:\n%s", expected, text)
 			}
-			edge.expectStatus(ticket, "2/"+name, http.StatusOK)
+			// What a playlist has listed stays available when the grant falls.
+			edge.options.Ledger.SetLimits(250_000, testMaxViewers)
+			edge.getText(ticket, "2/live.m3u8")
+			for _, uri := range uris {
+				edge.expectStatus(ticket, path.Join("2", uri), http.StatusOK)
+			}
 		})
 	}
+}
+
+func TestRefusalStatusSuitsThePlayer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startTestEdge(t, newTestSource(2, media.ContainerMPEGTS), 1000)
+		edge.expectStatus(edge.issueTicket(), "0/live.m3u8", http.StatusTooManyRequests)
+		if response := edge.sendRequest(edge.issueTicket(), "0/live.m3u8", "Origin", ""); response.Code != http.StatusServiceUnavailable || response.Header().Get("Retry-After") == "" {
+			t.Errorf("a native player got status %d and header %v, expected 503 with Retry-After", response.Code, response.Header())
+		}
+	})
+}
+
+func TestRangesAndCompression(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startTestEdge(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity)
+		ticket := edge.issueTicket()
+		whole := edge.getText(ticket, "2/2.ts")
+		for ranges, expected := range map[string]string{"bytes=5-9": whole[5:10], "bytes=3-": whole[3:], "bytes=-7": whole[len(whole)-7:]} {
+			if response := edge.sendRequest(ticket, "2/2.ts", "Range", ranges); response.Code != http.StatusPartialContent || response.Body.String() != expected {
+				t.Errorf("%s: status %d with %d bytes, expected 206 with %d", ranges, response.Code, response.Body.Len(), len(expected))
+			}
+		}
+		if status := edge.sendRequest(ticket, "2/2.ts", "Range", "bytes=99999999-").Code; status != http.StatusRequestedRangeNotSatisfiable {
+			t.Errorf("a range past the end has status %d, expected 416", status)
+		}
+		for target, prefix := range map[string]string{
+			"0/live.m3u8": "#EXTM3U\n#EXT-X-VERSION", "0/replay.m3u8?replay=90s": "#EXTM3U\n#EXT-X-START:TIME-OFFSET=-90.000\n#EXT-X-VERSION",
+		} {
+			plain := edge.sendRequest(ticket, target, "Accept-Encoding", "").Body.String()
+			if edge.sendRequest(ticket, target).Header().Get("Content-Encoding") != "gzip" || edge.getText(ticket, target) != plain || !strings.HasPrefix(plain, prefix) {
+				t.Errorf("%s: expected the same text with gzip, beginning with %q:\n%s", target, prefix, plain)
+			}
+		}
+	})
+}
+
+func TestBusyEdgeSpreadsBlockingReloadsByJoinTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(3, media.ContainerMPEGTS)
+		edge := startTestEdge(t, source, ampleCapacity)
+		edge.options.Ledger.Open(admission.Request{Floor: 0.8 * ampleCapacity})
+		var viewers sync.WaitGroup
+		for range 3 {
+			time.Sleep(feedtest.SegmentDuration / 4)
+			viewers.Go(func() {
+				startTime := time.Now()
+				edge.getText(edge.issueTicket(), "0/live.m3u8?_HLS_msn=4")
+				if elapsed := time.Since(startTime); (elapsed - feedtest.SegmentDuration).Abs() > 50*time.Millisecond {
+					t.Errorf("the reload ended %s after the join, expected one segment duration", elapsed)
+				}
+			})
+		}
+		time.Sleep(feedtest.SegmentDuration / 4)
+		appendEntry(source, media.ContainerMPEGTS, 0)
+		viewers.Wait()
+	})
+}
+
+func TestJoinsRespectTheBacklogLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startTestEdge(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity)
+		moving := edge.issueTicket()
+		time.Sleep(time.Minute)
+		edge.options.Ledger.AddBacklog(2 * ampleCapacity)
+		edge.expectStatus(edge.issueTicket(), "0/live.m3u8", http.StatusTooManyRequests)
+		edge.expectStatus(moving, "0/live.m3u8", http.StatusOK)
+	})
 }
 
 func TestAdmissionFollowsTheLedger(t *testing.T) {
@@ -177,7 +254,9 @@ func TestAdmissionFollowsTheLedger(t *testing.T) {
 		edge.expectStatus(first, "0/live.m3u8", http.StatusOK)
 		edge.expectStatus(first, "1/live.m3u8", http.StatusOK)
 		time.Sleep(time.Second)
+		edge.options.Ledger.AdvanceTime(time.Minute)
 		edge.expectStatus(second, "0/live.m3u8", http.StatusOK)
+		edge.options.Ledger.AdvanceTime(time.Minute)
 		edge.expectStatus(third, "0/live.m3u8", http.StatusTooManyRequests)
 		edge.expectStatus(third, hlsformat.SteeringFileName, http.StatusOK)
 		if arrivalCount := edge.arrivalCount.Load(); arrivalCount != 2 {
@@ -185,7 +264,7 @@ func TestAdmissionFollowsTheLedger(t *testing.T) {
 		}
 
 		edge.options.Ledger.SetLimits(150_000, testMaxViewers)
-		edge.Shed(0.3)
+		edge.options.Ledger.Evict(0.3, wire.RefusalFull)
 		edge.expectStatus(second, "0/live.m3u8", http.StatusTooManyRequests)
 		edge.expectStatus(first, "0/live.m3u8", http.StatusOK)
 
@@ -202,7 +281,7 @@ func TestViewersStayWithinTheirPartOfTheBudget(t *testing.T) {
 		const capacity, viewerCount = 20e6, 10
 		edge := startTestEdge(t, newTestSource(2, media.ContainerMPEGTS), capacity)
 		// A UDP viewer has as large a grant as all HLS viewers together.
-		edge.options.Ledger.Admit(admission.Request{Floor: viewerCount * 832_000})
+		edge.options.Ledger.Open(admission.Request{Floor: viewerCount * 832_000})
 		var viewers sync.WaitGroup
 		startTime := time.Now()
 		for range viewerCount {
@@ -225,7 +304,7 @@ func TestRetransmissionsCountAgainstTheHLSPartOfTheBudget(t *testing.T) {
 		const capacity, viewerCount = 20e6, 10
 		edge := startTestEdge(t, newTestSource(2, media.ContainerMPEGTS), capacity)
 		edge.retransmittedLength = edge.GetMaxWriteLength() / 4
-		edge.options.Ledger.Admit(admission.Request{Floor: viewerCount * 832_000})
+		edge.options.Ledger.Open(admission.Request{Floor: viewerCount * 832_000})
 		var viewers sync.WaitGroup
 		startTime := time.Now()
 		for range viewerCount {
@@ -298,34 +377,14 @@ func TestNewTimelineInvalidatesEarlierTickets(t *testing.T) {
 	})
 }
 
-func TestSteeringManifestMovesOnlyFromFailedEdge(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		edge := startTestEdge(t, feedtest.NewSource(), ampleCapacity)
-		for _, test := range []struct{ current, failed, expected wire.EdgeID }{
-			{primaryID, 0, primaryID}, {primaryID, primaryID, backupID}, {primaryID, backupID, primaryID},
-			{backupID, 0, backupID}, {backupID, backupID, primaryID},
-		} {
-			edge.failedEdge.Store(uint64(test.failed))
-			var manifest struct {
-				Priority []string `json:"PATHWAY-PRIORITY"`
-			}
-			text := edge.getText(edge.issueTicket(), hlsformat.SteeringFileName+"?_HLS_pathway="+hlsformat.FormatPathwayID(test.current))
-			if err := json.Unmarshal([]byte(text), &manifest); err != nil || len(manifest.Priority) != 2 || manifest.Priority[0] != hlsformat.FormatPathwayID(test.expected) {
-				t.Errorf("%+v: manifest %s, error %v", test, text, err)
-			}
-		}
-	})
-}
-
-func TestOnlyCurrentHLSTicketsForThisEdgeAreAccepted(t *testing.T) {
+func TestOnlyCurrentHLSTicketsAreAccepted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		edge := startTestEdge(t, newTestSource(1, media.ContainerMPEGTS), ampleCapacity)
 		valid := auth.Ticket{Channel: testChannel, Candidates: []wire.EdgeID{primaryID}}
-		foreign := auth.Ticket{Channel: testChannel, Candidates: []wire.EdgeID{backupID}}
 		udpTicket := slices.Concat(edge.cipher.Seal(nil, &valid), bytes.Repeat([]byte{1}, hlsformat.TicketTrailerSize))
 		for _, ticket := range []string{
 			"x", edge.issueTicket() + "%0A", base64.RawURLEncoding.EncodeToString(udpTicket),
-			hlsformat.SealTicket(edge.cipher, &valid, time.Now().Add(-time.Second)), hlsformat.SealTicket(edge.cipher, &foreign, time.Now()),
+			hlsformat.SealTicket(edge.cipher, &valid, time.Now().Add(-time.Second)),
 		} {
 			edge.expectStatus(ticket, "0/live.m3u8", http.StatusForbidden)
 			edge.expectStatus(ticket, hlsformat.SteeringFileName, http.StatusForbidden)

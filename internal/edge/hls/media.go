@@ -3,63 +3,85 @@ package hls
 import (
 	"context"
 	"errors"
-	"fmt"
-	"net/http"
-	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
-	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
+	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
 const (
-	playlistCacheControl = "max-age=1"
-	segmentCacheControl  = "max-age=7200, immutable"
-
 	// HLS allows a blocking reload maxSequenceLead entries ahead, for up to waitSegmentCount target durations.
 	maxSequenceLead  = 2
 	waitSegmentCount = 3
-	// sendSegmentCount is how many target durations a response may take. A viewer
-	// that needs longer is past the lag limit, and is disconnected.
-	sendSegmentCount = 2 * media.MaxLiveLagSegments
-	// minChunkLength keeps a packet full on an edge with little capacity.
-	minChunkLength = 1400
+	// Blocking reloads end over a part of the segment interval that is spreadPerUtilization times the edge's utilization.
+	spreadPerUtilization = 1.5
 )
 
 func (h *Handler) servePlaylist(r *mediaRequest, kind hlsformat.PlaylistKind) error {
+	query := r.URL.Query()
+	route, err := hlsformat.ParseRoute("", query)
+	if err != nil {
+		return errBadQuery
+	}
 	ctx, cancel := r.newWaitContext()
 	defer cancel()
 	if r.session.metadataLimiter.Wait(ctx) != nil {
 		return errTooFast
 	}
-	if query := r.URL.Query(); query.Has("_HLS_msn") || query.Has("_HLS_part") {
-		sequence, err := strconv.ParseUint(query.Get("_HLS_msn"), 10, 64)
-		if err != nil || sequence > r.getNewestEntry().Sequence+maxSequenceLead {
-			return errBadSequence
-		}
-		if _, err := h.getEntry(ctx, r, max(sequence, r.getNewestEntry().Sequence)); err != nil {
+	if query.Has("_HLS_msn") || query.Has("_HLS_part") {
+		if err := h.blockReload(ctx, r, query.Get("_HLS_msn")); err != nil {
 			return err
 		}
 	}
-	playlist, err := h.store.getPlaylist(ctx, r.session.channel, r.renditionIndex, kind)
+	if r.recent, err = h.store.listRecent(r.session.ticket.Channel); err != nil {
+		return err
+	}
+	playlist := hlsformat.MediaPlaylist{
+		Entries: hlsformat.ClipLiveWindow(r.recent), RenditionIndex: r.renditionIndex, Kind: kind, CanBlockReload: kind == hlsformat.LivePlaylist,
+	}
+	limits, grantedIndex, isLimited := r.session.grantPlaylist(playlist.Entries, r.renditionIndex, kind)
+	playlist.Limits = limits
+	text, err := h.store.getPlaylist(ctx, playlist)
 	if err != nil {
 		return err
 	}
-	h.renewGrant(r, playlist.newest)
-	header, body := r.writer.Header(), playlist.text
-	header.Set(HeaderAge, strconv.FormatInt(time.Since(h.options.Timeline.GetSavedTime(playlist.newest)).Milliseconds(), 10))
-	if playlist.compressed != nil {
-		header.Set("Vary", "Accept-Encoding")
-		if strings.Contains(r.Header.Get("Accept-Encoding"), "gzip") {
-			header.Set("Content-Encoding", "gzip")
-			body = playlist.compressed
-		}
+	header, prefix := r.writer.Header(), hlsformat.PlaylistHeader
+	if route.ReplayOffset > 0 {
+		prefix += hlsformat.FormatStartTag(route.ReplayOffset)
 	}
-	h.sendBody(r, hlsformat.PlaylistContentType, playlistCacheControl, body)
+	if isLimited {
+		header.Set(HeaderMaxRendition, strconv.Itoa(grantedIndex))
+	}
+	if int(limits[len(limits)-1]) < r.renditionIndex {
+		h.metrics.loweredPlaylists.Inc()
+	}
+	header.Set(HeaderAge, strconv.FormatInt(time.Since(h.options.Timeline.GetSavedTime(r.getNewestEntry())).Milliseconds(), 10))
+	hlsformat.SetPlaylistHeaders(header)
+	h.sendBody(&responseWriter{ResponseWriter: r.writer, handler: h, request: r, hasPriority: kind == hlsformat.LivePlaylist}, text.Encode(header, r.Request, prefix))
+	return nil
+}
+
+// blockReload waits for the entry that a player has asked for, and then for the viewer's turn. If all viewers fetched
+// at the same instant, each would measure only its share of a busy edge, and step down. The turn is
+// no later than the viewer's join was in the segment interval, when a player that polls would reload.
+func (h *Handler) blockReload(ctx context.Context, r *mediaRequest, sequenceText string) error {
+	sequence, err := strconv.ParseUint(sequenceText, 10, 64)
+	if err != nil || sequence > r.getNewestEntry().Sequence+maxSequenceLead {
+		return errBadSequence
+	}
+	if sequence < r.getNewestEntry().Sequence {
+		return nil
+	}
+	entry, err := h.getEntry(ctx, r, sequence)
+	if err != nil {
+		return err
+	}
+	savedTime, load := h.options.Timeline.GetSavedTime(entry), h.options.Ledger.GetLoad()
+	phase := (r.session.ticket.IssuedAt.Sub(savedTime)%entry.TargetDuration + entry.TargetDuration) % entry.TargetDuration
+	time.Sleep(time.Until(savedTime.Add(time.Duration(float64(phase) * min(spreadPerUtilization*load.Granted/load.Capacity, 1)))))
 	return nil
 }
 
@@ -73,39 +95,30 @@ func (h *Handler) serveSegment(r *mediaRequest, sequence uint64) error {
 	if err != nil {
 		return err
 	}
-	renditionIndex := clampRenditionIndex(entry, r.renditionIndex)
+	renditionIndex := hlsformat.ClampRenditionIndex(entry, r.renditionIndex)
 	rendition := &entry.Renditions[renditionIndex]
 	if rendition.IsGap() {
 		return errNotFound
 	}
-	h.sessions.recordDemand(r.session, renditionIndex)
-	if grantedIndex := h.renewGrant(r, entry); grantedIndex < renditionIndex {
-		return h.lowerRendition(r, entry, grantedIndex)
+	grantedIndex, isFirst := r.session.grantSegment(entry, renditionIndex, r.getNewestEntry().Sequence)
+	if grantedIndex < renditionIndex {
+		r.writer.Header().Set(HeaderMaxRendition, strconv.Itoa(grantedIndex))
+		return errRendition
 	}
-	if r.session.mediaLimiter.WaitN(ctx, int(min(entry.Duration, 2*entry.TargetDuration).Milliseconds())) != nil {
+	mediaDuration := min(entry.Duration, 2*entry.TargetDuration)
+	writer := &responseWriter{ResponseWriter: r.writer, handler: h, request: r, hasPriority: isFirst}
+	if viewerhttp.HasRange(r.Request) {
+		writer.millisecondsPerByte = float64(mediaDuration.Milliseconds()) / float64(rendition.Length)
+	} else if r.session.mediaLimiter.WaitN(ctx, int(mediaDuration.Milliseconds())) != nil {
 		return errTooFast
 	}
 	segment, err := h.getSegment(ctx, r, entry)
 	if err != nil {
 		return err
 	}
-	_, contentType := hlsformat.GetSegmentFormat(entry.Container)
-	h.sendBody(r, contentType, segmentCacheControl, segment[rendition.InitLength:])
+	hlsformat.SetSegmentHeaders(r.writer.Header(), entry.Container)
+	h.sendBody(writer, segment[rendition.InitLength:])
 	return nil
-}
-
-// lowerRendition redirects to the same segment in a lower rendition, so that each URL keeps its bytes.
-// An fMP4 segment cannot be decoded with another rendition's initialization section, so it is refused.
-func (h *Handler) lowerRendition(r *mediaRequest, entry *media.Entry, grantedIndex int) error {
-	for index := grantedIndex; index >= 0 && entry.Container != media.ContainerFMP4; index-- {
-		if !entry.Renditions[index].IsGap() {
-			h.metrics.redirects.Inc()
-			r.writer.Header().Set("Location", fmt.Sprintf("../%d/%s", index, hlsformat.FormatSegmentName(entry)))
-			r.writer.WriteHeader(http.StatusFound)
-			return nil
-		}
-	}
-	return errRendition
 }
 
 func (h *Handler) serveInitSection(r *mediaRequest, discontinuity uint64) error {
@@ -114,7 +127,7 @@ func (h *Handler) serveInitSection(r *mediaRequest, discontinuity uint64) error 
 	if r.session.metadataLimiter.Wait(ctx) != nil {
 		return errTooFast
 	}
-	entry, err := h.store.findInitEntry(ctx, r.session.channel, r.renditionIndex, discontinuity)
+	entry, err := h.store.findInitEntry(ctx, r.session.ticket.Channel, r.renditionIndex, discontinuity)
 	if err != nil {
 		return err
 	}
@@ -122,8 +135,9 @@ func (h *Handler) serveInitSection(r *mediaRequest, discontinuity uint64) error 
 	if err != nil {
 		return err
 	}
-	_, contentType := hlsformat.GetSegmentFormat(entry.Container)
-	h.sendBody(r, contentType, segmentCacheControl, segment[:entry.Renditions[clampRenditionIndex(entry, r.renditionIndex)].InitLength])
+	hlsformat.SetSegmentHeaders(r.writer.Header(), entry.Container)
+	initLength := entry.Renditions[hlsformat.ClampRenditionIndex(entry, r.renditionIndex)].InitLength
+	h.sendBody(&responseWriter{ResponseWriter: r.writer, handler: h, request: r, hasPriority: true}, segment[:initLength])
 	return nil
 }
 
@@ -133,7 +147,7 @@ func (r *mediaRequest) newWaitContext() (context.Context, context.CancelFunc) {
 
 // getEntry waits for an entry that is not saved yet.
 func (h *Handler) getEntry(ctx context.Context, r *mediaRequest, sequence uint64) (*media.Entry, error) {
-	entry, err := h.options.Timeline.GetEntry(ctx, r.session.channel, sequence)
+	entry, err := h.options.Timeline.GetEntry(ctx, r.session.ticket.Channel, sequence)
 	if errors.Is(err, context.DeadlineExceeded) && sequence > r.getNewestEntry().Sequence {
 		return nil, errStreamLate
 	}
@@ -145,40 +159,5 @@ func (h *Handler) getSegment(ctx context.Context, r *mediaRequest, entry *media.
 	if entry.Sequence < r.recent[0].Sequence {
 		priority = feed.Replay
 	}
-	return h.options.Timeline.GetSegment(ctx, entry, clampRenditionIndex(entry, r.renditionIndex), priority)
-}
-
-// renewGrant returns the session's highest rendition index, and tells the player if it is a limit.
-func (h *Handler) renewGrant(r *mediaRequest, entry *media.Entry) int {
-	grantedIndex, isLimited := h.sessions.renewGrant(r.session, entry)
-	if isLimited {
-		r.writer.Header().Set(HeaderMaxRendition, strconv.Itoa(grantedIndex))
-	}
-	return grantedIndex
-}
-
-// sendBody sends a successful response within the egress budget. After an error
-// the body is shorter than its Content-Length, so the server closes the connection.
-func (h *Handler) sendBody(r *mediaRequest, contentType, cacheControl string, body []byte) {
-	header := r.writer.Header()
-	header.Set("Content-Type", contentType)
-	header.Set("Cache-Control", cacheControl)
-	header.Set("Content-Length", strconv.Itoa(len(body)))
-	if r.Method == http.MethodHead {
-		return
-	}
-	deadline := time.Now().Add(sendSegmentCount * r.getNewestEntry().TargetDuration)
-	_ = http.NewResponseController(r.writer).SetWriteDeadline(deadline) // a closed connection fails the write too
-	for chunk := range slices.Chunk(body, min(max(h.options.Meter.GetMaxWriteLength(), minChunkLength), tlsbatch.MaxLength)) {
-		wireLength := int(float64(len(chunk)) * wireOverheadFactor)
-		now := h.options.Edge.GetTime()
-		// The Meter charges retransmissions to the whole edge, so without this they would come out of the UDP viewers' part.
-		time.Sleep(h.sessions.pacer.Charge(now, wireLength+h.options.Meter.TakeRetransmittedLength(r.Request)) - now)
-		if h.options.Meter.WaitToWrite(r.Request, wireLength, time.Time{}) != nil || tlsbatch.Write(r.writer, r.Request, chunk) != nil {
-			h.metrics.abortedResponses.Inc()
-			return
-		}
-		h.metrics.sentBytes.Add(float64(wireLength))
-		h.options.Edge.RecordEgress(wireLength)
-	}
+	return h.options.Timeline.GetSegment(ctx, entry, hlsformat.ClampRenditionIndex(entry, r.renditionIndex), priority)
 }

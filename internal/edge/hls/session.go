@@ -1,18 +1,18 @@
 package hls
 
 import (
-	"maps"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
-	"github.com/bolero-sports/spillway/internal/transport/pacing"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
 const (
@@ -29,144 +29,164 @@ const (
 	// A session may fetch metadataRequestCount playlists and initialization sections per target
 	// duration, and twice that at once. A player reloads an unchanged playlist twice in that time.
 	metadataRequestCount = 2 * media.MaxRenditionCount
+	// moveRequestLifetime covers the pause between two steering manifests, and one poll by the backup edge.
+	moveRequestLifetime = manifestTTL + 3*peerPollInterval
 )
 
-// session is one ticket's admission. HTTP has no end of session, so it lasts until it is idle.
+// session is the HLS state of one ticket. HTTP has no end of session, so it lasts until it is idle.
 type session struct {
-	channel     string
-	admittedAt  time.Time
+	options     *Options
+	ticket      auth.Ticket
 	idleTimeout time.Duration
 	// mediaLimiter has one token per millisecond of media.
 	mediaLimiter *rate.Limiter
 	// metadataLimiter has one token per playlist or initialization section.
 	metadataLimiter *rate.Limiter
 
-	// sessionTable.mutex guards the remaining fields.
-	reservation     admission.Reservation
-	isReleased      bool
-	lastRequestTime time.Time
-	// demandedIndex is the rendition that the player would choose, and grantedIndex the highest that it may have.
-	demandedIndex, grantedIndex int
+	// mutex guards the remaining fields.
+	mutex sync.Mutex
+	// admission is replaced when an evicted viewer is admitted again.
+	admission                        *admission.Session
+	lastRequestTime, moveRequestTime time.Time
+	// playlistIndex and segmentIndex are the renditions of the latest requests. The higher one is the viewer's demand.
+	playlistIndex, segmentIndex int
+	// segmentBitrate is 0 before the first segment.
+	segmentBitrate int64
+	listings       [media.MaxRenditionCount]listing
+	path           pathEstimator
 }
 
-// sessionTable keeps HLS viewers in the edge's ledger, whose viewer limit bounds it.
-type sessionTable struct {
-	ledger *admission.Ledger
-	// pacer limits HLS viewers together to their part of the capacity. They all ask
-	// for a segment at the same instant, and would otherwise silence the UDP viewers.
-	pacer *pacing.Pacer
-
-	mutex       sync.Mutex
-	sessions    map[string]*session
-	grantedRate float64
+// listing remembers the limits of one variant's playlist, because a listed URI must never change.
+type listing struct {
+	// newestSequence is the newest entry listed live, and limits is indexed by sequence number modulo its length.
+	newestSequence uint64
+	limits         [feed.WindowLength]uint8
+	// A replay playlist lists everything at once, so it has one limit.
+	replayLimit    uint8
+	hasReplayLimit bool
 }
 
-func newSessionTable(ledger *admission.Ledger) *sessionTable {
-	return &sessionTable{ledger: ledger, pacer: pacing.NewPacer(ledger.GetLoad().Capacity), sessions: make(map[string]*session)}
+func newSession(options *Options, ticket *auth.Ticket, targetDuration time.Duration) *session {
+	return &session{
+		options: options, ticket: *ticket, idleTimeout: idleSegmentCount * targetDuration,
+		mediaLimiter:    rate.NewLimiter(maxDownloadSpeed*1000, int(burstSegmentCount*targetDuration.Milliseconds())),
+		metadataLimiter: rate.NewLimiter(rate.Every(targetDuration/metadataRequestCount), 2*metadataRequestCount),
+	}
 }
 
-// findSession returns the session of ticketText, or nil, and marks it as active.
-func (t *sessionTable) findSession(ticketText string, now time.Time) *session {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	s := t.sessions[ticketText]
-	if s != nil {
-		s.lastRequestTime = now
+// recordRequest marks s as active, or returns false if it has been evicted.
+func (s *session) recordRequest(now time.Time) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.admission.GetEviction() != 0 {
+		return false
 	}
-	return s
+	s.lastRequestTime, s.path.isStalled = now, false
+	return true
 }
 
-// admitSession returns nil if the edge is full. A concurrent request with the same ticket is admitted once.
-func (t *sessionTable) admitSession(ticketText string, ticket *auth.Ticket, newest *media.Entry, isReplay bool, now time.Time) (s *session, isNew bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if s := t.sessions[ticketText]; s != nil {
-		return s, false
+// openAdmission enters s in the ledger, or returns false if the edge is full.
+func (s *session) openAdmission(now time.Time, newest *media.Entry, isReplay bool) bool {
+	request := admission.Request{
+		Viewer: admission.NewViewer(&s.ticket, admission.TransportHLS),
+		Floor:  getWireRate(&newest.Renditions[0]), Demand: float64(s.ticket.Demand), Replay: isReplay,
 	}
-	reservation, ok := t.ledger.Admit(admission.Request{
-		Floor: getWireRate(&newest.Renditions[0]), Demand: float64(ticket.Demand), Replay: isReplay,
-	})
-	if !ok {
-		return nil, false
+	// The ticket stays the same when the viewer moves.
+	request.EarliestMoveTime = now.Add(s.ticket.MoveHold)
+	if now.Sub(s.ticket.IssuedAt) < newest.TargetDuration {
+		request.SegmentDuration = newest.TargetDuration
 	}
-	s = &session{
-		channel: ticket.Channel, admittedAt: now, idleTimeout: idleSegmentCount * newest.TargetDuration,
-		mediaLimiter:    rate.NewLimiter(maxDownloadSpeed*1000, int(burstSegmentCount*newest.TargetDuration.Milliseconds())),
-		metadataLimiter: rate.NewLimiter(rate.Every(newest.TargetDuration/metadataRequestCount), 2*metadataRequestCount),
-		reservation:     reservation, lastRequestTime: now, demandedIndex: -1,
+	opened := s.options.Ledger.Open(request)
+	if opened == nil {
+		return false
 	}
-	t.sessions[ticketText] = s
-	t.addGrantedRate(reservation.GetGrant())
-	return s, true
-}
-
-// recordDemand notes a request for renditionIndex. A request at or above the
-// grant may be a player that obeys it, so it does not lower the demand.
-func (t *sessionTable) recordDemand(s *session, renditionIndex int) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if renditionIndex < s.grantedIndex || renditionIndex > s.demandedIndex {
-		s.demandedIndex = renditionIndex
-	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.admission, s.lastRequestTime = opened, now
+	return true
 }
 
 // renewGrant returns the highest rendition of entry that s may have, and whether that is below its demand.
-func (t *sessionTable) renewGrant(s *session, entry *media.Entry) (grantedIndex int, isLimited bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if s.isReleased || s.demandedIndex < 0 {
-		return 0, s.isReleased
-	}
+func (s *session) renewGrant(entry *media.Entry) (grantedIndex int, isLimited bool) {
 	wireRates := make([]float64, 0, media.MaxRenditionCount)
-	for index := range clampRenditionIndex(entry, s.demandedIndex) + 1 {
+	for index := range hlsformat.ClampRenditionIndex(entry, max(s.playlistIndex, s.segmentIndex)) + 1 {
 		wireRates = append(wireRates, getWireRate(&entry.Renditions[index]))
 	}
-	previousGrant := s.reservation.GetGrant()
-	s.grantedIndex = t.ledger.Grant(&s.reservation, wireRates)
-	t.addGrantedRate(s.reservation.GetGrant() - previousGrant)
-	return s.grantedIndex, s.grantedIndex < len(wireRates)-1
+	grantedIndex = s.options.Ledger.Grant(&s.admission.Reservation, wireRates)
+	return grantedIndex, grantedIndex < len(wireRates)-1
 }
 
-func (t *sessionTable) releaseIdleSessions(now time.Time) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for ticketText, s := range t.sessions {
-		if now.Sub(s.lastRequestTime) > s.idleTimeout {
-			t.releaseSession(ticketText)
+// grantPlaylist renews the grant, applies it to the entries of window that the variant has not
+// listed yet, and returns the result as hlsformat.MediaPlaylist.Limits.
+func (s *session) grantPlaylist(window []*media.Entry, renditionIndex int, kind hlsformat.PlaylistKind) (limits []uint8, grantedIndex int, isLimited bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.playlistIndex = renditionIndex
+	grantedIndex, isLimited = s.renewGrant(window[len(window)-1])
+	limit, l := uint8(renditionIndex), &s.listings[renditionIndex]
+	if isLimited {
+		limit = min(limit, uint8(grantedIndex))
+	}
+	if kind == hlsformat.ReplayPlaylist {
+		if !l.hasReplayLimit {
+			l.replayLimit, l.hasReplayLimit = limit, true
+		}
+		return []uint8{l.replayLimit}, grantedIndex, isLimited
+	}
+	limits = make([]uint8, len(window))
+	for index, entry := range window {
+		slot := &l.limits[entry.Sequence%feed.WindowLength]
+		if entry.Sequence > l.newestSequence {
+			*slot, l.newestSequence = limit, entry.Sequence
+		}
+		limits[index] = *slot
+	}
+	return limits, grantedIndex, isLimited
+}
+
+// grantSegment returns a rendition index that is at least renditionIndex if the viewer may have that segment of entry,
+// and otherwise the highest that it may have. A live playlist is a grant for the segments that it lists.
+func (s *session) grantSegment(entry *media.Entry, renditionIndex int, newestSequence uint64) (grantedIndex int, isFirst bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.reportQuality()
+	isFirst = s.segmentBitrate == 0
+	s.segmentIndex, s.segmentBitrate = renditionIndex, entry.Renditions[renditionIndex].Bitrate
+	if renditionIndex > s.admission.GetRendition() {
+		s.renewGrant(entry)
+	}
+	grantedIndex = s.admission.GetRendition()
+	for index := range s.listings {
+		// A listing expires with its entry, so that a viewer cannot use one old grant for ever.
+		if l := &s.listings[index]; l.newestSequence-entry.Sequence < feed.WindowLength && entry.Sequence+feed.WindowLength > newestSequence {
+			grantedIndex = max(grantedIndex, int(l.limits[entry.Sequence%feed.WindowLength]))
 		}
 	}
+	return grantedIndex, isFirst
 }
 
-func (t *sessionTable) releaseNewestSessions(fraction float64) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	newestFirst := slices.SortedFunc(maps.Keys(t.sessions), func(a, b string) int {
-		return t.sessions[b].admittedAt.Compare(t.sessions[a].admittedAt)
-	})
-	for _, ticketText := range newestFirst[:int(math.Ceil(fraction*float64(len(newestFirst))))] {
-		t.releaseSession(ticketText)
+// findMove returns why the viewer should use another edge, if it should.
+func (s *session) findMove(now time.Time) (Move, bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.admission.TakeMoveRequest() {
+		s.moveRequestTime = now
 	}
-}
-
-func (t *sessionTable) releaseSession(ticketText string) {
-	s := t.sessions[ticketText]
-	delete(t.sessions, ticketText)
-	s.isReleased = true
-	t.ledger.Release(&s.reservation)
-	t.addGrantedRate(-s.reservation.GetGrant())
-}
-
-func (t *sessionTable) addGrantedRate(difference float64) {
-	t.grantedRate += difference
-	if load := t.ledger.GetLoad(); t.grantedRate > 0 {
-		t.pacer.SetCapacity(load.Capacity * t.grantedRate / max(load.Granted, t.grantedRate))
+	if s.path.isStalled || s.admission.GetEviction() != 0 {
+		return Move{wire.ReasonFailover, s.segmentBitrate}, true
 	}
+	return Move{wire.ReasonRebalance, s.segmentBitrate}, now.Sub(s.moveRequestTime) < moveRequestLifetime
 }
 
-func (t *sessionTable) countSessions() int {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return len(t.sessions)
+// closeIfIdle releases the admission of a session that has been idle since before now minus its timeout.
+func (s *session) closeIfIdle(now time.Time) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isIdle := now.Sub(s.lastRequestTime) > s.idleTimeout
+	if isIdle {
+		s.options.Ledger.Close(s.admission)
+	}
+	return isIdle
 }
 
 // getWireRate returns a whole number, so that sums of rates are exact.

@@ -2,9 +2,7 @@ package hls
 
 import (
 	"bytes"
-	"compress/gzip"
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +11,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
 // Timeline is an edge's view of the origin. *relay.Relay implements it and documents the methods.
@@ -24,15 +23,10 @@ type Timeline interface {
 	GetSegment(ctx context.Context, entry *media.Entry, renditionIndex int, priority feed.Priority) ([]byte, error)
 }
 
-// playlist is a rendered media playlist. It is immutable.
-type playlist struct {
-	newest *media.Entry
-	text   []byte
-	// compressed is text in gzip format, or nil for a playlist that is too short to gain from it.
-	compressed []byte
-}
+// maxVersionCount bounds the versions of one playlist that differ in their limits.
+const maxVersionCount = 64
 
-// store renders each playlist once per timeline change, on the first request for it.
+// store renders each playlist once per timeline change and set of limits, on the first request for it.
 type store struct {
 	timeline     Timeline
 	replayWindow time.Duration
@@ -48,8 +42,10 @@ type channelPlaylists struct {
 }
 
 type playlistSlot struct {
-	mutex   sync.Mutex
-	current *playlist
+	mutex sync.Mutex
+	// versions holds the playlists that end with newest, by their limits. They lack hlsformat.PlaylistHeader.
+	newest   *media.Entry
+	versions map[string]viewerhttp.Text
 }
 
 func (s *store) getChannel(name string) *channelPlaylists {
@@ -80,64 +76,46 @@ func (s *store) listRecent(channel string) ([]*media.Entry, error) {
 	return nil, feed.ErrUnavailable
 }
 
-func (s *store) getPlaylist(ctx context.Context, channel string, renditionIndex int, kind hlsformat.PlaylistKind) (*playlist, error) {
-	playlists := s.getChannel(channel)
-	slot := &playlists.live[renditionIndex]
-	if kind == hlsformat.ReplayPlaylist {
-		slot = &playlists.replay[renditionIndex]
+// getPlaylist returns the text of playlist after its header. A replay playlist gets its entries from
+// the history, and needs only the newest in playlist.Entries.
+func (s *store) getPlaylist(ctx context.Context, playlist hlsformat.MediaPlaylist) (viewerhttp.Text, error) {
+	newest := playlist.Entries[len(playlist.Entries)-1]
+	playlists := s.getChannel(newest.Channel)
+	slot := &playlists.live[playlist.RenditionIndex]
+	if playlist.Kind == hlsformat.ReplayPlaylist {
+		slot = &playlists.replay[playlist.RenditionIndex]
 	}
 	slot.mutex.Lock()
 	defer slot.mutex.Unlock()
-	recent, err := s.listRecent(channel)
-	if err != nil {
-		return nil, err
+	if slot.newest != newest || len(slot.versions) >= maxVersionCount {
+		slot.newest, slot.versions = newest, map[string]viewerhttp.Text{}
 	}
-	newest := recent[len(recent)-1]
-	if slot.current != nil && slot.current.newest == newest {
-		return slot.current, nil
+	if text, isRendered := slot.versions[string(playlist.Limits)]; isRendered {
+		return text, nil
 	}
-	entries := clipLiveWindow(recent)
-	if kind == hlsformat.ReplayPlaylist {
-		if entries, err = s.listHistory(ctx, channel); err != nil {
-			return nil, err
+	if playlist.Kind == hlsformat.ReplayPlaylist {
+		var err error
+		if playlist.Entries, err = s.listHistory(ctx, newest.Channel); err != nil {
+			return viewerhttp.Text{}, err
 		}
 	}
 	s.renders.Inc()
-	slot.current = &playlist{newest: newest, text: renderMediaPlaylist(entries, renditionIndex, kind)}
-	if kind == hlsformat.ReplayPlaylist {
-		slot.current.compressed = compressText(slot.current.text)
-	}
-	return slot.current, nil
+	text := viewerhttp.NewText(bytes.TrimPrefix(playlist.Render(), []byte(hlsformat.PlaylistHeader)))
+	slot.versions[string(playlist.Limits)] = text
+	return text, nil
 }
 
 // findInitEntry returns an entry whose segment begins with the initialization section of discontinuity.
 func (s *store) findInitEntry(ctx context.Context, channel string, renditionIndex int, discontinuity uint64) (*media.Entry, error) {
-	search := func(entries []*media.Entry) *media.Entry {
-		for _, entry := range slices.Backward(entries) {
-			rendition := &entry.Renditions[clampRenditionIndex(entry, renditionIndex)]
-			if uint64(entry.Discontinuity) == discontinuity && !rendition.IsGap() && rendition.InitLength > 0 {
-				return entry
-			}
-		}
-		return nil
-	}
-	if entry := search(s.timeline.ListRecent(channel)); entry != nil {
+	if entry := hlsformat.FindInitEntry(s.timeline.ListRecent(channel), renditionIndex, discontinuity); entry != nil {
 		return entry, nil
 	}
 	history, err := s.listHistory(ctx, channel)
 	if err != nil {
 		return nil, err
 	}
-	if entry := search(history); entry != nil {
+	if entry := hlsformat.FindInitEntry(history, renditionIndex, discontinuity); entry != nil {
 		return entry, nil
 	}
 	return nil, errNotFound
-}
-
-func compressText(text []byte) []byte {
-	var buffer bytes.Buffer
-	writer := gzip.NewWriter(&buffer)
-	_, _ = writer.Write(text) // a bytes.Buffer cannot fail
-	_ = writer.Close()
-	return buffer.Bytes()
 }

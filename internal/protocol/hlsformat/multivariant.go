@@ -3,7 +3,6 @@ package hlsformat
 import (
 	"fmt"
 	"regexp"
-	"strconv"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -16,6 +15,10 @@ const PlaylistContentType = "application/vnd.apple.mpegurl"
 // PathwayCount is the number of edges in a multivariant playlist: a primary and a
 // backup. ffmpeg opens every variant of every pathway, so a third would cost more than it saves.
 const PathwayCount = 2
+
+// StartPathwayID is the primary edge's pathway, except that the steering node serves its lowest
+// rendition. A player then gets its first segment on the connection that is already open.
+const StartPathwayID = "start"
 
 // peakBitrateFactor estimates the largest segment from the nominal bitrate.
 const peakBitrateFactor = 1.25
@@ -32,27 +35,43 @@ type Multivariant struct {
 	Renditions []media.Rendition
 	// ReplayOffset is how far behind the live point playback starts; 0 plays live.
 	ReplayOffset time.Duration
+	// HasStartPathway adds StartPathwayID, on which a player with Content Steering begins.
+	HasStartPathway bool
 }
 
 // Render returns the playlist.
 func (m *Multivariant) Render() []byte {
-	text := []byte("#EXTM3U\n#EXT-X-INDEPENDENT-SEGMENTS\n")
-	kind := LivePlaylist
+	text := []byte(PlaylistHeader + "#EXT-X-INDEPENDENT-SEGMENTS\n")
 	if m.ReplayOffset > 0 {
-		kind = ReplayPlaylist
-		text = fmt.Appendf(text, "#EXT-X-START:TIME-OFFSET=%.3f\n", -m.ReplayOffset.Seconds())
+		text = append(text, FormatStartTag(m.ReplayOffset)...)
 	}
-	if len(m.Edges) > 1 {
-		// The backup serves the steering manifest, because it must outlive the primary.
-		text = fmt.Appendf(text, "#EXT-X-CONTENT-STEERING:SERVER-URI=\"%s\",PATHWAY-ID=\"%s\"\n",
-			formatURL(m.Edges[1].HTTPSHost, m.Ticket, SteeringFileName), FormatPathwayID(m.Edges[0].ID))
+	route := Route{Ticket: m.Ticket, ReplayOffset: m.ReplayOffset}
+	primary, firstPathwayID := m.Edges[0], FormatPathwayID(m.Edges[0].ID)
+	if m.HasStartPathway {
+		firstPathwayID = StartPathwayID
 	}
+	// The backup serves the steering manifest, because it must outlive the primary.
+	text = fmt.Appendf(text, "#EXT-X-CONTENT-STEERING:SERVER-URI=\"%s\",PATHWAY-ID=\"%s\"\n",
+		route.formatManifestURL(m.Edges[len(m.Edges)-1].HTTPSHost), firstPathwayID)
 	for _, edge := range m.Edges {
-		for index := range m.Renditions {
-			text = appendStreamInfo(text, &m.Renditions[index])
-			text = fmt.Appendf(text, ",STABLE-VARIANT-ID=\"%d\",PATHWAY-ID=\"%s\"\n%s\n",
-				index, FormatPathwayID(edge.ID), formatURL(edge.HTTPSHost, m.Ticket, strconv.Itoa(index), string(kind)))
-		}
+		text = m.appendPathway(text, FormatPathwayID(edge.ID), func(index int) string { return route.FormatVariantURL(edge.HTTPSHost, index) })
+	}
+	// A player without Content Steering takes the variants in order, so this pathway is last.
+	if m.HasStartPathway {
+		text = m.appendPathway(text, StartPathwayID, func(index int) string {
+			if index == 0 {
+				return route.formatVariantPath(index)
+			}
+			return route.FormatVariantURL(primary.HTTPSHost, index)
+		})
+	}
+	return text
+}
+
+func (m *Multivariant) appendPathway(text []byte, pathwayID string, formatURI func(renditionIndex int) string) []byte {
+	for index := range m.Renditions {
+		text = appendStreamInfo(text, &m.Renditions[index])
+		text = fmt.Appendf(text, ",STABLE-VARIANT-ID=\"%d\",PATHWAY-ID=\"%s\"\n%s\n", index, pathwayID, formatURI(index))
 	}
 	return text
 }
@@ -65,6 +84,9 @@ func appendStreamInfo(text []byte, rendition *media.Rendition) []byte {
 	}
 	if rendition.Width > 0 && rendition.Height > 0 {
 		text = fmt.Appendf(text, ",RESOLUTION=%dx%d", rendition.Width, rendition.Height)
+	}
+	if rendition.FrameRate > 0 {
+		text = fmt.Appendf(text, ",FRAME-RATE=%.3f", rendition.FrameRate)
 	}
 	return text
 }

@@ -1,11 +1,12 @@
 // Package hlsformat defines the URLs, tickets and multivariant playlist that steering nodes and edges share.
 //
 // A steering node answers JoinPattern with a multivariant playlist, whose URLs
-// hold a ticket and name two edges. An edge serves everything else.
+// hold a ticket and name two edges. The edges serve everything else, except for a player's first seconds.
 package hlsformat
 
 import (
 	"fmt"
+	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
@@ -19,6 +20,9 @@ const PathPrefix = "/hls/"
 
 // JoinPattern is the http.ServeMux pattern of the multivariant playlist on a steering node.
 const JoinPattern = "GET " + PathPrefix + "{token}/{channel}/" + multivariantFileName
+
+// MediaPattern is the pattern of media playlists, segments and initialization sections.
+const MediaPattern = "GET " + PathPrefix + "{ticket}/{rendition}/{file}"
 
 // SteeringFileName is the name of the Content Steering manifest.
 const SteeringFileName = "steering.json"
@@ -69,6 +73,17 @@ func GetSegmentFormat(container media.Container) (extension, contentType string)
 	default:
 		return ".bin", "application/octet-stream"
 	}
+}
+
+// SetPlaylistHeaders sets the type and the lifetime of a media playlist.
+func SetPlaylistHeaders(header http.Header) {
+	header["Content-Type"], header["Cache-Control"] = []string{PlaylistContentType}, []string{"max-age=1"}
+}
+
+// SetSegmentHeaders sets the type and the lifetime of a segment or an initialization section.
+func SetSegmentHeaders(header http.Header, container media.Container) {
+	_, contentType := GetSegmentFormat(container)
+	header["Content-Type"], header["Cache-Control"] = []string{contentType}, []string{"max-age=7200, immutable"}
 }
 
 // FormatSegmentName returns the file name of the segments of entry.

@@ -49,6 +49,9 @@ type Report struct {
 	FloorCapacity int64 `json:"floor_capacity,omitempty"`
 	ViewerCount   int   `json:"viewer_count"`
 	MaxViewers    int   `json:"max_viewers"`
+	// YieldableCount sessions of YieldingSubject give way to other subjects when the edge is full.
+	YieldingSubject string `json:"yielding_subject,omitempty"`
+	YieldableCount  int    `json:"yieldable_count,omitempty"`
 	// ArrivalCount is the number of distinct sessions since the edge's start
 	// that presented a ticket, admitted or not.
 	ArrivalCount uint64 `json:"arrival_count"`

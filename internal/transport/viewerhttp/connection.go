@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -58,6 +59,17 @@ type viewerConnection struct {
 	meter    *Meter
 	isActive atomic.Bool
 	account  account
+	path     pathState
+}
+
+// pathState holds the kernel's counters at the previous PathMeasurement.
+type pathState struct {
+	mutex                                   sync.Mutex
+	observer                                PathObserver
+	acknowledgedLength, retransmittedLength uint64
+	deliveredCount                          uint32
+	// progressTime is when the data in flight last made progress, or zero if there is none.
+	progressTime time.Time
 }
 
 // Read offers the connection for shedding when its ClientHello is read, before any costly step of the handshake.

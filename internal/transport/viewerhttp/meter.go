@@ -102,10 +102,12 @@ func (m *Meter) reconcileActive() {
 	m.mutex.Unlock()
 
 	var total correction
+	now := time.Now()
 	for _, connection := range connections {
 		connection.isActive.Store(false)
 		info := connection.getTCPInfo()
 		total.add(connection.account.reconcileCharges(&info))
+		connection.reportPath(now, &info)
 		if info.Unacked > 0 || info.Notsent_bytes > 0 {
 			m.markActive(connection)
 		}

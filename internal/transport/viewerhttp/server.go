@@ -29,6 +29,9 @@ const (
 	maxHeaderLength = 16 << 10
 	// maxUnsentLength bounds the kernel memory of a viewer that stops reading.
 	maxUnsentLength = 512 << 10
+	// minRetransmissionTimeout replaces the kernel's 200 ms, which a lost handshake flight, playlist or
+	// end of a segment would wait in full. It stays above the 40 ms of a delayed acknowledgement.
+	minRetransmissionTimeout = 50 * time.Millisecond
 )
 
 // Options configures Serve.
@@ -68,6 +71,9 @@ func tuneSocket(descriptor int, logger *slog.Logger) {
 	if err := unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentLength); err != nil {
 		logger.Warn("cannot set TCP_NOTSENT_LOWAT", "error", err)
 	}
+	if err := unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(minRetransmissionTimeout.Microseconds())); err != nil {
+		logger.Info("HTTPS viewers on lossy links would join faster with TCP_RTO_MIN_US, which needs Linux 6.15", "error", err)
+	}
 }
 
 // Serve answers requests on listener until ctx is done, and then closes all connections.
@@ -75,6 +81,8 @@ func tuneSocket(descriptor int, logger *slog.Logger) {
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, options Options) error {
 	tlsConfig := options.TLSConfig.Clone()
 	tlsConfig.NextProtos = []string{"http/1.1"}
+	// Without ML-KEM the server's flight is one packet instead of two. Clients that offer it send an X25519 share too.
+	tlsConfig.CurvePreferences = []tls.CurveID{tls.X25519, tls.CurveP256}
 	server := &http.Server{
 		Handler:        allowCrossOrigin(handler),
 		ReadTimeout:    readTimeout,

@@ -138,10 +138,10 @@ func (p *hlsPlayer) fetchSegment(ctx context.Context, variants []*url.URL, index
 		}
 		data = append(initSection, data...)
 	}
-	// A full edge redirects to a lower rendition.
+	// A full edge lists a lower rendition.
 	servedIndex, err := strconv.Atoi(path.Base(path.Dir(finalURL)))
 	if err != nil || servedIndex > index {
-		return record.Event{}, fmt.Errorf("%w: rendition %d was redirected to %s", errProtocol, index, finalURL)
+		return record.Event{}, fmt.Errorf("%w: rendition %d lists %s", errProtocol, index, finalURL)
 	}
 	return record.Event{Type: record.EventSegment, Sequence: entry.sequence, RenditionIndex: servedIndex, Digest: computeDigest(data)}, nil
 }

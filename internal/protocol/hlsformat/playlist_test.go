@@ -1,4 +1,4 @@
-package hls
+package hlsformat
 
 import (
 	"slices"
@@ -12,9 +12,13 @@ import (
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
-	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
+
+func renderLivePlaylist(entries []*media.Entry, renditionIndex int) []byte {
+	return (&MediaPlaylist{Entries: entries, RenditionIndex: renditionIndex, Kind: LivePlaylist}).Render()
+}
 
 // An independent parser must find each entry's numbers in every window of a timeline.
 func TestMediaPlaylistParsesToItsEntries(t *testing.T) {
@@ -25,12 +29,12 @@ func TestMediaPlaylistParsesToItsEntries(t *testing.T) {
 		for index := range rapid.IntRange(1, 10).Draw(t, "entryCount") {
 			discontinuity += rapid.Uint32Range(0, 1).Draw(t, "step")
 			entries = append(entries, &media.Entry{
-				Sequence: firstSequence + uint64(index), Discontinuity: discontinuity, Container: media.ContainerMPEGTS,
+				Sequence: firstSequence + uint64(index), Discontinuity: discontinuity, Container: media.ContainerMPEGTS, SavedAt: time.Unix(int64(2*index), 0),
 				Duration: time.Duration(rapid.IntRange(1, 2400).Draw(t, "milliseconds")) * time.Millisecond, TargetDuration: 2 * time.Second,
 				Renditions: []media.Rendition{{Length: rapid.IntRange(0, 1).Draw(t, "length")}},
 			})
 		}
-		text := renderMediaPlaylist(entries, rapid.IntRange(0, 1).Draw(t, "renditionIndex"), hlsformat.LivePlaylist)
+		text := renderLivePlaylist(entries, rapid.IntRange(0, 1).Draw(t, "renditionIndex"))
 		var parsed reference.Media
 		if err := parsed.Unmarshal(text); err != nil || len(parsed.Segments) != len(entries) || parsed.TargetDuration != 2 {
 			t.Fatalf("error %v, expected %d segments and target duration 2:\n%s", err, len(entries), text)
@@ -41,8 +45,9 @@ func TestMediaPlaylistParsesToItsEntries(t *testing.T) {
 				parsedDiscontinuity++
 			}
 			entry := entries[index]
-			sequence, _, _ := hlsformat.ParseFileNumber(segment.URI)
+			sequence, _, _ := ParseFileNumber(segment.URI)
 			if sequence != entry.Sequence || uint64(parsed.MediaSequence+index) != sequence || uint32(parsedDiscontinuity) != entry.Discontinuity ||
+				segment.DateTime == nil || !segment.DateTime.Equal(entry.GetProgramTime()) ||
 				segment.Gap != entry.Renditions[0].IsGap() || segment.Duration.Round(time.Millisecond) != entry.Duration {
 				t.Fatalf("segment %d is %+v, expected %+v:\n%s", index, segment, entry, text)
 			}
@@ -53,10 +58,10 @@ func TestMediaPlaylistParsesToItsEntries(t *testing.T) {
 // RFC 8216, section 4.3.3.1: no rounded EXTINF may exceed the target duration.
 func TestTargetDurationCoversEntriesOfAnEarlierEncoder(t *testing.T) {
 	renditions := []media.Rendition{{Length: 1}}
-	text := renderMediaPlaylist([]*media.Entry{
+	text := renderLivePlaylist([]*media.Entry{
 		{Sequence: 1, Duration: 6 * time.Second, TargetDuration: 6 * time.Second, Renditions: renditions},
 		{Sequence: 2, Duration: 2 * time.Second, TargetDuration: 2 * time.Second, Renditions: renditions, Discontinuity: 1},
-	}, 0, hlsformat.LivePlaylist)
+	}, 0)
 	if !strings.Contains(string(text), "#EXT-X-TARGETDURATION:6\n") {
 		t.Errorf("expected target duration 6:\n%s", text)
 	}
@@ -67,7 +72,7 @@ func TestTargetDurationOfFractionalSegments(t *testing.T) {
 	for milliseconds, expected := range map[int]string{500: "1", 1001: "1", 1500: "2", 2002: "2", 2400: "3", 6006: "6"} {
 		duration := time.Duration(milliseconds) * time.Millisecond
 		entry := &media.Entry{Sequence: 1, Duration: duration, TargetDuration: duration, Renditions: []media.Rendition{{Length: 1}}}
-		if text := renderMediaPlaylist([]*media.Entry{entry}, 0, hlsformat.LivePlaylist); !strings.Contains(string(text), "TARGETDURATION:"+expected+"\n") {
+		if text := renderLivePlaylist([]*media.Entry{entry}, 0); !strings.Contains(string(text), "TARGETDURATION:"+expected+"\n") {
 			t.Errorf("segments of %v: expected target duration %s:\n%s", duration, expected, text)
 		}
 	}
@@ -77,18 +82,18 @@ func TestTargetDurationOfFractionalSegments(t *testing.T) {
 func TestLiveWindowGrowsForShortEntries(t *testing.T) {
 	for duration, expected := range map[time.Duration]int{4 * time.Second: 6, 2 * time.Second: 10, time.Second: feed.WindowLength} {
 		recent := slices.Repeat([]*media.Entry{{Duration: duration, TargetDuration: 4 * time.Second}}, feed.WindowLength)
-		if entryCount := len(clipLiveWindow(recent)); entryCount != expected {
+		if entryCount := len(ClipLiveWindow(recent)); entryCount != expected {
 			t.Errorf("entries of %v with a target of 4s: the window has %d, expected %d", duration, entryCount, expected)
 		}
 	}
 }
 
 func TestMultivariantPlaylistListsBothEdges(t *testing.T) {
-	playlist := hlsformat.Multivariant{
+	playlist := Multivariant{
 		Ticket: "T", ReplayOffset: 90 * time.Second,
 		Edges: []wire.Candidate{{ID: 1, HTTPSHost: "a.test:443"}, {ID: 2, HTTPSHost: "b.test:443"}},
 		Renditions: []media.Rendition{
-			{Bitrate: 400, Codecs: "avc1.42c01e,mp4a.40.2", Width: 426, Height: 240},
+			{Bitrate: 400, Codecs: "avc1.42c01e,mp4a.40.2", Width: 426, Height: 240, FrameRate: 29.97},
 			{Bitrate: 800, Codecs: "x\"\n#EXT-X-ENDLIST"},
 		},
 	}
@@ -96,15 +101,15 @@ func TestMultivariantPlaylistListsBothEdges(t *testing.T) {
 		`#EXTM3U`,
 		`#EXT-X-INDEPENDENT-SEGMENTS`,
 		`#EXT-X-START:TIME-OFFSET=-90.000`,
-		`#EXT-X-CONTENT-STEERING:SERVER-URI="https://b.test:443/hls/T/steering.json",PATHWAY-ID="0000000000000001"`,
-		`#EXT-X-STREAM-INF:BANDWIDTH=500,AVERAGE-BANDWIDTH=400,CODECS="avc1.42c01e,mp4a.40.2",RESOLUTION=426x240,STABLE-VARIANT-ID="0",PATHWAY-ID="0000000000000001"`,
-		`https://a.test:443/hls/T/0/replay.m3u8`,
+		`#EXT-X-CONTENT-STEERING:SERVER-URI="https://b.test:443/hls/T/steering.json?replay=1m30s",PATHWAY-ID="0000000000000001"`,
+		`#EXT-X-STREAM-INF:BANDWIDTH=500,AVERAGE-BANDWIDTH=400,CODECS="avc1.42c01e,mp4a.40.2",RESOLUTION=426x240,FRAME-RATE=29.970,STABLE-VARIANT-ID="0",PATHWAY-ID="0000000000000001"`,
+		`https://a.test:443/hls/T/0/replay.m3u8?replay=1m30s`,
 		`#EXT-X-STREAM-INF:BANDWIDTH=1000,AVERAGE-BANDWIDTH=800,STABLE-VARIANT-ID="1",PATHWAY-ID="0000000000000001"`,
-		`https://a.test:443/hls/T/1/replay.m3u8`,
-		`#EXT-X-STREAM-INF:BANDWIDTH=500,AVERAGE-BANDWIDTH=400,CODECS="avc1.42c01e,mp4a.40.2",RESOLUTION=426x240,STABLE-VARIANT-ID="0",PATHWAY-ID="0000000000000002"`,
-		`https://b.test:443/hls/T/0/replay.m3u8`,
+		`https://a.test:443/hls/T/1/replay.m3u8?replay=1m30s`,
+		`#EXT-X-STREAM-INF:BANDWIDTH=500,AVERAGE-BANDWIDTH=400,CODECS="avc1.42c01e,mp4a.40.2",RESOLUTION=426x240,FRAME-RATE=29.970,STABLE-VARIANT-ID="0",PATHWAY-ID="0000000000000002"`,
+		`https://b.test:443/hls/T/0/replay.m3u8?replay=1m30s`,
 		`#EXT-X-STREAM-INF:BANDWIDTH=1000,AVERAGE-BANDWIDTH=800,STABLE-VARIANT-ID="1",PATHWAY-ID="0000000000000002"`,
-		`https://b.test:443/hls/T/1/replay.m3u8`,
+		`https://b.test:443/hls/T/1/replay.m3u8?replay=1m30s`,
 		``,
 	}, "\n")
 	if actual := string(playlist.Render()); actual != expected {
@@ -113,10 +118,10 @@ func TestMultivariantPlaylistListsBothEdges(t *testing.T) {
 }
 
 func FuzzOpenTicket(f *testing.F) {
-	cipher := newTestCipher(f)
-	f.Add(hlsformat.SealTicket(cipher, &auth.Ticket{Channel: testChannel}, time.Now().Add(time.Hour)))
+	cipher := testutil.RequireValue(auth.NewTicketCipher([][]byte{make([]byte, auth.MinKeyLength)}))
+	f.Add(SealTicket(cipher, &auth.Ticket{Channel: "final"}, time.Now().Add(time.Hour)))
 	f.Fuzz(func(t *testing.T, text string) {
-		if ticket, err := hlsformat.OpenTicket(cipher, text, time.Now()); err == nil && ticket.Channel != testChannel {
+		if ticket, err := OpenTicket(cipher, text, time.Now()); err == nil && ticket.Channel != "final" {
 			t.Errorf("%q opens to %+v, which was never sealed", text, ticket)
 		}
 	})

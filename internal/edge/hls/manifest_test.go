@@ -1,0 +1,109 @@
+package hls
+
+import (
+	"encoding/json"
+	"net/url"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/edge/admission"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
+)
+
+func (e *testEdge) getManifest(ticket, query string) (manifest hlsformat.Manifest) {
+	e.t.Helper()
+	testutil.RequireSuccess(e.t, json.Unmarshal([]byte(e.getText(ticket, hlsformat.SteeringFileName+"?"+query)), &manifest))
+	return manifest
+}
+
+func formatPathways(ids ...wire.EdgeID) (pathways []string) {
+	for _, id := range ids {
+		pathways = append(pathways, hlsformat.FormatPathwayID(id))
+	}
+	return pathways
+}
+
+func TestManifestMovesViewer(t *testing.T) {
+	remote := []wire.Candidate{{ID: 8, HTTPSHost: "far-1.test:443"}, {ID: 9, HTTPSHost: "far-2.test:443"}}
+	requestMove := func(primary, _ *testEdge) {
+		primary.options.Ledger.RequestMoves(1, func(*admission.Session) bool { return true })
+	}
+	// httptest.NewRequest gives the backup the host example.com.
+	for name, test := range map[string]struct {
+		startFault   func(primary, backup *testEdge)
+		placement    []wire.Candidate
+		expected     []wire.EdgeID
+		expectedHost string
+	}{
+		"no fault": {func(_, _ *testEdge) {}, remote, []wire.EdgeID{primaryID, backupID}, "example.com"},
+		"silent primary": {
+			func(_, backup *testEdge) { backup.failedEdge.Store(uint64(primaryID)) }, nil, []wire.EdgeID{backupID, spareEdge.ID}, spareEdge.HTTPSHost,
+		},
+		"stalled path": {func(primary, _ *testEdge) {
+			(*primary.pathObserver.Load()).ObservePath(viewerhttp.PathMeasurement{PacketLength: 1500, IsStalled: true})
+		}, nil, []wire.EdgeID{backupID, spareEdge.ID}, spareEdge.HTTPSHost},
+		"eviction with a full backup": {func(primary, backup *testEdge) {
+			backup.options.Ledger.Open(admission.Request{Floor: 0.9 * ampleCapacity})
+			primary.options.Ledger.Evict(1, wire.RefusalFull)
+		}, remote, []wire.EdgeID{8, 9}, "far-2.test:443"},
+		"draining backup": {
+			func(_, backup *testEdge) { backup.isDraining.Store(true) }, remote, []wire.EdgeID{primaryID, spareEdge.ID}, spareEdge.HTTPSHost,
+		},
+		"draining region": {func(primary, backup *testEdge) {
+			primary.isDraining.Store(true)
+			backup.isDraining.Store(true)
+		}, remote, []wire.EdgeID{8, 9}, "far-2.test:443"},
+		"rebalancing":          {requestMove, remote, []wire.EdgeID{8, 9}, "far-2.test:443"},
+		"rebalancing declined": {requestMove, nil, []wire.EdgeID{primaryID, backupID}, "example.com"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			source := newTestSource(2, media.ContainerMPEGTS)
+			primary, backup := startTestEdge(t, source, ampleCapacity), startEdgeWithID(t, source, ampleCapacity, backupID)
+			backup.peer, backup.placement = primary, test.placement
+			ticket := primary.issueTicket()
+			primary.getText(ticket, "0/live.m3u8")
+			reloadURL := testutil.RequireValue(url.Parse(backup.getManifest(ticket, "").ReloadURI))
+			startTime := time.Now()
+			time.AfterFunc(time.Second, func() { test.startFault(primary, backup) })
+			manifest := backup.getManifest(ticket, reloadURL.RawQuery+"&_HLS_pathway="+hlsformat.FormatPathwayID(primaryID))
+			if !slices.Equal(manifest.Priority, formatPathways(test.expected...)) || !strings.HasPrefix(manifest.ReloadURI, "https://"+test.expectedHost+"/") {
+				t.Errorf("%s: manifest %+v, expected the edges %v and the next manifest from %s", name, manifest, test.expected, test.expectedHost)
+			}
+			if delay := time.Since(startTime) - time.Second; (name == "no fault") != (delay > peerPollInterval+peerPollTimeout) {
+				t.Errorf("%s: the answer came %s after the fault, expected a held request only without one", name, delay)
+			}
+			for _, id := range test.expected {
+				hasClone := slices.ContainsFunc(manifest.Clones, func(clone hlsformat.PathwayClone) bool {
+					return clone.ID == hlsformat.FormatPathwayID(id) && strings.HasPrefix(clone.Replacement.VariantURIs["2"], "https://"+clone.Replacement.Host+":443/")
+				})
+				if hasClone != (id > backupID) {
+					t.Errorf("%s: clones %+v, expected one for each edge outside the ticket", name, manifest.Clones)
+				}
+			}
+			if expected := test.expectedHost == "example.com"; expected && !backup.HasManifestViewers() {
+				t.Errorf("%s: the backup could exit before the player's next request", name)
+			}
+		})
+	}
+}
+
+func TestStartPathwayLastsForOneManifest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backup := startEdgeWithID(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity, backupID)
+		ticket, query, startTime := backup.issueTicket(), "", time.Now()
+		for _, expected := range []string{hlsformat.StartPathwayID, hlsformat.FormatPathwayID(primaryID)} {
+			manifest := backup.getManifest(ticket, query+"&_HLS_pathway="+hlsformat.StartPathwayID)
+			if manifest.Priority[0] != expected || time.Since(startTime) > 0 {
+				t.Errorf("manifest %+v after %s, expected %s first and no delay", manifest, time.Since(startTime), expected)
+			}
+			query = testutil.RequireValue(url.Parse(manifest.ReloadURI)).RawQuery
+		}
+	})
+}

@@ -1,0 +1,84 @@
+package hls
+
+import (
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/edge/admission"
+	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
+)
+
+const (
+	// queueThreshold is the rise in RTT that counts as a queue.
+	queueThreshold = 25 * time.Millisecond
+	// TCP fills the queue of any bottleneck, so a queue alone does not point at the uplink. It does when the
+	// connection also gets under sharedRateFraction of the best rate that the viewer's own link has shown.
+	sharedRateFraction = 0.5
+	// bestRateDecay, per measurement, forgets a link's earlier rate after about 7 s of sending.
+	bestRateDecay = 0.995
+	// minQualityPacketCount is the fewest packets in one sample of a network's loss.
+	minQualityPacketCount = 32
+	// HeaderLoss needs minLossPacketCount packets, and the weight of each falls by lossDecay with every later sample.
+	minLossPacketCount, lossDecay = 100, 0.8
+)
+
+// pathEstimator turns the TCP measurements of a viewer's connections into samples for the session model.
+type pathEstimator struct {
+	minRTT    time.Duration
+	bestRate  float64
+	isStalled bool
+	// The next fields cover the measurements without a queue since the last report of the network's quality.
+	sentCount, lostCount float64
+	lowestRTT            time.Duration
+	// recentSentCount and recentLostCount sum the reported samples.
+	recentSentCount, recentLostCount float64
+}
+
+func (p *pathEstimator) addMeasurement(measurement *viewerhttp.PathMeasurement) admission.PathSample {
+	p.isStalled = measurement.IsStalled
+	acknowledged, retransmitted := float64(measurement.AcknowledgedLength), float64(measurement.RetransmittedLength)
+	if p.minRTT == 0 || measurement.MinRTT < p.minRTT {
+		p.minRTT = measurement.MinRTT
+	}
+	if p.lowestRTT == 0 || measurement.RTT < p.lowestRTT {
+		p.lowestRTT = measurement.RTT
+	}
+	// A playlist is one packet, whose RTT includes a delayed acknowledgement.
+	isBulk := measurement.AcknowledgedLength > 2*measurement.PacketLength
+	if isBulk {
+		p.bestRate = max(bestRateDecay*p.bestRate, measurement.DeliveryRate)
+	}
+	switch {
+	case measurement.RTT-p.minRTT <= queueThreshold:
+		// A loss without a queue is on the viewer's radio link, so those bytes passed the uplink too.
+		p.sentCount += (acknowledged + retransmitted) / float64(measurement.PacketLength)
+		p.lostCount += retransmitted / float64(measurement.PacketLength)
+		return admission.PathSample{SentBytes: acknowledged + retransmitted, DeliveredBytes: acknowledged + retransmitted, HasVerdict: isBulk}
+	case isBulk && measurement.DeliveryRate < sharedRateFraction*p.bestRate:
+		return admission.PathSample{SentBytes: acknowledged, DeliveredBytes: acknowledged, HasVerdict: true, IsCongested: true, IsQueued: true}
+	default:
+		return admission.PathSample{SentBytes: acknowledged, DeliveredBytes: acknowledged}
+	}
+}
+
+// ObservePath implements viewerhttp.PathObserver.
+func (s *session) ObservePath(measurement viewerhttp.PathMeasurement) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.options.Ledger.RecordPath(s.options.Edge.GetTime(), s.admission, s.path.addMeasurement(&measurement))
+}
+
+// reportQuality gives the viewer's network one sample per segment, as a UDP session does.
+func (s *session) reportQuality() {
+	if p := &s.path; p.sentCount >= minQualityPacketCount {
+		s.options.Edge.RecordQuality(s.ticket.Network, p.lowestRTT, p.lostCount/p.sentCount)
+		p.recentSentCount, p.recentLostCount = lossDecay*p.recentSentCount+p.sentCount, lossDecay*p.recentLostCount+p.lostCount
+		p.sentCount, p.lostCount, p.lowestRTT = 0, 0, 0
+	}
+}
+
+func (s *session) getLoss() (loss float64, isKnown bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	sentCount := s.path.recentSentCount + s.path.sentCount
+	return (s.path.recentLostCount + s.path.lostCount) / max(sentCount, 1), sentCount >= minLossPacketCount
+}

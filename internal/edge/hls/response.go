@@ -1,0 +1,94 @@
+package hls
+
+import (
+	"bytes"
+	"math"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/edge/admission"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
+	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
+)
+
+const (
+	// sendSegmentCount is how many target durations a response may take. A viewer
+	// that needs longer is past the lag limit, and is disconnected.
+	sendSegmentCount = 2 * media.MaxLiveLagSegments
+	// minChunkLength keeps a packet full on an edge with little capacity.
+	minChunkLength = 1400
+)
+
+// responseWriter sends a body within the egress budget.
+type responseWriter struct {
+	http.ResponseWriter
+	handler *Handler
+	request *mediaRequest
+	// hasPriority is set for what a player waits for with an empty buffer. Its first write does not queue behind other HLS viewers.
+	hasPriority bool
+	// millisecondsPerByte is the cost in the session's mediaLimiter, if the request has not paid in advance.
+	millisecondsPerByte float64
+}
+
+// sendBody sends a successful response, or the requested ranges of it. After an error
+// the body is shorter than its Content-Length, so the server closes the connection.
+func (h *Handler) sendBody(writer *responseWriter, body []byte) {
+	r := writer.request
+	deadline := time.Now().Add(sendSegmentCount * r.getNewestEntry().TargetDuration)
+	_ = http.NewResponseController(r.writer).SetWriteDeadline(deadline) // a closed connection fails the write too
+	if load := h.options.Ledger.GetLoad(); load.TransportGranted[admission.TransportHLS] > 0 {
+		h.pacer.SetCapacity(load.Capacity * load.TransportGranted[admission.TransportHLS] / load.Granted)
+	}
+	// ServeContent copies a body and writes it in pieces of 32 KiB, so a whole body avoids it.
+	if viewerhttp.HasRange(r.Request) {
+		http.ServeContent(writer, r.Request, "", time.Time{}, bytes.NewReader(body))
+		return
+	}
+	header := writer.Header()
+	header["Accept-Ranges"], header["Content-Length"] = []string{"bytes"}, []string{strconv.Itoa(len(body))}
+	if r.Method != http.MethodHead {
+		_, _ = writer.Write(body) // Write has counted the error
+	}
+}
+
+func (w *responseWriter) Write(data []byte) (writtenLength int, err error) {
+	h := w.handler
+	for chunk := range slices.Chunk(data, min(max(h.options.Meter.GetMaxWriteLength(), minChunkLength), tlsbatch.MaxLength)) {
+		if err := w.writeChunk(chunk); err != nil {
+			h.metrics.abortedResponses.Inc()
+			return writtenLength, err
+		}
+		writtenLength += len(chunk)
+	}
+	return writtenLength, nil
+}
+
+func (w *responseWriter) writeChunk(chunk []byte) error {
+	h, r := w.handler, w.request
+	if w.millisecondsPerByte > 0 {
+		ctx, cancel := r.newWaitContext()
+		defer cancel()
+		if err := r.session.mediaLimiter.WaitN(ctx, int(math.Ceil(w.millisecondsPerByte*float64(len(chunk))))); err != nil {
+			return err
+		}
+	}
+	wireLength, now := int(float64(len(chunk))*wireOverheadFactor), h.options.Edge.GetTime()
+	// The Meter charges retransmissions to the whole edge, so without this they would come out of the UDP viewers' part.
+	sendTime := h.pacer.Charge(now, wireLength+h.options.Meter.TakeRetransmittedLength(r.Request))
+	if !w.hasPriority {
+		time.Sleep(sendTime - now)
+	}
+	w.hasPriority = false
+	if err := h.options.Meter.WaitToWrite(r.Request, wireLength, time.Time{}); err != nil {
+		return err
+	}
+	if err := tlsbatch.Write(w.ResponseWriter, r.Request, chunk); err != nil {
+		return err
+	}
+	h.metrics.sentBytes.Add(float64(wireLength))
+	h.options.Edge.RecordEgress(wireLength)
+	return nil
+}

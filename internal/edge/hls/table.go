@@ -1,0 +1,57 @@
+package hls
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+// sessionTable finds sessions by the text of their tickets. The ledger's viewer limit bounds it,
+// apart from evicted sessions, which stay until they are idle.
+type sessionTable struct {
+	mutex    sync.RWMutex
+	sessions map[string]*session
+}
+
+// findSession returns the admitted session of ticketText, or nil, and marks it as active.
+func (t *sessionTable) findSession(ticketText string, now time.Time) *session {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if s := t.sessions[ticketText]; s != nil && s.recordRequest(now) {
+		return s
+	}
+	return nil
+}
+
+// admitSession admits the evicted session of ticketText again, or else created. It returns
+// nil if the edge is full. Concurrent requests with one ticket are admitted once.
+func (t *sessionTable) admitSession(ticketText string, created *session, newest *media.Entry, isReplay bool, now time.Time) *session {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	s := t.sessions[ticketText]
+	if s == nil {
+		s = created
+	} else if s.recordRequest(now) {
+		return s
+	}
+	if !s.openAdmission(now, newest, isReplay) {
+		return nil
+	}
+	t.sessions[ticketText] = s
+	return s
+}
+
+func (t *sessionTable) closeIdleSessions(now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	maps.DeleteFunc(t.sessions, func(_ string, s *session) bool { return s.closeIfIdle(now) })
+}
+
+func (t *sessionTable) listSessions() []*session {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return slices.AppendSeq(make([]*session, 0, len(t.sessions)), maps.Values(t.sessions))
+}

@@ -1,0 +1,119 @@
+package hlsformat
+
+import (
+	"fmt"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+// Route is the state of one viewer's Content Steering. It travels in the URL of the
+// steering manifest, so any edge can continue where another has stopped.
+type Route struct {
+	Ticket       string
+	ReplayOffset time.Duration
+	// Primary is zero until a manifest has named it. HTTPSHost is needed only for an edge that the ticket does not list.
+	Primary wire.Candidate
+}
+
+// ParseRoute reads the query of a steering manifest's or a media playlist's URL.
+func ParseRoute(ticket string, query url.Values) (route Route, err error) {
+	route.Ticket, route.Primary.HTTPSHost = ticket, query.Get("host")
+	if text := query.Get("replay"); text != "" {
+		if route.ReplayOffset, err = time.ParseDuration(text); err != nil || route.ReplayOffset < 0 {
+			return Route{}, fmt.Errorf("replay must be a duration such as 10m, got %q", text)
+		}
+	}
+	if text := query.Get("edge"); text != "" {
+		route.Primary.ID, err = ParsePathwayID(text)
+	}
+	return route, err
+}
+
+func (r *Route) formatVariantPath(renditionIndex int) string {
+	directory := PathPrefix + r.Ticket + "/" + strconv.Itoa(renditionIndex) + "/"
+	if r.ReplayOffset > 0 {
+		return directory + string(ReplayPlaylist) + "?replay=" + url.QueryEscape(r.ReplayOffset.String())
+	}
+	return directory + string(LivePlaylist)
+}
+
+// FormatVariantURL returns the URL of a rendition's media playlist on the edge at hostPort.
+func (r *Route) FormatVariantURL(hostPort string, renditionIndex int) string {
+	return "https://" + hostPort + r.formatVariantPath(renditionIndex)
+}
+
+func (r *Route) formatManifestURL(hostPort string) string {
+	query := url.Values{}
+	if r.ReplayOffset > 0 {
+		query.Set("replay", r.ReplayOffset.String())
+	}
+	if r.Primary.ID != 0 {
+		query.Set("edge", FormatPathwayID(r.Primary.ID))
+	}
+	if r.Primary.HTTPSHost != "" {
+		query.Set("host", r.Primary.HTTPSHost)
+	}
+	if len(query) == 0 {
+		return formatURL(hostPort, r.Ticket, SteeringFileName)
+	}
+	return formatURL(hostPort, r.Ticket, SteeringFileName) + "?" + query.Encode()
+}
+
+// Manifest is a Content Steering manifest.
+type Manifest struct {
+	Version    int            `json:"VERSION"`
+	TTLSeconds int            `json:"TTL"`
+	ReloadURI  string         `json:"RELOAD-URI"`
+	Priority   []string       `json:"PATHWAY-PRIORITY"`
+	Clones     []PathwayClone `json:"PATHWAY-CLONES,omitempty"`
+}
+
+// PathwayClone adds an edge that the multivariant playlist does not list.
+type PathwayClone struct {
+	BaseID      string `json:"BASE-ID"`
+	ID          string `json:"ID"`
+	Replacement struct {
+		// Host is all that Shaka Player reads. It cannot change the port, which VariantURIs can.
+		Host        string            `json:"HOST"`
+		VariantURIs map[string]string `json:"PER-VARIANT-URIS"`
+	} `json:"URI-REPLACEMENT"`
+}
+
+// BuildManifest sends a player to r.Primary, and then to backup for the next manifest.
+// listed holds the edges of the player's multivariant playlist, and is not empty.
+func (r *Route) BuildManifest(backup wire.Candidate, listed []wire.EdgeID, renditionCount int, ttl time.Duration) *Manifest {
+	manifest := &Manifest{Version: 1, TTLSeconds: int(ttl / time.Second), ReloadURI: r.formatManifestURL(backup.HTTPSHost)}
+	for _, edge := range []wire.Candidate{r.Primary, backup} {
+		pathwayID := FormatPathwayID(edge.ID)
+		if slices.Contains(manifest.Priority, pathwayID) {
+			continue
+		}
+		manifest.Priority = append(manifest.Priority, pathwayID)
+		if slices.Contains(listed, edge.ID) {
+			continue
+		}
+		clone := PathwayClone{BaseID: FormatPathwayID(listed[0]), ID: pathwayID}
+		clone.Replacement.Host, clone.Replacement.VariantURIs = (&url.URL{Host: edge.HTTPSHost}).Hostname(), map[string]string{}
+		for index := range renditionCount {
+			clone.Replacement.VariantURIs[strconv.Itoa(index)] = r.FormatVariantURL(edge.HTTPSHost, index)
+		}
+		manifest.Clones = append(manifest.Clones, clone)
+	}
+	return manifest
+}
+
+// MovePath is the versioned path on a steering node to which an edge POSTs a MoveRequest as JSON.
+// The reply is a JSON array of wire.Candidate, which is empty if the viewer should stay or no edge has room.
+const MovePath = "/v1/hls-moves"
+
+// MoveRequest asks steering for the next edges of an HLS viewer, which cannot ask by itself.
+type MoveRequest struct {
+	Ticket         string          `json:"ticket"`
+	Reason         wire.JoinReason `json:"reason"`
+	CurrentEdge    wire.EdgeID     `json:"current_edge"`
+	CurrentBitrate int64           `json:"current_bitrate,omitempty"`
+}

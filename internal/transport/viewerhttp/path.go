@@ -1,0 +1,61 @@
+package viewerhttp
+
+import (
+	"net/http"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// minStallDuration without an acknowledgement, beyond two round trips, takes about five losses in a row on a working path.
+const minStallDuration = 800 * time.Millisecond
+
+// PathMeasurement is what the kernel has learned of a connection's path since the previous measurement.
+type PathMeasurement struct {
+	// Lengths are IP bytes, and PacketLength is that of a full packet.
+	AcknowledgedLength, RetransmittedLength, PacketLength int
+	// RTT is smoothed, and MinRTT the lowest of the last minutes.
+	RTT, MinRTT time.Duration
+	// DeliveryRate is the kernel's latest sample, in bit/s.
+	DeliveryRate float64
+	// IsStalled is set while the peer acknowledges nothing of what is in flight.
+	IsStalled bool
+}
+
+// PathObserver receives a measurement every 50 ms while a connection sends. It is called concurrently.
+type PathObserver interface {
+	ObservePath(measurement PathMeasurement)
+}
+
+// SetPathObserver replaces the observer of the request's connection.
+func (m *Meter) SetPathObserver(request *http.Request, observer PathObserver) {
+	path := &getConnection(request).path
+	path.mutex.Lock()
+	defer path.mutex.Unlock()
+	path.observer = observer
+}
+
+// reportPath passes the change since its previous call to the connection's observer, if it has one.
+func (c *viewerConnection) reportPath(now time.Time, info *unix.TCPInfo) {
+	path := &c.path
+	path.mutex.Lock()
+	defer path.mutex.Unlock()
+	if path.observer == nil || info.Snd_mss == 0 || info.Bytes_acked < path.acknowledgedLength {
+		return
+	}
+	if info.Unacked == 0 {
+		path.progressTime = time.Time{}
+	} else if info.Delivered != path.deliveredCount || path.progressTime.IsZero() {
+		path.progressTime = now
+	}
+	packetLength := int(info.Snd_mss) + packetHeaderLength
+	measurement := PathMeasurement{
+		AcknowledgedLength:  int(info.Bytes_acked-path.acknowledgedLength) * packetLength / int(info.Snd_mss),
+		RetransmittedLength: int(info.Bytes_retrans-path.retransmittedLength) * packetLength / int(info.Snd_mss),
+		PacketLength:        packetLength, DeliveryRate: 8 * float64(info.Delivery_rate),
+		RTT: time.Duration(info.Rtt) * time.Microsecond, MinRTT: time.Duration(info.Min_rtt) * time.Microsecond,
+	}
+	measurement.IsStalled = info.Unacked > 0 && now.Sub(path.progressTime) > minStallDuration+2*measurement.RTT
+	path.acknowledgedLength, path.retransmittedLength, path.deliveredCount = info.Bytes_acked, info.Bytes_retrans, info.Delivered
+	path.observer.ObservePath(measurement)
+}
