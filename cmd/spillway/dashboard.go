@@ -20,8 +20,7 @@ func newDashboardCommand() *cobra.Command {
 	configFile := addConfigFlag(command)
 	port := command.Flags().Uint16("port", 7080, "TCP port on 127.0.0.1; 0 picks a free one")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		deployment, err := configFile.loadConfig()
-		if err != nil {
+		if _, err := configFile.loadConfig(); err != nil {
 			return err
 		}
 		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(*port)})
@@ -29,7 +28,7 @@ func newDashboardCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Dashboard: http://%s/\n", listener.Addr())
-		return dashboard.Serve(command.Context(), listener, deployment)
+		return dashboard.Serve(command.Context(), listener, configFile.path)
 	}
 	return command
 }

@@ -24,13 +24,13 @@ func TestDashboardFollowsASurgeOfRealViewers(t *testing.T) {
 		return url != ""
 	})
 	page := browsertest.OpenPage(t, url)
-	page.WaitUntil(`/Audience\s+0\s*viewers, of at most 3,000/.test(document.body.innerText)`)
+	page.WaitUntil(`/Audience\s+0\s*of at most 3,000/.test(document.body.innerText)`)
 
 	d.startViewer().waitForSegment()
 	for range 19 {
 		d.startViewer()
 	}
-	for _, pattern := range []string{`\d ms\s*p99`, `Audience\s+20\s*viewers`, `edge 3\/3`, `origin-\d\s+leader`, `on rendition 2`} {
+	for _, pattern := range []string{`Audience\s+20\s`, `edge 3\/3`, `origin-\d\s+leader`, `final is on air`} {
 		page.WaitUntil("/" + pattern + "/.test(document.body.innerText)")
 	}
 	d.requireCommand("drain", "edge-2")

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 
-	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/operations/dashboard"
 )
 
@@ -13,10 +12,6 @@ func (r *run) serveDashboard(ctx context.Context) error {
 	if !r.ServesDashboard {
 		return nil
 	}
-	deployment, err := config.Load(r.cluster.GetConfigPath())
-	if err != nil {
-		return err
-	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return err
@@ -24,5 +19,5 @@ func (r *run) serveDashboard(ctx context.Context) error {
 	r.reportStep("dashboard: http://%s/", listener.Addr())
 	ctx, cancel := context.WithDeadline(ctx, r.start.Add(r.Scenario.Duration))
 	defer cancel()
-	return dashboard.Serve(ctx, listener, deployment)
+	return dashboard.Serve(ctx, listener, r.cluster.GetConfigPath())
 }

@@ -2,150 +2,160 @@ package dashboard
 
 import (
 	"encoding/json"
-	"flag"
-	"fmt"
 	"math"
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/config"
-	"github.com/bolero-sports/spillway/internal/distribution/cache"
-	"github.com/bolero-sports/spillway/internal/distribution/relay"
-	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/operations"
-	"github.com/bolero-sports/spillway/internal/origin"
-	"github.com/bolero-sports/spillway/internal/origin/replica"
-	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/operations/overview"
+	"github.com/bolero-sports/spillway/internal/protocol/qoe"
 	"github.com/bolero-sports/spillway/internal/steering"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
-	"github.com/bolero-sports/spillway/internal/testutil/browsertest"
 )
 
-var screenshotPath = flag.String("screenshot", "", "write a PNG of the page with 2,400 simulated edges to this file")
+func (v *view) getLatest() sample { return v.History[len(v.History)-1] }
 
-// simulation produces statuses with 3 shields and 3 steering nodes per region. In every poll interval, each edge
-// gains 100 viewers, of whom 90 join in 100 to 150 ms and 10 in 400 to 500 ms, and each shield makes 2 fetches.
-type simulation struct {
-	regions        []config.Region
-	edgesPerRegion int
-	polls          aggregator
-}
-
-func newSimulation(regionCount, edgesPerRegion int) *simulation {
-	s := &simulation{edgesPerRegion: edgesPerRegion}
-	for index := range regionCount {
-		s.regions = append(s.regions, config.Region{Name: fmt.Sprintf("region-%d", index+1)})
-	}
-	return s
-}
-
-func newStatus(role pki.Role, region, name string, details any) operations.NodeStatus {
-	encoded, _ := json.Marshal(details)
-	return operations.NodeStatus{Status: node.Status{Name: name, Role: role, Region: region, IsReady: true, Details: encoded}}
-}
-
-func (s *simulation) listEdges(regionName string, step int) (edges []placement.EdgeStatus) {
-	for index := range s.edgesPerRegion {
-		demand := int64(step) * 700e6
-		edges = append(edges, placement.EdgeStatus{
-			State: placement.EdgeActive, Load: demand + int64(index%7)*demand/70, Bound: demand * 115 / 100,
-			Report: loadreport.Report{
-				Name: fmt.Sprintf("%s-edge-%d", regionName, index+1), Incarnation: 1, Uptime: time.Duration(step) * pollInterval,
-				Capacity: 25e9, Demand: demand, Egress: demand * 9 / 10, RepairShare: 0.04, ViewerCount: 100 * step, MaxViewers: 6250,
-				RenditionViewerCounts: [8]int{5 * step, 5 * step, 10 * step, 20 * step, 60 * step},
-				JoinTimeCounts:        loadreport.JoinTimeHistogram{2: uint64(90 * step), 6: uint64(10 * step)},
-			},
-		})
-	}
-	if step >= 3 {
-		edges[0].State = placement.EdgeUnreachable
-	}
-	return edges
-}
-
-func (s *simulation) listStatuses(step int) []operations.NodeStatus {
-	statuses := []operations.NodeStatus{
-		newStatus(pki.RoleOrigin, "", "origin-1", origin.Status{HasQuorum: true, Status: replica.Status{Phase: replica.PhaseActive, IsLeader: true}}),
-		newStatus(pki.RoleOrigin, "", "origin-2", origin.Status{Status: replica.Status{Phase: replica.PhaseRepairing}}),
-		{Status: node.Status{Name: "<b>origin-3", Role: pki.RoleOrigin}, Error: "connection refused"},
-	}
-	for _, region := range s.regions {
-		shield := relay.Report{LiveCache: cache.Statistics{LoadCount: uint64(2 * step), MergedCount: uint64(98 * step)}}
-		placer := steering.Status{RefusalCount: uint64(4 * step), Status: placement.Status{
-			Algorithm: config.AlgorithmBoundedRings, Edges: s.listEdges(region.Name, step),
-		}}
-		for index := range 3 {
-			statuses = append(statuses,
-				newStatus(pki.RoleShield, region.Name, fmt.Sprint(region.Name, "-shield-", index), shield),
-				newStatus(pki.RoleSteering, region.Name, fmt.Sprint(region.Name, "-steering-", index), placer))
-		}
-	}
-	return statuses
-}
-
-func (s *simulation) addPoll(statuses []operations.NodeStatus) snapshot {
-	var previousTime int64
-	if history := s.polls.history; len(history) > 0 {
-		previousTime = history[len(history)-1].UnixMilliseconds
-	}
-	return s.polls.addPoll(s.regions, statuses, time.UnixMilli(previousTime).Add(pollInterval))
-}
-
-func TestTotalsCountEachEdgeOnceAndOmitUnreachableOnes(t *testing.T) {
+func TestTotalsCountEachEdgeOnce(t *testing.T) {
 	simulated := newSimulation(2, 5)
-	simulated.addPoll(simulated.listStatuses(2))
-	latest := simulated.addPoll(simulated.listStatuses(3)).History[1]
-	for name, values := range map[string][2]float64{
-		"viewers":         {8 * 300, float64(latest.ViewerCount)},
-		"top rendition":   {8 * 180, float64(latest.RenditionViewerCounts[4])},
-		"joins":           {8 * 50, latest.JoinsPerSecond},
-		"refusals":        {6 * 2, latest.RefusalsPerSecond},
-		"origin fetches":  {6 * 1, latest.OriginFetchesPerSecond},
-		"shield requests": {6 * 50, latest.ShieldRequestsPerSecond},
-		"repair share":    {0.04, latest.RepairShare},
-		"median":          {100 + 50*50.0/90, *latest.JoinTimeP50},
-		"p99":             {490, *latest.JoinTimeP99},
+	simulated.editSteering = func(_ string, status *steering.Status) {
+		status.Audience.Refusals = []qoe.Group{{Summary: qoe.Summary{Totals: qoe.Totals{RefusalCount: 12, RetryMilliseconds: 60_000}}}}
+	}
+	for range 99 {
+		simulated.runPoll()
+	}
+	built := simulated.runPoll()
+	latest := built.getLatest()
+	for name, values := range map[string][2]overview.Figure{
+		"viewers": {10_000, latest.Viewers}, "joins": {1000, latest.Joins}, "refusals": {6 * 2, latest.Refusals}, "waiting": {6 * 10, latest.Waiting},
+		"origin fetches": {6 * 2, built.OriginFetches}, "shield requests": {6 * 100, built.ShieldRequests}, "repair share": {0.04, latest.RepairShare},
+		"median": {120, latest.StartP50}, "p99": {450, latest.StartP99}, "stall ratio": {0.0002, latest.StallRatio}, "bitrate": {5e6, latest.Bitrate},
+		"lag": {4000, latest.Lag}, "all joins": {100_000, overview.Figure(built.Totals.Joins)}, "p99 of all joins": {450, built.Totals.StartP99},
 	} {
-		if math.Abs(values[0]-values[1]) > 1e-6 {
+		// Quantiles have the resolution of the histogram.
+		if !(math.Abs(float64(values[1]/values[0])-1) < 0.1) {
 			t.Errorf("%s: expected %v, got %v", name, values[0], values[1])
 		}
 	}
 }
 
-func TestRatesSurviveARepeatedReportAndACounterReset(t *testing.T) {
-	simulated := newSimulation(1, 1)
-	simulated.addPoll(simulated.listStatuses(1))
-	simulated.addPoll(simulated.listStatuses(2))
-	restarted := simulated.listStatuses(1)
-	for index := range restarted {
-		restarted[index].StartTime = time.Unix(1, 0)
+func TestVerdictNamesEachFault(t *testing.T) {
+	stopNodes := func(s *simulation, matches func(*operations.NodeStatus) bool) {
+		s.editStatus = func(status *operations.NodeStatus) {
+			if matches(status) {
+				makeUnreachable(status)
+			}
+		}
 	}
-	latest := simulated.addPoll(restarted).History[2]
-	if latest.JoinsPerSecond != 50 || latest.OriginFetchesPerSecond != 0 || latest.RefusalsPerSecond != 0 {
-		t.Errorf("unexpected rates in %+v", latest)
+	stopStream := func(s *simulation, prefix string) {
+		s.editSteering = func(nodeName string, status *steering.Status) {
+			if strings.HasPrefix(nodeName, prefix) {
+				status.Audience.Channels[0].NewestAge = 5 * time.Second
+			}
+		}
+	}
+	freezeEdges := func(s *simulation, prefix string, frozenCount int) {
+		s.editEdge = func(edge *placement.EdgeStatus) {
+			if strings.HasPrefix(edge.Name, prefix) {
+				edge.Playback[0].FrozenCount, edge.Playback[1].FrozenCount = frozenCount, frozenCount
+			}
+		}
+	}
+	for _, test := range []struct {
+		inject   func(*simulation)
+		severity overview.Severity
+		expected string
+	}{
+		{func(*simulation) {}, overview.SeverityGood, "Channel final is on air. 60,000 viewers are playing smoothly."},
+		{func(s *simulation) { freezeEdges(s, "", 2) }, overview.SeverityGood, "playing smoothly"},
+		{func(s *simulation) { freezeEdges(s, "", 500) }, overview.SeverityCritical, "60,000 of 60,000 viewers are frozen."},
+		{func(s *simulation) { freezeEdges(s, "region-2-edge-7", 500) }, overview.SeverityCritical, "This affects region-2-edge-7."},
+		{func(s *simulation) { stopStream(s, "") }, overview.SeverityCritical, "Check the publisher"},
+		{func(s *simulation) { stopStream(s, "region-2") }, overview.SeverityCritical, "New segments do not reach region-2."},
+		{func(s *simulation) {
+			stopStream(s, "")
+			stopNodes(s, func(status *operations.NodeStatus) bool { return status.Role == pki.RoleShield })
+		}, overview.SeverityCritical, "No shield responds."},
+		{func(s *simulation) {
+			stopNodes(s, func(status *operations.NodeStatus) bool { return strings.HasPrefix(status.Name, "origin") })
+		}, overview.SeverityCritical, "no quorum"},
+		{func(s *simulation) {
+			stopNodes(s, func(status *operations.NodeStatus) bool { return strings.HasPrefix(status.Name, "region-2-steering") })
+		}, overview.SeverityCritical, "The figures are incomplete."},
+		{func(s *simulation) { stopNodes(s, func(*operations.NodeStatus) bool { return true }) }, overview.SeverityCritical, `"viewers":null`},
+		{func(s *simulation) {
+			s.editSteering = func(_ string, status *steering.Status) { status.Edges[3].ReportAge = 4 * time.Second }
+		}, overview.SeverityWarning, "no current report from region-1-edge-4 and region-2-edge-4."},
+		{func(s *simulation) {
+			s.editSteering = func(nodeName string, status *steering.Status) {
+				if strings.HasSuffix(nodeName, "-1") {
+					status.Edges[3].Incarnation = 0
+				}
+			}
+		}, overview.SeverityGood, "60,000 viewers are playing smoothly."},
+		{func(s *simulation) {
+			s.editSteering = func(_ string, status *steering.Status) { status.Regions = []placement.RegionStatus{{Name: "east"}} }
+		}, overview.SeverityWarning, "lacks the region east"},
+	} {
+		simulated := newSimulation(2, 30)
+		test.inject(simulated)
+		built := simulated.runPoll()
+		if encoded, _ := json.Marshal(built); built.Severity != test.severity || !strings.Contains(string(encoded), test.expected) {
+			t.Errorf("expected severity %v and %q, got %+v", test.severity, test.expected, built.Verdict)
+		}
 	}
 }
 
-func TestHistoryIsBounded(t *testing.T) {
-	simulated := newSimulation(1, 1)
-	for range 2 * maxHistoryLength {
-		simulated.addPoll(nil)
+func TestEventsSayWhatBecameOfARestartedEdgesViewers(t *testing.T) {
+	simulated := newSimulation(1, 3)
+	simulated.runPoll()
+	for _, failoverCount := range []int64{0, 200, 490, 100, 0} {
+		simulated.editEdge = func(edge *placement.EdgeStatus) {
+			if edge.Name == "region-1-edge-2" {
+				edge.Incarnation, edge.ViewerCount, edge.Playback = 2, 0, nil
+			} else {
+				edge.Playback[0].FailoverCount = failoverCount
+			}
+		}
+		simulated.runPoll()
 	}
-	if length := len(simulated.addPoll(nil).History); length != maxHistoryLength {
-		t.Errorf("expected %d samples, got %d", maxHistoryLength, length)
+	events := simulated.runPoll().Events
+	if expected := "region-1-edge-2: restarted. Of 1,000 viewers there, 980 resumed on an edge."; len(events) != 1 || events[0].Text != expected {
+		t.Errorf("events are %+v, expected %q", events, expected)
+	}
+}
+
+func TestRestartedShieldGivesNoRate(t *testing.T) {
+	simulated := newSimulation(1, 1)
+	simulated.runPoll()
+	simulated.runPoll()
+	simulated.editStatus = func(status *operations.NodeStatus) { status.StartTime = time.Unix(2, 0) }
+	if built := simulated.runPoll(); built.OriginFetches.IsKnown() {
+		t.Errorf("origin fetches are %v/s, expected an unknown rate", built.OriginFetches)
+	}
+}
+
+func TestHistoryAndEventsAreBounded(t *testing.T) {
+	simulated := newSimulation(1, 1)
+	simulated.editEdge = func(edge *placement.EdgeStatus) { edge.Incarnation = uint64(simulated.pollCount + 1) }
+	for range maxHistoryLength + 1 {
+		simulated.addStatuses(simulated.listStatuses())
+	}
+	built := simulated.runPoll()
+	edge, _ := simulated.handler.monitor.buildView(scopeKey{"region-1", "region-1-edge-1"})
+	if len(built.History) != maxHistoryLength || len(built.Events) != maxEventCount || len(edge.History) != maxEdgeHistoryLength {
+		t.Errorf("%d samples, %d events and %d samples of the edge", len(built.History), len(built.Events), len(edge.History))
 	}
 }
 
 func TestHandlerRefusesAForeignHostHeader(t *testing.T) {
 	for host, expected := range map[string]int{"localhost:8080": 200, "127.0.0.1": 200, "[::1]:80": 200, "rebound.example:8080": 403} {
 		recorder := httptest.NewRecorder()
-		new(pageHandler).ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "http://"+host+"/", nil))
+		newPageHandler().ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "http://"+host+"/", nil))
 		if recorder.Code != expected {
 			t.Errorf("host %s: expected status %d, got %d", host, expected, recorder.Code)
 		}
@@ -159,59 +169,25 @@ func (publicListener) Addr() net.Addr { return &net.TCPAddr{IP: net.IPv4zero, Po
 func (publicListener) Close() error   { return nil }
 
 func TestServeRefusesAPublicListener(t *testing.T) {
-	if err := Serve(t.Context(), publicListener{}, config.NewDefault()); err == nil || !strings.Contains(err.Error(), "loopback") {
+	if err := Serve(t.Context(), publicListener{}, ""); err == nil || !strings.Contains(err.Error(), "loopback") {
 		t.Errorf("expected a refusal, got %v", err)
 	}
 }
 
-func TestPageFollowsASurgeOn2400Edges(t *testing.T) {
-	simulated := newSimulation(40, 60)
-	var handler pageHandler
-	advance := func(steps ...int) {
-		for _, step := range steps {
-			if err := handler.setSnapshot(simulated.addPoll(simulated.listStatuses(step))); err != nil {
-				t.Fatal(err)
-			}
-		}
-	}
-	server := httptest.NewServer(&handler)
-	defer server.Close()
-	page := browsertest.OpenPage(t, server.URL)
-	waitForText := func(text string) { page.WaitUntil(fmt.Sprintf("document.body.innerText.includes(%q)", text)) }
-
-	waitForText("the first poll is in progress")
-	advance(1, 2)
-	waitForText("480,000")
-	advance(10, 24, 25)
-	for _, text := range []string{"5,900,000", "490 ms", "edge 2,360/2,400", "region-1-edge-1: unreachable", "recovering", "<b>origin-3"} {
-		waitForText(text)
-	}
-	page.WaitUntil(`document.querySelectorAll("*").length < 600`)
-	page.WaitUntil(`performance.getEntriesByType("resource").every((entry) => entry.name.startsWith(location.origin))`)
-	page.RunScript(`{
-		const canvas = document.querySelector("#regions canvas");
-		const { right, top } = canvas.getBoundingClientRect();
-		canvas.dispatchEvent(new PointerEvent("pointermove", { clientX: right - 2, clientY: top + 1 }));
-	}`)
-	waitForText("region-1-edge-60: active")
-	if *screenshotPath != "" {
-		if err := os.WriteFile(*screenshotPath, page.CaptureScreenshot(), 0o644); err != nil {
-			t.Error(err)
-		}
-	}
-	server.Close()
-	waitForText("No current data")
-}
-
-// BenchmarkPoll measures the decoding, aggregation and encoding of one poll of 2,400 edges.
+// BenchmarkPoll measures one poll of 2,400 edges with a full history: decoding, aggregation and one page's view.
 func BenchmarkPoll(b *testing.B) {
 	simulated := newSimulation(40, 60)
-	statuses := simulated.listStatuses(25)
-	var handler pageHandler
-	for b.Loop() {
-		if err := handler.setSnapshot(simulated.addPoll(statuses)); err != nil {
-			b.Fatal(err)
-		}
+	statuses := simulated.listStatuses()
+	simulated.addStatuses(statuses)
+	for range maxHistoryLength {
+		simulated.handler.addOverview(time.Unix(1.8e9, 0), simulated.handler.monitor.latest, nil)
 	}
-	b.ReportMetric(float64(len(*handler.snapshotJSON.Load())), "snapshot-bytes")
+	var viewSize int
+	for b.Loop() {
+		simulated.addStatuses(statuses)
+		recorder := httptest.NewRecorder()
+		simulated.handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "http://localhost/view.json", nil))
+		viewSize = recorder.Body.Len()
+	}
+	b.ReportMetric(float64(viewSize), "view-bytes")
 }

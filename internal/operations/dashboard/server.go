@@ -14,44 +14,41 @@ import (
 	"net/http"
 	"net/url"
 	"path"
-	"slices"
-	"sync/atomic"
+	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/bolero-sports/spillway/internal/config"
-	"github.com/bolero-sports/spillway/internal/node/pki"
-	"github.com/bolero-sports/spillway/internal/operations"
+	"github.com/bolero-sports/spillway/internal/operations/overview"
 )
 
 //go:embed static/*.html static/*.css static/*.js
 var staticFiles embed.FS
 
 const (
-	// pollTimeout keeps an unresponsive node from delaying the next poll.
-	pollTimeout    = pollInterval * 3 / 4
 	requestTimeout = 10 * time.Second
+	// longPollTimeout bounds the wait for the next poll.
+	longPollTimeout = 3 * pollInterval
 )
 
-// Serve serves the dashboard of deployment on listener until ctx is cancelled, and closes listener.
-// The page has no authentication, so listener must be bound to a loopback address.
-func Serve(ctx context.Context, listener net.Listener, deployment *config.Config) error {
+// Serve serves the dashboard of the deployment in the file at configPath on listener until ctx is cancelled, and closes
+// listener. It follows changes of the file. The page has no authentication, so listener must be bound to a loopback address.
+func Serve(ctx context.Context, listener net.Listener, configPath string) error {
 	defer listener.Close()
 	if !isLoopbackHost(listener.Addr().String()) {
 		return fmt.Errorf("the dashboard has no authentication, so it must listen on a loopback address, got %s", listener.Addr())
 	}
-	client, err := operations.NewClient(deployment, pki.RoleMonitor, pki.RoleAdmin)
-	if err != nil {
+	nodes := &poller{configPath: configPath}
+	if err := nodes.reloadConfig(); err != nil {
 		return err
 	}
-	defer client.Close()
-	var page pageHandler
-	server := &http.Server{Handler: &page, ReadTimeout: requestTimeout, WriteTimeout: requestTimeout}
+	page := newPageHandler()
+	server := &http.Server{Handler: page, ReadTimeout: requestTimeout, WriteTimeout: requestTimeout}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		defer server.Close()
-		return pollDeployment(ctx, client, deployment, &page)
+		pollDeployment(ctx, nodes, page)
+		return server.Close()
 	})
 	group.Go(func() error {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
@@ -62,39 +59,41 @@ func Serve(ctx context.Context, listener net.Listener, deployment *config.Config
 	return group.Wait()
 }
 
-func pollDeployment(ctx context.Context, client *operations.Client, deployment *config.Config, page *pageHandler) error {
-	targets := slices.DeleteFunc(deployment.ListNodes(), func(node config.Node) bool { return node.Role == pki.RoleEdge })
+func pollDeployment(ctx context.Context, nodes *poller, page *pageHandler) {
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
-	var polls aggregator
 	for {
-		pollCtx, cancel := context.WithTimeout(ctx, pollTimeout)
 		pollTime := time.Now()
-		statuses := client.CollectStatuses(pollCtx, targets)
-		cancel()
-		if err := page.setSnapshot(polls.addPoll(deployment.Regions, statuses, pollTime)); err != nil {
-			return err
+		statuses := nodes.pollNodes(ctx)
+		if ctx.Err() == nil {
+			page.addOverview(pollTime, overview.Build(nodes.deployment.Regions, statuses), nodes.configError)
 		}
 		select {
 		case <-ctx.Done():
-			return nil
+			nodes.requests.Wait()
+			nodes.client.Close()
+			return
 		case <-ticker.C:
 		}
 	}
 }
 
-// pageHandler serves the static files and the latest snapshot.
+// pageHandler serves the static files and the views of the latest poll.
 type pageHandler struct {
-	snapshotJSON atomic.Pointer[[]byte]
+	mutex   sync.RWMutex
+	monitor monitor
+	// updated is closed by the next poll.
+	updated chan struct{}
 }
 
-func (h *pageHandler) setSnapshot(latest snapshot) error {
-	encoded, err := json.Marshal(latest)
-	if err != nil {
-		return fmt.Errorf("encode dashboard snapshot: %w", err)
-	}
-	h.snapshotJSON.Store(&encoded)
-	return nil
+func newPageHandler() *pageHandler { return &pageHandler{updated: make(chan struct{})} }
+
+func (h *pageHandler) addOverview(now time.Time, latest *overview.Overview, configError error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.monitor.addOverview(now, latest, configError)
+	close(h.updated)
+	h.updated = make(chan struct{})
 }
 
 func (h *pageHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -105,17 +104,48 @@ func (h *pageHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	}
 	writer.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'")
 	writer.Header().Set("Cache-Control", "no-store")
-	if request.URL.Path != "/snapshot.json" {
+	if request.URL.Path == "/view.json" {
+		h.serveView(writer, request)
+	} else {
 		http.ServeFileFS(writer, request, staticFiles, path.Join("static", request.URL.Path))
+	}
+}
+
+// serveView sends the view of the query's region and edge, from the first poll after the query's time.
+func (h *pageHandler) serveView(writer http.ResponseWriter, request *http.Request) {
+	query := request.URL.Query()
+	shownTime, _ := strconv.ParseInt(query.Get("after"), 10, 64) // Without a time, any poll is new.
+	if !h.waitForPoll(request.Context(), time.UnixMilli(shownTime+1)) {
+		http.Error(writer, "the dashboard has not completed a new poll", http.StatusServiceUnavailable)
 		return
 	}
-	encoded := h.snapshotJSON.Load()
-	if encoded == nil {
-		http.Error(writer, "the first poll is in progress", http.StatusServiceUnavailable)
+	h.mutex.RLock()
+	built, isKnown := h.monitor.buildView(scopeKey{query.Get("region"), query.Get("edge")})
+	h.mutex.RUnlock()
+	if !isKnown {
+		http.Error(writer, "the deployment has no such region or edge", http.StatusNotFound)
 		return
 	}
 	writer.Header().Set("Content-Type", "application/json")
-	_, _ = writer.Write(*encoded) // An error means that the browser has disconnected.
+	_ = json.NewEncoder(writer).Encode(built) // An error means that the browser has disconnected.
+}
+
+// waitForPoll reports whether there is a poll from minTime or later, or one completes within longPollTimeout.
+func (h *pageHandler) waitForPoll(ctx context.Context, minTime time.Time) bool {
+	h.mutex.RLock()
+	latestTime, updated := h.monitor.latestTime, h.updated
+	h.mutex.RUnlock()
+	if !latestTime.Before(minTime) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, longPollTimeout)
+	defer cancel()
+	select {
+	case <-updated:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
 func isLoopbackHost(hostAndPort string) bool {

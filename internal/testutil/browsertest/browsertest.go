@@ -3,6 +3,7 @@ package browsertest
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"testing"
@@ -74,6 +75,31 @@ func (p *Page) WaitUntil(expression string) {
 		time.Sleep(pollInterval)
 		return Evaluate[bool](p, "Boolean("+expression+")")
 	})
+}
+
+// GetText returns the visible text of the first element that matches a CSS selector, or "" without one.
+func (p *Page) GetText(selector string) string {
+	p.t.Helper()
+	time.Sleep(pollInterval)
+	return Evaluate[string](p, fmt.Sprintf(`document.querySelector(%q)?.innerText ?? ""`, selector))
+}
+
+// SetViewport emulates a touch screen with a size in CSS pixels.
+func (p *Page) SetViewport(width, height int) {
+	p.t.Helper()
+	runAction(p, chromedp.EmulateViewport(int64(width), int64(height), chromedp.EmulateTouch))
+}
+
+// PressKeys presses one key for each character of keys.
+func (p *Page) PressKeys(keys string) {
+	p.t.Helper()
+	runAction(p, chromedp.KeyEvent(keys))
+}
+
+// Tap touches the first element that matches a CSS selector.
+func (p *Page) Tap(selector string) {
+	p.t.Helper()
+	runAction(p, chromedp.Tap(chromedp.CSS(selector)))
 }
 
 // CaptureScreenshot returns the visible part of the page in PNG format.

@@ -1,10 +1,9 @@
-import { colors } from "./dom.js";
-import { formatCompact, formatInteger, formatMilliseconds, formatPercentage, formatRate } from "./format.js";
+import {
+  formatCompact, formatInteger, formatMilliseconds, formatPercentage, formatPerSecond, formatRate, formatSmallPercentage, markLowerBound,
+} from "./format.js";
 
 /** @import { Sample } from "./types.js" */
 /** @import { ChartDefinition, Series } from "./chart.js" */
-
-const fillOpacity = 0.18;
 
 /** @param {number[]} values */
 const computeSum = (values) => values.reduce((total, value) => total + value, 0);
@@ -18,73 +17,75 @@ function listRenditionSeries(history) {
   const count = 1 + Math.max(...history.map((sample) => sample.renditions.findLastIndex((viewers) => viewers > 0)));
   return Array.from({ length: count }, (_, index) => ({
     label: String(index + 1),
-    color: `hsl(${25 + (190 * index) / Math.max(count - 1, 1)} 62% 55%)`,
-    fillOpacity: 1,
-    getValue: (/** @type {Sample} */ { renditions }) =>
-      computeSum(renditions) ? computeSum(renditions.slice(0, index + 1)) / computeSum(renditions) : null,
+    color: `rendition-${index + 1}`,
+    fill: /** @type {const} */ ("stack"),
+    getValue: (/** @type {Sample} */ { renditions, bitrate }) =>
+      bitrate !== null && computeSum(renditions) ? computeSum(renditions.slice(0, index + 1)) / computeSum(renditions) : null,
   })).reverse();
 }
 
 /**
+ * Viewers that cannot get in have no start time yet, so their wait takes the headline.
  * @param {Sample} latest
  * @returns {[string, string]}
  */
-function describeRenditions({ renditions }) {
-  const index = renditions.indexOf(Math.max(...renditions));
-  if (renditions[index] === 0) return ["–", ""];
-  return [formatPercentage(renditions[index] / computeSum(renditions)), `on rendition ${index + 1} (1 is the lowest)`];
+function describeStartTime({ waiting, wait_p99, start_p50, start_p99 }) {
+  if (Math.round(waiting ?? 0) > 0) {
+    return [wait_p99 === null ? "Waiting" : `≥ ${formatMilliseconds(wait_p99)}`, `about ${formatInteger(waiting)} viewers still wait`];
+  }
+  return [formatMilliseconds(start_p99), `p99; median ${formatMilliseconds(start_p50)}`];
 }
 
 /** @type {ChartDefinition[]} */
 export const chartDefinitions = [
   {
-    title: "Audience",
-    formatAxis: formatCompact,
-    describe: (latest) => [formatInteger(latest.viewers), `viewers, of at most ${formatInteger(latest.max_viewers)}`],
-    listSeries: () => [{ label: "", color: colors.blue, fillOpacity, getValue: (sample) => sample.viewers }],
+    id: "audience", title: "Audience", formatAxis: formatCompact, minAxisMaximum: 10,
+    describe: (latest) => [markLowerBound(latest, formatInteger(latest.viewers)), latest.incomplete ? "incomplete" : `of at most ${formatInteger(latest.max_viewers)}`],
+    listSeries: () => [{ label: "", color: "blue", fill: "area", getValue: (sample) => sample.viewers }],
   },
   {
-    title: "Joins",
-    formatAxis: formatCompact,
-    describe: (latest) => [`${formatInteger(latest.joins)}/s`, `${formatInteger(latest.refusals)}/s told to retry`],
+    id: "frozen", title: "Frozen viewers", formatAxis: formatCompact, minAxisMaximum: 10,
+    describe: (latest) => [markLowerBound(latest, formatInteger(latest.frozen)), latest.viewers ? `${formatSmallPercentage((latest.frozen ?? 0) / latest.viewers)} of the audience` : ""],
+    listSeries: () => [{ label: "", color: "red", fill: "area", getValue: (sample) => sample.frozen }],
+  },
+  {
+    id: "stalls", title: "Time stalled", formatAxis: formatSmallPercentage, minAxisMaximum: 0.002,
+    describe: (latest) => [formatSmallPercentage(latest.stall_ratio), `skips ${formatPerSecond(latest.skips)}, jumps ${formatPerSecond(latest.jumps)}`],
+    listSeries: () => [{ label: "", color: "red", fill: "area", getValue: (sample) => sample.stall_ratio }],
+  },
+  {
+    id: "start", title: "Start time", formatAxis: formatMilliseconds, minAxisMaximum: 200, describe: describeStartTime,
     listSeries: () => [
-      { label: "retry-after", color: colors.red, getValue: (sample) => sample.refusals },
-      { label: "joined", color: colors.green, fillOpacity, getValue: (sample) => sample.joins },
+      { label: "waiting", color: "red", getValue: (sample) => sample.wait_p99 },
+      { label: "p99", color: "amber", getValue: (sample) => sample.start_p99 },
+      { label: "median", color: "blue", getValue: (sample) => sample.start_p50 },
     ],
   },
   {
-    title: "Join time",
-    formatAxis: formatMilliseconds,
-    describe: (latest) => [formatMilliseconds(latest.join_time_p99), `p99; median ${formatMilliseconds(latest.join_time_p50)}`],
+    id: "joins", title: "Joins", formatAxis: formatPerSecond, minAxisMaximum: 1,
+    describe: (latest) => [markLowerBound(latest, formatPerSecond(latest.joins)), `moves ${formatPerSecond(latest.moves)}, refusals ${formatPerSecond(latest.refusals)}`],
     listSeries: () => [
-      { label: "p99", color: colors.amber, getValue: (sample) => sample.join_time_p99 },
-      { label: "median", color: colors.blue, getValue: (sample) => sample.join_time_p50 },
+      { label: "refusals", color: "red", getValue: (sample) => sample.refusals },
+      { label: "moves", color: "amber", getValue: (sample) => sample.moves },
+      { label: "joins", color: "green", fill: "area", getValue: (sample) => sample.joins },
     ],
   },
   {
-    title: "Egress",
-    formatAxis: formatRate,
-    describe: (latest) => [formatRate(latest.egress), `of ${formatRate(latest.capacity)}`],
-    listSeries: () => [
-      { label: "capacity", color: colors.text, getValue: (sample) => sample.capacity },
-      { label: "demand", color: colors.amber, getValue: (sample) => sample.demand },
-      { label: "sent", color: colors.blue, fillOpacity, getValue: (sample) => sample.egress },
-    ],
-  },
-  { title: "Rendition mix", formatAxis: formatPercentage, describe: describeRenditions, listSeries: listRenditionSeries },
-  {
-    title: "Repair share",
-    formatAxis: formatPercentage,
-    describe: (latest) => [formatPercentage(latest.repair_share), "of egress is FEC or resent"],
-    listSeries: () => [{ label: "", color: colors.amber, fillOpacity, getValue: (sample) => sample.repair_share }],
+    id: "bitrate", title: "Bitrate", formatAxis: formatPercentage, minAxisMaximum: 1, listSeries: listRenditionSeries,
+    describe: (latest) => [formatRate(latest.bitrate), "mean; chart by rendition"],
   },
   {
-    title: "Origin fetches",
-    formatAxis: formatCompact,
-    describe: (latest) => [`${formatCompact(latest.origin_fetches)}/s`, `for ${formatCompact(latest.shield_requests)}/s from edges`],
+    id: "lag", title: "Lag", formatAxis: formatMilliseconds, minAxisMaximum: 6000,
+    describe: (latest) => [formatMilliseconds(latest.lag), "behind the newest segment"],
+    listSeries: () => [{ label: "", color: "blue", getValue: (sample) => sample.lag }],
+  },
+  {
+    id: "egress", title: "Egress", formatAxis: formatRate, minAxisMaximum: 1000,
+    describe: (latest) => [markLowerBound(latest, formatRate(latest.egress)), `${formatPercentage(latest.repair_share)} is repair`],
     listSeries: () => [
-      { label: "to shields", color: colors.gray, getValue: (sample) => sample.shield_requests },
-      { label: "to origin", color: colors.green, fillOpacity, getValue: (sample) => sample.origin_fetches },
+      { label: "capacity", color: "gray", getValue: (sample) => sample.capacity },
+      { label: "demand", color: "amber", getValue: (sample) => sample.demand },
+      { label: "sent", color: "blue", fill: "area", getValue: (sample) => sample.egress },
     ],
   },
 ];

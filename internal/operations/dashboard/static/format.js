@@ -1,25 +1,38 @@
-const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
-const integerFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
-const percentageFormat = new Intl.NumberFormat("en", { style: "percent", maximumFractionDigits: 1 });
+/** @import { Figure } from "./types.js" */
+
 const rateUnits = ["bit/s", "kbit/s", "Mbit/s", "Gbit/s", "Tbit/s"];
 
-/** @param {number} value */
-export const formatCompact = (value) => compactFormat.format(value);
+/**
+ * Returns a formatter that shows an unknown figure as a dash.
+ * @param {(value: number) => string} formatKnown
+ */
+const allowUnknown = (formatKnown) => (/** @type {Figure} */ value) => (value === null ? "–" : formatKnown(value));
 
-/** @param {number} value */
-export const formatInteger = (value) => integerFormat.format(value);
+/** @param {Intl.NumberFormatOptions} options */
+const createNumberFormatter = (options) => allowUnknown(new Intl.NumberFormat("en", options).format);
 
-/** @param {number} fraction */
-export const formatPercentage = (fraction) => percentageFormat.format(fraction);
+export const formatCompact = createNumberFormatter({ notation: "compact", maximumSignificantDigits: 3 });
+export const formatInteger = createNumberFormatter({ maximumFractionDigits: 0 });
+export const formatPercentage = createNumberFormatter({ style: "percent", maximumFractionDigits: 0 });
+export const formatSmallPercentage = createNumberFormatter({ style: "percent", maximumFractionDigits: 2 });
+export const formatPerSecond = allowUnknown((value) => `${value < 10 ? Number(value.toFixed(1)) : formatInteger(value)}/s`);
 
-/** @param {number | null} milliseconds */
-export const formatMilliseconds = (milliseconds) => (milliseconds === null ? "–" : `${formatInteger(milliseconds)} ms`);
+export const formatMilliseconds = allowUnknown((milliseconds) => {
+  if (milliseconds < 1000) return `${formatInteger(milliseconds)} ms`;
+  return milliseconds < 120_000 ? `${Number((milliseconds / 1000).toFixed(1))} s` : `${formatInteger(milliseconds / 60_000)} min`;
+});
 
-/** @param {number} bitsPerSecond */
-export function formatRate(bitsPerSecond) {
+export const formatRate = allowUnknown((bitsPerSecond) => {
   const exponent = Math.min(Math.floor(Math.log10(Math.max(bitsPerSecond, 1)) / 3), rateUnits.length - 1);
   return `${Number((bitsPerSecond / 1000 ** exponent).toPrecision(3))} ${rateUnits[exponent]}`;
-}
+});
 
 /** @param {number} unixMilliseconds */
 export const formatTime = (unixMilliseconds) => new Date(unixMilliseconds).toLocaleTimeString("en-GB");
+
+/**
+ * Marks a sum that omits some edges.
+ * @param {{incomplete?: boolean, viewers: Figure}} sample
+ * @param {string} text
+ */
+export const markLowerBound = (sample, text) => (sample.incomplete && sample.viewers !== null ? `≥ ${text}` : text);

@@ -1,102 +1,83 @@
-import { Chart } from "./chart.js";
+import { createChart } from "./chart.js";
 import { chartDefinitions } from "./definitions.js";
-import { createElement, getElement } from "./dom.js";
-import { formatInteger, formatPercentage, formatTime } from "./format.js";
-import { isReachable, RegionChart } from "./region.js";
+import { createElement, getElement, patchChildren } from "./dom.js";
+import { formatInteger, formatMilliseconds, formatTime } from "./format.js";
+import { createRegionsPanel, formatLink } from "./regions.js";
+import { createEdgesPanel, createEventsPanel, createGroupsPanel, createOriginPanel } from "./tables.js";
 
-/** @import { Region, Replica, Snapshot } from "./types.js" */
+/** @import { Severity, View } from "./types.js" */
 
-const refreshIntervalMilliseconds = 1000;
-const fullestEdgeCount = 3;
-/** Above this number of regions, each region's chart is short. */
-const maxTallRegionCount = 5;
-/** The edge charts reach at least a little above the cap, and clip demand at twice the cap. */
-const edgeAxisRange = { min: 1.15, max: 2 };
+const retryDelayMilliseconds = 1000;
+const requestTimeoutMilliseconds = 4000;
 
-const charts = chartDefinitions.map((definition) => new Chart(definition));
-/** @type {RegionChart[]} */
-let regionCharts = [];
-/** @type {Snapshot | undefined} */
-let snapshot;
-
-/** @param {...(Node | string)} cells */
-const createRow = (...cells) => createElement("tr", "", ...cells.map((cell) => createElement("td", "", cell)));
-
-/** @param {string} state */
-function getSeverity(state) {
-  if (state === "leader" || state === "follower") return "good";
-  return state === "unreachable" ? "bad" : "warning";
+/**
+ * @param {Severity} severity
+ * @param {string} headline
+ * @param {View["alarms"]} alarms
+ */
+function showVerdict(severity, headline, alarms) {
+  document.title = `${headline} – Spillway`;
+  getElement("verdict").dataset.severity = severity;
+  patchChildren(getElement("headline"), [new Text(headline)]);
+  patchChildren(getElement("alarms"), alarms.map((alarm) => createElement("li", alarm.severity, alarm.text)));
 }
 
-/** @param {Snapshot} current */
-function drawNodes({ roles, problems, replicas }) {
-  const roleItems = roles.map(({ role, ready, total }) => {
-    const severity = ready === total ? "good" : ready > total / 2 ? "warning" : "bad";
-    return createElement("li", severity, `${role} ${formatInteger(ready)}/${formatInteger(total)}`);
-  });
-  getElement("roles").replaceChildren(...roleItems);
-  const problemItems = problems?.map(({ name, state }) => createElement("li", getSeverity(state), `${name}: ${state}`));
-  getElement("problems").replaceChildren(...(problemItems ?? [createElement("li", "good", "none")]));
-  getElement("replicas").replaceChildren(...replicas.map(createReplicaRow));
+/** @param {View} view */
+function createHeader({ region, edge, channels, roles, history }) {
+  const links = [["#", "All regions"], [formatLink(region), region], [formatLink(region, edge), edge]].filter(([, name]) => name);
+  const channelItems = channels.map(({ name, state, age }) =>
+    createElement("li", state === "on air" ? "good" : state === "ended" ? "" : "critical", `${name}: ${state}, newest segment ${formatMilliseconds(age)} old`));
+  const roleItems = roles.map(({ role, ready, total }) =>
+    createElement("li", ready === total ? "good" : ready > total / 2 ? "warning" : "critical", `${role} ${formatInteger(ready)}/${formatInteger(total)}`));
+  return [
+    createElement("nav", "", ...links.map(([href, name]) => createElement("a", { href }, name))),
+    createElement("ul", "badges", ...channelItems, ...roleItems),
+    createElement("time", "note", `Updated ${formatTime(history[history.length - 1].time)}`),
+  ];
 }
 
-/** @param {Replica} replica */
-function createReplicaRow({ name, state, term, applied_index, missing_files }) {
-  const numbers = [term, applied_index, missing_files].map((value) => (state === "unreachable" ? "–" : formatInteger(value)));
-  return createRow(name, createElement("span", getSeverity(state), state), ...numbers);
-}
-
-/** @param {Region[]} regions */
-function drawEdges(regions) {
-  if (regionCharts.length !== regions.length) {
-    regionCharts = regions.map(() => new RegionChart());
-    getElement("regions").replaceChildren(...regionCharts.map((chart) => chart.element));
-    getElement("regions").classList.toggle("compact", regions.length > maxTallRegionCount);
-  }
-  const edges = regions.flatMap((region) => region.edges).filter(isReachable);
-  edges.sort((first, second) => second.load - first.load);
-  const axisMaximum = Math.min(Math.max(edgeAxisRange.min, 1.1 * (edges[0]?.load ?? 0)), edgeAxisRange.max);
-  for (const [index, region] of regions.entries()) regionCharts[index].update(region, axisMaximum);
-  const rows = edges
-    .slice(0, fullestEdgeCount)
-    .map((edge) => createRow(edge.name, formatInteger(edge.viewers), ...[edge.load, edge.bound, edge.egress].map(formatPercentage)));
-  getElement("fullest-edges").replaceChildren(...rows);
-}
-
-function drawSnapshot() {
-  if (!snapshot) return;
-  drawNodes(snapshot);
-  drawEdges(snapshot.regions);
-  for (const chart of charts) chart.update(snapshot.history);
+/** @param {View} view */
+function showView(view) {
+  showVerdict(view.severity, view.headline, view.alarms);
+  patchChildren(getElement("header"), createHeader(view));
+  patchChildren(getElement("main"), [
+    createElement("div", "charts", ...chartDefinitions.map((definition) => createChart(definition, view.history))),
+    createElement("div", "details",
+      ...(view.edge ? [] : [createElement("div", "", createRegionsPanel(view.regions), createGroupsPanel(view))]),
+      createElement("div", "", createEventsPanel(view), ...(view.region ? [] : [createEdgesPanel(view), createOriginPanel(view)]))),
+    ...(view.region ? [createEdgesPanel(view)] : []),
+  ]);
 }
 
 /**
- * @param {boolean} isLive
- * @param {string} text
+ * Shows each poll of the scope in the address's fragment, until signal is aborted. The server holds a request until it has a newer poll.
+ * @param {AbortSignal} signal
  */
-function showConnection(isLive, text) {
-  getElement("connection").className = isLive ? "good" : "bad";
-  getElement("connection").textContent = text;
-  document.querySelector("main")?.classList.toggle("stale", !isLive);
-}
-
-async function refreshSnapshot() {
-  setTimeout(refreshSnapshot, refreshIntervalMilliseconds);
-  if (document.hidden) return;
-  const previousTime = snapshot?.history.at(-1)?.time;
-  try {
-    const response = await fetch("snapshot.json", { signal: AbortSignal.timeout(5 * refreshIntervalMilliseconds) });
-    if (!response.ok) throw new Error(await response.text());
-    snapshot = /** @type {Snapshot} */ (await response.json());
-  } catch (error) {
-    showConnection(false, `No current data: ${/** @type {Error} */ (error).message}`);
-    return;
+async function followScope(signal) {
+  const query = new URLSearchParams(location.hash.slice(1));
+  while (!signal.aborted) {
+    try {
+      const response = await fetch(`view.json?${query}`, { signal: AbortSignal.any([signal, AbortSignal.timeout(requestTimeoutMilliseconds)]) });
+      if (response.status === 404) location.replace("#");
+      if (!response.ok) throw new Error(await response.text());
+      const view = /** @type {View} */ (await response.json());
+      query.set("after", String(view.history[view.history.length - 1].time));
+      showView(view);
+      document.body.classList.remove("stale");
+    } catch (error) {
+      if (signal.aborted) return;
+      showVerdict("critical", "No current data. The figures below are old.", [{ severity: "critical", text: /** @type {Error} */ (error).message }]);
+      document.body.classList.add("stale");
+      await new Promise((resolve) => setTimeout(resolve, retryDelayMilliseconds));
+    }
   }
-  const time = snapshot.history[snapshot.history.length - 1].time;
-  if (time !== previousTime) drawSnapshot();
-  showConnection(true, `Live, ${formatTime(time)}`);
 }
 
-getElement("charts").append(...charts.map((chart) => chart.element));
-addEventListener("resize", drawSnapshot);
-refreshSnapshot();
+let controller = new AbortController();
+addEventListener("hashchange", () => {
+  controller.abort();
+  controller = new AbortController();
+  scrollTo(0, 0);
+  followScope(controller.signal);
+});
+followScope(controller.signal);

@@ -1,46 +1,42 @@
-// The shape of snapshot.json. snapshot.go documents the fields.
+// The shape of view.json. view.go documents the fields. null means unknown.
+
+/** @typedef {number | null} Figure */
+/** @typedef {"good" | "warning" | "critical"} Severity */
 
 /**
- * @typedef {object} Sample
- * @property {number} time
- * @property {number} viewers
- * @property {number} max_viewers
- * @property {number} joins
- * @property {number} refusals
- * @property {number | null} join_time_p50
- * @property {number | null} join_time_p99
- * @property {number} egress
- * @property {number} demand
- * @property {number} capacity
- * @property {number} repair_share
- * @property {number[]} renditions
- * @property {number} shield_requests
- * @property {number} origin_fetches
+ * @typedef {Record<"viewers" | "frozen" | "waiting" | "wait_p99" | "refusals" | "joins" | "moves" | "start_p50" | "start_p99"
+ *   | "stall_ratio" | "skips" | "jumps" | "bitrate" | "lag", Figure>} Figures
  */
 
 /**
- * @typedef {object} Edge
- * @property {string} name
- * @property {string} state
- * @property {number} viewers
- * @property {number} max_viewers
- * @property {number} capacity
- * @property {number} load
- * @property {number} bound
- * @property {number} egress
- * @property {number} repair_share
+ * @typedef {Figures & Record<"max_viewers" | "egress" | "demand" | "capacity" | "repair_share", Figure>
+ *   & {time: number, incomplete?: boolean, renditions: number[]}} Sample
  */
 
-/** @typedef {{name: string, edges: Edge[]}} Region */
+/** @typedef {Sample & {name: string, region: string, state: string, fullness: Figure, bound: Figure}} Edge */
+/** @typedef {{state: string, fullness: Figure, frozen: Figure}} Bar */
+/** @typedef {{name: string, latest: Sample, bars: Bar[]}} Region */
 /** @typedef {{name: string, state: string, term: number, applied_index: number, missing_files: number}} Replica */
+/** @typedef {Record<"seconds" | "joins" | "refusals" | "refused_joins", number> & Record<"start_p50" | "start_p99" | "stall_ratio", Figure>} Totals */
 
 /**
- * @typedef {object} Snapshot
- * @property {Sample[]} history
- * @property {Region[]} regions
- * @property {Replica[]} replicas
+ * @typedef {object} View
+ * @property {Severity} severity
+ * @property {string} headline
+ * @property {{severity: Severity, text: string}[]} alarms
  * @property {{role: string, ready: number, total: number}[]} roles
- * @property {{name: string, state: string}[] | null} problems
+ * @property {{time: number, severity: Severity, text: string}[]} events
+ * @property {string} region
+ * @property {string} edge
+ * @property {Sample[]} history
+ * @property {{name: string, state: string, age: number}[]} channels
+ * @property {(Figures & {channel: string, player: string})[]} groups
+ * @property {Edge[]} edges
+ * @property {Region[]} regions
+ * @property {Totals} totals
+ * @property {Replica[]} replicas
+ * @property {Figure} shield_requests
+ * @property {Figure} origin_fetches
  */
 
 export {};

@@ -1,0 +1,93 @@
+import { createElement } from "./dom.js";
+import {
+  formatInteger, formatMilliseconds, formatPercentage, formatPerSecond, formatRate, formatSmallPercentage, formatTime,
+} from "./format.js";
+import { formatLink } from "./regions.js";
+
+/** @import { Child } from "./dom.js" */
+/** @import { Figures, View } from "./types.js" */
+
+/**
+ * @template Row
+ * @typedef {[title: string, getCell: (row: Row) => Child]} Column
+ */
+
+const playerNames = new Map([["native", "app"], ["hls", "HLS"]]);
+
+/** @type {Column<Figures>[]} */
+const playbackColumns = [
+  ["Frozen", (row) => formatInteger(row.frozen)],
+  ["Stalled", (row) => formatSmallPercentage(row.stall_ratio)],
+  ["Joins", (row) => formatPerSecond(row.joins)],
+  ["Start p99", (row) => formatMilliseconds(row.start_p99)],
+  ["Refusals", (row) => formatPerSecond(row.refusals)],
+  ["Bitrate", (row) => formatRate(row.bitrate)],
+  ["Lag", (row) => formatMilliseconds(row.lag)],
+];
+
+/**
+ * Returns a panel with a table. On a narrow screen, each row becomes a block of cells with their own labels.
+ * @template Row
+ * @param {string} id
+ * @param {string} title
+ * @param {Column<Row>[]} columns
+ * @param {Row[]} rows
+ * @param {...Child} footer
+ */
+function createTablePanel(id, title, columns, rows, ...footer) {
+  const createRow = (/** @type {Row} */ row) =>
+    createElement("tr", "", ...columns.map(([label, getCell]) => createElement("td", { "data-label": label }, getCell(row))));
+  const head = createElement("thead", "", createElement("tr", "", ...columns.map(([label]) => createElement("th", "", label))));
+  const table = createElement("table", "", head, createElement("tbody", "", ...rows.map(createRow)));
+  return createElement("section", { id, class: "panel" }, createElement("h2", "", title), table, ...footer);
+}
+
+/** @param {string} state */
+function createState(state) {
+  const isGood = ["leader", "follower", "active"].includes(state);
+  return createElement("span", isGood ? "good" : state === "unreachable" ? "critical" : "warning", state);
+}
+
+/** @param {View} view */
+export function createGroupsPanel({ groups, region, totals }) {
+  const totalsText = `In the last ${formatMilliseconds(1000 * totals.seconds)}: ${formatInteger(totals.joins)} joins, ` +
+    `start time ${formatMilliseconds(totals.start_p50)} median and ${formatMilliseconds(totals.start_p99)} p99, ` +
+    `${formatSmallPercentage(totals.stall_ratio)} stalled, ${formatInteger(totals.refusals)} refusals.`;
+  return createTablePanel("groups", "Viewers by channel and player", [
+    ["Channel, player", (group) => `${group.channel === "*" ? "others" : group.channel}, ${playerNames.get(group.player) ?? group.player}`],
+    ["Viewers", (group) => formatInteger(group.viewers)],
+    ...playbackColumns,
+  ], groups, createElement("p", "note", region ? "" : totalsText));
+}
+
+/** @param {View} view */
+export function createEdgesPanel({ edges, region, edge: edgeName }) {
+  return createTablePanel("edges", edgeName ? "Edge" : region ? "Edges, fullest first" : "Fullest edges", [
+    ["Edge", (edge) => createElement("a", { href: formatLink(edge.region, edge.name) }, edge.name)],
+    ["State", (edge) => createState(edge.state)],
+    ["Full", (edge) => formatPercentage(edge.fullness)],
+    ["Viewers", (edge) => (edge.viewers === null ? "–" : `${formatInteger(edge.viewers)} of ${formatInteger(edge.max_viewers)}`)],
+    ["Demand", (edge) => formatPercentage(edge.capacity ? (edge.demand ?? 0) / edge.capacity : null)],
+    ["Bound", (edge) => formatPercentage(edge.bound)],
+    ...playbackColumns.slice(0, region ? playbackColumns.length : 2),
+  ], edges);
+}
+
+/** @param {View} view */
+export function createOriginPanel({ replicas, origin_fetches, shield_requests }) {
+  const formatIfReachable = (/** @type {string} */ state, /** @type {number} */ value) => formatInteger(state === "unreachable" ? null : value);
+  return createTablePanel("origin", "Origin replicas", [
+    ["Replica", (replica) => replica.name],
+    ["State", (replica) => createState(replica.state)],
+    ["Term", (replica) => formatIfReachable(replica.state, replica.term)],
+    ["Log index", (replica) => formatIfReachable(replica.state, replica.applied_index)],
+    ["Missing segments", (replica) => formatIfReachable(replica.state, replica.missing_files)],
+  ], replicas, createElement("p", "note", `Shields fetch ${formatPerSecond(origin_fetches)} from the origin, for ${formatPerSecond(shield_requests)} that they are asked for.`));
+}
+
+/** @param {View} view */
+export function createEventsPanel({ events }) {
+  const items = events.map(({ time, severity, text }) => createElement("li", severity, createElement("time", "note", formatTime(time)), " ", text));
+  const list = createElement("ul", { tabindex: "0", "aria-label": "Recent events" }, ...(items.length ? items : [createElement("li", "note", "None yet.")]));
+  return createElement("section", { id: "events", class: "panel" }, createElement("h2", "", "Recent events"), list);
+}

@@ -1,0 +1,184 @@
+// Package overview derives from the statuses of a deployment's nodes whether its channels are on air and
+// what its viewers see. It does no I/O. `spillway status` and the dashboard show its result.
+package overview
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/distribution/relay"
+	"github.com/bolero-sports/spillway/internal/node/pki"
+	"github.com/bolero-sports/spillway/internal/operations"
+	"github.com/bolero-sports/spillway/internal/origin"
+	"github.com/bolero-sports/spillway/internal/protocol/qoe"
+	"github.com/bolero-sports/spillway/internal/steering"
+	"github.com/bolero-sports/spillway/internal/steering/placement"
+)
+
+// EdgeUnknown is the state of an edge that no steering node describes.
+const EdgeUnknown placement.EdgeState = "unknown"
+
+// Node is a node's status. The details of its role are set if it sent them.
+type Node struct {
+	operations.NodeStatus
+	Origin   *origin.Status
+	Shield   *relay.Report
+	Steering *steering.Status
+	// IsDelayed marks a status from an earlier poll, whose successor is still in flight.
+	IsDelayed bool
+}
+
+// DecodeNode decodes the details of status.
+func DecodeNode(status operations.NodeStatus) Node {
+	decoded := Node{NodeStatus: status}
+	switch status.Role {
+	case pki.RoleOrigin:
+		decoded.Origin, _ = operations.DecodeDetails[*origin.Status](status.Status)
+	case pki.RoleShield:
+		decoded.Shield, _ = operations.DecodeDetails[*relay.Report](status.Status)
+	case pki.RoleSteering:
+		decoded.Steering, _ = operations.DecodeDetails[*steering.Status](status.Status)
+	default:
+	}
+	decoded.Details = nil
+	return decoded
+}
+
+// Overview is the state of a deployment at one time.
+type Overview struct {
+	Audience
+	Regions []Region
+	// Nodes holds the origin replicas, shields and steering nodes.
+	Nodes []Node
+}
+
+// Audience describes the viewers of a deployment or of a region.
+type Audience struct {
+	Scope
+	Groups   []qoe.Group
+	Channels []steering.ChannelStatus
+}
+
+// Region is the state of one region, as its steering nodes know it.
+type Region struct {
+	Audience
+	Name  string
+	Edges []Edge
+	// HasSteering is false if no steering node of the region responds.
+	HasSteering bool
+}
+
+// Edge is the state of one edge. Its Scope is empty without a current report.
+type Edge struct {
+	Scope
+	Status placement.EdgeStatus
+}
+
+// Build combines nodes into the state of regions. It ignores the statuses of edges, which steering also holds.
+func Build(regions []config.Region, nodes []Node) *Overview {
+	overview := &Overview{Nodes: slices.DeleteFunc(slices.Clone(nodes), func(node Node) bool { return node.Role == pki.RoleEdge })}
+	steeringByRegion := map[string][]*Node{}
+	for index := range overview.Nodes {
+		if node := &overview.Nodes[index]; node.Steering != nil && node.IsReady {
+			steeringByRegion[node.Region] = append(steeringByRegion[node.Region], node)
+		}
+	}
+	for index := range regions {
+		region := buildRegion(&regions[index], steeringByRegion[regions[index].Name])
+		overview.Regions = append(overview.Regions, region)
+		overview.addScope(&region.Scope)
+		overview.Groups = append(overview.Groups, region.Groups...)
+		overview.Channels = append(overview.Channels, region.Channels...)
+	}
+	overview.mergeLists()
+	return overview
+}
+
+func buildRegion(configured *config.Region, steeringNodes []*Node) Region {
+	region := Region{Name: configured.Name, HasSteering: len(steeringNodes) > 0}
+	var edges []placement.EdgeStatus
+	if region.HasSteering {
+		source := slices.MaxFunc(steeringNodes, func(a, b *Node) int { return cmp.Compare(rankSteering(a), rankSteering(b)) }).Steering
+		edges, region.Groups = slices.Clone(source.Edges), slices.Clone(source.Audience.Playback)
+	}
+	for _, node := range steeringNodes {
+		refusals := qoe.SumGroups(node.Steering.Audience.Refusals)
+		region.Summary.Add(&refusals)
+		region.Groups = append(region.Groups, node.Steering.Audience.Refusals...)
+		region.Channels = append(region.Channels, node.Steering.Audience.Channels...)
+	}
+	for _, entry := range configured.Edges {
+		if !slices.ContainsFunc(edges, func(edge placement.EdgeStatus) bool { return edge.Name == entry.Name }) {
+			edges = append(edges, placement.EdgeStatus{State: EdgeUnknown})
+			edges[len(edges)-1].Name = entry.Name
+		}
+	}
+	region.Edges = make([]Edge, len(edges))
+	for index := range edges {
+		region.Edges[index] = Edge{Scope: newEdgeScope(&edges[index]), Status: edges[index]}
+		region.addScope(&region.Edges[index].Scope)
+	}
+	region.mergeLists()
+	return region
+}
+
+// rankSteering prefers the node with the most current load reports, and then one that has just responded.
+func rankSteering(node *Node) (rank int) {
+	for index := range node.Steering.Edges {
+		if steering.HasCurrentReport(&node.Steering.Edges[index]) {
+			rank += 2
+		}
+	}
+	if node.IsDelayed {
+		rank--
+	}
+	return rank
+}
+
+// mergeLists adds up equal groups, and keeps the newest segment of each channel. The most watched come first.
+func (a *Audience) mergeLists() {
+	a.Groups = qoe.MergeGroups(a.Groups, qoe.MaxReportedGroupCount)
+	slices.SortFunc(a.Channels, func(x, y steering.ChannelStatus) int {
+		return cmp.Or(cmp.Compare(x.Name, y.Name), cmp.Compare(x.NewestAge, y.NewestAge))
+	})
+	a.Channels = slices.CompactFunc(a.Channels, func(x, y steering.ChannelStatus) bool { return x.Name == y.Name })
+	viewerCounts := map[string]int{}
+	for index := range a.Groups {
+		viewerCounts[a.Groups[index].Channel] += a.Groups[index].ViewerCount
+	}
+	slices.SortStableFunc(a.Channels, func(x, y steering.ChannelStatus) int { return cmp.Compare(viewerCounts[y.Name], viewerCounts[x.Name]) })
+}
+
+// SumChannel adds up the groups of the channel called name.
+func (a *Audience) SumChannel(name string) (sum qoe.Summary) {
+	for index := range a.Groups {
+		if a.Groups[index].Channel == name {
+			sum.Add(&a.Groups[index].Summary)
+		}
+	}
+	return sum
+}
+
+// ChannelState says whether a channel's segments arrive.
+type ChannelState string
+
+// A channel is off air when its next segment is late by a whole segment duration, which empties viewers' buffers.
+const (
+	ChannelOnAir  ChannelState = "on air"
+	ChannelOffAir ChannelState = "off air"
+	ChannelEnded  ChannelState = "ended"
+)
+
+// ClassifyChannel returns the state of channel.
+func ClassifyChannel(channel steering.ChannelStatus) ChannelState {
+	switch {
+	case channel.HasEnded:
+		return ChannelEnded
+	case channel.NewestAge > max(2*channel.TargetDuration, channel.TargetDuration+time.Second):
+		return ChannelOffAir
+	default:
+		return ChannelOnAir
+	}
+}
