@@ -15,7 +15,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/bolero-sports/spillway/internal/bench/cluster"
 	"github.com/bolero-sports/spillway/internal/bench/video"
 	"github.com/bolero-sports/spillway/internal/config/units"
 	"github.com/bolero-sports/spillway/internal/media"
@@ -83,6 +82,11 @@ func requireLibrary(t *testing.T) {
 
 func startDeployment(t *testing.T, container media.Container, edgeCount int, capacity units.Rate, maxViewers int) *deployment {
 	t.Helper()
+	return startDeploymentWithOptions(t, video.Options{EdgeCount: edgeCount, EdgeCapacity: capacity, MaxViewers: maxViewers, Container: container})
+}
+
+func startDeploymentWithOptions(t *testing.T, options video.Options) *deployment {
+	t.Helper()
 	browsertest.FindChromium(t)
 	if _, err := exec.LookPath("ffmpeg"); err != nil {
 		testutil.SkipOutsideCI(t, "ffmpeg is not on PATH")
@@ -91,10 +95,8 @@ func startDeployment(t *testing.T, container media.Container, edgeCount int, cap
 	if output, err := buildExecutable(); err != nil {
 		t.Fatalf("build: %v\n%s", err, output)
 	}
-	started, err := video.Start(t.Context(), video.Options{
-		Cluster:   cluster.Options{Executable: executablePath},
-		EdgeCount: edgeCount, EdgeCapacity: capacity, MaxViewers: maxViewers, Container: container, Renditions: renditions, LogOutput: t.Output(),
-	})
+	options.Cluster.Executable, options.Renditions, options.LogOutput = executablePath, renditions, t.Output()
+	started, err := video.Start(t.Context(), options)
 	testutil.RequireSuccess(t, err)
 	t.Cleanup(func() {
 		for _, crash := range started.ListCrashes() {

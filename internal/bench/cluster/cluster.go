@@ -64,6 +64,8 @@ type Options struct {
 	ViewerMachineCount int
 	// BasePort precedes the ports of each machine's nodes. It defaults to DefaultBasePort.
 	BasePort uint16
+	// SharesEdgePort gives each edge its own loopback address for viewers and all the same port, as in a real deployment.
+	SharesEdgePort bool
 	// SecretsDirectory must hold the same secrets on every machine. By default, new ones are created.
 	SecretsDirectory string
 }

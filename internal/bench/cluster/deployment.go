@@ -52,6 +52,11 @@ func (c *Cluster) assignAddresses() error {
 		if node.Role == scenario.RoleEdge || node.Role == scenario.RoleSteering {
 			c.ViewerAddresses[index] = netip.AddrPortFrom(c.options.Hosts[machine], uint16(port+1))
 		}
+		if node.Role == scenario.RoleEdge && c.options.SharesEdgePort {
+			address := c.options.Hosts[machine].As4()
+			address[2] += byte(1 + index)
+			c.ViewerAddresses[index] = netip.AddrPortFrom(netip.AddrFrom4(address), c.options.BasePort-1)
+		}
 	}
 	return nil
 }

@@ -37,26 +37,30 @@ const (
 // scenarioFormat describes the nodes. A scenario must have a synthetic channel and an audience, which are not used.
 const scenarioFormat = `
 duration: 1s
-regions: [{name: local, edges: [{count: %d, capacity: %s, max_viewers: %d}]}]
+regions: [%s]
 channels: [{name: unused, renditions: [100kbps]}]
 links: [{name: unused, bandwidth: 1Gbps, rtt: 1ms}]
 audience: [{viewers: {0s: 1}}]
 `
 
+const regionFormat = "{name: %s, edges: [{count: %d, capacity: %s, max_viewers: %d}]}"
+
 // Options describes a Deployment.
 type Options struct {
-	Cluster      cluster.Options
-	EdgeCount    int
-	EdgeCapacity units.Rate
-	MaxViewers   int
-	Container    media.Container
+	Cluster   cluster.Options
+	EdgeCount int
+	// RemoteEdgeCount edges form a second region, if it is not 0.
+	RemoteEdgeCount int
+	EdgeCapacity    units.Rate
+	MaxViewers      int
+	Container       media.Container
 	// Renditions holds each rendition's Width, Height and video Bitrate, in ascending order.
 	Renditions []media.Rendition
 	// LogOutput receives the messages of ffmpeg and the publisher.
 	LogOutput io.Writer
 }
 
-// Deployment is a running cluster with a publisher and an encoder. Edge i is node i of the Cluster.
+// Deployment is a running cluster with a publisher and an encoder. Edge i of the first region is node i of the Cluster.
 type Deployment struct {
 	*cluster.Cluster
 	// Encoder is the ffmpeg process that StartEncoder last started.
@@ -74,7 +78,11 @@ func Start(ctx context.Context, options Options) (*Deployment, error) {
 	if _, err := exec.LookPath("ffmpeg"); err != nil {
 		return nil, fmt.Errorf("the test picture needs ffmpeg: %w", err)
 	}
-	s, err := scenario.Parse(fmt.Appendf(nil, scenarioFormat, options.EdgeCount, options.EdgeCapacity, options.MaxViewers), scenario.Overrides{})
+	regions := fmt.Sprintf(regionFormat, "local", options.EdgeCount, options.EdgeCapacity, options.MaxViewers)
+	if options.RemoteEdgeCount > 0 {
+		regions += ", " + fmt.Sprintf(regionFormat, "remote", options.RemoteEdgeCount, options.EdgeCapacity, options.MaxViewers)
+	}
+	s, err := scenario.Parse(fmt.Appendf(nil, scenarioFormat, regions), scenario.Overrides{})
 	if err != nil {
 		return nil, err
 	}
