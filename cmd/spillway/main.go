@@ -42,6 +42,7 @@ func newRootCommand() *cobra.Command {
 		newDrainCommand(),
 		newReloadCommand(),
 		newRestartCommand(),
+		newRecoverCommand(),
 		newSecretsCommand(),
 	})
 	addCommandGroup(root, "Run one node:", newNodeCommands())

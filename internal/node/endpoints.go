@@ -28,12 +28,14 @@ const (
 
 // Status is the response of StatusPath.
 type Status struct {
-	Name      string    `json:"name"`
-	Role      pki.Role  `json:"role"`
-	Region    string    `json:"region,omitempty"`
-	Version   string    `json:"version"`
-	IsReady   bool      `json:"ready"`
-	StartTime time.Time `json:"start_time"`
+	Name    string   `json:"name"`
+	Role    pki.Role `json:"role"`
+	Region  string   `json:"region,omitempty"`
+	Version string   `json:"version"`
+	IsReady bool     `json:"ready"`
+	// NotReadyReason is empty if IsReady.
+	NotReadyReason string    `json:"not_ready_reason,omitempty"`
+	StartTime      time.Time `json:"start_time"`
 	// Details depends on the role. See Environment.SetStatusSource.
 	Details json.RawMessage `json:"details,omitempty"`
 }
@@ -84,8 +86,8 @@ func (e *Environment) routeRequest(writer http.ResponseWriter, request *http.Req
 func serveHealth(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") }
 
 func (e *Environment) serveReadiness(writer http.ResponseWriter, request *http.Request) {
-	if !e.IsReady() {
-		http.Error(writer, "not ready", http.StatusServiceUnavailable)
+	if err := e.CheckReadiness(); err != nil {
+		http.Error(writer, "not ready: "+err.Error(), http.StatusServiceUnavailable)
 		return
 	}
 	serveHealth(writer, request)
@@ -94,7 +96,10 @@ func (e *Environment) serveReadiness(writer http.ResponseWriter, request *http.R
 func (e *Environment) serveStatus(writer http.ResponseWriter, _ *http.Request) {
 	status := Status{
 		Name: e.Name, Role: e.Role, Region: e.Region,
-		Version: telemetry.GetVersion(), IsReady: e.IsReady(), StartTime: e.startTime,
+		Version: telemetry.GetVersion(), IsReady: true, StartTime: e.startTime,
+	}
+	if err := e.CheckReadiness(); err != nil {
+		status.IsReady, status.NotReadyReason = false, err.Error()
 	}
 	if getDetails := e.statusSource.Load(); getDetails != nil {
 		details, err := json.Marshal((*getDetails)())

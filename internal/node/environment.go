@@ -53,10 +53,11 @@ type Environment struct {
 	mux       *http.ServeMux
 	metrics   *processMetrics
 
-	state        atomic.Pointer[state]
-	statusSource atomic.Pointer[func() any]
-	isReady      atomic.Bool
-	hasBeenReady atomic.Bool
+	state          atomic.Pointer[state]
+	statusSource   atomic.Pointer[func() any]
+	readinessCheck atomic.Pointer[func() error]
+	isServing      atomic.Bool
+	hasBeenReady   atomic.Bool
 
 	reloadMutex     sync.Mutex
 	reloadCallbacks []func(*config.Config)
@@ -106,20 +107,6 @@ func (e *Environment) NewViewerTLSConfig() *tls.Config {
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return e.state.Load().viewerCertificate, nil },
 	}
 }
-
-// SetReady sets the result of /readyz. Register every handler before the first SetReady(true):
-// until then an unknown path gets status 503, and afterwards 404.
-func (e *Environment) SetReady(isReady bool) {
-	if isReady {
-		e.hasBeenReady.Store(true)
-	}
-	if e.isReady.Swap(isReady) != isReady {
-		e.Logger.Info("readiness changed", "ready", isReady)
-	}
-}
-
-// IsReady returns the value of the last SetReady.
-func (e *Environment) IsReady() bool { return e.isReady.Load() }
 
 // SetStatusSource sets the function whose result is the JSON field "details" of /v1/status.
 func (e *Environment) SetStatusSource(getDetails func() any) { e.statusSource.Store(&getDetails) }

@@ -74,7 +74,9 @@ func (s *state) checkReloadable(next *state) error {
 		{"viewer_address", s.node.ViewerAddress != next.node.ViewerAddress},
 		{"viewer_listen_address", s.node.ViewerListenAddress != next.node.ViewerListenAddress},
 		{"data_directory", s.node.DataDirectory != next.node.DataDirectory},
-		{"origins", s.node.Role == pki.RoleOrigin && !slices.Equal(s.config.Origins, next.config.Origins)},
+		// The index of a replica is its ID in the log. Its address may change.
+		{"the names or order of origins", s.node.Role == pki.RoleOrigin && !slices.EqualFunc(s.config.Origins, next.config.Origins,
+			func(current, changed config.OriginNode) bool { return current.Name == changed.Name })},
 	}
 	for _, change := range changes {
 		if change.isChanged {

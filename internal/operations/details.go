@@ -59,13 +59,16 @@ func summarizeAs[Details any](status node.Status, summarize func(*Details) strin
 
 func summarizeOrigin(status *origin.Status) string {
 	summary := fmt.Sprintf("%s, term %d, index %d, channels %d", DescribeReplicaState(status), status.Term, status.AppliedIndex, status.ChannelCount)
-	if len(status.WaitingFor) > 0 {
-		summary += ", waiting for " + strings.Join(status.WaitingFor, " and ")
+	if status.Suspended != "" {
+		summary += ", suspended " + status.Suspended
+	}
+	if status.ArchiveCount > 0 {
+		summary += fmt.Sprintf(", archived foreign logs %d", status.ArchiveCount)
 	}
 	if status.MissingFileCount > 0 {
 		summary += fmt.Sprintf(", missing segments %d", status.MissingFileCount)
 	}
-	if status.UploadError != "" {
+	if status.UploadError != "" && status.HasQuorum {
 		summary += ", refuses uploads: " + status.UploadError
 	}
 	return summary

@@ -13,6 +13,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/pki"
+	"github.com/bolero-sports/spillway/internal/origin"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
@@ -37,7 +38,7 @@ func (c *Client) RestartNodes(ctx context.Context, deployment *config.Config, ta
 			continue
 		}
 		peers := slices.DeleteFunc(slices.Clone(replicas), func(replica config.Node) bool { return replica.Name == target.Name })
-		if err := RequireAllReady(c.CollectStatuses(ctx, peers)); err != nil {
+		if err := checkPeersAllowRestart(c.CollectStatuses(ctx, peers)); err != nil {
 			return fmt.Errorf("not stopping %s, because it needs both other replicas to rejoin: %w", target.Name, err)
 		}
 		if err := c.restartSequentially(ctx, []config.Node{target}, options); err != nil {
@@ -49,6 +50,30 @@ func (c *Client) RestartNodes(ctx context.Context, deployment *config.Config, ta
 		group.Go(func() error { return c.restartSequentially(ctx, regionTargets, options) })
 	}
 	return group.Wait()
+}
+
+// checkPeersAllowRestart requires two ready peers, or a ready one and a dead one that is suspended. Publishing then pauses for the
+// restart. A peer that runs but is not ready needs the operator's attention first.
+func checkPeersAllowRestart(peers []NodeStatus) error {
+	for index, peer := range peers {
+		other := peers[1-index]
+		if details, _ := DecodeDetails[origin.Status](peer.Status); peer.IsReady && other.Error != "" && details.Suspended == other.Name {
+			return nil
+		}
+	}
+	return RequireAllReady(peers)
+}
+
+// RecoverWithout makes the other origin replicas give up absent, and waits until they are ready.
+func (c *Client) RecoverWithout(ctx context.Context, deployment *config.Config, absent config.Node, timeout time.Duration) error {
+	if _, err := c.GetStatus(ctx, absent); err == nil {
+		return fmt.Errorf("%s is running; stop it, or let it reach the other replicas", absent.Name)
+	}
+	remaining := slices.Delete(deployment.ListNodes()[:config.OriginReplicaCount], absent.Index, absent.Index+1)
+	if err := c.sendToNodes(ctx, http.MethodPost, remaining, origin.RecoverWithoutPath+absent.Name); err != nil {
+		return err
+	}
+	return RequireAllReady(c.CollectReadyStatuses(ctx, remaining, timeout))
 }
 
 func (c *Client) restartSequentially(ctx context.Context, targets []config.Node, options RestartOptions) error {

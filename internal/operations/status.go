@@ -82,6 +82,9 @@ func WriteStatusTable(output io.Writer, statuses []NodeStatus, now time.Time) er
 		uptime, details := "-", status.Error
 		if status.Error == "" {
 			uptime, details = now.Sub(status.StartTime).Round(time.Second).String(), summarizeDetails(status.Status)
+			if status.NotReadyReason != "" {
+				details = status.NotReadyReason + "; " + details
+			}
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", status.Name, status.Role, cmp.Or(status.Region, "-"),
 			status.GetState(), cmp.Or(status.Version, "-"), uptime, details)

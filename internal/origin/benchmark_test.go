@@ -98,6 +98,44 @@ func BenchmarkLeaderFailure(b *testing.B) {
 	}
 }
 
+// BenchmarkRestartBesideDeadReplica restarts each survivor three times, a minute after the third replica has died. It reports the longest
+// time from the start of the new process to the first acknowledgement. The old disk lacks that minute of one full-size channel.
+func BenchmarkRestartBesideDeadReplica(b *testing.B) {
+	c := startCluster(b)
+	p, _ := c.startLiveLoad(c.members[0], 1)
+	p.waitForAcknowledgements(b, 2)
+	var oldDisks []string
+	for _, m := range c.members[:2] {
+		oldDisks = append(oldDisks, m.backUpDisk())
+		c.waitUntilComplete()
+	}
+	c.members[2].process.Kill()
+	time.Sleep(time.Minute)
+	c.startPlan(p, &synthetic.Plan{Schedules: []synthetic.Schedule{{Stream: newTestStream()}}})
+	for _, kind := range []string{"intact", "old", "empty"} {
+		var longest time.Duration
+		for index, m := range c.members[:2] {
+			m.process.Kill()
+			time.Sleep(2 * time.Second)
+			count := len(p.listEvents(publisher.EventAcknowledged))
+			if kind == "intact" {
+				m.startProcess()
+			} else {
+				m.restartWithDisk(map[string]string{"old": oldDisks[index]}[kind])
+			}
+			startTime := time.Now()
+			p.waitForAcknowledgements(b, count+1)
+			longest = max(longest, p.listEvents(publisher.EventAcknowledged)[count].Time.Sub(startTime))
+			testutil.WaitUntil(b, "the replica has all files", m.isComplete)
+			c.flushSpool(p)
+		}
+		b.ReportMetric(longest.Seconds()*1000, kind+"-ms")
+	}
+	c.members[2].startProcess()
+	live := slices.DeleteFunc(p.listEvents(publisher.EventAcknowledged), func(event publisher.Event) bool { return event.Channel != "live-0" })
+	c.requireStreamEverywhere(newFullSizeStream("live-0"), len(live))
+}
+
 func BenchmarkHistoryOfManyChannels(b *testing.B) {
 	c, plan := startCluster(b), &synthetic.Plan{}
 	for index := range 200 {

@@ -9,6 +9,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/synthetic"
+	"github.com/bolero-sports/spillway/internal/system/disk"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -20,6 +21,30 @@ func copyFixture(t *testing.T, name string) (path string) {
 	path = filepath.Join(t.TempDir(), name)
 	testutil.RequireSuccess(t, os.CopyFS(path, os.DirFS(filepath.Join("testdata", "382ad1a", name))))
 	return path
+}
+
+func TestDataDirectoryOfVersion1IsMigrated(t *testing.T) {
+	t.Parallel()
+	stream := synthetic.Stream{
+		Seed: 1, Channel: "synthetic", Bitrates: []int64{800, 1600}, SegmentDuration: time.Second, MinSizeFactor: 1, MaxSizeFactor: 1,
+	}
+	c := startCluster(t)
+	c.killReplicas()
+	// All three disks were written by commit 088b3df, so each replica derives the log's identity by itself.
+	for _, m := range c.members {
+		path := filepath.Join(t.TempDir(), "origin")
+		testutil.RequireSuccess(t, os.CopyFS(path, os.DirFS(filepath.Join("testdata", "088b3df", "origin"))))
+		m.restartWithDisk(path)
+	}
+	c.requireStreamEverywhere(stream, 5)
+	c.saveSequences(c.startPublisher(t.TempDir(), c.members[0]), stream, 6)
+	c.killReplicas()
+	c.startReplicas()
+	c.requireStreamEverywhere(stream, 6)
+	format, _, _ := disk.CutFrame(testutil.RequireValue(os.ReadFile(filepath.Join(c.members[0].dataDirectory, "log"))))
+	if expected := "spillway origin log, version 2"; string(format) != expected {
+		t.Errorf("expected the format %q, got %q", expected, format)
+	}
 }
 
 func TestReleasedDataDirectoryAndSpoolOpenWhole(t *testing.T) {

@@ -35,7 +35,7 @@ func (s *server) FetchFile(peerID uint64, segment upload.Segment) {
 	ctx := peer.fetchContext
 	s.tasks.Go(func() {
 		result := replica.FetchStored
-		if err := s.copyFile(ctx, peer.address, segment); err == nil {
+		if err := s.copyFile(ctx, s.getPeerAddress(peerID), segment); err == nil {
 			s.metrics.fetchedBytes.Add(float64(segment.Length))
 		} else {
 			s.env.Logger.Debug("fetch from a peer failed", "peer", peer.name, "error", err)

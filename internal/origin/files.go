@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 const (
 	// maintenanceInterval is the period of free space checks and file removal.
 	maintenanceInterval = 200 * time.Millisecond
+	// probeInterval is the period of test writes. It is below the time for which storage remembers a failure.
+	probeInterval = time.Second
 	// scrubRate, in bytes per second, verifies a 15 GB window in 8 minutes with under 2% of a core.
 	scrubRate = 32 << 20
 )
@@ -23,14 +26,30 @@ const (
 // RemoveFile implements replica.Host.
 func (s *server) RemoveFile(digest media.Digest) { s.storage.Segments.ScheduleRemoval(digest) }
 
+// ArchiveDisk implements replica.Host.
+func (s *server) ArchiveDisk(name string) {
+	s.RunInBackground(func() func() {
+		for stopErr := s.lifetime.Err(); stopErr == nil; stopErr = wait.Sleep(s.lifetime, probeInterval) {
+			path, err := s.storage.Archive(name)
+			if err == nil {
+				s.env.Logger.Warn("data_directory held a foreign log, which is archived; copying the current one", "archive", path)
+				return s.replica.HandleDiskArchived
+			}
+			s.env.Logger.Error("data_directory holds a foreign log, which cannot be archived", "error", err)
+		}
+		return func() {}
+	})
+}
+
 func (s *server) maintainDisk(ctx context.Context) {
-	wasFull := false
+	wasFull, probe := false, rate.Sometimes{Interval: probeInterval}
 	for stopErr := ctx.Err(); stopErr == nil; stopErr = wait.Sleep(ctx, maintenanceInterval) {
 		removalErr := s.storage.Segments.RemoveScheduled()
 		freeSpace, spaceErr := s.storage.GetFreeSpace()
 		if err := errors.Join(removalErr, spaceErr); err != nil {
 			s.env.Logger.Error("disk maintenance failed", "error", err)
 		}
+		probe.Do(s.storage.Segments.ProbeDisk)
 		writeErr := s.storage.Segments.GetRecentFailure()
 		isFull := freeSpace < int64(s.settings.MinFreeSpace) || writeErr != nil
 		if isFull && !wasFull {
@@ -40,7 +59,14 @@ func (s *server) maintainDisk(ctx context.Context) {
 		}
 		wasFull = isFull
 		s.metrics.freeSpace.Set(float64(freeSpace))
-		s.updateReplica(func() { s.replica.SetDiskFull(isFull) })
+		if isFull && writeErr == nil {
+			writeErr = fmt.Errorf("%d bytes are free, which is below origin.min_free_space", freeSpace)
+		}
+		archiveCount := s.storage.CountArchives()
+		s.updateReplica(func() {
+			s.replica.SetDiskFull(isFull)
+			s.diskError, s.archiveCount, s.lastMaintenanceTime = writeErr, archiveCount, time.Now()
+		})
 	}
 }
 

@@ -28,7 +28,7 @@ const (
 
 // peerLink holds the connections to another replica. The server's mutex guards its fields.
 type peerLink struct {
-	name, address string
+	name string
 	// outbox is nil while the peer has no stream open.
 	outbox chan *replica.Message
 	// fetchContext is the context of all running fetches from the peer.
@@ -40,12 +40,17 @@ func newPeerLinks(ctx context.Context, env *node.Environment, ownID uint64) map[
 	peers := make(map[uint64]*peerLink)
 	for index, origin := range env.GetConfig().Origins {
 		if id := getReplicaID(index); id != ownID {
-			peer := &peerLink{name: origin.Name, address: origin.Address}
+			peer := &peerLink{name: origin.Name}
 			peer.fetchContext, peer.cancelFetches = context.WithCancel(ctx)
 			peers[id] = peer
 		}
 	}
 	return peers
+}
+
+// getPeerAddress follows reloads, so that a replica can move to another machine.
+func (s *server) getPeerAddress(peerID uint64) string {
+	return s.env.GetConfig().Origins[peerID-1].Address
 }
 
 // SendMessage implements replica.Host.
@@ -89,17 +94,17 @@ func (s *server) serveMessages(writer http.ResponseWriter, request *http.Request
 	}
 }
 
-// receiveMessages keeps a stream from peer open until ctx is cancelled.
-func (s *server) receiveMessages(ctx context.Context, peer *peerLink, ownID uint64) {
-	url := fmt.Sprintf("https://%s%s%d", peer.address, messagesPath, ownID)
+// receiveMessages keeps a stream from a peer open until ctx is cancelled.
+func (s *server) receiveMessages(ctx context.Context, peerID, ownID uint64) {
 	isFailureLogged := false
 	for stopErr := ctx.Err(); stopErr == nil; stopErr = wait.Sleep(ctx, reconnectInterval) {
+		url := fmt.Sprintf("https://%s%s%d", s.getPeerAddress(peerID), messagesPath, ownID)
 		err := s.readMessageStream(ctx, url, func(message *replica.Message) {
 			isFailureLogged = false
 			s.feedReplica(func() { s.replica.HandleMessage(message) })
 		})
 		if !isFailureLogged && ctx.Err() == nil {
-			s.env.Logger.Warn("no messages from a peer; reconnecting", "peer", peer.name, "error", err)
+			s.env.Logger.Warn("no messages from a peer; reconnecting", "peer", s.peers[peerID].name, "error", err)
 			isFailureLogged = true
 		}
 	}

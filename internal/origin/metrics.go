@@ -34,6 +34,8 @@ func newMetrics(registerer prometheus.Registerer, getStatus func() Status) *metr
 	addFlag("recovered", "1 once the replica votes and serves.", func(s Status) bool { return s.Phase == replica.PhaseActive })
 	addFlag("leader", "1 on the leader.", func(s Status) bool { return s.IsLeader })
 	addFlag("quorum", "1 if a quorum has recently confirmed that the replica is current.", func(s Status) bool { return s.HasQuorum })
+	addFlag("peer_suspended", "1 while a replica is suspended.", func(s Status) bool { return s.SuspendedID != 0 })
+	addGauge("archived_logs", "Foreign logs that the data directory holds.", func(s Status) int64 { return int64(s.ArchiveCount) })
 	addGauge("term", "Raft term; it rises with every election.", func(s Status) int64 { return int64(s.Term) })
 	addGauge("entries", "Retained timeline entries.", func(s Status) int64 { return int64(s.EntryCount) })
 	addGauge("missing_files", "Segments that the replica needs and lacks.", func(s Status) int64 { return int64(s.MissingFileCount) })

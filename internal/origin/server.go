@@ -50,6 +50,10 @@ type server struct {
 	replica   *replica.Replica
 	isStopped bool
 	logQueue  logQueue
+	// diskError, archiveCount and lastMaintenanceTime are the results of the last disk maintenance.
+	diskError           error
+	archiveCount        int
+	lastMaintenanceTime time.Time
 	// uploadResults has the waiter of each upload in progress.
 	uploadResults map[uint64]chan upload.Result
 	// confirmedReadID is the latest confirmed read. A read's ID is the uptime at which it was requested.
@@ -63,10 +67,12 @@ func Run(ctx context.Context, env *node.Environment) error {
 	return runWithFailpoints(ctx, env, func(storage.Failpoint) error { return nil })
 }
 
-func runWithFailpoints(ctx context.Context, env *node.Environment, failpoints storage.FailpointHook) error {
+func runWithFailpoints(stopRequest context.Context, env *node.Environment, failpoints storage.FailpointHook) error {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(stopRequest))
+	defer cancel()
 	s := &server{
 		lifetime: ctx, env: env, settings: env.GetConfig().Origin, failpoints: failpoints, window: feed.NewWindow(), startTime: time.Now(),
-		logQueue: newLogQueue(), uploadResults: make(map[uint64]chan upload.Result), progress: make(chan struct{}),
+		lastMaintenanceTime: time.Now(), logQueue: newLogQueue(), uploadResults: make(map[uint64]chan upload.Result), progress: make(chan struct{}),
 	}
 	var contents replica.Disk
 	var err error
@@ -79,7 +85,8 @@ func runWithFailpoints(ctx context.Context, env *node.Environment, failpoints st
 	defer s.storage.Close()
 
 	replicaConfig := replica.Config{
-		ID: getReplicaID(env.GetNode().Index), Retention: s.settings.Retention, CompactionLength: compactionLength, Logger: env.Logger,
+		ID: getReplicaID(env.GetNode().Index), Retention: s.settings.Retention, CompactionLength: compactionLength,
+		SuspensionDelay: replica.SuspensionDelay, Logger: env.Logger,
 	}
 	rand.Read(replicaConfig.Seed[:])
 	s.peers = newPeerLinks(ctx, env, replicaConfig.ID)
@@ -87,14 +94,17 @@ func runWithFailpoints(ctx context.Context, env *node.Environment, failpoints st
 	s.metrics = newMetrics(env.Metrics, s.getStatus)
 	s.registerHandlers()
 	env.SetStatusSource(func() any { return s.getStatus() })
+	env.SetReadinessCheck(s.checkReadiness)
 
-	for _, task := range []func(context.Context){s.writeLog, s.maintainDisk, s.scrubFiles} {
+	for _, task := range []func(context.Context){s.writeLog, s.maintainDisk, s.scrubFiles, s.runTimers} {
 		s.tasks.Go(func() { task(ctx) })
 	}
-	for _, peer := range s.peers {
-		s.tasks.Go(func() { s.receiveMessages(ctx, peer, replicaConfig.ID) })
+	for peerID := range s.peers {
+		s.tasks.Go(func() { s.receiveMessages(ctx, peerID, replicaConfig.ID) })
 	}
-	s.runTimers(ctx)
+	<-stopRequest.Done()
+	s.prepareStop(ctx)
+	cancel()
 	s.updateReplica(func() { s.isStopped = true })
 	s.tasks.Wait()
 	return nil
@@ -106,6 +116,7 @@ func (s *server) registerHandlers() {
 	s.env.Handle("GET "+messagesPath+"{receiver}", http.HandlerFunc(s.serveMessages), pki.RoleOrigin)
 	s.env.Handle("GET "+filesPath+"{digest}", http.HandlerFunc(s.serveFile), pki.RoleOrigin)
 	s.env.Handle("GET "+RequestedSegmentsPath, http.HandlerFunc(s.serveRequestedSegments), pki.RoleAdmin, pki.RoleMonitor)
+	s.env.Handle("POST "+RecoverWithoutPath+"{name}", http.HandlerFunc(s.serveRecoverWithout), pki.RoleAdmin)
 	s.env.Handle("POST "+upload.EntriesPath, http.HandlerFunc(s.serveUpload), pki.RolePublisher)
 	s.env.Handle("GET "+upload.ChannelsPath+"{channel}", http.HandlerFunc(s.serveChannelStatus), pki.RolePublisher)
 	s.env.Handle("GET "+upload.HealthPath, http.HandlerFunc(s.serveUploadHealth), pki.RolePublisher)
@@ -114,7 +125,7 @@ func (s *server) registerHandlers() {
 
 func (s *server) requireRecovered(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if !s.env.IsReady() {
+		if !s.env.IsServing() {
 			http.Error(writer, replica.ErrRecovering.Error(), http.StatusServiceUnavailable)
 			return
 		}

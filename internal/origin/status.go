@@ -11,6 +11,10 @@ type Status struct {
 	Leader string `json:"leader,omitempty"`
 	// WaitingFor names the peers whose answers the recovery still needs.
 	WaitingFor []string `json:"waiting_for,omitempty"`
+	// Suspended names the replica that neither votes nor counts.
+	Suspended string `json:"suspended,omitempty"`
+	// ArchiveCount counts the foreign logs in the data directory's subdirectory "foreign".
+	ArchiveCount int `json:"archive_count"`
 	// HasQuorum is true if a quorum has recently confirmed that the replica lacks no entry.
 	HasQuorum bool `json:"has_quorum"`
 	// UploadError says why the replica refuses uploads.
@@ -23,7 +27,7 @@ type Status struct {
 func (s *server) getStatus() (status Status) {
 	origins := s.env.GetConfig().Origins
 	s.updateReplica(func() {
-		status = Status{Status: s.replica.GetStatus(), HasQuorum: s.isCurrent()}
+		status = Status{Status: s.replica.GetStatus(), HasQuorum: s.isCurrent(), ArchiveCount: s.archiveCount}
 		if err := s.checkUploadsAccepted(); err != nil {
 			status.UploadError = err.Error()
 		}
@@ -37,8 +41,11 @@ func (s *server) getStatus() (status Status) {
 	if status.LeaderID != 0 {
 		status.Leader = origins[status.LeaderID-1].Name
 	}
+	if status.SuspendedID != 0 {
+		status.Suspended = origins[status.SuspendedID-1].Name
+	}
 	for _, peer := range status.Peers {
-		if status.Phase == replica.PhasePolling && peer.Phase == "" {
+		if peer.IsAwaited {
 			status.WaitingFor = append(status.WaitingFor, s.peers[peer.ID].name)
 		}
 	}

@@ -39,10 +39,14 @@ func (s *server) checkUploadsAccepted() error {
 	if err := errors.Join(s.logQueue.checkWritable(), s.replica.CheckUploadsAccepted()); err != nil {
 		return err
 	}
-	if s.isStopped || s.confirmedReadID == 0 || time.Since(s.getConfirmedTime()) > quorumTimeout {
+	if s.isStopped || !s.hasRecentQuorum() {
 		return errNoQuorum
 	}
 	return nil
+}
+
+func (s *server) hasRecentQuorum() bool {
+	return s.confirmedReadID != 0 && time.Since(s.getConfirmedTime()) <= quorumTimeout
 }
 
 func (s *server) serveChannelStatus(writer http.ResponseWriter, request *http.Request) {

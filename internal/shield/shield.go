@@ -4,6 +4,7 @@ package shield
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -13,6 +14,12 @@ import (
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/pki"
 )
+
+// maxTimelineAge is the confirmation age above which a shield is not ready. It outlasts an election at the origin.
+// The shield still serves its cache, and edges use the feed's own health check, which is stricter.
+const maxTimelineAge = 3 * time.Second
+
+var errNoOrigin = errors.New("no origin replica confirms the timeline")
 
 // Status is a shield's part of /v1/status.
 type Status = relay.Report
@@ -30,8 +37,12 @@ func Run(ctx context.Context, env *node.Environment) error {
 	env.SetStatusSource(func() any { return source.GetReport() })
 	var group sync.WaitGroup
 	group.Go(func() { source.Run(ctx) })
-	// A shield that loses the origin stays ready, since it still serves its cache.
-	// Edges use the feed's own health check, which is stricter.
+	env.SetReadinessCheck(func() error {
+		if time.Since(source.GetStatus().ConfirmedTime) > maxTimelineAge {
+			return errNoOrigin
+		}
+		return nil
+	})
 	env.SetReady(source.GetWindow().WaitUntilConfirmed(ctx))
 	group.Wait()
 	return nil

@@ -96,6 +96,7 @@ func Run(ctx context.Context, env *node.Environment) error {
 	group.Go(func() error { return s.serveHTTPViewers(ctx, listener) })
 	group.Go(func() error { s.runMaintenance(ctx); return nil })
 	group.Go(func() error { s.relay.Run(ctx); return nil })
+	env.SetReadinessCheck(s.checkReadiness)
 	env.SetReady(true)
 	return group.Wait()
 }

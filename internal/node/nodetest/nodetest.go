@@ -167,6 +167,6 @@ func (d *Deployment) StartHandlers(name string, register func(*node.Environment)
 // WaitUntilReady waits for the node's SetReady(true) and returns the node.
 func (n *Node) WaitUntilReady() *Node {
 	n.t.Helper()
-	testutil.WaitUntil(n.t, n.Name+" is ready", n.IsReady)
+	testutil.WaitUntil(n.t, n.Name+" is ready", n.IsServing)
 	return n
 }

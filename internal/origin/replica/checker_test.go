@@ -27,6 +27,9 @@ type checker struct {
 	lastAcknowledgedSequence uint64
 	leaderByTerm             map[uint64]*process
 	votes                    map[ballot]uint64
+	// The last fields show how often a run reaches the rules of suspension.
+	lastSuspendedID                    uint64
+	suspensionCount, pairRecoveryCount int
 }
 
 type visibleEntry struct {
@@ -142,7 +145,18 @@ func (c *checker) requestRead(p *process) {
 
 // checkProcess runs after every input of p.
 func (c *checker) checkProcess(p *process) {
-	if status := p.replica.GetStatus(); status.IsLeader {
+	status := p.replica.GetStatus()
+	if !p.hasRecovered && status.Phase != replica.PhasePolling {
+		p.hasRecovered = true
+		if status.Peers[0].Phase == "" || status.Peers[1].Phase == "" {
+			c.pairRecoveryCount++
+		}
+	}
+	if status.IsLeader {
+		if status.SuspendedID != 0 && c.lastSuspendedID == 0 {
+			c.suspensionCount++
+		}
+		c.lastSuspendedID = status.SuspendedID
 		if other := c.leaderByTerm[status.Term]; other != nil && other != p {
 			c.reportViolation("election: replicas %d and %d both led term %d", other.id, p.id, status.Term)
 		}

@@ -20,8 +20,8 @@ const (
 	campaignTicks = 12
 	// staggerTicks is the 100 ms for which a replica defers to each live peer with a lower ID, to avoid a split vote.
 	staggerTicks = 4
-	// The timeout doubles on every second campaign, up to 8 times, for slow disks and long round trips.
-	maxCampaignShift = 3
+	// The timeout doubles on every second campaign, up to 16 times, for slow disks and long round trips.
+	maxCampaignShift = 4
 	// snapshotRetryTicks is 5 s, after which an unanswered snapshot is sent again.
 	snapshotRetryTicks = 200
 	// clockStepTicks is the interval of the leader's clock commands.
@@ -37,6 +37,9 @@ type election struct {
 	campaignCount int
 	// leaderTicks counts from this replica's election.
 	leaderTicks uint64
+	// firstIndex is the end of the log when the leader changed.
+	firstIndex    uint64
+	hasBegunEpoch bool
 	// clockStepIndex is the log index of the leader's last clock command, or of its first entry.
 	clockStepIndex uint64
 }
@@ -52,7 +55,8 @@ func (r *Replica) recordLeader(leaderID uint64) {
 		r.config.Logger.Info("leader changed", "leader_id", leaderID, "term", r.getTerm())
 	}
 	r.election.leaderID, r.election.leaderTicks = leaderID, 0
-	r.election.clockStepIndex = r.log.getLastPosition().Index + 1
+	r.election.firstIndex, r.election.hasBegunEpoch = r.log.getLastPosition().Index, false
+	r.election.clockStepIndex = r.election.firstIndex + 1
 }
 
 func (r *Replica) recordLeaderContact(message *raftpb.Message) {
@@ -74,7 +78,7 @@ func (r *Replica) tickElection() {
 	if r.election.silenceTicks >= leaseTicks {
 		mustSucceed(r.node.ForgetLeader())
 	}
-	if r.phase == PhaseActive && r.election.silenceTicks >= r.getCampaignTimeout() {
+	if r.phase == PhaseActive && r.getIgnoredID() != r.config.ID && r.election.silenceTicks >= r.getCampaignTimeout() {
 		r.election.silenceTicks, r.election.jitterTicks = 0, r.random.Uint64N(staggerTicks)
 		r.election.campaignCount++
 		mustSucceed(r.node.Campaign())
@@ -101,6 +105,10 @@ func (r *Replica) tickLeader() {
 			r.node.ReportSnapshot(peer.id, raft.SnapshotFailure)
 		}
 	}
+	if !r.election.hasBegunEpoch {
+		r.election.hasBegunEpoch = r.proposeControl(control{BeginsEpoch: true})
+	}
+	r.proposeSuspensionChange()
 	r.election.leaderTicks++
 	isClockStep := r.election.leaderTicks%clockStepTicks == 0
 	if isClockStep {

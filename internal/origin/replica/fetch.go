@@ -84,10 +84,15 @@ func (r *Replica) HandleFetchResult(digest media.Digest, result FetchResult) {
 
 func (r *Replica) recordFetchFailure(f *file, result FetchResult) {
 	state := &f.fetch
+	other := r.getOtherPeer(state.sourceID)
 	if result == FetchNotFound {
 		state.notFoundMask |= 1 << state.sourceID
+		// Nothing waits for a suspended peer's copy. The fetch is still repeated, and finds that copy when the peer returns.
+		if !other.isReachable && other.id == r.getIgnoredID() {
+			state.notFoundMask |= 1 << other.id
+		}
 	}
-	state.sourceID = r.getOtherPeer(state.sourceID).id
+	state.sourceID = other.id
 	state.failureCount = min(state.failureCount+1, maxFetchRetryShift+2)
 	if state.failureCount > 1 {
 		state.stage, state.retryTick = stageRetrying, r.tick+fetchRetryTicks<<(state.failureCount-2)

@@ -41,6 +41,7 @@ func (r *Replica) handleRaftMessage(sender *peer, message *Message) {
 	payload := message.Raft
 	r.recordLeaderContact(payload)
 	switch messageType := payload.GetType(); {
+	case r.isIgnoredBySuspension(sender, messageType):
 	case messageType == raftpb.MsgApp:
 		if commit := (Position{payload.GetTerm(), payload.GetCommit()}); sender.commit.isBehind(commit) {
 			sender.commit = commit

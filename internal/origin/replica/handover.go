@@ -14,7 +14,8 @@ const (
 // checkHandover transfers the leadership if the disk is full or has stalled or the link is lossy, and an active peer has a better one.
 func (r *Replica) checkHandover() {
 	for _, peer := range r.peers {
-		if r.isDiskFull && peer.canAcceptUploads() || r.isStalledComparedTo(peer) || r.isLossyComparedTo(peer) {
+		isBetter := r.isDiskFull && peer.canAcceptUploads() || r.isStalledComparedTo(peer) || r.isLossyComparedTo(peer)
+		if isBetter && peer.id != r.getIgnoredID() {
 			r.node.TransferLeader(peer.id)
 			return
 		}

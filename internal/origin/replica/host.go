@@ -30,7 +30,9 @@ type Config struct {
 	Retention time.Duration
 	// CompactionLength is the least number of log bytes between two snapshots.
 	CompactionLength int
-	Logger           *slog.Logger
+	// SuspensionDelay is the constant of that name, except in simulations.
+	SuspensionDelay time.Duration
+	Logger          *slog.Logger
 }
 
 // Disk is what a replica finds in its data directory. It may be empty, old or incomplete.
@@ -60,6 +62,9 @@ type Host interface {
 	CancelFetches(peerID uint64)
 	// RemoveFile deletes a segment file. It must not delete a copy that is stored after the call.
 	RemoveFile(digest media.Digest)
+	// ArchiveDisk durably preserves the log and all files under name, where RemoveFile
+	// and WriteRecord do not reach them, and then calls HandleDiskArchived.
+	ArchiveDisk(name string)
 	// PublishEntries announces the entries and revisions that were committed up to logIndex.
 	PublishEntries(timelineID, logIndex uint64, entries []*media.Entry)
 	// FinishUpload reports the committed result of an upload.
@@ -110,7 +115,16 @@ type Report struct {
 	Phase        Phase
 	Term         uint64
 	LastPosition Position
-	IsDiskFull   bool
+	CommitIndex  uint64
+	// Lineage has its Epochs only if the receiver may be polling.
+	Lineage Lineage
+	// SuspendedID is the replica whose suspension is committed, unless the log holds a later change.
+	SuspendedID uint64
+	// CompleteIndex is a log index up to which the sender has had every file.
+	CompleteIndex    uint64
+	ReachesBothPeers bool
+	IsStopping       bool
+	IsDiskFull       bool
 	// SyncTicks is the duration of the last sync of the log, or of the running one if that is longer.
 	SyncTicks uint64
 	// IsLinkLossy is set while the messages of both peers reach the sender with gaps.
@@ -130,7 +144,7 @@ type Phase string
 
 // Every incarnation passes through the phases in this order.
 const (
-	// PhasePolling waits for answers from both peers, and copies the most recent log.
+	// PhasePolling waits for answers from the peers, and copies the most recent log.
 	PhasePolling Phase = "polling"
 	// PhaseRepairing follows the leader and copies missing files. It does not vote or serve.
 	PhaseRepairing Phase = "repairing"

@@ -17,6 +17,11 @@ type raftLog struct {
 	snapshotLength int
 	// appendedLength counts the bytes of the entries that were added since the snapshot.
 	appendedLength int
+
+	history history
+	// committed and pendingSubjectID are derived from history and the commit index.
+	committed        metadata
+	pendingSubjectID uint64
 }
 
 // newInitialRecord returns the log of an empty replica, which is equal on all three.
@@ -36,12 +41,23 @@ func (l *raftLog) applyRecord(record *Record) {
 		l.MemoryStorage = raft.NewMemoryStorage()
 		mustSucceed(l.ApplySnapshot(snapshot))
 		l.recordSnapshot(snapshot)
+		l.history = history{base: decodeMetadata(snapshot.GetData())}
 	}
 	mustSucceed(l.Append(record.GetEntries()))
 	for _, entry := range record.GetEntries() {
 		l.appendedLength += len(entry.GetData())
 	}
 	mustSucceed(l.SetHardState(&raftpb.HardState{Term: record.Term, Vote: record.Vote, Commit: record.Commit}))
+	l.history.appendEntries(record.GetEntries())
+	l.committed, l.pendingSubjectID = l.history.getMetadata(record.GetCommit()), l.history.getPendingSubjectID(record.GetCommit())
+}
+
+// getSuspendedID returns the replica whose suspension is committed and not followed by another change, or 0.
+func (l *raftLog) getSuspendedID() uint64 {
+	if l.pendingSubjectID != 0 {
+		return 0
+	}
+	return l.committed.SuspendedID
 }
 
 func (l *raftLog) recordSnapshot(snapshot *raftpb.Snapshot) {
@@ -54,7 +70,8 @@ func (l *raftLog) compactEntries(index uint64, state []byte) {
 	if l.snapshotIndex >= mustGet(l.FirstIndex()) {
 		mustSucceed(l.Compact(l.snapshotIndex))
 	}
-	l.recordSnapshot(mustGet(l.CreateSnapshot(index, nil, state)))
+	l.history.compactCommands(index)
+	l.recordSnapshot(mustGet(l.CreateSnapshot(index, nil, appendMetadata(state, l.history.base))))
 }
 
 func (l *raftLog) getHardState() *raftpb.HardState {

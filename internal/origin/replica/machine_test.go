@@ -57,18 +57,21 @@ type machine struct {
 	// lastDiskLoss is the last time at which the machine's disk lost data, and hasLostDisk holds until it has recovered.
 	lastDiskLoss time.Duration
 	hasLostDisk  bool
+	// archives holds the disks that ArchiveDisk has preserved.
+	archives []simulatedDisk
 }
 
 // process is one incarnation, and implements replica.Host.
 type process struct {
 	*machine
-	replica  *replica.Replica
-	isPaused bool
-	deferred []func()
-	unsynced []*replica.Record
-	fetches  []*fetch
-	uploads  map[uint64]func(upload.Result)
-	reads    []read
+	replica      *replica.Replica
+	isPaused     bool
+	hasRecovered bool
+	deferred     []func()
+	unsynced     []*replica.Record
+	fetches      []*fetch
+	uploads      map[uint64]func(upload.Result)
+	reads        []read
 
 	lastPublishedSequence uint64
 }
@@ -87,7 +90,8 @@ func (m *machine) getStallDuration() time.Duration { return max(0, m.diskResumeT
 func (m *machine) startProcess() {
 	p := &process{machine: m, uploads: make(map[uint64]func(upload.Result))}
 	config := replica.Config{
-		ID: m.id, Retention: m.conditions.retention, CompactionLength: m.conditions.compactionLength, Logger: slog.New(slog.DiscardHandler),
+		ID: m.id, Retention: m.conditions.retention, CompactionLength: m.conditions.compactionLength,
+		SuspensionDelay: m.conditions.suspensionDelay, Logger: slog.New(slog.DiscardHandler),
 	}
 	binary.BigEndian.PutUint64(config.Seed[:], m.random.Uint64())
 	m.process = p
@@ -264,6 +268,16 @@ func (p *process) CancelFetches(peerID uint64) {
 func (p *process) RemoveFile(digest media.Digest) {
 	p.checker.checkRemoval(p, digest)
 	delete(p.disk.files, digest)
+}
+
+func (p *process) ArchiveDisk(string) {
+	p.scheduleInput(p.getStallDuration()+p.drawDuration(p.conditions.maxSyncDelay), func() {
+		if !p.hasLostDisk {
+			p.checker.reportViolation("recovery: replica %d archived an intact disk", p.id)
+		}
+		p.archives = append(p.archives, p.disk.clone())
+		p.replica.HandleDiskArchived()
+	})
 }
 
 func (p *process) PublishEntries(_, _ uint64, entries []*media.Entry) {

@@ -21,12 +21,14 @@ type peer struct {
 
 	// report is the latest one, and is zero until this incarnation of the peer has answered.
 	report Report
-	// answer is the oldest last position that this incarnation of the peer has reported.
+	// answer is the report with the oldest log that this incarnation of the peer has sent since it last replaced a foreign one.
 	// It covers everything that was committed with this replica's earlier incarnations.
-	answer Position
+	answer Report
 
-	isReachable       bool
-	lastHeardTick     uint64
+	isReachable   bool
+	lastHeardTick uint64
+	// lastHeardIndex is the end of this replica's log at lastHeardTick.
+	lastHeardIndex    uint64
 	lastSentTick      uint64
 	snapshotRetryTick uint64
 	// gapExpiryTick is when the last gap in the peer's messages stops being recent.
@@ -57,17 +59,30 @@ func (r *Replica) getPeer(id uint64) *peer {
 func (r *Replica) sendMessage(receiver *peer, message *Message) {
 	message.From, message.To = r.config.ID, receiver.id
 	message.Incarnation, message.Nonce, message.Echo = r.incarnation, receiver.nonce, receiver.echo
-	message.Report = Report{
-		Phase:        r.phase,
-		Term:         r.getTerm(),
-		LastPosition: r.log.getLastPosition(),
-		IsDiskFull:   r.isDiskFull,
-		SyncTicks:    max(r.lastSyncTicks, r.getPendingSyncTicks()),
-		IsLinkLossy:  r.isLinkLossy(),
+	message.Report = r.newReport()
+	if receiver.hasAnswered() && receiver.report.Phase != PhasePolling {
+		message.Report.Lineage.Epochs = nil
 	}
 	message.LostFiles = r.listLostFiles(message)
 	receiver.lastSentTick = r.tick
 	r.host.SendMessage(message)
+}
+
+func (r *Replica) newReport() Report {
+	return Report{
+		Phase:            r.phase,
+		Term:             r.getTerm(),
+		LastPosition:     r.log.getLastPosition(),
+		CommitIndex:      r.log.getHardState().GetCommit(),
+		Lineage:          r.log.committed.Lineage,
+		SuspendedID:      r.log.getSuspendedID(),
+		CompleteIndex:    r.suspension.completeIndex,
+		ReachesBothPeers: r.peers[0].isReachable && r.peers[1].isReachable,
+		IsStopping:       r.suspension.isStopping,
+		IsDiskFull:       r.isDiskFull,
+		SyncTicks:        max(r.lastSyncTicks, r.getPendingSyncTicks()),
+		IsLinkLossy:      r.isLinkLossy(),
+	}
 }
 
 func (r *Replica) getTerm() uint64 {
@@ -90,11 +105,18 @@ func (r *Replica) acceptMessage(sender *peer, message *Message) bool {
 	if message.Echo != sender.nonce {
 		return false
 	}
-	if position := message.Report.LastPosition; !sender.hasAnswered() || position.isBehind(sender.answer) {
-		sender.answer = position
+	if r.phase == PhasePolling && (!sender.hasAnswered() || message.Report.isBehind(sender.answer) || message.Report.conflictsWith(sender.answer)) {
+		sender.answer = message.Report
+	}
+	if sender.id == r.suspension.abandonedID {
+		r.suspension.abandonedID = 0
 	}
 	r.recovery.highestTerm = max(r.recovery.highestTerm, message.Report.Term)
-	sender.report, sender.lastHeardTick = message.Report, r.tick
+	if message.Report.Phase == PhaseActive && sender.report.Phase != PhaseActive {
+		// The earlier campaigns failed for lack of this voter.
+		r.election.campaignCount = 0
+	}
+	sender.report, sender.lastHeardTick, sender.lastHeardIndex = message.Report, r.tick, r.log.getLastPosition().Index
 	if !sender.isReachable {
 		sender.isReachable = true
 		r.files.queueAllRetries()
@@ -107,7 +129,10 @@ func (r *Replica) acceptMessage(sender *peer, message *Message) bool {
 func (r *Replica) resetPeer(restarted *peer, incarnation uint64) {
 	r.dropHeldMessages(restarted, func(*heldMessage) bool { return true })
 	r.host.CancelFetches(restarted.id)
-	*restarted = peer{id: restarted.id, incarnation: incarnation, nonce: r.drawNonce()}
+	*restarted = peer{
+		id: restarted.id, incarnation: incarnation, nonce: r.drawNonce(),
+		lastHeardTick: restarted.lastHeardTick, lastHeardIndex: restarted.lastHeardIndex,
+	}
 	if r.isLeader() {
 		// Raft assumes that a follower's match index never decreases, and has no
 		// call to reset it. Removing and adding the voter, on this replica only,

@@ -28,6 +28,7 @@ func drawConditions(random *rand.Rand) conditions {
 		lossRate:         []float64{0, 0.02, 0.2}[random.IntN(3)],
 		retention:        []time.Duration{5 * time.Second, time.Hour}[random.IntN(2)],
 		compactionLength: []int{200, 4000, 1 << 20}[random.IntN(3)],
+		suspensionDelay:  []time.Duration{500 * time.Millisecond, 2 * time.Second, replica.SuspensionDelay}[random.IntN(3)],
 	}
 }
 
@@ -42,11 +43,12 @@ func simulateSeed(seed uint64) (s *simulation, faultCounts map[string]int) {
 	}()
 	publishers := []*publisher{s.startPublisher(1), s.startPublisher(2)}
 	injector := &faultInjector{simulation: s, meanInterval: 300*time.Millisecond + s.drawDuration(2*time.Second), counts: map[string]int{}}
+	injector.foreignDisks = listForeignDisks()
 	s.scheduleEvent(s.drawDuration(time.Second), injector.injectNext)
 	s.runFor(30 * time.Second)
 
 	injector.isStopped, s.conditions.lossRate = true, 0
-	s.runFor(6 * time.Second)
+	s.runFor(longOutageDuration)
 	s.requireWithin(time.Minute, "all replicas are active", s.areAllActive)
 
 	faultyIndex, isSendBlocked := s.random.IntN(replica.Count), s.drawEvent(0.5)
@@ -81,6 +83,11 @@ func TestRandomFaults(t *testing.T) {
 				t.Errorf("-first-seed=%d -seeds=1: %v", seed, s.checker.violation)
 			}
 			totals["saved entry"] += len(s.checker.visible)
+			totals["suspension"] += s.checker.suspensionCount
+			totals["recovery without the third replica"] += s.checker.pairRecoveryCount
+			for _, machine := range s.machines {
+				totals["archived disk"] += len(machine.archives)
+			}
 			totals["election"] += len(s.checker.leaderByTerm)
 			totals["simulated second"] += int(s.now.Seconds())
 			for name, count := range faultCounts {

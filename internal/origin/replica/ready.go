@@ -13,6 +13,7 @@ import (
 // unsyncedRecord holds the votes and acknowledgements that wait for a record.
 type unsyncedRecord struct {
 	submitTick uint64
+	term       uint64
 	responses  []*raftpb.Message
 }
 
@@ -27,6 +28,7 @@ func (r *Replica) HandleRecordsSynced(recordCount int) {
 	synced := r.unsynced[:recordCount]
 	r.unsynced = r.unsynced[recordCount:]
 	for _, record := range synced {
+		r.syncedTerm = record.term
 		r.routeMessages(record.responses)
 	}
 	r.processPendingWork()
@@ -38,7 +40,7 @@ func (r *Replica) writeRecord(record *Record) {
 }
 
 func (r *Replica) submitRecord(record *Record) {
-	r.unsynced = append(r.unsynced, unsyncedRecord{submitTick: r.tick})
+	r.unsynced = append(r.unsynced, unsyncedRecord{submitTick: r.tick, term: record.GetTerm()})
 	r.host.WriteRecord(record)
 }
 
@@ -67,6 +69,10 @@ func (r *Replica) processReady() {
 func (r *Replica) routeMessages(messages []*raftpb.Message) {
 	for _, message := range messages {
 		switch receiver := r.getPeer(message.GetTo()); {
+		// A voter that loses its disk learns the term of its vote from the candidate, which must not have forgotten it.
+		case message.GetType() == raftpb.MsgVote && r.isTermUnsynced():
+			last := &r.unsynced[len(r.unsynced)-1]
+			last.responses = append(last.responses, message)
 		case receiver != nil:
 			if message.GetType() == raftpb.MsgSnap {
 				receiver.snapshotRetryTick = r.tick + snapshotRetryTicks
@@ -80,6 +86,8 @@ func (r *Replica) routeMessages(messages []*raftpb.Message) {
 		}
 	}
 }
+
+func (r *Replica) isTermUnsynced() bool { return len(r.unsynced) > 0 && r.syncedTerm < r.getTerm() }
 
 func (r *Replica) stepRaft(message *raftpb.Message) {
 	if err := r.node.Step(message); err != nil {
@@ -96,13 +104,14 @@ func (r *Replica) storeEntries(request *raftpb.Message) []*raftpb.Message {
 		record.Term, record.Vote, record.Commit = request.Term, request.Vote, request.Commit
 	}
 	record.Snapshot, record.Entries = request.GetSnapshot(), request.GetEntries()
+	suspendedID := r.log.getSuspendedID()
 	r.log.applyRecord(record)
 	if record.GetSnapshot() != nil {
 		r.installSnapshot(record.GetSnapshot())
 	}
 	r.extendTail(record.GetEntries())
-	// A new commit index alone is not worth a sync; the next record carries it.
-	if hasNewVote || record.GetSnapshot() != nil || len(record.GetEntries()) > 0 {
+	// A new commit index alone is not worth a sync, unless it completes a suspension; the next record carries it.
+	if hasNewVote || suspendedID != r.log.getSuspendedID() || record.GetSnapshot() != nil || len(record.GetEntries()) > 0 {
 		r.submitRecord(record)
 	}
 	if len(r.unsynced) == 0 {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -24,35 +25,38 @@ type recovery struct {
 	highestTerm     uint64
 	logRequestCount int
 	logRequestTick  uint64
+	isArchiving     bool
 }
 
-// getRecoveryTarget returns the most recent log end in the answers, if both peers have answered.
-func (r *Replica) getRecoveryTarget() (target Position, isKnown bool) {
-	for _, peer := range r.peers {
-		if !peer.hasAnswered() {
-			return Position{}, false
-		}
-		if target.isBehind(peer.answer) {
-			target = peer.answer
-		}
-	}
-	return target, true
-}
-
-// requestLog asks a peer whose log reaches the target for a copy. Attempts alternate between such peers.
-func (r *Replica) requestLog() {
-	target, isKnown := r.getRecoveryTarget()
-	if !isKnown || r.tick < r.recovery.logRequestTick {
+func (r *Replica) tickPolling() {
+	if r.recovery.isArchiving {
 		return
 	}
-	sources := slices.DeleteFunc(slices.Clone(r.peers[:]), func(candidate *peer) bool {
-		return !candidate.isReachable || candidate.report.LastPosition.isBehind(target)
+	switch outcome, sources := r.evaluatePoll(); {
+	case outcome == pollComplete && r.tick >= r.recovery.logRequestTick:
+		r.requestLog(sources)
+	case outcome == pollForeign && len(r.unsynced) == 0:
+		r.recovery.isArchiving = true
+		r.host.ArchiveDisk(fmt.Sprintf("%016x-%d", r.log.committed.LogID, r.log.getLastPosition().Index))
+	}
+}
+
+// HandleDiskArchived reports the end of Host.ArchiveDisk. The replica continues with an empty log.
+func (r *Replica) HandleDiskArchived() {
+	r.recovery.isArchiving = false
+	r.writeRecord(newInitialRecord())
+}
+
+// requestLog asks a peer whose log covers all answers for a copy. Attempts alternate between such peers.
+func (r *Replica) requestLog(sources []*peer) {
+	candidates := slices.DeleteFunc(slices.Clone(sources), func(source *peer) bool {
+		return !source.isReachable || !isCaughtUp(source.report, sources)
 	})
-	if len(sources) == 0 {
+	if len(candidates) == 0 {
 		return
 	}
 	known := r.log.getCommitPosition()
-	r.sendMessage(sources[r.recovery.logRequestCount%len(sources)], &Message{Envelope: Envelope{LogRequest: &known}})
+	r.sendMessage(candidates[r.recovery.logRequestCount%len(candidates)], &Message{Envelope: Envelope{LogRequest: &known}})
 	r.recovery.logRequestTick = r.tick + logRequestTicks<<min(r.recovery.logRequestCount, maxLogRequestShift)
 	r.recovery.logRequestCount++
 }
@@ -61,7 +65,7 @@ func (r *Replica) requestLog() {
 // its uncommitted entries are on disk.
 func (r *Replica) adoptLog(message *Message) {
 	reply := message.LogReply
-	if r.phase != PhasePolling || !r.log.getLastPosition().isBehind(message.Report.LastPosition) {
+	if own := r.newReport(); r.phase != PhasePolling || r.recovery.isArchiving || own.conflictsWith(message.Report) || !own.isBehind(message.Report) {
 		return
 	}
 	if reply.GetSnapshot() == nil && !r.log.hasPosition(Position{reply.GetLogTerm(), reply.GetIndex()}) {
@@ -83,10 +87,10 @@ func (r *Replica) newAbstentionRecord() *Record {
 	return record
 }
 
-// finishPolling starts Raft once the log on disk is as recent as both answers.
+// finishPolling starts Raft once the log on disk is as recent as the required answers.
 func (r *Replica) finishPolling() {
-	target, isKnown := r.getRecoveryTarget()
-	if !isKnown || r.log.getLastPosition().isBehind(target) || len(r.unsynced) > 0 {
+	outcome, sources := r.evaluatePoll()
+	if outcome != pollComplete || r.recovery.isArchiving || !isCaughtUp(r.newReport(), sources) || len(r.unsynced) > 0 {
 		return
 	}
 	r.writeRecord(r.newAbstentionRecord())

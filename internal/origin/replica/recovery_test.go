@@ -101,6 +101,20 @@ func TestRecoveredReplicaDoesNotVoteAgainInATerm(t *testing.T) {
 	}
 }
 
+func TestCandidateSyncsItsTermBeforeItRequestsVotes(t *testing.T) {
+	s, a, b, c := startCluster(t)
+	b.extraSyncDelay, c.extraSyncDelay = 100*time.Millisecond, 100*time.Millisecond
+	s.tamperMessage = func(message *replica.Message) *replica.Message {
+		records := s.getMachine(message.From).disk.records
+		if syncedTerm := records[len(records)-1].GetTerm(); message.Raft.GetType() == raftpb.MsgVote && syncedTerm < message.Raft.GetTerm() {
+			t.Errorf("replica %d requested votes for term %d with term %d on disk", message.From, message.Raft.GetTerm(), syncedTerm)
+		}
+		return message
+	}
+	a.crashProcess()
+	s.requireWithin(5*time.Second, "a leader is elected", func() bool { return s.findLeader() != nil })
+}
+
 func TestRecoveryPrefersHigherTermToLongerLog(t *testing.T) {
 	s, a, b, c := startCluster(t)
 	s.setIsolated(a, true)

@@ -25,6 +25,7 @@ type Replica struct {
 	// unsynced has one element per record that the host is writing.
 	unsynced      []unsyncedRecord
 	lastSyncTicks uint64
+	syncedTerm    uint64
 	// node and state are nil in PhasePolling.
 	node  *raft.RawNode
 	state *timeline.State
@@ -32,11 +33,12 @@ type Replica struct {
 	tail         []tailEntry
 	appliedIndex uint64
 
-	recovery recovery
-	election election
-	reads    reads
-	files    fileTable
-	uploads  []*pendingUpload
+	recovery   recovery
+	election   election
+	suspension suspension
+	reads      reads
+	files      fileTable
+	uploads    []*pendingUpload
 }
 
 // New starts an incarnation in PhasePolling, whatever disk holds.
@@ -66,7 +68,7 @@ func (r *Replica) Tick() {
 	r.files.tick = r.tick
 	r.files.queueDueRetries()
 	if r.phase == PhasePolling {
-		r.requestLog()
+		r.tickPolling()
 	} else {
 		r.tickElection()
 		// The recovered log names every file that is needed, and a repair may need the disk space of the others.
@@ -87,7 +89,7 @@ func (r *Replica) HandleMessage(message *Message) {
 	// A polling replica removes no file, so it would fill its disk with offered ones.
 	case message.LogReply != nil && r.phase == PhasePolling, message.Offer != nil && r.phase != PhasePolling:
 		r.holdMessage(sender, message)
-	case message.Raft != nil && r.phase != PhasePolling:
+	case message.Raft != nil && r.phase != PhasePolling && !areKnownAndDifferent(message.Report.Lineage.LogID, r.log.committed.LogID):
 		r.handleRaftMessage(sender, message)
 	}
 	r.processPendingWork()
@@ -122,6 +124,7 @@ func (r *Replica) processPendingWork() {
 		r.proposeUploads()
 		r.processReady()
 		r.finishRepair()
+		r.trackSuspension()
 	}
 	r.startFetches()
 }

@@ -3,6 +3,7 @@ package replica_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -36,12 +37,16 @@ type conditions struct {
 	lossRate         float64
 	retention        time.Duration
 	compactionLength int
+	suspensionDelay  time.Duration
 	// The last two break the host's contract, to show that the checker notices.
 	dropsFetchedFiles, skipsLogSync bool
 }
 
 func newFaultFreeConditions() conditions {
-	return conditions{maxDelay: 2 * time.Millisecond, maxSyncDelay: 2 * time.Millisecond, retention: time.Hour, compactionLength: 1 << 20}
+	return conditions{
+		maxDelay: 2 * time.Millisecond, maxSyncDelay: 2 * time.Millisecond, retention: time.Hour, compactionLength: 1 << 20,
+		suspensionDelay: replica.SuspensionDelay,
+	}
 }
 
 func newSimulation(seed uint64, initial conditions) *simulation {
@@ -121,6 +126,7 @@ func (s *simulation) findLeader() *machine {
 	return nil
 }
 
+// areAllActive also requires that no replica is suspended.
 func (s *simulation) areAllActive() bool {
-	return s.machines[0].isActive() && s.machines[1].isActive() && s.machines[2].isActive()
+	return !slices.ContainsFunc(s.machines[:], func(m *machine) bool { return !m.isActive() || m.process.replica.GetStatus().SuspendedID != 0 })
 }

@@ -1,5 +1,7 @@
 package replica
 
+import "time"
+
 // Status describes a replica to an operator.
 type Status struct {
 	Phase        Phase  `json:"phase"`
@@ -9,6 +11,14 @@ type Status struct {
 	LastIndex    uint64 `json:"last_index"`
 	AppliedIndex uint64 `json:"applied_index"`
 	IsDiskFull   bool   `json:"is_disk_full"`
+	// PendingSyncDuration is the age of the oldest unsynced record.
+	PendingSyncDuration time.Duration `json:"-"`
+	// LogID identifies the log. It is 0 for an empty one.
+	LogID uint64 `json:"log_id,string"`
+	// SuspendedID is the replica that neither votes nor counts, or 0.
+	SuspendedID uint64 `json:"suspended_id"`
+	// HasLogConflict is set while the replica waits because two logs conflict and neither is known to be foreign.
+	HasLogConflict bool `json:"has_log_conflict"`
 
 	// FileCount counts the segment files on disk.
 	FileCount int `json:"file_count"`
@@ -29,26 +39,36 @@ type PeerStatus struct {
 	IsReachable bool   `json:"is_reachable"`
 	// Phase is empty until the peer has answered this incarnation.
 	Phase Phase `json:"phase"`
+	// IsAwaited is set while recovery needs the peer's answer or its log.
+	IsAwaited bool `json:"is_awaited"`
 }
 
 // GetStatus returns the current Status.
 func (r *Replica) GetStatus() Status {
 	status := Status{
-		Phase:             r.phase,
-		IsLeader:          r.isLeader(),
-		LeaderID:          r.election.leaderID,
-		Term:              r.getTerm(),
-		LastIndex:         r.log.getLastPosition().Index,
-		AppliedIndex:      r.appliedIndex,
-		IsDiskFull:        r.isDiskFull,
-		FileCount:         r.files.presentCount,
-		MissingFileCount:  r.files.missingCount,
-		MissingBytes:      r.files.missingLength,
-		RecoveryFileCount: r.files.requiredCount,
-		LostFileCount:     r.files.lostCount,
+		Phase:               r.phase,
+		IsLeader:            r.isLeader(),
+		LeaderID:            r.election.leaderID,
+		Term:                r.getTerm(),
+		LastIndex:           r.log.getLastPosition().Index,
+		AppliedIndex:        r.appliedIndex,
+		IsDiskFull:          r.isDiskFull,
+		PendingSyncDuration: time.Duration(r.getPendingSyncTicks()) * TickInterval,
+		LogID:               r.log.committed.LogID,
+		SuspendedID:         r.getIgnoredID(),
+		FileCount:           r.files.presentCount,
+		MissingFileCount:    r.files.missingCount,
+		MissingBytes:        r.files.missingLength,
+		RecoveryFileCount:   r.files.requiredCount,
+		LostFileCount:       r.files.lostCount,
+	}
+	if r.phase == PhasePolling {
+		outcome, _ := r.evaluatePoll()
+		status.HasLogConflict = outcome == pollAmbiguous
 	}
 	for _, peer := range r.peers {
-		status.Peers = append(status.Peers, PeerStatus{peer.id, peer.isReachable, peer.report.Phase})
+		isAwaited := r.phase == PhasePolling && !peer.isReachable && r.isAnswerRequired(peer, r.newReport())
+		status.Peers = append(status.Peers, PeerStatus{peer.id, peer.isReachable, peer.report.Phase, isAwaited})
 	}
 	return status
 }

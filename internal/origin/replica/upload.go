@@ -23,6 +23,7 @@ var (
 	ErrDiskStalled    = errors.New("the disk of this replica has not finished a sync for 500 ms")
 	ErrLinkLossy      = errors.New("the messages of both peers reach this replica with gaps of 250 ms")
 	ErrNoPeer         = errors.New("replica reaches no peer")
+	ErrSuspended      = errors.New("replica is suspended until both peers readmit it")
 	ErrTooManyUploads = errors.New("too many concurrent uploads")
 )
 
@@ -40,6 +41,8 @@ func (r *Replica) CheckUploadsAccepted() error {
 	switch {
 	case r.phase != PhaseActive:
 		return ErrRecovering
+	case r.getIgnoredID() == r.config.ID:
+		return ErrSuspended
 	case !r.hasReachablePeer():
 		return ErrNoPeer
 	case r.isDiskFull || !slices.ContainsFunc(r.peers[:], (*peer).hasFreeSpace):
@@ -97,7 +100,8 @@ func (r *Replica) hasFiles(segments []upload.Segment) bool {
 }
 
 func (r *Replica) proposeUploads() {
-	if len(r.uploads) == 0 || r.election.leaderID == 0 {
+	// An upload follows the commit of the LogID, so that a log with a saved segment always has its identity.
+	if len(r.uploads) == 0 || r.election.leaderID == 0 || r.log.committed.LogID == 0 {
 		return
 	}
 	term := r.getTerm()

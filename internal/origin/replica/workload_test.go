@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -12,6 +13,8 @@ import (
 const (
 	uploadInterval = 100 * time.Millisecond
 	uploadTimeout  = 2 * time.Second
+	// longOutageDuration is the longest fault.
+	longOutageDuration = 12 * time.Second
 )
 
 func newEntry(publisherID, sequence uint64) upload.Entry {
@@ -52,6 +55,7 @@ type faultInjector struct {
 	*simulation
 	meanInterval time.Duration
 	backups      [replica.Count][]simulatedDisk
+	foreignDisks []simulatedDisk
 	isStopped    bool
 	counts       map[string]int
 }
@@ -69,7 +73,7 @@ func (f *faultInjector) injectNext() {
 	duration := f.drawDuration([]time.Duration{5 * time.Millisecond, 300 * time.Millisecond, 3 * time.Second}[f.random.IntN(3)])
 	faults := []func(*machine, time.Duration){
 		f.restartMachine, f.loseDisk, f.loseDisk, f.loseDisk, f.cutPower, f.pauseMachine, f.blockLink, f.isolateMachine,
-		f.corruptFile, f.fillDisk, f.stallDisk,
+		f.corruptFile, f.fillDisk, f.stallDisk, f.stopMachine, f.startLongOutage,
 	}
 	faults[f.random.IntN(len(faults))](target, duration)
 	f.scheduleEvent(f.drawDuration(2*f.meanInterval), f.injectNext)
@@ -83,6 +87,24 @@ func (f *faultInjector) restartMachine(target *machine, duration time.Duration) 
 	}
 }
 
+// stopMachine is a planned restart.
+func (f *faultInjector) stopMachine(target *machine, duration time.Duration) {
+	if process := target.process; process != nil {
+		process.runInput(process.replica.PrepareStop)
+		process.scheduleInput(f.drawDuration(time.Second), func() { f.restartMachine(target, duration) })
+	}
+}
+
+// startLongOutage keeps a replica dead or cut off for long enough that other faults hit the two that remain.
+func (f *faultInjector) startLongOutage(target *machine, _ time.Duration) {
+	duration := f.drawDuration(longOutageDuration)
+	if f.drawEvent(0.5) {
+		f.restartMachine(target, duration)
+	} else {
+		f.isolateMachine(target, duration/2)
+	}
+}
+
 func (f *faultInjector) loseDisk(target *machine, duration time.Duration) {
 	for _, other := range f.machines {
 		if other != target && other.hasLostDisk || !target.isRunning() {
@@ -92,11 +114,18 @@ func (f *faultInjector) loseDisk(target *machine, duration time.Duration) {
 	f.restartMachine(target, duration)
 	backups := f.backups[target.id-1]
 	disk := backups[max(0, len(backups)-1-f.random.IntN(4))].clone()
-	switch f.random.IntN(3) {
-	case 0:
+	switch kind := f.random.IntN(5); {
+	// A foreign log beside one that has never committed anything is ambiguous, and waits for an operator.
+	case kind == 4 && f.hasSavedEverywhere():
+		f.counts["foreign disk"]++
+		disk = f.foreignDisks[f.random.IntN(len(f.foreignDisks))].clone()
+	case kind == 3:
+		f.counts["disk of another replica"]++
+		disk = f.getMachine(target.id%replica.Count + 1).disk.clone()
+	case kind == 0:
 		f.counts["wipe"]++
 		disk = newSimulatedDisk()
-	case 1:
+	case kind == 1:
 		f.counts["corrupt log"]++
 		disk.records = disk.records[:f.random.IntN(len(disk.records)+1)]
 	default:
@@ -109,6 +138,12 @@ func (f *faultInjector) loseDisk(target *machine, duration time.Duration) {
 		}
 	}
 	target.replaceDisk(disk)
+}
+
+func (f *faultInjector) hasSavedEverywhere() bool {
+	return len(f.checker.visible) > 0 && !slices.ContainsFunc(f.machines[:], func(m *machine) bool {
+		return !hasEntry(m.disk.records, 1, f.checker.visible[0].digest)
+	})
 }
 
 func (f *faultInjector) cutPower(_ *machine, duration time.Duration) {

@@ -15,7 +15,9 @@ const (
 	logName = "log"
 	// logFormat is the payload of the first frame. Each further frame is one
 	// record. It also versions the commands, the snapshot and the directory layout.
-	logFormat = "spillway origin log, version 1"
+	logFormat = "spillway origin log, version 2"
+	// Version 2 only adds fields and commands, so a version 1 log needs only a new first frame.
+	logFormatVersion1 = "spillway origin log, version 1"
 )
 
 // Log is the file of a replica's records. It is not safe for concurrent use.
@@ -43,6 +45,9 @@ func openLog(directory *disk.Directory, options Options) (*Log, []*replica.Recor
 	}
 	log := &Log{directory: directory, failpoints: options.Failpoints, length: int64(intactLength)}
 	if len(records) > 0 {
+		if format, frames, _ := disk.CutFrame(data[:intactLength]); string(format) == logFormatVersion1 {
+			return log, records, log.replaceFrames(append(disk.AppendFrame(nil, []byte(logFormat)), frames...))
+		}
 		// An earlier process may have written records without syncing them.
 		err = log.appendFrames(nil)
 	}
@@ -54,7 +59,7 @@ func decodeLog(data []byte) (records []*replica.Record, intactLength int, err er
 	if !isIntact {
 		return nil, 0, nil
 	}
-	if string(payload) != logFormat {
+	if string(payload) != logFormat && string(payload) != logFormatVersion1 {
 		return nil, 0, fmt.Errorf("format must be %q, got %.64q", logFormat, payload)
 	}
 	for {

@@ -107,6 +107,12 @@ func (s *Segments) GetRecentFailure() error {
 	return nil
 }
 
+// ProbeDisk records a failure if a segment could not be stored now. It finds a fault without an upload, and
+// keeps one on record for as long as it lasts.
+func (s *Segments) ProbeDisk() {
+	_ = s.recordFailure(s.directory.CheckWritable(segmentsName)) // GetRecentFailure returns the error.
+}
+
 // CheckSpace fails if storing segment would use the reserved space.
 func (s *Segments) CheckSpace(segment upload.Segment) error {
 	freeSpace, err := s.directory.GetFreeSpace()

@@ -20,6 +20,7 @@ const (
 const (
 	lockName      = "lock"
 	temporaryName = "tmp"
+	probeName     = "probe"
 )
 
 // Directory is a data directory that one process at a time owns.
@@ -68,6 +69,23 @@ func (d *Directory) GetFreeSpace() (int64, error) {
 		return 0, fmt.Errorf("get free space of %s: %w", d.path, err)
 	}
 	return int64(statistics.Bavail * uint64(statistics.Bsize)), nil
+}
+
+// CheckWritable returns an error unless the locked directory is still at its path, and a file can be created in its subdirectory.
+func (d *Directory) CheckWritable(subdirectory string) error {
+	locked, lockedErr := d.lock.Stat()
+	current, currentErr := os.Stat(d.GetPath(lockName))
+	if errors.Join(lockedErr, currentErr) != nil || !os.SameFile(locked, current) {
+		return fmt.Errorf("directory %s was moved, deleted or replaced", d.path)
+	}
+	temporaryPath, path := d.GetPath(temporaryName, probeName), d.GetPath(subdirectory, probeName)
+	if err := os.WriteFile(temporaryPath, []byte{0}, FileMode); err != nil {
+		return err
+	}
+	if err := os.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return os.Remove(path)
 }
 
 // PendingFile is invisible until Commit. The caller always calls Cleanup.

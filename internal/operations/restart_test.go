@@ -1,0 +1,30 @@
+package operations
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/bolero-sports/spillway/internal/node"
+)
+
+func TestOriginRestartsOnlyBesideReadyOrSuspendedDeadPeers(t *testing.T) {
+	for _, test := range []struct {
+		suspended, thirdError string
+		isThirdReady          bool
+		isAllowed             bool
+	}{
+		{isThirdReady: true, isAllowed: true},
+		{suspended: "origin-3", thirdError: "connection refused", isAllowed: true},
+		{thirdError: "connection refused"},
+		{suspended: "origin-3"},
+		{},
+	} {
+		err := checkPeersAllowRestart([]NodeStatus{
+			{Status: node.Status{Name: "origin-2", IsReady: true, Details: json.RawMessage(`{"suspended": "` + test.suspended + `"}`)}},
+			{Status: node.Status{Name: "origin-3", IsReady: test.isThirdReady}, Error: test.thirdError},
+		})
+		if (err == nil) != test.isAllowed {
+			t.Errorf("%+v: got %v", test, err)
+		}
+	}
+}

@@ -1,0 +1,90 @@
+package replica
+
+import "slices"
+
+// This file decides from the peers' answers which logs a polling replica must catch up with.
+
+// isBehind reports whether other's log may hold a committed entry that r's log lacks, given that the two do not conflict.
+// A log that ends before the other's commit index is behind whatever its term.
+func (r Report) isBehind(other Report) bool {
+	return r.LastPosition.Index < other.CommitIndex || other.LastPosition.Index >= r.CommitIndex && r.LastPosition.isBehind(other.LastPosition)
+}
+
+// conflictsWith reports whether the two logs have committed different entries.
+func (r Report) conflictsWith(other Report) bool {
+	index := min(r.CommitIndex, other.CommitIndex)
+	return areKnownAndDifferent(r.Lineage.LogID, other.Lineage.LogID) ||
+		areKnownAndDifferent(r.Lineage.getEpochID(index), other.Lineage.getEpochID(index))
+}
+
+// isForeign reports whether a log is certain not to be the deployment's current one: it conflicts with
+// that of a replica that has recovered, or with both other logs while those agree. reports includes its own.
+func isForeign(subject Report, reports []Report) bool {
+	conflicting := slices.DeleteFunc(slices.Clone(reports), func(other Report) bool { return !subject.conflictsWith(other) })
+	if subject.Phase != PhasePolling {
+		return false
+	}
+	return slices.ContainsFunc(conflicting, func(other Report) bool { return other.Phase != PhasePolling }) ||
+		len(conflicting) == Count-1 && !conflicting[0].conflictsWith(conflicting[1])
+}
+
+// pollOutcome is the next step of a polling replica.
+type pollOutcome uint8
+
+const (
+	// pollIncomplete waits for an answer.
+	pollIncomplete pollOutcome = iota
+	// pollAmbiguous waits for an operator, because two logs conflict and neither is known to be foreign.
+	pollAmbiguous
+	// pollForeign archives this replica's disk, and continues with an empty log.
+	pollForeign
+	// pollComplete catches up with the sources.
+	pollComplete
+)
+
+// evaluatePoll returns, with pollComplete, the peers whose answers the log must not be behind.
+func (r *Replica) evaluatePoll() (outcome pollOutcome, sources []*peer) {
+	own := r.newReport()
+	reports := []Report{own}
+	for _, peer := range r.peers {
+		if r.isAnswerRequired(peer, own) {
+			if !peer.hasAnswered() {
+				return pollIncomplete, nil
+			}
+			sources, reports = append(sources, peer), append(reports, peer.report)
+		}
+	}
+	if isForeign(own, reports) {
+		return pollForeign, nil
+	}
+	sources = slices.DeleteFunc(sources, func(source *peer) bool { return isForeign(source.report, reports) })
+	if slices.ContainsFunc(sources, func(source *peer) bool { return own.conflictsWith(source.report) }) ||
+		len(sources) == Count-1 && sources[0].report.conflictsWith(sources[1].report) {
+		return pollAmbiguous, nil
+	}
+	return pollComplete, sources
+}
+
+// isAnswerRequired is false for an unreachable peer that is suspended, or that an operator has given up.
+func (r *Replica) isAnswerRequired(subject *peer, own Report) bool {
+	partner := r.getOtherPeer(subject.id)
+	// A suspended peer that runs gets the time to answer, which covers the loss of both other disks too.
+	if subject.isReachable || r.tick < unreachableTicks || !partner.hasAnswered() {
+		return true
+	}
+	if subject.id == r.suspension.abandonedID {
+		return false
+	}
+	// One of the two disks is intact, so the more recent log holds every committed readmission.
+	isOwnRecent, isPartnerRecent := !own.isBehind(partner.report), !partner.report.isBehind(own)
+	if own.conflictsWith(partner.report) {
+		isOwnRecent, isPartnerRecent = false, partner.report.Phase != PhasePolling
+	}
+	isSuspended := isOwnRecent && own.SuspendedID == subject.id || isPartnerRecent && partner.report.SuspendedID == subject.id
+	return !isSuspended
+}
+
+// isCaughtUp reports whether a log is behind none of the answers of sources.
+func isCaughtUp(log Report, sources []*peer) bool {
+	return !slices.ContainsFunc(sources, func(source *peer) bool { return log.isBehind(source.answer) })
+}
