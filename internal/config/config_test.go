@@ -93,12 +93,42 @@ func TestLoadErrorsNameLineKeyAndValue(t *testing.T) {
 		{"region: west", "region: east", `line 3: origins[1].region: must be the name of a region, got "east"`},
 		{"192.0.2.0/24", "192.0.2.0", `line 7: regions[0].client_prefixes[0]: netip.ParsePrefix("192.0.2.0")`},
 		{"  - {name: origin-3", "#", "line 2: origins: must be a list of 3 replicas, got 2"},
+		{"a.example:2", "10.77.0.300:7401", `line 8: regions[0].shields[0].address: must be HOST:PORT`},
+		{"a.example:2", "10.77.0:7401", `line 8: regions[0].shields[0].address: must be HOST:PORT`},
+		{"a.example:2", "a..example:2", `line 8: regions[0].shields[0].address: must be HOST:PORT`},
+		{":8443", "10.77.0.300:8443", `line 9: regions[0].steering[0].viewer_listen_address: must be [HOST]:PORT`},
+		{"b.example:443", "A.Example:02", `line 11: regions[0].edges[0].viewer_address: must be unique`},
+		{`"a.example:2"`, `"a.example:2", listen_address: "0.0.0.0:8443"`, `line 9: regions[0].steering[0].viewer_listen_address: must be unique`},
+		{
+			"regions:", "regions:\n  - {name: east, client_prefixes: [192.0.2.7/24]}",
+			"line 8: regions[1].client_prefixes[0]: must be in one region only, but is also in east",
+		},
+		{"regions:", "steering: {epsilon: 10}\nregions:", "line 5: steering.epsilon: must be above 0 and at most 1, such as 0.1 or 10%, got 10"},
+		{"regions:", "steering: {<<: 1}\nregions:", "line 5: steering: the merge key << needs a mapping"},
+		{"regions:", "steering: &cycle {<<: *cycle}\nregions:", "line 5: steering: the document exceeds the limit"},
 		{"regions:", "version: 2\nregions:", "line 5: version: must be 1, got 2"},
 		{`"b.example:1", data_directory: /srv/two`, `"a.example:9", data_directory: ./one`, `line 3: origins[1].data_directory: must be unique`},
 	} {
 		_, err := loadText(t, strings.Replace(minimalConfig, test.old, test.replacement, 1))
 		if err == nil || !strings.Contains(err.Error(), "spillway.yaml: "+test.expected) {
 			t.Errorf("with %s: expected %s, got %v", test.replacement, test.expected, err)
+		}
+	}
+}
+
+func TestEquivalentSpellingsGiveTheSameConfig(t *testing.T) {
+	const limits = "capacity: 10Gbps, max_viewers: 2500"
+	expected := loadMinimalConfig(t)
+	for _, text := range []string{
+		minimalConfig + "steering: {epsilon: 10%}\n",
+		minimalConfig + "steering: {epsilon: 10 %}\n",
+		"x-edge: &edge {" + limits + "}\n" + strings.Replace(minimalConfig, limits, "<<: *edge", 1),
+		"x-small: &small {capacity: 10Gbps, Max_Viewers: 1}\nx-large: &large {<<: *small, max_viewers: 2500}\n" +
+			strings.Replace(minimalConfig, limits, "<<: [*large, *small]", 1),
+	} {
+		actual, err := loadText(t, text)
+		if err != nil || !reflect.DeepEqual(actual.Regions, expected.Regions) || actual.Steering != expected.Steering {
+			t.Errorf("expected %+v, got %+v and error %v from\n%s", expected, actual, err, text)
 		}
 	}
 }

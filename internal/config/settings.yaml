@@ -28,7 +28,7 @@ shield:
 steering:
   # bounded_rings, or a baseline for comparison: textbook, two_choices or weighted_random.
   algorithm: bounded_rings
-  # An edge above (1 + epsilon) times the region's utilization gets no new viewers.
+  # An edge above (1 + epsilon) times the region's utilization gets no new viewers. 0.1 may be written as 10%.
   epsilon: 0.1
   # A ring's share of the region's capacity, as a multiple of its channel's share of joins.
   # A higher value evens out load and costs shield traffic. Lower values make rings overflow.

@@ -35,7 +35,7 @@ type SteeringSettings struct {
 	// Algorithm is bounded_rings, or one of the baselines textbook, two_choices and weighted_random.
 	Algorithm Algorithm `yaml:"algorithm"`
 	// Epsilon bounds load: an edge above (1 + epsilon) times the region's utilization gets no new viewers.
-	Epsilon float64 `yaml:"epsilon"`
+	Epsilon float64 `yaml:"epsilon" fraction:"true"`
 	// RingFactor is a ring's share of the region's capacity, as a multiple of its key's share of joins.
 	// A higher value evens out load and costs shield traffic. Lower values make rings overflow.
 	RingFactor float64 `yaml:"ring_factor"`
@@ -66,7 +66,7 @@ func newDefaultSteeringSettings() SteeringSettings {
 
 func (s *SteeringSettings) validate() error {
 	return cmp.Or(
-		strictyaml.Require(s.Epsilon > 0 && s.Epsilon <= 10, "epsilon", "above 0 and at most 10", s.Epsilon),
+		strictyaml.Require(s.Epsilon > 0 && s.Epsilon <= 1, "epsilon", "above 0 and at most 1, such as 0.1 or 10%", s.Epsilon),
 		strictyaml.Require(s.RingFactor >= 1, "ring_factor", "at least 1", s.RingFactor),
 		strictyaml.Require(s.SpillUtilization >= 0.2, "spill_utilization", "at least 20%", s.SpillUtilization),
 		strictyaml.Require(s.RetryRate > 0, "retry_rate", "positive", s.RetryRate),

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"github.com/bolero-sports/spillway/internal/config/strictyaml"
 	"github.com/bolero-sports/spillway/internal/node/pki"
@@ -19,8 +20,9 @@ const nameRequirement = "1 to 63 letters, digits, '-', '_' or '.', beginning wit
 
 var (
 	// namePattern accepts names that are safe in a file name, a URL and a metric label.
-	namePattern     = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$`)
-	hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9_.-]+$`)
+	namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$`)
+	// hostNamePattern requires a letter in the last label, so that a mistyped IPv4 address is not taken for a name.
+	hostNamePattern = regexp.MustCompile(`^([\w-]{1,63}\.)*[\w-]*[A-Za-z][\w-]*\.?$`)
 )
 
 // Validate returns the first problem in the configuration, as a *strictyaml.KeyError.
@@ -40,11 +42,13 @@ func (c *Config) Validate() error {
 }
 
 func (c *Config) validateRegions() error {
+	regionByPrefix := make(map[netip.Prefix]string)
 	for index := range c.Regions {
 		region := &c.Regions[index]
 		err := cmp.Or(
 			strictyaml.Require(namePattern.MatchString(region.Name), "name", nameRequirement, region.Name),
 			strictyaml.Require(c.FindRegion(region.Name) == region, "name", "unique", region.Name),
+			claimPrefixes(regionByPrefix, region),
 		)
 		if err != nil {
 			return strictyaml.Prefix(strictyaml.FormatIndex("regions", index), err)
@@ -53,14 +57,32 @@ func (c *Config) validateRegions() error {
 	return nil
 }
 
+// claimPrefixes returns an error if another region has one of the prefixes of region. Nested prefixes are valid: the longest wins.
+func claimPrefixes(regionByPrefix map[netip.Prefix]string, region *Region) error {
+	for index, prefix := range region.ClientPrefixes {
+		key, owner := strictyaml.FormatIndex("client_prefixes", index), cmp.Or(regionByPrefix[prefix.Masked()], region.Name)
+		err := cmp.Or(
+			strictyaml.Require(prefix.IsValid() && !prefix.Addr().Is4In6(), key, "an IPv4 or IPv6 prefix such as 192.0.2.0/24", prefix),
+			strictyaml.Require(owner == region.Name, key, "in one region only, but is also in "+owner, prefix),
+		)
+		if err != nil {
+			return err
+		}
+		regionByPrefix[prefix.Masked()] = region.Name
+	}
+	return nil
+}
+
 func (c *Config) validateNodes() error {
-	names, addresses, directories := uniqueValues{}, uniqueValues{}, uniqueValues{}
+	names, addresses, listeners, directories := uniqueValues{}, uniqueValues{}, uniqueValues{}, uniqueValues{}
 	for listKey, node := range c.iterateNodes() {
 		err := cmp.Or(
 			c.validateNode(node),
 			names.addValue("name", node.Name),
-			addresses.addValue("address", node.Address),
-			addresses.addValue("viewer_address", node.ViewerAddress),
+			addresses.addAddress("address", "", node.Address),
+			addresses.addAddress("viewer_address", "", node.ViewerAddress),
+			listeners.addAddress("listen_address", node.GetHost(), node.ListenAddress),
+			listeners.addAddress("viewer_listen_address", node.GetHost(), node.ViewerListenAddress),
 		)
 		if node.DataDirectory != "" {
 			err = cmp.Or(err, directories.addValue("data_directory", node.GetHost()+":"+filepath.Clean(node.DataDirectory)))
@@ -96,12 +118,12 @@ func (c *Config) validateNode(node Node) error {
 
 func validateAddresses(keyPrefix, address, listenAddress string) error {
 	host, hasPort := splitAddress(address)
-	_, hasListenPort := splitAddress(listenAddress)
+	listenHost, hasListenPort := splitAddress(listenAddress)
 	return cmp.Or(
 		strictyaml.Require(hasPort && isReachableHost(host), keyPrefix+"address",
 			"HOST:PORT with a host that peers can reach and a port from 1 to 65535", address),
-		strictyaml.Require(hasListenPort, keyPrefix+"listen_address",
-			"[HOST]:PORT with a port from 1 to 65535", listenAddress),
+		strictyaml.Require(hasListenPort && (listenHost == "" || isIPAddress(listenHost) || hostNamePattern.MatchString(listenHost)),
+			keyPrefix+"listen_address", "[HOST]:PORT with a valid host and a port from 1 to 65535", listenAddress),
 	)
 }
 
@@ -109,6 +131,11 @@ func splitAddress(address string) (host string, hasPort bool) {
 	host, portText, splitErr := net.SplitHostPort(address)
 	port, parseErr := strconv.ParseUint(portText, 10, 16)
 	return host, splitErr == nil && parseErr == nil && port != 0
+}
+
+func isIPAddress(host string) bool {
+	_, err := netip.ParseAddr(host)
+	return err == nil
 }
 
 func isReachableHost(host string) bool {
@@ -119,6 +146,23 @@ func isReachableHost(host string) bool {
 }
 
 type uniqueValues map[string]bool
+
+// addAddress is addValue for all spellings of an address. scope is the machine for a local address, and otherwise empty.
+func (u uniqueValues) addAddress(key, scope, address string) error {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil //nolint:nilerr // validateAddresses reports it, unless the role has no such address.
+	}
+	if ip, err := netip.ParseAddr(host); err == nil {
+		if host = ip.Unmap().String(); ip.IsUnspecified() {
+			host = ""
+		}
+	}
+	canonical := strings.ToLower(scope + " " + strings.TrimSuffix(host, ".") + " " + strings.TrimLeft(port, "0"))
+	isDuplicate := u[canonical]
+	u[canonical] = true
+	return strictyaml.Require(!isDuplicate, key, "unique", address)
+}
 
 // addValue returns an error for key if a non-empty value was added before.
 func (u uniqueValues) addValue(key, value string) error {

@@ -1,8 +1,9 @@
 // Package strictyaml decodes YAML into Go values. Every error names the line, the key and the value.
 //
 // Unknown and duplicate keys are errors, and keys match in any letter case. Fields use the `yaml` tag
-// (with ",inline" for embedded structs) and may add `required:"true"`. A time.Duration is parsed by
-// units.ParseDuration, and an encoding.TextUnmarshaler receives the text of a scalar.
+// (with ",inline" for embedded structs) and may add `required:"true"`. A float64 with `fraction:"true"` also
+// accepts a percentage. A time.Duration is parsed by units.ParseDuration, and an encoding.TextUnmarshaler
+// receives the text of a scalar.
 package strictyaml
 
 import (
@@ -28,6 +29,8 @@ const (
 	maxValueCount = 2_000_000
 	// maxDepth ends an alias that contains itself.
 	maxDepth = 32
+	// extensionPrefix begins a top-level key that is ignored, and can hold anchors.
+	extensionPrefix = "x-"
 )
 
 // Defaulter is a struct whose SetDefaults method runs before its keys are decoded.
@@ -105,7 +108,10 @@ type decoder struct {
 // decodeValue returns a KeyError whose Key is relative to node.
 func (d *decoder) decodeValue(node *yaml.Node, target reflect.Value) error {
 	d.depth++
-	err := d.decodeByType(resolveAlias(node), target)
+	merged, err := d.expandMergeKeys(resolveAlias(node))
+	if err == nil {
+		err = d.decodeByType(merged, target)
+	}
 	d.depth--
 	if _, isLocated := errors.AsType[*KeyError](err); err == nil || isLocated {
 		return err
@@ -113,9 +119,16 @@ func (d *decoder) decodeValue(node *yaml.Node, target reflect.Value) error {
 	return &KeyError{Line: node.Line, Reason: err.Error()}
 }
 
-func (d *decoder) decodeByType(node *yaml.Node, target reflect.Value) error {
-	if d.valueCount++; d.valueCount > maxValueCount || d.depth > maxDepth {
+func (d *decoder) countValues(count int) error {
+	if d.valueCount += count; d.valueCount > maxValueCount || d.depth > maxDepth {
 		return fmt.Errorf("the document exceeds the limit of %d values or %d levels", maxValueCount, maxDepth)
+	}
+	return nil
+}
+
+func (d *decoder) decodeByType(node *yaml.Node, target reflect.Value) error {
+	if err := d.countValues(1); err != nil {
+		return err
 	}
 	switch typed := target.Addr().Interface().(type) {
 	case yaml.Unmarshaler:
@@ -154,6 +167,9 @@ func (d *decoder) decodeStruct(node *yaml.Node, target reflect.Value) error {
 	isDecoded := make([]bool, len(fields))
 	for keyNode, valueNode := range iterateMapping(node) {
 		index := findField(fields, keyNode.Value)
+		if d.depth == 1 && strings.HasPrefix(keyNode.Value, extensionPrefix) {
+			continue
+		}
 		if index < 0 {
 			reason := fmt.Sprintf("unknown key with value %s; the known keys are %s",
 				describeNode(valueNode), joinFieldKeys(fields))
@@ -163,7 +179,11 @@ func (d *decoder) decodeStruct(node *yaml.Node, target reflect.Value) error {
 			return newDuplicateKeyError(keyNode, valueNode)
 		}
 		isDecoded[index] = true
-		if err := d.decodeValue(valueNode, target.FieldByIndex(fields[index].indexPath)); err != nil {
+		value := target.FieldByIndex(fields[index].indexPath)
+		if fields[index].isFraction && strings.HasSuffix(strings.TrimSpace(resolveAlias(valueNode).Value), "%") {
+			value = value.Addr().Convert(reflect.TypeFor[*units.Percentage]()).Elem()
+		}
+		if err := d.decodeValue(valueNode, value); err != nil {
 			return Prefix(fields[index].key, err)
 		}
 	}

@@ -12,6 +12,7 @@ type field struct {
 	key        string
 	indexPath  []int
 	isRequired bool
+	isFraction bool
 }
 
 func listFields(structType reflect.Type) []field {
@@ -29,6 +30,7 @@ func listFields(structType reflect.Type) []field {
 				key:        cmp.Or(key, strings.ToLower(structField.Name)),
 				indexPath:  structField.Index,
 				isRequired: structField.Tag.Get("required") == "true",
+				isFraction: structField.Tag.Get("fraction") == "true",
 			})
 		}
 	}
