@@ -9,6 +9,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/distribution/relay"
+	"github.com/bolero-sports/spillway/internal/edge/audience"
 	"github.com/bolero-sports/spillway/internal/edge/delivery"
 	"github.com/bolero-sports/spillway/internal/edge/hls"
 	"github.com/bolero-sports/spillway/internal/node"
@@ -33,6 +34,7 @@ const (
 type httpsService struct {
 	env        *node.Environment
 	shared     *delivery.Shared
+	audience   *audience.Collector
 	listener   net.Listener
 	udpAddress netip.AddrPort
 	meter      *viewerhttp.Meter
@@ -78,6 +80,7 @@ func (s *httpsService) serveTunnel(request *http.Request, conn *tunnel.Conn) {
 }
 
 func (s *httpsService) GetTicketCipher() *auth.TicketCipher { return s.shared.Tickets.Load() }
+func (s *httpsService) GetAudience() *audience.Collector    { return s.audience }
 func (s *httpsService) GetTime() time.Duration              { return time.Since(s.shared.Epoch) }
 func (s *httpsService) ShouldViewersMove() bool             { return s.shared.IsLeaving.Load() }
 func (s *httpsService) RecordArrival()                      { s.shared.Counters.Arrivals.Add(1) }

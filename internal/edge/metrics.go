@@ -18,6 +18,7 @@ import (
 const metricPrefix = "spillway_edge_"
 
 func (s *server) registerMetrics() {
+	s.https.audience = &s.audience
 	factory := promauto.With(s.env.Metrics)
 	s.registerLoadMetrics(factory)
 	s.registerCounterMetrics(factory)

@@ -18,6 +18,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
 	"github.com/bolero-sports/spillway/internal/distribution/relay/relaytest"
 	"github.com/bolero-sports/spillway/internal/edge/admission"
+	"github.com/bolero-sports/spillway/internal/edge/audience"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
@@ -39,6 +40,7 @@ var testBitrates = []int64{100_000, 200_000, 800_000}
 
 // testEdge is a Handler over a real relay. Its tests run in a synctest bubble.
 type testEdge struct {
+	audience audience.Collector
 	*Handler
 	t            *testing.T
 	startTime    time.Time
@@ -57,6 +59,7 @@ type testEdge struct {
 }
 
 func (e *testEdge) GetTicketCipher() *auth.TicketCipher          { return e.cipher }
+func (e *testEdge) GetAudience() *audience.Collector             { return &e.audience }
 func (e *testEdge) GetTime() time.Duration                       { return time.Since(e.startTime) }
 func (e *testEdge) ShouldViewersMove() bool                      { return e.isDraining.Load() }
 func (e *testEdge) RecordArrival()                               { e.arrivalCount.Add(1) }

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/bolero-sports/spillway/internal/edge/admission"
+	"github.com/bolero-sports/spillway/internal/edge/audience"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
@@ -42,6 +43,7 @@ const (
 // Edge is what a Handler needs from its edge. The methods are safe for concurrent use.
 type Edge interface {
 	GetTicketCipher() *auth.TicketCipher
+	GetAudience() *audience.Collector
 	// GetTime reads a monotonic clock.
 	GetTime() time.Duration
 	// ShouldViewersMove reports whether the edge is draining or behind its peers.
@@ -166,6 +168,9 @@ type mediaRequest struct {
 	renditionIndex int
 	// recent is the channel's newest entries on arrival.
 	recent []*media.Entry
+	// delivery is set once a segment has been sent, and isAborted by a failed write.
+	delivery  *audience.Delivery
+	isAborted bool
 }
 
 func (r *mediaRequest) getNewestEntry() *media.Entry { return r.recent[len(r.recent)-1] }
@@ -192,7 +197,9 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 	if loss, isKnown := r.session.getLoss(); isKnown {
 		writer.Header().Set(HeaderLoss, strconv.FormatFloat(loss, 'f', 3, 64))
 	}
-	switch number, isInit, ok := hlsformat.ParseFileNumber(fileName); {
+	number, isInit, ok := hlsformat.ParseFileNumber(fileName)
+	defer h.observeRequest(r, ok && !isInit)()
+	switch {
 	case kind == hlsformat.LivePlaylist || kind == hlsformat.ReplayPlaylist:
 		return h.servePlaylist(r, kind)
 	case !ok:
@@ -226,6 +233,7 @@ func (h *Handler) openSession(ticketText string, isReplay bool) (*session, error
 	created := newSession(&h.options, &ticket, newest.TargetDuration)
 	s := h.sessions.admitSession(ticketText, created, newest, isReplay, now)
 	if s == nil {
+		h.options.Edge.GetAudience().CountRefusal(h.options.Edge.GetTime(), ticket.Channel, wire.PlayerHLS)
 		return nil, errFull
 	}
 	if s == created {

@@ -118,6 +118,7 @@ func (h *Handler) serveSegment(r *mediaRequest, sequence uint64) error {
 	}
 	hlsformat.SetSegmentHeaders(r.writer.Header(), entry.Container)
 	h.sendBody(writer, segment[rendition.InitLength:])
+	r.recordDelivery(entry, rendition.Bitrate)
 	return nil
 }
 

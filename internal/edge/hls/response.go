@@ -59,6 +59,7 @@ func (w *responseWriter) Write(data []byte) (writtenLength int, err error) {
 	for chunk := range slices.Chunk(data, min(max(h.options.Meter.GetMaxWriteLength(), minChunkLength), tlsbatch.MaxLength)) {
 		if err := w.writeChunk(chunk); err != nil {
 			h.metrics.abortedResponses.Inc()
+			w.request.isAborted = true
 			return writtenLength, err
 		}
 		writtenLength += len(chunk)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/edge/admission"
+	"github.com/bolero-sports/spillway/internal/edge/audience"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
@@ -42,6 +43,8 @@ type session struct {
 	mediaLimiter *rate.Limiter
 	// metadataLimiter has one token per playlist or initialization section.
 	metadataLimiter *rate.Limiter
+	// player is set by the first admission.
+	player *audience.StockPlayer
 
 	// mutex guards the remaining fields.
 	mutex sync.Mutex
@@ -103,6 +106,9 @@ func (s *session) openAdmission(now time.Time, newest *media.Entry, isReplay boo
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.admission, s.lastRequestTime = opened, now
+	if s.player == nil {
+		s.openPlayback(now)
+	}
 	return true
 }
 
@@ -183,6 +189,7 @@ func (s *session) closeIfIdle(now time.Time) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	isIdle := now.Sub(s.lastRequestTime) > s.idleTimeout
+	s.updatePlayback(isIdle)
 	if isIdle {
 		s.options.Ledger.Close(s.admission)
 	}

@@ -1,0 +1,111 @@
+package audience
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/qoe"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+const segmentDuration = 2 * time.Second
+
+func newEntry(sequence uint64) *media.Entry {
+	return &media.Entry{Sequence: sequence, Start: time.Duration(sequence-1) * segmentDuration, Duration: segmentDuration, TargetDuration: segmentDuration}
+}
+
+// playerScript drives a player that joined at time 0, and has received segments 8 to 10 at 300, 400 and 500 ms.
+type playerScript struct {
+	*StockPlayer
+	collector Collector
+	now       time.Duration
+	newest    uint64
+}
+
+func startPlayer(cmcdText string) *playerScript {
+	s := &playerScript{now: 200 * time.Millisecond, newest: 10}
+	s.StockPlayer = NewStockPlayer(s.collector.OpenSession(s.now, testTicket, wire.PlayerHLS), wire.ReasonJoin, 0)
+	for sequence := range uint64(3) {
+		s.sendRequest(8+sequence, 100*time.Millisecond, cmcdText)
+	}
+	return s
+}
+
+// sendRequest fetches a segment, or the playlist if sequence is 0, and returns the totals afterward.
+func (s *playerScript) sendRequest(sequence uint64, duration time.Duration, cmcdText string) qoe.Summary {
+	request := &Request{Newest: newEntry(s.newest), IsSegment: sequence > 0}
+	request.CMCD.Parse(cmcdText)
+	s.BeginRequest(s.now, request)
+	s.now += duration
+	var delivery *Delivery
+	if sequence > 0 {
+		delivery = &Delivery{Entry: newEntry(sequence), Bitrate: 1e6, RTT: 10 * time.Millisecond}
+	}
+	s.EndRequest(s.now, request, delivery)
+	return sumCumulative(&s.collector, s.now)
+}
+
+func TestSteadyPlayerHasAStartAndNoStall(t *testing.T) {
+	s := startPlayer("")
+	var sum qoe.Summary
+	for range 30 {
+		s.newest++
+		s.sendRequest(0, 1500*time.Millisecond, "")
+		sum = s.sendRequest(s.newest, 500*time.Millisecond, "")
+	}
+	if sum.StartTimes.GetCount() != 1 || sum.StartMilliseconds != 330 || sum.WatchMilliseconds != 60_200 || sum.StallCount+sum.JumpCount != 0 || sum.PlayedKilobits != 60_200 {
+		t.Errorf("unexpected totals %+v", sum)
+	}
+}
+
+func TestPlayerFreezesDuringABlockingReload(t *testing.T) {
+	s := startPlayer("")
+	s.BeginRequest(s.now, &Request{Newest: newEntry(10)})
+	s.Tick(7300 * time.Millisecond)
+	if sum := sumCumulative(&s.collector, 8*time.Second); sum.FrozenCount != 1 || sum.StallMilliseconds != 1000 || sum.StallCount != 1 {
+		t.Errorf("1 s after the buffer ran empty, the totals are %+v", sum)
+	}
+	s.now, s.newest = 8*time.Second, 14
+	if sum := s.sendRequest(13, 300*time.Millisecond, "bs"); sum.FrozenCount != 0 || sum.StallMilliseconds != 2000 || sum.StallCount != 1 || sum.SkippedSegmentCount != 2 {
+		t.Errorf("after the stream resumed, the totals are %+v", sum)
+	}
+}
+
+func TestPausedOrDepartedPlayerIsNotFrozen(t *testing.T) {
+	paused, departed := startPlayer(""), startPlayer("")
+	for range 10 {
+		paused.newest++
+		paused.sendRequest(0, segmentDuration, "")
+	}
+	departed.Tick(20 * time.Second)
+	for name, s := range map[string]*playerScript{"paused": paused, "departed": departed} {
+		if sum := sumCumulative(&s.collector, 21*time.Second); sum.FrozenCount != 0 || sum.StallMilliseconds != 0 {
+			t.Errorf("the %s player has the totals %+v", name, sum)
+		}
+	}
+}
+
+func TestCMCDOverridesTheModel(t *testing.T) {
+	s := startPlayer("v=2,su")
+	s.newest++
+	sum := s.sendRequest(11, time.Second, "bl=(400;v 900;a),bs,msd=1234,v=2")
+	if sum.StartMilliseconds != 1234 || sum.StallMilliseconds != 600 || sum.StallCount != 2 {
+		t.Errorf("totals are %+v, expected the player's start time, its stall, and another of 600 ms", sum)
+	}
+}
+
+func TestParseCMCD(t *testing.T) {
+	for text, expected := range map[string]CMCD{
+		`bl=0, br=400,cid="a,bs,\",msd=9,",ltc=4200,sta=r`: {HasBufferLength: true, Latency: 4200 * time.Millisecond, IsRebuffering: true},
+		`bs,sta=a,v=2`: {Version: 2, WasStarved: true, IsPaused: true},
+		`bs=?0,bl=-5,msd=99999999999999,=,,cid="`: {},
+		strings.Repeat("bs,", maxCMCDLength):      {},
+	} {
+		var actual CMCD
+		if actual.Parse(text); actual != expected {
+			t.Errorf("%.60s gave %+v, expected %+v", text, actual, expected)
+		}
+	}
+}

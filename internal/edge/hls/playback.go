@@ -1,0 +1,70 @@
+package hls
+
+import (
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/edge/audience"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+const (
+	// A player keeps its ticket when it moves, so the ticket's age tells a join from a move.
+	// The edge that steering chose first allows for the retries of a slow join.
+	maxJoinTicketAge, maxFirstCandidateTicketAge = 5 * time.Second, 30 * time.Second
+)
+
+var cmcdHeaders = [...]string{"Cmcd-Request", "Cmcd-Session", "Cmcd-Status"}
+
+// openPlayback starts the figures of s. The requests of a moving player do not say why it moves, so each move counts as a failover.
+func (s *session) openPlayback(now time.Time) {
+	reason, ticketAge := wire.ReasonFailover, max(now.Sub(s.ticket.IssuedAt), 0)
+	if ticketAge < maxJoinTicketAge || ticketAge < maxFirstCandidateTicketAge && s.ticket.Candidates[0] == s.options.ID {
+		reason = wire.ReasonJoin
+	}
+	edgeTime := s.options.Edge.GetTime()
+	s.player = audience.NewStockPlayer(s.options.Edge.GetAudience().OpenSession(edgeTime, &s.ticket, wire.PlayerHLS), reason, edgeTime-ticketAge)
+}
+
+// updatePlayback advances or ends the figures of s. The caller holds s.mutex.
+func (s *session) updatePlayback(isIdle bool) {
+	switch now, eviction := s.options.Edge.GetTime(), s.admission.GetEviction(); {
+	case !isIdle:
+		s.player.Tick(now)
+	case eviction != 0:
+		s.player.Close(now, eviction.String())
+	default:
+		s.player.Close(now, "timeout")
+	}
+}
+
+// observeRequest tells the session's player model about r. The caller must call the result when r ends.
+func (h *Handler) observeRequest(r *mediaRequest, isSegment bool) (endRequest func()) {
+	request := audience.Request{CMCD: parseCMCD(r.Request), Newest: r.getNewestEntry(), IsSegment: isSegment}
+	r.session.player.BeginRequest(h.options.Edge.GetTime(), &request)
+	return func() { r.session.player.EndRequest(h.options.Edge.GetTime(), &request, r.delivery) }
+}
+
+// recordDelivery notes that r has sent a rendition of entry, unless the connection has failed.
+func (r *mediaRequest) recordDelivery(entry *media.Entry, bitrate int64) {
+	if r.Method == http.MethodHead || r.isAborted {
+		return
+	}
+	r.session.mutex.Lock()
+	defer r.session.mutex.Unlock()
+	r.delivery = &audience.Delivery{Entry: entry, Bitrate: bitrate, RTT: r.session.path.minRTT}
+}
+
+func parseCMCD(request *http.Request) (data audience.CMCD) {
+	if strings.Contains(request.URL.RawQuery, "CMCD=") {
+		data.Parse(request.URL.Query().Get("CMCD"))
+	}
+	for _, name := range cmcdHeaders {
+		if values := request.Header[name]; len(values) > 0 {
+			data.Parse(values[0])
+		}
+	}
+	return data
+}

@@ -1,0 +1,32 @@
+package hls
+
+import (
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/edge/audience"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/qoe"
+)
+
+func TestStockPlayerIsSeenToStartFreezeAndLeave(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startTestEdge(t, newTestSource(3, media.ContainerMPEGTS), ampleCapacity)
+		records := make(chan *audience.Record, 1)
+		edge.audience.HandleRecord = func(record *audience.Record) { records <- record }
+		ticket := edge.issueTicket()
+		edge.expectStatus(ticket, "0/2.ts?CMCD=su%2Cv%3D2", http.StatusOK)
+		edge.sendRequest(ticket, "0/3.ts", "CMCD-Session", "msd=750,v=2")
+		go edge.sendRequest(ticket, "0/live.m3u8?_HLS_msn=4")
+		time.Sleep(5 * time.Second)
+		if sum := qoe.SumGroups(edge.audience.ListRecent(edge.GetTime())); sum.ViewerCount != 1 || sum.FrozenCount != 1 || sum.StartMilliseconds != 750 {
+			t.Errorf("1 s after the player's two segments, the summary is %+v", sum)
+		}
+		// The blocking reload fails after 6 s.
+		if record := <-records; record.StallCount != 1 || record.StallMilliseconds/100 != 20 || record.EndReason != "timeout" {
+			t.Errorf("unexpected record %+v", record)
+		}
+	})
+}
