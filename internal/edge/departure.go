@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config/units"
+	"github.com/bolero-sports/spillway/internal/edge/departure"
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
@@ -15,72 +16,53 @@ import (
 
 const (
 	// DrainPath starts a drain with POST and an optional deadline parameter, and ends it with DELETE.
-	DrainPath = "/v1/drain"
-	// isolationAge is the heartbeat age from which viewers may be moved. It is above a change of shield or of origin leader.
-	isolationAge = 1200 * time.Millisecond
-	// staleReportInterval is the time between the extra reports that ask steering whether other edges are ahead.
-	staleReportInterval = 500 * time.Millisecond
-	// peersAheadLifetime outlasts the delay of those reports on a lossy link.
-	peersAheadLifetime = 2 * loadreport.Interval
-	drainPollInterval  = 20 * time.Millisecond
+	DrainPath         = "/v1/drain"
+	drainPollInterval = 20 * time.Millisecond
 )
 
-// departure decides whether the edge's viewers should move: during a drain, when the edge
-// has lost the timeline and others may not have, or when its fetches are slow and those of others are not.
-type departure struct {
-	mutex sync.Mutex
-	// drainDeadline is zero unless the edge drains.
-	drainDeadline time.Time
-	// lateEverywhereTime is when steering last answered that no other edge is ahead.
-	lateEverywhereTime time.Time
-	// peersAheadTime is when steering last answered that other edges are ahead.
-	peersAheadTime  time.Time
-	staleReportTime time.Time
+// lockedPolicy shares the departure.Policy among the supervisor, the reporter and the drain handlers.
+type lockedPolicy struct {
+	mutex  sync.Mutex
+	policy departure.Policy
 }
 
-func (d *departure) isDraining() bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return !d.drainDeadline.IsZero()
+func (l *lockedPolicy) isDraining() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.policy.IsDraining()
 }
 
-func (s *server) handleReportReply(reply loadreport.Reply) {
+func (s *server) handleReportReply(report *loadreport.Report, reply loadreport.Reply) {
+	now := time.Now()
+	s.departure.mutex.Lock()
+	s.departure.policy.HandleReply(now, report, reply)
+	s.departure.policy.RequestMoves(now, &reply.Moves, s.shared.Ledger)
+	s.departure.mutex.Unlock()
+	s.updateDeparture(now)
+}
+
+// updateDeparture applies the policy's decision to readiness, steering and viewers.
+func (s *server) updateDeparture(now time.Time) {
 	s.departure.mutex.Lock()
 	defer s.departure.mutex.Unlock()
-	now := time.Now()
-	if reply.PeersAhead {
-		s.departure.lateEverywhereTime, s.departure.peersAheadTime = time.Time{}, now
-	} else if s.relay.GetStatus().IsStale(now) {
-		s.departure.lateEverywhereTime = now
-	}
-}
-
-// updateDeparture applies the drain state, the timeline's age and the speed of fetches to readiness, steering and viewers.
-func (s *server) updateDeparture(now time.Time) {
-	d, timeline, hasSlowFetches := &s.departure, s.relay.GetStatus(), s.relay.HasSlowFetches(now)
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	isDraining := !d.drainDeadline.IsZero()
-	// An edge that reaches neither a shield nor steering must assume that the fault is its own.
-	isIsolated := now.Sub(timeline.ConfirmedTime) > isolationAge && now.Sub(d.lateEverywhereTime) > loadreport.Interval
-	// Overloaded shields make every edge slow, so this needs steering's answer.
-	isSlow := hasSlowFetches && now.Sub(d.peersAheadTime) < peersAheadLifetime
-	isLeaving := isDraining || isIsolated || isSlow
-	s.env.SetReady(!isLeaving && !timeline.ConfirmedTime.IsZero())
-
-	hasChanged := s.shared.IsLeaving.Swap(isLeaving) != isLeaving
-	if hasChanged && !timeline.ConfirmedTime.IsZero() {
-		s.env.Logger.Info("availability changed", "draining", isDraining, "isolated", isIsolated, "slow", isSlow)
+	confirmedTime := s.relay.GetStatus().ConfirmedTime
+	decision := s.departure.policy.Update(now, departure.Health{
+		HeartbeatAge: now.Sub(confirmedTime), HasSlowFetches: s.relay.HasSlowFetches(now), HasShieldChange: s.relay.HasUpstreamChange(now),
+	})
+	isLeaving := decision.Cause != departure.CauseNone
+	s.env.SetReady(!isLeaving && !confirmedTime.IsZero())
+	s.shared.IsLeaving.Store(isLeaving)
+	if decision.HasChanged && !confirmedTime.IsZero() {
+		s.env.Logger.Info("availability changed", "leaving", isLeaving, "cause", decision.Cause)
 		postRequest(s.workers, func(requests *workerRequests) { requests.shouldBroadcast = true })
 	}
-	if hasChanged || (timeline.IsStale(now) || hasSlowFetches) && now.Sub(d.staleReportTime) >= staleReportInterval {
-		d.staleReportTime = now
+	if decision.ShouldReport {
 		select {
 		case s.reportTrigger <- struct{}{}:
 		default:
 		}
 	}
-	if isDraining && now.After(d.drainDeadline) {
+	if decision.ShouldEvict {
 		s.shedViewers(1, wire.RefusalUnavailable)
 	}
 }
@@ -88,7 +70,7 @@ func (s *server) updateDeparture(now time.Time) {
 // setDrainDeadline starts a drain, or ends it if deadline is zero.
 func (s *server) setDrainDeadline(deadline time.Time) {
 	s.departure.mutex.Lock()
-	s.departure.drainDeadline = deadline
+	s.departure.policy.SetDrainDeadline(deadline)
 	s.departure.mutex.Unlock()
 	s.updateDeparture(time.Now())
 }

@@ -43,7 +43,7 @@ type server struct {
 	shared        *delivery.Shared
 	workers       []*worker
 	https         *httpsService
-	departure     departure
+	departure     lockedPolicy
 	statistics    statistics
 	audience      audience.Collector
 	sessionLog    *sessionLog

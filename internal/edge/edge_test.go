@@ -8,6 +8,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
 	"github.com/bolero-sports/spillway/internal/distribution/relay/relaytest"
+	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/nodetest"
 	"github.com/bolero-sports/spillway/internal/node/pki"
@@ -57,8 +58,8 @@ func TestEdgeBehindItsPeersLeaves(t *testing.T) {
 func TestEdgeStaysWhileTheStreamIsLateEverywhereAndLeavesWhenIsolated(t *testing.T) {
 	e := startEdge(t, `{"peers_ahead": false}`)
 	e.shield.Stop()
-	// These reports span more than isolationAge.
-	for range 2 + 2*isolationAge/staleReportInterval {
+	// These reports span more than loadreport.IsolationAge.
+	for range 2 + 2*loadreport.IsolationAge/admission.ObservationInterval {
 		<-e.reports
 	}
 	e.WaitUntilReady()

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/distribution/relay"
+	"github.com/bolero-sports/spillway/internal/edge/departure"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
 // statistics holds the figures that cover the period between two load reports.
@@ -87,6 +89,8 @@ func (s *server) buildReport() loadreport.Report {
 		TimelinePosition: timeline.Position, HeartbeatAge: time.Since(timeline.ConfirmedTime), Draining: s.departure.isDraining(),
 		HasSlowFetches: s.relay.HasSlowFetches(time.Now()), Playback: s.audience.ListRecent(time.Since(s.shared.Epoch)),
 	}
+	report.HasShieldChange = s.relay.HasUpstreamChange(time.Now())
+	report.HomeRegions = departure.ListHomeRegions(s.shared.Ledger, wire.ComputeRegionID(s.env.Region))
 	if report.MeanDemand == 0 {
 		report.MeanDemand = s.estimateUnmeasuredDemand()
 	}

@@ -21,7 +21,7 @@ func (s *server) handleReport(writer http.ResponseWriter, request *http.Request)
 	var reply loadreport.Reply
 	err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, loadreport.MaxSize)).Decode(&report)
 	if err == nil {
-		s.updatePlacer(func(now time.Duration) { reply, err = s.placer.HandleReport(now, &report) })
+		s.updatePlacerWithHeartbeat(func(now time.Duration) { reply, err = s.placer.HandleReport(now, &report) })
 	}
 	if err != nil {
 		http.Error(writer, "load report: "+err.Error(), http.StatusBadRequest)
@@ -30,6 +30,16 @@ func (s *server) handleReport(writer http.ResponseWriter, request *http.Request)
 	s.counters.reports.Add(1)
 	s.yields.recordReport(time.Now(), &report)
 	httpcall.WriteJSON(writer, reply)
+}
+
+// updatePlacerWithHeartbeat is updatePlacer, after it has told the placer the state of this node's timeline.
+func (s *server) updatePlacerWithHeartbeat(update func(now time.Duration)) {
+	s.updatePlacer(func(now time.Duration) {
+		if timeline := s.relay.GetStatus(); !timeline.ConfirmedTime.IsZero() {
+			s.placer.HandleHeartbeat(now, now-timeline.ConfirmedTime.Sub(s.startTime), timeline.Position)
+		}
+		update(now)
+	})
 }
 
 // runMaintenance advances the placer's timers and performs the I/O that it asks for, until ctx is cancelled.
@@ -41,12 +51,12 @@ func (s *server) runMaintenance(ctx context.Context) {
 	defer ticker.Stop()
 	for {
 		var tasks placement.Tasks
-		s.updatePlacer(func(now time.Duration) { tasks = s.placer.Tick(now) })
+		s.updatePlacerWithHeartbeat(func(now time.Duration) { tasks = s.placer.Tick(now) })
 		for _, name := range tasks.ProbeEdges {
 			requests.Go(func() { s.probeEdge(ctx, name) })
 		}
-		for _, name := range tasks.FetchRegions {
-			requests.Go(func() { s.loadRegionSummary(ctx, name) })
+		for _, request := range tasks.FetchSummaries {
+			requests.Go(func() { s.loadRegionSummary(ctx, request) })
 		}
 		select {
 		case <-ctx.Done():

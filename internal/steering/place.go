@@ -10,28 +10,44 @@ import (
 	"github.com/bolero-sports/spillway/internal/steering/placement"
 )
 
-// placeViewer sets h.ticket and h.candidates. Without candidates, it returns the time after which to retry.
+const (
+	// joinMoveHold lets the edge measure a new viewer's demand before it may ask the viewer to move.
+	joinMoveHold = 4 * time.Second
+	// rebalanceMoveHold keeps two rebalancing moves of a viewer 30 s apart, allowing for the attach and for clock error.
+	rebalanceMoveHold = 33 * time.Second
+)
+
+// placeViewer sets h.ticket and h.candidates. Without candidates, it returns the time
+// after which to retry, or 0 if a viewer that asks with wire.ReasonRebalance should stay.
 func (h *joinHandler) placeViewer(now time.Time, requestID uint64, join *wire.JoinRequest, address netip.Addr) time.Duration {
-	s := h.server
+	s, regions := h.server, h.server.regions.Load()
 	request := placement.Request{
-		ID:       requestID,
-		Channel:  join.Channel,
-		Bitrate:  join.Bitrate,
-		Network:  cmp.Or(h.knownNetwork, computeNetworkID(join.NetworkHint, address)),
-		Excluded: join.Excluded,
+		ID:          requestID,
+		Channel:     join.Channel,
+		Bitrate:     join.Bitrate,
+		Network:     cmp.Or(h.knownNetwork, computeNetworkID(join.NetworkHint, address)),
+		Excluded:    join.Excluded,
+		Reason:      join.Reason,
+		CurrentEdge: join.CurrentEdge,
 	}
-	if home := s.regions.Load().findHomeRegion(join.RegionHint, address); home != s.env.Region {
+	home := cmp.Or(regions.findHomeRegion(join.RegionHint, address), s.env.Region)
+	if home != s.env.Region {
 		request.HomeRegion = home
+	}
+	moveHold := joinMoveHold
+	if join.Reason == wire.ReasonRebalance {
+		request.CurrentRegion, moveHold = regions.byEdgeID[join.CurrentEdge], rebalanceMoveHold
 	}
 	s.mutex.Lock()
 	decision := s.placer.Place(now.Sub(s.startTime), &request)
 	h.candidates = decision.AppendCandidates(h.candidates[:0])
 	s.mutex.Unlock()
-	s.counters.countDecision(&decision, len(h.candidates))
+	s.counters.countDecision(join.Reason, &decision, len(h.candidates))
 
 	h.ticket = auth.Ticket{
 		Session: join.Session, Channel: join.Channel, Address: address.Unmap(), IssuedAt: now,
 		Network: request.Network, Demand: decision.Demand, Candidates: h.ticket.Candidates[:0],
+		HomeRegion: wire.ComputeRegionID(home), MoveHold: moveHold,
 	}
 	for i := range h.candidates {
 		h.ticket.Candidates = append(h.ticket.Candidates, h.candidates[i].ID)

@@ -41,13 +41,15 @@ type server struct {
 	refusals  qoe.Table
 	// relay mirrors the timeline, for the media that steering sends itself.
 	relay *relay.Relay
+	// peerIndexes maps a region's name to the index of its steering node that last sent a summary.
+	peerIndexes sync.Map
 
 	// mutex guards the fields below.
 	mutex  sync.Mutex
 	placer *placement.Placer
 	// handshakeQueue watches the viewers' new HTTPS connections.
 	handshakeQueue placement.QueueMonitor
-	// spillingNodes maps a node of another region to the time of its last summary request while short of capacity.
+	// spillingNodes maps a node of another region to the time of its last summary request as a spilling node.
 	spillingNodes map[string]time.Time
 }
 
@@ -115,14 +117,10 @@ func (s *server) applyConfig(deployment *config.Config) error {
 	s.keys.Store(&keySet{verifier: verifier, ticketCipher: ticketCipher})
 	s.regions.Store(newRegionIndex(deployment.Regions))
 
-	var remoteNames []string
 	edgeHosts := map[wire.EdgeID]string{}
 	for _, region := range deployment.Regions {
 		for _, edge := range region.Edges {
 			edgeHosts[wire.ComputeEdgeID(edge.Name)] = edge.ViewerAddress
-		}
-		if region.Name != s.env.Region && len(region.Steering) > 0 {
-			remoteNames = append(remoteNames, region.Name)
 		}
 	}
 	s.edgeHosts.Store(&edgeHosts)
@@ -131,7 +129,7 @@ func (s *server) applyConfig(deployment *config.Config) error {
 	s.updatePlacer(func(now time.Duration) {
 		s.placer.SetSettings(placement.Settings{SteeringSettings: deployment.Steering, NodeCount: len(region.Steering)})
 		s.placer.SetConfiguredEdges(now, edges)
-		s.placer.SetRemoteRegions(remoteNames)
+		s.placer.SetRemoteRegions(listRemoteRegions(deployment, s.env.Region))
 	})
 	return nil
 }

@@ -30,7 +30,7 @@ func startReportingEdge(deployment *nodetest.Deployment, name string, viewerCoun
 	return deployment.Start(name, func(ctx context.Context, env *node.Environment) error {
 		env.SetReady(true)
 		reporter := loadreport.Reporter{
-			Client: env.HTTPClient, Logger: env.Logger, HandleReply: func(loadreport.Reply) {},
+			Client: env.HTTPClient, Logger: env.Logger, HandleReply: func(*loadreport.Report, loadreport.Reply) {},
 			ListSteeringAddresses: func() []string { return []string{env.GetRegion().Steering[0].Address} },
 			CollectReport: func() loadreport.Report {
 				return loadreport.Report{

@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
 	"github.com/bolero-sports/spillway/internal/transport/udp"
 )
@@ -16,6 +17,8 @@ type Status struct {
 	// PlacementCount includes SpillCount, the viewers sent to another region.
 	PlacementCount uint64 `json:"placement_count"`
 	SpillCount     uint64 `json:"spill_count"`
+	// RebalanceCount is the viewers that were given a better edge than their own.
+	RebalanceCount uint64 `json:"rebalance_count"`
 	// RefusalCount is the retry-after replies, and DenialCount the rejected tokens.
 	RefusalCount uint64 `json:"refusal_count"`
 	DenialCount  uint64 `json:"denial_count"`
@@ -26,14 +29,20 @@ type Status struct {
 // counters has one count per outcome of a join request, and the count of load reports.
 type counters struct {
 	placed, spilled, repeated, refused, shed, denied, malformed atomic.Uint64
+	// rebalanced and stayed are the outcomes of wire.ReasonRebalance.
+	rebalanced, stayed atomic.Uint64
 
 	reports atomic.Uint64
 }
 
-func (c *counters) countDecision(decision *placement.Decision, candidateCount int) {
+func (c *counters) countDecision(reason wire.JoinReason, decision *placement.Decision, candidateCount int) {
 	switch {
 	case decision.IsRepeat:
 		c.repeated.Add(1)
+	case reason == wire.ReasonRebalance && candidateCount == 0:
+		c.stayed.Add(1)
+	case reason == wire.ReasonRebalance:
+		c.rebalanced.Add(1)
 	case candidateCount == 0:
 		c.refused.Add(1)
 	case decision.IsRemote:
@@ -48,6 +57,7 @@ func (s *server) getStatus() Status {
 	status := Status{
 		PlacementCount: s.counters.placed.Load() + spillCount,
 		SpillCount:     spillCount,
+		RebalanceCount: s.counters.rebalanced.Load(),
 		RefusalCount:   s.counters.refused.Load() + s.counters.shed.Load(),
 		DenialCount:    s.counters.denied.Load(),
 	}
@@ -70,7 +80,7 @@ func (s *server) registerMetrics(socket *udp.Socket) {
 	c := &s.counters
 	for outcome, counter := range map[string]*atomic.Uint64{
 		"placed": &c.placed, "spilled": &c.spilled, "repeated": &c.repeated, "refused": &c.refused,
-		"shed": &c.shed, "denied": &c.denied, "malformed": &c.malformed,
+		"shed": &c.shed, "denied": &c.denied, "malformed": &c.malformed, "rebalanced": &c.rebalanced, "stayed": &c.stayed,
 	} {
 		registerCounter("joins_total", "Join requests by outcome.", prometheus.Labels{"outcome": outcome}, counter.Load)
 	}

@@ -9,16 +9,18 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
 const (
 	summaryPath = "/v1/region-summary"
-	// spillingNodeParameter names the caller while its region is short of capacity.
+	// spillingNodeParameter names the caller while it places viewers in this region, or is about to.
 	spillingNodeParameter = "spilling_node"
 	// spillingNodeTimeout is three missed requests of a spilling node.
 	spillingNodeTimeout = 3 * time.Second
@@ -30,10 +32,21 @@ const (
 
 var errNoPeer = errors.New("region has no other steering node")
 
+// listRemoteRegions returns the regions other than localName that have steering nodes.
+func listRemoteRegions(deployment *config.Config, localName string) (regions []placement.Region) {
+	for _, region := range deployment.Regions {
+		if region.Name != localName && len(region.Steering) > 0 {
+			hasOrigin := slices.ContainsFunc(deployment.Origins, func(replica config.OriginNode) bool { return replica.Region == region.Name })
+			regions = append(regions, placement.Region{Name: region.Name, HasOrigin: hasOrigin})
+		}
+	}
+	return regions
+}
+
 func (s *server) handleSummaryRequest(writer http.ResponseWriter, request *http.Request) {
 	spillingNode := request.URL.Query().Get(spillingNodeParameter)
 	var summary placement.Summary
-	s.updatePlacer(func(now time.Duration) {
+	s.updatePlacerWithHeartbeat(func(now time.Duration) {
 		maps.DeleteFunc(s.spillingNodes, func(_ string, requestTime time.Time) bool {
 			return time.Since(requestTime) > spillingNodeTimeout
 		})
@@ -53,36 +66,38 @@ func (s *server) loadSiblingSummary(ctx context.Context) {
 	}
 }
 
-func (s *server) loadRegionSummary(ctx context.Context, region string) {
-	path := summaryPath
-	s.updatePlacer(func(time.Duration) {
-		if s.placer.IsShortOfCapacity() {
-			path += "?" + url.Values{spillingNodeParameter: {s.env.Name}}.Encode()
-		}
-	})
+func (s *server) loadRegionSummary(ctx context.Context, request placement.SummaryRequest) {
+	region, path := request.Region, summaryPath
+	if request.IsSpilling {
+		path += "?" + url.Values{spillingNodeParameter: {s.env.Name}}.Encode()
+	}
 	summary, rtt, err := s.fetchSummary(ctx, region, path)
 	if err != nil {
 		s.env.Logger.Debug("region summary is unavailable", "peer_region", region, "error", err)
-		s.updatePlacer(func(time.Duration) { s.placer.HandleSummaryFailure(region) })
+		s.updatePlacer(func(now time.Duration) { s.placer.HandleSummaryFailure(now, region) })
 		return
 	}
 	s.updatePlacer(func(now time.Duration) { s.placer.HandleSummary(now, region, summary, rtt) })
 }
 
-// fetchSummary asks the steering nodes of a region in turn. It starts with the
-// one at this node's own index, so that each pair of regions keeps few connections.
+// fetchSummary asks the steering nodes of a region in turn. It starts with the one that answered last,
+// at first the one at this node's own index, so that each pair of regions keeps few connections.
 func (s *server) fetchSummary(ctx context.Context, regionName, path string) (summary *placement.Summary, rtt time.Duration, err error) {
 	err = errNoPeer
 	region := s.env.GetConfig().FindRegion(regionName)
 	if region == nil {
 		return nil, 0, err
 	}
+	stored, _ := s.peerIndexes.LoadOrStore(regionName, s.env.GetNode().Index)
+	firstIndex, _ := stored.(int)
 	for offset := range region.Steering {
-		peer := region.Steering[(s.env.GetNode().Index+offset)%len(region.Steering)]
+		index := (firstIndex + offset) % len(region.Steering)
+		peer := region.Steering[index]
 		if peer.Name == s.env.Name {
 			continue
 		}
 		if summary, rtt, err = s.fetchSummaryFromNode(ctx, peer.Address, path); err == nil {
+			s.peerIndexes.Store(regionName, index)
 			break
 		}
 	}

@@ -30,8 +30,8 @@ const (
 	// replicaSearchInterval separates a shield's checks of a replica that has no quorum. A power loss leaves the stream
 	// open but silent, and a publisher saves its backlog 100 ms after the quorum returns, so these checks do not back off.
 	replicaSearchInterval = 100 * time.Millisecond
-	// calmPeriod is the time without a search after which the next fault is a new one.
-	calmPeriod = 2 * maxSearchInterval
+	// searchResetTimeout is the time without a search after which the next fault is a new one.
+	searchResetTimeout = 2 * maxSearchInterval
 	// minStreamLifetime keeps a working stream from following every change of suspicion.
 	minStreamLifetime = 4 * time.Second
 	// standbyHoldTime keeps a second stream, stale or not, from adding handshakes to an overloaded region.
@@ -89,12 +89,11 @@ func (r *Relay) listStreamCandidates() []*upstream {
 }
 
 // listStandbyCandidates returns the upstreams for a second stream, which hides the time that the first
-// needs to leave a hung upstream. It uses no other region and no suspect. See journal/early-saves.md.
+// needs to leave a hung upstream. It uses no suspect, and another region only if this
+// one has no second working shield, since the candidates are in order of tier. See journal/early-saves.md.
 func (r *Relay) listStandbyCandidates() []*upstream {
 	candidates := r.listStreamCandidates()
-	return slices.DeleteFunc(candidates[min(1, len(candidates)):], func(candidate *upstream) bool {
-		return candidate.Tier == TierFallback || candidate.isSuspect()
-	})
+	return slices.DeleteFunc(candidates[min(1, len(candidates)):], (*upstream).isSuspect)
 }
 
 // followTimeline reconnects at once after a stream ends, and backs off while streams keep failing.
@@ -171,7 +170,7 @@ func (f *follower) waitForBetterUpstream(ctx context.Context, watch *streamWatch
 
 // searchUpstreams reports whether it found a healthy upstream while the stream stayed stale.
 func (f *follower) searchUpstreams(ctx context.Context, watch *streamWatch) bool {
-	if time.Since(f.nextSearchTime) > calmPeriod {
+	if time.Since(f.nextSearchTime) > searchResetTimeout {
 		f.searchInterval = 0
 	}
 	candidates := f.listCandidates()

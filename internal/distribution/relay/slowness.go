@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
@@ -15,6 +16,8 @@ const (
 	slowTransferMemory = 10 * time.Second
 	// minSlowUpstreamCount keeps one faulty upstream from counting against this node.
 	minSlowUpstreamCount = 2
+	// upstreamChangeMemory outlasts the slow transfers that a change causes, and their slowTransferMemory.
+	upstreamChangeMemory = slowTransferMemory + 5*time.Second
 )
 
 // HasSlowFetches reports whether live transfers from several upstreams have recently been slow.
@@ -27,6 +30,16 @@ func (r *Relay) HasSlowFetches(now time.Time) bool {
 		}
 	}
 	return slowCount >= minSlowUpstreamCount
+}
+
+// HasUpstreamChange reports whether a near upstream has recently failed or recovered.
+// Its fetches then move to cold connections and caches, which slows them on every node.
+func (r *Relay) HasUpstreamChange(now time.Time) bool {
+	return slices.ContainsFunc(r.getUpstreams(), func(u *upstream) bool {
+		u.mutex.Lock()
+		defer u.mutex.Unlock()
+		return u.Tier == TierNear && now.Sub(u.changeTime) < upstreamChangeMemory
+	})
 }
 
 // recordSlowTransfer ignores replay, which an upstream may queue. It also ignores a transfer

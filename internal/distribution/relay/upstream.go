@@ -51,8 +51,10 @@ type upstream struct {
 	lifetime     context.Context
 	healthChecks singleflight.Group
 
-	mutex         sync.Mutex
-	suspect       bool
+	mutex   sync.Mutex
+	suspect bool
+	// changeTime is when suspect last changed.
+	changeTime    time.Time
 	lastCheckTime time.Time
 	// roundTrip is the duration of the last health check that succeeded.
 	roundTrip time.Duration
@@ -133,6 +135,7 @@ func (u *upstream) markSuspect(cause error) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if !u.suspect {
+		u.changeTime = time.Now()
 		u.logger.Warn("upstream is suspect", "error", cause)
 	}
 	u.suspect = true
@@ -161,6 +164,7 @@ func (u *upstream) startHealthCheck() <-chan singleflight.Result {
 		u.lastCheckTime = startTime
 		if err == nil {
 			if u.suspect {
+				u.changeTime = time.Now()
 				u.logger.Info("upstream is healthy")
 			}
 			u.suspect, u.roundTrip = false, time.Since(startTime)

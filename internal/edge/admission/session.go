@@ -28,6 +28,8 @@ const (
 	// protectedAnonymousFraction of the sessions is what a token without a subject keeps. A backend
 	// mints such tokens alike for all viewers of one second, and those must not displace each other.
 	protectedAnonymousFraction = 0.125
+	// rebalanceMargin of the capacity absorbs the error in a rebalanced viewer's demand, and the joins that follow it.
+	rebalanceMargin = 0.02
 )
 
 // Viewer is what a ticket says of a session's viewer, and its transport.
@@ -38,7 +40,9 @@ type Viewer struct {
 	HomeRegion wire.RegionID
 	// EarliestMoveTime is when the viewer may first be asked to move for a better edge.
 	EarliestMoveTime time.Time
-	Transport        Transport
+	// IsRebalanced is set if the viewer has a working edge, which it leaves only for its whole demand.
+	IsRebalanced bool
+	Transport    Transport
 }
 
 // NewViewer describes the holder of ticket.
@@ -70,6 +74,9 @@ type Session struct {
 // check it before it sends media, and then tell the viewer.
 func (s *Session) GetEviction() wire.RefusalReason { return wire.RefusalReason(s.eviction.Load()) }
 
+// GetDemand returns the wire rate that the viewer's link carries. Only the Ledger's callbacks may call it.
+func (s *Session) GetDemand() float64 { return s.demand }
+
 // TakeMoveRequest reports whether RequestMoves has chosen the session since the previous call.
 func (s *Session) TakeMoveRequest() bool {
 	return s.isMoveRequested.Load() && s.isMoveRequested.Swap(false)
@@ -80,7 +87,7 @@ func (s *Session) TakeMoveRequest() bool {
 func (l *Ledger) Open(request Request) *Session {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isBacklogged(&request) {
+	if l.isBacklogged(&request) || request.IsRebalanced && !l.canGrantDemand(&request) {
 		return nil
 	}
 	for !l.hasRoom(&request) {
@@ -95,6 +102,12 @@ func (l *Ledger) Open(request Request) *Session {
 	s.subjectEntry = l.subjects.Add(s.Subject, s)
 	l.sessions = append(l.sessions, s)
 	return s
+}
+
+// canGrantDemand reports whether the viewer would get its whole demand without lowering another's rendition.
+func (l *Ledger) canGrantDemand(request *Request) bool {
+	budget := (grantFraction-rebalanceMargin)*l.load.Capacity - l.backlogBits/backlogClearTime.Seconds()
+	return l.hasRoom(request) && l.load.Demand+request.Demand <= budget
 }
 
 // Close releases the slot and the rates of s, unless an eviction has done so.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/qoe"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
 const (
@@ -16,6 +17,12 @@ const (
 	Path = "/v1/load-reports"
 	// Interval is the time between two reports of an edge.
 	Interval = 2 * time.Second
+	// From a heartbeat age of OverdueAge, which no healthy node reaches, an edge sends extra reports and steering asks other
+	// regions. From IsolationAge, which is above a change of shield or of origin leader, a node has lost the stream.
+	OverdueAge   = 750 * time.Millisecond
+	IsolationAge = 1200 * time.Millisecond
+	// MaxHomeRegionCount bounds Report.HomeRegions.
+	MaxHomeRegionCount = 256
 	// MaxNetworkCount bounds Report.Networks.
 	MaxNetworkCount = 64
 	// MaxSize bounds an encoded Report or Reply, in bytes.
@@ -69,6 +76,8 @@ type Report struct {
 	Playback []qoe.Group `json:"playback,omitempty"`
 	// Networks describes the client networks with the most viewers.
 	Networks []NetworkQuality `json:"networks,omitempty"`
+	// HomeRegions lists the other regions that have viewers on this edge.
+	HomeRegions []wire.RegionID `json:"home_regions,omitempty"`
 
 	// TimelinePosition is comparable across edges, and grows with each saved segment.
 	TimelinePosition uint64 `json:"timeline_position"`
@@ -76,6 +85,8 @@ type Report struct {
 	HeartbeatAge time.Duration `json:"heartbeat_age"`
 	// HasSlowFetches is set while live segments from several shields arrive slowly.
 	HasSlowFetches bool `json:"has_slow_fetches,omitempty"`
+	// HasShieldChange is set for some seconds after a shield of the region has failed or recovered.
+	HasShieldChange bool `json:"has_shield_change,omitempty"`
 	// Draining is set while the edge takes no new viewers.
 	Draining bool `json:"draining,omitempty"`
 }
@@ -93,10 +104,29 @@ type NetworkQuality struct {
 
 // Reply is a steering node's answer to a Report.
 type Reply struct {
-	// PeersAhead is set if the reporting edge misses timeline heartbeats that other edges receive, or if its fetches are slow and theirs are not.
+	// PeersAhead is set if the reporting edge misses timeline heartbeats that other nodes receive,
+	// if its region is cut off, or if its fetches are slow and those of other edges are not.
 	PeersAhead bool `json:"peers_ahead"`
 	// MeanDemand is the region's expected demand of one new viewer in bit/s; 0 if unknown.
-	MeanDemand int64 `json:"mean_demand"`
+	MeanDemand int64     `json:"mean_demand"`
+	Moves      MoveOffer `json:"moves,omitzero"`
+}
+
+// MoveOffer bounds the viewers that an edge may ask to rebalance before its next report.
+type MoveOffer struct {
+	// Count is the number for which other edges have room. The edge uses it for the
+	// demand above MaxUtilization of its capacity, or for any viewers if IsDegraded.
+	Count          int     `json:"count"`
+	MaxUtilization float64 `json:"max_utilization"`
+	// IsDegraded is set if other edges of the region have better paths to most of this edge's viewers.
+	IsDegraded bool          `json:"is_degraded,omitempty"`
+	Returns    []ReturnOffer `json:"returns,omitempty"`
+}
+
+// ReturnOffer is the number of viewers that may return to Region, which is one of Report.HomeRegions.
+type ReturnOffer struct {
+	Region wire.RegionID `json:"region"`
+	Count  int           `json:"count"`
 }
 
 // Validate checks the ranges that steering relies on.
@@ -113,6 +143,8 @@ func (r *Report) Validate() error {
 	case min(r.Demand, r.MeanDemand, r.FloorLoad, r.FloorCapacity, int64(r.ViewerCount)) < 0:
 		return fmt.Errorf("demand, mean_demand, floor_load, floor_capacity and viewer_count must not be negative, got %d, %d, %d, %d and %d",
 			r.Demand, r.MeanDemand, r.FloorLoad, r.FloorCapacity, r.ViewerCount)
+	case len(r.HomeRegions) > MaxHomeRegionCount:
+		return fmt.Errorf("home_regions must have at most %d entries, got %d", MaxHomeRegionCount, len(r.HomeRegions))
 	case len(r.Networks) > MaxNetworkCount:
 		return fmt.Errorf("networks must have at most %d entries, got %d", MaxNetworkCount, len(r.Networks))
 	}

@@ -28,8 +28,8 @@ type Reporter struct {
 	ListSteeringAddresses func() []string
 	// CollectReport samples the edge. Networks may have any length and order.
 	CollectReport func() Report
-	// HandleReply receives each steering node's reply. Calls may be concurrent.
-	HandleReply func(Reply)
+	// HandleReply receives each steering node's reply with the report that it answers. Calls may be concurrent.
+	HandleReply func(*Report, Reply)
 	// Trigger, if not nil, requests an extra report, for a change that steering
 	// should learn at once: a drain, slow fetches, or a loss or return of heartbeats.
 	Trigger <-chan struct{}
@@ -74,7 +74,7 @@ func (r *Reporter) deliverReport(ctx context.Context, address string, report *Re
 	reply, err := r.postReport(ctx, address, report)
 	if err == nil {
 		r.failingAddresses.Delete(address)
-		r.HandleReply(reply)
+		r.HandleReply(report, reply)
 		return
 	}
 	if _, wasFailing := r.failingAddresses.Swap(address, true); !wasFailing && ctx.Err() == nil {

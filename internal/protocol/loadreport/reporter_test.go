@@ -36,7 +36,7 @@ func (s *fakeSteering) RoundTrip(request *http.Request) (*http.Response, error) 
 	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"peers_ahead":true}`))}, err
 }
 
-func (s *fakeSteering) recordReply(reply loadreport.Reply) {
+func (s *fakeSteering) recordReply(_ *loadreport.Report, reply loadreport.Reply) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.replies = append(s.replies, reply)

@@ -23,6 +23,8 @@ type edge struct {
 	report loadreport.Report
 	// hasReport is false while report is only an assumption from the configuration.
 	hasReport bool
+	// isLoadAssumed is set before the first report, and from extrapolationTimeout after the last.
+	isLoadAssumed bool
 	// ringWeight is the highest capacity seen. Orders use it because an
 	// estimated capacity would reorder them with every report.
 	ringWeight float64
@@ -40,12 +42,17 @@ type edge struct {
 	expectedDepartureCount float64
 
 	health edgeHealth
+	stream streamState
 
+	// isDegraded is set while the paths to most of the edge's viewers are worse than those of its peers.
+	isDegraded        bool
 	nextPathProbeTime time.Duration
 	samples           map[uint32]networkSample
 
 	// The fields below are derived by pool.refreshStates.
 	state EdgeState
+	// isOpen is set if the edge is usable and has spare slots.
+	isOpen bool
 	// capacity and baseLoad are in bit/s. baseLoad and freeSlots exclude pending.
 	capacity, baseLoad float64
 	// slots is the number of viewers that max_viewers and the floors allow.
@@ -72,11 +79,11 @@ func (e *edge) isSameIncarnation(report *loadreport.Report) bool {
 
 // setReport replaces the report and returns the number of own placements that it newly reflects.
 func (e *edge) setReport(now, sampleTime time.Duration, report *loadreport.Report) float64 {
-	e.health.observeHeartbeat(sampleTime, report.HeartbeatAge)
-	e.observeFetches(now, report.HasSlowFetches)
-	e.health.isUnreachable = false
+	e.stream.observeHeartbeat(sampleTime, report.HeartbeatAge, report.TimelinePosition)
+	e.observeFetches(sampleTime, report.HasSlowFetches)
+	e.health.isUnreachable, e.health.aliveTime = false, max(e.health.aliveTime, sampleTime)
 	e.updateDepartures(report)
-	e.report, e.hasReport = *report, true
+	e.report, e.hasReport, e.isLoadAssumed = *report, true, false
 	e.report.Networks = nil
 	e.candidate.Address, e.candidate.HTTPSHost = report.Address, report.HTTPSHost
 	e.sampleTime, e.receiveTime, e.clockOffset = sampleTime, now, sampleTime-report.Uptime

@@ -117,16 +117,12 @@ func TestEdgeCutOffFromViewersStopsAttractingJoins(t *testing.T) {
 
 func TestViewersMoveOnlyIfOtherEdgesHaveTheStream(t *testing.T) {
 	s, region := startRegion(1500)
-	for _, edge := range region.edges {
-		edge.isCutOffFromStream = true
-	}
+	s.isOriginDown = true
 	s.runFor(6 * time.Second)
 	if share := measureJoinShare(s, region, 1000, region.edges[:1]); share < 0.04 || region.edges[0].lastReply.PeersAhead {
 		t.Errorf("stream is late everywhere: edge got %.3f of joins and reply %+v", share, region.edges[0].lastReply)
 	}
-	for _, edge := range region.edges[1:] {
-		edge.isCutOffFromStream = false
-	}
+	s.isOriginDown, region.edges[0].isCutOffFromStream = false, true
 	s.runFor(6 * time.Second)
 	if share := measureJoinShare(s, region, 1000, region.edges[:1]); share > 0 || !region.edges[0].lastReply.PeersAhead {
 		t.Errorf("stream is late at one edge: it got %.3f of joins and reply %+v", share, region.edges[0].lastReply)

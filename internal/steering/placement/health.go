@@ -19,7 +19,7 @@ const (
 	EdgeUnreachable EdgeState = "unreachable"
 	// EdgeSuspended edges lost many viewers at once, or placed viewers did not arrive.
 	EdgeSuspended EdgeState = "suspended"
-	// EdgeLagging edges miss timeline heartbeats that other edges receive, or fetch segments slowly while other edges do not.
+	// EdgeLagging edges miss timeline heartbeats that other nodes receive, are in a cut-off region, or fetch segments slowly while other edges do not.
 	EdgeLagging EdgeState = "lagging"
 	// EdgeDraining edges asked for no new viewers.
 	EdgeDraining EdgeState = "draining"
@@ -34,7 +34,9 @@ func (s EdgeState) isUsable() bool { return s == EdgeActive || s == EdgeSilent }
 
 const (
 	// reportTimeout is the silence after which an edge is probed.
-	reportTimeout = loadreport.Interval + 300*time.Millisecond
+	reportTimeout = loadreport.Interval + maxReportDelay
+	// maxReportDelay is the delay from which a report no longer shows that its edge is alive.
+	maxReportDelay = 300 * time.Millisecond
 	// probeInterval is the time between probes of a silent edge.
 	probeInterval = time.Second
 	// suspensionDuration outlasts reportTimeout plus a probe, so a dead edge is
@@ -55,16 +57,15 @@ const (
 type edgeHealth struct {
 	isUnreachable bool
 	nextProbeTime time.Duration
+	// aliveTime is the last time at which a report or a probe showed the edge to be running.
+	aliveTime time.Duration
 
-	suspensionEndTime   time.Duration
-	failureWindowStart  time.Duration
-	failureReportCount  int
+	suspensionEndTime  time.Duration
+	failureWindowStart time.Duration
+	failureReportCount int
+	// probeEndTime ends the probes that failure reports cause.
+	probeEndTime        time.Duration
 	missingArrivalCount float64
-
-	// heartbeatTime is the edge's last timeline heartbeat, and streamStartTime
-	// the start of its current run of reports with timely heartbeats.
-	heartbeatTime, streamStartTime time.Duration
-	hasStream                      bool
 
 	// slowStartTime is when the edge's current run of reports with slow fetches began.
 	slowStartTime     time.Duration
@@ -97,7 +98,7 @@ func (e *edge) isSilent(now, timeout time.Duration) bool {
 }
 
 func (e *edge) isLagging(progress *streamProgress) bool {
-	return progress.isAheadOf(e) || e.health.isSlowerThanPeers
+	return progress.isAheadOf(&e.stream) || progress.isCutOff && e.stream.hasLostStream() || e.health.isSlowerThanPeers
 }
 
 // hasFreeSlots reports whether the edge can admit a viewer now.
@@ -120,10 +121,16 @@ func (e *edge) classifyState(now, silenceTimeout time.Duration, progress *stream
 	return EdgeActive
 }
 
+// needsProbeResult reports whether reports are missing or viewers contradict them, so that a probe decides.
+func (e *edge) needsProbeResult(now time.Duration) bool {
+	return e.isSilent(now, reportTimeout) || now < e.health.probeEndTime
+}
+
 func (p *Placer) listDueProbes(now time.Duration) []string {
 	var names []string
 	for _, e := range p.local.edges {
-		if e.isSilent(now, reportTimeout) && now >= e.health.nextProbeTime {
+		hasLateReports := e.receiveTime-e.sampleTime > maxReportDelay
+		if (e.needsProbeResult(now) || hasLateReports) && now >= e.health.nextProbeTime {
 			e.health.nextProbeTime = now + probeInterval
 			names = append(names, e.report.Name)
 		}
@@ -135,22 +142,32 @@ func (p *Placer) listDueProbes(now time.Duration) []string {
 // an edge that is down from one whose reports are lost.
 func (p *Placer) HandleProbe(now time.Duration, name string, isReady bool) {
 	e := p.local.edgesByID[wire.ComputeEdgeID(name)]
-	if e == nil || !e.isSilent(now, reportTimeout) {
+	if e == nil {
 		return
 	}
-	e.health.isUnreachable = !isReady
+	if isReady {
+		e.health.isUnreachable, e.health.aliveTime = false, now
+	} else if e.needsProbeResult(now) && !e.health.isUnreachable {
+		e.health.isUnreachable, p.local.holdEndTime = true, now+edgeLossHold
+	}
 	p.refreshLocal(now)
+}
+
+// isOverdue reports whether the edge may have died, although no probe has failed yet.
+func (e *edge) isOverdue(now time.Duration) bool {
+	return !e.health.isUnreachable && now-e.health.aliveTime > reportTimeout
 }
 
 // recordFailureReport counts a viewer's report that a local edge failed. That is the
 // first evidence of a death, up to 3 s before a probe. Viewers are not trusted
-// with more than half of the edges.
+// with more than half of the edges; beyond that, their reports change only their own placement.
 func (p *Placer) recordFailureReport(now time.Duration, id wire.EdgeID) {
 	e := p.local.edgesByID[id]
 	if e == nil || !e.state.isUsable() ||
 		!e.health.recordFailureReport(now, float64(e.report.ViewerCount)/float64(p.settings.NodeCount)) {
 		return
 	}
+	p.local.holdEndTime, e.health.probeEndTime = now+edgeLossHold, now+reportTimeout
 	suspendedCount := 1
 	for _, other := range p.local.edges {
 		if other.state == EdgeSuspended {
@@ -160,5 +177,7 @@ func (p *Placer) recordFailureReport(now time.Duration, id wire.EdgeID) {
 	if 2*suspendedCount <= len(p.local.edges) {
 		e.health.suspensionEndTime = now + suspensionDuration
 		p.refreshLocal(now)
+	} else {
+		p.massFailureEndTime = now + reportTimeout
 	}
 }

@@ -29,9 +29,14 @@ type Request struct {
 	HomeRegion string
 	// Excluded lists edges that failed the viewer, most recent last.
 	Excluded []wire.EdgeID
+	Reason   wire.JoinReason
+	// CurrentEdge serves a viewer that asks with wire.ReasonRebalance. CurrentRegion is its region, if known.
+	CurrentEdge   wire.EdgeID
+	CurrentRegion string
 }
 
 // Decision is the answer to a Request: candidates, or else a time to retry.
+// With neither, a viewer that asked with wire.ReasonRebalance stays where it is.
 type Decision struct {
 	RetryAfter time.Duration
 	// Demand is the rate in bit/s charged to the first candidate; 0 if unknown.
@@ -73,10 +78,15 @@ func (p *Placer) Place(now time.Duration, request *Request) Decision {
 		return entry.decision
 	}
 	*entry = repeatEntry{requestID: request.ID, expiryTime: now + repeatTimeout}
-	if len(request.Excluded) > 0 {
+	choice := regionChoice{Placer: p, now: now, request: request}
+	if request.Reason == wire.ReasonRebalance {
+		choice.chooseBetterEdges(&entry.decision)
+		return entry.decision
+	}
+	if len(request.Excluded) > 0 && request.Reason != wire.ReasonLeave {
 		p.recordFailureReport(now, request.Excluded[len(request.Excluded)-1])
 	}
-	if p.chooseCandidates(now, request, &entry.decision); entry.decision.edgeCount == 0 {
+	if choice.chooseCandidates(&entry.decision); entry.decision.edgeCount == 0 {
 		entry.decision.RetryAfter = p.ScheduleRetry(now)
 	}
 	return entry.decision
@@ -87,42 +97,67 @@ func (p *Placer) ScheduleRetry(now time.Duration) time.Duration {
 	return p.retries.scheduleRetry(now, float64(p.settings.RetryRate), p.random)
 }
 
-// chooseCandidates applies the overload order: a region with headroom, the
-// local region at lower renditions, any region with a free slot, and edges that
-// seem to have failed if there are no others.
-func (p *Placer) chooseCandidates(now time.Duration, request *Request, decision *Decision) {
-	if remote := p.chooseRegion(now, request); remote != nil {
-		// The last candidate is local, in case the summary is outdated.
-		p.addCandidates(now, remote.pool, request, decision, wire.MaxCandidateCount-1)
-	}
-	p.addCandidates(now, p.local, request, decision, wire.MaxCandidateCount)
-	for _, remote := range p.remotes {
-		if decision.edgeCount > 0 {
-			return
-		}
-		if remote.canServe(request) {
-			p.addCandidates(now, remote.pool, request, decision, wire.MaxCandidateCount)
-		}
-	}
-	if decision.edgeCount == 0 && len(request.Excluded) > 0 {
-		// An excluded edge that still reports may have restarted, or the viewer's own link failed.
-		unrestricted := *request
-		unrestricted.Excluded = nil
-		p.addCandidates(now, p.local, &unrestricted, decision, wire.MaxCandidateCount)
+// chooseCandidates applies the overload order: the best region with spare slots, any
+// edge that may have a free slot, and edges that seem to have failed if there are no others.
+func (c regionChoice) chooseCandidates(decision *Decision) {
+	if first := c.choosePool(); first != nil {
+		c.addRegionCandidates(first, decision)
 	}
 	if decision.edgeCount == 0 {
-		p.addLastResortCandidates(request, decision)
+		c.addAnyCandidates(decision)
+	}
+	if decision.edgeCount == 0 && len(c.request.Excluded) > 0 {
+		// An excluded edge that still reports may have restarted, or the viewer's own link failed.
+		unrestricted := *c.request
+		unrestricted.Excluded = nil
+		c.addCandidates(c.now, c.local, &unrestricted, decision, wire.MaxCandidateCount)
+	}
+	if decision.edgeCount == 0 {
+		c.addLastResortCandidates(decision)
+	}
+}
+
+// addRegionCandidates adds a first candidate in first, and further ones there or in other regions.
+func (c regionChoice) addRegionCandidates(first *pool, decision *Decision) {
+	pools := c.listCandidatePools(first)
+	for index, source := range pools {
+		if index+1 < len(pools) && pools[index+1] == source {
+			continue // One selection serves both.
+		}
+		if c.addCandidates(c.now, source, c.request, decision, uint8(index+1)); decision.edgeCount == 0 {
+			return
+		}
+	}
+	c.addCandidates(c.now, first, c.request, decision, wire.MaxCandidateCount)
+}
+
+// addAnyCandidates is for a fleet that the estimates show as full. They may be too
+// high, so it spreads viewers over the slots that this node has not handed out itself.
+func (c regionChoice) addAnyCandidates(decision *Decision) {
+	if !c.progress.isCutOff && c.local.hasFreeSlotFraction(0) {
+		c.addRegionCandidates(c.local, decision)
+	}
+	if drawn := c.drawRemote((*pool).getMaxFreeSlotCount); drawn != nil && decision.edgeCount == 0 {
+		c.addRegionCandidates(drawn, decision)
+	}
+	if !c.progress.isCutOff && decision.edgeCount == 0 {
+		c.addRegionCandidates(c.local, decision)
+	}
+	for _, r := range c.remotes {
+		if decision.edgeCount == 0 && r.wasAvailableAt(c.now) && r.pool.getMaxFreeSlotCount() >= 1 {
+			c.addRegionCandidates(r.pool, decision)
+		}
 	}
 }
 
 // addCandidates extends decision to maxCount candidates from pool, and charges the first.
 func (p *Placer) addCandidates(now time.Duration, pool *pool, request *Request, decision *Decision, maxCount uint8) {
-	if pool.usable.capacity == 0 {
+	if pool.usable.capacity == 0 || decision.edgeCount >= maxCount {
 		return
 	}
 	order, keyShare := pool.rings.recordJoin(p.computeKey(pool, request), pool.edges)
-	s := selection{pool: pool, random: p.random, order: order, excluded: request.Excluded}
-	s.setBounds(&pool.usable, p.settings.Epsilon)
+	s := selection{pool: pool, random: p.random, order: order, excluded: request.Excluded, isMove: request.Reason == wire.ReasonRebalance}
+	s.setBounds(pool.getReachableTotals(), p.settings.Epsilon)
 	isFirstPool := decision.edgeCount == 0
 	if p.settings.NetworkQuality {
 		p.avoidWorsePaths(now, &s, request.Network, decision)
@@ -135,7 +170,7 @@ func (p *Placer) addCandidates(now time.Duration, pool *pool, request *Request, 
 		s.chosen = decision.edges[:decision.edgeCount]
 		if e := p.selectEdge(&s, ringLength); e != nil {
 			decision.addEdge(e)
-		} else if s.avoided != nil {
+		} else if s.avoided != nil && !s.isMove {
 			s.avoided = nil
 		} else {
 			break
@@ -160,12 +195,12 @@ func (p *Placer) avoidWorsePaths(now time.Duration, s *selection, network uint32
 	if avoided == nil {
 		return
 	}
-	preferred := s.pool.usable
+	preferred := s.pool.open
 	for _, e := range avoided.edges {
-		if e.state.isUsable() {
+		if e.isOpen {
 			preferred.addEdge(e, -1)
 		}
-		if decision.edgeCount == 0 && e.needsPathProbe(now, network) && s.isEligible(e) {
+		if decision.edgeCount == 0 && !s.isMove && e.needsPathProbe(now, network) && s.isEligible(e) {
 			e.nextPathProbeTime = now + pathProbeInterval
 			decision.addEdge(e)
 		}
@@ -191,21 +226,34 @@ func (p *Placer) chargeFirstCandidate(now time.Duration, pool *pool, request *Re
 	}
 }
 
-// addLastResortCandidates names local edges that seem to have failed, because
-// this node may be the one that is cut off. A viewer that has tried a whole
-// ticket of them gets none, and so an explicit refusal.
-func (p *Placer) addLastResortCandidates(request *Request, decision *Decision) {
-	if p.local.usable.capacity > 0 || len(request.Excluded) >= wire.MaxCandidateCount {
+// addLastResortCandidates names edges whose state this node cannot know: local ones that seem to have failed,
+// because this node may be the one that is cut off, and those of regions that it no longer reaches.
+// A viewer that has tried a whole ticket of them gets none, and so an explicit refusal.
+func (c regionChoice) addLastResortCandidates(decision *Decision) {
+	if c.local.usable.capacity > 0 && !c.progress.isCutOff || len(c.request.Excluded) >= wire.MaxCandidateCount {
 		return
 	}
-	s := selection{pool: p.local, random: p.random, order: &ringOrder{edges: p.local.edges}, excluded: request.Excluded, isLastResort: true}
-	for decision.edgeCount < wire.MaxCandidateCount {
-		s.chosen = decision.edges[:decision.edgeCount]
-		e := s.drawByCapacity(s.isEligible)
-		if e == nil {
-			return
+	addEdgeOf := func(source *pool) {
+		s := selection{
+			pool: source, random: c.random, order: &ringOrder{edges: source.edges},
+			excluded: c.request.Excluded, chosen: decision.edges[:decision.edgeCount], isLastResort: true,
 		}
-		decision.addEdge(e)
+		if e := s.drawByCapacity(s.isEligible); e != nil && decision.edgeCount < wire.MaxCandidateCount {
+			decision.addEdge(e)
+		}
+	}
+	for index := range wire.MaxCandidateCount {
+		remote := drawWeighted(c.random, c.remotes, func(r *remoteRegion) float64 {
+			if r.wasAvailableAt(c.now) && !c.progress.isCutOff {
+				return 0 // Its summary shows it as full.
+			}
+			return r.pool.usable.capacity
+		})
+		if remote != nil && (c.progress.isCutOff || index == wire.MaxCandidateCount-1) {
+			addEdgeOf(remote.pool)
+		} else {
+			addEdgeOf(c.local)
+		}
 	}
 }
 

@@ -26,10 +26,13 @@ type Placer struct {
 
 	local        *pool
 	isConfigured map[wire.EdgeID]bool
+	// massFailureEndTime ends the period in which viewers report most local edges as failed.
+	massFailureEndTime time.Duration
 	// remotes is in ascending order of RTT.
-	remotes           []*remoteRegion
-	nextDiscoveryTime time.Duration
-	progress          streamProgress
+	remotes []*remoteRegion
+	// stream is this node's own timeline.
+	stream   streamState
+	progress streamProgress
 
 	retries retryScheduler
 	repeats []repeatEntry
@@ -39,9 +42,9 @@ type Placer struct {
 func NewPlacer(settings Settings, seed uint64) *Placer {
 	p := &Placer{
 		random:  rand.New(rand.NewPCG(seed, mixBits(seed))),
-		local:   newPool(),
 		repeats: make([]repeatEntry, repeatTableSize),
 	}
+	p.local = newPool(&p.settings)
 	p.SetSettings(settings)
 	return p
 }
@@ -79,7 +82,7 @@ func (p *Placer) HandleReport(now time.Duration, report *loadreport.Report) (loa
 	p.local.applyReport(now, reporter, report, p.settings.NodeCount)
 	p.refreshLocal(now)
 
-	reply := loadreport.Reply{PeersAhead: reporter.isLagging(&p.progress)}
+	reply := loadreport.Reply{PeersAhead: reporter.isLagging(&p.progress), Moves: p.buildMoveOffer(now, reporter)}
 	if p.local.isDemandKnown {
 		reply.MeanDemand = int64(p.local.meanDemand)
 	}
@@ -87,9 +90,12 @@ func (p *Placer) HandleReport(now time.Duration, report *loadreport.Report) (loa
 }
 
 func (p *Placer) refreshLocal(now time.Duration) {
+	p.local.mayHaveLostEdge = false
 	for _, e := range p.local.edges {
-		p.progress.includeEdge(e)
+		p.progress.includeNode(&e.stream)
+		p.local.mayHaveLostEdge = p.local.mayHaveLostEdge || e.isOverdue(now)
 	}
+	p.progress.isCutOff = p.detectCutOff(now)
 	p.local.refreshStates(now, reportTimeout, &p.progress)
 }
 
@@ -97,26 +103,17 @@ func (p *Placer) refreshLocal(now time.Duration) {
 type Tasks struct {
 	// ProbeEdges names local edges whose readiness to check, for HandleProbe.
 	ProbeEdges []string
-	// FetchRegions names regions whose summary to fetch. Each needs one call of
-	// HandleSummary or HandleSummaryFailure.
-	FetchRegions []string
+	// FetchSummaries each need one call of HandleSummary or HandleSummaryFailure.
+	FetchSummaries []SummaryRequest
 }
 
 // Tick applies timeouts and compares network quality.
 func (p *Placer) Tick(now time.Duration) Tasks {
-	for _, r := range p.remotes {
-		r.isAvailable = r.isAvailable && now-r.summaryTime < summaryTimeout
-		if r.isAvailable {
-			for _, e := range r.pool.edges {
-				p.progress.includeEdge(e)
-			}
-		}
-	}
 	p.local.removeEdges(func(e *edge) bool {
 		return e.health.isUnreachable && now-e.receiveTime > removalTimeout && !p.isConfigured[e.candidate.ID]
 	})
 	p.local.assumeMeanLoad(now)
 	p.refreshLocal(now)
 	p.local.quality.rebuildAvoidances(p.local.edges)
-	return Tasks{ProbeEdges: p.listDueProbes(now), FetchRegions: p.listDueSummaries(now)}
+	return Tasks{ProbeEdges: p.listDueProbes(now), FetchSummaries: p.listDueSummaries(now)}
 }

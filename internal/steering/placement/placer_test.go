@@ -156,13 +156,13 @@ func TestRestartedNodeTakesLoadsFromASibling(t *testing.T) {
 }
 
 func TestDeadRegionDoesNotHideTheOthers(t *testing.T) {
-	placer, regions := newPlacer(t, 0), []string{"a", "b", "c"}
-	placer.SetRemoteRegions(regions)
+	placer, regions := newPlacer(t, 1), []string{"a", "b", "c"}
+	placer.SetRemoteRegions([]placement.Region{{Name: "a"}, {Name: "b"}, {Name: "c"}})
 	var fetched []string
 	for now := time.Duration(0); now < 3*time.Second; now += placement.TickInterval {
-		for _, name := range placer.Tick(now).FetchRegions {
-			placer.HandleSummaryFailure(name)
-			fetched = append(fetched, name)
+		for _, request := range placer.Tick(now).FetchSummaries {
+			placer.HandleSummaryFailure(now, request.Region)
+			fetched = append(fetched, request.Region)
 		}
 	}
 	if slices.Sort(fetched); !slices.Equal(fetched, regions) {

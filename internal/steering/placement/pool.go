@@ -25,7 +25,9 @@ const (
 type totals struct {
 	capacity, baseLoad float64
 	slots, freeSlots   float64
-	pending            placements
+	// maxFreeSlots counts expected departures, and no placement of another node.
+	maxFreeSlots float64
+	pending      placements
 }
 
 func (t *totals) addEdge(e *edge, sign float64) {
@@ -33,11 +35,13 @@ func (t *totals) addEdge(e *edge, sign float64) {
 	t.baseLoad += sign * e.baseLoad
 	t.slots += sign * e.slots
 	t.freeSlots += sign * (e.freeSlots - e.foreignPending.count)
+	t.maxFreeSlots += sign * (e.freeSlots + e.expectedDepartureCount)
 	t.pending.addPlacements(placements{count: sign * e.pending.total.count, weight: sign * e.pending.total.weight})
 }
 
 // pool is the edges of one region, as seen by this steering node.
 type pool struct {
+	settings  *Settings
 	edges     []*edge
 	edgesByID map[wire.EdgeID]*edge
 	rings     ringTable
@@ -48,9 +52,19 @@ type pool struct {
 	pendingScale float64
 	// arrivalsEndTime is when the last arrival on any edge stops being recent.
 	arrivalsEndTime time.Duration
+	// holdEndTime is edgeLossHold after the last edge failure. mayHaveLostEdge is set while an edge is overdue.
+	holdEndTime     time.Duration
+	mayHaveLostEdge bool
 
-	// The fields below are derived by refreshStates.
-	usable totals
+	// The fields below are derived by refreshStates. open is the usable edges with spare slots.
+	usable, open totals
+	slotReserve  float64
+	// room is the number of viewers that the pool can gain at their whole demand.
+	room float64
+	// viewerCount includes the edges that are not usable.
+	viewerCount float64
+	// isLoadAssumed is set if there are usable edges, and the load of all is assumed.
+	isLoadAssumed bool
 	// meanDemand is in bit/s. Until an edge reports one, it is capacity per viewer slot.
 	meanDemand      float64
 	isDemandKnown   bool
@@ -58,8 +72,8 @@ type pool struct {
 	renditionCounts [media.MaxRenditionCount]int
 }
 
-func newPool() *pool {
-	return &pool{edgesByID: map[wire.EdgeID]*edge{}, pendingScale: 1}
+func newPool(settings *Settings) *pool {
+	return &pool{settings: settings, edgesByID: map[wire.EdgeID]*edge{}, pendingScale: 1}
 }
 
 // findOrAddEdge returns the edge that report describes, or nil if the pool is full.
@@ -71,11 +85,13 @@ func (p *pool) findOrAddEdge(now time.Duration, report *loadreport.Report) *edge
 			return nil
 		}
 		e = &edge{
-			candidate:   wire.Candidate{ID: id, Address: report.Address, HTTPSHost: report.HTTPSHost},
-			index:       len(p.edges),
-			report:      *report,
-			sampleTime:  now - extrapolationTimeout,
-			receiveTime: now,
+			candidate:     wire.Candidate{ID: id, Address: report.Address, HTTPSHost: report.HTTPSHost},
+			index:         len(p.edges),
+			report:        *report,
+			sampleTime:    now - extrapolationTimeout,
+			receiveTime:   now,
+			isLoadAssumed: true,
+			health:        edgeHealth{aliveTime: now},
 		}
 		p.edges, p.edgesByID[id] = append(p.edges, e), e
 		p.quality.invalidate()
@@ -105,6 +121,9 @@ func (p *pool) applyReport(now time.Duration, e *edge, report *loadreport.Report
 	sampleTime, isNewest := e.estimateSampleTime(now, report)
 	if !isNewest {
 		return
+	}
+	if e.hasReport && !e.isSameIncarnation(report) && !e.health.isUnreachable {
+		p.holdEndTime = now + edgeLossHold
 	}
 	hasBaseline := e.isSameIncarnation(report) && report.ArrivalCount >= e.report.ArrivalCount
 	arrivedCount := float64(report.ArrivalCount - e.report.ArrivalCount)
@@ -138,14 +157,18 @@ func (p *pool) refreshStates(now, silenceTimeout time.Duration, progress *stream
 	meanFloor := p.deriveMeans()
 	p.markSlowEdges(now)
 	p.usable, p.hasActiveEdge = totals{}, false
+	hasKnownLoad := false
 	for _, e := range p.edges {
 		e.state = e.classifyState(now, silenceTimeout, progress)
 		e.deriveLoad(p.meanDemand, meanFloor)
 		if e.state.isUsable() {
 			p.usable.addEdge(e, 1)
+			hasKnownLoad = hasKnownLoad || !e.isLoadAssumed
 		}
 		p.hasActiveEdge = p.hasActiveEdge || e.state == EdgeActive
 	}
+	p.isLoadAssumed = p.usable.capacity > 0 && !hasKnownLoad
+	p.refreshRoom()
 }
 
 // deriveMeans sets the mean demand and the rendition mix, and returns the mean floor per viewer.
@@ -170,6 +193,7 @@ func (p *pool) deriveMeans() float64 {
 	if p.isDemandKnown {
 		p.meanDemand = demandSum / demandWeight
 	}
+	p.viewerCount = viewerCount
 	return floorLoad / max(viewerCount, 1)
 }
 
@@ -192,34 +216,9 @@ func (p *pool) assumeMeanLoad(now time.Duration) {
 	for _, e := range p.edges {
 		if e.state == EdgeSilent && (now-e.sampleTime >= extrapolationTimeout || !e.hasReport && p.hasActiveEdge) {
 			e.report.Demand = int64(utilization * e.capacity)
-			e.pending, e.foreignPending, e.sampleTime = pendingQueue{}, placements{}, now
+			e.pending, e.foreignPending, e.sampleTime, e.isLoadAssumed = pendingQueue{}, placements{}, now, true
 		}
 	}
-}
-
-// getLoad returns the estimated demand on e in bit/s.
-func (p *pool) getLoad(e *edge) float64 {
-	return e.baseLoad + p.pendingScale*p.meanDemand*e.pending.total.weight
-}
-
-// estimateFreeSlots returns the estimated number of viewers that e can still admit.
-func (p *pool) estimateFreeSlots(e *edge) float64 {
-	return e.freeSlots - e.foreignPending.count - p.pendingScale*e.pending.total.count
-}
-
-// getUtilization returns estimated demand over capacity. sum must not be empty.
-func (p *pool) getUtilization(sum *totals) float64 {
-	return (sum.baseLoad + p.pendingScale*p.meanDemand*sum.pending.weight) / sum.capacity
-}
-
-// estimateFreeSlotFraction returns the estimated fraction of slots that are free. sum must not be empty.
-func (p *pool) estimateFreeSlotFraction(sum *totals) float64 {
-	return (sum.freeSlots - p.pendingScale*sum.pending.count) / sum.slots
-}
-
-// hasHeadroom reports whether the usable edges are below maxUtilization and have free slots.
-func (p *pool) hasHeadroom(maxUtilization float64) bool {
-	return p.usable.capacity > 0 && p.getUtilization(&p.usable) < maxUtilization && p.estimateFreeSlotFraction(&p.usable) > 0
 }
 
 // chargePlacement records a placement on e.
@@ -228,5 +227,13 @@ func (p *pool) chargePlacement(now time.Duration, e *edge, weight float64) {
 	e.pending.pushPlacements(now, added)
 	if e.state.isUsable() {
 		p.usable.pending.addPlacements(added)
+	}
+	if !e.isOpen {
+		return
+	}
+	p.open.pending.addPlacements(added)
+	p.room -= p.pendingScale * weight
+	if !p.hasSpareSlots(e) {
+		p.refreshRoom()
 	}
 }

@@ -26,6 +26,11 @@ const (
 	minExcessLoss = 0.03
 	// relativeMargin adds to the margins in proportion to the peers' value.
 	relativeMargin = 0.25
+
+	// An edge is degraded if its viewers on worse paths outnumber those on other compared paths
+	// by degradedFraction of all its viewers, and by minDegradedViewerCount. Chance does not cause that.
+	degradedFraction       = 0.25
+	minDegradedViewerCount = 20
 )
 
 // networkSample is the last measurement of the path between one edge and one client network.
@@ -135,6 +140,10 @@ func (t *qualityTable) rebuildAvoidances(edges []*edge) {
 	}
 	// One bad network may be one bad peering link, which says nothing about other networks.
 	t.general = newAvoidance(edges, func(e *edge) bool { return worseMargins[e.index] > 0 && worseNetworkCounts[e.index] > 1 })
+	for _, e := range edges {
+		e.isDegraded = t.general.containsEdge(e) &&
+			float64(worseMargins[e.index]) >= max(minDegradedViewerCount, degradedFraction*float64(e.report.ViewerCount))
+	}
 	for network := range t.byNetwork {
 		t.byNetwork[network] = newAvoidance(edges, func(e *edge) bool {
 			isWorsePath, isCompared := isWorse[pathKey{e, network}]

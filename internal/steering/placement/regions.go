@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
 const (
@@ -12,16 +15,19 @@ const (
 	idleSummaryInterval = 10 * time.Second
 	busySummaryInterval = time.Second
 	summaryTimeout      = idleSummaryInterval + 5*time.Second
-	// fullSummaryInterval applies to a neighbor without headroom. At a global peak that is every neighbor.
+	// fullSummaryInterval applies to a near region without room. At a global peak that is every region.
 	fullSummaryInterval = 5 * time.Second
-	// discoveryInterval paces the first fetch from each region, which measures its RTT.
-	discoveryInterval = time.Second
+	// freshSummaryAge is the oldest summary that justifies a placement which the viewer could do without.
+	freshSummaryAge = 2500 * time.Millisecond
+	// interestTimeout is how long a region is tracked after a request or report has named it.
+	interestTimeout = 10 * time.Second
 
-	// The nearest regions are tracked until targetNeighborCount of them have
-	// headroom. A full mesh would cost 4,680 connections with 40 regions.
-	targetNeighborCount = 3
-	maxNeighborCount    = 8
+	// A fetch is overdue after handshakeRoundTripCount round trips and fetchDelayMargin.
+	handshakeRoundTripCount = 4
+	fetchDelayMargin        = 200 * time.Millisecond
 
+	// minNeighborCount is the fewest regions with room that a node tracks.
+	minNeighborCount = 3
 	// Summaries are fetched at the busy rate from busyMargin below
 	// SpillUtilization, or when fewer than busyMargin of the slots are free.
 	busyMargin = 0.15
@@ -29,37 +35,71 @@ const (
 	rttRiseDivisor = 16
 )
 
+// Region describes another region that has steering nodes.
+type Region struct {
+	Name string
+	// HasOrigin is set if the region has an origin replica, and so shows whether the stream continues.
+	HasOrigin bool
+}
+
 // remoteRegion is another region, known through its summaries.
 type remoteRegion struct {
-	name string
-	pool *pool
+	Region
+	id wire.RegionID
+	// isWitness is set if the region is asked whether the stream continues when this node loses it.
+	isWitness bool
+	pool      *pool
 	// rtt is 0 until the first summary.
 	rtt         time.Duration
-	isAvailable bool
 	summaryTime time.Duration
+	// hasFailed is set from failureTime, the first failed fetch, until the next summary.
+	hasFailed   bool
+	failureTime time.Duration
 
 	isFetching bool
 	fetchCount int
 	fetchTime  time.Duration
-	// homeEndTime is when the region stops counting as some viewers' home.
-	homeEndTime time.Duration
+	// isSpillTarget is set while this node places viewers in the region, or is about to.
+	isSpillTarget bool
+	// homeEndTime ends the region's role as some viewers' home, and sourceEndTime as a source of rebalanced viewers.
+	homeEndTime, sourceEndTime time.Duration
 }
 
-// SetRemoteRegions sets the names of the other regions that have steering nodes.
-func (p *Placer) SetRemoteRegions(names []string) {
-	p.remotes = slices.DeleteFunc(p.remotes, func(r *remoteRegion) bool { return !slices.Contains(names, r.name) })
-	for _, name := range names {
-		if p.findRemote(name) == nil {
-			p.remotes = append(p.remotes, &remoteRegion{name: name, pool: newPool()})
+// wasAvailableAt reports whether the last summary was current at time at, and no fetch had failed since.
+func (r *remoteRegion) wasAvailableAt(at time.Duration) bool {
+	return r.rtt > 0 && at-r.summaryTime < summaryTimeout && (!r.hasFailed || r.failureTime > at)
+}
+
+func (r *remoteRegion) isFetchOverdue(now time.Duration) bool {
+	return r.isFetching && now-r.fetchTime > handshakeRoundTripCount*r.rtt+fetchDelayMargin
+}
+
+func (r *remoteRegion) isFresh(now time.Duration) bool {
+	return r.wasAvailableAt(now) && now-r.summaryTime <= freshSummaryAge
+}
+
+// SetRemoteRegions sets the other regions.
+func (p *Placer) SetRemoteRegions(regions []Region) {
+	remotes := make([]*remoteRegion, len(regions))
+	for index, region := range regions {
+		if remotes[index] = p.findRemote(region.Name); remotes[index] == nil {
+			remotes[index] = &remoteRegion{id: wire.ComputeRegionID(region.Name), pool: newPool(&p.settings)}
 		}
+		remotes[index].Region = region
 	}
 	// Different discovery orders keep all nodes from connecting to one region at once.
-	p.random.Shuffle(len(p.remotes), func(i, j int) { p.remotes[i], p.remotes[j] = p.remotes[j], p.remotes[i] })
+	p.random.Shuffle(len(remotes), func(i, j int) { remotes[i], remotes[j] = remotes[j], remotes[i] })
+	// If no other region is known to have a replica, any few must do.
+	hasOrigin := slices.ContainsFunc(regions, func(region Region) bool { return region.HasOrigin })
+	for index, r := range remotes {
+		r.isWitness = r.HasOrigin || !hasOrigin && index < minNeighborCount
+	}
+	p.remotes = remotes
 	p.sortRemotes()
 }
 
 func (p *Placer) findRemote(name string) *remoteRegion {
-	if index := slices.IndexFunc(p.remotes, func(r *remoteRegion) bool { return r.name == name }); index >= 0 {
+	if index := slices.IndexFunc(p.remotes, func(r *remoteRegion) bool { return r.Name == name }); index >= 0 {
 		return p.remotes[index]
 	}
 	return nil
@@ -69,69 +109,77 @@ func (p *Placer) sortRemotes() {
 	slices.SortStableFunc(p.remotes, func(a, b *remoteRegion) int { return cmp.Compare(a.rtt, b.rtt) })
 }
 
-// IsShortOfCapacity reports whether the local region spills or is about to.
-func (p *Placer) IsShortOfCapacity() bool {
-	return !p.local.hasHeadroom(float64(p.settings.SpillUtilization)-busyMargin) || p.local.estimateFreeSlotFraction(&p.local.usable) < busyMargin
+// isShortOfCapacity reports whether the local region spills or is about to.
+func (p *Placer) isShortOfCapacity() bool {
+	return p.local.getPressure() >= float64(p.settings.SpillUtilization)-busyMargin ||
+		p.local.estimateFreeSlotFraction(&p.local.usable) < busyMargin
 }
 
-// listDueSummaries returns the regions whose summary should be fetched now.
-func (p *Placer) listDueSummaries(now time.Duration) []string {
-	var names []string
+// SummaryRequest asks for the summary of one region.
+type SummaryRequest struct {
+	Region string
+	// IsSpilling makes this node count in the region's Summary.SpillingNodeCount.
+	IsSpilling bool
+}
+
+// listDueSummaries returns the summaries that should be fetched now.
+func (p *Placer) listDueSummaries(now time.Duration) (requests []SummaryRequest) {
 	fetchIfDue := func(r *remoteRegion, interval time.Duration) {
 		if !r.isFetching && (r.fetchCount == 0 || now-r.fetchTime >= interval) {
 			r.isFetching, r.fetchTime = true, now
 			r.fetchCount++
-			names = append(names, r.name)
+			requests = append(requests, SummaryRequest{Region: r.Name, IsSpilling: r.isSpillTarget})
 		}
 	}
-	isBusy := p.IsShortOfCapacity()
-	for _, r := range p.listNeighbors() {
-		fetchIfDue(r, p.chooseSummaryInterval(r, isBusy))
-	}
+	p.trackNeighbors(now, fetchIfDue)
 	for _, r := range p.remotes {
+		if r.isWitness && p.isHeartbeatOverdue(now) {
+			fetchIfDue(r, min(busySummaryInterval, now-p.stream.heartbeatTime-loadreport.OverdueAge+1))
+		}
+		if now < r.sourceEndTime {
+			fetchIfDue(r, sourceSummaryInterval)
+		}
 		if now < r.homeEndTime {
 			fetchIfDue(r, busySummaryInterval)
 		}
 	}
-	if r := p.findUnmeasuredRegion(); r != nil && now >= p.nextDiscoveryTime {
-		p.nextDiscoveryTime = now + discoveryInterval
-		fetchIfDue(r, busySummaryInterval)
+	if r := p.findUndiscoveredRegion(); r != nil {
+		fetchIfDue(r, fullSummaryInterval)
 	}
-	return names
+	return requests
 }
 
-func (p *Placer) chooseSummaryInterval(neighbor *remoteRegion, isBusy bool) time.Duration {
-	switch {
-	case !neighbor.isAvailable || len(neighbor.pool.edges) == 0:
-		return busySummaryInterval // It is starting or has failed, and may return at any time.
-	case !isBusy:
-		return idleSummaryInterval
-	case neighbor.pool.usable.pending.count > 0 || p.canTakeSpill(neighbor):
-		return busySummaryInterval
-	}
-	return fullSummaryInterval
-}
-
-// listNeighbors returns the nearest regions, as far as needed to include targetNeighborCount with headroom.
-func (p *Placer) listNeighbors() []*remoteRegion {
-	var neighbors []*remoteRegion
-	headroomCount := 0
-	for _, r := range p.remotes {
-		if r.rtt > 0 && len(neighbors) < maxNeighborCount && headroomCount < targetNeighborCount {
-			neighbors = append(neighbors, r)
-			if r.isAvailable && r.pool.hasHeadroom(float64(p.settings.SpillUtilization)-busyMargin) {
-				headroomCount++
-			}
+// trackNeighbors passes the nearest regions to fetchIfDue, until their room could take the whole local audience.
+func (p *Placer) trackNeighbors(now time.Duration, fetchIfDue func(*remoteRegion, time.Duration)) {
+	isBusy, maxPressure := p.isShortOfCapacity(), p.local.getPressure()/levelingFactor
+	unplacedCount, roomyCount := p.local.viewerCount, 0
+	for index, r := range p.remotes {
+		isAvailable := r.wasAvailableAt(now)
+		isBetter := isAvailable && (r.pool.room >= 1 || r.pool.getPressure() < maxPressure)
+		r.isSpillTarget = isAvailable && (isBusy && isBetter && roomyCount < minNeighborCount || r.pool.usable.pending.count > 0)
+		switch {
+		case r.isSpillTarget:
+			fetchIfDue(r, busySummaryInterval)
+		case roomyCount >= minNeighborCount && unplacedCount <= 0, r.rtt == 0 && !isBusy:
+			continue
+		case !isAvailable || len(r.pool.edges) == 0:
+			fetchIfDue(r, busySummaryInterval) // It is starting or has failed, and may return at any time.
+		case isBusy && index < minNeighborCount:
+			fetchIfDue(r, fullSummaryInterval)
+		default:
+			fetchIfDue(r, idleSummaryInterval)
+		}
+		if isBetter {
+			unplacedCount, roomyCount = unplacedCount-max(r.pool.room, 0), roomyCount+1
 		}
 	}
-	return neighbors
 }
 
-// findUnmeasuredRegion returns the least tried region without an RTT, so that a dead one does not hide the others.
-func (p *Placer) findUnmeasuredRegion() *remoteRegion {
+// findUndiscoveredRegion returns the least tried region that has shown no edge, so that a dead one does not hide the others.
+func (p *Placer) findUndiscoveredRegion() *remoteRegion {
 	var found *remoteRegion
 	for _, r := range p.remotes {
-		if r.rtt == 0 && !r.isFetching && (found == nil || r.fetchCount < found.fetchCount) {
+		if len(r.pool.edges) == 0 && !r.isFetching && (found == nil || r.fetchCount < found.fetchCount) {
 			found = r
 		}
 	}
@@ -148,17 +196,25 @@ func (p *Placer) HandleSummary(now time.Duration, region string, summary *Summar
 		r.rtt = rtt
 	}
 	r.rtt += (rtt - r.rtt) / rttRiseDivisor
-	r.isFetching, r.isAvailable, r.summaryTime = false, true, now
+	r.isFetching, r.hasFailed, r.summaryTime = false, false, now
+	if summary.HasSteadyStream {
+		// The summary was taken after the fetch began, so this never overstates the progress.
+		p.progress.includeHeartbeat(r.fetchTime-summary.HeartbeatAge-fallbackDelay, summary.TimelinePosition)
+	}
 	isListed := r.pool.applySummary(now, summary, func(*edge) bool { return true })
 	r.pool.removeEdges(func(e *edge) bool { return !isListed[e.candidate.ID] })
 	r.pool.pendingScale = float64(max(p.settings.NodeCount, summary.SpillingNodeCount))
 	r.pool.refreshStates(now, summaryTimeout, &p.progress)
+	r.pool.mayHaveLostEdge = summary.MayHaveLostEdge
 	p.sortRemotes()
 }
 
 // HandleSummaryFailure records that no steering node of region answered.
-func (p *Placer) HandleSummaryFailure(region string) {
+func (p *Placer) HandleSummaryFailure(now time.Duration, region string) {
 	if r := p.findRemote(region); r != nil {
-		r.isFetching, r.isAvailable = false, false
+		if !r.hasFailed {
+			r.hasFailed, r.failureTime = true, now
+		}
+		r.isFetching = false
 	}
 }

@@ -59,7 +59,7 @@ func TestSeveralRegionsDoNotHerdOnOneNeighbor(t *testing.T) {
 func TestViewerIsPlacedInItsHomeRegionByAnyNode(t *testing.T) {
 	s := startRegions(3)
 	for range 100 {
-		viewer := &simulatedViewer{region: s.regions[0], demand: meanDemand}
+		viewer := &simulatedViewer{region: s.regions[0], home: s.regions[2], demand: meanDemand}
 		viewer.request.Channel, viewer.request.HomeRegion = "final", s.regions[2].name
 		s.joinViewer(viewer)
 	}

@@ -13,8 +13,6 @@ const (
 	utilizationFloor = 0.05
 	// maxDrawCount is the number of O(log n) draws before a linear scan.
 	maxDrawCount = 4
-	// maxSlotReserve is the fraction of an edge's slots that stays free while others have more.
-	maxSlotReserve = 0.05
 )
 
 // computeBound returns the highest utilization at which an edge takes new
@@ -38,25 +36,27 @@ type selection struct {
 	avoided  *avoidance
 	// isLastResort admits edges that seem to have failed.
 	isLastResort bool
+	// isMove admits only edges that can receive a rebalanced viewer.
+	isMove bool
 
-	average, bound, slotReserve float64
+	average, bound float64
 }
 
 // setBounds derives the limits from sum, the totals of the eligible edges.
 func (s *selection) setBounds(sum *totals, epsilon float64) {
 	s.average = s.pool.getUtilization(sum) + s.pool.meanDemand/sum.capacity
 	s.bound = computeBound(s.average, epsilon)
-	s.slotReserve = min(maxSlotReserve, s.pool.estimateFreeSlotFraction(sum)/2)
 }
 
 func (s *selection) isEligible(e *edge) bool {
 	isAvailable := e.state.isUsable() || s.isLastResort && e.state != EdgeDraining
-	return isAvailable && !s.avoided.containsEdge(e) && e.getMaxFreeSlots(e.expectedDepartureCount) >= 1 &&
+	hasSlot := s.isLastResort || e.getMaxFreeSlots(e.expectedDepartureCount) >= 1
+	return isAvailable && hasSlot && !s.avoided.containsEdge(e) && (!s.isMove || s.pool.canReceiveMove(e)) &&
 		!slices.Contains(s.chosen, e) && !slices.Contains(s.excluded, e.candidate.ID)
 }
 
 func (s *selection) hasSpareSlots(e *edge) bool {
-	return s.isEligible(e) && (e.state == EdgeSilent || s.pool.estimateFreeSlots(e) > s.slotReserve*e.slots)
+	return e.isOpen && s.isEligible(e)
 }
 
 // getHeadroom returns the rate in bit/s that e may gain before it reaches the bound.
@@ -80,7 +80,7 @@ func (s *selection) selectBounded(ringLength int) *edge {
 			return e
 		}
 	}
-	if e := s.drawWeighted(s.order.edges[:ringLength], s.getHeadroom); e != nil {
+	if e := drawWeighted(s.random, s.order.edges[:ringLength], s.getHeadroom); e != nil {
 		return e
 	}
 	for _, e := range s.order.edges[ringLength:] {
@@ -96,7 +96,7 @@ func (s *selection) selectAboveBound() *edge {
 	if e := s.selectLessUtilized(s.hasSpareSlots, s.pool.getLoad); e != nil {
 		return e
 	}
-	return s.drawWeighted(s.order.edges, func(e *edge) float64 {
+	return drawWeighted(s.random, s.order.edges, func(e *edge) float64 {
 		if !s.isEligible(e) {
 			return 0
 		}
@@ -117,7 +117,7 @@ func (s *selection) selectLessUtilized(filter func(*edge) bool, getLoad func(*ed
 }
 
 func (s *selection) drawByCapacity(filter func(*edge) bool) *edge {
-	return s.drawWeighted(s.order.edges, func(e *edge) float64 {
+	return drawWeighted(s.random, s.order.edges, func(e *edge) float64 {
 		if !filter(e) {
 			return 0
 		}
@@ -126,13 +126,13 @@ func (s *selection) drawByCapacity(filter func(*edge) bool) *edge {
 }
 
 // drawWeighted draws in proportion to getWeight in one pass. It returns nil if no weight is positive.
-func (s *selection) drawWeighted(edges []*edge, getWeight func(*edge) float64) *edge {
-	var drawn *edge
+func drawWeighted[T any](random *rand.Rand, items []*T, getWeight func(*T) float64) *T {
+	var drawn *T
 	var weightSum float64
-	for _, e := range edges {
-		if weight := getWeight(e); weight > 0 {
-			if weightSum += weight; s.random.Float64()*weightSum < weight {
-				drawn = e
+	for _, item := range items {
+		if weight := getWeight(item); weight > 0 {
+			if weightSum += weight; random.Float64()*weightSum < weight {
+				drawn = item
 			}
 		}
 	}

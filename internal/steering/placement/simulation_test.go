@@ -1,42 +1,60 @@
 package placement_test
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
+	"testing"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/edge/admission"
+	"github.com/bolero-sports/spillway/internal/edge/departure"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
 )
 
-// The simulation runs real Placers against model edges and viewers, in steps of simulationStep.
+// The simulation runs real Placers against model viewers, and model edges with the real ledger and departure policy, in steps of simulationStep.
 const (
 	simulationStep    = 10 * time.Millisecond
-	heartbeatInterval = 500 * time.Millisecond
+	heartbeatInterval = 250 * time.Millisecond
 	megabit           = 1_000_000
 	floorRate         = megabit / 2
 	meanDemand        = 6 * megabit
 	// attachTimeout is how long a viewer waits for a silent edge before it tries the next candidate.
 	attachTimeout = 300 * time.Millisecond
+	// maxFailedTicketCount is how often a viewer asks steering again at once, after every candidate has failed.
+	maxFailedTicketCount = 2
+	maxReportDelay       = 50 * time.Millisecond
 )
 
 // viewerDemands is drawn from uniformly; its mean is meanDemand.
 var viewerDemands = []int64{1 * megabit, 5 * megabit, 8 * megabit, 8 * megabit, 8 * megabit}
 
 type simulatedViewer struct {
-	request  placement.Request
-	region   *simulatedRegion
-	demand   int64
-	joinTime time.Duration
+	request placement.Request
+	// region is the one whose steering the viewer asks, and home the one that it lives in.
+	region, home *simulatedRegion
+	demand       int64
+	joinTime     time.Duration
+
+	edge                              *simulatedEdge
+	session                           *admission.Session
+	isMoving                          bool
+	failedTicketCount, rebalanceCount int
 }
 
 type simulatedEdge struct {
 	report  loadreport.Report
 	region  *simulatedRegion
 	viewers []*simulatedViewer
+	// ledger is nil unless the simulation has moves.
+	ledger    *admission.Ledger
+	policy    departure.Policy
+	isLeaving bool
 
 	isDead, dropsReports, isCutOffFromViewers, isCutOffFromStream bool
 	reportDelay, extraRTT                                         time.Duration
@@ -52,6 +70,11 @@ type simulatedRegion struct {
 	// firstNodeShare is the fraction of joins that go to the first node on top of its even share.
 	firstNodeShare float64
 	isDown         bool
+	// isCutOff separates the region's servers from all other servers.
+	isCutOff          bool
+	lastHeartbeatTime time.Duration
+	// spillTimes holds the last summary request of each spilling node.
+	spillTimes map[*placement.Placer]time.Duration
 }
 
 type simulation struct {
@@ -61,11 +84,25 @@ type simulation struct {
 	events   map[time.Duration][]func()
 	regions  []*simulatedRegion
 	edges    map[wire.EdgeID]*simulatedEdge
+	// hasMoves makes edges ask their viewers to leave or to rebalance.
+	hasMoves, isOriginDown bool
+	moves                  []simulatedMove
 
 	maxLoadRatio                      float64
 	maxJoinTime                       time.Duration
 	refusalCount, missedAttachCount   int
 	requestCount, summaryRequestCount int
+}
+
+// runOnSeeds keeps a test from passing by the luck of one seed.
+func runOnSeeds(t *testing.T, test func(t *testing.T, seed uint64)) {
+	t.Helper()
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint("seed ", seed+1), func(t *testing.T) {
+			t.Parallel()
+			test(t, seed+1)
+		})
+	}
 }
 
 func newSimulation(seed uint64, modify ...func(*config.SteeringSettings)) *simulation {
@@ -109,9 +146,14 @@ func (s *simulation) runFor(duration time.Duration) {
 }
 
 // addRegion adds nodeCount steering nodes and one edge per capacity, in Mbit/s.
-// The RTT between two regions is 20 ms times the difference of their indexes.
+// The RTT between two regions is 20 ms times the difference of their indexes, and grows slowly from 60 ms.
 func (s *simulation) addRegion(nodeCount int, capacities ...int64) *simulatedRegion {
-	region := &simulatedRegion{name: fmt.Sprint("region-", len(s.regions)), index: len(s.regions)}
+	region := &simulatedRegion{name: fmt.Sprint("region-", len(s.regions)), index: len(s.regions), spillTimes: map[*placement.Placer]time.Duration{}}
+	s.repeatEvent(heartbeatInterval, func() {
+		if s.hasStream(region) {
+			region.lastHeartbeatTime = s.now
+		}
+	})
 	s.regions = append(s.regions, region)
 	for _, capacity := range capacities {
 		s.addEdge(region, capacity)
@@ -129,13 +171,17 @@ func (s *simulation) addRegion(nodeCount int, capacities ...int64) *simulatedReg
 	return region
 }
 
-func (s *simulation) listOtherRegions(region *simulatedRegion) (names []string) {
+func (s *simulation) hasStream(region *simulatedRegion) bool {
+	return !s.isOriginDown && !region.isCutOff
+}
+
+func (s *simulation) listOtherRegions(region *simulatedRegion) (regions []placement.Region) {
 	for _, other := range s.regions {
 		if other != region {
-			names = append(names, other.name)
+			regions = append(regions, placement.Region{Name: other.name, HasOrigin: other.index < 3})
 		}
 	}
-	return names
+	return regions
 }
 
 func (s *simulation) restartNode(region *simulatedRegion, index int) {
@@ -151,7 +197,7 @@ func (s *simulation) restartNode(region *simulatedRegion, index int) {
 }
 
 func (s *simulation) addEdge(region *simulatedRegion, capacity int64) *simulatedEdge {
-	edge := &simulatedEdge{region: region, lastHeartbeatTime: s.now, reportDelay: s.drawDuration(50 * time.Millisecond), report: loadreport.Report{
+	edge := &simulatedEdge{region: region, lastHeartbeatTime: s.now, reportDelay: s.drawDuration(maxReportDelay), report: loadreport.Report{
 		Name: fmt.Sprint("edge-", len(s.edges)), Address: netip.MustParseAddrPort("192.0.2.1:443"),
 		Capacity: capacity * megabit, MaxViewers: int(capacity * megabit / floorRate), MeanDemand: meanDemand,
 	}}
@@ -159,10 +205,13 @@ func (s *simulation) addEdge(region *simulatedRegion, capacity int64) *simulated
 	s.scheduleEvent(0, func() { s.sendReport(edge) })
 	s.repeatEvent(loadreport.Interval, func() { s.sendReport(edge) })
 	s.repeatEvent(heartbeatInterval, func() {
-		if !edge.isCutOffFromStream {
+		if !edge.isCutOffFromStream && s.hasStream(region) {
 			edge.lastHeartbeatTime = s.now
 		}
 	})
+	if s.hasMoves {
+		s.enableMoves(edge)
+	}
 	return edge
 }
 
@@ -170,17 +219,24 @@ func (s *simulation) sendReport(edge *simulatedEdge) {
 	if edge.isDead || edge.dropsReports {
 		return
 	}
+	// Two reports in one step must differ in Uptime, as they do on a real clock.
+	edge.report.Uptime = max(s.now, edge.report.Uptime+1)
 	report := edge.report
-	report.Uptime, report.HeartbeatAge = s.now, s.now-edge.lastHeartbeatTime
+	report.HeartbeatAge = s.now - edge.lastHeartbeatTime
+	if edge.ledger != nil {
+		report.HomeRegions = departure.ListHomeRegions(edge.ledger, wire.ComputeRegionID(edge.region.name))
+	}
 	report.Networks = s.measureNetworks(edge)
 	report.RenditionViewerCounts = [8]int{1, 1, 1, 1, 4}
 	s.scheduleEvent(edge.reportDelay, func() {
 		for _, node := range edge.region.nodes {
+			s.passHeartbeat(edge.region, node)
 			reply, err := node.HandleReport(s.now, &report)
 			if err != nil {
 				panic(err)
 			}
 			edge.lastReply = reply
+			s.handleReply(edge, &report, reply)
 		}
 	})
 }
@@ -197,40 +253,56 @@ func (s *simulation) measureNetworks(edge *simulatedEdge) []loadreport.NetworkQu
 	return networks
 }
 
+func (s *simulation) passHeartbeat(region *simulatedRegion, node *placement.Placer) {
+	node.HandleHeartbeat(s.now, s.now-region.lastHeartbeatTime, 0)
+}
+
 func (s *simulation) tickNode(region *simulatedRegion, node *placement.Placer) {
+	if region.isDown {
+		return
+	}
+	s.passHeartbeat(region, node)
 	tasks := node.Tick(s.now)
 	for _, name := range tasks.ProbeEdges {
 		s.scheduleEvent(0, func() { node.HandleProbe(s.now, name, !s.edges[wire.ComputeEdgeID(name)].isDead) })
 	}
-	for _, name := range tasks.FetchRegions {
+	for _, request := range tasks.FetchSummaries {
 		for _, other := range s.regions {
-			if other.name == name {
-				s.fetchSummary(region, node, other)
+			if other.name == request.Region {
+				s.fetchSummary(region, node, other, request.IsSpilling)
 			}
 		}
 	}
 }
 
-func (s *simulation) fetchSummary(region *simulatedRegion, node *placement.Placer, other *simulatedRegion) {
+func (s *simulation) fetchSummary(region *simulatedRegion, node *placement.Placer, other *simulatedRegion, isSpilling bool) {
 	s.summaryRequestCount++
-	if other.isDown {
-		s.scheduleEvent(time.Second, func() { node.HandleSummaryFailure(other.name) })
+	if other.isDown || other.isCutOff || region.isCutOff {
+		s.scheduleEvent(3*time.Second, func() { node.HandleSummaryFailure(s.now, other.name) })
 		return
 	}
+	if isSpilling {
+		other.spillTimes[node] = s.now
+	}
+	s.passHeartbeat(other, other.nodes[0])
 	summary := other.nodes[0].Summarize(s.now)
-	for _, spilling := range s.regions {
-		if spilling != other && !spilling.isDown && spilling.nodes[0].IsShortOfCapacity() {
-			summary.SpillingNodeCount += len(spilling.nodes)
+	for _, requestTime := range other.spillTimes {
+		if s.now-requestTime <= 3*time.Second {
+			summary.SpillingNodeCount++
 		}
 	}
-	rtt := (20 * time.Millisecond * time.Duration(region.index-other.index)).Abs()
+	rtt := getRTT(region, other)
 	s.scheduleEvent(rtt, func() { node.HandleSummary(s.now, other.name, &summary, rtt) })
+}
+
+func getRTT(a, b *simulatedRegion) time.Duration {
+	return min((20 * time.Millisecond * time.Duration(a.index-b.index)).Abs(), 60*time.Millisecond+time.Duration(a.index-b.index).Abs()*time.Millisecond)
 }
 
 // addViewers schedules count joins over duration, on channels that drawChannel names.
 func (s *simulation) addViewers(region *simulatedRegion, count int, duration time.Duration, drawChannel func() string) {
 	for range count {
-		viewer := &simulatedViewer{region: region, demand: viewerDemands[s.random.IntN(len(viewerDemands))]}
+		viewer := &simulatedViewer{region: region, home: region, demand: viewerDemands[s.random.IntN(len(viewerDemands))]}
 		viewer.request = placement.Request{Channel: drawChannel(), Network: uint32(s.random.IntN(5) / 4)}
 		s.scheduleEvent(s.drawDuration(duration), func() { viewer.joinTime = s.now; s.joinViewer(viewer) })
 	}
@@ -241,24 +313,57 @@ func (s *simulation) runJoins(region *simulatedRegion, count int, duration time.
 	s.runFor(duration + 4*time.Second)
 }
 
+// askSteering returns the decision of the viewer's region. If that is down, three others decide, and the nearest answers first.
+func (s *simulation) askSteering(viewer *simulatedViewer) (candidates []wire.Candidate, retryAfter time.Duration) {
+	regions := []*simulatedRegion{viewer.region}
+	if viewer.region.isDown {
+		others := slices.DeleteFunc(slices.Clone(s.regions), func(other *simulatedRegion) bool { return other.isDown })
+		s.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+		regions = others[:min(3, len(others))]
+		slices.SortFunc(regions, func(a, b *simulatedRegion) int {
+			return cmp.Compare(getRTT(b, viewer.region), getRTT(a, viewer.region))
+		})
+	}
+	request := viewer.request
+	request.ID = s.random.Uint64()
+	for _, region := range regions {
+		node := region.nodes[s.random.IntN(len(region.nodes))]
+		if s.random.Float64() < region.firstNodeShare {
+			node = region.nodes[0]
+		}
+		if region != viewer.region {
+			request.HomeRegion = viewer.region.name
+		}
+		s.requestCount++
+		decision := node.Place(s.now, &request)
+		candidates, retryAfter = decision.AppendCandidates(nil), decision.RetryAfter
+	}
+	return candidates, retryAfter
+}
+
 func (s *simulation) joinViewer(viewer *simulatedViewer) {
-	region := viewer.region
-	node := region.nodes[s.random.IntN(len(region.nodes))]
-	if s.random.Float64() < region.firstNodeShare {
-		node = region.nodes[0]
-	}
-	s.requestCount++
-	viewer.request.ID = s.random.Uint64()
-	decision := node.Place(s.now, &viewer.request)
-	if candidates := decision.AppendCandidates(nil); len(candidates) > 0 {
+	candidates, retryAfter := s.askSteering(viewer)
+	switch {
+	case len(candidates) > 0:
 		s.attachViewer(viewer, candidates, 0)
-		return
+	case viewer.request.Reason == wire.ReasonRebalance:
+		viewer.isMoving = false
+	default:
+		s.refusalCount++
+		s.scheduleEvent(retryAfter, func() { s.joinViewer(viewer) })
 	}
-	s.refusalCount++
-	s.scheduleEvent(decision.RetryAfter, func() { s.joinViewer(viewer) })
 }
 
 func (s *simulation) attachViewer(viewer *simulatedViewer, candidates []wire.Candidate, delay time.Duration) {
+	if len(candidates) == 0 && viewer.edge != nil {
+		viewer.isMoving = false // It keeps its edge, which asks again.
+		return
+	}
+	if len(candidates) == 0 && s.hasMoves && viewer.failedTicketCount < maxFailedTicketCount {
+		viewer.failedTicketCount++
+		s.joinViewer(viewer)
+		return
+	}
 	if len(candidates) == 0 {
 		s.refusalCount++
 		s.scheduleEvent(time.Second+s.drawDuration(time.Second), func() { s.joinViewer(viewer) })
@@ -272,7 +377,8 @@ func (s *simulation) attachViewer(viewer *simulatedViewer, candidates []wire.Can
 			return
 		}
 		edge.report.ArrivalCount++
-		if len(edge.viewers) >= edge.report.MaxViewers || edge.report.FloorLoad+floorRate > edge.report.Capacity {
+		if edge.isLeaving || len(edge.viewers) >= edge.report.MaxViewers || edge.report.FloorLoad+floorRate > cmp.Or(edge.report.FloorCapacity, edge.report.Capacity) ||
+			!s.openSession(viewer, edge) {
 			s.attachViewer(viewer, candidates[1:], 0)
 			return
 		}
@@ -293,6 +399,7 @@ func (s *simulation) killEdge(edge *simulatedEdge, region *simulatedRegion) {
 			viewer.request.HomeRegion = viewer.region.name
 		}
 		viewer.region, viewer.joinTime = region, s.now
+		viewer.edge, viewer.isMoving, viewer.request.Reason = nil, true, wire.ReasonFailover
 		viewer.request.Excluded = []wire.EdgeID{wire.ComputeEdgeID(edge.report.Name)}
 		s.scheduleEvent(700*time.Millisecond+s.drawDuration(time.Second), func() { s.joinViewer(viewer) })
 	}

@@ -6,32 +6,37 @@ import "time"
 const (
 	// slowFetchDelay lets the other edges report slow fetches that have the same cause.
 	slowFetchDelay = 300 * time.Millisecond
-	// maxSlowFraction of the edges with viewers, and always one, may have slow fetches by their own fault.
+	// maxSlowFraction of the edges with viewers, and always one, may have slow fetches because of their own link.
 	// If more have, the shields are the likely cause, and a move would only add to their load.
 	maxSlowFraction = 0.125
 )
 
 // observeFetches must precede the replacement of e.report.
-func (e *edge) observeFetches(now time.Duration, hasSlowFetches bool) {
+func (e *edge) observeFetches(sampleTime time.Duration, hasSlowFetches bool) {
 	if hasSlowFetches && !e.report.HasSlowFetches {
-		e.health.slowStartTime = now
+		e.health.slowStartTime = sampleTime
 	}
 }
 
-// markSlowEdges sets isSlowerThanPeers on the edges with slow fetches, if they are few and another edge has free slots.
+// markSlowEdges sets isSlowerThanPeers on the edges with slow fetches if they are few,
+// another edge has free slots, and most other edges have seen no shield fail or recover.
 func (p *pool) markSlowEdges(now time.Duration) {
-	slowCount, busyCount, hasFreeSlots := 0, 0, false
+	slowCount, peerCount, shieldChangeCount, hasFreeSlots := 0, 0, 0, false
 	for _, e := range p.edges {
 		switch {
 		case e.health.isUnreachable:
 		case e.report.HasSlowFetches:
-			slowCount, busyCount = slowCount+1, busyCount+1
+			slowCount++
 		default:
-			busyCount += min(e.report.ViewerCount, 1)
 			hasFreeSlots = hasFreeSlots || e.hasFreeSlots()
+			peerCount += min(e.report.ViewerCount, 1)
+			if e.report.HasShieldChange && e.report.ViewerCount > 0 {
+				shieldChangeCount++
+			}
 		}
 	}
-	canMove := hasFreeSlots && float64(slowCount) <= max(1, maxSlowFraction*float64(busyCount))
+	areShieldsStable := shieldChangeCount == 0 || 2*shieldChangeCount < peerCount
+	canMove := hasFreeSlots && areShieldsStable && float64(slowCount) <= max(1, maxSlowFraction*float64(slowCount+peerCount))
 	for _, e := range p.edges {
 		e.health.isSlowerThanPeers = canMove && e.report.HasSlowFetches && now-e.health.slowStartTime >= slowFetchDelay
 	}

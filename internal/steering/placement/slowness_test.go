@@ -18,35 +18,38 @@ func TestEdgeWithSlowFetchesLosesItsViewersOnlyIfFewAreSlow(t *testing.T) {
 		{name: "all", edgeCount: 16, slowCount: 16},
 		{name: "the only edge", edgeCount: 1, slowCount: 1},
 		{name: "all that have viewers", edgeCount: 16, slowCount: 2, modifyPeer: func(edge *simulatedEdge) { edge.setViewers(nil, 0) }},
+		{name: "a shield has failed", edgeCount: 16, slowCount: 1, modifyPeer: func(edge *simulatedEdge) { edge.report.HasShieldChange = true }},
 		{name: "peers are full", edgeCount: 2, slowCount: 1, modifyPeer: func(edge *simulatedEdge) { edge.report.MaxViewers = len(edge.viewers) }},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			s := newSimulation(1)
-			region := s.addRegion(3, repeatCapacity(test.edgeCount, 1000)...)
-			s.runFor(3 * time.Second)
-			s.runJoins(region, 150*test.edgeCount, 4*time.Second)
-			slowEdges, peers := region.edges[:test.slowCount], region.edges[test.slowCount:]
-			for _, peer := range peers {
-				if test.modifyPeer != nil {
-					test.modifyPeer(peer)
+			runOnSeeds(t, func(t *testing.T, seed uint64) {
+				s := newSimulation(seed)
+				region := s.addRegion(3, repeatCapacity(test.edgeCount, 1000)...)
+				s.runFor(3 * time.Second)
+				s.runJoins(region, 150*test.edgeCount, 4*time.Second)
+				slowEdges, peers := region.edges[:test.slowCount], region.edges[test.slowCount:]
+				for _, peer := range peers {
+					if test.modifyPeer != nil {
+						test.modifyPeer(peer)
+					}
 				}
-			}
-			s.runFor(3 * time.Second)
-			// Each edge reports the change at once, and again after 500 ms.
-			for reportIndex := range 2 {
-				for _, edge := range slowEdges {
-					edge.report.HasSlowFetches = true
-					s.sendReport(edge)
+				s.runFor(3 * time.Second)
+				// Each edge reports the change at once, and again after 500 ms.
+				for reportIndex := range 2 {
+					for _, edge := range slowEdges {
+						edge.report.HasSlowFetches = true
+						s.sendReport(edge)
+					}
+					s.runFor(maxReportDelay + simulationStep)
+					if expected := test.isLagging && reportIndex > 0; slowEdges[0].lastReply.PeersAhead != expected {
+						t.Fatalf("reply to report %d is %+v, expected PeersAhead %t", reportIndex, slowEdges[0].lastReply, expected)
+					}
+					s.runFor(500*time.Millisecond - maxReportDelay - simulationStep)
 				}
-				s.runFor(10 * time.Millisecond)
-				if expected := test.isLagging && reportIndex > 0; slowEdges[0].lastReply.PeersAhead != expected {
-					t.Fatalf("reply to report %d is %+v, expected PeersAhead %t", reportIndex, slowEdges[0].lastReply, expected)
+				if share := measureJoinShare(s, region, 30*test.edgeCount, slowEdges); test.isLagging && share > 0 || test.slowCount > 2 && share == 0 {
+					t.Errorf("slow edges got %.3f of joins, expected none only if they are lagging", share)
 				}
-				s.runFor(490 * time.Millisecond)
-			}
-			if share := measureJoinShare(s, region, 30*test.edgeCount, slowEdges); test.isLagging && share > 0 || test.slowCount > 2 && share == 0 {
-				t.Errorf("slow edges got %.3f of joins, expected none only if they are lagging", share)
-			}
+			})
 		})
 	}
 }

@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -11,39 +13,143 @@ const (
 	// spillMargin is how far below SpillUtilization a region must be to take
 	// viewers from another, so that they do not make it spill in turn.
 	spillMargin = 0.05
-	// homeRequestTimeout is how long a region stays busy after a join that names it as home.
-	homeRequestTimeout = 30 * time.Second
+	// levelingFactor is the ratio of two overloaded regions' pressures that justifies the longer path.
+	levelingFactor = 1.25
 )
 
-func (p *Placer) canTakeSpill(r *remoteRegion) bool {
-	return r.pool.hasHeadroom(float64(p.settings.SpillUtilization) - spillMargin)
+// regionChoice is the choice of the regions for one join.
+type regionChoice struct {
+	*Placer
+	now     time.Duration
+	request *Request
 }
 
-// canServe excludes a region in which an edge has just failed the viewer: the
-// viewer asks here because that region's steering is silent too, and its summary may predate the failure.
-func (r *remoteRegion) canServe(request *Request) bool {
-	return r.isAvailable && !slices.ContainsFunc(request.Excluded, func(id wire.EdgeID) bool { return r.pool.edgesByID[id] != nil })
-}
-
-// chooseRegion returns the region in which the viewer gets the best stream, or nil for the local one.
-func (p *Placer) chooseRegion(now time.Duration, request *Request) *remoteRegion {
-	limit := float64(p.settings.SpillUtilization)
-	if request.HomeRegion != "" {
-		if home := p.findRemote(request.HomeRegion); home != nil {
-			home.homeEndTime = now + homeRequestTimeout
-			if home.canServe(request) && home.pool.hasHeadroom(limit) {
-				return home
-			}
-		}
+// canServe reports whether the summary of r can be trusted for this viewer. A region in which an edge has just
+// failed it may have failed as a whole. A cut-off node keeps the summaries that it had with its last heartbeat.
+func (c regionChoice) canServe(r *remoteRegion) bool {
+	if c.progress.isCutOff {
+		return r.wasAvailableAt(c.stream.heartbeatTime)
 	}
-	// Without reports the local load is a guess, which does not justify a longer path.
-	if p.local.hasHeadroom(limit) || p.local.usable.capacity > 0 && !p.local.hasActiveEdge {
+	return r.wasAvailableAt(c.now) && !r.isFetchOverdue(c.now) &&
+		!slices.ContainsFunc(c.request.Excluded, func(id wire.EdgeID) bool { return r.pool.edgesByID[id] != nil })
+}
+
+// isLocalRegionLost reports whether the region is cut off or most of its edges seem dead. Their reports show that later.
+func (c regionChoice) isLocalRegionLost() bool {
+	return c.progress.isCutOff || c.request.Reason == wire.ReasonFailover && c.now < c.massFailureEndTime
+}
+
+func (c regionChoice) getLocalPressure() float64 {
+	if c.isLocalRegionLost() {
+		return math.Inf(1)
+	}
+	return c.local.getPressure()
+}
+
+// findHome returns the viewer's home region if that is not the local one, and keeps its summary current.
+func (c regionChoice) findHome() *remoteRegion {
+	if c.request.HomeRegion == "" {
 		return nil
 	}
-	for _, r := range p.remotes {
-		if r.canServe(request) && p.canTakeSpill(r) {
-			return r
+	home := c.findRemote(c.request.HomeRegion)
+	if home != nil {
+		home.homeEndTime = c.now + interestTimeout
+	}
+	return home
+}
+
+// choosePool returns the region in which the viewer gets the best stream, or nil if none has spare slots.
+func (c regionChoice) choosePool() *pool {
+	limit, home := float64(c.settings.SpillUtilization), c.findHome()
+	// A viewer that loses its edge asks its home region first, so that region has not answered.
+	if home != nil && c.request.Reason == wire.ReasonJoin && c.canServe(home) && home.pool.getPressure() < limit {
+		return home.pool
+	}
+	// A load that is only assumed does not justify a longer path.
+	if c.getLocalPressure() < limit || c.local.isLoadAssumed && !c.isLocalRegionLost() {
+		return c.local
+	}
+	if home != nil || c.progress.isCutOff {
+		// Either all regions place these viewers at once, or none reports back. Filling the nearest would herd.
+		if drawn := c.drawRemote(func(candidate *pool) float64 { return candidate.room }); drawn != nil {
+			return drawn
 		}
 	}
-	return nil
+	// During a global surge every old summary looks better than the local region. A fresh one is on its way.
+	canWait := c.getLocalPressure() < levelingFactor*limit
+	for _, r := range c.remotes {
+		if (r.isFresh(c.now) || !canWait) && r.pool.getPressure() < limit-spillMargin &&
+			r.pool.hasFreeSlotFraction(minReceivingSlotFraction) && c.canServe(r) {
+			return r.pool
+		}
+	}
+	return c.chooseAmongOverloaded()
+}
+
+// chooseAmongOverloaded returns the nearest region whose pressure is within levelingFactor of the lowest.
+func (c regionChoice) chooseAmongOverloaded() *pool {
+	localPressure := c.getLocalPressure()
+	getPressure := func(r *remoteRegion) float64 {
+		if (r.isFresh(c.now) || math.IsInf(localPressure, 1)) && c.canServe(r) {
+			return r.pool.getPressure()
+		}
+		return math.Inf(1)
+	}
+	minPressure := localPressure
+	for _, r := range c.remotes {
+		minPressure = min(minPressure, getPressure(r))
+	}
+	if math.IsInf(minPressure, 1) {
+		return nil
+	}
+	maxPressure := levelingFactor * max(minPressure, float64(c.settings.SpillUtilization))
+	if localPressure <= maxPressure {
+		return c.local
+	}
+	return c.remotes[slices.IndexFunc(c.remotes, func(r *remoteRegion) bool { return getPressure(r) <= maxPressure })].pool
+}
+
+// drawRemote draws among the regions that can serve the viewer, in proportion to getWeight.
+func (c regionChoice) drawRemote(getWeight func(*pool) float64) *pool {
+	drawn := drawWeighted(c.random, c.remotes, func(r *remoteRegion) float64 {
+		if weight := getWeight(r.pool); weight > 0 && c.canServe(r) {
+			return weight
+		}
+		return 0
+	})
+	if drawn == nil {
+		return nil
+	}
+	return drawn.pool
+}
+
+// drawSpareRegion returns a region other than first in proportion to its free slots, or nil.
+func (c regionChoice) drawSpareRegion(first *pool) *pool {
+	return c.drawRemote(func(candidate *pool) float64 {
+		if candidate == first {
+			return 0
+		}
+		return candidate.estimateFreeSlotCount(&candidate.usable)
+	})
+}
+
+// listCandidatePools returns the region of each candidate. Several regions share a ticket if first
+// is known only from a summary, might fill before its next reports, or may have lost more than one edge.
+func (c regionChoice) listCandidatePools(first *pool) [wire.MaxCandidateCount]*pool {
+	isLocalSafe := c.local.hasFreeSlotFraction(busyMargin) && !c.isLocalRegionLost()
+	if first == c.local {
+		if isLocalSafe && c.request.Reason != wire.ReasonFailover && c.local.getPressure() < 1 {
+			return [...]*pool{first, first, first}
+		}
+		return [...]*pool{first, first, cmp.Or(c.drawSpareRegion(first), first)}
+	}
+	if isLocalSafe {
+		return [...]*pool{first, first, c.local}
+	}
+	second := cmp.Or(c.drawSpareRegion(first), first)
+	last := c.drawSpareRegion(second)
+	if last == nil && !c.progress.isCutOff {
+		last = c.local
+	}
+	return [...]*pool{first, second, cmp.Or(last, first)}
 }

@@ -14,9 +14,11 @@ type Status struct {
 	// Utilization is estimated demand over capacity, on the edges that receive viewers.
 	Utilization float64 `json:"utilization"`
 	// PendingScale is the number of the region's joins that one join at this node stands for.
-	PendingScale float64        `json:"pending_scale"`
-	Edges        []EdgeStatus   `json:"edges"`
-	Regions      []RegionStatus `json:"regions,omitempty"`
+	PendingScale float64 `json:"pending_scale"`
+	// IsCutOff is set while the region has lost the stream and the other regions, and sends all viewers there.
+	IsCutOff bool           `json:"is_cut_off,omitempty"`
+	Edges    []EdgeStatus   `json:"edges"`
+	Regions  []RegionStatus `json:"regions,omitempty"`
 }
 
 // EdgeStatus describes one local edge. Rates are in bit/s.
@@ -42,7 +44,7 @@ type RegionStatus struct {
 
 // GetStatus returns the current estimates.
 func (p *Placer) GetStatus(now time.Duration) Status {
-	status := Status{Algorithm: p.settings.Algorithm, Epsilon: p.settings.Epsilon, PendingScale: p.local.pendingScale}
+	status := Status{Algorithm: p.settings.Algorithm, Epsilon: p.settings.Epsilon, PendingScale: p.local.pendingScale, IsCutOff: p.progress.isCutOff}
 	if p.local.usable.capacity > 0 {
 		status.Utilization = p.local.getUtilization(&p.local.usable)
 	}
@@ -64,8 +66,8 @@ func (p *Placer) GetStatus(now time.Duration) Status {
 		}
 	}
 	for _, r := range p.remotes {
-		if r.isAvailable && r.pool.usable.capacity > 0 {
-			status.Regions = append(status.Regions, RegionStatus{Name: r.name, RTT: r.rtt, Utilization: r.pool.getUtilization(&r.pool.usable)})
+		if r.wasAvailableAt(now) && r.pool.usable.capacity > 0 {
+			status.Regions = append(status.Regions, RegionStatus{Name: r.Name, RTT: r.rtt, Utilization: r.pool.getUtilization(&r.pool.usable)})
 		}
 	}
 	return status

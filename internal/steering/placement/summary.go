@@ -12,9 +12,15 @@ import (
 type Summary struct {
 	// Edges lists the edges that have reported and receive viewers.
 	Edges []EdgeSummary `json:"edges"`
-	// SpillingNodeCount is the number of nodes of other regions that are short
-	// of capacity and read this region. They divide its headroom among them.
+	// SpillingNodeCount is the number of nodes of other regions that place viewers
+	// in this one, or are about to. They divide its room among them.
 	SpillingNodeCount int `json:"spilling_node_count"`
+	// HeartbeatAge and TimelinePosition describe the node's own timeline, if HasSteadyStream is set.
+	HasSteadyStream  bool          `json:"has_steady_stream,omitempty"`
+	HeartbeatAge     time.Duration `json:"heartbeat_age,omitempty"`
+	TimelinePosition uint64        `json:"timeline_position,omitempty"`
+	// MayHaveLostEdge is set while no viewer may be rebalanced away from the region.
+	MayHaveLostEdge bool `json:"may_have_lost_edge,omitempty"`
 }
 
 // EdgeSummary is an edge's last report and what was placed on it since.
@@ -29,11 +35,15 @@ type EdgeSummary struct {
 
 // Summarize returns the summary of the local region, without SpillingNodeCount.
 func (p *Placer) Summarize(now time.Duration) Summary {
-	var summary Summary
+	p.refreshLocal(now)
+	summary := Summary{
+		HasSteadyStream: p.stream.hasHadStreamFor(minSteadyDuration), HeartbeatAge: now - p.stream.heartbeatTime,
+		TimelinePosition: p.stream.position, MayHaveLostEdge: p.local.isRebalancingHeld(now),
+	}
 	for _, e := range p.local.edges {
 		if e.hasReport && e.state.isUsable() {
 			report := e.report
-			report.JoinTimeCounts = loadreport.JoinTimeHistogram{}
+			report.JoinTimeCounts, report.HomeRegions, report.Playback = loadreport.JoinTimeHistogram{}, nil, nil
 			summary.Edges = append(summary.Edges, EdgeSummary{
 				Report:        report,
 				Age:           now - e.sampleTime,

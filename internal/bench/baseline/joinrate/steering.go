@@ -94,7 +94,7 @@ func (r *steeringRun) newReporter(edge config.EdgeNode, steeringAddress string) 
 	arrivalCount := &atomic.Int64{}
 	r.arrivalCounts[wire.ComputeEdgeID(edge.Name)] = arrivalCount
 	return &loadreport.Reporter{
-		Client: client, Logger: slog.New(slog.DiscardHandler), HandleReply: func(loadreport.Reply) {},
+		Client: client, Logger: slog.New(slog.DiscardHandler), HandleReply: func(*loadreport.Report, loadreport.Reply) {},
 		ListSteeringAddresses: func() []string { return []string{steeringAddress} },
 		CollectReport: func() loadreport.Report {
 			viewerCount := baseViewerCount + arrivalCount.Load()

@@ -1,0 +1,116 @@
+package placement
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+// See journal/rebalancing.md for these values.
+const (
+	// An edge takes moved viewers below maxReceivingUtilization, where it grants every demand. It hands
+	// viewers on down to reliefUtilization, so that a viewer's move never causes another.
+	maxReceivingUtilization = 0.85
+	reliefUtilization       = 0.9
+	// minReceivingSlotFraction of an edge's or a region's slots must be free for a viewer that has another option.
+	minReceivingSlotFraction = 0.1
+	// minReceivingDuration is how long an edge must have had the stream before viewers are moved to it.
+	minReceivingDuration = 3 * time.Second
+	// edgeLossHold keeps rebalancing apart from the failovers that follow the death of an edge.
+	edgeLossHold = 10 * time.Second
+	// A move from another region needs a summary of at most maxSourceSummaryAge. With reportTimeout, that
+	// stops rebalancing within 3 s of a death there. sourceSummaryInterval is two ticks.
+	maxSourceSummaryAge   = 700 * time.Millisecond
+	sourceSummaryInterval = TickInterval * 3 / 2
+)
+
+// isRebalancingHeld reports whether an edge has recently died, or may have.
+func (p *pool) isRebalancingHeld(now time.Duration) bool {
+	return p.mayHaveLostEdge || now < p.holdEndTime
+}
+
+// canReceiveMove requires evidence that e works: a move is optional, so it takes no risk.
+func (p *pool) canReceiveMove(e *edge) bool {
+	return e.state == EdgeActive && e.stream.hasHadStreamFor(minReceivingDuration) && !e.isDegraded && p.estimateRoom(e) >= 1
+}
+
+// getReliefUtilization returns the utilization above which the viewers of an edge are better off elsewhere.
+func (p *Placer) getReliefUtilization() float64 {
+	if p.local.room >= 1 {
+		return reliefUtilization
+	}
+	return max(reliefUtilization, float64(p.settings.SpillUtilization))
+}
+
+// buildMoveOffer tells reporter how many viewers other edges have room for. The offer only bounds the
+// requests: each one is decided again, with the placements since then, by chooseBetterEdges.
+func (p *Placer) buildMoveOffer(now time.Duration, reporter *edge) (offer loadreport.MoveOffer) {
+	divideRoom := func(room float64) int { return int(math.Ceil(math.Floor(max(room, 0)) / float64(len(p.local.edges)))) }
+	room := max(p.local.room, 0)
+	for _, r := range p.remotes {
+		isHome := slices.Contains(reporter.report.HomeRegions, r.id)
+		if isHome {
+			r.homeEndTime = now + interestTimeout
+		}
+		if !r.isFresh(now) || r.pool.room < 1 {
+			continue
+		}
+		if room += r.pool.room; isHome {
+			offer.Returns = append(offer.Returns, loadreport.ReturnOffer{Region: r.id, Count: divideRoom(r.pool.room)})
+		}
+	}
+	if p.local.isRebalancingHeld(now) || reporter.state != EdgeActive {
+		return loadreport.MoveOffer{}
+	}
+	offer.Count, offer.MaxUtilization = divideRoom(room), p.getReliefUtilization()
+	offer.IsDegraded = reporter.isDegraded && p.local.room >= 1
+	return offer
+}
+
+// chooseBetterEdges adds candidates only if they are nearer than the viewer's edge or grant
+// more, and can give the viewer its whole demand. Without candidates the viewer stays.
+func (c regionChoice) chooseBetterEdges(decision *Decision) {
+	source := c.findSource()
+	if source == nil || source.isRebalancingHeld(c.now) || c.progress.isCutOff {
+		return
+	}
+	current := source.edgesByID[c.request.CurrentEdge]
+	if current == nil {
+		return
+	}
+	tryPool := func(target *pool) {
+		if decision.edgeCount == 0 && target.room >= 1 {
+			c.addCandidates(c.now, target, c.request, decision, wire.MaxCandidateCount)
+		}
+	}
+	isOverloaded := current.baseLoad > c.getReliefUtilization()*current.capacity
+	if home := c.findHome(); home == nil && source != c.local {
+		tryPool(c.local)
+	} else if home != nil && source != home.pool && home.isFresh(c.now) {
+		tryPool(home.pool)
+	}
+	if isOverloaded || current.isDegraded {
+		tryPool(c.local)
+	}
+	for _, r := range c.remotes {
+		if isOverloaded && r.isFresh(c.now) {
+			tryPool(r.pool)
+		}
+	}
+}
+
+// findSource returns the region of the viewer's edge, or nil until its summary is recent enough.
+func (c regionChoice) findSource() *pool {
+	source := c.findRemote(c.request.CurrentRegion)
+	if source == nil {
+		return c.local
+	}
+	source.sourceEndTime = c.now + interestTimeout
+	if !source.isFresh(c.now) || c.now-source.summaryTime > maxSourceSummaryAge {
+		return nil
+	}
+	return source.pool
+}
