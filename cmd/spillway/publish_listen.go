@@ -12,6 +12,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/publisher"
 	"github.com/bolero-sports/spillway/internal/publisher/ingest"
+	"github.com/bolero-sports/spillway/internal/transport/dualstack"
 )
 
 // listenFlags describe the server that receives an encoder's HLS push.
@@ -64,12 +65,17 @@ func (f *listenFlags) runIngest(common *publisherFlags, segmentDuration time.Dur
 }
 
 func (f *listenFlags) openListener(ctx context.Context) (net.Listener, error) {
-	if f.certificatePath == "" {
-		return new(net.ListenConfig).Listen(ctx, "tcp", f.address)
+	var certificates []tls.Certificate
+	if f.certificatePath != "" {
+		certificate, err := tls.LoadX509KeyPair(f.certificatePath, f.keyPath)
+		if err != nil {
+			return nil, newUsageError("--tls-certificate and --tls-key: %w", err)
+		}
+		certificates = append(certificates, certificate)
 	}
-	certificate, err := tls.LoadX509KeyPair(f.certificatePath, f.keyPath)
-	if err != nil {
-		return nil, newUsageError("--tls-certificate and --tls-key: %w", err)
+	listener, err := dualstack.ListenTCP(ctx, &net.ListenConfig{}, f.address)
+	if err != nil || certificates == nil {
+		return listener, err
 	}
-	return tls.Listen("tcp", f.address, &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12})
+	return tls.NewListener(listener, &tls.Config{Certificates: certificates, MinVersion: tls.VersionTLS12}), nil
 }

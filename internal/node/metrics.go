@@ -10,6 +10,7 @@ import (
 // processMetrics are the metrics that every role has.
 type processMetrics struct {
 	lastReloadFailed  prometheus.Gauge
+	hasBBR            prometheus.Gauge
 	forbiddenRequests prometheus.Counter
 	connectionErrors  prometheus.Counter
 }
@@ -34,6 +35,9 @@ func newProcessMetrics(env *Environment) *processMetrics {
 	return &processMetrics{
 		lastReloadFailed: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "spillway_node_last_reload_failed", Help: "1 if the last reload was rejected, otherwise 0.",
+		}),
+		hasBBR: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "spillway_node_bbr_available", Help: "1 if the kernel lets the node's TCP connections use BBR, otherwise 0.",
 		}),
 		forbiddenRequests: factory.NewCounter(prometheus.CounterOpts{
 			Name: "spillway_node_forbidden_requests_total", Help: "Requests refused because of the caller's role.",

@@ -3,11 +3,14 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/bolero-sports/spillway/internal/transport/dualstack"
 )
 
 // Network opens the TCP connections between nodes. A benchmark wraps it to add delay and faults.
@@ -23,6 +26,8 @@ type SystemNetwork struct{}
 // a connection stays silent after a partition for up to as long as the partition lasted.
 const maxRetransmissionTimeout = time.Second
 
+const congestionControl = "bbr"
+
 // keepAlive closes an idle connection to a dead machine after 25 s, so that few requests are sent into one.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 15 * time.Second, Interval: 5 * time.Second, Count: 2}
 
@@ -33,10 +38,23 @@ func (SystemNetwork) DialContext(ctx context.Context, network, address string) (
 }
 
 // Listen implements Network.
-func (SystemNetwork) Listen(ctx context.Context, network, address string) (net.Listener, error) {
+func (SystemNetwork) Listen(ctx context.Context, _, address string) (net.Listener, error) {
 	listenConfig := net.ListenConfig{KeepAliveConfig: keepAlive, Control: setSocketOptions}
 	listenConfig.SetMultipathTCP(false) // MPTCP sockets do not support TCP_USER_TIMEOUT.
-	return listenConfig.Listen(ctx, network, address)
+	return dualstack.ListenTCP(ctx, &listenConfig, address)
+}
+
+// checkCongestionControl returns an error if this process may not select the named algorithm.
+func checkCongestionControl(name string) error {
+	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(descriptor)
+	if err := unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name); err != nil {
+		return fmt.Errorf("load the module tcp_%s, and add %[1]s to net.ipv4.tcp_allowed_congestion_control: %w", name, err)
+	}
+	return nil
 }
 
 // setSocketOptions makes the kernel close a connection whose peer has neither acknowledged data nor opened its receive
@@ -47,8 +65,8 @@ func setSocketOptions(_, _ string, connection syscall.RawConn) error {
 		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(StallTimeout.Milliseconds()))
 		// Kernels before 6.15 lack this option, and only recover later.
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(maxRetransmissionTimeout.Milliseconds()))
-		// CUBIC takes random loss for congestion (journal/lossy-edge.md). It remains if the kernel does not offer BBR.
-		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+		// CUBIC takes random loss for congestion (journal/lossy-edge.md). It remains after an error, which checkCongestionControl reports.
+		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, congestionControl)
 	})
 	return errors.Join(controlErr, optionErr)
 }

@@ -12,6 +12,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+func TestUnavailableCongestionControlNamesTheRemedy(t *testing.T) {
+	if err := checkCongestionControl("reno"); err != nil {
+		t.Errorf("expected reno to be available, got %v", err)
+	}
+	if err := checkCongestionControl("absent"); err == nil || !strings.Contains(err.Error(), "net.ipv4.tcp_allowed_congestion_control") {
+		t.Errorf("expected an error that names the sysctl, got %v", err)
+	}
+}
+
 func TestSocketOptionsReplaceCongestionControlWithBBR(t *testing.T) {
 	if allowed, _ := os.ReadFile("/proc/sys/net/ipv4/tcp_allowed_congestion_control"); !slices.Contains(strings.Fields(string(allowed)), "bbr") {
 		t.Skipf("net.ipv4.tcp_allowed_congestion_control is %q, which lacks bbr", allowed)

@@ -59,6 +59,11 @@ func (e *Environment) Run(ctx context.Context, run RunFunc) error {
 		return fmt.Errorf("node %q: %w", e.Name, err)
 	}
 	e.Logger.Info("starting", "role", e.Role, "address", listener.Addr().String(), "version", telemetry.GetVersion())
+	if err := checkCongestionControl(congestionControl); err != nil {
+		e.Logger.Warn("TCP connections cannot use BBR, and will be slow on lossy links", "error", err)
+	} else {
+		e.metrics.hasBBR.Set(1)
+	}
 	runCtx, cancelRun := context.WithCancel(ctx)
 	defer cancelRun()
 	e.Handle("POST "+StopPath, e.newStopHandler(cancelRun), pki.RoleAdmin)

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/bolero-sports/spillway/internal/transport/connlimit"
+	"github.com/bolero-sports/spillway/internal/transport/dualstack"
 	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
 )
 
@@ -56,7 +57,7 @@ func Listen(ctx context.Context, address string, logger *slog.Logger) (net.Liste
 		},
 	}
 	listenConfig.SetMultipathTCP(false)
-	listener, err := listenConfig.Listen(ctx, "tcp", address)
+	listener, err := dualstack.ListenTCP(ctx, &listenConfig, address)
 	if err != nil {
 		return nil, fmt.Errorf("listen for HTTPS viewers: %w", err)
 	}

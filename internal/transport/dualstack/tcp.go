@@ -1,0 +1,81 @@
+package dualstack
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+)
+
+// ListenTCP is like config.Listen, but accepts connections on each local address that Resolve returns.
+func ListenTCP(ctx context.Context, config *net.ListenConfig, address string) (net.Listener, error) {
+	addresses, err := Resolve(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	merged := &mergedListener{results: make(chan acceptResult), closed: make(chan struct{})}
+	err = bindAll(addresses, func(local netip.AddrPort) (uint16, error) {
+		listener, err := config.Listen(ctx, "tcp", local.String())
+		if err != nil {
+			return 0, err
+		}
+		merged.listeners = append(merged.listeners, listener)
+		return netip.MustParseAddrPort(listener.Addr().String()).Port(), nil
+	})
+	if err != nil {
+		return nil, errors.Join(err, merged.Close())
+	}
+	if len(merged.listeners) == 1 {
+		return merged.listeners[0], nil
+	}
+	for _, listener := range merged.listeners {
+		go merged.forwardConnections(listener)
+	}
+	return merged, nil
+}
+
+type acceptResult struct {
+	connection net.Conn
+	err        error
+}
+
+type mergedListener struct {
+	listeners []net.Listener
+	results   chan acceptResult
+	closed    chan struct{}
+	closeOnce sync.Once
+}
+
+func (l *mergedListener) forwardConnections(listener net.Listener) {
+	for {
+		connection, err := listener.Accept()
+		select {
+		case l.results <- acceptResult{connection, err}:
+		case <-l.closed:
+			if err == nil {
+				connection.Close()
+			}
+			return
+		}
+	}
+}
+
+func (l *mergedListener) Accept() (net.Conn, error) {
+	select {
+	case result := <-l.results:
+		return result.connection, result.err
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *mergedListener) Addr() net.Addr { return l.listeners[0].Addr() }
+
+func (l *mergedListener) Close() (err error) {
+	l.closeOnce.Do(func() { close(l.closed) })
+	for _, listener := range l.listeners {
+		err = errors.Join(err, listener.Close())
+	}
+	return err
+}
