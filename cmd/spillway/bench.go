@@ -14,6 +14,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/cluster"
 	"github.com/bolero-sports/spillway/internal/bench/loadgen"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
+	"github.com/bolero-sports/spillway/internal/bench/tcppath"
 	"github.com/bolero-sports/spillway/internal/config/strictyaml"
 )
 
@@ -53,6 +54,7 @@ See docs/reference/scenarios.md for the file format, and docs/guides/bench.md fo
 	flags.StringVar(&f.options.Cluster.Directory, "output-directory", "", "keep the configuration, logs and profiles in this new `directory`")
 	flags.StringSliceVar(&f.options.Profiles, "profile", nil, "write CPU and heap profiles of these `targets`: roles, node names or generator")
 	flags.IntVar(&f.options.ShardCount, "generator-threads", 0, "threads that run viewers; 0 derives the `count` from the cores")
+	flags.StringVar(&f.options.Cluster.Executable, "node-program", "", "run the nodes from this `file`, such as another version of spillway")
 	flags.BoolVar(&f.options.ServesDashboard, "dashboard", false, "serve the live dashboard on loopback and print its address")
 	f.machines = addMachineFlags(command, &f.options)
 	command.RunE = func(command *cobra.Command, arguments []string) error { return f.runBench(command, arguments[0]) }
@@ -63,6 +65,13 @@ See docs/reference/scenarios.md for the file format, and docs/guides/bench.md fo
 func (f *benchFlags) runBench(command *cobra.Command, scenarioPath string) (err error) {
 	if err := f.completeOptions(command, scenarioPath); err != nil {
 		return newUsageError("%w", err)
+	}
+	if os.Getenv(isolatedVariable) != "" {
+		if err := tcppath.StartLoopback(); err != nil {
+			return fmt.Errorf("start the loopback device: %w", err)
+		}
+	} else if f.needsNamespace() {
+		return runInNamespace(command)
 	}
 	if f.historyPath != "" {
 		file, createErr := os.Create(f.historyPath)

@@ -15,6 +15,9 @@ const (
 	exitUsage   = 2
 )
 
+// errAlreadyPrinted is the error of a command whose child process has printed the cause.
+var errAlreadyPrinted = errors.New("the child process failed")
+
 // exitError is an error with an exit code.
 type exitError struct {
 	code int
@@ -36,7 +39,9 @@ func executeCommand(ctx context.Context, root *cobra.Command) int {
 	if err == nil {
 		return exitSuccess
 	}
-	root.PrintErrf("%s: %v\n", command.CommandPath(), err)
+	if !errors.Is(err, errAlreadyPrinted) {
+		root.PrintErrf("%s: %v\n", command.CommandPath(), err)
+	}
 	if withCode, ok := errors.AsType[*exitError](err); ok {
 		return withCode.code
 	}

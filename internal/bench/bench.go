@@ -150,7 +150,11 @@ func (r *run) createGenerator() error {
 		MachineIndex:    r.Cluster.MachineIndex,
 		BindAddress:     r.cluster.GetHost(),
 		ShardCount:      r.ShardCount,
+		Relays:          r.listRelays(),
 		History:         r.History,
+	}
+	if config.TrustedAuthorities, err = r.cluster.GetSecrets().ReadTrustedAuthorities(); err != nil {
+		return err
 	}
 	if r.NewGenerator == nil {
 		r.NewGenerator = loadgen.New
@@ -185,7 +189,7 @@ func (r *run) measureScenario(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, task := range []func(context.Context) error{
 		r.generator.Run, r.injectFaults, r.takeSamples, r.takeProfiles, r.reportProgress, r.sendHeartbeats, r.watchExternalOutages,
-		r.serveDashboard,
+		r.serveDashboard, r.serveRelay,
 	} {
 		group.Go(func() error { return task(ctx) })
 	}

@@ -61,6 +61,11 @@ func (c *Cluster) assignAddresses() error {
 	return nil
 }
 
+// GetRelayAddress returns the address after those of a machine's nodes, in a run on several machines.
+func (c *Cluster) GetRelayAddress(machine int) netip.AddrPort {
+	return netip.AddrPortFrom(c.options.Hosts[machine], c.options.BasePort+uint16(1+portsPerNode*len(c.Layout.ListNodes(machine))))
+}
+
 // GetSpareAddress returns an address after those of the last node, for another server.
 // It is free if the cluster has claimed its own loopback address.
 func (c *Cluster) GetSpareAddress(index uint16) netip.AddrPort {

@@ -1,6 +1,6 @@
-// Package loadgen runs a scenario's audience against a cluster. Each viewer is
-// the real viewer.Viewer behind its own emulated link. Viewers are divided
-// among shards, each of which is one event loop with its own UDP sockets.
+// Package loadgen runs a scenario's audience against a cluster. Each viewer has its own emulated link.
+// A native viewer is the real viewer.Viewer, on a shard that is one event loop with its own UDP
+// sockets. An HLS viewer is an hlsplayer on the kernel's TCP, whose packets an hlsShard forwards.
 //
 // Every impairment between viewers and servers is applied here, so the servers
 // use plain sockets. journal/load-generator.md explains the design.
@@ -8,6 +8,7 @@ package loadgen
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -47,6 +48,10 @@ type Config struct {
 	ShardCount int
 	// Router, if not nil, moves each joining viewer to the generator on its edge's machine.
 	Router Router
+	// TrustedAuthorities verifies the servers of HLS viewers.
+	TrustedAuthorities *x509.CertPool
+	// Relays is tcppath.Config.Relays.
+	Relays map[netip.Addr]netip.AddrPort
 	// History receives every observation, for `spillway check`. It may be nil.
 	History io.Writer
 }
@@ -59,6 +64,7 @@ type Generator struct {
 	network   *network
 	arena     *arena
 	shards    []*shard
+	hlsShards []*hlsShard
 	history   *history.Writer
 	readBacks []history.ReadBack
 	copies    history.Copies
@@ -87,7 +93,41 @@ func New(config Config) (*Generator, error) {
 	if config.History != nil {
 		generator.history = history.NewWriter(config.History, plan)
 	}
-	return generator, generator.createShards(drawVisits(plan, config.RegionShares, config.MachineIndex))
+	var nativeVisits, hlsVisits []visit
+	for _, visit := range drawVisits(plan, config.RegionShares, config.MachineIndex) {
+		if visit.isHLS(plan) {
+			hlsVisits = append(hlsVisits, visit)
+		} else {
+			nativeVisits = append(nativeVisits, visit)
+		}
+	}
+	err := generator.createHLSShards(hlsVisits)
+	if err == nil {
+		err = generator.createShards(nativeVisits)
+	}
+	for index := 0; err != nil && index < len(generator.hlsShards); index++ {
+		err = errors.Join(err, generator.hlsShards[index].close())
+	}
+	return generator, err
+}
+
+// divideVisits assigns visits to shardCount shards in turn.
+func divideVisits(visits []visit, shardCount int) [][]visit {
+	shares := make([][]visit, shardCount)
+	for position := range visits {
+		shares[position%shardCount] = append(shares[position%shardCount], visits[position])
+	}
+	return shares
+}
+
+func (g *Generator) listObservers() (observers []*observer) {
+	for _, shard := range g.shards {
+		observers = append(observers, shard.observer)
+	}
+	for _, shard := range g.hlsShards {
+		observers = append(observers, shard.observer)
+	}
+	return observers
 }
 
 func (g *Generator) createShards(visits []visit) error {
@@ -96,11 +136,7 @@ func (g *Generator) createShards(visits []visit) error {
 	}
 	shardCount := g.config.ShardCount
 	g.arena = newArena(int64(estimateBufferBytes(g.config.Scenario, g.config.RegionShares)) + int64(shardCount)*chunkSize)
-	for index := range shardCount {
-		var ownVisits []visit
-		for position := index; position < len(visits); position += shardCount {
-			ownVisits = append(ownVisits, visits[position])
-		}
+	for index, ownVisits := range divideVisits(visits, shardCount) {
 		shard, err := newShard(g, index, ownVisits)
 		if err != nil {
 			for _, opened := range g.shards {
@@ -134,6 +170,9 @@ func (g *Generator) Run(ctx context.Context) error {
 			preparers.Go(func() { g.arena.prepareChunks(ctx) })
 		}
 		group.Go(func() error { return errors.Join(shard.runLoop(ctx), shard.close()) })
+	}
+	for _, shard := range g.hlsShards {
+		group.Go(func() error { return errors.Join(shard.runViewers(ctx), shard.close()) })
 	}
 	err := group.Wait()
 	preparers.Wait()
@@ -189,8 +228,8 @@ func (g *Generator) CountViewersByEdge() []int { return g.run.CountViewersByEdge
 // GetProgress returns the running totals.
 func (g *Generator) GetProgress() report.Progress {
 	progress := report.Progress{Time: time.Since(g.config.Start)}
-	for _, shard := range g.shards {
-		shard.observer.addProgress(&progress)
+	for _, observer := range g.listObservers() {
+		observer.addProgress(&progress)
 	}
 	return progress
 }
@@ -202,9 +241,9 @@ func (g *Generator) Finish() (*report.Result, error) {
 	}
 	result := report.NewResult()
 	var checkers []*checker.Checker
-	for _, shard := range g.shards {
-		checkers = append(checkers, shard.observer.checker)
-		if err := result.Merge(shard.observer.recorder.GetResult()); err != nil {
+	for _, observer := range g.listObservers() {
+		checkers = append(checkers, observer.checker)
+		if err := result.Merge(observer.recorder.GetResult()); err != nil {
 			return nil, err
 		}
 	}

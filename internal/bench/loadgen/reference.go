@@ -53,6 +53,17 @@ func (c *referenceCache) computeDigest(channel int, event *history.Event, data [
 	return media.ComputeDigest(data)
 }
 
+// findBitrate returns the bitrate of the rendition in which a segment has length, or else defaultBitrate.
+func (c *referenceCache) findBitrate(channel int, sequence uint64, length int, defaultBitrate int64) int64 {
+	stream := &c.plan.Schedules[channel].Stream
+	for rendition, bitrate := range stream.Bitrates {
+		if stream.GetLength(rendition, sequence) == length {
+			return bitrate
+		}
+	}
+	return defaultBitrate
+}
+
 func (c *referenceCache) getSegment(key referenceKey) *referenceSegment {
 	stream := &c.plan.Schedules[key.channel].Stream
 	c.mutex.Lock()

@@ -92,6 +92,7 @@ func (r *Report) addGeneratorMetrics(health *Health) {
 	r.Generator = GeneratorMetrics{
 		JoinLateness: health.JoinLateness.Summarize(),
 		DeliveryLag:  health.DeliveryLag.Summarize(),
+		PacketLag:    health.PacketLag.Summarize(),
 		DropRatio:    float64(health.DroppedDatagramCount) / float64(max(1, health.DatagramCount)),
 		CPUSeconds:   health.CPUSeconds,
 		FirstError:   health.FirstError,

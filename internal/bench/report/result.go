@@ -96,6 +96,8 @@ type Health struct {
 	JoinLateness Sketch `json:"join_lateness"`
 	// DeliveryLag is the time from the emulated completion of a segment until the generator handled it.
 	DeliveryLag Sketch `json:"delivery_lag"`
+	// PacketLag is the time from the emulated arrival of an HLS viewer's packets until the kernel got them.
+	PacketLag Sketch `json:"packet_lag,omitzero"`
 	// DatagramCount counts datagrams received or sent, including the dropped ones.
 	DatagramCount        int64   `json:"datagram_count"`
 	DroppedDatagramCount int64   `json:"dropped_datagram_count"`
@@ -197,6 +199,7 @@ func (s *Second) merge(other *Second) {
 func (h *Health) merge(other *Health) {
 	h.JoinLateness.Merge(&other.JoinLateness)
 	h.DeliveryLag.Merge(&other.DeliveryLag)
+	h.PacketLag.Merge(&other.PacketLag)
 	h.DatagramCount += other.DatagramCount
 	h.DroppedDatagramCount += other.DroppedDatagramCount
 	h.CPUSeconds += other.CPUSeconds

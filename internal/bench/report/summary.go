@@ -18,6 +18,9 @@ const noValue = "-"
 // deliveryLagWarningMilliseconds is about the interval of a viewer's feedback.
 const deliveryLagWarningMilliseconds = 50
 
+// packetLagWarningMilliseconds is about the round-trip time of a fast link.
+const packetLagWarningMilliseconds = 10
+
 var summaryColumns = []string{
 	"window", "peak", "joins", "start p50", "start p99", "join p50", "join p99", "over floor p99", "refused", "stall", "bitrate",
 	"overhead", "Gbit/s", "failover p99", "moved", "load", "origin", "Gbit/s/core",
@@ -37,7 +40,11 @@ func (r *Report) writeVerdicts(output io.Writer) error {
 	generator := &r.Generator
 	text := fmt.Appendf(nil, "Generator: joins %s ms and segments %s ms late at p99, %.3f%% of datagrams dropped, %.0f CPU seconds.\n",
 		formatP99(generator.JoinLateness), formatP99(generator.DeliveryLag), 100*generator.DropRatio, generator.CPUSeconds)
-	if lag := generator.DeliveryLag; lag != nil && lag.P99 > deliveryLagWarningMilliseconds {
+	if generator.PacketLag != nil {
+		text = fmt.Appendf(text, "The packets of HLS viewers were %.1f ms late at p50 and %.1f ms at p99.\n", generator.PacketLag.P50, generator.PacketLag.P99)
+	}
+	if lag, packetLag := generator.DeliveryLag, generator.PacketLag; lag != nil && lag.P99 > deliveryLagWarningMilliseconds ||
+		packetLag != nil && packetLag.P99 > packetLagWarningMilliseconds {
 		text = append(text, "The generator was short of CPU time, so join times and stalls are worse than the cluster's own.\n"...)
 	}
 	if generator.FirstError != "" {

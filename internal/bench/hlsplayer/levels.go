@@ -1,0 +1,115 @@
+package hlsplayer
+
+import (
+	"fmt"
+	"net/url"
+	"strconv"
+	"time"
+)
+
+// level is one variant on one pathway.
+type level struct {
+	pathway, stableID           string
+	url                         *url.URL
+	peakBitrate, averageBitrate float64
+	// playlist is nil before the first load.
+	playlist *mediaPlaylist
+	// loadErrorCount counts the errors that caused a switch, and segmentErrorCount the failed segment requests.
+	loadErrorCount, segmentErrorCount int
+}
+
+// levelState is the levels of the current pathway, of which one has its playlist reloaded.
+type levelState struct {
+	// list is in ascending order of bitrate.
+	list []*level
+	// loading is the level that had loadIndex when it was chosen.
+	loading   *level
+	loadIndex int
+	request   *request
+	// generation increases with each request, which cancels a scheduled reload.
+	generation         int
+	playlistErrorCount int
+	// lastLoadDuration is the time from the first to the last byte of the latest playlist.
+	lastLoadDuration time.Duration
+}
+
+func (p *player) setLoadLevel(index int) {
+	if levels := &p.levels; levels.loading != levels.list[index] {
+		levels.loading, levels.loadIndex, p.stream.isMonitored = levels.list[index], index, false
+		p.loadPlaylist(levels.loading.url)
+	}
+}
+
+func (p *player) loadPlaylist(address *url.URL) {
+	p.levels.request.abort()
+	p.levels.generation++
+	p.levels.request = p.fetch(address.String(), &playlistPolicy, p.handlePlaylist)
+}
+
+func (p *player) scheduleReload(delay time.Duration) {
+	generation := p.levels.generation
+	p.callAfter(delay, func() {
+		if p.levels.generation == generation {
+			p.loadPlaylist(p.levels.loading.url)
+		}
+	})
+}
+
+func (p *player) handlePlaylist(result *response) {
+	var playlist *mediaPlaylist
+	if result.err == nil {
+		playlist, result.err = parseMediaPlaylist(result.url, result.body.String())
+	}
+	if result.err != nil {
+		p.handlePlaylistError(result)
+		return
+	}
+	level, previous := p.levels.loading, p.levels.loading.playlist
+	playlist.loadTime = result.startTime.Add(time.Duration(result.firstByteDelay.Load()))
+	p.levels.playlistErrorCount, p.levels.lastLoadDuration = 0, time.Since(playlist.loadTime)
+	if level.playlist = playlist; level.segmentErrorCount == 0 {
+		level.loadErrorCount = 0
+	}
+	switch {
+	case playlist.hasEnded:
+	case previous != nil && playlist.getLastSequence() <= previous.getLastSequence():
+		playlist.missCount = previous.missCount + 1
+		p.scheduleReload(playlist.targetDuration/2 - time.Since(result.startTime))
+	case playlist.canBlockReload:
+		p.loadPlaylist(setQueryParameter(level.url, "_HLS_msn", strconv.FormatUint(playlist.getLastSequence()+1, 10)))
+	default:
+		p.scheduleReload(min(playlist.targetDuration, playlist.segments[len(playlist.segments)-1].duration) - time.Since(result.startTime))
+	}
+	p.applyPlaylist(playlist)
+}
+
+func (p *player) handlePlaylistError(result *response) {
+	isRetried, isBelowLimit, delay := result.getRetry(&playlistPolicy, p.levels.playlistErrorCount)
+	p.levels.playlistErrorCount++
+	switch {
+	case !isRetried && p.switchAfterError(p.levels.loadIndex):
+	case isBelowLimit:
+		p.scheduleReload(delay)
+	default:
+		p.fatalErr = fmt.Errorf("load a media playlist: %w", result.err)
+	}
+}
+
+// switchAfterError moves to the next lower level without an error, wrapping around, or else to another pathway.
+func (p *player) switchAfterError(failedIndex int) (isResolved bool) {
+	levels := &p.levels
+	levels.list[failedIndex].loadErrorCount++
+	for distance := len(levels.list) - 1; distance > 0; distance-- {
+		if index := (levels.loadIndex + distance) % len(levels.list); levels.list[index].loadErrorCount == 0 {
+			levels.playlistErrorCount = 0
+			p.forceLevel(index)
+			return true
+		}
+	}
+	return p.penalizePathway()
+}
+
+func (p *player) forceLevel(index int) {
+	p.selection.forcedIndex = index
+	p.setLoadLevel(index)
+}

@@ -1,0 +1,160 @@
+package hlsplayer
+
+import (
+	"cmp"
+	"errors"
+	"iter"
+	"net/url"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// defaultPathway is the pathway of a variant that names none.
+const defaultPathway = "."
+
+var attributePattern = regexp.MustCompile(`([A-Z0-9-]+)=(?:"([^"]*)"|([^,]*))`)
+
+type multivariantPlaylist struct {
+	// variants is in the playlist's order.
+	variants []*level
+	// steeringURL is nil without Content Steering.
+	steeringURL *url.URL
+	pathway     string
+	// startOffset is nil without EXT-X-START.
+	startOffset *time.Duration
+}
+
+type mediaPlaylist struct {
+	// segments is never empty.
+	segments                 []segment
+	duration, targetDuration time.Duration
+	holdBack                 time.Duration
+	startOffset              *time.Duration
+	canBlockReload, hasEnded bool
+
+	// loadTime is when the response began. missCount counts the reloads before it that brought nothing new.
+	loadTime  time.Time
+	missCount int
+}
+
+type segment struct {
+	sequence uint64
+	url      *url.URL
+	duration time.Duration
+	isGap    bool
+}
+
+func (m *mediaPlaylist) getFirstSequence() uint64 { return m.segments[0].sequence }
+func (m *mediaPlaylist) getLastSequence() uint64  { return m.segments[len(m.segments)-1].sequence }
+
+// listLines yields the name and value of each tag, and an empty name with each URI.
+func listLines(text string) iter.Seq2[string, string] {
+	return func(yield func(string, string) bool) {
+		for line := range strings.Lines(text) {
+			name, value := "", strings.TrimSpace(line)
+			if strings.HasPrefix(value, "#") {
+				name, value, _ = strings.Cut(value, ":")
+			}
+			if name+value != "" && !yield(name, value) {
+				return
+			}
+		}
+	}
+}
+
+func parseAttributes(text string) map[string]string {
+	attributes := make(map[string]string)
+	for _, match := range attributePattern.FindAllStringSubmatch(text, -1) {
+		attributes[match[1]] = match[2] + match[3]
+	}
+	return attributes
+}
+
+// parseNumber returns 0 for an absent or invalid number, as hls.js does.
+func parseNumber(text string) float64 {
+	number, _ := strconv.ParseFloat(text, 64)
+	return number
+}
+
+func parseSeconds(text string) time.Duration { return toDuration(parseNumber(text)) }
+
+func toDuration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
+
+func parseMultivariantPlaylist(base *url.URL, text string) (*multivariantPlaylist, error) {
+	playlist := &multivariantPlaylist{pathway: defaultPathway}
+	var variant map[string]string
+	for name, value := range listLines(text) {
+		var err error
+		switch name {
+		case "#EXT-X-START":
+			playlist.startOffset = new(parseSeconds(parseAttributes(value)["TIME-OFFSET"]))
+		case "#EXT-X-CONTENT-STEERING":
+			attributes := parseAttributes(value)
+			playlist.pathway = cmp.Or(attributes["PATHWAY-ID"], defaultPathway)
+			playlist.steeringURL, err = base.Parse(attributes["SERVER-URI"])
+		case "#EXT-X-STREAM-INF":
+			variant = parseAttributes(value)
+		case "":
+			added := &level{
+				pathway: cmp.Or(variant["PATHWAY-ID"], defaultPathway), stableID: variant["STABLE-VARIANT-ID"],
+				peakBitrate: parseNumber(variant["BANDWIDTH"]), averageBitrate: parseNumber(cmp.Or(variant["AVERAGE-BANDWIDTH"], variant["BANDWIDTH"])),
+			}
+			added.url, err = base.Parse(value)
+			playlist.variants = append(playlist.variants, added)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if len(playlist.variants) == 0 {
+		return nil, errors.New("the playlist has no variant")
+	}
+	return playlist, nil
+}
+
+func parseMediaPlaylist(base *url.URL, text string) (*mediaPlaylist, error) {
+	playlist := &mediaPlaylist{}
+	var next segment
+	for name, value := range listLines(text) {
+		var err error
+		switch name {
+		case "#EXT-X-TARGETDURATION":
+			playlist.targetDuration = parseSeconds(value)
+		case "#EXT-X-MEDIA-SEQUENCE":
+			next.sequence, err = strconv.ParseUint(value, 10, 64)
+		case "#EXT-X-SERVER-CONTROL":
+			attributes := parseAttributes(value)
+			playlist.canBlockReload, playlist.holdBack = attributes["CAN-BLOCK-RELOAD"] == "YES", parseSeconds(attributes["HOLD-BACK"])
+		case "#EXT-X-START":
+			playlist.startOffset = new(parseSeconds(parseAttributes(value)["TIME-OFFSET"]))
+		case "#EXT-X-ENDLIST":
+			playlist.hasEnded = true
+		case "#EXT-X-GAP":
+			next.isGap = true
+		case "#EXTINF":
+			seconds, _, _ := strings.Cut(value, ",")
+			next.duration = parseSeconds(seconds)
+		case "":
+			next.url, err = base.Parse(value)
+			playlist.segments, playlist.duration = append(playlist.segments, next), playlist.duration+next.duration
+			next = segment{sequence: next.sequence + 1}
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if len(playlist.segments) == 0 || playlist.targetDuration <= 0 {
+		return nil, errors.New("the playlist has no segment or no target duration")
+	}
+	return playlist, nil
+}
+
+// setQueryParameter returns a copy of address with one more parameter.
+func setQueryParameter(address *url.URL, name, value string) *url.URL {
+	changed, query := *address, address.Query()
+	query.Set(name, value)
+	changed.RawQuery = query.Encode()
+	return &changed
+}

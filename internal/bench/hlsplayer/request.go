@@ -1,0 +1,191 @@
+package hlsplayer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"regexp"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	firstRetryDelay = time.Second
+	maxRetryDelay   = 8 * time.Second
+	// connectionWaitTimeout bounds the wait for a request to take an idle connection, which
+	// the next request must not take first. Without an idle one, the wait lasts this long.
+	connectionWaitTimeout = time.Millisecond
+	// maxBodyLength is above the limit for a segment.
+	maxBodyLength = 64 << 20
+)
+
+// loadPolicy is one of the default load policies of hls.js.
+type loadPolicy struct {
+	firstByteTimeout, timeout          time.Duration
+	timeoutRetryCount, errorRetryCount int
+}
+
+var (
+	manifestPolicy = loadPolicy{20 * time.Second, 20 * time.Second, 2, 1}
+	playlistPolicy = loadPolicy{10 * time.Second, 20 * time.Second, 2, 2}
+	segmentPolicy  = loadPolicy{10 * time.Second, 120 * time.Second, 4, 6}
+	steeringPolicy = loadPolicy{10 * time.Second, 20 * time.Second, 2, 1}
+)
+
+var (
+	errTimeout    = errors.New("the request timed out")
+	errNoResponse = errors.New("the connection failed")
+)
+
+// browserHeader is what Chromium adds to a request of a page on another origin.
+var browserHeader = http.Header{
+	"User-Agent": {"Mozilla/5.0 (X11; Linux x86_64) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/156.0.0.0 Safari/537.36"},
+	"Sec-Ch-Ua":  {`"Chromium";v="156", "Not_A Brand";v="24"`}, "Sec-Ch-Ua-Mobile": {"?0"}, "Sec-Ch-Ua-Platform": {`"Linux"`},
+	"Accept": {"*/*"}, "Accept-Language": {"en-US,en;q=0.9"}, "Origin": {"https://www.example.com"}, "Referer": {"https://www.example.com/"},
+	"Sec-Fetch-Site": {"cross-site"}, "Sec-Fetch-Mode": {"cors"}, "Sec-Fetch-Dest": {"empty"},
+}
+
+var (
+	preconnectLink = regexp.MustCompile(`<https://([^/>]+)[^>]*>[^,]*rel="?preconnect`)
+	bodyBuffers    = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+)
+
+// request is one HTTP request in progress.
+type request struct {
+	cancel    context.CancelCauseFunc
+	startTime time.Time
+	// firstByteDelay is 0 until the response's header has arrived.
+	firstByteDelay, loadedLength atomic.Int64
+}
+
+// response is the result of a request. Its body is valid during the callback.
+type response struct {
+	*request
+	// url is the last of any redirects.
+	url    *url.URL
+	status int
+	header http.Header
+	body   *bytes.Buffer
+	err    error
+}
+
+// getRetry returns the limit and the delay of policy for a failed response that retryCount retries preceded.
+// hls.js retries neither a status from 400 to 499 nor a failed connection.
+func (r *response) getRetry(policy *loadPolicy, retryCount int) (isRetried, isBelowLimit bool, delay time.Duration) {
+	if errors.Is(r.err, errTimeout) {
+		return retryCount < policy.timeoutRetryCount, retryCount < policy.timeoutRetryCount, 0
+	}
+	isBelowLimit = retryCount < policy.errorRetryCount
+	return isBelowLimit && r.status >= http.StatusInternalServerError, isBelowLimit, min(firstRetryDelay<<min(retryCount, 3), maxRetryDelay)
+}
+
+// fetch starts a request. Unless that is aborted, handle gets the response on the player's goroutine.
+func (p *player) fetch(address string, policy *loadPolicy, handle func(*response)) *request {
+	ctx, cancel := context.WithCancelCause(p.ctx)
+	r := &request{cancel: cancel, startTime: time.Now()}
+	hasConnection := make(chan struct{})
+	reportConnection := sync.OnceFunc(func() { close(hasConnection) })
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { reportConnection() }})
+	go func() {
+		result := &response{request: r, body: bodyBuffers.Get().(*bytes.Buffer)}
+		result.err = p.receiveResponse(ctx, address, policy, result)
+		p.post(func() {
+			if !errors.Is(context.Cause(ctx), context.Canceled) {
+				p.reportRefusal(result)
+				handle(result)
+			}
+			r.abort()
+			result.body.Reset()
+			bodyBuffers.Put(result.body)
+		})
+	}()
+	select {
+	case <-hasConnection:
+	case <-time.After(connectionWaitTimeout):
+	}
+	return r
+}
+
+func (p *player) fetchWithRetries(address string, policy *loadPolicy, retryCount int, handle func(*response)) {
+	p.fetch(address, policy, func(result *response) {
+		if isRetried, _, delay := result.getRetry(policy, retryCount); result.err != nil && isRetried {
+			p.callAfter(delay, func() { p.fetchWithRetries(address, policy, retryCount+1, handle) })
+		} else {
+			handle(result)
+		}
+	})
+}
+
+// abort ends the request, if there is one. That closes an HTTP/1.1 connection, as in a browser.
+func (r *request) abort() {
+	if r != nil {
+		r.cancel(context.Canceled)
+	}
+}
+
+func (p *player) receiveResponse(ctx context.Context, address string, policy *loadPolicy, result *response) error {
+	timer := time.AfterFunc(policy.firstByteTimeout, func() { result.cancel(errTimeout) })
+	defer timer.Stop()
+	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	if err != nil {
+		return err
+	}
+	httpRequest.Header = browserHeader
+	httpResponse, err := (&http.Client{Transport: p.Transport}).Do(httpRequest)
+	if err == nil {
+		defer httpResponse.Body.Close()
+		result.firstByteDelay.Store(max(1, int64(time.Since(result.startTime))))
+		timer.Reset(policy.timeout - time.Since(result.startTime))
+		p.followPreconnectLinks(httpResponse.Header)
+		result.body.Grow(int(min(max(0, httpResponse.ContentLength), maxBodyLength)) + bytes.MinRead)
+		_, err = result.body.ReadFrom(&progressReader{io.LimitReader(httpResponse.Body, maxBodyLength), result.request})
+	}
+	switch {
+	case errors.Is(context.Cause(ctx), errTimeout):
+		return errTimeout
+	case err != nil:
+		// The error of Do would repeat the URL, which holds the viewer's token.
+		return fmt.Errorf("%w: %s", errNoResponse, httpRequest.URL.Host)
+	}
+	result.url, result.status, result.header = httpResponse.Request.URL, httpResponse.StatusCode, httpResponse.Header
+	if result.status/100 != 2 {
+		return fmt.Errorf("%s answered %s: %.100s", result.url.Host, httpResponse.Status, bytes.TrimSpace(result.body.Bytes()))
+	}
+	return nil
+}
+
+func (p *player) followPreconnectLinks(header http.Header) {
+	transport, canPreconnect := p.Transport.(interface{ Preconnect(host string) })
+	for _, links := range header.Values("Link") {
+		for _, match := range preconnectLink.FindAllStringSubmatch(links, -1) {
+			if canPreconnect {
+				transport.Preconnect(match[1])
+			}
+		}
+	}
+}
+
+func (p *player) reportRefusal(result *response) {
+	if seconds, err := strconv.Atoi(result.header.Get("Retry-After")); err == nil && result.err != nil {
+		p.retryAfter = time.Duration(seconds) * time.Second
+		p.HandleEvent(Event{Kind: EventRefusal})
+	}
+}
+
+type progressReader struct {
+	source  io.Reader
+	request *request
+}
+
+func (r *progressReader) Read(buffer []byte) (int, error) {
+	length, err := r.source.Read(buffer)
+	r.request.loadedLength.Add(int64(length))
+	return length, err
+}

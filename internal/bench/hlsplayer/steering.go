@@ -1,0 +1,145 @@
+package hlsplayer
+
+import (
+	"cmp"
+	"encoding/json"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+)
+
+const (
+	defaultSteeringTTL = 300 * time.Second
+	pathwayPenalty     = 300 * time.Second
+)
+
+// steeringState is the player's side of Content Steering.
+type steeringState struct {
+	pathway  string
+	priority []string
+	ttl      time.Duration
+	// penaltyTimes holds when each pathway failed.
+	penaltyTimes map[string]time.Time
+}
+
+type steeringManifest struct {
+	Version   int            `json:"VERSION"`
+	TTL       float64        `json:"TTL"`
+	ReloadURI string         `json:"RELOAD-URI"`
+	Priority  []string       `json:"PATHWAY-PRIORITY"`
+	Clones    []pathwayClone `json:"PATHWAY-CLONES"`
+}
+
+type pathwayClone struct {
+	ID          string `json:"ID"`
+	BaseID      string `json:"BASE-ID"`
+	Replacement struct {
+		Host        string            `json:"HOST"`
+		Parameters  map[string]string `json:"PARAMS"`
+		VariantURIs map[string]string `json:"PER-VARIANT-URIS"`
+	} `json:"URI-REPLACEMENT"`
+}
+
+func (p *player) startSteering() {
+	p.steering = steeringState{pathway: p.manifest.pathway, ttl: defaultSteeringTTL, penaltyTimes: make(map[string]time.Time)}
+	for _, variant := range p.manifest.variants {
+		if !slices.Contains(p.steering.priority, variant.pathway) {
+			p.steering.priority = append(p.steering.priority, variant.pathway)
+		}
+	}
+	if !slices.Contains(p.steering.priority, p.steering.pathway) {
+		p.steering.pathway = p.steering.priority[0]
+	}
+	p.levels.list = p.listLevels(p.steering.pathway)
+}
+
+func (p *player) listLevels(pathway string) []*level {
+	levels := slices.DeleteFunc(slices.Clone(p.manifest.variants), func(variant *level) bool { return variant.pathway != pathway })
+	slices.SortStableFunc(levels, func(a, b *level) int { return cmp.Compare(a.peakBitrate, b.peakBitrate) })
+	return levels
+}
+
+func (p *player) loadSteeringManifest(address *url.URL) {
+	requested := setQueryParameter(address, "_HLS_pathway", p.steering.pathway)
+	requested = setQueryParameter(requested, "_HLS_throughput", strconv.Itoa(int(p.selection.bandwidth.getEstimate())))
+	p.fetchWithRetries(requested.String(), &steeringPolicy, 0, func(result *response) {
+		if result.status == http.StatusGone || result.status == http.StatusTooManyRequests {
+			return
+		}
+		var manifest steeringManifest
+		if result.err == nil && json.Unmarshal(result.body.Bytes(), &manifest) == nil {
+			if manifest.Version != 1 {
+				return
+			}
+			if reloadURL, err := requested.Parse(manifest.ReloadURI); err == nil && manifest.ReloadURI != "" {
+				address = reloadURL
+			}
+			p.applySteeringManifest(&manifest)
+		}
+		p.callAfter(p.steering.ttl, func() { p.loadSteeringManifest(address) })
+	})
+}
+
+func (p *player) applySteeringManifest(manifest *steeringManifest) {
+	p.steering.ttl = toDuration(manifest.TTL)
+	for index := range manifest.Clones {
+		if clone := &manifest.Clones[index]; len(p.listLevels(clone.ID)) == 0 {
+			for _, base := range p.listLevels(clone.BaseID) {
+				p.manifest.variants = append(p.manifest.variants, clone.cloneLevel(base))
+			}
+		}
+	}
+	if manifest.Priority != nil {
+		p.steering.priority = manifest.Priority
+		p.choosePathway()
+	}
+}
+
+func (c *pathwayClone) cloneLevel(base *level) *level {
+	cloned := &level{pathway: c.ID, stableID: base.stableID, peakBitrate: base.peakBitrate, averageBitrate: base.averageBitrate, url: new(*base.url)}
+	if address, err := url.Parse(c.Replacement.VariantURIs[base.stableID]); err == nil && address.IsAbs() {
+		cloned.url = address
+		return cloned
+	}
+	if c.Replacement.Host != "" {
+		cloned.url.Host = net.JoinHostPort(c.Replacement.Host, cmp.Or(base.url.Port(), "443"))
+	}
+	for name, value := range c.Replacement.Parameters {
+		cloned.url = setQueryParameter(cloned.url, name, value)
+	}
+	return cloned
+}
+
+// penalizePathway reports whether another pathway replaced the current one.
+func (p *player) penalizePathway() bool {
+	failed := p.steering.pathway
+	if !p.isPenalized(failed) {
+		p.steering.penaltyTimes[failed] = time.Now()
+	}
+	p.choosePathway()
+	return p.steering.pathway != failed
+}
+
+func (p *player) isPenalized(pathway string) bool {
+	penaltyTime, hasFailed := p.steering.penaltyTimes[pathway]
+	return hasFailed && time.Since(penaltyTime) <= pathwayPenalty
+}
+
+// choosePathway keeps the level's index, and lets a segment request to the former pathway continue.
+func (p *player) choosePathway() {
+	for _, pathway := range p.steering.priority {
+		levels := p.listLevels(pathway)
+		if p.isPenalized(pathway) || len(levels) == 0 {
+			continue
+		}
+		if pathway != p.steering.pathway {
+			index := min(p.chooseLevel(), len(levels)-1)
+			p.steering.pathway, p.levels.list = pathway, levels
+			p.forceLevel(index)
+		}
+		return
+	}
+}

@@ -1,0 +1,172 @@
+package hlsplayer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+)
+
+const (
+	// liveSyncTargetCount is how many target durations behind the playlist's end a live player starts.
+	liveSyncTargetCount = 3
+	// liveSyncIncreasePerStall moves the live position back after each stall, by at most one target duration in all.
+	liveSyncIncreasePerStall = time.Second
+	// lookUpTolerance is how close to the end of a segment a position selects the next one.
+	lookUpTolerance = 250 * time.Millisecond
+	// maxMissCount is the number of unchanged reloads after which the age of a playlist no longer matters.
+	maxMissCount = 3
+	// The player buffers maxBufferBytes, but at least minBufferGoal and at most maxBufferGoal.
+	maxBufferBytes               = 60e6
+	minBufferGoal, maxBufferGoal = 30 * time.Second, 600 * time.Second
+)
+
+// streamState is the download of segments, one at a time, and the buffer that they fill.
+type streamState struct {
+	// nextSequence is valid once hasPosition is set. Playback of that segment begins at startOffset.
+	hasPosition, hasStarted bool
+	nextSequence            uint64
+	startOffset             time.Duration
+	// bufferEndTime is when playback reaches the end of the buffer.
+	bufferEndTime time.Time
+	stallCount    int
+
+	// request downloads segment from the level with levelIndex, and is nil between downloads.
+	request    *request
+	segment    segment
+	levelIndex int
+	// isMonitored is set while checkSlowDownload applies. A change of level clears it.
+	isMonitored bool
+	retryTime   time.Time
+}
+
+func (s *streamState) getBufferDuration() time.Duration { return max(0, time.Until(s.bufferEndTime)) }
+
+func (s *streamState) abortDownload() {
+	s.request.abort()
+	s.request = nil
+}
+
+// applyPlaylist sets the start position, and seeks if a frozen playhead has left the playlist.
+func (p *player) applyPlaylist(playlist *mediaPlaylist) {
+	stream := &p.stream
+	if stream.levelIndex != p.levels.loadIndex {
+		stream.abortDownload()
+	}
+	switch {
+	case !stream.hasStarted && stream.request == nil:
+		stream.nextSequence, stream.startOffset = playlist.findSegment(p.getStartPosition(playlist))
+		stream.hasPosition = true
+	case stream.hasStarted && stream.nextSequence < playlist.getFirstSequence() && stream.getBufferDuration() == 0:
+		stream.abortDownload()
+		sequence, offset := playlist.findSegment(p.getLivePosition(playlist))
+		p.skipUntil(sequence, false)
+		stream.startOffset = offset
+	}
+}
+
+// getStartPosition and getLivePosition return media time from the beginning of playlist.
+func (p *player) getStartPosition(playlist *mediaPlaylist) time.Duration {
+	switch offset := cmp.Or(p.manifest.startOffset, playlist.startOffset); {
+	case offset != nil && *offset < 0:
+		return max(0, playlist.duration+*offset)
+	case offset != nil:
+		return *offset
+	case playlist.hasEnded:
+		return 0
+	}
+	return p.getLivePosition(playlist)
+}
+
+func (p *player) getLivePosition(playlist *mediaPlaylist) time.Duration {
+	latency := cmp.Or(playlist.holdBack, liveSyncTargetCount*playlist.targetDuration) +
+		min(time.Duration(p.stream.stallCount)*liveSyncIncreasePerStall, playlist.targetDuration)
+	return max(0, playlist.duration-max(latency-time.Since(playlist.loadTime), playlist.targetDuration))
+}
+
+func (m *mediaPlaylist) findSegment(position time.Duration) (sequence uint64, offset time.Duration) {
+	for _, segment := range m.segments {
+		if position < segment.duration-min(lookUpTolerance, segment.duration/2) {
+			return segment.sequence, max(0, position)
+		}
+		position -= segment.duration
+	}
+	return m.getLastSequence() + 1, 0
+}
+
+func (p *player) skipUntil(sequence uint64, isGap bool) {
+	if p.stream.hasStarted {
+		p.HandleEvent(Event{Kind: EventSkip, Sequence: p.stream.nextSequence, LastSequence: sequence - 1, IsGap: isGap})
+	}
+	p.stream.nextSequence, p.stream.startOffset = sequence, 0
+}
+
+// loadNextSegment chooses the level, and requests the next segment once that level's playlist lists it.
+func (p *player) loadNextSegment() {
+	stream := &p.stream
+	if stream.request != nil || time.Now().Before(stream.retryTime) {
+		return
+	}
+	p.setLoadLevel(p.chooseLevel())
+	level, playlist := p.levels.loading, p.levels.loading.playlist
+	bufferGoal := min(max(toDuration(8*maxBufferBytes/max(1, level.peakBitrate)), minBufferGoal), maxBufferGoal)
+	if playlist == nil || !stream.hasPosition || playlist.isExpired() || stream.getBufferDuration() >= bufferGoal {
+		return
+	}
+	if stream.nextSequence < playlist.getFirstSequence() {
+		p.skipUntil(playlist.getFirstSequence(), false)
+	}
+	for stream.request == nil && stream.nextSequence <= playlist.getLastSequence() {
+		if stream.segment = playlist.segments[stream.nextSequence-playlist.getFirstSequence()]; stream.segment.isGap {
+			p.skipUntil(stream.nextSequence+1, true)
+			continue
+		}
+		stream.levelIndex, stream.isMonitored = p.levels.loadIndex, true
+		stream.request = p.fetch(stream.segment.url.String(), &segmentPolicy, func(result *response) { p.handleSegment(level, result) })
+	}
+}
+
+func (m *mediaPlaylist) isExpired() bool {
+	return !m.hasEnded && m.missCount < maxMissCount && time.Since(m.loadTime) > m.duration+m.targetDuration
+}
+
+func (p *player) handleSegment(level *level, result *response) {
+	stream, now := &p.stream, time.Now()
+	if stream.request = nil; result.err != nil {
+		p.handleSegmentError(result)
+		return
+	}
+	level.loadErrorCount, level.segmentErrorCount = 0, 0
+	p.selection.recordSegment(stream.levelIndex, result.request)
+	p.HandleEvent(Event{
+		Kind: EventSegment, Sequence: stream.nextSequence, StartOffset: stream.startOffset,
+		Data: result.body.Bytes(), Host: result.url.Host, Bitrate: int64(level.averageBitrate),
+	})
+	if stream.hasStarted && now.After(stream.bufferEndTime) {
+		stream.stallCount++
+	}
+	stream.bufferEndTime = now.Add(stream.getBufferDuration() + stream.segment.duration - stream.startOffset)
+	stream.nextSequence, stream.startOffset, stream.hasStarted = stream.nextSequence+1, 0, true
+}
+
+func (p *player) handleSegmentError(result *response) {
+	stream, errorCount := &p.stream, 0
+	for _, level := range p.levels.list {
+		errorCount += level.segmentErrorCount
+	}
+	failedIndex := min(stream.levelIndex, len(p.levels.list)-1)
+	p.levels.list[failedIndex].segmentErrorCount++
+	if errors.Is(result.err, errTimeout) {
+		p.selection.recordInterruption(result.request)
+	}
+	isRetried, isBelowLimit, delay := result.getRetry(&segmentPolicy, errorCount)
+	switch playlist := p.levels.loading.playlist; {
+	case !isRetried && p.switchAfterError(failedIndex):
+	case !isRetried && playlist != nil && stream.nextSequence < playlist.getLastSequence():
+		p.skipUntil(stream.nextSequence+1, false)
+	case isBelowLimit:
+		stream.retryTime = time.Now().Add(delay)
+	default:
+		p.fatalErr = fmt.Errorf("load segment %d: %w", stream.nextSequence, result.err)
+	}
+}

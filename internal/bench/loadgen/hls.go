@@ -1,0 +1,158 @@
+package loadgen
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench/netem"
+	"github.com/bolero-sports/spillway/internal/bench/tcppath"
+	"github.com/bolero-sports/spillway/internal/system/wait"
+)
+
+const (
+	// minHLSVisitsPerShard is about the audience whose packets one thread forwards in time, at the highest rendition.
+	minHLSVisitsPerShard = 100
+	// coresPerHLSShard leaves the other cores to TLS, the native viewers and the nodes.
+	coresPerHLSShard = 3
+	// hlsRandomStream separates the draws of HLS shards from those of the others.
+	hlsRandomStream = 1 << 16
+)
+
+// hlsShard runs stock HLS players, each on its own goroutine, and forwards their packets through their links.
+// Unlike a native viewer, they run on the real clock, because the kernel's TCP does.
+type hlsShard struct {
+	config    *Config
+	network   *network
+	forwarder *tcppath.Forwarder
+	visits    []visit
+	// viewers holds the latest viewer of each address.
+	viewers [tcppath.AddressCount]atomic.Pointer[hlsViewer]
+	// random belongs to the forwarder's goroutine.
+	random netem.Random
+
+	// mutex serializes the use of observer.
+	mutex    sync.Mutex
+	observer *observer
+}
+
+func (g *Generator) createHLSShards(visits []visit) error {
+	if len(visits) == 0 {
+		return nil
+	}
+	shardCount := min(runtime.GOMAXPROCS(0)/coresPerHLSShard, len(visits)/minHLSVisitsPerShard, tcppath.MaxForwarderCount)
+	for index, ownVisits := range divideVisits(visits, max(1, shardCount)) {
+		s := &hlsShard{
+			config: &g.config, network: g.network, visits: ownVisits, observer: newObserver(g.run, g.history),
+			random: netem.NewRandom(g.config.Scenario.Seed, uint64(g.config.MachineIndex)<<machineIDShift|uint64(hlsRandomStream+index)),
+		}
+		var err error
+		if s.forwarder, err = tcppath.NewForwarder(tcppath.Config{
+			MachineIndex: g.config.MachineIndex, Index: index, Start: g.config.Start, Relays: g.config.Relays,
+			ScheduleTrain: s.scheduleTrain, RecordLag: s.observer.recorder.GetResult().Health.PacketLag.AddDuration,
+		}); err != nil {
+			return fmt.Errorf("HLS viewers need root or a user namespace, and /dev/net/tun: %w", err)
+		}
+		g.hlsShards = append(g.hlsShards, s)
+	}
+	return nil
+}
+
+func (s *hlsShard) getTime() time.Duration { return time.Since(s.config.Start) }
+
+func (s *hlsShard) runViewers(ctx context.Context) error {
+	forwardCtx, stopForwarding := context.WithCancel(ctx)
+	var forwarder, viewers sync.WaitGroup
+	forwarder.Go(func() { s.forwarder.Run(forwardCtx) })
+	defer forwarder.Wait()
+	defer stopForwarding()
+	defer viewers.Wait()
+	// freeIndexes hands out the address that has been unused the longest, for which servers remember the least.
+	freeIndexes := make(chan int, tcppath.AddressCount)
+	for index := range tcppath.AddressCount {
+		freeIndexes <- index
+	}
+	for position := range s.visits {
+		visit := &s.visits[position]
+		if err := wait.Sleep(ctx, visit.join-s.getTime()); err != nil {
+			return err
+		}
+		if len(freeIndexes) == 0 {
+			return fmt.Errorf("one thread runs at most %d HLS viewers at once", tcppath.AddressCount)
+		}
+		index := <-freeIndexes
+		v, err := newHLSViewer(s, visit, index)
+		if err != nil {
+			return err
+		}
+		s.viewers[index].Store(v)
+		viewers.Go(func() {
+			v.play(ctx)
+			freeIndexes <- index
+		})
+	}
+	viewers.Wait()
+	return ctx.Err()
+}
+
+// scheduleTrain passes packets through an edge's egress queue, any fault on the path, and the viewer's link.
+func (s *hlsShard) scheduleTrain(train *tcppath.Train) {
+	server, run := s.network.serversByAddress[train.Server], s.observer.run
+	if server == nil || train.ViewerIndex < 0 || train.ViewerIndex >= len(s.viewers) {
+		return
+	}
+	v := s.viewers[train.ViewerIndex].Load()
+	if v == nil {
+		return
+	}
+	conditions := run.GetConditions(server.node, train.SentAt)
+	pathDelay := conditions.Delay + s.config.Scenario.GetRegionRTT(int(v.visit.region), server.region)/2
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	var byteCount int64
+	for index, length := range train.Lengths {
+		byteCount += int64(length)
+		departure, isDelivered := train.SentAt, true
+		if train.IsDownstream && server.isEdge {
+			departure, isDelivered = server.enqueuePacket(train.SentAt, length, conditions.CapacityFactor)
+		}
+		if !isDelivered || conditions.Loss > 0 && s.random.DrawFraction() < conditions.Loss {
+			continue
+		}
+		send := v.link.SendUpstreamPacket
+		if train.IsDownstream {
+			send = v.link.SendDownstream
+		}
+		if arrival, isDelivered := send(departure, length); isDelivered {
+			train.Arrivals[index] = arrival + pathDelay
+		}
+	}
+	if train.IsDownstream && server.isEdge {
+		run.AddSentBytes(server.node, train.SentAt, byteCount)
+		v.sentBytes += byteCount
+	} else if train.IsDownstream {
+		v.steeringBytes += byteCount
+	}
+}
+
+// close records the emulation's own losses, and deletes the devices.
+func (s *hlsShard) close() error {
+	stats, err := s.forwarder.Close()
+	health := &s.observer.recorder.GetResult().Health
+	health.DatagramCount, health.DroppedDatagramCount = stats.PacketCount, stats.DropCount
+	return err
+}
+
+// enqueuePacket returns the time at which a packet has left an edge, or false if its egress queue drops it.
+func (s *server) enqueuePacket(sentAt time.Duration, length int, capacityFactor float64) (departure time.Duration, isAccepted bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.queue == nil {
+		s.queue = netem.NewEgressQueue(s.capacity)
+	}
+	s.queue.SetCapacity(s.capacity * capacityFactor)
+	return s.queue.Enqueue(sentAt, length)
+}

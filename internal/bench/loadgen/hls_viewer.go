@@ -1,0 +1,147 @@
+package loadgen
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench/history"
+	"github.com/bolero-sports/spillway/internal/bench/hlsplayer"
+	"github.com/bolero-sports/spillway/internal/bench/netem"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+)
+
+// viewerCertificateName is in every generated viewer certificate, whatever the machines' addresses.
+const viewerCertificateName = "localhost"
+
+// hlsViewer is one stock HLS player with its emulated link.
+type hlsViewer struct {
+	shard        *hlsShard
+	visit        *visit
+	addressIndex int
+	joinURLs     []string
+	// edge sent the latest segment. It is history.NoEdge before the first from an edge, and after a refusal.
+	edge     int
+	observed observedViewer
+
+	// mutex guards the remaining fields against the forwarder.
+	mutex sync.Mutex
+	link  netem.Link
+	// sentBytes came from edges since the previous event, and steeringBytes from steering since its previous segment.
+	sentBytes, steeringBytes int64
+}
+
+func newHLSViewer(s *hlsShard, visit *visit, addressIndex int) (*hlsViewer, error) {
+	plan := s.config.Scenario
+	channel := plan.Channels[visit.channel].Name
+	token, err := auth.MintToken(s.config.TokenKey, auth.Claims{
+		Audience: auth.AudienceHLS, Subject: strconv.FormatUint(visit.id, 36), Channels: []string{channel},
+		ExpiresAt: s.config.Start.Add(plan.Duration + tokenLifetimeMargin),
+	})
+	if err != nil {
+		return nil, fmt.Errorf("create viewer %d: %w", visit.id, err)
+	}
+	v := &hlsViewer{
+		shard: s, visit: visit, addressIndex: addressIndex, edge: history.NoEdge,
+		link: netem.NewLink(&s.network.linkClasses[visit.link], visit.linkSeed, visit.linkStart),
+	}
+	query := url.Values{"region": {plan.Regions[visit.region].Name}, "network": {visit.formatNetworkHint(plan)}}
+	if visit.replayOffset > 0 {
+		query.Set("replay", fmt.Sprintf("%dms", visit.replayOffset.Milliseconds()))
+	}
+	// As with DNS, the viewers of a region start at different nodes of it.
+	for _, nodes := range s.network.steering[visit.region] {
+		first := int(visit.linkSeed % uint64(len(nodes)))
+		for _, node := range slices.Concat(nodes[first:], nodes[:first]) {
+			v.joinURLs = append(v.joinURLs, hlsformat.FormatJoinURL(node.String(), token, channel)+"?"+query.Encode())
+		}
+	}
+	return v, nil
+}
+
+// play returns when the viewer has left. One that an error has stopped stays, frozen.
+func (v *hlsViewer) play(ctx context.Context) {
+	config := v.shard.config
+	join := history.Event{Kind: history.KindJoin, Lag: max(0, v.shard.getTime()-v.visit.join), Profile: v.visit.buildProfile(config.Scenario, &v.link)}
+	v.observeEvent(&join, v.visit.join)
+	leaveTime := min(v.visit.leave, config.Scenario.Duration)
+	ctx, cancel := context.WithDeadline(ctx, config.Start.Add(leaveTime))
+	defer cancel()
+	tlsConfig := &tls.Config{RootCAs: config.TrustedAuthorities, ServerName: viewerCertificateName}
+	hlsplayer.Play(ctx, hlsplayer.Config{
+		JoinURLs: v.joinURLs, Transport: hlsplayer.NewTransport(ctx, tlsConfig, v.dial),
+		HandleEvent: func(event hlsplayer.Event) { v.handleEvent(&event, min(v.shard.getTime(), leaveTime)) },
+	})
+	<-ctx.Done()
+	v.observeEvent(&history.Event{Kind: history.KindLeave}, min(v.shard.getTime(), leaveTime))
+	// Only the link must outlive the viewer, for the packets that close its connections.
+	v.joinURLs, v.observed = nil, observedViewer{}
+}
+
+// dial connects only to the scenario's own servers.
+func (v *hlsViewer) dial(ctx context.Context, host string) (net.Conn, error) {
+	server := v.findServer(host)
+	if server == nil {
+		return nil, fmt.Errorf("%s is not a node of the scenario", host)
+	}
+	return v.shard.forwarder.Dial(ctx, v.addressIndex, server.address)
+}
+
+func (v *hlsViewer) findServer(host string) *server {
+	address, _ := netip.ParseAddrPort(host) // No server has the zero address.
+	return v.shard.network.serversByAddress[address]
+}
+
+func (v *hlsViewer) handleEvent(source *hlsplayer.Event, now time.Duration) {
+	event := history.Event{Sequence: source.Sequence}
+	switch source.Kind {
+	case hlsplayer.EventSegment:
+		v.recordSender(v.findServer(source.Host), now)
+		channel, references := int(v.visit.channel), v.shard.network.references
+		event.Kind, event.Length, event.StartOffset, event.PlayAt = history.KindSegment, len(source.Data), source.StartOffset, now
+		// A playlist may list a segment of a lower rendition than its own.
+		event.Bitrate = references.findBitrate(channel, source.Sequence, len(source.Data), source.Bitrate)
+		event.Digest = references.computeDigest(channel, &event, source.Data)
+	case hlsplayer.EventSkip:
+		event.Kind, event.LastSequence, event.IsMissing = history.KindSkip, source.LastSequence, source.IsGap
+	case hlsplayer.EventRefusal:
+		event.Kind, v.edge = history.KindRetryAfter, history.NoEdge
+	case hlsplayer.EventFailed:
+		event.Kind, event.Error, v.edge = history.KindFailed, source.Err.Error(), history.NoEdge
+	}
+	v.observeEvent(&event, now)
+}
+
+// recordSender attaches the viewer to an edge that has sent a segment. If steering has, its whole connection counts as media.
+func (v *hlsViewer) recordSender(sender *server, now time.Duration) {
+	if !sender.isEdge {
+		v.mutex.Lock()
+		defer v.mutex.Unlock()
+		v.shard.observer.run.AddSteeringMediaBytes(now, v.steeringBytes)
+		v.sentBytes, v.steeringBytes = v.sentBytes+v.steeringBytes, 0
+	} else if sender.node != v.edge {
+		v.edge = sender.node
+		v.observeEvent(&history.Event{Kind: history.KindAttached}, now)
+	}
+}
+
+// observeEvent completes event with the fields that all kinds share.
+func (v *hlsViewer) observeEvent(event *history.Event, now time.Duration) {
+	s := v.shard
+	event.Viewer, event.Time, event.Edge = v.visit.id, now, v.edge
+	v.mutex.Lock()
+	describeLink(event, &v.link, &s.config.Scenario.Channels[v.visit.channel], now)
+	event.SentBytes, v.sentBytes = v.sentBytes, 0
+	v.mutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.observer.observeEvent(&v.observed, event)
+}
