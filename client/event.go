@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"errors"
 	"net/netip"
 	"time"
@@ -28,7 +29,7 @@ var (
 	ErrCorrupt        = viewer.ErrCorrupt
 )
 
-// Event is one of Segment, Skip, Jump, RenditionChange, RetryAfter, StreamLate,
+// Event is one of Segment, Part, Skip, End, Jump, RenditionChange, RetryAfter, StreamLate,
 // EdgeChange, TransportChange and Unreachable.
 type Event interface{ isEvent() }
 
@@ -60,8 +61,39 @@ type Segment struct {
 	// PlayAt is when playback should be at StartOffset within the segment.
 	PlayAt      time.Time
 	StartOffset time.Duration
-	// Stall is how long playback was frozen, waiting for this segment.
+	// Speed is the rate of playback: 1, or with Options.AdjustSpeed at times 0.95.
+	Speed float64
+	// Stall is how long playback was frozen, waiting for this segment. With Options.Parts it is in the parts instead.
 	Stall time.Duration
+}
+
+// Part is the next verified bytes of a segment, if Options.Parts is set. One to four of them hold all its bytes, and
+// precede its Segment, whose PlayAt is that of the first. A Skip can begin with a segment of which parts were delivered.
+type Part struct {
+	Sequence uint64
+	// Data begins at Offset within a segment of SegmentLength bytes. It belongs to the caller.
+	Data                  []byte
+	Offset, SegmentLength int
+	// Container, InitLength, Discontinuity, Bitrate and Duration describe the whole segment.
+	Container     Container
+	InitLength    int
+	Discontinuity uint32
+	Bitrate       int64
+	Duration      time.Duration
+	// PlayAt is when playback should be at StartOffset within the segment, and Speed its rate from there.
+	PlayAt      time.Time
+	StartOffset time.Duration
+	Speed       float64
+	// Stall is how long playback was frozen, waiting for this part.
+	Stall time.Duration
+}
+
+// End reports that the encoder has ended the channel. It takes the number Sequence, which has no media.
+// The stream stays open, and continues if the channel starts again.
+type End struct {
+	Sequence uint64
+	// PlayAt is when the last segment has played.
+	PlayAt time.Time
 }
 
 // SkipReason says why segments were not delivered.
@@ -114,8 +146,23 @@ type StreamLate struct {
 
 // EdgeChange reports the edge that now serves the stream, at the join and after each move.
 type EdgeChange struct {
-	Edge netip.AddrPort
+	Edge   netip.AddrPort
+	Reason MoveReason
 }
+
+// MoveReason says why a stream came to an edge.
+type MoveReason string
+
+const (
+	// MoveJoin is the start of playback, or a return from a replay to live.
+	MoveJoin MoveReason = "join"
+	// MoveFailover means that the previous edge fell silent or ended the session.
+	MoveFailover MoveReason = "failover"
+	// MoveLeave means that the previous edge drains, is cut off or is overloaded.
+	MoveLeave MoveReason = "leave"
+	// MoveRebalance means that this edge is nearer, or has room for a higher rendition.
+	MoveRebalance MoveReason = "rebalance"
+)
 
 // TransportChange reports that TransportAuto has changed between UDP and HTTPS.
 type TransportChange struct {
@@ -129,6 +176,8 @@ type Unreachable struct {
 }
 
 func (Segment) isEvent()         {}
+func (Part) isEvent()            {}
+func (End) isEvent()             {}
 func (Skip) isEvent()            {}
 func (Jump) isEvent()            {}
 func (RenditionChange) isEvent() {}
@@ -147,15 +196,23 @@ var (
 	}
 )
 
-// convertEvent returns the public form of any event but EventFailed. Its times count from epoch.
+// convertEvent returns the public form of an event that needs no state of the stream. Its times count from epoch.
 func convertEvent(event *viewer.Event, epoch time.Time) Event {
 	switch event.Kind {
 	case viewer.EventSegment:
 		return Segment{
 			Sequence: event.Sequence, Data: event.Data, Digest: event.Digest, Container: containers[event.Container],
 			InitLength: event.InitLength, Discontinuity: event.Discontinuity, Bitrate: event.Bitrate,
-			Duration: event.Duration, PlayAt: epoch.Add(event.PlayAt), StartOffset: event.StartOffset, Stall: event.Stall,
+			Duration: event.Duration, PlayAt: epoch.Add(event.PlayAt), StartOffset: event.StartOffset, Speed: event.Speed, Stall: event.Stall,
 		}
+	case viewer.EventPart:
+		return Part{
+			Sequence: event.Sequence, Data: bytes.Clone(event.Data), Offset: event.Offset, SegmentLength: event.Length,
+			Container: containers[event.Container], InitLength: event.InitLength, Discontinuity: event.Discontinuity, Bitrate: event.Bitrate,
+			Duration: event.Duration, PlayAt: epoch.Add(event.PlayAt), StartOffset: event.StartOffset, Speed: event.Speed, Stall: event.Stall,
+		}
+	case viewer.EventEnd:
+		return End{Sequence: event.Sequence, PlayAt: epoch.Add(event.PlayAt)}
 	case viewer.EventSkip:
 		return Skip{First: event.Sequence, Last: event.LastSequence, Duration: event.Duration, Reason: skipReasons[event.SkipReason]}
 	case viewer.EventJump:
@@ -166,8 +223,6 @@ func convertEvent(event *viewer.Event, epoch time.Time) Event {
 		return RetryAfter{Delay: event.Duration}
 	case viewer.EventStreamLate:
 		return StreamLate{Sequence: event.Sequence, Cause: event.Err}
-	case viewer.EventAttached:
-		return EdgeChange{Edge: event.Edge}
 	default:
 		return Unreachable{Cause: event.Err}
 	}

@@ -3,7 +3,6 @@ package client
 import (
 	"crypto/rand"
 	"encoding/binary"
-	"net/netip"
 
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/viewer"
@@ -12,17 +11,29 @@ import (
 // host implements viewer.Host without adding its methods to Stream. They run with the stream's mutex held.
 type host Stream
 
-func (h *host) SendDatagram(to netip.AddrPort, datagram []byte) { h.network.sendDatagram(to, datagram) }
+func (h *host) ResolveEdge(candidate *wire.Candidate) viewer.PeerID {
+	return h.network.peers.addPeer(candidate.Address, candidate.HTTPSHost)
+}
+
+func (h *host) SendDatagram(to viewer.PeerID, datagram []byte) {
+	h.network.sendDatagram(h.network.peers.getPeer(to), datagram)
+}
 
 func (h *host) HandleEvent(event viewer.Event) {
-	if event.Kind == viewer.EventFailed {
+	switch event.Kind {
+	case viewer.EventFailed:
 		h.err = event.Err
-		return
-	}
-	if event.Kind == viewer.EventUnreachable {
+	case viewer.EventTokenNeeded:
+		(*Stream)(h).refreshToken()
+	case viewer.EventPrepared:
+	case viewer.EventAttached:
+		(*Stream)(h).pushEvent(EdgeChange{Edge: h.network.peers.getPeer(event.Edge).address, Reason: MoveReason(event.Reason.String())})
+	case viewer.EventUnreachable:
 		h.network.handleUnreachable(event.Err)
+		fallthrough
+	default:
+		(*Stream)(h).pushEvent(convertEvent(&event, h.epoch))
 	}
-	(*Stream)(h).pushEvent(convertEvent(&event, h.epoch))
 }
 
 // AcquireBuffer uses no pool, because the application keeps almost every buffer.

@@ -21,12 +21,12 @@ const maxTunnelCount = 16
 // Silence does not tell blocked UDP from dead servers. So after it both transports
 // are used, and the one that brings the first symbol is kept. See journal/http-fallback.md.
 type network struct {
-	stream        *Stream
-	logger        *slog.Logger
-	socket        socket
-	httpClient    *http.Client
-	steeringHosts map[netip.AddrPort]string
-	tunnels       map[netip.AddrPort]*tunnelWriter
+	stream     *Stream
+	logger     *slog.Logger
+	socket     socket
+	httpClient *http.Client
+	peers      *peerTable
+	tunnels    map[netip.AddrPort]*tunnelWriter
 
 	isAutomatic          bool
 	usesUDP, usesTunnels bool
@@ -35,10 +35,10 @@ type network struct {
 	reported Transport
 }
 
-func openNetwork(stream *Stream, options *Options, steeringHosts map[netip.AddrPort]string, openSocket socketOpener) (*network, error) {
+func openNetwork(stream *Stream, options *Options, peers *peerTable, openSocket socketOpener) (*network, error) {
 	n := &network{
 		stream: stream, logger: options.Logger, httpClient: tunnel.NewClient(options.TLSConfig),
-		steeringHosts: steeringHosts, tunnels: map[netip.AddrPort]*tunnelWriter{},
+		peers: peers, tunnels: map[netip.AddrPort]*tunnelWriter{},
 		isAutomatic: options.Transport == TransportAuto, reported: TransportUDP,
 	}
 	if options.Transport == TransportHTTPS {
@@ -58,7 +58,8 @@ func (n *network) handleUDP(at time.Time, from netip.AddrPort, datagram []byte) 
 	n.stream.handleDatagram(at, TransportUDP, from, datagram)
 }
 
-func (n *network) sendDatagram(to netip.AddrPort, datagram []byte) {
+func (n *network) sendDatagram(server peer, datagram []byte) {
+	to := server.address
 	if n.usesUDP {
 		n.socket.sendDatagram(to, datagram)
 	}
@@ -66,13 +67,7 @@ func (n *network) sendDatagram(to netip.AddrPort, datagram []byte) {
 		return
 	}
 	if n.tunnels[to] == nil && len(n.tunnels) < maxTunnelCount {
-		hostPort, isKnown := n.stream.viewer.GetHTTPSHost(to)
-		if !isKnown {
-			hostPort, isKnown = n.steeringHosts[to]
-		}
-		if isKnown {
-			n.tunnels[to] = n.startTunnel(to, hostPort)
-		}
+		n.tunnels[to] = n.startTunnel(to, server.httpsHost)
 	}
 	if writer := n.tunnels[to]; writer != nil {
 		writer.enqueueDatagram(datagram)
@@ -86,6 +81,14 @@ func (n *network) handleUnreachable(cause error) {
 		n.setTransports(true, true)
 	case n.usesUDP:
 		n.setTransports(false, true)
+	}
+}
+
+// handleNetworkChange drops the connections of the previous network, and tries UDP again if that one had blocked it.
+func (n *network) handleNetworkChange() {
+	n.closeTunnels()
+	if n.hasPathChanged = true; n.isAutomatic {
+		n.setTransports(true, n.usesTunnels)
 	}
 }
 

@@ -53,6 +53,16 @@ type Options struct {
 	NetworkHint string
 	// ReplayOffset is how far behind the live point playback starts; 0 plays live.
 	ReplayOffset time.Duration
+	// StartTime starts a replay at that time on the channel's wall clock instead.
+	StartTime time.Time
+	// Parts adds Part events, with which playback starts after one round trip and a quarter of a segment.
+	Parts bool
+	// AdjustSpeed says that the application plays each Part and Segment at its Speed. Playback that
+	// starts from a Part then gains up to a segment of buffer during its first 45 s.
+	AdjustSpeed bool
+	// RefreshToken, if not nil, returns a new playback token. It is called in the background before the token
+	// expires, and again after an error. Without it, the first change of edge after the expiry ends the stream.
+	RefreshToken func(ctx context.Context) (string, error)
 	// MaxBitrate limits the rendition, in bit/s; 0 means no limit.
 	MaxBitrate int64
 	Transport  Transport
@@ -64,23 +74,23 @@ type Options struct {
 	Logger *slog.Logger
 }
 
-// resolveConfig returns the viewer's configuration, and the host:port of each steering address.
-func (o *Options) resolveConfig(ctx context.Context) (viewer.Config, map[netip.AddrPort]string, error) {
+// resolveConfig returns the viewer's configuration, and its steering nodes.
+func (o *Options) resolveConfig(ctx context.Context) (viewer.Config, *peerTable, error) {
 	config := viewer.Config{
-		Token: o.Token, Channel: o.Channel, RegionHint: o.RegionHint, NetworkHint: o.NetworkHint,
-		ReplayOffset: o.ReplayOffset, MaxBitrate: o.MaxBitrate, ChooseRegionByRTT: true,
+		Selection: viewer.Selection{Channel: o.Channel, ReplayOffset: o.ReplayOffset, StartTime: o.StartTime},
+		Token:     o.Token, RefreshesToken: o.RefreshToken != nil, RegionHint: o.RegionHint, NetworkHint: o.NetworkHint,
+		MaxBitrate: o.MaxBitrate, ChooseRegionByRTT: true, PlaysParts: o.Parts, AdjustsSpeed: o.AdjustSpeed,
 	}
 	if !slices.Contains([]Transport{TransportAuto, TransportUDP, TransportHTTPS}, o.Transport) {
 		return config, nil, fmt.Errorf("transport must be empty, %q or %q, got %q", TransportUDP, TransportHTTPS, o.Transport)
 	}
 	lookups, err := lookUpRegions(ctx, o.Regions)
-	hosts := map[netip.AddrPort]string{}
+	peers := new(peerTable)
 	for index, region := range o.Regions {
-		var nodes []netip.AddrPort
+		var nodes []viewer.PeerID
 		for _, lookup := range lookups[index] {
-			nodes = append(nodes, lookup.addresses...)
 			for _, address := range lookup.addresses {
-				hosts[address] = lookup.hostPort
+				nodes = append(nodes, peers.addPeer(address, lookup.hostPort))
 			}
 			if lookup.err != nil {
 				o.Logger.Warn("steering address is unusable", "error", lookup.err)
@@ -94,10 +104,10 @@ func (o *Options) resolveConfig(ctx context.Context) (viewer.Config, map[netip.A
 			config.Steering = append(config.Steering, nodes)
 		}
 	}
-	if len(hosts) == 0 {
+	if len(config.Steering) == 0 {
 		return config, nil, errors.Join(errors.New("regions contain no usable steering address"), err)
 	}
-	return config, hosts, nil
+	return config, peers, nil
 }
 
 type lookup struct {

@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"strings"
 	"testing"
 )
@@ -17,8 +18,14 @@ func TestHintedRegionIsAskedFirst(t *testing.T) {
 		"South": "[[127.0.0.2:2 [::1]:3] [127.0.0.1:1]] false south",
 	} {
 		options.RegionHint = hint
-		config, _, err := options.resolveConfig(t.Context())
-		if actual := fmt.Sprintf("%v %t %s", config.Steering, config.ChooseRegionByRTT, config.RegionHint); err != nil || actual != expected {
+		config, peers, err := options.resolveConfig(t.Context())
+		addresses := make([][]netip.AddrPort, len(config.Steering))
+		for region, nodes := range config.Steering {
+			for _, node := range nodes {
+				addresses[region] = append(addresses[region], peers.getPeer(node).address)
+			}
+		}
+		if actual := fmt.Sprintf("%v %t %s", addresses, config.ChooseRegionByRTT, config.RegionHint); err != nil || actual != expected {
 			t.Errorf("hint %q gives %q and error %v, expected %q", hint, actual, err, expected)
 		}
 	}

@@ -42,9 +42,10 @@ func (q *eventQueue) pushEvent(event Event, maxSegmentCount int) {
 		q.segmentCount++
 	}
 	if q.segmentCount > maxSegmentCount {
-		q.summarizePrefix(q.findNewestSegments(keptSegmentCount))
+		q.summarizePrefix(q.findFirstPart(q.findNewestSegments(keptSegmentCount)))
 	} else if len(q.events) > maxEventCount {
-		q.summarizePrefix(len(q.events) / 2)
+		q.summarizePrefix(q.findFirstPart(len(q.events) / 2))
+		q.dropRepeatedNotices()
 	}
 }
 
@@ -60,6 +61,20 @@ func (q *eventQueue) findNewestSegments(count int) int {
 	return index
 }
 
+// findFirstPart moves index back to the first Part of the segment that is unfinished there, if there is one.
+func (q *eventQueue) findFirstPart(index int) int {
+	first := index
+	for index--; index >= 0; index-- {
+		switch q.events[index].(type) {
+		case Part:
+			first = index
+		case Segment, Skip:
+			return first
+		}
+	}
+	return first
+}
+
 // summarizePrefix replaces the first length events with the last notice of each
 // type, and one Skip and Jump over all the sequence numbers that they cover.
 func (q *eventQueue) summarizePrefix(length int) {
@@ -72,6 +87,7 @@ func (q *eventQueue) summarizePrefix(length int) {
 			skip.extendRange(Skip{First: event.Sequence, Last: event.Sequence, Duration: event.Duration})
 		case Skip:
 			skip.extendRange(event)
+		case Part:
 		default:
 			summary = append(slices.DeleteFunc(summary, func(other Event) bool { return reflect.TypeOf(other) == reflect.TypeOf(event) }), event)
 		}
@@ -81,6 +97,24 @@ func (q *eventQueue) summarizePrefix(length int) {
 		summary = append(summary, skip, Jump{Sequence: skip.Last + 1, Distance: skip.Duration})
 	}
 	q.events = slices.Replace(q.events, 0, length, summary...)
+}
+
+// dropRepeatedNotices keeps the last notice of each type after a Part whose segment has not finished, so that the queue stays bounded.
+func (q *eventQueue) dropRepeatedNotices() {
+	if len(q.events) <= maxEventCount {
+		return
+	}
+	isSeen := map[reflect.Type]bool{}
+	for index, event := range slices.Backward(q.events) {
+		switch event.(type) {
+		case Segment, Part, Skip, Jump, End:
+		default:
+			if isSeen[reflect.TypeOf(event)] {
+				q.events = slices.Delete(q.events, index, index+1)
+			}
+			isSeen[reflect.TypeOf(event)] = true
+		}
+	}
 }
 
 func (s *Skip) extendRange(next Skip) {

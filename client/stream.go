@@ -2,7 +2,7 @@
 //
 // A Stream joins through steering, verifies every segment, changes edges when
 // one fails, and falls back to HTTPS on networks that block UDP. The application
-// reads its events in order. To change channels, close the Stream and open another.
+// reads its events in order.
 package client
 
 import (
@@ -27,16 +27,23 @@ type Stream struct {
 	// wakeup holds a token when the queue or err may have changed.
 	wakeup chan struct{}
 
-	mutex   sync.Mutex
-	viewer  *viewer.Viewer
-	network *network
-	queue   eventQueue
+	// lifetime ends with the stream.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	fetchToken  func(context.Context) (string, error)
+
+	mutex     sync.Mutex
+	selection viewer.Selection
+	viewer    *viewer.Viewer
+	network   *network
+	queue     eventQueue
 	// err is set once the stream has ended.
-	err         error
-	isReplay    bool
-	timer       *time.Timer
-	timerTime   time.Duration
-	pausedUntil time.Duration
+	err error
+	// isPrepared lasts from Prepare to Play, and isRefreshing during a call of fetchToken.
+	isReplay, isPrepared, isRefreshing bool
+	timer                              *time.Timer
+	timerTime                          time.Duration
+	pausedUntil                        time.Duration
 }
 
 // OpenStream starts playback and returns without waiting for a server. ctx limits
@@ -45,23 +52,44 @@ func OpenStream(ctx context.Context, options Options) (*Stream, error) {
 	return openStream(ctx, options, openSocket)
 }
 
+// Prepare is like OpenStream, but plays nothing and takes no room on an edge until Play. Meanwhile
+// it chooses the region and proves the viewer's address, which shortens the start for 20 minutes.
+func Prepare(ctx context.Context, options Options) (*Stream, error) {
+	return createStream(ctx, options, openSocket, true)
+}
+
 func openStream(ctx context.Context, options Options, openSocket socketOpener) (*Stream, error) {
+	return createStream(ctx, options, openSocket, false)
+}
+
+func createStream(ctx context.Context, options Options, openSocket socketOpener, isPrepared bool) (*Stream, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	config, steeringHosts, err := options.resolveConfig(ctx)
+	config, peers, err := options.resolveConfig(ctx)
 	if err != nil {
 		return nil, err
 	}
-	s := &Stream{epoch: time.Now(), wakeup: make(chan struct{}, 1), isReplay: options.ReplayOffset > 0, timerTime: viewer.NoDeadline}
+	s := &Stream{
+		epoch: time.Now(), wakeup: make(chan struct{}, 1), fetchToken: options.RefreshToken, timerTime: viewer.NoDeadline,
+		selection: config.Selection, isReplay: config.IsReplay(), isPrepared: isPrepared,
+	}
 	if s.viewer, err = viewer.NewViewer(config, (*host)(s)); err != nil {
 		return nil, err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.network, err = openNetwork(s, &options, steeringHosts, openSocket); err != nil {
+	if s.network, err = openNetwork(s, &options, peers, openSocket); err != nil {
 		return nil, err
 	}
 	s.timer = time.AfterFunc(viewer.NoDeadline, s.handleTimeout)
-	s.viewer.Start(0)
+	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
+	if s.network.takePathChange() {
+		s.viewer.ChangePath(0, s.network.usesTunnels)
+	}
+	if isPrepared {
+		s.viewer.Prepare(0)
+	} else {
+		s.viewer.Start(0)
+	}
 	s.finishUpdate(0)
 	return s, nil
 }
@@ -95,14 +123,6 @@ func (s *Stream) ReadEvent(ctx context.Context) (Event, error) {
 	}
 }
 
-// ReturnToLive ends a replay, with a Skip and a Jump to the live point. It has no effect on a live stream.
-func (s *Stream) ReturnToLive() {
-	s.updateViewer(time.Now(), func(now time.Duration) {
-		s.isReplay = false
-		s.viewer.ReturnToLive(now)
-	})
-}
-
 // Close tells the edge that the viewer leaves, discards unread events, and waits for the stream's goroutines.
 func (s *Stream) Close() {
 	s.updateViewer(time.Now(), func(now time.Duration) {
@@ -130,6 +150,7 @@ func (s *Stream) updateViewer(at time.Time, action func(now time.Duration)) {
 func (s *Stream) finishUpdate(now time.Duration) {
 	if s.err != nil {
 		s.timer.Stop()
+		s.endLifetime()
 		s.network.close()
 		s.notifyReader()
 		return
@@ -174,7 +195,7 @@ func (s *Stream) handleDatagram(at time.Time, transport Transport, from netip.Ad
 		if s.network.selectTransport(transport, datagram) {
 			s.pushEvent(TransportChange{Transport: transport})
 		}
-		s.viewer.HandleDatagram(now, from, datagram)
+		s.viewer.HandleDatagram(now, s.network.peers.ids[from], datagram)
 	})
 }
 

@@ -2,7 +2,6 @@ package edge
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"slices"
 	"sync"
@@ -32,10 +31,10 @@ var errTimelineStale = errors.New("timeline is not confirmed by the origin")
 // catalog implements delivery.Catalog on a relay. It encrypts each segment once, for all viewers.
 type catalog struct {
 	relay   *relay.Relay
-	epoch   time.Time
+	shared  *delivery.Shared
 	workers []*worker
 	// Live and replay have separate caches, so that replay evicts nothing live. A nil value is an expired one.
-	liveEncodings, replayEncodings *cache.Cache[media.Digest, *delivery.Encoding]
+	liveEncodings, replayEncodings *cache.Cache[media.Digest, *fec.Encoded]
 	olderSegments                  *cache.Cache[segmentKey, *delivery.Segment]
 	fetches                        sync.WaitGroup
 
@@ -47,7 +46,9 @@ type catalog struct {
 type segmentKey struct {
 	timelineID uint64
 	channel    string
-	sequence   uint64
+	// A segment is found by one of sequence and programTime, in Unix milliseconds.
+	sequence    uint64
+	programTime int64
 }
 
 // catalogChannel implements delivery.Channel.
@@ -59,19 +60,19 @@ type catalogChannel struct {
 	usedSequences [media.MaxRenditionCount]atomic.Uint64
 }
 
-func newCatalog(source *relay.Relay, settings config.CacheSettings, epoch time.Time, workers []*worker) *catalog {
-	getEncodingSize := func(encoding *delivery.Encoding) int64 {
+func newCatalog(source *relay.Relay, settings config.CacheSettings, shared *delivery.Shared, workers []*worker) *catalog {
+	getEncodingSize := func(encoding *fec.Encoded) int64 {
 		if encoding == nil {
 			return fec.MaxSymbolSize
 		}
 		return int64(encoding.GetLayout().GetBufferLength())
 	}
 	c := &catalog{
-		relay: source, epoch: epoch, workers: workers, channels: map[string]*catalogChannel{},
-		liveEncodings: cache.New[media.Digest](cache.Options[*delivery.Encoding]{
+		relay: source, shared: shared, workers: workers, channels: map[string]*catalogChannel{},
+		liveEncodings: cache.New[media.Digest](cache.Options[*fec.Encoded]{
 			Capacity: int64(settings.LiveSize), Lifetime: settings.LiveLifetime, GetSize: getEncodingSize,
 		}),
-		replayEncodings: cache.New[media.Digest](cache.Options[*delivery.Encoding]{
+		replayEncodings: cache.New[media.Digest](cache.Options[*fec.Encoded]{
 			Capacity: int64(settings.ReplaySize), Lifetime: settings.ReplayLifetime, GetSize: getEncodingSize,
 		}),
 		olderSegments: cache.New[segmentKey](cache.Options[*delivery.Segment]{
@@ -132,7 +133,7 @@ func (c *catalogChannel) refreshEntries() bool {
 		return false
 	}
 	known := map[*media.Entry]*delivery.Segment{}
-	// previous carries the cadence across a backlog that replaces all recent entries.
+	// previous carries the mean sizes across a backlog that replaces all recent entries.
 	var previous *delivery.Segment
 	if recent := c.recent.Load(); recent != nil {
 		for _, segment := range *recent {
@@ -144,7 +145,7 @@ func (c *catalogChannel) refreshEntries() bool {
 	recent := make([]*delivery.Segment, len(entries))
 	for index, entry := range entries {
 		if recent[index] = known[entry]; recent[index] == nil {
-			recent[index] = delivery.NewSegment(entry, c.relay.GetSavedTime(entry).Sub(c.epoch), previous)
+			recent[index] = delivery.NewSegment(entry, c.relay.GetSavedTime(entry).Sub(c.shared.Epoch), c.relay.GetDueTime(entry).Sub(c.shared.Epoch), previous)
 		}
 		previous = recent[index]
 	}
@@ -172,18 +173,32 @@ func (c *catalogChannel) ListRecent() []*delivery.Segment { return *c.recent.Loa
 
 // GetOlder implements delivery.Channel.
 func (c *catalogChannel) GetOlder(sequence uint64) (*delivery.Segment, error) {
-	key := segmentKey{c.relay.GetStatus().TimelineID, c.name, sequence}
+	return c.findOlder(segmentKey{sequence: sequence}, func(ctx context.Context) (*media.Entry, error) {
+		return c.relay.GetEntry(ctx, c.name, sequence)
+	})
+}
+
+// FindAt implements delivery.Channel.
+func (c *catalogChannel) FindAt(programTime time.Time) (*delivery.Segment, error) {
+	return c.findOlder(segmentKey{programTime: programTime.UnixMilli()}, func(ctx context.Context) (*media.Entry, error) {
+		return c.relay.FindEntryAt(ctx, c.name, programTime)
+	})
+}
+
+func (c *catalogChannel) findOlder(key segmentKey, findEntry func(context.Context) (*media.Entry, error)) (*delivery.Segment, error) {
+	key.timelineID, key.channel = c.relay.GetStatus().TimelineID, c.name
 	return getOrFetch(c.catalog, c.olderSegments, key, func(ctx context.Context) (*delivery.Segment, error) {
-		entry, err := c.relay.GetEntry(ctx, c.name, sequence)
+		entry, err := findEntry(ctx)
 		if err != nil {
 			return nil, err
 		}
-		return delivery.NewSegment(entry, entry.SavedAt.Sub(c.epoch), nil), nil
+		savedTime := entry.SavedAt.Sub(c.shared.Epoch)
+		return delivery.NewSegment(entry, savedTime, savedTime, nil), nil
 	})
 }
 
 // GetEncoding implements delivery.Channel.
-func (c *catalogChannel) GetEncoding(segment *delivery.Segment, rendition int) (*delivery.Encoding, error) {
+func (c *catalogChannel) GetEncoding(segment *delivery.Segment, rendition int) (*fec.Encoded, error) {
 	recent := c.ListRecent()
 	isLive := segment.Sequence+liveSegmentCount > recent[len(recent)-1].Sequence
 	if used := &c.usedSequences[rendition]; isLive && used.Load() < segment.Sequence {
@@ -206,20 +221,17 @@ func (c *catalogChannel) HasEncoding(segment *delivery.Segment, rendition int) b
 	return live != nil || replay != nil
 }
 
-func (c *catalog) loadEncoding(segment *delivery.Segment, rendition int, priority feed.Priority) (*delivery.Encoding, error) {
+func (c *catalog) loadEncoding(segment *delivery.Segment, rendition int, priority feed.Priority) (*fec.Encoded, error) {
 	encodings := c.liveEncodings
 	if priority == relay.Replay {
 		encodings = c.replayEncodings
 	}
-	return getOrFetch(c, encodings, segment.Renditions[rendition].Digest, func(ctx context.Context) (*delivery.Encoding, error) {
+	return getOrFetch(c, encodings, segment.Renditions[rendition].Digest, func(ctx context.Context) (*fec.Encoded, error) {
 		plaintext, err := c.relay.GetSegment(ctx, segment.Entry, rendition, priority)
 		if err != nil {
 			return nil, err
 		}
-		encoding := &delivery.Encoding{}
-		rand.Read(encoding.Key[:])
-		encoding.Encoded = fec.Encode(plaintext, encoding.Key)
-		return encoding, nil
+		return fec.Encode(plaintext, c.shared.Tickets.Load().DeriveSegmentKey(segment.Renditions[rendition].Digest)), nil
 	})
 }
 

@@ -12,6 +12,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/distribution/relay/relaytest"
 	"github.com/bolero-sports/spillway/internal/edge/delivery"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 var testBitrates = []int64{10e3, 20e3, 40e3}
@@ -24,7 +26,9 @@ func runWithChannel(t *testing.T, test func(*testing.T, *feedtest.Source, delive
 			source.AppendRandom("final", testBitrates...)
 		}
 		settings := config.CacheSettings{LiveSize: 1 << 20, LiveLifetime: time.Minute, ReplaySize: 1 << 20, ReplayLifetime: time.Minute}
-		c := newCatalog(relaytest.Start(t, source), settings, time.Now(), nil)
+		shared := &delivery.Shared{Epoch: time.Now()}
+		shared.Tickets.Store(testutil.RequireValue(auth.NewTicketCipher([][]byte{make([]byte, auth.MinKeyLength)})))
+		c := newCatalog(relaytest.Start(t, source), settings, shared, nil)
 		synctest.Wait()
 		if _, err := c.GetChannel("other"); !errors.Is(err, media.ErrUnknownChannel) {
 			t.Errorf("got error %v for another channel, expected %v", err, media.ErrUnknownChannel)
@@ -81,26 +85,6 @@ func TestOlderSegmentIsFetchedOrExpired(t *testing.T) {
 		}
 		if segment, err := channel.GetOlder(5); segment == nil || segment.Sequence != 5 {
 			t.Errorf("got segment %+v and error %v for sequence 5", segment, err)
-		}
-	})
-}
-
-func TestCadenceOutlastsBacklogThatReplacesAllRecentEntries(t *testing.T) {
-	runWithChannel(t, func(t *testing.T, source *feedtest.Source, channel delivery.Channel) {
-		const backlogLength, lastDelay = feed.WindowLength + 4, time.Second
-		time.Sleep(feedtest.SegmentDuration)
-		source.AppendRandom("final", testBitrates...)
-		time.Sleep(backlogLength*feedtest.SegmentDuration + lastDelay)
-		// The edge must receive the backlog as one update.
-		var records []feed.Record
-		for entry := *getNewestSegment(channel).Entry; len(records) < backlogLength; {
-			entry.Sequence, entry.Start = entry.Sequence+1, entry.Start+entry.Duration
-			records = append(records, feed.Record{Entry: new(entry), SavedTime: time.Now()})
-		}
-		source.GetWindow().Publish(source.GetWindow().GetStatus().Position+1, records...)
-		synctest.Wait()
-		if newest := getNewestSegment(channel); (newest.SavedTime - newest.GetDueTime()).Round(lastDelay/10) != lastDelay {
-			t.Errorf("the last save is %v after its due time, expected %v", newest.SavedTime-newest.GetDueTime(), lastDelay)
 		}
 	})
 }

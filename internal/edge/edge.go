@@ -123,7 +123,7 @@ func newServer(env *node.Environment) (*server, error) {
 	if s.https, err = newHTTPSService(env, s.shared, s.relay, s.workers[0].socket.GetLocalAddress()); err != nil {
 		return nil, err
 	}
-	s.catalog = newCatalog(s.relay, env.GetConfig().Edge.Cache, s.shared.Epoch, s.workers)
+	s.catalog = newCatalog(s.relay, env.GetConfig().Edge.Cache, s.shared, s.workers)
 	s.shared.Catalog = s.catalog
 	s.relay.SetResetHandler(s.resetTimeline)
 	s.registerMetrics()

@@ -22,6 +22,10 @@ const (
 // the end of the newest saved segment.
 const MaxLiveLagSegments = 3
 
+// PartStartAge is the least age, in segment durations, of the first segment of a live viewer that plays parts.
+// The viewer starts at its beginning, so one duration more must leave time to deliver it within the lag limit.
+const PartStartAge = 0.85
+
 // Definite answers about a timeline. A node that may be behind returns another error.
 var (
 	ErrUnknownChannel = errors.New("channel has no saved segment")

@@ -11,6 +11,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/qoe"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/steering/firstpart"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
 	"github.com/bolero-sports/spillway/internal/transport/udp"
 )
@@ -26,7 +27,10 @@ const (
 func (s *server) serveJoins(ctx context.Context, socket *udp.Socket) error {
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
 	receiver, sender := socket.NewReceiver(receiveBatchSize, wire.MaxDatagramSize), socket.NewSender()
-	handler := joinHandler{server: s}
+	handler := udpJoinHandler{
+		joinHandler: joinHandler{server: s}, sender: sender,
+		catalog: newStartCatalog(ctx, s), firstParts: firstpart.NewSender(s.mediaBudget, s.startTime),
+	}
 	var queue placement.QueueMonitor
 	for {
 		messages, err := receiver.Receive(time.Time{})
@@ -39,9 +43,7 @@ func (s *server) serveJoins(ctx context.Context, socket *udp.Socket) error {
 		for i := range messages {
 			message := &messages[i]
 			shouldShed := queue.ShouldShedJoin(now.Sub(s.startTime), now.Sub(message.ReceivedAt))
-			if reply := handler.handleDatagram(now, message.From.Addr(), message.Data, shouldShed); reply != nil {
-				sender.AddReply(message, reply)
-			}
+			handler.answerMessage(now, message, shouldShed)
 		}
 		sender.Flush()
 	}
@@ -54,41 +56,68 @@ type joinHandler struct {
 	responder  auth.JoinResponder
 	ticket     auth.Ticket
 	candidates []wire.Candidate
-	reply      []byte
+	status     wire.JoinStatus
+	retryAfter time.Duration
+	// mayBeRefused says that the candidates are nearly full.
+	mayBeRefused bool
+	reply        []byte
 	// knownNetwork, if not 0, is the client network from an earlier ticket, and replaces the one of the request.
 	knownNetwork uint32
 }
 
-// handleDatagram returns the reply to a join request from address, or nil for
+// handleDatagram returns the reply to a join request from address, without media, or nil for
 // any other datagram. The reply is valid until the next call.
 func (h *joinHandler) handleDatagram(now time.Time, address netip.Addr, datagram []byte, shouldShed bool) []byte {
-	if h.responder.Parse(datagram) != nil {
-		h.server.counters.malformed.Add(1)
+	if !h.parseRequest(datagram) {
 		return nil
 	}
-	if shouldShed {
-		var retryAfter time.Duration
-		h.server.updatePlacer(func(now time.Duration) { retryAfter = h.server.placer.ScheduleRetry(now) })
-		h.server.counters.shed.Add(1)
-		h.server.recordRefusal(now, qoe.OtherChannels, wire.PlayerNative, 0, retryAfter)
-		return h.refuseJoin(wire.JoinOverloaded, retryAfter)
-	}
-	keys := h.server.getKeys()
-	if status := h.responder.Verify(keys.verifier, now); status != wire.JoinAccepted {
-		h.server.counters.denied.Add(1)
-		return h.refuseJoin(status, 0)
-	}
-	tag := h.responder.GetTag()
-	if retryAfter := h.placeViewer(now, binary.BigEndian.Uint64(tag[:]), &h.responder.Request, address); len(h.candidates) == 0 && !h.placeOnYieldingEdge(now, h.responder.Grant.Subject) {
-		h.server.recordRefusal(now, h.responder.Request.Channel, wire.PlayerNative, 0, retryAfter)
-		return h.refuseJoin(wire.JoinNoCapacity, retryAfter)
-	}
-	h.ticket.Subject, h.ticket.ExpiresAt = h.responder.Grant.Subject, h.responder.Grant.AcceptedUntil
-	h.reply = h.responder.AppendAcceptance(h.reply[:0], keys.ticketCipher, &h.ticket, h.candidates, nil)
-	return h.reply
+	h.decideJoin(now, address, shouldShed)
+	return h.buildReply(nil)
 }
 
-func (h *joinHandler) refuseJoin(status wire.JoinStatus, retryAfter time.Duration) []byte {
-	h.reply = h.responder.AppendRefusal(h.reply[:0], status, retryAfter)
+func (h *joinHandler) parseRequest(datagram []byte) bool {
+	err := h.responder.Parse(datagram)
+	if err != nil {
+		h.server.counters.malformed.Add(1)
+	}
+	return err == nil
+}
+
+// decideJoin sets h.status and h.retryAfter for the parsed request, and the ticket if it is accepted.
+func (h *joinHandler) decideJoin(now time.Time, address netip.Addr, shouldShed bool) {
+	s, request := h.server, &h.responder.Request
+	h.retryAfter, h.candidates = 0, h.candidates[:0]
+	if shouldShed {
+		h.status = wire.JoinOverloaded
+		s.updatePlacer(func(now time.Duration) { h.retryAfter = s.placer.ScheduleRetry(now) })
+		s.counters.shed.Add(1)
+		s.recordRefusal(now, qoe.OtherChannels, wire.PlayerNative, 0, h.retryAfter)
+		return
+	}
+	if h.status = h.responder.Verify(s.getKeys().verifier, now); h.status != wire.JoinAccepted {
+		s.counters.denied.Add(1)
+		return
+	}
+	if request.Reason == wire.ReasonPrepare {
+		// A ticket without candidates opens no session, and proves the address.
+		h.ticket = auth.Ticket{Session: request.Session, Channel: request.Channel, Address: address.Unmap(), IssuedAt: now}
+	} else {
+		tag := h.responder.GetTag()
+		h.retryAfter = h.placeViewer(now, binary.BigEndian.Uint64(tag[:]), request, address)
+	}
+	h.ticket.Subject, h.ticket.ExpiresAt = h.responder.Grant.Subject, h.responder.Grant.AcceptedUntil
+	if len(h.candidates) == 0 && h.retryAfter > 0 && !h.placeOnYieldingEdge(now, h.ticket.Subject) {
+		h.status = wire.JoinNoCapacity
+		s.recordRefusal(now, request.Channel, wire.PlayerNative, request.WaitTime, h.retryAfter)
+	}
+}
+
+// buildReply encodes the outcome of decideJoin, with firstPart unless that is nil.
+func (h *joinHandler) buildReply(firstPart *wire.Announcement) []byte {
+	if h.status == wire.JoinAccepted {
+		h.reply = h.responder.AppendAcceptance(h.reply[:0], h.server.getKeys().ticketCipher, &h.ticket, h.candidates, firstPart)
+	} else {
+		h.reply = h.responder.AppendRefusal(h.reply[:0], h.status, h.retryAfter)
+	}
 	return h.reply
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/qoe"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
+	"github.com/bolero-sports/spillway/internal/transport/pacing"
 	"github.com/bolero-sports/spillway/internal/transport/udp"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
@@ -43,6 +44,8 @@ type server struct {
 	relay *relay.Relay
 	// peerIndexes maps a region's name to the index of its steering node that last sent a summary.
 	peerIndexes sync.Map
+	// mediaBudget limits that media.
+	mediaBudget *pacing.Pacer
 
 	// mutex guards the fields below.
 	mutex  sync.Mutex
@@ -63,6 +66,7 @@ type keySet struct {
 func Run(ctx context.Context, env *node.Environment) error {
 	s := &server{
 		env:           env,
+		mediaBudget:   pacing.NewPacer(1),
 		startTime:     time.Now(),
 		relay:         relay.NewOverShields(env),
 		placer:        placement.NewPlacer(placement.Settings{}, rand.Uint64()),
@@ -115,6 +119,7 @@ func (s *server) applyConfig(deployment *config.Config) error {
 		return err
 	}
 	s.keys.Store(&keySet{verifier: verifier, ticketCipher: ticketCipher})
+	s.mediaBudget.SetCapacity(max(float64(deployment.Steering.MediaBudget), 1))
 	s.regions.Store(newRegionIndex(deployment.Regions))
 
 	edgeHosts := map[wire.EdgeID]string{}

@@ -33,6 +33,8 @@ type counters struct {
 	rebalanced, stayed atomic.Uint64
 
 	reports atomic.Uint64
+	// firstParts counts the joins that got media with their ticket, and mediaBytes the IP bytes of that media.
+	firstParts, mediaBytes atomic.Uint64
 }
 
 func (c *counters) countDecision(reason wire.JoinReason, decision *placement.Decision, candidateCount int) {
@@ -84,6 +86,8 @@ func (s *server) registerMetrics(socket *udp.Socket) {
 	} {
 		registerCounter("joins_total", "Join requests by outcome.", prometheus.Labels{"outcome": outcome}, counter.Load)
 	}
+	registerCounter("first_parts_total", "Joins that got their first part with the ticket.", nil, c.firstParts.Load)
+	registerCounter("media_bytes_total", "IP bytes of first parts.", nil, c.mediaBytes.Load)
 	registerCounter("load_reports_total", "Load reports accepted.", nil, c.reports.Load)
 	registerCounter("receive_drops_total", "Datagrams that the kernel dropped before steering read them.", nil,
 		func() uint64 { return socket.GetStats().ReceiveDrops })

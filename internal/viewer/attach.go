@@ -1,10 +1,11 @@
 package viewer
 
 import (
-	"net/netip"
 	"slices"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/linkmeter"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
@@ -15,13 +16,42 @@ const (
 	// lastCandidateFactor lengthens the wait after the last candidate, when the
 	// only remaining step is a new ticket.
 	lastCandidateFactor = 3
+	// That wait doubles with each ticket that no edge has answered, up to maxHedgeShift times.
+	maxHedgeShift = 3
+	// immediateRetryCount tickets that the edges refuse are each followed by a new one at once.
+	immediateRetryCount = 2
 	// maxCookieLength bounds the memory that a challenge can take.
 	maxCookieLength = 128
 )
 
-// handshake is the state of a connection until an edge admits it.
+// ticket is the content of an accepted join reply.
+type ticket struct {
+	sealed     []byte
+	secret     [auth.SecretSize]byte
+	candidates []candidate
+}
+
+type candidate struct {
+	id   wire.EdgeID
+	peer PeerID
+}
+
+func (v *Viewer) resolveTicket(result *auth.JoinResult) ticket {
+	candidates := make([]candidate, len(result.Candidates))
+	for index := range candidates {
+		candidates[index] = candidate{id: result.Candidates[index].ID, peer: v.host.ResolveEdge(&result.Candidates[index])}
+	}
+	return ticket{sealed: result.Ticket, secret: result.Secret, candidates: candidates}
+}
+
+func (t *ticket) findCandidate(peer PeerID) int {
+	return slices.IndexFunc(t.candidates, func(c candidate) bool { return c.peer == peer })
+}
+
+// handshake is the state of an attempt from its ticket until an edge admits the viewer.
 type handshake struct {
-	timer retransmitTimer
+	ticket ticket
+	sealer wire.Sealer
 	// askedCount is the number of candidates that have been sent the request.
 	askedCount int
 	// hedgeTime is when the next candidate is asked, or the ticket abandoned.
@@ -30,136 +60,139 @@ type handshake struct {
 	hasRefused [wire.MaxCandidateCount]bool
 	// retryAfter is the shortest delay among the refusals.
 	retryAfter time.Duration
+	// meter measures the symbols that meterPeer, the first candidate to send any, sends before its Announcement arrives.
+	meter     *linkmeter.Meter
+	meterPeer PeerID
+	// isReplay says that a candidate may have admitted the session as a replay, which it sheds first.
+	isReplay bool
 }
 
-func (t *ticket) findCandidate(address netip.AddrPort) int {
-	return slices.IndexFunc(t.candidates, func(candidate wire.Candidate) bool { return candidate.Address == address })
-}
-
-func (c *connection) getAttachDeadline() time.Duration {
-	if c.isHeld {
-		return NoDeadline
-	}
-	return min(c.handshake.timer.dueTime, c.handshake.hedgeTime)
+func (a *attempt) beginHandshake(ticket ticket) {
+	a.request, a.handshake = nil, handshake{ticket: ticket, sealer: wire.NewSealer(ticket.secret, auth.DrawNoncePrefix())}
 }
 
 // continueAttach sends what is due: the first request, a copy, or a request to the next candidate.
 func (v *Viewer) continueAttach(now time.Duration) {
-	pending := v.pending
-	if pending.isHeld {
-		return
-	}
-	state := pending.handshake
-	if state.askedCount == 0 || now >= state.hedgeTime {
-		if state.askedCount == len(pending.ticket.candidates) {
+	a := v.attempt
+	if a.askedCount == 0 || now >= a.hedgeTime {
+		if a.askedCount == len(a.ticket.candidates) {
 			v.abandonTicket(now)
 			return
 		}
-		state.askedCount++
-		state.timer = retransmitTimer{dueTime: now}
-		state.hedgeTime = now + v.getHedgeDelay()
-		if state.askedCount == len(pending.ticket.candidates) {
-			state.hedgeTime = now + lastCandidateFactor*v.getHedgeDelay()
+		a.askedCount++
+		a.timer, a.hedgeTime = retransmitTimer{dueTime: now}, now+v.getHedgeDelay()
+		if a.askedCount == len(a.ticket.candidates) {
+			a.hedgeTime = now + lastCandidateFactor*v.getHedgeDelay()<<min(v.search.unansweredCount, maxHedgeShift)
 		}
 	}
-	if now < state.timer.dueTime {
+	if now < a.timer.dueTime {
 		return
 	}
-	for index, candidate := range pending.ticket.candidates[:state.askedCount] {
-		if !state.hasRefused[index] && pending.acceptsAddress(candidate.Address) {
+	for index := range a.askedCount {
+		if !a.hasRefused[index] {
 			v.sendAttach(now, index)
 		}
 	}
-	state.timer.advanceDeadline(now, &v.random)
+	a.timer.advanceDeadline(now, &v.random)
 }
 
 func (v *Viewer) getHedgeDelay() time.Duration { return v.roundTrip*5/4 + hedgeMargin }
 
 func (v *Viewer) sendAttach(now time.Duration, candidate int) {
-	pending := v.pending
-	attach := wire.Attach{
-		Ticket: pending.ticket.sealed, Cookie: pending.handshake.cookies[candidate],
-		Replay: v.player.isReplay, Sequence: v.player.nextSequence,
-		Deadline: v.player.getBufferedDuration(now), MaxBitrate: v.config.MaxBitrate,
-	}
-	pending.isReplay = pending.isReplay || attach.Replay
-	if attach.Replay && attach.Sequence == 0 {
-		attach.Offset = v.config.ReplayOffset
-	}
-	memory := acquireScratch()
+	a, memory := v.attempt, acquireScratch()
 	defer memory.release()
-	v.host.SendDatagram(pending.ticket.candidates[candidate].Address, pending.sealer.Seal(memory.datagram[:0], pending.id, &attach))
+	attach := &memory.attach
+	*attach = wire.Attach{
+		Ticket: a.ticket.sealed, Cookie: a.cookies[candidate], IsMove: v.lastEdge != 0,
+		Replay: v.playhead.isReplay, PlaysParts: v.config.PlaysParts, MaxBitrate: v.config.MaxBitrate, Tracks: v.config.Tracks,
+		Position: v.getPosition(now), Bitrate: v.playhead.bitrate, Link: v.link,
+	}
+	attach.Link.RoundTrip = v.roundTrip
+	v.describeHeldSymbols(attach, memory)
+	if attach.Replay && attach.NextSequence == 0 {
+		attach.Offset, attach.StartTime = v.config.ReplayOffset, v.config.StartTime
+	}
+	a.isReplay = a.isReplay || attach.Replay
+	v.host.SendDatagram(a.ticket.candidates[candidate].peer, a.sealer.Seal(memory.datagram[:0], a.id, attach))
 }
 
-// selectCandidate commits to the candidate whose symbols arrive first. Its
-// announcement may be lost, so the request is repeated on a fresh schedule.
-func (v *Viewer) selectCandidate(now time.Duration, candidate int) {
-	pending := v.pending
-	pending.edge = pending.ticket.candidates[candidate]
-	state := pending.handshake
-	state.askedCount = len(pending.ticket.candidates)
-	state.hedgeTime = now + lastCandidateFactor*v.getHedgeDelay()
-	state.timer = retransmitTimer{}
-	state.timer.advanceDeadline(now, &v.random)
+// observeCandidateSymbol postpones the next candidate, because on a slow link the Announcement can be far behind the first symbol.
+func (v *Viewer) observeCandidateSymbol(now time.Duration, from PeerID, symbol *wire.Symbol) {
+	a := v.attempt
+	if a.meter == nil {
+		a.meter, a.meterPeer = new(linkmeter.Meter), from
+	}
+	if from == a.meterPeer {
+		a.meter.Observe(now, symbol)
+		a.hedgeTime = max(a.hedgeTime, now+v.getHedgeDelay())
+	}
 }
 
 func (v *Viewer) handleAttachChallenge(now time.Duration, candidate int, cookie []byte) {
-	state := v.pending.handshake
-	if len(cookie) > maxCookieLength {
-		return
-	}
-	isFirst := state.cookies[candidate] == nil
-	state.cookies[candidate] = slices.Clone(cookie)
+	a := v.attempt
+	isFirst := a.cookies[candidate] == nil
+	a.cookies[candidate] = slices.Clone(cookie)
 	if isFirst {
-		state.hedgeTime = max(state.hedgeTime, now+v.getHedgeDelay())
-		state.timer = retransmitTimer{dueTime: now}
+		a.hedgeTime, a.timer = max(a.hedgeTime, now+v.getHedgeDelay()), retransmitTimer{dueTime: now}
 		v.continueAttach(now)
 	}
 }
 
 func (v *Viewer) handleAttachRefusal(now time.Duration, candidate int, refusal *wire.Refusal) {
-	state := v.pending.handshake
+	a := v.attempt
 	switch {
-	case state.hasRefused[candidate]:
+	case a.hasRefused[candidate]:
 		return
 	case refusal.Reason == wire.RefusalOutsideWindow:
 		v.failPlayback(now, ErrOutsideWindow)
 		return
-	case !slices.Contains(state.hasRefused[:], true) || refusal.RetryAfter < state.retryAfter:
-		state.retryAfter = refusal.RetryAfter
+	case !slices.Contains(a.hasRefused[:], true) || refusal.RetryAfter < a.retryAfter:
+		a.retryAfter = refusal.RetryAfter
 	}
-	state.hasRefused[candidate] = true
-	if candidate == state.askedCount-1 || v.pending.edge.Address.IsValid() {
-		state.hedgeTime = now
+	a.hasRefused[candidate] = true
+	if candidate == a.askedCount-1 {
+		a.hedgeTime = now
 		v.continueAttach(now)
 	}
 }
 
 // abandonTicket ends a handshake that no candidate accepted. Steering's view can
-// be 2 s old, so the first failure is followed by a new ticket at once.
+// be 2 s old, and only it knows whether other edges have room.
 func (v *Viewer) abandonTicket(now time.Duration) {
-	state, wasSelected := v.pending.handshake, v.pending.edge.Address.IsValid()
+	a := v.attempt
 	v.search.failureCount++
-	if slices.Contains(state.hasRefused[:], true) && v.search.failureCount > 1 {
-		v.waitForRetry(now, state.retryAfter)
+	switch {
+	case v.cancelRebalance(now):
+		return
+	case !slices.Contains(a.hasRefused[:], true):
+		v.search.unansweredCount++
+	case v.search.failureCount > immediateRetryCount:
+		v.waitForRetry(now, a.retryAfter)
 		return
 	}
-	for index, candidate := range v.pending.ticket.candidates {
-		if !state.hasRefused[index] && (!wasSelected || v.pending.edge.ID == candidate.ID) {
-			v.search.excludeEdge(candidate.ID)
+	for index, candidate := range a.ticket.candidates {
+		if !a.hasRefused[index] {
+			v.search.excludeEdge(candidate.id)
 		}
 	}
-	v.releaseConnection(&v.pending)
-	v.startJoin(now)
+	v.applyTrigger(now, triggerRetry)
 }
 
-// establishConnection makes the pending connection the active one, after the first sealed answer of candidate.
-func (v *Viewer) establishConnection(now time.Duration, candidate int, noncePrefix uint64) {
-	next := v.pending
-	next.edge, next.edgeNoncePrefix, next.handshake = next.ticket.candidates[candidate], noncePrefix, nil
-	v.closeActive(now)
-	v.active, v.pending = next, nil
-	v.holdSkips(now)
-	v.endSearch()
-	v.emitEvent(now, Event{Kind: EventAttached})
+// reuseTicket turns to the other candidates of the failed edge's ticket, for when
+// no steering node answers. It reports whether there are any.
+func (v *Viewer) reuseTicket(now time.Duration) bool {
+	if v.getEdgeState() != edgeFailed {
+		return false
+	}
+	failed := v.session
+	spare := failed.ticket
+	spare.candidates = slices.DeleteFunc(slices.Clone(spare.candidates), func(c candidate) bool { return c == failed.edge })
+	if len(spare.candidates) == 0 {
+		return false
+	}
+	v.releaseAttempt()
+	v.session, v.attempt = nil, &attempt{id: failed.id, reason: wire.ReasonFailover}
+	v.attempt.beginHandshake(spare)
+	v.applyTrigger(now, triggerTicket)
+	return true
 }

@@ -1,74 +1,86 @@
 package viewer
 
 import (
-	"net/netip"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
-// handleControl opens a sealed message from one of the connection's candidates.
-func (v *Viewer) handleControl(now time.Duration, c *connection, from netip.AddrPort, messageType wire.Type, datagram []byte) {
-	candidate := c.ticket.findCandidate(from)
-	if candidate < 0 {
-		return
-	}
-	switch messageType { //nolint:exhaustive // An edge sends no other control message.
-	case wire.TypeAnnouncement, wire.TypeStatus:
-		v.handleStatusMessage(now, c, candidate, messageType == wire.TypeAnnouncement, datagram)
+// controlMessage is a sealed message from an edge, after it is opened. Only one of its pointers is set, except that an Announcement has a Status.
+type controlMessage struct {
+	nonce        wire.Nonce
+	status       *wire.Status
+	announcement *wire.Announcement
+	challenge    *wire.Challenge
+	refusal      *wire.Refusal
+}
+
+func openControlMessage(sealer *wire.Sealer, messageType wire.Type, datagram []byte, memory *scratch) (message controlMessage, err error) {
+	var body wire.Message
+	switch messageType {
+	case wire.TypeAnnouncement:
+		message.announcement, message.status, body = &memory.announcement, &memory.announcement.Status, &memory.announcement
+	case wire.TypeStatus:
+		message.status, body = &memory.announcement.Status, &memory.announcement.Status
 	case wire.TypeChallenge:
-		var challenge wire.Challenge
-		nonce, err := c.sealer.Open(datagram, &challenge)
-		switch {
-		case err != nil || !c.acceptsAddress(from):
-		case c == v.pending:
-			v.handleAttachChallenge(now, candidate, challenge.Cookie)
-		case nonce.Prefix == c.edgeNoncePrefix && len(challenge.Cookie) <= maxCookieLength:
-			v.sendFeedback(now, feedbackOptions{cookie: challenge.Cookie})
-		}
+		message.challenge = new(wire.Challenge)
+		body = message.challenge
 	case wire.TypeRefusal:
-		var refusal wire.Refusal
-		nonce, err := c.sealer.Open(datagram, &refusal)
-		switch {
-		case err != nil || !c.acceptsAddress(from):
-		case c == v.pending:
-			v.handleAttachRefusal(now, candidate, &refusal)
-		case nonce.Prefix == c.edgeNoncePrefix:
-			v.handleEviction(now, &refusal)
+		message.refusal = new(wire.Refusal)
+		body = message.refusal
+	default:
+		return message, wire.ErrMalformed
+	}
+	if message.nonce, err = sealer.Open(datagram, body); message.challenge != nil && len(message.challenge.Cookie) > maxCookieLength {
+		err = wire.ErrMalformed
+	}
+	return message, err
+}
+
+// handleAttachAnswer processes a sealed message that carries the attempt's session ID.
+func (v *Viewer) handleAttachAnswer(now time.Duration, from PeerID, messageType wire.Type, datagram []byte) {
+	candidate, memory := v.attempt.ticket.findCandidate(from), acquireScratch()
+	defer memory.release()
+	switch message, err := openControlMessage(&v.attempt.sealer, messageType, datagram, memory); {
+	case err != nil || candidate < 0:
+	case message.challenge != nil:
+		v.handleAttachChallenge(now, candidate, message.challenge.Cookie)
+	case message.refusal != nil:
+		v.handleAttachRefusal(now, candidate, message.refusal)
+	default:
+		v.openSession(now, candidate, message.nonce.Prefix)
+		v.handleStatusMessage(now, &message, true)
+	}
+}
+
+// handleSessionMessage processes a sealed message that carries the session's ID.
+func (v *Viewer) handleSessionMessage(now time.Duration, from PeerID, messageType wire.Type, datagram []byte) {
+	s, memory := v.session, acquireScratch()
+	defer memory.release()
+	switch message, err := openControlMessage(&s.sealer, messageType, datagram, memory); {
+	case err != nil:
+	case from != s.edge.peer:
+		if message.status != nil && s.ticket.findCandidate(from) >= 0 { // A hedged candidate admitted the session too.
+			memory.feedback = wire.Feedback{EdgeNoncePrefix: message.nonce.Prefix, Close: true}
+			v.host.SendDatagram(from, s.sealer.Seal(memory.datagram[:0], s.id, &memory.feedback))
 		}
+	case message.nonce.Prefix != s.edgeNoncePrefix:
+	case message.challenge != nil:
+		v.sendFeedback(now, feedbackOptions{cookie: message.challenge.Cookie})
+	case message.refusal != nil:
+		v.handleEviction(now, message.refusal)
+	default:
+		v.handleStatusMessage(now, &message, false)
 	}
 }
 
 // handleStatusMessage processes a Status, alone or inside an Announcement.
-func (v *Viewer) handleStatusMessage(now time.Duration, c *connection, candidate int, isAnnouncement bool, datagram []byte) {
-	memory := acquireScratch()
-	defer memory.release()
-	announcement := &memory.announcement
-	var message wire.Message = &announcement.Status
-	if isAnnouncement {
-		message = announcement
+func (v *Viewer) handleStatusMessage(now time.Duration, message *controlMessage, needsFeedback bool) {
+	if s := v.session; message.nonce.Counter > s.statusCounter { // An older status was reordered or replayed.
+		s.statusCounter = message.nonce.Counter
+		v.handleStatus(now, message.status)
 	}
-	nonce, err := c.sealer.Open(datagram, message)
-	if err != nil {
-		return
-	}
-	if from := c.ticket.candidates[candidate].Address; !c.acceptsAddress(from) {
-		// A hedged candidate admitted the session too.
-		memory.feedback = wire.Feedback{EdgeNoncePrefix: nonce.Prefix, Close: true}
-		v.host.SendDatagram(from, c.sealer.Seal(memory.datagram[:0], c.id, &memory.feedback))
-		return
-	}
-	needsFeedback := c == v.pending
-	if c == v.pending {
-		v.establishConnection(now, candidate, nonce.Prefix)
-	} else if nonce.Prefix != c.edgeNoncePrefix {
-		return
-	}
-	if nonce.Counter > c.statusCounter { // An older status was reordered or replayed.
-		c.statusCounter = nonce.Counter
-		v.handleStatus(now, &announcement.Status)
-	}
-	if isAnnouncement && v.handleAnnouncement(now, announcement) {
+	if message.announcement != nil && v.handleAnnouncement(now, message.announcement) {
 		needsFeedback = true
 	}
 	if v.enforceLagLimit(now) || needsFeedback {
@@ -78,30 +90,27 @@ func (v *Viewer) handleStatusMessage(now time.Duration, c *connection, candidate
 }
 
 func (v *Viewer) handleStatus(now time.Duration, status *wire.Status) {
-	active := v.active
-	v.markHeard(now)
-	active.statusTime, active.nextSendTime = now, now+status.NextSend
-	v.player.observeStatus(now, v.roundTrip/2, active.queue.takeDelay(now), status)
-	if status.Move != active.isMoveRequested {
-		active.isMoveRequested, active.moveTime = status.Move, now+status.TargetDuration/2
-		v.edgeLossTime = now
-		if !v.needsNewSession() {
-			v.endSearch()
-		}
+	s := v.session
+	v.recordEdgeActivity(now)
+	s.statusTime, s.nextSendTime, s.isOverloaded = now, now+status.NextSend, status.Overloaded
+	if status.Link.Rate > 0 {
+		v.link = status.Link
 	}
-	if now >= active.symbolWaitEnd && active.hasUnfinishedTransfer() {
-		active.symbolWaitEnd = now + noticeInterval
+	v.playhead.observeStatus(now, v.roundTrip/2, s.queue.measureDelay(now, status.SendTime), status)
+	v.observeMoveRequest(now, status)
+	if now >= s.symbolTimeoutTime && v.hasUnfinishedTransfer() {
+		s.symbolTimeoutTime = now + noticeInterval
 		v.emitEvent(now, Event{Kind: EventUnreachable, Err: ErrSymbolsDropped})
 	}
 }
 
-// handleEviction processes a refusal that ends the active session.
+// handleEviction processes a refusal that ends the session.
 func (v *Viewer) handleEviction(now time.Duration, refusal *wire.Refusal) {
 	if refusal.Reason == wire.RefusalOutsideWindow {
 		v.failPlayback(now, ErrOutsideWindow)
 		return
 	}
-	v.releaseConnection(&v.active)
+	v.releaseSession()
 	v.edgeLossTime = now
-	v.searchNow(now)
+	v.handleEdgeLoss(now)
 }

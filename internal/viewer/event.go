@@ -2,10 +2,10 @@ package viewer
 
 import (
 	"errors"
-	"net/netip"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
 // EventKind selects which fields of an Event are set.
@@ -18,7 +18,7 @@ const (
 	// EventSkip marks Sequence to LastSequence, inclusive, as never delivered, for SkipReason.
 	EventSkip
 	// EventJump moves the playhead forward by Duration, to StartOffset within segment
-	// Sequence, at Time. Segments that were already delivered play that much earlier.
+	// Sequence, at Time. Media that was already delivered plays that much earlier, at normal speed.
 	// An EventSkip precedes it if it passes segments that were not delivered.
 	EventJump
 	// EventRenditionChange precedes a segment whose Bitrate differs from PreviousBitrate.
@@ -33,6 +33,16 @@ const (
 	// EventUnreachable reports that the path delivers no media. Err is ErrNoAnswer,
 	// ErrSymbolsDropped or ErrCorrupt. The viewer keeps trying.
 	EventUnreachable
+	// EventPart delivers the next verified bytes of a segment, if Config.PlaysParts is set. Every byte is delivered
+	// so, before the segment's EventSegment. A skip can begin with a segment of which parts were delivered.
+	EventPart
+	// EventEnd says that the stream ends at PlayAt. It takes sequence number Sequence, which has no media.
+	// Playback continues if the channel starts again.
+	EventEnd
+	// EventTokenNeeded asks for SetToken, if Config.RefreshesToken is set. It is repeated until the new token expires later than the old.
+	EventTokenNeeded
+	// EventPrepared ends Prepare.
+	EventPrepared
 	// EventFailed reports Err. It is the last event: the viewer has stopped.
 	EventFailed
 )
@@ -58,7 +68,7 @@ var (
 	ErrTransferSlow   = errors.New("the segment's transfer is too slow")
 	ErrNoAnswer       = errors.New("no edge answers")
 	ErrSymbolsDropped = errors.New("the network passes small UDP datagrams but drops large ones")
-	ErrCorrupt        = errors.New("consecutive segments failed their digest")
+	ErrCorrupt        = errors.New("consecutive parts failed their digest")
 	ErrOutsideWindow  = errors.New("the requested start is outside the replay window")
 )
 
@@ -66,8 +76,10 @@ var (
 type Event struct {
 	Kind EventKind
 	Time time.Duration
-	// Edge is the UDP address of the viewer's edge, or the zero value while it has none.
-	Edge netip.AddrPort
+	// Edge is the viewer's edge, or 0 while it has none.
+	Edge PeerID
+	// Reason is why the viewer came to the edge of an EventAttached.
+	Reason wire.JoinReason
 
 	Sequence     uint64
 	LastSequence uint64
@@ -81,15 +93,19 @@ type Event struct {
 
 	// Data is the segment, as a prefix of a buffer from Host.AcquireBuffer. The
 	// host owns the buffer from this event on; the viewer does not release it.
+	// In an EventPart it is the bytes from Offset on, and is valid only during the call.
 	Data []byte
-	// Digest is the hash that the viewer computed over Data.
+	// Length is the size of the whole segment.
+	Offset, Length int
+	// Digest is the hash of the whole segment.
 	Digest media.Digest
-	// PlayAt is when the playhead is at StartOffset within the segment. It is never
-	// before Time, and the segment ends at PlayAt + Duration - StartOffset. Both are also
-	// set for a SkipGap, through which the playhead moves at normal speed.
+	// PlayAt is when the playhead is at StartOffset within the segment. From there it moves at
+	// Speed to the end of Data, with bytes proportional to time. All three are also set for a SkipGap.
+	// PlayAt is never before Time, except in an EventSegment that repeats the values of its first part.
 	PlayAt      time.Duration
 	StartOffset time.Duration
-	// Stall is how long the playhead was frozen before PlayAt, waiting for this segment.
+	Speed       float64
+	// Stall is how long the playhead was frozen before PlayAt, waiting for these bytes.
 	Stall time.Duration
 
 	Container     media.Container

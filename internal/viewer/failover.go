@@ -1,10 +1,7 @@
 package viewer
 
 import (
-	"slices"
 	"time"
-
-	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
 // See journal/failover-detection.md for these values.
@@ -18,6 +15,9 @@ const (
 	probeInterval = 60 * time.Millisecond
 	// streamProbeInterval lets TCP time out three times in a row before the edge has failed.
 	streamProbeInterval = 175 * time.Millisecond
+	// An edge that has said that it is overloaded gets these instead of silenceTimeout, pollInterval and probeInterval.
+	overloadedSilenceTimeout = time.Second
+	overloadedProbeInterval  = 200 * time.Millisecond
 	// A ticket is requested with probe number ticketProbeCount, and used when the
 	// edge has left the probes before number failedProbeCount unanswered.
 	ticketProbeCount = 5
@@ -32,122 +32,79 @@ const (
 	unreachableTimeout = time.Second
 )
 
-func (c *connection) hasFailed() bool { return c.probeCount >= failedProbeCount }
-
-// hasAnsweringEdge allows for the few unanswered probes that loss or a slow link causes.
-func (v *Viewer) hasAnsweringEdge() bool {
-	return v.active != nil && v.active.probeCount < ticketProbeCount
-}
-
-// markHeard records a datagram from the active edge, and cancels a failover that its silence began.
-func (v *Viewer) markHeard(now time.Duration) {
-	active := v.active
-	active.lastHeard = now
-	if active.probeCount == 0 {
-		return
-	}
-	if active.probeCount >= ticketProbeCount {
-		v.holdSkips(now)
-		v.endSearch()
-	}
-	active.probeCount = 0
-}
-
-// holdSkips lets the active edge deliver the next segment before the lag limit applies again.
-// From resumeTimeout after edgeLossTime that promise is void, and only the lag limit remains.
-func (v *Viewer) holdSkips(now time.Duration) {
-	v.active.skipHoldTime = min(now+v.player.live.targetDuration, v.edgeLossTime+resumeTimeout)
-}
-
-// getProbeTime returns when the active edge is next probed if it stays silent.
-func (v *Viewer) getProbeTime() time.Duration {
-	active := v.active
+// getEdgeState allows for the few unanswered probes that loss or a slow link causes.
+func (v *Viewer) getEdgeState() edgeState {
 	switch {
-	case active.hasFailed():
-		return active.lastProbe + failedProbeInterval
-	case active.probeCount > 0 && v.isStreamPath:
-		return active.lastProbe + streamProbeInterval
-	case active.probeCount > 0:
-		return active.lastProbe + probeInterval + v.roundTrip/8
-	case active.hasUnfinishedTransfer():
-		return active.lastHeard + silenceTimeout
+	case v.session == nil:
+		return edgeNone
+	case v.session.probeCount < ticketProbeCount:
+		return edgeAnswering
+	case v.session.probeCount < failedProbeCount:
+		return edgeSilent
 	default:
-		return min(max(active.nextSendTime, active.lastHeard)+silenceTimeout, active.lastHeard+maxSilence)
+		return edgeFailed
+	}
+}
+
+// recordEdgeActivity notes a datagram from the edge, and cancels a failover that its silence began.
+func (v *Viewer) recordEdgeActivity(now time.Duration) {
+	wasAnswering := v.session.probeCount < ticketProbeCount
+	v.session.lastReceiveTime, v.session.probeCount = now, 0
+	if !wasAnswering {
+		v.applyTrigger(now, triggerStay)
+	}
+}
+
+// getProbeTime returns when the edge is next probed if it stays silent.
+func (v *Viewer) getProbeTime() time.Duration {
+	switch s := v.session; {
+	case s.probeCount >= failedProbeCount:
+		return s.lastProbeTime + failedProbeInterval
+	case s.isOverloaded && s.probeCount > 0:
+		return s.lastProbeTime + overloadedProbeInterval
+	case s.isOverloaded:
+		return min(max(s.nextSendTime, s.lastReceiveTime+overloadedSilenceTimeout), s.lastReceiveTime+maxSilence)
+	case s.probeCount > 0 && v.isStreamPath:
+		return s.lastProbeTime + streamProbeInterval
+	case s.probeCount > 0:
+		return s.lastProbeTime + probeInterval + v.roundTrip/8
+	case v.hasUnfinishedTransfer():
+		return s.lastReceiveTime + silenceTimeout
+	default:
+		return min(max(s.nextSendTime, s.lastReceiveTime)+silenceTimeout, s.lastReceiveTime+maxSilence)
 	}
 }
 
 // getPollTime returns when an answering edge is next asked for the live point.
 func (v *Viewer) getPollTime() time.Duration {
-	earliest := max(v.active.statusTime, v.active.lastProbe) + pollInterval
-	return max(earliest, v.player.getPollStart(earliest))
+	earliest := max(v.session.statusTime, v.session.lastProbeTime) + pollInterval
+	if v.session.isOverloaded {
+		earliest += overloadedSilenceTimeout - pollInterval
+	}
+	return max(earliest, v.playhead.getPollStart(earliest))
 }
 
 // probeSilentEdge counts probes instead of time, so that a viewer whose own
-// process was suspended does not blame its edge.
+// process was suspended does not take its edge for failed.
 func (v *Viewer) probeSilentEdge(now time.Duration) {
 	v.sendFeedback(now, feedbackOptions{isProbe: true})
-	v.active.probeCount++
-	switch v.active.probeCount {
+	v.session.probeCount++
+	switch v.session.probeCount {
 	case 1:
 		v.edgeLossTime = now
 	case ticketProbeCount:
-		if v.join == nil && v.pending == nil {
-			v.startJoin(now)
-		}
+		v.applyTrigger(now, triggerEdgeSilent)
 	case failedProbeCount:
-		v.searchNow(now)
+		v.handleEdgeLoss(now)
 	}
 }
 
-// searchNow proceeds to another edge without waiting for the active one.
-func (v *Viewer) searchNow(now time.Duration) {
-	switch {
-	case v.pending != nil:
-		v.pending.isHeld = false
-		v.continueAttach(now)
-	case v.join != nil:
-	case v.search.retryTime > now && v.search.retryTime != NoDeadline:
+// handleEdgeLoss proceeds to another edge without waiting for the session's.
+func (v *Viewer) handleEdgeLoss(now time.Duration) {
+	v.applyTrigger(now, triggerEdgeLost)
+	if v.phase == phaseWaiting {
 		v.reportRefusal(now)
-		return
-	default:
-		v.startJoin(now)
-	}
-	if v.join != nil || v.pending != nil {
+	} else {
 		v.search.unreachableTime = min(v.search.unreachableTime, now+unreachableTimeout)
 	}
-}
-
-// needsNewSession reports whether the edge asks for a move, or serves a live viewer as a replay.
-func (v *Viewer) needsNewSession() bool {
-	return v.active.isMoveRequested || v.active.isReplay && !v.player.isReplay
-}
-
-// checkMove starts the search for a new session, if one is needed. It prefers the pause
-// between two transfers, because the new edge cannot continue one.
-func (v *Viewer) checkMove(now time.Duration) {
-	if !v.hasAnsweringEdge() {
-		return // A failover brings a new session.
-	}
-	if active := v.active; v.needsNewSession() && !v.isSearching() && (now >= active.moveTime || !active.hasUnfinishedTransfer()) {
-		v.startJoin(now)
-	}
-}
-
-// reuseTicket turns to the other candidates of the failed edge's ticket, for when
-// no steering node answers. It reports whether there are any.
-func (v *Viewer) reuseTicket(now time.Duration) bool {
-	failed := v.active
-	if failed == nil || !failed.hasFailed() {
-		return false
-	}
-	spare := failed.ticket
-	spare.candidates = slices.DeleteFunc(slices.Clone(spare.candidates), func(c wire.Candidate) bool { return c.ID == failed.edge.ID })
-	if len(spare.candidates) == 0 {
-		return false
-	}
-	failed.releaseBuffers(v.host)
-	v.endJoin()
-	v.active, v.pending = nil, newConnection(failed.id, spare)
-	v.continueAttach(now)
-	return true
 }

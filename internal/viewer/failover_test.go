@@ -19,7 +19,7 @@ func createLossyLinkClass(loss float64) *netem.LinkClass {
 func (s *simulation) getResumeDelay(faultTime time.Duration) time.Duration {
 	s.t.Helper()
 	for _, event := range s.listEvents(EventSegment) {
-		if event.Edge != s.edges[0].Address {
+		if event.Edge != s.edges[0].peer {
 			return event.Time - faultTime
 		}
 	}

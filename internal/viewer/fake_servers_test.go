@@ -1,7 +1,6 @@
 package viewer
 
 import (
-	"net/netip"
 	"slices"
 	"time"
 
@@ -19,7 +18,7 @@ var (
 // fakeSteering names the edges that are not excluded, in order.
 type fakeSteering struct {
 	*simulation
-	address    netip.AddrPort
+	address    PeerID
 	extraDelay time.Duration
 	isDead     bool
 	refusal    wire.JoinStatus
@@ -50,7 +49,7 @@ func (n *fakeSteering) handleJoin(datagram []byte) {
 		n.sendDownstream(n.address, responder.AppendRefusal(nil, status, n.retryAfter))
 		return
 	}
-	ticket := auth.Ticket{Session: responder.Request.Session, Channel: "final", Address: n.address.Addr(), IssuedAt: time.Now()}
+	ticket := auth.Ticket{Session: responder.Request.Session, Channel: "final", IssuedAt: time.Now()}
 	n.sendDownstream(n.address, responder.AppendAcceptance(nil, testTicketCipher, &ticket, candidates, nil))
 }
 
@@ -58,6 +57,7 @@ func (n *fakeSteering) handleJoin(datagram []byte) {
 type fakeEdge struct {
 	*simulation
 	wire.Candidate
+	peer                            PeerID
 	isDead, isDraining, needsCookie bool
 	refusal                         wire.RefusalReason
 	sessions                        []*fakeSession
@@ -88,10 +88,10 @@ type fakeSession struct {
 	encoded      *fec.Encoded
 	transferID   wire.TransferID
 	packetNumber uint16
-	nextIndex    int
-	// queuedCount is the number of symbols to send, and repairTime when more may be requested.
-	queuedCount int
-	repairTime  time.Duration
+	nextIndexes  [wire.MaxPartCount]int
+	// queuedBlocks has the block of each symbol to send, and repairTime is when more may be requested.
+	queuedBlocks []int
+	repairTime   time.Duration
 	// knownSequence is the newest segment at the last run of the sender.
 	knownSequence uint64
 }
@@ -127,8 +127,8 @@ func (e *fakeEdge) handleAttach(id wire.SessionID, datagram []byte) {
 	case e.needsCookie && string(s.attach.Cookie) != "cookie":
 		s.sendMessage(&wire.Challenge{Cookie: []byte("cookie")})
 		return
-	case s.attach.Sequence != 0:
-		s.sequence = s.attach.Sequence
+	case s.attach.NextSequence != 0:
+		s.sequence = s.attach.NextSequence
 	case s.attach.Replay:
 		s.sequence = e.getNewestSequence(e.now - s.attach.Offset)
 	default:
@@ -139,7 +139,7 @@ func (e *fakeEdge) handleAttach(id wire.SessionID, datagram []byte) {
 }
 
 func (s *fakeSession) sendMessage(message wire.Message) {
-	s.sendDownstream(s.Address, s.sealer.Seal(nil, s.id, message))
+	s.sendDownstream(s.peer, s.sealer.Seal(nil, s.id, message))
 }
 
 func (s *fakeSession) getStatus() wire.Status {
@@ -147,7 +147,7 @@ func (s *fakeSession) getStatus() wire.Status {
 	age := s.now - s.getSaveTime(newest)
 	return wire.Status{
 		NewestSequence: newest, NewestEnd: time.Duration(newest) * segmentDuration, NewestAge: age, TargetDuration: segmentDuration,
-		NextSend: max(0, segmentDuration-age), Late: age > segmentDuration*5/4, Move: s.isDraining,
+		SendTime: wire.NewTimestamp(s.now), NextSend: max(0, segmentDuration-age), Late: age > segmentDuration*5/4, Move: s.isDraining,
 	}
 }
 
@@ -175,7 +175,7 @@ func (s *fakeSession) runSender() {
 		s.startTransfer()
 	}
 	interval := 10 * millisecond
-	if !s.isDead && s.queuedCount > 0 {
+	if !s.isDead && len(s.queuedBlocks) > 0 {
 		interval = s.sendSymbol()
 	}
 	s.scheduleEvent(s.now+interval, s.runSender)
@@ -199,27 +199,35 @@ func (s *fakeSession) startTransfer() {
 	}
 	if !s.isGap(s.sequence) {
 		segment := s.createSegment(s.sequence)
-		s.announcement.Length, s.announcement.Digest = len(segment), media.ComputeDigest(segment)
-		s.announcement.Key, s.announcement.Bitrate = fec.Key{byte(s.ID)}, int64(s.segmentLength)*4
-		s.encoded = fec.Encode(segment, s.announcement.Key)
-		s.nextIndex, s.queuedCount = 0, s.encoded.GetLayout().GetSourceCount(0)
+		digest := media.ComputeDigest(segment)
+		s.encoded = fec.Encode(segment, testTicketCipher.DeriveSegmentKey(digest))
+		s.encoded.DescribeSegment(&s.announcement, &media.Entry{Renditions: []media.Rendition{{Bitrate: int64(s.segmentLength) * 4, Digest: digest}}}, 0)
+		s.nextIndexes, s.queuedBlocks = [wire.MaxPartCount]int{}, nil
+		for block := range s.encoded.GetLayout().GetBlockCount() {
+			s.queueSymbols(block, s.encoded.GetLayout().GetSourceCount(block))
+		}
 	}
 	s.sendStatus()
 }
 
-// sendSymbol returns the symbol's transmission time. Segments have one block.
+func (s *fakeSession) queueSymbols(block, count int) {
+	s.queuedBlocks = append(s.queuedBlocks, slices.Repeat([]int{block}, count)...)
+}
+
+// sendSymbol returns the symbol's transmission time.
 func (s *fakeSession) sendSymbol() time.Duration {
 	s.packetNumber++
-	s.queuedCount--
+	block := s.queuedBlocks[0]
+	s.queuedBlocks = s.queuedBlocks[1:]
 	symbol := wire.Symbol{
-		Transfer: s.announcement.Transfer, SegmentLength: s.announcement.Length, Index: uint8(s.nextIndex),
+		Tag: s.announcement.Tag, Block: uint8(block), Index: uint8(s.nextIndexes[block]),
 		PacketNumber: s.packetNumber, SendTime: wire.NewTimestamp(s.now),
 	}
 	var header [wire.SymbolHeaderSize]byte
 	symbol.PutHeader(&header, s.id)
-	payload := s.encoded.GetSymbol(0, s.nextIndex)
-	s.sendDownstream(s.Address, append(header[:], payload...))
-	s.nextIndex = (s.nextIndex + 1) % s.encoded.GetLayout().GetTotalCount(0)
+	payload := s.encoded.GetSymbol(block, s.nextIndexes[block])
+	s.sendDownstream(s.peer, append(header[:], payload...))
+	s.nextIndexes[block] = (s.nextIndexes[block] + 1) % s.encoded.GetLayout().GetTotalCount(block)
 	s.repairTime = s.now + s.link.GetRTT()
 	return time.Duration(float64(wire.GetSymbolWireSize(len(payload))*8) / s.link.GetBandwidth() * float64(second))
 }
@@ -234,18 +242,16 @@ func (s *fakeSession) handleFeedback(datagram []byte) {
 		return
 	}
 	if feedback.NextSequence > s.sequence {
-		s.sequence, s.queuedCount = feedback.NextSequence, 0
+		s.sequence, s.queuedBlocks = feedback.NextSequence, nil
 	}
 	report := feedback.Transfers[s.announcement.Transfer.GetSlot()]
 	isCurrent := s.announcement.Sequence == s.sequence && report.Transfer == s.announcement.Transfer && report.State != wire.TransferNone
-	if feedback.Probe || isCurrent && report.State == wire.TransferUnannounced {
+	if feedback.Probe || !isCurrent && s.announcement.Sequence == s.sequence && s.now >= s.repairTime {
 		s.sendStatus()
 	}
-	switch {
-	case !isCurrent:
-	case report.State == wire.TransferCorrupt:
-		s.startTransfer()
-	case len(report.Missing) > 0 && s.queuedCount == 0 && s.now >= s.repairTime:
-		s.queuedCount = int(report.Missing[0])
+	if isCurrent && len(s.queuedBlocks) == 0 && s.now >= s.repairTime {
+		for block, count := range report.Missing {
+			s.queueSymbols(block, int(count))
+		}
 	}
 }

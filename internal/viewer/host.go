@@ -7,47 +7,99 @@
 package viewer
 
 import (
-	"net/netip"
+	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/viewer/receiver"
 )
 
-// Host is the environment of a Viewer. Its methods must not call the Viewer.
-type Host interface {
+// PeerID names a steering node or an edge. The host chooses the values, and 0 is none.
+type PeerID uint64
+
+// Transport carries a Viewer's datagrams.
+type Transport interface {
+	// ResolveEdge returns the ID under which the host reaches candidate. It is the same for every ticket that names that edge.
+	ResolveEdge(candidate *wire.Candidate) PeerID
 	// SendDatagram sends datagram, which is valid only during the call.
-	SendDatagram(to netip.AddrPort, datagram []byte)
-	// HandleEvent receives the viewer's events in order.
-	HandleEvent(event Event)
-	// AcquireBuffer returns a buffer of at least length bytes with arbitrary contents.
-	AcquireBuffer(length int) []byte
-	// ReleaseBuffer returns a buffer that was not handed over in an EventSegment.
-	ReleaseBuffer(buffer []byte)
+	SendDatagram(to PeerID, datagram []byte)
 	// AcquireSessionID returns a random ID, and routes datagrams that carry it to
 	// the viewer until ReleaseSessionID. A viewer holds two while it changes edges.
 	AcquireSessionID() wire.SessionID
 	ReleaseSessionID(id wire.SessionID)
 }
 
-// Config describes what a viewer plays. Viewers may share its slices.
-type Config struct {
-	// Token is the playback token, a JWT.
-	Token   string
+// Host is the environment of a Viewer. Its methods must not call the Viewer.
+type Host interface {
+	Transport
+	receiver.Buffers
+	// HandleEvent receives the viewer's events in order.
+	HandleEvent(event Event)
+}
+
+// Selection is what a viewer plays.
+type Selection struct {
 	Channel string
+	// Playback starts at StartTime on the channel's wall clock, or else ReplayOffset behind the live point. Without either it is live.
+	StartTime    time.Time
+	ReplayOffset time.Duration
+	// Tracks selects alternate tracks. It is passed to the edge.
+	Tracks string
+}
+
+// IsReplay reports whether playback starts behind the live point.
+func (s *Selection) IsReplay() bool { return s.ReplayOffset > 0 || !s.StartTime.IsZero() }
+
+func (s *Selection) validate() error {
+	switch {
+	case s.ReplayOffset < 0:
+		return fmt.Errorf("replay offset must not be negative, got %s", s.ReplayOffset)
+	case !s.StartTime.IsZero() && (s.ReplayOffset > 0 || s.StartTime.UnixMilli() <= 0):
+		return fmt.Errorf("start time must be after 1970 and have no replay offset, got %s and %s", s.StartTime, s.ReplayOffset)
+	case len(s.Tracks) > wire.MaxTracksLength:
+		return fmt.Errorf("track selection must have at most %d bytes, got %q", wire.MaxTracksLength, s.Tracks)
+	}
+	return media.ValidateChannelName(s.Channel)
+}
+
+// Config describes a viewer. Viewers may share its slices.
+type Config struct {
+	Selection
+	// Token is the playback token, a JWT. With RefreshesToken the host answers EventTokenNeeded.
+	Token          string
+	RefreshesToken bool
 	// Steering lists the steering nodes by region. The first region is tried first
 	// and the others when it does not answer, unless ChooseRegionByRTT is set.
-	Steering [][]netip.AddrPort
+	Steering [][]PeerID
 	// ChooseRegionByRTT asks every region at once and takes the first ticket.
 	ChooseRegionByRTT bool
 	// RegionHint and NetworkHint are optional, and are passed to steering.
 	RegionHint  string
 	NetworkHint string
-	// ReplayOffset is how far behind the live point playback starts; 0 plays live.
-	ReplayOffset time.Duration
 	// MaxBitrate limits the rendition, in bit/s; 0 means no limit.
 	MaxBitrate int64
+	// PlaysParts says that the application plays EventPart, and so can start with a quarter of a segment.
+	PlaysParts bool
+	// AdjustsSpeed says that it follows Event.Speed, by which a viewer that started at a segment's beginning gains buffer.
+	AdjustsSpeed bool
+	// Player is the kind of player under which operators see the viewer.
+	Player wire.PlayerKind
 	// ComputeDigest, if not nil, replaces media.ComputeDigest and must return the same
-	// value. A host with many viewers can use it to hash each distinct segment once.
-	ComputeDigest func(segment []byte) media.Digest
+	// value. A host with many viewers can use it to hash each distinct part once.
+	ComputeDigest func(part []byte) media.Digest
+}
+
+func (c *Config) validate() error {
+	switch {
+	case len(c.Steering) == 0 || slices.ContainsFunc(c.Steering, func(nodes []PeerID) bool { return len(nodes) == 0 }):
+		return errors.New("steering must list at least one region, and each region at least one address")
+	case c.MaxBitrate < 0:
+		return fmt.Errorf("maximum bitrate must not be negative, got %d", c.MaxBitrate)
+	case max(len(c.RegionHint), len(c.NetworkHint)) > wire.MaxHintLength:
+		return fmt.Errorf("region hint %q and network hint %q must each have at most %d bytes", c.RegionHint, c.NetworkHint, wire.MaxHintLength)
+	}
+	return c.Selection.validate()
 }

@@ -2,7 +2,6 @@ package viewer
 
 import (
 	"errors"
-	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -190,7 +189,7 @@ func TestInvalidConfigIsRejected(t *testing.T) {
 	for expected, modify := range map[string]func(*Config){
 		"token":         func(c *Config) { c.Token = "text" },
 		"channel name":  func(c *Config) { c.Channel = "a/b" },
-		"steering":      func(c *Config) { c.Steering = [][]netip.AddrPort{{}} },
+		"steering":      func(c *Config) { c.Steering = [][]PeerID{{}} },
 		"replay offset": func(c *Config) { c.ReplayOffset = -1 },
 		"bitrate":       func(c *Config) { c.MaxBitrate = -1 },
 		"hint":          func(c *Config) { c.NetworkHint = strings.Repeat("x", wire.MaxHintLength+1) },

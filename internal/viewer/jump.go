@@ -6,19 +6,26 @@ import "time"
 const repeatedSkipDistance = 8
 
 // getJumpTime returns when the playhead passes the lag limit if no segment arrives.
-func (p *player) getJumpTime() time.Duration {
+func (p *playhead) getJumpTime() time.Duration {
 	if !p.isLive() {
 		return NoDeadline
 	}
 	return p.live.getExpiryTime(p.bufferEnd)
 }
 
-func (p *player) isLive() bool { return p.isStarted && !p.isReplay && p.live.isKnown() }
+func (p *playhead) isLive() bool {
+	return p.isStarted && !p.isReplay && p.live.isKnown() && !p.isAtEnd()
+}
+
+// isAtEnd reports whether the stream has ended and has not started again, so that the live point does not advance.
+func (p *playhead) isAtEnd() bool { return p.hasEnded && p.isWaitingForSource() }
 
 // getPollStart returns from when the live point must be polled, because statuses
 // that only accompany transfers would reveal a lag violation too late.
-func (p *player) getPollStart(now time.Duration) time.Duration {
+func (p *playhead) getPollStart(now time.Duration) time.Duration {
 	switch {
+	case p.isStarted && p.isReplay && !p.hasEnded:
+		return p.bufferEndTime // The polls report the stall.
 	case !p.isLive():
 		return NoDeadline
 	case now < p.live.irregularUntil:
@@ -29,47 +36,61 @@ func (p *player) getPollStart(now time.Duration) time.Duration {
 }
 
 // getTargetPosition returns the playhead position that has the target delay.
-func (p *player) getTargetPosition(now time.Duration) time.Duration {
+func (p *playhead) getTargetPosition(now time.Duration) time.Duration {
 	return p.live.getPosition(now) - p.live.targetDuration - p.live.scaleTargetDuration(targetDelay)
 }
 
 // enforceLagLimit skips segments if the end of the buffer is past the lag limit,
 // and otherwise calls jumpInBuffer. It reports whether the playhead jumped.
-func (p *player) enforceLagLimit(now time.Duration, reason SkipReason) bool {
+func (p *playhead) enforceLagLimit(now time.Duration, reason SkipReason) bool {
 	if now < p.getJumpTime() {
 		return p.jumpInBuffer(now)
 	}
-	playhead := p.getPlayhead(now)
+	position := p.getPosition(now)
 	p.skipSegments(now, reason)
 	p.bufferEndTime = min(p.bufferEndTime, now)
-	p.emitEvent(now, Event{Kind: EventJump, Sequence: p.nextSequence, Duration: p.bufferEnd - playhead})
+	p.emitEvent(now, Event{Kind: EventJump, Sequence: p.nextSequence, Duration: p.bufferEnd - position})
 	return true
 }
 
-func (p *player) getPlayhead(now time.Duration) time.Duration {
-	return p.bufferEnd - max(0, p.bufferEndTime-now)
+// getPosition returns the timeline position that plays at now.
+func (p *playhead) getPosition(now time.Duration) time.Duration {
+	position, remaining := p.bufferEnd, p.bufferEndTime-now
+	for age := uint64(0); remaining > 0 && age < min(historyLength, p.nextSequence); age++ {
+		media := p.getMedia(p.nextSequence - age)
+		playDuration := min(remaining, media.getPlayDuration(media.duration))
+		position, remaining = position-time.Duration(float64(playDuration)*media.getSpeed()), remaining-playDuration
+	}
+	return position - max(0, remaining)
 }
 
 // jumpInBuffer moves a playhead that is playing, and will be past the lag limit when the next
 // segment is saved, to the target position or the end of the buffer. It reports whether it did.
-func (p *player) jumpInBuffer(now time.Duration) bool {
-	playhead := p.getPlayhead(now)
-	if !p.isLive() || playhead == p.bufferEnd || p.live.getPosition(now)-playhead <= p.live.getLagLimit() {
+func (p *playhead) jumpInBuffer(now time.Duration) bool {
+	if !p.isLive() || now >= p.bufferEndTime {
 		return false
 	}
-	sequence, offset, buffered := p.findInBuffer(max(0, p.bufferEnd-p.getTargetPosition(now)))
+	// Slow playback adds delay, so the end of the buffer passes the limit first.
+	position := p.getPosition(now)
+	if p.live.getPosition(p.bufferEndTime)-p.bufferEnd <= p.live.getLagLimit() {
+		return false
+	}
+	for index := range p.history {
+		p.history[index].isSlow = false
+	}
+	sequence, offset, buffered := p.findInBuffer(max(0, p.bufferEnd-max(position, p.getTargetPosition(now))))
 	p.bufferEndTime = now + buffered
-	p.emitEvent(now, Event{Kind: EventJump, Sequence: sequence, StartOffset: offset, Duration: p.bufferEnd - buffered - playhead})
+	p.emitEvent(now, Event{Kind: EventJump, Sequence: sequence, StartOffset: offset, Duration: p.bufferEnd - buffered - position})
 	return true
 }
 
 // findInBuffer returns the segment and offset at distance before the end of the
 // buffer. If the history is too short, it returns a smaller distance.
-func (p *player) findInBuffer(distance time.Duration) (sequence uint64, offset, foundDistance time.Duration) {
-	sequence = p.nextSequence
-	for foundDistance < distance && sequence > 1 && p.nextSequence-sequence < historyLength {
+func (p *playhead) findInBuffer(distance time.Duration) (sequence uint64, offset, foundDistance time.Duration) {
+	sequence, foundDistance = p.nextSequence, p.getMedia(p.nextSequence).duration
+	for foundDistance < distance && sequence > 1 && p.nextSequence-sequence < historyLength-1 {
 		sequence--
-		foundDistance += p.durations[sequence%historyLength]
+		foundDistance += p.getMedia(sequence).duration
 	}
 	offset = max(0, foundDistance-distance)
 	return sequence, offset, foundDistance - offset
@@ -78,7 +99,7 @@ func (p *player) findInBuffer(distance time.Duration) (sequence uint64, offset, 
 // skipSegments moves the end of the buffer to the segment at the target position.
 // Soon after another skip it moves to the newest one instead, which
 // gives a link below the lowest rendition three segment durations for one transfer.
-func (p *player) skipSegments(now time.Duration, reason SkipReason) {
+func (p *playhead) skipSegments(now time.Duration, reason SkipReason) {
 	live := &p.live
 	target := p.getTargetPosition(now)
 	if p.skipTarget != 0 && p.nextSequence-p.skipTarget <= repeatedSkipDistance {
@@ -98,9 +119,10 @@ func (p *player) skipSegments(now time.Duration, reason SkipReason) {
 	p.emitEvent(now, Event{Kind: EventSkip, Sequence: p.nextSequence, LastSequence: sequence - 1, SkipReason: reason, Duration: start - p.bufferEnd})
 	// The segment after the skip can arrive early, so a later jump can end among the skipped ones.
 	for count := range min(sequence-p.nextSequence, historyLength) {
-		p.durations[(sequence-1-count)%historyLength] = live.targetDuration
+		*p.getMedia(sequence - 1 - count) = deliveredMedia{duration: live.targetDuration}
 	}
-	p.nextSequence, p.bufferEnd = sequence, start
+	p.moveToSequence(sequence)
+	p.bufferEnd = start
 	if reason == SkipLate {
 		p.skipTarget = sequence
 	}

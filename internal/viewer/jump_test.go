@@ -12,7 +12,7 @@ func (discardEvents) HandleEvent(Event) {}
 // After a skip, the next segment can arrive early, so a jump can end among the skipped ones.
 func TestJumpTargetCountsSkippedSegments(t *testing.T) {
 	const duration = 2 * time.Second
-	p := &player{
+	p := &playhead{
 		handler: discardEvents{}, nextSequence: 42, bufferEnd: 41 * duration,
 		live: livePoint{newestSequence: 52, newestEnd: 52 * duration, targetDuration: duration},
 	}

@@ -67,9 +67,9 @@ func (l *livePoint) getPosition(now time.Duration) time.Duration {
 	return l.newestEnd + now - l.savedAt
 }
 
-// getNominalSaveTime returns when the segment that ends at position end was due.
+// getDueTime returns when the segment that ends at position end was due.
 // One late save does not move it.
-func (l *livePoint) getNominalSaveTime(end time.Duration) time.Duration {
+func (l *livePoint) getDueTime(end time.Duration) time.Duration {
 	return end + min(l.getOffset(), l.previousOffset)
 }
 

@@ -107,7 +107,7 @@ func TestViewerPlaysNothingOldIfEdgeDiesBeforeBacklogIsSaved(t *testing.T) {
 }
 
 func TestJumpDoesNotPostponeLateNotice(t *testing.T) {
-	p := &player{handler: discardEvents{}}
+	p := &playhead{handler: discardEvents{}}
 	p.reportLate(second, ErrSourceLate)
 	p.emitEvent(3*second, Event{Kind: EventJump})
 	if actual, expected := p.getNoticeTime(), second+noticeInterval; actual != expected {

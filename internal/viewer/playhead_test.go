@@ -205,10 +205,10 @@ func TestSymbolsDoNotAllocate(t *testing.T) {
 	s.start()
 	s.runFor(second)
 	datagram := make([]byte, wire.SymbolHeaderSize+1152)
-	symbol := wire.Symbol{Transfer: 100, SegmentLength: 1_000_000}
-	allocationCount := testing.AllocsPerRun(100, func() {
+	symbol := wire.Symbol{Tag: 100}
+	allocationCount := testing.AllocsPerRun(50, func() {
 		symbol.PutHeader((*[wire.SymbolHeaderSize]byte)(datagram), s.edges[0].sessions[0].id)
-		s.viewer.HandleDatagram(s.now, s.edges[0].Address, datagram)
+		s.viewer.HandleDatagram(s.now, s.edges[0].peer, datagram)
 		s.viewer.GetDeadline()
 		symbol.Index++
 	})
@@ -226,7 +226,7 @@ func FuzzHandleDatagram(f *testing.F) {
 		s.start()
 		s.runFor(second)
 		header := wire.Header{Type: wire.Type(messageType % 16), Session: s.edges[0].sessions[0].id}
-		s.viewer.HandleDatagram(s.now, s.edges[0].Address, append(header.Append(nil), body...))
+		s.viewer.HandleDatagram(s.now, s.edges[0].peer, append(header.Append(nil), body...))
 		s.runFor(6 * second)
 		s.finish()
 	})

@@ -10,28 +10,22 @@ import (
 // drift of up to 250 ppm at one status in 2 s.
 const baseDelayStep = wire.Timestamp(500 * time.Microsecond / wire.TimestampUnit)
 
-// queueEstimator tells how long a status waited in the link's queue, from the
-// symbols before it. Without it, a deep queue makes the live point seem earlier than it is.
+// queueEstimator tells how long a status waited in the link's queue. Without it, a deep
+// queue makes the live point seem earlier than it is.
 type queueEstimator struct {
-	lastArrival time.Duration
-	// baseDelay and lastDelay are the smallest and the latest arrival minus send time.
-	baseDelay, lastDelay wire.Timestamp
-	hasSample            bool
+	// baseDelay is the smallest arrival minus send time.
+	baseDelay wire.Timestamp
+	hasSample bool
 }
 
-func (q *queueEstimator) observeArrival(now time.Duration, sendTime wire.Timestamp) {
-	q.lastArrival, q.lastDelay = now, wire.NewTimestamp(now)-sendTime
-	if !q.hasSample || q.lastDelay.Sub(q.baseDelay) < 0 {
-		q.baseDelay, q.hasSample = q.lastDelay, true
-	}
-}
-
-// takeDelay returns an upper bound on the queueing delay of a status that arrives at now.
-func (q *queueEstimator) takeDelay(now time.Duration) time.Duration {
-	delay := q.lastDelay.Sub(q.baseDelay)
-	if delay <= 0 {
+// measureDelay returns the queueing delay of a status that was sent at sendTime, on the edge's clock, and arrives at now.
+func (q *queueEstimator) measureDelay(now time.Duration, sendTime wire.Timestamp) time.Duration {
+	transitTime := wire.NewTimestamp(now) - sendTime
+	delay := transitTime.Sub(q.baseDelay)
+	if !q.hasSample || delay <= 0 {
+		q.baseDelay, q.hasSample = transitTime, true
 		return 0
 	}
 	q.baseDelay += baseDelayStep
-	return max(0, delay-(now-q.lastArrival))
+	return delay
 }

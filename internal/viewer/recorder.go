@@ -48,7 +48,7 @@ func (r *playbackRecorder) beginSession(reason wire.JoinReason) {
 
 func (r *playbackRecorder) handleEvent(event *Event) {
 	switch event.Kind {
-	case EventSegment:
+	case EventSegment, EventPart:
 		r.bitrate = event.Bitrate
 		r.recordMedia(event)
 	case EventSkip:

@@ -13,23 +13,23 @@ var retransmitIntervals = [...]time.Duration{
 	125 * time.Millisecond, 200 * time.Millisecond, 300 * time.Millisecond, 500 * time.Millisecond, time.Second,
 }
 
-// firstJitteredAttempt is where intervals start to vary by ±25%, so that viewers
+// firstJitteredCopy is where intervals start to vary by ±25%, so that viewers
 // that lost a server at the same instant do not retry in step.
-const firstJitteredAttempt = 4
+const firstJitteredCopy = 4
 
 // retransmitTimer schedules the copies of one request.
 type retransmitTimer struct {
 	dueTime time.Duration
-	// attempt is the number of copies sent so far.
-	attempt int
+	// copyCount is the number of copies sent so far.
+	copyCount int
 }
 
 // advanceDeadline schedules the copy after the one that is sent at now.
 func (t *retransmitTimer) advanceDeadline(now time.Duration, random *rand.PCG) {
-	interval := retransmitIntervals[min(t.attempt, len(retransmitIntervals)-1)]
-	if t.attempt >= firstJitteredAttempt {
+	interval := retransmitIntervals[min(t.copyCount, len(retransmitIntervals)-1)]
+	if t.copyCount >= firstJitteredCopy {
 		interval += time.Duration(random.Uint64()%uint64(interval/2)) - interval/4
 	}
 	t.dueTime = now + interval
-	t.attempt++
+	t.copyCount++
 }

@@ -68,19 +68,19 @@ func newSimulation(t testing.TB, seed uint64) *simulation {
 	s := &simulation{
 		t: t, now: startTime, random: rand.New(rand.NewPCG(seed, 0)), segmentLength: 20_000,
 		link:             netem.NewLink(createLinkClass(20e6, 40*millisecond, 0), seed, 0),
-		config:           Config{Token: token, Channel: "final", Steering: make([][]netip.AddrPort, 2)},
+		config:           Config{Token: token, Selection: Selection{Channel: "final"}, Steering: make([][]PeerID, 2)},
 		getSaveTime:      func(sequence uint64) time.Duration { return time.Duration(sequence) * segmentDuration },
 		isGap:            func(uint64) bool { return false },
 		filterDownstream: func([]byte) bool { return true },
 		sentCounts:       map[wire.Type]int{}, sessionIDs: map[wire.SessionID]bool{},
 	}
 	for index := range 4 {
-		node := &fakeSteering{simulation: s, address: netip.MustParseAddrPort(fmt.Sprintf("192.0.2.%d:443", index+1))}
+		node := &fakeSteering{simulation: s, address: PeerID(100 + index)}
 		s.steering = append(s.steering, node)
 		s.config.Steering[index/2] = append(s.config.Steering[index/2], node.address)
 	}
 	for index := range 3 {
-		s.edges = append(s.edges, &fakeEdge{simulation: s, Candidate: wire.Candidate{
+		s.edges = append(s.edges, &fakeEdge{simulation: s, peer: PeerID(index + 1), Candidate: wire.Candidate{
 			ID: wire.EdgeID(index + 1), Address: netip.MustParseAddrPort(fmt.Sprintf("198.51.100.%d:443", index+1)),
 		}})
 	}
@@ -207,7 +207,7 @@ func (s *simulation) createSegment(sequence uint64) []byte {
 	return bytes.Repeat([]byte{byte(sequence)}, s.segmentLength+int(sequence))
 }
 
-func (s *simulation) sendDownstream(from netip.AddrPort, datagram []byte) {
+func (s *simulation) sendDownstream(from PeerID, datagram []byte) {
 	if !s.filterDownstream(datagram) {
 		return
 	}
@@ -216,7 +216,7 @@ func (s *simulation) sendDownstream(from netip.AddrPort, datagram []byte) {
 	}
 }
 
-func (s *simulation) SendDatagram(to netip.AddrPort, datagram []byte) {
+func (s *simulation) SendDatagram(to PeerID, datagram []byte) {
 	header, err := wire.ParseHeader(datagram)
 	if err != nil || !s.sessionIDs[header.Session] {
 		s.t.Fatalf("viewer sent a datagram with header %+v, error %v", header, err)
@@ -233,11 +233,13 @@ func (s *simulation) SendDatagram(to netip.AddrPort, datagram []byte) {
 		}
 	}
 	for _, edge := range s.edges {
-		if edge.Address == to {
+		if edge.peer == to {
 			s.scheduleEvent(arrival, func() { edge.handleDatagram(header, datagram) })
 		}
 	}
 }
+
+func (s *simulation) ResolveEdge(candidate *wire.Candidate) PeerID { return PeerID(candidate.ID) }
 
 func (s *simulation) HandleEvent(event Event) {
 	if event.Kind == EventSegment {

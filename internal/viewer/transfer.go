@@ -3,184 +3,148 @@ package viewer
 import (
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/protocol/fec"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/viewer/receiver"
 )
 
 const (
 	// symbolTimeout is how long an announced transfer may bring no symbol while
 	// control messages arrive, before the path is taken to drop large datagrams.
 	symbolTimeout = 1500 * time.Millisecond
-	// maxCorruptCount is the number of consecutive digest failures that EventUnreachable reports.
-	maxCorruptCount = 2
+	// maxCorruptCount is the number of wrong digests, without a segment between them, that EventUnreachable reports.
+	maxCorruptCount = 2 * wire.MaxPartCount
 )
 
-// transfer is the newest transfer in one of a connection's slots.
+// transfer is an edge's attempt to send one segment. Its sequence is 0 in an unused slot.
 type transfer struct {
-	id        wire.TransferID
-	state     wire.TransferState
-	assembler fec.Assembler
-	// announcement is set in state TransferReceiving.
-	announcement wire.Announcement
+	sequence uint64
+	tag      wire.SegmentTag
+	id       wire.TransferID
 }
 
-// readySegment is a verified segment, or a gap, that waits for its predecessor.
-type readySegment struct {
-	announcement wire.Announcement
-	data         []byte
-}
-
-func (t *transfer) isUnfinished() bool {
-	return t.state == wire.TransferUnannounced || t.state == wire.TransferReceiving
-}
-
-func (t *transfer) isReplacedBy(id wire.TransferID) bool {
-	return t.state == wire.TransferNone || id.IsNewerThan(t.id)
-}
-
-func (t *transfer) begin(host Host, id wire.TransferID, segmentLength int) {
-	t.finish(host, wire.TransferUnannounced)
-	layout := fec.NewLayout(segmentLength)
-	t.id, t.assembler = id, fec.NewAssembler(layout, host.AcquireBuffer(layout.GetBufferLength()))
-}
-
-// finish releases the transfer's buffer, if it still has one.
-func (t *transfer) finish(host Host, state wire.TransferState) {
-	if buffer := t.assembler.GetBuffer(); buffer != nil {
-		host.ReleaseBuffer(buffer)
+// findTransferState returns the state of t, and its segment in state TransferReceiving.
+func (v *Viewer) findTransferState(t *transfer) (wire.TransferState, *receiver.Segment) {
+	if t.sequence == 0 {
+		return wire.TransferNone, nil
 	}
-	t.state, t.assembler = state, fec.Assembler{}
+	switch segment := v.receiver.Find(t.sequence); {
+	case t.sequence < v.playhead.nextSequence, segment != nil && segment.IsComplete():
+		return wire.TransferComplete, nil
+	case segment != nil && segment.Tag == t.tag:
+		return wire.TransferReceiving, segment
+	default:
+		return wire.TransferNone, nil
+	}
 }
 
-func (c *connection) hasUnfinishedTransfer() bool {
-	return c.transfers[0].isUnfinished() || c.transfers[1].isUnfinished()
+func (v *Viewer) hasUnfinishedTransfer() bool {
+	for index := range v.session.transfers {
+		if state, _ := v.findTransferState(&v.session.transfers[index]); state == wire.TransferReceiving {
+			return true
+		}
+	}
+	return false
 }
 
 // handleSymbol is the path of almost every datagram. It does not allocate.
-func (v *Viewer) handleSymbol(now time.Duration, c *connection, datagram []byte) {
+func (v *Viewer) handleSymbol(now time.Duration, id wire.SessionID, from PeerID, datagram []byte) {
 	var symbol wire.Symbol
-	if symbol.Parse(datagram) != nil || symbol.SegmentLength == 0 {
+	if symbol.Parse(datagram) != nil {
 		return
 	}
-	if c == v.active {
-		v.markHeard(now)
+	switch s, a := v.session, v.attempt; {
+	case s != nil && s.id == id && s.edge.peer == from:
+		v.recordEdgeActivity(now)
+		s.symbolTimeoutTime = NoDeadline
+		s.meter.Observe(now, &symbol)
+	case v.phase == phaseAttaching && a.id == id && a.ticket.findCandidate(from) >= 0:
+		v.observeCandidateSymbol(now, from, &symbol)
 	}
-	c.symbolWaitEnd = NoDeadline
-	c.meter.Observe(now, &symbol)
-	c.queue.observeArrival(now, symbol.SendTime)
-	slot := symbol.Transfer.GetSlot()
-	t := &c.transfers[slot]
-	if t.isReplacedBy(symbol.Transfer) {
-		t.begin(v.host, symbol.Transfer, symbol.SegmentLength)
-		if c.firstSlot < 0 {
-			c.firstSlot = slot
-		}
-	}
-	if t.id != symbol.Transfer || t.assembler.GetLayout().GetSegmentLength() != symbol.SegmentLength {
-		return
-	}
-	if t.assembler.AddSymbol(int(symbol.Block), int(symbol.Index), symbol.Payload) &&
-		t.assembler.IsComplete() && t.state == wire.TransferReceiving {
-		v.verifyTransfer(now, t)
+	if v.receiver.AddSymbol(now, &symbol) && v.handleVerification(now) && v.session != nil {
 		v.enforceLagLimit(now)
 		v.sendFeedback(now, feedbackOptions{})
 		v.checkMove(now)
 	}
 }
 
-// handleAnnouncement reports whether the edge needs feedback, because the transfer is finished.
+// handleVerification follows the check of some parts. It reports whether the edge needs feedback, because a segment is complete or a part is corrupt.
+func (v *Viewer) handleVerification(now time.Duration) bool {
+	sequence, failureCount := v.playhead.nextSequence, v.receiver.TakeFailureCount()
+	if s := v.session; s != nil && failureCount > 0 {
+		s.hasCorruptPart = true
+		if s.corruptCount += failureCount; s.corruptCount >= maxCorruptCount {
+			s.corruptCount = 0
+			v.emitEvent(now, Event{Kind: EventUnreachable, Err: ErrCorrupt})
+		}
+	}
+	v.deliverMedia(now)
+	following := v.receiver.Find(sequence + 1)
+	return failureCount > 0 || v.playhead.nextSequence != sequence || following != nil && following.IsComplete()
+}
+
+// handleAnnouncement reports whether the edge needs feedback, because the transfer is finished or useless.
 func (v *Viewer) handleAnnouncement(now time.Duration, announcement *wire.Announcement) bool {
-	active, slot := v.active, announcement.Transfer.GetSlot()
-	t := &active.transfers[slot]
-	isNew := t.isReplacedBy(announcement.Transfer)
+	t, p := &v.session.transfers[announcement.Transfer.GetSlot()], &v.playhead
+	isNew := t.sequence == 0 || announcement.Transfer.IsNewerThan(t.id)
 	if announcement.Sequence == 0 || !isNew && t.id != announcement.Transfer {
 		return false
 	}
-	if !isNew && t.state != wire.TransferUnannounced {
-		return !t.isUnfinished()
+	if p.nextSequence == 0 {
+		p.nextSequence = announcement.Sequence
 	}
-	if v.player.nextSequence == 0 {
-		v.player.nextSequence = announcement.Sequence
-		if active.firstSlot >= 0 && active.firstSlot != slot && announcement.Sequence > 1 {
-			v.player.nextSequence-- // This announcement overtook that of the first segment.
-		}
-	}
-	if announcement.Sequence >= v.player.nextSequence+wire.TransferSlotCount {
+	*t = transfer{sequence: announcement.Sequence, tag: announcement.Tag, id: announcement.Transfer}
+	position := v.getPosition(now)
+	isOtherRendition := position.IsPlaying && announcement.Sequence == p.nextSequence && announcement.Rendition != position.Rendition
+	if announcement.Sequence-p.nextSequence >= wire.TransferSlotCount || isOtherRendition {
 		return true
 	}
-	if announcement.Length == 0 || !v.isNeeded(announcement.Sequence) {
-		t.id = announcement.Transfer
-		t.finish(v.host, wire.TransferComplete)
-		v.acceptSegment(now, announcement, nil)
-		return true
+	v.receiver.Announce(now, announcement)
+	needsFeedback := v.handleVerification(now)
+	state, _ := v.findTransferState(t)
+	if isNew && state == wire.TransferReceiving {
+		v.session.symbolTimeoutTime = min(v.session.symbolTimeoutTime, now+symbolTimeout)
 	}
-	if isNew || t.assembler.GetLayout().GetSegmentLength() != announcement.Length {
-		t.begin(v.host, announcement.Transfer, announcement.Length)
-		active.symbolWaitEnd = min(active.symbolWaitEnd, now+symbolTimeout)
-	}
-	t.state, t.announcement = wire.TransferReceiving, *announcement
-	if t.assembler.IsComplete() {
-		v.verifyTransfer(now, t)
-	}
-	return !t.isUnfinished()
+	return needsFeedback || state != wire.TransferReceiving
 }
 
-func (v *Viewer) isNeeded(sequence uint64) bool {
-	return sequence >= v.player.nextSequence && sequence != v.ready.announcement.Sequence
-}
-
-// verifyTransfer decrypts the complete transfer, and delivers it if its digest matches.
-func (v *Viewer) verifyTransfer(now time.Duration, t *transfer) {
-	active := v.active
-	data := t.assembler.Decrypt(t.announcement.Key)
-	if v.config.ComputeDigest(data) != t.announcement.Digest {
-		t.finish(v.host, wire.TransferCorrupt)
-		if active.corruptCount++; active.corruptCount%maxCorruptCount == 0 {
-			v.emitEvent(now, Event{Kind: EventUnreachable, Err: ErrCorrupt})
+// deliverMedia passes to the playhead what is verified and due.
+func (v *Viewer) deliverMedia(now time.Duration) {
+	for p := &v.playhead; ; {
+		v.receiver.DiscardBefore(p.nextSequence)
+		segment := v.receiver.Find(p.nextSequence)
+		if now < v.getDeliveryTime(segment) {
+			return
 		}
-		return
+		if !segment.IsComplete() {
+			p.deliverPrefix(now, &segment.Announcement, segment.GetPrefix())
+			return
+		}
+		if v.session != nil {
+			v.session.skipHoldTime, v.session.corruptCount = now, 0
+		}
+		p.deliverSegment(now, &segment.Announcement, v.receiver.Take(segment))
 	}
-	active.corruptCount = 0
-	t.state, t.assembler = wire.TransferComplete, fec.Assembler{}
-	v.acceptSegment(now, &t.announcement, data)
 }
 
-// acceptSegment takes ownership of data, and delivers it now or after its predecessor.
-func (v *Viewer) acceptSegment(now time.Duration, announcement *wire.Announcement, data []byte) {
+// getDeliveryTime returns from when the playhead takes the verified bytes of segment, which is the next one or nil.
+func (v *Viewer) getDeliveryTime(segment *receiver.Segment) time.Duration {
 	switch {
-	case !v.isNeeded(announcement.Sequence):
-		v.releaseData(data)
-	case announcement.Sequence == v.player.nextSequence:
-		v.active.skipHoldTime = now
-		v.player.deliverSegment(now, announcement, data)
-		v.followPlayhead(now)
+	case segment == nil:
+		return NoDeadline
+	case segment.IsComplete():
+		return 0
+	case len(segment.GetPrefix()) <= v.playhead.partial.length, !v.playhead.isStarted && !v.canStartEarly():
+		return NoDeadline
 	default:
-		v.ready = readySegment{announcement: *announcement, data: data}
+		return v.playhead.getPartTime()
 	}
 }
 
-// followPlayhead delivers or drops what the player's next sequence number has reached or passed.
-func (v *Viewer) followPlayhead(now time.Duration) {
-	if ready := &v.ready; ready.announcement.Sequence != 0 && ready.announcement.Sequence <= v.player.nextSequence {
-		if ready.announcement.Sequence == v.player.nextSequence {
-			v.player.deliverSegment(now, &ready.announcement, ready.data)
-		} else {
-			v.releaseData(ready.data)
-		}
-		v.ready = readySegment{}
+func (v *Viewer) getPosition(now time.Duration) wire.Position {
+	p := &v.playhead
+	position := wire.Position{NextSequence: p.nextSequence, Deadline: p.getDeadline(now), IsPlaying: p.partial.length > 0}
+	if segment := v.receiver.Find(p.nextSequence); segment != nil {
+		position.Rendition = segment.Rendition
 	}
-	if v.active == nil {
-		return
-	}
-	for index := range v.active.transfers {
-		if t := &v.active.transfers[index]; t.state == wire.TransferReceiving && t.announcement.Sequence < v.player.nextSequence {
-			t.finish(v.host, wire.TransferComplete)
-		}
-	}
-}
-
-func (v *Viewer) releaseData(data []byte) {
-	if data != nil {
-		v.host.ReleaseBuffer(data[:cap(data)])
-	}
+	return position
 }

@@ -62,8 +62,11 @@ func (s *shard) routeMessage(received *udp.Message, sentAt time.Duration) {
 		if viewer == nil {
 			continue
 		}
-		if server.isEdge {
-			viewer.sentBytes += int64(len(datagram) + netem.IPv4HeaderLength)
+		if length := int64(len(datagram) + netem.IPv4HeaderLength); server.isEdge {
+			viewer.sentBytes += length
+		} else if header.Type == wire.TypeSymbol {
+			viewer.sentBytes += length
+			s.run.AddSteeringMediaBytes(sentAt, length)
 		}
 		if departure != never && !s.drawLoss(conditions.Loss) {
 			viewer.passDownstream(packet{message: copied, offset: uint16(offset), length: uint16(len(datagram))}, departure, conditions.Delay)

@@ -31,7 +31,9 @@ import (
 
 // Config describes one generator's part of a run.
 type Config struct {
-	Scenario *scenario.Scenario
+	// WholeSegments and FixedSpeed turn off viewer.Config.PlaysParts and AdjustsSpeed.
+	WholeSegments, FixedSpeed bool
+	Scenario                  *scenario.Scenario
 	// Start is time 0 of the scenario.
 	Start time.Time
 	// ViewerAddresses holds the UDP address of each edge and steering node, by node index.

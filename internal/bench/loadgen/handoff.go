@@ -120,7 +120,7 @@ func (s *shard) resumeViewer(handoff *Handoff) error {
 	for range handoff.LinkPacketCount {
 		v.link.SendUpstream(v.clock)
 	}
-	v.machine.HandleDatagram(v.clock, s.network.servers[handoff.Steering].address, handoff.Reply)
+	v.machine.HandleDatagram(v.clock, s.network.servers[handoff.Steering].getPeerID(), handoff.Reply)
 	v.scheduleWakeUp(min(v.machine.GetDeadline(), v.leaveTime))
 	return nil
 }

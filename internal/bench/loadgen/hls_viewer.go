@@ -61,7 +61,7 @@ func newHLSViewer(s *hlsShard, visit *visit, addressIndex int) (*hlsViewer, erro
 	for _, nodes := range s.network.steering[visit.region] {
 		first := int(visit.linkSeed % uint64(len(nodes)))
 		for _, node := range slices.Concat(nodes[first:], nodes[:first]) {
-			v.joinURLs = append(v.joinURLs, hlsformat.FormatJoinURL(node.String(), token, channel)+"?"+query.Encode())
+			v.joinURLs = append(v.joinURLs, hlsformat.FormatJoinURL(s.network.servers[node-1].address.String(), token, channel)+"?"+query.Encode())
 		}
 	}
 	return v, nil

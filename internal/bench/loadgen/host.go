@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"math/rand/v2"
-	"net/netip"
 
 	"github.com/bolero-sports/spillway/internal/bench/history"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
@@ -17,6 +16,7 @@ const minLinkLossDropCount = 2
 // eventKinds omits viewer.EventRenditionChange, which the segments' bitrates imply.
 var eventKinds = map[viewer.EventKind]history.Kind{
 	viewer.EventSegment:     history.KindSegment,
+	viewer.EventPart:        history.KindPart,
 	viewer.EventSkip:        history.KindSkip,
 	viewer.EventJump:        history.KindJump,
 	viewer.EventRetryAfter:  history.KindRetryAfter,
@@ -26,8 +26,23 @@ var eventKinds = map[viewer.EventKind]history.Kind{
 	viewer.EventFailed:      history.KindFailed,
 }
 
-// SendDatagram implements viewer.Host. It sends only to the scenario's own servers.
-func (v *emulatedViewer) SendDatagram(to netip.AddrPort, datagram []byte) {
+// ResolveEdge implements viewer.Host. An address that is not one of the scenario's own servers gets ID 0, to which nothing is sent.
+func (v *emulatedViewer) ResolveEdge(candidate *wire.Candidate) viewer.PeerID {
+	if server := v.shard.network.serversByAddress[candidate.Address]; server != nil {
+		return server.getPeerID()
+	}
+	return 0
+}
+
+func (v *emulatedViewer) findServer(id viewer.PeerID) *server {
+	if id == 0 {
+		return nil
+	}
+	return &v.shard.network.servers[id-1]
+}
+
+// SendDatagram implements viewer.Host.
+func (v *emulatedViewer) SendDatagram(to viewer.PeerID, datagram []byte) {
 	server := v.findServer(to)
 	if v.pending != nil && server != nil && server.isEdge {
 		v.routeToEdge(server)
@@ -49,11 +64,18 @@ func (v *emulatedViewer) HandleEvent(source viewer.Event) {
 	event := v.startEvent(kind)
 	event.Sequence, event.StartOffset = source.Sequence, source.StartOffset
 	switch kind {
-	case history.KindSegment:
-		event.Bitrate, event.Length, event.PlayAt = source.Bitrate, len(source.Data), source.PlayAt
+	case history.KindSegment, history.KindPart:
+		event.Bitrate, event.Length, event.PlayAt, event.Speed = source.Bitrate, len(source.Data), source.PlayAt, source.Speed
+		if kind == history.KindPart {
+			event.Length, event.PartOffset, event.PartLength = source.Length, source.Offset, len(source.Data)
+		}
 		// Integrity is judged on the delivered bytes, not on the digest that the viewer reports.
 		event.Digest = v.shard.network.references.computeDigest(int(v.visit.channel), event, source.Data)
-		v.ReleaseBuffer(source.Data)
+		if kind == history.KindSegment {
+			v.ReleaseBuffer(source.Data)
+		}
+	case history.KindAttached:
+		event.Reason = history.MoveReason(source.Reason.String())
 	case history.KindSkip:
 		event.LastSequence = source.LastSequence
 		event.IsMissing = source.SkipReason == viewer.SkipGap || source.SkipReason == viewer.SkipExpired
@@ -95,13 +117,6 @@ func (v *emulatedViewer) AcquireSessionID() wire.SessionID {
 
 // ReleaseSessionID implements viewer.Host.
 func (v *emulatedViewer) ReleaseSessionID(id wire.SessionID) { delete(v.shard.sessions, id) }
-
-func (v *emulatedViewer) findServer(address netip.AddrPort) *server {
-	if v.edge != nil && v.edge.address == address {
-		return v.edge
-	}
-	return v.shard.network.serversByAddress[address]
-}
 
 // startEvent returns the shard's scratch event with the fields that all kinds share.
 func (v *emulatedViewer) startEvent(kind history.Kind) *history.Event {

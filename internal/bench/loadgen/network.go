@@ -8,6 +8,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/bench/netem"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
+	"github.com/bolero-sports/spillway/internal/viewer"
 )
 
 // network is what all shards share: the servers, their egress queues and the link classes.
@@ -17,7 +18,7 @@ type network struct {
 	linkClasses      []netem.LinkClass
 	references       *referenceCache
 	// steering holds, for the viewers of each region, the steering nodes of all regions, nearest first.
-	steering [][][]netip.AddrPort
+	steering [][][]viewer.PeerID
 }
 
 // server is a node that viewers talk to.
@@ -34,11 +35,13 @@ type server struct {
 	queue *netem.EgressQueue
 }
 
+func (s *server) getPeerID() viewer.PeerID { return viewer.PeerID(s.node + 1) }
+
 func newNetwork(config *Config) *network {
 	plan := config.Scenario
 	n := &network{servers: make([]server, len(plan.Nodes)), serversByAddress: make(map[netip.AddrPort]*server)}
 	n.references = newReferenceCache(plan.BuildPlan())
-	steeringByRegion := make([][]netip.AddrPort, len(plan.Regions))
+	steeringByRegion := make([][]viewer.PeerID, len(plan.Regions))
 	for index, node := range plan.Nodes {
 		if node.Role != scenario.RoleEdge && node.Role != scenario.RoleSteering {
 			continue
@@ -54,7 +57,7 @@ func newNetwork(config *Config) *network {
 		}
 		n.serversByAddress[server.address] = server
 		if !server.isEdge {
-			steeringByRegion[node.Region] = append(steeringByRegion[node.Region], server.address)
+			steeringByRegion[node.Region] = append(steeringByRegion[node.Region], server.getPeerID())
 		}
 	}
 	for region := range plan.Regions {

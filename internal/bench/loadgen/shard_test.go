@@ -42,7 +42,7 @@ regions:
 channels: [{name: match, renditions: [1Mbps, 8Mbps, 9Mbps]}]
 links: [{name: fixed, bandwidth: 10Mbps, rtt: 20ms, queue_depth: 10s}]
 audience: [{viewers: {0s: 0}}]`)
-	config := Config{Scenario: plan, Start: time.Now().Add(time.Hour), TokenKey: make([]byte, auth.MinKeyLength)}
+	config := Config{WholeSegments: true, Scenario: plan, Start: time.Now().Add(time.Hour), TokenKey: make([]byte, auth.MinKeyLength)}
 	for node := range plan.Nodes {
 		config.ViewerAddresses = append(config.ViewerAddresses, netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(node+1)))
 	}
@@ -128,9 +128,9 @@ func TestFaultsApplyForTheirDuration(t *testing.T) {
 func TestUpstreamPath(t *testing.T) {
 	s := newTestShard(t)
 	s.generator.RecordFault(scenario.Fault{Action: scenario.ActionPartition, Duration: time.Second}, []int{nearEdge})
-	s.viewer.SendDatagram(s.config.ViewerAddresses[nearEdge], []byte("partitioned"))
-	s.viewer.SendDatagram(s.config.ViewerAddresses[farEdge], []byte("far"))
-	s.viewer.SendDatagram(netip.MustParseAddrPort("127.0.0.1:999"), []byte("not a server"))
+	s.viewer.SendDatagram(s.network.servers[nearEdge].getPeerID(), []byte("partitioned"))
+	s.viewer.SendDatagram(s.network.servers[farEdge].getPeerID(), []byte("far"))
+	s.viewer.SendDatagram(s.viewer.ResolveEdge(&wire.Candidate{Address: netip.MustParseAddrPort("127.0.0.1:999")}), []byte("not a server"))
 	arrivals := make(map[string]time.Duration)
 	for now := time.Duration(0); now < time.Second; now += millisecond {
 		s.upstream.expireItems(now, func(_ int64, sent *message) {

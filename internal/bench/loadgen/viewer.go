@@ -94,7 +94,8 @@ func (s *shard) createViewer(visit *visit) (*emulatedViewer, error) {
 	})
 	if err == nil {
 		v.machine, err = viewer.NewViewer(viewer.Config{
-			Token: token, Channel: channel, Steering: s.network.steering[visit.region], ReplayOffset: visit.replayOffset,
+			Selection: viewer.Selection{Channel: channel, ReplayOffset: visit.replayOffset},
+			Token:     token, Steering: s.network.steering[visit.region], PlaysParts: !s.config.WholeSegments, AdjustsSpeed: !s.config.FixedSpeed,
 			RegionHint: s.plan.Regions[visit.region].Name, NetworkHint: visit.formatNetworkHint(s.plan),
 			ComputeDigest: s.digests.computeDigest,
 		}, v)
@@ -148,7 +149,7 @@ func (v *emulatedViewer) deliverPacket(packet packet) {
 		v.pending.delivery = packet
 	}
 	v.sendLag = 0
-	v.machine.HandleDatagram(v.clock, server.address, packet.getDatagram())
+	v.machine.HandleDatagram(v.clock, server.getPeerID(), packet.getDatagram())
 	v.shard.releaseMessage(packet.message)
 }
 

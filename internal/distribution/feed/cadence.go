@@ -15,6 +15,8 @@ const (
 	// of the target duration, because viewers then have less than one segment of buffer.
 	unplayableSampleCount = 3
 	playableDelayPercent  = 90
+	// Two such saves whose delays differ by at most steadyPercent of it come from a source on a new cadence.
+	steadyPercent = 12
 	// A save that follows the previous one within burstPercent of its duration is part of a backlog, and is no sample.
 	burstPercent = 25
 )
@@ -39,6 +41,10 @@ func (c *Cadence) AddSave(entry *media.Entry, savedTime time.Duration) (dueTime 
 			c.offsets = nil
 		}
 		c.offsets = append(c.getNewest(cadenceSampleCount-1), savedTime-end)
+	}
+	if last := c.getNewest(2); len(last) == 2 && (last[0]-last[1]).Abs() <= entry.TargetDuration*steadyPercent/100 &&
+		slices.Min(last)-slices.Min(c.offsets) > entry.TargetDuration*playableDelayPercent/100 {
+		c.offsets = last
 	}
 	c.savedTime, c.discontinuity = savedTime, entry.Discontinuity
 	unplayableOffset := slices.Min(c.getNewest(unplayableSampleCount)) - entry.TargetDuration*playableDelayPercent/100

@@ -20,9 +20,10 @@ func TestDueTimeFollowsOnlyPersistentDelay(t *testing.T) {
 		"encoder gets ahead":      {delays: []time.Duration{0, -1000, -1000, 0}, expectedLateness: []time.Duration{0, 0, 0, 1000}},
 		"history before the live": {delays: []time.Duration{5000, 3000, 1000, -1000, 0, 0}, expectedLateness: []time.Duration{0, 0, 0, 0, 0, 0}},
 		"restart":                 {delays: []time.Duration{0, 0, 7000, 7000}, expectedLateness: []time.Duration{0, 0, 0, 0}, hasRestart: true},
-		"persistent delay": {
-			delays:           []time.Duration{0, 7000, 7000, 7000, 7000, 7000, 7000, 7000, 7000},
-			expectedLateness: []time.Duration{0, 7000, 7000, 1800, 1800, 1800, 1800, 1800, 0},
+		"steady delay":            {delays: []time.Duration{0, 7000, 7000, 7000}, expectedLateness: []time.Duration{0, 7000, 0, 0}},
+		"unsteady delay": {
+			delays:           []time.Duration{0, 7000, 7500, 7000, 7500, 7000, 7500, 7000, 7500},
+			expectedLateness: []time.Duration{0, 7000, 7500, 1800, 2300, 1800, 2300, 1800, 500},
 		},
 	} {
 		var cadence Cadence

@@ -97,6 +97,8 @@ type Prior struct {
 	// BurstLimit is the most packets that the link's queue takes at once.
 	BurstLimit float64
 	RTT        time.Duration
+	// IsDefault says that nothing is known of the network.
+	IsDefault bool
 }
 
 // NewController returns the Controller of a session that starts at now.

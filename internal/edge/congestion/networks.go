@@ -18,7 +18,7 @@ const (
 )
 
 // defaultPrior suits a mobile link. On a faster one it costs the first segment under 100 ms.
-var defaultPrior = Prior{Rate: 8e6, SlowRate: 4e6, Loss: 0.06, BurstLimit: MaxBurstCount, RTT: 100 * time.Millisecond}
+var defaultPrior = Prior{Rate: 8e6, SlowRate: 4e6, Loss: 0.06, BurstLimit: MaxBurstCount, RTT: 100 * time.Millisecond, IsDefault: true}
 
 // PathSummary is one viewer's path over one segment.
 type PathSummary struct {

@@ -130,7 +130,7 @@ func FuzzSealedFeedback(f *testing.F) {
 			sealer := session.sealer
 			session.viewerCounter = 0
 			s.deliverToEdge(session.address, sealer.Seal(nil, session.id, &wire.Feedback{
-				EdgeNoncePrefix: sealer.GetNoncePrefix(), NextSequence: sequence, Deadline: time.Duration(deadline), Probe: true,
+				EdgeNoncePrefix: sealer.GetNoncePrefix(), Position: wire.Position{NextSequence: sequence, Deadline: time.Duration(deadline)}, Probe: true,
 				Transfers: [wire.TransferSlotCount]wire.TransferReport{report, report},
 				Measurement: wire.Measurement{
 					HighestPacket: highest, ReceivedCount: count, TailDeficit: count, HasSymbols: true,

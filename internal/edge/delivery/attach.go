@@ -1,8 +1,6 @@
 package delivery
 
 import (
-	"crypto/rand"
-	"encoding/binary"
 	"errors"
 	"math"
 	"net/netip"
@@ -18,6 +16,7 @@ import (
 
 const (
 	// MaxTicketAge outlasts a match, because a viewer falls back on its ticket's other edges when no steering node answers.
+	// A ticket also ends with its token.
 	MaxTicketAge = 6 * time.Hour
 	// freshTicketAge is how long a ticket proves the viewer's address.
 	freshTicketAge = 5 * time.Second
@@ -35,7 +34,7 @@ func (e *Engine) handleAttach(now time.Duration, id wire.SessionID, from netip.A
 	if err != nil {
 		return err
 	}
-	sealer := wire.NewSealer(ticket.Secret, drawNoncePrefix())
+	sealer := wire.NewSealer(ticket.Secret, auth.DrawNoncePrefix())
 	nonce, err := sealer.Open(datagram, &e.attach)
 	if err != nil || ticket.Session != id {
 		return wire.ErrAuthentication
@@ -45,7 +44,7 @@ func (e *Engine) handleAttach(now time.Duration, id wire.SessionID, from netip.A
 	use := e.guard.findUse(now, id)
 	isFresh := ticket.Address == from.Addr() && ticketAge.Abs() <= freshTicketAge && ticketAge <= now && !use.hadSession() && !e.guard.isFull(now)
 	reason := wire.RefusalTicket
-	if ticketAge <= MaxTicketAge && slices.Contains(ticket.Candidates, e.shared.EdgeID) {
+	if ticketAge <= MaxTicketAge && e.shared.Epoch.Add(now).Before(ticket.ExpiresAt) && slices.Contains(ticket.Candidates, e.shared.EdgeID) {
 		if !isFresh && !e.guard.verifyCookie(now, id, from.Addr(), e.attach.Cookie) {
 			e.sendChallenge(now, &sealer, id, from)
 			return nil
@@ -78,14 +77,13 @@ func (e *Engine) admitViewer(now time.Duration, ticket *auth.Ticket, sealer wire
 		return wire.RefusalUnavailable
 	}
 	recent := channel.ListRecent()
-	if reason := checkResumeSequence(now, recent, e.attach.Sequence); reason != 0 {
+	if reason := checkResumeSequence(now, recent, e.attach.NextSequence); reason != 0 {
 		return reason
 	}
 	newest := getNewest(recent)
-	prior := e.shared.Networks.GetPrior(ticket.Network)
-	prior.Rate = chooseInitialRate(prior, newest.Renditions[0].Length)
+	prior := choosePrior(e.shared.Networks.GetPrior(ticket.Network), e.attach.Link, newest.Renditions[0].Length)
 	request := admission.Request{Floor: e.computeWireRate(newest, 0, prior.Loss), Demand: float64(ticket.Demand), Replay: e.attach.Replay}
-	if e.attach.Sequence == 0 {
+	if !e.attach.IsMove {
 		request.SegmentDuration = newest.TargetDuration
 	}
 	if request.Demand == 0 {
@@ -96,15 +94,16 @@ func (e *Engine) admitViewer(now time.Duration, ticket *auth.Ticket, sealer wire
 		return wire.RefusalFull
 	}
 
-	// Multiples of an irrational number spread the phases evenly for any number of viewers.
+	// Multiples of an irrational number spread the positions evenly for any number of viewers.
 	e.admittedCount++
-	_, phase := math.Modf(float64(e.admittedCount) * math.Sqrt2)
+	_, spreadPosition := math.Modf(float64(e.admittedCount) * math.Sqrt2)
 	s := &session{
 		id: ticket.Session, address: from, sealer: sealer, viewerCounter: nonce.Counter, channel: channel, network: ticket.Network,
-		reservation: reservation, controller: congestion.NewController(now, prior), phase: float32(phase),
+		reservation: reservation, controller: congestion.NewController(now, prior), spreadPosition: float32(spreadPosition),
+		isMove: e.attach.IsMove, playsParts: e.attach.PlaysParts, playingRendition: getPlayingRendition(&e.attach.Position),
 		isReplay: e.attach.Replay, maxBitrate: e.attach.MaxBitrate, segmentDuration: newest.TargetDuration,
-		deadline: now + min(e.attach.Deadline, maxReportedDeadline), attachTime: now, lastHeardTime: now,
-		allowanceTime: distantPast, startAllowanceTime: distantPast,
+		deadline: now + min(max(e.attach.Deadline, -maxReportedDeadline), maxReportedDeadline) - prior.RTT, attachTime: now, lastHeardTime: now,
+		allowanceTime: minTime, startAllowanceTime: minTime,
 	}
 	for slot := range s.transfers {
 		s.transfers[slot].id = wire.TransferID(slot)
@@ -113,7 +112,7 @@ func (e *Engine) admitViewer(now time.Duration, ticket *auth.Ticket, sealer wire
 		e.shared.Ledger.Release(&s.reservation)
 		return wire.RefusalOutsideWindow
 	}
-	if e.attach.Sequence == 0 {
+	if !e.attach.IsMove {
 		e.shared.Counters.Joins.Add(1)
 	} else {
 		e.shared.Counters.Resumes.Add(1)
@@ -163,10 +162,4 @@ func (e *Engine) sendChallenge(now time.Duration, sealer *wire.Sealer, id wire.S
 // newRefusal takes its jitter from the session ID, which is random.
 func newRefusal(reason wire.RefusalReason, id wire.SessionID) *wire.Refusal {
 	return &wire.Refusal{Reason: reason, RetryAfter: minRetryAfter + time.Duration(uint64(id)%uint64(2*minRetryAfter))}
-}
-
-func drawNoncePrefix() uint64 {
-	var prefix [8]byte
-	rand.Read(prefix[:])
-	return binary.BigEndian.Uint64(prefix[:])
 }

@@ -17,10 +17,14 @@ func (e *Engine) sendBurst(now time.Duration, s *session, t *transfer) {
 	count := min(int(t.pendingCount), s.controller.GetBurstCount(packetSize), max(e.shared.Pacer.GetMaxBurstSizeAt(now)/packetSize, 1))
 	datagramSize := wire.SymbolHeaderSize + symbolSize
 
+	if s.phase == phaseStarting && t.announceTime == minTime {
+		// The viewer can verify no part without the announcement, so it does not wait behind the first burst.
+		e.sendControl(now, s, e.sealAnnouncement(now, s, t))
+	}
 	e.output.Begin(s.address, datagramSize)
 	repairCount := e.appendSymbols(s, t, s.controller.StartBurst(now, count, packetSize), count)
 	byteCount := count * packetSize
-	if t.announceTime == distantPast || !t.isAnnounced && (!s.hasPlayed || s.controller.GetLoss() > repeatAnnouncementLoss) {
+	if t.announceTime == minTime || !t.isAnnounced && (s.phase != phasePlaying || s.controller.GetLoss() > repeatAnnouncementLoss) {
 		// The last datagram of a message may be shorter, so the announcement usually needs no message of its own.
 		announcement := e.sealAnnouncement(now, s, t)
 		if len(announcement) <= datagramSize {
@@ -49,7 +53,7 @@ func (e *Engine) sendBurst(now time.Duration, s *session, t *transfer) {
 // appendSymbols adds count pending symbols, lowest block first, and returns how many of them are repair.
 func (e *Engine) appendSymbols(s *session, t *transfer, first congestion.PacketRecord, count int) (repairCount int) {
 	layout := t.encoding.GetLayout()
-	symbol := wire.Symbol{Transfer: t.id, SegmentLength: layout.GetSegmentLength(), PacketNumber: first.Number, SendTime: first.SendTime}
+	symbol := wire.Symbol{Tag: t.encoding.GetTag(), PacketNumber: first.Number, SendTime: first.SendTime}
 	t.pendingCount -= int32(count)
 	var burstFlags wire.SymbolFlags
 	if t.pendingCount == 0 {

@@ -24,8 +24,10 @@ type Channel interface {
 	ListRecent() []*Segment
 	// GetOlder returns a segment before those of ListRecent, or media.ErrExpired.
 	GetOlder(sequence uint64) (*Segment, error)
+	// FindAt returns the segment that covers programTime, or the first one after it, or media.ErrExpired.
+	FindAt(programTime time.Time) (*Segment, error)
 	// GetEncoding returns a rendition that is not a gap, or media.ErrExpired.
-	GetEncoding(segment *Segment, rendition int) (*Encoding, error)
+	GetEncoding(segment *Segment, rendition int) (*fec.Encoded, error)
 	// HasEncoding reports whether a rendition is ready to send. It starts no fetch.
 	HasEncoding(segment *Segment, rendition int) bool
 }
@@ -33,19 +35,15 @@ type Channel interface {
 // Segment is a timeline entry as an edge knows it. It is immutable.
 type Segment struct {
 	*media.Entry
-	// SavedTime is when the origin saved the entry, on the Engine's clock.
-	SavedTime time.Duration
-	cadence   cadence
+	// SavedTime is when the origin saved the entry, and DueTime when the encoder's cadence expected that, on the Engine's clock.
+	SavedTime, DueTime time.Duration
 	// meanByteRates is each rendition's size per second over the recent entries.
 	meanByteRates [media.MaxRenditionCount]float64
 }
 
 // NewSegment wraps entry. previous is the newest known Segment before it, or nil.
-func NewSegment(entry *media.Entry, savedTime time.Duration, previous *Segment) *Segment {
-	segment := &Segment{Entry: entry, SavedTime: savedTime, cadence: newCadence(entry, savedTime)}
-	if previous != nil {
-		segment.cadence = previous.cadence.addSave(entry, savedTime)
-	}
+func NewSegment(entry *media.Entry, savedTime, dueTime time.Duration, previous *Segment) *Segment {
+	segment := &Segment{Entry: entry, SavedTime: savedTime, DueTime: dueTime}
 	// An entry counts in proportion to its duration, because a very short one is mostly a key frame.
 	memory := entry.Duration + (meanLengthMemory-1)*entry.TargetDuration
 	for index := range entry.Renditions {
@@ -65,13 +63,8 @@ func NewSegment(entry *media.Entry, savedTime time.Duration, previous *Segment) 
 	return segment
 }
 
-// GetDueTime returns when the encoder's cadence expected the save. It is not after SavedTime.
-func (s *Segment) GetDueTime() time.Duration { return s.cadence.dueTime }
-
-// Encoding is a segment that is ready to send. All viewers of an edge share it.
-type Encoding struct {
-	*fec.Encoded
-	Key fec.Key
+func (s *Segment) hasRendition(index int) bool {
+	return index >= 0 && index < len(s.Renditions) && !s.Renditions[index].IsGap()
 }
 
 func getNewest(recent []*Segment) *Segment { return recent[len(recent)-1] }

@@ -14,7 +14,7 @@ func TestSegmentOfOneFrameBarelyMovesTheMeanRate(t *testing.T) {
 	const byteRate = 50e3
 	segment := NewSegment(&media.Entry{
 		Duration: 20 * time.Millisecond, TargetDuration: testSegmentDuration, Renditions: []media.Rendition{{Bitrate: 8 * byteRate, Length: 20e3}},
-	}, 0, nil)
+	}, 0, 0, nil)
 	requireAtMost(t, "mean byte rate", segment.meanByteRates[0], 1.01*byteRate)
 }
 
@@ -26,7 +26,7 @@ func TestReplayAboveTheNominalBitrateDoesNotStall(t *testing.T) {
 	s.channel.bitrates[0] = 250e3
 	for index, segment := range s.channel.segments {
 		segment.Renditions[0].Bitrate = s.channel.bitrates[0]
-		s.channel.segments[index] = NewSegment(segment.Entry, segment.SavedTime, nil)
+		s.channel.segments[index] = NewSegment(segment.Entry, segment.SavedTime, segment.DueTime, nil)
 	}
 	viewer := s.addViewer(2*time.Minute, newFixedLink(20e6, 0), func(config *playout.Config) { config.ReplayOffset = 2 * time.Minute })
 	result := s.measurePlayback(3*time.Minute, viewer)

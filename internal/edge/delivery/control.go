@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"math"
 	"net/netip"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 const (
 	// lateThreshold is how long a segment may be overdue, in segment durations, before viewers are told.
 	lateThreshold = 0.25
+	// maxPlayableDelay, in segment durations, is the delay of a save that still leaves a viewer more than one segment of buffer.
+	maxPlayableDelay = 0.9
 	// earlyThreshold, in segment durations, is how early a save must be for viewers to be told at once.
 	earlyThreshold = 0.125
 	// No feedback confirms that status, so it is sent earlyPushCount times, over more than a burst of loss.
@@ -30,13 +33,16 @@ func (e *Engine) buildStatus(now time.Duration, s *session) wire.Status {
 	recent := s.channel.ListRecent()
 	newest := getNewest(recent)
 	status := wire.Status{
-		NewestSequence: newest.Sequence, NewestEnd: newest.Start + newest.Duration, NewestAge: max(now-newest.GetDueTime(), 0),
-		TargetDuration: newest.TargetDuration, Move: e.shared.IsLeaving.Load(),
+		NewestSequence: newest.Sequence, NewestEnd: newest.Start + newest.Duration, NewestAge: max(now-newest.DueTime, 0),
+		SendTime: wire.NewTimestamp(now), TargetDuration: newest.TargetDuration, Move: e.shared.IsLeaving.Load(),
 		// The upper bound makes an idle viewer probe before its session expires.
 		NextSend: min(s.predictStartTime(recent)-now, s.segmentDuration+silenceTimeout/2),
 	}
+	if s.phase == phasePlaying {
+		status.Link = wire.Link{Rate: int64(s.controller.GetSustainedRate()), Loss: uint8(min(1000*s.controller.GetLoss(), math.MaxUint8))}
+	}
 	threshold := scaleDuration(newest.TargetDuration, lateThreshold)
-	status.Late = s.sendSequence > newest.Sequence && now-newest.SavedTime > newest.TargetDuration+threshold || s.isFetchLate(now)
+	status.Late = s.sendSequence > newest.Sequence && !newest.IsEnd && now-newest.SavedTime > newest.TargetDuration+threshold || s.isFetchLate(now)
 	if status.NextSend < 0 {
 		status.NextSend = 0
 		if !s.hasOpenTransfer() {
@@ -59,8 +65,8 @@ func (e *Engine) pushEarlySave(now time.Duration, state *channelState) {
 		return
 	}
 	newest, previous := getNewest(recent), recent[len(recent)-2]
-	previousTime := previous.GetDueTime()
-	if previous.cadence.unplayableCount > 0 {
+	previousTime := previous.DueTime
+	if previous.SavedTime-previous.DueTime > scaleDuration(previous.TargetDuration, maxPlayableDelay) {
 		previousTime = previous.SavedTime // Frozen viewers skip only the segments that they know to be saved.
 	}
 	if newest.SavedTime-previousTime >= newest.Duration-scaleDuration(newest.TargetDuration, earlyThreshold) {
@@ -90,14 +96,10 @@ func (e *Engine) sealAnnouncement(now time.Duration, s *session, t *transfer) []
 		Status: e.buildStatus(now, s), Transfer: t.id, Sequence: t.sequence, Duration: s.segmentDuration, Expired: t.segment == nil,
 	}
 	if t.segment != nil {
-		announcement.Start, announcement.Duration = t.segment.Start, t.segment.Duration
+		announcement.Start, announcement.Duration, announcement.EndsStream = t.segment.Start, t.segment.Duration, t.segment.IsEnd
 	}
 	if t.encoding != nil {
-		rendition := &t.segment.Renditions[t.rendition]
-		announcement.Rendition, announcement.Bitrate = t.rendition, rendition.Bitrate
-		announcement.Container, announcement.Discontinuity = t.segment.Container, t.segment.Discontinuity
-		announcement.Length, announcement.InitLength = rendition.Length, rendition.InitLength
-		announcement.Digest, announcement.Key = rendition.Digest, t.encoding.Key
+		t.encoding.DescribeSegment(announcement, t.segment.Entry, int(t.rendition))
 	}
 	return s.sealer.Seal(e.buffer[:0], s.id, announcement)
 }

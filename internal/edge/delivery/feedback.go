@@ -45,9 +45,13 @@ func (e *Engine) handleFeedback(now time.Duration, s *session, from netip.AddrPo
 	e.applyPosition(now, s, feedback)
 	for slot := range s.transfers {
 		if t := &s.transfers[slot]; t.isOpen {
+			e.restorePlayingRendition(now, s, t)
 			e.applyReport(now, s, t, &feedback.Transfers[slot])
 			e.renewExpiredGrant(now, s, t)
 		}
+	}
+	if feedback.HasCorruptPart {
+		e.shared.Counters.CorruptTransfers.Add(1)
 	}
 	if feedback.Probe {
 		e.sendStatus(now, s)
@@ -77,7 +81,7 @@ func (e *Engine) recordSample(now time.Duration, s *session, sample congestion.S
 	if sample.HasSlowed && s.controller.GetLinkRate() < accessLinkFraction*e.shared.Ledger.GetLoad().Granted {
 		observation.DeliveredBytes, sample.IsCongested, sample.IsQueued = observation.SentBytes, false, false
 	}
-	if interval := uint32(now/admission.ObservationInterval) + 1; interval != s.observedInterval && s.hasPlayed {
+	if interval := uint32(now/admission.ObservationInterval) + 1; interval != s.observedInterval && s.phase == phasePlaying {
 		s.observedInterval, observation.ViewerCount = interval, 1
 		if sample.IsCongested {
 			observation.CongestedCount = 1
@@ -94,13 +98,20 @@ func (e *Engine) applyPosition(now time.Duration, s *session, feedback *wire.Fee
 	if feedback.NextSequence < s.nextSequence {
 		return
 	}
-	s.nextSequence = feedback.NextSequence
+	s.nextSequence, s.playingRendition = feedback.NextSequence, getPlayingRendition(&feedback.Position)
 	// The report is half a round trip old, and a symbol needs the other half.
 	s.deadline = now + min(max(feedback.Deadline, -maxReportedDeadline), maxReportedDeadline) - s.controller.GetRTT()
 	if s.nextSequence > s.sendSequence {
 		e.shared.Counters.SkippedSegments.Add(min(s.nextSequence-s.sendSequence, uint64(maxReportedDeadline/s.segmentDuration)))
-		s.sendSequence, s.isFetching, s.seekCount = s.nextSequence, false, 0
+		s.sendSequence, s.isFetching, s.start = s.nextSequence, false, nil
 	}
+}
+
+func getPlayingRendition(position *wire.Position) int8 {
+	if position.IsPlaying {
+		return int8(position.Rendition)
+	}
+	return gapRendition
 }
 
 // applyReport updates the open transfer t from the report on its slot.
@@ -114,12 +125,9 @@ func (e *Engine) applyReport(now time.Duration, s *session, t *transfer, report 
 		e.completeTransfer(now, s, t)
 	case t.sequence < s.nextSequence:
 		t.close()
-	case state == wire.TransferCorrupt && t.encoding != nil:
-		e.shared.Counters.CorruptTransfers.Add(1)
-		e.openTransfer(now, s, t.sequence, t.segment, int(t.rendition), t.encoding)
 	default:
 		t.isAnnounced = state == wire.TransferReceiving
-		if !t.isAnnounced && t.announceTime != distantPast && now-t.announceTime > s.controller.GetRTT() {
+		if !t.isAnnounced && t.announceTime != minTime && now-t.announceTime > s.controller.GetRTT() {
 			e.sendControl(now, s, e.sealAnnouncement(now, s, t))
 		}
 		if state != wire.TransferNone && t.encoding != nil && len(report.Missing) == len(t.blocks) {
@@ -140,10 +148,12 @@ func (e *Engine) completeTransfer(now time.Duration, s *session, t *transfer) {
 		summary.SentCount, summary.LostCount = int(s.sentCount), int(s.lostCount)
 		s.sentCount, s.lostCount = 0, 0
 	}
-	if !s.hasPlayed {
-		s.hasPlayed = true
-		// The exchange with steering took about one round trip more.
-		e.shared.ObserveJoin(now - s.attachTime + s.controller.GetRTT())
+	if s.phase != phasePlaying {
+		s.phase = phasePlaying
+		if !s.isMove {
+			// The exchange with steering took about one round trip more.
+			e.shared.ObserveJoin(now - s.attachTime + s.controller.GetRTT())
+		}
 	}
 	e.shared.Networks.Record(s.network, summary)
 }

@@ -43,7 +43,7 @@ type ticketUse struct {
 func (u ticketUse) hadSession() bool { return u.isKnown && u.refusal == 0 }
 
 func newReplayGuard() replayGuard {
-	return replayGuard{mac: hmac.New(sha256.New, []byte(rand.Text())), overflowEndTime: distantPast, rotationTime: distantPast}
+	return replayGuard{mac: hmac.New(sha256.New, []byte(rand.Text())), overflowEndTime: minTime, rotationTime: minTime}
 }
 
 func (g *replayGuard) rotateGenerations(now time.Duration) {

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"bytes"
 	"math"
 	"testing"
 	"time"
@@ -20,10 +21,10 @@ import (
 func (s *simulation) attachScriptedViewer(interval time.Duration, fillFeedback func(*session, *wire.Feedback)) {
 	ticket := auth.Ticket{
 		Session: 1, Channel: testChannelName, Address: unprovenAddress.Addr(), IssuedAt: s.shared.Epoch.Add(s.now),
-		Candidates: []wire.EdgeID{s.shared.EdgeID},
+		Candidates: []wire.EdgeID{s.shared.EdgeID}, ExpiresAt: s.shared.Epoch.Add(time.Hour),
 	}
 	sealer := wire.NewSealer(ticket.Secret, 1)
-	s.deliverToEdge(unprovenAddress, sealer.Seal(nil, ticket.Session, &wire.Attach{Ticket: s.shared.Tickets.Load().Seal(nil, &ticket), Sequence: 1}))
+	s.deliverToEdge(unprovenAddress, sealer.Seal(nil, ticket.Session, &wire.Attach{Ticket: s.shared.Tickets.Load().Seal(nil, &ticket), Position: wire.Position{NextSequence: 1}}))
 	var highestPacket uint16
 	var sendFeedback func()
 	sendFeedback = func() {
@@ -31,7 +32,7 @@ func (s *simulation) attachScriptedViewer(interval time.Duration, fillFeedback f
 		if attached == nil {
 			return
 		}
-		feedback := &wire.Feedback{EdgeNoncePrefix: attached.sealer.GetNoncePrefix(), NextSequence: attached.nextSequence}
+		feedback := &wire.Feedback{EdgeNoncePrefix: attached.sealer.GetNoncePrefix(), Position: wire.Position{NextSequence: attached.nextSequence}}
 		for _, open := range attached.transfers {
 			for _, block := range open.blocks {
 				highestPacket = max(highestPacket, block.lastPacket.Number)
@@ -75,7 +76,10 @@ func TestUnfinishedTransferDoesNotKeepItsGrant(t *testing.T) {
 	s.attachScriptedViewer(5*linkmeter.ReportInterval, func(attached *session, feedback *wire.Feedback) {
 		if attached.rendition == uint8(len(smallLadder)-1) {
 			feedback.Deadline = maxReportedDeadline
-			reportOpenTransfers(attached, feedback, wire.TransferCorrupt)
+			reportOpenTransfers(attached, feedback, wire.TransferReceiving)
+			for slot, open := range attached.transfers {
+				feedback.Transfers[slot].Missing = bytes.Repeat([]byte{math.MaxUint8}, len(open.blocks))
+			}
 		} else {
 			feedback.NextSequence, feedback.Deadline = attached.sendSequence, 3*testSegmentDuration/2
 			reportOpenTransfers(attached, feedback, wire.TransferComplete)

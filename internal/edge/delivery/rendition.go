@@ -18,11 +18,6 @@ const (
 	lateHoldCount = 2
 	// sizeAllowance is the segment size, relative to the mean, for which the next transfer is planned.
 	sizeAllowance = 1.2
-	// abandonReserve is the buffer, in segment durations, below which a transfer is replaced by a smaller one.
-	abandonReserve = 0.25
-	// fetchReserve is the buffer, in segment durations, below which a viewer stops waiting for a late fetch.
-	// That leaves time to fetch and send a lower rendition before failoverReserve is touched.
-	fetchReserve = 1.0
 	// abandonFraction of the remaining bytes is the most that a replacement may have.
 	abandonFraction = 0.75
 	// grantSegments is how many segment durations a transfer keeps its grant. A live viewer has jumped by then.
@@ -62,7 +57,11 @@ func (e *Engine) convertByteRate(segment *Segment, byteRate, loss float64) float
 // chooseRendition returns the highest rendition of segment that the viewer's
 // link, its share of the edge and its deadline all allow.
 func (e *Engine) chooseRendition(now time.Duration, s *session, segment *Segment) int {
-	if !s.hasPlayed {
+	if s.phase == phaseAdmitted && s.isPlaying(s.sendSequence) && segment.hasRendition(int(s.playingRendition)) {
+		s.expectedSendDuration = s.estimateSendDuration(segment.Renditions[s.playingRendition].Length)
+		return int(s.playingRendition)
+	}
+	if s.phase != phasePlaying && !s.isMove {
 		s.expectedSendDuration = s.estimateSendDuration(segment.Renditions[0].Length)
 		return findAvailableRendition(segment, 0)
 	}
@@ -74,15 +73,18 @@ func (e *Engine) chooseRendition(now time.Duration, s *session, segment *Segment
 	if s.holdCount > 0 {
 		granted = min(granted, int(s.rendition))
 	}
-	deadline := s.getDeadline(s.sendSequence)
+	slack := s.getSlack(now, s.sendSequence)
 	// A viewer that is into its reserve takes less than its share, or a backlog at the edge would never clear.
-	if buffered := deadline - now; buffered < scaleDuration(s.segmentDuration, abandonReserve) {
+	if slack < s.getReserve(abandonReserve) {
 		granted = 0
-	} else if buffered < scaleDuration(s.segmentDuration, failoverReserve) {
+	} else if slack < s.getReserve(failoverReserve) {
 		granted = max(granted-1, 0)
 	}
-	finishTime := max(deadline-scaleDuration(s.segmentDuration, failoverReserve), now+(deadline-now)/2)
-	return s.findTimelyRendition(segment, granted, finishTime-now)
+	if s.phase == phaseAdmitted {
+		// The viewer's own account of its link is trusted only for the rendition that it has.
+		granted = min(granted, int(s.rendition))
+	}
+	return s.findTimelyRendition(segment, granted, max(slack-s.getReserve(failoverReserve), slack/2))
 }
 
 // requestGrant returns the highest rendition that the viewer's link and its share
@@ -130,9 +132,10 @@ func (s *session) findTimelyRendition(segment *Segment, highest int, available t
 
 // findEncoding returns the encoding of rendition, or nil during its fetch. If that fetch is late and
 // the viewer's buffer is low, it turns to the highest lower rendition that is ready, or else to the lowest.
-func (s *session) findEncoding(now time.Duration, segment *Segment, rendition int) (int, *Encoding, error) {
+func (s *session) findEncoding(now time.Duration, segment *Segment, rendition int) (int, *fec.Encoded, error) {
 	encoding, err := s.channel.GetEncoding(segment, rendition)
-	isBufferLow := s.getDeadline(s.sendSequence)-now < scaleDuration(s.segmentDuration, fetchReserve)
+	// A lower rendition needs its own fetch, which may be as late, before the reserve is touched.
+	isBufferLow := s.getDeadline(s.sendSequence)-now < s.getReserve(failoverReserve+2*lateThreshold) && !s.isPlaying(s.sendSequence)
 	if encoding != nil || err != nil || !s.isFetchLate(now) || !isBufferLow {
 		return rendition, encoding, err
 	}
@@ -165,7 +168,7 @@ func (s *session) estimateSendDuration(length int) time.Duration {
 // abandonIfLate replaces t, of which the viewer lacks missingLength bytes, by a lower
 // rendition if it would end too late, or if the edge's capacity no longer covers it.
 func (e *Engine) abandonIfLate(now time.Duration, s *session, t *transfer, missingLength int) {
-	if t.rendition == 0 || !s.hasPlayed {
+	if t.rendition == 0 || s.isPlaying(t.sequence) {
 		return
 	}
 	rendition := int(t.rendition)
@@ -173,7 +176,7 @@ func (e *Engine) abandonIfLate(now time.Duration, s *session, t *transfer, missi
 		granted, _ := e.requestGrant(s, t.segment)
 		rendition = min(rendition, granted)
 	}
-	available := s.getDeadline(t.sequence) - scaleDuration(s.segmentDuration, abandonReserve) - now
+	available := s.getSlack(now, t.sequence) - s.getReserve(abandonReserve)
 	if s.estimateSendDuration(missingLength) > available {
 		rendition = min(rendition, int(t.rendition)-1)
 	}
@@ -189,5 +192,21 @@ func (e *Engine) abandonIfLate(now time.Duration, s *session, t *transfer, missi
 		e.shared.Counters.AbandonedTransfers.Add(1)
 		e.openTransfer(now, s, t.sequence, t.segment, rendition, encoding)
 		t.priority = min(t.priority, now+available-s.segmentDuration)
+	}
+}
+
+// isPlaying reports whether the viewer has begun to play sequence, and so can use no other rendition of it.
+func (s *session) isPlaying(sequence uint64) bool {
+	return sequence == s.nextSequence && s.playingRendition != gapRendition
+}
+
+// restorePlayingRendition undoes the replacement of a transfer that the viewer had just begun to play.
+func (e *Engine) restorePlayingRendition(now time.Duration, s *session, t *transfer) {
+	rendition := int(s.playingRendition)
+	if t.encoding == nil || !s.isPlaying(t.sequence) || rendition == int(t.rendition) || !t.segment.hasRendition(rendition) || now >= t.grantEndTime {
+		return
+	}
+	if encoding, _ := s.channel.GetEncoding(t.segment, rendition); encoding != nil && rendition <= int(t.firstRendition) {
+		e.openTransfer(now, s, t.sequence, t.segment, rendition, encoding)
 	}
 }

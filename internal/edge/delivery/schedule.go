@@ -9,13 +9,11 @@ import (
 const (
 	// maxLead is how far ahead of its deadline a segment may be sent. It paces replay, and never delays live.
 	maxLead = 1.95
-	// failoverReserve is the buffer that must remain when a transfer ends: time to detect a dead edge and join another.
-	failoverReserve = 0.55
 	// Transfers spread over at least minSpread and at most maxSpread, in proportion to the edge's utilization.
 	minSpread, maxSpread = 0.4, 0.95
 	spreadPerUtilization = 1.25
-	// quickJoin is a first transfer short enough that the second can wait for its report.
-	quickJoin = 0.1
+	// shortTransferDuration is a first transfer short enough that the second can wait for its report.
+	shortTransferDuration = 0.1
 	// joinAdvantage ranks a first segment ahead of every transfer but those that have used this much of their reserve.
 	joinAdvantage = 0.2
 
@@ -29,7 +27,8 @@ const (
 	// maxReminderShift bounds the exponential backoff of repeated announcements.
 	maxReminderShift = 2
 
-	distantPast time.Duration = math.MinInt64 / 2
+	// minTime precedes every reading of the clock, and leaves room for arithmetic.
+	minTime time.Duration = math.MinInt64 / 2
 )
 
 // serveSession does whatever is due for s, and schedules it again.
@@ -85,7 +84,7 @@ func (e *Engine) scheduleSession(now time.Duration, s *session) {
 // computePriority ranks the next transfer by the latest time at which it may start.
 func (s *session) computePriority() time.Duration {
 	switch {
-	case !s.hasStarted:
+	case s.phase == phaseAdmitted:
 		return s.attachTime - scaleDuration(s.segmentDuration, joinAdvantage)
 	case s.isReplay:
 		return s.getLatestStartTime() + replayPenalty
@@ -117,13 +116,13 @@ func (e *Engine) getStartTime(s *session) time.Duration {
 
 func (s *session) canStartTransfer() bool {
 	switch {
-	case !s.hasStarted:
+	case s.phase == phaseAdmitted:
 		return true
 	case !s.isConfirmed || s.getSlot(s.sendSequence).isOpen:
 		return false
-	case !s.hasPlayed && s.hasOpenTransfer():
+	case s.phase != phasePlaying && s.hasOpenTransfer():
 		// On a slow link the second segment is due so soon that it cannot wait a round trip.
-		return s.expectedSendDuration+s.controller.GetRTT() > scaleDuration(s.segmentDuration, quickJoin)
+		return s.expectedSendDuration+s.controller.GetRTT() > scaleDuration(s.segmentDuration, shortTransferDuration)
 	default:
 		return true
 	}
@@ -131,13 +130,13 @@ func (s *session) canStartTransfer() bool {
 
 // predictStartTime returns when the transfer of s.sendSequence starts, if its entry arrives on time.
 func (s *session) predictStartTime(recent []*Segment) time.Duration {
-	savedTime := distantPast
+	savedTime := minTime
 	if newest := getNewest(recent); s.sendSequence > newest.Sequence {
 		savedTime = newest.SavedTime + newest.TargetDuration
 	} else if segment := findRecent(recent, s.sendSequence); segment != nil {
 		savedTime = segment.SavedTime
 	}
-	if !s.hasStarted {
+	if s.phase == phaseAdmitted {
 		return savedTime
 	}
 	dueTime := max(savedTime, s.getDeadline(s.sendSequence)-scaleDuration(s.segmentDuration, maxLead))
@@ -152,5 +151,5 @@ func (e *Engine) planNextTransfer(s *session, sendDuration time.Duration) {
 	// Starts that coincide share one wake-up of the worker.
 	granularity := min(s.segmentDuration*viewersPerStart/time.Duration(load.ViewerCount), maxStartGranularity)
 	s.expectedSendDuration = sendDuration
-	s.startOffset = scaleDuration(max(scaleDuration(s.segmentDuration, spread)-sendDuration, 0), float64(s.phase)).Truncate(granularity)
+	s.startOffset = scaleDuration(max(scaleDuration(s.segmentDuration, spread)-sendDuration, 0), float64(s.spreadPosition)).Truncate(granularity)
 }

@@ -24,6 +24,18 @@ const (
 	maxStartsPerSegment, startBurstCount = 4, 16
 )
 
+// sessionPhase is how far a session has come. It only advances.
+type sessionPhase uint8
+
+const (
+	// phaseAdmitted: no transfer has started.
+	phaseAdmitted sessionPhase = iota
+	// phaseStarting: the first transfer is under way, and the link is known only from earlier sessions.
+	phaseStarting
+	// phasePlaying: a transfer has completed.
+	phasePlaying
+)
+
 // session is one viewer at one edge.
 type session struct {
 	id      wire.SessionID
@@ -39,8 +51,8 @@ type session struct {
 	// the edge must have sent it. sendSequence is the next one to start.
 	nextSequence, sendSequence uint64
 	deadline                   time.Duration
-	// seekPosition is the timeline position at which a replay starts, while seekCount is positive.
-	seekPosition    time.Duration
+	// start is nil once the first transfer is open.
+	start           *startRequest
 	segmentDuration time.Duration
 	// startOffset delays a transfer after its segment is due, and expectedSendDuration is how long it should take.
 	startOffset, expectedSendDuration time.Duration
@@ -72,19 +84,21 @@ type session struct {
 	observedInterval uint32
 	// sentCount and lostCount cover the symbols since the latest congestion.PathSummary.
 	sentCount, lostCount int32
-	// phase, in [0, 1), is the viewer's position in the spread of transfers.
-	phase float32
+	// spreadPosition, in [0, 1), is the viewer's position in the spread of transfers.
+	spreadPosition float32
 
 	// rendition is that of the latest transfer, and linkRendition the highest that the link carried then.
 	rendition, linkRendition uint8
 	// holdCount is the number of segments for which the rendition may not rise.
 	holdCount     uint8
 	reminderCount uint8
-	seekCount     uint8
+	// playingRendition is the only rendition of nextSequence that the viewer can use, or gapRendition if it can use any.
+	playingRendition int8
 
-	isReplay, isFetching bool
-	// isConfirmed is set by the first feedback, hasStarted by the first transfer and hasPlayed by the first complete one.
-	isConfirmed, hasStarted, hasPlayed bool
+	phase sessionPhase
+	// isConfirmed is set by the first feedback.
+	isConfirmed                              bool
+	isReplay, isFetching, isMove, playsParts bool
 }
 
 // channelState is a Channel and the sessions of one Engine that wait for its next entry.
@@ -100,11 +114,6 @@ func (s *session) getExpiryTime() time.Duration {
 		return max(s.lastHeardTime+silenceTimeout+s.segmentDuration, s.lastBurstTime+burstAnswerTimeout)
 	}
 	return s.lastHeardTime + silenceTimeout
-}
-
-// getDeadline returns when the last symbol of sequence must have been sent.
-func (s *session) getDeadline(sequence uint64) time.Duration {
-	return s.deadline + time.Duration(min(sequence-s.nextSequence, wire.TransferSlotCount))*s.segmentDuration
 }
 
 // findSendable returns the open transfer with the lowest sequence number that has symbols to send, or nil.

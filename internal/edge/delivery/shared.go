@@ -44,7 +44,7 @@ type Counters struct {
 	SentBytes, RepairBytes atomic.Uint64
 	// Arrivals counts distinct sessions with a valid ticket, admitted or not.
 	Arrivals atomic.Uint64
-	// Joins and Resumes count admissions without and with a sequence number from an earlier edge.
+	// Joins and Resumes count admissions of viewers without and with an earlier edge.
 	Joins, Resumes atomic.Uint64
 	// Refusals is indexed by wire.RefusalReason.
 	Refusals           [wire.RefusalOutsideWindow + 1]atomic.Uint64

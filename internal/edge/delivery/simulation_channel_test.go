@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/fec"
 )
@@ -23,10 +24,11 @@ type testChannel struct {
 	extraFetchDelays [media.MaxRenditionCount]time.Duration
 
 	simulation *simulation
+	cadence    feed.Cadence
 	bitrates   []int64
 	segments   []*Segment
 	contents   map[media.Digest][]byte
-	encodings  map[media.Digest]*Encoding
+	encodings  map[media.Digest]*fec.Encoded
 	// isPaused stops publishing. editEntry, if set, changes each entry before it is saved.
 	isPaused  bool
 	editEntry func(*media.Entry)
@@ -38,7 +40,7 @@ type testChannel struct {
 }
 
 func newTestChannel(s *simulation, bitrates []int64) *testChannel {
-	return &testChannel{simulation: s, bitrates: bitrates, contents: map[media.Digest][]byte{}, encodings: map[media.Digest]*Encoding{}}
+	return &testChannel{simulation: s, bitrates: bitrates, contents: map[media.Digest][]byte{}, encodings: map[media.Digest]*fec.Encoded{}}
 }
 
 func (c *testChannel) publishSegment() {
@@ -73,7 +75,7 @@ func (c *testChannel) saveEntry() {
 	if len(c.segments) > 0 {
 		previous = getNewest(c.segments)
 	}
-	c.segments = append(c.segments, NewSegment(entry, s.now, previous))
+	c.segments = append(c.segments, NewSegment(entry, s.now, c.cadence.AddSave(entry, s.now), previous))
 	if s.now >= c.cutStart && s.now < c.cutEnd {
 		s.scheduleAt(c.cutEnd, c.revealEntries)
 		return
@@ -106,14 +108,17 @@ func (c *testChannel) GetOlder(sequence uint64) (*Segment, error) {
 	return c.segments[sequence-1], nil
 }
 
-func (c *testChannel) GetEncoding(segment *Segment, rendition int) (*Encoding, error) {
+func (c *testChannel) FindAt(programTime time.Time) (*Segment, error) {
+	return c.GetOlder(uint64(programTime.Sub(c.simulation.shared.Epoch)/testSegmentDuration) + 1)
+}
+
+func (c *testChannel) GetEncoding(segment *Segment, rendition int) (*fec.Encoded, error) {
 	s, digest := c.simulation, segment.Renditions[rendition].Digest
 	encoding, isRequested := c.encodings[digest]
 	if !isRequested {
 		c.encodings[digest] = nil
 		s.scheduleAt(s.now+testFetchDelay+c.extraFetchDelays[rendition], func() {
-			key := fec.Key(digest[:16])
-			c.encodings[digest] = &Encoding{Encoded: fec.Encode(c.contents[digest], key), Key: key}
+			c.encodings[digest] = fec.Encode(c.contents[digest], s.shared.Tickets.Load().DeriveSegmentKey(digest))
 			s.engine.HandleFetch(s.now)
 			s.advanceEngine()
 		})

@@ -14,18 +14,18 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
+	playout "github.com/bolero-sports/spillway/internal/viewer"
 )
 
 const (
-	testChannelName = "final"
+	testChannelName                       = "final"
+	edgePeer, steeringPeer playout.PeerID = 1, 2
 	// simulationStart leaves time for the segments that precede the first join, and ages the edge past fresh tickets.
 	simulationStart = 20 * time.Second
 )
 
 var (
-	edgeAddress     = netip.MustParseAddrPort("192.0.2.1:7000")
-	steeringAddress = netip.MustParseAddrPort("192.0.2.2:7000")
-	testKeys        = [][]byte{bytes.Repeat([]byte{7}, auth.MinKeyLength)}
+	testKeys = [][]byte{bytes.Repeat([]byte{7}, auth.MinKeyLength)}
 )
 
 // simulation runs one Engine and real viewers on a virtual clock. Its times count from simulationStart.
@@ -150,10 +150,10 @@ func (s *simulation) answerJoin(viewer *testViewer, datagram []byte) {
 	}
 	ticket := auth.Ticket{
 		Session: responder.Request.Session, Channel: testChannelName, Address: viewer.address.Addr(), IssuedAt: wallTime,
-		Network: viewer.network, Candidates: []wire.EdgeID{s.shared.EdgeID},
+		ExpiresAt: responder.Grant.AcceptedUntil, Network: viewer.network, Candidates: []wire.EdgeID{s.shared.EdgeID},
 	}
-	candidates := []wire.Candidate{{ID: s.shared.EdgeID, Address: edgeAddress, HTTPSHost: edgeAddress.String()}}
-	viewer.receiveDatagram(s.now, steeringAddress, responder.AppendAcceptance(nil, s.shared.Tickets.Load(), &ticket, candidates, nil))
+	candidates := []wire.Candidate{{ID: s.shared.EdgeID, Address: netip.MustParseAddrPort("192.0.2.1:7000")}}
+	viewer.receiveDatagram(s.now, steeringPeer, responder.AppendAcceptance(nil, s.shared.Tickets.Load(), &ticket, candidates, nil))
 }
 
 func (s *simulation) Add(destination netip.AddrPort, datagram []byte) {
@@ -183,7 +183,7 @@ func (s *simulation) flushDatagrams() {
 		s.sentBytes[s.message.destination] += length + wire.IPOverhead
 		departure, isAccepted := s.uplink.Enqueue(s.now, length+wire.IPOverhead)
 		if viewer := s.viewers[s.message.destination]; isAccepted && viewer != nil {
-			viewer.receiveDatagram(departure, edgeAddress, data[:length:length])
+			viewer.receiveDatagram(departure, edgePeer, data[:length:length])
 		}
 		data = data[length:]
 	}

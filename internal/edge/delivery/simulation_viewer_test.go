@@ -69,7 +69,7 @@ func (s *simulation) addViewer(offset time.Duration, class *netem.LinkClass, opt
 	}
 	lowestBits := float64(s.channel.bitrates[0]) * testSegmentDuration.Seconds()
 	v.joinFloor = 2*(v.link.GetRTT()+v.link.GetJitter()) + scaleDuration(time.Second, lowestBits/v.link.GetBandwidth()/(1-v.link.GetLoss()))
-	viewerConfig := playout.Config{Token: s.token, Channel: testChannelName, Steering: [][]netip.AddrPort{{steeringAddress}}}
+	viewerConfig := playout.Config{Token: s.token, Selection: playout.Selection{Channel: testChannelName}, Steering: [][]playout.PeerID{{steeringPeer}}}
 	for _, option := range options {
 		option(&viewerConfig)
 	}
@@ -110,7 +110,7 @@ func (v *testViewer) armTimer() {
 	}
 }
 
-func (v *testViewer) receiveDatagram(sendTime time.Duration, from netip.AddrPort, datagram []byte) {
+func (v *testViewer) receiveDatagram(sendTime time.Duration, from playout.PeerID, datagram []byte) {
 	if v.filterDownstream != nil && !v.filterDownstream(datagram) {
 		return
 	}
@@ -122,13 +122,13 @@ func (v *testViewer) receiveDatagram(sendTime time.Duration, from netip.AddrPort
 	}
 }
 
-func (v *testViewer) SendDatagram(to netip.AddrPort, datagram []byte) {
+func (v *testViewer) SendDatagram(to playout.PeerID, datagram []byte) {
 	s, from := v.simulation, v.address
 	datagram = bytes.Clone(datagram)
 	arrival, isDelivered := v.link.SendUpstream(s.now)
 	switch {
 	case !isDelivered || v.filterUpstream != nil && !v.filterUpstream(datagram):
-	case to == steeringAddress:
+	case to == steeringPeer:
 		s.scheduleAt(arrival, func() { s.answerJoin(v, datagram) })
 	default:
 		s.scheduleAt(arrival, func() { s.deliverToEdge(from, datagram) })
@@ -154,6 +154,8 @@ func (v *testViewer) HandleEvent(event playout.Event) {
 	}
 	v.events = append(v.events, event)
 }
+
+func (v *testViewer) ResolveEdge(*wire.Candidate) playout.PeerID { return edgePeer }
 
 func (v *testViewer) AcquireBuffer(length int) []byte { return make([]byte, length) }
 func (v *testViewer) ReleaseBuffer([]byte)            {}

@@ -1,9 +1,13 @@
 package delivery
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/edge/congestion"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/fec"
+	"github.com/bolero-sports/spillway/internal/protocol/linkmeter"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
@@ -18,6 +22,13 @@ const (
 	// A segment that slow links pass within minSpreadDuration fits their queues, and is not spread. It may be too
 	// short to measure the link, so a lower rate would become the viewer's estimate, and then its network's.
 	minSpreadDuration = 50 * time.Millisecond
+	// maxDefaultRate, in bit/s, bounds the first transfer to an unknown network.
+	maxDefaultRate = 50e6
+	// maxClaimedRoundTrip bounds the round-trip time that a viewer can claim.
+	maxClaimedRoundTrip = 2 * time.Second
+	// A block that lacks maxRemainder symbols is sent whole, which costs less to decode. For one that lacks
+	// fewer, the edge starts between remainderOffset and twice that many symbols into the repair.
+	maxRemainder, remainderOffset = 48, 32
 	// maxSeekCount bounds the entries read to find a replay's start on a timeline with uneven durations.
 	maxSeekCount = 8
 	// maxResumeLead is how far beyond the live point a viewer may resume. One that lost contact while the
@@ -38,30 +49,75 @@ func checkResumeSequence(now time.Duration, recent []*Segment, sequence uint64) 
 	return wire.RefusalOutsideWindow
 }
 
+// startRequest is what a viewer's Attach says of its first transfer.
+type startRequest struct {
+	// seekTime is the wall-clock time at which a replay starts, until its segment is found.
+	seekTime time.Time
+	// seekPosition is the timeline position at which a replay starts, while seekCount is positive.
+	seekPosition time.Duration
+	seekCount    int
+	// missing holds the symbols that each block lacks, if the viewer has others with heldTag.
+	missing []uint8
+	heldTag wire.SegmentTag
+}
+
+// getRemainder returns how many symbols of a block the viewer needs, and the index of the first to send. r may be nil.
+func (r *startRequest) getRemainder(encoding *fec.Encoded, block int, id wire.SessionID) (count, firstIndex int) {
+	layout := encoding.GetLayout()
+	sourceCount := layout.GetSourceCount(block)
+	if r == nil || r.heldTag != encoding.GetTag() || len(r.missing) != layout.GetBlockCount() || int(r.missing[block]) >= min(sourceCount, maxRemainder) {
+		return sourceCount, 0
+	}
+	// Repair symbols that no earlier server is likely to have sent complete a block, whichever symbols the viewer has.
+	return int(r.missing[block]), sourceCount + remainderOffset + int(id%remainderOffset)
+}
+
 // chooseFirstSequence sets where s starts, and returns false if that is before the timeline.
 func (s *session) chooseFirstSequence(now time.Duration, attach *wire.Attach, prior congestion.Prior) bool {
 	recent := s.channel.ListRecent()
-	switch newest := getNewest(recent); {
-	case attach.Sequence != 0:
-		s.sendSequence = attach.Sequence
+	newest, start := getNewest(recent), &startRequest{missing: slices.Clone(attach.Missing), heldTag: attach.HeldTag}
+	switch {
+	case attach.NextSequence != 0:
+		s.sendSequence = attach.NextSequence
+	case attach.Replay && !attach.StartTime.IsZero():
+		start.seekTime, start.seekCount, s.sendSequence = attach.StartTime, 1, newest.Sequence
 	case attach.Replay:
-		s.seekPosition, s.seekCount = newest.Start+newest.Duration-max(attach.Offset, 1), maxSeekCount
-		s.sendSequence = estimateSequence(newest, s.seekPosition)
+		start.seekPosition, start.seekCount = newest.Start+newest.Duration-max(attach.Offset, 1), maxSeekCount
+		s.sendSequence = estimateSequence(newest, start.seekPosition)
+	case attach.PlaysParts:
+		s.sendSequence = findLiveStart(now, scaleDuration(newest.TargetDuration, media.PartStartAge), recent).Sequence
 	default:
 		s.sendSequence = findLiveStart(now, s.computeStartAge(newest, prior), recent).Sequence
 	}
-	s.nextSequence = s.sendSequence
-	return s.seekPosition >= 0
+	s.nextSequence, s.start = s.sendSequence, start
+	for index := range newest.Renditions {
+		if attach.IsMove && newest.Renditions[index].Bitrate <= attach.Bitrate {
+			s.rendition, s.linkRendition = uint8(index), uint8(index)
+		}
+	}
+	return start.seekPosition >= 0
 }
 
-// chooseInitialRate returns the rate for a first segment of length bytes. Drops at a slow link's queue
-// cost a round trip to repair, so on a long path the segment is spread over a part of one.
-func chooseInitialRate(prior congestion.Prior, length int) float64 {
-	bits := 8 * float64(length)
-	if bits < prior.SlowRate*minSpreadDuration.Seconds() {
-		return prior.Rate
+// choosePrior combines what the edge knows of a viewer's network with what the viewer knows of its own link.
+// The rate is for a first segment of length bytes. Drops at a slow link's queue cost a round trip
+// to repair, so on a long path the segment is spread over a part of one.
+func choosePrior(prior congestion.Prior, link wire.Link, length int) congestion.Prior {
+	if link.RoundTrip > 0 {
+		prior.RTT = min(max(link.RoundTrip, time.Millisecond), maxClaimedRoundTrip)
 	}
-	return min(prior.Rate, max(prior.SlowRate, bits/(initialSpread*prior.RTT.Seconds())))
+	bits := 8 * float64(length)
+	switch {
+	case link.Rate > 0:
+		prior.Rate = min(max(float64(link.Rate), congestion.MinRate), linkmeter.MaxRate)
+		prior.SlowRate, prior.Loss = prior.Rate, min(float64(link.Loss)/1000, congestion.MaxLoss)
+	case bits < prior.SlowRate*minSpreadDuration.Seconds():
+	case prior.IsDefault:
+		// With nothing known of the network, a short round trip makes an overflow cheap, and a fast link likely.
+		prior.Rate = min(max(prior.Rate, bits/prior.RTT.Seconds()), maxDefaultRate)
+	default:
+		prior.Rate = min(prior.Rate, max(prior.SlowRate, bits/(initialSpread*prior.RTT.Seconds())))
+	}
+	return prior
 }
 
 // computeStartAge returns the smallest age of a live viewer's first segment when it is sent.
@@ -76,7 +132,7 @@ func (s *session) computeStartAge(newest *Segment, prior congestion.Prior) time.
 // findLiveStart measures age along the timeline, because segments that were saved together still play apart.
 func findLiveStart(now, minAge time.Duration, recent []*Segment) *Segment {
 	newest := getNewest(recent)
-	livePosition := newest.Start + newest.cadence.getDelay() + min(now-newest.SavedTime, newest.TargetDuration)
+	livePosition := newest.Start + newest.SavedTime - newest.DueTime + min(now-newest.SavedTime, newest.TargetDuration)
 	for index := len(recent) - 1; index > 0; index-- {
 		if livePosition-recent[index].Start >= minAge {
 			return recent[index]
@@ -104,7 +160,7 @@ func (e *Engine) startNextTransfer(now time.Duration, s *session) wire.RefusalRe
 		s.chargeStart(now)
 	}
 	segment, err := s.findNextSegment()
-	var encoding *Encoding
+	var encoding *fec.Encoded
 	rendition := gapRendition
 	if segment != nil {
 		s.segmentDuration = segment.TargetDuration
@@ -113,7 +169,7 @@ func (e *Engine) startNextTransfer(now time.Duration, s *session) wire.RefusalRe
 		}
 	}
 	switch {
-	case err != nil && s.seekCount > 0:
+	case err != nil && s.start != nil && s.start.seekCount > 0:
 		return wire.RefusalOutsideWindow
 	case err != nil:
 		// An expired entry takes no time to play, so a viewer may cross any number of them.
@@ -124,22 +180,29 @@ func (e *Engine) startNextTransfer(now time.Duration, s *session) wire.RefusalRe
 		return 0
 	}
 	s.stopWaiting()
-	s.isFetching, s.seekCount = false, 0
 	t := e.openTransfer(now, s, s.sendSequence, segment, rendition, encoding)
+	s.isFetching, s.start, t.firstRendition = false, nil, t.rendition
 	t.priority, t.grantEndTime = s.computePriority(), now+grantSegments*s.segmentDuration
 	if rendition == 0 {
 		e.shared.Ledger.AddBacklog(8 * (float64(segment.Renditions[0].Length) - segment.meanByteRates[0]*segment.Duration.Seconds()))
 	}
 	s.sendSequence++
-	s.hasStarted = true
+	s.phase = max(s.phase, phaseStarting)
 	if encoding == nil {
 		e.repeatAnnouncements(now, s)
 	}
 	return 0
 }
 
-// findNextSegment returns the segment at s.sendSequence, which it first moves to s.seekPosition during a seek.
+// findNextSegment returns the segment at s.sendSequence, which it first moves to the start of a replay.
 func (s *session) findNextSegment() (*Segment, error) {
+	if s.start != nil && !s.start.seekTime.IsZero() {
+		segment, err := s.channel.FindAt(s.start.seekTime)
+		if segment != nil {
+			s.sendSequence, s.nextSequence, s.start.seekTime = segment.Sequence, segment.Sequence, time.Time{}
+		}
+		return segment, err
+	}
 	for {
 		recent := s.channel.ListRecent()
 		segment := findRecent(recent, s.sendSequence)
@@ -149,15 +212,15 @@ func (s *session) findNextSegment() (*Segment, error) {
 				return nil, err
 			}
 		}
-		if s.seekCount <= 1 {
+		if s.start == nil || s.start.seekCount <= 1 {
 			return segment, nil
 		}
-		sequence := min(estimateSequence(segment, s.seekPosition), getNewest(recent).Sequence)
+		sequence := min(estimateSequence(segment, s.start.seekPosition), getNewest(recent).Sequence)
 		if sequence == s.sendSequence {
 			return segment, nil
 		}
 		s.sendSequence, s.nextSequence = sequence, sequence
-		s.seekCount--
+		s.start.seekCount--
 	}
 }
 

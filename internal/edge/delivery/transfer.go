@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/edge/congestion"
+	"github.com/bolero-sports/spillway/internal/protocol/fec"
 	"github.com/bolero-sports/spillway/internal/protocol/linkmeter"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
@@ -13,7 +14,7 @@ import (
 type transfer struct {
 	// segment is nil for an expired entry, and encoding is nil for any gap.
 	segment  *Segment
-	encoding *Encoding
+	encoding *fec.Encoded
 	blocks   []blockState
 	sequence uint64
 	priority time.Duration
@@ -25,7 +26,8 @@ type transfer struct {
 	// pendingCount is the sum of the blocks' pendingCount.
 	pendingCount int32
 	id           wire.TransferID
-	rendition    uint8
+	// firstRendition is the one that was granted, before any replacement.
+	rendition, firstRendition uint8
 	// isAnnounced is set once the viewer confirms the announcement.
 	isOpen, isAnnounced bool
 }
@@ -41,11 +43,11 @@ func (s *session) getSlot(sequence uint64) *transfer {
 }
 
 // openTransfer replaces the transfer in the slot of sequence.
-func (e *Engine) openTransfer(now time.Duration, s *session, sequence uint64, segment *Segment, rendition int, encoding *Encoding) *transfer {
+func (e *Engine) openTransfer(now time.Duration, s *session, sequence uint64, segment *Segment, rendition int, encoding *fec.Encoded) *transfer {
 	t := s.getSlot(sequence)
 	*t = transfer{
 		segment: segment, encoding: encoding, blocks: t.blocks[:0], sequence: sequence, priority: t.priority, grantEndTime: t.grantEndTime,
-		id: t.id + wire.TransferSlotCount, announceTime: distantPast, isOpen: true,
+		id: t.id + wire.TransferSlotCount, announceTime: minTime, isOpen: true, firstRendition: t.firstRendition,
 	}
 	s.reminderTime, s.reminderCount = now, 0
 	if encoding == nil {
@@ -58,7 +60,9 @@ func (e *Engine) openTransfer(now time.Duration, s *session, sequence uint64, se
 	t.blocks = slices.Grow(t.blocks, layout.GetBlockCount())[:layout.GetBlockCount()]
 	clear(t.blocks)
 	for index := range slices.Backward(t.blocks) {
-		e.queueSymbols(s, t, index, layout.GetSourceCount(index))
+		neededCount, firstIndex := s.start.getRemainder(encoding, index, s.id)
+		t.blocks[index].sentCount = uint16(firstIndex)
+		e.queueSymbols(s, t, index, neededCount)
 	}
 	return t
 }
@@ -74,11 +78,15 @@ func (s *session) recordRendition(rendition uint8) {
 }
 
 // queueSymbols makes neededCount symbols of a block due, with their repair.
-// It is the tail if less than a feedback delay of other symbols is due.
+// It is the tail if less than a feedback delay of other symbols is due, and so is the part with which playback starts.
 func (e *Engine) queueSymbols(s *session, t *transfer, blockIndex, neededCount int) {
+	if neededCount == 0 {
+		return
+	}
 	pendingBytes := float64(t.pendingCount) * float64(wire.GetSymbolWireSize(t.encoding.GetLayout().GetSymbolSize()))
-	isTail := s.controller.GetSendDuration(pendingBytes) < s.controller.GetRTT()+linkmeter.ReportInterval
-	count := neededCount + computeRepairCount(e.shared.Settings.Load().Repair, neededCount, s.controller.GetLoss(), isTail, !s.hasPlayed)
+	isTail := s.controller.GetSendDuration(pendingBytes) < s.controller.GetRTT()+linkmeter.ReportInterval ||
+		s.phase != phasePlaying && s.playsParts && !s.isMove && blockIndex == 0
+	count := neededCount + computeRepairCount(e.shared.Settings.Load().Repair, neededCount, s.controller.GetLoss(), isTail, s.phase != phasePlaying)
 	t.blocks[blockIndex].pendingCount += uint16(count)
 	t.pendingCount += int32(count)
 }
@@ -105,7 +113,7 @@ func (e *Engine) applyMissing(now time.Duration, s *session, t *transfer, missin
 // needsRepairAfter reports whether symbols up to packet count as lost if they have not arrived.
 // A first segment does not wait for those that an overflow has probably dropped.
 func (s *session) needsRepairAfter(now time.Duration, packet congestion.PacketRecord) bool {
-	return s.controller.IsSettled(now, packet) || !s.hasPlayed && s.controller.IsSuspect(packet)
+	return s.controller.IsSettled(now, packet) || s.phase != phasePlaying && s.controller.IsSuspect(packet)
 }
 
 // close releases the transfer's segment. The slot keeps its ID and its block storage.

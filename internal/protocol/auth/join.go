@@ -35,8 +35,8 @@ const (
 // joinTrailerSize is the length of a request's tag and Timestamp.
 const joinTrailerSize = wire.JoinTagSize + 2
 
-// maxTokenLifetime bounds the lifetime that a reply states, because the wire format has no longer durations than decades.
-const maxTokenLifetime = 365 * 24 * time.Hour
+// MaxTokenLifetime bounds the lifetime that a reply states, because the wire format has no longer durations than decades.
+const MaxTokenLifetime = 365 * 24 * time.Hour
 
 // derivedValue is a tag or a session secret.
 type derivedValue = [wire.JoinTagSize]byte
@@ -236,7 +236,7 @@ func (r *JoinResponder) AppendAcceptance(buffer []byte, ticketCipher *TicketCiph
 	start := len(buffer)
 	reply := wire.JoinReply{
 		Session: r.Request.Session, Status: wire.JoinAccepted, EchoTime: r.echoTime,
-		Ticket: r.ticket, Candidates: candidates, TokenLifetime: max(0, min(ticket.ExpiresAt.Sub(ticket.IssuedAt), maxTokenLifetime)) - clockLeeway,
+		Ticket: r.ticket, Candidates: candidates, TokenLifetime: max(0, min(ticket.ExpiresAt.Sub(ticket.IssuedAt), MaxTokenLifetime)) - clockLeeway,
 	}
 	if firstPart != nil {
 		sealer := wire.NewSealer(ticket.Secret, DrawNoncePrefix())
@@ -246,6 +246,10 @@ func (r *JoinResponder) AppendAcceptance(buffer []byte, ticketCipher *TicketCiph
 	buffer = reply.Append(buffer)
 	for len(buffer)-start+wire.JoinTagSize > r.maxReplySize && len(reply.Candidates) > 1 {
 		reply.Candidates = reply.Candidates[:len(reply.Candidates)-1]
+		buffer = reply.Append(buffer[:start])
+	}
+	if len(buffer)-start+wire.JoinTagSize > r.maxReplySize {
+		reply.FirstPart = nil
 		buffer = reply.Append(buffer[:start])
 	}
 	return r.appendReplyTag(buffer, start)

@@ -4,6 +4,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
+	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
@@ -14,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
@@ -29,6 +31,9 @@ const (
 
 // SecretSize is the length of a session secret in bytes.
 const SecretSize = 16
+
+// AddressProofLifetime is how long a ticket can prove its address to steering. It outlasts a halftime break.
+const AddressProofLifetime = 20 * time.Minute
 
 // ErrInvalidTicket is returned for a ticket that no configured key opens.
 var ErrInvalidTicket = errors.New("ticket is malformed or sealed with an unknown key")
@@ -61,6 +66,8 @@ type Ticket struct {
 // TicketCipher seals and opens tickets. It is safe for concurrent use.
 type TicketCipher struct {
 	aeads []cipher.AEAD
+	// segmentSecret is the secret from which segment keys derive.
+	segmentSecret []byte
 	// Nonces count up from a random 96-bit value. Independent random nonces
 	// would limit a key to 2^32 tickets, which is 72 minutes at 1 million joins/s.
 	noncePrefix  [ticketNonceSize - 8]byte
@@ -80,6 +87,10 @@ func NewTicketCipher(keys [][]byte) (*TicketCipher, error) {
 		}
 		ticketCipher.aeads = append(ticketCipher.aeads, aead)
 	}
+	var err error
+	if ticketCipher.segmentSecret, err = hkdf.Key(sha256.New, keys[0], nil, "spillway segment", sha256.Size); err != nil {
+		return nil, err
+	}
 	var firstNonce [ticketNonceSize]byte
 	_, _ = rand.Read(firstNonce[:]) // crypto/rand.Read never fails.
 	prefixSize := copy(ticketCipher.noncePrefix[:], firstNonce[:])
@@ -97,6 +108,14 @@ func newTicketAEAD(key []byte) (cipher.AEAD, error) {
 		return nil, err
 	}
 	return cipher.NewGCM(block)
+}
+
+// DeriveSegmentKey returns the key of the segment with digest. All servers with the same first
+// ticket key derive the same, so a viewer can combine their symbols.
+func (c *TicketCipher) DeriveSegmentKey(digest media.Digest) [16]byte {
+	mac := hmac.New(sha256.New, c.segmentSecret)
+	mac.Write(digest[:])
+	return [16]byte(mac.Sum(nil))
 }
 
 // Seal appends the sealed form of ticket to buffer.

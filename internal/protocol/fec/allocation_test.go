@@ -11,7 +11,7 @@ func TestAssemblyDoesNotAllocate(t *testing.T) {
 	buffer := make([]byte, layout.GetBufferLength())
 	allocationCount := testing.AllocsPerRun(10, func() {
 		assembler := NewAssembler(layout, buffer)
-		for index := 5; !assembler.IsComplete(); index++ {
+		for index := 5; !assembler.IsPartComplete(0); index++ {
 			assembler.AddSymbol(0, index, encoded.GetSymbol(0, index))
 		}
 	})

@@ -35,21 +35,27 @@ func (l Layout) GetBufferLength() int {
 // state in the caller's buffer, where a repair symbol occupies the position of a
 // missing source symbol until the block is decoded. The zero value accepts no symbol.
 type Assembler struct {
-	layout       Layout
-	missingCount int32
-	buffer       []byte
+	layout Layout
+	buffer []byte
 }
 
 // NewAssembler returns an Assembler that uses buffer, whose length must be at
 // least layout.GetBufferLength() and whose contents are arbitrary.
 func NewAssembler(layout Layout, buffer []byte) Assembler {
-	assembler := Assembler{layout: layout, missingCount: int32(layout.GetSegmentSourceCount()), buffer: buffer}
-	for block := range layout.GetBlockCount() {
-		state := assembler.getBlockState(block)
-		clear(state)
-		state[missingOffset] = byte(layout.GetSourceCount(block))
+	assembler := Assembler{layout: layout, buffer: buffer}
+	for part := range layout.GetPartCount() {
+		assembler.ResetPart(part)
 	}
 	return assembler
+}
+
+// ResetPart discards the symbols of part.
+func (a *Assembler) ResetPart(part int) {
+	for block := a.layout.GetPartBlock(part); block < a.layout.GetPartBlock(part+1); block++ {
+		state := a.getBlockState(block)
+		clear(state)
+		state[missingOffset] = byte(a.layout.GetSourceCount(block))
+	}
 }
 
 // GetLayout returns the layout that was passed to NewAssembler.
@@ -61,8 +67,15 @@ func (a *Assembler) GetBuffer() []byte { return a.buffer }
 // GetMissingCount returns how many more distinct symbols block needs.
 func (a *Assembler) GetMissingCount(block int) int { return int(a.getBlockState(block)[missingOffset]) }
 
-// IsComplete reports whether every block is decoded.
-func (a *Assembler) IsComplete() bool { return a.missingCount == 0 }
+// IsPartComplete reports whether every block of part is decoded.
+func (a *Assembler) IsPartComplete(part int) bool {
+	for block := a.layout.GetPartBlock(part); block < a.layout.GetPartBlock(part+1); block++ {
+		if a.GetMissingCount(block) > 0 {
+			return false
+		}
+	}
+	return true
+}
 
 // AddSymbol copies symbol, and decodes its block if that completes it. It returns
 // false for a duplicate, a symbol of a complete block, and one that does not fit the layout.
@@ -91,7 +104,6 @@ func (a *Assembler) AddSymbol(block, index int, symbol []byte) bool {
 	copy(symbols.getSymbol(position), symbol)
 	slots[position] = byte(index)
 	state.setBit(index)
-	a.missingCount--
 	state[missingOffset]--
 	if state[missingOffset] == 0 {
 		recoverBlock(symbols, slots)
@@ -99,12 +111,12 @@ func (a *Assembler) AddSymbol(block, index int, symbol []byte) bool {
 	return true
 }
 
-// Decrypt decrypts the complete segment in place and returns it, as a prefix of
-// the buffer. It must be called only once.
-func (a *Assembler) Decrypt(key Key) []byte {
-	segment := a.buffer[:a.layout.GetSegmentLength()]
-	applyKeystream(segment, segment, key)
-	return segment
+// DecryptPart decrypts a complete part in place, at its offset in the buffer, and returns it. It must be called only once per part.
+func (a *Assembler) DecryptPart(part int, key Key) []byte {
+	offset := a.layout.GetPartOffset(part)
+	data := a.buffer[offset:a.layout.GetPartOffset(part+1)]
+	applyKeystream(data, data, offset, key)
+	return data
 }
 
 // getSlots returns, for each filled position of block, the index of its symbol.

@@ -1,11 +1,20 @@
 package fec
 
-import "sync/atomic"
+import (
+	"encoding/binary"
+	"sync/atomic"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
 
 // Encoded is an encrypted segment and its repair symbols. It is safe for concurrent use.
 type Encoded struct {
-	layout     Layout
-	ciphertext []byte
+	layout      Layout
+	key         Key
+	tag         wire.SegmentTag
+	partDigests [wire.MaxPartCount]wire.PartDigest
+	ciphertext  []byte
 	// repair holds RepairCount entries per block, each nil until first requested.
 	repair []atomic.Pointer[[MaxSymbolSize]byte]
 }
@@ -13,13 +22,32 @@ type Encoded struct {
 // Encode encrypts a copy of segment, which must not be empty.
 func Encode(segment []byte, key Key) *Encoded {
 	layout := NewLayout(len(segment))
+	keyDigest := media.ComputeDigest(key[:])
 	encoded := &Encoded{
+		key:        key,
+		tag:        wire.SegmentTag(binary.BigEndian.Uint32(keyDigest[:])),
 		layout:     layout,
 		ciphertext: make([]byte, layout.getPaddedLength()),
 		repair:     make([]atomic.Pointer[[MaxSymbolSize]byte], layout.GetBlockCount()*RepairCount),
 	}
-	applyKeystream(encoded.ciphertext, segment, key)
+	applyKeystream(encoded.ciphertext, segment, 0, key)
+	for part := range layout.GetPartCount() {
+		digest := media.ComputeDigest(segment[layout.GetPartOffset(part):layout.GetPartOffset(part+1)])
+		encoded.partDigests[part] = wire.PartDigest(digest[:])
+	}
 	return encoded
+}
+
+// GetTag returns the tag of the segment's symbols.
+func (e *Encoded) GetTag() wire.SegmentTag { return e.tag }
+
+// DescribeSegment sets the fields of announcement that describe e, which encodes that rendition of entry.
+func (e *Encoded) DescribeSegment(announcement *wire.Announcement, entry *media.Entry, renditionIndex int) {
+	rendition := &entry.Renditions[renditionIndex]
+	announcement.Rendition, announcement.Bitrate = uint8(renditionIndex), rendition.Bitrate
+	announcement.Container, announcement.Discontinuity = entry.Container, entry.Discontinuity
+	announcement.Length, announcement.InitLength = e.layout.GetSegmentLength(), rendition.InitLength
+	announcement.Digest, announcement.PartDigests, announcement.Key, announcement.Tag = rendition.Digest, e.partDigests, e.key, e.tag
 }
 
 // GetLayout returns the segment's layout.

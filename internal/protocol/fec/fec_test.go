@@ -3,6 +3,7 @@ package fec
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 
@@ -22,6 +23,26 @@ func createSegment(length int) []byte {
 // createAssembler uses a dirty buffer, as a pool would supply.
 func createAssembler(layout Layout) Assembler {
 	return NewAssembler(layout, bytes.Repeat([]byte{0xa5}, layout.GetBufferLength()))
+}
+
+// decryptSegment returns the complete parts, which it decrypts last first.
+func decryptSegment(assembler *Assembler) (segment []byte) {
+	for part := assembler.GetLayout().GetPartCount() - 1; part >= 0 && assembler.IsPartComplete(part); part-- {
+		segment = slices.Concat(assembler.DecryptPart(part, testKey), segment)
+	}
+	return segment
+}
+
+func TestFirstPartHasAtLeastAQuarterAndNoPartIsEmpty(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		length := rapid.IntRange(1, media.MaxSegmentLength).Draw(t, "length")
+		layout := NewLayout(length)
+		for part := range layout.GetPartCount() {
+			if 4*layout.GetPartOffset(1) < length || layout.GetPartOffset(part) >= layout.GetPartOffset(part+1) {
+				t.Fatalf("part %d of %+v has bytes %d to %d", part, layout, layout.GetPartOffset(part), layout.GetPartOffset(part+1))
+			}
+		}
+	})
 }
 
 func TestLayoutCoversSegmentWithinLimits(t *testing.T) {
@@ -66,7 +87,7 @@ func TestAnySourceCountSymbolsRecoverBlock(t *testing.T) {
 				}
 			}
 		}
-		if !assembler.IsComplete() || !bytes.Equal(assembler.Decrypt(testKey), segment) {
+		if !bytes.Equal(decryptSegment(&assembler), segment) {
 			t.Fatal("assembled segment differs from the original")
 		}
 	})
@@ -86,7 +107,7 @@ func TestRepairSymbolsAloneRecoverSegment(t *testing.T) {
 						assembler.AddSymbol(block, index, encoded.GetSymbol(block, index))
 					}
 				}
-				if !assembler.IsComplete() || !bytes.Equal(assembler.Decrypt(testKey), segment) {
+				if !bytes.Equal(decryptSegment(&assembler), segment) {
 					t.Errorf("segment of %d bytes was not recovered", length)
 				}
 			})
@@ -108,7 +129,7 @@ func TestAssemblerRejectsSymbolsOutsideLayout(t *testing.T) {
 	assembler := createAssembler(layout)
 	size := layout.GetSymbolSize()
 	for _, c := range []struct{ block, index, size int }{
-		{-1, 0, size}, {1, 0, size}, {0, -1, size}, {0, layout.GetTotalCount(0), size}, {0, 0, size - 1}, {0, 0, size + 1},
+		{-1, 0, size}, {layout.GetBlockCount(), 0, size}, {0, -1, size}, {0, layout.GetTotalCount(0), size}, {0, 0, size - 1}, {0, 0, size + 1},
 	} {
 		if assembler.AddSymbol(c.block, c.index, make([]byte, c.size)) {
 			t.Errorf("accepted %+v", c)

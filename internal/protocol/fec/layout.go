@@ -3,6 +3,8 @@
 // source symbols recover it. journal/erasure-code.md compares the alternatives.
 package fec
 
+import "github.com/bolero-sports/spillway/internal/protocol/wire"
+
 const (
 	// MaxSymbolSize leaves room for the symbol header in a 1,200-byte datagram.
 	MaxSymbolSize = 1152
@@ -15,17 +17,20 @@ const (
 	// minSymbolSize keeps a symbol datagram longer than an announcement, which the
 	// edge appends to a burst as its last and shorter UDP GSO segment.
 	minSymbolSize = 256
+	// minPartSymbolCount keeps a segment that takes one short burst from being divided, and so repaired, in parts.
+	minPartSymbolCount = 2
 	// symbolAlignment is the step of the library's vector kernels.
 	symbolAlignment = 64
 )
 
-// Layout is the division of a segment into blocks and symbols. It depends only
+// Layout is the division of a segment into parts, blocks and symbols. It depends only
 // on the segment length, so the edge and the viewer derive it independently.
 // Within a block, source symbols have the lowest indexes and repair symbols follow.
+// Each part is the same number of whole blocks, and none is longer than the first.
 type Layout struct {
-	segmentLength int32
-	symbolSize    int32
-	blockCount    int32
+	segmentLength         int32
+	symbolSize            int32
+	blockCount, partCount int32
 	// The first largeBlockCount blocks have smallSourceCount+1 source symbols.
 	smallSourceCount int32
 	largeBlockCount  int32
@@ -35,11 +40,16 @@ type Layout struct {
 // least padding. segmentLength must be from 1 to media.MaxSegmentLength.
 func NewLayout(segmentLength int) Layout {
 	sourceCount := divideRoundingUp(segmentLength, MaxSymbolSize)
-	blockCount := divideRoundingUp(sourceCount, MaxSourceCount)
+	partCount := wire.MaxPartCount
+	if sourceCount < partCount*minPartSymbolCount {
+		partCount = 1
+	}
+	blockCount := partCount * divideRoundingUp(sourceCount, partCount*MaxSourceCount)
 	return Layout{
 		segmentLength:    int32(segmentLength),
 		symbolSize:       int32(max(minSymbolSize, divideRoundingUp(segmentLength, sourceCount*symbolAlignment)*symbolAlignment)),
 		blockCount:       int32(blockCount),
+		partCount:        int32(partCount),
 		smallSourceCount: int32(sourceCount / blockCount),
 		largeBlockCount:  int32(sourceCount % blockCount),
 	}
@@ -53,6 +63,17 @@ func (l Layout) GetSymbolSize() int { return int(l.symbolSize) }
 
 // GetBlockCount returns the number of blocks.
 func (l Layout) GetBlockCount() int { return int(l.blockCount) }
+
+// GetPartCount returns the number of parts.
+func (l Layout) GetPartCount() int { return int(l.partCount) }
+
+// GetPartBlock returns the first block of part. For the part count it returns the block count.
+func (l Layout) GetPartBlock(part int) int { return part * int(l.blockCount/l.partCount) }
+
+// GetPartOffset returns the offset in bytes at which part begins. For the part count it returns the segment length.
+func (l Layout) GetPartOffset(part int) int {
+	return min(l.GetSourceOffset(l.GetPartBlock(part))*l.GetSymbolSize(), l.GetSegmentLength())
+}
 
 // GetSourceCount returns the number of source symbols in block.
 func (l Layout) GetSourceCount(block int) int {

@@ -18,22 +18,29 @@ type Status struct {
 	NewestEnd      time.Duration
 	NewestAge      time.Duration
 	TargetDuration time.Duration
+	// SendTime is the edge's clock, by which the viewer measures how long the status was queued.
+	SendTime Timestamp
 	// NextSend is the time until the edge expects to start another transfer.
 	NextSend time.Duration
 	// Late says that the next segment is overdue at the edge.
 	Late bool
 	// Move asks the viewer to attach elsewhere. The edge serves it until it closes the session.
-	Move bool
+	// Rebalance asks it to do so only if steering names a better edge.
+	Move, Rebalance bool
+	// Overloaded says that the edge is slow rather than dead, and asks for fewer probes.
+	Overloaded bool
+	// Link is the edge's estimate, which the viewer passes to its next edge.
+	Link Link
 }
 
 func (*Status) getType() Type { return TypeStatus }
 
 func (s *Status) appendFields(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(buffer, s.NewestSequence)
+	buffer = binary.AppendUvarint(binary.BigEndian.AppendUint16(buffer, uint16(s.SendTime)), s.NewestSequence)
 	for _, duration := range [...]time.Duration{s.NewestEnd, s.NewestAge, s.TargetDuration, s.NextSend} {
 		buffer = AppendDuration(buffer, duration)
 	}
-	return append(buffer, packFlags(s.Late, s.Move))
+	return s.Link.appendFields(append(buffer, packFlags(s.Late, s.Move, s.Rebalance, s.Overloaded)))
 }
 
 func (s *Status) parseFields(plaintext []byte) error {
@@ -43,11 +50,18 @@ func (s *Status) parseFields(plaintext []byte) error {
 }
 
 func (s *Status) readFields(reader *Reader) {
-	s.NewestSequence = reader.ReadUvarint(math.MaxInt64)
+	s.SendTime, s.NewestSequence = Timestamp(reader.ReadUint16()), reader.ReadUvarint(math.MaxInt64)
 	s.NewestEnd, s.NewestAge = reader.ReadDuration(), reader.ReadDuration()
 	s.TargetDuration, s.NextSend = reader.ReadDuration(), reader.ReadDuration()
-	reader.readFlags(&s.Late, &s.Move)
+	reader.readFlags(&s.Late, &s.Move, &s.Rebalance, &s.Overloaded)
+	s.Link.readFields(reader)
 }
+
+// MaxPartCount is the number of parts in a segment, unless it is very short.
+const MaxPartCount = 4
+
+// PartDigest is the first half of a part's SHA-256 hash.
+type PartDigest [16]byte
 
 // Announcement describes one transfer: a segment in one rendition, or a gap.
 type Announcement struct {
@@ -58,10 +72,11 @@ type Announcement struct {
 	Start    time.Duration
 	Duration time.Duration
 	// Length is the segment size in bytes. 0 announces a gap, which has no
-	// symbols and none of the fields after Expired.
+	// symbols and none of the fields after EndsStream.
 	Length int
 	// Expired marks a gap caused by the end of the replay window.
-	Expired bool
+	// EndsStream marks the gap with which an encoder ends the channel.
+	Expired, EndsStream bool
 
 	Rendition     uint8
 	Bitrate       int64
@@ -69,14 +84,17 @@ type Announcement struct {
 	Discontinuity uint32
 	InitLength    int
 	Digest        media.Digest
-	// Key decrypts the assembled symbols.
+	// PartDigests is zero beyond the segment's last part.
+	PartDigests [MaxPartCount]PartDigest
+	// Key decrypts the assembled symbols, which carry Tag.
 	Key [16]byte
+	Tag SegmentTag
 }
 
 func (*Announcement) getType() Type { return TypeAnnouncement }
 
 func (a *Announcement) appendFields(buffer []byte) []byte {
-	buffer = append(a.Status.appendFields(buffer), byte(a.Transfer), packFlags(a.Expired))
+	buffer = append(a.Status.appendFields(buffer), byte(a.Transfer), packFlags(a.Expired, a.EndsStream))
 	buffer = binary.AppendUvarint(buffer, a.Sequence)
 	buffer = AppendDuration(AppendDuration(buffer, a.Start), a.Duration)
 	buffer = binary.AppendUvarint(buffer, uint64(a.Length))
@@ -87,7 +105,11 @@ func (a *Announcement) appendFields(buffer []byte) []byte {
 	for _, value := range [...]uint64{uint64(a.Bitrate), uint64(a.Discontinuity), uint64(a.InitLength)} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
-	return append(append(buffer, a.Digest[:]...), a.Key[:]...)
+	buffer = append(append(buffer, a.Digest[:]...), a.Key[:]...)
+	for index := range a.PartDigests {
+		buffer = append(buffer, a.PartDigests[index][:]...)
+	}
+	return binary.BigEndian.AppendUint32(buffer, uint32(a.Tag))
 }
 
 func (a *Announcement) parseFields(plaintext []byte) error {
@@ -95,7 +117,7 @@ func (a *Announcement) parseFields(plaintext []byte) error {
 	*a = Announcement{}
 	a.Status.readFields(&reader)
 	a.Transfer = TransferID(reader.ReadUint8())
-	reader.readFlags(&a.Expired)
+	reader.readFlags(&a.Expired, &a.EndsStream)
 	a.Sequence = reader.ReadUvarint(math.MaxInt64)
 	a.Start, a.Duration = reader.ReadDuration(), reader.ReadDuration()
 	a.Length = int(reader.ReadUvarint(media.MaxSegmentLength))
@@ -108,5 +130,9 @@ func (a *Announcement) parseFields(plaintext []byte) error {
 	a.InitLength = int(reader.ReadUvarint(uint64(a.Length)))
 	reader.ReadInto(a.Digest[:])
 	reader.ReadInto(a.Key[:])
+	for index := range a.PartDigests {
+		reader.ReadInto(a.PartDigests[index][:])
+	}
+	a.Tag = SegmentTag(reader.ReadUint32())
 	return reader.Err()
 }

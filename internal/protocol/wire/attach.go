@@ -13,17 +13,27 @@ type Attach struct {
 	Ticket []byte
 	// Cookie echoes the edge's Challenge, if it sent one.
 	Cookie []byte
-	// Replay marks a viewer that does not follow the live point.
-	Replay bool
-	// Sequence is the first segment to send. With 0 the edge chooses it:
-	// the live start, or with Replay the segment Offset behind the live point.
-	Sequence uint64
-	Offset   time.Duration
-	// Deadline is the time until the playhead needs Sequence.
-	Deadline time.Duration
-	// MaxBitrate limits the rendition in bit/s; 0 means no limit.
-	MaxBitrate int64
+	// Replay marks a viewer that does not follow the live point, IsMove one that comes
+	// from another edge, and PlaysParts one that can play the beginning of an incomplete segment.
+	Replay, IsMove, PlaysParts bool
+	// Position has the first segment to send. With sequence number 0 the edge chooses it: the live start,
+	// or with Replay the segment at StartTime on the wall clock, or else the one Offset behind the live point.
+	Position
+	Offset    time.Duration
+	StartTime time.Time
+	// Missing is empty unless the viewer holds or expects symbols of that segment, which then have
+	// HeldTag. It has the number of further symbols that each block needs.
+	Missing []uint8
+	HeldTag SegmentTag
+	// MaxBitrate limits the rendition in bit/s; 0 means no limit. Bitrate is the one that a moving viewer plays.
+	MaxBitrate, Bitrate int64
+	Link                Link
+	// Tracks selects the alternate tracks to send, and has at most MaxTracksLength bytes.
+	Tracks string
 }
+
+// MaxTracksLength bounds Attach.Tracks.
+const MaxTracksLength = 128
 
 // ParseAttachTicket returns the ticket of an Attach datagram, which holds the secret that opens the rest.
 func ParseAttachTicket(datagram []byte) ([]byte, error) {
@@ -36,19 +46,30 @@ func ParseAttachTicket(datagram []byte) ([]byte, error) {
 func (*Attach) getType() Type { return TypeAttach }
 
 func (a *Attach) appendFields(buffer []byte) []byte {
-	buffer = append(AppendPrefixed(buffer, a.Cookie), packFlags(a.Replay))
-	buffer = binary.AppendUvarint(buffer, a.Sequence)
-	buffer = AppendDuration(AppendDuration(buffer, a.Offset), a.Deadline)
-	return binary.AppendUvarint(buffer, uint64(a.MaxBitrate))
+	buffer = append(AppendPrefixed(buffer, a.Cookie), packFlags(a.Replay, a.IsMove, a.PlaysParts))
+	buffer = AppendDuration(a.Position.appendFields(buffer), a.Offset)
+	for _, value := range [...]int64{max(a.StartTime.UnixMilli(), 0), int64(a.HeldTag), a.MaxBitrate, a.Bitrate} {
+		buffer = binary.AppendUvarint(buffer, uint64(value))
+	}
+	return AppendPrefixed(AppendPrefixed(a.Link.appendFields(buffer), a.Missing), a.Tracks)
 }
 
 func (a *Attach) parseFields(plaintext []byte) error {
 	reader := NewReader(plaintext)
 	a.Cookie = reader.ReadPrefixed()
-	reader.readFlags(&a.Replay)
-	a.Sequence = reader.ReadUvarint(math.MaxInt64)
-	a.Offset, a.Deadline = reader.ReadDuration(), reader.ReadDuration()
-	a.MaxBitrate = int64(reader.ReadUvarint(math.MaxInt64))
+	reader.readFlags(&a.Replay, &a.IsMove, &a.PlaysParts)
+	a.readFields(&reader)
+	a.Offset, a.StartTime = reader.ReadDuration(), time.Time{}
+	if milliseconds := reader.ReadUvarint(math.MaxInt64); milliseconds > 0 {
+		a.StartTime = time.UnixMilli(int64(milliseconds))
+	}
+	a.HeldTag = SegmentTag(reader.ReadUvarint(math.MaxUint32))
+	a.MaxBitrate, a.Bitrate = int64(reader.ReadUvarint(math.MaxInt64)), int64(reader.ReadUvarint(math.MaxInt64))
+	a.Link.readFields(&reader)
+	a.Missing = reader.ReadPrefixed()
+	if readString(&reader, &a.Tracks); len(a.Tracks) > MaxTracksLength {
+		reader.Fail()
+	}
 	return reader.Err()
 }
 

@@ -14,12 +14,11 @@ type Feedback struct {
 	// Cookie echoes a Challenge that arrived during the session.
 	Cookie []byte
 	// Probe asks for an immediate Status. Close ends the session.
-	Probe, Close bool
-	// NextSequence is the oldest segment that the viewer still needs, or 0 before it knows one.
-	NextSequence uint64
-	// Deadline is the time until the playhead needs NextSequence; negative during a stall.
-	Deadline    time.Duration
+	// HasCorruptPart says that a part has just failed its digest.
+	Probe, Close, HasCorruptPart bool
+	Position
 	Measurement Measurement
+	Playback    PlaybackReport
 	// Transfers is indexed by slot.
 	Transfers [TransferSlotCount]TransferReport
 }
@@ -29,16 +28,12 @@ type TransferState uint8
 
 // The values are part of the wire format.
 const (
-	// TransferNone: the slot has never been used.
+	// TransferNone: the viewer has no Announcement in this slot that it can use.
 	TransferNone TransferState = iota
-	// TransferUnannounced: symbols have arrived, but the Announcement has not.
-	TransferUnannounced
 	// TransferReceiving: the Announcement has arrived, and symbols are missing.
 	TransferReceiving
 	// TransferComplete: the segment is verified, or the gap is noted.
 	TransferComplete
-	// TransferCorrupt: the assembled segment failed its digest.
-	TransferCorrupt
 )
 
 // TransferReport describes the newest transfer in one slot.
@@ -46,6 +41,7 @@ type TransferReport struct {
 	Transfer TransferID
 	State    TransferState
 	// Missing holds, for every block of an unfinished transfer, the number of further symbols that it needs.
+	// The numbers rise again for a part that failed its digest.
 	Missing []uint8
 }
 
@@ -79,9 +75,9 @@ func (*Feedback) getType() Type { return TypeFeedback }
 
 func (f *Feedback) appendFields(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(buffer, f.EdgeNoncePrefix)
-	buffer = append(AppendPrefixed(buffer, f.Cookie), packFlags(f.Probe, f.Close))
-	buffer = AppendDuration(binary.AppendUvarint(buffer, f.NextSequence), f.Deadline)
-	buffer = f.Measurement.appendFields(buffer)
+	buffer = append(AppendPrefixed(buffer, f.Cookie), packFlags(f.Probe, f.Close, f.HasCorruptPart))
+	buffer = f.Position.appendFields(buffer)
+	buffer = f.Playback.Append(f.Measurement.appendFields(buffer))
 	for _, report := range f.Transfers {
 		buffer = AppendPrefixed(append(buffer, byte(report.Transfer), byte(report.State)), report.Missing)
 	}
@@ -91,9 +87,10 @@ func (f *Feedback) appendFields(buffer []byte) []byte {
 func (f *Feedback) parseFields(plaintext []byte) error {
 	reader := NewReader(plaintext)
 	f.EdgeNoncePrefix, f.Cookie = reader.ReadUint64(), reader.ReadPrefixed()
-	reader.readFlags(&f.Probe, &f.Close)
-	f.NextSequence, f.Deadline = reader.ReadUvarint(math.MaxInt64), reader.ReadDuration()
+	reader.readFlags(&f.Probe, &f.Close, &f.HasCorruptPart)
+	f.readFields(&reader)
 	f.Measurement.readFields(&reader)
+	f.Playback.Read(&reader)
 	for slot := range f.Transfers {
 		report := &f.Transfers[slot]
 		report.Transfer, report.State = TransferID(reader.ReadUint8()), TransferState(reader.ReadUint8())

@@ -8,7 +8,7 @@ import (
 )
 
 // Version is the protocol version, carried in the high four bits of every datagram.
-const Version = 1
+const Version = 2
 
 const (
 	// MaxDatagramSize is the largest UDP payload. It fits a 1,280-byte IPv6 path.

@@ -23,6 +23,10 @@ const (
 	MinJoinSize = 200
 )
 
+// GetFirstPartSymbolLimit returns the most symbols that steering sends of a first part with sourceCount source symbols.
+// The repair covers 8% of lost requests and 8% of lost symbols.
+func GetFirstPartSymbolLimit(sourceCount int) int { return sourceCount + sourceCount/4 + 2 }
+
 // EdgeID identifies an edge in every region and across restarts.
 type EdgeID uint64
 
@@ -66,6 +70,8 @@ type JoinRequest struct {
 	// CurrentEdge and CurrentBitrate describe the session that a moving viewer has, or had.
 	CurrentEdge    EdgeID
 	CurrentBitrate int64
+	// WaitTime is how long the viewer has been looking for this edge.
+	WaitTime time.Duration
 	// NeedsFirstPart asks steering to send the first part of a live viewer's first segment.
 	NeedsFirstPart bool
 	// AddressProof is a ticket that the viewer received earlier, or empty. It lifts AmplificationLimit once.
@@ -83,7 +89,7 @@ func (r *JoinRequest) Append(buffer []byte) []byte {
 	buffer = append(AppendEdgeIDs(buffer, r.Excluded), byte(r.Reason), packFlags(r.NeedsFirstPart))
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(r.CurrentEdge))
 	buffer = binary.AppendUvarint(buffer, uint64(r.CurrentBitrate))
-	return AppendPrefixed(buffer, r.AddressProof)
+	return AppendPrefixed(AppendDuration(buffer, r.WaitTime), r.AddressProof)
 }
 
 // Parse decodes a request into r and returns the bytes after it. r.Token and
@@ -106,7 +112,7 @@ func (r *JoinRequest) Parse(datagram []byte) (trailer []byte, err error) {
 	r.Reason = JoinReason(reader.ReadUvarint(uint64(ReasonPrepare)))
 	reader.readFlags(&r.NeedsFirstPart)
 	r.CurrentEdge, r.CurrentBitrate = EdgeID(reader.ReadUint64()), int64(reader.ReadUvarint(math.MaxInt64))
-	r.AddressProof = reader.ReadPrefixed()
+	r.WaitTime, r.AddressProof = reader.ReadDuration(), reader.ReadPrefixed()
 	trailer = reader.ReadRemaining()
 	return trailer, reader.Err()
 }

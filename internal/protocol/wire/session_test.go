@@ -18,10 +18,15 @@ var sessionSecret = [16]byte{1, 2, 3}
 func listSessionMessages() []Message {
 	status := Status{
 		NewestSequence: 1 << 40, NewestEnd: 400 * 24 * time.Hour, NewestAge: 1500 * time.Millisecond,
-		TargetDuration: 2 * time.Second, NextSend: 250 * time.Millisecond, Late: true, Move: true,
+		TargetDuration: 2 * time.Second, NextSend: 250 * time.Millisecond, Late: true, Move: true, Overloaded: true,
+		Link: Link{Rate: 12e6, Loss: 50},
 	}
 	return []Message{
-		&Attach{Ticket: []byte("ticket"), Cookie: []byte("cookie"), Replay: true, Sequence: 7, Offset: time.Hour, Deadline: -time.Second, MaxBitrate: 8e6},
+		&Attach{
+			Ticket: []byte("ticket"), Cookie: []byte("cookie"), Replay: true, PlaysParts: true, Offset: time.Hour,
+			Position: Position{NextSequence: 7, Deadline: -time.Second, Rendition: 3, IsPlaying: true}, StartTime: time.UnixMilli(1e12),
+			Missing: []uint8{0, 9}, HeldTag: 5, MaxBitrate: 8e6, Bitrate: 1e6, Link: Link{RoundTrip: time.Second}, Tracks: "en",
+		},
 		&Challenge{Cookie: []byte("cookie")},
 		&Refusal{Reason: RefusalFull, RetryAfter: time.Second},
 		&status,
@@ -29,9 +34,10 @@ func listSessionMessages() []Message {
 		&Announcement{
 			Status: status, Transfer: 254, Sequence: 10, Start: time.Minute, Duration: time.Second, Length: media.MaxSegmentLength,
 			Rendition: 4, Bitrate: 8e6, Container: media.ContainerFMP4, Discontinuity: 2, InitLength: 900, Digest: media.Digest{5}, Key: [16]byte{6},
+			PartDigests: [MaxPartCount]PartDigest{{1}, {2}, {3}, {4}}, Tag: 7,
 		},
 		&Feedback{
-			EdgeNoncePrefix: 99, Cookie: []byte{}, Probe: true, NextSequence: 11, Deadline: -time.Millisecond,
+			EdgeNoncePrefix: 99, Cookie: []byte{}, Probe: true, Position: Position{NextSequence: 11, Deadline: -time.Millisecond},
 			Measurement: Measurement{
 				HighestPacket: 65535, ReceivedCount: 2, TailDeficit: 3, EchoTime: 4, ArrivalTime: 5, HoldTime: time.Millisecond,
 				HasSymbols: true, MinDelay: 6, ReorderDistance: 7, Spacing: -time.Millisecond, SpacingWeight: 8,
@@ -97,7 +103,7 @@ func TestOtherVersionIsRejected(t *testing.T) {
 
 func TestSymbolRoundTrip(t *testing.T) {
 	expected := Symbol{
-		Transfer: 255, Flags: SymbolTrailing | SymbolFlush, SegmentLength: media.MaxSegmentLength,
+		Tag: 1<<32 - 1, Flags: SymbolTrailing | SymbolFlush,
 		Block: 113, Index: 255, PacketNumber: 65535, SendTime: 40000, Payload: []byte("payload"),
 	}
 	var header [SymbolHeaderSize]byte

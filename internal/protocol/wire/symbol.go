@@ -24,6 +24,9 @@ func (id TransferID) GetSlot() int { return int(id % TransferSlotCount) }
 // IsNewerThan compares two IDs of one slot, allowing for wraparound.
 func (id TransferID) IsNewerThan(other TransferID) bool { return int8(id-other) > 0 }
 
+// SegmentTag tells the symbols of one encrypted segment from those of others. It is the same on every server.
+type SegmentTag uint32
+
 // Timestamp is a clock reading in units of TimestampUnit. It wraps every 6.5 s,
 // so only differences under half of that are meaningful.
 type Timestamp uint16
@@ -65,13 +68,11 @@ func GetHalfFlag(position, count int) SymbolFlags {
 }
 
 // Symbol is one source or repair symbol of an encrypted segment. It is not
-// authenticated; the digest in the Announcement covers the assembled segment.
+// authenticated; the digests in the Announcement cover the assembled parts.
 type Symbol struct {
-	Transfer TransferID
-	Flags    SymbolFlags
-	// SegmentLength fixes the block layout, so assembly can precede the Announcement.
-	SegmentLength int
-	Block, Index  uint8
+	Tag          SegmentTag
+	Flags        SymbolFlags
+	Block, Index uint8
 	// PacketNumber counts the session's symbols, from 1.
 	PacketNumber uint16
 	// SendTime is the same for all symbols of a burst, and differs between bursts.
@@ -82,7 +83,7 @@ type Symbol struct {
 // PutHeader writes everything but the payload, which the kernel gathers from a shared buffer.
 func (s *Symbol) PutHeader(header *[SymbolHeaderSize]byte, session SessionID) {
 	Header{Type: TypeSymbol, Session: session}.Append(header[:0])
-	binary.BigEndian.PutUint32(header[9:], uint32(s.Transfer)<<24|uint32(s.SegmentLength))
+	binary.BigEndian.PutUint32(header[9:], uint32(s.Tag))
 	header[13], header[14], header[15] = byte(s.Flags), s.Block, s.Index
 	binary.BigEndian.PutUint16(header[16:], s.PacketNumber)
 	binary.BigEndian.PutUint16(header[18:], uint16(s.SendTime))
@@ -93,8 +94,7 @@ func (s *Symbol) Parse(datagram []byte) error {
 	if len(datagram) <= SymbolHeaderSize {
 		return ErrMalformed
 	}
-	s.Transfer = TransferID(datagram[9])
-	s.SegmentLength = int(binary.BigEndian.Uint32(datagram[9:]) & (1<<24 - 1))
+	s.Tag = SegmentTag(binary.BigEndian.Uint32(datagram[9:]))
 	s.Flags, s.Block, s.Index = SymbolFlags(datagram[13]), datagram[14], datagram[15]
 	s.PacketNumber = binary.BigEndian.Uint16(datagram[16:])
 	s.SendTime = Timestamp(binary.BigEndian.Uint16(datagram[18:]))

@@ -68,6 +68,7 @@ func (f *attachFlood) sealRequests(run *edgeRun, address netip.Addr, requestCoun
 	}
 	for index := range requestCount {
 		ticket.Session, ticket.IssuedAt = wire.SessionID(rand.Uint64()), f.getDueTime(index)
+		ticket.ExpiresAt = ticket.IssuedAt.Add(time.Hour)
 		sealer := wire.NewSealer(ticket.Secret, rand.Uint64())
 		f.requests = append(f.requests, sealer.Seal(nil, ticket.Session, &wire.Attach{Ticket: cipher.Seal(nil, &ticket)}))
 		f.dueTimes[ticket.Session] = ticket.IssuedAt

@@ -1,0 +1,200 @@
+// Package firstpart decides which symbols of a viewer's first part a steering node sends with
+// its ticket, so that playback starts after one round trip. It has no I/O or clock.
+// docs/reference/security.md argues its bounds, and journal/first-part.md compares the options.
+package firstpart
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/fec"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/transport/pacing"
+)
+
+const (
+	// maxSourceCount is the largest first part, in symbols: a lowest rendition of about 1.2 Mbit/s at 2 s.
+	maxSourceCount = 64
+	// maxMessageCount is the most symbols in one message.
+	maxMessageCount = 16
+	// replyPeriod is the number of padded copies per reply. The others are answered with symbols alone.
+	replyPeriod = 3
+	// An exchange is remembered for one to two exchangeLifetime, and at most maxExchangeCount per lifetime.
+	exchangeLifetime = 500 * time.Millisecond
+	maxExchangeCount = 1 << 15
+	// maxProofCount bounds the used address proofs per auth.AddressProofLifetime. Beyond it, proofs are ignored.
+	maxProofCount = 1 << 19
+	// maxClockSkew is how far ahead the clock of a proof's issuer may be.
+	maxClockSkew = 5 * time.Second
+	// maxBudgetDebt is how far the exchanges that have begun may overdraw the egress budget.
+	maxBudgetDebt = 100 * time.Millisecond
+)
+
+// Segment is the lowest rendition of a recent entry, ready to send.
+type Segment struct {
+	*media.Entry
+	// Encoded is nil until the segment is fetched.
+	Encoded *fec.Encoded
+	// DueTime is when the entry was due, on the caller's clock.
+	DueTime time.Duration
+}
+
+// Request identifies the copies of one join request from one address.
+type Request struct {
+	Tag  [wire.JoinTagSize]byte
+	From netip.AddrPort
+}
+
+// Exchange is the progress of one request's first part.
+type Exchange struct {
+	session wire.SessionID
+	segment Segment
+	newest  Segment
+	// credit is the bytes that may still be sent to the address.
+	credit                            int
+	copyCount, sentCount, symbolLimit int
+	isProven                          bool
+}
+
+// Sender holds the exchanges of one steering node. It is not safe for concurrent use.
+type Sender struct {
+	budget    *pacing.Pacer
+	exchanges expiringMap[Request, *Exchange]
+	proofs    expiringMap[wire.SessionID, struct{}]
+	// startTime is when the node started, on the wall clock. Earlier proofs may have been used.
+	startTime time.Time
+}
+
+// NewSender returns a Sender whose first parts stay within budget.
+func NewSender(budget *pacing.Pacer, startTime time.Time) *Sender {
+	return &Sender{
+		budget: budget, startTime: startTime,
+		exchanges: expiringMap[Request, *Exchange]{lifetime: exchangeLifetime, maxCount: maxExchangeCount},
+		proofs:    expiringMap[wire.SessionID, struct{}]{lifetime: auth.AddressProofLifetime + maxClockSkew, maxCount: maxProofCount},
+	}
+}
+
+// Find returns the exchange that an earlier copy of request began, or nil.
+func (s *Sender) Find(now time.Duration, request Request) *Exchange {
+	exchange, _ := s.exchanges.get(now, request)
+	return exchange
+}
+
+// ConsumeProof reports whether ticket proves address. Each ticket does so once.
+func (s *Sender) ConsumeProof(now time.Duration, ticket *auth.Ticket, address netip.Addr) bool {
+	age := s.startTime.Add(now).Sub(ticket.IssuedAt)
+	if ticket.Address != address || age < -maxClockSkew || age >= auth.AddressProofLifetime || age > now {
+		return false
+	}
+	_, isUsed := s.proofs.get(now, ticket.Session)
+	return !isUsed && s.proofs.add(now, ticket.Session, struct{}{})
+}
+
+// CanSend reports whether the first part of entry's lowest rendition is short enough to send with a ticket.
+func CanSend(entry *media.Entry) bool {
+	length := entry.Renditions[0].Length
+	return length > 0 && length <= wire.MaxPartCount*maxSourceCount*fec.MaxSymbolSize
+}
+
+// Begin starts the exchange of a verified request. recent holds its channel's newest segments in ascending order, or
+// nothing if the viewer may be refused. The exchange has no media then, nor if the stream is late or the budget is used up.
+func (s *Sender) Begin(now time.Duration, request Request, session wire.SessionID, recent []Segment, isProven bool) *Exchange {
+	exchange := &Exchange{session: session, isProven: isProven}
+	segment := findStart(now, recent)
+	if !s.exchanges.add(now, request, exchange) || segment == nil || segment.Encoded == nil || s.budget.GetSendTime() > now+maxBudgetDebt {
+		return exchange
+	}
+	layout := segment.Encoded.GetLayout()
+	exchange.segment, exchange.newest = *segment, recent[len(recent)-1]
+	exchange.symbolLimit = wire.GetFirstPartSymbolLimit(layout.GetSourceCount(0))
+	s.budget.Charge(now, exchange.symbolLimit*wire.GetSymbolWireSize(layout.GetSymbolSize()))
+	return exchange
+}
+
+// findStart returns the newest segment that is old enough to start at its beginning, or nil if the stream is not on time.
+func findStart(now time.Duration, recent []Segment) *Segment {
+	if len(recent) == 0 {
+		return nil
+	}
+	newest := &recent[len(recent)-1]
+	minAge := time.Duration(media.PartStartAge * float64(newest.TargetDuration))
+	for index := len(recent) - 1; index >= 0; index-- {
+		if age := now - newest.DueTime + newest.Start + newest.Duration - recent[index].Start - recent[index].Duration; age >= minAge {
+			if age > minAge+newest.TargetDuration+newest.TargetDuration/20 || now-newest.DueTime > newest.TargetDuration*5/4 {
+				return nil
+			}
+			return &recent[index]
+		}
+	}
+	return nil
+}
+
+// Output sends datagrams to the source of a request.
+type Output interface {
+	// SendReply sends the reply to the request, with announcement unless that is nil, and returns its length.
+	SendReply(announcement *wire.Announcement) int
+	// BeginSymbols returns space for count datagrams of length bytes each, which are sent in one message.
+	BeginSymbols(count, length int) []byte
+}
+
+// HasMedia reports whether the exchange sends a first part.
+func (e *Exchange) HasMedia() bool { return e.symbolLimit > 0 }
+
+// NeedsReply reports whether the next copy of the request, which has length bytes, is answered with a reply.
+func (e *Exchange) NeedsReply(length int) bool {
+	return length < wire.MaxDatagramSize || e.copyCount%replyPeriod == 0
+}
+
+// AnswerCopy answers a copy of the request, which has length bytes. Without an address
+// proof, all answers together have at most wire.AmplificationLimit times the bytes of all copies.
+func (e *Exchange) AnswerCopy(now time.Duration, length int, output Output) {
+	needsReply := e.NeedsReply(length)
+	e.credit += wire.AmplificationLimit * length
+	e.copyCount++
+	if e.isProven {
+		// With the symbols ahead of the ticket, the viewer can tell its edge exactly what it lacks.
+		e.sendSymbols(e.symbolLimit, output)
+	}
+	if needsReply {
+		e.credit -= output.SendReply(e.announceSegment(now))
+	}
+	if e.HasMedia() {
+		e.sendSymbols(e.credit/e.getDatagramLength(), output)
+	}
+}
+
+// announceSegment describes the exchange's segment and the live point at now. It returns nil without media.
+func (e *Exchange) announceSegment(now time.Duration) *wire.Announcement {
+	if !e.HasMedia() {
+		return nil
+	}
+	announcement := &wire.Announcement{
+		Sequence: e.segment.Sequence, Start: e.segment.Start, Duration: e.segment.Duration,
+		Status: wire.Status{
+			NewestSequence: e.newest.Sequence, NewestEnd: e.newest.Start + e.newest.Duration,
+			NewestAge: max(0, now-e.newest.DueTime), TargetDuration: e.newest.TargetDuration,
+		},
+	}
+	e.segment.Encoded.DescribeSegment(announcement, e.segment.Entry, 0)
+	return announcement
+}
+
+func (e *Exchange) getDatagramLength() int {
+	return wire.SymbolHeaderSize + e.segment.Encoded.GetLayout().GetSymbolSize()
+}
+
+// sendSymbols sends up to count further symbols of the part.
+func (e *Exchange) sendSymbols(count int, output Output) {
+	for end := min(e.sentCount+count, e.symbolLimit); e.sentCount < end; {
+		encoded, length := e.segment.Encoded, e.getDatagramLength()
+		for datagram := range slices.Chunk(output.BeginSymbols(min(end-e.sentCount, maxMessageCount), length), length) {
+			symbol := wire.Symbol{Tag: encoded.GetTag(), Index: uint8(e.sentCount)}
+			symbol.PutHeader((*[wire.SymbolHeaderSize]byte)(datagram), e.session)
+			copy(datagram[wire.SymbolHeaderSize:], encoded.GetSymbol(0, e.sentCount))
+			e.credit, e.sentCount = e.credit-length, e.sentCount+1
+		}
+	}
+}

@@ -1,0 +1,62 @@
+package viewer
+
+import (
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+// moveRequest is what a working edge has asked of the viewer.
+type moveRequest struct {
+	// startTime is when the move starts even if a transfer is unfinished.
+	startTime time.Duration
+	// isLeaving lasts while the edge asks for it, and isRebalance for one attempt.
+	isLeaving, isRebalance bool
+}
+
+func (v *Viewer) observeMoveRequest(now time.Duration, status *wire.Status) {
+	move := &v.session.move
+	switch {
+	case status.Move != move.isLeaving:
+		*move = moveRequest{startTime: now + status.TargetDuration/2, isLeaving: status.Move}
+		v.edgeLossTime = now
+		if _, isNeeded := v.getMoveReason(); !isNeeded {
+			v.applyTrigger(now, triggerStay)
+		}
+	case status.Rebalance && v.phase == phaseStreaming && !move.isLeaving && !move.isRebalance:
+		move.startTime, move.isRebalance = now+status.TargetDuration/2, true
+	}
+}
+
+// getMoveReason returns why the session must be replaced, and whether it must.
+func (v *Viewer) getMoveReason() (wire.JoinReason, bool) {
+	switch s := v.session; {
+	case s.move.isLeaving:
+		return wire.ReasonLeave, true
+	case s.isReplay && !v.playhead.isReplay:
+		return wire.ReasonJoin, true
+	default:
+		return wire.ReasonRebalance, s.move.isRebalance
+	}
+}
+
+// cancelRebalance ends an attempt to reach a better edge at its first setback, and reports whether the attempt was one.
+func (v *Viewer) cancelRebalance(now time.Duration) bool {
+	if v.attempt.reason != wire.ReasonRebalance || v.getEdgeState() != edgeAnswering {
+		return false
+	}
+	v.session.move.isRebalance = false
+	v.applyTrigger(now, triggerStay)
+	return true
+}
+
+// checkMove starts the search for a new session, if one is needed. It prefers the pause
+// between two transfers, in which the two edges send nothing twice.
+func (v *Viewer) checkMove(now time.Duration) {
+	if v.getEdgeState() != edgeAnswering {
+		return // A failover brings a new session.
+	}
+	if _, isNeeded := v.getMoveReason(); isNeeded && (now >= v.session.move.startTime || !v.hasUnfinishedTransfer()) {
+		v.applyTrigger(now, triggerMove)
+	}
+}

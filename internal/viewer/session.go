@@ -1,0 +1,98 @@
+package viewer
+
+import (
+	"sync"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/linkmeter"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/viewer/receiver"
+)
+
+// session is the viewer's connection to the edge that admitted it.
+type session struct {
+	id     wire.SessionID
+	edge   candidate
+	ticket ticket
+	sealer wire.Sealer
+	meter  linkmeter.Meter
+	queue  queueEstimator
+	// transfers holds the newest announced transfer of each slot.
+	transfers [wire.TransferSlotCount]transfer
+
+	edgeNoncePrefix uint64
+	// statusCounter is the nonce counter of the newest status, and statusTime its arrival.
+	statusCounter uint32
+	statusTime    time.Duration
+	// nextSendTime is when the edge expects to start another transfer.
+	nextSendTime                                     time.Duration
+	lastReceiveTime, lastFeedbackTime, lastProbeTime time.Duration
+	// probeCount is the number of probes since the edge fell silent.
+	probeCount int
+	// symbolTimeoutTime is when a transfer that has had no symbol counts as blocked, or NoDeadline.
+	symbolTimeoutTime time.Duration
+	// skipHoldTime delays skips after a move, so that playback resumes at the next segment.
+	skipHoldTime time.Duration
+	move         moveRequest
+	// isReplay says that the edge may have admitted the session as a replay, which it sheds first.
+	isReplay bool
+	// corruptCount counts the parts that have failed their digest since the last segment. hasCorruptPart lasts until the next feedback.
+	corruptCount   int
+	hasCorruptPart bool
+	// isOverloaded repeats the newest status.
+	isOverloaded bool
+}
+
+// openSession replaces the session by that of the attempt, after the first sealed answer of candidate.
+func (v *Viewer) openSession(now time.Duration, candidate int, noncePrefix uint64) {
+	a := v.attempt
+	v.closeSession(now)
+	v.session = &session{
+		id: a.id, edge: a.ticket.candidates[candidate], ticket: a.ticket, sealer: a.sealer, edgeNoncePrefix: noncePrefix,
+		symbolTimeoutTime: NoDeadline, isReplay: a.isReplay,
+		// From resumeTimeout after the loss of an edge, the promise to resume is void, and only the lag limit remains.
+		skipHoldTime: min(now+v.playhead.live.targetDuration, v.edgeLossTime+resumeTimeout),
+	}
+	if a.meter != nil && a.meterPeer == v.session.edge.peer {
+		v.session.meter = *a.meter
+	}
+	v.attempt, v.lastEdge = nil, v.session.edge.id
+	v.recorder.beginSession(a.reason)
+	v.applyTrigger(now, triggerAdmission)
+	v.emitEvent(now, Event{Kind: EventAttached, Reason: a.reason})
+}
+
+// closeCopyCount makes it unlikely that an edge keeps sending to a viewer that has left.
+const closeCopyCount = 2
+
+// closeSession tells the edge that the viewer leaves, if there is a session.
+func (v *Viewer) closeSession(now time.Duration) {
+	if v.session == nil {
+		return
+	}
+	for range closeCopyCount {
+		v.sendFeedback(now, feedbackOptions{isClose: true})
+	}
+	v.releaseSession()
+}
+
+func (v *Viewer) releaseSession() {
+	v.host.ReleaseSessionID(v.session.id)
+	v.session = nil
+}
+
+// scratch is the memory for sealing and opening control messages. It is pooled
+// so that it costs neither an allocation per message nor space per viewer.
+type scratch struct {
+	datagram     [wire.MaxDatagramSize]byte
+	attach       wire.Attach
+	feedback     wire.Feedback
+	announcement wire.Announcement
+	missing      [wire.TransferSlotCount][receiver.MaxBlockCount]uint8
+}
+
+var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
+
+func acquireScratch() *scratch { return scratchPool.Get().(*scratch) }
+
+func (s *scratch) release() { scratchPool.Put(s) }
