@@ -107,6 +107,7 @@ func (f *benchFlags) handleRunError(err error) error {
 }
 
 func (f *benchFlags) completeOptions(command *cobra.Command, scenarioPath string) (err error) {
+	f.report.scenarioPath = scenarioPath
 	var overrides scenario.Overrides
 	if overrides.Scale, err = scenario.ParseScale(f.scale); err != nil {
 		return fmt.Errorf("--scale: %w", err)

@@ -27,6 +27,7 @@ func newMergeCommand() *cobra.Command {
 		if err != nil {
 			return newUsageError("%w", err)
 		}
+		reportFiles.scenarioPath = arguments[0]
 		return reportFiles.mergeAndWrite(command, s, partials)
 	}
 	return command

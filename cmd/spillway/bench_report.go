@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"io"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -14,6 +15,8 @@ import (
 // reportFlags names the files that receive a report.
 type reportFlags struct {
 	jsonPath, htmlPath string
+	// scenarioPath names the scenario in the report.
+	scenarioPath string
 }
 
 func addReportFlags(command *cobra.Command) *reportFlags {
@@ -41,6 +44,7 @@ func requirePassingRun(result *report.Report) error {
 }
 
 func (f *reportFlags) writeFiles(result *report.Report) error {
+	result.Scenario = filepath.Base(f.scenarioPath)
 	return errors.Join(
 		writeOutputFile(f.jsonPath, result.WriteJSON),
 		writeOutputFile(f.htmlPath, func(output io.Writer) error { return report.WriteHTML(output, result) }),

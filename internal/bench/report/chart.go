@@ -14,6 +14,7 @@ const (
 	plotTop, plotBottom     = 50, 222
 	legendCharacterWidth    = 6.5
 	legendSwatchWidth       = 34
+	markLabelSpacing        = 12
 	targetAxisTickCount     = 5
 )
 
@@ -35,8 +36,11 @@ type line struct {
 type chart struct {
 	Name, Title, XLabel                     string
 	Width, Height, Left, Right, Top, Bottom int
-	XTicks, YTicks, Marks                   []axisTick
-	Paths                                   []chartPath
+	XTicks, YTicks                          []axisTick
+	Marks                                   []chartMark
+	// HasUnfinished is set if any path has crosses.
+	HasUnfinished bool
+	Paths         []chartPath
 }
 
 type axisTick struct {
@@ -44,10 +48,18 @@ type axisTick struct {
 	Label    string
 }
 
+// chartMark is a fault. Its label runs along its line, and moves right if an earlier label is there.
+type chartMark struct {
+	Position, LabelPosition float64
+	Label                   string
+}
+
 type chartPath struct {
 	Label, Color, Data string
-	IsDashed           bool
-	LegendX            float64
+	// Crosses marks, above the plot area, the values that stand for unfinished joins.
+	Crosses  string
+	IsDashed bool
+	LegendX  float64
 }
 
 // axis maps [0, limit] to [start, end].
@@ -89,7 +101,7 @@ func formatAxisValue(value float64) string {
 	return strconv.FormatFloat(roundSignificant(value), 'f', -1, 64) + suffix
 }
 
-// layOutChart scales lines to the plot area. An unfinished join is drawn at the top edge.
+// layOutChart scales lines to the plot area.
 func layOutChart(name, title, xLabel string, lines []line, marks []FaultMark) chart {
 	x, y := axis{1, plotLeft, plotRight}, axis{0, plotBottom, plotTop}
 	for _, line := range lines {
@@ -111,26 +123,33 @@ func layOutChart(name, title, xLabel string, lines []line, marks []FaultMark) ch
 	}
 	legendX := float64(plotLeft)
 	for _, line := range lines {
-		result.Paths = append(result.Paths, chartPath{line.label, line.color, formatPath(line.values, x, y), line.isDashed, legendX})
+		data, crosses := formatPath(line.values, x, y)
+		result.Paths = append(result.Paths, chartPath{line.label, line.color, data, crosses, line.isDashed, legendX})
+		result.HasUnfinished = result.HasUnfinished || crosses != ""
 		legendX += legendSwatchWidth + legendCharacterWidth*float64(len(line.label))
 	}
+	var labelPosition float64
 	for _, mark := range marks {
-		result.Marks = append(result.Marks, axisTick{x.getPosition(mark.AtSeconds), string(mark.Action)})
+		position := x.getPosition(mark.AtSeconds)
+		labelPosition = max(position, labelPosition+markLabelSpacing)
+		result.Marks = append(result.Marks, chartMark{position, labelPosition, mark.describe(1)})
 	}
 	return result
 }
 
-func formatPath(values []*float64, x, y axis) string {
-	var path strings.Builder
+func formatPath(values []*float64, x, y axis) (data, crosses string) {
+	var path, crossPath strings.Builder
 	for index, value := range values {
 		switch {
 		case value == nil:
-		case index == 0 || values[index-1] == nil:
+		case *value >= UnfinishedMilliseconds:
+			fmt.Fprintf(&crossPath, "M%g %dm-3-3l6 6m0-6l-6 6", x.getPosition(float64(index)), plotTop-7)
+		case index == 0 || values[index-1] == nil || *values[index-1] >= UnfinishedMilliseconds:
 			// The empty line makes an isolated value visible as a dot.
 			fmt.Fprintf(&path, "M%g %gh0", x.getPosition(float64(index)), y.getPosition(*value))
 		default:
 			fmt.Fprintf(&path, "L%g %g", x.getPosition(float64(index)), y.getPosition(*value))
 		}
 	}
-	return path.String()
+	return path.String(), crossPath.String()
 }

@@ -2,11 +2,9 @@ package report
 
 import (
 	"bytes"
-	"cmp"
 	_ "embed" // For the templates.
 	"fmt"
 	"html/template"
-	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -26,36 +24,12 @@ var timePlots = []struct {
 }{
 	{"viewers", "Viewers playing", func(s *TimeSeries) []*float64 { return s.ViewerCount }},
 	{"joins", "Joins per second", func(s *TimeSeries) []*float64 { return s.JoinCount }},
-	{"stalls", "Viewers stalled", func(s *TimeSeries) []*float64 { return s.StalledViewerCount }},
-	{"bitrate", "Played bitrate / reference", func(s *TimeSeries) []*float64 { return s.BitrateRatio }},
+	{"stalls", "Viewers stalled (mean of each second)", func(s *TimeSeries) []*float64 { return s.StalledViewerCount }},
+	{"bitrate", "Played share of the possible bitrate", func(s *TimeSeries) []*float64 { return s.BitrateRatio }},
 	{"egress", "Edge egress (Gbit/s)", func(s *TimeSeries) []*float64 { return s.SentGbps }},
-	{"load", "Fullest edge / its region's average", func(s *TimeSeries) []*float64 { return s.MaxLoadRatio }},
+	{"load", "Load of the fullest edge / its region's average", func(s *TimeSeries) []*float64 { return s.MaxLoadRatio }},
 	{"refusals", "Refusals per second", func(s *TimeSeries) []*float64 { return s.RefusalCount }},
 	{"moves", "Moves to another edge per second", func(s *TimeSeries) []*float64 { return s.MoveCount }},
-}
-
-// WriteHTML writes one self-contained page with the tables of reports and their plots, overlaid.
-func WriteHTML(output io.Writer, reports ...*Report) error {
-	type section struct {
-		Name, Scale, Verdicts string
-		IsPassing             bool
-		Rows                  [][]string
-	}
-	var page struct {
-		Sections []section
-		Charts   []chart
-	}
-	for _, report := range reports {
-		var verdicts strings.Builder
-		if err := report.writeVerdicts(&verdicts); err != nil {
-			return err
-		}
-		page.Sections = append(page.Sections, section{
-			cmp.Or(report.Name, "Run"), report.formatScale(), verdicts.String(), report.IsPassing(), report.buildSummaryRows(),
-		})
-	}
-	page.Charts = buildCharts(reports)
-	return templates.Execute(output, page)
 }
 
 // WriteSVGFiles writes each plot of reports, overlaid, to its own file in directory.
@@ -84,7 +58,7 @@ func buildCharts(reports []*Report) []chart {
 	joinLines := slices.Concat(
 		listLines(reports, "p99", false, func(r *Report) []*float64 { return r.TimeSeries.JoinP99 }),
 		listLines(reports, "p50", true, func(r *Report) []*float64 { return r.TimeSeries.JoinP50 }))
-	charts := []chart{layOutChart("join-time", "Join time (ms)", timeLabel, joinLines, faults)}
+	charts := []chart{layOutChart("join-time", "Time to the first complete segment (ms)", timeLabel, joinLines, faults)}
 	for _, plot := range timePlots {
 		lines := listLines(reports, "", false, func(r *Report) []*float64 { return plot.getValues(&r.TimeSeries) })
 		charts = append(charts, layOutChart(plot.name, plot.title, timeLabel, lines, faults))

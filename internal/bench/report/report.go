@@ -22,6 +22,8 @@ const Version = 1
 // distribution or ratio has no sample.
 type Report struct {
 	Version int `json:"version"`
+	// Scenario is the name of the scenario's file. The caller of Build may set it.
+	Scenario string `json:"scenario,omitempty"`
 	// Name labels the report in plots. The caller of Build may set it.
 	Name              string                             `json:"name,omitempty"`
 	Valid             bool                               `json:"valid"`

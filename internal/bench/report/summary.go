@@ -21,9 +21,28 @@ const deliveryLagWarningMilliseconds = 50
 // packetLagWarningMilliseconds is about the round-trip time of a fast link.
 const packetLagWarningMilliseconds = 10
 
-var summaryColumns = []string{
-	"window", "peak", "joins", "start p50", "start p99", "join p50", "join p99", "over floor p99", "refused", "stall", "bitrate",
-	"overhead", "Gbit/s", "failover p99", "moved", "load", "origin", "Gbit/s/core",
+// summaryColumn is a column of the table of windows.
+type summaryColumn struct{ Name, Meaning string }
+
+var summaryColumns = []summaryColumn{
+	{"window", "A period of the scenario; all is the whole run. Indented rows are one class of link or one kind of player."},
+	{"peak", "Most viewers playing at once."},
+	{"joins", "Viewers that were scheduled to join."},
+	{"start p50", "Median time in ms from a scheduled join to the start of playback, including retries."},
+	{"start p99", "The start time that 99% of joins stayed within. It is never if over 1% did not finish."},
+	{"join p50", "Median time in ms from a scheduled join to the first complete segment."},
+	{"join p99", "The join time that 99% of joins stayed within."},
+	{"over floor p99", "Join time in ms beyond what two round trips and one smallest segment need on the viewer's link."},
+	{"refused", "Viewers that were told at least once to retry later."},
+	{"stall", "Fraction of watch time that was frozen or skipped. 0.01 is 1%."},
+	{"bitrate", "Played bitrate as a fraction of what the viewers' links and the edges' capacity allow."},
+	{"overhead", "Extra bytes sent per byte of media: headers, repair data and retransmissions."},
+	{"Gbit/s", "Rate of verified media that reached viewers."},
+	{"failover p99", "Time in ms from the failure of a viewer's edge to its next complete segment."},
+	{"moved", "Playing viewers that changed their edge."},
+	{"load", "Load of the fullest edge over its region's average. 1 is perfectly even."},
+	{"origin", "Times that the origin sent each segment to shields."},
+	{"Gbit/s/core", "Media delivered per core that the edges used."},
 }
 
 // WriteSummary prints the key figures of each window, the generator's health and the verdicts.
@@ -36,7 +55,7 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	return errors.Join(table.Flush(), r.writeVerdicts(output))
 }
 
-func (r *Report) writeVerdicts(output io.Writer) error {
+func (r *Report) describeGenerator() []byte {
 	generator := &r.Generator
 	text := fmt.Appendf(nil, "Generator: joins %s ms and segments %s ms late at p99, %.3f%% of datagrams dropped, %.0f CPU seconds.\n",
 		formatP99(generator.JoinLateness), formatP99(generator.DeliveryLag), 100*generator.DropRatio, generator.CPUSeconds)
@@ -50,6 +69,11 @@ func (r *Report) writeVerdicts(output io.Writer) error {
 	if generator.FirstError != "" {
 		text = fmt.Appendf(text, "%d viewers failed, the first with: %s\n", r.Windows[WholeRun].FailedViewerCount, generator.FirstError)
 	}
+	return text
+}
+
+func (r *Report) writeVerdicts(output io.Writer) error {
+	text := r.describeGenerator()
 	for _, reason := range r.InvalidReasons {
 		text = fmt.Appendf(text, "INVALID: %s.\n", reason)
 	}
@@ -59,7 +83,10 @@ func (r *Report) writeVerdicts(output io.Writer) error {
 
 // buildSummaryRows returns the column names, each window with its kinds of player, and the link classes of the whole run.
 func (r *Report) buildSummaryRows() [][]string {
-	rows := [][]string{summaryColumns}
+	rows := [][]string{nil}
+	for _, column := range summaryColumns {
+		rows[0] = append(rows[0], column.Name)
+	}
 	for _, name := range r.listWindowNames() {
 		window := r.Windows[name]
 		rows = append(rows, append(formatViewerMetrics(name, &window.ViewerMetrics),

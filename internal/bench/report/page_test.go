@@ -1,0 +1,53 @@
+package report
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/bolero-sports/spillway/internal/bench/checker"
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
+)
+
+func TestPageStatesWhatViewersGot(t *testing.T) {
+	for _, test := range []struct {
+		edit     func(*Report)
+		expected []string
+	}{
+		{func(*Report) {}, []string{"benchmark: herd.yaml", `verdict passed`, "Kept</td><td>Every delivered segment", "Not tested by this run</td><td>When an edge dies"}},
+		{func(r *Report) { r.Windows[WholeRun].StallRatio = new(0.36) }, []string{`verdict warning`, "for 36% of their time"}},
+		{func(r *Report) { r.Windows[WholeRun].UnfinishedJoinCount = 9 }, []string{`verdict warning`, "9 joins never finished"}},
+		{func(r *Report) { r.Violations[checker.Order] = 2 }, []string{`verdict failed`, "Violated (2)</td><td>Segments arrive in order"}},
+		{func(r *Report) { r.Invalidate("the generator was late") }, []string{`verdict failed`, "the generator was late"}},
+		{func(r *Report) {
+			r.Faults = []FaultMark{{AtSeconds: 1, DurationSeconds: 5, Action: scenario.ActionDropReports, Nodes: []string{"edge-3", "edge-4"}}}
+		}, []string{"At 1.0 s: drop reports edge-3, edge-4, for 5.0 s", "drop reports edge-3 &#43;1</text>"}},
+	} {
+		report := &Report{
+			Scenario: "herd.yaml", Valid: true, Violations: map[checker.Kind]int64{}, Unchecked: []checker.Kind{checker.Failover},
+			Windows: map[string]*Window{WholeRun: {ViewerMetrics: ViewerMetrics{PeakViewerCount: 150, StallRatio: new(0.0001)}}},
+		}
+		test.edit(report)
+		var page strings.Builder
+		if err := WriteHTML(&page, report); err != nil {
+			t.Fatal(err)
+		}
+		for _, expected := range test.expected {
+			if !strings.Contains(page.String(), expected) {
+				t.Errorf("the page lacks %q", expected)
+			}
+		}
+	}
+	for _, kind := range checker.Kinds {
+		if promiseTexts[kind] == "" {
+			t.Errorf("the promise %s has no text", kind)
+		}
+	}
+}
+
+func TestUnfinishedJoinIsNotDrawnAsATime(t *testing.T) {
+	values := []*float64{new(100.0), new(UnfinishedMilliseconds), new(200.0)}
+	drawn := layOutChart("", "", "", []line{{values: values}}, nil)
+	if path := drawn.Paths[0]; strings.Contains(path.Data, "L") || strings.Count(path.Crosses, "M") != 1 || !drawn.HasUnfinished {
+		t.Errorf("the path is %+v, expected two separate points and one cross", path)
+	}
+}
