@@ -75,3 +75,5 @@ rules therefore have a scripted test each in `recovery_test.go`.
 - **Full disks**, three 160 MiB tmpfs mounts with 8 s of retention and more input than fits: uploads alternate between refused and accepted as segments expire,
   and the spool takes the rest. With the leader's disk then filled to the last byte, the other two elected a leader and continued.
   The two thresholds exist because equal disks fill together, and expiry needs room in the log.
+
+[Foreign disks](origin-lineage.md) and [restarts beside a dead replica](origin-suspension.md) are separate decisions.

@@ -1,0 +1,50 @@
+# Restarting a replica beside a dead one
+
+## Problem
+
+A replica cannot tell an old disk from a current one, so it needed answers from both peers at every start. With one replica dead, a clean restart of a second froze
+every live viewer until an operator acted. After a restart of all nodes without the third, no saved segment could be read.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Trust the disk after a clean stop, by a marker file | Not built. A backup of a stopped replica contains the marker, and that is the usual kind of backup. |
+| Let the peer remember the log position of the clean stop | Not built. It does nothing for a crash or an old disk, and the peer's memory must survive its own restart. |
+| Remove the dead replica with Raft's membership change | Not built. The library applies a change when it is committed, restores it from snapshots, and we already use it to reset a follower's progress. |
+| **Commit a suspension, and ignore that replica's responses (chosen)** | Dropping messages cannot break Raft, so only recovery needs a new argument. It is in [the manual](../docs/reference/origin.md#why-no-saved-segment-is-lost). |
+
+The two directions are not symmetric. A suspension must bind a leader as soon as it is in the log, and a readmission only once it is committed. Otherwise the readmission could
+be committed by the returning replica and one survivor, and the other survivor's log would still say that it may recover alone.
+
+**Files.** Log matching puts all earlier entries on both survivors, but not their files: a follower takes committed entries without them. If the dead replica held the second
+copy, a survivor with an old disk could never finish its repair. The leader therefore waits until both survivors have had every file up to the last index that the absent replica can have acknowledged.
+
+**The delay.** Suspending a dead process costs nothing, since it needs both peers to start anyway. Suspending a replica that is only cut off costs an outage if a survivor
+dies before the partition heals. The two look the same, so we wait 20 s, and not at all when a survivor is about to stop cleanly. We did not tune that value.
+
+**Voting before the files are copied** would make the pause independent of the disk's age. We kept the rule that a replica catches up first, so an empty disk pauses publishing for as
+long as the copy takes.
+
+## Results
+
+`go test ./internal/origin -run '^$' -bench BesideDead -benchtime 1x`, on 4 cores of a shared machine, one run. The figure is the longer of the two survivors' times from the start of the
+process to the next acknowledgement, with one full-size channel.
+
+| Disk | Pause |
+|---|---|
+| Intact | 0.79 s |
+| One minute old | 1.34 s |
+| Empty, with about 80 s of stream to copy | 2.15 s |
+
+Of that, 0.5 s is a deliberate wait for the suspended replica. If it does run, its answer protects even against the loss of both other disks.
+
+## What the simulation found
+
+The first 4,000 seeds had 8,774 suspensions, 1,702 recoveries without the third replica and 2,872 archived disks. Two seeds failed.
+
+- **Two votes in one term.** This is older than suspension; the longer outages merely reached it. A candidate sent its requests before its own term was synced, and crashed. A voter
+  then lost its disk, and none of the three remembered the term. The first vote could never have counted, so we could have excused it in the checker. We made the candidate sync first, which keeps
+  the argument simple and adds one sync to an election. The campaign timeout now doubles once more, so that disks as slow as before still elect a leader.
+- **No progress under a permanent one-way partition.** The test began the partition 30 ms after the last replica had recovered, while a suspension was still in the logs, uncommitted. That is the known
+  price of the design, and not a fault of the code. The status now names a replica as suspended from the moment at which it is ignored, and the test waits for the readmission before that phase.
