@@ -42,6 +42,7 @@ func (h *joinHandler) placeViewer(now time.Time, requestID uint64, join *wire.Jo
 	decision := s.placer.Place(now.Sub(s.startTime), &request)
 	h.candidates = decision.AppendCandidates(h.candidates[:0])
 	s.mutex.Unlock()
+	h.mayBeRefused = decision.MayBeRefused || len(h.candidates) == 0
 	s.counters.countDecision(join.Reason, &decision, len(h.candidates))
 
 	h.ticket = auth.Ticket{

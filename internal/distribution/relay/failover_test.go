@@ -122,6 +122,26 @@ func TestHungShieldDelaysNoEntry(t *testing.T) {
 	}
 }
 
+// An edge whose timeline is stale for loadreport.IsolationAge sends its viewers away.
+func TestTimelineStaysCurrentWhileTheOnlyShieldHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.startShields()
+		edge := f.startRelay("edge", false, append(listUpstreams(relay.TierFallback, "shield-remote"), listUpstreams(relay.TierNear, "shield-0")...))
+		time.Sleep(time.Second)
+		f.network.SetLink("edge", "shield-0", blocked)
+		for range 50 {
+			time.Sleep(50 * time.Millisecond)
+			if age := time.Since(edge.GetStatus().ConfirmedTime); age > feed.StaleAge {
+				t.Fatalf("heartbeat age is %v, expected at most %v", age, feed.StaleAge)
+			}
+		}
+		if !edge.HasUpstreamChange(time.Now()) || edge.HasUpstreamChange(time.Now().Add(time.Minute)) {
+			t.Error("expected HasUpstreamChange now, and not after a minute")
+		}
+	})
+}
+
 func TestRegionReturnsToOneFetchAfterFaultHeals(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, edge := startRegion(t)

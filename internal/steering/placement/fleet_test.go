@@ -132,19 +132,21 @@ func TestOverloadedRegionHandsViewersOnAndSettles(t *testing.T) {
 }
 
 func TestSurgeSpillsWhileReportsAreLost(t *testing.T) {
-	runOnSeeds(t, func(t *testing.T, seed uint64) {
-		s := newFleet(seed, slices.Repeat([][]int64{repeatCapacity(8, 3000)}, 4)...)
-		s.fillFleet(0.1)
-		for _, edge := range s.regions[0].edges {
-			edge.dropsReports = true
-		}
-		s.runFor(4 * time.Second)
-		s.fillRegion(s.regions[0], 2.2, 3*time.Second)
-		s.runFor(6 * time.Second)
-		if state := s.measureFleet(); state.bitrateRatio < 0.9 || s.refusalCount > 0 {
-			t.Errorf("got %+v and %d refusals, expected 0.9 of the demand and none", state, s.refusalCount)
-		}
-	})
+	for _, silence := range []time.Duration{4 * time.Second, 45 * time.Second} {
+		runOnSeeds(t, func(t *testing.T, seed uint64) {
+			s := newFleet(seed, slices.Repeat([][]int64{repeatCapacity(8, 3000)}, 4)...)
+			s.fillFleet(0.1)
+			for _, edge := range s.regions[0].edges {
+				edge.dropsReports = true
+			}
+			s.runFor(silence)
+			s.fillRegion(s.regions[0], 2.2, 3*time.Second)
+			s.runFor(6 * time.Second)
+			if state := s.measureFleet(); state.bitrateRatio < 0.9 || s.refusalCount > 0 {
+				t.Errorf("after %v without reports: got %+v and %d refusals, expected 0.9 of the demand and none", silence, state, s.refusalCount)
+			}
+		})
+	}
 }
 
 func TestSurgeWithinCapacityRebalancesFewViewers(t *testing.T) {

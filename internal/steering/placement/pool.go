@@ -65,6 +65,8 @@ type pool struct {
 	viewerCount float64
 	// isLoadAssumed is set if there are usable edges, and the load of all is assumed.
 	isLoadAssumed bool
+	// reportedUtilization is from the last time at which an edge reported on time.
+	reportedUtilization float64
 	// meanDemand is in bit/s. Until an edge reports one, it is capacity per viewer slot.
 	meanDemand      float64
 	isDemandKnown   bool
@@ -168,6 +170,9 @@ func (p *pool) refreshStates(now, silenceTimeout time.Duration, progress *stream
 		p.hasActiveEdge = p.hasActiveEdge || e.state == EdgeActive
 	}
 	p.isLoadAssumed = p.usable.capacity > 0 && !hasKnownLoad
+	if p.hasActiveEdge {
+		p.reportedUtilization = p.usable.baseLoad / p.usable.capacity
+	}
 	p.refreshRoom()
 }
 

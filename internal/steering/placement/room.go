@@ -33,7 +33,11 @@ func (p *pool) estimateRoom(e *edge) float64 {
 // getPressure returns the utilization that a new viewer meets: that of the edges with spare slots, since
 // the capacity of the others is out of its reach. It is infinite once the pool is nearly out of slots.
 func (p *pool) getPressure() float64 {
-	if p.open.capacity == 0 || !p.isLoadAssumed && !p.hasFreeSlotFraction(maxSlotReserve) {
+	if p.isLoadAssumed {
+		// An assumed load grows for lack of departures. Only recent placements justify a longer path.
+		return p.reportedUtilization + p.pendingScale*p.meanDemand*p.usable.pending.weight/p.usable.capacity
+	}
+	if p.open.capacity == 0 || !p.hasFreeSlotFraction(maxSlotReserve) {
 		return math.Inf(1)
 	}
 	return p.getUtilization(&p.open)

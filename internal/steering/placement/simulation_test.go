@@ -296,7 +296,8 @@ func (s *simulation) fetchSummary(region *simulatedRegion, node *placement.Place
 }
 
 func getRTT(a, b *simulatedRegion) time.Duration {
-	return min((20 * time.Millisecond * time.Duration(a.index-b.index)).Abs(), 60*time.Millisecond+time.Duration(a.index-b.index).Abs()*time.Millisecond)
+	distance := max(a.index-b.index, b.index-a.index)
+	return time.Duration(min(20*distance, 60+distance)) * time.Millisecond
 }
 
 // addViewers schedules count joins over duration, on channels that drawChannel names.

@@ -65,8 +65,7 @@ func (c regionChoice) choosePool() *pool {
 	if home != nil && c.request.Reason == wire.ReasonJoin && c.canServe(home) && home.pool.getPressure() < limit {
 		return home.pool
 	}
-	// A load that is only assumed does not justify a longer path.
-	if c.getLocalPressure() < limit || c.local.isLoadAssumed && !c.isLocalRegionLost() {
+	if c.getLocalPressure() < limit {
 		return c.local
 	}
 	if home != nil || c.progress.isCutOff {
