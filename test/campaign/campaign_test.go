@@ -149,7 +149,7 @@ func checkRecord(t *testing.T, run *record.Record) {
 func listRequiredChecks() []string {
 	names := []string{check.Durability, check.Integrity, check.Order, check.SilentStall, check.LiveLag, check.Progress}
 	if *faultCount >= fullFaultCount || *soakDuration > 0 {
-		names = append(names, check.Quorum, check.Absence, check.Capacity, check.Egress, check.Failover, check.Bystander, check.Continuity)
+		names = append(names, check.Quorum, check.Absence, check.Capacity, check.Egress, check.Failover, check.Bystander, check.Rebalancing, check.Continuity)
 	}
 	if *soakDuration > 0 {
 		names = append(names, check.Resources)

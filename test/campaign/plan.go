@@ -65,6 +65,8 @@ type faultShape struct {
 	isSimultaneous bool
 	// followsOutage makes the fault begin within maxBacklogDelay after the first end among the simultaneous faults, which precede it in its roundShape.
 	followsOutage bool
+	// isRegional makes the fault strike every server in the region of the node that it selects.
+	isRegional bool
 }
 
 // roundShape is what the rounds of a plan cycle through.
@@ -94,6 +96,11 @@ var (
 	shieldPauseAfterOutage = faultShape{role: record.RoleShield, kind: record.FaultPause, followsOutage: true}
 	edgeFaultAfterOutage   = faultShape{role: record.RoleEdge, followsOutage: true}
 
+	regionCutOff    = faultShape{role: record.RoleEdge, kind: record.FaultCutBackbone, isRegional: true}
+	regionPowerLoss = faultShape{role: record.RoleEdge, kind: record.FaultPowerLoss, isRegional: true}
+	shieldKill      = faultShape{role: record.RoleShield, kind: record.FaultKill}
+	shieldPause     = faultShape{role: record.RoleShield, kind: record.FaultPause}
+
 	roundShapes = []roundShape{
 		{faults: []faultShape{edgeFault, originFault, shieldFault}, surge: fittingSurge},
 		{faults: []faultShape{publisherFault}},
@@ -115,8 +122,13 @@ var (
 		// Both replicas still answer, but neither may confirm a segment.
 		{faults: []faultShape{originHungDisk, originHungDisk}},
 		{faults: []faultShape{steeringFault}, surge: fittingSurge},
-		// The save after a backlog is early, and these faults delay the news of it.
+		// The save after a backlog is early, and these faults delay its timeline entry.
 		{faults: []faultShape{originHungDisk, originHungDisk, publisherFault, shieldPauseAfterOutage, edgeFaultAfterOutage}, extension: segmentDuration},
+		// The viewers of these regions must move to the other one, and return during the rounds that follow.
+		{faults: []faultShape{regionCutOff}, extension: outageExtension},
+		{faults: []faultShape{shieldPause}},
+		{faults: []faultShape{regionPowerLoss}, extension: outageExtension},
+		{faults: []faultShape{shieldKill}},
 	}
 )
 
@@ -127,8 +139,9 @@ type round struct {
 }
 
 type plannedFault struct {
-	role record.Role
-	kind record.FaultKind
+	role       record.Role
+	kind       record.FaultKind
+	isRegional bool
 	// seed draws the target and the details.
 	seed            uint64
 	delay, duration time.Duration
@@ -160,7 +173,7 @@ func (p *planner) drawRound() round {
 	outageEnd := time.Duration(math.MaxInt64)
 	for _, template := range shape.faults {
 		fault := plannedFault{
-			role: cmp.Or(template.role, allRoles[p.random.IntN(len(allRoles))]), kind: template.kind, seed: p.random.Uint64(),
+			role: cmp.Or(template.role, allRoles[p.random.IntN(len(allRoles))]), kind: template.kind, isRegional: template.isRegional, seed: p.random.Uint64(),
 			delay: drawDuration(p.random, 0, maxFaultDelay), duration: shape.extension + drawDuration(p.random, minFaultDuration, maxFaultDuration),
 		}
 		switch {

@@ -50,13 +50,18 @@ type runner struct {
 // Run performs a campaign inside the namespaces of sandbox.NewIsolatedCommand. An error means that
 // the campaign could not continue; the record then covers the time before it.
 func Run(ctx context.Context, options Options) (run *record.Record, err error) {
-	run = &record.Record{SegmentDuration: segmentDuration, EgressSamples: map[string][]record.EgressSample{}}
+	run = &record.Record{SegmentDuration: segmentDuration, EgressSamples: map[string][]record.EgressSample{}, EdgeRegions: map[string]string{}}
 	r := &runner{options: options, recorder: record.NewRecorder(run)}
 	r.sandbox, err = sandbox.Start(options.Options, r.recorder)
 	defer func() { err = errors.Join(err, r.sandbox.Close()) }()
 	if err != nil {
 		return run, err
 	}
+	r.recorder.Update(func(run *record.Record) {
+		for _, edge := range r.sandbox.ListNodes(record.RoleEdge) {
+			run.EdgeRegions[edge.Name] = edge.Region
+		}
+	})
 	if r.workload, err = workload.New(options.Executable, r.sandbox.GetConfigPath(), r.recorder); err != nil {
 		return run, err
 	}
@@ -131,7 +136,7 @@ func (r *runner) auditContent(ctx context.Context) {
 	}
 }
 
-// runRound returns the number of faults that it injected.
+// runRound returns the number of faults that it injected. A regional fault counts once.
 func (r *runner) runRound(ctx context.Context, planned round, random *rand.Rand) (int, error) {
 	targets := r.selectTargets(ctx, planned.faults)
 	for node, fault := range targets {
@@ -167,7 +172,7 @@ func (r *runner) runRound(ctx context.Context, planned round, random *rand.Rand)
 	if planned.surge == overloadingSurge {
 		workload.Sleep(ctx, hlsReleaseTime-settleTime)
 	}
-	return len(faults), err
+	return min(len(faults), len(planned.faults)), err
 }
 
 // selectTargets gives each fault its own node, and drops a fault for which none is left.
@@ -180,15 +185,32 @@ func (r *runner) selectTargets(ctx context.Context, faults []plannedFault) map[*
 		if fault.role == record.RoleOrigin && firstIndex > 0 {
 			firstIndex = r.workload.FindLeaderIndex(ctx)
 		}
-		for _, node := range slices.Concat(nodes[firstIndex:], nodes[:firstIndex]) {
+		isFree := func(node *sandbox.Node) bool {
 			_, isTaken := targets[node]
-			if isKept := r.options.KeepFirstNodes && node == nodes[0] && fault.kind.EndsProcess(); !isTaken && !isKept {
+			isKept := r.options.KeepFirstNodes && node == r.sandbox.ListNodes(node.Role)[0] && fault.kind.EndsProcess()
+			return !isTaken && !isKept
+		}
+		nodes = slices.Concat(nodes[firstIndex:], nodes[:firstIndex])
+		if fault.isRegional {
+			for _, node := range r.selectRegion(nodes, isFree) {
 				targets[node] = fault
-				break
 			}
+		} else if index := slices.IndexFunc(nodes, isFree); index >= 0 {
+			targets[nodes[index]] = fault
 		}
 	}
 	return targets
+}
+
+// selectRegion returns the servers of the first region among those of nodes in which all are free.
+func (r *runner) selectRegion(nodes []*sandbox.Node, isFree func(*sandbox.Node) bool) []*sandbox.Node {
+	for _, node := range nodes {
+		members := slices.DeleteFunc(r.sandbox.ListNodes(), func(member *sandbox.Node) bool { return member.Region != node.Region })
+		if !slices.ContainsFunc(members, func(member *sandbox.Node) bool { return !isFree(member) }) {
+			return members
+		}
+	}
+	return nil
 }
 
 func (r *runner) injectFaults(targets map[*sandbox.Node]plannedFault) ([]record.Fault, error) {
@@ -201,6 +223,7 @@ func (r *runner) injectFaults(targets map[*sandbox.Node]plannedFault) ([]record.
 		time.AfterFunc(planned.delay, func() {
 			r.options.Log("%.1fs: %s %s for %.1fs", r.recorder.GetTime().Seconds(), planned.kind, node.Name, planned.duration.Seconds())
 			fault, err := node.InjectFault(planned.kind, planned.duration, newRandom(planned.seed))
+			fault.IsRegional = planned.isRegional
 			results <- result{fault, err}
 		})
 	}

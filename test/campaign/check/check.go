@@ -25,6 +25,7 @@ const (
 	SilentStall = "silent_stall"
 	Failover    = "failover"
 	Bystander   = "bystander"
+	Rebalancing = "rebalancing"
 	LiveLag     = "live_lag"
 	Continuity  = "continuity"
 	Progress    = "progress"
@@ -120,6 +121,7 @@ func CheckRecord(run *record.Record) *Result {
 			c.checkSilence(session)
 			c.checkFailover(session)
 			c.checkBystander(session)
+			c.checkRebalancing(session)
 			c.checkContinuity(session)
 			c.checkLiveLag(session)
 		}

@@ -48,6 +48,26 @@ func moveViewer(run *record.Record) {
 	}
 }
 
+// rebalanceViewer is moveViewer, with a rebalancing move at each of moveTimes.
+func rebalanceViewer(run *record.Record, moveTimes ...time.Duration) {
+	moveViewer(run)
+	session := run.Sessions[0]
+	session.Events = append(session.Events, record.Event{Type: record.EventEdge, Edge: "edge-1"})
+	for _, moveTime := range moveTimes {
+		session.Events = append(session.Events, record.Event{Time: moveTime, Type: record.EventEdge, Edge: "edge-2", Detail: record.MoveRebalance})
+	}
+	slices.SortStableFunc(session.Events, func(a, b record.Event) int { return int(a.Time - b.Time) })
+}
+
+func loseRegion(run *record.Record, isRegional bool) {
+	addFault(run, record.RoleEdge, "edge-1")
+	addFault(run, record.RoleEdge, "edge-3")
+	run.Faults[0].IsRegional, run.Faults[1].IsRegional = isRegional, isRegional
+	moveViewer(run)
+	delayUntil(run, 14100*time.Millisecond)
+	addLateNotice(run)
+}
+
 // delayUntil delivers no segment from sequence number 5 before resumeTime.
 func delayUntil(run *record.Record, resumeTime time.Duration) {
 	for index := 5; index < segmentCount; index++ {
@@ -222,6 +242,16 @@ func TestCheckRecord(t *testing.T) {
 			skipSegment(run, "late")
 		}, nil},
 		{"viewer of another edge moves", func(run *record.Record) { addFault(run, record.RoleEdge, "edge-3"); moveViewer(run) }, []string{check.Bystander}},
+		{"move after one shield's death", func(run *record.Record) { addFault(run, record.RoleShield, "shield-1"); moveViewer(run) }, []string{check.Bystander}},
+		{"rebalancing move", func(run *record.Record) { rebalanceViewer(run, 9*time.Second) }, nil},
+		{"two rebalancing moves", func(run *record.Record) { rebalanceViewer(run, 9*time.Second, 38*time.Second) }, []string{check.Rebalancing}},
+		{"rebalancing move 6 s after a death", func(run *record.Record) {
+			addFault(run, record.RoleEdge, "edge-3")
+			run.Faults[0].Start, run.Faults[0].Applied.End = 3*time.Second, 20*time.Second
+			rebalanceViewer(run, 9*time.Second)
+		}, []string{check.Rebalancing}},
+		{"slow failover from two dead edges", func(run *record.Record) { loseRegion(run, false) }, nil},
+		{"slow failover from a dead region", func(run *record.Record) { loseRegion(run, true) }, []string{check.Failover, check.Progress}},
 		{"skip after one shield's death", func(run *record.Record) { addFault(run, record.RoleShield, "shield-1"); skipSegment(run, "late") }, []string{check.Continuity}},
 		{"playback 7 s behind", func(run *record.Record) {
 			for index := range run.Sessions[0].Events {

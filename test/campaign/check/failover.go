@@ -19,7 +19,7 @@ const (
 // stopsServing lists the faults after which an edge's viewers can get nothing more from it.
 var stopsServing = []record.FaultKind{
 	record.FaultKill, record.FaultTerminate, record.FaultPause, record.FaultPowerLoss, record.FaultIsolate,
-	record.FaultDropInbound, record.FaultDropOutbound, record.FaultCutDownstream,
+	record.FaultDropInbound, record.FaultDropOutbound, record.FaultCutDownstream, record.FaultCutBackbone,
 }
 
 // checkFailover judges the segment that follows the last one from a dead edge.
@@ -73,16 +73,25 @@ func (c *checker) checkResumption(session *record.Session, fault record.Fault, d
 	}
 }
 
+// hasRepeatedRole reports whether several nodes of one role are faulty, other than by the loss of one region.
 func hasRepeatedRole(faults []record.Fault) bool {
-	roles := map[record.Role]bool{}
-	for _, fault := range faults {
-		roles[fault.Role] = true
+	for index, fault := range faults {
+		if slices.ContainsFunc(faults[:index], func(other record.Fault) bool {
+			return other.Role == fault.Role && (!other.IsRegional || !fault.IsRegional || other.Region != fault.Region)
+		}) {
+			return true
+		}
 	}
-	return len(roles) < len(faults)
+	return false
+}
+
+// isSingleShieldStop reports whether faults is one shield that is dead or paused, which the edges must hide.
+func isSingleShieldStop(faults []record.Fault) bool {
+	return len(faults) == 1 && faults[0].Role == record.RoleShield && (faults[0].Kind.EndsProcess() || faults[0].Kind == record.FaultPause)
 }
 
 // checkBystander requires that a playing viewer on a clean link stays on its edge, unless that
-// edge is faulty or a fault of a shield or replica may have delayed it.
+// edge is faulty or a fault of a shield or replica may have delayed it. checkRebalancing judges the other moves.
 func (c *checker) checkBystander(session *record.Session) {
 	if session.IsLossy {
 		return
@@ -92,13 +101,13 @@ func (c *checker) checkBystander(session *record.Session) {
 		previous, next := segments[index-1], segments[index]
 		period := record.Interval{Start: previous.Time - c.run.SegmentDuration, End: next.Time}
 		faults := c.listFaults(period)
-		if slices.ContainsFunc(faults, func(fault record.Fault) bool {
+		if !isSingleShieldStop(faults) && slices.ContainsFunc(faults, func(fault record.Fault) bool {
 			return fault.Node == previous.Edge || fault.Role == record.RoleShield || fault.Role == record.RoleOrigin
 		}) {
 			continue
 		}
 		c.CaseCounts[Bystander]++
-		if next.Edge != previous.Edge {
+		if next.Edge != previous.Edge && !isRebalancedTo(session, next.Edge, period) {
 			c.addTimeViolation(Bystander, period, failureDetectionTime,
 				"%s moved from %s to %s under faults %v", describeSession(session), previous.Edge, next.Edge, faults)
 		}

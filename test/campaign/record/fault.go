@@ -20,7 +20,9 @@ const (
 	FaultCutUpstream FaultKind = "cut_upstream"
 	// FaultCutDownstream partitions a process from the role that reads from it, or from the viewers.
 	FaultCutDownstream FaultKind = "cut_downstream"
-	FaultPacketLoss    FaultKind = "packet_loss"
+	// FaultCutBackbone partitions a process from all servers outside its region.
+	FaultCutBackbone FaultKind = "cut_backbone"
+	FaultPacketLoss  FaultKind = "packet_loss"
 	// FaultDelay delays and reorders a process's packets in both directions.
 	FaultDelay FaultKind = "delay"
 	// FaultClockSkew steps the wall clock, and steps it back at the end.
@@ -58,4 +60,6 @@ type Fault struct {
 	Node    string
 	Role    Role
 	Region  string `json:",omitempty"`
+	// IsRegional is set if the same fault strikes every server of Region at once.
+	IsRegional bool `json:",omitempty"`
 }

@@ -48,6 +48,8 @@ type Record struct {
 	EgressSamples map[string][]EgressSample
 	// Failures are unexpected process exits, recoveries that timed out, and ffmpeg's decoding errors.
 	Failures []Failure
+	// EdgeRegions maps the name of each edge to its region.
+	EdgeRegions map[string]string `json:",omitempty"`
 }
 
 // Interval is a period of the run.

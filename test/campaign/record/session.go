@@ -40,6 +40,9 @@ const (
 	SkipExpired = "expired"
 )
 
+// MoveRebalance is the Event.Detail of an EventEdge by which a viewer leaves a working edge for a better one.
+const MoveRebalance = "rebalance"
+
 // Event is something that a viewer received. Fields that its type does not have are zero.
 type Event struct {
 	Time time.Duration

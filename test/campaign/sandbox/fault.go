@@ -66,6 +66,8 @@ func (n *Node) beginFault(kind record.FaultKind, endTime time.Time, random *rand
 		return n.dropBothWays(n.selectUpstream(random), "")
 	case record.FaultCutDownstream:
 		return n.dropBothWays(n.selectDownstream(), "")
+	case record.FaultCutBackbone:
+		return n.dropBothWays(joinHosts(slices.DeleteFunc(n.sandbox.ListNodes(), func(peer *Node) bool { return peer.Region == n.Region })), "")
 	case record.FaultPacketLoss:
 		return n.dropBothWays(testPrefix, formatLoss(faultLossPercent))
 	case record.FaultDelay:

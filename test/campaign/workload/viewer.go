@@ -88,7 +88,7 @@ func (w *Workload) convertEvent(received client.Event) record.Event {
 	case client.Jump:
 		return record.Event{Type: record.EventJump, Sequence: event.Sequence, Offset: event.Offset, Distance: event.Distance}
 	case client.EdgeChange:
-		return record.Event{Type: record.EventEdge}
+		return record.Event{Type: record.EventEdge, Detail: string(event.Reason)}
 	case client.RetryAfter:
 		return record.Event{Type: record.EventRetryAfter, Distance: event.Delay}
 	case client.StreamLate:
