@@ -57,7 +57,7 @@ func (v *Viewer) requestFirstPart(now time.Duration, request *wire.JoinRequest) 
 		!v.playhead.isReplay && v.config.Tracks == "" && v.homeRegion >= 0 && !v.isStreamPath && !v.search.wasRefused
 	switch {
 	case !request.NeedsFirstPart:
-	case now < v.proof.expiryTime:
+	case v.proof.ticket != nil && now < v.proof.expiryTime:
 		request.AddressProof, v.proof = v.proof.ticket, addressProof{}
 	default:
 		v.attempt.padding.remainingCount = maxPaddedCopyCount

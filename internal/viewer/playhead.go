@@ -129,7 +129,7 @@ func (p *playhead) getPartTime() time.Duration {
 	case !p.playsParts:
 		return NoDeadline
 	case !p.isStarted || p.partial.length > 0:
-		return 0
+		return immediately
 	default:
 		return p.bufferEndTime - p.live.targetDuration/partLeadDivisor
 	}

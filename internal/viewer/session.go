@@ -49,7 +49,7 @@ func (v *Viewer) openSession(now time.Duration, candidate int, noncePrefix uint6
 	v.closeSession(now)
 	v.session = &session{
 		id: a.id, edge: a.ticket.candidates[candidate], ticket: a.ticket, sealer: a.sealer, edgeNoncePrefix: noncePrefix,
-		symbolTimeoutTime: NoDeadline, isReplay: a.isReplay,
+		symbolTimeoutTime: NoDeadline, move: moveRequest{startTime: now}, isReplay: a.isReplay,
 		// From resumeTimeout after the loss of an edge, the promise to resume is void, and only the lag limit remains.
 		skipHoldTime: min(now+v.playhead.live.targetDuration, v.edgeLossTime+resumeTimeout),
 	}

@@ -132,7 +132,7 @@ func (v *Viewer) getDeliveryTime(segment *receiver.Segment) time.Duration {
 	case segment == nil:
 		return NoDeadline
 	case segment.IsComplete():
-		return 0
+		return immediately
 	case len(segment.GetPrefix()) <= v.playhead.partial.length, !v.playhead.isStarted && !v.canStartEarly():
 		return NoDeadline
 	default:

@@ -15,6 +15,9 @@ import (
 // NoDeadline is the result of GetDeadline when no timer is pending.
 const NoDeadline time.Duration = math.MaxInt64
 
+// immediately precedes every reading of the host's clock, which can be negative.
+const immediately time.Duration = math.MinInt64
+
 // Viewer plays one channel at a time. It is not safe for concurrent use.
 type Viewer struct {
 	host   Host
@@ -173,7 +176,7 @@ func (v *Viewer) GetDeadline() time.Duration {
 		return NoDeadline
 	}
 	deadline := min(v.getPhaseDeadline(), v.search.unreachableTime, v.playhead.getNoticeTime(), v.getTokenRequestTime())
-	if v.playhead.isStarted && v.playhead.playsParts {
+	if v.playhead.isStarted && v.playhead.playsParts && v.playhead.partial.length == 0 {
 		deadline = min(deadline, v.getDeliveryTime(v.receiver.Find(v.playhead.nextSequence)))
 	}
 	if v.session == nil {
