@@ -1,6 +1,48 @@
-# Alert rules for the five promises and for node health. They need the target labels node, role and region,
-# which `spillway config --prometheus-targets` provides.
+# Alert rules for what viewers see, for the five promises and for node health. They need the target labels
+# node, role and region, which `spillway config --prometheus-targets` provides.
 groups:
+  # The dashboard's alarms have the same thresholds.
+  - name: spillway-viewers
+    rules:
+      - alert: SpillwayChannelIsOffAir
+        expr: >
+          min by (region, channel) (spillway_channel_newest_segment_age_seconds
+            - spillway_channel_target_duration_seconds - clamp_min(spillway_channel_target_duration_seconds, 1)) > 0
+          and on (channel) sum by (channel) (spillway_playback_viewers) > 0
+        labels: {severity: critical}
+        annotations: {summary: "No new segment of {{ $labels.channel }} reaches {{ $labels.region }}. Its viewers freeze."}
+      - alert: SpillwayViewersAreFrozen
+        expr: >
+          sum by (region, channel, player) (spillway_playback_frozen_viewers)
+            >= clamp_min(0.05 * sum by (region, channel, player) (spillway_playback_viewers), 3)
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} {{ $labels.player }} viewers of {{ $labels.channel }} in {{ $labels.region }} are frozen."}
+      - alert: SpillwayViewersOfAnEdgeAreFrozen
+        expr: >
+          sum by (region, node) (spillway_playback_frozen_viewers) >= clamp_min(0.5 * sum by (region, node) (spillway_playback_viewers), 3)
+          unless on (region) sum by (region) (spillway_playback_frozen_viewers) >= 0.05 * sum by (region) (spillway_playback_viewers)
+        labels: {severity: critical}
+        annotations: {summary: "Most viewers of {{ $labels.node }} are frozen."}
+      - alert: SpillwayViewersStall
+        expr: >
+          sum by (region, player) (rate(spillway_playback_stall_seconds_total[1m]))
+            > 0.01 * sum by (region, player) (rate(spillway_playback_watch_seconds_total[1m]))
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.player }} viewers in {{ $labels.region }} stall for more than 1% of their time."}
+      - alert: SpillwayPlaybackStartsSlowly
+        expr: >
+          histogram_quantile(0.99, sum by (region, player, le) (rate(spillway_playback_start_seconds_bucket[1m]))) > 5
+          and sum by (region, player) (increase(spillway_playback_start_seconds_count[1m])) >= 20
+        for: 30s
+        labels: {severity: warning}
+        annotations: {summary: "1% of {{ $labels.player }} viewers in {{ $labels.region }} wait more than 5 s for playback."}
+      - alert: SpillwayEdgeReportsAreMissing
+        expr: min by (region) (sum by (region, node) (spillway_steering_edges{state=~"silent|unreachable"})) > 0
+        for: 5s
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} edges in {{ $labels.region }} do not report. The dashboard's totals are incomplete."}
+
   - name: spillway-promises
     rules:
       # A segment is saved on 2 of 3 replicas and survives any single crash.
@@ -8,16 +50,31 @@ groups:
         expr: (sum(spillway_origin_quorum) or vector(0)) == 0
         for: 10s
         labels: {severity: critical, promise: durability}
-        annotations: {summary: No origin replica has a quorum. New segments wait in the publisher's spool.}
+        annotations:
+          summary: >-
+            No origin replica has a quorum. New segments wait in the publisher's spool.
+            Start the absent replicas, or see `spillway recover --without NAME`.
+      - alert: SpillwayOriginIsWaiting
+        expr: (sum(spillway_origin_recovered) or vector(0)) == 0
+        for: 10s
+        labels: {severity: critical, promise: durability}
+        annotations:
+          summary: >-
+            Publishing and replay are down. Start the absent replica, which `spillway status origin` names,
+            or run `spillway recover --without NAME`.
       - alert: SpillwayOriginReplicaIsMissing
         expr: (sum(spillway_origin_recovered) or vector(0)) < 3
         for: 1m
         labels: {severity: warning, promise: durability}
-        annotations: {summary: Fewer than 3 origin replicas are active. Do not restart another one.}
+        annotations: {summary: Fewer than 3 origin replicas are active.}
       - alert: SpillwaySegmentsAreLost
         expr: spillway_origin_lost_files > 0
         labels: {severity: critical, promise: durability}
         annotations: {summary: "{{ $labels.node }} needs saved segments that no replica has."}
+      - alert: SpillwayOriginHasArchivedData
+        expr: spillway_origin_archived_logs > 0
+        labels: {severity: warning, promise: durability}
+        annotations: {summary: "{{ $labels.node }} has set aside a log that its peers do not share."}
       - alert: SpillwayOriginDiskIsFilling
         expr: predict_linear(spillway_origin_free_bytes[10m], 1800) < 0
         for: 5m
@@ -42,8 +99,10 @@ groups:
         labels: {severity: critical, promise: cap}
         annotations: {summary: "{{ $labels.node }} has more viewers than its limits allow."}
       - alert: SpillwayViewersAreRefused
-        expr: sum by (region) (rate(spillway_steering_joins_total{outcome=~"refused|shed"}[30s])) > 1
-        for: 15s
+        expr: >
+          sum by (region) (rate(spillway_playback_retry_seconds_total[15s])) >= 0.5
+          or sum by (region) (rate(spillway_playback_refusals_total[15s])) > 1
+            and sum by (region) (rate(spillway_playback_refusals_total[15s])) > sum by (region) (rate(spillway_edge_joins_total[15s]))
         labels: {severity: critical, promise: cap}
         annotations: {summary: "Viewers in {{ $labels.region }} are told to retry."}
 
@@ -84,6 +143,15 @@ groups:
         for: 30s
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.node }} does not respond."}
+      - alert: SpillwayNodeIsNotReady
+        expr: spillway_node_ready{role!="edge"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} is not ready. `spillway status` says why."}
+      - alert: SpillwayNodeRestarted
+        expr: changes(process_start_time_seconds{role=~"origin|shield|steering|edge"}[5m]) > 0
+        labels: {severity: info}
+        annotations: {summary: "{{ $labels.node }} has restarted. Unless you restarted it, read its log."}
       - alert: SpillwayReloadFailed
         expr: spillway_node_last_reload_failed == 1
         labels: {severity: warning}

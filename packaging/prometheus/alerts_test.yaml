@@ -19,7 +19,23 @@ tests:
       - {series: 'spillway_edge_max_viewers{node="edge-2", region="west"}', values: 100x60}
       - {series: 'spillway_edge_skipped_segments_total{region="west"}', values: 0+1x60}
       - {series: 'spillway_edge_transfers_total{region="west", result="complete"}', values: 0+1000x60}
-      - {series: 'spillway_steering_joins_total{region="west", outcome="refused"}', values: 0x60}
+      - {series: 'spillway_channel_newest_segment_age_seconds{region="west", channel="final"}', values: 2.5x60}
+      - {series: 'spillway_channel_target_duration_seconds{region="west", channel="final"}', values: 2x60}
+      - {series: 'spillway_playback_viewers{node="edge-1", region="west", channel="final", player="hls"}', values: 90x60}
+      - {series: 'spillway_playback_frozen_viewers{node="edge-1", region="west", channel="final", player="hls"}', values: 2x60}
+      - {series: 'spillway_playback_viewers{node="edge-2", region="west", channel="other", player="hls"}', values: 9000x60}
+      - {series: 'spillway_playback_watch_seconds_total{node="edge-1", region="west", channel="final", player="hls"}', values: 0+900x60}
+      - {series: 'spillway_playback_stall_seconds_total{node="edge-1", region="west", channel="final", player="hls"}', values: 0+1x60}
+      - {series: 'spillway_playback_start_seconds_bucket{region="west", player="hls", le="3.2"}', values: 0+100x60}
+      - {series: 'spillway_playback_start_seconds_bucket{region="west", player="hls", le="12.8"}', values: 0+100x60}
+      - {series: 'spillway_playback_start_seconds_bucket{region="west", player="hls", le="+Inf"}', values: 0+100x60}
+      - {series: 'spillway_playback_start_seconds_count{region="west", player="hls"}', values: 0+100x60}
+      - {series: 'spillway_playback_retry_seconds_total{region="west"}', values: 0x60}
+      - {series: 'spillway_steering_edges{node="steering-1", region="west", state="silent"}', values: 1x60}
+      - {series: 'spillway_steering_edges{node="steering-2", region="west", state="silent"}', values: 0x60}
+      - {series: 'spillway_origin_archived_logs{node="origin-1"}', values: 0x60}
+      - {series: 'spillway_node_ready{node="shield-1", role="shield"}', values: 1x60}
+      - {series: 'process_start_time_seconds{node="edge-1", role="edge"}', values: 1x60}
       - {series: 'up{node="steering-1", role="steering", region="west"}', values: 1x60}
       - {series: 'spillway_node_last_reload_failed{node="edge-1"}', values: 0x60}
       - {series: 'spillway_node_certificate_expiry_timestamp_seconds{node="edge-1"}', values: 60000000x60}
@@ -44,7 +60,23 @@ tests:
       - {series: 'spillway_edge_max_viewers{node="edge-2", region="west"}', values: 100x60}
       - {series: 'spillway_edge_skipped_segments_total{region="west"}', values: 0+20x60}
       - {series: 'spillway_edge_transfers_total{region="west", result="complete"}', values: 0+1000x60}
-      - {series: 'spillway_steering_joins_total{region="west", outcome="refused"}', values: 0+100x60}
+      - {series: 'spillway_channel_newest_segment_age_seconds{region="west", channel="final"}', values: 5x60}
+      - {series: 'spillway_channel_target_duration_seconds{region="west", channel="final"}', values: 2x60}
+      - {series: 'spillway_playback_viewers{node="edge-1", region="west", channel="final", player="hls"}', values: 90x60}
+      - {series: 'spillway_playback_frozen_viewers{node="edge-1", region="west", channel="final", player="hls"}', values: 80x60}
+      - {series: 'spillway_playback_viewers{node="edge-2", region="west", channel="other", player="hls"}', values: 9000x60}
+      - {series: 'spillway_playback_watch_seconds_total{node="edge-1", region="west", channel="final", player="hls"}', values: 0+900x60}
+      - {series: 'spillway_playback_stall_seconds_total{node="edge-1", region="west", channel="final", player="hls"}', values: 0+800x60}
+      - {series: 'spillway_playback_start_seconds_bucket{region="west", player="hls", le="3.2"}', values: 0+50x60}
+      - {series: 'spillway_playback_start_seconds_bucket{region="west", player="hls", le="12.8"}', values: 0+100x60}
+      - {series: 'spillway_playback_start_seconds_bucket{region="west", player="hls", le="+Inf"}', values: 0+100x60}
+      - {series: 'spillway_playback_start_seconds_count{region="west", player="hls"}', values: 0+100x60}
+      - {series: 'spillway_playback_retry_seconds_total{region="west"}', values: 0+100x60}
+      - {series: 'spillway_steering_edges{node="steering-1", region="west", state="silent"}', values: 1x60}
+      - {series: 'spillway_steering_edges{node="steering-2", region="west", state="silent"}', values: 1x60}
+      - {series: 'spillway_origin_archived_logs{node="origin-1"}', values: 1x60}
+      - {series: 'spillway_node_ready{node="shield-1", role="shield"}', values: 0x60}
+      - {series: 'process_start_time_seconds{node="edge-1", role="edge"}', values: 1x50 500x10}
       - {series: 'up{node="steering-1", role="steering", region="west"}', values: 0x60}
       - {series: 'spillway_node_last_reload_failed{node="edge-1"}', values: 1x60}
       - {series: 'spillway_node_certificate_expiry_timestamp_seconds{node="edge-1"}', values: 86400x60}
@@ -66,3 +98,21 @@ tests:
           - {labels: '{alertname="SpillwayNodeIsDown"}', value: 1}
           - {labels: '{alertname="SpillwayReloadFailed"}', value: 1}
           - {labels: '{alertname="SpillwayCertificateExpires"}', value: 1}
+          - {labels: '{alertname="SpillwayChannelIsOffAir"}', value: 1}
+          - {labels: '{alertname="SpillwayViewersAreFrozen"}', value: 1}
+          - {labels: '{alertname="SpillwayViewersOfAnEdgeAreFrozen"}', value: 1}
+          - {labels: '{alertname="SpillwayViewersStall"}', value: 1}
+          - {labels: '{alertname="SpillwayPlaybackStartsSlowly"}', value: 1}
+          - {labels: '{alertname="SpillwayEdgeReportsAreMissing"}', value: 1}
+          - {labels: '{alertname="SpillwayOriginHasArchivedData"}', value: 1}
+          - {labels: '{alertname="SpillwayNodeIsNotReady"}', value: 1}
+          - {labels: '{alertname="SpillwayNodeRestarted"}', value: 1}
+
+  - name: replicas that all wait for a peer raise an alert
+    interval: 10s
+    input_series:
+      - {series: 'spillway_origin_recovered{node="origin-1"}', values: 0x6}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SpillwayOriginIsWaiting", alertstate="firing"})
+        eval_time: 30s
+        exp_samples: [{labels: '{}', value: 1}]
