@@ -1,6 +1,7 @@
 package lossylinks
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,21 @@ type cell struct {
 	roundTrip, queueDepth time.Duration
 	loss                  float64
 	congestionControl     string
+	// discipline is "pie", "codel", or empty for a drop-tail queue alone.
+	discipline string
+	// usesECN makes the discipline mark ECN-capable packets instead of dropping them, and TCP negotiate ECN.
+	usesECN bool
+}
+
+func (c cell) newDiscipline(seed uint64) netem.Discipline {
+	return map[string]netem.Discipline{"pie": netem.NewPIE(seed), "codel": &netem.CoDel{}}[c.discipline]
+}
+
+func (c cell) describeQueue() string {
+	if c.usesECN {
+		return c.discipline + "+ecn"
+	}
+	return cmp.Or(c.discipline, c.queueDepth.String())
 }
 
 // runCells calls measure for all cells at once, each with its own emulator, and then prints the emulators' accuracy.
@@ -40,9 +56,7 @@ func (b *benchmark) runCells(ctx context.Context, cells []cell, cellsPerThread i
 	}()
 	for _, c := range cells {
 		b.emulatorCount++
-		links, err := newEmulator(&b.pair, b.emulatorCount, netem.LinkClass{
-			Bandwidth: netem.NewConstant(c.bandwidth), RTT: netem.NewConstant(c.roundTrip), Loss: netem.NewConstant(c.loss), QueueDepth: c.queueDepth,
-		}, c.congestionControl, b.Seed)
+		links, err := newEmulator(&b.pair, b.emulatorCount, c, b.Seed)
 		if err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package lossylinks
 import (
 	"container/heap"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -21,6 +22,7 @@ import (
 const (
 	// Offsets in an IPv4 header.
 	protocolOffset, sourceOffset, destinationOffset = 9, 12, 16
+	ecnOffset, checksumOffset, ecnMask              = 1, 10, 3
 	ipv4HeaderLength                                = 20
 	// lateThreshold is the delay beyond the model's at which a packet counts as late.
 	lateThreshold = 2 * time.Millisecond
@@ -42,6 +44,9 @@ type emulator struct {
 
 	links    map[netip.Addr]*netem.Link
 	inFlight packetHeap
+	// discipline is nil, unless all clients share the first link.
+	discipline netem.Discipline
+	usesECN    bool
 
 	// tcpBytes and udpBytes count the IP bytes delivered to clients, and droppedBytes the rest.
 	tcpBytes, udpBytes, droppedBytes atomic.Int64
@@ -68,22 +73,30 @@ func (h *packetHeap) Pop() any {
 
 // newEmulator routes 10.index.0.0/16 through new TUN devices. TCP connections
 // to those addresses use congestionControl. The caller must close the emulator.
-func newEmulator(pair *testbed.Pair, index int, class netem.LinkClass, congestionControl string, seed uint64) (*emulator, error) {
+func newEmulator(pair *testbed.Pair, index int, settings cell, seed uint64) (*emulator, error) {
+	class := netem.LinkClass{
+		Bandwidth: netem.NewConstant(settings.bandwidth), RTT: netem.NewConstant(settings.roundTrip),
+		Loss: netem.NewConstant(settings.loss), QueueDepth: settings.queueDepth,
+	}
+	features := ""
+	if settings.usesECN {
+		features = " features ecn"
+	}
 	e := &emulator{
 		index: index, class: class, seed: seed + uint64(index)<<32, prefix: netip.PrefixFrom(netip.AddrFrom4([4]byte{10, byte(index)}), 16),
-		links: map[netip.Addr]*netem.Link{},
+		links: map[netip.Addr]*netem.Link{}, discipline: settings.newDiscipline(seed), usesECN: settings.usesECN,
 	}
 	device, table := fmt.Sprintf("tun%d", index), 1000+index
 	var serverError, clientError error
 	e.serverDevice, serverError = openDevice(&pair.Server, device,
-		fmt.Sprintf("route add %s dev %s congctl %s", e.prefix, device, congestionControl))
+		fmt.Sprintf("route add %s dev %s congctl %s", e.prefix, device, settings.congestionControl)+features)
 	e.clientDevice, clientError = openDevice(&pair.Client, device,
 		fmt.Sprintf("route add local %s dev %s", e.prefix, device),
 		fmt.Sprintf("address add %s dev %s", e.getAddress(0), device),
-		fmt.Sprintf("route add default dev %s table %d", device, table),
+		fmt.Sprintf("route add default dev %s table %d", device, table)+features,
 		fmt.Sprintf("rule add from %s table %d", e.prefix, table),
 		// A socket without a bound address uses the first link of the newest emulator.
-		fmt.Sprintf("route replace %s dev %s src %s", pair.Server.Address, device, e.getAddress(0)))
+		fmt.Sprintf("route replace %s dev %s src %s", pair.Server.Address, device, e.getAddress(0))+features)
 	if err := errors.Join(serverError, clientError); err != nil {
 		e.close()
 		return nil, err
@@ -160,7 +173,10 @@ func (e *emulator) acceptPacket(now time.Duration, isDownstream bool, data []byt
 	var isDelivered bool
 	if isDownstream {
 		next.device = e.clientDevice
-		next.arrival, isDelivered = e.getLink(now, data[destinationOffset:]).SendDownstream(now, len(data))
+		link := e.getLink(now, data[destinationOffset:])
+		if e.discipline == nil || !e.discipline.ShouldSignal(now, link.GetQueueDelay(now)) || e.usesECN && markCongestion(data) {
+			next.arrival, isDelivered = link.SendDownstream(now, len(data))
+		}
 	} else {
 		next.arrival, isDelivered = e.getLink(now, data[sourceOffset:]).SendUpstream(now)
 	}
@@ -170,6 +186,18 @@ func (e *emulator) acceptPacket(now time.Duration, isDownstream bool, data []byt
 	} else if isDownstream {
 		e.droppedBytes.Add(int64(len(data)))
 	}
+}
+
+// markCongestion sets the ECN field of an IPv4 packet to CE, and returns false if the packet is not ECN-capable.
+func markCongestion(packet []byte) bool {
+	if packet[ecnOffset]&ecnMask == 0 {
+		return false
+	}
+	// The ones' complement checksum falls by what the header gains.
+	sum := uint32(^binary.BigEndian.Uint16(packet[checksumOffset:])) + uint32(ecnMask-packet[ecnOffset]&ecnMask)
+	packet[ecnOffset] |= ecnMask
+	binary.BigEndian.PutUint16(packet[checksumOffset:], ^uint16(sum+sum>>16))
+	return true
 }
 
 func (e *emulator) getLink(now time.Duration, addressField []byte) *netem.Link {

@@ -48,7 +48,7 @@ var bitrates = []int64{400e3, 1e6, 2.5e6, 5e6, 8e6}
 // cell has its own region, because an edge whose viewers are all congested suspects its uplink.
 const scenarioText = `
 duration: 24h
-regions: [{name: cell, count: 16, edges: [{count: 1, capacity: 10Gbps, max_viewers: 5000}]}]
+regions: [{name: cell, count: 28, edges: [{count: 1, capacity: 10Gbps, max_viewers: 5000}]}]
 channels: [{name: ` + channel + `, renditions: [400kbps, 1Mbps, 2.5Mbps, 5Mbps, 8Mbps]}]
 links: [{name: unused, bandwidth: 1Gbps, rtt: 1ms}]
 audience: [{viewers: {0s: 1}}]

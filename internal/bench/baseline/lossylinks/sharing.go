@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/netip"
 	"text/tabwriter"
@@ -20,6 +21,8 @@ const (
 	sharedRoundTrip = 40 * time.Millisecond
 	// secondFlowDelay is how long the first of the two flows runs alone.
 	secondFlowDelay = 10 * time.Second
+	// shareWindow is the interval over which each side's lowest share is measured. It slides by a second.
+	shareWindow = 10 * time.Second
 )
 
 // viewerCounts are the sizes of the cells in which viewers share a link only with each other.
@@ -28,6 +31,8 @@ var viewerCounts = []int{2, 3, 5, 12}
 // shares is the fraction of the link that each side's IP packets took.
 type shares struct {
 	tcp, spillway float64
+	// minTCP and minSpillway are the lowest shares in any shareWindow.
+	minTCP, minSpillway float64
 	// dropRatio is the fraction of all offered bytes that the queue dropped.
 	dropRatio float64
 	playback  playback
@@ -50,6 +55,16 @@ func (b *benchmark) measureSharing(ctx context.Context) error {
 			}
 		}
 	}
+	for _, queue := range []cell{
+		{congestionControl: "cubic", discipline: "pie"}, {congestionControl: "cubic", discipline: "codel"},
+		{congestionControl: "cubic", discipline: "pie", usesECN: true}, {congestionControl: "cubic", discipline: "codel", usesECN: true},
+		{congestionControl: "bbr", discipline: "pie"}, {congestionControl: "bbr", discipline: "codel"},
+	} {
+		queue.bandwidth, queue.roundTrip, queue.queueDepth = sharedBandwidth, sharedRoundTrip, time.Second
+		for range firstFlows {
+			cells = append(cells, queue)
+		}
+	}
 	tcpCellCount := len(cells)
 	for range viewerCounts {
 		cells = append(cells, cell{bandwidth: sharedBandwidth, roundTrip: sharedRoundTrip, queueDepth: 100 * time.Millisecond, congestionControl: "cubic"})
@@ -66,10 +81,12 @@ func (b *benchmark) measureSharing(ctx context.Context) error {
 		return err
 	}
 	table := tabwriter.NewWriter(b.output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "TCP\tqueue\tfirst\tTCP share\tspillway share\tdropped\tstall s\tplayed Mbit/s")
+	fmt.Fprintln(table, "TCP\tqueue\tfirst\tTCP share\tlowest\tspillway share\tlowest\tdropped\tstall s\tplayed Mbit/s")
 	for index, result := range results[:tcpCellCount] {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%.2f\t%.2f\t%.3f\t%.2f\t%.2f\n", cells[index].congestionControl, cells[index].queueDepth, firstFlows[index%len(firstFlows)],
-			result.tcp, result.spillway, result.dropRatio, result.playback.stall.Seconds(), result.playback.getMegabitRate())
+		fmt.Fprintf(table, "%s\t%s\t%s\t%.2f\t%.2f\t%.2f\t%.2f\t%.3f\t%.2f\t%.2f\n",
+			cells[index].congestionControl, cells[index].describeQueue(), firstFlows[index%len(firstFlows)],
+			result.tcp, result.minTCP, result.spillway, result.minSpillway,
+			result.dropRatio, result.playback.stall.Seconds(), result.playback.getMegabitRate())
 	}
 	fmt.Fprintln(table, "\nviewers, no TCP\tshare\tdropped\tstall s\tplayed Mbit/s")
 	for index, result := range results[tcpCellCount:] {
@@ -162,9 +179,27 @@ func (b *benchmark) measureShares(ctx context.Context, links *emulator, measureT
 	links.tcpBytes.Store(0)
 	links.udpBytes.Store(0)
 	links.droppedBytes.Store(0)
-	_ = wait.Sleep(ctx, b.Duration)
+	tcpTotals, udpTotals := []int64{0}, []int64{0}
+	for elapsed := time.Second; elapsed <= b.Duration; elapsed += time.Second {
+		_ = wait.SleepUntil(ctx, measureTime.Add(elapsed))
+		tcpTotals, udpTotals = append(tcpTotals, links.tcpBytes.Load()), append(udpTotals, links.udpBytes.Load())
+	}
+	_ = wait.SleepUntil(ctx, measureTime.Add(b.Duration))
+	result.minTCP, result.minSpillway = findLowestShare(tcpTotals), findLowestShare(udpTotals)
 	linkBytes := sharedBandwidth / 8 * b.Duration.Seconds()
 	result.tcp, result.spillway = float64(links.tcpBytes.Load())/linkBytes, float64(links.udpBytes.Load())/linkBytes
 	dropped := float64(links.droppedBytes.Load()) / linkBytes
 	result.dropRatio = dropped / (dropped + result.tcp + result.spillway)
+}
+
+// findLowestShare takes the cumulative bytes at each second. It returns NaN if they span less than shareWindow.
+func findLowestShare(totals []int64) float64 {
+	const windowLength = int(shareWindow / time.Second)
+	lowest := math.NaN()
+	for end := windowLength; end < len(totals); end++ {
+		if share := float64(totals[end]-totals[end-windowLength]) / (sharedBandwidth / 8 * shareWindow.Seconds()); end == windowLength || share < lowest {
+			lowest = share
+		}
+	}
+	return lowest
 }
