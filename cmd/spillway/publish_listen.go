@@ -17,9 +17,9 @@ import (
 
 // listenFlags describe the server that receives an encoder's HLS push.
 type listenFlags struct {
-	address, tokenPath       string
-	certificatePath, keyPath string
-	renditionDeadline        time.Duration
+	address, tokenPath          string
+	certificatePath, keyPath    string
+	renditionDeadline, endDelay time.Duration
 }
 
 func addListenFlags(command *cobra.Command) *listenFlags {
@@ -30,11 +30,12 @@ func addListenFlags(command *cobra.Command) *listenFlags {
 	flags.StringVar(&f.certificatePath, "tls-certificate", "", "PEM `file` that makes --listen serve HTTPS")
 	flags.StringVar(&f.keyPath, "tls-key", "", "PEM `file` with the key of --tls-certificate")
 	flags.DurationVar(&f.renditionDeadline, "rendition-deadline", ingest.DefaultRenditionDeadline, "how long a segment waits for its other renditions")
+	flags.DurationVar(&f.endDelay, "end-delay", ingest.DefaultEndDelay, "how long after EXT-X-ENDLIST an encoder can restart without ending the stream")
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
 	for _, name := range []string{"channel", "plan", "renditions", "size-variation", "history", "history-only", "seed", "start"} {
 		command.MarkFlagsMutuallyExclusive("listen", name)
 	}
-	for _, name := range []string{"token-file", "tls-certificate", "rendition-deadline"} {
+	for _, name := range []string{"token-file", "tls-certificate", "rendition-deadline", "end-delay"} {
 		command.MarkFlagsMutuallyExclusive(name, "channel", "plan")
 	}
 	return f
@@ -45,6 +46,7 @@ func (f *listenFlags) runIngest(common *publisherFlags, segmentDuration time.Dur
 	spoolDirectory := common.options.SpoolDirectory
 	options := ingest.Options{
 		StateDirectory: filepath.Join(spoolDirectory, "ingest"), SegmentDuration: segmentDuration, RenditionDeadline: f.renditionDeadline,
+		EndDelay: f.endDelay,
 	}
 	if err := options.Validate(); err != nil {
 		return newUsageError("%w", err)

@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/publisher/ingest/remux"
+	"github.com/bolero-sports/spillway/internal/media/remux"
 )
 
 const (
-	// maxLateness is how long after a slot's creation a rendition can still fill its gap.
+	// maxLateness is how long after a slot's creation a rendition can still fill its gap, unless two segments last longer.
 	maxLateness = 10 * time.Second
 	// maxSlotCount bounds the slots that are kept for late renditions when the encoder runs faster than real time.
 	maxSlotCount = 32
@@ -27,7 +27,12 @@ type trackPart struct {
 	// digest identifies the upload that the part is from.
 	digest media.Digest
 	// bitrate is that upload's mean rate in bit/s.
-	bitrate int64
+	bitrate        int64
+	uploadDuration time.Duration
+	// tags, programTime and isDiscontinuity are from the playlist.
+	tags            []string
+	programTime     time.Time
+	isDiscontinuity bool
 	// clip is nil if the media was unusable. The part then only keeps time, and becomes a gap.
 	clip *remux.Clip
 }
@@ -46,7 +51,7 @@ func (p trackPart) withClip(clip *remux.Clip) trackPart {
 
 // slot is one future entry of the timeline: the parts of all tracks that begin at the same media time.
 type slot struct {
-	start, duration time.Duration
+	start, duration, targetDuration time.Duration
 	// epoch counts the timestamp discontinuities up to this slot.
 	epoch        int
 	creationTime time.Time
@@ -65,25 +70,27 @@ type aligner struct {
 	// newest holds each track's latest part in the current epoch, without its clip.
 	newest map[string]trackPart
 	epoch  int
-	// audioQueue is in order of arrival.
-	audioQueue []queuedAudio
+	// isEpochEnded makes the next part begin an epoch.
+	isEpochEnded bool
+	// audioQueue is in order of arrival, and of time within a track.
+	audioQueue   []queuedAudio
+	hasLostAudio bool
 }
 
 func newAligner(targetDuration time.Duration) *aligner {
 	return &aligner{targetDuration: targetDuration, newest: make(map[string]trackPart)}
 }
 
-// isDuplicate reports whether digest is the track's previous upload. An older one
-// is no duplicate: an encoder that restarts on a file repeats its bytes exactly.
-func (a *aligner) isDuplicate(track string, digest media.Digest) bool {
-	return a.newest[track].digest == digest
-}
+func (a *aligner) getMaxLateness() time.Duration { return max(maxLateness, 2*a.targetDuration) }
 
 // addToSlot puts next into an existing slot or a new one, and returns that slot.
 func (a *aligner) addToSlot(now time.Time, next trackPart) (*slot, error) {
 	a.removeOldSlots(now)
 	target := a.findSlot(next)
-	if target == nil {
+	if a.isEpochEnded {
+		a.beginEpoch()
+		target = a.appendSlot(now, next.start, next.duration)
+	} else if target == nil {
 		previous, hasPrevious := a.newest[next.track]
 		switch {
 		case len(a.slots) == 0:
@@ -92,7 +99,7 @@ func (a *aligner) addToSlot(now time.Time, next trackPart) (*slot, error) {
 		case hasPrevious && next.start <= previous.start:
 			a.beginEpoch()
 		default:
-			return nil, fmt.Errorf("no other rendition has a segment that starts near %v; keyframes must be aligned, and at most %v late", next.start, maxLateness)
+			return nil, fmt.Errorf("no other rendition has a segment that starts near %v; keyframes must be aligned, and at most %v late", next.start, a.getMaxLateness())
 		}
 		target = a.appendSlot(now, next.start, next.duration)
 	}
@@ -115,9 +122,9 @@ func (a *aligner) recordNewest(next trackPart) {
 	}
 }
 
-// hasRecentVideo reports whether video has arrived for a slot within maxLateness.
+// hasRecentVideo reports whether video has arrived for a slot within getMaxLateness.
 func (a *aligner) hasRecentVideo(now time.Time) bool {
-	return slices.ContainsFunc(a.slots, func(s *slot) bool { return s.hasVideoTime && now.Sub(s.creationTime) <= maxLateness })
+	return slices.ContainsFunc(a.slots, func(s *slot) bool { return s.hasVideoTime && now.Sub(s.creationTime) <= a.getMaxLateness() })
 }
 
 // findSlot returns the newest slot that starts when next does and lacks its track. A slot
@@ -141,6 +148,9 @@ func (a *aligner) findSlot(next trackPart) *slot {
 func isNear(a, b, duration time.Duration) bool { return (a - b).Abs() < duration/2 }
 
 func (a *aligner) followsLastSlot(next trackPart) bool {
+	if len(a.slots) == 0 {
+		return true
+	}
 	last := a.slots[len(a.slots)-1]
 	return next.start >= last.start+last.duration/2
 }
@@ -175,18 +185,18 @@ func (a *aligner) bridgeJump(now time.Time, start time.Duration) {
 }
 
 func (a *aligner) beginEpoch() {
-	a.epoch++
+	a.epoch, a.isEpochEnded = a.epoch+1, false
 	clear(a.newest)
 }
 
 func (a *aligner) appendSlot(now time.Time, start, duration time.Duration) *slot {
-	added := &slot{start: start, duration: duration, epoch: a.epoch, creationTime: now, parts: make(map[string]trackPart)}
+	added := &slot{start: start, duration: duration, targetDuration: a.targetDuration, epoch: a.epoch, creationTime: now, parts: make(map[string]trackPart)}
 	a.slots = append(a.slots, added)
 	return added
 }
 
 func (a *aligner) removeOldSlots(now time.Time) {
-	for len(a.slots) > 1 && a.slots[0].submission != nil && (len(a.slots) > maxSlotCount || now.Sub(a.slots[0].creationTime) > maxLateness) {
+	for len(a.slots) > 1 && a.slots[0].submission != nil && (len(a.slots) > maxSlotCount || now.Sub(a.slots[0].creationTime) > a.getMaxLateness()) {
 		a.slots = slices.Delete(a.slots, 0, 1)
 	}
 }

@@ -2,84 +2,63 @@ package ingest
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/remux"
 	"github.com/bolero-sports/spillway/internal/publisher"
-	"github.com/bolero-sports/spillway/internal/publisher/ingest/remux"
 )
 
-// submittedSlot is what a late rendition needs to know about its entry.
-type submittedSlot struct {
-	// index is the spool's. The caller of takeOutputs sets it and isSpooled.
-	index     uint64
-	isSpooled bool
-	ladder    ladder
-	// header is the Submission without segments, and isFilled marks the renditions that are no gaps.
-	header   publisher.Submission
-	isFilled []bool
-}
-
-// output is a Submission to make. A late one fills gaps of the slot's earlier Submission.
-type output struct {
-	submission *publisher.Submission
-	slot       *submittedSlot
-	isLate     bool
-}
-
-// encoding is the part of a rendition whose change is a discontinuity.
-type encoding struct {
-	remux.Description
-	container  media.Container
-	initDigest media.Digest
-}
-
-// assembler turns the segments of one channel's tracks into Submissions. It has no I/O or clock.
+// assembler turns the segments of one encoder's tracks into Submissions. It has no I/O or clock.
 type assembler struct {
 	channel           string
 	renditionDeadline time.Duration
 	aligner           *aligner
+	target            targetEstimator
+	textQueues        map[string]*textQueue
 
-	// declaredLadder is from the last multivariant playlist. activeLadder is that of the last Submission.
+	// declaredLadder is from the encoder's multivariant playlist. The other fields describe the last Submission.
 	declaredLadder, activeLadder ladder
 	lastEpoch                    int
+	lastHeader                   *publisher.Submission
+	lastUnusedTracks             map[string]bool
+	nextProgramTime              time.Time
 	container                    media.Container
 	encodings                    map[string]encoding
+	pausedAudio                  map[string]*remux.Clip
+	sentDateRanges               []media.Digest
 
-	outputs []output
-	errs    []error
+	outputs   []output
+	errs      []error
+	omissions []string
 }
 
-func newAssembler(channel string, targetDuration, renditionDeadline time.Duration) *assembler {
+func newAssembler(channel string, minTargetDuration, renditionDeadline time.Duration) *assembler {
 	return &assembler{
-		channel: channel, renditionDeadline: renditionDeadline, aligner: newAligner(targetDuration),
-		encodings: make(map[string]encoding),
+		channel: channel, renditionDeadline: renditionDeadline, aligner: newAligner(minTargetDuration),
+		target:     targetEstimator{minimum: minTargetDuration, current: minTargetDuration},
+		textQueues: make(map[string]*textQueue), lastUnusedTracks: make(map[string]bool),
+		encodings: make(map[string]encoding), pausedAudio: make(map[string]*remux.Clip),
 	}
 }
 
-// getMaxDuration returns the longest duration that HLS rounds to no more than the playlists' target duration.
-func (a *assembler) getMaxDuration() time.Duration {
-	target := a.aligner.targetDuration
-	return min(target+min(target/4, time.Second/2), media.RoundTargetDuration(target)+time.Second/2) - time.Millisecond
+// beginEncoder makes the next segment a discontinuity, whatever its timestamps.
+func (a *assembler) beginEncoder() {
+	a.aligner.isEpochEnded, a.aligner.audioQueue = true, nil
+	a.target.reset()
+	clear(a.textQueues)
 }
 
-// addSegment parses and aligns segment.
-func (a *assembler) addSegment(now time.Time, segment trackSegment) {
-	digest := media.ComputeDigest(segment.body)
-	if a.aligner.isDuplicate(segment.track, digest) {
+// addSegment aligns segment.
+func (a *assembler) addSegment(now time.Time, segment *parsedSegment) {
+	if segment.text != nil {
+		a.addText(now, segment)
 		return
 	}
-	clip, err := parseSegment(segment, a.aligner.getEnd())
-	if err != nil {
-		a.recordError(segment.path, err)
-		return
-	}
-	bitrate := int64(float64(8*len(segment.body)) / clip.GetDuration().Seconds())
-	whole := trackPart{track: segment.track, digest: digest, bitrate: bitrate}.withClip(clip)
+	whole := segment.part
 	a.aligner.discardAudioAfterOutage(now)
 	if a.isSeparateAudio(now, whole) {
 		a.aligner.queueAudio(now, whole)
@@ -87,42 +66,76 @@ func (a *assembler) addSegment(now time.Time, segment trackSegment) {
 		if !whole.hasVideo() && !a.aligner.hasRecentVideo(now) {
 			a.promoteQueuedAudio(now)
 		}
-		if err := a.addParts(now, whole); err != nil {
-			a.recordError(segment.path, err)
-		}
+		a.recordError(segment.path, a.addParts(now, whole))
 	}
-	for _, late := range a.aligner.distributeAudio(now) {
-		a.submitLate(late)
+	a.aligner.distributeAudio(now)
+}
+
+func (a *assembler) addText(now time.Time, segment *parsedSegment) {
+	queue := cmp.Or(a.textQueues[segment.track], &textQueue{})
+	if !queue.addText(now, segment.text) {
+		a.recordOmission("cues of the track %s beyond %d bytes that wait for their video", segment.track, maxTextLength)
+	}
+	a.textQueues[segment.track] = queue
+	evictOldest(a.textQueues, maxTrackCount, func(queue *textQueue) time.Time { return queue.arrivalTime })
+	if !a.declaredLadder.isEmpty() && !a.declaredLadder.hasTrack(segment.track) && queue.uploadCredit > 1 {
+		a.recordOmission("the track %s, which is not in the channel's ladder", segment.track)
 	}
 }
 
-// addParts splits an overlong clip and aligns each part. A part that cannot be decoded becomes a gap.
+// addParts splits an overlong clip and aligns each part. A part that follows a missing keyframe becomes a gap.
 func (a *assembler) addParts(now time.Time, whole trackPart) (err error) {
-	clip := whole.clip
-	for index, part := range clip.Split(a.aligner.targetDuration, a.getMaxDuration()) {
-		next := whole.withClip(part)
-		if isDecodable := index == 0 || part.BeginsWithSync(); !isDecodable || next.duration <= 0 || next.duration > a.getMaxDuration() {
-			next.clip, next.duration = nil, min(max(next.duration, time.Millisecond), a.aligner.targetDuration)
-			err = fmt.Errorf("segment of %v has no keyframe within %v, so part of it is a gap; after an outage this is expected, and "+
-				"otherwise the keyframe interval must equal --segment-duration, which is %v", clip.GetDuration(), a.getMaxDuration(), a.aligner.targetDuration)
+	isDamaged := whole.clip.HasMissingFrames()
+	if !isDamaged || len(a.aligner.slots) == 0 {
+		a.aligner.targetDuration = a.target.addSegment(whole.start, whole.duration)
+	}
+	partDuration := a.getPartDuration()
+	for index, clip := range whole.clip.Split(partDuration, getMaxDuration(partDuration)) {
+		next := whole.withClip(clip)
+		if index > 0 {
+			next.tags, next.isDiscontinuity, next.programTime = nil, false, advanceTime(whole.programTime, next.start-whole.start)
+		}
+		// A single frame can be shown for longer than an entry lasts. Gaps then cover the rest.
+		next.duration = min(max(next.duration, time.Millisecond), getMaxDuration(a.aligner.targetDuration))
+		if isDamaged && index > 0 && !clip.BeginsWithSync() {
+			next.clip = nil
+			err = fmt.Errorf("segment of %v lacks frames and has no keyframe after %v, so the rest is a gap; "+
+				"ffmpeg discards the keyframes that it fails to upload", whole.duration, next.start-whole.start)
 		}
 		target, alignErr := a.aligner.addToSlot(now, next)
 		if target != nil && target.submission != nil {
 			a.submitLate(target)
 		}
-		err = cmp.Or(alignErr, err)
+		err = cmp.Or(err, alignErr)
 	}
 	return err
+}
+
+// getPartDuration returns the target duration, or the fraction of it at which the highest rendition fits a segment with room for its peaks.
+func (a *assembler) getPartDuration() time.Duration {
+	const maxMeanBits = 8 * media.MaxSegmentLength * 3 / 4
+	partCount := 1
+	if variants := a.getLadder().Variants; len(variants) > 0 {
+		partCount += int(min(float64(variants[len(variants)-1].Bitrate)*a.aligner.targetDuration.Seconds()/maxMeanBits, maxSlotCount))
+	}
+	return a.aligner.targetDuration / time.Duration(partCount)
+}
+
+func (a *assembler) getLadder() ladder {
+	if a.declaredLadder.isEmpty() {
+		return a.activeLadder
+	}
+	return a.declaredLadder
 }
 
 // isSeparateAudio reports whether next accompanies video, instead of being a rendition of an audio-only channel. A
 // track that no ladder lists does so until its video is overdue: an audio-only entry would leave players without a picture.
 func (a *assembler) isSeparateAudio(now time.Time, next trackPart) bool {
-	switch ladders := slices.Concat(a.declaredLadder, a.activeLadder); {
+	switch tracks := a.getLadder(); {
 	case next.hasVideo():
 		return false
-	case ladders.hasTrack(next.track):
-		return ladders.hasAudioTrack(next.track)
+	case tracks.hasTrack(next.track):
+		return tracks.hasAudioTrack(next.track)
 	default:
 		return a.aligner.hasRecentVideo(now) || !a.aligner.isVideoOverdue(now)
 	}
@@ -134,163 +147,97 @@ func (a *assembler) getPromotionTime() (time.Time, bool) {
 		return time.Time{}, false
 	}
 	oldest := a.aligner.audioQueue[0]
-	expectsVideo := a.aligner.hasRecentVideo(oldest.arrivalTime) || slices.Concat(a.declaredLadder, a.activeLadder).hasAudioTrack(oldest.track)
-	return oldest.arrivalTime.Add(a.aligner.getVideoTimeout()), !expectsVideo
+	expectsVideo := a.aligner.hasRecentVideo(oldest.arrivalTime) || a.getLadder().hasAudioTrack(oldest.track)
+	return oldest.arrivalTime.Add(videoTimeout), !expectsVideo
 }
 
 // promoteQueuedAudio makes renditions of the audio that waited for video.
 func (a *assembler) promoteQueuedAudio(now time.Time) {
 	for _, queued := range a.aligner.audioQueue {
-		if err := a.addParts(now, queued.trackPart); err != nil {
-			a.recordError(queued.track, err)
-		}
+		a.recordError(queued.track, a.addParts(now, queued.trackPart))
 	}
 	a.aligner.audioQueue = nil
 }
 
-func parseSegment(segment trackSegment, expectedStart time.Duration) (clip *remux.Clip, err error) {
-	if segment.initSection != nil {
-		clip, err = remux.ParseFMP4(segment.initSection, segment.body)
-	} else {
-		clip, err = remux.ParseMPEGTS(segment.body, expectedStart)
+// recordError ignores a nil err.
+func (a *assembler) recordError(subject string, err error) {
+	if err != nil {
+		a.errs = append(a.errs, fmt.Errorf("%s: %w", subject, err))
 	}
-	if err == nil && clip.GetDuration() > maxOutage {
-		return nil, fmt.Errorf("segment duration must be at most %v, got %v", maxOutage, clip.GetDuration())
-	}
-	return clip, err
 }
 
-func (a *assembler) recordError(subject string, err error) {
-	a.errs = append(a.errs, fmt.Errorf("%s: %w", subject, err))
+func (a *assembler) recordOmission(format string, arguments ...any) {
+	a.omissions = append(a.omissions, fmt.Sprintf(format, arguments...))
 }
 
 // getDeadline returns when takeOutputs must next be called.
 func (a *assembler) getDeadline() (time.Time, bool) {
 	if pending := a.aligner.findPendingSlot(); pending != nil {
-		return pending.creationTime.Add(a.renditionDeadline), true
+		return a.getSlotDeadline(pending), true
 	}
 	return a.getPromotionTime()
 }
 
-// takeOutputs returns the Submissions that are complete or due at now, in order, and the errors since the last call.
-func (a *assembler) takeOutputs(now time.Time) ([]output, []error) {
+// getSlotDeadline gives a stream's first audio longer, because players set up their decoders from the first segment.
+func (a *assembler) getSlotDeadline(pending *slot) time.Time {
+	lacksAudio := func(track string) bool { return pending.parts[track].clip == nil }
+	if a.lastHeader == nil && slices.ContainsFunc(a.declaredLadder.listAudioTracks(), lacksAudio) {
+		return pending.creationTime.Add(a.renditionDeadline + a.target.minimum)
+	}
+	return pending.creationTime.Add(a.renditionDeadline)
+}
+
+// takeOutputs returns the Submissions that are complete or due at now, in order, and the errors and omissions since the last call.
+func (a *assembler) takeOutputs(now time.Time) (outputs []output, errs []error, omissions []string) {
 	if promotionTime, ok := a.getPromotionTime(); ok && !now.Before(promotionTime) {
 		a.promoteQueuedAudio(now)
 	}
 	for pending := a.aligner.findPendingSlot(); pending != nil; pending = a.aligner.findPendingSlot() {
-		variants, isCertain := a.chooseLadder(pending)
-		isComplete := isCertain && !slices.ContainsFunc(variants, func(v variant) bool { return !v.hasArrived(pending, a.aligner.targetDuration) })
-		if !isComplete && now.Sub(pending.creationTime) < a.renditionDeadline {
+		tracks, isCertain := a.chooseLadder(pending)
+		if (!isCertain || !a.isComplete(pending, tracks)) && now.Before(a.getSlotDeadline(pending)) {
 			break
 		}
-		a.submitSlot(pending, variants)
+		a.submitSlot(pending, tracks)
 	}
-	outputs, errs := a.outputs, a.errs
-	a.outputs, a.errs = nil, nil
-	return outputs, errs
+	if a.aligner.hasLostAudio {
+		a.recordOmission("separate audio for which no video arrived")
+	}
+	outputs, errs, omissions = a.outputs, a.errs, a.omissions
+	a.outputs, a.errs, a.omissions, a.aligner.hasLostAudio = nil, nil, nil, false
+	return outputs, errs, omissions
+}
+
+// isComplete reports whether pending need not wait for any of tracks.
+func (a *assembler) isComplete(pending *slot, tracks ladder) bool {
+	lacksVariant := func(v variant) bool { _, ok := pending.parts[v.Track]; return !ok }
+	lacksAudio := func(track string) bool { return !pending.hasAudio(track) }
+	lacksText := func(listed alternate) bool {
+		queue := a.textQueues[listed.Path]
+		return listed.Kind == media.TrackSubtitles && (queue == nil && a.lastHeader == nil || queue != nil && queue.isUploadImminent())
+	}
+	return !slices.ContainsFunc(tracks.Variants, lacksVariant) && !slices.ContainsFunc(tracks.listAudioTracks(), lacksAudio) &&
+		!slices.ContainsFunc(tracks.Alternates, lacksText)
 }
 
 // chooseLadder returns the ladder of pending. An uncertain one is inferred from
 // the tracks that have arrived so far, so it is used only at the deadline.
-func (a *assembler) chooseLadder(pending *slot) (variants ladder, isCertain bool) {
-	tracks := slices.Collect(maps.Keys(pending.parts))
+func (a *assembler) chooseLadder(pending *slot) (tracks ladder, isCertain bool) {
 	usable := maps.Clone(pending.parts)
 	maps.DeleteFunc(usable, func(_ string, p trackPart) bool { return p.clip == nil })
+	names, textTracks := slices.Collect(maps.Keys(usable)), slices.Sorted(maps.Keys(a.textQueues))
+	hasNewTrack := slices.ContainsFunc(slices.Concat(names, textTracks), func(track string) bool { return !a.activeLadder.hasTrack(track) })
+	// An inferred ladder is not replaced by one that lacks a rendition, which may only be late.
+	lacksTrack := slices.ContainsFunc(a.activeLadder.Variants, func(v variant) bool { return usable[v.Track].clip == nil })
+	hasNewVideo := slices.ContainsFunc(names, func(track string) bool { return usable[track].hasVideo() && !a.activeLadder.hasTrack(track) })
+	isFull := len(a.activeLadder.Variants) == media.MaxRenditionCount || len(a.activeLadder.Alternates) == media.MaxTrackCount
 	switch {
-	case slices.ContainsFunc(tracks, a.declaredLadder.hasTrack):
+	case slices.ContainsFunc(slices.Collect(maps.Keys(pending.parts)), a.declaredLadder.hasTrack):
 		return a.declaredLadder, true
 	case len(usable) == 0:
 		return a.activeLadder, true
-	case a.activeLadder != nil && pending.epoch == a.lastEpoch && !slices.ContainsFunc(tracks, func(track string) bool { return a.isNewVideoTrack(usable[track]) }):
+	case !a.activeLadder.isEmpty() && pending.epoch == a.lastEpoch && (isFull || !hasNewVideo && (!hasNewTrack || lacksTrack)):
 		return a.activeLadder, true
 	default:
-		return inferLadder(usable), false
-	}
-}
-
-func (a *assembler) isNewVideoTrack(candidate trackPart) bool {
-	return candidate.hasVideo() && !a.activeLadder.hasTrack(candidate.track) && len(a.activeLadder) < media.MaxRenditionCount
-}
-
-func (a *assembler) submitSlot(pending *slot, variants ladder) {
-	pending.submission = &submittedSlot{ladder: variants, isFilled: make([]bool, len(variants))}
-	if variants == nil {
-		return
-	}
-	submission := &publisher.Submission{
-		Channel: a.channel, Duration: pending.duration, TargetDuration: a.aligner.targetDuration,
-		Discontinuity: pending.epoch != a.lastEpoch || !slices.Equal(variants, a.activeLadder),
-		Renditions:    make([]media.Rendition, len(variants)), Segments: make([][]byte, len(variants)),
-	}
-	encodings := make(map[string]encoding)
-	for index, variant := range variants {
-		current, wasKnown := a.encodings[variant.Track]
-		if encoded, ok := a.encodeRendition(pending, index, submission); ok {
-			submission.Discontinuity = submission.Discontinuity || wasKnown && encoded != current
-			current, wasKnown, a.container = encoded, true, encoded.container
-		}
-		if wasKnown {
-			encodings[variant.Track] = current
-		}
-		rendition := &submission.Renditions[index]
-		rendition.Bitrate, rendition.Codecs = variant.Bitrate, cmp.Or(current.Codecs, variant.Codecs)
-		rendition.Width, rendition.Height = current.Width, current.Height
-	}
-	submission.Container = cmp.Or(a.container, media.ContainerMPEGTS)
-	a.activeLadder, a.lastEpoch, a.encodings = variants, pending.epoch, encodings
-	pending.submission.header = *submission
-	pending.submission.header.Segments = nil
-	a.outputs = append(a.outputs, output{submission, pending.submission, false})
-	releaseClips(pending)
-}
-
-func (a *assembler) submitLate(target *slot) {
-	submission := target.submission.header
-	submission.Renditions = slices.Clone(submission.Renditions)
-	submission.Segments = make([][]byte, len(submission.Renditions))
-	hasSegment := false
-	for index := range submission.Renditions {
-		_, ok := a.encodeRendition(target, index, &submission)
-		hasSegment = hasSegment || ok
-	}
-	if hasSegment {
-		a.outputs = append(a.outputs, output{&submission, target.submission, true})
-	}
-	releaseClips(target)
-}
-
-// encodeRendition puts the segment at index into submission, if source has its parts and it is not submitted yet.
-func (a *assembler) encodeRendition(source *slot, index int, submission *publisher.Submission) (encoding, bool) {
-	variant := source.submission.ladder[index]
-	if source.submission.isFilled[index] || !variant.isComplete(source.parts) {
-		return encoding{}, false
-	}
-	source.submission.isFilled[index] = true
-	clip, err := variant.mergeParts(source.parts)
-	var segment []byte
-	var initLength int
-	if err == nil {
-		segment, initLength, err = clip.Encode()
-	}
-	switch {
-	case err != nil:
-	case len(segment) > media.MaxSegmentLength:
-		err = fmt.Errorf("segment length must be at most %d bytes, got %d", media.MaxSegmentLength, len(segment))
-	case submission.Container != media.ContainerSynthetic && submission.Container != clip.Container:
-		err = errors.New("all renditions must have the same container")
-	default:
-		submission.Container, submission.Segments[index], submission.Renditions[index].InitLength = clip.Container, segment, initLength
-		return encoding{clip.Describe(), clip.Container, media.ComputeDigest(segment[:initLength])}, true
-	}
-	a.recordError(variant.Track, err)
-	return encoding{}, false
-}
-
-// releaseClips frees the media of a slot without gaps.
-func releaseClips(submitted *slot) {
-	if !slices.Contains(submitted.submission.isFilled, false) {
-		for track := range submitted.parts {
-			submitted.parts[track] = trackPart{}
-		}
+		return inferLadder(usable, textTracks), false
 	}
 }

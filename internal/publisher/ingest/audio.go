@@ -9,11 +9,16 @@ import (
 // apart: by one segment in 33 minutes at 29.97 frames/s. The aligner therefore cuts the audio
 // again, at the end of each slot. See journal/ingest-alignment.md.
 const (
-	// audioQueueSegments is how many segment durations audio waits for its video.
-	audioQueueSegments = 3
+	// videoTimeout is how long unlisted audio waits for video before it becomes a rendition.
+	// It covers x264's default of 250 frames between keyframes, at 24 frames/s.
+	videoTimeout = 11 * time.Second
+	// audioQueueTimeout is how long audio waits for the slot that it belongs to.
+	audioQueueTimeout = maxTargetDuration + videoTimeout
+	// maxAudioDelaySegments is how many segment durations audio can trail the entry that carries it.
+	maxAudioDelaySegments = 3
 	// minAudioSpan gives even a very short slot one MPEG-TS audio packet, in which ffmpeg puts up to 350 ms.
 	minAudioSpan = 400 * time.Millisecond
-	// audioToleranceDivisor gives the part of a segment duration within which the next audio upload counts as imminent.
+	// audioToleranceDivisor gives the part of an audio upload within which the next one counts as imminent.
 	audioToleranceDivisor = 8
 )
 
@@ -26,20 +31,30 @@ type queuedAudio struct {
 // queueAudio adds next, which has a clip, for distributeAudio. Audio creates no slot: during
 // an outage ffmpeg cuts it into fragments that have no relation to the video's segments.
 func (a *aligner) queueAudio(now time.Time, next trackPart) {
-	// Audio that is not older than next is from before a restart of the encoder.
-	a.audioQueue = slices.DeleteFunc(a.audioQueue, func(queued queuedAudio) bool {
-		return queued.track == next.track && queued.start >= next.start
-	})
-	a.audioQueue = append(a.audioQueue[max(0, len(a.audioQueue)+1-maxTrackCount):], queuedAudio{next, now})
-	a.recordNewest(next)
+	if len(a.audioQueue) == maxPendingCount {
+		a.audioQueue, a.hasLostAudio = a.audioQueue[1:], true
+	}
+	a.audioQueue = append(a.audioQueue, queuedAudio{next, now})
+	// Uploads on separate connections can overtake each other.
+	for index := len(a.audioQueue) - 2; index >= 0; index-- {
+		if earlier := &a.audioQueue[index]; earlier.track == next.track && earlier.start > next.start {
+			later := &a.audioQueue[index+1+slices.IndexFunc(a.audioQueue[index+1:], func(queued queuedAudio) bool { return queued.track == next.track })]
+			earlier.trackPart, later.trackPart = later.trackPart, earlier.trackPart
+		}
+	}
 }
 
-// getVideoTimeout returns how long unlisted audio waits for video before it becomes a rendition.
-func (a *aligner) getVideoTimeout() time.Duration { return a.targetDuration * 3 / 2 }
-
-// isVideoOverdue reports whether audio has waited for longer than getVideoTimeout, or has filled the queue.
+// isVideoOverdue reports whether audio has waited for longer than videoTimeout, or has filled half the queue.
 func (a *aligner) isVideoOverdue(now time.Time) bool {
-	return len(a.audioQueue) >= maxTrackCount || len(a.audioQueue) > 0 && now.Sub(a.audioQueue[0].arrivalTime) > a.getVideoTimeout()
+	return len(a.audioQueue) >= maxPendingCount/2 || len(a.audioQueue) > 0 && now.Sub(a.audioQueue[0].arrivalTime) > videoTimeout
+}
+
+// discardAudio removes queued audio. The few frames by which an encoder's audio outlasts its video are no loss.
+func (a *aligner) discardAudio(isDiscarded func(queuedAudio) bool) {
+	a.audioQueue = slices.DeleteFunc(a.audioQueue, func(queued queuedAudio) bool {
+		a.hasLostAudio = a.hasLostAudio || isDiscarded(queued) && queued.duration > minAudioSpan
+		return isDiscarded(queued)
+	})
 }
 
 // discardAudioAfterOutage empties the queue if audio and video have both stopped, because its age then says nothing about video.
@@ -47,26 +62,19 @@ func (a *aligner) discardAudioAfterOutage(now time.Time) {
 	if len(a.audioQueue) == 0 || a.hasRecentVideo(now) {
 		return
 	}
-	if lastTime := a.audioQueue[len(a.audioQueue)-1].arrivalTime; a.hasRecentVideo(lastTime) && now.Sub(lastTime) > a.getVideoTimeout() {
-		a.audioQueue = nil
+	if lastTime := a.audioQueue[len(a.audioQueue)-1].arrivalTime; a.hasRecentVideo(lastTime) && now.Sub(lastTime) > a.targetDuration*3/2 {
+		a.discardAudio(func(queuedAudio) bool { return true })
 	}
 }
 
-// distributeAudio moves queued audio into the slots of the current epoch, and returns the submitted slots that gained some.
-func (a *aligner) distributeAudio(now time.Time) (lateSlots []*slot) {
-	a.audioQueue = slices.DeleteFunc(a.audioQueue, func(queued queuedAudio) bool {
-		return now.Sub(queued.arrivalTime) > audioQueueSegments*a.targetDuration
-	})
+// distributeAudio moves queued audio into the pending slots of the current epoch.
+func (a *aligner) distributeAudio(now time.Time) {
+	a.discardAudio(func(queued queuedAudio) bool { return now.Sub(queued.arrivalTime) > audioQueueTimeout })
 	for _, target := range a.slots {
-		trackCount := len(target.parts)
-		if target.epoch == a.epoch {
+		if target.epoch == a.epoch && !a.isEpochEnded && target.submission == nil {
 			a.fillAudio(target)
 		}
-		if target.submission != nil && len(target.parts) > trackCount {
-			lateSlots = append(lateSlots, target)
-		}
 	}
-	return lateSlots
 }
 
 // fillAudio gives target the queued audio up to its end. That includes audio which an earlier
@@ -75,8 +83,7 @@ func (a *aligner) fillAudio(target *slot) {
 	for index := range a.audioQueue {
 		queued := &a.audioQueue[index]
 		_, hasTrack := target.parts[queued.track]
-		isClosed := hasTrack && target.submission != nil || !hasTrack && len(target.parts) >= maxTrackCount
-		if !isClosed && queued.getEnd() > target.start-a.targetDuration {
+		if (hasTrack || len(target.parts) < maxTrackCount) && queued.getEnd() > target.start-maxAudioDelaySegments*a.targetDuration {
 			target.takeAudio(&queued.trackPart)
 		}
 	}
@@ -86,18 +93,33 @@ func (a *aligner) fillAudio(target *slot) {
 // takeAudio moves the samples that begin before the slot's end out of source, whose clip is nil if none remain.
 func (s *slot) takeAudio(source *trackPart) {
 	head, tail := source.clip.CutBefore(s.start + max(s.duration, minAudioSpan))
-	if earlier := s.parts[source.track].clip; head != nil && earlier != nil {
-		head = earlier.Append(head)
+	earlier := s.parts[source.track]
+	switch {
+	case head == nil || earlier.clip == nil:
+	case head.GetStart() < earlier.start:
+		head = head.Append(earlier.clip)
+	default:
+		head = earlier.clip.Append(head)
 	}
 	if head != nil {
-		s.parts[source.track], *source = source.withClip(head), source.withClip(tail)
+		joined := source.withClip(head)
+		joined.tags = slices.Concat(earlier.tags, source.tags)
+		s.parts[source.track], *source = joined, source.withClip(tail)
 	}
 }
 
 // hasAudio reports whether the slot need not wait for more of the separate audio
 // track. It waits only if about a whole upload is missing, which then is imminent.
-func (s *slot) hasAudio(track string, targetDuration time.Duration) bool {
+func (s *slot) hasAudio(track string) bool {
 	audio, ok := s.parts[track]
-	uploadDuration := min(s.duration, targetDuration)
+	uploadDuration := min(s.duration, max(audio.uploadDuration, minAudioSpan))
 	return ok && s.start+s.duration-audio.getEnd() < uploadDuration-uploadDuration/audioToleranceDivisor
+}
+
+// getOldestAudioTrack returns the track of the first queued audio, or "".
+func (a *aligner) getOldestAudioTrack() string {
+	if len(a.audioQueue) == 0 {
+		return ""
+	}
+	return a.audioQueue[0].track
 }

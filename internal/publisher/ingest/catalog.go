@@ -4,18 +4,20 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 )
 
 // Limits of one channel.
 const (
-	// maxTrackCount allows a separate audio track for each rendition, and as many stale names.
+	// maxTrackCount allows all renditions and alternate tracks.
 	maxTrackCount = 32
 	// maxListedSegments is how many of a playlist's newest segments are remembered.
 	maxListedSegments = 32
-	// maxPendingCount and maxPendingBytes bound the segments that wait for a playlist or an initialization section.
+	// maxMultivariantCount bounds the multivariant playlists, of which each encoder has one.
+	maxMultivariantCount = 4
+	// maxPendingCount bounds the segments that wait for a playlist or an initialization section, and those of standby encoders.
 	maxPendingCount = 256
-	maxPendingBytes = 2 * MaxUploadLength
 	// pendingTimeout is how long such a segment waits.
 	pendingTimeout = 30 * time.Second
 )
@@ -27,31 +29,43 @@ type upload struct {
 	arrivalTime time.Time
 }
 
-// listing is what the last media playlist of a track said.
+// listing is what the last playlist that had a segment's path said about it.
 type listing struct {
-	segments   []listedSegment
+	listedSegment
+	track      string
 	updateTime time.Time
+	// isUsed means that a file has matched the listing. The next file with its path is from another encoder, and waits for its own playlist.
+	isUsed bool
 }
 
 // trackSegment is a segment whose track and initialization section are known.
 type trackSegment struct {
 	upload
 	track       string
+	listing     listedSegment
 	initSection []byte
 }
 
-// catalog matches segments with the playlists that list them, which arrive in either order.
-// It uses nothing else of a playlist: numbers and durations come from the media.
+type multivariant struct {
+	ladder     ladder
+	updateTime time.Time
+}
+
+// catalog matches segments with the playlists that list them, which arrive in either order. Its tables are keyed by path.
 type catalog struct {
-	listings     map[string]listing
-	initSections map[string]upload
+	listings      map[string]listing
+	multivariants map[string]multivariant
+	initSections  map[string]upload
 	// replacedInits holds the initialization sections of which a new version is being uploaded.
 	replacedInits map[string]bool
 	pending       []upload
 }
 
 func newCatalog() *catalog {
-	return &catalog{listings: make(map[string]listing), initSections: make(map[string]upload), replacedInits: make(map[string]bool)}
+	return &catalog{
+		listings: make(map[string]listing), multivariants: make(map[string]multivariant),
+		initSections: make(map[string]upload), replacedInits: make(map[string]bool),
+	}
 }
 
 // beginUpload holds back the segments of a restarted encoder until its new initialization section is complete.
@@ -65,23 +79,50 @@ func (c *catalog) endUpload(path string) { delete(c.replacedInits, path) }
 
 func (c *catalog) addInitSection(file upload) {
 	c.initSections[file.path] = file
-	evictOldest(c.initSections, func(file upload) time.Time { return file.arrivalTime })
+	evictOldest(c.initSections, 2*maxTrackCount, func(file upload) time.Time { return file.arrivalTime })
 }
 
-// addPlaylist ignores a playlist without segments, which ffmpeg sends as
-// the multivariant playlist when it does not know the bitrate of a copied stream.
-func (c *catalog) addPlaylist(file upload) error {
-	segments, err := parseMediaPlaylist(file)
-	if len(segments) > 0 {
-		c.listings[file.path] = listing{slices.Clone(segments[max(0, len(segments)-maxListedSegments):]), file.arrivalTime}
-		evictOldest(c.listings, func(l listing) time.Time { return l.updateTime })
+func (c *catalog) addMultivariant(path string, declared ladder, updateTime time.Time) {
+	c.multivariants[path] = multivariant{declared, updateTime}
+	evictOldest(c.multivariants, maxMultivariantCount, func(m multivariant) time.Time { return m.updateTime })
+}
+
+// findMultivariant returns the path of the newest multivariant playlist that lists track, or "".
+func (c *catalog) findMultivariant(track string) (newestPath string) {
+	for path, candidate := range c.multivariants {
+		if track != "" && candidate.ladder.hasTrack(track) && (newestPath == "" || candidate.updateTime.After(c.multivariants[newestPath].updateTime)) {
+			newestPath = path
+		}
 	}
-	return err
+	return newestPath
 }
 
-// evictOldest keeps table within maxTrackCount after one insertion.
-func evictOldest[V any](table map[string]V, getTime func(V) time.Time) {
-	if len(table) > maxTrackCount {
+func (c *catalog) findLadder(track string) ladder {
+	return c.multivariants[c.findMultivariant(track)].ladder
+}
+
+// addListings records the segments of a track's playlist.
+func (c *catalog) addListings(track string, segments []listedSegment, updateTime time.Time) {
+	// A date range can be added anywhere in a playlist, so each segment also gets the earlier ones.
+	var dateRanges []string
+	for index, segment := range segments {
+		ownTags := segment.tags
+		if index >= len(segments)-maxListedSegments {
+			segment.tags = slices.Concat(dateRanges[max(0, len(dateRanges)-maxListedSegments):], ownTags)
+			c.listings[segment.path] = listing{segment, track, updateTime, c.listings[segment.path].isUsed && index < len(segments)-1}
+			evictOldest(c.listings, maxTrackCount*maxListedSegments, func(l listing) time.Time { return l.updateTime })
+		}
+		for _, line := range ownTags {
+			if strings.HasPrefix(line, dateRangeTag) {
+				dateRanges = append(dateRanges, line)
+			}
+		}
+	}
+}
+
+// evictOldest keeps table within maxCount after one insertion.
+func evictOldest[V any](table map[string]V, maxCount int, getTime func(V) time.Time) {
+	if len(table) > maxCount {
 		delete(table, slices.MinFunc(slices.Collect(maps.Keys(table)), func(a, b string) int {
 			return getTime(table[a]).Compare(getTime(table[b]))
 		}))
@@ -90,49 +131,52 @@ func evictOldest[V any](table map[string]V, getTime func(V) time.Time) {
 
 func (c *catalog) addSegment(file upload) { c.pending = append(c.pending, file) }
 
-// takeSegments returns the pending segments that can now be parsed, in order of
-// arrival, and an error for each one that it dropped.
-func (c *catalog) takeSegments(now time.Time) (ready []trackSegment, dropped []error) {
+// takeSegments returns the pending segments that can now be parsed, in order of arrival,
+// and an error for each one that it dropped. Those that remain have at most maxLength bytes.
+func (c *catalog) takeSegments(now time.Time, maxLength int) (ready []trackSegment, dropped []error) {
 	var waiting []upload
-	waitingBytes := 0
 	for _, file := range c.pending {
 		if segment, ok := c.resolveSegment(file); ok && now.Sub(file.arrivalTime) <= pendingTimeout {
+			// The wait for a playlist is not part of the encoder's silence.
+			segment.arrivalTime = now
 			ready = append(ready, segment)
 		} else {
-			waiting, waitingBytes = append(waiting, file), waitingBytes+len(file.body)
+			waiting = append(waiting, file)
 		}
 	}
-	for len(waiting) > maxPendingCount || waitingBytes > maxPendingBytes || len(waiting) > 0 && now.Sub(waiting[0].arrivalTime) > pendingTimeout {
-		dropped = append(dropped, c.explainDrop(waiting[0]))
-		waitingBytes -= len(waiting[0].body)
-		waiting = slices.Delete(waiting, 0, 1)
-	}
 	c.pending = waiting
+	for len(c.pending) > maxPendingCount || c.measurePending() > maxLength || len(c.pending) > 0 && now.Sub(c.pending[0].arrivalTime) > pendingTimeout {
+		dropped = append(dropped, c.explainDrop(c.pending[0]))
+		c.pending = slices.Delete(c.pending, 0, 1)
+	}
 	return ready, dropped
 }
 
+func (c *catalog) measurePending() (length int) {
+	for _, file := range c.pending {
+		length += len(file.body)
+	}
+	return length
+}
+
 func (c *catalog) explainDrop(file upload) error {
-	if classifyFile(file.body) == kindFMP4 && len(c.initSections) == 0 {
+	if classifyFile(file) == kindFMP4 && len(c.initSections) == 0 {
 		return fmt.Errorf("%s: the initialization section is missing; restart the encoder, or give ffmpeg -hls_fmp4_init_resend 1", file.path)
 	}
 	return fmt.Errorf("%s: no media playlist lists the segment, or its initialization section is missing", file.path)
 }
 
-// resolveSegment prefers the newest listing, since an earlier encoder may have used the same name in another playlist.
 func (c *catalog) resolveSegment(file upload) (trackSegment, bool) {
-	segment := trackSegment{upload: file}
-	var newestTime time.Time
-	var initPath string
-	for track, listing := range c.listings {
-		for _, listed := range listing.segments {
-			if listed.path == file.path && !listing.updateTime.Before(newestTime) {
-				segment.track, initPath, newestTime = track, listed.initPath, listing.updateTime
-			}
-		}
+	listed, ok := c.listings[file.path]
+	segment := trackSegment{upload: file, track: listed.track, listing: listed.listedSegment}
+	if classifyFile(file) == kindFMP4 {
+		segment.initSection = c.initSections[listed.initPath].body
+		ok = ok && segment.initSection != nil && !c.replacedInits[listed.initPath]
 	}
-	if classifyFile(file.body) == kindMPEGTS {
-		return segment, segment.track != ""
+	if !ok || listed.isUsed && listed.updateTime.Before(file.arrivalTime) {
+		return segment, false
 	}
-	segment.initSection = c.initSections[initPath].body
-	return segment, segment.initSection != nil && !c.replacedInits[initPath]
+	listed.isUsed = true
+	c.listings[file.path] = listed
+	return segment, true
 }

@@ -5,32 +5,39 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"sync"
 	"time"
 )
 
-// channel connects one channel's catalog and assembler to the clock, the disk and the Sink.
+// channel connects one channel's catalog, switcher and assembler to the clock, the disk and the Sink.
 type channel struct {
 	name     string
 	options  *Options
 	reporter *reporter
+	// heldMemory accounts for the segments that wait for a playlist or a takeover.
+	heldMemory *memoryAccount
 
 	// mutex is held during a Submit, which keeps the submissions in order.
 	mutex     sync.Mutex
 	catalog   *catalog
+	switcher  *switcher
 	assembler *assembler
 	timer     *time.Timer
+	// endedTracks holds the tracks whose last playlist had EXT-X-ENDLIST, with its arrival time.
+	endedTracks map[string]time.Time
 	// hasLostSubmission makes the next submission a discontinuity.
 	hasLostSubmission bool
 	isClosed          bool
 }
 
-func newChannel(name string, options *Options, reporter *reporter) *channel {
+func newChannel(name string, options *Options, reporter *reporter, heldMemory *memoryBudget) *channel {
 	c := &channel{
-		name: name, options: options, reporter: reporter, catalog: newCatalog(),
-		assembler: newAssembler(name, options.SegmentDuration, options.RenditionDeadline),
+		name: name, options: options, reporter: reporter, heldMemory: &memoryAccount{budget: heldMemory}, catalog: newCatalog(),
+		assembler: newAssembler(name, options.SegmentDuration, options.RenditionDeadline), endedTracks: make(map[string]time.Time),
 	}
+	c.switcher = &switcher{assembler: c.assembler, catalog: c.catalog, runs: make(map[string][]*run)}
 	reporter.addChannel(name)
 	if err := c.loadState(); err != nil {
 		reporter.reportError(name, fmt.Errorf("restart the encoder, because its saved headers are unreadable: %w", err))
@@ -57,15 +64,17 @@ func (c *channel) addUpload(file upload) error {
 	defer c.mutex.Unlock()
 	c.catalog.endUpload(file.path)
 	var err error
-	switch classifyFile(file.body) {
+	switch classifyFile(file) {
 	case kindPlaylist:
 		err = c.addPlaylist(file)
 	case kindInitSection:
 		err = c.addInitSection(file)
-	case kindMPEGTS, kindFMP4:
+	case kindMPEGTS, kindFMP4, kindPackedAudio, kindWebVTT:
 		c.catalog.addSegment(file)
+	case kindSideFile:
+		c.reporter.reportOmissions(c.name, []string{"files of the type " + path.Ext(file.path)})
 	case kindUnknown:
-		err = errors.New("file must be a playlist, an MPEG-TS segment, or an fMP4 segment or initialization section")
+		err = errors.New("file must be a playlist, an initialization section, or a segment of MPEG-TS, fMP4, packed audio or WebVTT")
 	}
 	c.submitDue(time.Now())
 	return err
@@ -76,14 +85,29 @@ func (c *channel) addPlaylist(file upload) error {
 		return fmt.Errorf("playlist length must be at most %d bytes, got %d", maxPlaylistLength, len(file.body))
 	}
 	file.body = bytes.TrimPrefix(file.body, byteOrderMark)
-	if !isMultivariantPlaylist(file.body) {
-		return c.catalog.addPlaylist(file)
+	if isMultivariantPlaylist(string(file.body)) {
+		return c.addMultivariant(file)
 	}
-	declared, err := parseLadder(file)
-	if err != nil || slices.Equal(declared, c.assembler.declaredLadder) {
-		return err
+	parsed, err := parseMediaPlaylist(file)
+	c.reporter.reportOmissions(c.name, parsed.omissions)
+	c.catalog.addListings(file.path, parsed.segments, file.arrivalTime)
+	if delete(c.endedTracks, file.path); parsed.isEnded {
+		c.endedTracks[file.path] = file.arrivalTime
+		evictOldest(c.endedTracks, 2*maxTrackCount, func(arrivalTime time.Time) time.Time { return arrivalTime })
 	}
-	c.assembler.declaredLadder = declared
+	return err
+}
+
+func (c *channel) addMultivariant(file upload) error {
+	declared, omissions := parseLadder(file)
+	if c.reporter.reportOmissions(c.name, omissions); declared.isEmpty() {
+		return nil
+	}
+	saved := c.catalog.multivariants[file.path].ladder
+	c.catalog.addMultivariant(file.path, declared, file.arrivalTime)
+	if declared.hasSameTracks(saved) && slices.Equal(declared.Alternates, saved.Alternates) && declared.Declarations == saved.Declarations {
+		return nil
+	}
 	return c.saveState()
 }
 
@@ -104,28 +128,93 @@ func (c *channel) submitDue(now time.Time) {
 	if c.isClosed {
 		return
 	}
-	segments, dropped := c.catalog.takeSegments(now)
-	for _, segment := range segments {
-		c.assembler.addSegment(now, segment)
-	}
-	outputs, errs := c.assembler.takeOutputs(now)
-	for _, next := range outputs {
-		if err := c.submitOutput(next); err != nil {
-			errs = append(errs, fmt.Errorf("segment is lost: %w", err))
-		}
-	}
-	for _, err := range slices.Concat(dropped, errs) {
+	segments, dropped := c.catalog.takeSegments(now, c.heldMemory.getLimit())
+	for _, err := range dropped {
 		c.reporter.reportError(c.name, err)
 	}
+	for _, segment := range segments {
+		c.switcher.addSegment(now, segment)
+	}
+	c.switchEncoder(now)
+	c.switcher.updateLadder(c.assembler.aligner.getOldestAudioTrack())
+	c.submitOutputs(now)
+	if endTime, ok := c.getEndTime(); ok && !now.Before(endTime) {
+		c.endStream(now)
+	}
+	c.reporter.reportEncoders(c.name, c.switcher.hasStandby(), c.switcher.takeoverCount)
 	if c.timer != nil {
 		c.timer.Stop()
 	}
-	if deadline, ok := c.assembler.getDeadline(); ok {
+	if deadline, ok := c.getDeadline(); ok {
 		c.timer = time.AfterFunc(time.Until(deadline), func() {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			c.submitDue(time.Now())
 		})
+	}
+}
+
+// switchEncoder replaces an overdue encoder. It does so early if another one has sent more than can be held, as from a file.
+func (c *channel) switchEncoder(now time.Time) {
+	count, length := c.switcher.countStandbySegments()
+	isFull := count > maxPendingCount || c.catalog.measurePending()+length > c.heldMemory.getLimit()
+	if deadline, ok := c.switcher.getDeadline(); ok && (!now.Before(deadline) || isFull && !c.switcher.hasStandby()) {
+		c.switcher.takeOver(now)
+	} else if isFull {
+		c.switcher.held = slices.Delete(c.switcher.held, 0, (count+1)/2)
+	}
+	_, length = c.switcher.countStandbySegments()
+	c.heldMemory.setLength(c.catalog.measurePending() + length)
+}
+
+// getEndTime returns when the stream ends, if its encoder has said so and none sends another segment.
+func (c *channel) getEndTime() (endTime time.Time, ok bool) {
+	for track, arrivalTime := range c.endedTracks {
+		if c.assembler.activeLadder.hasVariant(track) && arrivalTime.After(endTime) {
+			endTime, ok = arrivalTime, true
+		}
+	}
+	_, isBusy := c.getMediaDeadline()
+	return endTime.Add(c.options.EndDelay + c.assembler.aligner.targetDuration), ok && !isBusy
+}
+
+func (c *channel) endStream(now time.Time) {
+	clear(c.endedTracks)
+	c.switcher.reset()
+	c.assembler.submitEnd()
+	c.submitOutputs(now)
+}
+
+// getMediaDeadline returns when the next segment that waits is due.
+func (c *channel) getMediaDeadline() (time.Time, bool) {
+	deadline, ok := c.assembler.getDeadline()
+	if takeoverTime, isWaiting := c.switcher.getDeadline(); isWaiting && (!ok || takeoverTime.Before(deadline)) {
+		return takeoverTime, true
+	}
+	return deadline, ok
+}
+
+func (c *channel) getDeadline() (time.Time, bool) {
+	if deadline, ok := c.getMediaDeadline(); ok {
+		return deadline, true
+	}
+	if endTime, ok := c.getEndTime(); ok || len(c.catalog.pending) == 0 {
+		return endTime, ok
+	}
+	return c.catalog.pending[0].arrivalTime.Add(pendingTimeout + time.Millisecond), true
+}
+
+func (c *channel) submitOutputs(now time.Time) {
+	outputs, errs, omissions := c.assembler.takeOutputs(now)
+	omissions = c.reporter.reportOmissions(c.name, omissions)
+	for _, next := range outputs {
+		next.submission.Omissions = omissions
+		if err := c.submitOutput(next); err != nil {
+			errs = append(errs, fmt.Errorf("segment is lost: %w", err))
+		}
+	}
+	for _, err := range errs {
+		c.reporter.reportError(c.name, err)
 	}
 }
 
@@ -147,12 +236,24 @@ func (c *channel) submitOutput(next output) (err error) {
 	return err
 }
 
-// closeChannel submits the segments that still wait for a rendition or for video.
+// isIdle reports whether the encoder has ended the stream, or has been silent for as long as viewers wait.
+func (c *channel) isIdle(silence time.Duration) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.endedTracks) > 0 && !c.switcher.hasStandby() || silence > 2*c.switcher.getTimeout()
+}
+
+// closeChannel submits the segments that still wait, and the end of a stream whose encoder has announced it.
 func (c *channel) closeChannel() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for deadline, ok := time.Now(), true; ok && !c.isClosed; deadline, ok = c.assembler.getDeadline() {
+	// A standby encoder's segments repeat those on air.
+	if c.switcher.hasStandby() {
+		c.switcher.held = nil
+	}
+	for deadline, ok := time.Now(), true; ok && !c.isClosed; deadline, ok = c.getDeadline() {
 		c.submitDue(deadline)
 	}
+	c.heldMemory.setLength(0)
 	c.isClosed = true
 }

@@ -24,12 +24,15 @@ func encodeVideo(t testing.TB, start, duration, keyframeInterval int) []byte {
 }
 
 // encodeFrames returns an MPEG-TS segment. keyframeInterval is in frames.
-func encodeFrames(t testing.TB, firstFrame, frameCount int, frameDuration time.Duration, keyframeInterval int) []byte {
+func encodeFrames(t testing.TB, firstFrame, frameCount int, frameDuration time.Duration, keyframeInterval int, missingFrames ...int) []byte {
 	var output bytes.Buffer
 	track := &mpegts.Track{Codec: &codecs.H264{}}
 	writer := &mpegts.Writer{W: &output, Tracks: []*mpegts.Track{track}}
 	err := writer.Initialize()
 	for frame := range frameCount {
+		if slices.Contains(missingFrames, frame) {
+			continue
+		}
 		const idrSlice, nonIDRSlice = 5, 1
 		unit := []byte{nonIDRSlice, 1, 2}
 		if frame%keyframeInterval == 0 {
@@ -42,6 +45,12 @@ func encodeFrames(t testing.TB, firstFrame, frameCount int, frameDuration time.D
 		t.Fatal(err)
 	}
 	return output.Bytes()
+}
+
+// encodeOutage returns what ffmpeg sends for the seconds 2 to 8 if it could not begin the uploads at 4 and 6: one segment without those keyframes.
+func encodeOutage(t testing.TB) []byte {
+	const frameDuration = 100 * time.Millisecond
+	return encodeFrames(t, 20, 60, frameDuration, 60, 20, 40)
 }
 
 // encodeAudio returns an MPEG-TS segment of AAC frames of 128 ms. Times are in milliseconds.
@@ -76,7 +85,7 @@ func (e *encoder) putSegment(track string, start int, body []byte) {
 	steps := []func(){
 		func() { e.putFile(fmt.Sprintf("%s/%d.ts", track, number), body) },
 		func() {
-			e.putFile(track+"/index.m3u8", fmt.Appendf(nil, "#EXTM3U\r\n#EXT-X-TARGETDURATION:6\r\n#EXTINF:2,\r\n%d.ts\r\n", number))
+			e.putFile(track+"/index.m3u8", fmt.Appendf(nil, "#EXTM3U\r\n#EXT-X-TARGETDURATION:6\r\n#EXTINF:0,\r\n%d.ts\r\n", number))
 		},
 	}
 	steps[number%2]()
@@ -180,7 +189,26 @@ var timelineCases = map[string]struct {
 			e.putSegment("high", 2, encodeVideo(e.t, 2, 6, 6))
 			e.putRounds(8)
 		},
-		expected: "|2xx 2xx 2-- 2-- 2xx", expectedError: "segment of 6s has no keyframe within 2.499s",
+		expected: "|2xx 2xx 2xx 2xx 2xx",
+	},
+	"overlong segment that lacks its keyframes": {
+		script: func(e *encoder) {
+			e.putRounds(0)
+			e.putSegment("low", 2, encodeOutage(e.t))
+			e.putSegment("high", 2, encodeOutage(e.t))
+			e.putRounds(8)
+		},
+		expected: "|2xx 2.1xx 2-- 1.9-- 2xx", expectedError: "segment of 6s lacks frames",
+	},
+	"long segments that recur raise the target duration": {
+		script: func(e *encoder) {
+			e.putRounds(0)
+			for start := 2; start <= 14; start += 6 {
+				e.putSegment("low", start, encodeVideo(e.t, start, 6, 6))
+				e.putSegment("high", start, encodeVideo(e.t, start, 6, 6))
+			}
+		},
+		expected: "|2xx 2xx 2xx 2xx 6xx 6xx",
 	},
 	"separate audio early, late and in fragments as ffmpeg sends it after an outage": {
 		script: func(e *encoder) {
@@ -191,12 +219,12 @@ var timelineCases = map[string]struct {
 				e.putSegment("audio", 2*number, encodeAudio(e.t, times[0], times[1]))
 			}
 			time.Sleep(time.Second)
-			e.putSegment("low", 2, encodeVideo(e.t, 2, 6, 6))
-			e.putSegment("high", 2, encodeVideo(e.t, 2, 6, 6))
+			e.putSegment("low", 2, encodeOutage(e.t))
+			e.putSegment("high", 2, encodeOutage(e.t))
 			e.putRounds(8)
 			e.putSegment("audio", 8, encodeAudio(e.t, 8000, 2000))
 		},
-		expected: "|2xx++ 2xx 2-- 2-- 2xx++", expectedError: "no keyframe",
+		expected: "|2xx |2.1xx 2-- 1.9-- 2xx", expectedError: "no keyframe",
 	},
 	"truncated segment": {
 		script: func(e *encoder) {
@@ -250,7 +278,7 @@ var timelineCases = map[string]struct {
 				time.Sleep(2 * time.Second)
 			}
 		},
-		expected: "|2xx |2x" + strings.Repeat(" 2x", 8),
+		expected: "|2xx |2x" + strings.Repeat(" 2x", 9),
 	},
 	"audio-only encoder without a multivariant playlist": {
 		script: func(e *encoder) {
@@ -259,6 +287,7 @@ var timelineCases = map[string]struct {
 				e.putSegment("b", start, encodeAudio(e.t, 1024*start, 2048))
 				time.Sleep(2 * time.Second)
 			}
+			time.Sleep(videoTimeout)
 		},
 		expected: "|2xx 2xx 2xx 2xx",
 	},
@@ -300,9 +329,12 @@ func TestTimeline(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				options, sink := newTestOptions(t)
 				reporter := newReporter(options.Logger, prometheus.NewRegistry())
-				source := &encoder{t, newChannel("final", &options, reporter), sink}
+				source := &encoder{t, newChannel("final", &options, reporter, &memoryBudget{freeLength: maxHeldMemory}), sink}
 				source.putFile("master.m3u8", []byte("\uFEFF"+strings.ReplaceAll(twoVariants, "\n", "\r\n")))
 				testCase.script(source)
+				source.channel.mutex.Lock()
+				source.channel.isClosed = true
+				source.channel.mutex.Unlock()
 				if timeline := sink.formatTimeline(); timeline != testCase.expected {
 					t.Errorf("timeline is %q, expected %q", timeline, testCase.expected)
 				}
@@ -320,7 +352,7 @@ func FuzzAddUpload(f *testing.F) {
 	f.Add([]byte(twoVariants), []byte(listing), encodeVideo(f, 0, 6, 2), encodeVideo(f, 10, 2, 2))
 	f.Fuzz(func(t *testing.T, multivariant, listing, first, second []byte) {
 		options, sink := newTestOptions(t)
-		target := newChannel("final", &options, newReporter(options.Logger, prometheus.NewRegistry()))
+		target := newChannel("final", &options, newReporter(options.Logger, prometheus.NewRegistry()), &memoryBudget{freeLength: maxHeldMemory})
 		for _, file := range []upload{{path: "master.m3u8", body: multivariant}, {path: "low/index.m3u8", body: listing}, {path: "low/0.ts", body: first}, {path: "low/0.ts", body: second}} {
 			file.arrivalTime = time.Now()
 			_ = target.addUpload(file)

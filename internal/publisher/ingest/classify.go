@@ -1,37 +1,53 @@
 package ingest
 
-import "bytes"
+import (
+	"bytes"
+	"path"
+	"slices"
+	"strings"
 
-const (
-	mpegTSSyncByte = 0x47
-	// maxInitLength is 50 times the size of a typical initialization section.
-	maxInitLength = 64 << 10
+	"github.com/bolero-sports/spillway/internal/media/remux"
 )
 
+// maxInitLength is 50 times the size of a typical initialization section.
+const maxInitLength = 64 << 10
+
 var byteOrderMark = []byte("\uFEFF")
+
+// sideFileExtensions are those of the files that packagers upload beside an HLS stream. Refusing one would stop the packager.
+var sideFileExtensions = []string{".mpd", ".jpg", ".jpeg", ".png", ".webp", ".json", ".xml", ".ttml"}
 
 type fileKind uint8
 
 const (
 	kindUnknown fileKind = iota
+	kindSideFile
 	kindPlaylist
 	kindInitSection
 	kindMPEGTS
 	kindFMP4
+	kindPackedAudio
+	kindWebVTT
 )
 
 // classifyFile goes by content, because encoders send no Content-Type and users choose the names.
-func classifyFile(body []byte) fileKind {
+func classifyFile(file upload) fileKind {
 	const boxTypeStart, boxTypeEnd = 4, 8
-	switch {
-	case len(body) < boxTypeEnd:
-		return kindUnknown
+	switch body := file.body; {
 	case bytes.HasPrefix(bytes.TrimPrefix(body, byteOrderMark), []byte("#EXTM3U")):
 		return kindPlaylist
-	case body[0] == mpegTSSyncByte:
+	case remux.IsWebVTT(body):
+		return kindWebVTT
+	case slices.Contains(sideFileExtensions, strings.ToLower(path.Ext(file.path))):
+		return kindSideFile
+	case len(body) < boxTypeEnd:
+		return kindUnknown
+	case body[0] == remux.SyncByte:
 		return kindMPEGTS
+	case remux.IsPackedAudio(body):
+		return kindPackedAudio
 	}
-	switch string(body[boxTypeStart:boxTypeEnd]) {
+	switch string(file.body[boxTypeStart:boxTypeEnd]) {
 	case "ftyp":
 		return kindInitSection
 	case "styp", "sidx", "moof", "prft", "emsg":

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/publisher"
@@ -135,7 +136,7 @@ func putFiles(t *testing.T, prefix, directory string, patterns ...string) {
 	}
 }
 
-func TestOverlongFFmpegSegmentsAreSplitWithoutLoss(t *testing.T) {
+func TestTargetDurationFollowsTheEncoder(t *testing.T) {
 	runForAllFormats(t, func(t *testing.T, _ media.Container, flags string) {
 		directory := t.TempDir()
 		if err := newFFmpeg(t, directory, "", flags, "-t 10 -hls_time 6").Run(); err != nil {
@@ -144,8 +145,8 @@ func TestOverlongFFmpegSegmentsAreSplitWithoutLoss(t *testing.T) {
 		prefix, sink, stop := startPushServer(t)
 		putFiles(t, prefix, directory, "*.m3u8", "*/*.m3u8", "*/init*", "*/0.*", "*/1.*")
 		stop()
-		if timeline, expected := sink.formatTimeline(), "|2xx 2xx 2xx 2xx 2xx"; timeline != expected {
-			t.Fatalf("timeline is %q, expected %q", timeline, expected)
+		if timeline, expected := sink.formatTimeline(), "|6xx 4xx"; timeline != expected || sink.listSubmissions()[1].TargetDuration != 6*time.Second {
+			t.Fatalf("timeline is %q, expected %q with a target duration of 6s", timeline, expected)
 		}
 		checkPlayback(t, sink.listSubmissions(), 10)
 	})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -46,10 +47,18 @@ func (s *recordingSink) SubmitLate(_ context.Context, index uint64, late *publis
 	return nil
 }
 
+// listSubmissions omits the ends of streams, as formatTimeline does.
 func (s *recordingSink) listSubmissions() []*publisher.Submission {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.submissions
+	return slices.DeleteFunc(slices.Clone(s.submissions), func(submission *publisher.Submission) bool { return submission.IsEnd })
+}
+
+func (s *recordingSink) countEnds() int {
+	mediaCount := len(s.listSubmissions())
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.submissions) - mediaCount
 }
 
 // formatTimeline writes one word per Submission: '|' for a discontinuity, the
@@ -59,11 +68,14 @@ func (s *recordingSink) formatTimeline() string {
 	defer s.mutex.Unlock()
 	var words []string
 	for index, submission := range s.submissions {
+		if submission.IsEnd {
+			continue
+		}
 		word := fmt.Sprint(submission.Duration.Round(100 * time.Millisecond).Seconds())
 		if submission.Discontinuity {
 			word = "|" + word
 		}
-		for _, segment := range submission.Segments {
+		for _, segment := range submission.Segments[:len(submission.Renditions)] {
 			word += map[bool]string{true: "x", false: "-"}[segment != nil]
 		}
 		words = append(words, word+strings.Repeat("+", s.lateCounts[uint64(index)]))
@@ -75,7 +87,7 @@ func newTestOptions(t *testing.T) (Options, *recordingSink) {
 	sink := &recordingSink{lateCounts: make(map[uint64]int)}
 	return Options{
 		Sink: sink, Token: testToken, StateDirectory: t.TempDir(), SegmentDuration: 2 * time.Second,
-		RenditionDeadline: DefaultRenditionDeadline, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		RenditionDeadline: DefaultRenditionDeadline, EndDelay: DefaultEndDelay, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}, sink
 }
 

@@ -2,19 +2,17 @@ package ingest
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"maps"
-	"regexp"
+	"math"
+	"path"
 	"slices"
 	"strings"
-	"time"
-
-	"github.com/bluenviron/gohlslib/v2/pkg/playlist"
 
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/publisher/ingest/remux"
 )
+
+// bitrateTolerance is the relative change of a declared bitrate that viewers are told of. Packagers revise it with every segment.
+const bitrateTolerance = 0.2
 
 // variant is one rendition of a channel. A track is named by the path of its media playlist.
 type variant struct {
@@ -22,125 +20,163 @@ type variant struct {
 	// AudioTrack, if not empty, is multiplexed into Track.
 	AudioTrack string `json:"audio_track,omitempty"`
 	// Bitrate is in bit/s, and includes the audio.
-	Bitrate int64  `json:"bitrate"`
-	Codecs  string `json:"codecs,omitempty"`
+	Bitrate    int64   `json:"bitrate"`
+	Codecs     string  `json:"codecs,omitempty"`
+	FrameRate  float64 `json:"frame_rate,omitempty"`
+	AudioGroup string  `json:"audio_group,omitempty"`
+	Attributes string  `json:"attributes,omitempty"`
 }
 
-// ladder is a channel's variants in strictly ascending order of Bitrate.
-type ladder []variant
-
-// audioOnlyCodecs matches an RFC 6381 list of audio formats.
-var audioOnlyCodecs = regexp.MustCompile(`(?i)^((mp4a\.[^,]+|ac-3|ec-3|opus|flac),?)+$`)
-
-// parseLadder converts a multivariant playlist.
-func parseLadder(file upload) (ladder, error) {
-	var multivariant playlist.Multivariant
-	if err := multivariant.Unmarshal(file.body); err != nil {
-		return nil, fmt.Errorf("parse playlist: %w", err)
-	}
-	variants := listVariants(file.path, &multivariant)
-	// Every viewer starts at the lowest rendition, which therefore must have a picture if any has.
-	if withVideo := slices.DeleteFunc(slices.Clone(variants), variant.isAudioOnly); len(withVideo) > 0 {
-		variants = withVideo
-	}
-	switch {
-	case len(variants) == 0 || len(variants) > media.MaxRenditionCount:
-		return nil, fmt.Errorf("multivariant playlist must have 1 to %d variants, got %d", media.MaxRenditionCount, len(variants))
-	case slices.ContainsFunc(variants, func(v variant) bool { return v.Bitrate <= 0 }):
-		return nil, errors.New("BANDWIDTH of every variant must be positive")
-	}
-	return variants.sortByBitrate(), nil
+// alternate is a track that a viewer can select. Path is empty if it is embedded.
+type alternate struct {
+	Path string `json:"path,omitempty"`
+	media.Track
 }
 
-func listVariants(playlistPath string, multivariant *playlist.Multivariant) (variants ladder) {
-	audioTracks := make(map[string]string)
-	isAudioTrack := make(map[string]bool)
-	for _, rendition := range multivariant.Renditions {
-		if rendition.Type == playlist.MultivariantRenditionTypeAudio && rendition.URI != nil {
-			track := resolvePath(playlistPath, *rendition.URI)
-			isAudioTrack[track] = true
-			if audioTracks[rendition.GroupID] == "" {
-				audioTracks[rendition.GroupID] = track
-			}
+// ladder is the tracks of one encoder. It is immutable once built.
+type ladder struct {
+	// Variants is in strictly ascending order of Bitrate.
+	Variants     []variant   `json:"variants"`
+	Alternates   []alternate `json:"alternates,omitempty"`
+	Declarations string      `json:"declarations,omitempty"`
+}
+
+// inferLadder makes a ladder from one segment of each track, for an encoder that sends no multivariant playlist.
+func inferLadder(parts map[string]trackPart, textTracks []string) (inferred ladder) {
+	tracks := slices.Sorted(maps.Keys(parts))
+	variantTracks := slices.DeleteFunc(slices.Clone(tracks), func(track string) bool { return !parts[track].hasVideo() })
+	if len(variantTracks) == 0 {
+		variantTracks = tracks
+	}
+	var template variant
+	for _, track := range slices.Concat(tracks, textTracks) {
+		kind, name := media.TrackAudio, strings.TrimSuffix(track, path.Ext(track))
+		switch {
+		case slices.Contains(variantTracks, track) || len(inferred.Alternates) == media.MaxTrackCount:
+			continue
+		case slices.Contains(textTracks, track):
+			kind, template.Attributes = media.TrackSubtitles, `SUBTITLES="subtitles"`
+		default:
+			template.AudioGroup, template.Bitrate = kind.String(), max(template.Bitrate, parts[track].bitrate)
 		}
+		inferred.Alternates = append(inferred.Alternates, alternate{track, media.Track{Kind: kind, Group: kind.String(), Name: strings.ReplaceAll(name, `"`, "")}})
 	}
-	for _, listed := range multivariant.Variants {
-		// ffmpeg also lists each audio track as a variant of its own.
-		if track := resolvePath(playlistPath, listed.URI); !isAudioTrack[track] {
-			bitrate := listed.Bandwidth
-			if listed.AverageBandwidth != nil {
-				bitrate = *listed.AverageBandwidth
-			}
-			variants = append(variants, variant{track, audioTracks[listed.Audio], int64(bitrate), strings.Join(listed.Codecs, ",")})
-		}
+	for _, track := range variantTracks[:min(len(variantTracks), media.MaxRenditionCount)] {
+		added := template
+		added.Track, added.Bitrate = track, template.Bitrate+parts[track].bitrate
+		inferred.Variants = append(inferred.Variants, added)
 	}
-	return variants
+	inferred.sortVariants()
+	inferred.embedSingleAudio()
+	return inferred
 }
 
-// inferLadder makes a ladder from one segment of each track, for an encoder that sends no
-// multivariant playlist. The first audio-only track, if any, goes with every video track.
-func inferLadder(clips map[string]trackPart) ladder {
-	tracks := slices.Sorted(maps.Keys(clips))
-	var videoTracks []string
-	var audioTrack string
-	for _, track := range tracks {
-		if clips[track].hasVideo() {
-			videoTracks = append(videoTracks, track)
-		} else {
-			audioTrack = cmp.Or(audioTrack, track)
-		}
-	}
-	if videoTracks == nil {
-		videoTracks, audioTrack = tracks, ""
-	}
-	var variants ladder
-	for _, track := range videoTracks[:min(len(videoTracks), media.MaxRenditionCount)] {
-		variants = append(variants, variant{Track: track, AudioTrack: audioTrack, Bitrate: clips[track].bitrate + clips[audioTrack].bitrate})
-	}
-	return variants.sortByBitrate()
-}
-
-// sortByBitrate also separates equal bitrates by 1 bit/s.
-func (l ladder) sortByBitrate() ladder {
-	slices.SortStableFunc(l, func(a, b variant) int { return cmp.Compare(a.Bitrate, b.Bitrate) })
+// sortVariants also separates equal bitrates by 1 bit/s.
+func (l *ladder) sortVariants() {
+	slices.SortStableFunc(l.Variants, func(a, b variant) int { return cmp.Compare(a.Bitrate, b.Bitrate) })
 	var previous int64
-	for index := range l {
-		l[index].Bitrate = max(l[index].Bitrate, previous+1)
-		previous = l[index].Bitrate
+	for index := range l.Variants {
+		l.Variants[index].Bitrate = max(l.Variants[index].Bitrate, previous+1)
+		previous = l.Variants[index].Bitrate
+	}
+}
+
+// embedSingleAudio multiplexes the audio into the variants if a viewer has no choice of it, which saves every viewer a request per segment.
+func (l *ladder) embedSingleAudio() {
+	byGroup := make(map[string]alternate)
+	for _, listed := range l.Alternates {
+		if listed.Kind != media.TrackAudio {
+			continue
+		}
+		if _, hasChoice := byGroup[listed.Group]; hasChoice {
+			return
+		}
+		byGroup[listed.Group] = listed
+	}
+	for index := range l.Variants {
+		l.Variants[index].AudioTrack = byGroup[l.Variants[index].AudioGroup].Path
+		if byGroup[l.Variants[index].AudioGroup].Language == "" {
+			l.Variants[index].AudioGroup = ""
+		}
+	}
+	// A track without a language has only a name that the encoder made up.
+	l.Alternates = slices.DeleteFunc(l.Alternates, func(a alternate) bool { return a.Kind == media.TrackAudio && a.Language == "" })
+	for index := range l.Alternates {
+		if listed := &l.Alternates[index]; listed.Kind == media.TrackAudio {
+			listed.Path, listed.IsEmbedded = "", true
+		}
+	}
+}
+
+func (l ladder) isEmpty() bool { return len(l.Variants) == 0 }
+
+func (l ladder) hasVariant(track string) bool {
+	return slices.ContainsFunc(l.Variants, func(v variant) bool { return v.Track == track })
+}
+
+func (l ladder) hasAudioTrack(track string) bool { return slices.Contains(l.listAudioTracks(), track) }
+
+func (l ladder) hasTrack(track string) bool {
+	return l.hasVariant(track) || l.hasAudioTrack(track) || slices.ContainsFunc(l.Alternates, func(a alternate) bool { return a.Path == track })
+}
+
+// listAudioTracks returns the tracks that are separate at the encoder. It can repeat one.
+func (l ladder) listAudioTracks() (tracks []string) {
+	for _, listed := range l.Variants {
+		tracks = append(tracks, listed.AudioTrack)
+	}
+	for _, listed := range l.Alternates {
+		if listed.Kind == media.TrackAudio {
+			tracks = append(tracks, listed.Path)
+		}
+	}
+	return slices.DeleteFunc(tracks, func(track string) bool { return track == "" })
+}
+
+// hasSameTracks reports whether two ladders differ at most in statistics and descriptions.
+func (l ladder) hasSameTracks(other ladder) bool {
+	lacksVariant := func(a variant) bool {
+		return !slices.ContainsFunc(other.Variants, func(b variant) bool { return a.Track == b.Track && a.AudioTrack == b.AudioTrack })
+	}
+	return len(l.Variants) == len(other.Variants) && !slices.ContainsFunc(l.Variants, lacksVariant) &&
+		slices.Equal(l.listAudioAlternates(), other.listAudioAlternates())
+}
+
+func (l ladder) listAudioAlternates() (paths []string) {
+	for _, listed := range l.Alternates {
+		if listed.Kind == media.TrackAudio {
+			paths = append(paths, listed.Path)
+		}
+	}
+	return paths
+}
+
+// withBitratesOf returns l, which has the same tracks as active, with the order and bitrates of active unless they are outdated.
+func (l ladder) withBitratesOf(active ladder) ladder {
+	isSameOrder, isOutdated := true, false
+	variants := slices.Clone(active.Variants)
+	for index, current := range active.Variants {
+		declaredIndex := slices.IndexFunc(l.Variants, func(v variant) bool { return v.Track == current.Track })
+		variants[index] = l.Variants[declaredIndex]
+		isSameOrder = isSameOrder && declaredIndex == index
+		isOutdated = isOutdated || math.Abs(float64(variants[index].Bitrate)/float64(current.Bitrate)-1) > bitrateTolerance
+		variants[index].Bitrate = current.Bitrate
+	}
+	if !isSameOrder || !isOutdated {
+		l.Variants = variants
 	}
 	return l
 }
 
-func (l ladder) hasTrack(track string) bool {
-	return slices.ContainsFunc(l, func(v variant) bool { return v.Track == track || v.AudioTrack == track })
-}
-
-func (l ladder) hasAudioTrack(track string) bool {
-	return slices.ContainsFunc(l, func(v variant) bool { return v.AudioTrack == track })
-}
-
-func (v variant) isAudioOnly() bool { return audioOnlyCodecs.MatchString(v.Codecs) }
-
-// hasArrived reports whether source has all the variant's tracks, usable or not.
-func (v variant) hasArrived(source *slot, targetDuration time.Duration) bool {
-	_, hasTrack := source.parts[v.Track]
-	return hasTrack && (v.AudioTrack == "" || source.hasAudio(v.AudioTrack, targetDuration))
-}
-
-// isComplete reports whether parts has media for all the variant's tracks.
-func (v variant) isComplete(parts map[string]trackPart) bool {
-	return parts[v.Track].clip != nil && (v.AudioTrack == "" || parts[v.AudioTrack].clip != nil)
-}
-
-// mergeParts returns the media of a variant that isComplete.
-func (v variant) mergeParts(parts map[string]trackPart) (*remux.Clip, error) {
-	clip := parts[v.Track].clip
-	if v.AudioTrack == "" {
-		return clip, nil
+// withMeasuredBitrates replaces the bitrates that are far below those of parts. A packager declares 0 for a track before its first segment.
+func (l ladder) withMeasuredBitrates(parts map[string]trackPart) ladder {
+	const maxPeakFactor = 3
+	l.Variants = slices.Clone(l.Variants)
+	for index, listed := range l.Variants {
+		if part := parts[listed.Track]; part.duration >= minAudioSpan && part.bitrate > maxPeakFactor*listed.Bitrate {
+			l.Variants[index].Bitrate += part.bitrate
+		}
 	}
-	audio := parts[v.AudioTrack].clip
-	if audio.Container != clip.Container {
-		return nil, fmt.Errorf("tracks %q and %q must have the same container", v.Track, v.AudioTrack)
-	}
-	return clip.Merge(audio), nil
+	l.sortVariants()
+	return l
 }

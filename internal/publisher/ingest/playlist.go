@@ -1,53 +1,174 @@
 package ingest
 
 import (
-	"bytes"
 	"fmt"
 	"net/url"
 	"path"
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
+	"time"
 )
 
-// maxPlaylistLength holds an event playlist of two days.
-const maxPlaylistLength = 8 << 20
+const (
+	// maxPlaylistLength holds an event playlist of two days.
+	maxPlaylistLength = 8 << 20
+	dateRangeTag      = "#EXT-X-DATERANGE"
+)
 
 var (
-	mapTag = regexp.MustCompile(`^#EXT-X-MAP:.*\bURI="([^"]*)"`)
+	attributePattern = regexp.MustCompile(`([A-Z0-9-]+)=("[^"]*"|[^,"]*)`)
 	// channelPrefix is the part of an upload's URL before the file's path.
 	channelPrefix = regexp.MustCompile(`^(\w*:?//[^/]+)?(/token/[^/]+)?/ingest/[^/]+/`)
+
+	// structuralTags describe the encoder's own playlists, and have no meaning in those that edges write.
+	structuralTags = []string{
+		"#EXTM3U", "#EXT-X-VERSION", "#EXT-X-TARGETDURATION", "#EXT-X-MEDIA-SEQUENCE", "#EXT-X-DISCONTINUITY-SEQUENCE", "#EXT-X-PLAYLIST-TYPE",
+		"#EXT-X-INDEPENDENT-SEGMENTS", "#EXT-X-ALLOW-CACHE", "#EXT-X-BITRATE", "#EXT-X-GAP", "#EXT-X-SERVER-CONTROL", "#EXT-X-SKIP",
+	}
+	// unsupportedTags are those without a URI that viewers must not get.
+	unsupportedTags = []string{"#EXT-X-START", "#EXT-X-DEFINE", "#EXT-X-PART-INF", "#EXT-X-CONTENT-STEERING"}
 )
 
-// listedSegment is a segment's path, and that of its initialization section if it has one.
-type listedSegment struct{ path, initPath string }
+// attributeList is the NAME=VALUE pairs of a tag. Each element is the pair, its name, and its value with any quotes.
+type attributeList [][]string
 
-func isMultivariantPlaylist(body []byte) bool {
-	return bytes.Contains(body, []byte("\n#EXT-X-STREAM-INF:"))
+func parseAttributes(text string) attributeList {
+	return attributePattern.FindAllStringSubmatch(text, -1)
 }
 
-// parseMediaPlaylist returns the segments that file lists. It reads no number, because none is used, and
-// gohlslib refuses some that ffmpeg writes: a target duration of 0, and sequence numbers from 2^31.
-func parseMediaPlaylist(file upload) ([]listedSegment, error) {
-	var segments []listedSegment
-	var initPath string
+// getValue returns an attribute's value without quotes, or "".
+func (l attributeList) getValue(name string) string {
+	for _, attribute := range l {
+		if attribute[1] == name {
+			return strings.Trim(attribute[2], `"`)
+		}
+	}
+	return ""
+}
+
+// getNumber returns an attribute's value, or 0 if it is absent, malformed, negative or implausibly large.
+func (l attributeList) getNumber(name string) float64 {
+	if number, err := strconv.ParseFloat(l.getValue(name), 64); err == nil && number > 0 && number < 1e12 {
+		return number
+	}
+	return 0
+}
+
+// formatOthers returns the list without the named attributes.
+func (l attributeList) formatOthers(names ...string) string {
+	var others []string
+	for _, attribute := range l {
+		if !slices.Contains(names, attribute[1]) {
+			others = append(others, attribute[0])
+		}
+	}
+	return strings.Join(others, ",")
+}
+
+// shouldPassTag reports whether viewers get a line that the parser does not interpret. It adds a tag that is lost to omissions.
+func shouldPassTag(line string, omissions *[]string) bool {
+	name, value, _ := strings.Cut(line, ":")
+	if !strings.HasPrefix(name, "#EXT") || slices.Contains(structuralTags, name) {
+		return false
+	}
+	uri := parseAttributes(value).getValue("URI")
+	if slices.Contains(unsupportedTags, name) || uri != "" && !strings.Contains(uri, "://") || channelPrefix.MatchString(uri) || strings.Contains(line, "\r") {
+		*omissions = append(*omissions, "the tag "+name[1:])
+		return false
+	}
+	return true
+}
+
+// listedSegment is what a media playlist says about a segment.
+type listedSegment struct {
+	// initPath is empty if the segment has no initialization section.
+	path, initPath string
+	// duration is 0 and programTime is zero if the playlist gives none.
+	duration        time.Duration
+	programTime     time.Time
+	isDiscontinuity bool
+	// tags holds the lines to pass through.
+	tags []string
+}
+
+// mediaPlaylist is a parsed media playlist.
+type mediaPlaylist struct {
+	segments  []listedSegment
+	isEnded   bool
+	omissions []string
+}
+
+func isMultivariantPlaylist(body string) bool {
+	return strings.Contains(body, "\n#EXT-X-STREAM-INF:") || strings.Contains(body, "\n#EXT-X-MEDIA:")
+}
+
+// parseMediaPlaylist does not use gohlslib, which drops unknown tags and refuses
+// numbers that ffmpeg writes: a target duration of 0, and sequence numbers from 2^31.
+func parseMediaPlaylist(file upload) (parsed mediaPlaylist, err error) {
+	var next listedSegment
 	var isEncrypted, isByteRange bool
 	for line := range strings.Lines(string(file.body)) {
 		line = strings.TrimSpace(line)
-		switch match := mapTag.FindStringSubmatch(line); {
-		case match != nil:
-			initPath = resolvePath(file.path, match[1])
-		case strings.HasPrefix(line, "#EXT-X-KEY:"):
+		switch name, value, _ := strings.Cut(line, ":"); {
+		case name == "#EXT-X-I-FRAMES-ONLY", name == "#EXT-X-IMAGES-ONLY":
+			return mediaPlaylist{omissions: []string{"the trick-play playlist " + file.path}}, nil
+		case name == "#EXT-X-KEY":
 			isEncrypted = !strings.Contains(line, "METHOD=NONE")
-		case strings.HasPrefix(line, "#EXT-X-BYTERANGE:"):
+		case name == "#EXT-X-BYTERANGE":
 			isByteRange = true
-		case line == "" || line[0] == '#':
+		case name == "#EXT-X-ENDLIST":
+			parsed.isEnded = true
+		case line == "" || next.readTag(file.path, name, value):
+		case line[0] == '#':
+			if shouldPassTag(line, &parsed.omissions) {
+				next.tags = append(next.tags, line)
+			}
 		case isEncrypted || isByteRange:
-			return nil, fmt.Errorf("segment %q must be a whole, unencrypted file", path.Base(line))
+			return mediaPlaylist{}, fmt.Errorf("segment %q must be a whole, unencrypted file", path.Base(line))
 		default:
-			segments = append(segments, listedSegment{resolvePath(file.path, line), initPath})
+			next.path = resolvePath(file.path, line)
+			parsed.segments, next = append(parsed.segments, next), next.newSuccessor()
 		}
 	}
-	return segments, nil
+	return parsed, nil
+}
+
+// readTag reports whether the tag is one that sets a field of s.
+func (s *listedSegment) readTag(playlistPath, name, value string) bool {
+	switch name {
+	case "#EXT-X-MAP":
+		s.initPath = resolvePath(playlistPath, parseAttributes(value).getValue("URI"))
+	case "#EXT-X-DISCONTINUITY":
+		s.isDiscontinuity = true
+	case "#EXTINF":
+		seconds, _, _ := strings.Cut(value, ",")
+		s.duration, _ = time.ParseDuration(strings.TrimSpace(seconds) + "s") // Without a valid one, the media's own duration is used.
+	case "#EXT-X-PROGRAM-DATE-TIME":
+		// ffmpeg writes the zone without a colon.
+		for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05"} {
+			if parsed, err := time.Parse(layout, value); err == nil {
+				s.programTime = parsed.UTC()
+			}
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+// newSuccessor returns what the next segment inherits.
+func (s *listedSegment) newSuccessor() listedSegment {
+	return listedSegment{initPath: s.initPath, programTime: advanceTime(s.programTime, s.duration)}
+}
+
+// advanceTime keeps a zero time zero.
+func advanceTime(start time.Time, duration time.Duration) time.Time {
+	if start.IsZero() {
+		return start
+	}
+	return start.Add(duration)
 }
 
 // resolvePath returns the upload path of uri, which appears in the playlist at playlistPath.

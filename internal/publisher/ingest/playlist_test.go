@@ -9,26 +9,30 @@ import (
 func TestMediaPlaylistListsUploadPaths(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		lines    string
-		expected []listedSegment
+		expected [][2]string
 	}{
-		"-hls_time 0.5":                     {"#EXT-X-TARGETDURATION:0\n#EXTINF:0.5,\n0.ts", []listedSegment{{"low/0.ts", ""}}},
-		"-hls_start_number_source datetime": {"#EXT-X-MEDIA-SEQUENCE:20270106092251\n#EXTINF:2,\n1.ts\n", []listedSegment{{"low/1.ts", ""}}},
-		"CRLF and blank lines":              {"\r\n#EXTINF:0,\r\n\r\n../2.ts?a=b\r\n", []listedSegment{{"2.ts", ""}}},
-		"percent encoding":                  {"#EXTINF:2,\ncup%20final.ts\n", []listedSegment{{"low/cup final.ts", ""}}},
+		"-hls_time 0.5":                     {"#EXT-X-TARGETDURATION:0\n#EXTINF:0.5,\n0.ts", [][2]string{{"low/0.ts", ""}}},
+		"-hls_start_number_source datetime": {"#EXT-X-MEDIA-SEQUENCE:20270106092251\n#EXTINF:2,\n1.ts\n", [][2]string{{"low/1.ts", ""}}},
+		"CRLF and blank lines":              {"\r\n#EXTINF:0,\r\n\r\n../2.ts?a=b\r\n", [][2]string{{"2.ts", ""}}},
+		"percent encoding":                  {"#EXTINF:2,\ncup%20final.ts\n", [][2]string{{"low/cup final.ts", ""}}},
 		"-strftime with colons": {
 			"#EXTINF:2,\ncup-10:20:30.ts\n#EXTINF:2,\ncup_10:20:32.ts?a=b\n",
-			[]listedSegment{{"low/cup-10:20:30.ts", ""}, {"low/cup_10:20:32.ts", ""}},
+			[][2]string{{"low/cup-10:20:30.ts", ""}, {"low/cup_10:20:32.ts", ""}},
 		},
 		"absolute URIs": {
 			"#EXTINF:2,\nhttp://host.test/token/T/ingest/final/a/3.ts\n#EXTINF:2,\n/ingest/final/4.ts\n",
-			[]listedSegment{{"a/3.ts", ""}, {"4.ts", ""}},
+			[][2]string{{"a/3.ts", ""}, {"4.ts", ""}},
 		},
 		"two initialization sections": {
 			"#EXT-X-MAP:URI=\"a.mp4\"\n#EXTINF:2,\n5.m4s\n#EXT-X-KEY:METHOD=NONE\n#EXT-X-MAP:URI=\"b.mp4\"\n#EXTINF:2,\n6.m4s\n",
-			[]listedSegment{{"low/5.m4s", "low/a.mp4"}, {"low/6.m4s", "low/b.mp4"}},
+			[][2]string{{"low/5.m4s", "low/a.mp4"}, {"low/6.m4s", "low/b.mp4"}},
 		},
 	} {
-		segments, err := parseMediaPlaylist(upload{path: "low/index.m3u8", body: []byte("#EXTM3U\n" + testCase.lines)})
+		parsed, err := parseMediaPlaylist(upload{path: "low/index.m3u8", body: []byte("#EXTM3U\n" + testCase.lines)})
+		var segments [][2]string
+		for _, listed := range parsed.segments {
+			segments = append(segments, [2]string{listed.path, listed.initPath})
+		}
 		if err != nil || !slices.Equal(segments, testCase.expected) {
 			t.Errorf("%s: got %v and error %v, expected %v", name, segments, err, testCase.expected)
 		}

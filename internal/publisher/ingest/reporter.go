@@ -3,12 +3,17 @@ package ingest
 import (
 	"log/slog"
 	"maps"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	uploadprotocol "github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
 // errorLogBurst is the number of errors logged at once. After it, one per second is logged.
@@ -36,6 +41,13 @@ type ChannelStatus struct {
 	LateCount          int       `json:"late_count"`
 	DiscontinuityCount int       `json:"discontinuity_count"`
 	LastEntryTime      time.Time `json:"last_entry_time,omitzero"`
+	// IsEnded means that the last entry is the end of the stream.
+	IsEnded bool `json:"ended"`
+	// HasStandby means that a second encoder is ready to take over.
+	HasStandby    bool `json:"standby"`
+	TakeoverCount int  `json:"takeover_count"`
+	// Omissions names what the encoder has sent since the stream began and viewers do not get.
+	Omissions []string `json:"not_carried,omitempty"`
 	ErrorStatus
 }
 
@@ -82,6 +94,46 @@ func (r *reporter) addChannel(channel string) {
 	}
 }
 
+func (r *reporter) removeChannel(channel string) {
+	r.errorCount.DeleteLabelValues(channel)
+	r.eventCount.DeletePartialMatch(prometheus.Labels{"channel": channel})
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.status.Channels, channel)
+}
+
+// reportOmissions logs those of omissions that are new, and returns all of the channel's. The result is immutable.
+func (r *reporter) reportOmissions(channel string, omissions []string) []string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	status := r.status.Channels[channel]
+	for _, omission := range omissions {
+		omission = strings.Join(strings.Fields(strings.ToValidUTF8(omission[:min(len(omission), media.MaxTextLength)], "")), " ")
+		if len(status.Omissions) == uploadprotocol.MaxOmissionCount-1 && !slices.Contains(status.Omissions, omission) {
+			omission = "more than can be listed"
+		}
+		if len(status.Omissions) < uploadprotocol.MaxOmissionCount && !slices.Contains(status.Omissions, omission) {
+			r.logger.Warn("part of the stream is not carried", "channel", channel, "part", omission)
+			status.Omissions = append(slices.Clip(status.Omissions), omission)
+		}
+	}
+	r.status.Channels[channel] = status
+	return status.Omissions
+}
+
+func (r *reporter) reportEncoders(channel string, hasStandby bool, takeoverCount int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	status := r.status.Channels[channel]
+	if takeoverCount > status.TakeoverCount {
+		r.logger.Warn("the encoder on air has failed, and a standby encoder has taken over", "channel", channel)
+	} else if hasStandby != status.HasStandby && r.logLimiter.Allow() {
+		r.logger.Info("standby encoder changes", "channel", channel, "is_ready", hasStandby)
+	}
+	status.HasStandby, status.TakeoverCount = hasStandby, takeoverCount
+	r.status.Channels[channel] = status
+}
+
 // reportError records err for channel, or as a refused request if channel is empty.
 func (r *reporter) reportError(channel string, err error) {
 	r.errorCount.WithLabelValues(channel).Inc()
@@ -107,7 +159,13 @@ func (r *reporter) reportOutput(channel string, submitted output) {
 		*count++
 		r.eventCount.WithLabelValues(channel, kind).Inc()
 	}
-	for _, segment := range submitted.submission.Segments {
+	if status.IsEnded = submitted.submission.IsEnd; status.IsEnded {
+		r.logger.Info("stream ends", "channel", channel)
+		status.Omissions = nil
+		r.status.Channels[channel] = status
+		return
+	}
+	for _, segment := range submitted.submission.Segments[:len(submitted.submission.Renditions)] {
 		if submitted.isLate && segment != nil {
 			increment(&status.LateCount, lateKind)
 		} else if !submitted.isLate && segment == nil {

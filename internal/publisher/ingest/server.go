@@ -3,7 +3,9 @@
 package ingest
 
 import (
-	"bytes"
+	"cmp"
+	"compress/gzip"
+	"compress/zlib"
 	"context"
 	"errors"
 	"fmt"
@@ -11,13 +13,12 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"sync"
+	"strings"
 	"time"
+	"unicode"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/sync/semaphore"
 
-	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/node/telemetry"
 	"github.com/bolero-sports/spillway/internal/publisher"
 	"github.com/bolero-sports/spillway/internal/system/disk"
@@ -28,15 +29,13 @@ import (
 const (
 	// DefaultRenditionDeadline is about half of a viewer's margin.
 	DefaultRenditionDeadline = 700 * time.Millisecond
+	// DefaultEndDelay outlasts the restart of an encoder by a supervisor.
+	DefaultEndDelay = 10 * time.Second
 	// MaxUploadLength holds the one long segment that ffmpeg sends at 8 Mbit/s after an outage of a minute.
 	MaxUploadLength = 64 << 20
 
-	maxChannelCount    = 64
 	maxConnectionCount = 2048
-	// maxBufferedLength bounds the bodies of all uploads in progress.
-	maxBufferedLength = 8 * MaxUploadLength
-	maxPathLength     = 256
-	readChunkLength   = 256 << 10
+	maxPathLength      = 256
 	// idleTimeout allows the upload of an initialization section, which ffmpeg opens one segment before it has the bytes.
 	idleTimeout     = time.Minute
 	headerTimeout   = 10 * time.Second
@@ -56,21 +55,26 @@ type Options struct {
 	Token string
 	// StateDirectory keeps each channel's multivariant playlist and initialization sections.
 	StateDirectory string
-	// SegmentDuration is the encoder's nominal segment duration, and the channels' target duration.
+	// SegmentDuration is the channels' target duration, unless their encoders send longer segments.
 	SegmentDuration time.Duration
 	// RenditionDeadline is how long the first rendition of a segment waits for the others.
 	RenditionDeadline time.Duration
-	Logger            *slog.Logger
+	// EndDelay is how long after EXT-X-ENDLIST an encoder can start again without ending the stream.
+	EndDelay time.Duration
+	Logger   *slog.Logger
 }
 
 // Validate checks the options that a user sets.
 func (o *Options) Validate() error {
-	const minSegmentDuration, maxSegmentDuration = 500 * time.Millisecond, 30 * time.Second
-	if o.SegmentDuration < minSegmentDuration || o.SegmentDuration > maxSegmentDuration {
-		return fmt.Errorf("segment duration must be from %v to %v, got %v", minSegmentDuration, maxSegmentDuration, o.SegmentDuration)
+	const minSegmentDuration = 500 * time.Millisecond
+	if o.SegmentDuration < minSegmentDuration || o.SegmentDuration > maxTargetDuration {
+		return fmt.Errorf("segment duration must be from %v to %v, got %v", minSegmentDuration, maxTargetDuration, o.SegmentDuration)
 	}
 	if o.RenditionDeadline <= 0 || o.RenditionDeadline > maxLateness {
 		return fmt.Errorf("rendition deadline must be positive and at most %v, got %v", maxLateness, o.RenditionDeadline)
+	}
+	if o.EndDelay < 0 {
+		return fmt.Errorf("end delay must not be negative, got %v", o.EndDelay)
 	}
 	return nil
 }
@@ -78,10 +82,7 @@ func (o *Options) Validate() error {
 type server struct {
 	options  Options
 	reporter *reporter
-	buffers  *semaphore.Weighted
-
-	mutex    sync.Mutex
-	channels map[string]*channel
+	channels *registry
 }
 
 // Serve accepts uploads on listener until ctx is cancelled, and then submits the segments that it still holds.
@@ -89,14 +90,12 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	if err := errors.Join(options.Validate(), disk.CreateDirectory(options.StateDirectory)); err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	registry := telemetry.NewRegistry()
-	s := &server{
-		options: options, reporter: newReporter(options.Logger, registry),
-		buffers: semaphore.NewWeighted(maxBufferedLength), channels: make(map[string]*channel),
-	}
-	defer s.closeChannels()
+	metrics := telemetry.NewRegistry()
+	s := &server{options: options, reporter: newReporter(options.Logger, metrics)}
+	s.channels = newRegistry(&s.options, s.reporter)
+	defer s.channels.closeChannels()
 	httpServer := &http.Server{
-		Handler:           s.newHandler(promhttp.HandlerFor(registry, promhttp.HandlerOpts{})),
+		Handler:           s.newHandler(promhttp.HandlerFor(metrics, promhttp.HandlerOpts{})),
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout,
 		ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn),
 	}
@@ -122,16 +121,23 @@ func (s *server) newHandler(metrics http.Handler) http.Handler {
 		{http.MethodPost, "/ingest/{channel}/{path...}"}: s.serveUpload,
 		// Retention belongs to the origin, so an encoder's deletions are acknowledged and ignored.
 		{http.MethodDelete, "/ingest/{channel}/{path...}"}: func(http.ResponseWriter, *http.Request) {},
-		{http.MethodGet, "/status"}:                        s.serveStatus,
-		{http.MethodGet, "/metrics"}:                       metrics.ServeHTTP,
+		// WebDAV clients create each directory before they upload to it.
+		{"MKCOL", "/ingest/{path...}"}:            func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusCreated) },
+		{http.MethodOptions, "/ingest/{path...}"}: serveOptions,
+		{"PROPFIND", "/ingest/{path...}"}:         serveMissingFile,
+		{http.MethodGet, "/ingest/{path...}"}:     serveMissingFile,
+		{http.MethodGet, "/status"}:               s.serveStatus,
+		{http.MethodGet, "/metrics"}:              metrics.ServeHTTP,
 	} {
 		for _, prefix := range []string{"", "/token/{token}"} {
 			mux.HandleFunc(pattern[0]+" "+prefix+pattern[1], func(writer http.ResponseWriter, request *http.Request) {
 				if hasToken(request, s.options.Token) {
 					handler(writer, request)
-				} else {
-					s.refuseRequest(writer, "", http.StatusUnauthorized, fmt.Errorf("request from %s has a missing or wrong token", request.RemoteAddr))
+					return
 				}
+				// Many clients send Basic credentials only after this challenge.
+				writer.Header().Set("WWW-Authenticate", `Basic realm="ingest"`)
+				s.refuseRequest(writer, "", http.StatusUnauthorized, fmt.Errorf("request from %s has a missing or wrong token", request.RemoteAddr))
 			})
 		}
 	}
@@ -157,65 +163,73 @@ func (s *server) serveUpload(writer http.ResponseWriter, request *http.Request) 
 		s.refuseRequest(writer, "", http.StatusRequestURITooLong, fmt.Errorf("file path must have at most %d bytes, got %d", maxPathLength, len(path)))
 		return
 	}
-	target, err := s.getOrAddChannel(request.PathValue("channel"))
+	if strings.ContainsFunc(path, unicode.IsControl) {
+		s.refuseRequest(writer, "", http.StatusBadRequest, fmt.Errorf("file path must have no control characters, got %q", path))
+		return
+	}
+	target, err := s.channels.acquireChannel(request.PathValue("channel"))
 	if err != nil {
 		s.refuseRequest(writer, "", http.StatusBadRequest, err)
 		return
 	}
-	target.beginUpload(path)
-	var body bytes.Buffer
-	defer func() { s.buffers.Release(int64(body.Len())) }()
-	statusCode, err := s.readBody(writer, request, &body)
-	if err != nil {
-		target.abortUpload(path)
-	} else {
-		statusCode, err = http.StatusBadRequest, target.addUpload(upload{path, body.Bytes(), time.Now()})
-	}
-	if err != nil {
+	defer s.channels.releaseChannel(target)
+	if statusCode, err := receiveFile(writer, request, target, path); err != nil {
 		s.refuseRequest(writer, target.name, statusCode, fmt.Errorf("%s: %w", path, err))
 	}
 }
 
-// readBody reads the whole request into body, and acquires body.Len() of s.buffers.
-func (s *server) readBody(writer http.ResponseWriter, request *http.Request, body *bytes.Buffer) (statusCode int, err error) {
-	for {
-		if err := http.NewResponseController(writer).SetReadDeadline(time.Now().Add(idleTimeout)); err != nil {
-			return http.StatusBadRequest, err
-		}
-		length, err := io.CopyN(body, request.Body, readChunkLength)
-		switch {
-		case !s.buffers.TryAcquire(length):
-			body.Truncate(body.Len() - int(length))
-			return http.StatusServiceUnavailable, fmt.Errorf("uploads in progress exceed %d bytes", maxBufferedLength)
-		case body.Len() > MaxUploadLength:
-			return http.StatusRequestEntityTooLarge, fmt.Errorf("file length must be at most %d bytes", MaxUploadLength)
-		case errors.Is(err, io.EOF):
-			return http.StatusOK, nil
-		case err != nil:
-			return http.StatusBadRequest, fmt.Errorf("upload is incomplete after %d bytes: %w", body.Len(), err)
-		}
+func receiveFile(writer http.ResponseWriter, request *http.Request, target *registeredChannel, path string) (statusCode int, err error) {
+	if request.ContentLength > MaxUploadLength {
+		return http.StatusRequestEntityTooLarge, errTooLarge
+	}
+	var reader io.Reader = idleTimeoutReader{request.Body, http.NewResponseController(writer)}
+	switch encoding := strings.ToLower(cmp.Or(request.Header.Get("Content-Encoding"), "identity")); encoding {
+	case "identity":
+	case "gzip", "x-gzip":
+		reader, err = gzip.NewReader(reader)
+	case "deflate":
+		reader, err = zlib.NewReader(reader)
+	default:
+		return http.StatusUnsupportedMediaType, fmt.Errorf("header Content-Encoding must be gzip or deflate, got %.32q", encoding)
+	}
+	if err != nil {
+		return http.StatusBadRequest, fmt.Errorf("decompress body: %w", err)
+	}
+	target.beginUpload(path)
+	body, release, err := readBody(reader, target.uploadMemory)
+	defer release()
+	if err == nil {
+		return http.StatusBadRequest, target.addUpload(upload{path, body, time.Now()})
+	}
+	target.abortUpload(path)
+	switch {
+	case errors.Is(err, errTooLarge):
+		return http.StatusRequestEntityTooLarge, err
+	case errors.Is(err, errOutOfMemory):
+		return http.StatusServiceUnavailable, err
+	default:
+		return http.StatusBadRequest, err
 	}
 }
 
-func (s *server) getOrAddChannel(name string) (*channel, error) {
-	if err := media.ValidateChannelName(name); err != nil {
-		return nil, err
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.channels[name] == nil {
-		if len(s.channels) == maxChannelCount {
-			return nil, fmt.Errorf("channel %q exceeds the limit of %d channels per process", name, maxChannelCount)
-		}
-		s.channels[name] = newChannel(name, &s.options, s.reporter)
-	}
-	return s.channels[name], nil
+// idleTimeoutReader fails a request body that is silent for idleTimeout.
+type idleTimeoutReader struct {
+	body       io.Reader
+	controller *http.ResponseController
 }
 
-func (s *server) closeChannels() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, channel := range s.channels {
-		channel.closeChannel()
+func (r idleTimeoutReader) Read(buffer []byte) (int, error) {
+	if err := r.controller.SetReadDeadline(time.Now().Add(idleTimeout)); err != nil {
+		return 0, err
 	}
+	return r.body.Read(buffer)
+}
+
+func serveOptions(writer http.ResponseWriter, _ *http.Request) {
+	writer.Header().Set("Allow", "OPTIONS, PUT, POST, DELETE, MKCOL")
+}
+
+// serveMissingFile answers an encoder that looks for a file before it uploads one. Uploads cannot be read back.
+func serveMissingFile(writer http.ResponseWriter, _ *http.Request) {
+	writer.WriteHeader(http.StatusNotFound)
 }

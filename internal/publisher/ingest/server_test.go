@@ -55,7 +55,8 @@ func TestRequestsAreCheckedAndRefusalsReported(t *testing.T) {
 		{"PUT", "/ingest/fi.nal/master.m3u8", bearer, twoVariants, 400, `channel name "fi.nal"`},
 		{"PUT", "/ingest/final/" + strings.Repeat("a", 300), bearer, "", 414, "at most 256 bytes, got 300"},
 		{"PUT", "/ingest/final/notes.txt", bearer, "not a segment", 400, "notes.txt: file must be a playlist"},
-		{"PUT", "/ingest/final/master.m3u8", bearer, strings.Repeat(twoVariants, 5), 400, "1 to 8 variants, got 10"},
+		{"PUT", "/ingest/final/a%0Ab.ts", bearer, "", 400, "no control characters"},
+		{"MKCOL", "/ingest/final/low/", bearer, "", 201, ""},
 		{"PUT", "/ingest/final/0.m3u8", bearer, "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-KEY:METHOD=AES-128,URI=\"k\"\n#EXTINF:2,\n0.ts\n", 400, "unencrypted"},
 	} {
 		code, text := sendRequest(t, testCase.method, url+testCase.path, testCase.authorization, strings.NewReader(testCase.body))
@@ -63,8 +64,8 @@ func TestRequestsAreCheckedAndRefusalsReported(t *testing.T) {
 			t.Errorf("%s %s: got %d %q, expected %d with %q", testCase.method, testCase.path, code, text, testCase.expectedCode, testCase.expectedText)
 		}
 	}
-	if status := fetchStatus(t, url); status.Refused.ErrorCount != 6 || status.Channels["final"].ErrorCount != 3 {
-		t.Errorf("status is %+v, expected 6 refused requests and 3 channel errors", status)
+	if status := fetchStatus(t, url); status.Refused.ErrorCount != 7 || status.Channels["final"].ErrorCount != 2 {
+		t.Errorf("status is %+v, expected 7 refused requests and 2 channel errors", status)
 	}
 }
 

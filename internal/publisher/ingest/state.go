@@ -7,18 +7,21 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/google/renameio/v2"
 
 	"github.com/bolero-sports/spillway/internal/system/disk"
 )
 
-const stateVersion = 1
+const stateVersion = 2
 
 // channelState is what an encoder sends only once, and so must survive a restart of this process.
 type channelState struct {
-	Version      int               `json:"version"`
-	Ladder       ladder            `json:"ladder"`
+	Version int `json:"version"`
+	// Ladder is the only ladder of a version 1 file. Ladders has one for each multivariant playlist.
+	Ladder       []variant         `json:"ladder"`
+	Ladders      map[string]ladder `json:"ladders,omitempty"`
 	InitSections map[string][]byte `json:"init_sections"`
 	// Checksum covers the other fields. It is nil in a file of the first release.
 	Checksum *uint32 `json:"checksum,omitempty"`
@@ -35,7 +38,10 @@ func (c *channel) getStatePath() string {
 }
 
 func (c *channel) saveState() error {
-	state := channelState{Version: stateVersion, Ladder: c.assembler.declaredLadder, InitSections: make(map[string][]byte)}
+	state := channelState{Version: stateVersion, Ladders: make(map[string]ladder), InitSections: make(map[string][]byte)}
+	for path, declared := range c.catalog.multivariants {
+		state.Ladders[path] = declared.ladder
+	}
 	for path, file := range c.catalog.initSections {
 		state.InitSections[path] = file.body
 	}
@@ -50,6 +56,8 @@ func (c *channel) saveState() error {
 	return disk.SyncDirectory(c.options.StateDirectory)
 }
 
+func (c *channel) removeState() error { return os.RemoveAll(c.getStatePath()) }
+
 func (c *channel) loadState() error {
 	data, err := os.ReadFile(c.getStatePath())
 	if errors.Is(err, os.ErrNotExist) {
@@ -61,13 +69,19 @@ func (c *channel) loadState() error {
 	if err := json.Unmarshal(data, &state); err != nil {
 		return fmt.Errorf("%s: %w", c.getStatePath(), err)
 	}
-	if state.Version != stateVersion {
-		return fmt.Errorf("%s: version must be %d, got %d", c.getStatePath(), stateVersion, state.Version)
+	if state.Version < 1 || state.Version > stateVersion {
+		return fmt.Errorf("%s: version must be from 1 to %d, got %d", c.getStatePath(), stateVersion, state.Version)
 	}
 	if state.Checksum != nil && *state.Checksum != state.computeChecksum() {
 		return fmt.Errorf("%s: content does not match its checksum", c.getStatePath())
 	}
-	c.assembler.declaredLadder = state.Ladder
+	if len(state.Ladder) > 0 {
+		// Version 1 did not keep the playlist's path, and no upload has this one.
+		c.catalog.addMultivariant("/", ladder{Variants: state.Ladder}, time.Time{})
+	}
+	for path, declared := range state.Ladders {
+		c.catalog.addMultivariant(path, declared, time.Time{})
+	}
 	for path, body := range state.InitSections {
 		c.catalog.addInitSection(upload{path: path, body: body})
 	}

@@ -33,11 +33,14 @@ func LoadOrCreateToken(path string) (string, error) {
 	return token, nil
 }
 
-// hasToken reports whether request has expected in its path or as a bearer token.
+// hasToken reports whether request has expected in its path, as a bearer token, or as the password of Basic authentication.
 func hasToken(request *http.Request, expected string) bool {
 	token := request.PathValue("token")
 	if scheme, credential, _ := strings.Cut(request.Header.Get("Authorization"), " "); token == "" && strings.EqualFold(scheme, "Bearer") {
 		token = strings.TrimSpace(credential)
+	}
+	if _, password, isBasic := request.BasicAuth(); token == "" && isBasic {
+		token = password
 	}
 	return subtle.ConstantTimeCompare([]byte(token), []byte(expected)) == 1
 }

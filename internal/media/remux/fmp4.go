@@ -2,6 +2,7 @@ package remux
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"time"
 
@@ -34,7 +35,10 @@ func ParseFMP4(initSection, body []byte) (*Clip, error) {
 			}
 		}
 	}
-	return newClip(media.ContainerFMP4, tracks, initSection, body)
+	return newClip(&Clip{
+		Container: media.ContainerFMP4, tracks: tracks, initSection: initSection, body: body, events: copyEvents(body),
+		unknownTrackCount: len(extractBoxes(initSection, "moov/trak/tkhd")) - len(tracks),
+	})
 }
 
 func parseInitSection(initSection []byte) ([]*track, error) {
@@ -47,24 +51,32 @@ func parseInitSection(initSection []byte) ([]*track, error) {
 		if initTrack.TimeScale == 0 {
 			return nil, fmt.Errorf("time scale of track %d must be positive, got 0", initTrack.ID)
 		}
-		tracks = append(tracks, &track{
-			codec: describeInitCodec(initTrack.Codec), isVideo: initTrack.Codec.IsVideo(),
-			timeScale: int64(initTrack.TimeScale), initTrack: initTrack,
-		})
+		if initTrack.Codec == nil {
+			continue
+		}
+		added := &track{codec: describeCodec(initTrack.Codec), kind: kindAudio, timeScale: int64(initTrack.TimeScale), initTrack: initTrack}
+		if initTrack.Codec.IsVideo() {
+			added.kind = kindVideo
+		}
+		tracks = append(tracks, added)
 	}
-	return tracks, readEditOffsets(initSection, tracks)
+	readEditOffsets(initSection, tracks)
+	for _, box := range extractBoxes(initSection, "moov/mvex/trex") {
+		for _, track := range tracks {
+			if defaults, ok := box.Payload.(*mp4.Trex); ok && track.initTrack.ID == int(defaults.TrackID) {
+				track.defaultDuration = defaults.DefaultSampleDuration
+			}
+		}
+	}
+	return tracks, nil
 }
 
 // readEditOffsets sets each track's editOffset. ffmpeg starts every fMP4 track at
 // time 0 and puts the offset between audio and video into edit lists.
-func readEditOffsets(initSection []byte, tracks []*track) error {
-	moov, trak := mp4.BoxTypeMoov(), mp4.BoxTypeTrak()
-	boxes, err := mp4.ExtractBoxesWithPayload(bytes.NewReader(initSection), nil, []mp4.BoxPath{
-		{moov, mp4.BoxTypeMvhd()}, {moov, trak, mp4.BoxTypeTkhd()}, {moov, trak, mp4.BoxTypeEdts(), mp4.BoxTypeElst()},
-	})
+func readEditOffsets(initSection []byte, tracks []*track) {
 	var movieTimeScale int64
 	var trackID int
-	for _, box := range boxes {
+	for _, box := range extractBoxes(initSection, "moov/mvhd", "moov/trak/tkhd", "moov/trak/edts/elst") {
 		switch payload := box.Payload.(type) {
 		case *mp4.Mvhd:
 			movieTimeScale = int64(payload.Timescale)
@@ -78,7 +90,6 @@ func readEditOffsets(initSection []byte, tracks []*track) error {
 			}
 		}
 	}
-	return err
 }
 
 // computeEditOffset returns the duration of the leading empty edits, minus the media time at which the next edit starts.
@@ -93,25 +104,13 @@ func computeEditOffset(edits *mp4.Elst, movieTimeScale, trackTimeScale int64) ti
 	return offset
 }
 
-func describeInitCodec(codec codecs.Codec) codecDescription {
-	switch codec := codec.(type) {
-	case *codecs.H264:
-		return describeH264(codec.SPS)
-	case *codecs.H265:
-		return describeH265(codec.SPS)
-	case *codecs.MPEG4Audio:
-		return describeAAC(codec.Config.Type)
-	default:
-		return codecDescription{}
-	}
-}
-
 func appendRun(t *track, run *fmp4.PartTrack) {
 	decodeTime := int64(run.BaseTime)
 	for index, source := range run.Samples {
 		isSync := !source.IsNonSyncSample || index == 0 && isRandomAccess(t.initTrack.Codec, source)
-		t.samples = append(t.samples, sample{decodeTime, int64(source.PTSOffset), int64(source.Duration), isSync, source.Payload})
-		decodeTime += int64(source.Duration)
+		duration := int64(cmp.Or(source.Duration, t.defaultDuration))
+		t.samples = append(t.samples, sample{decodeTime, int64(source.PTSOffset), duration, isSync, source.Payload})
+		decodeTime += duration
 	}
 }
 
@@ -142,6 +141,8 @@ func encodeFMP4(tracks []*track, initSection []byte) (_, body []byte, err error)
 		header.Tracks = append(header.Tracks, &initTrack)
 		if len(track.samples) > 0 {
 			fragment.Tracks = append(fragment.Tracks, newRun(track, initTrack.ID, shift))
+			// Sequence numbers need only increase, as the start time does.
+			fragment.SequenceNumber = cmp.Or(fragment.SequenceNumber, uint32(max(track.getSampleTime(0), 0)/(100*time.Millisecond))+1)
 		}
 	}
 	var initBuffer, bodyBuffer seekablebuffer.Buffer
@@ -151,8 +152,6 @@ func encodeFMP4(tracks []*track, initSection []byte) (_, body []byte, err error)
 		}
 		initSection = initBuffer.Bytes()
 	}
-	// Sequence numbers need only increase, as the start time does.
-	fragment.SequenceNumber = uint32(max(tracks[0].getSampleTime(0), 0)/(100*time.Millisecond)) + 1
 	if err := fragment.Marshal(&bodyBuffer); err != nil {
 		return nil, nil, fmt.Errorf("write fMP4 segment: %w", err)
 	}

@@ -15,7 +15,7 @@ import (
 // encodeSample returns a segment of 6 sync samples of 1 s each, from firstTick of a 90 kHz clock.
 func encodeSample(t testing.TB, container media.Container, firstTick int64) (initSection, body []byte) {
 	source := &track{
-		timeScale: mpegTSTimeScale,
+		kind: kindAudio, timeScale: mpegTSTimeScale,
 		stream:    &astits.PMTElementaryStream{StreamType: astits.StreamTypeMPEG1Audio},
 		initTrack: &fmp4.InitTrack{TimeScale: mpegTSTimeScale, Codec: &codecs.Opus{ChannelCount: 2}},
 	}
@@ -47,11 +47,11 @@ func TestSegmentAcrossTimestampWrapIsSplit(t *testing.T) {
 func checkSplit(t *testing.T, clip *Clip) {
 	sampleCount := 0
 	for _, part := range clip.Split(2*time.Second, 2499*time.Millisecond) {
-		sampleCount += len(part.tracks[0].samples)
+		sampleCount += len(part.getMainTrack().samples)
 		_, _, _ = part.Merge(part).Encode()
 	}
-	if sampleCount != len(clip.tracks[0].samples) {
-		t.Errorf("parts have %d samples, expected %d", sampleCount, len(clip.tracks[0].samples))
+	if sampleCount != len(clip.getMainTrack().samples) {
+		t.Errorf("parts have %d samples, expected %d", sampleCount, len(clip.getMainTrack().samples))
 	}
 }
 
@@ -72,5 +72,18 @@ func FuzzParseFMP4(f *testing.F) {
 		if clip, err := ParseFMP4(initSection, body); err == nil {
 			checkSplit(t, clip)
 		}
+	})
+}
+
+func FuzzParsePackedAudioAndText(f *testing.F) {
+	f.Add([]byte("ID3\x04\x00\x00\x00\x00\x00\x01a\xff\xf1\x4c\x40\x01\x3f\xfc\x01\x02"))
+	f.Add([]byte("WEBVTT\nX-TIMESTAMP-MAP=LOCAL:00:00.000,MPEGTS:9000\n\n00:01.000 --> 00:02.000\nGoal\n"))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if clip, err := ParsePackedAudio(body, 0); err == nil {
+			checkSplit(t, clip)
+			_, _ = clip.ConvertAudio(media.ContainerFMP4)
+		}
+		ParseWebVTT(body, 0)
+		_, _ = ParseFMP4Text(body, body)
 	})
 }

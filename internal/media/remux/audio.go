@@ -1,0 +1,117 @@
+package remux
+
+import (
+	"time"
+
+	"github.com/asticode/go-astits"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/ac3"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/eac3"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg1audio"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+)
+
+const (
+	adtsHeaderLength = 7
+	eac3BlockSamples = 256
+)
+
+// audioFrame describes one frame of a format that has a header in each frame.
+type audioFrame struct {
+	streamType                      astits.StreamType
+	codecName                       string
+	length, sampleCount, sampleRate int
+	// mp4Codec is nil if the frame cannot be converted to fMP4. Otherwise mp4Payload is its sample.
+	mp4Codec   codecs.Codec
+	mp4Payload []byte
+}
+
+func (f audioFrame) getDuration() time.Duration {
+	return convertTicks(int64(f.sampleCount), int64(f.sampleRate))
+}
+
+// parseAudioFrame describes the complete frame that begins data.
+func parseAudioFrame(data []byte) (audioFrame, bool) {
+	for _, parse := range []func([]byte) audioFrame{parseADTSFrame, parseMPEGAudioFrame, parseDolbyFrame} {
+		if frame := parse(data); frame.length > 0 && frame.length <= len(data) && frame.sampleRate > 0 {
+			return frame, true
+		}
+	}
+	return audioFrame{}, false
+}
+
+func parseADTSFrame(data []byte) audioFrame {
+	if len(data) < adtsHeaderLength {
+		return audioFrame{}
+	}
+	length := int(data[3]&0x03)<<11 | int(data[4])<<3 | int(data[5])>>5
+	var packets mpeg4audio.ADTSPackets
+	if length > len(data) || packets.Unmarshal(data[:length]) != nil || len(packets) != 1 {
+		return audioFrame{}
+	}
+	packet := packets[0]
+	codec := &codecs.MPEG4Audio{Config: mpeg4audio.AudioSpecificConfig{Type: packet.Type, SampleRate: packet.SampleRate, ChannelConfig: packet.ChannelConfig}}
+	return audioFrame{astits.StreamTypeAACAudio, describeCodec(codec).name, length, mpeg4audio.SamplesPerAccessUnit, packet.SampleRate, codec, packet.AU}
+}
+
+func parseMPEGAudioFrame(data []byte) audioFrame {
+	var header mpeg1audio.FrameHeader
+	if header.Unmarshal(data) != nil {
+		return audioFrame{}
+	}
+	codec := &codecs.MPEG1Audio{SampleRate: header.SampleRate, ChannelCount: 2}
+	if header.ChannelMode == mpeg1audio.ChannelModeMono {
+		codec.ChannelCount = 1
+	}
+	// The header's FrameLen assumes the 1,152 samples of MPEG-1.
+	length := header.SampleCount() / 8 * header.Bitrate / header.SampleRate
+	if header.Padding {
+		length++
+	}
+	return audioFrame{astits.StreamTypeMPEG1Audio, describeCodec(codec).name, length, header.SampleCount(), header.SampleRate, codec, data[:min(length, len(data))]}
+}
+
+func parseDolbyFrame(data []byte) audioFrame {
+	var enhanced eac3.SyncInfo
+	if enhanced.Unmarshal(data) == nil {
+		frame := audioFrame{streamType: astits.StreamTypeEAC3Audio, codecName: "ec-3", length: enhanced.FrameSize(), sampleRate: enhanced.SampleRate()}
+		// A dependent or further substream adds channels to the same samples.
+		if enhanced.Strmtyp != 1 && enhanced.Substreamid == 0 {
+			frame.sampleCount = enhanced.NumBlocks() * eac3BlockSamples
+		}
+		return frame
+	}
+	var info ac3.SyncInfo
+	if info.Unmarshal(data) != nil {
+		return audioFrame{}
+	}
+	return audioFrame{streamType: astits.StreamTypeAC3Audio, codecName: "ac-3", length: info.FrameSize(), sampleCount: ac3.SamplesPerFrame, sampleRate: info.SampleRate()}
+}
+
+// listAudioFrames returns the leading frames of a PES packet's payload.
+func listAudioFrames(payload []byte) (frames []audioFrame) {
+	for frame, ok := parseAudioFrame(payload); ok; frame, ok = parseAudioFrame(payload) {
+		frames, payload = append(frames, frame), payload[frame.length:]
+	}
+	return frames
+}
+
+// convertToFMP4 returns an MPEG-TS audio track with one sample per frame.
+func convertToFMP4(source *track) (*track, bool) {
+	converted := &track{kind: kindAudio, codec: source.codec}
+	for _, packet := range source.samples {
+		frames := listAudioFrames(packet.payload)
+		if source.stream == nil || len(frames) == 0 || frames[0].mp4Codec == nil {
+			return nil, false
+		}
+		converted.timeScale = int64(frames[0].sampleRate)
+		converted.initTrack = &fmp4.InitTrack{ID: 1, TimeScale: uint32(converted.timeScale), Codec: frames[0].mp4Codec}
+		decodeTime := convertToTicks(convertTicks(packet.decodeTime, source.timeScale), converted.timeScale)
+		for _, frame := range frames {
+			converted.samples = append(converted.samples, sample{decodeTime, 0, int64(frame.sampleCount), true, frame.mp4Payload})
+			decodeTime += int64(frame.sampleCount)
+		}
+	}
+	return converted, converted.initTrack != nil
+}

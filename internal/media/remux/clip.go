@@ -1,0 +1,323 @@
+// Package remux reads, splits and merges MPEG-TS, fMP4, packed audio and subtitle segments without decoding their media.
+package remux
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/asticode/go-astits"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
+
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+var errNoSamples = errors.New("segment has no audio or video samples")
+
+// Clip is the media of one segment. It is immutable.
+type Clip struct {
+	Container media.Container
+	// tracks is not empty. Video comes first, then audio, then data. The first track with samples defines the Clip's times.
+	tracks []*track
+	// initSection and body are the bytes that the Clip was parsed from, as long as they describe it.
+	initSection, body []byte
+	// events holds the emsg boxes of an fMP4 Clip.
+	events []byte
+	// unknownTrackCount counts the fMP4 tracks that only initSection and body have, because their codec is not recognized.
+	unknownTrackCount int
+}
+
+type trackKind uint8
+
+const (
+	kindVideo trackKind = iota
+	kindAudio
+	// kindData is an MPEG-TS stream of PES packets, such as ID3. kindSections is one of tables, such as
+	// SCTE-35; each of its samples is a whole transport packet, at the start of the Clip.
+	kindData
+	kindSections
+)
+
+type track struct {
+	codec     codecDescription
+	kind      trackKind
+	timeScale int64
+	samples   []sample
+
+	// stream and streamID describe an MPEG-TS track.
+	stream   *astits.PMTElementaryStream
+	streamID uint8
+	// initTrack describes an fMP4 track, and editOffset is the shift of its edit list.
+	initTrack  *fmp4.InitTrack
+	editOffset time.Duration
+	// defaultDuration is that of an fMP4 sample whose fragment gives none.
+	defaultDuration uint32
+}
+
+// sample is an fMP4 sample or a PES packet. Its times are in units of the track's timeScale.
+type sample struct {
+	decodeTime         int64
+	presentationOffset int64
+	duration           int64
+	isSync             bool
+	payload            []byte
+}
+
+// Description is what a playlist says about a Clip. A change of it is a discontinuity.
+type Description struct {
+	// Codecs is an RFC 6381 list, or empty if a codec is not recognized.
+	Codecs        string
+	Width, Height int
+	// Configuration identifies what an fMP4 initialization section tells a decoder, without its statistics.
+	Configuration string
+}
+
+// newClip sorts and validates the tracks of clip.
+func newClip(clip *Clip) (*Clip, error) {
+	slices.SortStableFunc(clip.tracks, func(a, b *track) int { return cmp.Compare(a.kind, b.kind) })
+	if clip.getMainTrack() == nil {
+		return nil, errNoSamples
+	}
+	return clip, nil
+}
+
+// getMainTrack returns the track that defines the Clip's times. It is nil only after WithoutSamples.
+func (c *Clip) getMainTrack() *track {
+	for _, candidate := range c.tracks {
+		if len(candidate.samples) > 0 && candidate.kind <= kindAudio {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// HasVideo reports whether the Clip has a video track.
+func (c *Clip) HasVideo() bool { return c.tracks[0].kind == kindVideo }
+
+// BeginsWithSync reports whether the first sample is marked as decodable by itself.
+func (c *Clip) BeginsWithSync() bool { return c.getMainTrack().samples[0].isSync }
+
+// LosesTracks reports whether Encode omits tracks of the encoder's segment.
+func (c *Clip) LosesTracks() bool { return c.unknownTrackCount > 0 && c.body == nil }
+
+// GetStart returns the presentation time of the first sample.
+func (c *Clip) GetStart() time.Duration { return c.getMainTrack().getSampleTime(0) }
+
+// GetDuration returns the time from the first sample to the end of the last. It is 0 for one MPEG-TS video frame.
+func (c *Clip) GetDuration() time.Duration {
+	main := c.getMainTrack()
+	return main.measureSamples(len(main.samples))
+}
+
+// WithDuration returns a Clip whose last frame is shown until duration. Containers
+// omit or guess that time. The result is c if it has no frames, or one after duration.
+func (c *Clip) WithDuration(duration time.Duration) *Clip {
+	video := *c.getMainTrack()
+	video.samples = slices.Clone(video.samples)
+	last := &video.samples[len(video.samples)-1]
+	last.duration = video.samples[0].decodeTime + convertToTicks(duration, video.timeScale) - last.decodeTime
+	if video.kind != kindVideo || last.duration <= 0 {
+		return c
+	}
+	changed := *c
+	changed.tracks = append([]*track{&video}, c.tracks[1:]...)
+	return &changed
+}
+
+// GetFrameRate returns the frames per second of most frames, to three decimal places, or 0 without video.
+func (c *Clip) GetFrameRate() float64 {
+	if durations := c.listFrameDurations(); len(durations) > 0 && durations[len(durations)/2] > 0 {
+		return math.Round(1000*float64(c.tracks[0].timeScale)/float64(durations[len(durations)/2])) / 1000
+	}
+	return 0
+}
+
+// HasMissingFrames reports whether a few frames are absent from video that otherwise has a constant frame rate.
+func (c *Clip) HasMissingFrames() bool {
+	durations := c.listFrameDurations()
+	if len(durations) == 0 {
+		return false
+	}
+	limit := durations[0] * 3 / 2
+	return durations[len(durations)*3/4] < limit && durations[len(durations)-1] > limit
+}
+
+// listFrameDurations returns the durations of the video frames in ascending order.
+func (c *Clip) listFrameDurations() (durations []int64) {
+	if c.HasVideo() {
+		for _, frame := range c.tracks[0].samples {
+			durations = append(durations, frame.duration)
+		}
+	}
+	slices.Sort(durations)
+	return durations
+}
+
+// Describe returns the Clip's codecs and picture size.
+func (c *Clip) Describe() Description {
+	description := Description{Width: c.tracks[0].codec.width, Height: c.tracks[0].codec.height}
+	var names []string
+	for _, track := range c.tracks {
+		if track.kind <= kindAudio {
+			names = append(names, track.codec.name)
+		}
+		if header := track.initTrack; header != nil {
+			configuration, _ := json.Marshal([]any{header.ID, header.TimeScale, header.Codec}) // No codec has a field that can fail.
+			description.Configuration += string(configuration)
+		}
+	}
+	if !slices.Contains(names, "") {
+		description.Codecs = strings.Join(names, ",")
+	}
+	return description
+}
+
+// Encode returns the segment, which for fMP4 begins with an initialization section
+// of initLength bytes. A Clip that was neither split nor merged keeps the encoder's bytes.
+func (c *Clip) Encode() (segment []byte, initLength int, err error) {
+	initSection, body := c.initSection, c.body
+	switch {
+	case body != nil:
+	case c.Container == media.ContainerMPEGTS:
+		body, err = encodeMPEGTS(c.tracks)
+	default:
+		initSection, body, err = encodeFMP4(c.tracks, initSection)
+		body = slices.Concat(c.events, body)
+	}
+	return slices.Concat(initSection, body), len(initSection), err
+}
+
+// Merge returns a Clip in which the tracks of audio, which has the same Container, replace the audio of c.
+func (c *Clip) Merge(audio *Clip) *Clip {
+	tracks := slices.Concat(slices.DeleteFunc(slices.Clone(c.tracks), func(t *track) bool { return t.kind == kindAudio }), audio.tracks)
+	slices.SortStableFunc(tracks, func(a, b *track) int { return cmp.Compare(a.kind, b.kind) })
+	return &Clip{
+		Container: c.Container, tracks: tracks, events: slices.Concat(c.events, audio.events),
+		unknownTrackCount: c.unknownTrackCount + audio.unknownTrackCount,
+	}
+}
+
+// WithoutSamples returns an argument for Merge that declares the tracks of c while they pause.
+func (c *Clip) WithoutSamples() *Clip {
+	empty := &Clip{Container: c.Container}
+	for _, source := range c.tracks {
+		declared := *source
+		declared.samples = nil
+		empty.tracks = append(empty.tracks, &declared)
+	}
+	return empty
+}
+
+// Split cuts a Clip that is longer than maxDuration into parts of about
+// targetDuration, at sync samples where it can. Only a single sample can remain longer.
+func (c *Clip) Split(targetDuration, maxDuration time.Duration) []*Clip {
+	var parts []*Clip
+	for c.GetDuration() > maxDuration && len(c.getMainTrack().samples) > 1 {
+		var head *Clip
+		head, c = c.cutAt(c.getMainTrack().findCut(targetDuration, maxDuration))
+		parts = append(parts, head)
+	}
+	return append(parts, c)
+}
+
+// CutBefore returns the samples of an audio Clip that begin before cutTime, and the others. A part without samples is nil.
+func (c *Clip) CutBefore(cutTime time.Duration) (head, tail *Clip) {
+	switch cutIndex := c.getMainTrack().countSamplesBefore(cutTime); cutIndex {
+	case 0:
+		return nil, c
+	case len(c.getMainTrack().samples):
+		return c, nil
+	default:
+		return c.cutAt(cutIndex)
+	}
+}
+
+// Append returns a Clip with the samples of c and then those of next, or nil if their encodings differ.
+func (c *Clip) Append(next *Clip) *Clip {
+	if c.Container != next.Container || c.Describe() != next.Describe() || c.getMainTrack().editOffset != next.getMainTrack().editOffset {
+		return nil
+	}
+	joined := &Clip{
+		Container: c.Container, initSection: c.initSection, events: slices.Concat(c.events, next.events), unknownTrackCount: c.unknownTrackCount,
+		// Packed audio has a data track only in the segments with metadata.
+		tracks: slices.Clone(slices.MaxFunc([][]*track{c.tracks, next.tracks}, func(a, b []*track) int { return len(a) - len(b) })),
+	}
+	for index, first := range c.tracks[:min(len(c.tracks), len(next.tracks))] {
+		whole := *first
+		whole.samples = slices.Concat(first.samples, next.tracks[index].samples)
+		// An fMP4 run has only one decode time, so the sample before missing media lasts until the next.
+		if count := len(first.samples); 0 < count && count < len(whole.samples) {
+			last := &whole.samples[count-1]
+			last.duration = max(whole.samples[count].decodeTime-last.decodeTime, last.duration)
+		}
+		joined.tracks[index] = &whole
+	}
+	return joined
+}
+
+// cutAt splits the main track before cutIndex, and the others at the same time.
+func (c *Clip) cutAt(cutIndex int) (head, tail *Clip) {
+	head = &Clip{Container: c.Container, initSection: c.initSection, unknownTrackCount: c.unknownTrackCount, events: c.events}
+	tail = &Clip{Container: c.Container, initSection: c.initSection, unknownTrackCount: c.unknownTrackCount}
+	main := c.getMainTrack()
+	for _, whole := range c.tracks {
+		headCount := cutIndex
+		if whole != main {
+			headCount = whole.countSamplesBefore(main.getSampleTime(cutIndex))
+		}
+		first, second := *whole, *whole
+		first.samples, second.samples = whole.samples[:headCount], whole.samples[headCount:]
+		head.tracks, tail.tracks = append(head.tracks, &first), append(tail.tracks, &second)
+	}
+	return head, tail
+}
+
+// findCut returns the index of the sync sample nearest to targetDuration within
+// maxDuration, or else of the first sample from targetDuration on. t has at least 2 samples.
+func (t *track) findCut(targetDuration, maxDuration time.Duration) int {
+	getDistance := func(index int) time.Duration { return (t.measureSamples(index) - targetDuration).Abs() }
+	syncIndex, targetIndex := 0, 1
+	for index := 1; index < len(t.samples) && t.measureSamples(index) <= maxDuration; index++ {
+		if t.samples[index].isSync && (syncIndex == 0 || getDistance(index) < getDistance(syncIndex)) {
+			syncIndex = index
+		}
+		if t.measureSamples(targetIndex) < targetDuration {
+			targetIndex = index
+		}
+	}
+	return cmp.Or(syncIndex, targetIndex)
+}
+
+// countSamplesBefore returns the number of leading samples that begin before cutTime.
+func (t *track) countSamplesBefore(cutTime time.Duration) int {
+	count := 0
+	for count < len(t.samples) && t.getSampleTime(count) < cutTime {
+		count++
+	}
+	return count
+}
+
+// getSampleTime returns a presentation time, which is comparable between tracks.
+func (t *track) getSampleTime(index int) time.Duration {
+	return convertTicks(t.samples[index].decodeTime+t.samples[index].presentationOffset, t.timeScale) + t.editOffset
+}
+
+// measureSamples returns the duration of the samples before endIndex.
+func (t *track) measureSamples(endIndex int) time.Duration {
+	last := t.samples[endIndex-1]
+	return convertTicks(last.decodeTime+last.duration-t.samples[0].decodeTime, t.timeScale)
+}
+
+// convertTicks avoids the overflow of ticks times 1e9, which a 90 kHz clock reaches after 28 hours.
+func convertTicks(ticks, timeScale int64) time.Duration {
+	return time.Duration(ticks/timeScale)*time.Second + time.Duration(ticks%timeScale)*time.Second/time.Duration(timeScale)
+}
+
+// convertToTicks is the inverse of convertTicks, and rounds to the nearest tick.
+func convertToTicks(duration time.Duration, timeScale int64) int64 {
+	return int64(duration/time.Second)*timeScale + int64(math.Round((duration%time.Second).Seconds()*float64(timeScale)))
+}

@@ -1,0 +1,115 @@
+package remux
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/asticode/go-astits"
+
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+const (
+	id3HeaderLength = 10
+	// id3TimestampOwner names the ID3 frame that holds the time of a packed audio segment (RFC 8216, section 3.4).
+	id3TimestampOwner = "com.apple.streaming.transportStreamTimestamp\x00"
+	// id3TimestampTagLength is the size of a tag with only that frame.
+	id3TimestampTagLength = 2*id3HeaderLength + len(id3TimestampOwner) + 8
+	// packedPacketTicks is the audio per PES packet, 200 ms. A packet per frame would be padded by half its size.
+	packedPacketTicks = mpegTSTimeScale / 5
+	audioStreamID     = 0xc0
+	privateStreamID   = 0xbd
+)
+
+// id3Descriptor is the metadata_descriptor of an ID3 stream in MPEG-TS.
+var id3Descriptor = &astits.Descriptor{Tag: 0x26, Length: 13, Unknown: &astits.DescriptorUnknown{Tag: 0x26, Content: []byte("\xff\xffID3 \xffID3 \x00\x0f")}}
+
+// IsPackedAudio reports whether body begins with an ID3 tag or an audio frame.
+func IsPackedAudio(body []byte) bool {
+	_, isFrame := parseAudioFrame(body)
+	return isFrame || measureID3Tag(body) > 0
+}
+
+// ParsePackedAudio converts AAC, MP3, AC-3 or E-AC-3 frames and their ID3 tags to an MPEG-TS
+// Clip. Its start is the timestamp's value nearest to expectedStart, or expectedStart if it has none.
+func ParsePackedAudio(body []byte, expectedStart time.Duration) (*Clip, error) {
+	audio := &track{kind: kindAudio, timeScale: mpegTSTimeScale}
+	metadata := &track{kind: kindData, timeScale: mpegTSTimeScale, streamID: privateStreamID, stream: &astits.PMTElementaryStream{
+		StreamType: astits.StreamTypeMetadata, ElementaryStreamDescriptors: []*astits.Descriptor{id3Descriptor},
+	}}
+	start, elapsed := convertToTicks(expectedStart, mpegTSTimeScale), time.Duration(0)
+	for rest := body; len(rest) > 0; {
+		if length := measureID3Tag(rest); length > 0 {
+			_, timestamp, _ := bytes.Cut(rest[:length], []byte(id3TimestampOwner))
+			if len(timestamp) >= 8 && elapsed == 0 {
+				start += subtractTimestamps(int64(binary.BigEndian.Uint64(timestamp)), start)
+			}
+			if timestamp == nil || length > id3TimestampTagLength {
+				metadata.samples = append(metadata.samples, sample{decodeTime: start + convertToTicks(elapsed, mpegTSTimeScale), payload: rest[:length]})
+			}
+			rest = rest[length:]
+			continue
+		}
+		frame, ok := parseAudioFrame(rest)
+		if !ok {
+			return nil, fmt.Errorf("packed audio has no complete AAC, MP3, AC-3 or E-AC-3 frame at byte %d", len(body)-len(rest))
+		}
+		audio.stream, audio.codec = &astits.PMTElementaryStream{StreamType: frame.streamType}, codecDescription{name: frame.codecName}
+		appendPackedFrame(audio, rest[:frame.length], start+convertToTicks(elapsed, mpegTSTimeScale), start+convertToTicks(elapsed+frame.getDuration(), mpegTSTimeScale))
+		rest, elapsed = rest[frame.length:], elapsed+frame.getDuration()
+	}
+	audio.streamID = audioStreamID
+	if len(audio.samples) > 0 && audio.stream.StreamType >= astits.StreamTypeAC3Audio {
+		audio.streamID = privateStreamID
+	}
+	if len(metadata.samples) == 0 {
+		return newClip(&Clip{Container: media.ContainerMPEGTS, tracks: []*track{audio}})
+	}
+	return newClip(&Clip{Container: media.ContainerMPEGTS, tracks: []*track{audio, metadata}})
+}
+
+func appendPackedFrame(audio *track, frame []byte, start, end int64) {
+	if count := len(audio.samples); count == 0 || audio.samples[count-1].duration >= packedPacketTicks && end > start {
+		audio.samples = append(audio.samples, sample{decodeTime: start, isSync: true})
+	}
+	last := &audio.samples[len(audio.samples)-1]
+	last.payload, last.duration = append(last.payload, frame...), end-last.decodeTime
+}
+
+// measureID3Tag returns the length of the complete ID3v2 tag that begins data, or 0.
+func measureID3Tag(data []byte) int {
+	if len(data) < id3HeaderLength || !bytes.HasPrefix(data, []byte("ID3")) {
+		return 0
+	}
+	length := 0
+	for _, digit := range data[6:id3HeaderLength] {
+		length = length<<7 | int(digit&0x7f)
+	}
+	if length += id3HeaderLength; length > len(data) {
+		return 0
+	}
+	return length
+}
+
+// ConvertAudio returns an audio Clip in container. It converts AAC and MP3 from MPEG-TS to fMP4, and puts ID3 tags into emsg boxes.
+func (c *Clip) ConvertAudio(container media.Container) (*Clip, error) {
+	if c.Container == container {
+		return c, nil
+	}
+	converted := &Clip{Container: container}
+	for _, source := range c.tracks {
+		if source.kind == kindData && source.stream.StreamType == astits.StreamTypeMetadata {
+			for _, tag := range source.samples {
+				converted.events = appendID3Event(converted.events, tag)
+			}
+		} else if audio, ok := convertToFMP4(source); ok {
+			converted.tracks = append(converted.tracks, audio)
+		} else {
+			return nil, errors.New("audio must have the container of the video, unless it is AAC or MP3 beside fMP4 video")
+		}
+	}
+	return newClip(converted)
+}

@@ -1,0 +1,240 @@
+package ingest
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/remux"
+	"github.com/bolero-sports/spillway/internal/publisher"
+)
+
+// endDuration is that of the entry that ends a stream, which is not played.
+const endDuration = time.Millisecond
+
+// submittedSlot is what a late rendition needs to know about its entry.
+type submittedSlot struct {
+	// index is the spool's. The caller of takeOutputs sets it and isSpooled.
+	index     uint64
+	isSpooled bool
+	variants  []variant
+	// header is the Submission without segments, and isFilled marks the renditions that are no gaps.
+	header   publisher.Submission
+	isFilled []bool
+}
+
+// output is a Submission to make. A late one fills gaps of the slot's earlier Submission.
+type output struct {
+	submission *publisher.Submission
+	slot       *submittedSlot
+	isLate     bool
+}
+
+// encoding is what is known of a track's media.
+type encoding struct {
+	remux.Description
+	container media.Container
+	// frameRate is measured once, so that it is the same in every entry.
+	frameRate float64
+}
+
+// updateEncoding records the media of track, and reports whether it has changed. A codec that is unknown, as in a pause, is no change.
+func (a *assembler) updateEncoding(track string, clip *remux.Clip) (isChanged bool) {
+	previous, wasKnown := a.encodings[track]
+	current := encoding{clip.Describe(), clip.Container, previous.frameRate}
+	if current.Codecs == "" && previous.Configuration == current.Configuration {
+		current.Description = previous.Description
+	}
+	previous.Codecs = cmp.Or(previous.Codecs, current.Codecs)
+	if isChanged = wasKnown && current != previous; isChanged || current.frameRate == 0 {
+		current.frameRate = clip.GetFrameRate()
+	}
+	a.encodings[track] = current
+	return isChanged
+}
+
+func (a *assembler) submitSlot(pending *slot, tracks ladder) {
+	isNewLadder := pending.epoch != a.lastEpoch || !tracks.hasSameTracks(a.activeLadder)
+	if isNewLadder {
+		tracks = tracks.withMeasuredBitrates(pending.parts)
+		a.resetTracks(pending, tracks)
+	} else {
+		tracks = tracks.withBitratesOf(a.activeLadder)
+	}
+	pending.submission = &submittedSlot{variants: tracks.Variants, isFilled: make([]bool, len(tracks.Variants))}
+	if tracks.isEmpty() {
+		return
+	}
+	submission := &publisher.Submission{
+		Channel: a.channel, Duration: pending.duration, TargetDuration: max(a.aligner.targetDuration, pending.targetDuration), Discontinuity: isNewLadder,
+		Renditions: make([]media.Rendition, len(tracks.Variants)), Segments: make([][]byte, len(tracks.Variants)),
+		Program: media.Program{
+			ProgramTime: a.computeProgramTime(pending, tracks.Variants), Tags: a.collectTags(pending, tracks.Variants), Declarations: tracks.Declarations,
+		},
+	}
+	for index, listed := range tracks.Variants {
+		if clip := a.encodeRendition(pending, index, submission); clip != nil {
+			isChanged := a.updateEncoding(listed.Track, clip)
+			submission.Discontinuity, a.container = submission.Discontinuity || isChanged || pending.parts[listed.Track].isDiscontinuity, clip.Container
+		}
+		current, rendition := a.encodings[listed.Track], &submission.Renditions[index]
+		rendition.Bitrate, rendition.Codecs, rendition.FrameRate = listed.Bitrate, cmp.Or(current.Codecs, listed.Codecs), cmp.Or(listed.FrameRate, current.frameRate)
+		rendition.Width, rendition.Height, rendition.AudioGroup, rendition.Attributes = current.Width, current.Height, listed.AudioGroup, listed.Attributes
+	}
+	submission.Container = cmp.Or(a.container, media.ContainerMPEGTS)
+	for _, listed := range tracks.Alternates {
+		a.appendTrack(pending, listed, submission)
+	}
+	a.activeLadder, a.lastEpoch, a.nextProgramTime = tracks, pending.epoch, submission.ProgramTime.Add(pending.duration)
+	a.lastHeader = newGapSubmission(submission)
+	pending.submission.header = *a.lastHeader
+	a.outputs = append(a.outputs, output{submission, pending.submission, false})
+	a.reportUnusedTracks(pending)
+	releaseClips(pending)
+}
+
+// resetTracks forgets what does not apply to a new ladder.
+func (a *assembler) resetTracks(first *slot, tracks ladder) {
+	for track := range a.encodings {
+		if !tracks.hasTrack(track) {
+			delete(a.encodings, track)
+			delete(a.pausedAudio, track)
+		}
+	}
+	if first.epoch != a.lastEpoch {
+		for _, queue := range a.textQueues {
+			queue.removeSentCues()
+		}
+	}
+}
+
+func (a *assembler) reportUnusedTracks(submitted *slot) {
+	for track, part := range submitted.parts {
+		// A standby encoder's first segments can precede its multivariant playlist.
+		if part.clip != nil && !a.activeLadder.hasTrack(track) && a.lastUnusedTracks[track] {
+			a.recordOmission("the track %s, which is not in the channel's ladder", track)
+		}
+	}
+	clear(a.lastUnusedTracks)
+	for track := range submitted.parts {
+		a.lastUnusedTracks[track] = !a.activeLadder.hasTrack(track)
+	}
+}
+
+// newGapSubmission returns a copy of submission without segments.
+func newGapSubmission(submission *publisher.Submission) *publisher.Submission {
+	header := *submission
+	header.Renditions, header.Segments = slices.Clone(header.Renditions), make([][]byte, len(header.Segments))
+	return &header
+}
+
+// appendTrack adds an alternate track and its segment to submission.
+func (a *assembler) appendTrack(source *slot, listed alternate, submission *publisher.Submission) {
+	track := listed.Track
+	var segment []byte
+	switch queue, part := a.textQueues[listed.Path], source.parts[listed.Path]; {
+	case track.IsEmbedded:
+	case track.Kind == media.TrackAudio:
+		if part.clip != nil {
+			clip, err := part.clip.ConvertAudio(submission.Container)
+			if err == nil {
+				submission.Discontinuity = a.updateEncoding(listed.Path, clip) || submission.Discontinuity
+				segment, track.InitLength, err = a.encodeClip(listed.Path, clip)
+			}
+			a.recordError(listed.Path, err)
+		}
+		track.Container, track.Codecs = submission.Container, a.encodings[listed.Path].Codecs
+	case queue != nil:
+		segment, track.InitLength = queue.takeSegment(source)
+		track.Container, track.Codecs = queue.format.Container, queue.format.Codecs
+	default:
+		track.Container, segment = media.ContainerWebVTT, []byte("WEBVTT\n\n")
+	}
+	track.Bitrate = max(1, source.parts[listed.Path].bitrate)
+	submission.Tracks, submission.Segments = append(submission.Tracks, track), append(submission.Segments, segment)
+}
+
+func (a *assembler) submitLate(target *slot) {
+	submission := newGapSubmission(&target.submission.header)
+	hasSegment := false
+	for index := range submission.Renditions {
+		hasSegment = a.encodeRendition(target, index, submission) != nil || hasSegment
+	}
+	if hasSegment {
+		a.outputs = append(a.outputs, output{submission, target.submission, true})
+	}
+	releaseClips(target)
+}
+
+// submitEnd ends the stream after the last Submission.
+func (a *assembler) submitEnd() {
+	if a.lastHeader != nil {
+		end := a.lastHeader
+		end.Duration, end.Discontinuity, end.ProgramTime, end.Tags, end.IsEnd = endDuration, false, a.nextProgramTime, "", true
+		a.outputs, a.lastHeader = append(a.outputs, output{end, &submittedSlot{}, false}), nil
+	}
+	a.aligner.discardAudio(func(queuedAudio) bool { return true })
+	a.beginEncoder()
+}
+
+// encodeRendition puts the segment at index into submission and returns its media, if source has it and it is not submitted yet.
+func (a *assembler) encodeRendition(source *slot, index int, submission *publisher.Submission) *remux.Clip {
+	listed := source.submission.variants[index]
+	if source.submission.isFilled[index] || source.parts[listed.Track].clip == nil {
+		return nil
+	}
+	source.submission.isFilled[index] = true
+	clip := a.mergeAudio(source, listed)
+	segment, initLength, err := a.encodeClip(listed.Track, clip)
+	if err == nil && submission.Container != media.ContainerSynthetic && submission.Container != clip.Container {
+		err = errors.New("all renditions must have the same container")
+	}
+	if err != nil {
+		a.recordError(listed.Track, err)
+		return nil
+	}
+	submission.Container, submission.Segments[index], submission.Renditions[index].InitLength = clip.Container, segment, initLength
+	return clip
+}
+
+// mergeAudio returns a variant's media. While its separate audio pauses, that track is declared without samples.
+func (a *assembler) mergeAudio(source *slot, listed variant) *remux.Clip {
+	video, audio := source.parts[listed.Track].clip, source.parts[listed.AudioTrack].clip
+	if audio == nil {
+		audio = a.pausedAudio[listed.AudioTrack]
+	} else if converted, err := audio.ConvertAudio(video.Container); err != nil {
+		a.recordOmission("the track %s: %v", listed.AudioTrack, err)
+		return video
+	} else {
+		audio, a.pausedAudio[listed.AudioTrack] = converted, converted.WithoutSamples()
+	}
+	if audio == nil || audio.Container != video.Container {
+		return video
+	}
+	return video.Merge(audio)
+}
+
+func (a *assembler) encodeClip(track string, clip *remux.Clip) (segment []byte, initLength int, err error) {
+	if clip.LosesTracks() {
+		a.recordOmission("an fMP4 track with an unknown codec in %s", track)
+	}
+	if segment, initLength, err = clip.Encode(); err == nil && len(segment) > media.MaxSegmentLength {
+		err = fmt.Errorf("segment length must be at most %d bytes, got %d", media.MaxSegmentLength, len(segment))
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	return segment, initLength, nil
+}
+
+// releaseClips frees the media of a slot without gaps.
+func releaseClips(submitted *slot) {
+	if !slices.Contains(submitted.submission.isFilled, false) {
+		for track := range submitted.parts {
+			submitted.parts[track] = trackPart{}
+		}
+	}
+}

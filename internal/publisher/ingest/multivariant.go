@@ -1,0 +1,126 @@
+package ingest
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+// audioOnlyCodecs matches an RFC 6381 list of audio formats.
+var audioOnlyCodecs = regexp.MustCompile(`(?i)^((mp4a\.[^,]+|ac-3|ec-3|opus|flac),?)+$`)
+
+var trackKinds = map[string]media.TrackKind{"AUDIO": media.TrackAudio, "SUBTITLES": media.TrackSubtitles, "CLOSED-CAPTIONS": media.TrackCaptions}
+
+// ladderParser converts a multivariant playlist.
+type ladderParser struct {
+	ladder
+	playlistPath string
+	omissions    []string
+}
+
+// parseLadder returns the ladder that file declares, and what it has to omit. A packager's first playlist can have no variants.
+func parseLadder(file upload) (ladder, []string) {
+	parser := ladderParser{playlistPath: file.path}
+	var streamAttributes attributeList
+	for line := range strings.Lines(string(file.body)) {
+		line = strings.TrimSpace(line)
+		switch name, value, _ := strings.Cut(line, ":"); {
+		case line == "":
+		case name == "#EXT-X-STREAM-INF":
+			streamAttributes = parseAttributes(value)
+		case name == "#EXT-X-MEDIA":
+			parser.addAlternate(parseAttributes(value))
+		case line[0] != '#':
+			parser.addVariant(line, streamAttributes)
+		case shouldPassTag(line, &parser.omissions):
+			parser.Declarations = appendTag(parser.Declarations, line, parser.recordOmission)
+		}
+	}
+	parser.selectVariants()
+	parser.selectAlternates()
+	parser.embedSingleAudio()
+	return parser.ladder, parser.omissions
+}
+
+func (p *ladderParser) recordOmission(format string, arguments ...any) {
+	p.omissions = append(p.omissions, fmt.Sprintf(format, arguments...))
+}
+
+// limitText returns text, or "" if an entry cannot hold it.
+func (p *ladderParser) limitText(text string) string {
+	if len(text) > media.MaxTextLength || strings.Contains(text, "\r") {
+		p.recordOmission("attributes that are not one line of at most %d bytes: %.32q", media.MaxTextLength, text)
+		return ""
+	}
+	return text
+}
+
+func (p *ladderParser) addVariant(uri string, attributes attributeList) {
+	// A playlist repeats a variant for each audio group that it can play with.
+	if track := resolvePath(p.playlistPath, uri); !p.hasVariant(track) && len(p.Variants) < maxTrackCount {
+		p.Variants = append(p.Variants, variant{
+			Track: track, Codecs: p.limitText(attributes.getValue("CODECS")), AudioGroup: p.limitText(attributes.getValue("AUDIO")),
+			Bitrate: int64(cmp.Or(attributes.getNumber("AVERAGE-BANDWIDTH"), attributes.getNumber("BANDWIDTH"))), FrameRate: attributes.getNumber("FRAME-RATE"),
+			Attributes: p.limitText(attributes.formatOthers("BANDWIDTH", "AVERAGE-BANDWIDTH", "CODECS", "RESOLUTION", "FRAME-RATE", "AUDIO", "VIDEO", "PATHWAY-ID", "PROGRAM-ID")),
+		})
+	}
+}
+
+func (p *ladderParser) addAlternate(attributes attributeList) {
+	kind, isKnown := trackKinds[attributes.getValue("TYPE")]
+	if !isKnown || len(p.Alternates) == media.MaxTrackCount {
+		p.recordOmission("the track %q: a channel carries %d audio and text tracks, and no alternate video", attributes.getValue("NAME"), media.MaxTrackCount)
+		return
+	}
+	added := alternate{Track: media.Track{
+		Kind: kind, Group: p.limitText(attributes.getValue("GROUP-ID")), Name: p.limitText(attributes.getValue("NAME")),
+		Language: p.limitText(attributes.getValue("LANGUAGE")), IsDefault: attributes.getValue("DEFAULT") == "YES", IsEmbedded: true,
+	}}
+	added.Attributes = p.limitText(attributes.formatOthers("TYPE", "GROUP-ID", "NAME", "LANGUAGE", "DEFAULT", "URI"))
+	if uri := attributes.getValue("URI"); uri != "" {
+		added.Path, added.IsEmbedded = resolvePath(p.playlistPath, uri), false
+	}
+	p.Alternates = append(p.Alternates, added)
+}
+
+func (p *ladderParser) selectVariants() {
+	// ffmpeg also lists each audio track as a variant of its own.
+	if others := slices.DeleteFunc(slices.Clone(p.Variants), func(v variant) bool { return p.hasAudioTrack(v.Track) }); len(others) > 0 {
+		p.Variants = others
+	}
+	// Every viewer starts at the lowest rendition, which therefore must have a picture if any has.
+	hasVideo := slices.ContainsFunc(p.Variants, func(v variant) bool { return !audioOnlyCodecs.MatchString(v.Codecs) })
+	p.Variants = slices.DeleteFunc(p.Variants, func(v variant) bool {
+		isOmitted := hasVideo && audioOnlyCodecs.MatchString(v.Codecs)
+		if isOmitted {
+			p.recordOmission("the audio-only variant %s", v.Track)
+		}
+		return isOmitted
+	})
+	p.sortVariants()
+	for len(p.Variants) > media.MaxRenditionCount {
+		// Removing every other variant from the middle keeps the ladder's range.
+		index := 1 + (len(p.Variants)-media.MaxRenditionCount)*2%(len(p.Variants)-2)
+		p.recordOmission("the variant %s: a channel carries %d", p.Variants[index].Track, media.MaxRenditionCount)
+		p.Variants = slices.Delete(p.Variants, index, index+1)
+	}
+}
+
+func (p *ladderParser) selectAlternates() {
+	p.Alternates = slices.DeleteFunc(p.Alternates, func(a alternate) bool {
+		isUnused := a.Kind == media.TrackAudio && !slices.ContainsFunc(p.Variants, func(v variant) bool { return v.AudioGroup == a.Group })
+		if isUnused && len(p.Variants) > 0 {
+			p.recordOmission("the audio track %q: each variant plays with its first audio group, and none with %q", a.Name, a.Group)
+		}
+		return isUnused
+	})
+	for index := range p.Alternates {
+		if listed := &p.Alternates[index]; p.hasVariant(listed.Path) {
+			listed.Path, listed.IsEmbedded = "", true
+		}
+	}
+}

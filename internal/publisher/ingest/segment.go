@@ -1,0 +1,59 @@
+package ingest
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/remux"
+)
+
+// parsedSegment is an upload with its media. Either text or the part's clip is set.
+type parsedSegment struct {
+	trackSegment
+	part trackPart
+	text *remux.Text
+}
+
+// parseSegment reads segment. Timestamps that wrap get the value nearest to expectedStart.
+func parseSegment(segment trackSegment, expectedStart time.Duration) (*parsedSegment, error) {
+	parsed := &parsedSegment{trackSegment: segment, part: trackPart{track: segment.track, digest: media.ComputeDigest(segment.body)}}
+	var clip *remux.Clip
+	var err error
+	switch classifyFile(segment.upload) {
+	case kindWebVTT:
+		parsed.text = remux.ParseWebVTT(segment.body, expectedStart)
+	case kindPackedAudio:
+		clip, err = remux.ParsePackedAudio(segment.body, expectedStart)
+	case kindFMP4:
+		if parsed.text, err = remux.ParseFMP4Text(segment.initSection, segment.body); parsed.text == nil && err == nil {
+			clip, err = remux.ParseFMP4(segment.initSection, segment.body)
+		}
+	default:
+		clip, err = remux.ParseMPEGTS(segment.body, expectedStart)
+	}
+	if err != nil || clip == nil {
+		return parsed, err
+	}
+	if isListedDurationBetter(segment.listing.duration, clip.GetDuration()) {
+		clip = clip.WithDuration(segment.listing.duration)
+	}
+	if duration := clip.GetDuration(); duration <= 0 || duration > maxOutage {
+		return nil, fmt.Errorf("segment duration must be positive and at most %v, got %v", maxOutage, duration)
+	}
+	part := &parsed.part
+	*part = part.withClip(clip)
+	part.uploadDuration, part.bitrate = part.duration, int64(float64(8*len(segment.body))/part.duration.Seconds())
+	part.tags, part.programTime, part.isDiscontinuity = segment.listing.tags, segment.listing.programTime, segment.listing.isDiscontinuity
+	return parsed, nil
+}
+
+// isListedDurationBetter reports whether a playlist knows how long the last frame
+// is shown, which the segment cannot. Some playlists round to whole seconds.
+func isListedDurationBetter(listed, measured time.Duration) bool {
+	tolerance := 50 * time.Millisecond
+	if listed%time.Second == 0 {
+		tolerance = time.Second / 2
+	}
+	return listed > 0 && listed <= maxOutage && (listed-measured).Abs() > tolerance
+}

@@ -1,0 +1,293 @@
+package ingest
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/remux"
+)
+
+const (
+	// maxRunCount bounds the runs of one track: a few encoders and their earlier processes.
+	maxRunCount = 4
+	// minContinuityCount segments show that an encoder continues its MPEG-TS continuity counters.
+	minContinuityCount = 3
+	// reorderWindow is how long a segment can overtake its predecessor.
+	reorderWindow = time.Second
+)
+
+// run is consecutive segments of one track from one encoder process. Redundant
+// encoders may use the same file names, so only timestamps tell their uploads apart.
+type run struct {
+	track   string
+	isOnAir bool
+	// wasOnAir lets a delayed segment of an encoder that has been replaced still fill its gap.
+	wasOnAir      bool
+	end, duration time.Duration
+	digest        media.Digest
+	counters      remux.Counters
+	// continuityCount is the number of consecutive segments that continued counters. Some encoders restart them in each.
+	continuityCount           int
+	creationTime, arrivalTime time.Time
+	// initSection is kept from the first segment, because another encoder can overwrite the file at initPath.
+	initPath    string
+	initSection []byte
+}
+
+type heldSegment struct {
+	*parsedSegment
+	run *run
+}
+
+// switcher passes the segments of one encoder to the assembler, and holds those of the others. When
+// the encoder on air is overdue, the newest other one takes over. It has no I/O or clock. See journal/redundant-encoders.md.
+type switcher struct {
+	assembler *assembler
+	catalog   *catalog
+	runs      map[string][]*run
+	// held is in order of arrival.
+	held []heldSegment
+	// leadTrack and leadTime are the track and arrival of the last segment that kept the channel on air.
+	leadTrack string
+	leadTime  time.Time
+	// takeoverCount counts the changes to an encoder that was already running.
+	takeoverCount int
+}
+
+// getTimeout returns the silence after which an encoder has failed. Viewers have twice that in their buffers.
+func (s *switcher) getTimeout() time.Duration { return s.assembler.aligner.targetDuration * 3 / 2 }
+
+// addSegment passes segment on or holds it.
+func (s *switcher) addSegment(now time.Time, segment trackSegment) {
+	parsed, source, err := s.matchRun(segment)
+	switch {
+	case err != nil:
+		s.assembler.recordError(segment.path, err)
+		return
+	case source != nil && parsed.text == nil && source.digest == parsed.part.digest:
+		// Only a repeat of the previous upload is a duplicate: an encoder that restarts on a file repeats its bytes exactly.
+		return
+	}
+	isOnAir := s.belongsOnAir(now, parsed, source)
+	if source == nil {
+		source = s.addRun(now, segment.track)
+	}
+	source.recordSegment(now, parsed)
+	if !isOnAir {
+		source.isOnAir, source.wasOnAir = false, false
+		s.held = append(slices.DeleteFunc(s.held, func(held heldSegment) bool {
+			return held.arrivalTime.Before(s.leadTime.Add(-s.getTimeout())) || now.Sub(held.arrivalTime) > pendingTimeout
+		}), heldSegment{parsed, source})
+		return
+	}
+	s.passSegment(now, heldSegment{parsed, source})
+	for index := s.findOvertaker(now, source); index >= 0; index = s.findOvertaker(now, source) {
+		overtaker := s.held[index]
+		s.held, source = slices.Delete(s.held, index, index+1), overtaker.run
+		s.passSegment(now, overtaker)
+	}
+}
+
+// matchRun parses segment, and returns the run that it continues or repeats, if any.
+func (s *switcher) matchRun(segment trackSegment) (*parsedSegment, *run, error) {
+	expectedStart := s.assembler.aligner.getEnd()
+	if current := s.findRunOnAir(segment.track); current != nil && current.duration > 0 {
+		expectedStart = current.end
+	}
+	parsed, err := parseSegment(segment, expectedStart)
+	if err != nil {
+		return nil, nil, err
+	}
+	// Encoders that started together have the same timestamps. Their continuity counters decide, and else the one on air wins.
+	var match *run
+	for _, candidate := range s.runs[segment.track] {
+		if parsed.text != nil || candidate.isContinuedBy(parsed) {
+			if match == nil || candidate.isOnAir && (candidate.hasCountersOf(segment.body) || !match.hasCountersOf(segment.body)) ||
+				candidate.hasCountersOf(segment.body) && !match.hasCountersOf(segment.body) {
+				match = candidate
+			}
+		} else if candidate.digest == parsed.part.digest && candidate.isOnAir == candidate.wasOnAir && match == nil {
+			return parsed, candidate, nil
+		}
+	}
+	if match != nil && match.initPath == segment.listing.initPath && !bytes.Equal(match.initSection, segment.initSection) && !segment.listing.isDiscontinuity && parsed.text == nil {
+		segment.initSection = match.initSection
+		parsed, err = parseSegment(segment, expectedStart)
+	}
+	return parsed, match, err
+}
+
+func (r *run) isContinuedBy(segment *parsedSegment) bool {
+	return isNear(r.end, segment.part.start, min(r.duration, segment.part.duration)) && (r.continuityCount < minContinuityCount || r.hasCountersOf(segment.body))
+}
+
+func (r *run) hasCountersOf(body []byte) bool { return maps.Clone(r.counters).Advance(body) }
+
+func (r *run) recordSegment(now time.Time, segment *parsedSegment) {
+	r.end, r.duration, r.digest, r.arrivalTime = segment.part.getEnd(), segment.part.duration, segment.part.digest, now
+	r.initPath, r.initSection = segment.listing.initPath, segment.initSection
+	if r.continuityCount++; !r.counters.Advance(segment.body) {
+		r.continuityCount = 0
+	}
+}
+
+func (s *switcher) addRun(now time.Time, track string) *run {
+	added := &run{track: track, creationTime: now, arrivalTime: now, counters: remux.Counters{}}
+	runs := slices.DeleteFunc(s.runs[track], func(old *run) bool {
+		return !old.isOnAir && now.Sub(old.arrivalTime) > s.assembler.aligner.getMaxLateness()
+	})
+	if len(runs) == maxRunCount {
+		oldestIndex := slices.IndexFunc(runs, func(old *run) bool { return !old.isOnAir })
+		runs = slices.Delete(runs, oldestIndex, oldestIndex+1)
+	}
+	s.runs[track] = append(runs, added)
+	evictOldest(s.runs, 2*maxTrackCount, func(runs []*run) time.Time { return slices.MaxFunc(runs, compareArrivals).arrivalTime })
+	return added
+}
+
+func compareArrivals(a, b *run) int { return a.arrivalTime.Compare(b.arrivalTime) }
+
+func (s *switcher) findRunOnAir(track string) *run {
+	if index := slices.IndexFunc(s.runs[track], func(r *run) bool { return r.isOnAir }); index >= 0 {
+		return s.runs[track][index]
+	}
+	return nil
+}
+
+// belongsOnAir decides on a segment that continues source, which is nil if it continues no run.
+func (s *switcher) belongsOnAir(now time.Time, segment *parsedSegment, source *run) bool {
+	part, timeline := segment.part, s.assembler.aligner
+	current := s.findRunOnAir(segment.track)
+	playlist, onAirPlaylist := s.catalog.findMultivariant(segment.track), s.catalog.findMultivariant(s.leadTrack)
+	switch {
+	case s.leadTrack == "":
+		return true
+	case playlist != onAirPlaylist && (playlist != "" && onAirPlaylist != "" || current == nil && part.hasVideo() && onAirPlaylist != ""):
+		return false
+	case source != nil && source.isOnAir, segment.text != nil:
+		return true
+	case source == nil && current != nil && part.start >= current.end:
+		// An outage of this track explains a jump up to the elapsed time. After one, ffmpeg sends audio in fragments.
+		return !s.isLead(segment) || part.getEnd()-current.end <= now.Sub(current.arrivalTime)+s.getTimeout()-timeline.targetDuration || timeline.findSlot(part) != nil
+	case source != nil && !source.wasOnAir && current != nil && now.Sub(current.arrivalTime) <= s.getTimeout():
+		return false
+	case !s.isLead(segment):
+		return current == nil && playlist == onAirPlaylist || now.Sub(s.leadTime) <= s.getTimeout() && (current == nil || source != nil) && isNear(timeline.getEnd(), part.getEnd(), 2*s.getTimeout())
+	}
+	// The segment can still be a late one, or the first of a rendition. Only a playlist can declare the former.
+	target := timeline.findSlot(part)
+	isListed := playlist != "" || s.assembler.activeLadder.hasTrack(segment.track)
+	if source != nil && source.wasOnAir && current != nil {
+		return target != nil && target.epoch != timeline.epoch
+	}
+	return target != nil && (isListed || target.submission == nil) || current == nil && isListed && timeline.followsLastSlot(part)
+}
+
+// isLead reports whether segment can begin an entry.
+func (s *switcher) isLead(segment *parsedSegment) bool {
+	return segment.part.hasVideo() || segment.text == nil && slices.ContainsFunc(
+		[]ladder{s.catalog.findLadder(segment.track), s.assembler.activeLadder}, func(l ladder) bool { return l.hasVariant(segment.track) })
+}
+
+func (s *switcher) passSegment(now time.Time, segment heldSegment) {
+	// A late segment does not replace the run that has continued without it.
+	if current := s.findRunOnAir(segment.track); current == nil || segment.part.start >= current.end-current.duration && !segment.run.wasOnAir {
+		if current != nil {
+			s.runs[segment.track] = slices.DeleteFunc(s.runs[segment.track], func(r *run) bool { return r == current && r != segment.run })
+		}
+		segment.run.isOnAir, segment.run.wasOnAir = true, true
+	}
+	if s.isLead(segment.parsedSegment) {
+		s.leadTrack, s.leadTime = segment.track, segment.arrivalTime
+	}
+	s.updateLadder(segment.track)
+	s.assembler.addSegment(now, segment.parsedSegment)
+}
+
+// updateLadder gives the assembler the multivariant playlist of the encoder on air, or else that of track.
+func (s *switcher) updateLadder(track string) {
+	if s.leadTrack != "" {
+		track = s.leadTrack
+	}
+	s.assembler.declaredLadder = s.catalog.findLadder(track)
+}
+
+// findOvertaker returns the index of the held segment that follows source on air and has arrived just before it, or -1.
+func (s *switcher) findOvertaker(now time.Time, source *run) int {
+	return slices.IndexFunc(s.held, func(held heldSegment) bool {
+		return source.isOnAir && held.track == source.track && held.run != source && now.Sub(held.run.creationTime) <= reorderWindow &&
+			source.isContinuedBy(held.parsedSegment)
+	})
+}
+
+// findCandidate returns the newest segment that has arrived since the encoder on air last sent one, preferring one that can begin an entry.
+func (s *switcher) findCandidate() (candidate heldSegment, ok bool) {
+	for _, held := range s.held {
+		if !held.arrivalTime.Before(s.leadTime) && held.text == nil && (!ok || s.isLead(held.parsedSegment) || !s.isLead(candidate.parsedSegment)) {
+			candidate, ok = held, true
+		}
+	}
+	return candidate, ok
+}
+
+// getDeadline returns when takeOver must next be called.
+func (s *switcher) getDeadline() (time.Time, bool) {
+	_, ok := s.findCandidate()
+	return s.leadTime.Add(s.getTimeout()), ok
+}
+
+// takeOver puts the newest other encoder on air, from the first segment that it has sent since the last one on air.
+func (s *switcher) takeOver(now time.Time) {
+	candidate, ok := s.findCandidate()
+	if !ok {
+		return
+	}
+	playlist := s.catalog.findMultivariant(candidate.track)
+	held := slices.DeleteFunc(s.held, func(held heldSegment) bool {
+		runs := slices.DeleteFunc(slices.Clone(s.runs[held.track]), func(r *run) bool { return r.isOnAir })
+		return s.catalog.findMultivariant(held.track) != playlist || len(runs) == 0 || held.run.arrivalTime.Before(slices.MaxFunc(runs, compareArrivals).arrivalTime.Add(-reorderWindow)) && held.run != candidate.run
+	})
+	first := held[slices.IndexFunc(held, func(held heldSegment) bool { return held.run == candidate.run && !held.arrivalTime.Before(s.leadTime) })]
+	isBackup := candidate.run.creationTime.Before(s.leadTime)
+	if isBackup {
+		s.takeoverCount++
+	}
+	if previous := s.findRunOnAir(candidate.track); isBackup || previous == nil || first.part.start < previous.end {
+		s.assembler.beginEncoder()
+	}
+	for _, runs := range s.runs {
+		for _, r := range runs {
+			r.isOnAir = false
+		}
+	}
+	s.held, s.leadTrack = nil, ""
+	for _, segment := range held {
+		if segment.text != nil || segment.part.getEnd() > first.part.start+min(first.part.duration/2, minAudioSpan) {
+			s.passSegment(now, segment)
+		}
+	}
+}
+
+// countStandbySegments returns the number and size of the held segments.
+func (s *switcher) countStandbySegments() (count, length int) {
+	for _, held := range s.held {
+		length += len(held.body)
+	}
+	return len(s.held), length
+}
+
+// hasStandby reports whether another encoder is sending beside the one on air.
+func (s *switcher) hasStandby() bool {
+	return slices.ContainsFunc(s.held, func(held heldSegment) bool {
+		return held.run.creationTime.Before(s.leadTime) && held.run.arrivalTime.After(held.run.creationTime) && held.run.arrivalTime.After(s.leadTime.Add(-s.getTimeout()))
+	})
+}
+
+// reset lets the next encoder go on air at once.
+func (s *switcher) reset() {
+	clear(s.runs)
+	s.held, s.leadTrack = nil, ""
+}

@@ -1,0 +1,124 @@
+package ingest
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/bolero-sports/spillway/internal/media/remux"
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+// redundantEncoder sends a segment of two renditions every 2 s. Its frame duration identifies its segments.
+type redundantEncoder struct {
+	directory           string
+	startTime, stopTime time.Duration
+	firstTimestamp      int
+	framesPerSecond     int
+	sendsEndList        bool
+}
+
+// runEncoders returns a letter per entry for the encoder that it is from, with '|' for a discontinuity
+// and '$' for the end of the stream, and the longest interval between two entries.
+func runEncoders(t *testing.T, duration time.Duration, encoders ...redundantEncoder) (timeline string, longestInterval time.Duration) {
+	options, sink := newTestOptions(t)
+	reporter := newReporter(options.Logger, prometheus.NewRegistry())
+	source := &encoder{t, newChannel("final", &options, reporter, &memoryBudget{freeLength: maxHeldMemory}), sink}
+	for _, next := range encoders {
+		go next.pushSegments(source)
+	}
+	lastCount, lastTime := 0, time.Time{}
+	for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(10 * time.Millisecond) {
+		if count := len(sink.listSubmissions()); count > lastCount {
+			longestInterval, lastCount, lastTime = max(longestInterval, time.Since(cmp.Or(lastTime, time.Now()))), count, time.Now()
+		}
+	}
+	for _, submission := range sink.submissions {
+		if submission.IsEnd {
+			timeline += "$"
+			continue
+		}
+		if submission.Discontinuity {
+			timeline += "|"
+		}
+		var letters string
+		for _, segment := range submission.Segments {
+			clip := testutil.RequireValue(remux.ParseMPEGTS(segment, 0))
+			letters += string(rune('a' + slices.IndexFunc(encoders, func(e redundantEncoder) bool { return float64(e.framesPerSecond) == clip.GetFrameRate() })))
+		}
+		if timeline += letters[:1]; letters[0] != letters[1] || len(letters) != 2 {
+			t.Errorf("entry %d has renditions of the encoders %q", len(timeline), letters)
+		}
+	}
+	return timeline, longestInterval
+}
+
+func (e redundantEncoder) pushSegments(target *encoder) {
+	time.Sleep(e.startTime)
+	counters := map[string]remux.Counters{"low": {}, "high": {}}
+	for index := 0; e.startTime+time.Duration(index+1)*2*time.Second <= e.stopTime; index++ {
+		time.Sleep(2 * time.Second)
+		for track, counter := range counters {
+			body := encodeFrames(target.t, (e.firstTimestamp+2*index)*e.framesPerSecond, 2*e.framesPerSecond, time.Second/time.Duration(e.framesPerSecond), 100)
+			counter.Renumber(body)
+			playlist := fmt.Sprintf("#EXTM3U\n#EXTINF:2,\n%d.ts\n#EXTINF:2,\n%d.ts\n", index-1, index)
+			if e.sendsEndList && e.startTime+time.Duration(index+2)*2*time.Second > e.stopTime {
+				playlist += "#EXT-X-ENDLIST\n"
+			}
+			target.putFile(fmt.Sprintf("%s%s/%d.ts", e.directory, track, index), body)
+			target.putFile(e.directory+track+"/index.m3u8", []byte(playlist))
+		}
+		// ffmpeg sends it after the first segments.
+		target.putFile(e.directory+"master.m3u8", []byte(twoVariants))
+	}
+}
+
+func TestBackupEncoderTakesOver(t *testing.T) {
+	const tenth = 100 * time.Millisecond
+	for _, directory := range []string{"", "backup/"} {
+		for _, firstTimestamp := range []int{0, 6, 5000} {
+			for _, delay := range []time.Duration{1 * tenth, 9 * tenth, 19 * tenth, 21 * tenth, 43 * tenth, 75 * tenth} {
+				t.Run(fmt.Sprint(directory, " from ", firstTimestamp, " after ", delay), func(t *testing.T) {
+					synctest.Test(t, func(t *testing.T) {
+						timeline, longestInterval := runEncoders(t, 40*time.Second,
+							redundantEncoder{stopTime: 20 * time.Second, framesPerSecond: 10},
+							redundantEncoder{directory: directory, startTime: delay, stopTime: 36 * time.Second, firstTimestamp: firstTimestamp, framesPerSecond: 5},
+						)
+						// The backup's first segment after the last one on air overlaps it, so no content is missing.
+						if expected := "|" + strings.Repeat("a", 10) + "|" + strings.Repeat("b", 8); timeline != expected || longestInterval > 3010*time.Millisecond {
+							t.Errorf("timeline is %q with up to %v between entries, expected %q with up to 3s", timeline, longestInterval, expected)
+						}
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestEndOfStream(t *testing.T) {
+	first := redundantEncoder{stopTime: 6 * time.Second, framesPerSecond: 10, sendsEndList: true}
+	for name, testCase := range map[string]struct {
+		second   redundantEncoder
+		expected string
+	}{
+		"no other encoder":       {redundantEncoder{}, "|aaa$"},
+		"restart":                {redundantEncoder{startTime: 15 * time.Second, stopTime: 19 * time.Second, framesPerSecond: 5}, "|aaa|bb"},
+		"next stream":            {redundantEncoder{startTime: 20 * time.Second, stopTime: 24 * time.Second, framesPerSecond: 5, sendsEndList: true}, "|aaa$|bb$"},
+		"backup continues":       {redundantEncoder{directory: "b/", startTime: time.Second, stopTime: 11 * time.Second, framesPerSecond: 5}, "|aaa|bbb"},
+		"backup ends afterwards": {redundantEncoder{startTime: time.Second, stopTime: 11 * time.Second, framesPerSecond: 5, sendsEndList: true}, "|aaa|bbb$"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				if timeline, _ := runEncoders(t, time.Minute, first, testCase.second); timeline != testCase.expected {
+					t.Errorf("timeline is %q, expected %q", timeline, testCase.expected)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,84 @@
+package ingest
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/remux"
+)
+
+// maxTextLength bounds the cues that one track holds.
+const maxTextLength = 1 << 20
+
+// textQueue cuts one subtitle track at the slots' boundaries. Cues carry their own
+// times, so one that arrives after its slot has left travels in the next and is still shown in time.
+type textQueue struct {
+	// format is the newest upload without its cues.
+	format      remux.Text
+	cues        []queuedCue
+	arrivalTime time.Time
+	// uploadCredit is the uploads minus the slots since the track last paused. The track is paused if it is negative.
+	uploadCredit int
+}
+
+type queuedCue struct {
+	remux.Cue
+	isSent bool
+}
+
+// addText reports false if the queue is full.
+func (q *textQueue) addText(now time.Time, text *remux.Text) bool {
+	q.format, q.arrivalTime, q.uploadCredit = *text, now, max(q.uploadCredit, 0)+1
+	q.format.Cues = nil
+	length := len(text.Header)
+	for _, queued := range q.cues {
+		length += len(queued.Payload)
+	}
+	for _, cue := range text.Cues {
+		// Each segment that a cue overlaps repeats it.
+		if slices.ContainsFunc(q.cues, func(queued queuedCue) bool { return queued.Cue == cue }) {
+			continue
+		}
+		if length += len(cue.Payload); length > maxTextLength {
+			return false
+		}
+		q.cues = append(q.cues, queuedCue{Cue: cue})
+	}
+	return true
+}
+
+// isUploadImminent reports whether a slot should wait, because the previous one had an upload and this one has none yet.
+func (q *textQueue) isUploadImminent() bool { return q.uploadCredit == 0 }
+
+// takeSegment returns the cues that begin before the end of target and have not been sent or last into it.
+func (q *textQueue) takeSegment(target *slot) (segment []byte, initLength int) {
+	q.uploadCredit = max(q.uploadCredit-1, -1)
+	end := target.start + target.duration
+	segment = bytes.Clone(q.format.Header)
+	if q.format.Container == media.ContainerFMP4 {
+		// A fragment belongs to the slot that it mostly overlaps.
+		initLength, end = len(segment), end-target.duration/2
+	}
+	var remaining []queuedCue
+	for _, cue := range q.cues {
+		// A cue that is too far ahead has another time base, so its arrival decides.
+		isAhead := cue.Start >= end && cue.Start < end+maxOutage
+		if !isAhead && (!cue.isSent || cue.Start < end) {
+			segment, cue.isSent = append(segment, cue.Payload...), true
+		}
+		if isAhead && !cue.isSent || cue.Start < end && cue.End > end {
+			remaining = append(remaining, cue)
+		}
+	}
+	if q.cues = remaining; len(segment) == initLength {
+		return nil, 0
+	}
+	return segment, initLength
+}
+
+// removeSentCues forgets the cues that would be repeated, when the timestamps change.
+func (q *textQueue) removeSentCues() {
+	q.cues = slices.DeleteFunc(q.cues, func(cue queuedCue) bool { return cue.isSent })
+}
