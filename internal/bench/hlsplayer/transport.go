@@ -75,7 +75,7 @@ func (t *Transport) openConnection(host string, sessions tls.ClientSessionCache)
 	context.AfterFunc(t.ctx, func() { socket.Close() })
 	config := t.tlsConfig.Clone()
 	config.NextProtos, config.ClientSessionCache = []string{"h2", "http/1.1"}, sessions
-	connection := tls.Client(socket, config)
+	connection := tls.Client(wrapSocket(socket), config)
 	if err := connection.HandshakeContext(t.ctx); err != nil {
 		socket.Close()
 		return nil, err
