@@ -54,6 +54,8 @@ See docs/reference/scenarios.md for the file format, and docs/guides/bench.md fo
 	flags.StringVar(&f.options.Cluster.Directory, "output-directory", "", "keep the configuration, logs and profiles in this new `directory`")
 	flags.StringSliceVar(&f.options.Profiles, "profile", nil, "write CPU and heap profiles of these `targets`: roles, node names or generator")
 	flags.IntVar(&f.options.ShardCount, "generator-threads", 0, "threads that run viewers; 0 derives the `count` from the cores")
+	flags.BoolVar(&f.options.Playback.WholeSegments, "whole-segments", false, "native viewers play only complete segments, not parts")
+	flags.BoolVar(&f.options.Playback.FixedSpeed, "fixed-speed", false, "native viewers never change their playback speed")
 	flags.StringVar(&f.options.Cluster.Executable, "node-program", "", "run the nodes from this `file`, such as another version of spillway")
 	flags.BoolVar(&f.options.ServesDashboard, "dashboard", false, "serve the live dashboard on loopback and print its address")
 	f.machines = addMachineFlags(command, &f.options)

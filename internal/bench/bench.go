@@ -39,6 +39,7 @@ type Options struct {
 	History io.Writer
 	// ShardCount is the number of generator threads; 0 derives it from the core count.
 	ShardCount int
+	Playback   loadgen.Playback
 	// NewGenerator, if not nil, replaces loadgen.New, as to open the viewers' sockets in another network namespace.
 	NewGenerator func(loadgen.Config) (*loadgen.Generator, error)
 	// Profiles names the nodes, roles or "generator" whose profiles go to the cluster's directory.
@@ -143,6 +144,7 @@ func (r *run) createGenerator() error {
 	}
 	config := loadgen.Config{
 		Scenario:        r.Scenario,
+		Playback:        r.Playback,
 		Start:           r.start,
 		ViewerAddresses: r.cluster.ViewerAddresses,
 		TokenKey:        keys[0],

@@ -39,6 +39,9 @@ func (p *Printer) HandleProgress(at time.Duration, progress report.Progress) {
 	joinTime := "-"
 	if joins := progress.GetJoinTimes(); joins != nil {
 		joinTime = fmt.Sprintf("%.0f ms", joins.P99)
+		if joins.P99 >= report.UnfinishedMilliseconds {
+			joinTime = "never"
+		}
 	}
 	rate := units.Rate(8 * float64(progress.VerifiedBytes-p.verifiedBytes) / p.Interval.Seconds())
 	p.verifiedBytes = progress.VerifiedBytes

@@ -29,11 +29,16 @@ import (
 	"github.com/bolero-sports/spillway/internal/publisher"
 )
 
+// Playback turns off features of native viewers, to measure what each gains.
+type Playback struct {
+	// WholeSegments and FixedSpeed clear viewer.Config.PlaysParts and AdjustsSpeed.
+	WholeSegments, FixedSpeed bool
+}
+
 // Config describes one generator's part of a run.
 type Config struct {
-	// WholeSegments and FixedSpeed turn off viewer.Config.PlaysParts and AdjustsSpeed.
-	WholeSegments, FixedSpeed bool
-	Scenario                  *scenario.Scenario
+	Scenario *scenario.Scenario
+	Playback
 	// Start is time 0 of the scenario.
 	Start time.Time
 	// ViewerAddresses holds the UDP address of each edge and steering node, by node index.

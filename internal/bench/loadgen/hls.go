@@ -15,9 +15,9 @@ import (
 
 const (
 	// minHLSVisitsPerShard is about the audience whose packets one thread forwards in time, at the highest rendition.
-	minHLSVisitsPerShard = 100
+	minHLSVisitsPerShard = 40
 	// coresPerHLSShard leaves the other cores to TLS, the native viewers and the nodes.
-	coresPerHLSShard = 3
+	coresPerHLSShard = 2
 	// hlsRandomStream separates the draws of HLS shards from those of the others.
 	hlsRandomStream = 1 << 16
 )

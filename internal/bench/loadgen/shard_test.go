@@ -42,7 +42,7 @@ regions:
 channels: [{name: match, renditions: [1Mbps, 8Mbps, 9Mbps]}]
 links: [{name: fixed, bandwidth: 10Mbps, rtt: 20ms, queue_depth: 10s}]
 audience: [{viewers: {0s: 0}}]`)
-	config := Config{WholeSegments: true, Scenario: plan, Start: time.Now().Add(time.Hour), TokenKey: make([]byte, auth.MinKeyLength)}
+	config := Config{Playback: Playback{WholeSegments: true}, Scenario: plan, Start: time.Now().Add(time.Hour), TokenKey: make([]byte, auth.MinKeyLength)}
 	for node := range plan.Nodes {
 		config.ViewerAddresses = append(config.ViewerAddresses, netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(node+1)))
 	}

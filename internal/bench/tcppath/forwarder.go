@@ -189,15 +189,18 @@ func (f *Forwarder) scheduleFrame(received frame, owner *slab, isDownstream bool
 	f.packetCount += int64(len(train.Lengths))
 	f.config.ScheduleTrain(train)
 	for first, end := 0, 0; first < len(train.Arrivals); first = end {
-		slot := int64(train.Arrivals[first] >> slotShift)
-		for end < len(train.Arrivals) && int64(train.Arrivals[end]>>slotShift) == slot {
+		slot := getSlot(train.Arrivals[first])
+		for end < len(train.Arrivals) && getSlot(train.Arrivals[end]) == slot {
 			end++
 		}
 		if train.Arrivals[first] != Dropped {
-			f.addDelivery(max(slot+1, f.nextSlot), delivery{received, owner, first, end - first, isDownstream})
+			f.addDelivery(max(slot, f.nextSlot), delivery{received, owner, first, end - first, isDownstream})
 		}
 	}
 }
+
+// getSlot rounds to the nearest slot, because a packet has already waited half of one to be read.
+func getSlot(arrival time.Duration) int64 { return (int64(arrival>>(slotShift-1)) + 1) >> 1 }
 
 func (f *Forwarder) addDelivery(slot int64, added delivery) {
 	list := f.deliveries[slot]
