@@ -67,7 +67,7 @@ func checkPlayback(t *testing.T, submissions []*publisher.Submission, expectedSe
 			stream = append(stream, submission.Segments[index][min(position, 1)*submission.Renditions[index].InitLength:]...)
 		}
 		var warnings bytes.Buffer
-		command := exec.CommandContext(t.Context(), "ffprobe", strings.Fields("-v warning -count_frames -show_entries stream=start_time,nb_read_frames -of default=nw=1:nk=1 -")...)
+		command := exec.CommandContext(t.Context(), "ffprobe", strings.Fields("-v warning -analyzeduration 30M -count_frames -show_entries stream=start_time,nb_read_frames -of default=nw=1:nk=1 -")...)
 		command.Stdin, command.Stderr = bytes.NewReader(stream), &warnings
 		output, err := command.Output()
 		var values []float64
