@@ -107,11 +107,23 @@ func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request,
 		return
 	}
 	edges, ticket := handler.candidates[:min(len(handler.candidates), hlsformat.PathwayCount)], &handler.ticket
-	ticket.Candidates, ticket.Subject, ticket.ExpiresAt = ticket.Candidates[:len(edges)], grant.Subject, grant.AcceptedUntil
+	// A native player may lack Content Steering, and would then use the reserve or the start pathway like any other.
+	isScript := viewerhttp.IsFromScript(request)
+	if isScript {
+		// The released builds of Shaka Player ignore PATHWAY-CLONES, so only a listed edge can take one out of its region.
+		s.updatePlacer(func(now time.Duration) {
+			if reserve, isFound := s.placer.ChooseReserve(now, edges); isFound {
+				edges = append(edges, reserve)
+			}
+		})
+	}
+	ticket.Candidates, ticket.Subject, ticket.ExpiresAt = nil, grant.Subject, grant.AcceptedUntil
+	for _, edge := range edges {
+		ticket.Candidates = append(ticket.Candidates, edge.ID)
+	}
 	playlist := hlsformat.Multivariant{
 		Ticket: hlsformat.SealTicket(keys.ticketCipher, ticket, grant.AcceptedUntil), Edges: edges, Renditions: renditions, ReplayOffset: replayOffset,
-		// A native player may lack Content Steering, and would then stay on this node.
-		HasStartPathway: viewerhttp.IsFromScript(request) && request.URL.Query().Get("start") != "edge" && replayOffset == 0 &&
+		HasStartPathway: isScript && request.URL.Query().Get("start") != "edge" && replayOffset == 0 &&
 			start.canServeJoin(now, join.Channel, edges[0].ID),
 	}
 	header := writer.Header()

@@ -56,6 +56,8 @@ type Options struct {
 	Container       media.Container
 	// Renditions holds each rendition's Width, Height and video Bitrate, in ascending order.
 	Renditions []media.Rendition
+	// HasConstantBitrate pads each rendition to its Bitrate, so that small pictures give segments of a real size.
+	HasConstantBitrate bool
 	// LogOutput receives the messages of ffmpeg and the publisher.
 	LogOutput io.Writer
 }
@@ -138,7 +140,7 @@ func (d *Deployment) startIngest(ctx context.Context, address netip.AddrPort) er
 
 // StartEncoder starts ffmpeg. The previous Encoder must have exited.
 func (d *Deployment) StartEncoder() (err error) {
-	command := newEncoderCommand(d.ingestURL, d.options.Container, d.options.Renditions)
+	command := newEncoderCommand(d.ingestURL, &d.options)
 	command.Stderr = d.options.LogOutput
 	d.Encoder, err = process.Start(command)
 	return err

@@ -17,7 +17,8 @@ const (
 )
 
 // newEncoderCommand returns an ffmpeg command that pushes a test picture with a clock, and a tone, to ingestURL.
-func newEncoderCommand(ingestURL string, container media.Container, renditions []media.Rendition) *exec.Cmd {
+func newEncoderCommand(ingestURL string, options *Options) *exec.Cmd {
+	container, renditions := options.Container, options.Renditions
 	top := renditions[len(renditions)-1]
 	arguments := strings.Fields(fmt.Sprintf(
 		"-nostdin -loglevel warning -re -f lavfi -i testsrc2=size=%dx%d:rate=%d -re -f lavfi -i sine=sample_rate=48000",
@@ -26,6 +27,10 @@ func newEncoderCommand(ingestURL string, container media.Container, renditions [
 	for index, rendition := range renditions {
 		arguments = append(arguments, strings.Fields(fmt.Sprintf("-map 0:v -map 1:a -s:v:%[1]d %[2]dx%[3]d -b:v:%[1]d %[4]d",
 			index, rendition.Width, rendition.Height, rendition.Bitrate))...)
+		if options.HasConstantBitrate {
+			arguments = append(arguments, strings.Fields(fmt.Sprintf("-maxrate:v:%[1]d %[2]d -bufsize:v:%[1]d %[3]d -nal-hrd:v:%[1]d cbr",
+				index, rendition.Bitrate, rendition.Bitrate/2))...)
+		}
 		streamMap = append(streamMap, fmt.Sprintf("v:%[1]d,a:%[1]d", index))
 	}
 	segmentType, extension := "mpegts", "ts"

@@ -51,12 +51,16 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 	viewerhttp.SetOwner(request, r.ticket.Subject)
 	pathway, isFirst := query.Get("_HLS_pathway"), r.route.Primary.ID == 0
 	r.backup = r.self
-	if pathway == hlsformat.FormatPathwayID(r.self.ID) {
+	// A player that meets an error, or ignores a clone, chooses a pathway by itself.
+	if id, err := hlsformat.ParsePathwayID(pathway); err == nil && id == r.self.ID {
 		r.route.Primary = r.self
+	} else if err == nil && slices.Contains(r.ticket.Candidates, id) {
+		r.route.Primary = wire.Candidate{ID: id}
 	} else if isFirst {
 		r.route.Primary.ID = r.ticket.Candidates[0]
 	}
 
+	previousID := r.route.Primary.ID
 	isStarting, ttl := isFirst && pathway == hlsformat.StartPathwayID, manifestTTL
 	if isStarting {
 		ttl = startDuration
@@ -72,11 +76,38 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 		renditionCount = len(recent[len(recent)-1].Renditions)
 	}
 	manifest := r.route.BuildManifest(r.backup, r.ticket.Candidates, renditionCount, ttl)
+	manifest.Priority = append(manifest.Priority, h.listFallbacks(r, previousID)...)
 	if isStarting {
 		manifest.Priority = slices.Insert(manifest.Priority, 0, hlsformat.StartPathwayID)
 	}
 	httpcall.WriteJSON(writer, manifest)
 	return nil
+}
+
+// listFallbacks returns the listed pathways that the route does not use, for a player that ignores clones. Those
+// that work come first, beginning with previousID. A reserve is not polled, because every viewer has another one.
+func (h *Handler) listFallbacks(r *manifestRequest, previousID wire.EdgeID) []string {
+	var working, failed []string
+	needsStatus := !slices.Contains(r.ticket.Candidates, r.route.Primary.ID)
+	for index, id := range r.ticket.Candidates {
+		if id == r.route.Primary.ID || id == r.backup.ID {
+			continue
+		}
+		move, pathwayID := Move{}, hlsformat.FormatPathwayID(id)
+		if id == previousID || needsStatus && index < hlsformat.PathwayCount {
+			status, _ := h.waitForStatus(r.Context(), id)
+			move, _ = status.findMove(r.ticket.Session)
+		}
+		switch {
+		case move.Reason == wire.ReasonFailover || move.Reason == wire.ReasonLeave:
+			failed = append(failed, pathwayID)
+		case id == previousID:
+			working = slices.Insert(working, 0, pathwayID)
+		default:
+			working = append(working, pathwayID)
+		}
+	}
+	return append(working, failed...)
 }
 
 // updateRoute replaces the primary edge if the viewer should move, and the backup if this edge cannot remain it.

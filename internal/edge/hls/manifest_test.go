@@ -11,6 +11,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/testutil"
@@ -73,7 +74,7 @@ func TestManifestMovesViewer(t *testing.T) {
 			startTime := time.Now()
 			time.AfterFunc(time.Second, func() { test.startFault(primary, backup) })
 			manifest := backup.getManifest(ticket, reloadURL.RawQuery+"&_HLS_pathway="+hlsformat.FormatPathwayID(primaryID))
-			if !slices.Equal(manifest.Priority, formatPathways(test.expected...)) || !strings.HasPrefix(manifest.ReloadURI, "https://"+test.expectedHost+"/") {
+			if !slices.Equal(manifest.Priority[:2], formatPathways(test.expected...)) || !strings.HasPrefix(manifest.ReloadURI, "https://"+test.expectedHost+"/") {
 				t.Errorf("%s: manifest %+v, expected the edges %v and the next manifest from %s", name, manifest, test.expected, test.expectedHost)
 			}
 			if delay := time.Since(startTime) - time.Second; (name == "no fault") != (delay > peerPollInterval+peerPollTimeout) {
@@ -104,6 +105,23 @@ func TestStartPathwayLastsForOneManifest(t *testing.T) {
 				t.Errorf("manifest %+v after %s, expected %s first and no delay", manifest, time.Since(startTime), expected)
 			}
 			query = testutil.RequireValue(url.Parse(manifest.ReloadURI)).RawQuery
+		}
+	})
+}
+
+func TestPlayerThatIgnoresClonesReachesItsReserve(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const reserveID = wire.EdgeID(7)
+		backup := startEdgeWithID(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity, backupID)
+		backup.failedEdge.Store(uint64(primaryID))
+		backup.isDraining.Store(true)
+		backup.placement = []wire.Candidate{{ID: 8}, {ID: 9}}
+		ticket := hlsformat.SealTicket(backup.cipher, &auth.Ticket{Channel: testChannel, Candidates: []wire.EdgeID{primaryID, backupID, reserveID}}, time.Now().Add(time.Hour))
+		if actual, expected := backup.getManifest(ticket, "").Priority, formatPathways(8, 9, reserveID, primaryID, backupID); !slices.Equal(actual, expected) {
+			t.Errorf("priority %v, expected %v", actual, expected)
+		}
+		if actual := backup.getManifest(ticket, "edge=8&_HLS_pathway=7").Priority; actual[0] != hlsformat.FormatPathwayID(reserveID) {
+			t.Errorf("priority %v, expected the reserve that the player has chosen first", actual)
 		}
 	})
 }

@@ -13,7 +13,7 @@ import (
 const PlaylistContentType = "application/vnd.apple.mpegurl"
 
 // PathwayCount is the number of edges in a multivariant playlist: a primary and a
-// backup. ffmpeg opens every variant of every pathway, so a third would cost more than it saves.
+// backup. ffmpeg opens every variant of every pathway, so only a script player gets a reserve as well.
 const PathwayCount = 2
 
 // StartPathwayID is the primary edge's pathway, except that the steering node serves its lowest
@@ -30,7 +30,7 @@ var validCodecs = regexp.MustCompile(`^[A-Za-z0-9.,+ -]+$`)
 type Multivariant struct {
 	// Ticket is the result of SealTicket.
 	Ticket string
-	// Edges holds the primary edge and then the backup, if there is one.
+	// Edges holds the primary edge, and then the backup and the reserve, if there are any.
 	Edges      []wire.Candidate
 	Renditions []media.Rendition
 	// ReplayOffset is how far behind the live point playback starts; 0 plays live.
@@ -52,7 +52,7 @@ func (m *Multivariant) Render() []byte {
 	}
 	// The backup serves the steering manifest, because it must outlive the primary.
 	text = fmt.Appendf(text, "#EXT-X-CONTENT-STEERING:SERVER-URI=\"%s\",PATHWAY-ID=\"%s\"\n",
-		route.formatManifestURL(m.Edges[len(m.Edges)-1].HTTPSHost), firstPathwayID)
+		route.formatManifestURL(m.Edges[min(len(m.Edges), PathwayCount)-1].HTTPSHost), firstPathwayID)
 	for _, edge := range m.Edges {
 		text = m.appendPathway(text, FormatPathwayID(edge.ID), func(index int) string { return route.FormatVariantURL(edge.HTTPSHost, index) })
 	}

@@ -77,7 +77,7 @@ type PathwayClone struct {
 	BaseID      string `json:"BASE-ID"`
 	ID          string `json:"ID"`
 	Replacement struct {
-		// Host is all that Shaka Player reads. It cannot change the port, which VariantURIs can.
+		// Host is for players that read nothing else. It cannot change the port, which VariantURIs can.
 		Host        string            `json:"HOST"`
 		VariantURIs map[string]string `json:"PER-VARIANT-URIS"`
 	} `json:"URI-REPLACEMENT"`

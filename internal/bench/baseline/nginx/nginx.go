@@ -34,7 +34,7 @@ http {
 	fastcgi_temp_path temporary;
 	uwsgi_temp_path temporary;
 	scgi_temp_path temporary;
-	open_file_cache max=1000;
+	%s
 	keepalive_requests 1000000000;
 	sendfile on;
 	tcp_nopush on;
@@ -59,6 +59,8 @@ type Options struct {
 	PlainAddress netip.AddrPort
 	// Files maps a URL path to its content.
 	Files map[string][]byte
+	// IsLive lets any page read the files, and lets them change.
+	IsLive bool
 	// PrepareCommand, if not nil, may change the command, as to pin it or run it in a namespace.
 	PrepareCommand func(*exec.Cmd)
 }
@@ -92,7 +94,11 @@ func (s *Server) startProcess(ctx context.Context, options Options) error {
 	if options.PlainAddress.IsValid() {
 		plainListener = fmt.Sprintf("listen %s backlog=4096;", options.PlainAddress)
 	}
-	files := map[string][]byte{"nginx.conf": fmt.Appendf(nil, configFormat, options.Address, plainListener), "server.pem": keyPair}
+	fileSettings := "open_file_cache max=1000;"
+	if options.IsLive {
+		fileSettings = "add_header Access-Control-Allow-Origin *; add_header Cache-Control no-cache;"
+	}
+	files := map[string][]byte{"nginx.conf": fmt.Appendf(nil, configFormat, fileSettings, options.Address, plainListener), "server.pem": keyPair}
 	for urlPath, content := range options.Files {
 		files[filepath.Join("files", urlPath)] = content
 	}
@@ -125,6 +131,9 @@ func (s *Server) waitUntilListening(ctx context.Context) error {
 		return err
 	})
 }
+
+// GetFileDirectory returns the directory that the server publishes.
+func (s *Server) GetFileDirectory() string { return filepath.Join(s.directory, "files") }
 
 // Close kills nginx and deletes its files.
 func (s *Server) Close() {

@@ -1,0 +1,29 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+// ChooseReserve returns an edge of the nearest other region with spare slots that holds none of chosen, for a
+// player that cannot learn new edges later. The edge is charged nothing, because few viewers ever reach it.
+func (p *Placer) ChooseReserve(now time.Duration, chosen []wire.Candidate) (wire.Candidate, bool) {
+	for _, region := range p.remotes {
+		holdsChosen := slices.ContainsFunc(chosen, func(candidate wire.Candidate) bool { return region.pool.edgesByID[candidate.ID] != nil })
+		if holdsChosen || !region.wasAvailableAt(now) {
+			continue
+		}
+		reserve := drawWeighted(p.random, region.pool.edges, func(e *edge) float64 {
+			if !e.isOpen {
+				return 0
+			}
+			return e.capacity
+		})
+		if reserve != nil {
+			return reserve.candidate, true
+		}
+	}
+	return wire.Candidate{}, false
+}

@@ -1,0 +1,251 @@
+package video_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench/cluster"
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
+	"github.com/bolero-sports/spillway/internal/bench/video"
+	"github.com/bolero-sports/spillway/internal/config/units"
+	"github.com/bolero-sports/spillway/internal/edge"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/internal/testutil/browsertest"
+)
+
+// stockPage starts players, and records their segments, their errors and how long their pictures stand still.
+const stockPage = `<!doctype html>
+<script src="hls.js/dist/hls.min.js"></script>
+<script src="shaka-player/dist/shaka-player.compiled.js"></script>
+<body><script>
+const viewers = [];
+function startViewer(code, url) {
+  const video = Object.assign(document.body.appendChild(document.createElement("video")), {muted: true, autoplay: true, width: 128});
+  const player = new Function("video", "url", code + "; return player;")(video, url);
+  const viewer = {video, player, segments: [], errors: [], longestFreeze: 0};
+  const addSegment = (url) => viewer.segments.push({host: new URL(url).host, time: performance.now()});
+  if (player instanceof Hls) {
+    player.on(Hls.Events.FRAG_LOADED, (_, {frag}) => addSegment(frag.url));
+    player.on(Hls.Events.ERROR, (_, error) => error.fatal && viewer.errors.push(error.details));
+  } else {
+    player.getNetworkingEngine().registerResponseFilter((_, {uri}) => { if (/\.(ts|m4s)$/.test(uri)) addSegment(uri); });
+    player.addEventListener("error", ({detail}) => detail.severity === 2 && viewer.errors.push(detail.message));
+  }
+  let position, progressTime;
+  setInterval(() => {
+    if (video.currentTime !== position || video.played.length === 0) [position, progressTime] = [video.currentTime, performance.now()];
+    viewer.longestFreeze = Math.max(viewer.longestFreeze, performance.now() - progressTime);
+  }, 100);
+  viewers.push(viewer);
+}
+</script>`
+
+// maxFreeze separates a stall from the pauses of a browser that shares two cores with a cluster and an encoder.
+const maxFreeze = time.Second
+
+// stockViewer is one unmodified player library on stockPage.
+type stockViewer struct {
+	*browsertest.Page
+	name, variable string
+	isRecommended  bool
+}
+
+// openStockViewers starts hls.js and Shaka Player, each with its default settings and with the lines from the manual.
+func (d *deployment) openStockViewers() (viewers []*stockViewer) {
+	manual := testutil.RequireValue(os.ReadFile(repositoryRoot + "/docs/guides/hls.md"))
+	blocks := regexp.MustCompile("(?s)```js\n(.*?)```").FindAllSubmatch(manual, -1)
+	mux := http.NewServeMux()
+	mux.Handle("/", http.FileServer(http.Dir(repositoryRoot+"/node_modules")))
+	mux.HandleFunc("/{$}", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, stockPage) })
+	server := httptest.NewServer(mux)
+	d.t.Cleanup(server.Close)
+	page := browsertest.OpenPage(d.t, server.URL)
+	for index, player := range []struct{ name, code string }{
+		{"hls.js, default", "const player = new Hls(); player.attachMedia(video); player.loadSource(url)"},
+		{"hls.js, recommended", string(blocks[0][1])},
+		{"Shaka Player, default", "const player = new shaka.Player(); player.attach(video).then(() => player.load(url))"},
+		{"Shaka Player, recommended", string(blocks[1][1])},
+	} {
+		page.RunScript(fmt.Sprintf("startViewer(%q, %q)", player.code, d.JoinURL))
+		viewers = append(viewers, &stockViewer{page, player.name, fmt.Sprintf("viewers[%d]", index), index%2 == 1})
+	}
+	d.t.Cleanup(func() {
+		for _, v := range viewers {
+			if errors := v.getText("$.errors.join()"); errors != "" {
+				d.t.Logf("%s had the errors %s", v.name, errors)
+			}
+		}
+	})
+	return viewers
+}
+
+// expandScript replaces $ by the viewer's object.
+func (v *stockViewer) expandScript(script string) string {
+	return strings.ReplaceAll(script, "$", v.variable)
+}
+
+func (v *stockViewer) getNumber(script string) float64 {
+	return browsertest.Evaluate[float64](v.Page, v.expandScript(script))
+}
+
+func (v *stockViewer) getText(script string) string {
+	return browsertest.Evaluate[string](v.Page, v.expandScript(script))
+}
+
+func (v *stockViewer) getHost() string { return v.getText("$.segments.at(-1).host") }
+
+func (v *stockViewer) takeLongestFreeze() time.Duration {
+	defer v.RunScript(v.expandScript("$.longestFreeze = 0"))
+	return time.Duration(v.getNumber("$.longestFreeze")) * time.Millisecond
+}
+
+// waitUntilAllPlay returns once every viewer has loaded segmentCount more segments, and its picture moves.
+func waitUntilAllPlay(viewers []*stockViewer, segmentCount int) {
+	for _, v := range viewers {
+		v.RunScript(v.expandScript(fmt.Sprintf("$.expectedCount = $.segments.length + %d", segmentCount)))
+	}
+	for _, v := range viewers {
+		v.WaitUntil(v.expandScript("$.segments.length >= $.expectedCount && $.video.played.length > 0"))
+		v.WaitUntil(v.expandScript(fmt.Sprintf("$.video.currentTime > %v", v.getNumber("$.video.currentTime")+0.1)))
+	}
+}
+
+func expectNoFreeze(t *testing.T, viewers []*stockViewer, situation string) {
+	t.Helper()
+	for _, v := range viewers {
+		freeze, errors := v.takeLongestFreeze(), v.getText("$.errors.join()")
+		t.Logf("%s, %s: longest freeze %s", v.name, situation, freeze)
+		if freeze > maxFreeze || errors != "" {
+			t.Errorf("%s, %s: a freeze of %s and the errors %q, expected at most %s and none", v.name, situation, freeze, errors, maxFreeze)
+		}
+	}
+}
+
+// holdSessions keeps count sessions admitted that ask for the top rendition, until the test ends.
+func (d *deployment) holdSessions(count int) {
+	var pollers sync.WaitGroup
+	d.t.Cleanup(pollers.Wait)
+	for range count {
+		playlistURL := listURIs(d.fetchWithCacheControl(d.JoinURL, "no-store"))[len(renditions)-1]
+		testutil.WaitUntil(d.t, "the edge admits a session", func() bool {
+			_, _, err := d.fetchURL(playlistURL)
+			return err == nil
+		})
+		pollers.Go(func() {
+			for d.t.Context().Err() == nil {
+				_, _, _ = d.fetchURL(playlistURL) // a failure only frees capacity
+				time.Sleep(time.Second)
+			}
+		})
+	}
+}
+
+func TestStockPlayersStartOnNearlyFullEdge(t *testing.T) {
+	for name, container := range containers {
+		t.Run(name, func(t *testing.T) {
+			// Not parallel: an encoder that is short of CPU would cause stalls of its own.
+			d := startDeployment(t, container, 1, 10*units.Mbps, 100)
+			d.holdSessions(25)
+			viewers := d.openStockViewers()
+			waitUntilAllPlay(viewers, 6)
+			for _, v := range viewers {
+				if height := int(v.getNumber("$.video.videoHeight")); height > renditions[2].Height {
+					t.Errorf("%s plays height %d, expected at most the %d that its share allows", v.name, height, renditions[2].Height)
+				}
+			}
+			expectNoFreeze(t, viewers, "nearly full edge")
+		})
+	}
+}
+
+func TestStockPlayersSurviveSilentEdgeAndRegionDrain(t *testing.T) {
+	for name, container := range containers {
+		t.Run(name, func(t *testing.T) {
+			d := startDeploymentWithOptions(t, video.Options{
+				Cluster: cluster.Options{SharesEdgePort: true}, EdgeCount: 2, RemoteEdgeCount: 2,
+				EdgeCapacity: units.Gbps, MaxViewers: 100, Container: container,
+			})
+			viewers := d.openStockViewers()
+			waitUntilAllPlay(viewers, 5)
+			expectNoFreeze(t, viewers, "start")
+			for remaining := slices.Clone(viewers); len(remaining) > 0; {
+				remaining = d.silenceEdge(viewers, remaining)
+			}
+			for _, v := range viewers {
+				v.takeLongestFreeze()
+			}
+			d.drainFirstRegion(viewers)
+			expectNoFreeze(t, viewers, "region drain")
+			checkRecommendedPlayersReturnToLive(t, viewers)
+		})
+	}
+}
+
+// drainFirstRegion kills the region's edges once the viewers have left them, and plays on beyond the buffers.
+func (d *deployment) drainFirstRegion(viewers []*stockViewer) {
+	edges := d.Config.Regions[0].Edges
+	for _, node := range edges {
+		response, err := d.AdminClient.Post("https://"+node.Address+edge.DrainPath, "", nil)
+		testutil.RequireSuccess(d.t, err)
+		testutil.RequireSuccess(d.t, response.Body.Close())
+	}
+	for _, v := range viewers {
+		testutil.WaitUntil(d.t, v.name+" has left the region", func() bool {
+			return v.getHost() != edges[0].ViewerAddress && v.getHost() != edges[1].ViewerAddress
+		})
+	}
+	waitUntilAllPlay(viewers, 2)
+	d.StartFault(&cluster.ActiveFault{Fault: scenario.Fault{Action: scenario.ActionKill}, Nodes: []int{0, 1}})
+	waitUntilAllPlay(viewers, 3)
+}
+
+// silenceEdge pauses the edge of remaining[0], checks the viewers on it, and returns the others of remaining.
+func (d *deployment) silenceEdge(viewers, remaining []*stockViewer) []*stockViewer {
+	host := remaining[0].getHost()
+	affected := slices.DeleteFunc(slices.Clone(remaining), func(v *stockViewer) bool { return v.getHost() != host })
+	for _, v := range affected {
+		v.takeLongestFreeze()
+	}
+	faultTime := remaining[0].getNumber("performance.now()")
+	fault := d.startFault(scenario.ActionPause, d.findEdge(host))
+	segment := fmt.Sprintf("$.segments.find((segment) => segment.time > %v && segment.host !== %q)", faultTime, host)
+	for _, v := range affected {
+		v.WaitUntil(v.expandScript(segment))
+	}
+	waitUntilAllPlay(affected, 2)
+	for _, v := range affected {
+		delay := time.Duration(v.getNumber(segment+".time")-faultTime) * time.Millisecond
+		d.t.Logf("%s, silent edge: a segment from another edge after %s, longest freeze %s", v.name, delay, v.takeLongestFreeze())
+		// With default settings, a request that is open at the fault waits for its timeout of 10 s.
+		if limit := map[bool]time.Duration{true: resumeLimit, false: 3 * resumeLimit}[v.isRecommended]; delay > limit {
+			d.t.Errorf("%s resumed after %s, expected at most %s", v.name, delay, limit)
+		}
+	}
+	testutil.RequireSuccess(d.t, d.EndFault(fault))
+	waitUntilAllPlay(viewers, 2)
+	return slices.DeleteFunc(remaining, func(v *stockViewer) bool { return slices.Contains(affected, v) })
+}
+
+// checkRecommendedPlayersReturnToLive seeks back in the buffer, which puts a player behind as a stall would.
+func checkRecommendedPlayersReturnToLive(t *testing.T, viewers []*stockViewer) {
+	viewers = slices.DeleteFunc(slices.Clone(viewers), func(v *stockViewer) bool { return !v.isRecommended })
+	for _, v := range viewers {
+		v.RunScript(v.expandScript("$.video.currentTime -= 4"))
+	}
+	waitUntilAllPlay(viewers, 2)
+	for _, v := range viewers {
+		// The buffer ends with the newest segment.
+		if lag := v.getNumber("$.video.buffered.end($.video.buffered.length - 1) - $.video.currentTime"); lag > 2*media.MaxLiveLagSegments {
+			t.Errorf("%s is %.1f s behind the live point, expected at most %d segments", v.name, lag, media.MaxLiveLagSegments)
+		}
+	}
+}
