@@ -3,9 +3,9 @@
 ## Problem
 
 `spillway bench` reported no violation, but it was written with the product and shares its blind spots: its viewers are state machines in a
-generator, its partitions are in user space, and a kill keeps the page cache. The audit listed the promises from the brief and the docs before
-reading the nodes' code, and built [the campaign](../docs/guarantees.md) with checks of its own. A second pass, by a model that had
-written neither the product nor the campaign, listed the promises again, read every check that had been changed after a failure, and closed the
+generator, its partitions are in user space, and a kill keeps the page cache. The audit listed the promises from the README and the docs before
+reading the nodes' code, and built [the campaign](../docs/guarantees.md) with checks of its own. A second pass, automated and separate from
+the work on both the product and the campaign, listed the promises again, read every check that had been changed after a failure, and closed the
 largest gaps. The runs were on a shared 32 vCPU AMD EPYC guest: at a load average of 30 to over 1,000 in the first pass, and mostly on reserved
 cores in the second.
 
@@ -75,7 +75,7 @@ The second pass found these:
 | `resources` failed for a shield. | Its replay cache, which never filled, followed the faults. See [Soaks](#soaks). | The campaign's cache is 16 MiB. The bound is unchanged. |
 | `live_lag` put a viewer 7.2 s behind that was 5.4 s behind. | It took every segment as 2 s, and an encoder's outage had left one of 0.2 s. | It sums the publisher's durations. |
 
-The last six changes followed a failure, so a model that had not written them read each one. It narrowed the `egress` allowance, which had applied to any fault
+The last six changes followed a failure, so a separate automated review read each one. It narrowed the `egress` allowance, which had applied to any fault
 of the edge, and asked for the measurement of the shield's cache. After the changes, the records of the hung disk and of the late jump still fail.
 
 Wrong guess: we blamed the publisher's 7 s on TCP's backoff after the partition, and then on a lost identity file. The publisher's events showed a retry
@@ -96,7 +96,7 @@ every 500 ms, which is the rhythm of a standby, and the file was intact.
 | `TestFalseLossCostsNoMoreThanTheViewersShare` | No. The code under test computed the bound, with a factor of 1.3 where the docs say 1.15. | A literal bound from 1.15, and the others must lose nothing. The first bound, an equal split, stays dropped: the promise is the viewer's grant. |
 | `TestFullEdgeLowersRenditionsBeforeItRefuses` | No. A floor share of 91% instead of 93% explains 83 viewers, not 82, and 6 early viewers no longer tested the 88% of the capacity page. | It expects 84 and 8. |
 | The congestion tests read the sustained rate. | No. The pacing rate had no bound left. | Both are bounded. |
-| `TestFloorFallsOnlyUnderHeavyLoss` went from 8% to 2% loss. | No. It lost the worst link of the brief. | That case is back. |
+| `TestFloorFallsOnlyUnderHeavyLoss` went from 8% to 2% loss. | No. It lost the worst link that the product must serve. | That case is back. |
 | Two delivery simulations failed 1 of 10 other seeds. | | Both causes were fixed, and each runs on three seeds. |
 | `TestLongFailoverResumesAtNextSegmentAndThenJumps` became two tests. | Yes. It demanded the next segment after a 15 s outage, which contradicts the lag limit. | None |
 
@@ -193,7 +193,7 @@ The edge's delay remained at first, as a stated violation. [Early saves](early-s
 ## Third pass
 
 The second pass had ended with two known violations, and with two checks relaxed in place of a fix. For each we first made the failure frequent, with a plan of only the round that
-triggers it, which takes 5 minutes instead of 30. All four were larger than their one sample had suggested. A model that had written none of the changes then read them, and confirmed that no test had been loosened.
+triggers it, which takes 5 minutes instead of 30. All four were larger than their one sample had suggested. A separate automated review then read the changes, and confirmed that no test had been loosened.
 
 | Symptom | Cause | Fix | Details and tests |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # The baseline
 
-Later versions are measured against the tag `baseline`, commit `2980908`: the first on the main branch that we saw carry
+Later versions are measured against commit `2980908`, the baseline: the first on the main branch that we saw carry
 `scenarios/kickoff.yaml` with a valid run and no violation.
 
     spillway bench scenarios/kickoff.yaml --scale viewers=0.2
