@@ -110,9 +110,9 @@ func (w *workspace) replaceInConfig(old, replacement string) {
 // testDeployment is the result of init, cluster and publish.
 type testDeployment struct {
 	*workspace
-	config  *config.Config
-	secrets secrets.Directory
-	cluster *process.Process
+	config             *config.Config
+	secrets            secrets.Directory
+	cluster, publisher *process.Process
 }
 
 func startDeployment(t *testing.T) *testDeployment {
@@ -126,7 +126,7 @@ func startDeployment(t *testing.T) *testDeployment {
 	d.secrets = secrets.Directory(d.config.SecretsDirectory)
 	d.cluster = d.startCommand("cluster")
 	d.requireCommand("status", "--wait", "1m")
-	d.startCommand("publish", "--channel", testChannel, "--renditions", "100kbps,200kbps", "--history", "6s")
+	d.publisher = d.startCommand("publish", "--channel", testChannel, "--renditions", "100kbps,200kbps", "--history", "6s")
 	return d
 }
 

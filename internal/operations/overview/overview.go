@@ -81,7 +81,7 @@ func Build(regions []config.Region, nodes []Node) *Overview {
 	overview := &Overview{Nodes: slices.DeleteFunc(slices.Clone(nodes), func(node Node) bool { return node.Role == pki.RoleEdge })}
 	steeringByRegion := map[string][]*Node{}
 	for index := range overview.Nodes {
-		if node := &overview.Nodes[index]; node.Steering != nil && node.IsReady {
+		if node := &overview.Nodes[index]; node.Steering != nil {
 			steeringByRegion[node.Region] = append(steeringByRegion[node.Region], node)
 		}
 	}
