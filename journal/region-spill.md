@@ -46,3 +46,44 @@ A full mesh of 120 steering nodes has 4,680 connections, so a node tracks only i
 Its viewers ask the other regions after about 500 ms of silence, and still name the dead region as home, whose summary may be 10 s old.
 A join that names a failed edge is therefore never placed in that edge's region. A new viewer has no such edge to name, so the last
 candidate of every remote ticket is local. Each new viewer of the lost region pays those 500 ms until its steering list is changed.
+
+## Losing a large region
+
+On 088b3df `scenarios/large-region-loss.yaml` refused 407 viewers with room for twice as many. All viewers of the dead region asked the same three regions, and each of those
+tracked only its three nearest neighbors. Viewers now ask three regions at random and take the first answer, and a node tracks as many regions as could take its own audience.
+
+Simulated with `go test ./internal/steering/placement -run 'LargeRegion/^dead' -v`: the dead region has 40% of the audience, nine others end at 75% on average, and their slots end at 120%.
+Three seeds, 2 s after the fault. No row had a refusal.
+
+| Rule of the node that a viewer reaches | Grants over demand | Fullest region |
+|---|---|---|
+| Fill the own region, then the nearest | 0.91 | 1.17 to 1.21 |
+| Fill the own region, then draw by room | 0.92 | 1.18 to 1.20 |
+| **Use half of the own room between reports, then draw by room** | 0.96 to 0.97 | 1.03 to 1.08 |
+
+We expected the draw alone to end the herd. But the near regions win most races and fill themselves, and the others still see their old room and send more.
+
+When only a region's edges die, its steering believes viewers about half of them at most. In the simulation 700 to 1,150 of 2,700 viewers then got three dead candidates, and the slowest took 3.8 s.
+Now an edge that viewers name is probed at once, the last candidate of a failover is in another region, and past that half the viewers who report a failure are placed elsewhere. The slowest takes 1.8 s.
+The last rule by itself only raises the grants from 0.93 to 0.95 of the demand.
+
+With `-full-size` the same tests have 40 regions of 60 edges and 220,500 viewers, a fifth of them in the failed region. Three seeds each of a dead and a cut-off region had no refusal,
+at least 0.998 of the demand 2 s after the fault, and all but 7 viewers at home 40 s after its end.
+
+## Two limits
+
+In `scenarios/mixed-edges.yaml` large edges run out of slots, and small ones out of capacity. The region's utilization averaged both kinds, although no new viewer can reach the capacity of an edge without slots.
+Steering also kept an overloaded region's viewers at home until its last slot, where an edge refuses a burst of joins that it would admit over time. That gave 173 refusals at 65% of the fleet's slots.
+
+Simulated, at that 65%: the share of the fullest edge's floor capacity that is reserved.
+
+| Rule | Fullest edge |
+|---|---|
+| Utilization of the edges with spare slots, and overloaded regions leveled within a factor of 1.25 | 0.51 to 0.54 |
+| Utilization of all edges | 0.60 to 0.61 |
+| No leveling | 0.72 to 0.75 |
+
+So we reversed the decision above not to level overloaded regions. It holds for similar regions, which the factor protects, but not when one serves 0.4 Mbps and its neighbor 2.5.
+
+Leveling has its own trap. In a global surge every old summary looks better than the local region, so all regions spill to each other. An optional spill now needs a summary of at most 2.5 s.
+In a simulated surge of all regions to 105% within 6 s, that lowered the remote viewers from 10% to 7%.

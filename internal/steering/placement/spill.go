@@ -65,14 +65,20 @@ func (c regionChoice) choosePool() *pool {
 	if home != nil && c.request.Reason == wire.ReasonJoin && c.canServe(home) && home.pool.getPressure() < limit {
 		return home.pool
 	}
-	if c.getLocalPressure() < limit {
+	hasLocalRoom := c.getLocalPressure() < limit
+	// All regions place the viewers of a lost one at once, so each keeps half of its room for the others' excess.
+	isShared := home != nil && c.local.room < c.local.pendingScale*c.local.usable.pending.weight
+	if hasLocalRoom && !isShared {
 		return c.local
 	}
 	if home != nil || c.progress.isCutOff {
-		// Either all regions place these viewers at once, or none reports back. Filling the nearest would herd.
+		// No summary shows what the other nodes place meanwhile, so filling the nearest region would herd.
 		if drawn := c.drawRemote(func(candidate *pool) float64 { return candidate.room }); drawn != nil {
 			return drawn
 		}
+	}
+	if hasLocalRoom {
+		return c.local
 	}
 	// During a global surge every old summary looks better than the local region. A fresh one is on its way.
 	canWait := c.getLocalPressure() < levelingFactor*limit

@@ -1,0 +1,59 @@
+# Moving viewers after the join
+
+## The problem
+
+A viewer stayed for good where a 2-second-old estimate had put it. In `scenarios/local-surge.yaml` on 088b3df the bitrate ratio stayed at 0.41 with three regions nearly idle,
+and the viewers of a region that had failed never came back. A move must gain something, cost no stall and no rendition, and not feed back into further moves.
+
+## Who decides
+
+| Option | Verdict |
+|---|---|
+| Steering computes a plan, and tells each edge how many viewers go where | Three nodes would each send one, from reports that may be 5 s old. They would have to agree on a leader. Not built. |
+| Viewers ask steering now and then | No new messages, but 6 million viewers ask for nothing, also at a dead region. Not built. |
+| **Steering offers, the edge chooses, steering decides each request, the new edge confirms** | Each step uses what that node knows exactly. |
+
+The edge knows its own excess and which viewers are limited. Steering knows the room elsewhere, and counts each move as a placement, so moves cannot herd any more than joins do.
+The new edge knows whether it can grant the whole demand. A lost message at any step means that a viewer stays.
+
+## Thresholds
+
+An edge grants every demand up to 88% of its capacity. It receives moved viewers below 85%, takes joins up to 90% or, by the bound, 95%, and hands viewers on from 95% down to 90%.
+So a move never pushes its destination to where that one hands viewers on, and a source never falls to where it receives them. The price is that an edge between 88% and 95% stays
+there, and gives its viewers up to 7% less than they could have.
+
+## Simulated results
+
+`go test ./internal/steering/placement -run Settles -v` runs real placers, ledgers and departure policies. One of four regions loses two thirds of its capacity. The reports are
+timely, 5 s late, or lost for a quarter of the other regions' edges. Three seeds of each:
+
+| Design | Moves | Result |
+|---|---|---|
+| Chosen | 1,584 to 1,628 | 0.985 to 0.994 of the demand after 45 s, no second move of a viewer, and no move in the next minute |
+| Without the new edge's confirmation | up to 1,717 | In all three runs with late reports, viewers moved to edges that could not grant their demand. |
+| Without counting the viewers that are on their way | up to 1,658 | In 9 of 45 runs an edge overshot, in one to 78%, and viewers came back 33 s later. |
+
+We first blamed that overshoot on counting movers at the mean demand, and then on sessions that were marked but not yet told. Neither change cured it.
+The cause was the time between telling a viewer and its departure: a report in that interval showed the old demand, and the same excess moved twice. The edge now remembers the demand that it expects.
+
+Each offer moves a fifth of the viewers that would gain. A share of all the edge's viewers would be simpler, but when 39 regions return a large audience to one, it would send most of that audience to three steering nodes within one report interval.
+
+## After the death of an edge
+
+"Only its viewers move" would be hard to check if rebalancing answered the load that they bring, so a region hands nobody on for 10 s. The difficulty is to stop within 3 s.
+A permission that travels with the replies is too slow: the death shows after 2.3 s, and an edge's next report is up to 2 s later. So steering checks each request, and treats an edge that is merely overdue as dead until a probe or report says otherwise.
+For a viewer in another region it needs a summary of at most 700 ms. Without the hold, 204 to 517 simulated viewers moved 3 to 10 s after the death.
+
+Edges whose reports arrive late are probed every second for this, or they would hold their region for good.
+
+## Preventing the need
+
+Most of the gain in `local-surge.yaml` is at the join. Steering used to keep every viewer in a region without reports, because a wrong spill was permanent. Now that viewers return, it spills on its own placements.
+Simulated with 2.3 times a region's capacity, 6 s after the surge began: 0.45 to 0.46 of the demand before, and 0.99 after, whether the reports had been lost for 4 s or 45 s.
+
+## Left out
+
+- A viewer in a far region is not moved to a nearer one that is not its home.
+- Two overloaded regions are leveled only by joins. A move between them would lower another viewer's rendition.
+- An edge that gets no replies moves nobody.
+- While a viewer's home region is down it is not rebalanced. Its host region hands on its own viewers instead, which costs them a longer path.
