@@ -10,13 +10,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/steering/placement"
 )
 
-const (
-	// joinMoveHold lets the edge measure a new viewer's demand before it may ask the viewer to move.
-	joinMoveHold = 4 * time.Second
-	// rebalanceMoveHold keeps two rebalancing moves of a viewer 30 s apart, allowing for the attach and for clock error.
-	rebalanceMoveHold = 33 * time.Second
-)
-
 // placeViewer sets h.ticket and h.candidates. Without candidates, it returns the time
 // after which to retry, or 0 if a viewer that asks with wire.ReasonRebalance should stay.
 func (h *joinHandler) placeViewer(now time.Time, requestID uint64, join *wire.JoinRequest, address netip.Addr) time.Duration {
@@ -34,9 +27,8 @@ func (h *joinHandler) placeViewer(now time.Time, requestID uint64, join *wire.Jo
 	if home != s.env.Region {
 		request.HomeRegion = home
 	}
-	moveHold := joinMoveHold
 	if join.Reason == wire.ReasonRebalance {
-		request.CurrentRegion, moveHold = regions.byEdgeID[join.CurrentEdge], rebalanceMoveHold
+		request.CurrentRegion = regions.byEdgeID[join.CurrentEdge]
 	}
 	s.mutex.Lock()
 	decision := s.placer.Place(now.Sub(s.startTime), &request)
@@ -48,7 +40,7 @@ func (h *joinHandler) placeViewer(now time.Time, requestID uint64, join *wire.Jo
 	h.ticket = auth.Ticket{
 		Session: join.Session, Channel: join.Channel, Address: address.Unmap(), IssuedAt: now,
 		Network: request.Network, Demand: decision.Demand, Candidates: h.ticket.Candidates[:0],
-		HomeRegion: wire.ComputeRegionID(home), MoveHold: moveHold,
+		HomeRegion: wire.ComputeRegionID(home), Reason: join.Reason,
 	}
 	for i := range h.candidates {
 		h.ticket.Candidates = append(h.ticket.Candidates, h.candidates[i].ID)

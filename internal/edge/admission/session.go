@@ -28,6 +28,10 @@ const (
 	// protectedAnonymousFraction of the sessions is what a token without a subject keeps. A backend
 	// mints such tokens alike for all viewers of one second, and those must not displace each other.
 	protectedAnonymousFraction = 0.125
+	// joinMoveHold lets the edge measure a new viewer's demand before it may ask the viewer to move.
+	joinMoveHold = 4 * time.Second
+	// RebalanceMoveHold keeps two rebalancing moves of a viewer 30 s apart, allowing for the attach and for clock error.
+	RebalanceMoveHold = 33 * time.Second
 	// rebalanceMargin of the capacity absorbs the error in a rebalanced viewer's demand, and the joins that follow it.
 	rebalanceMargin = 0.02
 )
@@ -47,9 +51,13 @@ type Viewer struct {
 
 // NewViewer describes the holder of ticket.
 func NewViewer(ticket *auth.Ticket, transport Transport) Viewer {
+	isRebalanced, moveHold := ticket.Reason == wire.ReasonRebalance, joinMoveHold
+	if isRebalanced {
+		moveHold = RebalanceMoveHold
+	}
 	return Viewer{
 		ID: ticket.Session, Subject: ticket.Subject, Network: ticket.Network, HomeRegion: ticket.HomeRegion,
-		EarliestMoveTime: ticket.IssuedAt.Add(ticket.MoveHold), Transport: transport,
+		EarliestMoveTime: ticket.IssuedAt.Add(moveHold), IsRebalanced: isRebalanced, Transport: transport,
 	}
 }
 

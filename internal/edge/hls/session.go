@@ -94,8 +94,8 @@ func (s *session) openAdmission(now time.Time, newest *media.Entry, isReplay boo
 		Viewer: admission.NewViewer(&s.ticket, admission.TransportHLS),
 		Floor:  getWireRate(&newest.Renditions[0]), Demand: float64(s.ticket.Demand), Replay: isReplay,
 	}
-	// The ticket stays the same when the viewer moves.
-	request.EarliestMoveTime = now.Add(s.ticket.MoveHold)
+	// A player keeps its ticket when it moves, so any session may follow a rebalancing move.
+	request.EarliestMoveTime = now.Add(admission.RebalanceMoveHold)
 	if now.Sub(s.ticket.IssuedAt) < newest.TargetDuration {
 		request.SegmentDuration = newest.TargetDuration
 	}

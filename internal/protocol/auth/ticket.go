@@ -59,8 +59,8 @@ type Ticket struct {
 	ExpiresAt time.Time
 	// HomeRegion is the region to which rebalancing returns the viewer; 0 if unknown.
 	HomeRegion wire.RegionID
-	// MoveHold is the time after IssuedAt in which the viewer is not rebalanced.
-	MoveHold time.Duration
+	// Reason is that of the join request.
+	Reason wire.JoinReason
 }
 
 // TicketCipher seals and opens tickets. It is safe for concurrent use.
@@ -141,7 +141,7 @@ func (c *TicketCipher) appendSealedFields(buffer []byte, ticket *Ticket) []byte 
 	buffer = wire.AppendEdgeIDs(buffer, ticket.Candidates)
 	buffer = binary.AppendUvarint(buffer, uint64(ticket.Demand))
 	buffer = binary.AppendUvarint(wire.AppendPrefixed(buffer, ticket.Subject), uint64(max(ticket.ExpiresAt.Unix(), 0)))
-	buffer = wire.AppendDuration(binary.BigEndian.AppendUint32(buffer, uint32(ticket.HomeRegion)), ticket.MoveHold)
+	buffer = append(binary.BigEndian.AppendUint32(buffer, uint32(ticket.HomeRegion)), byte(ticket.Reason))
 	header := buffer[start-ticketHeaderSize : start]
 	return c.aeads[0].Seal(buffer[:start], header[1:], buffer[start:], header[:1])
 }
@@ -175,7 +175,7 @@ func parseTicketFields(version byte, fields []byte) (Ticket, error) {
 		if expiry := reader.ReadUvarint(math.MaxInt64); expiry > 0 {
 			ticket.ExpiresAt = time.Unix(int64(expiry), 0)
 		}
-		ticket.HomeRegion, ticket.MoveHold = wire.RegionID(reader.ReadUint32()), reader.ReadDuration()
+		ticket.HomeRegion, ticket.Reason = wire.RegionID(reader.ReadUint32()), wire.JoinReason(reader.ReadUint8())
 	}
 	if reader.Err() != nil {
 		return Ticket{}, ErrInvalidTicket

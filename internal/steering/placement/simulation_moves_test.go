@@ -6,6 +6,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/edge/departure"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
@@ -96,10 +97,7 @@ func (s *simulation) openSession(viewer *simulatedViewer, edge *simulatedEdge) b
 		return true
 	}
 	previousEdge, previousSession, reason := viewer.edge, viewer.session, viewer.request.Reason
-	holder := admission.Viewer{HomeRegion: wire.ComputeRegionID(viewer.home.name), EarliestMoveTime: s.getWallClock().Add(4 * time.Second)}
-	if reason == wire.ReasonRebalance {
-		holder.IsRebalanced, holder.EarliestMoveTime = true, s.getWallClock().Add(33*time.Second)
-	}
+	holder := admission.NewViewer(&auth.Ticket{HomeRegion: wire.ComputeRegionID(viewer.home.name), IssuedAt: s.getWallClock(), Reason: reason}, admission.TransportUDP)
 	session := edge.ledger.Open(admission.Request{Viewer: holder, Floor: floorRate, Demand: meanDemand})
 	if session == nil {
 		return false
