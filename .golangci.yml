@@ -129,6 +129,7 @@ linters:
           allow:
             - github.com/bolero-sports/spillway/internal/config
             - github.com/bolero-sports/spillway/internal/edge/admission
+            - github.com/bolero-sports/spillway/internal/edge/audience
             - github.com/bolero-sports/spillway/internal/edge/congestion
             - github.com/bolero-sports/spillway/internal/media
             - github.com/bolero-sports/spillway/internal/protocol

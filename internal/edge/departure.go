@@ -63,7 +63,7 @@ func (s *server) updateDeparture(now time.Time) {
 		}
 	}
 	if decision.ShouldEvict {
-		s.shedViewers(1, wire.RefusalUnavailable)
+		s.evictViewers(1, wire.RefusalUnavailable)
 	}
 }
 

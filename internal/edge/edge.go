@@ -18,7 +18,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/distribution/relay"
 	"github.com/bolero-sports/spillway/internal/edge/admission"
-	"github.com/bolero-sports/spillway/internal/edge/audience"
 	"github.com/bolero-sports/spillway/internal/edge/delivery"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
@@ -45,7 +44,6 @@ type server struct {
 	https         *httpsService
 	departure     lockedPolicy
 	statistics    statistics
-	audience      audience.Collector
 	sessionLog    *sessionLog
 	joinSeconds   prometheus.Histogram
 	// processorMeter and processorEstimator belong to superviseWorkers.
@@ -103,11 +101,11 @@ func newServer(env *node.Environment) (*server, error) {
 		return nil, err
 	}
 	s.sessionLog = newSessionLog(env.Logger, func() *config.SessionLogSettings { return &env.GetConfig().Edge.SessionLog })
-	s.audience.HandleRecord = s.sessionLog.addRecord
 	s.shared = &delivery.Shared{
 		EdgeID: wire.ComputeEdgeID(env.Name), Epoch: time.Now(), ObserveJoin: s.observeJoin,
 		Ledger: admission.NewLedger(float64(entry.Capacity), entry.MaxViewers), Pacer: pacing.NewPacer(float64(entry.Capacity)),
 	}
+	s.shared.Audience.HandleRecord = s.sessionLog.addRecord
 	s.shared.Pacer.WakeInterval = env.GetConfig().Edge.WakeInterval
 	if err := s.applyConfig(env.GetConfig()); err != nil {
 		return nil, err

@@ -34,7 +34,6 @@ const (
 type httpsService struct {
 	env        *node.Environment
 	shared     *delivery.Shared
-	audience   *audience.Collector
 	listener   net.Listener
 	udpAddress netip.AddrPort
 	meter      *viewerhttp.Meter
@@ -80,7 +79,7 @@ func (s *httpsService) serveTunnel(request *http.Request, conn *tunnel.Conn) {
 }
 
 func (s *httpsService) GetTicketCipher() *auth.TicketCipher { return s.shared.Tickets.Load() }
-func (s *httpsService) GetAudience() *audience.Collector    { return s.audience }
+func (s *httpsService) GetAudience() *audience.Collector    { return &s.shared.Audience }
 func (s *httpsService) GetTime() time.Duration              { return time.Since(s.shared.Epoch) }
 func (s *httpsService) ShouldViewersMove() bool             { return s.shared.IsLeaving.Load() }
 func (s *httpsService) RecordArrival()                      { s.shared.Counters.Arrivals.Add(1) }

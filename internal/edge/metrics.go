@@ -18,12 +18,11 @@ import (
 const metricPrefix = "spillway_edge_"
 
 func (s *server) registerMetrics() {
-	s.https.audience = &s.audience
 	factory := promauto.With(s.env.Metrics)
 	s.registerLoadMetrics(factory)
 	s.registerCounterMetrics(factory)
 	s.registerSocketMetrics(factory)
-	s.env.Metrics.MustRegister(telemetry.NewPlaybackCollector(func() []qoe.Group { return s.audience.ListCumulative(time.Since(s.shared.Epoch)) }))
+	s.env.Metrics.MustRegister(telemetry.NewPlaybackCollector(func() []qoe.Group { return s.shared.Audience.ListCumulative(time.Since(s.shared.Epoch)) }))
 	var buckets []float64
 	for _, bound := range loadreport.JoinTimeBounds {
 		buckets = append(buckets, bound.Seconds())

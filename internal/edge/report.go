@@ -87,7 +87,7 @@ func (s *server) buildReport() loadreport.Report {
 		YieldingSubject: load.YieldingSubject, YieldableCount: load.YieldableCount,
 		ArrivalCount: s.shared.Counters.Arrivals.Load(), DepartureCount: load.DepartureCount,
 		TimelinePosition: timeline.Position, HeartbeatAge: time.Since(timeline.ConfirmedTime), Draining: s.departure.isDraining(),
-		HasSlowFetches: s.relay.HasSlowFetches(time.Now()), Playback: s.audience.ListRecent(time.Since(s.shared.Epoch)),
+		HasSlowFetches: s.relay.HasSlowFetches(time.Now()), Playback: s.shared.Audience.ListRecent(time.Since(s.shared.Epoch)),
 	}
 	report.HasShieldChange = s.relay.HasUpstreamChange(time.Now())
 	report.HomeRegions = departure.ListHomeRegions(s.shared.Ledger, wire.ComputeRegionID(s.env.Region))

@@ -31,15 +31,14 @@ func (s *server) superviseWorkers(ctx context.Context) {
 			sweepTime = now
 			s.catalog.removeExpired()
 			if excess := s.shared.Ledger.GetExcess(); excess > 0 && !estimator.IsOnTrial() {
-				s.shedViewers(excess, wire.RefusalFull)
+				s.evictViewers(excess, wire.RefusalFull)
 			}
 		}
 	}
 }
 
 func (s *server) updateCapacity(estimator *admission.CapacityEstimator, interval time.Duration) {
-	entry, observation := s.env.GetNode(), s.shared.TakeObservation()
-	observation.Add(s.shared.Ledger.TakeObservation())
+	entry, observation := s.env.GetNode(), s.shared.Ledger.TakeObservation()
 	if !s.shared.Settings.Load().SharedBudget {
 		observation = admission.Observation{}
 	}
@@ -66,10 +65,8 @@ func (s *server) resetTimeline() {
 	postRequest(s.workers, func(requests *workerRequests) { requests.isTimelineReset = true })
 }
 
-// shedViewers ends that fraction of the sessions.
-func (s *server) shedViewers(fraction float64, reason wire.RefusalReason) {
+// evictViewers ends that fraction of the sessions, on all transports.
+func (s *server) evictViewers(fraction float64, reason wire.RefusalReason) {
 	s.shared.Ledger.Evict(fraction, reason)
-	postRequest(s.workers, func(requests *workerRequests) {
-		requests.shedFraction, requests.shedReason = max(requests.shedFraction, fraction), reason
-	})
+	postRequest(s.workers, func(requests *workerRequests) { requests.hasEvictions = true })
 }

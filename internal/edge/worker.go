@@ -42,8 +42,7 @@ type workerRequests struct {
 	hasFetched      bool
 	shouldBroadcast bool
 	isTimelineReset bool
-	shedFraction    float64
-	shedReason      wire.RefusalReason
+	hasEvictions    bool
 }
 
 func newWorker(socket *udp.Socket, sender *udp.Sender, shared *delivery.Shared) *worker {
@@ -73,7 +72,7 @@ func (w *worker) run(ctx context.Context) error {
 	for err == nil && ctx.Err() == nil {
 		err = w.runStep(receiver)
 	}
-	w.engine.Shed(time.Since(w.epoch), 1, wire.RefusalUnavailable)
+	w.engine.EndAllSessions(time.Since(w.epoch), wire.RefusalUnavailable)
 	w.sender.Flush()
 	return errors.Join(err, w.sender.Close(), w.socket.Close())
 }
@@ -146,8 +145,8 @@ func (w *worker) handleRequests(now time.Duration) {
 	if w.requests.shouldBroadcast {
 		w.engine.BroadcastStatus(now)
 	}
-	if w.requests.shedFraction > 0 {
-		w.engine.Shed(now, w.requests.shedFraction, w.requests.shedReason)
+	if w.requests.hasEvictions {
+		w.engine.EndEvictedSessions(now)
 	}
 	clear(w.requests.changedChannels)
 	w.requests = workerRequests{changedChannels: w.requests.changedChannels}

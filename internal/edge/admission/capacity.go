@@ -48,15 +48,6 @@ type Observation struct {
 	SentBytes, DeliveredBytes float64
 }
 
-// Add merges other into o.
-func (o *Observation) Add(other Observation) {
-	o.ViewerCount += other.ViewerCount
-	o.CongestedCount += other.CongestedCount
-	o.QueuedCount += other.QueuedCount
-	o.SentBytes += other.SentBytes
-	o.DeliveredBytes += other.DeliveredBytes
-}
-
 // CapacityEstimator finds an uplink that is narrower than configured. Queueing
 // delay or overflow at most viewers together starts a trial at the delivered
 // rate. If that does not end the signal, the path has changed, and the cut is undone.

@@ -139,23 +139,6 @@ func (l *Ledger) AddBacklog(excessBits float64) {
 	l.backlogBits = max(l.backlogBits+excessBits, 0)
 }
 
-// Admit reserves a viewer slot and request.Floor, or returns false if either does not fit.
-func (l *Ledger) Admit(request Request) (Reservation, bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if !l.hasRoom(&request) || l.isBacklogged(&request) {
-		return Reservation{}, false
-	}
-	return l.reserveFloor(&request), true
-}
-
-// Release returns a reservation. It must be called once per admission.
-func (l *Ledger) Release(reservation *Reservation) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.releaseReservation(reservation)
-}
-
 // hasRoom reports whether a viewer slot and request.Floor are free.
 func (l *Ledger) hasRoom(request *Request) bool {
 	fraction := 1.0

@@ -11,14 +11,14 @@ import (
 
 var wireRates = []float64{400e3, 1e6, 2.5e6, 5e6, 8e6}
 
-func admitViewers(ledger *Ledger, count int, request Request) []Reservation {
-	var reservations []Reservation
+func admitViewers(ledger *Ledger, count int, request Request) []*Session {
+	var sessions []*Session
 	for range count {
-		if reservation, isAdmitted := ledger.Admit(request); isAdmitted {
-			reservations = append(reservations, reservation)
+		if s := ledger.Open(request); s != nil {
+			sessions = append(sessions, s)
 		}
 	}
-	return reservations
+	return sessions
 }
 
 func TestConcurrentAdmissionsStopAtTheCap(t *testing.T) {
@@ -56,11 +56,11 @@ func TestBacklogRefusesJoinsButNotResumes(t *testing.T) {
 	if count := len(admitViewers(ledger, 10, join)); count != 3 {
 		t.Errorf("admitted %d joins, expected 3", count)
 	}
-	if _, isAdmitted := ledger.Admit(Request{Floor: 1e3}); !isAdmitted {
+	if isAdmitted := ledger.Open(Request{Floor: 1e3}) != nil; !isAdmitted {
 		t.Error("a viewer with a full buffer was refused")
 	}
 	ledger.AdvanceTime(time.Second)
-	if _, isAdmitted := ledger.Admit(join); !isAdmitted {
+	if isAdmitted := ledger.Open(join) != nil; !isAdmitted {
 		t.Error("a join was refused after the backlog had cleared")
 	}
 }
@@ -69,7 +69,7 @@ func TestBacklogLimitFollowsSegmentSizesAndDuration(t *testing.T) {
 	ledger := NewLedger(10e6, 1000)
 	ledger.AddBacklog(6e6)
 	for segmentDuration, expected := range map[time.Duration]bool{time.Second: false, 2 * time.Second: true} {
-		if _, isAdmitted := ledger.Admit(Request{Floor: 1e3, SegmentDuration: segmentDuration}); isAdmitted != expected {
+		if isAdmitted := ledger.Open(Request{Floor: 1e3, SegmentDuration: segmentDuration}) != nil; isAdmitted != expected {
 			t.Errorf("with 0.6 s of backlog and %v segments, admitted = %t, expected %t", segmentDuration, isAdmitted, expected)
 		}
 	}
@@ -81,18 +81,18 @@ func TestGrantsAreMaxMinFairAndFillTheBudget(t *testing.T) {
 		capacity := viewerCount * rapid.Float64Range(0.5e6, 10e6).Draw(t, "capacity per viewer")
 		slowCount := rapid.IntRange(0, viewerCount/2).Draw(t, "viewers on slow links")
 		ledger := NewLedger(capacity, viewerCount)
-		reservations := admitViewers(ledger, viewerCount, Request{Floor: wireRates[0], Demand: 8e6})
+		sessions := admitViewers(ledger, viewerCount, Request{Floor: wireRates[0], Demand: 8e6})
 		for range 3 {
-			for index := range reservations {
+			for index := range sessions {
 				rates := wireRates
 				if index < slowCount {
 					rates = wireRates[:2]
 				}
-				ledger.Grant(&reservations[index], rates)
+				ledger.Grant(&sessions[index].Reservation, rates)
 			}
 		}
 		lowest, highest := len(wireRates), 0
-		for _, reservation := range reservations[slowCount:] {
+		for _, reservation := range sessions[slowCount:] {
 			lowest, highest = min(lowest, reservation.GetRendition()), max(highest, reservation.GetRendition())
 		}
 		if highest-lowest > 1 {
@@ -102,8 +102,8 @@ func TestGrantsAreMaxMinFairAndFillTheBudget(t *testing.T) {
 		if expected := min(load.Demand, grantFraction*capacity); load.Granted < 0.95*expected || load.Granted > floorFraction*capacity {
 			t.Errorf("granted %v, expected about %v", load.Granted, expected)
 		}
-		for index := range reservations {
-			ledger.Release(&reservations[index])
+		for index := range sessions {
+			ledger.Close(sessions[index])
 		}
 		expected := NewLedger(capacity, viewerCount).GetLoad()
 		expected.DepartureCount = viewerCount

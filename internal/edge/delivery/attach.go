@@ -59,12 +59,19 @@ func (e *Engine) handleAttach(now time.Duration, id wire.SessionID, from netip.A
 	}
 	if reason != 0 {
 		if !use.isKnown {
-			e.shared.Counters.Refusals[reason].Add(1)
+			e.countRefusal(now, ticket.Channel, reason)
 			e.guard.recordUse(now, id, reason)
 		}
 		e.sendUnsolicited(now, from, sealer.Seal(e.buffer[:0], id, newRefusal(reason, id)))
 	}
 	return nil
+}
+
+func (e *Engine) countRefusal(now time.Duration, channel string, reason wire.RefusalReason) {
+	e.shared.Counters.Refusals[reason].Add(1)
+	if reason == wire.RefusalFull || reason == wire.RefusalUnavailable {
+		e.shared.Audience.CountRefusal(now, channel, wire.PlayerNative)
+	}
 }
 
 // admitViewer creates the session that e.attach asks for, or returns the reason for a refusal.
@@ -82,15 +89,18 @@ func (e *Engine) admitViewer(now time.Duration, ticket *auth.Ticket, sealer wire
 	}
 	newest := getNewest(recent)
 	prior := choosePrior(e.shared.Networks.GetPrior(ticket.Network), e.attach.Link, newest.Renditions[0].Length)
-	request := admission.Request{Floor: e.computeWireRate(newest, 0, prior.Loss), Demand: float64(ticket.Demand), Replay: e.attach.Replay}
+	request := admission.Request{
+		Viewer: admission.NewViewer(ticket, admission.TransportUDP),
+		Floor:  e.computeWireRate(newest, 0, prior.Loss), Demand: float64(ticket.Demand), Replay: e.attach.Replay,
+	}
 	if !e.attach.IsMove {
 		request.SegmentDuration = newest.TargetDuration
 	}
 	if request.Demand == 0 {
 		request.Demand = e.computeWireRate(newest, len(newest.Renditions)-1, prior.Loss)
 	}
-	reservation, isAdmitted := e.shared.Ledger.Admit(request)
-	if !isAdmitted {
+	admitted := e.shared.Ledger.Open(request)
+	if admitted == nil {
 		return wire.RefusalFull
 	}
 
@@ -99,7 +109,7 @@ func (e *Engine) admitViewer(now time.Duration, ticket *auth.Ticket, sealer wire
 	_, spreadPosition := math.Modf(float64(e.admittedCount) * math.Sqrt2)
 	s := &session{
 		id: ticket.Session, address: from, sealer: sealer, viewerCounter: nonce.Counter, channel: channel, network: ticket.Network,
-		reservation: reservation, controller: congestion.NewController(now, prior), spreadPosition: float32(spreadPosition),
+		admission: admitted, controller: congestion.NewController(now, prior), spreadPosition: float32(spreadPosition),
 		isMove: e.attach.IsMove, playsParts: e.attach.PlaysParts, playingRendition: getPlayingRendition(&e.attach.Position),
 		isReplay: e.attach.Replay, maxBitrate: e.attach.MaxBitrate, segmentDuration: newest.TargetDuration,
 		deadline: now + min(max(e.attach.Deadline, -maxReportedDeadline), maxReportedDeadline) - prior.RTT, attachTime: now, lastHeardTime: now,
@@ -109,7 +119,7 @@ func (e *Engine) admitViewer(now time.Duration, ticket *auth.Ticket, sealer wire
 		s.transfers[slot].id = wire.TransferID(slot)
 	}
 	if !s.chooseFirstSequence(now, &e.attach, prior) {
-		e.shared.Ledger.Release(&s.reservation)
+		e.shared.Ledger.Close(s.admission)
 		return wire.RefusalOutsideWindow
 	}
 	if !e.attach.IsMove {
@@ -117,6 +127,7 @@ func (e *Engine) admitViewer(now time.Duration, ticket *auth.Ticket, sealer wire
 	} else {
 		e.shared.Counters.Resumes.Add(1)
 	}
+	s.playback = e.shared.Audience.OpenSession(now, ticket, wire.PlayerNative)
 	e.sessions[s.id], e.shortTickEnd = s, now+shortTickPeriod
 	// A viewer whose first burst must wait would otherwise take the silence for loss, and ask another edge too.
 	if s.sendSequence > newest.Sequence || len(e.ready) > maxBurstsPerAdvance {

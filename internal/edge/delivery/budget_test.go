@@ -173,7 +173,8 @@ func TestShedTakesReplayThenTheNewest(t *testing.T) {
 	replay := s.addViewer(0, newFixedLink(20e6, 0), func(config *playout.Config) { config.ReplayOffset = 10 * time.Second })
 	live := s.addViewers(3, 3*time.Second, newFixedLink(20e6, 0))
 	s.runUntil(5 * time.Second)
-	s.engine.Shed(s.now, 0.5, wire.RefusalFull)
+	s.shared.Ledger.Evict(0.5, wire.RefusalFull)
+	s.engine.EndEvictedSessions(s.now)
 	s.advanceEngine()
 	s.runUntil(8 * time.Second)
 	for viewer, expected := range map[*testViewer]int{replay: 2, live[0]: 1, live[1]: 1, live[2]: 2} {

@@ -35,6 +35,7 @@ func (e *Engine) buildStatus(now time.Duration, s *session) wire.Status {
 	status := wire.Status{
 		NewestSequence: newest.Sequence, NewestEnd: newest.Start + newest.Duration, NewestAge: max(now-newest.DueTime, 0),
 		SendTime: wire.NewTimestamp(now), TargetDuration: newest.TargetDuration, Move: e.shared.IsLeaving.Load(),
+		Rebalance: s.admission.TakeMoveRequest(),
 		// The upper bound makes an idle viewer probe before its session expires.
 		NextSend: min(s.predictStartTime(recent)-now, s.segmentDuration+silenceTimeout/2),
 	}

@@ -4,8 +4,6 @@
 package delivery
 
 import (
-	"cmp"
-	"maps"
 	"math"
 	"net/netip"
 	"slices"
@@ -146,26 +144,31 @@ func (e *Engine) BroadcastStatus(now time.Duration) {
 	}
 }
 
-// Shed ends that fraction of the sessions with a refusal: replay first, then the newest.
-func (e *Engine) Shed(now time.Duration, fraction float64, reason wire.RefusalReason) {
-	sessions := slices.SortedFunc(maps.Values(e.sessions), func(a, b *session) int {
-		switch {
-		case a.isReplay == b.isReplay:
-			return cmp.Compare(b.attachTime, a.attachTime)
-		case a.isReplay:
-			return -1
-		default:
-			return 1
-		}
-	})
-	for _, s := range sessions[:int(math.Ceil(fraction*float64(len(sessions))))] {
+// EndEvictedSessions tells the viewers that the ledger has evicted, without waiting until they are next served.
+func (e *Engine) EndEvictedSessions(now time.Duration) {
+	for _, s := range e.sessions {
+		e.endIfEvicted(now, s)
+	}
+}
+
+func (e *Engine) endIfEvicted(now time.Duration, s *session) bool {
+	reason := s.admission.GetEviction()
+	if reason != 0 {
+		e.endSession(now, s, reason)
+	}
+	return reason != 0
+}
+
+// EndAllSessions ends every session with a refusal.
+func (e *Engine) EndAllSessions(now time.Duration, reason wire.RefusalReason) {
+	for _, s := range e.sessions {
 		e.endSession(now, s, reason)
 	}
 }
 
 // ResetTimeline ends every session and discards the channels, because the origin's sequence numbers have started again.
 func (e *Engine) ResetTimeline(now time.Duration) {
-	e.Shed(now, 1, wire.RefusalOutsideWindow)
+	e.EndAllSessions(now, wire.RefusalOutsideWindow)
 	clear(e.channels)
 }
 
@@ -176,13 +179,14 @@ func (e *Engine) endSession(now time.Duration, s *session, reason wire.RefusalRe
 	for range 2 {
 		e.sendUnsolicited(now, s.address, s.sealer.Seal(e.buffer[:0], s.id, newRefusal(reason, s.id)))
 	}
-	e.closeSession(now, s)
+	e.closeSession(now, s, reason.String())
 }
 
-func (e *Engine) closeSession(now time.Duration, s *session) {
+func (e *Engine) closeSession(now time.Duration, s *session, endReason string) {
 	s.unschedule()
 	s.stopWaiting()
 	delete(e.sessions, s.id)
-	e.shared.Ledger.Release(&s.reservation)
+	e.shared.Ledger.Close(s.admission)
+	s.playback.Close(now, endReason)
 	e.guard.recordUse(now, s.id, 0)
 }

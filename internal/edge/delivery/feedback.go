@@ -33,8 +33,13 @@ func (e *Engine) handleFeedback(now time.Duration, s *session, from netip.AddrPo
 		return nil
 	}
 	s.viewerCounter, s.lastHeardTime, s.isConfirmed, s.reminderCount = nonce.Counter, now, true, 0
+	renditions := getNewest(s.channel.ListRecent()).Renditions
+	s.playback.AddReport(now, &feedback.Playback, renditions[len(renditions)-1].Bitrate)
 	if feedback.Close {
-		e.closeSession(now, s)
+		e.closeSession(now, s, "closed")
+		return nil
+	}
+	if e.endIfEvicted(now, s) {
 		return nil
 	}
 	if !e.followAddress(now, s, from, feedback.Cookie) {
@@ -77,20 +82,14 @@ func (e *Engine) recordSample(now time.Duration, s *session, sample congestion.S
 	}
 	s.sentCount += int32(sample.SentCount)
 	s.lostCount += int32(sample.LostCount)
-	observation := admission.Observation{SentBytes: sample.SentBytes, DeliveredBytes: sample.DeliveredBytes}
+	path := admission.PathSample{
+		SentBytes: sample.SentBytes, DeliveredBytes: sample.DeliveredBytes,
+		HasVerdict: s.phase == phasePlaying, IsCongested: sample.IsCongested, IsQueued: sample.IsQueued,
+	}
 	if sample.HasSlowed && s.controller.GetLinkRate() < accessLinkFraction*e.shared.Ledger.GetLoad().Granted {
-		observation.DeliveredBytes, sample.IsCongested, sample.IsQueued = observation.SentBytes, false, false
+		path.DeliveredBytes, path.IsCongested, path.IsQueued = path.SentBytes, false, false
 	}
-	if interval := uint32(now/admission.ObservationInterval) + 1; interval != s.observedInterval && s.phase == phasePlaying {
-		s.observedInterval, observation.ViewerCount = interval, 1
-		if sample.IsCongested {
-			observation.CongestedCount = 1
-		}
-		if sample.IsQueued {
-			observation.QueuedCount = 1
-		}
-	}
-	e.shared.addObservation(observation)
+	e.shared.Ledger.RecordPath(now, s.admission, path)
 }
 
 // applyPosition follows the viewer's next sequence number, which acknowledges or abandons all earlier ones.

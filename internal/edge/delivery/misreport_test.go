@@ -86,7 +86,7 @@ func TestUnfinishedTransferDoesNotKeepItsGrant(t *testing.T) {
 		}
 	})
 	s.runUntil(4 * time.Second)
-	requireAtLeast(t, "grant with room", s.engine.sessions[1].reservation.GetGrant(), 1e6)
+	requireAtLeast(t, "grant with room", s.engine.sessions[1].admission.GetGrant(), 1e6)
 	s.addViewers(viewerCount-1, 2*time.Second, newFixedLink(20e6, 0))
 	s.runUntil(20 * time.Second)
 	before := s.sentBytes[unprovenAddress]
@@ -130,7 +130,7 @@ func TestArbitraryFeedbackAndTimelinesLeaveTheLedgerExact(t *testing.T) {
 			}
 		})
 		s.runUntil(20 * time.Second)
-		s.engine.Shed(s.now, 1, wire.RefusalFull)
+		s.engine.EndAllSessions(s.now, wire.RefusalFull)
 		if load := s.shared.Ledger.GetLoad(); load.ViewerCount != 0 || load.Floor != 0 || load.Demand != 0 || load.Granted != 0 {
 			source.Fatalf("got %+v after the last viewer, expected no load", load)
 		}

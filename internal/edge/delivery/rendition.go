@@ -93,7 +93,7 @@ func (e *Engine) requestGrant(s *session, segment *Segment) (rendition int, next
 	var buffer [media.MaxRenditionCount]float64
 	wireRates := e.listLinkRates(s, segment, buffer[:0])
 	s.linkRendition = uint8(len(wireRates) - 1)
-	rendition = e.shared.Ledger.Grant(&s.reservation, wireRates)
+	rendition = e.shared.Ledger.Grant(&s.admission.Reservation, wireRates)
 	return rendition, wireRates[min(rendition+1, len(wireRates)-1)]
 }
 

@@ -34,7 +34,10 @@ const (
 // serveSession does whatever is due for s, and schedules it again.
 func (e *Engine) serveSession(now time.Duration, s *session) {
 	if now >= s.getExpiryTime() {
-		e.closeSession(now, s)
+		e.closeSession(now, s, "timeout")
+		return
+	}
+	if e.endIfEvicted(now, s) {
 		return
 	}
 	if s.pendingPushCount > 0 && s.pushTime <= now {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/edge/admission"
+	"github.com/bolero-sports/spillway/internal/edge/audience"
 	"github.com/bolero-sports/spillway/internal/edge/congestion"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
@@ -43,9 +44,10 @@ type session struct {
 	sealer  wire.Sealer
 	channel *channelState
 
-	reservation admission.Reservation
-	controller  congestion.Controller
-	transfers   [wire.TransferSlotCount]transfer
+	admission  *admission.Session
+	playback   *audience.Session
+	controller congestion.Controller
+	transfers  [wire.TransferSlotCount]transfer
 
 	// nextSequence is the oldest segment that the viewer needs, and deadline when
 	// the edge must have sent it. sendSequence is the next one to start.
@@ -80,8 +82,6 @@ type session struct {
 
 	network       uint32
 	viewerCounter uint32
-	// observedInterval is the latest admission.Observation in which the viewer was counted.
-	observedInterval uint32
 	// sentCount and lostCount cover the symbols since the latest congestion.PathSummary.
 	sentCount, lostCount int32
 	// spreadPosition, in [0, 1), is the viewer's position in the spread of transfers.
@@ -137,7 +137,7 @@ func (s *session) getSendTime() time.Duration {
 // chargeAllowance accounts for byteCount bytes of a rendition with wireRate.
 // Below minControlRate, the repair of one lost symbol would exhaust the allowance for seconds.
 func (s *session) chargeAllowance(now time.Duration, byteCount int, wireRate float64) {
-	cost := scaleDuration(time.Second, 8*float64(byteCount)/(allowanceFactor*max(wireRate, s.reservation.GetGrant(), minControlRate)))
+	cost := scaleDuration(time.Second, 8*float64(byteCount)/(allowanceFactor*max(wireRate, s.admission.GetGrant(), minControlRate)))
 	s.allowanceTime = max(s.allowanceTime, now-allowanceSegments*s.segmentDuration) + cost
 }
 

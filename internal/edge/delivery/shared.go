@@ -1,12 +1,12 @@
 package delivery
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/edge/admission"
+	"github.com/bolero-sports/spillway/internal/edge/audience"
 	"github.com/bolero-sports/spillway/internal/edge/congestion"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
@@ -33,9 +33,7 @@ type Shared struct {
 
 	Networks congestion.NetworkTable
 	Counters Counters
-
-	observationMutex sync.Mutex
-	observation      admission.Observation
+	Audience audience.Collector
 }
 
 // Counters are cumulative since the edge started.
@@ -55,19 +53,4 @@ type Counters struct {
 	CorruptTransfers   atomic.Uint64
 	// SkippedSegments counts segments that viewers jumped over.
 	SkippedSegments atomic.Uint64
-}
-
-// TakeObservation returns the feedback totals since the previous call.
-func (s *Shared) TakeObservation() admission.Observation {
-	s.observationMutex.Lock()
-	defer s.observationMutex.Unlock()
-	observation := s.observation
-	s.observation = admission.Observation{}
-	return observation
-}
-
-func (s *Shared) addObservation(observation admission.Observation) {
-	s.observationMutex.Lock()
-	defer s.observationMutex.Unlock()
-	s.observation.Add(observation)
 }

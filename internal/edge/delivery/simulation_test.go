@@ -91,7 +91,7 @@ func runWithSeeds(t *testing.T, test func(t *testing.T, random netem.Random), se
 }
 
 func (s *simulation) superviseCapacity(maxViewers int) {
-	if observation := s.shared.TakeObservation(); s.shared.Settings.Load().SharedBudget {
+	if observation := s.shared.Ledger.TakeObservation(); s.shared.Settings.Load().SharedBudget {
 		s.estimator.Update(observation, admission.ObservationInterval)
 	}
 	s.shared.Ledger.SetLimits(s.estimator.GetCapacity(), maxViewers)

@@ -71,7 +71,7 @@ func (e *Engine) openTransfer(now time.Duration, s *session, sequence uint64, se
 // grant was forced by a deadline, and is held so that the rendition does not oscillate.
 func (s *session) recordRendition(rendition uint8) {
 	s.holdCount = max(s.holdCount, 1) - 1
-	if rendition < s.rendition && int(rendition) < s.reservation.GetRendition() {
+	if rendition < s.rendition && int(rendition) < s.admission.GetRendition() {
 		s.holdCount = lateHoldCount
 	}
 	s.rendition = rendition
