@@ -52,7 +52,7 @@ func (s *simulation) newGroup(player string) qoe.Group {
 		LiveMilliseconds: watchMilliseconds, LagIntegral: 4000 * watchMilliseconds,
 	}}}
 	for index := range 50 * int(qoe.Window.Seconds()) {
-		group.StartTimes.Observe([]time.Duration{120, 450}[index%10/9] * time.Millisecond)
+		group.StartTimes.Observe(time.Duration(120+330*(index%10/9)) * time.Millisecond)
 	}
 	return group
 }

@@ -105,7 +105,7 @@ func buildRegion(configured *config.Region, steeringNodes []*Node) Region {
 	}
 	for _, node := range steeringNodes {
 		refusals := qoe.SumGroups(node.Steering.Audience.Refusals)
-		region.Summary.Add(&refusals)
+		region.Add(&refusals)
 		region.Groups = append(region.Groups, node.Steering.Audience.Refusals...)
 		region.Channels = append(region.Channels, node.Steering.Audience.Channels...)
 	}

@@ -36,7 +36,7 @@ func newEdgeScope(edge *placement.EdgeStatus) Scope {
 }
 
 func (s *Scope) addScope(other *Scope) {
-	s.Summary.Add(&other.Summary)
+	s.Add(&other.Summary)
 	s.MaxViewers += other.MaxViewers
 	s.Egress += other.Egress
 	s.RepairEgress += other.RepairEgress
