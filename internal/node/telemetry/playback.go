@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/bolero-sports/spillway/internal/protocol/qoe"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
 // playbackMetric is one series per group of viewers.
@@ -70,7 +71,9 @@ func NewPlaybackCollector(listGroups func() []qoe.Group) prometheus.Collector {
 // NewRefusalCollector exports the cumulative groups of a steering node, which has refusals and no sessions.
 func NewRefusalCollector(listGroups func() []qoe.Group) prometheus.Collector {
 	return prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
-		for _, group := range listGroups() {
+		// The empty group makes the metrics exist before the first refusal.
+		groups := append(listGroups(), qoe.Group{Key: qoe.Key{Channel: qoe.OtherChannels, Player: wire.PlayerNative.String()}})
+		for _, group := range qoe.MergeGroups(groups, len(groups)) {
 			collectGroup(metrics, &group, refusalMetric, retryMetric)
 		}
 	})
