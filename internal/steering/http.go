@@ -72,7 +72,8 @@ func (s *server) serveTunnel(request *http.Request, conn *tunnel.Conn) {
 }
 
 func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request, start *startServer) {
-	join, replayOffset, err := parseHLSJoin(request.PathValue("channel"), request.URL.Query())
+	query := request.URL.Query()
+	join, replayOffset, err := parseHLSJoin(request.PathValue("channel"), query)
 	if err != nil {
 		s.counters.malformed.Add(1)
 		http.Error(writer, err.Error(), http.StatusBadRequest)
@@ -123,7 +124,8 @@ func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request,
 	}
 	playlist := hlsformat.Multivariant{
 		Ticket: hlsformat.SealTicket(keys.ticketCipher, ticket, grant.AcceptedUntil), Edges: edges, Renditions: renditions, ReplayOffset: replayOffset,
-		HasStartPathway: isScript && request.URL.Query().Get("start") != "edge" && replayOffset == 0 &&
+		IsBlocking: query.Get("reload") == "blocking",
+		HasStartPathway: isScript && query.Get("start") != "edge" && replayOffset == 0 &&
 			start.canServeJoin(now, join.Channel, edges[0].ID),
 	}
 	header := writer.Header()

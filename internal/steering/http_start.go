@@ -21,9 +21,9 @@ import (
 
 const (
 	// startLifetime after a join, steering serves the start pathway. It covers a steering manifest that a lossy link delays.
-	startLifetime = 10 * time.Second
-	// startByteRate bounds the media of all start pathways, in bytes/s: 600 joins/s with two segments of 100 kB.
-	startByteRate = 125_000_000
+	startLifetime = 12 * time.Second
+	// startByteRate bounds the media of all start pathways, in bytes/s: 800 joins/s with three segments of 100 kB.
+	startByteRate = 250_000_000
 	// startFetchTimeout bounds the wait for a shield, after which the player is sent to its edge.
 	startFetchTimeout = 500 * time.Millisecond
 )

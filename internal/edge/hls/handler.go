@@ -186,6 +186,8 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 	if r.session, err = h.openSession(request.PathValue("ticket"), kind == hlsformat.ReplayPlaylist); err != nil {
 		return err
 	}
+	r.session.countRequest(1)
+	defer r.session.countRequest(-1)
 	viewerhttp.SetOwner(request, r.session.ticket.Subject)
 	h.options.Meter.SetPathObserver(request, r.session)
 	if r.recent, err = h.store.listRecent(r.session.ticket.Channel); err != nil {

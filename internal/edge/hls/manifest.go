@@ -20,8 +20,9 @@ const (
 	// The hold stays below the shortest timeout that the manual recommends.
 	manifestHoldDuration = 3 * time.Second
 	manifestTTL          = time.Second
-	// startDuration is how long a player stays on the start pathway. A change while its first segment loads would discard that segment.
-	startDuration = 2 * time.Second
+	// startTTL follows the first manifest. With the hold of the second, a player stays on the start pathway
+	// for 5 s. hls.js may fetch a segment again when its pathway changes, so its buffer should be full by then.
+	startTTL = 2 * time.Second
 	// maxBackupAttempts bounds the edges that one request tries as a new backup.
 	maxBackupAttempts = 3
 	// backupLoadFraction of its limits is how full an edge may be to take over a viewer without asking steering.
@@ -63,10 +64,10 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 	previousID := r.route.Primary.ID
 	isStarting, ttl := isFirst && pathway == hlsformat.StartPathwayID, manifestTTL
 	if isStarting {
-		ttl = startDuration
+		ttl = startTTL
 		h.peers.watchPeer(h.lifetime, r.route.Primary.ID)
 	} else {
-		h.updateRoute(r, !isFirst && pathway != hlsformat.StartPathwayID)
+		h.updateRoute(r, !isFirst)
 	}
 	if r.backup.ID == r.self.ID {
 		h.lastManifestTime.Store(int64(h.options.Edge.GetTime()))

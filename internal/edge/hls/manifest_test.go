@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
 	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
@@ -70,6 +71,7 @@ func TestManifestMovesViewer(t *testing.T) {
 			backup.peer, backup.placement = primary, test.placement
 			ticket := primary.issueTicket()
 			primary.getText(ticket, "0/live.m3u8")
+			time.AfterFunc(feedtest.SegmentDuration, func() { primary.sendRequest(ticket, "0/live.m3u8") })
 			reloadURL := testutil.RequireValue(url.Parse(backup.getManifest(ticket, "").ReloadURI))
 			startTime := time.Now()
 			time.AfterFunc(time.Second, func() { test.startFault(primary, backup) })
@@ -95,14 +97,30 @@ func TestManifestMovesViewer(t *testing.T) {
 	}
 }
 
+func TestViewerWhoseRequestsAreLostIsMoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(2, media.ContainerMPEGTS)
+		primary, backup := startTestEdge(t, source, ampleCapacity), startEdgeWithID(t, source, ampleCapacity, backupID)
+		backup.peer = primary
+		ticket, startTime := primary.issueTicket(), time.Now()
+		primary.getText(ticket, "0/live.m3u8")
+		for backup.getManifest(ticket, "edge=1&_HLS_pathway=1").Priority[0] != hlsformat.FormatPathwayID(backupID) && time.Since(startTime) < time.Minute {
+			time.Sleep(manifestTTL)
+		}
+		if elapsed := time.Since(startTime); elapsed < 3*time.Second || elapsed > 4500*time.Millisecond {
+			t.Errorf("the viewer moved %s after its last request, expected 3 s to 4.5 s", elapsed)
+		}
+	})
+}
+
 func TestStartPathwayLastsForOneManifest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		backup := startEdgeWithID(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity, backupID)
 		ticket, query, startTime := backup.issueTicket(), "", time.Now()
-		for _, expected := range []string{hlsformat.StartPathwayID, hlsformat.FormatPathwayID(primaryID)} {
+		for index, expected := range []string{hlsformat.StartPathwayID, hlsformat.FormatPathwayID(primaryID)} {
 			manifest := backup.getManifest(ticket, query+"&_HLS_pathway="+hlsformat.StartPathwayID)
-			if manifest.Priority[0] != expected || time.Since(startTime) > 0 {
-				t.Errorf("manifest %+v after %s, expected %s first and no delay", manifest, time.Since(startTime), expected)
+			if manifest.Priority[0] != expected || time.Since(startTime) != time.Duration(index)*manifestHoldDuration {
+				t.Errorf("manifest %+v after %s, expected %s first and a hold only after the first", manifest, time.Since(startTime), expected)
 			}
 			query = testutil.RequireValue(url.Parse(manifest.ReloadURI)).RawQuery
 		}

@@ -40,7 +40,7 @@ func (h *Handler) servePlaylist(r *mediaRequest, kind hlsformat.PlaylistKind) er
 		return err
 	}
 	playlist := hlsformat.MediaPlaylist{
-		Entries: hlsformat.ClipLiveWindow(r.recent), RenditionIndex: r.renditionIndex, Kind: kind, CanBlockReload: kind == hlsformat.LivePlaylist,
+		Entries: hlsformat.ClipLiveWindow(r.recent), RenditionIndex: r.renditionIndex, Kind: kind,
 	}
 	limits, grantedIndex, isLimited := r.session.grantPlaylist(playlist.Entries, r.renditionIndex, kind)
 	playlist.Limits = limits
@@ -51,6 +51,8 @@ func (h *Handler) servePlaylist(r *mediaRequest, kind hlsformat.PlaylistKind) er
 	header, prefix := r.writer.Header(), hlsformat.PlaylistHeader
 	if route.ReplayOffset > 0 {
 		prefix += hlsformat.FormatStartTag(route.ReplayOffset)
+	} else if route.IsBlocking {
+		prefix += hlsformat.BlockingReloadTag
 	}
 	if isLimited {
 		header.Set(HeaderMaxRendition, strconv.Itoa(grantedIndex))

@@ -30,6 +30,8 @@ const (
 	// A session may fetch metadataRequestCount playlists and initialization sections per target
 	// duration, and twice that at once. A player reloads an unchanged playlist twice in that time.
 	metadataRequestCount = 2 * media.MaxRenditionCount
+	// overdueMargin covers the retransmissions of a request on a lossy link.
+	overdueMargin = time.Second
 	// moveRequestLifetime covers the pause between two steering manifests, and one poll by the backup edge.
 	moveRequestLifetime = manifestTTL + 3*peerPollInterval
 )
@@ -51,6 +53,8 @@ type session struct {
 	// admission is replaced when an evicted viewer is admitted again.
 	admission                        *admission.Session
 	lastRequestTime, moveRequestTime time.Time
+	// activeRequestCount requests are being answered.
+	activeRequestCount int
 	// playlistIndex and segmentIndex are the renditions of the latest requests. The higher one is the viewer's demand.
 	playlistIndex, segmentIndex int
 	// segmentBitrate is 0 before the first segment.
@@ -86,6 +90,13 @@ func (s *session) recordRequest(now time.Time) bool {
 	}
 	s.lastRequestTime, s.path.isStalled = now, false
 	return true
+}
+
+// countRequest adds 1 when a response begins, and -1 when it ends.
+func (s *session) countRequest(difference int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.activeRequestCount, s.lastRequestTime = s.activeRequestCount+difference, time.Now()
 }
 
 // openAdmission enters s in the ledger, or returns false if the edge is full.
@@ -178,7 +189,9 @@ func (s *session) findMove(now time.Time) (Move, bool) {
 	if s.admission.TakeMoveRequest() {
 		s.moveRequestTime = now
 	}
-	if s.path.isStalled || s.admission.GetEviction() != 0 {
+	// A player reloads its playlist once per target duration. If it has stopped but still asks for manifests, its requests are lost.
+	isOverdue := s.activeRequestCount == 0 && now.Sub(s.lastRequestTime) > s.idleTimeout/idleSegmentCount+overdueMargin
+	if isOverdue || s.path.isStalled || s.admission.GetEviction() != 0 {
 		return Move{wire.ReasonFailover, s.segmentBitrate}, true
 	}
 	return Move{wire.ReasonRebalance, s.segmentBitrate}, now.Sub(s.moveRequestTime) < moveRequestLifetime

@@ -47,6 +47,10 @@ func FindInitEntry(entries []*media.Entry, renditionIndex int, discontinuity uin
 // PlaylistHeader is the first line of every playlist.
 const PlaylistHeader = "#EXTM3U\n"
 
+// BlockingReloadTag is only for a player that asks for it. A blocked reload occupies a connection, so a stock player
+// would alternate its segments between two, each with its own handshake and slow start (journal/hls-join.md).
+const BlockingReloadTag = "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n"
+
 // FormatStartTag returns the line that starts playback replayOffset behind the live point.
 func FormatStartTag(replayOffset time.Duration) string {
 	return fmt.Sprintf("#EXT-X-START:TIME-OFFSET=%.3f\n", -replayOffset.Seconds())
@@ -58,7 +62,6 @@ type MediaPlaylist struct {
 	Entries        []*media.Entry
 	RenditionIndex int
 	Kind           PlaylistKind
-	CanBlockReload bool
 	// Limits holds the highest rendition index that the viewer may have for each entry. An entry with a lower
 	// limit than RenditionIndex lists that rendition's segment. The last limit repeats, and none means no limit.
 	Limits []uint8
@@ -72,9 +75,6 @@ func (p *MediaPlaylist) Render() []byte {
 		targetDuration = max(targetDuration, media.RoundTargetDuration(entry.TargetDuration), entry.Duration.Round(time.Second))
 	}
 	text := fmt.Appendf(nil, PlaylistHeader+"#EXT-X-VERSION:6\n#EXT-X-INDEPENDENT-SEGMENTS\n#EXT-X-TARGETDURATION:%d\n", targetDuration/time.Second)
-	if p.CanBlockReload {
-		text = append(text, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n"...)
-	}
 	text = fmt.Appendf(text, "#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", first.Sequence, first.Discontinuity)
 
 	// mappedIndex is the rendition of the initialization section in effect, or -1.

@@ -37,6 +37,8 @@ type Multivariant struct {
 	ReplayOffset time.Duration
 	// HasStartPathway adds StartPathwayID, on which a player with Content Steering begins.
 	HasStartPathway bool
+	// IsBlocking makes live playlists offer blocking reload.
+	IsBlocking bool
 }
 
 // Render returns the playlist.
@@ -45,7 +47,7 @@ func (m *Multivariant) Render() []byte {
 	if m.ReplayOffset > 0 {
 		text = append(text, FormatStartTag(m.ReplayOffset)...)
 	}
-	route := Route{Ticket: m.Ticket, ReplayOffset: m.ReplayOffset}
+	route := Route{Ticket: m.Ticket, ReplayOffset: m.ReplayOffset, IsBlocking: m.IsBlocking}
 	primary, firstPathwayID := m.Edges[0], FormatPathwayID(m.Edges[0].ID)
 	if m.HasStartPathway {
 		firstPathwayID = StartPathwayID

@@ -15,13 +15,14 @@ import (
 type Route struct {
 	Ticket       string
 	ReplayOffset time.Duration
+	IsBlocking   bool
 	// Primary is zero until a manifest has named it. HTTPSHost is needed only for an edge that the ticket does not list.
 	Primary wire.Candidate
 }
 
 // ParseRoute reads the query of a steering manifest's or a media playlist's URL.
 func ParseRoute(ticket string, query url.Values) (route Route, err error) {
-	route.Ticket, route.Primary.HTTPSHost = ticket, query.Get("host")
+	route.Ticket, route.Primary.HTTPSHost, route.IsBlocking = ticket, query.Get("host"), query.Get("reload") == "blocking"
 	if text := query.Get("replay"); text != "" {
 		if route.ReplayOffset, err = time.ParseDuration(text); err != nil || route.ReplayOffset < 0 {
 			return Route{}, fmt.Errorf("replay must be a duration such as 10m, got %q", text)
@@ -38,6 +39,9 @@ func (r *Route) formatVariantPath(renditionIndex int) string {
 	if r.ReplayOffset > 0 {
 		return directory + string(ReplayPlaylist) + "?replay=" + url.QueryEscape(r.ReplayOffset.String())
 	}
+	if r.IsBlocking {
+		return directory + string(LivePlaylist) + "?reload=blocking"
+	}
 	return directory + string(LivePlaylist)
 }
 
@@ -50,6 +54,9 @@ func (r *Route) formatManifestURL(hostPort string) string {
 	query := url.Values{}
 	if r.ReplayOffset > 0 {
 		query.Set("replay", r.ReplayOffset.String())
+	}
+	if r.IsBlocking {
+		query.Set("reload", "blocking")
 	}
 	if r.Primary.ID != 0 {
 		query.Set("edge", FormatPathwayID(r.Primary.ID))
