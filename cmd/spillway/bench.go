@@ -14,7 +14,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/cluster"
 	"github.com/bolero-sports/spillway/internal/bench/loadgen"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
-	"github.com/bolero-sports/spillway/internal/bench/tcppath"
 	"github.com/bolero-sports/spillway/internal/config/strictyaml"
 )
 
@@ -64,17 +63,17 @@ See docs/reference/scenarios.md for the file format, and docs/guides/bench.md fo
 	return command
 }
 
-func (f *benchFlags) runBench(command *cobra.Command, scenarioPath string) (err error) {
+func (f *benchFlags) runBench(command *cobra.Command, scenarioPath string) error {
 	if err := f.completeOptions(command, scenarioPath); err != nil {
 		return newUsageError("%w", err)
 	}
-	if os.Getenv(isolatedVariable) != "" {
-		if err := tcppath.StartLoopback(); err != nil {
-			return fmt.Errorf("start the loopback device: %w", err)
-		}
-	} else if f.needsNamespace() {
-		return runInNamespace(command)
+	if f.needsNamespace() {
+		return runInNamespace(command, func() error { return f.runScenario(command) })
 	}
+	return f.runScenario(command)
+}
+
+func (f *benchFlags) runScenario(command *cobra.Command) (err error) {
 	if f.historyPath != "" {
 		file, createErr := os.Create(f.historyPath)
 		if createErr != nil {

@@ -22,8 +22,14 @@ func (f *benchFlags) needsNamespace() bool {
 	return f.options.Scenario.HasHLSViewers() && len(f.options.Cluster.Hosts) <= 1 && f.machines.partialPath == "" && !f.options.ServesDashboard
 }
 
-// runInNamespace repeats this command in a new network namespace.
-func runInNamespace(command *cobra.Command) error {
+// runInNamespace repeats this command in a new network namespace, where it calls run.
+func runInNamespace(command *cobra.Command, run func() error) error {
+	if os.Getenv(isolatedVariable) != "" {
+		if err := tcppath.StartLoopback(); err != nil {
+			return fmt.Errorf("start the loopback device: %w", err)
+		}
+		return run()
+	}
 	child := exec.CommandContext(command.Context(), "/proc/self/exe", os.Args[1:]...)
 	child.Args[0], child.Env = os.Args[0], append(os.Environ(), isolatedVariable+"=1")
 	child.Stdout, child.Stderr = command.OutOrStdout(), command.ErrOrStderr()

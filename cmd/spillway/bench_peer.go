@@ -17,6 +17,7 @@ func newPeerCommand() *cobra.Command {
 	command.AddCommand(
 		newEgressPeerCommand(),
 		newHLSPeerCommand(),
+		newModelPeerCommand(),
 		newReadyPeerCommand(),
 		newShieldPeerCommand(),
 		newLossyPeerCommand(),

@@ -119,6 +119,11 @@ func (f *Forwarder) Dial(ctx context.Context, viewerIndex int, server netip.Addr
 	return f.viewers.dial(ctx, addToAddress(f.prefix.Addr(), 1+viewerIndex), server)
 }
 
+// CallInNamespace calls function on a thread in the viewers' namespace. A process that this thread starts is viewer 0.
+func (f *Forwarder) CallInNamespace(function func() error) error {
+	return f.viewers.callInside(function)
+}
+
 // Run forwards packets until ctx is done. It sleeps in the kernel, because Go's timers have steps of 1 ms.
 func (f *Forwarder) Run(ctx context.Context) {
 	f.nextSlot = int64(f.getTime() >> slotShift)
@@ -137,7 +142,11 @@ func (f *Forwarder) Run(ctx context.Context) {
 
 // Close deletes the devices. Run must have returned.
 func (f *Forwarder) Close() (Stats, error) {
-	viewerDropCount, viewerErr := f.viewers.countDrops()
+	var viewerDropCount int64
+	viewerErr := f.viewers.callInside(func() (err error) {
+		viewerDropCount, err = f.viewers.device.countDrops()
+		return err
+	})
 	serverDropCount, serverErr := f.serverDevice.countDrops()
 	stats := Stats{PacketCount: f.packetCount, DropCount: f.dropCount.Load() + viewerDropCount + serverDropCount}
 	return stats, errors.Join(viewerErr, serverErr, f.viewers.close(), f.serverDevice.close())

@@ -77,6 +77,10 @@ func (n *namespace) configure(prefix netip.Prefix) (err error) {
 	if n.device, err = openDevice(netip.MustParsePrefix("0.0.0.0/0")); err != nil {
 		return err
 	}
+	// A socket that is not bound belongs to the first viewer.
+	if err := netlink.AddrAdd(n.device.link, &netlink.Addr{IPNet: convertPrefix(netip.PrefixFrom(prefix.Addr().Next(), 32))}); err != nil {
+		return err
+	}
 	// The loopback device stays down, so that a node's loopback address is behind the device too.
 	return netlink.RouteAdd(&netlink.Route{
 		LinkIndex: n.device.link.Attrs().Index, Dst: convertPrefix(prefix), Type: unix.RTN_LOCAL, Table: unix.RT_TABLE_LOCAL, Scope: netlink.SCOPE_HOST,
@@ -113,12 +117,12 @@ func (n *namespace) dial(ctx context.Context, source netip.Addr, server netip.Ad
 	return dialer.DialTCP(ctx, "tcp4", netip.AddrPortFrom(source, 0), server)
 }
 
-func (n *namespace) countDrops() (int64, error) {
+func (n *namespace) callInside(function func() error) error {
 	if err := n.enterThread(); err != nil {
-		return 0, err
+		return err
 	}
 	defer n.exitThread()
-	return n.device.countDrops()
+	return function()
 }
 
 func (n *namespace) close() (err error) {
