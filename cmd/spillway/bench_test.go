@@ -3,9 +3,11 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -181,4 +183,17 @@ channels: [{name: final, renditions: [8Mbps]}]
 links: [{name: home, bandwidth: 20Mbps, rtt: 20ms}]
 audience: [{viewers: {0s: 1000000000}}]`)
 	w.expectFailure(exitUsage, "does not fit in this machine's memory", "bench", "scenario.yaml")
+}
+
+func TestBenchRunsHLSViewers(t *testing.T) {
+	if device, err := os.OpenFile("/dev/net/tun", os.O_RDWR, 0); errors.Join(err, device.Close(), exec.Command("unshare", "-rn", "true").Run()) != nil {
+		testutil.SkipOutsideCI(t, "no network namespace with a TUN device")
+	}
+	w := newBenchWorkspace(t, strings.Replace(smallScenario, "loss: 2%", "loss: 2%, hls_share: 50%, upstream_bandwidth: 1Mbps", 1)+"client_network_count: 5\n")
+	players := w.checkReport(w.runCommand("bench", "scenario.yaml", "--report", "report.json")).Windows[report.WholeRun].Players
+	hls, native := players["hls"], players["native"]
+	// A cold HLS join takes at least four round trips of 20 ms.
+	if hls.JoinCount+native.JoinCount != 40 || hls.PeakViewerCount == 0 || native.PeakViewerCount == 0 || hls.Start.P50 < 80 || *hls.OverheadRatio <= 0 {
+		t.Errorf("players = %+v and %+v, expected 40 joins, and viewers of both kinds that play through their links", hls, native)
+	}
 }

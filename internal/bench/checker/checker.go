@@ -10,13 +10,12 @@ import (
 // The limits of the promises, with history.FailoverLimit. They are not imported
 // from the product, so that a change in it cannot move them.
 const (
-	silenceLimit       = 5 * time.Second
-	starvationLimit    = 10 * time.Second
-	minCopyCount       = 2
-	liveLagSegments    = 3
-	liveLagGracePeriod = 500 * time.Millisecond
-	capacityInterval   = 4 * time.Second
-	replayWindow       = 2 * time.Hour
+	silenceLimit     = 5 * time.Second
+	starvationLimit  = 10 * time.Second
+	minCopyCount     = 2
+	liveLagSegments  = 3
+	capacityInterval = 4 * time.Second
+	replayWindow     = 2 * time.Hour
 )
 
 // Checker judges the events of any number of viewers. It is not safe for
@@ -51,9 +50,7 @@ type Viewer struct {
 	starvedSince   time.Duration
 	rebalance      rebalancingMove
 	lastNoticeTime time.Duration
-	lastJumpTime   time.Duration
-	// nextSaveIndex is the first of the channel's saves whose lag limit is not yet judged.
-	nextSaveIndex int
+	lag            lagMeter
 	// isUnanswered is Event.IsUnanswered of the notice at lastNoticeTime.
 	isUnanswered bool
 	// Each of these violations counts a viewer once.
@@ -71,7 +68,7 @@ func New(run *history.Run) *Checker {
 // Observe judges one step of viewer's session.
 func (c *Checker) Observe(viewer *Viewer, step *history.Step) {
 	if event := step.Event; event.Kind == history.KindJoin {
-		*viewer = Viewer{lastNoticeTime: event.Time, lastJumpTime: event.Time, starvedSince: event.Time}
+		*viewer = Viewer{lastNoticeTime: event.Time, starvedSince: event.Time}
 		c.markChecked(SilentStall, step)
 		return
 	}

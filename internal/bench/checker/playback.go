@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"sort"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/history"
@@ -79,50 +78,4 @@ func (c *Checker) canReachSteering(session *history.Session, now time.Duration) 
 		}
 	}
 	return loss.Min < 1 && c.hasNodeWithout(scenario.RoleSteering, (*history.Fault).IsDeath, now, now)
-}
-
-// checkLiveLag compares the playhead with each newly saved segment, one grace
-// period after the viewer could first be held to it.
-func (c *Checker) checkLiveLag(viewer *Viewer, step *history.Step) {
-	session := step.Session
-	if session.IsReplay || viewer.hasLiveLag || step.HeldEdge == history.NoEdge {
-		return
-	}
-	saves := c.run.ListSaves(session.Channel)
-	checkedSince := max(step.HeldEdgeSince, session.PlayingSince)
-	if viewer.nextSaveIndex == 0 && len(step.Intervals) > 0 {
-		viewer.nextSaveIndex = max(0, sort.Search(len(saves), func(index int) bool { return saves[index].Time > checkedSince })-1)
-	}
-	for index := range step.Intervals {
-		interval := &step.Intervals[index]
-		for ; viewer.nextSaveIndex < len(saves); viewer.nextSaveIndex++ {
-			save := saves[viewer.nextSaveIndex]
-			deadline := max(save.Time, checkedSince) + liveLagGracePeriod
-			if deadline >= interval.End {
-				break
-			}
-			if deadline >= interval.Start && viewer.lastJumpTime < deadline-liveLagGracePeriod {
-				c.checkPlayhead(viewer, step, save, deadline, interval.GetPosition(deadline))
-			}
-		}
-	}
-	if step.Event.Kind == history.KindJump {
-		viewer.lastJumpTime = step.Event.Time
-	}
-}
-
-func (c *Checker) checkPlayhead(viewer *Viewer, step *history.Step, save history.Save, now, playhead time.Duration) {
-	c.markChecked(LiveLag, step)
-	segmentDuration := c.run.Scenario.Channels[step.Session.Channel].SegmentDuration
-	lag := time.Duration(save.Sequence)*segmentDuration - playhead
-	if lag <= liveLagSegments*segmentDuration || viewer.hasLiveLag {
-		return
-	}
-	// checkFailover covers a viewer whose edge is dead, or returned less than the failover limit ago.
-	if c.run.HasFault(step.HeldEdge, (*history.Fault).IsDeath, max(step.HeldEdgeSince, now-history.FailoverLimit), now) {
-		return
-	}
-	viewer.hasLiveLag = true
-	c.addViolation(LiveLag, 1, step, "was at %s still %s behind the end of segment %d, saved at %s",
-		formatTime(now), formatTime(lag), save.Sequence, formatTime(save.Time))
 }

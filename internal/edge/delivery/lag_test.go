@@ -3,18 +3,16 @@ package delivery
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/bench/checker"
+	"github.com/bolero-sports/spillway/internal/bench/history"
 	"github.com/bolero-sports/spillway/internal/bench/netem"
-	"github.com/bolero-sports/spillway/internal/media"
 	playout "github.com/bolero-sports/spillway/internal/viewer"
 )
 
 const (
-	// lagNoticeTime is the time after a save or a delivery at which docs/guarantees.md judges the playhead.
-	lagNoticeTime = 500 * time.Millisecond
 	// firstLateTime is when the first late segment of an irregularSource is due, after simulationStart.
 	firstLateTime = 6 * time.Second
 )
@@ -96,40 +94,20 @@ func runIrregularSource(t *testing.T, seed uint64, source irregularSource, fault
 	return s, viewers
 }
 
-// findPlayhead rebuilds the playhead at now from events alone. It also reports whether that plays.
-func (v *testViewer) findPlayhead(now time.Duration) (position time.Duration, isPlaying bool) {
-	var bufferEnd, bufferEndTime time.Duration
+// judgePlayback returns the longest time for which the viewer played too far behind, and whether it plays at the end.
+func (v *testViewer) judgePlayback() (lagExcess time.Duration, isPlaying bool) {
+	playback := checker.Playback{SegmentDuration: testSegmentDuration, End: v.simulation.now}
+	for _, segment := range v.simulation.channel.segments {
+		playback.Saves = append(playback.Saves, history.Save{Time: segment.SavedTime, Sequence: segment.Sequence})
+	}
+	kinds := map[playout.EventKind]history.Kind{playout.EventSegment: history.KindSegment, playout.EventJump: history.KindJump}
 	for _, event := range v.events {
-		start := time.Duration(event.Sequence-1)*testSegmentDuration + event.StartOffset
-		switch {
-		case event.Time > now:
-		case event.Kind == playout.EventSegment:
-			bufferEnd = time.Duration(event.Sequence) * testSegmentDuration
-			bufferEndTime = event.PlayAt + bufferEnd - start
-		case event.Kind == playout.EventJump:
-			bufferEnd = max(bufferEnd, start)
-			bufferEndTime = event.Time + bufferEnd - start
-		}
-	}
-	return bufferEnd - max(0, bufferEndTime-now), now < bufferEndTime
-}
-
-// exceedsLagLimit reports whether the viewer played too far behind, lagNoticeTime after a save or a delivered segment.
-func (v *testViewer) exceedsLagLimit() bool {
-	segments := v.simulation.channel.segments
-	var instants []time.Duration
-	for _, segment := range segments {
-		instants = append(instants, segment.SavedTime)
-	}
-	for _, event := range v.listEvents(playout.EventSegment) {
-		instants = append(instants, event.Time)
-	}
-	return slices.ContainsFunc(instants, func(instant time.Duration) bool {
-		position, isPlaying := v.findPlayhead(instant + lagNoticeTime)
-		return isPlaying && slices.ContainsFunc(segments, func(segment *Segment) bool {
-			return segment.SavedTime <= instant && segment.Start+segment.Duration-position > media.MaxLiveLagSegments*testSegmentDuration
+		playback.Events = append(playback.Events, history.Event{
+			Kind: kinds[event.Kind], Time: event.Time, Sequence: event.Sequence, StartOffset: event.StartOffset, PlayAt: event.PlayAt, Bitrate: event.Bitrate,
 		})
-	})
+	}
+	intervals := playback.ListIntervals()
+	return playback.MeasureLagExcess(0, playback.End), len(intervals) > 0 && !intervals[len(intervals)-1].IsFrozen()
 }
 
 func TestViewersStayWithinLagLimitWithoutNewsOfEarlySave(t *testing.T) {
@@ -142,10 +120,10 @@ func TestViewersStayWithinLagLimitWithoutNewsOfEarlySave(t *testing.T) {
 			t.Run(fmt.Sprintf("%s, %s", sourceName, faultName), func(t *testing.T) {
 				t.Parallel()
 				for seed := range uint64(seedCount) {
-					s, viewers := runIrregularSource(t, seed, source, fault)
+					_, viewers := runIrregularSource(t, seed, source, fault)
 					for index, viewer := range viewers {
-						if _, isPlaying := viewer.findPlayhead(s.now); viewer.exceedsLagLimit() || !isPlaying {
-							t.Errorf("seed %d, viewer %d: exceeded the lag limit: %t, plays at the end: %t", seed, index, viewer.exceedsLagLimit(), isPlaying)
+						if excess, isPlaying := viewer.judgePlayback(); excess > checker.LiveLagGracePeriod || !isPlaying {
+							t.Errorf("seed %d, viewer %d: over the lag limit for %s, plays at the end: %t", seed, index, excess, isPlaying)
 						}
 					}
 				}
