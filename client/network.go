@@ -97,7 +97,7 @@ func (n *network) selectTransport(transport Transport, datagram []byte) bool {
 	if !n.isAutomatic || transport == TransportUDP && !n.usesUDP || transport == TransportHTTPS && !n.usesTunnels {
 		return false
 	}
-	if header, err := wire.ParseHeader(datagram); err != nil || header.Type != wire.TypeSymbol {
+	if header, err := wire.ParseHeader(datagram); err != nil || !header.Type.IsSymbol() {
 		return false
 	}
 	n.setTransports(transport == TransportUDP, transport == TransportHTTPS)

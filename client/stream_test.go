@@ -22,7 +22,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 func isSymbol(datagram []byte) bool {
 	header, _ := wire.ParseHeader(datagram)
-	return header.Type == wire.TypeSymbol
+	return header.Type.IsSymbol()
 }
 
 func TestLivePlaybackOnLossyLink(t *testing.T) {
@@ -125,10 +125,10 @@ func TestFallbackToHTTPS(t *testing.T) {
 		"large datagrams are dropped": {func(_ netip.AddrPort, datagram []byte) bool { return len(datagram) < 1000 }, ErrSymbolsDropped},
 		"symbols are corrupted": {func(_ netip.AddrPort, datagram []byte) bool {
 			if isSymbol(datagram) {
-				datagram[wire.SymbolHeaderSize]++
+				datagram[len(datagram)/2]++
 			}
 			return true
-		}, ErrCorrupt},
+		}, ErrSymbolsDropped},
 	} {
 		for moment, segmentCount := range map[string]int{"at the join": 0, "during playback": 3} {
 			t.Run(name+" "+moment, func(t *testing.T) {

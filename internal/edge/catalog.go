@@ -15,6 +15,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/edge/delivery"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/fec"
+	"github.com/bolero-sports/spillway/internal/transport/udp"
 )
 
 const (
@@ -65,7 +66,7 @@ func newCatalog(source *relay.Relay, settings config.CacheSettings, shared *deli
 		if encoding == nil {
 			return fec.MaxSymbolSize
 		}
-		return int64(encoding.GetLayout().GetBufferLength())
+		return int64(encoding.GetLayout().GetSourceLength())
 	}
 	c := &catalog{
 		relay: source, shared: shared, workers: workers, channels: map[string]*catalogChannel{},
@@ -231,7 +232,9 @@ func (c *catalog) loadEncoding(segment *delivery.Segment, rendition int, priorit
 		if err != nil {
 			return nil, err
 		}
-		return fec.Encode(plaintext, c.shared.Tickets.Load().DeriveSegmentKey(segment.Renditions[rendition].Digest)), nil
+		layout := fec.NewLayout(len(plaintext))
+		buffer, owner := udp.AllocatePages(layout.GetEncodedLength(), layout.GetSourceLength())
+		return fec.EncodeInto(buffer, owner, plaintext, c.shared.Tickets.Load().DeriveSegmentKey(segment.Renditions[rendition].Digest)), nil
 	})
 }
 

@@ -71,6 +71,7 @@ func (s *server) registerCounterMetrics(factory promauto.Factory) {
 	addCounter("repair_bytes_total", "IP bytes of repair symbols sent to viewers.", nil, &counters.RepairBytes)
 	addCounter("challenges_total", "Address challenges sent.", nil, &counters.Challenges)
 	addCounter("invalid_datagrams_total", "Datagrams that were malformed or failed authentication.", nil, &counters.InvalidDatagrams)
+	addCounter("ignored_requests_total", "Probes and attach requests that were not answered, because media came first.", nil, &counters.IgnoredRequests)
 	addCounter("skipped_segments_total", "Segments that viewers jumped over.", nil, &counters.SkippedSegments)
 	addCounter("dropped_session_records_total", "Session records that were not logged, because the log was too slow.", nil, &s.sessionLog.droppedCount)
 	for kind, counter := range map[string]*atomic.Uint64{"new": &counters.Joins, "failover": &counters.Resumes} {

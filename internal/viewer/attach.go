@@ -60,9 +60,9 @@ type handshake struct {
 	hasRefused [wire.MaxCandidateCount]bool
 	// retryAfter is the shortest delay among the refusals.
 	retryAfter time.Duration
-	// meter measures the symbols that meterPeer, the first candidate to send any, sends before its Announcement arrives.
-	meter     *linkmeter.Meter
-	meterPeer PeerID
+	// log holds the symbols that logPeer, the first candidate to send any, sends before its Announcement arrives.
+	log     *linkmeter.Log
+	logPeer PeerID
 	// isReplay says that a candidate may have admitted the session as a replay, which it sheds first.
 	isReplay bool
 }
@@ -104,7 +104,7 @@ func (v *Viewer) sendAttach(now time.Duration, candidate int) {
 	attach := &memory.attach
 	*attach = wire.Attach{
 		Ticket: a.ticket.sealed, Cookie: a.cookies[candidate], IsMove: v.lastEdge != 0,
-		Replay: v.playhead.isReplay, PlaysParts: v.config.PlaysParts, MaxBitrate: v.config.MaxBitrate, Tracks: v.config.Tracks,
+		Replay: v.playhead.isReplay, SharesAddress: v.config.SharesAddress, PlaysParts: v.config.PlaysParts, MaxBitrate: v.config.MaxBitrate, Tracks: v.config.Tracks,
 		Position: v.getPosition(now), Bitrate: v.playhead.bitrate, Link: v.link,
 	}
 	attach.Link.RoundTrip = v.roundTrip
@@ -117,13 +117,13 @@ func (v *Viewer) sendAttach(now time.Duration, candidate int) {
 }
 
 // observeCandidateSymbol postpones the next candidate, because on a slow link the Announcement can be far behind the first symbol.
-func (v *Viewer) observeCandidateSymbol(now time.Duration, from PeerID, symbol *wire.Symbol) {
+func (v *Viewer) observeCandidateSymbol(now time.Duration, from PeerID, symbol *wire.Symbol, isTail bool) {
 	a := v.attempt
-	if a.meter == nil {
-		a.meter, a.meterPeer = new(linkmeter.Meter), from
+	if a.log == nil {
+		a.log, a.logPeer = new(linkmeter.Log), from
 	}
-	if from == a.meterPeer {
-		a.meter.Observe(now, symbol)
+	if from == a.logPeer {
+		a.log.AddSymbol(now, symbol, isTail)
 		a.hedgeTime = max(a.hedgeTime, now+v.getHedgeDelay())
 	}
 }

@@ -87,7 +87,6 @@ type fakeSession struct {
 	announcement wire.Announcement
 	encoded      *fec.Encoded
 	transferID   wire.TransferID
-	packetNumber uint16
 	nextIndexes  [wire.MaxPartCount]int
 	// queuedBlocks has the block of each symbol to send, and repairTime is when more may be requested.
 	queuedBlocks []int
@@ -216,20 +215,13 @@ func (s *fakeSession) queueSymbols(block, count int) {
 
 // sendSymbol returns the symbol's transmission time.
 func (s *fakeSession) sendSymbol() time.Duration {
-	s.packetNumber++
 	block := s.queuedBlocks[0]
 	s.queuedBlocks = s.queuedBlocks[1:]
-	symbol := wire.Symbol{
-		Tag: s.announcement.Tag, Block: uint8(block), Index: uint8(s.nextIndexes[block]),
-		PacketNumber: s.packetNumber, SendTime: wire.NewTimestamp(s.now),
-	}
-	var header [wire.SymbolHeaderSize]byte
-	symbol.PutHeader(&header, s.id)
-	payload := s.encoded.GetSymbol(block, s.nextIndexes[block])
-	s.sendDownstream(s.peer, append(header[:], payload...))
+	datagram := s.encoded.GetDatagrams(block, s.nextIndexes[block], 1)
+	s.sendDownstream(s.peer, append(wire.Header{Type: wire.TypeAddressedSymbol, Session: s.id}.Append(nil), datagram...))
 	s.nextIndexes[block] = (s.nextIndexes[block] + 1) % s.encoded.GetLayout().GetTotalCount(block)
 	s.repairTime = s.now + s.link.GetRTT()
-	return time.Duration(float64(wire.GetSymbolWireSize(len(payload))*8) / s.link.GetBandwidth() * float64(second))
+	return time.Duration(float64((wire.IPOverhead+wire.HeaderSize+len(datagram))*8) / s.link.GetBandwidth() * float64(second))
 }
 
 func (s *fakeSession) handleFeedback(datagram []byte) {

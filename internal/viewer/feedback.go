@@ -15,7 +15,7 @@ type feedbackOptions struct {
 // getFeedbackTime returns when the edge is next due a report.
 func (v *Viewer) getFeedbackTime() time.Duration {
 	s := v.session
-	if reportTime, isDue := s.meter.GetReportTime(); isDue {
+	if reportTime, isDue := s.log.GetReportTime(); isDue {
 		return reportTime
 	}
 	if s.probeCount == 0 && !s.isOverloaded && v.hasUnfinishedTransfer() {
@@ -30,7 +30,7 @@ func (v *Viewer) sendFeedback(now time.Duration, options feedbackOptions) {
 	feedback := &memory.feedback
 	*feedback = wire.Feedback{
 		EdgeNoncePrefix: s.edgeNoncePrefix, Cookie: options.cookie, Probe: options.isProbe, Close: options.isClose,
-		HasCorruptPart: s.hasCorruptPart, Position: v.getPosition(now), Measurement: s.meter.TakeMeasurement(now),
+		HasCorruptPart: s.hasCorruptPart, Position: v.getPosition(now), Arrivals: s.log.TakeArrivals(now),
 		Playback: v.recorder.takeReport(now, v.playhead.getBufferedDuration(now), v.playhead.getLag(now), options.isClose),
 	}
 	for slot := range s.transfers {

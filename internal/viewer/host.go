@@ -85,6 +85,9 @@ type Config struct {
 	PlaysParts bool
 	// AdjustsSpeed says that it follows Event.Speed, by which a viewer that started at a segment's beginning gains buffer.
 	AdjustsSpeed bool
+	// SharesAddress says that the host runs several viewers behind one address and port, and so needs the session
+	// ID in every datagram. That doubles an edge's cost. Without it, the host passes on symbols that have none.
+	SharesAddress bool
 	// Player is the kind of player under which operators see the viewer.
 	Player wire.PlayerKind
 	// ComputeDigest, if not nil, replaces media.ComputeDigest and must return the same

@@ -204,13 +204,13 @@ func TestSymbolsDoNotAllocate(t *testing.T) {
 	s := newSimulation(t, 1)
 	s.start()
 	s.runFor(second)
-	datagram := make([]byte, wire.SymbolHeaderSize+1152)
-	symbol := wire.Symbol{Tag: 100}
+	datagram := make([]byte, wire.SymbolOverhead+1152)
+	authenticator, index := wire.NewSymbolAuthenticator([16]byte{100}), 0
 	allocationCount := testing.AllocsPerRun(50, func() {
-		symbol.PutHeader((*[wire.SymbolHeaderSize]byte)(datagram), s.edges[0].sessions[0].id)
+		authenticator.Seal(datagram, 0, index)
 		s.viewer.HandleDatagram(s.now, s.edges[0].peer, datagram)
 		s.viewer.GetDeadline()
-		symbol.Index++
+		index++
 	})
 	if allocationCount != 0 || s.bufferCount != 1 {
 		t.Errorf("%v allocations per symbol, %d buffers", allocationCount, s.bufferCount)

@@ -15,7 +15,7 @@ type session struct {
 	edge   candidate
 	ticket ticket
 	sealer wire.Sealer
-	meter  linkmeter.Meter
+	log    linkmeter.Log
 	queue  queueEstimator
 	// transfers holds the newest announced transfer of each slot.
 	transfers [wire.TransferSlotCount]transfer
@@ -53,8 +53,8 @@ func (v *Viewer) openSession(now time.Duration, candidate int, noncePrefix uint6
 		// From resumeTimeout after the loss of an edge, the promise to resume is void, and only the lag limit remains.
 		skipHoldTime: min(now+v.playhead.live.targetDuration, v.edgeLossTime+resumeTimeout),
 	}
-	if a.meter != nil && a.meterPeer == v.session.edge.peer {
-		v.session.meter = *a.meter
+	if a.log != nil && a.logPeer == v.session.edge.peer {
+		v.session.log = *a.log
 	}
 	v.attempt, v.lastEdge = nil, v.session.edge.id
 	v.recorder.beginSession(a.reason)

@@ -47,20 +47,35 @@ func (v *Viewer) hasUnfinishedTransfer() bool {
 }
 
 // handleSymbol is the path of almost every datagram. It does not allocate.
-func (v *Viewer) handleSymbol(now time.Duration, id wire.SessionID, from PeerID, datagram []byte) {
+// A symbol that is not addressed to one of the viewer's session IDs must come from its edge, or from a candidate.
+func (v *Viewer) handleSymbol(now time.Duration, from PeerID, datagram []byte, isAddressed bool) {
+	s := v.session
+	isFromEdge := s != nil && s.edge.peer == from
+	isFromCandidate := v.phase == phaseAttaching && v.attempt.ticket.findCandidate(from) >= 0
 	var symbol wire.Symbol
-	if symbol.Parse(datagram) != nil {
+	if !isFromEdge && !isFromCandidate && !isAddressed || symbol.Parse(datagram) != nil {
 		return
 	}
-	switch s, a := v.session, v.attempt; {
-	case s != nil && s.id == id && s.edge.peer == from:
-		v.recordEdgeActivity(now)
-		s.symbolTimeoutTime = NoDeadline
-		s.meter.Observe(now, &symbol)
-	case v.phase == phaseAttaching && a.id == id && a.ticket.findCandidate(from) >= 0:
-		v.observeCandidateSymbol(now, from, &symbol)
+	result := v.receiver.AddSymbol(now, &symbol)
+	if result.IsForged {
+		return
 	}
-	if v.receiver.AddSymbol(now, &symbol) && v.handleVerification(now) && v.session != nil {
+	if isFromCandidate {
+		v.observeCandidateSymbol(now, from, &symbol, result.IsTail)
+	}
+	if isFromEdge {
+		if s.log.IsFull() {
+			v.sendFeedback(now, feedbackOptions{})
+		}
+		s.log.AddSymbol(now, &symbol, result.IsTail)
+		if result.IsNew {
+			v.recordEdgeActivity(now)
+		}
+		if result.IsAuthentic {
+			s.symbolTimeoutTime = NoDeadline
+		}
+	}
+	if result.HasCompletedPart && v.handleVerification(now) && v.session != nil {
 		v.enforceLagLimit(now)
 		v.sendFeedback(now, feedbackOptions{})
 		v.checkMove(now)

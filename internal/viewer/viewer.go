@@ -158,9 +158,12 @@ func (v *Viewer) HandleDatagram(now time.Duration, from PeerID, datagram []byte)
 	header, err := wire.ParseHeader(datagram)
 	isSession := v.session != nil && v.session.id == header.Session
 	switch {
-	case err != nil, !isSession && (v.attempt == nil || v.attempt.id != header.Session):
+	case err != nil:
 	case header.Type == wire.TypeSymbol:
-		v.handleSymbol(now, header.Session, from, datagram)
+		v.handleSymbol(now, from, datagram, false)
+	case !isSession && (v.attempt == nil || v.attempt.id != header.Session):
+	case header.Type == wire.TypeAddressedSymbol:
+		v.handleSymbol(now, from, datagram, true)
 	case isSession:
 		v.handleSessionMessage(now, from, header.Type, datagram)
 	case v.phase == phaseJoining:
@@ -183,7 +186,7 @@ func (v *Viewer) GetDeadline() time.Duration {
 		return deadline
 	}
 	// The report that symbols make due comes within 60 ms, so the slower timers stay off their path.
-	if reportTime, isDue := v.session.meter.GetReportTime(); isDue {
+	if reportTime, isDue := v.session.log.GetReportTime(); isDue {
 		return min(deadline, reportTime)
 	}
 	deadline = min(deadline, v.getFeedbackTime(), v.getProbeTime())

@@ -58,13 +58,16 @@ func (s *shard) routeMessage(received *udp.Message, sentAt time.Duration) {
 		}
 		if viewer == nil || header.Session != session {
 			session, viewer = header.Session, s.sessions[header.Session]
+			if header.Type == wire.TypeSymbol {
+				viewer = s.findViewerAt(received.To)
+			}
 		}
 		if viewer == nil {
 			continue
 		}
 		if length := int64(len(datagram) + netem.IPv4HeaderLength); server.isEdge {
 			viewer.sentBytes += length
-		} else if header.Type == wire.TypeSymbol {
+		} else if header.Type.IsSymbol() {
 			viewer.sentBytes += length
 			s.run.AddSteeringMediaBytes(sentAt, length)
 		}

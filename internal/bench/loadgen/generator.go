@@ -51,6 +51,9 @@ type Config struct {
 	MachineIndex int
 	// BindAddress is the viewers' IP address. The default is 127.0.0.1.
 	BindAddress netip.Addr
+	// ViewerPrefix holds IPv4 addresses of this machine, of which each viewer then has its own instead of BindAddress.
+	// Without it viewers share addresses, and edges must copy their symbols. On loopback it has a default.
+	ViewerPrefix netip.Prefix
 	// ShardCount is the number of event loops; 0 derives it from the audience and GOMAXPROCS.
 	ShardCount int
 	// Router, if not nil, moves each joining viewer to the generator on its edge's machine.
@@ -91,6 +94,9 @@ func New(config Config) (*Generator, error) {
 	}
 	if !config.BindAddress.IsValid() {
 		config.BindAddress = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+	}
+	if !config.ViewerPrefix.IsValid() && config.BindAddress.Is4() && config.BindAddress.IsLoopback() && config.Router == nil {
+		config.ViewerPrefix = loopbackViewerPrefix
 	}
 	// Adding an interval to the present gives Start a monotonic clock reading.
 	now := time.Now()

@@ -1,12 +1,15 @@
 package loadgen
 
+import "net/netip"
+
 // message is a copy of one or more datagrams on their way to or from server.
 // Datagrams that came in one message share its buffer, which is copied once.
 type message struct {
 	data   []byte
 	server *server
-	// port sends an upstream message.
-	port *port
+	// port sends an upstream message, from source if that is set.
+	port   *port
+	source netip.Addr
 	// referenceCount is the number of packets that have not arrived, plus one while it is being routed.
 	referenceCount int
 }

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/bolero-sports/spillway/internal/bench/netem"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
@@ -13,10 +14,11 @@ import (
 
 // network is what all shards share: the servers, their egress queues and the link classes.
 type network struct {
-	servers          []server
-	serversByAddress map[netip.AddrPort]*server
-	linkClasses      []netem.LinkClass
-	references       *referenceCache
+	servers              []server
+	serversByAddress     map[netip.AddrPort]*server
+	linkClasses          []netem.LinkClass
+	references           *referenceCache
+	assignedAddressCount atomic.Uint32
 	// steering holds, for the viewers of each region, the steering nodes of all regions, nearest first.
 	steering [][][]viewer.PeerID
 }

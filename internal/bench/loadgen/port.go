@@ -35,7 +35,7 @@ func openPorts(address netip.Addr, bufferSize, shardCount int) ([]*port, error) 
 	var ports []*port
 	for total := 0; total < shardBufferSize && len(ports) < min(maxPortCount, max(1, maxTotalPortCount/shardCount)); {
 		socket, err := udp.Listen(netip.AddrPortFrom(address, 0),
-			udp.Options{ReceiveBufferSize: bufferSize, SendBufferSize: bufferSize, GRO: true, Timestamps: true})
+			udp.Options{ReceiveBufferSize: bufferSize, SendBufferSize: bufferSize, GRO: true, Timestamps: true, LocalAddresses: true})
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("open a viewer socket on %s: %w", address, err), closePorts(ports))
 		}

@@ -2,6 +2,7 @@ package loadgen
 
 import (
 	"context"
+	"net/netip"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/history"
@@ -39,13 +40,14 @@ type shard struct {
 	createdViewerCount int
 
 	// pendingVisits holds the viewers that have not joined, in order of join time.
-	pendingVisits []visit
-	handoffs      chan *Handoff
-	viewers       map[*emulatedViewer]struct{}
-	sessions      map[wire.SessionID]*emulatedViewer
-	wakeUps       *timerWheel[*emulatedViewer]
-	backlog       backlog
-	upstream      *timerWheel[*message]
+	pendingVisits    []visit
+	handoffs         chan *Handoff
+	viewers          map[*emulatedViewer]struct{}
+	sessions         map[wire.SessionID]*emulatedViewer
+	viewersByAddress map[[4]byte]*emulatedViewer
+	wakeUps          *timerWheel[*emulatedViewer]
+	backlog          backlog
+	upstream         *timerWheel[*message]
 	// horizon is the emulated time up to which every datagram has been read from the socket.
 	horizon      time.Duration
 	freeMessages []*message
@@ -58,7 +60,11 @@ type shard struct {
 
 func newShard(generator *Generator, index int, visits []visit) (*shard, error) {
 	config := &generator.config
-	ports, err := openPorts(config.BindAddress, shardBufferSize, config.ShardCount)
+	address := config.BindAddress
+	if config.ViewerPrefix.IsValid() {
+		address = netip.IPv4Unspecified()
+	}
+	ports, err := openPorts(address, shardBufferSize, config.ShardCount)
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +77,8 @@ func newShard(generator *Generator, index int, visits []visit) (*shard, error) {
 		ports:         ports,
 		handoffs:      make(chan *Handoff, handoffQueueLength),
 		pendingVisits: visits, viewers: make(map[*emulatedViewer]struct{}), sessions: make(map[wire.SessionID]*emulatedViewer),
-		wakeUps: newTimerWheel[*emulatedViewer](now), upstream: newTimerWheel[*message](now), horizon: now,
+		viewersByAddress: make(map[[4]byte]*emulatedViewer),
+		wakeUps:          newTimerWheel[*emulatedViewer](now), upstream: newTimerWheel[*message](now), horizon: now,
 	}, nil
 }
 
@@ -154,6 +161,7 @@ func (s *shard) runViewer(viewer *emulatedViewer) {
 func (s *shard) sendDueDatagrams(now time.Duration) {
 	s.upstream.expireItems(now, func(_ int64, message *message) {
 		message.port.sender.Add(message.server.address, message.data)
+		message.port.sender.SetSource(message.source)
 		s.releaseMessage(message)
 		s.sentDatagramCount++
 	})

@@ -67,7 +67,7 @@ audience: [{viewers: {0s: 0}}]`)
 
 func (s *testShard) buildBurst(edge int, session wire.SessionID, datagramCount int) *udp.Message {
 	datagram := make([]byte, datagramLength)
-	wire.Header{Type: wire.TypeSymbol, Session: session}.Append(datagram[:0])
+	wire.Header{Type: wire.TypeAddressedSymbol, Session: session}.Append(datagram[:0])
 	return &udp.Message{Data: slices.Repeat(datagram, datagramCount), From: s.config.ViewerAddresses[edge], SegmentSize: datagramLength}
 }
 

@@ -1,8 +1,10 @@
 package loadgen
 
 import (
+	"errors"
 	"fmt"
 	"math"
+	"net/netip"
 	"strconv"
 	"time"
 
@@ -25,8 +27,10 @@ const tokenLifetimeMargin = time.Hour
 
 // emulatedViewer is one viewer.Viewer with its emulated link. It is the state machine's viewer.Host.
 type emulatedViewer struct {
-	shard   *shard
-	port    *port
+	shard *shard
+	port  *port
+	// address is not set if the viewer shares that of its port.
+	address netip.Addr
 	machine *viewer.Viewer
 	inbox   inbox
 	// clock is the emulated time of the latest call to playout.
@@ -92,12 +96,12 @@ func (s *shard) createViewer(visit *visit) (*emulatedViewer, error) {
 		Audience: auth.AudienceUDP, Subject: strconv.FormatUint(visit.id, 36), Channels: []string{channel},
 		ExpiresAt: s.config.Start.Add(s.plan.Duration + tokenLifetimeMargin),
 	})
-	if err == nil {
+	if err = errors.Join(err, s.assignAddress(v)); err == nil {
 		v.machine, err = viewer.NewViewer(viewer.Config{
 			Selection: viewer.Selection{Channel: channel, ReplayOffset: visit.replayOffset},
 			Token:     token, Steering: s.network.steering[visit.region], PlaysParts: !s.config.WholeSegments, AdjustsSpeed: !s.config.FixedSpeed,
 			RegionHint: s.plan.Regions[visit.region].Name, NetworkHint: visit.formatNetworkHint(s.plan),
-			ComputeDigest: s.digests.computeDigest,
+			ComputeDigest: s.digests.computeDigest, SharesAddress: !v.address.IsValid(),
 		}, v)
 	}
 	if err != nil {
@@ -171,6 +175,7 @@ func (v *emulatedViewer) endVisit() {
 	}
 	v.wakeSlot = notScheduled
 	delete(v.shard.viewers, v)
+	v.shard.releaseAddress(v)
 }
 
 // passDownstream puts packet, which left its server at departure, on the viewer's link.
@@ -209,7 +214,7 @@ func (v *emulatedViewer) passUpstream(server *server, datagram []byte) {
 	v.sendLag = max(0, v.shard.getTime()-arrival-maxLoopDelay)
 	upstream := v.shard.upstream
 	message := v.shard.copyMessage(server, datagram)
-	message.port = v.port
+	message.port, message.source = v.port, v.address
 	upstream.addItem(upstream.getSlot(arrival), message)
 }
 

@@ -15,6 +15,9 @@ import (
 // InterfaceName is the name of the veth interface inside each namespace of a Pair.
 const InterfaceName = "veth0"
 
+// ClientPrefix holds further addresses of a Pair's client namespace.
+var ClientPrefix = netip.MustParsePrefix("198.19.0.0/16")
+
 // Namespace is a network namespace. Creating one needs root and iproute2.
 type Namespace struct {
 	Name    string
@@ -45,6 +48,9 @@ func NewPair() (*Pair, error) {
 			fmt.Sprintf("-n %s link set %s up", namespace.Name, InterfaceName),
 			fmt.Sprintf("-n %s link set lo up", namespace.Name))
 	}
+	commands = append(commands,
+		fmt.Sprintf("-n %s route add local %s dev lo", pair.Client.Name, ClientPrefix),
+		fmt.Sprintf("-n %s route add %s via %s", pair.Server.Name, ClientPrefix, pair.Client.Address))
 	for _, command := range commands {
 		if err := runCommand(exec.Command("ip", strings.Fields(command)...)); err != nil {
 			_ = pair.Close() // The first error is the cause of any that follow.

@@ -17,6 +17,7 @@ type flow struct {
 	now        time.Duration
 	link       netem.Link
 	controller Controller
+	log        linkmeter.Log
 	meter      linkmeter.Meter
 	inFlight   []arrivingSymbol
 	reports    []arrivingReport
@@ -31,11 +32,15 @@ type arrivingSymbol struct {
 }
 
 type arrivingReport struct {
-	time        time.Duration
-	measurement wire.Measurement
+	time     time.Duration
+	arrivals wire.Arrivals
 }
 
-const testRTT = 60 * time.Millisecond
+const (
+	testRTT = 60 * time.Millisecond
+	// The viewer's clock has an arbitrary offset.
+	clockOffset = 1234567 * time.Millisecond
+)
 
 var testPayload = make([]byte, 1152)
 
@@ -48,23 +53,31 @@ func newFlow(bandwidth, loss float64, jitter time.Duration, changes ...netem.Lin
 }
 
 func (f *flow) runUntil(endTime time.Duration) {
-	// The viewer's clock has an arbitrary offset.
-	const clockOffset = 1234567 * time.Millisecond
 	for ; f.now < endTime; f.now += time.Millisecond {
 		f.sendCrossTraffic()
 		if f.controller.GetSendTime() <= f.now && !f.controller.IsWindowFull() {
 			f.sendBurst()
 		}
 		for ; len(f.inFlight) > 0 && f.inFlight[0].time <= f.now; f.inFlight = f.inFlight[1:] {
-			f.meter.Observe(clockOffset+f.inFlight[0].time, &f.inFlight[0].symbol)
+			if f.log.IsFull() {
+				f.sendReport()
+			}
+			f.log.AddSymbol(clockOffset+f.inFlight[0].time, &f.inFlight[0].symbol, false)
 		}
 		if f.now%linkmeter.ReportInterval == 0 {
-			f.reports = append(f.reports, arrivingReport{f.now + testRTT/2, f.meter.TakeMeasurement(clockOffset + f.now)})
+			f.sendReport()
 		}
 		for ; len(f.reports) > 0 && f.reports[0].time <= f.now; f.reports = f.reports[1:] {
-			f.controller.HandleReport(f.now, &f.reports[0].measurement)
+			measurement := f.meter.Measure(&f.reports[0].arrivals)
+			f.controller.HandleReport(f.now, &measurement)
 		}
 	}
+}
+
+func (f *flow) sendReport() {
+	arrivals := f.log.TakeArrivals(clockOffset + f.now)
+	arrivals.Log = slices.Clone(arrivals.Log)
+	f.reports = append(f.reports, arrivingReport{f.now + testRTT/2, arrivals})
 }
 
 func (f *flow) sendCrossTraffic() {
@@ -82,10 +95,13 @@ func (f *flow) sendBurst() {
 	packetSize := wire.GetSymbolWireSize(len(testPayload))
 	count := f.controller.GetBurstCount(packetSize)
 	first := f.controller.StartBurst(f.now, count, packetSize)
-	for position := range count {
-		symbol := wire.Symbol{
-			PacketNumber: first.Number + uint16(position), SendTime: first.SendTime, Flags: wire.GetHalfFlag(position, count), Payload: testPayload,
-		}
+	f.meter.AddRun(linkmeter.Run{
+		Burst:         linkmeter.Burst{FirstPacket: first.Number, SendTime: first.SendTime, PacketSize: uint16(packetSize), PacketCount: uint8(count)},
+		FirstPosition: wire.SymbolPosition(first.Number), SymbolCount: uint8(count),
+	})
+	for offset := range count {
+		number := first.Number + uint16(offset)
+		symbol := wire.Symbol{Block: uint8(number >> 8), Index: uint8(number)}
 		if arrival, isDelivered := f.link.SendDownstream(f.now, packetSize); isDelivered {
 			f.inFlight = append(f.inFlight, arrivingSymbol{arrival, symbol})
 		}
@@ -210,7 +226,7 @@ func TestImpossibleReportIsIgnored(t *testing.T) {
 	f := newFlow(10e6, 0, 0)
 	f.runUntil(time.Second)
 	before := f.controller
-	f.controller.HandleReport(f.now, &wire.Measurement{HasSymbols: true, HighestPacket: before.lastPacket + 1, SpacingWeight: 1e6})
+	f.controller.HandleReport(f.now, &linkmeter.Measurement{HasSymbols: true, HighestPacket: before.lastPacket + 1, SpacingWeight: 1e6})
 	if f.controller != before {
 		t.Error("a report of a packet that was never sent changed the controller")
 	}

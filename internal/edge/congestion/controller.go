@@ -11,7 +11,7 @@ import (
 
 const (
 	// MaxBurstCount is the most symbols that fit one GSO message beside an announcement.
-	MaxBurstCount = 54
+	MaxBurstCount = 55
 	minBurstCount = 2
 	// shallowBurstLimit is a burst limit that one chance overflow does not reach.
 	shallowBurstLimit = 30
@@ -84,7 +84,7 @@ type Controller struct {
 	// suspectCount is the number of unreported packets that were sent before the latest overflow was answered.
 	suspectCount  uint16
 	lastTimestamp wire.Timestamp
-	previous      wire.Measurement
+	previous      linkmeter.Measurement
 
 	hasReport, hasCongested bool
 }

@@ -40,7 +40,7 @@ func (f *linkRateFilter) getRate() float64 {
 }
 
 // updateRate returns true if measurement shows that the bottleneck has become slower.
-func (f *linkRateFilter) updateRate(measurement *wire.Measurement) (hasSlowed bool) {
+func (f *linkRateFilter) updateRate(measurement *linkmeter.Measurement) (hasSlowed bool) {
 	if measurement.SpacingWeight == 0 {
 		return false
 	}

@@ -23,27 +23,18 @@ type Sample struct {
 
 // HandleReport updates the estimates from a measurement that arrived at now.
 // The Sample is zero if the measurement covers no new symbol or is impossible.
-func (c *Controller) HandleReport(now time.Duration, measurement *wire.Measurement) Sample {
+func (c *Controller) HandleReport(now time.Duration, measurement *linkmeter.Measurement) Sample {
 	sentCount := int(measurement.HighestPacket - c.previous.HighestPacket)
 	if sentCount > int(c.lastPacket-c.previous.HighestPacket) {
 		return Sample{}
 	}
 	var sample Sample
-	switch {
-	case measurement.HasSymbols:
+	if measurement.HasSymbols {
 		sample = c.updateEstimates(now, measurement, sentCount)
 		c.previous, c.hasReport = *measurement, true
 		c.settledPacket = c.lastPacket - min(c.lastPacket-c.settledPacket, c.lastPacket-measurement.HighestPacket)
-	case sentCount == 0:
+	} else {
 		c.previous.HoldTime = measurement.HoldTime
-	default:
-		// The report that covered these symbols was lost. Its counts are cumulative, and this one repeats them.
-		repeated := *measurement
-		repeated.HasSymbols, repeated.MinDelay = true, c.previous.MinDelay
-		if !c.hasReport {
-			repeated.MinDelay = measurement.ArrivalTime - measurement.EchoTime
-		}
-		return c.HandleReport(now, &repeated)
 	}
 	if c.IsSettled(now, PacketRecord{Number: c.lastPacket, SendTime: c.lastTimestamp}) {
 		c.settledPacket = c.lastPacket
@@ -51,7 +42,7 @@ func (c *Controller) HandleReport(now time.Duration, measurement *wire.Measureme
 	return sample
 }
 
-func (c *Controller) updateEstimates(now time.Duration, measurement *wire.Measurement, sentCount int) Sample {
+func (c *Controller) updateEstimates(now time.Duration, measurement *linkmeter.Measurement, sentCount int) Sample {
 	echoAge := wire.NewTimestamp(now).Sub(measurement.EchoTime)
 	if rtt := echoAge - measurement.HoldTime; rtt >= 0 && measurement.HoldTime >= 0 {
 		burstDelay := (measurement.ArrivalTime - measurement.EchoTime).Sub(measurement.MinDelay)

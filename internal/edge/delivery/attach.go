@@ -83,6 +83,9 @@ func (e *Engine) admitViewer(now time.Duration, ticket *auth.Ticket, sealer wire
 	if err != nil || e.shared.IsLeaving.Load() {
 		return wire.RefusalUnavailable
 	}
+	if e.backlog.getAge(now) > refusalAge {
+		return wire.RefusalFull
+	}
 	recent := channel.ListRecent()
 	if reason := checkResumeSequence(now, recent, e.attach.NextSequence); reason != 0 {
 		return reason
@@ -110,7 +113,7 @@ func (e *Engine) admitViewer(now time.Duration, ticket *auth.Ticket, sealer wire
 	s := &session{
 		id: ticket.Session, address: from, sealer: sealer, viewerCounter: nonce.Counter, channel: channel, network: ticket.Network,
 		admission: admitted, controller: congestion.NewController(now, prior), spreadPosition: float32(spreadPosition),
-		isMove: e.attach.IsMove, playsParts: e.attach.PlaysParts, playingRendition: getPlayingRendition(&e.attach.Position),
+		isMove: e.attach.IsMove, playsParts: e.attach.PlaysParts, sharesAddress: e.attach.SharesAddress, playingRendition: getPlayingRendition(&e.attach.Position),
 		isReplay: e.attach.Replay, maxBitrate: e.attach.MaxBitrate, segmentDuration: newest.TargetDuration,
 		deadline: now + min(max(e.attach.Deadline, -maxReportedDeadline), maxReportedDeadline) - prior.RTT, attachTime: now, lastHeardTime: now,
 		allowanceTime: minTime, startAllowanceTime: minTime,

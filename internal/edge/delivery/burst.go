@@ -4,25 +4,32 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/edge/congestion"
+	"github.com/bolero-sports/spillway/internal/protocol/fec"
+	"github.com/bolero-sports/spillway/internal/protocol/linkmeter"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
 // repeatAnnouncementLoss is the loss from which every burst carries the announcement until it is confirmed.
 const repeatAnnouncementLoss = 0.005
 
-// sendBurst sends the next symbols of t as one message: a header per symbol, and the shared payloads.
+// sendBurst sends the next symbols of t as one message.
 func (e *Engine) sendBurst(now time.Duration, s *session, t *transfer) {
-	symbolSize := t.encoding.GetLayout().GetSymbolSize()
-	packetSize := wire.GetSymbolWireSize(symbolSize)
+	datagramSize := t.encoding.GetLayout().GetDatagramSize()
+	if s.sharesAddress {
+		datagramSize += wire.HeaderSize
+	}
+	packetSize := wire.IPOverhead + datagramSize
 	count := min(int(t.pendingCount), s.controller.GetBurstCount(packetSize), max(e.shared.Pacer.GetMaxBurstSizeAt(now)/packetSize, 1))
-	datagramSize := wire.SymbolHeaderSize + symbolSize
 
 	if s.phase == phaseStarting && t.announceTime == minTime {
 		// The viewer can verify no part without the announcement, so it does not wait behind the first burst.
 		e.sendControl(now, s, e.sealAnnouncement(now, s, t))
 	}
 	e.output.Begin(s.address, datagramSize)
-	repairCount := e.appendSymbols(s, t, s.controller.StartBurst(now, count, packetSize), count)
+	first := s.controller.StartBurst(now, count, packetSize)
+	repairCount := e.appendSymbols(s, t, linkmeter.Burst{
+		FirstPacket: first.Number, SendTime: first.SendTime, PacketSize: uint16(packetSize), PacketCount: uint8(count),
+	})
 	byteCount := count * packetSize
 	if t.announceTime == minTime || !t.isAnnounced && (s.phase != phasePlaying || s.controller.GetLoss() > repeatAnnouncementLoss) {
 		// The last datagram of a message may be shorter, so the announcement usually needs no message of its own.
@@ -50,35 +57,43 @@ func (e *Engine) sendBurst(now time.Duration, s *session, t *transfer) {
 	}
 }
 
-// appendSymbols adds count pending symbols, lowest block first, and returns how many of them are repair.
-func (e *Engine) appendSymbols(s *session, t *transfer, first congestion.PacketRecord, count int) (repairCount int) {
+// appendSymbols fills burst with pending symbols, lowest block first, and returns how many of them are repair.
+func (e *Engine) appendSymbols(s *session, t *transfer, burst linkmeter.Burst) (repairCount int) {
 	layout := t.encoding.GetLayout()
-	symbol := wire.Symbol{Tag: t.encoding.GetTag(), PacketNumber: first.Number, SendTime: first.SendTime}
-	t.pendingCount -= int32(count)
-	var burstFlags wire.SymbolFlags
-	if t.pendingCount == 0 {
-		burstFlags = wire.SymbolFlush
-	}
-	for blockIndex, position := 0, 0; position < count; blockIndex++ {
+	t.pendingCount -= int32(burst.PacketCount)
+	for blockIndex, offset := 0, 0; offset < int(burst.PacketCount); {
 		block := &t.blocks[blockIndex]
 		if block.pendingCount == 0 {
+			blockIndex++
 			continue
 		}
-		sourceCount, totalCount := layout.GetSourceCount(blockIndex), layout.GetTotalCount(blockIndex)
-		for ; block.pendingCount > 0 && position < count; position++ {
-			index := int(block.sentCount)
-			if index >= sourceCount {
-				index %= totalCount
-				repairCount++
-			}
-			symbol.Block, symbol.Index, symbol.Flags = uint8(blockIndex), uint8(index), burstFlags|wire.GetHalfFlag(position, count)
-			symbol.PutHeader((*[wire.SymbolHeaderSize]byte)(e.output.Reserve(wire.SymbolHeaderSize)), s.id)
-			e.output.Append(t.encoding.GetSymbol(blockIndex, index))
-			symbol.PacketNumber++
-			block.sentCount++
-			block.pendingCount--
-		}
-		block.lastPacket = congestion.PacketRecord{Number: symbol.PacketNumber - 1, SendTime: first.SendTime}
+		sentCount, totalCount := int(block.sentCount), layout.GetTotalCount(blockIndex)
+		index := sentCount % totalCount
+		count := min(int(block.pendingCount), int(burst.PacketCount)-offset, totalCount-index)
+		e.appendRun(s, t.encoding, blockIndex, index, count)
+		s.meter.AddRun(linkmeter.Run{
+			Burst: burst, Tag: t.encoding.GetTag(), FirstPosition: wire.NewSymbolPosition(blockIndex, index),
+			BurstOffset: uint8(offset), SymbolCount: uint8(count),
+		})
+		repairCount += min(max(sentCount+count-layout.GetSourceCount(blockIndex), 0), count)
+		offset += count
+		block.sentCount += uint16(count)
+		block.pendingCount -= uint16(count)
+		block.lastPacket = congestion.PacketRecord{Number: burst.FirstPacket + uint16(offset-1), SendTime: burst.SendTime}
 	}
 	return repairCount
+}
+
+// appendRun adds count datagrams of block from index to the current message.
+func (e *Engine) appendRun(s *session, encoding *fec.Encoded, block, index, count int) {
+	for endIndex := index + count; index < endIndex; {
+		maxCount := endIndex - index
+		if s.sharesAddress {
+			wire.Header{Type: wire.TypeAddressedSymbol, Session: s.id}.Append(e.output.Reserve(wire.HeaderSize)[:0])
+			maxCount = 1
+		}
+		datagrams := encoding.GetDatagrams(block, index, maxCount)
+		e.output.AppendShared(datagrams, encoding.GetOwner())
+		index += len(datagrams) / encoding.GetLayout().GetDatagramSize()
+	}
 }

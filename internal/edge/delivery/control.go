@@ -33,6 +33,7 @@ func (e *Engine) buildStatus(now time.Duration, s *session) wire.Status {
 	recent := s.channel.ListRecent()
 	newest := getNewest(recent)
 	status := wire.Status{
+		Overloaded:     e.backlog.isOverloaded(now),
 		NewestSequence: newest.Sequence, NewestEnd: newest.Start + newest.Duration, NewestAge: max(now-newest.DueTime, 0),
 		SendTime: wire.NewTimestamp(now), TargetDuration: newest.TargetDuration, Move: e.shared.IsLeaving.Load(),
 		Rebalance: s.admission.TakeMoveRequest(),

@@ -29,10 +29,10 @@ type Output interface {
 	// Add sends a copy of datagram.
 	Add(destination netip.AddrPort, datagram []byte)
 	// Begin starts a message that is cut into datagrams of segmentSize bytes.
-	// Reserve and Append add scratch space and shared data to it.
+	// Reserve adds scratch space to it, and AppendShared data that does not change while owner is reachable.
 	Begin(destination netip.AddrPort, segmentSize int)
 	Reserve(length int) []byte
-	Append(data []byte)
+	AppendShared(data []byte, owner any)
 }
 
 // Engine serves a share of an edge's sessions. It is not safe for concurrent use.
@@ -47,6 +47,7 @@ type Engine struct {
 	guard         replayGuard
 	admittedCount uint64
 	shortTickEnd  time.Duration
+	backlog       backlog
 
 	// Messages are reused, so that the datagram paths do not allocate.
 	attach       wire.Attach
@@ -74,6 +75,8 @@ func (e *Engine) HandleDatagram(now time.Duration, from netip.AddrPort, datagram
 		err = e.handleFeedback(now, s, from, datagram)
 	case header.Type == wire.TypeFeedback:
 		// A viewer repeats its Close, and reports to an edge that has restarted.
+	case header.Type == wire.TypeAttach && !e.backlog.takeAnswer(now):
+		e.shared.Counters.IgnoredRequests.Add(1)
 	case header.Type == wire.TypeAttach && s != nil:
 		err = e.handleRepeatedAttach(now, s, from, datagram)
 	case header.Type == wire.TypeAttach:
@@ -109,13 +112,18 @@ func (e *Engine) wakeAll(now time.Duration, list *waitList) {
 // Advance sends what is due at now, in order of priority and within the edge's
 // budget. It may leave work for the next call, which GetDeadline then reports.
 func (e *Engine) Advance(now time.Duration) {
+	if tick, isFound := e.timers.findFirstTick(); isFound {
+		e.backlog.observeDelay(now, now-time.Duration(tick)*wheelResolution)
+	}
 	e.timers.expireSessions(now, &e.ready)
 	for range maxBurstsPerAdvance {
 		if len(e.ready) == 0 || e.shared.Pacer.GetSendTime() > now {
+			e.backlog.recordEnd()
 			return
 		}
 		e.serveSession(now, e.ready[0].session)
 	}
+	e.backlog.recordStep(now)
 }
 
 // GetDeadline returns when Advance is next due.

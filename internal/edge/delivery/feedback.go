@@ -46,7 +46,8 @@ func (e *Engine) handleFeedback(now time.Duration, s *session, from netip.AddrPo
 		return nil
 	}
 
-	e.recordSample(now, s, s.controller.HandleReport(now, &feedback.Measurement))
+	measurement := s.meter.Measure(&feedback.Arrivals)
+	e.recordSample(now, s, s.controller.HandleReport(now, &measurement))
 	e.applyPosition(now, s, feedback)
 	for slot := range s.transfers {
 		if t := &s.transfers[slot]; t.isOpen {
@@ -59,7 +60,7 @@ func (e *Engine) handleFeedback(now time.Duration, s *session, from netip.AddrPo
 		e.shared.Counters.CorruptTransfers.Add(1)
 	}
 	if feedback.Probe {
-		e.sendStatus(now, s)
+		e.answerProbe(now, s)
 	}
 	e.scheduleSession(now, s)
 	return nil

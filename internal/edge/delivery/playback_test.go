@@ -8,8 +8,6 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/bench/netem"
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/protocol/wire"
-	"github.com/bolero-sports/spillway/internal/testutil"
 	playout "github.com/bolero-sports/spillway/internal/viewer"
 )
 
@@ -133,23 +131,6 @@ func TestShallowQueueShortensBursts(t *testing.T) {
 	result := s.measurePlayback(39*time.Second, viewer)
 	requireAtLeast(t, "mean bitrate", result.meanBitrate, 2.5e6)
 	requireAtMost(t, "overhead ratio", result.overheadRatio, 0.15)
-}
-
-func TestCorruptSegmentIsSentAgain(t *testing.T) {
-	t.Parallel()
-	s := newSimulation(t, 10e9, 10, smallLadder...)
-	viewer := s.addViewer(0, newFixedLink(20e6, 0))
-	s.runUntil(5 * time.Second)
-	viewer.filterDownstream = func(datagram []byte) bool {
-		if testutil.RequireValue(wire.ParseHeader(datagram)).Type == wire.TypeSymbol {
-			datagram[wire.SymbolHeaderSize] ^= 1
-			viewer.filterDownstream = nil
-		}
-		return true
-	}
-	requireAtMost(t, "stall ratio", s.measurePlayback(15*time.Second, viewer).stallRatio, 0)
-	requireAtLeast(t, "corrupt transfers", int(s.shared.Counters.CorruptTransfers.Load()), 1)
-	requireContiguous(t, viewer)
 }
 
 func TestGapsAreSkippedOrServedInAnotherRendition(t *testing.T) {

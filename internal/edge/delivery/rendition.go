@@ -29,7 +29,7 @@ const (
 // computeWireBytes returns the expected IP bytes that deliver length bytes at loss, with the tail's repair.
 func computeWireBytes(length, loss float64) float64 {
 	symbolCount := length/fec.MaxSymbolSize + 1
-	sourceBytes := length + symbolCount*(wire.IPOverhead+wire.SymbolHeaderSize)
+	sourceBytes := length + symbolCount*(wire.IPOverhead+wire.SymbolOverhead)
 	surplusCount := math.Sqrt(min(symbolCount, 4*fec.MaxSourceCount) * loss)
 	return sourceBytes/(1-loss) + surplusCount*sourceBytes/symbolCount + controlBytesPerSegment
 }

@@ -33,7 +33,7 @@ const (
 
 // serveSession does whatever is due for s, and schedules it again.
 func (e *Engine) serveSession(now time.Duration, s *session) {
-	if now >= s.getExpiryTime() {
+	if now >= max(s.getExpiryTime(), e.backlog.expiryHoldTime) {
 		e.closeSession(now, s, "timeout")
 		return
 	}
@@ -61,7 +61,7 @@ func (e *Engine) serveSession(now time.Duration, s *session) {
 
 // scheduleSession queues s for the next time at which serveSession has work for it.
 func (e *Engine) scheduleSession(now time.Duration, s *session) {
-	wakeTime := s.getExpiryTime()
+	wakeTime := max(s.getExpiryTime(), e.backlog.expiryHoldTime)
 	if s.pendingPushCount > 0 {
 		wakeTime = min(wakeTime, s.pushTime)
 	}
@@ -150,7 +150,7 @@ func (s *session) predictStartTime(recent []*Segment) time.Duration {
 // the segment interval. A viewer that needs most of the interval starts at once.
 func (e *Engine) planNextTransfer(s *session, sendDuration time.Duration) {
 	load := e.shared.Ledger.GetLoad()
-	spread := min(max(spreadPerUtilization*load.Granted/load.Capacity, minSpread), maxSpread)
+	spread := min(max(spreadPerUtilization*max(load.Granted/load.Capacity, e.shared.GetUtilization()), minSpread), maxSpread)
 	// Starts that coincide share one wake-up of the worker.
 	granularity := min(s.segmentDuration*viewersPerStart/time.Duration(load.ViewerCount), maxStartGranularity)
 	s.expectedSendDuration = sendDuration

@@ -7,6 +7,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/edge/audience"
 	"github.com/bolero-sports/spillway/internal/edge/congestion"
+	"github.com/bolero-sports/spillway/internal/protocol/linkmeter"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
@@ -47,6 +48,7 @@ type session struct {
 	admission  *admission.Session
 	playback   *audience.Session
 	controller congestion.Controller
+	meter      linkmeter.Meter
 	transfers  [wire.TransferSlotCount]transfer
 
 	// nextSequence is the oldest segment that the viewer needs, and deadline when
@@ -97,8 +99,8 @@ type session struct {
 
 	phase sessionPhase
 	// isConfirmed is set by the first feedback.
-	isConfirmed                              bool
-	isReplay, isFetching, isMove, playsParts bool
+	isConfirmed                                             bool
+	isReplay, isFetching, isMove, playsParts, sharesAddress bool
 }
 
 // channelState is a Channel and the sessions of one Engine that wait for its next entry.

@@ -51,6 +51,8 @@ type Counters struct {
 	CompletedTransfers atomic.Uint64
 	AbandonedTransfers atomic.Uint64
 	CorruptTransfers   atomic.Uint64
+	// IgnoredRequests counts the probes and attach requests that an overloaded engine did not answer.
+	IgnoredRequests atomic.Uint64
 	// SkippedSegments counts segments that viewers jumped over.
 	SkippedSegments atomic.Uint64
 }

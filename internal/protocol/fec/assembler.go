@@ -115,7 +115,7 @@ func (a *Assembler) AddSymbol(block, index int, symbol []byte) bool {
 func (a *Assembler) DecryptPart(part int, key Key) []byte {
 	offset := a.layout.GetPartOffset(part)
 	data := a.buffer[offset:a.layout.GetPartOffset(part+1)]
-	applyKeystream(data, data, offset, key)
+	newKeystream(key, offset).XORKeyStream(data, data)
 	return data
 }
 

@@ -1,5 +1,5 @@
-// Package linkmeter turns the arrival times of symbols into the measurements that a viewer reports
-// to its edge. It has no I/O or clock: now is any monotonic reading.
+// Package linkmeter measures a viewer's path. The viewer's Log records when each symbol arrived, and the
+// edge's Meter compares that with what it sent. It has no I/O or clock: now is any monotonic reading.
 package linkmeter
 
 import (
@@ -20,74 +20,72 @@ const (
 	ReorderWindow = 12 * time.Millisecond
 	// SpacingUnit is the number of bytes to which Measurement.Spacing refers.
 	SpacingUnit = 1000
+
+	// maxRepeatAge is how long a Log repeats its last entries. It is below half the period of a wire.Timestamp.
+	maxRepeatAge = 2 * time.Second
 )
 
-// Meter summarizes the symbols that a viewer receives from one edge session.
-// The zero value is ready for use.
+// Measurement is the account of one session's symbols up to a report. Counts are cumulative and wrap.
+type Measurement struct {
+	HighestPacket uint16
+	ReceivedCount uint16
+	// TailDeficit is the number of symbols received from the first halves of bursts, less those from
+	// the second halves. Random loss hits both alike; a full queue drops the second.
+	TailDeficit uint16
+	// EchoTime and ArrivalTime are the send and arrival times of HighestPacket,
+	// on the edge's and the viewer's clock. HoldTime is the time from that arrival to the report.
+	EchoTime, ArrivalTime wire.Timestamp
+	HoldTime              time.Duration
+
+	// The remaining fields cover the symbols since the previous Measurement.
+
+	// HasSymbols is false when there were none.
+	HasSymbols bool
+	// MinDelay is the smallest arrival minus send time, which includes the offset between the clocks.
+	MinDelay wire.Timestamp
+	// ReorderDistance is the most packet numbers by which a symbol arrived late.
+	ReorderDistance uint8
+	// Spacing is the bottleneck's transmission time for 1,000 bytes, fitted to the arrivals inside
+	// bursts. Jitter can make it negative. SpacingWeight is the fit's sum of squared offsets, in kB².
+	Spacing       time.Duration
+	SpacingWeight uint32
+}
+
+// Meter is the edge's view of one session's path. The zero value is ready for use.
 type Meter struct {
-	measurement    wire.Measurement
+	history        history
+	measurement    Measurement
 	highestArrival time.Duration
-	reportTime     time.Duration
-	// bursts is a ring of the latest bursts, whose symbols jitter can interleave.
-	bursts      [4]burstFit
-	newestBurst int
+	// viewerCount is the ReceivedCount of the latest Arrivals.
+	viewerCount uint16
+	newestFit   uint8
+	// fits is a ring of the latest bursts, whose symbols jitter can interleave.
+	fits [4]burstFit
 	// covariance and variance pool the fits that are not yet reported.
 	covariance, variance float64
 }
 
-// burstFit is a least-squares fit of arrival time to byte offset within one
-// burst. Its slope is the bottleneck's time per byte, which jitter does not bias.
-type burstFit struct {
-	sendTime      wire.Timestamp
-	originPacket  uint16
-	tailDeficit   int16
-	isOpen        bool
-	originArrival time.Duration
-	lastArrival   time.Duration
-	count         float64
-	sumX, sumY    float64
-	sumXX, sumXY  float64
-}
+// AddRun records symbols that the edge has sent.
+func (m *Meter) AddRun(run Run) { m.history.addRun(run) }
 
-// Observe records a symbol that arrived at now, including one that the viewer no longer needs.
-func (m *Meter) Observe(now time.Duration, symbol *wire.Symbol) {
-	measurement := &m.measurement
-	arrivalTime := wire.NewTimestamp(now)
-	delay := arrivalTime - symbol.SendTime
-	if !measurement.HasSymbols {
-		measurement.HasSymbols, measurement.MinDelay = true, delay
-		m.reportTime = now + ReportInterval
-	} else if delay.Sub(measurement.MinDelay) < 0 {
-		measurement.MinDelay = delay
+// Measure returns the Measurement up to arrivals. Entries that name no symbol in flight have no effect.
+func (m *Meter) Measure(arrivals *wire.Arrivals) Measurement {
+	if newCount := int(arrivals.ReceivedCount - m.viewerCount); newCount > 0 {
+		m.viewerCount = arrivals.ReceivedCount
+		m.observeLog(arrivals, newCount)
 	}
-	measurement.ReceivedCount++
-	if advance := int16(symbol.PacketNumber - measurement.HighestPacket); advance > 0 {
-		measurement.HighestPacket, measurement.EchoTime, measurement.ArrivalTime = symbol.PacketNumber, symbol.SendTime, arrivalTime
-		m.highestArrival = now
-		if symbol.Flags&wire.SymbolFlush != 0 {
-			m.reportTime = now + ReorderWindow + time.Millisecond
-		}
-	} else {
-		measurement.ReorderDistance = max(measurement.ReorderDistance, uint8(min(-int(advance), math.MaxUint8)))
-	}
-	m.findBurst(now, symbol).addSymbol(now, symbol)
-}
-
-// GetReportTime returns when the next Feedback is due, and false if no symbol is unreported.
-func (m *Meter) GetReportTime() (time.Duration, bool) { return m.reportTime, m.measurement.HasSymbols }
-
-// TakeMeasurement returns the Measurement for a Feedback, and starts a new interval.
-func (m *Meter) TakeMeasurement(now time.Duration) wire.Measurement {
-	for index := range m.bursts {
+	now := arrivals.ReportTime
+	for index := range m.fits {
 		// A short burst that is still arriving would be fitted to its early symbols only, which overstates the rate.
-		if burst := &m.bursts[index]; now-burst.lastArrival >= ReorderWindow {
-			m.retireBurst(burst)
-		} else if now-burst.originArrival >= 2*ReorderWindow {
-			m.poolFit(burst)
+		if fit := &m.fits[index]; now-fit.lastArrival >= ReorderWindow {
+			m.retireFit(fit)
+		} else if now-fit.firstArrival >= 2*ReorderWindow {
+			m.poolFit(fit)
 		}
 	}
+	m.history.removeSettled(now, m.measurement.HighestPacket)
 	measurement := m.measurement
-	measurement.HoldTime = now - m.highestArrival
+	measurement.ArrivalTime, measurement.HoldTime = wire.NewTimestamp(m.highestArrival), now-m.highestArrival
 	// One pair of symbols weighs less than the unit of SpacingWeight, and is kept for the next report.
 	if m.variance >= 1 {
 		measurement.Spacing = time.Duration(m.covariance / m.variance)
@@ -98,49 +96,102 @@ func (m *Meter) TakeMeasurement(now time.Duration) wire.Measurement {
 	return measurement
 }
 
-// findBurst returns the fit of symbol's burst, and retires the oldest fit if the burst is new.
-func (m *Meter) findBurst(now time.Duration, symbol *wire.Symbol) *burstFit {
-	for age := range len(m.bursts) {
-		if burst := &m.bursts[(m.newestBurst+len(m.bursts)-age)%len(m.bursts)]; burst.isOpen && burst.sendTime == symbol.SendTime {
-			return burst
+// observeLog applies a log that ends newCount symbols after the previous one.
+func (m *Meter) observeLog(arrivals *wire.Arrivals, newCount int) {
+	if len(arrivals.Log) == 0 {
+		m.viewerCount -= uint16(newCount) // They are counted with the next log, which also raises HighestPacket.
+		return
+	}
+	measurement, previousDeficit := &m.measurement, m.measurement.TailDeficit
+	m.history.searchBudget = maxSearchCount
+	var run *sentRun
+	var fit *burstFit
+	arrival := wire.Arrival{Time: arrivals.StartTime}
+	for log := arrivals.Log; len(log) > 0; newCount-- {
+		arrival, log = wire.ReadArrival(log, arrival)
+		if run == nil || !run.isAwaiting(arrival) {
+			if run = m.history.findRun(arrival); run == nil {
+				continue
+			}
+			// Arrival times ascend, so only the first symbol of a run can have the smallest delay.
+			if delay := wire.NewTimestamp(arrival.Time) - run.SendTime; !measurement.HasSymbols || delay.Sub(measurement.MinDelay) < 0 {
+				measurement.HasSymbols, measurement.MinDelay = true, delay
+			}
+			fit = m.findFit(arrival.Time, &run.Burst)
+		}
+		offset := run.takeSymbol(arrival)
+		fit.addSymbol(arrival.Time, offset)
+		measurement.ReceivedCount++
+		packet := run.FirstPacket + uint16(offset)
+		if advance := int16(packet - measurement.HighestPacket); advance > 0 {
+			measurement.HighestPacket, measurement.EchoTime, m.highestArrival = packet, run.SendTime, arrival.Time
+		} else {
+			measurement.ReorderDistance = max(measurement.ReorderDistance, uint8(min(-int(advance), math.MaxUint8)))
 		}
 	}
-	m.newestBurst = (m.newestBurst + 1) % len(m.bursts)
-	burst := &m.bursts[m.newestBurst]
-	m.retireBurst(burst)
-	*burst = burstFit{isOpen: true, sendTime: symbol.SendTime, originPacket: symbol.PacketNumber, originArrival: now}
-	return burst
-}
-
-// retireBurst reports a burst as finished. One in progress must not add to
-// TailDeficit, because it always lacks its trailing half.
-func (m *Meter) retireBurst(burst *burstFit) {
-	m.poolFit(burst)
-	m.measurement.TailDeficit += uint16(burst.tailDeficit)
-	burst.tailDeficit = 0
-}
-
-// poolFit moves the points of burst into the pooled fit.
-func (m *Meter) poolFit(burst *burstFit) {
-	if burst.count > 1 {
-		m.covariance += burst.sumXY - burst.sumX*burst.sumY/burst.count
-		m.variance += burst.sumXX - burst.sumX*burst.sumX/burst.count
+	if newCount > 0 {
+		// The symbols of a lost report arrived, but their absence from a burst would pass for an overflow.
+		measurement.ReceivedCount, measurement.TailDeficit = measurement.ReceivedCount+uint16(newCount), previousDeficit
+		for index := range m.fits {
+			m.fits[index].isPartial = true
+		}
 	}
-	burst.count, burst.sumX, burst.sumY, burst.sumXX, burst.sumXY = 0, 0, 0, 0, 0
 }
 
-func (b *burstFit) addSymbol(now time.Duration, symbol *wire.Symbol) {
-	offset := int(int16(symbol.PacketNumber-b.originPacket)) * wire.GetSymbolWireSize(len(symbol.Payload))
-	x, y := float64(offset)*(1.0/SpacingUnit), float64(now-b.originArrival)
-	b.lastArrival = now
-	b.count++
-	b.sumX += x
-	b.sumY += y
-	b.sumXX += x * x
-	b.sumXY += x * y
-	if symbol.Flags&wire.SymbolLeading != 0 {
-		b.tailDeficit++
-	} else if symbol.Flags&wire.SymbolTrailing != 0 {
-		b.tailDeficit--
+// findFit returns the fit of burst, and retires the oldest fit if the burst is new.
+func (m *Meter) findFit(now time.Duration, burst *Burst) *burstFit {
+	for index := range m.fits {
+		if fit := &m.fits[index]; fit.Burst == *burst {
+			return fit
+		}
 	}
+	m.newestFit = (m.newestFit + 1) % uint8(len(m.fits))
+	fit := &m.fits[m.newestFit]
+	m.retireFit(fit)
+	*fit = burstFit{Burst: *burst, firstArrival: now}
+	return fit
+}
+
+// retireFit reports a burst as finished. One in progress must not add to
+// TailDeficit, because it always lacks its second half.
+func (m *Meter) retireFit(fit *burstFit) {
+	m.poolFit(fit)
+	if !fit.isPartial {
+		m.measurement.TailDeficit += uint16(fit.tailDeficit)
+	}
+	fit.tailDeficit = 0
+}
+
+// poolFit moves the points of fit into the pooled fit.
+func (m *Meter) poolFit(fit *burstFit) {
+	if fit.count > 1 {
+		count, sumX, scale := float64(fit.count), float64(fit.sumX), float64(fit.PacketSize)/SpacingUnit
+		m.covariance += scale * (float64(fit.sumXY) - sumX*float64(fit.sumY)/count)
+		m.variance += scale * scale * (float64(fit.sumXX) - sumX*sumX/count)
+	}
+	fit.count, fit.sumX, fit.sumY, fit.sumXX, fit.sumXY = 0, 0, 0, 0, 0
+}
+
+// burstFit is a least-squares fit of arrival time (y) to packet offset (x) within one
+// burst. Its slope is the bottleneck's time per packet, which jitter does not bias.
+type burstFit struct {
+	Burst
+	firstArrival, lastArrival time.Duration
+	sumY, sumXY               time.Duration
+	count, sumX, sumXX        int32
+	tailDeficit               int16
+	// isPartial says that a lost report may have listed some of the burst's symbols.
+	isPartial bool
+}
+
+func (f *burstFit) addSymbol(now time.Duration, offset int) {
+	x, y := int32(offset), now-f.firstArrival
+	f.lastArrival = now
+	f.count++
+	f.sumX += x
+	f.sumXX += x * x
+	f.sumY += y
+	f.sumXY += y * time.Duration(offset) //nolint:durationcheck // offset is a count.
+	// This is the sign of the distance from the burst's middle.
+	f.tailDeficit += int16(min(max(int32(f.PacketCount)-1-2*x, -1), 1))
 }

@@ -2,8 +2,6 @@ package wire
 
 import (
 	"encoding/binary"
-	"math"
-	"time"
 )
 
 // Feedback is everything that a viewer tells its edge. Each one states the
@@ -17,8 +15,8 @@ type Feedback struct {
 	// HasCorruptPart says that a part has just failed its digest.
 	Probe, Close, HasCorruptPart bool
 	Position
-	Measurement Measurement
-	Playback    PlaybackReport
+	Arrivals Arrivals
+	Playback PlaybackReport
 	// Transfers is indexed by slot.
 	Transfers [TransferSlotCount]TransferReport
 }
@@ -45,39 +43,13 @@ type TransferReport struct {
 	Missing []uint8
 }
 
-// Measurement is the viewer's account of the symbols that it received. Counts
-// are cumulative and wrap.
-type Measurement struct {
-	HighestPacket uint16
-	ReceivedCount uint16
-	// TailDeficit is the number of leading minus trailing symbols received.
-	TailDeficit uint16
-	// EchoTime and ArrivalTime are the send and arrival times of HighestPacket,
-	// on the edge's and the viewer's clock. HoldTime is the time since that arrival.
-	EchoTime, ArrivalTime Timestamp
-	HoldTime              time.Duration
-
-	// The remaining fields cover the symbols since the previous Measurement.
-
-	// HasSymbols is false when there were none.
-	HasSymbols bool
-	// MinDelay is the smallest arrival minus send time, which includes the offset between the clocks.
-	MinDelay Timestamp
-	// ReorderDistance is the most packet numbers by which a symbol arrived late.
-	ReorderDistance uint8
-	// Spacing is the bottleneck's transmission time for 1,000 bytes, fitted to the arrivals inside
-	// bursts. Jitter can make it negative. SpacingWeight is the fit's sum of squared offsets, in kB².
-	Spacing       time.Duration
-	SpacingWeight uint32
-}
-
 func (*Feedback) getType() Type { return TypeFeedback }
 
 func (f *Feedback) appendFields(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(buffer, f.EdgeNoncePrefix)
 	buffer = append(AppendPrefixed(buffer, f.Cookie), packFlags(f.Probe, f.Close, f.HasCorruptPart))
 	buffer = f.Position.appendFields(buffer)
-	buffer = f.Playback.Append(f.Measurement.appendFields(buffer))
+	buffer = f.Playback.Append(f.Arrivals.appendFields(buffer))
 	for _, report := range f.Transfers {
 		buffer = AppendPrefixed(append(buffer, byte(report.Transfer), byte(report.State)), report.Missing)
 	}
@@ -89,7 +61,7 @@ func (f *Feedback) parseFields(plaintext []byte) error {
 	f.EdgeNoncePrefix, f.Cookie = reader.ReadUint64(), reader.ReadPrefixed()
 	reader.readFlags(&f.Probe, &f.Close, &f.HasCorruptPart)
 	f.readFields(&reader)
-	f.Measurement.readFields(&reader)
+	f.Arrivals.readFields(&reader)
 	f.Playback.Read(&reader)
 	for slot := range f.Transfers {
 		report := &f.Transfers[slot]
@@ -97,25 +69,4 @@ func (f *Feedback) parseFields(plaintext []byte) error {
 		report.Missing = reader.ReadPrefixed()
 	}
 	return reader.Err()
-}
-
-func (m *Measurement) appendFields(buffer []byte) []byte {
-	for _, value := range [...]uint16{
-		m.HighestPacket, m.ReceivedCount, m.TailDeficit, uint16(m.EchoTime), uint16(m.ArrivalTime), uint16(m.MinDelay),
-	} {
-		buffer = binary.BigEndian.AppendUint16(buffer, value)
-	}
-	buffer = append(buffer, packFlags(m.HasSymbols), m.ReorderDistance)
-	buffer = AppendDuration(AppendDuration(buffer, m.HoldTime), m.Spacing)
-	return binary.AppendUvarint(buffer, uint64(m.SpacingWeight))
-}
-
-func (m *Measurement) readFields(reader *Reader) {
-	m.HighestPacket, m.ReceivedCount, m.TailDeficit = reader.ReadUint16(), reader.ReadUint16(), reader.ReadUint16()
-	m.EchoTime, m.ArrivalTime = Timestamp(reader.ReadUint16()), Timestamp(reader.ReadUint16())
-	m.MinDelay = Timestamp(reader.ReadUint16())
-	reader.readFlags(&m.HasSymbols)
-	m.ReorderDistance = reader.ReadUint8()
-	m.HoldTime, m.Spacing = reader.ReadDuration(), reader.ReadDuration()
-	m.SpacingWeight = uint32(reader.ReadUvarint(math.MaxUint32))
 }

@@ -13,7 +13,7 @@ const Version = 2
 const (
 	// MaxDatagramSize is the largest UDP payload. It fits a 1,280-byte IPv6 path.
 	MaxDatagramSize = 1200
-	// HeaderSize is the length of the prefix that every datagram shares.
+	// HeaderSize is the length of the prefix that names a session.
 	HeaderSize = 9
 	// AmplificationLimit bounds the bytes sent to an unproven address per byte received from it.
 	AmplificationLimit = 3
@@ -40,13 +40,21 @@ const (
 	TypeSymbol                       // edge to viewer
 	TypeStatus                       // edge to viewer
 	TypeFeedback                     // viewer to edge
+	// TypeAddressedSymbol is a Header before a whole datagram of TypeSymbol. Steering sends
+	// it, and so does an edge to a viewer that shares its address and port with others.
+	TypeAddressedSymbol
 )
+
+const typeMask = 0x0f
+
+// IsSymbol reports whether Symbol.Parse decodes datagrams of type t.
+func (t Type) IsSymbol() bool { return t == TypeSymbol || t == TypeAddressedSymbol }
 
 // SessionID is the random number by which a viewer names one join and the
 // edge session that follows it. It is independent of the viewer's address.
 type SessionID uint64
 
-// Header is the prefix of every datagram.
+// Header is the prefix of every datagram. That of TypeSymbol has only the first byte, and is parsed with Session 0.
 type Header struct {
 	Type    Type
 	Session SessionID
@@ -65,5 +73,8 @@ func ParseHeader(datagram []byte) (Header, error) {
 	if datagram[0]>>4 != Version {
 		return Header{}, ErrVersion
 	}
-	return Header{Type: Type(datagram[0] & 0x0f), Session: SessionID(binary.BigEndian.Uint64(datagram[1:]))}, nil
+	if Type(datagram[0]&typeMask) == TypeSymbol {
+		return Header{Type: TypeSymbol}, nil
+	}
+	return Header{Type: Type(datagram[0] & typeMask), Session: SessionID(binary.BigEndian.Uint64(datagram[1:]))}, nil
 }

@@ -38,10 +38,7 @@ func listSessionMessages() []Message {
 		},
 		&Feedback{
 			EdgeNoncePrefix: 99, Cookie: []byte{}, Probe: true, Position: Position{NextSequence: 11, Deadline: -time.Millisecond},
-			Measurement: Measurement{
-				HighestPacket: 65535, ReceivedCount: 2, TailDeficit: 3, EchoTime: 4, ArrivalTime: 5, HoldTime: time.Millisecond,
-				HasSymbols: true, MinDelay: 6, ReorderDistance: 7, Spacing: -time.Millisecond, SpacingWeight: 8,
-			},
+			Arrivals:  Arrivals{ReportTime: time.Hour, StartTime: time.Hour - time.Second, ReceivedCount: 65535, Log: []byte{1, 2, 3}},
 			Transfers: [TransferSlotCount]TransferReport{{2, TransferReceiving, []uint8{0, 128}}, {3, TransferComplete, []uint8{}}},
 		},
 	}
@@ -98,19 +95,6 @@ func TestOtherVersionIsRejected(t *testing.T) {
 	datagram[0] += 1 << 4
 	if _, err := ParseHeader(datagram); !errors.Is(err, ErrVersion) {
 		t.Errorf("got error %v, expected %v", err, ErrVersion)
-	}
-}
-
-func TestSymbolRoundTrip(t *testing.T) {
-	expected := Symbol{
-		Tag: 1<<32 - 1, Flags: SymbolTrailing | SymbolFlush,
-		Block: 113, Index: 255, PacketNumber: 65535, SendTime: 40000, Payload: []byte("payload"),
-	}
-	var header [SymbolHeaderSize]byte
-	expected.PutHeader(&header, 42)
-	var actual Symbol
-	if err := actual.Parse(append(header[:], expected.Payload...)); err != nil || !reflect.DeepEqual(actual, expected) {
-		t.Errorf("got %+v and error %v, expected %+v", actual, err, expected)
 	}
 }
 

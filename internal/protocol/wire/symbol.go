@@ -1,13 +1,18 @@
 package wire
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/sha256"
 	"encoding/binary"
 	"time"
 )
 
 const (
-	// SymbolHeaderSize is the length of a symbol datagram before its payload.
-	SymbolHeaderSize = 20
+	symbolHeaderSize, symbolMACSize = 7, 12
+	// SymbolOverhead is the length of a datagram of TypeSymbol without its payload.
+	SymbolOverhead        = symbolHeaderSize + symbolMACSize
+	minSymbolDatagramSize = nonceSize + symbolMACSize
 	// IPOverhead is the length of the IPv4 and UDP headers, which every budget counts.
 	IPOverhead = 28
 	// TransferSlotCount is the number of transfers that a session may have open.
@@ -42,65 +47,69 @@ func (t Timestamp) Sub(other Timestamp) time.Duration {
 	return time.Duration(int16(t-other)) * TimestampUnit
 }
 
-// SymbolFlags describe a symbol's position in its burst.
-type SymbolFlags uint8
-
-// The values are part of the wire format.
-const (
-	// SymbolLeading and SymbolTrailing mark the two halves of a burst, which are
-	// equal in size. Random loss hits both alike; a full queue drops the second.
-	SymbolLeading SymbolFlags = 1 << iota
-	SymbolTrailing
-	// SymbolFlush says that the edge has nothing to send after this burst, and asks for prompt feedback.
-	SymbolFlush
-)
-
-// GetHalfFlag returns the half of a burst of count symbols that position is in. The middle of an odd burst is in neither.
-func GetHalfFlag(position, count int) SymbolFlags {
-	switch {
-	case position < count/2:
-		return SymbolLeading
-	case position >= count-count/2:
-		return SymbolTrailing
-	default:
-		return 0
-	}
-}
-
-// Symbol is one source or repair symbol of an encrypted segment. It is not
-// authenticated; the digests in the Announcement cover the assembled parts.
+// Symbol is one source or repair symbol of an encrypted segment. Its datagram is the same for all viewers:
+// the first byte of a Header, Tag, Block, Index, Payload and a MAC. The MAC stops those who have no
+// Announcement of the segment. Its viewers can forge one, so the digests of the parts remain the authority.
 type Symbol struct {
 	Tag          SegmentTag
-	Flags        SymbolFlags
 	Block, Index uint8
-	// PacketNumber counts the session's symbols, from 1.
-	PacketNumber uint16
-	// SendTime is the same for all symbols of a burst, and differs between bursts.
-	SendTime Timestamp
-	Payload  []byte
+	Payload      []byte
+	// Datagram holds Payload, and has no Header of TypeAddressedSymbol.
+	Datagram []byte
 }
 
-// PutHeader writes everything but the payload, which the kernel gathers from a shared buffer.
-func (s *Symbol) PutHeader(header *[SymbolHeaderSize]byte, session SessionID) {
-	Header{Type: TypeSymbol, Session: session}.Append(header[:0])
-	binary.BigEndian.PutUint32(header[9:], uint32(s.Tag))
-	header[13], header[14], header[15] = byte(s.Flags), s.Block, s.Index
-	binary.BigEndian.PutUint16(header[16:], s.PacketNumber)
-	binary.BigEndian.PutUint16(header[18:], uint16(s.SendTime))
-}
-
-// Parse decodes a datagram of TypeSymbol. Payload points into datagram.
+// Parse decodes a datagram of TypeSymbol or TypeAddressedSymbol, into which the Symbol then points.
 func (s *Symbol) Parse(datagram []byte) error {
-	if len(datagram) <= SymbolHeaderSize {
+	if len(datagram) > HeaderSize && Type(datagram[0]&typeMask) == TypeAddressedSymbol {
+		datagram = datagram[HeaderSize:]
+	}
+	if len(datagram) < minSymbolDatagramSize || len(datagram) > MaxDatagramSize {
 		return ErrMalformed
 	}
-	s.Tag = SegmentTag(binary.BigEndian.Uint32(datagram[9:]))
-	s.Flags, s.Block, s.Index = SymbolFlags(datagram[13]), datagram[14], datagram[15]
-	s.PacketNumber = binary.BigEndian.Uint16(datagram[16:])
-	s.SendTime = Timestamp(binary.BigEndian.Uint16(datagram[18:]))
-	s.Payload = datagram[SymbolHeaderSize:]
+	s.Tag, s.Block, s.Index = SegmentTag(binary.BigEndian.Uint32(datagram[1:])), datagram[5], datagram[6]
+	s.Payload, s.Datagram = GetSymbolPayload(datagram), datagram
 	return nil
 }
 
+// GetSymbolPayload returns the payload of a datagram of TypeSymbol.
+func GetSymbolPayload(datagram []byte) []byte {
+	end := len(datagram) - symbolMACSize
+	return datagram[symbolHeaderSize:end:end]
+}
+
 // GetSymbolWireSize returns the IP packet size of a symbol with payloadSize bytes.
-func GetSymbolWireSize(payloadSize int) int { return IPOverhead + SymbolHeaderSize + payloadSize }
+func GetSymbolWireSize(payloadSize int) int { return IPOverhead + SymbolOverhead + payloadSize }
+
+// SymbolAuthenticator computes the MACs of one segment's symbols, with AES-GMAC. The nonce is the beginning
+// of the datagram, where block and index make it unique. It is safe for concurrent use.
+type SymbolAuthenticator struct {
+	aead cipher.AEAD
+	tag  SegmentTag
+}
+
+// NewSymbolAuthenticator derives the tag and the MAC key from the key that encrypts a segment.
+func NewSymbolAuthenticator(segmentKey [16]byte) SymbolAuthenticator {
+	derived := sha256.Sum256(segmentKey[:])
+	// Neither call can fail; see NewSealer.
+	block, _ := aes.NewCipher(derived[sha256.Size/2:])
+	aead, _ := cipher.NewGCMWithTagSize(block, symbolMACSize)
+	return SymbolAuthenticator{aead: aead, tag: SegmentTag(binary.BigEndian.Uint32(derived[:]))}
+}
+
+// GetTag returns the tag of the segment.
+func (a *SymbolAuthenticator) GetTag() SegmentTag { return a.tag }
+
+// Seal writes the header and the MAC around the payload of datagram.
+func (a *SymbolAuthenticator) Seal(datagram []byte, block, index int) {
+	datagram[0], datagram[5], datagram[6] = Version<<4|byte(TypeSymbol), byte(block), byte(index)
+	binary.BigEndian.PutUint32(datagram[1:], uint32(a.tag))
+	end := len(datagram) - symbolMACSize
+	a.aead.Seal(datagram[end:end], datagram[:nonceSize], nil, datagram[:end])
+}
+
+// Verify reports whether symbol has the MAC that Seal wrote.
+func (a *SymbolAuthenticator) Verify(symbol *Symbol) bool {
+	datagram, end := symbol.Datagram, len(symbol.Datagram)-symbolMACSize
+	_, err := a.aead.Open(nil, datagram[:nonceSize], datagram[end:], datagram[:end])
+	return err == nil
+}

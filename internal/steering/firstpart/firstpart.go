@@ -183,7 +183,7 @@ func (e *Exchange) announceSegment(now time.Duration) *wire.Announcement {
 }
 
 func (e *Exchange) getDatagramLength() int {
-	return wire.SymbolHeaderSize + e.segment.Encoded.GetLayout().GetSymbolSize()
+	return wire.HeaderSize + e.segment.Encoded.GetLayout().GetDatagramSize()
 }
 
 // sendSymbols sends up to count further symbols of the part.
@@ -191,9 +191,8 @@ func (e *Exchange) sendSymbols(count int, output Output) {
 	for end := min(e.sentCount+count, e.symbolLimit); e.sentCount < end; {
 		encoded, length := e.segment.Encoded, e.getDatagramLength()
 		for datagram := range slices.Chunk(output.BeginSymbols(min(end-e.sentCount, maxMessageCount), length), length) {
-			symbol := wire.Symbol{Tag: encoded.GetTag(), Index: uint8(e.sentCount)}
-			symbol.PutHeader((*[wire.SymbolHeaderSize]byte)(datagram), e.session)
-			copy(datagram[wire.SymbolHeaderSize:], encoded.GetSymbol(0, e.sentCount))
+			wire.Header{Type: wire.TypeAddressedSymbol, Session: e.session}.Append(datagram[:0])
+			copy(datagram[wire.HeaderSize:], encoded.GetDatagrams(0, e.sentCount, 1))
 			e.credit, e.sentCount = e.credit-length, e.sentCount+1
 		}
 	}

@@ -20,11 +20,10 @@ type Pages struct {
 // reachable, and a byte that has been sent must not change. The first denseLength bytes will all be
 // written; the rest occupies memory only where it is written.
 //
-// The owner is nil for memory on the Go heap, which a Sender copies. That is the result for
-// a denseLength too short to gain, and for a process that has reached its limit of mappings.
+// Both results are nil if denseLength is too short to gain, or if the process has reached its limit of mappings.
 func AllocatePages(length, denseLength int) ([]byte, *Pages) {
 	if denseLength < 2*minZeroCopyLength {
-		return make([]byte, length), nil
+		return nil, nil
 	}
 	mappedLength, hugeLength := length, (denseLength+hugePageSize/4)/hugePageSize*hugePageSize
 	if hugeLength > 0 {
@@ -33,7 +32,7 @@ func AllocatePages(length, denseLength int) ([]byte, *Pages) {
 	}
 	data, err := unix.Mmap(-1, 0, mappedLength, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil {
-		return make([]byte, length), nil
+		return nil, nil
 	}
 	if hugeLength > 0 {
 		// A kernel without huge pages refuses the advice, which only costs speed.

@@ -3,6 +3,7 @@ package udp
 import (
 	"errors"
 	"fmt"
+	"math/bits"
 	"os"
 	"unsafe"
 
@@ -29,15 +30,18 @@ const (
 	// minZeroCopyLength is the message length from which references to pages cost less than a copy.
 	minZeroCopyLength = 12 << 10
 	// maxFragmentCount is the kernel's MAX_SKB_FRAGS, at least. Each page of a message is one fragment,
-	// and copied bytes after them are at most tailFragmentCount.
-	maxFragmentCount, tailFragmentCount = 17, 2
-	pipeSize                            = 1 << 20
+	// and so are the copied bytes after them. Rarely those take two, and the splice then fails.
+	maxFragmentCount = 17
+	pipeSize         = 1 << 20
 	// MethodAuto decides after trialMessageCount completions, and tries MethodZeroCopy
 	// again after retrialMessageCount messages, because the viewers' routes may have changed.
 	trialMessageCount, retrialMessageCount = 32, 1 << 18
 )
 
-var pageSize = os.Getpagesize()
+var (
+	pageSize  = os.Getpagesize()
+	pageShift = bits.TrailingZeros(uint(pageSize))
+)
 
 // zeroCopyState is the part of a Sender that sends without a copy.
 type zeroCopyState struct {
@@ -94,17 +98,29 @@ func (s *Sender) Close() error {
 func (s *Sender) AppendShared(data []byte, owner any) {
 	pages, _ := owner.(*Pages)
 	slot := s.getCurrentSlot()
-	isPrefix := pages != nil && slot.length == slot.sharedLength
-	s.Append(data)
 	if pages != nil && (len(s.owners) == 0 || s.owners[len(s.owners)-1] != pages) {
 		s.owners = append(s.owners, pages)
 	}
-	if isPrefix {
-		offset := int(uintptr(unsafe.Pointer(unsafe.SliceData(data)))) & (pageSize - 1)
-		slot.fragmentCount += (offset + len(data) + pageSize - 1) / pageSize
-		slot.sharedLength += len(data)
+	if pages == nil || slot.length > slot.sharedLength {
+		s.Append(data)
+		return
+	}
+	if last := len(s.vectors) - 1; slot.length > 0 && getAddress(s.vectors[last].Base)+uintptr(s.vectors[last].Len) == getAddress(&data[0]) {
+		// Adjacent slices share a fragment.
+		slot.fragmentCount -= countPages(s.vectors[last])
+		s.vectors[last].SetLen(int(s.vectors[last].Len) + len(data))
+		slot.length += len(data)
+	} else {
+		s.Append(data)
 		slot.sharedVectorCount++
 	}
+	slot.fragmentCount, slot.sharedLength = slot.fragmentCount+countPages(s.vectors[len(s.vectors)-1]), slot.length
+}
+
+func getAddress(pointer *byte) uintptr { return uintptr(unsafe.Pointer(pointer)) }
+
+func countPages(vector unix.Iovec) int {
+	return (int(getAddress(vector.Base))&(pageSize-1) + int(vector.Len) + pageSize - 1) >> pageShift
 }
 
 // chooseMethod returns the method for one complete message.
@@ -115,7 +131,7 @@ func (s *Sender) chooseMethod(slot *sendSlot) SendMethod {
 		return MethodCopy
 	case tailLength == 0:
 		return s.method
-	case tailLength <= pageSize && slot.fragmentCount+tailFragmentCount <= maxFragmentCount:
+	case tailLength <= pageSize && slot.fragmentCount < maxFragmentCount:
 		return MethodSplice
 	default:
 		return MethodCopy

@@ -42,7 +42,8 @@ func (s *sharedSender) addRuns(destination netip.AddrPort, tail string, datagram
 	s.Begin(destination, datagramLength)
 	for index, count := range datagramCounts {
 		run := s.data[index*100_003+4000:][:count*datagramLength]
-		s.AppendShared(run, s.owner)
+		s.AppendShared(run[:datagramLength], s.owner)
+		s.AppendShared(run[datagramLength:], s.owner)
 		datagrams = slices.AppendSeq(datagrams, slices.Chunk(run, datagramLength))
 	}
 	if tail != "" {

@@ -9,12 +9,12 @@ import (
 )
 
 const (
-	// A record is a symbol's tag, block, index and payload length, and then its payload.
-	recordHeaderSize = 8
+	// A record is the length of a symbol's datagram, and then the datagram.
+	recordHeaderSize = 2
 	// The queue first has room for initialRecordCount symbols, one burst, and grows up to
 	// maxQueueLength bytes, which is more than an edge sends without a report.
 	initialRecordCount = 64
-	maxQueueLength     = 256 * (recordHeaderSize + fec.MaxSymbolSize)
+	maxQueueLength     = 256 * (recordHeaderSize + wire.SymbolOverhead + fec.MaxSymbolSize)
 	// queueLifetime exceeds the time in which an edge repeats a lost Announcement.
 	queueLifetime = time.Second
 )
@@ -31,7 +31,7 @@ func (q *symbolQueue) addSymbol(now time.Duration, buffers Buffers, symbol *wire
 	if now >= q.expiryTime || q.length == 0 {
 		q.length, q.expiryTime = 0, now+queueLifetime
 	}
-	recordLength := recordHeaderSize + len(symbol.Payload)
+	recordLength := recordHeaderSize + len(symbol.Datagram)
 	end := q.length + recordLength
 	if end > maxQueueLength {
 		return
@@ -43,21 +43,20 @@ func (q *symbolQueue) addSymbol(now time.Duration, buffers Buffers, symbol *wire
 		q.buffer = grown
 	}
 	record := q.buffer[end-recordLength : end]
-	binary.BigEndian.PutUint32(record, uint32(symbol.Tag))
-	record[4], record[5] = symbol.Block, symbol.Index
-	binary.BigEndian.PutUint16(record[6:], uint16(len(symbol.Payload)))
-	copy(record[recordHeaderSize:], symbol.Payload)
+	binary.BigEndian.PutUint16(record, uint16(len(symbol.Datagram)))
+	copy(record[recordHeaderSize:], symbol.Datagram)
 	q.length = end
 }
 
 // takeSymbols removes the symbols with tag, and passes each to use.
-func (q *symbolQueue) takeSymbols(now time.Duration, buffers Buffers, tag wire.SegmentTag, use func(block, index int, payload []byte)) {
+func (q *symbolQueue) takeSymbols(now time.Duration, buffers Buffers, tag wire.SegmentTag, use func(wire.Symbol)) {
 	keptLength := 0
 	for records := q.buffer[:q.length]; len(records) > 0; {
-		record := records[:recordHeaderSize+int(binary.BigEndian.Uint16(records[6:]))]
+		record := records[:recordHeaderSize+int(binary.BigEndian.Uint16(records))]
 		records = records[len(record):]
-		if wire.SegmentTag(binary.BigEndian.Uint32(record)) == tag {
-			use(int(record[4]), int(record[5]), record[recordHeaderSize:])
+		var symbol wire.Symbol
+		if symbol.Parse(record[recordHeaderSize:]) == nil && symbol.Tag == tag {
+			use(symbol)
 		} else {
 			keptLength += copy(q.buffer[keptLength:], record)
 		}

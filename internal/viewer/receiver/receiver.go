@@ -36,7 +36,8 @@ type Receiver struct {
 // Segment is an announced segment or gap.
 type Segment struct {
 	wire.Announcement
-	assembler fec.Assembler
+	assembler     fec.Assembler
+	authenticator wire.SymbolAuthenticator
 	// verifiedParts has a bit for each part that is verified.
 	verifiedParts uint8
 	// isHeld is false for an unused slot, and after Take or Discard.
@@ -100,32 +101,68 @@ func (r *Receiver) Announce(now time.Duration, announcement *wire.Announcement) 
 		return
 	}
 	layout := fec.NewLayout(announcement.Length)
+	segment.authenticator = wire.NewSymbolAuthenticator(announcement.Key)
 	segment.assembler = fec.NewAssembler(layout, r.buffers.AcquireBuffer(layout.GetBufferLength()))
-	r.unannounced.takeSymbols(now, r.buffers, announcement.Tag, func(block, index int, payload []byte) {
-		segment.assembler.AddSymbol(block, index, payload)
+	r.unannounced.takeSymbols(now, r.buffers, announcement.Tag, func(symbol wire.Symbol) {
+		if segment.authenticator.Verify(&symbol) {
+			segment.assembler.AddSymbol(int(symbol.Block), int(symbol.Index), symbol.Payload)
+		}
 	})
 	r.verifyParts(segment)
 }
 
-// AddSymbol reports whether symbol completed a part, which may have failed its digest.
-// It does not allocate. A symbol that precedes its Announcement is kept for a second.
-func (r *Receiver) AddSymbol(now time.Duration, symbol *wire.Symbol) (hasCompletedPart bool) {
-	isAnnounced := false
+// Result is the effect of one symbol.
+type Result struct {
+	// IsAuthentic and IsForged give the result of the MAC. Neither is set before the symbol's Announcement.
+	IsAuthentic, IsForged bool
+	// IsNew says that the symbol is authentic and was needed, and so is no replay.
+	IsNew bool
+	// IsTail says that it is among the last that a sender has for its segment.
+	IsTail bool
+	// HasCompletedPart is also set for a part that failed its digest.
+	HasCompletedPart bool
+}
+
+// AddSymbol does not allocate. A symbol that precedes its Announcement is kept for a second.
+func (r *Receiver) AddSymbol(now time.Duration, symbol *wire.Symbol) (result Result) {
 	// Both segments have the tag if their contents are equal.
 	for index := range r.segments {
 		segment := &r.segments[index]
 		if segment.Tag != symbol.Tag || segment.Length == 0 {
 			continue
 		}
-		isAnnounced = true
-		if block := int(symbol.Block); segment.assembler.AddSymbol(block, int(symbol.Index), symbol.Payload) && segment.assembler.GetMissingCount(block) == 0 {
-			hasCompletedPart = r.verifyParts(segment) || hasCompletedPart
+		if result.IsAuthentic = segment.authenticator.Verify(symbol); !result.IsAuthentic {
+			return Result{IsForged: true}
+		}
+		block := int(symbol.Block)
+		if !segment.assembler.AddSymbol(block, int(symbol.Index), symbol.Payload) {
+			continue
+		}
+		result.IsNew, result.IsTail = true, segment.isTail(block, int(symbol.Index))
+		if segment.assembler.GetMissingCount(block) == 0 && r.verifyParts(segment) {
+			result.HasCompletedPart = true
 		}
 	}
-	if !isAnnounced {
+	if !result.IsAuthentic {
 		r.unannounced.addSymbol(now, r.buffers, symbol)
 	}
-	return hasCompletedPart
+	return result
+}
+
+// isTail reports whether a symbol is near the end of its block, and no later block needs any.
+func (s *Segment) isTail(block, index int) bool {
+	// tailLength source symbols are unlikely to be all lost.
+	const tailLength = 4
+	layout := s.assembler.GetLayout()
+	if index < layout.GetSourceCount(block)-tailLength {
+		return false
+	}
+	for later := block + 1; later < layout.GetBlockCount(); later++ {
+		if s.assembler.GetMissingCount(later) > 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // verifyParts decrypts and checks the parts that have become complete, and reports whether there were any.

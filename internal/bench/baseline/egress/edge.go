@@ -111,7 +111,7 @@ func (b *benchmark) executeRun(ctx context.Context, run *edgeRun) (*report.Windo
 
 // newGenerator opens the viewers' sockets in the client namespace.
 func (b *benchmark) newGenerator(config loadgen.Config) (generator *loadgen.Generator, err error) {
-	config.BindAddress = b.pair.Client.Address
+	config.BindAddress, config.ViewerPrefix = b.pair.Client.Address, testbed.ClientPrefix
 	err = b.pair.Client.Enter(func() (err error) {
 		generator, err = loadgen.New(config)
 		return err

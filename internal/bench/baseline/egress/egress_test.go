@@ -28,9 +28,9 @@ func TestWorkloadHasTheLinksAndChannelOfKickoff(t *testing.T) {
 func TestOnlyTheFirstAnswerToARequestCounts(t *testing.T) {
 	start := time.Now()
 	flood := &attachFlood{dueTimes: map[wire.SessionID]time.Time{1: start, 2: start.Add(10 * time.Millisecond), 3: start}}
-	refusal, symbol := wire.Header{Type: wire.TypeRefusal, Session: 1}.Append(nil), wire.Header{Type: wire.TypeSymbol, Session: 2}.Append(nil)
+	refusal, status := wire.Header{Type: wire.TypeRefusal, Session: 1}.Append(nil), wire.Header{Type: wire.TypeStatus, Session: 2}.Append(nil)
 	flood.recordAnswers(&udp.Message{
-		Data: slices.Concat(refusal, refusal, symbol), SegmentSize: wire.HeaderSize, ReceivedAt: start.Add(30 * time.Millisecond),
+		Data: slices.Concat(refusal, refusal, status), SegmentSize: wire.HeaderSize, ReceivedAt: start.Add(30 * time.Millisecond),
 	})
 	if delays := flood.answers.delays.Summarize(); delays.Count != 2 || delays.Max != 30 || flood.answers.refusalCount != 1 || len(flood.dueTimes) != 1 {
 		t.Errorf("delays = %+v, %d refusals, %d unanswered; expected 2 delays up to 30 ms, 1 and 1", delays, flood.answers.refusalCount, len(flood.dueTimes))

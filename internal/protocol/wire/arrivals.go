@@ -1,0 +1,100 @@
+package wire
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+)
+
+const (
+	// ArrivalUnit is the resolution of the times in an arrival log.
+	ArrivalUnit = 32 * time.Microsecond
+	// MaxArrivalLogLength leaves room for every other field of a Feedback at its longest.
+	MaxArrivalLogLength = 620
+	// MaxArrivalLength is the longest entry of the log.
+	MaxArrivalLength = 1 + 4 + 2*binary.MaxVarintLen32
+
+	// An entry begins with a byte that has a position code in its high five bits and a time code in the low three.
+	// A position code below longStepCode is the zigzag-encoded distance from the successor of the previous position,
+	// and a time code below longDelayCode the units since the previous arrival. Otherwise the value follows.
+	timeCodeBits                            = 3
+	longStepCode, newTagCode, longDelayCode = 30, 31, 7
+)
+
+// SymbolPosition is a symbol's block in the high byte, and its index in the low one.
+type SymbolPosition uint16
+
+// NewSymbolPosition returns the position of a symbol.
+func NewSymbolPosition(block, index int) SymbolPosition { return SymbolPosition(block<<8 | index) }
+
+// Arrival is the receipt of one symbol, at a time on the viewer's clock.
+type Arrival struct {
+	Time     time.Duration
+	Tag      SegmentTag
+	Position SymbolPosition
+}
+
+// Arrivals lists the symbols that a viewer has received from its edge. Symbols are the same for
+// all viewers, so only the edge knows when it sent each, and it derives the measurements of the path.
+type Arrivals struct {
+	// ReportTime is when the Feedback was made, and StartTime the first arrival of Log, on the viewer's clock.
+	ReportTime, StartTime time.Duration
+	// ReceivedCount counts the session's symbols up to the end of Log, and wraps. It reveals a lost Feedback.
+	ReceivedCount uint16
+	// Log holds entries written by AppendArrival. The first follows an Arrival that has only StartTime.
+	Log []byte
+}
+
+// AppendArrival appends the entry of arrival to log, and advances previous to what a reader will decode.
+func AppendArrival(log []byte, previous *Arrival, arrival Arrival) []byte {
+	step := int64(int16(arrival.Position - previous.Position - 1))
+	stepCode, delay := uint64(step<<1^step>>63), uint64(min(max(arrival.Time-previous.Time, 0)/ArrivalUnit, math.MaxUint32))
+	positionCode := min(stepCode, longStepCode)
+	if arrival.Tag != previous.Tag {
+		positionCode = newTagCode
+	}
+	log = append(log, byte(positionCode<<timeCodeBits|min(delay, longDelayCode)))
+	if positionCode == newTagCode {
+		log = binary.BigEndian.AppendUint32(log, uint32(arrival.Tag))
+	}
+	if positionCode >= longStepCode {
+		log = binary.AppendUvarint(log, stepCode)
+	}
+	if delay >= longDelayCode {
+		log = binary.AppendUvarint(log, delay)
+	}
+	*previous = Arrival{Time: previous.Time + time.Duration(delay)*ArrivalUnit, Tag: arrival.Tag, Position: arrival.Position}
+	return log
+}
+
+// ReadArrival decodes the first entry of log, which is not empty and follows
+// previous. It returns the rest of log, which is nil after a malformed entry.
+func ReadArrival(log []byte, previous Arrival) (arrival Arrival, rest []byte) {
+	stepCode, delay := uint64(log[0]>>timeCodeBits), uint64(log[0]&longDelayCode)
+	if rest = log[1:]; stepCode >= longStepCode || delay == longDelayCode {
+		reader := NewReader(rest)
+		if stepCode == newTagCode {
+			previous.Tag = SegmentTag(reader.ReadUint32())
+		}
+		if stepCode >= longStepCode {
+			stepCode = reader.ReadUvarint(math.MaxUint16)
+		}
+		if delay == longDelayCode {
+			delay = reader.ReadUvarint(math.MaxUint32)
+		}
+		rest = reader.remaining
+	}
+	position := previous.Position + 1 + SymbolPosition(stepCode>>1^-(stepCode&1))
+	return Arrival{Time: previous.Time + time.Duration(delay)*ArrivalUnit, Tag: previous.Tag, Position: position}, rest
+}
+
+func (a *Arrivals) appendFields(buffer []byte) []byte {
+	buffer = AppendDuration(AppendDuration(buffer, a.ReportTime), a.ReportTime.Truncate(time.Microsecond)-a.StartTime)
+	return AppendPrefixed(binary.BigEndian.AppendUint16(buffer, a.ReceivedCount), a.Log)
+}
+
+func (a *Arrivals) readFields(reader *Reader) {
+	a.ReportTime = reader.ReadDuration()
+	a.StartTime = a.ReportTime - reader.ReadDuration()
+	a.ReceivedCount, a.Log = reader.ReadUint16(), reader.ReadPrefixed()
+}
