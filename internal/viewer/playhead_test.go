@@ -176,7 +176,12 @@ func TestCorruptSegmentIsFetchedAgainAndReportedIfItRepeats(t *testing.T) {
 	s := newSimulation(t, 1)
 	s.filterDownstream = func(datagram []byte) bool {
 		if len(datagram) > 1000 && s.now < startTime+150*millisecond {
-			datagram[100] ^= 1
+			// Only a holder of the key can corrupt a part.
+			var symbol wire.Symbol
+			_ = symbol.Parse(datagram)
+			symbol.Payload[100] ^= 1
+			authenticator := wire.NewSymbolAuthenticator(s.edges[0].sessions[0].announcement.Key)
+			authenticator.Seal(symbol.Datagram, int(symbol.Block), int(symbol.Index))
 		}
 		return true
 	}

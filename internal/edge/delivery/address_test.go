@@ -3,6 +3,7 @@ package delivery
 import (
 	"bytes"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -119,22 +120,26 @@ func TestViewerAnswersAChallengeAndPlays(t *testing.T) {
 
 // FuzzSealedFeedback checks that no feedback from an admitted viewer stops or crashes the engine.
 func FuzzSealedFeedback(f *testing.F) {
-	f.Add(uint64(12), int64(0), uint16(1), uint16(1), int64(1000), uint32(100), byte(2), byte(2), []byte{3})
-	f.Add(uint64(1<<62), int64(-1e15), uint16(20), uint16(60000), int64(-1e15), uint32(1<<31), byte(4), byte(4), []byte{255, 255})
-	f.Fuzz(func(t *testing.T, sequence uint64, deadline int64, highest, count uint16, spacing int64, weight uint32, id, state byte, missing []byte) {
+	f.Add(uint64(12), int64(0), uint16(1), int64(1000), []byte{0, 0, 9}, byte(2), byte(2), []byte{3})
+	f.Add(uint64(1<<62), int64(-1e15), uint16(60000), int64(-1e15), []byte{0xf7, 1, 0xff, 0x7f, 0}, byte(4), byte(4), []byte{255, 255})
+	f.Fuzz(func(t *testing.T, sequence uint64, deadline int64, count uint16, startTime int64, log []byte, id, state byte, missing []byte) {
 		s := newSimulation(t, 1e9, 10, 20e3, 80e3)
 		s.addViewer(0, newFixedLink(1e6, 0))
 		s.runUntil(2010 * time.Millisecond)
 		for _, session := range s.engine.sessions {
 			report := wire.TransferReport{Transfer: wire.TransferID(id), State: wire.TransferState(state), Missing: missing[:min(len(missing), 200)]}
+			var firstEntry []byte
+			if encoding := session.getSlot(session.nextSequence).encoding; encoding != nil {
+				firstEntry = wire.AppendArrival(nil, new(wire.Arrival), wire.Arrival{Tag: encoding.GetTag()})
+			}
 			sealer := session.sealer
 			session.viewerCounter = 0
 			s.deliverToEdge(session.address, sealer.Seal(nil, session.id, &wire.Feedback{
 				EdgeNoncePrefix: sealer.GetNoncePrefix(), Position: wire.Position{NextSequence: sequence, Deadline: time.Duration(deadline)}, Probe: true,
 				Transfers: [wire.TransferSlotCount]wire.TransferReport{report, report},
-				Measurement: wire.Measurement{
-					HighestPacket: highest, ReceivedCount: count, TailDeficit: count, HasSymbols: true,
-					HoldTime: time.Duration(deadline), Spacing: time.Duration(spacing), SpacingWeight: weight,
+				Arrivals: wire.Arrivals{
+					ReportTime: time.Duration(deadline), StartTime: time.Duration(startTime), ReceivedCount: count,
+					Log: slices.Concat(firstEntry, log[:min(len(log), 500)]),
 				},
 			}))
 		}

@@ -17,7 +17,7 @@ import (
 )
 
 // attachScriptedViewer admits a viewer at sequence 1 that sends what fillFeedback states, once per interval.
-// It reads the edge's session in place of the datagrams that it would receive.
+// It reads the edge's session in place of the announcements that it would receive.
 func (s *simulation) attachScriptedViewer(interval time.Duration, fillFeedback func(*session, *wire.Feedback)) {
 	ticket := auth.Ticket{
 		Session: 1, Channel: testChannelName, Address: unprovenAddress.Addr(), IssuedAt: s.shared.Epoch.Add(s.now),
@@ -25,7 +25,7 @@ func (s *simulation) attachScriptedViewer(interval time.Duration, fillFeedback f
 	}
 	sealer := wire.NewSealer(ticket.Secret, 1)
 	s.deliverToEdge(unprovenAddress, sealer.Seal(nil, ticket.Session, &wire.Attach{Ticket: s.shared.Tickets.Load().Seal(nil, &ticket), Position: wire.Position{NextSequence: 1}}))
-	var highestPacket uint16
+	var log linkmeter.Log
 	var sendFeedback func()
 	sendFeedback = func() {
 		attached := s.engine.sessions[ticket.Session]
@@ -33,15 +33,13 @@ func (s *simulation) attachScriptedViewer(interval time.Duration, fillFeedback f
 			return
 		}
 		feedback := &wire.Feedback{EdgeNoncePrefix: attached.sealer.GetNoncePrefix(), Position: wire.Position{NextSequence: attached.nextSequence}}
-		for _, open := range attached.transfers {
-			for _, block := range open.blocks {
-				highestPacket = max(highestPacket, block.lastPacket.Number)
+		for _, datagram := range s.unroutedDatagrams {
+			var symbol wire.Symbol
+			if header, _ := wire.ParseHeader(datagram); header.Type.IsSymbol() && symbol.Parse(datagram) == nil {
+				log.AddSymbol(s.now, &symbol, false)
 			}
 		}
-		feedback.Measurement = wire.Measurement{
-			HasSymbols: true, HighestPacket: highestPacket, ReceivedCount: highestPacket,
-			EchoTime: wire.NewTimestamp(s.now), ArrivalTime: wire.NewTimestamp(s.now),
-		}
+		s.unroutedDatagrams, feedback.Arrivals = nil, log.TakeArrivals(s.now)
 		fillFeedback(attached, feedback)
 		s.deliverToEdge(unprovenAddress, sealer.Seal(nil, ticket.Session, feedback))
 		s.scheduleAt(s.now+interval, sendFeedback)
@@ -119,10 +117,10 @@ func TestArbitraryFeedbackAndTimelinesLeaveTheLedgerExact(t *testing.T) {
 				feedback.NextSequence = math.MaxInt64
 			}
 			feedback.Deadline, feedback.Probe = drawClaim(source, "deadline"), rapid.Bool().Draw(source, "probe")
-			if measurement := &feedback.Measurement; rapid.Bool().Draw(source, "isFalse") {
-				measurement.HoldTime, measurement.Spacing = drawClaim(source, "hold"), drawClaim(source, "spacing")
-				measurement.SpacingWeight, measurement.ReceivedCount = rapid.Uint32().Draw(source, "weight"), rapid.Uint16().Draw(source, "count")
-				measurement.TailDeficit, measurement.MinDelay = rapid.Uint16().Draw(source, "deficit"), wire.Timestamp(rapid.Uint16().Draw(source, "delay"))
+			if arrivals := &feedback.Arrivals; rapid.Bool().Draw(source, "isFalse") {
+				arrivals.ReportTime, arrivals.StartTime = drawClaim(source, "reportTime"), drawClaim(source, "startTime")
+				arrivals.ReceivedCount = rapid.Uint16().Draw(source, "count")
+				arrivals.Log = append(arrivals.Log, rapid.SliceOfN(rapid.Byte(), 0, 20).Draw(source, "log")...)
 			}
 			reportOpenTransfers(attached, feedback, wire.TransferState(rapid.IntRange(0, 5).Draw(source, "state")))
 			for slot := range feedback.Transfers {

@@ -47,6 +47,8 @@ type simulation struct {
 	message  outputMessage
 	// sentBytes counts the IP bytes that the edge sent to each address.
 	sentBytes map[netip.AddrPort]int
+	// unroutedDatagrams were sent to addresses that no testViewer has.
+	unroutedDatagrams [][]byte
 }
 
 type outputMessage struct {
@@ -186,6 +188,8 @@ func (s *simulation) flushDatagrams() {
 		departure, isAccepted := s.uplink.Enqueue(s.now, length+wire.IPOverhead)
 		if viewer := s.viewers[s.message.destination]; isAccepted && viewer != nil {
 			viewer.receiveDatagram(departure, edgePeer, data[:length:length])
+		} else if viewer == nil {
+			s.unroutedDatagrams = append(s.unroutedDatagrams, data[:length:length])
 		}
 		data = data[length:]
 	}

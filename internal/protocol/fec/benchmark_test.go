@@ -44,7 +44,8 @@ func BenchmarkFirstRepairSymbol(b *testing.B) {
 	b.Run("spillway", func(b *testing.B) {
 		encoded := Encode(createSegment(blockLength), testKey)
 		for b.Loop() {
-			encoded.computeRepairSymbol(0, MaxSourceCount)
+			encoded.repair[0].Store(nil)
+			encoded.GetSymbol(0, MaxSourceCount)
 		}
 	})
 	for name, codec := range createLibraryCodecs(b) {

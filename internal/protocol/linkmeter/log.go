@@ -6,6 +6,10 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
+// A session's first initialSymbolCount symbols can overflow a queue that the edge does not
+// know yet, and lose their tail. Silence after any of them is therefore reported at once.
+const initialSymbolCount = 128
+
 // Log is the viewer's record of the symbols from one edge session. The zero value is ready for use.
 type Log struct {
 	arrivals wire.Arrivals
@@ -14,6 +18,7 @@ type Log struct {
 	// hasUnreported is false once the entries are reported. They stay until the next
 	// symbol, so that the reports on a transfer's end replace each other if one is lost.
 	hasUnreported bool
+	initialCount  uint8
 }
 
 // AddSymbol records a symbol that arrived at now, including one that the viewer no longer needs.
@@ -25,6 +30,9 @@ func (l *Log) AddSymbol(now time.Duration, symbol *wire.Symbol, isTail bool) {
 	}
 	if isTail {
 		l.dueTime = min(now+ReorderWindow+time.Millisecond, l.arrivals.StartTime+2*ReportInterval)
+	} else if l.initialCount < initialSymbolCount {
+		l.initialCount++
+		l.dueTime = min(now+ReorderWindow+time.Millisecond, l.arrivals.StartTime+ReportInterval)
 	}
 	l.arrivals.ReceivedCount++
 	if !l.IsFull() {

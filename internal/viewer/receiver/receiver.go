@@ -135,10 +135,11 @@ func (r *Receiver) AddSymbol(now time.Duration, symbol *wire.Symbol) (result Res
 			return Result{IsForged: true}
 		}
 		block := int(symbol.Block)
+		result.IsTail = segment.isTail(block, int(symbol.Index))
 		if !segment.assembler.AddSymbol(block, int(symbol.Index), symbol.Payload) {
 			continue
 		}
-		result.IsNew, result.IsTail = true, segment.isTail(block, int(symbol.Index))
+		result.IsNew = true
 		if segment.assembler.GetMissingCount(block) == 0 && r.verifyParts(segment) {
 			result.HasCompletedPart = true
 		}
