@@ -40,6 +40,9 @@ func (v *Viewer) sendFeedback(now time.Duration, options feedbackOptions) {
 			feedback.Transfers[slot].Missing = segment.AppendMissingCounts(memory.missing[slot][:0])
 		}
 	}
+	if !v.hasUnfinishedTransfer() {
+		s.log.ForgetTail()
+	}
 	s.lastFeedbackTime, s.hasCorruptPart = now, false
 	if options.isProbe {
 		s.lastProbeTime = now

@@ -150,10 +150,10 @@ func (r *Receiver) AddSymbol(now time.Duration, symbol *wire.Symbol) (result Res
 	return result
 }
 
-// isTail reports whether a symbol is near the end of its block, and no later block needs any.
+// isTail reports whether a symbol of an incomplete segment is near the end of its block, and no later block needs any.
 func (s *Segment) isTail(block, index int) bool {
-	// tailLength source symbols are unlikely to be all lost.
-	const tailLength = 4
+	// A full queue drops the end of the last burst, so the tail is as long as a typical one.
+	const tailLength = 32
 	layout := s.assembler.GetLayout()
 	if index < layout.GetSourceCount(block)-tailLength {
 		return false
@@ -163,7 +163,7 @@ func (s *Segment) isTail(block, index int) bool {
 			return false
 		}
 	}
-	return true
+	return !s.IsComplete()
 }
 
 // verifyParts decrypts and checks the parts that have become complete, and reports whether there were any.
