@@ -23,7 +23,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
-// warmUpDuration covers the TLS handshakes and TCP's start-up, which are not measured.
+// warmUpDuration covers the first TLS handshakes and TCP's start-up, which are not measured.
 const warmUpDuration = time.Second
 
 // workload is a closed loop of viewers who each fetch a playlist and then a segment, and compare both with files.
@@ -86,9 +86,32 @@ func listURIs(playlist []byte) (uris []string) {
 	return uris
 }
 
-// measureServer loads the server with processID, and takes turns among baseURLs.
+// measureServer loads the server with processID in two ways, and takes turns among baseURLs.
 func (w *workload) measureServer(ctx context.Context, processID int, baseURLs []string) (testbed.Figures, error) {
-	var requestCount, byteCount atomic.Int64
+	playing, playErr := w.runLoad(ctx, processID, baseURLs, func(ctx context.Context, client *http.Client, baseURL string, byteCount *atomic.Int64) error {
+		return w.playSegment(ctx, client, baseURL, w.segmentPaths[rand.IntN(len(w.segmentPaths))], byteCount)
+	})
+	// A cold join has a full TLS handshake, a playlist and a segment of the lowest rendition.
+	joining, joinErr := w.runLoad(ctx, processID, baseURLs, func(ctx context.Context, client *http.Client, baseURL string, byteCount *atomic.Int64) error {
+		defer client.CloseIdleConnections()
+		return w.playSegment(ctx, client, baseURL, w.segmentPaths[0], byteCount)
+	})
+	return testbed.Figures{
+		"gbit_per_cpu_second":       playing.gigabits / playing.cpuTime.Seconds(),
+		"gbit_per_second":           playing.gigabits / playing.elapsed.Seconds(),
+		"cold_joins_per_cpu_second": float64(joining.stepCount) / joining.cpuTime.Seconds(),
+	}, errors.Join(playErr, joinErr)
+}
+
+type loadResult struct {
+	stepCount        int64
+	gigabits         float64
+	elapsed, cpuTime time.Duration
+}
+
+// runLoad repeats step on every connection.
+func (w *workload) runLoad(ctx context.Context, processID int, baseURLs []string, step func(context.Context, *http.Client, string, *atomic.Int64) error) (loadResult, error) {
+	var stepCount, byteCount atomic.Int64
 	var isStopping atomic.Bool
 	group, ctx := errgroup.WithContext(ctx)
 	for range w.options.ConnectionCount {
@@ -96,26 +119,22 @@ func (w *workload) measureServer(ctx context.Context, processID int, baseURLs []
 			client := w.newClient()
 			defer client.CloseIdleConnections()
 			for err == nil && !isStopping.Load() {
-				err = w.playSegment(ctx, client, baseURLs[int(requestCount.Add(1))%len(baseURLs)], &byteCount)
+				err = step(ctx, client, baseURLs[int(stepCount.Add(1))%len(baseURLs)], &byteCount)
 			}
 			return err
 		})
 	}
 	time.Sleep(warmUpDuration)
-	startTime, startBytes := time.Now(), byteCount.Load()
+	startTime, startSteps, startBytes := time.Now(), stepCount.Load(), byteCount.Load()
 	startCPUTime, startErr := usage.GetCPUTime(processID)
 	time.Sleep(w.options.Duration)
-	elapsed, gigabits := time.Since(startTime), float64(byteCount.Load()-startBytes)*8/1e9
 	endCPUTime, endErr := usage.GetCPUTime(processID)
+	result := loadResult{stepCount.Load() - startSteps, float64(byteCount.Load()-startBytes) * 8 / 1e9, time.Since(startTime), endCPUTime - startCPUTime}
 	isStopping.Store(true)
-	return testbed.Figures{
-		"gbit_per_cpu_second": gigabits / (endCPUTime - startCPUTime).Seconds(),
-		"gbit_per_second":     gigabits / elapsed.Seconds(),
-	}, errors.Join(group.Wait(), startErr, endErr)
+	return result, errors.Join(group.Wait(), startErr, endErr)
 }
 
-func (w *workload) playSegment(ctx context.Context, client *http.Client, baseURL string, byteCount *atomic.Int64) error {
-	segmentPath := w.segmentPaths[rand.IntN(len(w.segmentPaths))]
+func (w *workload) playSegment(ctx context.Context, client *http.Client, baseURL, segmentPath string, byteCount *atomic.Int64) error {
 	for _, filePath := range []string{path.Join(path.Dir(segmentPath), string(hlsformat.LivePlaylist)), segmentPath} {
 		checker := &contentChecker{remaining: w.files[filePath], byteCount: byteCount}
 		if err := downloadFile(ctx, client, baseURL+filePath, checker); err != nil {
