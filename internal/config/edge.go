@@ -63,6 +63,8 @@ type EdgeSettings struct {
 	// SharedBudget counts repair against each viewer's share and the edge's capacity, and lowers that capacity
 	// when the uplink is congested. Turn it off only to reproduce a repair spiral: see journal/shared-budget.md.
 	SharedBudget bool `yaml:"shared_budget"`
+	// CPUBudget lowers the limits to what the CPU allows. Turn it off only to measure a saturated core: see journal/hls-throughput.md.
+	CPUBudget bool `yaml:"cpu_budget"`
 	// Cache holds the segments that the edge's viewers receive.
 	Cache CacheSettings `yaml:"cache"`
 	// SessionLog controls the record of each session.
@@ -71,8 +73,8 @@ type EdgeSettings struct {
 
 func newDefaultEdgeSettings() EdgeSettings {
 	return EdgeSettings{
-		SendMethod: "auto", DrainTimeout: 10 * time.Second, Repair: RepairTail, SharedBudget: true, Cache: newDefaultEdgeCacheSettings(),
-		SessionLog: newDefaultSessionLogSettings(),
+		SendMethod: "auto", DrainTimeout: 10 * time.Second, Repair: RepairTail, SharedBudget: true, CPUBudget: true,
+		Cache: newDefaultEdgeCacheSettings(), SessionLog: newDefaultSessionLogSettings(),
 	}
 }
 

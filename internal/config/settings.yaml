@@ -57,6 +57,8 @@ edge:
   repair: tail
   # Count repair against each viewer's share and the edge's capacity. Set to false only to reproduce a repair spiral.
   shared_budget: true
+  # Lower the limits to what the CPU allows. Set to false only to measure a saturated core.
+  cpu_budget: true
   # The keys have the same meaning as in shield.cache. Restart.
   cache:
     live_size: 512MiB

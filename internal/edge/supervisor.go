@@ -52,7 +52,11 @@ func (s *server) updateCapacity(estimator *admission.CapacityEstimator, interval
 	load := s.shared.Ledger.GetLoad()
 	s.processorEstimator.Update(s.processorMeter.takeSample(interval, s.workers, s.shared.Counters.SentBytes.Load()), load.ViewerCount)
 	s.shared.SetUtilization(s.processorEstimator.GetUtilization())
-	s.shared.Ledger.SetLimits(s.processorEstimator.LimitLoad(load, capacity, entry.MaxViewers))
+	if s.shared.Settings.Load().CPUBudget {
+		s.shared.Ledger.SetLimits(s.processorEstimator.LimitLoad(load, capacity, entry.MaxViewers))
+	} else {
+		s.shared.Ledger.SetLimits(capacity, entry.MaxViewers)
+	}
 	s.shared.Ledger.AdvanceTime(interval)
 	s.shared.Pacer.SetCapacity(capacity)
 }

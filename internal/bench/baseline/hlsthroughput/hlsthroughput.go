@@ -51,7 +51,8 @@ func Run(ctx context.Context, output io.Writer, options Options) (err error) {
 	if err != nil {
 		return err
 	}
-	nodes, err := cluster.New(s, cluster.Options{PrepareCommand: cores.PinRole(scenario.RoleEdge)})
+	// The load saturates the core, which an edge would answer with lower renditions and refusals.
+	nodes, err := cluster.New(s, cluster.Options{PrepareCommand: cores.PinRole(scenario.RoleEdge), Settings: []string{"edge.cpu_budget=false"}})
 	if err != nil {
 		return err
 	}
