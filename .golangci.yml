@@ -164,7 +164,7 @@ linters:
           deny:
             - {pkg: github.com/bolero-sports/spillway/internal/publisher, desc: only tools import a node}
         bench:
-          files: ["!**/internal/bench/**", "!**/cmd/**", "!$test"]
+          files: ["!**/internal/bench/**", "!**/cmd/**", "!**/test/players/**", "!$test"]
           deny:
             - {pkg: github.com/bolero-sports/spillway/internal/bench, desc: a node must not see impairments}
         checker:

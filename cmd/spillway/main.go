@@ -31,6 +31,7 @@ func newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Publish and play:", []*cobra.Command{
 		newPublishCommand(),
 		newWatchCommand(),
+		newGatewayCommand(),
 	})
 	addCommandGroup(root, "Operate a deployment:", []*cobra.Command{
 		newInitCommand(),

@@ -46,11 +46,8 @@ func newWatchCommand() *cobra.Command {
 			"  spillway watch final --steering a.example.com:443,b.example.com:443 --token-file viewer.token",
 		Args: cobra.ExactArgs(1),
 	}
-	f := &watchFlags{configFile: addConfigFlag(command)}
+	f := addStreamFlags(command)
 	flags := command.Flags()
-	flags.StringArrayVar(&f.steering, "steering", nil, "steering nodes of one region, as `[REGION=]HOST:PORT,...`; repeat it for each region")
-	flags.StringVar(&f.tokenPath, "token-file", "", "`file` with the playback token")
-	flags.StringVar(&f.caPath, "ca-file", "", "PEM `file` of the authorities to trust for HTTPS, besides the system's")
 	flags.DurationVar(&f.options.ReplayOffset, "from", 0, "start this far behind the live point")
 	flags.DurationVar(&f.settings.ReplayDuration, "replay-for", 0, "return to live after this much replay")
 	flags.StringVarP(&f.outputPath, "output", "o", "", "write the media to `file`; - is standard output, and moves the events to standard error")
@@ -58,10 +55,6 @@ func newWatchCommand() *cobra.Command {
 	flags.BoolVar(&f.settings.IsJSON, "json", false, "print each event as a JSON object")
 	flags.DurationVar(&f.duration, "duration", 0, "stop after this time")
 	flags.IntVar(&f.settings.SegmentCount, "segments", 0, "stop after this many segments")
-	flags.Var(&f.maxBitrate, "max-bitrate", "highest rendition to play, such as 2.5Mbps")
-	flags.StringVar(&f.options.RegionHint, "region", "", "home region; by default the one that answers first")
-	flags.StringVar(&f.options.NetworkHint, "network", "", "name of the access network, for steering")
-	flags.StringVar(&f.transport, "transport", "auto", "auto, udp or https")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		f.options.Channel = arguments[0]
 		if err := f.completeOptions(); err != nil {
@@ -70,6 +63,20 @@ func newWatchCommand() *cobra.Command {
 		return f.runWatch(command)
 	}
 	return command
+}
+
+// addStreamFlags adds the flags that say how to reach a deployment.
+func addStreamFlags(command *cobra.Command) *watchFlags {
+	f := &watchFlags{configFile: addConfigFlag(command)}
+	flags := command.Flags()
+	flags.StringArrayVar(&f.steering, "steering", nil, "steering nodes of one region, as `[REGION=]HOST:PORT,...`; repeat it for each region")
+	flags.StringVar(&f.tokenPath, "token-file", "", "`file` with the playback token")
+	flags.StringVar(&f.caPath, "ca-file", "", "PEM `file` of the authorities to trust for HTTPS, besides the system's")
+	flags.Var(&f.maxBitrate, "max-bitrate", "highest rendition to play, such as 2.5Mbps")
+	flags.StringVar(&f.options.RegionHint, "region", "", "home region; by default the one that answers first")
+	flags.StringVar(&f.options.NetworkHint, "network", "", "name of the access network, for steering")
+	flags.StringVar(&f.transport, "transport", "auto", "auto, udp or https")
+	return f
 }
 
 func (f *watchFlags) completeOptions() error {

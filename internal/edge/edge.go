@@ -42,6 +42,7 @@ type server struct {
 	shared        *delivery.Shared
 	workers       []*worker
 	https         *httpsService
+	browsers      *browserService
 	departure     lockedPolicy
 	statistics    statistics
 	sessionLog    *sessionLog
@@ -72,6 +73,7 @@ func (s *server) serveViewers(ctx context.Context) error {
 		group.Go(func() error { return w.run(serveContext) })
 	}
 	group.Go(func() error { return s.https.serveViewers(serveContext) })
+	group.Go(func() error { return s.browsers.serveViewers(serveContext) })
 	for _, run := range []func(context.Context){s.relay.Run, s.https.handler.Run, s.superviseWorkers, s.runReporter, s.sessionLog.writeRecords} {
 		group.Go(func() error {
 			run(serveContext)
@@ -116,6 +118,9 @@ func newServer(env *node.Environment) (*server, error) {
 		}
 	})
 	if err := s.createWorkers(entry); err != nil {
+		return nil, err
+	}
+	if s.browsers, err = newBrowserService(s); err != nil {
 		return nil, err
 	}
 	if s.https, err = newHTTPSService(env, s.shared, s.relay, s.workers[0].socket.GetLocalAddress()); err != nil {

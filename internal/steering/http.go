@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"strings"
 	"time"
@@ -59,7 +60,11 @@ func (s *server) shouldShedConnection(queueDelay time.Duration) (shouldShed bool
 }
 
 func (s *server) serveTunnel(request *http.Request, conn *tunnel.Conn) {
-	handler, address := joinHandler{server: s}, viewerhttp.GetRemoteAddress(request).Addr()
+	s.serveTunnelledJoins(conn, viewerhttp.GetRemoteAddress(request).Addr())
+}
+
+func (s *server) serveTunnelledJoins(conn tunnel.Channel, address netip.Addr) {
+	handler := joinHandler{server: s}
 	for buffer := make([]byte, wire.MaxDatagramSize); ; {
 		datagram, err := conn.Receive(buffer)
 		if err != nil {

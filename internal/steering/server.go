@@ -85,6 +85,11 @@ func Run(ctx context.Context, env *node.Environment) error {
 		return err
 	}
 	defer socket.Close()
+	quicSocket, err := udp.ListenForQUIC([]*udp.Socket{socket})
+	if err != nil {
+		return err
+	}
+	defer quicSocket.Close()
 	listener, err := viewerhttp.Listen(ctx, env.GetNode().ViewerListenAddress, env.Logger)
 	if err != nil {
 		return err
@@ -100,6 +105,7 @@ func Run(ctx context.Context, env *node.Environment) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.serveJoins(ctx, socket) })
 	group.Go(func() error { return s.serveHTTPViewers(ctx, listener) })
+	group.Go(func() error { return s.serveBrowsers(ctx, quicSocket) })
 	group.Go(func() error { s.runMaintenance(ctx); return nil })
 	group.Go(func() error { s.relay.Run(ctx); return nil })
 	env.SetReadinessCheck(s.checkReadiness)

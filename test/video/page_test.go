@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
+
 	"github.com/bolero-sports/spillway/internal/bench/cluster"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
 	"github.com/bolero-sports/spillway/internal/config/units"
@@ -22,20 +24,34 @@ import (
 // resumeLimit is the promise for a viewer whose edge fails.
 const resumeLimit = 5 * time.Second
 
-// playerPage is the player page, observed only through its document.
+// playerPage is a page with the globals video and player.
 type playerPage struct {
 	*browsertest.Page
 	d *deployment
 }
 
-func (d *deployment) openPage(parameters string) *playerPage {
-	page := &playerPage{browsertest.OpenPage(d.t, d.PageURL+parameters), d}
+// recordNotices runs before a page's own scripts, and collects its player's notices in the global notices.
+const recordNotices = `
+	window.notices = [];
+	const { dispatchEvent: dispatch } = EventTarget.prototype;
+	EventTarget.prototype.dispatchEvent = function (event) {
+		if (event.type === "notice") notices.push({ ...event.detail, time: Math.round(performance.now()) });
+		return dispatch.call(this, event);
+	};`
+
+func openRecordedPage(t *testing.T, url, setupScript string, options ...chromedp.ExecAllocatorOption) *browsertest.Page {
+	page := browsertest.OpenPage(t, "about:blank", options...)
+	page.Navigate(url, recordNotices+setupScript)
 	// Without a GPU, scaling the picture to the window costs more than everything else together.
 	page.RunScript("video.style.width = '128px'")
-	d.t.Cleanup(func() {
-		d.t.Logf("the page's events:\n%s", browsertest.Evaluate[string](page.Page, "document.getElementById('events').innerText"))
+	t.Cleanup(func() {
+		t.Logf("status and notices: %s", browsertest.Evaluate[string](page, "JSON.stringify([window.player?.getStatus(), notices])"))
 	})
 	return page
+}
+
+func (d *deployment) openPage(parameters string) *playerPage {
+	return &playerPage{openRecordedPage(d.t, d.PageURL+parameters, ""), d}
 }
 
 // waitUntilPlaying returns once the picture has height rows, if that is not 0, and has then advanced by seconds.
@@ -50,12 +66,12 @@ func (p *playerPage) getNumber(expression string) float64 {
 }
 
 func formatEventCount(kind string) string {
-	return fmt.Sprintf("document.querySelectorAll('[data-kind=%s]').length", kind)
+	return fmt.Sprintf("notices.filter(({kind}) => kind === %q).length", kind)
 }
 
-// findEdge returns the node index of the edge that the page shows.
+// findEdge returns the node index of the page's edge.
 func (p *playerPage) findEdge() int {
-	return p.d.findEdge(browsertest.Evaluate[string](p.Page, "edge.textContent"))
+	return p.d.findEdge(browsertest.Evaluate[string](p.Page, "player.getStatus().edge"))
 }
 
 func (d *deployment) findEdge(viewerAddress string) int {
@@ -75,7 +91,7 @@ func (p *playerPage) expectResumption(action scenario.Action) {
 	p.RunScript("performance.clearResourceTimings(); window.faultTime = performance.now()")
 	p.d.startFault(action, failedEdge)
 	segmentFromOtherEdge := fmt.Sprintf(`performance.getEntriesByType("resource").find(
-		(entry) => /\.(ts|m4s)$/.test(entry.name) && !entry.name.includes(%q) && entry.responseStatus === 200)`, p.d.ViewerAddresses[failedEdge])
+		(entry) => /\.(ts|m4s)(\?|$)/.test(entry.name) && !entry.name.includes(%q) && entry.responseStatus === 200)`, p.d.ViewerAddresses[failedEdge])
 	p.WaitUntil(segmentFromOtherEdge)
 	delay := time.Duration(p.getNumber(segmentFromOtherEdge+".responseEnd - faultTime")) * time.Millisecond
 	t.Logf("%v: the first segment from another edge was complete after %s", action, delay)
@@ -85,7 +101,10 @@ func (p *playerPage) expectResumption(action scenario.Action) {
 	// This is longer than the buffer, so it needs the new edge's segments.
 	p.waitUntilPlaying(0, 6)
 	if p.findEdge() == failedEdge {
-		t.Error("the page still shows the failed edge")
+		t.Error("the page still uses the failed edge")
+	}
+	if rangeCount := p.getNumber("video.buffered.length"); rangeCount != 1 {
+		t.Errorf("the buffer has %v ranges, expected the new edge to continue at the next segment", rangeCount)
 	}
 }
 
@@ -99,9 +118,6 @@ func TestPageResumesAfterItsEdgeFails(t *testing.T) {
 			page := startDeployment(t, containers[name], 3, units.Gbps, 100).openPage("")
 			page.waitUntilPlaying(topHeight, 1)
 			page.expectResumption(actions[0])
-			if rangeCount := page.getNumber("video.buffered.length"); rangeCount != 1 {
-				t.Errorf("the buffer has %v ranges, expected the backup to continue at the next segment", rangeCount)
-			}
 			page.expectResumption(actions[1])
 		})
 	}
@@ -176,6 +192,7 @@ func TestPageStartsAfterRefusalAndJumpsAfterPause(t *testing.T) {
 	stopViewer := d.addViewers(1)
 	page := d.openPage("")
 	page.WaitUntil(formatEventCount("refusal"))
+	page.WaitUntil("messageText.innerText.includes('as soon as there is room')")
 	if page.getNumber("video.played.length") > 0 {
 		t.Fatal("the page plays although the edge is full")
 	}
@@ -185,8 +202,8 @@ func TestPageStartsAfterRefusalAndJumpsAfterPause(t *testing.T) {
 	const maxLagSeconds = 2 * media.MaxLiveLagSegments
 	jumpCount := page.getNumber(formatEventCount("jump"))
 	page.RunScript("video.pause()")
-	page.WaitUntil(fmt.Sprintf("parseFloat(lag.textContent) > %d", maxLagSeconds+2))
+	page.WaitUntil(fmt.Sprintf("player.getStatus().behindLiveSeconds > %d", maxLagSeconds+2))
 	page.RunScript("video.play()")
-	page.WaitUntil(fmt.Sprintf("%s > %v && parseFloat(lag.textContent) <= %d", formatEventCount("jump"), jumpCount, maxLagSeconds))
+	page.WaitUntil(fmt.Sprintf("%s > %v && player.getStatus().behindLiveSeconds <= %d", formatEventCount("jump"), jumpCount, maxLagSeconds))
 	page.waitUntilPlaying(0, 1)
 }

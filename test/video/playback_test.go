@@ -170,10 +170,11 @@ func (d *deployment) checkReplayEqualsSavedSegments() {
 
 // checkStockLibraryPlaysEveryRendition runs hls.js with its default settings beside the page's own player.
 func (p *playerPage) checkStockLibraryPlaysEveryRendition() {
+	p.RunScript(string(testutil.RequireValue(os.ReadFile(repositoryRoot + "/node_modules/hls.js/dist/hls.min.js"))))
 	p.RunScript(fmt.Sprintf(`
 		video.pause();
 		window.stockVideo = Object.assign(document.body.appendChild(document.createElement("video")), {muted: true, autoplay: true});
-		window.stock = new Hls();
+		window.stock = new Hls({enableWorker: false}); // The page's policy forbids a worker from a blob.
 		stock.loadSource(%q);
 		stock.attachMedia(stockVideo);`, p.d.JoinURL))
 	p.WaitUntil("stockVideo.played.length")

@@ -4,6 +4,7 @@ package video_test
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -32,7 +33,7 @@ import (
 
 const (
 	repositoryRoot = "../.."
-	libraryPath    = repositoryRoot + "/internal/steering/player/hls.min.js"
+	siteDirectory  = repositoryRoot + "/web/dist/site"
 )
 
 // renditions are small enough to encode and decode beside a cluster on two cores.
@@ -75,8 +76,8 @@ type deployment struct {
 
 func requireLibrary(t *testing.T) {
 	t.Helper()
-	if _, err := os.Stat(libraryPath); err != nil {
-		testutil.SkipOutsideCI(t, "hls.js is missing; run `npm ci && npm run build`")
+	if _, err := os.Stat(siteDirectory); err != nil {
+		testutil.SkipOutsideCI(t, "the browser player is not built; run `npm ci && npm run build`")
 	}
 }
 
@@ -95,7 +96,7 @@ func startDeploymentWithOptions(t *testing.T, options video.Options) *deployment
 	if output, err := buildExecutable(); err != nil {
 		t.Fatalf("build: %v\n%s", err, output)
 	}
-	options.Cluster.Executable, options.Renditions, options.LogOutput = executablePath, renditions, t.Output()
+	options.Cluster.Executable, options.Renditions, options.LogOutput = cmp.Or(options.Cluster.Executable, executablePath), renditions, t.Output()
 	started, err := video.Start(t.Context(), options)
 	testutil.RequireSuccess(t, err)
 	t.Cleanup(func() {

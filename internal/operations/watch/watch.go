@@ -71,7 +71,7 @@ func copyEvents(ctx context.Context, stream Stream, settings Settings) error {
 			}
 			return err
 		}
-		if err := settings.printEvent(time.Since(startTime), event); err != nil {
+		if err := settings.PrintEvent(time.Since(startTime), event); err != nil {
 			return fmt.Errorf("print event: %w", err)
 		}
 		segment, isSegment := event.(client.Segment)
@@ -103,7 +103,8 @@ func (s *Settings) writeMedia(converter *tsstream.Writer, segment *client.Segmen
 	}
 }
 
-func (s *Settings) printEvent(elapsed time.Duration, event client.Event) error {
+// PrintEvent writes one line to s.Events.
+func (s *Settings) PrintEvent(elapsed time.Duration, event client.Event) error {
 	line := describeEvent(event)
 	if s.IsJSON {
 		line.fields["event"], line.fields["time_ms"] = line.name, elapsed.Milliseconds()

@@ -1,27 +1,44 @@
 // Package player serves the browser player page.
-//
-// A build with the tag "release" embeds hls.js, which `npm ci && npm run build`
-// copies here. In any other build the page uses the browser's native HLS.
 package player
 
 import (
-	"embed"
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
 	"io/fs"
 	"net/http"
 	"net/url"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/bolero-sports/spillway/web"
 )
 
 // PathPrefix is the page's path on a steering node's viewer port.
 const PathPrefix = "/player/"
 
-// contentSecurityPolicy allows the page's own scripts, any edge, and the blobs of hls.js.
-const contentSecurityPolicy = "default-src 'self'; connect-src https:; media-src https: blob:; worker-src blob:; img-src data:"
+// contentSecurityPolicy allows the page's own scripts and WebAssembly, any edge, and the blobs of hls.js.
+const contentSecurityPolicy = "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; connect-src https:; media-src https: blob:; img-src data:"
 
-//go:embed static
-var staticFiles embed.FS
+const (
+	pagePath = "page/index.html"
+	// buildIDPlaceholder begins the URL of each resource in the page.
+	buildIDPlaceholder = "BUILD_ID"
+	// A returning viewer starts from its cached page, without a round trip, and gets a new build on the visit after.
+	pageCacheControl     = "max-age=300, stale-while-revalidate=604800"
+	resourceCacheControl = "max-age=31536000, immutable"
+)
 
-// HasLibrary reports whether this build embeds hls.js.
-func HasLibrary() bool { return library != "" }
+var contentTypes = map[string]string{".js": "text/javascript; charset=utf-8", ".css": "text/css; charset=utf-8", ".wasm": "application/wasm"}
+
+// encodings lists the compressed copies of a file, the smallest first.
+var encodings = []struct{ name, suffix string }{{"br", ".br"}, {"gzip", ".gz"}}
+
+// HasLibrary reports whether this build embeds hls.js and the WebAssembly viewer.
+func HasLibrary() bool { return web.IsBundled }
 
 // FormatURL returns the address of a page that plays channel. The token is in
 // the fragment, which a browser sends neither to servers nor in Referer headers.
@@ -30,18 +47,70 @@ func FormatURL(steeringHostPort, token, channel string) string {
 }
 
 // NewHandler serves the page under PathPrefix.
-func NewHandler() http.Handler {
-	files, _ := fs.Sub(staticFiles, "static") // fails only for an invalid name
-	libraryScript := []byte(library)
+func NewHandler() http.Handler { return newSiteHandler(web.OpenSite()) }
+
+// site is the page's files by path. The resources' URLs contain buildID, so that browsers can keep them for good.
+type site struct {
+	files   map[string][]byte
+	buildID string
+}
+
+func newSiteHandler(files fs.FS) http.Handler {
+	getSite := sync.OnceValue(func() *site { return readSite(files) })
 	mux := http.NewServeMux()
-	mux.Handle("GET /", http.FileServerFS(files))
-	mux.HandleFunc("GET /hls.min.js", func(writer http.ResponseWriter, _ *http.Request) {
-		writer.Header().Set("Content-Type", "text/javascript; charset=utf-8")
-		_, _ = writer.Write(libraryScript) // an error means that the viewer has disconnected
+	mux.HandleFunc("GET "+PathPrefix+"{$}", func(writer http.ResponseWriter, _ *http.Request) {
+		writeFile(writer, "text/html; charset=utf-8", pageCacheControl, getSite().files[pagePath])
 	})
-	return http.StripPrefix(PathPrefix[:len(PathPrefix)-1], http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		writer.Header().Set("Content-Security-Policy", contentSecurityPolicy)
-		writer.Header().Set("Cache-Control", "max-age=300")
-		mux.ServeHTTP(writer, request)
-	}))
+	mux.HandleFunc("GET "+PathPrefix+"{build}/{path...}", func(writer http.ResponseWriter, request *http.Request) {
+		getSite().serveResource(writer, request)
+	})
+	return mux
+}
+
+func readSite(files fs.FS) *site {
+	s, digest := &site{files: map[string][]byte{}}, sha256.New()
+	// Reading embedded files cannot fail.
+	_ = fs.WalkDir(files, ".", func(name string, _ fs.DirEntry, _ error) error {
+		if content, err := fs.ReadFile(files, name); err == nil {
+			s.files[name] = content
+			digest.Write(content)
+		}
+		return nil
+	})
+	s.buildID = hex.EncodeToString(digest.Sum(nil)[:8])
+	s.files[pagePath] = bytes.ReplaceAll(s.files[pagePath], []byte(buildIDPlaceholder), []byte(s.buildID))
+	return s
+}
+
+func (s *site) serveResource(writer http.ResponseWriter, request *http.Request) {
+	name := request.PathValue("path")
+	content, contentType := s.files[name], contentTypes[path.Ext(name)]
+	if content == nil || contentType == "" {
+		http.NotFound(writer, request)
+		return
+	}
+	accepted := strings.FieldsFunc(strings.ToLower(request.Header.Get("Accept-Encoding")), func(r rune) bool { return r == ',' || r == ' ' })
+	for _, encoding := range encodings {
+		if compressed := s.files[name+encoding.suffix]; compressed != nil && slices.Contains(accepted, encoding.name) {
+			writer.Header().Set("Content-Encoding", encoding.name)
+			content = compressed
+			break
+		}
+	}
+	writer.Header().Set("Vary", "Accept-Encoding")
+	cacheControl := resourceCacheControl
+	if request.PathValue("build") != s.buildID {
+		// During an upgrade, a page from another node gets this build's file.
+		cacheControl = "no-store"
+	}
+	writeFile(writer, contentType, cacheControl, content)
+}
+
+func writeFile(writer http.ResponseWriter, contentType, cacheControl string, content []byte) {
+	header := writer.Header()
+	header.Set("Content-Type", contentType)
+	header.Set("Content-Length", strconv.Itoa(len(content)))
+	header.Set("Cache-Control", cacheControl)
+	header.Set("Content-Security-Policy", contentSecurityPolicy)
+	_, _ = writer.Write(content) // An error means that the viewer has disconnected.
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"testing"
 	"time"
 
@@ -36,7 +37,7 @@ func FindChromium(t testing.TB) string {
 }
 
 // OpenPage starts a browser, which ends with the test, and loads url.
-func OpenPage(t testing.TB, url string) *Page {
+func OpenPage(t testing.TB, url string, extraOptions ...chromedp.ExecAllocatorOption) *Page {
 	t.Helper()
 	options := append([]chromedp.ExecAllocatorOption{
 		chromedp.ExecPath(FindChromium(t)),
@@ -46,7 +47,7 @@ func OpenPage(t testing.TB, url string) *Page {
 		chromedp.Flag("disable-quic", true),
 		chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0), // Chromium does not start as root with its sandbox
-	}, chromedp.DefaultExecAllocatorOptions[:]...)
+	}, slices.Concat(chromedp.DefaultExecAllocatorOptions[:], extraOptions)...)
 	allocatorContext, cancelAllocator := chromedp.NewExecAllocator(context.Background(), options...)
 	t.Cleanup(cancelAllocator)
 	ctx, cancel := chromedp.NewContext(allocatorContext)

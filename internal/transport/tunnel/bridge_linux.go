@@ -18,7 +18,7 @@ type WaitFunc func(wireLength int, sendTime time.Time) error
 // fails. The server sees a new source address. When the viewer reads too
 // slowly, the bridge's socket drops datagrams as a congested link would.
 // Each write to c follows a call of waitToSend, with the time at which the server sent its datagrams.
-func Bridge(c *Conn, server netip.AddrPort, waitToSend WaitFunc) error {
+func Bridge(c Channel, server netip.AddrPort, waitToSend WaitFunc) error {
 	if server.Addr().IsUnspecified() {
 		server = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), server.Port())
 	}
@@ -38,7 +38,7 @@ func Bridge(c *Conn, server netip.AddrPort, waitToSend WaitFunc) error {
 	return group.Wait()
 }
 
-func forwardToServer(c *Conn, socket *udp.Socket, server netip.AddrPort) error {
+func forwardToServer(c Channel, socket *udp.Socket, server netip.AddrPort) error {
 	buffer := make([]byte, MaxDatagramLength)
 	for {
 		datagram, err := c.Receive(buffer)
@@ -49,7 +49,7 @@ func forwardToServer(c *Conn, socket *udp.Socket, server netip.AddrPort) error {
 	}
 }
 
-func forwardToViewer(c *Conn, socket *udp.Socket, server netip.AddrPort, waitToSend WaitFunc) error {
+func forwardToViewer(c Channel, socket *udp.Socket, server netip.AddrPort, waitToSend WaitFunc) error {
 	receiver := socket.NewReceiver(1, udp.MaxMessageLength)
 	var datagrams [][]byte
 	for {

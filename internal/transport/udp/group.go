@@ -46,19 +46,27 @@ func (s *Socket) configureGroup(index, socketCount int) error {
 	case index == 0:
 		err = unix.SetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
 	case index == socketCount-1:
-		program := []unix.SockFilter{
-			{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: sessionIDOffset},
-			{Code: unix.BPF_MISC | unix.BPF_TAX},
-			{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: sessionIDOffset + 4},
-			{Code: unix.BPF_ALU | unix.BPF_XOR | unix.BPF_X},
-			{Code: unix.BPF_ALU | unix.BPF_MOD | unix.BPF_K, K: uint32(socketCount)},
-			{Code: unix.BPF_RET | unix.BPF_A},
-		}
-		err = unix.SetsockoptSockFprog(s.descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF,
-			&unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
+		err = s.attachRoutingProgram(buildRoutingProgram(socketCount))
 	}
 	if err != nil {
 		return fmt.Errorf("configure socket %d of the group on %s: %w", index, s.localAddress, err)
 	}
 	return nil
+}
+
+// buildRoutingProgram returns the program that maps a session ID to one of socketCount sockets.
+func buildRoutingProgram(socketCount int) []unix.SockFilter {
+	return []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: sessionIDOffset},
+		{Code: unix.BPF_MISC | unix.BPF_TAX},
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: sessionIDOffset + 4},
+		{Code: unix.BPF_ALU | unix.BPF_XOR | unix.BPF_X},
+		{Code: unix.BPF_ALU | unix.BPF_MOD | unix.BPF_K, K: uint32(socketCount)},
+		{Code: unix.BPF_RET | unix.BPF_A},
+	}
+}
+
+func (s *Socket) attachRoutingProgram(program []unix.SockFilter) error {
+	return unix.SetsockoptSockFprog(s.descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF,
+		&unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
 }

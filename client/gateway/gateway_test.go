@@ -1,0 +1,167 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/netip"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/client"
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+// scriptedStream delivers the events that a test sends, or an error.
+type scriptedStream struct {
+	options  client.Options
+	events   chan any
+	isClosed atomic.Bool
+}
+
+func (s *scriptedStream) ReadEvent(ctx context.Context) (client.Event, error) {
+	select {
+	case value := <-s.events:
+		event, _ := value.(client.Event)
+		err, _ := value.(error)
+		return event, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (*scriptedStream) NotifyNetworkChange() {}
+func (s *scriptedStream) Close()             { s.isClosed.Store(true) }
+
+type fixture struct {
+	*Gateway
+	t *testing.T
+	// scripts holds the first events of each stream that the gateway will open.
+	scripts chan []any
+	streams chan *scriptedStream
+}
+
+func startFixture(t *testing.T, options client.Options, scripts ...[]any) *fixture {
+	t.Parallel()
+	f := &fixture{t: t, scripts: make(chan []any, len(scripts)), streams: make(chan *scriptedStream, len(scripts))}
+	for _, script := range scripts {
+		f.scripts <- script
+	}
+	options.Channel = "final"
+	f.Gateway = testutil.RequireValue(startGateway(Options{Stream: options}, func(_ context.Context, options client.Options) (eventStream, error) {
+		stream := &scriptedStream{options: options, events: make(chan any, 100)}
+		for _, event := range <-f.scripts {
+			stream.events <- event
+		}
+		f.streams <- stream
+		return stream, nil
+	}))
+	t.Cleanup(f.Close)
+	return f
+}
+
+func newSegment(sequence uint64) client.Segment {
+	return client.Segment{Sequence: sequence, Data: fmt.Append(nil, "media ", sequence), Container: client.ContainerMPEGTS, Bitrate: 1e6, Duration: 2 * time.Second}
+}
+
+func (f *fixture) fetchFile(name string) (*http.Response, string) {
+	request := testutil.RequireValue(http.NewRequest(http.MethodGet, strings.TrimSuffix(f.GetURL(), multivariantName)+name, nil))
+	request.Close = true
+	response := testutil.RequireValue(http.DefaultClient.Do(request))
+	defer response.Body.Close()
+	return response, string(testutil.RequireValue(io.ReadAll(response.Body)))
+}
+
+func (f *fixture) expectFile(name string, expectedStatus int, expectedText string) {
+	f.t.Helper()
+	if response, body := f.fetchFile(name); response.StatusCode != expectedStatus || !strings.Contains(body, expectedText) {
+		f.t.Errorf("GET %s: status %d and\n%s\nexpected %d and\n%s", name, response.StatusCode, body, expectedStatus, expectedText)
+	}
+}
+
+func TestPlaylistMarksSkipsRenditionChangesAndTheEnd(t *testing.T) {
+	first, second := newSegment(7), newSegment(20)
+	first.Container, first.InitLength = client.ContainerFMP4, 2
+	second.Container, second.InitLength = client.ContainerFMP4, 3
+	f := startFixture(t, client.Options{}, []any{first, client.Skip{First: 8, Last: 19, Reason: client.SkipLate}, second, client.End{Sequence: 21}})
+	f.expectFile("index.m3u8", http.StatusOK, "\n0/media.m3u8\n")
+	f.expectFile("0/media.m3u8?_HLS_msn=2", http.StatusOK, `#EXT-X-MAP:URI="init-7.mp4"
+#EXTINF:2.000,
+7.m4s
+#EXT-X-SPILLWAY-SKIP:FIRST=8,LAST=19,REASON="late"
+#EXT-X-DISCONTINUITY
+#EXT-X-MAP:URI="init-20.mp4"
+#EXTINF:2.000,
+20.m4s
+#EXT-X-ENDLIST
+`)
+	_, initSection := f.fetchFile("0/init-20.mp4")
+	if _, body := f.fetchFile("0/20.m4s"); initSection != "med" || body != "ia 20" {
+		t.Errorf("the files hold %q and %q, expected the segment %q split after 3 bytes", initSection, body, second.Data)
+	}
+	testutil.WaitUntil(t, "the ended stream is closed", (<-f.streams).isClosed.Load)
+}
+
+func TestOnlyTheSecretAddressOnLoopbackWorks(t *testing.T) {
+	f := startFixture(t, client.Options{}, []any{newSegment(1)})
+	f.expectFile("index.m3u8", http.StatusOK, "")
+	for _, name := range []string{"../index.m3u8", "../other/index.m3u8", "../other/0/1.ts", "../" + f.secret[1:] + "/0/media.m3u8"} {
+		f.expectFile(name, http.StatusNotFound, "")
+	}
+	if _, err := Start(Options{Stream: client.Options{Channel: "final"}, Address: netip.MustParseAddrPort("0.0.0.0:0")}); err == nil {
+		t.Error("the gateway listens on a wildcard address")
+	}
+}
+
+func TestFailuresReachThePlayer(t *testing.T) {
+	f := startFixture(t, client.Options{}, []any{client.ErrExpiredToken}, []any{client.RetryAfter{Delay: 2500 * time.Millisecond}})
+	f.expectFile("index.m3u8?replay=soon", http.StatusBadRequest, `got "soon"`)
+	f.expectFile("index.m3u8", http.StatusForbidden, "expired")
+	if response, _ := f.fetchFile("index.m3u8"); response.StatusCode != http.StatusServiceUnavailable || response.Header.Get("Retry-After") != "3" {
+		t.Errorf("a refusal has status %d and the headers %v, expected 503 and Retry-After 3", response.StatusCode, response.Header)
+	}
+	f.expectFile("0/media.m3u8", http.StatusGone, "replaced")
+}
+
+func TestReplayWaitsForThePlayerAndResumesAtItsPosition(t *testing.T) {
+	var script []any
+	for sequence := range uint64(10) {
+		script = append(script, newSegment(sequence+1))
+	}
+	var tokenCount atomic.Int32
+	f := startFixture(t, client.Options{RefreshToken: func(context.Context) (string, error) {
+		return fmt.Sprint("token ", tokenCount.Add(1)), nil
+	}}, script, script[1:])
+	f.expectFile("index.m3u8?replay=10m&max_bitrate=2+Mbps", http.StatusOK, "")
+	first := <-f.streams
+	if options := first.options; options.ReplayOffset != 10*time.Minute || options.MaxBitrate != 2e6 || options.Token != "token 1" {
+		t.Errorf("the stream has the options %+v", options)
+	}
+	f.expectFile("0/media.m3u8?_HLS_msn=2", http.StatusOK, "3.ts")
+	f.expectFile("0/4.ts", http.StatusNotFound, "")
+	f.expectFile("0/1.ts", http.StatusOK, "media 1")
+	f.expectFile("0/media.m3u8?_HLS_msn=3", http.StatusOK, "4.ts")
+	testutil.RequireValue(first.options.RefreshToken(t.Context()))
+
+	f.Suspend()
+	testutil.WaitUntil(t, "the suspended stream is closed", first.isClosed.Load)
+	testutil.RequireSuccess(t, f.Resume())
+	f.expectFile("0/4.ts", http.StatusOK, "media 4")
+	f.expectFile("0/media.m3u8", http.StatusOK, "3.ts\n#EXTINF:2.000,\n4.ts\n#EXTINF:2.000,\n5.ts\n")
+	if options := (<-f.streams).options; options.ReplayOffset < 10*time.Minute-8*time.Second+resumeOverlap || options.Token != "token 2" {
+		t.Errorf("the resumed stream has the options %+v, expected the newest token and a position before segment 5", options)
+	}
+}
+
+func TestLivePlaylistSlidesAndMarksTheTimeInTheBackground(t *testing.T) {
+	f := startFixture(t, client.Options{}, []any{newSegment(1)}, []any{newSegment(50), newSegment(51), newSegment(52), newSegment(53)})
+	f.expectFile("index.m3u8", http.StatusOK, "")
+	f.Suspend()
+	testutil.RequireSuccess(t, f.Resume())
+	f.expectFile("0/media.m3u8?_HLS_msn=4", http.StatusOK,
+		"#EXT-X-MEDIA-SEQUENCE:1\n#EXT-X-DISCONTINUITY-SEQUENCE:1\n#EXT-X-SPILLWAY-SKIP:FIRST=2,LAST=49,REASON=\"missed\"\n#EXTINF:2.000,\n50.ts\n")
+	f.expectFile("0/1.ts", http.StatusOK, "media 1")
+}

@@ -1,0 +1,175 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"net/url"
+	"path"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/bolero-sports/spillway/client"
+	"github.com/bolero-sports/spillway/internal/config/units"
+)
+
+const (
+	multivariantName  = "index.m3u8"
+	mediaPlaylistName = "media.m3u8"
+	// holdTimeout limits how long a playlist request waits for a segment. ExoPlayer's own timeout is 8 s.
+	holdTimeout = 7 * time.Second
+)
+
+var contentTypes = map[string]string{
+	".m3u8": "application/vnd.apple.mpegurl", ".ts": "video/mp2t", ".m4s": "video/mp4", ".mp4": "video/mp4", ".bin": "application/octet-stream",
+}
+
+// httpError is a response other than a file.
+type httpError struct {
+	status     int
+	message    string
+	retryAfter time.Duration
+}
+
+var errNotFound = &httpError{status: http.StatusNotFound, message: "the gateway has no such file"}
+
+func (g *Gateway) newHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /{secret}/"+multivariantName, g.newFileHandler(g.readMultivariant))
+	mux.Handle("GET /{secret}/{playback}/{name}", g.newFileHandler(g.readPlaybackFile))
+	return mux
+}
+
+// newFileHandler checks the secret, calls readFile with the mutex held, and sends its result.
+func (g *Gateway) newFileHandler(readFile func(*http.Request) ([]byte, *httpError)) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if subtle.ConstantTimeCompare([]byte(request.PathValue("secret")), []byte(g.secret)) != 1 {
+			http.NotFound(writer, request)
+			return
+		}
+		ctx, cancel := context.WithTimeout(request.Context(), holdTimeout)
+		defer cancel()
+		g.mutex.Lock()
+		body, failure := readFile(request.WithContext(ctx))
+		g.mutex.Unlock()
+		// A player in a web view has another origin.
+		writer.Header().Set("Access-Control-Allow-Origin", "*")
+		writer.Header().Set("Cache-Control", "no-store")
+		if failure == nil {
+			writer.Header().Set("Content-Type", contentTypes[path.Ext(request.URL.Path)])
+			http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(body))
+			return
+		}
+		if failure.retryAfter > 0 {
+			writer.Header().Set("Retry-After", strconv.Itoa(int(math.Ceil(failure.retryAfter.Seconds()))))
+		}
+		http.Error(writer, failure.message, failure.status)
+	})
+}
+
+func (g *Gateway) readMultivariant(request *http.Request) ([]byte, *httpError) {
+	selected, err := g.parseSelection(request.URL.Query())
+	if err != nil {
+		return nil, &httpError{status: http.StatusBadRequest, message: err.Error()}
+	}
+	p := g.selectPlayback(selected)
+	p.keepStreaming()
+	g.waitUntil(request.Context(), p, func() bool { return p.getEntryCount() > 0 || p.window.HasEnded() })
+	if failure := p.getFailure(); failure != nil {
+		return nil, failure
+	}
+	return fmt.Appendf(nil, "#EXTM3U\n#EXT-X-INDEPENDENT-SEGMENTS\n#EXT-X-STREAM-INF:BANDWIDTH=%d\n%d/%s\n",
+		p.window.GetNewestEntry().Bitrate, p.number, mediaPlaylistName), nil
+}
+
+// parseSelection ignores unknown parameters, because players add their own.
+func (g *Gateway) parseSelection(query url.Values) (selected selection, err error) {
+	selected.maxBitrate = g.options.Stream.MaxBitrate
+	if text := query.Get("replay"); text == "" {
+		selected.replayOffset, selected.startTime = g.options.Stream.ReplayOffset, g.options.Stream.StartTime
+	} else if startTime, err := time.Parse(time.RFC3339, strings.ToUpper(strings.ReplaceAll(text, " ", "+"))); err == nil {
+		selected.startTime = startTime.UTC()
+	} else if !strings.EqualFold(text, "live") {
+		if selected.replayOffset, err = units.ParseDuration(text); err != nil || selected.replayOffset < 0 {
+			return selected, fmt.Errorf("replay must be live, a duration such as 10m or a time such as 2027-01-07T20:31:00Z, got %q", text)
+		}
+	}
+	if text := query.Get("max_bitrate"); text != "" {
+		bitrate, err := units.ParseRate(text)
+		if err != nil {
+			return selected, fmt.Errorf("max_bitrate: %w", err)
+		}
+		selected.maxBitrate = int64(bitrate)
+	}
+	return selected, nil
+}
+
+func (g *Gateway) readPlaybackFile(request *http.Request) ([]byte, *httpError) {
+	p, name := g.playback, request.PathValue("name")
+	if p == nil || request.PathValue("playback") != strconv.Itoa(p.number) {
+		return nil, &httpError{status: http.StatusGone, message: errReplaced.Error()}
+	}
+	p.keepStreaming()
+	if name == mediaPlaylistName {
+		return p.readMediaPlaylist(request)
+	}
+	name, isConverted := strings.CutSuffix(name, convertedSuffix)
+	data, entry := p.window.FindFile(name)
+	if entry == nil {
+		return nil, errNotFound
+	}
+	if name != entry.InitName {
+		p.fetchedCount = max(p.fetchedCount, entry.Index+1)
+		p.changed.Broadcast()
+	}
+	if !isConverted {
+		return data, nil
+	}
+	data, err := p.converter.convertSegment(entry)
+	if err != nil {
+		return nil, &httpError{status: http.StatusInternalServerError, message: err.Error()}
+	}
+	return data, nil
+}
+
+// readMediaPlaylist holds a reload that would bring the player nothing new, also if it is not a blocking
+// reload. Otherwise the player's reload interval would come out of its margin for a failover.
+func (p *playback) readMediaPlaylist(request *http.Request) ([]byte, *httpError) {
+	expectedIndex, err := strconv.ParseUint(request.URL.Query().Get("_HLS_msn"), 10, 64)
+	if err != nil {
+		expectedIndex = p.fetchedCount
+	}
+	p.gateway.waitUntil(request.Context(), p, func() bool { return p.getEntryCount() > expectedIndex || p.window.HasEnded() })
+	if failure := p.getFailure(); failure != nil {
+		return nil, failure
+	}
+	if needsConversion(request) && p.window.GetNewestEntry().Extension != extensions[client.ContainerSynthetic] {
+		return p.window.RenderPlaylist(convertedSuffix), nil
+	}
+	return p.window.RenderPlaylist(""), nil
+}
+
+// getFailure returns why the playback has no playlist, or nil.
+func (p *playback) getFailure() *httpError {
+	switch {
+	case errors.Is(p.err, client.ErrInvalidToken), errors.Is(p.err, client.ErrExpiredToken), errors.Is(p.err, client.ErrChannelDenied):
+		return &httpError{status: http.StatusForbidden, message: p.err.Error()}
+	case errors.Is(p.err, client.ErrOutsideWindow), errors.Is(p.err, errReplaced):
+		return &httpError{status: http.StatusGone, message: p.err.Error()}
+	case p.err != nil:
+		return &httpError{status: http.StatusBadGateway, message: p.err.Error()}
+	case p.getEntryCount() > 0:
+		return nil
+	case p.window.HasEnded():
+		return &httpError{status: http.StatusNotFound, message: "the channel has ended; the parameter replay plays its recording"}
+	case p.retryAfter > 0:
+		return &httpError{status: http.StatusServiceUnavailable, message: "no edge has room, or the channel has not started", retryAfter: p.retryAfter}
+	default:
+		return &httpError{status: http.StatusServiceUnavailable, message: "no segment has arrived yet", retryAfter: time.Second}
+	}
+}

@@ -1,0 +1,190 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/bolero-sports/spillway/client"
+	"github.com/bolero-sports/spillway/internal/viewer/localhls"
+)
+
+const (
+	// maxUnfetchedCount is how far a replay runs ahead of the player's requests before it pauses.
+	maxUnfetchedCount = 3
+	// resumeOverlap makes a resumed replay start before its next segment, whatever the error in the
+	// estimate of its position. The window ignores the repeated segments.
+	resumeOverlap = 4 * time.Second
+)
+
+var errReplaced = errors.New("a newer request for the multivariant playlist has replaced this playback")
+
+var extensions = map[client.Container]string{client.ContainerSynthetic: ".bin", client.ContainerMPEGTS: ".ts", client.ContainerFMP4: ".m4s"}
+
+// selection is what the URL of the multivariant playlist asks for.
+type selection struct {
+	replayOffset time.Duration
+	startTime    time.Time
+	maxBitrate   int64
+}
+
+func (s *selection) isReplay() bool { return s.replayOffset > 0 || !s.startTime.IsZero() }
+
+// playback is one media playlist. It outlives its stream, which stops while no player asks.
+type playback struct {
+	gateway *Gateway
+	selection
+	// number distinguishes the URLs of successive playbacks.
+	number int
+	// changed is signaled when the window, fetchedCount or err changes.
+	changed *sync.Cond
+	window  *localhls.Window
+	// fetchedCount is the index after the newest entry that the player has requested.
+	fetchedCount uint64
+	converter    converter
+	// endTime is when the media at the end of the window was live. It is the position at which a replay resumes.
+	endTime time.Time
+	// retryAfter is the delay of the last refusal, or 0 once an edge has admitted the viewer.
+	retryAfter time.Duration
+	err        error
+
+	// cancelStream is nil while the stream is stopped. stream is also nil while it opens.
+	cancelStream context.CancelFunc
+	stream       eventStream
+	idleTimer    *time.Timer
+}
+
+func newPlayback(g *Gateway, selected selection) *playback {
+	listedCount := localhls.LiveListedCount
+	if selected.isReplay() {
+		listedCount = localhls.ReplayListedCount
+	}
+	return &playback{
+		gateway: g, selection: selected, changed: sync.NewCond(&g.mutex), window: localhls.NewWindow(listedCount),
+		endTime: cmp.Or(selected.startTime, time.Now().Add(-selected.replayOffset)),
+	}
+}
+
+func (p *playback) isAtStartPosition() bool {
+	return p.err == nil && !p.window.HasEnded() && p.cancelStream != nil && p.fetchedCount == 0
+}
+
+// getEntryCount returns the number of segments that the window has ever held.
+func (p *playback) getEntryCount() uint64 {
+	if newest := p.window.GetNewestEntry(); newest != nil {
+		return newest.Index + 1
+	}
+	return 0
+}
+
+// keepStreaming starts the stream if it is stopped, and postpones the idle timeout.
+func (p *playback) keepStreaming() {
+	g := p.gateway
+	if p.cancelStream != nil {
+		p.idleTimer.Reset(idleTimeout)
+		return
+	}
+	if p.err != nil || p.window.HasEnded() || g.server == nil {
+		return
+	}
+	options := g.options.Stream
+	options.Parts, options.AdjustSpeed, options.StartTime = false, false, p.startTime
+	options.ReplayOffset, options.MaxBitrate = p.replayOffset, p.maxBitrate
+	if p.isReplay() && p.getEntryCount() > 0 {
+		options.StartTime, options.ReplayOffset = time.Time{}, time.Since(p.endTime)+resumeOverlap
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	p.cancelStream = cancel
+	p.idleTimer = time.AfterFunc(idleTimeout, func() { p.updateState(ctx, p.stopStream) })
+	g.goroutines.Go(func() {
+		err := p.receiveEvents(ctx, options)
+		if p.updateState(ctx, func() { p.failPlayback(err) }) {
+			g.options.HandleError(err)
+		}
+	})
+}
+
+func (p *playback) stopStream() {
+	if p.cancelStream != nil {
+		p.cancelStream()
+		p.idleTimer.Stop()
+		p.cancelStream, p.stream = nil, nil
+	}
+}
+
+func (p *playback) failPlayback(err error) {
+	p.stopStream()
+	p.err = err
+	p.changed.Broadcast()
+}
+
+// updateState calls update with the mutex held, unless the stream of ctx was stopped. It reports whether it did.
+func (p *playback) updateState(ctx context.Context, update func()) bool {
+	p.gateway.mutex.Lock()
+	defer p.gateway.mutex.Unlock()
+	if ctx.Err() != nil {
+		return false
+	}
+	update()
+	p.changed.Broadcast()
+	return true
+}
+
+// receiveEvents copies a stream into the window, until the stream fails or ctx ends.
+func (p *playback) receiveEvents(ctx context.Context, options client.Options) error {
+	if options.RefreshToken != nil {
+		fetchToken := options.RefreshToken
+		options.RefreshToken = func(ctx context.Context) (string, error) { return p.gateway.refreshToken(ctx, fetchToken) }
+	}
+	if options.Token == "" && options.RefreshToken != nil {
+		var err error
+		if options.Token, err = options.RefreshToken(ctx); err != nil {
+			return fmt.Errorf("get a playback token: %w", err)
+		}
+	}
+	stream, err := p.gateway.openStream(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	p.updateState(ctx, func() { p.stream = stream })
+	for {
+		event, err := stream.ReadEvent(ctx)
+		if err != nil {
+			return err
+		}
+		if p.updateState(ctx, func() { p.applyEvent(event) }) {
+			p.gateway.options.HandleEvent(event)
+		}
+		if _, isEnd := event.(client.End); isEnd {
+			p.updateState(ctx, p.stopStream)
+		} else if p.isReplay() {
+			// A replay whose events stay unread pauses.
+			p.updateState(ctx, func() {
+				p.gateway.waitUntil(ctx, p, func() bool { return p.getEntryCount()-p.fetchedCount < maxUnfetchedCount })
+			})
+		}
+	}
+}
+
+func (p *playback) applyEvent(event client.Event) {
+	switch event := event.(type) {
+	case client.Segment:
+		p.retryAfter = 0
+		if p.window.AddSegment(localhls.Segment{
+			Sequence: event.Sequence, Data: event.Data, InitLength: event.InitLength, Extension: extensions[event.Container],
+			Discontinuity: event.Discontinuity, Bitrate: event.Bitrate, Duration: event.Duration,
+		}) != nil {
+			p.endTime = p.endTime.Add(event.Duration)
+		}
+	case client.Skip:
+		p.window.AddSkip(localhls.Skip{First: event.First, Last: event.Last, Reason: string(event.Reason)})
+	case client.End:
+		p.window.MarkEnded()
+	case client.RetryAfter:
+		p.retryAfter = event.Delay
+	}
+}

@@ -1,0 +1,84 @@
+package mobile
+
+import (
+	"encoding/hex"
+	"errors"
+
+	"github.com/bolero-sports/spillway/client"
+)
+
+// The values of Event.Kind.
+const (
+	// KindSegment reports a verified segment, with Sequence, DurationMillis, Bitrate, and its SHA-256 digest in Detail.
+	KindSegment = "segment"
+	// KindSkip marks Sequence to LastSequence as never delivered. Detail is the reason.
+	KindSkip = "skip"
+	// KindJump asks the video player to seek forward by DurationMillis, to stay within the live lag limit.
+	KindJump = "jump"
+	// KindRetryAfter reports that no edge has room. The Player tries again after DurationMillis.
+	KindRetryAfter = "retry_after"
+	// KindLate reports that segment Sequence is overdue. Detail is the cause.
+	KindLate = "late"
+	// KindEdge reports that the edge in Detail has admitted the viewer.
+	KindEdge = "edge"
+	// KindTransport reports a change to the transport in Detail, "udp" or "https".
+	KindTransport = "transport"
+	// KindUnreachable reports that no media arrives. The Player keeps trying. Detail is the cause.
+	KindUnreachable = "unreachable"
+	// KindEnd reports that the encoder has ended the channel. The video player ends after its buffer.
+	KindEnd = "end"
+	// KindDenied reports that steering refused the token, which ends the playback. Detail is the cause.
+	KindDenied = "denied"
+	// KindError reports any other failure that ends the playback. Detail is the cause.
+	KindError = "error"
+)
+
+// Event is one observation of a Player. Kind says which other fields are set.
+type Event struct {
+	Kind           string
+	Sequence       int64
+	LastSequence   int64
+	DurationMillis int64
+	// Bitrate is in bit/s.
+	Bitrate int64
+	Detail  string
+}
+
+// convertEvent returns nil for an event that only concerns the gateway.
+func convertEvent(event client.Event) *Event {
+	switch event := event.(type) {
+	case client.Segment:
+		return &Event{
+			Kind: KindSegment, Sequence: int64(event.Sequence), DurationMillis: event.Duration.Milliseconds(),
+			Bitrate: event.Bitrate, Detail: hex.EncodeToString(event.Digest[:]),
+		}
+	case client.Skip:
+		return &Event{
+			Kind: KindSkip, Sequence: int64(event.First), LastSequence: int64(event.Last),
+			DurationMillis: event.Duration.Milliseconds(), Detail: string(event.Reason),
+		}
+	case client.Jump:
+		return &Event{Kind: KindJump, Sequence: int64(event.Sequence), DurationMillis: event.Distance.Milliseconds()}
+	case client.RetryAfter:
+		return &Event{Kind: KindRetryAfter, DurationMillis: event.Delay.Milliseconds()}
+	case client.StreamLate:
+		return &Event{Kind: KindLate, Sequence: int64(event.Sequence), Detail: event.Cause.Error()}
+	case client.EdgeChange:
+		return &Event{Kind: KindEdge, Detail: event.Edge.String()}
+	case client.TransportChange:
+		return &Event{Kind: KindTransport, Detail: string(event.Transport)}
+	case client.Unreachable:
+		return &Event{Kind: KindUnreachable, Detail: event.Cause.Error()}
+	case client.End:
+		return &Event{Kind: KindEnd, Sequence: int64(event.Sequence)}
+	default:
+		return nil
+	}
+}
+
+func convertError(err error) *Event {
+	if errors.Is(err, client.ErrInvalidToken) || errors.Is(err, client.ErrExpiredToken) || errors.Is(err, client.ErrChannelDenied) {
+		return &Event{Kind: KindDenied, Detail: err.Error()}
+	}
+	return &Event{Kind: KindError, Detail: err.Error()}
+}

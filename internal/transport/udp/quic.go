@@ -1,0 +1,47 @@
+package udp
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// quicFixedBit is set in the first byte of every QUIC packet, and in that of no viewer datagram.
+const quicFixedBit = 0x40
+
+// ListenForQUIC adds a socket to the address of group, which is the result of ListenGroup or one socket
+// from Listen. The kernel gives it the QUIC packets, so browsers need no port of their own.
+func ListenForQUIC(group []*Socket) (*net.UDPConn, error) {
+	first := group[0]
+	if err := unix.SetsockoptInt(first.descriptor, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1); err != nil {
+		return nil, fmt.Errorf("share %s with QUIC: %w", first.localAddress, err)
+	}
+	network := "udp"
+	if first.localAddress.Addr().Is4() {
+		network = "udp4"
+	}
+	config := net.ListenConfig{Control: func(_, _ string, connection syscall.RawConn) error {
+		var optionErr error
+		controlErr := connection.Control(func(descriptor uintptr) {
+			optionErr = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
+		})
+		return errors.Join(controlErr, optionErr)
+	}}
+	connection, err := config.ListenPacket(context.Background(), network, first.localAddress.String())
+	if err != nil {
+		return nil, fmt.Errorf("share %s with QUIC: %w", first.localAddress, err)
+	}
+	program := append([]unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: 0},
+		{Code: unix.BPF_JMP | unix.BPF_JSET | unix.BPF_K, K: quicFixedBit, Jf: 1},
+		{Code: unix.BPF_RET | unix.BPF_K, K: uint32(len(group))},
+	}, buildRoutingProgram(len(group))...)
+	if err := first.attachRoutingProgram(program); err != nil {
+		return nil, errors.Join(fmt.Errorf("route the QUIC packets of %s: %w", first.localAddress, err), connection.Close())
+	}
+	return connection.(*net.UDPConn), nil
+}

@@ -1,0 +1,157 @@
+// Package webtransport carries the viewer protocol's datagrams to and from browsers.
+//
+// It implements only what that needs of WebTransport over HTTP/3: one extended CONNECT
+// request per connection, whose HTTP datagrams are the viewer's datagrams. It has no streams.
+// See journal/browser-player.md for the choice of the QUIC library.
+package webtransport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/apernet/quic-go"
+	"github.com/apernet/quic-go/http3"
+	"golang.org/x/time/rate"
+)
+
+// Path is the path of the CONNECT request, on the viewer port of steering nodes and edges.
+const Path = "/webtransport"
+
+// DatagramOverhead is the bytes that QUIC adds to a datagram for a browser, whose connection IDs are empty.
+const DatagramOverhead = 24
+
+const (
+	// packetSize holds a datagram of 1,200 bytes with any QUIC header, and fits a path with an MTU of 1,300 bytes.
+	packetSize = 1252
+	// maxHandshakeRate, per second, takes about a third of a core. A refused browser plays over HLS.
+	maxHandshakeRate  = 300
+	maxHandshakeBurst = 100
+	handshakeTimeout  = 5 * time.Second
+	maxHeaderLength   = 8 << 10
+	// receiveWindow is for the request and the control streams.
+	receiveWindow = 32 << 10
+	// controlStreamCount covers the control stream, the two of QPACK, and one that a browser reserves.
+	controlStreamCount = 4
+)
+
+// settings enable WebTransport in the drafts that browsers implement: 02 to 06, 14, and 15 on.
+var settings = map[uint64]uint64{0x2b603742: 1, 0x14e9cd29: 1, 0x2c7cf000: 1}
+
+var errBusy = errors.New("the node accepts no more WebTransport connections")
+
+// Options configures Serve.
+type Options struct {
+	TLSConfig          *tls.Config
+	MaxConnectionCount int
+	// IdleTimeout closes a connection on which the node has sent no datagram for this long.
+	IdleTimeout time.Duration
+	// HasRoom is asked before each handshake.
+	HasRoom func() bool
+	// ServeSession runs a session, which ends when it returns.
+	ServeSession func(*Session)
+}
+
+// Serve accepts sessions on socket, which it closes, until ctx is cancelled.
+func Serve(ctx context.Context, socket *net.UDPConn, options Options) error {
+	defer socket.Close()
+	var connectionCount atomic.Int64
+	handshakes := rate.NewLimiter(maxHandshakeRate, maxHandshakeBurst)
+	transport := &quic.Transport{Conn: socket, ConnContext: func(ctx context.Context, _ *quic.ClientInfo) (context.Context, error) {
+		if connectionCount.Load() >= int64(options.MaxConnectionCount) || !options.HasRoom() || !handshakes.Allow() {
+			return nil, errBusy
+		}
+		connectionCount.Add(1)
+		context.AfterFunc(ctx, func() { connectionCount.Add(-1) })
+		return ctx, nil
+	}}
+	var connections sync.WaitGroup
+	defer connections.Wait()
+	defer transport.Close()
+	// An early listener sends the settings with its first flight. The browser waits for them before its request.
+	listener, err := transport.ListenEarly(http3.ConfigureTLSConfig(options.TLSConfig), &quic.Config{
+		EnableDatagrams: true, EnableStreamResetPartialDelivery: true, InitialPacketSize: packetSize, DisablePathMTUDiscovery: true,
+		HandshakeIdleTimeout: handshakeTimeout, MaxIdleTimeout: options.IdleTimeout, MaxIncomingStreams: 1, MaxIncomingUniStreams: controlStreamCount,
+		InitialStreamReceiveWindow: receiveWindow, MaxStreamReceiveWindow: receiveWindow,
+		InitialConnectionReceiveWindow: receiveWindow, MaxConnectionReceiveWindow: receiveWindow,
+	})
+	if err != nil {
+		return err
+	}
+	for {
+		connection, err := listener.Accept(ctx)
+		if ctx.Err() != nil {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		connections.Go(func() { serveConnection(connection, &options) })
+	}
+}
+
+func serveConnection(connection *quic.Conn, options *Options) {
+	connection.SetCongestionControl(fixedWindow{})
+	session := &Session{connection: connection, idleTimeout: options.IdleTimeout}
+	session.idleTimer = time.AfterFunc(options.IdleTimeout, func() { _ = session.Close() })
+	defer session.idleTimer.Stop()
+	defer session.Close()
+	// Any page may connect, because the viewer protocol authenticates each datagram.
+	handleRequest := func(writer http.ResponseWriter, request *http.Request) {
+		isWebTransport := request.Proto == "webtransport" || request.Proto == "webtransport-h3"
+		if request.Method != http.MethodConnect || !isWebTransport || request.URL.Path != Path {
+			http.Error(writer, "this port serves only WebTransport at "+Path, http.StatusNotFound)
+			return
+		}
+		writer.WriteHeader(http.StatusOK)
+		session.stream = writer.(http3.HTTPStreamer).HTTPStream()
+		options.ServeSession(session)
+		_ = session.Close()
+	}
+	server := http3.Server{Handler: http.HandlerFunc(handleRequest), EnableDatagrams: true, AdditionalSettings: settings, MaxHeaderBytes: maxHeaderLength}
+	_ = server.ServeQUICConn(connection) // Its result only says how the connection ended.
+}
+
+// Session is one browser's session. Send may be called concurrently with everything; Receive by one goroutine.
+type Session struct {
+	connection  *quic.Conn
+	stream      *http3.Stream
+	idleTimer   *time.Timer
+	idleTimeout time.Duration
+}
+
+// GetRemoteAddress returns the browser's address, which the handshake has proven.
+func (s *Session) GetRemoteAddress() netip.Addr {
+	return s.connection.RemoteAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()
+}
+
+// Send queues datagrams. It blocks while the browser acknowledges nothing.
+func (s *Session) Send(datagrams ...[]byte) error {
+	for _, datagram := range datagrams {
+		if err := s.stream.SendDatagram(datagram); err != nil {
+			return err
+		}
+	}
+	s.idleTimer.Reset(s.idleTimeout)
+	return nil
+}
+
+// Receive reads the next datagram that buffer can hold.
+func (s *Session) Receive(buffer []byte) ([]byte, error) {
+	for {
+		datagram, err := s.stream.ReceiveDatagram(s.connection.Context())
+		if err != nil || len(datagram) <= len(buffer) {
+			return buffer[:copy(buffer, datagram)], err
+		}
+	}
+}
+
+// Close ends the connection, and unblocks Send and Receive.
+func (s *Session) Close() error {
+	return s.connection.CloseWithError(quic.ApplicationErrorCode(http3.ErrCodeNoError), "")
+}

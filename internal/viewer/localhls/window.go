@@ -1,0 +1,147 @@
+// Package localhls presents a viewer's segments as an HLS media playlist, for a player on the same device.
+//
+// The playlist has one variant, because the edge chooses the renditions. It has its own consecutive
+// media sequence numbers, because a skip can be of any length; file names keep the origin's numbers.
+package localhls
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+)
+
+const (
+	// LiveListedCount covers the lag limit of three segments, and the segment that a player is still playing.
+	LiveListedCount = 4
+	// ReplayListedCount covers the 30 s that a player buffers ahead of its playhead.
+	ReplayListedCount = 20
+	// unlistedCount is the number of segments that can still be fetched after they have left the playlist.
+	unlistedCount = 2
+	// maxSkipCount bounds the skip tags before one segment. Further skips extend the last tag.
+	maxSkipCount = 8
+)
+
+// Segment is a verified segment.
+type Segment struct {
+	// Sequence is the origin's sequence number.
+	Sequence uint64
+	Data     []byte
+	// InitLength is the size of the fMP4 initialization section that begins Data.
+	InitLength int
+	// Extension ends the file name, such as ".ts".
+	Extension     string
+	Discontinuity uint32
+	Bitrate       int64
+	Duration      time.Duration
+}
+
+// Skip marks the sequence numbers from First to Last, inclusive, as never delivered.
+type Skip struct {
+	First, Last uint64
+	Reason      string
+}
+
+// Entry is a Segment in a Window.
+type Entry struct {
+	Segment
+	// Index is the entry's media sequence number.
+	Index uint64
+	// InitName is the file name of the initialization section, or empty.
+	InitName string
+
+	skips                 []Skip
+	discontinuitySequence uint64
+}
+
+// GetName returns the file name of the entry's media.
+func (e *Entry) GetName() string { return strconv.FormatUint(e.Sequence, 10) + e.Extension }
+
+// Window holds the newest segments of one track. It is not safe for concurrent use.
+type Window struct {
+	listedCount    int
+	entries        []*Entry
+	pendingSkips   []Skip
+	nextSequence   uint64
+	targetDuration time.Duration
+	hasEnded       bool
+}
+
+// NewWindow returns a window whose playlist has at most listedCount segments.
+func NewWindow(listedCount int) *Window {
+	return &Window{listedCount: listedCount, targetDuration: time.Second}
+}
+
+// AddSegment appends segment, and returns its entry. It returns nil for a sequence number
+// that the window has already passed, which a stream that was opened again can repeat.
+func (w *Window) AddSegment(segment Segment) *Entry {
+	if segment.Sequence < w.nextSequence {
+		return nil
+	}
+	if w.nextSequence > 0 {
+		w.AddSkip(Skip{First: w.nextSequence, Last: segment.Sequence - 1, Reason: "missed"})
+	}
+	entry := &Entry{Segment: segment, skips: w.pendingSkips}
+	if segment.InitLength > 0 {
+		entry.InitName = fmt.Sprintf("init-%d.mp4", segment.Sequence)
+	}
+	if previous := w.GetNewestEntry(); previous != nil {
+		hasSameInit := bytes.Equal(previous.Data[:previous.InitLength], segment.Data[:segment.InitLength])
+		if hasSameInit {
+			entry.InitName = previous.InitName
+		}
+		entry.Index, entry.discontinuitySequence = previous.Index+1, previous.discontinuitySequence
+		if !hasSameInit || len(entry.skips) > 0 || previous.Bitrate != segment.Bitrate || previous.Discontinuity != segment.Discontinuity {
+			entry.discontinuitySequence++
+		}
+	}
+	w.entries = append(w.entries, entry)
+	w.entries = slices.Delete(w.entries, 0, max(0, len(w.entries)-w.listedCount-unlistedCount))
+	w.pendingSkips, w.nextSequence = nil, segment.Sequence+1
+	w.targetDuration = max(w.targetDuration, segment.Duration.Round(time.Second))
+	return entry
+}
+
+// AddSkip marks the part of skip that the window has not passed.
+func (w *Window) AddSkip(skip Skip) {
+	if skip.First = max(skip.First, w.nextSequence); skip.First > skip.Last {
+		return
+	}
+	if len(w.pendingSkips) == maxSkipCount {
+		w.pendingSkips[maxSkipCount-1].Last = skip.Last
+	} else {
+		w.pendingSkips = append(w.pendingSkips, skip)
+	}
+	w.nextSequence = skip.Last + 1
+}
+
+// MarkEnded closes the playlist with EXT-X-ENDLIST.
+func (w *Window) MarkEnded() { w.hasEnded = true }
+
+// HasEnded reports whether MarkEnded was called.
+func (w *Window) HasEnded() bool { return w.hasEnded }
+
+// GetTargetDuration returns the playlist's EXT-X-TARGETDURATION.
+func (w *Window) GetTargetDuration() time.Duration { return w.targetDuration }
+
+// GetNewestEntry returns nil before the first segment.
+func (w *Window) GetNewestEntry() *Entry {
+	if len(w.entries) == 0 {
+		return nil
+	}
+	return w.entries[len(w.entries)-1]
+}
+
+// FindFile returns the bytes of a segment or an initialization section, and an entry that has them, or nil.
+func (w *Window) FindFile(name string) ([]byte, *Entry) {
+	for _, entry := range w.entries {
+		if name == entry.GetName() {
+			return entry.Data[entry.InitLength:], entry
+		}
+		if entry.InitLength > 0 && name == entry.InitName {
+			return entry.Data[:entry.InitLength], entry
+		}
+	}
+	return nil, nil
+}

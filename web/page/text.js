@@ -1,0 +1,55 @@
+/** @import { Notice, State, Status } from "../src/index.js" */
+
+export const INCOMPLETE_LINK_TEXT = "This link is incomplete. Open the video again from the broadcaster's site or app.";
+
+/** @type {Partial<Record<State, string>>} */
+const STATE_TEXTS = {
+  joining: "Connecting…",
+  buffering: "Loading…",
+  late: "The broadcast is interrupted. It will continue here by itself.",
+  not_started: "The broadcast has not started yet. It will start here by itself.",
+  refused: "Too many people are watching right now. Stay on this page, and the video will start as soon as there is room.",
+  unreachable: "The connection is lost. Check your network; the video will continue by itself.",
+  ended: "The broadcast has ended. Use the bar below to watch it again.",
+};
+
+const ERROR_TEXTS = {
+  token_invalid: "This link does not work. Open the video again from the broadcaster's site or app.",
+  token_expired: "This link has expired. Open the video again from the broadcaster's site or app.",
+  channel_denied: "Your access does not include this channel. Check your subscription on the broadcaster's site.",
+  invalid_options: INCOMPLETE_LINK_TEXT,
+  unsupported: "This browser cannot play the video. Try an up-to-date Chrome, Edge or Safari.",
+};
+
+/**
+ * Returns the message that stays over the picture, or "".
+ * @param {Status} status
+ */
+export function describeStatus({ state, error }) {
+  return error ? ERROR_TEXTS[error.code] : (STATE_TEXTS[state] ?? "");
+}
+
+/**
+ * Returns the message that shows briefly, or "" for a notice that the viewer cannot perceive.
+ * @param {Notice} notice
+ */
+export function describeNotice(notice) {
+  switch (notice.kind) {
+    case "jump":
+      return `Skipped ahead ${Math.max(1, Math.round(notice.seconds))} s to stay live.`;
+    case "skip":
+      return "A moment of the broadcast was skipped.";
+    case "rendition":
+      return "Many people are watching, so the picture quality is lower for now.";
+    default:
+      return "";
+  }
+}
+
+/**
+ * Formats seconds as M:SS or H:MM:SS.
+ * @param {number} seconds
+ */
+export function formatDuration(seconds) {
+  return new Date(Math.max(0, seconds) * 1000).toISOString().slice(11, 19).replace(/^0(0:0?)?/, "");
+}

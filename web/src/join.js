@@ -1,0 +1,127 @@
+import { PlaybackError } from "./errors.js";
+import { explainDenial } from "./tokens.js";
+import { deriveController, waitForRetry } from "./wait.js";
+
+/** @import { Condition, Context } from "./types.js" */
+
+/**
+ * @typedef {object} Edge
+ * @property {string} baseURL The edge's origin and the ticket.
+ * @property {string} pathwayID
+ */
+
+/**
+ * @typedef {object} Placement
+ * @property {string} url The URL of the join.
+ * @property {string} playlist The multivariant playlist, reduced to the first edge.
+ * @property {Edge[]} edges
+ * @property {number} durationMs The duration of the successful request.
+ */
+
+/** The timeout of a join doubles up to the maximum, so that a slow link succeeds. */
+const MIN_TIMEOUT_MS = 3000;
+const MAX_TIMEOUT_MS = 12_000;
+/** The random delay before another attempt is below a limit that doubles in this range. */
+const MIN_BACKOFF_MS = 250;
+const MAX_BACKOFF_MS = 4000;
+/** Matches the part of a URL that differs between edges. */
+export const BASE_URL_PATTERN = /https:\/\/[^/]+\/hls\/[^/]+\//;
+
+/**
+ * @param {Context} context
+ * @param {string} host
+ * @param {string} token
+ * @param {number} replaySeconds
+ */
+export function buildJoinURL({ options }, host, token, replaySeconds) {
+  const url = new URL(`https://${host}/hls/${encodeURIComponent(token)}/${encodeURIComponent(options.channel)}/index.m3u8`);
+  const parameters = {
+    replay: replaySeconds > 0 && `${Math.round(replaySeconds * 1000)}ms`,
+    max_bitrate: options.maxBitrate && `${options.maxBitrate}bps`,
+    start: "edge",
+    reload: "blocking",
+    region: options.region,
+    network: options.network,
+  };
+  Object.entries(parameters).forEach(([name, value]) => value && url.searchParams.set(name, value));
+  return url;
+}
+
+/**
+ * Lists the edges of a multivariant playlist, and removes all but the first, so that hls.js never chooses one.
+ * @param {string} text
+ */
+function splitPlaylist(text) {
+  /** @type {Edge[]} */
+  const edges = [];
+  const items = text.split(/^(?=#)/m).filter((item) => !item.startsWith("#EXT-X-CONTENT-STEERING"));
+  for (const item of items.filter((item) => item.startsWith("#EXT-X-STREAM-INF"))) {
+    const baseURL = BASE_URL_PATTERN.exec(item)?.[0];
+    if (baseURL && !edges.some((edge) => edge.baseURL === baseURL)) {
+      edges.push({ baseURL, pathwayID: /PATHWAY-ID="(.*?)"/.exec(item)?.[1] ?? "" });
+    }
+  }
+  return { edges, playlist: items.filter((item) => !edges.slice(1).some((edge) => item.includes(edge.baseURL))).join("") };
+}
+
+/**
+ * @param {URL} url
+ * @param {number} timeoutMs
+ * @param {AbortSignal} signal
+ */
+async function fetchText(url, timeoutMs, signal) {
+  const request = deriveController(signal);
+  const timer = setTimeout(() => request.abort(), timeoutMs);
+  try {
+    const response = await fetch(url, { signal: request.signal });
+    return { response, text: await response.text() };
+  } finally {
+    clearTimeout(timer);
+    request.abort();
+  }
+}
+
+/**
+ * Asks the steering nodes in turn until one places the viewer. Rejects with a PlaybackError, or when signal is aborted.
+ * @param {Context} context
+ * @param {{replaySeconds: number, failedPathwayIDs: string[], setCondition: (condition: Condition) => void}} request
+ * @param {AbortSignal} signal
+ * @returns {Promise<Placement>}
+ */
+export async function joinChannel(context, { replaySeconds, failedPathwayIDs, setCondition }, signal) {
+  const { steering, channel } = context.options;
+  for (let attempt = 0; ; attempt++) {
+    let retrySeconds = 0;
+    try {
+      const token = await context.tokens.getToken("hls");
+      const url = buildJoinURL(context, steering[attempt % steering.length], token || "none", replaySeconds);
+      // After a failed attempt, the cause may be the viewer's own network, or the excluded edges may be the only ones.
+      if (attempt === 0 && failedPathwayIDs.length > 0) {
+        url.searchParams.set("exclude", failedPathwayIDs.join(","));
+      }
+      const startTime = performance.now();
+      const { response, text } = await fetchText(url, Math.min(MIN_TIMEOUT_MS * 2 ** attempt, MAX_TIMEOUT_MS), signal);
+      const placement = { url: url.href, durationMs: performance.now() - startTime, ...splitPlaylist(text) };
+      if (response.ok && placement.edges.length > 0) {
+        return placement;
+      } else if (response.status === 400) {
+        throw new PlaybackError("invalid_options", text.trim());
+      } else if (response.status === 403) {
+        const hasNewToken = (await context.tokens.refreshToken("hls")) !== token;
+        if (!hasNewToken || attempt > steering.length) {
+          throw explainDenial(token, channel, text.trim());
+        }
+      } else {
+        retrySeconds = Number(response.headers.get("Retry-After")) || 0;
+        setCondition(response.status === 404 ? "not_started" : "refused");
+        context.reportNotice({ kind: "refusal", seconds: retrySeconds });
+      }
+    } catch (error) {
+      if (error instanceof PlaybackError || signal.aborted) {
+        throw error;
+      }
+      setCondition("unreachable");
+    }
+    await waitForRetry(retrySeconds * 1000 + Math.random() * Math.min(MIN_BACKOFF_MS * 2 ** attempt, MAX_BACKOFF_MS), signal);
+  }
+}

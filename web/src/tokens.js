@@ -1,0 +1,89 @@
+import { PlaybackError } from "./errors.js";
+
+/** @import { Options, Protocol } from "./types.js" */
+
+/** A token is replaced in the background once this share of the lifetime that it had on arrival has passed. */
+const REFRESH_FRACTION = 0.75;
+/** The shortest interval between background requests to the application. */
+const MIN_REFRESH_INTERVAL_MS = 5000;
+/** setTimeout fires at once above this delay. */
+const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
+
+/**
+ * Returns the unverified claims of token, or none if it is malformed.
+ * @param {string} token
+ * @returns {{exp?: number, channels?: string[]}}
+ */
+function readClaims(token) {
+  try {
+    return JSON.parse(atob(token.split(".")[1].replaceAll("-", "+").replaceAll("_", "/"))) ?? {};
+  } catch {
+    return {};
+  }
+}
+
+/**
+ * Names the reason for which steering denied token.
+ * @param {string} token
+ * @param {string} channel
+ * @param {string} message
+ */
+export function explainDenial(token, channel, message) {
+  const { exp, channels } = readClaims(token);
+  if (Array.isArray(channels) && !channels.includes(channel) && !channels.includes("*")) {
+    return new PlaybackError("channel_denied", message);
+  }
+  return new PlaybackError(exp !== undefined && exp * 1000 < Date.now() ? "token_expired" : "token_invalid", message);
+}
+
+/** TokenCache keeps a valid token for each protocol, so that a failover never waits for the application. */
+export class TokenCache extends EventTarget {
+  #options;
+  #signal;
+  /** @type {Map<Protocol, string>} */
+  #tokens = new Map();
+  /** @type {Map<Protocol, number>} */
+  #timers = new Map();
+
+  /**
+   * @param {Options} options
+   * @param {AbortSignal} signal Ends the background requests.
+   */
+  constructor(options, signal) {
+    super();
+    this.#options = options;
+    this.#signal = signal;
+    signal.addEventListener("abort", () => this.#timers.forEach(clearTimeout));
+  }
+
+  /** @param {Protocol} protocol */
+  async getToken(protocol) {
+    return this.#tokens.get(protocol) ?? this.refreshToken(protocol);
+  }
+
+  /**
+   * Asks the application, and dispatches an event named protocol if the token has changed.
+   * @param {Protocol} protocol
+   * @returns {Promise<string>} The token, or "" if the application has none.
+   */
+  async refreshToken(protocol) {
+    let delayMs = MIN_REFRESH_INTERVAL_MS;
+    try {
+      const token = (await this.#options.getToken(protocol))?.trim() ?? "";
+      const isChanged = token !== this.#tokens.get(protocol);
+      this.#tokens.set(protocol, token);
+      const remainingMs = (readClaims(token).exp ?? Infinity) * 1000 - Date.now();
+      delayMs = Math.min(Math.max(REFRESH_FRACTION * remainingMs, delayMs), MAX_TIMER_DELAY_MS);
+      if (isChanged) {
+        this.dispatchEvent(new Event(protocol));
+      }
+      return token;
+    } finally {
+      clearTimeout(this.#timers.get(protocol));
+      if (!this.#signal.aborted) {
+        // A failed request schedules the next one, and the previous token stays in use.
+        this.#timers.set(protocol, setTimeout(() => this.refreshToken(protocol).catch(() => {}), delayMs));
+      }
+    }
+  }
+}

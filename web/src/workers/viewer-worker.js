@@ -1,0 +1,74 @@
+// This worker runs the Go viewer. The build prepends Go's wasm_exec.js, which defines the class Go.
+
+/** @import { ViewerEvent, ViewerExports } from "./messages.js" */
+
+/** @type {ViewerExports | undefined} */
+let loadedViewer;
+/** @type {ViewerExports | undefined} Set once the viewer has started. */
+let viewer;
+/** @type {MessagePort} */
+let transportPort;
+let timer = 0;
+let timerTime = Infinity;
+
+function getSharedTime() {
+  return performance.timeOrigin + performance.now();
+}
+
+/**
+ * Most datagrams postpone the deadline. Letting the timer fire early is cheaper than resetting it for each.
+ * @param {number} deadline
+ */
+function scheduleTimeout(deadline = Infinity) {
+  if (deadline >= timerTime) {
+    return;
+  }
+  clearTimeout(timer);
+  timerTime = deadline;
+  timer = setTimeout(() => {
+    timerTime = Infinity;
+    scheduleTimeout(viewer?.handleTimeout(getSharedTime()));
+  }, Math.ceil(deadline - getSharedTime()));
+}
+
+/** @param {string} moduleURL */
+async function loadViewer(moduleURL) {
+  const go = new (Reflect.get(globalThis, "Go"))();
+  const { instance } = await WebAssembly.instantiateStreaming(fetch(moduleURL), go.importObject);
+  Reflect.set(globalThis, "spillwayHost", {
+    sendDatagram: (/** @type {string} */ host, /** @type {Uint8Array} */ datagram) => transportPort.postMessage({ host, datagram }),
+    postEvent: (/** @type {ViewerEvent} */ event) => postMessage(event, { transfer: event.kind === "segment" ? [event.data] : [] }),
+    registerViewer: (/** @type {ViewerExports} */ exported) => {
+      loadedViewer = exported;
+      postMessage({ kind: "loaded" });
+    },
+  });
+  await go.run(instance);
+  throw new Error("the viewer has exited");
+}
+
+onmessage = ({ data }) => {
+  switch (data.kind) {
+    case "load":
+      transportPort = data.port;
+      transportPort.onmessage = ({ data }) => scheduleTimeout(viewer?.handleBatch(getSharedTime(), data.host, data.batch));
+      loadViewer(data.moduleURL).catch((error) => postMessage({ kind: "failed", message: String(error) }));
+      break;
+    case "start": {
+      const deadline = loadedViewer?.startViewer(getSharedTime(), data.config);
+      viewer = deadline === Infinity ? undefined : loadedViewer;
+      scheduleTimeout(deadline);
+      break;
+    }
+    case "token":
+      scheduleTimeout(viewer?.replaceToken(getSharedTime(), data.token));
+      break;
+    case "stop":
+      try {
+        viewer?.stopViewer(getSharedTime());
+      } finally {
+        transportPort.postMessage(null);
+        close();
+      }
+  }
+};

@@ -1,0 +1,76 @@
+//go:build js && wasm
+
+// The WebAssembly viewer of the browser player. src/workers/messages.js describes its interface to JavaScript.
+package main
+
+import (
+	"encoding/binary"
+	"math"
+	"syscall/js"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/viewer"
+	"github.com/bolero-sports/spillway/internal/viewer/localhls"
+)
+
+// recordHeaderLength is the arrival time and the length that precede each datagram of a batch.
+const recordHeaderLength = 10
+
+func main() {
+	h := &host{
+		script: js.Global().Get("spillwayHost"), window: localhls.NewWindow(localhls.LiveListedCount),
+		epochMilliseconds: js.Global().Get("performance").Get("timeOrigin").Float(),
+	}
+	h.script.Call("registerViewer", map[string]any{
+		"startViewer":   h.exportFunction(h.startViewer),
+		"handleBatch":   h.exportFunction(h.handleBatch),
+		"replaceToken":  h.exportFunction(func(now time.Duration, arguments []js.Value) { _ = h.viewer.SetToken(now, arguments[0].String()) }),
+		"handleTimeout": h.exportFunction(func(now time.Duration, _ []js.Value) { h.viewer.HandleTimeout(now) }),
+		"stopViewer":    h.exportFunction(func(now time.Duration, _ []js.Value) { h.viewer.Stop(now) }),
+	})
+	select {}
+}
+
+// exportFunction wraps call for JavaScript, which passes the time first, and gets the next deadline.
+// It calls the other functions only once startViewer has succeeded.
+func (h *host) exportFunction(call func(now time.Duration, arguments []js.Value)) js.Func {
+	return js.FuncOf(func(_ js.Value, arguments []js.Value) any {
+		call(h.parseTime(arguments[0].Float()), arguments[1:])
+		if h.viewer == nil || h.viewer.GetDeadline() == viewer.NoDeadline {
+			return math.Inf(1)
+		}
+		return h.formatTime(h.viewer.GetDeadline())
+	})
+}
+
+func (h *host) startViewer(now time.Duration, arguments []js.Value) {
+	options := arguments[0]
+	var steering []viewer.PeerID
+	for index := range options.Get("steering").Length() {
+		steering = append(steering, h.resolveHost(options.Get("steering").Index(index).String()))
+	}
+	var err error
+	if h.viewer, err = viewer.NewViewer(viewer.Config{
+		Selection: viewer.Selection{Channel: options.Get("channel").String()}, Token: options.Get("token").String(),
+		Steering: [][]viewer.PeerID{steering}, RegionHint: options.Get("region").String(), NetworkHint: options.Get("network").String(),
+		MaxBitrate: int64(options.Get("maxBitrate").Float()), Player: wire.PlayerBrowser,
+	}, h); err != nil {
+		h.HandleEvent(viewer.Event{Kind: viewer.EventFailed, Err: err})
+		return
+	}
+	h.viewer.Start(now)
+}
+
+func (h *host) handleBatch(_ time.Duration, arguments []js.Value) {
+	from, length := h.resolveHost(arguments[0].String()), arguments[1].Length()
+	if length > len(h.batch) {
+		h.batch = make([]byte, length)
+	}
+	for records := h.batch[:js.CopyBytesToGo(h.batch, arguments[1])]; len(records) > 0; {
+		arrivalTime := h.parseTime(math.Float64frombits(binary.BigEndian.Uint64(records)))
+		end := recordHeaderLength + int(binary.BigEndian.Uint16(records[8:]))
+		h.viewer.HandleDatagram(arrivalTime, from, records[recordHeaderLength:end])
+		records = records[end:]
+	}
+}
