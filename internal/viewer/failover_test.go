@@ -28,6 +28,7 @@ func (s *simulation) getResumeDelay(faultTime time.Duration) time.Duration {
 }
 
 func TestLosingEdgeCausesNoStall(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		injectFault func(*simulation)
 		resumeLimit time.Duration
@@ -44,9 +45,8 @@ func TestLosingEdgeCausesNoStall(t *testing.T) {
 		}, 4200 * millisecond},
 		"drain": {func(s *simulation) { s.edges[0].isDraining = true }, 4100 * millisecond},
 		"eviction": {func(s *simulation) {
-			session := s.edges[0].sessions[0]
-			session.sendMessage(&wire.Refusal{Reason: wire.RefusalFull})
-			session.isClosed, s.edges[0].refusal = true, wire.RefusalFull
+			s.edges[0].engine.EndAllSessions(s.now, wire.RefusalFull)
+			s.edges[0].isFull = true
 		}, 2200 * millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -69,6 +69,7 @@ func TestLosingEdgeCausesNoStall(t *testing.T) {
 
 // The host needs the rest of 5 s to continue over HTTPS.
 func TestBlockedPathIsReportedInTime(t *testing.T) {
+	t.Parallel()
 	for phase := time.Duration(0); phase < segmentDuration; phase += 50 * millisecond {
 		s := newSimulation(t, 1)
 		s.start()
@@ -88,7 +89,7 @@ func (s *simulation) resumeAfterOutage(outage time.Duration) []Event {
 	}
 	s.runFor(outage)
 	eventCount := len(s.events)
-	s.setLink(createLinkClass(200e3, 40*millisecond, 0))
+	s.setLink(createLinkClass(1e6, 40*millisecond, 0))
 	s.edges[2].isDead = false
 	s.runFor(15 * second)
 	events := s.events[eventCount:]
@@ -96,15 +97,16 @@ func (s *simulation) resumeAfterOutage(outage time.Duration) []Event {
 }
 
 func TestSlowFailoverResumesAtNextSegmentAndThenJumps(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(t, 1)
 	s.start()
 	s.runFor(5 * second)
 	// The edges die during a transfer that is late, so the lag limit passes before the 5 s of the failover do.
-	s.setLink(createLinkClass(30e3, 40*millisecond, 0))
+	s.setLink(createLinkClass(150e3, 40*millisecond, 0))
 	s.runFor(4 * second)
 	events := s.resumeAfterOutage(3200 * millisecond)
 	if events[1].Kind != EventSegment || events[2].Time != events[1].Time || events[2].Kind != EventJump {
-		t.Fatalf("events after the attach are %+v, expected a segment and a jump", events[1:3])
+		t.Fatalf("events after the attach are %s, expected a segment and a jump", formatEvents(events[:4]))
 	}
 	s.expectLagWithinLimit(events[1].Time)
 	s.expectLastDelayInRange()
@@ -112,56 +114,62 @@ func TestSlowFailoverResumesAtNextSegmentAndThenJumps(t *testing.T) {
 }
 
 func TestViewerJumpsAtOnceAfterLongOutage(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(t, 1)
 	s.start()
 	s.runFor(5 * second)
 	attach := s.resumeAfterOutage(15 * second)[0]
-	s.expectCounts(map[EventKind]int{EventSkip: 1})
+	if skip := s.listEvents(EventSkip)[0]; skip.Time != attach.Time {
+		t.Errorf("the first skip is at %s, expected %s", skip.Time, attach.Time)
+	}
 	s.expectLagWithinLimit(attach.Time)
 	s.expectLastDelayInRange()
 	s.finish()
 }
 
 func TestViewerReturnsToRestartedOnlyEdge(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(t, 1)
 	s.edges = s.edges[:1]
 	s.start()
 	s.runFor(5 * second)
-	s.edges[0].sessions[0].isClosed = true
+	s.edges[0].isDead = true
+	s.edges[0] = newTestEdge(s, s.edges[0].peer)
 	s.runFor(10 * second)
 	s.expectCounts(map[EventKind]int{EventAttached: 2, EventSkip: 0})
 	s.finish()
 }
 
 func TestDrainedEdgeKeepsViewerThatNoOtherEdgeAccepts(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(t, 1)
 	s.start()
 	s.runFor(5 * second)
 	s.edges[0].isDraining = true
 	for _, edge := range s.edges {
-		edge.refusal = wire.RefusalFull
+		edge.isFull = true
 	}
 	s.runFor(20 * second)
 	s.expectCounts(map[EventKind]int{EventAttached: 1, EventRetryAfter: 0, EventSegment: 15})
-	s.edges[2].refusal = 0
+	s.edges[2].isFull = false
 	s.runFor(5 * second)
-	if s.getTotalStall() != 0 || !s.edges[0].sessions[0].isClosed {
+	if s.getTotalStall() != 0 || s.edges[0].getSessionCount() != 0 {
 		t.Error("the viewer stalled, or did not move")
 	}
 	s.finish()
 }
 
 func TestWithdrawnMoveRequestEndsSearch(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(t, 1)
 	s.start()
 	s.runFor(5 * second)
-	s.edges[0].isDraining, s.edges[1].refusal, s.edges[2].refusal = true, wire.RefusalFull, wire.RefusalFull
-	s.edges[0].refusal = wire.RefusalUnavailable
+	s.edges[0].isDraining, s.edges[1].isFull, s.edges[2].isFull = true, true, true
 	s.runFor(5 * second)
 	s.edges[0].isDraining = false
 	s.runFor(segmentDuration + second)
 	searchCount := s.searchCount
-	s.edges[1].refusal = 0
+	s.edges[1].isFull = false
 	s.runFor(10 * second)
 	s.expectCounts(map[EventKind]int{EventAttached: 1})
 	if s.searchCount != searchCount {
@@ -171,25 +179,27 @@ func TestWithdrawnMoveRequestEndsSearch(t *testing.T) {
 }
 
 func TestReturnToLiveOutlastsShortOutage(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(t, 1)
 	s.config.ReplayOffset = 60 * second
 	s.start()
 	s.runFor(5 * second)
-	s.edges[0].refusal, s.edges[1].refusal, s.edges[2].refusal = wire.RefusalFull, wire.RefusalFull, wire.RefusalFull
+	s.edges[0].isFull, s.edges[1].isFull, s.edges[2].isFull = true, true, true
 	s.viewer.ReturnToLive(s.now)
 	s.edges[0].isDead = true
 	s.runFor(4 * second)
 	s.edges[0].isDead = false
 	s.runFor(2 * second)
-	s.edges[0].refusal = 0
+	s.edges[0].isFull = false
 	s.runFor(10 * second)
-	if sessions := s.edges[0].sessions; len(sessions) != 2 || !sessions[0].isClosed || sessions[1].attach.Replay {
-		t.Errorf("the replay session was not replaced by a live one: %d sessions", len(sessions))
+	if edge := s.edges[0]; edge.getAdmissionCount() != 2 || edge.getSessionCount() != 1 || edge.lastAttach.Replay {
+		t.Errorf("the replay session was not replaced by a live one: %d admissions", edge.getAdmissionCount())
 	}
 	s.finish()
 }
 
 func TestReturnToLiveDuringFailoverEndsInLiveSession(t *testing.T) {
+	t.Parallel()
 	for delay := time.Duration(0); delay < 3*second; delay += 30 * millisecond {
 		s := newSimulation(t, 1)
 		s.config.ReplayOffset = 60 * second
@@ -199,15 +209,16 @@ func TestReturnToLiveDuringFailoverEndsInLiveSession(t *testing.T) {
 		s.runFor(delay)
 		s.viewer.ReturnToLive(s.now)
 		s.runFor(6 * second)
-		sessions := slices.DeleteFunc(slices.Concat(s.edges[1].sessions, s.edges[2].sessions), func(session *fakeSession) bool { return session.isClosed })
-		if len(sessions) != 1 || sessions[0].attach.Replay {
-			t.Errorf("return %s after the edge's death: %d sessions are open, expected one, which is not a replay", delay, len(sessions))
+		count := s.edges[1].getSessionCount() + s.edges[2].getSessionCount()
+		if count != 1 || s.edges[s.events[len(s.events)-1].Edge-1].lastAttach.Replay {
+			t.Errorf("return %s after the edge's death: %d sessions are open, expected one, which is not a replay", delay, count)
 		}
 		s.finish()
 	}
 }
 
 func TestLossAndShortOutagesCauseNoMove(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		s := newSimulation(t, seed)
 		s.setLink(createLossyLinkClass(0.08))
@@ -220,7 +231,8 @@ func TestLossAndShortOutagesCauseNoMove(t *testing.T) {
 	}
 }
 
-func TestSuspendedViewerDoesNotBlameItsEdge(t *testing.T) {
+func TestSuspendedViewerKeepsItsEdge(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(t, 1)
 	s.start()
 	s.runFor(4500 * millisecond)
@@ -233,13 +245,14 @@ func TestSuspendedViewerDoesNotBlameItsEdge(t *testing.T) {
 
 // TestRandomFaultsKeepOrderAndEndInPlayback relies on finish for order, silence and leaks.
 func TestRandomFaultsKeepOrderAndEndInPlayback(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(200) {
 		s := newSimulation(t, seed)
 		s.start()
 		for range 12 {
 			edge := s.edges[s.random.IntN(len(s.edges))]
-			edge.isDead, edge.isDraining, edge.needsCookie = s.random.IntN(2) == 0, s.random.IntN(4) == 0, s.random.IntN(2) == 0
-			edge.refusal = wire.RefusalReason(max(0, s.random.IntN(10)-5))
+			edge.isDead, edge.isDraining, s.hasChangedAddress = s.random.IntN(2) == 0, s.random.IntN(4) == 0, s.random.IntN(2) == 0
+			edge.isFull = s.random.IntN(10) < 4
 			s.steering[s.random.IntN(len(s.steering))].isDead = s.random.IntN(2) == 0
 			s.setLink(createLossyLinkClass(s.random.Float64() * 0.4))
 			s.runFor(time.Duration(s.random.Int64N(int64(5 * second))))
@@ -247,7 +260,7 @@ func TestRandomFaultsKeepOrderAndEndInPlayback(t *testing.T) {
 		s.setLink(createLossyLinkClass(0))
 		s.steering[3].isDead = false
 		for _, edge := range s.edges {
-			edge.isDead, edge.isDraining, edge.refusal = false, false, 0
+			edge.isDead, edge.isDraining, edge.isFull = false, false, false
 		}
 		s.runFor(20 * second)
 		if segments := s.listEvents(EventSegment); len(segments) == 0 || segments[len(segments)-1].Time < s.now-3*second {

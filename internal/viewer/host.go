@@ -76,6 +76,9 @@ type Config struct {
 	Steering [][]PeerID
 	// ChooseRegionByRTT asks every region at once and takes the first ticket.
 	ChooseRegionByRTT bool
+	// RegionNames, if not empty, names the regions of Steering. That of the region chosen by round-trip time
+	// becomes the hint of later requests, so that the viewer returns there after a failover to another.
+	RegionNames []string
 	// RegionHint and NetworkHint are optional, and are passed to steering.
 	RegionHint  string
 	NetworkHint string

@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -116,6 +117,10 @@ func (v *Viewer) startJoin(now time.Duration) {
 		Bitrate: v.config.MaxBitrate, Excluded: v.search.excluded,
 		Reason: reason, CurrentEdge: v.lastEdge, CurrentBitrate: v.playhead.bitrate, WaitTime: now - v.search.startTime,
 	}
+	if reason != wire.ReasonJoin {
+		// A first join has no hint of its own, so that steering can place it by its address.
+		request.RegionHint = cmp.Or(request.RegionHint, v.chosenRegionName)
+	}
 	v.requestFirstPart(now, &request)
 	var err error
 	if v.attempt.request, err = auth.NewJoin(v.token.credential, request); err != nil {
@@ -177,6 +182,9 @@ func (v *Viewer) handleJoinReply(now time.Duration, from PeerID, datagram []byte
 	v.search.region = region
 	if v.homeRegion < 0 {
 		v.homeRegion = region
+		if v.config.RegionHint == "" && region < len(v.config.RegionNames) && len(v.config.RegionNames[region]) <= wire.MaxHintLength {
+			v.chosenRegionName = v.config.RegionNames[region]
+		}
 	}
 	switch {
 	case result.Status == wire.JoinAccepted:

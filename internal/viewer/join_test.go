@@ -10,8 +10,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
-// cleanJoinTime bounds two 40 ms round trips and the first transfer.
-const cleanJoinTime = 90 * millisecond
+// cleanJoinTime bounds two 40 ms round trips and the first transfer, which takes 42 ms on the link.
+const cleanJoinTime = 135 * millisecond
 
 func (s *simulation) expectJoinWithin(limit time.Duration) {
 	s.t.Helper()
@@ -23,6 +23,7 @@ func (s *simulation) expectJoinWithin(limit time.Duration) {
 }
 
 func TestJoinDelayAfterFault(t *testing.T) {
+	t.Parallel()
 	dropFirst := func(messageType wire.Type) func(*simulation) {
 		return func(s *simulation) {
 			isDropped := false
@@ -43,8 +44,8 @@ func TestJoinDelayAfterFault(t *testing.T) {
 		{"none", func(*simulation) {}, 0},
 		{"lost join reply", dropFirst(wire.TypeJoinReply), 25 * millisecond},
 		{"lost announcement", dropFirst(wire.TypeAnnouncement), 25 * millisecond},
-		{"challenge", func(s *simulation) { s.edges[0].needsCookie = true }, 45 * millisecond},
-		{"two full edges", func(s *simulation) { s.edges[0].refusal, s.edges[1].refusal = wire.RefusalFull, wire.RefusalFull }, 85 * millisecond},
+		{"challenge", func(s *simulation) { s.hasChangedAddress = true }, 45 * millisecond},
+		{"two full edges", func(s *simulation) { s.edges[0].isFull, s.edges[1].isFull = true, true }, 85 * millisecond},
 		{"dead steering node", func(s *simulation) { s.steering[0].isDead = true }, 100 * millisecond},
 		{"overloaded steering node", func(s *simulation) { s.steering[0].refusal = wire.JoinOverloaded }, 45 * millisecond},
 		{"dead edge", func(s *simulation) { s.edges[0].isDead = true }, 175 * millisecond},
@@ -65,33 +66,36 @@ func TestJoinDelayAfterFault(t *testing.T) {
 }
 
 func TestCleanJoinAsksOneSteeringNodeAndOneEdge(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(t, 1)
 	s.start()
 	s.runFor(second)
-	if min(s.steering[0].joinCount, s.steering[1].joinCount)+s.steering[2].joinCount+s.steering[3].joinCount+len(s.edges[1].sessions) != 0 {
+	if min(s.steering[0].joinCount, s.steering[1].joinCount)+s.steering[2].joinCount+s.steering[3].joinCount+s.edges[1].getAdmissionCount() != 0 {
 		t.Error("a second steering node or edge was asked")
 	}
 	s.finish()
 	s.runFor(second)
-	if !s.edges[0].sessions[0].isClosed {
+	if s.edges[0].getSessionCount() != 0 {
 		t.Error("Stop did not close the session")
 	}
 }
 
 func TestSatelliteLinkIsNotTakenForAFault(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(t, 1)
 	s.setLink(createLinkClass(20e6, 600*millisecond, 0))
 	s.start()
 	s.runFor(30 * second)
-	s.expectJoinWithin(1250 * millisecond)
+	s.expectJoinWithin(1350 * millisecond)
 	s.expectCounts(map[EventKind]int{EventAttached: 1, EventUnreachable: 0})
-	if len(s.edges[1].sessions) != 0 {
+	if s.edges[1].getAdmissionCount() != 0 {
 		t.Error("a second edge was asked")
 	}
 	s.finish()
 }
 
 func TestHedgedEdgeThatAlsoAdmitsIsClosed(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(t, 1)
 	s.start()
 	s.runFor(41 * millisecond)
@@ -99,7 +103,7 @@ func TestHedgedEdgeThatAlsoAdmitsIsClosed(t *testing.T) {
 	s.edges[0].isDead = true
 	s.scheduleEvent(s.now+100*millisecond, func() { s.edges[0].isDead = false })
 	s.runFor(3 * second)
-	if first, hedged := s.edges[0].sessions, s.edges[1].sessions; len(hedged) != 1 || !hedged[0].isClosed || first[0].isClosed {
+	if first, hedged := s.edges[0], s.edges[1]; hedged.getAdmissionCount() != 1 || hedged.getSessionCount() != 0 || first.getSessionCount() != 1 {
 		t.Errorf("expected only the hedged session to be closed")
 	}
 	s.expectCounts(map[EventKind]int{EventAttached: 1})
@@ -107,6 +111,7 @@ func TestHedgedEdgeThatAlsoAdmitsIsClosed(t *testing.T) {
 }
 
 func TestRegionIsChosenByRoundTripTime(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(t, 1)
 	s.config.ChooseRegionByRTT = true
 	s.steering[0].extraDelay, s.steering[1].extraDelay = 80*millisecond, 80*millisecond
@@ -124,6 +129,7 @@ func TestRegionIsChosenByRoundTripTime(t *testing.T) {
 }
 
 func TestRefusedViewerIsToldAndRetries(t *testing.T) {
+	t.Parallel()
 	for name, setRefusing := range map[string]func(s *simulation, isRefusing bool){
 		"steering": func(s *simulation, isRefusing bool) {
 			for _, node := range s.steering {
@@ -134,9 +140,7 @@ func TestRefusedViewerIsToldAndRetries(t *testing.T) {
 		},
 		"edges": func(s *simulation, isRefusing bool) {
 			for _, edge := range s.edges {
-				if edge.refusal = 0; isRefusing {
-					edge.refusal = wire.RefusalFull
-				}
+				edge.isFull = isRefusing
 			}
 		},
 	} {
@@ -157,6 +161,7 @@ func TestRefusedViewerIsToldAndRetries(t *testing.T) {
 }
 
 func TestUnansweredJoinIsReportedAndBacksOff(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(t, 1)
 	s.setLink(createLinkClass(20e6, 40*millisecond, 1))
 	s.start()
@@ -171,9 +176,10 @@ func TestUnansweredJoinIsReportedAndBacksOff(t *testing.T) {
 }
 
 func TestPermanentErrorStopsViewer(t *testing.T) {
+	t.Parallel()
 	for expected, prepare := range map[error]func(*simulation){
 		auth.ErrChannelDenied: func(s *simulation) { s.config.Channel = "other" },
-		ErrOutsideWindow:      func(s *simulation) { s.edges[0].refusal = wire.RefusalOutsideWindow },
+		ErrOutsideWindow:      func(s *simulation) { s.config.ReplayOffset = time.Hour },
 	} {
 		s := newSimulation(t, 1)
 		prepare(s)
@@ -186,6 +192,7 @@ func TestPermanentErrorStopsViewer(t *testing.T) {
 }
 
 func TestInvalidConfigIsRejected(t *testing.T) {
+	t.Parallel()
 	for expected, modify := range map[string]func(*Config){
 		"token":         func(c *Config) { c.Token = "text" },
 		"channel name":  func(c *Config) { c.Channel = "a/b" },

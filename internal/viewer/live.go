@@ -11,11 +11,9 @@ import (
 type livePoint struct {
 	newestSequence uint64
 	newestEnd      time.Duration
-	// savedAt is when the newest segment was saved, on the local clock.
-	savedAt        time.Duration
+	// dueAt is when the newest segment was due, on the local clock.
+	dueAt          time.Duration
 	targetDuration time.Duration
-	// previousOffset is getOffset as it was for the previous newest segment.
-	previousOffset time.Duration
 	// irregularUntil ends the period after a late or early save in which more
 	// segments may be saved at once, as when a publisher catches up.
 	irregularUntil time.Duration
@@ -28,49 +26,47 @@ func (l *livePoint) observeStatus(sentAt, queueDelay time.Duration, status *wire
 	if status.TargetDuration <= 0 || status.NewestSequence < max(1, l.newestSequence) {
 		return
 	}
-	savedAt := sentAt - status.NewestAge
+	dueAt := sentAt - status.NewestAge
 	// Queueing explains a save that seems late, but never makes one early.
 	if onTime := l.getOffset() + status.NewestEnd; l.isKnown() {
-		savedAt = max(savedAt-queueDelay, min(savedAt, onTime))
+		dueAt = max(dueAt-queueDelay, min(dueAt, onTime))
 	} else {
-		savedAt -= queueDelay
+		dueAt -= queueDelay
 	}
-	offset := savedAt - status.NewestEnd
+	offset := dueAt - status.NewestEnd
 	switch {
 	case !l.isKnown():
-		l.previousOffset, l.irregularUntil = offset, sentAt
+		l.irregularUntil = sentAt
 		if status.NewestAge > status.TargetDuration {
 			l.irregularUntil += 2 * status.TargetDuration
 		}
 	case status.NewestSequence == l.newestSequence:
-		savedAt = min(savedAt, l.savedAt) // Queueing only ever makes the estimate late.
+		dueAt = min(dueAt, l.dueAt) // Queueing only ever makes the estimate late.
 	default:
-		l.previousOffset = l.getOffset()
-		if (offset - l.previousOffset).Abs() > status.TargetDuration/2 {
+		if (offset - l.getOffset()).Abs() > status.TargetDuration/2 {
 			l.irregularUntil = sentAt + 2*status.TargetDuration
 		}
 	}
-	l.newestSequence, l.newestEnd, l.savedAt = status.NewestSequence, status.NewestEnd, savedAt
+	l.newestSequence, l.newestEnd, l.dueAt = status.NewestSequence, status.NewestEnd, dueAt
 	l.targetDuration, l.isOverdue = status.TargetDuration, status.NewestAge > status.TargetDuration
 }
 
 func (l *livePoint) isKnown() bool { return l.newestSequence != 0 }
 
-// getOffset returns the local time at which timeline position 0 would have been saved.
-func (l *livePoint) getOffset() time.Duration { return l.savedAt - l.newestEnd }
+// getOffset returns the local time at which timeline position 0 would have been due.
+func (l *livePoint) getOffset() time.Duration { return l.dueAt - l.newestEnd }
 
 func (l *livePoint) getLagLimit() time.Duration { return media.MaxLiveLagSegments * l.targetDuration }
 
 // getPosition returns the position that the encoder has reached if it kept its pace. An overdue
 // segment is no evidence that it did not, because the edge may be cut off from the origin.
 func (l *livePoint) getPosition(now time.Duration) time.Duration {
-	return l.newestEnd + now - l.savedAt
+	return l.newestEnd + now - l.dueAt
 }
 
 // getDueTime returns when the segment that ends at position end was due.
-// One late save does not move it.
 func (l *livePoint) getDueTime(end time.Duration) time.Duration {
-	return end + min(l.getOffset(), l.previousOffset)
+	return end + l.getOffset()
 }
 
 // getExpiryTime returns when a playhead that is frozen at position passes the lag limit,
@@ -79,11 +75,11 @@ func (l *livePoint) getExpiryTime(position time.Duration) time.Duration {
 	margin := l.getLagLimit() - (l.newestEnd - position)
 	switch {
 	case margin < 0:
-		return l.savedAt
+		return l.dueAt
 	case l.isOverdue || position >= l.newestEnd:
 		return NoDeadline
 	default:
-		return l.savedAt + margin.Truncate(l.targetDuration) + l.targetDuration
+		return l.dueAt + margin.Truncate(l.targetDuration) + l.targetDuration
 	}
 }
 

@@ -6,6 +6,9 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
+// rebalanceInterval is the least time between two moves that a viewer makes only for its own gain.
+const rebalanceInterval = 30 * time.Second
+
 // moveRequest is what a working edge has asked of the viewer.
 type moveRequest struct {
 	// startTime is when the move starts even if a transfer is unfinished.
@@ -23,7 +26,7 @@ func (v *Viewer) observeMoveRequest(now time.Duration, status *wire.Status) {
 		if _, isNeeded := v.getMoveReason(); !isNeeded {
 			v.applyTrigger(now, triggerStay)
 		}
-	case status.Rebalance && v.phase == phaseStreaming && !move.isLeaving && !move.isRebalance:
+	case status.Rebalance && v.phase == phaseStreaming && !move.isLeaving && !move.isRebalance && now >= v.rebalanceTime:
 		move.startTime, move.isRebalance = now+status.TargetDuration/2, true
 	}
 }

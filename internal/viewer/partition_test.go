@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -16,14 +17,13 @@ func (s *simulation) drawDuration(maximum time.Duration) time.Duration {
 
 // runPartitions calls schedule for each seed, which starts the viewer and returns when its edge is current again.
 // Before that time the viewer cannot know the live point, so it may be frozen, but must play nothing that is too old.
-func runPartitions(t *testing.T, schedule func(s *simulation, edge *fakeEdge) (recoveryTime time.Duration)) {
+func runPartitions(t *testing.T, schedule func(s *simulation, edge *testEdge) (recoveryTime time.Duration)) {
 	t.Helper()
 	failureCount, worstExcess := 0, time.Duration(0)
 	for seed := range uint64(partitionCount) {
 		s := newSimulation(t, seed)
 		s.edges = s.edges[:1]
-		s.edges[0].pushesEarlySaves = true
-		s.setLink(createLinkClass(200e3+s.random.Float64()*2e6, 20*millisecond+s.drawDuration(100*millisecond), 0.05*s.random.Float64()))
+		s.setLink(createLinkClass(1e6+s.random.Float64()*10e6, 20*millisecond+s.drawDuration(100*millisecond), 0.05*s.random.Float64()))
 		recoveryTime := schedule(s, s.edges[0])
 		s.runFor(recoveryTime + 10*second - s.now)
 		if excess := s.getLongestLagExcess(0, recoveryTime+2*segmentDuration); excess > lagTolerance {
@@ -45,7 +45,7 @@ func runPartitions(t *testing.T, schedule func(s *simulation, edge *fakeEdge) (r
 }
 
 // isolateEdge cuts edge off from the viewer and the timeline, while all other edges are full. The timeline returns last.
-func (s *simulation) isolateEdge(edge *fakeEdge) {
+func (s *simulation) isolateEdge(edge *testEdge) {
 	s.start()
 	s.runFor(4*second + s.drawDuration(segmentDuration))
 	edge.isDead, edge.cutStart = true, s.now+s.drawDuration(segmentDuration)
@@ -54,21 +54,29 @@ func (s *simulation) isolateEdge(edge *fakeEdge) {
 	}
 	healTime := s.now + second + s.drawDuration(8*second)
 	edge.cutEnd = healTime + s.drawDuration(4*second)
-	s.scheduleEvent(healTime, func() { edge.isDead = false })
+	s.scheduleEvent(healTime, func() {
+		edge.isDead = false
+		for _, node := range s.steering {
+			node.refusal = 0
+		}
+	})
 }
 
 func TestViewerPlaysNothingOldFromEdgeThatWasIsolated(t *testing.T) {
-	runPartitions(t, func(s *simulation, edge *fakeEdge) time.Duration {
+	t.Parallel()
+	runPartitions(t, func(s *simulation, edge *testEdge) time.Duration {
 		s.isolateEdge(edge)
 		return edge.cutEnd
 	})
 }
 
 func TestViewerSkipsNoUnsavedSegmentIfEncoderStoppedDuringIsolation(t *testing.T) {
-	runPartitions(t, func(s *simulation, edge *fakeEdge) time.Duration {
+	t.Parallel()
+	runPartitions(t, func(s *simulation, edge *testEdge) time.Duration {
 		const outage = 20 * second
 		s.isolateEdge(edge)
 		lastSequence := s.getNewestSequence(edge.cutStart)
+		s.restartSequence = lastSequence + 1
 		s.getSaveTime = func(sequence uint64) time.Duration {
 			if sequence > lastSequence {
 				return time.Duration(sequence)*segmentDuration + outage
@@ -80,7 +88,8 @@ func TestViewerSkipsNoUnsavedSegmentIfEncoderStoppedDuringIsolation(t *testing.T
 }
 
 func TestViewerPlaysNothingOldAfterJoiningEdgeWithoutShields(t *testing.T) {
-	runPartitions(t, func(s *simulation, edge *fakeEdge) time.Duration {
+	t.Parallel()
+	runPartitions(t, func(s *simulation, edge *testEdge) time.Duration {
 		s.now += s.drawDuration(segmentDuration)
 		edge.cutStart, edge.cutEnd = s.now-s.drawDuration(6*second), s.now+s.drawDuration(6*second)
 		s.start()
@@ -89,7 +98,8 @@ func TestViewerPlaysNothingOldAfterJoiningEdgeWithoutShields(t *testing.T) {
 }
 
 func TestViewerPlaysNothingOldIfEdgeDiesBeforeBacklogIsSaved(t *testing.T) {
-	runPartitions(t, func(s *simulation, edge *fakeEdge) time.Duration {
+	t.Parallel()
+	runPartitions(t, func(s *simulation, edge *testEdge) time.Duration {
 		outageStart, outageEnd := s.now-s.drawDuration(10*second), s.now+second+s.drawDuration(2*second)
 		s.getSaveTime = func(sequence uint64) time.Duration {
 			nominal := time.Duration(sequence) * segmentDuration
@@ -107,6 +117,7 @@ func TestViewerPlaysNothingOldIfEdgeDiesBeforeBacklogIsSaved(t *testing.T) {
 }
 
 func TestJumpDoesNotPostponeLateNotice(t *testing.T) {
+	t.Parallel()
 	p := &playhead{handler: discardEvents{}}
 	p.reportLate(second, ErrSourceLate)
 	p.emitEvent(3*second, Event{Kind: EventJump})
@@ -116,32 +127,25 @@ func TestJumpDoesNotPostponeLateNotice(t *testing.T) {
 }
 
 func TestViewerJumpsInItsBufferAsSoonAsItHasMoved(t *testing.T) {
-	const lateSequence, lateSaveTime = 53, 116 * second
+	t.Parallel()
+	// The encoder gets three segments ahead just as the edge dies, after the viewer has received lastSequence.
+	const lastSequence, deathTime = 53, 107 * second
 	s := newSimulation(t, 1)
-	// The rest of the backlog is saved when the late segment has arrived and its edge has died.
-	const deathTime = lateSaveTime + 1300*millisecond
 	s.getSaveTime = func(sequence uint64) time.Duration {
-		nominal := time.Duration(sequence) * segmentDuration
-		switch {
-		case sequence < lateSequence:
-			return nominal
-		case sequence == lateSequence:
-			return lateSaveTime
-		default:
-			return max(nominal, deathTime)
+		if sequence <= lastSequence {
+			return time.Duration(sequence) * segmentDuration
 		}
+		return max(time.Duration(sequence-3)*segmentDuration, deathTime)
 	}
 	s.scheduleEvent(deathTime, func() { s.edges[0].isDead = true })
 	s.start()
-	s.runFor(10 * second)
-	s.setLink(createLinkClass(150e3, 40*millisecond, 0))
 	s.runFor(20 * second)
 	moveTime := s.listEvents(EventAttached)[1].Time
-	if jump := s.listEvents(EventJump)[0]; jump.Time != moveTime || jump.Sequence != lateSequence+1 {
-		t.Errorf("first jump is %+v, expected one to segment %d at %s", jump, lateSequence+1, moveTime)
+	if jump := s.listEvents(EventJump)[0]; jump.Time != moveTime || jump.Sequence != lastSequence+1 {
+		t.Errorf("events are %s, expected a jump to segment %d at %s", formatEvents(s.events), lastSequence+1, moveTime)
 	}
-	if skip := s.listEvents(EventSkip)[0]; skip.Sequence != lateSequence+2 {
-		t.Errorf("first skip is %+v, expected playback to resume at segment %d", skip, lateSequence+1)
+	if !slices.ContainsFunc(s.listEvents(EventSegment), func(event Event) bool { return event.Sequence == lastSequence+1 }) {
+		t.Errorf("events are %s, expected playback to resume at segment %d", formatEvents(s.events), lastSequence+1)
 	}
 	s.finish()
 }

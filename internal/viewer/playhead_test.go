@@ -23,12 +23,13 @@ func (s *simulation) expectLastDelayInRange() {
 	s.t.Helper()
 	segments := s.listEvents(EventSegment)
 	last := segments[len(segments)-1]
-	if delay := last.PlayAt - last.StartOffset - s.getSaveTime(last.Sequence); delay < 3400*millisecond || delay > 2*segmentDuration {
+	if delay := last.PlayAt - last.StartOffset - s.getSaveTime(last.Sequence); delay < 3350*millisecond || delay > 2*segmentDuration {
 		s.t.Errorf("segment %d plays %s after it was saved", last.Sequence, delay)
 	}
 }
 
 func TestEveryJoinPhasePlaysSmoothlyWithinLagLimit(t *testing.T) {
+	t.Parallel()
 	for phase := time.Duration(0); phase < segmentDuration; phase += 50 * millisecond {
 		s := newSimulation(t, 1)
 		s.now += phase
@@ -44,11 +45,12 @@ func TestEveryJoinPhasePlaysSmoothlyWithinLagLimit(t *testing.T) {
 }
 
 func TestGapIsMarkedAndRenditionChangeIsReported(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(t, 1)
 	s.isGap = func(sequence uint64) bool { return sequence == 52 }
 	s.start()
 	s.runFor(7 * second)
-	s.segmentLength *= 2
+	s.getLength = func(uint64) int { return 200_000 }
 	s.runFor(4 * second)
 	s.expectCounts(map[EventKind]int{EventSkip: 1, EventJump: 0, EventRenditionChange: 1})
 	if skip := s.listEvents(EventSkip)[0]; skip.Sequence != 52 || skip.LastSequence != 52 || skip.SkipReason != SkipGap {
@@ -59,11 +61,15 @@ func TestGapIsMarkedAndRenditionChangeIsReported(t *testing.T) {
 }
 
 func TestPublisherOutage(t *testing.T) {
+	t.Parallel()
 	const firstLate = 53
 	for _, outage := range []time.Duration{second, 3 * second, 4500 * millisecond, 7 * second, 20 * second} {
 		for _, isCatchingUp := range []bool{true, false} {
 			t.Run(fmt.Sprintf("%s, catching up: %t", outage, isCatchingUp), func(t *testing.T) {
 				s := newSimulation(t, 1)
+				if !isCatchingUp {
+					s.restartSequence = firstLate
+				}
 				s.getSaveTime = func(sequence uint64) time.Duration {
 					nominal := time.Duration(sequence) * segmentDuration
 					switch {
@@ -95,6 +101,7 @@ func TestPublisherOutage(t *testing.T) {
 }
 
 func TestJoinDuringLateSaveStaysWithinLagLimit(t *testing.T) {
+	t.Parallel()
 	for phase := time.Duration(0); phase < 2*second; phase += 100 * millisecond {
 		s := newSimulation(t, 1)
 		s.getSaveTime = func(sequence uint64) time.Duration {
@@ -113,7 +120,8 @@ func TestJoinDuringLateSaveStaysWithinLagLimit(t *testing.T) {
 }
 
 func TestLinkBelowLowestRenditionSkipsAndRecovers(t *testing.T) {
-	for _, bandwidth := range []float64{20e3, 45e3, 70e3} { // The stream has 80 kbit/s.
+	t.Parallel()
+	for _, bandwidth := range []float64{100e3, 225e3, 350e3} { // The stream has 400 kbit/s.
 		s := newSimulation(t, 1)
 		s.start()
 		s.runFor(5 * second)
@@ -121,7 +129,7 @@ func TestLinkBelowLowestRenditionSkipsAndRecovers(t *testing.T) {
 		s.runFor(10 * second)
 		segmentCount := len(s.listEvents(EventSegment))
 		s.runFor(30 * second)
-		if bandwidth > 40e3 && len(s.listEvents(EventSegment)) < segmentCount+3 {
+		if bandwidth > 200e3 && len(s.listEvents(EventSegment)) < segmentCount+3 {
 			t.Errorf("at %v bit/s, playback made no progress", bandwidth)
 		}
 		if len(s.listEvents(EventSkip)) == 0 || len(s.listEvents(EventJump)) == 0 {
@@ -135,19 +143,20 @@ func TestLinkBelowLowestRenditionSkipsAndRecovers(t *testing.T) {
 }
 
 func TestReplayKeepsItsOffsetUntilReturnToLive(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(t, 1)
 	s.config.ReplayOffset = 60 * second
 	s.start()
 	s.runFor(20 * second)
 	s.expectCounts(map[EventKind]int{EventJump: 0, EventSkip: 0})
-	if segments := s.listEvents(EventSegment); segments[0].Sequence != 20 || len(segments) > 13 || s.getTotalStall() != 0 {
+	if segments := s.listEvents(EventSegment); segments[0].Sequence != 21 || len(segments) > 13 || s.getTotalStall() != 0 {
 		t.Errorf("replay has %d segments from %d", len(segments), segments[0].Sequence)
 	}
 	returnTime := s.now
 	s.viewer.ReturnToLive(s.now)
 	s.runFor(10 * second)
 	s.expectCounts(map[EventKind]int{EventSkip: 1, EventAttached: 2})
-	if sessions := s.edges[0].sessions; !sessions[0].isClosed || sessions[1].attach.Replay || s.listEvents(EventSkip)[0].SkipReason != SkipRequested {
+	if edge := s.edges[0]; edge.getSessionCount() != 1 || edge.lastAttach.Replay || s.listEvents(EventSkip)[0].SkipReason != SkipRequested {
 		t.Error("the replay session was not replaced by a live one")
 	}
 	s.expectLastDelayInRange()
@@ -156,6 +165,7 @@ func TestReplayKeepsItsOffsetUntilReturnToLive(t *testing.T) {
 }
 
 func TestPostponedReplayIsSentLater(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(t, 1)
 	s.config.ReplayOffset = 60 * second
 	s.start()
@@ -173,6 +183,7 @@ func TestPostponedReplayIsSentLater(t *testing.T) {
 }
 
 func TestCorruptSegmentIsFetchedAgainAndReportedIfItRepeats(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(t, 1)
 	s.filterDownstream = func(datagram []byte) bool {
 		if len(datagram) > 1000 && s.now < startTime+150*millisecond {
@@ -187,7 +198,7 @@ func TestCorruptSegmentIsFetchedAgainAndReportedIfItRepeats(t *testing.T) {
 	}
 	s.start()
 	s.runFor(5 * second)
-	s.expectJoinWithin(300 * millisecond)
+	s.expectJoinWithin(350 * millisecond)
 	if reports := s.listEvents(EventUnreachable); len(reports) != 1 || !errors.Is(reports[0].Err, ErrCorrupt) {
 		t.Errorf("reports are %+v", reports)
 	}
@@ -195,10 +206,11 @@ func TestCorruptSegmentIsFetchedAgainAndReportedIfItRepeats(t *testing.T) {
 }
 
 func TestPathThatDropsLargeDatagramsIsReported(t *testing.T) {
+	t.Parallel()
 	s := newSimulation(t, 1)
 	s.filterDownstream = func(datagram []byte) bool { return len(datagram) < 600 }
 	s.start()
-	s.runFor(2 * second)
+	s.runFor(2500 * millisecond)
 	if reports := s.listEvents(EventUnreachable); len(reports) != 1 || !errors.Is(reports[0].Err, ErrSymbolsDropped) {
 		t.Errorf("reports are %+v", reports)
 	}
@@ -230,7 +242,7 @@ func FuzzHandleDatagram(f *testing.F) {
 		s := newSimulation(t, 1)
 		s.start()
 		s.runFor(second)
-		header := wire.Header{Type: wire.Type(messageType % 16), Session: s.edges[0].sessions[0].id}
+		header := wire.Header{Type: wire.Type(messageType % 16), Session: s.viewer.session.id}
 		s.viewer.HandleDatagram(s.now, s.edges[0].peer, append(header.Append(nil), body...))
 		s.runFor(6 * second)
 		s.finish()

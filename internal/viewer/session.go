@@ -57,6 +57,9 @@ func (v *Viewer) openSession(now time.Duration, candidate int, noncePrefix uint6
 		v.session.log = *a.log
 	}
 	v.attempt, v.lastEdge = nil, v.session.edge.id
+	if a.reason == wire.ReasonRebalance {
+		v.rebalanceTime = now + rebalanceInterval
+	}
 	v.recorder.beginSession(a.reason)
 	v.applyTrigger(now, triggerAdmission)
 	v.emitEvent(now, Event{Kind: EventAttached, Reason: a.reason})

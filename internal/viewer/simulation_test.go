@@ -4,16 +4,20 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
-	"net/netip"
 	"slices"
-	"sort"
 	"testing"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/bench/checker"
+	"github.com/bolero-sports/spillway/internal/bench/history"
 	"github.com/bolero-sports/spillway/internal/bench/netem"
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/fec"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/steering/firstpart"
 	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/internal/transport/pacing"
 )
 
 const (
@@ -24,9 +28,13 @@ const (
 	startTime = 100 * second
 )
 
-var testKeys = [][]byte{bytes.Repeat([]byte{7}, auth.MinKeyLength)}
+var (
+	testKeys = [][]byte{bytes.Repeat([]byte{7}, auth.MinKeyLength)}
+	// testEpoch is the wall clock at time 0.
+	testEpoch = time.Unix(1_800_000_000, 0)
+)
 
-// simulation runs one Viewer against scripted servers on a virtual clock, and is its Host.
+// simulation runs one Viewer against production edge engines and scripted steering on a virtual clock, and is its Host.
 type simulation struct {
 	t       testing.TB
 	now     time.Duration
@@ -36,12 +44,12 @@ type simulation struct {
 	viewer  *Viewer
 	config  Config
 
-	steering []*fakeSteering
-	edges    []*fakeEdge
-	// getSaveTime and isGap define the channel's timeline.
-	getSaveTime   func(sequence uint64) time.Duration
-	isGap         func(sequence uint64) bool
-	segmentLength int
+	testTimeline
+	steering []*testSteering
+	edges    []*testEdge
+	// network is the viewer's client network. With hasChangedAddress its tickets name another address, so that edges challenge it.
+	network                            uint32
+	hasChangedAddress, sendsFirstParts bool
 	// filterDownstream may modify a datagram, and drops it by returning false.
 	filterDownstream func(datagram []byte) bool
 
@@ -50,6 +58,8 @@ type simulation struct {
 	sessionIDs  map[wire.SessionID]bool
 	bufferCount int
 	searchCount int
+	// upstreamBytes and downstreamBytes count the UDP payload that was sent to and by each peer.
+	upstreamBytes, downstreamBytes map[PeerID]int
 }
 
 func createLinkClass(bandwidth float64, roundTrip time.Duration, loss float64) *netem.LinkClass {
@@ -59,32 +69,51 @@ func createLinkClass(bandwidth float64, roundTrip time.Duration, loss float64) *
 	}
 }
 
-// newSimulation has two regions of two steering nodes each, three edges, and a clean 40 ms link.
+func mintToken(expiryTime time.Duration) string {
+	return testutil.RequireValue(auth.MintToken(testKeys[0], auth.Claims{
+		Audience: auth.AudienceUDP, Channels: []string{"final", "semifinal"}, ExpiresAt: testEpoch.Add(expiryTime),
+	}))
+}
+
+// newSimulation has two regions of two steering nodes each, three edges, a clean 40 ms link, and one rendition of 400 kbit/s.
 func newSimulation(t testing.TB, seed uint64) *simulation {
-	token, err := auth.MintToken(testKeys[0], auth.Claims{Audience: auth.AudienceUDP, Channels: []string{"final"}, ExpiresAt: time.Now().Add(time.Hour)})
-	if err != nil {
-		t.Fatal(err)
-	}
 	s := &simulation{
-		t: t, now: startTime, random: rand.New(rand.NewPCG(seed, 0)), segmentLength: 20_000,
-		link:             netem.NewLink(createLinkClass(20e6, 40*millisecond, 0), seed, 0),
-		config:           Config{Token: token, Selection: Selection{Channel: "final"}, Steering: make([][]PeerID, 2)},
-		getSaveTime:      func(sequence uint64) time.Duration { return time.Duration(sequence) * segmentDuration },
-		isGap:            func(uint64) bool { return false },
+		t: t, now: startTime, random: rand.New(rand.NewPCG(seed, 0)), sendsFirstParts: true,
+		link:   netem.NewLink(createLinkClass(20e6, 40*millisecond, 0), seed, 0),
+		config: Config{Token: mintToken(100 * time.Hour), Selection: Selection{Channel: "final"}, Steering: make([][]PeerID, 2)},
+		testTimeline: testTimeline{
+			getSaveTime:    func(sequence uint64) time.Duration { return time.Duration(sequence) * segmentDuration },
+			isGap:          func(uint64) bool { return false },
+			getLength:      func(sequence uint64) int { return 100_000 + int(sequence%100) },
+			renditionCount: 1, encodings: map[media.Digest]*fec.Encoded{},
+		},
 		filterDownstream: func([]byte) bool { return true },
 		sentCounts:       map[wire.Type]int{}, sessionIDs: map[wire.SessionID]bool{},
+		upstreamBytes: map[PeerID]int{}, downstreamBytes: map[PeerID]int{},
 	}
 	for index := range 4 {
-		node := &fakeSteering{simulation: s, address: PeerID(100 + index)}
+		node := &testSteering{simulation: s, peer: PeerID(100 + index), firstParts: firstpart.NewSender(pacing.NewPacer(1e9), testEpoch)}
 		s.steering = append(s.steering, node)
-		s.config.Steering[index/2] = append(s.config.Steering[index/2], node.address)
+		s.config.Steering[index/2] = append(s.config.Steering[index/2], node.peer)
 	}
 	for index := range 3 {
-		s.edges = append(s.edges, &fakeEdge{simulation: s, peer: PeerID(index + 1), Candidate: wire.Candidate{
-			ID: wire.EdgeID(index + 1), Address: netip.MustParseAddrPort(fmt.Sprintf("198.51.100.%d:443", index+1)),
-		}})
+		s.edges = append(s.edges, newTestEdge(s, PeerID(index+1)))
 	}
 	return s
+}
+
+// runInEachMode runs test for a player of whole segments, and for players of parts with a fixed and an adjustable speed.
+func runInEachMode(t *testing.T, test func(t *testing.T, create func(seed uint64) *simulation)) {
+	for index, name := range []string{"whole segments", "parts", "parts and speed"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, func(seed uint64) *simulation {
+				s := newSimulation(t, seed)
+				s.config.PlaysParts, s.config.AdjustsSpeed = index > 0, index > 1
+				return s
+			})
+		})
+	}
 }
 
 func (s *simulation) setLink(class *netem.LinkClass) {
@@ -136,14 +165,14 @@ func (s *simulation) finish() {
 	var next uint64
 	lastTime := s.events[0].Time
 	for _, event := range s.events {
-		if event.Kind == EventAttached || event.Kind == EventUnreachable || event.Kind == EventJump {
+		if slices.Contains([]EventKind{EventAttached, EventUnreachable, EventJump, EventPart, EventTokenNeeded}, event.Kind) {
 			continue
 		}
 		if event.Time-lastTime >= 5*second {
 			s.t.Errorf("no event from %s to %s", lastTime, event.Time)
 		}
 		lastTime = event.Time
-		if event.Kind != EventSegment && event.Kind != EventSkip {
+		if event.Kind != EventSegment && event.Kind != EventSkip && event.Kind != EventEnd {
 			continue
 		}
 		if next != 0 && event.Sequence != next {
@@ -161,9 +190,17 @@ func (s *simulation) expectCounts(expected map[EventKind]int) {
 	s.t.Helper()
 	for kind, count := range expected {
 		if events := s.listEvents(kind); len(events) != count {
-			s.t.Errorf("got %d events of kind %d, expected %d: %+v", len(events), kind, count, events)
+			s.t.Errorf("got %d events of kind %d, expected %d:%s", len(events), kind, count, formatEvents(events))
 		}
 	}
+}
+
+func formatEvents(events []Event) (text string) {
+	for _, event := range events {
+		text += fmt.Sprintf("\n%s: kind %d, edge %d, sequence %d, plays at %s from %s after a stall of %s, error %v",
+			event.Time, event.Kind, event.Edge, event.Sequence, event.PlayAt, event.StartOffset, event.Stall, event.Err)
+	}
+	return text
 }
 
 func (s *simulation) getTotalStall() (total time.Duration) {
@@ -173,41 +210,39 @@ func (s *simulation) getTotalStall() (total time.Duration) {
 	return total
 }
 
-func (s *simulation) getNewestSequence(now time.Duration) uint64 {
-	return uint64(sort.Search(10_000, func(index int) bool { return s.getSaveTime(uint64(index+1)) > now }))
-}
-
-// getLongestLagExcess rebuilds the playhead from the events alone, and returns the
-// longest time for which it was over three segments behind. A frozen playhead counts only from frozenSince.
-func (s *simulation) getLongestLagExcess(since, frozenSince time.Duration) (longest time.Duration) {
-	const step = 10 * millisecond
-	var bufferEnd, bufferEndTime, excess time.Duration
-	events := s.events
-	for now := startTime; now < s.now; now += step {
-		for ; len(events) > 0 && events[0].Time <= now; events = events[1:] {
-			switch event := events[0]; {
-			case event.Kind == EventSegment || event.SkipReason == SkipGap:
-				bufferEnd, bufferEndTime = time.Duration(event.Sequence)*segmentDuration, event.PlayAt+event.Duration-event.StartOffset
-			case event.Kind == EventJump:
-				position := time.Duration(event.Sequence-1)*segmentDuration + event.StartOffset
-				bufferEnd = max(bufferEnd, position)
-				bufferEndTime = event.Time + bufferEnd - position
-			}
-		}
-		lag := time.Duration(s.getNewestSequence(now))*segmentDuration - bufferEnd + max(0, bufferEndTime-now)
-		if excess += step; bufferEnd == 0 || now < since || now < frozenSince && now >= bufferEndTime || lag <= 3*segmentDuration {
-			excess = 0
-		}
-		longest = max(longest, excess)
+// getLongestLagExcess returns the longest time for which the benchmark's checker finds the playhead
+// over three segments behind. A frozen playhead counts only from frozenSince.
+func (s *simulation) getLongestLagExcess(since, frozenSince time.Duration) time.Duration {
+	playback := checker.Playback{SegmentDuration: segmentDuration, End: s.now}
+	for _, segment := range s.listSegments(s.now) {
+		playback.Saves = append(playback.Saves, history.Save{Time: segment.SavedTime, Sequence: segment.Sequence})
 	}
-	return longest
+	kinds := map[EventKind]history.Kind{EventSegment: history.KindSegment, EventPart: history.KindPart, EventSkip: history.KindSkip, EventJump: history.KindJump}
+	for _, event := range s.events {
+		playback.Events = append(playback.Events, history.Event{
+			Kind: kinds[event.Kind], Time: event.Time, Sequence: event.Sequence, LastSequence: event.LastSequence, IsMissing: event.SkipReason == SkipGap,
+			StartOffset: event.StartOffset, PlayAt: event.PlayAt, Speed: event.Speed, Bitrate: event.Bitrate,
+			Length: event.Length, PartOffset: event.Offset, PartLength: len(event.Data),
+		})
+	}
+	return playback.MeasureLagExcess(since, frozenSince)
 }
 
-func (s *simulation) createSegment(sequence uint64) []byte {
-	return bytes.Repeat([]byte{byte(sequence)}, s.segmentLength+int(sequence))
+func (s *simulation) HandleEvent(event Event) {
+	if event.Kind == EventSegment || event.Kind == EventPart {
+		if !bytes.Equal(event.Data, createContent(event.Sequence, event.Length)[event.Offset:][:len(event.Data)]) {
+			s.t.Errorf("segment %d differs from the published one at offset %d", event.Sequence, event.Offset)
+		}
+		if event.Kind == EventSegment {
+			s.bufferCount--
+			event.Data = nil
+		}
+	}
+	s.events = append(s.events, event)
 }
 
 func (s *simulation) sendDownstream(from PeerID, datagram []byte) {
+	s.downstreamBytes[from] += len(datagram)
 	if !s.filterDownstream(datagram) {
 		return
 	}
@@ -222,35 +257,25 @@ func (s *simulation) SendDatagram(to PeerID, datagram []byte) {
 		s.t.Fatalf("viewer sent a datagram with header %+v, error %v", header, err)
 	}
 	s.sentCounts[header.Type]++
-	arrival, isDelivered := s.link.SendUpstream(s.now)
+	s.upstreamBytes[to] += len(datagram)
+	arrival, isDelivered := s.link.SendUpstreamPacket(s.now, len(datagram)+wire.IPOverhead)
 	if !isDelivered {
 		return
 	}
 	datagram = slices.Clone(datagram)
 	for _, node := range s.steering {
-		if node.address == to {
+		if node.peer == to {
 			s.scheduleEvent(arrival+node.extraDelay, func() { node.handleJoin(datagram) })
 		}
 	}
 	for _, edge := range s.edges {
 		if edge.peer == to {
-			s.scheduleEvent(arrival, func() { edge.handleDatagram(header, datagram) })
+			s.scheduleEvent(arrival, func() { edge.handleDatagram(datagram) })
 		}
 	}
 }
 
 func (s *simulation) ResolveEdge(candidate *wire.Candidate) PeerID { return PeerID(candidate.ID) }
-
-func (s *simulation) HandleEvent(event Event) {
-	if event.Kind == EventSegment {
-		if !bytes.Equal(event.Data, s.createSegment(event.Sequence)) {
-			s.t.Errorf("segment %d differs from the published one", event.Sequence)
-		}
-		s.bufferCount--
-		event.Data = nil
-	}
-	s.events = append(s.events, event)
-}
 
 func (s *simulation) AcquireBuffer(length int) []byte {
 	s.bufferCount++

@@ -44,15 +44,18 @@ type connection struct {
 
 	// The remaining fields outlast a playback.
 
-	token tokenState
-	proof addressProof
+	// rebalanceTime is from when the viewer may be rebalanced again.
+	rebalanceTime time.Duration
+	token         tokenState
+	proof         addressProof
 	// roundTrip is measured by the latest join, and link by the latest edge.
 	roundTrip time.Duration
 	link      wire.Link
 	// homeRegion indexes Config.Steering; it is -1 until a region is chosen by round-trip time.
-	homeRegion   int
-	random       rand.PCG
-	isStreamPath bool
+	homeRegion       int
+	chosenRegionName string
+	random           rand.PCG
+	isStreamPath     bool
 }
 
 // NewViewer validates config and returns a viewer that is idle until Start or Prepare.
@@ -66,7 +69,7 @@ func NewViewer(config Config, host Host) (*Viewer, error) {
 	}
 	v := &Viewer{host: host, config: config, receiver: receiver.New(host, config.ComputeDigest)}
 	v.token = tokenState{credential: credential, expiryTime: NoDeadline, requestTime: NoDeadline, retryDelay: minTokenRetryDelay}
-	v.roundTrip, v.search.unreachableTime = initialRoundTrip, NoDeadline
+	v.roundTrip, v.search.unreachableTime, v.rebalanceTime = initialRoundTrip, NoDeadline, immediately
 	if config.ChooseRegionByRTT && len(config.Steering) > 1 {
 		v.homeRegion = -1
 	}

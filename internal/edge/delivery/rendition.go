@@ -30,7 +30,9 @@ const (
 func computeWireBytes(length, loss float64) float64 {
 	symbolCount := length/fec.MaxSymbolSize + 1
 	sourceBytes := length + symbolCount*(wire.IPOverhead+wire.SymbolOverhead)
-	surplusCount := math.Sqrt(min(symbolCount, 4*fec.MaxSourceCount) * loss)
+	// Each block of the tail has its own surplus.
+	blockCount := float64(fec.NewLayout(int(max(length, 1))).GetPartCount())
+	surplusCount := math.Sqrt(min(blockCount*symbolCount, 4*fec.MaxSourceCount) * loss)
 	return sourceBytes/(1-loss) + surplusCount*sourceBytes/symbolCount + controlBytesPerSegment
 }
 

@@ -14,6 +14,9 @@ const (
 	spreadPerUtilization = 1.25
 	// shortTransferDuration is a first transfer short enough that the second can wait for its report.
 	shortTransferDuration = 0.1
+	// backlogDelay holds back a segment that is saved too late to play. A backlog usually follows, over which
+	// the viewer skips, and sending all of it would use up the allowance that then refills the buffer.
+	backlogDelay = 0.25
 	// joinAdvantage ranks a first segment ahead of every transfer but those that have used this much of their reserve.
 	joinAdvantage = 0.2
 
@@ -138,6 +141,9 @@ func (s *session) predictStartTime(recent []*Segment) time.Duration {
 		savedTime = newest.SavedTime + newest.TargetDuration
 	} else if segment := findRecent(recent, s.sendSequence); segment != nil {
 		savedTime = segment.SavedTime
+		if s.phase == phasePlaying && !s.isReplay && savedTime-segment.DueTime > scaleDuration(segment.TargetDuration, maxLead) {
+			savedTime += scaleDuration(segment.TargetDuration, backlogDelay)
+		}
 	}
 	if s.phase == phaseAdmitted {
 		return savedTime

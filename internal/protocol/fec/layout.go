@@ -17,8 +17,8 @@ const (
 	// minSymbolSize keeps a symbol datagram longer than an announcement, which the
 	// edge appends to a burst as its last and shorter UDP GSO segment.
 	minSymbolSize = 256
-	// minPartSymbolCount keeps a segment that takes one short burst from being divided, and so repaired, in parts.
-	minPartSymbolCount = 2
+	// minPartSymbolCount keeps a segment that takes one burst from being divided, and so repaired, in parts.
+	minPartSymbolCount = 8
 	// symbolAlignment is the step of the library's vector kernels.
 	symbolAlignment = 64
 )
