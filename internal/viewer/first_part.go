@@ -14,17 +14,17 @@ const (
 	paddedCopyInterval = 4 * time.Millisecond
 	// maxPaddedCopyCount is enough for a part of 36 kB with its repair.
 	maxPaddedCopyCount = 15
-	// symbolsPerPaddedCopy allows for the replies among the symbols.
-	symbolsPerPaddedCopy = 2.8
-	// expectedArrivalShare of those symbols arrives at 8% loss in each direction.
-	expectedArrivalShare = 0.85
+	// expectedSymbolsPerCopy allows for the replies among the symbols, and for 8% loss in each direction.
+	expectedSymbolsPerCopy = 2.4
 	// minRequestedSymbolCount is what the edge is asked to add to an incomplete first part in any case.
 	minRequestedSymbolCount = 2
 )
 
 // padding schedules the padded copies of one request. The zero value sends none.
 type padding struct {
-	dueTime                   time.Duration
+	dueTime time.Duration
+	// lastSendTime is that of the latest padded copy, if sentCount is not 0.
+	lastSendTime              time.Duration
 	sentCount, remainingCount int
 }
 
@@ -41,7 +41,16 @@ func (p *padding) takeCopy(now time.Duration) int {
 		return 0
 	}
 	p.dueTime, p.sentCount, p.remainingCount = now+paddedCopyInterval, p.sentCount+1, p.remainingCount-1
+	p.lastSendTime = now
 	return wire.MaxDatagramSize
+}
+
+// countUnanswered returns the number of padded copies whose symbols are still due at now.
+func (p *padding) countUnanswered(now, roundTrip time.Duration) int {
+	if remaining := p.lastSendTime + roundTrip - now; p.sentCount > 0 && remaining >= 0 {
+		return min(p.sentCount, int(remaining/paddedCopyInterval)+1)
+	}
+	return 0
 }
 
 // addressProof is the viewer's latest ticket, with which steering sends a whole first part for one small request.
@@ -80,15 +89,17 @@ func (v *Viewer) acceptFirstPart(now time.Duration, sealed []byte) {
 
 // describeHeldSymbols tells an edge which symbols of the next segment it need not send:
 // those that the viewer has, and those that steering has probably sent.
-func (v *Viewer) describeHeldSymbols(attach *wire.Attach, memory *scratch) {
+func (v *Viewer) describeHeldSymbols(now time.Duration, attach *wire.Attach, memory *scratch) {
 	segment := v.receiver.Find(v.playhead.nextSequence)
 	if segment == nil || segment.Length == 0 {
 		return
 	}
 	attach.HeldTag, attach.Missing = segment.Tag, segment.AppendMissingCounts(memory.missing[0][:0])
 	sourceCount := fec.NewLayout(segment.Length).GetSourceCount(0)
-	sentCount := min(symbolsPerPaddedCopy*float64(v.attempt.padding.sentCount), float64(wire.GetFirstPartSymbolLimit(sourceCount)))
-	attach.Missing[0] = min(attach.Missing[0], uint8(max(sourceCount-int(expectedArrivalShare*sentCount), minRequestedSymbolCount)))
+	missingCount := int(attach.Missing[0])
+	dueCount := min(expectedSymbolsPerCopy*float64(v.attempt.padding.countUnanswered(now, v.roundTrip)),
+		float64(wire.GetFirstPartSymbolLimit(sourceCount)-(sourceCount-missingCount)))
+	attach.Missing[0] = uint8(min(missingCount, max(missingCount-int(dueCount), minRequestedSymbolCount)))
 }
 
 // canStartEarly reports whether an edge that has not answered yet can send the second part before the first has played.

@@ -55,6 +55,7 @@ func (e *Engine) serveSession(now time.Duration, s *session) {
 	if t := s.findSendable(); t != nil && !s.controller.IsWindowFull() {
 		if s.getSendTime() <= now {
 			e.sendBurst(now, s, t)
+			t.queueDeferredRepair()
 		}
 	} else if s.hasOpenTransfer() && s.reminderTime <= now {
 		e.repeatAnnouncements(now, s)

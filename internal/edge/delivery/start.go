@@ -29,6 +29,8 @@ const (
 	// A block that lacks maxRemainder symbols is sent whole, which costs less to decode. For one that lacks
 	// fewer, the edge starts between remainderOffset and twice that many symbols into the repair.
 	maxRemainder, remainderOffset = 48, 32
+	// deferredRoundCount is the repair symbols per block in one round. Short rounds complete the last block sooner.
+	deferredRoundCount = 2
 	// maxSeekCount bounds the entries read to find a replay's start on a timeline with uneven durations.
 	maxSeekCount = 8
 	// maxResumeLead is how far beyond the live point a viewer may resume. One that lost contact while the
@@ -59,6 +61,8 @@ type startRequest struct {
 	// missing holds the symbols that each block lacks, if the viewer has others with heldTag.
 	missing []uint8
 	heldTag wire.SegmentTag
+	// slowRate is a rate that few links of the viewer's network are below.
+	slowRate float64
 }
 
 // getRemainder returns how many symbols of a block the viewer needs, and the index of the first to send. r may be nil.
@@ -75,7 +79,7 @@ func (r *startRequest) getRemainder(encoding *fec.Encoded, block int, id wire.Se
 // chooseFirstSequence sets where s starts, and returns false if that is before the timeline.
 func (s *session) chooseFirstSequence(now time.Duration, attach *wire.Attach, prior congestion.Prior) bool {
 	recent := s.channel.ListRecent()
-	newest, start := getNewest(recent), &startRequest{missing: slices.Clone(attach.Missing), heldTag: attach.HeldTag}
+	newest, start := getNewest(recent), &startRequest{missing: slices.Clone(attach.Missing), heldTag: attach.HeldTag, slowRate: prior.SlowRate}
 	switch {
 	case attach.NextSequence != 0:
 		s.sendSequence = attach.NextSequence
@@ -230,4 +234,30 @@ func (e *Engine) waitForFetch(now time.Duration, s *session) {
 	}
 	s.fetchRetryTime = now + fetchRetryInterval
 	e.fetchWaiters.addSession(s)
+}
+
+// planDeferredRepair reports whether the repair of a join's first transfer follows all its source symbols. Repair
+// that a viewer does not need then delays nothing. It is not deferred if that could delay the second part past its time.
+func (e *Engine) planDeferredRepair(s *session, t *transfer) bool {
+	layout := t.encoding.GetLayout()
+	if s.phase != phaseAdmitted || s.isMove || layout.GetBlockCount() != wire.MaxPartCount ||
+		s.playsParts && 8*float64(layout.GetSegmentLength()) > s.start.slowRate*(s.segmentDuration/wire.MaxPartCount).Seconds() {
+		return false
+	}
+	t.deferredCount = uint8(computeRepairCount(e.shared.Settings.Load().Repair, layout.GetSourceCount(0), s.controller.GetLoss(), true, true))
+	return true
+}
+
+// queueDeferredRepair makes the next few repair symbols of each block due, once all others are sent.
+func (t *transfer) queueDeferredRepair() {
+	if t.pendingCount > 0 || t.deferredCount == 0 {
+		return
+	}
+	count := min(t.deferredCount, deferredRoundCount)
+	t.deferredCount -= count
+	for index := range t.blocks {
+		if !t.blocks[index].isDecoded {
+			t.addPending(index, int(count))
+		}
+	}
 }

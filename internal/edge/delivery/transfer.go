@@ -25,7 +25,9 @@ type transfer struct {
 	grantEndTime time.Duration
 	// pendingCount is the sum of the blocks' pendingCount.
 	pendingCount int32
-	id           wire.TransferID
+	// deferredCount is the repair that each block gets after the source symbols of all blocks.
+	deferredCount uint8
+	id            wire.TransferID
 	// firstRendition is the one that was granted, before any replacement.
 	rendition, firstRendition uint8
 	// isAnnounced is set once the viewer confirms the announcement.
@@ -36,6 +38,7 @@ type blockState struct {
 	// pendingCount symbols are due. The next has index sentCount, which wraps to the source symbols when repair runs out.
 	pendingCount, sentCount uint16
 	lastPacket              congestion.PacketRecord
+	isDecoded               bool
 }
 
 func (s *session) getSlot(sequence uint64) *transfer {
@@ -59,10 +62,16 @@ func (e *Engine) openTransfer(now time.Duration, s *session, sequence uint64, se
 	layout := encoding.GetLayout()
 	t.blocks = slices.Grow(t.blocks, layout.GetBlockCount())[:layout.GetBlockCount()]
 	clear(t.blocks)
+	defersRepair := e.planDeferredRepair(s, t)
 	for index := range slices.Backward(t.blocks) {
 		neededCount, firstIndex := s.start.getRemainder(encoding, index, s.id)
 		t.blocks[index].sentCount = uint16(firstIndex)
-		e.queueSymbols(s, t, index, neededCount)
+		if defersRepair && index > 0 {
+			t.addPending(index, neededCount)
+		} else {
+			e.queueSymbols(s, t, index, neededCount)
+		}
+		t.blocks[index].isDecoded = neededCount < layout.GetSourceCount(index)/4
 	}
 	return t
 }
@@ -86,7 +95,11 @@ func (e *Engine) queueSymbols(s *session, t *transfer, blockIndex, neededCount i
 	pendingBytes := float64(t.pendingCount) * float64(wire.GetSymbolWireSize(t.encoding.GetLayout().GetSymbolSize()))
 	isTail := s.controller.GetSendDuration(pendingBytes) < s.controller.GetRTT()+linkmeter.ReportInterval ||
 		s.phase != phasePlaying && s.playsParts && !s.isMove && blockIndex == 0
-	count := neededCount + computeRepairCount(e.shared.Settings.Load().Repair, neededCount, s.controller.GetLoss(), isTail, s.phase != phasePlaying)
+	count := neededCount + computeRepairCount(e.shared.Settings.Load().Repair, neededCount, s.controller.GetLoss(), isTail, s.phase != phasePlaying && t.deferredCount == 0)
+	t.addPending(blockIndex, count)
+}
+
+func (t *transfer) addPending(blockIndex, count int) {
 	t.blocks[blockIndex].pendingCount += uint16(count)
 	t.pendingCount += int32(count)
 }
@@ -100,6 +113,7 @@ func (e *Engine) applyMissing(now time.Duration, s *session, t *transfer, missin
 		block := &t.blocks[index]
 		neededCount := min(int(missing[index]), layout.GetSourceCount(index))
 		missingCount += neededCount
+		block.isDecoded = neededCount == 0
 		if neededCount == 0 {
 			t.pendingCount -= int32(block.pendingCount)
 			block.pendingCount = 0

@@ -24,8 +24,8 @@ const (
 )
 
 // GetFirstPartSymbolLimit returns the most symbols that steering sends of a first part with sourceCount source symbols.
-// The repair covers 8% of lost requests and 8% of lost symbols.
-func GetFirstPartSymbolLimit(sourceCount int) int { return sourceCount + sourceCount/4 + 2 }
+// The repair covers typical loss. More would delay the edge's symbols on a slow link.
+func GetFirstPartSymbolLimit(sourceCount int) int { return sourceCount + sourceCount/8 + 1 }
 
 // EdgeID identifies an edge in every region and across restarts.
 type EdgeID uint64
