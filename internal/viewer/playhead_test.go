@@ -191,7 +191,7 @@ func TestCorruptSegmentIsFetchedAgainAndReportedIfItRepeats(t *testing.T) {
 			var symbol wire.Symbol
 			_ = symbol.Parse(datagram)
 			symbol.Payload[100] ^= 1
-			authenticator := wire.NewSymbolAuthenticator(s.edges[0].sessions[0].announcement.Key)
+			authenticator := wire.NewSymbolAuthenticator(testTicketCipher.DeriveSegmentKey(s.segments[47].Renditions[0].Digest))
 			authenticator.Seal(symbol.Datagram, int(symbol.Block), int(symbol.Index))
 		}
 		return true

@@ -11,7 +11,7 @@ const (
 	fixedRepairShare = 0.2
 	// A block may need another round of repair with urgentFailure probability
 	// before the viewer's first segment, and with routineFailure afterwards.
-	urgentFailure, routineFailure = 0.001, 0.15
+	urgentFailure, routineFailure = 0.001, 0.25
 )
 
 // computeRepairCount returns the repair symbols that accompany sourceCount

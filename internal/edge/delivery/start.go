@@ -61,8 +61,8 @@ type startRequest struct {
 	// missing holds the symbols that each block lacks, if the viewer has others with heldTag.
 	missing []uint8
 	heldTag wire.SegmentTag
-	// slowRate is a rate that few links of the viewer's network are below.
-	slowRate float64
+	// prior describes the links of the viewer's network.
+	prior congestion.Prior
 }
 
 // getRemainder returns how many symbols of a block the viewer needs, and the index of the first to send. r may be nil.
@@ -79,7 +79,7 @@ func (r *startRequest) getRemainder(encoding *fec.Encoded, block int, id wire.Se
 // chooseFirstSequence sets where s starts, and returns false if that is before the timeline.
 func (s *session) chooseFirstSequence(now time.Duration, attach *wire.Attach, prior congestion.Prior) bool {
 	recent := s.channel.ListRecent()
-	newest, start := getNewest(recent), &startRequest{missing: slices.Clone(attach.Missing), heldTag: attach.HeldTag, slowRate: prior.SlowRate}
+	newest, start := getNewest(recent), &startRequest{missing: slices.Clone(attach.Missing), heldTag: attach.HeldTag, prior: prior}
 	switch {
 	case attach.NextSequence != 0:
 		s.sendSequence = attach.NextSequence
@@ -237,11 +237,12 @@ func (e *Engine) waitForFetch(now time.Duration, s *session) {
 }
 
 // planDeferredRepair reports whether the repair of a join's first transfer follows all its source symbols. Repair
-// that a viewer does not need then delays nothing. It is not deferred if that could delay the second part past its time.
+// that a viewer does not need then delays nothing. It is not deferred if that could delay the second part past its time,
+// nor where queues are shallow, because an overflow takes many symbols from one block.
 func (e *Engine) planDeferredRepair(s *session, t *transfer) bool {
 	layout := t.encoding.GetLayout()
-	if s.phase != phaseAdmitted || s.isMove || layout.GetBlockCount() != wire.MaxPartCount ||
-		s.playsParts && 8*float64(layout.GetSegmentLength()) > s.start.slowRate*(s.segmentDuration/wire.MaxPartCount).Seconds() {
+	if s.phase != phaseAdmitted || s.isMove || layout.GetBlockCount() != wire.MaxPartCount || s.start.prior.BurstLimit < congestion.MaxBurstCount ||
+		s.playsParts && 8*float64(layout.GetSegmentLength()) > s.start.prior.SlowRate*(s.segmentDuration/wire.MaxPartCount).Seconds() {
 		return false
 	}
 	t.deferredCount = uint8(computeRepairCount(e.shared.Settings.Load().Repair, layout.GetSourceCount(0), s.controller.GetLoss(), true, true))

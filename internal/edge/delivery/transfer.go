@@ -38,7 +38,8 @@ type blockState struct {
 	// pendingCount symbols are due. The next has index sentCount, which wraps to the source symbols when repair runs out.
 	pendingCount, sentCount uint16
 	lastPacket              congestion.PacketRecord
-	isDecoded               bool
+	// isDecoded is set if the viewer has the block, or most of it from steering.
+	isDecoded bool
 }
 
 func (s *session) getSlot(sequence uint64) *transfer {
@@ -118,6 +119,7 @@ func (e *Engine) applyMissing(now time.Duration, s *session, t *transfer, missin
 			t.pendingCount -= int32(block.pendingCount)
 			block.pendingCount = 0
 		} else if block.pendingCount == 0 && s.needsRepairAfter(now, block.lastPacket) {
+			t.deferredCount = 0
 			e.queueSymbols(s, t, index, neededCount)
 		}
 	}
