@@ -8,7 +8,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/bolero-sports/spillway/internal/config"
-	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
 // Without a hint, a client network is an address prefix of the longest length that BGP routes globally.
@@ -30,22 +29,18 @@ func computeNetworkID(hint string, address netip.Addr) uint32 {
 	return uint32(xxhash.Sum64(octets[:length]))
 }
 
-// regionIndex finds a viewer's home region, and the region of an edge.
+// regionIndex finds a viewer's home region.
 type regionIndex struct {
 	byLowerCaseName map[string]string
 	byPrefix        map[netip.Prefix]string
-	byEdgeID        map[wire.EdgeID]string
 	// prefixLengths holds the distinct lengths in byPrefix, longest first.
 	prefixLengths []int
 }
 
 func newRegionIndex(regions []config.Region) *regionIndex {
-	index := &regionIndex{byLowerCaseName: map[string]string{}, byPrefix: map[netip.Prefix]string{}, byEdgeID: map[wire.EdgeID]string{}}
+	index := &regionIndex{byLowerCaseName: map[string]string{}, byPrefix: map[netip.Prefix]string{}}
 	for _, region := range regions {
 		index.byLowerCaseName[strings.ToLower(region.Name)] = region.Name
-		for _, edge := range region.Edges {
-			index.byEdgeID[wire.ComputeEdgeID(edge.Name)] = region.Name
-		}
 		for _, prefix := range region.ClientPrefixes {
 			index.byPrefix[prefix.Masked()] = region.Name
 			index.prefixLengths = append(index.prefixLengths, prefix.Bits())

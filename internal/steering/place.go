@@ -13,7 +13,7 @@ import (
 // placeViewer sets h.ticket and h.candidates. Without candidates, it returns the time
 // after which to retry, or 0 if a viewer that asks with wire.ReasonRebalance should stay.
 func (h *joinHandler) placeViewer(now time.Time, requestID uint64, join *wire.JoinRequest, address netip.Addr) time.Duration {
-	s, regions := h.server, h.server.regions.Load()
+	s := h.server
 	request := placement.Request{
 		ID:          requestID,
 		Channel:     join.Channel,
@@ -23,12 +23,9 @@ func (h *joinHandler) placeViewer(now time.Time, requestID uint64, join *wire.Jo
 		Reason:      join.Reason,
 		CurrentEdge: join.CurrentEdge,
 	}
-	home := cmp.Or(regions.findHomeRegion(join.RegionHint, address), s.env.Region)
+	home := cmp.Or(s.regions.Load().findHomeRegion(join.RegionHint, address), s.env.Region)
 	if home != s.env.Region {
 		request.HomeRegion = home
-	}
-	if join.Reason == wire.ReasonRebalance {
-		request.CurrentRegion = regions.byEdgeID[join.CurrentEdge]
 	}
 	s.mutex.Lock()
 	decision := s.placer.Place(now.Sub(s.startTime), &request)

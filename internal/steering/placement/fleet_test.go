@@ -203,6 +203,20 @@ func TestNoViewerIsRebalancedSoonAfterAnEdgeDies(t *testing.T) {
 	}
 }
 
+func TestViewersReturnFromAnEdgeThatTheirHomeDoesNotKnow(t *testing.T) {
+	s := newFleet(1, slices.Repeat([][]int64{repeatCapacity(2, 3000)}, 6)...)
+	home, far := s.regions[0], s.regions[5]
+	s.runFor(20 * time.Second)
+	added := s.addEdge(far, 3000)
+	for range 50 {
+		viewer := &simulatedViewer{region: home, home: home, demand: 5 * megabit}
+		s.attachViewer(viewer, []wire.Candidate{{ID: wire.ComputeEdgeID(added.report.Name)}}, 0)
+	}
+	if s.runFor(40 * time.Second); countViewers(home.edges...) != 50 {
+		t.Errorf("%d viewers have returned, expected 50", countViewers(home.edges...))
+	}
+}
+
 func TestViewersLeaveAnEdgeWithWorsePaths(t *testing.T) {
 	runOnSeeds(t, func(t *testing.T, seed uint64) {
 		s := newFleet(seed, repeatCapacity(8, 3000))

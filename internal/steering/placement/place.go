@@ -30,9 +30,8 @@ type Request struct {
 	// Excluded lists edges that failed the viewer, most recent last.
 	Excluded []wire.EdgeID
 	Reason   wire.JoinReason
-	// CurrentEdge serves a viewer that asks with wire.ReasonRebalance. CurrentRegion is its region, if known.
-	CurrentEdge   wire.EdgeID
-	CurrentRegion string
+	// CurrentEdge serves a viewer that asks with wire.ReasonRebalance.
+	CurrentEdge wire.EdgeID
 }
 
 // Decision is the answer to a Request: candidates, or else a time to retry.

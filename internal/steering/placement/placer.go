@@ -30,6 +30,8 @@ type Placer struct {
 	massFailureEndTime time.Duration
 	// remotes is in ascending order of RTT.
 	remotes []*remoteRegion
+	// searchEndTime ends the fetches from all regions that follow a request from an unknown edge.
+	searchEndTime time.Duration
 	// stream is this node's own timeline.
 	stream   streamState
 	progress streamProgress

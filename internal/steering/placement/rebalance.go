@@ -78,9 +78,6 @@ func (c regionChoice) chooseBetterEdges(decision *Decision) {
 		return
 	}
 	current := source.edgesByID[c.request.CurrentEdge]
-	if current == nil {
-		return
-	}
 	tryPool := func(target *pool) {
 		if decision.edgeCount == 0 && target.room >= 1 {
 			c.addCandidates(c.now, target, c.request, decision, wire.MaxCandidateCount)
@@ -103,11 +100,17 @@ func (c regionChoice) chooseBetterEdges(decision *Decision) {
 }
 
 // findSource returns the region of the viewer's edge, or nil until its summary is recent enough.
+// Only summaries tell the region, because a node's configuration need not list the edges of other regions.
 func (c regionChoice) findSource() *pool {
-	source := c.findRemote(c.request.CurrentRegion)
-	if source == nil {
+	if c.local.edgesByID[c.request.CurrentEdge] != nil {
 		return c.local
 	}
+	index := slices.IndexFunc(c.remotes, func(r *remoteRegion) bool { return r.pool.edgesByID[c.request.CurrentEdge] != nil })
+	if index < 0 {
+		c.searchEndTime = c.now + busySummaryInterval
+		return nil
+	}
+	source := c.remotes[index]
 	source.sourceEndTime = c.now + interestTimeout
 	if !source.isFresh(c.now) || c.now-source.summaryTime > maxSourceSummaryAge {
 		return nil

@@ -136,6 +136,9 @@ func (p *Placer) listDueSummaries(now time.Duration) (requests []SummaryRequest)
 		if r.isWitness && p.isHeartbeatOverdue(now) {
 			fetchIfDue(r, min(busySummaryInterval, now-p.stream.heartbeatTime-loadreport.OverdueAge+1))
 		}
+		if now < p.searchEndTime {
+			fetchIfDue(r, fullSummaryInterval)
+		}
 		if now < r.sourceEndTime {
 			fetchIfDue(r, sourceSummaryInterval)
 		}

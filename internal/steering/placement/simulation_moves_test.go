@@ -83,7 +83,7 @@ func (s *simulation) startMove(viewer *simulatedViewer, reason wire.JoinReason) 
 		return
 	}
 	request, edgeID := &viewer.request, wire.ComputeEdgeID(viewer.edge.report.Name)
-	request.Reason, request.CurrentEdge, request.CurrentRegion, request.Excluded = reason, edgeID, viewer.edge.region.name, nil
+	request.Reason, request.CurrentEdge, request.Excluded = reason, edgeID, nil
 	if reason == wire.ReasonLeave {
 		request.Excluded = []wire.EdgeID{edgeID}
 	}
