@@ -37,7 +37,7 @@ const (
 const (
 	// minRetryAfter is doubled at random, so that refused viewers do not return together.
 	minRetryAfter = 2 * time.Second
-	sweepInterval = 200 * time.Millisecond
+	sweepInterval = 300 * time.Millisecond
 )
 
 // Edge is what a Handler needs from its edge. The methods are safe for concurrent use.

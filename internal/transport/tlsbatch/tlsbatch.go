@@ -41,6 +41,9 @@ type connectionKey struct{}
 
 // AttachConnection is the ConnContext of a server that listens on the result of NewListener.
 func AttachConnection(ctx context.Context, connection net.Conn) context.Context {
+	if records, ok := connection.(*recordConnection); ok {
+		connection = records.Conn
+	}
 	return context.WithValue(ctx, connectionKey{}, connection.(*tls.Conn).NetConn())
 }
 
@@ -68,6 +71,8 @@ type batchConnection struct {
 	// mutex orders the handler's writes with the alerts that TLS sends from other goroutines.
 	mutex sync.Mutex
 	batch []byte // nil outside batchWrites
+	// records is nil unless the listener is from NewFullRecordListener.
+	records *recordConnection
 }
 
 func (c *batchConnection) Write(data []byte) (int, error) {
@@ -88,7 +93,12 @@ func (c *batchConnection) batchWrites(write func() error) error {
 	c.batch = buffer[:0]
 	c.mutex.Unlock()
 
-	err := write()
+	var err error
+	if c.records != nil {
+		err = c.records.joinWrites(write)
+	} else {
+		err = write()
+	}
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -2,10 +2,12 @@ package tlsbatch
 
 import (
 	"bytes"
+	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -52,5 +54,30 @@ func TestManyRecordsTakeOneWrite(t *testing.T) {
 	body := testutil.RequireValue(io.ReadAll(response.Body))
 	if writeCount := <-writeCounts; writeCount != 1 || !bytes.Equal(body, expected) {
 		t.Errorf("got %d bytes in %d writes, expected the %d bytes of the response in 1", len(body), writeCount, len(expected))
+	}
+}
+
+func TestHeaderSharesAFullRecordWithTheBody(t *testing.T) {
+	certified := httptest.NewTLSServer(nil)
+	defer certified.Close()
+	for _, bodyLength := range []int{1, recordLength - 100, recordLength, 5 * recordLength} {
+		expected := bytes.Repeat([]byte("x"), bodyLength)
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			writer.Header().Set("Content-Length", strconv.Itoa(bodyLength))
+			testutil.RequireSuccess(t, Write(writer, request, expected))
+		}))
+		server.Listener, server.Config.ConnContext = NewFullRecordListener(server.Listener, certified.TLS), AttachConnection
+		server.Start()
+		defer server.Close()
+		connection := testutil.RequireValue(tls.Dial("tcp", server.Listener.Addr().String(), certified.Client().Transport.(*http.Transport).TLSClientConfig))
+		defer connection.Close()
+		testutil.RequireValue(io.WriteString(connection, "GET / HTTP/1.0\r\n\r\n"))
+		// A read returns at most one record.
+		record := make([]byte, 2*recordLength)
+		record = record[:testutil.RequireValue(connection.Read(record))]
+		response := slices.Concat(record, testutil.RequireValue(io.ReadAll(connection)))
+		if _, body, _ := bytes.Cut(response, []byte("\r\n\r\n")); len(record) != min(len(response), recordLength) || !bytes.Equal(body, expected) {
+			t.Errorf("a body of %d bytes arrived as %d, with a first record of %d of the response's %d", bodyLength, len(body), len(record), len(response))
+		}
 	}
 }

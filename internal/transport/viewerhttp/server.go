@@ -97,7 +97,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	listener = &viewerListener{Listener: connlimit.NewFairListener(listener, options.MaxConnectionCount), options: options}
-	if err := server.Serve(tlsbatch.NewListener(listener, tlsConfig)); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(tlsbatch.NewFullRecordListener(listener, tlsConfig)); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve HTTPS viewers: %w", err)
 	}
 	return nil
