@@ -4,12 +4,9 @@ package edge
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
-	"net/netip"
 	"runtime"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -22,6 +19,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/transport/dualstack"
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
 	"github.com/bolero-sports/spillway/internal/transport/udp"
 )
@@ -35,18 +33,18 @@ const (
 
 // server is one running edge.
 type server struct {
-	env           *node.Environment
-	viewerAddress netip.AddrPort
-	relay         *relay.Relay
-	catalog       *catalog
-	shared        *delivery.Shared
-	workers       []*worker
-	https         *httpsService
-	browsers      *browserService
-	departure     lockedPolicy
-	statistics    statistics
-	sessionLog    *sessionLog
-	joinSeconds   prometheus.Histogram
+	env         *node.Environment
+	sockets     *dualstack.ViewerSockets
+	relay       *relay.Relay
+	catalog     *catalog
+	shared      *delivery.Shared
+	workers     []*worker
+	https       *httpsService
+	browsers    *browserService
+	departure   lockedPolicy
+	statistics  statistics
+	sessionLog  *sessionLog
+	joinSeconds prometheus.Histogram
 	// processorMeter and processorEstimator belong to superviseWorkers.
 	processorMeter     processorMeter
 	processorEstimator admission.ProcessorEstimator
@@ -96,9 +94,6 @@ func newServer(env *node.Environment) (*server, error) {
 	entry := env.GetNode()
 	s := &server{env: env, processorMeter: newProcessorMeter(), reportTrigger: make(chan struct{}, 1)}
 	var err error
-	if s.viewerAddress, err = udp.ResolveAddress(entry.ViewerAddress); err != nil {
-		return nil, fmt.Errorf("viewer_address: %w", err)
-	}
 	if s.relay, err = relay.NewForEdge(env); err != nil {
 		return nil, err
 	}
@@ -147,19 +142,16 @@ func (s *server) applyConfig(deployment *config.Config) error {
 }
 
 func (s *server) createWorkers(entry config.Node) error {
-	address, err := udp.ResolveAddress(entry.ViewerListenAddress)
-	if err != nil {
-		return fmt.Errorf("viewer_listen_address: %w", err)
-	}
 	workerCount := s.env.GetConfig().Edge.Workers
 	if workerCount == 0 {
 		workerCount = min(int(math.Ceil(float64(entry.Capacity)/capacityPerWorker)), runtime.GOMAXPROCS(0))
 	}
-	sockets, err := s.listenForViewers(address, workerCount)
-	if err != nil {
+	options := udp.Options{ReceiveBufferSize: socketBufferSize, SendBufferSize: socketBufferSize, SendErrors: true, Logger: s.env.Logger}
+	var err error
+	if s.sockets, err = dualstack.ListenForViewers(context.Background(), entry.ViewerAddress, entry.ViewerListenAddress, workerCount, options); err != nil {
 		return err
 	}
-	for _, socket := range sockets {
+	for _, socket := range s.sockets.ListSockets() {
 		sender := socket.NewSender()
 		if err := sender.SetMethod(udp.SendMethod(s.env.GetConfig().Edge.SendMethod)); err != nil {
 			s.env.Logger.Warn("edge.send_method is not available; the worker copies each burst", "error", err)
@@ -167,17 +159,4 @@ func (s *server) createWorkers(entry config.Node) error {
 		s.workers = append(s.workers, newWorker(socket, sender, s.shared))
 	}
 	return nil
-}
-
-// listenForViewers replaces a wildcard by the viewer address, unless the machine lacks that address, as behind a NAT.
-// Viewers accept datagrams only from there, and on a wildcard the routing table would choose the source.
-func (s *server) listenForViewers(address netip.AddrPort, socketCount int) ([]*udp.Socket, error) {
-	options := udp.Options{ReceiveBufferSize: socketBufferSize, SendBufferSize: socketBufferSize, SendErrors: true, Logger: s.env.Logger}
-	if address.Addr().IsUnspecified() {
-		sockets, err := udp.ListenGroup(netip.AddrPortFrom(s.viewerAddress.Addr(), address.Port()), socketCount, options)
-		if !errors.Is(err, syscall.EADDRNOTAVAIL) {
-			return sockets, err
-		}
-	}
-	return udp.ListenGroup(address, socketCount, options)
 }

@@ -80,7 +80,7 @@ func (s *server) closeStatisticsPeriod(now time.Time) {
 func (s *server) buildReport() loadreport.Report {
 	load, timeline := s.shared.Ledger.GetLoad(), s.relay.GetStatus()
 	report := loadreport.Report{
-		Name: s.env.Name, Address: s.viewerAddress, HTTPSHost: s.env.GetNode().ViewerAddress,
+		Name: s.env.Name, Address: s.sockets.Address, IPv6Address: s.sockets.IPv6Address, HTTPSHost: s.env.GetNode().ViewerAddress,
 		Capacity: max(int64(load.Capacity), 1), Demand: int64(load.Demand), MeanDemand: int64(load.MeanDemand),
 		FloorLoad: int64(load.Floor), FloorCapacity: int64(load.FloorCapacity),
 		ViewerCount: load.ViewerCount, MaxViewers: load.MaxViewers, RenditionViewerCounts: load.RenditionViewerCounts,

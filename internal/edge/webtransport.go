@@ -10,10 +10,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/transport/tunnel"
-	"github.com/bolero-sports/spillway/internal/transport/udp"
 	"github.com/bolero-sports/spillway/internal/transport/webtransport"
 )
 
@@ -31,23 +31,19 @@ var errNoBrowserSlot = errors.New("the edge has its maximum number of WebTranspo
 
 // browserService relays WebTransport sessions to the workers, which admit them like any UDP viewer.
 type browserService struct {
-	server *server
-	socket *net.UDPConn
+	server  *server
+	sockets []*net.UDPConn
 	// slotCount is the number of sessions that carry media. A connection alone takes no slot.
 	slotCount    atomic.Int64
 	maxSlotCount int64
 }
 
 func newBrowserService(s *server) (*browserService, error) {
-	var group []*udp.Socket
-	for _, w := range s.workers {
-		group = append(group, w.socket)
-	}
-	socket, err := udp.ListenForQUIC(group)
+	sockets, err := s.sockets.ListenForQUIC()
 	if err != nil {
 		return nil, err
 	}
-	b := &browserService{server: s, socket: socket, maxSlotCount: int64(browserSessionsPerCore * runtime.GOMAXPROCS(0))}
+	b := &browserService{server: s, sockets: sockets, maxSlotCount: int64(browserSessionsPerCore * runtime.GOMAXPROCS(0))}
 	promauto.With(s.env.Metrics).NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "spillway_edge_webtransport_viewers", Help: "Viewers that receive media over WebTransport."},
 		func() float64 { return float64(b.slotCount.Load()) })
@@ -55,10 +51,15 @@ func newBrowserService(s *server) (*browserService, error) {
 }
 
 func (b *browserService) serveViewers(ctx context.Context) error {
-	return webtransport.Serve(ctx, b.socket, webtransport.Options{
+	options := webtransport.Options{
 		TLSConfig: b.server.env.NewViewerTLSConfig(), MaxConnectionCount: connectionsPerBrowserSession * int(b.maxSlotCount),
 		IdleTimeout: tunnelIdleTimeout, HasRoom: func() bool { return b.slotCount.Load() < b.maxSlotCount }, ServeSession: b.serveSession,
-	})
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, socket := range b.sockets {
+		group.Go(func() error { return webtransport.Serve(ctx, socket, options) })
+	}
+	return group.Wait()
 }
 
 // serveSession forwards datagrams that a worker has already charged to the pacer, and charges QUIC's own bytes.

@@ -1,6 +1,7 @@
 package steering
 
 import (
+	"net/netip"
 	"net/url"
 	"strings"
 	"testing"
@@ -45,12 +46,12 @@ func TestYieldingEdgeIsTheLastResortOfOtherSubjects(t *testing.T) {
 		subject  string
 		expected int
 	}{{"mallory", 0}, {"alice", 1}, {"bob", 1}, {"carol", 0}} {
-		if candidates := table.appendCandidates(now, nil, test.subject); len(candidates) != test.expected {
+		if candidates := table.appendCandidates(now, nil, test.subject, netip.Addr{}); len(candidates) != test.expected {
 			t.Errorf("join %d of %s has %d candidates, expected %d", index, test.subject, len(candidates), test.expected)
 		}
 	}
 	table.recordReport(now, report)
-	if candidates := table.appendCandidates(now.Add(2*yieldLifetime), nil, "alice"); len(candidates) > 0 {
+	if candidates := table.appendCandidates(now.Add(2*yieldLifetime), nil, "alice", netip.Addr{}); len(candidates) > 0 {
 		t.Errorf("got %v from an expired report", candidates)
 	}
 }

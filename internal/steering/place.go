@@ -29,7 +29,7 @@ func (h *joinHandler) placeViewer(now time.Time, requestID uint64, join *wire.Jo
 	}
 	s.mutex.Lock()
 	decision := s.placer.Place(now.Sub(s.startTime), &request)
-	h.candidates = decision.AppendCandidates(h.candidates[:0])
+	h.candidates = decision.AppendCandidates(h.candidates[:0], address)
 	s.mutex.Unlock()
 	h.mayBeRefused = decision.MayBeRefused || len(h.candidates) == 0
 	s.counters.countDecision(join.Reason, &decision, len(h.candidates))

@@ -4,9 +4,9 @@ package steering
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +23,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/qoe"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
+	"github.com/bolero-sports/spillway/internal/transport/dualstack"
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
 	"github.com/bolero-sports/spillway/internal/transport/udp"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
@@ -80,16 +81,17 @@ func Run(ctx context.Context, env *node.Environment) error {
 			env.Logger.Error("steering keeps its previous configuration", "error", err)
 		}
 	})
-	socket, err := s.listenForJoins()
+	sockets, err := dualstack.ListenForViewers(ctx, env.GetNode().ViewerAddress, env.GetNode().ViewerListenAddress, 1, udp.Options{
+		ReceiveBufferSize: socketBufferSize, SendBufferSize: socketBufferSize, Timestamps: true, LocalAddresses: true, Logger: env.Logger,
+	})
 	if err != nil {
 		return err
 	}
-	defer socket.Close()
-	quicSocket, err := udp.ListenForQUIC([]*udp.Socket{socket})
+	defer sockets.Close()
+	quicSockets, err := sockets.ListenForQUIC()
 	if err != nil {
 		return err
 	}
-	defer quicSocket.Close()
 	listener, err := viewerhttp.Listen(ctx, env.GetNode().ViewerListenAddress, env.Logger)
 	if err != nil {
 		return err
@@ -99,13 +101,15 @@ func Run(ctx context.Context, env *node.Environment) error {
 	env.Handle("POST "+hlsformat.MovePath, http.HandlerFunc(s.handleHLSMove), pki.RoleEdge)
 	env.Handle("GET "+summaryPath, http.HandlerFunc(s.handleSummaryRequest), pki.RoleSteering)
 	env.SetStatusSource(func() any { return s.getFullStatus() })
-	s.registerMetrics(socket)
+	s.registerMetrics(sockets.ListSockets())
 	s.registerAudienceMetrics()
 
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.serveJoins(ctx, socket) })
+	for index, socket := range sockets.ListSockets() {
+		group.Go(func() error { return s.serveJoins(ctx, socket) })
+		group.Go(func() error { return s.serveBrowsers(ctx, quicSockets[index]) })
+	}
 	group.Go(func() error { return s.serveHTTPViewers(ctx, listener) })
-	group.Go(func() error { return s.serveBrowsers(ctx, quicSocket) })
 	group.Go(func() error { s.runMaintenance(ctx); return nil })
 	group.Go(func() error { s.relay.Run(ctx); return nil })
 	env.SetReadinessCheck(s.checkReadiness)
@@ -149,27 +153,18 @@ func (s *server) applyConfig(deployment *config.Config) error {
 func (s *server) resolveEdges(nodes []config.EdgeNode) []loadreport.Report {
 	var edges []loadreport.Report
 	for _, edge := range nodes {
-		address, err := udp.ResolveAddress(edge.ViewerAddress)
+		addresses, err := dualstack.Resolve(context.Background(), edge.ViewerAddress)
 		if err != nil {
 			s.env.Logger.Warn("edge's viewer_address does not resolve", "edge", edge.Name, "error", err)
 			continue
 		}
+		addresses = append(addresses, netip.AddrPort{})
 		edges = append(edges, loadreport.Report{
-			Name: edge.Name, Address: address, HTTPSHost: edge.ViewerAddress,
+			Name: edge.Name, Address: addresses[0], IPv6Address: addresses[1], HTTPSHost: edge.ViewerAddress,
 			Capacity: int64(edge.Capacity), MaxViewers: edge.MaxViewers,
 		})
 	}
 	return edges
-}
-
-func (s *server) listenForJoins() (*udp.Socket, error) {
-	address, err := udp.ResolveAddress(s.env.GetNode().ViewerListenAddress)
-	if err != nil {
-		return nil, fmt.Errorf("viewer_address: %w", err)
-	}
-	return udp.Listen(address, udp.Options{
-		ReceiveBufferSize: socketBufferSize, SendBufferSize: socketBufferSize, Timestamps: true, LocalAddresses: true, Logger: s.env.Logger,
-	})
 }
 
 // updatePlacer calls update with exclusive access to s.placer and a reading of the placer's clock.

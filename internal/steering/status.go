@@ -67,7 +67,7 @@ func (s *server) getStatus() Status {
 	return status
 }
 
-func (s *server) registerMetrics(socket *udp.Socket) {
+func (s *server) registerMetrics(sockets []*udp.Socket) {
 	registerCounter := func(name, help string, labels prometheus.Labels, getValue func() uint64) {
 		options := prometheus.CounterOpts{Name: "spillway_steering_" + name, Help: help, ConstLabels: labels}
 		s.env.Metrics.MustRegister(prometheus.NewCounterFunc(options, func() float64 { return float64(getValue()) }))
@@ -90,7 +90,12 @@ func (s *server) registerMetrics(socket *udp.Socket) {
 	registerCounter("media_bytes_total", "IP bytes of first parts.", nil, c.mediaBytes.Load)
 	registerCounter("load_reports_total", "Load reports accepted.", nil, c.reports.Load)
 	registerCounter("receive_drops_total", "Datagrams that the kernel dropped before steering read them.", nil,
-		func() uint64 { return socket.GetStats().ReceiveDrops })
+		func() (dropCount uint64) {
+			for _, socket := range sockets {
+				dropCount += socket.GetStats().ReceiveDrops
+			}
+			return dropCount
+		})
 	registerGauge("utilization_ratio", "Estimated demand over capacity of the edges that receive viewers.", nil,
 		func(status *Status) float64 { return status.Utilization })
 	for _, state := range placement.ListEdgeStates() {

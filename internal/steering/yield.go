@@ -1,6 +1,7 @@
 package steering
 
 import (
+	"net/netip"
 	"sync"
 	"time"
 
@@ -19,8 +20,7 @@ type yieldTable struct {
 }
 
 type yieldingEdge struct {
-	candidate  wire.Candidate
-	subject    string
+	report     loadreport.Report
 	count      int
 	reportTime time.Time
 }
@@ -36,12 +36,11 @@ func (t *yieldTable) recordReport(now time.Time, report *loadreport.Report) {
 	if t.edges == nil {
 		t.edges = map[string]*yieldingEdge{}
 	}
-	candidate := wire.Candidate{ID: wire.ComputeEdgeID(report.Name), Address: report.Address, HTTPSHost: report.HTTPSHost}
-	t.edges[report.Name] = &yieldingEdge{candidate, report.YieldingSubject, report.YieldableCount, now}
+	t.edges[report.Name] = &yieldingEdge{*report, report.YieldableCount, now}
 }
 
 // appendCandidates appends edges that would make room for subject, and counts the join on the first.
-func (t *yieldTable) appendCandidates(now time.Time, candidates []wire.Candidate, subject string) []wire.Candidate {
+func (t *yieldTable) appendCandidates(now time.Time, candidates []wire.Candidate, subject string, viewer netip.Addr) []wire.Candidate {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for name, edge := range t.edges {
@@ -50,11 +49,13 @@ func (t *yieldTable) appendCandidates(now time.Time, candidates []wire.Candidate
 			return candidates
 		case edge.count == 0 || now.Sub(edge.reportTime) > yieldLifetime:
 			delete(t.edges, name)
-		case edge.subject != subject:
+		case edge.report.YieldingSubject != subject:
 			if len(candidates) == 0 {
 				edge.count--
 			}
-			candidates = append(candidates, edge.candidate)
+			candidates = append(candidates, wire.Candidate{
+				ID: wire.ComputeEdgeID(name), Address: edge.report.SelectAddress(viewer), HTTPSHost: edge.report.HTTPSHost,
+			})
 		}
 	}
 	return candidates
@@ -62,7 +63,7 @@ func (t *yieldTable) appendCandidates(now time.Time, candidates []wire.Candidate
 
 // placeOnYieldingEdge follows a placeViewer that found no room, and reports whether the viewer has candidates now.
 func (h *joinHandler) placeOnYieldingEdge(now time.Time, subject string) bool {
-	h.candidates = h.server.yields.appendCandidates(now, h.candidates[:0], subject)
+	h.candidates = h.server.yields.appendCandidates(now, h.candidates[:0], subject, h.ticket.Address)
 	for _, candidate := range h.candidates {
 		h.ticket.Candidates = append(h.ticket.Candidates, candidate.ID)
 	}

@@ -35,8 +35,10 @@ const (
 type Report struct {
 	Name string `json:"name"`
 	// Address is where viewers send datagrams, and HTTPSHost the host and port of their URLs.
-	Address   netip.AddrPort `json:"address"`
-	HTTPSHost string         `json:"https_host"`
+	Address netip.AddrPort `json:"address"`
+	// IPv6Address replaces Address for IPv6 viewers. It is valid only if the edge serves both families.
+	IPv6Address netip.AddrPort `json:"ipv6_address,omitzero"`
+	HTTPSHost   string         `json:"https_host"`
 
 	// Incarnation is random for each start of the edge, and Uptime is the time
 	// from that start to this sample. The Reporter sets both.
@@ -149,4 +151,12 @@ func (r *Report) Validate() error {
 		return fmt.Errorf("networks must have at most %d entries, got %d", MaxNetworkCount, len(r.Networks))
 	}
 	return nil
+}
+
+// SelectAddress returns the address for a viewer that has reached steering from viewer.
+func (r *Report) SelectAddress(viewer netip.Addr) netip.AddrPort {
+	if r.IPv6Address.IsValid() && viewer.Unmap().Is6() {
+		return r.IPv6Address
+	}
+	return r.Address
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"net/netip"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -53,9 +54,10 @@ type Decision struct {
 
 // AppendCandidates appends the chosen edges in order of preference; none for a
 // refusal. It reads the Placer's state, so the same lock must guard both.
-func (d *Decision) AppendCandidates(candidates []wire.Candidate) []wire.Candidate {
+func (d *Decision) AppendCandidates(candidates []wire.Candidate, viewer netip.Addr) []wire.Candidate {
 	for _, e := range d.edges[:d.edgeCount] {
 		candidates = append(candidates, e.candidate)
+		candidates[len(candidates)-1].Address = e.report.SelectAddress(viewer)
 	}
 	return candidates
 }

@@ -42,7 +42,7 @@ func placeViewer(placer *placement.Placer, now time.Duration, request placement.
 		request.ID = rand.Uint64()
 	}
 	decision := placer.Place(now, &request)
-	for _, candidate := range decision.AppendCandidates(nil) {
+	for _, candidate := range decision.AppendCandidates(nil, netip.Addr{}) {
 		ids = append(ids, candidate.ID)
 	}
 	return ids

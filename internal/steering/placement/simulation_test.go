@@ -337,7 +337,7 @@ func (s *simulation) askSteering(viewer *simulatedViewer) (candidates []wire.Can
 		}
 		s.requestCount++
 		decision := node.Place(s.now, &request)
-		candidates, retryAfter = decision.AppendCandidates(nil), decision.RetryAfter
+		candidates, retryAfter = decision.AppendCandidates(nil, netip.Addr{}), decision.RetryAfter
 	}
 	return candidates, retryAfter
 }

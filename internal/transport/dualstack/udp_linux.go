@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"slices"
 	"syscall"
@@ -13,9 +14,11 @@ import (
 
 // ViewerSockets are the UDP sockets of a node, and the addresses at which viewers reach them.
 type ViewerSockets struct {
-	Sockets []*udp.Socket
+	// Groups holds the result of udp.ListenGroup for each local address.
+	Groups [][]*udp.Socket
 	// Address is the IPv4 address, unless there is none. IPv6Address is valid only if there are both.
 	Address, IPv6Address netip.AddrPort
+	quicSockets          []*net.UDPConn
 }
 
 // ListenForViewers binds socketCount sockets to each local address of listenAddress.
@@ -37,7 +40,7 @@ func ListenForViewers(ctx context.Context, viewerAddress, listenAddress string, 
 		if err != nil {
 			return 0, err
 		}
-		result.Sockets = append(result.Sockets, sockets...)
+		result.Groups = append(result.Groups, sockets)
 		return sockets[0].GetLocalAddress().Port(), nil
 	}
 	switch {
@@ -66,7 +69,7 @@ func (v *ViewerSockets) bindWildcard(preferred []netip.AddrPort, port uint16, bi
 		}
 		needsIPv4 = needsIPv4 || err != nil && address.Addr().Is4()
 	}
-	if len(v.Sockets) == 0 {
+	if len(v.Groups) == 0 {
 		if _, err := bind(netip.AddrPortFrom(netip.IPv6Unspecified(), port)); !errors.Is(err, syscall.EAFNOSUPPORT) {
 			return err
 		}
@@ -80,7 +83,7 @@ func (v *ViewerSockets) bindWildcard(preferred []netip.AddrPort, port uint16, bi
 // selectPublicAddresses omits an address of a family that no socket receives.
 func (v *ViewerSockets) selectPublicAddresses(public []netip.AddrPort) {
 	served := slices.DeleteFunc(slices.Clone(public), func(address netip.AddrPort) bool {
-		return len(public) > 1 && !slices.ContainsFunc(v.Sockets, func(socket *udp.Socket) bool {
+		return len(public) > 1 && !slices.ContainsFunc(v.ListSockets(), func(socket *udp.Socket) bool {
 			local := socket.GetLocalAddress().Addr()
 			return local == netip.IPv6Unspecified() || local.Is4() == address.Addr().Is4()
 		})
@@ -89,9 +92,27 @@ func (v *ViewerSockets) selectPublicAddresses(public []netip.AddrPort) {
 	v.Address, v.IPv6Address = served[0], served[1]
 }
 
+// ListSockets returns the sockets of all groups.
+func (v *ViewerSockets) ListSockets() []*udp.Socket { return slices.Concat(v.Groups...) }
+
+// ListenForQUIC returns the result of udp.ListenForQUIC for each group. Close closes those sockets too.
+func (v *ViewerSockets) ListenForQUIC() ([]*net.UDPConn, error) {
+	for _, group := range v.Groups {
+		socket, err := udp.ListenForQUIC(group)
+		if err != nil {
+			return nil, err
+		}
+		v.quicSockets = append(v.quicSockets, socket)
+	}
+	return v.quicSockets, nil
+}
+
 // Close closes all sockets.
 func (v *ViewerSockets) Close() {
-	for _, socket := range v.Sockets {
+	for _, socket := range v.quicSockets {
+		_ = socket.Close() // Its server may have closed it.
+	}
+	for _, socket := range v.ListSockets() {
 		_ = socket.Close() // The socket's reader may have closed it.
 	}
 }
