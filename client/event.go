@@ -41,9 +41,12 @@ const (
 	ContainerSynthetic Container = "synthetic"
 	ContainerMPEGTS    Container = "mpegts"
 	ContainerFMP4      Container = "fmp4"
+	// ContainerWebVTT occurs only in a Track.
+	ContainerWebVTT Container = "webvtt"
 )
 
 // Segment is the next segment, byte for byte as the origin saved it. It arrives before it is due to play.
+// If the channel has several audio tracks, the selected one is multiplexed into it, unless Options.SeparateAudio is set.
 type Segment struct {
 	Sequence uint64
 	// Data belongs to the caller.
@@ -65,6 +68,9 @@ type Segment struct {
 	Speed float64
 	// Stall is how long playback was frozen, waiting for this segment. With Options.Parts it is in the parts instead.
 	Stall time.Duration
+	// ProgramTime is the wall-clock time of the first frame, for Options.StartTime.
+	ProgramTime time.Time
+	Program
 }
 
 // Part is the next verified bytes of a segment, if Options.Parts is set. One to four of them hold all its bytes, and
@@ -86,6 +92,8 @@ type Part struct {
 	Speed       float64
 	// Stall is how long playback was frozen, waiting for this part.
 	Stall time.Duration
+	// Program is set in the first part.
+	Program
 }
 
 // End reports that the encoder has ended the channel. It takes the number Sequence, which has no media.
@@ -190,6 +198,7 @@ func (Unreachable) isEvent()     {}
 var (
 	containers = map[media.Container]Container{
 		media.ContainerSynthetic: ContainerSynthetic, media.ContainerMPEGTS: ContainerMPEGTS, media.ContainerFMP4: ContainerFMP4,
+		media.ContainerWebVTT: ContainerWebVTT,
 	}
 	skipReasons = map[viewer.SkipReason]SkipReason{
 		viewer.SkipGap: SkipGap, viewer.SkipLate: SkipLate, viewer.SkipExpired: SkipExpired, viewer.SkipRequested: SkipRequested,
@@ -204,6 +213,7 @@ func convertEvent(event *viewer.Event, epoch time.Time) Event {
 			Sequence: event.Sequence, Data: event.Data, Digest: event.Digest, Container: containers[event.Container],
 			InitLength: event.InitLength, Discontinuity: event.Discontinuity, Bitrate: event.Bitrate,
 			Duration: event.Duration, PlayAt: epoch.Add(event.PlayAt), StartOffset: event.StartOffset, Speed: event.Speed, Stall: event.Stall,
+			ProgramTime: event.ProgramTime,
 		}
 	case viewer.EventPart:
 		return Part{

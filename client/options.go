@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/bolero-sports/spillway/internal/media/bundle"
 	"github.com/bolero-sports/spillway/internal/viewer"
 )
 
@@ -55,6 +56,11 @@ type Options struct {
 	ReplayOffset time.Duration
 	// StartTime starts a replay at that time on the channel's wall clock instead.
 	StartTime time.Time
+	// Audio and Subtitles select a track by language or name. Without a match, the stream has the default audio and no subtitles.
+	Audio, Subtitles string
+	// SeparateAudio is for a player that takes the audio of a channel with several tracks from Track.Data. Otherwise
+	// that audio is multiplexed into each segment, which then has a single Part.
+	SeparateAudio bool
 	// Parts adds Part events, with which playback starts after one round trip and a quarter of a segment.
 	Parts bool
 	// AdjustSpeed says that the application plays each Part and Segment at its Speed. Playback that
@@ -77,7 +83,7 @@ type Options struct {
 // resolveConfig returns the viewer's configuration, and its steering nodes.
 func (o *Options) resolveConfig(ctx context.Context) (viewer.Config, *peerTable, error) {
 	config := viewer.Config{
-		Selection: viewer.Selection{Channel: o.Channel, ReplayOffset: o.ReplayOffset, StartTime: o.StartTime},
+		Selection: viewer.Selection{Channel: o.Channel, ReplayOffset: o.ReplayOffset, StartTime: o.StartTime, Tracks: bundle.FormatSelection(o.Audio, o.Subtitles)},
 		Token:     o.Token, RefreshesToken: o.RefreshToken != nil, RegionHint: o.RegionHint, NetworkHint: o.NetworkHint,
 		MaxBitrate: o.MaxBitrate, ChooseRegionByRTT: true, PlaysParts: o.Parts, AdjustsSpeed: o.AdjustSpeed,
 	}

@@ -32,6 +32,8 @@ type Stream struct {
 	endLifetime context.CancelFunc
 	fetchToken  func(context.Context) (string, error)
 
+	unpacker unpacker
+
 	mutex     sync.Mutex
 	selection viewer.Selection
 	viewer    *viewer.Viewer
@@ -72,6 +74,7 @@ func createStream(ctx context.Context, options Options, openSocket socketOpener,
 		epoch: time.Now(), wakeup: make(chan struct{}, 1), fetchToken: options.RefreshToken, timerTime: viewer.NoDeadline,
 		selection: config.Selection, isReplay: config.IsReplay(), isPrepared: isPrepared,
 	}
+	s.unpacker.logger, s.unpacker.bundles.KeepsAudioSeparate = options.Logger, options.SeparateAudio
 	if s.viewer, err = viewer.NewViewer(config, (*host)(s)); err != nil {
 		return nil, err
 	}
@@ -99,6 +102,7 @@ func createStream(ctx context.Context, options Options, openSocket socketOpener,
 // a Jump; a replay pauses instead.
 func (s *Stream) ReadEvent(ctx context.Context) (Event, error) {
 	for {
+		s.unpacker.mutex.Lock()
 		s.mutex.Lock()
 		event, hasEvent := s.queue.popEvent()
 		err := s.err
@@ -109,8 +113,12 @@ func (s *Stream) ReadEvent(ctx context.Context) (Event, error) {
 			s.notifyReader() // Another reader may be waiting too.
 		}
 		s.mutex.Unlock()
-		if hasEvent {
+		event = s.unpacker.unpackEvent(event)
+		s.unpacker.mutex.Unlock()
+		if event != nil {
 			return event, nil
+		} else if hasEvent {
+			continue
 		}
 		if err != nil {
 			return nil, err

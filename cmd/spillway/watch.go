@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"strings"
@@ -30,6 +31,7 @@ type watchFlags struct {
 	settings                                 watch.Settings
 	steering                                 []string
 	tokenPath, caPath, outputPath, transport string
+	subtitlesPath                            string
 	maxBitrate                               units.Rate
 	duration                                 time.Duration
 }
@@ -48,10 +50,12 @@ func newWatchCommand() *cobra.Command {
 	}
 	f := addStreamFlags(command)
 	flags := command.Flags()
-	flags.DurationVar(&f.options.ReplayOffset, "from", 0, "start this far behind the live point")
+	flags.Var(startFlag{&f.options}, "from", "start this far behind the live point, or at this time, such as 2027-01-07T20:31:00Z")
+	flags.StringVar(&f.subtitlesPath, "subtitles-output", "", "write the subtitles to `file`")
+	flags.BoolVar(&f.settings.IgnoresEnd, "follow", false, "when the stream ends, wait for the next one instead of exiting")
 	flags.DurationVar(&f.settings.ReplayDuration, "replay-for", 0, "return to live after this much replay")
 	flags.StringVarP(&f.outputPath, "output", "o", "", "write the media to `file`; - is standard output, and moves the events to standard error")
-	flags.BoolVar(&f.settings.IsRaw, "raw", false, "write the segments unchanged instead of as one MPEG-TS stream")
+	flags.BoolVar(&f.settings.IsRaw, "raw", false, "write the segments unchanged instead of as one MPEG-TS stream or MP4 file")
 	flags.BoolVar(&f.settings.IsJSON, "json", false, "print each event as a JSON object")
 	flags.DurationVar(&f.duration, "duration", 0, "stop after this time")
 	flags.IntVar(&f.settings.SegmentCount, "segments", 0, "stop after this many segments")
@@ -73,6 +77,8 @@ func addStreamFlags(command *cobra.Command) *watchFlags {
 	flags.StringVar(&f.tokenPath, "token-file", "", "`file` with the playback token")
 	flags.StringVar(&f.caPath, "ca-file", "", "PEM `file` of the authorities to trust for HTTPS, besides the system's")
 	flags.Var(&f.maxBitrate, "max-bitrate", "highest rendition to play, such as 2.5Mbps")
+	flags.StringVar(&f.options.Audio, "audio", "", "language or name of the audio track; by default the encoder's choice")
+	flags.StringVar(&f.options.Subtitles, "subtitles", "", "language or name of the subtitle track; by default none")
 	flags.StringVar(&f.options.RegionHint, "region", "", "home region; by default the one that answers first")
 	flags.StringVar(&f.options.NetworkHint, "network", "", "name of the access network, for steering")
 	flags.StringVar(&f.transport, "transport", "auto", "auto, udp or https")
@@ -84,8 +90,10 @@ func (f *watchFlags) completeOptions() error {
 	case min(f.duration, f.settings.ReplayDuration) < 0 || f.settings.SegmentCount < 0:
 		return fmt.Errorf("--duration, --replay-for and --segments must not be negative, got %s, %s and %d",
 			f.duration, f.settings.ReplayDuration, f.settings.SegmentCount)
-	case f.settings.ReplayDuration > 0 && f.options.ReplayOffset == 0:
+	case f.settings.ReplayDuration > 0 && f.options.ReplayOffset == 0 && f.options.StartTime.IsZero():
 		return errors.New("--replay-for needs --from")
+	case f.subtitlesPath != "" && f.options.Subtitles == "":
+		return errors.New("--subtitles-output needs --subtitles")
 	}
 	transports := map[string]client.Transport{"auto": client.TransportAuto, "udp": client.TransportUDP, "https": client.TransportHTTPS}
 	transport, isKnown := transports[strings.ToLower(f.transport)]
@@ -178,6 +186,8 @@ func (f *watchFlags) runWatch(command *cobra.Command) (err error) {
 		defer cancel()
 	}
 	f.options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+	// A player at the other end of a pipe starts sooner with parts. A file is better without those of a segment that is then skipped.
+	f.options.Parts = f.outputPath == "-"
 	stream, err := client.OpenStream(ctx, f.options)
 	if err != nil {
 		return newUsageError("%w", err)
@@ -186,13 +196,20 @@ func (f *watchFlags) runWatch(command *cobra.Command) (err error) {
 	f.settings.Events = command.OutOrStdout()
 	if f.outputPath == "-" {
 		f.settings.Events, f.settings.Media = command.ErrOrStderr(), command.OutOrStdout()
-	} else if f.outputPath != "" {
-		file, openError := os.OpenFile(f.outputPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o666)
+	}
+	for _, output := range []struct {
+		path   string
+		writer *io.Writer
+	}{{f.outputPath, &f.settings.Media}, {f.subtitlesPath, &f.settings.Subtitles}} {
+		if output.path == "" || *output.writer != nil {
+			continue
+		}
+		file, openError := os.OpenFile(output.path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o666)
 		if openError != nil {
 			return openError
 		}
 		defer func() { err = errors.Join(err, file.Close()) }()
-		f.settings.Media = file
+		*output.writer = file
 	}
 	return watch.Run(ctx, stream, f.settings)
 }

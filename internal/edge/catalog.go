@@ -14,6 +14,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/distribution/relay"
 	"github.com/bolero-sports/spillway/internal/edge/delivery"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/bundle"
 	"github.com/bolero-sports/spillway/internal/protocol/fec"
 	"github.com/bolero-sports/spillway/internal/transport/udp"
 )
@@ -35,7 +36,7 @@ type catalog struct {
 	shared  *delivery.Shared
 	workers []*worker
 	// Live and replay have separate caches, so that replay evicts nothing live. A nil value is an expired one.
-	liveEncodings, replayEncodings *cache.Cache[media.Digest, *fec.Encoded]
+	liveEncodings, replayEncodings *cache.Cache[bundle.Key, *fec.Encoded]
 	olderSegments                  *cache.Cache[segmentKey, *delivery.Segment]
 	fetches                        sync.WaitGroup
 
@@ -70,10 +71,10 @@ func newCatalog(source *relay.Relay, settings config.CacheSettings, shared *deli
 	}
 	c := &catalog{
 		relay: source, shared: shared, workers: workers, channels: map[string]*catalogChannel{},
-		liveEncodings: cache.New[media.Digest](cache.Options[*fec.Encoded]{
+		liveEncodings: cache.New[bundle.Key](cache.Options[*fec.Encoded]{
 			Capacity: int64(settings.LiveSize), Lifetime: settings.LiveLifetime, GetSize: getEncodingSize,
 		}),
-		replayEncodings: cache.New[media.Digest](cache.Options[*fec.Encoded]{
+		replayEncodings: cache.New[bundle.Key](cache.Options[*fec.Encoded]{
 			Capacity: int64(settings.ReplaySize), Lifetime: settings.ReplayLifetime, GetSize: getEncodingSize,
 		}),
 		olderSegments: cache.New[segmentKey](cache.Options[*delivery.Segment]{
@@ -164,7 +165,7 @@ func (c *catalogChannel) prefetchRenditions() {
 		usedSequence := c.usedSequences[rendition].Load()
 		isWatched = isWatched || usedSequence+feed.WindowLength >= newest.Sequence
 		if (usedSequence+1 >= newest.Sequence || rendition == 0 && isWatched) && !newest.Renditions[rendition].IsGap() {
-			_, _ = c.loadEncoding(newest, rendition, relay.Live)
+			_, _ = c.loadEncoding(newest, rendition, "", relay.Live)
 		}
 	}
 }
@@ -199,42 +200,44 @@ func (c *catalogChannel) findOlder(key segmentKey, findEntry func(context.Contex
 }
 
 // GetEncoding implements delivery.Channel.
-func (c *catalogChannel) GetEncoding(segment *delivery.Segment, rendition int) (*fec.Encoded, error) {
+func (c *catalogChannel) GetEncoding(segment *delivery.Segment, rendition int, tracks string) (*fec.Encoded, error) {
 	recent := c.ListRecent()
 	isLive := segment.Sequence+liveSegmentCount > recent[len(recent)-1].Sequence
 	if used := &c.usedSequences[rendition]; isLive && used.Load() < segment.Sequence {
 		used.Store(segment.Sequence)
 	}
-	if encoding, _ := c.liveEncodings.Peek(segment.Renditions[rendition].Digest); encoding != nil {
+	if encoding, _ := c.liveEncodings.Peek(bundle.NewKey(segment.Entry, rendition, tracks)); encoding != nil {
 		return encoding, nil
 	}
 	if isLive {
-		return c.loadEncoding(segment, rendition, relay.Live)
+		return c.loadEncoding(segment, rendition, tracks, relay.Live)
 	}
-	return c.loadEncoding(segment, rendition, relay.Replay)
+	return c.loadEncoding(segment, rendition, tracks, relay.Replay)
 }
 
 // HasEncoding implements delivery.Channel.
-func (c *catalogChannel) HasEncoding(segment *delivery.Segment, rendition int) bool {
-	digest := segment.Renditions[rendition].Digest
-	live, _ := c.liveEncodings.Peek(digest)
-	replay, _ := c.replayEncodings.Peek(digest)
+func (c *catalogChannel) HasEncoding(segment *delivery.Segment, rendition int, tracks string) bool {
+	key := bundle.NewKey(segment.Entry, rendition, tracks)
+	live, _ := c.liveEncodings.Peek(key)
+	replay, _ := c.replayEncodings.Peek(key)
 	return live != nil || replay != nil
 }
 
-func (c *catalog) loadEncoding(segment *delivery.Segment, rendition int, priority feed.Priority) (*fec.Encoded, error) {
+func (c *catalog) loadEncoding(segment *delivery.Segment, rendition int, tracks string, priority feed.Priority) (*fec.Encoded, error) {
 	encodings := c.liveEncodings
 	if priority == relay.Replay {
 		encodings = c.replayEncodings
 	}
-	return getOrFetch(c, encodings, segment.Renditions[rendition].Digest, func(ctx context.Context) (*fec.Encoded, error) {
-		plaintext, err := c.relay.GetSegment(ctx, segment.Entry, rendition, priority)
+	return getOrFetch(c, encodings, bundle.NewKey(segment.Entry, rendition, tracks), func(ctx context.Context) (*fec.Encoded, error) {
+		plaintext, digest, err := bundle.Build(segment.Entry, rendition, tracks, func(index int) ([]byte, error) {
+			return c.relay.GetSegment(ctx, segment.Entry, index, priority)
+		})
 		if err != nil {
 			return nil, err
 		}
 		layout := fec.NewLayout(len(plaintext))
 		buffer, owner := udp.AllocatePages(layout.GetEncodedLength(), layout.GetSourceLength())
-		return fec.EncodeInto(buffer, owner, plaintext, c.shared.Tickets.Load().DeriveSegmentKey(segment.Renditions[rendition].Digest)), nil
+		return fec.EncodeInto(buffer, owner, plaintext, c.shared.Tickets.Load().DeriveSegmentKey(digest)), nil
 	})
 }
 

@@ -50,11 +50,11 @@ func TestViewersShareOneFetchAndOneEncoding(t *testing.T) {
 	runWithChannel(t, func(t *testing.T, source *feedtest.Source, channel delivery.Channel) {
 		segment := getNewestSegment(channel)
 		for range 100 {
-			_, _ = channel.GetEncoding(segment, 1)
+			_, _ = channel.GetEncoding(segment, 1, "")
 		}
 		synctest.Wait()
-		first, _ := channel.GetEncoding(segment, 1)
-		second, _ := channel.GetEncoding(segment, 1)
+		first, _ := channel.GetEncoding(segment, 1, "")
+		second, _ := channel.GetEncoding(segment, 1, "")
 		if count := source.GetFetchCount(segment.Renditions[1].Digest); first == nil || first != second || count != 1 {
 			t.Errorf("got encodings %p and %p from %d fetches, expected one of each", first, second, count)
 		}
@@ -63,7 +63,7 @@ func TestViewersShareOneFetchAndOneEncoding(t *testing.T) {
 
 func TestPrefetchCoversTheLowestAndTheUsedRenditions(t *testing.T) {
 	runWithChannel(t, func(t *testing.T, source *feedtest.Source, channel delivery.Channel) {
-		_, _ = channel.GetEncoding(getNewestSegment(channel), 2)
+		_, _ = channel.GetEncoding(getNewestSegment(channel), 2, "")
 		entry := source.AppendRandom("final", testBitrates...)
 		synctest.Wait()
 		for rendition, expected := range []int{1, 0, 1} {

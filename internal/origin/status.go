@@ -4,6 +4,9 @@ import (
 	"github.com/bolero-sports/spillway/internal/origin/replica"
 )
 
+// maxOmissionChannelCount bounds Status.Omissions.
+const maxOmissionChannelCount = 64
+
 // Status is the "details" field of a replica's status.
 type Status struct {
 	replica.Status
@@ -22,6 +25,8 @@ type Status struct {
 	ChannelCount int    `json:"channel_count"`
 	// EntryCount counts the retained entries of all channels.
 	EntryCount int `json:"entry_count"`
+	// Omissions holds, by channel, what the encoder sends and its publisher cannot carry.
+	Omissions map[string][]string `json:"not_carried,omitempty"`
 }
 
 func (s *server) getStatus() (status Status) {
@@ -33,8 +38,12 @@ func (s *server) getStatus() (status Status) {
 		}
 		if timelines := s.replica.GetTimelines(); timelines != nil {
 			status.ChannelCount = len(timelines.Channels)
-			for _, channel := range timelines.Channels {
+			status.Omissions = make(map[string][]string)
+			for name, channel := range timelines.Channels {
 				status.EntryCount += len(channel.Entries)
+				if len(channel.Omissions) > 0 && len(channel.Entries) > 0 && len(status.Omissions) < maxOmissionChannelCount {
+					status.Omissions[name] = channel.Omissions
+				}
 			}
 		}
 	})

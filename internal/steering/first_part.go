@@ -9,6 +9,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/distribution/relay"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/bundle"
 	"github.com/bolero-sports/spillway/internal/protocol/fec"
 	"github.com/bolero-sports/spillway/internal/steering/firstpart"
 )
@@ -97,11 +98,11 @@ func (c *startCatalog) refreshChannel(name string, channel *startChannel) {
 func (c *startCatalog) fetchSegment(channel *startChannel, entry *media.Entry) {
 	ctx, cancel := context.WithTimeout(c.ctx, firstPartFetchTimeout)
 	defer cancel()
-	data, err := c.server.relay.GetSegment(ctx, entry, 0, relay.Live)
+	data, digest, err := bundle.Build(entry, 0, "", func(index int) ([]byte, error) { return c.server.relay.GetSegment(ctx, entry, index, relay.Live) })
 	if err != nil {
 		return // Viewers that would start with this segment get a ticket alone.
 	}
-	encoded := fec.Encode(data, c.server.getKeys().ticketCipher.DeriveSegmentKey(entry.Renditions[0].Digest))
+	encoded := fec.Encode(data, c.server.getKeys().ticketCipher.DeriveSegmentKey(digest))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	segments := slices.Clone(channel.segments)

@@ -111,6 +111,7 @@ type Event struct {
 	Container     media.Container
 	InitLength    int
 	Discontinuity uint32
+	ProgramTime   time.Time
 
 	Err error
 }

@@ -105,8 +105,8 @@ func (c edgeCatalog) FindAt(programTime time.Time) (*delivery.Segment, error) {
 	return c.GetOlder(uint64(programTime.Sub(testEpoch)/segmentDuration) + 1)
 }
 
-func (c edgeCatalog) GetEncoding(segment *delivery.Segment, rendition int) (*fec.Encoded, error) {
+func (c edgeCatalog) GetEncoding(segment *delivery.Segment, rendition int, _ string) (*fec.Encoded, error) {
 	return c.getEncoding(segment.Entry, rendition), nil
 }
 
-func (edgeCatalog) HasEncoding(*delivery.Segment, int) bool { return true }
+func (edgeCatalog) HasEncoding(*delivery.Segment, int, string) bool { return true }

@@ -58,6 +58,8 @@ type Options struct {
 	Renditions []media.Rendition
 	// HasConstantBitrate pads each rendition to its Bitrate, so that small pictures give segments of a real size.
 	HasConstantBitrate bool
+	// OmitsEncoder leaves the channel to the caller, who pushes to GetIngestURL.
+	OmitsEncoder bool
 	// LogOutput receives the messages of ffmpeg and the publisher.
 	LogOutput io.Writer
 }
@@ -96,13 +98,15 @@ func Start(ctx context.Context, options Options) (*Deployment, error) {
 	defer cancel()
 	// The scenario's publisher never runs, so its address is free.
 	ingestAddress := d.Addresses[s.ListNodes(scenario.RolePublisher, 0)[0]]
-	for _, step := range []func() error{
+	steps := []func() error{
 		func() error { return d.buildURLs(d.ViewerAddresses[s.ListNodes(scenario.RoleSteering, 0)[0]].String()) },
 		func() error { return d.Start(ctx) },
 		func() error { return d.startIngest(ctx, ingestAddress) },
-		d.StartEncoder,
-		func() error { return d.waitForSegments(ctx) },
-	} {
+	}
+	if !options.OmitsEncoder {
+		steps = append(steps, d.StartEncoder, func() error { return d.waitForSegments(ctx) })
+	}
+	for _, step := range steps {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, d.Close())
 		}
@@ -137,6 +141,9 @@ func (d *Deployment) startIngest(ctx context.Context, address netip.AddrPort) er
 		return connection.Close()
 	})
 }
+
+// GetIngestURL returns the directory to which an encoder pushes Channel.
+func (d *Deployment) GetIngestURL() string { return d.ingestURL }
 
 // StartEncoder starts ffmpeg. The previous Encoder must have exited.
 func (d *Deployment) StartEncoder() (err error) {

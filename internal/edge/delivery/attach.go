@@ -91,7 +91,7 @@ func (e *Engine) admitViewer(now time.Duration, ticket *auth.Ticket, sealer wire
 		return reason
 	}
 	newest := getNewest(recent)
-	prior := choosePrior(e.shared.Networks.GetPrior(ticket.Network), e.attach.Link, newest.Renditions[0].Length)
+	prior := choosePrior(e.shared.Networks.GetPrior(ticket.Network), e.attach.Link, newest.getLength(0))
 	request := admission.Request{
 		Viewer: admission.NewViewer(ticket, admission.TransportUDP),
 		Floor:  e.computeWireRate(newest, 0, prior.Loss), Demand: float64(ticket.Demand), Replay: e.attach.Replay,
@@ -111,7 +111,7 @@ func (e *Engine) admitViewer(now time.Duration, ticket *auth.Ticket, sealer wire
 	e.admittedCount++
 	_, spreadPosition := math.Modf(float64(e.admittedCount) * math.Sqrt2)
 	s := &session{
-		id: ticket.Session, address: from, sealer: sealer, viewerCounter: nonce.Counter, channel: channel, network: ticket.Network,
+		id: ticket.Session, address: from, sealer: sealer, viewerCounter: nonce.Counter, channel: selectedChannel{channel, e.attach.Tracks}, network: ticket.Network,
 		admission: admitted, controller: congestion.NewController(now, prior), spreadPosition: float32(spreadPosition),
 		isMove: e.attach.IsMove, playsParts: e.attach.PlaysParts, sharesAddress: e.attach.SharesAddress, playingRendition: getPlayingRendition(&e.attach.Position),
 		isReplay: e.attach.Replay, maxBitrate: e.attach.MaxBitrate, segmentDuration: newest.TargetDuration,

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/bundle"
 	"github.com/bolero-sports/spillway/internal/protocol/fec"
 )
 
@@ -26,10 +27,10 @@ type Channel interface {
 	GetOlder(sequence uint64) (*Segment, error)
 	// FindAt returns the segment that covers programTime, or the first one after it, or media.ErrExpired.
 	FindAt(programTime time.Time) (*Segment, error)
-	// GetEncoding returns a rendition that is not a gap, or media.ErrExpired.
-	GetEncoding(segment *Segment, rendition int) (*fec.Encoded, error)
+	// GetEncoding returns a rendition that is not a gap, with the tracks of a viewer's selection, or media.ErrExpired.
+	GetEncoding(segment *Segment, rendition int, tracks string) (*fec.Encoded, error)
 	// HasEncoding reports whether a rendition is ready to send. It starts no fetch.
-	HasEncoding(segment *Segment, rendition int) bool
+	HasEncoding(segment *Segment, rendition int, tracks string) bool
 }
 
 // Segment is a timeline entry as an edge knows it. It is immutable.
@@ -39,6 +40,7 @@ type Segment struct {
 	SavedTime, DueTime time.Duration
 	// meanByteRates is each rendition's size per second over the recent entries.
 	meanByteRates [media.MaxRenditionCount]float64
+	lengths       [media.MaxRenditionCount]int
 }
 
 // NewSegment wraps entry. previous is the newest known Segment before it, or nil.
@@ -48,12 +50,13 @@ func NewSegment(entry *media.Entry, savedTime, dueTime time.Duration, previous *
 	memory := entry.Duration + (meanLengthMemory-1)*entry.TargetDuration
 	for index := range entry.Renditions {
 		rendition := &entry.Renditions[index]
+		segment.lengths[index] = bundle.MeasureDefault(entry, index)
 		mean := float64(rendition.Bitrate) / 8
 		if previous != nil && index < len(previous.Renditions) && previous.Renditions[index].Bitrate == rendition.Bitrate {
 			mean = previous.meanByteRates[index]
 		}
 		if !rendition.IsGap() {
-			mean += (float64(rendition.Length) - mean*entry.Duration.Seconds()) / memory.Seconds()
+			mean += (float64(segment.lengths[index]) - mean*entry.Duration.Seconds()) / memory.Seconds()
 		}
 		segment.meanByteRates[index] = mean
 		if index > 0 {
@@ -62,6 +65,9 @@ func NewSegment(entry *media.Entry, savedTime, dueTime time.Duration, previous *
 	}
 	return segment
 }
+
+// getLength returns the bytes of a rendition with its default audio.
+func (s *Segment) getLength(rendition int) int { return s.lengths[rendition] }
 
 func (s *Segment) hasRendition(index int) bool {
 	return index >= 0 && index < len(s.Renditions) && !s.Renditions[index].IsGap()
@@ -80,4 +86,20 @@ func findRecent(recent []*Segment, sequence uint64) *Segment {
 // scaleDuration returns factor times duration.
 func scaleDuration(duration time.Duration, factor float64) time.Duration {
 	return time.Duration(float64(duration) * factor)
+}
+
+// selectedChannel is a channel with one viewer's selection of tracks, which only the Channel interprets.
+type selectedChannel struct {
+	*channelState
+	tracks string
+}
+
+// GetEncoding calls Channel.GetEncoding with the selection.
+func (c *selectedChannel) GetEncoding(segment *Segment, rendition int) (*fec.Encoded, error) {
+	return c.Channel.GetEncoding(segment, rendition, c.tracks)
+}
+
+// HasEncoding calls Channel.HasEncoding with the selection.
+func (c *selectedChannel) HasEncoding(segment *Segment, rendition int) bool {
+	return c.Channel.HasEncoding(segment, rendition, c.tracks)
 }

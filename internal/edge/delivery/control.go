@@ -76,7 +76,7 @@ func (e *Engine) pushEarlySave(now time.Duration, state *channelState) {
 	}
 	state.pushedSequence = newest.Sequence
 	for _, s := range e.sessions {
-		if s.channel == state && s.isConfirmed && !s.isReplay {
+		if s.channel.channelState == state && s.isConfirmed && !s.isReplay {
 			s.pendingPushCount = earlyPushCount
 			e.pushStatus(now, s)
 			e.scheduleSession(now, s)

@@ -43,7 +43,7 @@ type session struct {
 	id      wire.SessionID
 	address netip.AddrPort
 	sealer  wire.Sealer
-	channel *channelState
+	channel selectedChannel
 
 	admission  *admission.Session
 	playback   *audience.Session

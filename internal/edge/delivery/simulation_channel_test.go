@@ -112,7 +112,7 @@ func (c *testChannel) FindAt(programTime time.Time) (*Segment, error) {
 	return c.GetOlder(uint64(programTime.Sub(c.simulation.shared.Epoch)/testSegmentDuration) + 1)
 }
 
-func (c *testChannel) GetEncoding(segment *Segment, rendition int) (*fec.Encoded, error) {
+func (c *testChannel) GetEncoding(segment *Segment, rendition int, _ string) (*fec.Encoded, error) {
 	s, digest := c.simulation, segment.Renditions[rendition].Digest
 	encoding, isRequested := c.encodings[digest]
 	if !isRequested {
@@ -126,6 +126,6 @@ func (c *testChannel) GetEncoding(segment *Segment, rendition int) (*fec.Encoded
 	return encoding, nil
 }
 
-func (c *testChannel) HasEncoding(segment *Segment, rendition int) bool {
+func (c *testChannel) HasEncoding(segment *Segment, rendition int, _ string) bool {
 	return c.encodings[segment.Renditions[rendition].Digest] != nil
 }

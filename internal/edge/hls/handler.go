@@ -176,8 +176,10 @@ type mediaRequest struct {
 func (r *mediaRequest) getNewestEntry() *media.Entry { return r.recent[len(r.recent)-1] }
 
 func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) error {
-	renditionIndex, err := strconv.Atoi(request.PathValue("rendition"))
-	if err != nil || renditionIndex < 0 || renditionIndex >= media.MaxRenditionCount {
+	directory := request.PathValue("rendition")
+	renditionIndex, err := strconv.Atoi(directory)
+	isTrack := err != nil && hlsformat.IsTrackID(directory)
+	if !isTrack && (err != nil || renditionIndex < 0 || renditionIndex >= media.MaxRenditionCount) {
 		return errNotFound
 	}
 	fileName := request.PathValue("file")
@@ -198,6 +200,9 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 	}
 	if loss, isKnown := r.session.getLoss(); isKnown {
 		writer.Header().Set(HeaderLoss, strconv.FormatFloat(loss, 'f', 3, 64))
+	}
+	if isTrack {
+		return h.serveTrack(r, directory, fileName)
 	}
 	number, isInit, ok := hlsformat.ParseFileNumber(fileName)
 	defer h.observeRequest(r, ok && !isInit)()

@@ -72,11 +72,11 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 	if r.backup.ID == r.self.ID {
 		h.lastManifestTime.Store(int64(h.options.Edge.GetTime()))
 	}
-	renditionCount := media.MaxRenditionCount
+	renditionCount, tracks := media.MaxRenditionCount, []media.Track(nil)
 	if recent := h.options.Timeline.ListRecent(r.ticket.Channel); len(recent) > 0 {
-		renditionCount = len(recent[len(recent)-1].Renditions)
+		renditionCount, tracks = len(recent[len(recent)-1].Renditions), recent[len(recent)-1].Tracks
 	}
-	manifest := r.route.BuildManifest(r.backup, r.ticket.Candidates, renditionCount, ttl)
+	manifest := r.route.BuildManifest(r.backup, r.ticket.Candidates, renditionCount, tracks, ttl)
 	manifest.Priority = append(manifest.Priority, h.listFallbacks(r, previousID)...)
 	if isStarting {
 		manifest.Priority = slices.Insert(manifest.Priority, 0, hlsformat.StartPathwayID)

@@ -48,12 +48,7 @@ func (h *Handler) servePlaylist(r *mediaRequest, kind hlsformat.PlaylistKind) er
 	if err != nil {
 		return err
 	}
-	header, prefix := r.writer.Header(), hlsformat.PlaylistHeader
-	if route.ReplayOffset > 0 {
-		prefix += hlsformat.FormatStartTag(route.ReplayOffset)
-	} else if route.IsBlocking {
-		prefix += hlsformat.BlockingReloadTag
-	}
+	header := r.writer.Header()
 	if isLimited {
 		header.Set(HeaderMaxRendition, strconv.Itoa(grantedIndex))
 	}
@@ -61,9 +56,20 @@ func (h *Handler) servePlaylist(r *mediaRequest, kind hlsformat.PlaylistKind) er
 		h.metrics.loweredPlaylists.Inc()
 	}
 	header.Set(HeaderAge, strconv.FormatInt(time.Since(h.options.Timeline.GetSavedTime(r.getNewestEntry())).Milliseconds(), 10))
+	h.sendPlaylist(r, &route, kind, text)
+	return nil
+}
+
+// sendPlaylist sends text after the lines that depend on the request.
+func (h *Handler) sendPlaylist(r *mediaRequest, route *hlsformat.Route, kind hlsformat.PlaylistKind, text viewerhttp.Text) {
+	header, prefix := r.writer.Header(), hlsformat.PlaylistHeader
+	if route.ReplayOffset > 0 {
+		prefix += hlsformat.FormatStartTag(route.ReplayOffset)
+	} else if route.IsBlocking {
+		prefix += hlsformat.BlockingReloadTag
+	}
 	hlsformat.SetPlaylistHeaders(header)
 	h.sendBody(&responseWriter{ResponseWriter: r.writer, handler: h, request: r, hasPriority: kind == hlsformat.LivePlaylist}, text.Encode(header, r.Request, prefix))
-	return nil
 }
 
 // blockReload waits for the entry that a player has asked for, and then for the viewer's turn. If all viewers fetched

@@ -32,6 +32,8 @@ const (
 	metadataRequestCount = 2 * media.MaxRenditionCount
 	// overdueMargin covers the retransmissions of a request on a lossy link.
 	overdueMargin = time.Second
+	// trackRequestCount lets ffmpeg, which reads every track, fetch a playlist and a segment of each.
+	trackRequestCount = 2 * media.MaxTrackCount
 	// moveRequestLifetime covers the pause between two steering manifests, and one poll by the backup edge.
 	moveRequestLifetime = manifestTTL + 3*peerPollInterval
 )
@@ -45,6 +47,8 @@ type session struct {
 	mediaLimiter *rate.Limiter
 	// metadataLimiter has one token per playlist or initialization section.
 	metadataLimiter *rate.Limiter
+	// trackLimiter has one token per file of an audio or subtitle track.
+	trackLimiter *rate.Limiter
 	// player is set by the first admission.
 	player *audience.StockPlayer
 
@@ -78,6 +82,7 @@ func newSession(options *Options, ticket *auth.Ticket, targetDuration time.Durat
 		options: options, ticket: *ticket, idleTimeout: idleSegmentCount * targetDuration,
 		mediaLimiter:    rate.NewLimiter(maxDownloadSpeed*1000, int(burstSegmentCount*targetDuration.Milliseconds())),
 		metadataLimiter: rate.NewLimiter(rate.Every(targetDuration/metadataRequestCount), 2*metadataRequestCount),
+		trackLimiter:    rate.NewLimiter(rate.Every(targetDuration/trackRequestCount), 2*trackRequestCount),
 	}
 }
 

@@ -38,7 +38,9 @@ type store struct {
 
 type channelPlaylists struct {
 	live, replay [media.MaxRenditionCount]playlistSlot
-	history      history
+	// tracks has the playlists of all tracks as its versions.
+	tracks  playlistSlot
+	history history
 }
 
 type playlistSlot struct {

@@ -321,3 +321,12 @@ func convertTicks(ticks, timeScale int64) time.Duration {
 func convertToTicks(duration time.Duration, timeScale int64) int64 {
 	return int64(duration/time.Second)*timeScale + int64(math.Round((duration%time.Second).Seconds()*float64(timeScale)))
 }
+
+// ParseSegment reads an MPEG-TS or fMP4 segment in the form that Encode returns.
+func ParseSegment(container media.Container, segment []byte, initLength int, expectedStart time.Duration) (*Clip, error) {
+	if container == media.ContainerFMP4 {
+		initLength = min(max(initLength, 0), len(segment))
+		return ParseFMP4(segment[:initLength], segment[initLength:])
+	}
+	return ParseMPEGTS(segment, expectedStart)
+}

@@ -3,7 +3,10 @@ package watch
 import (
 	"encoding/hex"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
+	"unicode"
 
 	"github.com/bolero-sports/spillway/client"
 	"github.com/bolero-sports/spillway/internal/config/units"
@@ -17,10 +20,59 @@ type description struct {
 	fields     fields
 }
 
-func describeEvent(event client.Event) description {
+// describer remembers what it has printed of the state that every segment repeats.
+type describer struct {
+	tracks       string
+	declarations []string
+}
+
+// describeEvent returns the lines for event. A segment's follow those of its tags.
+func (d *describer) describeEvent(event client.Event) (lines []description) {
 	switch event := event.(type) {
+	case client.Part:
+		return nil
 	case client.Segment:
-		return describeSegment(&event)
+		if tracks := describeTracks(event.Tracks); tracks.text != d.tracks {
+			lines, d.tracks = append(lines, tracks), tracks.text
+		}
+		if !slices.Equal(event.Declarations, d.declarations) {
+			event.Tags, d.declarations = slices.Concat(event.Declarations, event.Tags), event.Declarations
+		}
+		for _, tag := range event.Tags {
+			lines = append(lines, description{"tag", strings.Map(replaceControl, tag), fields{"sequence": event.Sequence, "tag": tag}})
+		}
+		return append(lines, describeSegment(&event))
+	default:
+		return []description{describeNotice(event)}
+	}
+}
+
+// replaceControl keeps an encoder's text from controlling the terminal.
+func replaceControl(character rune) rune {
+	if unicode.IsControl(character) {
+		return unicode.ReplacementChar
+	}
+	return character
+}
+
+func describeTracks(tracks []client.Track) description {
+	var texts []string
+	objects := []fields{}
+	for _, track := range tracks {
+		text := strings.TrimSpace(fmt.Sprintf("%s %q %s", track.Kind, track.Name, strings.Map(replaceControl, track.Language)))
+		if track.IsSelected {
+			text += " (selected)"
+		}
+		texts = append(texts, text)
+		objects = append(objects, fields{"kind": track.Kind, "name": track.Name, "language": track.Language, "default": track.IsDefault, "selected": track.IsSelected})
+	}
+	return description{"tracks", strings.Join(texts, ", "), fields{"tracks": objects}}
+}
+
+func describeNotice(event client.Event) description {
+	switch event := event.(type) {
+	case client.End:
+		return description{"end", "the encoder has ended the stream", fields{"sequence": event.Sequence}}
 	case client.Skip:
 		return description{
 			"skip", fmt.Sprintf("segments %d to %d: %s", event.First, event.Last, event.Reason),
@@ -67,7 +119,7 @@ func describeSegment(segment *client.Segment) description {
 		"sequence": segment.Sequence, "bitrate": segment.Bitrate, "length": len(segment.Data),
 		"digest": hex.EncodeToString(segment.Digest[:]), "container": segment.Container, "discontinuity": segment.Discontinuity,
 		"duration_ms": segment.Duration.Milliseconds(), "plays_in_ms": playsIn.Milliseconds(),
-		"start_offset_ms": segment.StartOffset.Milliseconds(), "stall_ms": segment.Stall.Milliseconds(),
+		"start_offset_ms": segment.StartOffset.Milliseconds(), "stall_ms": segment.Stall.Milliseconds(), "program_time": segment.ProgramTime,
 	}}
 }
 

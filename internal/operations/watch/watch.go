@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/client"
-	"github.com/bolero-sports/spillway/internal/operations/watch/tsstream"
 )
 
 // flushTimeout lets the last segment reach a file, without waiting for a paused player.
@@ -24,13 +23,18 @@ type Settings struct {
 	// Events receives one line per event: text, or a JSON object if IsJSON is set.
 	Events io.Writer
 	IsJSON bool
-	// Media receives the segments, if it is not nil: as one MPEG-TS stream, or unchanged if IsRaw is set.
-	Media io.Writer
-	IsRaw bool
+	// Media receives the segments, if it is not nil: as one MPEG-TS stream, as one MP4 file
+	// if their codecs need that, or unchanged if IsRaw is set. Subtitles receives the selected subtitles.
+	Media, Subtitles io.Writer
+	IsRaw            bool
+	// IgnoresEnd waits for the next stream when one ends.
+	IgnoresEnd bool
 	// SegmentCount ends playback after that many segments; 0 means no limit.
 	SegmentCount int
 	// ReplayDuration is the media duration after which a replay returns to live; 0 means never.
 	ReplayDuration time.Duration
+
+	describer describer
 }
 
 // Stream is the part of client.Stream that Run uses.
@@ -39,7 +43,7 @@ type Stream interface {
 	ReturnToLive()
 }
 
-// Run plays stream until ctx is done, which is not an error except for ErrNoSegment, or until settings.SegmentCount is reached.
+// Run plays stream until ctx is done, which is not an error except for ErrNoSegment, the stream ends, or settings.SegmentCount is reached.
 // It abandons a write that is still blocked flushTimeout after ctx is done.
 func Run(ctx context.Context, stream Stream, settings Settings) error {
 	result := make(chan error, 1)
@@ -58,7 +62,7 @@ func Run(ctx context.Context, stream Stream, settings Settings) error {
 }
 
 func copyEvents(ctx context.Context, stream Stream, settings Settings) error {
-	startTime, converter := time.Now(), tsstream.NewWriter(settings.Media)
+	startTime, recorder := time.Now(), newRecorder(&settings)
 	var playedDuration time.Duration
 	for segmentCount := 0; settings.SegmentCount == 0 || segmentCount < settings.SegmentCount; {
 		event, err := stream.ReadEvent(ctx)
@@ -74,38 +78,36 @@ func copyEvents(ctx context.Context, stream Stream, settings Settings) error {
 		if err := settings.PrintEvent(time.Since(startTime), event); err != nil {
 			return fmt.Errorf("print event: %w", err)
 		}
-		segment, isSegment := event.(client.Segment)
-		if !isSegment {
-			continue
+		switch event := event.(type) {
+		case client.Part:
+			err = recorder.writePart(&event)
+		case client.Segment:
+			err = recorder.writeSegment(&event)
+			segmentCount++
+			if playedDuration += event.Duration; settings.ReplayDuration > 0 && playedDuration >= settings.ReplayDuration {
+				stream.ReturnToLive()
+			}
+		case client.End:
+			if !settings.IgnoresEnd {
+				return nil
+			}
 		}
-		if err := settings.writeMedia(converter, &segment); err != nil {
-			return fmt.Errorf("write segment %d: %w", segment.Sequence, err)
-		}
-		segmentCount++
-		if playedDuration += segment.Duration; settings.ReplayDuration > 0 && playedDuration >= settings.ReplayDuration {
-			stream.ReturnToLive()
+		if err != nil {
+			return fmt.Errorf("write media: %w", err)
 		}
 	}
 	return nil
 }
 
-func (s *Settings) writeMedia(converter *tsstream.Writer, segment *client.Segment) error {
-	switch {
-	case s.Media == nil:
-		return nil
-	case s.IsRaw || segment.Container == client.ContainerSynthetic:
-		_, err := s.Media.Write(segment.Data)
-		return err
-	case segment.Container == client.ContainerFMP4:
-		return converter.WriteFMP4(segment.Data, segment.InitLength)
-	default:
-		return converter.WriteMPEGTS(segment.Data)
+// PrintEvent writes the lines of an event to s.Events.
+func (s *Settings) PrintEvent(elapsed time.Duration, event client.Event) (err error) {
+	for _, line := range s.describer.describeEvent(event) {
+		err = errors.Join(err, s.printLine(elapsed, line))
 	}
+	return err
 }
 
-// PrintEvent writes one line to s.Events.
-func (s *Settings) PrintEvent(elapsed time.Duration, event client.Event) error {
-	line := describeEvent(event)
+func (s *Settings) printLine(elapsed time.Duration, line description) error {
 	if s.IsJSON {
 		line.fields["event"], line.fields["time_ms"] = line.name, elapsed.Milliseconds()
 		return json.NewEncoder(s.Events).Encode(line.fields)

@@ -82,6 +82,7 @@ func (e *Encoded) DescribeSegment(announcement *wire.Announcement, entry *media.
 	rendition := &entry.Renditions[renditionIndex]
 	announcement.Rendition, announcement.Bitrate = uint8(renditionIndex), rendition.Bitrate
 	announcement.Container, announcement.Discontinuity = entry.Container, entry.Discontinuity
+	announcement.ProgramTime = entry.GetProgramTime().UnixMilli()
 	announcement.Length, announcement.InitLength = e.layout.GetSegmentLength(), rendition.InitLength
 	announcement.Digest, announcement.PartDigests, announcement.Key, announcement.Tag = rendition.Digest, e.partDigests, e.key, e.GetTag()
 }

@@ -19,9 +19,13 @@ const (
 const programTimeLayout = "2006-01-02T15:04:05.000Z"
 
 // ClipLiveWindow returns the entries of a live playlist. Its first entry never moves backwards as recent advances.
+// It begins after the end of an earlier stream.
 func ClipLiveWindow(recent []*media.Entry) []*media.Entry {
 	startIndex, targetCount := len(recent), 0.0
 	for startIndex > 0 && (len(recent)-startIndex < minLiveWindowLength || targetCount < minLiveWindowTargets) {
+		if startIndex < len(recent) && recent[startIndex-1].IsEnd {
+			break
+		}
 		startIndex--
 		targetCount += recent[startIndex].Duration.Seconds() / media.RoundTargetDuration(recent[startIndex].TargetDuration).Seconds()
 	}
@@ -80,6 +84,9 @@ func (p *MediaPlaylist) Render() []byte {
 	// mappedIndex is the rendition of the initialization section in effect, or -1.
 	discontinuity, mappedIndex := first.Discontinuity, -1
 	for entryIndex, entry := range p.Entries {
+		if entry.IsEnd && entryIndex == len(p.Entries)-1 {
+			return append(text, "#EXT-X-ENDLIST\n"...)
+		}
 		for ; discontinuity < entry.Discontinuity; discontinuity++ {
 			text, mappedIndex = append(text, "#EXT-X-DISCONTINUITY\n"...), -1
 		}
@@ -93,8 +100,8 @@ func (p *MediaPlaylist) Render() []byte {
 		case entry.Renditions[ClampRenditionIndex(entry, sourceIndex)].InitLength > 0 && mappedIndex != sourceIndex:
 			text, mappedIndex = fmt.Appendf(text, "#EXT-X-MAP:URI=\"%s%s\"\n", directory, FormatInitName(discontinuity)), sourceIndex
 		}
-		text = fmt.Appendf(text, "#EXT-X-PROGRAM-DATE-TIME:%s\n#EXTINF:%.3f,\n%s%s\n",
-			entry.GetProgramTime().UTC().Format(programTimeLayout), entry.Duration.Seconds(), directory, FormatSegmentName(entry))
+		text = fmt.Appendf(text, "#EXT-X-PROGRAM-DATE-TIME:%s\n%s#EXTINF:%.3f,\n%s%s\n",
+			entry.GetProgramTime().UTC().Format(programTimeLayout), entry.Tags, entry.Duration.Seconds(), directory, FormatSegmentName(entry))
 	}
 	return text
 }

@@ -3,6 +3,7 @@ package hlsformat
 import (
 	"fmt"
 	"regexp"
+	"strconv"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -33,9 +34,12 @@ type Multivariant struct {
 	// Edges holds the primary edge, and then the backup and the reserve, if there are any.
 	Edges      []wire.Candidate
 	Renditions []media.Rendition
+	// Program is that of the newest entry.
+	Program media.Program
 	// ReplayOffset is how far behind the live point playback starts; 0 plays live.
 	ReplayOffset time.Duration
 	// HasStartPathway adds StartPathwayID, on which a player with Content Steering begins.
+	// It has no effect if Program has separate tracks, which only edges serve.
 	HasStartPathway bool
 	// IsBlocking makes live playlists offer blocking reload.
 	IsBlocking bool
@@ -43,46 +47,49 @@ type Multivariant struct {
 
 // Render returns the playlist.
 func (m *Multivariant) Render() []byte {
-	text := []byte(PlaylistHeader + "#EXT-X-INDEPENDENT-SEGMENTS\n")
+	text := []byte(PlaylistHeader + "#EXT-X-INDEPENDENT-SEGMENTS\n" + m.Program.Declarations)
+	text = appendCaptions(text, m.Program.Tracks)
+	hasStartPathway := m.HasStartPathway && !hasSeparateTracks(m.Program.Tracks)
 	if m.ReplayOffset > 0 {
 		text = append(text, FormatStartTag(m.ReplayOffset)...)
 	}
 	route := Route{Ticket: m.Ticket, ReplayOffset: m.ReplayOffset, IsBlocking: m.IsBlocking}
 	primary, firstPathwayID := m.Edges[0], FormatPathwayID(m.Edges[0].ID)
-	if m.HasStartPathway {
+	if hasStartPathway {
 		firstPathwayID = StartPathwayID
 	}
 	// The backup serves the steering manifest, because it must outlive the primary.
 	text = fmt.Appendf(text, "#EXT-X-CONTENT-STEERING:SERVER-URI=\"%s\",PATHWAY-ID=\"%s\"\n",
 		route.formatManifestURL(m.Edges[min(len(m.Edges), PathwayCount)-1].HTTPSHost), firstPathwayID)
 	for _, edge := range m.Edges {
-		text = m.appendPathway(text, FormatPathwayID(edge.ID), func(index int) string { return route.FormatVariantURL(edge.HTTPSHost, index) })
+		text = m.appendPathway(text, FormatPathwayID(edge.ID), func(directory string) string { return route.formatPlaylistURL(edge.HTTPSHost, directory) })
 	}
 	// A player without Content Steering takes the variants in order, so this pathway is last.
-	if m.HasStartPathway {
-		text = m.appendPathway(text, StartPathwayID, func(index int) string {
-			if index == 0 {
-				return route.formatVariantPath(index)
+	if hasStartPathway {
+		text = m.appendPathway(text, StartPathwayID, func(directory string) string {
+			if directory == "0" {
+				return route.formatPlaylistPath(directory)
 			}
-			return route.FormatVariantURL(primary.HTTPSHost, index)
+			return route.formatPlaylistURL(primary.HTTPSHost, directory)
 		})
 	}
 	return text
 }
 
-func (m *Multivariant) appendPathway(text []byte, pathwayID string, formatURI func(renditionIndex int) string) []byte {
+func (m *Multivariant) appendPathway(text []byte, pathwayID string, formatURI func(directory string) string) []byte {
+	text = appendTracks(text, m.Program.Tracks, pathwayID, formatURI)
 	for index := range m.Renditions {
-		text = appendStreamInfo(text, &m.Renditions[index])
-		text = fmt.Appendf(text, ",STABLE-VARIANT-ID=\"%d\",PATHWAY-ID=\"%s\"\n%s\n", index, pathwayID, formatURI(index))
+		text = appendGroups(appendStreamInfo(text, &m.Renditions[index], m.Program.Tracks), &m.Renditions[index], pathwayID)
+		text = fmt.Appendf(text, ",STABLE-VARIANT-ID=\"%d\",PATHWAY-ID=\"%s\"\n%s\n", index, pathwayID, formatURI(strconv.Itoa(index)))
 	}
 	return text
 }
 
-func appendStreamInfo(text []byte, rendition *media.Rendition) []byte {
+func appendStreamInfo(text []byte, rendition *media.Rendition, tracks []media.Track) []byte {
 	text = fmt.Appendf(text, "#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d",
 		int64(float64(rendition.Bitrate)*peakBitrateFactor), rendition.Bitrate)
-	if validCodecs.MatchString(rendition.Codecs) {
-		text = fmt.Appendf(text, ",CODECS=\"%s\"", rendition.Codecs)
+	if codecs := listCodecs(rendition, tracks); validCodecs.MatchString(codecs) {
+		text = fmt.Appendf(text, ",CODECS=\"%s\"", codecs)
 	}
 	if rendition.Width > 0 && rendition.Height > 0 {
 		text = fmt.Appendf(text, ",RESOLUTION=%dx%d", rendition.Width, rendition.Height)

@@ -70,6 +70,8 @@ func GetSegmentFormat(container media.Container) (extension, contentType string)
 		return ".ts", "video/mp2t"
 	case media.ContainerFMP4:
 		return ".m4s", "video/mp4"
+	case media.ContainerWebVTT:
+		return ".vtt", "text/vtt; charset=utf-8"
 	default:
 		return ".bin", "application/octet-stream"
 	}

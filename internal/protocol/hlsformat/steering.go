@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
@@ -34,8 +35,8 @@ func ParseRoute(ticket string, query url.Values) (route Route, err error) {
 	return route, err
 }
 
-func (r *Route) formatVariantPath(renditionIndex int) string {
-	directory := PathPrefix + r.Ticket + "/" + strconv.Itoa(renditionIndex) + "/"
+func (r *Route) formatPlaylistPath(directory string) string {
+	directory = PathPrefix + r.Ticket + "/" + directory + "/"
 	if r.ReplayOffset > 0 {
 		return directory + string(ReplayPlaylist) + "?replay=" + url.QueryEscape(r.ReplayOffset.String())
 	}
@@ -47,7 +48,11 @@ func (r *Route) formatVariantPath(renditionIndex int) string {
 
 // FormatVariantURL returns the URL of a rendition's media playlist on the edge at hostPort.
 func (r *Route) FormatVariantURL(hostPort string, renditionIndex int) string {
-	return "https://" + hostPort + r.formatVariantPath(renditionIndex)
+	return r.formatPlaylistURL(hostPort, strconv.Itoa(renditionIndex))
+}
+
+func (r *Route) formatPlaylistURL(hostPort, directory string) string {
+	return "https://" + hostPort + r.formatPlaylistPath(directory)
 }
 
 func (r *Route) formatManifestURL(hostPort string) string {
@@ -87,12 +92,13 @@ type PathwayClone struct {
 		// Host is for players that read nothing else. It cannot change the port, which VariantURIs can.
 		Host        string            `json:"HOST"`
 		VariantURIs map[string]string `json:"PER-VARIANT-URIS"`
+		TrackURIs   map[string]string `json:"PER-RENDITION-URIS,omitempty"`
 	} `json:"URI-REPLACEMENT"`
 }
 
 // BuildManifest sends a player to r.Primary, and then to backup for the next manifest.
 // listed holds the edges of the player's multivariant playlist, and is not empty.
-func (r *Route) BuildManifest(backup wire.Candidate, listed []wire.EdgeID, renditionCount int, ttl time.Duration) *Manifest {
+func (r *Route) BuildManifest(backup wire.Candidate, listed []wire.EdgeID, renditionCount int, tracks []media.Track, ttl time.Duration) *Manifest {
 	manifest := &Manifest{Version: 1, TTLSeconds: int(ttl / time.Second), ReloadURI: r.formatManifestURL(backup.HTTPSHost)}
 	for _, edge := range []wire.Candidate{r.Primary, backup} {
 		pathwayID := FormatPathwayID(edge.ID)
@@ -107,6 +113,12 @@ func (r *Route) BuildManifest(backup wire.Candidate, listed []wire.EdgeID, rendi
 		clone.Replacement.Host, clone.Replacement.VariantURIs = (&url.URL{Host: edge.HTTPSHost}).Hostname(), map[string]string{}
 		for index := range renditionCount {
 			clone.Replacement.VariantURIs[strconv.Itoa(index)] = r.FormatVariantURL(edge.HTTPSHost, index)
+		}
+		clone.Replacement.TrackURIs = map[string]string{}
+		for _, track := range tracks {
+			if !track.IsEmbedded {
+				clone.Replacement.TrackURIs[FormatTrackID(&track)] = r.formatPlaylistURL(edge.HTTPSHost, FormatTrackID(&track))
+			}
 		}
 		manifest.Clones = append(manifest.Clones, clone)
 	}

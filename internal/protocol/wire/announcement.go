@@ -83,7 +83,9 @@ type Announcement struct {
 	Container     media.Container
 	Discontinuity uint32
 	InitLength    int
-	Digest        media.Digest
+	// ProgramTime is the wall-clock time of the first frame, in Unix milliseconds.
+	ProgramTime int64
+	Digest      media.Digest
 	// PartDigests is zero beyond the segment's last part.
 	PartDigests [MaxPartCount]PartDigest
 	// Key decrypts the assembled symbols, which carry Tag.
@@ -102,7 +104,7 @@ func (a *Announcement) appendFields(buffer []byte) []byte {
 		return buffer
 	}
 	buffer = append(buffer, a.Rendition, byte(a.Container))
-	for _, value := range [...]uint64{uint64(a.Bitrate), uint64(a.Discontinuity), uint64(a.InitLength)} {
+	for _, value := range [...]uint64{uint64(a.Bitrate), uint64(a.Discontinuity), uint64(a.InitLength), uint64(a.ProgramTime)} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
 	buffer = append(append(buffer, a.Digest[:]...), a.Key[:]...)
@@ -128,6 +130,7 @@ func (a *Announcement) parseFields(plaintext []byte) error {
 	a.Bitrate = int64(reader.ReadUvarint(math.MaxInt64))
 	a.Discontinuity = uint32(reader.ReadUvarint(math.MaxUint32))
 	a.InitLength = int(reader.ReadUvarint(uint64(a.Length)))
+	a.ProgramTime = int64(reader.ReadUvarint(math.MaxUint64))
 	reader.ReadInto(a.Digest[:])
 	reader.ReadInto(a.Key[:])
 	for index := range a.PartDigests {

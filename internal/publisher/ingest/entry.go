@@ -8,12 +8,16 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/bundle"
 	"github.com/bolero-sports/spillway/internal/media/remux"
 	"github.com/bolero-sports/spillway/internal/publisher"
 )
 
-// endDuration is that of the entry that ends a stream, which is not played.
-const endDuration = time.Millisecond
+const (
+	// endDuration is that of the entry that ends a stream, which is not played.
+	endDuration      = time.Millisecond
+	maxSegmentLength = media.MaxSegmentLength - bundle.MaxHeaderLength
+)
 
 // submittedSlot is what a late rendition needs to know about its entry.
 type submittedSlot struct {
@@ -221,8 +225,8 @@ func (a *assembler) encodeClip(track string, clip *remux.Clip) (segment []byte, 
 	if clip.LosesTracks() {
 		a.recordOmission("an fMP4 track with an unknown codec in %s", track)
 	}
-	if segment, initLength, err = clip.Encode(); err == nil && len(segment) > media.MaxSegmentLength {
-		err = fmt.Errorf("segment length must be at most %d bytes, got %d", media.MaxSegmentLength, len(segment))
+	if segment, initLength, err = clip.Encode(); err == nil && len(segment) > maxSegmentLength {
+		err = fmt.Errorf("segment length must be at most %d bytes, got %d", maxSegmentLength, len(segment))
 	}
 	if err != nil {
 		return nil, 0, err

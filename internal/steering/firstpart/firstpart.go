@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/bundle"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/fec"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
@@ -95,7 +96,7 @@ func (s *Sender) ConsumeProof(now time.Duration, ticket *auth.Ticket, address ne
 
 // CanSend reports whether the first part of entry's lowest rendition is short enough to send with a ticket.
 func CanSend(entry *media.Entry) bool {
-	length := entry.Renditions[0].Length
+	length := bundle.MeasureDefault(entry, 0)
 	return length > 0 && length <= wire.MaxPartCount*maxSourceCount*fec.MaxSymbolSize
 }
 

@@ -18,6 +18,8 @@ import (
 	mp4codecs "github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
 	tscodecs "github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/codecs"
+
+	"github.com/bolero-sports/spillway/internal/media/remux"
 )
 
 const (
@@ -28,13 +30,12 @@ const (
 
 // Writer writes consecutive segments as MPEG-TS.
 type Writer struct {
-	output io.Writer
-	// counters holds the last continuity counter of each of the 8,192 packet IDs in use.
-	counters map[uint16]byte
+	output   io.Writer
+	counters remux.Counters
 }
 
 // NewWriter returns a Writer to output.
-func NewWriter(output io.Writer) *Writer { return &Writer{output: output, counters: map[uint16]byte{}} }
+func NewWriter(output io.Writer) *Writer { return &Writer{output: output, counters: remux.Counters{}} }
 
 // frame is one sample with its timestamps at clockRate.
 type frame struct {
@@ -66,6 +67,16 @@ func (w *Writer) WriteFMP4(segment []byte, initLength int) error {
 	return w.WriteMPEGTS(converted.Bytes())
 }
 
+// CanConvert reports whether MPEG-TS can carry the codecs of an fMP4 initialization section.
+func CanConvert(initSection []byte) bool {
+	var init fmp4.Init
+	if init.Unmarshal(bytes.NewReader(initSection)) != nil {
+		return false
+	}
+	_, err := createMuxer(io.Discard, init.Tracks)
+	return err == nil
+}
+
 func createMuxer(output io.Writer, initTracks []*fmp4.InitTrack) (*mpegts.Writer, error) {
 	var tracks []*mpegts.Track
 	for _, track := range initTracks {
@@ -79,8 +90,14 @@ func createMuxer(output io.Writer, initTracks []*fmp4.InitTrack) (*mpegts.Writer
 			tracks = append(tracks, &mpegts.Track{Codec: &tscodecs.H265{}})
 		case *mp4codecs.MPEG4Audio:
 			tracks = append(tracks, &mpegts.Track{Codec: &tscodecs.MPEG4Audio{Config: codec.Config}})
+		case *mp4codecs.Opus:
+			tracks = append(tracks, &mpegts.Track{Codec: &tscodecs.Opus{ChannelCount: codec.ChannelCount}})
+		case *mp4codecs.MPEG1Audio:
+			tracks = append(tracks, &mpegts.Track{Codec: &tscodecs.MPEG1Audio{}})
+		case *mp4codecs.AC3:
+			tracks = append(tracks, &mpegts.Track{Codec: &tscodecs.AC3{SampleRate: codec.SampleRate, ChannelCount: codec.ChannelCount}})
 		default:
-			return nil, fmt.Errorf("fMP4 track %d has codec %T; only H.264, H.265 and AAC can be converted to MPEG-TS", track.ID, codec)
+			return nil, fmt.Errorf("fMP4 track %d has codec %T; only H.264, H.265, AAC, Opus, MP3 and AC-3 can be converted to MPEG-TS", track.ID, codec)
 		}
 	}
 	muxer := &mpegts.Writer{W: output, Tracks: tracks}
@@ -118,17 +135,23 @@ func writeFrame(muxer *mpegts.Writer, codec mp4codecs.Codec, frame frame) error 
 	track := muxer.Tracks[frame.trackIndex]
 	switch codec := codec.(type) {
 	case *mp4codecs.H264:
-		units, err := listUnits(frame.sample, h264.IsRandomAccess, codec.SPS, codec.PPS)
+		units, err := listUnits(frame.sample, h264.IsRandomAccess, remux.ListParameterSets(codec)...)
 		if err != nil {
 			return err
 		}
 		return muxer.WriteH264(track, frame.pts, frame.dts, units)
 	case *mp4codecs.H265:
-		units, err := listUnits(frame.sample, h265.IsRandomAccess, codec.VPS, codec.SPS, codec.PPS)
+		units, err := listUnits(frame.sample, h265.IsRandomAccess, remux.ListParameterSets(codec)...)
 		if err != nil {
 			return err
 		}
 		return muxer.WriteH265(track, frame.pts, frame.dts, units)
+	case *mp4codecs.Opus:
+		return muxer.WriteOpus(track, frame.pts, [][]byte{frame.sample.Payload})
+	case *mp4codecs.MPEG1Audio:
+		return muxer.WriteMPEG1Audio(track, frame.pts, [][]byte{frame.sample.Payload})
+	case *mp4codecs.AC3:
+		return muxer.WriteAC3(track, frame.pts, frame.sample.Payload)
 	default:
 		return muxer.WriteMPEG4Audio(track, frame.pts, [][]byte{frame.sample.Payload})
 	}

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/bolero-sports/spillway/internal/media/remux"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -81,7 +82,7 @@ func TestEveryFrameDecodesAcrossRenditionChanges(t *testing.T) {
 }
 
 func FuzzWriter(f *testing.F) {
-	f.Add(bytes.Repeat([]byte{syncByte}, 2*packetSize+5), uint16(8))
+	f.Add(bytes.Repeat([]byte{remux.SyncByte}, 2*188+5), uint16(8))
 	f.Fuzz(func(t *testing.T, segment []byte, initLength uint16) {
 		var output bytes.Buffer
 		if err := NewWriter(&output).WriteMPEGTS(segment); err != nil || output.Len() != len(segment) {

@@ -1,0 +1,26 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/bolero-sports/spillway/client"
+)
+
+// startFlag is the value of watch's --from.
+type startFlag struct{ options *client.Options }
+
+func (startFlag) Type() string   { return "duration|time" }
+func (startFlag) String() string { return "" }
+
+func (f startFlag) Set(text string) (err error) {
+	f.options.StartTime = time.Time{}
+	if f.options.ReplayOffset, err = time.ParseDuration(text); err == nil {
+		return nil
+	}
+	if f.options.StartTime, err = time.Parse(time.RFC3339, strings.ToUpper(strings.Replace(strings.TrimSpace(text), " ", "T", 1))); err != nil {
+		return fmt.Errorf("must be a duration such as 10m, or a time with its zone such as 2027-01-07T20:31:00Z, got %q", text)
+	}
+	return nil
+}

@@ -1,0 +1,108 @@
+package watch
+
+import (
+	"io"
+	"slices"
+
+	"github.com/bolero-sports/spillway/client"
+	"github.com/bolero-sports/spillway/internal/media/remux"
+	"github.com/bolero-sports/spillway/internal/operations/watch/mp4stream"
+	"github.com/bolero-sports/spillway/internal/operations/watch/tsstream"
+)
+
+const mpegTSPacketLength = 188
+
+// recorder writes a stream's media and subtitles.
+type recorder struct {
+	settings *Settings
+	mpegTS   *tsstream.Writer
+	// mp4 replaces mpegTS if the first segment has a codec that MPEG-TS cannot carry.
+	mp4        *mp4stream.Writer
+	hasWritten bool
+	// partSequence is the segment that is being written in parts, and unwritten the bytes after its last whole packet.
+	partSequence uint64
+	unwritten    []byte
+	// lastText is the previous subtitle segment, whose cues the next one can repeat.
+	lastText *remux.Text
+}
+
+func newRecorder(settings *Settings) *recorder {
+	return &recorder{settings: settings, mpegTS: tsstream.NewWriter(settings.Media)}
+}
+
+func (r *recorder) isRaw(container client.Container) bool {
+	return r.settings.IsRaw || container == client.ContainerSynthetic
+}
+
+// writePart lets a player start before the segment is complete. fMP4 can be converted only whole.
+func (r *recorder) writePart(part *client.Part) error {
+	switch {
+	case r.settings.Media == nil:
+		return nil
+	case r.isRaw(part.Container):
+		r.partSequence = part.Sequence
+		_, err := r.settings.Media.Write(part.Data)
+		return err
+	case part.Container != client.ContainerMPEGTS || r.mp4 != nil:
+		return nil
+	case part.Offset == 0:
+		r.partSequence, r.unwritten, r.hasWritten = part.Sequence, nil, true
+	}
+	data := slices.Concat(r.unwritten, part.Data)
+	wholeLength := len(data) - len(data)%mpegTSPacketLength
+	r.unwritten = data[wholeLength:]
+	return r.mpegTS.WriteMPEGTS(data[:wholeLength])
+}
+
+func (r *recorder) writeSegment(segment *client.Segment) error {
+	if err := r.writeSubtitles(segment.Tracks); err != nil || r.settings.Media == nil || segment.Sequence == r.partSequence {
+		return err
+	}
+	if r.isRaw(segment.Container) {
+		_, err := r.settings.Media.Write(segment.Data)
+		return err
+	}
+	if !r.hasWritten && segment.Container == client.ContainerFMP4 && !tsstream.CanConvert(segment.Data[:segment.InitLength]) {
+		r.mp4 = mp4stream.NewWriter(r.settings.Media)
+	}
+	switch r.hasWritten = true; {
+	case r.mp4 != nil:
+		return r.mp4.WriteSegment(segment.Data, segment.InitLength, segment.Discontinuity)
+	case segment.Container == client.ContainerFMP4:
+		return r.mpegTS.WriteFMP4(segment.Data, segment.InitLength)
+	default:
+		return r.mpegTS.WriteMPEGTS(segment.Data)
+	}
+}
+
+// writeSubtitles continues one file with the selected track: the first header, and each cue once.
+func (r *recorder) writeSubtitles(tracks []client.Track) error {
+	track := findSubtitles(tracks)
+	if track == nil || r.settings.Subtitles == nil {
+		return nil
+	}
+	text := &remux.Text{Header: track.Data[:track.InitLength], Cues: []remux.Cue{{Payload: string(track.Data[track.InitLength:])}}}
+	if track.Container == client.ContainerWebVTT {
+		text = remux.ParseWebVTT(track.Data, 0)
+	}
+	var output string
+	if r.lastText == nil {
+		output, r.lastText = string(text.Header), &remux.Text{}
+	}
+	for _, cue := range text.Cues {
+		if !slices.Contains(r.lastText.Cues, cue) {
+			output += cue.Payload
+		}
+	}
+	r.lastText = text
+	_, err := io.WriteString(r.settings.Subtitles, output)
+	return err
+}
+
+// findSubtitles returns the subtitle track that has a segment, or nil.
+func findSubtitles(tracks []client.Track) *client.Track {
+	if index := slices.IndexFunc(tracks, func(track client.Track) bool { return track.Kind == client.TrackSubtitles && track.Data != nil }); index >= 0 {
+		return &tracks[index]
+	}
+	return nil
+}
