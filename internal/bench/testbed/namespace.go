@@ -16,7 +16,7 @@ import (
 const InterfaceName = "veth0"
 
 // ClientPrefix holds further addresses of a Pair's client namespace.
-var ClientPrefix = netip.MustParsePrefix("198.19.0.0/16")
+var ClientPrefix = netip.MustParsePrefix("100.64.0.0/10")
 
 // Namespace is a network namespace. Creating one needs root and iproute2.
 type Namespace struct {

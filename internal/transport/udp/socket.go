@@ -131,7 +131,7 @@ func (s *Socket) configureDescriptor(address netip.AddrPort, options Options, re
 	); err != nil {
 		return err
 	}
-	s.waiter, err = newWaiter(s.descriptor)
+	s.waiter, err = newWaiter()
 	return err
 }
 

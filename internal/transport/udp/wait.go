@@ -19,6 +19,8 @@ type waiter struct {
 	descriptor int
 	file       *os.File
 	connection syscall.RawConn
+	// isRegistered is set from a Wait until a sleep. Each datagram sent or received costs a callback meanwhile.
+	isRegistered bool
 	// interruptFlag is 1 from an Interrupt until a wait ends. It is also the futex word of SleepOnProcessor.
 	interruptFlag atomic.Uint32
 }
@@ -29,7 +31,7 @@ const (
 	futexWake = 129
 )
 
-func newWaiter(socketDescriptor int) (*waiter, error) {
+func newWaiter() (*waiter, error) {
 	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
@@ -38,8 +40,7 @@ func newWaiter(socketDescriptor int) (*waiter, error) {
 	nonblockError := unix.SetNonblock(descriptor, true)
 	file := os.NewFile(uintptr(descriptor), "epoll")
 	connection, connectionError := file.SyscallConn()
-	addError := unix.EpollCtl(descriptor, unix.EPOLL_CTL_ADD, socketDescriptor, &unix.EpollEvent{})
-	if err := errors.Join(nonblockError, connectionError, addError); err != nil {
+	if err := errors.Join(nonblockError, connectionError); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return &waiter{descriptor: descriptor, file: file, connection: connection}, nil
@@ -59,6 +60,7 @@ func (s *Socket) Wait(deadline time.Time) error {
 
 // Sleep is like Wait, but arriving datagrams neither end it nor wake a thread.
 func (s *Socket) Sleep(deadline time.Time) error {
+	s.unregisterSocket()
 	_, err := s.waiter.parkUntil(deadline, func(uintptr) bool { return false })
 	return err
 }
@@ -66,6 +68,7 @@ func (s *Socket) Sleep(deadline time.Time) error {
 // SleepOnProcessor is like Sleep, but keeps the goroutine's thread and processor, so that the
 // wake-up involves no other thread. Other goroutines need a processor of their own meanwhile.
 func (s *Socket) SleepOnProcessor(deadline time.Time) {
+	s.unregisterSocket()
 	flag := &s.waiter.interruptFlag
 	// The runtime's preemption signal ends the system call, so a garbage collection does not wait for deadline.
 	for remaining := time.Until(deadline); flag.Swap(0) == 0 && remaining > 0; remaining = time.Until(deadline) {
@@ -83,12 +86,27 @@ func (s *Socket) Interrupt() {
 }
 
 func (s *Socket) watchEvents(events uint32) {
+	operation := unix.EPOLL_CTL_MOD
+	if !s.waiter.isRegistered {
+		operation = unix.EPOLL_CTL_ADD
+	}
+	// Adding fails only without kernel memory. The wait then lasts until its deadline, and the next one adds again.
+	s.waiter.isRegistered = s.controlEpoll(operation, events) == nil
+}
+
+func (s *Socket) unregisterSocket() {
+	if s.waiter.isRegistered {
+		s.waiter.isRegistered = s.controlEpoll(unix.EPOLL_CTL_DEL, 0) != nil
+	}
+}
+
+func (s *Socket) controlEpoll(operation int, events uint32) error {
 	s.closeMutex.RLock()
 	defer s.closeMutex.RUnlock()
-	if s.descriptor >= 0 {
-		// Modifying an existing registration cannot fail.
-		_ = unix.EpollCtl(s.waiter.descriptor, unix.EPOLL_CTL_MOD, s.descriptor, &unix.EpollEvent{Events: events})
+	if s.descriptor < 0 {
+		return net.ErrClosed
 	}
+	return unix.EpollCtl(s.waiter.descriptor, operation, s.descriptor, &unix.EpollEvent{Events: events})
 }
 
 // parkUntil blocks until isReady returns true, which it reports, or until deadline or an interrupt.

@@ -2,11 +2,14 @@ package egress
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench"
@@ -26,6 +29,8 @@ const (
 	measuredWindow = "measured"
 )
 
+var errNoSegment = errors.New("no viewer received a segment")
+
 // scenarioFormat has one edge, and the channel and links of scenarios/kickoff.yaml.
 const scenarioFormat = `
 duration: %[1]s
@@ -41,19 +46,22 @@ windows: {` + measuredWindow + `: %[4]s..%[1]s}
 `
 
 // parseScenario returns a scenario whose measured window follows settleTime and lasts for duration.
-func parseScenario(duration time.Duration, edge, curve string, scale scenario.Scale) (*scenario.Scenario, error) {
+func parseScenario(duration time.Duration, edge, curve string, scale scenario.Scale, moreLines ...string) (*scenario.Scenario, error) {
 	text := fmt.Appendf(nil, scenarioFormat, fmt.Sprint((settleTime+duration).Seconds(), "s"), edge, curve, settleTime)
-	return scenario.Parse(text, scenario.Overrides{Scale: scale})
+	return scenario.Parse(append(text, strings.Join(moreLines, "\n")...), scenario.Overrides{Scale: scale})
 }
 
 // edgeRun is one scenario with its edge on reserved cores. It is its own bench.Observer.
 type edgeRun struct {
 	plan      *scenario.Scenario
 	coreCount int
+	// expectsViolations makes "passed" depend only on the run's validity.
+	expectsViolations bool
 	// actions run at whole seconds of the scenario's time.
 	actions map[time.Duration]func()
 
-	nodes *cluster.Cluster
+	report *report.Report
+	nodes  *cluster.Cluster
 	// viewers is the generator's configuration, from before the first action.
 	viewers loadgen.Config
 	err     error
@@ -100,13 +108,27 @@ func (b *benchmark) executeRun(ctx context.Context, run *edgeRun) (*report.Windo
 		return nil, nil, err
 	}
 	window := result.Windows[measuredWindow]
+	run.report = result
+	if directory := options.Cluster.Directory; directory != "" {
+		if err := writeReport(filepath.Join(directory, "report.json"), result); err != nil {
+			return nil, nil, err
+		}
+	}
 	figures := testbed.Figures{"passed": 1}
-	if !result.IsPassing() {
+	if !result.Valid || !run.expectsViolations && !result.IsPassing() {
 		figures["passed"] = 0
 		err = result.WriteSummary(b.output)
 	}
 	addFigure(figures, "stall_ratio", window.StallRatio)
 	return window, figures, err
+}
+
+func writeReport(path string, result *report.Report) error {
+	encoded, err := json.Marshal(result)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, encoded, 0o644)
 }
 
 // newGenerator opens the viewers' sockets in the client namespace.
@@ -143,7 +165,7 @@ func (b *benchmark) measureThroughput(ctx context.Context, coreCount, viewerCoun
 		return nil, err
 	}
 	if window.VerifiedGbps == 0 {
-		return nil, errors.New("no viewer received a segment")
+		return nil, errNoSegment
 	}
 	datagramCount := window.VerifiedGbps * 1e9 * b.Duration.Seconds() / 8 / wire.MaxDatagramSize
 	figures["allocations_per_datagram"] = (last.allocationCount - first.allocationCount) / datagramCount

@@ -1,6 +1,6 @@
 // Package egress measures one edge's UDP delivery: its throughput for each core
 // against nginx, its scaling over cores, its memory for each viewer, and its
-// behavior under a flood of attach requests.
+// behavior under a flood of attach requests and beyond the limit of its core.
 //
 // Servers and viewers are in two network namespaces, joined by a veth pair at
 // MTU 1500. The server under test has cores of its own.
@@ -23,10 +23,12 @@ const (
 	PartCores     = "cores"
 	PartMemory    = "memory"
 	PartFlood     = "flood"
+	PartDensity   = "density"
+	PartOverload  = "overload"
 )
 
 // Parts lists every part in the order in which they run.
-var Parts = []string{PartPeer, PartNoOffload, PartCores, PartMemory, PartFlood}
+var Parts = []string{PartPeer, PartNoOffload, PartCores, PartMemory, PartFlood, PartDensity, PartOverload}
 
 const (
 	// scaledCoreCount is the larger edge of PartCores.
@@ -113,6 +115,10 @@ func (b *benchmark) listContenders(part string) []testbed.Contender {
 		return []testbed.Contender{{Name: "spillway", Measure: b.measureMemory}}
 	case PartFlood:
 		return []testbed.Contender{{Name: "spillway", Measure: b.measureFlood}}
+	case PartDensity:
+		return []testbed.Contender{{Name: "spillway", Measure: b.measureDensity}}
+	case PartOverload:
+		return []testbed.Contender{{Name: "spillway", Measure: b.measureOverload}}
 	case PartNoOffload:
 		viewerCount = max(1, viewerCount/noOffloadDivisor)
 	}
