@@ -15,7 +15,7 @@ const (
 	probeInterval = 60 * time.Millisecond
 	// streamProbeInterval lets TCP time out three times in a row before the edge has failed.
 	streamProbeInterval = 175 * time.Millisecond
-	// An edge that has said that it is overloaded gets these instead of silenceTimeout, pollInterval and probeInterval.
+	// An edge that has said that it is overloaded gets these instead of silenceTimeout and probeInterval, and is polled after maxSilence.
 	overloadedSilenceTimeout = time.Second
 	overloadedProbeInterval  = 200 * time.Millisecond
 	// A ticket is requested with probe number ticketProbeCount, and used when the
@@ -79,7 +79,7 @@ func (v *Viewer) getProbeTime() time.Duration {
 func (v *Viewer) getPollTime() time.Duration {
 	earliest := max(v.session.statusTime, v.session.lastProbeTime) + pollInterval
 	if v.session.isOverloaded {
-		earliest += overloadedSilenceTimeout - pollInterval
+		earliest += maxSilence - pollInterval
 	}
 	return max(earliest, v.playhead.getPollStart(earliest))
 }

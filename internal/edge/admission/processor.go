@@ -19,14 +19,17 @@ const (
 	minWorkCapacity = 200e6
 
 	// targetUtilization leaves time for joins, and to catch up after a delay.
-	targetUtilization = 0.9
+	targetUtilization = 0.85
 	// Below minUtilization, wake-ups are too much of the cost for an estimate. The last one then grows by idleGrowth per observation.
 	minUtilization, idleGrowth = 0.5, 1.05
+	// Above busyUtilization the estimate rises by at most busyGrowth per observation. Viewers that are
+	// admitted stay, so the limit must follow a core's slower seconds rather than its fastest.
+	busyUtilization, busyGrowth = 0.7, 1.002
 	// utilizationLength observations cover a segment interval, within which the load is uneven.
 	utilizationLength = 10
 	// An edge that has been above saturatedUtilization for shedDelay, in which refusals
-	// and lower renditions have had their effect, gives up shedFraction of its viewers at a time.
-	saturatedUtilization, shedDelay, shedFraction = 0.97, 4 * time.Second, 0.05
+	// and lower renditions have had their effect and a backlog has cleared, gives up shedFraction of its viewers at a time.
+	saturatedUtilization, shedDelay, shedFraction = 0.97, 10 * time.Second, 0.05
 )
 
 // ProcessorSample is the use of the CPU in one observation interval.
@@ -53,6 +56,7 @@ type ProcessorEstimator struct {
 func (e *ProcessorEstimator) Update(sample ProcessorSample, viewerCount int) {
 	// A longer interval means that the process was suspended, which says nothing of its speed.
 	if sample.Interval > 4*ObservationInterval {
+		e.saturatedDuration = 0
 		return
 	}
 	copy(e.window[1:], e.window[:])
@@ -66,7 +70,11 @@ func (e *ProcessorEstimator) Update(sample ProcessorSample, viewerCount int) {
 	}
 	e.utilization = busySeconds / max(seconds, utilizationLength*ObservationInterval.Seconds()/2)
 	if e.utilization >= minUtilization {
-		e.workCapacity = max(targetUtilization*(sentBits+viewerWork*viewerSeconds)/busySeconds, minWorkCapacity)
+		estimate := max(targetUtilization*(sentBits+viewerWork*viewerSeconds)/busySeconds, minWorkCapacity)
+		if e.utilization >= busyUtilization && e.workCapacity > 0 {
+			estimate = min(estimate, e.workCapacity*busyGrowth)
+		}
+		e.workCapacity = estimate
 		e.meanRate = sentBits / max(viewerSeconds, 1)
 	} else {
 		e.workCapacity = min(e.workCapacity*idleGrowth, math.MaxFloat32)

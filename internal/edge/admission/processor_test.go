@@ -62,8 +62,8 @@ func TestSurgeStopsAtTheProcessorLimit(t *testing.T) {
 			edge := newModelEdge(mediaScale, viewerCost)
 			edge.runFor(time.Minute, 100)
 			load := edge.ledger.GetLoad()
-			if utilization := edge.getUtilization(); utilization < 0.85 || utilization > saturatedUtilization || load.DepartureCount > 0 {
-				t.Errorf("cost %g, scale %g: utilization %.2f with %d viewers shed, expected about 0.9 with none", viewerCost, mediaScale, utilization, load.DepartureCount)
+			if utilization := edge.getUtilization(); utilization < targetUtilization-0.05 || utilization > saturatedUtilization || load.DepartureCount > 0 {
+				t.Errorf("cost %g, scale %g: utilization %.2f with %d viewers shed, expected about the target with none", viewerCost, mediaScale, utilization, load.DepartureCount)
 			}
 			// Renditions give way only where that makes room for many more viewers.
 			if isLowered := load.Granted < 0.9*load.Demand; isLowered != (mediaScale == 1) {

@@ -51,6 +51,10 @@ func (e *Engine) buildStatus(now time.Duration, s *session) wire.Status {
 			status.NextSend = overdueProbeInterval
 		}
 	}
+	if status.Overloaded {
+		// A probe before the next segment is due would only add to the backlog.
+		status.NextSend = max(status.NextSend, scaleDuration(s.segmentDuration, overloadedSilence))
+	}
 	return status
 }
 

@@ -12,6 +12,8 @@ const (
 	minBacklogStepCount = 100
 	// From overloadAge an engine limits its answers, and for overloadHold afterwards it asks for fewer probes.
 	overloadAge, overloadHold = 150 * time.Millisecond, 2 * time.Second
+	// overloadedSilence, in segment durations, is the least NextSend meanwhile.
+	overloadedSilence = 1.125
 	// From refusalAge it admits nobody, without waiting for the next measurement of the processor.
 	refusalAge = 500 * time.Millisecond
 	// An answer costs about as much as a burst. Each step earns answersPerStep of them, up to maxAnswerCount.

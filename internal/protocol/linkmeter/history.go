@@ -33,12 +33,14 @@ type Run struct {
 
 type sentRun struct {
 	Run
+	// fitIndex is the index in Meter.fits of the burst, unless a later burst has taken it.
+	fitIndex uint8
 	// awaited has a bit for each symbol that is not reported yet.
 	awaited uint64
 }
 
 func (r *sentRun) isAwaiting(arrival wire.Arrival) bool {
-	return r.awaited>>(arrival.Position-r.FirstPosition)&1 != 0 && r.Tag == arrival.Tag
+	return r != nil && r.awaited>>(arrival.Position-r.FirstPosition)&1 != 0 && r.Tag == arrival.Tag
 }
 
 // takeSymbol marks an awaited symbol as reported, and returns its offset in the burst.

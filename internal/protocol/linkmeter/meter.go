@@ -21,6 +21,7 @@ const (
 	// SpacingUnit is the number of bytes to which Measurement.Spacing refers.
 	SpacingUnit = 1000
 
+	fitCount = 4
 	// maxRepeatAge is how long a Log repeats its last entries. It is below half the period of a wire.Timestamp.
 	maxRepeatAge = 2 * time.Second
 )
@@ -60,7 +61,7 @@ type Meter struct {
 	viewerCount uint16
 	newestFit   uint8
 	// fits is a ring of the latest bursts, whose symbols jitter can interleave.
-	fits [4]burstFit
+	fits [fitCount]burstFit
 	// covariance and variance pool the fits that are not yet reported.
 	covariance, variance float64
 }
@@ -104,31 +105,36 @@ func (m *Meter) observeLog(arrivals *wire.Arrivals, newCount int) {
 	}
 	measurement, previousDeficit := &m.measurement, m.measurement.TailDeficit
 	m.history.searchBudget = maxSearchCount
-	var run *sentRun
-	var fit *burstFit
+	var run, otherRun *sentRun
 	arrival := wire.Arrival{Time: arrivals.StartTime}
+	// The latest arrival that raised the highest packet number is tracked without a branch, which jitter would make unpredictable.
+	highestAdvance, highestTime, highestSendTime, reorderDistance := 0, m.highestArrival, measurement.EchoTime, 0
 	for log := arrivals.Log; len(log) > 0; newCount-- {
-		arrival, log = wire.ReadArrival(log, arrival)
-		if run == nil || !run.isAwaiting(arrival) {
-			if run = m.history.findRun(arrival); run == nil {
-				continue
+		log = arrival.ReadNext(log)
+		if !run.isAwaiting(arrival) {
+			// Jitter interleaves the symbols of two runs.
+			if run, otherRun = otherRun, run; !run.isAwaiting(arrival) {
+				if run = m.enterRun(arrival); run == nil {
+					continue
+				}
 			}
-			// Arrival times ascend, so only the first symbol of a run can have the smallest delay.
-			if delay := wire.NewTimestamp(arrival.Time) - run.SendTime; !measurement.HasSymbols || delay.Sub(measurement.MinDelay) < 0 {
-				measurement.HasSymbols, measurement.MinDelay = true, delay
-			}
-			fit = m.findFit(arrival.Time, &run.Burst)
 		}
 		offset := run.takeSymbol(arrival)
-		fit.addSymbol(arrival.Time, offset)
-		measurement.ReceivedCount++
-		packet := run.FirstPacket + uint16(offset)
-		if advance := int16(packet - measurement.HighestPacket); advance > 0 {
-			measurement.HighestPacket, measurement.EchoTime, m.highestArrival = packet, run.SendTime, arrival.Time
-		} else {
-			measurement.ReorderDistance = max(measurement.ReorderDistance, uint8(min(-int(advance), math.MaxUint8)))
+		if fit := &m.fits[run.fitIndex%fitCount]; fit.FirstPacket == run.FirstPacket {
+			fit.addSymbol(arrival.Time, offset)
 		}
+		measurement.ReceivedCount++
+		advance := int(int16(run.FirstPacket + uint16(offset) - measurement.HighestPacket))
+		if advance > highestAdvance {
+			highestTime = arrival.Time
+		}
+		if advance > highestAdvance {
+			highestSendTime = run.SendTime
+		}
+		reorderDistance, highestAdvance = max(reorderDistance, highestAdvance-advance), max(highestAdvance, advance)
 	}
+	measurement.HighestPacket, measurement.EchoTime, m.highestArrival = measurement.HighestPacket+uint16(highestAdvance), highestSendTime, highestTime
+	measurement.ReorderDistance = uint8(min(reorderDistance, math.MaxUint8))
 	if newCount > 0 {
 		// The symbols of a lost report arrived, but their absence from a burst would pass for an overflow.
 		measurement.ReceivedCount, measurement.TailDeficit = measurement.ReceivedCount+uint16(newCount), previousDeficit
@@ -138,18 +144,26 @@ func (m *Meter) observeLog(arrivals *wire.Arrivals, newCount int) {
 	}
 }
 
-// findFit returns the fit of burst, and retires the oldest fit if the burst is new.
-func (m *Meter) findFit(now time.Duration, burst *Burst) *burstFit {
-	for index := range m.fits {
-		if fit := &m.fits[index]; fit.Burst == *burst {
-			return fit
+// enterRun returns the run that awaits arrival, with its fitIndex set, or nil.
+func (m *Meter) enterRun(arrival wire.Arrival) *sentRun {
+	run := m.history.findRun(arrival)
+	if run == nil {
+		return nil
+	}
+	// Arrival times ascend, so only the first symbol of a run can have the smallest delay.
+	if delay := wire.NewTimestamp(arrival.Time) - run.SendTime; !m.measurement.HasSymbols || delay.Sub(m.measurement.MinDelay) < 0 {
+		m.measurement.HasSymbols, m.measurement.MinDelay = true, delay
+	}
+	for run.fitIndex = 0; run.fitIndex < fitCount; run.fitIndex++ {
+		if m.fits[run.fitIndex].Burst == run.Burst {
+			return run
 		}
 	}
-	m.newestFit = (m.newestFit + 1) % uint8(len(m.fits))
-	fit := &m.fits[m.newestFit]
-	m.retireFit(fit)
-	*fit = burstFit{Burst: *burst, firstArrival: now}
-	return fit
+	m.newestFit = (m.newestFit + 1) % fitCount
+	run.fitIndex = m.newestFit
+	m.retireFit(&m.fits[run.fitIndex])
+	m.fits[run.fitIndex] = burstFit{Burst: run.Burst, firstArrival: arrival.Time}
+	return run
 }
 
 // retireFit reports a burst as finished. One in progress must not add to

@@ -67,25 +67,37 @@ func AppendArrival(log []byte, previous *Arrival, arrival Arrival) []byte {
 	return log
 }
 
-// ReadArrival decodes the first entry of log, which is not empty and follows
-// previous. It returns the rest of log, which is nil after a malformed entry.
-func ReadArrival(log []byte, previous Arrival) (arrival Arrival, rest []byte) {
+// ReadNext replaces a by the first entry of log, which is not empty and
+// follows a. It returns the rest of log, which is nil after a malformed entry.
+func (a *Arrival) ReadNext(log []byte) (rest []byte) {
 	stepCode, delay := uint64(log[0]>>timeCodeBits), uint64(log[0]&longDelayCode)
-	if rest = log[1:]; stepCode >= longStepCode || delay == longDelayCode {
-		reader := NewReader(rest)
-		if stepCode == newTagCode {
-			previous.Tag = SegmentTag(reader.ReadUint32())
+	rest = log[1:]
+	if stepCode == newTagCode {
+		if len(rest) < 4 {
+			return nil
 		}
-		if stepCode >= longStepCode {
-			stepCode = reader.ReadUvarint(math.MaxUint16)
-		}
-		if delay == longDelayCode {
-			delay = reader.ReadUvarint(math.MaxUint32)
-		}
-		rest = reader.remaining
+		a.Tag, rest = SegmentTag(binary.BigEndian.Uint32(rest)), rest[4:]
 	}
-	position := previous.Position + 1 + SymbolPosition(stepCode>>1^-(stepCode&1))
-	return Arrival{Time: previous.Time + time.Duration(delay)*ArrivalUnit, Tag: previous.Tag, Position: position}, rest
+	if stepCode >= longStepCode {
+		stepCode, rest = readShortUvarint(rest)
+	}
+	if delay == longDelayCode {
+		delay, rest = readShortUvarint(rest)
+	}
+	a.Position += 1 + SymbolPosition(stepCode>>1^-(stepCode&1))
+	a.Time += time.Duration(uint32(delay)) * ArrivalUnit
+	return rest
+}
+
+// readShortUvarint is for values that are usually one byte.
+func readShortUvarint(data []byte) (value uint64, rest []byte) {
+	if len(data) > 0 && data[0] < 0x80 {
+		return uint64(data[0]), data[1:]
+	}
+	if value, length := binary.Uvarint(data); length > 0 {
+		return value, data[length:]
+	}
+	return 0, nil
 }
 
 func (a *Arrivals) appendFields(buffer []byte) []byte {

@@ -40,8 +40,7 @@ func TestArrivalLogRoundTrip(t *testing.T) {
 			expected.Position += SymbolPosition(rapid.Int16().Draw(t, "step"))
 			expected.Tag = SegmentTag(rapid.SampledFrom([]uint32{0, 0, 0, math.MaxUint32}).Draw(t, "tag"))
 			log = AppendArrival(log[:0], &written, expected)
-			var rest []byte
-			read, rest = ReadArrival(log, read)
+			rest := read.ReadNext(log)
 			if lateness := expected.Time - read.Time; read.Tag != expected.Tag || read.Position != expected.Position ||
 				lateness < 0 || lateness >= ArrivalUnit || len(rest) > 0 || len(log) > MaxArrivalLength {
 				t.Fatalf("read %+v from %x, expected %+v", read, log, expected)
