@@ -185,10 +185,14 @@ audience: [{viewers: {0s: 1000000000}}]`)
 	w.expectFailure(exitUsage, "does not fit in this machine's memory", "bench", "scenario.yaml")
 }
 
-func TestBenchRunsHLSViewers(t *testing.T) {
+func requireTunnelDevice(t *testing.T) {
 	if device, err := os.OpenFile("/dev/net/tun", os.O_RDWR, 0); errors.Join(err, device.Close(), exec.Command("unshare", "-rn", "true").Run()) != nil {
 		testutil.SkipOutsideCI(t, "no network namespace with a TUN device")
 	}
+}
+
+func TestBenchRunsHLSViewers(t *testing.T) {
+	requireTunnelDevice(t)
 	w := newBenchWorkspace(t, strings.Replace(smallScenario, "loss: 2%", "loss: 2%, hls_share: 50%, upstream_bandwidth: 1Mbps", 1)+"client_network_count: 5\n")
 	players := w.checkReport(w.runCommand("bench", "scenario.yaml", "--report", "report.json")).Windows[report.WholeRun].Players
 	hls, native := players["hls"], players["native"]

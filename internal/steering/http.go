@@ -129,7 +129,7 @@ func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request,
 	}
 	playlist := hlsformat.Multivariant{
 		Ticket: hlsformat.SealTicket(keys.ticketCipher, ticket, grant.AcceptedUntil), Edges: edges, Renditions: renditions, ReplayOffset: replayOffset,
-		IsBlocking: query.Get("reload") == "blocking",
+		Recent: s.relay.ListRecent(join.Channel), IsBlocking: query.Get("reload") == "blocking",
 		HasStartPathway: isScript && query.Get("start") != "edge" && replayOffset == 0 &&
 			start.canServeJoin(now, join.Channel, edges[0].ID),
 	}

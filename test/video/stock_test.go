@@ -33,10 +33,13 @@ function startViewer(code, url) {
   const player = new Function("video", "url", code + "; return player;")(video, url);
   const viewer = {video, player, segments: [], errors: [], longestFreeze: 0};
   const addSegment = (url) => viewer.segments.push({host: new URL(url).host, time: performance.now()});
+  const holdRequest = (url) => viewer.holdsRequest && /\.(ts|m4s)$/.test(url) ? new Promise((resolve) => viewer.sendRequest = resolve) : undefined;
   if (player instanceof Hls) {
+    player.config.xhrSetup = (_, url) => holdRequest(url);
     player.on(Hls.Events.FRAG_LOADED, (_, {frag}) => addSegment(frag.url));
     player.on(Hls.Events.ERROR, (_, error) => error.fatal && viewer.errors.push(error.details));
   } else {
+    player.getNetworkingEngine().registerRequestFilter((_, {uris}) => holdRequest(uris[0]));
     player.getNetworkingEngine().registerResponseFilter((_, {uri}) => { if (/\.(ts|m4s)$/.test(uri)) addSegment(uri); });
     player.addEventListener("error", ({detail}) => detail.severity === 2 && viewer.errors.push(detail.message));
   }
@@ -51,6 +54,8 @@ function startViewer(code, url) {
 
 // maxFreeze separates a stall from the pauses of a browser that shares two cores with a cluster and an encoder.
 const maxFreeze = time.Second
+
+const defaultShakaName = "Shaka Player, default"
 
 // stockViewer is one unmodified player library on stockPage.
 type stockViewer struct {
@@ -72,7 +77,7 @@ func (d *deployment) openStockViewers() (viewers []*stockViewer) {
 	for index, player := range []struct{ name, code string }{
 		{"hls.js, default", "const player = new Hls(); player.attachMedia(video); player.loadSource(url)"},
 		{"hls.js, recommended", string(blocks[0][1])},
-		{"Shaka Player, default", "const player = new shaka.Player(); player.attach(video).then(() => player.load(url))"},
+		{defaultShakaName, "const player = new shaka.Player(); player.attach(video).then(() => player.load(url))"},
 		{"Shaka Player, recommended", string(blocks[1][1])},
 	} {
 		page.RunScript(fmt.Sprintf("startViewer(%q, %q)", player.code, d.JoinURL))
@@ -215,8 +220,13 @@ func (d *deployment) silenceEdge(viewers, remaining []*stockViewer) []*stockView
 	for _, v := range affected {
 		v.takeLongestFreeze()
 	}
-	faultTime := remaining[0].getNumber("performance.now()")
+	// The worst moment is between a playlist and its segment, so that request waits until the edge is paused.
+	first := remaining[0]
+	first.RunScript(first.expandScript("$.holdsRequest = true"))
+	first.WaitUntil(first.expandScript("$.sendRequest"))
+	faultTime := first.getNumber("performance.now()")
 	fault := d.startFault(scenario.ActionPause, d.findEdge(host))
+	first.RunScript(first.expandScript("$.holdsRequest = false; $.sendRequest()"))
 	segment := fmt.Sprintf("$.segments.find((segment) => segment.time > %v && segment.host !== %q)", faultTime, host)
 	for _, v := range affected {
 		v.WaitUntil(v.expandScript(segment))
@@ -225,8 +235,12 @@ func (d *deployment) silenceEdge(viewers, remaining []*stockViewer) []*stockView
 	for _, v := range affected {
 		delay := time.Duration(v.getNumber(segment+".time")-faultTime) * time.Millisecond
 		d.t.Logf("%s, silent edge: a segment from another edge after %s, longest freeze %s", v.name, delay, v.takeLongestFreeze())
-		// With default settings, a request that is open at the fault waits for its timeout of 10 s.
-		if limit := map[bool]time.Duration{true: resumeLimit, false: 3 * resumeLimit}[v.isRecommended]; delay > limit {
+		limit := resumeLimit
+		if v.name == defaultShakaName {
+			// Nothing that a server sends ends an open request before its timeout of 10 s.
+			limit += 10 * time.Second
+		}
+		if delay > limit {
 			d.t.Errorf("%s resumed after %s, expected at most %s", v.name, delay, limit)
 		}
 	}

@@ -87,10 +87,10 @@ func (e *testEdge) FetchStatus(ctx context.Context, id wire.EdgeID) (Status, err
 func (e *testEdge) SetPathObserver(_ *http.Request, observer viewerhttp.PathObserver) {
 	e.pathObserver.Store(&observer)
 }
-func (e *testEdge) GetMaxWriteLength() int                    { return e.pacer.GetMaxBurstSize() }
-func (e *testEdge) TakeRetransmittedLength(*http.Request) int { return e.retransmittedLength }
+func (e *testEdge) GetMaxWriteLength() int { return e.pacer.GetMaxBurstSize() }
 func (e *testEdge) WaitToWrite(_ *http.Request, wireLength int, _ time.Time) error {
 	time.Sleep(e.pacer.Charge(e.GetTime(), wireLength) - e.GetTime())
+	(*e.pathObserver.Load()).ObservePath(viewerhttp.PathMeasurement{RetransmittedLength: e.retransmittedLength, PacketLength: 1500})
 	return nil
 }
 

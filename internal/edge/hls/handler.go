@@ -65,7 +65,6 @@ type Edge interface {
 type Meter interface {
 	GetMaxWriteLength() int
 	SetPathObserver(request *http.Request, observer viewerhttp.PathObserver)
-	TakeRetransmittedLength(request *http.Request) int
 	WaitToWrite(request *http.Request, wireLength int, chargeTime time.Time) error
 }
 
@@ -237,7 +236,7 @@ func (h *Handler) openSession(ticketText string, isReplay bool) (*session, error
 		return nil, err
 	}
 	newest := recent[len(recent)-1]
-	created := newSession(&h.options, &ticket, newest.TargetDuration)
+	created := newSession(&h.options, h.pacer, &ticket, newest.TargetDuration)
 	s := h.sessions.admitSession(ticketText, created, newest, isReplay, now)
 	if s == nil {
 		h.options.Edge.GetAudience().CountRefusal(h.options.Edge.GetTime(), ticket.Channel, wire.PlayerHLS)
@@ -272,6 +271,7 @@ var (
 	errNotFound    = &statusError{http.StatusNotFound, "not_found", "no such playlist or segment"}
 	errBadSequence = &statusError{http.StatusBadRequest, "invalid_sequence", "_HLS_msn must be a number at most 2 above the newest sequence number"}
 	errBadQuery    = &statusError{http.StatusBadRequest, "invalid_query", "replay must be a duration, and edge a pathway ID"}
+	errInterrupt   = &statusError{http.StatusConflict, "interrupt", "change the variant, and drop any request to the previous edge"}
 	errFull        = &statusError{http.StatusTooManyRequests, "full", "the edge is full"}
 	errLeaving     = &statusError{http.StatusTooManyRequests, "leaving", "the edge is draining or behind its peers"}
 	errRendition   = &statusError{http.StatusTooManyRequests, "rendition", "the edge has capacity only for a lower rendition"}

@@ -36,6 +36,8 @@ type manifestRequest struct {
 	route  hlsformat.Route
 	// self is this edge, and backup the edge that serves the next manifest.
 	self, backup wire.Candidate
+	// hasFailed is set if the viewer moves from an edge that may never answer its open requests.
+	hasFailed bool
 }
 
 // serveSteeringManifest keeps a player on its primary edge for as long as that serves it, and keeps a
@@ -78,6 +80,9 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 	}
 	manifest := r.route.BuildManifest(r.backup, r.ticket.Candidates, renditionCount, tracks, ttl)
 	manifest.Priority = append(manifest.Priority, h.listFallbacks(r, previousID)...)
+	if r.hasFailed && viewerhttp.IsFromScript(request) {
+		addInterruptPathway(manifest, r, renditionCount, tracks)
+	}
 	if isStarting {
 		manifest.Priority = slices.Insert(manifest.Priority, 0, hlsformat.StartPathwayID)
 	}
@@ -185,6 +190,7 @@ func (h *Handler) movePrimary(r *manifestRequest, move Move) {
 	default:
 		return
 	}
+	r.hasFailed = move.Reason == wire.ReasonFailover
 	h.metrics.moves.WithLabelValues(move.Reason.String()).Inc()
 }
 

@@ -2,6 +2,7 @@ package hls
 
 import (
 	"encoding/json"
+	"net/http"
 	"net/url"
 	"slices"
 	"strings"
@@ -37,6 +38,7 @@ func TestManifestMovesViewer(t *testing.T) {
 	requestMove := func(primary, _ *testEdge) {
 		primary.options.Ledger.RequestMoves(1, func(*admission.Session) bool { return true })
 	}
+	failovers := []string{"silent primary", "stalled path", "eviction with a full backup"}
 	// httptest.NewRequest gives the backup the host example.com.
 	for name, test := range map[string]struct {
 		startFault   func(primary, backup *testEdge)
@@ -76,6 +78,11 @@ func TestManifestMovesViewer(t *testing.T) {
 			startTime := time.Now()
 			time.AfterFunc(time.Second, func() { test.startFault(primary, backup) })
 			manifest := backup.getManifest(ticket, reloadURL.RawQuery+"&_HLS_pathway="+hlsformat.FormatPathwayID(primaryID))
+			if isInterrupted := strings.HasSuffix(manifest.Priority[0], interruptPathwaySuffix); isInterrupted != slices.Contains(failovers, name) {
+				t.Errorf("%s: priority %v, expected a temporary pathway only for %q", name, manifest.Priority, failovers)
+			} else if isInterrupted {
+				manifest.Priority = manifest.Priority[1:]
+			}
 			if !slices.Equal(manifest.Priority[:2], formatPathways(test.expected...)) || !strings.HasPrefix(manifest.ReloadURI, "https://"+test.expectedHost+"/") {
 				t.Errorf("%s: manifest %+v, expected the edges %v and the next manifest from %s", name, manifest, test.expected, test.expectedHost)
 			}
@@ -104,7 +111,7 @@ func TestViewerWhoseRequestsAreLostIsMoved(t *testing.T) {
 		backup.peer = primary
 		ticket, startTime := primary.issueTicket(), time.Now()
 		primary.getText(ticket, "0/live.m3u8")
-		for backup.getManifest(ticket, "edge=1&_HLS_pathway=1").Priority[0] != hlsformat.FormatPathwayID(backupID) && time.Since(startTime) < time.Minute {
+		for backup.getManifest(ticket, "edge=1&_HLS_pathway=1").Priority[0] == hlsformat.FormatPathwayID(primaryID) && time.Since(startTime) < time.Minute {
 			time.Sleep(manifestTTL)
 		}
 		if elapsed := time.Since(startTime); elapsed < 3*time.Second || elapsed > 4500*time.Millisecond {
@@ -135,11 +142,24 @@ func TestPlayerThatIgnoresClonesReachesItsReserve(t *testing.T) {
 		backup.isDraining.Store(true)
 		backup.placement = []wire.Candidate{{ID: 8}, {ID: 9}}
 		ticket := hlsformat.SealTicket(backup.cipher, &auth.Ticket{Channel: testChannel, Candidates: []wire.EdgeID{primaryID, backupID, reserveID}}, time.Now().Add(time.Hour))
-		if actual, expected := backup.getManifest(ticket, "").Priority, formatPathways(8, 9, reserveID, primaryID, backupID); !slices.Equal(actual, expected) {
+		if actual, expected := backup.getManifest(ticket, "").Priority[1:], formatPathways(8, 9, reserveID, primaryID, backupID); !slices.Equal(actual, expected) {
 			t.Errorf("priority %v, expected %v", actual, expected)
 		}
 		if actual := backup.getManifest(ticket, "edge=8&_HLS_pathway=7").Priority; actual[0] != hlsformat.FormatPathwayID(reserveID) {
 			t.Errorf("priority %v, expected the reserve that the player has chosen first", actual)
+		}
+	})
+}
+
+func TestTemporaryPathwayRefusesOnePlaylistAndListsNothingHigher(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startTestEdge(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity)
+		ticket := edge.issueTicket()
+		edge.expectStatus(ticket, "0/live.m3u8?interrupt=1", http.StatusConflict)
+		for target, expected := range map[string]string{"2/live.m3u8?interrupt=1": "\n../0/2.ts\n", "2/live.m3u8": "\n2.ts\n"} {
+			if text := edge.getText(ticket, target); !strings.HasSuffix(text, expected) {
+				t.Errorf("%s should end with %q:\n%s", target, expected, text)
+			}
 		}
 	})
 }

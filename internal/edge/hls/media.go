@@ -26,6 +26,12 @@ func (h *Handler) servePlaylist(r *mediaRequest, kind hlsformat.PlaylistKind) er
 	if err != nil {
 		return errBadQuery
 	}
+	listedIndex := r.renditionIndex
+	if query.Has(interruptParameter) {
+		if listedIndex, err = r.session.interruptPlayer(listedIndex); err != nil {
+			return err
+		}
+	}
 	ctx, cancel := r.newWaitContext()
 	defer cancel()
 	if r.session.metadataLimiter.Wait(ctx) != nil {
@@ -42,7 +48,7 @@ func (h *Handler) servePlaylist(r *mediaRequest, kind hlsformat.PlaylistKind) er
 	playlist := hlsformat.MediaPlaylist{
 		Entries: hlsformat.ClipLiveWindow(r.recent), RenditionIndex: r.renditionIndex, Kind: kind,
 	}
-	limits, grantedIndex, isLimited := r.session.grantPlaylist(playlist.Entries, r.renditionIndex, kind)
+	limits, grantedIndex, isLimited := r.session.grantPlaylist(playlist.Entries, listedIndex, kind)
 	playlist.Limits = limits
 	text, err := h.store.getPlaylist(ctx, playlist)
 	if err != nil {

@@ -53,8 +53,8 @@ func (p *pathEstimator) addMeasurement(measurement *viewerhttp.PathMeasurement) 
 		p.sentCount += (acknowledged + retransmitted) / float64(measurement.PacketLength)
 		p.lostCount += retransmitted / float64(measurement.PacketLength)
 		return admission.PathSample{SentBytes: acknowledged + retransmitted, DeliveredBytes: acknowledged + retransmitted, HasVerdict: isBulk}
-	case isBulk && measurement.DeliveryRate < sharedRateFraction*p.bestRate:
-		return admission.PathSample{SentBytes: acknowledged, DeliveredBytes: acknowledged, HasVerdict: true, IsCongested: true, IsQueued: true}
+	case (isBulk || retransmitted > 0) && measurement.DeliveryRate < sharedRateFraction*p.bestRate:
+		return admission.PathSample{SentBytes: acknowledged + retransmitted, DeliveredBytes: acknowledged, HasVerdict: true, IsCongested: true, IsQueued: true}
 	default:
 		return admission.PathSample{SentBytes: acknowledged, DeliveredBytes: acknowledged}
 	}
@@ -64,7 +64,10 @@ func (p *pathEstimator) addMeasurement(measurement *viewerhttp.PathMeasurement) 
 func (s *session) ObservePath(measurement viewerhttp.PathMeasurement) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.options.Ledger.RecordPath(s.options.Edge.GetTime(), s.admission, s.path.addMeasurement(&measurement))
+	now := s.options.Edge.GetTime()
+	// The Meter charges retransmissions to the whole edge, so without this they would come out of the UDP viewers' part.
+	s.pacer.Charge(now, measurement.RetransmittedLength)
+	s.options.Ledger.RecordPath(now, s.admission, s.path.addMeasurement(&measurement))
 }
 
 // reportQuality gives the viewer's network one sample per segment, as a UDP session does.

@@ -101,10 +101,14 @@ func (t *peerTable) pollPeer(ctx context.Context, id wire.EdgeID, p *peer) {
 	ticker := time.NewTicker(peerPollInterval)
 	defer ticker.Stop()
 	for {
+		startTime := time.Now()
 		pollContext, cancel := context.WithTimeout(ctx, peerPollTimeout)
 		status, err := t.fetchStatus(pollContext, id)
 		cancel()
-		if err != nil {
+		if err != nil && time.Since(startTime) > 2*peerPollTimeout {
+			// This process was suspended, which says nothing of the peer.
+			continue
+		} else if err != nil {
 			status = Status{Reason: wire.ReasonFailover}
 		}
 		if !t.storeStatus(id, p, &status) {

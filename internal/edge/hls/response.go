@@ -77,8 +77,7 @@ func (w *responseWriter) writeChunk(chunk []byte) error {
 		}
 	}
 	wireLength, now := int(float64(len(chunk))*wireOverheadFactor), h.options.Edge.GetTime()
-	// The Meter charges retransmissions to the whole edge, so without this they would come out of the UDP viewers' part.
-	sendTime := h.pacer.Charge(now, wireLength+h.options.Meter.TakeRetransmittedLength(r.Request))
+	sendTime := h.pacer.Charge(now, wireLength)
 	if !w.hasPriority {
 		time.Sleep(sendTime - now)
 	}

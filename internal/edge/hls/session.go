@@ -14,6 +14,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/transport/pacing"
 )
 
 const (
@@ -41,6 +42,7 @@ const (
 // session is the HLS state of one ticket. HTTP has no end of session, so it lasts until it is idle.
 type session struct {
 	options     *Options
+	pacer       *pacing.Pacer
 	ticket      auth.Ticket
 	idleTimeout time.Duration
 	// mediaLimiter has one token per millisecond of media.
@@ -57,6 +59,8 @@ type session struct {
 	// admission is replaced when an evicted viewer is admitted again.
 	admission                        *admission.Session
 	lastRequestTime, moveRequestTime time.Time
+	// interruptedIndex is one more than the rendition whose playlist interruptPlayer has refused, or 0.
+	interruptedIndex int
 	// activeRequestCount requests are being answered.
 	activeRequestCount int
 	// playlistIndex and segmentIndex are the renditions of the latest requests. The higher one is the viewer's demand.
@@ -77,9 +81,9 @@ type listing struct {
 	hasReplayLimit bool
 }
 
-func newSession(options *Options, ticket *auth.Ticket, targetDuration time.Duration) *session {
+func newSession(options *Options, pacer *pacing.Pacer, ticket *auth.Ticket, targetDuration time.Duration) *session {
 	return &session{
-		options: options, ticket: *ticket, idleTimeout: idleSegmentCount * targetDuration,
+		options: options, pacer: pacer, ticket: *ticket, idleTimeout: idleSegmentCount * targetDuration,
 		mediaLimiter:    rate.NewLimiter(maxDownloadSpeed*1000, int(burstSegmentCount*targetDuration.Milliseconds())),
 		metadataLimiter: rate.NewLimiter(rate.Every(targetDuration/metadataRequestCount), 2*metadataRequestCount),
 		trackLimiter:    rate.NewLimiter(rate.Every(targetDuration/trackRequestCount), 2*trackRequestCount),

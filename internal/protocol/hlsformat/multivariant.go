@@ -21,8 +21,12 @@ const PathwayCount = 2
 // rendition. A player then gets its first segment on the connection that is already open.
 const StartPathwayID = "start"
 
-// peakBitrateFactor estimates the largest segment from the nominal bitrate.
-const peakBitrateFactor = 1.25
+// BANDWIDTH is the peak bitrate, and hls.js steps up only when it measures 1.43 times that. Apple's authoring specification lets
+// segments exceed it by peakTolerance. With fewer than minPeakSampleCount segments, it is maxPeakFactor times the nominal bitrate.
+const (
+	peakTolerance, maxPeakFactor = 1.1, 1.25
+	minPeakSampleCount           = 3
+)
 
 // validCodecs matches RFC 6381 codec lists, which cannot end a quoted string.
 var validCodecs = regexp.MustCompile(`^[A-Za-z0-9.,+ -]+$`)
@@ -36,6 +40,8 @@ type Multivariant struct {
 	Renditions []media.Rendition
 	// Program is that of the newest entry.
 	Program media.Program
+	// Recent holds the newest entries, whose sizes give the peak bitrates.
+	Recent []*media.Entry
 	// ReplayOffset is how far behind the live point playback starts; 0 plays live.
 	ReplayOffset time.Duration
 	// HasStartPathway adds StartPathwayID, on which a player with Content Steering begins.
@@ -79,15 +85,30 @@ func (m *Multivariant) Render() []byte {
 func (m *Multivariant) appendPathway(text []byte, pathwayID string, formatURI func(directory string) string) []byte {
 	text = appendTracks(text, m.Program.Tracks, pathwayID, formatURI)
 	for index := range m.Renditions {
-		text = appendGroups(appendStreamInfo(text, &m.Renditions[index], m.Program.Tracks), &m.Renditions[index], pathwayID)
+		text = appendGroups(appendStreamInfo(text, &m.Renditions[index], m.Program.Tracks, m.measurePeakFactor(index)), &m.Renditions[index], pathwayID)
 		text = fmt.Appendf(text, ",STABLE-VARIANT-ID=\"%d\",PATHWAY-ID=\"%s\"\n%s\n", index, pathwayID, formatURI(strconv.Itoa(index)))
 	}
 	return text
 }
 
-func appendStreamInfo(text []byte, rendition *media.Rendition, tracks []media.Track) []byte {
+// measurePeakFactor returns the ratio of a rendition's BANDWIDTH to its nominal bitrate. RFC 8216 leaves short segments out of the peak.
+func (m *Multivariant) measurePeakFactor(renditionIndex int) float64 {
+	factor, sampleCount := 1.0, 0
+	for _, entry := range m.Recent {
+		if rendition := &entry.Renditions[ClampRenditionIndex(entry, renditionIndex)]; !rendition.IsGap() && 2*entry.Duration >= entry.TargetDuration {
+			factor = max(factor, 8*float64(rendition.Length)/entry.Duration.Seconds()/float64(rendition.Bitrate)/peakTolerance)
+			sampleCount++
+		}
+	}
+	if sampleCount < minPeakSampleCount {
+		return maxPeakFactor
+	}
+	return min(factor, maxPeakFactor)
+}
+
+func appendStreamInfo(text []byte, rendition *media.Rendition, tracks []media.Track, peakFactor float64) []byte {
 	text = fmt.Appendf(text, "#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d",
-		int64(float64(rendition.Bitrate)*peakBitrateFactor), rendition.Bitrate)
+		int64(float64(rendition.Bitrate)*peakFactor), rendition.Bitrate)
 	if codecs := listCodecs(rendition, tracks); validCodecs.MatchString(codecs) {
 		text = fmt.Appendf(text, ",CODECS=\"%s\"", codecs)
 	}

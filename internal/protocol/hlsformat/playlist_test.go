@@ -126,3 +126,17 @@ func FuzzOpenTicket(f *testing.F) {
 		}
 	})
 }
+
+func TestBandwidthFollowsTheLargestRecentSegment(t *testing.T) {
+	for largestLength, expected := range map[int]string{1000: "4000", 1320: "4800", 5000: "5000"} {
+		playlist := Multivariant{Edges: []wire.Candidate{{ID: 1}}, Renditions: []media.Rendition{{Bitrate: 4000}}}
+		for _, length := range []int{900, largestLength, 1000} {
+			playlist.Recent = append(playlist.Recent, &media.Entry{
+				Duration: 2 * time.Second, TargetDuration: 2 * time.Second, Renditions: []media.Rendition{{Bitrate: 4000, Length: length}},
+			})
+		}
+		if text := string(playlist.Render()); !strings.Contains(text, ":BANDWIDTH="+expected+",") {
+			t.Errorf("a largest segment of %d bytes should give BANDWIDTH=%s:\n%s", largestLength, expected, text)
+		}
+	}
+}

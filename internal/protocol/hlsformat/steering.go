@@ -109,20 +109,25 @@ func (r *Route) BuildManifest(backup wire.Candidate, listed []wire.EdgeID, rendi
 		if slices.Contains(listed, edge.ID) {
 			continue
 		}
-		clone := PathwayClone{BaseID: FormatPathwayID(listed[0]), ID: pathwayID}
-		clone.Replacement.Host, clone.Replacement.VariantURIs = (&url.URL{Host: edge.HTTPSHost}).Hostname(), map[string]string{}
-		for index := range renditionCount {
-			clone.Replacement.VariantURIs[strconv.Itoa(index)] = r.FormatVariantURL(edge.HTTPSHost, index)
-		}
-		clone.Replacement.TrackURIs = map[string]string{}
-		for _, track := range tracks {
-			if !track.IsEmbedded {
-				clone.Replacement.TrackURIs[FormatTrackID(&track)] = r.formatPlaylistURL(edge.HTTPSHost, FormatTrackID(&track))
-			}
-		}
-		manifest.Clones = append(manifest.Clones, clone)
+		manifest.Clones = append(manifest.Clones, r.BuildClone(edge, listed[0], renditionCount, tracks))
 	}
 	return manifest
+}
+
+// BuildClone returns the pathway of edge, as a clone of the listed edge with baseID.
+func (r *Route) BuildClone(edge wire.Candidate, baseID wire.EdgeID, renditionCount int, tracks []media.Track) PathwayClone {
+	clone := PathwayClone{BaseID: FormatPathwayID(baseID), ID: FormatPathwayID(edge.ID)}
+	clone.Replacement.Host, clone.Replacement.VariantURIs = (&url.URL{Host: edge.HTTPSHost}).Hostname(), map[string]string{}
+	for index := range renditionCount {
+		clone.Replacement.VariantURIs[strconv.Itoa(index)] = r.FormatVariantURL(edge.HTTPSHost, index)
+	}
+	clone.Replacement.TrackURIs = map[string]string{}
+	for _, track := range tracks {
+		if !track.IsEmbedded {
+			clone.Replacement.TrackURIs[FormatTrackID(&track)] = r.formatPlaylistURL(edge.HTTPSHost, FormatTrackID(&track))
+		}
+	}
+	return clone
 }
 
 // MovePath is the versioned path on a steering node to which an edge POSTs a MoveRequest as JSON.

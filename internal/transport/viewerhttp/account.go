@@ -16,8 +16,6 @@ type account struct {
 	chargedLength                   int
 	sentLength, retransmittedLength uint64
 	packetCount                     uint32
-	// takenLength is retransmittedLength at the previous call of takeRetransmittedLength.
-	takenLength uint64
 	// creditLength is the part of all charges that no write has consumed.
 	creditLength int
 }
@@ -48,14 +46,6 @@ func (a *account) consumeCredit(byteCount int) int {
 	coveredLength := min(a.creditLength, byteCount)
 	a.creditLength -= coveredLength
 	return byteCount - coveredLength
-}
-
-func (a *account) takeRetransmittedLength() int {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	length := a.retransmittedLength - a.takenLength
-	a.takenLength = a.retransmittedLength
-	return int(length)
 }
 
 // reconcileCharges covers the time since its previous call. It ignores an info that is older than the previous one,

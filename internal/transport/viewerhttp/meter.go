@@ -63,11 +63,6 @@ func (m *Meter) WaitToWrite(request *http.Request, wireLength int, chargeTime ti
 	return nil
 }
 
-// TakeRetransmittedLength returns the retransmitted bytes that were charged for the request's connection since the previous call.
-func (m *Meter) TakeRetransmittedLength(request *http.Request) int {
-	return getConnection(request).account.takeRetransmittedLength()
-}
-
 // chargePacer returns the time until byteCount fits the budget. A negative byteCount is a refund.
 func (m *Meter) chargePacer(byteCount int) time.Duration {
 	now := time.Since(m.options.Epoch)

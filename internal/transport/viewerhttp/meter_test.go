@@ -123,9 +123,6 @@ func TestAccountFollowsTheKernelCounters(t *testing.T) {
 		if actual := a.reconcileCharges(&step.info); actual != step.expected {
 			t.Errorf("%s: correction %+v, expected %+v", step.name, actual, step.expected)
 		}
-		if actual := a.takeRetransmittedLength(); actual != step.expected.retransmittedLength {
-			t.Errorf("%s: took %d retransmitted bytes, expected %d", step.name, actual, step.expected.retransmittedLength)
-		}
 	}
 }
 
