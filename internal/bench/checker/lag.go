@@ -25,7 +25,8 @@ func (m *lagMeter) measureInterval(saves []history.Save, segmentDuration time.Du
 		m.excess = 0
 	}
 	nextIndex := sort.Search(len(saves), func(index int) bool { return saves[index].Time > start })
-	for end := start; start < interval.End; start, nextIndex = end, nextIndex+1 {
+	var end time.Duration
+	for ; start < interval.End; start, nextIndex = end, nextIndex+1 {
 		// The live point is constant in [start, end), so the lag cannot grow in it.
 		if end = interval.End; nextIndex < len(saves) {
 			end = min(end, max(start, saves[nextIndex].Time))
