@@ -16,8 +16,9 @@ But then a client bug could hide its own stall or lag. The session plays the del
 It takes from the client only what is the client's choice: the start offset, jumps, and a deliberate wait, which counts
 as frozen.
 
-**Live lag needs no sampling.** Lag rises only when a segment is saved, and falls while the viewer plays. So it is
-enough to look at the playhead once for each save, 500 ms after it. The viewer keeps one index into the list of saves.
+**Live lag needs no sampling.** Lag rises only when a segment is saved, and falls while the viewer plays, so the time above the limit
+can be computed exactly between two saves. The first version looked once, 500 ms after each save, and missed an excess that two close saves
+prolonged. The viewer's and the edge's simulations each had their own copy, one with steps of 10 ms. All three now use one meter.
 
 **Integrity is judged at the end.** A viewer can receive a segment before the publisher's record of it reaches the
 checker. Each thread counts deliveries by (channel, sequence number, rendition, digest), which grows with segments and not
@@ -48,5 +49,4 @@ and lets a viewer be removed from its old edge as of the last time that it certa
 
 - An edge above `max_viewers` for less than 250 ms.
 - The live lag between a viewer's last event and its move to another edge.
-- Who wrote a notice that the stream is late. The client raises one by itself when its edge answers but a transfer is too
-  slow, and that satisfies `silent_stall`. The report counts these in `late_notice_count`, and the stall in `stall_ratio`.
+- Who wrote a notice that the stream is late. Such notices satisfy the 5 s rule of `silent_stall`, but not [the 10 s rule](checker-defects.md).

@@ -88,12 +88,8 @@ func (s *shard) computeDepartures(server *server, message *udp.Message, sentAt t
 		return
 	}
 	s.run.AddSentBytes(server.node, sentAt, int64(len(message.Data)+len(s.departures)*netem.IPv4HeaderLength))
-	server.mutex.Lock()
+	server.lockQueue(conditions.CapacityFactor)
 	defer server.mutex.Unlock()
-	if server.queue == nil {
-		server.queue = netem.NewEgressQueue(server.capacity)
-	}
-	server.queue.SetCapacity(server.capacity * conditions.CapacityFactor)
 	for index := range s.departures {
 		length := min(message.SegmentSize, len(message.Data)-index*message.SegmentSize)
 		departure, isAccepted := server.queue.Enqueue(sentAt, length+netem.IPv4HeaderLength)

@@ -112,12 +112,16 @@ func (s *hlsShard) scheduleTrain(train *tcppath.Train) {
 	pathDelay := conditions.Delay + s.config.Scenario.GetRegionRTT(int(v.visit.region), server.region)/2
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	if train.IsDownstream && server.isEdge {
+		server.lockQueue(conditions.CapacityFactor)
+		defer server.mutex.Unlock()
+	}
 	var byteCount int64
 	for index, length := range train.Lengths {
 		byteCount += int64(length)
 		departure, isDelivered := train.SentAt, true
 		if train.IsDownstream && server.isEdge {
-			departure, isDelivered = server.enqueuePacket(train.SentAt, length, conditions.CapacityFactor)
+			departure, isDelivered = server.queue.Enqueue(train.SentAt, length)
 		}
 		if !isDelivered || conditions.Loss > 0 && s.random.DrawFraction() < conditions.Loss {
 			continue
@@ -144,15 +148,4 @@ func (s *hlsShard) close() error {
 	health := &s.observer.recorder.GetResult().Health
 	health.DatagramCount, health.DroppedDatagramCount = stats.PacketCount, stats.DropCount
 	return err
-}
-
-// enqueuePacket returns the time at which a packet has left an edge, or false if its egress queue drops it.
-func (s *server) enqueuePacket(sentAt time.Duration, length int, capacityFactor float64) (departure time.Duration, isAccepted bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.queue == nil {
-		s.queue = netem.NewEgressQueue(s.capacity)
-	}
-	s.queue.SetCapacity(s.capacity * capacityFactor)
-	return s.queue.Enqueue(sentAt, length)
 }

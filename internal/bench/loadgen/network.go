@@ -39,6 +39,15 @@ type server struct {
 
 func (s *server) getPeerID() viewer.PeerID { return viewer.PeerID(s.node + 1) }
 
+// lockQueue locks the mutex, and sets the rate at which the egress queue drains.
+func (s *server) lockQueue(capacityFactor float64) {
+	s.mutex.Lock()
+	if s.queue == nil {
+		s.queue = netem.NewEgressQueue(s.capacity)
+	}
+	s.queue.SetCapacity(s.capacity * capacityFactor)
+}
+
 func newNetwork(config *Config) *network {
 	plan := config.Scenario
 	n := &network{servers: make([]server, len(plan.Nodes)), serversByAddress: make(map[netip.AddrPort]*server)}
