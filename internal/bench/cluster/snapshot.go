@@ -55,6 +55,21 @@ func (s *Snapshot) copyDataDirectory(m *member) error {
 	}); err != nil {
 		return err
 	}
+	if err := m.copyChanges(source, staging, destination, unchangedBefore); err != nil {
+		return err
+	}
+	// A real old disk has no unwritten pages, and HasSyncedCopy would not count a file that has.
+	return walkTree(destination, destination, func(path string, _ fs.FileInfo) error {
+		file, err := os.Open(filepath.Join(destination, path))
+		if err != nil {
+			return err
+		}
+		return errors.Join(file.Sync(), file.Close())
+	})
+}
+
+// copyChanges pauses the process, and fills destination from staging with the files that have not changed, and from source with the others.
+func (m *member) copyChanges(source, staging, destination string, unchangedBefore time.Time) error {
 	m.pauseProcess()
 	defer m.resumeProcess()
 	waitUntilStopped(m.cluster.GetProcessID(m.index))
