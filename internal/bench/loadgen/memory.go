@@ -63,7 +63,12 @@ func estimateBufferBytes(plan *scenario.Scenario, regionShares []float64) float6
 	for _, edge := range plan.Nodes[:plan.EdgeCount] {
 		capacityBytes += edge.Capacity.GetBytesPerSecond() * plan.Channels[0].SegmentDuration.Seconds()
 	}
-	return receivingShare * min(capacityBytes, peakBytes)
+	// HLS viewers have buffers of their own, on the heap.
+	var nativeShare float64
+	for _, link := range plan.Links {
+		nativeShare += link.Share * (1 - link.HLSShare)
+	}
+	return receivingShare * min(capacityBytes, nativeShare*peakBytes)
 }
 
 // computeMeanBufferSize returns the buffer for the highest rendition, averaged over the group's channels.
