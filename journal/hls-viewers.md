@@ -29,11 +29,11 @@ the real network's loss from the viewers' TCP.
 |---|---|---|---|
 | 90 viewers, 4 cores, one thread | 1.5 | 0.38 Gbit/s | 0.5 / 22 ms |
 | `matchday.yaml`, `viewers=0.3`, 8 cores, two threads | 2.9 | 0.86 Gbit/s | 6.1 / 25 ms |
-| `matchday.yaml`, `viewers=0.4`, 12 cores, six threads, released servers | 4.8 | 1.6 Gbit/s | 0.4 / 13 ms |
+| `matchday.yaml`, `viewers=0.4`, 12 cores, six threads, released servers | 5.1 | 1.6 Gbit/s | 0.4 / 13 ms |
 
 I expected offload to remove most of the cost, and it does not. A jitter of 1 to 3 ms reorders packets that are 0.1 to 0.4 ms apart, so a
 burst falls apart into single packets, and each one out of order is acknowledged at once. Four fifths of a forwarding thread's time is the
-kernel's TCP inside `write`, and a quarter of it is waking other threads. One thread carries about 450 Mbit/s.
+kernel's TCP inside `write`, and about a quarter of its time is waking other threads. One thread carries about 450 Mbit/s.
 
 Setting `SO_RCVLOWAT` to the rest of the current TLS record removes wake-ups without changing any timing. In two profiles at different
 loads, the readers' share fell from 0.38 to 0.32 of the forwarders' time. That is less than the third of all CPU time that I had guessed.
