@@ -34,10 +34,11 @@ const (
 
 // testCluster is a real steering node and two real edges, above an in-memory origin.
 type testCluster struct {
-	t       *testing.T
-	source  *feedtest.Source
-	edges   map[netip.AddrPort]*nodetest.Node
-	options Options
+	t        *testing.T
+	source   *feedtest.Source
+	edges    map[netip.AddrPort]*nodetest.Node
+	options  Options
+	tokenKey []byte
 }
 
 // startCluster returns options for a replay, which never skips however slow the machine is.
@@ -63,7 +64,8 @@ func startCluster(t *testing.T) *testCluster {
 		c.edges[netip.MustParseAddrPort(node.GetNode().ViewerAddress)] = node
 	}
 	steeringNode.WaitUntilReady()
-	token, err := auth.MintToken(steeringNode.GetTokenKeys()[0], auth.Claims{
+	c.tokenKey = steeringNode.GetTokenKeys()[0]
+	token, err := auth.MintToken(c.tokenKey, auth.Claims{
 		Audience: auth.AudienceUDP, Channels: []string{testChannel}, ExpiresAt: time.Now().Add(time.Hour),
 	})
 	if err != nil {
@@ -136,6 +138,8 @@ func (v *testViewer) checkEvent(event Event) {
 			t.Fatalf("segment %d differs from the saved one; error %v", segment.Sequence, err)
 		}
 		covered = Skip{First: segment.Sequence, Last: segment.Sequence}
+	} else if _, isPart := event.(Part); isPart {
+		return
 	} else if t.Logf("%T%+v", event, event); !isSkip {
 		return
 	}

@@ -105,9 +105,10 @@ func (o *Options) resolveConfig(ctx context.Context) (viewer.Config, *peerTable,
 		switch {
 		case len(nodes) == 0:
 		case o.RegionHint != "" && strings.EqualFold(region.Name, o.RegionHint):
+			config.RegionNames = slices.Insert(config.RegionNames, 0, region.Name)
 			config.Steering, config.ChooseRegionByRTT, config.RegionHint = slices.Insert(config.Steering, 0, nodes), false, region.Name
 		default:
-			config.Steering = append(config.Steering, nodes)
+			config.Steering, config.RegionNames = append(config.Steering, nodes), append(config.RegionNames, region.Name)
 		}
 	}
 	if len(config.Steering) == 0 {
