@@ -21,7 +21,8 @@ await build({ ...common, entryPoints: ["src/workers/transport-worker.js"], outdi
 await build({ ...common, entryPoints: ["src/workers/viewer-worker.js"], outdir: "dist/package", minify: true, inject: [`${goRoot}/lib/wasm/wasm_exec.js`] });
 cpSync("dist/package", "dist/site/page", { recursive: true });
 await build({ ...common, entryPoints: ["src/index.js"], outdir: "dist/package", external: ["hls.js"] });
-await build({ ...common, entryPoints: ["page/main.js", "page/style.css"], outdir: "dist/site/page", minify: true });
+// hls.js is a file of its own, so that the join does not wait for its download or its parsing.
+await build({ ...common, entryPoints: ["page/main.js", "page/style.css"], outdir: "dist/site/page", minify: true, splitting: true, chunkNames: "[name]" });
 
 for (const name of readdirSync("dist/site/page")) {
   const path = `dist/site/page/${name}`;
@@ -29,4 +30,5 @@ for (const name of readdirSync("dist/site/page")) {
   promisify(brotliCompress)(content, BROTLI_OPTIONS).then((compressed) => writeFileSync(`${path}.br`, compressed));
   promisify(gzip)(content, { level: 9 }).then((compressed) => writeFileSync(`${path}.gz`, compressed));
 }
-cpSync("page/index.html", "dist/site/page/index.html");
+const preload = '  <link rel="modulepreload" href="BUILD_ID/page/hls.js" />\n  </head>';
+writeFileSync("dist/site/page/index.html", readFileSync("page/index.html", "utf8").replace("</head>", preload));

@@ -9,9 +9,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/viewer/localhls"
 )
 
-// convertedSuffix ends the name of a segment that is converted for libavformat.
-const convertedSuffix = ".joined.ts"
-
 // needsConversion reports whether the player uses libavformat, as ffmpeg, mpv and many set-top boxes do. It ignores
 // EXT-X-DISCONTINUITY and every initialization section but the first, so a rendition change would corrupt its picture.
 func needsConversion(request *http.Request) bool {

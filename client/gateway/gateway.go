@@ -30,7 +30,7 @@ const (
 
 // Options configures a Gateway.
 type Options struct {
-	// Stream describes the channel. The parameters of the URL override its position and
+	// Stream describes the channel. The parameters of the URL override its position, tracks and
 	// MaxBitrate. Its Token may be empty if it has RefreshToken, which then gives the first one too.
 	Stream client.Options
 	// Address is the loopback address to listen on. The zero value selects a free port of 127.0.0.1.
@@ -94,7 +94,7 @@ func startGateway(options Options, openStream func(context.Context, client.Optio
 }
 
 // GetURL returns the address of the multivariant playlist. It takes the query
-// parameters replay, such as 10m, and max_bitrate, such as 2Mbps.
+// parameters replay, such as 10m, max_bitrate, such as 2Mbps, and audio and subtitles, each a language or a name.
 func (g *Gateway) GetURL() string {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

@@ -129,7 +129,9 @@ func TestFailuresReachThePlayer(t *testing.T) {
 func TestReplayWaitsForThePlayerAndResumesAtItsPosition(t *testing.T) {
 	var script []any
 	for sequence := range uint64(10) {
-		script = append(script, newSegment(sequence+1))
+		segment := newSegment(sequence + 1)
+		segment.ProgramTime = time.Unix(2*int64(sequence+1), 0)
+		script = append(script, segment)
 	}
 	var tokenCount atomic.Int32
 	f := startFixture(t, client.Options{RefreshToken: func(context.Context) (string, error) {
@@ -150,9 +152,9 @@ func TestReplayWaitsForThePlayerAndResumesAtItsPosition(t *testing.T) {
 	testutil.WaitUntil(t, "the suspended stream is closed", first.isClosed.Load)
 	testutil.RequireSuccess(t, f.Resume())
 	f.expectFile("0/4.ts", http.StatusOK, "media 4")
-	f.expectFile("0/media.m3u8", http.StatusOK, "3.ts\n#EXTINF:2.000,\n4.ts\n#EXTINF:2.000,\n5.ts\n")
-	if options := (<-f.streams).options; options.ReplayOffset < 10*time.Minute-8*time.Second+resumeOverlap || options.Token != "token 2" {
-		t.Errorf("the resumed stream has the options %+v, expected the newest token and a position before segment 5", options)
+	f.expectFile("0/media.m3u8", http.StatusOK, "\n4.ts\n#EXT-X-PROGRAM-DATE-TIME:1970-01-01T00:00:10.000Z\n#EXTINF:2.000,\n5.ts\n")
+	if options := (<-f.streams).options; options.ReplayOffset != 0 || options.StartTime.Unix() != 8 || options.Token != "token 2" {
+		t.Errorf("the resumed stream has the options %+v, expected the newest token and the time of segment 4", options)
 	}
 }
 
@@ -164,4 +166,22 @@ func TestLivePlaylistSlidesAndMarksTheTimeInTheBackground(t *testing.T) {
 	f.expectFile("0/media.m3u8?_HLS_msn=4", http.StatusOK,
 		"#EXT-X-MEDIA-SEQUENCE:1\n#EXT-X-DISCONTINUITY-SEQUENCE:1\n#EXT-X-SPILLWAY-SKIP:FIRST=2,LAST=49,REASON=\"missed\"\n#EXTINF:2.000,\n50.ts\n")
 	f.expectFile("0/1.ts", http.StatusOK, "media 1")
+}
+
+func TestSelectedTracksAndCuesReachThePlayer(t *testing.T) {
+	first, second := newSegment(1), newSegment(2)
+	first.Program = client.Program{Tags: []string{"#EXT-X-CUE-OUT:30"}, Tracks: []client.Track{
+		{Kind: client.TrackSubtitles, Name: "English", Language: "en"},
+		{Kind: client.TrackSubtitles, Name: `Espa"nol`, Language: "es", IsSelected: true, Data: []byte("WEBVTT\n\ngol")},
+	}}
+	second.Tracks = []client.Track{{Kind: client.TrackSubtitles, Name: `Espa"nol`, Language: "es", IsSelected: true}}
+	f := startFixture(t, client.Options{Audio: "en"}, []any{first, second})
+	f.expectFile("index.m3u8?subtitles=es", http.StatusOK, `NAME="Espa'nol",LANGUAGE="es",DEFAULT=YES,AUTOSELECT=YES,URI="0/subtitles.m3u8"`)
+	if options := (<-f.streams).options; options.Audio != "en" || options.Subtitles != "es" {
+		t.Errorf("the stream has the audio %q and the subtitles %q, expected en and es", options.Audio, options.Subtitles)
+	}
+	f.expectFile("0/media.m3u8", http.StatusOK, "#EXT-X-CUE-OUT:30\n#EXTINF:2.000,\n1.ts\n")
+	f.expectFile("0/subtitles.m3u8?_HLS_msn=1", http.StatusOK, "1.vtt\n#EXTINF:2.000,\n2.vtt\n")
+	f.expectFile("0/1.vtt", http.StatusOK, "gol")
+	f.expectFile("0/2.vtt", http.StatusOK, "WEBVTT")
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/subtle"
 	"errors"
@@ -16,18 +17,24 @@ import (
 
 	"github.com/bolero-sports/spillway/client"
 	"github.com/bolero-sports/spillway/internal/config/units"
+	"github.com/bolero-sports/spillway/internal/viewer/localhls"
 )
 
 const (
-	multivariantName  = "index.m3u8"
-	mediaPlaylistName = "media.m3u8"
+	multivariantName     = "index.m3u8"
+	mediaPlaylistName    = "media.m3u8"
+	subtitlePlaylistName = "subtitles.m3u8"
 	// holdTimeout limits how long a playlist request waits for a segment. ExoPlayer's own timeout is 8 s.
 	holdTimeout = 7 * time.Second
 )
 
 var contentTypes = map[string]string{
 	".m3u8": "application/vnd.apple.mpegurl", ".ts": "video/mp2t", ".m4s": "video/mp4", ".mp4": "video/mp4", ".bin": "application/octet-stream",
+	".vtt": "text/vtt",
 }
+
+// unquotableCharacters cannot occur in a quoted string of a playlist.
+var unquotableCharacters = strings.NewReplacer(`"`, "'", "\n", " ", "\r", " ")
 
 // httpError is a response other than a file.
 type httpError struct {
@@ -83,13 +90,27 @@ func (g *Gateway) readMultivariant(request *http.Request) ([]byte, *httpError) {
 	if failure := p.getFailure(); failure != nil {
 		return nil, failure
 	}
-	return fmt.Appendf(nil, "#EXTM3U\n#EXT-X-INDEPENDENT-SEGMENTS\n#EXT-X-STREAM-INF:BANDWIDTH=%d\n%d/%s\n",
-		p.window.GetNewestEntry().Bitrate, p.number, mediaPlaylistName), nil
+	return p.renderMultivariant(), nil
+}
+
+// renderMultivariant lists only the selected subtitles, because the edge sends no others. The selected audio is in the segments.
+func (p *playback) renderMultivariant() []byte {
+	text, attributes := []byte("#EXTM3U\n#EXT-X-INDEPENDENT-SEGMENTS\n"), ""
+	for _, declaration := range p.program.Declarations {
+		text = append(append(text, declaration...), '\n')
+	}
+	if track := findSubtitles(&p.program); track != nil {
+		attributes = `,SUBTITLES="text"`
+		text = fmt.Appendf(text, `#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="text",NAME="%s",LANGUAGE="%s",DEFAULT=YES,AUTOSELECT=YES,URI="%d/%s"`+"\n",
+			unquotableCharacters.Replace(track.Name), unquotableCharacters.Replace(cmp.Or(track.Language, "und")), p.number, subtitlePlaylistName)
+	}
+	return fmt.Appendf(text, "#EXT-X-STREAM-INF:BANDWIDTH=%d%s\n%d/%s\n", p.window.GetNewestEntry().Bitrate, attributes, p.number, mediaPlaylistName)
 }
 
 // parseSelection ignores unknown parameters, because players add their own.
 func (g *Gateway) parseSelection(query url.Values) (selected selection, err error) {
 	selected.maxBitrate = g.options.Stream.MaxBitrate
+	selected.audio, selected.subtitles = cmp.Or(query.Get("audio"), g.options.Stream.Audio), cmp.Or(query.Get("subtitles"), g.options.Stream.Subtitles)
 	if text := query.Get("replay"); text == "" {
 		selected.replayOffset, selected.startTime = g.options.Stream.ReplayOffset, g.options.Stream.StartTime
 	} else if startTime, err := time.Parse(time.RFC3339, strings.ToUpper(strings.ReplaceAll(text, " ", "+"))); err == nil {
@@ -115,15 +136,15 @@ func (g *Gateway) readPlaybackFile(request *http.Request) ([]byte, *httpError) {
 		return nil, &httpError{status: http.StatusGone, message: errReplaced.Error()}
 	}
 	p.keepStreaming()
-	if name == mediaPlaylistName {
+	if name == mediaPlaylistName || name == subtitlePlaylistName {
 		return p.readMediaPlaylist(request)
 	}
-	name, isConverted := strings.CutSuffix(name, convertedSuffix)
+	name, isConverted := strings.CutSuffix(name, localhls.ConvertedSuffix)
 	data, entry := p.window.FindFile(name)
 	if entry == nil {
 		return nil, errNotFound
 	}
-	if name != entry.InitName {
+	if name == entry.GetName() {
 		p.fetchedCount = max(p.fetchedCount, entry.Index+1)
 		p.changed.Broadcast()
 	}
@@ -141,17 +162,22 @@ func (g *Gateway) readPlaybackFile(request *http.Request) ([]byte, *httpError) {
 // reload. Otherwise the player's reload interval would come out of its margin for a failover.
 func (p *playback) readMediaPlaylist(request *http.Request) ([]byte, *httpError) {
 	expectedIndex, err := strconv.ParseUint(request.URL.Query().Get("_HLS_msn"), 10, 64)
-	if err != nil {
+	isSubtitles := request.PathValue("name") == subtitlePlaylistName
+	if err != nil && !isSubtitles {
 		expectedIndex = p.fetchedCount
 	}
 	p.gateway.waitUntil(request.Context(), p, func() bool { return p.getEntryCount() > expectedIndex || p.window.HasEnded() })
 	if failure := p.getFailure(); failure != nil {
 		return nil, failure
 	}
-	if needsConversion(request) && p.window.GetNewestEntry().Extension != extensions[client.ContainerSynthetic] {
-		return p.window.RenderPlaylist(convertedSuffix), nil
+	switch {
+	case isSubtitles:
+		return p.window.RenderPlaylist(localhls.FormSubtitles), nil
+	case needsConversion(request) && p.window.GetNewestEntry().Extension != extensions[client.ContainerSynthetic]:
+		return p.window.RenderPlaylist(localhls.FormConverted), nil
+	default:
+		return p.window.RenderPlaylist(localhls.FormSaved), nil
 	}
-	return p.window.RenderPlaylist(""), nil
 }
 
 // getFailure returns why the playback has no playlist, or nil.

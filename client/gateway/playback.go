@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,9 +14,6 @@ import (
 const (
 	// maxUnfetchedCount is how far a replay runs ahead of the player's requests before it pauses.
 	maxUnfetchedCount = 3
-	// resumeOverlap makes a resumed replay start before its next segment, whatever the error in the
-	// estimate of its position. The window ignores the repeated segments.
-	resumeOverlap = 4 * time.Second
 )
 
 var errReplaced = errors.New("a newer request for the multivariant playlist has replaced this playback")
@@ -26,9 +22,10 @@ var extensions = map[client.Container]string{client.ContainerSynthetic: ".bin", 
 
 // selection is what the URL of the multivariant playlist asks for.
 type selection struct {
-	replayOffset time.Duration
-	startTime    time.Time
-	maxBitrate   int64
+	replayOffset     time.Duration
+	startTime        time.Time
+	maxBitrate       int64
+	audio, subtitles string
 }
 
 func (s *selection) isReplay() bool { return s.replayOffset > 0 || !s.startTime.IsZero() }
@@ -45,8 +42,8 @@ type playback struct {
 	// fetchedCount is the index after the newest entry that the player has requested.
 	fetchedCount uint64
 	converter    converter
-	// endTime is when the media at the end of the window was live. It is the position at which a replay resumes.
-	endTime time.Time
+	// program holds the tracks and declarations of the newest segment.
+	program client.Program
 	// retryAfter is the delay of the last refusal, or 0 once an edge has admitted the viewer.
 	retryAfter time.Duration
 	err        error
@@ -64,7 +61,6 @@ func newPlayback(g *Gateway, selected selection) *playback {
 	}
 	return &playback{
 		gateway: g, selection: selected, changed: sync.NewCond(&g.mutex), window: localhls.NewWindow(listedCount),
-		endTime: cmp.Or(selected.startTime, time.Now().Add(-selected.replayOffset)),
 	}
 }
 
@@ -91,10 +87,12 @@ func (p *playback) keepStreaming() {
 		return
 	}
 	options := g.options.Stream
-	options.Parts, options.AdjustSpeed, options.StartTime = false, false, p.startTime
+	options.Parts, options.AdjustSpeed, options.SeparateAudio = false, false, false
+	options.StartTime, options.Audio, options.Subtitles = p.startTime, p.audio, p.subtitles
 	options.ReplayOffset, options.MaxBitrate = p.replayOffset, p.maxBitrate
-	if p.isReplay() && p.getEntryCount() > 0 {
-		options.StartTime, options.ReplayOffset = time.Time{}, time.Since(p.endTime)+resumeOverlap
+	if newest := p.window.GetNewestEntry(); newest != nil && p.isReplay() {
+		// The window ignores the segment that this repeats.
+		options.StartTime, options.ReplayOffset = newest.ProgramTime, 0
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	p.cancelStream = cancel
@@ -173,13 +171,15 @@ func (p *playback) receiveEvents(ctx context.Context, options client.Options) er
 func (p *playback) applyEvent(event client.Event) {
 	switch event := event.(type) {
 	case client.Segment:
-		p.retryAfter = 0
-		if p.window.AddSegment(localhls.Segment{
+		p.retryAfter, p.program = 0, event.Program
+		segment := localhls.Segment{
 			Sequence: event.Sequence, Data: event.Data, InitLength: event.InitLength, Extension: extensions[event.Container],
-			Discontinuity: event.Discontinuity, Bitrate: event.Bitrate, Duration: event.Duration,
-		}) != nil {
-			p.endTime = p.endTime.Add(event.Duration)
+			Discontinuity: event.Discontinuity, Bitrate: event.Bitrate, Duration: event.Duration, ProgramTime: event.ProgramTime, Tags: event.Tags,
 		}
+		if track := findSubtitles(&event.Program); track != nil {
+			segment.Subtitles = track.Data
+		}
+		p.window.AddSegment(segment)
 	case client.Skip:
 		p.window.AddSkip(localhls.Skip{First: event.First, Last: event.Last, Reason: string(event.Reason)})
 	case client.End:
@@ -187,4 +187,14 @@ func (p *playback) applyEvent(event client.Event) {
 	case client.RetryAfter:
 		p.retryAfter = event.Delay
 	}
+}
+
+// findSubtitles returns the selected WebVTT track, or nil.
+func findSubtitles(program *client.Program) *client.Track {
+	for index, track := range program.Tracks {
+		if track.Kind == client.TrackSubtitles && track.IsSelected && track.Container != client.ContainerFMP4 {
+			return &program.Tracks[index]
+		}
+	}
+	return nil
 }

@@ -2,6 +2,7 @@ package mobile
 
 import (
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 
 	"github.com/bolero-sports/spillway/client"
@@ -25,6 +26,9 @@ const (
 	KindTransport = "transport"
 	// KindUnreachable reports that no media arrives. The Player keeps trying. Detail is the cause.
 	KindUnreachable = "unreachable"
+	// KindTracks reports the channel's tracks, before the first segment and after each change. Detail
+	// is a JSON array of objects with the keys kind, name, language and selected.
+	KindTracks = "tracks"
 	// KindEnd reports that the encoder has ended the channel. The video player ends after its buffer.
 	KindEnd = "end"
 	// KindDenied reports that steering refused the token, which ends the playback. Detail is the cause.
@@ -74,6 +78,16 @@ func convertEvent(event client.Event) *Event {
 	default:
 		return nil
 	}
+}
+
+// describeTracks returns the Detail of KindTracks.
+func describeTracks(tracks []client.Track) string {
+	objects := []map[string]any{}
+	for _, track := range tracks {
+		objects = append(objects, map[string]any{"kind": track.Kind, "name": track.Name, "language": track.Language, "selected": track.IsSelected})
+	}
+	text, _ := json.Marshal(objects) // It has only strings and booleans.
+	return string(text)
 }
 
 func convertError(err error) *Event {

@@ -9,8 +9,10 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/bolero-sports/spillway/client"
 	"github.com/bolero-sports/spillway/client/gateway"
@@ -58,6 +60,8 @@ type Player struct {
 	gateway    *gateway.Gateway
 	events     chan *Event
 	stopPlayer func()
+	// tracks holds the Detail of the last KindTracks.
+	tracks atomic.Value
 }
 
 // Start returns at once, so the main thread may call it. The channel is joined when a video
@@ -80,7 +84,7 @@ func Start(config *Config, tokens TokenProvider, listener Listener) (*Player, er
 	var err error
 	if p.gateway, err = gateway.Start(gateway.Options{
 		Stream:      options,
-		HandleEvent: func(event client.Event) { p.enqueueEvent(convertEvent(event)) },
+		HandleEvent: p.handleEvent,
 		HandleError: func(err error) { p.enqueueEvent(convertError(err)) },
 	}); err != nil {
 		return nil, err
@@ -116,6 +120,15 @@ func fetchToken(ctx context.Context, tokens TokenProvider) (string, error) {
 	}
 }
 
+func (p *Player) handleEvent(event client.Event) {
+	if segment, isSegment := event.(client.Segment); isSegment {
+		if tracks := describeTracks(segment.Tracks); p.tracks.Swap(tracks) != tracks {
+			p.enqueueEvent(&Event{Kind: KindTracks, Detail: tracks})
+		}
+	}
+	p.enqueueEvent(convertEvent(event))
+}
+
 func (p *Player) enqueueEvent(event *Event) {
 	if event == nil {
 		return
@@ -127,9 +140,10 @@ func (p *Player) enqueueEvent(event *Event) {
 }
 
 // GetURL returns the HLS address that plays from replaySeconds behind the live point; 0 plays live.
-// To seek, give the video player another such address.
-func (p *Player) GetURL(replaySeconds int64) string {
-	return fmt.Sprintf("%s?replay=%ds", p.gateway.GetURL(), replaySeconds)
+// audio and subtitles are each a language or a track's name, or empty for the default.
+// To seek or to change a track, give the video player another such address.
+func (p *Player) GetURL(replaySeconds int64, audio, subtitles string) string {
+	return p.gateway.GetURL() + "?" + url.Values{"replay": {fmt.Sprint(replaySeconds, "s")}, "audio": {audio}, "subtitles": {subtitles}}.Encode()
 }
 
 // SetForeground with false leaves the edge and closes the loopback listener, which iOS would reclaim. With true

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"net/netip"
 	"net/url"
 	"strings"
 	"time"
@@ -60,11 +59,7 @@ func (s *server) shouldShedConnection(queueDelay time.Duration) (shouldShed bool
 }
 
 func (s *server) serveTunnel(request *http.Request, conn *tunnel.Conn) {
-	s.serveTunnelledJoins(conn, viewerhttp.GetRemoteAddress(request).Addr())
-}
-
-func (s *server) serveTunnelledJoins(conn tunnel.Channel, address netip.Addr) {
-	handler := joinHandler{server: s}
+	handler, address := joinHandler{server: s}, viewerhttp.GetRemoteAddress(request).Addr()
 	for buffer := make([]byte, wire.MaxDatagramSize); ; {
 		datagram, err := conn.Receive(buffer)
 		if err != nil {

@@ -29,7 +29,7 @@ func (s *server) serveJoins(ctx context.Context, socket *udp.Socket) error {
 	receiver, sender := socket.NewReceiver(receiveBatchSize, wire.MaxDatagramSize), socket.NewSender()
 	handler := udpJoinHandler{
 		joinHandler: joinHandler{server: s}, sender: sender,
-		catalog: newStartCatalog(ctx, s), firstParts: firstpart.NewSender(s.mediaBudget, s.startTime),
+		catalog: s.startCatalog, firstParts: firstpart.NewSender(s.mediaBudget, s.startTime),
 	}
 	var queue placement.QueueMonitor
 	for {
@@ -110,6 +110,11 @@ func (h *joinHandler) decideJoin(now time.Time, address netip.Addr, shouldShed b
 		h.status = wire.JoinNoCapacity
 		s.recordRefusal(now, request.Channel, wire.PlayerNative, request.WaitTime, h.retryAfter)
 	}
+}
+
+// canSendMedia reports whether the viewer of the last decideJoin may get media with its ticket.
+func (h *joinHandler) canSendMedia() bool {
+	return len(h.candidates) > 0 && !h.mayBeRefused && h.server.env.GetConfig().Steering.MediaBudget > 0
 }
 
 // buildReply encodes the outcome of decideJoin, with firstPart unless that is nil.

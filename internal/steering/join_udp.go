@@ -43,7 +43,7 @@ func (h *udpJoinHandler) beginExchange(now time.Time, request firstpart.Request)
 	join, elapsed := &h.responder.Request, now.Sub(h.server.startTime)
 	var recent []firstpart.Segment
 	isProven := false
-	if len(h.candidates) > 0 && !h.mayBeRefused && h.server.env.GetConfig().Steering.MediaBudget > 0 {
+	if h.canSendMedia() {
 		if proof, err := h.server.getKeys().ticketCipher.Open(join.AddressProof); err == nil {
 			isProven = h.firstParts.ConsumeProof(elapsed, &proof, request.From.Addr())
 		}

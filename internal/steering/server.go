@@ -46,7 +46,8 @@ type server struct {
 	// peerIndexes maps a region's name to the index of its steering node that last sent a summary.
 	peerIndexes sync.Map
 	// mediaBudget limits that media.
-	mediaBudget *pacing.Pacer
+	mediaBudget  *pacing.Pacer
+	startCatalog *startCatalog
 
 	// mutex guards the fields below.
 	mutex  sync.Mutex
@@ -105,6 +106,7 @@ func Run(ctx context.Context, env *node.Environment) error {
 	s.registerAudienceMetrics()
 
 	group, ctx := errgroup.WithContext(ctx)
+	s.startCatalog = newStartCatalog(ctx, s)
 	for index, socket := range sockets.ListSockets() {
 		group.Go(func() error { return s.serveJoins(ctx, socket) })
 		group.Go(func() error { return s.serveBrowsers(ctx, quicSockets[index]) })

@@ -62,10 +62,10 @@ type addressProof struct {
 // requestFirstPart asks for media with the ticket, if it would start playback sooner. Without
 // a home region the request goes to every region, and each would send the part.
 func (v *Viewer) requestFirstPart(now time.Duration, request *wire.JoinRequest) {
-	request.NeedsFirstPart = v.config.PlaysParts && request.Reason == wire.ReasonJoin && v.playhead.nextSequence == 0 &&
+	request.NeedsFirstPart = (v.config.PlaysParts || v.config.ProvesAddress) && request.Reason == wire.ReasonJoin && v.playhead.nextSequence == 0 &&
 		!v.playhead.isReplay && v.config.Tracks == "" && v.homeRegion >= 0 && !v.isStreamPath && !v.search.wasRefused
 	switch {
-	case !request.NeedsFirstPart:
+	case !request.NeedsFirstPart, v.config.ProvesAddress:
 	case v.proof.ticket != nil && now < v.proof.expiryTime:
 		request.AddressProof, v.proof = v.proof.ticket, addressProof{}
 	default:

@@ -91,6 +91,8 @@ type Config struct {
 	// SharesAddress says that the host runs several viewers behind one address and port, and so needs the session
 	// ID in every datagram. That doubles an edge's cost. Without it, the host passes on symbols that have none.
 	SharesAddress bool
+	// ProvesAddress says that the transport has a handshake of its own, after which steering sends a whole first segment.
+	ProvesAddress bool
 	// Player is the kind of player under which operators see the viewer.
 	Player wire.PlayerKind
 	// ComputeDigest, if not nil, replaces media.ComputeDigest and must return the same

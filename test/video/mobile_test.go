@@ -87,7 +87,6 @@ func TestBindingPlaysFromJVM(t *testing.T) {
 		}
 	}()
 
-	url, _, _ = strings.Cut(url, "?")
 	reader := d.openPlaylistReader(url)
 	reader.readSegments(4)
 	fmt.Fprintln(commands, "network")

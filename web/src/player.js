@@ -226,30 +226,33 @@ export class Player extends EventTarget {
     }
   }
 
-  /** Joins over WebTransport beside the current engine, and replaces that engine once a segment has arrived. Reports whether it did. */
+  /** Joins over WebTransport. A current engine keeps playing until the first segment has arrived. Reports whether it was replaced. */
   async #switchToViewer() {
     const previous = this.#playback;
     this.#nextUpgradeTime = performance.now() + WEBTRANSPORT_HOLD_MS;
     let viewer = this.#prepared;
     this.#prepared = undefined;
     try {
-      const [library, token] = await Promise.all([viewer ? true : this.#library, this.#context.tokens.getToken("udp")]);
-      if (!library || !token || !(viewer ??= this.#prepareViewer())) {
-        throw new Error("the viewer needs hls.js, a token and workers");
+      if (!(await this.#context.tokens.getToken("udp")) || !(viewer ??= this.#prepareViewer())) {
+        throw new Error("the viewer needs a token for udp, and workers");
       }
       const { session, controller } = viewer;
+      const handleFailure = (/** @type {unknown} */ error) => this.#handleFailure(error, controller.signal);
       const cancelSwitch = () => controller.abort();
       previous.signal.addEventListener("abort", cancelSwitch);
-      const [loadedLibrary] = await Promise.all([this.#library, session.joinChannel()]);
+      const joined = session.joinChannel();
+      joined.catch(() => this.#playback === controller && rememberLink(this.#context.options.channel, false));
+      // Without an engine to keep, hls.js is set up during the join.
+      const [library] = await Promise.all([this.#library, this.#engine && joined]);
       previous.signal.throwIfAborted();
-      if (!loadedLibrary) {
+      if (!library) {
         throw new Error("the viewer needs hls.js");
       }
       previous.signal.removeEventListener("abort", cancelSwitch);
       this.#replacePlayback(controller);
-      const handleFailure = (/** @type {unknown} */ error) => this.#handleFailure(error, controller.signal);
-      this.#engine = new ViewerEngine(this.#context, { library: loadedLibrary, session, handleFailure }, controller.signal);
+      this.#engine = new ViewerEngine(this.#context, { library, session, handleFailure }, controller.signal);
       this.#nextUpgradeTime = 0;
+      joined.catch(handleFailure);
       this.#reportNotice({ kind: "transport", transport: "webtransport", reason: "the link is lossy, or the application asked for it" });
       return true;
     } catch (error) {

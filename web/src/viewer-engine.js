@@ -8,9 +8,9 @@ import { getSharedTime } from "./viewer-session.js";
 
 /** No request reaches this URL. It only names the files for hls.js. */
 const PLAYLIST_URL = "https://viewer.invalid/media.m3u8";
-/** Further behind the viewer's playhead than this, the picture plays faster until it is level. */
-const CATCH_UP_SECONDS = 0.08;
-const CATCH_UP_RATE = 1.05;
+/** Further from the viewer's playhead than this, the picture changes its speed by CORRECTION_RATE until it is level. */
+const TOLERANCE_SECONDS = 0.08;
+const CORRECTION_RATE = 0.05;
 /** Further behind than this, it seeks. */
 const SEEK_SECONDS = 0.75;
 /** With no edge and less buffer than this, HLS gets its turn. */
@@ -29,10 +29,12 @@ export class ViewerEngine {
   #handleFailure;
   #hls;
   #playingIndex = -1;
+  /** 1 while the picture catches up, -1 while it falls back, and otherwise 0. */
+  #correctionSign = 0;
 
   /**
    * @param {Context} context
-   * @param {{library: typeof Hls, session: ViewerSession, handleFailure: (error: unknown) => void}} source The session has a segment.
+   * @param {{library: typeof Hls, session: ViewerSession, handleFailure: (error: unknown) => void}} source
    * @param {AbortSignal} signal
    */
   constructor(context, { library, session, handleFailure }, signal) {
@@ -41,10 +43,10 @@ export class ViewerEngine {
     this.#handleFailure = handleFailure;
     session.reportNotice = context.reportNotice;
     const loader = defineLoader((url) => this.#readFile(new URL(url)), handleFailure, signal);
-    const config = { loader, startPosition: session.segments[0].startSeconds, liveSyncDurationCount: 1 };
+    const config = { loader, liveSyncDurationCount: 1 };
     this.#hls = attachLibrary(library, { video: context.video, url: PLAYLIST_URL, config, handleFailure }, signal);
     this.#hls.on(library.Events.FRAG_CHANGED, (_, { frag }) => (this.#playingIndex = Number(frag.sn)));
-    signal.addEventListener("abort", () => this.#setCatchingUp(false));
+    signal.addEventListener("abort", () => (context.video.playbackRate = 1));
   }
 
   /** @param {URL} url */
@@ -54,6 +56,9 @@ export class ViewerEngine {
     if (name.endsWith(".m3u8")) {
       const expectedIndex = Number(searchParams.get("_HLS_msn"));
       await session.waitUntil(() => session.segments.some(({ index }) => index >= expectedIndex) || session.playlist.includes("#EXT-X-ENDLIST"));
+      if (!this.#hls.latestLevelDetails) {
+        this.#hls.config.startPosition = session.segments[0].startSeconds;
+      }
       return { status: 200, body: session.playlist };
     }
     const segment = session.segments.find((segment) => segment.name === name || segment.initName === name);
@@ -65,7 +70,7 @@ export class ViewerEngine {
   }
 
   getCondition() {
-    return this.#session.condition;
+    return this.#session.segments.length > 0 ? this.#session.condition : undefined;
   }
 
   getFigures() {
@@ -73,6 +78,9 @@ export class ViewerEngine {
     const details = this.#hls.latestLevelDetails;
     const playing = segments.find(({ index }) => index === this.#playingIndex);
     const newest = segments[segments.length - 1];
+    if (!newest) {
+      return {};
+    }
     const overdueSeconds = Math.max(0, (getSharedTime() - newest.playTime) / 1000 + newest.startSeconds);
     return {
       edge,
@@ -83,40 +91,39 @@ export class ViewerEngine {
     };
   }
 
-  /** Returns the viewer's playhead on the timeline of the video element. */
-  #getViewerPosition() {
+  /** Returns the viewer's playhead on the timeline of the video element, and its speed. */
+  #getPlayhead() {
     const now = getSharedTime();
     const segment = this.#session.segments.filter(({ playTime }) => playTime <= now).pop();
     const fragment = this.#hls.latestLevelDetails?.fragments.find(({ sn }) => sn === segment?.index);
-    return segment && fragment && fragment.start + Math.min(segment.startSeconds + (now - segment.playTime) / 1000, fragment.duration);
-  }
-
-  /** @param {boolean} isCatchingUp */
-  #setCatchingUp(isCatchingUp) {
-    const { video } = this.#context;
-    if (video.playbackRate === (isCatchingUp ? 1 : CATCH_UP_RATE)) {
-      video.playbackRate = isCatchingUp ? CATCH_UP_RATE : 1;
+    if (!segment || !fragment) {
+      return undefined;
     }
+    const offset = segment.startSeconds + ((now - segment.playTime) / 1000) * segment.speed;
+    return { position: fragment.start + Math.min(offset, fragment.duration), speed: segment.speed };
   }
 
   handleTick() {
     const { video, seekTo, reportNotice } = this.#context;
-    const { condition, error } = this.#session;
-    const hasNoEdge = condition === "unreachable" || condition === "refused";
+    const { condition, error, segments } = this.#session;
+    const hasNoEdge = segments.length > 0 && (condition === "unreachable" || condition === "refused");
     if (error || (hasNoEdge && !video.paused && getBufferedSeconds(video, video.currentTime) < MIN_BUFFER_SECONDS)) {
       this.#handleFailure(error ?? new Error("no edge delivers over WebTransport"));
       return;
     }
-    const position = this.#getViewerPosition();
-    if (position === undefined || video.paused || video.seeking || video.played.length === 0) {
+    const playhead = this.#getPlayhead();
+    if (!playhead || video.paused || video.seeking || video.played.length === 0) {
       return;
     }
-    const behindSeconds = position - video.currentTime;
+    const behindSeconds = playhead.position - video.currentTime;
     if (behindSeconds > SEEK_SECONDS) {
       reportNotice({ kind: "jump", seconds: behindSeconds });
-      seekTo(position);
-    } else if (behindSeconds > CATCH_UP_SECONDS || behindSeconds <= 0) {
-      this.#setCatchingUp(behindSeconds > 0);
+      seekTo(playhead.position);
+    } else if (Math.abs(behindSeconds) > TOLERANCE_SECONDS) {
+      this.#correctionSign = Math.sign(behindSeconds);
+    } else if (Math.sign(behindSeconds) !== this.#correctionSign) {
+      this.#correctionSign = 0;
     }
+    video.playbackRate = playhead.speed + this.#correctionSign * CORRECTION_RATE;
   }
 }

@@ -96,6 +96,21 @@ export class ViewerSession extends EventTarget {
     }
   }
 
+  /**
+   * Moves the playhead forward. The media that it has not reached then plays at normal speed.
+   * @param {number} seconds
+   */
+  #applyJump(seconds) {
+    const now = getSharedTime();
+    /** @type {number | undefined} */
+    let endTime;
+    for (const segment of this.segments.slice(Math.max(0, this.segments.filter(({ playTime }) => playTime <= now).length - 1))) {
+      const playedSeconds = Math.min(((now - segment.playTime) / 1000) * segment.speed, segment.durationSeconds - segment.startSeconds);
+      [segment.playTime, segment.speed] = [endTime ?? now - (playedSeconds + seconds) * 1000, 1];
+      endTime = segment.playTime + (segment.durationSeconds - segment.startSeconds) * 1000;
+    }
+  }
+
   /** @param {ViewerEvent} event */
   #handleEvent(event) {
     switch (event.kind) {
@@ -113,7 +128,7 @@ export class ViewerSession extends EventTarget {
         this.playlist = event.playlist;
         break;
       case "jump":
-        this.segments.forEach((segment) => (segment.playTime -= event.seconds * 1000));
+        this.#applyJump(event.seconds);
         this.reportNotice({ kind: "jump", seconds: event.seconds });
         break;
       case "skip":

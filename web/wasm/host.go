@@ -7,9 +7,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"strings"
 	"syscall/js"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/media/bundle"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/viewer"
 	"github.com/bolero-sports/spillway/internal/viewer/localhls"
@@ -78,7 +80,7 @@ func (h *host) convertEvent(event *viewer.Event) map[string]any {
 			return map[string]any{"kind": "failed", "message": "the channel has ended"}
 		}
 		h.window.MarkEnded()
-		return map[string]any{"kind": "ended", "playlist": string(h.window.RenderPlaylist(""))}
+		return map[string]any{"kind": "ended", "playlist": string(h.window.RenderPlaylist(localhls.FormSaved))}
 	case viewer.EventJump:
 		return map[string]any{"kind": "jump", "seconds": event.Duration.Seconds()}
 	case viewer.EventRetryAfter:
@@ -100,15 +102,21 @@ func (h *host) convertEvent(event *viewer.Event) map[string]any {
 }
 
 func (h *host) addSegment(event *viewer.Event) map[string]any {
+	header, data, err := bundle.Split(event.Data)
+	if err != nil || slices.ContainsFunc(header.Tracks, func(track bundle.Track) bool { return !track.IsEmbedded }) {
+		return map[string]any{"kind": "failed", "message": "the channel has alternate tracks"}
+	}
 	// The page keeps the media, so the window needs only the initialization section.
 	entry := h.window.AddSegment(localhls.Segment{
-		Sequence: event.Sequence, Data: slices.Clone(event.Data[:event.InitLength]), InitLength: event.InitLength,
+		Sequence: event.Sequence, Data: slices.Clone(data[:event.InitLength]), InitLength: event.InitLength,
 		Discontinuity: event.Discontinuity, Bitrate: event.Bitrate, Duration: event.Duration,
+		ProgramTime: event.ProgramTime, Tags: strings.FieldsFunc(header.Tags, func(r rune) bool { return r == '\n' }),
 	})
 	return map[string]any{
 		"kind": "segment", "index": entry.Index, "sequence": event.Sequence, "name": entry.GetName(), "initName": entry.InitName,
-		"initLength": event.InitLength, "data": copyToScript(event.Data).Get("buffer"), "bitrate": event.Bitrate,
-		"playTime": h.formatTime(event.PlayAt), "startSeconds": event.StartOffset.Seconds(), "playlist": string(h.window.RenderPlaylist("")),
+		"initLength": event.InitLength, "data": copyToScript(data).Get("buffer"), "bitrate": event.Bitrate,
+		"playTime": h.formatTime(event.PlayAt), "startSeconds": event.StartOffset.Seconds(), "speed": event.Speed,
+		"durationSeconds": event.Duration.Seconds(), "playlist": string(h.window.RenderPlaylist(localhls.FormSaved)),
 	}
 }
 

@@ -54,7 +54,7 @@ func (h *host) startViewer(now time.Duration, arguments []js.Value) {
 	if h.viewer, err = viewer.NewViewer(viewer.Config{
 		Selection: viewer.Selection{Channel: options.Get("channel").String()}, Token: options.Get("token").String(),
 		Steering: [][]viewer.PeerID{steering}, RegionHint: options.Get("region").String(), NetworkHint: options.Get("network").String(),
-		MaxBitrate: int64(options.Get("maxBitrate").Float()), Player: wire.PlayerBrowser,
+		MaxBitrate: int64(options.Get("maxBitrate").Float()), Player: wire.PlayerBrowser, ProvesAddress: true, AdjustsSpeed: true,
 	}, h); err != nil {
 		h.HandleEvent(viewer.Event{Kind: viewer.EventFailed, Err: err})
 		return

@@ -1,3 +1,6 @@
+// The WebAssembly viewer omits this file, whose libraries would make it a third larger.
+//go:build !js
+
 package bundle
 
 import (

@@ -12,8 +12,6 @@ import (
 	"strings"
 	"sync"
 	"time"
-
-	"github.com/golang-jwt/jwt/v5"
 )
 
 // Audience is the value of a token's "aud" claim.
@@ -51,34 +49,6 @@ type Claims struct {
 	// Channels lists the channel names that the token grants, or AllChannels.
 	Channels  []string
 	ExpiresAt time.Time
-}
-
-// jwtClaims is the JSON form of Claims.
-type jwtClaims struct {
-	jwt.RegisteredClaims
-	Channels []string `json:"channels"`
-}
-
-// MintToken returns a JWT (HS256) for claims, signed with key.
-func MintToken(key []byte, claims Claims) (string, error) {
-	if err := validateKeys("token", [][]byte{key}); err != nil {
-		return "", err
-	}
-	if len(claims.Channels) == 0 {
-		return "", fmt.Errorf("token must grant at least one channel, or %q", AllChannels)
-	}
-	token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, jwtClaims{
-		RegisteredClaims: jwt.RegisteredClaims{
-			Audience:  jwt.ClaimStrings{string(claims.Audience)},
-			Subject:   claims.Subject,
-			ExpiresAt: jwt.NewNumericDate(claims.ExpiresAt),
-		},
-		Channels: claims.Channels,
-	}).SignedString(key)
-	if err != nil {
-		return "", fmt.Errorf("sign token: %w", err)
-	}
-	return token, validateTokenLength(token)
 }
 
 // Credential is a playback token, split into the part that a viewer sends and the part that it keeps.

@@ -35,6 +35,11 @@ type Segment struct {
 	Discontinuity uint32
 	Bitrate       int64
 	Duration      time.Duration
+	// ProgramTime is the wall-clock time of the first frame, or zero. Tags holds the encoder's playlist lines that precede the segment.
+	ProgramTime time.Time
+	Tags        []string
+	// Subtitles is the WebVTT segment of the selected track, or nil.
+	Subtitles []byte
 }
 
 // Skip marks the sequence numbers from First to Last, inclusive, as never delivered.
@@ -58,7 +63,10 @@ type Entry struct {
 // GetName returns the file name of the entry's media.
 func (e *Entry) GetName() string { return strconv.FormatUint(e.Sequence, 10) + e.Extension }
 
-// Window holds the newest segments of one track. It is not safe for concurrent use.
+// GetSubtitleName returns the file name of the entry's subtitles.
+func (e *Entry) GetSubtitleName() string { return strconv.FormatUint(e.Sequence, 10) + ".vtt" }
+
+// Window holds the newest segments of one playback. It is not safe for concurrent use.
 type Window struct {
 	listedCount    int
 	entries        []*Entry
@@ -133,11 +141,17 @@ func (w *Window) GetNewestEntry() *Entry {
 	return w.entries[len(w.entries)-1]
 }
 
-// FindFile returns the bytes of a segment or an initialization section, and an entry that has them, or nil.
+// FindFile returns the bytes of a segment, its subtitles or its initialization section, and an entry that has them, or nil.
 func (w *Window) FindFile(name string) ([]byte, *Entry) {
 	for _, entry := range w.entries {
 		if name == entry.GetName() {
 			return entry.Data[entry.InitLength:], entry
+		}
+		if name == entry.GetSubtitleName() {
+			if entry.Subtitles == nil {
+				return []byte("WEBVTT\n"), entry
+			}
+			return entry.Subtitles, entry
 		}
 		if entry.InitLength > 0 && name == entry.InitName {
 			return entry.Data[:entry.InitLength], entry

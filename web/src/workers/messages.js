@@ -1,5 +1,5 @@
 /**
- * A verified segment. The viewer's playhead is at startSeconds within it at playTime, on the shared clock.
+ * A verified segment. The viewer's playhead is at startSeconds within it at playTime, on the shared clock, and moves at speed.
  * @typedef {object} SegmentEvent
  * @property {"segment"} kind
  * @property {number} index The media sequence number in playlist.
@@ -11,6 +11,8 @@
  * @property {number} bitrate
  * @property {number} playTime
  * @property {number} startSeconds
+ * @property {number} durationSeconds
+ * @property {number} speed
  * @property {string} playlist
  */
 

@@ -15,7 +15,7 @@ public class Play {
       System.out.println("token");
       return tokens.take();
     }, event -> System.out.println(event.getKind() + " " + event.getSequence() + " " + event.getDetail()));
-    System.out.println(player.getURL(0));
+    System.out.println(player.getURL(0, "", ""));
     BufferedReader commands = new BufferedReader(new InputStreamReader(System.in));
     for (String command; (command = commands.readLine()) != null; ) {
       switch (command) {

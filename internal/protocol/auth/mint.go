@@ -1,0 +1,38 @@
+// The WebAssembly viewer omits this file, whose library would make it a quarter larger.
+//go:build !js
+
+package auth
+
+import (
+	"fmt"
+
+	"github.com/golang-jwt/jwt/v5"
+)
+
+// jwtClaims is the JSON form of Claims.
+type jwtClaims struct {
+	jwt.RegisteredClaims
+	Channels []string `json:"channels"`
+}
+
+// MintToken returns a JWT (HS256) for claims, signed with key.
+func MintToken(key []byte, claims Claims) (string, error) {
+	if err := validateKeys("token", [][]byte{key}); err != nil {
+		return "", err
+	}
+	if len(claims.Channels) == 0 {
+		return "", fmt.Errorf("token must grant at least one channel, or %q", AllChannels)
+	}
+	token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, jwtClaims{
+		RegisteredClaims: jwt.RegisteredClaims{
+			Audience:  jwt.ClaimStrings{string(claims.Audience)},
+			Subject:   claims.Subject,
+			ExpiresAt: jwt.NewNumericDate(claims.ExpiresAt),
+		},
+		Channels: claims.Channels,
+	}).SignedString(key)
+	if err != nil {
+		return "", fmt.Errorf("sign token: %w", err)
+	}
+	return token, validateTokenLength(token)
+}

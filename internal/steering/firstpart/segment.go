@@ -1,0 +1,50 @@
+package firstpart
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/transport/pacing"
+)
+
+// WholeSegment is a browser's first segment. A browser needs two more round trips than a UDP viewer
+// to reach its edge, and plays no parts. Its handshake has proven its address, so it gets all of the segment.
+type WholeSegment struct {
+	exchange Exchange
+}
+
+// BeginWholeSegment charges budget for the segment of a verified request. recent is as for
+// Sender.Begin. It returns nil if the stream is late or the budget is used up.
+func BeginWholeSegment(now time.Duration, budget *pacing.Pacer, session wire.SessionID, recent []Segment) *WholeSegment {
+	segment := findStart(now, recent)
+	if segment == nil || segment.Encoded == nil || budget.GetSendTime() > now+maxBudgetDebt {
+		return nil
+	}
+	w := &WholeSegment{Exchange{session: session, segment: *segment, newest: recent[len(recent)-1]}}
+	layout := segment.Encoded.GetLayout()
+	for block := range layout.GetBlockCount() {
+		w.exchange.symbolLimit += wire.GetFirstPartSymbolLimit(layout.GetSourceCount(block))
+	}
+	budget.Charge(now, w.exchange.symbolLimit*(wire.IPOverhead+w.exchange.getDatagramLength()))
+	return w
+}
+
+// AnnounceSegment returns the announcement for a reply to session at now, or nil if the segment is not for it. w may be nil.
+func (w *WholeSegment) AnnounceSegment(now time.Duration, session wire.SessionID) *wire.Announcement {
+	if w == nil || w.exchange.session != session {
+		return nil
+	}
+	return w.exchange.announceSegment(now)
+}
+
+// ListDatagrams returns the symbols of every block, with the repair that a first part has.
+func (w *WholeSegment) ListDatagrams() (datagrams [][]byte) {
+	encoded, header := w.exchange.segment.Encoded, wire.Header{Type: wire.TypeAddressedSymbol, Session: w.exchange.session}.Append(nil)
+	for block := range encoded.GetLayout().GetBlockCount() {
+		for index := range wire.GetFirstPartSymbolLimit(encoded.GetLayout().GetSourceCount(block)) {
+			datagrams = append(datagrams, slices.Concat(header, encoded.GetDatagrams(block, index, 1)))
+		}
+	}
+	return datagrams
+}
