@@ -9,7 +9,6 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/node/telemetry"
-	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/protocol/qoe"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/transport/udp"
@@ -23,21 +22,14 @@ func (s *server) registerMetrics() {
 	s.registerCounterMetrics(factory)
 	s.registerSocketMetrics(factory)
 	s.env.Metrics.MustRegister(telemetry.NewPlaybackCollector(func() []qoe.Group { return s.shared.Audience.ListCumulative(time.Since(s.shared.Epoch)) }))
-	var buckets []float64
-	for _, bound := range loadreport.JoinTimeBounds {
-		buckets = append(buckets, bound.Seconds())
-	}
 	s.joinSeconds = factory.NewHistogram(prometheus.HistogramOpts{
-		Name: metricPrefix + "join_seconds", Buckets: buckets,
+		Name: metricPrefix + "join_seconds", Buckets: []float64{0.05, 0.1, 0.15, 0.2, 0.3, 0.4, 0.5, 0.75, 1, 2, 5},
 		Help: "Time from an attach request to the first complete segment, plus one round trip for steering.",
 	})
 }
 
 func (s *server) observeJoin(joinTime time.Duration) {
 	s.joinSeconds.Observe(joinTime.Seconds())
-	s.statistics.mutex.Lock()
-	defer s.statistics.mutex.Unlock()
-	s.statistics.joinTimeCounts.Observe(joinTime)
 }
 
 func (s *server) registerLoadMetrics(factory promauto.Factory) {

@@ -14,7 +14,6 @@ import (
 // statistics holds the figures that cover the period between two load reports.
 type statistics struct {
 	mutex                  sync.Mutex
-	joinTimeCounts         loadreport.JoinTimeHistogram
 	periodStart            time.Time
 	sentBytes, repairBytes uint64
 	egress                 int64
@@ -87,7 +86,7 @@ func (s *server) buildReport() loadreport.Report {
 		YieldingSubject: load.YieldingSubject, YieldableCount: load.YieldableCount,
 		ArrivalCount: s.shared.Counters.Arrivals.Load(), DepartureCount: load.DepartureCount,
 		TimelinePosition: timeline.Position, HeartbeatAge: time.Since(timeline.ConfirmedTime), Draining: s.departure.isDraining(),
-		HasSlowFetches: s.relay.HasSlowFetches(time.Now()), Playback: s.shared.Audience.ListRecent(time.Since(s.shared.Epoch)),
+		HasSlowFetches: s.relay.HasSlowFetches(time.Now()), HasPlayback: true, Playback: s.shared.Audience.ListRecent(time.Since(s.shared.Epoch)),
 	}
 	report.HasShieldChange = s.relay.HasUpstreamChange(time.Now())
 	report.HomeRegions = departure.ListHomeRegions(s.shared.Ledger, wire.ComputeRegionID(s.env.Region))
@@ -98,7 +97,7 @@ func (s *server) buildReport() loadreport.Report {
 	period.mutex.Lock()
 	defer period.mutex.Unlock()
 	report.Egress, report.RepairShare = period.egress, period.repairShare
-	report.Networks, report.JoinTimeCounts = period.networks, period.joinTimeCounts
+	report.Networks = period.networks
 	return report
 }
 

@@ -24,8 +24,8 @@ const (
 type AudienceStatus struct {
 	// Playback adds up the current reports of the region's edges.
 	Playback []qoe.Group `json:"playback,omitempty"`
-	// Refusals covers this node only.
-	Refusals []qoe.Group `json:"refusals,omitempty"`
+	// Joins holds this node's own refusals, and the starts of HLS players whose first segment it sent.
+	Joins []qoe.Group `json:"joins,omitempty"`
 	// Channels lists the channels in Playback, and then those with the newest segments.
 	Channels []ChannelStatus `json:"channels,omitempty"`
 }
@@ -41,7 +41,7 @@ type ChannelStatus struct {
 
 // HasCurrentReport reports whether edge's figures count toward AudienceStatus.Playback.
 func HasCurrentReport(edge *placement.EdgeStatus) bool {
-	return edge.Incarnation != 0 && edge.ReportAge <= maxCurrentReportAge && edge.State != placement.EdgeUnreachable
+	return edge.HasPlayback && edge.ReportAge <= maxCurrentReportAge && edge.State != placement.EdgeUnreachable
 }
 
 // SummarizePlayback returns the sum of the edges' groups. It merges each edge's own
@@ -60,7 +60,7 @@ func SummarizePlayback(edges []placement.EdgeStatus) []qoe.Group {
 
 func (s *server) getAudienceStatus(edges []placement.EdgeStatus) AudienceStatus {
 	playback := SummarizePlayback(edges)
-	return AudienceStatus{Playback: playback, Refusals: s.refusals.ListRecent(time.Since(s.startTime)), Channels: s.listChannels(playback)}
+	return AudienceStatus{Playback: playback, Joins: s.refusals.ListRecent(time.Since(s.startTime)), Channels: s.listChannels(playback)}
 }
 
 func (s *server) listChannels(playback []qoe.Group) []ChannelStatus {
@@ -96,7 +96,7 @@ func (s *server) registerAudienceMetrics() {
 	age := prometheus.NewDesc(prefix+"newest_segment_age_seconds", "Time since the origin saved the newest segment that has reached the region.", []string{"channel"}, nil)
 	target := prometheus.NewDesc(prefix+"target_duration_seconds", "Nominal duration of the channel's segments.", []string{"channel"}, nil)
 	s.env.Metrics.MustRegister(
-		telemetry.NewRefusalCollector(func() []qoe.Group { return s.refusals.ListCumulative(time.Since(s.startTime)) }),
+		telemetry.NewJoinCollector(func() []qoe.Group { return s.refusals.ListCumulative(time.Since(s.startTime)) }),
 		prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
 			for _, channel := range s.getFullStatus().Audience.Channels {
 				if channel.HasEnded {

@@ -37,6 +37,7 @@ type startServer struct {
 	mutex sync.Mutex
 	// playlists holds one playlist per channel.
 	playlists map[string]startPlaylist
+	started   recentSessions
 }
 
 type startPlaylist struct {
@@ -66,6 +67,7 @@ func (s *startServer) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	if request.PathValue("rendition") == "0" && now.Sub(ticket.IssuedAt) < startLifetime {
 		if body := s.findBody(writer.Header(), request, &ticket); body != nil && s.budget.AllowN(now, len(body)) {
 			writeBody(writer, request, body)
+			s.recordStart(now, request, &ticket)
 			return
 		}
 	}

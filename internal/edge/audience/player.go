@@ -9,8 +9,16 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
-// startDelayTimeout is how long after its first segment a player with CMCD version 2 has to state its start time.
-const startDelayTimeout = 5 * time.Second
+const (
+	// startDelayTimeout is how long after its first segment a player with CMCD version 2 has to state its start time.
+	startDelayTimeout = 5 * time.Second
+	// A live player requests something in every target duration. After absenceFactor of them, it has left.
+	absenceFactor = 1.25
+	// usualLagFactor is the mean lag in target durations: players start 3 before the end of a playlist, whose mean age is half of one.
+	usualLagFactor = 3.5
+	// startPathwayDuration is how long a new player may get some of its segments from steering.
+	startPathwayDuration = 12 * time.Second
+)
 
 // StockPlayer derives a session's reports from the requests of a player that sends none. It models a playhead that
 // starts with the first segment and runs at normal speed, which CMCD corrects. It is safe for concurrent use.
@@ -20,10 +28,12 @@ type StockPlayer struct {
 	mutex   sync.Mutex
 	session *Session
 	report  wire.PlaybackReport
-	// joinTime is when the viewer asked steering, and modelTime the time that the model has reached.
-	joinTime, modelTime time.Duration
-	// estimatedStartTime is 0 before the first segment.
-	estimatedStartTime           time.Duration
+	// modelTime is the time that the model has reached. The player has left once absenceTimeout has passed since requestEndTime.
+	modelTime, requestEndTime, absenceTimeout time.Duration
+	// estimatedStartTime is 0 unless playback started on this edge.
+	estimatedStartTime time.Duration
+	// startDelay is the start time that the player has stated, or 0.
+	startDelay                   time.Duration
 	watchDuration, stallDuration time.Duration
 
 	// bufferedDuration ends at the timeline position deliveredEnd. newestEnd is the end of the newest saved segment.
@@ -50,14 +60,16 @@ type Request struct {
 type Delivery struct {
 	Entry   *media.Entry
 	Bitrate int64
-	// RTT is the connection's round-trip time, or 0 if unknown.
-	RTT time.Duration
+	// IsContinuation says that a joining player has had its first segment from steering.
+	IsContinuation bool
+	// NewestAge is the time since the newest entry of the Request was saved.
+	NewestAge time.Duration
 }
 
-// NewStockPlayer takes over session. A viewer that joins asked steering at joinTime.
-func NewStockPlayer(session *Session, reason wire.JoinReason, joinTime time.Duration) *StockPlayer {
+// NewStockPlayer takes over session.
+func NewStockPlayer(session *Session, reason wire.JoinReason) *StockPlayer {
 	return &StockPlayer{
-		session: session, joinTime: joinTime, modelTime: session.openTime,
+		session: session, modelTime: session.openTime,
 		report: wire.PlaybackReport{IsPresent: true, Player: wire.PlayerHLS, Reason: reason},
 	}
 }
@@ -68,7 +80,9 @@ func (p *StockPlayer) BeginRequest(now time.Duration, request *Request) {
 	defer p.mutex.Unlock()
 	p.advanceModel(now)
 	p.newestEnd = request.Newest.Start + request.Newest.Duration
+	p.absenceTimeout = time.Duration(absenceFactor * float64(request.Newest.TargetDuration))
 	p.pendingCount++
+	p.session.setPresence(now, !p.isClosed)
 	p.pendingSegmentCount += countIf(request.IsSegment)
 	p.applyCMCD(&request.CMCD)
 	p.sendReport(now)
@@ -76,10 +90,8 @@ func (p *StockPlayer) BeginRequest(now time.Duration, request *Request) {
 
 func (p *StockPlayer) applyCMCD(data *CMCD) {
 	p.latest, p.sendsStartDelay = *data, p.sendsStartDelay || data.Version >= 2
-	if p.report.Reason == wire.ReasonJoin {
-		p.report.StartTime = cmp.Or(p.report.StartTime, data.StartDelay)
-	}
-	if p.estimatedStartTime == 0 {
+	p.startDelay = cmp.Or(p.startDelay, data.StartDelay)
+	if !p.hasSegment() {
 		return
 	}
 	if data.WasStarved {
@@ -93,37 +105,56 @@ func (p *StockPlayer) applyCMCD(data *CMCD) {
 	}
 }
 
-// EndRequest records the end of request. delivery is nil unless a segment was sent.
-func (p *StockPlayer) EndRequest(now time.Duration, request *Request, delivery *Delivery) {
+// NeedsFirstSegment reports whether the next Delivery is the first, which alone needs IsContinuation and NewestAge.
+func (p *StockPlayer) NeedsFirstSegment() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return !p.hasSegment()
+}
+
+func (p *StockPlayer) hasSegment() bool { return p.deliveredSequence != 0 }
+
+// SetStartTime gives the edge's estimate of the start time, for a player whose first segment came from this edge.
+func (p *StockPlayer) SetStartTime(now, startTime time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.estimatedStartTime = max(startTime, time.Millisecond)
+	p.sendReport(now)
+}
+
+// EndRequest records the end of request, and reports whether it has started playback. delivery is nil unless a segment was sent.
+func (p *StockPlayer) EndRequest(now time.Duration, request *Request, delivery *Delivery) (isStart bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.advanceModel(now)
 	p.pendingCount--
+	p.requestEndTime = now
 	if request.IsSegment {
 		p.pendingSegmentCount--
 		p.hasFailedSegment = delivery == nil
 	}
 	if delivery != nil {
-		p.addSegment(now, delivery)
+		isStart = !p.hasSegment() && p.report.Reason == wire.ReasonJoin && !delivery.IsContinuation
+		p.addSegment(now, delivery, isStart)
 	}
 	p.sendReport(now)
+	return isStart
 }
 
-func (p *StockPlayer) addSegment(now time.Duration, delivery *Delivery) {
+func (p *StockPlayer) addSegment(now time.Duration, delivery *Delivery, isStart bool) {
 	entry := delivery.Entry
 	end := entry.Start + entry.Duration
 	p.report.Bitrate, p.newestEnd = delivery.Bitrate, max(p.newestEnd, end)
 	switch {
-	case p.estimatedStartTime == 0:
-		// Steering saw the request after 2.5 round trips for TCP and TLS, and the segment needs half of one more.
-		p.estimatedStartTime = max(now-p.joinTime+3*delivery.RTT, time.Millisecond)
-		if p.report.Reason != wire.ReasonJoin {
-			p.bufferedDuration = entry.TargetDuration // The player brings a buffer of unknown length.
-		}
+	case isStart:
+	case !p.hasSegment():
+		p.resumePlayback(entry, delivery.NewestAge)
 	case entry.Start < p.deliveredEnd-maxLag:
 		p.bufferedDuration = 0 // The viewer has sought backward.
 	case entry.Sequence <= p.deliveredSequence:
 		return
+	case p.report.Reason == wire.ReasonJoin && now < p.session.openTime+startPathwayDuration:
+		p.bufferedDuration += entry.Start - p.deliveredEnd // Steering has sent any segments in between.
 	case entry.Sequence > p.deliveredSequence+1 && p.newestEnd-p.deliveredEnd <= maxLag:
 		p.report.JumpCount++
 		p.report.SkippedSegmentCount += uint32(entry.Sequence - p.deliveredSequence - 1)
@@ -132,10 +163,27 @@ func (p *StockPlayer) addSegment(now time.Duration, delivery *Delivery) {
 	p.deliveredSequence, p.deliveredEnd, p.report.IsFrozen = entry.Sequence, end, false
 }
 
-// Tick lets a player be seen to freeze during a long request.
+// resumePlayback begins the model of a player that was playing before it came. Its playhead is at the usual lag,
+// unless it needs a segment that is older still, for which it has been frozen.
+func (p *StockPlayer) resumePlayback(entry *media.Entry, newestAge time.Duration) {
+	lag := p.newestEnd - entry.Start
+	margin := time.Duration(usualLagFactor*float64(entry.TargetDuration)) - lag
+	// The buffer ignores newestAge, because one that is too short would show as a stall later.
+	p.bufferedDuration = max(margin, 0)
+	if stall := newestAge - margin; stall > 0 && lag <= maxCarriedDuration {
+		p.watchDuration, p.stallDuration, p.hasNewStall = stall, stall, true
+		p.report.StallCount++
+	}
+}
+
+// Tick notices a player that has left, and one that freezes during a long request.
 func (p *StockPlayer) Tick(now time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	// A player in trouble backs off, and must not vanish from the figures.
+	if p.pendingCount == 0 && p.absenceTimeout > 0 && now > p.requestEndTime+p.absenceTimeout && !p.report.IsFrozen && !p.hasFailedSegment {
+		p.session.setPresence(now, false)
+	}
 	if p.pendingCount > 0 && now > p.modelTime+p.bufferedDuration {
 		p.advanceModel(now)
 		p.sendReport(now)
@@ -145,7 +193,7 @@ func (p *StockPlayer) Tick(now time.Duration) {
 // advanceModel plays the buffer. With an empty one, a player that leaves available segments unrequested is paused, not frozen.
 func (p *StockPlayer) advanceModel(now time.Duration) {
 	elapsed := max(now-p.modelTime, 0)
-	if p.modelTime += elapsed; p.estimatedStartTime == 0 || elapsed == 0 {
+	if p.modelTime += elapsed; !p.hasSegment() || elapsed == 0 {
 		return
 	}
 	if p.latest.IsPaused {
@@ -156,7 +204,9 @@ func (p *StockPlayer) advanceModel(now time.Duration) {
 	p.bufferedDuration -= played
 	p.watchDuration += played
 	isWaiting := p.pendingSegmentCount > 0 || p.hasFailedSegment || p.deliveredEnd >= p.newestEnd || p.latest.IsRebuffering
-	isFrozen := played < elapsed && isWaiting
+	// A longer gap in the observations means that the player was elsewhere, or that this edge was paused.
+	isObserved := elapsed-played <= p.absenceTimeout || p.report.IsFrozen || p.hasFailedSegment
+	isFrozen := played < elapsed && isWaiting && isObserved
 	if isFrozen {
 		p.watchDuration += elapsed - played
 		p.stallDuration += elapsed - played
@@ -172,11 +222,11 @@ func (p *StockPlayer) sendReport(now time.Duration) {
 		return
 	}
 	report := &p.report
-	if report.Reason == wire.ReasonJoin && (!p.sendsStartDelay || p.watchDuration >= startDelayTimeout) {
-		report.StartTime = cmp.Or(report.StartTime, p.estimatedStartTime)
+	if p.estimatedStartTime > 0 && (p.startDelay > 0 || !p.sendsStartDelay || p.watchDuration >= startDelayTimeout) {
+		report.StartTime = cmp.Or(p.startDelay, p.estimatedStartTime)
 	}
 	report.WatchMilliseconds, report.StallMilliseconds = uint32(p.watchDuration.Milliseconds()), uint32(p.stallDuration.Milliseconds())
-	if p.estimatedStartTime > 0 {
+	if p.hasSegment() {
 		report.Lag = cmp.Or(p.latest.Latency, p.newestEnd-p.deliveredEnd+p.bufferedDuration)
 	}
 	p.session.AddReport(now, report, report.Bitrate)

@@ -26,7 +26,7 @@ type playerScript struct {
 
 func startPlayer(cmcdText string) *playerScript {
 	s := &playerScript{now: 200 * time.Millisecond, newest: 10}
-	s.StockPlayer = NewStockPlayer(s.collector.OpenSession(s.now, testTicket, wire.PlayerHLS), wire.ReasonJoin, 0)
+	s.StockPlayer = NewStockPlayer(s.collector.OpenSession(s.now, testTicket, wire.PlayerHLS), wire.ReasonJoin)
 	for sequence := range uint64(3) {
 		s.sendRequest(8+sequence, 100*time.Millisecond, cmcdText)
 	}
@@ -41,9 +41,11 @@ func (s *playerScript) sendRequest(sequence uint64, duration time.Duration, cmcd
 	s.now += duration
 	var delivery *Delivery
 	if sequence > 0 {
-		delivery = &Delivery{Entry: newEntry(sequence), Bitrate: 1e6, RTT: 10 * time.Millisecond}
+		delivery = &Delivery{Entry: newEntry(sequence), Bitrate: 1e6}
 	}
-	s.EndRequest(s.now, request, delivery)
+	if s.EndRequest(s.now, request, delivery) {
+		s.SetStartTime(s.now, 330*time.Millisecond)
+	}
 	return sumCumulative(&s.collector, s.now)
 }
 
@@ -67,8 +69,8 @@ func TestPlayerFreezesDuringABlockingReload(t *testing.T) {
 	if sum := sumCumulative(&s.collector, 8*time.Second); sum.FrozenCount != 1 || sum.StallMilliseconds != 1000 || sum.StallCount != 1 {
 		t.Errorf("1 s after the buffer ran empty, the totals are %+v", sum)
 	}
-	s.now, s.newest = 8*time.Second, 14
-	if sum := s.sendRequest(13, 300*time.Millisecond, "bs"); sum.FrozenCount != 0 || sum.StallMilliseconds != 2000 || sum.StallCount != 1 || sum.SkippedSegmentCount != 2 {
+	s.now, s.newest = 13*time.Second, 14
+	if sum := s.sendRequest(13, 300*time.Millisecond, "bs"); sum.FrozenCount != 0 || sum.StallMilliseconds != 7000 || sum.StallCount != 1 || sum.SkippedSegmentCount != 2 {
 		t.Errorf("after the stream resumed, the totals are %+v", sum)
 	}
 }
@@ -80,9 +82,32 @@ func TestPausedOrDepartedPlayerIsNotFrozen(t *testing.T) {
 		paused.sendRequest(0, segmentDuration, "")
 	}
 	departed.Tick(20 * time.Second)
+	departed.now = 20 * time.Second
+	departed.sendRequest(0, 0, "")
 	for name, s := range map[string]*playerScript{"paused": paused, "departed": departed} {
 		if sum := sumCumulative(&s.collector, 21*time.Second); sum.FrozenCount != 0 || sum.StallMilliseconds != 0 {
 			t.Errorf("the %s player has the totals %+v", name, sum)
+		}
+	}
+}
+
+func TestPlayerLeavesTheAudienceUntilItsNextRequest(t *testing.T) {
+	s := startPlayer("")
+	s.now += 3 * time.Second
+	s.Tick(s.now)
+	absent, returned := sumCumulative(&s.collector, s.now), s.sendRequest(0, 0, "")
+	s.Close(s.now, "timeout")
+	if closed := s.sendRequest(0, 0, ""); absent.ViewerCount != 0 || returned.ViewerCount != 1 || closed.ViewerCount != 0 {
+		t.Errorf("the audience was %d, %d and %d, expected 0, 1 and 0", absent.ViewerCount, returned.ViewerCount, closed.ViewerCount)
+	}
+}
+
+func TestMovedPlayerHasStalledOnlyIfItIsBehindTheUsualLag(t *testing.T) {
+	for sequence, expectedMilliseconds := range map[uint64]int64{100: 0, 98: 0, 95: 5000, 10: 0} {
+		s := &playerScript{newest: 100}
+		s.StockPlayer = NewStockPlayer(s.collector.OpenSession(0, testTicket, wire.PlayerHLS), wire.ReasonFailover)
+		if sum := s.sendRequest(sequence, time.Millisecond, ""); sum.StallMilliseconds != expectedMilliseconds || sum.FailoverCount != 1 || sum.StartTimes.GetCount() != 0 {
+			t.Errorf("a move at segment %d gave %+v, expected a stall of %d ms", sequence, sum, expectedMilliseconds)
 		}
 	}
 }

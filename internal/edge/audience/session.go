@@ -57,6 +57,8 @@ type Session struct {
 	// record holds the counters that were accepted so far.
 	record    Record
 	hasReport bool
+	// isAbsent is set while the session counts neither as a viewer nor as frozen.
+	isAbsent bool
 }
 
 // OpenSession counts the holder of ticket as a viewer until Session.Close.
@@ -84,8 +86,7 @@ func (s *Session) AddReport(now time.Duration, report *wire.PlaybackReport, maxB
 	}
 	if s.record.StartTime == 0 && report.StartTime > 0 {
 		s.record.StartTime = min(report.StartTime, maxStartTime)
-		change.StartTimes.Observe(s.record.StartTime)
-		change.StartMilliseconds = s.record.StartTime.Milliseconds()
+		change.ObserveStart(s.record.StartTime)
 		change.RefusedStartCount = int64(min(report.RefusalCount, 1))
 	}
 	s.acceptCounters(now, &report.PlaybackCounters, &change)
@@ -94,7 +95,9 @@ func (s *Session) AddReport(now time.Duration, report *wire.PlaybackReport, maxB
 	if s.record.Lag = report.Lag; report.Lag > 0 && report.Lag <= maxLag {
 		change.LiveMilliseconds, change.LagIntegral = change.WatchMilliseconds, change.WatchMilliseconds*report.Lag.Milliseconds()
 	}
-	change.FrozenCount = countIf(report.IsFrozen) - countIf(s.record.IsFrozen)
+	if !s.isAbsent {
+		change.FrozenCount = countIf(report.IsFrozen) - countIf(s.record.IsFrozen)
+	}
 	s.record.IsFrozen = report.IsFrozen
 	s.collector.Add(now, s.key, &change)
 }
@@ -135,9 +138,17 @@ func raiseCounter(counter *uint32, reported uint32, allowance *time.Duration, el
 	return increase
 }
 
+// setPresence adds the viewer to the audience or removes it.
+func (s *Session) setPresence(now time.Duration, isPresent bool) {
+	if change := countIf(isPresent) - countIf(!s.isAbsent); change != 0 {
+		s.isAbsent = !isPresent
+		s.key = s.collector.Add(now, s.key, &qoe.Summary{ViewerCount: change, FrozenCount: change * countIf(s.record.IsFrozen)})
+	}
+}
+
 // Close ends the session. endReason is a short phrase for the record.
 func (s *Session) Close(now time.Duration, endReason string) {
-	s.collector.Add(now, s.key, &qoe.Summary{ViewerCount: -1, FrozenCount: -countIf(s.record.IsFrozen)})
+	s.setPresence(now, false)
 	if s.collector.HandleRecord != nil {
 		s.record.EndReason, s.record.Duration = endReason, now-s.openTime
 		s.collector.HandleRecord(&s.record)

@@ -8,12 +8,14 @@ import (
 	"github.com/bolero-sports/spillway/internal/edge/audience"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
 const (
 	// A player keeps its ticket when it moves, so the ticket's age tells a join from a move.
 	// The edge that steering chose first allows for the retries of a slow join.
 	maxJoinTicketAge, maxFirstCandidateTicketAge = 5 * time.Second, 30 * time.Second
+	holdBackCount                                = 3
 )
 
 var cmcdHeaders = [...]string{"Cmcd-Request", "Cmcd-Session", "Cmcd-Status"}
@@ -24,8 +26,7 @@ func (s *session) openPlayback(now time.Time) {
 	if ticketAge < maxJoinTicketAge || ticketAge < maxFirstCandidateTicketAge && s.ticket.Candidates[0] == s.options.ID {
 		reason = wire.ReasonJoin
 	}
-	edgeTime := s.options.Edge.GetTime()
-	s.player = audience.NewStockPlayer(s.options.Edge.GetAudience().OpenSession(edgeTime, &s.ticket, wire.PlayerHLS), reason, edgeTime-ticketAge)
+	s.player = audience.NewStockPlayer(s.options.Edge.GetAudience().OpenSession(s.options.Edge.GetTime(), &s.ticket, wire.PlayerHLS), reason)
 }
 
 // updatePlayback advances or ends the figures of s. The caller holds s.mutex.
@@ -44,7 +45,13 @@ func (s *session) updatePlayback(isIdle bool) {
 func (h *Handler) observeRequest(r *mediaRequest, isSegment bool) (endRequest func()) {
 	request := audience.Request{CMCD: parseCMCD(r.Request), Newest: r.getNewestEntry(), IsSegment: isSegment}
 	r.session.player.BeginRequest(h.options.Edge.GetTime(), &request)
-	return func() { r.session.player.EndRequest(h.options.Edge.GetTime(), &request, r.delivery) }
+	return func() {
+		if r.session.player.EndRequest(h.options.Edge.GetTime(), &request, r.delivery) {
+			viewerhttp.MeasureStart(r.Request, r.session.ticket.IssuedAt, func(startTime time.Duration) {
+				r.session.player.SetStartTime(h.options.Edge.GetTime(), startTime)
+			})
+		}
+	}
 }
 
 // recordDelivery notes that r has sent a rendition of entry, unless the connection has failed.
@@ -52,9 +59,25 @@ func (r *mediaRequest) recordDelivery(entry *media.Entry, bitrate int64) {
 	if r.Method == http.MethodHead || r.isAborted {
 		return
 	}
-	r.session.mutex.Lock()
-	defer r.session.mutex.Unlock()
-	r.delivery = &audience.Delivery{Entry: entry, Bitrate: bitrate, RTT: r.session.path.minRTT}
+	r.delivery = &audience.Delivery{Entry: entry, Bitrate: bitrate}
+	if r.session.player.NeedsFirstSegment() {
+		r.delivery.IsContinuation, r.delivery.NewestAge = r.hasStartedOnSteering(entry), time.Since(r.session.options.Timeline.GetSavedTime(r.getNewestEntry()))
+	}
+}
+
+// hasStartedOnSteering judges by the first entry that a player requests from the edge. Steering offers its start pathway only to
+// scripts, and a player starts holdBackCount segments before the end of its first playlist, so a later entry is not its first.
+func (r *mediaRequest) hasStartedOnSteering(entry *media.Entry) bool {
+	if !viewerhttp.IsFromScript(r.Request) {
+		return false
+	}
+	listedCount := 0
+	for _, listed := range r.recent {
+		if listed.Sequence >= entry.Sequence && !r.session.options.Timeline.GetSavedTime(listed).After(r.session.ticket.IssuedAt) {
+			listedCount++
+		}
+	}
+	return listedCount < holdBackCount && entry.Sequence > r.recent[0].Sequence
 }
 
 func parseCMCD(request *http.Request) (data audience.CMCD) {

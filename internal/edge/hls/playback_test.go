@@ -17,12 +17,14 @@ func TestStockPlayerIsSeenToStartFreezeAndLeave(t *testing.T) {
 		records := make(chan *audience.Record, 1)
 		edge.audience.HandleRecord = func(record *audience.Record) { records <- record }
 		ticket := edge.issueTicket()
-		edge.expectStatus(ticket, "0/2.ts?CMCD=su%2Cv%3D2", http.StatusOK)
+		edge.expectStatus(ticket, "0/1.ts?CMCD=su%2Cv%3D2", http.StatusOK)
+		edge.sendRequest(ticket, "0/2.ts")
 		edge.sendRequest(ticket, "0/3.ts", "CMCD-Session", "msd=750,v=2")
+		time.Sleep(2 * time.Second)
 		go edge.sendRequest(ticket, "0/live.m3u8?_HLS_msn=4")
 		time.Sleep(5 * time.Second)
-		if sum := qoe.SumGroups(edge.audience.ListRecent(edge.GetTime())); sum.ViewerCount != 1 || sum.FrozenCount != 1 || sum.StartMilliseconds != 750 {
-			t.Errorf("1 s after the player's two segments, the summary is %+v", sum)
+		if sum := qoe.SumGroups(edge.audience.ListCumulative(edge.GetTime())); sum.ViewerCount != 1 || sum.FrozenCount != 1 || sum.StartMilliseconds != 750 {
+			t.Errorf("1 s after the player's three segments, the summary is %+v", sum)
 		}
 		// The blocking reload fails after 6 s.
 		if record := <-records; record.StallCount != 1 || record.StallMilliseconds/100 != 20 || record.EndReason != "timeout" {

@@ -62,14 +62,12 @@ func NewPlaybackCollector(listGroups func() []qoe.Group) prometheus.Collector {
 	return prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
 		for _, group := range listGroups() {
 			collectGroup(metrics, &group, sessionMetrics...)
-			metrics <- prometheus.MustNewConstHistogram(startDescription, uint64(group.StartTimes.GetCount()), float64(group.StartMilliseconds)/1e3,
-				group.StartTimes.ListOctaves(), group.Channel, group.Player)
 		}
 	})
 }
 
-// NewRefusalCollector exports the cumulative groups of a steering node, which has refusals and no sessions.
-func NewRefusalCollector(listGroups func() []qoe.Group) prometheus.Collector {
+// NewJoinCollector exports the cumulative groups of a steering node, which has refusals and starts, and no sessions.
+func NewJoinCollector(listGroups func() []qoe.Group) prometheus.Collector {
 	return prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
 		// The empty group makes the metrics exist before the first refusal.
 		groups := append(listGroups(), qoe.Group{Key: qoe.Key{Channel: qoe.OtherChannels, Player: wire.PlayerNative.String()}})
@@ -80,6 +78,8 @@ func NewRefusalCollector(listGroups func() []qoe.Group) prometheus.Collector {
 }
 
 func collectGroup(metrics chan<- prometheus.Metric, group *qoe.Group, definitions ...playbackMetric) {
+	metrics <- prometheus.MustNewConstHistogram(startDescription, uint64(group.StartTimes.GetCount()), float64(group.StartMilliseconds)/1e3,
+		group.StartTimes.ListOctaves(), group.Channel, group.Player)
 	for _, metric := range definitions {
 		metrics <- prometheus.MustNewConstMetric(metric.description, metric.valueType, metric.getValue(group), group.Channel, group.Player)
 	}

@@ -23,7 +23,7 @@ func (v *view) getLatest() sample { return v.History[len(v.History)-1] }
 func TestTotalsCountEachEdgeOnce(t *testing.T) {
 	simulated := newSimulation(2, 5)
 	simulated.editSteering = func(_ string, status *steering.Status) {
-		status.Audience.Refusals = []qoe.Group{{Summary: qoe.Summary{Totals: qoe.Totals{RefusalCount: 12, RetryMilliseconds: 60_000}}}}
+		status.Audience.Joins = []qoe.Group{{Summary: qoe.Summary{Totals: qoe.Totals{RefusalCount: 12, RetryMilliseconds: 60_000}}}}
 	}
 	for range 99 {
 		simulated.runPoll()
@@ -93,7 +93,7 @@ func TestVerdictNamesEachFault(t *testing.T) {
 		{func(s *simulation) {
 			s.editSteering = func(nodeName string, status *steering.Status) {
 				if strings.HasSuffix(nodeName, "-1") {
-					status.Edges[3].Incarnation = 0
+					status.Edges[3].Playback, status.Edges[3].HasPlayback = nil, false
 				}
 			}
 		}, overview.SeverityGood, "60,000 viewers are playing smoothly."},

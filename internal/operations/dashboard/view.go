@@ -65,6 +65,8 @@ type edgeView struct {
 	// Fullness is the higher of viewers and demand, and Bound the demand above which the edge gets no new viewers, as fractions of its limits.
 	Fullness overview.Figure `json:"fullness"`
 	Bound    overview.Figure `json:"bound"`
+	// SessionCount includes HLS players that have left within the last few seconds.
+	SessionCount int `json:"sessions"`
 	sample
 }
 
@@ -136,7 +138,7 @@ func (m *monitor) addRegion(built *view, region *overview.Region) {
 		}
 		added.Bars = append(added.Bars, bar{edge.GetState(), edge.GetFullness(), overview.Divide(float64(edge.FrozenCount), float64(edge.ViewerCount))})
 		built.Edges = append(built.Edges, edgeView{
-			Name: edge.Status.Name, Region: region.Name, State: edge.GetState(), Fullness: edge.GetFullness(),
+			Name: edge.Status.Name, Region: region.Name, State: edge.GetState(), Fullness: edge.GetFullness(), SessionCount: edge.Status.ViewerCount,
 			Bound: overview.Divide(float64(edge.Status.Bound), float64(edge.Capacity)), sample: m.getLatestSample(scopeKey{region.Name, edge.Status.Name}),
 		})
 	}

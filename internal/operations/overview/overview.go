@@ -104,9 +104,9 @@ func buildRegion(configured *config.Region, steeringNodes []*Node) Region {
 		edges, region.Groups = slices.Clone(source.Edges), slices.Clone(source.Audience.Playback)
 	}
 	for _, node := range steeringNodes {
-		refusals := qoe.SumGroups(node.Steering.Audience.Refusals)
-		region.Add(&refusals)
-		region.Groups = append(region.Groups, node.Steering.Audience.Refusals...)
+		joins := qoe.SumGroups(node.Steering.Audience.Joins)
+		region.Add(&joins)
+		region.Groups = append(region.Groups, node.Steering.Audience.Joins...)
 		region.Channels = append(region.Channels, node.Steering.Audience.Channels...)
 	}
 	for _, entry := range configured.Edges {

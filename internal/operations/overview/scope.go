@@ -27,12 +27,10 @@ func newEdgeScope(edge *placement.EdgeStatus) Scope {
 		}
 		return Scope{EdgeCount: 1, MissingEdgeCount: 1}
 	}
-	scope := Scope{
+	return Scope{
 		Summary: qoe.SumGroups(edge.Playback), MaxViewers: edge.MaxViewers, RenditionViewerCounts: edge.RenditionViewerCounts, EdgeCount: 1,
 		Egress: edge.Egress, RepairEgress: int64(edge.RepairShare * float64(edge.Egress)), Demand: edge.Demand, Capacity: edge.Capacity,
 	}
-	scope.ViewerCount = edge.ViewerCount
-	return scope
 }
 
 func (s *Scope) addScope(other *Scope) {
@@ -52,9 +50,9 @@ func (s *Scope) addScope(other *Scope) {
 // IsUnknown reports whether no edge of the scope has a current report.
 func (s *Scope) IsUnknown() bool { return s.MissingEdgeCount > 0 && s.MissingEdgeCount == s.EdgeCount }
 
-// GetFullness returns the higher of the edge's viewers and its demand, each as a fraction of its limit.
+// GetFullness returns the higher of the edge's sessions and its demand, each as a fraction of its limit.
 func (e *Edge) GetFullness() Figure {
-	return max(Divide(float64(e.ViewerCount), float64(e.MaxViewers)), Divide(float64(e.Status.Load), float64(e.Capacity)))
+	return max(Divide(float64(e.Status.ViewerCount), float64(e.MaxViewers)), Divide(float64(e.Status.Load), float64(e.Capacity)))
 }
 
 // Figure is a number, or NaN if it is unknown, which JSON shows as null.

@@ -72,10 +72,10 @@ type Report struct {
 	RepairShare float64 `json:"repair_share"`
 	// Egress is the rate actually sent since the previous report.
 	Egress int64 `json:"egress"`
-	// JoinTimeCounts covers all joins since the edge's start.
-	JoinTimeCounts JoinTimeHistogram `json:"join_time_counts,omitzero"`
 	// Playback describes what the viewers see, by channel and kind of player.
 	Playback []qoe.Group `json:"playback,omitempty"`
+	// HasPlayback is false in a copy that omits Playback.
+	HasPlayback bool `json:"has_playback,omitempty"`
 	// Networks describes the client networks with the most viewers.
 	Networks []NetworkQuality `json:"networks,omitempty"`
 	// HomeRegions lists the other regions that have viewers on this edge.

@@ -79,13 +79,3 @@ func TestReporterKeepsItsIntervalBesideAStalledNode(t *testing.T) {
 		}
 	})
 }
-
-func TestJoinTimeHistogramBoundsAreInclusive(t *testing.T) {
-	var histogram loadreport.JoinTimeHistogram
-	for _, joinTime := range []time.Duration{0, 50 * time.Millisecond, 51 * time.Millisecond, time.Hour} {
-		histogram.Observe(joinTime)
-	}
-	if expected := (loadreport.JoinTimeHistogram{0: 2, 1: 1, 11: 1}); histogram != expected {
-		t.Errorf("got %v, expected %v", histogram, expected)
-	}
-}

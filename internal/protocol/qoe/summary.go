@@ -56,6 +56,12 @@ func (t *Totals) listSums() [15]*int64 {
 	}
 }
 
+// ObserveStart counts one start of playback.
+func (t *Totals) ObserveStart(startTime time.Duration) {
+	t.StartTimes.Observe(startTime)
+	t.StartMilliseconds += startTime.Milliseconds()
+}
+
 // Add adds other to t.
 func (t *Totals) Add(other *Totals) {
 	t.StartTimes.Add(&other.StartTimes)

@@ -66,7 +66,7 @@ export function createEdgesPanel({ edges, region, edge: edgeName }) {
     ["Edge", (edge) => createElement("a", { href: formatLink(edge.region, edge.name) }, edge.name)],
     ["State", (edge) => createState(edge.state)],
     ["Full", (edge) => formatPercentage(edge.fullness)],
-    ["Viewers", (edge) => (edge.viewers === null ? "–" : `${formatInteger(edge.viewers)} of ${formatInteger(edge.max_viewers)}`)],
+    ["Sessions", (edge) => (edge.viewers === null ? "–" : `${formatInteger(edge.sessions)} of ${formatInteger(edge.max_viewers)}`)],
     ["Demand", (edge) => formatPercentage(edge.capacity ? (edge.demand ?? 0) / edge.capacity : null)],
     ["Bound", (edge) => formatPercentage(edge.bound)],
     ...playbackColumns.slice(0, region ? playbackColumns.length : 2),

@@ -13,7 +13,7 @@
  *   & {time: number, incomplete?: boolean, renditions: number[]}} Sample
  */
 
-/** @typedef {Sample & {name: string, region: string, state: string, fullness: Figure, bound: Figure}} Edge */
+/** @typedef {Sample & {name: string, region: string, state: string, fullness: Figure, bound: Figure, sessions: number}} Edge */
 /** @typedef {{state: string, fullness: Figure, frozen: Figure}} Bar */
 /** @typedef {{name: string, latest: Sample, bars: Bar[]}} Region */
 /** @typedef {{name: string, state: string, term: number, applied_index: number, missing_files: number}} Replica */

@@ -1,0 +1,51 @@
+package steering
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/qoe"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
+)
+
+// maxRecentSessionCount is above the joins that startByteRate allows in startLifetime with segments of 25 kB.
+const maxRecentSessionCount = 1 << 17
+
+// recentSessions remembers sessions for at least startLifetime, in two generations.
+type recentSessions struct {
+	current, previous map[wire.SessionID]bool
+	rotationTime      time.Time
+}
+
+// addSession reports whether id is new and has been added.
+func (r *recentSessions) addSession(now time.Time, id wire.SessionID) bool {
+	if now.After(r.rotationTime) {
+		r.current, r.previous, r.rotationTime = map[wire.SessionID]bool{}, r.current, now.Add(startLifetime)
+	}
+	if r.current[id] || r.previous[id] || len(r.current) >= maxRecentSessionCount {
+		return false
+	}
+	r.current[id] = true
+	return true
+}
+
+// recordStart counts the start of playback if the response to request was the viewer's first segment.
+func (s *startServer) recordStart(now time.Time, request *http.Request, ticket *auth.Ticket) {
+	if _, isInit, isMedia := hlsformat.ParseFileNumber(request.PathValue("file")); isInit || !isMedia || request.Method == http.MethodHead {
+		return
+	}
+	s.mutex.Lock()
+	isFirst := s.started.addSession(now, ticket.Session)
+	s.mutex.Unlock()
+	if !isFirst {
+		return
+	}
+	viewerhttp.MeasureStart(request, ticket.IssuedAt, func(startTime time.Duration) {
+		var change qoe.Summary
+		change.ObserveStart(startTime)
+		s.server.refusals.Add(time.Since(s.server.startTime), qoe.Key{Channel: ticket.Channel, Player: wire.PlayerHLS.String()}, &change)
+	})
+}
