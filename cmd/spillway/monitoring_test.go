@@ -1,40 +1,177 @@
 package main
 
 import (
+	"fmt"
 	"net/http"
+	"net/url"
 	"os"
 	"regexp"
+	"strconv"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
+	"github.com/bolero-sports/spillway/client"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/pki"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/testutil"
-	"github.com/bolero-sports/spillway/internal/testutil/browsertest"
 )
 
-func TestDashboardFollowsASurgeOfRealViewers(t *testing.T) {
-	t.Parallel()
-	browsertest.FindChromium(t)
-	d := startDeployment(t)
-	d.startCommand("dashboard", "--port", "0")
-	var url string
-	testutil.WaitUntil(t, "the dashboard prints its address", func() bool {
-		url = regexp.MustCompile(`http://\S+/`).FindString(d.readFile("dashboard.log"))
-		return url != ""
-	})
-	page := browsertest.OpenPage(t, url)
-	page.WaitUntil(`/Audience\s+0\s*of at most 3,000/.test(document.body.innerText)`)
+// startViewers starts viewers with the subject "fan", and returns the time at which the last one began to join.
+func (d *monitoredDeployment) startViewers(count int) time.Time {
+	token := d.requireCommand("token", testChannel, "--subject", "fan")
+	for range count {
+		stream := d.openStream(token, client.TransportUDP)
+		go func() {
+			for err := error(nil); err == nil; {
+				_, err = stream.ReadEvent(d.t.Context())
+			}
+		}()
+	}
+	return time.Now()
+}
 
-	d.startViewer().waitForSegment()
-	for range 19 {
-		d.startViewer()
+func TestOperatorSeesViewersFreeze(t *testing.T) {
+	t.Parallel()
+	d := startMonitoredDeployment(t)
+	d.startViewers(12)
+	signalPublisher := func(signal syscall.Signal) time.Time {
+		testutil.RequireSuccess(t, d.publisher.Signal(signal))
+		return time.Now()
 	}
-	for _, pattern := range []string{`Audience\s+20\s`, `edge 3\/3`, `origin-\d\s+leader`, `final is on air`} {
-		page.WaitUntil("/" + pattern + "/.test(document.body.innerText)")
+	for _, fault := range []struct {
+		sendSignal func(syscall.Signal) time.Time
+		cause      string
+	}{
+		{signalPublisher, "Check the publisher"},
+		{func(signal syscall.Signal) time.Time { return d.signalNodes(signal, "origin-1", "origin-2") }, "The origin has no quorum"},
+		{func(signal syscall.Signal) time.Time {
+			return d.signalNodes(signal, "shield-1", "shield-2", "shield-3")
+		}, "No shield responds"},
+	} {
+		d.waitForText("h1", `^Channel final is on air. 12 viewers are playing smoothly.$`)
+		d.waitForQuery(`absent(ALERTS{alertname=~"SpillwayChannelIsOffAir|SpillwayViewersAreFrozen"})`)
+		func() {
+			stopTime := fault.sendSignal(syscall.SIGSTOP)
+			defer fault.sendSignal(syscall.SIGCONT)
+			d.expectOnPage(stopTime, "#alarms", "viewers are frozen once their buffers are empty. "+fault.cause)
+			// A playhead is at most 3 segments behind the newest one.
+			d.expectOnPage(stopTime.Add(6*time.Second), "h1", `^Channel final is off air. 12 of 12 viewers are frozen.$`)
+			d.waitForAlerts("ChannelIsOffAir", "ViewersAreFrozen")
+			if output, _ := d.runCommand("status"); !strings.HasPrefix(output, "Channel final is off air. 12 of 12 viewers are frozen.") {
+				t.Errorf("status does not begin with the frozen viewers:\n%s", output)
+			}
+		}()
 	}
-	d.requireCommand("drain", "edge-2")
-	page.WaitUntil(`document.body.innerText.includes("edge-2: draining")`)
+}
+
+func TestOperatorSeesNodesFailAndAppear(t *testing.T) {
+	t.Parallel()
+	d := startMonitoredDeployment(t)
+	d.expectOnPage(d.joinWithHLS(), "#groups", `final, HLS\s+\d\s+0\s+\S+\s+0.2/s`)
+	d.waitForText("h1", "No viewer is connected")
+	d.startViewers(24)
+	d.waitForText("#joins", `\s4/s`)
+	d.waitForText("#joins .value", `^0/s$`)
+
+	restartTime := d.signalNodes(syscall.SIGKILL, "steering-1")
+	d.expectOnPage(restartTime, "#events", `steering-1: restarted`)
+	for time.Since(restartTime) < 4*time.Second {
+		if joins, audience := d.page.GetText("#joins .value"), d.page.GetText("#audience .value"); joins != "0/s" || audience != "24" {
+			t.Fatalf("after the restart of steering-1, the page shows %s joins and %s viewers", joins, audience)
+		}
+	}
+
+	fullest := d.waitForText("#edges tbody", `(edge-\d)\s+active\s+\S+\s+(\d+) of`)
+	d.expectOnPage(d.signalNodes(syscall.SIGKILL, fullest[1]), "#events", fmt.Sprintf(`%s: \w+. Of %s viewers there, `, fullest[1], fullest[2]))
+	d.waitForText("#events", fmt.Sprintf(`Of %[1]s viewers there, %[1]s resumed`, fullest[2]))
+	d.waitForText("#joins", `Joins\s+refusals\s+moves\s+joins\s+(≥ )?0/s moves [^0]|moves 0\.\d`)
+	d.waitForAlerts("NodeRestarted")
+	d.waitForText("h1", "24 viewers are playing smoothly.$")
+
+	d.expectOnPage(d.signalNodes(syscall.SIGSTOP, "edge-3"), "#verdict", `The figures are incomplete[\s\S]*no current report from edge-3`)
+	d.waitForAlerts("EdgeReportsAreMissing")
+	d.signalNodes(syscall.SIGCONT, "edge-3")
+	d.waitForText("h1", "24 viewers are playing smoothly.$")
+
+	d.replaceInConfig("regions:\n", strings.ReplaceAll(`regions:
+  - name: east
+    shields: [{name: east-shield, address: "HOST:7209"}]
+    steering: [{name: east-steering, address: "HOST:7309", viewer_address: "HOST:8309"}]
+    edges: [{name: east-edge, address: "HOST:7409", viewer_address: "HOST:8409", capacity: 1Gbps, max_viewers: 1}]
+`, "HOST", d.config.ListNodes()[0].GetHost()))
+	d.expectOnPage(d.reloadCluster(), "#regions", `east\s+0`)
+
+	d.expectOnPage(d.signalNodes(syscall.SIGSTOP, "steering-1", "steering-2", "steering-3"), "#audience", `≥ 0 incomplete`)
+	defer d.signalNodes(syscall.SIGCONT, "steering-1", "steering-2", "steering-3")
+	d.waitForText("#regions", `main\s+unknown`)
+	d.waitForAlerts("RegionHasNoSteering")
+}
+
+// joinWithHLS fetches the playlists and one segment as a stock player would, and returns the time afterward.
+func (d *monitoredDeployment) joinWithHLS() time.Time {
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: d.newViewerTLSConfig()}}
+	token := d.requireCommand("token", testChannel, "--protocol", "hls")
+	location := testutil.RequireValue(url.Parse(hlsformat.FormatJoinURL(d.config.Regions[0].Steering[0].ViewerAddress, token, testChannel)))
+	for range 3 {
+		status, body := sendRequest(d.t, httpClient, http.MethodGet, location.String())
+		if status != http.StatusOK {
+			d.t.Fatalf("%s has status %d", location.Path, status)
+		}
+		if strings.HasPrefix(body, "#EXTM3U") {
+			location = testutil.RequireValue(location.Parse(regexp.MustCompile(`(?m)^[^#\n].*$`).FindString(body)))
+		}
+	}
+	return time.Now()
+}
+
+func TestOperatorSeesRefusedViewersAndTheirWait(t *testing.T) {
+	t.Parallel()
+	d := startMonitoredDeployment(t)
+	text := d.readFile("spillway.yaml")
+	for _, limit := range []string{"60", "60", "10"} {
+		text = strings.Replace(text, "max_viewers: 1000", "max_viewers: "+limit, 1)
+	}
+	d.replaceInConfig(d.readFile("spillway.yaml"), text)
+	d.reloadCluster()
+	d.waitForText("#audience", "of at most 130")
+
+	joinTime := d.startViewers(220)
+	d.expectOnPage(joinTime, "h1", `About \d+ viewers cannot get in`)
+	d.waitForAlerts("ViewersAreRefused")
+	d.waitForText("#audience .value", "^130$")
+	d.waitForText("#edges tbody", `edge-3\s+active\s+100%\s+10 of 10`)
+	time.Sleep(time.Until(joinTime.Add(15 * time.Second)))
+	shown := d.waitForText("#start", `≥ ([\d.]+) s about (\d+) viewers still wait`)
+	t.Log(shown[0], "after", time.Since(joinTime))
+	testutil.ExpectNear(t, "the wait in seconds", testutil.RequireValue(strconv.ParseFloat(shown[1], 64)), time.Since(joinTime).Seconds(), 0.3)
+	testutil.ExpectNear(t, "the waiting viewers", testutil.RequireValue(strconv.ParseFloat(shown[2], 64)), 90, 0.3)
+}
+
+func TestEdgeLogsEachSessionWithoutItsCredential(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	token := d.requireCommand("token", testChannel, "--subject", "fan-7")
+	testutil.RequireSuccess(t, readFirstSegment(t, d.openStream(token, client.TransportUDP)))
+	type sessionRecord struct {
+		Subject, Channel, Player, Network string
+		EndReason                         string `json:"end_reason"`
+	}
+	var records []sessionRecord
+	testutil.WaitUntil(t, "an edge logs the session", func() bool {
+		records = listLogRecords[sessionRecord](d, "session ended")
+		return len(records) > 0
+	})
+	if expected := (sessionRecord{"fan-7", testChannel, "native", "127.0.0.0/24", "closed"}); records[0] != expected {
+		t.Errorf("the record is %+v, expected %+v", records[0], expected)
+	}
+	for part := range strings.SplitSeq(token, ".") {
+		if strings.Contains(d.readFile("cluster.log"), part) {
+			t.Errorf("the log contains the part %s of the token", part)
+		}
+	}
 }
 
 func TestAlertRulesAndManualNameOnlyExistingMetrics(t *testing.T) {
@@ -48,11 +185,12 @@ func TestAlertRulesAndManualNameOnlyExistingMetrics(t *testing.T) {
 		_, body := sendRequest(t, httpClient, http.MethodGet, "https://"+target.Address+node.MetricsPath)
 		exposition.WriteString(body)
 	}
-	for _, path := range []string{"../../packaging/prometheus/alerts.yaml", "../../docs/guides/operations.md"} {
+	for _, path := range []string{"../../packaging/prometheus/alerts.yaml", "../../docs/guides/operations.md", "../../docs/reference/monitoring.md"} {
 		text, err := os.ReadFile(path)
 		testutil.RequireSuccess(t, err)
 		for _, name := range regexp.MustCompile(`spillway_[a-z_]+`).FindAllString(string(text), -1) {
-			if !strings.Contains(exposition.String(), "# TYPE "+name+" ") {
+			family := strings.TrimSuffix(strings.TrimSuffix(name, "_bucket"), "_count")
+			if !strings.Contains(exposition.String(), "# TYPE "+family+" ") {
 				t.Errorf("%s names the metric %s, which no node exports", path, name)
 			}
 		}
