@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -104,8 +105,8 @@ func (p *Publisher) loadSpool() (err error) {
 // Close unlocks the spool directory, after Run has returned.
 func (p *Publisher) Close() error { return p.spool.Close() }
 
-// Run uploads until ctx is cancelled, and then returns nil. It retries every
-// failure of the origin, and returns an error only for one that no retry can fix.
+// Run uploads until ctx is cancelled, and then returns nil. It retries
+// every failure and refusal of the origin, each channel by itself.
 func (p *Publisher) Run(ctx context.Context) error {
 	uploaders, groupCtx := errgroup.WithContext(ctx)
 	uploaders.Go(func() error {
@@ -186,26 +187,52 @@ func (p *Publisher) addRecord(ctx context.Context, stored *record, segments [][]
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	queue, err := p.getOrAddChannel(stored.Entry.Channel)
+	queue, err := p.acquireChannel(stored.Entry.Channel)
 	if err != nil {
 		return err
 	}
+	defer p.releaseChannel(queue)
 	return queue.appendRecord(stored, segments)
 }
 
-func (p *Publisher) getOrAddChannel(name string) (*channelQueue, error) {
+// acquireChannel returns a queue that stays in the table until releaseChannel.
+func (p *Publisher) acquireChannel(name string) (*channelQueue, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if queue := p.channels[name]; queue != nil {
-		return queue, nil
+	if p.channels[name] == nil {
+		if len(p.newChannels) == cap(p.newChannels) || len(p.channels) == cap(p.newChannels) && !p.removeIdleChannel() {
+			return nil, fmt.Errorf("channel %s exceeds the limit of %d channels with unsaved segments", name, cap(p.newChannels))
+		}
+		p.channels[name] = &channelQueue{Publisher: p, name: name, wakeup: make(chan struct{}, 1), removed: make(chan struct{})}
+		p.newChannels <- p.channels[name]
 	}
-	if len(p.channels) == cap(p.newChannels) {
-		return nil, fmt.Errorf("channel %s exceeds the limit of %d channels", name, cap(p.newChannels))
+	p.channels[name].userCount++
+	return p.channels[name], nil
+}
+
+func (p *Publisher) releaseChannel(queue *channelQueue) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	queue.userCount, queue.lastUseTime = queue.userCount-1, time.Now()
+}
+
+// removeIdleChannel removes the least recently used channel without records, and reports whether there was one. The caller holds the mutex.
+func (p *Publisher) removeIdleChannel() bool {
+	var oldest *channelQueue
+	for _, queue := range p.channels {
+		if len(queue.records) == 0 && queue.userCount == 0 && (oldest == nil || queue.lastUseTime.Before(oldest.lastUseTime)) {
+			oldest = queue
+		}
 	}
-	queue := &channelQueue{Publisher: p, name: name, wakeup: make(chan struct{}, 1)}
-	p.channels[name] = queue
-	p.newChannels <- queue
-	return queue, nil
+	if oldest == nil {
+		return false
+	}
+	if err := p.spool.removeChannel(oldest.name); err != nil {
+		p.options.Logger.Warn("spool directory was not removed", "channel", oldest.name, "error", err)
+	}
+	delete(p.channels, oldest.name)
+	close(oldest.removed)
+	return true
 }
 
 func (p *Publisher) reportDamage(err error) {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 	"github.com/bolero-sports/spillway/internal/system/disk"
@@ -15,13 +16,19 @@ import (
 // maxBatchLength bounds an upload of several records, which amortizes the round trips of a backlog.
 const maxBatchLength = 32 << 20
 
+var errQueueRemoved = errors.New("channel was removed from the spool")
+
 // channelQueue holds the records of one channel in upload order.
 type channelQueue struct {
 	*Publisher
 	name   string
 	wakeup chan struct{}
-	// records is guarded by the Publisher's mutex.
-	records []*record
+	// removed is closed when the queue leaves the Publisher's table.
+	removed chan struct{}
+	// The Publisher's mutex guards these. userCount counts the callers between acquireChannel and releaseChannel.
+	records     []*record
+	userCount   int
+	lastUseTime time.Time
 
 	// appendMutex orders appends, and guards the three fields below.
 	appendMutex           sync.Mutex
@@ -30,6 +37,8 @@ type channelQueue struct {
 
 	// numbering belongs to uploadRecords. It is zero until the end of the origin's timeline is known.
 	numbering numbering
+	// refusalDelay also belongs to uploadRecords. It is 0 unless the origin has no room for the channel.
+	refusalDelay time.Duration
 	// isAheadOfOrigin tells the synthetic source that records were discarded because the origin lacks their predecessors.
 	isAheadOfOrigin atomic.Bool
 }
@@ -40,13 +49,13 @@ func (p *Publisher) loadChannel(name string) error {
 		return err
 	}
 	if len(records) == 0 {
-		// The indexes start again, so the numbering must not outlive them.
-		return errors.Join(os.RemoveAll(p.spool.GetPath(channelsName, name)), disk.SyncDirectory(p.spool.GetPath(channelsName)))
+		return p.spool.removeChannel(name)
 	}
-	queue, err := p.getOrAddChannel(name)
+	queue, err := p.acquireChannel(name)
 	if err != nil {
 		return err
 	}
+	defer p.releaseChannel(queue)
 	for _, stored := range records {
 		queue.enqueueRecord(stored)
 	}
@@ -114,6 +123,8 @@ func (q *channelQueue) waitForBatch(ctx context.Context) (batch []*record, lengt
 		}
 		select {
 		case <-q.wakeup:
+		case <-q.removed:
+			return nil, 0, errQueueRemoved
 		case <-ctx.Done():
 			return nil, 0, ctx.Err()
 		}
@@ -125,7 +136,7 @@ func (q *channelQueue) getBatch() (batch []*record, length int64) {
 	defer q.mutex.Unlock()
 	for _, next := range q.records {
 		// A late record goes first in its batch, where an outdated numbering is detected.
-		if len(batch) > 0 && (len(batch) == upload.MaxEntryCount || length+next.getLength() > maxBatchLength ||
+		if len(batch) > 0 && (len(batch) == upload.MaxEntryCount || q.refusalDelay > 0 || length+next.getLength() > maxBatchLength ||
 			next.Entry.IsLate || next.IsPinned != batch[0].IsPinned) {
 			break
 		}

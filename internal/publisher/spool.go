@@ -145,6 +145,11 @@ func (s spool) loadPublisherID() (uint64, error) {
 	return stored.PublisherID, err
 }
 
+// removeChannel deletes the directory of a channel without records. Its indexes start again, so its numbering must not outlive them.
+func (s spool) removeChannel(channel string) error {
+	return errors.Join(os.RemoveAll(s.GetPath(channelsName, channel)), disk.SyncDirectory(s.GetPath(channelsName)))
+}
+
 func (s spool) getNumberingPath(channel string) string {
 	return s.GetPath(channelsName, channel, numberingName)
 }

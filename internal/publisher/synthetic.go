@@ -74,10 +74,11 @@ func runSchedules(ctx context.Context, p *Publisher, plan *synthetic.Plan, getRa
 // runSchedule returns once the range has left the spool. If the origin loses
 // saved entries, as in a wipe of all replicas, it continues after what is left.
 func (r planRun) runSchedule(ctx context.Context, schedule *synthetic.Schedule, getRange rangeFunc) error {
-	queue, err := r.getOrAddChannel(schedule.Channel)
+	queue, err := r.acquireChannel(schedule.Channel)
 	if err != nil {
 		return err
 	}
+	defer r.releaseChannel(queue)
 	for {
 		queue.isAheadOfOrigin.Store(false)
 		status, err := r.origin.getChannelStatus(ctx, schedule.Channel)

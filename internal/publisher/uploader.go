@@ -12,13 +12,20 @@ import (
 	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
-// standbyInterval is the period at which a publisher retries a channel that another one is extending.
-const standbyInterval = 500 * time.Millisecond
+const (
+	// standbyInterval is the period at which a publisher retries a channel that another one is extending.
+	standbyInterval = 500 * time.Millisecond
+	// maxRefusalDelay bounds the backoff of a channel for which the origin has no room.
+	maxRefusalDelay = 30 * time.Second
+)
 
 // uploadRecords uploads the channel's records in order, one batch at a time.
 func (q *channelQueue) uploadRecords(ctx context.Context) error {
 	for {
 		batch, length, err := q.waitForBatch(ctx)
+		if errors.Is(err, errQueueRemoved) {
+			return nil
+		}
 		if err == nil {
 			err = q.uploadBatch(ctx, batch, length)
 		}
@@ -47,6 +54,9 @@ func (q *channelQueue) uploadBatch(ctx context.Context, batch []*record, length 
 	for index, saved := range batch[:result.SavedCount] {
 		q.reportEvent(EventAcknowledged, saved, &entries[index], "")
 		q.removeOldest()
+	}
+	if result.Outcome != upload.TooManyChannels {
+		q.refusalDelay = 0
 	}
 	if result.Outcome == upload.Saved {
 		return nil
@@ -110,7 +120,7 @@ func (q *channelQueue) handleRefusal(ctx context.Context, unsaved []*record, res
 	oldest := unsaved[0]
 	switch {
 	case result.Outcome == upload.TooManyChannels:
-		return errors.New("the origin has reached its limit of channels")
+		return q.waitForRoom(ctx)
 	case oldest.Entry.IsLate, oldest.IsPinned && oldest.Index <= result.LastSequence:
 		q.discardRecord(oldest, "the sequence number holds other segments, or has expired")
 	case result.Outcome == upload.ChannelBusy:
@@ -124,6 +134,35 @@ func (q *channelQueue) handleRefusal(ctx context.Context, unsaved []*record, res
 		q.renumberRecords(oldest, result.LastSequence)
 	}
 	return nil
+}
+
+// waitForRoom delays the next attempt for a channel that the origin has no room for. Its
+// records stay in the spool, except that they leave half of it to the channels that can be saved.
+func (q *channelQueue) waitForRoom(ctx context.Context) error {
+	const reason = "the origin has reached its limit of channels"
+	if q.refusalDelay == 0 {
+		q.options.Logger.Error("channel is not saved; retrying", "channel", q.name, "reason", reason)
+	}
+	q.refusalDelay = min(2*q.refusalDelay+standbyInterval, maxRefusalDelay)
+	for range q.refusalDelay / standbyInterval {
+		for oldest := q.findExcessRecord(); oldest != nil; oldest = q.findExcessRecord() {
+			q.discardRecord(oldest, reason)
+		}
+		if err := wait.Sleep(ctx, standbyInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findExcessRecord returns the oldest record while the spool is over half full, or else nil.
+func (q *channelQueue) findExcessRecord() *record {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.records) == 0 || q.spoolLength <= int64(q.options.MaxSpoolSize)/2 {
+		return nil
+	}
+	return q.records[0]
 }
 
 // waitAsStandby keeps each record until the other publisher saves a later entry,

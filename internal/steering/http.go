@@ -95,6 +95,10 @@ func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request,
 		viewerhttp.WriteRefusal(writer, http.StatusServiceUnavailable, unknownChannelRetryAfter, "no shield answers")
 		return
 	}
+	if replayOffset, err = s.resolveReplayOffset(request, newest, replayOffset); err != nil {
+		writeReplayError(writer, err)
+		return
+	}
 	renditions := newest.Renditions
 	for join.Bitrate > 0 && len(renditions) > 1 && renditions[len(renditions)-1].Bitrate > join.Bitrate {
 		renditions = renditions[:len(renditions)-1]
@@ -124,7 +128,7 @@ func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request,
 	}
 	playlist := hlsformat.Multivariant{
 		Ticket: hlsformat.SealTicket(keys.ticketCipher, ticket, grant.AcceptedUntil), Edges: edges, Renditions: renditions, ReplayOffset: replayOffset,
-		Recent: s.relay.ListRecent(join.Channel), IsBlocking: query.Get("reload") == "blocking",
+		Recent: s.relay.ListRecent(join.Channel), Program: newest.Program, IsBlocking: query.Get("reload") == "blocking",
 		HasStartPathway: isScript && query.Get("start") != "edge" && replayOffset == 0 &&
 			start.canServeJoin(now, join.Channel, edges[0].ID),
 	}

@@ -42,6 +42,7 @@ func parseLadder(file upload) (ladder, []string) {
 	}
 	parser.selectVariants()
 	parser.selectAlternates()
+	parser.shareSubtitles()
 	parser.embedSingleAudio()
 	return parser.ladder, parser.omissions
 }
@@ -121,6 +122,17 @@ func (p *ladderParser) selectAlternates() {
 	for index := range p.Alternates {
 		if listed := &p.Alternates[index]; p.hasVariant(listed.Path) {
 			listed.Path, listed.IsEmbedded = "", true
+		}
+	}
+}
+
+// shareSubtitles gives the first subtitle group to the variants without one. ffmpeg can attach a
+// track to only one variant, and viewers would lose their subtitles with each change of rendition.
+func (p *ladderParser) shareSubtitles() {
+	first := slices.IndexFunc(p.Alternates, func(a alternate) bool { return a.Kind == media.TrackSubtitles })
+	for index := range p.Variants {
+		if listed := &p.Variants[index]; first >= 0 && parseAttributes(listed.Attributes).getValue("SUBTITLES") == "" {
+			listed.Attributes = p.limitText(strings.TrimPrefix(listed.Attributes+`,SUBTITLES="`+p.Alternates[first].Group+`"`, ","))
 		}
 	}
 }
