@@ -234,12 +234,12 @@ func (s *faultySocket) drainDatagrams(handle datagramHandler) int {
 }
 
 func (s *faultySocket) wrapHandler(source socket, handle datagramHandler) datagramHandler {
-	return func(at time.Time, from netip.AddrPort, datagram []byte) {
+	return func(at time.Time, from netip.AddrPort, datagram []byte, isMarked bool) {
 		s.mutex.Lock()
 		isPassed := source == s.current && s.filter(from, datagram)
 		s.mutex.Unlock()
 		if isPassed {
-			handle(at, from, datagram)
+			handle(at, from, datagram, isMarked)
 		}
 	}
 }

@@ -54,7 +54,10 @@ func openNetwork(stream *Stream, options *Options, peers *peerTable, openSocket 
 	return n, nil
 }
 
-func (n *network) handleUDP(at time.Time, from netip.AddrPort, datagram []byte) {
+func (n *network) handleUDP(at time.Time, from netip.AddrPort, datagram []byte, isMarked bool) {
+	if isMarked {
+		n.stream.updateViewer(at, func(time.Duration) { n.stream.viewer.HandleMark(n.peers.ids[from]) })
+	}
 	n.stream.handleDatagram(at, TransportUDP, from, datagram)
 }
 

@@ -13,8 +13,8 @@ import (
 // receiveBufferSize holds 20 ms of a 400 Mbit/s burst, so that a delayed reader does not look like loss.
 const receiveBufferSize = 1 << 20
 
-// datagramHandler receives a datagram that arrived at the given time, and does not retain it.
-type datagramHandler func(at time.Time, from netip.AddrPort, datagram []byte)
+// datagramHandler receives a datagram that arrived at the given time, and does not retain it. isMarked is an ECN congestion mark.
+type datagramHandler func(at time.Time, from netip.AddrPort, datagram []byte, isMarked bool)
 
 // socket is a dual-stack UDP socket. A failed send is a lost datagram.
 type socket interface {
@@ -57,7 +57,7 @@ func (s portableSocket) receiveDatagrams(handle datagramHandler) {
 			return
 		}
 		if err == nil {
-			handle(time.Now(), netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), buffer[:length])
+			handle(time.Now(), netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), buffer[:length], false)
 		}
 	}
 }

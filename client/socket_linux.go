@@ -13,6 +13,7 @@ import (
 )
 
 const (
+	socketReadsMarks = true
 	receiveBatchSize = 64
 	// maxBatchDelay is how long symbols collect in the socket before the next read.
 	// Waking for each one costs more than processing it (journal/client-cpu.md).
@@ -34,7 +35,7 @@ type batchSocket struct {
 }
 
 func openSocket(address netip.Addr, logger *slog.Logger) (socket, error) {
-	options := udp.Options{ReceiveBufferSize: receiveBufferSize, Timestamps: true, Logger: logger}
+	options := udp.Options{ReceiveBufferSize: receiveBufferSize, Timestamps: true, CongestionMarks: true, Logger: logger}
 	opened, err := udp.Listen(netip.AddrPortFrom(cmp.Or(address, netip.IPv6Unspecified()), 0), options)
 	if err != nil && !address.IsValid() { // The kernel may have no IPv6.
 		opened, err = udp.Listen(netip.AddrPortFrom(netip.IPv4Unspecified(), 0), options)
@@ -76,7 +77,7 @@ func (s *batchSocket) drainDatagrams(handle datagramHandler) (count int) {
 		now := time.Now()
 		for _, message := range messages {
 			// ReceivedAt has no monotonic reading, so only its age is used.
-			handle(now.Add(-min(max(0, now.Sub(message.ReceivedAt)), maxDatagramAge)), message.From, message.Data)
+			handle(now.Add(-min(max(0, now.Sub(message.ReceivedAt)), maxDatagramAge)), message.From, message.Data, message.IsMarked)
 		}
 		if count += len(messages); len(messages) < receiveBatchSize {
 			return count

@@ -2,4 +2,6 @@
 
 package client
 
+const socketReadsMarks = false
+
 var openSocket socketOpener = openPortableSocket

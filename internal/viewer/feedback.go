@@ -33,6 +33,7 @@ func (v *Viewer) sendFeedback(now time.Duration, options feedbackOptions) {
 		HasCorruptPart: s.hasCorruptPart, Position: v.getPosition(now), Arrivals: s.log.TakeArrivals(now),
 		Playback: v.recorder.takeReport(now, v.playhead.getBufferedDuration(now), v.playhead.getLag(now), options.isClose),
 	}
+	feedback.Arrivals.ReadsMarks = v.config.ReadsMarks
 	for slot := range s.transfers {
 		state, segment := v.findTransferState(&s.transfers[slot])
 		feedback.Transfers[slot] = wire.TransferReport{Transfer: s.transfers[slot].id, State: state}

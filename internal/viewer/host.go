@@ -88,6 +88,8 @@ type Config struct {
 	PlaysParts bool
 	// AdjustsSpeed says that it follows Event.Speed, by which a viewer that started at a segment's beginning gains buffer.
 	AdjustsSpeed bool
+	// ReadsMarks says that the host calls HandleMark, so that edges may use ECN.
+	ReadsMarks bool
 	// SharesAddress says that the host runs several viewers behind one address and port, and so needs the session
 	// ID in every datagram. That doubles an edge's cost. Without it, the host passes on symbols that have none.
 	SharesAddress bool

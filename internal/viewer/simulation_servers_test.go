@@ -218,6 +218,8 @@ func (e *testEdge) Reserve(length int) []byte {
 	return e.message[len(e.message)-length:]
 }
 
+func (*testEdge) SetECNCapable() {}
+
 func (e *testEdge) AppendShared(data []byte, _ any) { e.message = append(e.message, data...) }
 
 func (e *testEdge) flushMessage() {

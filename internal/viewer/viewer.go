@@ -176,6 +176,13 @@ func (v *Viewer) HandleDatagram(now time.Duration, from PeerID, datagram []byte)
 	}
 }
 
+// HandleMark records that the next datagram from a peer has an ECN congestion mark.
+func (v *Viewer) HandleMark(from PeerID) {
+	if v.session != nil && v.session.edge.peer == from {
+		v.session.log.AddMark()
+	}
+}
+
 // GetDeadline returns when HandleTimeout is next due. The result may be in the past.
 func (v *Viewer) GetDeadline() time.Duration {
 	if v.phase == phaseStopped {

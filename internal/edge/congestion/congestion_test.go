@@ -111,7 +111,7 @@ func (f *flow) sendBurst() {
 
 func requireRate(t *testing.T, f *flow, low, high float64) {
 	t.Helper()
-	if rate := f.controller.GetSustainedRate(); rate < low || rate > high {
+	if rate := float64(f.controller.GetSustainedRate()); rate < low || rate > high {
 		t.Errorf("at %v the rate is %.3g bit/s, expected %.3g to %.3g", f.now, rate, low, high)
 	}
 }
@@ -123,7 +123,7 @@ func TestRateAndLossAreFoundThroughLossAndReordering(t *testing.T) {
 			// 10 s at 100 Mbit/s wraps both the packet number and the timestamp.
 			f.runUntil(10 * time.Second)
 			requireRate(t, f, 0.75*bandwidth, 1.15*bandwidth)
-			if rate := f.controller.GetRate(); rate < 0.75*bandwidth || rate > 1.3*bandwidth {
+			if rate := float64(f.controller.GetRate()); rate < 0.75*bandwidth || rate > 1.3*bandwidth {
 				t.Errorf("at %v bit/s the pacing rate is %.3g bit/s", bandwidth, rate)
 			}
 			if delay := f.measureQueueDelay(); delay > 2*burstDuration {
@@ -214,8 +214,9 @@ func TestOverflowOfAStandingQueueKeepsTheRandomLoss(t *testing.T) {
 func TestOverflowAfterASlowdownDoesNotLowerTheRateAgain(t *testing.T) {
 	for now, expected := range map[time.Duration]bool{time.Second: false, 3 * time.Second: true} {
 		controller := NewController(0, defaultPrior)
-		controller.slowdownEndTime = 2 * time.Second
-		controller.updateLimit(now, now-testRTT, 0, true, false)
+		controller.link.slowdownEndTime = 2 * time.Second
+		observed := &report{now: now, newestSendTime: now - testRTT, hasOverflowed: true}
+		controller.updateLimit(observed, controller.detectSignal(observed))
 		if isLowered := controller.GetRate() < 0.99*defaultPrior.Rate; isLowered != expected {
 			t.Errorf("an overflow at %v: rate lowered = %t, expected %t", now, isLowered, expected)
 		}
@@ -226,18 +227,38 @@ func TestImpossibleReportIsIgnored(t *testing.T) {
 	f := newFlow(10e6, 0, 0)
 	f.runUntil(time.Second)
 	before := f.controller
-	f.controller.HandleReport(f.now, &linkmeter.Measurement{HasSymbols: true, HighestPacket: before.lastPacket + 1, SpacingWeight: 1e6})
+	f.controller.HandleReport(f.now, &linkmeter.Measurement{HasSymbols: true, HighestPacket: before.flight.last.Number + 1, SpacingWeight: 1e6})
 	if f.controller != before {
 		t.Error("a report of a packet that was never sent changed the controller")
 	}
 }
 
+func TestOneSessionCannotChangeItsNetworksPrior(t *testing.T) {
+	for _, honestCount := range []wire.SessionID{0, 10, 1000} {
+		var table NetworkTable
+		honest := Prior{Rate: 20e6, Loss: 0.01, BurstLimit: MaxBurstCount, RTT: 30 * time.Millisecond}
+		for session := range honestCount {
+			table.Record(1, session, PathSummary{Prior: honest})
+		}
+		expected := table.GetPrior(1)
+		for range 1000 {
+			table.Record(1, 1<<40, PathSummary{Prior: Prior{Rate: MinRate, Loss: MaxLoss, BurstLimit: minBurstCount, RTT: 4 * time.Second}, SentCount: 64})
+		}
+		if actual := table.GetPrior(1); actual != expected {
+			t.Errorf("beside %d sessions: expected the prior %+v, got %+v", honestCount, expected, actual)
+		}
+		if qualities := table.Rotate(); qualities[0].SampleCount != 1 {
+			t.Errorf("expected 1 quality sample of the session, got %+v", qualities)
+		}
+	}
+}
+
 func TestNetworkTableLearnsAndForgets(t *testing.T) {
 	var table NetworkTable
-	for range 20 {
-		table.Record(1, PathSummary{Prior: Prior{Rate: 100e6, Loss: 0.01, RTT: 10 * time.Millisecond}, SentCount: 64, LostCount: 1})
+	for session := range wire.SessionID(20) {
+		table.Record(1, session, PathSummary{Prior: Prior{Rate: 100e6, Loss: 0.01, RTT: 10 * time.Millisecond}, SentCount: 64, LostCount: 1})
 	}
-	if prior := table.GetPrior(1); math.Abs(prior.Rate-100e6) > 1e3 || math.Abs(prior.Loss-0.01) > 1e-6 {
+	if prior := table.GetPrior(1); math.Abs(float64(prior.Rate)-100e6) > 1e3 || math.Abs(prior.Loss-0.01) > 1e-6 {
 		t.Errorf("got prior %+v, expected 100 Mbit/s and 1%% loss", prior)
 	}
 	expected := []NetworkQuality{{Network: 1, SampleCount: 20, RTT: 10 * time.Millisecond, Loss: 1.0 / 64}}
@@ -251,7 +272,7 @@ func TestNetworkTableLearnsAndForgets(t *testing.T) {
 		t.Errorf("an idle network has prior %+v, expected %+v", prior, defaultPrior)
 	}
 	for network := range uint32(2 * maxNetworkCount) {
-		table.Record(network, PathSummary{Prior: defaultPrior})
+		table.Record(network, 1, PathSummary{Prior: defaultPrior})
 	}
 	if count := len(table.networks); count != maxNetworkCount {
 		t.Errorf("the table has %d networks, expected %d", count, maxNetworkCount)

@@ -6,12 +6,14 @@ import "math"
 const (
 	// maxFloorShare of the link rate is too little to build a queue, so a queue that stands at this rate is another flow's.
 	maxFloorShare = 0.45
+	// minFloorShare lets the share recover soon after a long overload.
+	minFloorShare = 0.04
 	// floorLossLimit is the loss, beyond the link's random loss, above which the share falls.
 	// Viewers that crowd one link lose about this much.
 	floorLossLimit = 0.03
 	// maxToleratedRandomLoss bounds that random loss, whose estimate slowly absorbs a persistent overflow.
 	maxToleratedRandomLoss = 0.08
-	// floorLossMemory is the number of symbols over which that loss is averaged.
+	// floorLossMemory is the number of symbols over which the loss is averaged.
 	floorLossMemory = 600
 	// Each report multiplies the share by floorDecrease, or adds floorIncrease.
 	floorDecrease, floorIncrease = 0.94, 0.005
@@ -34,7 +36,7 @@ func (f *rateFloor) updateFloor(sentCount, lostCount int, randomLoss float64) bo
 	if limit := float32(floorLossLimit + min(randomLoss, maxToleratedRandomLoss)); f.lost <= limit*f.sent {
 		f.share = min(f.share+floorIncrease, maxFloorShare)
 	} else if float32(lostCount) > limit*float32(sentCount) {
-		f.share *= floorDecrease
+		f.share = max(f.share*floorDecrease, minFloorShare)
 	}
 	expected := randomLoss * float64(f.sent)
 	return lostCount > 0 && float64(f.lost) > expected+1+3*math.Sqrt(expected)

@@ -4,17 +4,19 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
 const (
 	// maxNetworkCount bounds a NetworkTable. Further networks get defaultPrior until an idle one expires.
 	maxNetworkCount = 4096
-	// priorMemory is the number of viewer samples over which a network's prior is averaged.
-	priorMemory = 200
 	// maxIdleRotations is how many calls of Rotate a network outlives its last sample.
 	maxIdleRotations = 150
 	// maxSampleLoss keeps a few viewers that overflow their own links from dominating a network's mean loss.
 	maxSampleLoss = 0.25
+	// maxSampleRTT does the same for the mean RTT.
+	maxSampleRTT = time.Second
 )
 
 // defaultPrior suits a mobile link. On a faster one it costs the first segment under 100 ms.
@@ -39,12 +41,14 @@ type NetworkQuality struct {
 type NetworkTable struct {
 	mutex    sync.Mutex
 	networks map[uint32]*networkState
+	// period counts the calls of Rotate, and wraps.
+	period uint16
 }
 
 type networkState struct {
-	logRate, loss, burstLimit, rtt moments
-	idleRotations                  int
-	period                         periodTotals
+	samples       pathSamples
+	idleRotations int
+	period        periodTotals
 }
 
 type periodTotals struct {
@@ -53,50 +57,32 @@ type periodTotals struct {
 	rttSum      time.Duration
 }
 
-// moments is a running mean and variance that forgets samples beyond priorMemory.
-type moments struct{ count, mean, variance float64 }
-
-func (m *moments) addValue(value float64) {
-	m.count = min(m.count+1, priorMemory)
-	deviation := value - m.mean
-	m.mean += deviation / m.count
-	m.variance += (deviation*(value-m.mean) - m.variance) / m.count
-}
-
-func (m *moments) getQuantile(standardDeviations float64) float64 {
-	return m.mean + standardDeviations*math.Sqrt(m.variance)
-}
-
-// GetPrior returns the median rate of the links of network, and a loss and an RTT that few exceed.
+// GetPrior returns what a new session in network should assume.
 func (t *NetworkTable) GetPrior(network uint32) Prior {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	const minSampleCount = 8
-	state := t.networks[network]
-	if state == nil || state.loss.count < minSampleCount {
-		return defaultPrior
+	if state := t.networks[network]; state != nil {
+		return state.samples.getPrior()
 	}
-	return Prior{
-		Rate: max(math.Exp(state.logRate.mean), MinRate), SlowRate: max(math.Exp(state.logRate.getQuantile(-2)), MinRate),
-		Loss: min(state.loss.getQuantile(1), MaxLoss/2),
-		// Erring high lets the prior recover: viewers report a lower limit only where they need it.
-		BurstLimit: min(1.25*state.burstLimit.getQuantile(1), MaxBurstCount), RTT: time.Duration(state.rtt.getQuantile(1)),
-	}
+	return defaultPrior
 }
 
-// Record adds one viewer's summary to network.
-func (t *NetworkTable) Record(network uint32, summary PathSummary) {
+// Record replaces what network knows of session. The session counts once per period in the network's quality.
+func (t *NetworkTable) Record(network uint32, session wire.SessionID, summary PathSummary) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	state := t.touchNetwork(network)
 	if state == nil {
 		return
 	}
-	state.logRate.addValue(math.Log(summary.Rate))
-	state.loss.addValue(summary.Loss)
-	state.burstLimit.addValue(summary.BurstLimit)
-	state.rtt.addValue(float64(summary.RTT))
-	if summary.SentCount > 0 {
+	slot, isNew := state.samples.findSlot(uint64(session))
+	slot.logRate, slot.loss = float32(math.Log(float64(summary.Rate))), float32(summary.Loss)
+	slot.burstLimit, slot.rtt = float32(summary.BurstLimit), float32(summary.RTT)
+	if isNew {
+		slot.period = t.period - 1
+	}
+	if summary.SentCount > 0 && slot.period != t.period {
+		slot.period = t.period
 		state.period.addSample(summary.RTT, float64(summary.LostCount)/float64(summary.SentCount))
 	}
 }
@@ -129,7 +115,7 @@ func (t *NetworkTable) touchNetwork(network uint32) *networkState {
 
 func (p *periodTotals) addSample(rtt time.Duration, loss float64) {
 	p.sampleCount++
-	p.rttSum += rtt
+	p.rttSum += min(rtt, maxSampleRTT)
 	// loss is negative when packets that an earlier summary missed turn out to be reordered.
 	p.lossSum += min(max(loss, -maxSampleLoss), maxSampleLoss)
 }
@@ -138,6 +124,7 @@ func (p *periodTotals) addSample(rtt time.Duration, loss float64) {
 func (t *NetworkTable) Rotate() []NetworkQuality {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.period++
 	var qualities []NetworkQuality
 	for network, state := range t.networks {
 		if period := state.period; period.sampleCount > 0 {

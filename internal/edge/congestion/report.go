@@ -11,8 +11,7 @@ import (
 type Sample struct {
 	SentCount, LostCount int
 	// DeliveredBytes passed the bottleneck: the bytes received, plus those lost at random after it.
-	DeliveredBytes float64
-	SentBytes      float64
+	DeliveredBytes, SentBytes ByteCount
 	// IsCongested is set by a recent rise in delay or an overflow.
 	IsCongested bool
 	// IsQueued is set by a standing queue, however old.
@@ -21,111 +20,124 @@ type Sample struct {
 	HasSlowed bool
 }
 
+// report is the difference between two measurements. It passes through the stages, which add the last fields.
+type report struct {
+	now time.Duration
+	// newestSendTime is when the highest reported packet was sent, and previousSendTime the same for the previous report.
+	newestSendTime, previousSendTime time.Duration
+	// interval is the time between the arrivals of those two packets, or 0 for the first report.
+	interval                                       time.Duration
+	sentCount, lostCount, markedCount, tailDeficit int
+	// hasSuspects is set if the report covers packets that were sent into a queue that had overflowed.
+	hasSuspects bool
+
+	queueDelay    time.Duration
+	hasOverflowed bool
+}
+
+func (r *report) isQueued() bool { return r.queueDelay > queueThreshold }
+
 // HandleReport updates the estimates from a measurement that arrived at now.
 // The Sample is zero if the measurement covers no new symbol or is impossible.
-func (c *Controller) HandleReport(now time.Duration, measurement *linkmeter.Measurement) Sample {
-	sentCount := int(measurement.HighestPacket - c.previous.HighestPacket)
-	if sentCount > int(c.lastPacket-c.previous.HighestPacket) {
+func (c *Controller) HandleReport(now time.Duration, measurement *linkmeter.Measurement) (sample Sample) {
+	flight := &c.flight
+	if measurement.HighestPacket-flight.previous.HighestPacket > flight.last.Number-flight.previous.HighestPacket {
 		return Sample{}
 	}
-	var sample Sample
 	if measurement.HasSymbols {
-		sample = c.updateEstimates(now, measurement, sentCount)
-		c.previous, c.hasReport = *measurement, true
-		c.settledPacket = c.lastPacket - min(c.lastPacket-c.settledPacket, c.lastPacket-measurement.HighestPacket)
+		sample = c.runStages(now, measurement)
 	} else {
-		c.previous.HoldTime = measurement.HoldTime
+		flight.previous.HoldTime = measurement.HoldTime
 	}
-	if c.IsSettled(now, PacketRecord{Number: c.lastPacket, SendTime: c.lastTimestamp}) {
-		c.settledPacket = c.lastPacket
+	if c.IsSettled(now, flight.last) {
+		flight.settledPacket = flight.last.Number
 	}
+	c.ecn.addMeasurement(measurement, func(packet PacketRecord) bool { return c.IsSettled(now, packet) })
 	return sample
 }
 
-func (c *Controller) updateEstimates(now time.Duration, measurement *linkmeter.Measurement, sentCount int) Sample {
-	echoAge := wire.NewTimestamp(now).Sub(measurement.EchoTime)
-	if rtt := echoAge - measurement.HoldTime; rtt >= 0 && measurement.HoldTime >= 0 {
-		burstDelay := (measurement.ArrivalTime - measurement.EchoTime).Sub(measurement.MinDelay)
-		c.rtt, c.pathRTT = rtt, rtt-min(max(burstDelay, 0), rtt)
+func (c *Controller) runStages(now time.Duration, measurement *linkmeter.Measurement) Sample {
+	observed := c.flight.addMeasurement(now, measurement)
+	c.lossPosition.addMeasurement(measurement, c.flight.reorderDistance)
+	passedFraction := 1.0
+	if c.aqm.isConfirmed() {
+		passedFraction = c.lossPosition.getPassedFraction()
 	}
-	c.reorderDistance = max(float32(measurement.ReorderDistance), 0.95*c.reorderDistance)
-	if c.link.updateRate(measurement) {
-		c.slowdownEndTime = now + recentDelayWindow
-	}
-
-	// Reordered symbols of the previous interval can raise the count above sentCount, but not without limit.
-	receivedCount := min(int(measurement.ReceivedCount-c.previous.ReceivedCount), sentCount+MaxBurstCount)
-	lostCount, tailDeficit := sentCount-receivedCount, int(int16(measurement.TailDeficit-c.previous.TailDeficit))
-	queueDelay := c.baseDelay.updateDelay(now, baseDelayWindow, measurement.MinDelay)
-	arrivedFraction, hasOverflowed := c.loss.detectOverflow(sentCount, lostCount, tailDeficit)
-	if !hasOverflowed && c.suspectCount == 0 {
-		c.loss.addReport(sentCount, lostCount, tailDeficit, queueDelay > queueThreshold)
-	}
-	c.suspectCount -= min(c.suspectCount, uint16(sentCount))
-	if hasOverflowed && c.followsOverflow(now-echoAge) {
-		c.suspectCount = c.lastPacket - measurement.HighestPacket
-		c.burstLimit = max(min(overflowBurstFactor, arrivedFraction)*float64(c.GetBurstCount(int(c.packetSize))), minBurstCount)
-	}
-	isQueueFull := queueDelay > queueThreshold && c.floor.updateFloor(sentCount, lostCount, c.GetLoss())
-	deliveredBytes := float64(receivedCount) * float64(c.packetSize) / (1 - c.GetLoss())
-
-	previousEchoTime := now - wire.NewTimestamp(now).Sub(c.previous.EchoTime)
-	if interval := measurement.ArrivalTime.Sub(c.previous.ArrivalTime); c.hasReport && interval > 0 &&
-		previousEchoTime >= c.activeSince-wire.TimestampUnit && previousEchoTime <= now {
-		c.deliveredBits = c.deliveredBits*deliveryDecay + 8*deliveredBytes
-		c.deliveryTime = c.deliveryTime*deliveryDecay + interval.Seconds()
-	} else {
-		c.deliveredBits, c.deliveryTime = 0, 0
-	}
-
-	c.updateLimit(now, now-echoAge, queueDelay, hasOverflowed, isQueueFull)
+	c.link.addMeasurement(now, measurement, passedFraction)
+	observed.queueDelay = c.baseDelay.updateDelay(now, baseDelayWindow, measurement.MinDelay)
+	c.updateLoss(&observed)
+	deliveredBytes := c.updateDeliveryRate(&observed)
+	c.updateLimit(&observed, c.detectSignal(&observed))
 	return Sample{
-		SentCount: sentCount, LostCount: lostCount,
-		DeliveredBytes: deliveredBytes, SentBytes: float64(sentCount) * float64(c.packetSize),
-		IsCongested: c.recentDelay.updateDelay(now, recentDelayWindow, measurement.MinDelay) > queueThreshold || hasOverflowed,
-		IsQueued:    queueDelay > queueThreshold, HasSlowed: now < c.slowdownEndTime,
+		SentCount: observed.sentCount, LostCount: observed.lostCount,
+		DeliveredBytes: deliveredBytes, SentBytes: c.flight.getByteCount(observed.sentCount),
+		IsCongested: c.recentDelay.updateDelay(now, recentDelayWindow, measurement.MinDelay) > queueThreshold || observed.hasOverflowed,
+		IsQueued:    observed.isQueued(), HasSlowed: c.link.hasSlowed(now),
 	}
 }
 
-// followsOverflow reports whether a burst sent at sendTime reflects the answer to the latest overflow.
-func (c *Controller) followsOverflow(sendTime time.Duration) bool {
-	return sendTime >= c.overflowTime-wire.TimestampUnit
-}
-
-// updateLimit applies one report, whose newest symbol was sent at echoTime.
-func (c *Controller) updateLimit(now, echoTime, queueDelay time.Duration, hasOverflowed, isQueueFull bool) {
-	delivered, previousLimit := c.GetRate(), c.limit
-	if c.deliveryTime >= linkmeter.ReportInterval.Seconds()/2 {
-		delivered = min(delivered*steadyGrowth, c.deliveredBits/c.deliveryTime)
-	}
-	// A queue that is full while it is short shows only as loss. That lowers the rate to the floor's share, and no further.
-	isQueueFull = isQueueFull && overflowRateFactor*c.GetRate() > maxFloorShare*c.link.getRate()
+// updateLoss takes the report's losses for random or for an overflow, which shortens the bursts.
+func (c *Controller) updateLoss(observed *report) {
+	var arrivedFraction float64
+	arrivedFraction, observed.hasOverflowed = c.loss.detectOverflow(observed.sentCount, observed.lostCount, observed.tailDeficit)
 	switch {
-	case !c.followsOverflow(echoTime):
-	case (hasOverflowed || isQueueFull) && now < c.slowdownEndTime:
-		// The lower link rate already answers this overflow.
-		c.overflowTime = now
-	case hasOverflowed || isQueueFull:
-		c.limit, c.overflowTime, c.hasCongested = max(min(delivered, overflowRateFactor*c.GetRate()), c.GetRate()/2), now, true
-		c.overflowRate = c.limit
-	case queueDelay > queueThreshold:
-		correction := (queueTarget - delivered*queueDelay.Seconds()) / convergenceTime.Seconds()
-		correction = min(max(correction, -maxDecrease*delivered), maxIncrease*delivered)
-		ceiling := max(linkFraction-queueDelay.Seconds()/convergenceTime.Seconds(), congestedLinkFraction) * c.link.getRate()
-		c.limit, c.hasCongested = min(delivered+correction, ceiling), true
-	case c.hasCongested:
-		if c.limit < overflowMargin*c.overflowRate {
-			c.limit *= cautiousGrowth
-		} else {
-			c.limit *= steadyGrowth
-		}
-		c.burstLimit = min(c.burstLimit+burstGrowth, MaxBurstCount)
+	case !observed.hasOverflowed && !observed.hasSuspects:
+		c.loss.addReport(observed.sentCount, observed.lostCount, observed.tailDeficit, observed.isQueued())
+	case observed.hasOverflowed && c.limit.followsDrop(observed.newestSendTime):
+		c.flight.suspectCount = c.flight.last.Number - c.flight.previous.HighestPacket
+		c.pacer.shrinkBursts(c.GetBurstCount(int(c.flight.packetSize)), arrivedFraction)
+	}
+}
+
+func (c *Controller) updateDeliveryRate(observed *report) ByteCount {
+	deliveredBytes := c.flight.getByteCount(observed.sentCount-observed.lostCount) / ByteCount(1-c.GetLoss())
+	wasActive := observed.previousSendTime >= c.pacer.activeSince-wire.TimestampUnit && observed.previousSendTime <= observed.now
+	if observed.interval > 0 && wasActive {
+		c.delivery.addSample(deliveredBytes, observed.interval)
+	} else {
+		c.delivery = deliveryRateFilter{}
+	}
+	return deliveredBytes
+}
+
+func (c *Controller) detectSignal(observed *report) signal {
+	isManaged := c.aqm.addReport(observed, c.lossPosition.isBeforeBottleneck())
+	c.contention.addReport(observed, c.GetRate()/c.link.getRate())
+	// A queue that is short while it drops shows only as loss. That lowers the rate to the floor, and no further.
+	floorShare, isQueueFull := Rate(maxFloorShare), false
+	if c.aqm.isConfirmed() {
+		c.floor.updateFloor(observed.sentCount, observed.lostCount, 0)
+		floorShare = Rate(c.floor.share)
+	} else if observed.isQueued() {
+		isQueueFull = c.floor.updateFloor(observed.sentCount, observed.lostCount, c.GetLoss())
+	}
+	isAboveFloor := dropRateFactor*c.GetRate() > floorShare*c.link.getRate()
+	hasDropped := observed.hasOverflowed || isAboveFloor && (isQueueFull || isManaged)
+	switch {
+	case !c.limit.followsDrop(observed.newestSendTime):
+		return signalStale
+	case hasDropped && c.link.hasSlowed(observed.now):
+		return signalExplainedDrop
+	case hasDropped:
+		return signalDrop
+	case observed.isQueued():
+		return signalQueue
 	default:
-		c.limit *= startupGrowth
+		return signalClear
 	}
-	if queueDelay > queueThreshold {
-		c.limit = max(c.limit, min(float64(c.floor.share)*c.link.getRate(), steadyGrowth*previousLimit))
+}
+
+func (c *Controller) updateLimit(observed *report, detected signal) {
+	if detected == signalClear && c.limit.hasCongested {
+		c.pacer.growBursts()
 	}
-	c.limit = max(min(c.limit, maxLimitFactor*c.link.getRate()), MinRate)
-	c.meanLimit += (c.limit - c.meanLimit) * meanLimitWeight
+	input := limitInput{now: observed.now, queueDelay: observed.queueDelay, pacingRate: c.GetRate(), linkRate: c.link.getRate()}
+	input.deliveryRate = c.delivery.getRate(input.pacingRate)
+	if observed.isQueued() || c.aqm.isConfirmed() {
+		input.floor = Rate(c.floor.share) * input.linkRate
+	}
+	if c.contention.isContended {
+		input.claim = contendedShare * input.linkRate
+	}
+	c.limit.applySignal(detected, &input)
 }

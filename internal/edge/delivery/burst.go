@@ -26,6 +26,9 @@ func (e *Engine) sendBurst(now time.Duration, s *session, t *transfer) {
 		e.sendControl(now, s, e.sealAnnouncement(now, s, t))
 	}
 	e.output.Begin(s.address, datagramSize)
+	if s.controller.UsesECN() {
+		e.output.SetECNCapable()
+	}
 	first := s.controller.StartBurst(now, count, packetSize)
 	repairCount := e.appendSymbols(s, t, linkmeter.Burst{
 		FirstPacket: first.Number, SendTime: first.SendTime, PacketSize: uint16(packetSize), PacketCount: uint8(count),

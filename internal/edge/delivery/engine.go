@@ -33,6 +33,8 @@ type Output interface {
 	Begin(destination netip.AddrPort, segmentSize int)
 	Reserve(length int) []byte
 	AppendShared(data []byte, owner any)
+	// SetECNCapable applies to the message that Begin has started.
+	SetECNCapable()
 }
 
 // Engine serves a share of an edge's sessions. It is not safe for concurrent use.

@@ -84,10 +84,10 @@ func (e *Engine) recordSample(now time.Duration, s *session, sample congestion.S
 	s.sentCount += int32(sample.SentCount)
 	s.lostCount += int32(sample.LostCount)
 	path := admission.PathSample{
-		SentBytes: sample.SentBytes, DeliveredBytes: sample.DeliveredBytes,
+		SentBytes: float64(sample.SentBytes), DeliveredBytes: float64(sample.DeliveredBytes),
 		HasVerdict: s.phase == phasePlaying, IsCongested: sample.IsCongested, IsQueued: sample.IsQueued,
 	}
-	if sample.HasSlowed && s.controller.GetLinkRate() < accessLinkFraction*e.shared.Ledger.GetLoad().Granted {
+	if sample.HasSlowed && float64(s.controller.GetLinkRate()) < accessLinkFraction*e.shared.Ledger.GetLoad().Granted {
 		path.DeliveredBytes, path.IsCongested, path.IsQueued = path.SentBytes, false, false
 	}
 	e.shared.Ledger.RecordPath(now, s.admission, path)
@@ -155,5 +155,5 @@ func (e *Engine) completeTransfer(now time.Duration, s *session, t *transfer) {
 			e.shared.ObserveJoin(now - s.attachTime + s.controller.GetRTT())
 		}
 	}
-	e.shared.Networks.Record(s.network, summary)
+	e.shared.Networks.Record(s.network, s.id, summary)
 }

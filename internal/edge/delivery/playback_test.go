@@ -14,14 +14,14 @@ import (
 // smallLadder keeps tests quick. Its renditions still span many bursts.
 var smallLadder = []int64{100e3, 400e3, 1e6}
 
-func requireAtMost[T time.Duration | float64 | int](t *testing.T, name string, actual, limit T) {
+func requireAtMost[T time.Duration | ~float64 | int](t *testing.T, name string, actual, limit T) {
 	t.Helper()
 	if actual > limit || math.IsNaN(float64(actual)) {
 		t.Errorf("%s = %v, expected at most %v", name, actual, limit)
 	}
 }
 
-func requireAtLeast[T time.Duration | float64 | int](t *testing.T, name string, actual, limit T) {
+func requireAtLeast[T time.Duration | ~float64 | int](t *testing.T, name string, actual, limit T) {
 	t.Helper()
 	if actual < limit || math.IsNaN(float64(actual)) {
 		t.Errorf("%s = %v, expected at least %v", name, actual, limit)

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/edge/congestion"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/fec"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
@@ -43,7 +44,7 @@ func (e *Engine) computeWireRate(segment *Segment, rendition int, loss float64) 
 
 // computeRealTimeRate is like computeWireRate, but also covers this segment if it is larger than the mean.
 func (e *Engine) computeRealTimeRate(segment *Segment, rendition int, loss float64) float64 {
-	byteRate := float64(segment.Renditions[rendition].Length) / segment.TargetDuration.Seconds()
+	byteRate := float64(segment.getLength(rendition)) / segment.TargetDuration.Seconds()
 	return e.convertByteRate(segment, max(byteRate, segment.meanByteRates[rendition]), loss)
 }
 
@@ -60,17 +61,17 @@ func (e *Engine) convertByteRate(segment *Segment, byteRate, loss float64) float
 // link, its share of the edge and its deadline all allow.
 func (e *Engine) chooseRendition(now time.Duration, s *session, segment *Segment) int {
 	if s.phase == phaseAdmitted && s.isPlaying(s.sendSequence) && segment.hasRendition(int(s.playingRendition)) {
-		s.expectedSendDuration = s.estimateSendDuration(segment.Renditions[s.playingRendition].Length)
+		s.expectedSendDuration = s.estimateSendDuration(segment.getLength(int(s.playingRendition)))
 		return int(s.playingRendition)
 	}
 	if s.phase != phasePlaying && !s.isMove {
-		s.expectedSendDuration = s.estimateSendDuration(segment.Renditions[0].Length)
+		s.expectedSendDuration = s.estimateSendDuration(segment.getLength(0))
 		return findAvailableRendition(segment, 0)
 	}
 	granted, nextWireRate := e.requestGrant(s, segment)
 	// Planning for one step above the grant leaves time for that step when it is granted.
 	plannedBits := sizeAllowance * nextWireRate * s.segmentDuration.Seconds()
-	e.planNextTransfer(s, s.controller.GetSendDuration(plannedBits/8))
+	e.planNextTransfer(s, s.controller.GetSendDuration(congestion.ByteCount(plannedBits/8)))
 
 	if s.holdCount > 0 {
 		granted = min(granted, int(s.rendition))
@@ -116,7 +117,7 @@ func (e *Engine) listLinkRates(s *session, segment *Segment, wireRates []float64
 			fraction = keepLinkFraction
 		}
 		isAboveLimit := s.maxBitrate > 0 && segment.Renditions[index].Bitrate > s.maxBitrate
-		if index > 0 && (isAboveLimit || wireRate > fraction*s.controller.GetSustainedRate()) {
+		if index > 0 && (isAboveLimit || wireRate > fraction*float64(s.controller.GetSustainedRate())) {
 			break
 		}
 		wireRates = append(wireRates, wireRate)
@@ -126,7 +127,7 @@ func (e *Engine) listLinkRates(s *session, segment *Segment, wireRates []float64
 
 // findTimelyRendition returns the highest rendition up to highest that can be sent within available, or else the lowest.
 func (s *session) findTimelyRendition(segment *Segment, highest int, available time.Duration) int {
-	for highest > 0 && (segment.Renditions[highest].IsGap() || s.estimateSendDuration(segment.Renditions[highest].Length) > available) {
+	for highest > 0 && (segment.Renditions[highest].IsGap() || s.estimateSendDuration(segment.getLength(highest)) > available) {
 		highest--
 	}
 	return findAvailableRendition(segment, highest)
@@ -164,7 +165,7 @@ func findAvailableRendition(segment *Segment, lowest int) int {
 }
 
 func (s *session) estimateSendDuration(length int) time.Duration {
-	return scaleDuration(time.Second, 8*computeWireBytes(float64(length), s.controller.GetLoss())/s.controller.GetSustainedRate())
+	return s.controller.GetSustainedRate().GetDuration(congestion.ByteCount(computeWireBytes(float64(length), s.controller.GetLoss())))
 }
 
 // abandonIfLate replaces t, of which the viewer lacks missingLength bytes, by a lower
@@ -187,7 +188,7 @@ func (e *Engine) abandonIfLate(now time.Duration, s *session, t *transfer, missi
 	}
 	// The path has just slowed, and may not have finished doing so.
 	rendition = s.findTimelyRendition(t.segment, rendition, available/2)
-	if float64(t.segment.Renditions[rendition].Length) > abandonFraction*float64(missingLength) {
+	if float64(t.segment.getLength(rendition)) > abandonFraction*float64(missingLength) {
 		return
 	}
 	if encoding, _ := s.channel.GetEncoding(t.segment, rendition); encoding != nil {

@@ -175,6 +175,8 @@ func (s *simulation) Reserve(length int) []byte {
 
 func (s *simulation) Append(data []byte) { s.message.data = append(s.message.data, data...) }
 
+func (*simulation) SetECNCapable() {}
+
 func (s *simulation) AppendShared(data []byte, _ any) { s.Append(data) }
 
 // flushDatagrams cuts the current message into datagrams, and passes them through the uplink.

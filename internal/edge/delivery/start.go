@@ -109,27 +109,27 @@ func choosePrior(prior congestion.Prior, link wire.Link, length int) congestion.
 	if link.RoundTrip > 0 {
 		prior.RTT = min(max(link.RoundTrip, time.Millisecond), maxClaimedRoundTrip)
 	}
-	bits := 8 * float64(length)
+	byteCount := congestion.ByteCount(length)
 	switch {
 	case link.Rate > 0:
-		prior.Rate = min(max(float64(link.Rate), congestion.MinRate), linkmeter.MaxRate)
+		prior.Rate = min(max(congestion.Rate(link.Rate), congestion.MinRate), linkmeter.MaxRate)
 		prior.SlowRate, prior.Loss = prior.Rate, min(float64(link.Loss)/1000, congestion.MaxLoss)
-	case bits < prior.SlowRate*minSpreadDuration.Seconds():
+	case byteCount < prior.SlowRate.GetByteCount(minSpreadDuration):
 	case prior.IsDefault:
 		// With nothing known of the network, a short round trip makes an overflow cheap, and a fast link likely.
-		prior.Rate = min(max(prior.Rate, bits/prior.RTT.Seconds()), maxDefaultRate)
+		prior.Rate = min(max(prior.Rate, congestion.NewRate(byteCount, prior.RTT)), maxDefaultRate)
 	default:
-		prior.Rate = min(prior.Rate, max(prior.SlowRate, bits/(initialSpread*prior.RTT.Seconds())))
+		prior.Rate = min(prior.Rate, max(prior.SlowRate, congestion.NewRate(byteCount, scaleDuration(prior.RTT, initialSpread))))
 	}
 	return prior
 }
 
 // computeStartAge returns the smallest age of a live viewer's first segment when it is sent.
 func (s *session) computeStartAge(newest *Segment, prior congestion.Prior) time.Duration {
-	duration, sendDuration := newest.TargetDuration, s.estimateSendDuration(newest.Renditions[0].Length)
+	duration, sendDuration := newest.TargetDuration, s.estimateSendDuration(newest.getLength(0))
 	typical := scaleDuration(duration, liveStartAge) - sendDuration - prior.RTT
 	// On a slow link of the network, the second segment must arrive before the oldest possible first one has played.
-	slow := scaleDuration(duration, maxLead) - 2*scaleDuration(sendDuration, sizeAllowance*prior.Rate/prior.SlowRate) - prior.RTT
+	slow := scaleDuration(duration, maxLead) - 2*scaleDuration(sendDuration, sizeAllowance*float64(prior.Rate/prior.SlowRate)) - prior.RTT
 	return max(min(typical, slow), scaleDuration(duration, minStartAge))
 }
 
@@ -188,7 +188,7 @@ func (e *Engine) startNextTransfer(now time.Duration, s *session) wire.RefusalRe
 	s.isFetching, s.start, t.firstRendition = false, nil, t.rendition
 	t.priority, t.grantEndTime = s.computePriority(), now+grantSegments*s.segmentDuration
 	if rendition == 0 {
-		e.shared.Ledger.AddBacklog(8 * (float64(segment.Renditions[0].Length) - segment.meanByteRates[0]*segment.Duration.Seconds()))
+		e.shared.Ledger.AddBacklog(8 * (float64(segment.getLength(0)) - segment.meanByteRates[0]*segment.Duration.Seconds()))
 	}
 	s.sendSequence++
 	s.phase = max(s.phase, phaseStarting)
@@ -242,7 +242,7 @@ func (e *Engine) waitForFetch(now time.Duration, s *session) {
 func (e *Engine) planDeferredRepair(s *session, t *transfer) bool {
 	layout := t.encoding.GetLayout()
 	if s.phase != phaseAdmitted || s.isMove || layout.GetBlockCount() != wire.MaxPartCount || s.start.prior.BurstLimit < congestion.MaxBurstCount ||
-		s.playsParts && 8*float64(layout.GetSegmentLength()) > s.start.prior.SlowRate*(s.segmentDuration/wire.MaxPartCount).Seconds() {
+		s.playsParts && 8*float64(layout.GetSegmentLength()) > float64(s.start.prior.SlowRate)*(s.segmentDuration/wire.MaxPartCount).Seconds() {
 		return false
 	}
 	t.deferredCount = uint8(computeRepairCount(e.shared.Settings.Load().Repair, layout.GetSourceCount(0), s.controller.GetLoss(), true, true))

@@ -94,7 +94,7 @@ func (e *Engine) queueSymbols(s *session, t *transfer, blockIndex, neededCount i
 		return
 	}
 	pendingBytes := float64(t.pendingCount) * float64(wire.GetSymbolWireSize(t.encoding.GetLayout().GetSymbolSize()))
-	isTail := s.controller.GetSendDuration(pendingBytes) < s.controller.GetRTT()+linkmeter.ReportInterval ||
+	isTail := s.controller.GetSendDuration(congestion.ByteCount(pendingBytes)) < s.controller.GetRTT()+linkmeter.ReportInterval ||
 		s.phase != phasePlaying && s.playsParts && !s.isMove && blockIndex == 0
 	count := neededCount + computeRepairCount(e.shared.Settings.Load().Repair, neededCount, s.controller.GetLoss(), isTail, s.phase != phasePlaying && t.deferredCount == 0)
 	t.addPending(blockIndex, count)

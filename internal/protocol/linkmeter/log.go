@@ -35,6 +35,9 @@ func (l *Log) AddSymbol(now time.Duration, symbol *wire.Symbol, isTail bool) {
 	}
 }
 
+// AddMark records that a datagram arrived with an ECN congestion mark.
+func (l *Log) AddMark() { l.arrivals.MarkedCount++ }
+
 // IsFull reports whether a report must precede the next symbol, which would otherwise only be counted.
 func (l *Log) IsFull() bool {
 	return len(l.arrivals.Log) > wire.MaxArrivalLogLength-wire.MaxArrivalLength

@@ -30,6 +30,10 @@ const (
 type Measurement struct {
 	HighestPacket uint16
 	ReceivedCount uint16
+	// MarkedCount counts the ECN congestion marks.
+	MarkedCount uint8
+	// ReadsMarks says that the viewer can see them.
+	ReadsMarks bool
 	// TailDeficit is the number of symbols received from the first halves of bursts, less those from
 	// the second halves. Random loss hits both alike; a full queue drops the second.
 	TailDeficit uint16
@@ -50,6 +54,20 @@ type Measurement struct {
 	// bursts. Jitter can make it negative. SpacingWeight is the fit's sum of squared offsets, in kB².
 	Spacing       time.Duration
 	SpacingWeight uint32
+	// Adjacent sums the successive arrivals of one burst with no packet missing between them, and Separated the others.
+	// They are incomplete if ReorderDistance is not 0.
+	Adjacent, Separated PairTotals
+}
+
+// PairTotals sums pairs of arrivals.
+type PairTotals struct {
+	// Distance is the sum of the differences of their packet numbers.
+	Count, Distance int32
+	Duration        time.Duration
+}
+
+func (t *PairTotals) addPair(distance int, duration time.Duration) {
+	t.Count, t.Distance, t.Duration = t.Count+1, t.Distance+int32(distance), t.Duration+duration
 }
 
 // Meter is the edge's view of one session's path. The zero value is ready for use.
@@ -72,7 +90,7 @@ func (m *Meter) AddRun(run Run) { m.history.addRun(run) }
 // Measure returns the Measurement up to arrivals. Entries that name no symbol in flight have no effect.
 func (m *Meter) Measure(arrivals *wire.Arrivals) Measurement {
 	if newCount := int(arrivals.ReceivedCount - m.viewerCount); newCount > 0 {
-		m.viewerCount = arrivals.ReceivedCount
+		m.viewerCount, m.measurement.MarkedCount = arrivals.ReceivedCount, arrivals.MarkedCount
 		m.observeLog(arrivals, newCount)
 	}
 	now := arrivals.ReportTime
@@ -86,6 +104,7 @@ func (m *Meter) Measure(arrivals *wire.Arrivals) Measurement {
 	}
 	m.history.removeSettled(now, m.measurement.HighestPacket)
 	measurement := m.measurement
+	measurement.ReadsMarks = arrivals.ReadsMarks
 	measurement.ArrivalTime, measurement.HoldTime = wire.NewTimestamp(m.highestArrival), now-m.highestArrival
 	// One pair of symbols weighs less than the unit of SpacingWeight, and is kept for the next report.
 	if m.variance >= 1 {
@@ -94,6 +113,7 @@ func (m *Meter) Measure(arrivals *wire.Arrivals) Measurement {
 		m.covariance, m.variance = 0, 0
 	}
 	m.measurement.HasSymbols, m.measurement.ReorderDistance = false, 0
+	m.measurement.Adjacent, m.measurement.Separated = PairTotals{}, PairTotals{}
 	return measurement
 }
 
@@ -125,6 +145,13 @@ func (m *Meter) observeLog(arrivals *wire.Arrivals, newCount int) {
 		}
 		measurement.ReceivedCount++
 		advance := int(int16(run.FirstPacket + uint16(offset) - measurement.HighestPacket))
+		if step := advance - highestAdvance; reorderDistance == 0 && step > 0 && step <= offset {
+			totals := &measurement.Adjacent
+			if step > 1 {
+				totals = &measurement.Separated
+			}
+			totals.addPair(step, arrival.Time-highestTime)
+		}
 		if advance > highestAdvance {
 			highestTime = arrival.Time
 		}

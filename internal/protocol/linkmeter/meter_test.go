@@ -65,6 +65,7 @@ func TestOverflowedBurstIsMeasured(t *testing.T) {
 		HighestPacket: 30, ReceivedCount: 30, TailDeficit: 10, EchoTime: 100, ArrivalTime: wire.NewTimestamp(lastArrival),
 		HoldTime: 100*time.Millisecond - lastArrival, HasSymbols: true, MinDelay: 400,
 		Spacing: 10 * wire.ArrivalUnit * SpacingUnit / testPacketSize, SpacingWeight: 3236,
+		Adjacent: PairTotals{Count: 29, Distance: 29, Duration: 290 * wire.ArrivalUnit},
 	}
 	if actual != expected {
 		t.Errorf("measurement = %+v, expected %+v", actual, expected)

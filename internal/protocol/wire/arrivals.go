@@ -10,7 +10,7 @@ const (
 	// ArrivalUnit is the resolution of the times in an arrival log.
 	ArrivalUnit = 32 * time.Microsecond
 	// MaxArrivalLogLength leaves room for every other field of a Feedback at its longest.
-	MaxArrivalLogLength = 620
+	MaxArrivalLogLength = 618
 	// MaxArrivalLength is the longest entry of the log.
 	MaxArrivalLength = 1 + 4 + 2*binary.MaxVarintLen32
 
@@ -41,6 +41,9 @@ type Arrivals struct {
 	ReportTime, StartTime time.Duration
 	// ReceivedCount counts the session's symbols up to the end of Log, and wraps. It reveals a lost Feedback.
 	ReceivedCount uint16
+	// MarkedCount counts the datagrams that arrived with an ECN congestion mark, and wraps. ReadsMarks says that the viewer can see them.
+	MarkedCount uint8
+	ReadsMarks  bool
 	// Log holds entries written by AppendArrival. The first follows an Arrival that has only StartTime.
 	Log []byte
 }
@@ -102,11 +105,14 @@ func readShortUvarint(data []byte) (value uint64, rest []byte) {
 
 func (a *Arrivals) appendFields(buffer []byte) []byte {
 	buffer = AppendDuration(AppendDuration(buffer, a.ReportTime), a.ReportTime.Truncate(time.Microsecond)-a.StartTime)
+	buffer = append(buffer, a.MarkedCount, packFlags(a.ReadsMarks))
 	return AppendPrefixed(binary.BigEndian.AppendUint16(buffer, a.ReceivedCount), a.Log)
 }
 
 func (a *Arrivals) readFields(reader *Reader) {
 	a.ReportTime = reader.ReadDuration()
 	a.StartTime = a.ReportTime - reader.ReadDuration()
+	a.MarkedCount = reader.ReadUint8()
+	reader.readFlags(&a.ReadsMarks)
 	a.ReceivedCount, a.Log = reader.ReadUint16(), reader.ReadPrefixed()
 }

@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// receiveControlLength holds a timestamp, a GRO segment size and a local address, with their headers.
-const receiveControlLength = 96
+// receiveControlLength holds a timestamp, a GRO segment size, a local address and a traffic class, with their headers.
+const receiveControlLength = 120
 
 // Message is one datagram or, with Options.GRO, several from the same sender.
 type Message struct {
@@ -27,6 +27,8 @@ type Message struct {
 	SegmentSize int
 	// ReceivedAt is the kernel's wall clock on arrival, if Options.Timestamps is set.
 	ReceivedAt time.Time
+	// IsMarked says that a router has signaled congestion with ECN, if Options.CongestionMarks is set.
+	IsMarked bool
 }
 
 // SplitDatagrams iterates over the datagrams in m.Data.
@@ -124,6 +126,10 @@ func (m *Message) parseControl(control []byte) {
 			m.SegmentSize = int(binary.NativeEndian.Uint32(data))
 		case header.Level == unix.SOL_SOCKET && header.Type == unix.SCM_TIMESTAMPNS:
 			m.ReceivedAt = time.Unix((*unix.Timespec)(unsafe.Pointer(&data[0])).Unix())
+		case header.Level == unix.SOL_IP && header.Type == unix.IP_TOS:
+			m.IsMarked = data[0]&ecnMask == ecnCongested
+		case header.Level == unix.SOL_IPV6 && header.Type == unix.IPV6_TCLASS:
+			m.IsMarked = binary.NativeEndian.Uint32(data)&ecnMask == ecnCongested
 		case header.Level == unix.SOL_IP && header.Type == unix.IP_PKTINFO:
 			m.To = netip.AddrFrom4([4]byte(data[localAddressOffset:]))
 		case header.Level == unix.SOL_IPV6 && header.Type == unix.IPV6_PKTINFO:

@@ -28,6 +28,8 @@ type Options struct {
 	GRO bool
 	// Timestamps fills Message.ReceivedAt.
 	Timestamps bool
+	// CongestionMarks fills Message.IsMarked.
+	CongestionMarks bool
 	// LocalAddresses fills Message.To on a wildcard address. Without it the routing table
 	// chooses the source of a reply, which a peer or its NAT may then discard.
 	LocalAddresses bool
@@ -107,6 +109,8 @@ func (s *Socket) configureDescriptor(address netip.AddrPort, options Options, re
 	}{
 		{"SO_REUSEPORT", reusePort, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1},
 		{"SO_TIMESTAMPNS", options.Timestamps, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1},
+		{"IP_RECVTOS", options.CongestionMarks, unix.SOL_IP, unix.IP_RECVTOS, 1},
+		{"IPV6_RECVTCLASS", options.CongestionMarks && address.Addr().Is6(), unix.SOL_IPV6, unix.IPV6_RECVTCLASS, 1},
 		{"UDP_GRO", options.GRO, unix.SOL_UDP, unix.UDP_GRO, 1},
 		{"IP_PKTINFO", options.LocalAddresses && address.Addr() == netip.IPv4Unspecified(), unix.SOL_IP, unix.IP_PKTINFO, 1},
 		{"IPV6_RECVPKTINFO", options.LocalAddresses && address.Addr() == netip.IPv6Unspecified(), unix.SOL_IPV6, unix.IPV6_RECVPKTINFO, 1},

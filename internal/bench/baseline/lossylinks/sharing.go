@@ -70,7 +70,7 @@ func (b *benchmark) measureSharing(ctx context.Context) error {
 		cells = append(cells, cell{bandwidth: sharedBandwidth, roundTrip: sharedRoundTrip, queueDepth: 100 * time.Millisecond, congestionControl: "cubic"})
 	}
 	results := make([]shares, len(cells))
-	if err := b.runCells(ctx, cells, len(cells), func(ctx context.Context, index int, links *emulator) (err error) {
+	if err := b.runCells(ctx, cells, len(cells)/2, func(ctx context.Context, index int, links *emulator) (err error) {
 		if index < tcpCellCount {
 			results[index], err = b.shareLink(ctx, links, listener.Addr().String(), index%len(firstFlows) == 0)
 		} else {
