@@ -33,9 +33,36 @@ var errNoBrowserSlot = errors.New("the edge has its maximum number of WebTranspo
 type browserService struct {
 	server  *server
 	sockets []*net.UDPConn
-	// slotCount is the number of sessions that carry media. A connection alone takes no slot.
-	slotCount    atomic.Int64
-	maxSlotCount int64
+	slots   browserSlots
+}
+
+// browserSlots counts the sessions that carry media. A connection alone takes no slot, because anybody can open one.
+type browserSlots struct {
+	count    atomic.Int64
+	maxCount int64
+}
+
+func (s *browserSlots) hasRoom() bool { return s.count.Load() < s.maxCount }
+
+// browserSlot is one session's share of browserSlots.
+type browserSlot struct {
+	slots     *browserSlots
+	byteCount int
+}
+
+// addBytes takes a slot once the edge has evidently admitted the viewer, and fails if there is none.
+func (s *browserSlot) addBytes(length int) error {
+	hadSlot := s.byteCount >= admittedByteCount
+	if s.byteCount += length; !hadSlot && s.byteCount >= admittedByteCount && s.slots.count.Add(1) > s.slots.maxCount {
+		return errNoBrowserSlot
+	}
+	return nil
+}
+
+func (s *browserSlot) release() {
+	if s.byteCount >= admittedByteCount {
+		s.slots.count.Add(-1)
+	}
 }
 
 func newBrowserService(s *server) (*browserService, error) {
@@ -43,17 +70,17 @@ func newBrowserService(s *server) (*browserService, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &browserService{server: s, sockets: sockets, maxSlotCount: int64(browserSessionsPerCore * runtime.GOMAXPROCS(0))}
+	b := &browserService{server: s, sockets: sockets, slots: browserSlots{maxCount: int64(browserSessionsPerCore * runtime.GOMAXPROCS(0))}}
 	promauto.With(s.env.Metrics).NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "spillway_edge_webtransport_viewers", Help: "Viewers that receive media over WebTransport."},
-		func() float64 { return float64(b.slotCount.Load()) })
+		func() float64 { return float64(b.slots.count.Load()) })
 	return b, nil
 }
 
 func (b *browserService) serveViewers(ctx context.Context) error {
 	options := webtransport.Options{
-		TLSConfig: b.server.env.NewViewerTLSConfig(), MaxConnectionCount: connectionsPerBrowserSession * int(b.maxSlotCount),
-		IdleTimeout: tunnelIdleTimeout, HasRoom: func() bool { return b.slotCount.Load() < b.maxSlotCount }, ServeSession: b.serveSession,
+		TLSConfig: b.server.env.NewViewerTLSConfig(), MaxConnectionCount: connectionsPerBrowserSession * int(b.slots.maxCount),
+		IdleTimeout: tunnelIdleTimeout, HasRoom: b.slots.hasRoom, ServeSession: b.serveSession,
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, socket := range b.sockets {
@@ -64,19 +91,13 @@ func (b *browserService) serveViewers(ctx context.Context) error {
 
 // serveSession forwards datagrams that a worker has already charged to the pacer, and charges QUIC's own bytes.
 func (b *browserService) serveSession(session *webtransport.Session) {
-	shared, byteCount := b.server.shared, 0
+	shared, slot := b.server.shared, browserSlot{slots: &b.slots}
+	defer slot.release()
 	err := tunnel.Bridge(session, b.server.workers[0].socket.GetLocalAddress(), func(wireLength int, _ time.Time) error {
-		hadSlot := byteCount >= admittedByteCount
-		if byteCount += wireLength; !hadSlot && byteCount >= admittedByteCount && b.slotCount.Add(1) > b.maxSlotCount {
-			return errNoBrowserSlot
-		}
 		overheadLength := (wireLength/(wire.MaxDatagramSize+wire.IPOverhead+1) + 1) * webtransport.DatagramOverhead
 		shared.Pacer.Charge(time.Since(shared.Epoch), overheadLength)
 		shared.Counters.SentBytes.Add(uint64(overheadLength))
-		return nil
+		return slot.addBytes(wireLength)
 	})
-	if byteCount >= admittedByteCount {
-		b.slotCount.Add(-1)
-	}
 	b.server.env.Logger.Debug("WebTransport session ended", "error", err)
 }

@@ -18,6 +18,7 @@ import (
 	"os/signal"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -36,7 +37,11 @@ import (
 // trialVariable holds a trial for the process that runs it in the client namespace.
 const trialVariable = "SPILLWAY_PLAYER_TRIAL"
 
-const edgeCount = 2
+const (
+	edgeCount = 2
+	// firstVisitDuration lets the page find that its link is lossy, and download the viewer.
+	firstVisitDuration = 14 * time.Second
+)
 
 // renditions are small pictures that are padded to the bitrates of a broadcast. The height identifies the rendition.
 var renditions = []media.Rendition{
@@ -52,8 +57,9 @@ var (
 	bandwidth     = flag.Float64("bandwidth", 12e6, "the link's rate in bit/s")
 	joinCount     = flag.Int("joins", 10, "the number of joins of each player")
 	playDuration  = flag.Duration("play", time.Minute, "the duration of one long playback of each player; 0 omits it")
+	viewerCount   = flag.Int("viewers", 1, "the number of players that share the link in the long playback")
 	failsEdge     = flag.Bool("fail-edge", false, "pause the player's edge in the middle of the long playback")
-	isFirstVisit  = flag.Bool("first-visit", false, "give the page an empty browser profile for each join")
+	isFirstVisit  = flag.Bool("first-visit", false, "give the page an empty browser profile for each visit")
 	usesFragments = flag.Bool("fmp4", false, "use fMP4 instead of MPEG-TS")
 	seed          = flag.Uint64("seed", 1, "the seed of the link's losses")
 )
@@ -100,8 +106,10 @@ func comparePlayers(ctx context.Context, pair *testbed.Pair) (err error) {
 		return err
 	}
 	players := strings.Split(*contenders, ",")
-	// The long playback comes first, so that the page's joins are repeat visits.
 	for _, player := range players {
+		if strings.HasPrefix(player, "page") && !*isFirstVisit {
+			b.visitPage(player)
+		}
 		if *playDuration > 0 {
 			b.reportPlayback(player)
 		}
@@ -134,11 +142,11 @@ func (b *benchmark) prepareTemplate(ctx context.Context) error {
 }
 
 // startTrial runs a player in the client namespace, and returns its result.
-func (b *benchmark) startTrial(player string, duration time.Duration) (outcome result) {
+func (b *benchmark) startTrial(player string, viewerIndex int, duration time.Duration) (outcome result) {
 	next := b.template
 	next.Player, next.Duration = player, duration
 	if strings.HasPrefix(player, "page") && !*isFirstVisit {
-		next.ProfileDirectory = b.GetDirectory() + "/profile-" + player
+		next.ProfileDirectory = fmt.Sprintf("%s/profile-%s-%d", b.GetDirectory(), player, viewerIndex)
 	}
 	encodedTrial, _ := json.Marshal(next) // It has only strings and numbers.
 	self, _ := os.Executable()
@@ -152,7 +160,7 @@ func (b *benchmark) startTrial(player string, duration time.Duration) (outcome r
 	for lines := bufio.NewScanner(output); lines.Scan(); {
 		if address, err := netip.ParseAddrPort(lines.Text()); err != nil {
 			_ = json.Unmarshal(lines.Bytes(), &outcome) // Without a result, the trial counts as failed.
-		} else if *failsEdge {
+		} else if *failsEdge && duration == *playDuration {
 			fault := &cluster.ActiveFault{Fault: scenario.Fault{Action: scenario.ActionPause}, Nodes: []int{slices.Index(b.ViewerAddresses, address)}}
 			b.StartFault(fault)
 			defer func() { _ = b.EndFault(fault) }() // A paused process always continues.
@@ -171,19 +179,38 @@ func (b *benchmark) getEdgeCPUSeconds() (seconds float64) {
 	return seconds
 }
 
+// visitPage fills the browser's profiles, so that the measured visits are repeat visits.
+func (b *benchmark) visitPage(player string) {
+	var visits sync.WaitGroup
+	for index := range *viewerCount {
+		visits.Go(func() { b.startTrial(player, index, firstVisitDuration) })
+	}
+	visits.Wait()
+}
+
+// reportPlayback measures the edges during the second half, when every player has reached its rendition.
 func (b *benchmark) reportPlayback(player string) {
-	edgeSeconds, startTime := b.getEdgeCPUSeconds(), time.Now()
-	r := b.startTrial(player, *playDuration)
-	edgeShare := (b.getEdgeCPUSeconds() - edgeSeconds) / time.Since(startTime).Seconds()
-	fmt.Printf("%-15s %.2f Mbit/s, %d stalls of %.1f s, added lag %s, player CPU %.0f%%, CPU of the edges %.1f%% %s\n",
-		player, r.Bitrate/1e6, r.StallCount, r.StallSeconds, r.AddedLag, 100*r.CPUShare, 100*edgeShare, r.Error)
+	results := make([]result, *viewerCount)
+	var trials sync.WaitGroup
+	for index := range results {
+		trials.Go(func() { results[index] = b.startTrial(player, index, *playDuration) })
+	}
+	time.Sleep(*playDuration / 2)
+	edgeSeconds := b.getEdgeCPUSeconds()
+	time.Sleep(*playDuration / 2)
+	edgeShare := (b.getEdgeCPUSeconds() - edgeSeconds) / (*playDuration / 2).Seconds()
+	trials.Wait()
+	for _, r := range results {
+		fmt.Printf("%-15s %.2f Mbit/s, %d stalls of %.1f s, added lag %s, player CPU %.0f%%, CPU of the edges %.1f%% %s\n",
+			player, r.Bitrate/1e6, r.StallCount, r.StallSeconds, r.AddedLag, 100*r.CPUShare, 100*edgeShare, r.Error)
+	}
 }
 
 func (b *benchmark) reportJoins(players []string) {
 	times := map[string][]int{}
 	for range *joinCount {
 		for _, player := range players {
-			firstFrame := b.startTrial(player, 0).FirstFrame
+			firstFrame := b.startTrial(player, 0, 0).FirstFrame
 			if firstFrame == 0 {
 				firstFrame = firstFrameTimeout
 			}
