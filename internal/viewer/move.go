@@ -6,12 +6,16 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
-// rebalanceInterval is the least time between two moves that a viewer makes only for its own gain.
-const rebalanceInterval = 30 * time.Second
+const (
+	// rebalanceInterval is the least time between two moves that a viewer makes only for its own gain.
+	rebalanceInterval = 30 * time.Second
+	// minRebalanceBuffer, in segment durations, covers the wait for the next segment and a cold cache at the new edge.
+	minRebalanceBuffer = 1.25
+)
 
 // moveRequest is what a working edge has asked of the viewer.
 type moveRequest struct {
-	// startTime is when the move starts even if a transfer is unfinished.
+	// startTime is when the move starts even if a transfer is unfinished, or when a rebalancing move is abandoned.
 	startTime time.Duration
 	// isLeaving lasts while the edge asks for it, and isRebalance for one attempt.
 	isLeaving, isRebalance bool
@@ -27,7 +31,7 @@ func (v *Viewer) observeMoveRequest(now time.Duration, status *wire.Status) {
 			v.applyTrigger(now, triggerStay)
 		}
 	case status.Rebalance && v.phase == phaseStreaming && !move.isLeaving && !move.isRebalance && now >= v.rebalanceTime:
-		move.startTime, move.isRebalance = now+status.TargetDuration/2, true
+		move.startTime, move.isRebalance = now+status.TargetDuration, true
 	}
 }
 
@@ -59,7 +63,15 @@ func (v *Viewer) checkMove(now time.Duration) {
 	if v.getEdgeState() != edgeAnswering {
 		return // A failover brings a new session.
 	}
-	if _, isNeeded := v.getMoveReason(); isNeeded && (now >= v.session.move.startTime || !v.hasUnfinishedTransfer()) {
+	reason, isNeeded := v.getMoveReason()
+	isDue, isPause := now >= v.session.move.startTime, !v.hasUnfinishedTransfer()
+	switch {
+	case !isNeeded || !isDue && !isPause:
+	case reason != wire.ReasonRebalance || v.phase != phaseStreaming:
 		v.applyTrigger(now, triggerMove)
+	case isPause && v.playhead.getBufferedDuration(now).Seconds() >= minRebalanceBuffer*v.playhead.live.targetDuration.Seconds():
+		v.applyTrigger(now, triggerMove)
+	case isDue:
+		v.session.move.isRebalance = false // The move is optional, so it may not risk a stall.
 	}
 }

@@ -18,7 +18,8 @@ const (
 	// minReceivingSlotFraction of an edge's or a region's slots must be free for a viewer that has another option.
 	minReceivingSlotFraction = 0.1
 	// minReceivingDuration is how long an edge must have had the stream before viewers are moved to it.
-	minReceivingDuration = 3 * time.Second
+	// Its shields may recover later than its timeline.
+	minReceivingDuration = 5 * time.Second
 	// edgeLossHold keeps rebalancing apart from the failovers that follow the death of an edge.
 	edgeLossHold = 10 * time.Second
 	// A move from another region needs a summary of at most maxSourceSummaryAge. With reportTimeout, that
