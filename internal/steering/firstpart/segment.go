@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/protocol/fec"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
 )
@@ -23,9 +24,7 @@ func BeginWholeSegment(now time.Duration, budget *pacing.Pacer, session wire.Ses
 	}
 	w := &WholeSegment{Exchange{session: session, segment: *segment, newest: recent[len(recent)-1]}}
 	layout := segment.Encoded.GetLayout()
-	for block := range layout.GetBlockCount() {
-		w.exchange.symbolLimit += wire.GetFirstPartSymbolLimit(layout.GetSourceCount(block))
-	}
+	w.exchange.symbolLimit = layout.GetSegmentSourceCount() + layout.GetBlockCount()*getRepairCount(layout)
 	budget.Charge(now, w.exchange.symbolLimit*(wire.IPOverhead+w.exchange.getDatagramLength()))
 	return w
 }
@@ -38,12 +37,22 @@ func (w *WholeSegment) AnnounceSegment(now time.Duration, session wire.SessionID
 	return w.exchange.announceSegment(now)
 }
 
-// ListDatagrams returns the symbols of every block, with the repair that a first part has.
+// getRepairCount returns the repair symbols of each block. A browser on this path has a lossy link, and
+// waits four round trips for what is missing, so they cover a quarter of the symbols.
+func getRepairCount(layout fec.Layout) int { return layout.GetSourceCount(0)/3 + 1 }
+
+// ListDatagrams returns all source symbols, and then the repair symbols of all blocks in turn.
 func (w *WholeSegment) ListDatagrams() (datagrams [][]byte) {
 	encoded, header := w.exchange.segment.Encoded, wire.Header{Type: wire.TypeAddressedSymbol, Session: w.exchange.session}.Append(nil)
-	for block := range encoded.GetLayout().GetBlockCount() {
-		for index := range wire.GetFirstPartSymbolLimit(encoded.GetLayout().GetSourceCount(block)) {
+	layout := encoded.GetLayout()
+	for block := range layout.GetBlockCount() {
+		for index := range layout.GetSourceCount(block) {
 			datagrams = append(datagrams, slices.Concat(header, encoded.GetDatagrams(block, index, 1)))
+		}
+	}
+	for offset := range getRepairCount(layout) {
+		for block := range layout.GetBlockCount() {
+			datagrams = append(datagrams, slices.Concat(header, encoded.GetDatagrams(block, layout.GetSourceCount(block)+offset, 1)))
 		}
 	}
 	return datagrams
