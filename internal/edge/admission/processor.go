@@ -15,6 +15,9 @@ const (
 	renditionReserve = 100e3
 	// trustedSaving is the part of the work above the reserve on which admission counts before renditions have given it up.
 	trustedSaving = 2.0 / 3
+	// A joining viewer costs joinCostFactor times as much as a playing one in its first segment
+	// interval. Steering fills the reported room at once, so only that part of the room is offered.
+	joinCostFactor = 3
 	// minWorkCapacity is far below any core's. It keeps CPU time that viewers do not cause from closing the edge.
 	minWorkCapacity = 200e6
 
@@ -99,6 +102,9 @@ func (e *ProcessorEstimator) LimitLoad(load Load, capacity float64, maxViewers i
 	meanReserve := min((load.Demand-load.Floor)/viewerCount, renditionReserve)
 	meanExcess := max(e.meanRate-meanFloor-meanReserve, 0)
 	viewerLimit := e.workCapacity / (viewerWork + meanFloor + meanReserve + (1-trustedSaving)*meanExcess)
+	if viewerLimit > viewerCount {
+		viewerLimit = viewerCount + (viewerLimit-viewerCount)/joinCostFactor
+	}
 	keptCount := viewerCount
 	if e.saturatedDuration >= shedDelay {
 		keptCount *= 1 - shedFraction
