@@ -67,6 +67,14 @@ func TestFalseCompletionsDoNotFetchTheReplayWindow(t *testing.T) {
 	requireAtMost(t, "segments fetched in 5 segment durations", len(s.channel.encodings), 40)
 }
 
+func TestSkipBeforeTheFirstTransferIsServed(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1e9, 10, 400e3)
+	s.attachScriptedViewer(testFetchDelay/2, func(_ *session, feedback *wire.Feedback) { feedback.NextSequence = 3 })
+	s.runUntil(time.Second)
+	requireAtLeast(t, "bytes sent", s.sentBytes[unprovenAddress], 50_000)
+}
+
 func TestUnfinishedTransferDoesNotKeepItsGrant(t *testing.T) {
 	t.Parallel()
 	const capacity, viewerCount = 4e6, 20

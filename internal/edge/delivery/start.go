@@ -241,7 +241,7 @@ func (e *Engine) waitForFetch(now time.Duration, s *session) {
 // nor where queues are shallow, because an overflow takes many symbols from one block.
 func (e *Engine) planDeferredRepair(s *session, t *transfer) bool {
 	layout := t.encoding.GetLayout()
-	if s.phase != phaseAdmitted || s.isMove || layout.GetBlockCount() != wire.MaxPartCount || s.start.prior.BurstLimit < congestion.MaxBurstCount ||
+	if s.start == nil || s.isMove || layout.GetBlockCount() != wire.MaxPartCount || s.start.prior.BurstLimit < congestion.MaxBurstCount ||
 		s.playsParts && 8*float64(layout.GetSegmentLength()) > float64(s.start.prior.SlowRate)*(s.segmentDuration/wire.MaxPartCount).Seconds() {
 		return false
 	}

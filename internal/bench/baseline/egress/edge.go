@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"time"
@@ -27,6 +28,7 @@ const (
 	// settleTime lets the viewers of the warm-up reach their renditions.
 	settleTime     = 4 * time.Second
 	measuredWindow = "measured"
+	maxShardCount  = 24
 )
 
 var errNoSegment = errors.New("no viewer received a segment")
@@ -134,6 +136,8 @@ func writeReport(path string, result *report.Report) error {
 // newGenerator opens the viewers' sockets in the client namespace.
 func (b *benchmark) newGenerator(config loadgen.Config) (generator *loadgen.Generator, err error) {
 	config.BindAddress, config.ViewerPrefix = b.pair.Client.Address, testbed.ClientPrefix
+	// Without offload, a few hundred viewers are more datagrams than one thread receives.
+	config.ShardCount = min(runtime.GOMAXPROCS(0), maxShardCount)
 	err = b.pair.Client.Enter(func() (err error) {
 		generator, err = loadgen.New(config)
 		return err
