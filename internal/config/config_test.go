@@ -93,10 +93,10 @@ func TestLoadErrorsNameLineKeyAndValue(t *testing.T) {
 		{"region: west", "region: east", `line 3: origins[1].region: must be the name of a region, got "east"`},
 		{"192.0.2.0/24", "192.0.2.0", `line 7: regions[0].client_prefixes[0]: netip.ParsePrefix("192.0.2.0")`},
 		{"  - {name: origin-3", "#", "line 2: origins: must be a list of 3 replicas, got 2"},
-		{"a.example:2", "10.77.0.300:7401", `line 8: regions[0].shields[0].address: must be HOST:PORT`},
-		{"a.example:2", "10.77.0:7401", `line 8: regions[0].shields[0].address: must be HOST:PORT`},
+		{"a.example:2", "192.0.2.300:7401", `line 8: regions[0].shields[0].address: must be HOST:PORT`},
+		{"a.example:2", "192.0.2:7401", `line 8: regions[0].shields[0].address: must be HOST:PORT`},
 		{"a.example:2", "a..example:2", `line 8: regions[0].shields[0].address: must be HOST:PORT`},
-		{":8443", "10.77.0.300:8443", `line 9: regions[0].steering[0].viewer_listen_address: must be [HOST]:PORT`},
+		{":8443", "192.0.2.300:8443", `line 9: regions[0].steering[0].viewer_listen_address: must be [HOST]:PORT`},
 		{"b.example:443", "A.Example:02", `line 11: regions[0].edges[0].viewer_address: must be unique`},
 		{`"a.example:2"`, `"a.example:2", listen_address: "0.0.0.0:8443"`, `line 9: regions[0].steering[0].viewer_listen_address: must be unique`},
 		{

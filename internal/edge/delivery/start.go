@@ -187,8 +187,9 @@ func (e *Engine) startNextTransfer(now time.Duration, s *session) wire.RefusalRe
 	t := e.openTransfer(now, s, s.sendSequence, segment, rendition, encoding)
 	s.isFetching, s.start, t.firstRendition = false, nil, t.rendition
 	t.priority, t.grantEndTime = s.computePriority(), now+grantSegments*s.segmentDuration
-	if rendition == 0 {
-		e.shared.Ledger.AddBacklog(8 * (float64(segment.getLength(0)) - segment.meanByteRates[0]*segment.Duration.Seconds()))
+	if rendition == 0 || rendition > 0 && s.isPlaying(s.sendSequence) {
+		// No grant covers the excess of a segment that cannot be replaced by a smaller one.
+		e.shared.Ledger.AddBacklog(8 * (float64(segment.getLength(rendition)) - segment.meanByteRates[0]*segment.Duration.Seconds()))
 	}
 	s.sendSequence++
 	s.phase = max(s.phase, phaseStarting)
