@@ -31,7 +31,8 @@ without syncing it, so two restored replicas had dirty pages. A small scenario w
 
 Parts ruled out hashing: the publisher records no digest for a byte range, and a part of a segment that is later skipped has no
 segment to be checked with. Segments are a function of the seed, so the generator regenerates each once, and compares the delivered
-bytes with it. Its SHA-256 still has to equal the publisher's record, so a wrong regeneration would also fail.
+bytes with it. Its SHA-256 still has to equal the publisher's record, so a wrong regeneration would also fail. The comparison is 7% of the
+generator's CPU time in `kickoff.yaml`.
 
 ## Starts and moves
 
@@ -42,6 +43,10 @@ makes a stalled viewer, so waits under 1 ms are ignored. Play times are absolute
 A viewer gives a reason for each move. Believing it would let a wrong rebalancing move call itself a failover. The reason can
 therefore only select the stricter rules: any move is a rebalancing one unless the checker saw a fault, a refusal, an overdue segment or
 loss on the viewer's own link. It cannot see an edge that is short of CPU time, so a move from one is judged strictly too.
+
+The first `matchday.yaml` with rebalancing had one violation: a move 47 ms after an edge was paused, and a lower rendition 1.5 s later, on
+an edge of the same region, just when such edges take the paused one's viewers. The rule is about what the move causes, and it allows moves
+in the first 3 s after a death, so such a death now ends the review. That run kept no history, so the cause is inferred from the times.
 
 ## The stall ratio of 1.46
 

@@ -56,23 +56,34 @@ func (c *Checker) findMoveTimeProblem(previous *rebalancingMove, step *history.S
 		return "followed another at " + formatTime(previous.time)
 	}
 	// The move began at least two round trips before the new edge admitted the viewer.
-	start, plan := step.Event.Time-step.Session.JoinFloor, c.run.Scenario
-	for _, fault := range c.run.ListFaults() {
-		if age := start - fault.At; fault.IsDeath() && minDeathAge <= age && age <= maxDeathAge && slices.ContainsFunc(fault.Nodes, func(node int) bool {
-			return node < plan.EdgeCount && plan.Nodes[node].Region == plan.Nodes[step.MovedFrom].Region
-		}) {
-			return "left the region in which an edge died at " + formatTime(fault.At)
-		}
+	start := step.Event.Time - step.Session.JoinFloor
+	if death := c.findDeathNear(step.MovedFrom, start-maxDeathAge, start-minDeathAge); death != nil {
+		return "left the region in which an edge died at " + formatTime(death.At)
 	}
 	return ""
 }
 
+// findDeathNear returns a fault that killed an edge in the region of edge in [start, end], or nil.
+func (c *Checker) findDeathNear(edge int, start, end time.Duration) *history.Fault {
+	plan := c.run.Scenario
+	for _, fault := range c.run.ListFaults() {
+		if fault.IsDeath() && start <= fault.At && fault.At <= end && slices.ContainsFunc(fault.Nodes, func(node int) bool {
+			return node < plan.EdgeCount && plan.Nodes[node].Region == plan.Nodes[edge].Region
+		}) {
+			return fault
+		}
+	}
+	return nil
+}
+
 // findMoveEffect ends the review without a finding once the link, the new edge or the stream can explain an effect.
+// So can a death in the new edge's region that steering could not yet know of, because that edge takes the dead one's viewers.
 func (c *Checker) findMoveEffect(move *rebalancingMove, step *history.Step) string {
 	event, session := step.Event, step.Session
 	end := move.time + effectSegmentCount*c.run.Scenario.Channels[session.Channel].SegmentDuration
 	until := min(event.Time, end)
 	if event.Reference < move.reference || event.IsLinkTooSlow || c.run.WasImpaired(step.FormerEdge, move.time, until) ||
+		c.findDeathNear(step.FormerEdge, move.time-minDeathAge, until) != nil ||
 		!c.isBeingSaved(session.Channel, move.time) || !c.isBeingSaved(session.Channel, until) {
 		move.isUnderReview = false
 		return ""

@@ -128,6 +128,14 @@ func TestRebalancing(t *testing.T) {
 			lowerRendition(s, history.ReasonRebalance)
 			s.Viewers[0].Events[10].Reference = historytest.LowBitrate
 		}, nil},
+		{"lower rendition as the new edge takes a dead edge's viewers", func(s *historytest.Script) {
+			s.AddFault(killAt(14900*millisecond), 0)
+			lowerRendition(s, history.ReasonRebalance)
+		}, nil},
+		{"lower rendition after a death in another region", func(s *historytest.Script) {
+			s.AddFault(killAt(14900*millisecond), 3)
+			lowerRendition(s, history.ReasonRebalance)
+		}, violation},
 		{"2 s after a death", func(s *historytest.Script) { moveAfterDeath(s, 13*second, 0) }, nil},
 		{"4 s after a death", func(s *historytest.Script) { moveAfterDeath(s, 11*second, 0) }, violation},
 		{"11 s after a death", func(s *historytest.Script) { moveAfterDeath(s, 4*second, 0) }, nil},

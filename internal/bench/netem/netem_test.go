@@ -182,3 +182,19 @@ func BenchmarkSendDownstream(b *testing.B) {
 		link.SendDownstream(departure, 1228)
 	}
 }
+
+func TestUpstreamBandwidthQueuesAndDrops(t *testing.T) {
+	link := NewLink(&LinkClass{
+		Bandwidth: NewConstant(100e6), UpstreamBandwidth: NewConstant(1e6), QueueDepth: 100 * time.Millisecond,
+	}, 1, 0)
+	// Each packet takes 10 ms, so the queue holds ten.
+	for index := range 11 {
+		arrival, isDelivered := link.SendUpstreamPacket(0, 1250)
+		if isDelivered != (index < 10) || isDelivered && arrival != time.Duration(index+1)*10*time.Millisecond {
+			t.Errorf("packet %d: arrival = %s, delivered = %t", index, arrival, isDelivered)
+		}
+	}
+	if arrival, _ := link.SendDownstream(0, 1250); arrival != 100*time.Microsecond {
+		t.Errorf("downstream arrival = %s, expected 100µs whatever the upstream queue holds", arrival)
+	}
+}
