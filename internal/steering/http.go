@@ -129,8 +129,9 @@ func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request,
 	playlist := hlsformat.Multivariant{
 		Ticket: hlsformat.SealTicket(keys.ticketCipher, ticket, grant.AcceptedUntil), Edges: edges, Renditions: renditions, ReplayOffset: replayOffset,
 		Recent: s.relay.ListRecent(join.Channel), Program: newest.Program, IsBlocking: query.Get("reload") == "blocking",
-		HasStartPathway: isScript && query.Get("start") != "edge" && replayOffset == 0 &&
-			start.canServeJoin(now, join.Channel, edges[0].ID),
+	}
+	if isScript && query.Get("start") != "edge" && replayOffset == 0 {
+		playlist.StartRenditionCount = start.countRenditions(now, join.Channel, edges[0].ID)
 	}
 	header := writer.Header()
 	header.Set("Content-Type", hlsformat.PlaylistContentType)

@@ -23,20 +23,23 @@ const (
 	// startLifetime after a join, steering serves the start pathway. It covers a steering manifest that a lossy link delays.
 	startLifetime = 12 * time.Second
 	// startByteRate bounds the media of all start pathways, in bytes/s: 800 joins/s with three segments of 100 kB.
-	startByteRate = 250_000_000
+	startByteRate                          = 250_000_000
+	minBudgetFraction, ampleBudgetFraction = 0.5, 0.95
+	// maxStartBitrate lets a player climb on its warm connection, and meet the slow start of the edge's with a segment large enough to hide it.
+	maxStartBitrate = 3_000_000
 	// startFetchTimeout bounds the wait for a shield, after which the player is sent to its edge.
 	startFetchTimeout = 500 * time.Millisecond
 )
 
-// startServer serves the lowest rendition on the connection of a join, until the steering manifest moves the
+// startServer serves the lowest renditions on the connection of a join, until the steering manifest moves the
 // player to its edge. That saves a TCP and a TLS handshake before the first frame (journal/hls-join.md).
 type startServer struct {
 	server *server
 	budget *rate.Limiter
 
 	mutex sync.Mutex
-	// playlists holds one playlist per channel.
-	playlists map[string]startPlaylist
+	// playlists is indexed by channel and rendition.
+	playlists map[string]*[media.MaxRenditionCount]startPlaylist
 	started   recentSessions
 }
 
@@ -46,13 +49,30 @@ type startPlaylist struct {
 }
 
 func newStartServer(s *server) *startServer {
-	return &startServer{server: s, budget: rate.NewLimiter(startByteRate, startByteRate), playlists: map[string]startPlaylist{}}
+	return &startServer{server: s, budget: rate.NewLimiter(startByteRate, startByteRate), playlists: map[string]*[media.MaxRenditionCount]startPlaylist{}}
 }
 
-// canServeJoin reports whether a join should get the start pathway. Half of the budget stays for players that already have it.
-func (s *startServer) canServeJoin(now time.Time, channel string, primary wire.EdgeID) bool {
+// countRenditions returns how many renditions a join's start pathway should have on this node. A surge that
+// uses up the budget first limits it to the lowest, and then to none. Half of the budget stays for players that have begun.
+func (s *startServer) countRenditions(now time.Time, channel string, primary wire.EdgeID) int {
 	_, isConfigured := (*s.server.edgeHosts.Load())[primary]
-	return isConfigured && s.budget.TokensAt(now) > startByteRate/2 && !s.server.relay.GetStatus().IsStale(now) && len(s.server.relay.ListRecent(channel)) > 0
+	recent, budgetFraction := s.server.relay.ListRecent(channel), s.budget.TokensAt(now)/startByteRate
+	switch {
+	case !isConfigured || len(recent) == 0 || s.server.relay.GetStatus().IsStale(now) || budgetFraction < minBudgetFraction:
+		return 0
+	case budgetFraction < ampleBudgetFraction:
+		return 1
+	default:
+		return countStartRenditions(recent[len(recent)-1])
+	}
+}
+
+func countStartRenditions(entry *media.Entry) int {
+	count := 1
+	for count < len(entry.Renditions) && entry.Renditions[count].Bitrate <= maxStartBitrate {
+		count++
+	}
+	return count
 }
 
 // ServeHTTP redirects to the primary edge whatever it cannot serve, which only a player that misses its steering manifest should meet.
@@ -64,7 +84,7 @@ func (s *startServer) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 		return
 	}
 	viewerhttp.SetOwner(request, ticket.Subject)
-	if request.PathValue("rendition") == "0" && now.Sub(ticket.IssuedAt) < startLifetime {
+	if now.Sub(ticket.IssuedAt) < startLifetime {
 		if body := s.findBody(writer.Header(), request, &ticket); body != nil && s.budget.AllowN(now, len(body)) {
 			writeBody(writer, request, body)
 			s.recordStart(now, request, &ticket)
@@ -81,48 +101,57 @@ func (s *startServer) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	}
 }
 
-// findBody returns the requested file of the lowest rendition and sets its header fields, or returns nil.
+// findBody returns the requested file and sets its header fields, or returns nil.
 func (s *startServer) findBody(header http.Header, request *http.Request, ticket *auth.Ticket) []byte {
 	recent, fileName := s.server.relay.ListRecent(ticket.Channel), request.PathValue("file")
-	if len(recent) > 0 && hlsformat.PlaylistKind(fileName) == hlsformat.LivePlaylist {
+	renditionIndex, err := strconv.Atoi(request.PathValue("rendition"))
+	if err != nil || len(recent) == 0 || renditionIndex < 0 || renditionIndex >= countStartRenditions(recent[len(recent)-1]) {
+		return nil
+	}
+	if hlsformat.PlaylistKind(fileName) == hlsformat.LivePlaylist {
 		hlsformat.SetPlaylistHeaders(header)
-		return s.getPlaylist(recent).Encode(header, request, "")
+		return s.getPlaylist(recent, renditionIndex).Encode(header, request, "")
 	}
 	number, isInit, isValid := hlsformat.ParseFileNumber(fileName)
 	var entry *media.Entry
 	if isInit {
-		entry = hlsformat.FindInitEntry(recent, 0, number)
+		entry = hlsformat.FindInitEntry(recent, renditionIndex, number)
 	} else if found := feed.ClipEntries(recent, number, 1); len(found) > 0 && found[0].Sequence == number {
 		entry = found[0]
 	}
 	if !isValid || entry == nil {
 		return nil
 	}
+	renditionIndex = hlsformat.ClampRenditionIndex(entry, renditionIndex)
 	ctx, cancel := context.WithTimeout(request.Context(), startFetchTimeout)
 	defer cancel()
-	segment, err := s.server.relay.GetSegment(ctx, entry, 0, feed.Live)
+	segment, err := s.server.relay.GetSegment(ctx, entry, renditionIndex, feed.Live)
 	if err != nil {
 		return nil
 	}
 	hlsformat.SetSegmentHeaders(header, entry.Container)
 	if isInit {
-		return segment[:entry.Renditions[0].InitLength]
+		return segment[:entry.Renditions[renditionIndex].InitLength]
 	}
-	return segment[entry.Renditions[0].InitLength:]
+	return segment[entry.Renditions[renditionIndex].InitLength:]
 }
 
-func (s *startServer) getPlaylist(recent []*media.Entry) viewerhttp.Text {
+func (s *startServer) getPlaylist(recent []*media.Entry, renditionIndex int) viewerhttp.Text {
 	newest := recent[len(recent)-1]
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.playlists[newest.Channel].newest != newest {
-		if len(s.playlists) > feed.MaxChannelCount {
+	if s.playlists[newest.Channel] == nil {
+		if len(s.playlists) >= feed.MaxChannelCount {
 			clear(s.playlists)
 		}
-		playlist := hlsformat.MediaPlaylist{Entries: hlsformat.ClipLiveWindow(recent), Kind: hlsformat.LivePlaylist}
-		s.playlists[newest.Channel] = startPlaylist{newest, viewerhttp.NewText(playlist.Render())}
+		s.playlists[newest.Channel] = new([media.MaxRenditionCount]startPlaylist)
 	}
-	return s.playlists[newest.Channel].text
+	cached := &s.playlists[newest.Channel][renditionIndex]
+	if cached.newest != newest {
+		playlist := hlsformat.MediaPlaylist{Entries: hlsformat.ClipLiveWindow(recent), RenditionIndex: renditionIndex, Kind: hlsformat.LivePlaylist}
+		*cached = startPlaylist{newest, viewerhttp.NewText(playlist.Render())}
+	}
+	return cached.text
 }
 
 // writeBody sends body, or the requested ranges of it.

@@ -18,7 +18,7 @@ const PlaylistContentType = "application/vnd.apple.mpegurl"
 const PathwayCount = 2
 
 // StartPathwayID is the primary edge's pathway, except that the steering node serves its lowest
-// rendition. A player then gets its first segment on the connection that is already open.
+// renditions. A player then gets its first segment on the connection that is already open.
 const StartPathwayID = "start"
 
 // BANDWIDTH is the peak bitrate, and hls.js steps up only when it measures 1.43 times that. Apple's authoring specification lets
@@ -44,9 +44,9 @@ type Multivariant struct {
 	Recent []*media.Entry
 	// ReplayOffset is how far behind the live point playback starts; 0 plays live.
 	ReplayOffset time.Duration
-	// HasStartPathway adds StartPathwayID, on which a player with Content Steering begins.
+	// StartRenditionCount, if not 0, adds StartPathwayID, on which a player with Content Steering begins. Steering serves that many renditions of it.
 	// It has no effect if Program has separate tracks, which only edges serve.
-	HasStartPathway bool
+	StartRenditionCount int
 	// IsBlocking makes live playlists offer blocking reload.
 	IsBlocking bool
 }
@@ -55,7 +55,7 @@ type Multivariant struct {
 func (m *Multivariant) Render() []byte {
 	text := []byte(PlaylistHeader + "#EXT-X-INDEPENDENT-SEGMENTS\n" + m.Program.Declarations)
 	text = appendCaptions(text, m.Program.Tracks)
-	hasStartPathway := m.HasStartPathway && !hasSeparateTracks(m.Program.Tracks)
+	hasStartPathway := m.StartRenditionCount > 0 && !hasSeparateTracks(m.Program.Tracks)
 	if m.ReplayOffset > 0 {
 		text = append(text, FormatStartTag(m.ReplayOffset)...)
 	}
@@ -73,7 +73,7 @@ func (m *Multivariant) Render() []byte {
 	// A player without Content Steering takes the variants in order, so this pathway is last.
 	if hasStartPathway {
 		text = m.appendPathway(text, StartPathwayID, func(directory string) string {
-			if directory == "0" {
+			if index, err := strconv.Atoi(directory); err == nil && index < m.StartRenditionCount {
 				return route.formatPlaylistPath(directory)
 			}
 			return route.formatPlaylistURL(primary.HTTPSHost, directory)

@@ -40,7 +40,7 @@ func (c *viewerConnection) reportPath(now time.Time, info *unix.TCPInfo) {
 	path := &c.path
 	path.mutex.Lock()
 	defer path.mutex.Unlock()
-	if path.observer == nil || info.Snd_mss == 0 || info.Bytes_acked < path.acknowledgedLength {
+	if path.observer == nil || info.Snd_mss == 0 || info.Bytes_retrans < path.retransmittedLength {
 		return
 	}
 	if info.Unacked == 0 {
@@ -48,14 +48,16 @@ func (c *viewerConnection) reportPath(now time.Time, info *unix.TCPInfo) {
 	} else if info.Delivered != path.deliveredCount || path.progressTime.IsZero() {
 		path.progressTime = now
 	}
+	// Without the selective acknowledgements, a loss would hide what arrives behind it.
+	acknowledgedLength := max(info.Bytes_acked+uint64(info.Sacked)*uint64(info.Snd_mss), path.acknowledgedLength)
 	packetLength := int(info.Snd_mss) + packetHeaderLength
 	measurement := PathMeasurement{
-		AcknowledgedLength:  int(info.Bytes_acked-path.acknowledgedLength) * packetLength / int(info.Snd_mss),
+		AcknowledgedLength:  int(acknowledgedLength-path.acknowledgedLength) * packetLength / int(info.Snd_mss),
 		RetransmittedLength: int(info.Bytes_retrans-path.retransmittedLength) * packetLength / int(info.Snd_mss),
 		PacketLength:        packetLength, DeliveryRate: 8 * float64(info.Delivery_rate),
 		RTT: time.Duration(info.Rtt) * time.Microsecond, MinRTT: time.Duration(info.Min_rtt) * time.Microsecond,
 	}
 	measurement.IsStalled = info.Unacked > 0 && now.Sub(path.progressTime) > minStallDuration+2*measurement.RTT
-	path.acknowledgedLength, path.retransmittedLength, path.deliveredCount = info.Bytes_acked, info.Bytes_retrans, info.Delivered
+	path.acknowledgedLength, path.retransmittedLength, path.deliveredCount = acknowledgedLength, info.Bytes_retrans, info.Delivered
 	path.observer.ObservePath(measurement)
 }
