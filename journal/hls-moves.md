@@ -28,7 +28,8 @@ The backup edge serves the steering manifest, as before. Three things are new.
 - **The manifest is a long poll.** With a TTL of 2 s a player learns of a move after up to 2 s, for one request in 2 s. Held for 3 s with a TTL
   of 1 s, it learns at once in three cases of four, for one request in 4 s.
 - **The route is in the URL, and the ticket is valid on every edge.** Sealing a new ticket would need new variant URLs, which only
-  `PER-VARIANT-URIS` can give. A viewer can now choose any edge, but admission is the edge's own decision anyway.
+  `PER-VARIANT-URIS` can give. A viewer can now choose any edge, but admission is the edge's own decision anyway. The route has a tag under
+  the ticket's secret, because a viewer could otherwise fill the backup's table of polled edges.
 
 Sending the viewer back to steering with a redirect was not built. It costs a TLS handshake per move, at the moment when a whole region moves.
 

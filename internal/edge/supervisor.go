@@ -30,7 +30,7 @@ func (s *server) superviseWorkers(ctx context.Context) {
 		if now.Sub(sweepTime) >= sweepInterval {
 			sweepTime = now
 			s.catalog.removeExpired()
-			if excess := s.shared.Ledger.GetExcess(); excess > 0 && !estimator.IsOnTrial() {
+			if excess := s.shared.Ledger.GetExcess(); excess > 0 && !estimator.IsProvisional() {
 				s.evictViewers(excess, wire.RefusalFull)
 			}
 		}

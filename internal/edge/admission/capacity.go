@@ -24,12 +24,12 @@ const (
 // How the estimate moves. Lengths are in observations.
 const (
 	// cutFactor puts the estimate below the delivered rate, so that the uplink's queue drains.
-	// retrialFactor deepens a cut that did not end the congestion within trialLength.
-	cutFactor, retrialFactor, trialLength = 0.96, 0.85, 7
+	// repeatedCutFactor deepens a cut that did not end the congestion within settlingLength.
+	cutFactor, repeatedCutFactor, settlingLength = 0.96, 0.85, 7
 	// deepestCut bounds one cut, whatever the viewers report.
 	deepestCut = 0.1
-	// maxTrialCount cuts without effect mean that the signal is not caused by this edge's traffic.
-	maxTrialCount = 3
+	// maxCutCount cuts without effect mean that the signal is not caused by this edge's traffic.
+	maxCutCount = 3
 	// growthAcceleration is added to the growth per observation with each one since the
 	// last cut. The estimate stays near that cut at first, and is 40% above it after 12 s.
 	growthAcceleration = 0.0002
@@ -49,19 +49,19 @@ type Observation struct {
 }
 
 // CapacityEstimator finds an uplink that is narrower than configured. Queueing
-// delay or overflow at most viewers together starts a trial at the delivered
+// delay or overflow at most viewers together causes a provisional cut to the delivered
 // rate. If that does not end the signal, the path has changed, and the cut is undone.
 type CapacityEstimator struct {
 	configured float64
 	// Fractions are rates relative to configured. fraction is the estimate.
-	fraction, fractionBeforeTrial float64
-	// trialDelivered is the delivered fraction that started the latest trial, and previousDelivered that of the last observation.
-	trialDelivered, previousDelivered float64
+	fraction, fractionBeforeCuts float64
+	// cutDelivered is the delivered fraction that caused the latest provisional cut, and previousDelivered that of the last observation.
+	cutDelivered, previousDelivered float64
 	// sentRates holds the latest rates, newest first.
 	sentRates [peakLength]float64
 
 	observationsSinceCut      int
-	trialCount                int
+	provisionalCutCount       int
 	wasCongested, isConfirmed bool
 }
 
@@ -76,9 +76,9 @@ func (e *CapacityEstimator) SetConfigured(configured float64) { e.configured = c
 // GetCapacity returns the lower of the configured and the estimated capacity.
 func (e *CapacityEstimator) GetCapacity() float64 { return e.fraction * e.configured }
 
-// IsOnTrial reports whether the latest cut may still be undone.
-func (e *CapacityEstimator) IsOnTrial() bool {
-	return e.trialCount > 0 && e.trialCount <= maxTrialCount
+// IsProvisional reports whether the latest cut may still be undone.
+func (e *CapacityEstimator) IsProvisional() bool {
+	return e.provisionalCutCount > 0 && e.provisionalCutCount <= maxCutCount
 }
 
 // Update takes the observation of the last interval.
@@ -94,7 +94,7 @@ func (e *CapacityEstimator) Update(observation Observation, interval time.Durati
 	isCongested := isObserved && hasSignal && max(e.sentRates[0], e.sentRates[1]) >= peakFraction*slices.Max(e.sentRates[:])
 	isCutRecent := e.observationsSinceCut <= confirmationLength
 	if isObserved && !hasSignal || !isCutRecent {
-		e.trialCount = 0
+		e.provisionalCutCount = 0
 	}
 	if isCongested && e.wasCongested {
 		e.lowerEstimate((delivered + e.previousDelivered) / 2)
@@ -122,21 +122,21 @@ func (e *CapacityEstimator) raiseEstimate() {
 	e.fraction = min(1, e.fraction*(1+acceleration*float64(e.observationsSinceCut)))
 }
 
-// lowerEstimate starts, deepens or undoes a trial, unless the last step has not had its time.
+// lowerEstimate starts, deepens or undoes a provisional cut, unless the last step has not had its time.
 func (e *CapacityEstimator) lowerEstimate(delivered float64) {
-	if e.trialCount > maxTrialCount || e.trialCount > 0 && e.observationsSinceCut < trialLength {
+	if e.provisionalCutCount > maxCutCount || e.provisionalCutCount > 0 && e.observationsSinceCut < settlingLength {
 		return
 	}
-	e.trialCount++
+	e.provisionalCutCount++
 	delivered = max(min(e.fraction, delivered), e.fraction*deepestCut)
 	switch {
-	case e.trialCount == 1:
-		e.isConfirmed = e.observationsSinceCut <= confirmationLength && max(delivered, e.trialDelivered) < similarRatio*min(delivered, e.trialDelivered)
-		e.fractionBeforeTrial, e.fraction, e.trialDelivered = e.fraction, cutFactor*delivered, delivered
-	case e.trialCount <= maxTrialCount:
-		e.fraction = retrialFactor * delivered
+	case e.provisionalCutCount == 1:
+		e.isConfirmed = e.observationsSinceCut <= confirmationLength && max(delivered, e.cutDelivered) < similarRatio*min(delivered, e.cutDelivered)
+		e.fractionBeforeCuts, e.fraction, e.cutDelivered = e.fraction, cutFactor*delivered, delivered
+	case e.provisionalCutCount <= maxCutCount:
+		e.fraction = repeatedCutFactor * delivered
 	default:
-		e.fraction = e.fractionBeforeTrial
+		e.fraction = e.fractionBeforeCuts
 	}
 	e.observationsSinceCut = 0
 }

@@ -17,8 +17,8 @@ func TestCommonCongestionCutsToTheDeliveredRateUntilItEnds(t *testing.T) {
 	estimator := NewCapacityEstimator(configuredCapacity)
 	feedObservations(estimator, 3, 100, 90, 700e6)
 	feedObservations(estimator, 1, 100, 5, 600e6)
-	if capacity := estimator.GetCapacity(); capacity < 600e6 || capacity >= 700e6 || estimator.IsOnTrial() {
-		t.Errorf("got capacity %v, on trial %t; expected a settled value just under 700e6", capacity, estimator.IsOnTrial())
+	if capacity := estimator.GetCapacity(); capacity < 600e6 || capacity >= 700e6 || estimator.IsProvisional() {
+		t.Errorf("got capacity %v, provisional %t; expected a settled value just under 700e6", capacity, estimator.IsProvisional())
 	}
 	feedObservations(estimator, 75, 100, 5, 600e6)
 	if capacity := estimator.GetCapacity(); capacity != configuredCapacity {
@@ -73,7 +73,7 @@ func TestSignalsThatAreNotTheUplinkLeaveTheCapacity(t *testing.T) {
 		"a minority":                  {10, 100, 50},
 		"too few viewers":             {10, minObservedViewers - 1, minObservedViewers - 1},
 		"one interval":                {1, 100, 100},
-		"delay that no cut can lower": {2 + maxTrialCount*trialLength, 100, 100},
+		"delay that no cut can lower": {2 + maxCutCount*settlingLength, 100, 100},
 	} {
 		estimator := NewCapacityEstimator(configuredCapacity)
 		feedObservations(estimator, test.count, test.viewerCount, test.congestedCount, 300e6)

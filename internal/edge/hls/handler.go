@@ -270,7 +270,7 @@ var (
 	errForbidden   = &statusError{http.StatusForbidden, "invalid_ticket", "the ticket is invalid or has expired"}
 	errNotFound    = &statusError{http.StatusNotFound, "not_found", "no such playlist or segment"}
 	errBadSequence = &statusError{http.StatusBadRequest, "invalid_sequence", "_HLS_msn must be a number at most 2 above the newest sequence number"}
-	errBadQuery    = &statusError{http.StatusBadRequest, "invalid_query", "replay must be a duration, and edge a pathway ID"}
+	errBadQuery    = &statusError{http.StatusBadRequest, "invalid_query", "replay must be a duration such as 10m"}
 	errInterrupt   = &statusError{http.StatusConflict, "interrupt", "change the variant, and drop any request to the previous edge"}
 	errFull        = &statusError{http.StatusTooManyRequests, "full", "the edge is full"}
 	errLeaving     = &statusError{http.StatusTooManyRequests, "leaving", "the edge is draining or behind its peers"}

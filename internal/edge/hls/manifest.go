@@ -51,6 +51,9 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 	if r.route, err = hlsformat.ParseRoute(request.PathValue("ticket"), query); err != nil {
 		return errBadQuery
 	}
+	if r.route.Secret = r.ticket.Secret; !r.route.ReadPrimary(query) {
+		return errForbidden
+	}
 	viewerhttp.SetOwner(request, r.ticket.Subject)
 	pathway, isFirst := query.Get("_HLS_pathway"), r.route.Primary.ID == 0
 	r.backup = r.self

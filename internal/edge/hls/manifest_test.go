@@ -26,6 +26,10 @@ func (e *testEdge) getManifest(ticket, query string) (manifest hlsformat.Manifes
 	return manifest
 }
 
+func getReloadQuery(manifest hlsformat.Manifest) string {
+	return testutil.RequireValue(url.Parse(manifest.ReloadURI)).RawQuery
+}
+
 func formatPathways(ids ...wire.EdgeID) (pathways []string) {
 	for _, id := range ids {
 		pathways = append(pathways, hlsformat.FormatPathwayID(id))
@@ -74,10 +78,10 @@ func TestManifestMovesViewer(t *testing.T) {
 			ticket := primary.issueTicket()
 			primary.getText(ticket, "0/live.m3u8")
 			time.AfterFunc(feedtest.SegmentDuration, func() { primary.sendRequest(ticket, "0/live.m3u8") })
-			reloadURL := testutil.RequireValue(url.Parse(backup.getManifest(ticket, "").ReloadURI))
+			query := getReloadQuery(backup.getManifest(ticket, ""))
 			startTime := time.Now()
 			time.AfterFunc(time.Second, func() { test.startFault(primary, backup) })
-			manifest := backup.getManifest(ticket, reloadURL.RawQuery+"&_HLS_pathway="+hlsformat.FormatPathwayID(primaryID))
+			manifest := backup.getManifest(ticket, query+"&_HLS_pathway="+hlsformat.FormatPathwayID(primaryID))
 			if isInterrupted := strings.HasSuffix(manifest.Priority[0], interruptPathwaySuffix); isInterrupted != slices.Contains(failovers, name) {
 				t.Errorf("%s: priority %v, expected a temporary pathway only for %q", name, manifest.Priority, failovers)
 			} else if isInterrupted {
@@ -111,7 +115,9 @@ func TestViewerWhoseRequestsAreLostIsMoved(t *testing.T) {
 		backup.peer = primary
 		ticket, startTime := primary.issueTicket(), time.Now()
 		primary.getText(ticket, "0/live.m3u8")
-		for backup.getManifest(ticket, "edge=1&_HLS_pathway=1").Priority[0] == hlsformat.FormatPathwayID(primaryID) && time.Since(startTime) < time.Minute {
+		query := getReloadQuery(backup.getManifest(ticket, ""))
+		backup.expectStatus(ticket, hlsformat.SteeringFileName+"?"+strings.Replace(query, "edge=0", "edge=1", 1), http.StatusForbidden)
+		for backup.getManifest(ticket, query).Priority[0] == hlsformat.FormatPathwayID(primaryID) && time.Since(startTime) < time.Minute {
 			time.Sleep(manifestTTL)
 		}
 		if elapsed := time.Since(startTime); elapsed < 3*time.Second || elapsed > 4500*time.Millisecond {
@@ -129,7 +135,7 @@ func TestStartPathwayLastsForOneManifest(t *testing.T) {
 			if manifest.Priority[0] != expected || time.Since(startTime) != time.Duration(index)*manifestHoldDuration {
 				t.Errorf("manifest %+v after %s, expected %s first and a hold only after the first", manifest, time.Since(startTime), expected)
 			}
-			query = testutil.RequireValue(url.Parse(manifest.ReloadURI)).RawQuery
+			query = getReloadQuery(manifest)
 		}
 	})
 }
@@ -142,10 +148,11 @@ func TestPlayerThatIgnoresClonesReachesItsReserve(t *testing.T) {
 		backup.isDraining.Store(true)
 		backup.placement = []wire.Candidate{{ID: 8}, {ID: 9}}
 		ticket := hlsformat.SealTicket(backup.cipher, &auth.Ticket{Channel: testChannel, Candidates: []wire.EdgeID{primaryID, backupID, reserveID}}, time.Now().Add(time.Hour))
-		if actual, expected := backup.getManifest(ticket, "").Priority[1:], formatPathways(8, 9, reserveID, primaryID, backupID); !slices.Equal(actual, expected) {
+		manifest := backup.getManifest(ticket, "")
+		if actual, expected := manifest.Priority[1:], formatPathways(8, 9, reserveID, primaryID, backupID); !slices.Equal(actual, expected) {
 			t.Errorf("priority %v, expected %v", actual, expected)
 		}
-		if actual := backup.getManifest(ticket, "edge=8&_HLS_pathway=7").Priority; actual[0] != hlsformat.FormatPathwayID(reserveID) {
+		if actual := backup.getManifest(ticket, getReloadQuery(manifest)+"&_HLS_pathway=7").Priority; actual[0] != hlsformat.FormatPathwayID(reserveID) {
 			t.Errorf("priority %v, expected the reserve that the player has chosen first", actual)
 		}
 	})

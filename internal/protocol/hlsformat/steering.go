@@ -1,6 +1,9 @@
 package hlsformat
 
 import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
 	"fmt"
 	"net/url"
 	"slices"
@@ -8,6 +11,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
@@ -19,20 +23,36 @@ type Route struct {
 	IsBlocking   bool
 	// Primary is zero until a manifest has named it. HTTPSHost is needed only for an edge that the ticket does not list.
 	Primary wire.Candidate
+	// Secret is the ticket's, which the viewer does not know. It authenticates Primary in the URL.
+	Secret [auth.SecretSize]byte
 }
 
-// ParseRoute reads the query of a steering manifest's or a media playlist's URL.
+// ParseRoute reads all but Primary from the query of a steering manifest's or a media playlist's URL.
 func ParseRoute(ticket string, query url.Values) (route Route, err error) {
-	route.Ticket, route.Primary.HTTPSHost, route.IsBlocking = ticket, query.Get("host"), query.Get("reload") == "blocking"
+	route.Ticket, route.IsBlocking = ticket, query.Get("reload") == "blocking"
 	if text := query.Get("replay"); text != "" {
 		if route.ReplayOffset, err = time.ParseDuration(text); err != nil || route.ReplayOffset < 0 {
 			return Route{}, fmt.Errorf("replay must be a duration such as 10m, got %q", text)
 		}
 	}
-	if text := query.Get("edge"); text != "" {
-		route.Primary.ID, err = ParsePathwayID(text)
+	return route, nil
+}
+
+// ReadPrimary sets r.Primary from the query of a steering manifest's URL, and returns false if no edge has put it there.
+// A viewer could otherwise make the backup poll any number of edges.
+func (r *Route) ReadPrimary(query url.Values) bool {
+	if !query.Has("edge") {
+		return true
 	}
-	return route, err
+	id, err := ParsePathwayID(query.Get("edge"))
+	r.Primary = wire.Candidate{ID: id, HTTPSHost: query.Get("host")}
+	return err == nil && hmac.Equal([]byte(query.Get("tag")), []byte(r.computeTag()))
+}
+
+func (r *Route) computeTag() string {
+	mac := hmac.New(sha256.New, r.Secret[:])
+	mac.Write([]byte("spillway hls route" + FormatPathwayID(r.Primary.ID) + r.Primary.HTTPSHost))
+	return base64.RawURLEncoding.EncodeToString(mac.Sum(nil)[:ticketTagSize])
 }
 
 func (r *Route) formatPlaylistPath(directory string) string {
@@ -65,6 +85,7 @@ func (r *Route) formatManifestURL(hostPort string) string {
 	}
 	if r.Primary.ID != 0 {
 		query.Set("edge", FormatPathwayID(r.Primary.ID))
+		query.Set("tag", r.computeTag())
 	}
 	if r.Primary.HTTPSHost != "" {
 		query.Set("host", r.Primary.HTTPSHost)

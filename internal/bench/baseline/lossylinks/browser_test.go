@@ -153,10 +153,10 @@ func mirrorStream(ctx context.Context, deployment *video.Deployment, directory s
 	writeFile := func(name, content string) {
 		_ = renameio.WriteFile(filepath.Join(directory, name), []byte(content), 0o644)
 	}
-	multivariant := "#EXTM3U\n#EXT-X-INDEPENDENT-SEGMENTS\n"
+	multivariant := []byte("#EXTM3U\n#EXT-X-INDEPENDENT-SEGMENTS\n")
 	for index := range bitrates {
 		variant := regexp.MustCompile(`(#EXT-X-STREAM-INF:.*),STABLE.*\n(.*)`).FindAllStringSubmatch(download(deployment.JoinURL), -1)[index]
-		multivariant += fmt.Sprintf("%s\n%d/live.m3u8\n", variant[1], index)
+		multivariant = fmt.Appendf(multivariant, "%s\n%d/live.m3u8\n", variant[1], index)
 		_ = os.MkdirAll(filepath.Join(directory, strconv.Itoa(index)), 0o755)
 		go func() {
 			for copiedSequence := 0; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
@@ -171,7 +171,7 @@ func mirrorStream(ctx context.Context, deployment *video.Deployment, directory s
 			}
 		}()
 	}
-	writeFile("index.m3u8", multivariant)
+	writeFile("index.m3u8", string(multivariant))
 }
 
 // pageServer leads each browser through joins that alternate between the contenders, and collects their figures.
