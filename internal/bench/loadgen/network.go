@@ -29,8 +29,8 @@ type server struct {
 	region  int
 	address netip.AddrPort
 	isEdge  bool
-	// capacity is the part of an edge's capacity that this generator's viewers may use.
-	capacity float64
+	// capacity is an edge's egress rate, and share the expected part of its viewers that this generator has.
+	capacity, share float64
 
 	// mutex guards queue, which is created by the edge's first packet.
 	mutex sync.Mutex
@@ -44,6 +44,11 @@ func (s *server) lockQueue(capacityFactor float64) {
 	s.mutex.Lock()
 	if s.queue == nil {
 		s.queue = netem.NewEgressQueue(s.capacity)
+	}
+	// A generator sees only its own viewers' packets. Their bursts leave at the edge's full rate, and one viewer can exceed the
+	// generator's share, so that applies only while the uplink is narrowed. The capacity check sums the bytes of all generators.
+	if capacityFactor < 1 {
+		capacityFactor *= s.share
 	}
 	s.queue.SetCapacity(s.capacity * capacityFactor)
 }
@@ -60,11 +65,9 @@ func newNetwork(config *Config) *network {
 		server := &n.servers[index]
 		server.node, server.region, server.address = index, node.Region, config.ViewerAddresses[index]
 		server.isEdge = node.Role == scenario.RoleEdge
-		// Generators that share a region share its edges' capacity in the same proportion,
-		// unless viewers follow their edge.
-		server.capacity = float64(node.Capacity) * cmp.Or(config.RegionShares[node.Region], 1)
+		server.capacity, server.share = float64(node.Capacity), cmp.Or(config.RegionShares[node.Region], 1)
 		if config.Router != nil && config.Router.IsLocal(index) {
-			server.capacity = float64(node.Capacity)
+			server.share = 1
 		}
 		n.serversByAddress[server.address] = server
 		if !server.isEdge {
