@@ -46,3 +46,11 @@ func (d *contentionDetector) addReport(observed *report, share Rate) {
 		d.isContended, d.deadline, d.lost, d.sent = true, observed.now+contentionLifetime, 0, floorLossMemory
 	}
 }
+
+// getUsefulFraction returns the part of a claimed rate that remains after the drops that randomLoss does not include.
+func (d *contentionDetector) getUsefulFraction(randomLoss float64) Rate {
+	if !d.isContended {
+		return 1
+	}
+	return Rate(min((1-float64(d.lost/d.sent))/(1-randomLoss), 1))
+}

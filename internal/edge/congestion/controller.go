@@ -61,9 +61,9 @@ func (c *Controller) GetRate() Rate {
 	return min(linkFraction*c.link.getRate(), c.limit.current)
 }
 
-// GetSustainedRate is like GetRate, but ignores a rate that is lowered only briefly to drain a queue.
+// GetSustainedRate is like GetRate, but ignores a rate that is lowered only briefly to drain a queue, and excludes what a full queue drops.
 func (c *Controller) GetSustainedRate() Rate {
-	return min(linkFraction*c.link.getRate(), max(c.limit.current, c.limit.mean))
+	return min(linkFraction*c.link.getRate(), max(c.limit.current, c.limit.mean)) * c.contention.getUsefulFraction(c.GetLoss())
 }
 
 // GetLinkRate returns the rate at which the bottleneck passes a burst.

@@ -13,8 +13,6 @@ const (
 	minSessionCount = 8
 	// The lowest and the highest 1/outlierDivisor of the sessions are outliers, which count as the nearest other value.
 	outlierDivisor = 8
-	// deviationFactor restores the standard deviation that this takes from a normal distribution.
-	deviationFactor = 1.25
 )
 
 // pathSample is the latest estimate of one session.
@@ -91,5 +89,5 @@ func (s *pathSamples) fitDistribution(getValue func(*pathSample) float32) distri
 		sum, squareSum = sum+excess, squareSum+excess*excess
 	}
 	count := float64(len(values))
-	return distribution{mean: low + sum/count, deviation: deviationFactor * math.Sqrt(max(squareSum/count-sum*sum/(count*count), 0))}
+	return distribution{mean: low + sum/count, deviation: math.Sqrt(max(squareSum/count-sum*sum/(count*count), 0))}
 }
