@@ -39,6 +39,22 @@ process to the next acknowledgement, with one full-size channel.
 
 Of that, 0.5 s is a deliberate wait for the suspended replica. If it does run, its answer protects even against the loss of both other disks.
 
+## Does each rule matter?
+
+Each row removes one rule, and runs the package's tests with 150 seeds.
+
+| Rule removed | Failing seeds | Failing scripted tests |
+|---|---|---|
+| Logs are compared by lineage | 67 | 4 |
+| The lineage includes each leader | 0 | 1 |
+| A suspended replica does not count | 0 | 2 |
+| A suspension binds from its append, and a readmission from its commit | 0 | 2 |
+| Both survivors have all files | 0 | 1 |
+| A replica trusts its own suspension only if its log is the more recent | 0 | 0 |
+
+The last rule is enforced twice: a replica that is behind copies its peer's log first, and then finds the readmission. Random faults catch none of the suspension rules in 150 seeds, because
+a violation needs three faults in order. The scripted tests carry that weight.
+
 ## What the simulation found
 
 The first 4,000 seeds had 8,774 suspensions, 1,702 recoveries without the third replica and 2,872 archived disks. Two seeds failed.
@@ -48,3 +64,5 @@ The first 4,000 seeds had 8,774 suspensions, 1,702 recoveries without the third 
   the argument simple and adds one sync to an election. The campaign timeout now doubles once more, so that disks as slow as before still elect a leader.
 - **No progress under a permanent one-way partition.** The test began the partition 30 ms after the last replica had recovered, while a suspension was still in the logs, uncommitted. That is the known
   price of the design, and not a fault of the code. The status now names a replica as suspended from the moment at which it is ignored, and the test waits for the readmission before that phase.
+
+After both changes, 10,000 seeds passed, with 21,891 suspensions, 4,388 recoveries without the third replica and 7,248 archived disks.

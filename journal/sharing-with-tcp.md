@@ -53,3 +53,5 @@ mobile bitrate (6.17 and 6.20 Mbps) did not change.
 Beside BBR in a 30 ms queue the viewer keeps 10%. BBR holds that queue full, and a trace showed the viewer losing about 15% of its
 packets even at 1.5 Mbit/s, so backing off does not reduce its loss. Only ignoring that loss would win the share, and a flow cannot tell
 it from the loss of many viewers that overload one link. We chose the lower rendition; it does not stall.
+
+[Active queue management and BBR](queue-management.md) revisits this miss.
