@@ -53,7 +53,7 @@ Faster and surer leaving made two older weaknesses matter more.
 - **A region's only shield.** The second timeline stream never used another region, so a pause of that shield left an edge without heartbeats for 750 ms, a search and a handshake.
   That is close to the 1.2 s at which it leaves. The second stream now uses another region whenever its own has no second working shield.
 - **Slow fetches.** An edge counts as slow after slow transfers from two shields. A hung shield is one, and the shield that takes over its channels on cold connections can be the other.
-  The first edge to report that was alone, and so lost its viewers. Edges now report a shield that has failed or recovered, and steering blames no edge while most of its peers do.
+  The first edge to report that was alone, and so lost its viewers. Edges now report a shield that has failed or recovered, and steering marks no edge as slow while most of its peers do.
 
 The second is our reading of an earlier run with many channels in which 415 viewers moved. We could not repeat that run: `many-channels.yaml` with a paused or restarted shield moved
 nobody on 088b3df either, twice, on 8 cores. The simulation has the case.

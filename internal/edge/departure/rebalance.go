@@ -13,7 +13,7 @@ import (
 
 // See journal/rebalancing.md for these values.
 const (
-	// An edge starts to hand viewers on once its utilization has exceeded the offer's by overloadMargin for overloadDelay.
+	// An edge starts to request moves once its utilization has exceeded the offer's by overloadMargin for overloadDelay.
 	overloadMargin = 0.05
 	overloadDelay  = loadreport.Interval / 2
 	// moveInterval lets an edge use one offer per report, although every steering node replies.

@@ -3,7 +3,7 @@ package placement
 import "github.com/bolero-sports/spillway/internal/config"
 
 // selectWithBaseline picks an edge by one of the comparison algorithms, which
-// judge load by the last reports alone. It returns nil if no edge can admit a viewer.
+// take the load from the last reports alone. It returns nil if no edge can admit a viewer.
 func (s *selection) selectWithBaseline(algorithm config.Algorithm, epsilon float64) *edge {
 	if algorithm == config.AlgorithmTwoChoices {
 		return s.selectLessUtilized(s.isEligible, func(e *edge) float64 { return e.baseLoad })

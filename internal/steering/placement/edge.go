@@ -115,7 +115,7 @@ func (e *edge) deriveLoad(meanDemand, meanFloor float64) {
 
 // getMaxFreeSlots returns an upper bound on the viewers that the edge can still
 // admit if departureCount leave: it subtracts only this node's own placements. A refusal
-// rests on it, so that a wrong estimate of other nodes' placements never turns a viewer away.
+// rests on it, so that a wrong estimate of other nodes' placements never causes a refusal.
 func (e *edge) getMaxFreeSlots(departureCount float64) float64 {
 	freeSlots := e.freeSlots + departureCount - e.pending.total.count
 	if e.state != EdgeActive {

@@ -86,10 +86,10 @@ func (p *Placer) detectCutOff(now time.Duration) bool {
 	if !p.stream.hasLostStream() || p.progress.isAheadOf(&p.stream) {
 		return false
 	}
-	silentCount, witnessCount := 0, 0
+	silentCount, referenceCount := 0, 0
 	for _, r := range p.remotes {
-		if r.isWitness {
-			witnessCount++
+		if r.isReference {
+			referenceCount++
 			if r.summaryTime < max(p.stream.heartbeatTime+loadreport.OverdueAge, now-originAnswerTimeout) {
 				silentCount++
 			}
@@ -97,7 +97,7 @@ func (p *Placer) detectCutOff(now time.Duration) bool {
 	}
 	for _, e := range p.local.edges {
 		if e.stream.hasLostStream() && !e.isSilent(now, reportTimeout) {
-			return 2*silentCount > witnessCount
+			return 2*silentCount > referenceCount
 		}
 	}
 	return false

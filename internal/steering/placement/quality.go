@@ -37,7 +37,7 @@ const (
 type networkSample struct {
 	loadreport.NetworkQuality
 	time time.Duration
-	// confirmedRTT and confirmedLoss are what the path is judged by.
+	// confirmedRTT and confirmedLoss are the values that comparePaths uses.
 	confirmedRTT  time.Duration
 	confirmedLoss float64
 }
@@ -152,7 +152,7 @@ func (t *qualityTable) rebuildAvoidances(edges []*edge) {
 	}
 }
 
-// comparePaths judges every path whose network has measurements from at least
+// comparePaths classifies every path whose network has measurements from at least
 // two edges. The reference is the lower quartile, so that it holds when most edges degrade.
 func comparePaths(edges []*edge) map[pathKey]bool {
 	edgesByNetwork := map[uint32][]*edge{}

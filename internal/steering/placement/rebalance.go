@@ -11,8 +11,8 @@ import (
 
 // See journal/rebalancing.md for these values.
 const (
-	// An edge takes moved viewers below maxReceivingUtilization, where it grants every demand. It hands
-	// viewers on down to reliefUtilization, so that a viewer's move never causes another.
+	// An edge takes moved viewers below maxReceivingUtilization, where it grants every demand. It sheds
+	// viewers down to reliefUtilization, so that a viewer's move never causes another.
 	maxReceivingUtilization = 0.85
 	reliefUtilization       = 0.9
 	// minReceivingSlotFraction of an edge's or a region's slots must be free for a viewer that has another option.

@@ -46,9 +46,9 @@ type Region struct {
 type remoteRegion struct {
 	Region
 	id wire.RegionID
-	// isWitness is set if the region is asked whether the stream continues when this node loses it.
-	isWitness bool
-	pool      *pool
+	// isReference is set if the region is queried whether the stream continues when this node loses it.
+	isReference bool
+	pool        *pool
 	// rtt is 0 until the first summary.
 	rtt         time.Duration
 	summaryTime time.Duration
@@ -89,10 +89,10 @@ func (p *Placer) SetRemoteRegions(regions []Region) {
 	}
 	// Different discovery orders keep all nodes from connecting to one region at once.
 	p.random.Shuffle(len(remotes), func(i, j int) { remotes[i], remotes[j] = remotes[j], remotes[i] })
-	// If no other region is known to have a replica, any few must do.
+	// If no other region is known to have a replica, any few regions are the reference.
 	hasOrigin := slices.ContainsFunc(regions, func(region Region) bool { return region.HasOrigin })
 	for index, r := range remotes {
-		r.isWitness = r.HasOrigin || !hasOrigin && index < minNeighborCount
+		r.isReference = r.HasOrigin || !hasOrigin && index < minNeighborCount
 	}
 	p.remotes = remotes
 	p.sortRemotes()
@@ -133,7 +133,7 @@ func (p *Placer) listDueSummaries(now time.Duration) (requests []SummaryRequest)
 	}
 	p.trackNeighbors(now, fetchIfDue)
 	for _, r := range p.remotes {
-		if r.isWitness && p.isHeartbeatOverdue(now) {
+		if r.isReference && p.isHeartbeatOverdue(now) {
 			fetchIfDue(r, min(busySummaryInterval, now-p.stream.heartbeatTime-loadreport.OverdueAge+1))
 		}
 		if now < p.searchEndTime {
@@ -155,15 +155,15 @@ func (p *Placer) listDueSummaries(now time.Duration) (requests []SummaryRequest)
 // trackNeighbors passes the nearest regions to fetchIfDue, until their room could take the whole local audience.
 func (p *Placer) trackNeighbors(now time.Duration, fetchIfDue func(*remoteRegion, time.Duration)) {
 	isBusy, maxPressure := p.isShortOfCapacity(), p.local.getPressure()/levelingFactor
-	unplacedCount, roomyCount := p.local.viewerCount, 0
+	unplacedCount, targetCount := p.local.viewerCount, 0
 	for index, r := range p.remotes {
 		isAvailable := r.wasAvailableAt(now)
 		isBetter := isAvailable && (r.pool.room >= 1 || r.pool.getPressure() < maxPressure)
-		r.isSpillTarget = isAvailable && (isBusy && isBetter && roomyCount < minNeighborCount || r.pool.usable.pending.count > 0)
+		r.isSpillTarget = isAvailable && (isBusy && isBetter && targetCount < minNeighborCount || r.pool.usable.pending.count > 0)
 		switch {
 		case r.isSpillTarget:
 			fetchIfDue(r, busySummaryInterval)
-		case roomyCount >= minNeighborCount && unplacedCount <= 0, r.rtt == 0 && !isBusy:
+		case targetCount >= minNeighborCount && unplacedCount <= 0, r.rtt == 0 && !isBusy:
 			continue
 		case !isAvailable || len(r.pool.edges) == 0:
 			fetchIfDue(r, busySummaryInterval) // It is starting or has failed, and may return at any time.
@@ -173,7 +173,7 @@ func (p *Placer) trackNeighbors(now time.Duration, fetchIfDue func(*remoteRegion
 			fetchIfDue(r, idleSummaryInterval)
 		}
 		if isBetter {
-			unplacedCount, roomyCount = unplacedCount-max(r.pool.room, 0), roomyCount+1
+			unplacedCount, targetCount = unplacedCount-max(r.pool.room, 0), targetCount+1
 		}
 	}
 }

@@ -51,8 +51,10 @@ func TestSeveralRegionsDoNotHerdOnOneNeighbor(t *testing.T) {
 	}
 	utilizations := listUtilizations(s)
 	t.Logf("utilizations %.2f", utilizations)
-	if utilizations[2] < 0.6 || utilizations[2] > 1 || s.refusalCount > 0 {
-		t.Errorf("got utilizations %.2f and %d refusals; expected the idle region at 0.6 to 1, and none", utilizations, s.refusalCount)
+	// Leveling fills the idle region to four fifths of the others. A herd would take it past them.
+	lowestBusy := min(utilizations[0], utilizations[1], utilizations[3], utilizations[4])
+	if utilizations[2] < 0.85 || utilizations[2] > 0.9*lowestBusy || s.refusalCount > 0 {
+		t.Errorf("got utilizations %.2f and %d refusals; expected the idle region from 0.85 to 0.9 times the others, and none", utilizations, s.refusalCount)
 	}
 }
 

@@ -94,7 +94,7 @@ type simulation struct {
 	requestCount, summaryRequestCount int
 }
 
-// runOnSeeds keeps a test from passing by the luck of one seed.
+// runOnSeeds runs test on several seeds, so that its result does not depend on one.
 func runOnSeeds(t *testing.T, test func(t *testing.T, seed uint64)) {
 	t.Helper()
 	for seed := range uint64(3) {

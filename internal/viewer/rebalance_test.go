@@ -1,0 +1,40 @@
+package viewer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/edge/admission"
+)
+
+// runWithMoveRequests lets every edge ask all of its sessions to rebalance, once a second.
+func (s *simulation) runWithMoveRequests(duration time.Duration) {
+	for range duration / second {
+		for _, edge := range s.edges {
+			edge.shared.Ledger.RequestMoves(1, func(*admission.Session) bool { return true })
+		}
+		s.runFor(second)
+	}
+}
+
+func TestRebalancingMovesAreRareAndCauseNoStall(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		s := newSimulation(t, seed)
+		// A transfer of the highest rendition that this link carries takes most of a segment duration.
+		s.setLink(createLinkClass(1.5e6+3e6*s.random.Float64(), 80*millisecond, 0))
+		s.start()
+		s.runFor(10 * second)
+		s.runWithMoveRequests(100 * second)
+		moves := s.listEvents(EventAttached)[1:]
+		if len(moves) < 2 || s.getTotalStall() != 0 {
+			t.Errorf("seed %d: %d moves and a stall of %v, expected at least 2 and none", seed, len(moves), s.getTotalStall())
+		}
+		for index := 1; index < len(moves); index++ {
+			if interval := moves[index].Time - moves[index-1].Time; interval < rebalanceInterval {
+				t.Errorf("seed %d: moves are %v apart, expected at least %v", seed, interval, rebalanceInterval)
+			}
+		}
+		s.finish()
+	}
+}
