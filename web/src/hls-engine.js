@@ -12,8 +12,12 @@ const MAX_LAG_SEGMENTS = 3;
 const PEAK_LAG_SEGMENTS = 2.6;
 /** A playlist older than this many target durations means that the stream is late. */
 export const LATE_AGE_SEGMENTS = 1.5;
-/** After a join that took this many target durations, the link is too slow to fill a buffer of older segments. */
-const SLOW_JOIN_SEGMENTS = 0.2;
+/** After a first request that took this many target durations, the link is too slow to fill a buffer of older segments. */
+const SLOW_CONNECT_SEGMENTS = 0.2;
+/** The first segment takes about this many times as long as the first request, and the lag grows meanwhile. */
+const FIRST_SEGMENT_FACTOR = 2;
+/** A busy edge changes its limit every few segments, and the viewer need not hear of each change. */
+const LIMIT_NOTICE_INTERVAL_MS = 60_000;
 /** How long hls.js avoids a rendition that an edge refused. */
 const RENDITION_PENALTY_MS = 10_000;
 
@@ -35,6 +39,7 @@ export class HLSEngine {
   /** @type {import("hls.js").Fragment | undefined} */
   #playingFragment;
   #lastSkippedSequence = 0;
+  #nextLimitNoticeTime = 0;
 
   /**
    * @param {Context} context
@@ -61,8 +66,9 @@ export class HLSEngine {
     const hls = (this.hls = attachLibrary(library, { video: context.video, url: placement.url, config, handleFailure }, signal));
     hls.once(library.Events.LEVEL_UPDATED, (_, { details }) => {
       route.targetSeconds = details.targetduration;
-      const isSlow = placement.durationMs > SLOW_JOIN_SEGMENTS * details.targetduration * 1000;
-      hls.targetLatency = isSlow ? this.#getNewestDuration(details) : this.#getTargetLag(details);
+      const connectSeconds = route.connectMs / 1000;
+      const isSlow = connectSeconds > SLOW_CONNECT_SEGMENTS * details.targetduration;
+      hls.targetLatency = isSlow ? this.#getNewestDuration(details) : this.#getTargetLag(details) - FIRST_SEGMENT_FACTOR * connectSeconds;
     });
     hls.on(library.Events.FRAG_CHANGED, (_, { frag }) => (this.#playingFragment = frag));
     hls.on(library.Events.ERROR, (_, { details, frag }) => details === "fragGap" && this.#reportSkip(Number(frag?.sn)));
@@ -105,10 +111,11 @@ export class HLSEngine {
    * @param {number} renditionIndex The highest rendition that the edge grants.
    */
   #limitRendition(renditionIndex) {
-    const { levels, loadLevel, autoLevelCapping } = this.hls;
+    const { levels, loadLevel } = this.hls;
     const refusedIndex = levels.findIndex((level) => Number(level.attrs["STABLE-VARIANT-ID"]) > renditionIndex);
     const levelIndex = refusedIndex < 0 ? -1 : Math.max(refusedIndex - 1, 0);
-    if (levelIndex >= 0 && levelIndex < loadLevel && levelIndex !== autoLevelCapping) {
+    if (levelIndex >= 0 && levelIndex < loadLevel && performance.now() > this.#nextLimitNoticeTime) {
+      this.#nextLimitNoticeTime = performance.now() + LIMIT_NOTICE_INTERVAL_MS;
       this.#context.reportNotice({ kind: "rendition", bitrate: levels[levelIndex].averageBitrate });
     }
     this.hls.autoLevelCapping = levelIndex;

@@ -15,7 +15,6 @@ import { deriveController, waitForRetry } from "./wait.js";
  * @property {string} url The URL of the join.
  * @property {string} playlist The multivariant playlist, reduced to the first edge.
  * @property {Edge[]} edges
- * @property {number} durationMs The duration of the successful request.
  */
 
 /** The timeout of a join doubles up to the maximum, so that a slow link succeeds. */
@@ -99,9 +98,8 @@ export async function joinChannel(context, { replaySeconds, failedPathwayIDs, se
       if (attempt === 0 && failedPathwayIDs.length > 0) {
         url.searchParams.set("exclude", failedPathwayIDs.join(","));
       }
-      const startTime = performance.now();
       const { response, text } = await fetchText(url, Math.min(MIN_TIMEOUT_MS * 2 ** attempt, MAX_TIMEOUT_MS), signal);
-      const placement = { url: url.href, durationMs: performance.now() - startTime, ...splitPlaylist(text) };
+      const placement = { url: url.href, ...splitPlaylist(text) };
       if (response.ok && placement.edges.length > 0) {
         return placement;
       } else if (response.status === 400) {

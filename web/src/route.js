@@ -9,7 +9,7 @@ import { deriveController, waitForRetry } from "./wait.js";
 const SEGMENT_SILENCE_MS = 700;
 /** A blocking playlist reload is silent for one target duration, plus this much variation. */
 const PLAYLIST_SLACK_MS = 400;
-/** A probe needs a new connection, as the join did, so its timeout is twice the join's duration, within this range. */
+/** A probe needs a new connection, so its timeout is twice connectMs, within this range. */
 const MIN_PROBE_TIMEOUT_MS = 1000;
 const MAX_PROBE_TIMEOUT_MS = 2400;
 const SILENCE_CHECK_INTERVAL_MS = 100;
@@ -26,6 +26,8 @@ export class EdgeRoute {
   /** @type {Condition | undefined} */
   condition;
   targetSeconds = 2;
+  /** The duration of the first request to an edge, which includes its handshakes, or 0 before it. */
+  connectMs = 0;
   /** @type {(headers: Headers, url: string) => void} Receives each edge response before its body. */
   handleHeaders = () => {};
   #context;
@@ -40,7 +42,6 @@ export class EdgeRoute {
   /** The number of joins since an edge last delivered a file. */
   #fruitlessJoinCount = 0;
   #retrySeconds = 0;
-  #probeTimeoutMs = MIN_PROBE_TIMEOUT_MS;
   #playlistURL = "";
   /** @type {Set<AbortController>} The requests to the current edge. */
   #requests = new Set();
@@ -78,7 +79,6 @@ export class EdgeRoute {
     };
     const placement = await joinChannel(this.#context, request, this.#signal);
     this.#edges = [...placement.edges];
-    this.#probeTimeoutMs = Math.min(Math.max(2 * placement.durationMs, MIN_PROBE_TIMEOUT_MS), MAX_PROBE_TIMEOUT_MS);
     return placement;
   }
 
@@ -136,7 +136,9 @@ export class EdgeRoute {
     const recordProgress = this.#abortWhenHung(edge, request, silenceLimitMs);
     try {
       progress.recordStart();
+      const startTime = performance.now();
       const response = await fetch(url.replace(BASE_URL_PATTERN, edge.baseURL), { signal: request.signal, cache: "no-store" });
+      this.connectMs ||= performance.now() - startTime;
       recordProgress();
       this.handleHeaders(response.headers, url);
       progress.recordHeaders(Number(response.headers.get("Content-Length")));
@@ -172,7 +174,7 @@ export class EdgeRoute {
       }
       isProbing = true;
       const probe = deriveController(request.signal);
-      setTimeout(() => probe.abort(), this.#probeTimeoutMs);
+      setTimeout(() => probe.abort(), Math.min(Math.max(2 * this.connectMs || Infinity, MIN_PROBE_TIMEOUT_MS), MAX_PROBE_TIMEOUT_MS));
       const probeURL = this.#playlistURL.replace(BASE_URL_PATTERN, edge.baseURL);
       const response = await fetch(probeURL, { method: "HEAD", cache: "no-store", signal: probe.signal }).catch(() => undefined);
       if (progressTime === silenceStartTime && (!response?.ok || response.headers.has("Spillway-Move"))) {

@@ -9,6 +9,7 @@ import (
 	"syscall/js"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/protocol/fec"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/viewer"
 	"github.com/bolero-sports/spillway/internal/viewer/localhls"
@@ -60,6 +61,8 @@ func (h *host) startViewer(now time.Duration, arguments []js.Value) {
 		return
 	}
 	h.viewer.Start(now)
+	// The other worker sends the request, so this overlaps with the round trip.
+	fec.PrepareTables()
 }
 
 func (h *host) handleBatch(_ time.Duration, arguments []js.Value) {
