@@ -123,10 +123,11 @@ function connectControls(player) {
     playButton: () => (video.paused ? resumeVideo() : video.pause()),
     rewindButton: () => player.seekBehindLive(Math.max(0, player.getStatus().behindLiveSeconds ?? 0) + REWIND_SECONDS),
     liveButton: () => {
-      resumeVideo();
-      if (!player.getStatus().isLive) {
+      const { isLive, state } = player.getStatus();
+      if (!isLive || state === "ended") {
         player.returnToLive();
       }
+      resumeVideo();
     },
     muteButton: () => (video.muted = !video.muted),
     fullScreenButton: toggleFullScreen,
