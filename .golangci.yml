@@ -124,7 +124,7 @@ linters:
           deny:
             - {pkg: github.com/bolero-sports/spillway, desc: a transport knows no node}
         decisions:
-          files: ["**/internal/edge/{admission,congestion,delivery}/**", "**/internal/steering/placement/**", "**/internal/viewer/**", "**/internal/protocol/{fec,linkmeter,wire}/**", "!$test"]
+          files: ["**/internal/edge/{admission,congestion,delivery}/**", "**/internal/steering/{firstpart,placement}/**", "**/internal/viewer/**", "**/internal/protocol/{fec,linkmeter,wire}/**", "!$test"]
           list-mode: lax
           allow:
             - github.com/bolero-sports/spillway/internal/config
