@@ -37,7 +37,7 @@ func newChannel(name string, options *Options, reporter *reporter, heldMemory *m
 		name: name, options: options, reporter: reporter, heldMemory: &memoryAccount{budget: heldMemory}, catalog: newCatalog(),
 		assembler: newAssembler(name, options.SegmentDuration, options.RenditionDeadline), endedTracks: make(map[string]time.Time),
 	}
-	c.switcher = &switcher{assembler: c.assembler, catalog: c.catalog, runs: make(map[string][]*run)}
+	c.switcher = &switcher{assembler: c.assembler, catalog: c.catalog, runs: make(map[string][]*run), passedAudio: make(map[string][]span)}
 	reporter.addChannel(name)
 	if err := c.loadState(); err != nil {
 		reporter.reportError(name, fmt.Errorf("restart the encoder, because its saved headers are unreadable: %w", err))

@@ -224,7 +224,7 @@ var timelineCases = map[string]struct {
 			e.putRounds(8)
 			e.putSegment("audio", 8, encodeAudio(e.t, 8000, 2000))
 		},
-		expected: "|2xx |2.1xx 2-- 1.9-- 2xx", expectedError: "no keyframe",
+		expected: "|2xx 2.1xx 2-- 1.9-- 2xx", expectedError: "no keyframe",
 	},
 	"truncated segment": {
 		script: func(e *encoder) {

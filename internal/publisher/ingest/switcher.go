@@ -22,8 +22,8 @@ const (
 // run is consecutive segments of one track from one encoder process. Redundant
 // encoders may use the same file names, so only timestamps tell their uploads apart.
 type run struct {
-	track   string
-	isOnAir bool
+	track           string
+	isOnAir, isLead bool
 	// wasOnAir lets a delayed segment of an encoder that has been replaced still fill its gap.
 	wasOnAir      bool
 	end, duration time.Duration
@@ -37,6 +37,8 @@ type run struct {
 	initSection []byte
 }
 
+type span struct{ start, end time.Duration }
+
 type heldSegment struct {
 	*parsedSegment
 	run *run
@@ -48,6 +50,10 @@ type switcher struct {
 	assembler *assembler
 	catalog   *catalog
 	runs      map[string][]*run
+	// passedAudio holds the times of each track's last uploads from the encoder on air.
+	passedAudio map[string][]span
+	// earlyAudio holds the audio that has passed since the last lead segment. With equal timestamps it can be a backup's.
+	earlyAudio []heldSegment
 	// held is in order of arrival.
 	held []heldSegment
 	// leadTrack and leadTime are the track and arrival of the last segment that kept the channel on air.
@@ -71,16 +77,18 @@ func (s *switcher) addSegment(now time.Time, segment trackSegment) {
 		// Only a repeat of the previous upload is a duplicate: an encoder that restarts on a file repeats its bytes exactly.
 		return
 	}
+	s.dropHeld(func(held heldSegment) bool {
+		return held.arrivalTime.Before(s.leadTime.Add(-s.getTimeout())) || now.Sub(held.arrivalTime) > pendingTimeout
+	})
 	isOnAir := s.belongsOnAir(now, parsed, source)
 	if source == nil {
 		source = s.addRun(now, segment.track)
 	}
 	source.recordSegment(now, parsed)
+	source.isLead = s.isLead(parsed)
 	if !isOnAir {
 		source.isOnAir, source.wasOnAir = false, false
-		s.held = append(slices.DeleteFunc(s.held, func(held heldSegment) bool {
-			return held.arrivalTime.Before(s.leadTime.Add(-s.getTimeout())) || now.Sub(held.arrivalTime) > pendingTimeout
-		}), heldSegment{parsed, source})
+		s.held = append(s.held, heldSegment{parsed, source})
 		return
 	}
 	s.passSegment(now, heldSegment{parsed, source})
@@ -89,6 +97,28 @@ func (s *switcher) addSegment(now time.Time, segment trackSegment) {
 		s.held, source = slices.Delete(s.held, index, index+1), overtaker.run
 		s.passSegment(now, overtaker)
 	}
+}
+
+// dropHeld removes held segments. A standby encoder's are no loss, since the encoder on air has sent the same content.
+func (s *switcher) dropHeld(isDropped func(heldSegment) bool) {
+	s.held = slices.DeleteFunc(s.held, func(held heldSegment) bool {
+		if isDropped(held) && !s.hasRedundantEncoder(held) {
+			s.assembler.recordOmission("segments of %s whose timestamps do not continue the stream", held.track)
+		}
+		return isDropped(held)
+	})
+}
+
+// hasRedundantEncoder reports whether another encoder has sent the segments of a rendition since about when held arrived.
+func (s *switcher) hasRedundantEncoder(held heldSegment) bool {
+	for _, runs := range s.runs {
+		if slices.ContainsFunc(runs, func(r *run) bool {
+			return r.isLead && !r.isOnAir && !r.arrivalTime.Before(held.arrivalTime.Add(-s.getTimeout()))
+		}) {
+			return true
+		}
+	}
+	return false
 }
 
 // matchRun parses segment, and returns the run that it continues or repeats, if any.
@@ -169,13 +199,13 @@ func (s *switcher) belongsOnAir(now time.Time, segment *parsedSegment, source *r
 		return false
 	case source != nil && source.isOnAir, segment.text != nil:
 		return true
+	case !s.isLead(segment):
+		return s.isNewAudio(now, part, source, current)
 	case source == nil && current != nil && part.start >= current.end:
-		// An outage of this track explains a jump up to the elapsed time. After one, ffmpeg sends audio in fragments.
-		return !s.isLead(segment) || part.getEnd()-current.end <= now.Sub(current.arrivalTime)+s.getTimeout()-timeline.targetDuration || timeline.findSlot(part) != nil
+		// An outage of this track explains a jump up to the elapsed time.
+		return part.getEnd()-current.end <= now.Sub(current.arrivalTime)+s.getTimeout()-timeline.targetDuration || timeline.findSlot(part) != nil
 	case source != nil && !source.wasOnAir && current != nil && now.Sub(current.arrivalTime) <= s.getTimeout():
 		return false
-	case !s.isLead(segment):
-		return current == nil && playlist == onAirPlaylist || now.Sub(s.leadTime) <= s.getTimeout() && (current == nil || source != nil) && isNear(timeline.getEnd(), part.getEnd(), 2*s.getTimeout())
 	}
 	// The segment can still be a late one, or the first of a rendition. Only a playlist can declare the former.
 	target := timeline.findSlot(part)
@@ -186,6 +216,31 @@ func (s *switcher) belongsOnAir(now time.Time, segment *parsedSegment, source *r
 	return target != nil && (isListed || target.submission == nil) || current == nil && isListed && timeline.followsLastSlot(part)
 }
 
+// isNewAudio reports whether audio that does not continue the run on air is from the encoder on air. After
+// a pause or an outage, ffmpeg sends fragments of one frame at once, and they arrive in any order.
+func (s *switcher) isNewAudio(now time.Time, part trackPart, source, current *run) bool {
+	lead, silence := part.getEnd()-s.assembler.aligner.getEnd(), now.Sub(s.leadTime)
+	switch {
+	case s.repeatsAudio(part):
+		return false
+	case source == nil && current != nil && isNear(current.end, part.start, min(current.duration, part.duration)) && now.Sub(current.arrivalTime) < part.duration/2:
+		// It has the timestamps of the run on air, but neither its continuity counters nor its cadence.
+		return false
+	case current == nil && s.catalog.findMultivariant(part.track) == s.catalog.findMultivariant(s.leadTrack):
+		return true
+	case source != nil && current != nil && now.Sub(current.arrivalTime) <= s.getTimeout() && s.hasStandby():
+		return false
+	}
+	// Audio can be ahead of the last video by the time since that arrived.
+	return lead > -s.getTimeout() && lead <= silence+s.getTimeout()/2
+}
+
+func (s *switcher) repeatsAudio(part trackPart) bool {
+	return slices.ContainsFunc(s.passedAudio[part.track], func(passed span) bool {
+		return min(passed.end, part.getEnd())-max(passed.start, part.start) > part.duration/2
+	})
+}
+
 // isLead reports whether segment can begin an entry.
 func (s *switcher) isLead(segment *parsedSegment) bool {
 	return segment.part.hasVideo() || segment.text == nil && slices.ContainsFunc(
@@ -194,14 +249,17 @@ func (s *switcher) isLead(segment *parsedSegment) bool {
 
 func (s *switcher) passSegment(now time.Time, segment heldSegment) {
 	// A late segment does not replace the run that has continued without it.
-	if current := s.findRunOnAir(segment.track); current == nil || segment.part.start >= current.end-current.duration && !segment.run.wasOnAir {
+	if current := s.findRunOnAir(segment.track); current == nil || segment.part.start >= current.end-current.duration && (!segment.run.wasOnAir || !segment.run.isLead) {
 		if current != nil {
 			s.runs[segment.track] = slices.DeleteFunc(s.runs[segment.track], func(r *run) bool { return r == current && r != segment.run })
 		}
 		segment.run.isOnAir, segment.run.wasOnAir = true, true
 	}
 	if s.isLead(segment.parsedSegment) {
-		s.leadTrack, s.leadTime = segment.track, segment.arrivalTime
+		s.leadTrack, s.leadTime, s.earlyAudio = segment.track, segment.arrivalTime, nil
+	} else if passed := s.passedAudio[segment.track]; segment.text == nil && (passed != nil || len(s.passedAudio) < maxTrackCount) {
+		s.passedAudio[segment.track] = append(passed[max(0, len(passed)+1-maxListedSegments):], span{segment.part.start, segment.part.getEnd()})
+		s.earlyAudio = append(s.earlyAudio[max(0, len(s.earlyAudio)+1-maxTrackCount):], segment)
 	}
 	s.updateLadder(segment.track)
 	s.assembler.addSegment(now, segment.parsedSegment)
@@ -264,8 +322,14 @@ func (s *switcher) takeOver(now time.Time) {
 		}
 	}
 	s.held, s.leadTrack = nil, ""
+	clear(s.passedAudio)
+	for _, audio := range s.earlyAudio {
+		if s.catalog.findMultivariant(audio.track) == playlist && audio.part.start < candidate.part.getEnd()+s.getTimeout() {
+			held = append(held, audio)
+		}
+	}
 	for _, segment := range held {
-		if segment.text != nil || segment.part.getEnd() > first.part.start+min(first.part.duration/2, minAudioSpan) {
+		if segment.text != nil || segment.part.getEnd() > first.part.start+min(first.part.duration/2, minAudioSpan) && !s.repeatsAudio(segment.part) {
 			s.passSegment(now, segment)
 		}
 	}
@@ -282,12 +346,14 @@ func (s *switcher) countStandbySegments() (count, length int) {
 // hasStandby reports whether another encoder is sending beside the one on air.
 func (s *switcher) hasStandby() bool {
 	return slices.ContainsFunc(s.held, func(held heldSegment) bool {
-		return held.run.creationTime.Before(s.leadTime) && held.run.arrivalTime.After(held.run.creationTime) && held.run.arrivalTime.After(s.leadTime.Add(-s.getTimeout()))
+		return held.run.isLead && held.run.creationTime.Before(s.leadTime) && held.run.arrivalTime.After(held.run.creationTime) && held.run.arrivalTime.After(s.leadTime.Add(-s.getTimeout()))
 	})
 }
 
 // reset lets the next encoder go on air at once.
 func (s *switcher) reset() {
+	s.dropHeld(func(heldSegment) bool { return true })
 	clear(s.runs)
+	clear(s.passedAudio)
 	s.held, s.leadTrack = nil, ""
 }

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -22,6 +23,8 @@ type redundantEncoder struct {
 	firstTimestamp      int
 	framesPerSecond     int
 	sendsEndList        bool
+	// hasSeparateAudio adds audio whose frames hold framesPerSecond. It precedes the video of each segment.
+	hasSeparateAudio bool
 }
 
 // runEncoders returns a letter per entry for the encoder that it is from, with '|' for a discontinuity
@@ -50,7 +53,11 @@ func runEncoders(t *testing.T, duration time.Duration, encoders ...redundantEnco
 		var letters string
 		for _, segment := range submission.Segments {
 			clip := testutil.RequireValue(remux.ParseMPEGTS(segment, 0))
-			letters += string(rune('a' + slices.IndexFunc(encoders, func(e redundantEncoder) bool { return float64(e.framesPerSecond) == clip.GetFrameRate() })))
+			index := slices.IndexFunc(encoders, func(e redundantEncoder) bool { return float64(e.framesPerSecond) == clip.GetFrameRate() })
+			letters += string(rune('a' + index))
+			if own, other := bytes.Count(segment, encoders[index].getAudioFrame()), bytes.Count(segment, encoders[1-index].getAudioFrame()); encoders[index].hasSeparateAudio && (own < 14 || other > 0) {
+				t.Errorf("entry %d has %d audio frames of its encoder and %d of the other, expected about 16 and none", len(timeline), own, other)
+			}
 		}
 		if timeline += letters[:1]; letters[0] != letters[1] || len(letters) != 2 {
 			t.Errorf("entry %d has renditions of the encoders %q", len(timeline), letters)
@@ -59,11 +66,21 @@ func runEncoders(t *testing.T, duration time.Duration, encoders ...redundantEnco
 	return timeline, longestInterval
 }
 
+func (e redundantEncoder) getAudioFrame() []byte { return []byte{0xa5, 0x5a, byte(e.framesPerSecond)} }
+
 func (e redundantEncoder) pushSegments(target *encoder) {
 	time.Sleep(e.startTime)
-	counters := map[string]remux.Counters{"low": {}, "high": {}}
+	counters, audioCounters := map[string]remux.Counters{"low": {}, "high": {}}, remux.Counters{}
 	for index := 0; e.startTime+time.Duration(index+1)*2*time.Second <= e.stopTime; index++ {
 		time.Sleep(2 * time.Second)
+		multivariant := twoVariants
+		if e.hasSeparateAudio {
+			multivariant = strings.ReplaceAll(twoVariants, "BANDWIDTH", `AUDIO="a",BANDWIDTH`) + `#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="a",URI="audio/index.m3u8"`
+			audio := bytes.ReplaceAll(encodeAudio(target.t, 1000*(e.firstTimestamp+2*index), 2000), []byte{1, 2, 3}, e.getAudioFrame())
+			audioCounters.Renumber(audio)
+			target.putFile(fmt.Sprintf("%saudio/%d.ts", e.directory, index), audio)
+			target.putFile(e.directory+"audio/index.m3u8", fmt.Appendf(nil, "#EXTM3U\n#EXTINF:2,\n%d.ts\n", index))
+		}
 		for track, counter := range counters {
 			body := encodeFrames(target.t, (e.firstTimestamp+2*index)*e.framesPerSecond, 2*e.framesPerSecond, time.Second/time.Duration(e.framesPerSecond), 100)
 			counter.Renumber(body)
@@ -75,20 +92,21 @@ func (e redundantEncoder) pushSegments(target *encoder) {
 			target.putFile(e.directory+track+"/index.m3u8", []byte(playlist))
 		}
 		// ffmpeg sends it after the first segments.
-		target.putFile(e.directory+"master.m3u8", []byte(twoVariants))
+		target.putFile(e.directory+"master.m3u8", []byte(multivariant))
 	}
 }
 
 func TestBackupEncoderTakesOver(t *testing.T) {
 	const tenth = 100 * time.Millisecond
-	for _, directory := range []string{"", "backup/"} {
+	for index, directory := range []string{"", "", "backup/", "backup/"} {
+		hasSeparateAudio := index%2 == 1
 		for _, firstTimestamp := range []int{0, 6, 5000} {
 			for _, delay := range []time.Duration{1 * tenth, 9 * tenth, 19 * tenth, 21 * tenth, 43 * tenth, 75 * tenth} {
-				t.Run(fmt.Sprint(directory, " from ", firstTimestamp, " after ", delay), func(t *testing.T) {
+				t.Run(fmt.Sprint(directory, hasSeparateAudio, " from ", firstTimestamp, " after ", delay), func(t *testing.T) {
 					synctest.Test(t, func(t *testing.T) {
 						timeline, longestInterval := runEncoders(t, 40*time.Second,
-							redundantEncoder{stopTime: 20 * time.Second, framesPerSecond: 10},
-							redundantEncoder{directory: directory, startTime: delay, stopTime: 36 * time.Second, firstTimestamp: firstTimestamp, framesPerSecond: 5},
+							redundantEncoder{stopTime: 20 * time.Second, framesPerSecond: 10, hasSeparateAudio: hasSeparateAudio},
+							redundantEncoder{directory: directory, startTime: delay, stopTime: 36 * time.Second, firstTimestamp: firstTimestamp, framesPerSecond: 5, hasSeparateAudio: hasSeparateAudio},
 						)
 						// The backup's first segment after the last one on air overlaps it, so no content is missing.
 						if expected := "|" + strings.Repeat("a", 10) + "|" + strings.Repeat("b", 8); timeline != expected || longestInterval > 3010*time.Millisecond {
