@@ -1,0 +1,28 @@
+# Due time: compute it once, at the origin
+
+## Problem
+
+[Early saves](early-saves.md) made the edge estimate each encoder's cadence. The viewer estimated the live point again, and steering needed the same number
+to send a first part. Three estimators that start from different histories disagree, and a viewer that moves between them jumps.
+
+## Where to compute it
+
+| Option | Verdict |
+|---|---|
+| In the publisher, on its monotonic clock | It cannot see the time from its upload to the commit. Hung disks, which caused most early saves, delay exactly that. |
+| In the replicated state, from the command's wall-clock time | We wrote this down first. The time is taken before the commit, so it has the same blind spot, and a step of any replica's clock would look like lateness. |
+| In the replicated state, from the log's clock | That clock stops while there is no leader, which is when saves are late. |
+| **In each replica's feed window, from the time at which it applies the entry** | Chosen. It is the clock that already gives the saved time, the feed carries both as ages, and the log's format is not involved. |
+
+Replicas can differ by their apply delays, as their saved times already do. A replica that restarts begins with the 16 entries of its window.
+
+## The model
+
+The old rule had six constants, two counters and a flag. The new one is a sliding minimum of "save time minus media time". A minimum follows an early save at once,
+ignores a late one, and tracks clock drift without an allowance. Leaving bursts out of the samples also covers a channel that starts with its history, which had needed the flag.
+
+The origin knows one thing that the edge's rule did not use: a discontinuity. An encoder that restarts 7 s late has no backlog, so its first save sets the new cadence.
+Before, that segment reached viewers with a jump to its end.
+
+We guessed that this would make the rule for two steady late saves unnecessary, and removed it. It had to come back when the edge's own estimator was deleted, because a source
+can also become late for good without a discontinuity, and the sliding minimum alone then costs a second segment.
