@@ -12,7 +12,9 @@ const (
 )
 
 // String returns the name that selections, paths and events use.
-func (k TrackKind) String() string { return [...]string{"audio", "subtitles", "captions"}[k] }
+func (k TrackKind) String() string {
+	return [...]string{"audio", "subtitles", "captions", "unknown"}[min(k, TrackCaptions+1)]
+}
 
 // Track is an audio or text track that a viewer can select, with its segment for one Entry.
 // Kind, Group and Name identify it across entries.

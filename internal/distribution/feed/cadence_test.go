@@ -12,29 +12,29 @@ func TestDueTimeFollowsOnlyPersistentDelay(t *testing.T) {
 	const duration, restartIndex = 2 * time.Second, 2
 	// Each delay is that of a save against the encoder's first cadence, in milliseconds.
 	for name, testCase := range map[string]struct {
-		delays, expectedLateness []time.Duration
+		delays, expectedLateness []int64
 		hasRestart               bool
 	}{
-		"one late save":           {delays: []time.Duration{0, 0, 1500, 0}, expectedLateness: []time.Duration{0, 0, 1500, 0}},
-		"outage and backlog":      {delays: []time.Duration{0, 9000, 7000, 5000, 3000, 1000, 0}, expectedLateness: []time.Duration{0, 9000, 7000, 5000, 3000, 1000, 0}},
-		"encoder gets ahead":      {delays: []time.Duration{0, -1000, -1000, 0}, expectedLateness: []time.Duration{0, 0, 0, 1000}},
-		"history before the live": {delays: []time.Duration{5000, 3000, 1000, -1000, 0, 0}, expectedLateness: []time.Duration{0, 0, 0, 0, 0, 0}},
-		"restart":                 {delays: []time.Duration{0, 0, 7000, 7000}, expectedLateness: []time.Duration{0, 0, 0, 0}, hasRestart: true},
-		"steady delay":            {delays: []time.Duration{0, 7000, 7000, 7000}, expectedLateness: []time.Duration{0, 7000, 0, 0}},
+		"one late save":           {delays: []int64{0, 0, 1500, 0}, expectedLateness: []int64{0, 0, 1500, 0}},
+		"outage and backlog":      {delays: []int64{0, 9000, 7000, 5000, 3000, 1000, 0}, expectedLateness: []int64{0, 9000, 7000, 5000, 3000, 1000, 0}},
+		"encoder gets ahead":      {delays: []int64{0, -1000, -1000, 0}, expectedLateness: []int64{0, 0, 0, 1000}},
+		"history before the live": {delays: []int64{5000, 3000, 1000, -1000, 0, 0}, expectedLateness: []int64{0, 0, 0, 0, 0, 0}},
+		"restart":                 {delays: []int64{0, 0, 7000, 7000}, expectedLateness: []int64{0, 0, 0, 0}, hasRestart: true},
+		"steady delay":            {delays: []int64{0, 7000, 7000, 7000}, expectedLateness: []int64{0, 7000, 0, 0}},
 		"unsteady delay": {
-			delays:           []time.Duration{0, 7000, 7500, 7000, 7500, 7000, 7500, 7000, 7500},
-			expectedLateness: []time.Duration{0, 7000, 7500, 1800, 2300, 1800, 2300, 1800, 500},
+			delays:           []int64{0, 7000, 7500, 7000, 7500, 7000, 7500, 7000, 7500},
+			expectedLateness: []int64{0, 7000, 7500, 1800, 2300, 1800, 2300, 1800, 500},
 		},
 	} {
 		var cadence Cadence
-		var lateness []time.Duration
+		var lateness []int64
 		for index, delay := range testCase.delays {
 			entry := &media.Entry{Start: time.Duration(index) * duration, Duration: duration, TargetDuration: duration}
 			if testCase.hasRestart && index >= restartIndex {
 				entry.Discontinuity = 1
 			}
-			savedTime := time.Hour + entry.Start + delay*time.Millisecond
-			lateness = append(lateness, (savedTime-cadence.AddSave(entry, savedTime))/time.Millisecond)
+			savedTime := time.Hour + entry.Start + time.Duration(delay)*time.Millisecond
+			lateness = append(lateness, (savedTime - cadence.AddSave(entry, savedTime)).Milliseconds())
 		}
 		if !slices.Equal(lateness, testCase.expectedLateness) {
 			t.Errorf("%s: expected saves %d ms after their due times, got %d", name, testCase.expectedLateness, lateness)

@@ -42,7 +42,8 @@ func parseAudioFrame(data []byte) (audioFrame, bool) {
 }
 
 func parseADTSFrame(data []byte) audioFrame {
-	if len(data) < adtsHeaderLength {
+	// MP3 has the same sync word, and a layer other than 0.
+	if len(data) < adtsHeaderLength || data[1]&0x06 != 0 {
 		return audioFrame{}
 	}
 	length := int(data[3]&0x03)<<11 | int(data[4])<<3 | int(data[5])>>5

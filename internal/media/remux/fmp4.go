@@ -35,10 +35,23 @@ func ParseFMP4(initSection, body []byte) (*Clip, error) {
 			}
 		}
 	}
+	if len(tracks) == 1 && tracks[0].kind == kindAudio && removeOffsets(tracks[0]) {
+		return newClip(&Clip{Container: media.ContainerFMP4, tracks: tracks, initSection: initSection, events: copyEvents(body)})
+	}
 	return newClip(&Clip{
 		Container: media.ContainerFMP4, tracks: tracks, initSection: initSection, body: body, events: copyEvents(body),
 		unknownTrackCount: len(extractBoxes(initSection, "moov/trak/tkhd")) - len(tracks),
 	})
+}
+
+// removeOffsets reports whether audio had presentation offsets. Audio is never reordered, but
+// after a pause ffmpeg gives the first sample of some fragments the pause as a negative one.
+func removeOffsets(audio *track) (hadOffset bool) {
+	for index := range audio.samples {
+		hadOffset = hadOffset || audio.samples[index].presentationOffset != 0
+		audio.samples[index].presentationOffset = 0
+	}
+	return hadOffset
 }
 
 func parseInitSection(initSection []byte) ([]*track, error) {

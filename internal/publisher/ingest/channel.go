@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path"
 	"slices"
 	"sync"
@@ -42,6 +43,9 @@ func newChannel(name string, options *Options, reporter *reporter, heldMemory *m
 	if err := c.loadState(); err != nil {
 		reporter.reportError(name, fmt.Errorf("restart the encoder, because its saved headers are unreadable: %w", err))
 	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.submitDue(time.Now())
 	return c
 }
 
@@ -170,7 +174,7 @@ func (c *channel) switchEncoder(now time.Time) {
 // getEndTime returns when the stream ends, if its encoder has said so and none sends another segment.
 func (c *channel) getEndTime() (endTime time.Time, ok bool) {
 	for track, arrivalTime := range c.endedTracks {
-		if c.assembler.activeLadder.hasVariant(track) && arrivalTime.After(endTime) {
+		if active := c.assembler.activeLadder; (active.isEmpty() || active.hasVariant(track)) && arrivalTime.After(endTime) {
 			endTime, ok = arrivalTime, true
 		}
 	}
@@ -243,17 +247,37 @@ func (c *channel) isIdle(silence time.Duration) bool {
 	return len(c.endedTracks) > 0 && !c.switcher.hasStandby() || silence > 2*c.switcher.getTimeout()
 }
 
-// closeChannel submits the segments that still wait, and the end of a stream whose encoder has announced it.
+// closeChannel submits the segments that still wait. An end that the encoder has announced
+// is left to the next process, because the encoder may be restarting together with this one.
 func (c *channel) closeChannel() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.flushSegments()
+	c.isClosed = true
+	if err := c.saveState(); err != nil {
+		c.reporter.reportError(c.name, err)
+	}
+}
+
+// removeChannel submits all that still waits, and deletes the channel's state.
+func (c *channel) removeChannel() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.flushSegments()
+	if endTime, ok := c.getEndTime(); ok {
+		c.endStream(endTime)
+	}
+	c.isClosed = true
+	return os.RemoveAll(c.getStatePath())
+}
+
+func (c *channel) flushSegments() {
 	// A standby encoder's segments repeat those on air.
 	if c.switcher.hasStandby() {
 		c.switcher.held = nil
 	}
-	for deadline, ok := time.Now(), true; ok && !c.isClosed; deadline, ok = c.getDeadline() {
+	for deadline, ok := time.Now(), true; ok && !c.isClosed; deadline, ok = c.getMediaDeadline() {
 		c.submitDue(deadline)
 	}
 	c.heldMemory.setLength(0)
-	c.isClosed = true
 }

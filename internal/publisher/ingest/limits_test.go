@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/testutil"
@@ -87,9 +88,23 @@ func TestChannelLimitCountsActiveChannels(t *testing.T) {
 		t.Errorf("the status has %d channels, expected %d", count, maxChannelCount)
 	}
 	stop()
-	if entryCount, endCount := len(sink.listSubmissions()), sink.countEnds(); entryCount != channelCount || endCount != channelCount {
-		t.Errorf("got %d entries and %d ends, expected %d of each", entryCount, endCount, channelCount)
+	if entryCount, endCount := len(sink.listSubmissions()), sink.countEnds(); entryCount != channelCount || endCount != channelCount-maxChannelCount {
+		t.Errorf("got %d entries and %d ends, expected %d entries and an end for each channel that has yielded", entryCount, endCount, channelCount)
 	}
+}
+
+func TestEndDelayContinuesAfterARestartOfThePublisher(t *testing.T) {
+	options, sink := newTestOptions(t)
+	url, stop := startServer(t, options)
+	for path, body := range map[string]string{"0.ts": string(encodeVideo(t, 0, 2, 2)), "index.m3u8": endedPlaylist} {
+		sendRequest(t, http.MethodPut, url+"/ingest/final/"+path, "Bearer "+testToken, strings.NewReader(body))
+	}
+	if stop(); sink.countEnds() != 0 {
+		t.Fatal("the shutdown has ended the stream")
+	}
+	options.EndDelay, options.SegmentDuration = 0, time.Second/2
+	startServer(t, options)
+	testutil.WaitUntil(t, "the next process ends the stream", func() bool { return sink.countEnds() == 1 })
 }
 
 // The state file is from commit 088b3df. The encoder's next segments need its ladder and its initialization sections.
@@ -115,11 +130,12 @@ func TestWhatIsNotCarriedIsNamedOnce(t *testing.T) {
 	url, stop := startServer(t, options)
 	multivariant := "#EXTM3U\n#EXT-X-SESSION-DATA:DATA-ID=\"title\",VALUE=\"Final\"\n#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH=1,URI=\"trick.m3u8\"\n" +
 		"#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID=\"cc\",NAME=\"English\",INSTREAM-ID=\"CC1\"\n#EXT-X-MEDIA:TYPE=VIDEO,GROUP-ID=\"v\",NAME=\"Goal camera\",URI=\"goal.m3u8\"\n"
+	var variants strings.Builder
 	for index := range media.MaxRenditionCount + 1 {
-		multivariant += fmt.Sprintf("#EXT-X-STREAM-INF:BANDWIDTH=%d00000,VIDEO-RANGE=PQ,CLOSED-CAPTIONS=\"cc\"\n%[1]d.m3u8\n", index+1)
+		fmt.Fprintf(&variants, "#EXT-X-STREAM-INF:BANDWIDTH=%d00000,VIDEO-RANGE=PQ,CLOSED-CAPTIONS=\"cc\"\n%[1]d.m3u8\n", index+1)
 	}
 	files := [][2]string{
-		{"master.m3u8", multivariant}, {"trick.m3u8", "#EXTM3U\n#EXT-X-I-FRAMES-ONLY\n#EXT-X-BYTERANGE:1@0\n0.ts\n"}, {"poster.JPG", "image"},
+		{"master.m3u8", multivariant + variants.String()}, {"trick.m3u8", "#EXTM3U\n#EXT-X-I-FRAMES-ONLY\n#EXT-X-BYTERANGE:1@0\n0.ts\n"}, {"poster.JPG", "image"},
 		{"1.m3u8", "#EXTM3U\n#EXTINF:2,\n0.ts\n"}, {"0.ts", string(encodeVideo(t, 0, 2, 2))},
 	}
 	for _, file := range slices.Concat(files[:3], files) {

@@ -56,6 +56,15 @@ func (r *registry) acquireChannel(name string) (*registeredChannel, error) {
 	return r.channels[name], nil
 }
 
+// resumeEndingChannels lets the streams end whose end delay a shutdown has interrupted.
+func (r *registry) resumeEndingChannels() {
+	for _, name := range listEndingChannels(r.options.StateDirectory) {
+		if resumed, err := r.acquireChannel(name); err == nil {
+			r.releaseChannel(resumed)
+		}
+	}
+}
+
 func (r *registry) releaseChannel(target *registeredChannel) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -74,8 +83,7 @@ func (r *registry) removeIdleChannel() bool {
 	if oldest == nil {
 		return false
 	}
-	oldest.closeChannel()
-	if err := oldest.removeState(); err != nil {
+	if err := oldest.removeChannel(); err != nil {
 		r.reporter.reportError(oldest.name, err)
 	}
 	r.reporter.removeChannel(oldest.name)

@@ -93,6 +93,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	metrics := telemetry.NewRegistry()
 	s := &server{options: options, reporter: newReporter(options.Logger, metrics)}
 	s.channels = newRegistry(&s.options, s.reporter)
+	s.channels.resumeEndingChannels()
 	defer s.channels.closeChannels()
 	httpServer := &http.Server{
 		Handler:           s.newHandler(promhttp.HandlerFor(metrics, promhttp.HandlerOpts{})),
@@ -135,8 +136,12 @@ func (s *server) newHandler(metrics http.Handler) http.Handler {
 					handler(writer, request)
 					return
 				}
-				// Many clients send Basic credentials only after this challenge.
+				// Many clients send Basic credentials only after this challenge. One that waits for it has made no error.
 				writer.Header().Set("WWW-Authenticate", `Basic realm="ingest"`)
+				if request.Header.Get("Authorization") == "" && request.Header.Get("Expect") != "" && request.PathValue("token") == "" {
+					writer.WriteHeader(http.StatusUnauthorized)
+					return
+				}
 				s.refuseRequest(writer, "", http.StatusUnauthorized, fmt.Errorf("request from %s has a missing or wrong token", request.RemoteAddr))
 			})
 		}

@@ -5,12 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/google/renameio/v2"
 
+	"github.com/bolero-sports/spillway/internal/publisher"
 	"github.com/bolero-sports/spillway/internal/system/disk"
 )
 
@@ -23,6 +27,9 @@ type channelState struct {
 	Ladder       []variant         `json:"ladder"`
 	Ladders      map[string]ladder `json:"ladders,omitempty"`
 	InitSections map[string][]byte `json:"init_sections"`
+	// LastEntry and EndedTracks are set only between a shutdown and the next start, so that the stream can still end.
+	LastEntry   *publisher.Submission `json:"last_entry,omitempty"`
+	EndedTracks []string              `json:"ended_tracks,omitempty"`
 	// Checksum covers the other fields. It is nil in a file of the first release.
 	Checksum *uint32 `json:"checksum,omitempty"`
 }
@@ -45,6 +52,9 @@ func (c *channel) saveState() error {
 	for path, file := range c.catalog.initSections {
 		state.InitSections[path] = file.body
 	}
+	if c.isClosed {
+		state.LastEntry, state.EndedTracks = c.assembler.lastHeader, slices.Sorted(maps.Keys(c.endedTracks))
+	}
 	state.Checksum = new(state.computeChecksum())
 	data, err := json.Marshal(state)
 	if err != nil {
@@ -55,8 +65,6 @@ func (c *channel) saveState() error {
 	}
 	return disk.SyncDirectory(c.options.StateDirectory)
 }
-
-func (c *channel) removeState() error { return os.RemoveAll(c.getStatePath()) }
 
 func (c *channel) loadState() error {
 	data, err := os.ReadFile(c.getStatePath())
@@ -85,5 +93,25 @@ func (c *channel) loadState() error {
 	for path, body := range state.InitSections {
 		c.catalog.addInitSection(upload{path: path, body: body})
 	}
-	return nil
+	if state.LastEntry == nil {
+		return nil
+	}
+	c.assembler.lastHeader, c.assembler.nextProgramTime = state.LastEntry, state.LastEntry.ProgramTime.Add(state.LastEntry.Duration)
+	for _, track := range state.EndedTracks {
+		c.endedTracks[track] = time.Now()
+	}
+	return c.saveState()
+}
+
+// listEndingChannels returns the channels whose encoders had announced the end when the previous process stopped.
+func listEndingChannels(directory string) (names []string) {
+	// A file that cannot be read is reported when its channel is next used.
+	files, _ := os.ReadDir(directory)
+	for _, file := range files {
+		var state channelState
+		if data, err := os.ReadFile(filepath.Join(directory, file.Name())); err == nil && json.Unmarshal(data, &state) == nil && len(state.EndedTracks) > 0 {
+			names = append(names, strings.TrimSuffix(file.Name(), ".json"))
+		}
+	}
+	return names
 }

@@ -50,16 +50,16 @@ func runEncoders(t *testing.T, duration time.Duration, encoders ...redundantEnco
 		if submission.Discontinuity {
 			timeline += "|"
 		}
-		var letters string
+		var letters []byte
 		for _, segment := range submission.Segments {
 			clip := testutil.RequireValue(remux.ParseMPEGTS(segment, 0))
 			index := slices.IndexFunc(encoders, func(e redundantEncoder) bool { return float64(e.framesPerSecond) == clip.GetFrameRate() })
-			letters += string(rune('a' + index))
+			letters = append(letters, byte('a'+index))
 			if own, other := bytes.Count(segment, encoders[index].getAudioFrame()), bytes.Count(segment, encoders[1-index].getAudioFrame()); encoders[index].hasSeparateAudio && (own < 14 || other > 0) {
 				t.Errorf("entry %d has %d audio frames of its encoder and %d of the other, expected about 16 and none", len(timeline), own, other)
 			}
 		}
-		if timeline += letters[:1]; letters[0] != letters[1] || len(letters) != 2 {
+		if timeline += string(letters[0]); letters[0] != letters[1] || len(letters) != 2 {
 			t.Errorf("entry %d has renditions of the encoders %q", len(timeline), letters)
 		}
 	}

@@ -1,0 +1,108 @@
+package bundle
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+var video = strings.Repeat("video", 1000)
+
+// newEntry returns an entry whose tracks' segments are their names.
+func newEntry() (*media.Entry, func(int) ([]byte, error)) {
+	entry := &media.Entry{Renditions: []media.Rendition{{AudioGroup: "stereo", Length: len(video)}}, Program: media.Program{Tags: "#EXT-X-CUE-IN\n", Tracks: []media.Track{
+		{Kind: media.TrackAudio, Group: "surround", Name: "Surround", Language: "es", IsDefault: true},
+		{Kind: media.TrackAudio, Group: "stereo", Name: "Castellano", Language: "es-ES"},
+		{Kind: media.TrackAudio, Group: "stereo", Name: "Latino", Language: "es-419"},
+		{Kind: media.TrackAudio, Group: "stereo", Name: "English", Language: "en", IsDefault: true},
+		{Kind: media.TrackSubtitles, Group: "text", Name: "Français & co", Language: "fr", IsDefault: true},
+	}}}
+	segments := []string{video}
+	for index := range entry.Tracks {
+		track := &entry.Tracks[index]
+		track.Length, track.Digest, segments = len(track.Name), media.ComputeDigest([]byte(track.Name)), append(segments, track.Name)
+	}
+	return entry, func(index int) ([]byte, error) { return []byte(segments[index]), nil }
+}
+
+func TestViewerReceivesOnlyTheSelectedTracks(t *testing.T) {
+	entry, getSegment := newEntry()
+	digests := map[media.Digest]Key{}
+	for selection, expected := range map[[2]string][]string{
+		{"", ""}: {"English"}, {"de", "de"}: {"English"}, {"ES", ""}: {"Castellano"}, {"es-419", "FR-ca"}: {"Latino", "Français & co"},
+		{" latino ", "français & co"}: {"Latino", "Français & co"},
+	} {
+		text := FormatSelection(selection[0], selection[1])
+		data, digest, buildErr := Build(entry, 0, text, getSegment)
+		header, segment, err := Split(data)
+		var received []string
+		for _, track := range header.Tracks {
+			if track.Data != nil {
+				received = append(received, string(track.Data))
+			}
+		}
+		if buildErr != nil || err != nil || !slices.Equal(received, expected) || string(segment) != video || header.Tags != entry.Tags || len(header.Tracks) != 4 {
+			t.Errorf("selection %q gives the tracks %q, the header %+v and the errors %v and %v, expected %q", selection, received, header, buildErr, err, expected)
+		}
+		// The digest derives the encryption key, which two different bundles must not share.
+		if key, isKnown := digests[digest]; isKnown && key != NewKey(entry, 0, text) {
+			t.Errorf("selection %q has the digest of another bundle", selection)
+		}
+		digests[digest] = NewKey(entry, 0, text)
+	}
+	if len(digests) != 3 {
+		t.Errorf("got %d digests, expected one for each of 3 sets of tracks", len(digests))
+	}
+}
+
+func TestEntryWithoutTracksOrTagsIsThePlainSegment(t *testing.T) {
+	entry, getSegment := newEntry()
+	entry.Program = media.Program{}
+	if data, _, err := Build(entry, 0, "audio=es", getSegment); err != nil || string(data) != video || NewKey(entry, 0, "audio=es") != (Key{}) {
+		t.Errorf("got %d bytes and the error %v, expected the %d of the segment", len(data), err, len(video))
+	}
+}
+
+func TestPartsYieldTheVideoAsItArrives(t *testing.T) {
+	entry, getSegment := newEntry()
+	data, _, err := Build(entry, 0, "", getSegment)
+	testutil.RequireSuccess(t, err)
+	for _, partLength := range []int{20, len(data) / 4, len(data)} {
+		unpacker := Unpacker{KeepsAudioSeparate: true}
+		var received []byte
+		var tags string
+		for offset := 0; offset < len(data); offset += partLength {
+			end := min(offset+partLength, len(data))
+			part, header, err := unpacker.UnpackPart(Media{Data: data[offset:end], Offset: offset, Length: len(data)})
+			if err != nil || len(part.Data) > 0 && (part.Offset != len(received) || part.Length != len(video)) {
+				t.Fatalf("part at %d is at %d of %d with the error %v, expected %d of %d", offset, part.Offset, part.Length, err, len(received), len(video))
+			}
+			if received, tags = append(received, part.Data...), tags+header.Tags; len(received) != max(0, end-len(data)+len(video)) {
+				t.Fatalf("%d bytes of the bundle yield %d of video", end, len(received))
+			}
+		}
+		segment, _, err := unpacker.UnpackSegment(Media{Data: data, Length: len(data)})
+		if err != nil || string(received) != video || !bytes.Equal(segment.Data, received) || tags != entry.Tags {
+			t.Errorf("parts of %d bytes give %d bytes, the tags %q and the error %v", partLength, len(received), tags, err)
+		}
+	}
+}
+
+func FuzzUnpacker(f *testing.F) {
+	entry, getSegment := newEntry()
+	data, _, _ := Build(entry, 0, "", getSegment)
+	f.Add(data, 100)
+	f.Fuzz(func(t *testing.T, data []byte, cut int) {
+		var unpacker Unpacker
+		cut = min(max(cut, 0), len(data))
+		_, _, _ = unpacker.UnpackPart(Media{Data: data[:cut], Length: len(data)})
+		_, _, _ = unpacker.UnpackPart(Media{Data: data[cut:], Offset: cut, Length: len(data)})
+		if segment, _, err := unpacker.UnpackSegment(Media{Data: data, Length: len(data)}); err == nil && segment.Length != len(segment.Data) {
+			t.Errorf("segment has %d bytes and the length %d", len(segment.Data), segment.Length)
+		}
+	})
+}
