@@ -138,7 +138,7 @@ func (s *session) findTimelyRendition(segment *Segment, highest int, available t
 func (s *session) findEncoding(now time.Duration, segment *Segment, rendition int) (int, *fec.Encoded, error) {
 	encoding, err := s.channel.GetEncoding(segment, rendition)
 	// A lower rendition needs its own fetch, which may be as late, before the reserve is touched.
-	isBufferLow := s.getDeadline(s.sendSequence)-now < s.getReserve(failoverReserve+2*lateThreshold) && !s.isPlaying(s.sendSequence)
+	isBufferLow := s.getSlack(now, s.sendSequence) < s.getReserve(failoverReserve+2*lateThreshold) && !s.isPlaying(s.sendSequence)
 	if encoding != nil || err != nil || !s.isFetchLate(now) || !isBufferLow {
 		return rendition, encoding, err
 	}
