@@ -103,7 +103,7 @@ func (v *Viewer) sendAttach(now time.Duration, candidate int) {
 	defer memory.release()
 	attach := &memory.attach
 	*attach = wire.Attach{
-		Ticket: a.ticket.sealed, Cookie: a.cookies[candidate], IsMove: v.lastEdge != 0,
+		Ticket: a.ticket.sealed, Cookie: a.cookies[candidate], IsMove: v.lastEdge != 0 || v.playhead.isStarted && v.search.wasRefused,
 		Replay: v.playhead.isReplay, SharesAddress: v.config.SharesAddress, PlaysParts: v.config.PlaysParts, MaxBitrate: v.config.MaxBitrate, Tracks: v.config.Tracks,
 		Position: v.getPosition(now), Bitrate: v.playhead.bitrate, Link: v.link,
 	}

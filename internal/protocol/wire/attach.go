@@ -13,7 +13,7 @@ type Attach struct {
 	Ticket []byte
 	// Cookie echoes the edge's Challenge, if it sent one.
 	Cookie []byte
-	// Replay marks a viewer that does not follow the live point, IsMove one that comes
+	// Replay marks a viewer that does not follow the live point, IsMove one that already plays or comes
 	// from another edge, and PlaysParts one that can play the beginning of an incomplete segment.
 	Replay, IsMove, PlaysParts bool
 	// SharesAddress asks for TypeAddressedSymbol, which the edge must copy for each viewer.
