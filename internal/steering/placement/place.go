@@ -185,10 +185,16 @@ func (p *Placer) addCandidates(now time.Duration, pool *pool, request *Request, 
 }
 
 func (p *Placer) selectEdge(s *selection, ringLength int) *edge {
-	if p.settings.Algorithm == config.AlgorithmBoundedRings {
-		return s.selectBounded(ringLength)
+	if p.settings.Algorithm != config.AlgorithmBoundedRings {
+		return s.selectWithBaseline(p.settings.Algorithm, p.settings.Epsilon)
 	}
-	return s.selectWithBaseline(p.settings.Algorithm, p.settings.Epsilon)
+	// A later candidate serves when the first is full. Edges with headroom but few slots fill together.
+	if len(s.chosen) > 0 && !s.pool.hasFreeSlotFraction(scarceSlotFraction) {
+		if e := s.drawByFreeSlots(); e != nil {
+			return e
+		}
+	}
+	return s.selectBounded(ringLength)
 }
 
 // avoidWorsePaths restricts s to the edges with a good path to network, unless

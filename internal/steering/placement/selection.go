@@ -13,6 +13,8 @@ const (
 	utilizationFloor = 0.05
 	// maxDrawCount is the number of O(log n) draws before a linear scan.
 	maxDrawCount = 4
+	// scarceSlotFraction is the fraction of free slots below which they decide all candidates but the first.
+	scarceSlotFraction = 0.25
 )
 
 // computeBound returns the highest utilization at which an edge takes new
@@ -114,6 +116,17 @@ func (s *selection) selectLessUtilized(filter func(*edge) bool, getLoad func(*ed
 		return second
 	}
 	return first
+}
+
+// drawByFreeSlots squares its weights, because the error of an estimate can exceed a few free slots.
+func (s *selection) drawByFreeSlots() *edge {
+	return drawWeighted(s.random, s.order.edges, func(e *edge) float64 {
+		if !s.hasSpareSlots(e) {
+			return 0
+		}
+		freeSlots := max(s.pool.estimateFreeSlots(e), 0)
+		return freeSlots * freeSlots
+	})
 }
 
 func (s *selection) drawByCapacity(filter func(*edge) bool) *edge {

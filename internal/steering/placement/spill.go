@@ -153,7 +153,7 @@ func (c regionChoice) listCandidatePools(first *pool) [wire.MaxCandidateCount]*p
 	}
 	second := cmp.Or(c.drawSpareRegion(first), first)
 	last := c.drawSpareRegion(second)
-	if last == nil && !c.progress.isCutOff {
+	if last == nil && !c.progress.isCutOff && c.local.hasFreeSlotFraction(0) {
 		last = c.local
 	}
 	return [...]*pool{first, second, cmp.Or(last, first)}
