@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -48,6 +49,8 @@ type server struct {
 	// processorMeter and processorEstimator belong to superviseWorkers.
 	processorMeter     processorMeter
 	processorEstimator admission.ProcessorEstimator
+	// withheldSlotCount is the part of the ledger's limit on viewers that load reports leave out.
+	withheldSlotCount atomic.Int64
 	// reportTrigger requests a load report ahead of its interval.
 	reportTrigger chan struct{}
 }

@@ -82,7 +82,7 @@ func (s *server) buildReport() loadreport.Report {
 		Name: s.env.Name, Address: s.sockets.Address, IPv6Address: s.sockets.IPv6Address, HTTPSHost: s.env.GetNode().ViewerAddress,
 		Capacity: max(int64(load.Capacity), 1), Demand: int64(load.Demand), MeanDemand: int64(load.MeanDemand),
 		FloorLoad: int64(load.Floor), FloorCapacity: int64(load.FloorCapacity),
-		ViewerCount: load.ViewerCount, MaxViewers: load.MaxViewers, RenditionViewerCounts: load.RenditionViewerCounts,
+		ViewerCount: load.ViewerCount, MaxViewers: max(load.MaxViewers-int(s.withheldSlotCount.Load()), 1), RenditionViewerCounts: load.RenditionViewerCounts,
 		YieldingSubject: load.YieldingSubject, YieldableCount: load.YieldableCount,
 		ArrivalCount: s.shared.Counters.Arrivals.Load(), DepartureCount: load.DepartureCount,
 		TimelinePosition: timeline.Position, HeartbeatAge: time.Since(timeline.ConfirmedTime), Draining: s.departure.isDraining(),

@@ -53,9 +53,12 @@ func (s *server) updateCapacity(estimator *admission.CapacityEstimator, interval
 	s.processorEstimator.Update(s.processorMeter.takeSample(interval, s.workers, s.shared.Counters.SentBytes.Load()), load.ViewerCount)
 	s.shared.SetUtilization(s.processorEstimator.GetUtilization())
 	if s.shared.Settings.Load().CPUBudget {
-		s.shared.Ledger.SetLimits(s.processorEstimator.LimitLoad(load, capacity, entry.MaxViewers))
+		limits := s.processorEstimator.LimitLoad(load, capacity, entry.MaxViewers)
+		s.shared.Ledger.SetLimits(limits.Capacity, limits.MaxViewers)
+		s.withheldSlotCount.Store(int64(limits.MaxViewers - limits.OfferedViewers))
 	} else {
 		s.shared.Ledger.SetLimits(capacity, entry.MaxViewers)
+		s.withheldSlotCount.Store(0)
 	}
 	s.shared.Ledger.AdvanceTime(interval)
 	s.shared.Pacer.SetCapacity(capacity)

@@ -23,6 +23,8 @@ const (
 
 	// targetUtilization leaves time for joins, and to catch up after a delay.
 	targetUtilization = 0.85
+	// admissionSlack lets the viewers that already have tickets use most of that time.
+	admissionSlack = 1.12
 	// Below minUtilization, wake-ups are too much of the cost for an estimate. The last one then grows by idleGrowth per observation.
 	minUtilization, idleGrowth = 0.5, 1.05
 	// Above busyUtilization the estimate rises by at most busyGrowth per observation. Viewers that are
@@ -91,24 +93,35 @@ func (e *ProcessorEstimator) Update(sample ProcessorSample, viewerCount int) {
 // GetUtilization returns the busy fraction of the latest segment interval.
 func (e *ProcessorEstimator) GetUtilization() float64 { return e.utilization }
 
+// Limits is what an edge may serve.
+type Limits struct {
+	Capacity   float64
+	MaxViewers int
+	// OfferedViewers is the limit that steering is told. It is lower, so that the edge can
+	// admit the viewers that steering has already started, also after its estimate has fallen.
+	OfferedViewers int
+}
+
 // LimitLoad lowers capacity and maxViewers to what the CPU allows at load.
 // The result covers the floors of the present viewers, unless the CPU has stayed saturated.
-func (e *ProcessorEstimator) LimitLoad(load Load, capacity float64, maxViewers int) (float64, int) {
+func (e *ProcessorEstimator) LimitLoad(load Load, capacity float64, maxViewers int) Limits {
 	if e.workCapacity == 0 || load.ViewerCount == 0 {
-		return capacity, maxViewers
+		return Limits{Capacity: capacity, MaxViewers: maxViewers, OfferedViewers: maxViewers}
 	}
 	viewerCount := float64(load.ViewerCount)
 	meanFloor := load.Floor / viewerCount
 	meanReserve := min((load.Demand-load.Floor)/viewerCount, renditionReserve)
 	meanExcess := max(e.meanRate-meanFloor-meanReserve, 0)
 	viewerLimit := e.workCapacity / (viewerWork + meanFloor + meanReserve + (1-trustedSaving)*meanExcess)
-	if viewerLimit > viewerCount {
-		viewerLimit = viewerCount + (viewerLimit-viewerCount)/joinCostFactor
-	}
-	keptCount := viewerCount
+	offeredCount := viewerCount + max(viewerLimit-viewerCount, 0)/joinCostFactor
+	admittedCount := max(admissionSlack*viewerLimit, viewerCount)
 	if e.saturatedDuration >= shedDelay {
-		keptCount *= 1 - shedFraction
+		admittedCount = max(viewerLimit, (1-shedFraction)*viewerCount)
 	}
-	rateLimit := max(e.workCapacity-viewerWork*viewerCount, load.Floor+meanReserve*viewerCount)
-	return min(capacity, rateLimit/grantFraction), int(math.Ceil(min(float64(maxViewers), max(viewerLimit, keptCount))))
+	rateLimit := max(e.workCapacity-viewerWork*viewerCount, load.Floor+max(meanReserve*viewerCount, (admissionSlack-1)*load.Floor))
+	return Limits{
+		Capacity:       min(capacity, rateLimit/grantFraction),
+		MaxViewers:     int(math.Ceil(min(float64(maxViewers), admittedCount))),
+		OfferedViewers: int(math.Ceil(min(float64(maxViewers), admittedCount, offeredCount))),
+	}
 }

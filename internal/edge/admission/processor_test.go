@@ -14,7 +14,8 @@ type modelEdge struct {
 	// A viewer takes viewerCost of the core, and one bit/s takes bitCost.
 	viewerCost, bitCost float64
 	// foreignLoad is the part of the core that viewers do not cause.
-	foreignLoad float64
+	foreignLoad    float64
+	offeredViewers int
 }
 
 const modelCapacity, modelMaxViewers = 1e12, 1_000_000
@@ -24,10 +25,10 @@ func (m *modelEdge) getUtilization() float64 {
 	return m.foreignLoad + m.viewerCost*float64(load.ViewerCount) + m.bitCost*load.Granted
 }
 
-// runFor offers joinCount viewers in each observation interval, and grants each viewer once in ten.
+// runFor sends up to joinCount viewers in each observation interval, within the offered room, and grants each viewer once in ten.
 func (m *modelEdge) runFor(duration time.Duration, joinCount int) {
 	for step := range int(duration / ObservationInterval) {
-		for range joinCount {
+		for range min(joinCount, m.offeredViewers-m.ledger.GetLoad().ViewerCount) {
 			if session := m.ledger.Open(Request{Floor: m.wireRates[0], Demand: m.wireRates[len(m.wireRates)-1]}); session != nil {
 				m.sessions = append(m.sessions, session)
 			}
@@ -42,7 +43,9 @@ func (m *modelEdge) runFor(duration time.Duration, joinCount int) {
 			Interval: ObservationInterval, BusyTime: time.Duration(utilization * float64(ObservationInterval)),
 			SentBytes: load.Granted / max(utilization, 1) / 8 * ObservationInterval.Seconds(),
 		}, load.ViewerCount)
-		m.ledger.SetLimits(m.estimator.LimitLoad(load, modelCapacity, modelMaxViewers))
+		limits := m.estimator.LimitLoad(load, modelCapacity, modelMaxViewers)
+		m.ledger.SetLimits(limits.Capacity, limits.MaxViewers)
+		m.offeredViewers = limits.OfferedViewers
 		if excess := m.ledger.GetExcess(); excess > 0 && step%5 == 0 {
 			m.ledger.Evict(excess, 1)
 		}

@@ -83,7 +83,7 @@ func (e *Engine) admitViewer(now time.Duration, ticket *auth.Ticket, sealer wire
 	if err != nil || e.shared.IsLeaving.Load() {
 		return wire.RefusalUnavailable
 	}
-	if e.backlog.getAge(now) > refusalAge {
+	if e.backlog.age > refusalAge {
 		return wire.RefusalFull
 	}
 	recent := channel.ListRecent()

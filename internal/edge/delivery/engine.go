@@ -77,7 +77,7 @@ func (e *Engine) HandleDatagram(now time.Duration, from netip.AddrPort, datagram
 		err = e.handleFeedback(now, s, from, datagram)
 	case header.Type == wire.TypeFeedback:
 		// A viewer repeats its Close, and reports to an edge that has restarted.
-	case header.Type == wire.TypeAttach && !e.backlog.takeAnswer(now):
+	case header.Type == wire.TypeAttach && !e.backlog.takeAnswer():
 		e.shared.Counters.IgnoredRequests.Add(1)
 	case header.Type == wire.TypeAttach && s != nil:
 		err = e.handleRepeatedAttach(now, s, from, datagram)
@@ -120,7 +120,7 @@ func (e *Engine) Advance(now time.Duration) {
 	e.timers.expireSessions(now, &e.ready)
 	for range maxBurstsPerAdvance {
 		if len(e.ready) == 0 || e.shared.Pacer.GetSendTime() > now {
-			e.backlog.recordEnd()
+			e.backlog.recordEnd(now)
 			return
 		}
 		e.serveSession(now, e.ready[0].session)

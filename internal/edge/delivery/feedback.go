@@ -59,10 +59,10 @@ func (e *Engine) handleFeedback(now time.Duration, s *session, from netip.AddrPo
 	if feedback.HasCorruptPart {
 		e.shared.Counters.CorruptTransfers.Add(1)
 	}
+	e.scheduleSession(now, s)
 	if feedback.Probe {
 		e.answerProbe(now, s)
 	}
-	e.scheduleSession(now, s)
 	return nil
 }
 

@@ -8,14 +8,14 @@ import (
 // An engine is behind while it has due work left after each step, which the budget would let it send.
 // Everything that waiting viewers send then takes time from the media that they wait for. See journal/cpu-headroom.md.
 const (
-	// minBacklogStepCount steps, some thousands of bursts, tell a backlog from a moment without a processor.
-	minBacklogStepCount = 100
+	// maxStepAge is the most that one step adds to a backlog's age, so that a moment without a processor is not one.
+	maxStepAge = 20 * time.Millisecond
 	// From overloadAge an engine limits its answers, and for overloadHold afterwards it asks for fewer probes.
 	overloadAge, overloadHold = 150 * time.Millisecond, 2 * time.Second
 	// overloadedSilence, in segment durations, is the least NextSend meanwhile.
 	overloadedSilence = 1.125
 	// From refusalAge it admits nobody, without waiting for the next measurement of the processor.
-	refusalAge = 500 * time.Millisecond
+	refusalAge = time.Second
 	// An answer costs about as much as a burst. Each step earns answersPerStep of them, up to maxAnswerCount.
 	answersPerStep, maxAnswerCount = maxBurstsPerAdvance / 3, 1024
 	// A timer that is suspensionDelay late means that the process did not run, and so did not hear its viewers.
@@ -24,27 +24,26 @@ const (
 
 // backlog follows how long an engine has been behind. The zero value is an engine that keeps up.
 type backlog struct {
-	startTime, overloadEndTime time.Duration
+	// age is how long the engine had been behind at stepTime, the time of its latest step.
+	age, stepTime   time.Duration
+	overloadEndTime time.Duration
 	// expiryHoldTime is the earliest time at which a silent session ends.
 	expiryHoldTime time.Duration
-	stepCount      int
 	// answerCount is the number of answers that an overloaded engine may still send.
 	answerCount int
 }
 
 // recordStep notes a step that left due work.
 func (b *backlog) recordStep(now time.Duration) {
-	if b.stepCount++; b.stepCount == 1 {
-		b.startTime = now
-	}
+	b.age, b.stepTime = b.age+min(now-b.stepTime, maxStepAge), now
 	b.answerCount = min(b.answerCount+answersPerStep, maxAnswerCount)
-	if b.getAge(now) > overloadAge {
+	if b.age > overloadAge {
 		b.overloadEndTime = now + overloadHold
 	}
 }
 
 // recordEnd notes a step that left none.
-func (b *backlog) recordEnd() { b.stepCount = 0 }
+func (b *backlog) recordEnd(now time.Duration) { b.age, b.stepTime = 0, now }
 
 // observeDelay takes the time by which the earliest timer is overdue at now.
 func (b *backlog) observeDelay(now, delay time.Duration) {
@@ -53,18 +52,11 @@ func (b *backlog) observeDelay(now, delay time.Duration) {
 	}
 }
 
-func (b *backlog) getAge(now time.Duration) time.Duration {
-	if b.stepCount < minBacklogStepCount {
-		return 0
-	}
-	return now - b.startTime
-}
-
 func (b *backlog) isOverloaded(now time.Duration) bool { return now < b.overloadEndTime }
 
 // takeAnswer reports whether a probe or an attach request may be answered.
-func (b *backlog) takeAnswer(now time.Duration) bool {
-	if b.getAge(now) <= overloadAge {
+func (b *backlog) takeAnswer() bool {
+	if b.age <= overloadAge {
 		return true
 	}
 	isAllowed := b.answerCount > 0
@@ -72,10 +64,15 @@ func (b *backlog) takeAnswer(now time.Duration) bool {
 	return isAllowed
 }
 
+// answerProbe shows the viewer that the edge is alive. An overloaded engine does
+// so with the session's due work if there is any, which costs no more than a Status.
 func (e *Engine) answerProbe(now time.Duration, s *session) {
-	if e.backlog.takeAnswer(now) {
+	switch {
+	case e.backlog.isOverloaded(now) && s.readyQueue != nil && e.shared.Pacer.GetSendTime() <= now:
+		e.serveSession(now, s)
+	case e.backlog.takeAnswer():
 		e.sendStatus(now, s)
-	} else {
+	default:
 		e.shared.Counters.IgnoredRequests.Add(1)
 	}
 }

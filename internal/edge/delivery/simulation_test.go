@@ -43,8 +43,12 @@ type simulation struct {
 	verifier  *auth.TokenVerifier
 	token     string
 
-	wakeTime time.Duration
-	message  outputMessage
+	// worker is nil while the edge's processor is infinitely fast.
+	worker *slowWorker
+
+	wakeTime     time.Duration
+	message      outputMessage
+	messageCount int
 	// sentBytes counts the IP bytes that the edge sent to each address.
 	sentBytes map[netip.AddrPort]int
 	// unroutedDatagrams were sent to addresses that no testViewer has.
@@ -118,6 +122,9 @@ func (s *simulation) runUntil(offset time.Duration) {
 
 // advanceEngine runs the engine as a worker does: now, and then at the first tick after its deadline.
 func (s *simulation) advanceEngine() {
+	if s.worker != nil {
+		return
+	}
 	for callCount := 0; s.engine.GetDeadline() <= s.now; callCount++ {
 		if callCount > 10_000 {
 			s.Fatalf("the engine makes no progress at %v", s.now)
@@ -139,6 +146,10 @@ func (s *simulation) advanceEngine() {
 }
 
 func (s *simulation) deliverToEdge(from netip.AddrPort, datagram []byte) {
+	if s.worker != nil {
+		s.worker.queueDatagram(from, datagram)
+		return
+	}
 	s.engine.HandleDatagram(s.now, from, datagram)
 	s.advanceEngine()
 }
@@ -164,6 +175,7 @@ func (s *simulation) Add(destination netip.AddrPort, datagram []byte) {
 }
 
 func (s *simulation) Begin(destination netip.AddrPort, segmentSize int) {
+	s.messageCount++
 	s.flushDatagrams()
 	s.message = outputMessage{destination: destination, segmentSize: segmentSize}
 }

@@ -34,9 +34,8 @@ func (b *benchmark) measureDensity(ctx context.Context) (testbed.Figures, error)
 	if window.VerifiedGbps == 0 {
 		return nil, errNoSegment
 	}
-	figures["playing_viewers"] = window.VerifiedGbps * 1e9 / float64(plan.Channels[0].Renditions[0])
-	figures["refused_viewers"] = float64(window.RefusedViewerCount)
-	addThroughputFigures(figures, window.VerifiedGbps, window.VerifiedGbps / *window.EdgeGbpsPerCore)
+	figures["viewers"] = float64(window.PeakViewerCount)
+	figures["gbps"] = window.VerifiedGbps
 	return figures, nil
 }
 

@@ -1,0 +1,60 @@
+package delivery
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench/netem"
+)
+
+// slowWorker runs the engine in steps, as the edge's worker does, on a processor that takes time.
+type slowWorker struct {
+	*simulation
+	// messageCost is the time to send a message. Receiving a datagram takes a third of it.
+	messageCost  time.Duration
+	pauseEndTime time.Duration
+	socketBuffer []func()
+}
+
+func (w *slowWorker) queueDatagram(from netip.AddrPort, datagram []byte) {
+	const capacity = 1000
+	if len(w.socketBuffer) < capacity {
+		w.socketBuffer = append(w.socketBuffer, func() { w.engine.HandleDatagram(w.now, from, datagram) })
+	}
+}
+
+func (w *slowWorker) runStep() {
+	const maxDatagramsPerStep = 192
+	datagramCount := min(len(w.socketBuffer), maxDatagramsPerStep)
+	w.messageCount = 0
+	for _, handleDatagram := range w.socketBuffer[:datagramCount] {
+		handleDatagram()
+	}
+	w.socketBuffer = w.socketBuffer[datagramCount:]
+	w.engine.Advance(w.now)
+	w.flushDatagrams()
+	cost := w.messageCost * time.Duration(3*w.messageCount+datagramCount) / 3
+	w.scheduleAt(max(w.now+max(cost, time.Millisecond), w.pauseEndTime), w.runStep)
+}
+
+func TestBusyEdgeRecoversFromAPause(t *testing.T) {
+	t.Parallel()
+	runWithSeeds(t, func(t *testing.T, random netem.Random) {
+		const viewerCount = 3000
+		s := newSimulation(t, 1e9, viewerCount, 4e3)
+		s.random = random
+		viewers := s.addViewers(viewerCount, 2*time.Second, newFixedLink(20e6, 0))
+		s.shared.SetUtilization(0.6)
+		s.runUntil(5 * time.Second)
+		// A segment is one message and one report, so the processor is 60% busy.
+		s.worker = &slowWorker{simulation: s, messageCost: 300 * time.Microsecond}
+		s.worker.runStep()
+		requireAtMost(t, "stall ratio before the pause", s.measurePlayback(11*time.Second, viewers...).stallRatio, 0)
+		s.worker.pauseEndTime = s.now + 3*time.Second
+		s.runUntil(24 * time.Second)
+		result := s.measurePlayback(30*time.Second, viewers...)
+		requireAtMost(t, "stall ratio 10 s after the pause", result.stallRatio, 0.001)
+		requireAtLeast(t, "segments in 6 s", result.segmentCount, 3*viewerCount*99/100)
+	}, 1, 2)
+}
