@@ -12,6 +12,10 @@ import { deriveController, waitForRetry } from "./wait.js";
 /** @import { Context, Engine, Notice, Options, State, Status } from "./types.js" */
 
 const TICK_INTERVAL_MS = 100;
+const WORKER_START_MS = 80;
+/** The time for the viewer's download while the picture waits for it, and while HLS plays. */
+const LOAD_TIMEOUT_MS = 4000;
+const BACKGROUND_LOAD_TIMEOUT_MS = 60_000;
 /** From this loss ratio, WebTransport is worth its cost to the edge. See journal/browser-player.md. */
 const LOSSY_RATIO = 0.015;
 /** After WebTransport has failed, the player stays on HLS for this long. */
@@ -34,7 +38,8 @@ export class Player extends EventTarget {
   #lifetime = new AbortController();
   /** Ends the current engine, or the attempt to start one. */
   #playback = deriveController(this.#lifetime.signal);
-  #library = loadLibrary();
+  /** @type {ReturnType<typeof loadLibrary>} */
+  #library;
   /** @type {Engine | undefined} */
   #engine;
   /** @type {EdgeRoute | undefined} */
@@ -80,6 +85,8 @@ export class Player extends EventTarget {
     if (this.#shouldStartWithViewer()) {
       this.#prepared = this.#prepareViewer();
     }
+    // Workers start only while this thread is free, and hls.js is not needed before their first segment.
+    this.#library = this.#prepared ? waitForRetry(WORKER_START_MS, signal).then(loadLibrary, () => undefined) : loadLibrary();
     if (!options.startsIdle) {
       this.start();
     }
@@ -240,7 +247,7 @@ export class Player extends EventTarget {
       const handleFailure = (/** @type {unknown} */ error) => this.#handleFailure(error, controller.signal);
       const cancelSwitch = () => controller.abort();
       previous.signal.addEventListener("abort", cancelSwitch);
-      const joined = session.joinChannel();
+      const joined = session.joinChannel(this.#engine ? BACKGROUND_LOAD_TIMEOUT_MS : LOAD_TIMEOUT_MS);
       joined.catch(() => this.#playback === controller && rememberLink(this.#context.options.channel, false));
       // Without an engine to keep, hls.js is set up during the join.
       const [library] = await Promise.all([this.#library, this.#engine && joined]);

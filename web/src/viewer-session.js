@@ -61,16 +61,20 @@ export class ViewerSession extends EventTarget {
     });
   }
 
-  /** Joins the channel, and resolves with the first segment. Rejects if this browser or network cannot use WebTransport. */
-  async joinChannel() {
+  /**
+   * Joins the channel, and resolves with the first segment. Rejects if this browser or network cannot use WebTransport.
+   * @param {number} loadTimeoutMs The time that the WebAssembly module may still take to load.
+   */
+  async joinChannel(loadTimeoutMs) {
     const { tokens, options } = this.#context;
     const token = await tokens.getToken("udp");
+    const failUnless = (/** @type {() => boolean} */ isDone, /** @type {string} */ message) => () => isDone() || this.#handleEvent({ kind: "failed", message });
+    setTimeout(failUnless(() => this.#isLoaded, "the viewer's download is too slow"), loadTimeoutMs);
     await this.waitUntil(() => this.#isLoaded);
     const { steering, channel, region = "", network = "", maxBitrate = 0 } = options;
     this.#viewerWorker.postMessage({ kind: "start", config: { token, steering, channel, region, network, maxBitrate } });
     const sendToken = async () => this.#viewerWorker.postMessage({ kind: "token", token: await tokens.getToken("udp") });
     tokens.addEventListener("udp", sendToken, { signal: this.#signal });
-    const failUnless = (/** @type {() => boolean} */ isDone, /** @type {string} */ message) => () => isDone() || this.#handleEvent({ kind: "failed", message });
     setTimeout(failUnless(() => this.#isOpen, "no steering node answers over WebTransport"), OPEN_TIMEOUT_MS);
     setTimeout(failUnless(() => this.segments.length > 0, "no edge delivers over WebTransport"), FIRST_SEGMENT_TIMEOUT_MS);
     await this.waitUntil(() => this.segments.length > 0 || this.condition === "refused");
