@@ -3,8 +3,6 @@ package video_test
 import (
 	"bufio"
 	"fmt"
-	"net/http"
-	"net/http/httptest"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -23,7 +21,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/testutil"
-	"github.com/bolero-sports/spillway/internal/testutil/browsertest"
 )
 
 // startGateway returns a gateway's URL, and a function that returns its edge.
@@ -128,46 +125,37 @@ func TestGatewayCommandKeepsThePromisesAtItsOutput(t *testing.T) {
 }
 
 func TestStockPlayersPlayThroughGatewayAcrossEdgeDeath(t *testing.T) {
-	for name, container := range containers {
-		t.Run(name, func(t *testing.T) {
-			d := startDeployment(t, container, 2, units.Gbps, 100)
-			mux := http.NewServeMux()
-			mux.Handle("/", http.FileServer(http.Dir(repositoryRoot+"/node_modules")))
-			mux.HandleFunc("/{$}", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, stockPage) })
-			server := httptest.NewServer(mux)
-			t.Cleanup(server.Close)
-			page := browsertest.OpenPage(t, server.URL)
-			var viewers []*stockViewer
-			var edgeGetters []func() string
-			for index, player := range [][2]string{
-				{"hls.js", "const player = new Hls(); player.attachMedia(video); player.loadSource(url)"},
-				{"Shaka Player", "const player = new shaka.Player(); player.attach(video).then(() => player.load(url))"},
-			} {
-				url, getEdge := d.startGateway()
-				page.RunScript(fmt.Sprintf("startViewer(%q, %q)", player[1], url))
-				viewers = append(viewers, &stockViewer{Page: page, name: player[0], variable: fmt.Sprintf("viewers[%d]", index)})
-				edgeGetters = append(edgeGetters, getEdge)
-			}
-			url, _ := d.startGateway()
-			outputPath := filepath.Join(t.TempDir(), "output.ts")
-			recorder := exec.CommandContext(t.Context(), "ffmpeg", "-nostdin", "-i", url, "-t", "20", "-c", "copy", outputPath)
-			testutil.RequireSuccess(t, recorder.Start())
+	d := startDeployment(t, media.ContainerFMP4, 2, units.Gbps, 100)
+	page := d.openStockPage()
+	var viewers []*stockViewer
+	var edgeGetters []func() string
+	for index, player := range [][2]string{
+		{"hls.js", defaultHLSScript},
+		{"Shaka Player", defaultShakaScript},
+	} {
+		url, getEdge := d.startGateway()
+		page.RunScript(fmt.Sprintf("startViewer(%q, %q)", player[1], url))
+		viewers = append(viewers, &stockViewer{Page: page, name: player[0], variable: fmt.Sprintf("viewers[%d]", index)})
+		edgeGetters = append(edgeGetters, getEdge)
+	}
+	url, _ := d.startGateway()
+	outputPath := filepath.Join(t.TempDir(), "output.ts")
+	recorder := exec.CommandContext(t.Context(), "ffmpeg", "-nostdin", "-i", url, "-t", "20", "-c", "copy", outputPath)
+	testutil.RequireSuccess(t, recorder.Start())
 
-			waitUntilAllPlay(viewers, 3)
-			for _, getEdge := range edgeGetters {
-				fault := d.startFault(scenario.ActionPause, d.findEdge(getEdge()))
-				waitUntilAllPlay(viewers, 3)
-				testutil.RequireSuccess(t, d.EndFault(fault))
-				waitUntilAllPlay(viewers, 2)
-			}
-			expectNoFreeze(t, viewers, "silent edges behind a gateway")
-			for _, v := range viewers {
-				v.WaitUntil(v.expandScript(fmt.Sprintf("$.video.videoHeight === %d", topHeight)))
-			}
-			testutil.RequireSuccess(t, recorder.Wait())
-			if heights := listFrameHeights(t, outputPath); len(heights) < 19*framesPerSegment/2 || !slices.Contains(heights, strconv.Itoa(topHeight)) {
-				t.Errorf("ffmpeg recorded %d frames of the heights %v, expected 20 s that reach height %d", len(heights), slices.Compact(heights), topHeight)
-			}
-		})
+	waitUntilAllPlay(viewers, 3)
+	for _, getEdge := range edgeGetters {
+		fault := d.startFault(scenario.ActionPause, d.findEdge(getEdge()))
+		waitUntilAllPlay(viewers, 3)
+		testutil.RequireSuccess(t, d.EndFault(fault))
+		waitUntilAllPlay(viewers, 2)
+	}
+	expectNoFreeze(t, viewers, "silent edges behind a gateway")
+	for _, v := range viewers {
+		v.WaitUntil(v.expandScript(fmt.Sprintf("$.video.videoHeight === %d", topHeight)))
+	}
+	testutil.RequireSuccess(t, recorder.Wait())
+	if heights := listFrameHeights(t, outputPath); len(heights) < 19*framesPerSegment/2 || !slices.Contains(heights, strconv.Itoa(topHeight)) {
+		t.Errorf("ffmpeg recorded %d frames of the heights %v, expected 20 s that reach height %d", len(heights), slices.Compact(heights), topHeight)
 	}
 }

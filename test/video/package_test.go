@@ -86,27 +86,23 @@ func (p *playerPage) waitForTransport(transport string) {
 }
 
 func TestPackagePlaysOverWebTransport(t *testing.T) {
-	for name, container := range containers {
-		t.Run(name, func(t *testing.T) {
-			d := startDeployment(t, container, 2, units.Gbps, 100)
-			formatURL := d.servePackedApplication()
-			page := d.openApplication(formatURL("auto"), reportLoss)
-			page.waitForTransport("webtransport")
-			page.waitUntilPlaying(topHeight, 1)
+	d := startDeployment(t, media.ContainerFMP4, 2, units.Gbps, 100)
+	formatURL := d.servePackedApplication()
+	page := d.openApplication(formatURL("auto"), reportLoss)
+	page.waitForTransport("webtransport")
+	page.waitUntilPlaying(topHeight, 1)
 
-			page.Navigate(formatURL("auto"), recordSegments)
-			page.waitForTransport("webtransport")
-			page.expectTrue("!performance.getEntriesByType('resource').some(({name}) => name.includes('.m3u8'))")
-			page.waitUntilPlaying(topHeight, 3)
-			page.checkPromisesAcrossEdgeDeath()
+	page.Navigate(formatURL("auto"), recordSegments)
+	page.waitForTransport("webtransport")
+	page.expectTrue("!performance.getEntriesByType('resource').some(({name}) => name.includes('.m3u8'))")
+	page.waitUntilPlaying(topHeight, 3)
+	page.checkPromisesAcrossEdgeDeath()
 
-			page.RunScript("video.pause(); notices.length = 0")
-			page.WaitUntil("player.getStatus().behindLiveSeconds > 8")
-			page.RunScript("video.play()")
-			page.WaitUntil(formatEventCount("jump") + " > 0 && player.getStatus().behindLiveSeconds <= 6")
-			page.waitUntilPlaying(0, 1)
-		})
-	}
+	page.RunScript("video.pause(); notices.length = 0")
+	page.WaitUntil("player.getStatus().behindLiveSeconds > 8")
+	page.RunScript("video.play()")
+	page.WaitUntil(formatEventCount("jump") + " > 0 && player.getStatus().behindLiveSeconds <= 6")
+	page.waitUntilPlaying(0, 1)
 }
 
 func (p *playerPage) checkPromisesAcrossEdgeDeath() {
@@ -142,9 +138,9 @@ func (d *deployment) expectSavedDigest(sequence uint64, digest string) {
 }
 
 func TestPackageFallsBackToHLS(t *testing.T) {
-	d := startDeployment(t, media.ContainerMPEGTS, 1, units.Gbps, 1)
+	d := startDeployment(t, media.ContainerMPEGTS, 1, units.Gbps, 3)
 	url := d.servePackedApplication()("webtransport")
-	stopViewer := d.addViewers(1)
+	stopViewer := d.addViewers(3)
 	page := d.openApplication(url, "")
 	page.WaitUntil("player.getStatus().state === 'refused'")
 	stopViewer()

@@ -64,20 +64,30 @@ type stockViewer struct {
 	isRecommended  bool
 }
 
-// openStockViewers starts hls.js and Shaka Player, each with its default settings and with the lines from the manual.
-func (d *deployment) openStockViewers() (viewers []*stockViewer) {
-	manual := testutil.RequireValue(os.ReadFile(repositoryRoot + "/docs/guides/hls.md"))
-	blocks := regexp.MustCompile("(?s)```js\n(.*?)```").FindAllSubmatch(manual, -1)
+// These start a player with its default settings.
+const (
+	defaultHLSScript   = "const player = new Hls(); player.attachMedia(video); player.loadSource(url)"
+	defaultShakaScript = "const player = new shaka.Player(); player.attach(video).then(() => player.load(url))"
+)
+
+func (d *deployment) openStockPage() *browsertest.Page {
 	mux := http.NewServeMux()
 	mux.Handle("/", http.FileServer(http.Dir(repositoryRoot+"/node_modules")))
 	mux.HandleFunc("/{$}", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, stockPage) })
 	server := httptest.NewServer(mux)
 	d.t.Cleanup(server.Close)
-	page := browsertest.OpenPage(d.t, server.URL)
+	return browsertest.OpenPage(d.t, server.URL)
+}
+
+// openStockViewers starts hls.js and Shaka Player, each with its default settings and with the lines from the manual.
+func (d *deployment) openStockViewers() (viewers []*stockViewer) {
+	manual := testutil.RequireValue(os.ReadFile(repositoryRoot + "/docs/guides/hls.md"))
+	blocks := regexp.MustCompile("(?s)```js\n(.*?)```").FindAllSubmatch(manual, -1)
+	page := d.openStockPage()
 	for index, player := range []struct{ name, code string }{
-		{"hls.js, default", "const player = new Hls(); player.attachMedia(video); player.loadSource(url)"},
+		{"hls.js, default", defaultHLSScript},
 		{"hls.js, recommended", string(blocks[0][1])},
-		{defaultShakaName, "const player = new shaka.Player(); player.attach(video).then(() => player.load(url))"},
+		{defaultShakaName, defaultShakaScript},
 		{"Shaka Player, recommended", string(blocks[1][1])},
 	} {
 		page.RunScript(fmt.Sprintf("startViewer(%q, %q)", player.code, d.JoinURL))
