@@ -87,3 +87,7 @@ So we reversed the decision above not to level overloaded regions. It holds for 
 
 Leveling has its own trap. In a global surge every old summary looks better than the local region, so all regions spill to each other. An optional spill now needs a summary of at most 2.5 s.
 In a simulated surge of all regions to 105% within 6 s, that lowered the remote viewers from 10% to 7%.
+
+The simulation of this case passed on its three seeds, and had a few refusals on about one in eight others. We took them for the error of estimates in a nearly full fleet, and drew by free slots once
+three quarters were taken. That changed nothing. A trace showed the refusals at under half of the fleet's slots: the other region's spill had filled the three large edges between two reports,
+and as they had the most headroom, they were all three candidates of every ticket. The last candidate is now chosen by free slots alone.

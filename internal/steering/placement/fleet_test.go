@@ -253,8 +253,8 @@ func TestEdgesWithDifferentLimitsFillEvenly(t *testing.T) {
 				t.Errorf("floors take %.2f of %s, expected at most 0.65", fraction, edge.report.Name)
 			}
 		}
-		if addViewers(0.27); s.refusalCount > 0 {
-			t.Errorf("got %d refusals at 92%% of the slots, expected 0", s.refusalCount)
+		if addViewers(0.31); s.refusalCount > 0 {
+			t.Errorf("got %d refusals at 96%% of the slots, expected 0", s.refusalCount)
 		}
 	})
 }

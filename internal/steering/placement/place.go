@@ -188,9 +188,9 @@ func (p *Placer) selectEdge(s *selection, ringLength int) *edge {
 	if p.settings.Algorithm != config.AlgorithmBoundedRings {
 		return s.selectWithBaseline(p.settings.Algorithm, p.settings.Epsilon)
 	}
-	// A later candidate serves when the first is full. Edges with headroom but few slots fill together.
-	if len(s.chosen) > 0 && !s.pool.hasFreeSlotFraction(scarceSlotFraction) {
-		if e := s.drawByFreeSlots(); e != nil {
+	// The last candidate serves when the others are full. Edges with headroom but few slots fill together.
+	if len(s.chosen) == wire.MaxCandidateCount-1 {
+		if e := s.selectMostFreeSlots(); e != nil {
 			return e
 		}
 	}

@@ -13,8 +13,6 @@ const (
 	utilizationFloor = 0.05
 	// maxDrawCount is the number of O(log n) draws before a linear scan.
 	maxDrawCount = 4
-	// scarceSlotFraction is the fraction of free slots below which they decide all candidates but the first.
-	scarceSlotFraction = 0.25
 )
 
 // computeBound returns the highest utilization at which an edge takes new
@@ -118,15 +116,15 @@ func (s *selection) selectLessUtilized(filter func(*edge) bool, getLoad func(*ed
 	return first
 }
 
-// drawByFreeSlots squares its weights, because the error of an estimate can exceed a few free slots.
-func (s *selection) drawByFreeSlots() *edge {
-	return drawWeighted(s.random, s.order.edges, func(e *edge) float64 {
-		if !s.hasSpareSlots(e) {
-			return 0
+// selectMostFreeSlots returns the edge with the most free slots among maxDrawCount uniform draws, or nil if none has spare slots.
+func (s *selection) selectMostFreeSlots() (best *edge) {
+	for range maxDrawCount {
+		e := s.order.edges[s.random.IntN(len(s.order.edges))]
+		if s.hasSpareSlots(e) && (best == nil || s.pool.estimateFreeSlots(e) > s.pool.estimateFreeSlots(best)) {
+			best = e
 		}
-		freeSlots := max(s.pool.estimateFreeSlots(e), 0)
-		return freeSlots * freeSlots
-	})
+	}
+	return best
 }
 
 func (s *selection) drawByCapacity(filter func(*edge) bool) *edge {
