@@ -146,11 +146,7 @@ func (m *Meter) observeLog(arrivals *wire.Arrivals, newCount int) {
 		measurement.ReceivedCount++
 		advance := int(int16(run.FirstPacket + uint16(offset) - measurement.HighestPacket))
 		if step := advance - highestAdvance; reorderDistance == 0 && step > 0 && step <= offset {
-			totals := &measurement.Adjacent
-			if step > 1 {
-				totals = &measurement.Separated
-			}
-			totals.addPair(step, arrival.Time-highestTime)
+			measurement.addPair(step, arrival.Time-highestTime)
 		}
 		if advance > highestAdvance {
 			highestTime = arrival.Time
@@ -169,6 +165,15 @@ func (m *Meter) observeLog(arrivals *wire.Arrivals, newCount int) {
 			m.fits[index].isPartial = true
 		}
 	}
+}
+
+// addPair records two symbols of a burst that arrived in order, interval and step packet numbers apart.
+func (m *Measurement) addPair(step int, interval time.Duration) {
+	totals := &m.Adjacent
+	if step > 1 {
+		totals = &m.Separated
+	}
+	totals.addPair(step, interval)
 }
 
 // enterRun returns the run that awaits arrival, with its fitIndex set, or nil.
@@ -232,7 +237,7 @@ func (f *burstFit) addSymbol(now time.Duration, offset int) {
 	f.sumX += x
 	f.sumXX += x * x
 	f.sumY += y
-	f.sumXY += y * time.Duration(offset) //nolint:durationcheck // offset is a count.
+	f.sumXY += y * time.Duration(offset)
 	// This is the sign of the distance from the burst's middle.
 	f.tailDeficit += int16(min(max(int32(f.PacketCount)-1-2*x, -1), 1))
 }

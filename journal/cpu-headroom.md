@@ -1,0 +1,46 @@
+# CPU time as capacity
+
+## Problem
+
+One core with 36,000 viewers of small segments got a surge to 70,000. Its egress fell from 3 Gbit/s to 20 Mbit/s, and stayed there after the surge. Admission knew only bits and slots.
+Late viewers probed every 60 ms, an answer cost as much as a segment, and a step read 1,024 datagrams for 32 bursts.
+
+## The limit
+
+| Option | Result |
+|---|---|
+| Lower the capacity in bit/s alone | Rejected on paper. With small segments, the lowest rendition has 5% of the bits and saves about a third of the CPU, so the edge would give up its throughput for few viewers. |
+| Limit the viewers alone | Rejected on paper. With full-size segments it refuses viewers for whom lower renditions would make room. |
+| **One cost, bit rate plus a constant per viewer, scaled by the measured utilization** | Both limits follow from it. An error in the constant only slows the convergence. |
+
+In a model whose viewers cost three times the constant, a ramp of 23% per second overshot, and 368 of 2,100 viewers were shed. Raising the constant from 400 to 600 kbit/s left 238.
+Counting on only two thirds of what lower renditions would save left 116. Taking the rate per viewer from the same 2 s as the utilization left none.
+
+## Real runs
+
+`spillway bench peer egress --parts overload` offers one core 210,000 viewers at `media=0.01`, and pauses it for 3 s. One run per row; the first was on 12 busy cores, the others on an idle machine.
+
+| Version | Overloaded throughput, of the peak | Stall ratio before the pause | 10 s after it |
+|---|---|---|---|
+| Target 90%, 192 datagrams per step, a budget for answers, `Overloaded` with polls every second | 0.93 | 0.030 | 0.36 |
+| Target 85%, a limit that rises slowly, no poll or probe before the next segment is due | 0.98 | 0.19 | 0.16 |
+| A third of the room is reported | 0.94 | 0.031 | 0.024 |
+
+In the first row, feedback took 49% of the core after the pause, and the backlog never cleared. From the second row on, the pause's stalls end within 4 s. The stalls that remain there are other viewers:
+steering had sent them a first part, the edge then refused them, and they waited behind 150,000 others. Steering fills the reported room within a second, and a join costs three times a playing viewer.
+Hence the third of the room, and then a limit for admission that is 12% above the reported one.
+
+## Ignoring probes is not enough
+
+We first ignored the probes beyond a budget. In a simulation of a slow worker that is 60% busy, the edge then never recovered from a pause: the stall ratio was 0.26 after 10 s. An ignored probe comes again five times a
+second, which costs more than its answer. Answering them all is no better, because the answers are as many as the segments. An overloaded edge now answers a probe with the viewer's own
+overdue burst. The same simulation then clears its backlog in 8 s.
+
+At 82% that simulation still does not recover in 16 s (stall ratio 0.77). Its processor is 20 times slower than a real one, so a probe waits in the socket for longer than the interval between probes, and it has no
+supervisor that would shed viewers. We did not pursue it.
+
+## Cost per viewer
+
+At 400 kbit/s a segment is 87 symbols: two bursts on a fast link and up to eight on a slow one, plus one to five reports. The roofline for 2.5 messages and two reports is about 30 µs, or
+66,000 viewers on a full core. The edge takes about 48 µs: 31,000 viewers kept its worker 74% busy, with 69% of that in the kernel's send path. For 48,000 viewers at 85% it would need 35 µs.
+Longer bursts on slow links would gain most, and would lengthen their queues beyond 40 ms. We did not try them.
