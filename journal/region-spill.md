@@ -68,7 +68,7 @@ Now an edge that viewers name is probed at once, the last candidate of a failove
 The last rule by itself only raises the grants from 0.93 to 0.95 of the demand.
 
 With `-full-size` the same tests have 40 regions of 60 edges and 220,500 viewers, a fifth of them in the failed region. Three seeds each of a dead and a cut-off region had no refusal,
-at least 0.998 of the demand 2 s after the fault, and all but 7 viewers at home 40 s after its end.
+at least 0.998 of the demand 2 s after the fault, and 99.8% of the viewers at home 40 s after its end.
 
 ## Two limits
 
