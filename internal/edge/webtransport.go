@@ -20,7 +20,7 @@ import (
 const (
 	// browserSessionsPerCore at 8 Mbit/s take about half of a core (journal/browser-player.md). The processor meter
 	// counts that time against the capacity of all viewers, so the limit keeps a few browsers from displacing many.
-	browserSessionsPerCore = 25
+	browserSessionsPerCore = 10
 	// connectionsPerBrowserSession leaves room for browsers that are still joining, or have left without a word.
 	connectionsPerBrowserSession = 4
 	// admittedByteCount is more than an edge sends to a viewer that it has not admitted.

@@ -62,6 +62,7 @@ export class HLSEngine {
       errorPenaltyExpireMs: RENDITION_PENALTY_MS,
       cmcd: { contentId: context.options.channel },
       audioPreference: context.audioTrackName ? { name: context.audioTrackName } : undefined,
+      subtitlePreference: context.subtitleTrackName ? { name: context.subtitleTrackName } : undefined,
     };
     const hls = (this.hls = attachLibrary(library, { video: context.video, url: placement.url, config, handleFailure }, signal));
     hls.once(library.Events.LEVEL_UPDATED, (_, { details }) => {

@@ -192,6 +192,9 @@ export class Player extends EventTarget {
     if (video.readyState > video.HAVE_NOTHING || !video.paused) {
       video.autoplay = !video.paused || video.ended;
     }
+    if (this.#engine instanceof HLSEngine && this.#engine.hls.subtitleTracks.length > 0) {
+      this.#context.subtitleTrackName = Array.from(video.textTracks).find(({ mode }) => mode === "showing")?.label;
+    }
     this.#playback.abort();
     [this.#playback, this.#engine, this.#route, this.#error, this.#position] = [controller, undefined, undefined, undefined, 0];
   }

@@ -55,6 +55,7 @@
  * @property {import("./tokens.js").TokenCache} tokens
  * @property {(notice: Notice) => void} reportNotice
  * @property {(position: number) => void} seekTo Seeks without being taken for the viewer.
+ * @property {string} [subtitleTrackName] The subtitles that the previous engine showed.
  * @property {string} [audioTrackName] The audio track that the application selected.
  */
 
