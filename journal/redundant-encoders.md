@@ -21,13 +21,14 @@ are therefore the same event, and the restart's first segment waits at most 3 s 
 ## What the tests found
 
 `TestBackupEncoderTakesOver` runs 72 combinations of directory, audio layout, timestamp offset and start delay on a fake clock. In each, the longest interval between two entries is 3 s,
-no entry mixes the encoders, and no content is missing. Getting there took four corrections:
+no entry mixes the encoders, and no content is missing. Getting there took five corrections:
 
 | Wrong guess | What happened | Change |
 |---|---|---|
 | A segment that continues the timestamps on air is from that encoder. | A backup whose first segment happened to continue them took over without a discontinuity. | An encoder that has continued its counters three times must keep doing so. |
 | Audio is as orderly as video. | After a pause of 8 s, a real ffmpeg sent fragments of one frame at once. In fMP4 they also had the pause as a negative presentation offset. The next 2 s of audio were held as a backup's: 14.06 of 16 s arrived. | We first blamed the order of arrival, and then a sample's duration; only a dump of the fragments showed the offset, which is now ignored. Audio goes on air if it repeats none that has passed, and is no further ahead of the video than the time since the video arrived. |
 | Any forward jump of audio is an outage. | A backup that was 6 s ahead supplied the sound for the other's picture. | The same rule. |
+| A segment with the bytes of the last one on air is a duplicate. | A backup that read the same file broke its own run, and one rendition stayed a gap after the takeover. Only the test with Shaka Player showed it. | Continuity is checked first. |
 | A takeover can empty the audio queue. | With equal timestamps the backup's audio had already passed, and one entry was silent. | Audio since the last video is offered again. |
 
 The backup's files also overwrite the primary's. A run therefore keeps the initialization section that it began with, and a file whose name has been used waits for its own playlist,

@@ -49,7 +49,7 @@ func newAssembler(channel string, minTargetDuration, renditionDeadline time.Dura
 func (a *assembler) beginEncoder() {
 	a.aligner.isEpochEnded, a.aligner.audioQueue = true, nil
 	a.target.reset()
-	clear(a.textQueues)
+	maps.DeleteFunc(a.textQueues, func(_ string, queue *textQueue) bool { return queue.uploadCredit < 0 })
 }
 
 // addSegment aligns segment.

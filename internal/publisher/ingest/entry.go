@@ -110,7 +110,7 @@ func (a *assembler) resetTracks(first *slot, tracks ladder) {
 	}
 	if first.epoch != a.lastEpoch {
 		for _, queue := range a.textQueues {
-			queue.removeSentCues()
+			queue.restartAt(first)
 		}
 	}
 }
@@ -182,6 +182,7 @@ func (a *assembler) submitEnd() {
 	}
 	a.aligner.discardAudio(func(queuedAudio) bool { return true })
 	a.beginEncoder()
+	clear(a.textQueues)
 }
 
 // encodeRendition puts the segment at index into submission and returns its media, if source has it and it is not submitted yet.

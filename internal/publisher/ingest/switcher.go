@@ -139,7 +139,11 @@ func (s *switcher) matchRun(segment trackSegment) (*parsedSegment, *run, error) 
 				candidate.hasCountersOf(segment.body) && !match.hasCountersOf(segment.body) {
 				match = candidate
 			}
-		} else if candidate.digest == parsed.part.digest && candidate.isOnAir == candidate.wasOnAir && match == nil {
+		}
+	}
+	// A backup that reads the same file repeats the bytes on air, but continues its own run.
+	for _, candidate := range s.runs[segment.track] {
+		if match == nil && candidate.digest == parsed.part.digest && candidate.isOnAir == candidate.wasOnAir {
 			return parsed, candidate, nil
 		}
 	}

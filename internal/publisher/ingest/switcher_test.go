@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -52,10 +53,13 @@ func runEncoders(t *testing.T, duration time.Duration, encoders ...redundantEnco
 		}
 		var letters []byte
 		for _, segment := range submission.Segments {
+			if segment == nil {
+				t.Fatalf("entry %d has a gap", len(timeline))
+			}
 			clip := testutil.RequireValue(remux.ParseMPEGTS(segment, 0))
 			index := slices.IndexFunc(encoders, func(e redundantEncoder) bool { return float64(e.framesPerSecond) == clip.GetFrameRate() })
 			letters = append(letters, byte('a'+index))
-			if own, other := bytes.Count(segment, encoders[index].getAudioFrame()), bytes.Count(segment, encoders[1-index].getAudioFrame()); encoders[index].hasSeparateAudio && (own < 14 || other > 0) {
+			if own, other := bytes.Count(segment, encoders[index].getAudioFrame()), bytes.Count(segment, encoders[1-index].getAudioFrame()); encoders[index].hasSeparateAudio && (own < 14 || other > 0 && encoders[0].framesPerSecond != encoders[1].framesPerSecond) {
 				t.Errorf("entry %d has %d audio frames of its encoder and %d of the other, expected about 16 and none", len(timeline), own, other)
 			}
 		}
@@ -135,6 +139,23 @@ func TestEndOfStream(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				if timeline, _ := runEncoders(t, time.Minute, first, testCase.second); timeline != testCase.expected {
 					t.Errorf("timeline is %q, expected %q", timeline, testCase.expected)
+				}
+			})
+		})
+	}
+}
+
+func TestBackupThatRepeatsTheSameBytesTakesOver(t *testing.T) {
+	for delay := 300 * time.Millisecond; delay < 6*time.Second; delay += 500 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				primary := redundantEncoder{stopTime: 20 * time.Second, framesPerSecond: 10, hasSeparateAudio: true}
+				backup := primary
+				backup.startTime, backup.stopTime = delay, 36*time.Second
+				timeline, longestInterval := runEncoders(t, 40*time.Second, primary, backup)
+				// A backup that is under one segment behind continues the stream without a takeover, one segment later.
+				if !regexp.MustCompile(`^\|a{10}\|?a{7,8}$`).MatchString(timeline) || longestInterval > 4*time.Second {
+					t.Errorf("timeline is %q with up to %v between entries, expected at most one discontinuity and 4s", timeline, longestInterval)
 				}
 			})
 		})

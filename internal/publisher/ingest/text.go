@@ -9,15 +9,20 @@ import (
 	"github.com/bolero-sports/spillway/internal/media/remux"
 )
 
-// maxTextLength bounds the cues that one track holds.
-const maxTextLength = 1 << 20
+const (
+	// maxTextLength bounds the cues that one track holds.
+	maxTextLength   = 1 << 20
+	maxSentCueCount = 32
+)
 
 // textQueue cuts one subtitle track at the slots' boundaries. Cues carry their own
 // times, so one that arrives after its slot has left travels in the next and is still shown in time.
 type textQueue struct {
 	// format is the newest upload without its cues.
-	format      remux.Text
-	cues        []queuedCue
+	format remux.Text
+	cues   []queuedCue
+	// sentCues holds the newest cues that have left the queue.
+	sentCues    []queuedCue
 	arrivalTime time.Time
 	// uploadCredit is the uploads minus the slots since the track last paused. The track is paused if it is negative.
 	uploadCredit int
@@ -38,7 +43,7 @@ func (q *textQueue) addText(now time.Time, text *remux.Text) bool {
 	}
 	for _, cue := range text.Cues {
 		// Each segment that a cue overlaps repeats it.
-		if slices.ContainsFunc(q.cues, func(queued queuedCue) bool { return queued.Cue == cue }) {
+		if q.hasCue(cue) {
 			continue
 		}
 		if length += len(cue.Payload); length > maxTextLength {
@@ -65,11 +70,13 @@ func (q *textQueue) takeSegment(target *slot) (segment []byte, initLength int) {
 	for _, cue := range q.cues {
 		// A cue that is too far ahead has another time base, so its arrival decides.
 		isAhead := cue.Start >= end && cue.Start < end+maxOutage
-		if !isAhead && (!cue.isSent || cue.Start < end) {
+		if !isAhead && !cue.isSent || cue.Start < end && cue.End > target.start {
 			segment, cue.isSent = append(segment, cue.Payload...), true
 		}
-		if isAhead && !cue.isSent || cue.Start < end && cue.End > end {
+		if isAhead || cue.Start < end && cue.End > end {
 			remaining = append(remaining, cue)
+		} else if q.format.Container == media.ContainerWebVTT {
+			q.sentCues = append(q.sentCues[max(0, len(q.sentCues)+1-maxSentCueCount):], cue)
 		}
 	}
 	if q.cues = remaining; len(segment) == initLength {
@@ -78,7 +85,19 @@ func (q *textQueue) takeSegment(target *slot) (segment []byte, initLength int) {
 	return segment, initLength
 }
 
-// removeSentCues forgets the cues that would be repeated, when the timestamps change.
-func (q *textQueue) removeSentCues() {
-	q.cues = slices.DeleteFunc(q.cues, func(cue queuedCue) bool { return cue.isSent })
+// restartAt prepares for new timestamps from first on. A backup with the same file
+// names has had its cues sent with the other encoder's video, and needs them again.
+func (q *textQueue) restartAt(first *slot) {
+	candidates := slices.Concat(q.cues, q.sentCues)
+	q.cues, q.sentCues = nil, nil
+	for _, cue := range candidates {
+		isNear := cue.End > first.start && cue.Start < first.start+maxAudioDelaySegments*first.duration
+		if (isNear || !cue.isSent) && !q.hasCue(cue.Cue) {
+			q.cues = append(q.cues, cue)
+		}
+	}
+}
+
+func (q *textQueue) hasCue(cue remux.Cue) bool {
+	return slices.ContainsFunc(q.cues, func(queued queuedCue) bool { return queued.Cue == cue })
 }
