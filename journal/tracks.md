@@ -19,6 +19,9 @@ tracks that a selection matches, so viewers cannot multiply the encodings by spe
 sound in `Segment.Data`. That needs the whole segment, so on such a channel playback starts from a quarter of the bytes only with `Options.SeparateAudio`. It runs in `ReadEvent`, outside the lock
 that datagrams need.
 
+Content Steering gives each pathway its own `EXT-X-MEDIA` groups. hls.js played the subtitles at once, and Shaka Player requested none and reported nothing: it maps only audio and video
+groups to pathways, and found no URI. It reads `PATHWAY-ID` on the tag itself, which other players ignore.
+
 ## Statistics that were taken for identity
 
 Shaka Packager revises `BANDWIDTH` with every playlist, and uploads its initialization sections again with a new duration. Both were compared byte for byte, and gave a discontinuity.

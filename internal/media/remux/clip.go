@@ -109,22 +109,33 @@ func (c *Clip) GetStart() time.Duration { return c.getMainTrack().getSampleTime(
 
 // GetDuration returns the time from the first sample to the end of the last. It is 0 for one MPEG-TS video frame.
 func (c *Clip) GetDuration() time.Duration {
+	// Reordered frames after a pause have decode times from before it. A smaller difference is that of a cut between keyframes.
+	const maxReorderDelay = 500 * time.Millisecond
 	main := c.getMainTrack()
-	return main.measureSamples(len(main.samples))
+	earliest, latest := main.getSampleTime(0), main.getSampleTime(0)
+	for index := range main.samples {
+		earliest, latest = min(earliest, main.getSampleTime(index)), max(latest, main.getSampleTime(index))
+	}
+	decoded, shown := main.measureSamples(len(main.samples)), latest-earliest+convertTicks(main.samples[len(main.samples)-1].duration, main.timeScale)
+	if decoded-shown > maxReorderDelay {
+		return shown
+	}
+	return decoded
 }
 
 // WithDuration returns a Clip whose last frame is shown until duration. Containers
-// omit or guess that time. The result is c if it has no frames, or one after duration.
+// omit or guess that time. The result is c if it has a frame after duration, or is audio of a known duration.
 func (c *Clip) WithDuration(duration time.Duration) *Clip {
 	video := *c.getMainTrack()
 	video.samples = slices.Clone(video.samples)
 	last := &video.samples[len(video.samples)-1]
 	last.duration = video.samples[0].decodeTime + convertToTicks(duration, video.timeScale) - last.decodeTime
-	if video.kind != kindVideo || last.duration <= 0 {
+	if video.kind != kindVideo && c.GetDuration() > 0 || last.duration <= 0 {
 		return c
 	}
 	changed := *c
-	changed.tracks = append([]*track{&video}, c.tracks[1:]...)
+	changed.tracks = slices.Clone(c.tracks)
+	changed.tracks[slices.Index(c.tracks, c.getMainTrack())] = &video
 	return &changed
 }
 
@@ -213,10 +224,10 @@ func (c *Clip) WithoutSamples() *Clip {
 }
 
 // Split cuts a Clip that is longer than maxDuration into parts of about
-// targetDuration, at sync samples where it can. Only a single sample can remain longer.
+// targetDuration, at sync samples where it can. A part remains longer only if its last sample is held.
 func (c *Clip) Split(targetDuration, maxDuration time.Duration) []*Clip {
 	var parts []*Clip
-	for c.GetDuration() > maxDuration && len(c.getMainTrack().samples) > 1 {
+	for c.GetDuration() > maxDuration && c.getMainTrack().canCut(maxDuration) {
 		var head *Clip
 		head, c = c.cutAt(c.getMainTrack().findCut(targetDuration, maxDuration))
 		parts = append(parts, head)
@@ -274,6 +285,11 @@ func (c *Clip) cutAt(cutIndex int) (head, tail *Clip) {
 		head.tracks, tail.tracks = append(head.tracks, &first), append(tail.tracks, &second)
 	}
 	return head, tail
+}
+
+// canCut reports whether a sample begins after maxDuration.
+func (t *track) canCut(maxDuration time.Duration) bool {
+	return len(t.samples) > 1 && t.measureSamples(len(t.samples)-1) > maxDuration
 }
 
 // findCut returns the index of the sync sample nearest to targetDuration within

@@ -64,6 +64,8 @@ func appendTracks(text []byte, tracks []media.Track, pathwayID string, formatURI
 			continue
 		}
 		text = appendMediaTag(text, track, track.Group+"-"+pathwayID)
+		// The attribute is not standard here, but Shaka Player finds no URI for subtitles without it.
+		text = fmt.Appendf(text, ",PATHWAY-ID=\"%s\"", pathwayID)
 		if !track.IsEmbedded {
 			text = fmt.Appendf(text, ",STABLE-RENDITION-ID=\"%s\",URI=\"%s\"", FormatTrackID(track), formatURI(FormatTrackID(track)))
 		}

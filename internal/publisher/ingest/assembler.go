@@ -12,6 +12,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/publisher"
 )
 
+const lostAudioOmission = "separate audio for which no video arrived"
+
 // assembler turns the segments of one encoder's tracks into Submissions. It has no I/O or clock.
 type assembler struct {
 	channel           string
@@ -95,8 +97,10 @@ func (a *assembler) addParts(now time.Time, whole trackPart) (err error) {
 		if index > 0 {
 			next.tags, next.isDiscontinuity, next.programTime = nil, false, advanceTime(whole.programTime, next.start-whole.start)
 		}
-		// A single frame can be shown for longer than an entry lasts. Gaps then cover the rest.
-		next.duration = min(max(next.duration, time.Millisecond), getMaxDuration(a.aligner.targetDuration))
+		// The frame before a pause is shown for longer than an entry lasts. Gaps then cover the rest.
+		if next.duration = max(next.duration, time.Millisecond); next.duration > getMaxDuration(a.aligner.targetDuration) {
+			next.duration = a.aligner.targetDuration
+		}
 		if isDamaged && index > 0 && !clip.BeginsWithSync() {
 			next.clip = nil
 			err = fmt.Errorf("segment of %v lacks frames and has no keyframe after %v, so the rest is a gap; "+
@@ -200,7 +204,7 @@ func (a *assembler) takeOutputs(now time.Time) (outputs []output, errs []error, 
 		a.submitSlot(pending, tracks)
 	}
 	if a.aligner.hasLostAudio {
-		a.recordOmission("separate audio for which no video arrived")
+		a.recordOmission(lostAudioOmission)
 	}
 	outputs, errs, omissions = a.outputs, a.errs, a.omissions
 	a.outputs, a.errs, a.omissions, a.aligner.hasLostAudio = nil, nil, nil, false
@@ -213,7 +217,7 @@ func (a *assembler) isComplete(pending *slot, tracks ladder) bool {
 	lacksAudio := func(track string) bool { return !pending.hasAudio(track) }
 	lacksText := func(listed alternate) bool {
 		queue := a.textQueues[listed.Path]
-		return listed.Kind == media.TrackSubtitles && (queue == nil && a.lastHeader == nil || queue != nil && queue.isUploadImminent())
+		return listed.Kind == media.TrackSubtitles && (queue == nil && a.lastHeader == nil || queue != nil && queue.isUploadImminent(pending))
 	}
 	return !slices.ContainsFunc(tracks.Variants, lacksVariant) && !slices.ContainsFunc(tracks.listAudioTracks(), lacksAudio) &&
 		!slices.ContainsFunc(tracks.Alternates, lacksText)

@@ -97,6 +97,9 @@ func (a *assembler) submitSlot(pending *slot, tracks ladder) {
 	pending.submission.header = *a.lastHeader
 	a.outputs = append(a.outputs, output{submission, pending.submission, false})
 	a.reportUnusedTracks(pending)
+	if !slices.Contains(pending.submission.isFilled, true) && slices.ContainsFunc(tracks.Variants, func(v variant) bool { return pending.parts[v.AudioTrack].clip != nil }) {
+		a.recordOmission(lostAudioOmission)
+	}
 	releaseClips(pending)
 }
 
@@ -182,6 +185,11 @@ func (a *assembler) submitEnd() {
 	}
 	a.aligner.discardAudio(func(queuedAudio) bool { return true })
 	a.beginEncoder()
+	for track, queue := range a.textQueues {
+		if slices.ContainsFunc(queue.cues, func(cue queuedCue) bool { return !cue.isSent }) {
+			a.recordOmission("cues of the track %s after the end of the video", track)
+		}
+	}
 	clear(a.textQueues)
 }
 

@@ -231,3 +231,22 @@ func TestFFmpegRestartIsOneDiscontinuity(t *testing.T) {
 		})
 	}
 }
+
+func TestVideoThatPausesLosesNoFrame(t *testing.T) {
+	directory := t.TempDir()
+	const pause = "-vf select=not(between(t\\,4\\,9.99)) -fps_mode passthrough -t 14"
+	if err := newFFmpeg(t, directory, "", containerFlags[media.ContainerMPEGTS], muxedAudio, pause).Run(); err != nil {
+		t.Fatal(err)
+	}
+	prefix, sink, stop := startPushServer(t)
+	putFiles(t, prefix, directory, "*.m3u8", "*/*.m3u8", "*/0.*", "*/1.*", "*/2.*", "*/3.*")
+	stop()
+	if timeline, expected := sink.formatTimeline(), "|2xx 2xx 2-- 2-- 2-- 2xx 2xx"; timeline != expected {
+		t.Fatalf("timeline is %q, expected %q", timeline, expected)
+	}
+	for index, name := range map[int]string{0: "0.ts", 1: "1.ts", 5: "2.ts", 6: "3.ts"} {
+		if !bytes.Equal(sink.listSubmissions()[index].Segments[1], testutil.RequireValue(os.ReadFile(filepath.Join(directory, "0", name)))) {
+			t.Errorf("entry %d is not the encoder's segment %s", index, name)
+		}
+	}
+}

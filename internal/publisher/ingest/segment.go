@@ -55,5 +55,5 @@ func isListedDurationBetter(listed, measured time.Duration) bool {
 	if listed%time.Second == 0 {
 		tolerance = time.Second / 2
 	}
-	return listed > 0 && listed <= maxOutage && (listed-measured).Abs() > tolerance
+	return listed > 0 && listed <= maxOutage && (measured <= 0 || (listed-measured).Abs() > tolerance)
 }

@@ -126,6 +126,9 @@ func (s *switcher) matchRun(segment trackSegment) (*parsedSegment, *run, error) 
 	expectedStart := s.assembler.aligner.getEnd()
 	if current := s.findRunOnAir(segment.track); current != nil && current.duration > 0 {
 		expectedStart = current.end
+	} else if pending := s.assembler.aligner.findPendingSlot(); pending != nil {
+		// Packed audio without a timestamp begins with the video that waits for it.
+		expectedStart = pending.start
 	}
 	parsed, err := parseSegment(segment, expectedStart)
 	if err != nil {

@@ -55,7 +55,12 @@ func (q *textQueue) addText(now time.Time, text *remux.Text) bool {
 }
 
 // isUploadImminent reports whether a slot should wait, because the previous one had an upload and this one has none yet.
-func (q *textQueue) isUploadImminent() bool { return q.uploadCredit == 0 }
+func (q *textQueue) isUploadImminent(target *slot) bool {
+	if q.format.Container == media.ContainerFMP4 && q.uploadCredit >= 0 {
+		return !slices.ContainsFunc(q.cues, func(cue queuedCue) bool { return cue.Start > target.start-target.duration/2 })
+	}
+	return q.uploadCredit == 0
+}
 
 // takeSegment returns the cues that begin before the end of target and have not been sent or last into it.
 func (q *textQueue) takeSegment(target *slot) (segment []byte, initLength int) {
