@@ -10,7 +10,7 @@ const (
 	// It doubles, at most maxStarvationShift times, after each claim that fails.
 	starvationTime, maxStarvationShift = 2500 * time.Millisecond, 6
 	// contendedShare is the floor that a starved flow claims. The claim fails at a loss of maxContendedLoss.
-	contendedShare, maxContendedLoss = 0.40, 0.40
+	contendedShare, maxContendedLoss = 0.45, 0.40
 	// contentionLifetime is the time with little loss after which the competitor counts as gone.
 	contentionLifetime = 20 * time.Second
 )
