@@ -47,8 +47,10 @@ func (p *pacer) addBurst(now, duration time.Duration, isQueueShallow bool) {
 	p.sendTime = max(p.sendTime, now-credit) + duration
 }
 
-func (p *pacer) shrinkBursts(burstCount int, arrivedFraction float64) {
-	p.burstLimit = max(min(overflowBurstFactor, arrivedFraction)*float64(burstCount), minBurstCount)
+// shrinkBursts answers an overflow of a queue in which the flow had at least queueLength packets.
+// If that is two bursts, the rate was the cause, and shorter bursts would only cost CPU time.
+func (p *pacer) shrinkBursts(burstCount int, arrivedFraction, queueLength float64) {
+	p.burstLimit = max(min(overflowBurstFactor, arrivedFraction)*float64(burstCount), min(queueLength/2, p.burstLimit), minBurstCount)
 }
 
 func (p *pacer) growBursts() { p.burstLimit = min(p.burstLimit+burstGrowth, MaxBurstCount) }

@@ -31,8 +31,9 @@ type report struct {
 	// hasSuspects is set if the report covers packets that were sent into a queue that had overflowed.
 	hasSuspects bool
 
-	queueDelay    time.Duration
-	hasOverflowed bool
+	// queueDelay is the least of the report's packets, and newestDelay that of the highest one.
+	queueDelay, newestDelay time.Duration
+	hasOverflowed           bool
 }
 
 func (r *report) isQueued() bool { return r.queueDelay > queueThreshold }
@@ -65,6 +66,7 @@ func (c *Controller) runStages(now time.Duration, measurement *linkmeter.Measure
 	}
 	c.link.addMeasurement(now, measurement, passedFraction)
 	observed.queueDelay = c.baseDelay.updateDelay(now, baseDelayWindow, measurement.MinDelay)
+	observed.newestDelay = observed.queueDelay + (measurement.ArrivalTime - measurement.EchoTime).Sub(measurement.MinDelay)
 	c.updateLoss(&observed)
 	deliveredBytes := c.updateDeliveryRate(&observed)
 	c.updateLimit(&observed, c.detectSignal(&observed))
@@ -85,7 +87,9 @@ func (c *Controller) updateLoss(observed *report) {
 		c.loss.addReport(observed.sentCount, observed.lostCount, observed.tailDeficit, observed.isQueued())
 	case observed.hasOverflowed && c.limit.followsDrop(observed.newestSendTime):
 		c.flight.suspectCount = c.flight.last.Number - c.flight.previous.HighestPacket
-		c.pacer.shrinkBursts(c.GetBurstCount(int(c.flight.packetSize)), arrivedFraction)
+		// Delay beyond what jitter adds shows how many packets the flow had in the queue.
+		queueLength := c.GetRate().GetByteCount(observed.newestDelay-linkmeter.ReorderWindow) / c.flight.getByteCount(1)
+		c.pacer.shrinkBursts(c.GetBurstCount(int(c.flight.packetSize)), arrivedFraction, float64(queueLength))
 	}
 }
 
