@@ -29,6 +29,14 @@ In a kickoff with 1,500 viewers the page showed a p99 join time of about 400 to 
 396 ms over the run. A sample has only about 150 joins, and the histogram has no boundary between 500 and 750 ms. Use the page for trends
 and `bench` for figures.
 
+## The second version
+
+[What viewers see](viewer-figures.md) replaced the join histogram and its differences. A poll now runs every second and costs 171 to 177 ms, because each
+edge's status has its viewers' figures. The page holds a request open until the next poll, which saves up to a second of the 5 s that an alarm may take.
+
+Canvas text stayed at 10 px on a wall display, and a canvas cannot take the keyboard's focus. Charts are now SVG with HTML labels, and a region is a link with one path per color.
+Replacing the page's elements every second would lose the focus and interrupt taps, so an update patches them in place.
+
 ## Access
 
 A password over plain HTTP protects little, and TLS needs a certificate that the operator's browser trusts. The page listens on loopback only,

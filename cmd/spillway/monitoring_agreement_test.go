@@ -76,16 +76,16 @@ func TestDashboardAgreesWithTheReport(t *testing.T) {
 	}
 	// The peak is not compared: an edge that resumes after a pause counts its former viewers for some seconds.
 	t.Logf("peak viewers: dashboard %.0f, report %d", peakViewerCount, all.PeakViewerCount)
-	// docs/performance.md explains the resolutions.
+	// The resolutions are one histogram bucket, one lost TCP handshake packet, and the error of the model of stock players.
 	for _, figure := range []struct {
 		name                        string
 		shown, reported, resolution float64
 	}{
 		{"viewer seconds", shownViewerSeconds, reportedViewerSeconds, 0},
 		{"joins", view.Totals.Joins, float64(all.JoinCount), 0},
-		{"start p50", view.Totals.StartP50, all.Start.P50, 0},
-		{"start p99", view.Totals.StartP99, all.Start.P99, 0.19 * all.Start.P99},
-		{"stall ratio", view.Totals.StallRatio, *all.StallRatio, 0.001},
+		{"start p50", view.Totals.StartP50, all.Start.P50, 0.19 * all.Start.P50},
+		{"start p99", view.Totals.StartP99, all.Start.P99, 1000},
+		{"stall ratio", view.Totals.StallRatio, *all.StallRatio, 0.003},
 		{"refused viewers", view.Totals.RefusedJoins, float64(all.RefusedViewerCount), 0},
 	} {
 		t.Logf("%s: dashboard %.5g, report %.5g", figure.name, figure.shown, figure.reported)

@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/operations/overview"
+	"github.com/bolero-sports/spillway/internal/protocol/qoe"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
 )
 
 const (
 	maxEventCount = 100
 	// moveObservationPeriod is how long after an edge's failure the arrivals at other edges are attributed to it.
-	moveObservationPeriod = 12 * time.Second
+	moveObservationPeriod = 20 * time.Second
 	// stateRestarted and stateAdded describe changes that are not states of a node.
 	stateRestarted, stateAdded = "restarted", "added"
 )
@@ -25,6 +26,8 @@ type event struct {
 
 	// viewerCount is the audience of the edges that the event names, and movedCount the arrivals at edges since.
 	viewerCount, movedCount int
+	// moveSum adds up the windows of the polls since. Each move is in several.
+	moveSum int64
 }
 
 // eventLog records the differences between successive overviews.
@@ -62,10 +65,11 @@ func (l *eventLog) addOverview(now time.Time, latest *overview.Overview, alarms 
 		l.addEvent(now, event{Text: "Resolved: " + alarm.Text})
 	}
 	l.alarms = alarms
-	// Viewers move within 5 s, so one qoe.Window holds all moves.
+	// The largest window counts a quick failover at once, and the sum counts one that outlasts a window.
 	for index := range l.events {
 		if recent := &l.events[index]; now.Sub(time.UnixMilli(recent.UnixMilliseconds)) <= moveObservationPeriod {
-			recent.movedCount = max(recent.movedCount, int(latest.FailoverCount+latest.LeaveCount))
+			recent.moveSum += latest.FailoverCount + latest.LeaveCount
+			recent.movedCount = max(recent.movedCount, int(latest.FailoverCount+latest.LeaveCount), int(recent.moveSum/int64(qoe.Window/pollInterval)))
 		}
 	}
 }

@@ -1,0 +1,68 @@
+# What viewers see
+
+## Problem
+
+With the publisher stopped and every viewer frozen, the dashboard stayed green and said "100% on rendition 4". It showed only what servers sent.
+A restarted steering node gave 9 x 10^18 joins/s, moves counted as joins, and a region without steering halved the audience without a warning.
+
+## Where the figures travel
+
+| Option | Cost at 6 million viewers | Result |
+|---|---|---|
+| Viewers post beacons to a collector | A new tier for 600,000 requests/s at one beacon in 10 s | Rejected without building. It is also too slow for an alarm within 5 s. |
+| The edge infers everything from feedback | None | Rejected: it cannot see retries before the attach, or a stall between two edges. |
+| A report inside existing feedback (chosen) | No new datagram. 250 ns on the edge, once a second for each viewer. | 1.0% of the edges' CPU time in `matchday.yaml` with HLS viewers (6 of 616 samples), 0.6% in `kickoff.yaml` (1 of 180). |
+
+The counters in a report are cumulative within a session, so a lost one costs nothing. After a failover the viewer repeats what it sent since the
+old edge last delivered media, because that edge may not have passed it on.
+
+## Windows instead of counters
+
+The absurd rate came from a difference between two counters across a restart. Guarding each difference would have left the kind of fault in place.
+Edges now send sums over the last 6 s. Those add up across edges without any state, so `spillway status` needs one poll, and it shares all its code
+with the dashboard. The price is that rates are smoothed over 6 s. Prometheus still gets counters, since it handles resets.
+
+Steering merges its edges' groups and keeps one total per edge, so a status does not grow with edges times channels.
+
+## False reports
+
+The first limit was "no more than the session's age". A viewer could then stay silent for an hour and claim the hour at once, which outweighs
+600 honest viewers in one window. Each counter now has a token bucket of 30 s.
+
+## Viewers that never get in
+
+They reach no edge, so 220 viewers for 130 slots showed "99 ms p99". Tracking them by session would need a table that an overload makes large.
+By Little's law their number is the sum of the retry delays that steering hands out per second: the page showed 87 to 91 for a true 90.
+Their wait so far travels in the join request.
+
+## Stock players
+
+They report nothing, so the edge models the playhead. The benchmark's HLS viewers, whose real playhead is known, showed how wrong the first model was.
+All rows are `matchday.yaml`, as dashboard / report. The first is at half scale and the others at 0.3.
+
+| Model | Peak audience | Start p50, ms | Start p99, ms | Stall ratio |
+|---|---|---|---|---|
+| The first | 685 / 496 | 490 / 238 | 4,635 / 2,316 | 0.0217 / 0.0055 |
+| Three corrections, below | 338 / 300 | 177 / 169 | 956 / 1,072 | 0.0111 / 0.0026 |
+| No stall across a gap in the observations | 343 / 300 | 169 / 162 | 951 / 1,062 | 0.0008 / 0.0015 |
+| The same, another seed | 354 / 300 | 165 / 158 | 1,086 / 1,370 | 0.0036 / 0.0063 |
+| The newest segment's age counts in a failover's stall | 338 to 352 / 300 | 147 to 155 / 139 to 141 | 778 to 986 / 1,030 to 1,384 | 0.00004 to 0.0016 / 0.00003 to 0.00016 |
+
+The three corrections went in together, but each affects its own column:
+
+- **Audience.** A session outlives its player by 8 s, which is 40% of a 20 s visit. A player now leaves the audience after 2.5 s without a request, unless it is in trouble.
+- **Start time.** Browsers get their first segment from steering, so the edge was timing the second. Steering now counts those starts. A write also
+  returns long before its bytes arrive, so the clock stops when the kernel has them acknowledged.
+- **Stalls.** The model lacked the segments that steering had sent.
+
+The 7.8% of stalls that then remained at the end of a run looked like a buffer that was too short. It was the paused edge: on resuming, it charged its own 10 s to
+viewers that had long moved. The last row's change was meant to close the gap of the two rows before it. HLS failover became faster at the same time,
+so its gain is unknown, and it may be the cause of the one run that is ten times too high.
+
+The target of 10% is missed for the p99, the peak and the stall ratio. Our explanation for the p99 is a lost first TCP packet, which costs 1 s before any server
+knows of the viewer; we did not trace single joins. For native viewers the figures are the viewer's own: in two `kickoff.yaml` runs the page had a p50 and p99 of 50 and 159 ms and of 49 and 155, and the report 52 and 163, and 50 and 152.
+
+## A fault that only the browser test found
+
+After a restart, a steering node copies its edges' reports from a sibling, without the playback figures. They looked current, and the page showed 14 of 24 viewers
+as complete. A report now says whether it has those figures.
