@@ -88,7 +88,7 @@ func (r *Replica) tickElection() {
 func (r *Replica) getCampaignTimeout() uint64 {
 	timeoutTicks := uint64(campaignTicks)
 	for _, peer := range r.peers {
-		if peer.id < r.config.ID && peer.report.Phase == PhaseActive && r.tick-peer.lastHeardTick < leaseTicks {
+		if peer.id < r.config.ID && peer.report.Phase == PhaseActive && r.tick-peer.lastReceiveTick < leaseTicks {
 			timeoutTicks += staggerTicks
 		}
 	}

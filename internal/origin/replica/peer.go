@@ -25,10 +25,10 @@ type peer struct {
 	// It covers everything that was committed with this replica's earlier incarnations.
 	answer Report
 
-	isReachable   bool
-	lastHeardTick uint64
-	// lastHeardIndex is the end of this replica's log at lastHeardTick.
-	lastHeardIndex    uint64
+	isReachable     bool
+	lastReceiveTick uint64
+	// lastReceiveIndex is the end of this replica's log at lastReceiveTick.
+	lastReceiveIndex  uint64
 	lastSentTick      uint64
 	snapshotRetryTick uint64
 	// gapExpiryTick is when the last gap in the peer's messages stops being recent.
@@ -116,7 +116,7 @@ func (r *Replica) acceptMessage(sender *peer, message *Message) bool {
 		// The earlier campaigns failed for lack of this voter.
 		r.election.campaignCount = 0
 	}
-	sender.report, sender.lastHeardTick, sender.lastHeardIndex = message.Report, r.tick, r.log.getLastPosition().Index
+	sender.report, sender.lastReceiveTick, sender.lastReceiveIndex = message.Report, r.tick, r.log.getLastPosition().Index
 	if !sender.isReachable {
 		sender.isReachable = true
 		r.files.queueAllRetries()
@@ -131,7 +131,7 @@ func (r *Replica) resetPeer(restarted *peer, incarnation uint64) {
 	r.host.CancelFetches(restarted.id)
 	*restarted = peer{
 		id: restarted.id, incarnation: incarnation, nonce: r.drawNonce(),
-		lastHeardTick: restarted.lastHeardTick, lastHeardIndex: restarted.lastHeardIndex,
+		lastReceiveTick: restarted.lastReceiveTick, lastReceiveIndex: restarted.lastReceiveIndex,
 	}
 	if r.isLeader() {
 		// Raft assumes that a follower's match index never decreases, and has no
@@ -145,10 +145,10 @@ func (r *Replica) resetPeer(restarted *peer, incarnation uint64) {
 
 func (r *Replica) tickPeers() {
 	for _, peer := range r.peers {
-		if peer.isReachable && r.tick-peer.lastHeardTick == gapTicks {
+		if peer.isReachable && r.tick-peer.lastReceiveTick == gapTicks {
 			peer.gapExpiryTick = r.tick + gapMemoryTicks
 		}
-		if peer.isReachable && r.tick-peer.lastHeardTick >= unreachableTicks {
+		if peer.isReachable && r.tick-peer.lastReceiveTick >= unreachableTicks {
 			peer.isReachable = false
 			r.host.CancelFetches(peer.id)
 		}

@@ -118,9 +118,9 @@ func (r *Replica) isSuspensionDue(absent, partner *peer) bool {
 		return true
 	}
 	isPlanned := r.suspension.isStopping || partner.report.IsStopping
-	isLongAbsent := r.tick-absent.lastHeardTick >= uint64(r.config.SuspensionDelay/TickInterval)
+	isLongAbsent := r.tick-absent.lastReceiveTick >= uint64(r.config.SuspensionDelay/TickInterval)
 	// Each remaining replica must hold the files of all entries that the absent one may have helped to commit.
-	sharedIndex := max(absent.lastHeardIndex, r.election.firstIndex)
+	sharedIndex := max(absent.lastReceiveIndex, r.election.firstIndex)
 	hasAllFiles := min(r.suspension.completeIndex, partner.report.CompleteIndex) >= sharedIndex
 	return (isPlanned || isLongAbsent) && hasAllFiles && partner.isReachable && r.log.committed.SuspendedID == 0
 }
