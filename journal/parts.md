@@ -44,6 +44,12 @@ slowest of 800 joins to 1,105 ms. Repair stays between the parts on such network
 Four blocks also need more routine repair than one. The planned wire rate ignored that, so a lossy viewer at a low bitrate used up its allowance and stalled on an idle link. The plan now counts the blocks,
 a segment under 32 symbols has one part, and a routine block may need a second round with probability 0.25 instead of 0.15.
 
+## A deadlock that one run in three found
+
+One viewer of a full `kickoff.yaml` run broke the failover promise. Its edge died while it held a part of the next segment. It attached elsewhere as free to take any rendition, and began to play that part
+before the new edge's announcement of a lower rendition arrived. The edge then refused to go back, because the rendition exceeded its grant, and the viewer could use no other. In 1,200 simulated edge deaths on
+links of 0.75 to 5 Mbit/s this caused 6 skips and 10 stalls. The edge now also allows the rendition that the `Attach` named: 0 skips and 4 stalls, against 0 and 2 for viewers of whole segments.
+
 ## A test that was wrong
 
 `TestJoinsOnLongPathsAvoidARepairRound` required every join at a 300 ms round trip to be within 150 ms of its floor, on links of 4 to 40 Mbit/s with a 100 ms queue. It passed with one seed. A spread of

@@ -19,12 +19,17 @@ import (
 // attachScriptedViewer admits a viewer at sequence 1 that sends what fillFeedback states, once per interval.
 // It reads the edge's session in place of the announcements that it would receive.
 func (s *simulation) attachScriptedViewer(interval time.Duration, fillFeedback func(*session, *wire.Feedback)) {
+	s.sendScriptedAttach(wire.Attach{Position: wire.Position{NextSequence: 1}}, interval, fillFeedback)
+}
+
+func (s *simulation) sendScriptedAttach(attach wire.Attach, interval time.Duration, fillFeedback func(*session, *wire.Feedback)) {
 	ticket := auth.Ticket{
 		Session: 1, Channel: testChannelName, Address: unprovenAddress.Addr(), IssuedAt: s.shared.Epoch.Add(s.now),
 		Candidates: []wire.EdgeID{s.shared.EdgeID}, ExpiresAt: s.shared.Epoch.Add(time.Hour),
 	}
 	sealer := wire.NewSealer(ticket.Secret, 1)
-	s.deliverToEdge(unprovenAddress, sealer.Seal(nil, ticket.Session, &wire.Attach{Ticket: s.shared.Tickets.Load().Seal(nil, &ticket), Position: wire.Position{NextSequence: 1}}))
+	attach.Ticket = s.shared.Tickets.Load().Seal(nil, &ticket)
+	s.deliverToEdge(unprovenAddress, sealer.Seal(nil, ticket.Session, &attach))
 	var log linkmeter.Log
 	var sendFeedback func()
 	sendFeedback = func() {
@@ -73,6 +78,25 @@ func TestSkipBeforeTheFirstTransferIsServed(t *testing.T) {
 	s.attachScriptedViewer(testFetchDelay/2, func(_ *session, feedback *wire.Feedback) { feedback.NextSequence = 3 })
 	s.runUntil(time.Second)
 	requireAtLeast(t, "bytes sent", s.sentBytes[unprovenAddress], 50_000)
+}
+
+func TestHeldRenditionIsSentIfItsPlaybackBeginsDuringTheAttach(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1e9, 10, smallLadder...)
+	top := uint8(len(smallLadder) - 1)
+	var sent []uint8
+	s.sendScriptedAttach(wire.Attach{Position: wire.Position{NextSequence: 1, Rendition: top}}, 20*time.Millisecond, func(attached *session, feedback *wire.Feedback) {
+		for _, open := range attached.transfers {
+			if open.isOpen && open.sequence == 1 {
+				sent = append(sent, open.rendition)
+				feedback.Rendition, feedback.IsPlaying = top, true
+			}
+		}
+	})
+	s.runUntil(time.Second)
+	if len(sent) == 0 || sent[0] == top || sent[len(sent)-1] != top {
+		t.Errorf("the edge sent the renditions %v, expected a lower one and then %d", sent, top)
+	}
 }
 
 func TestUnfinishedTransferDoesNotKeepItsGrant(t *testing.T) {

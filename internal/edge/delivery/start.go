@@ -61,6 +61,8 @@ type startRequest struct {
 	// missing holds the symbols that each block lacks, if the viewer has others with heldTag.
 	missing []uint8
 	heldTag wire.SegmentTag
+	// heldRendition is the rendition of those symbols. The viewer may begin to play it while its Attach is under way.
+	heldRendition uint8
 	// prior describes the links of the viewer's network.
 	prior congestion.Prior
 }
@@ -79,7 +81,7 @@ func (r *startRequest) getRemainder(encoding *fec.Encoded, block int, id wire.Se
 // chooseFirstSequence sets where s starts, and returns false if that is before the timeline.
 func (s *session) chooseFirstSequence(now time.Duration, attach *wire.Attach, prior congestion.Prior) bool {
 	recent := s.channel.ListRecent()
-	newest, start := getNewest(recent), &startRequest{missing: slices.Clone(attach.Missing), heldTag: attach.HeldTag, prior: prior}
+	newest, start := getNewest(recent), &startRequest{missing: slices.Clone(attach.Missing), heldTag: attach.HeldTag, heldRendition: attach.Rendition, prior: prior}
 	switch {
 	case attach.NextSequence != 0:
 		s.sendSequence = attach.NextSequence
@@ -185,7 +187,11 @@ func (e *Engine) startNextTransfer(now time.Duration, s *session) wire.RefusalRe
 	}
 	s.stopWaiting()
 	t := e.openTransfer(now, s, s.sendSequence, segment, rendition, encoding)
-	s.isFetching, s.start, t.firstRendition = false, nil, t.rendition
+	t.firstRendition = t.rendition
+	if s.start != nil {
+		t.firstRendition = max(t.rendition, s.start.heldRendition)
+	}
+	s.isFetching, s.start = false, nil
 	t.priority, t.grantEndTime = s.computePriority(), now+grantSegments*s.segmentDuration
 	if rendition == 0 || rendition > 0 && s.isPlaying(s.sendSequence) {
 		// No grant covers the excess of a segment that cannot be replaced by a smaller one.

@@ -28,7 +28,7 @@ type transfer struct {
 	// deferredCount is the repair that each block gets after the source symbols of all blocks.
 	deferredCount uint8
 	id            wire.TransferID
-	// firstRendition is the one that was granted, before any replacement.
+	// firstRendition is the one that was granted before any replacement, or the one that the viewer held when it attached.
 	rendition, firstRendition uint8
 	// isAnnounced is set once the viewer confirms the announcement.
 	isOpen, isAnnounced bool
