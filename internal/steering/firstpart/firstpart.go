@@ -30,7 +30,7 @@ const (
 	maxProofCount = 1 << 19
 	// maxClockSkew is how far ahead the clock of a proof's issuer may be.
 	maxClockSkew = 5 * time.Second
-	// maxBudgetDebt is how far the exchanges that have begun may overdraw the egress budget.
+	// No exchange begins once the egress budget is overdrawn by maxBudgetDebt. Those under way stop at twice that.
 	maxBudgetDebt = 100 * time.Millisecond
 )
 
@@ -51,6 +51,7 @@ type Request struct {
 
 // Exchange is the progress of one request's first part.
 type Exchange struct {
+	budget  *pacing.Pacer
 	session wire.SessionID
 	segment Segment
 	newest  Segment
@@ -103,7 +104,7 @@ func CanSend(entry *media.Entry) bool {
 // Begin starts the exchange of a verified request. recent holds its channel's newest segments in ascending order, or
 // nothing if the viewer may be refused. The exchange has no media then, nor if the stream is late or the budget is used up.
 func (s *Sender) Begin(now time.Duration, request Request, session wire.SessionID, recent []Segment, isProven bool) *Exchange {
-	exchange := &Exchange{session: session, isProven: isProven}
+	exchange := &Exchange{budget: s.budget, session: session, isProven: isProven}
 	segment := findStart(now, recent)
 	if !s.exchanges.add(now, request, exchange) || segment == nil || segment.Encoded == nil || s.budget.GetSendTime() > now+maxBudgetDebt {
 		return exchange
@@ -111,7 +112,6 @@ func (s *Sender) Begin(now time.Duration, request Request, session wire.SessionI
 	layout := segment.Encoded.GetLayout()
 	exchange.segment, exchange.newest = *segment, recent[len(recent)-1]
 	exchange.symbolLimit = wire.GetFirstPartSymbolLimit(layout.GetSourceCount(0))
-	s.budget.Charge(now, exchange.symbolLimit*wire.GetSymbolWireSize(layout.GetSymbolSize()))
 	return exchange
 }
 
@@ -157,13 +157,13 @@ func (e *Exchange) AnswerCopy(now time.Duration, length int, output Output) {
 	e.copyCount++
 	if e.isProven {
 		// With the symbols ahead of the ticket, the viewer can tell its edge exactly what it lacks.
-		e.sendSymbols(e.symbolLimit, output)
+		e.sendSymbols(now, e.symbolLimit, output)
 	}
 	if needsReply {
 		e.credit -= output.SendReply(e.announceSegment(now))
 	}
 	if e.HasMedia() {
-		e.sendSymbols(e.credit/e.getDatagramLength(), output)
+		e.sendSymbols(now, e.credit/e.getDatagramLength(), output)
 	}
 }
 
@@ -187,13 +187,15 @@ func (e *Exchange) getDatagramLength() int {
 	return wire.HeaderSize + e.segment.Encoded.GetLayout().GetDatagramSize()
 }
 
-// sendSymbols sends up to count further symbols of the part.
-func (e *Exchange) sendSymbols(count int, output Output) {
-	for end := min(e.sentCount+count, e.symbolLimit); e.sentCount < end; {
+// sendSymbols sends up to count further symbols of the part. Only sent symbols are charged to the budget,
+// so that requests without an address proof must have a third of its rate to exhaust it.
+func (e *Exchange) sendSymbols(now time.Duration, count int, output Output) {
+	for end := min(e.sentCount+count, e.symbolLimit); e.sentCount < end && e.budget.GetSendTime() <= now+2*maxBudgetDebt; {
 		encoded, length := e.segment.Encoded, e.getDatagramLength()
 		for datagram := range slices.Chunk(output.BeginSymbols(min(end-e.sentCount, maxMessageCount), length), length) {
 			wire.Header{Type: wire.TypeAddressedSymbol, Session: e.session}.Append(datagram[:0])
 			copy(datagram[wire.HeaderSize:], encoded.GetDatagrams(0, e.sentCount, 1))
+			e.budget.Charge(now, wire.IPOverhead+length)
 			e.credit, e.sentCount = e.credit-length, e.sentCount+1
 		}
 	}

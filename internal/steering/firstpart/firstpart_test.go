@@ -124,3 +124,17 @@ func TestJoinsBeyondTheBudgetGetATicketAlone(t *testing.T) {
 		t.Errorf("sent %g bits in a second, expected about %g", bits, budget)
 	}
 }
+
+func TestSingleCopiesFromManyPortsUseOnlyTheirShareOfTheBudget(t *testing.T) {
+	const budget = 10e6
+	// The requests have a fifth of the budget's rate, so their answers have at most three fifths.
+	const requestCount = budget / 5 / 8 / 1250
+	sender, segments := NewSender(pacing.NewPacer(budget), epoch), listSegments(100_000)
+	for index := range uint16(requestCount) {
+		now := newestDueTime + time.Duration(index)*time.Second/requestCount
+		exchange := sender.Begin(now, Request{From: netip.AddrPortFrom(request.From.Addr(), index)}, 1, segments, false)
+		if exchange.AnswerCopy(now, wire.MaxDatagramSize, &countingOutput{}); !exchange.HasMedia() {
+			t.Fatalf("request %d gets no media", index)
+		}
+	}
+}
