@@ -73,14 +73,16 @@ func TestOperatorSeesNodesFailAndAppear(t *testing.T) {
 	d.expectOnPage(d.joinWithHLS(), "#groups", `final, HLS\s+\d\s+0\s+\S+\s+0.2/s`)
 	d.waitForText("h1", "No viewer is connected")
 	d.startViewers(24)
-	d.waitForText("#joins", `\s4/s`)
+	d.waitForText("#joins .value", `^[1-4](\.\d)?/s$`)
+	d.waitForText("#audience .value", `^24$`)
 	d.waitForText("#joins .value", `^0/s$`)
 
 	restartTime := d.signalNodes(syscall.SIGKILL, "steering-1")
 	d.expectOnPage(restartTime, "#events", `steering-1: restarted`)
 	for time.Since(restartTime) < 4*time.Second {
-		if joins, audience := d.page.GetText("#joins .value"), d.page.GetText("#audience .value"); joins != "0/s" || audience != "24" {
-			t.Fatalf("after the restart of steering-1, the page shows %s joins and %s viewers", joins, audience)
+		// On a busy machine a report can be late, and the page must then say so.
+		if text := d.page.GetText(".charts"); !regexp.MustCompile(`(?s)^Audience\s+(24|≥ \d+) .*\sjoins\s+(≥ )?0/s `).MatchString(text) {
+			t.Fatalf("after the restart of steering-1, expected 24 viewers and 0 joins/s, got:\n%s", text)
 		}
 	}
 

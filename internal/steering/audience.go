@@ -60,7 +60,7 @@ func SummarizePlayback(edges []placement.EdgeStatus) []qoe.Group {
 
 func (s *server) getAudienceStatus(edges []placement.EdgeStatus) AudienceStatus {
 	playback := SummarizePlayback(edges)
-	return AudienceStatus{Playback: playback, Joins: s.refusals.ListRecent(time.Since(s.startTime)), Channels: s.listChannels(playback)}
+	return AudienceStatus{Playback: playback, Joins: s.joins.ListRecent(time.Since(s.startTime)), Channels: s.listChannels(playback)}
 }
 
 func (s *server) listChannels(playback []qoe.Group) []ChannelStatus {
@@ -88,7 +88,7 @@ func (s *server) recordRefusal(now time.Time, channel string, player wire.Player
 	if waitTime > 0 {
 		change.WaitTimes.Observe(waitTime)
 	}
-	s.refusals.Add(now.Sub(s.startTime), qoe.Key{Channel: channel, Player: player.String()}, &change)
+	s.joins.Add(now.Sub(s.startTime), qoe.Key{Channel: channel, Player: player.String()}, &change)
 }
 
 func (s *server) registerAudienceMetrics() {
@@ -96,7 +96,7 @@ func (s *server) registerAudienceMetrics() {
 	age := prometheus.NewDesc(prefix+"newest_segment_age_seconds", "Time since the origin saved the newest segment that has reached the region.", []string{"channel"}, nil)
 	target := prometheus.NewDesc(prefix+"target_duration_seconds", "Nominal duration of the channel's segments.", []string{"channel"}, nil)
 	s.env.Metrics.MustRegister(
-		telemetry.NewJoinCollector(func() []qoe.Group { return s.refusals.ListCumulative(time.Since(s.startTime)) }),
+		telemetry.NewJoinCollector(func() []qoe.Group { return s.joins.ListCumulative(time.Since(s.startTime)) }),
 		prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
 			for _, channel := range s.getFullStatus().Audience.Channels {
 				if channel.HasEnded {

@@ -46,6 +46,6 @@ func (s *startServer) recordStart(now time.Time, request *http.Request, ticket *
 	viewerhttp.MeasureStart(request, ticket.IssuedAt, func(startTime time.Duration) {
 		var change qoe.Summary
 		change.ObserveStart(startTime)
-		s.server.refusals.Add(time.Since(s.server.startTime), qoe.Key{Channel: ticket.Channel, Player: wire.PlayerHLS.String()}, &change)
+		s.server.joins.Add(time.Since(s.server.startTime), qoe.Key{Channel: ticket.Channel, Player: wire.PlayerHLS.String()}, &change)
 	})
 }

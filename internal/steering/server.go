@@ -40,7 +40,8 @@ type server struct {
 	yields    yieldTable
 	// edgeHosts holds the viewer address of every configured edge.
 	edgeHosts atomic.Pointer[map[wire.EdgeID]string]
-	refusals  qoe.Table
+	// joins holds the refusals and starts of this node, for operators.
+	joins qoe.Table
 	// relay mirrors the timeline, for the media that steering sends itself.
 	relay *relay.Relay
 	// peerIndexes maps a region's name to the index of its steering node that last sent a summary.
