@@ -44,8 +44,10 @@ type audience struct {
 }
 
 // drawViewer returns, of 20 viewers: 2 on HLS, 1 on the HTTPS tunnel, 3 in replay, 4 on a lossy link, and 10 others.
+// Half of those that use the client package play parts.
 func (a *audience) drawViewer(random *rand.Rand) workload.Viewer {
 	viewer := workload.Viewer{Channel: a.channels[random.IntN(len(a.channels))], Transport: "udp", Choice: random.IntN(1 << 16)}
+	viewer.PlaysParts = viewer.Choice >= 1<<15
 	maxOffset := a.measureReplayWindow(viewer.Channel)
 	switch draw := random.IntN(20); {
 	case draw < 2:

@@ -48,6 +48,19 @@ func moveViewer(run *record.Record) {
 	}
 }
 
+// playParts delivers each segment in two halves, which play delay later than its Segment event says.
+func playParts(run *record.Record, delay time.Duration) {
+	session := run.Sessions[0]
+	for _, event := range session.Events {
+		for _, offset := range []time.Duration{0, segmentDuration / 2} {
+			session.Parts = append(session.Parts, record.Event{
+				Time: event.Time, Type: record.EventPart, Sequence: event.Sequence,
+				PlayAt: event.PlayAt + delay + offset, Offset: offset, EndFraction: 0.5 + float64(offset)/float64(segmentDuration),
+			})
+		}
+	}
+}
+
 // rebalanceViewer is moveViewer, with a rebalancing move at each of moveTimes.
 func rebalanceViewer(run *record.Record, moveTimes ...time.Duration) {
 	moveViewer(run)
@@ -258,6 +271,9 @@ func TestCheckRecord(t *testing.T) {
 				run.Sessions[0].Events[index].PlayAt += 4 * time.Second
 			}
 		}, []string{check.LiveLag}},
+		{"parts 3 s behind", func(run *record.Record) { playParts(run, 0) }, nil},
+		{"parts 7 s behind", func(run *record.Record) { playParts(run, 4*time.Second) }, []string{check.LiveLag}},
+		{"first segment from steering", func(run *record.Record) { run.Sessions[0].Events[0].Edge = record.SourceSteering }, nil},
 		{"playback 4.5 s behind short segments", func(run *record.Record) { resizeSegments(run, time.Second, 4*time.Second) }, nil},
 		{"playback 7.5 s behind long segments", func(run *record.Record) { resizeSegments(run, 4*time.Second, 4*time.Second) }, []string{check.LiveLag}},
 		{"timely jump after a freeze", func(run *record.Record) { resumeWithOldSegment(run, 15400*time.Millisecond) }, nil},

@@ -101,6 +101,9 @@ func (c *checker) checkBystander(session *record.Session) {
 		previous, next := segments[index-1], segments[index]
 		period := record.Interval{Start: previous.Time - c.run.SegmentDuration, End: next.Time}
 		faults := c.listFaults(period)
+		if index == 1 && previous.Edge == record.SourceSteering {
+			continue
+		}
 		if !isSingleShieldStop(faults) && slices.ContainsFunc(faults, func(fault record.Fault) bool {
 			return fault.Node == previous.Edge || fault.Role == record.RoleShield || fault.Role == record.RoleOrigin
 		}) {

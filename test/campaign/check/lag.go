@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -37,6 +38,17 @@ func (p *playhead) applyEvent(event record.Event) {
 	// The client chooses when a segment plays, but cannot play it before it has arrived.
 	p.position = start + event.Offset - max(0, event.PlayAt-event.Time)
 	p.bufferEnd, p.hasStarted = p.positions.getStart(event.Sequence+1), true
+	if event.Type == record.EventPart {
+		p.bufferEnd = start + time.Duration(event.EndFraction*float64(p.bufferEnd-start))
+	}
+}
+
+// listPlayedMedia returns the events that extend the viewer's buffer.
+func listPlayedMedia(session *record.Session) []record.Event {
+	if len(session.Parts) > 0 {
+		return session.Parts
+	}
+	return listEvents(session, record.EventSegment)
 }
 
 // checkLiveLag requires that, maxNoticeTime after each acknowledgement and each delivered segment, a playing live viewer is at most
@@ -45,7 +57,8 @@ func (c *checker) checkLiveLag(session *record.Session) {
 	if session.ReplayOffset > 0 {
 		return
 	}
-	events := listEvents(session, record.EventSegment, record.EventJump)
+	events := slices.Concat(listPlayedMedia(session), listEvents(session, record.EventJump))
+	slices.SortStableFunc(events, func(a, b record.Event) int { return cmp.Compare(a.Time, b.Time) })
 	acknowledgements := c.timeline.acknowledgementsByChannel[session.Channel]
 	head := playhead{positions: newPositions(acknowledgements, c.run.SegmentDuration)}
 	var newestSequence uint64
@@ -80,8 +93,8 @@ func listLagInstants(session *record.Session, acknowledgements []record.Upload) 
 	for _, saved := range acknowledgements {
 		instants = append(instants, saved.Time)
 	}
-	for _, segment := range listEvents(session, record.EventSegment) {
-		instants = append(instants, segment.Time)
+	for _, delivery := range listPlayedMedia(session) {
+		instants = append(instants, delivery.Time)
 	}
 	slices.Sort(instants)
 	return instants

@@ -13,7 +13,12 @@ type Session struct {
 	// IsLossy is set if the viewer's link drops packets.
 	IsLossy bool `json:",omitempty"`
 	Events  []Event
+	// Parts holds the events of type EventPart, if the viewer plays parts.
+	Parts []Event `json:",omitempty"`
 }
+
+// SourceSteering is the Event.Edge of a first segment that steering alone has delivered.
+const SourceSteering = "steering"
 
 // TransportHLS marks a session that fetches playlists and segments with plain HTTP.
 const TransportHLS = "hls"
@@ -21,9 +26,10 @@ const TransportHLS = "hls"
 // EventType identifies what a viewer received.
 type EventType string
 
-// The types of Event. The first seven mirror the events of the client package.
+// The types of Event. The first eight mirror the events of the client package.
 const (
 	EventSegment     EventType = "segment"
+	EventPart        EventType = "part"
 	EventSkip        EventType = "skip"
 	EventJump        EventType = "jump"
 	EventEdge        EventType = "edge"
@@ -62,5 +68,7 @@ type Event struct {
 	PlayAt   time.Duration `json:",omitempty"`
 	Offset   time.Duration `json:",omitempty"`
 	Distance time.Duration `json:",omitempty"`
-	Detail   string        `json:",omitempty"`
+	// EndFraction is the fraction of its segment's bytes that precedes the end of a part.
+	EndFraction float64 `json:",omitempty"`
+	Detail      string  `json:",omitempty"`
 }

@@ -19,6 +19,8 @@ type Viewer struct {
 	Choice int
 	// LossyAddress, if valid, is a source address whose link drops packets.
 	LossyAddress netip.Addr
+	// PlaysParts sets client.Options.Parts, with which steering sends the first part.
+	PlaysParts bool
 }
 
 // Watch plays until ctx ends, and records the session.
@@ -29,7 +31,11 @@ func (w *Workload) Watch(ctx context.Context, viewer Viewer) {
 	session.Start = w.recorder.GetTime()
 	addEvent := func(event record.Event) {
 		event.Time = w.recorder.GetTime()
-		session.Events = append(session.Events, event)
+		if event.Type == record.EventPart {
+			session.Parts = append(session.Parts, event)
+		} else {
+			session.Events = append(session.Events, event)
+		}
 	}
 	play := w.playStream
 	if viewer.Transport == record.TransportHLS {
@@ -53,7 +59,7 @@ func (w *Workload) playStream(ctx context.Context, viewer Viewer, addEvent func(
 	}
 	stream, err := client.OpenStream(ctx, client.Options{
 		Token: w.udpToken, Channel: viewer.Channel, Regions: w.regions, RegionHint: w.regions[viewer.Choice%len(w.regions)].Name,
-		ReplayOffset: viewer.ReplayOffset, Transport: transport, LocalAddress: viewer.LossyAddress, TLSConfig: w.viewerTLS,
+		ReplayOffset: viewer.ReplayOffset, Transport: transport, LocalAddress: viewer.LossyAddress, TLSConfig: w.viewerTLS, Parts: viewer.PlaysParts,
 	})
 	if err != nil {
 		return err
@@ -61,10 +67,19 @@ func (w *Workload) playStream(ctx context.Context, viewer Viewer, addEvent func(
 	// Close waits for the stream's goroutines, which must not extend the session.
 	defer func() { go stream.Close() }()
 	var edge string
+	var parts partJoiner
+	if viewer.PlaysParts {
+		edge = record.SourceSteering
+	}
 	for {
 		received, err := stream.ReadEvent(ctx)
 		if err != nil {
 			return err
+		}
+		if viewer.PlaysParts {
+			if err := parts.checkEvent(received); err != nil {
+				return err
+			}
 		}
 		if change, isChange := received.(client.EdgeChange); isChange {
 			edge = w.edgeNames[change.Edge.String()]
@@ -82,6 +97,11 @@ func (w *Workload) convertEvent(received client.Event) record.Event {
 		return record.Event{
 			Type: record.EventSegment, Sequence: event.Sequence, Bitrate: event.Bitrate, Digest: computeDigest(event.Data),
 			PlayAt: w.recorder.ConvertTime(event.PlayAt), Offset: event.StartOffset,
+		}
+	case client.Part:
+		return record.Event{
+			Type: record.EventPart, Sequence: event.Sequence, PlayAt: w.recorder.ConvertTime(event.PlayAt), Offset: event.StartOffset,
+			EndFraction: float64(event.Offset+len(event.Data)) / float64(event.SegmentLength),
 		}
 	case client.Skip:
 		return record.Event{Type: record.EventSkip, Sequence: event.First, LastSequence: event.Last, Detail: string(event.Reason)}
