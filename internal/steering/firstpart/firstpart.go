@@ -18,7 +18,8 @@ import (
 
 const (
 	// maxSourceCount is the largest first part, in symbols: a lowest rendition of about 1.2 Mbit/s at 2 s.
-	maxSourceCount = 64
+	maxSourceCount   = 64
+	maxSegmentLength = wire.MaxPartCount * maxSourceCount * fec.MaxSymbolSize
 	// maxMessageCount is the most symbols in one message.
 	maxMessageCount = 16
 	// replyPeriod is the number of padded copies per reply. The others are answered with symbols alone.
@@ -41,6 +42,12 @@ type Segment struct {
 	Encoded *fec.Encoded
 	// DueTime is when the entry was due, on the caller's clock.
 	DueTime time.Duration
+}
+
+// isReady reports whether s, which may be nil, is fetched and within maxSegmentLength.
+// CanSend judges an entry before the fetch, and does not count its bundle header.
+func (s *Segment) isReady() bool {
+	return s != nil && s.Encoded != nil && s.Encoded.GetLayout().GetSegmentLength() <= maxSegmentLength
 }
 
 // Request identifies the copies of one join request from one address.
@@ -98,7 +105,7 @@ func (s *Sender) ConsumeProof(now time.Duration, ticket *auth.Ticket, address ne
 // CanSend reports whether the first part of entry's lowest rendition is short enough to send with a ticket.
 func CanSend(entry *media.Entry) bool {
 	length := bundle.MeasureDefault(entry, 0)
-	return length > 0 && length <= wire.MaxPartCount*maxSourceCount*fec.MaxSymbolSize
+	return length > 0 && length <= maxSegmentLength
 }
 
 // Begin starts the exchange of a verified request. recent holds its channel's newest segments in ascending order, or
@@ -106,7 +113,7 @@ func CanSend(entry *media.Entry) bool {
 func (s *Sender) Begin(now time.Duration, request Request, session wire.SessionID, recent []Segment, isProven bool) *Exchange {
 	exchange := &Exchange{budget: s.budget, session: session, isProven: isProven}
 	segment := findStart(now, recent)
-	if !s.exchanges.add(now, request, exchange) || segment == nil || segment.Encoded == nil || s.budget.GetSendTime() > now+maxBudgetDebt {
+	if !s.exchanges.add(now, request, exchange) || !segment.isReady() || s.budget.GetSendTime() > now+maxBudgetDebt {
 		return exchange
 	}
 	layout := segment.Encoded.GetLayout()

@@ -101,6 +101,17 @@ func TestProofIsAcceptedOnceForItsAddressAndLifetime(t *testing.T) {
 	}
 }
 
+func TestBundleAboveMaxSegmentLengthIsNotSent(t *testing.T) {
+	for length, expected := range map[int]bool{maxSegmentLength: true, maxSegmentLength + 1: false} {
+		budget, recent := pacing.NewPacer(1e9), listSegments(length)
+		hasPart := NewSender(budget, epoch).Begin(newestDueTime, request, 1, recent, true).HasMedia()
+		hasSegment := BeginWholeSegment(newestDueTime, budget, 1, recent) != nil
+		if hasPart != expected || hasSegment != expected {
+			t.Errorf("length %d: first part = %t, whole segment = %t, expected %t", length, hasPart, hasSegment, expected)
+		}
+	}
+}
+
 func TestSegmentIsOldEnoughAndStreamIsOnTime(t *testing.T) {
 	for age, expected := range map[time.Duration]uint64{0: 2, 1650 * time.Millisecond: 2, 1750 * time.Millisecond: 3, 3 * time.Second: 0} {
 		var output countingOutput

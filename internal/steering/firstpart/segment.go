@@ -19,7 +19,7 @@ type WholeSegment struct {
 // Sender.Begin. It returns nil if the stream is late or the budget is used up.
 func BeginWholeSegment(now time.Duration, budget *pacing.Pacer, session wire.SessionID, recent []Segment) *WholeSegment {
 	segment := findStart(now, recent)
-	if segment == nil || segment.Encoded == nil || budget.GetSendTime() > now+maxBudgetDebt {
+	if !segment.isReady() || budget.GetSendTime() > now+maxBudgetDebt {
 		return nil
 	}
 	w := &WholeSegment{Exchange{session: session, segment: *segment, newest: recent[len(recent)-1]}}
