@@ -226,6 +226,36 @@ Five passes of six at e7fa51a show how little one clean run proves: that commit 
 
 Left alone: an edge's search for another shield backs off while the origin is down, so if all its region's shields hang just after the outage, it can take 4 s to find another region's.
 
+## Fourth pass
+
+This pass followed the change to shared symbols, parts and media from steering. It was made by a model that wrote none of that code.
+
+### Keys and bounds
+
+These come from reading the code. We found no repeated nonce, and no way past the factor of 3 without a ticket.
+
+| Finding | Outcome |
+|---|---|
+| The limit of a first part was checked without the bundle header. | Fixed (`TestBundleAboveMaxSegmentLengthIsNotSent`) |
+| One 1,200-byte request charged steering's budget for a whole part, so replays at about 3% of its rate used it up. | Fixed: only sent symbols are charged. |
+| No viewer of the campaign played parts, so steering's media met no real fault. | Half of them now do, and `live_lag` follows their parts. |
+| A captured request with an address proof can be replayed to other steering nodes without a token. | Documented |
+| Symbols have no session ID, so another viewer needs only the victim's address and port, and a forged source, to stall it. | Documented |
+| One sender can fill steering's table of proofs, or a node's WebTransport slots. | Documented; others lose a round trip, or play over HLS. |
+| Plain segments and bundles share one space of digests, so a publisher can make two contents share a key. | Documented; a publisher is trusted. |
+| The edge sends one burst beyond its stated 256 KiB. | The stated bound now includes it. |
+
+### Tests that changed after they failed
+
+| Change | As strict? | Does the reason hold? |
+|---|---|---|
+| `TestJoinsOnLongPathsAvoidARepairRound`: p95 in place of the maximum | No | Yes: 088b3df fails the old test on 6 of seeds 1 to 12. But joins that need a repair round rose from 8 to 22 of 1,200, which p95 does not see. |
+| The viewer's tests on the production engine (4695f83) | Mostly. Three limits were wider than the 34 ms of the larger segment requires, and are narrowed again. | Not shown for three others, which still fail in their old form: a satellite join takes 7 ms more, a segment plays 27 ms earlier, and a 15 s outage ends with two skips instead of one. The random faults no longer draw every refusal reason. |
+| A death in the region ends the review of a rebalancing move (bc752a8) | No. As committed it also excused stalls and skips. | Only for a lower rendition, and the failing run kept no history. |
+| Each generator emulates an edge's full rate (1ef562d) | The capacity check is unchanged, but no queue sees the sum of several generators. | Yes |
+| `TestRandomFaults` waits for the readmission before its permanent partition | For safety, yes. It no longer requires progress if a second replica fails before the readmission. | Yes, and that wait is a documented limit. |
+| The campaign's checks since 088b3df | Stricter for a lost region and for one dead shield. `bystander` now exempts each move that the client calls rebalancing. | Yes. A wrong move with that label in the first 4 s after a death would pass. |
+
 ## Not covered
 
 - The full bitrates, the 2-hour window and browsers. `bench`, the origin's benchmarks and `test/video` have those.
@@ -234,4 +264,4 @@ Left alone: an edge's search for another shield backs off while the origin is do
 - A synthetic publisher sends the same bytes again if the origin loses an entry. A lost entry therefore shows as changed bytes only on the two
   video channels.
 - A viewer's link has delay and loss, but no bandwidth limit.
-- The campaign does not kill a whole region. `region-loss.yaml` does.
+- The gateway, alternate tracks and a changed playback speed.

@@ -11,7 +11,7 @@ import (
 )
 
 // cleanJoinTime bounds two 40 ms round trips and the first transfer, which takes 42 ms on the link.
-const cleanJoinTime = 135 * millisecond
+const cleanJoinTime = 124 * millisecond
 
 func (s *simulation) expectJoinWithin(limit time.Duration) {
 	s.t.Helper()

@@ -198,7 +198,7 @@ func TestCorruptSegmentIsFetchedAgainAndReportedIfItRepeats(t *testing.T) {
 	}
 	s.start()
 	s.runFor(5 * second)
-	s.expectJoinWithin(350 * millisecond)
+	s.expectJoinWithin(334 * millisecond)
 	if reports := s.listEvents(EventUnreachable); len(reports) != 1 || !errors.Is(reports[0].Err, ErrCorrupt) {
 		t.Errorf("reports are %+v", reports)
 	}
@@ -210,7 +210,7 @@ func TestPathThatDropsLargeDatagramsIsReported(t *testing.T) {
 	s := newSimulation(t, 1)
 	s.filterDownstream = func(datagram []byte) bool { return len(datagram) < 600 }
 	s.start()
-	s.runFor(2500 * millisecond)
+	s.runFor(2 * second)
 	if reports := s.listEvents(EventUnreachable); len(reports) != 1 || !errors.Is(reports[0].Err, ErrSymbolsDropped) {
 		t.Errorf("reports are %+v", reports)
 	}
