@@ -44,6 +44,7 @@ The first frame was then ahead of nginx's, but the bitrate was not. These are ru
 | No blocking reload, and the start pathway left after 5 s | 2.88 | 3.87 | 0.74 |
 | The response's header in a full TLS record | 2.97 | 3.60 | 0.83 |
 | `BANDWIDTH` from the recent segments | 3.11 | 3.78 | 0.82 |
+| Steering serves the renditions up to 3 Mbit/s | 4.10, 3.82 | 4.15, 4.04 | 0.99, 0.95 |
 
 A trace of each segment's download rate (`-test.v`) found each cause.
 
@@ -55,5 +56,19 @@ A trace of each segment's download rate (`-test.v`) found each cause.
 - **`BANDWIDTH`** was 1.25 times the nominal bitrate, and hls.js steps up at 1.43 times that. It now comes from the recent segments. nginx gets the
   same attributes in this benchmark.
 
-What remains is the slow start of the connection to the edge, about three round trips inside the second or third segment. No socket option sets
-the initial window. Serving all renditions from steering for 5 s would hide it, at about 5 MB per join, or 21 Gbit/s per steering node at kickoff.
+- **The slow start of the edge's connection** fell on the second segment, of 250 kB, which measured 5 Mbit/s against nginx's 10. hls.js weights its samples
+  by time and forgets them slowly, so it reached 5 Mbit/s several segments later. No socket option sets the initial window. Padding the edge's first playlist
+  would hide it, and cost a slow link half a second. If steering serves the climb instead, the slow start falls on a segment of 1.25 MB, which measures 8.
+
+That costs steering about 1 MB per join instead of 0.2. A full kickoff of 525 joins/s per node would need 4 Gbit/s, so the budget of 2 Gbit/s gives part of
+those joins only the lowest rendition. Serving all renditions would take about 5 MB per join.
+
+## The first frame
+
+| Version | Joins of each | Spillway p50 / p95, ms | nginx in the same run |
+|---|---|---|---|
+| The start pathway alone | 153 | 824 / 1,444 | 850 / 1,619 |
+| All changes | 250 | 760 / 1,313 | 740 / 1,357 |
+
+The two now take the same round trips, so they tie, and the shorter retransmission timeout helps the tail. In `matchday.yaml` the median start fell from about
+450 to 190 ms. Its p99 is a mobile viewer that loses a SYN, and varies from 1.1 to 1.8 s with the seed.

@@ -50,6 +50,7 @@ It does abort when a playlist of another index loads, and an error on a playlist
 failed variant for good. So a failover passes through a temporary clone of the new edge's pathway, whose first playlist gets status 409, and the
 next manifest leaves that clone and its error behind. The cost is one round trip and one rendition step for about 4 s, for every hls.js viewer
 of a failed edge, because nobody knows which of them has an open request.
-With a request held open at the fault, hls.js with default settings has its next segment after about 1 s.
+With a request held open at the fault, hls.js with default settings has its next segment after about 1 s, and the stall ratio of the same
+scenario and seed was 0.00002.
 
 Nothing comparable exists for Shaka Player: it waits for its `connectionTimeout` of 10 s. The manual's settings shorten that.

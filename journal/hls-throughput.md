@@ -49,3 +49,26 @@ writes each record separately. The benchmark uses the best median. Kernel TLS wo
 
 A media playlist is rendered on the first request after a timeline change, and every other request gets the same bytes.
 `TestBlockingReloadRendersOncePerChange` releases 50 blocked viewers and counts one render. Half of the benchmark's requests are playlists.
+
+## Roofline, and cold joins
+
+The next target was 2 times nginx, and nginx's rate of cold joins. The benchmark's closed loop saturates the core, which an edge now answers with lower
+renditions and refusals, so it sets `edge.cpu_budget=false`. This is a `perf` profile of the edge in that loop.
+
+| Part of a segment's cost | Share | Can it go? |
+|---|---|---|
+| The kernel: its copy, TCP, and on loopback the receiver's input and wake-up | 37% | No. nginx pays the same. |
+| AES-GCM | 27% | No. Go's uses AES-NI but not VAES, and this kernel has no TLS offload. |
+| Two copies: into `crypto/tls`'s record, and into the batch | 13% | Only with a record layer of our own. |
+| HTTP, the session, the grant, the meter and the garbage collector | 23% | In small steps. No function has over 0.5%. |
+
+The kernel and the cipher alone allow 1.56 times the present rate. At the measured 1.24 times nginx that is a roofline of 1.9, so the target needs every copy and all
+request handling gone. A record layer of our own would remove at most the 13%, and was not built: it would take the traffic keys out of `crypto/tls` and repeat its
+sequence numbers and key updates. One `sendmsg` with `MSG_MORE` per record would trade the second copy for 16 system calls, and was not tried.
+
+Alternating runs on a busy machine, with `--rounds 2 --duration 2s`, gave 1.05 and 1.41 times nginx for 088b3df, and 1.07 and 1.72 for this version. So throughput has
+not changed by more than the noise.
+
+A cold join reached 1.10, 1.07 and 1.06 times nginx's rate in three runs, and 0.80 in one under the profiler. The handshake is 41% of it, of which X25519 is 16% and the
+signature 5%. The kernel is 23%, and allocation and garbage collection about 19%. ML-KEM is off. The larger gain is in the number of handshakes: without blocking reload, a
+viewer needs one connection to its edge instead of two.

@@ -67,9 +67,10 @@ func (s *startServer) countRenditions(now time.Time, channel string, primary wir
 	}
 }
 
+// countStartRenditions leaves the top rendition to the edge, so that a viewer on a fast link arrives there at once, as placement expects.
 func countStartRenditions(entry *media.Entry) int {
 	count := 1
-	for count < len(entry.Renditions) && entry.Renditions[count].Bitrate <= maxStartBitrate {
+	for count < len(entry.Renditions)-1 && entry.Renditions[count].Bitrate <= maxStartBitrate {
 		count++
 	}
 	return count

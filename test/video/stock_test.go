@@ -134,6 +134,12 @@ func waitUntilAllPlay(viewers []*stockViewer, segmentCount int) {
 	}
 }
 
+func (d *deployment) waitUntilOnEdges(viewers []*stockViewer) {
+	for _, v := range viewers {
+		v.WaitUntil(v.expandScript(fmt.Sprintf("$.segments.length > 3 && !%q.includes($.segments.at(-1).host)", d.JoinURL)))
+	}
+}
+
 func expectNoFreeze(t *testing.T, viewers []*stockViewer, situation string) {
 	t.Helper()
 	for _, v := range viewers {
@@ -171,7 +177,9 @@ func TestStockPlayersStartOnNearlyFullEdge(t *testing.T) {
 			d := startDeployment(t, container, 1, 10*units.Mbps, 100)
 			d.holdSessions(25)
 			viewers := d.openStockViewers()
-			waitUntilAllPlay(viewers, 6)
+			// The buffers hold 3 segments, which may be from the steering node.
+			d.waitUntilOnEdges(viewers)
+			waitUntilAllPlay(viewers, 5)
 			for _, v := range viewers {
 				if height := int(v.getNumber("$.video.videoHeight")); height > renditions[2].Height {
 					t.Errorf("%s plays height %d, expected at most the %d that its share allows", v.name, height, renditions[2].Height)
@@ -190,7 +198,8 @@ func TestStockPlayersSurviveSilentEdgeAndRegionDrain(t *testing.T) {
 				EdgeCapacity: units.Gbps, MaxViewers: 100, Container: container,
 			})
 			viewers := d.openStockViewers()
-			waitUntilAllPlay(viewers, 5)
+			d.waitUntilOnEdges(viewers)
+			waitUntilAllPlay(viewers, 3)
 			expectNoFreeze(t, viewers, "start")
 			for remaining := slices.Clone(viewers); len(remaining) > 0; {
 				remaining = d.silenceEdge(viewers, remaining)
