@@ -14,6 +14,10 @@ import (
 const (
 	// maxBrowserConnectionCount holds an idle timeout's worth of handshakes, in under 1 GiB.
 	maxBrowserConnectionCount = 3000
+	// maxBrowserRequestCount is several joins' worth of copies. It bounds the work for one handshake, and a viewer that needs more reconnects.
+	maxBrowserRequestCount = 64
+	// denialFlushDelay lets the reply to a denied token leave before its connection closes.
+	denialFlushDelay = 100 * time.Millisecond
 	// A first segment leaves in bursts of segmentBurstCount datagrams, at about 12 Mbit/s.
 	segmentBurstCount    = 10
 	segmentBurstInterval = 8 * time.Millisecond
@@ -32,7 +36,8 @@ func (s *server) serveBrowsers(ctx context.Context, socket *net.UDPConn) error {
 func (s *server) serveBrowserJoins(session *webtransport.Session) {
 	handler := joinHandler{server: s}
 	var segment *firstpart.WholeSegment
-	for buffer := make([]byte, wire.MaxDatagramSize); ; {
+	buffer := make([]byte, wire.MaxDatagramSize)
+	for range maxBrowserRequestCount {
 		datagram, err := session.Receive(buffer)
 		if err != nil {
 			return
@@ -48,6 +53,10 @@ func (s *server) serveBrowserJoins(session *webtransport.Session) {
 			}
 		}
 		if session.Send(handler.buildReply(segment.AnnounceSegment(now.Sub(s.startTime), join.Session))) != nil {
+			return
+		}
+		if handler.status != wire.JoinAccepted && handler.status != wire.JoinNoCapacity {
+			time.Sleep(denialFlushDelay)
 			return
 		}
 	}

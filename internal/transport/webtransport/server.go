@@ -13,12 +13,10 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/apernet/quic-go"
 	"github.com/apernet/quic-go/http3"
-	"golang.org/x/time/rate"
 )
 
 // Path is the path of the CONNECT request, on the viewer port of steering nodes and edges.
@@ -29,12 +27,9 @@ const DatagramOverhead = 24
 
 const (
 	// packetSize holds a datagram of 1,200 bytes with any QUIC header, and fits a path with an MTU of 1,300 bytes.
-	packetSize = 1252
-	// maxHandshakeRate, per second, takes about a third of a core. A refused browser plays over HLS.
-	maxHandshakeRate  = 300
-	maxHandshakeBurst = 100
-	handshakeTimeout  = 5 * time.Second
-	maxHeaderLength   = 8 << 10
+	packetSize       = 1252
+	handshakeTimeout = 5 * time.Second
+	maxHeaderLength  = 8 << 10
 	// receiveWindow is for the request and the control streams.
 	receiveWindow = 32 << 10
 	// controlStreamCount covers the control stream, the two of QPACK, and one that a browser reserves.
@@ -61,16 +56,7 @@ type Options struct {
 // Serve accepts sessions on socket, which it closes, until ctx is cancelled.
 func Serve(ctx context.Context, socket *net.UDPConn, options Options) error {
 	defer socket.Close()
-	var connectionCount atomic.Int64
-	handshakes := rate.NewLimiter(maxHandshakeRate, maxHandshakeBurst)
-	transport := &quic.Transport{Conn: socket, ConnContext: func(ctx context.Context, _ *quic.ClientInfo) (context.Context, error) {
-		if connectionCount.Load() >= int64(options.MaxConnectionCount) || !options.HasRoom() || !handshakes.Allow() {
-			return nil, errBusy
-		}
-		connectionCount.Add(1)
-		context.AfterFunc(ctx, func() { connectionCount.Add(-1) })
-		return ctx, nil
-	}}
+	transport := newTransport(socket, &options)
 	var connections sync.WaitGroup
 	defer connections.Wait()
 	defer transport.Close()
@@ -92,6 +78,25 @@ func Serve(ctx context.Context, socket *net.UDPConn, options Options) error {
 			return err
 		}
 		connections.Go(func() { serveConnection(connection, &options) })
+	}
+}
+
+func newTransport(socket *net.UDPConn, options *Options) *quic.Transport {
+	limits := newLimits(options.MaxConnectionCount)
+	return &quic.Transport{
+		Conn: socket, VerifySourceAddress: func(net.Addr) bool { return limits.needsProof(time.Now()) },
+		ConnContext: func(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
+			if !options.HasRoom() {
+				return nil, errBusy
+			}
+			startTime := time.Now()
+			release := limits.acquireConnection(startTime, client.RemoteAddr.(*net.UDPAddr).AddrPort().Addr(), client.AddrVerified)
+			if release == nil {
+				return nil, errBusy
+			}
+			context.AfterFunc(ctx, func() { time.AfterFunc(minHoldDuration-time.Since(startTime), release) })
+			return ctx, nil
+		},
 	}
 }
 

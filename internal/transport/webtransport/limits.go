@@ -1,0 +1,65 @@
+package webtransport
+
+import (
+	"net/netip"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// maxHandshakeRate is per second. A refused browser plays over HLS.
+	maxHandshakeRate  = 300
+	maxHandshakeBurst = 100
+	// One address holds at most a quarter of the connections, and at most maxAddressCount.
+	// Each counts for at least minHoldDuration, which also bounds the address's share of the handshakes.
+	maxAddressCount = 64
+	minHoldDuration = time.Second
+)
+
+// limits keeps one sender, with its own or with forged addresses, from taking all connections or
+// handshakes. Unproven addresses get half of each. Beyond that, a browser first answers a QUIC Retry.
+type limits struct {
+	maxCount   int
+	handshakes *rate.Limiter
+
+	mutex sync.Mutex
+	count int
+	// provenCounts holds the connections of each proven IPv4 address or IPv6 /64.
+	provenCounts map[netip.Prefix]int
+}
+
+func newLimits(maxCount int) *limits {
+	return &limits{maxCount: maxCount, handshakes: rate.NewLimiter(maxHandshakeRate, maxHandshakeBurst), provenCounts: map[netip.Prefix]int{}}
+}
+
+func (l *limits) needsProof(now time.Time) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return 2*l.count >= l.maxCount || l.handshakes.TokensAt(now) < maxHandshakeBurst/2
+}
+
+// acquireConnection returns nil if the connection must be refused.
+func (l *limits) acquireConnection(now time.Time, address netip.Addr, isProven bool) (release func()) {
+	address = address.Unmap()
+	prefix, _ := address.Prefix(min(address.BitLen(), 64)) // The length is valid.
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.count >= l.maxCount || isProven && l.provenCounts[prefix] >= max(1, min(l.maxCount/4, maxAddressCount)) || !l.handshakes.AllowN(now, 1) {
+		return nil
+	}
+	if l.count++; isProven {
+		l.provenCounts[prefix]++
+	}
+	return func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if l.count--; isProven {
+			l.provenCounts[prefix]--
+		}
+		if l.provenCounts[prefix] == 0 {
+			delete(l.provenCounts, prefix)
+		}
+	}
+}
