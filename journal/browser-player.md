@@ -1,0 +1,88 @@
+# The browser player
+
+## Problem
+
+The lossy fifth of the audience could not use error correction in a browser. The page played HLS over TCP, and it had faults of its own: an outage
+discarded the buffer, a seek returned to live, and the lag rule froze a slow link again and again.
+
+All figures here are from `go run ./test/players` on 4 to 8 cores of a busy 32-core AMD EPYC guest, with Chromium 156's headless shell.
+`docs/performance.md` has the final ones.
+
+## The transport
+
+An earlier prototype measured the candidates in Chromium. Its figures, which were not measured again:
+
+| Option | 100 kB from a cold start at 60 ms and 5% | Goodput at 5% | Gbit/s per core | Memory per connection |
+|---|---|---|---|---|
+| quic-go and webtransport-go, unchanged (Reno) | 384 ms, some never | 0.8 Mbit/s | | |
+| The same with a patched copy of quic-go | 240 ms | 9.5 Mbit/s | 0.8 | 255 kB |
+| pion's data channels, default | 848 ms | 9.4 Mbit/s | | |
+| pion, tuned | 424 ms | 9.5 Mbit/s | 0.2 | 860 kB |
+
+A patched copy is not acceptable, and pion costs four times the CPU time, starts 180 ms later for each of the two servers, and needs signalling.
+`github.com/apernet/quic-go` is a maintained fork with `SetCongestionControl`, so it behaves like the patched row. webtransport-go does not build
+against it, but a server for datagrams alone needs only three settings and one extended CONNECT: `internal/transport/webtransport` has under 200 lines.
+The price is a dependency without release tags, which brings uTLS along. If quic-go gains such an interface, only that package changes.
+
+**The port.** A second UDP port would need a setting, a firewall rule, and a way for a browser to learn it. The first byte of every QUIC packet has the bit
+0x40, and that of no viewer datagram does. So three more instructions in the sockets' BPF program give QUIC its own socket on the same port.
+
+## Failover under hls.js
+
+The old page let hls.js see both edges as pathways, fought its choices, and destroyed it to join again. That is why an outage lost the buffer, the
+position and the pause. Now hls.js sees one edge, and its loader (`web/src/route.js`) changes edges or joins again within a request. The three faults went
+at once, with the code that followed hls.js's pathway changes.
+
+## The lag rule on a slow link
+
+The old rule jumped to the target position even if nothing was buffered there. That aborted the download, the refill took longer than the margin, and the
+rule fired again: 12 freezes in 23 s at 600 kbit/s and 400 ms. The new rule jumps to the target only if the buffer reaches beyond it, and otherwise to the start of the newest
+segment, which leaves the link the most time. A viewer whose first request to its edge is slow starts there too. (The first version timed the join instead, which reuses the page's connection, and so took 120 ms and 8% loss for fast.) With 1.5 times the lowest rendition's rate and 400 ms, the test counted 0 and 1 freezes in 20 s.
+
+## The first frame of a repeat visit
+
+At 60 ms and 5% loss, medians. The old page, served by the same nodes, took 1,447 ms (1,200 to 2,806, 7 joins).
+
+| Step | First frame | Joins |
+|---|---|---|
+| The viewer as it was: a session to steering, then one to the edge | 1,161 ms | 3 |
+| Steering sends the whole first segment | 1,027 ms | 6 |
+| hls.js is a separate file, and is set up during the join | 955 ms | 8 |
+| The module shrinks from 7.5 to 4.8 MB (a quieter minute, too) | 644 ms | 10 |
+| A third of repair for that segment, and the Reed-Solomon tables are built during the join's round trip | 606 ms, against 1,201 for the old page | 11 |
+| hls.js is evaluated 80 ms later, so that the workers start first | 552 ms, against 1,413 | 17 |
+
+The machine's load changed between rows, so only the last two ratios come from alternating runs. The tables are 32 MB, and took 120 ms inside the first repair. What remains
+of a good join is 130 ms until the workers run, three round trips, 80 ms of transfer and 80 ms in hls.js and the decoder. Slow joins have lost a packet of the QUIC handshake.
+The old page is not in the repository: it was the directory `internal/player` of 088b3df, mounted beside the new one in a scratch build, and given `start=edge&reload=blocking`.
+
+A wrong guess cost time here. A quarter of the joins got their first segment from the edge, and the suspects were the browser's datagram queue and
+the viewer's queue of unannounced symbols. The cause was that the segment had the repair share of a first part, an eighth, in each of four blocks. A unit test with
+loss found it in a minute.
+
+Playing parts would save about 60 ms more, but hls.js takes only whole fMP4 fragments, and a player of our own on Media Source Extensions would need a transmuxer.
+
+## The download
+
+| `viewer.wasm` | Bytes | With gzip |
+|---|---|---|
+| The viewer with the bundle format and all that their packages import | 7.5 MB | 2.14 MB |
+| Without the multiplexer and the JWT library, by two build constraints | 4.8 MB | 1.40 MB |
+
+The multiplexer is why a channel with alternate tracks stays on HLS. A first visit never waits for the module: it loads during HLS playback, and only on a lossy link.
+
+## The edge's cost
+
+Eight browsers at 60 ms and 5% loss took 39.7% of a core on two edges, while eight gateways took 7.8%, and idle edges about 1.5%. That is 5% of a core for each browser, six
+times a UDP viewer, and at most 0.17 Gbit/s per core. The first limit, 25 viewers per core, came from the prototype's 0.8 Gbit/s with Go clients on a lossless loopback, and would
+have filled the core. It is now 10. The cost was not profiled; the candidates are Chromium's acknowledgements under loss, one system call per packet, and the loopback bridge.
+
+The edge's processor meter counts this time against everybody's capacity, which is correct but lets a few browsers lower many viewers' renditions. So the limit is separate,
+and a refused browser plays over HLS.
+
+## Not done
+
+- Changing from HLS to WebTransport replaces the hls.js instance, which costs about 100 ms of picture. Handing over its MediaSource could hide that.
+- Padding datagrams to the full packet size lets quic-go send them in batches. The prototype gained 60% from that, but it needs a length prefix.
+- Reed-Solomon runs as portable Go. A SIMD kernel halved the prototype's CPU time, but it is assembly.
+- The page skips the start pathway of an HLS join, which would save a first visit two handshakes.
