@@ -241,7 +241,8 @@ These come from reading the code. We found no repeated nonce, and no way past th
 | No viewer of the campaign played parts, so steering's media met no real fault. | Half of them now do, and `live_lag` follows their parts. |
 | A captured request with an address proof can be replayed to other steering nodes without a token. | Documented |
 | Symbols have no session ID, so another viewer needs only the victim's address and port, and a forged source, to stall it. | Documented |
-| One sender can fill steering's table of proofs, or a node's WebTransport slots. | Documented; others lose a round trip, or play over HLS. |
+| One sender without a token could take all of a node's WebTransport connections. | Fixed with a QUIC Retry and a limit per address |
+| One token can fill steering's table of proofs, or an edge's WebTransport sessions. | Documented; others lose a round trip, or play over HLS. |
 | Plain segments and bundles share one space of digests, so a publisher can make two contents share a key. | Documented; a publisher is trusted. |
 | The edge sends one burst beyond its stated 256 KiB. | The stated bound now includes it. |
 
