@@ -91,3 +91,31 @@ In a simulated surge of all regions to 105% within 6 s, that lowered the remote 
 The simulation of this case passed on its three seeds, and had a few refusals on about one in eight others. We took them for the error of estimates in a nearly full fleet, and drew by free slots once
 three quarters were taken. That changed nothing. A trace showed the refusals at under half of the fleet's slots: the other region's spill had filled the three large edges between two reports,
 and as they had the most headroom, they were all three candidates of every ticket. The last candidate is now chosen by free slots alone.
+
+## Earlier figures
+
+These are from 088b3df, with `spillway bench scenarios/NAME.yaml` on a 32 vCPU AMD EPYC guest whose other cores were busy.
+
+### Failover
+
+No moved viewer stalled in any of these runs. The time runs from the fault to the viewer's next complete segment, so it includes the wait for that segment.
+
+| Scenario | Cores | Fault | Viewers moved | Slowest, ms |
+|---|---|---|---|---|
+| `herd.yaml` | 20 | Kill, worst of 3 seeds | 2,235 | 3,058 |
+| | 20 | 10 s pause instead | 2,216 | 3,027 |
+| `kickoff.yaml`, `--scale viewers=0.2` | 8 | Kill | 143 | 2,495 |
+| | 8 | 10 s pause instead | 143 | 2,658 |
+| `edge-failures.yaml` | 4 | Partition from everything | 292 | 2,810 |
+| | 4 | Partition from servers only | 301 | 2,065 |
+| `region-loss.yaml` | 4 | One of three regions is killed | 971 | 3,286 |
+
+### Other scenarios
+
+| Scenario | Cores | Result |
+|---|---|---|
+| `bad-path.yaml` | 8 | The three degraded edges get 0 of 4,500 joins, with join p99 at 389 ms. After they recover they get 61% of joins. |
+| `overload.yaml` | 4 | Of 4,500 viewers, 2,557 play. That is 85% of capacity divided by the lowest bitrate, and 92% with the measured overhead. The slowest first refusal takes 819 ms. |
+| `spill.yaml` | 4 | Bitrate ratio 0.985 with twice a region's capacity in demand. All later joins stay at home. |
+| `many-channels.yaml` | 8 | `fill_ratio` is 0.037 at a load ratio of 1.10, against 0.21 with `weighted_random`. |
+| `stale-reports.yaml` | 4 | Load ratio 1.05 with half of the reports 5 s late, and 1.02 with half or all of them lost. |
