@@ -22,6 +22,9 @@ that datagrams need.
 Content Steering gives each pathway its own `EXT-X-MEDIA` groups. hls.js played the subtitles at once, and Shaka Player requested none and reported nothing: it maps only audio and video
 groups to pathways, and found no URI. It reads `PATHWAY-ID` on the tag itself, which other players ignore.
 
+A single language is multiplexed, and we declared it as an `EXT-X-MEDIA` tag without a URI. Both players accept that with MPEG-TS. With fMP4, Shaka Player failed with error 3014 and played
+nothing, so such a channel's playlist is now that of a channel without audio tracks. The `client` package still gets the language.
+
 ## Statistics that were taken for identity
 
 Shaka Packager revises `BANDWIDTH` with every playlist, and uploads its initialization sections again with a new duration. Both were compared byte for byte, and gave a discontinuity.

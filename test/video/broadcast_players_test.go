@@ -92,3 +92,22 @@ func TestStockPlayersChangeLanguageAndOutliveTheEncoder(t *testing.T) {
 		})
 	}
 }
+
+// One language is multiplexed into the renditions, and is declared without a URI.
+func TestStockPlayersPlayANamedSingleLanguage(t *testing.T) {
+	d := startDeploymentWithOptions(t, video.Options{EdgeCount: 2, EdgeCapacity: units.Gbps, MaxViewers: 100, OmitsEncoder: true})
+	b := d.newBroadcast(t, video.Channel)
+	b.startProgram(b.newFFmpeg("-readrate 1.5", pictureInput, toneInput, x264Flags, "-g 50 -c:a aac", pushFlags, segmentFlags["ts"],
+		"-var_stream_map v:0,agroup:a~a:0,agroup:a,language:es URL/%v/index.m3u8"))
+	testutil.WaitUntil(t, "the channel starts", func() bool {
+		multivariant, _, err := d.fetchURL(d.JoinURL)
+		return err == nil && strings.Contains(string(multivariant), `LANGUAGE="es"`)
+	})
+	viewers := d.openStockViewers()
+	waitUntilAllPlay(viewers, 3)
+	for _, v := range viewers {
+		if length, errors := v.getNumber("$.video.webkitAudioDecodedByteCount"), v.getText("$.errors.join()"); length == 0 || errors != "" {
+			t.Errorf("%s has decoded %v bytes of audio with the errors %q, expected sound and none", v.name, length, errors)
+		}
+	}
+}

@@ -85,7 +85,7 @@ func (m *Multivariant) Render() []byte {
 func (m *Multivariant) appendPathway(text []byte, pathwayID string, formatURI func(directory string) string) []byte {
 	text = appendTracks(text, m.Program.Tracks, pathwayID, formatURI)
 	for index := range m.Renditions {
-		text = appendGroups(appendStreamInfo(text, &m.Renditions[index], m.Program.Tracks, m.measurePeakFactor(index)), &m.Renditions[index], pathwayID)
+		text = appendGroups(appendStreamInfo(text, &m.Renditions[index], m.Program.Tracks, m.measurePeakFactor(index)), &m.Renditions[index], m.Program.Tracks, pathwayID)
 		text = fmt.Appendf(text, ",STABLE-VARIANT-ID=\"%d\",PATHWAY-ID=\"%s\"\n%s\n", index, pathwayID, formatURI(strconv.Itoa(index)))
 	}
 	return text

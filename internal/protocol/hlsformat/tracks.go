@@ -56,11 +56,18 @@ func ViewTrack(entries []*media.Entry, trackID string) []*media.Entry {
 	return views
 }
 
+// declaresAudio is false if the only audio is multiplexed into fMP4 segments. Shaka Player fails on a declaration of that.
+func declaresAudio(tracks []media.Track) bool {
+	return slices.ContainsFunc(tracks, func(track media.Track) bool {
+		return track.Kind == media.TrackAudio && (!track.IsEmbedded || track.Container != media.ContainerFMP4)
+	})
+}
+
 // appendTracks declares the tracks for one pathway. Each pathway has its own groups, because a track's URI names an edge.
 func appendTracks(text []byte, tracks []media.Track, pathwayID string, formatURI func(directory string) string) []byte {
 	for index := range tracks {
 		track := &tracks[index]
-		if track.Kind == media.TrackCaptions {
+		if track.Kind == media.TrackCaptions || track.Kind == media.TrackAudio && !declaresAudio(tracks) {
 			continue
 		}
 		text = appendMediaTag(text, track, track.Group+"-"+pathwayID)
@@ -117,8 +124,8 @@ func listCodecs(rendition *media.Rendition, tracks []media.Track) string {
 }
 
 // appendGroups appends the attributes that refer to a pathway's tracks, and those of the encoder.
-func appendGroups(text []byte, rendition *media.Rendition, pathwayID string) []byte {
-	if rendition.AudioGroup != "" {
+func appendGroups(text []byte, rendition *media.Rendition, tracks []media.Track, pathwayID string) []byte {
+	if rendition.AudioGroup != "" && declaresAudio(tracks) {
 		text = append(text, ",AUDIO="+quoteString(rendition.AudioGroup+"-"+pathwayID)...)
 	}
 	if rendition.Attributes != "" {

@@ -144,6 +144,7 @@ func (a *assembler) appendTrack(source *slot, listed alternate, submission *publ
 	var segment []byte
 	switch queue, part := a.textQueues[listed.Path], source.parts[listed.Path]; {
 	case track.IsEmbedded:
+		track.Container = submission.Container
 	case track.Kind == media.TrackAudio:
 		if part.clip != nil {
 			clip, err := part.clip.ConvertAudio(submission.Container)
