@@ -62,6 +62,12 @@ loss found it in a minute.
 
 Playing parts would save about 60 ms more, but hls.js takes only whole fMP4 fragments, and a player of our own on Media Source Extensions would need a transmuxer.
 
+## The bitrate
+
+The target of 7 Mbit/s is missed. With four deployments on eight cores, a minute averaged 5.8 Mbit/s at 60 ms and 5% loss, and 3.6 at 120 ms and 8%, without a stall, while the gateways beside it had 7.3.
+The viewer reaches the top rendition after 5 s, but then falls to the lowest once or twice a minute, and climbs slowly. An earlier run at 120 ms held the top rendition except after its edge's death.
+The cause is not known. A browser takes arrival times in JavaScript, so a delayed thread looks like a queue on the link; and the rate controller gained its rules for shared links between the two runs.
+
 ## The download
 
 | `viewer.wasm` | Bytes | With gzip |
