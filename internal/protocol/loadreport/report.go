@@ -17,9 +17,9 @@ const (
 	Path = "/v1/load-reports"
 	// Interval is the time between two reports of an edge.
 	Interval = 2 * time.Second
-	// From a heartbeat age of OverdueAge, which no healthy node reaches, an edge sends extra reports and steering asks other
-	// regions. From IsolationAge, which is above a change of shield or of origin leader, a node has lost the stream.
-	OverdueAge   = 750 * time.Millisecond
+	// OverdueAge is the heartbeat age from which an edge sends extra reports and steering asks other regions. No healthy node reaches it.
+	OverdueAge = 750 * time.Millisecond
+	// IsolationAge is the heartbeat age from which a node has lost the stream. It is above a change of shield or of origin leader.
 	IsolationAge = 1200 * time.Millisecond
 	// MaxHomeRegionCount bounds Report.HomeRegions.
 	MaxHomeRegionCount = 256
