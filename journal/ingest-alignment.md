@@ -73,7 +73,7 @@ about a whole audio file is missing, because that file is then about to arrive. 
 without its last 2 s although they arrived at the same instant.
 
 The price is that audio can trail its video by up to 1.75 s within the stream. In four runs of 70 s neither viewer stalled, but the page's buffer fell to 0.2 s in
-one, and it jumped forward by about 1 s once in three. That remainder is also lost when the encoder stops.
+one, and it jumped forward by about 1 s once in three. That remainder was also lost when the encoder stopped, until [the last entry waited for it](tracks.md#the-last-audio).
 
 ## Known limit
 

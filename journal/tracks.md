@@ -44,6 +44,12 @@ One long segment must not raise it, because ffmpeg sends one after each outage. 
 
 A still picture has one frame per segment, and MPEG-TS has no frame durations. Only the playlist knows how long the last frame is shown, so its `EXTINF` is now used for that, and for nothing else.
 
+## The last audio
+
+Audio that misses its entry travels in the next, and the last entry has no next. On two loaded cores, one run of a still picture lost its final 2 s of audio. We assumed a late upload, and made the entry before
+`EXT-X-ENDLIST` wait up to 2 s longer, and for all of its audio. One of six runs still lost it. The cause was ffmpeg's final fragment of one frame, which overtook the segment before it
+and made the entry look complete. An entry now counts the audio that it has, not only where that ends.
+
 ## Memory
 
 The budget of 512 MiB counted the bytes of bodies, but a buffer that doubles has allocated up to four times its content, and 16 oversize uploads exceeded a limit of 1.5 GiB.

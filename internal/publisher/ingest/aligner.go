@@ -29,10 +29,12 @@ type trackPart struct {
 	// bitrate is that upload's mean rate in bit/s.
 	bitrate        int64
 	uploadDuration time.Duration
-	// tags, programTime and isDiscontinuity are from the playlist.
-	tags            []string
-	programTime     time.Time
-	isDiscontinuity bool
+	// coveredDuration is the sum of the uploads' pieces in the audio of a slot.
+	coveredDuration time.Duration
+	// tags, programTime, isDiscontinuity and isLast are from the playlist.
+	tags                    []string
+	programTime             time.Time
+	isDiscontinuity, isLast bool
 	// clip is nil if the media was unusable. The part then only keeps time, and becomes a gap.
 	clip *remux.Clip
 }
@@ -57,6 +59,8 @@ type slot struct {
 	creationTime time.Time
 	parts        map[string]trackPart
 	hasVideoTime bool
+	// isLast means that no later slot will carry audio that this one leaves without.
+	isLast bool
 	// submission is nil until the slot is submitted.
 	submission *submittedSlot
 }
@@ -106,7 +110,7 @@ func (a *aligner) addToSlot(now time.Time, next trackPart) (*slot, error) {
 	if len(target.parts) >= maxTrackCount {
 		return nil, fmt.Errorf("a channel must have at most %d tracks", maxTrackCount)
 	}
-	target.parts[next.track] = next
+	target.parts[next.track], target.isLast = next, target.isLast || next.isLast
 	if next.hasVideo() && !target.hasVideoTime && target.submission == nil {
 		target.start, target.duration, target.hasVideoTime = next.start, next.duration, true
 	}

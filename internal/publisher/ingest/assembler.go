@@ -94,6 +94,7 @@ func (a *assembler) addParts(now time.Time, whole trackPart) (err error) {
 	partDuration := a.getPartDuration()
 	for index, clip := range whole.clip.Split(partDuration, getMaxDuration(partDuration)) {
 		next := whole.withClip(clip)
+		next.isLast = whole.isLast && next.getEnd() > whole.getEnd()-minAudioSpan
 		if index > 0 {
 			next.tags, next.isDiscontinuity, next.programTime = nil, false, advanceTime(whole.programTime, next.start-whole.start)
 		}
@@ -182,10 +183,13 @@ func (a *assembler) getDeadline() (time.Time, bool) {
 	return a.getPromotionTime()
 }
 
-// getSlotDeadline gives a stream's first audio longer, because players set up their decoders from the first segment.
+// getSlotDeadline gives a stream's first audio longer, because players set up their decoders from the
+// first segment. So does its last: ffmpeg can pause for a second between its final uploads.
 func (a *assembler) getSlotDeadline(pending *slot) time.Time {
-	lacksAudio := func(track string) bool { return pending.parts[track].clip == nil }
-	if a.lastHeader == nil && slices.ContainsFunc(a.declaredLadder.listAudioTracks(), lacksAudio) {
+	lacksAudio := func(track string) bool {
+		return a.lastHeader == nil && pending.parts[track].clip == nil || pending.isLast && !pending.hasAudio(track)
+	}
+	if slices.ContainsFunc(a.getLadder().listAudioTracks(), lacksAudio) {
 		return pending.creationTime.Add(a.renditionDeadline + a.target.minimum)
 	}
 	return pending.creationTime.Add(a.renditionDeadline)

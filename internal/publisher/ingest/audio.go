@@ -93,7 +93,7 @@ func (a *aligner) fillAudio(target *slot) {
 // takeAudio moves the samples that begin before the slot's end out of source, whose clip is nil if none remain.
 func (s *slot) takeAudio(source *trackPart) {
 	head, tail := source.clip.CutBefore(s.start + max(s.duration, minAudioSpan))
-	earlier := s.parts[source.track]
+	earlier, added := s.parts[source.track], source.withClip(head).duration
 	switch {
 	case head == nil || earlier.clip == nil:
 	case head.GetStart() < earlier.start:
@@ -103,17 +103,24 @@ func (s *slot) takeAudio(source *trackPart) {
 	}
 	if head != nil {
 		joined := source.withClip(head)
-		joined.tags = slices.Concat(earlier.tags, source.tags)
+		joined.tags, joined.coveredDuration, joined.isLast = slices.Concat(earlier.tags, source.tags), earlier.coveredDuration+added, earlier.isLast || source.isLast
 		s.parts[source.track], *source = joined, source.withClip(tail)
 	}
 }
 
 // hasAudio reports whether the slot need not wait for more of the separate audio
-// track. It waits only if about a whole upload is missing, which then is imminent.
+// track. It waits only if about a whole upload is missing, which then is imminent, or at the end of the stream.
 func (s *slot) hasAudio(track string) bool {
 	audio, ok := s.parts[track]
+	// A short upload can overtake the one before it.
+	if !ok || audio.getEnd()-s.start-audio.coveredDuration > max(s.duration/2, minAudioSpan) {
+		return false
+	}
+	if s.isLast {
+		return audio.isLast || s.start+s.duration-audio.getEnd() < minAudioSpan
+	}
 	uploadDuration := min(s.duration, max(audio.uploadDuration, minAudioSpan))
-	return ok && s.start+s.duration-audio.getEnd() < uploadDuration-uploadDuration/audioToleranceDivisor
+	return s.start+s.duration-audio.getEnd() < uploadDuration-uploadDuration/audioToleranceDivisor
 }
 
 // getOldestAudioTrack returns the track of the first queued audio, or "".

@@ -1,12 +1,16 @@
 package ingest
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/bolero-sports/spillway/internal/media"
 )
@@ -82,4 +86,23 @@ func TestTimestampWrapIsNoDiscontinuity(t *testing.T) {
 		t.Fatalf("timeline is %q, expected %q", timeline, expected)
 	}
 	checkPlayback(t, sink.listSubmissions(), 8)
+}
+
+func TestLastEntryWaitsForItsAudio(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options, sink := newTestOptions(t)
+		source := &encoder{t, newChannel("final", &options, newReporter(options.Logger, prometheus.NewRegistry()), &memoryBudget{freeLength: maxHeldMemory}), sink}
+		source.putSegment("audio", 0, encodeAudio(t, 0, 2048))
+		source.putRound(0, "video")
+		source.putFile("video/1.ts", encodeVideo(t, 2, 2, 2))
+		source.putFile("video/index.m3u8", []byte("#EXTM3U\n#EXTINF:2,\n1.ts\n#EXT-X-ENDLIST\n"))
+		// The final fragment overtakes the segment before it.
+		source.putSegment("audio", 4, encodeAudio(t, 3968, 128))
+		time.Sleep(2 * time.Second)
+		source.putSegment("audio", 2, encodeAudio(t, 2048, 1920))
+		time.Sleep(time.Minute)
+		if count := bytes.Count(sink.listSubmissions()[1].Segments[0], []byte{1, 2, 3}); count < 15 || sink.countEnds() != 1 {
+			t.Errorf("the last entry has %d audio frames and %d ends follow it, expected about 16 and 1", count, sink.countEnds())
+		}
+	})
 }

@@ -89,6 +89,8 @@ type listedSegment struct {
 	duration        time.Duration
 	programTime     time.Time
 	isDiscontinuity bool
+	// isLast means that EXT-X-ENDLIST follows.
+	isLast bool
 	// tags holds the lines to pass through.
 	tags []string
 }
@@ -119,7 +121,9 @@ func parseMediaPlaylist(file upload) (parsed mediaPlaylist, err error) {
 		case name == "#EXT-X-BYTERANGE":
 			isByteRange = true
 		case name == "#EXT-X-ENDLIST":
-			parsed.isEnded = true
+			if parsed.isEnded = true; len(parsed.segments) > 0 {
+				parsed.segments[len(parsed.segments)-1].isLast = true
+			}
 		case line == "" || next.readTag(file.path, name, value):
 		case line[0] == '#':
 			if shouldPassTag(line, &parsed.omissions) {

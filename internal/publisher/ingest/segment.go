@@ -45,6 +45,7 @@ func parseSegment(segment trackSegment, expectedStart time.Duration) (*parsedSeg
 	*part = part.withClip(clip)
 	part.uploadDuration, part.bitrate = part.duration, int64(float64(8*len(segment.body))/part.duration.Seconds())
 	part.tags, part.programTime, part.isDiscontinuity = segment.listing.tags, segment.listing.programTime, segment.listing.isDiscontinuity
+	part.isLast = segment.listing.isLast
 	return parsed, nil
 }
 
