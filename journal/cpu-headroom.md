@@ -25,10 +25,12 @@ Counting on only two thirds of what lower renditions would save left 116. Taking
 | Target 90%, 192 datagrams per step, a budget for answers, `Overloaded` with polls every second | 0.93 | 0.030 | 0.36 |
 | Target 85%, a limit that rises slowly, no poll or probe before the next segment is due | 0.98 | 0.19 | 0.16 |
 | A third of the room is reported | 0.94 | 0.031 | 0.024 |
+| Admission 12% above the report, probes answered with media (two runs, invalid on a contended host) | 0.92, 0.96 | 0.018, 0.044 | 0.016, 0.040 |
 
 In the first row, feedback took 49% of the core after the pause, and the backlog never cleared. From the second row on, the pause's stalls end within 4 s. The stalls that remain there are other viewers:
 steering had sent them a first part, the edge then refused them, and they waited behind 150,000 others. Steering fills the reported room within a second, and a join costs three times a playing viewer.
-Hence the third of the room, and then a limit for admission that is 12% above the reported one.
+Hence the third of the room, and then a limit for admission that is 12% above the reported one. That last step gained nothing measurable: 900 and 2,500 viewers still stall from one second of the surge on.
+We infer that they are such refused viewers, and did not trace them. Steering should rank their retries with failovers.
 
 ## Ignoring probes is not enough
 
@@ -39,8 +41,14 @@ overdue burst. The same simulation then clears its backlog in 8 s.
 At 82% that simulation still does not recover in 16 s (stall ratio 0.77). Its processor is 20 times slower than a real one, so a probe waits in the socket for longer than the interval between probes, and it has no
 supervisor that would shed viewers. We did not pursue it.
 
+## Open: the flood of attach requests
+
+In the `flood` part, over 1% of the 36,000 bare requests now get no answer, where the previous version answered 99% within 5 ms. We blamed the budget for answers. Three times the budget changed
+nothing in the flood, and the simulated edge no longer recovered from its pause (stall ratio 0.08 to 0.10). Turning off `edge.cpu_budget` changed nothing either. The remaining suspect is the benchmark's own socket: about
+3,000 bare requests are not refused now, against 500 before, and the symbols of those that are admitted share the socket with the answers. The figures `unanswered` and `client_drops` will tell.
+
 ## Cost per viewer
 
 At 400 kbit/s a segment is 87 symbols: two bursts on a fast link and up to eight on a slow one, plus one to five reports. The roofline for 2.5 messages and two reports is about 30 µs, or
-66,000 viewers on a full core. The edge takes about 48 µs: 31,000 viewers kept its worker 74% busy, with 69% of that in the kernel's send path. For 48,000 viewers at 85% it would need 35 µs.
+66,000 viewers on a full core. The edge takes about 48 µs: 31,000 viewers kept its worker 74% busy, with 69% of that in the kernel's send path. Another run admitted 27,700. For 48,000 viewers at 85% it would need 35 µs.
 Longer bursts on slow links would gain most, and would lengthen their queues beyond 40 ms. We did not try them.

@@ -52,8 +52,8 @@ A message costs 7.5 µs whatever its length, and 2 µs more at the 64 kB that IP
 
 | Edge | Gbit/s per core | µs per 64 kB | Of the roofline |
 |---|---|---|---|
-| Egress benchmark, 1,500 viewers | 23.3 to 24.0 | 21 | 45% |
-| `kickoff.yaml`, `steady`, 400 viewers on each edge | 12.6 and 14.2, against 10.5 before | 36 to 40 | 25% |
+| Egress benchmark, 1,500 viewers | 23.3 to 24.8 | 21 | 45% |
+| `kickoff.yaml`, `steady`, 400 viewers on each edge | 15.3, against 10.0 before in the same series | 34 | 29% |
 
 | Share of the edge's time | Egress benchmark | `kickoff.yaml` |
 |---|---|---|
@@ -64,7 +64,7 @@ A message costs 7.5 µs whatever its length, and 2 µs more at the 64 kB that IP
 | Sleeping and waking | 2% | 9% |
 | Fetching and encoding | about 2% | 5% |
 
-**We expected the loop's factor of 2.3 and got 1.3.** On one half-idle edge, three clusters running at once on 8 cores gave 10.5 Gbit/s per core before, 10.8 with
+**We expected the loop's factor of 2.3 and got 1.3 at first** (12.6 and 14.2 against 10.5 in `kickoff.yaml`, as in the profile above). On one half-idle edge, three clusters running at once on 8 cores gave 10.5 Gbit/s per core before, 10.8 with
 identical symbols that are copied, and 12.4 with `splice`. So identical symbols alone gain 3% there, because the edge now also does the viewer's measuring, and `splice` gains 15%.
 The profile is flat: no function has more than 6%. A spliced burst takes 10 µs in the loop, 13 in the benchmark and 17 in `kickoff.yaml`, where the edge runs
 for 2 ms in every 8 on a core whose caches the generator has emptied. What is left is per message, so the next gain must come from fewer messages or warmer cores.
@@ -76,6 +76,7 @@ because each segment would need a second encoding.
 
 | Step | Own effect |
 |---|---|
+| Keep long bursts after an overflow that the rate caused | Simulated fiber viewers took 42 messages per segment where 31 suffice. Those near 60 Mbit/s had overflowed once at their network's rate, and their short bursts also held the whole worker on the 2 ms tick. Now 34. `kickoff.yaml` then gave 15.3, in one run. Measuring the queue by the link's rate instead of the flow's starved a viewer beside BBR; exempting only the first overflow left 38. |
 | Remove the socket from `epoll` between waits | The wake-up callbacks were 1.6% of a profile. The gain is below our noise. |
 | Set `DF`, so that the kernel need not draw an IP ID | Not done. It is 1.5 to 2.6%, and would end service on paths with an MTU under 1,228 bytes. |
 
@@ -84,4 +85,4 @@ because each segment would need a second encoding.
 Four workers at 47 Gbit/s sent 17.7 Gbit/s per core, against 23.7 for one: a factor of 3.0. We had suspected the shared pacer, the ledger's mutex and the reference counts of shared
 pages. The profile clears the first two, at under 1% together. The per-page work (taking, appending and releasing references) is 11% of a worker's time. Code that shares nothing
 between workers, such as the handling of feedback, slowed as much as the kernel did, or more. In that run the generator kept about 14 of the guest's vCPUs busy, and the guest waited 18 s for
-its host. So the likely cause is caches and hyperthreads shared with the generator. A run with the viewers on another machine would settle it; we have none.
+its host. So the likely cause is caches and hyperthreads shared with the generator. A later run in which the guest waited 4 s gave 20.6 against 24.2, or 3.4. A run with the viewers on another machine would settle it; we have none.

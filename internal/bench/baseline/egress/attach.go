@@ -25,6 +25,8 @@ type attachAnswers struct {
 	// delays run from each request's scheduled time.
 	delays       report.Sketch
 	refusalCount int
+	// unansweredCount includes answers among the dropCount messages that the requests' own socket dropped.
+	unansweredCount, dropCount int
 }
 
 // attachFlood is an open loop of attach requests, one every floodInterval from start.
@@ -99,6 +101,7 @@ func (f *attachFlood) sendRequests(ctx context.Context, socket *udp.Socket, edge
 			time.Sleep(floodInterval)
 		}
 	}
+	f.answers.unansweredCount, f.answers.dropCount = len(f.dueTimes), int(socket.GetStats().ReceiveDrops)
 	for range f.dueTimes {
 		f.answers.delays.AddDuration(report.UnfinishedMilliseconds * time.Millisecond)
 	}

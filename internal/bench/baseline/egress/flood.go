@@ -53,6 +53,7 @@ func (b *benchmark) measureFlood(ctx context.Context) (testbed.Figures, error) {
 	delays, joined := answers.delays.Summarize(), joiningViewers.Windows[measuredWindow]
 	figures["viewers"] = float64(window.PeakViewerCount + joined.PeakViewerCount)
 	figures["refusals"] = float64(answers.refusalCount)
+	figures["unanswered"], figures["client_drops"] = float64(answers.unansweredCount), float64(answers.dropCount)
 	figures["answer_ms_p50"], figures["answer_ms_p99"] = delays.P50, delays.P99
 	figures["newcomer_join_ms_p99"] = cmp.Or(joined.Join, &report.Distribution{}).P99
 	addFigure(figures, "newcomer_stall_ratio", joined.StallRatio)
