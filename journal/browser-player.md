@@ -64,9 +64,10 @@ Playing parts would save about 60 ms more, but hls.js takes only whole fMP4 frag
 
 ## The bitrate
 
-The target of 7 Mbit/s is missed. With four deployments on eight cores, a minute averaged 5.8 Mbit/s at 60 ms and 5% loss, and 3.6 at 120 ms and 8%, without a stall, while the gateways beside it had 7.3.
-The viewer reaches the top rendition after 5 s, but then falls to the lowest once or twice a minute, and climbs slowly. An earlier run at 120 ms held the top rendition except after its edge's death.
-The cause is not known. A browser takes arrival times in JavaScript, so a delayed thread looks like a queue on the link; and the rate controller gained its rules for shared links between the two runs.
+Alone on four cores, a minute averaged 7.43 and 7.44 Mbit/s at 60 ms and 5% loss, and 7.17 and 6.94 at 120 ms and 8%, the last with a stall of 0.4 s. Beside three other deployments
+on eight cores, the same build gave 5.8 and 3.6, and fell to the lowest rendition once or twice a minute, while the gateways there kept 7.3. The first guess was a change in the rate controller,
+but an older build alone gave the same 7.06. So the browser path is sensitive to a shortage of CPU time. The likely cause, not verified, is that it takes arrival times in JavaScript, where a
+delayed thread looks like a queue on the link. A slow phone may meet this, and should be the first device tested.
 
 ## The download
 
