@@ -41,11 +41,11 @@ overdue burst. The same simulation then clears its backlog in 8 s.
 At 82% that simulation still does not recover in 16 s (stall ratio 0.77). Its processor is 20 times slower than a real one, so a probe waits in the socket for longer than the interval between probes, and it has no
 supervisor that would shed viewers. We did not pursue it.
 
-## Open: the flood of attach requests
+## The price: a flood of attach requests
 
-In the `flood` part, over 1% of the 36,000 bare requests now get no answer, where the previous version answered 99% within 5 ms. We blamed the budget for answers. Three times the budget changed
-nothing in the flood, and the simulated edge no longer recovered from its pause (stall ratio 0.08 to 0.10). Turning off `edge.cpu_budget` changed nothing either. The remaining suspect is the benchmark's own socket: about
-3,000 bare requests are not refused now, against 500 before, and the symbols of those that are admitted share the socket with the answers. The figures `unanswered` and `client_drops` will tell.
+In the `flood` part, 6,331 of the 36,000 bare requests now get no answer, where the previous version answered 99% within 5 ms. We suspected `edge.cpu_budget` and drops in the benchmark's own socket; neither is the cause.
+It is the budget for answers: without it all are answered, 99% within 22 ms. With three times the budget, over 1% still were not, and the simulated edge no longer recovered from its
+pause (stall ratio 0.08 to 0.10). We kept the budget, because a real viewer repeats its request and tries another edge, whereas a collapse harms every viewer.
 
 ## Cost per viewer
 
