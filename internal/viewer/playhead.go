@@ -9,8 +9,10 @@ import (
 // A segment's delay is the time from when it was due to when it plays, here in thousandths
 // of the target duration. The lag limit allows 2,000. See journal/playhead.md.
 const (
-	// targetDelay leaves 100 ms of a 2 s segment for errors in the due time.
+	// targetDelay leaves 200 ms of a 2 s segment for errors in the due time, and for saves that become faster.
 	targetDelay = 1950
+	// maxSlowDelay ends slow playback. It leaves more, because slow playback follows every period of slow saves.
+	maxSlowDelay = 1800
 	// Below minWholeDelay or minPartDelay the buffer is too short for a failover, and
 	// the playhead waits until the delay is rebufferDelay.
 	minWholeDelay = 1000
@@ -19,7 +21,7 @@ const (
 )
 
 const (
-	// slowSpeed is the speed at which a viewer that may adjust it approaches targetDelay.
+	// slowSpeed is the speed at which a viewer that may adjust it approaches maxSlowDelay.
 	slowSpeed = 0.95
 	// noticeInterval keeps the time between events under the promised 5 s.
 	noticeInterval = 4500 * time.Millisecond
@@ -246,7 +248,7 @@ func (p *playhead) beginSegment(now time.Duration, segment *wire.Announcement) (
 	}
 	slowEndTime := playAt + deliveredMedia{isSlow: true}.getPlayDuration(segment.Duration-startOffset)
 	p.getMedia(segment.Sequence).isSlow = p.adjustsSpeed && segment.Length > 0 &&
-		slowEndTime-segment.Duration-dueTime <= p.live.scaleTargetDuration(targetDelay)
+		slowEndTime-segment.Duration-dueTime <= p.live.scaleTargetDuration(maxSlowDelay)
 	return playAt, startOffset
 }
 

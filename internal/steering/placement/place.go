@@ -43,7 +43,7 @@ type Decision struct {
 	Demand int64
 	// IsRemote is set if the first candidate is in another region.
 	IsRemote bool
-	// MayBeRefused is set if the estimates show the first candidate's region as nearly full, or the edge seems to have failed.
+	// MayBeRefused is set if the estimates show the first candidate's region as nearly full or far above its capacity, or the edge seems to have failed.
 	MayBeRefused bool
 	// IsRepeat is set if the decision was made for an earlier copy of the request.
 	IsRepeat bool
@@ -228,7 +228,7 @@ func (p *Placer) chargeFirstCandidate(now time.Duration, pool *pool, request *Re
 		}
 		decision.Demand = int64(weight * pool.meanDemand)
 	}
-	decision.IsRemote, decision.MayBeRefused = pool != p.local, !decision.edges[0].isOpen || !pool.hasFreeSlotFraction(maxSlotReserve)
+	decision.IsRemote, decision.MayBeRefused = pool != p.local, !decision.edges[0].isOpen || pool.mayRefuseViewers()
 	pool.chargePlacement(now, decision.edges[0], weight)
 	if decision.edges[0].health.isMissingArrivals() {
 		p.refreshLocal(now)

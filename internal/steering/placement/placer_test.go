@@ -197,3 +197,14 @@ func BenchmarkPlace(b *testing.B) {
 		placer.Place(now, &request)
 	}
 }
+
+func TestRefusalIsExpectedFarAboveTheCapacityDespiteFreeSlots(t *testing.T) {
+	placer := newPlacer(t, 1)
+	fittingCount := int(newReport(0).Capacity / meanDemand)
+	for index := range 2 * fittingCount {
+		decision := placer.Place(0, &placement.Request{ID: uint64(index + 1)})
+		if index < fittingCount && decision.MayBeRefused || index > fittingCount*8/5 && !decision.MayBeRefused {
+			t.Fatalf("viewer %d of an edge that fits %d: MayBeRefused is %t", index, fittingCount, decision.MayBeRefused)
+		}
+	}
+}

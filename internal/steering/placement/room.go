@@ -2,8 +2,12 @@ package placement
 
 import "math"
 
-// maxSlotReserve is the fraction of an edge's slots that stays free while others have more.
-const maxSlotReserve = 0.05
+const (
+	// maxSlotReserve is the fraction of an edge's slots that stays free while others have more.
+	maxSlotReserve = 0.05
+	// Above refusalUtilization an edge with free slots may refuse joins until its viewers have lowered their renditions.
+	refusalUtilization = 1.5
+)
 
 // refreshRoom recomputes which edges have spare slots, their totals, and the room of the pool.
 func (p *pool) refreshRoom() {
@@ -49,6 +53,10 @@ func (p *pool) getReachableTotals() *totals {
 		return &p.open
 	}
 	return &p.usable
+}
+
+func (p *pool) mayRefuseViewers() bool {
+	return !p.hasFreeSlotFraction(maxSlotReserve) || p.isDemandKnown && p.getUtilization(p.getReachableTotals()) > refusalUtilization
 }
 
 func (p *pool) hasFreeSlotFraction(fraction float64) bool {
