@@ -44,3 +44,9 @@ the network only from first transfers.
 
 The benchmark's clock is negative during its warm-up. The viewer used time 0 for "deliver at once", so every viewer of the warm-up got its first segment at time 0, and the
 first run had a stall ratio of 0.01. We first blamed the new due times. One viewer's history showed nine seconds between the last symbol and the first event.
+
+## A picture and then a refusal
+
+In `overload.yaml` the stall ratio of the surge rose from 0.00001 to 0.0095. Steering withheld the first part only when slots ran out. But an edge with free slots also refuses joins while its viewers
+step down from a high rendition, so about 1 viewer in 40 saw half a second of video and then waited, for up to 27 s. Steering now also withholds the part while a region's demand exceeds 1.5 times
+its capacity, and the stall ratio is 0 (`--scale viewers=0.3`). A limit of 1.0 would have cost a round trip wherever uplinks only lower the rendition, as in `matchday.yaml`; we did not measure that.

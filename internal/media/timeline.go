@@ -26,6 +26,10 @@ const MaxLiveLagSegments = 3
 // The viewer starts at its beginning, so one duration more must leave time to deliver it within the lag limit.
 const PartStartAge = 0.85
 
+// TargetDelay is the time from a segment's due time to its playback that viewers aim for, in target durations. Below the
+// lag limit it leaves 100 ms of a 2 s segment for errors in the due time.
+const TargetDelay = 1.95
+
 // Definite answers about a timeline. A node that may be behind returns another error.
 var (
 	ErrUnknownChannel = errors.New("channel has no saved segment")

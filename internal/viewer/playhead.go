@@ -3,15 +3,15 @@ package viewer
 import (
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
 // A segment's delay is the time from when it was due to when it plays, here in thousandths
 // of the target duration. The lag limit allows 2,000. See journal/playhead.md.
 const (
-	// targetDelay leaves 200 ms of a 2 s segment for errors in the due time, and for saves that become faster.
-	targetDelay = 1950
-	// maxSlowDelay ends slow playback. It leaves more, because slow playback follows every period of slow saves.
+	targetDelay = 1000 * media.TargetDelay
+	// maxSlowDelay ends slow playback. It leaves more room below the lag limit, because slow playback follows every period of slow saves.
 	maxSlowDelay = 1800
 	// Below minWholeDelay or minPartDelay the buffer is too short for a failover, and
 	// the playhead waits until the delay is rebufferDelay.

@@ -131,7 +131,7 @@ func (s *session) computeStartAge(newest *Segment, prior congestion.Prior) time.
 	duration, sendDuration := newest.TargetDuration, s.estimateSendDuration(newest.getLength(0))
 	typical := scaleDuration(duration, liveStartAge) - sendDuration - prior.RTT
 	// On a slow link of the network, the second segment must arrive before the oldest possible first one has played.
-	slow := scaleDuration(duration, maxLead) - 2*scaleDuration(sendDuration, sizeAllowance*float64(prior.Rate/prior.SlowRate)) - prior.RTT
+	slow := scaleDuration(duration, media.TargetDelay) - 2*scaleDuration(sendDuration, sizeAllowance*float64(prior.Rate/prior.SlowRate)) - prior.RTT
 	return max(min(typical, slow), scaleDuration(duration, minStartAge))
 }
 

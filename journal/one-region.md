@@ -1,0 +1,28 @@
+# One region between machines
+
+Every earlier figure with full-size segments came from loopback, where a segment reaches an edge within 30 ms of its save. `scenarios/one-region.yaml` puts 60 edges on their own machines, with an MTU of
+1,500 bytes, behind an origin that is 100 ms away and loses 0.5% of its packets. [Scale](../docs/scale.md#one-region-between-machines) has the result.
+
+## The first run measured the harness
+
+| Run | Stall ratio | Bitrate ratio | Violations |
+|---|---|---|---|
+| First | 0.0038 | 0.27 | 2 of `silent_stall` |
+| After the correction | 0 | 0.645 native, 0.945 HLS | None |
+
+Each of the 30 generator machines emulated a thirtieth of every edge's uplink, which is less than one viewer's burst. An earlier run of `separate-machines.yaml` on 21 machines had
+an unexplained stall ratio of 0.002 with the same harness. It probably had the same cause; we did not repeat it.
+
+## Late fetches cost native viewers their rendition
+
+| Saved to ready at the edge | Share of fetches |
+|---|---|
+| 0.25 s | 32% |
+| 0.5 s | 53% |
+| 1 s | 78% |
+| 2 s | 98% |
+
+The likely cause is TCP from the origin to the shields, where 2 MB cross a long, lossy path once every 2 s. We inferred that, and did not trace it. HLS viewers play further behind and did not notice.
+
+An edge replaced a rendition whose fetch was late by a lower one, whatever the viewer's buffer. On loopback a late fetch meant a failed shield, so that rule had never cost anything. The edge now waits
+while the viewer has buffer beyond its failover reserve. That change was tested in simulation only. Error correction between the origin and the shields would shorten the fetch itself, and is not built.
