@@ -31,7 +31,8 @@ type trackPart struct {
 	uploadDuration time.Duration
 	// coveredDuration is the sum of the uploads' pieces in the audio of a slot.
 	coveredDuration time.Duration
-	// tags, programTime, isDiscontinuity and isLast are from the playlist.
+	// previousDuration, tags, programTime, isDiscontinuity and isLast are from the playlist.
+	previousDuration        time.Duration
 	tags                    []string
 	programTime             time.Time
 	isDiscontinuity, isLast bool

@@ -89,7 +89,7 @@ func (a *assembler) addText(now time.Time, segment *parsedSegment) {
 func (a *assembler) addParts(now time.Time, whole trackPart) (err error) {
 	isDamaged := whole.clip.HasMissingFrames()
 	if !isDamaged || len(a.aligner.slots) == 0 {
-		a.aligner.targetDuration = a.target.addSegment(whole.start, whole.duration)
+		a.aligner.targetDuration = a.target.addSegment(whole.start, whole.duration, whole.previousDuration)
 	}
 	partDuration := a.getPartDuration()
 	for index, clip := range whole.clip.Split(partDuration, getMaxDuration(partDuration)) {

@@ -152,6 +152,23 @@ func TestTargetDurationFollowsTheEncoder(t *testing.T) {
 	})
 }
 
+func TestLongFirstSegmentAfterRestartKeepsTheTargetDuration(t *testing.T) {
+	directory := t.TempDir()
+	if err := newFFmpeg(t, directory, "", containerFlags[media.ContainerMPEGTS], muxedAudio, "-t 8 -hls_time 8").Run(); err != nil {
+		t.Fatal(err)
+	}
+	for _, path := range testutil.RequireValue(filepath.Glob(filepath.Join(directory, "*", "*.m3u8"))) {
+		playlist := strings.Replace(string(testutil.RequireValue(os.ReadFile(path))), "#EXTINF", "#EXTINF:2.0,\nearlier.ts\n#EXTINF", 1)
+		testutil.RequireSuccess(t, os.WriteFile(path, []byte(playlist), 0o600))
+	}
+	prefix, sink, stop := startPushServer(t)
+	putFiles(t, prefix, directory, "*.m3u8", "*/*.m3u8", "*/0.*")
+	stop()
+	if timeline, expected := sink.formatTimeline(), "|2xx 2xx 2xx 2xx"; timeline != expected || sink.listSubmissions()[0].TargetDuration != 2*time.Second {
+		t.Fatalf("timeline is %q, expected %q with a target duration of 2s", timeline, expected)
+	}
+}
+
 func TestServerRestartKeepsHeadersThatFFmpegSendsOnce(t *testing.T) {
 	directory := t.TempDir()
 	if err := newFFmpeg(t, directory, "", containerFlags[media.ContainerFMP4], separateAudio, "-t 4").Run(); err != nil {

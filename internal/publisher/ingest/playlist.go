@@ -89,6 +89,8 @@ type listedSegment struct {
 	duration        time.Duration
 	programTime     time.Time
 	isDiscontinuity bool
+	// previousDuration is the duration of the segment that the playlist lists before this one, or 0.
+	previousDuration time.Duration
 	// isLast means that EXT-X-ENDLIST follows.
 	isLast bool
 	// tags holds the lines to pass through.
@@ -164,7 +166,7 @@ func (s *listedSegment) readTag(playlistPath, name, value string) bool {
 
 // newSuccessor returns what the next segment inherits.
 func (s *listedSegment) newSuccessor() listedSegment {
-	return listedSegment{initPath: s.initPath, programTime: advanceTime(s.programTime, s.duration)}
+	return listedSegment{initPath: s.initPath, previousDuration: s.duration, programTime: advanceTime(s.programTime, s.duration)}
 }
 
 // advanceTime keeps a zero time zero.

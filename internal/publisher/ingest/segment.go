@@ -44,6 +44,7 @@ func parseSegment(segment trackSegment, expectedStart time.Duration) (*parsedSeg
 	part := &parsed.part
 	*part = part.withClip(clip)
 	part.uploadDuration, part.bitrate = part.duration, int64(float64(8*len(segment.body))/part.duration.Seconds())
+	part.previousDuration = segment.listing.previousDuration
 	part.tags, part.programTime, part.isDiscontinuity = segment.listing.tags, segment.listing.programTime, segment.listing.isDiscontinuity
 	part.isLast = segment.listing.isLast
 	return parsed, nil

@@ -27,7 +27,11 @@ func getMaxDuration(target time.Duration) time.Duration {
 }
 
 // addSegment returns the target duration from this segment on. One long segment, as after an outage, does not change it.
-func (e *targetEstimator) addSegment(start, duration time.Duration) time.Duration {
+// That holds for the first one after the publisher's own outage too, which previousDuration, if not 0, shows to be exceptional.
+func (e *targetEstimator) addSegment(start, duration, previousDuration time.Duration) time.Duration {
+	if len(e.durations) == 0 && previousDuration > 0 {
+		duration = min(duration, previousDuration)
+	}
 	if len(e.durations) > 0 && start < e.lastEnd-min(duration, e.durations[len(e.durations)-1])/2 {
 		return e.current
 	}
