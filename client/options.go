@@ -50,7 +50,7 @@ type Options struct {
 	// first is used, and its steering places the viewer by address prefix if it can.
 	RegionHint string
 	// NetworkHint names the viewer's access network, such as a mobile operator.
-	// Without it, steering judges network quality by address prefix.
+	// Without it, steering evaluates network quality by address prefix.
 	NetworkHint string
 	// ReplayOffset is how far behind the live point playback starts; 0 plays live.
 	ReplayOffset time.Duration

@@ -60,7 +60,7 @@ func TestDashboardAgreesWithTheReport(t *testing.T) {
 	defer output.Close()
 	command.Stdout, command.Stderr = output, output
 	bench := testutil.RequireValue(process.Start(command))
-	t.Cleanup(func() { _ = bench.Stop(time.Minute) }) // The exit code judges the promises, which this test does not.
+	t.Cleanup(func() { _ = bench.Stop(time.Minute) }) // The exit code evaluates the promises, which this test does not.
 	view := followDashboard(w.waitForDashboardURL("bench.log"))
 	<-bench.Done()
 	t.Log(w.readFile("bench.log"))

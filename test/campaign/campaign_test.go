@@ -140,7 +140,7 @@ func checkRecord(t *testing.T, run *record.Record) {
 	t.Log(result.FormatSummary())
 	for _, name := range listRequiredChecks() {
 		if result.CaseCounts[name] == 0 {
-			t.Errorf("check %s had no case to judge", name)
+			t.Errorf("check %s had no case to evaluate", name)
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/bolero-sports/spillway/test/campaign/workload"
 )
 
-// egressSampleInterval is the step between the windows that the egress check judges.
+// egressSampleInterval is the step between the windows that the egress check evaluates.
 const egressSampleInterval = 500 * time.Millisecond
 
 // sampleEgress records the byte counter of every edge's link until ctx ends.

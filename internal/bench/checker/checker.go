@@ -18,7 +18,7 @@ const (
 	replayWindow     = 2 * time.Hour
 )
 
-// Checker judges the events of any number of viewers. It is not safe for
+// Checker evaluates the events of any number of viewers. It is not safe for
 // concurrent use: each thread has its own, and Finish combines them.
 type Checker struct {
 	run    *history.Run
@@ -65,7 +65,7 @@ func New(run *history.Run) *Checker {
 	}
 }
 
-// Observe judges one step of viewer's session.
+// Observe evaluates one step of viewer's session.
 func (c *Checker) Observe(viewer *Viewer, step *history.Step) {
 	if event := step.Event; event.Kind == history.KindJoin {
 		*viewer = Viewer{lastNoticeTime: event.Time, starvedSince: event.Time}
@@ -82,9 +82,9 @@ func (c *Checker) Observe(viewer *Viewer, step *history.Step) {
 	c.countSegments(step)
 }
 
-// Finish combines the checkers of run after its last event, and judges
+// Finish combines the checkers of run after its last event, and evaluates
 // integrity and durability. readBacks is nil if another machine reads the
-// segments back. CheckCapacity and CheckCopies judge what needs the sum of all machines.
+// segments back. CheckCapacity and CheckCopies evaluate what needs the sum of all machines.
 func Finish(run *history.Run, checkers []*Checker, readBacks []history.ReadBack) *Result {
 	result := &Result{}
 	published := indexUploads(run)

@@ -20,7 +20,7 @@ const (
 	streamMargin = time.Second
 )
 
-// checkFailover judges a viewer of a dead edge when it resumes or leaves.
+// checkFailover evaluates a viewer of a dead edge when it resumes or leaves.
 func (c *Checker) checkFailover(viewer *Viewer, step *history.Step) {
 	failover := &step.Failover
 	if failover.Fault == nil || !failover.Fault.IsDeath() || viewer.hasFailoverViolation {

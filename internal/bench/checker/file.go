@@ -7,7 +7,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/history"
 )
 
-// CheckHistory judges a recorded history with the code that judges a live run.
+// CheckHistory evaluates a recorded history with the code that evaluates a live run.
 // Its memory follows the number of concurrent viewers, not the size of the file.
 func CheckHistory(input io.Reader) (*Result, error) {
 	replay := historyReplay{viewers: make(map[uint64]*replayedViewer)}

@@ -94,7 +94,7 @@ type Playback struct {
 	End    time.Duration
 }
 
-// MeasureLagExcess returns the longest time for which the playhead was over the lag limit, with the code that judges
+// MeasureLagExcess returns the longest time for which the playhead was over the lag limit, with the code that evaluates
 // live_lag. It leaves out the time before since, and frozen time before frozenSince. A jump that is too short excuses nothing.
 func (p *Playback) MeasureLagExcess(since, frozenSince time.Duration) (longest time.Duration) {
 	var meter lagMeter

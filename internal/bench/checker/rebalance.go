@@ -27,7 +27,7 @@ type rebalancingMove struct {
 	segmentCount       int
 }
 
-// checkRebalancing judges the time and the effects of each move that a viewer made for its own gain.
+// checkRebalancing evaluates the time and the effects of each move that a viewer made for its own gain.
 func (c *Checker) checkRebalancing(viewer *Viewer, step *history.Step) {
 	if viewer.hasFailoverViolation {
 		return

@@ -1,4 +1,4 @@
-// Package checker judges the five promises on what viewers and the publisher
+// Package checker evaluates the five promises on what viewers and the publisher
 // observed. It shares no logic with the nodes or the viewer, works while the
 // run goes on, and keeps a few words of state for each viewer.
 package checker
@@ -41,7 +41,7 @@ type Example struct {
 type Result struct {
 	Counts   map[Kind]int64     `json:"counts,omitempty"`
 	Examples map[Kind][]Example `json:"examples,omitempty"`
-	// Checked lists the kinds for which the run had anything to judge.
+	// Checked lists the kinds for which the run had anything to evaluate.
 	Checked []Kind `json:"checked,omitempty"`
 	// UnpromisedCounts holds what would be violations by HLS viewers, if the manual made them those promises.
 	UnpromisedCounts map[Kind]int64 `json:"unpromised_counts,omitempty"`
@@ -60,7 +60,7 @@ func (r *Result) Merge(other *Result) {
 	}
 }
 
-// ListUnchecked returns the kinds for which the run had nothing to judge.
+// ListUnchecked returns the kinds for which the run had nothing to evaluate.
 func (r *Result) ListUnchecked() []Kind {
 	return slices.DeleteFunc(slices.Clone(Kinds), func(kind Kind) bool { return r.Counts[kind] > 0 || slices.Contains(r.Checked, kind) })
 }

@@ -23,7 +23,7 @@ func (c *Cluster) HasSyncedCopy(replica int, segment media.Rendition) bool {
 	}
 	defer file.Close()
 	var pages unix.Cachestat_t
-	// Kernels before 6.5 lack this call. The counts then stay 0, and only the file's presence is judged.
+	// Kernels before 6.5 lack this call. The counts then stay 0, and only the file's presence is evaluated.
 	_ = unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &pages, 0)
 	info, err := file.Stat()
 	return err == nil && info.Size() == int64(segment.Length) && pages.Dirty+pages.Writeback == 0

@@ -2,7 +2,7 @@
 // the file that records it, and the facts that follow from the observations:
 // each viewer's playhead and failovers, and each edge's load.
 //
-// Package checker judges these facts and package report measures them. Nothing
+// Package checker evaluates these facts and package report measures them. Nothing
 // here imports a node or the viewer's state machine. Times are offsets from
 // the start of the measurement, so the warm-up is negative.
 package history

@@ -203,7 +203,7 @@ func (g *Generator) RecordFault(fault scenario.Fault, nodes []int) {
 }
 
 // RecordPublisherEvent tells the checker of an upload or acknowledgement. The
-// live lag is judged against acknowledgements that arrive here within 500 ms.
+// live lag is evaluated against acknowledgements that arrive here within 500 ms.
 func (g *Generator) RecordPublisherEvent(event publisher.Event) {
 	channel := slices.IndexFunc(g.config.Scenario.Channels, func(channel scenario.Channel) bool { return channel.Name == event.Channel })
 	if channel < 0 || event.Type == publisher.EventRefused {

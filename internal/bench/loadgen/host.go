@@ -69,7 +69,7 @@ func (v *emulatedViewer) HandleEvent(source viewer.Event) {
 		if kind == history.KindPart {
 			event.Length, event.PartOffset, event.PartLength = source.Length, source.Offset, len(source.Data)
 		}
-		// Integrity is judged on the delivered bytes, not on the digest that the viewer reports.
+		// Integrity is evaluated on the delivered bytes, not on the digest that the viewer reports.
 		event.Digest = v.shard.network.references.computeDigest(int(v.visit.channel), event, source.Data)
 		if kind == history.KindSegment {
 			v.ReleaseBuffer(source.Data)

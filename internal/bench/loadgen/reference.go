@@ -12,7 +12,7 @@ import (
 // maxReferenceBytes bounds each of the two generations of a referenceCache.
 const maxReferenceBytes = 128 << 20
 
-// referenceCache regenerates the published segments, so that integrity is judged on every byte
+// referenceCache regenerates the published segments, so that integrity is evaluated on every byte
 // that the application receives, with nothing that a viewer computed. It is safe for concurrent use.
 type referenceCache struct {
 	plan *synthetic.Plan

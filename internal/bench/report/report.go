@@ -33,7 +33,7 @@ type Report struct {
 	ProcessCounts     map[string]int                     `json:"process_counts"`
 	Violations        map[checker.Kind]int64             `json:"violations"`
 	ViolationExamples map[checker.Kind][]checker.Example `json:"violation_examples,omitempty"`
-	// Unchecked lists the kinds of violation for which the run had nothing to judge.
+	// Unchecked lists the kinds of violation for which the run had nothing to evaluate.
 	Unchecked []checker.Kind `json:"unchecked,omitempty"`
 	// UnpromisedMisses is checker.Result.UnpromisedCounts.
 	UnpromisedMisses map[checker.Kind]int64 `json:"unpromised_hls_misses,omitempty"`

@@ -125,7 +125,7 @@ func TestFalseLossCostsNoMoreThanTheViewersShare(t *testing.T) {
 	}
 	before := s.sentBytes[viewer.address]
 	others := s.measurePlayback(68*time.Second, viewers[1:]...)
-	// Its grant is at most 400 kbit/s with 4.5% of headers, at the 30% loss that the edge believes, and 6% of tail repair.
+	// Its grant is at most 400 kbit/s with 4.5% of headers, at the 30% loss that the edge accepts, and 6% of tail repair.
 	// The allowance is 1.15 times that, for the 60 s and for 6 s that may have been left unused before.
 	const grant = 400e3 * 1.045 / (1 - 0.3) * 1.06
 	requireAtMost(t, "bits sent", 8*float64(s.sentBytes[viewer.address]-before), 1.15*grant*(60+6))

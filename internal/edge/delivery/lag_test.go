@@ -20,8 +20,8 @@ const (
 // irregularSource returns the delays of consecutive saves, from the one that is due at firstLateTime. The last delay lasts.
 type irregularSource func(random *rand.Rand) []time.Duration
 
-// newsFault keeps the news of saves from viewers between start and end.
-type newsFault func(s *simulation, viewers []*testViewer, start, end time.Duration)
+// statusFault keeps the status of saves from viewers between start and end.
+type statusFault func(s *simulation, viewers []*testViewer, start, end time.Duration)
 
 func drawDuration(random *rand.Rand, minimum, maximum time.Duration) time.Duration {
 	return minimum + time.Duration(random.Int64N(int64(maximum-minimum)))
@@ -70,7 +70,7 @@ func dropHalfOfDatagrams(s *simulation, viewers []*testViewer, start, end time.D
 
 // runIrregularSource plays source to viewers that join before and during its late saves. A fault,
 // if not nil, begins within a segment duration after one of those saves.
-func runIrregularSource(t *testing.T, seed uint64, source irregularSource, fault newsFault) (*simulation, []*testViewer) {
+func runIrregularSource(t *testing.T, seed uint64, source irregularSource, fault statusFault) (*simulation, []*testViewer) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	s := newSimulation(t, 10e9, 100, 40e3, 120e3)
 	s.random = netem.NewRandom(seed, 1)
@@ -94,8 +94,8 @@ func runIrregularSource(t *testing.T, seed uint64, source irregularSource, fault
 	return s, viewers
 }
 
-// judgePlayback returns the longest time for which the viewer played too far behind, and whether it plays at the end.
-func (v *testViewer) judgePlayback() (lagExcess time.Duration, isPlaying bool) {
+// checkPlayback returns the longest time for which the viewer played too far behind, and whether it plays at the end.
+func (v *testViewer) checkPlayback() (lagExcess time.Duration, isPlaying bool) {
 	playback := checker.Playback{SegmentDuration: testSegmentDuration, End: v.simulation.now}
 	for _, segment := range v.simulation.channel.segments {
 		playback.Saves = append(playback.Saves, history.Save{Time: segment.SavedTime, Sequence: segment.Sequence})
@@ -114,7 +114,7 @@ func TestViewersStayWithinLagLimitWithoutNewsOfEarlySave(t *testing.T) {
 	t.Parallel()
 	const seedCount = 10
 	sources := map[string]irregularSource{"late save": drawLateSave, "backlog": drawBacklog, "slow uploads": drawSlowUploads}
-	faults := map[string]newsFault{"cut timeline": cutTimeline, "silent edge": silenceEdge, "lossy links": dropHalfOfDatagrams}
+	faults := map[string]statusFault{"cut timeline": cutTimeline, "silent edge": silenceEdge, "lossy links": dropHalfOfDatagrams}
 	for sourceName, source := range sources {
 		for faultName, fault := range faults {
 			t.Run(fmt.Sprintf("%s, %s", sourceName, faultName), func(t *testing.T) {
@@ -122,7 +122,7 @@ func TestViewersStayWithinLagLimitWithoutNewsOfEarlySave(t *testing.T) {
 				for seed := range uint64(seedCount) {
 					_, viewers := runIrregularSource(t, seed, source, fault)
 					for index, viewer := range viewers {
-						if excess, isPlaying := viewer.judgePlayback(); excess > checker.LiveLagGracePeriod || !isPlaying {
+						if excess, isPlaying := viewer.checkPlayback(); excess > checker.LiveLagGracePeriod || !isPlaying {
 							t.Errorf("seed %d, viewer %d: over the lag limit for %s, plays at the end: %t", seed, index, excess, isPlaying)
 						}
 					}

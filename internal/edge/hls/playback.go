@@ -65,7 +65,7 @@ func (r *mediaRequest) recordDelivery(entry *media.Entry, bitrate int64) {
 	}
 }
 
-// hasStartedOnSteering judges by the first entry that a player requests from the edge. Steering offers its start pathway only to
+// hasStartedOnSteering evaluates by the first entry that a player requests from the edge. Steering offers its start pathway only to
 // scripts, and a player starts holdBackCount segments before the end of its first playlist, so a later entry is not its first.
 func (r *mediaRequest) hasStartedOnSteering(entry *media.Entry) bool {
 	if !viewerhttp.IsFromScript(r.Request) {

@@ -17,7 +17,7 @@ import (
 
 const channelName = "match"
 
-// checker judges the invariants from what replicas send, publish and leave on their disks.
+// checker evaluates the invariants from what replicas send, publish and leave on their disks.
 type checker struct {
 	*simulation
 	violation error

@@ -50,7 +50,7 @@ type fileTable struct {
 	missingLength                                        int64
 }
 
-// HasFile reports whether the replica believes that it has an intact copy of a segment.
+// HasFile reports whether the replica has recorded an intact copy of a segment.
 func (r *Replica) HasFile(digest media.Digest) bool {
 	file := r.files.byDigest[digest]
 	return file != nil && file.isPresent

@@ -45,7 +45,7 @@ type Segment struct {
 }
 
 // isReady reports whether s, which may be nil, is fetched and within maxSegmentLength.
-// CanSend judges an entry before the fetch, and does not count its bundle header.
+// CanSend evaluates an entry before the fetch, and does not count its bundle header.
 func (s *Segment) isReady() bool {
 	return s != nil && s.Encoded != nil && s.Encoded.GetLayout().GetSegmentLength() <= maxSegmentLength
 }

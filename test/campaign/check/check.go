@@ -1,4 +1,4 @@
-// Package check judges a campaign's record against the promises. It imports nothing of the product.
+// Package check evaluates a campaign's record against the promises. It imports nothing of the product.
 package check
 
 import (
@@ -62,7 +62,7 @@ func (v Violation) String() string {
 // Result is the outcome of all checks.
 type Result struct {
 	Violations []Violation
-	// CaseCounts says how many cases each check judged.
+	// CaseCounts says how many cases each check evaluated.
 	CaseCounts map[string]int
 	// DelayedShare is the share of the run during which the machine delayed the recording process.
 	DelayedShare  float64

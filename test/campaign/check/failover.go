@@ -22,7 +22,7 @@ var stopsServing = []record.FaultKind{
 	record.FaultDropInbound, record.FaultDropOutbound, record.FaultCutDownstream, record.FaultCutBackbone,
 }
 
-// checkFailover judges the segment that follows the last one from a dead edge.
+// checkFailover evaluates the segment that follows the last one from a dead edge.
 func (c *checker) checkFailover(session *record.Session) {
 	// The final event stands for a segment that never came.
 	events := append(listEvents(session, record.EventSegment, record.EventSkip), record.Event{Time: session.End})
@@ -91,7 +91,7 @@ func isSingleShieldStop(faults []record.Fault) bool {
 }
 
 // checkBystander requires that a playing viewer on a clean link stays on its edge, unless that
-// edge is faulty or a fault of a shield or replica may have delayed it. checkRebalancing judges the other moves.
+// edge is faulty or a fault of a shield or replica may have delayed it. checkRebalancing evaluates the other moves.
 func (c *checker) checkBystander(session *record.Session) {
 	if session.IsLossy {
 		return

@@ -10,7 +10,7 @@ import (
 
 const (
 	maxLagSegments = 3
-	// maxNoticeTime is how long the news of a saved segment may take to move a viewer's playhead.
+	// maxNoticeTime is how long the status of a saved segment may take to move a viewer's playhead.
 	maxNoticeTime = 500 * time.Millisecond
 )
 
@@ -52,7 +52,7 @@ func listPlayedMedia(session *record.Session) []record.Event {
 }
 
 // checkLiveLag requires that, maxNoticeTime after each acknowledgement and each delivered segment, a playing live viewer is at most
-// maxLagSegments behind the live point of that earlier instant. A frozen viewer is judged by checkSilence, and again when it resumes.
+// maxLagSegments behind the live point of that earlier instant. A frozen viewer is evaluated by checkSilence, and again when it resumes.
 func (c *checker) checkLiveLag(session *record.Session) {
 	if session.ReplayOffset > 0 {
 		return

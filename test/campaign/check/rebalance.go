@@ -29,7 +29,7 @@ func isRebalancedTo(session *record.Session, edge string, period record.Interval
 }
 
 // checkRebalancing requires that a viewer's moves for its own gain are rare, and apart from the death of an edge.
-// checkContinuity and checkProgress judge its playback.
+// checkContinuity and checkProgress evaluate its playback.
 func (c *checker) checkRebalancing(session *record.Session) {
 	previousTime, changes := -minRebalanceInterval, listEvents(session, record.EventEdge)
 	for index, change := range changes {

@@ -64,7 +64,7 @@ func (c *checker) measureUnexcusedWait(session *record.Session, pause record.Int
 }
 
 // isServiceExpected reports whether the edges have room, the publishers work, and at most one node of each other role is faulty.
-// A plain HTTP player fails over by its own timeouts, so it is judged only without a fault.
+// A plain HTTP player fails over by its own timeouts, so it is evaluated only without a fault.
 func (c *checker) isServiceExpected(session *record.Session, period record.Interval) bool {
 	faults := c.listFaults(period)
 	isIntolerable := func(fault record.Fault) bool {

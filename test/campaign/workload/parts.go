@@ -12,7 +12,7 @@ type partJoiner struct {
 	data []byte
 }
 
-// checkEvent returns an error unless parts are contiguous and equal their Segment, whose digest the integrity check judges.
+// checkEvent returns an error unless parts are contiguous and equal their Segment, whose digest the integrity check evaluates.
 func (j *partJoiner) checkEvent(received client.Event) error {
 	switch event := received.(type) {
 	case client.Part:

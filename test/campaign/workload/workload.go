@@ -1,5 +1,5 @@
 // Package workload is the clients of a fault campaign: viewers that use the client
-// package, plain HTTP or ffmpeg, an encoder, and probes. They record what they receive and judge nothing.
+// package, plain HTTP or ffmpeg, an encoder, and probes. They record what they receive and evaluate nothing.
 package workload
 
 import (
