@@ -129,8 +129,8 @@ func findStart(now time.Duration, recent []Segment) *Segment {
 	}
 	newest := &recent[len(recent)-1]
 	minAge := time.Duration(media.PartStartAge * float64(newest.TargetDuration))
-	for index := len(recent) - 1; index >= 0; index-- {
-		if age := now - newest.DueTime + newest.Start + newest.Duration - recent[index].Start - recent[index].Duration; age >= minAge {
+	for index, segment := range slices.Backward(recent) {
+		if age := now - newest.DueTime + newest.Start + newest.Duration - segment.Start - segment.Duration; age >= minAge {
 			if age > minAge+newest.TargetDuration+newest.TargetDuration/20 || now-newest.DueTime > newest.TargetDuration*5/4 {
 				return nil
 			}

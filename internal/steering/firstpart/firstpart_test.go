@@ -27,12 +27,13 @@ var (
 
 func listSegments(length int) (segments []Segment) {
 	encoded := fec.Encode(make([]byte, length), fec.Key{1})
-	for index := range time.Duration(3) {
+	for index := range 3 {
+		start := time.Duration(index) * duration
 		entry := &media.Entry{
-			Sequence: uint64(index + 1), Start: index * duration, Duration: duration, TargetDuration: duration,
+			Sequence: uint64(index + 1), Start: start, Duration: duration, TargetDuration: duration,
 			Renditions: []media.Rendition{{Length: length}},
 		}
-		segments = append(segments, Segment{Entry: entry, Encoded: encoded, DueTime: newestDueTime + (index-2)*duration})
+		segments = append(segments, Segment{Entry: entry, Encoded: encoded, DueTime: newestDueTime + start - 2*duration})
 	}
 	return segments
 }
