@@ -104,6 +104,20 @@ It also shortens the worst delay of a segment behind a paused or isolated shield
 The first version let the second stream move as freely as the first. In an overloaded region that raised the new connections in a minute from about 55 to about 72, and
 `TestSlowRegionCausesFewNewConnections` failed in 6 of 15 runs. The second stream now stays for at least 30 s unless it breaks, which leaves about 2 more connections than one stream needs.
 
+## When the target duration falls
+
+The fault campaign found viewers up to 81 s behind after a publisher's restart. The playhead was the first suspect, but it obeyed its limit: ffmpeg's
+outage-long first segment had raised the target duration to 30 s. Ingest now caps that segment by the one listed before it, and lets the first intact segment
+replace a damaged one, because an ffmpeg that starts during the outage lists no earlier one.
+
+`TestLagFollowsChangesOfTargetDuration` simulates 81 rises and falls. Every viewer that passed the limit jumped, but two faults of the edge made the jump late:
+
+| Edge | Longest time over the lag limit | Cases over 500 ms |
+|---|---|---|
+| Reports a lower target duration with the next announcement | 2.7 s | 55 |
+| Pushes it, as it does an early save | 700 ms | 2 |
+| Also allows two transfer starts a second. Four per target duration of 30 s had starved 2 s segments. | at most 500 ms | 0 |
+
 ## What no design can know
 
 A viewer that hears nothing cannot tell whether a save has happened. It can stop playing at every silence, which gives up the buffer that a failover needs, or rely on the cadence.

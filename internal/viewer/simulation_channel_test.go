@@ -17,6 +17,8 @@ type testTimeline struct {
 	getSaveTime func(sequence uint64) time.Duration
 	isGap       func(sequence uint64) bool
 	getLength   func(sequence uint64) int
+	// getDurations, if set, replaces segmentDuration for an entry.
+	getDurations func(sequence uint64) (duration, targetDuration time.Duration)
 	// The encoder restarts with restartSequence, and ends the stream with endSequence, unless they are 0.
 	restartSequence, endSequence uint64
 	// renditionCount renditions each have twice the bitrate of the one before.
@@ -45,10 +47,7 @@ func (l *testTimeline) listSegments(now time.Duration) []*delivery.Segment {
 }
 
 func (l *testTimeline) appendSegment(sequence uint64) {
-	entry := &media.Entry{
-		Channel: "final", Sequence: sequence, Start: time.Duration(sequence-1) * segmentDuration,
-		Duration: segmentDuration, TargetDuration: segmentDuration,
-	}
+	entry := &media.Entry{Channel: "final", Sequence: sequence, Duration: segmentDuration, TargetDuration: segmentDuration}
 	if l.restartSequence != 0 && sequence >= l.restartSequence {
 		entry.Discontinuity = 1
 	}
@@ -63,6 +62,10 @@ func (l *testTimeline) appendSegment(sequence uint64) {
 	var previous *delivery.Segment
 	if sequence > 1 {
 		previous = l.segments[sequence-2]
+		entry.Start = previous.Start + previous.Duration
+	}
+	if l.getDurations != nil {
+		entry.Duration, entry.TargetDuration = l.getDurations(sequence)
 	}
 	savedTime := l.getSaveTime(sequence)
 	l.segments = append(l.segments, delivery.NewSegment(entry, savedTime, l.cadence.AddSave(entry, savedTime), previous))

@@ -63,8 +63,8 @@ func (e *Engine) sendStatus(now time.Duration, s *session) {
 	e.sendControl(now, s, s.sealer.Seal(e.buffer[:0], s.id, &e.status))
 }
 
-// pushEarlySave tells live viewers at once of a segment that was saved sooner than they expect.
-// It can put them past the lag limit, and the next announcement may be most of a segment away.
+// pushEarlySave tells live viewers at once of a segment that was saved sooner than they expect, or that lowers the target duration.
+// Either can put them past the lag limit, and the next announcement may be most of a segment away.
 func (e *Engine) pushEarlySave(now time.Duration, state *channelState) {
 	recent := state.ListRecent()
 	if len(recent) < 2 || getNewest(recent).Sequence == state.pushedSequence {
@@ -75,7 +75,8 @@ func (e *Engine) pushEarlySave(now time.Duration, state *channelState) {
 	if previous.SavedTime-previous.DueTime > scaleDuration(previous.TargetDuration, maxPlayableDelay) {
 		previousTime = previous.SavedTime // Frozen viewers skip only the segments that they know to be saved.
 	}
-	if newest.SavedTime-previousTime >= newest.Duration-scaleDuration(newest.TargetDuration, earlyThreshold) {
+	isEarly := newest.SavedTime-previousTime < newest.Duration-scaleDuration(newest.TargetDuration, earlyThreshold)
+	if !isEarly && newest.TargetDuration >= previous.TargetDuration {
 		return
 	}
 	state.pushedSequence = newest.Sequence

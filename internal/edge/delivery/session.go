@@ -24,6 +24,8 @@ const (
 	// A viewer may start maxStartsPerSegment transfers per segment duration, after a burst of startBurstCount.
 	// Each can cost a fetch and adds a sample to its network's prior, even if no symbol is sent.
 	maxStartsPerSegment, startBurstCount = 4, 16
+	// maxStartCost keeps that rate above the encoder's when its segments are far shorter than the target duration.
+	maxStartCost = 500 * time.Millisecond
 )
 
 // sessionPhase is how far a session has come. It only advances.
@@ -143,8 +145,12 @@ func (s *session) chargeAllowance(now time.Duration, byteCount int, wireRate flo
 	s.allowanceTime = max(s.allowanceTime, now-allowanceSegments*s.segmentDuration) + cost
 }
 
+func (s *session) getStartCost() time.Duration {
+	return min(s.segmentDuration/maxStartsPerSegment, maxStartCost)
+}
+
 // chargeStart accounts for the first attempt to start the transfer of a sequence number.
 func (s *session) chargeStart(now time.Duration) {
-	cost := s.segmentDuration / maxStartsPerSegment
+	cost := s.getStartCost()
 	s.startAllowanceTime = max(s.startAllowanceTime, now-startBurstCount*cost) + cost
 }

@@ -180,7 +180,7 @@ func (e *Engine) startNextTransfer(now time.Duration, s *session) wire.RefusalRe
 	case err != nil:
 		// An expired entry takes no time to play, so a viewer may cross any number of them.
 		segment, rendition = nil, gapRendition
-		s.startAllowanceTime -= s.segmentDuration / maxStartsPerSegment
+		s.startAllowanceTime -= s.getStartCost()
 	case segment == nil || rendition != gapRendition && encoding == nil:
 		e.waitForFetch(now, s)
 		return 0

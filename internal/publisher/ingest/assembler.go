@@ -90,6 +90,10 @@ func (a *assembler) addParts(now time.Time, whole trackPart) (err error) {
 	isDamaged := whole.clip.HasMissingFrames()
 	if !isDamaged || len(a.aligner.slots) == 0 {
 		a.aligner.targetDuration = a.target.addSegment(whole.start, whole.duration, whole.previousDuration)
+		// The duration of a damaged first segment can be that of an outage, so the first intact one replaces it.
+		if isDamaged {
+			a.target.reset()
+		}
 	}
 	partDuration := a.getPartDuration()
 	for index, clip := range whole.clip.Split(partDuration, getMaxDuration(partDuration)) {

@@ -200,6 +200,14 @@ var timelineCases = map[string]struct {
 		},
 		expected: "|2xx 2.1xx 2-- 1.9-- 2xx", expectedError: "segment of 6s lacks frames",
 	},
+	"first segment that lacks its keyframes does not keep the target duration raised": {
+		script: func(e *encoder) {
+			e.putSegment("low", 2, encodeOutage(e.t))
+			e.putSegment("high", 2, encodeOutage(e.t))
+			e.putRounds(8, 16)
+		},
+		expected: "|6xx 2xx 2-- 2-- 2-- 2xx",
+	},
 	"long segments that recur raise the target duration": {
 		script: func(e *encoder) {
 			e.putRounds(0)
