@@ -252,7 +252,7 @@ These come from reading the code. We found no repeated nonce, and no way past th
 |---|---|---|
 | `TestJoinsOnLongPathsAvoidARepairRound`: p95 in place of the maximum | No | Yes: 088b3df fails the old test on 6 of seeds 1 to 12. But joins that need a repair round rose from 8 to 22 of 1,200, which p95 does not see. |
 | The viewer's tests on the production engine (4695f83) | Mostly. Three limits were wider than the 34 ms of the larger segment requires, and are narrowed again. | Not shown for three others, which still fail in their old form: a satellite join takes 7 ms more, a segment plays 27 ms earlier, and a 15 s outage ends with two skips instead of one. The random faults no longer draw every refusal reason. |
-| A death in the region ends the review of a rebalancing move (bc752a8) | No. As committed it also excused stalls and skips. | Only for a lower rendition, and the failing run kept no history. |
+| A death in the region ends the review of a rebalancing move (bc752a8) | No. It also excused stalls and skips; it now excuses only a lower rendition. | Only for a lower rendition, and the failing run kept no history. |
 | Each generator emulates an edge's full rate (1ef562d) | The capacity check is unchanged, but no queue sees the sum of several generators. | Yes |
 | `TestRandomFaults` waits for the readmission before its permanent partition | For safety, yes. It no longer requires progress if a second replica fails before the readmission. | Yes, and that wait is a documented limit. |
 | The campaign's checks since 088b3df | Stricter for a lost region and for one dead shield. `bystander` now exempts each move that the client calls rebalancing. | Yes. A wrong move with that label in the first 4 s after a death would pass. |

@@ -77,13 +77,12 @@ func (c *Checker) findDeathNear(edge int, start, end time.Duration) *history.Fau
 }
 
 // findMoveEffect ends the review without a finding once the link, the new edge or the stream can explain an effect.
-// So can a death in the new edge's region that steering could not yet know of, because that edge takes the dead one's viewers.
+// A death in the new edge's region that steering could not yet know of explains only a lower rendition: that edge takes the dead one's viewers.
 func (c *Checker) findMoveEffect(move *rebalancingMove, step *history.Step) string {
 	event, session := step.Event, step.Session
 	end := move.time + effectSegmentCount*c.run.Scenario.Channels[session.Channel].SegmentDuration
 	until := min(event.Time, end)
 	if event.Reference < move.reference || event.IsLinkTooSlow || c.run.WasImpaired(step.FormerEdge, move.time, until) ||
-		c.findDeathNear(step.FormerEdge, move.time-minDeathAge, until) != nil ||
 		!c.isBeingSaved(session.Channel, move.time) || !c.isBeingSaved(session.Channel, until) {
 		move.isUnderReview = false
 		return ""
@@ -97,7 +96,9 @@ func (c *Checker) findMoveEffect(move *rebalancingMove, step *history.Step) stri
 	case event.Kind == history.KindSkip && !event.IsMissing:
 		return "caused a skip"
 	case event.Kind == history.KindSegment && session.SegmentCount-move.segmentCount <= renditionSegmentCount && event.Bitrate < min(move.bitrate, move.reference):
-		return "lowered its rendition"
+		if c.findDeathNear(step.FormerEdge, move.time-minDeathAge, until) == nil {
+			return "lowered its rendition"
+		}
 	}
 	return ""
 }

@@ -132,6 +132,10 @@ func TestRebalancing(t *testing.T) {
 			s.AddFault(killAt(14900*millisecond), 0)
 			lowerRendition(s, history.ReasonRebalance)
 		}, nil},
+		{"stall as the new edge takes a dead edge's viewers", func(s *historytest.Script) {
+			s.AddFault(killAt(14900*millisecond), 0)
+			move(s, history.ReasonRebalance).Deliver(16700*millisecond, 8)
+		}, violation},
 		{"lower rendition after a death in another region", func(s *historytest.Script) {
 			s.AddFault(killAt(14900*millisecond), 3)
 			lowerRendition(s, history.ReasonRebalance)
