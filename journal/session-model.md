@@ -29,7 +29,9 @@ A drain also wakes the workers to scan their sessions, because there the viewer 
 | A fixed limit per subject | Refuses a backend's identical tokens while the edge has room. |
 | The largest subject always yields to a smaller one | Tokens without a subject are identical within one second. In a surge beyond capacity, each second's viewers would evict those of the second before. |
 | All tokens without a subject are one subject | One such token still locks out all the others. |
-| **The largest yields down to 4 sessions. A token without a subject is its own subject, and keeps an eighth of the edge.** | Used. Eight such tokens can still fill an edge, so the manual asks for subjects. |
+| The largest yields down to 4 sessions. A token without a subject is its own subject, and keeps an eighth of the edge. | Eight such tokens can still fill an edge, so the manual asks for subjects. The fault campaign, which shares one token per transport, found 10 playing viewers moved in three runs: in a surge, each HLS join evicted the newest UDP viewer. |
+| Slots reserved for small subjects, and no eviction | Not built: it refuses a shared token while the edge has room. |
+| **The rule of 4 sessions and an eighth, but between two tokens without a subject only paused sessions yield.** | Used. A token that holds slots by polling playlists still loses them to anyone. One that takes media in all its sessions cannot be told from an audience, and yields only to tokens with a subject. |
 
 **Wrong guess: the edge can solve this alone.** Steering counts such an edge as full and refuses the join, so the other viewer never
 arrives. Reporting the yieldable sessions as free slots would be wrong whenever everyone has the same token: steering would then send

@@ -83,7 +83,7 @@ func (s *server) buildReport() loadreport.Report {
 		Capacity: max(int64(load.Capacity), 1), Demand: int64(load.Demand), MeanDemand: int64(load.MeanDemand),
 		FloorLoad: int64(load.Floor), FloorCapacity: int64(load.FloorCapacity),
 		ViewerCount: load.ViewerCount, MaxViewers: max(load.MaxViewers-int(s.withheldSlotCount.Load()), 1), RenditionViewerCounts: load.RenditionViewerCounts,
-		YieldingSubject: load.YieldingSubject, YieldableCount: load.YieldableCount,
+		YieldingSubject: load.YieldingSubject, YieldableCount: load.YieldableCount, YieldablePausedCount: load.YieldablePausedCount,
 		ArrivalCount: s.shared.Counters.Arrivals.Load(), DepartureCount: load.DepartureCount,
 		TimelinePosition: timeline.Position, HeartbeatAge: time.Since(timeline.ConfirmedTime), Draining: s.departure.isDraining(),
 		HasSlowFetches: s.relay.HasSlowFetches(time.Now()), HasPlayback: true, Playback: s.shared.Audience.ListRecent(time.Since(s.shared.Epoch)),

@@ -37,6 +37,20 @@ func FuzzParseHLSJoin(f *testing.F) {
 	})
 }
 
+func TestTokenWithoutSubjectIsSentOnlyToPausedSessionsOfAnother(t *testing.T) {
+	var table yieldTable
+	now := time.Now()
+	table.recordReport(now, &loadreport.Report{Name: "edge-1", YieldingSubject: "token:1", YieldableCount: 5, YieldablePausedCount: 1})
+	for index, test := range []struct {
+		subject  string
+		expected int
+	}{{"token:1", 0}, {"token:2", 1}, {"token:2", 0}, {"alice", 1}} {
+		if candidates := table.appendCandidates(now, nil, test.subject, netip.Addr{}); len(candidates) != test.expected {
+			t.Errorf("join %d of %s has %d candidates, expected %d", index, test.subject, len(candidates), test.expected)
+		}
+	}
+}
+
 func TestYieldingEdgeIsTheLastResortOfOtherSubjects(t *testing.T) {
 	var table yieldTable
 	now := time.Now()

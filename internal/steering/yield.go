@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
@@ -20,9 +21,14 @@ type yieldTable struct {
 }
 
 type yieldingEdge struct {
-	report     loadreport.Report
-	count      int
-	reportTime time.Time
+	report             loadreport.Report
+	count, pausedCount int
+	reportTime         time.Time
+}
+
+func (e *yieldingEdge) canYieldTo(subject string) bool {
+	holder := e.report.YieldingSubject
+	return subject != holder && (e.pausedCount > 0 || auth.CanDisplacePlayingSession(subject, holder))
 }
 
 // recordReport takes a report that placement has accepted, which bounds the table.
@@ -36,7 +42,7 @@ func (t *yieldTable) recordReport(now time.Time, report *loadreport.Report) {
 	if t.edges == nil {
 		t.edges = map[string]*yieldingEdge{}
 	}
-	t.edges[report.Name] = &yieldingEdge{*report, report.YieldableCount, now}
+	t.edges[report.Name] = &yieldingEdge{*report, report.YieldableCount, report.YieldablePausedCount, now}
 }
 
 // appendCandidates appends edges that would make room for subject, and counts the join on the first.
@@ -49,9 +55,10 @@ func (t *yieldTable) appendCandidates(now time.Time, candidates []wire.Candidate
 			return candidates
 		case edge.count == 0 || now.Sub(edge.reportTime) > yieldLifetime:
 			delete(t.edges, name)
-		case edge.report.YieldingSubject != subject:
+		case edge.canYieldTo(subject):
 			if len(candidates) == 0 {
 				edge.count--
+				edge.pausedCount--
 			}
 			candidates = append(candidates, wire.Candidate{
 				ID: wire.ComputeEdgeID(name), Address: edge.report.SelectAddress(viewer), HTTPSHost: edge.report.HTTPSHost,

@@ -82,6 +82,8 @@ type Load struct {
 	// YieldableCount sessions of YieldingSubject would give way to other subjects if the edge were full.
 	YieldingSubject string
 	YieldableCount  int
+	// YieldablePausedCount is how many of those are paused.
+	YieldablePausedCount int
 }
 
 // Ledger is the authority on one edge's cap. It is safe for concurrent use.
@@ -98,6 +100,8 @@ type Ledger struct {
 	extraDemands demandHistogram
 	sessions     []*Session
 	subjects     owners.Index[*Session]
+	// pausedSubjects holds those sessions of subjects that take no media.
+	pausedSubjects owners.Index[*Session]
 	// moveIndex is the index in sessions at which RequestMoves last stopped.
 	moveIndex int
 
@@ -228,6 +232,7 @@ func (l *Ledger) GetLoad() Load {
 	}
 	if largest := l.subjects.GetLargest(); l.countYieldable(largest) > 0 {
 		load.YieldingSubject, load.YieldableCount = largest.Owner, l.countYieldable(largest)
+		load.YieldablePausedCount = min(load.YieldableCount, l.pausedSubjects.GetCount(largest.Owner))
 	}
 	return load
 }

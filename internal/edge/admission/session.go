@@ -67,10 +67,13 @@ type Session struct {
 	Viewer
 	IsReplay bool
 
-	// The Ledger's mutex guards the next three fields.
+	// The Ledger's mutex guards the next five fields.
 	admissionNumber uint64
 	index           int
 	subjectEntry    owners.Entry[*Session]
+	// pausedEntry is valid while isPaused is set.
+	pausedEntry owners.Entry[*Session]
+	isPaused    bool
 
 	// observedInterval is the latest Observation in which the viewer was counted. The Ledger's observationMutex guards it.
 	observedInterval uint32
@@ -91,7 +94,7 @@ func (s *Session) TakeMoveRequest() bool {
 }
 
 // Open admits a viewer, or returns nil. While the edge has room it refuses no subject. When it
-// is full, the subject with the most sessions yields its newest to a subject with fewer.
+// is full, the subject with the most sessions yields one to a subject with fewer.
 func (l *Ledger) Open(request Request) *Session {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -99,17 +102,51 @@ func (l *Ledger) Open(request Request) *Session {
 		return nil
 	}
 	for !l.hasRoom(&request) {
-		largest := l.subjects.GetLargest()
-		if request.Replay || l.countYieldable(largest) == 0 || largest.GetCount() <= l.subjects.GetCount(request.Subject)+1 {
+		yielding := l.findYieldingSession(&request)
+		if yielding == nil {
 			return nil
 		}
-		l.evictSession(largest.GetNewest(), wire.RefusalFull)
+		l.evictSession(yielding, wire.RefusalFull)
 	}
 	s := &Session{Reservation: l.reserveFloor(&request), Viewer: request.Viewer, IsReplay: request.Replay, index: len(l.sessions)}
 	s.admissionNumber = l.admittedCount
 	s.subjectEntry = l.subjects.Add(s.Subject, s)
 	l.sessions = append(l.sessions, s)
 	return s
+}
+
+// findYieldingSession returns the session that gives way to request on a full edge, or nil. Paused sessions go first.
+func (l *Ledger) findYieldingSession(request *Request) *Session {
+	largest := l.subjects.GetLargest()
+	if request.Replay || l.countYieldable(largest) == 0 || largest.GetCount() <= l.subjects.GetCount(request.Subject)+1 {
+		return nil
+	}
+	if paused := l.pausedSubjects.GetGroup(largest.Owner); paused != nil {
+		return paused.GetOldest()
+	}
+	if auth.CanDisplacePlayingSession(request.Subject, largest.Owner) {
+		return largest.GetNewest()
+	}
+	return nil
+}
+
+// SetPaused records whether s holds its slot without taking media.
+func (l *Ledger) SetPaused(s *Session, isPaused bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.setPaused(s, isPaused)
+}
+
+func (l *Ledger) setPaused(s *Session, isPaused bool) {
+	if s.isReleased || s.isPaused == isPaused {
+		return
+	}
+	s.isPaused = isPaused
+	if isPaused {
+		s.pausedEntry = l.pausedSubjects.Add(s.Subject, s)
+	} else {
+		l.pausedSubjects.Remove(s.pausedEntry)
+	}
 }
 
 // canGrantDemand reports whether the viewer would get its whole demand without lowering another's rendition.
@@ -129,6 +166,7 @@ func (l *Ledger) closeSession(s *Session) {
 	if s.isReleased {
 		return
 	}
+	l.setPaused(s, false)
 	l.releaseReservation(&s.Reservation)
 	l.subjects.Remove(s.subjectEntry)
 	lastIndex := len(l.sessions) - 1

@@ -48,12 +48,35 @@ func TestFullEdgeEvictsNoOrdinaryViewer(t *testing.T) {
 	for name, getSubject := range map[string]func(int) string{
 		"households":                    func(index int) string { return strconv.Itoa(index / protectedSessionCount) },
 		"identical tokens every second": func(index int) string { return "token:" + strconv.Itoa(index/100) },
+		"one token per transport":       func(index int) string { return "token:" + strconv.Itoa(index%10/9) },
+		"a second token when full":      func(index int) string { return "token:" + strconv.Itoa(index/1000) },
 		"one token for all":             repeatSubject("token:1"),
 	} {
 		sessions := openSessions(NewLedger(1e12, 1000), 2000, getSubject)
 		if len(sessions) != 1000 || countEvicted(sessions) != 0 {
 			t.Errorf("%s: %d admitted and %d evicted, expected 1000 and 0", name, len(sessions), countEvicted(sessions))
 		}
+	}
+}
+
+func TestTokensWithoutSubjectYieldOnlyPausedSessionsToEachOther(t *testing.T) {
+	ledger := NewLedger(1e12, 100)
+	held := openSessions(ledger, 100, repeatSubject("token:1"))
+	for _, s := range held[:12] {
+		ledger.SetPaused(s, true)
+	}
+	ledger.SetPaused(held[10], false)
+	ledger.SetPaused(held[11], false)
+	if count := ledger.GetLoad().YieldablePausedCount; count != 10 {
+		t.Errorf("YieldablePausedCount is %d, expected 10", count)
+	}
+	others := openSessions(ledger, 30, repeatSubject("token:2"))
+	if len(others) != 10 || countEvicted(held[:10]) != 10 || countEvicted(held[10:]) != 0 {
+		t.Errorf("%d admitted, %d paused and %d playing sessions evicted; expected 10, 10 and 0", len(others), countEvicted(held[:10]), countEvicted(held[10:]))
+	}
+	ledger.SetPaused(held[0], true)
+	if count := ledger.GetLoad().YieldablePausedCount; count != 0 {
+		t.Errorf("YieldablePausedCount is %d after the evictions, expected 0", count)
 	}
 }
 

@@ -276,16 +276,63 @@ func TestAdmissionFollowsTheLedger(t *testing.T) {
 	})
 }
 
+// admitAtTopRendition returns the tickets of viewerCount sessions, and resets sentBytes. It clears
+// each join's backlog, which would otherwise lower the grants of the later ones.
+func (e *testEdge) admitAtTopRendition(viewerCount int) (tickets []string) {
+	for range viewerCount {
+		ticket := e.issueTicket()
+		e.getText(ticket, "2/live.m3u8")
+		e.options.Ledger.AdvanceTime(time.Minute)
+		tickets = append(tickets, ticket)
+	}
+	e.sentBytes.Store(0)
+	return tickets
+}
+
+func TestOnlyAViewerThatLeavesSegmentsUnrequestedIsPaused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const viewerCount = 20
+		source := newTestSource(2, media.ContainerMPEGTS)
+		edge := startTestEdge(t, source, ampleCapacity)
+		tickets := edge.admitAtTopRendition(viewerCount)
+		sequence := uint64(2)
+		// expectPausedCount reloads every playlist for twice the idle timeout. The first playingCount viewers also request each new segment.
+		expectPausedCount := func(playingCount int, isStreamAdvancing bool, expected int) {
+			t.Helper()
+			for range 2 * idleSegmentCount {
+				time.Sleep(feedtest.SegmentDuration)
+				if isStreamAdvancing {
+					sequence = appendEntry(source, media.ContainerMPEGTS, 0).Sequence
+					synctest.Wait()
+				}
+				for index, ticket := range tickets {
+					edge.getText(ticket, "0/live.m3u8")
+					if isStreamAdvancing && index < playingCount {
+						edge.getText(ticket, fmt.Sprintf("0/%d.ts", sequence))
+					}
+				}
+			}
+			if count := edge.options.Ledger.GetLoad().YieldablePausedCount; count != expected {
+				t.Errorf("playingCount %d, isStreamAdvancing %t: %d sessions are paused, expected %d", playingCount, isStreamAdvancing, count, expected)
+			}
+		}
+		expectPausedCount(viewerCount-5, true, 5)
+		expectPausedCount(viewerCount, true, 0)
+		expectPausedCount(viewerCount, false, 0)
+	})
+}
+
 func TestViewersStayWithinTheirPartOfTheBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const capacity, viewerCount = 20e6, 10
 		edge := startTestEdge(t, newTestSource(2, media.ContainerMPEGTS), capacity)
 		// A UDP viewer has as large a grant as all HLS viewers together.
 		edge.options.Ledger.Open(admission.Request{Floor: viewerCount * 832_000})
+		tickets := edge.admitAtTopRendition(viewerCount)
 		var viewers sync.WaitGroup
 		startTime := time.Now()
-		for range viewerCount {
-			viewers.Go(func() { edge.getText(edge.issueTicket(), "2/2.ts") })
+		for _, ticket := range tickets {
+			viewers.Go(func() { edge.getText(ticket, "2/2.ts") })
 		}
 		time.Sleep(time.Second)
 		if backlog := edge.pacer.GetSendTime() - edge.GetTime(); backlog > 20*time.Millisecond {
@@ -305,10 +352,11 @@ func TestRetransmissionsCountAgainstTheHLSPartOfTheBudget(t *testing.T) {
 		edge := startTestEdge(t, newTestSource(2, media.ContainerMPEGTS), capacity)
 		edge.retransmittedLength = edge.GetMaxWriteLength() / 4
 		edge.options.Ledger.Open(admission.Request{Floor: viewerCount * 832_000})
+		tickets := edge.admitAtTopRendition(viewerCount)
 		var viewers sync.WaitGroup
 		startTime := time.Now()
-		for range viewerCount {
-			viewers.Go(func() { edge.getText(edge.issueTicket(), "2/2.ts") })
+		for _, ticket := range tickets {
+			viewers.Go(func() { edge.getText(ticket, "2/2.ts") })
 		}
 		viewers.Wait()
 		if rate := 1.25 * 8 * float64(edge.sentBytes.Load()) / time.Since(startTime).Seconds(); rate > capacity/2 {

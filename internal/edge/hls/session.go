@@ -2,6 +2,7 @@ package hls
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -59,6 +60,10 @@ type session struct {
 	// admission is replaced when an evicted viewer is admitted again.
 	admission                        *admission.Session
 	lastRequestTime, moveRequestTime time.Time
+	// lastPlayTime is when the viewer last requested a segment, or had none left to request.
+	lastPlayTime time.Time
+	// requestedSequence is the entry of the latest segment request.
+	requestedSequence uint64
 	// interruptedIndex is one more than the rendition whose playlist interruptPlayer has refused, or 0.
 	interruptedIndex int
 	// activeRequestCount requests are being answered.
@@ -125,7 +130,7 @@ func (s *session) openAdmission(now time.Time, newest *media.Entry, isReplay boo
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.admission, s.lastRequestTime = opened, now
+	s.admission, s.lastRequestTime, s.lastPlayTime = opened, now, now
 	if s.player == nil {
 		s.openPlayback(now)
 	}
@@ -148,6 +153,11 @@ func (s *session) grantPlaylist(window []*media.Entry, renditionIndex int, kind 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.playlistIndex = renditionIndex
+	if !slices.ContainsFunc(window, func(entry *media.Entry) bool {
+		return entry.Sequence > s.requestedSequence && !entry.Renditions[hlsformat.ClampRenditionIndex(entry, renditionIndex)].IsGap()
+	}) {
+		s.recordPlay()
+	}
 	grantedIndex, isLimited = s.renewGrant(window[len(window)-1])
 	limit, l := uint8(renditionIndex), &s.listings[renditionIndex]
 	if isLimited {
@@ -176,6 +186,8 @@ func (s *session) grantSegment(entry *media.Entry, renditionIndex int, newestSeq
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.reportQuality()
+	s.recordPlay()
+	s.requestedSequence = entry.Sequence
 	isFirst = s.segmentBitrate == 0
 	s.segmentIndex, s.segmentBitrate = renditionIndex, entry.Renditions[renditionIndex].Bitrate
 	if renditionIndex > s.admission.GetRendition() {
@@ -189,6 +201,15 @@ func (s *session) grantSegment(entry *media.Entry, renditionIndex int, newestSeq
 		}
 	}
 	return grantedIndex, isFirst
+}
+
+// recordPlay ends the pause that closeIfIdle may have recorded. The caller holds s.mutex.
+func (s *session) recordPlay() {
+	now := time.Now()
+	if now.Sub(s.lastPlayTime) > s.idleTimeout {
+		s.options.Ledger.SetPaused(s.admission, false)
+	}
+	s.lastPlayTime = now
 }
 
 // findMove returns why the viewer should use another edge, if it should.
@@ -207,6 +228,7 @@ func (s *session) findMove(now time.Time) (Move, bool) {
 }
 
 // closeIfIdle releases the admission of a session that has been idle since before now minus its timeout.
+// A session that has made requests in that time, but none for a segment, counts as paused.
 func (s *session) closeIfIdle(now time.Time) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -214,6 +236,8 @@ func (s *session) closeIfIdle(now time.Time) bool {
 	s.updatePlayback(isIdle)
 	if isIdle {
 		s.options.Ledger.Close(s.admission)
+	} else if now.Sub(s.lastPlayTime) > s.idleTimeout {
+		s.options.Ledger.SetPaused(s.admission, true)
 	}
 	return isIdle
 }

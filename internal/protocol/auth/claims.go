@@ -87,6 +87,12 @@ func IsAnonymousSubject(subject string) bool {
 	return subject == "" || strings.HasPrefix(subject, anonymousPrefix)
 }
 
+// CanDisplacePlayingSession reports whether a viewer of subject may take the slot of a playing session of holder.
+// Two tokens without a "sub" claim may each stand for any number of viewers, so neither has the better claim.
+func CanDisplacePlayingSession(subject, holder string) bool {
+	return !IsAnonymousSubject(subject) || !IsAnonymousSubject(holder)
+}
+
 func shortenSubject(subject string) string {
 	if len(subject) <= maxSubjectLength {
 		return subject

@@ -61,6 +61,8 @@ type Report struct {
 	// YieldableCount sessions of YieldingSubject give way to other subjects when the edge is full.
 	YieldingSubject string `json:"yielding_subject,omitempty"`
 	YieldableCount  int    `json:"yieldable_count,omitempty"`
+	// YieldablePausedCount is how many of those take no media; see auth.CanDisplacePlayingSession.
+	YieldablePausedCount int `json:"yieldable_paused_count,omitempty"`
 	// ArrivalCount is the number of distinct sessions since the edge's start
 	// that presented a ticket, admitted or not.
 	ArrivalCount uint64 `json:"arrival_count"`

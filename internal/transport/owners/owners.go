@@ -75,6 +75,9 @@ func (x *Index[V]) GetCount(owner string) int {
 	return 0
 }
 
+// GetGroup returns the values of owner, or nil if it has none.
+func (x *Index[V]) GetGroup(owner string) *Group[V] { return x.groups[owner] }
+
 // GetTotalCount returns the number of values of all owners.
 func (x *Index[V]) GetTotalCount() int { return x.totalCount }
 
