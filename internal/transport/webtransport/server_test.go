@@ -8,7 +8,6 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -64,12 +63,11 @@ func TestSessionCarriesLargestDatagram(t *testing.T) {
 }
 
 func TestConnectionsAreRefusedWithoutRoomAndClosedWhenUnused(t *testing.T) {
-	var hasRoom atomic.Bool
-	dial := startEchoServer(t, 2*time.Second, hasRoom.Load)
-	if _, err := dial(); err == nil {
+	if _, err := startEchoServer(t, 2*time.Second, func() bool { return false })(); err == nil {
 		t.Fatal("a server without room accepted a connection")
 	}
-	hasRoom.Store(true)
+	// This is a second server, because a late packet of the refused handshake could take the only slot.
+	dial := startEchoServer(t, 2*time.Second, func() bool { return true })
 	first := testutil.RequireValue(dial())
 	if _, err := dial(); err == nil && first.Context().Err() == nil {
 		t.Fatal("the server exceeded its connection limit")
