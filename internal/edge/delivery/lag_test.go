@@ -160,3 +160,26 @@ func TestViewersRegainTheirBufferAfterEncoderRestart(t *testing.T) {
 		requireAtLeast(t, "delay from save to play", last.PlayAt-s.channel.segments[last.Sequence-1].SavedTime, 3400*time.Millisecond)
 	}
 }
+
+func TestViewersOnVeryBadLinksStayWithinLagLimit(t *testing.T) {
+	t.Parallel()
+	burstyLinks := *mobileLinks
+	burstyLinks.Bandwidth, burstyLinks.MeanBandwidthChangeInterval = netem.Range[float64]{Min: 0.2e6, Max: 3e6}, 3*time.Second
+	burstyLinks.BurstTimeFraction, burstyLinks.MeanBurstDuration = 0.15, 1500*time.Millisecond
+	for name, class := range map[string]*netem.LinkClass{"long bursts of loss": &burstyLinks, "60% loss": newFixedLink(10e6, 0.6)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSimulation(t, 10e9, 100, 100e3, 400e3)
+			viewers := s.addViewers(20, testSegmentDuration, class)
+			s.runUntil(time.Minute)
+			jumpCount := 0
+			for index, viewer := range viewers {
+				jumpCount += len(viewer.listEvents(playout.EventJump))
+				if excess, _ := viewer.checkPlayback(); excess > checker.LiveLagGracePeriod {
+					t.Errorf("viewer %d is over the lag limit for %s", index, excess)
+				}
+			}
+			requireAtLeast(t, "jumps", jumpCount, 1)
+		})
+	}
+}
