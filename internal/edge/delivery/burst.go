@@ -46,6 +46,7 @@ func (e *Engine) sendBurst(now time.Duration, s *session, t *transfer) {
 	}
 
 	e.shared.Counters.SentBytes.Add(uint64(byteCount))
+	e.backlog.recordBurst(byteCount)
 	if repairBytes := repairCount * packetSize; repairBytes > 0 {
 		e.shared.Counters.RepairBytes.Add(uint64(repairBytes))
 		if !e.shared.Settings.Load().SharedBudget {

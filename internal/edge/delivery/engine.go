@@ -77,7 +77,7 @@ func (e *Engine) HandleDatagram(now time.Duration, from netip.AddrPort, datagram
 		err = e.handleFeedback(now, s, from, datagram)
 	case header.Type == wire.TypeFeedback:
 		// A viewer repeats its Close, and reports to an edge that has restarted.
-	case header.Type == wire.TypeAttach && !e.backlog.takeAnswer():
+	case header.Type == wire.TypeAttach && !e.backlog.takeAnswer(s == nil && !e.guard.findUse(now, header.Session).isKnown):
 		e.shared.Counters.IgnoredRequests.Add(1)
 	case header.Type == wire.TypeAttach && s != nil:
 		err = e.handleRepeatedAttach(now, s, from, datagram)

@@ -18,6 +18,8 @@ const (
 	refusalAge = time.Second
 	// An answer costs about as much as a burst. Each step earns answersPerStep of them, up to maxAnswerCount.
 	answersPerStep, maxAnswerCount = maxBurstsPerAdvance / 3, 1024
+	// A long burst costs more. Each bytesPerFirstAnswer beyond its first shortBurstSize bytes earn an answer for a new ticket.
+	shortBurstSize, bytesPerFirstAnswer = 4000, 6000
 	// A timer that is suspensionDelay late means that the process did not run, and so did not hear its viewers.
 	suspensionDelay = 500 * time.Millisecond
 )
@@ -31,6 +33,8 @@ type backlog struct {
 	expiryHoldTime time.Duration
 	// answerCount is the number of answers that an overloaded engine may still send.
 	answerCount int
+	// mediaByteCount is what long bursts have earned and new tickets have not used.
+	mediaByteCount int
 }
 
 // recordStep notes a step that left due work.
@@ -40,6 +44,11 @@ func (b *backlog) recordStep(now time.Duration) {
 	if b.age > overloadAge {
 		b.overloadEndTime = now + overloadHold
 	}
+}
+
+// recordBurst notes byteCount bytes of media.
+func (b *backlog) recordBurst(byteCount int) {
+	b.mediaByteCount = min(b.mediaByteCount+max(byteCount-shortBurstSize, 0), maxAnswerCount*bytesPerFirstAnswer)
 }
 
 // recordEnd notes a step that left none.
@@ -54,9 +63,13 @@ func (b *backlog) observeDelay(now, delay time.Duration) {
 
 func (b *backlog) isOverloaded(now time.Duration) bool { return now < b.overloadEndTime }
 
-// takeAnswer reports whether a probe or an attach request may be answered.
-func (b *backlog) takeAnswer() bool {
+// takeAnswer reports whether a request may be answered. isFirst marks an attach request with a ticket that has had no answer.
+func (b *backlog) takeAnswer(isFirst bool) bool {
 	if b.age <= overloadAge {
+		return true
+	}
+	if isFirst && b.mediaByteCount >= bytesPerFirstAnswer {
+		b.mediaByteCount -= bytesPerFirstAnswer
 		return true
 	}
 	isAllowed := b.answerCount > 0
@@ -70,7 +83,7 @@ func (e *Engine) answerProbe(now time.Duration, s *session) {
 	switch {
 	case e.backlog.isOverloaded(now) && s.readyQueue != nil && e.shared.Pacer.GetSendTime() <= now:
 		e.serveSession(now, s)
-	case e.backlog.takeAnswer():
+	case e.backlog.takeAnswer(false):
 		e.sendStatus(now, s)
 	default:
 		e.shared.Counters.IgnoredRequests.Add(1)

@@ -58,3 +58,19 @@ func TestBusyEdgeRecoversFromAPause(t *testing.T) {
 		requireAtLeast(t, "segments in 6 s", result.segmentCount, 3*viewerCount*99/100)
 	}, 1, 2)
 }
+
+func TestLongBurstsEarnAnswersForNewTicketsOnly(t *testing.T) {
+	t.Parallel()
+	b := backlog{age: 2 * overloadAge}
+	for range 100 {
+		b.recordBurst(shortBurstSize)
+	}
+	if b.takeAnswer(true) {
+		t.Error("short bursts earned an answer")
+	}
+	b.recordBurst(shortBurstSize + 2*bytesPerFirstAnswer)
+	answers := [4]bool{b.takeAnswer(false), b.takeAnswer(true), b.takeAnswer(true), b.takeAnswer(true)}
+	if expected := [4]bool{false, true, true, false}; answers != expected {
+		t.Errorf("answers to a probe and three new tickets = %v, expected %v", answers, expected)
+	}
+}

@@ -208,3 +208,16 @@ func TestRefusalIsExpectedFarAboveTheCapacityDespiteFreeSlots(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusalIsExpectedWhileJoinsWouldFillTheSlotsInTwoReportIntervals(t *testing.T) {
+	const slotCount = 300
+	placer, report := newPlacer(t, 0), newReport(0)
+	report.MaxViewers = slotCount
+	handleReport(t, placer, 0, report)
+	for index := range slotCount {
+		decision := placer.Place(0, &placement.Request{ID: uint64(index + 1)})
+		if expected := 2*index > slotCount-index; decision.MayBeRefused != expected {
+			t.Fatalf("viewer %d of %d in one interval: MayBeRefused = %t, expected %t", index, slotCount, decision.MayBeRefused, expected)
+		}
+	}
+}

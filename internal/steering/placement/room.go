@@ -7,6 +7,8 @@ const (
 	maxSlotReserve = 0.05
 	// Above refusalUtilization an edge with free slots may refuse joins until its viewers have lowered their renditions.
 	refusalUtilization = 1.5
+	// A pool whose free slots last fewer than minFillIntervalCount report intervals may be full before a report shows it.
+	minFillIntervalCount = 2
 )
 
 // refreshRoom recomputes which edges have spare slots, their totals, and the room of the pool.
@@ -56,7 +58,9 @@ func (p *pool) getReachableTotals() *totals {
 }
 
 func (p *pool) mayRefuseViewers() bool {
-	return !p.hasFreeSlotFraction(maxSlotReserve) || p.isDemandKnown && p.getUtilization(p.getReachableTotals()) > refusalUtilization
+	// The pending placements are those of about one report interval.
+	isFilling := p.estimateFreeSlotCount(&p.usable) < minFillIntervalCount*p.pendingScale*p.usable.pending.count
+	return isFilling || !p.hasFreeSlotFraction(maxSlotReserve) || p.isDemandKnown && p.getUtilization(p.getReachableTotals()) > refusalUtilization
 }
 
 func (p *pool) hasFreeSlotFraction(fraction float64) bool {
