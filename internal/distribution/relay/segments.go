@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -122,7 +123,14 @@ func (r *Relay) fetchReplay(request feed.SegmentRequest, upstreamKey uint64) ([]
 func (r *Relay) fetchSegment(request feed.SegmentRequest, upstreamKey uint64, policy hedgePolicy, budget *rate.Limiter) ([]byte, error) {
 	upstreams := orderUpstreams(r.getUpstreams(), upstreamKey)
 	return runHedged(r.lifetime, upstreams, policy, budget, func(ctx context.Context, upstream *upstream, onProgress func()) ([]byte, error) {
-		slowTimer := time.AfterFunc(slowTransferTime, func() { r.recordSlowTransfer(upstream, request.Priority) })
+		// A progress response can arrive after a cancelled fetch has returned, and restart the timer.
+		var hasReturned atomic.Bool
+		defer hasReturned.Store(true)
+		slowTimer := time.AfterFunc(slowTransferTime, func() {
+			if !hasReturned.Load() {
+				r.recordSlowTransfer(upstream, request.Priority)
+			}
+		})
 		defer slowTimer.Stop()
 		segment, err := upstream.client.FetchSegment(ctx, request, func(isWaiting bool) {
 			if isWaiting {
