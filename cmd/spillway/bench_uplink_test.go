@@ -35,7 +35,8 @@ func TestEdgeFindsNarrowedUplinkWithBothKindsOfViewer(t *testing.T) {
 		estimates = append(estimates, testutil.RequireValue(strconv.ParseFloat(string(match[1]), 64)))
 	}
 	t.Logf("estimates: %.3g", estimates)
-	if slices.Sort(estimates); len(estimates) == 0 || math.Abs(estimates[len(estimates)/2]/realCapacity-1) > 0.1 {
-		t.Errorf("the estimates are %.3g, expected a median within 10%% of %.3g", estimates, realCapacity)
+	// Single cuts are up to a quarter too low, and a run has only about five cuts.
+	if slices.Sort(estimates); len(estimates) == 0 || math.Abs(slices.Max(estimates)/realCapacity-1) > 0.1 || estimates[len(estimates)/2] < 0.75*realCapacity {
+		t.Errorf("the estimates are %.3g, expected a maximum within 10%% of %.3g and a median within 25%%", estimates, realCapacity)
 	}
 }
