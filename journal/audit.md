@@ -257,6 +257,22 @@ These come from reading the code. We found no repeated nonce, and no way past th
 | `TestRandomFaults` waits for the readmission before its permanent partition | For safety, yes. It no longer requires progress if a second replica fails before the readmission. | Yes, and that wait is a documented limit. |
 | The campaign's checks since 088b3df | Stricter for a lost region and for one dead shield. `bystander` now exempts each move that the client calls rebalancing. | Yes. A wrong move with that label in the first 4 s after a death would pass. |
 
+### What the campaign found
+
+| Commit | Runs | Outcome |
+|---|---|---|
+| 011db0e, with viewers that play parts | Seeds 6001 to 6003, `-faults 80` | All failed: 10 `bystander`, 580 `live_lag`, 30 `silent_stall` and 7 `progress` violations. |
+| c5a9112, with a plan of only publisher kills and overloading surges, and one subject for all viewers | Seeds 6101 to 6103, `-faults 18` | Passed: no entry over 2.1 s after 30 kills, and no eviction. |
+| 8900fc4, with the workload and checks of the first row | Seeds 6001 to 6003, `-faults 68` | [Passed](../docs/guarantees.md#results). They repeat seed 6002's publisher outage and three overloading surges, but end before seed 6003's publisher restart. |
+
+Both causes were new features, and each had passed its own tests.
+
+- **Viewers played up to 81 s behind, with no jump and up to 28 s without a notice.** We first suspected the due time. The uploads showed an entry of 30.1 s instead: ffmpeg's first
+  segment after a publisher's restart is as long as the outage, and the first segment sets the target duration. The viewer's lag limit and notice interval scale with that. The playlist's
+  previous duration now caps the first sample (`TestLongFirstSegmentAfterRestartKeepsTheTargetDuration`).
+- **Healthy edges evicted playing viewers in a surge**, which then waited up to 6 s for a segment. The campaign has one token for each protocol, and a full edge made the larger one yield to the other.
+  A subject for each viewer would have hidden that, but a backend may share tokens too. [The admission rule changed](session-model.md) instead.
+
 ## Not covered
 
 - The full bitrates, the 2-hour window and browsers. `bench`, the origin's benchmarks and `test/video` have those.
