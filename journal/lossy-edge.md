@@ -156,3 +156,9 @@ These runs preceded the change to replay hedges, and have no replay viewers.
 | A lossy replica | `TestLeaderWithLossyLinkHandsOverAndRefusesUploads`, `TestUploadThatLeavesLossyFollowerDoesNotWaitForItsCopies` |
 | Replay hedges | `TestReplayLeavesSlowShieldWithinOneSegmentDuration` |
 | No exemption | `TestCheckRecord`, "announced stall on a lossy edge" |
+
+## A cancelled fetch counted as slow
+
+`TestUpstreamFaultIsNotDetectedAsSlowFetches` failed in 17 of 368 runs under the race detector, and about as often at commit 088b3df. We first suspected that the test's restart of the replicas
+left the shields behind, but a pause after it changed nothing. A "102 Processing" response could arrive after a fetch had timed out, and restarted that fetch's timer. With the timer ignored
+after the return, 401 of 401 runs pass.
