@@ -18,7 +18,9 @@ func (v *Viewer) getFeedbackTime() time.Duration {
 	if reportTime, isDue := s.log.GetReportTime(); isDue {
 		return reportTime
 	}
-	if s.probeCount == 0 && !s.isOverloaded && v.hasUnfinishedTransfer() {
+	// An overloaded edge gets one report for each of its messages. Its repeated announcements postpone every probe,
+	// so without that report it would never learn of a lost symbol.
+	if s.probeCount == 0 && (!s.isOverloaded || s.lastReceiveTime > s.lastFeedbackTime) && v.hasUnfinishedTransfer() {
 		return max(s.lastFeedbackTime, s.lastReceiveTime) + linkmeter.ReportInterval
 	}
 	return NoDeadline

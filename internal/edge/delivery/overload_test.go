@@ -1,11 +1,14 @@
 package delivery
 
 import (
+	"cmp"
 	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/netem"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	playout "github.com/bolero-sports/spillway/internal/viewer"
 )
 
 // slowWorker runs the engine in steps, as the edge's worker does, on a processor that takes time.
@@ -73,4 +76,27 @@ func TestLongBurstsEarnAnswersForNewTicketsOnly(t *testing.T) {
 	if expected := [4]bool{false, true, true, false}; answers != expected {
 		t.Errorf("answers to a probe and three new tickets = %v, expected %v", answers, expected)
 	}
+}
+
+func TestViewerOfAnOverloadedEdgeReportsLostSymbols(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1e9, 10, 4e3)
+	s.engine.backlog.overloadEndTime = NoDeadline
+	viewer := s.addViewer(0, newFixedLink(20e6, 0))
+	s.runUntil(5 * time.Second)
+	// Only the announcement of one segment arrives.
+	var lossEndTime time.Duration
+	viewer.filterDownstream = func(datagram []byte) bool {
+		if header, _ := wire.ParseHeader(datagram); header.Type != wire.TypeSymbol {
+			return true
+		}
+		lossEndTime = cmp.Or(lossEndTime, s.now+50*time.Millisecond)
+		return s.now > lossEndTime
+	}
+	s.runUntil(7 * time.Second)
+	for s.now < lossEndTime+time.Second {
+		s.runUntil(s.now - simulationStart + 10*time.Millisecond)
+	}
+	segments := viewer.listEvents(playout.EventSegment)
+	requireAtLeast(t, "time of the latest segment, 1 s after the loss", segments[len(segments)-1].Time, lossEndTime)
 }
