@@ -30,7 +30,7 @@ Counting on only two thirds of what lower renditions would save left 116. Taking
 In the first row, feedback took 49% of the core after the pause, and the backlog never cleared. From the second row on, the pause's stalls end within 4 s. The stalls that remain there are other viewers:
 steering had sent them a first part, the edge then refused them, and they waited behind 150,000 others. Steering fills the reported room within a second, and a join costs three times a playing viewer.
 Hence the third of the room, and then a limit for admission that is 12% above the reported one. That last step gained nothing measurable: 900 and 2,500 viewers still stall from one second of the surge on.
-We infer that they are such refused viewers, and did not trace them. Steering should rank their retries with failovers.
+We infer that they are such refused viewers, and did not trace them. A later section removes most of those stalls.
 
 ## Ignoring probes is not enough
 
@@ -43,9 +43,35 @@ supervisor that would shed viewers. We did not pursue it.
 
 ## The price: a flood of attach requests
 
-In the `flood` part, 6,331 of the 36,000 bare requests now get no answer, where the previous version answered 99% within 5 ms. We suspected `edge.cpu_budget` and drops in the benchmark's own socket; neither is the cause.
+In the `flood` part, 6,331 of the 36,000 bare requests then got no answer, where the previous version answered 99% within 5 ms. We suspected `edge.cpu_budget` and drops in the benchmark's own socket; neither is the cause.
 It is the budget for answers: without it all are answered, 99% within 22 ms. With three times the budget, over 1% still were not, and the simulated edge no longer recovered from its
-pause (stall ratio 0.08 to 0.10). We kept the budget, because a real viewer repeats its request and tries another edge, whereas a collapse harms every viewer.
+pause (stall ratio 0.08 to 0.10). The budget therefore had to follow what the bursts cost.
+
+| Additional answers for new tickets | Unanswered in `flood` | Simulated stall ratio 10 s after the pause |
+|---|---|---|
+| None | 6,430 | Under 0.001 |
+| 64 per step | 0, p99 7.8 ms | 0.12 to 0.24 |
+| One per 12 kB of media | Not run | 0.11 to 0.14 |
+| **One per 6 kB by which a burst exceeds 4 kB** | 0, p99 5.8 and 7.9 ms | Under 0.001 |
+
+After a pause, the new tickets are probably those of the edge's own viewers, and a refusal makes them fetch the next at once. An edge with short bursts cannot afford that, and now earns no such answers.
+
+## Viewers that start and are then refused
+
+| Steering withholds the first part | Stall ratio under overload | 10 s after the pause | Overloaded throughput, of the peak |
+|---|---|---|---|
+| Under 5% of free slots | 0.018, 0.044 | 0.016, 0.040 | 0.92, 0.96 |
+| Also above 1.5 times the capacity | 0.0030 | 0.0023 | 0.94 of 4.8 Gbit/s |
+| **Also with fewer free slots than twice the unreported placements** | 0.0008, 0.0007 | 0.0002, 0.0001 | 0.82 of 6.9, 0.83 of 6.3 Gbit/s |
+
+The second row also lowered the stall ratio of the newcomers in `flood` to 0.0002. The last row includes the additional answers above, and a trace of starved sessions; we did not measure its rule alone.
+
+## A lost symbol on an overloaded edge
+
+In most `overload` runs, one to three viewers got no segment for 10 s. All were on mobile links. We first suspected that control messages used up the allowance, and then a full window,
+but the edge had no starved session that sent feedback. A trace of the viewers showed that they sent none: under `Overloaded` a viewer repeated no Feedback, and each repeated announcement postponed its probe.
+After a lost last symbol or report, both sides waited until the session expired. The viewer now reports once for each message from an overloaded edge while a transfer is unfinished.
+`TestViewerOfAnOverloadedEdgeReportsLostSymbols` fails without that.
 
 ## Cost per viewer
 
