@@ -72,6 +72,7 @@ In most `overload` runs, one to three viewers got no segment for 10 s. All were 
 but the edge had no starved session that sent feedback. A trace of the viewers showed that they sent none: under `Overloaded` a viewer repeated no Feedback, and each repeated announcement postponed its probe.
 After a lost last symbol or report, both sides waited until the session expired. The viewer now reports once for each message from an overloaded edge while a transfer is unfinished.
 `TestViewerOfAnOverloadedEdgeReportsLostSymbols` fails without that.
+One run with this fix had no violation, and stall ratios of 0.0029 under overload and 0.0022 after the pause. We do not know whether the fix or the variation between runs made them higher.
 
 ## Cost per viewer
 
