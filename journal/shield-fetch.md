@@ -50,3 +50,9 @@ Prefetching the other renditions would save an edge that already plays the chann
 Hashing (channel, rendition) as one key puts the two largest renditions of a channel on the same shield of three with probability 1/3, and that shield then carries at least 77% of the
 channel's bytes. Hashing the channel and adding the rendition's index always separates them: the fullest shield has 53%. This is arithmetic, not a measurement. It gives up the minimal
 movement of rendezvous hashing when the list of shields changes, which does not matter for a cache whose contents are replaced every few seconds.
+
+## A search that began too early
+
+When all shields of a region lost the origin, the next entry sometimes took up to 2.4 s instead of 0.8 s: `TestFaultDelaysNoSegmentBeyondViewerMargin` failed in 10 of 255 runs under the race detector,
+and in 6 of 167 at commit 088b3df. We suspected the hedge budget, but all of the delay was the entry's. An edge and its shields become stale at the same instant, so its search could find a
+shield that still passed as healthy, move to it, and back off. The search now starts 10 ms later, and 230 of 230 runs stay under 0.8 s. Shields whose last heartbeats differ by more can still cause it.

@@ -30,6 +30,8 @@ const (
 	// replicaSearchInterval separates a shield's checks of a replica that has no quorum. A power loss leaves the stream
 	// open but silent, and a publisher saves its backlog 100 ms after the quorum returns, so these checks do not back off.
 	replicaSearchInterval = 100 * time.Millisecond
+	// searchDelay lets upstreams that had the same last heartbeat become stale too, so that a search does not move to one of them and back off.
+	searchDelay = 10 * time.Millisecond
 	// searchResetTimeout is the time without a search after which the next fault is a new one.
 	searchResetTimeout = 2 * maxSearchInterval
 	// minStreamLifetime keeps a working stream from following every change of suspicion.
@@ -133,7 +135,7 @@ func (f *follower) runStream(ctx context.Context, current *upstream) {
 			return err
 		}
 		isFirst = false
-		watch.setStaleTime(update.ConfirmedTime.Add(feed.StaleAge))
+		watch.setStaleTime(update.ConfirmedTime.Add(feed.StaleAge + searchDelay))
 		if time.Since(openTime) > max(minStreamLifetime, f.holdTime) && !watch.isStale() && f.hasPreferredUpstream(current) {
 			return errPreferredUpstream
 		}
