@@ -63,5 +63,5 @@ in which players still fetch the segments that were listed at the old capacity.
 The next run cut the estimate as low as 19.4. `tcpi_bytes_acked` stands still behind a loss, so the delivered rate of a 200 ms interval was uneven. With
 the selectively acknowledged bytes added, the cuts were 25.8 to 27.5 Mbit/s, and the mean estimate over 29 s was 28.0.
 
-The test first required a median cut within 10%. One of about twenty runs had cuts of 27.1, 23.1, 28.4, 24.2 and 24.6, and the second cut of a run can be as low as 21.8. We did not find out why,
-and weakened the test: the highest cut must be within 10%, and the median within 25%.
+The test requires a median cut within 10%. One of about twenty runs of 36 s had cuts of 27.1, 23.1, 28.4, 24.2 and 24.6, and the second cut of a run can be as low as 21.8. We did not find out why.
+We first widened the limit to 25%, which was wrong, because it hid the figure that the test is for. The limit is 10% again and the run lasts 66 s, with 7 to 11 cuts. 14 of 14 such runs passed.

@@ -12,7 +12,8 @@ import (
 )
 
 // narrowUplinkScenario has 40 HLS and 20 native viewers, who ask for over twice the narrowed uplink.
-const narrowUplinkScenario = `duration: 36s
+// It lasts a minute, because the median of the five cuts of a shorter run is not stable.
+const narrowUplinkScenario = `duration: 66s
 regions: [{name: city, edges: [{count: 1, capacity: 100Mbps, max_viewers: 200}]}]
 channels: [{name: final, renditions: [100kbps, 400kbps, 1Mbps]}]
 links:
@@ -35,8 +36,7 @@ func TestEdgeFindsNarrowedUplinkWithBothKindsOfViewer(t *testing.T) {
 		estimates = append(estimates, testutil.RequireValue(strconv.ParseFloat(string(match[1]), 64)))
 	}
 	t.Logf("estimates: %.3g", estimates)
-	// Single cuts are up to a quarter too low, and a run has only about five cuts.
-	if slices.Sort(estimates); len(estimates) == 0 || math.Abs(slices.Max(estimates)/realCapacity-1) > 0.1 || estimates[len(estimates)/2] < 0.75*realCapacity {
-		t.Errorf("the estimates are %.3g, expected a maximum within 10%% of %.3g and a median within 25%%", estimates, realCapacity)
+	if slices.Sort(estimates); len(estimates) == 0 || math.Abs(estimates[len(estimates)/2]/realCapacity-1) > 0.1 {
+		t.Errorf("the estimates are %.3g, expected a median within 10%% of %.3g", estimates, realCapacity)
 	}
 }
