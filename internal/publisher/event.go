@@ -34,6 +34,8 @@ type Event struct {
 	Duration  time.Duration `json:"duration"`
 	// Renditions holds the bitrate, length and digest of each segment.
 	Renditions []media.Rendition `json:"renditions"`
+	// Tracks holds the same for each audio and subtitle track.
+	Tracks []media.Track `json:"tracks,omitempty"`
 	// Reason explains an EventRefused.
 	Reason string `json:"reason,omitempty"`
 }

@@ -190,7 +190,7 @@ func (q *channelQueue) reportEvent(eventType EventType, stored *record, entry *u
 	}
 	event := Event{
 		Type: eventType, Time: time.Now(), StartedAt: stored.uploadStart, Channel: q.name,
-		Sequence: entry.Sequence, Duration: entry.Duration, Renditions: entry.Renditions, Reason: reason,
+		Sequence: entry.Sequence, Duration: entry.Duration, Renditions: entry.Renditions, Tracks: entry.Tracks, Reason: reason,
 	}
 	if eventType == EventUpload {
 		event.Time = event.StartedAt
