@@ -110,6 +110,17 @@ The fault campaign found viewers up to 81 s behind after a publisher's restart. 
 outage-long first segment had raised the target duration to 30 s. Ingest now caps that segment by the one listed before it, and lets the first intact segment
 replace a damaged one, because an ffmpeg that starts during the outage lists no earlier one.
 
+That still left one entry with the outage's length as its target duration. We started ffmpeg 5.1 seven seconds before its server: video came as one segment of 6 s without the
+keyframes at 2 and 4 s, and audio alone as one of 5.87 s in which ffprobe showed no hole. With fMP4 nothing was uploaded at all.
+
+| Source of the first target duration | Verdict |
+|---|---|
+| The channel's previous one, from the spool or the origin | Not built. A new channel has none, and a new encoder with longer segments would be cut between its keyframes. |
+| The minimum, whenever frames are missing | Not built. A copied stream with 10 s between keyframes and a dropped frame in each would become 80% gaps. |
+| **The time to the first missing frame, if the missing frames are evenly spaced** | Chosen. They are the keyframes at which ffmpeg tried to upload. Audio is split instead, which loses nothing. |
+
+Video with a variable frame rate or irregular keyframes shows no such pattern. Its long first segment looks like that of an encoder with long segments, and counts as one.
+
 `TestLagFollowsChangesOfTargetDuration` simulates 81 rises and falls. Every viewer that passed the limit jumped, but two faults of the edge made the jump late:
 
 | Edge | Longest time over the lag limit | Cases over 500 ms |

@@ -147,14 +147,23 @@ func (c *Clip) GetFrameRate() float64 {
 	return 0
 }
 
-// HasMissingFrames reports whether a few frames are absent from video that otherwise has a constant frame rate.
-func (c *Clip) HasMissingFrames() bool {
+// ListMissingFrames returns the offsets from the Clip's start at which frames are absent
+// from video that otherwise has a constant frame rate. It is empty for any other Clip.
+func (c *Clip) ListMissingFrames() (offsets []time.Duration) {
 	durations := c.listFrameDurations()
 	if len(durations) == 0 {
-		return false
+		return nil
 	}
-	limit := durations[0] * 3 / 2
-	return durations[len(durations)*3/4] < limit && durations[len(durations)-1] > limit
+	video, limit := c.tracks[0], durations[0]*3/2
+	if durations[len(durations)*3/4] >= limit {
+		return nil
+	}
+	for _, frame := range video.samples {
+		if frame.duration > limit {
+			offsets = append(offsets, convertTicks(frame.decodeTime+durations[0]-video.samples[0].decodeTime, video.timeScale))
+		}
+	}
+	return offsets
 }
 
 // listFrameDurations returns the durations of the video frames in ascending order.

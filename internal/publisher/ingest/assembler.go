@@ -87,9 +87,10 @@ func (a *assembler) addText(now time.Time, segment *parsedSegment) {
 
 // addParts splits an overlong clip and aligns each part. A part that follows a missing keyframe becomes a gap.
 func (a *assembler) addParts(now time.Time, whole trackPart) (err error) {
-	isDamaged := whole.clip.HasMissingFrames()
+	missingFrames := whole.clip.ListMissingFrames()
+	isDamaged := len(missingFrames) > 0
 	if !isDamaged || len(a.aligner.slots) == 0 {
-		a.aligner.targetDuration = a.target.addSegment(whole.start, whole.duration, whole.previousDuration)
+		a.aligner.targetDuration = a.target.addSegment(whole.start, whole.duration, a.target.inferUsualDuration(whole, missingFrames))
 		// The duration of a damaged first segment can be that of an outage, so the first intact one replaces it.
 		if isDamaged {
 			a.target.reset()

@@ -55,12 +55,21 @@ func encodeOutage(t testing.TB) []byte {
 
 // encodeAudio returns an MPEG-TS segment of AAC frames of 128 ms. Times are in milliseconds.
 func encodeAudio(t testing.TB, start, duration int) []byte {
+	return encodeAudioPackets(t, start, duration, duration)
+}
+
+// encodeAudioPackets is like encodeAudio, with one PES packet for each packetDuration.
+func encodeAudioPackets(t testing.TB, start, duration, packetDuration int) []byte {
 	var output bytes.Buffer
 	config := mpeg4audio.AudioSpecificConfig{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: 8000, ChannelConfig: 1}
 	track := &mpegts.Track{Codec: &codecs.MPEG4Audio{Config: config}}
 	writer := &mpegts.Writer{W: &output, Tracks: []*mpegts.Track{track}}
-	frames := slices.Repeat([][]byte{{1, 2, 3}}, (duration+127)/128)
-	if err := errors.Join(writer.Initialize(), writer.WriteMPEG4Audio(track, int64(start)*90, frames)); err != nil {
+	frames := slices.Repeat([][]byte{{1, 2, 3}}, (packetDuration+127)/128)
+	err := writer.Initialize()
+	for offset := 0; offset < duration; offset += packetDuration {
+		err = errors.Join(err, writer.WriteMPEG4Audio(track, int64(start+offset)*90, frames))
+	}
+	if err != nil {
 		t.Fatal(err)
 	}
 	return output.Bytes()
@@ -110,6 +119,23 @@ func (e *encoder) putRounds(starts ...int) {
 	for _, start := range starts {
 		e.putRound(start, "low", "high")
 	}
+}
+
+// putDamagedSegments sends both tracks for the seconds 2 to 8, at 10 frames a second and without missingFrames.
+func (e *encoder) putDamagedSegments(missingFrames ...int) {
+	for _, track := range []string{"low", "high"} {
+		e.putSegment(track, 2, encodeFrames(e.t, 20, 60, 100*time.Millisecond, 60, missingFrames...))
+	}
+}
+
+// putAudioOnly sends consecutive audio segments with durations in milliseconds, and waits until no video is expected.
+func (e *encoder) putAudioOnly(durations ...int) {
+	start := 0
+	for index, duration := range durations {
+		e.putSegment("audio", 2*index, encodeAudioPackets(e.t, start, duration, 256))
+		start += duration
+	}
+	time.Sleep(2 * videoTimeout)
 }
 
 // timelineCases run after a multivariant playlist with the tracks low and high.
@@ -200,13 +226,25 @@ var timelineCases = map[string]struct {
 		},
 		expected: "|2xx 2.1xx 2-- 1.9-- 2xx", expectedError: "segment of 6s lacks frames",
 	},
-	"first segment that lacks its keyframes does not keep the target duration raised": {
-		script: func(e *encoder) {
-			e.putSegment("low", 2, encodeOutage(e.t))
-			e.putSegment("high", 2, encodeOutage(e.t))
-			e.putRounds(8, 16)
-		},
+	"first segment that lacks its keyframes does not raise the target duration": {
+		script:   func(e *encoder) { e.putDamagedSegments(20, 40); e.putRounds(8) },
+		expected: "|2.1xx 2-- 1.9-- 2xx", expectedError: "segment of 6s lacks frames",
+	},
+	"first segment that lacks keyframes which are closer than segments": {
+		script:   func(e *encoder) { e.putDamagedSegments(20, 30, 40, 50); e.putRounds(8) },
+		expected: "|2.1xx 2-- 1.9-- 2xx", expectedError: "segment of 6s lacks frames",
+	},
+	"first segment that lacks other frames is carried, and does not keep the target duration raised": {
+		script:   func(e *encoder) { e.putDamagedSegments(20, 33); e.putRounds(8, 16) },
 		expected: "|6xx 2xx 2-- 2-- 2-- 2xx",
+	},
+	"long first audio segment does not raise the target duration": {
+		script:   func(e *encoder) { e.putAudioOnly(6144, 2048) },
+		expected: "|2x 2x 2x 2x",
+	},
+	"long audio segments that recur raise the target duration": {
+		script:   func(e *encoder) { e.putAudioOnly(6144, 6144, 6144) },
+		expected: "|2x 2x 2x 2x 2x 2x 6.1x",
 	},
 	"long segments that recur raise the target duration": {
 		script: func(e *encoder) {

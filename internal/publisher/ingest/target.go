@@ -11,6 +11,8 @@ const (
 	maxTargetDuration = 30 * time.Second
 	// durationSampleCount is how many of the encoder's segments decide the target duration.
 	durationSampleCount = 16
+	// keyframeTolerance is how much regular keyframe intervals differ: by one frame.
+	keyframeTolerance = 50 * time.Millisecond
 )
 
 // targetEstimator derives a channel's target duration from the segments that its encoder sends.
@@ -26,11 +28,42 @@ func getMaxDuration(target time.Duration) time.Duration {
 	return min(target+min(target/4, time.Second/2), media.RoundTargetDuration(target)+time.Second/2) - time.Millisecond
 }
 
+// inferUsualDuration returns the duration of the encoder's segments, as far as one segment shows it. After an outage
+// of the publisher, ffmpeg sends all that it could not upload as one segment, without the keyframes at which it tried.
+func (e *targetEstimator) inferUsualDuration(segment trackPart, missingFrames []time.Duration) time.Duration {
+	switch {
+	case len(missingFrames) > 0 && missingFrames[0] >= e.minimum*3/4 && hasRegularIntervals(missingFrames, segment.duration):
+		return missingFrames[0]
+	case segment.previousDuration > 0:
+		return segment.previousDuration
+	case !segment.hasVideo():
+		// Audio shows no outage. It needs no keyframes, so it is split until long segments recur.
+		return segment.clip.Split(e.minimum, getMaxDuration(e.minimum))[0].GetDuration()
+	default:
+		return segment.duration
+	}
+}
+
+// hasRegularIntervals reports whether offsets and end are equally far apart. The time before
+// the first offset counts only if there is no second, because a segment can have several keyframes.
+func hasRegularIntervals(offsets []time.Duration, end time.Duration) bool {
+	if len(offsets) == 1 {
+		offsets = []time.Duration{0, offsets[0]}
+	}
+	interval := end - offsets[len(offsets)-1]
+	for index, offset := range offsets[1:] {
+		if (offset - offsets[index] - interval).Abs() > keyframeTolerance {
+			return false
+		}
+	}
+	return true
+}
+
 // addSegment returns the target duration from this segment on. One long segment, as after an outage, does not change it.
-// That holds for the first one after the publisher's own outage too, which previousDuration, if not 0, shows to be exceptional.
-func (e *targetEstimator) addSegment(start, duration, previousDuration time.Duration) time.Duration {
-	if len(e.durations) == 0 && previousDuration > 0 {
-		duration = min(duration, previousDuration)
+// That holds for an encoder's first one too, which counts as at most usualDuration.
+func (e *targetEstimator) addSegment(start, duration, usualDuration time.Duration) time.Duration {
+	if len(e.durations) == 0 {
+		duration = min(duration, usualDuration)
 	}
 	if len(e.durations) > 0 && start < e.lastEnd-min(duration, e.durations[len(e.durations)-1])/2 {
 		return e.current
