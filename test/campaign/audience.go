@@ -24,14 +24,24 @@ const (
 // surgeViewerCounts add to the steady viewers, on edges with 180 slots in all.
 var surgeViewerCounts = map[surge]int{fittingSurge: 60, overloadingSurge: 200}
 
-// videoChannels are encoded by ffmpeg.
-var videoChannels = map[string]workload.Container{"video-ts": workload.MPEGTS, "video-fmp4": workload.FMP4}
+// syntheticChannels lists a channel once for each share of the audience.
+var syntheticChannels = []string{"final", "final", "final", "final", "studio"}
 
-// A channel is listed once for each share of the audience.
-var (
-	syntheticChannels = []string{"final", "final", "final", "final", "studio"}
-	allChannels       = append(slices.Sorted(maps.Keys(videoChannels)), syntheticChannels...)
-)
+// browserTransports holds the option "transport" of each browser's player.
+var browserTransports = []string{record.TransportWebTransport, "auto"}
+
+// listVideoChannels returns the channels that ffmpeg encodes.
+func (o Options) listVideoChannels() map[string]workload.Container {
+	channels := map[string]workload.Container{"video-ts": workload.MPEGTS, "video-fmp4": workload.FMP4}
+	if o.WithAllHosts {
+		channels[workload.TracksChannel] = workload.FMP4WithTracks
+	}
+	return channels
+}
+
+func (o Options) listChannels() []string {
+	return append(slices.Sorted(maps.Keys(o.listVideoChannels())), syntheticChannels...)
+}
 
 // audience draws and runs viewers.
 type audience struct {
@@ -41,6 +51,7 @@ type audience struct {
 	// maxReplayAge leaves a replay time to survive a fault before its segments expire.
 	maxReplayAge time.Duration
 	lossyAddress netip.Addr
+	withAllHosts bool
 }
 
 // drawViewer returns, of 20 viewers: 2 on HLS, 1 on the HTTPS tunnel, 3 in replay, 4 on a lossy link, and 10 others.
@@ -59,7 +70,61 @@ func (a *audience) drawViewer(random *rand.Rand) workload.Viewer {
 	case draw < 10:
 		viewer.LossyAddress = a.lossyAddress
 	}
+	if a.withAllHosts {
+		drawHost(random, &viewer)
+	}
 	return viewer
+}
+
+// drawHost changes, of 8 viewers of the client package, 1 to the gateway and 1 to the mobile API, and 1 of 8 live ones on a clean
+// link to Content Steering, as it does half of the HLS viewers. Half of the remaining ones adjust their speed.
+func drawHost(random *rand.Rand, viewer *workload.Viewer) {
+	// The mobile API has no option for the transport or the source address.
+	usesDefaults := viewer.Transport == "udp" && !viewer.LossyAddress.IsValid()
+	switch draw := random.IntN(8); {
+	case viewer.Transport == record.TransportHLS && draw < 4:
+		return
+	case viewer.Transport == record.TransportHLS, draw == 0 && usesDefaults && viewer.ReplayOffset == 0:
+		viewer.Host, viewer.Transport = record.HostSteeredHLS, record.TransportHLS
+	case draw == 1:
+		viewer.Host = record.HostGateway
+	case draw == 2 && usesDefaults:
+		viewer.Host = record.HostMobile
+	default:
+		viewer.AdjustsSpeed = random.IntN(2) == 0
+	}
+	if viewer.Channel == workload.TracksChannel {
+		viewer.Audio = workload.Languages[random.IntN(len(workload.Languages))]
+		viewer.MultiplexesAudio = viewer.Host == record.HostGateway || viewer.Host == record.HostMobile || viewer.Host == "" && random.IntN(2) == 0
+	}
+}
+
+// runBrowsers keeps one page for each of browserTransports on the video channels until ctx ends.
+func (a *audience) runBrowsers(ctx context.Context, options Options) {
+	if options.PlayerDirectory == "" {
+		return
+	}
+	channels := slices.Sorted(maps.Keys(options.listVideoChannels()))
+	var browsers sync.WaitGroup
+	for index, transport := range browserTransports {
+		browsers.Go(func() {
+			browser, err := a.workload.StartBrowser(options.PlayerDirectory)
+			if err != nil {
+				a.recorder.AddFailure("start a browser: %v", err)
+				return
+			}
+			defer browser.Close()
+			a.repeatSessions(ctx, newRandom(options.Seed+uint64(index)), func(random *rand.Rand) workload.Viewer {
+				viewer := workload.Viewer{Host: record.HostBrowser, Browser: browser, Transport: transport, Choice: random.IntN(1 << 16)}
+				// A channel with alternate audio always plays over HLS.
+				for viewer.Channel == "" || viewer.Channel == workload.TracksChannel && transport == record.TransportWebTransport {
+					viewer.Channel = channels[random.IntN(len(channels))]
+				}
+				return viewer
+			})
+		})
+	}
+	browsers.Wait()
 }
 
 // measureReplayWindow returns the duration of the media that channel has saved within maxReplayAge. An outage shortens it.
@@ -76,14 +141,16 @@ func (a *audience) measureReplayWindow(channel string) time.Duration {
 
 // runSteady keeps steadyViewerCount viewers joining and leaving until ctx ends.
 func (a *audience) runSteady(ctx context.Context, seed uint64) {
-	runViewers(steadyViewerCount, seed, func(random *rand.Rand) {
-		for ctx.Err() == nil {
-			sessionContext, cancel := context.WithTimeout(ctx, drawDuration(random, minSessionDuration, maxSessionDuration))
-			a.workload.Watch(sessionContext, a.drawViewer(random))
-			<-sessionContext.Done()
-			cancel()
-		}
-	})
+	runViewers(steadyViewerCount, seed, func(random *rand.Rand) { a.repeatSessions(ctx, random, a.drawViewer) })
+}
+
+func (a *audience) repeatSessions(ctx context.Context, random *rand.Rand, drawViewer func(*rand.Rand) workload.Viewer) {
+	for ctx.Err() == nil {
+		sessionContext, cancel := context.WithTimeout(ctx, drawDuration(random, minSessionDuration, maxSessionDuration))
+		a.workload.Watch(sessionContext, drawViewer(random))
+		<-sessionContext.Done()
+		cancel()
+	}
 }
 
 // runSurge adds viewers within surgeDuration, who stay until ctx ends.

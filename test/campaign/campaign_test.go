@@ -41,6 +41,7 @@ var (
 	soakDuration      = flag.Duration("soak", 0, "run the long form for this long, and check that resource use levels off")
 	outputDirectory   = flag.String("output", "", "keep the logs and record.json in this new directory")
 	previousDirectory = flag.String("upgrade-from", "", "source tree of an earlier version, which every node runs until its first restart")
+	playerDirectory   = flag.String("browser", "", "add two Chromium pages with the player that npm has built in this repository root, given as an absolute path")
 	recordPath        = flag.String("record", "", "check this record.json again, in place of a run")
 	observedDirectory = flag.String("observe", "", "directory with the spillway, spillway.yaml and publisher.events of a running deployment, for TestObserve")
 )
@@ -60,6 +61,7 @@ func TestCampaign(t *testing.T) {
 			Options: newSandboxOptions(directory),
 			Seed:    *seed, MinFaultCount: max(*faultCount, shortFaultCount), MinDuration: *soakDuration,
 			WithClockSkew: isLongForm(), KeepFirstNodes: *soakDuration > 0, Log: t.Logf,
+			WithAllHosts: isLongForm(), PlayerDirectory: *playerDirectory,
 		})
 		if err != nil {
 			t.Error(err)
@@ -113,7 +115,7 @@ func rerunInNamespaces(t *testing.T) {
 	}
 
 	arguments := []string{"-test.run=^TestCampaign$", "-test.v"}
-	for _, name := range []string{"seed", "faults", "soak", "upgrade-from"} {
+	for _, name := range []string{"seed", "faults", "soak", "upgrade-from", "browser"} {
 		arguments = append(arguments, "-"+name+"="+flag.Lookup(name).Value.String())
 	}
 	command := sandbox.NewIsolatedCommand(os.Args[0], arguments...)
@@ -140,6 +142,11 @@ func checkRecord(t *testing.T, run *record.Record) {
 	t.Log(result.FormatSummary())
 	for _, name := range listRequiredChecks() {
 		if result.CaseCounts[name] == 0 {
+			t.Errorf("check %s had no case to evaluate", name)
+		}
+	}
+	if *faultCount >= fullFaultCount || *soakDuration > 0 {
+		for _, name := range result.ListMissingHostCases(*playerDirectory != "") {
 			t.Errorf("check %s had no case to evaluate", name)
 		}
 	}

@@ -34,6 +34,10 @@ type Options struct {
 	MinDuration   time.Duration
 	// WithClockSkew needs an executable that sandbox.Build has built for it.
 	WithClockSkew bool
+	// WithAllHosts adds the gateway, the mobile API, Content Steering, alternate audio and changed playback speed to the audience.
+	WithAllHosts bool
+	// PlayerDirectory, if set, adds two browsers. It is a repository root in which `npm ci && npm run build` has run.
+	PlayerDirectory string
 	// KeepFirstNodes never restarts the first process of each role, so that a leak would accumulate in it.
 	KeepFirstNodes bool
 	Log            func(format string, arguments ...any)
@@ -72,10 +76,11 @@ func Run(ctx context.Context, options Options) (run *record.Record, err error) {
 		return run, err
 	}
 	r.audience = &audience{
-		workload: r.workload, recorder: r.recorder, channels: allChannels,
+		workload: r.workload, recorder: r.recorder, channels: options.listChannels(), withAllHosts: options.WithAllHosts,
 		maxReplayAge: options.Retention / 2, lossyAddress: netip.MustParseAddr(sandbox.LossyViewerAddress),
 	}
-	stopAudience := startTasks(ctx, func(ctx context.Context) { r.audience.runSteady(ctx, options.Seed) })
+	stopAudience := startTasks(ctx, func(ctx context.Context) { r.audience.runSteady(ctx, options.Seed) },
+		func(ctx context.Context) { r.audience.runBrowsers(ctx, options) })
 	defer stopAudience()
 	return run, r.runRounds(ctx)
 }
@@ -95,7 +100,7 @@ func startTasks(ctx context.Context, tasks ...func(context.Context)) (stop func(
 
 func (r *runner) runEncoders(ctx context.Context) {
 	var encoders sync.WaitGroup
-	for channel, container := range videoChannels {
+	for channel, container := range r.options.listVideoChannels() {
 		encoders.Go(func() {
 			if err := workload.Encode(ctx, r.sandbox.GetIngestURL(channel), container); err != nil && ctx.Err() == nil {
 				r.recorder.AddFailure("start the encoder of %s: %v", channel, err)
@@ -129,7 +134,7 @@ func (r *runner) auditContent(ctx context.Context) {
 	r.workload.ReadBack(ctx)
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	for channel := range videoChannels {
+	for channel := range r.options.listVideoChannels() {
 		if err := r.workload.DecodeVideo(ctx, channel); err != nil {
 			r.recorder.AddFailure("decode %s: %v", channel, err)
 		}
@@ -249,7 +254,7 @@ func (r *runner) waitForRecovery(ctx context.Context) error {
 	defer cancel()
 	return workload.Retry(ctx, func() error {
 		uploads := r.workload.ListAcknowledged(startTime)
-		for _, channel := range allChannels {
+		for _, channel := range r.options.listChannels() {
 			if !slices.ContainsFunc(uploads, func(upload record.Upload) bool { return upload.Channel == channel }) {
 				return fmt.Errorf("channel %s saved no segment within %v after the last fault", channel, recoveryTimeout)
 			}

@@ -21,7 +21,8 @@ func (c *checker) checkCapacity() {
 	for _, session := range c.run.Sessions {
 		for index := 1; index < len(session.Events); index++ {
 			previous, next := session.Events[index-1], session.Events[index]
-			if previous.Type == record.EventSegment && next.Type == record.EventSegment && next.Time-previous.Time < maxSessionSilence {
+			isSameEdge := previous.Edge == next.Edge && next.Edge != record.SourceSteering
+			if isSameEdge && previous.Type == record.EventSegment && next.Type == record.EventSegment && next.Time-previous.Time < maxSessionSilence {
 				changesByEdge[next.Edge] = append(changesByEdge[next.Edge], change{previous.Time, 1}, change{next.Time, -1})
 			}
 		}

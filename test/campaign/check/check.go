@@ -30,6 +30,10 @@ const (
 	Continuity  = "continuity"
 	Progress    = "progress"
 	Resources   = "resources"
+	Audio       = "audio"
+	Speed       = "speed"
+	Token       = "token"
+	Picture     = "picture"
 )
 
 // Violation is one breach of a promise.
@@ -64,6 +68,8 @@ type Result struct {
 	Violations []Violation
 	// CaseCounts says how many cases each check evaluated.
 	CaseCounts map[string]int
+	// HostCaseCounts holds the same for the sessions of each name that listHostGroups returns.
+	HostCaseCounts map[string]map[string]int
 	// DelayedShare is the share of the run during which the machine delayed the recording process.
 	DelayedShare  float64
 	faultCount    int
@@ -71,7 +77,7 @@ type Result struct {
 	failoverTimes []time.Duration
 }
 
-// FormatSummary returns the size of the run, and one line for each check.
+// FormatSummary returns the size of the run, one line for each check, and one for each host.
 func (r *Result) FormatSummary() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d faults, %d sessions", r.faultCount, r.sessionCount)
@@ -90,41 +96,33 @@ func (r *Result) FormatSummary() string {
 		}
 		fmt.Fprintf(&text, "\n%-12s %7d cases, %d violations, %d inconclusive", name, r.CaseCounts[name], violationCount, inconclusiveCount)
 	}
-	return text.String()
+	return text.String() + r.formatHostCases()
 }
 
 type checker struct {
 	*Result
 	run      *record.Record
 	timeline *timeline
+	// digests holds the first digest with which each segment was acknowledged or delivered.
+	digests map[segmentKey]string
 }
 
 // CheckRecord runs every check.
 func CheckRecord(run *record.Record) *Result {
 	c := &checker{
 		Result: &Result{CaseCounts: map[string]int{}, faultCount: len(run.Faults), sessionCount: len(run.Sessions), DelayedShare: computeDelayedShare(run)},
-		run:    run, timeline: newTimeline(run.Uploads),
+		run:    run, timeline: newTimeline(run.Uploads), digests: map[segmentKey]string{},
 	}
+	c.HostCaseCounts = map[string]map[string]int{}
 	c.checkHealth()
 	c.checkDurability()
 	c.checkQuorum()
-	c.checkIntegrity()
+	c.checkAcknowledgements()
 	c.checkCapacity()
 	c.checkEgress()
 	c.checkResources()
 	for _, session := range run.Sessions {
-		c.checkOrder(session)
-		c.checkAbsence(session)
-		c.checkProgress(session)
-		// An unmodified HLS player has none of the following promises.
-		if session.Transport != record.TransportHLS {
-			c.checkSilence(session)
-			c.checkFailover(session)
-			c.checkBystander(session)
-			c.checkRebalancing(session)
-			c.checkContinuity(session)
-			c.checkLiveLag(session)
-		}
+		c.checkSession(session)
 	}
 	slices.SortStableFunc(c.Violations, func(a, b Violation) int { return cmp.Compare(a.Time, b.Time) })
 	return c.Result
@@ -156,7 +154,7 @@ func (c *checker) addTimeViolation(name string, period record.Interval, excess t
 
 func describeSession(session *record.Session) string {
 	return fmt.Sprintf("session %d (%s, %s, replay %v, lossy %t)",
-		session.ID, session.Channel, session.Transport, session.ReplayOffset.Round(time.Second), session.IsLossy)
+		session.ID, session.Channel, strings.Join(listHostGroups(session), " "), session.ReplayOffset.Round(time.Second), session.IsLossy)
 }
 
 // listFaults returns the faults that were active at some time in period.

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,6 +21,7 @@ type segmentKey struct {
 // timeline indexes the publishers' uploads.
 type timeline struct {
 	sentDigests map[segmentKey][]string
+	sentTracks  map[entryKey][]record.Track
 	// firstUploadTimes holds when each entry was first sent.
 	firstUploadTimes map[entryKey]time.Duration
 	// ladders holds the renditions of each entry's first acknowledgement or, without one, of its last upload.
@@ -33,7 +35,7 @@ type timeline struct {
 func newTimeline(uploads []record.Upload) *timeline {
 	t := &timeline{
 		sentDigests: map[segmentKey][]string{}, firstUploadTimes: map[entryKey]time.Duration{}, ladders: map[entryKey][]record.Rendition{},
-		firstAcknowledgements: map[entryKey]record.Upload{}, acknowledgementsByChannel: map[string][]record.Upload{},
+		firstAcknowledgements: map[entryKey]record.Upload{}, acknowledgementsByChannel: map[string][]record.Upload{}, sentTracks: map[entryKey][]record.Track{},
 	}
 	for _, upload := range uploads {
 		entry := entryKey{upload.Channel, upload.Sequence}
@@ -41,6 +43,7 @@ func newTimeline(uploads []record.Upload) *timeline {
 			key := segmentKey{entry, rendition.Bitrate}
 			t.sentDigests[key] = append(t.sentDigests[key], rendition.Digest)
 		}
+		t.sentTracks[entry] = append(t.sentTracks[entry], upload.Tracks...)
 		if _, isSent := t.firstUploadTimes[entry]; !isSent {
 			t.firstUploadTimes[entry] = upload.Time
 		}
@@ -59,7 +62,7 @@ func newTimeline(uploads []record.Upload) *timeline {
 // findBitrate returns the rendition to which event refers for one sequence number, or 0 for all of them.
 func (t *timeline) findBitrate(session *record.Session, event record.Event, sequence uint64) int64 {
 	ladder := t.ladders[entryKey{session.Channel, sequence}]
-	if session.Transport != record.TransportHLS || len(ladder) == 0 {
+	if cmp.Or(event.Transport, session.Transport) != record.TransportHLS || len(ladder) == 0 {
 		return event.Bitrate
 	}
 	// The playlists above the top of a shorter ladder carry its highest rendition.
@@ -104,31 +107,36 @@ func (c *checker) checkDurability() {
 	}
 }
 
-// checkIntegrity requires that every delivered segment was uploaded, and that all
-// acknowledgements and deliveries of one segment have the same bytes.
-func (c *checker) checkIntegrity() {
-	digests := map[segmentKey]string{}
-	compareDigest := func(key segmentKey, digest, source string, at time.Duration) {
-		c.CaseCounts[Integrity]++
-		if expected, isKnown := digests[key]; isKnown && expected != digest {
-			c.addViolation(Integrity, at, "%s: segment %v has digest %s, expected %s", source, key, digest, expected)
-		} else if !slices.Contains(c.timeline.sentDigests[key], digest) {
-			c.addViolation(Integrity, at, "%s: segment %v has digest %s, which no publisher sent", source, key, digest)
-		} else {
-			digests[key] = digest
-		}
+// compareDigest requires that a publisher sent digest, and that all acknowledgements and deliveries of one segment have the same bytes.
+func (c *checker) compareDigest(key segmentKey, digest, source string, at time.Duration) {
+	c.CaseCounts[Integrity]++
+	if expected, isKnown := c.digests[key]; isKnown && expected != digest {
+		c.addViolation(Integrity, at, "%s: segment %v has digest %s, expected %s", source, key, digest, expected)
+	} else if !slices.Contains(c.timeline.sentDigests[key], digest) {
+		c.addViolation(Integrity, at, "%s: segment %v has digest %s, which no publisher sent", source, key, digest)
+	} else {
+		c.digests[key] = digest
 	}
+}
+
+func (c *checker) checkAcknowledgements() {
 	for _, upload := range c.run.Uploads {
 		for _, rendition := range upload.Renditions {
 			if upload.IsAcknowledged && rendition.Length > 0 {
-				compareDigest(segmentKey{entryKey{upload.Channel, upload.Sequence}, rendition.Bitrate}, rendition.Digest, "acknowledgement", upload.Time)
+				c.compareDigest(segmentKey{entryKey{upload.Channel, upload.Sequence}, rendition.Bitrate}, rendition.Digest, "acknowledgement", upload.Time)
 			}
 		}
 	}
-	for _, session := range c.run.Sessions {
-		for _, event := range listEvents(session, record.EventSegment) {
-			key := segmentKey{entryKey{session.Channel, event.Sequence}, c.timeline.findBitrate(session, event, event.Sequence)}
-			compareDigest(key, event.Digest, describeSession(session), event.Time)
+}
+
+// checkIntegrity evaluates the bytes of each delivered segment or, if the host has multiplexed audio into it, its video samples.
+func (c *checker) checkIntegrity(session *record.Session) {
+	for _, event := range listEvents(session, record.EventSegment) {
+		key := segmentKey{entryKey{session.Channel, event.Sequence}, c.timeline.findBitrate(session, event, event.Sequence)}
+		if session.MultiplexesAudio {
+			c.compareSamples(Integrity, session, event, event.Digest, c.timeline.sentDigests[key])
+		} else {
+			c.compareDigest(key, event.Digest, describeSession(session), event.Time)
 		}
 	}
 }

@@ -55,7 +55,7 @@ func (c *checker) isFailoverPossible(session *record.Session, deathTime time.Dur
 	period := record.Interval{Start: deathTime, End: deathTime + maxFailoverTime}
 	saved := c.timeline.firstAcknowledgements[entryKey{session.Channel, nextSequence}]
 	return session.End >= period.End && !c.isOverloaded(period) && !hasRepeatedRole(c.listFaults(period)) &&
-		hasMedia(saved, 0) && saved.Time <= period.End-c.run.SegmentDuration
+		!exceedsHostLimits(session, c.listFaults(period)) && hasMedia(saved, 0) && saved.Time <= period.End-c.run.SegmentDuration
 }
 
 func (c *checker) checkResumption(session *record.Session, fault record.Fault, deathTime time.Duration, next record.Event) {

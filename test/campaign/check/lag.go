@@ -15,16 +15,17 @@ const (
 )
 
 // playhead follows a viewer's position in the stream.
-// It advances in real time from the client's PlayAt, stops at the end of the received media, and moves with jumps.
+// It advances at the reported speed from the client's PlayAt, stops at the end of the received media, and moves with jumps.
 type playhead struct {
 	positions            positions
 	time, position       time.Duration
 	bufferEnd            time.Duration
 	hasStarted, isFrozen bool
+	slowRanges           slowRanges
 }
 
 func (p *playhead) advanceTo(now time.Duration) {
-	unlimited := p.position + now - p.time
+	unlimited := p.slowRanges.movePosition(p.position, now-p.time)
 	p.time, p.position, p.isFrozen = now, max(p.position, min(unlimited, p.bufferEnd)), unlimited >= p.bufferEnd
 }
 
@@ -32,14 +33,17 @@ func (p *playhead) applyEvent(event record.Event) {
 	p.advanceTo(event.Time)
 	start := p.positions.getStart(event.Sequence)
 	if event.Type == record.EventJump {
-		p.position = max(p.position, start+event.Offset)
+		p.position, p.slowRanges = max(p.position, start+event.Offset), nil
 		return
 	}
 	// The client chooses when a segment plays, but cannot play it before it has arrived.
-	p.position = start + event.Offset - max(0, event.PlayAt-event.Time)
+	p.position = p.slowRanges.movePosition(start+event.Offset, -max(0, event.PlayAt-event.Time))
 	p.bufferEnd, p.hasStarted = p.positions.getStart(event.Sequence+1), true
 	if event.Type == record.EventPart {
 		p.bufferEnd = start + time.Duration(event.EndFraction*float64(p.bufferEnd-start))
+	}
+	if isSlow(event) {
+		p.slowRanges = append(p.slowRanges, record.Interval{Start: start + event.Offset, End: p.bufferEnd})
 	}
 }
 

@@ -64,13 +64,15 @@ func (c *checker) measureUnexcusedWait(session *record.Session, pause record.Int
 }
 
 // isServiceExpected reports whether the edges have room, the publishers work, and at most one node of each other role is faulty.
-// A plain HTTP player fails over by its own timeouts, so it is evaluated only without a fault.
+// A plain HTTP player fails over by its own timeouts, so it is evaluated only without a fault. One with Content Steering
+// joins by its own timeouts, so under the faults of edges only checkFailover evaluates it.
 func (c *checker) isServiceExpected(session *record.Session, period record.Interval) bool {
 	faults := c.listFaults(period)
 	isIntolerable := func(fault record.Fault) bool {
-		return fault.Role == record.RolePublisher || session.Transport == record.TransportHLS
+		isViewerServer := fault.Role == record.RoleEdge || fault.Role == record.RoleSteering
+		return fault.Role == record.RolePublisher || session.Transport == record.TransportHLS && (session.Host != record.HostSteeredHLS || isViewerServer)
 	}
-	return !c.isOverloaded(period) && !hasRepeatedRole(faults) && !slices.ContainsFunc(faults, isIntolerable)
+	return !c.isOverloaded(period) && !hasRepeatedRole(faults) && !exceedsHostLimits(session, faults) && !slices.ContainsFunc(faults, isIntolerable)
 }
 
 // progressStep is the resolution with which measureUnexcusedWait subtracts overlapping faults.

@@ -48,6 +48,8 @@ type Record struct {
 	EgressSamples map[string][]EgressSample
 	// Failures are unexpected process exits, recoveries that timed out, and ffmpeg's decoding errors.
 	Failures []Failure
+	// SampleDigests maps the digest of an fMP4 segment with one track to the digest of its samples.
+	SampleDigests map[string]string `json:",omitempty"`
 	// EdgeRegions maps the name of each edge to its region.
 	EdgeRegions map[string]string `json:",omitempty"`
 }
@@ -70,6 +72,13 @@ type Upload struct {
 	Duration time.Duration
 	// Renditions ascend by bitrate.
 	Renditions []Rendition
+	Tracks     []Track `json:",omitempty"`
+}
+
+// Track is an alternate track's segment.
+type Track struct {
+	Language string
+	Rendition
 }
 
 // Rendition is one segment of an upload. A Length of 0 is a gap.

@@ -7,21 +7,47 @@ type Session struct {
 	Interval
 	ID      int
 	Channel string
-	// Transport is "udp" or "https" for the client package, and TransportHLS for plain HTTP.
+	// Host is empty for the client package and for the plain HTTP player.
+	Host Host `json:",omitempty"`
+	// Transport is "udp", "https" or TransportHLS. For HostBrowser it is the player's option, "auto" or TransportWebTransport.
 	Transport    string
 	ReplayOffset time.Duration `json:",omitempty"`
 	// IsLossy is set if the viewer's link drops packets.
 	IsLossy bool `json:",omitempty"`
-	Events  []Event
-	// Parts holds the events of type EventPart, if the viewer plays parts.
+	// Audio is the language that the viewer selects, and MultiplexesAudio is set if its host merges that track into each segment.
+	Audio            string `json:",omitempty"`
+	MultiplexesAudio bool   `json:",omitempty"`
+	AdjustsSpeed     bool   `json:",omitempty"`
+	// TokenExpiries holds the expiry of each token that the application's callback returned, if they are short-lived.
+	TokenExpiries []time.Duration `json:",omitempty"`
+	// Backgrounds are the periods in which a mobile application was not in the foreground.
+	Backgrounds []Interval `json:",omitempty"`
+	Events      []Event
+	// Parts holds the events of type EventPart, if the viewer plays parts. For HostBrowser they are samples of the picture while it advances.
 	Parts []Event `json:",omitempty"`
 }
+
+// Host is the software through which a viewer plays.
+type Host string
+
+// The values of Session.Host.
+const (
+	// HostGateway and HostMobile take segments and skips from the loopback HLS output, and the other events from the callback.
+	HostGateway Host = "gateway"
+	HostMobile  Host = "mobile"
+	HostBrowser Host = "browser"
+	// HostSteeredHLS is an HLS player that follows Content Steering.
+	HostSteeredHLS Host = "steered_hls"
+)
 
 // SourceSteering is the Event.Edge of a first segment that steering alone has delivered.
 const SourceSteering = "steering"
 
 // TransportHLS marks a session that fetches playlists and segments with plain HTTP.
 const TransportHLS = "hls"
+
+// TransportWebTransport carries the viewer protocol to a browser.
+const TransportWebTransport = "webtransport"
 
 // EventType identifies what a viewer received.
 type EventType string
@@ -36,6 +62,8 @@ const (
 	EventRetryAfter  EventType = "retry_after"
 	EventLate        EventType = "late"
 	EventUnreachable EventType = "unreachable"
+	// EventRestart is a browser's change to another engine or WebTransport session, which joins anew.
+	EventRestart EventType = "restart"
 	// EventFailure is an answer that no correct server gives to this viewer. It ends the session.
 	EventFailure EventType = "failure"
 )
@@ -45,6 +73,9 @@ const (
 	SkipGap     = "gap"
 	SkipExpired = "expired"
 )
+
+// SkipMissed is the Event.Detail with which a gateway marks the segments of a period in the background.
+const SkipMissed = "missed"
 
 // MoveRebalance is the Event.Detail of an EventEdge by which a viewer leaves a working edge for a better one.
 const MoveRebalance = "rebalance"
@@ -64,6 +95,12 @@ type Event struct {
 	RenditionIndex int `json:",omitempty"`
 	// Digest is computed by the recorder from the received bytes.
 	Digest string `json:",omitempty"`
+	// AudioDigest is that of the selected audio track. With Session.MultiplexesAudio, both digests cover only the samples.
+	AudioDigest string `json:",omitempty"`
+	// Transport is set in a browser's segments, because it can change within a session.
+	Transport string `json:",omitempty"`
+	// Speed is the rate of playback from PlayAt, or 0 if the host reports none.
+	Speed float64 `json:",omitempty"`
 	// PlayAt is when playback is at Offset within the segment.
 	PlayAt   time.Duration `json:",omitempty"`
 	Offset   time.Duration `json:",omitempty"`
@@ -72,3 +109,6 @@ type Event struct {
 	EndFraction float64 `json:",omitempty"`
 	Detail      string  `json:",omitempty"`
 }
+
+// ShortTokenLifetime is that of the tokens in Session.TokenExpiries.
+const ShortTokenLifetime = 20 * time.Second

@@ -12,7 +12,7 @@ import (
 
 const (
 	// encoderArguments follow docs/guides/ingest.md, with two small renditions at 10 frames per second.
-	encoderArguments = "-loglevel quiet -re -f lavfi -i testsrc2=size=160x90:rate=10 -map 0:v -map 0:v " +
+	encoderArguments = "-loglevel quiet -re -f lavfi -i testsrc2=size=160x90:rate=10 %s -map 0:v -map 0:v " +
 		"-c:v libx264 -preset ultrafast -threads 1 -pix_fmt yuv420p -g 20 -sc_threshold 0 -b:v:0 60k -b:v:1 150k " +
 		"-f hls -hls_time 2 -master_pl_name master.m3u8 -master_pl_publish_rate 5 -method PUT -ignore_io_errors 1 -timeout 2"
 	// decodedFrameCount is one segment.
@@ -20,17 +20,23 @@ const (
 )
 
 // Container is a format of an encoder's segments.
-type Container struct{ arguments, extension string }
+type Container struct{ audioInputs, arguments, streamMap, extension string }
 
 // The containers that ingest accepts.
 var (
-	MPEGTS = Container{arguments: "-hls_segment_type mpegts", extension: ".ts"}
-	FMP4   = Container{arguments: "-hls_segment_type fmp4 -hls_fmp4_init_resend 1", extension: ".m4s"}
+	MPEGTS = Container{arguments: "-hls_segment_type mpegts", streamMap: "v:0 v:1", extension: ".ts"}
+	FMP4   = Container{arguments: "-hls_segment_type fmp4 -hls_fmp4_init_resend 1", streamMap: "v:0 v:1", extension: ".m4s"}
+	// FMP4WithTracks has another tone for each of Languages.
+	FMP4WithTracks = Container{
+		audioInputs: "-re -f lavfi -i sine=440:r=16000 -re -f lavfi -i sine=880:r=16000",
+		arguments:   FMP4.arguments + " -map 1:a -map 2:a -c:a aac -b:a 16k", extension: FMP4.extension,
+		streamMap: "v:0,agroup:a v:1,agroup:a a:0,agroup:a,language:en,default:yes a:1,agroup:a,language:es",
+	}
 )
 
 // Encode pushes a test picture to ingestURL until ctx ends. It restarts ffmpeg if that exits.
 func Encode(ctx context.Context, ingestURL string, container Container) error {
-	arguments := append(strings.Fields(encoderArguments+" "+container.arguments), "-var_stream_map", "v:0 v:1",
+	arguments := append(strings.Fields(fmt.Sprintf(encoderArguments, container.audioInputs)+" "+container.arguments), "-var_stream_map", container.streamMap,
 		"-hls_segment_filename", ingestURL+"/%v/%d"+container.extension, ingestURL+"/%v/index.m3u8")
 	for {
 		encoder, err := process.Start(exec.CommandContext(ctx, "ffmpeg", arguments...))

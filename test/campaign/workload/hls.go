@@ -30,6 +30,8 @@ type hlsPlayer struct {
 	addEvent   func(record.Event)
 	// nextSequence is 0 before the first playlist.
 	nextSequence uint64
+	// audioURL is the playlist of the selected audio track, or nil.
+	audioURL *url.URL
 }
 
 // formatJoinURL selects the steering node by choice.
@@ -66,28 +68,43 @@ func fetchEntries(ctx context.Context, httpClient *http.Client, playlistURL *url
 func (w *Workload) playHLS(ctx context.Context, viewer Viewer, addEvent func(record.Event)) error {
 	player := &hlsPlayer{workload: w, httpClient: newHTTPClient(w.viewerTLS), addEvent: addEvent}
 	defer player.httpClient.CloseIdleConnections()
-	for attempt := viewer.Choice; ; attempt++ {
+	return player.repeatJoins(ctx, viewer.Choice, func(attempt int) error {
 		variants, err := w.joinHLS(ctx, player.httpClient, viewer.Channel, attempt)
-		if err == nil {
-			err = player.followPlaylist(ctx, variants, viewer.Choice%len(variants))
-		}
-		event := record.Event{Type: record.EventUnreachable, Detail: err.Error()}
-		if response, isResponse := errors.AsType[*statusError](err); isResponse {
-			// The channel exists, the token is valid and only listed segments are requested, so no denial is correct.
-			if response.status != http.StatusTooManyRequests && response.status != http.StatusServiceUnavailable {
-				return err
-			}
-			if response.header.Get("Retry-After") == "" {
-				return fmt.Errorf("no Retry-After header: %w", err)
-			}
-			event.Type = record.EventRetryAfter
-		}
-		if errors.Is(err, errProtocol) || ctx.Err() != nil {
+		if err != nil {
 			return err
 		}
-		addEvent(event)
+		return player.followPlaylist(ctx, variants, viewer.Choice%len(variants))
+	})
+}
+
+// repeatJoins calls play again after each error that a correct deployment can cause.
+func (p *hlsPlayer) repeatJoins(ctx context.Context, firstAttempt int, play func(attempt int) error) error {
+	for attempt := firstAttempt; ; attempt++ {
+		if err := p.reportError(ctx, play(attempt)); err != nil {
+			return err
+		}
 		Sleep(ctx, playlistPollInterval)
 	}
+}
+
+// reportError records err as a notice, or returns it if it ends the session.
+func (p *hlsPlayer) reportError(ctx context.Context, err error) error {
+	event := record.Event{Type: record.EventUnreachable, Detail: err.Error()}
+	if response, isResponse := errors.AsType[*statusError](err); isResponse {
+		// The channel exists, the token is valid and only listed segments are requested, so no denial is correct.
+		if response.status != http.StatusTooManyRequests && response.status != http.StatusServiceUnavailable {
+			return err
+		}
+		if response.header.Get("Retry-After") == "" {
+			return fmt.Errorf("no Retry-After header: %w", err)
+		}
+		event.Type = record.EventRetryAfter
+	}
+	if errors.Is(err, errProtocol) || ctx.Err() != nil {
+		return err
+	}
+	p.addEvent(event)
+	return nil
 }
 
 // followPlaylist plays one rendition from one edge until a request fails.
@@ -126,22 +143,44 @@ func (p *hlsPlayer) fetchSegment(ctx context.Context, variants []*url.URL, index
 			Type: record.EventSkip, Sequence: entry.sequence, LastSequence: entry.sequence, RenditionIndex: index, Detail: record.SkipGap,
 		}, nil
 	}
-	data, finalURL, err := fetchURL(ctx, p.httpClient, variants[index].JoinPath("..", entry.fileName).String())
+	data, finalURL, err := fetchEntry(ctx, p.httpClient, variants[index], entry)
 	if err != nil {
 		return record.Event{}, err
-	}
-	// The saved form of an fMP4 segment begins with its initialization section.
-	if entry.initFileName != "" {
-		initSection, _, err := fetchURL(ctx, p.httpClient, variants[index].JoinPath("..", entry.initFileName).String())
-		if err != nil {
-			return record.Event{}, err
-		}
-		data = append(initSection, data...)
 	}
 	// A full edge lists a lower rendition.
 	servedIndex, err := strconv.Atoi(path.Base(path.Dir(finalURL)))
 	if err != nil || servedIndex > index {
 		return record.Event{}, fmt.Errorf("%w: rendition %d lists %s", errProtocol, index, finalURL)
 	}
-	return record.Event{Type: record.EventSegment, Sequence: entry.sequence, RenditionIndex: servedIndex, Digest: computeDigest(data)}, nil
+	event := record.Event{Type: record.EventSegment, Sequence: entry.sequence, RenditionIndex: servedIndex, Digest: computeDigest(data)}
+	if p.audioURL != nil {
+		event.AudioDigest, err = p.fetchAudioDigest(ctx, entry.sequence)
+	}
+	return event, err
+}
+
+// fetchAudioDigest returns "" for a gap.
+func (p *hlsPlayer) fetchAudioDigest(ctx context.Context, sequence uint64) (string, error) {
+	entries, err := fetchEntries(ctx, p.httpClient, p.audioURL)
+	if err != nil {
+		return "", err
+	}
+	index := slices.IndexFunc(entries, func(entry playlistEntry) bool { return entry.sequence == sequence })
+	if index < 0 {
+		return "", fmt.Errorf("the audio playlist does not list segment %d", sequence)
+	} else if entries[index].isGap {
+		return "", nil
+	}
+	data, _, err := fetchEntry(ctx, p.httpClient, p.audioURL, entries[index])
+	return computeDigest(data), err
+}
+
+// fetchEntry returns the saved form of a segment, which for fMP4 begins with its initialization section.
+func fetchEntry(ctx context.Context, httpClient *http.Client, playlistURL *url.URL, entry playlistEntry) (data []byte, finalURL string, err error) {
+	data, finalURL, err = fetchURL(ctx, httpClient, playlistURL.JoinPath("..", entry.fileName).String())
+	if err != nil || entry.initFileName == "" {
+		return data, finalURL, err
+	}
+	initSection, _, err := fetchURL(ctx, httpClient, playlistURL.JoinPath("..", entry.initFileName).String())
+	return append(initSection, data...), finalURL, err
 }

@@ -5,6 +5,8 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+
+	"github.com/bolero-sports/spillway/test/campaign/record"
 )
 
 // parseVariants returns the primary edge's media playlists, from the lowest bitrate up.
@@ -35,6 +37,8 @@ type playlistEntry struct {
 	// initFileName names the initialization section of an fMP4 segment.
 	initFileName string
 	isGap        bool
+	// skips holds the EXT-X-SPILLWAY-SKIP tags that precede the segment in a gateway's playlist.
+	skips []record.Event
 }
 
 // parseEntries numbers the segments as a player does, from EXT-X-MEDIA-SEQUENCE.
@@ -49,6 +53,12 @@ func parseEntries(playlist []byte) ([]playlistEntry, error) {
 			}
 		} else if value, found := strings.CutPrefix(line, "#EXT-X-MAP:URI="); found {
 			next.initFileName = strings.Trim(value, `"`)
+		} else if value, found := strings.CutPrefix(line, "#EXT-X-SPILLWAY-SKIP:"); found {
+			skip := record.Event{Type: record.EventSkip}
+			if _, err := fmt.Sscanf(value, "FIRST=%d,LAST=%d,REASON=%q", &skip.Sequence, &skip.LastSequence, &skip.Detail); err != nil {
+				return nil, fmt.Errorf("line %q: %w", line, err)
+			}
+			next.skips = append(next.skips, skip)
 		} else if line == "#EXT-X-GAP" {
 			next.isGap = true
 		} else if !strings.HasPrefix(line, "#") {

@@ -60,7 +60,11 @@ func Retry(ctx context.Context, function func() error) error {
 }
 
 func (w *Workload) readSegments(ctx context.Context, address string, upload record.Upload) error {
-	for _, rendition := range upload.Renditions {
+	segments := slices.Clone(upload.Renditions)
+	for _, track := range upload.Tracks {
+		segments = append(segments, track.Rendition)
+	}
+	for _, rendition := range segments {
 		if rendition.Length == 0 {
 			continue
 		}
@@ -71,6 +75,9 @@ func (w *Workload) readSegments(ctx context.Context, address string, upload reco
 		}
 		if digest := computeDigest(data); digest != rendition.Digest {
 			return fmt.Errorf("digest is %s, expected %s", digest, rendition.Digest)
+		}
+		if upload.Channel == TracksChannel {
+			w.recordSamples(data)
 		}
 	}
 	return nil

@@ -61,13 +61,14 @@ func (l *uploadLog) readNewEvents(recorder *record.Recorder) error {
 			Sequence      uint64
 			Duration      time.Duration
 			Renditions    []record.Rendition
+			Tracks        []record.Track
 		}
 		if err := json.Unmarshal(line, &event); err != nil {
 			return fmt.Errorf("parse %s: %w", l.path, err)
 		}
 		upload := record.Upload{
 			Time: recorder.GetTime(), Channel: event.Channel, Sequence: event.Sequence, Duration: event.Duration,
-			IsAcknowledged: event.Type == "acknowledged", Renditions: event.Renditions,
+			IsAcknowledged: event.Type == "acknowledged", Renditions: event.Renditions, Tracks: event.Tracks,
 		}
 		recorder.Update(func(run *record.Record) { run.Uploads = append(run.Uploads, upload) })
 	}

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"net/netip"
 	"time"
@@ -12,6 +13,7 @@ import (
 // Viewer describes one session.
 type Viewer struct {
 	Channel string
+	Host    record.Host
 	// Transport is "udp", "https" or record.TransportHLS.
 	Transport    string
 	ReplayOffset time.Duration
@@ -20,13 +22,20 @@ type Viewer struct {
 	// LossyAddress, if valid, is a source address whose link drops packets.
 	LossyAddress netip.Addr
 	// PlaysParts sets client.Options.Parts, with which steering sends the first part.
-	PlaysParts bool
+	PlaysParts   bool
+	AdjustsSpeed bool
+	// Audio is the language to select. MultiplexesAudio is the inverse of client.Options.SeparateAudio.
+	Audio            string
+	MultiplexesAudio bool
+	// Browser plays a session of record.HostBrowser.
+	Browser *Browser
 }
 
 // Watch plays until ctx ends, and records the session.
 func (w *Workload) Watch(ctx context.Context, viewer Viewer) {
 	session := &record.Session{
 		Channel: viewer.Channel, Transport: viewer.Transport, ReplayOffset: viewer.ReplayOffset, IsLossy: viewer.LossyAddress.IsValid(),
+		Host: viewer.Host, Audio: viewer.Audio, MultiplexesAudio: viewer.MultiplexesAudio, AdjustsSpeed: viewer.AdjustsSpeed,
 	}
 	session.Start = w.recorder.GetTime()
 	addEvent := func(event record.Event) {
@@ -37,30 +46,47 @@ func (w *Workload) Watch(ctx context.Context, viewer Viewer) {
 			session.Events = append(session.Events, event)
 		}
 	}
-	play := w.playStream
-	if viewer.Transport == record.TransportHLS {
-		play = w.playHLS
+	var err error
+	switch {
+	case viewer.Host == record.HostGateway:
+		err = w.playGateway(ctx, viewer, session)
+	case viewer.Host == record.HostMobile:
+		err = w.playMobile(ctx, viewer, session)
+	case viewer.Host == record.HostBrowser:
+		err = viewer.Browser.playPage(ctx, viewer, session)
+	case viewer.Host == record.HostSteeredHLS:
+		err = w.playSteeredHLS(ctx, viewer, addEvent)
+	case viewer.Transport == record.TransportHLS:
+		err = w.playHLS(ctx, viewer, addEvent)
+	default:
+		err = w.playStream(ctx, viewer, addEvent)
 	}
-	if err := play(ctx, viewer, addEvent); ctx.Err() == nil {
+	if ctx.Err() == nil {
 		addEvent(record.Event{Type: record.EventFailure, Detail: err.Error()})
 	}
-	session.End = w.recorder.GetTime()
+	// A host that takes time to stop has set the end before it.
+	session.End = cmp.Or(session.End, w.recorder.GetTime())
 	w.recorder.Update(func(run *record.Record) {
 		session.ID = len(run.Sessions)
 		run.Sessions = append(run.Sessions, session)
 	})
 }
 
-// playStream returns the error that ended the stream.
-func (w *Workload) playStream(ctx context.Context, viewer Viewer, addEvent func(record.Event)) error {
+func (w *Workload) newStreamOptions(viewer Viewer) client.Options {
 	transport := client.TransportAuto
 	if viewer.Transport == string(client.TransportHTTPS) {
 		transport = client.TransportHTTPS
 	}
-	stream, err := client.OpenStream(ctx, client.Options{
+	return client.Options{
 		Token: w.udpToken, Channel: viewer.Channel, Regions: w.regions, RegionHint: w.regions[viewer.Choice%len(w.regions)].Name,
 		ReplayOffset: viewer.ReplayOffset, Transport: transport, LocalAddress: viewer.LossyAddress, TLSConfig: w.viewerTLS, Parts: viewer.PlaysParts,
-	})
+		AdjustSpeed: viewer.AdjustsSpeed, Audio: viewer.Audio, SeparateAudio: !viewer.MultiplexesAudio,
+	}
+}
+
+// playStream returns the error that ended the stream.
+func (w *Workload) playStream(ctx context.Context, viewer Viewer, addEvent func(record.Event)) error {
+	stream, err := client.OpenStream(ctx, w.newStreamOptions(viewer))
 	if err != nil {
 		return err
 	}
@@ -86,6 +112,9 @@ func (w *Workload) playStream(ctx context.Context, viewer Viewer, addEvent func(
 		}
 		if event := w.convertEvent(received); event.Type != "" {
 			event.Edge = edge
+			if segment, isSegment := received.(client.Segment); isSegment && viewer.Audio != "" {
+				event.Digest, event.AudioDigest = w.computeTrackDigests(viewer, segment)
+			}
 			addEvent(event)
 		}
 	}
@@ -96,11 +125,11 @@ func (w *Workload) convertEvent(received client.Event) record.Event {
 	case client.Segment:
 		return record.Event{
 			Type: record.EventSegment, Sequence: event.Sequence, Bitrate: event.Bitrate, Digest: computeDigest(event.Data),
-			PlayAt: w.recorder.ConvertTime(event.PlayAt), Offset: event.StartOffset,
+			PlayAt: w.recorder.ConvertTime(event.PlayAt), Offset: event.StartOffset, Speed: event.Speed,
 		}
 	case client.Part:
 		return record.Event{
-			Type: record.EventPart, Sequence: event.Sequence, PlayAt: w.recorder.ConvertTime(event.PlayAt), Offset: event.StartOffset,
+			Type: record.EventPart, Sequence: event.Sequence, PlayAt: w.recorder.ConvertTime(event.PlayAt), Offset: event.StartOffset, Speed: event.Speed,
 			EndFraction: float64(event.Offset+len(event.Data)) / float64(event.SegmentLength),
 		}
 	case client.Skip:

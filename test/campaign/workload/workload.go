@@ -1,5 +1,5 @@
-// Package workload is the clients of a fault campaign: viewers that use the client
-// package, plain HTTP or ffmpeg, an encoder, and probes. They record what they receive and evaluate nothing.
+// Package workload is the clients of a fault campaign: viewers that use the client package, the gateway, the mobile
+// API, a browser, HTTP or ffmpeg, an encoder, and probes. They record what they receive and evaluate nothing.
 package workload
 
 import (
@@ -51,6 +51,7 @@ func New(executable, configPath string, recorder *record.Recorder) (*Workload, e
 		var addresses []string
 		for _, steering := range region.Steering {
 			addresses = append(addresses, steering.ViewerAddress)
+			w.edgeNames[steering.ViewerAddress] = record.SourceSteering
 		}
 		w.regions = append(w.regions, client.Region{Name: region.Name, Steering: addresses})
 		for _, edge := range region.Edges {

@@ -1,0 +1,52 @@
+package check
+
+import (
+	"slices"
+
+	"github.com/bolero-sports/spillway/test/campaign/record"
+)
+
+// checkAudio requires that each segment comes with the uploaded audio of the selected language, unless an upload had a gap there.
+func (c *checker) checkAudio(session *record.Session) {
+	if session.Audio == "" {
+		return
+	}
+	for _, event := range listEvents(session, record.EventSegment) {
+		var sentDigests []string
+		var hasGap bool
+		for _, track := range c.timeline.sentTracks[entryKey{session.Channel, event.Sequence}] {
+			if track.Language == session.Audio && track.Length > 0 {
+				sentDigests = append(sentDigests, track.Digest)
+			} else if track.Language == session.Audio {
+				hasGap = true
+			}
+		}
+		switch {
+		case hasGap && event.AudioDigest == "", !hasGap && len(sentDigests) == 0:
+			// A viewer whose language the entry lacks gets the default track.
+		case session.MultiplexesAudio:
+			c.compareSamples(Audio, session, event, event.AudioDigest, sentDigests)
+		default:
+			c.CaseCounts[Audio]++
+			if !slices.Contains(sentDigests, event.AudioDigest) {
+				c.addViolation(Audio, event.Time, "%s: audio %q of segment %d has digest %q, expected one of %v",
+					describeSession(session), session.Audio, event.Sequence, event.AudioDigest, sentDigests)
+			}
+		}
+	}
+}
+
+// compareSamples requires that sampleDigest is that of a segment in sentDigests. It has no case if no client read one of those in its saved form.
+func (c *checker) compareSamples(name string, session *record.Session, event record.Event, sampleDigest string, sentDigests []string) {
+	var expected []string
+	for _, digest := range sentDigests {
+		if c.run.SampleDigests[digest] == "" {
+			return
+		}
+		expected = append(expected, c.run.SampleDigests[digest])
+	}
+	c.CaseCounts[name]++
+	if !slices.Contains(expected, sampleDigest) {
+		c.addViolation(name, event.Time, "%s: the samples of segment %d have digest %q, expected one of %v", describeSession(session), event.Sequence, sampleDigest, expected)
+	}
+}

@@ -1,0 +1,66 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/test/campaign/record"
+)
+
+// maxPictureStep is how far the picture may move beyond the elapsed time without a notice. hls.js closes smaller holes in its buffer by itself.
+const maxPictureStep = 500 * time.Millisecond
+
+// checkBrowser evaluates failover and progress on the segments that reach the page, and silence and lag on its picture.
+func (c *checker) checkBrowser(session *record.Session) {
+	c.checkProgress(session)
+	c.checkFailover(session)
+	c.checkLiveLag(session)
+	c.checkWebTransportOrder(session)
+	c.checkPicture(session)
+
+	// The page reports a condition only once its picture has stopped.
+	visible := *session
+	visible.Events = listEvents(session, record.EventSkip, record.EventRetryAfter, record.EventLate, record.EventUnreachable)
+	for _, sample := range session.Parts {
+		visible.Events = append(visible.Events, record.Event{Time: sample.Time, Type: record.EventSegment})
+	}
+	slices.SortStableFunc(visible.Events, func(a, b record.Event) int { return cmp.Compare(a.Time, b.Time) })
+	c.checkSilence(&visible)
+}
+
+// checkWebTransportOrder evaluates each WebTransport session of a page. Over HLS, hls.js requests a segment again after a seek or a change of rendition.
+func (c *checker) checkWebTransportOrder(session *record.Session) {
+	stream := *session
+	stream.Events = nil
+	for _, event := range append(slices.Clone(session.Events), record.Event{Type: record.EventRestart, Transport: record.TransportWebTransport}) {
+		if event.Transport != record.TransportWebTransport {
+			continue
+		}
+		if stream.Events = append(stream.Events, event); event.Type == record.EventRestart {
+			c.checkOrder(&stream)
+			stream.Events = nil
+		}
+	}
+}
+
+// checkPicture requires that the picture moves through the stream in order, unless the player reports a jump, a skip or a restart.
+func (c *checker) checkPicture(session *record.Session) {
+	starts := newPositions(c.timeline.acknowledgementsByChannel[session.Channel], c.run.SegmentDuration)
+	notices := listEvents(session, record.EventJump, record.EventSkip, record.EventRestart)
+	for index := 1; index < len(session.Parts); index++ {
+		previous, next := session.Parts[index-1], session.Parts[index]
+		c.CaseCounts[Picture]++
+		step := starts.getStart(next.Sequence) + next.Offset - starts.getStart(previous.Sequence) - previous.Offset
+		isReported := slices.ContainsFunc(notices, func(notice record.Event) bool {
+			if notice.Type == record.EventSkip {
+				return notice.Sequence <= next.Sequence && notice.LastSequence >= previous.Sequence
+			}
+			return notice.Time >= previous.Time-maxNoticeTime && notice.Time <= next.Time
+		})
+		if !isReported && (step < -maxPictureStep || step > next.Distance+maxPictureStep) {
+			c.addViolation(Picture, next.Time, "%s: the picture moved by %v, from segment %d to %d, without a notice",
+				describeSession(session), step.Round(time.Millisecond), previous.Sequence, next.Sequence)
+		}
+	}
+}

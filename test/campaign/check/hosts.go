@@ -1,0 +1,125 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/bolero-sports/spillway/test/campaign/record"
+)
+
+// The groups of sessions that are not a host or a transport.
+const (
+	groupAudio        = "alternate_audio"
+	groupSpeed        = "adjusted_speed"
+	groupWebTransport = "browser_webtransport"
+	groupBrowser      = "browser_auto"
+)
+
+// requiredHostChecks holds the checks of which a full run must have a case in each group. Two browsers may meet no death of their edge.
+var requiredHostChecks = map[string][]string{
+	"udp":                         {Integrity, Order, SilentStall, Failover, LiveLag},
+	"https":                       {Integrity, Order, SilentStall, Failover, LiveLag},
+	record.TransportHLS:           {Integrity, Order},
+	string(record.HostGateway):    {Integrity, Order, SilentStall, Failover, LiveLag, Audio},
+	string(record.HostMobile):     {Integrity, Order, SilentStall, Failover, LiveLag, Token},
+	string(record.HostSteeredHLS): {Integrity, Order, Failover, Audio},
+	groupAudio:                    {Integrity, Order, SilentStall, Failover, LiveLag, Audio},
+	groupSpeed:                    {Integrity, Order, SilentStall, Failover, LiveLag, Speed},
+	groupWebTransport:             {Integrity, Order, SilentStall, LiveLag, Picture},
+	groupBrowser:                  {Integrity, SilentStall, LiveLag, Picture},
+}
+
+// listHostGroups returns the names under which the cases of session are counted.
+func listHostGroups(session *record.Session) []string {
+	groups := []string{cmp.Or(string(session.Host), session.Transport)}
+	if session.Host == record.HostBrowser {
+		groups[0] += "_" + session.Transport
+	}
+	if session.Audio != "" {
+		groups = append(groups, groupAudio)
+	}
+	if session.AdjustsSpeed {
+		groups = append(groups, groupSpeed)
+	}
+	return groups
+}
+
+func (r *Result) formatHostCases() string {
+	var text strings.Builder
+	for _, group := range slices.Sorted(maps.Keys(r.HostCaseCounts)) {
+		fmt.Fprintf(&text, "\ncases of %-21s", group+":")
+		for _, name := range slices.Sorted(maps.Keys(r.HostCaseCounts[group])) {
+			fmt.Fprintf(&text, " %s=%d", name, r.HostCaseCounts[group][name])
+		}
+	}
+	return text.String()
+}
+
+// ListMissingHostCases names each check that had no case for a host of which it is promised.
+func (r *Result) ListMissingHostCases(withBrowsers bool) []string {
+	var missing []string
+	for _, group := range slices.Sorted(maps.Keys(requiredHostChecks)) {
+		for _, name := range requiredHostChecks[group] {
+			if r.HostCaseCounts[group][name] == 0 && (withBrowsers || group != groupBrowser && group != groupWebTransport) {
+				missing = append(missing, name+" of "+group)
+			}
+		}
+	}
+	return missing
+}
+
+// checkSession evaluates the promises of the session's host, and counts its cases.
+func (c *checker) checkSession(session *record.Session) {
+	previousCounts := maps.Clone(c.CaseCounts)
+	c.checkIntegrity(session)
+	c.checkAudio(session)
+	c.checkAbsence(session)
+	if session.Host == record.HostBrowser {
+		c.checkBrowser(session)
+	} else {
+		c.checkOrder(session)
+		for _, foreground := range splitAtBackgrounds(session) {
+			c.checkPlayback(foreground)
+		}
+	}
+	for _, group := range listHostGroups(session) {
+		if c.HostCaseCounts[group] == nil {
+			c.HostCaseCounts[group] = map[string]int{}
+		}
+		c.HostCaseCounts[group][Health]++
+		for name, count := range c.CaseCounts {
+			if count > previousCounts[name] {
+				c.HostCaseCounts[group][name] += count - previousCounts[name]
+			}
+		}
+	}
+}
+
+func (c *checker) checkPlayback(session *record.Session) {
+	c.checkProgress(session)
+	if session.Transport != record.TransportHLS || session.Host == record.HostSteeredHLS {
+		c.checkFailover(session)
+		c.checkContinuity(session)
+	}
+	// An unmodified HLS player has its own playhead and notices, and does not learn why it moves.
+	if session.Transport != record.TransportHLS {
+		c.checkSilence(session)
+		c.checkBystander(session)
+		c.checkRebalancing(session)
+		c.checkLiveLag(session)
+		c.checkSpeed(session)
+		c.checkTokens(session)
+	}
+}
+
+// exceedsHostLimits reports whether the manual excludes faults for this host alone: a wall clock that
+// expires its short-lived token, or the loss of both the primary and the backup edge of an HLS player.
+func exceedsHostLimits(session *record.Session, faults []record.Fault) bool {
+	return slices.ContainsFunc(faults, func(fault record.Fault) bool {
+		return len(session.TokenExpiries) > 0 && fault.Kind == record.FaultClockSkew && fault.Role == record.RoleSteering ||
+			session.Host == record.HostSteeredHLS && fault.IsRegional && fault.Kind != record.FaultCutBackbone
+	})
+}

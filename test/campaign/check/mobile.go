@@ -1,0 +1,46 @@
+package check
+
+import (
+	"slices"
+
+	"github.com/bolero-sports/spillway/test/campaign/record"
+)
+
+// splitAtBackgrounds returns one session for each period in the foreground. After a return,
+// it omits the segments that were still in the gateway, and the skip of those that were missed.
+func splitAtBackgrounds(session *record.Session) []*record.Session {
+	if len(session.Backgrounds) == 0 {
+		return []*record.Session{session}
+	}
+	var foregrounds []*record.Session
+	start := session.Start
+	for index, background := range append(slices.Clone(session.Backgrounds), record.Interval{Start: session.End}) {
+		foreground := *session
+		foreground.Start, foreground.End, foreground.Events = start, background.Start, nil
+		hasEdge, hasSegment := index == 0, index == 0
+		for _, event := range session.Events {
+			isEarlierMedia := event.Type == record.EventSegment && !hasEdge ||
+				event.Type == record.EventSkip && (!hasEdge || !hasSegment && event.Detail == record.SkipMissed)
+			if event.Time >= foreground.Start && event.Time <= foreground.End && !isEarlierMedia {
+				foreground.Events = append(foreground.Events, event)
+				hasEdge, hasSegment = hasEdge || event.Type == record.EventEdge, hasSegment || event.Type == record.EventSegment
+			}
+		}
+		foregrounds, start = append(foregrounds, &foreground), background.End
+	}
+	return foregrounds
+}
+
+// checkTokens requires that the application's callback replaced each token that expired after maxRecoveryTime in the foreground.
+func (c *checker) checkTokens(session *record.Session) {
+	for index, expiry := range session.TokenExpiries {
+		if expiry < session.Start+maxRecoveryTime || expiry > session.End {
+			continue
+		}
+		c.CaseCounts[Token]++
+		// The successor's request is dated by its own expiry.
+		if index+1 == len(session.TokenExpiries) || session.TokenExpiries[index+1]-record.ShortTokenLifetime > expiry {
+			c.addViolation(Token, expiry, "%s did not ask for another token before its token expired", describeSession(session))
+		}
+	}
+}
