@@ -26,7 +26,8 @@ func newCorrectRecord() *record.Record {
 	for sequence := range uint64(segmentCount) {
 		saved, digest := getSavedTime(sequence), fmt.Sprint("digest", sequence)
 		run.Uploads = append(run.Uploads, record.Upload{
-			Time: saved, Channel: "a", Sequence: sequence, IsAcknowledged: true, Renditions: []record.Rendition{{Bitrate: bitrate, Length: 1, Digest: digest}},
+			Time: saved, Channel: "a", Sequence: sequence, IsAcknowledged: true, Duration: segmentDuration,
+			Renditions: []record.Rendition{{Bitrate: bitrate, Length: 1, Digest: digest}},
 		})
 		run.Readbacks = append(run.Readbacks, record.Readback{Time: session.End, Channel: "a", Sequence: sequence})
 		session.Events = append(session.Events, record.Event{
@@ -155,12 +156,15 @@ func stallUnderPacketLoss(run *record.Record, lossyEdge string) {
 	addLateNotice(run)
 }
 
+// recordCase is a change to newCorrectRecord, and the checks that must fail after it, in alphabetical order.
+type recordCase struct {
+	name     string
+	modify   func(run *record.Record)
+	expected []string
+}
+
 func TestCheckRecord(t *testing.T) {
-	cases := []struct {
-		name     string
-		modify   func(run *record.Record)
-		expected []string
-	}{
+	runRecordCases(t, []recordCase{
 		{"correct run", func(*record.Record) {}, nil},
 		{"failed readback", func(run *record.Record) { run.Readbacks[3].Error = "status 404" }, []string{check.Durability}},
 		{"failed readback after expiry", func(run *record.Record) { run.Readbacks[3].Error, run.Retention = "status 410", time.Second }, nil},
@@ -288,7 +292,11 @@ func TestCheckRecord(t *testing.T) {
 		{"goroutines level off", func(run *record.Record) {
 			addSamples(run, func(minute int) float64 { return float64(50 + 10*min(minute, 9)) })
 		}, nil},
-	}
+	})
+}
+
+func runRecordCases(t *testing.T, cases []recordCase) {
+	t.Helper()
 	for _, testCase := range cases {
 		t.Run(testCase.name, func(t *testing.T) {
 			run := newCorrectRecord()

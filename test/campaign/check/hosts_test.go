@@ -1,0 +1,210 @@
+package check_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/test/campaign/check"
+	"github.com/bolero-sports/spillway/test/campaign/record"
+)
+
+const pictureInterval = 100 * time.Millisecond
+
+func applyAll(changes ...func(*record.Record)) func(*record.Record) {
+	return func(run *record.Record) {
+		for _, change := range changes {
+			change(run)
+		}
+	}
+}
+
+func editSession(change func(*record.Session)) func(*record.Record) {
+	return func(run *record.Record) { change(run.Sessions[0]) }
+}
+
+func deleteSegment(run *record.Record) {
+	run.Sessions[0].Events = slices.Delete(run.Sessions[0].Events, 5, 6)
+}
+
+func corruptSegment(run *record.Record) { run.Sessions[0].Events[3].Digest = "other" }
+
+func failOverSlowly(run *record.Record) {
+	addFault(run, record.RoleEdge, "edge-1")
+	moveViewer(run)
+	delayUntil(run, 14100*time.Millisecond)
+}
+
+func useContentSteering(run *record.Record) {
+	run.Sessions[0].Host, run.Sessions[0].Transport = record.HostSteeredHLS, record.TransportHLS
+}
+
+func TestContentSteering(t *testing.T) {
+	loseRegionBy := func(kind record.FaultKind) func(*record.Record) {
+		return func(run *record.Record) {
+			loseRegion(run, true)
+			run.Faults[0].Kind, run.Faults[1].Kind = kind, kind
+		}
+	}
+	runRecordCases(t, []recordCase{
+		{"correct run", useContentSteering, nil},
+		{"slow failover", applyAll(useContentSteering, failOverSlowly), []string{check.Failover}},
+		{"both edges are dead", applyAll(useContentSteering, loseRegionBy(record.FaultPowerLoss)), nil},
+		{"both edges are cut off", applyAll(useContentSteering, loseRegionBy(record.FaultCutBackbone)), []string{check.Failover}},
+		{"stall under one shield's fault", applyAll(useContentSteering, func(run *record.Record) {
+			addFault(run, record.RoleShield, "shield-1")
+			delayUntil(run, 14100*time.Millisecond)
+		}), []string{check.Progress}},
+	})
+}
+
+// enterBackground misses sequence numbers 5 to 9 in the background, and returns to another edge at returnTime.
+func enterBackground(returnTime time.Duration) func(*record.Record) {
+	return applyAll(moveViewer, editSession(func(session *record.Session) {
+		session.Host, session.Backgrounds = record.HostMobile, []record.Interval{{Start: 9 * time.Second, End: returnTime}}
+		session.Events = slices.Replace(session.Events, 5, 10, record.Event{Time: returnTime, Type: record.EventEdge, Edge: "edge-2"},
+			record.Event{Time: session.Events[10].Time, Type: record.EventSkip, Sequence: 5, LastSequence: 9, Detail: record.SkipMissed})
+	}))
+}
+
+func requestTokens(requestTimes ...time.Duration) func(*record.Record) {
+	return editSession(func(session *record.Session) {
+		for _, requestTime := range requestTimes {
+			session.TokenExpiries = append(session.TokenExpiries, requestTime+record.ShortTokenLifetime)
+		}
+	})
+}
+
+func TestMobile(t *testing.T) {
+	returnInTime := enterBackground(19 * time.Second)
+	runRecordCases(t, []recordCase{
+		{"silence in the background", returnInTime, nil},
+		{"silence after the background", enterBackground(14 * time.Second), []string{check.Progress, check.SilentStall}},
+		{"unmarked background", applyAll(returnInTime, editSession(func(session *record.Session) { session.Events[6].LastSequence-- })), []string{check.Order}},
+		{"replay continues later", applyAll(returnInTime, editSession(func(session *record.Session) { session.ReplayOffset = time.Minute })), []string{check.Absence}},
+		{"timely tokens", requestTokens(0, 15*time.Second, 30*time.Second), nil},
+		{"late token", requestTokens(0, 21*time.Second), []string{check.Token}},
+		{"no second token", requestTokens(0), []string{check.Token}},
+	})
+}
+
+// selectAudio adds two tracks whose digests are their languages, and delivers the second.
+func selectAudio(run *record.Record) {
+	run.Sessions[0].Audio = "es"
+	for index := range run.Uploads {
+		for _, language := range []string{"en", "es"} {
+			run.Uploads[index].Tracks = append(run.Uploads[index].Tracks, record.Track{Language: language, Rendition: record.Rendition{Length: 1, Digest: language}})
+		}
+		run.Sessions[0].Events[index].AudioDigest = "es"
+	}
+}
+
+func multiplexAudio(run *record.Record) {
+	selectAudio(run)
+	run.Sessions[0].MultiplexesAudio, run.SampleDigests = true, map[string]string{"en": "samples en", "es": "samples es"}
+	for index := range run.Sessions[0].Events {
+		event := &run.Sessions[0].Events[index]
+		run.SampleDigests[event.Digest] = "samples " + event.Digest
+		event.Digest, event.AudioDigest = "samples "+event.Digest, "samples es"
+	}
+}
+
+func TestAudio(t *testing.T) {
+	deliverAudio := func(digest string) func(*record.Record) {
+		return editSession(func(session *record.Session) { session.Events[3].AudioDigest = digest })
+	}
+	runRecordCases(t, []recordCase{
+		{"separate audio", selectAudio, nil},
+		{"other language", applyAll(selectAudio, deliverAudio("en")), []string{check.Audio}},
+		{"missing audio", applyAll(selectAudio, deliverAudio("")), []string{check.Audio}},
+		{"gap in the audio", applyAll(selectAudio, deliverAudio(""), func(run *record.Record) { run.Uploads[3].Tracks[1].Length = 0 }), nil},
+		{"multiplexed audio", multiplexAudio, nil},
+		{"other language multiplexed", applyAll(multiplexAudio, deliverAudio("samples en")), []string{check.Audio}},
+		{"other video multiplexed", applyAll(multiplexAudio, corruptSegment), []string{check.Integrity}},
+	})
+}
+
+// playSlowly plays the first slowCount segments at 95%, each of which adds 105 ms to a delay of 3.5 s.
+func playSlowly(slowCount int) func(*record.Record) {
+	return editSession(func(session *record.Session) {
+		session.AdjustsSpeed = true
+		for index := range session.Events {
+			session.Events[index].PlayAt += 2500*time.Millisecond + time.Duration(min(index, slowCount))*segmentDuration*5/95
+			if index < slowCount {
+				session.Events[index].Speed = 0.95
+			}
+		}
+	})
+}
+
+func TestSpeed(t *testing.T) {
+	runRecordCases(t, []recordCase{
+		{"slow playback up to the lag limit", playSlowly(9), nil},
+		{"slow playback beyond the lag limit", playSlowly(10), []string{check.LiveLag}},
+		{"speed that the viewer did not allow", applyAll(playSlowly(1), editSession(func(session *record.Session) { session.AdjustsSpeed = false })), []string{check.Speed}},
+		{"other speed", applyAll(playSlowly(1), editSession(func(session *record.Session) { session.Events[0].Speed = 0.9 })), []string{check.Speed}},
+		{"play time that ignores the speed", applyAll(playSlowly(0), editSession(func(session *record.Session) { session.Events[0].Speed = 0.95 })), []string{check.Speed}},
+	})
+}
+
+// showPicture makes the viewer a page whose picture is getDelay behind the recorder's time.
+func showPicture(getDelay func(now time.Duration) time.Duration) func(*record.Record) {
+	return editSession(func(session *record.Session) {
+		session.Host, session.Transport = record.HostBrowser, record.TransportWebTransport
+		for index := range session.Events {
+			session.Events[index].Transport = record.TransportWebTransport
+		}
+		for now := getDelay(0); now < session.End; now += pictureInterval {
+			position := now - getDelay(now)
+			session.Parts = append(session.Parts, record.Event{
+				Time: now, Type: record.EventPart, Sequence: uint64(position / segmentDuration), Offset: position % segmentDuration, Distance: pictureInterval,
+				EndFraction: float64(position%segmentDuration+pictureInterval) / float64(segmentDuration),
+			})
+		}
+	})
+}
+
+func TestBrowser(t *testing.T) {
+	changeDelay := func(before, after time.Duration) func(*record.Record) {
+		return showPicture(func(now time.Duration) time.Duration {
+			if now < 20*time.Second {
+				return before
+			}
+			return after
+		})
+	}
+	addNotice := func(eventType record.EventType) func(*record.Record) {
+		return editSession(func(session *record.Session) {
+			session.Events = slices.Insert(session.Events, 10, record.Event{Time: 20 * time.Second, Type: eventType})
+		})
+	}
+	play := changeDelay(time.Second, time.Second)
+	freezePicture := editSession(func(session *record.Session) { session.End, session.Parts = 24*time.Second, session.Parts[:170] })
+	runRecordCases(t, []recordCase{
+		{"correct run", play, nil},
+		{"other bytes", applyAll(play, corruptSegment), []string{check.Integrity}},
+		{"unmarked skip", applyAll(play, deleteSegment), []string{check.Order}},
+		{"slow failover", applyAll(play, failOverSlowly), []string{check.Failover, check.Progress}},
+		{"picture 6.7 s behind", changeDelay(4700*time.Millisecond, 4700*time.Millisecond), []string{check.LiveLag}},
+		{"frozen picture", applyAll(play, freezePicture), []string{check.SilentStall}},
+		{"frozen picture with a condition", applyAll(play, freezePicture, addNotice(record.EventLate)), nil},
+		{"jump without a notice", changeDelay(3*time.Second, time.Second), []string{check.Picture}},
+		{"jump with a notice", applyAll(changeDelay(3*time.Second, time.Second), addNotice(record.EventJump)), nil},
+		{"repeated picture", changeDelay(time.Second, 3*time.Second), []string{check.Picture}},
+	})
+}
+
+func TestCasesAreCountedForEachHost(t *testing.T) {
+	run := newCorrectRecord()
+	run.Sessions[0].Host = record.HostGateway
+	result := check.CheckRecord(run)
+	if count := result.HostCaseCounts["gateway"][check.Integrity]; count != segmentCount {
+		t.Errorf("the gateway has %d cases of integrity, expected %d", count, segmentCount)
+	}
+	missing := result.ListMissingHostCases(false)
+	for name, expected := range map[string]bool{"order of gateway": false, "failover of gateway": true, "order of udp": true, "picture of browser_auto": false} {
+		if slices.Contains(missing, name) != expected {
+			t.Errorf("the missing cases are %q, expected the presence of %q to be %t", missing, name, expected)
+		}
+	}
+}
