@@ -175,6 +175,10 @@ const shardsPerPreparer = 3
 // Run plays the audience until the scenario's duration has passed or ctx is
 // cancelled. Every remaining viewer then leaves.
 func (g *Generator) Run(ctx context.Context) error {
+	if forwarderCount := len(g.hlsShards); forwarderCount > 0 {
+		// A forwarder keeps its scheduler processor while it sleeps in the kernel, which would starve a shard.
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + forwarderCount))
+	}
 	startCPUTime, startErr := usage.GetCPUTime(os.Getpid())
 	var preparers sync.WaitGroup
 	group, ctx := errgroup.WithContext(ctx)
