@@ -21,6 +21,8 @@ import (
 const (
 	// wireOverheadFactor covers the TLS, TCP and IP headers of 1500-byte packets.
 	wireOverheadFactor = 1.04
+	// controlBytesPerSegment is one compressed live playlist, and the headers of two responses.
+	controlBytesPerSegment = 1000
 	// idleSegmentCount is how many target durations without a request end a
 	// session. A player reloads its playlist once in each, even while paused.
 	idleSegmentCount = 4
@@ -117,7 +119,7 @@ func (s *session) countRequest(difference int) {
 func (s *session) openAdmission(now time.Time, newest *media.Entry, isReplay bool) bool {
 	request := admission.Request{
 		Viewer: admission.NewViewer(&s.ticket, admission.TransportHLS),
-		Floor:  getWireRate(&newest.Renditions[0]), Demand: float64(s.ticket.Demand), Replay: isReplay,
+		Floor:  getWireRate(newest, 0), Demand: float64(s.ticket.Demand), Replay: isReplay,
 	}
 	// A player keeps its ticket when it moves, so any session may follow a rebalancing move.
 	request.EarliestMoveTime = now.Add(admission.RebalanceMoveHold)
@@ -141,7 +143,7 @@ func (s *session) openAdmission(now time.Time, newest *media.Entry, isReplay boo
 func (s *session) renewGrant(entry *media.Entry) (grantedIndex int, isLimited bool) {
 	wireRates := make([]float64, 0, media.MaxRenditionCount)
 	for index := range hlsformat.ClampRenditionIndex(entry, max(s.playlistIndex, s.segmentIndex)) + 1 {
-		wireRates = append(wireRates, getWireRate(&entry.Renditions[index]))
+		wireRates = append(wireRates, getWireRate(entry, index))
 	}
 	grantedIndex = s.options.Ledger.Grant(&s.admission.Reservation, wireRates)
 	return grantedIndex, grantedIndex < len(wireRates)-1
@@ -243,6 +245,6 @@ func (s *session) closeIfIdle(now time.Time) bool {
 }
 
 // getWireRate returns a whole number, so that sums of rates are exact.
-func getWireRate(rendition *media.Rendition) float64 {
-	return math.Ceil(float64(rendition.Bitrate) * wireOverheadFactor)
+func getWireRate(entry *media.Entry, renditionIndex int) float64 {
+	return math.Ceil(float64(entry.Renditions[renditionIndex].Bitrate)*wireOverheadFactor + 8*controlBytesPerSegment/entry.TargetDuration.Seconds())
 }
