@@ -26,6 +26,8 @@ const (
 	overcommitFraction = 1.4
 	// raiseHysteresis keeps a raised viewer on its rendition while the fair share moves slightly.
 	raiseHysteresis = 0.03
+	// rebalancedPriorityTime is how long a viewer that moved for a better rendition is the last to step down.
+	rebalancedPriorityTime = 10 * time.Second
 	// Renditions give way so that the backlog clears within backlogClearTime.
 	backlogClearTime = 2 * time.Second
 	// joinBufferSegments is how much more than its rate a new viewer receives at first.
@@ -38,6 +40,8 @@ const (
 // Reservation is one viewer's entry in a Ledger.
 type Reservation struct {
 	floor, demand, grant float64
+	// priorityEndTime is the Ledger's time until which rank counts as 0.
+	priorityEndTime time.Duration
 	// rank, in [0, 1), orders viewers for the remainder that raises some of them one step.
 	rank                   float32
 	rendition              uint8
@@ -93,6 +97,8 @@ type Ledger struct {
 	measuredDemand float64
 	measuredCount  int
 	admittedCount  uint64
+	// elapsedTime is the sum of the intervals of AdvanceTime.
+	elapsedTime time.Duration
 	// backlogBits is what is due beyond the grants, and for which no spare capacity has passed yet.
 	backlogBits     float64
 	isOvercommitted atomic.Bool
@@ -132,6 +138,7 @@ func (l *Ledger) IsOvercommitted() bool { return l.isOvercommitted.Load() }
 func (l *Ledger) AdvanceTime(interval time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.elapsedTime += interval
 	l.backlogBits = max(l.backlogBits-max(pacing.PacedFraction*l.load.Capacity-l.load.Granted, 0)*interval.Seconds(), 0)
 }
 
@@ -165,6 +172,9 @@ func (l *Ledger) reserveFloor(request *Request) Reservation {
 	reservation := Reservation{
 		floor: request.Floor, demand: max(request.Demand, request.Floor), grant: request.Floor, rank: float32(rank), transport: request.Transport,
 	}
+	if request.IsRebalanced {
+		reservation.priorityEndTime = l.elapsedTime + rebalancedPriorityTime
+	}
 	l.accountReservation(&reservation, 1)
 	return reservation
 }
@@ -193,7 +203,11 @@ func (l *Ledger) Grant(reservation *Reservation, wireRates []float64) int {
 	if l.load.Demand+reservation.demand > budget {
 		extraBudget := budget - l.load.Floor - reservation.floor
 		share := reservation.floor + l.extraDemands.computeFairShare(extraBudget, reservation.demand-reservation.floor)
-		rendition = roundShare(share, wireRates, float64(reservation.rank), previousRendition)
+		rank := float64(reservation.rank)
+		if l.elapsedTime < reservation.priorityEndTime {
+			rank = 0
+		}
+		rendition = roundShare(share, wireRates, rank, previousRendition)
 		// Raising must also wait until the viewers above their share have stepped down.
 		for rendition > previousRendition && l.load.Granted+wireRates[rendition] > l.load.FloorCapacity {
 			rendition--

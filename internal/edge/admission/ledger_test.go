@@ -130,3 +130,31 @@ func TestExcessFollowsLowerLimits(t *testing.T) {
 		}
 	}
 }
+
+func TestSurgeDoesNotLowerAViewerThatWasJustRebalanced(t *testing.T) {
+	ledger := NewLedger(1e9, 1000)
+	join := Request{Floor: wireRates[0], Demand: wireRates[4]}
+	others := admitViewers(ledger, 90, join)
+	move := join
+	move.IsRebalanced = true
+	rebalanced := admitViewers(ledger, 10, move)
+	countLowered := func(sessions []*Session) (loweredCount int) {
+		for _, s := range sessions {
+			if ledger.Grant(&s.Reservation, wireRates) < 4 {
+				loweredCount++
+			}
+		}
+		return loweredCount
+	}
+	if loweredCount := countLowered(others) + countLowered(rebalanced); len(rebalanced) != 10 || loweredCount != 0 {
+		t.Fatalf("%d viewers moved and %d are lowered before the surge, expected 10 and 0", len(rebalanced), loweredCount)
+	}
+	others = append(others, admitViewers(ledger, 40, join)...)
+	if otherCount, rebalancedCount := countLowered(others), countLowered(rebalanced); otherCount == 0 || rebalancedCount != 0 {
+		t.Errorf("the surge lowered %d other and %d rebalanced viewers, expected only others", otherCount, rebalancedCount)
+	}
+	ledger.AdvanceTime(rebalancedPriorityTime)
+	if countLowered(rebalanced) == 0 {
+		t.Errorf("no rebalanced viewer is lowered after %v, expected the same share as for others", rebalancedPriorityTime)
+	}
+}
