@@ -177,3 +177,13 @@ func TestEventWriterJoinsPartialLines(t *testing.T) {
 		t.Errorf("sequences = %v, expected [1 2]", sequences)
 	}
 }
+
+func TestLayoutGivesAFailingRegionMoreViewerMachines(t *testing.T) {
+	layout, err := NewLayout(loadScenario(t, "cup-final-region-loss.yaml"), 500, 250)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if healthyCount, failingCount := len(layout.ViewerMachines[0]), len(layout.ViewerMachines[3]); failingCount < 4*healthyCount {
+		t.Errorf("regions of one size have %d and %d viewer machines, expected at least 4 times as many for the one that fails", healthyCount, failingCount)
+	}
+}

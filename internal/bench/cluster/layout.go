@@ -29,13 +29,27 @@ func NewLayout(s *scenario.Scenario, machineCount, viewerMachineCount int) (*Lay
 	serverMachines := assignRegions(s.Regions, 0, serverMachineCount)
 	layout := &Layout{ViewerMachines: serverMachines}
 	if viewerMachineCount > 0 {
-		layout.ViewerMachines = assignRegions(s.Regions, serverMachineCount, viewerMachineCount)
+		layout.ViewerMachines = assignRegions(weighFailingRegions(s), serverMachineCount, viewerMachineCount)
 	}
 	layout.NodeMachines = make([]int, len(s.Nodes))
 	for region, machines := range serverMachines {
 		layout.assignNodes(s, s.ListNodes("", region), machines)
 	}
 	return layout, nil
+}
+
+// failoverLoadFactor is how many times its usual datagrams a viewer exchanges while it leaves a failed region.
+const failoverLoadFactor = 5
+
+// weighFailingRegions returns the regions, with the share of each that fails as a whole raised to its generators' peak load.
+func weighFailingRegions(s *scenario.Scenario) []scenario.Region {
+	regions := slices.Clone(s.Regions)
+	for _, fault := range s.Faults {
+		if fault.Region != scenario.Any && fault.Role == "" && fault.Count.Fraction == 1 {
+			regions[fault.Region].Share = failoverLoadFactor * s.Regions[fault.Region].Share
+		}
+	}
+	return regions
 }
 
 // assignNodes gives machines equal edge capacity, largest edge first, and the other nodes in turn.
