@@ -22,7 +22,7 @@ const (
 )
 
 // surgeViewerCounts add to the steady viewers, on edges with 180 slots in all.
-var surgeViewerCounts = map[surge]int{fittingSurge: 60, overloadingSurge: 200}
+var surgeViewerCounts = map[surge]int{fittingSurge: 60, highBitrateSurge: 70, overloadingSurge: 200}
 
 // syntheticChannels lists a channel once for each share of the audience.
 var syntheticChannels = []string{"final", "final", "final", "final", "studio"}
@@ -155,9 +155,13 @@ func (a *audience) repeatSessions(ctx context.Context, random *rand.Rand, drawVi
 
 // runSurge adds viewers within surgeDuration, who stay until ctx ends.
 func (a *audience) runSurge(ctx context.Context, size surge, seed uint64) {
+	viewers := *a
+	if size == highBitrateSurge {
+		viewers.channels = syntheticChannels
+	}
 	runViewers(surgeViewerCounts[size], seed, func(random *rand.Rand) {
 		if workload.Sleep(ctx, drawDuration(random, 0, surgeDuration)) {
-			a.workload.Watch(ctx, a.drawViewer(random))
+			a.workload.Watch(ctx, viewers.drawViewer(random))
 		}
 	})
 }

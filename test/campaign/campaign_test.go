@@ -37,16 +37,19 @@ const (
 
 var (
 	seed              = flag.Uint64("seed", 1, "seed of the faults and the audience")
-	faultCount        = flag.Int("faults", 0, "run the long form, with at least this many faults and with clock skew")
+	faultCount        = flag.Int("faults", 0, "run the long form, with at least this many faults")
 	soakDuration      = flag.Duration("soak", 0, "run the long form for this long, and check that resource use levels off")
+	roundGroup        = flag.String("rounds", "", "with -faults or -soak, run only one group of rounds: outage, cpu, foreign or rebalancing")
 	outputDirectory   = flag.String("output", "", "keep the logs and record.json in this new directory")
-	previousDirectory = flag.String("upgrade-from", "", "source tree of an earlier version, which every node runs until its first restart")
+	previousDirectory = flag.String("upgrade-from", "", "source tree of an earlier version, from which the run first upgrades by the steps of CHANGELOG.md; needs -browser")
 	playerDirectory   = flag.String("browser", "", "add two Chromium pages with the player that npm has built in this repository root, given as an absolute path")
 	recordPath        = flag.String("record", "", "check this record.json again, in place of a run")
 	observedDirectory = flag.String("observe", "", "directory with the spillway, spillway.yaml and publisher.events of a running deployment, for TestObserve")
 )
 
-func isLongForm() bool { return *faultCount > 0 || *soakDuration > 0 || *recordPath != "" }
+func isLongForm() bool {
+	return *faultCount > 0 || *soakDuration > 0 || *recordPath != "" || *previousDirectory != ""
+}
 
 func TestCampaign(t *testing.T) {
 	switch directory := os.Getenv(directoryVariable); {
@@ -60,7 +63,7 @@ func TestCampaign(t *testing.T) {
 		run, err := campaign.Run(t.Context(), campaign.Options{
 			Options: newSandboxOptions(directory),
 			Seed:    *seed, MinFaultCount: max(*faultCount, shortFaultCount), MinDuration: *soakDuration,
-			WithClockSkew: isLongForm(), KeepFirstNodes: *soakDuration > 0, Log: t.Logf,
+			RoundGroup: *roundGroup, KeepFirstNodes: *soakDuration > 0, Log: t.Logf,
 			WithAllHosts: isLongForm(), PlayerDirectory: *playerDirectory,
 		})
 		if err != nil {
@@ -84,22 +87,27 @@ func TestObserve(t *testing.T) {
 }
 
 func newSandboxOptions(directory string) sandbox.Options {
-	options := sandbox.Options{Executable: filepath.Join(directory, "spillway"), Directory: directory, Retention: retention, IsSoak: *soakDuration > 0}
+	options := sandbox.Options{
+		Executable: filepath.Join(directory, "spillway"), Directory: directory, Retention: retention, IsSoak: *soakDuration > 0, IsLongForm: isLongForm(),
+	}
 	if *previousDirectory != "" {
 		options.PreviousExecutable = filepath.Join(directory, "spillway-previous")
 	}
 	return options
 }
 
-func buildExecutable(t *testing.T, sourceDirectory, executable string) {
+func buildExecutable(t *testing.T, sourceDirectory, executable string, withClockSkew bool) {
 	moduleDirectory, err := filepath.Abs(sourceDirectory)
 	requireSuccess(t, err)
-	requireSuccess(t, sandbox.Build(moduleDirectory, executable, isLongForm()))
+	requireSuccess(t, sandbox.Build(moduleDirectory, executable, withClockSkew))
 }
 
 func rerunInNamespaces(t *testing.T) {
 	if err := sandbox.CheckPrerequisites(); err != nil {
 		testutil.SkipOutsideCI(t, err.Error())
+	}
+	if *previousDirectory != "" && *playerDirectory == "" {
+		t.Fatal("-upgrade-from needs -browser, for its stock HLS players")
 	}
 	directory := t.TempDir()
 	if *outputDirectory != "" {
@@ -109,13 +117,13 @@ func rerunInNamespaces(t *testing.T) {
 		requireSuccess(t, os.Mkdir(directory, 0o700))
 	}
 	options := newSandboxOptions(directory)
-	buildExecutable(t, "../..", options.Executable)
+	buildExecutable(t, "../..", options.Executable, isLongForm())
 	if options.PreviousExecutable != "" {
-		buildExecutable(t, *previousDirectory, options.PreviousExecutable)
+		buildExecutable(t, *previousDirectory, options.PreviousExecutable, false)
 	}
 
 	arguments := []string{"-test.run=^TestCampaign$", "-test.v"}
-	for _, name := range []string{"seed", "faults", "soak", "upgrade-from", "browser"} {
+	for _, name := range []string{"seed", "faults", "soak", "rounds", "upgrade-from", "browser"} {
 		arguments = append(arguments, "-"+name+"="+flag.Lookup(name).Value.String())
 	}
 	command := sandbox.NewIsolatedCommand(os.Args[0], arguments...)
@@ -155,6 +163,9 @@ func checkRecord(t *testing.T, run *record.Record) {
 // listRequiredChecks returns the checks for which a run of this length must have a case.
 func listRequiredChecks() []string {
 	names := []string{check.Durability, check.Integrity, check.Order, check.SilentStall, check.LiveLag, check.Progress}
+	if *roundGroup != "" {
+		return names
+	}
 	if *faultCount >= fullFaultCount || *soakDuration > 0 {
 		names = append(names, check.Quorum, check.Absence, check.Capacity, check.Egress, check.Failover, check.Bystander, check.Rebalancing, check.Continuity)
 	}

@@ -18,6 +18,12 @@ const (
 	maxFaultDuration = 9 * time.Second
 	// longFaultExtension outlasts every timeout of a connection or session, and the 16 entries that a relay mirrors.
 	longFaultExtension = 32 * time.Second
+	// longOutageExtension makes an outage last minutes, but less than the retention.
+	longOutageExtension = 2 * time.Minute
+	// overloadExtension outlasts the 10 s after which an edge without CPU headroom sends viewers elsewhere.
+	overloadExtension = 10 * time.Second
+	// rebalancingDelay is the time from a recovery until viewers are moved to the recovered edges.
+	rebalancingDelay = 4 * time.Second
 	// maxFaultDelay spreads the faults of a round over more than one segment.
 	maxFaultDelay = 3 * time.Second
 	// outageExtension makes a fault last until the simultaneous faults of its round have begun.
@@ -43,6 +49,14 @@ var (
 		record.RoleSteering:  commonFaults,
 		record.RoleEdge:      commonFaults,
 	}
+	// The faults that take a core or time to prepare are not in the short form.
+	longFormFaultsByRole = map[record.Role][]record.FaultKind{
+		record.RolePublisher: {record.FaultCPUOverload},
+		record.RoleOrigin:    {record.FaultCPUOverload, record.FaultOtherDeployment, record.FaultOtherTimeline, record.FaultOtherReplica},
+		record.RoleShield:    {record.FaultCPUOverload},
+		record.RoleSteering:  {record.FaultCPUOverload},
+		record.RoleEdge:      {record.FaultCPUOverload},
+	}
 	allRoles = []record.Role{record.RoleEdge, record.RoleOrigin, record.RoleShield, record.RoleSteering, record.RolePublisher}
 )
 
@@ -53,89 +67,18 @@ const (
 	noSurge surge = iota
 	// fittingSurge leaves room for the viewers of a dead edge.
 	fittingSurge
+	// highBitrateSurge is a fittingSurge on the synthetic channels, whose renditions are the largest.
+	highBitrateSurge
 	// overloadingSurge exceeds the slots of all edges.
 	overloadingSurge
-)
-
-// faultShape is one fault of a roundShape. An empty role or kind is drawn at random.
-type faultShape struct {
-	role record.Role
-	kind record.FaultKind
-	// isSimultaneous makes the fault begin together with the other such faults of its round, after all the rest have begun.
-	isSimultaneous bool
-	// followsOutage makes the fault begin within maxBacklogDelay after the first end among the simultaneous faults, which precede it in its roundShape.
-	followsOutage bool
-	// isRegional makes the fault strike every server in the region of the node that it selects.
-	isRegional bool
-}
-
-// roundShape is what the rounds of a plan cycle through.
-type roundShape struct {
-	faults []faultShape
-	surge  surge
-	// extension is added to the duration of each fault.
-	extension time.Duration
-}
-
-var (
-	anyFault       = faultShape{}
-	publisherFault = faultShape{role: record.RolePublisher}
-	originFault    = faultShape{role: record.RoleOrigin}
-	shieldFault    = faultShape{role: record.RoleShield}
-	steeringFault  = faultShape{role: record.RoleSteering}
-	edgeFault      = faultShape{role: record.RoleEdge}
-
-	originPowerLoss = faultShape{role: record.RoleOrigin, kind: record.FaultPowerLoss, isSimultaneous: true}
-	originDestroy   = faultShape{role: record.RoleOrigin, kind: record.FaultDestroy, isSimultaneous: true}
-	originPause     = faultShape{role: record.RoleOrigin, kind: record.FaultPause}
-	originHungDisk  = faultShape{role: record.RoleOrigin, kind: record.FaultHungDisk, isSimultaneous: true}
-
-	edgeIsolation      = faultShape{role: record.RoleEdge, kind: record.FaultIsolate}
-	edgeWithoutShields = faultShape{role: record.RoleEdge, kind: record.FaultCutUpstream}
-
-	shieldPauseAfterOutage = faultShape{role: record.RoleShield, kind: record.FaultPause, followsOutage: true}
-	edgeFaultAfterOutage   = faultShape{role: record.RoleEdge, followsOutage: true}
-
-	regionCutOff    = faultShape{role: record.RoleEdge, kind: record.FaultCutBackbone, isRegional: true}
-	regionPowerLoss = faultShape{role: record.RoleEdge, kind: record.FaultPowerLoss, isRegional: true}
-	shieldKill      = faultShape{role: record.RoleShield, kind: record.FaultKill}
-	shieldPause     = faultShape{role: record.RoleShield, kind: record.FaultPause}
-
-	roundShapes = []roundShape{
-		{faults: []faultShape{edgeFault, originFault, shieldFault}, surge: fittingSurge},
-		{faults: []faultShape{publisherFault}},
-		{faults: []faultShape{originFault, originFault, originFault}},
-		{faults: []faultShape{edgeFault}},
-		{faults: []faultShape{anyFault, anyFault, anyFault}, extension: longFaultExtension},
-		{faults: []faultShape{anyFault}, surge: fittingSurge},
-		{faults: []faultShape{edgeFault, steeringFault}, surge: overloadingSurge},
-		{faults: []faultShape{originPowerLoss, originPowerLoss, originPowerLoss}},
-		{faults: []faultShape{originFault}},
-		{faults: []faultShape{publisherFault, anyFault, anyFault, anyFault}, surge: fittingSurge},
-		{faults: []faultShape{shieldFault}},
-		// The viewers of these edges have nowhere to go, and resume from a stale timeline.
-		{faults: []faultShape{edgeIsolation, edgeWithoutShields}, surge: overloadingSurge},
-		// The segments that are acknowledged during the pause survive only if both other replicas have synced them.
-		{faults: []faultShape{originDestroy, originPowerLoss, originPause}, extension: outageExtension},
-		{faults: []faultShape{shieldFault, shieldFault, steeringFault, steeringFault}, surge: fittingSurge},
-		{faults: []faultShape{edgeFault, edgeFault, publisherFault}},
-		// Both replicas still answer, but neither may confirm a segment.
-		{faults: []faultShape{originHungDisk, originHungDisk}},
-		{faults: []faultShape{steeringFault}, surge: fittingSurge},
-		// The save after a backlog is early, and these faults delay its timeline entry.
-		{faults: []faultShape{originHungDisk, originHungDisk, publisherFault, shieldPauseAfterOutage, edgeFaultAfterOutage}, extension: segmentDuration},
-		// The viewers of these regions must move to the other one, and return during the rounds that follow.
-		{faults: []faultShape{regionCutOff}, extension: outageExtension},
-		{faults: []faultShape{shieldPause}},
-		{faults: []faultShape{regionPowerLoss}, extension: outageExtension},
-		{faults: []faultShape{shieldKill}},
-	}
 )
 
 // round is a set of overlapping faults. The deployment recovers between rounds.
 type round struct {
 	surge  surge
 	faults []plannedFault
+	// sequel follows the recovery from faults.
+	sequel []plannedFault
 }
 
 type plannedFault struct {
@@ -149,14 +92,17 @@ type plannedFault struct {
 
 // planner draws rounds. It uses every fault of a role before it repeats one.
 type planner struct {
-	random        *rand.Rand
-	withClockSkew bool
-	unusedFaults  map[record.Role][]record.FaultKind
-	roundCount    int
+	random       *rand.Rand
+	isLongForm   bool
+	unusedFaults map[record.Role][]record.FaultKind
+	// pendingShapes is the rest of the current cycle.
+	pendingShapes, repeatedShapes []roundShape
 }
 
-func newPlanner(seed uint64, withClockSkew bool) *planner {
-	return &planner{random: newRandom(seed), withClockSkew: withClockSkew, unusedFaults: map[record.Role][]record.FaultKind{}}
+func newPlanner(seed uint64, isLongForm bool, roundGroup string) (p *planner, err error) {
+	p = &planner{random: newRandom(seed), isLongForm: isLongForm, unusedFaults: map[record.Role][]record.FaultKind{}}
+	p.pendingShapes, p.repeatedShapes, err = listRoundShapes(seed, roundGroup)
+	return p, err
 }
 
 func newRandom(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 0)) }
@@ -166,9 +112,19 @@ func drawDuration(random *rand.Rand, minimum, maximum time.Duration) time.Durati
 }
 
 func (p *planner) drawRound() round {
-	shape := roundShapes[p.roundCount%len(roundShapes)]
-	p.roundCount++
-	next := round{surge: shape.surge}
+	if len(p.pendingShapes) == 0 {
+		p.pendingShapes = p.repeatedShapes
+	}
+	shape := p.pendingShapes[0]
+	p.pendingShapes = p.pendingShapes[1:]
+	next := round{surge: shape.surge, faults: p.drawFaults(shape)}
+	if shape.sequel != nil {
+		next.sequel = p.drawFaults(*shape.sequel)
+	}
+	return next
+}
+
+func (p *planner) drawFaults(shape roundShape) (faults []plannedFault) {
 	simultaneousDelay := maxFaultDelay + drawDuration(p.random, 0, segmentDuration)
 	outageEnd := time.Duration(math.MaxInt64)
 	for _, template := range shape.faults {
@@ -185,11 +141,12 @@ func (p *planner) drawRound() round {
 			fault.delay = drawDuration(p.random, surgeDuration/2, surgeDuration)
 		}
 		if fault.kind == "" {
-			fault.kind = p.drawKind(fault.role, next.faults)
+			fault.kind = p.drawKind(fault.role, faults)
 		}
-		next.faults = append(next.faults, fault)
+		fault.delay += shape.delay
+		faults = append(faults, fault)
 	}
-	return next
+	return faults
 }
 
 // drawKind keeps a round within the fault model, in which one replica at a time loses its disk.
@@ -197,12 +154,16 @@ func (p *planner) drawKind(role record.Role, earlier []plannedFault) record.Faul
 	isSecondLoss := role == record.RoleOrigin &&
 		slices.ContainsFunc(earlier, func(fault plannedFault) bool { return fault.role == role && fault.kind.LosesData() })
 	isAllowed := func(kind record.FaultKind) bool {
-		return (!isSecondLoss || !kind.LosesData()) && (p.withClockSkew || kind != record.FaultClockSkew)
+		return (!isSecondLoss || !kind.LosesData()) && (p.isLongForm || kind != record.FaultClockSkew)
 	}
 	unused := p.unusedFaults[role]
 	if !slices.ContainsFunc(unused, isAllowed) {
-		for _, index := range p.random.Perm(len(faultsByRole[role])) {
-			unused = append(unused, faultsByRole[role][index])
+		kinds := faultsByRole[role]
+		if p.isLongForm {
+			kinds = slices.Concat(kinds, longFormFaultsByRole[role])
+		}
+		for _, index := range p.random.Perm(len(kinds)) {
+			unused = append(unused, kinds[index])
 		}
 	}
 	index := slices.IndexFunc(unused, isAllowed)

@@ -5,13 +5,15 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/test/campaign/record"
 )
 
 func drawRounds(seed uint64, faultCount int) []round {
 	var rounds []round
-	for plan := newPlanner(seed, true); faultCount > 0; faultCount -= len(rounds[len(rounds)-1].faults) {
-		rounds = append(rounds, plan.drawRound())
+	for plan := testutil.RequireValue(newPlanner(seed, true, "")); faultCount > 0; {
+		next := plan.drawRound()
+		rounds, faultCount = append(rounds, next), faultCount-len(next.faults)-len(next.sequel)
 	}
 	return rounds
 }
@@ -30,7 +32,7 @@ func TestPlanCoversEveryFaultWithinTheFaultModel(t *testing.T) {
 		}
 		for _, planned := range drawRounds(seed, 200) {
 			lostDiskCount := 0
-			for _, fault := range planned.faults {
+			for _, fault := range slices.Concat(planned.faults, planned.sequel) {
 				usedKinds[fault.role][fault.kind] = true
 				if fault.role == record.RoleOrigin && fault.kind.LosesData() {
 					lostDiskCount++
@@ -41,6 +43,7 @@ func TestPlanCoversEveryFaultWithinTheFaultModel(t *testing.T) {
 			}
 		}
 		for role, kinds := range faultsByRole {
+			kinds = slices.Concat(kinds, longFormFaultsByRole[role])
 			if slices.ContainsFunc(kinds, func(kind record.FaultKind) bool { return !usedKinds[role][kind] }) {
 				t.Errorf("seed %d: role %s has faults %v, expected %v", seed, role, usedKinds[role], kinds)
 			}

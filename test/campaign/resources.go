@@ -67,7 +67,7 @@ func (r *runner) measureNode(ctx context.Context, node *sandbox.Node) (map[strin
 	if node.Role == record.RolePublisher {
 		return values, nil // A publisher has no node listener.
 	}
-	metrics, err := r.workload.FetchMetrics(ctx, node.Name, record.ResourceGoroutines)
+	metrics, err := r.workload.FetchMetrics(ctx, node.Name, record.ResourceGoroutines, record.ResourceHeapTarget)
 	maps.Copy(values, metrics)
 	return values, err
 }

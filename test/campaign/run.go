@@ -32,8 +32,8 @@ type Options struct {
 	// The run ends after the first round that reaches both MinFaultCount and MinDuration.
 	MinFaultCount int
 	MinDuration   time.Duration
-	// WithClockSkew needs an executable that sandbox.Build has built for it.
-	WithClockSkew bool
+	// RoundGroup, if set, limits the plan to one of roundGroups.
+	RoundGroup string
 	// WithAllHosts adds the gateway, the mobile API, Content Steering, alternate audio and changed playback speed to the audience.
 	WithAllHosts bool
 	// PlayerDirectory, if set, adds two browsers. It is a repository root in which `npm ci && npm run build` has run.
@@ -55,6 +55,10 @@ type runner struct {
 // the campaign could not continue; the record then covers the time before it.
 func Run(ctx context.Context, options Options) (run *record.Record, err error) {
 	run = &record.Record{SegmentDuration: segmentDuration, EgressSamples: map[string][]record.EgressSample{}, EdgeRegions: map[string]string{}}
+	plan, err := newPlanner(options.Seed, options.IsLongForm, options.RoundGroup)
+	if err != nil {
+		return run, err
+	}
 	r := &runner{options: options, recorder: record.NewRecorder(run)}
 	r.sandbox, err = sandbox.Start(options.Options, r.recorder)
 	defer func() { err = errors.Join(err, r.sandbox.Close()) }()
@@ -66,7 +70,7 @@ func Run(ctx context.Context, options Options) (run *record.Record, err error) {
 			run.EdgeRegions[edge.Name] = edge.Region
 		}
 	})
-	if r.workload, err = workload.New(options.Executable, r.sandbox.GetConfigPath(), r.recorder); err != nil {
+	if r.workload, err = workload.New(r.sandbox.GetExecutable(), r.sandbox.GetConfigPath(), r.recorder); err != nil {
 		return run, err
 	}
 	followUploads := func(ctx context.Context) { r.workload.FollowUploads(ctx, r.sandbox.ListEventPaths()...) }
@@ -75,6 +79,11 @@ func Run(ctx context.Context, options Options) (run *record.Record, err error) {
 	if err := r.waitForRecovery(ctx); err != nil {
 		return run, err
 	}
+	if options.PreviousExecutable != "" {
+		if err := r.runUpgrade(ctx); err != nil {
+			return run, err
+		}
+	}
 	r.audience = &audience{
 		workload: r.workload, recorder: r.recorder, channels: options.listChannels(), withAllHosts: options.WithAllHosts,
 		maxReplayAge: options.Retention / 2, lossyAddress: netip.MustParseAddr(sandbox.LossyViewerAddress),
@@ -82,7 +91,7 @@ func Run(ctx context.Context, options Options) (run *record.Record, err error) {
 	stopAudience := startTasks(ctx, func(ctx context.Context) { r.audience.runSteady(ctx, options.Seed) },
 		func(ctx context.Context) { r.audience.runBrowsers(ctx, options) })
 	defer stopAudience()
-	return run, r.runRounds(ctx)
+	return run, r.runRounds(ctx, plan)
 }
 
 // startTasks runs tasks concurrently, and returns a function that cancels them and waits for them.
@@ -110,8 +119,7 @@ func (r *runner) runEncoders(ctx context.Context) {
 	encoders.Wait()
 }
 
-func (r *runner) runRounds(ctx context.Context) error {
-	plan := newPlanner(r.options.Seed, r.options.WithClockSkew)
+func (r *runner) runRounds(ctx context.Context, plan *planner) error {
 	var lastAudit time.Duration
 	for faultCount := 0; faultCount < r.options.MinFaultCount || r.recorder.GetTime() < r.options.MinDuration; {
 		// Each segment is read back several times before it expires.
@@ -144,12 +152,8 @@ func (r *runner) auditContent(ctx context.Context) {
 // runRound returns the number of faults that it injected. A regional fault counts once.
 func (r *runner) runRound(ctx context.Context, planned round, random *rand.Rand) (int, error) {
 	targets := r.selectTargets(ctx, planned.faults)
-	for node, fault := range targets {
-		if fault.kind == record.FaultOldDisk {
-			if err := node.BackUpDisk(); err != nil {
-				return 0, err
-			}
-		}
+	if err := backUpDisks(targets); err != nil {
+		return 0, err
 	}
 	workload.Sleep(ctx, settleTime)
 	if r.options.KeepFirstNodes {
@@ -159,25 +163,59 @@ func (r *runner) runRound(ctx context.Context, planned round, random *rand.Rand)
 	}
 	startTime, surgeSeed := r.recorder.GetTime(), random.Uint64()
 	stopSurge := startTasks(ctx, func(ctx context.Context) { r.audience.runSurge(ctx, planned.surge, surgeSeed) })
+	faultCount, err := min(len(targets), len(planned.faults)), r.runFaults(ctx, targets)
+	if err == nil && len(planned.sequel) > 0 {
+		targets = r.selectTargets(ctx, planned.sequel)
+		faultCount, err = faultCount+len(targets), r.runFaults(ctx, targets)
+	}
+	stopSurge()
+	if planned.surge == overloadingSurge {
+		overload := record.Interval{Start: startTime, End: r.recorder.GetTime() + hlsReleaseTime}
+		r.recorder.Update(func(run *record.Record) { run.Overloads = append(run.Overloads, overload) })
+		workload.Sleep(ctx, hlsReleaseTime-settleTime)
+	}
+	return faultCount, err
+}
+
+// runFaults injects the faults, and records them as lasting until the deployment has recovered.
+func (r *runner) runFaults(ctx context.Context, targets map[*sandbox.Node]plannedFault) error {
 	faults, err := r.injectFaults(targets)
 	if err == nil {
 		err = r.waitForRecovery(ctx)
 	}
-	stopSurge()
 	endTime := r.recorder.GetTime()
 	r.recorder.Update(func(run *record.Record) {
 		for _, fault := range faults {
 			fault.End = endTime
 			run.Faults = append(run.Faults, fault)
 		}
-		if planned.surge == overloadingSurge {
-			run.Overloads = append(run.Overloads, record.Interval{Start: startTime, End: endTime + hlsReleaseTime})
-		}
 	})
-	if planned.surge == overloadingSurge {
-		workload.Sleep(ctx, hlsReleaseTime-settleTime)
+	r.removeArchives(targets)
+	return err
+}
+
+func backUpDisks(targets map[*sandbox.Node]plannedFault) (err error) {
+	for node, fault := range targets {
+		switch fault.kind {
+		case record.FaultOldDisk:
+			err = errors.Join(err, node.BackUpDisk())
+		case record.FaultOtherReplica:
+			err = errors.Join(err, node.BackUpPeerDisk())
+		default:
+		}
 	}
-	return min(len(faults), len(planned.faults)), err
+	return err
+}
+
+func (r *runner) removeArchives(targets map[*sandbox.Node]plannedFault) {
+	for node, fault := range targets {
+		if !fault.kind.HasForeignLog() {
+			continue
+		}
+		if err := node.RemoveArchive(fault.kind); err != nil {
+			r.recorder.AddFailure("%s has no complete archive after %s: %v", node.Name, fault.kind, err)
+		}
+	}
 }
 
 // selectTargets gives each fault its own node, and drops a fault for which none is left.

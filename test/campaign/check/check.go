@@ -34,6 +34,7 @@ const (
 	Speed       = "speed"
 	Token       = "token"
 	Picture     = "picture"
+	Upgrade     = "upgrade"
 )
 
 // Violation is one breach of a promise.
@@ -121,6 +122,7 @@ func CheckRecord(run *record.Record) *Result {
 	c.checkCapacity()
 	c.checkEgress()
 	c.checkResources()
+	c.checkUpgrade()
 	for _, session := range run.Sessions {
 		c.checkSession(session)
 	}

@@ -16,7 +16,7 @@ const (
 
 // growthAllowances absorb the variation of small values, such as the connections of a changing audience.
 var growthAllowances = map[string]float64{
-	record.ResourceMemory: 4 << 20, record.ResourceDisk: 1 << 20, record.ResourceGoroutines: 10, record.ResourceDescriptors: 5,
+	record.ResourceMemory: 4 << 20, record.ResourceHeapTarget: 4 << 20, record.ResourceDisk: 1 << 20, record.ResourceGoroutines: 10, record.ResourceDescriptors: 5,
 }
 
 // checkResources compares the median of the last third of each long-lived process's samples with that of the middle third.

@@ -27,6 +27,10 @@ const (
 	FaultDelay FaultKind = "delay"
 	// FaultClockSkew steps the wall clock, and steps it back at the end.
 	FaultClockSkew FaultKind = "clock_skew"
+	// FaultCPUOverload leaves a process a small share of one core.
+	FaultCPUOverload FaultKind = "cpu_overload"
+	// FaultUpgrade is the upgrade of the whole deployment from an earlier version. Fault.Applied is an instant at which no publisher ran.
+	FaultUpgrade FaultKind = "upgrade"
 )
 
 // The faults of the roles that have a disk.
@@ -41,9 +45,22 @@ const (
 	FaultDestroy FaultKind = "destroy"
 )
 
+// The faults that restart a replica on a data directory that is not its own.
+const (
+	// FaultOtherDeployment has an unrelated log, as from a rehearsal.
+	FaultOtherDeployment FaultKind = "other_deployment_disk"
+	// FaultOtherTimeline has a log that was abandoned when all replicas were restored from backups.
+	FaultOtherTimeline FaultKind = "other_timeline_disk"
+	// FaultOtherReplica has a backup of a peer.
+	FaultOtherReplica FaultKind = "other_replica_disk"
+)
+
+// HasForeignLog reports whether the replica must archive the data directory that the fault gives it.
+func (k FaultKind) HasForeignLog() bool { return k == FaultOtherDeployment || k == FaultOtherTimeline }
+
 // LosesData reports whether the fault destroys synced data.
 func (k FaultKind) LosesData() bool {
-	return k == FaultOldDisk || k == FaultEmptyDisk || k == FaultCorruptDisk || k == FaultDestroy
+	return k == FaultOldDisk || k == FaultEmptyDisk || k == FaultCorruptDisk || k == FaultDestroy || k == FaultOtherReplica || k.HasForeignLog()
 }
 
 // EndsProcess reports whether the fault restarts the process.

@@ -44,6 +44,7 @@ type Record struct {
 	// SchedulingDelays are the periods in which the recording process was runnable but did not run.
 	SchedulingDelays []Interval
 	Samples          []ResourceSample
+	PlayerSamples    []PlayerSample `json:",omitempty"`
 	// EgressSamples are keyed by the name of an edge.
 	EgressSamples map[string][]EgressSample
 	// Failures are unexpected process exits, recoveries that timed out, and ffmpeg's decoding errors.
@@ -107,6 +108,16 @@ type ResourceSample struct {
 	Values    map[string]float64
 }
 
+// PlayerSample is the state of a stock HLS player in a browser.
+type PlayerSample struct {
+	Time   time.Duration
+	Player string
+	// FrameCount is the number of frames that it has played.
+	FrameCount int
+	// Error is set if the player has given up.
+	Error string `json:",omitempty"`
+}
+
 // EgressSample is the number of bytes that an edge had sent at some time within the interval.
 type EgressSample struct {
 	Interval
@@ -115,7 +126,9 @@ type EgressSample struct {
 
 // The keys of ResourceSample.Values.
 const (
-	ResourceMemory      = "resident_bytes"
+	ResourceMemory = "resident_bytes"
+	// ResourceHeapTarget is twice the live heap of the latest garbage collection.
+	ResourceHeapTarget  = "go_memstats_next_gc_bytes"
 	ResourceGoroutines  = "go_goroutines"
 	ResourceDescriptors = "descriptors"
 	ResourceDisk        = "disk_bytes"

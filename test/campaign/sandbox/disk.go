@@ -117,20 +117,19 @@ func (d *disk) fill() (undoFunc, error) {
 }
 
 // backUp copies the data directory while it is in use, as a file-level backup would. Files that vanish are omitted.
-func (d *disk) backUp() error {
-	if err := os.RemoveAll(d.getBackupDirectory()); err != nil {
-		return err
-	}
-	return copyDirectory(d.getDataDirectory(), d.getBackupDirectory())
-}
+func (d *disk) backUp() error { return replaceDirectory(d.getDataDirectory(), d.getBackupDirectory()) }
 
 func (d *disk) restoreBackup() error {
-	return runSteps(d.erase, func() error { return copyDirectory(d.getBackupDirectory(), d.getDataDirectory()) })
+	return replaceDirectory(d.getBackupDirectory(), d.getDataDirectory())
 }
 
 func (d *disk) erase() error { return os.RemoveAll(d.getDataDirectory()) }
 
-func copyDirectory(source, destination string) error {
+// replaceDirectory makes destination a copy of source.
+func replaceDirectory(source, destination string) error {
+	if err := os.RemoveAll(destination); err != nil {
+		return err
+	}
 	return filepath.WalkDir(source, func(path string, entry fs.DirEntry, err error) error {
 		target := destination + path[len(source):]
 		if err == nil && entry.IsDir() {

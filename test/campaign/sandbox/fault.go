@@ -72,6 +72,8 @@ func (n *Node) beginFault(kind record.FaultKind, endTime time.Time, random *rand
 		return n.dropBothWays(testPrefix, formatLoss(faultLossPercent))
 	case record.FaultDelay:
 		return faultDelay.delayAddress(n.Host)
+	case record.FaultCPUOverload:
+		return n.overloadProcessor(random)
 	case record.FaultClockSkew:
 		return func() error { return n.setClockOffset(0) }, n.setClockOffset(clockOffsets[random.IntN(len(clockOffsets))])
 	default:
@@ -89,8 +91,11 @@ func (n *Node) beginPowerLoss() (undoFunc, error) {
 
 func (n *Node) beginDiskFault(kind record.FaultKind, endTime time.Time, random *rand.Rand) (undoFunc, error) {
 	switch kind {
-	case record.FaultOldDisk:
+	case record.FaultOldDisk, record.FaultOtherReplica:
 		return n.start, runSteps(n.kill, n.disk.restoreBackup, n.disk.sync)
+	case record.FaultOtherDeployment, record.FaultOtherTimeline:
+		replaceData := func() error { return replaceDirectory(n.sandbox.getForeignDirectory(kind), n.disk.getDataDirectory()) }
+		return n.start, runSteps(n.kill, replaceData, n.disk.sync)
 	case record.FaultEmptyDisk:
 		n.emptyDiskCount++
 		return n.start, runSteps(n.kill, n.disk.erase, n.disk.sync)

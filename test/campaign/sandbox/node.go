@@ -1,7 +1,6 @@
 package sandbox
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -32,8 +31,8 @@ type Node struct {
 	// disk is nil for a role without durable state.
 	disk *disk
 	// listArguments returns the command line of the next start.
-	listArguments              func() []string
-	startCount, emptyDiskCount int
+	listArguments  func() []string
+	emptyDiskCount int
 	// running is nil while a fault has stopped the process.
 	running atomic.Pointer[process.Process]
 }
@@ -48,12 +47,7 @@ func (n *Node) start() error {
 		return err
 	}
 	defer logFile.Close()
-	n.startCount++
-	executable := n.sandbox.options.Executable
-	if n.startCount == 1 {
-		executable = cmp.Or(n.sandbox.options.PreviousExecutable, executable)
-	}
-	command := n.newCommand(executable, n.listArguments()...)
+	command := n.newCommand(n.sandbox.GetExecutable(), n.listArguments()...)
 	command.Dir = n.sandbox.options.Directory
 	command.Env = append(os.Environ(), clockOffsetVariable+"="+n.getPath(".clock"))
 	command.Stdout, command.Stderr = logFile, logFile

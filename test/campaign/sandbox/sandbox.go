@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"os"
@@ -8,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/config/units"
@@ -28,6 +31,7 @@ const (
 	shieldReplayCacheSize = 16 << 20
 	// soakReplayLifetime keeps an edge's replay cache nearly empty. With the default, its memory follows its share of the replay viewers.
 	soakReplayLifetime = 4 * time.Second
+	readinessTimeout   = time.Minute
 
 	nodePort   = "7000"
 	viewerPort = "8000"
@@ -41,9 +45,11 @@ var regionNames = []string{"west", "east"}
 // Options configures a Sandbox.
 type Options struct {
 	// IsSoak gives the edges' replay caches soakReplayLifetime.
-	IsSoak     bool
+	IsSoak bool
+	// IsLongForm prepares the foreign disks. Executable must then have been built with clock skew.
+	IsLongForm bool
 	Executable string
-	// PreviousExecutable, if set, is the first process of every node. Each restart is then a step of a rolling upgrade.
+	// PreviousExecutable, if set, creates the configuration and the secrets, and is installed until Upgrade.
 	PreviousExecutable string
 	// Directory receives the configuration, the secrets, the logs and the publishers' events.
 	Directory string
@@ -65,8 +71,8 @@ func Start(options Options, recorder *record.Recorder) (*Sandbox, error) {
 	steps := []func() error{
 		createRouter,
 		func() error { return mountMemory(s.getDiskDirectory()) },
-		func() error { return config.Write(s.GetConfigPath(), deployment) },
-		func() error { return runProgram(options.Executable, "init", "--config", s.GetConfigPath()) },
+		func() error { return s.installExecutable(cmp.Or(options.PreviousExecutable, options.Executable)) },
+		func() error { return s.writeConfig(deployment) },
 		func() error {
 			return os.WriteFile(filepath.Join(options.Directory, "ingest.token"), []byte(ingestToken), 0o600)
 		},
@@ -77,10 +83,26 @@ func Start(options Options, recorder *record.Recorder) (*Sandbox, error) {
 			steps = append(steps, node.disk.create)
 		}
 	}
+	if options.IsLongForm {
+		steps = append(steps, s.createOtherDeployment, s.createSecrets, s.createOtherTimeline)
+	} else {
+		steps = append(steps, s.createSecrets)
+	}
 	for _, node := range s.nodes {
 		steps = append(steps, node.start)
 	}
 	return s, runSteps(steps...)
+}
+
+func (s *Sandbox) runSpillway(arguments ...string) error {
+	return runProgram(s.GetExecutable(), append(arguments, "--config", s.GetConfigPath())...)
+}
+
+func (s *Sandbox) createSecrets() error { return s.runSpillway("init") }
+
+// waitUntilReady waits for the selected nodes or, without selectors, for all.
+func (s *Sandbox) waitUntilReady(selectors ...string) error {
+	return s.runSpillway(append([]string{"status", "--wait", readinessTimeout.String()}, selectors...)...)
 }
 
 func (s *Sandbox) addNode(role record.Role, region string) *Node {
@@ -172,6 +194,17 @@ func (s *Sandbox) ListEventPaths() []string {
 // ListNodes returns the nodes that have one of roles or, without roles, all nodes.
 func (s *Sandbox) ListNodes(roles ...record.Role) []*Node {
 	return slices.DeleteFunc(slices.Clone(s.nodes), func(node *Node) bool { return len(roles) > 0 && !slices.Contains(roles, node.Role) })
+}
+
+// newStep returns a function that calls action concurrently for the nodes of ListNodes(roles...).
+func (s *Sandbox) newStep(action func(*Node) error, roles ...record.Role) func() error {
+	return func() error {
+		var group errgroup.Group
+		for _, node := range s.ListNodes(roles...) {
+			group.Go(func() error { return action(node) })
+		}
+		return group.Wait()
+	}
 }
 
 // RestartExited starts each process that has exited by itself, as a supervisor would. No fault may be active.

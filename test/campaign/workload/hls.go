@@ -68,10 +68,12 @@ func fetchEntries(ctx context.Context, httpClient *http.Client, playlistURL *url
 func (w *Workload) playHLS(ctx context.Context, viewer Viewer, addEvent func(record.Event)) error {
 	player := &hlsPlayer{workload: w, httpClient: newHTTPClient(w.viewerTLS), addEvent: addEvent}
 	defer player.httpClient.CloseIdleConnections()
-	return player.repeatJoins(ctx, viewer.Choice, func(attempt int) error {
-		variants, err := w.joinHLS(ctx, player.httpClient, viewer.Channel, attempt)
-		if err != nil {
-			return err
+	var variants []*url.URL
+	return player.repeatJoins(ctx, viewer.Choice, func(attempt int) (err error) {
+		if variants == nil || !viewer.KeepsURLs {
+			if variants, err = w.joinHLS(ctx, player.httpClient, viewer.Channel, attempt); err != nil {
+				return err
+			}
 		}
 		return player.followPlaylist(ctx, variants, viewer.Choice%len(variants))
 	})

@@ -27,6 +27,8 @@ type Viewer struct {
 	// Audio is the language to select. MultiplexesAudio is the inverse of client.Options.SeparateAudio.
 	Audio            string
 	MultiplexesAudio bool
+	// KeepsURLs makes a plain HTTP player retry the URLs of its first join after an error.
+	KeepsURLs bool
 	// Browser plays a session of record.HostBrowser.
 	Browser *Browser
 }

@@ -1,0 +1,103 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"reflect"
+	"regexp"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/test/campaign/record"
+)
+
+// spoolFillTime is how long the publishers are cut off from the origin before they stop, so that their spools hold segments.
+const spoolFillTime = 3 * time.Second
+
+var drainTimeoutPattern = regexp.MustCompile(`drain_timeout: \S+`)
+
+// GetExecutable returns the path of the installed executable, which Upgrade replaces.
+func (s *Sandbox) GetExecutable() string { return s.options.Executable + "-installed" }
+
+func (s *Sandbox) installExecutable(path string) error {
+	return runProgram("ln", "--symbolic", "--force", path, s.GetExecutable())
+}
+
+// writeConfig writes deployment as the installed version prints it, with that version's own settings and defaults.
+func (s *Sandbox) writeConfig(deployment *config.Config) error {
+	settings, settingsErr := convertToMap(deployment)
+	defaults, defaultsErr := convertToMap(config.NewDefault())
+	removeDefaults(settings, defaults)
+	text, err := yaml.Marshal(settings)
+	if err := errors.Join(settingsErr, defaultsErr, err, os.WriteFile(s.GetConfigPath(), text, 0o600)); err != nil {
+		return err
+	}
+	if text, err = exec.Command(s.GetExecutable(), "config", "--config", s.GetConfigPath()).CombinedOutput(); err != nil {
+		return fmt.Errorf("print the configuration: %w: %s", err, text)
+	}
+	return os.WriteFile(s.GetConfigPath(), text, 0o600)
+}
+
+func convertToMap(deployment *config.Config) (settings map[string]any, err error) {
+	text, err := yaml.Marshal(deployment)
+	if err == nil {
+		err = yaml.Unmarshal(text, &settings)
+	}
+	return settings, err
+}
+
+func removeDefaults(settings, defaults map[string]any) {
+	for key, value := range settings {
+		if reflect.DeepEqual(value, defaults[key]) {
+			delete(settings, key)
+		} else if section, isSection := value.(map[string]any); isSection {
+			defaultSection, _ := defaults[key].(map[string]any)
+			removeDefaults(section, defaultSection)
+		}
+	}
+}
+
+// Upgrade replaces Options.PreviousExecutable by the upgrade steps of CHANGELOG.md, and returns the time at which the previous publishers had stopped.
+func (s *Sandbox) Upgrade() (stopTime time.Duration, err error) {
+	original, err := os.ReadFile(s.GetConfigPath())
+	if err != nil {
+		return 0, err
+	}
+	steps := []func() error{
+		func() error { return runProgram(s.options.Executable, "config", "--config", s.GetConfigPath()) },
+		func() error {
+			return s.reloadConfig(drainTimeoutPattern.ReplaceAll(original, []byte("drain_timeout: 0s")))
+		},
+		func() error { return s.installExecutable(s.options.Executable) },
+		s.newStep((*Node).stopWithBacklog, record.RolePublisher),
+	}
+	if err := runSteps(steps...); err != nil {
+		return 0, err
+	}
+	stopTime = s.recorder.GetTime()
+	return stopTime, runSteps(s.newStep((*Node).restart), func() error { return s.waitUntilReady() }, func() error { return s.reloadConfig(original) })
+}
+
+func (s *Sandbox) reloadConfig(text []byte) error {
+	return runSteps(func() error { return os.WriteFile(s.GetConfigPath(), text, 0o600) }, func() error { return s.runSpillway("reload") })
+}
+
+func (n *Node) restart() error {
+	n.terminate()
+	return n.start()
+}
+
+// stopWithBacklog stops a publisher that has segments in its spool.
+func (n *Node) stopWithBacklog() error {
+	reconnect, err := n.dropBothWays(n.selectDownstream(), "")
+	if err != nil {
+		return err
+	}
+	time.Sleep(spoolFillTime)
+	n.terminate()
+	return runSteps(n.resetConnections, reconnect)
+}
