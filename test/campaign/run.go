@@ -74,15 +74,17 @@ func Run(ctx context.Context, options Options) (run *record.Record, err error) {
 		return run, err
 	}
 	followUploads := func(ctx context.Context) { r.workload.FollowUploads(ctx, r.sandbox.ListEventPaths()...) }
-	stopProbes := startTasks(ctx, r.workload.ProbeScheduler, followUploads, r.sampleEgress, r.runEncoders)
+	stopProbes := startTasks(ctx, r.workload.ProbeScheduler, followUploads, r.sampleEgress)
 	defer stopProbes()
-	if err := r.waitForRecovery(ctx); err != nil {
-		return run, err
-	}
 	if options.PreviousExecutable != "" {
 		if err := r.runUpgrade(ctx); err != nil {
 			return run, err
 		}
+	}
+	stopEncoders := r.startEncoders(ctx, options.listVideoChannels())
+	defer stopEncoders()
+	if err := r.waitForRecovery(ctx); err != nil {
+		return run, err
 	}
 	r.audience = &audience{
 		workload: r.workload, recorder: r.recorder, channels: options.listChannels(), withAllHosts: options.WithAllHosts,
@@ -107,16 +109,16 @@ func startTasks(ctx context.Context, tasks ...func(context.Context)) (stop func(
 	}
 }
 
-func (r *runner) runEncoders(ctx context.Context) {
-	var encoders sync.WaitGroup
-	for channel, container := range r.options.listVideoChannels() {
-		encoders.Go(func() {
+func (r *runner) startEncoders(ctx context.Context, channels map[string]workload.Container) (stop func()) {
+	var encoders []func(context.Context)
+	for channel, container := range channels {
+		encoders = append(encoders, func(ctx context.Context) {
 			if err := workload.Encode(ctx, r.sandbox.GetIngestURL(channel), container); err != nil && ctx.Err() == nil {
 				r.recorder.AddFailure("start the encoder of %s: %v", channel, err)
 			}
 		})
 	}
-	encoders.Wait()
+	return startTasks(ctx, encoders...)
 }
 
 func (r *runner) runRounds(ctx context.Context, plan *planner) error {

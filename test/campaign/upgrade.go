@@ -20,10 +20,18 @@ const (
 
 // runUpgrade upgrades the deployment under HLS viewers that joined the previous version and never join again.
 func (r *runner) runUpgrade(ctx context.Context) error {
+	// The upgrade steps limit an encoder to the one audio track that the previous version carried.
+	videoChannels := r.options.listVideoChannels()
+	videoChannels[workload.TracksChannel] = workload.FMP4WithAudio
+	stopEncoders := r.startEncoders(ctx, videoChannels)
+	defer stopEncoders()
+	if err := r.waitForRecovery(ctx); err != nil {
+		return err
+	}
 	// A stock player needs three segments in its first playlist.
 	workload.Sleep(ctx, 3*segmentDuration)
 	stopViewers := startTasks(ctx, r.runUpgradeViewers, func(ctx context.Context) {
-		if err := r.workload.PlayStock(ctx, r.options.PlayerDirectory, slices.Sorted(maps.Keys(r.options.listVideoChannels()))); err != nil {
+		if err := r.workload.PlayStock(ctx, r.options.PlayerDirectory, slices.Sorted(maps.Keys(videoChannels))); err != nil {
 			r.recorder.AddFailure("start the stock players: %v", err)
 		}
 	})
@@ -47,6 +55,10 @@ func (r *runner) runUpgrade(ctx context.Context) error {
 	if err == nil {
 		r.auditContent(ctx)
 		workload.Sleep(ctx, upgradePlayTime)
+		stopViewers()
+		stopEncoders()
+		// The next recovery must not count the last segments of these encoders.
+		workload.Sleep(ctx, settleTime)
 	}
 	return err
 }

@@ -15,9 +15,6 @@ import (
 	"github.com/bolero-sports/spillway/test/campaign/record"
 )
 
-// stockJoinCount is the number of players of each library on each channel.
-const stockJoinCount = 2
-
 //go:embed stock.html
 var stockPage string
 
@@ -41,10 +38,8 @@ func (w *Workload) PlayStock(ctx context.Context, repositoryRoot string, channel
 	server := httptest.NewServer(mux)
 	defer server.Close()
 	joinURLs := url.Values{}
-	for _, channel := range channels {
-		for choice := range stockJoinCount {
-			joinURLs.Add(channel, w.formatJoinURL(channel, choice))
-		}
+	for index, channel := range channels {
+		joinURLs.Add(channel, w.formatJoinURL(channel, index))
 	}
 	if _, err = runAction(browser.page, chromedp.Navigate(server.URL+"?"+joinURLs.Encode())); err == nil {
 		<-ctx.Done()
