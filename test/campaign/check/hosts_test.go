@@ -69,6 +69,7 @@ func enterBackground(returnTime time.Duration) func(*record.Record) {
 
 func requestTokens(requestTimes ...time.Duration) func(*record.Record) {
 	return editSession(func(session *record.Session) {
+		session.Events = slices.Insert(session.Events, 0, record.Event{Type: record.EventEdge, Edge: "edge-1"})
 		for _, requestTime := range requestTimes {
 			session.TokenExpiries = append(session.TokenExpiries, requestTime+record.ShortTokenLifetime)
 		}

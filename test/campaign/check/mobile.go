@@ -31,10 +31,12 @@ func splitAtBackgrounds(session *record.Session) []*record.Session {
 	return foregrounds
 }
 
-// checkTokens requires that the application's callback replaced each token that expired after maxRecoveryTime in the foreground.
+// checkTokens requires that the application's callback replaced each token that expired at least maxRecoveryTime after the
+// first admission. A viewer learns the remaining lifetime from its ticket, because its own clock may be wrong.
 func (c *checker) checkTokens(session *record.Session) {
+	admissions := listEvents(session, record.EventEdge)
 	for index, expiry := range session.TokenExpiries {
-		if expiry < session.Start+maxRecoveryTime || expiry > session.End {
+		if len(admissions) == 0 || expiry < admissions[0].Time+maxRecoveryTime || expiry > session.End {
 			continue
 		}
 		c.CaseCounts[Token]++

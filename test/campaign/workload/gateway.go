@@ -113,6 +113,7 @@ func (p *loopbackPlayer) fetchSegment(ctx context.Context, httpClient *http.Clie
 		return fmt.Errorf("segment %d: %w", sequence, err)
 	}
 	segment := record.Event{Type: record.EventSegment, Sequence: sequence, Digest: computeDigest(data)}
+	segment.Detail = segment.Digest
 	if p.session.MultiplexesAudio {
 		segment.Digest, segment.AudioDigest = computeSampleDigests(data)
 	}
@@ -139,7 +140,10 @@ func (p *loopbackPlayer) finishSession() {
 	for _, event := range p.callbacks {
 		switch event.Type {
 		case record.EventSegment:
-			index := slices.IndexFunc(p.output, func(output record.Event) bool { return output.Type == event.Type && output.Sequence == event.Sequence })
+			// A stream that was opened again can repeat a sequence number in another rendition. Detail is the digest of the output's bytes.
+			index := slices.IndexFunc(p.output, func(output record.Event) bool {
+				return output.Detail == event.Digest && output.Sequence == event.Sequence
+			})
 			if index >= describedCount {
 				output := p.output[index]
 				event.Time, event.Digest, event.AudioDigest = output.Time, output.Digest, output.AudioDigest

@@ -55,6 +55,7 @@ func (a *application) OnEvent(received *mobile.Event) {
 	event := record.Event{Type: record.EventType(received.Kind), Sequence: uint64(received.Sequence), Bitrate: received.Bitrate}
 	switch received.Kind {
 	case mobile.KindSegment:
+		event.Digest = received.Detail
 		if !a.hasSegment.Swap(true) {
 			event.Offset = time.Duration(received.DurationMillis) * time.Millisecond
 		}
