@@ -113,6 +113,7 @@ type Ledger struct {
 
 	observationMutex sync.Mutex
 	observation      Observation
+	controlByteCount atomic.Int64
 }
 
 // NewLedger returns an empty Ledger.

@@ -277,11 +277,18 @@ func (l *Ledger) RecordPath(now time.Duration, s *Session, sample PathSample) {
 	}
 }
 
-// TakeObservation returns the sum of the samples since the previous call.
+// RecordControlBytes counts IP bytes that cross the uplink, and on which no viewer reports.
+func (l *Ledger) RecordControlBytes(count int) { l.controlByteCount.Add(int64(count)) }
+
+// TakeObservation returns the sum of the samples since the previous call, with the control bytes at the samples' loss.
 func (l *Ledger) TakeObservation() Observation {
 	l.observationMutex.Lock()
 	defer l.observationMutex.Unlock()
 	observation := l.observation
 	l.observation = Observation{}
+	if controlBytes := float64(l.controlByteCount.Swap(0)); observation.SentBytes > 0 {
+		observation.DeliveredBytes += controlBytes * observation.DeliveredBytes / observation.SentBytes
+		observation.SentBytes += controlBytes
+	}
 	return observation
 }

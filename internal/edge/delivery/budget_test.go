@@ -110,6 +110,32 @@ func testDeepCapacityDrop(t *testing.T, random netem.Random) {
 	}
 }
 
+func TestControlMessagesDoNotDisplaceSmallSegments(t *testing.T) {
+	t.Parallel()
+	runWithSeeds(t, func(t *testing.T, random netem.Random) {
+		const capacity, viewerCount = 3.5e6, 500
+		s := newSimulation(t, capacity, viewerCount, 400, 1e3, 2.5e3, 5e3, 8e3)
+		s.random = random
+		viewers := s.addViewers(viewerCount, 4*time.Second, broadbandLinks)
+		s.runUntil(12 * time.Second)
+		s.uplink.SetCapacity(0.4 * capacity)
+		s.runUntil(18 * time.Second)
+		requireAtLeast(t, "estimated capacity", s.estimator.GetCapacity(), 0.3*capacity)
+		s.uplink.SetCapacity(capacity)
+		requireAtLeast(t, "segments in the next 6 s", s.measurePlayback(24*time.Second, viewers...).segmentCount, 3*viewerCount)
+	}, 1, 2)
+}
+
+func TestAnswersDoNotOverdrawTheEdgeWithoutLimit(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1e6, 100, 4e3)
+	s.addViewers(100, time.Second, broadbandLinks)
+	s.runUntil(4 * time.Second)
+	s.shared.Pacer.SetCapacity(20e3)
+	s.engine.BroadcastStatus(s.now)
+	requireAtMost(t, "time until media may be sent", s.shared.Pacer.GetSendTime()-s.now, 600*time.Millisecond)
+}
+
 func TestFalseLossCostsNoMoreThanTheViewersShare(t *testing.T) {
 	t.Parallel()
 	const capacity, viewerCount = 6e6, 12

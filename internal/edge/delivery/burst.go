@@ -43,6 +43,7 @@ func (e *Engine) sendBurst(now time.Duration, s *session, t *transfer) {
 			e.output.Add(s.address, announcement)
 		}
 		byteCount += wire.IPOverhead + len(announcement)
+		e.shared.Ledger.RecordControlBytes(wire.IPOverhead + len(announcement))
 	}
 
 	e.shared.Counters.SentBytes.Add(uint64(byteCount))

@@ -26,6 +26,8 @@ const (
 	minControlRate = 32e3
 	// maxUnsolicitedDebt is how far datagrams outside any session may overdraw the edge's budget.
 	maxUnsolicitedDebt = 50 * time.Millisecond
+	// maxSessionsDebt is how far the control messages of all sessions may overdraw it. No media is sent until that debt is paid.
+	maxSessionsDebt = 500 * time.Millisecond
 )
 
 // buildStatus describes the live point and the next transfer of s.
@@ -45,11 +47,15 @@ func (e *Engine) buildStatus(now time.Duration, s *session) wire.Status {
 	}
 	threshold := scaleDuration(newest.TargetDuration, lateThreshold)
 	status.Late = s.sendSequence > newest.Sequence && !newest.IsEnd && now-newest.SavedTime > newest.TargetDuration+threshold || s.isFetchLate(now)
-	if status.NextSend < 0 {
+	switch delay := -status.NextSend; {
+	case delay <= 0:
+	case s.hasOpenTransfer():
 		status.NextSend = 0
-		if !s.hasOpenTransfer() {
-			status.NextSend = overdueProbeInterval
-		}
+	case s.readyQueue != nil:
+		// Each answer takes from the budget for which the transfer waits, so the probes back off.
+		status.NextSend = min(max(2*delay, overdueProbeInterval), s.segmentDuration)
+	default:
+		status.NextSend = overdueProbeInterval
 	}
 	if status.Overloaded {
 		// A probe before the next segment is due would only add to the backlog.
@@ -124,7 +130,7 @@ func (e *Engine) repeatAnnouncements(now time.Duration, s *session) {
 
 // sendControl sends a sealed message of s at once, ahead of the pacing but within the budgets.
 func (e *Engine) sendControl(now time.Duration, s *session, datagram []byte) {
-	if s.allowanceTime <= now+maxControlDebt {
+	if s.allowanceTime <= now+maxControlDebt && e.shared.Pacer.GetSendTime() <= now+maxSessionsDebt {
 		s.chargeAllowance(now, wire.IPOverhead+len(datagram), minControlRate)
 		e.sendDatagram(now, s.address, datagram)
 	}
@@ -140,5 +146,6 @@ func (e *Engine) sendUnsolicited(now time.Duration, to netip.AddrPort, datagram 
 func (e *Engine) sendDatagram(now time.Duration, to netip.AddrPort, datagram []byte) {
 	e.shared.Pacer.Charge(now, wire.IPOverhead+len(datagram))
 	e.shared.Counters.SentBytes.Add(uint64(wire.IPOverhead + len(datagram)))
+	e.shared.Ledger.RecordControlBytes(wire.IPOverhead + len(datagram))
 	e.output.Add(to, datagram)
 }
