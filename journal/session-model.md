@@ -65,3 +65,4 @@ the selectively acknowledged bytes added, the cuts were 25.8 to 27.5 Mbit/s, and
 
 The test requires a median cut within 10%. One of about twenty runs of 36 s had cuts of 27.1, 23.1, 28.4, 24.2 and 24.6, and the second cut of a run can be as low as 21.8. We did not find out why.
 We first widened the limit to 25%, which was wrong, because it hid the figure that the test is for. The limit is 10% again and the run lasts 66 s, with 7 to 11 cuts. 14 of 14 such runs passed.
+It then failed on busy cores; [uplink-estimate.md](uplink-estimate.md) has the cause. The run with real TCP is now `BenchmarkNarrowedUplink`.

@@ -185,9 +185,9 @@ audience: [{viewers: {0s: 1000000000}}]`)
 	w.expectFailure(exitUsage, "does not fit in this machine's memory", "bench", "scenario.yaml")
 }
 
-func requireTunnelDevice(t *testing.T) {
+func requireTunnelDevice(tb testing.TB) {
 	if device, err := os.OpenFile("/dev/net/tun", os.O_RDWR, 0); errors.Join(err, device.Close(), exec.Command("unshare", "-rn", "true").Run()) != nil {
-		testutil.SkipOutsideCI(t, "no network namespace with a TUN device")
+		testutil.SkipOutsideCI(tb, "no network namespace with a TUN device")
 	}
 }
 

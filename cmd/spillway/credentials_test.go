@@ -36,9 +36,9 @@ func TestEveryListenerRefusesInvalidCredentials(t *testing.T) {
 }
 
 // sendRequest returns status 0 if there is no response.
-func sendRequest(t *testing.T, httpClient *http.Client, method, url string) (int, string) {
-	request, err := http.NewRequestWithContext(t.Context(), method, url, nil)
-	testutil.RequireSuccess(t, err)
+func sendRequest(tb testing.TB, httpClient *http.Client, method, url string) (int, string) {
+	request, err := http.NewRequestWithContext(tb.Context(), method, url, nil)
+	testutil.RequireSuccess(tb, err)
 	request.Close = true
 	return testutil.SendRequest(httpClient, request)
 }

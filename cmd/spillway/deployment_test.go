@@ -40,11 +40,11 @@ func TestMain(m *testing.M) {
 
 // workspace is a directory in which a test runs spillway commands as processes.
 type workspace struct {
-	t         *testing.T
+	t         testing.TB
 	directory string
 }
 
-func newWorkspace(t *testing.T) *workspace { return &workspace{t: t, directory: t.TempDir()} }
+func newWorkspace(tb testing.TB) *workspace { return &workspace{t: tb, directory: tb.TempDir()} }
 
 func (w *workspace) getPath(name string) string { return filepath.Join(w.directory, name) }
 
@@ -170,7 +170,7 @@ func (d *testDeployment) openStream(token string, transport client.Transport) *c
 
 // testViewer plays testChannel until the end of the test. An error of its stream fails the test.
 type testViewer struct {
-	t            *testing.T
+	t            testing.TB
 	segmentCount atomic.Int64
 	edgeAddress  atomic.Value
 }

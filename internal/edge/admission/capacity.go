@@ -19,11 +19,21 @@ const (
 	// peakLength observations cover a segment interval. An uplink is not what congests viewers
 	// while the edge sends under peakFraction of its peak in that time.
 	peakLength, peakFraction = 11, 0.6
+	// A pause of the edge or of the viewers' hosts also delays every viewer. So delay must last for sustainedLength
+	// observations to show a new capacity. briefLength suffices with heavy loss, or at the capacity that is already known.
+	briefLength, sustainedLength = 2, 5
+	// A saturated uplink delivers rates within steadyRatio of each other. A pause delivers little, and then a burst.
+	steadyRatio = 1.4
+	// An observation longer than maxInterval contains a pause of the edge, in which the uplink was idle.
+	maxInterval = ObservationInterval * 3 / 2
 )
 
 // How the estimate moves. Lengths are in observations.
 const (
-	// cutFactor puts the estimate below the delivered rate, so that the uplink's queue drains.
+	// The uplink's rate is the median of up to medianLength congested observations.
+	// The timing of feedback moves a single one by about 15%, and a pause by any amount.
+	medianLength = 15
+	// cutFactor puts the estimate below the uplink's rate, so that its queue drains.
 	// repeatedCutFactor deepens a cut that did not end the congestion within settlingLength.
 	cutFactor, repeatedCutFactor, settlingLength = 0.96, 0.85, 7
 	// deepestCut bounds one cut, whatever the viewers report.
@@ -53,16 +63,17 @@ type Observation struct {
 // rate. If that does not end the signal, the path has changed, and the cut is undone.
 type CapacityEstimator struct {
 	configured float64
-	// Fractions are rates relative to configured. fraction is the estimate.
+	// All other rates are relative to configured. fraction is the estimate.
 	fraction, fractionBeforeCuts float64
-	// cutDelivered is the delivered fraction that caused the latest provisional cut, and previousDelivered that of the last observation.
-	cutDelivered, previousDelivered float64
-	// sentRates holds the latest rates, newest first.
-	sentRates [peakLength]float64
+	// cutRate is the uplink's rate at the latest cut.
+	cutRate float64
+	// sentRates covers the latest observations, and congestedRates what was delivered in those that were congested
+	// without interruption. uplinkRates holds the delivered rates of all recent periods of saturation.
+	sentRates, congestedRates, uplinkRates []float64
 
-	observationsSinceCut      int
-	provisionalCutCount       int
-	wasCongested, isConfirmed bool
+	observationsSinceCut                int
+	provisionalCutCount                 int
+	wasLossy, wasSaturated, isConfirmed bool
 }
 
 // NewCapacityEstimator starts at the configured capacity.
@@ -83,35 +94,66 @@ func (e *CapacityEstimator) IsProvisional() bool {
 
 // Update takes the observation of the last interval.
 func (e *CapacityEstimator) Update(observation Observation, interval time.Duration) {
-	copy(e.sentRates[1:], e.sentRates[:])
-	e.sentRates[0] = observation.SentBytes / interval.Seconds()
-	delivered := 8 * observation.DeliveredBytes / interval.Seconds() / e.configured
+	ratePerByte := 8 / interval.Seconds() / e.configured
+	// The edge sends no more than its estimate. Anything beyond that is late feedback, or TCP resending earlier losses.
+	sent, delivered := min(ratePerByte*observation.SentBytes, e.fraction), ratePerByte*observation.DeliveredBytes
+	e.sentRates = getLatest(append(e.sentRates, sent), peakLength)
 	e.observationsSinceCut++
 
 	isObserved := observation.ViewerCount >= minObservedViewers ||
-		(e.wasCongested || e.fraction < 1) && observation.ViewerCount >= minObservedViewers/2
-	hasSignal := e.hasSignal(observation)
-	isCongested := isObserved && hasSignal && max(e.sentRates[0], e.sentRates[1]) >= peakFraction*slices.Max(e.sentRates[:])
+		(len(e.congestedRates) > 0 || e.fraction < 1) && observation.ViewerCount >= minObservedViewers/2
+	isLossy := delivered < (1-maxUnexplainedLoss)*sent
+	hasSignal := isLossy || e.hasCongestedMajority(observation)
+	isSending := interval <= maxInterval && slices.Max(getLatest(e.sentRates, briefLength)) >= peakFraction*min(slices.Max(e.sentRates), e.fraction)
+	if isObserved && hasSignal && isSending {
+		e.congestedRates = getSteadySuffix(getLatest(append(e.congestedRates, delivered), sustainedLength))
+	} else {
+		e.congestedRates = nil
+	}
 	isCutRecent := e.observationsSinceCut <= confirmationLength
 	if isObserved && !hasSignal || !isCutRecent {
 		e.provisionalCutCount = 0
 	}
-	if isCongested && e.wasCongested {
-		e.lowerEstimate((delivered + e.previousDelivered) / 2)
+	if !isCutRecent {
+		e.uplinkRates, e.cutRate = nil, 0
+	}
+	if e.wasSaturated = e.recordSaturation(isLossy && e.wasLossy); e.wasSaturated {
+		e.lowerEstimate()
 	} else if !hasSignal || !isCutRecent {
 		e.raiseEstimate()
 	}
-	e.wasCongested, e.previousDelivered = isCongested, delivered
+	e.wasLossy = isLossy
 }
 
-func (e *CapacityEstimator) hasSignal(observation Observation) bool {
+func (e *CapacityEstimator) hasCongestedMajority(observation Observation) bool {
 	count := observation.CongestedCount
 	if e.fraction < 1 {
 		// An uplink queue that has stayed full shows no rise any more.
 		count = max(count, observation.QueuedCount)
 	}
-	return count > 0 && float64(count) >= congestedFraction*float64(observation.ViewerCount) ||
-		observation.DeliveredBytes < (1-maxUnexplainedLoss)*observation.SentBytes
+	return count > 0 && float64(count) >= congestedFraction*float64(observation.ViewerCount)
+}
+
+// recordSaturation reports whether congestedRates show a saturated uplink, and if so updates uplinkRates.
+func (e *CapacityEstimator) recordSaturation(hasHeavyLoss bool) bool {
+	if len(e.congestedRates) < briefLength {
+		return false
+	}
+	rate, knownRate := computeMedian(e.congestedRates), computeMedian(e.uplinkRates)
+	isKnown, isConclusive := areSimilar(rate, knownRate), hasHeavyLoss || len(e.congestedRates) == sustainedLength
+	switch {
+	case isKnown && (isConclusive || e.fraction > max(rate, knownRate)):
+		newRates := e.congestedRates
+		if e.wasSaturated {
+			newRates = getLatest(newRates, 1)
+		}
+		e.uplinkRates = getLatest(append(e.uplinkRates, newRates...), medianLength)
+	case isConclusive:
+		e.uplinkRates = slices.Clone(e.congestedRates)
+	default:
+		return false
+	}
+	return true
 }
 
 func (e *CapacityEstimator) raiseEstimate() {
@@ -123,20 +165,43 @@ func (e *CapacityEstimator) raiseEstimate() {
 }
 
 // lowerEstimate starts, deepens or undoes a provisional cut, unless the last step has not had its time.
-func (e *CapacityEstimator) lowerEstimate(delivered float64) {
+func (e *CapacityEstimator) lowerEstimate() {
 	if e.provisionalCutCount > maxCutCount || e.provisionalCutCount > 0 && e.observationsSinceCut < settlingLength {
 		return
 	}
 	e.provisionalCutCount++
-	delivered = max(min(e.fraction, delivered), e.fraction*deepestCut)
+	rate := max(min(e.fraction, computeMedian(e.uplinkRates)), e.fraction*deepestCut)
 	switch {
 	case e.provisionalCutCount == 1:
-		e.isConfirmed = e.observationsSinceCut <= confirmationLength && max(delivered, e.cutDelivered) < similarRatio*min(delivered, e.cutDelivered)
-		e.fractionBeforeCuts, e.fraction, e.cutDelivered = e.fraction, cutFactor*delivered, delivered
+		e.fractionBeforeCuts, e.fraction, e.isConfirmed = e.fraction, cutFactor*rate, areSimilar(rate, e.cutRate)
 	case e.provisionalCutCount <= maxCutCount:
-		e.fraction = repeatedCutFactor * delivered
+		e.fraction = min(cutFactor*rate, repeatedCutFactor*e.fraction)
 	default:
 		e.fraction = e.fractionBeforeCuts
 	}
-	e.observationsSinceCut = 0
+	e.cutRate, e.observationsSinceCut = rate, 0
+}
+
+func areSimilar(rate, otherRate float64) bool {
+	return max(rate, otherRate) < similarRatio*min(rate, otherRate)
+}
+
+// getLatest returns the last count elements of rates, or all if there are fewer.
+func getLatest(rates []float64, count int) []float64 { return rates[max(len(rates)-count, 0):] }
+
+// getSteadySuffix returns the longest suffix of rates whose elements are within steadyRatio of each other.
+func getSteadySuffix(rates []float64) []float64 {
+	for len(rates) > 1 && slices.Max(rates) > steadyRatio*slices.Min(rates) {
+		rates = rates[1:]
+	}
+	return rates
+}
+
+// computeMedian returns 0 if rates is empty.
+func computeMedian(rates []float64) float64 {
+	if len(rates) == 0 {
+		return 0
+	}
+	sorted := slices.Sorted(slices.Values(rates))
+	return (sorted[(len(sorted)-1)/2] + sorted[len(sorted)/2]) / 2
 }

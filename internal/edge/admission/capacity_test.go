@@ -15,7 +15,7 @@ func feedObservations(estimator *CapacityEstimator, count, viewerCount, congeste
 
 func TestCommonCongestionCutsToTheDeliveredRateUntilItEnds(t *testing.T) {
 	estimator := NewCapacityEstimator(configuredCapacity)
-	feedObservations(estimator, 3, 100, 90, 700e6)
+	feedObservations(estimator, sustainedLength, 100, 90, 700e6)
 	feedObservations(estimator, 1, 100, 5, 600e6)
 	if capacity := estimator.GetCapacity(); capacity < 600e6 || capacity >= 700e6 || estimator.IsProvisional() {
 		t.Errorf("got capacity %v, provisional %t; expected a settled value just under 700e6", capacity, estimator.IsProvisional())
@@ -39,7 +39,7 @@ func TestLossOfWholeBurstsCutsWithoutADelaySignal(t *testing.T) {
 func TestFewerViewersConfirmCongestion(t *testing.T) {
 	estimator := NewCapacityEstimator(configuredCapacity)
 	feedObservations(estimator, 1, minObservedViewers, minObservedViewers, 200e6)
-	feedObservations(estimator, 1, minObservedViewers-1, minObservedViewers-1, 200e6)
+	feedObservations(estimator, sustainedLength-1, minObservedViewers-1, minObservedViewers-1, 200e6)
 	if capacity := estimator.GetCapacity(); capacity >= 200e6 {
 		t.Errorf("got capacity %v, expected under 200e6", capacity)
 	}
@@ -47,12 +47,26 @@ func TestFewerViewersConfirmCongestion(t *testing.T) {
 
 func TestOnlyARepeatedCutHoldsTheCapacityDown(t *testing.T) {
 	estimator := NewCapacityEstimator(configuredCapacity)
-	for _, expected := range []struct{ low, high float64 }{{configuredCapacity, configuredCapacity}, {470e6, 550e6}} {
-		feedObservations(estimator, 2, 100, 90, 500e6)
+	for _, expected := range []struct {
+		congestedLength int
+		low, high       float64
+	}{{sustainedLength, configuredCapacity, configuredCapacity}, {briefLength, 470e6, 550e6}} {
+		feedObservations(estimator, expected.congestedLength, 100, 90, 500e6)
 		feedObservations(estimator, 25, 100, 5, 400e6)
 		if capacity := estimator.GetCapacity(); capacity < expected.low || capacity > expected.high {
 			t.Errorf("got capacity %v 5 s after a cut, expected %+v", capacity, expected)
 		}
+	}
+}
+
+func TestLateFeedbackDoesNotLowerAKnownCapacity(t *testing.T) {
+	estimator := NewCapacityEstimator(configuredCapacity)
+	feedObservations(estimator, sustainedLength, 100, 90, 500e6)
+	expected := estimator.GetCapacity()
+	feedObservations(estimator, 8, 100, 5, 480e6)
+	feedObservations(estimator, briefLength, 100, 90, 410e6)
+	if capacity := estimator.GetCapacity(); capacity != expected {
+		t.Errorf("got capacity %v, expected the %v of the first cut", capacity, expected)
 	}
 }
 
@@ -72,8 +86,8 @@ func TestSignalsThatAreNotTheUplinkLeaveTheCapacity(t *testing.T) {
 	for name, test := range map[string]struct{ count, viewerCount, congestedCount int }{
 		"a minority":                  {10, 100, 50},
 		"too few viewers":             {10, minObservedViewers - 1, minObservedViewers - 1},
-		"one interval":                {1, 100, 100},
-		"delay that no cut can lower": {2 + maxCutCount*settlingLength, 100, 100},
+		"delay for under a second":    {sustainedLength - 1, 100, 100},
+		"delay that no cut can lower": {sustainedLength + maxCutCount*settlingLength, 100, 100},
 	} {
 		estimator := NewCapacityEstimator(configuredCapacity)
 		feedObservations(estimator, test.count, test.viewerCount, test.congestedCount, 300e6)

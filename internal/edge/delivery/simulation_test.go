@@ -45,6 +45,8 @@ type simulation struct {
 
 	// worker is nil while the edge's processor is infinitely fast.
 	worker *slowWorker
+	// During edgePauses only the edge's kernel runs. During viewerPauses no viewer's host does.
+	edgePauses, viewerPauses pauseSchedule
 
 	wakeTime     time.Duration
 	message      outputMessage
@@ -80,7 +82,7 @@ func newSimulation(tb testing.TB, capacity float64, maxViewers int, bitrates ...
 	}))
 	s.engine = NewEngine(s.shared, s)
 	s.channel.publishSegment()
-	s.superviseCapacity(maxViewers)
+	s.superviseCapacity(maxViewers, admission.ObservationInterval)
 	s.runUntil(0)
 	return s
 }
@@ -96,14 +98,15 @@ func runWithSeeds(t *testing.T, test func(t *testing.T, random netem.Random), se
 	}
 }
 
-func (s *simulation) superviseCapacity(maxViewers int) {
+func (s *simulation) superviseCapacity(maxViewers int, interval time.Duration) {
 	if observation := s.shared.Ledger.TakeObservation(); s.shared.Settings.Load().SharedBudget {
-		s.estimator.Update(observation, admission.ObservationInterval)
+		s.estimator.Update(observation, interval)
 	}
 	s.shared.Ledger.SetLimits(s.estimator.GetCapacity(), maxViewers)
-	s.shared.Ledger.AdvanceTime(admission.ObservationInterval)
+	s.shared.Ledger.AdvanceTime(interval)
 	s.shared.Pacer.SetCapacity(s.estimator.GetCapacity())
-	s.scheduleAt(s.now+admission.ObservationInterval, func() { s.superviseCapacity(maxViewers) })
+	interval = s.edgePauses.getResumeTime(s.now.Truncate(admission.ObservationInterval)+admission.ObservationInterval) - s.now
+	s.scheduleAt(s.now+interval, func() { s.superviseCapacity(maxViewers, interval) })
 }
 
 func (s *simulation) scheduleAt(dueTime time.Duration, run func()) {
@@ -123,6 +126,10 @@ func (s *simulation) runUntil(offset time.Duration) {
 // advanceEngine runs the engine as a worker does: now, and then at the first tick after its deadline.
 func (s *simulation) advanceEngine() {
 	if s.worker != nil {
+		return
+	}
+	if resumeTime := s.edgePauses.getResumeTime(s.now); resumeTime > s.now {
+		s.scheduleAt(resumeTime, s.advanceEngine)
 		return
 	}
 	for callCount := 0; s.engine.GetDeadline() <= s.now; callCount++ {

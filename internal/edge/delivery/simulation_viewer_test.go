@@ -100,7 +100,7 @@ func (v *testViewer) rebindAddress(address netip.AddrPort) {
 func (v *testViewer) armTimer() {
 	if deadline := v.GetDeadline(); deadline < v.wakeTime {
 		v.wakeTime = deadline
-		v.simulation.scheduleAt(deadline, func() {
+		v.simulation.scheduleAt(v.simulation.viewerPauses.getResumeTime(deadline), func() {
 			if v.wakeTime == deadline {
 				v.wakeTime = playout.NoDeadline
 				v.HandleTimeout(v.simulation.now)
@@ -115,7 +115,7 @@ func (v *testViewer) receiveDatagram(sendTime time.Duration, from playout.PeerID
 		return
 	}
 	if arrival, isDelivered := v.link.SendDownstream(sendTime, len(datagram)+wire.IPOverhead); isDelivered {
-		v.simulation.scheduleAt(arrival, func() {
+		v.simulation.scheduleAt(v.simulation.viewerPauses.getResumeTime(arrival), func() {
 			v.HandleDatagram(v.simulation.now, from, datagram)
 			v.armTimer()
 		})
@@ -131,7 +131,7 @@ func (v *testViewer) SendDatagram(to playout.PeerID, datagram []byte) {
 	case to == steeringPeer:
 		s.scheduleAt(arrival, func() { s.answerJoin(v, datagram) })
 	default:
-		s.scheduleAt(arrival, func() { s.deliverToEdge(from, datagram) })
+		s.scheduleAt(s.edgePauses.getResumeTime(arrival), func() { s.deliverToEdge(from, datagram) })
 	}
 }
 

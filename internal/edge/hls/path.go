@@ -21,8 +21,8 @@ const (
 	minLossPacketCount, lossDecay = 100, 0.8
 )
 
-// pathEstimator turns the TCP measurements of a viewer's connections into samples for the session model.
-type pathEstimator struct {
+// PathEstimator turns the TCP measurements of a viewer's connections into samples for the session model.
+type PathEstimator struct {
 	minRTT    time.Duration
 	bestRate  float64
 	isStalled bool
@@ -33,7 +33,8 @@ type pathEstimator struct {
 	recentSentCount, recentLostCount float64
 }
 
-func (p *pathEstimator) addMeasurement(measurement *viewerhttp.PathMeasurement) admission.PathSample {
+// AddMeasurement returns the sample for measurement.
+func (p *PathEstimator) AddMeasurement(measurement *viewerhttp.PathMeasurement) admission.PathSample {
 	p.isStalled = measurement.IsStalled
 	acknowledged, retransmitted := float64(measurement.AcknowledgedLength), float64(measurement.RetransmittedLength)
 	if p.minRTT == 0 || measurement.MinRTT < p.minRTT {
@@ -67,7 +68,7 @@ func (s *session) ObservePath(measurement viewerhttp.PathMeasurement) {
 	now := s.options.Edge.GetTime()
 	// The Meter charges retransmissions to the whole edge, so without this they would come out of the UDP viewers' part.
 	s.pacer.Charge(now, measurement.RetransmittedLength)
-	s.options.Ledger.RecordPath(now, s.admission, s.path.addMeasurement(&measurement))
+	s.options.Ledger.RecordPath(now, s.admission, s.path.AddMeasurement(&measurement))
 }
 
 // reportQuality gives the viewer's network one sample per segment, as a UDP session does.

@@ -75,7 +75,7 @@ type session struct {
 	// segmentBitrate is 0 before the first segment.
 	segmentBitrate int64
 	listings       [media.MaxRenditionCount]listing
-	path           pathEstimator
+	path           PathEstimator
 }
 
 // listing remembers the limits of one variant's playlist, because a listed URI must never change.

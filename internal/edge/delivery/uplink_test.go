@@ -1,0 +1,99 @@
+package delivery
+
+import (
+	"flag"
+	"math"
+	"slices"
+	"sort"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench/netem"
+	"github.com/bolero-sports/spillway/internal/edge/admission"
+)
+
+var uplinkSeedCount = flag.Int("uplink-seeds", 4, "number of seeds for each case of the uplink tests")
+
+const configuredUplink, narrowedUplink = 100e6, 28e6
+
+// pauseSchedule holds disjoint periods in ascending order.
+type pauseSchedule []netem.Range[time.Duration]
+
+// getResumeTime returns the first time from dueTime on that is in no pause.
+func (p pauseSchedule) getResumeTime(dueTime time.Duration) time.Duration {
+	if index := sort.Search(len(p), func(index int) bool { return p[index].Max > dueTime }); index < len(p) && p[index].Min <= dueTime {
+		return p[index].Max
+	}
+	return dueTime
+}
+
+// drawPauses returns pauses of 20 to 300 ms that take about a tenth of the time.
+func (s *simulation) drawPauses() (pauses pauseSchedule) {
+	for endTime := s.now; len(pauses) < 100; {
+		startTime := endTime + s.random.DrawInterval(1500*time.Millisecond)
+		endTime = startTime + newMillisecondRange(20, 300).Draw(&s.random)
+		pauses = append(pauses, netem.Range[time.Duration]{Min: startTime, Max: endTime})
+	}
+	return pauses
+}
+
+// runWithMixedAudience gives test 40 HLS and 20 native viewers of 1 Mbit/s, for each seed and kind of pause.
+func runWithMixedAudience(t *testing.T, test func(t *testing.T, s *simulation)) {
+	t.Helper()
+	links := &netem.LinkClass{Bandwidth: netem.Range[float64]{Min: 20e6, Max: 50e6}, RTT: newMillisecondRange(15, 40), QueueDepth: 100 * time.Millisecond}
+	var seeds []uint64
+	for seed := range uint64(*uplinkSeedCount) {
+		seeds = append(seeds, seed+1)
+	}
+	for name, addPauses := range map[string]func(s *simulation){
+		"no pauses":      func(*simulation) {},
+		"paused viewers": func(s *simulation) { s.viewerPauses = s.drawPauses() },
+		"paused edge":    func(s *simulation) { s.edgePauses = s.drawPauses() },
+		"both paused":    func(s *simulation) { s.viewerPauses, s.edgePauses = s.drawPauses(), s.drawPauses() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runWithSeeds(t, func(t *testing.T, random netem.Random) {
+				s := newSimulation(t, configuredUplink, 200, smallLadder...)
+				s.random = random
+				addPauses(s)
+				s.addViewers(20, 2*time.Second, links)
+				s.addHLSViewers(40, links)
+				test(t, s)
+			}, seeds...)
+		})
+	}
+}
+
+// recordCuts runs until offset, and returns the estimate after each cut. It grows between them, so they are its lowest values.
+func (s *simulation) recordCuts(offset time.Duration) (estimates []float64) {
+	for s.now < simulationStart+offset {
+		previous := s.estimator.GetCapacity()
+		s.runUntil(s.now - simulationStart + admission.ObservationInterval/4)
+		if estimate := s.estimator.GetCapacity(); estimate < previous {
+			estimates = append(estimates, estimate)
+		}
+	}
+	return estimates
+}
+
+func TestEdgeFindsNarrowedUplinkWithBothKindsOfViewer(t *testing.T) {
+	t.Parallel()
+	runWithMixedAudience(t, func(t *testing.T, s *simulation) {
+		s.scheduleAt(simulationStart+6*time.Second, func() { s.uplink.SetCapacity(narrowedUplink) })
+		estimates := s.recordCuts(66 * time.Second)
+		t.Logf("estimates: %.3g", estimates)
+		if slices.Sort(estimates); len(estimates) == 0 || math.Abs(estimates[len(estimates)/2]/narrowedUplink-1) > 0.1 {
+			t.Errorf("expected a median within 10%% of %.3g", narrowedUplink)
+		}
+	})
+}
+
+func TestPausesLeaveTheCapacityOfAHealthyUplink(t *testing.T) {
+	t.Parallel()
+	runWithMixedAudience(t, func(t *testing.T, s *simulation) {
+		if estimates := s.recordCuts(30 * time.Second); len(estimates) > 0 {
+			t.Errorf("the capacity was cut to %.3g, expected no cut", estimates)
+		}
+	})
+}

@@ -1,0 +1,37 @@
+package viewerhttp
+
+import (
+	"io"
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+type summingObserver struct {
+	acknowledgedLength atomic.Int64
+	latest             atomic.Pointer[PathMeasurement]
+}
+
+func (o *summingObserver) ObservePath(measurement PathMeasurement) {
+	o.latest.Store(&measurement)
+	o.acknowledgedLength.Add(int64(measurement.AcknowledgedLength))
+}
+
+func TestObserverGetsEachAcknowledgedByteOnce(t *testing.T) {
+	const bodyLength = 200_000
+	meter, observer := newTestMeter(), &summingObserver{}
+	address, client := startServer(t, Options{MaxConnectionCount: 1, Meter: meter}, func(writer http.ResponseWriter, request *http.Request) {
+		meter.SetPathObserver(request, observer)
+		_, _ = writer.Write(make([]byte, bodyLength))
+	})
+	response := sendRequest(t, client, address)
+	defer response.Body.Close()
+	testutil.RequireValue(io.Copy(io.Discard, response.Body))
+	testutil.WaitUntil(t, "the observer has counted the body", func() bool { return observer.acknowledgedLength.Load() >= bodyLength })
+	testutil.ExpectNear(t, "acknowledged bytes", float64(observer.acknowledgedLength.Load()), bodyLength, 0.05)
+	if latest := observer.latest.Load(); latest.MinRTT <= 0 || latest.RTT <= 0 || latest.DeliveryRate <= 0 {
+		t.Errorf("the latest measurement is %+v, expected both RTTs and a delivery rate", *latest)
+	}
+}
