@@ -75,7 +75,8 @@ func (s *server) serveViewers(ctx context.Context) error {
 	}
 	group.Go(func() error { return s.https.serveViewers(serveContext) })
 	group.Go(func() error { return s.browsers.serveViewers(serveContext) })
-	for _, run := range []func(context.Context){s.relay.Run, s.https.handler.Run, s.superviseWorkers, s.runReporter, s.sessionLog.writeRecords} {
+	group.Go(func() error { return s.superviseWorkers(serveContext) })
+	for _, run := range []func(context.Context){s.relay.Run, s.https.handler.Run, s.runReporter, s.sessionLog.writeRecords} {
 		group.Go(func() error {
 			run(serveContext)
 			return nil
@@ -155,6 +156,9 @@ func (s *server) createWorkers(entry config.Node) error {
 		return err
 	}
 	for _, socket := range s.sockets.ListSockets() {
+		if err := socket.UseKernelTimer(); err != nil {
+			return err
+		}
 		sender := socket.NewSender()
 		if err := sender.SetMethod(udp.SendMethod(s.env.GetConfig().Edge.SendMethod)); err != nil {
 			s.env.Logger.Warn("edge.send_method is not available; the worker copies each burst", "error", err)

@@ -6,22 +6,24 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/system/timerfd"
 )
 
 // sweepInterval is the period of the work that need not follow every observation.
 const sweepInterval = time.Second
 
 // superviseWorkers follows the edge's capacity and the state of its timeline until ctx is cancelled.
-func (s *server) superviseWorkers(ctx context.Context) {
+func (s *server) superviseWorkers(ctx context.Context) error {
 	estimator := admission.NewCapacityEstimator(float64(s.env.GetNode().Capacity))
-	ticker := time.NewTicker(admission.ObservationInterval)
-	defer ticker.Stop()
+	timer, err := timerfd.New()
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { _ = timer.Close() })
 	previousTime, sweepTime := time.Now(), time.Now()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
+	for startTime := previousTime; ; {
+		if timer.SleepUntil(startTime.Add(time.Since(startTime).Truncate(admission.ObservationInterval)+admission.ObservationInterval)) != nil {
+			return nil //nolint:nilerr // Only the cancellation of ctx closes the timer.
 		}
 		now := time.Now()
 		s.updateCapacity(estimator, now.Sub(previousTime))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/edge/delivery"
@@ -19,6 +20,8 @@ const (
 	maxDatagramsPerStep = 3 * receiveBatchSize
 	// maxStepDuration is the most that one step adds to busyTime. A longer one was suspended.
 	maxStepDuration = 50 * time.Millisecond
+	// maxUnmonitoredTime is how long a worker may keep its processor after a wake-up before it wakes the runtime's monitor thread.
+	maxUnmonitoredTime = 2 * time.Millisecond
 )
 
 // worker runs one engine on one socket of the edge's group.
@@ -28,6 +31,8 @@ type worker struct {
 	engine     *delivery.Engine
 	epoch      time.Time
 	waitPolicy waitPolicy
+	// monitorTime is when maxUnmonitoredTime ends, or delivery.NoDeadline once the monitor thread is awake.
+	monitorTime time.Duration
 	// busyTime is the nanoseconds spent in steps since the processorMeter last took them.
 	busyTime atomic.Int64
 
@@ -80,6 +85,7 @@ func (w *worker) run(ctx context.Context) error {
 // runStep handles the queued datagrams and a batch of bursts, then waits if nothing more is due.
 func (w *worker) runStep(receiver *udp.Receiver) error {
 	startTime := time.Since(w.epoch)
+	w.wakeMonitor(startTime)
 	datagramCount, err := w.receiveDatagrams(receiver)
 	if err != nil {
 		return err
@@ -97,9 +103,21 @@ func (w *worker) runStep(receiver *udp.Receiver) error {
 	return w.waitForWork(now, datagramCount > 1)
 }
 
+// wakeMonitor makes a system call that the scheduler is told of, which none of the worker's others is.
+// While the worker does not park, only the monitor thread polls the network for the other goroutines.
+func (w *worker) wakeMonitor(now time.Duration) {
+	if now >= w.monitorTime {
+		w.monitorTime = delivery.NoDeadline
+		_, _, _ = syscall.Syscall(syscall.SYS_GETPID, 0, 0, 0)
+	}
+}
+
 // waitForWork carries out the wait that the policy chooses.
 func (w *worker) waitForWork(now time.Duration, areDatagramsFrequent bool) error {
 	mode, endTime := w.waitPolicy.chooseWait(now, w.engine.GetDeadline(), w.engine.GetTickInterval(now), areDatagramsFrequent)
+	if mode == waitParked || mode == waitForDatagram {
+		defer func() { w.monitorTime = time.Since(w.epoch) + maxUnmonitoredTime }()
+	}
 	switch mode {
 	case waitSkipped:
 	case waitParked:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -34,7 +35,16 @@ var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 15 * time.Second, Interv
 // DialContext implements Network.
 func (SystemNetwork) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
 	dialer := net.Dialer{KeepAliveConfig: keepAlive, Control: setSocketOptions}
-	return dialer.DialContext(ctx, network, address)
+	connection, err := dialer.DialContext(ctx, network, address)
+	// A process with one thread shares its core with others. One with more is rarely idle.
+	if err != nil || runtime.GOMAXPROCS(0) > 1 {
+		return connection, err
+	}
+	raw, err := connection.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return nil, errors.Join(err, connection.Close())
+	}
+	return &rawConnection{Conn: connection, raw: raw}, nil
 }
 
 // Listen implements Network.

@@ -104,7 +104,7 @@ type Handler struct {
 func NewHandler(options Options) *Handler {
 	h := &Handler{options: options, mux: http.NewServeMux(), pacer: pacing.NewPacer(options.Ledger.GetLoad().Capacity)}
 	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
-	h.sessions.sessions = map[string]*session{}
+	h.sessions.sessions, h.sessions.admissions = map[string]*session{}, make(chan struct{}, 1)
 	h.peers = peerTable{fetchStatus: h.fetchStatus, isLeaving: options.Edge.ShouldViewersMove, peers: map[wire.EdgeID]*peer{}}
 	h.collectMoves(time.Now())
 	h.metrics = newMetrics(options.Metrics, options.Ledger)
@@ -140,8 +140,18 @@ func (h *Handler) Run(ctx context.Context) {
 	ticker := time.NewTicker(sweepInterval)
 	defer ticker.Stop()
 	for {
+		// A ticker whose channel has no receiver does not wake the process.
+		ticks, admissions := ticker.C, h.sessions.admissions
+		if h.sessions.isEmpty() {
+			h.collectMoves(time.Now())
+			ticks = nil
+		} else {
+			admissions = nil
+		}
 		select {
-		case now := <-ticker.C:
+		case <-admissions:
+		case <-ticks:
+			now := time.Now()
 			h.sessions.closeIdleSessions(now)
 			h.collectMoves(now)
 		case <-ctx.Done():

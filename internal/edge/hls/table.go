@@ -14,6 +14,8 @@ import (
 type sessionTable struct {
 	mutex    sync.RWMutex
 	sessions map[string]*session
+	// admissions has an element after a session was added.
+	admissions chan struct{}
 }
 
 // findSession returns the admitted session of ticketText, or nil, and marks it as active.
@@ -41,6 +43,10 @@ func (t *sessionTable) admitSession(ticketText string, created *session, newest 
 		return nil
 	}
 	t.sessions[ticketText] = s
+	select {
+	case t.admissions <- struct{}{}:
+	default:
+	}
 	return s
 }
 
@@ -48,6 +54,12 @@ func (t *sessionTable) closeIdleSessions(now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	maps.DeleteFunc(t.sessions, func(_ string, s *session) bool { return s.closeIfIdle(now) })
+}
+
+func (t *sessionTable) isEmpty() bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return len(t.sessions) == 0
 }
 
 func (t *sessionTable) listSessions() []*session {

@@ -50,8 +50,9 @@ func (r *Reporter) Run(ctx context.Context) {
 		report := r.CollectReport()
 		report.Incarnation, report.Uptime = incarnation, time.Since(startTime)
 		report.Networks = selectLargestNetworks(report.Networks)
+		encodeReport := sync.OnceValues(func() ([]byte, error) { return json.Marshal(&report) })
 		for _, address := range r.ListSteeringAddresses() {
-			requests.Go(func() { r.deliverReport(ctx, address, &report) })
+			requests.Go(func() { r.deliverReport(ctx, address, &report, encodeReport) })
 		}
 		select {
 		case <-ctx.Done():
@@ -70,8 +71,8 @@ func selectLargestNetworks(networks []NetworkQuality) []NetworkQuality {
 	return sorted[:min(len(sorted), MaxNetworkCount)]
 }
 
-func (r *Reporter) deliverReport(ctx context.Context, address string, report *Report) {
-	reply, err := r.postReport(ctx, address, report)
+func (r *Reporter) deliverReport(ctx context.Context, address string, report *Report, encodeReport func() ([]byte, error)) {
+	reply, err := r.postReport(ctx, address, encodeReport)
 	if err == nil {
 		r.failingAddresses.Delete(address)
 		r.HandleReply(report, reply)
@@ -82,10 +83,10 @@ func (r *Reporter) deliverReport(ctx context.Context, address string, report *Re
 	}
 }
 
-func (r *Reporter) postReport(ctx context.Context, address string, report *Report) (Reply, error) {
+func (r *Reporter) postReport(ctx context.Context, address string, encodeReport func() ([]byte, error)) (Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	body, err := json.Marshal(report)
+	body, err := encodeReport()
 	if err != nil {
 		return Reply{}, err
 	}

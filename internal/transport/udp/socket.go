@@ -208,7 +208,7 @@ func (s *Socket) Close() error {
 	if descriptor < 0 {
 		return net.ErrClosed
 	}
-	return errors.Join(s.waiter.file.Close(), unix.Close(descriptor))
+	return errors.Join(s.waiter.close(), unix.Close(descriptor))
 }
 
 // messageHeader is the kernel's struct mmsghdr.

@@ -264,6 +264,28 @@ func TestWaitEndsOnDatagramInterruptAndClose(t *testing.T) {
 	}
 }
 
+func TestKernelTimerEndsOnlyItsOwnWait(t *testing.T) {
+	socket := openSocket(t, loopback, Options{})
+	if err := socket.UseKernelTimer(); err != nil {
+		t.Fatal(err)
+	}
+	for _, wait := range []func(time.Time) error{socket.Wait, socket.Sleep, socket.Wait} {
+		// The interrupted wait leaves its timer armed.
+		socket.Interrupt()
+		interruptedErr := wait(time.Now().Add(time.Millisecond))
+		deadline := time.Now().Add(10 * time.Millisecond)
+		if err := errors.Join(interruptedErr, wait(deadline)); err != nil || time.Now().Before(deadline) {
+			t.Errorf("the wait returned %v, %s before its deadline", err, time.Until(deadline))
+		}
+	}
+	go socket.Send(socket.GetLocalAddress(), []byte{1})
+	expectDatagrams(t, socket, [][]byte{{1}})
+	go socket.Close()
+	if err := socket.Sleep(time.Now().Add(time.Hour)); !errors.Is(err, net.ErrClosed) {
+		t.Errorf("Sleep during Close: error %v, expected net.ErrClosed", err)
+	}
+}
+
 func TestSleepIgnoresDatagrams(t *testing.T) {
 	socket := openSocket(t, loopback, Options{})
 	sender := socket.NewSender()
