@@ -81,7 +81,7 @@ func (v *Viewer) getPollTime() time.Duration {
 	if v.session.isOverloaded {
 		earliest += maxSilence - pollInterval
 	}
-	return max(earliest, v.playhead.getPollStart(earliest))
+	return max(earliest, min(v.playhead.getPollStart(earliest), v.getOverdueTime()))
 }
 
 // probeSilentEdge counts probes instead of time, so that a viewer whose own

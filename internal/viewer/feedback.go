@@ -48,7 +48,7 @@ func (v *Viewer) sendFeedback(now time.Duration, options feedbackOptions) {
 	}
 	s.lastFeedbackTime, s.hasCorruptPart = now, false
 	if options.isProbe {
-		s.lastProbeTime = now
+		s.lastProbeTime, s.unansweredProbeTime = now, min(s.unansweredProbeTime, now)
 	}
 	v.host.SendDatagram(s.edge.peer, s.sealer.Seal(memory.datagram[:0], s.id, feedback))
 }

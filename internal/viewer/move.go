@@ -27,18 +27,25 @@ func (v *Viewer) observeMoveRequest(now time.Duration, status *wire.Status) {
 	case status.Move != move.isLeaving:
 		*move = moveRequest{startTime: now + status.TargetDuration/2, isLeaving: status.Move}
 		v.edgeLossTime = now
-		if _, isNeeded := v.getMoveReason(); !isNeeded {
-			v.applyTrigger(now, triggerStay)
-		}
+		v.stayUnlessMoveIsNeeded(now)
 	case status.Rebalance && v.phase == phaseStreaming && !move.isLeaving && !move.isRebalance && now >= v.rebalanceTime:
 		move.startTime, move.isRebalance = now+status.TargetDuration, true
 	}
 }
 
+// stayUnlessMoveIsNeeded ends a search that has lost its reason, and reports whether the viewer stays.
+func (v *Viewer) stayUnlessMoveIsNeeded(now time.Duration) bool {
+	_, isNeeded := v.getMoveReason()
+	if !isNeeded {
+		v.applyTrigger(now, triggerStay)
+	}
+	return !isNeeded
+}
+
 // getMoveReason returns why the session must be replaced, and whether it must.
 func (v *Viewer) getMoveReason() (wire.JoinReason, bool) {
 	switch s := v.session; {
-	case s.move.isLeaving:
+	case s.move.isLeaving, s.isBlocked:
 		return wire.ReasonLeave, true
 	case s.isReplay && !v.playhead.isReplay:
 		return wire.ReasonJoin, true

@@ -29,6 +29,10 @@ type session struct {
 	lastReceiveTime, lastFeedbackTime, lastProbeTime time.Duration
 	// probeCount is the number of probes since the edge fell silent.
 	probeCount int
+	// unansweredProbeTime is the first probe or poll since the newest status, or NoDeadline.
+	unansweredProbeTime time.Duration
+	// blockedDuration is the sum of the statuses' long delays since the last segment.
+	blockedDuration time.Duration
 	// symbolTimeoutTime is when a transfer that has had no symbol counts as blocked, or NoDeadline.
 	symbolTimeoutTime time.Duration
 	// skipHoldTime delays skips after a move, so that playback resumes at the next segment.
@@ -41,6 +45,8 @@ type session struct {
 	hasCorruptPart bool
 	// isOverloaded repeats the newest status.
 	isOverloaded bool
+	// isBlocked says that the stream from the edge has held back a segment.
+	isBlocked bool
 }
 
 // openSession replaces the session by that of the attempt, after the first sealed answer of candidate.
@@ -49,7 +55,7 @@ func (v *Viewer) openSession(now time.Duration, candidate int, noncePrefix uint6
 	v.closeSession(now)
 	v.session = &session{
 		id: a.id, edge: a.ticket.candidates[candidate], ticket: a.ticket, sealer: a.sealer, edgeNoncePrefix: noncePrefix,
-		symbolTimeoutTime: NoDeadline, move: moveRequest{startTime: now}, isReplay: a.isReplay,
+		symbolTimeoutTime: NoDeadline, unansweredProbeTime: NoDeadline, move: moveRequest{startTime: now}, isReplay: a.isReplay,
 		// From resumeTimeout after the loss of an edge, the promise to resume is void, and only the lag limit remains.
 		skipHoldTime: min(now+v.playhead.live.targetDuration, v.edgeLossTime+resumeTimeout),
 	}

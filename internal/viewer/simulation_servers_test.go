@@ -118,6 +118,9 @@ type testEdge struct {
 	isDead, isDraining, isFull bool
 	// From cutStart to cutEnd, the edge learns of no new segment.
 	cutStart, cutEnd time.Duration
+	// getStreamDelay, if set, returns how long the next datagram blocks all later ones, as on TCP. They are blocked until streamTime.
+	getStreamDelay func() time.Duration
+	streamTime     time.Duration
 	// lastAttach is the latest request for a session.
 	lastAttach wire.Attach
 
@@ -224,7 +227,12 @@ func (e *testEdge) AppendShared(data []byte, _ any) { e.message = append(e.messa
 
 func (e *testEdge) flushMessage() {
 	for datagram := range slices.Chunk(e.message, max(e.datagramSize, 1)) {
-		e.sendDownstream(e.peer, datagram)
+		if e.getStreamDelay == nil {
+			e.sendDownstream(e.peer, datagram)
+			continue
+		}
+		e.streamTime = max(e.streamTime, e.now) + e.getStreamDelay() + time.Microsecond
+		e.scheduleEvent(e.streamTime, func() { e.sendDownstream(e.peer, datagram) })
 	}
 	e.message = nil
 }

@@ -1,0 +1,121 @@
+package viewer
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+// drawRetransmissionDelay models TCP at 20% loss each way: it delays a segment of 100 kB by a median of about 2 s.
+func (s *simulation) drawRetransmissionDelay() (delay time.Duration) {
+	const timeoutProbability, roundTripLoss = 0.06, 0.36
+	for timeout, probability := 200*millisecond, timeoutProbability; s.random.Float64() < probability; timeout, probability = 2*timeout, roundTripLoss {
+		delay += timeout
+	}
+	return delay
+}
+
+// drawShortDelay slows a stream to about the channel's bitrate, without a silence that fails the edge.
+func (s *simulation) drawShortDelay() time.Duration {
+	if s.random.IntN(10) == 0 {
+		return 200 * millisecond
+	}
+	return 0
+}
+
+func (s *simulation) startOnStream() {
+	s.start()
+	s.viewer.ChangePath(s.now, true)
+	s.runFor(6*second + s.drawDuration(segmentDuration))
+}
+
+func (s *simulation) measureLongestWait() time.Duration {
+	var longest time.Duration
+	segments := append(s.listEvents(EventSegment), Event{Time: s.now})
+	for index, segment := range segments[1:] {
+		longest = max(longest, segment.Time-segments[index].Time)
+	}
+	return longest
+}
+
+func TestStreamViewerLeavesLossyEdge(t *testing.T) {
+	t.Parallel()
+	runInEachMode(t, func(t *testing.T, create func(uint64) *simulation) {
+		for seed := range uint64(10) {
+			s := create(seed)
+			s.startOnStream()
+			s.edges[0].getStreamDelay = s.drawRetransmissionDelay
+			s.runFor(20 * second)
+			if wait := s.measureLongestWait(); wait > resumeTimeout {
+				t.Errorf("seed %d: waited %s for a segment, expected at most %s", seed, wait, resumeTimeout)
+			}
+			s.expectCounts(map[EventKind]int{EventSkip: 0})
+			s.finish()
+		}
+	})
+}
+
+func TestStreamViewerStaysThroughPauseThatDoesNotFailAnEdge(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1)
+	s.startOnStream()
+	s.edges[0].getStreamDelay = func() time.Duration { return 0 }
+	for range 20 {
+		s.edges[0].streamTime = s.now + 800*millisecond
+		s.runFor(2*segmentDuration + 100*millisecond)
+	}
+	s.expectCounts(map[EventKind]int{EventAttached: 1})
+	s.finish()
+}
+
+func TestStreamViewerStaysIfTheSourceIsLate(t *testing.T) {
+	t.Parallel()
+	for _, roundTrip := range []time.Duration{20 * millisecond, 600 * millisecond} {
+		s := newSimulation(t, 1)
+		s.setLink(createLinkClass(1e6, roundTrip, 0))
+		// Each group of three segments is saved together.
+		s.getSaveTime = func(sequence uint64) time.Duration { return time.Duration((sequence+2)/3*3) * segmentDuration }
+		s.startOnStream()
+		searchCount := s.searchCount
+		s.runFor(30 * second)
+		if s.searchCount != searchCount {
+			t.Errorf("round trip %s: %d searches for another edge, expected none", roundTrip, s.searchCount-searchCount)
+		}
+		s.finish()
+	}
+}
+
+func TestStreamViewerSeldomMovesIfItsOwnLinkIsLossy(t *testing.T) {
+	t.Parallel()
+	const duration = time.Minute
+	s := newSimulation(t, 1)
+	s.startOnStream()
+	for _, edge := range s.edges {
+		edge.getStreamDelay = s.drawShortDelay
+	}
+	s.runFor(duration)
+	moves := slices.DeleteFunc(s.listEvents(EventAttached), func(event Event) bool { return event.Reason != wire.ReasonLeave })
+	if limit := int(duration / blockedMoveInterval); len(moves) == 0 || len(moves) > limit {
+		t.Errorf("got %d moves from a blocked stream, expected 1 to %d", len(moves), limit)
+	}
+	s.finish()
+}
+
+func TestStreamViewerEndsItsSearchIfOtherEdgesAreFull(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1)
+	s.startOnStream()
+	for _, node := range s.steering {
+		node.refusal, node.retryAfter = wire.JoinNoCapacity, second
+	}
+	s.edges[0].getStreamDelay = s.drawShortDelay
+	s.runFor(10 * second)
+	s.edges[0].getStreamDelay = nil
+	s.runFor(5 * second)
+	if s.viewer.blockedMoveTime == immediately || s.viewer.phase != phaseStreaming {
+		t.Errorf("phase is %d and blockedMoveTime %s, expected a search that has ended", s.viewer.phase, s.viewer.blockedMoveTime)
+	}
+	s.finish()
+}
