@@ -24,5 +24,21 @@ ignores a late one, and tracks clock drift without an allowance. Leaving bursts 
 The origin knows one thing that the edge's rule did not use: a discontinuity. An encoder that restarts 7 s late has no backlog, so its first save sets the new cadence.
 Before, that segment reached viewers with a jump to its end.
 
+That rule was wrong for most discontinuities. A publisher's restart is one too, and its first entry is the beginning of ffmpeg's backlog. In two campaigns of publisher and replica faults,
+109 of 1,028 saves were over 0.6 s early, in 19 bursts. Each of the 14 that we read followed such an entry, and a replay without the rule left none.
+Ingest now marks the first entry of an encoder that it saw restart or take over, and only that entry sets a cadence.
+
 We guessed that this would make the rule for two steady late saves unnecessary, and removed it. It had to come back when the edge's own estimator was deleted, because a source
 can also become late for good without a discontinuity, and the sliding minimum alone then costs a second segment.
+
+## A replica that catches up
+
+Viewers of whole segments jumped by about 100 ms in `origin-faults.yaml`, and we had [blamed the leader's region](playhead.md#the-margin-below-the-limit). The history of a run showed otherwise:
+44 of 60 live viewers jumped at 13 to 16 s, while saves were slower than any that they had joined by, and none when saves became fast again. The first replica had restarted at 8 s.
+It dates the entries that it missed by the proposer's wall clock, which is read before the commit. Its samples were early by the commit's duration, and a minimum keeps an early sample.
+An election does the same on all three replicas.
+
+| Option | Verdict |
+|---|---|
+| Take no sample from such an entry | Not built. After a restart of all three replicas, their backlog would set the cadence. |
+| **Add 400 ms to the proposer's time** | Chosen. A late sample loses to the next measured one, and this one is not late enough to break the lag limit. |

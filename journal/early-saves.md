@@ -129,12 +129,41 @@ Video with a variable frame rate or irregular keyframes shows no such pattern. I
 | Pushes it, as it does an early save | 700 ms | 2 |
 | Also allows two transfer starts a second. Four per target duration of 30 s had starved 2 s segments. | at most 500 ms | 0 |
 
-## What no design can know
+## Holding a save that nobody expects
 
 A viewer that hears nothing cannot tell whether a save has happened. It can stop playing at every silence, which gives up the buffer that a failover needs, or rely on the cadence.
-So a jump is still late if both of these hold:
+So its jump was still late if a save was over 0.6 s ahead of the cadence while its link, its edge or that edge's shields had a fault. We had called that unknowable.
+But the origin knows what it has told the viewers, and it decides when to save.
 
-- A save is over 0.3 segment durations ahead of the cadence. The encoder runs ahead, or catches up after the edge has accepted its delay, or the edge has seen no regular save from before a backlog.
-- The news takes over 500 ms. The viewer's link or edge has a fault at that moment, or every shield that the edge streams from has.
+A replay of 3,568 saves from eight campaigns with many publisher and replica faults found 7 such bursts, besides [those of a wrong rule](due-time.md#the-model). None was over 2 s early.
+In some the source caught up after the due times had accepted its delay, and in others the timeline gained up to a segment for good.
 
-The viewer then jumps as soon as it hears. In the simulation, a catch-up at 1.3 times real time is such a source: 110 of 2,400 viewers of a silent edge were late, against 177 before.
+A viewer that last heard of entry *n* expects each later entry at that entry's cadence, and is frozen 5.9 s after its due time. So an entry is safe to save from the earlier of those
+two times, for every recent *n*, less 400 ms. In the viewer's simulation the encoder got ahead at once. *Late* counts the seeds, of 100, in which a viewer whose edge was silent for 1 to 7 s
+broke the limit. The other columns are without a fault: means of 20 seeds, and the longest wait for a segment.
+
+| Option | Ahead by | Late | Jumps | Stall | Longest wait |
+|---|---|---|---|---|---|
+| Save at once | 0.5 to 2 s | 57 | 1.6 | 0 | 2.0 s |
+| | 2 to 6 s | 65 | 2.1 | 0 | 2.0 s |
+| | 8 to 16 s | 65 | 3.2 | 0.06 s | 2.0 s |
+| Let the live point gain 400 ms in three segments | 0.5 to 2 s | 0 | 8.2 | 0 | 2.0 s |
+| | 2 to 6 s | 0 | 27 | 0 | 2.0 s |
+| | 8 to 16 s | 0 | 85 | 0 | 2.0 s |
+| Hold everything until all buffers have run out | 0.5 to 2 s | 0 | 2.1 | 0.5 s | 5.8 s |
+| | 2 to 6 s | 0 | 2.0 | 1.0 s | 5.8 s |
+| | 8 to 16 s | 0 | 2.0 | 1.3 s | 5.8 s |
+| **Hold each entry until it is safe, and date it by its arrival** | 0.5 to 2 s | 0 | 1.6 | 0 | 2.0 s |
+| | 2 to 6 s | 0 | 3.6 | 0 | 2.0 s |
+| Not held | 8 to 16 s | 44 | 3.0 | 0.05 s | 2.0 s |
+
+The date is what makes the hold cheap: viewers that hear jump once for each segment that the encoder gains, and the saves follow them. Its price is up to one segment of their buffer for three saves.
+
+The first version held for at most 1.8 s. A larger advance that arrived entry by entry then broke the expectation later, when more of the faults had begun: 70 late seeds against 26.
+
+## What remains
+
+A save that is over three segments early is not held. That takes a source that stays late for long enough to become the cadence, and then catches up at once.
+For it the table leaves only bad choices. A hold of everything stalls every viewer and breaks the 5 s of `progress`. A hold of each entry lets the live point run at 1.5 times real time,
+so a backlog of a minute would cost every viewer 30 jumps, and stay on one disk for two more minutes. Saving at once costs only the viewers that are cut off at that moment:
+they play the rest of their buffer, at most 5.9 s, and jump when they hear.

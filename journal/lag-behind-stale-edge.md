@@ -69,3 +69,23 @@ The third fix replaced a test that demanded the next segment even after an outag
 
 A viewer whose every reachable edge has lost the timeline freezes at the newest segment that they know, and gets late notices. It jumps when a timeline returns.
 Nothing downstream can know how far the origin is ahead in the meantime.
+
+`spillway bench` counts that as `live_lag`: 94 viewers of an audience of 100, when all six shields of two regions were paused for 9 s. They were frozen, and over the limit from the fourth save of the pause.
+The checker follows its definition, which exempts only a viewer without an edge, and the same count exposed [a real fault](cut-off-region.md). So it stays. But no viewer can pass it.
+Until the timeline returns, the viewer receives the same datagrams whether the origin goes on saving or the encoder has stopped too. In the first case it must pass
+segments that in the second it needs next. Both cases in the viewer's simulation:
+
+| Viewer | Outage | Origin goes on: frozen over the limit for | Encoder stopped: wait for a segment after its restart | New segments lost |
+|---|---|---|---|---|
+| **Skips only what is known to be saved** | 9, 20, 60 s | 2, 13, 53 s | 0.06 s | 0 |
+| Skips at the encoder's pace | 9, 20, 60 s | 0 | 8, 14, 56 s | 4, 7, 28 |
+
+The second viewer shows no frame more during the outage, nearly doubles its length, and breaks `silent_stall` instead. Three other ways were not built.
+
+| Option | Verdict |
+|---|---|
+| Report a jump, and take it back if the encoder had stopped | It changes nothing that the viewer sees, and the report can be false. |
+| The edge ends its sessions | An edge cannot tell this from an origin without a quorum, so every outage of the origin would end in a join of the whole audience. |
+| Edges fall back to the origin | That is the stampede that shields prevent, on the nodes that must go on saving. A partition of the origin from all regions would still have the same result. |
+
+`TestFrozenViewerJumpsOnlyOnceItKnowsOfTheSaves` holds what can be kept: nothing old is played, the viewer is told, and it jumps within 500 ms of the timeline's return.

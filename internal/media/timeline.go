@@ -62,6 +62,8 @@ type Entry struct {
 	TargetDuration time.Duration `json:"target_duration"`
 	// SavedAt is the origin's wall clock when it first saved the entry.
 	SavedAt time.Time `json:"saved_at"`
+	// HoldDuration is how long the origin delayed that save, because it was early.
+	HoldDuration time.Duration `json:"hold_duration,omitempty"`
 	// Discontinuity counts the timestamp or encoding changes up to and including this entry.
 	Discontinuity uint32    `json:"discontinuity,omitempty"`
 	Container     Container `json:"container,omitempty"`
@@ -83,6 +85,8 @@ type Program struct {
 	// IsEnd marks the entry that follows the last segment of a stream. It has only gaps, and
 	// is not played. An entry after it begins the channel's next stream.
 	IsEnd bool `json:"end,omitempty"`
+	// BeginsEncoder marks the first entry of an encoder that has restarted or taken over, and so has a cadence of its own.
+	BeginsEncoder bool `json:"begins_encoder,omitempty"`
 }
 
 // GetProgramTime returns the wall-clock time of the first frame, estimated from the save if the source gave none.

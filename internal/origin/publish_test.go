@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/synthetic"
 	"github.com/bolero-sports/spillway/internal/node/pki"
@@ -63,6 +64,38 @@ func TestSpoolSurvivesOutageAndPublisherRestart(t *testing.T) {
 	// A source that starts over with the bytes of sequence 1 is not a repeated upload.
 	c.submitSegments(c.restartPublisher(p), "a")
 	c.requireTimeline("0:a", "0:b", "0:c", "1:d", "2:a")
+}
+
+func TestEarlyEntryIsHeldWithoutTheRestOfItsUpload(t *testing.T) {
+	t.Parallel()
+	const shortDuration, longDuration = 100 * time.Millisecond, time.Second
+	c := startCluster(t)
+	p := c.startPublisher(t.TempDir(), c.members[0])
+	submitSegment := func(segment string, duration time.Duration) {
+		submission := newSubmission("match", segment)
+		// With this target duration any two saves show a cadence, however slow the machine is.
+		submission.Duration, submission.TargetDuration = duration, upload.MaxDuration
+		_, err := p.Submit(t.Context(), submission)
+		testutil.RequireSuccess(t, err)
+	}
+	submitSegment("a", shortDuration)
+	c.requireTimeline("0:a")
+	time.Sleep(shortDuration)
+	submitSegment("b", shortDuration)
+	c.requireTimeline("0:a", "0:b")
+	// While "c" is held, "d" and "e" become one upload.
+	submitSegment("c", longDuration)
+	submitSegment("d", shortDuration)
+	submitSegment("e", longDuration)
+	c.requireTimeline("0:a", "0:b", "0:c", "0:d", "0:e")
+	p.waitForAcknowledgements(t, 5)
+	entries := c.members[0].listEntries("match", 5)
+	if elapsed, minimum := entries[4].SavedAt.Sub(entries[0].SavedAt), 2*longDuration-feed.EarlyTolerance; elapsed < minimum {
+		t.Errorf("the last entry was saved %v after the first, expected at least %v", elapsed, minimum)
+	}
+	if hold := entries[3].HoldDuration; hold > 0 && hold == entries[4].HoldDuration {
+		t.Errorf("the last two entries were held together for %v", hold)
+	}
 }
 
 func TestUnacknowledgedRecordIsNotSavedTwice(t *testing.T) {

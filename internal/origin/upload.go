@@ -11,6 +11,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/origin/storage"
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
@@ -72,7 +73,7 @@ func (s *server) serveUpload(writer http.ResponseWriter, request *http.Request) 
 		s.refuseUpload(writer, err, http.StatusBadRequest)
 		return
 	}
-	result, err := s.saveEntries(ctx, entries, request.Body)
+	result, err := s.saveUpload(ctx, entries, request.Body)
 	switch {
 	case errors.Is(err, storage.ErrDamaged), errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, io.EOF):
 		s.refuseUpload(writer, err, http.StatusBadRequest)
@@ -98,6 +99,40 @@ func (s *server) refuseUpload(writer http.ResponseWriter, err error, statusCode 
 	http.Error(writer, err.Error(), statusCode)
 }
 
+// saveUpload is saveEntries, except that an entry which must be held does not delay those before it.
+func (s *server) saveUpload(ctx context.Context, entries []upload.Entry, body io.Reader) (upload.Result, error) {
+	lastIndex := len(entries) - 1
+	if lastIndex == 0 || s.getHoldDuration(entries) == 0 {
+		return s.saveEntries(ctx, entries, body)
+	}
+	result, err := s.saveUpload(ctx, entries[:lastIndex], body)
+	switch {
+	case err != nil:
+	case result.Outcome == upload.Saved:
+		result, err = s.saveEntries(ctx, entries[lastIndex:], body)
+		result.SavedCount += lastIndex
+	default:
+		_, err = io.Copy(io.Discard, body)
+	}
+	return result, err
+}
+
+// getHoldDuration returns how long entries must wait, because they are ahead of their channel's cadence.
+func (s *server) getHoldDuration(entries []upload.Entry) time.Duration {
+	recent := s.window.ListRecent(entries[len(entries)-1].Channel)
+	if recent == nil {
+		return 0
+	}
+	newest := recent[len(recent)-1]
+	end := newest.Start + newest.Duration
+	for index := range entries {
+		if entry := &entries[index]; entry.Channel == newest.Channel && entry.Sequence > newest.Sequence {
+			end += entry.Duration
+		}
+	}
+	return s.window.GetHoldDuration(time.Now(), newest.Channel, end)
+}
+
 // saveEntries stores the segments that follow the manifest in body, and waits for the log's decision.
 func (s *server) saveEntries(ctx context.Context, entries []upload.Entry, body io.Reader) (upload.Result, error) {
 	results := make(chan upload.Result, 1)
@@ -121,7 +156,11 @@ func (s *server) saveEntries(ctx context.Context, entries []upload.Entry, body i
 	if err := s.storeSegments(upload.ListSegments(entries), body); err != nil {
 		return upload.Result{}, err
 	}
-	s.updateReplica(func() { s.replica.SubmitUpload(uploadID, time.Now().UTC()) })
+	holdDuration := s.getHoldDuration(entries)
+	if err := wait.Sleep(ctx, holdDuration); err != nil {
+		return upload.Result{}, err
+	}
+	s.updateReplica(func() { s.replica.SubmitUpload(uploadID, time.Now().UTC(), holdDuration) })
 	select {
 	case result := <-results:
 		return result, s.failpoints(storage.BeforeAcknowledgement)

@@ -116,6 +116,64 @@ func TestViewerPlaysNothingOldIfEdgeDiesBeforeBacklogIsSaved(t *testing.T) {
 	})
 }
 
+func TestViewerPlaysNothingOldIfEncoderGetsAheadWhileEdgeIsSilent(t *testing.T) {
+	t.Parallel()
+	const lastRegularSequence = 53
+	runPartitions(t, func(s *simulation, edge *testEdge) time.Duration {
+		advance := 500*millisecond + s.drawDuration(5500*millisecond)
+		s.saveUploads(func(sequence uint64) time.Duration {
+			if sequence > lastRegularSequence {
+				return max(time.Duration(sequence)*segmentDuration-advance, lastRegularSequence*segmentDuration+second)
+			}
+			return time.Duration(sequence) * segmentDuration
+		}, 2*lastRegularSequence)
+		deathTime := lastRegularSequence*segmentDuration + s.drawDuration(segmentDuration)
+		healTime := deathTime + second + s.drawDuration(6*second)
+		s.scheduleEvent(deathTime, func() { edge.isDead = true })
+		s.scheduleEvent(healTime, func() { edge.isDead = false })
+		s.start()
+		return healTime
+	})
+}
+
+// runWithoutTimeline cuts every edge off from the origin for outage, during which the encoder goes on or stops. It returns when the outage ends.
+func (s *simulation) runWithoutTimeline(outage time.Duration, isEncoderStopped bool) (endTime time.Duration) {
+	const lastSequence, cutStart = 53, 107 * second
+	for _, edge := range s.edges {
+		edge.cutStart, edge.cutEnd = cutStart, cutStart+outage
+	}
+	if isEncoderStopped {
+		s.restartSequence = lastSequence + 1
+		s.getSaveTime = func(sequence uint64) time.Duration {
+			if sequence > lastSequence {
+				return cutStart + outage + time.Duration(sequence-s.restartSequence)*segmentDuration
+			}
+			return time.Duration(sequence) * segmentDuration
+		}
+	}
+	s.start()
+	s.runFor(cutStart + 2*outage - s.now)
+	return cutStart + outage
+}
+
+func TestFrozenViewerJumpsOnlyOnceItKnowsOfTheSaves(t *testing.T) {
+	t.Parallel()
+	for _, isEncoderStopped := range []bool{false, true} {
+		s := newSimulation(t, 1)
+		endTime := s.runWithoutTimeline(20*second, isEncoderStopped)
+		if excess := s.getLongestLagExcess(0, endTime); excess > lagTolerance {
+			t.Errorf("stopped encoder %t: over the lag limit for %s, while playing or after the outage", isEncoderStopped, excess)
+		}
+		if hasSkipped := len(s.listEvents(EventSkip)) > 0; hasSkipped == isEncoderStopped {
+			t.Errorf("stopped encoder %t: skips are%s", isEncoderStopped, formatEvents(s.listEvents(EventSkip)))
+		}
+		if !slices.ContainsFunc(s.listEvents(EventSegment), func(event Event) bool { return event.Time > endTime && event.Time < endTime+second }) {
+			t.Errorf("stopped encoder %t: no segment within 1s after %s", isEncoderStopped, endTime)
+		}
+		s.finish()
+	}
+}
+
 func TestJumpDoesNotPostponeLateNotice(t *testing.T) {
 	t.Parallel()
 	p := &playhead{handler: discardEvents{}}

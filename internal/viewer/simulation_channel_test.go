@@ -24,10 +24,35 @@ type testTimeline struct {
 	// renditionCount renditions each have twice the bitrate of the one before.
 	renditionCount int
 
-	cadence  feed.Cadence
-	segments []*delivery.Segment
+	// holdDurations is keyed by sequence number.
+	holdDurations map[uint64]time.Duration
+	cadence       feed.Cadence
+	segments      []*delivery.Segment
 	// encodings is keyed by the digest that stands for a segment's bytes.
 	encodings map[media.Digest]*fec.Encoded
+}
+
+// saveUploads sets getSaveTime to the times at which the origin saves uploads that arrive at getArrivalTime. It holds none after lastSequence.
+func (l *testTimeline) saveUploads(getArrivalTime func(sequence uint64) time.Duration, lastSequence uint64) {
+	var cadence feed.Cadence
+	saveTimes := map[uint64]time.Duration{}
+	l.holdDurations = map[uint64]time.Duration{}
+	for sequence := uint64(1); sequence <= lastSequence; {
+		now, uploadEnd := max(getArrivalTime(sequence), saveTimes[sequence-1]+millisecond), sequence
+		for getArrivalTime(uploadEnd+1) <= now {
+			uploadEnd++
+		}
+		for isHeld := cadence.GetHoldDuration(now, time.Duration(uploadEnd)*segmentDuration) > 0; sequence <= uploadEnd; sequence++ {
+			entry := &media.Entry{Start: time.Duration(sequence-1) * segmentDuration, Duration: segmentDuration, TargetDuration: segmentDuration}
+			if isHeld {
+				entry.HoldDuration = cadence.GetHoldDuration(now, entry.Start+entry.Duration)
+			}
+			now += entry.HoldDuration
+			saveTimes[sequence], l.holdDurations[sequence] = now, entry.HoldDuration
+			cadence.AddSave(entry, now)
+		}
+	}
+	l.getSaveTime = func(sequence uint64) time.Duration { return max(saveTimes[sequence], getArrivalTime(sequence)) }
 }
 
 func (l *testTimeline) getNewestSequence(now time.Duration) uint64 {
@@ -49,9 +74,9 @@ func (l *testTimeline) listSegments(now time.Duration) []*delivery.Segment {
 func (l *testTimeline) appendSegment(sequence uint64) {
 	entry := &media.Entry{Channel: "final", Sequence: sequence, Duration: segmentDuration, TargetDuration: segmentDuration}
 	if l.restartSequence != 0 && sequence >= l.restartSequence {
-		entry.Discontinuity = 1
+		entry.Discontinuity, entry.BeginsEncoder = 1, sequence == l.restartSequence
 	}
-	entry.IsEnd = sequence == l.endSequence
+	entry.IsEnd, entry.HoldDuration = sequence == l.endSequence, l.holdDurations[sequence]
 	for index := range l.renditionCount {
 		rendition := media.Rendition{Bitrate: int64(l.getLength(0)) * 4 << index}
 		if !l.isGap(sequence) && !entry.IsEnd {

@@ -10,7 +10,7 @@ import (
 )
 
 var sampleEntry = &media.Entry{
-	Channel: "final", Sequence: 1 << 40, Revision: 2, Duration: 2_005_333_333, Start: 1000 * time.Hour,
+	Channel: "final", Sequence: 1 << 40, Revision: 2, Duration: 2_005_333_333, Start: 1000 * time.Hour, HoldDuration: time.Second,
 	TargetDuration: 2 * time.Second, SavedAt: time.Unix(1_800_000_000, 123).UTC(), Discontinuity: 3, Container: media.ContainerFMP4,
 	Renditions: []media.Rendition{
 		{
@@ -20,7 +20,7 @@ var sampleEntry = &media.Entry{
 		{Bitrate: 8_000_000},
 	},
 	Program: media.Program{
-		ProgramTime: time.Unix(1_799_999_998, 456).UTC(), Tags: "#EXT-X-CUE-OUT:30\n", Declarations: "#EXT-X-INDEPENDENT-SEGMENTS\n", IsEnd: true,
+		ProgramTime: time.Unix(1_799_999_998, 456).UTC(), Tags: "#EXT-X-CUE-OUT:30\n", Declarations: "#EXT-X-INDEPENDENT-SEGMENTS\n", IsEnd: true, BeginsEncoder: true,
 		Tracks: []media.Track{{
 			Kind: media.TrackSubtitles, Group: "text", Name: "Español", Language: "es", IsDefault: true, IsEmbedded: true,
 			Container: media.ContainerWebVTT, Rendition: media.Rendition{Bitrate: 1, Length: 7, Digest: media.Digest{3}},

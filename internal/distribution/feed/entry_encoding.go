@@ -49,7 +49,7 @@ func readTime(reader *wire.Reader) time.Time {
 
 func appendEntry(buffer []byte, entry *media.Entry) []byte {
 	buffer = appendTime(appendStrings(buffer, entry.Channel), entry.SavedAt)
-	buffer = appendUvarints(buffer, entry.Sequence, uint64(entry.Revision), uint64(entry.Duration), uint64(entry.Start),
+	buffer = appendUvarints(buffer, uint64(entry.HoldDuration), entry.Sequence, uint64(entry.Revision), uint64(entry.Duration), uint64(entry.Start),
 		uint64(entry.TargetDuration), uint64(entry.Discontinuity), uint64(entry.Container), uint64(len(entry.Renditions)))
 	for index := range entry.Renditions {
 		buffer = appendRendition(buffer, &entry.Renditions[index])
@@ -61,6 +61,7 @@ func readEntry(reader *wire.Reader) *media.Entry {
 	entry := &media.Entry{
 		Channel:        readString(reader),
 		SavedAt:        readTime(reader),
+		HoldDuration:   readDuration(reader),
 		Sequence:       reader.ReadUvarint(math.MaxUint64),
 		Revision:       uint32(reader.ReadUvarint(math.MaxUint32)),
 		Duration:       readDuration(reader),
@@ -105,7 +106,7 @@ func readRendition(reader *wire.Reader) media.Rendition {
 
 func appendProgram(buffer []byte, program *media.Program) []byte {
 	buffer = appendStrings(appendTime(buffer, program.ProgramTime), program.Tags, program.Declarations)
-	buffer = appendUvarints(buffer, encodeFlag(program.IsEnd), uint64(len(program.Tracks)))
+	buffer = appendUvarints(buffer, encodeFlag(program.IsEnd), encodeFlag(program.BeginsEncoder), uint64(len(program.Tracks)))
 	for index := range program.Tracks {
 		track := &program.Tracks[index]
 		buffer = appendUvarints(buffer, uint64(track.Kind), encodeFlag(track.IsDefault), encodeFlag(track.IsEmbedded), uint64(track.Container))
@@ -115,7 +116,7 @@ func appendProgram(buffer []byte, program *media.Program) []byte {
 }
 
 func readProgram(reader *wire.Reader) media.Program {
-	program := media.Program{ProgramTime: readTime(reader), Tags: readString(reader), Declarations: readString(reader), IsEnd: readFlag(reader)}
+	program := media.Program{ProgramTime: readTime(reader), Tags: readString(reader), Declarations: readString(reader), IsEnd: readFlag(reader), BeginsEncoder: readFlag(reader)}
 	for range reader.ReadUvarint(media.MaxTrackCount) {
 		program.Tracks = append(program.Tracks, media.Track{
 			Kind:       media.TrackKind(reader.ReadUvarint(uint64(media.TrackCaptions))),

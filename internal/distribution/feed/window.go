@@ -210,6 +210,16 @@ func (w *Window) FindRecord(channel string, sequence uint64) (Record, bool) {
 	return Record{}, false
 }
 
+// GetHoldDuration returns Cadence.GetHoldDuration for channel. It is always 0 at a relay.
+func (w *Window) GetHoldDuration(now time.Time, channel string, end time.Duration) time.Duration {
+	w.mutex.RLock()
+	defer w.mutex.RUnlock()
+	if window := w.channels[channel]; window != nil {
+		return window.cadence.GetHoldDuration(now.Sub(window.epoch), end)
+	}
+	return 0
+}
+
 // GetUpdate returns what a Window that has the status known lacks.
 func (w *Window) GetUpdate(known Status) Update {
 	w.mutex.RLock()

@@ -304,7 +304,7 @@ func (p *process) uploadEntry(entry upload.Entry, timeout time.Duration, handleR
 	p.scheduleInput(p.getStallDuration()+p.drawDuration(p.conditions.maxSyncDelay), func() {
 		p.disk.files[getDigest(entry.Renditions)] = true
 		p.replica.HandleFileStored(upload.ListSegments([]upload.Entry{entry})[0])
-		p.replica.SubmitUpload(uploadID, time.Time{})
+		p.replica.SubmitUpload(uploadID, time.Time{}, 0)
 		p.scheduleInput(timeout, func() {
 			p.replica.EndUpload(uploadID)
 			delete(p.uploads, uploadID)

@@ -74,11 +74,11 @@ func (r *Replica) HandleFileStored(segment upload.Segment) {
 	}
 }
 
-// SubmitUpload reports that the host has stored all segments of an upload. The
+// SubmitUpload reports that the host has stored all segments of an upload, and has waited for holdDuration since. The
 // replica proposes its entries until it calls Host.FinishUpload or the host calls EndUpload.
-func (r *Replica) SubmitUpload(uploadID uint64, wallTime time.Time) {
+func (r *Replica) SubmitUpload(uploadID uint64, wallTime time.Time, holdDuration time.Duration) {
 	pending := r.uploads[r.findUpload(uploadID)]
-	pending.command.SavedAt, pending.isProposing = wallTime, true
+	pending.command.SavedAt, pending.command.HoldDuration, pending.isProposing = wallTime, holdDuration, true
 	r.processPendingWork()
 }
 

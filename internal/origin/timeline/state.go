@@ -36,6 +36,8 @@ type Command struct {
 	Entries []upload.Entry `json:"entries,omitempty"`
 	// SavedAt is the proposer's wall clock. It decides nothing in the timeline's state.
 	SavedAt time.Time `json:"saved_at,omitzero"`
+	// HoldDuration is how long the proposer delayed the upload.
+	HoldDuration time.Duration `json:"hold_duration,omitempty"`
 
 	// Elapsed advances the Clock, after which entries older than Retention expire.
 	Elapsed   time.Duration `json:"elapsed,omitempty"`

@@ -143,11 +143,12 @@ var timelineCases = map[string]struct {
 	script        func(e *encoder)
 	expected      string
 	expectedError string
+	hasNewEncoder bool
 }{
 	"steady":                      {script: func(e *encoder) { e.putRounds(0, 2, 4) }, expected: "|2xx 2xx 2xx"},
 	"duplicate":                   {script: func(e *encoder) { e.putRounds(0, 2, 2, 4) }, expected: "|2xx 2xx 2xx"},
-	"restart with the same bytes": {script: func(e *encoder) { e.putRounds(0, 2, 4, 0, 2) }, expected: "|2xx 2xx 2xx |2xx 2xx"},
-	"timestamps jump forward":     {script: func(e *encoder) { e.putRounds(0, 5000, 5002) }, expected: "|2xx |2xx 2xx"},
+	"restart with the same bytes": {script: func(e *encoder) { e.putRounds(0, 2, 4, 0, 2) }, expected: "|2xx 2xx 2xx |2xx 2xx", hasNewEncoder: true},
+	"timestamps jump forward":     {script: func(e *encoder) { e.putRounds(0, 5000, 5002) }, expected: "|2xx |2xx 2xx", hasNewEncoder: true},
 	"outage":                      {script: func(e *encoder) { e.putRounds(0, 6) }, expected: "|2xx 2-- 2-- 2xx"},
 	"missing rendition": {
 		script:   func(e *encoder) { e.putRounds(0); e.putRound(2, "high"); e.putRounds(4) },
@@ -163,7 +164,7 @@ var timelineCases = map[string]struct {
 	},
 	"rendition dropped across a restart": {
 		script:   func(e *encoder) { e.putRounds(0, 2); e.putRound(4, "low"); e.putRound(0, "low"); e.putRounds(2, 4) },
-		expected: "|2xx 2xx 2x- |2x- 2xx 2xx",
+		expected: "|2xx 2xx 2x- |2x- 2xx 2xx", hasNewEncoder: true,
 	},
 	"rendition delayed across a restart": {
 		script: func(e *encoder) {
@@ -173,7 +174,7 @@ var timelineCases = map[string]struct {
 			e.putTracks(6, "high")
 			e.putRounds(2)
 		},
-		expected: "|2xx 2xx 2xx 2xx+ |2xx 2xx",
+		expected: "|2xx 2xx 2xx 2xx+ |2xx 2xx", hasNewEncoder: true,
 	},
 	"rendition too late": {
 		script: func(e *encoder) {
@@ -294,7 +295,7 @@ var timelineCases = map[string]struct {
 				e.putRound(start, "a", "b", "c")
 			}
 		},
-		expected: "|2xx |2xxx 2xxx",
+		expected: "|2xx |2xxx 2xxx", hasNewEncoder: true,
 	},
 	"unlisted audio waits for its video": {
 		script: func(e *encoder) {
@@ -314,7 +315,7 @@ var timelineCases = map[string]struct {
 			time.Sleep(1800 * time.Millisecond)
 			e.putRounds(100, 102)
 		},
-		expected: "|2xx |2xx 2xx",
+		expected: "|2xx |2xx 2xx", hasNewEncoder: true,
 	},
 	"audio-only encoder replaces one with video": {
 		script: func(e *encoder) {
@@ -324,7 +325,7 @@ var timelineCases = map[string]struct {
 				time.Sleep(2 * time.Second)
 			}
 		},
-		expected: "|2xx |2x" + strings.Repeat(" 2x", 9),
+		expected: "|2xx |2x" + strings.Repeat(" 2x", 9), hasNewEncoder: true,
 	},
 	"audio-only encoder without a multivariant playlist": {
 		script: func(e *encoder) {
@@ -383,6 +384,11 @@ func TestTimeline(t *testing.T) {
 				source.channel.mutex.Unlock()
 				if timeline := sink.formatTimeline(); timeline != testCase.expected {
 					t.Errorf("timeline is %q, expected %q", timeline, testCase.expected)
+				}
+				for index, submission := range sink.listSubmissions() {
+					if expected := index > 0 && submission.Discontinuity && testCase.hasNewEncoder; submission.BeginsEncoder != expected {
+						t.Errorf("BeginsEncoder of entry %d is %t, expected %t", index, submission.BeginsEncoder, expected)
+					}
 				}
 				lastError := reporter.getStatus().Channels["final"].LastError
 				if !strings.Contains(lastError, testCase.expectedError) || testCase.expectedError == "" && lastError != "" {

@@ -61,6 +61,7 @@ func (a *assembler) updateEncoding(track string, clip *remux.Clip) (isChanged bo
 }
 
 func (a *assembler) submitSlot(pending *slot, tracks ladder) {
+	isNewEncoder := pending.epoch != a.lastEpoch && !a.activeLadder.isEmpty()
 	isNewLadder := pending.epoch != a.lastEpoch || !tracks.hasSameTracks(a.activeLadder)
 	if isNewLadder {
 		tracks = tracks.withMeasuredBitrates(pending.parts)
@@ -94,7 +95,7 @@ func (a *assembler) submitSlot(pending *slot, tracks ladder) {
 	}
 	a.activeLadder, a.lastEpoch, a.nextProgramTime = tracks, pending.epoch, submission.ProgramTime.Add(pending.duration)
 	a.lastHeader = newGapSubmission(submission)
-	pending.submission.header = *a.lastHeader
+	pending.submission.header, submission.BeginsEncoder = *a.lastHeader, isNewEncoder
 	a.outputs = append(a.outputs, output{submission, pending.submission, false})
 	a.reportUnusedTracks(pending)
 	if !slices.Contains(pending.submission.isFilled, true) && slices.ContainsFunc(tracks.Variants, func(v variant) bool { return pending.parts[v.AudioTrack].clip != nil }) {
