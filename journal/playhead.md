@@ -29,7 +29,7 @@ down to 3.9 s behind the slow saves then jumped by about 100 ms: 117 jumps for 6
 | | Starts at 3.8 s | 0 |
 
 Commit 088b3df had none at 3.9 s. It measured the delay from each save, and the due time is now the [earliest of eight](due-time.md). Slow playback now ends at 3.6 s. A start stays at 3.9 s, because 3.8 s doubles the
-stalls after a join on links of 0.9 to 3 Mbit/s: the mean stall ratio of ten simulated seeds rose from 0.00021 to 0.00040. So a viewer of whole segments can still jump 100 ms after a change of leader.
+stalls after a join on links of 0.9 to 3 Mbit/s: the mean stall ratio of ten simulated seeds rose from 0.00021 to 0.00040. The remaining jumps had [another cause](due-time.md#a-replica-that-catches-up).
 
 Those ten seeds also show that `TestSlowLinksGetTheSecondSegmentInTime` had a limit, 0.0005 for each seed, that one of them exceeds. It now applies that limit to the mean of all ten.
 

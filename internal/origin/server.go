@@ -233,13 +233,16 @@ func (s *server) PublishEntries(timelineID, logIndex uint64, entries []*media.En
 	s.window.Apply(update)
 }
 
+// commitAllowance covers the time from a proposal to its commit between distant replicas. See journal/due-time.md.
+const commitAllowance = feed.EarlyTolerance
+
 // estimateSavedTime returns when a newly applied entry was committed, on the monotonic clock. A current replica applies
 // an entry as it is committed. Any other relies on the proposer's wall clock, unless that contradicts the last confirmation:
 // edges absorb a save that seems late, but one that seems early moves their viewers' playheads.
 func (s *server) estimateSavedTime(now time.Time, entry *media.Entry) time.Time {
-	wallClockEstimate := now.Add(-max(0, now.Sub(entry.SavedAt)))
-	if s.isCurrent() || s.confirmedReadID != 0 && wallClockEstimate.Before(s.getConfirmedTime()) {
+	proposalAge := now.Sub(entry.SavedAt)
+	if s.isCurrent() || s.confirmedReadID != 0 && proposalAge > now.Sub(s.getConfirmedTime()) {
 		return now
 	}
-	return wallClockEstimate
+	return now.Add(commitAllowance - max(commitAllowance, proposalAge))
 }
