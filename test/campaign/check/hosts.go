@@ -104,14 +104,17 @@ func (c *checker) checkPlayback(session *record.Session) {
 		c.checkFailover(session)
 		c.checkContinuity(session)
 	}
-	// An unmodified HLS player has its own playhead and notices, and does not learn why it moves.
+	// An unmodified HLS player has its own playhead and notices.
 	if session.Transport != record.TransportHLS {
 		c.checkSilence(session)
-		c.checkBystander(session)
-		c.checkRebalancing(session)
 		c.checkLiveLag(session)
 		c.checkSpeed(session)
 		c.checkTokens(session)
+	}
+	// Neither HLS nor the mobile API tells a rebalancing move from another one.
+	if session.Transport != record.TransportHLS && session.Host != record.HostMobile {
+		c.checkBystander(session)
+		c.checkRebalancing(session)
 	}
 }
 
