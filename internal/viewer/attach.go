@@ -108,7 +108,7 @@ func (v *Viewer) sendAttach(now time.Duration, candidate int) {
 		Position: v.getPosition(now), Bitrate: v.playhead.bitrate, Link: v.link,
 	}
 	attach.Link.RoundTrip = v.roundTrip
-	v.describeHeldSymbols(now, attach, memory)
+	v.describeHeldSymbols(attach, memory)
 	if attach.Replay && attach.NextSequence == 0 {
 		attach.Offset, attach.StartTime = v.config.ReplayOffset, v.config.StartTime
 	}

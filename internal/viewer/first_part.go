@@ -12,20 +12,20 @@ import (
 const (
 	// paddedCopyInterval paces steering's symbols at about 7 Mbit/s, and takes 2.5 Mbit/s of the uplink.
 	paddedCopyInterval = 4 * time.Millisecond
-	// maxPaddedCopyCount is enough for a part of 36 kB with its repair.
+	// maxPaddedCopyCount is enough for a part of 36 kB with its repair. A shorter one is followed by global repair.
 	maxPaddedCopyCount = 15
-	// expectedSymbolsPerCopy allows for the replies among the symbols, and for 8% loss in each direction.
-	expectedSymbolsPerCopy = 2.4
-	// minRequestedSymbolCount is what the edge is asked to add to an incomplete first part in any case.
-	minRequestedSymbolCount = 2
+	// symbolsPerCopy allows for the replies among the symbols.
+	symbolsPerCopy = 2.83
+	// expectedArrivalRatio allows for loss in each direction.
+	expectedArrivalRatio = 0.92
 )
 
 // padding schedules the padded copies of one request. The zero value sends none.
 type padding struct {
-	dueTime time.Duration
-	// lastSendTime is that of the latest padded copy, if sentCount is not 0.
-	lastSendTime              time.Duration
+	dueTime                   time.Duration
 	sentCount, remainingCount int
+	// passedCount is the number of steering's symbols up to the latest that has arrived.
+	passedCount int
 }
 
 func (p *padding) getDeadline() time.Duration {
@@ -41,16 +41,18 @@ func (p *padding) takeCopy(now time.Duration) int {
 		return 0
 	}
 	p.dueTime, p.sentCount, p.remainingCount = now+paddedCopyInterval, p.sentCount+1, p.remainingCount-1
-	p.lastSendTime = now
 	return wire.MaxDatagramSize
 }
 
-// countUnanswered returns the number of padded copies whose symbols are still due at now.
-func (p *padding) countUnanswered(now, roundTrip time.Duration) int {
-	if remaining := p.lastSendTime + roundTrip - now; p.sentCount > 0 && remaining >= 0 {
-		return min(p.sentCount, int(remaining/paddedCopyInterval)+1)
-	}
-	return 0
+// observeSymbol notes how far steering has come. It sends the first part in order, and then only global repair.
+func (p *padding) observeSymbol(symbol *wire.Symbol) {
+	p.passedCount = max(p.passedCount, int(wire.NewSymbolPosition(int(symbol.Block), int(symbol.Index)))+1)
+}
+
+// countDueSymbols returns how many more symbols of a first part with sourceCount source symbols should arrive from steering.
+func (p *padding) countDueSymbols(sourceCount int) int {
+	earnedCount := min(symbolsPerCopy*expectedArrivalRatio*float64(p.sentCount), float64(wire.GetFirstPartSymbolLimit(sourceCount)))
+	return int(expectedArrivalRatio * max(earnedCount-float64(p.passedCount), 0))
 }
 
 // addressProof is the viewer's latest ticket, with which steering sends a whole first part for one small request.
@@ -87,19 +89,23 @@ func (v *Viewer) acceptFirstPart(now time.Duration, sealed []byte) {
 	v.deliverMedia(now)
 }
 
+// observeSteeringSymbol postpones the next candidate, because on a slow link the edge's answer is queued behind steering's symbols.
+func (v *Viewer) observeSteeringSymbol(now time.Duration, symbol *wire.Symbol, isNew bool) {
+	if v.attempt.padding.observeSymbol(symbol); isNew {
+		v.attempt.hedgeTime = max(v.attempt.hedgeTime, now+hedgeMargin)
+	}
+}
+
 // describeHeldSymbols tells an edge which symbols of the next segment it need not send:
 // those that the viewer has, and those that steering has probably sent.
-func (v *Viewer) describeHeldSymbols(now time.Duration, attach *wire.Attach, memory *scratch) {
+func (v *Viewer) describeHeldSymbols(attach *wire.Attach, memory *scratch) {
 	segment := v.receiver.Find(v.playhead.nextSequence)
 	if segment == nil || segment.Length == 0 {
 		return
 	}
 	attach.HeldTag, attach.Missing = segment.Tag, segment.AppendMissingCounts(memory.missing[0][:0])
-	sourceCount := fec.NewLayout(segment.Length).GetSourceCount(0)
-	missingCount := int(attach.Missing[0])
-	dueCount := min(expectedSymbolsPerCopy*float64(v.attempt.padding.countUnanswered(now, v.roundTrip)),
-		float64(wire.GetFirstPartSymbolLimit(sourceCount)-(sourceCount-missingCount)))
-	attach.Missing[0] = uint8(min(missingCount, max(missingCount-int(dueCount), minRequestedSymbolCount)))
+	missingCount, dueCount := int(attach.Missing[0]), v.attempt.padding.countDueSymbols(fec.NewLayout(segment.Length).GetSourceCount(0))
+	attach.Missing[0] = uint8(min(missingCount, max(missingCount-dueCount, wire.MinFirstPartRemainder)))
 }
 
 // canStartEarly reports whether an edge that has not answered yet can send the second part before the first has played.

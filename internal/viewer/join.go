@@ -142,7 +142,9 @@ func (v *Viewer) continueJoin(now time.Duration) {
 	if now < a.timer.dueTime {
 		return
 	}
-	if nodeCount := len(v.config.Steering[v.search.region]); copyIndex >= otherNodeCopy && nodeCount > 1 {
+	// A node's reply can be queued behind its symbols, and a second node would send those again.
+	isReplyDue := copyIndex == otherNodeCopy && a.padding.passedCount > 0
+	if nodeCount := len(v.config.Steering[v.search.region]); copyIndex >= otherNodeCopy && nodeCount > 1 && !isReplyDue {
 		v.sendJoin(now, v.search.region, a.node+1+copyIndex%(nodeCount-1), 0)
 	}
 	otherCount := 0

@@ -182,11 +182,12 @@ func TestPostponedReplayIsSentLater(t *testing.T) {
 	}
 }
 
-func TestCorruptSegmentIsFetchedAgainAndReportedIfItRepeats(t *testing.T) {
-	t.Parallel()
+// joinWithCorruption runs a join during whose first duration every symbol is corrupt.
+func joinWithCorruption(t *testing.T, duration time.Duration) *simulation {
+	t.Helper()
 	s := newSimulation(t, 1)
 	s.filterDownstream = func(datagram []byte) bool {
-		if len(datagram) > 1000 && s.now < startTime+150*millisecond {
+		if len(datagram) > 1000 && s.now < startTime+duration {
 			// Only a holder of the key can corrupt a part.
 			var symbol wire.Symbol
 			_ = symbol.Parse(datagram)
@@ -198,7 +199,18 @@ func TestCorruptSegmentIsFetchedAgainAndReportedIfItRepeats(t *testing.T) {
 	}
 	s.start()
 	s.runFor(5 * second)
+	return s
+}
+
+func TestCorruptSegmentIsFetchedAgainAndReportedIfItRepeats(t *testing.T) {
+	t.Parallel()
+	s := joinWithCorruption(t, 150*millisecond)
 	s.expectJoinWithin(334 * millisecond)
+	s.finish()
+
+	// The edge has sent every part twice after 200 ms.
+	s = joinWithCorruption(t, 200*millisecond)
+	s.expectJoinWithin(second)
 	if reports := s.listEvents(EventUnreachable); len(reports) != 1 || !errors.Is(reports[0].Err, ErrCorrupt) {
 		t.Errorf("reports are %+v", reports)
 	}

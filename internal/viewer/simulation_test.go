@@ -52,6 +52,8 @@ type simulation struct {
 	hasChangedAddress, sendsFirstParts bool
 	// filterDownstream may modify a datagram, and drops it by returning false.
 	filterDownstream func(datagram []byte) bool
+	// observeDownstream, if set, receives each datagram that enters the link, with an arrival time of 0 if it is dropped.
+	observeDownstream func(datagram []byte, arrival time.Duration)
 
 	events      []Event
 	sentCounts  map[wire.Type]int
@@ -246,7 +248,11 @@ func (s *simulation) sendDownstream(from PeerID, datagram []byte) {
 	if !s.filterDownstream(datagram) {
 		return
 	}
-	if arrival, isDelivered := s.link.SendDownstream(s.now, len(datagram)+wire.IPOverhead); isDelivered {
+	arrival, isDelivered := s.link.SendDownstream(s.now, len(datagram)+wire.IPOverhead)
+	if s.observeDownstream != nil {
+		s.observeDownstream(datagram, arrival)
+	}
+	if isDelivered {
 		s.scheduleEvent(arrival, func() { s.viewer.HandleDatagram(s.now, from, datagram) })
 	}
 }

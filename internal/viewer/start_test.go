@@ -53,6 +53,22 @@ func TestPlaybackStartsWithinTwoRoundTripsAtEveryPhase(t *testing.T) {
 	}
 }
 
+func TestSlowLinksGetTheFirstSegmentNearTheirFloor(t *testing.T) {
+	t.Parallel()
+	samples := (&joinWorkload{links: createMobileLinks(4, 5, 60, 80, 0.015, 0.075)}).measureJoins(t, 1, 150)
+	if excess := sortJoins(samples, func(j joinSample) time.Duration { return j.duration - j.getFloor() }, 0.5); excess > 30*millisecond {
+		t.Errorf("the median join is %s over its floor, expected at most 30ms", excess)
+	}
+}
+
+func TestSlowNetworkRarelyStallsInTheFirstSegment(t *testing.T) {
+	t.Parallel()
+	samples := (&joinWorkload{links: createMobileLinks(0.8, 3, 30, 80, 0.015, 0.075)}).measureJoins(t, 1, 150)
+	if stalled := slices.DeleteFunc(samples, func(j joinSample) bool { return j.stall == 0 }); len(stalled) > 7 {
+		t.Errorf("%d of %d viewers stalled, expected at most 7", len(stalled), len(samples))
+	}
+}
+
 func TestEarlyStartLeavesTimeForAFailover(t *testing.T) {
 	t.Parallel()
 	runInEachMode(t, func(t *testing.T, create func(uint64) *simulation) {

@@ -62,6 +62,8 @@ func (v *Viewer) handleSymbol(now time.Duration, from PeerID, datagram []byte, i
 	}
 	if isFromCandidate {
 		v.observeCandidateSymbol(now, from, &symbol, result.IsTail)
+	} else if !isFromEdge && v.attempt != nil {
+		v.observeSteeringSymbol(now, &symbol, result.IsNew)
 	}
 	if isFromEdge {
 		if s.log.IsFull() {

@@ -11,8 +11,12 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
-// windowReportCount is the number of report intervals, beyond a round trip, for which a flow may send without a report.
-const windowReportCount = 4
+const (
+	// windowReportCount is the number of report intervals, beyond a round trip, for which a flow may send without a report.
+	windowReportCount = 4
+	// initialBurstDuration replaces burstDuration until the first report, because the link may have half the prior's rate.
+	initialBurstDuration = burstDuration / 2
+)
 
 // Controller paces one viewer. The rate is the lower of two estimates: the link
 // rate, from the spacing of arrivals inside bursts, and a limit that follows the
@@ -78,6 +82,11 @@ func (c *Controller) GetRTT() time.Duration { return c.flight.pathRTT }
 // GetSendTime returns the earliest time for the next burst.
 func (c *Controller) GetSendTime() time.Duration { return c.pacer.sendTime }
 
+// PostponeBurst makes the next burst wait until sendTime at least.
+func (c *Controller) PostponeBurst(sendTime time.Duration) {
+	c.pacer.sendTime = max(c.pacer.sendTime, sendTime)
+}
+
 // GetSendDuration returns the time that count takes at the pacing rate.
 func (c *Controller) GetSendDuration(count ByteCount) time.Duration {
 	return c.GetRate().GetDuration(count)
@@ -85,7 +94,11 @@ func (c *Controller) GetSendDuration(count ByteCount) time.Duration {
 
 // GetBurstCount returns how many packets of packetSize bytes the next burst may have.
 func (c *Controller) GetBurstCount(packetSize int) int {
-	return c.pacer.getBurstCount(c.GetRate().GetByteCount(c.aqm.getBurstDuration()), packetSize)
+	duration := c.aqm.getBurstDuration()
+	if !c.flight.hasReport {
+		duration = min(duration, initialBurstDuration)
+	}
+	return c.pacer.getBurstCount(c.GetRate().GetByteCount(duration), packetSize)
 }
 
 // IsQueueShallow reports whether the bottleneck drops packets at less than pacingCredit of

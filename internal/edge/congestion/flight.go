@@ -24,7 +24,9 @@ type PacketRecord struct {
 type flightTracker struct {
 	// rtt is the latest sample, with queueing. pathRTT excludes the queue that a burst builds for itself.
 	rtt, pathRTT time.Duration
-	previous     linkmeter.Measurement
+	// firstSendTime is that of the first burst.
+	firstSendTime time.Duration
+	previous      linkmeter.Measurement
 	// reorderDistance is a decaying maximum, in packets.
 	reorderDistance float32
 	packetSize      int32
@@ -33,7 +35,8 @@ type flightTracker struct {
 	settledPacket uint16
 	// suspectCount is the number of unreported packets that were sent before the latest response to an overflow.
 	suspectCount uint16
-	hasReport    bool
+	// hasReport is set by a measurement with symbols, and hasEmptyReport by one without.
+	hasReport, hasEmptyReport bool
 }
 
 func (t *flightTracker) getByteCount(packetCount int) ByteCount {
@@ -47,6 +50,9 @@ func (t *flightTracker) getBytesInFlight() ByteCount {
 // addBurst returns the record of the first packet. Each burst gets a different SendTime.
 func (t *flightTracker) addBurst(now time.Duration, count, packetSize int) PacketRecord {
 	first := PacketRecord{Number: t.last.Number + 1, SendTime: wire.NewTimestamp(now)}
+	if t.packetSize == 0 {
+		t.firstSendTime = now
+	}
 	if first.SendTime == t.last.SendTime {
 		first.SendTime++
 	}
@@ -79,6 +85,15 @@ func (t *flightTracker) addMeasurement(now time.Duration, measurement *linkmeter
 	t.previous, t.hasReport = *measurement, true
 	t.settledPacket = t.last.Number - min(t.last.Number-t.settledPacket, t.last.Number-measurement.HighestPacket)
 	return result
+}
+
+// addEmptyMeasurement takes a measurement without symbols. The first one answers the announcement that
+// preceded the first burst. Both have waited in the same queue, so that burst is not overdue yet.
+func (t *flightTracker) addEmptyMeasurement(now time.Duration, measurement *linkmeter.Measurement) {
+	if !t.hasReport && !t.hasEmptyReport && t.packetSize > 0 {
+		t.rtt = max(t.rtt, now-t.firstSendTime)
+	}
+	t.previous.HoldTime, t.hasEmptyReport = measurement.HoldTime, true
 }
 
 // isSettled reports whether packet had arrived or was lost when the viewer made its latest report, which reached the edge at now.

@@ -48,7 +48,7 @@ func (c *Controller) HandleReport(now time.Duration, measurement *linkmeter.Meas
 	if measurement.HasSymbols {
 		sample = c.runStages(now, measurement)
 	} else {
-		flight.previous.HoldTime = measurement.HoldTime
+		flight.addEmptyMeasurement(now, measurement)
 	}
 	if c.IsSettled(now, flight.last) {
 		flight.settledPacket = flight.last.Number

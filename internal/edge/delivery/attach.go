@@ -91,7 +91,7 @@ func (e *Engine) admitViewer(now time.Duration, ticket *auth.Ticket, sealer wire
 		return reason
 	}
 	newest := getNewest(recent)
-	prior := choosePrior(e.shared.Networks.GetPrior(ticket.Network), e.attach.Link, newest.getLength(0))
+	prior := choosePrior(e.shared.Networks.GetPrior(ticket.Network), &e.attach, newest)
 	request := admission.Request{
 		Viewer: admission.NewViewer(ticket, admission.TransportUDP),
 		Floor:  e.computeWireRate(newest, 0, prior.Loss), Demand: float64(ticket.Demand), Replay: e.attach.Replay,
@@ -149,6 +149,7 @@ func (e *Engine) handleRepeatedAttach(now time.Duration, s *session, from netip.
 	s.address, s.viewerCounter = from, nonce.Counter
 	if t := s.getSlot(s.nextSequence); t.isOpen {
 		e.sendControl(now, s, e.sealAnnouncement(now, s, t))
+		e.extendFirstPart(now, s, t, &e.attach)
 	} else {
 		e.sendStatus(now, s)
 	}

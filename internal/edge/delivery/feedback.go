@@ -130,7 +130,7 @@ func (e *Engine) applyReport(now time.Duration, s *session, t *transfer, report 
 		if !t.isAnnounced && t.announceTime != minTime && now-t.announceTime > s.controller.GetRTT() {
 			e.sendControl(now, s, e.sealAnnouncement(now, s, t))
 		}
-		if state != wire.TransferNone && t.encoding != nil && len(report.Missing) == len(t.blocks) {
+		if state != wire.TransferNone && t.encoding != nil && len(report.Missing) == t.encoding.GetLayout().GetBlockCount() {
 			e.abandonIfLate(now, s, t, e.applyMissing(now, s, t, report.Missing))
 		}
 	}

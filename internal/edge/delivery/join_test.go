@@ -54,9 +54,7 @@ func TestJoinsOnLongPathsAvoidARepairRound(t *testing.T) {
 	links.RTT = newMillisecondRange(300, 300)
 	runWithSeeds(t, func(t *testing.T, random netem.Random) {
 		overFloor, _ := joinKnownNetwork(t, random, links)
-		requireAtMost(t, "p95 join over the floor", getQuantile(overFloor, 0.95), 150*time.Millisecond)
-		// No rate keeps the fastest link within 150 ms and the queue of the slowest from overflowing. See journal/parts.md.
-		requireAtMost(t, "slowest join over the floor", getQuantile(overFloor, 1), 150*time.Millisecond+links.RTT.Max)
+		requireAtMost(t, "slowest join over the floor", getQuantile(overFloor, 1), 150*time.Millisecond)
 	}, 1, 2, 3, 4)
 }
 

@@ -13,7 +13,8 @@ const (
 	minSpread, maxSpread = 0.4, 0.95
 	spreadPerUtilization = 1.25
 	// shortTransferDuration is a first transfer short enough that the second can wait for its report.
-	shortTransferDuration = 0.1
+	// Otherwise the second is queued ahead of the first one's repair. A viewer that plays parts has more time, because it starts at the beginning.
+	shortTransferDuration, shortPartTransferDuration = 0.1, 0.5
 	// backlogDelay holds back a segment that is saved too late to play. A backlog usually follows, over which
 	// the viewer skips, and sending all of it would use up the allowance that then refills the buffer.
 	backlogDelay = 0.25
@@ -55,7 +56,7 @@ func (e *Engine) serveSession(now time.Duration, s *session) {
 	if t := s.findSendable(); t != nil && !s.controller.IsWindowFull() {
 		if s.getSendTime() <= now {
 			e.sendBurst(now, s, t)
-			t.queueDeferredRepair()
+			s.queueTrailingRepair(t)
 		}
 	} else if s.hasOpenTransfer() && s.reminderTime <= now {
 		e.repeatAnnouncements(now, s)
@@ -128,8 +129,12 @@ func (s *session) canStartTransfer() bool {
 	case !s.isConfirmed || s.getSlot(s.sendSequence).isOpen:
 		return false
 	case s.phase != phasePlaying && s.hasOpenTransfer():
+		maxDuration := shortTransferDuration
+		if s.playsParts && !s.isMove {
+			maxDuration = shortPartTransferDuration
+		}
 		// On a slow link the second segment is due so soon that it cannot wait a round trip.
-		return s.expectedSendDuration+s.controller.GetRTT() > scaleDuration(s.segmentDuration, shortTransferDuration)
+		return s.expectedSendDuration+s.controller.GetRTT() > scaleDuration(s.segmentDuration, maxDuration)
 	default:
 		return true
 	}

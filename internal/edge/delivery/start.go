@@ -29,8 +29,6 @@ const (
 	// A block that lacks maxRemainder symbols is sent whole, which costs less to decode. For one that lacks
 	// fewer, the edge starts between remainderOffset and twice that many symbols into the repair.
 	maxRemainder, remainderOffset = 48, 32
-	// deferredRoundCount is the repair symbols per block in one round. Short rounds complete the last block sooner.
-	deferredRoundCount = 2
 	// maxSeekCount bounds the entries read to find a replay's start on a timeline with uneven durations.
 	maxSeekCount = 8
 	// maxResumeLead is how far beyond the live point a viewer may resume. One that lost contact while the
@@ -105,9 +103,10 @@ func (s *session) chooseFirstSequence(now time.Duration, attach *wire.Attach, pr
 }
 
 // choosePrior combines what the edge knows of a viewer's network with what the viewer knows of its own link.
-// The rate is for a first segment of length bytes. Drops at a slow link's queue cost a round trip
+// The rate is for a first segment like newest. Drops at a slow link's queue cost a round trip
 // to repair, so on a long path the segment is spread over a part of one.
-func choosePrior(prior congestion.Prior, link wire.Link, length int) congestion.Prior {
+func choosePrior(prior congestion.Prior, attach *wire.Attach, newest *Segment) congestion.Prior {
+	link, length := attach.Link, newest.getLength(0)
 	if link.RoundTrip > 0 {
 		prior.RTT = min(max(link.RoundTrip, time.Millisecond), maxClaimedRoundTrip)
 	}
@@ -120,6 +119,9 @@ func choosePrior(prior congestion.Prior, link wire.Link, length int) congestion.
 	case prior.IsDefault:
 		// With nothing known of the network, a short round trip makes an overflow cheap, and a fast link likely.
 		prior.Rate = min(max(prior.Rate, congestion.NewRate(byteCount, prior.RTT)), maxDefaultRate)
+	case attach.PlaysParts && countEarlyParts(length, prior.SlowRate, newest.TargetDuration) > 1:
+		// A slow link has no time to repair an overflow before the second part plays.
+		prior.Rate = prior.SlowRate
 	default:
 		prior.Rate = min(prior.Rate, max(prior.SlowRate, congestion.NewRate(byteCount, scaleDuration(prior.RTT, initialSpread))))
 	}
@@ -241,31 +243,4 @@ func (e *Engine) waitForFetch(now time.Duration, s *session) {
 	}
 	s.fetchRetryTime = now + fetchRetryInterval
 	e.fetchWaiters.addSession(s)
-}
-
-// planDeferredRepair reports whether the repair of a join's first transfer follows all its source symbols. Repair
-// that a viewer does not need then delays nothing. It is not deferred if that could delay the second part past its time,
-// nor where queues are shallow, because an overflow takes many symbols from one block.
-func (e *Engine) planDeferredRepair(s *session, t *transfer) bool {
-	layout := t.encoding.GetLayout()
-	if s.start == nil || s.isMove || layout.GetBlockCount() != wire.MaxPartCount || s.start.prior.BurstLimit < congestion.MaxBurstCount ||
-		s.playsParts && 8*float64(layout.GetSegmentLength()) > float64(s.start.prior.SlowRate)*(s.segmentDuration/wire.MaxPartCount).Seconds() {
-		return false
-	}
-	t.deferredCount = uint8(computeRepairCount(e.shared.Settings.Load().Repair, layout.GetSourceCount(0), s.controller.GetLoss(), true, true))
-	return true
-}
-
-// queueDeferredRepair makes the next few repair symbols of each block due, once all others are sent.
-func (t *transfer) queueDeferredRepair() {
-	if t.pendingCount > 0 || t.deferredCount == 0 {
-		return
-	}
-	count := min(t.deferredCount, deferredRoundCount)
-	t.deferredCount -= count
-	for index := range t.blocks {
-		if !t.blocks[index].isDecoded {
-			t.addPending(index, int(count))
-		}
-	}
 }

@@ -25,9 +25,12 @@ type transfer struct {
 	grantEndTime time.Duration
 	// pendingCount is the sum of the blocks' pendingCount.
 	pendingCount int32
-	// deferredCount is the repair that each block gets after the source symbols of all blocks.
-	deferredCount uint8
-	id            wire.TransferID
+	// trailingCount global repair symbols follow the pending ones, in bursts that are trailingInterval apart.
+	trailingCount uint8
+	// firstPartCount is the number of symbols of the first part that a join has been planned to get.
+	firstPartCount   uint16
+	trailingInterval time.Duration
+	id               wire.TransferID
 	// firstRendition is the one that was granted before any replacement, or the one that the viewer held when it attached.
 	rendition, firstRendition uint8
 	// isAnnounced is set once the viewer confirms the announcement.
@@ -38,8 +41,6 @@ type blockState struct {
 	// pendingCount symbols are due. The next has index sentCount, which wraps to the source symbols when repair runs out.
 	pendingCount, sentCount uint16
 	lastPacket              congestion.PacketRecord
-	// isDecoded is set if the viewer has the block, or most of it from steering.
-	isDecoded bool
 }
 
 func (s *session) getSlot(sequence uint64) *transfer {
@@ -63,16 +64,14 @@ func (e *Engine) openTransfer(now time.Duration, s *session, sequence uint64, se
 	layout := encoding.GetLayout()
 	t.blocks = slices.Grow(t.blocks, layout.GetBlockCount())[:layout.GetBlockCount()]
 	clear(t.blocks)
-	defersRepair := e.planDeferredRepair(s, t)
+	if s.start != nil && !s.isMove && layout.GetGlobalCount() > 0 {
+		e.planJoinTransfer(s, t)
+		return t
+	}
 	for index := range slices.Backward(t.blocks) {
 		neededCount, firstIndex := s.start.getRemainder(encoding, index, s.id)
 		t.blocks[index].sentCount = uint16(firstIndex)
-		if defersRepair && index > 0 {
-			t.addPending(index, neededCount)
-		} else {
-			e.queueSymbols(s, t, index, neededCount)
-		}
-		t.blocks[index].isDecoded = neededCount < layout.GetSourceCount(index)/4
+		e.queueSymbols(s, t, index, neededCount)
 	}
 	return t
 }
@@ -96,7 +95,7 @@ func (e *Engine) queueSymbols(s *session, t *transfer, blockIndex, neededCount i
 	pendingBytes := float64(t.pendingCount) * float64(wire.GetSymbolWireSize(t.encoding.GetLayout().GetSymbolSize()))
 	isTail := s.controller.GetSendDuration(congestion.ByteCount(pendingBytes)) < s.controller.GetRTT()+linkmeter.ReportInterval ||
 		s.phase != phasePlaying && s.playsParts && !s.isMove && blockIndex == 0
-	count := neededCount + computeRepairCount(e.shared.Settings.Load().Repair, neededCount, s.controller.GetLoss(), isTail, s.phase != phasePlaying && t.deferredCount == 0)
+	count := neededCount + computeRepairCount(e.shared.Settings.Load().Repair, neededCount, s.controller.GetLoss(), isTail, s.phase != phasePlaying)
 	t.addPending(blockIndex, count)
 }
 
@@ -110,16 +109,15 @@ func (t *transfer) addPending(blockIndex, count int) {
 func (e *Engine) applyMissing(now time.Duration, s *session, t *transfer, missing []uint8) int {
 	layout := t.encoding.GetLayout()
 	missingCount := 0
-	for index := range t.blocks {
+	for index := range missing {
 		block := &t.blocks[index]
 		neededCount := min(int(missing[index]), layout.GetSourceCount(index))
 		missingCount += neededCount
-		block.isDecoded = neededCount == 0
 		if neededCount == 0 {
 			t.pendingCount -= int32(block.pendingCount)
 			block.pendingCount = 0
 		} else if block.pendingCount == 0 && s.needsRepairAfter(now, block.lastPacket) {
-			t.deferredCount = 0
+			t.trailingCount = 0
 			e.queueSymbols(s, t, index, neededCount)
 		}
 	}

@@ -28,15 +28,18 @@ func recoverBlock(symbols symbolArray, slots []byte) {
 		return
 	}
 	for position, index := range slots {
-		if int(index) != position {
-			continue
-		}
-		source := symbols.getSymbol(position)
-		for _, target := range erased {
-			field.GalMulSliceXor(getCoefficient(int(slots[target]), position), source, symbols.getSymbol(int(target)))
+		if int(index) == position {
+			subtractSource(symbols, slots, erased, position, symbols.getSymbol(position))
 		}
 	}
 	solveErasures(symbols, slots, erased)
+}
+
+// subtractSource removes the source symbol of position from the repair symbols at the erased positions.
+func subtractSource(symbols symbolArray, slots, erased []byte, position int, source []byte) {
+	for _, target := range erased {
+		field.GalMulSliceXor(getCoefficient(int(slots[target]), position), source, symbols.getSymbol(int(target)))
+	}
 }
 
 // solveErasures runs Gauss-Jordan elimination on the repair symbols at the

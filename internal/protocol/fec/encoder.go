@@ -21,7 +21,8 @@ type Encoded struct {
 	owner any
 	// repairArea has a position for each repair datagram. If it is empty, each is allocated by itself.
 	repairArea symbolArray
-	// repair holds RepairCount datagrams per block, each nil until first requested. repairMutex orders the writers.
+	// repair holds RepairCount datagrams per block and then the global ones, each nil until first requested.
+	// repairMutex orders the writers.
 	repair      []atomic.Pointer[[]byte]
 	repairMutex sync.Mutex
 }
@@ -34,7 +35,7 @@ func (l Layout) GetSourceLength() int { return l.GetSegmentSourceCount() * l.Get
 
 // GetEncodedLength returns the length of all source and repair datagrams.
 func (l Layout) GetEncodedLength() int {
-	return l.GetSourceLength() + l.GetBlockCount()*RepairCount*l.GetDatagramSize()
+	return l.GetSourceLength() + l.getSegmentRepairCount()*l.GetDatagramSize()
 }
 
 // Encode encrypts a copy of segment, which must not be empty.
@@ -52,7 +53,7 @@ func EncodeInto(buffer []byte, owner any, segment []byte, key Key) *Encoded {
 		layout: layout, key: key, owner: owner, authenticator: wire.NewSymbolAuthenticator(key),
 		sources:    symbolArray{data: buffer[:layout.GetSourceLength()], size: layout.GetDatagramSize()},
 		repairArea: symbolArray{data: buffer[layout.GetSourceLength():], size: layout.GetDatagramSize()},
-		repair:     make([]atomic.Pointer[[]byte], layout.GetBlockCount()*RepairCount),
+		repair:     make([]atomic.Pointer[[]byte], layout.getSegmentRepairCount()),
 	}
 	e.encryptSources(segment, newKeystream(key, 0))
 	for part := range layout.GetPartCount() {
@@ -125,9 +126,13 @@ func (e *Encoded) computeRepair(block, index, slot int) {
 	} else {
 		datagram = make([]byte, e.layout.GetDatagramSize())
 	}
-	payload, firstSource := wire.GetSymbolPayload(datagram), e.layout.GetSourceOffset(block)
-	for position := range e.layout.GetSourceCount(block) {
-		field.GalMulSliceXor(getCoefficient(index, position), wire.GetSymbolPayload(e.sources.getSymbol(firstSource+position)), payload)
+	startBlock, endBlock, repairIndex := block, block+1, index
+	if block == e.layout.GetBlockCount() {
+		startBlock, endBlock, repairIndex = e.layout.GetGlobalStartBlock(), block, maxGlobalSourceCount+index
+	}
+	payload, firstSource := wire.GetSymbolPayload(datagram), e.layout.GetSourceOffset(startBlock)
+	for position := range e.layout.GetSourceOffset(endBlock) - firstSource {
+		field.GalMulSliceXor(getCoefficient(repairIndex, position), wire.GetSymbolPayload(e.sources.getSymbol(firstSource+position)), payload)
 	}
 	e.authenticator.Seal(datagram, block, index)
 	e.repair[slot].Store(&datagram)

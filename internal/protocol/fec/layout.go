@@ -75,16 +75,30 @@ func (l Layout) GetPartOffset(part int) int {
 	return min(l.GetSourceOffset(l.GetPartBlock(part))*l.GetSymbolSize(), l.GetSegmentLength())
 }
 
-// GetSourceCount returns the number of source symbols in block.
+// GetSourceCount returns the number of source symbols in block. The block of the global symbols has none.
 func (l Layout) GetSourceCount(block int) int {
-	if block < int(l.largeBlockCount) {
+	switch {
+	case block < int(l.largeBlockCount):
 		return int(l.smallSourceCount) + 1
+	case block < int(l.blockCount):
+		return int(l.smallSourceCount)
+	default:
+		return 0
 	}
-	return int(l.smallSourceCount)
 }
 
 // GetTotalCount returns the number of source and repair symbols in block, at most 256.
-func (l Layout) GetTotalCount(block int) int { return l.GetSourceCount(block) + RepairCount }
+func (l Layout) GetTotalCount(block int) int {
+	if block == l.GetBlockCount() {
+		return l.GetGlobalCount()
+	}
+	return l.GetSourceCount(block) + RepairCount
+}
+
+// getSegmentRepairCount returns the number of repair symbols in all blocks, with the global ones.
+func (l Layout) getSegmentRepairCount() int {
+	return l.GetBlockCount()*RepairCount + l.GetGlobalCount()
+}
 
 // GetSegmentSourceCount returns the number of source symbols in all blocks.
 func (l Layout) GetSegmentSourceCount() int { return l.GetSourceOffset(l.GetBlockCount()) }

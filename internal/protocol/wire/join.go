@@ -27,6 +27,9 @@ const (
 // The repair covers typical loss. More would delay the edge's symbols on a slow link.
 func GetFirstPartSymbolLimit(sourceCount int) int { return sourceCount + sourceCount/8 + 1 }
 
+// MinFirstPartRemainder is the number of symbols that a viewer asks its edge to add to an incomplete first part in any case.
+const MinFirstPartRemainder = 2
+
 // EdgeID identifies an edge in every region and across restarts.
 type EdgeID uint64
 

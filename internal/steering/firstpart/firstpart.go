@@ -20,6 +20,8 @@ const (
 	// maxSourceCount is the largest first part, in symbols: a lowest rendition of about 1.2 Mbit/s at 2 s.
 	maxSourceCount   = 64
 	maxSegmentLength = wire.MaxPartCount * maxSourceCount * fec.MaxSymbolSize
+	// maxGlobalCount global repair symbols may follow the part. They have the highest indexes, and an edge starts with the lowest.
+	maxGlobalCount = fec.GlobalCount / 4
 	// maxMessageCount is the most symbols in one message.
 	maxMessageCount = 16
 	// replyPeriod is the number of padded copies per reply. The others are answered with symbols alone.
@@ -162,9 +164,9 @@ func (e *Exchange) AnswerCopy(now time.Duration, length int, output Output) {
 	needsReply := e.NeedsReply(length)
 	e.credit += wire.AmplificationLimit * length
 	e.copyCount++
-	if e.isProven {
+	if e.isProven && e.HasMedia() {
 		// With the symbols ahead of the ticket, the viewer can tell its edge exactly what it lacks.
-		e.sendSymbols(now, e.symbolLimit, output)
+		e.sendSymbols(now, e.symbolLimit-e.sentCount, output)
 	}
 	if needsReply {
 		e.credit -= output.SendReply(e.announceSegment(now))
@@ -194,14 +196,27 @@ func (e *Exchange) getDatagramLength() int {
 	return wire.HeaderSize + e.segment.Encoded.GetLayout().GetDatagramSize()
 }
 
-// sendSymbols sends up to count further symbols of the part. Only sent symbols are charged to the budget,
+// getGlobalLimit returns how many global repair symbols may follow the part. They use the viewer's link until its
+// edge answers, and each replaces one symbol from that edge. First parts take precedence in the budget.
+func (e *Exchange) getGlobalLimit(now time.Duration) int {
+	if e.budget.GetSendTime() > now {
+		return 0
+	}
+	return min(e.segment.Encoded.GetLayout().GetGlobalCount(), maxGlobalCount)
+}
+
+// sendSymbols sends up to count further symbols. Only sent symbols are charged to the budget,
 // so that requests without an address proof must have a third of its rate to exhaust it.
 func (e *Exchange) sendSymbols(now time.Duration, count int, output Output) {
-	for end := min(e.sentCount+count, e.symbolLimit); e.sentCount < end && e.budget.GetSendTime() <= now+2*maxBudgetDebt; {
+	for end := min(e.sentCount+count, e.symbolLimit+e.getGlobalLimit(now)); e.sentCount < end && e.budget.GetSendTime() <= now+2*maxBudgetDebt; {
 		encoded, length := e.segment.Encoded, e.getDatagramLength()
 		for datagram := range slices.Chunk(output.BeginSymbols(min(end-e.sentCount, maxMessageCount), length), length) {
 			wire.Header{Type: wire.TypeAddressedSymbol, Session: e.session}.Append(datagram[:0])
-			copy(datagram[wire.HeaderSize:], encoded.GetDatagrams(0, e.sentCount, 1))
+			block, index := 0, e.sentCount
+			if index >= e.symbolLimit {
+				block, index = encoded.GetLayout().GetBlockCount(), fec.GlobalCount-1-(index-e.symbolLimit)
+			}
+			copy(datagram[wire.HeaderSize:], encoded.GetDatagrams(block, index, 1))
 			e.budget.Charge(now, wire.IPOverhead+length)
 			e.credit, e.sentCount = e.credit-length, e.sentCount+1
 		}

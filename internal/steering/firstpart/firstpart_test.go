@@ -56,7 +56,7 @@ func (o *countingOutput) BeginSymbols(count, length int) []byte {
 	return make([]byte, count*length)
 }
 
-func TestUnprovenAddressGetsAtMostThreeTimesItsBytesAndOnePart(t *testing.T) {
+func TestUnprovenAddressGetsAtMostThreeTimesItsBytesAndOnePartWithRepair(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		segments := listSegments(rapid.IntRange(1, wire.MaxPartCount*maxSourceCount*fec.MaxSymbolSize).Draw(t, "length"))
 		exchange := NewSender(pacing.NewPacer(1e9), epoch).Begin(newestDueTime, request, 1, segments, false)
@@ -69,7 +69,7 @@ func TestUnprovenAddressGetsAtMostThreeTimesItsBytesAndOnePart(t *testing.T) {
 				t.Fatalf("sent %d bytes for %d", output.byteCount, receivedCount)
 			}
 		}
-		if limit := wire.GetFirstPartSymbolLimit(segments[0].Encoded.GetLayout().GetSourceCount(0)); output.symbolCount > limit {
+		if limit := wire.GetFirstPartSymbolLimit(segments[0].Encoded.GetLayout().GetSourceCount(0)) + maxGlobalCount; output.symbolCount > limit {
 			t.Fatalf("sent %d symbols, expected at most %d", output.symbolCount, limit)
 		}
 	})
@@ -134,6 +134,21 @@ func TestJoinsBeyondTheBudgetGetATicketAlone(t *testing.T) {
 	}
 	if bits := 8 * float64(output.byteCount); bits < 0.9*budget || bits > 1.15*budget {
 		t.Errorf("sent %g bits in a second, expected about %g", bits, budget)
+	}
+}
+
+func TestGlobalRepairFollowsThePartOnlyWithinTheBudget(t *testing.T) {
+	segments := listSegments(100_000)
+	partCount := wire.GetFirstPartSymbolLimit(segments[0].Encoded.GetLayout().GetSourceCount(0))
+	for budget, expected := range map[float64]int{1e9: partCount + maxGlobalCount, 10e6: partCount} {
+		exchange := NewSender(pacing.NewPacer(budget), epoch).Begin(newestDueTime, request, 1, segments, false)
+		var output countingOutput
+		for range 30 {
+			exchange.AnswerCopy(newestDueTime, wire.MaxDatagramSize, &output)
+		}
+		if output.symbolCount != expected {
+			t.Errorf("budget %g: sent %d symbols, expected %d", budget, output.symbolCount, expected)
+		}
 	}
 }
 

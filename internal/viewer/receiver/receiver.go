@@ -36,7 +36,9 @@ type Receiver struct {
 // Segment is an announced segment or gap.
 type Segment struct {
 	wire.Announcement
-	assembler     fec.Assembler
+	assembler fec.Assembler
+	// global has a buffer only after the first global repair symbol.
+	global        fec.GlobalDecoder
 	authenticator wire.SymbolAuthenticator
 	// verifiedParts has a bit for each part that is verified.
 	verifiedParts uint8
@@ -105,10 +107,31 @@ func (r *Receiver) Announce(now time.Duration, announcement *wire.Announcement) 
 	segment.assembler = fec.NewAssembler(layout, r.buffers.AcquireBuffer(layout.GetBufferLength()))
 	r.unannounced.takeSymbols(now, r.buffers, announcement.Tag, func(symbol wire.Symbol) {
 		if segment.authenticator.Verify(&symbol) {
-			segment.assembler.AddSymbol(int(symbol.Block), int(symbol.Index), symbol.Payload)
+			r.storeSymbol(segment, &symbol)
 		}
 	})
 	r.verifyParts(segment)
+	r.applyGlobalSymbols(segment)
+}
+
+// storeSymbol reports whether segment needed the authentic symbol.
+func (r *Receiver) storeSymbol(segment *Segment, symbol *wire.Symbol) bool {
+	layout := segment.assembler.GetLayout()
+	if int(symbol.Block) != layout.GetBlockCount() {
+		return segment.assembler.AddSymbol(int(symbol.Block), int(symbol.Index), symbol.Payload)
+	}
+	if layout.GetGlobalCount() == 0 || segment.IsComplete() {
+		return false
+	}
+	if segment.global.GetBuffer() == nil {
+		segment.global = fec.NewGlobalDecoder(layout, r.buffers.AcquireBuffer(layout.GetGlobalBufferLength()))
+	}
+	return segment.global.AddSymbol(int(symbol.Index), symbol.Payload)
+}
+
+// applyGlobalSymbols reports whether the global repair symbols have completed some parts. It must follow verifyParts.
+func (r *Receiver) applyGlobalSymbols(segment *Segment) bool {
+	return segment.global.GetBuffer() != nil && segment.global.RecoverBlocks(&segment.assembler, segment.Key) && r.verifyParts(segment)
 }
 
 // Result is the effect of one symbol.
@@ -136,11 +159,14 @@ func (r *Receiver) AddSymbol(now time.Duration, symbol *wire.Symbol) (result Res
 		}
 		block := int(symbol.Block)
 		result.IsTail = segment.isTail(block, int(symbol.Index))
-		if !segment.assembler.AddSymbol(block, int(symbol.Index), symbol.Payload) {
+		if !r.storeSymbol(segment, symbol) {
 			continue
 		}
 		result.IsNew = true
-		if segment.assembler.GetMissingCount(block) == 0 && r.verifyParts(segment) {
+		if block < segment.assembler.GetLayout().GetBlockCount() && segment.assembler.GetMissingCount(block) == 0 && r.verifyParts(segment) {
+			result.HasCompletedPart = true
+		}
+		if r.applyGlobalSymbols(segment) {
 			result.HasCompletedPart = true
 		}
 	}
@@ -186,7 +212,8 @@ func (r *Receiver) verifyParts(segment *Segment) (hasCompletedPart bool) {
 // Take hands over the bytes of a complete segment, with their buffer. Its Announcement stays readable.
 func (r *Receiver) Take(segment *Segment) []byte {
 	data := segment.GetPrefix()
-	segment.assembler, segment.verifiedParts, segment.isHeld = fec.Assembler{}, 0, false
+	segment.assembler = fec.Assembler{}
+	r.discardSegment(segment)
 	return data
 }
 
@@ -210,8 +237,10 @@ func (r *Receiver) Reset() {
 
 // discardSegment keeps the tag, so that late symbols are not taken for those of an unannounced segment.
 func (r *Receiver) discardSegment(segment *Segment) {
-	if buffer := segment.assembler.GetBuffer(); buffer != nil {
-		r.buffers.ReleaseBuffer(buffer)
+	for _, buffer := range [...][]byte{segment.assembler.GetBuffer(), segment.global.GetBuffer()} {
+		if buffer != nil {
+			r.buffers.ReleaseBuffer(buffer)
+		}
 	}
-	segment.assembler, segment.verifiedParts, segment.isHeld = fec.Assembler{}, 0, false
+	segment.assembler, segment.global, segment.verifiedParts, segment.isHeld = fec.Assembler{}, fec.GlobalDecoder{}, 0, false
 }
