@@ -1,0 +1,131 @@
+package shieldfill
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"runtime"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/bolero-sports/spillway/internal/bench/netem"
+	"github.com/bolero-sports/spillway/internal/bench/tcppath"
+	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+const (
+	isolatedVariable = "SPILLWAY_BENCHMARK_IS_ISOLATED"
+	// lateThreshold is the delay beyond the link model's at which a delivery counts as late.
+	lateThreshold = 5 * time.Millisecond
+)
+
+// isolateBenchmark runs the benchmark again in a network namespace, and reports whether this is that run.
+func isolateBenchmark(b *testing.B) bool {
+	if os.Getenv(isolatedVariable) != "" {
+		testutil.RequireSuccess(b, tcppath.StartLoopback())
+		return true
+	}
+	command := exec.Command(os.Args[0], append(os.Args[1:], "-test.run=^$", "-test.bench=^"+b.Name()+"$", "-test.count=1")...)
+	command.Env, command.Stdout, command.Stderr = append(os.Environ(), isolatedVariable+"=1"), os.Stdout, os.Stderr
+	tcppath.IsolateCommand(command)
+	testutil.RequireSuccess(b, command.Run())
+	return false
+}
+
+// emulatedNetwork is a node.Network that passes each TCP packet of the servers in links through their link.
+type emulatedNetwork struct {
+	node.SystemNetwork
+	congestionControl string
+	forwarder         *tcppath.Forwarder
+	// links must not change after startForwarding.
+	links                    map[netip.AddrPort]*netem.Link
+	deliveryCount, lateCount int
+}
+
+func newEmulatedNetwork(b *testing.B, congestionControl string) *emulatedNetwork {
+	n := &emulatedNetwork{congestionControl: congestionControl, links: map[netip.AddrPort]*netem.Link{}}
+	var err error
+	n.forwarder, err = tcppath.NewForwarder(tcppath.Config{Start: time.Now(), ScheduleTrain: n.scheduleTrain, RecordLag: n.recordLag})
+	testutil.RequireSuccess(b, err)
+	return n
+}
+
+// addLink puts the servers at addresses behind one shared link.
+func (n *emulatedNetwork) addLink(class netem.LinkClass, seed uint64, addresses ...string) {
+	link := netem.NewLink(&class, seed<<32+uint64(len(n.links)), 0)
+	for _, address := range addresses {
+		n.links[netip.MustParseAddrPort(address)] = &link
+	}
+}
+
+func (n *emulatedNetwork) scheduleTrain(train *tcppath.Train) {
+	send := n.links[train.Server].SendUpstreamPacket
+	if train.IsDownstream {
+		send = n.links[train.Server].SendDownstream
+	}
+	for index, length := range train.Lengths {
+		if arrival, isDelivered := send(train.SentAt, length); isDelivered {
+			train.Arrivals[index] = arrival
+		}
+	}
+}
+
+func (n *emulatedNetwork) recordLag(lag time.Duration) {
+	if n.deliveryCount++; lag > lateThreshold {
+		n.lateCount++
+	}
+}
+
+// startForwarding forwards packets until the benchmark ends.
+func (n *emulatedNetwork) startForwarding(b *testing.B) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() {
+		// The thread ends with the goroutine. Without the real-time priority, more deliveries count as late.
+		runtime.LockOSThread()
+		_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1, Flags: unix.SCHED_FLAG_RESET_ON_FORK}, 0)
+		n.forwarder.Run(ctx)
+	})
+	b.Cleanup(func() {
+		cancel()
+		group.Wait()
+		stats, err := n.forwarder.Close()
+		testutil.RequireSuccess(b, err)
+		b.Logf("the emulator dropped %d frames, and %d of %d deliveries were over %v late", stats.DropCount, n.lateCount, n.deliveryCount, lateThreshold)
+	})
+}
+
+func (n *emulatedNetwork) DialContext(ctx context.Context, network, address string) (connection net.Conn, err error) {
+	if n.links[netip.MustParseAddrPort(address)] == nil {
+		return n.SystemNetwork.DialContext(ctx, network, address)
+	}
+	err = n.forwarder.CallInNamespace(func() (err error) {
+		connection, err = n.SystemNetwork.DialContext(ctx, network, address)
+		return err
+	})
+	return connection, err
+}
+
+// Listen replaces the congestion control that the node has selected. Accepted sockets inherit it.
+func (n *emulatedNetwork) Listen(ctx context.Context, network, address string) (net.Listener, error) {
+	listener, err := n.SystemNetwork.Listen(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	socket, err := listener.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	controlErr := socket.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, n.congestionControl)
+	})
+	return listener, errors.Join(controlErr, err)
+}
