@@ -15,6 +15,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/node/secrets"
+	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
 const (
@@ -79,7 +80,7 @@ func newClient(network Network, getState func() *state) *http.Client {
 		ResponseHeaderTimeout: StallTimeout,
 		ExpectContinueTimeout: time.Second,
 	}
-	return &http.Client{Transport: stallTransport{transport}}
+	return &http.Client{Transport: stallTransport{httpcall.NewPoolTransport(transport)}}
 }
 
 // dialTLS requires the server to hold the certificate of the role that is configured for address.
@@ -104,7 +105,7 @@ func dialTLS(ctx context.Context, network Network, current *state, address strin
 
 // stallTransport applies StallTimeout to each read of a response body.
 type stallTransport struct {
-	*http.Transport
+	*httpcall.PoolTransport
 }
 
 func (t stallTransport) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -112,7 +113,7 @@ func (t stallTransport) RoundTrip(request *http.Request) (*http.Response, error)
 		return nil, fmt.Errorf("node requests must use the scheme https, got %q", request.URL.Scheme)
 	}
 	ctx, cancel := context.WithCancelCause(request.Context())
-	response, err := t.Transport.RoundTrip(request.WithContext(ctx))
+	response, err := t.PoolTransport.RoundTrip(request.WithContext(ctx))
 	if err != nil {
 		cancel(nil)
 		return nil, err

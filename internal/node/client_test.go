@@ -10,6 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
 func TestResponseBodyFailsOnlyAfterStallTimeoutWithoutData(t *testing.T) {
@@ -24,9 +26,9 @@ func TestResponseBodyFailsOnlyAfterStallTimeoutWithoutData(t *testing.T) {
 				_, _ = io.WriteString(serverSide, "x")
 			}
 		}()
-		client := http.Client{Transport: stallTransport{&http.Transport{
+		client := http.Client{Transport: stallTransport{httpcall.NewPoolTransport(&http.Transport{
 			DialTLSContext: func(context.Context, string, string) (net.Conn, error) { return clientSide, nil },
-		}}}
+		})}}
 		startTime := time.Now()
 		response, err := client.Get("https://127.0.0.1/")
 		if err != nil {

@@ -54,6 +54,9 @@ func (SystemNetwork) Listen(ctx context.Context, _, address string) (net.Listene
 	return dualstack.ListenTCP(ctx, &listenConfig, address)
 }
 
+// HasBBR reports whether the connections of SystemNetwork use BBR.
+func HasBBR() bool { return checkCongestionControl(congestionControl) == nil }
+
 // checkCongestionControl returns an error if this process may not select the named algorithm.
 func checkCongestionControl(name string) error {
 	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)

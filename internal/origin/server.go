@@ -120,7 +120,11 @@ func (s *server) registerHandlers() {
 	s.env.Handle("POST "+upload.EntriesPath, http.HandlerFunc(s.serveUpload), pki.RolePublisher)
 	s.env.Handle("GET "+upload.ChannelsPath+"{channel}", http.HandlerFunc(s.serveChannelStatus), pki.RolePublisher)
 	s.env.Handle("GET "+upload.HealthPath, http.HandlerFunc(s.serveUploadHealth), pki.RolePublisher)
-	s.env.Handle(feed.PathPrefix, s.requireRecovered(feed.NewHandler(s, s.env.Metrics)), pki.RoleShield, pki.RoleAdmin)
+	feedHandler := feed.NewHandler(s, s.env.Metrics)
+	if !node.HasBBR() {
+		feedHandler = feed.RecommendRanges(feedHandler)
+	}
+	s.env.Handle(feed.PathPrefix, s.requireRecovered(feedHandler), pki.RoleShield, pki.RoleAdmin)
 }
 
 func (s *server) requireRecovered(handler http.Handler) http.Handler {

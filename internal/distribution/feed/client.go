@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
@@ -14,6 +15,12 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
+)
+
+const (
+	// minPooledBitrate is the lowest bitrate, in bit/s, whose segments do not share the connections of health checks and lookups.
+	minPooledBitrate = 1_000_000
+	rangePoolIndex   = httpcall.PoolCount - 1
 )
 
 // ErrCorrupt means that a node sent bytes that do not match the requested digest.
@@ -30,13 +37,14 @@ func NewClient(httpClient *http.Client, baseURL string) *Client {
 	return &Client{httpClient, baseURL}
 }
 
-// CheckHealth returns nil if the node responds and a quorum has recently confirmed its timeline.
-func (c *Client) CheckHealth(ctx context.Context) error {
-	body, err := c.openBody(ctx, healthPath)
+// CheckHealth succeeds if the node responds and a quorum has recently confirmed its timeline.
+// prefersRanges is set if the node uses RecommendRanges.
+func (c *Client) CheckHealth(ctx context.Context) (prefersRanges bool, err error) {
+	response, err := httpcall.GetResponse(ctx, c.httpClient, c.baseURL+healthPath)
 	if err != nil {
-		return err
+		return false, convertError(err)
 	}
-	return body.Close()
+	return response.Header.Get(rangesHeader) != "", response.Body.Close()
 }
 
 // StreamTimeline passes to apply what a Window with the status known lacks, and
@@ -100,18 +108,11 @@ func (c *Client) fetchEntries(ctx context.Context, target string) ([]*media.Entr
 // FetchSegment returns the segment after checking its digest. It calls onProgress whenever
 // the node sends anything, with isWaiting set if the node says that it waits for its own upstream.
 func (c *Client) FetchSegment(ctx context.Context, request SegmentRequest, onProgress func(isWaiting bool)) ([]byte, error) {
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		Got1xxResponse: func(int, textproto.MIMEHeader) error { onProgress(true); return nil },
-	})
-	body, err := c.openBody(ctx, FormatSegmentTarget(request))
-	if err != nil {
-		return nil, err
-	}
-	defer body.Close()
 	// Hashing each piece as it arrives overlaps with the transfer of the next.
 	segment, hash := make([]byte, request.Length), sha256.New()
-	if _, err := io.ReadFull(progressReader{io.TeeReader(body, hash), onProgress}, segment); err != nil {
-		return nil, fmt.Errorf("read segment %s: %w", request.Digest, err)
+	ctx = httpcall.WithPool(ctx, selectPool(request.Bitrate))
+	if err := c.readBytes(ctx, FormatSegmentTarget(request), segment, hash, onProgress); err != nil {
+		return nil, err
 	}
 	if media.Digest(hash.Sum(nil)) != request.Digest {
 		return nil, fmt.Errorf("%w %s", ErrCorrupt, request.Digest)
@@ -119,12 +120,31 @@ func (c *Client) FetchSegment(ctx context.Context, request SegmentRequest, onPro
 	return segment, nil
 }
 
+// selectPool gives each doubling of the bitrate its own connections. BBR paces a connection at no more than its recent
+// responses per round trip, so a large segment is slow after small ones (journal/distant-origin.md).
+func selectPool(bitrate int64) int {
+	return min(bits.Len64(uint64(bitrate/minPooledBitrate)), rangePoolIndex-1)
+}
+
+// readBytes fills buffer from the response to target, and copies the bytes to observer.
+func (c *Client) readBytes(ctx context.Context, target string, buffer []byte, observer io.Writer, onProgress func(isWaiting bool)) error {
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		Got1xxResponse: func(int, textproto.MIMEHeader) error { onProgress(true); return nil },
+	})
+	body, err := c.openBody(ctx, target)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	if _, err := io.ReadFull(progressReader{io.TeeReader(body, observer), onProgress}, buffer); err != nil {
+		return fmt.Errorf("read %s: %w", target, err)
+	}
+	return nil
+}
+
 func (c *Client) openBody(ctx context.Context, target string) (io.ReadCloser, error) {
 	body, err := httpcall.OpenURL(ctx, c.httpClient, c.baseURL+target)
-	if status, ok := errors.AsType[*httpcall.StatusError](err); ok {
-		return nil, convertStatusError(status)
-	}
-	return body, err
+	return body, convertError(err)
 }
 
 type progressReader struct {

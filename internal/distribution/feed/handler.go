@@ -141,7 +141,7 @@ func answerLookup(writer http.ResponseWriter, queryErr error, lookUp func() ([]*
 }
 
 func (h *handler) serveSegment(writer http.ResponseWriter, request *http.Request) {
-	segmentRequest, err := parseSegmentRequest(request)
+	segmentRequest, selected, err := parseSegmentRequest(request)
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
@@ -161,15 +161,21 @@ func (h *handler) serveSegment(writer http.ResponseWriter, request *http.Request
 		return
 	}
 	defer segment.Close()
+	content, err := selectRange(segment, segmentRequest.Length, selected)
+	if err != nil {
+		writeError(writer, err)
+		return
+	}
 	writer.Header().Set("Content-Type", "application/octet-stream")
-	writer.Header().Set("Content-Length", strconv.Itoa(segmentRequest.Length))
+	writer.Header().Set("Content-Length", strconv.Itoa(selected.end-selected.start))
 	extendWriteDeadline(writer)
 	buffer := copyBuffers.Get().(*[tlsbatch.MaxLength]byte)
 	defer copyBuffers.Put(buffer)
-	byteCount, err := io.CopyBuffer(batchWriter{writer, request}, segment, buffer[:])
+	byteCount, err := io.CopyBuffer(batchWriter{writer, request}, content, buffer[:])
 	priority := segmentRequest.Priority.String()
 	h.segmentBytes.WithLabelValues(priority).Add(float64(byteCount))
-	if err == nil {
+	// A segment in ranges counts once, with its last range.
+	if err == nil && selected.end == segmentRequest.Length {
 		h.segmentCount.WithLabelValues(priority).Inc()
 	}
 }

@@ -15,10 +15,12 @@ import (
 func TestBadRequestNamesTheParameter(t *testing.T) {
 	handler := feed.NewHandler(feedtest.NewSource(), prometheus.NewRegistry())
 	for target, expected := range map[string]string{
-		"timeline?timeline_id=0&position=-1":        `position must be an integer from 0 to 18446744073709551615, got "-1"`,
-		"entries?channel=a&from=1&count=4097":       `count must be an integer from 0 to 4096, got "4097"`,
-		"find?channel=a/b&offset_ns=0":              `channel name "a/b"`,
-		"segments/12?channel=a&sequence=1&length=1": "digest must have 64 hexadecimal digits, got 2",
+		"timeline?timeline_id=0&position=-1":                       `position must be an integer from 0 to 18446744073709551615, got "-1"`,
+		"entries?channel=a&from=1&count=4097":                      `count must be an integer from 0 to 4096, got "4097"`,
+		"find?channel=a/b&offset_ns=0":                             `channel name "a/b"`,
+		"segments/12?channel=a&sequence=1&length=1":                "digest must have 64 hexadecimal digits, got 2",
+		"segments/12?channel=a&sequence=1&length=9&start=0&end=10": `end must be an integer from 0 to 9, got "10"`,
+		"segments/12?channel=a&sequence=1&length=9&start=5&end=4":  `start must be an integer from 0 to 4, got "5"`,
 	} {
 		recorder := httptest.NewRecorder()
 		handler.ServeHTTP(recorder, httptest.NewRequestWithContext(t.Context(), http.MethodGet, feed.PathPrefix+target, nil))

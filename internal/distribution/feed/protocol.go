@@ -3,6 +3,7 @@ package feed
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -53,8 +54,12 @@ func writeError(writer http.ResponseWriter, err error) {
 	}
 }
 
-// convertStatusError is the inverse of writeError.
-func convertStatusError(status *httpcall.StatusError) error {
+// convertError is the inverse of writeError.
+func convertError(err error) error {
+	status, ok := errors.AsType[*httpcall.StatusError](err)
+	if !ok {
+		return err
+	}
 	for _, candidate := range protocolErrors {
 		if status.Header.Get(errorHeader) == candidate.name {
 			return candidate.err
@@ -65,11 +70,11 @@ func convertStatusError(status *httpcall.StatusError) error {
 
 // FormatSegmentTarget returns the path and query of the HTTP request for a segment.
 func FormatSegmentTarget(request SegmentRequest) string {
-	return fmt.Sprintf("%s%s?channel=%s&sequence=%d&length=%d&priority=%s", segmentsPath, request.Digest,
-		url.QueryEscape(request.Channel), request.Sequence, request.Length, request.Priority)
+	return fmt.Sprintf("%s%s?channel=%s&sequence=%d&length=%d&bitrate=%d&priority=%s", segmentsPath, request.Digest,
+		url.QueryEscape(request.Channel), request.Sequence, request.Length, request.Bitrate, request.Priority)
 }
 
-func parseSegmentRequest(request *http.Request) (SegmentRequest, error) {
+func parseSegmentRequest(request *http.Request) (SegmentRequest, byteRange, error) {
 	query := queryParser{values: request.URL.Query()}
 	parsed := SegmentRequest{
 		Channel:  query.parseChannel(),
@@ -79,7 +84,15 @@ func parseSegmentRequest(request *http.Request) (SegmentRequest, error) {
 	if query.values.Get("priority") != Live.String() {
 		parsed.Priority = Replay
 	}
-	return parsed, errors.Join(query.err, parsed.Digest.UnmarshalText([]byte(request.PathValue("digest"))))
+	if query.values.Has("bitrate") {
+		parsed.Bitrate = int64(query.parseInteger("bitrate", math.MaxInt64))
+	}
+	selected := byteRange{0, parsed.Length}
+	if query.values.Has("start") || query.values.Has("end") {
+		selected.end = int(query.parseInteger("end", uint64(parsed.Length)))
+		selected.start = int(query.parseInteger("start", uint64(selected.end)))
+	}
+	return parsed, selected, errors.Join(query.err, parsed.Digest.UnmarshalText([]byte(request.PathValue("digest"))))
 }
 
 // MaxSequence bounds the sequence numbers in requests. It leaves room to add a count to a sequence number without overflow.

@@ -47,13 +47,15 @@ type SegmentRequest struct {
 	Sequence uint64
 	Digest   media.Digest
 	Length   int
+	// Bitrate is the nominal one of the rendition, in bit/s. It selects the connection pool.
+	Bitrate  int64
 	Priority Priority
 }
 
 // NewSegmentRequest describes the segment of entry at index, which is that of Entry.GetSegment.
 func NewSegmentRequest(entry *media.Entry, index int, priority Priority) SegmentRequest {
 	rendition := entry.GetSegment(index)
-	return SegmentRequest{entry.Channel, entry.Sequence, rendition.Digest, rendition.Length, priority}
+	return SegmentRequest{entry.Channel, entry.Sequence, rendition.Digest, rendition.Length, rendition.Bitrate, priority}
 }
 
 // Source is the data behind a Handler. Its methods are safe for concurrent use.
@@ -77,6 +79,7 @@ type Source interface {
 
 	// OpenSegment returns the request.Length bytes of a saved segment. It fails
 	// at once if the node cannot get them. The caller closes the result.
+	// Ranges are cheaper if the result is also an io.ReaderAt.
 	OpenSegment(ctx context.Context, request SegmentRequest) (io.ReadCloser, error)
 }
 

@@ -47,6 +47,23 @@ type stuckShield struct{ hungSource }
 
 func (stuckShield) ExpectsSegment(feed.SegmentRequest) bool { return true }
 
+// delayedSource sends progress responses for delay, less 1 ms per sequence number, before each segment.
+type delayedSource struct {
+	feed.Source
+	delay time.Duration
+}
+
+func (delayedSource) ExpectsSegment(feed.SegmentRequest) bool { return true }
+
+func (s delayedSource) OpenSegment(ctx context.Context, request feed.SegmentRequest) (io.ReadCloser, error) {
+	segment, err := s.Source.OpenSegment(ctx, request)
+	select {
+	case <-time.After(s.delay - time.Duration(request.Sequence)*time.Millisecond):
+	case <-ctx.Done():
+	}
+	return segment, err
+}
+
 // faults act on the shield or replica with the given index. None heals.
 var faults = map[string]func(f *fixture, index int){
 	"shield killed":   func(f *fixture, index int) { f.killFuncs[nearShields[index]]() },
@@ -178,6 +195,30 @@ func TestSlowOriginPathCausesNoHedge(t *testing.T) {
 		}
 		if count := f.getFetchCount(entry, topIndex); count != 1 {
 			t.Errorf("origin fetch count is %d, expected 1", count)
+		}
+	})
+}
+
+// Every upstream is equally slow here, so a hedge only adds an origin fetch.
+func TestLostHedgePostponesHedgesUntilItExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		for _, name := range replicaNames {
+			f.serveSource(name, delayedSource{f.source, 1200 * time.Millisecond})
+		}
+		shield := f.startRelay("shield", true, listUpstreams(relay.TierFar, replicaNames...))
+		for _, step := range []struct {
+			pause         time.Duration
+			expectedCount int
+		}{{0, 2}, {time.Second, 1}, {time.Second, 1}, {time.Minute, 2}} {
+			time.Sleep(step.pause)
+			entry := f.appendEntries(1)[0]
+			if err := f.fetchAndCompare(shield, entry, 0, relay.Live); err != nil {
+				t.Fatal(err)
+			}
+			if count := f.getFetchCount(entry, 0); count != step.expectedCount {
+				t.Errorf("sequence %d: origin fetch count is %d, expected %d", entry.Sequence, count, step.expectedCount)
+			}
 		}
 	})
 }

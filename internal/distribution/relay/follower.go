@@ -41,7 +41,7 @@ const (
 )
 
 // searchPolicy visits each upstream once. A hung one delays the next by one progress interval.
-var searchPolicy = hedgePolicy{feed.ProgressInterval, 2 * time.Second, 2 * time.Second, false}
+var searchPolicy = hedgePolicy{feed.ProgressInterval, 2 * time.Second, 0, 2 * time.Second, false}
 
 // follower keeps one timeline stream open to the best of its candidates.
 type follower struct {

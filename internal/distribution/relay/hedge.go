@@ -32,6 +32,9 @@ type hedgePolicy struct {
 	silenceTimeout time.Duration
 	// slowTimeout is the time after which a single attempt gets a second one, whatever its progress.
 	slowTimeout time.Duration
+	// maxSlowTimeout bounds the increase of slowTimeout for an upstream that has recently finished before its hedge.
+	// It is 0 for no increase.
+	maxSlowTimeout time.Duration
 	// timeout ends the request.
 	timeout time.Duration
 	// retries repeats the upstreams that failed until timeout, instead of trying each once.
@@ -41,12 +44,12 @@ type hedgePolicy struct {
 var (
 	// livePolicy detects a hung upstream after 3 missed progress responses, and
 	// a slow one early enough to refetch within a viewer's 1.5 s of margin.
-	livePolicy = hedgePolicy{3 * feed.ProgressInterval, 900 * time.Millisecond, 6 * time.Second, true}
+	livePolicy = hedgePolicy{3 * feed.ProgressInterval, 900 * time.Millisecond, 1800 * time.Millisecond, 6 * time.Second, true}
 	// replayPolicy does not retry, so that it adds little load under pressure. It hedges after
 	// an upstream's queue of 1 s, and while the viewer still has more than a segment of buffer.
-	replayPolicy = hedgePolicy{1500 * time.Millisecond, 1500 * time.Millisecond, 15 * time.Second, false}
+	replayPolicy = hedgePolicy{1500 * time.Millisecond, 1500 * time.Millisecond, 0, 15 * time.Second, false}
 	// lookupPolicy is for small answers, which send no progress responses.
-	lookupPolicy = hedgePolicy{500 * time.Millisecond, 2 * time.Second, 4 * time.Second, false}
+	lookupPolicy = hedgePolicy{500 * time.Millisecond, 2 * time.Second, 0, 4 * time.Second, false}
 )
 
 // isNodeFailure reports whether err counts against the upstream, as opposed to being its answer.
@@ -62,6 +65,8 @@ type candidate struct {
 	upstream   *upstream
 	readyTime  time.Time
 	retryDelay time.Duration
+	// startTime is that of its latest attempt.
+	startTime time.Time
 }
 
 type attemptResult[T any] struct {
@@ -132,7 +137,7 @@ func (h *hedgedRequest[T]) computeNextAttemptTime() time.Time {
 	roundTrip := h.running[len(h.running)-1].getRoundTrip()
 	offset := time.Duration(h.progressOffset.Load()) + h.policy.silenceTimeout + roundTrip
 	if len(h.running) == 1 {
-		offset = min(offset, h.policy.slowTimeout)
+		offset = min(offset, max(h.policy.slowTimeout, min(h.running[0].getExpectedDuration(), h.policy.maxSlowTimeout)))
 	}
 	if hedgeTime := h.startTime.Add(offset); hedgeTime.After(readyTime) {
 		return hedgeTime
@@ -150,6 +155,7 @@ func (h *hedgedRequest[T]) recordProgress() { h.progressOffset.Store(int64(time.
 
 func (h *hedgedRequest[T]) startAttempt(ctx context.Context) {
 	next := h.queue[0]
+	next.startTime = time.Now()
 	h.queue, h.running = h.queue[1:], append(h.running, next.upstream)
 	h.recordProgress()
 	go func() {
@@ -165,6 +171,9 @@ func (h *hedgedRequest[T]) handleResult(result attemptResult[T]) bool {
 	if result.err == nil || feed.IsDefinite(result.err) {
 		for _, overtaken := range h.running[:index] {
 			overtaken.markSuspect(errOvertaken)
+		}
+		if index == 0 && len(h.running) > 1 && h.policy.maxSlowTimeout > 0 {
+			finished.upstream.recordLostHedge(time.Since(finished.startTime))
 		}
 		return true
 	}

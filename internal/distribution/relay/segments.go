@@ -132,7 +132,7 @@ func (r *Relay) fetchSegment(request feed.SegmentRequest, upstreamKey uint64, po
 			}
 		})
 		defer slowTimer.Stop()
-		segment, err := upstream.client.FetchSegment(ctx, request, func(isWaiting bool) {
+		segment, err := upstream.fetchSegment(ctx, request, func(isWaiting bool) {
 			if isWaiting {
 				slowTimer.Reset(slowTransferTime)
 			}

@@ -6,9 +6,11 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
@@ -22,6 +24,8 @@ const (
 	warmInterval = 30 * time.Second
 	// healthTimeout is long because a timeout closes the connection, and a new handshake would add to an overload.
 	healthTimeout = 10 * time.Second
+	// lostHedgeMemory is the time for which a hedge that lost postpones further ones (journal/distant-origin.md).
+	lostHedgeMemory = 30 * time.Second
 )
 
 // Tier ranks upstreams. A lower tier is used while it has a member that is not suspect.
@@ -50,6 +54,9 @@ type upstream struct {
 	// lifetime is the Relay's. healthChecks keeps one check in flight, however many callers wait for it.
 	lifetime     context.Context
 	healthChecks singleflight.Group
+	// prefersRanges is from the last health check that succeeded.
+	prefersRanges atomic.Bool
+	rangeSlots    *semaphore.Weighted
 
 	mutex   sync.Mutex
 	suspect bool
@@ -60,6 +67,9 @@ type upstream struct {
 	roundTrip time.Duration
 	// slowTime is when a live transfer last reached slowTransferTime.
 	slowTime time.Time
+	// expectedDuration is that of a live fetch that finished before its hedge, at lostHedgeTime.
+	expectedDuration time.Duration
+	lostHedgeTime    time.Time
 }
 
 // SetUpstreams replaces the upstreams. Those that stay keep their health and timeline stream.
@@ -71,10 +81,11 @@ func (r *Relay) SetUpstreams(descriptions []Upstream) {
 	upstreams := make([]*upstream, len(descriptions))
 	for index, description := range descriptions {
 		upstreams[index] = cmp.Or(previous[description], &upstream{
-			Upstream: description,
-			client:   feed.NewClient(r.options.HTTPClient, description.URL),
-			lifetime: r.lifetime,
-			logger:   r.options.Logger.With("upstream", description.Name),
+			Upstream:   description,
+			client:     feed.NewClient(r.options.HTTPClient, description.URL),
+			lifetime:   r.lifetime,
+			rangeSlots: semaphore.NewWeighted(maxConcurrentRanges),
+			logger:     r.options.Logger.With("upstream", description.Name),
 		})
 	}
 	slices.SortStableFunc(upstreams, func(a, b *upstream) int { return cmp.Compare(a.Tier, b.Tier) })
@@ -131,6 +142,25 @@ func (u *upstream) getRoundTrip() time.Duration {
 	return min(u.roundTrip, maxRoundTrip)
 }
 
+// recordLostHedge notes that a fetch took duration, and that no other upstream was faster.
+func (u *upstream) recordLostHedge(duration time.Duration) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if duration > u.expectedDuration || time.Since(u.lostHedgeTime) >= lostHedgeMemory {
+		u.expectedDuration, u.lostHedgeTime = duration, time.Now()
+	}
+}
+
+// getExpectedDuration returns the longest recent argument of recordLostHedge, or 0.
+func (u *upstream) getExpectedDuration() time.Duration {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if time.Since(u.lostHedgeTime) >= lostHedgeMemory {
+		return 0
+	}
+	return u.expectedDuration
+}
+
 func (u *upstream) markSuspect(cause error) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
@@ -138,7 +168,7 @@ func (u *upstream) markSuspect(cause error) {
 		u.changeTime = time.Now()
 		u.logger.Warn("upstream is suspect", "error", cause)
 	}
-	u.suspect = true
+	u.suspect, u.expectedDuration = true, 0
 }
 
 // needsHealthCheck reports whether the upstream is suspect, or its connection needs to be kept warm.
@@ -155,7 +185,7 @@ func (u *upstream) startHealthCheck() <-chan singleflight.Result {
 		ctx, cancel := context.WithTimeout(u.lifetime, healthTimeout)
 		defer cancel()
 		startTime := time.Now()
-		err := u.client.CheckHealth(ctx)
+		prefersRanges, err := u.client.CheckHealth(ctx)
 		if u.lifetime.Err() == nil && isNodeFailure(err) {
 			u.markSuspect(err)
 		}
@@ -168,6 +198,7 @@ func (u *upstream) startHealthCheck() <-chan singleflight.Result {
 				u.logger.Info("upstream is healthy")
 			}
 			u.suspect, u.roundTrip = false, time.Since(startTime)
+			u.prefersRanges.Store(prefersRanges)
 		}
 		return nil, err
 	})

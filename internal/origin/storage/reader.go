@@ -71,5 +71,10 @@ func (r *SegmentReader) Read(buffer []byte) (int, error) {
 	return len(chunk), nil
 }
 
+// ReadAt implements io.ReaderAt. It does not check the digest.
+func (r *SegmentReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	return r.file.ReadAt(buffer, offset)
+}
+
 // Close implements io.Closer.
 func (r *SegmentReader) Close() error { return r.file.Close() }

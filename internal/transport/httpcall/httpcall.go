@@ -26,13 +26,13 @@ type StatusError struct {
 
 func (e *StatusError) Error() string { return fmt.Sprintf("status %d: %s", e.StatusCode, e.Message) }
 
-func sendRequest(client *http.Client, request *http.Request, maxMessageLength int64, otherStatusCodes ...int) (io.ReadCloser, error) {
+func sendRequest(client *http.Client, request *http.Request, maxMessageLength int64, otherStatusCodes ...int) (*http.Response, error) {
 	response, err := client.Do(request)
 	if err != nil {
 		return nil, err
 	}
 	if response.StatusCode == http.StatusOK || slices.Contains(otherStatusCodes, response.StatusCode) {
-		return response.Body, nil
+		return response, nil
 	}
 	defer response.Body.Close()
 	// The status alone is a sufficient error if the body cannot be read.
@@ -42,6 +42,15 @@ func sendRequest(client *http.Client, request *http.Request, maxMessageLength in
 
 // OpenURL sends a GET and returns the body of a 200 response, which the caller must close. Any other status is a *StatusError.
 func OpenURL(ctx context.Context, client *http.Client, url string) (io.ReadCloser, error) {
+	response, err := GetResponse(ctx, client, url)
+	if err != nil {
+		return nil, err
+	}
+	return response.Body, nil
+}
+
+// GetResponse is OpenURL for a caller that also needs the header.
+func GetResponse(ctx context.Context, client *http.Client, url string) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
@@ -52,12 +61,12 @@ func OpenURL(ctx context.Context, client *http.Client, url string) (io.ReadClose
 // FetchBody sends request and returns the response body, which must have at most maxLength bytes.
 // A status other than 200 and otherStatusCodes is a *StatusError: the body of a 204 or 206 is not the resource.
 func FetchBody(client *http.Client, request *http.Request, maxLength int64, otherStatusCodes ...int) ([]byte, error) {
-	body, err := sendRequest(client, request, maxLength, otherStatusCodes...)
+	response, err := sendRequest(client, request, maxLength, otherStatusCodes...)
 	if err != nil {
 		return nil, err
 	}
-	defer body.Close()
-	content, err := io.ReadAll(http.MaxBytesReader(nil, body, maxLength))
+	defer response.Body.Close()
+	content, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxLength))
 	if _, isTooLong := errors.AsType[*http.MaxBytesError](err); isTooLong {
 		return nil, fmt.Errorf("response length must be at most %d bytes", maxLength)
 	}

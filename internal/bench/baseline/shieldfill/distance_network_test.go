@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -19,6 +20,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/tcppath"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/internal/transport/connlimit"
+	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
 )
 
 const (
@@ -124,8 +127,24 @@ func (n *emulatedNetwork) Listen(ctx context.Context, network, address string) (
 	if err != nil {
 		return nil, err
 	}
+	return listener, setCongestionControl(socket, n.congestionControl)
+}
+
+func setCongestionControl(socket syscall.RawConn, name string) (err error) {
 	controlErr := socket.Control(func(descriptor uintptr) {
-		err = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, n.congestionControl)
+		err = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
 	})
-	return listener, errors.Join(controlErr, err)
+	return errors.Join(controlErr, err)
+}
+
+// restartBBR selects BBR anew before each response, which then begins in the startup phase with the congestion
+// window that the last one left. That is faster on a wide link and slower on a narrow one (journal/distant-origin.md).
+func restartBBR(b *testing.B, handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		socket := testutil.RequireValue(tlsbatch.GetConnection(request).(*connlimit.Conn).Conn.(syscall.Conn).SyscallConn())
+		if err := errors.Join(setCongestionControl(socket, "reno"), setCongestionControl(socket, "bbr")); err != nil {
+			b.Error(err)
+		}
+		handler.ServeHTTP(writer, request)
+	})
 }

@@ -46,8 +46,11 @@ var (
 	queueDepthFlag        = flag.Duration("queue", 20*time.Millisecond, "queue depth of each link")
 	shieldBandwidthFlag   = flag.Float64("shield-bandwidth", 0, "egress of each shield in Mbit/s, or 0 for loopback")
 	congestionControlFlag = flag.String("congestion", "bbr", "TCP congestion control of the servers")
+	rangesFlag            = flag.Bool("ranges", false, "fetch in ranges with BBR too, a rejected design")
+	restartFlag           = flag.Bool("restart-bbr", false, "restart BBR for each response of the origin, a rejected design")
 	edgeCountFlag         = flag.Int("edges", 1, "edges in each region")
 	entryCountFlag        = flag.Int("entries", 25, "measured entries in each region")
+	traceFlag             = flag.Bool("delays", false, "log the delay of each fetch")
 	seedFlag              = flag.Uint64("seed", 1, "seed of the losses and the segment lengths")
 
 	ladder = []media.Rendition{{Bitrate: 400e3}, {Bitrate: 1e6}, {Bitrate: 2.5e6}, {Bitrate: 5e6}, {Bitrate: 8e6}}
@@ -141,6 +144,12 @@ func newDistantRegion(b *testing.B, network *emulatedNetwork, roundTrip time.Dur
 func (r *distantRegion) startNodes(b *testing.B) {
 	go r.source.SendHeartbeats(b.Context())
 	handler := feed.NewHandler(r.source, r.originMetrics)
+	if *congestionControlFlag != "bbr" || *rangesFlag {
+		handler = feed.RecommendRanges(handler)
+	}
+	if *restartFlag {
+		handler = restartBBR(b, handler)
+	}
 	for _, replica := range r.Config.Origins {
 		r.StartHandlers(replica.Name, func(env *node.Environment) { env.Handle(feed.PathPrefix, handler, pki.RoleShield) })
 	}
@@ -179,7 +188,7 @@ func (r *distantRegion) publishEntries(b *testing.B, content []byte, random *ran
 			for index, expected := range segments {
 				group.Go(func() {
 					segment, err := fetchRendition(b.Context(), edge, entry.Sequence, index)
-					delay := time.Since(savedTime)
+					delay := time.Since(savedTime).Round(time.Millisecond)
 					if err != nil {
 						delay = failedDelay
 					} else if !bytes.Equal(segment, expected) {
@@ -213,6 +222,11 @@ func (r *distantRegion) recordDelay(sequence uint64, renditionIndex int, delay t
 // printRow gives the origin's fetches and bytes as ratios to what was saved, including the warm-up.
 func (r *distantRegion) printRow(b *testing.B, table io.Writer) {
 	delays := slices.Sorted(slices.Values(slices.Concat(r.delays...)))
+	for index := range r.delays {
+		if *traceFlag {
+			fmt.Printf("%v, %g%%, rendition %d: %v\n", r.roundTrip, r.lossPercent, index, r.delays[index])
+		}
+	}
 	countFrom := func(threshold time.Duration) int {
 		index, _ := slices.BinarySearch(delays, threshold)
 		return len(delays) - index

@@ -186,8 +186,13 @@ func (s *Source) OpenSegment(ctx context.Context, request feed.SegmentRequest) (
 		return nil, feed.ErrUnavailable
 	}
 	s.fetchCounts[request.Digest]++
-	return io.NopCloser(bytes.NewReader(segment)), nil
+	return segmentReader{bytes.NewReader(segment)}, nil
 }
+
+// segmentReader is an io.ReaderAt, as an origin's file is.
+type segmentReader struct{ *bytes.Reader }
+
+func (segmentReader) Close() error { return nil }
 
 func (s *Source) getEntries(channel string) ([]*media.Entry, error) {
 	s.mutex.Lock()
