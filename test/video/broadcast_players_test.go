@@ -46,8 +46,10 @@ func (b *broadcast) encodeBroadcast(container string) []string {
 }
 
 func TestStockPlayersChangeLanguageAndOutliveTheEncoder(t *testing.T) {
+	t.Parallel()
 	for container := range containers {
 		t.Run(container, func(t *testing.T) {
+			reserveCores(t)
 			d := startDeploymentWithOptions(t, video.Options{EdgeCount: 2, EdgeCapacity: units.Gbps, MaxViewers: 100, OmitsEncoder: true})
 			b := d.newBroadcast(t, video.Channel)
 			b.insertProxy(insertCues(6))
@@ -95,6 +97,7 @@ func TestStockPlayersChangeLanguageAndOutliveTheEncoder(t *testing.T) {
 
 // One language is multiplexed into the renditions, and is declared without a URI.
 func TestStockPlayersPlayANamedSingleLanguage(t *testing.T) {
+	reserveCores(t)
 	d := startDeploymentWithOptions(t, video.Options{EdgeCount: 2, EdgeCapacity: units.Gbps, MaxViewers: 100, OmitsEncoder: true})
 	b := d.newBroadcast(t, video.Channel)
 	b.startProgram(b.newFFmpeg("-readrate 1.5", pictureInput, toneInput, x264Flags, "-g 50 -c:a aac", pushFlags, segmentFlags["ts"],

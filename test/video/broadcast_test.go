@@ -55,6 +55,7 @@ var broadcastCases = map[string]func(b *broadcast){
 }
 
 func TestBroadcastReachesViewersWhole(t *testing.T) {
+	reserveCores(t)
 	d := startDeploymentWithOptions(t, video.Options{EdgeCount: 1, EdgeCapacity: units.Gbps, MaxViewers: 100, OmitsEncoder: true})
 	// The cases mostly wait for real time, so t.Parallel's limit of one per core would only make them slow.
 	var cases sync.WaitGroup

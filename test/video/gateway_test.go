@@ -90,7 +90,7 @@ func (r *playlistReader) readSegments(count int) {
 }
 
 func TestGatewayCommandKeepsThePromisesAtItsOutput(t *testing.T) {
-	t.Parallel()
+	reserveCores(t)
 	d := startDeployment(t, media.ContainerFMP4, 2, units.Gbps, 100)
 	command := exec.CommandContext(t.Context(), executablePath, "gateway", video.Channel, "--config", d.GetConfigPath(), "--transport", "udp")
 	output, events := testutil.RequireValue(command.StdoutPipe()), bufio.NewScanner(testutil.RequireValue(command.StderrPipe()))
@@ -125,6 +125,7 @@ func TestGatewayCommandKeepsThePromisesAtItsOutput(t *testing.T) {
 }
 
 func TestStockPlayersPlayThroughGatewayAcrossEdgeDeath(t *testing.T) {
+	reserveCores(t)
 	d := startDeployment(t, media.ContainerFMP4, 2, units.Gbps, 100)
 	page := d.openStockPage()
 	var viewers []*stockViewer

@@ -62,6 +62,7 @@ func buildJVMApplication(t *testing.T) (directory string) {
 }
 
 func TestBindingPlaysFromJVM(t *testing.T) {
+	reserveCores(t)
 	requireLibrary(t)
 	directory := buildJVMApplication(t)
 	d := startDeployment(t, media.ContainerMPEGTS, 2, units.Gbps, 100)

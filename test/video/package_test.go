@@ -86,6 +86,7 @@ func (p *playerPage) waitForTransport(transport string) {
 }
 
 func TestPackagePlaysOverWebTransport(t *testing.T) {
+	reserveCores(t)
 	d := startDeployment(t, media.ContainerFMP4, 2, units.Gbps, 100)
 	formatURL := d.servePackedApplication()
 	page := d.openApplication(formatURL("auto"), reportLoss)
@@ -138,6 +139,7 @@ func (d *deployment) expectSavedDigest(sequence uint64, digest string) {
 }
 
 func TestPackageFallsBackToHLS(t *testing.T) {
+	reserveCores(t)
 	d := startDeployment(t, media.ContainerMPEGTS, 1, units.Gbps, 3)
 	url := d.servePackedApplication()("webtransport")
 	stopViewer := d.addViewers(3)

@@ -46,6 +46,7 @@ func (p *playerPage) waitForMessage(text string) {
 }
 
 func TestPageControlsAndMessages(t *testing.T) {
+	reserveCores(t)
 	d := startDeployment(t, media.ContainerFMP4, 2, units.Gbps, 100)
 	page := d.openPage("&replay=LIVE")
 	page.waitUntilPlaying(0, 1)
@@ -159,6 +160,7 @@ func (p *playerPage) checkTokenErrors() {
 }
 
 func TestPageOfPlainBuildRecoversFromEdgeDeath(t *testing.T) {
+	reserveCores(t)
 	executable := filepath.Join(t.TempDir(), "spillway")
 	browsertest.FindChromium(t)
 	if output, err := exec.Command("go", "build", "-C", repositoryRoot, "-o", executable, "./cmd/spillway").CombinedOutput(); err != nil {

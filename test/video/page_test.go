@@ -109,12 +109,13 @@ func (p *playerPage) expectResumption(action scenario.Action) {
 }
 
 func TestPageResumesAfterItsEdgeFails(t *testing.T) {
+	t.Parallel()
 	// The first fault moves the page to its backup edge. The second leaves it none, so it joins again.
 	for name, actions := range map[string][]scenario.Action{
 		"ts": {scenario.ActionKill, scenario.ActionPause}, "fmp4": {scenario.ActionPause, scenario.ActionKill},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+			reserveCores(t)
 			page := startDeployment(t, containers[name], 3, units.Gbps, 100).openPage("")
 			page.waitUntilPlaying(topHeight, 1)
 			page.expectResumption(actions[0])
@@ -167,9 +168,10 @@ func (d *deployment) addViewers(count int) (stop func()) {
 }
 
 func TestPageStepsDownWithoutStallWhenEdgeFills(t *testing.T) {
+	t.Parallel()
 	for name, container := range containers {
 		t.Run(name, func(t *testing.T) {
-			// Not parallel: an encoder that is short of CPU would cause stalls of its own.
+			reserveCores(t)
 			d := startDeployment(t, container, 1, 10*units.Mbps, 100)
 			page := d.openPage("")
 			page.waitUntilPlaying(topHeight, 1)
@@ -188,6 +190,7 @@ func TestPageStepsDownWithoutStallWhenEdgeFills(t *testing.T) {
 }
 
 func TestPageStartsAfterRefusalAndJumpsAfterPause(t *testing.T) {
+	reserveCores(t)
 	d := startDeployment(t, media.ContainerMPEGTS, 1, units.Gbps, 1)
 	stopViewer := d.addViewers(1)
 	page := d.openPage("")

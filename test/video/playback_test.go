@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -24,9 +25,10 @@ import (
 const framesPerSegment = 50
 
 func TestPlaybackAcrossEncoderRestart(t *testing.T) {
+	t.Parallel()
 	for name, signal := range map[string]os.Signal{"ts": syscall.SIGKILL, "fmp4": syscall.SIGTERM} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+			reserveCores(t)
 			d := startDeployment(t, containers[name], 2, units.Gbps, 100)
 			if _, _, err := d.fetchURL(strings.Replace(d.JoinURL, "/"+video.Channel+"/", "/other/", 1)); err == nil || !strings.Contains(err.Error(), "403") {
 				t.Errorf("join with another channel's token: error %v, expected status 403", err)
@@ -87,16 +89,17 @@ func (d *deployment) checkFFmpegPlaysEveryRendition() {
 }
 
 func (d *deployment) checkWatchPlaysEveryRendition() {
-	d.t.Run("watch", func(t *testing.T) {
-		for index, rendition := range d.listSavedEntries()[0].Renditions {
-			t.Run(strconv.Itoa(index), func(t *testing.T) {
-				t.Parallel()
+	var cases sync.WaitGroup
+	for index, rendition := range d.listSavedEntries()[0].Renditions {
+		cases.Go(func() {
+			d.t.Run("watch/"+strconv.Itoa(index), func(t *testing.T) {
 				outputPath := filepath.Join(t.TempDir(), "watch.ts")
 				d.watchUntilBitrate(t, rendition.Bitrate, "--output", outputPath, "--transport", []string{"udp", "https"}[index%2])
 				expectFrames(t, outputPath, renditions[index].Height)
 			})
-		}
-	})
+		})
+	}
+	cases.Wait()
 }
 
 // watchUntilBitrate runs watch until it has delivered two segments of bitrate, and compares each digest with the origin's.

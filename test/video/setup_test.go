@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -65,6 +66,20 @@ func TestMain(m *testing.M) {
 	defer os.RemoveAll(directory)
 	executablePath = filepath.Join(directory, "spillway")
 	m.Run()
+}
+
+// coresPerTest is three times what a test needs. An encoder or a browser that waits for a core causes stalls of its own.
+const coresPerTest = 6
+
+var runningTests = make(chan struct{}, max(runtime.GOMAXPROCS(0)/coresPerTest, 1))
+
+// reserveCores runs t beside as many other tests as the machine has cores for.
+// Subtests of t must not call t.Parallel, because the tests that wait here count against -parallel.
+func reserveCores(t *testing.T) {
+	t.Helper()
+	t.Parallel()
+	runningTests <- struct{}{}
+	t.Cleanup(func() { <-runningTests })
 }
 
 // deployment is a video.Deployment with an HTTPS client that trusts it.

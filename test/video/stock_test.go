@@ -171,9 +171,10 @@ func (d *deployment) holdSessions(count int) {
 }
 
 func TestStockPlayersStartOnNearlyFullEdge(t *testing.T) {
+	t.Parallel()
 	for name, container := range containers {
 		t.Run(name, func(t *testing.T) {
-			// Not parallel: an encoder that is short of CPU would cause stalls of its own.
+			reserveCores(t)
 			d := startDeployment(t, container, 1, 10*units.Mbps, 100)
 			d.holdSessions(25)
 			viewers := d.openStockViewers()
@@ -191,8 +192,10 @@ func TestStockPlayersStartOnNearlyFullEdge(t *testing.T) {
 }
 
 func TestStockPlayersSurviveSilentEdgeAndRegionDrain(t *testing.T) {
+	t.Parallel()
 	for name, container := range containers {
 		t.Run(name, func(t *testing.T) {
+			reserveCores(t)
 			d := startDeploymentWithOptions(t, video.Options{
 				Cluster: cluster.Options{SharesEdgePort: true}, EdgeCount: 2, RemoteEdgeCount: 2,
 				EdgeCapacity: units.Gbps, MaxViewers: 100, Container: container,

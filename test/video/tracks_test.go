@@ -17,6 +17,7 @@ import (
 const hasActiveCue = "[...%s.textTracks].some((track) => track.activeCues?.[0]?.text.startsWith('Second'))"
 
 func TestPageAndGatewaySelectTracks(t *testing.T) {
+	reserveCores(t)
 	d := startDeploymentWithOptions(t, video.Options{EdgeCount: 1, EdgeCapacity: units.Gbps, MaxViewers: 100, OmitsEncoder: true})
 	b := d.newBroadcast(t, video.Channel)
 	b.startProgram(b.newFFmpeg(b.encodeBroadcast("fmp4")...))

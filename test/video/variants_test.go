@@ -41,7 +41,7 @@ func openPageWithVariants(t *testing.T, serveMedia http.HandlerFunc, backups []w
 }
 
 func TestPageNamesCodecsThatTheBrowserLacks(t *testing.T) {
-	t.Parallel()
+	reserveCores(t)
 	page := openPageWithVariants(t, http.NotFound, nil, unsupportedCodecs)
 	page.WaitUntil("messageText.innerText.includes('This browser cannot play')")
 	if message := browsertest.Evaluate[string](page, "player.getStatus().error.message"); !strings.Contains(message, unsupportedCodecs) {
@@ -50,7 +50,7 @@ func TestPageNamesCodecsThatTheBrowserLacks(t *testing.T) {
 }
 
 func TestPageConvertsRenditionLimitToLevelIndex(t *testing.T) {
-	t.Parallel()
+	reserveCores(t)
 	page := openPageWithVariants(t, func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set(hls.HeaderMaxRendition, "2")
 		fmt.Fprint(writer, "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\n1.ts\n")
@@ -62,7 +62,7 @@ func TestPageConvertsRenditionLimitToLevelIndex(t *testing.T) {
 }
 
 func TestPageReportsGapOnceAndKeepsItsEdge(t *testing.T) {
-	t.Parallel()
+	reserveCores(t)
 	// The playlist has only gaps, so that the page needs no media and hls.js meets a gap in every variant that it tries.
 	page := openPageWithVariants(t, func(writer http.ResponseWriter, _ *http.Request) {
 		fmt.Fprint(writer, "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:7\n"+strings.Repeat("#EXT-X-GAP\n#EXTINF:2,\ngap.ts\n", 3))
