@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -119,8 +120,9 @@ func TestViewerJumpsAtOnceAfterLongOutage(t *testing.T) {
 	s.start()
 	s.runFor(5 * second)
 	attach := s.resumeAfterOutage(15 * second)[0]
-	if skip := s.listEvents(EventSkip)[0]; skip.Time != attach.Time {
-		t.Errorf("the first skip is at %s, expected %s", skip.Time, attach.Time)
+	// The first skip leads to a segment that reaches the lag limit before the slow link has delivered it.
+	if skips := s.listEvents(EventSkip); skips[0].Time != attach.Time || len(skips) > 2 {
+		t.Errorf("the skips are %s, expected one at %s and at most one more", formatEvents(skips), attach.Time)
 	}
 	s.expectLagWithinLimit(attach.Time)
 	s.expectLastDelayInRange()
@@ -247,28 +249,37 @@ func TestSuspendedViewerKeepsItsEdge(t *testing.T) {
 func TestRandomFaultsKeepOrderAndEndInPlayback(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(200) {
-		s := newSimulation(t, seed)
-		s.start()
-		for range 12 {
-			edge := s.edges[s.random.IntN(len(s.edges))]
-			edge.isDead, edge.isDraining, s.hasChangedAddress = s.random.IntN(2) == 0, s.random.IntN(4) == 0, s.random.IntN(2) == 0
-			edge.isFull = s.random.IntN(10) < 4
-			s.steering[s.random.IntN(len(s.steering))].isDead = s.random.IntN(2) == 0
-			s.setLink(createLossyLinkClass(s.random.Float64() * 0.4))
-			s.runFor(time.Duration(s.random.Int64N(int64(5 * second))))
-		}
-		s.setLink(createLossyLinkClass(0))
-		s.steering[3].isDead = false
-		for _, edge := range s.edges {
-			edge.isDead, edge.isDraining, edge.isFull = false, false, false
-		}
-		s.runFor(20 * second)
-		if segments := s.listEvents(EventSegment); len(segments) == 0 || segments[len(segments)-1].Time < s.now-3*second {
-			t.Errorf("playback did not resume")
-		}
-		s.expectLagWithinLimit(s.now - 10*second)
-		if s.finish(); t.Failed() {
-			t.Fatalf("seed %d", seed)
-		}
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			testRandomFaults(t, seed)
+		})
 	}
+}
+
+func testRandomFaults(t *testing.T, seed uint64) {
+	s := newSimulation(t, seed)
+	s.start()
+	for range 12 {
+		edge := s.edges[s.random.IntN(len(s.edges))]
+		edge.isDead, edge.isDraining, s.hasChangedAddress = s.random.IntN(2) == 0, s.random.IntN(4) == 0, s.random.IntN(2) == 0
+		edge.isFull = s.random.IntN(10) < 4
+		if reason := wire.RefusalReason(1 + s.random.IntN(12)); reason < wire.RefusalOutsideWindow && !edge.isDead {
+			edge.engine.EndAllSessions(s.now, reason)
+			edge.advanceEngine()
+		}
+		s.steering[s.random.IntN(len(s.steering))].isDead = s.random.IntN(2) == 0
+		s.setLink(createLossyLinkClass(s.random.Float64() * 0.4))
+		s.runFor(time.Duration(s.random.Int64N(int64(5 * second))))
+	}
+	s.setLink(createLossyLinkClass(0))
+	s.steering[3].isDead = false
+	for _, edge := range s.edges {
+		edge.isDead, edge.isDraining, edge.isFull = false, false, false
+	}
+	s.runFor(20 * second)
+	if segments := s.listEvents(EventSegment); len(segments) == 0 || segments[len(segments)-1].Time < s.now-3*second {
+		t.Errorf("playback did not resume")
+	}
+	s.expectLagWithinLimit(s.now - 10*second)
+	s.finish()
 }

@@ -23,7 +23,7 @@ func (s *simulation) expectLastDelayInRange() {
 	s.t.Helper()
 	segments := s.listEvents(EventSegment)
 	last := segments[len(segments)-1]
-	if delay := last.PlayAt - last.StartOffset - s.getSaveTime(last.Sequence); delay < 3350*millisecond || delay > 2*segmentDuration {
+	if delay := last.PlayAt - last.StartOffset - s.getSaveTime(last.Sequence); delay < 3370*millisecond || delay > 2*segmentDuration {
 		s.t.Errorf("segment %d plays %s after it was saved", last.Sequence, delay)
 	}
 }

@@ -150,11 +150,11 @@ func TestSurgeSpillsWhileReportsAreLost(t *testing.T) {
 }
 
 func TestSurgeWithinCapacityRebalancesFewViewers(t *testing.T) {
-	for _, utilization := range []float64{0.92, 1.05} {
+	for _, utilization := range []float64{0.8, 0.92, 1.05} {
 		runOnSeeds(t, func(t *testing.T, seed uint64) {
 			s, _ := newUnevenFleet(seed)
 			viewerCount := s.fillFleet(utilization)
-			s.runFor(14 * time.Second)
+			s.runFor(30 * time.Second)
 			state := s.measureFleet()
 			t.Logf("utilization %v: %+v, %d moves", utilization, state, len(s.moves))
 			if len(s.moves) > viewerCount/100 || s.refusalCount > 0 {
