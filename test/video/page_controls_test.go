@@ -103,8 +103,9 @@ func (p *playerPage) checkReplay() {
 
 		p.RunScript("video.pause(); window.pausedTime = video.currentTime")
 		if strings.HasPrefix(seek, "seekBar") {
+			p.RunScript("window.outageTime = Math.floor(performance.now())")
 			p.interruptNetwork()
-			p.WaitUntil(`notices.some(({kind, time}) => kind === "failover" && time > performance.now() - 6000) && player.getStatus().edge`)
+			p.WaitUntil(`notices.some(({kind, time}) => kind === "failover" && time >= outageTime) && player.getStatus().edge`)
 		}
 		p.expectTrue("video.paused && video.currentTime === pausedTime && " + isReplaying)
 
