@@ -251,7 +251,12 @@ These come from reading the code. We found no repeated nonce, and no way past th
 | Change | As strict? | Does the reason hold? |
 |---|---|---|
 | `TestJoinsOnLongPathsAvoidARepairRound`: p95 in place of the maximum | No | Yes: 088b3df fails the old test on 6 of seeds 1 to 12. But joins that need a repair round rose from 8 to 22 of 1,200, which p95 does not see. |
-| The viewer's tests on the production engine (4695f83) | Mostly. Three limits were wider than the 34 ms of the larger segment requires, and are narrowed again. | Not shown for three others, which still fail in their old form: a satellite join takes 7 ms more, a segment plays 27 ms earlier, and a 15 s outage ends with two skips instead of one. The random faults no longer draw every refusal reason. |
+| The viewer's tests on the production engine (4695f83) | Mostly. Three limits were wider than the 34 ms of the larger segment requires, and are narrowed again. | Not shown for three others, which still fail in their old form: a satellite join takes 16 ms more, a segment plays 27 ms earlier, and a 15 s outage ends with two skips instead of one. Their limits are narrower again. The random faults end sessions with each temporary reason, but an attach is refused only by a full or draining edge. |
+| `TestSlowLinksGetTheSecondSegmentInTime`: the mean of ten seeds in place of each | No: it misses a doubling of the stalls. | Yes: 088b3df exceeds the old limit on 4 of 30 seeds. Its mean is 0.00024, against 0.00027 before the global repair symbols and 0.00038 at their introduction. |
+| `TestSurgeWithinCapacityRebalancesFewViewers` lost a load and 16 s (d877e46) | Restored | It only saved time. |
+| `TestEdgesWithDifferentLimitsFillEvenly`: 92% in place of 96% (965f2ca) | Restored by the fix in c0238e4 | |
+| `TestSeveralRegionsDoNotHerdOnOneNeighbor`: 0.85 up to 0.9 times the busy regions, in place of 0.6 to 1 | A herd still fails it. | Yes: leveling is meant to fill the idle region past 1. |
+| The resolutions of `TestDashboardAgreesWithTheReport` | No: it sees no error under 1 s in the start p99, or under 0.003 in the stall ratio. | For p50, which is one histogram bucket. The other two were set from results. |
 | A death in the region ends the review of a rebalancing move (bc752a8) | No. It also excused stalls and skips; it now excuses only a lower rendition. | Only for a lower rendition, and the failing run kept no history. |
 | Each generator emulates an edge's full rate (1ef562d) | The capacity check is unchanged, but no queue sees the sum of several generators. | Yes |
 | `TestRandomFaults` waits for the readmission before its permanent partition | For safety, yes. It no longer requires progress if a second replica fails before the readmission. | Yes, and that wait is a documented limit. |

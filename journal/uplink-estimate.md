@@ -48,6 +48,18 @@ Seeds 100 to 149 were not used for these choices:
 
 The first cut after a deep drop is often too high, because it rests on two observations. Waiting for more would prolong a loss of over 20%.
 
+## In real time
+
+Both versions ran at once under the race detector, on 4 cores with 4 busy loops. The generator delivered packets 100 to 230 ms late at p99.
+
+| | Cuts in each of three runs | Lowest | Median |
+|---|---|---|---|
+| Before | 19, 12, 14 | 14.0, 18.5, 23.2 | 25.4, 27.7, 26.8 |
+| After | 7, 8, 8 | 23.6, 21.1, 19.1 | 24.4, 26.3, 26.1 |
+
+With packets 340 and 730 ms late, the new estimator still fell to 13.9 and 16.3, and the trace shows the emulated uplink dropping packets while it carried 12 to 16.
+No estimator can pass there, so the run with real TCP is now `BenchmarkNarrowedUplink`, with the same limit.
+
 ## Cost
 
 A new, smaller narrowing that causes under 20% loss is found after 1 s instead of 0.4 s. Over 40 **simulated** seeds of the drop to 20%, the worst stall ratio is 0.0021

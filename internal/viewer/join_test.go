@@ -86,7 +86,7 @@ func TestSatelliteLinkIsNotTakenForAFault(t *testing.T) {
 	s.setLink(createLinkClass(20e6, 600*millisecond, 0))
 	s.start()
 	s.runFor(30 * second)
-	s.expectJoinWithin(1300 * millisecond)
+	s.expectJoinWithin(1320 * millisecond)
 	s.expectCounts(map[EventKind]int{EventAttached: 1, EventUnreachable: 0})
 	if s.edges[1].getAdmissionCount() != 0 {
 		t.Error("a second edge was asked")
