@@ -94,7 +94,7 @@ func (c *Controller) GetSendDuration(count ByteCount) time.Duration {
 
 // GetBurstCount returns how many packets of packetSize bytes the next burst may have.
 func (c *Controller) GetBurstCount(packetSize int) int {
-	duration := c.aqm.getBurstDuration()
+	duration := c.pacer.getBurstDuration(c.aqm.isActive)
 	if !c.flight.hasReport {
 		duration = min(duration, initialBurstDuration)
 	}

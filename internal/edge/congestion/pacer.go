@@ -14,6 +14,9 @@ const (
 	shallowBurstLimit = 30
 	// burstDuration is the queue that one burst may build at the bottleneck. Longer bursts cost less CPU.
 	burstDuration = 40 * time.Millisecond
+	// longBurstDuration replaces it after longBurstReportCount reports without congestion, unless the queue has ever
+	// overflowed. Each report must still cover the start of a burst, or the burst's own delay would pass for a standing queue.
+	longBurstDuration, longBurstReportCount = linkmeter.ReportInterval, 8
 	// burstGrowth is added to the burst limit at each report without congestion.
 	burstGrowth = 0.1
 	// overflowBurstFactor is the most that remains of a burst's size after an overflow.
@@ -29,6 +32,10 @@ type pacer struct {
 	sendTime   time.Duration
 	// activeSince is when the flow last resumed after being idle.
 	activeSince time.Duration
+	// hasShrunk is set once an overflow has replaced the burst limit of the viewer's network.
+	hasShrunk bool
+	// clearCount counts the consecutive reports without congestion, up to longBurstReportCount.
+	clearCount uint8
 }
 
 // getBurstCount returns the number of packets of packetSize that fit in budget and in the queue.
@@ -51,6 +58,30 @@ func (p *pacer) addBurst(now, duration time.Duration, isQueueShallow bool) {
 // If that is two bursts, the rate was the cause, and shorter bursts would only cost CPU time.
 func (p *pacer) shrinkBursts(burstCount int, arrivedFraction, queueLength float64) {
 	p.burstLimit = max(min(overflowBurstFactor, arrivedFraction)*float64(burstCount), min(queueLength/2, p.burstLimit), minBurstCount)
+	p.hasShrunk = true
 }
 
-func (p *pacer) growBursts() { p.burstLimit = min(p.burstLimit+burstGrowth, MaxBurstCount) }
+// addReport lengthens the bursts while reports show no congestion. The limit
+// of the viewer's network holds until the flow has met its own queue.
+func (p *pacer) addReport(isClear, hasCongested bool) {
+	if !isClear {
+		p.clearCount = 0
+		return
+	}
+	p.clearCount = min(p.clearCount+1, longBurstReportCount)
+	if hasCongested || p.hasShrunk {
+		p.burstLimit = min(p.burstLimit+burstGrowth, MaxBurstCount)
+	}
+}
+
+// getBurstDuration returns the queue that one burst may build. isManaged says that the queue may have active management.
+func (p *pacer) getBurstDuration(isManaged bool) time.Duration {
+	switch {
+	case isManaged:
+		return aqmBurstDuration
+	case p.clearCount == longBurstReportCount && !p.hasShrunk:
+		return longBurstDuration
+	default:
+		return burstDuration
+	}
+}

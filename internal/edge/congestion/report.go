@@ -80,6 +80,10 @@ func (c *Controller) runStages(now time.Duration, measurement *linkmeter.Measure
 
 // updateLoss takes the report's losses for random or for an overflow, which shortens the bursts.
 func (c *Controller) updateLoss(observed *report) {
+	if observed.hasSuspects {
+		// A burst adds to the deficit once it has settled, which can be one report after the overflow that its losses revealed.
+		observed.tailDeficit = min(observed.tailDeficit, max(observed.lostCount, 0))
+	}
 	var arrivedFraction float64
 	arrivedFraction, observed.hasOverflowed = c.loss.detectOverflow(observed.sentCount, observed.lostCount, observed.tailDeficit)
 	switch {
@@ -88,7 +92,12 @@ func (c *Controller) updateLoss(observed *report) {
 	case observed.hasOverflowed && c.limit.followsDrop(observed.newestSendTime):
 		c.flight.suspectCount = c.flight.last.Number - c.flight.previous.HighestPacket
 		// Delay beyond what jitter adds shows how many packets the flow had in the queue.
-		queueLength := c.GetRate().GetByteCount(observed.newestDelay-linkmeter.ReorderWindow) / c.flight.getByteCount(1)
+		queueDelay := observed.newestDelay - linkmeter.ReorderWindow
+		if c.link.hasSlowed(observed.now) {
+			// A flow that sent faster than its link built the standing queue too. Otherwise that may be another flow's.
+			queueDelay = max(queueDelay, observed.queueDelay)
+		}
+		queueLength := c.GetRate().GetByteCount(queueDelay) / c.flight.getByteCount(1)
 		c.pacer.shrinkBursts(c.GetBurstCount(int(c.flight.packetSize)), arrivedFraction, float64(queueLength))
 	}
 }
@@ -132,9 +141,7 @@ func (c *Controller) detectSignal(observed *report) signal {
 }
 
 func (c *Controller) updateLimit(observed *report, detected signal) {
-	if detected == signalClear && c.limit.hasCongested {
-		c.pacer.growBursts()
-	}
+	c.pacer.addReport(detected == signalClear, c.limit.hasCongested)
 	input := limitInput{now: observed.now, queueDelay: observed.queueDelay, pacingRate: c.GetRate(), linkRate: c.link.getRate()}
 	input.deliveryRate = c.delivery.getRate(input.pacingRate)
 	if observed.isQueued() || c.aqm.isConfirmed() {

@@ -58,7 +58,7 @@ func (e *Engine) sendBurst(now time.Duration, s *session, t *transfer) {
 	s.chargeAllowance(now, byteCount, t.wireRate)
 	s.lastBurstTime, s.reminderTime = now, now+s.controller.GetReportTimeout()
 	if s.controller.IsQueueShallow() {
-		e.shortTickEnd = now + shortTickPeriod
+		e.shortTickEnd = max(e.shortTickEnd, s.controller.GetSendTime()+shortTick)
 	}
 }
 
