@@ -150,7 +150,7 @@ func (s *server) createWorkers(entry config.Node) error {
 	if workerCount == 0 {
 		workerCount = min(int(math.Ceil(float64(entry.Capacity)/capacityPerWorker)), runtime.GOMAXPROCS(0))
 	}
-	options := udp.Options{ReceiveBufferSize: socketBufferSize, SendBufferSize: socketBufferSize, SendErrors: true, Logger: s.env.Logger}
+	options := udp.Options{ReceiveBufferSize: socketBufferSize, SendBufferSize: socketBufferSize, SendErrors: true, DontFragment: true, Logger: s.env.Logger}
 	var err error
 	if s.sockets, err = dualstack.ListenForViewers(context.Background(), entry.ViewerAddress, entry.ViewerListenAddress, workerCount, options); err != nil {
 		return err

@@ -39,7 +39,8 @@ type Sender struct {
 	// isScratchLast is true when the current message ends with the end of scratch.
 	isScratchLast bool
 	// fallback sends the datagrams of segmented messages one by one where GSO fails.
-	fallback *Sender
+	fallback   *Sender
+	isFallback bool
 	// errorQueue is nil without Options.SendErrors.
 	errorQueue *errorQueue
 
@@ -243,7 +244,7 @@ func (s *Sender) handleSendError(index int, errno unix.Errno) int {
 			s.socket.logger.Warn("sendmmsg returned EIO; UDP segmentation offload is now off", "address", s.socket.localAddress)
 		}
 		return 0
-	case (errno == unix.EMSGSIZE || errno == unix.EINVAL) && isSegmented:
+	case errno == unix.EMSGSIZE && !s.isFallback, errno == unix.EINVAL && isSegmented:
 		// The kernel fragments a datagram above the path MTU, but refuses such a segment; before Linux 6.14 with EINVAL.
 		s.sendWithoutGSO(index, index+1)
 		return 1
@@ -257,11 +258,15 @@ func (s *Sender) handleSendError(index int, errno unix.Errno) int {
 	}
 }
 
-// sendWithoutGSO sends each datagram of the messages in [firstIndex, endIndex) as its own message.
+// sendWithoutGSO sends each datagram of the messages in [firstIndex, endIndex) as its own message, which the kernel may fragment.
 func (s *Sender) sendWithoutGSO(firstIndex, endIndex int) {
 	if s.fallback == nil {
 		s.fallback = s.socket.NewSender()
-		s.fallback.transfer = s.transfer
+		s.fallback.transfer, s.fallback.isFallback = s.transfer, true
+	}
+	if s.socket.dontFragment {
+		s.socket.setMTUDiscovery(unix.IP_PMTUDISC_WANT)
+		defer s.socket.setMTUDiscovery(unix.IP_PMTUDISC_DO)
 	}
 	for index := firstIndex; index < endIndex; index++ {
 		slot := &s.slots[index]

@@ -36,6 +36,9 @@ type Options struct {
 	// SendErrors adds the drops in this machine's queueing discipline to Stats.SendDrops. The
 	// kernel then also queues ICMP errors, so a Sender's Flush must follow each Wait.
 	SendErrors bool
+	// DontFragment sets the IPv4 DF flag on segmented messages too, which saves the kernel from drawing their IP IDs.
+	// A Sender still fragments datagrams that exceed a path MTU of which the kernel knows.
+	DontFragment bool
 	// Logger receives warnings about clamped buffers and lost GSO support; nil discards them.
 	Logger *slog.Logger
 }
@@ -66,6 +69,7 @@ type Socket struct {
 	logger        *slog.Logger
 	waiter        *waiter
 	hasErrorQueue bool
+	dontFragment  bool
 
 	gsoEnabled        atomic.Bool
 	sendDrops         atomic.Uint64
@@ -91,7 +95,7 @@ func createSocket(address netip.AddrPort, options Options, reusePort bool) (*Soc
 	if err != nil {
 		return nil, fmt.Errorf("listen udp %s: %w", address, err)
 	}
-	socket := &Socket{descriptor: descriptor, logger: options.Logger, hasErrorQueue: options.SendErrors}
+	socket := &Socket{descriptor: descriptor, logger: options.Logger, hasErrorQueue: options.SendErrors, dontFragment: options.DontFragment}
 	if socket.logger == nil {
 		socket.logger = slog.New(slog.DiscardHandler)
 	}
@@ -116,6 +120,7 @@ func (s *Socket) configureDescriptor(address netip.AddrPort, options Options, re
 		{"IPV6_RECVPKTINFO", options.LocalAddresses && address.Addr() == netip.IPv6Unspecified(), unix.SOL_IPV6, unix.IPV6_RECVPKTINFO, 1},
 		{"IP_RECVERR", options.SendErrors, unix.SOL_IP, unix.IP_RECVERR, 1},
 		{"IPV6_RECVERR", options.SendErrors && address.Addr().Is6(), unix.SOL_IPV6, unix.IPV6_RECVERR, 1},
+		{"IP_MTU_DISCOVER", options.DontFragment, unix.SOL_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DO},
 		{"IPV6_V6ONLY", address.Addr().Is6(), unix.SOL_IPV6, unix.IPV6_V6ONLY, 0},
 	} {
 		if !option.isNeeded {
@@ -176,6 +181,13 @@ func (s *Socket) bindAddress(address netip.AddrPort) error {
 	}
 	s.localAddress = name.decodeAddress()
 	return nil
+}
+
+// setMTUDiscovery takes an IP_PMTUDISC mode.
+func (s *Socket) setMTUDiscovery(mode int) {
+	s.closeMutex.RLock()
+	defer s.closeMutex.RUnlock()
+	_ = unix.SetsockoptInt(s.descriptor, unix.SOL_IP, unix.IP_MTU_DISCOVER, mode) // It fails only after Close.
 }
 
 // GetLocalAddress returns the bound address.

@@ -27,7 +27,7 @@ type sharedSender struct {
 
 func newSharedSender(t testing.TB, address netip.AddrPort, method SendMethod) *sharedSender {
 	const length = 5 << 20 // One sequence number of five renditions.
-	sender := &sharedSender{Sender: openSocket(t, address, Options{SendErrors: true, SendBufferSize: 4 << 20}).NewSender()}
+	sender := &sharedSender{Sender: openSocket(t, address, Options{SendErrors: true, DontFragment: true, SendBufferSize: 4 << 20}).NewSender()}
 	if err := sender.SetMethod(method); err != nil {
 		t.Fatal(err)
 	}
@@ -158,6 +158,20 @@ func TestDropsInTheQueueingDisciplineAreCounted(t *testing.T) {
 		sender.Flush()
 		if drops := sender.socket.GetStats().SendDrops; drops != 76 {
 			t.Errorf("SendDrops with %s = %d, expected 76", method, drops)
+		}
+	}
+}
+
+func TestDontFragmentStillServesAPathWithASmallMTU(t *testing.T) {
+	enterDiscardNamespace(t, "ip link set lo up mtu 1000")
+	for _, method := range allMethods {
+		sender, destination := newSharedSender(t, loopback, method), openSocket(t, loopback, Options{ReceiveBufferSize: 1 << 20})
+		expected := slices.Concat(sender.addRuns(destination.GetLocalAddress(), "tail", 20), [][]byte{sender.data[:datagramLength]})
+		sender.Add(destination.GetLocalAddress(), sender.data[:datagramLength])
+		sender.Flush()
+		expectDatagrams(t, destination, expected)
+		if mode, err := unix.GetsockoptInt(sender.socket.descriptor, unix.SOL_IP, unix.IP_MTU_DISCOVER); mode != unix.IP_PMTUDISC_DO {
+			t.Errorf("IP_MTU_DISCOVER with %s = %d (%v), expected IP_PMTUDISC_DO", method, mode, err)
 		}
 	}
 }
