@@ -110,6 +110,7 @@ linters:
             - github.com/bolero-sports/spillway/internal/config/units
             - github.com/bolero-sports/spillway/internal/media
             - github.com/bolero-sports/spillway/internal/protocol
+            - github.com/bolero-sports/spillway/internal/system/prefetch
             - github.com/bolero-sports/spillway/internal/transport/httpcall
           deny:
             - {pkg: github.com/bolero-sports/spillway, desc: a format depends only on shared types}
@@ -134,6 +135,7 @@ linters:
             - github.com/bolero-sports/spillway/internal/media
             - github.com/bolero-sports/spillway/internal/protocol
             - github.com/bolero-sports/spillway/internal/steering/placement
+            - github.com/bolero-sports/spillway/internal/system/prefetch
             - github.com/bolero-sports/spillway/internal/transport/owners
             - github.com/bolero-sports/spillway/internal/transport/pacing
             - github.com/bolero-sports/spillway/internal/viewer

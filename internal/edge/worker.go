@@ -139,6 +139,7 @@ func (w *worker) receiveDatagrams(receiver *udp.Receiver) (int, error) {
 	for {
 		messages, err := receiver.Poll()
 		now := time.Since(w.epoch)
+		w.prefetchSessions(messages)
 		for index := range messages {
 			w.engine.HandleDatagram(now, messages[index].From, messages[index].Data)
 		}
@@ -146,6 +147,15 @@ func (w *worker) receiveDatagrams(receiver *udp.Receiver) (int, error) {
 			return datagramCount, err
 		}
 	}
+}
+
+func (w *worker) prefetchSessions(messages []udp.Message) {
+	var ids [receiveBatchSize]wire.SessionID
+	for index := range messages {
+		header, _ := wire.ParseHeader(messages[index].Data) // HandleDatagram counts a malformed one.
+		ids[index] = header.Session
+	}
+	w.engine.PrefetchSessions(ids[:len(messages)])
 }
 
 func (w *worker) handleRequests(now time.Duration) {

@@ -50,6 +50,7 @@ type Engine struct {
 	admittedCount uint64
 	shortTickEnd  time.Duration
 	backlog       backlog
+	prefetchBatch []*session
 
 	// Messages are reused, so that the datagram paths do not allocate.
 	attach       wire.Attach

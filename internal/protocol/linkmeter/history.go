@@ -40,14 +40,33 @@ type sentRun struct {
 }
 
 func (r *sentRun) isAwaiting(arrival wire.Arrival) bool {
-	return r != nil && r.awaited>>(arrival.Position-r.FirstPosition)&1 != 0 && r.Tag == arrival.Tag
+	return r.awaited>>(arrival.Position-r.FirstPosition)&1 != 0 && r.Tag == arrival.Tag
 }
 
 // takeSymbol marks an awaited symbol as reported, and returns its offset in the burst.
 func (r *sentRun) takeSymbol(arrival wire.Arrival) int {
 	index := arrival.Position - r.FirstPosition
-	r.awaited &^= 1 << index
+	r.awaited &^= 1 << (index & 63)
 	return int(r.BurstOffset) + int(index)
+}
+
+// runTable maps the low bits of a position to the index of a run plus 1, or to 0. It spans two blocks,
+// because jitter interleaves the symbols of neighboring runs. A collision only costs a search of the history.
+type runTable [512]uint16
+
+func (t *runTable) addRun(run *sentRun, index int) {
+	first := uint(run.FirstPosition)
+	for offset := range uint(run.SymbolCount) {
+		t[(first+offset)%uint(len(t))] = uint16(index + 1)
+	}
+}
+
+// findRun returns the run that awaits arrival, or nil if the table has none.
+func (t *runTable) findRun(runs []sentRun, arrival wire.Arrival) *sentRun {
+	if index := uint(t[uint(arrival.Position)%uint(len(t))]) - 1; index < uint(len(runs)) && runs[index].isAwaiting(arrival) {
+		return &runs[index]
+	}
+	return nil
 }
 
 // history holds the runs that a report may still name, oldest first.

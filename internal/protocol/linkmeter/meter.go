@@ -4,9 +4,11 @@ package linkmeter
 
 import (
 	"math"
+	"math/bits"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/system/prefetch"
 )
 
 const (
@@ -22,6 +24,8 @@ const (
 	SpacingUnit = 1000
 
 	fitCount = 4
+	// entryBatchSize is the number of log entries that are decoded at a time.
+	entryBatchSize = 64
 	// maxRepeatAge is how long a Log repeats its last entries. It is below half the period of a wire.Timestamp.
 	maxRepeatAge = 2 * time.Second
 )
@@ -87,6 +91,9 @@ type Meter struct {
 // AddRun records symbols that the edge has sent.
 func (m *Meter) AddRun(run Run) { m.history.addRun(run) }
 
+// PrefetchHistory loads the runs in flight into the CPU's cache.
+func (m *Meter) PrefetchHistory() { prefetch.LoadSlice(m.history.runs) }
+
 // Measure returns the Measurement up to arrivals. Entries that name no symbol in flight have no effect.
 func (m *Meter) Measure(arrivals *wire.Arrivals) Measurement {
 	if newCount := int(arrivals.ReceivedCount - m.viewerCount); newCount > 0 {
@@ -125,39 +132,19 @@ func (m *Meter) observeLog(arrivals *wire.Arrivals, newCount int) {
 	}
 	measurement, previousDeficit := &m.measurement, m.measurement.TailDeficit
 	m.history.searchBudget = maxSearchCount
-	var run, otherRun *sentRun
-	arrival := wire.Arrival{Time: arrivals.StartTime}
-	// The latest arrival that raised the highest packet number is tracked without a branch, which jitter would make unpredictable.
-	highestAdvance, highestTime, highestSendTime, reorderDistance := 0, m.highestArrival, measurement.EchoTime, 0
-	for log := arrivals.Log; len(log) > 0; newCount-- {
-		log = arrival.ReadNext(log)
-		if !run.isAwaiting(arrival) {
-			// Jitter interleaves the symbols of two runs.
-			if run, otherRun = otherRun, run; !run.isAwaiting(arrival) {
-				if run = m.enterRun(arrival); run == nil {
-					continue
-				}
+	var entered runTable
+	var entries [entryBatchSize]wire.Arrival
+	previous := wire.Arrival{Time: arrivals.StartTime}
+	for log := arrivals.Log; len(log) > 0; {
+		var count int
+		count, log = previous.ReadEntries(log, entries[:])
+		newCount -= count
+		for rest := m.observeEntries(entries[:count], &entered); len(rest) > 0; rest = m.observeEntries(rest, &entered) {
+			if !m.enterRun(rest[0], &entered) {
+				rest = rest[1:]
 			}
 		}
-		offset := run.takeSymbol(arrival)
-		if fit := &m.fits[run.fitIndex%fitCount]; fit.FirstPacket == run.FirstPacket {
-			fit.addSymbol(arrival.Time, offset)
-		}
-		measurement.ReceivedCount++
-		advance := int(int16(run.FirstPacket + uint16(offset) - measurement.HighestPacket))
-		if step := advance - highestAdvance; reorderDistance == 0 && step > 0 && step <= offset {
-			measurement.addPair(step, arrival.Time-highestTime)
-		}
-		if advance > highestAdvance {
-			highestTime = arrival.Time
-		}
-		if advance > highestAdvance {
-			highestSendTime = run.SendTime
-		}
-		reorderDistance, highestAdvance = max(reorderDistance, highestAdvance-advance), max(highestAdvance, advance)
 	}
-	measurement.HighestPacket, measurement.EchoTime, m.highestArrival = measurement.HighestPacket+uint16(highestAdvance), highestSendTime, highestTime
-	measurement.ReorderDistance = uint8(min(reorderDistance, math.MaxUint8))
 	if newCount > 0 {
 		// The symbols of a lost report arrived, but their absence from a burst would pass for an overflow.
 		measurement.ReceivedCount, measurement.TailDeficit = measurement.ReceivedCount+uint16(newCount), previousDeficit
@@ -165,6 +152,34 @@ func (m *Meter) observeLog(arrivals *wire.Arrivals, newCount int) {
 			m.fits[index].isPartial = true
 		}
 	}
+}
+
+// observeEntries applies entries up to the first that no entered run awaits, and returns those that remain.
+// It runs for every symbol that an edge sends, so it makes no call and has no branch that depends on jitter.
+func (m *Meter) observeEntries(entries []wire.Arrival, entered *runTable) (rest []wire.Arrival) {
+	measurement := &m.measurement
+	for index, arrival := range entries {
+		run := entered.findRun(m.history.runs, arrival)
+		if run == nil {
+			return entries[index:]
+		}
+		offset := run.takeSymbol(arrival)
+		if fit := &m.fits[run.fitIndex%fitCount]; fit.FirstPacket == run.FirstPacket {
+			fit.addSymbol(arrival.Time, offset)
+		}
+		measurement.ReceivedCount++
+		step := int(int16(run.FirstPacket + uint16(offset) - measurement.HighestPacket))
+		if measurement.ReorderDistance == 0 && step > 0 && step <= offset {
+			measurement.addPair(step, arrival.Time-m.highestArrival)
+		}
+		measurement.ReorderDistance = uint8(max(int(measurement.ReorderDistance), min(-step, math.MaxUint8)))
+		// All bits of highestMask are set if the symbol raises the highest packet number.
+		highestMask := int64(-step) >> 63
+		measurement.HighestPacket += uint16(step) & uint16(highestMask)
+		measurement.EchoTime += (run.SendTime - measurement.EchoTime) & wire.Timestamp(highestMask)
+		m.highestArrival += (arrival.Time - m.highestArrival) & time.Duration(highestMask)
+	}
+	return nil
 }
 
 // addPair records two symbols of a burst that arrived in order, interval and step packet numbers apart.
@@ -176,26 +191,27 @@ func (m *Measurement) addPair(step int, interval time.Duration) {
 	totals.addPair(step, interval)
 }
 
-// enterRun returns the run that awaits arrival, with its fitIndex set, or nil.
-func (m *Meter) enterRun(arrival wire.Arrival) *sentRun {
+// enterRun adds the run that awaits arrival to entered, and sets its fitIndex. It returns false if there is none.
+func (m *Meter) enterRun(arrival wire.Arrival, entered *runTable) bool {
 	run := m.history.findRun(arrival)
 	if run == nil {
-		return nil
+		return false
 	}
+	entered.addRun(run, int(m.history.cursor))
 	// Arrival times ascend, so only the first symbol of a run can have the smallest delay.
 	if delay := wire.NewTimestamp(arrival.Time) - run.SendTime; !m.measurement.HasSymbols || delay.Sub(m.measurement.MinDelay) < 0 {
 		m.measurement.HasSymbols, m.measurement.MinDelay = true, delay
 	}
 	for run.fitIndex = 0; run.fitIndex < fitCount; run.fitIndex++ {
 		if m.fits[run.fitIndex].Burst == run.Burst {
-			return run
+			return true
 		}
 	}
 	m.newestFit = (m.newestFit + 1) % fitCount
 	run.fitIndex = m.newestFit
 	m.retireFit(&m.fits[run.fitIndex])
 	m.fits[run.fitIndex] = burstFit{Burst: run.Burst, firstArrival: arrival.Time}
-	return run
+	return true
 }
 
 // retireFit reports a burst as finished. One in progress must not add to
@@ -210,12 +226,28 @@ func (m *Meter) retireFit(fit *burstFit) {
 
 // poolFit moves the points of fit into the pooled fit.
 func (m *Meter) poolFit(fit *burstFit) {
-	if fit.count > 1 {
-		count, sumX, scale := float64(fit.count), float64(fit.sumX), float64(fit.PacketSize)/SpacingUnit
+	if count := float64(bits.OnesCount64(fit.offsets)); count > 1 {
+		sumX, sumXX := sumOffsets(fit.offsets)
+		scale := float64(fit.PacketSize) / SpacingUnit
 		m.covariance += scale * (float64(fit.sumXY) - sumX*float64(fit.sumY)/count)
-		m.variance += scale * scale * (float64(fit.sumXX) - sumX*sumX/count)
+		m.variance += scale * scale * (sumXX - sumX*sumX/count)
 	}
-	fit.count, fit.sumX, fit.sumY, fit.sumXX, fit.sumXY = 0, 0, 0, 0, 0
+	firstHalf, secondHalf := fit.offsets&(1<<(fit.PacketCount/2)-1), fit.offsets>>((fit.PacketCount+1)/2)
+	fit.tailDeficit += int16(bits.OnesCount64(firstHalf) - bits.OnesCount64(secondHalf))
+	fit.offsets, fit.sumY, fit.sumXY = 0, 0, 0
+}
+
+// sumOffsets returns the sum of the indexes of the set bits, and that of their squares.
+func sumOffsets(offsets uint64) (sum, squareSum float64) {
+	// A range of bits adds the sums of all indexes below its end, less those below its start.
+	for offsets != 0 {
+		start := bits.TrailingZeros64(offsets)
+		end := start + bits.TrailingZeros64(^(offsets >> start))
+		sum += float64((end*(end-1) - start*(start-1)) / 2)
+		squareSum += float64((end*(end-1)*(2*end-1) - start*(start-1)*(2*start-1)) / 6)
+		offsets &^= 1<<end - 1
+	}
+	return sum, squareSum
 }
 
 // burstFit is a least-squares fit of arrival time (y) to packet offset (x) within one
@@ -224,20 +256,18 @@ type burstFit struct {
 	Burst
 	firstArrival, lastArrival time.Duration
 	sumY, sumXY               time.Duration
-	count, sumX, sumXX        int32
-	tailDeficit               int16
+	// offsets has a bit for the x of each point.
+	offsets uint64
+	// tailDeficit covers the points that have been pooled.
+	tailDeficit int16
 	// isPartial says that a lost report may have listed some of the burst's symbols.
 	isPartial bool
 }
 
 func (f *burstFit) addSymbol(now time.Duration, offset int) {
-	x, y := int32(offset), now-f.firstArrival
+	y := now - f.firstArrival
 	f.lastArrival = now
-	f.count++
-	f.sumX += x
-	f.sumXX += x * x
+	f.offsets |= 1 << (offset & 63)
 	f.sumY += y
 	f.sumXY += y * time.Duration(offset)
-	// This is the sign of the distance from the burst's middle.
-	f.tailDeficit += int16(min(max(int32(f.PacketCount)-1-2*x, -1), 1))
 }

@@ -70,33 +70,45 @@ func AppendArrival(log []byte, previous *Arrival, arrival Arrival) []byte {
 	return log
 }
 
-// ReadNext replaces a by the first entry of log, which is not empty and
-// follows a. It returns the rest of log, which is nil after a malformed entry.
-func (a *Arrival) ReadNext(log []byte) (rest []byte) {
-	stepCode, delay := uint64(log[0]>>timeCodeBits), uint64(log[0]&longDelayCode)
-	rest = log[1:]
-	if stepCode == newTagCode {
-		if len(rest) < 4 {
-			return nil
+// ReadEntries decodes log, which follows a, until entries is full, and advances a to the last one.
+// It returns their number and the rest of log, which is nil after a malformed entry.
+func (a *Arrival) ReadEntries(log []byte, entries []Arrival) (count int, rest []byte) {
+	arrival := *a
+	for ; count < len(entries) && len(log) > 0; count++ {
+		stepCode, delay := uint64(log[0]>>timeCodeBits), uint64(log[0]&longDelayCode)
+		// Jitter makes a long delay unpredictable, so one that takes one byte is read without a branch.
+		if isLong := (delay + 1) >> timeCodeBits; stepCode < longStepCode && len(log) > 2 && uint64(log[1])*isLong < 0x80 {
+			delay, log = delay+(uint64(log[1])-delay)*isLong, log[1+isLong&1:]
+		} else {
+			arrival.Tag, stepCode, delay, log = readLongEntry(log, arrival.Tag)
 		}
-		a.Tag, rest = SegmentTag(binary.BigEndian.Uint32(rest)), rest[4:]
+		arrival.Position += 1 + SymbolPosition(stepCode>>1^-(stepCode&1))
+		arrival.Time += time.Duration(uint32(delay)) * ArrivalUnit
+		entries[count] = arrival
 	}
-	if stepCode >= longStepCode {
-		stepCode, rest = readShortUvarint(rest)
-	}
-	if delay == longDelayCode {
-		delay, rest = readShortUvarint(rest)
-	}
-	a.Position += 1 + SymbolPosition(stepCode>>1^-(stepCode&1))
-	a.Time += time.Duration(uint32(delay)) * ArrivalUnit
-	return rest
+	*a = arrival
+	return count, log
 }
 
-// readShortUvarint is for values that are usually one byte.
-func readShortUvarint(data []byte) (value uint64, rest []byte) {
-	if len(data) > 0 && data[0] < 0x80 {
-		return uint64(data[0]), data[1:]
+// readLongEntry reads the fields of an entry of any length.
+func readLongEntry(log []byte, previousTag SegmentTag) (tag SegmentTag, stepCode, delay uint64, rest []byte) {
+	tag, stepCode, delay, rest = previousTag, uint64(log[0]>>timeCodeBits), uint64(log[0]&longDelayCode), log[1:]
+	if stepCode == newTagCode {
+		if len(rest) < 4 {
+			return 0, 0, 0, nil
+		}
+		tag, rest = SegmentTag(binary.BigEndian.Uint32(rest)), rest[4:]
 	}
+	if stepCode >= longStepCode {
+		stepCode, rest = readLogUvarint(rest)
+	}
+	if delay == longDelayCode {
+		delay, rest = readLogUvarint(rest)
+	}
+	return tag, stepCode, delay, rest
+}
+
+func readLogUvarint(data []byte) (value uint64, rest []byte) {
 	if value, length := binary.Uvarint(data); length > 0 {
 		return value, data[length:]
 	}

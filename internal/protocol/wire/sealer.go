@@ -4,6 +4,8 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
+
+	"github.com/bolero-sports/spillway/internal/system/prefetch"
 )
 
 const nonceSize = 12
@@ -41,6 +43,9 @@ func NewSealer(secret [16]byte, noncePrefix uint64) Sealer {
 
 // GetNoncePrefix returns the prefix that this end seals with.
 func (s *Sealer) GetNoncePrefix() uint64 { return s.nonce.Prefix }
+
+// PrefetchKey loads the expanded key into the CPU's cache.
+func (s *Sealer) PrefetchKey() { prefetch.LoadInterface(s.aead) }
 
 // Seal appends the datagram that carries message to buffer.
 func (s *Sealer) Seal(buffer []byte, session SessionID, message Message) []byte {

@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -34,16 +35,30 @@ func TestSymbolIsVerifiedInBothForms(t *testing.T) {
 func TestArrivalLogRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var log []byte
-		var written, read, expected Arrival
-		for range 50 {
-			expected.Time += time.Duration(rapid.Int64Range(0, int64(time.Minute)).Draw(t, "delay"))
-			expected.Position += SymbolPosition(rapid.Int16().Draw(t, "step"))
-			expected.Tag = SegmentTag(rapid.SampledFrom([]uint32{0, 0, 0, math.MaxUint32}).Draw(t, "tag"))
-			log = AppendArrival(log[:0], &written, expected)
-			rest := read.ReadNext(log)
-			if lateness := expected.Time - read.Time; read.Tag != expected.Tag || read.Position != expected.Position ||
-				lateness < 0 || lateness >= ArrivalUnit || len(rest) > 0 || len(log) > MaxArrivalLength {
-				t.Fatalf("read %+v from %x, expected %+v", read, log, expected)
+		var written, read, next Arrival
+		expected := make([]Arrival, 50)
+		for index := range expected {
+			maxDelay := rapid.SampledFrom([]time.Duration{10 * ArrivalUnit, 200 * ArrivalUnit, time.Minute}).Draw(t, "maxDelay")
+			next.Time += maxDelay - time.Duration(rapid.Int64Range(0, int64(maxDelay)).Draw(t, "delay"))
+			next.Position += SymbolPosition(rapid.Int16().Draw(t, "step"))
+			next.Tag = SegmentTag(rapid.SampledFrom([]uint32{0, 0, 0, math.MaxUint32}).Draw(t, "tag"))
+			entry := AppendArrival(nil, &written, next)
+			if len(entry) > MaxArrivalLength {
+				t.Fatalf("entry %x is longer than %d bytes", entry, MaxArrivalLength)
+			}
+			log, expected[index] = append(log, entry...), next
+		}
+		for batch := range slices.Chunk(expected, 7) {
+			var entries [7]Arrival
+			var count int
+			if count, log = read.ReadEntries(log, entries[:]); count != len(batch) {
+				t.Fatalf("read %d entries, expected %d", count, len(batch))
+			}
+			for index, arrival := range batch {
+				actual := entries[index]
+				if lateness := arrival.Time - actual.Time; actual.Tag != arrival.Tag || actual.Position != arrival.Position || lateness < 0 || lateness >= ArrivalUnit {
+					t.Fatalf("read %+v, expected %+v", actual, arrival)
+				}
 			}
 		}
 	})
