@@ -45,3 +45,10 @@ func (d *aqmDetector) addReport(observed *report, isLossBeforeBottleneck bool) b
 
 // isConfirmed reports whether the queue has signaled congestion within aqmLifetime.
 func (d *aqmDetector) isConfirmed() bool { return d.isActive && d.trialCount == 0 }
+
+func (d *aqmDetector) getBurstDuration() time.Duration {
+	if d.isActive {
+		return aqmBurstDuration
+	}
+	return burstDuration
+}

@@ -94,7 +94,7 @@ func (c *Controller) GetSendDuration(count ByteCount) time.Duration {
 
 // GetBurstCount returns how many packets of packetSize bytes the next burst may have.
 func (c *Controller) GetBurstCount(packetSize int) int {
-	duration := c.pacer.getBurstDuration(c.aqm.isActive)
+	duration := c.aqm.getBurstDuration()
 	if !c.flight.hasReport {
 		duration = min(duration, initialBurstDuration)
 	}

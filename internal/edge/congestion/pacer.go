@@ -14,9 +14,6 @@ const (
 	shallowBurstLimit = 30
 	// burstDuration is the queue that one burst may build at the bottleneck. Longer bursts cost less CPU.
 	burstDuration = 40 * time.Millisecond
-	// longBurstDuration replaces it after longBurstReportCount reports without congestion, unless the queue has ever
-	// overflowed. Each report must still cover the start of a burst, or the burst's own delay would pass for a standing queue.
-	longBurstDuration, longBurstReportCount = linkmeter.ReportInterval, 8
 	// burstGrowth is added to the burst limit at each report without congestion.
 	burstGrowth = 0.1
 	// overflowBurstFactor is the most that remains of a burst's size after an overflow.
@@ -34,8 +31,6 @@ type pacer struct {
 	activeSince time.Duration
 	// hasShrunk is set once an overflow has replaced the burst limit of the viewer's network.
 	hasShrunk bool
-	// clearCount counts the consecutive reports without congestion, up to longBurstReportCount.
-	clearCount uint8
 }
 
 // getBurstCount returns the number of packets of packetSize that fit in budget and in the queue.
@@ -61,27 +56,4 @@ func (p *pacer) shrinkBursts(burstCount int, arrivedFraction, queueLength float6
 	p.hasShrunk = true
 }
 
-// addReport lengthens the bursts while reports show no congestion. The limit
-// of the viewer's network holds until the flow has met its own queue.
-func (p *pacer) addReport(isClear, hasCongested bool) {
-	if !isClear {
-		p.clearCount = 0
-		return
-	}
-	p.clearCount = min(p.clearCount+1, longBurstReportCount)
-	if hasCongested || p.hasShrunk {
-		p.burstLimit = min(p.burstLimit+burstGrowth, MaxBurstCount)
-	}
-}
-
-// getBurstDuration returns the queue that one burst may build. isManaged says that the queue may have active management.
-func (p *pacer) getBurstDuration(isManaged bool) time.Duration {
-	switch {
-	case isManaged:
-		return aqmBurstDuration
-	case p.clearCount == longBurstReportCount && !p.hasShrunk:
-		return longBurstDuration
-	default:
-		return burstDuration
-	}
-}
+func (p *pacer) growBursts() { p.burstLimit = min(p.burstLimit+burstGrowth, MaxBurstCount) }

@@ -141,7 +141,9 @@ func (c *Controller) detectSignal(observed *report) signal {
 }
 
 func (c *Controller) updateLimit(observed *report, detected signal) {
-	c.pacer.addReport(detected == signalClear, c.limit.hasCongested)
+	if detected == signalClear && (c.limit.hasCongested || c.pacer.hasShrunk) {
+		c.pacer.growBursts()
+	}
 	input := limitInput{now: observed.now, queueDelay: observed.queueDelay, pacingRate: c.GetRate(), linkRate: c.link.getRate()}
 	input.deliveryRate = c.delivery.getRate(input.pacingRate)
 	if observed.isQueued() || c.aqm.isConfirmed() {
