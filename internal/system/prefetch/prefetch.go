@@ -1,6 +1,6 @@
 // Package prefetch loads memory into the CPU's cache ahead of its use. Code that reads cold fields as it
 // needs them waits for each cache miss in turn, whereas the misses of these independent loads overlap.
-// Go has no prefetch instruction, so they are ordinary loads. See journal/cache-misses.md.
+// Go has no prefetch instruction, so they are ordinary loads. See journal/message-cost.md.
 package prefetch
 
 import (
