@@ -28,3 +28,15 @@ answers, and any datagram from the old edge cancels the move. What rules it out 
 
 Probes are counted instead of timed, so a viewer whose own process was suspended does not blame its edge. Over HTTPS they are 175 ms
 apart, because one lost TCP segment silences the edge for a retransmission timeout; that value is reasoned, not measured.
+
+## The cost of keeping the rendition
+
+The failover p99 of `kickoff.yaml` is about 0.2 s above that of commit 088b3df. That version sent the lowest rendition after every move, and the figure ends with a complete segment.
+We simulated 400 edge deaths with each rule, a third on mobile links and the rest on 8 to 50 Mbit/s:
+
+| First segment after a move | Until admission, p99 | Transfer, p50 and p99 | Failover, p50 and p99 | Its bitrate over the previous one | Stalls |
+|---|---|---|---|---|---|
+| Lowest rendition | 2,493 ms | 56, 271 | 1,306, 2,550 | 0.07 | 0 |
+| **The viewer's rendition, if its deadline allows** | 2,493 | 535, 1,337 | 1,962, 3,005 | 0.95 | 0 |
+
+The rule more than accounts for the difference. It stays: the time comes from the buffer, and the viewer sees neither a stall nor a lower quality.

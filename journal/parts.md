@@ -38,6 +38,8 @@ where one round trip plus the bytes at the link's goodput is 293 ms at p95:
 
 The remaining 45 ms are about 13 surplus symbols on a 3.5 Mbit/s link: steering's repair and replies, the edge's insurance for the first part, and the rounds that other blocks did not need.
 
+[Global repair](global-repair.md) has since replaced these rounds.
+
 Deferring hurt where the queue is shallow, because an overflow takes a run of symbols from one block: with a 10 ms queue, the p95 over the floor rose from about 340 to 470 ms, and the
 slowest of 800 joins to 1,105 ms. Repair stays between the parts on such networks, which gives 340 and 560 ms, against 540 and 656 in commit 088b3df.
 
@@ -54,4 +56,4 @@ links of 0.75 to 5 Mbit/s this caused 6 skips and 10 stalls. The edge now also a
 
 `TestJoinsOnLongPathsAvoidARepairRound` required every join at a 300 ms round trip to be within 150 ms of its floor, on links of 4 to 40 Mbit/s with a 100 ms queue. It passed with one seed. A spread of
 100 ms overflows the slowest links with the largest segments: 1 or 2 joins in 100 took 375 ms on each of six seeds. A spread of 135 ms had a slowest join of 181 ms, because the fast links wait for it. No
-rate meets both. We kept the shorter spread, which is better on average. The test now runs four seeds, and requires 150 ms at p95 and at most one repair round for the slowest. That is a weaker bound on the maximum.
+rate meets both. We kept the shorter spread, which is better on average. The test now runs four seeds, and requires 150 ms at p95 and at most one repair round for the slowest. That was a weaker bound on the maximum, until [global repair](global-repair.md#long-paths) restored it.
