@@ -55,6 +55,7 @@ The start's p95 on mobile links stays at 139 ms. The costs:
 - **Steering's symbols first tripled the stalls on slow links.** The edge's announcement waited behind them, so the viewer asked a second edge, and both sent the segment.
 - **A trail without a time limit** stalled 40% of the slow viewers of an unknown network. It kept their queues full while they lacked the second part. One round trip gives 3%, and 60 ms more 7%.
 - **The start behind a 20 ms queue** rose from 217 to 309 ms at p95. That queue drops part of what steering sends, and the edge had covered it only by its generous repair for such networks. A repeated Attach now states what steering's symbols have left missing, and the edge adds that: 223 ms.
+- **A trail ahead of the second segment** raised the stall ratio of viewers of whole segments on links of 0.9 to 3 Mbit/s from 0.00027 to 0.00038, over 30 seeds. It now yields to a second segment that cannot wait: 0.00029.
 - **Less insurance for the first part.** One symbol instead of two gains 3 ms, and raises the start's p95 at high loss from 193 to 225 ms.
 - **No gain at p95:** 17 or 21 padded copies, 32 symbols from steering (they gain 21 ms on long paths), fewer replies among its symbols, fewer announcements, a doubled Attach, and bursts of 10 ms.
 - **Not built:** one elimination over a part's own repair and the global symbols. That matrix can be singular, and the two kinds meet only after feedback.

@@ -77,8 +77,9 @@ func (s *session) planTrailingRepair(t *transfer, maxCount int) {
 }
 
 // queueTrailingRepair makes the next burst of trailing symbols due, once all other symbols of t are sent.
+// A second segment that cannot wait for the first takes precedence.
 func (s *session) queueTrailingRepair(t *transfer) {
-	if t.pendingCount > 0 || t.trailingCount == 0 {
+	if t.pendingCount > 0 || t.trailingCount == 0 || s.canStartTransfer() {
 		return
 	}
 	count := min(t.trailingCount, trailingBurstCount)
