@@ -160,8 +160,13 @@ func describeSession(session *record.Session) string {
 }
 
 // listFaults returns the faults that were active at some time in period.
-func (c *checker) listFaults(period record.Interval) []record.Fault {
-	return slices.DeleteFunc(slices.Clone(c.run.Faults), func(fault record.Fault) bool { return fault.GetOverlap(period) == 0 })
+func (c *checker) listFaults(period record.Interval) (faults []record.Fault) {
+	for index := range c.run.Faults {
+		if fault := &c.run.Faults[index]; fault.GetOverlap(period) > 0 {
+			faults = append(faults, *fault)
+		}
+	}
+	return faults
 }
 
 func (c *checker) isOverloaded(period record.Interval) bool {
