@@ -17,7 +17,7 @@ func (c *checker) checkAudio(session *record.Session) {
 		for _, track := range c.timeline.sentTracks[entryKey{session.Channel, event.Sequence}] {
 			if track.Language == session.Audio && track.Length > 0 {
 				sentDigests = append(sentDigests, track.Digest)
-			} else if track.Language == session.Audio {
+			} else if track.Language == session.Audio && !track.IsEmbedded {
 				hasGap = true
 			}
 		}

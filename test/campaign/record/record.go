@@ -79,6 +79,8 @@ type Upload struct {
 // Track is an alternate track's segment.
 type Track struct {
 	Language string
+	// IsEmbedded means that the renditions contain the track, which has no segment of its own.
+	IsEmbedded bool `json:"embedded,omitempty"`
 	Rendition
 }
 
