@@ -33,6 +33,7 @@ const (
 	Audio       = "audio"
 	Speed       = "speed"
 	Token       = "token"
+	Seek        = "seek"
 	Picture     = "picture"
 	Upgrade     = "upgrade"
 )

@@ -24,7 +24,7 @@ var requiredHostChecks = map[string][]string{
 	"https":                       {Integrity, Order, SilentStall, Failover, LiveLag},
 	record.TransportHLS:           {Integrity, Order},
 	string(record.HostGateway):    {Integrity, Order, SilentStall, Failover, LiveLag, Audio},
-	string(record.HostMobile):     {Integrity, Order, SilentStall, Failover, LiveLag, Token},
+	string(record.HostMobile):     {Integrity, Order, SilentStall, Failover, LiveLag, Token, Seek},
 	string(record.HostSteeredHLS): {Integrity, Order, Failover, Audio},
 	groupAudio:                    {Integrity, Order, SilentStall, Failover, LiveLag, Audio},
 	groupSpeed:                    {Integrity, Order, SilentStall, Failover, LiveLag, Speed},
@@ -110,6 +110,7 @@ func (c *checker) checkPlayback(session *record.Session) {
 		c.checkLiveLag(session)
 		c.checkSpeed(session)
 		c.checkTokens(session)
+		c.checkSeeks(session)
 	}
 	// Neither HLS nor the mobile API tells a rebalancing move from another one.
 	if session.Transport != record.TransportHLS && session.Host != record.HostMobile {

@@ -77,12 +77,19 @@ func requestTokens(requestTimes ...time.Duration) func(*record.Record) {
 }
 
 func TestMobile(t *testing.T) {
+	askForSeek := func(distance time.Duration) func(*record.Record) {
+		return editSession(func(session *record.Session) {
+			session.Host, session.Events = record.HostMobile, slices.Insert(session.Events, 5, record.Event{Time: 9 * time.Second, Type: record.EventJump, Distance: distance})
+		})
+	}
 	returnInTime := enterBackground(19 * time.Second)
 	runRecordCases(t, []recordCase{
 		{"silence in the background", returnInTime, nil},
 		{"silence after the background", enterBackground(14 * time.Second), []string{check.Progress, check.SilentStall}},
 		{"unmarked background", applyAll(returnInTime, editSession(func(session *record.Session) { session.Events[6].LastSequence-- })), []string{check.Order}},
 		{"replay continues later", applyAll(returnInTime, editSession(func(session *record.Session) { session.ReplayOffset = time.Minute })), []string{check.Absence}},
+		{"seek within the output", askForSeek(time.Second), nil},
+		{"seek over skipped segments", askForSeek(10 * time.Second), []string{check.Seek}},
 		{"timely tokens", requestTokens(0, 15*time.Second, 30*time.Second), nil},
 		{"late token", requestTokens(0, 21*time.Second), []string{check.Token}},
 		{"no second token", requestTokens(0), []string{check.Token}},

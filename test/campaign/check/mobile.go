@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"time"
 
 	"github.com/bolero-sports/spillway/test/campaign/record"
 )
@@ -43,6 +44,26 @@ func (c *checker) checkTokens(session *record.Session) {
 		// The successor's request is dated by its own expiry.
 		if index+1 == len(session.TokenExpiries) || session.TokenExpiries[index+1]-record.ShortTokenLifetime > expiry {
 			c.addViolation(Token, expiry, "%s did not ask for another token before its token expired", describeSession(session))
+		}
+	}
+}
+
+// checkSeeks requires that a video player which seeks as the mobile API asks stays near the end of the gateway's playlist, which
+// omits skipped segments. A player that starts each segment on arrival is up to maxLagSegments ahead of the viewer's own playhead.
+func (c *checker) checkSeeks(session *record.Session) {
+	if session.Host != record.HostMobile {
+		return
+	}
+	starts := newPositions(c.timeline.acknowledgementsByChannel[session.Channel], c.run.SegmentDuration)
+	var bufferEndTime time.Duration
+	for _, event := range listEvents(session, record.EventSegment, record.EventJump) {
+		if bufferEndTime = max(bufferEndTime, event.Time); event.Type == record.EventSegment {
+			bufferEndTime += starts.getStart(event.Sequence+1) - starts.getStart(event.Sequence)
+			continue
+		}
+		c.CaseCounts[Seek]++
+		if bufferEndTime -= event.Distance; event.Time-bufferEndTime > maxLagSegments*c.run.SegmentDuration {
+			c.addViolation(Seek, event.Time, "%s was asked to seek %v beyond its playlist", describeSession(session), event.Time-bufferEndTime)
 		}
 	}
 }

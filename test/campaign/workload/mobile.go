@@ -60,7 +60,7 @@ func (a *application) OnEvent(received *mobile.Event) {
 			event.Offset = time.Duration(received.DurationMillis) * time.Millisecond
 		}
 	case mobile.KindJump:
-		event.Sequence++
+		event.Sequence, event.Distance = event.Sequence+1, time.Duration(received.DurationMillis)*time.Millisecond
 	case mobile.KindEdge:
 		event.Edge = a.workload.edgeNames[received.Detail]
 	case mobile.KindDenied, mobile.KindError:
