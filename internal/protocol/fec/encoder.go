@@ -123,6 +123,7 @@ func (e *Encoded) computeRepair(block, index, slot int) {
 	var datagram []byte
 	if len(e.repairArea.data) > 0 {
 		datagram = e.repairArea.getSymbol(slot)
+		clear(datagram) // An untouched page that is read before it is written takes two faults and a TLB flush.
 	} else {
 		datagram = make([]byte, e.layout.GetDatagramSize())
 	}

@@ -38,6 +38,7 @@ func AllocatePages(length, denseLength int) ([]byte, *Pages) {
 		// A kernel without huge pages refuses the advice, which only costs speed.
 		_ = unix.Madvise(data[:hugeLength], unix.MADV_HUGEPAGE)
 	}
+	_ = unix.Madvise(data[:denseLength], unix.MADV_POPULATE_WRITE) // Before Linux 5.14 each page takes a fault instead.
 	owner := &Pages{data: data}
 	runtime.AddCleanup(owner, func(data []byte) { _ = unix.Munmap(data) }, data)
 	return data[:length:length], owner
