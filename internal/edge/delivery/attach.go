@@ -127,11 +127,12 @@ func (e *Engine) admitViewer(now time.Duration, ticket *auth.Ticket, sealer wire
 	}
 	if !e.attach.IsMove {
 		e.shared.Counters.Joins.Add(1)
+		e.shortTickEnd = now + shortTickPeriod
 	} else {
 		e.shared.Counters.Resumes.Add(1)
 	}
 	s.playback = e.shared.Audience.OpenSession(now, ticket, wire.PlayerNative)
-	e.sessions[s.id], e.shortTickEnd = s, now+shortTickPeriod
+	e.sessions[s.id] = s
 	// A viewer whose first burst must wait would otherwise take the silence for loss, and ask another edge too.
 	if s.sendSequence > newest.Sequence || len(e.ready) > maxBurstsPerAdvance {
 		e.sendStatus(now, s)

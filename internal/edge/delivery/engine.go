@@ -18,7 +18,7 @@ const (
 	// maxBurstsPerAdvance keeps the time that the caller passed accurate, and joins from waiting behind a backlog.
 	maxBurstsPerAdvance = 32
 	// A wake-up costs as much as several bursts, so an engine is run only every
-	// longTick, except for shortTickPeriod after an admission or a burst into a shallow queue.
+	// longTick, except for shortTickPeriod after a join, and between the bursts into a shallow queue.
 	// See journal/edge-send-path.md.
 	shortTick, longTick = 2 * time.Millisecond, 8 * time.Millisecond
 	shortTickPeriod     = time.Second
