@@ -10,18 +10,18 @@ import (
 	"github.com/bolero-sports/spillway/internal/edge/admission"
 )
 
+// From contendedCoreFraction of a core for other goroutines, workers keep their processors, because a parked one
+// would queue behind those goroutines. Below it, parking costs less. See journal/message-cost.md.
+const contendedCoreFraction = 0.25
+
 // processorsMutex orders the changes of GOMAXPROCS by the edges of one process.
 var processorsMutex sync.Mutex
 
-// reserveProcessors adds one scheduler processor for each worker, which keeps it while it sleeps for a tick.
-// That saves most of a wake-up's cost, and leaves HLS and fetches the processors that they had. A process
-// that is limited to one thread wakes cheaply already. See journal/edge-send-path.md.
+// reserveProcessors adds one scheduler processor for each worker, which may keep it while it sleeps for a tick.
+// That leaves HLS and fetches the processors that they had. A process that is limited to one thread stays so.
 func reserveProcessors(workers []*worker) (release func()) {
 	if runtime.GOMAXPROCS(0) == 1 {
 		return func() {}
-	}
-	for _, w := range workers {
-		w.waitPolicy.ownsProcessor = true
 	}
 	addProcessors(len(workers))
 	return func() { addProcessors(-len(workers)) }
@@ -52,8 +52,13 @@ func (m *processorMeter) takeSample(interval time.Duration, workers []*worker, s
 	sample := admission.ProcessorSample{
 		Interval: interval, BusyTime: (processTime - m.processTime) / time.Duration(m.coreCount), SentBytes: float64(sentBytes - m.sentBytes),
 	}
+	otherTime := processTime - m.processTime
 	for _, w := range workers {
-		sample.BusyTime = max(sample.BusyTime, time.Duration(w.busyTime.Swap(0)))
+		busyTime := time.Duration(w.busyTime.Swap(0))
+		sample.BusyTime, otherTime = max(sample.BusyTime, busyTime), otherTime-busyTime
+	}
+	for _, w := range workers {
+		w.shouldKeepProcessor.Store(m.coreCount > 1 && otherTime.Seconds() >= contendedCoreFraction*interval.Seconds())
 	}
 	m.processTime, m.sentBytes = processTime, sentBytes
 	return sample

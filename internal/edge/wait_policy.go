@@ -24,7 +24,7 @@ const (
 type waitPolicy struct {
 	// wakeInterval is 0, or the only period at which the worker wakes while it has sessions.
 	wakeInterval time.Duration
-	// ownsProcessor is set by reserveProcessors.
+	// ownsProcessor is set while other goroutines could delay a parked worker.
 	ownsProcessor bool
 }
 

@@ -21,7 +21,8 @@ const (
 	// maxStepDuration is the most that one step adds to busyTime. A longer one was suspended.
 	maxStepDuration = 50 * time.Millisecond
 	// maxUnmonitoredTime is how long a worker may keep its processor after a wake-up before it wakes the runtime's monitor thread.
-	maxUnmonitoredTime = 2 * time.Millisecond
+	// That thread polls the network only after 10 ms without a poll, so an earlier wake-up would only cost CPU time.
+	maxUnmonitoredTime = 10 * time.Millisecond
 )
 
 // worker runs one engine on one socket of the edge's group.
@@ -35,6 +36,8 @@ type worker struct {
 	monitorTime time.Duration
 	// busyTime is the nanoseconds spent in steps since the processorMeter last took them.
 	busyTime atomic.Int64
+	// shouldKeepProcessor is set by the processorMeter.
+	shouldKeepProcessor atomic.Bool
 
 	hasRequests   atomic.Bool
 	requestsMutex sync.Mutex
@@ -114,6 +117,7 @@ func (w *worker) wakeMonitor(now time.Duration) {
 
 // waitForWork carries out the wait that the policy chooses.
 func (w *worker) waitForWork(now time.Duration, areDatagramsFrequent bool) error {
+	w.waitPolicy.ownsProcessor = w.shouldKeepProcessor.Load()
 	mode, endTime := w.waitPolicy.chooseWait(now, w.engine.GetDeadline(), w.engine.GetTickInterval(now), areDatagramsFrequent)
 	if mode == waitParked || mode == waitForDatagram {
 		defer func() { w.monitorTime = time.Since(w.epoch) + maxUnmonitoredTime }()
