@@ -15,6 +15,7 @@ const (
 	// KindSkip marks Sequence to LastSequence as never delivered. Detail is the reason.
 	KindSkip = "skip"
 	// KindJump asks the video player to seek forward by DurationMillis, to stay within the live lag limit.
+	// That leaves out skipped segments, which are not in the playlist, and so can be 0.
 	KindJump = "jump"
 	// KindRetryAfter reports that no edge has room. The Player tries again after DurationMillis.
 	KindRetryAfter = "retry_after"

@@ -62,6 +62,8 @@ type Player struct {
 	stopPlayer func()
 	// tracks holds the Detail of the last KindTracks.
 	tracks atomic.Value
+	// skippedMillis is the duration of the skips since the last segment or jump.
+	skippedMillis atomic.Int64
 }
 
 // Start returns at once, so the main thread may call it. The channel is joined when a video
@@ -126,7 +128,17 @@ func (p *Player) handleEvent(event client.Event) {
 			p.enqueueEvent(&Event{Kind: KindTracks, Detail: tracks})
 		}
 	}
-	p.enqueueEvent(convertEvent(event))
+	converted := convertEvent(event)
+	switch event.(type) {
+	case client.Segment:
+		p.skippedMillis.Store(0)
+	case client.Skip:
+		p.skippedMillis.Add(converted.DurationMillis)
+	case client.Jump:
+		// The playlist omits skipped segments, so the video player passes them without a seek.
+		converted.DurationMillis = max(0, converted.DurationMillis-p.skippedMillis.Swap(0))
+	}
+	p.enqueueEvent(converted)
 }
 
 func (p *Player) enqueueEvent(event *Event) {
