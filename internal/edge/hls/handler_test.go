@@ -235,6 +235,21 @@ func TestBusyEdgeSpreadsBlockingReloadsByJoinTime(t *testing.T) {
 	})
 }
 
+func TestBusyEdgeAnswersReloadForLateEntryAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(1, media.ContainerMPEGTS)
+		edge := startTestEdge(t, source, ampleCapacity)
+		edge.options.Ledger.Open(admission.Request{Floor: 0.8 * ampleCapacity})
+		const saveDelay = feedtest.SegmentDuration * 5 / 2
+		time.AfterFunc(saveDelay, func() { appendEntry(source, media.ContainerMPEGTS, 0) })
+		startTime := time.Now()
+		edge.getText(edge.issueTicket(), "0/live.m3u8?_HLS_msn=2")
+		if delay := time.Since(startTime) - saveDelay; delay > 50*time.Millisecond {
+			t.Errorf("the reload ended %s after the save, expected no wait for the viewer's turn", delay)
+		}
+	})
+}
+
 func TestJoinsRespectTheBacklogLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		edge := startTestEdge(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity)

@@ -81,6 +81,7 @@ func (h *Handler) sendPlaylist(r *mediaRequest, route *hlsformat.Route, kind hls
 // blockReload waits for the entry that a player has asked for, and then for the viewer's turn. If all viewers fetched
 // at the same instant, each would measure only its share of a busy edge, and step down. The turn is
 // no later than the viewer's join was in the segment interval, when a player that polls would reload.
+// It counts from when the entry was due, so that it does not add to the delay of a late one.
 func (h *Handler) blockReload(ctx context.Context, r *mediaRequest, sequenceText string) error {
 	sequence, err := strconv.ParseUint(sequenceText, 10, 64)
 	if err != nil || sequence > r.getNewestEntry().Sequence+maxSequenceLead {
@@ -93,9 +94,9 @@ func (h *Handler) blockReload(ctx context.Context, r *mediaRequest, sequenceText
 	if err != nil {
 		return err
 	}
-	savedTime, load := h.options.Timeline.GetSavedTime(entry), h.options.Ledger.GetLoad()
-	phase := (r.session.ticket.IssuedAt.Sub(savedTime)%entry.TargetDuration + entry.TargetDuration) % entry.TargetDuration
-	time.Sleep(time.Until(savedTime.Add(time.Duration(float64(phase) * min(spreadPerUtilization*load.Granted/load.Capacity, 1)))))
+	dueTime, load := h.options.Timeline.GetDueTime(entry), h.options.Ledger.GetLoad()
+	phase := (r.session.ticket.IssuedAt.Sub(dueTime)%entry.TargetDuration + entry.TargetDuration) % entry.TargetDuration
+	time.Sleep(time.Until(dueTime.Add(time.Duration(float64(phase) * min(spreadPerUtilization*load.Granted/load.Capacity, 1)))))
 	return nil
 }
 

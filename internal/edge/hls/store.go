@@ -18,6 +18,7 @@ import (
 type Timeline interface {
 	ListRecent(channel string) []*media.Entry
 	GetSavedTime(entry *media.Entry) time.Time
+	GetDueTime(entry *media.Entry) time.Time
 	GetEntry(ctx context.Context, channel string, sequence uint64) (*media.Entry, error)
 	ListEntries(ctx context.Context, channel string, from uint64, count int) ([]*media.Entry, error)
 	GetSegment(ctx context.Context, entry *media.Entry, renditionIndex int, priority feed.Priority) ([]byte, error)
