@@ -71,6 +71,16 @@ export class HLSEngine {
       const isSlow = connectSeconds > SLOW_CONNECT_SEGMENTS * details.targetduration;
       hls.targetLatency = isSlow ? this.#getNewestDuration(details) : this.#getTargetLag(details) - FIRST_SEGMENT_FACTOR * connectSeconds;
     });
+    // Between these two events, hls.js moves a stalled playhead that the playlist no longer covers.
+    let position = Infinity;
+    hls.on(library.Events.LEVEL_UPDATED, () => (position = context.video.currentTime));
+    hls.on(library.Events.LEVEL_LOADED, () => {
+      const seconds = context.video.currentTime - position;
+      position = Infinity;
+      if (context.video.seeking && seconds > 0 && context.video.played.length > 0) {
+        context.reportNotice({ kind: "jump", seconds });
+      }
+    });
     hls.on(library.Events.FRAG_CHANGED, (_, { frag }) => (this.#playingFragment = frag));
     hls.on(library.Events.ERROR, (_, { details, frag }) => details === "fragGap" && this.#reportSkip(Number(frag?.sn)));
   }
