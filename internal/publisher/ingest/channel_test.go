@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -338,6 +340,16 @@ var timelineCases = map[string]struct {
 		},
 		expected: "|2xx 2xx 2xx 2xx",
 	},
+	"two segments overtake their predecessor": {
+		script: func(e *encoder) {
+			e.putTracks(0, "low", "high")
+			for _, start := range []int{4, 6, 2} {
+				e.putTracks(start, "low", "high")
+			}
+			time.Sleep(10 * time.Second)
+		},
+		expected: "|2xx 2xx 2xx 2xx",
+	},
 	"short audio-only push without a multivariant playlist": {
 		script: func(e *encoder) {
 			e.putSegment("a", 0, encodeAudio(e.t, 0, 2048))
@@ -395,6 +407,32 @@ func TestTimeline(t *testing.T) {
 					t.Errorf("last error is %q, expected %q", lastError, testCase.expectedError)
 				}
 			})
+		})
+	}
+}
+
+// After its outage, a publisher receives ffmpeg's queued files at once and in any order.
+func TestReorderedUploadsOfOneEncoderCauseNoPanic(t *testing.T) {
+	for seed := range uint64(50) {
+		synctest.Test(t, func(t *testing.T) {
+			options, sink := newTestOptions(t)
+			options.Logger = slog.New(slog.DiscardHandler)
+			source := &encoder{t, newChannel("final", &options, newReporter(options.Logger, prometheus.NewRegistry()), &memoryBudget{freeLength: maxHeldMemory}), sink}
+			var files []upload
+			for _, track := range []string{"low", "high"} {
+				for number := range 4 {
+					files = append(files, upload{path: fmt.Sprintf("%s/%d.ts", track, number), body: encodeVideo(t, 2*number, 2, 2)},
+						upload{path: track + "/index.m3u8", body: fmt.Appendf(nil, "#EXTM3U\n#EXTINF:2,\n%d.ts\n", number)})
+				}
+			}
+			for _, index := range rand.New(rand.NewPCG(seed, 0)).Perm(len(files)) {
+				source.putFile(files[index].path, files[index].body)
+				time.Sleep(time.Duration(seed%4) * 50 * time.Millisecond)
+			}
+			source.channel.closeChannel()
+			if len(sink.listSubmissions()) == 0 {
+				t.Errorf("seed %d: no segment was submitted", seed)
+			}
 		})
 	}
 }

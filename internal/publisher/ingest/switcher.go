@@ -93,9 +93,21 @@ func (s *switcher) addSegment(now time.Time, segment trackSegment) {
 	}
 	s.passSegment(now, heldSegment{parsed, source})
 	for index := s.findOvertaker(now, source); index >= 0; index = s.findOvertaker(now, source) {
-		overtaker := s.held[index]
-		s.held, source = slices.Delete(s.held, index, index+1), overtaker.run
-		s.passSegment(now, overtaker)
+		source = s.held[index].run
+		s.passHeldRun(now, index)
+	}
+}
+
+// passHeldRun passes the held segment at firstIndex, and those that continue it.
+func (s *switcher) passHeldRun(now time.Time, firstIndex int) {
+	later := slices.Clone(s.held[firstIndex:])
+	s.held = slices.Delete(s.held, firstIndex, len(s.held))
+	for _, held := range later {
+		if held.run == later[0].run {
+			s.passSegment(now, held)
+		} else {
+			s.held = append(s.held, held)
+		}
 	}
 }
 
@@ -289,9 +301,10 @@ func (s *switcher) findOvertaker(now time.Time, source *run) int {
 }
 
 // findCandidate returns the newest segment that has arrived since the encoder on air last sent one, preferring one that can begin an entry.
+// A segment whose run has gone on air without it is from no other encoder.
 func (s *switcher) findCandidate() (candidate heldSegment, ok bool) {
 	for _, held := range s.held {
-		if !held.arrivalTime.Before(s.leadTime) && held.text == nil && (!ok || s.isLead(held.parsedSegment) || !s.isLead(candidate.parsedSegment)) {
+		if !held.arrivalTime.Before(s.leadTime) && !held.run.wasOnAir && held.text == nil && (!ok || s.isLead(held.parsedSegment) || !s.isLead(candidate.parsedSegment)) {
 			candidate, ok = held, true
 		}
 	}
@@ -313,7 +326,8 @@ func (s *switcher) takeOver(now time.Time) {
 	playlist := s.catalog.findMultivariant(candidate.track)
 	held := slices.DeleteFunc(s.held, func(held heldSegment) bool {
 		runs := slices.DeleteFunc(slices.Clone(s.runs[held.track]), func(r *run) bool { return r.isOnAir })
-		return s.catalog.findMultivariant(held.track) != playlist || len(runs) == 0 || held.run.arrivalTime.Before(slices.MaxFunc(runs, compareArrivals).arrivalTime.Add(-reorderWindow)) && held.run != candidate.run
+		isOutdated := len(runs) == 0 || held.run.arrivalTime.Before(slices.MaxFunc(runs, compareArrivals).arrivalTime.Add(-reorderWindow))
+		return held.run != candidate.run && (isOutdated || s.catalog.findMultivariant(held.track) != playlist)
 	})
 	first := held[slices.IndexFunc(held, func(held heldSegment) bool { return held.run == candidate.run && !held.arrivalTime.Before(s.leadTime) })]
 	isBackup := candidate.run.creationTime.Before(s.leadTime)
@@ -353,7 +367,7 @@ func (s *switcher) countStandbySegments() (count, length int) {
 // hasStandby reports whether another encoder is sending beside the one on air.
 func (s *switcher) hasStandby() bool {
 	return slices.ContainsFunc(s.held, func(held heldSegment) bool {
-		return held.run.isLead && held.run.creationTime.Before(s.leadTime) && held.run.arrivalTime.After(held.run.creationTime) && held.run.arrivalTime.After(s.leadTime.Add(-s.getTimeout()))
+		return held.run.isLead && !held.run.wasOnAir && held.run.creationTime.Before(s.leadTime) && held.run.arrivalTime.After(held.run.creationTime) && held.run.arrivalTime.After(s.leadTime.Add(-s.getTimeout()))
 	})
 }
 
