@@ -16,6 +16,10 @@ import (
 // probeTimeout is far above a round trip inside a region, including a TLS handshake on a busy edge.
 const probeTimeout = time.Second
 
+// probeRequestTimeout is longer, because ending a request closes its connection. A handshake for each probe
+// would take more time from an overloaded edge than its viewers do.
+const probeRequestTimeout = 5 * time.Second
+
 func (s *server) handleReport(writer http.ResponseWriter, request *http.Request) {
 	var report loadreport.Report
 	var reply loadreport.Reply
@@ -70,10 +74,16 @@ func (s *server) runMaintenance(ctx context.Context) {
 func (s *server) probeEdge(ctx context.Context, name string) {
 	isReady := false
 	if edge, isConfigured := s.env.GetConfig().FindNode(name); isConfigured {
-		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-		defer cancel()
-		_, err := s.fetchBody(ctx, edge.Address, node.ReadinessPath)
-		isReady = err == nil
+		results := s.probes.DoChan(edge.Address, func() (any, error) {
+			ctx, cancel := context.WithTimeout(ctx, probeRequestTimeout)
+			defer cancel()
+			return s.fetchBody(ctx, edge.Address, node.ReadinessPath)
+		})
+		select {
+		case result := <-results:
+			isReady = result.Err == nil
+		case <-time.After(probeTimeout):
+		}
 	}
 	s.updatePlacer(func(now time.Duration) { s.placer.HandleProbe(now, name, isReady) })
 }

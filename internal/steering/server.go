@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/distribution/relay"
@@ -31,6 +32,9 @@ import (
 
 // server is one steering node.
 type server struct {
+	// probes keeps one readiness request per edge in flight.
+	probes singleflight.Group
+
 	env *node.Environment
 	// startTime is the origin of the placer's clock.
 	startTime time.Time
