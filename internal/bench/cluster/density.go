@@ -20,7 +20,7 @@ const (
 	// runtime's monitor thread, which otherwise polls every 20 µs while a process waits for a core.
 	timerSlackDivisor = 4
 	// denseEdgeNiceness keeps hundreds of runnable edges from starving the generator, shields and steering.
-	denseEdgeNiceness = 10
+	denseEdgeNiceness, denseRegionalNiceness = 19, 10
 
 	// originThreadCount lets a replica hash, replicate and serve at once.
 	originThreadCount = 4
@@ -52,9 +52,12 @@ func (c *Cluster) GetTimerSlack() time.Duration { return c.options.TimerSlack }
 
 // lowerPriority renices every thread of a dense machine's edge. Threads that it starts later inherit the value.
 func (m *member) lowerPriority(processGroupID int) {
-	if m.cluster.isDense && m.Role == scenario.RoleEdge {
+	niceness := map[scenario.Role]int{
+		scenario.RoleEdge: denseEdgeNiceness, scenario.RoleShield: denseRegionalNiceness, scenario.RoleSteering: denseRegionalNiceness,
+	}[m.Role]
+	if m.cluster.isDense && niceness > 0 {
 		// It fails only if the priority is already lower, or if the process has crashed.
-		_ = syscall.Setpriority(syscall.PRIO_PGRP, processGroupID, denseEdgeNiceness)
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, processGroupID, niceness)
 	}
 }
 
