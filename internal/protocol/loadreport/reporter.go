@@ -15,8 +15,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
-// requestTimeout exceeds Interval because a late report is still useful. It
-// bounds the requests in flight to each steering node.
+// requestTimeout exceeds Interval because a late report is still useful, and a timeout closes its connection.
 const requestTimeout = 5 * Interval
 
 // Reporter sends an edge's reports to every steering node of its region.
@@ -34,25 +33,42 @@ type Reporter struct {
 	// should learn at once: a drain, slow fetches, or a loss or return of heartbeats.
 	Trigger <-chan struct{}
 
+	mutex sync.Mutex
+	// waitingReports has a key for each steering node with a request in flight, and the report that follows it, or nil.
+	// A concurrent request would need a TLS handshake, when one of the two nodes is already short of time.
+	waitingReports map[string]*encodedReport
 	// failingAddresses limits logging to one line per outage of a steering node.
 	failingAddresses sync.Map
+}
+
+// encodedReport is encoded once for all steering nodes.
+type encodedReport struct {
+	Report
+	getBody func() ([]byte, error)
 }
 
 // Run reports at once and then every Interval, until ctx is cancelled.
 func (r *Reporter) Run(ctx context.Context) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
+	r.waitingReports = map[string]*encodedReport{}
 	incarnation, startTime := rand.Uint64(), time.Now()
 	// The random first period keeps edges that start together out of phase.
 	ticker := time.NewTicker(rand.N(Interval) + 1)
 	defer ticker.Stop()
 	for {
-		report := r.CollectReport()
+		report := &encodedReport{Report: r.CollectReport()}
 		report.Incarnation, report.Uptime = incarnation, time.Since(startTime)
 		report.Networks = selectLargestNetworks(report.Networks)
-		encodeReport := sync.OnceValues(func() ([]byte, error) { return json.Marshal(&report) })
+		report.getBody = sync.OnceValues(func() ([]byte, error) { return json.Marshal(&report.Report) })
 		for _, address := range r.ListSteeringAddresses() {
-			requests.Go(func() { r.deliverReport(ctx, address, &report, encodeReport) })
+			if r.queueReport(address, report) {
+				requests.Go(func() {
+					for next := r.takeReport(address); next != nil; next = r.takeReport(address) {
+						r.deliverReport(ctx, address, next)
+					}
+				})
+			}
 		}
 		select {
 		case <-ctx.Done():
@@ -64,6 +80,26 @@ func (r *Reporter) Run(ctx context.Context) {
 	}
 }
 
+// queueReport replaces the report that waits for address. It returns true if no request is in flight.
+func (r *Reporter) queueReport(address string, report *encodedReport) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	_, isInFlight := r.waitingReports[address]
+	r.waitingReports[address] = report
+	return !isInFlight
+}
+
+// takeReport returns the report that waits for address. After nil, no request is in flight.
+func (r *Reporter) takeReport(address string) *encodedReport {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	report := r.waitingReports[address]
+	if r.waitingReports[address] = nil; report == nil {
+		delete(r.waitingReports, address)
+	}
+	return report
+}
+
 func selectLargestNetworks(networks []NetworkQuality) []NetworkQuality {
 	sorted := slices.SortedFunc(slices.Values(networks), func(a, b NetworkQuality) int {
 		return cmp.Compare(b.ViewerCount, a.ViewerCount)
@@ -71,11 +107,11 @@ func selectLargestNetworks(networks []NetworkQuality) []NetworkQuality {
 	return sorted[:min(len(sorted), MaxNetworkCount)]
 }
 
-func (r *Reporter) deliverReport(ctx context.Context, address string, report *Report, encodeReport func() ([]byte, error)) {
-	reply, err := r.postReport(ctx, address, encodeReport)
+func (r *Reporter) deliverReport(ctx context.Context, address string, report *encodedReport) {
+	reply, err := r.postReport(ctx, address, report)
 	if err == nil {
 		r.failingAddresses.Delete(address)
-		r.HandleReply(report, reply)
+		r.HandleReply(&report.Report, reply)
 		return
 	}
 	if _, wasFailing := r.failingAddresses.Swap(address, true); !wasFailing && ctx.Err() == nil {
@@ -83,10 +119,10 @@ func (r *Reporter) deliverReport(ctx context.Context, address string, report *Re
 	}
 }
 
-func (r *Reporter) postReport(ctx context.Context, address string, encodeReport func() ([]byte, error)) (Reply, error) {
+func (r *Reporter) postReport(ctx context.Context, address string, report *encodedReport) (Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	body, err := encodeReport()
+	body, err := report.getBody()
 	if err != nil {
 		return Reply{}, err
 	}

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,10 +22,14 @@ type fakeSteering struct {
 	mutex   sync.Mutex
 	reports []loadreport.Report
 	replies []loadreport.Reply
+
+	stalledCount atomic.Int32
 }
 
 func (s *fakeSteering) RoundTrip(request *http.Request) (*http.Response, error) {
 	if request.URL.Host != "healthy" {
+		s.stalledCount.Add(1)
+		defer s.stalledCount.Add(-1)
 		<-request.Context().Done()
 		return nil, request.Context().Err()
 	}
@@ -61,6 +66,11 @@ func TestReporterKeepsItsIntervalBesideAStalledNode(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*loadreport.Interval+1)
 		defer cancel()
 		time.AfterFunc(time.Second, func() { trigger <- struct{}{} })
+		time.AfterFunc(4*loadreport.Interval, func() {
+			if count := steering.stalledCount.Load(); count != 1 {
+				t.Errorf("%d requests to the stalled node are in flight, expected 1", count)
+			}
+		})
 		reporter.Run(ctx)
 
 		// One at the start, one triggered and one per interval.
