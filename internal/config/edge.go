@@ -78,6 +78,13 @@ func newDefaultEdgeSettings() EdgeSettings {
 	}
 }
 
+// GetSchedulingDelay returns how long an edge may wait for its core at the start of a segment, when
+// all edges that share it fetch and send. That is 0 without a WakeInterval, and at most half a second.
+func (s *EdgeSettings) GetSchedulingDelay() time.Duration {
+	const intervalCount = 14
+	return intervalCount * s.WakeInterval
+}
+
 func (s *EdgeSettings) validate() error {
 	return cmp.Or(
 		strictyaml.Require(s.Workers >= 0 && s.Workers <= maxWorkerCount, "workers", fmt.Sprintf("from 0 to %d", maxWorkerCount), s.Workers),

@@ -36,10 +36,12 @@ type Options struct {
 	// StreamFromAll opens a timeline stream to every upstream instead of two.
 	// The earliest copy of each entry wins, and a failure delays nothing.
 	StreamFromAll bool
-	Cache         config.CacheSettings
-	HTTPClient    *http.Client
-	Logger        *slog.Logger
-	Metrics       prometheus.Registerer
+	// SchedulingDelay postpones hedges by the time for which this node itself may not run.
+	SchedulingDelay time.Duration
+	Cache           config.CacheSettings
+	HTTPClient      *http.Client
+	Logger          *slog.Logger
+	Metrics         prometheus.Registerer
 }
 
 // Relay is safe for concurrent use. It implements feed.Source.

@@ -122,6 +122,8 @@ func (r *Relay) fetchReplay(request feed.SegmentRequest, upstreamKey uint64) ([]
 
 func (r *Relay) fetchSegment(request feed.SegmentRequest, upstreamKey uint64, policy hedgePolicy, budget *rate.Limiter) ([]byte, error) {
 	upstreams := orderUpstreams(r.getUpstreams(), upstreamKey)
+	policy.silenceTimeout += r.options.SchedulingDelay
+	policy.slowTimeout += r.options.SchedulingDelay
 	return runHedged(r.lifetime, upstreams, policy, budget, func(ctx context.Context, upstream *upstream, onProgress func()) ([]byte, error) {
 		// A progress response can arrive after a cancelled fetch has returned, and restart the timer.
 		var hasReturned atomic.Bool

@@ -26,7 +26,8 @@ func NewForEdge(env *node.Environment) (*Relay, error) {
 // other regions as a fallback. It follows reloads of the configuration.
 func NewOverShields(env *node.Environment) *Relay {
 	listUpstreams := func(deployment *config.Config) []Upstream { return ListShields(deployment, env.Region, env.Name) }
-	return newForNode(env, Options{Cache: env.GetConfig().Edge.Cache}, listUpstreams)
+	settings := &env.GetConfig().Edge
+	return newForNode(env, Options{Cache: settings.Cache, SchedulingDelay: settings.GetSchedulingDelay()}, listUpstreams)
 }
 
 // NewForShield returns a Relay over the origin replicas. It follows reloads of the configuration.

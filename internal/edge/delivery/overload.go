@@ -20,6 +20,8 @@ const (
 	answersPerStep, maxAnswerCount = maxBurstsPerAdvance / 3, 1024
 	// A long burst costs more. Each bytesPerFirstAnswer beyond its first shortBurstSize bytes earn an answer for a new ticket.
 	shortBurstSize, bytesPerFirstAnswer = 4000, 6000
+	// Probes of one viewer within minProbeInterval have waited in a queue together, and share one answer.
+	minProbeInterval = 10 * time.Millisecond
 	// A timer that is suspensionDelay late means that the process did not run, and so did not hear its viewers.
 	suspensionDelay = 500 * time.Millisecond
 )
@@ -80,6 +82,10 @@ func (b *backlog) takeAnswer(isFirst bool) bool {
 // answerProbe shows the viewer that the edge is alive. An overloaded engine does
 // so with the session's due work if there is any, which costs no more than a Status.
 func (e *Engine) answerProbe(now time.Duration, s *session) {
+	if now < s.nextProbeTime {
+		return
+	}
+	s.nextProbeTime = now + minProbeInterval
 	switch {
 	case e.backlog.isOverloaded(now) && s.readyQueue != nil && e.shared.Pacer.GetSendTime() <= now:
 		e.serveSession(now, s)
