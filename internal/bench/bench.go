@@ -24,7 +24,10 @@ import (
 const (
 	// publisherStartDelay lets the publisher's process start before its first segment is due.
 	publisherStartDelay = 200 * time.Millisecond
-	progressInterval    = time.Second
+	// generatorSlackDivisor relates the generator's timer slack to the nodes'. Joins must start within 20 ms.
+	generatorSlackDivisor = 3
+
+	progressInterval = time.Second
 )
 
 // Options describes one machine's part in a run.
@@ -152,6 +155,7 @@ func (r *run) createGenerator() error {
 		MachineIndex:    r.Cluster.MachineIndex,
 		BindAddress:     r.cluster.GetHost(),
 		ShardCount:      r.ShardCount,
+		TimerSlack:      r.cluster.GetTimerSlack() / generatorSlackDivisor,
 		Relays:          r.listRelays(),
 		History:         r.History,
 	}

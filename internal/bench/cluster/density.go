@@ -19,7 +19,8 @@ const (
 	// timerSlackDivisor relates the timer slack to the wake interval. The slack slows the Go
 	// runtime's monitor thread, which otherwise polls every 20 µs while a process waits for a core.
 	timerSlackDivisor = 4
-	// denseEdgeNiceness keeps hundreds of runnable edges from starving the generator, shields and steering.
+	// With these values a generator thread gets about half of a core on which all edges are runnable, and a shield
+	// or steering node seven times as much as an edge.
 	denseEdgeNiceness, denseRegionalNiceness = 19, 10
 
 	// originThreadCount lets a replica hash, replicate and serve at once.
@@ -50,7 +51,7 @@ func (c *Cluster) applyDensity() error {
 // GetTimerSlack returns the timer slack of edges, shields and steering nodes, or 0 for the system's.
 func (c *Cluster) GetTimerSlack() time.Duration { return c.options.TimerSlack }
 
-// lowerPriority renices every thread of a dense machine's edge. Threads that it starts later inherit the value.
+// lowerPriority renices every thread of a dense machine's node. Threads that it starts later inherit the value.
 func (m *member) lowerPriority(processGroupID int) {
 	niceness := map[scenario.Role]int{
 		scenario.RoleEdge: denseEdgeNiceness, scenario.RoleShield: denseRegionalNiceness, scenario.RoleSteering: denseRegionalNiceness,

@@ -56,6 +56,8 @@ type Config struct {
 	ViewerPrefix netip.Prefix
 	// ShardCount is the number of event loops; 0 derives it from the audience and GOMAXPROCS.
 	ShardCount int
+	// TimerSlack lengthens the sleeps of the event loops, so that each system call moves more datagrams.
+	TimerSlack time.Duration
 	// Router, if not nil, moves each joining viewer to the generator on its edge's machine.
 	Router Router
 	// TrustedAuthorities verifies the servers of HLS viewers.

@@ -88,7 +88,7 @@ func (v *emulatedViewer) HandleEvent(source viewer.Event) {
 	v.shard.observer.observeEvent(&v.observed, event)
 	if kind == history.KindSegment {
 		v.followsLinkLoss, v.dropCountSinceSegment = false, 0
-		v.delayTolerance = max(0, v.link.GetRTT()/2-maxLoopDelay)
+		v.delayTolerance = max(0, v.link.GetRTT()/2-maxLoopDelay-v.shard.config.TimerSlack)
 	}
 }
 

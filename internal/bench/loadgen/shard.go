@@ -96,7 +96,7 @@ func (s *shard) runLoop(ctx context.Context) error {
 			return err
 		}
 		if isIdle {
-			time.Sleep(start + pollInterval - s.getTime())
+			time.Sleep(start + pollInterval + s.config.TimerSlack - s.getTime())
 		}
 	}
 	return nil

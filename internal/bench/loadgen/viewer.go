@@ -211,7 +211,7 @@ func (v *emulatedViewer) passUpstream(server *server, datagram []byte) {
 		return
 	}
 	arrival += v.getRegionDelay(server) + conditions.Delay
-	v.sendLag = max(0, v.shard.getTime()-arrival-maxLoopDelay)
+	v.sendLag = max(0, v.shard.getTime()-arrival-maxLoopDelay-v.shard.config.TimerSlack)
 	upstream := v.shard.upstream
 	message := v.shard.copyMessage(server, datagram)
 	message.port, message.source = v.port, v.address
