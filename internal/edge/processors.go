@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -66,6 +67,7 @@ func (m *processorMeter) takeSample(interval time.Duration, workers []*worker, s
 
 func getProcessTime() time.Duration {
 	var reading unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &reading) // It fails only for an unknown clock.
+	// unix.ClockGettime would wake the runtime's monitor thread. The call fails only for an unknown clock.
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_PROCESS_CPUTIME_ID, uintptr(unsafe.Pointer(&reading)), 0)
 	return time.Duration(reading.Nano())
 }

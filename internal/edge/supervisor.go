@@ -51,7 +51,10 @@ func (s *server) updateCapacity(estimator *admission.CapacityEstimator, interval
 	if capacity < previousCapacity {
 		s.env.Logger.Info("uplink is congested; lowering capacity", "capacity", int64(capacity), "configured", int64(entry.Capacity))
 	}
+	s.shared.Pacer.SetCapacity(capacity)
 	load := s.shared.Ledger.GetLoad()
+	capacity = s.wakeBackoff.limitCapacity(capacity, load.Floor)
+	s.unusableCapacity.Store(int64(estimator.GetCapacity() - capacity))
 	s.processorEstimator.Update(s.processorMeter.takeSample(interval, s.workers, s.shared.Counters.SentBytes.Load()), load.ViewerCount)
 	s.shared.SetUtilization(s.processorEstimator.GetUtilization())
 	if s.shared.Settings.Load().CPUBudget {
@@ -63,7 +66,6 @@ func (s *server) updateCapacity(estimator *admission.CapacityEstimator, interval
 		s.withheldSlotCount.Store(0)
 	}
 	s.shared.Ledger.AdvanceTime(interval)
-	s.shared.Pacer.SetCapacity(capacity)
 }
 
 // resetTimeline ends all sessions after a wipe of every origin replica. Their sequence numbers now name other segments.

@@ -24,19 +24,24 @@ const (
 type waitPolicy struct {
 	// wakeInterval is 0, or the only period at which the worker wakes while it has sessions.
 	wakeInterval time.Duration
+	// wakeTime is the end of the latest such period.
+	wakeTime time.Duration
 	// ownsProcessor is set while other goroutines could delay a parked worker.
 	ownsProcessor bool
 }
 
 // chooseWait returns the mode and the end of the wait, given the engine's next deadline. While deadlines or
 // datagrams are frequent they collect for a tick, so that one wake-up serves many. Otherwise each gets its own.
-func (p waitPolicy) chooseWait(now, deadline, tickInterval time.Duration, areDatagramsFrequent bool) (waitMode, time.Duration) {
+func (p *waitPolicy) chooseWait(now, deadline, tickInterval time.Duration, areDatagramsFrequent bool) (waitMode, time.Duration) {
 	isBusy := areDatagramsFrequent || deadline <= now+2*tickInterval
 	switch {
 	case deadline <= now:
 		return waitSkipped, now
 	case p.wakeInterval > 0 && deadline != delivery.NoDeadline:
-		return waitParked, now.Truncate(p.wakeInterval) + p.wakeInterval
+		if p.wakeTime <= now {
+			p.wakeTime += (now - p.wakeTime).Truncate(p.wakeInterval) + p.wakeInterval
+		}
+		return waitParked, p.wakeTime
 	case !isBusy:
 		return waitForDatagram, deadline
 	case p.ownsProcessor:

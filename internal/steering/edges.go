@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
@@ -70,17 +72,21 @@ func (s *server) runMaintenance(ctx context.Context) {
 	}
 }
 
+// requestReadiness joins the request to address that is in flight, or starts one.
+func (s *server) requestReadiness(ctx context.Context, address string) <-chan singleflight.Result {
+	return s.probes.DoChan(address, func() (any, error) {
+		ctx, cancel := context.WithTimeout(ctx, probeRequestTimeout)
+		defer cancel()
+		return s.fetchBody(ctx, address, node.ReadinessPath)
+	})
+}
+
 // probeEdge asks a silent edge whether it is ready. An edge that is not in the configuration cannot be asked, and fails.
 func (s *server) probeEdge(ctx context.Context, name string) {
 	isReady := false
 	if edge, isConfigured := s.env.GetConfig().FindNode(name); isConfigured {
-		results := s.probes.DoChan(edge.Address, func() (any, error) {
-			ctx, cancel := context.WithTimeout(ctx, probeRequestTimeout)
-			defer cancel()
-			return s.fetchBody(ctx, edge.Address, node.ReadinessPath)
-		})
 		select {
-		case result := <-results:
+		case result := <-s.requestReadiness(ctx, edge.Address):
 			isReady = result.Err == nil
 		case <-time.After(probeTimeout):
 		}

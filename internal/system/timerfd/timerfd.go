@@ -52,12 +52,17 @@ func New() (*Timer, error) {
 // GetDescriptor returns the descriptor, for an epoll instance. It is valid until Close.
 func (t *Timer) GetDescriptor() int { return t.descriptor }
 
-// SetDeadline replaces the deadline. The zero deadline never passes. Any other is rounded up to a multiple of the
-// timer slack, so that the timers of all processes with that slack share interrupts. It fails only after Close.
+// RoundDeadline returns when the timer expires for deadline. That is the next multiple
+// of the timer slack, so that the timers of all processes with that slack share interrupts.
+func (t *Timer) RoundDeadline(deadline time.Time) time.Time {
+	return t.clockOrigin.Add(max(deadline.Sub(t.clockOrigin), 0).Truncate(t.slack) + t.slack)
+}
+
+// SetDeadline replaces the deadline. The zero deadline never passes. It fails only after Close.
 func (t *Timer) SetDeadline(deadline time.Time) error {
 	t.setting = unix.ItimerSpec{}
 	if !deadline.IsZero() {
-		t.setting.Value = unix.NsecToTimespec(int64(max(deadline.Sub(t.clockOrigin), 0).Truncate(t.slack) + t.slack))
+		t.setting.Value = unix.NsecToTimespec(int64(t.RoundDeadline(deadline).Sub(t.clockOrigin)))
 	}
 	return t.connection.Control(t.applySetting)
 }
