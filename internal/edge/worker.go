@@ -23,6 +23,8 @@ const (
 	// maxUnmonitoredTime is how long a worker may keep its processor after a wake-up before it wakes the runtime's monitor thread.
 	// That thread polls the network only after 10 ms without a poll, so an earlier wake-up would only cost CPU time.
 	maxUnmonitoredTime = 10 * time.Millisecond
+	// A wait under minParkedDuration may have found a datagram or its deadline without parking.
+	minParkedDuration = 200 * time.Microsecond
 )
 
 // worker runs one engine on one socket of the edge's group.
@@ -117,12 +119,20 @@ func (w *worker) wakeMonitor(now time.Duration) {
 	}
 }
 
+// scheduleMonitor follows a wait. One that ended at once has let no other goroutine run, so it postpones nothing.
+func (w *worker) scheduleMonitor(startTime, endTime time.Duration) {
+	if endTime-startTime >= minParkedDuration || w.monitorTime == delivery.NoDeadline {
+		w.monitorTime = endTime + maxUnmonitoredTime
+	}
+}
+
 // waitForWork carries out the wait that the policy chooses.
 func (w *worker) waitForWork(now time.Duration, areDatagramsFrequent bool) error {
 	w.waitPolicy.ownsProcessor = w.shouldKeepProcessor.Load()
 	mode, endTime := w.waitPolicy.chooseWait(now, w.engine.GetDeadline(), w.engine.GetTickInterval(now), areDatagramsFrequent)
 	if mode == waitParked || mode == waitForDatagram {
-		defer func() { w.monitorTime = time.Since(w.epoch) + maxUnmonitoredTime }()
+		startTime := time.Since(w.epoch)
+		defer func() { w.scheduleMonitor(startTime, time.Since(w.epoch)) }()
 	}
 	switch mode {
 	case waitSkipped:
