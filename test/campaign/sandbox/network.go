@@ -33,6 +33,7 @@ func createRouter() error {
 	return runSteps(
 		func() error { return mountMemory(namespaceDirectory) },
 		func() error { return writeIPSetting("ip_forward", "1") },
+		func() error { return enableARPReplies(exec.Command) },
 		func() error {
 			return runBatch(exec.Command, "link set lo up", "address add "+ViewerAddress+" dev lo", "address add "+LossyViewerAddress+" dev lo")
 		},
@@ -47,6 +48,11 @@ func createRouter() error {
 // writeIPSetting changes an IPv4 setting of the router's namespace.
 func writeIPSetting(name, value string) error {
 	return os.WriteFile("/proc/sys/net/ipv4/"+name, []byte(value), 0)
+}
+
+// enableARPReplies resets a setting that a namespace inherits from the host, and that leaves peer addresses unresolved.
+func enableARPReplies(newCommand commandFactory) error {
+	return runCommand(newCommand("sh", "-c", "echo 0 >/proc/sys/net/ipv4/conf/all/arp_ignore"))
 }
 
 // MeasureEgress returns the number of bytes that the router has received from the node, with their headers.
@@ -83,6 +89,9 @@ func (n *Node) connectToRouter() error {
 		fmt.Sprintf("address add %s peer %s dev %s", ViewerAddress, n.Host, n.Name),
 		"link set "+n.Name+" up")
 	if err != nil {
+		return err
+	}
+	if err := enableARPReplies(n.newCommand); err != nil {
 		return err
 	}
 	return runBatch(n.newCommand,
