@@ -108,16 +108,28 @@ func (c *Client) fetchEntries(ctx context.Context, target string) ([]*media.Entr
 // FetchSegment returns the segment after checking its digest. It calls onProgress whenever
 // the node sends anything, with isWaiting set if the node says that it waits for its own upstream.
 func (c *Client) FetchSegment(ctx context.Context, request SegmentRequest, onProgress func(isWaiting bool)) ([]byte, error) {
-	// Hashing each piece as it arrives overlaps with the transfer of the next.
-	segment, hash := make([]byte, request.Length), sha256.New()
-	ctx = httpcall.WithPool(ctx, selectPool(request.Bitrate))
-	if err := c.readBytes(ctx, FormatSegmentTarget(request), segment, hash, onProgress); err != nil {
+	response, err := c.requestBytes(httpcall.WithPool(ctx, selectPool(request.Bitrate)), FormatSegmentTarget(request), onProgress)
+	if err != nil {
 		return nil, err
 	}
-	if media.Digest(hash.Sum(nil)) != request.Digest {
+	defer response.Body.Close()
+	segment, digest, err := readSegment(progressReader{response.Body, onProgress}, request.Length)
+	if err != nil {
+		return nil, fmt.Errorf("read segment %s: %w", request.Digest, err)
+	}
+	if digest != request.Digest {
 		return nil, fmt.Errorf("%w %s", ErrCorrupt, request.Digest)
 	}
 	return segment, nil
+}
+
+// readSegment hashes each piece as it arrives, which overlaps with the transfer of the next.
+func readSegment(body io.Reader, length int) ([]byte, media.Digest, error) {
+	segment, hash := make([]byte, length), sha256.New()
+	if _, err := io.ReadFull(io.TeeReader(body, hash), segment); err != nil {
+		return nil, media.Digest{}, err
+	}
+	return segment, media.Digest(hash.Sum(nil)), nil
 }
 
 // selectPool gives each doubling of the bitrate its own connections. BBR paces a connection at no more than its recent
@@ -126,20 +138,13 @@ func selectPool(bitrate int64) int {
 	return min(bits.Len64(uint64(bitrate/minPooledBitrate)), rangePoolIndex-1)
 }
 
-// readBytes fills buffer from the response to target, and copies the bytes to observer.
-func (c *Client) readBytes(ctx context.Context, target string, buffer []byte, observer io.Writer, onProgress func(isWaiting bool)) error {
+// requestBytes reports each progress response to onProgress. The caller must close the body.
+func (c *Client) requestBytes(ctx context.Context, target string, onProgress func(isWaiting bool)) (*http.Response, error) {
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		Got1xxResponse: func(int, textproto.MIMEHeader) error { onProgress(true); return nil },
 	})
-	body, err := c.openBody(ctx, target)
-	if err != nil {
-		return err
-	}
-	defer body.Close()
-	if _, err := io.ReadFull(progressReader{io.TeeReader(body, observer), onProgress}, buffer); err != nil {
-		return fmt.Errorf("read %s: %w", target, err)
-	}
-	return nil
+	response, err := httpcall.GetResponse(ctx, c.httpClient, c.baseURL+target)
+	return response, convertError(err)
 }
 
 func (c *Client) openBody(ctx context.Context, target string) (io.ReadCloser, error) {

@@ -62,6 +62,7 @@ func NewHandler(source Source, registerer prometheus.Registerer) http.Handler {
 	mux.HandleFunc("GET "+entriesPath, h.serveEntries)
 	mux.HandleFunc("GET "+findPath, h.serveFind)
 	mux.HandleFunc("GET "+segmentsPath+"{digest}", h.serveSegment)
+	mux.HandleFunc("GET "+upcomingPath, h.serveUpcoming)
 	return mux
 }
 
@@ -153,6 +154,10 @@ func (h *handler) serveSegment(writer http.ResponseWriter, request *http.Request
 		}
 		defer h.replayLimiter.ReleaseSlot()
 	}
+	h.sendSegment(writer, request, segmentRequest, selected)
+}
+
+func (h *handler) sendSegment(writer http.ResponseWriter, request *http.Request, segmentRequest SegmentRequest, selected byteRange) {
 	stopProgress := h.startProgress(writer, segmentRequest)
 	segment, err := h.source.OpenSegment(request.Context(), segmentRequest)
 	stopProgress()

@@ -21,6 +21,7 @@ const (
 	entriesPath  = PathPrefix + "entries"
 	findPath     = PathPrefix + "find"
 	segmentsPath = PathPrefix + "segments/"
+	upcomingPath = PathPrefix + "upcoming"
 
 	// errorHeader names one of protocolErrors. A status code alone, such as the 404 of
 	// a node with another protocol version, must never read as a definite answer.
@@ -70,19 +71,21 @@ func convertError(err error) error {
 
 // FormatSegmentTarget returns the path and query of the HTTP request for a segment.
 func FormatSegmentTarget(request SegmentRequest) string {
-	return fmt.Sprintf("%s%s?channel=%s&sequence=%d&length=%d&bitrate=%d&priority=%s", segmentsPath, request.Digest,
-		url.QueryEscape(request.Channel), request.Sequence, request.Length, request.Bitrate, request.Priority)
+	return fmt.Sprintf("%s%s?channel=%s&sequence=%d&index=%d&length=%d&bitrate=%d&priority=%s", segmentsPath, request.Digest,
+		url.QueryEscape(request.Channel), request.Sequence, request.Index, request.Length, request.Bitrate, request.Priority)
 }
 
 func parseSegmentRequest(request *http.Request) (SegmentRequest, byteRange, error) {
 	query := queryParser{values: request.URL.Query()}
 	parsed := SegmentRequest{
-		Channel:  query.parseChannel(),
-		Sequence: query.parseInteger("sequence", MaxSequence),
-		Length:   int(query.parseInteger("length", media.MaxSegmentLength)),
+		SegmentID: SegmentID{Channel: query.parseChannel(), Sequence: query.parseInteger("sequence", MaxSequence)},
+		Length:    int(query.parseInteger("length", media.MaxSegmentLength)),
 	}
 	if query.values.Get("priority") != Live.String() {
 		parsed.Priority = Replay
+	}
+	if query.values.Has("index") {
+		parsed.Index = int(query.parseInteger("index", math.MaxUint8))
 	}
 	if query.values.Has("bitrate") {
 		parsed.Bitrate = int64(query.parseInteger("bitrate", math.MaxInt64))

@@ -30,7 +30,15 @@ func RecommendRanges(handler http.Handler) http.Handler {
 // the digest of the whole segment. onProgress is that of FetchSegment.
 func (c *Client) FetchRange(ctx context.Context, request SegmentRequest, start int, buffer []byte, onProgress func(isWaiting bool)) error {
 	target := fmt.Sprintf("%s&start=%d&end=%d", FormatSegmentTarget(request), start, start+len(buffer))
-	return c.readBytes(httpcall.WithPool(ctx, rangePoolIndex), target, buffer, io.Discard, onProgress)
+	response, err := c.requestBytes(httpcall.WithPool(ctx, rangePoolIndex), target, onProgress)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if _, err := io.ReadFull(progressReader{response.Body, onProgress}, buffer); err != nil {
+		return fmt.Errorf("read segment %s from offset %d: %w", request.Digest, start, err)
+	}
+	return nil
 }
 
 // selectRange returns the selected bytes of segment, which has segmentLength. It reads the last

@@ -43,10 +43,9 @@ func (p Priority) String() string {
 // SegmentRequest identifies one segment. Digest is its address. Channel and
 // Sequence let the origin distinguish an expired segment from one it lacks.
 type SegmentRequest struct {
-	Channel  string
-	Sequence uint64
-	Digest   media.Digest
-	Length   int
+	SegmentID
+	Digest media.Digest
+	Length int
 	// Bitrate is the nominal one of the rendition, in bit/s. It selects the connection pool.
 	Bitrate  int64
 	Priority Priority
@@ -55,7 +54,7 @@ type SegmentRequest struct {
 // NewSegmentRequest describes the segment of entry at index, which is that of Entry.GetSegment.
 func NewSegmentRequest(entry *media.Entry, index int, priority Priority) SegmentRequest {
 	rendition := entry.GetSegment(index)
-	return SegmentRequest{entry.Channel, entry.Sequence, rendition.Digest, rendition.Length, rendition.Bitrate, priority}
+	return SegmentRequest{SegmentID{entry.Channel, entry.Sequence, index}, rendition.Digest, rendition.Length, rendition.Bitrate, priority}
 }
 
 // Source is the data behind a Handler. Its methods are safe for concurrent use.

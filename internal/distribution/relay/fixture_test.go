@@ -101,9 +101,9 @@ func (f *fixture) startEdge(name string) *relay.Relay {
 	return f.startRelay(name, false, upstreams)
 }
 
-func (f *fixture) startRelay(name string, streamFromAll bool, upstreams []relay.Upstream) *relay.Relay {
+func (f *fixture) startRelay(name string, isShield bool, upstreams []relay.Upstream) *relay.Relay {
 	started := relay.New(relay.Options{
-		Name: name, Upstreams: upstreams, StreamFromAll: streamFromAll, Cache: f.cache,
+		Name: name, Upstreams: upstreams, StreamFromAll: isShield, FetchUpcoming: isShield, Cache: f.cache,
 		HTTPClient: f.network.NewClient(name), Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	f.relays[name] = started

@@ -17,18 +17,12 @@ const (
 	maxRangeCount = 48
 	// maxConcurrentRanges bounds the connections that ranges use to one upstream.
 	maxConcurrentRanges = 64
-	// minRangeRoundTrip is the distance below which one connection is fast enough.
-	minRangeRoundTrip = 10 * time.Millisecond
 	// rangeTimeout frees the slot of a range whose upstream hangs.
 	rangeTimeout = 10 * time.Second
 )
 
-// fetchSegment returns the verified segment. It divides a live one into concurrent ranges if the upstream is distant and recommends that.
-func (u *upstream) fetchSegment(ctx context.Context, request feed.SegmentRequest, onProgress func(isWaiting bool)) ([]byte, error) {
-	rangeCount := u.acquireRangeSlots(request)
-	if rangeCount == 0 {
-		return u.client.FetchSegment(ctx, request, onProgress)
-	}
+// fetchRanges returns the verified segment from rangeCount concurrent requests, whose slots the caller has acquired.
+func (u *upstream) fetchRanges(ctx context.Context, request feed.SegmentRequest, rangeCount int, onProgress func(isWaiting bool)) ([]byte, error) {
 	segment, results := make([]byte, request.Length), make(chan error, rangeCount)
 	for index := range rangeCount {
 		start, end := index*request.Length/rangeCount, (index+1)*request.Length/rangeCount
@@ -53,7 +47,7 @@ func (u *upstream) fetchSegment(ctx context.Context, request feed.SegmentRequest
 // acquireRangeSlots returns the number of ranges for request, or 0 for one ordinary request. It does not wait for a slot.
 func (u *upstream) acquireRangeSlots(request feed.SegmentRequest) (count int) {
 	maxCount := min(request.Length/minRangeLength, maxRangeCount)
-	if request.Priority != Live || maxCount < 2 || !u.prefersRanges.Load() || u.getRoundTrip() < minRangeRoundTrip {
+	if request.Priority != Live || maxCount < 2 || !u.prefersRanges.Load() || !u.isDistant() {
 		return 0
 	}
 	for count < maxCount && u.rangeSlots.TryAcquire(1) {

@@ -36,6 +36,8 @@ type Options struct {
 	// StreamFromAll opens a timeline stream to every upstream instead of two.
 	// The earliest copy of each entry wins, and a failure delays nothing.
 	StreamFromAll bool
+	// FetchUpcoming requests the next segment of each fetched rendition from a distant upstream before it is saved.
+	FetchUpcoming bool
 	// SchedulingDelay postpones hedges by the time for which this node itself may not run.
 	SchedulingDelay time.Duration
 	Cache           config.CacheSettings

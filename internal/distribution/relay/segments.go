@@ -141,6 +141,20 @@ func (r *Relay) fetchSegment(request feed.SegmentRequest, upstreamKey uint64, po
 			onProgress()
 		})
 		r.metrics.countAttempt(len(segment), err)
+		if err == nil {
+			r.startUpcoming(upstream, request)
+		}
 		return segment, err
 	})
+}
+
+// fetchSegment returns the verified segment from an upcoming fetch, from ranges or from one request.
+func (u *upstream) fetchSegment(ctx context.Context, request feed.SegmentRequest, onProgress func(isWaiting bool)) ([]byte, error) {
+	if segment := u.upcoming.claimSegment(ctx, request, onProgress); segment != nil {
+		return segment, nil
+	}
+	if rangeCount := u.acquireRangeSlots(request); rangeCount > 0 {
+		return u.fetchRanges(ctx, request, rangeCount, onProgress)
+	}
+	return u.client.FetchSegment(ctx, request, onProgress)
 }

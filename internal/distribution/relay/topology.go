@@ -33,7 +33,7 @@ func NewOverShields(env *node.Environment) *Relay {
 // NewForShield returns a Relay over the origin replicas. It follows reloads of the configuration.
 func NewForShield(env *node.Environment) *Relay {
 	listUpstreams := func(deployment *config.Config) []Upstream { return listReplicas(deployment, env.Region) }
-	return newForNode(env, Options{Cache: env.GetConfig().Shield.Cache, StreamFromAll: true}, listUpstreams)
+	return newForNode(env, Options{Cache: env.GetConfig().Shield.Cache, StreamFromAll: true, FetchUpcoming: true}, listUpstreams)
 }
 
 func newForNode(env *node.Environment, options Options, listUpstreams func(*config.Config) []Upstream) *Relay {

@@ -19,6 +19,8 @@ import (
 const (
 	// maxRoundTrip bounds the allowance for distance. A slower health check has measured a fault.
 	maxRoundTrip = 300 * time.Millisecond
+	// minDistantRoundTrip is the distance below which one ordinary request is fast enough.
+	minDistantRoundTrip = 10 * time.Millisecond
 	// warmInterval is the period of health checks that keep a pooled connection
 	// open, so that the first viewer of a channel does not wait for a TLS handshake.
 	warmInterval = 30 * time.Second
@@ -57,6 +59,7 @@ type upstream struct {
 	// prefersRanges is from the last health check that succeeded.
 	prefersRanges atomic.Bool
 	rangeSlots    *semaphore.Weighted
+	upcoming      upcomingFetches
 
 	mutex   sync.Mutex
 	suspect bool
@@ -85,6 +88,7 @@ func (r *Relay) SetUpstreams(descriptions []Upstream) {
 			client:     feed.NewClient(r.options.HTTPClient, description.URL),
 			lifetime:   r.lifetime,
 			rangeSlots: semaphore.NewWeighted(maxConcurrentRanges),
+			upcoming:   upcomingFetches{fetches: make(map[feed.SegmentID]*upcomingFetch)},
 			logger:     r.options.Logger.With("upstream", description.Name),
 		})
 	}
@@ -140,6 +144,10 @@ func (u *upstream) getRoundTrip() time.Duration {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	return min(u.roundTrip, maxRoundTrip)
+}
+
+func (u *upstream) isDistant() bool {
+	return u.Tier != TierNear && u.getRoundTrip() >= minDistantRoundTrip
 }
 
 // recordLostHedge notes that a fetch took duration, and that no other upstream was faster.

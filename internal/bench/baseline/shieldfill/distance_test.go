@@ -125,6 +125,9 @@ func newDistantRegion(b *testing.B, network *emulatedNetwork, roundTrip time.Dur
 	r.Network = network
 	r.UpdateConfig(func(settings *config.Config) {
 		settings.LogLevel = slog.LevelError
+		for index := range settings.Origins {
+			settings.Origins[index].Region = ""
+		}
 		// All nodes share one heap.
 		settings.Shield.Cache.LiveLifetime, settings.Edge.Cache.LiveLifetime = 10*time.Second, 10*time.Second
 	})
