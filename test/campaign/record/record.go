@@ -116,6 +116,9 @@ type PlayerSample struct {
 	Player string
 	// FrameCount is the number of frames that it has played.
 	FrameCount int
+	// Position and the Buffered ranges are in seconds of media.
+	Position float64
+	Buffered [][2]float64
 	// Error is set if the player has given up.
 	Error string `json:",omitempty"`
 }
