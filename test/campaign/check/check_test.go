@@ -100,6 +100,11 @@ func skipSegment(run *record.Record, reason string) {
 	event.Type, event.LastSequence, event.Detail = record.EventSkip, event.Sequence, reason
 }
 
+func endSession(run *record.Record) {
+	session := run.Sessions[0]
+	session.Events = append(session.Events, record.Event{Time: session.End, Type: record.EventEnd})
+}
+
 func addSamples(run *record.Record, getValue func(minute int) float64) {
 	for minute := range 30 {
 		run.Samples = append(run.Samples, record.ResourceSample{
@@ -191,6 +196,11 @@ func TestCheckRecord(t *testing.T) {
 			skipSegment(run, "late")
 			run.Sessions[0].ReplayOffset, run.Sessions[0].IsLossy = time.Minute, true
 		}, []string{check.Absence}},
+		{"false end", endSession, []string{check.Absence}},
+		{"true end", func(run *record.Record) {
+			endSession(run)
+			run.Uploads = append(run.Uploads, record.Upload{Time: run.Sessions[0].End, Channel: "a", Sequence: segmentCount, Duration: time.Millisecond})
+		}, nil},
 		{"crash", func(run *record.Record) { run.Failures = []record.Failure{{Message: "exited"}} }, []string{check.Health}},
 		{"false denial", func(run *record.Record) {
 			run.Sessions[0].Events = append(run.Sessions[0].Events, record.Event{Type: record.EventFailure})

@@ -77,6 +77,7 @@ func (c *checker) checkSession(session *record.Session) {
 	c.checkIntegrity(session)
 	c.checkAudio(session)
 	c.checkAbsence(session)
+	c.checkEnd(session)
 	if session.Host == record.HostBrowser {
 		c.checkBrowser(session)
 	} else {

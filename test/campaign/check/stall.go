@@ -30,7 +30,7 @@ func (c *checker) checkSilence(session *record.Session) {
 		if excess := pause.End - pause.Start - maxSilence; excess > 0 {
 			c.addTimeViolation(SilentStall, pause, excess, "%s received nothing since %.2fs", describeSession(session), pause.Start.Seconds())
 		}
-	}, record.EventSegment, record.EventSkip, record.EventRetryAfter, record.EventLate, record.EventUnreachable)
+	}, record.EventSegment, record.EventSkip, record.EventSkipNotice, record.EventRetryAfter, record.EventLate, record.EventUnreachable)
 }
 
 // checkProgress requires a segment within maxRecoveryTime while the deployment should work. Notices do not satisfy it.
@@ -43,7 +43,7 @@ func (c *checker) checkProgress(session *record.Session) {
 		if excess := c.measureUnexcusedWait(session, pause) - maxRecoveryTime; excess > 0 {
 			c.addTimeViolation(Progress, pause, excess, "%s received no segment since %.2fs", describeSession(session), pause.Start.Seconds())
 		}
-	}, record.EventSegment, record.EventSkip)
+	}, record.EventSegment, record.EventSkip, record.EventSkipNotice)
 }
 
 // measureUnexcusedWait returns the part of pause during which the deployment should have worked. A recovery is timed from its

@@ -62,6 +62,10 @@ const (
 	EventRetryAfter  EventType = "retry_after"
 	EventLate        EventType = "late"
 	EventUnreachable EventType = "unreachable"
+	// EventSkipNotice is a skip that a gateway reports to its application. The playlist marks it only with the next segment.
+	EventSkipNotice EventType = "skip_notice"
+	// EventEnd is the end of the channel, at which the viewer leaves.
+	EventEnd EventType = "end"
 	// EventRestart is a browser's change to another engine or WebTransport session, which joins anew.
 	EventRestart EventType = "restart"
 	// EventFailure is an answer that no correct server gives to this viewer. It ends the session.

@@ -70,6 +70,9 @@ func (p *loopbackPlayer) followOutput(ctx context.Context, address string) error
 	for {
 		err := p.reloadPlaylist(ctx, httpClient, address)
 		response, isResponse := errors.AsType[*statusError](err)
+		if isResponse && response.status == http.StatusNotFound && p.playlistURL == nil {
+			return errChannelEnded
+		}
 		if isRefusal := isResponse && response.status == http.StatusServiceUnavailable && response.header.Get("Retry-After") != ""; err != nil && !isRefusal {
 			return err
 		}
@@ -91,7 +94,9 @@ func (p *loopbackPlayer) reloadPlaylist(ctx context.Context, httpClient *http.Cl
 	}
 	entries, err := fetchEntries(ctx, httpClient, p.playlistURL)
 	index := slices.IndexFunc(entries, func(entry playlistEntry) bool { return entry.sequence >= p.nextIndex })
-	if index < 0 {
+	if index < 0 && err == nil && entries[len(entries)-1].endsStream {
+		return errChannelEnded
+	} else if index < 0 {
 		return err
 	}
 	if err = p.fetchSegment(ctx, httpClient, entries[index]); err != nil {
@@ -151,8 +156,7 @@ func (p *loopbackPlayer) finishSession() {
 			}
 			continue
 		case record.EventSkip:
-			// The playlist marks a skip only with the next segment. Until then it is a notice to the application.
-			event.Type = record.EventLate
+			event.Type = record.EventSkipNotice
 		case record.EventJump:
 			event.Time = max(event.Time, outputTime)
 		default:

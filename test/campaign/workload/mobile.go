@@ -68,7 +68,7 @@ func (a *application) OnEvent(received *mobile.Event) {
 	default:
 		event.Detail = received.Detail
 	}
-	if received.Kind != mobile.KindTracks {
+	if received.Kind != mobile.KindTracks && received.Kind != mobile.KindEnd {
 		a.addCallback(event)
 	}
 }

@@ -37,6 +37,7 @@ type playlistEntry struct {
 	// initFileName names the initialization section of an fMP4 segment.
 	initFileName string
 	isGap        bool
+	endsStream   bool
 	// skips holds the EXT-X-SPILLWAY-SKIP tags that precede the segment in a gateway's playlist.
 	skips []record.Event
 }
@@ -59,6 +60,8 @@ func parseEntries(playlist []byte) ([]playlistEntry, error) {
 				return nil, fmt.Errorf("line %q: %w", line, err)
 			}
 			next.skips = append(next.skips, skip)
+		} else if line == "#EXT-X-ENDLIST" && len(entries) > 0 {
+			entries[len(entries)-1].endsStream = true
 		} else if line == "#EXT-X-GAP" {
 			next.isGap = true
 		} else if !strings.HasPrefix(line, "#") {

@@ -3,12 +3,16 @@ package workload
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/netip"
 	"time"
 
 	"github.com/bolero-sports/spillway/client"
 	"github.com/bolero-sports/spillway/test/campaign/record"
 )
+
+// errChannelEnded ends a session without a failure. An encoder that exits under a fault can end its channel.
+var errChannelEnded = errors.New("the channel has ended")
 
 // Viewer describes one session.
 type Viewer struct {
@@ -63,7 +67,9 @@ func (w *Workload) Watch(ctx context.Context, viewer Viewer) {
 	default:
 		err = w.playStream(ctx, viewer, addEvent)
 	}
-	if ctx.Err() == nil {
+	if errors.Is(err, errChannelEnded) {
+		addEvent(record.Event{Type: record.EventEnd})
+	} else if ctx.Err() == nil {
 		addEvent(record.Event{Type: record.EventFailure, Detail: err.Error()})
 	}
 	// A host that takes time to stop has set the end before it.
@@ -103,6 +109,9 @@ func (w *Workload) playStream(ctx context.Context, viewer Viewer, addEvent func(
 		received, err := stream.ReadEvent(ctx)
 		if err != nil {
 			return err
+		}
+		if _, isEnd := received.(client.End); isEnd {
+			return errChannelEnded
 		}
 		if viewer.PlaysParts {
 			if err := parts.checkEvent(received); err != nil {
