@@ -132,24 +132,9 @@ Old and new alternately, on 4 vCPUs. No edge left as slow in any of these runs, 
 
 These runs preceded the change to replay hedges, and have no replay viewers.
 
-## Viewers on the tunnel
-
-Their own TCP connection crosses the lossy link until the edge leaves. With half of the audience on the tunnel (seeds 1 to 4, 32 faults), 42 of their 928 waits exceeded 3 s, and the longest was 4.9 s.
-Retransmission timeouts of 50 ms to 1 s on the edge's viewer connections gave 31 of 1,038, but one wait of 6.5 s, so we left them out.
-
-Nothing bounded that tail. A viewer failed over only after 1.8 s of unbroken silence, and TCP delivers a little between its timeouts. It now polls once a segment is overdue, adds up how long
-the statuses were blocked, and attaches to another edge while it keeps the first. The viewer's simulation, with a stream that delays 100 kB by about 2 s, in 600 seeds:
-
-| The viewer moves | Longest wait: median | Maximum | Over 5 s | Verdict |
-|---|---|---|---|---|
-| Only after silence | 4.2 s | 18.3 s | 213 | |
-| If a poll is unanswered for 400 ms | 3.7 s | 4.8 s | 0 | A status that has itself waited ends the measurement. |
-| The same, or if a status has waited that long | 3.5 s | 4.3 s | 0 | Rejected. On a saturated machine one viewer left a healthy edge, which is a `bystander` violation. |
-| If either takes 800 ms | 3.7 s | 5.04 s | 2 | The edge stops sending without feedback, so no single delay grows. |
-| **If they add up to 850 ms** | 3.6 s | 4.6 s | 0 | Chosen. A single pause that moves this viewer would move one on UDP too. |
-
 ## Limits
 
+- Viewers on the tunnel [leave by themselves](slow-edge.md).
 - With the campaign's small segments an edge leaves late: after a median of about 14 s in the faults in which it left at all. The fallback carries its viewers until then.
   On CUBIC it mostly left after 3 to 6 s. By the first table, real segment sizes should make it leave at the first segment; we did not run that.
 - An edge that is still lossy returns after 10 s without a slow transfer, takes new viewers, and leaves again.

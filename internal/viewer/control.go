@@ -93,14 +93,14 @@ func (v *Viewer) handleStatus(now time.Duration, status *wire.Status) {
 	s := v.session
 	v.recordEdgeActivity(now)
 	queueDelay := s.queue.measureDelay(now, status.SendTime)
-	s.recordStatusDelay(now, queueDelay)
+	v.recordAnswerDelay(now, queueDelay)
 	s.statusTime, s.nextSendTime, s.isOverloaded = now, now+status.NextSend, status.Overloaded
 	if status.Link.Rate > 0 {
 		v.link = status.Link
 	}
 	v.playhead.observeStatus(now, v.roundTrip/2, queueDelay, status)
 	v.observeMoveRequest(now, status)
-	v.detectBlockedStream(now)
+	v.detectSlowEdge(now)
 	if now >= s.symbolTimeoutTime && v.hasUnfinishedTransfer() {
 		s.symbolTimeoutTime = now + noticeInterval
 		v.emitEvent(now, Event{Kind: EventUnreachable, Err: ErrSymbolsDropped})

@@ -49,6 +49,9 @@ func (v *Viewer) getEdgeState() edgeState {
 // recordEdgeActivity notes a datagram from the edge, and cancels a failover that its silence began.
 func (v *Viewer) recordEdgeActivity(now time.Duration) {
 	wasAnswering := v.session.probeCount < ticketProbeCount
+	if v.getEdgeState() == edgeFailed {
+		v.session.unansweredProbeTime = NoDeadline // An edge that has recovered is not slow.
+	}
 	v.session.lastReceiveTime, v.session.probeCount = now, 0
 	if !wasAnswering {
 		v.applyTrigger(now, triggerStay)

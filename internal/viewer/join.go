@@ -239,7 +239,7 @@ func (v *Viewer) tryNextNode(now time.Duration, from PeerID) bool {
 // waitForRetry ends the current attempt after a refusal. Excluded edges may have
 // recovered by the next one, and may be the only ones with room.
 func (v *Viewer) waitForRetry(now, delay time.Duration) {
-	if v.cancelRebalance(now) || v.cancelBlockedMove(now) {
+	if v.cancelRebalance(now) || v.cancelSlowMove(now) {
 		return
 	}
 	v.search.retryTime, v.search.unreachableTime = now+max(delay, minRetryDelay), NoDeadline

@@ -45,7 +45,7 @@ func (v *Viewer) stayUnlessMoveIsNeeded(now time.Duration) bool {
 // getMoveReason returns why the session must be replaced, and whether it must.
 func (v *Viewer) getMoveReason() (wire.JoinReason, bool) {
 	switch s := v.session; {
-	case s.move.isLeaving, s.isBlocked:
+	case s.move.isLeaving, s.isSlow:
 		return wire.ReasonLeave, true
 	case s.isReplay && !v.playhead.isReplay:
 		return wire.ReasonJoin, true

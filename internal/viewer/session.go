@@ -31,8 +31,8 @@ type session struct {
 	probeCount int
 	// unansweredProbeTime is the first probe or poll since the newest status, or NoDeadline.
 	unansweredProbeTime time.Duration
-	// blockedDuration is the sum of the statuses' long delays since the last segment.
-	blockedDuration time.Duration
+	// totalAnswerDelay is the sum of the statuses' long delays since segmentTime: the last segment, status of a late source, or admission.
+	totalAnswerDelay, segmentTime time.Duration
 	// symbolTimeoutTime is when a transfer that has had no symbol counts as blocked, or NoDeadline.
 	symbolTimeoutTime time.Duration
 	// skipHoldTime delays skips after a move, so that playback resumes at the next segment.
@@ -45,8 +45,8 @@ type session struct {
 	hasCorruptPart bool
 	// isOverloaded repeats the newest status.
 	isOverloaded bool
-	// isBlocked says that the stream from the edge has held back a segment.
-	isBlocked bool
+	// isSlow says that the viewer leaves because the edge has held back a segment.
+	isSlow bool
 }
 
 // openSession replaces the session by that of the attempt, after the first sealed answer of candidate.
@@ -55,7 +55,7 @@ func (v *Viewer) openSession(now time.Duration, candidate int, noncePrefix uint6
 	v.closeSession(now)
 	v.session = &session{
 		id: a.id, edge: a.ticket.candidates[candidate], ticket: a.ticket, sealer: a.sealer, edgeNoncePrefix: noncePrefix,
-		symbolTimeoutTime: NoDeadline, unansweredProbeTime: NoDeadline, move: moveRequest{startTime: now}, isReplay: a.isReplay,
+		symbolTimeoutTime: NoDeadline, unansweredProbeTime: NoDeadline, segmentTime: now, move: moveRequest{startTime: now}, isReplay: a.isReplay,
 		// From resumeTimeout after the loss of an edge, the promise to resume is void, and only the lag limit remains.
 		skipHoldTime: min(now+v.playhead.live.targetDuration, v.edgeLossTime+resumeTimeout),
 	}

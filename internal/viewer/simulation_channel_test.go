@@ -134,7 +134,11 @@ func (c edgeCatalog) FindAt(programTime time.Time) (*delivery.Segment, error) {
 }
 
 func (c edgeCatalog) GetEncoding(segment *delivery.Segment, rendition int, _ string) (*fec.Encoded, error) {
-	return c.getEncoding(segment.Entry, rendition), nil
+	var encoding *fec.Encoded
+	if !c.isFetchStuck {
+		encoding = c.getEncoding(segment.Entry, rendition)
+	}
+	return encoding, nil
 }
 
 func (edgeCatalog) HasEncoding(*delivery.Segment, int, string) bool { return true }

@@ -276,7 +276,7 @@ func (s *simulation) SendDatagram(to PeerID, datagram []byte) {
 	}
 	for _, edge := range s.edges {
 		if edge.peer == to {
-			s.scheduleEvent(arrival, func() { edge.handleDatagram(datagram) })
+			s.scheduleEvent(arrival+edge.inputDelay, func() { edge.handleDatagram(datagram) })
 		}
 	}
 }

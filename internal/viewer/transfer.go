@@ -137,7 +137,8 @@ func (v *Viewer) deliverMedia(now time.Duration) {
 			return
 		}
 		if v.session != nil {
-			v.session.skipHoldTime, v.session.corruptCount, v.session.blockedDuration = now, 0, 0
+			v.session.skipHoldTime, v.session.corruptCount = now, 0
+			v.recordSegmentArrival(now)
 		}
 		p.deliverSegment(now, &segment.Announcement, v.receiver.Take(segment))
 	}

@@ -44,10 +44,10 @@ type connection struct {
 
 	// The remaining fields outlast a playback.
 
-	// From rebalanceTime the viewer may be rebalanced again, and from blockedMoveTime leave a blocked stream.
-	rebalanceTime, blockedMoveTime time.Duration
-	token                          tokenState
-	proof                          addressProof
+	// From rebalanceTime the viewer may be rebalanced again, and from slowMoveTime leave a slow edge.
+	rebalanceTime, slowMoveTime time.Duration
+	token                       tokenState
+	proof                       addressProof
 	// roundTrip is measured by the latest join, and link by the latest edge.
 	roundTrip time.Duration
 	link      wire.Link
@@ -69,7 +69,7 @@ func NewViewer(config Config, host Host) (*Viewer, error) {
 	}
 	v := &Viewer{host: host, config: config, receiver: receiver.New(host, config.ComputeDigest)}
 	v.token = tokenState{credential: credential, expiryTime: NoDeadline, requestTime: NoDeadline, retryDelay: minTokenRetryDelay}
-	v.roundTrip, v.search.unreachableTime, v.rebalanceTime, v.blockedMoveTime = initialRoundTrip, NoDeadline, immediately, immediately
+	v.roundTrip, v.search.unreachableTime, v.rebalanceTime, v.slowMoveTime = initialRoundTrip, NoDeadline, immediately, immediately
 	if config.ChooseRegionByRTT && len(config.Steering) > 1 {
 		v.homeRegion = -1
 	}
@@ -119,6 +119,7 @@ func (v *Viewer) Postpone(now, duration time.Duration) {
 	v.playhead.bufferEndTime += duration
 	v.playhead.lastEventTime += duration
 	if v.session != nil {
+		v.session.segmentTime += duration
 		v.sendFeedback(now, feedbackOptions{})
 	}
 }
@@ -241,7 +242,7 @@ func (v *Viewer) reportWaiting(now time.Duration) {
 }
 
 func (v *Viewer) runSessionTimers(now time.Duration) {
-	v.detectBlockedStream(now)
+	v.detectSlowEdge(now)
 	if now >= v.getProbeTime() {
 		v.probeSilentEdge(now)
 		return

@@ -57,6 +57,34 @@ func TestStreamViewerLeavesLossyEdge(t *testing.T) {
 	})
 }
 
+func TestViewerLeavesEdgeThatAnswersLate(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{120 * millisecond, 400 * millisecond, 700 * millisecond} {
+		s := newSimulation(t, 1)
+		s.start()
+		s.runFor(7 * second)
+		// Like an edge without CPU time, this one reads each datagram late, and does not finish its fetches.
+		s.edges[0].inputDelay, s.edges[0].isFetchStuck = delay, true
+		s.runFor(15 * second)
+		if wait := s.measureLongestWait(); wait > resumeTimeout {
+			t.Errorf("delay %s: waited %s for a segment, expected at most %s", delay, wait, resumeTimeout)
+		}
+		s.expectCounts(map[EventKind]int{EventSkip: 0, EventAttached: 2})
+		s.finish()
+	}
+}
+
+func TestViewerStaysOnPromptEdgeWhoseFetchIsLate(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1)
+	s.start()
+	s.runFor(7 * second)
+	s.edges[0].isFetchStuck = true
+	s.runFor(15 * second)
+	s.expectCounts(map[EventKind]int{EventAttached: 1})
+	s.finish()
+}
+
 func TestStreamViewerStaysThroughPauseThatDoesNotFailAnEdge(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(t, 1)
@@ -97,7 +125,7 @@ func TestStreamViewerSeldomMovesIfItsOwnLinkIsLossy(t *testing.T) {
 	}
 	s.runFor(duration)
 	moves := slices.DeleteFunc(s.listEvents(EventAttached), func(event Event) bool { return event.Reason != wire.ReasonLeave })
-	if limit := int(duration / blockedMoveInterval); len(moves) == 0 || len(moves) > limit {
+	if limit := int(duration / slowMoveInterval); len(moves) == 0 || len(moves) > limit {
 		t.Errorf("got %d moves from a blocked stream, expected 1 to %d", len(moves), limit)
 	}
 	s.finish()
@@ -110,12 +138,12 @@ func TestStreamViewerEndsItsSearchIfOtherEdgesAreFull(t *testing.T) {
 	for _, node := range s.steering {
 		node.refusal, node.retryAfter = wire.JoinNoCapacity, second
 	}
-	s.edges[0].getStreamDelay = s.drawShortDelay
+	s.edges[0].getStreamDelay = func() time.Duration { return 2 * s.drawShortDelay() }
 	s.runFor(10 * second)
 	s.edges[0].getStreamDelay = nil
 	s.runFor(5 * second)
-	if s.viewer.blockedMoveTime == immediately || s.viewer.phase != phaseStreaming {
-		t.Errorf("phase is %d and blockedMoveTime %s, expected a search that has ended", s.viewer.phase, s.viewer.blockedMoveTime)
+	if s.viewer.slowMoveTime == immediately || s.viewer.phase != phaseStreaming {
+		t.Errorf("phase is %d and slowMoveTime %s, expected a search that has ended", s.viewer.phase, s.viewer.slowMoveTime)
 	}
 	s.finish()
 }
