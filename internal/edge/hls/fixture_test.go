@@ -155,7 +155,8 @@ func appendEntry(source *feedtest.Source, container media.Container, discontinui
 
 func (e *testEdge) issueTicket() string {
 	ticket := &auth.Ticket{Session: wire.SessionID(rand.Uint64()), Channel: testChannel, IssuedAt: time.Now(), Candidates: []wire.EdgeID{primaryID, backupID}}
-	return hlsformat.SealTicket(e.cipher, ticket, time.Now().Add(time.Hour))
+	ticket.ExpiresAt = time.Now().Add(time.Hour)
+	return hlsformat.SealTicket(e.cipher, ticket, ticket.ExpiresAt)
 }
 
 // sendRequest sends what a browser would. fields holds pairs of a name and a value.

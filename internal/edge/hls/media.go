@@ -47,6 +47,8 @@ func (h *Handler) servePlaylist(r *mediaRequest, kind hlsformat.PlaylistKind) er
 	}
 	playlist := hlsformat.MediaPlaylist{
 		Entries: hlsformat.ClipLiveWindow(r.recent), RenditionIndex: r.renditionIndex, Kind: kind,
+		// The player of a ticket of version 1 began with playlists that had no dates. Shaka Player freezes if a later one has them.
+		OmitsDates: r.session.ticket.ExpiresAt.IsZero(),
 	}
 	limits, grantedIndex, isLimited := r.session.grantPlaylist(playlist.Entries, listedIndex, kind)
 	playlist.Limits = limits

@@ -93,7 +93,11 @@ func (s *store) getPlaylist(ctx context.Context, playlist hlsformat.MediaPlaylis
 	if slot.newest != newest || len(slot.versions) >= maxVersionCount {
 		slot.newest, slot.versions = newest, map[string]viewerhttp.Text{}
 	}
-	if text, isRendered := slot.versions[string(playlist.Limits)]; isRendered {
+	version := string(playlist.Limits)
+	if playlist.OmitsDates {
+		version += "undated"
+	}
+	if text, isRendered := slot.versions[version]; isRendered {
 		return text, nil
 	}
 	if playlist.Kind == hlsformat.ReplayPlaylist {
@@ -104,7 +108,7 @@ func (s *store) getPlaylist(ctx context.Context, playlist hlsformat.MediaPlaylis
 	}
 	s.renders.Inc()
 	text := viewerhttp.NewText(bytes.TrimPrefix(playlist.Render(), []byte(hlsformat.PlaylistHeader)))
-	slot.versions[string(playlist.Limits)] = text
+	slot.versions[version] = text
 	return text, nil
 }
 

@@ -69,6 +69,8 @@ type MediaPlaylist struct {
 	// Limits holds the highest rendition index that the viewer may have for each entry. An entry with a lower
 	// limit than RenditionIndex lists that rendition's segment. The last limit repeats, and none means no limit.
 	Limits []uint8
+	// OmitsDates leaves out the program times, and the encoder's tags, whose date ranges need them.
+	OmitsDates bool
 }
 
 // Render returns the playlist.
@@ -100,8 +102,10 @@ func (p *MediaPlaylist) Render() []byte {
 		case entry.Renditions[ClampRenditionIndex(entry, sourceIndex)].InitLength > 0 && mappedIndex != sourceIndex:
 			text, mappedIndex = fmt.Appendf(text, "#EXT-X-MAP:URI=\"%s%s\"\n", directory, FormatInitName(discontinuity)), sourceIndex
 		}
-		text = fmt.Appendf(text, "#EXT-X-PROGRAM-DATE-TIME:%s\n%s#EXTINF:%.3f,\n%s%s\n",
-			entry.GetProgramTime().UTC().Format(programTimeLayout), entry.Tags, entry.Duration.Seconds(), directory, FormatSegmentName(entry))
+		if !p.OmitsDates {
+			text = fmt.Appendf(text, "#EXT-X-PROGRAM-DATE-TIME:%s\n%s", entry.GetProgramTime().UTC().Format(programTimeLayout), entry.Tags)
+		}
+		text = fmt.Appendf(text, "#EXTINF:%.3f,\n%s%s\n", entry.Duration.Seconds(), directory, FormatSegmentName(entry))
 	}
 	return text
 }
