@@ -109,6 +109,9 @@ func (c *channel) addMultivariant(file upload) error {
 	}
 	saved := c.catalog.multivariants[file.path].ladder
 	c.catalog.addMultivariant(file.path, declared, file.arrivalTime)
+	if slices.ContainsFunc(c.catalog.multivariants[unknownPlaylistPath].ladder.Variants, func(v variant) bool { return declared.hasTrack(v.Track) }) {
+		delete(c.catalog.multivariants, unknownPlaylistPath)
+	}
 	if declared.hasSameTracks(saved) && slices.Equal(declared.Alternates, saved.Alternates) && declared.Declarations == saved.Declarations {
 		return nil
 	}

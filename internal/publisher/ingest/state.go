@@ -18,7 +18,11 @@ import (
 	"github.com/bolero-sports/spillway/internal/system/disk"
 )
 
-const stateVersion = 2
+const (
+	stateVersion = 2
+	// unknownPlaylistPath stands for the path of the multivariant playlist, which version 1 did not keep. No upload has it.
+	unknownPlaylistPath = "/"
+)
 
 // channelState is what an encoder sends only once, and so must survive a restart of this process.
 type channelState struct {
@@ -84,8 +88,7 @@ func (c *channel) loadState() error {
 		return fmt.Errorf("%s: content does not match its checksum", c.getStatePath())
 	}
 	if len(state.Ladder) > 0 {
-		// Version 1 did not keep the playlist's path, and no upload has this one.
-		c.catalog.addMultivariant("/", ladder{Variants: state.Ladder}, time.Time{})
+		c.catalog.addMultivariant(unknownPlaylistPath, ladder{Variants: state.Ladder}, time.Time{})
 	}
 	for path, declared := range state.Ladders {
 		c.catalog.addMultivariant(path, declared, time.Time{})
