@@ -128,6 +128,18 @@ func TestSyntheticSourceStartsAgainAfterWipeOfAllReplicas(t *testing.T) {
 	c.members[0].requireStream(stream, 5)
 }
 
+func TestSyntheticBacklogHasConsecutiveProgramTimes(t *testing.T) {
+	t.Parallel()
+	c, stream := startCluster(t), newTestStream()
+	c.saveSequences(c.startPublisher(t.TempDir(), c.members[0]), stream, 5)
+	entries := c.members[0].listEntries(stream.Channel, 5)
+	for _, entry := range entries {
+		if elapsed := entry.GetProgramTime().Sub(entries[0].GetProgramTime()); elapsed != entry.Start {
+			t.Errorf("entry %d has a program time %v after the first, expected %v", entry.Sequence, elapsed, entry.Start)
+		}
+	}
+}
+
 func TestCorruptSpooledSegmentBecomesGap(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)

@@ -102,25 +102,28 @@ func (r planRun) submitRange(ctx context.Context, queue *channelQueue, schedule 
 		return len(queue.records) == 0 || r.spoolLength < maxBacklog && len(queue.records) < 2*upload.MaxEntryCount
 	}
 	for sequence := first; sequence <= last && !queue.isAheadOfOrigin.Load(); sequence++ {
-		if err := wait.SleepUntil(ctx, start.Add(schedule.GetDueOffset(sequence))); err != nil {
+		dueTime := start.Add(schedule.GetDueOffset(sequence))
+		if err := wait.SleepUntil(ctx, dueTime); err != nil {
 			return err
 		}
 		if err := r.waitUntil(ctx, hasFreeSpace); err != nil {
 			return err
 		}
-		if err := r.submitSequence(ctx, &schedule.Stream, sequence); err != nil {
+		if err := r.submitSequence(ctx, &schedule.Stream, sequence, dueTime); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (r planRun) submitSequence(ctx context.Context, stream *synthetic.Stream, sequence uint64) error {
+func (r planRun) submitSequence(ctx context.Context, stream *synthetic.Stream, sequence uint64, dueTime time.Time) error {
 	if err := r.generators.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer r.generators.Release(1)
 	submission := &Submission{Channel: stream.Channel, Duration: stream.SegmentDuration, TargetDuration: stream.SegmentDuration}
+	// The time of the save would be the same for a whole backlog, within which a viewer could then not seek or resume.
+	submission.ProgramTime = dueTime.Add(-stream.SegmentDuration).UTC()
 	for index, bitrate := range stream.Bitrates {
 		submission.Renditions = append(submission.Renditions, media.Rendition{Bitrate: bitrate})
 		submission.Segments = append(submission.Segments, stream.GenerateSegment(index, sequence))
