@@ -144,11 +144,15 @@ func (r *runner) auditContent(ctx context.Context) {
 	r.workload.ReadBack(ctx)
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
+	var decoders sync.WaitGroup
 	for channel := range r.options.listVideoChannels() {
-		if err := r.workload.DecodeVideo(ctx, channel); err != nil {
-			r.recorder.AddFailure("decode %s: %v", channel, err)
-		}
+		decoders.Go(func() {
+			if err := r.workload.DecodeVideo(ctx, channel); err != nil {
+				r.recorder.AddFailure("decode %s: %v", channel, err)
+			}
+		})
 	}
+	decoders.Wait()
 }
 
 // runRound returns the number of faults that it injected. A regional fault counts once.

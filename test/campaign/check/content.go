@@ -92,12 +92,26 @@ func (c *checker) checkHealth() {
 	}
 }
 
+// findSavedTimes returns the earliest proof of each acknowledged entry's save. That is a delivery if its publisher died before the acknowledgement.
+func (c *checker) findSavedTimes() map[entryKey]time.Duration {
+	savedTimes := map[entryKey]time.Duration{}
+	for entry, saved := range c.timeline.firstAcknowledgements {
+		savedTimes[entry] = saved.Time
+	}
+	for _, session := range c.run.Sessions {
+		for _, event := range listEvents(session, record.EventSegment) {
+			entry := entryKey{session.Channel, event.Sequence}
+			savedTimes[entry] = min(savedTimes[entry], event.Time)
+		}
+	}
+	return savedTimes
+}
+
 // checkDurability requires that every readback within the replay window succeeded, and that no acknowledged segment changed.
 func (c *checker) checkDurability() {
+	savedTimes := c.findSavedTimes()
 	for _, readback := range c.run.Readbacks {
-		// The entry was saved after its first upload began, and repeated acknowledgements do not extend its life.
-		saved := c.timeline.firstAcknowledgements[entryKey{readback.Channel, readback.Sequence}]
-		if readback.Time-saved.Time > c.run.Retention {
+		if readback.Time-savedTimes[entryKey{readback.Channel, readback.Sequence}] > c.run.Retention {
 			continue
 		}
 		c.CaseCounts[Durability]++

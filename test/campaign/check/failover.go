@@ -110,7 +110,9 @@ func (c *checker) checkBystander(session *record.Session) {
 			continue
 		}
 		c.CaseCounts[Bystander]++
-		if next.Edge != previous.Edge && !isRebalancedTo(session, next.Edge, period) {
+		// The destination of a rebalancing move can fail before it has sent a segment.
+		isDestination := func(fault record.Fault) bool { return isRebalancedTo(session, fault.Node, period) }
+		if next.Edge != previous.Edge && !isRebalancedTo(session, next.Edge, period) && !slices.ContainsFunc(faults, isDestination) {
 			c.addTimeViolation(Bystander, period, failureDetectionTime,
 				"%s moved from %s to %s under faults %v", describeSession(session), previous.Edge, next.Edge, faults)
 		}
