@@ -117,6 +117,7 @@ func CheckRecord(run *record.Record) *Result {
 	}
 	c.HostCaseCounts = map[string]map[string]int{}
 	c.checkHealth()
+	c.checkEndDelays()
 	c.checkDurability()
 	c.checkQuorum()
 	c.checkAcknowledgements()

@@ -100,6 +100,10 @@ func skipSegment(run *record.Record, reason string) {
 	event.Type, event.LastSequence, event.Detail = record.EventSkip, event.Sequence, reason
 }
 
+func endChannel(run *record.Record, at time.Duration) {
+	run.Uploads = append(run.Uploads, record.Upload{Time: at, Channel: "a", Sequence: segmentCount, IsAcknowledged: true, Duration: time.Millisecond})
+}
+
 func endSession(run *record.Record) {
 	session := run.Sessions[0]
 	session.Events = append(session.Events, record.Event{Time: session.End, Type: record.EventEnd})
@@ -197,10 +201,8 @@ func TestCheckRecord(t *testing.T) {
 			run.Sessions[0].ReplayOffset, run.Sessions[0].IsLossy = time.Minute, true
 		}, []string{check.Absence}},
 		{"false end", endSession, []string{check.Absence}},
-		{"true end", func(run *record.Record) {
-			endSession(run)
-			run.Uploads = append(run.Uploads, record.Upload{Time: run.Sessions[0].End, Channel: "a", Sequence: segmentCount, Duration: time.Millisecond})
-		}, nil},
+		{"true end", func(run *record.Record) { endSession(run); endChannel(run, 42*time.Second) }, nil},
+		{"end just after a segment", func(run *record.Record) { endChannel(run, 39*time.Second) }, []string{check.Health}},
 		{"crash", func(run *record.Record) { run.Failures = []record.Failure{{Message: "exited"}} }, []string{check.Health}},
 		{"false denial", func(run *record.Record) {
 			run.Sessions[0].Events = append(run.Sessions[0].Events, record.Event{Type: record.EventFailure})

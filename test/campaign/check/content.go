@@ -186,21 +186,3 @@ func (c *checker) checkAbsence(session *record.Session) {
 		}
 	}
 }
-
-// checkEnd requires that a viewer is told of the channel's end only if a publisher has sent one that follows the viewer's segments.
-func (c *checker) checkEnd(session *record.Session) {
-	const endEntryDuration = time.Millisecond
-	for _, end := range listEvents(session, record.EventEnd) {
-		var lastSequence uint64
-		for _, segment := range listEvents(session, record.EventSegment) {
-			lastSequence = segment.Sequence
-		}
-		c.CaseCounts[Absence]++
-		if !slices.ContainsFunc(c.run.Uploads, func(upload record.Upload) bool {
-			isEnd := upload.Channel == session.Channel && upload.Duration == endEntryDuration
-			return isEnd && upload.Sequence > lastSequence && upload.Time <= end.Time+c.run.SegmentDuration
-		}) {
-			c.addViolation(Absence, end.Time, "%s was told of an end after segment %d, which no publisher sent", describeSession(session), lastSequence)
-		}
-	}
-}
