@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"fmt"
+	"math"
 	"runtime"
 	"syscall"
 	"time"
@@ -19,9 +20,11 @@ const (
 	// timerSlackDivisor relates the timer slack to the wake interval. The slack slows the Go
 	// runtime's monitor thread, which otherwise polls every 20 µs while a process waits for a core.
 	timerSlackDivisor = 4
-	// With these values a generator thread gets about half of a core on which all edges are runnable, and a shield
-	// or steering node seven times as much as an edge.
+	// With these values a generator thread gets over a third of a core on which all edges are runnable, and a shield
+	// or steering node seven times as much as the smallest edge.
 	denseEdgeNiceness, denseRegionalNiceness = 19, 10
+	// nicenessPerDoubling gives an edge of twice the capacity about 1.5 times the weight. Part of its cost is fixed.
+	nicenessPerDoubling = 2
 
 	// originThreadCount lets a replica hash, replicate and serve at once.
 	originThreadCount = 4
@@ -53,13 +56,28 @@ func (c *Cluster) GetTimerSlack() time.Duration { return c.options.TimerSlack }
 
 // lowerPriority renices every thread of a dense machine's node. Threads that it starts later inherit the value.
 func (m *member) lowerPriority(processGroupID int) {
-	niceness := map[scenario.Role]int{
-		scenario.RoleEdge: denseEdgeNiceness, scenario.RoleShield: denseRegionalNiceness, scenario.RoleSteering: denseRegionalNiceness,
-	}[m.Role]
-	if m.cluster.isDense && niceness > 0 {
+	if niceness := m.chooseNiceness(); niceness > 0 {
 		// It fails only if the priority is already lower, or if the process has crashed.
 		_ = syscall.Setpriority(syscall.PRIO_PGRP, processGroupID, niceness)
 	}
+}
+
+// chooseNiceness gives a larger edge more weight, because on saturated cores it would otherwise get no more time than the smallest.
+func (m *member) chooseNiceness() int {
+	switch {
+	case !m.cluster.isDense:
+		return 0
+	case m.Role == scenario.RoleShield || m.Role == scenario.RoleSteering:
+		return denseRegionalNiceness
+	case m.Role != scenario.RoleEdge:
+		return 0
+	}
+	minCapacity := m.Capacity
+	for _, edge := range m.cluster.listMembers(scenario.RoleEdge) {
+		minCapacity = min(minCapacity, edge.Capacity)
+	}
+	doublingCount := math.Log2(float64(m.Capacity) / float64(minCapacity))
+	return max(denseEdgeNiceness-int(nicenessPerDoubling*doublingCount), denseRegionalNiceness)
 }
 
 // chooseScheduling returns the GOMAXPROCS and the timer slack of the node's process.

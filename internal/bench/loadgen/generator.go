@@ -15,6 +15,7 @@ import (
 	"net/netip"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -174,12 +175,19 @@ func chooseShardCount(visitCount int) int {
 // shardsPerPreparer leaves most threads to the shards while memory is made resident.
 const shardsPerPreparer = 3
 
+// denseGCPercent trades memory for CPU time on a machine that is short of the latter. Unlike HLS
+// viewers, native ones keep their segments outside the heap.
+const denseGCPercent = 300
+
 // Run plays the audience until the scenario's duration has passed or ctx is
 // cancelled. Every remaining viewer then leaves.
 func (g *Generator) Run(ctx context.Context) error {
 	if forwarderCount := len(g.hlsShards); forwarderCount > 0 {
 		// A forwarder keeps its scheduler processor while it sleeps in the kernel, which would starve a shard.
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + forwarderCount))
+	}
+	if g.config.TimerSlack > 0 && len(g.hlsShards) == 0 {
+		defer debug.SetGCPercent(debug.SetGCPercent(denseGCPercent))
 	}
 	startCPUTime, startErr := usage.GetCPUTime(os.Getpid())
 	var preparers sync.WaitGroup
