@@ -7,7 +7,7 @@ import (
 
 const (
 	// intervalPerDelay relates the wake interval to the mean time that a wake-up waits for a core.
-	intervalPerDelay = 8
+	intervalPerDelay = 12
 	// maxIntervalFactor keeps two wake intervals below the silence after which a viewer probes its edge.
 	maxIntervalFactor = 3
 	// The usable capacity stays at floorMargin times the viewers' floors, so that a backoff refuses and sheds nobody.
@@ -26,7 +26,7 @@ type wakeBackoff struct {
 
 // recordDelay takes the time from the end of a sleep until the worker ran.
 func (b *wakeBackoff) recordDelay(delay time.Duration) {
-	// The bound keeps one suspension of the process from causing a backoff.
+	// The bound limits the effect of one suspension of the process.
 	b.delaySum.Add(int64(min(delay, b.configuredInterval)))
 	b.delayCount.Add(1)
 }

@@ -17,8 +17,8 @@ func TestWakeBackoffFollowsTheWaitForACore(t *testing.T) {
 		expectedFactor   float64
 	}{
 		{"idle machine", 500 * time.Microsecond, 100, 0, 1},
-		{"one suspension", 5 * time.Second, 1, 0, 1},
-		{"busy machine", 9 * time.Millisecond, 100, 0, 2},
+		{"one suspension", 5 * time.Second, 1, 0, 1.35},
+		{"busy machine", 6 * time.Millisecond, 100, 0, 2},
 		{"saturated machine", time.Second, 5, capacity / 10, 3},
 		{"floors at a quarter of the capacity", time.Second, 1, capacity / 4, 2},
 		{"floors at most of the capacity", time.Second, 1, 0.9 * capacity, 1},
