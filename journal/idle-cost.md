@@ -1,5 +1,75 @@
-# The cost of an edge that is mostly idle
+# 75 edges on each core
 
-With 600 edges on 8 cores and 24,000 viewers, an edge's threads were scheduled 111 times a second. 71 of those were the Go runtime's monitor thread,
-which took a quarter of the edge's CPU time. Every Go timer wakes it, and so does every system call that the scheduler is told of.
-With a timerfd for the workers and the supervisor, raw reads and writes on a single-threaded node's connections, and no HLS sweep without sessions, it runs 14 times a second.
+## Problem
+
+`cup-final.yaml --scale viewers=0.05,media=0.01` collapsed on 32 cores ([scale.md](scale.md), section 2). We worked on a quarter of it: 10 regions, 600 edges and up to 82,500 viewers
+on 8 cores of a KVM guest (AMD EPYC), whose other 24 cores ran other work. "The ramp" is that topology with 1,100 joins per second, from 10,000 viewers to 82,500. Each figure is from one run.
+
+**The host decided more than any change.** A pointer chase through 2 MB took 14 ns per step in some minutes and 250 ns in others, and the same run then needed up to twice the CPU time.
+Commit 088b3df, which had carried 82,500 viewers on 8 cores of another host, was invalid here at 40,000. Only runs side by side, on 4 cores each, compare well.
+
+## Where the time goes
+
+At about 75,000 viewers on the ramp, with the changes below, in cores. No function has more than 6% of a role: a process that runs for 100 µs every 25 ms finds nothing in a cache.
+
+| Role | Total | Largest parts |
+|---|---|---|
+| Generator | 2.8 | Viewers' handling of datagrams 0.9 |
+| Edges | 2.5 | Viewers' system calls 0.5, engine 0.55, Go scheduler and waits 0.45, reports and fetches 0.4, heartbeats 0.2 |
+| Steering | 1.1 | 0.6 without joins. A join is 3.3 datagrams, and each wakes the node. |
+| Shields | 0.3 | Heartbeats 0.1 |
+
+A wrong guess: full edges no longer exchange 7.6 messages per segment. With spare CPU time they send 1.5 and receive 1.7. More than that is a symptom of overload.
+
+## The monitor thread
+
+An edge's threads were scheduled 111 times a second. 71 of those were the Go runtime's monitor thread, which took a quarter of the edge's CPU time.
+Every Go timer wakes it, and so does every system call that the scheduler is told of.
+
+| Change, cumulative | Its wake-ups per second |
+|---|---|
+| None | 71 |
+| A timerfd for workers and supervisor, raw reads and writes on a single-threaded node's connections, no HLS sweep without sessions | 14 |
+| A raw `clock_gettime` for the process's CPU time | 6 |
+
+Side by side, 300 edges with 5,000 viewers took 1.31 cores with these changes and those below, and 1.77 before them.
+
+## Who runs first
+
+| Option | Result |
+|---|---|
+| Edges at nice 10, as before | The generator got 2.3 cores, fell behind, and the edges repeated their announcements. Collapse at 25,000 to 50,000 viewers. |
+| Edges at nice 19, other nodes at 0 | Collapse before 21,000. Steering and shields took the cores for handshakes with edges that could not answer. |
+| **Edges at 19, shields and steering at 10** | Collapse at 63,000. Side by side and with the other changes, joins started 8 ms late at p99 instead of 48. |
+| **Two steps of nice less for each doubling of an edge's capacity** | In one collapse, 11 of the first 24 isolated edges were in the largest of 10 regions. Not measured alone. |
+| Generator threads pinned to cores, shared or their own | Four of five runs collapsed before 33,000 viewers. |
+| Edges pinned, or `SCHED_BATCH` | No gain beyond the noise. |
+| Huge pages for the nodes' text and heap (`MADV_COLLAPSE`) | 3% to 6% of the edges' time, for 4 MB each and a slow start. Dropped. |
+| A timer slack of 72 ms for edges | Both runs collapsed early, on a slow host. Dropped. |
+
+The generator also sleeps 3 ms longer and collects garbage a third as often on a dense machine. Its collector had taken up to 0.6 cores for 2 s at a time. Neither was measured alone.
+
+## Backing off
+
+A wake-up may send only what the uplink's queue holds. An edge that waits for its core therefore loses capacity, and used to keep its grants.
+It now sets its interval to a multiple of the mean wait, up to three times `edge.wake_interval`, and grants that much less. Its reports keep the full capacity, since a move to an edge on the same cores gains nothing.
+The ramp collapsed at 75,000 viewers with this, at 2.1 Gbit/s, and at 63,000 without it, at 4.6 Gbit/s. **The price is about half of the bitrate** while the machine is nearly saturated.
+The multiple was 8 in these runs. It is now 12, so that the backoff starts earlier; we have no comparison of the two on an equal host.
+
+## What turns a short overload into a collapse
+
+In a collapse, TLS handshakes took about 2 of the 8 cores. An edge that does not run takes its own delay for that of its peers.
+
+| Cause | Change |
+|---|---|
+| Each report beside an unanswered one opened a connection | One in flight per steering node. The newest waits. |
+| Each probe that timed out closed its connection | One in flight per edge. It fails after 1 s, and runs for 5. |
+| Lower renditions add concurrent fetches, and all edges dialed for them at once | With a wake interval, a request first waits for the connection in use. |
+| Hedges after 300 ms, whose losers close their connections | With a wake interval, they start 14 intervals later. |
+| Viewers probed 250 ms after the announced time, and each probe was answered | The announced time is 14 intervals later, and probes that queued together share an answer. |
+| Half-empty edges sent within the same 0.8 s | With a wake interval, transfers spread over the whole segment interval. |
+
+With all of these the ramp reached 82,500 viewers in a fast period of the host: one stalled viewer, no refusal or move, a join p99 of 103 ms, and 94% of the cores in the busiest 2 s.
+In a slow period it collapsed at 37,000. **A collapse still does not end by itself:** timeouts of 5 to 10 s keep closing connections, and waiting viewers keep sending joins.
+
+The limit from [CPU headroom](cpu-headroom.md) refused and shed nobody before a collapse in any run. An edge here uses 0.5% of a core on average, and that limit starts at half of one.

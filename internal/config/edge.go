@@ -51,7 +51,8 @@ type EdgeSettings struct {
 	Workers int `yaml:"workers"`
 	// WakeInterval, if not 0, is the only period at which a worker with viewers wakes. It saves most of the
 	// CPU of an edge with few viewers, and is off because it adds half of itself to each join. Set it when
-	// dozens of edges share one core, as in a benchmark: see journal/scale.md. A change takes effect at the next start.
+	// dozens of edges share one core, as in a benchmark: see journal/idle-cost.md. It grows while wake-ups wait for a core.
+	// A change takes effect at the next start.
 	WakeInterval time.Duration `yaml:"wake_interval"`
 	// SendMethod is auto, which chooses between zerocopy and splice, or one of those, or copy. Set copy only
 	// for a driver that mishandles shared pages: it costs half as much again. A change takes effect at the next start.
