@@ -181,6 +181,10 @@ func (c *channel) getEndTime() (endTime time.Time, ok bool) {
 			endTime, ok = arrivalTime, true
 		}
 	}
+	// A restarted encoder may not have replaced every ended playlist.
+	if c.switcher.leadTime.After(endTime) {
+		endTime = c.switcher.leadTime
+	}
 	_, isBusy := c.getMediaDeadline()
 	return endTime.Add(c.options.EndDelay + c.assembler.aligner.targetDuration), ok && !isBusy
 }

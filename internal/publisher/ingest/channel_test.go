@@ -411,6 +411,23 @@ func TestTimeline(t *testing.T) {
 	}
 }
 
+func TestSegmentsPostponeEndWhileOneTracksPlaylistIsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options, sink := newTestOptions(t)
+		source := &encoder{t, newChannel("final", &options, newReporter(options.Logger, prometheus.NewRegistry()), &memoryBudget{freeLength: maxHeldMemory}), sink}
+		source.putFile("master.m3u8", []byte(twoVariants))
+		source.putRounds(0)
+		source.putFile("high/index.m3u8", []byte("#EXTM3U\n#EXT-X-ENDLIST\n"))
+		for start := 2; start <= 30; start += 2 {
+			source.putRound(start, "low")
+		}
+		source.channel.closeChannel()
+		if endCount := sink.countEnds(); endCount != 0 {
+			t.Errorf("the stream ended %d times while segments arrived, expected never", endCount)
+		}
+	})
+}
+
 // After its outage, a publisher receives ffmpeg's queued files at once and in any order.
 func TestReorderedUploadsOfOneEncoderCauseNoPanic(t *testing.T) {
 	for seed := range uint64(50) {
