@@ -31,6 +31,11 @@ Shaka Packager revises `BANDWIDTH` with every playlist, and uploads its initiali
 A ladder is now the same if its tracks are, and an encoding if its decoder configuration is. The packager also declares variants before it has measured them, so a declared bitrate under
 a third of the first segment's is replaced.
 
+With fMP4, its first multivariant playlist lists only the tracks whose threads have begun. In 2 of 4 runs of the five packager cases, a first entry therefore
+lacked a track. A stream's first entry from that packager now waits for the rendition deadline. We did not apply this to ffmpeg, whose playlist is complete.
+The test packages a file at the speed of the CPU, and on two busy cores its tracks were still over 700 ms apart in 5 of 14 runs. It now runs one packager at a time, which takes under 2 s, with a deadline of 6 s;
+`TestTimeline` covers the default.
+
 ## Segment duration
 
 | Option for a keyframe every 10 s | Verdict |

@@ -5,6 +5,7 @@ import (
 	"compress/gzip"
 	"fmt"
 	"net/http"
+	"os/exec"
 	"regexp"
 	"slices"
 	"strings"
@@ -30,18 +31,13 @@ const (
 
 var segmentFlags = map[string]string{"ts": "-hls_segment_filename URL/%v/%d.ts", "fmp4": "-hls_segment_type fmp4 -hls_segment_filename URL/%v/%d.m4s"}
 
-// broadcastCases each push one kind of input with a real encoder or packager, and check it at the viewer.
+// broadcastCases each push one kind of input with a real encoder, and check it at the viewer.
 var broadcastCases = map[string]func(b *broadcast){
 	"audio-pause-ts":   func(b *broadcast) { checkAudioPause(b, "ts") },
 	"audio-pause-fmp4": func(b *broadcast) { checkAudioPause(b, "fmp4") },
 	"still-ts":         func(b *broadcast) { checkStillPicture(b, "ts", "v:0,a:0") },
 	"still-fmp4":       func(b *broadcast) { checkStillPicture(b, "fmp4", "v:0,a:0") },
 	"still-separate":   func(b *broadcast) { checkStillPicture(b, "ts", "v:0,agroup:a~a:0,agroup:a") },
-	"packed-aac":       func(b *broadcast) { checkPackager(b, "aac", "ts", "aac") },
-	"packed-mp3":       func(b *broadcast) { checkPackager(b, "libmp3lame", "ts", "mp3") },
-	"packed-ac3":       func(b *broadcast) { checkPackager(b, "ac3", "ts", "ac3") },
-	"packed-aac-fmp4":  func(b *broadcast) { checkPackager(b, "aac", "m4s", "aac") },
-	"packager-fmp4":    func(b *broadcast) { checkPackager(b, "aac", "m4s", "m4s") },
 	"languages-ts":     func(b *broadcast) { checkLanguages(b, "ts") },
 	"languages-fmp4":   func(b *broadcast) { checkLanguages(b, "fmp4") },
 	"metadata":         checkMetadata,
@@ -54,12 +50,26 @@ var broadcastCases = map[string]func(b *broadcast){
 	"h264-opus":        func(b *broadcast) { checkCodecs(b, x264Flags, "h264") },
 }
 
-func TestBroadcastReachesViewersWhole(t *testing.T) {
+func TestBroadcastReachesViewersWhole(t *testing.T) { runBroadcasts(t, broadcastCases) }
+
+// Shaka Packager uploads each track from its own thread, as fast as the CPU allows. The threads
+// drift apart by up to its whole run time, so the rendition deadline must exceed that.
+func TestPackagedBroadcastReachesViewersWhole(t *testing.T) {
+	runBroadcasts(t, map[string]func(b *broadcast){
+		"packed-aac":      func(b *broadcast) { checkPackager(b, "aac", "ts", "aac") },
+		"packed-mp3":      func(b *broadcast) { checkPackager(b, "libmp3lame", "ts", "mp3") },
+		"packed-ac3":      func(b *broadcast) { checkPackager(b, "ac3", "ts", "ac3") },
+		"packed-aac-fmp4": func(b *broadcast) { checkPackager(b, "aac", "m4s", "aac") },
+		"packager-fmp4":   func(b *broadcast) { checkPackager(b, "aac", "m4s", "m4s") },
+	}, "--rendition-deadline=6s")
+}
+
+func runBroadcasts(t *testing.T, checks map[string]func(b *broadcast), publisherFlags ...string) {
 	reserveCores(t)
-	d := startDeploymentWithOptions(t, video.Options{EdgeCount: 1, EdgeCapacity: units.Gbps, MaxViewers: 100, OmitsEncoder: true})
+	d := startDeploymentWithOptions(t, video.Options{EdgeCount: 1, EdgeCapacity: units.Gbps, MaxViewers: 100, OmitsEncoder: true, PublisherFlags: publisherFlags})
 	// The cases mostly wait for real time, so t.Parallel's limit of one per core would only make them slow.
 	var cases sync.WaitGroup
-	for name, check := range broadcastCases {
+	for name, check := range checks {
 		cases.Go(func() { t.Run(name, func(t *testing.T) { check(d.newBroadcast(t, name)) }) })
 		time.Sleep(time.Second)
 	}
@@ -82,6 +92,17 @@ func checkStillPicture(b *broadcast, container, streamMap string) {
 	b.expectMedia("out.ts", 6, 12)
 }
 
+var packagerMutex sync.Mutex
+
+// runPackager runs one packager at a time, because each takes all the CPU time that it gets.
+func (b *broadcast) runPackager(packager *exec.Cmd) {
+	packagerMutex.Lock()
+	defer packagerMutex.Unlock()
+	startTime := time.Now()
+	b.startProgram(packager)()
+	b.t.Logf("the packager took %s", time.Since(startTime))
+}
+
 // checkPackager pushes two renditions, audio, subtitles and a cue with Shaka Packager, which revises BANDWIDTH with every segment.
 func checkPackager(b *broadcast, audioCodec, videoExtension, audioExtension string) {
 	b.writeFile("in.vtt", subtitleFile)
@@ -102,7 +123,7 @@ func checkPackager(b *broadcast, audioCodec, videoExtension, audioExtension stri
 		"--quiet --segment_duration 2 --ad_cues 4 --hls_playlist_type EVENT --hls_master_playlist_output URL/master.m3u8",
 		"--generate_static_live_mpd --mpd_output URL/dash.mpd")
 	packager.Args = slices.DeleteFunc(packager.Args, func(argument string) bool { return audioExtension != "m4s" && strings.Contains(argument, "mpd") })
-	b.startProgram(packager)()
+	b.runPackager(packager)
 	// This version of the packager never ends a playlist that it has published.
 	code, _ := testutil.SendRequest(http.DefaultClient, testutil.RequireValue(http.NewRequest(http.MethodPut, b.ingestURL+"/low.m3u8", strings.NewReader("#EXTM3U\n#EXT-X-ENDLIST\n"))))
 	result := wait()

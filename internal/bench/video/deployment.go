@@ -60,6 +60,8 @@ type Options struct {
 	HasConstantBitrate bool
 	// OmitsEncoder leaves the channel to the caller, who pushes to GetIngestURL.
 	OmitsEncoder bool
+	// PublisherFlags are added to the command line of the publisher.
+	PublisherFlags []string
 	// LogOutput receives the messages of ffmpeg and the publisher.
 	LogOutput io.Writer
 }
@@ -129,7 +131,7 @@ func (d *Deployment) startIngest(ctx context.Context, address netip.AddrPort) er
 	}
 	command := exec.Command(cmp.Or(d.options.Cluster.Executable, executable), "publish", "--config", d.GetConfigPath(),
 		"--listen", address.String(), "--token-file", tokenPath, "--spool", filepath.Join(d.GetDirectory(), "data", "ingest"))
-	command.Stderr = d.options.LogOutput
+	command.Args, command.Stderr = append(command.Args, d.options.PublisherFlags...), d.options.LogOutput
 	if d.publisher, err = process.Start(command); err != nil {
 		return err
 	}

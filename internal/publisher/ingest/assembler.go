@@ -232,7 +232,7 @@ func (a *assembler) isComplete(pending *slot, tracks ladder) bool {
 		!slices.ContainsFunc(tracks.Alternates, lacksText)
 }
 
-// chooseLadder returns the ladder of pending. An uncertain one is inferred from
+// chooseLadder returns the ladder of pending. An uncertain one has only
 // the tracks that have arrived so far, so it is used only at the deadline.
 func (a *assembler) chooseLadder(pending *slot) (tracks ladder, isCertain bool) {
 	usable := maps.Clone(pending.parts)
@@ -245,7 +245,7 @@ func (a *assembler) chooseLadder(pending *slot) (tracks ladder, isCertain bool) 
 	isFull := len(a.activeLadder.Variants) == media.MaxRenditionCount || len(a.activeLadder.Alternates) == media.MaxTrackCount
 	switch {
 	case slices.ContainsFunc(slices.Collect(maps.Keys(pending.parts)), a.declaredLadder.hasTrack):
-		return a.declaredLadder, true
+		return a.declaredLadder, !a.declaredLadder.mayGrow || !a.activeLadder.isEmpty()
 	case len(usable) == 0:
 		return a.activeLadder, true
 	case !a.activeLadder.isEmpty() && pending.epoch == a.lastEpoch && (isFull || !hasNewVideo && (!hasNewTrack || lacksTrack)):

@@ -39,6 +39,8 @@ type ladder struct {
 	Variants     []variant   `json:"variants"`
 	Alternates   []alternate `json:"alternates,omitempty"`
 	Declarations string      `json:"declarations,omitempty"`
+	// mayGrow is set if the encoder declares only the tracks that have begun.
+	mayGrow bool
 }
 
 // inferLadder makes a ladder from one segment of each track, for an encoder that sends no multivariant playlist.

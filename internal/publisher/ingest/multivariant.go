@@ -10,6 +10,9 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 )
 
+// shakaPackagerComment is in each playlist of Shaka Packager.
+const shakaPackagerComment = "/shaka-packager version "
+
 // audioOnlyCodecs matches an RFC 6381 list of audio formats.
 var audioOnlyCodecs = regexp.MustCompile(`(?i)^((mp4a\.[^,]+|ac-3|ec-3|opus|flac),?)+$`)
 
@@ -25,6 +28,7 @@ type ladderParser struct {
 // parseLadder returns the ladder that file declares, and what it has to omit. A packager's first playlist can have no variants.
 func parseLadder(file upload) (ladder, []string) {
 	parser := ladderParser{playlistPath: file.path}
+	parser.mayGrow = strings.Contains(string(file.body), shakaPackagerComment)
 	var streamAttributes attributeList
 	for line := range strings.Lines(string(file.body)) {
 		line = strings.TrimSpace(line)
