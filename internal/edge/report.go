@@ -88,6 +88,7 @@ func (s *server) buildReport() loadreport.Report {
 		TimelinePosition: timeline.Position, HeartbeatAge: time.Since(timeline.ConfirmedTime), Draining: s.departure.isDraining(),
 		HasSlowFetches: s.relay.HasSlowFetches(time.Now()), HasPlayback: true, Playback: s.shared.Audience.ListRecent(time.Since(s.shared.Epoch)),
 	}
+	report.HasWakeBackoff = s.unusableCapacity.Load() > 0
 	report.HasShieldChange = s.relay.HasUpstreamChange(time.Now())
 	report.HomeRegions = departure.ListHomeRegions(s.shared.Ledger, wire.ComputeRegionID(s.env.Region))
 	if report.MeanDemand == 0 {
