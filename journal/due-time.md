@@ -26,7 +26,7 @@ Before, that segment reached viewers with a jump to its end.
 
 That rule was wrong for most discontinuities. A publisher's restart is one too, and its first entry is the beginning of ffmpeg's backlog. In two campaigns of publisher and replica faults,
 109 of 1,028 saves were over 0.6 s early, in 19 bursts. Each of the 14 that we read followed such an entry, and a replay without the rule left none.
-Ingest now marks the first entry of an encoder that it saw restart or take over, and only that entry sets a cadence.
+Ingest now marks the first entry of an encoder that it saw restart or take over, and only that entry sets a cadence. With that and [the hold](early-saves.md#holding-a-save-that-nobody-expects), the same seeds had none in 1,401 saves.
 
 We guessed that this would make the rule for two steady late saves unnecessary, and removed it. It had to come back when the edge's own estimator was deleted, because a source
 can also become late for good without a discontinuity, and the sliding minimum alone then costs a second segment.
@@ -42,3 +42,6 @@ An election does the same on all three replicas.
 |---|---|
 | Take no sample from such an entry | Not built. After a restart of all three replicas, their backlog would set the cadence. |
 | **Add 400 ms to the proposer's time** | Chosen. A late sample loses to the next measured one, and this one is not late enough to break the lag limit. |
+
+`spillway bench scenarios/origin-faults.yaml --whole-segments --fixed-speed` then had no jump and a stall ratio of 0 on seeds 1 and 2, on 6 vCPUs. The run before had 0.0007, and was invalid for lack of CPU time.
+So were three more runs after, with 0.00002, 0.0008 and 0.23. In such runs the saves themselves vary: a viewer that joins during eight slow ones still jumps when they become 100 ms faster.

@@ -18,6 +18,8 @@ the statuses were blocked, and attaches to another edge while it keeps the first
 | If either takes 800 ms | 3.7 s | 5.04 s | 2 | The edge stops sending without feedback, so no single delay grows. |
 | **If they add up to 850 ms** | 3.6 s | 4.6 s | 0 | Chosen. A single pause that moves this viewer would move one on UDP too. |
 
+In the campaign, with three quarters of the audience on the tunnel and 32 such faults, the longest of 1,201 waits was 4.5 s before. With the final rule, the longest of 1,167 was 3.4 s.
+
 ## An edge without CPU time
 
 We made the campaign's `cpu_overload` harsher: nice 17 or 19 beside two to four busy loops, on one edge in each surge, 7 faults per seed. The runs shared 6 vCPUs with other work, so single rows are noisy.
@@ -33,7 +35,8 @@ We made the campaign's `cpu_overload` harsher: nice 17 or 19 beside two to four 
 The edge could instead report itself as slow and let steering compare it with its peers. We did not build that: it takes two reports and a broadcast from the process that does not run.
 A move after 4.2 s without any evidence was not built either, because slow shields would then move a whole region.
 
-`kickoff.yaml --scale viewers=0.2,nodes=0.5,media=0.05` had no such move among 1,217 viewers.
+`kickoff.yaml --scale viewers=0.2,nodes=0.5,media=0.05` had no such move among 1,217 viewers. Runs that were invalid for lack of CPU time had from 1 to 111 moves
+with the reason `leave`. We did not separate this rule's from those that edges asked for.
 
 ## Limits
 
