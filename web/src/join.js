@@ -20,6 +20,9 @@ import { deriveController, waitForRetry } from "./wait.js";
 /** The timeout of a join doubles up to the maximum, so that a slow link succeeds. */
 const MIN_TIMEOUT_MS = 3000;
 const MAX_TIMEOUT_MS = 12_000;
+/** An attempt adds the next node after each such delay without a response, up to a number that reaches beyond one region's. */
+const HEDGE_DELAY_MS = 800;
+const MAX_HEDGED_NODE_COUNT = 4;
 /** The random delay before another attempt is below a limit that doubles in this range. */
 const MIN_BACKOFF_MS = 250;
 const MAX_BACKOFF_MS = 4000;
@@ -64,15 +67,23 @@ function splitPlaylist(text) {
 }
 
 /**
- * @param {URL} url
+ * Requests urls at intervals of HEDGE_DELAY_MS, and settles with the first response or failure.
+ * @param {URL[]} urls
  * @param {number} timeoutMs
  * @param {AbortSignal} signal
  */
-async function fetchText(url, timeoutMs, signal) {
+async function fetchFirstText(urls, timeoutMs, signal) {
   const request = deriveController(signal);
-  const timer = setTimeout(() => request.abort(), timeoutMs);
+  const timer = setTimeout(() => request.abort(), timeoutMs + (urls.length - 1) * HEDGE_DELAY_MS);
   try {
-    const response = await fetch(url, { signal: request.signal });
+    const response = await Promise.race(
+      urls.map(async (url, index) => {
+        if (index > 0) {
+          await waitForRetry(index * HEDGE_DELAY_MS, request.signal);
+        }
+        return fetch(url, { signal: request.signal });
+      }),
+    );
     return { response, text: await response.text() };
   } finally {
     clearTimeout(timer);
@@ -93,13 +104,15 @@ export async function joinChannel(context, { replaySeconds, failedPathwayIDs, se
     let retrySeconds = 0;
     try {
       const token = await context.tokens.getToken("hls");
-      const url = buildJoinURL(context, steering[attempt % steering.length], token || "none", replaySeconds);
+      const urls = steering
+        .slice(0, MAX_HEDGED_NODE_COUNT)
+        .map((_, index) => buildJoinURL(context, steering[(attempt + index) % steering.length], token || "none", replaySeconds));
       // After a failed attempt, the cause may be the viewer's own network, or the excluded edges may be the only ones.
       if (attempt === 0 && failedPathwayIDs.length > 0) {
-        url.searchParams.set("exclude", failedPathwayIDs.join(","));
+        urls.forEach((url) => url.searchParams.set("exclude", failedPathwayIDs.join(",")));
       }
-      const { response, text } = await fetchText(url, Math.min(MIN_TIMEOUT_MS * 2 ** attempt, MAX_TIMEOUT_MS), signal);
-      const placement = { url: url.href, ...splitPlaylist(text) };
+      const { response, text } = await fetchFirstText(urls, Math.min(MIN_TIMEOUT_MS * 2 ** attempt, MAX_TIMEOUT_MS), signal);
+      const placement = { url: response.url, ...splitPlaylist(text) };
       if (response.ok && placement.edges.length > 0) {
         return placement;
       } else if (response.status === 400) {

@@ -12,6 +12,8 @@ const PLAYLIST_SLACK_MS = 400;
 /** A probe needs a new connection, so its timeout is twice connectMs, within this range. */
 const MIN_PROBE_TIMEOUT_MS = 1000;
 const MAX_PROBE_TIMEOUT_MS = 2400;
+/** A probe that has had no response for this long is also sent to the backup edges. */
+const BACKUP_PROBE_DELAY_MS = 400;
 const SILENCE_CHECK_INTERVAL_MS = 100;
 const LATE_RETRY_MS = 100;
 /** The delay before a join, after all edges of the previous one were useless, doubles in this range. */
@@ -175,8 +177,10 @@ export class EdgeRoute {
       isProbing = true;
       const probe = deriveController(request.signal);
       setTimeout(() => probe.abort(), Math.min(Math.max(2 * this.connectMs || Infinity, MIN_PROBE_TIMEOUT_MS), MAX_PROBE_TIMEOUT_MS));
+      this.#probeBackups(edge, probe.signal);
       const probeURL = this.#playlistURL.replace(BASE_URL_PATTERN, edge.baseURL);
       const response = await fetch(probeURL, { method: "HEAD", cache: "no-store", signal: probe.signal }).catch(() => undefined);
+      probe.abort();
       if (progressTime === silenceStartTime && (!response?.ok || response.headers.has("Spillway-Move"))) {
         request.abort();
       }
@@ -184,6 +188,26 @@ export class EdgeRoute {
     }, SILENCE_CHECK_INTERVAL_MS);
     request.signal.addEventListener("abort", () => clearInterval(timer));
     return () => (progressTime = performance.now());
+  }
+
+  /**
+   * Makes the first backup that answers the next edge, because others may have failed with edge's region. The requests open no session.
+   * @param {Edge} edge
+   * @param {AbortSignal} signal
+   */
+  #probeBackups(edge, signal) {
+    const probes = deriveController(signal);
+    for (const backup of this.#edges.slice(1)) {
+      waitForRetry(BACKUP_PROBE_DELAY_MS, signal)
+        .then(() => fetch(new URL(backup.baseURL).origin, { method: "HEAD", mode: "no-cors", credentials: "omit", cache: "no-store", signal: probes.signal }))
+        .then(() => {
+          probes.abort();
+          if (edge === this.#edges[0]) {
+            this.#edges = [...new Set([edge, backup, ...this.#edges])];
+          }
+        })
+        .catch(() => {}); // The backup keeps its position.
+    }
   }
 
   /**
