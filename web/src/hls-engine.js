@@ -79,6 +79,8 @@ export class HLSEngine {
       position = Infinity;
       if (context.video.seeking && seconds > 0 && context.video.played.length > 0) {
         context.reportNotice({ kind: "jump", seconds });
+      } else if (!context.video.seeking) {
+        this.handleTick();
       }
     });
     hls.on(library.Events.FRAG_CHANGED, (_, { frag }) => (this.#playingFragment = frag));
@@ -88,6 +90,14 @@ export class HLSEngine {
   /** Returns the seconds since the origin saved the newest segment. */
   #getAge() {
     return (performance.now() - this.#savedTime) / 1000;
+  }
+
+  /**
+   * Counts the next segment once it is due, because a busy edge releases its playlist up to one target duration later.
+   * @param {LevelDetails} details
+   */
+  #estimateLivePoint({ edge, targetduration }) {
+    return this.#getAge() < targetduration ? edge : edge + targetduration;
   }
 
   /** @param {LevelDetails} details */
@@ -173,11 +183,15 @@ export class HLSEngine {
   handleTick() {
     const { video, seekTo, reportNotice } = this.#context;
     const details = this.hls.latestLevelDetails;
-    const isPlaying = details?.live && this.#isLive && !video.paused && video.played.length > 0;
-    if (!isPlaying || details.edge - video.currentTime <= MAX_LAG_SEGMENTS * details.targetduration) {
+    if (!details?.live || !this.#isLive || this.#estimateLivePoint(details) - video.currentTime <= MAX_LAG_SEGMENTS * details.targetduration) {
       return;
     }
     const targetPosition = details.edge - this.#getTargetLag(details);
+    // Playback never begins if a track has no media at the start position.
+    const isBlockedAtStart = video.readyState < video.HAVE_FUTURE_DATA && getBufferedSeconds(video, targetPosition) > 0;
+    if (video.played.length > 0 ? video.paused : !isBlockedAtStart) {
+      return;
+    }
     const newestStart = details.edge - this.#getNewestDuration(details);
     const position = targetPosition + getBufferedSeconds(video, targetPosition) > newestStart - details.targetduration / 2 ? targetPosition : newestStart;
     reportNotice({ kind: "jump", seconds: position - video.currentTime });
