@@ -34,7 +34,7 @@ func TestRangesAreUsedOnlyWhereTheyHelpAndCountAsOneFetch(t *testing.T) {
 		expectedRequestCount int32
 	}{
 		"distant":         {true, distant, relay.Live, 400_004, 4},
-		"large":           {true, distant, relay.Live, 8_000_000, 48},
+		"large":           {true, distant, relay.Live, 8_000_000, 8},
 		"small":           {true, distant, relay.Live, 100_000, 1},
 		"near":            {true, feedtest.Link{}, relay.Live, 400_000, 1},
 		"replay":          {true, distant, relay.Replay, 400_000, 1},
@@ -98,7 +98,7 @@ func TestRangesLeaveFaultyReplica(t *testing.T) {
 }
 
 func TestFetchesBeyondTheRangeSlotsUseOneConnectionEach(t *testing.T) {
-	const slotCount, fetchCount = 64, 5
+	const slotCount, fetchCount = 8, 5
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		for _, replica := range replicaNames {
@@ -112,6 +112,22 @@ func TestFetchesBeyondTheRangeSlotsUseOneConnectionEach(t *testing.T) {
 		time.Sleep(feed.ProgressInterval)
 		if count := f.network.GetDialCount() - initialCount; count < slotCount || count > slotCount+fetchCount {
 			t.Errorf("%d fetches opened %d connections, expected %d to %d", fetchCount, count, slotCount, slotCount+fetchCount)
+		}
+	})
+}
+
+func TestRangeCountDoublesWithEachCompletedSegment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		for _, replica := range replicaNames {
+			f.serveHandler(replica, feed.RecommendRanges(feed.NewHandler(f.source, prometheus.NewRegistry())))
+		}
+		shield := f.startShieldBehind(distant)
+		for _, expected := range []int{8, 16, 32, 48, 48} {
+			entry := f.source.AppendRandom(channel, 5_000_000)
+			if err := f.fetchAndCompare(shield, entry, 0, relay.Live); err != nil || f.getFetchCount(entry, 0) != expected {
+				t.Errorf("sequence %d: got %d ranges and error %v, expected %d and none", entry.Sequence, f.getFetchCount(entry, 0), err, expected)
+			}
 		}
 	})
 }

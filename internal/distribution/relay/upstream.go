@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
@@ -58,7 +57,7 @@ type upstream struct {
 	healthChecks singleflight.Group
 	// prefersRanges is from the last health check that succeeded.
 	prefersRanges atomic.Bool
-	rangeSlots    *semaphore.Weighted
+	rangeSlots    rangeSlots
 	upcoming      upcomingFetches
 
 	mutex   sync.Mutex
@@ -84,12 +83,11 @@ func (r *Relay) SetUpstreams(descriptions []Upstream) {
 	upstreams := make([]*upstream, len(descriptions))
 	for index, description := range descriptions {
 		upstreams[index] = cmp.Or(previous[description], &upstream{
-			Upstream:   description,
-			client:     feed.NewClient(r.options.HTTPClient, description.URL),
-			lifetime:   r.lifetime,
-			rangeSlots: semaphore.NewWeighted(maxConcurrentRanges),
-			upcoming:   upcomingFetches{fetches: make(map[feed.SegmentID]*upcomingFetch)},
-			logger:     r.options.Logger.With("upstream", description.Name),
+			Upstream: description,
+			client:   feed.NewClient(r.options.HTTPClient, description.URL),
+			lifetime: r.lifetime,
+			upcoming: upcomingFetches{fetches: make(map[feed.SegmentID]*upcomingFetch)},
+			logger:   r.options.Logger.With("upstream", description.Name),
 		})
 	}
 	slices.SortStableFunc(upstreams, func(a, b *upstream) int { return cmp.Compare(a.Tier, b.Tier) })
