@@ -73,3 +73,13 @@ With all of these the ramp reached 82,500 viewers in a fast period of the host: 
 In a slow period it collapsed at 37,000. **A collapse still does not end by itself:** timeouts of 5 to 10 s keep closing connections, and waiting viewers keep sending joins.
 
 The limit from [CPU headroom](cpu-headroom.md) refused and shed nobody before a collapse in any run. An edge here uses 0.5% of a core on average, and that limit starts at half of one.
+
+## The whole scenario on the quarter
+
+| Scale | Host | Result |
+|---|---|---|
+| `viewers=0.05`, before the weights by capacity and with a multiple of 8 | Between fast and slow | Collapse at about 67,000 of 82,500 viewers, in the kickoff. **The target is missed.** |
+| `viewers=0.025` | Slow | Valid, with 3 `failover` violations: rebalancing moves that lowered the rendition. |
+| The same, with the fix below | Slow | Valid, no violation or refusal. 41,250 viewers, join p99 132 ms, failover p99 3.4 s, bitrate ratio 0.645, 92% of the cores at the peak. |
+
+The backoff caused those violations, because steering saw room that the edges did not grant. A report now says that its edge has a backoff, and steering then offers no moves from or to that region.
