@@ -252,7 +252,7 @@ These come from reading the code. We found no repeated nonce, and no way past th
 |---|---|---|
 | `TestJoinsOnLongPathsAvoidARepairRound`: p95 in place of the maximum | No | Yes: 088b3df fails the old test on 6 of seeds 1 to 12. But joins that need a repair round rose from 8 to 22 of 1,200, which p95 does not see. |
 | The viewer's tests on the production engine (4695f83) | Mostly. Three limits were wider than the 34 ms of the larger segment requires, and are narrowed again. | Not shown for three others, which still fail in their old form: a satellite join takes 16 ms more, a segment plays 27 ms earlier, and a 15 s outage ends with two skips instead of one. Their limits are narrower again. The random faults end sessions with each temporary reason, but an attach is refused only by a full or draining edge. |
-| `TestSlowLinksGetTheSecondSegmentInTime`: the mean of ten seeds in place of each | No: it misses a doubling of the stalls. | Yes: 088b3df exceeds the old limit on 4 of 30 seeds. Its mean is 0.00024, against 0.00027 before the global repair symbols and 0.00038 at their introduction. |
+| `TestSlowLinksGetTheSecondSegmentInTime`: the mean of ten seeds in place of each | No: it misses a doubling of the stalls. | Yes: 088b3df exceeds the old limit on 4 of 30 seeds. Its mean is 0.00024, against 0.00029 now. |
 | `TestSurgeWithinCapacityRebalancesFewViewers` lost a load and 16 s (d877e46) | Restored | It only saved time. |
 | `TestEdgesWithDifferentLimitsFillEvenly`: 92% in place of 96% (965f2ca) | Restored by the fix in c0238e4 | |
 | `TestSeveralRegionsDoNotHerdOnOneNeighbor`: 0.85 up to 0.9 times the busy regions, in place of 0.6 to 1 | A herd still fails it. | Yes: leveling is meant to fill the idle region past 1. |
