@@ -53,3 +53,51 @@ CUBIC's window shrinks at every loss, so one connection cannot carry 8 Mbit/s at
 
 No range length suits both algorithms, so a replica without BBR says so in its health check, and only then do shields use ranges. A cancelled fetch leaves its ranges running, because
 48 closed connections would be [a handshake storm](hedging.md). The last range reads the whole file, so the replica still finds a damaged copy, and it alone counts as a fetch.
+
+With 24 KiB and up to 48 ranges, the same two links gave 306 / 473 and 460 / 822. Reno at 0.5% went from 2,556 / 6,000 to 513 / 990.
+
+The first version opened all connections at once. In three runs of nine regions on saturated CPUs 40 to 100% of its fetches then failed on most links, and the emulator itself ran late. The original code had failed alike in
+one such run, so this is no proof of a handshake storm, but hedges could open 576 connections per region. The limit now starts at 8 per replica and grows only with completed segments. The next run
+of nine regions had no failure after its warm-up, on quieter CPUs. After about 10 s with a tenth of their CPU time, both versions recovered within a few segments, so we have not isolated that change's gain.
+It costs the first fetch time: 1.9 s instead of 1.0 s at 100 ms and 0.5%.
+
+## Requesting the next segment early
+
+Pools and fewer hedges left the mean with BBR where it was: 370 against 382 at 100 ms and 0.5%, and 422 against 375 at 200 ms without loss. What remained was the request's round trip, and the timeout after a lost request.
+A shield now asks for the next segment of a rendition as soon as it has the current one. The floor falls to half a round trip plus the transfer.
+
+Three alternating runs with seeds 11 to 13, before all changes and after:
+
+| Link | Mean before | Mean after | p99 before | p99 after | Origin fetches before | After |
+|---|---|---|---|---|---|---|
+| 20 ms, 0.5% | 122, 76, 82 | 65, 57, 63 | 1,225, 288, 225 | 144, 89, 187 | 1.00 to 1.01 | 1.00 |
+| 100 ms, no loss | 244, 180, 185 | 203, 94, 97 | 922, 245, 238 | 1,164, 114, 119 | 1.01 | 1.02 to 1.06 |
+| 100 ms, 0.5% | 382, 327, 344 | 268, 236, 221 | 1,219, 962, 1,274 | 623, 489, 593 | 1.03 | 1.02 to 1.05 |
+| 100 ms, 2% | 448, 532, 465 | 334, 334, 309 | 1,231, 1,443, 1,538 | 644, 790, 1,230 | 1.05 to 1.13 | 1.04 to 1.08 |
+| 200 ms, no loss | 375, 351, 382 | 198, 281, 301 | 598, 432, 920 | 283, 1,343, 2,090 | 1.03 to 1.04 | 1.03 to 1.07 |
+| 200 ms, 0.5% | 660, 657, 587 | 475, 427, 481 | 1,761, 1,903, 1,303 | 872, 670, 1,376 | 1.12 to 1.19 | 1.07 to 1.12 |
+| 200 ms, 2% | 991, 885, 800 | 520, 521, 589 | 3,389, 2,902, 2,550 | 956, 947, 1,186 | 1.21 to 1.25 | 1.07 to 1.16 |
+
+The fetch counts include the hedges of the cold start. The p99 at 200 ms without loss is worse in two runs. Six more regions on quieter CPUs gave 227 to 700, so we suspect CPU contention, and did not confirm it.
+
+| Other links | Mean before | Mean after |
+|---|---|---|
+| 0.2 ms, no loss | 27, 36, 33, 44 | 30, 33, 28, 68 (with a p50 of 37) |
+| 200 Mbit/s, 100 ms, 0.5% | 388 | 271 |
+| 50 Mbit/s, 100 ms, 0.5% | 820 | 915 |
+| 50 Mbit/s, 20 ms, no loss | 577 | 858 |
+
+At 50 Mbit/s one entry's 4.2 MB take 0.7 s, and the new code is worse, with up to 1.42 origin fetches instead of 1.13. These are single runs, and we did not trace them.
+
+## The wrong guess
+
+The origin's hop explained only half of the 0.7 s. With 6 edges and each shield's egress at 150 Mbit/s, a scale model of 60 edges at 1.5 Gbit/s (`-edges 6 -shield-bandwidth 150`), the original code gave
+means of 577 and 631, with 14 and 16% over 1 s. The new code gave 545 and 8%. The shield of the top rendition sends 1.1 Gbit for each entry, and nothing here shortens that.
+
+What lateness costs: with real processes, 6 edges and 45 viewers, and a sleep in the shield that delayed the top rendition by 0, 0.56 and 1.35 s, native viewers got 0.99, 0.96 and 0.75 of their bitrate.
+The last two runs were invalid, because their generator was short of CPU time.
+
+## What remains
+
+- A cold connection takes 1.1 to 1.6 s for its first large segment at 100 ms and up to 0.5% loss, as after a failover. Pools add a handshake to it.
+- Error correction would remove the round trip of a retransmission, but needs a second transport between nodes.
