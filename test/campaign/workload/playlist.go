@@ -60,8 +60,6 @@ func parseEntries(playlist []byte) ([]playlistEntry, error) {
 				return nil, fmt.Errorf("line %q: %w", line, err)
 			}
 			next.skips = append(next.skips, skip)
-		} else if line == "#EXT-X-ENDLIST" && len(entries) > 0 {
-			entries[len(entries)-1].endsStream = true
 		} else if line == "#EXT-X-GAP" {
 			next.isGap = true
 		} else if !strings.HasPrefix(line, "#") {
@@ -73,5 +71,6 @@ func parseEntries(playlist []byte) ([]playlistEntry, error) {
 	if len(entries) == 0 {
 		return nil, fmt.Errorf("no segment in playlist %q", playlist)
 	}
+	entries[len(entries)-1].endsStream = strings.Contains(string(playlist), "\n#EXT-X-ENDLIST")
 	return entries, nil
 }
