@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
-	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -24,7 +23,9 @@ type dashboardView struct {
 	History []struct{ Time, Viewers float64 }
 	Totals  struct {
 		Joins        float64
-		RefusedJoins float64 `json:"refused_joins"`
+		Refusals     float64
+		IsStartBound bool    `json:"start_is_bound"`
+		IsStallBound bool    `json:"stall_is_bound"`
 		StartP50     float64 `json:"start_p50"`
 		StartP99     float64 `json:"start_p99"`
 		StallRatio   float64 `json:"stall_ratio"`
@@ -74,23 +75,28 @@ func TestDashboardAgreesWithTheReport(t *testing.T) {
 	for _, viewerCount := range result.TimeSeries.ViewerCount {
 		reportedViewerSeconds += *viewerCount
 	}
-	// The peak is not compared: an edge that resumes after a pause counts its former viewers for some seconds.
-	t.Logf("peak viewers: dashboard %.0f, report %d", peakViewerCount, all.PeakViewerCount)
-	// The resolutions are one histogram bucket, one lost TCP handshake packet, and the error of the model of stock players.
+	var refusalCount float64
+	for _, count := range result.TimeSeries.RefusalCount {
+		refusalCount += *count
+	}
 	for _, figure := range []struct {
-		name                        string
-		shown, reported, resolution float64
+		name            string
+		shown, reported float64
+		// isBound says that the page marks the figure with "≥", so that it may be lower.
+		isBound bool
 	}{
-		{"viewer seconds", shownViewerSeconds, reportedViewerSeconds, 0},
-		{"joins", view.Totals.Joins, float64(all.JoinCount), 0},
-		{"start p50", view.Totals.StartP50, all.Start.P50, 0.19 * all.Start.P50},
-		{"start p99", view.Totals.StartP99, all.Start.P99, 1000},
-		{"stall ratio", view.Totals.StallRatio, *all.StallRatio, 0.003},
-		{"refused viewers", view.Totals.RefusedJoins, float64(all.RefusedViewerCount), 0},
+		{"peak viewers", peakViewerCount, float64(all.PeakViewerCount), false},
+		{"viewer seconds", shownViewerSeconds, reportedViewerSeconds, false},
+		{"joins", view.Totals.Joins, float64(all.JoinCount - all.UnfinishedJoinCount), false},
+		{"refusals", view.Totals.Refusals, refusalCount, false},
+		// Lost SYNs are too rare to move the median, so only the unseen retries of refused viewers may lower it.
+		{"start p50", view.Totals.StartP50, all.Start.P50, view.Totals.IsStartBound && refusalCount > 0},
+		{"start p99", view.Totals.StartP99, all.Start.P99, view.Totals.IsStartBound},
+		{"stall ratio", view.Totals.StallRatio, *all.StallRatio, view.Totals.IsStallBound},
 	} {
-		t.Logf("%s: dashboard %.5g, report %.5g", figure.name, figure.shown, figure.reported)
-		if math.Abs(figure.shown-figure.reported) > max(0.1*figure.reported, figure.resolution) {
-			t.Errorf("%s differs by more than 10%% and more than %g", figure.name, figure.resolution)
+		t.Logf("%s: dashboard %.5g, report %.5g, lower bound %t", figure.name, figure.shown, figure.reported, figure.isBound)
+		if figure.shown > 1.1*figure.reported || figure.shown < 0.9*figure.reported && !figure.isBound {
+			t.Errorf("%s differs by more than 10%%", figure.name)
 		}
 	}
 }

@@ -86,7 +86,8 @@ func (s *server) buildReport() loadreport.Report {
 		YieldingSubject: load.YieldingSubject, YieldableCount: load.YieldableCount, YieldablePausedCount: load.YieldablePausedCount,
 		ArrivalCount: s.shared.Counters.Arrivals.Load(), DepartureCount: load.DepartureCount,
 		TimelinePosition: timeline.Position, HeartbeatAge: time.Since(timeline.ConfirmedTime), Draining: s.departure.isDraining(),
-		HasSlowFetches: s.relay.HasSlowFetches(time.Now()), HasPlayback: true, Playback: s.shared.Audience.ListRecent(time.Since(s.shared.Epoch)),
+		HasSlowFetches: s.relay.HasSlowFetches(time.Now()),
+		HasPlayback:    s.shared.Audience.IsComplete(time.Since(s.shared.Epoch)), Playback: s.shared.Audience.ListRecent(time.Since(s.shared.Epoch)),
 	}
 	report.HasWakeBackoff = s.unusableCapacity.Load() > 0
 	report.HasShieldChange = s.relay.HasUpstreamChange(time.Now())

@@ -26,6 +26,7 @@ func (s *server) superviseWorkers(ctx context.Context) error {
 			return nil //nolint:nilerr // Only the cancellation of ctx closes the timer.
 		}
 		now := time.Now()
+		s.shared.Audience.RecordHeartbeat(now.Sub(s.shared.Epoch))
 		s.updateCapacity(estimator, now.Sub(previousTime))
 		s.updateDeparture(now)
 		previousTime = now

@@ -123,6 +123,7 @@ func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request,
 		})
 	}
 	ticket.Candidates, ticket.Subject, ticket.ExpiresAt = nil, grant.Subject, grant.AcceptedUntil
+	ticket.HandshakeDelay = viewerhttp.GetHandshakeDelay(request, now)
 	for _, edge := range edges {
 		ticket.Candidates = append(ticket.Candidates, edge.ID)
 	}
@@ -130,7 +131,8 @@ func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request,
 		Ticket: hlsformat.SealTicket(keys.ticketCipher, ticket, grant.AcceptedUntil), Edges: edges, Renditions: renditions, ReplayOffset: replayOffset,
 		Recent: s.relay.ListRecent(join.Channel), Program: newest.Program, IsBlocking: query.Get("reload") == "blocking",
 	}
-	if isScript && query.Get("start") != "edge" && replayOffset == 0 {
+	// A player that its edges refuse before playback joins again, but one that has started fails.
+	if isScript && !handler.mayBeRefused && query.Get("start") != "edge" && replayOffset == 0 {
 		playlist.StartRenditionCount = start.countRenditions(now, join.Channel, edges[0].ID)
 	}
 	header := writer.Header()

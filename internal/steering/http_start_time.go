@@ -43,8 +43,8 @@ func (s *startServer) recordStart(now time.Time, request *http.Request, ticket *
 	if !isFirst {
 		return
 	}
-	viewerhttp.MeasureStart(request, ticket.IssuedAt, func(startTime time.Duration) {
-		var change qoe.Summary
+	viewerhttp.MeasureStart(request, ticket.GetJoinTime(), func(startTime time.Duration) {
+		change := qoe.Summary{Totals: qoe.Totals{ModelledStartCount: 1}}
 		change.ObserveStart(startTime)
 		s.server.joins.Add(time.Since(s.server.startTime), qoe.Key{Channel: ticket.Channel, Player: wire.PlayerHLS.String()}, &change)
 	})

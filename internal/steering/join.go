@@ -60,7 +60,9 @@ type joinHandler struct {
 	retryAfter time.Duration
 	// mayBeRefused says that the candidates are nearly full.
 	mayBeRefused bool
-	reply        []byte
+	// isRepeat says that the request is a copy of one that was already decided.
+	isRepeat bool
+	reply    []byte
 	// knownNetwork, if not 0, is the client network from an earlier ticket, and replaces the one of the request.
 	knownNetwork uint32
 }
@@ -108,7 +110,9 @@ func (h *joinHandler) decideJoin(now time.Time, address netip.Addr, shouldShed b
 	h.ticket.Subject, h.ticket.ExpiresAt = h.responder.Grant.Subject, h.responder.Grant.AcceptedUntil
 	if len(h.candidates) == 0 && h.retryAfter > 0 && !h.placeOnYieldingEdge(now, h.ticket.Subject) {
 		h.status = wire.JoinNoCapacity
-		s.recordRefusal(now, request.Channel, wire.PlayerNative, request.WaitTime, h.retryAfter)
+		if !h.isRepeat {
+			s.recordRefusal(now, request.Channel, wire.PlayerNative, request.WaitTime, h.retryAfter)
+		}
 	}
 }
 

@@ -32,6 +32,7 @@ func (h *joinHandler) placeViewer(now time.Time, requestID uint64, join *wire.Jo
 	h.candidates = decision.AppendCandidates(h.candidates[:0], address)
 	s.mutex.Unlock()
 	h.mayBeRefused = decision.MayBeRefused || len(h.candidates) == 0
+	h.isRepeat = decision.IsRepeat
 	s.counters.countDecision(join.Reason, &decision, len(h.candidates))
 
 	h.ticket = auth.Ticket{

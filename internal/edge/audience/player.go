@@ -16,6 +16,8 @@ const (
 	absenceFactor = 1.25
 	// usualLagFactor is the mean lag in target durations: players start 3 before the end of a playlist, whose mean age is half of one.
 	usualLagFactor = 3.5
+	// maxLagFactor is the lag of a player whose first playlist was about to be replaced.
+	maxLagFactor = 4
 	// startPathwayDuration is how long a new player may get some of its segments from steering.
 	startPathwayDuration = 12 * time.Second
 )
@@ -68,6 +70,7 @@ type Delivery struct {
 
 // NewStockPlayer takes over session.
 func NewStockPlayer(session *Session, reason wire.JoinReason) *StockPlayer {
+	session.isModelled = true
 	return &StockPlayer{
 		session: session, modelTime: session.openTime,
 		report: wire.PlaybackReport{IsPresent: true, Player: wire.PlayerHLS, Reason: reason},
@@ -82,7 +85,9 @@ func (p *StockPlayer) BeginRequest(now time.Duration, request *Request) {
 	p.newestEnd = request.Newest.Start + request.Newest.Duration
 	p.absenceTimeout = time.Duration(absenceFactor * float64(request.Newest.TargetDuration))
 	p.pendingCount++
-	p.session.setPresence(now, !p.isClosed)
+	if !p.isClosed {
+		p.session.RecordContact(now)
+	}
 	p.pendingSegmentCount += countIf(request.IsSegment)
 	p.applyCMCD(&request.CMCD)
 	p.sendReport(now)
@@ -148,7 +153,7 @@ func (p *StockPlayer) addSegment(now time.Duration, delivery *Delivery, isStart 
 	switch {
 	case isStart:
 	case !p.hasSegment():
-		p.resumePlayback(entry, delivery.NewestAge)
+		p.resumePlayback(now, entry, delivery.NewestAge)
 	case entry.Start < p.deliveredEnd-maxLag:
 		p.bufferedDuration = 0 // The viewer has sought backward.
 	case entry.Sequence <= p.deliveredSequence:
@@ -164,13 +169,13 @@ func (p *StockPlayer) addSegment(now time.Duration, delivery *Delivery, isStart 
 }
 
 // resumePlayback begins the model of a player that was playing before it came. Its playhead is at the usual lag,
-// unless it needs a segment that is older still, for which it has been frozen.
-func (p *StockPlayer) resumePlayback(entry *media.Entry, newestAge time.Duration) {
+// unless it needs a segment that is older still, for which it has been frozen. Only the stall that any start would have had counts.
+func (p *StockPlayer) resumePlayback(now time.Duration, entry *media.Entry, newestAge time.Duration) {
 	lag := p.newestEnd - entry.Start
 	margin := time.Duration(usualLagFactor*float64(entry.TargetDuration)) - lag
 	// The buffer ignores newestAge, because one that is too short would show as a stall later.
 	p.bufferedDuration = max(margin, 0)
-	if stall := newestAge - margin; stall > 0 && lag <= maxCarriedDuration {
+	if stall := lag + newestAge - maxLagFactor*entry.TargetDuration; stall > 0 && lag <= maxCarriedDuration && !p.session.isStale(now) {
 		p.watchDuration, p.stallDuration, p.hasNewStall = stall, stall, true
 		p.report.StallCount++
 	}
@@ -180,6 +185,7 @@ func (p *StockPlayer) resumePlayback(entry *media.Entry, newestAge time.Duration
 func (p *StockPlayer) Tick(now time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.session.ExcludeIfStale(now)
 	// A player in trouble backs off, and must not vanish from the figures.
 	if p.pendingCount == 0 && p.absenceTimeout > 0 && now > p.requestEndTime+p.absenceTimeout && !p.report.IsFrozen && !p.hasFailedSegment {
 		p.session.setPresence(now, false)
@@ -204,9 +210,9 @@ func (p *StockPlayer) advanceModel(now time.Duration) {
 	p.bufferedDuration -= played
 	p.watchDuration += played
 	isWaiting := p.pendingSegmentCount > 0 || p.hasFailedSegment || p.deliveredEnd >= p.newestEnd || p.latest.IsRebuffering
-	// A longer gap in the observations means that the player was elsewhere, or that this edge was paused.
+	// A longer gap in the observations means that the player was elsewhere.
 	isObserved := elapsed-played <= p.absenceTimeout || p.report.IsFrozen || p.hasFailedSegment
-	isFrozen := played < elapsed && isWaiting && isObserved
+	isFrozen := played < elapsed && isWaiting && isObserved && !p.session.isStale(now)
 	if isFrozen {
 		p.watchDuration += elapsed - played
 		p.stallDuration += elapsed - played
@@ -223,7 +229,7 @@ func (p *StockPlayer) sendReport(now time.Duration) {
 	}
 	report := &p.report
 	if p.estimatedStartTime > 0 && (p.startDelay > 0 || !p.sendsStartDelay || p.watchDuration >= startDelayTimeout) {
-		report.StartTime = cmp.Or(p.startDelay, p.estimatedStartTime)
+		report.StartTime, p.session.isStartModelled = cmp.Or(p.startDelay, p.estimatedStartTime), p.startDelay == 0
 	}
 	report.WatchMilliseconds, report.StallMilliseconds = uint32(p.watchDuration.Milliseconds()), uint32(p.stallDuration.Milliseconds())
 	if p.hasSegment() {

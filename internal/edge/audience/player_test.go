@@ -102,8 +102,8 @@ func TestPlayerLeavesTheAudienceUntilItsNextRequest(t *testing.T) {
 	}
 }
 
-func TestMovedPlayerHasStalledOnlyIfItIsBehindTheUsualLag(t *testing.T) {
-	for sequence, expectedMilliseconds := range map[uint64]int64{100: 0, 98: 0, 95: 5000, 10: 0} {
+func TestMovedPlayerHasStalledOnlyIfItIsBehindTheLargestLag(t *testing.T) {
+	for sequence, expectedMilliseconds := range map[uint64]int64{100: 0, 98: 0, 95: 4000, 10: 0} {
 		s := &playerScript{newest: 100}
 		s.StockPlayer = NewStockPlayer(s.collector.OpenSession(0, testTicket, wire.PlayerHLS), wire.ReasonFailover)
 		if sum := s.sendRequest(sequence, time.Millisecond, ""); sum.StallMilliseconds != expectedMilliseconds || sum.FailoverCount != 1 || sum.StartTimes.GetCount() != 0 {
@@ -131,6 +131,14 @@ func TestParseCMCD(t *testing.T) {
 		var actual CMCD
 		if actual.Parse(text); actual != expected {
 			t.Errorf("%.60s gave %+v, expected %+v", text, actual, expected)
+		}
+	}
+}
+
+func TestOnlyAStatedStartTimeIsNotModelled(t *testing.T) {
+	for cmcdText, expected := range map[string]int64{"": 1, "v=2,msd=900": 0} {
+		if sum := startPlayer(cmcdText).sendRequest(0, time.Second, ""); sum.ModelledStartCount != expected || sum.ModelledMilliseconds != 1200 {
+			t.Errorf("CMCD %q gave %+v, expected %d modelled starts and 1200 modelled ms", cmcdText, sum, expected)
 		}
 	}
 }

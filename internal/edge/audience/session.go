@@ -25,6 +25,7 @@ const (
 // Collector holds the figures of one edge. The zero value is ready, and it is safe for concurrent use.
 type Collector struct {
 	qoe.Table
+	suspensionDetector
 	// HandleRecord, if not nil, receives the record of each session that ends. It must not block.
 	HandleRecord func(*Record)
 }
@@ -49,9 +50,9 @@ type Record struct {
 
 // Session follows one admitted viewer. It is not safe for concurrent use.
 type Session struct {
-	collector            *Collector
-	key                  qoe.Key
-	openTime, reportTime time.Duration
+	collector                         *Collector
+	key                               qoe.Key
+	openTime, reportTime, contactTime time.Duration
 	// allowances has one token bucket for each counter that a report can raise.
 	allowances [5]time.Duration
 	// record holds the counters that were accepted so far.
@@ -59,12 +60,14 @@ type Session struct {
 	hasReport bool
 	// isAbsent is set while the session counts neither as a viewer nor as frozen.
 	isAbsent bool
+	// isModelled says that the reports come from a StockPlayer, and isStartModelled that their start time is the edge's own measurement.
+	isModelled, isStartModelled bool
 }
 
 // OpenSession counts the holder of ticket as a viewer until Session.Close.
 func (c *Collector) OpenSession(now time.Duration, ticket *auth.Ticket, player wire.PlayerKind) *Session {
 	return &Session{
-		collector: c, openTime: now, reportTime: now - maxCarriedDuration,
+		collector: c, openTime: now, contactTime: now, reportTime: now - maxCarriedDuration,
 		key:    c.Add(now, qoe.Key{Channel: ticket.Channel, Player: player.String()}, &qoe.Summary{ViewerCount: 1}),
 		record: Record{Subject: ticket.Subject, Channel: ticket.Channel, Address: ticket.Address, Player: player},
 	}
@@ -77,7 +80,7 @@ func (c *Collector) CountRefusal(now time.Duration, channel string, player wire.
 
 // AddReport counts what report adds to the earlier ones. maxBitrate, in bit/s, bounds the bitrate that it may claim.
 func (s *Session) AddReport(now time.Duration, report *wire.PlaybackReport, maxBitrate int64) {
-	if !report.IsPresent {
+	if !report.IsPresent || s.isStale(now) {
 		return
 	}
 	var change qoe.Summary
@@ -87,9 +90,13 @@ func (s *Session) AddReport(now time.Duration, report *wire.PlaybackReport, maxB
 	if s.record.StartTime == 0 && report.StartTime > 0 {
 		s.record.StartTime = min(report.StartTime, maxStartTime)
 		change.ObserveStart(s.record.StartTime)
+		change.ModelledStartCount = int64(countIf(s.isStartModelled))
 		change.RefusedStartCount = int64(min(report.RefusalCount, 1))
 	}
 	s.acceptCounters(now, &report.PlaybackCounters, &change)
+	if s.isModelled {
+		change.ModelledMilliseconds = change.WatchMilliseconds
+	}
 	change.PlayedKilobits = max(change.WatchMilliseconds-change.StallMilliseconds, 0) * min(report.Bitrate, maxBitrate) / 1e6
 	s.record.PlayedKilobits += change.PlayedKilobits
 	if s.record.Lag = report.Lag; report.Lag > 0 && report.Lag <= maxLag {

@@ -34,6 +34,7 @@ func (e *Engine) handleFeedback(now time.Duration, s *session, from netip.AddrPo
 	}
 	s.viewerCounter, s.lastHeardTime, s.isConfirmed, s.reminderCount = nonce.Counter, now, true, 0
 	renditions := getNewest(s.channel.ListRecent()).Renditions
+	s.playback.RecordContact(now)
 	s.playback.AddReport(now, &feedback.Playback, renditions[len(renditions)-1].Bitrate)
 	if feedback.Close {
 		e.closeSession(now, s, "closed")

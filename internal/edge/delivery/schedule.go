@@ -44,6 +44,9 @@ func (e *Engine) serveSession(now time.Duration, s *session) {
 	if e.endIfEvicted(now, s) {
 		return
 	}
+	if !e.shared.Audience.IsComplete(now) {
+		s.playback.ExcludeIfStale(now)
+	}
 	if s.pendingPushCount > 0 && s.pushTime <= now {
 		e.pushStatus(now, s)
 	}

@@ -47,7 +47,7 @@ func (h *Handler) observeRequest(r *mediaRequest, isSegment bool) (endRequest fu
 	r.session.player.BeginRequest(h.options.Edge.GetTime(), &request)
 	return func() {
 		if r.session.player.EndRequest(h.options.Edge.GetTime(), &request, r.delivery) {
-			viewerhttp.MeasureStart(r.Request, r.session.ticket.IssuedAt, func(startTime time.Duration) {
+			viewerhttp.MeasureStart(r.Request, r.session.ticket.GetJoinTime(), func(startTime time.Duration) {
 				r.session.player.SetStartTime(h.options.Edge.GetTime(), startTime)
 			})
 		}

@@ -191,3 +191,25 @@ func BenchmarkPoll(b *testing.B) {
 	}
 	b.ReportMetric(float64(viewSize), "view-bytes")
 }
+
+func TestFiguresWithUnobservedDelaysAreLowerBounds(t *testing.T) {
+	for name, test := range map[string]struct {
+		totals                     qoe.Totals
+		isStartBound, isStallBound bool
+	}{
+		"reporting viewers":   {},
+		"modelled start":      {totals: qoe.Totals{ModelledStartCount: 1}, isStartBound: true},
+		"refused viewer":      {totals: qoe.Totals{RetryMilliseconds: 1000}, isStartBound: true},
+		"modelled watch time": {totals: qoe.Totals{ModelledMilliseconds: 1000}, isStallBound: true},
+	} {
+		simulated := newSimulation(1, 2)
+		simulated.editSteering = func(_ string, status *steering.Status) {
+			status.Audience.Joins = []qoe.Group{{Summary: qoe.Summary{Totals: test.totals}}}
+		}
+		built := simulated.runPoll()
+		latest, expected := built.getLatest(), [2]bool{test.isStartBound, test.isStallBound}
+		if [2]bool{latest.IsStartBound, latest.IsStallBound} != expected || [2]bool{built.Totals.IsStartBound, built.Totals.IsStallBound} != expected {
+			t.Errorf("%s: got %+v and %+v, expected the start and stall bounds %v", name, latest.Figures, built.Totals, expected)
+		}
+	}
+}

@@ -113,6 +113,9 @@ type historyTotals struct {
 	StartP50     overview.Figure `json:"start_p50"`
 	StartP99     overview.Figure `json:"start_p99"`
 	StallRatio   overview.Figure `json:"stall_ratio"`
+	// These are as in overview.Figures.
+	IsStartBound bool `json:"start_is_bound,omitempty"`
+	IsStallBound bool `json:"stall_is_bound,omitempty"`
 }
 
 // sumPeriods weights the counts, because each event is in the windows of several polls. That cancels out of ratios and quantiles.
@@ -129,5 +132,6 @@ func (m *monitor) sumPeriods() historyTotals {
 	}
 	figures := overview.ComputeFigures(&sum, false)
 	totals.StartP50, totals.StartP99, totals.StallRatio = figures.StartP50, figures.StartP99, figures.StallRatio
+	totals.IsStartBound, totals.IsStallBound = figures.IsStartBound, figures.IsStallBound
 	return totals
 }

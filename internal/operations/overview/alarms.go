@@ -170,7 +170,7 @@ func (o *Overview) assessViewers(verdict *Verdict) string {
 		addFinding("stalls", SeverityWarning, fmt.Sprintf("Viewers stall for %s of their time.", formatPercentage(figures.StallRatio)), "")
 	}
 	if o.StartTimes.GetCount() >= minStartCount && figures.StartP99 > Figure(startTimeThreshold.Milliseconds()) {
-		addFinding("slow starts", SeverityWarning, fmt.Sprintf("Playback takes up to %s to start.", formatMilliseconds(figures.StartP99)), "")
+		addFinding("slow starts", SeverityWarning, fmt.Sprintf("The slowest 1%% of starts take %s or more.", formatMilliseconds(figures.StartP99)), "")
 	}
 	switch {
 	case len(findings) > 0:

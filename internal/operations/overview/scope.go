@@ -100,6 +100,11 @@ type Figures struct {
 	// Bitrate, in bit/s, and Lag are means over the watch time.
 	Bitrate Figure `json:"bitrate"`
 	Lag     Figure `json:"lag"`
+
+	// IsStartBound says that the start times are lower bounds: they include stock players, or omit viewers that were refused.
+	IsStartBound bool `json:"start_is_bound,omitempty"`
+	// IsStallBound says that StallRatio is a lower bound, because it includes stock players.
+	IsStallBound bool `json:"stall_is_bound,omitempty"`
 }
 
 // ComputeFigures returns the figures of summary. isUnknown says that summary lacks the reports of all its edges.
@@ -118,6 +123,8 @@ func ComputeFigures(summary *qoe.Summary, isUnknown bool) Figures {
 		Skips:      Divide(float64(summary.SkippedSegmentCount), seconds), Jumps: Divide(float64(summary.JumpCount), seconds),
 		Bitrate: Divide(1e6*float64(summary.PlayedKilobits), float64(max(summary.WatchMilliseconds-summary.StallMilliseconds, 0))),
 		Lag:     Divide(float64(summary.LagIntegral), float64(summary.LiveMilliseconds)),
+
+		IsStartBound: summary.ModelledStartCount > 0 || summary.RetryMilliseconds > 0, IsStallBound: summary.ModelledMilliseconds > 0,
 	}
 	if summary.RefusalCount > 0 { // Steering counts refusals without the edges.
 		figures.Waiting, figures.Refusals = Figure(summary.EstimateWaitingCount()), Divide(float64(summary.RefusalCount), qoe.Window.Seconds())

@@ -316,3 +316,14 @@ func BenchmarkOpenTicket(b *testing.B) {
 		testutil.RequireValue(ticketCipher.Open(sealed))
 	}
 }
+
+func TestTicketCarriesTheHandshakeDelay(t *testing.T) {
+	for delay, expected := range map[time.Duration]time.Duration{0: 0, 1300 * time.Millisecond: 1300 * time.Millisecond, time.Hour: 65535 * time.Millisecond} {
+		ticket := newTicket()
+		ticket.HandshakeDelay = delay
+		opened := testutil.RequireValue(ticketCipher.Open(ticketCipher.Seal(nil, &ticket)))
+		if actual := opened.IssuedAt.Sub(opened.GetJoinTime()); actual != expected {
+			t.Errorf("HandshakeDelay %v became %v, expected %v", delay, actual, expected)
+		}
+	}
+}

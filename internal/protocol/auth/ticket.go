@@ -61,7 +61,12 @@ type Ticket struct {
 	HomeRegion wire.RegionID
 	// Reason is that of the join request.
 	Reason wire.JoinReason
+	// HandshakeDelay is what loss and queues added to the TCP and TLS handshakes of an HLS join, to the millisecond. It takes no space if it is 0.
+	HandshakeDelay time.Duration
 }
+
+// GetJoinTime returns when the join would have reached steering without HandshakeDelay.
+func (t *Ticket) GetJoinTime() time.Time { return t.IssuedAt.Add(-t.HandshakeDelay) }
 
 // TicketCipher seals and opens tickets. It is safe for concurrent use.
 type TicketCipher struct {
@@ -142,6 +147,9 @@ func (c *TicketCipher) appendSealedFields(buffer []byte, ticket *Ticket) []byte 
 	buffer = binary.AppendUvarint(buffer, uint64(ticket.Demand))
 	buffer = binary.AppendUvarint(wire.AppendPrefixed(buffer, ticket.Subject), uint64(max(ticket.ExpiresAt.Unix(), 0)))
 	buffer = append(binary.BigEndian.AppendUint32(buffer, uint32(ticket.HomeRegion)), byte(ticket.Reason))
+	if milliseconds := ticket.HandshakeDelay.Milliseconds(); milliseconds > 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(min(milliseconds, math.MaxUint16)))
+	}
 	header := buffer[start-ticketHeaderSize : start]
 	return c.aeads[0].Seal(buffer[:start], header[1:], buffer[start:], header[:1])
 }
@@ -176,6 +184,9 @@ func parseTicketFields(version byte, fields []byte) (Ticket, error) {
 			ticket.ExpiresAt = time.Unix(int64(expiry), 0)
 		}
 		ticket.HomeRegion, ticket.Reason = wire.RegionID(reader.ReadUint32()), wire.JoinReason(reader.ReadUint8())
+	}
+	if reader.GetRemainingLength() > 0 {
+		ticket.HandshakeDelay = time.Duration(reader.ReadUvarint(math.MaxUint16)) * time.Millisecond
 	}
 	if reader.Err() != nil {
 		return Ticket{}, ErrInvalidTicket

@@ -76,7 +76,7 @@ type Report struct {
 	Egress int64 `json:"egress"`
 	// Playback describes what the viewers see, by channel and kind of player.
 	Playback []qoe.Group `json:"playback,omitempty"`
-	// HasPlayback is false in a copy that omits Playback.
+	// HasPlayback is false in a copy that omits Playback, and while an edge counts its viewers again after a suspension.
 	HasPlayback bool `json:"has_playback,omitempty"`
 	// Networks describes the client networks with the most viewers.
 	Networks []NetworkQuality `json:"networks,omitempty"`

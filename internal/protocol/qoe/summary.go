@@ -24,6 +24,10 @@ type Totals struct {
 	StartMilliseconds int64     `json:"start_ms,omitempty"`
 	// RefusedStartCount is the number of those starts that followed a refusal.
 	RefusedStartCount int64 `json:"refused_starts,omitempty"`
+	// ModelledStartCount and ModelledMilliseconds are the starts and the watch time that servers inferred
+	// for stock players. A server misses some delays and stalls, so figures that include them are lower bounds.
+	ModelledStartCount   int64 `json:"modelled_starts,omitempty"`
+	ModelledMilliseconds int64 `json:"modelled_ms,omitempty"`
 
 	// WatchMilliseconds includes StallMilliseconds. PlayedKilobits is the bitrate times the rest of it.
 	WatchMilliseconds   int64 `json:"watch_ms,omitempty"`
@@ -48,11 +52,12 @@ type Totals struct {
 	WaitTimes Histogram `json:"wait_times,omitzero"`
 }
 
-func (t *Totals) listSums() [15]*int64 {
+func (t *Totals) listSums() [17]*int64 {
 	return [...]*int64{
 		&t.StartMilliseconds, &t.RefusedStartCount, &t.WatchMilliseconds, &t.StallMilliseconds, &t.PlayedKilobits,
 		&t.StallCount, &t.SkippedSegmentCount, &t.JumpCount, &t.LiveMilliseconds, &t.LagIntegral,
 		&t.FailoverCount, &t.LeaveCount, &t.RebalanceCount, &t.RefusalCount, &t.RetryMilliseconds,
+		&t.ModelledStartCount, &t.ModelledMilliseconds,
 	}
 }
 

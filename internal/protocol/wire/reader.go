@@ -41,6 +41,9 @@ func (r *Reader) ReadBytes(length int) []byte {
 // ReadRemaining returns all unread bytes without copying them.
 func (r *Reader) ReadRemaining() []byte { return r.ReadBytes(len(r.remaining)) }
 
+// GetRemainingLength returns the number of unread bytes.
+func (r *Reader) GetRemainingLength() int { return len(r.remaining) }
+
 // ReadInto fills destination.
 func (r *Reader) ReadInto(destination []byte) { copy(destination, r.ReadBytes(len(destination))) }
 

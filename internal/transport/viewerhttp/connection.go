@@ -42,6 +42,9 @@ func (l *viewerListener) Accept() (net.Conn, error) {
 	}
 	socket, _ := accepted.(*connlimit.Conn).Conn.(syscall.Conn).SyscallConn() // fails only for a nil connection
 	connection := &viewerConnection{Conn: accepted, socket: socket, shouldShed: l.options.ShouldShed, meter: l.options.Meter}
+	if connection.shouldShed != nil {
+		connection.handshake = &handshakeTimer{beginTime: time.Now()}
+	}
 	if connection.meter != nil {
 		connection.limitUnsentLength(min(connection.meter.GetMaxWriteLength(), maxUnsentLength))
 	}
@@ -54,6 +57,8 @@ type viewerConnection struct {
 	socket syscall.RawConn
 	// shouldShed is nil after the first read.
 	shouldShed func(queueDelay time.Duration) bool
+	// handshake is nil on a server without Options.ShouldShed, which receives no joins.
+	handshake *handshakeTimer
 
 	// meter is optional. isActive is set while the connection awaits its next reconciliation.
 	meter    *Meter
@@ -78,14 +83,21 @@ func (c *viewerConnection) Read(buffer []byte) (int, error) {
 	if shouldShed := c.shouldShed; shouldShed != nil && err == nil {
 		c.shouldShed = nil
 		// The kernel's arrival time covers the wait in the backlog and for a core, and not the viewer's round trip.
-		if shouldShed(time.Duration(c.getTCPInfo().Last_data_recv) * time.Millisecond) {
+		info := c.getTCPInfo()
+		if shouldShed(time.Duration(info.Last_data_recv) * time.Millisecond) {
 			return 0, errOverloaded
 		}
+		c.handshake.recordHello(time.Now(), &info)
+	} else if c.handshake != nil && c.handshake.isAwaitingFinished() && err == nil {
+		c.handshake.endTime = time.Now()
 	}
 	return length, err
 }
 
 func (c *viewerConnection) Write(data []byte) (int, error) {
+	if c.handshake != nil {
+		c.handshake.hasReplied.Store(true)
+	}
 	if c.meter != nil {
 		c.meter.waitForOverhead(c, len(data))
 		// The first call covers a write that blocks, and the second a reconciliation that came before the kernel had the data.

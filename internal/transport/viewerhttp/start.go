@@ -2,7 +2,10 @@ package viewerhttp
 
 import (
 	"net/http"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
 )
@@ -12,7 +15,47 @@ const (
 	startPollDivisor     = 20
 	minStartPollInterval = 2 * time.Millisecond
 	maxStartTime         = time.Minute
+	// synRetransmissionTimeout is TCP's wait for the first SYN-ACK (RFC 6298).
+	synRetransmissionTimeout = time.Second
+	// A request that comes more than maxRequestDelay after its connection's handshake has not waited for it.
+	maxRequestDelay = 500 * time.Millisecond
 )
+
+// handshakeTimer measures a connection's TCP and TLS handshakes. Only hasReplied is written after them.
+type handshakeTimer struct {
+	// beginTime is when the ClientHello would have arrived without loss, and endTime when the client's Finished did.
+	beginTime, endTime time.Time
+	hasReplied         atomic.Bool
+}
+
+// recordHello takes the socket's state at the first read. Both peers retransmit after one lost SYN-ACK, so the count proves only one timeout.
+func (h *handshakeTimer) recordHello(now time.Time, info *unix.TCPInfo) {
+	if arrivalTime := now.Add(-time.Duration(info.Last_data_recv) * time.Millisecond); arrivalTime.Before(h.beginTime) {
+		h.beginTime = arrivalTime
+	}
+	if info.Total_retrans > 0 {
+		h.beginTime = h.beginTime.Add(-synRetransmissionTimeout)
+	}
+}
+
+func (h *handshakeTimer) isAwaitingFinished() bool { return h.endTime.IsZero() && h.hasReplied.Load() }
+
+func (h *handshakeTimer) computeDelay(requestTime time.Time, rtt time.Duration) time.Duration {
+	if requestTime.Sub(h.endTime) > maxRequestDelay {
+		return 0
+	}
+	return max(h.endTime.Sub(h.beginTime)-rtt, 0)
+}
+
+// GetHandshakeDelay returns what loss and queues added to the handshakes before request, which arrived at requestTime.
+// It cannot see a lost SYN.
+func GetHandshakeDelay(request *http.Request, requestTime time.Time) time.Duration {
+	connection, hasSocket := tlsbatch.GetConnection(request).(*viewerConnection)
+	if !hasSocket || connection.handshake == nil {
+		return 0
+	}
+	return connection.handshake.computeDelay(requestTime, time.Duration(connection.getTCPInfo().Min_rtt)*time.Microsecond)
+}
 
 // MeasureStart estimates a player's start time, after its first segment has been written in response to request.
 // Steering received the join at joinTime. A write returns before its bytes arrive, so report is

@@ -1,5 +1,6 @@
 import {
-  formatCompact, formatInteger, formatMilliseconds, formatPercentage, formatPerSecond, formatRate, formatSmallPercentage, markLowerBound,
+  formatCompact, formatInteger, formatMilliseconds, formatPercentage, formatPerSecond, formatRate, formatSmallPercentage,
+  formatStallRatio, formatStartTime, markLowerBound,
 } from "./format.js";
 
 /** @import { Sample } from "./types.js" */
@@ -29,11 +30,12 @@ function listRenditionSeries(history) {
  * @param {Sample} latest
  * @returns {[string, string]}
  */
-function describeStartTime({ waiting, wait_p99, start_p50, start_p99 }) {
+function describeStartTime(latest) {
+  const { waiting, wait_p99, start_p50, start_p99 } = latest;
   if (Math.round(waiting ?? 0) > 0) {
     return [wait_p99 === null ? "Waiting" : `≥ ${formatMilliseconds(wait_p99)}`, `about ${formatInteger(waiting)} viewers still wait`];
   }
-  return [formatMilliseconds(start_p99), `p99; median ${formatMilliseconds(start_p50)}`];
+  return [formatStartTime(latest, start_p99), `p99; median ${formatStartTime(latest, start_p50)}`];
 }
 
 /** @type {ChartDefinition[]} */
@@ -50,7 +52,7 @@ export const chartDefinitions = [
   },
   {
     id: "stalls", title: "Time stalled", formatAxis: formatSmallPercentage, minAxisMaximum: 0.002,
-    describe: (latest) => [formatSmallPercentage(latest.stall_ratio), `skips ${formatPerSecond(latest.skips)}, jumps ${formatPerSecond(latest.jumps)}`],
+    describe: (latest) => [formatStallRatio(latest), `skips ${formatPerSecond(latest.skips)}, jumps ${formatPerSecond(latest.jumps)}`],
     listSeries: () => [{ label: "", color: "red", fill: "area", getValue: (sample) => sample.stall_ratio }],
   },
   {

@@ -36,3 +36,12 @@ export const formatTime = (unixMilliseconds) => new Date(unixMilliseconds).toLoc
  * @param {string} text
  */
 export const markLowerBound = (sample, text) => (sample.incomplete && sample.viewers !== null ? `≥ ${text}` : text);
+
+/**
+ * @param {{start_is_bound?: boolean}} figures
+ * @param {Figure} milliseconds
+ */
+export const formatStartTime = ({ start_is_bound }, milliseconds) => (start_is_bound && milliseconds !== null ? "≥ " : "") + formatMilliseconds(milliseconds);
+
+/** @param {{stall_is_bound?: boolean, stall_ratio: Figure}} figures */
+export const formatStallRatio = ({ stall_is_bound, stall_ratio }) => (stall_is_bound ? "≥ " : "") + formatSmallPercentage(stall_ratio);

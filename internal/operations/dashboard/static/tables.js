@@ -1,6 +1,6 @@
 import { createElement } from "./dom.js";
 import {
-  formatInteger, formatMilliseconds, formatPercentage, formatPerSecond, formatRate, formatSmallPercentage, formatTime,
+  formatInteger, formatMilliseconds, formatPercentage, formatPerSecond, formatRate, formatStallRatio, formatStartTime, formatTime,
 } from "./format.js";
 import { formatLink } from "./regions.js";
 
@@ -17,9 +17,9 @@ const playerNames = new Map([["native", "app"], ["hls", "HLS"]]);
 /** @type {Column<Figures>[]} */
 const playbackColumns = [
   ["Frozen", (row) => formatInteger(row.frozen)],
-  ["Stalled", (row) => formatSmallPercentage(row.stall_ratio)],
+  ["Stalled", (row) => formatStallRatio(row)],
   ["Joins", (row) => formatPerSecond(row.joins)],
-  ["Start p99", (row) => formatMilliseconds(row.start_p99)],
+  ["Start p99", (row) => formatStartTime(row, row.start_p99)],
   ["Refusals", (row) => formatPerSecond(row.refusals)],
   ["Bitrate", (row) => formatRate(row.bitrate)],
   ["Lag", (row) => formatMilliseconds(row.lag)],
@@ -51,8 +51,8 @@ function createState(state) {
 /** @param {View} view */
 export function createGroupsPanel({ groups, region, totals }) {
   const totalsText = `In the last ${formatMilliseconds(1000 * totals.seconds)}: ${formatInteger(totals.joins)} joins, ` +
-    `start time ${formatMilliseconds(totals.start_p50)} median and ${formatMilliseconds(totals.start_p99)} p99, ` +
-    `${formatSmallPercentage(totals.stall_ratio)} stalled, ${formatInteger(totals.refusals)} refusals.`;
+    `start time ${formatStartTime(totals, totals.start_p50)} median and ${formatStartTime(totals, totals.start_p99)} p99, ` +
+    `${formatStallRatio(totals)} stalled, ${formatInteger(totals.refusals)} refusals.`;
   return createTablePanel("groups", "Viewers by channel and player", [
     ["Channel, player", (group) => `${group.channel === "*" ? "others" : group.channel}, ${playerNames.get(group.player) ?? group.player}`],
     ["Viewers", (group) => formatInteger(group.viewers)],

@@ -2,10 +2,11 @@
 
 /** @typedef {number | null} Figure */
 /** @typedef {"good" | "warning" | "critical"} Severity */
+/** @typedef {{start_is_bound?: boolean, stall_is_bound?: boolean}} Bounds */
 
 /**
  * @typedef {Record<"viewers" | "frozen" | "waiting" | "wait_p99" | "refusals" | "joins" | "moves" | "start_p50" | "start_p99"
- *   | "stall_ratio" | "skips" | "jumps" | "bitrate" | "lag", Figure>} Figures
+ *   | "stall_ratio" | "skips" | "jumps" | "bitrate" | "lag", Figure> & Bounds} Figures
  */
 
 /**
@@ -17,7 +18,7 @@
 /** @typedef {{state: string, fullness: Figure, frozen: Figure}} Bar */
 /** @typedef {{name: string, latest: Sample, bars: Bar[]}} Region */
 /** @typedef {{name: string, state: string, term: number, applied_index: number, missing_files: number}} Replica */
-/** @typedef {Record<"seconds" | "joins" | "refusals" | "refused_joins", number> & Record<"start_p50" | "start_p99" | "stall_ratio", Figure>} Totals */
+/** @typedef {Record<"seconds" | "joins" | "refusals" | "refused_joins", number> & Record<"start_p50" | "start_p99" | "stall_ratio", Figure> & Bounds} Totals */
 
 /**
  * @typedef {object} View

@@ -1,0 +1,38 @@
+package steering
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/distribution/relay"
+	"github.com/bolero-sports/spillway/internal/node/nodetest"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/protocol/qoe"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/steering/placement"
+	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/internal/transport/pacing"
+)
+
+func TestCopiesOfARefusedRequestCountOnce(t *testing.T) {
+	const requestCount, copyCount = 20, 3
+	env := nodetest.NewDeployment(t, nodetest.Layout{ShieldCount: 1, SteeringCount: 1, EdgeCount: 1}).NewEnvironment("steering-1")
+	now := time.Now()
+	s := &server{env: env, startTime: now, mediaBudget: pacing.NewPacer(1), relay: relay.NewOverShields(env), placer: placement.NewPlacer(placement.Settings{}, 1)}
+	testutil.RequireSuccess(t, s.applyConfig(env.GetConfig()))
+	address := netip.MustParseAddrPort("127.0.0.1:443")
+	testutil.RequireValue(s.placer.HandleReport(0, &loadreport.Report{Name: "edge-1", Address: address, Capacity: 1e9, ViewerCount: 10, MaxViewers: 10}))
+	token := testutil.RequireValue(auth.MintToken(env.GetTokenKeys()[0], auth.Claims{Audience: auth.AudienceUDP, Channels: []string{"final"}, ExpiresAt: now.Add(time.Hour)}))
+	credential, handler := testutil.RequireValue(auth.ParseCredential(token)), joinHandler{server: s}
+	for session := range wire.SessionID(requestCount) {
+		join := testutil.RequireValue(auth.NewJoin(credential, wire.JoinRequest{Session: 1 + session, Channel: "final"}))
+		for range copyCount {
+			handler.handleDatagram(now, address.Addr(), join.AppendCopy(nil, 0, 0), false)
+		}
+	}
+	if sum := qoe.SumGroups(s.joins.ListCumulative(0)); sum.RefusalCount != requestCount {
+		t.Errorf("counted %d refusals, expected %d", sum.RefusalCount, requestCount)
+	}
+}
