@@ -74,6 +74,17 @@ After a lost last symbol or report, both sides waited until the session expired.
 `TestViewerOfAnOverloadedEdgeReportsLostSymbols` fails without that.
 One run with this fix had no violation, and stall ratios of 0.0029 under overload and 0.0022 after the pause. We do not know whether the fix or the variation between runs made them higher.
 
+## The limit rises in steps
+
+These `overload` runs had 8 cores of a busy machine instead of 20, and `--viewers` 500 to 800. Several were invalid because the generator was late. They show two causes of stalls long after the pause. Neither is corrected.
+
+- Joins and backlogs lower the estimate, and it then rises by 1% a second. Once the utilization dips under 70%, that bound is gone. In one trace the limit went from 28,900 to 48,900 viewers in 0.6 s.
+  Steering sent 6,800 joins within a second, the core stayed saturated for the remaining 6 s, and the stall ratio was 0.0014.
+- 1,000 to 5,500 viewers begin to stall 3 s into the surge, and most never play again. That fits viewers that got a first part and were then refused. Commit 23d6e4a had stall ratios of 0.011 and 0.062 after the pause, and the next version 0.009 to 0.12.
+
+We tried a bound that falls linearly from 5% per observation at 50% utilization to 0.2% at 80%. Its stall ratios were 0 to 0.15, and `density` admitted 21,000 to 25,900 viewers against 23,500 to 28,300, so we dropped it.
+The next thing to try is a limit on joins per segment interval: the reported third of the room is refilled with every report, so steering takes all of it before the utilization shows the cost.
+
 ## Cost per viewer
 
 At 400 kbit/s a segment is 87 symbols: two bursts on a fast link and up to eight on a slow one, plus one to five reports. The roofline for 2.5 messages and two reports is about 30 µs, or

@@ -78,7 +78,7 @@ because each segment would need a second encoding.
 |---|---|
 | Keep long bursts after an overflow that the rate caused | Simulated fiber viewers took 42 messages per segment where 31 suffice. Those near 60 Mbit/s had overflowed once at their network's rate, and their short bursts also held the whole worker on the 2 ms tick. Now 34. `kickoff.yaml` then gave 15.3, in one run. Measuring the queue by the link's rate instead of the flow's starved a viewer beside BBR; exempting only the first overflow left 38. |
 | Remove the socket from `epoll` between waits | The wake-up callbacks were 1.6% of a profile. The gain is below our noise. |
-| Set `DF`, so that the kernel need not draw an IP ID | Not done. It is 1.5 to 2.6%, and would end service on paths with an MTU under 1,228 bytes. |
+| Set `DF`, so that the kernel need not draw an IP ID | It is 1.5 to 2.6%. [Done later](message-cost.md#other-steps), with fragments for paths whose MTU is under 1,228 bytes. |
 
 ## Four cores
 
