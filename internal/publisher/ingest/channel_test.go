@@ -351,6 +351,18 @@ var timelineCases = map[string]struct {
 		},
 		expected: "|2xx 2xx 2xx 2xx",
 	},
+	"leading rendition returns after a lost segment in a backlog": {
+		script: func(e *encoder) {
+			e.putTracks(0, "low", "high")
+			e.putTracks(2, "high")
+			e.putRounds(4, 6, 8, 10, 12, 14)
+		},
+		expected: "|2xx 2-x 2-x 2-x 2-x 2xx 2xx 2xx",
+	},
+	"leading rendition returns after a restart that another one began": {
+		script:   func(e *encoder) { e.putRound(0, "low"); e.putRounds(100, 102, 104, 106) },
+		expected: "|2x- |2-x 2-x 2xx 2xx", hasNewEncoder: true,
+	},
 	"two segments overtake their predecessor": {
 		script: func(e *encoder) {
 			e.putTracks(0, "low", "high")

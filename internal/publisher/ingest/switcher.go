@@ -232,6 +232,10 @@ func (s *switcher) belongsOnAir(now time.Time, segment *parsedSegment, source *r
 	if source != nil && source.wasOnAir && current != nil {
 		return target != nil && target.epoch != timeline.epoch
 	}
+	// A rendition that always arrives first finds no slot. It returns once the others have continued without its run on air.
+	if current != nil && isListed && s.leadTime.Sub(current.arrivalTime) > s.getTimeout() && isNear(timeline.getEnd(), part.start, part.duration) {
+		return true
+	}
 	return target != nil && (isListed || target.submission == nil) || current == nil && isListed && timeline.followsLastSlot(part)
 }
 
