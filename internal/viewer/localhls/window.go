@@ -87,9 +87,7 @@ func (w *Window) AddSegment(segment Segment) *Entry {
 	if segment.Sequence < w.nextSequence {
 		return nil
 	}
-	if w.nextSequence > 0 {
-		w.AddSkip(Skip{First: w.nextSequence, Last: segment.Sequence - 1, Reason: "missed"})
-	}
+	w.markMissedBefore(segment.Sequence)
 	entry := &Entry{Segment: segment, skips: w.pendingSkips}
 	if segment.InitLength > 0 {
 		entry.InitName = fmt.Sprintf("init-%d.mp4", segment.Sequence)
@@ -116,12 +114,20 @@ func (w *Window) AddSkip(skip Skip) {
 	if skip.First = max(skip.First, w.nextSequence); skip.First > skip.Last {
 		return
 	}
+	w.markMissedBefore(skip.First)
 	if len(w.pendingSkips) == maxSkipCount {
 		w.pendingSkips[maxSkipCount-1].Last = skip.Last
 	} else {
 		w.pendingSkips = append(w.pendingSkips, skip)
 	}
 	w.nextSequence = skip.Last + 1
+}
+
+// markMissedBefore marks the sequence numbers that a stream which was opened again has left out.
+func (w *Window) markMissedBefore(sequence uint64) {
+	if w.nextSequence > 0 && sequence > w.nextSequence {
+		w.AddSkip(Skip{First: w.nextSequence, Last: sequence - 1, Reason: "missed"})
+	}
 }
 
 // MarkEnded closes the playlist with EXT-X-ENDLIST.
