@@ -31,6 +31,8 @@ export class ViewerEngine {
   #playingIndex = -1;
   /** 1 while the picture catches up, -1 while it falls back, and otherwise 0. */
   #correctionSign = 0;
+  /** Set from a jump of the viewer until the picture has followed it. A change of speed would leave it past the lag limit for seconds. */
+  #hasJumped = false;
 
   /**
    * @param {Context} context
@@ -41,7 +43,10 @@ export class ViewerEngine {
     this.#context = context;
     this.#session = session;
     this.#handleFailure = handleFailure;
-    session.reportNotice = context.reportNotice;
+    session.reportNotice = (notice) => {
+      this.#hasJumped ||= notice.kind === "jump";
+      context.reportNotice(notice);
+    };
     const loader = defineLoader((url) => this.#readFile(new URL(url)), handleFailure, signal);
     const config = { loader, liveSyncDurationCount: 1 };
     this.#hls = attachLibrary(library, { video: context.video, url: PLAYLIST_URL, config, handleFailure }, signal);
@@ -119,11 +124,14 @@ export class ViewerEngine {
     if (behindSeconds > SEEK_SECONDS) {
       reportNotice({ kind: "jump", seconds: behindSeconds });
       seekTo(playhead.position);
+    } else if (this.#hasJumped && behindSeconds > 0) {
+      seekTo(playhead.position);
     } else if (Math.abs(behindSeconds) > TOLERANCE_SECONDS) {
       this.#correctionSign = Math.sign(behindSeconds);
     } else if (Math.sign(behindSeconds) !== this.#correctionSign) {
       this.#correctionSign = 0;
     }
+    this.#hasJumped = false;
     video.playbackRate = playhead.speed + this.#correctionSign * CORRECTION_RATE;
   }
 }
