@@ -194,6 +194,10 @@ export class HLSEngine {
     }
     const newestStart = details.edge - this.#getNewestDuration(details);
     const position = targetPosition + getBufferedSeconds(video, targetPosition) > newestStart - details.targetduration / 2 ? targetPosition : newestStart;
+    // hls.js extends the duration after the playlist. The browser would clamp this seek, which the player would take for a rewind.
+    if (position > video.duration) {
+      return;
+    }
     reportNotice({ kind: "jump", seconds: position - video.currentTime });
     seekTo(position);
   }
