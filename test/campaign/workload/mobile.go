@@ -26,8 +26,8 @@ const (
 // application implements the callbacks of the mobile API.
 type application struct {
 	loopbackPlayer
-	hasShortTokens    bool
-	tokenRequestCount atomic.Int64
+	hasShortTokens   bool
+	hasFailedRenewal atomic.Bool
 	// tokenExpiries is guarded by mutex.
 	tokenExpiries []time.Duration
 	// hasSegment is false until the current stream has delivered one.
@@ -39,7 +39,7 @@ func (a *application) FetchToken() (string, error) {
 	if !a.hasShortTokens {
 		return a.workload.udpToken, nil
 	}
-	if a.tokenRequestCount.Add(1) == 2 {
+	if a.hasSegment.Load() && !a.hasFailedRenewal.Swap(true) {
 		return "", errors.New("the token backend is unavailable")
 	}
 	expiry := a.workload.recorder.GetTime() + record.ShortTokenLifetime
