@@ -66,3 +66,31 @@ knows of the viewer; we did not trace single joins. For native viewers the figur
 
 After a restart, a steering node copies its edges' reports from a sibling, without the playback figures. They looked current, and the page showed 14 of 24 viewers
 as complete. A report now says whether it has those figures.
+
+## Agreement within 10%, with refusals
+
+The agreement test's resolutions had been set from its results, it skipped the peak, and no run had a refusal. With a limit of 10% and a scenario of 220 viewers
+for 130 slots, these causes appeared. Figures are dashboard / report.
+
+| Symptom | Cause | Change | Result |
+|---|---|---|---|
+| Refusals 1,483 / 902 for native viewers, but 887 / 886 for HLS | Steering counted every copy of a join request. | It skips what the placer knows as a repeat. | Half HLS: 1,183 / 811 became 954 / 900. Edges' refusals and copies to a second node still count. |
+| Under overload, HLS peak 130 / 150 and stall ratio 0 / 0.069 | Players started on steering's pathway, and then no edge admitted them. They froze where no server saw them. | No start pathway for a join that may be refused, as for a native viewer's first part. Such a join pays for the edge's handshakes. | Half HLS: 130 / 144 and 0 / 0.055 became 130 / 130 and 0 / 0. |
+| Peak and stalls after an edge's pause | The edge kept its sessions, and took the reports and requests in its sockets for current ones. | A gap of 2 s in the supervisor's heartbeat invalidates all contact until 0.5 s later. | In a simulation with 5 remaining viewers, 42 became 5. |
+| Start p99 low | The handshakes counted as two round trips, whatever was lost. | Steering measures their delay, and the ticket carries it. A lost SYN and a refused attempt stay unseen, so the page writes `≥`. | 11 to 19% low in the three valid runs with a finite p99, against 4 to 44% in older runs on a quieter machine. |
+
+Not kept:
+
+- A second cache of refused requests gave 960 / 915, but duplicated the placer's table of repeats.
+- Holding back only the sessions that had expired during a pause was not built: queued feedback renews them.
+- A table of refused HLS subjects, for their wait, was not built: a retry goes to another steering node.
+
+What is still wrong, in five valid `matchday.yaml` runs at 0.15 to 0.3 of the viewers:
+
+- **The peak is 7 to 13% high.** Blaming the pause for all of it was a wrong guess. A stock player that has left counts for a mean of 1.5 s more, which is 5% of this
+  audience, and a maximum adds the noise of that. We did not trace single viewers. The close of a player's last connection would be an earlier signal; it is untried.
+- **The stall ratio is no strict bound.** A moved player's stall now counts from a lag of 4 target durations instead of 3.5. The ratio was 0 to 5% of the report's in three runs,
+  and 39% and 43% above it in two. The cause of the excess was not found.
+
+Most runs were invalid because the generator was late. In those, the median start was up to 56% low, and many joins never finished, which no server sees.
+One invalid run without stock players had a p99 of 2,398 / 3,303 ms and a stall ratio of 0.027 / 0.031, with no `≥`.
