@@ -18,14 +18,14 @@ The stored data survived every attempt, and so did the plain players. Only the r
 | A channel with two audio tracks | 0 of its 4 | 088b3df multiplexed the first into the video. The new ingest does not, and a running player has no audio playlist. | A step: send one track while such players run. |
 | A rendition switch every 12 s | 3 of 6 | 088b3df had no `EXT-X-PROGRAM-DATE-TIME`. At the first newly loaded playlist that has it, Shaka Player moves its timeline to 0 and freezes. | Tickets of version 1 get no dates. |
 
-The last defect hid behind three passing runs, because a player on a fast link never switches. One froze by chance, and we forced the switches to explain that.
+The last defect hid behind three passing runs, because a player on a fast link never switches. One froze by chance, and we forced the switches to explain that. With all fixes, 467b1a8 keeps 6 of 6.
 
 ## The plan
 
 | Addition | Choice |
 |---|---|
 | CPU overload | A busy loop on the node's only core, with the node at nice 10, 15 or 19. A cgroup quota would change state outside the sandbox's namespaces. |
-| Foreign disks | Real replicas write them before the run, with 30 minutes of other bytes under the same sequence numbers. The abandoned timeline shares the deployment's log ID, so only its lineage differs. |
+| Foreign disks | Real replicas write them before the run, with 30 minutes of other bytes under the same sequence numbers. The abandoned timeline shares the deployment's log ID, so only its lineage differs. A build that ignores the lineage fails `health` in the first round. |
 | Outages of 2 minutes | Three would add 7 minutes to a run. Each seed has one, and `-rounds outage` has six. |
 | Rebalancing | The surge stays after the recovery, and a second fault follows. In one round, the checks would have counted the first faults as active and excused the playback. Six rounds made 61 moves, for both reasons. |
 | Duration | Seven rounds of four faults pay for the longer ones. The first version no longer reached every publisher fault in 200, which the plan's test showed. |
@@ -37,7 +37,7 @@ The last defect hid behind three passing runs, because a player on a fast link n
 | 23d6e4a, `-soak 30m -seed 7001` | Passed: 242 faults, 4,123 sessions. |
 | 23d6e4a, `-faults 200 -seed 7002` | One `live_lag` of 6.14 s. The viewer's packets from its edge waited about 1 s in the overloaded delay line, and that edge was then isolated. |
 | 23d6e4a, `-soak 70m -seed 7003` | 577 faults. `resources` passed. 25 misses of `silent_stall` and `live_lag` fell in two surges while our other runs saturated the cores; the probe explains 20. |
-| `-rounds cpu`, twice | **Viewers stayed on a starved edge**, and waited up to 8 s. It answered their probes, and its utilization omits the wait for a core. [They now leave](slow-edge.md). |
+| `-rounds cpu`, twice | **Viewers stayed on a starved edge**, and waited up to 8 s. It answered their probes, and its utilization omits the wait for a core. [They now leave](slow-edge.md), and 25 faults at 467b1a8 passed. |
 | `-rounds outage` | **A gateway's replay was silent for 25 s** after the background. It resumes by date, and a synthetic backlog had one date for all entries. They now have their own. One backlog of six took 5.2 s to save, which missed `progress` by up to 1.1 s. |
 | Rounds after an upgrade | **The publisher panicked** in a takeover after its restart. **A version 1 ladder outlived the encoder's newer one**, and returned at a restart. Both are fixed. The browser player froze for 26 s when its channel got a second audio track, which is open. |
 | `-faults 200 -seed 7010` | **A channel ended while its restarted encoder was sending**, because only a playlist cancelled the end. That is fixed. From 284 to 320 s it missed `silent_stall` and `live_lag`, while the recorder stalled for up to 5 s. |
