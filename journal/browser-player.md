@@ -39,6 +39,10 @@ The old rule jumped to the target position even if nothing was buffered there. T
 rule fired again: 12 freezes in 23 s at 600 kbit/s and 400 ms. The new rule jumps to the target only if the buffer reaches beyond it, and otherwise to the start of the newest
 segment, which leaves the link the most time. A viewer whose first request to its edge is slow starts there too. (The first version timed the join instead, which reuses the page's connection, and so took 120 ms and 8% loss for fast.) With 1.5 times the lowest rendition's rate and 400 ms, the test counted 0 and 1 freezes in 20 s.
 
+The test once counted 5 freezes in 21 runs, beside tests that saturated its cores. We suspected the rule, but 40 traced starts had at most 1. With six pages and 15 busy loops
+on three cores, 15 of 18 starts had more than 3, because ffmpeg took up to 4.4 s for a 2 s segment. One encoder thread did not help. With the encoder at nice -10, as in all
+video tests now, 1 of 15 did. One cost remains: hls.js completes the download of the segment just before a jump's target, which delays the target by up to 1.4 s.
+
 ## The first frame of a repeat visit
 
 At 60 ms and 5% loss, medians. The old page, served by the same nodes, took 1,447 ms (1,200 to 2,806, 7 joins).

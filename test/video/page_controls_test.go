@@ -128,7 +128,8 @@ func (p *playerPage) checkSlowLink() {
 	freezeCount := p.getNumber("freezeCount")
 	p.d.t.Logf("%v freezes in 20 s on the slow link", freezeCount)
 	if freezeCount > maxFreezeCount {
-		p.d.t.Errorf("the picture froze %v times, expected at most %d", freezeCount, maxFreezeCount)
+		p.d.t.Errorf("the picture froze %v times, expected at most %d; notices: %s",
+			freezeCount, maxFreezeCount, browsertest.Evaluate[string](p.Page, "JSON.stringify(notices)"))
 	}
 	p.expectTrue("player.getStatus().behindLiveSeconds <= 6.2")
 }

@@ -71,6 +71,9 @@ func TestMain(m *testing.M) {
 // coresPerTest is three times what a test needs. An encoder or a browser that waits for a core causes stalls of its own.
 const coresPerTest = 6
 
+// encoderNiceness keeps ffmpeg in real time while other tests saturate the cores. Its late segments would count as the player's stalls.
+const encoderNiceness = -10
+
 var runningTests = make(chan struct{}, max(runtime.GOMAXPROCS(0)/coresPerTest, 1))
 
 // reserveCores runs t beside as many other tests as the machine has cores for.
@@ -112,6 +115,7 @@ func startDeploymentWithOptions(t *testing.T, options video.Options) *deployment
 		t.Fatalf("build: %v\n%s", err, output)
 	}
 	options.Cluster.Executable, options.Renditions, options.LogOutput = cmp.Or(options.Cluster.Executable, executablePath), renditions, t.Output()
+	options.EncoderNiceness = encoderNiceness
 	started, err := video.Start(t.Context(), options)
 	testutil.RequireSuccess(t, err)
 	t.Cleanup(func() {

@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/cluster"
@@ -60,6 +61,8 @@ type Options struct {
 	HasConstantBitrate bool
 	// OmitsEncoder leaves the channel to the caller, who pushes to GetIngestURL.
 	OmitsEncoder bool
+	// EncoderNiceness is the nice value of ffmpeg. With 0, it inherits the caller's.
+	EncoderNiceness int
 	// PublisherFlags are added to the command line of the publisher.
 	PublisherFlags []string
 	// LogOutput receives the messages of ffmpeg and the publisher.
@@ -151,7 +154,10 @@ func (d *Deployment) GetIngestURL() string { return d.ingestURL }
 func (d *Deployment) StartEncoder() (err error) {
 	command := newEncoderCommand(d.ingestURL, &d.options)
 	command.Stderr = d.options.LogOutput
-	d.Encoder, err = process.Start(command)
+	if d.Encoder, err = process.Start(command); err == nil && d.options.EncoderNiceness != 0 {
+		// Without CAP_SYS_NICE, a negative value fails, and the encoder keeps its priority.
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, d.Encoder.GetID(), d.options.EncoderNiceness)
+	}
 	return err
 }
 
