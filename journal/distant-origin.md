@@ -87,17 +87,37 @@ The fetch counts include the hedges of the cold start. The p99 at 200 ms without
 | 50 Mbit/s, 100 ms, 0.5% | 820 | 915 |
 | 50 Mbit/s, 20 ms, no loss | 577 | 858 |
 
-At 50 Mbit/s one entry's 4.2 MB take 0.7 s, and the new code is worse, with up to 1.42 origin fetches instead of 1.13. These are single runs, and we did not trace them.
+At 50 Mbit/s one entry's 4.2 MB take 0.7 s, and the new code is worse, with up to 1.42 origin fetches instead of 1.13. These are single runs.
 
-## The wrong guess
+## Second copies on a narrow link
 
-The origin's hop explained only half of the 0.7 s. With 6 edges and each shield's egress at 150 Mbit/s, a scale model of 60 edges at 1.5 Gbit/s (`-edges 6 -shield-bandwidth 150`), the original code gave
-means of 577 and 631, with 14 and 16% over 1 s. The new code gave 545 and 8%. The shield of the top rendition sends 1.1 Gbit for each entry, and nothing here shortens that.
+Nine more runs of each version confirmed that regression at 20 ms (`-bandwidth 50 -rtt 20 -loss 0`). At 100 ms three runs showed none. Without pools it stayed, at 1.31 to 1.48 fetches, and without early requests it went, at 1.07 to 1.13.
+A node that had served a hedge requested the next segment early, although the next request went to the usual node. That second copy slowed the first, and so caused the next hedge.
 
-What lateness costs: with real processes, 6 edges and 45 viewers, and a sleep in the shield that delayed the top rendition by 0, 0.56 and 1.35 s, native viewers got 0.99, 0.96 and 0.75 of their bitrate.
-The last two runs were invalid, because their generator was short of CPU time.
+| Version, three runs side by side | Mean | p99 | Top rendition's mean | Origin fetches |
+|---|---|---|---|---|
+| 23d6e4a | 599, 573, 614 | 1,334, 1,031, 1,504 | 799, 779, 834 | 1.17, 1.09, 1.15 |
+| An early request after every fetch | 801, 739, 707 | 1,590, 1,452, 1,087 | 850, 935, 804 | 1.35, 1.29, 1.25 |
+| None after a request that is 900 ms late (other seeds, run earlier) | 673, 625, 666 | 1,057, 1,067, 1,111 | 766, 788, 782 | 1.08, 1.19, 1.11 |
+| **Chosen:** none after a request that is marked as a hedge | 650, 646, 647 | 1,146, 1,036, 1,017 | 758, 726, 718 | 1.07, 1.09, 1.07 |
 
-## What remains
+The threshold also takes a rendition's first viewer for a hedge. At 1 Gbit/s, 100 ms and 0.5%, one run had a mean of 221 with the mark and 213 without.
+The mean stays 9% above the original's, and the lowest rendition takes 467 instead of 371. It was alike without early requests (637 to 650), and we did not trace it.
 
-- A cold connection takes 1.1 to 1.6 s for its first large segment at 100 ms and up to 0.5% loss, as after a failover. Pools add a handshake to it.
-- Error correction would remove the round trip of a retransmission, but needs a second transport between nodes.
+## A region's shields hang
+
+Viewers moved in the window `region_pause` of `shield-failures.yaml`, and we wrongly suspected the changes above. In a 12 s copy with that fault alone and 24 or 60 viewers, an edge became `isolated` in 9 of 14 runs of 23d6e4a and 4 of 14 after the changes.
+
+The search for another shield began at a heartbeat age of 760 ms, and waited 100 ms and a round trip for each hung shield in turn. In simulated time the age reached 1,060 ms with no delay and 1,360 ms with 30 ms on each link; viewers leave at 1,200.
+With all health checks started at once it reaches 860 and 980 ms. An edge was then isolated in 2 of 17 runs, both invalid because the CPUs were saturated. The full scenario moved no viewer in one run.
+
+Of those runs 11 used the first of these conditions for concurrent checks, and the others the second:
+
+| Condition | Result in simulated time |
+|---|---|
+| The timeline is stale | 1,410 ms at a delay of 60 ms, if the second stream delivers one more heartbeat than the first. |
+| No stream has delivered the latest heartbeat | 1,100 ms, but a slow region opens 23 connections instead of 16 (`TestSlowRegionCausesFewNewConnections` at 200 ms, mean of 142 runs). |
+| That, in a fault's first search only | 15 connections at 200 ms. At that test's 1.2 s up to 76 in 824 runs, against 64 in 138 runs before and a limit of 75. |
+| That, with the checks 5 ms apart | Up to 73 in 220 runs, so ties between equally slow shields are not the cause. |
+
+The search stays sequential, because we have not explained those connections, and they add to an overload.

@@ -71,8 +71,8 @@ func convertError(err error) error {
 
 // FormatSegmentTarget returns the path and query of the HTTP request for a segment.
 func FormatSegmentTarget(request SegmentRequest) string {
-	return fmt.Sprintf("%s%s?channel=%s&sequence=%d&index=%d&length=%d&bitrate=%d&priority=%s", segmentsPath, request.Digest,
-		url.QueryEscape(request.Channel), request.Sequence, request.Index, request.Length, request.Bitrate, request.Priority)
+	return fmt.Sprintf("%s%s?channel=%s&sequence=%d&index=%d&length=%d&bitrate=%d&priority=%s&hedge=%t", segmentsPath, request.Digest,
+		url.QueryEscape(request.Channel), request.Sequence, request.Index, request.Length, request.Bitrate, request.Priority, request.IsHedge)
 }
 
 func parseSegmentRequest(request *http.Request) (SegmentRequest, byteRange, error) {
@@ -80,6 +80,7 @@ func parseSegmentRequest(request *http.Request) (SegmentRequest, byteRange, erro
 	parsed := SegmentRequest{
 		SegmentID: SegmentID{Channel: query.parseChannel(), Sequence: query.parseInteger("sequence", MaxSequence)},
 		Length:    int(query.parseInteger("length", media.MaxSegmentLength)),
+		IsHedge:   query.values.Get("hedge") == "true",
 	}
 	if query.values.Get("priority") != Live.String() {
 		parsed.Priority = Replay

@@ -49,12 +49,14 @@ type SegmentRequest struct {
 	// Bitrate is the nominal one of the rendition, in bit/s. It selects the connection pool.
 	Bitrate  int64
 	Priority Priority
+	// IsHedge means that the client preferred another node, to which it will probably send its next request.
+	IsHedge bool
 }
 
 // NewSegmentRequest describes the segment of entry at index, which is that of Entry.GetSegment.
 func NewSegmentRequest(entry *media.Entry, index int, priority Priority) SegmentRequest {
 	rendition := entry.GetSegment(index)
-	return SegmentRequest{SegmentID{entry.Channel, entry.Sequence, index}, rendition.Digest, rendition.Length, rendition.Bitrate, priority}
+	return SegmentRequest{SegmentID{entry.Channel, entry.Sequence, index}, rendition.Digest, rendition.Length, rendition.Bitrate, priority, false}
 }
 
 // Source is the data behind a Handler. Its methods are safe for concurrent use.

@@ -125,6 +125,8 @@ func (r *Relay) fetchSegment(request feed.SegmentRequest, upstreamKey uint64, po
 	policy.silenceTimeout += r.options.SchedulingDelay
 	policy.slowTimeout += r.options.SchedulingDelay
 	return runHedged(r.lifetime, upstreams, policy, budget, func(ctx context.Context, upstream *upstream, onProgress func()) ([]byte, error) {
+		request := request
+		request.IsHedge = request.IsHedge || upstream != upstreams[0]
 		// A progress response can arrive after a cancelled fetch has returned, and restart the timer.
 		var hasReturned atomic.Bool
 		defer hasReturned.Store(true)

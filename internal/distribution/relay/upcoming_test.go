@@ -91,6 +91,23 @@ func TestUpcomingFetchLeavesFaultyReplica(t *testing.T) {
 	}
 }
 
+func TestHedgeStartsNoUpcomingFetch(t *testing.T) {
+	for _, name := range nearShields {
+		synctest.Test(t, func(t *testing.T) {
+			f, edge := startDistantRegion(t, distant)
+			f.network.SetLink("edge", name, blocked)
+			testutil.RequireSuccess(t, f.fetchAndCompare(edge, f.appendEntries(1)[0], 1, relay.Live))
+			f.network.SetLink("edge", name, feedtest.Link{})
+			time.Sleep(feedtest.SegmentDuration)
+			entry := f.appendEntries(1)[0]
+			testutil.RequireSuccess(t, f.fetchAndCompare(edge, entry, 1, relay.Live))
+			if count := f.getFetchCount(entry, 1); count != 1 {
+				t.Errorf("after a pause of %s: origin fetch count is %d, expected 1", name, count)
+			}
+		})
+	}
+}
+
 func TestCorruptUpcomingSegmentIsNotServed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
