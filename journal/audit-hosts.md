@@ -39,6 +39,12 @@ All with `-browser`, on six cores that other campaigns shared. Faults are counte
 | 107 | a1f485e | 47 | 1,015 | 2.0% | No violation. `failover` had no case. |
 | 104 | 4587c61 | 47 | 977 | 1.4% | Defects 2 and 3 are gone. Three misses within 6 s, each with 1.9 to 2.8 s of scheduling delay. |
 | 108 | 75f7717 | 83 | 1,307 | 0.2% | `progress` missed by 24 and 90 ms for two `client` viewers of an edge without CPU time, before viewers left such an edge |
+| 109 | after e4e395a | 79 | 1,306 | 1.3% | Defect 6 |
+| 109, 7992 | 1b46d52 | 79, 47 | 1,306, 987 | 0.4%, 0.8% | Defect 6 is gone. Defect 9 in both, and the replay under Open. |
+| 109 | 4e1e180 | 79 | 1,300 | 0.1% | No violation |
+| 7992 | 4e1e180 | 47 | 980 | 0.2% | One error of a check, the last in the table below |
+
+Sixteen runs of about 99 faults on idle machines also showed defect 6, and found 7, 8 and two of the open cases.
 
 ## Defects of the product
 
@@ -50,6 +56,17 @@ All with `-browser`, on six cores that other campaigns shared. Faults are counte
 4. **A channel ended 0.2 s after a segment of its restarted encoder**, in a run of 200 faults. Only the same track's next playlist cancelled `EXT-X-ENDLIST`, and 20% loss
    kept it away. A gateway's playback does not continue after an end. `health` now checks the delay of an end.
 5. `spillway publish --events` omitted the tracks, so neither their bytes nor their durability could be checked. It has them now.
+6. **The page needed 6.1 to 7.6 s over HLS when its region lost power.** The dead backup got the whole silence limit of a blocking reload again. Backups are now probed early.
+7. **Over WebTransport, the picture followed some of the viewer's jumps late.** Fixed before 4e1e180.
+8. **The gateway did not mark the segments of a background if a gap followed them.** Fixed before 4e1e180.
+9. **A change to the page's jump left it 8 s behind for good.** It reported a jump of 10 s and moved one segment. c012d6f waits until the element's duration covers the target.
+
+## Open
+
+- A steered HLS viewer waited 5.5 s without a fault, once in those sixteen runs. It left an expired start pathway for an edge at 95% of its capacity, where
+  a segment of 83 kB took 2.5 s. The model aborts a download at each change of pathway, which probably added to the wait.
+- A replay waited 5.07 s after a rebalancing move, because its new edge had sent the previous segment 3 s early. It got a late notice and did not stall.
+- A page that joined over HLS inside a gap stood still for 9 s, twice. The player has since got a jump for a blocked start, which no run is known to have exercised.
 
 ## Errors of the record and the checks
 
@@ -61,6 +78,8 @@ All with `-browser`, on six cores that other campaigns shared. Faults are counte
 | `bystander` of mobile viewers | The API gives no reason for a move, so rebalancing looked like a violation. | Not judged for the mobile API. The gateway inside it is. |
 | `order` and `silent_stall` after defect 4 | The record had no event for the end. | A viewer leaves at the end, which a publisher must have sent. |
 | `progress` of a gateway's replay through three gaps | The playlist marks a skip only with the next segment. | The callback's skip counts, as for the `client` package. |
+| `health` of a mobile viewer | The deliberate failure of a renewal hit a first token. | It needs a delivered segment. |
+| `continuity` after a background | A skip during an outage reached the playlist only after the return. | It is judged when the callback reports it. |
 
 ## Statements of the manual that were untrue
 
@@ -74,7 +93,7 @@ All with `-browser`, on six cores that other campaigns shared. Faults are counte
 - Subtitles, cues, the gateway's conversion for libavformat, and `spillway watch` as a process.
 - Seeks, and changes of channel or track, within a session. Replay in the browser and with Content Steering.
 - A real change of address. The mobile viewers only report one.
-- A browser on a lossy link. The page with `"auto"` never changed to WebTransport in the last six runs above. Its audio bytes are not compared.
+- A browser on a lossy link. The page with `"auto"` never changed to WebTransport in the six runs of seeds 104 to 108. Its audio bytes are not compared.
 - The lag and the failover of stock hls.js and Shaka Player. `test/video` checks them with single faults.
-- Two pages meet few deaths of their edge: at most four cases of `failover` in a run.
+- Two pages meet few deaths of their edge: at most four cases of `failover` in each of those runs.
 - `live_lag` of the mobile API is a lower bound, because the API has no play times.

@@ -83,7 +83,15 @@ func TestMobile(t *testing.T) {
 		})
 	}
 	returnInTime := enterBackground(19 * time.Second)
+	skipBeforeBackground := applyAll(returnInTime, editSession(func(session *record.Session) {
+		session.Events[6].Detail = "late"
+		session.Events = slices.Insert(session.Events, 5, record.Event{Time: 8500 * time.Millisecond, Type: record.EventSkipNotice, Sequence: 5, Detail: "late"})
+	}))
 	runRecordCases(t, []recordCase{
+		{"skip before the background", skipBeforeBackground, []string{check.Continuity}},
+		{"skip in an overload before the background", applyAll(skipBeforeBackground, func(run *record.Record) {
+			run.Overloads = []record.Interval{{End: 9 * time.Second}}
+		}), nil},
 		{"silence in the background", returnInTime, nil},
 		{"silence after the background", enterBackground(14 * time.Second), []string{check.Progress, check.SilentStall}},
 		{"unmarked background", applyAll(returnInTime, editSession(func(session *record.Session) { session.Events[6].LastSequence-- })), []string{check.Order}},

@@ -8,7 +8,7 @@ import (
 )
 
 // splitAtBackgrounds returns one session for each period in the foreground. After a return,
-// it omits the segments that were still in the gateway, and the skip of those that were missed.
+// it omits the segments that were still in the gateway, the skip of those that were missed, and skips that were reported before.
 func splitAtBackgrounds(session *record.Session) []*record.Session {
 	if len(session.Backgrounds) == 0 {
 		return []*record.Session{session}
@@ -20,7 +20,10 @@ func splitAtBackgrounds(session *record.Session) []*record.Session {
 		foreground.Start, foreground.End, foreground.Events = start, background.Start, nil
 		hasEdge, hasSegment := index == 0, index == 0
 		for _, event := range session.Events {
-			isEarlierMedia := event.Type == record.EventSegment && !hasEdge ||
+			wasReported := event.Type == record.EventSkip && slices.ContainsFunc(session.Events, func(notice record.Event) bool {
+				return notice.Type == record.EventSkipNotice && notice.Sequence == event.Sequence && notice.Time < foreground.Start
+			})
+			isEarlierMedia := wasReported || event.Type == record.EventSegment && !hasEdge ||
 				event.Type == record.EventSkip && (!hasEdge || !hasSegment && event.Detail == record.SkipMissed)
 			if event.Time >= foreground.Start && event.Time <= foreground.End && !isEarlierMedia {
 				foreground.Events = append(foreground.Events, event)

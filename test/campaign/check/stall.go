@@ -83,7 +83,7 @@ func (c *checker) checkContinuity(session *record.Session) {
 	if session.IsLossy {
 		return
 	}
-	for _, event := range listEvents(session, record.EventSegment, record.EventSkip) {
+	for _, event := range listEvents(session, record.EventSegment, record.EventSkip, record.EventSkipNotice) {
 		period := record.Interval{Start: event.Time - maxLagSegments*c.run.SegmentDuration, End: event.Time}
 		faults := c.listFaults(period)
 		isCovered := len(faults) == 0 || len(faults) == 1 && faults[0].Role != record.RoleEdge && faults[0].Role != record.RolePublisher
@@ -91,7 +91,7 @@ func (c *checker) checkContinuity(session *record.Session) {
 			continue
 		}
 		c.CaseCounts[Continuity]++
-		if event.Type == record.EventSkip && event.Detail != record.SkipGap {
+		if event.Type != record.EventSegment && event.Detail != record.SkipGap {
 			c.addTimeViolation(Continuity, period, c.run.SegmentDuration,
 				"%s skipped segment %d as %q under faults %v", describeSession(session), event.Sequence, event.Detail, faults)
 		}
