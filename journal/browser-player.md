@@ -104,8 +104,8 @@ Eight campaigns of 99 faults had a page on HLS. Three of them broke a promise.
 
 | Observation | Cause | Change |
 |---|---|---|
-| 6.2 s without a segment after a region lost power | The second edge was in the same region, and took its own 3.4 s to time out. | A probe without an answer after 400 ms also goes to the backups. The first to answer is next. |
-| A join took 9.3 s during that outage | Two dead steering nodes were tried in turn, for 3 and 6 s. | Another node is added every 800 ms. |
+| 6.2 s without a segment after a region lost power | The second edge was in the same region, and took its own 3.4 s to time out. | A probe without an answer after 400 ms also goes to the backups, and silent ones are dropped. Only preferring the one that answered failed in 2 of 10 further runs, where the page knew no edge elsewhere. |
+| A join took 9.3 s during that outage | Two dead steering nodes were tried in turn, for 3 and 6 s. | Another node is added every 800 ms, or every 200 after several edges have failed. |
 | The picture was 6.0 to 6.2 s behind for 10 s | An edge releases a blocking reload up to one segment late, so the page judged its lag by an old live point. | The next segment counts once it is due. |
 
 In an upgrade run, a page also loaded segments for 26 s without starting. It had joined just as the audio tracks changed, and we infer that one track had no media at its start position. The lag rule applied only after the first frame; it now also applies to a blocked start.

@@ -187,13 +187,13 @@ export class HLSEngine {
       return;
     }
     const targetPosition = details.edge - this.#getTargetLag(details);
+    const newestStart = details.edge - this.#getNewestDuration(details);
+    const position = targetPosition + getBufferedSeconds(video, targetPosition) > newestStart - details.targetduration / 2 ? targetPosition : newestStart;
     // Playback never begins if a track has no media at the start position.
-    const isBlockedAtStart = video.readyState < video.HAVE_FUTURE_DATA && getBufferedSeconds(video, targetPosition) > 0;
+    const isBlockedAtStart = video.readyState < video.HAVE_FUTURE_DATA && getBufferedSeconds(video, position) > 0;
     if (video.played.length > 0 ? video.paused : !isBlockedAtStart) {
       return;
     }
-    const newestStart = details.edge - this.#getNewestDuration(details);
-    const position = targetPosition + getBufferedSeconds(video, targetPosition) > newestStart - details.targetduration / 2 ? targetPosition : newestStart;
     // hls.js extends the duration after the playlist. The browser would clamp this seek, which the player would take for a rewind.
     if (position > video.duration) {
       return;

@@ -23,6 +23,8 @@ const MAX_TIMEOUT_MS = 12_000;
 /** An attempt adds the next node after each such delay without a response, up to a number that reaches beyond one region's. */
 const HEDGE_DELAY_MS = 800;
 const MAX_HEDGED_NODE_COUNT = 4;
+/** It replaces HEDGE_DELAY_MS after several edges have failed, because their region's steering nodes may have failed too. */
+const FAILOVER_HEDGE_DELAY_MS = 200;
 /** The random delay before another attempt is below a limit that doubles in this range. */
 const MIN_BACKOFF_MS = 250;
 const MAX_BACKOFF_MS = 4000;
@@ -67,19 +69,20 @@ function splitPlaylist(text) {
 }
 
 /**
- * Requests urls at intervals of HEDGE_DELAY_MS, and settles with the first response or failure.
+ * Requests urls at intervals of hedgeDelayMs, and settles with the first response or failure.
  * @param {URL[]} urls
+ * @param {number} hedgeDelayMs
  * @param {number} timeoutMs
  * @param {AbortSignal} signal
  */
-async function fetchFirstText(urls, timeoutMs, signal) {
+async function fetchFirstText(urls, hedgeDelayMs, timeoutMs, signal) {
   const request = deriveController(signal);
-  const timer = setTimeout(() => request.abort(), timeoutMs + (urls.length - 1) * HEDGE_DELAY_MS);
+  const timer = setTimeout(() => request.abort(), timeoutMs + (urls.length - 1) * hedgeDelayMs);
   try {
     const response = await Promise.race(
       urls.map(async (url, index) => {
         if (index > 0) {
-          await waitForRetry(index * HEDGE_DELAY_MS, request.signal);
+          await waitForRetry(index * hedgeDelayMs, request.signal);
         }
         return fetch(url, { signal: request.signal });
       }),
@@ -100,6 +103,7 @@ async function fetchFirstText(urls, timeoutMs, signal) {
  */
 export async function joinChannel(context, { replaySeconds, failedPathwayIDs, setCondition }, signal) {
   const { steering, channel } = context.options;
+  const hedgeDelayMs = failedPathwayIDs.length > 1 ? FAILOVER_HEDGE_DELAY_MS : HEDGE_DELAY_MS;
   for (let attempt = 0; ; attempt++) {
     let retrySeconds = 0;
     try {
@@ -111,7 +115,7 @@ export async function joinChannel(context, { replaySeconds, failedPathwayIDs, se
       if (attempt === 0 && failedPathwayIDs.length > 0) {
         urls.forEach((url) => url.searchParams.set("exclude", failedPathwayIDs.join(",")));
       }
-      const { response, text } = await fetchFirstText(urls, Math.min(MIN_TIMEOUT_MS * 2 ** attempt, MAX_TIMEOUT_MS), signal);
+      const { response, text } = await fetchFirstText(urls, hedgeDelayMs, Math.min(MIN_TIMEOUT_MS * 2 ** attempt, MAX_TIMEOUT_MS), signal);
       const placement = { url: response.url, ...splitPlaylist(text) };
       if (response.ok && placement.edges.length > 0) {
         return placement;

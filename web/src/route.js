@@ -177,11 +177,18 @@ export class EdgeRoute {
       isProbing = true;
       const probe = deriveController(request.signal);
       setTimeout(() => probe.abort(), Math.min(Math.max(2 * this.connectMs || Infinity, MIN_PROBE_TIMEOUT_MS), MAX_PROBE_TIMEOUT_MS));
-      this.#probeBackups(edge, probe.signal);
+      const backupProbes = this.#findSilentBackups(probe.signal);
       const probeURL = this.#playlistURL.replace(BASE_URL_PATTERN, edge.baseURL);
       const response = await fetch(probeURL, { method: "HEAD", cache: "no-store", signal: probe.signal }).catch(() => undefined);
+      const hasTimedOut = probe.signal.aborted && !request.signal.aborted;
       probe.abort();
+      const silentBackups = await backupProbes;
       if (progressTime === silenceStartTime && (!response?.ok || response.headers.has("Spillway-Move"))) {
+        if (hasTimedOut && edge === this.#edges[0]) {
+          // They have failed with the edge's region, and each would cost another timeout.
+          this.#edges = this.#edges.filter((candidate) => !silentBackups.includes(candidate));
+          this.#failedPathwayIDs.push(...silentBackups.map(({ pathwayID }) => pathwayID));
+        }
         request.abort();
       }
       [progressTime, isProbing] = [performance.now(), false];
@@ -191,23 +198,18 @@ export class EdgeRoute {
   }
 
   /**
-   * Makes the first backup that answers the next edge, because others may have failed with edge's region. The requests open no session.
-   * @param {Edge} edge
+   * Resolves with the backup edges that have not answered when signal is aborted. The requests open no session.
    * @param {AbortSignal} signal
    */
-  #probeBackups(edge, signal) {
-    const probes = deriveController(signal);
-    for (const backup of this.#edges.slice(1)) {
-      waitForRetry(BACKUP_PROBE_DELAY_MS, signal)
-        .then(() => fetch(new URL(backup.baseURL).origin, { method: "HEAD", mode: "no-cors", credentials: "omit", cache: "no-store", signal: probes.signal }))
-        .then(() => {
-          probes.abort();
-          if (edge === this.#edges[0]) {
-            this.#edges = [...new Set([edge, backup, ...this.#edges])];
-          }
-        })
-        .catch(() => {}); // The backup keeps its position.
-    }
+  async #findSilentBackups(signal) {
+    const backups = this.#edges.slice(1);
+    const results = await Promise.allSettled(
+      backups.map(async ({ baseURL }) => {
+        await waitForRetry(BACKUP_PROBE_DELAY_MS, signal);
+        await fetch(new URL(baseURL).origin, { method: "HEAD", mode: "no-cors", credentials: "omit", cache: "no-store", signal });
+      }),
+    );
+    return backups.filter((_, index) => results[index].status === "rejected");
   }
 
   /**
