@@ -92,14 +92,19 @@ func (p *playerPage) checkOutageKeepsBuffer() {
 }
 
 func (p *playerPage) checkReplay() {
-	const isReplaying = "!player.getStatus().isLive && player.getStatus().behindLiveSeconds > 11 && liveButton.ariaPressed === 'false'"
+	// A replay starts requestedLag behind the newest segment's end, and its lag falls for up to 2 s until the next segment.
+	const isReplaying = "!player.getStatus().isLive && player.getStatus().behindLiveSeconds > requestedLag - 2 && liveButton.ariaPressed === 'false'"
 	// The first is the page's seek bar, and the second the browser's own.
-	for _, seek := range []string{"seekBar.value = -14; seekBar.dispatchEvent(new Event('change'))", "video.currentTime -= 9"} {
+	for _, seek := range []string{
+		"seekBar.value = -14; window.requestedLag = -seekBar.value; seekBar.dispatchEvent(new Event('change'))",
+		"window.requestedLag = player.getStatus().behindLiveSeconds + 9; video.currentTime -= 9",
+	} {
 		p.WaitUntil("video.currentTime > 9.5")
 		p.RunScript(seek)
 		p.WaitUntil("!player.getStatus().isLive")
 		p.waitUntilPlaying(0, 1)
 		p.expectTrue(isReplaying)
+		p.d.t.Logf("the replay's lag is %.2f s after a request for %.2f s", p.getNumber("player.getStatus().behindLiveSeconds"), p.getNumber("requestedLag"))
 
 		p.RunScript("video.pause(); window.pausedTime = video.currentTime")
 		if strings.HasPrefix(seek, "seekBar") {
