@@ -42,3 +42,11 @@ with the reason `leave`. We did not separate this rule's from those that edges a
 
 - Steering still places viewers on a starved edge, and they leave it after 4 s. HLS players stay.
 - Nobody leaves an edge that says `Overloaded`, because moves would add to the load of a fleet that is overloaded as a whole.
+
+## Mobile viewers left healthy edges
+
+One of three full-size runs of `kickoff.yaml` had a `failover` violation: a mobile viewer left a healthy edge just after another one died. In **simulated** time, 400 mobile viewers
+found a healthy edge slow 7 times in 100 s. Each was receiving symbols at that instant. Its link had slowed, and a poll or its answer was lost, which passed for a late answer.
+
+A new symbol now counts as the answer, which left 1 case among 800 viewers. That one came from the rule for a single late answer, which therefore no longer applies during a datagram transfer.
+Several lost polls in a row, between two transfers, still look like a slow edge.

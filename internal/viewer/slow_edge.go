@@ -53,6 +53,13 @@ func (v *Viewer) recordAnswerDelay(now, queueDelay time.Duration) {
 	}
 }
 
+// recordSymbolAsAnswer keeps a lost poll from passing for a late answer while the edge fills the viewer's link. A stream loses nothing.
+func (v *Viewer) recordSymbolAsAnswer(now time.Duration) {
+	if !v.isStreamPath && v.session.unansweredProbeTime != NoDeadline {
+		v.recordAnswerDelay(now, 0)
+	}
+}
+
 // measurePendingDelay returns the time by which the answer to a probe or poll is late at now.
 func (v *Viewer) measurePendingDelay(now time.Duration) time.Duration {
 	return max(0, now-min(now, v.session.unansweredProbeTime)-v.roundTrip)
@@ -61,7 +68,9 @@ func (v *Viewer) measurePendingDelay(now time.Duration) time.Duration {
 // detectSlowEdge marks the session for a move if a segment is overdue, and the answers have been late for too long.
 func (v *Viewer) detectSlowEdge(now time.Duration) {
 	s, limit := v.session, maxTotalAnswerDelay
-	if now-s.segmentTime >= v.playhead.live.targetDuration+criticalDelay && !v.playhead.isWaitingForSource() {
+	// A datagram transfer that takes this long usually has a link that has slowed, and one late answer is then a burst of loss.
+	mayBeOwnLink := !v.isStreamPath && v.hasUnfinishedTransfer()
+	if now-s.segmentTime >= v.playhead.live.targetDuration+criticalDelay && !v.playhead.isWaitingForSource() && !mayBeOwnLink {
 		limit = minAnswerDelay
 	}
 	if s.totalAnswerDelay+v.measurePendingDelay(now) >= limit && v.getEdgeState() == edgeAnswering && now >= v.getOverdueTime() {

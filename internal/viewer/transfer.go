@@ -72,6 +72,7 @@ func (v *Viewer) handleSymbol(now time.Duration, from PeerID, datagram []byte, i
 		s.log.AddSymbol(now, &symbol, result.IsTail)
 		if result.IsNew {
 			v.recordEdgeActivity(now)
+			v.recordSymbolAsAnswer(now)
 		}
 		if result.IsAuthentic {
 			s.symbolTimeoutTime = NoDeadline

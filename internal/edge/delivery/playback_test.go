@@ -8,6 +8,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/bench/netem"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	playout "github.com/bolero-sports/spillway/internal/viewer"
 )
 
@@ -223,4 +224,17 @@ func TestMaxBitrateLimitsTheRendition(t *testing.T) {
 	if bitrate := s.measurePlayback(20*time.Second, viewer).meanBitrate; bitrate != 400e3 {
 		t.Errorf("mean bitrate = %v, expected 400000", bitrate)
 	}
+}
+
+func TestViewerStaysWhileSymbolsArriveAndAnswersAreLost(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1e9, 10, 400e3)
+	links, slow := newFixedLink(4e6, 0), netem.NewConstant(150e3)
+	links.Changes = []netem.LinkChange{{At: simulationStart + 5*time.Second, Bandwidth: &slow}}
+	s.addViewer(0, links).filterDownstream = func(datagram []byte) bool {
+		header, _ := wire.ParseHeader(datagram)
+		return header.Type != wire.TypeStatus || s.now < simulationStart+5*time.Second
+	}
+	s.runUntil(20 * time.Second)
+	requireAtMost(t, "ended sessions", int(s.shared.Ledger.GetLoad().DepartureCount), 0)
 }
