@@ -97,3 +97,26 @@ Sixteen runs of about 99 faults on idle machines also showed defect 6, and found
 - The lag and the failover of stock hls.js and Shaka Player. `test/video` checks them with single faults.
 - Two pages meet few deaths of their edge: at most four cases of `failover` in each of those runs.
 - `live_lag` of the mobile API is a lower bound, because the API has no play times.
+
+## Long runs on idle machines
+
+Each row is a batch of campaigns with `-browser`, two on each machine of 8 cores. Fixes followed each of the first three.
+
+| Batch | Faults each | Runs without a violation |
+|---|---|---|
+| 1 | 99 | 2 of 8 |
+| 2 | 99 | 4 of 10 |
+| 3 | 79 | 7 of 10 |
+| Commit 3758cc8 | 79 | 4 of 4 |
+| Commit 3758cc8, seeds 8101 to 8106 | 236 to 242 | 2 of 6 |
+
+The last batch and its soak (seed 8107) left these, of which only the page's long freeze was examined:
+
+| Seed | Host | Violation |
+|---|---|---|
+| 8105 | Page on HLS, two audio tracks | After gaps and an outage, hls.js loaded no segment for 64 s, the last 50 without a notice. Restarting an engine that neither plays nor loads is untried. |
+| 8101 | Page on WebTransport | 5.004 s without a picture or a notice |
+| 8103 | Steered HLS | A failover of 5.15 s |
+| 8104 | Mobile | Two viewers skipped a segment as late, just as a replica lost power. |
+| 8105 | Mobile | A token expired before the binding asked for another. |
+| 8107 | Mobile | A replay skipped a saved segment as missed. |

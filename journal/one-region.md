@@ -22,7 +22,7 @@ an unexplained stall ratio of 0.002 with the same harness. It probably had the s
 | 1 s | 78% |
 | 2 s | 98% |
 
-The likely cause is TCP from the origin to the shields, where 2 MB cross a long, lossy path once every 2 s. We inferred that, and did not trace it. HLS viewers play further behind and did not notice.
+We suspected TCP from the origin to the shields, where 2 MB cross a long, lossy path once every 2 s. That guess was half wrong: in the third run a segment was ready at the shields after 0.36 s and at the edges after 0.63 s, and the tail came from the shields' saturated links ([details](distant-origin.md)). HLS viewers play further behind and did not notice.
 
 An edge replaced a rendition whose fetch was late by a lower one, whatever the viewer's buffer. On loopback a late fetch meant a failed shield, so that rule had never cost anything. The edge now waits
-while the viewer has buffer beyond its failover reserve. That change was tested in simulation only. Error correction between the origin and the shields would shorten the fetch itself, and is not built.
+while the viewer has buffer beyond its failover reserve. With it, and with 8 cores for each shield, a third run on 99 machines had a native bitrate ratio of 0.915. Error correction between the origin and the shields would shorten the fetch itself, and is not built.
