@@ -96,7 +96,7 @@ func (p *playerPage) checkReplay() {
 	const isReplaying = "!player.getStatus().isLive && player.getStatus().behindLiveSeconds > requestedLag - 2 && liveButton.ariaPressed === 'false'"
 	// The first is the page's seek bar, and the second the browser's own.
 	for _, seek := range []string{
-		"seekBar.value = -14; window.requestedLag = -seekBar.value; seekBar.dispatchEvent(new Event('change'))",
+		"seekBar.value = -14; window.requestedLag = Math.max(-seekBar.value, 13); seekBar.dispatchEvent(new Event('change'))",
 		"window.requestedLag = player.getStatus().behindLiveSeconds + 9; video.currentTime -= 9",
 	} {
 		p.WaitUntil("video.currentTime > 9.5")

@@ -148,6 +148,9 @@ func (d *deployment) joinWithRetry() (playlist []byte) {
 		if header.Get("Retry-After") == "" {
 			testutil.RequireSuccess(d.t, err)
 		}
+		if cacheControl := header.Get("Cache-Control"); err == nil && !strings.Contains(cacheControl, "no-store") {
+			d.t.Errorf("the join has Cache-Control %q, expected no-store", cacheControl)
+		}
 		playlist = body
 		return err == nil
 	})
