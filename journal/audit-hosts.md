@@ -109,8 +109,9 @@ Each row is a batch of campaigns with `-browser`, two on each machine of 8 cores
 | 3 | 79 | 7 of 10 |
 | Commit 3758cc8 | 79 | 4 of 4 |
 | Commit 3758cc8, seeds 8101 to 8106 | 236 to 242 | 2 of 6 |
+| Commit e264103, [seeds 8201 to 8204](../docs/guarantees.md#results) | 237 to 242 | 2 of 4 |
 
-The last batch and its soak (seed 8107) left these, of which only the page's long freeze was examined:
+Seeds 8101 to 8106 and their soak (seed 8107) left these, of which only the page's long freeze was examined:
 
 | Seed | Host | Violation |
 |---|---|---|
