@@ -83,3 +83,10 @@ The limit from [CPU headroom](cpu-headroom.md) refused and shed nobody before a 
 | The same, with the fix below | Slow | Valid, no violation or refusal. 41,250 viewers, join p99 132 ms, failover p99 3.4 s, bitrate ratio 0.645, 92% of the cores at the peak. |
 
 The backoff caused those violations, because steering saw room that the edges did not grant. A report now says that its edge has a backoff, and steering then offers no moves from or to that region.
+
+## Removed
+
+The whole topology on one machine is no longer a goal, because it runs between machines ([cup-final-between-machines.md](cup-final-between-machines.md)).
+The wake backoff with its flag in load reports and placement, the wait before a second connection, the raw connection, the 14 intervals of
+allowance in hedges and probes, and the full spread served only that run, and did not prevent its collapse. **Commit 4d16799 is the last release that has them.**
+The plain interval stays. [overload.md](overload.md) has the model that replaces them.

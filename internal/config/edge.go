@@ -51,7 +51,7 @@ type EdgeSettings struct {
 	Workers int `yaml:"workers"`
 	// WakeInterval, if not 0, is the only period at which a worker with viewers wakes. It saves most of the
 	// CPU of an edge with few viewers, and is off because it adds half of itself to each join. Set it when
-	// dozens of edges share one core, as in a benchmark: see journal/idle-cost.md. It grows while wake-ups wait for a core.
+	// dozens of edges share one core, as in a benchmark: see journal/idle-cost.md.
 	// A change takes effect at the next start.
 	WakeInterval time.Duration `yaml:"wake_interval"`
 	// SendMethod is auto, which chooses between zerocopy and splice, or one of those, or copy. Set copy only
@@ -77,13 +77,6 @@ func newDefaultEdgeSettings() EdgeSettings {
 		SendMethod: "auto", DrainTimeout: 10 * time.Second, Repair: RepairTail, SharedBudget: true, CPUBudget: true,
 		Cache: newDefaultEdgeCacheSettings(), SessionLog: newDefaultSessionLogSettings(),
 	}
-}
-
-// GetSchedulingDelay returns how long an edge may wait for its core at the start of a segment, when
-// all edges that share it fetch and send. That is 0 without a WakeInterval, and at most half a second.
-func (s *EdgeSettings) GetSchedulingDelay() time.Duration {
-	const intervalCount = 14
-	return intervalCount * s.WakeInterval
 }
 
 func (s *EdgeSettings) validate() error {

@@ -51,10 +51,6 @@ type server struct {
 	processorEstimator admission.ProcessorEstimator
 	// withheldSlotCount is the part of the ledger's limit on viewers that load reports leave out.
 	withheldSlotCount atomic.Int64
-	wakeBackoff       wakeBackoff
-	// unusableCapacity is the bit/s that wakeBackoff takes from the ledger. Load reports still
-	// include it, because the other edges on the same cores would serve a viewer no better.
-	unusableCapacity atomic.Int64
 	// reportTrigger requests a load report ahead of its interval.
 	reportTrigger chan struct{}
 }
@@ -112,7 +108,6 @@ func newServer(env *node.Environment) (*server, error) {
 	}
 	s.shared.Audience.HandleRecord = s.sessionLog.addRecord
 	s.shared.Pacer.WakeInterval = env.GetConfig().Edge.WakeInterval
-	s.wakeBackoff.configuredInterval = s.shared.Pacer.WakeInterval
 	if err := s.applyConfig(env.GetConfig()); err != nil {
 		return nil, err
 	}
@@ -168,7 +163,7 @@ func (s *server) createWorkers(entry config.Node) error {
 		if err := sender.SetMethod(udp.SendMethod(s.env.GetConfig().Edge.SendMethod)); err != nil {
 			s.env.Logger.Warn("edge.send_method is not available; the worker copies each burst", "error", err)
 		}
-		s.workers = append(s.workers, newWorker(socket, sender, s.shared, &s.wakeBackoff))
+		s.workers = append(s.workers, newWorker(socket, sender, s.shared))
 	}
 	return nil
 }

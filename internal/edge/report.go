@@ -80,7 +80,7 @@ func (s *server) buildReport() loadreport.Report {
 	load, timeline := s.shared.Ledger.GetLoad(), s.relay.GetStatus()
 	report := loadreport.Report{
 		Name: s.env.Name, Address: s.sockets.Address, IPv6Address: s.sockets.IPv6Address, HTTPSHost: s.env.GetNode().ViewerAddress,
-		Capacity: max(int64(load.Capacity)+s.unusableCapacity.Load(), 1), Demand: int64(load.Demand), MeanDemand: int64(load.MeanDemand),
+		Capacity: max(int64(load.Capacity), 1), Demand: int64(load.Demand), MeanDemand: int64(load.MeanDemand),
 		FloorLoad: int64(load.Floor), FloorCapacity: int64(load.FloorCapacity),
 		ViewerCount: load.ViewerCount, MaxViewers: max(load.MaxViewers-int(s.withheldSlotCount.Load()), 1), RenditionViewerCounts: load.RenditionViewerCounts,
 		YieldingSubject: load.YieldingSubject, YieldableCount: load.YieldableCount, YieldablePausedCount: load.YieldablePausedCount,
@@ -89,7 +89,6 @@ func (s *server) buildReport() loadreport.Report {
 		HasSlowFetches: s.relay.HasSlowFetches(time.Now()),
 		HasPlayback:    s.shared.Audience.IsComplete(time.Since(s.shared.Epoch)), Playback: s.shared.Audience.ListRecent(time.Since(s.shared.Epoch)),
 	}
-	report.HasWakeBackoff = s.unusableCapacity.Load() > 0
 	report.HasShieldChange = s.relay.HasUpstreamChange(time.Now())
 	report.HomeRegions = departure.ListHomeRegions(s.shared.Ledger, wire.ComputeRegionID(s.env.Region))
 	if report.MeanDemand == 0 {

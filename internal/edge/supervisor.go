@@ -54,8 +54,6 @@ func (s *server) updateCapacity(estimator *admission.CapacityEstimator, interval
 	}
 	s.shared.Pacer.SetCapacity(capacity)
 	load := s.shared.Ledger.GetLoad()
-	capacity = s.wakeBackoff.limitCapacity(capacity, load.Floor)
-	s.unusableCapacity.Store(int64(estimator.GetCapacity() - capacity))
 	s.processorEstimator.Update(s.processorMeter.takeSample(interval, s.workers, s.shared.Counters.SentBytes.Load()), load.ViewerCount)
 	s.shared.SetUtilization(s.processorEstimator.GetUtilization())
 	if s.shared.Settings.Load().CPUBudget {

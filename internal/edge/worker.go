@@ -34,7 +34,6 @@ type worker struct {
 	engine     *delivery.Engine
 	epoch      time.Time
 	waitPolicy waitPolicy
-	backoff    *wakeBackoff
 	// monitorTime is when maxUnmonitoredTime ends, or delivery.NoDeadline once the monitor thread is awake.
 	monitorTime time.Duration
 	// busyTime is the nanoseconds spent in steps since the processorMeter last took them.
@@ -56,11 +55,10 @@ type workerRequests struct {
 	hasEvictions    bool
 }
 
-func newWorker(socket *udp.Socket, sender *udp.Sender, shared *delivery.Shared, backoff *wakeBackoff) *worker {
+func newWorker(socket *udp.Socket, sender *udp.Sender, shared *delivery.Shared) *worker {
 	return &worker{
 		socket: socket, sender: sender, engine: delivery.NewEngine(shared, sender), epoch: shared.Epoch,
 		waitPolicy: waitPolicy{wakeInterval: shared.Pacer.WakeInterval},
-		backoff:    backoff,
 		requests:   workerRequests{changedChannels: map[string]struct{}{}},
 	}
 }
@@ -137,7 +135,7 @@ func (w *worker) waitForWork(now time.Duration, areDatagramsFrequent bool) error
 	switch mode {
 	case waitSkipped:
 	case waitParked:
-		return w.sleepUntil(w.epoch.Add(endTime))
+		return w.socket.Sleep(w.epoch.Add(endTime))
 	case waitOnProcessor:
 		w.socket.SleepOnProcessor(w.epoch.Add(endTime))
 	case waitForDatagram:
@@ -147,20 +145,6 @@ func (w *worker) waitForWork(now time.Duration, areDatagramsFrequent bool) error
 		return w.socket.Wait(w.epoch.Add(endTime))
 	}
 	return nil
-}
-
-// sleepUntil parks the worker, and adapts a wake interval to how late it runs again.
-func (w *worker) sleepUntil(deadline time.Time) error {
-	err := w.socket.Sleep(deadline)
-	if w.waitPolicy.wakeInterval == 0 {
-		return err
-	}
-	// The delay is negative after an interrupt.
-	if delay := time.Since(w.socket.RoundDeadline(deadline)); delay >= 0 {
-		w.backoff.recordDelay(delay)
-		w.waitPolicy.wakeInterval = w.backoff.getInterval()
-	}
-	return err
 }
 
 // receiveDatagrams passes the queued datagrams to the engine, and returns their number.

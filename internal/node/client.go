@@ -48,7 +48,7 @@ func NewClient(deployment *config.Config, role pki.Role, network Network) (*http
 	refresh := rate.Sometimes{Interval: identityRefreshInterval}
 	var current atomic.Pointer[state]
 	current.Store(&state{config: deployment, identity: identity})
-	return newClient(getNetworkOrDefault(network), 0, func() *state {
+	return newClient(getNetworkOrDefault(network), func() *state {
 		refresh.Do(func() {
 			// While the files are being replaced they may not match, and the previous identity stays in use.
 			if identity, err := directory.ReadIdentity(role); err == nil {
@@ -68,13 +68,9 @@ func getNetworkOrDefault(network Network) Network {
 
 // newClient uses HTTP/1.1: each concurrent request has its own connection, so a large segment never
 // delays a heartbeat. See journal/node-transport.md.
-func newClient(network Network, dialDelay time.Duration, getState func() *state) *http.Client {
-	gate := &dialGate{delay: dialDelay, unansweredCounts: map[string]int{}}
+func newClient(network Network, getState func() *state) *http.Client {
 	transport := &http.Transport{
 		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-			if err := gate.waitBeforeDial(ctx); err != nil {
-				return nil, err
-			}
 			return dialTLS(ctx, network, getState(), address)
 		},
 		DisableCompression:    true,
@@ -84,7 +80,7 @@ func newClient(network Network, dialDelay time.Duration, getState func() *state)
 		ResponseHeaderTimeout: StallTimeout,
 		ExpectContinueTimeout: time.Second,
 	}
-	return &http.Client{Transport: stallTransport{httpcall.NewPoolTransport(transport), gate}}
+	return &http.Client{Transport: stallTransport{httpcall.NewPoolTransport(transport)}}
 }
 
 // dialTLS requires the server to hold the certificate of the role that is configured for address.
@@ -110,7 +106,6 @@ func dialTLS(ctx context.Context, network Network, current *state, address strin
 // stallTransport applies StallTimeout to each read of a response body.
 type stallTransport struct {
 	*httpcall.PoolTransport
-	gate *dialGate
 }
 
 func (t stallTransport) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -118,7 +113,7 @@ func (t stallTransport) RoundTrip(request *http.Request) (*http.Response, error)
 		return nil, fmt.Errorf("node requests must use the scheme https, got %q", request.URL.Scheme)
 	}
 	ctx, cancel := context.WithCancelCause(request.Context())
-	response, err := t.gate.sendRequest(t.PoolTransport, request.WithContext(ctx))
+	response, err := t.PoolTransport.RoundTrip(request.WithContext(ctx))
 	if err != nil {
 		cancel(nil)
 		return nil, err

@@ -28,7 +28,7 @@ func TestResponseBodyFailsOnlyAfterStallTimeoutWithoutData(t *testing.T) {
 		}()
 		client := http.Client{Transport: stallTransport{httpcall.NewPoolTransport(&http.Transport{
 			DialTLSContext: func(context.Context, string, string) (net.Conn, error) { return clientSide, nil },
-		}), new(dialGate)}}
+		})}}
 		startTime := time.Now()
 		response, err := client.Get("https://127.0.0.1/")
 		if err != nil {

@@ -78,11 +78,7 @@ func NewEnvironment(options Options) (*Environment, error) {
 	env.state.Store(initial)
 	env.logLevel.Set(initial.config.LogLevel)
 	env.Logger = telemetry.NewLogger(options.LogOutput, &env.logLevel).With("node", env.Name)
-	var dialDelay time.Duration
-	if env.Role == pki.RoleEdge {
-		dialDelay = initial.config.Edge.GetSchedulingDelay()
-	}
-	env.HTTPClient = newClient(env.Network, dialDelay, env.state.Load)
+	env.HTTPClient = newClient(env.Network, env.state.Load)
 	env.metrics = newProcessMetrics(env)
 	env.registerCommonEndpoints(registry)
 	return env, nil

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"runtime"
 	"syscall"
 	"time"
 
@@ -35,16 +34,7 @@ var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 15 * time.Second, Interv
 // DialContext implements Network.
 func (SystemNetwork) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
 	dialer := net.Dialer{KeepAliveConfig: keepAlive, Control: setSocketOptions}
-	connection, err := dialer.DialContext(ctx, network, address)
-	// A process with one thread shares its core with others. One with more is rarely idle.
-	if err != nil || runtime.GOMAXPROCS(0) > 1 {
-		return connection, err
-	}
-	raw, err := connection.(syscall.Conn).SyscallConn()
-	if err != nil {
-		return nil, errors.Join(err, connection.Close())
-	}
-	return &rawConnection{Conn: connection, raw: raw}, nil
+	return dialer.DialContext(ctx, network, address)
 }
 
 // Listen implements Network.

@@ -38,12 +38,10 @@ type Options struct {
 	StreamFromAll bool
 	// FetchUpcoming requests the next segment of each fetched rendition from a distant upstream before it is saved.
 	FetchUpcoming bool
-	// SchedulingDelay postpones hedges by the time for which this node itself may not run.
-	SchedulingDelay time.Duration
-	Cache           config.CacheSettings
-	HTTPClient      *http.Client
-	Logger          *slog.Logger
-	Metrics         prometheus.Registerer
+	Cache         config.CacheSettings
+	HTTPClient    *http.Client
+	Logger        *slog.Logger
+	Metrics       prometheus.Registerer
 }
 
 // Relay is safe for concurrent use. It implements feed.Source.

@@ -122,8 +122,6 @@ func (r *Relay) fetchReplay(request feed.SegmentRequest, upstreamKey uint64) ([]
 
 func (r *Relay) fetchSegment(request feed.SegmentRequest, upstreamKey uint64, policy hedgePolicy, budget *rate.Limiter) ([]byte, error) {
 	upstreams := orderUpstreams(r.getUpstreams(), upstreamKey)
-	policy.silenceTimeout += r.options.SchedulingDelay
-	policy.slowTimeout += r.options.SchedulingDelay
 	return runHedged(r.lifetime, upstreams, policy, budget, func(ctx context.Context, upstream *upstream, onProgress func()) ([]byte, error) {
 		request := request
 		request.IsHedge = request.IsHedge || upstream != upstreams[0]

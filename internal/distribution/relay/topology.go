@@ -26,8 +26,7 @@ func NewForEdge(env *node.Environment) (*Relay, error) {
 // other regions as a fallback. It follows reloads of the configuration.
 func NewOverShields(env *node.Environment) *Relay {
 	listUpstreams := func(deployment *config.Config) []Upstream { return ListShields(deployment, env.Region, env.Name) }
-	settings := &env.GetConfig().Edge
-	return newForNode(env, Options{Cache: settings.Cache, SchedulingDelay: settings.GetSchedulingDelay()}, listUpstreams)
+	return newForNode(env, Options{Cache: env.GetConfig().Edge.Cache}, listUpstreams)
 }
 
 // NewForShield returns a Relay over the origin replicas. It follows reloads of the configuration.

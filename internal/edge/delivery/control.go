@@ -57,8 +57,6 @@ func (e *Engine) buildStatus(now time.Duration, s *session) wire.Status {
 	default:
 		status.NextSend = overdueProbeInterval
 	}
-	// The probes that a wait for a shared core would cause take more time than the media.
-	status.NextSend = max(status.NextSend, min(status.NextSend+e.shared.Settings.Load().GetSchedulingDelay(), s.segmentDuration+silenceTimeout/2))
 	if status.Overloaded {
 		// A probe before the next segment is due would only add to the backlog.
 		status.NextSend = max(status.NextSend, scaleDuration(s.segmentDuration, overloadedSilence))

@@ -166,10 +166,6 @@ func (s *session) predictStartTime(recent []*Segment) time.Duration {
 func (e *Engine) planNextTransfer(s *session, sendDuration time.Duration) {
 	load := e.shared.Ledger.GetLoad()
 	spread := min(max(spreadPerUtilization*max(load.Granted/load.Capacity, e.shared.GetUtilization()), minSpread), maxSpread)
-	if e.shared.Pacer.WakeInterval > 0 {
-		// The other edges on its core send at the same time, and its own utilization does not show them.
-		spread = maxSpread
-	}
 	// Starts that coincide share one wake-up of the worker.
 	granularity := min(s.segmentDuration*viewersPerStart/time.Duration(load.ViewerCount), maxStartGranularity)
 	s.expectedSendDuration = sendDuration

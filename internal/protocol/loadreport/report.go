@@ -91,8 +91,6 @@ type Report struct {
 	HasSlowFetches bool `json:"has_slow_fetches,omitempty"`
 	// HasShieldChange is set for some seconds after a shield of the region has failed or recovered.
 	HasShieldChange bool `json:"has_shield_change,omitempty"`
-	// HasWakeBackoff is set while the edge grants less than Capacity, because it waits for a shared core.
-	HasWakeBackoff bool `json:"has_wake_backoff,omitempty"`
 	// Draining is set while the edge takes no new viewers.
 	Draining bool `json:"draining,omitempty"`
 }

@@ -258,21 +258,3 @@ func TestEdgesWithDifferentLimitsFillEvenly(t *testing.T) {
 		}
 	})
 }
-
-func TestViewersReturnOnlyOnceNoEdgeHasAWakeBackoff(t *testing.T) {
-	s, largest := newUnevenFleet(1)
-	s.fillFleet(0.2)
-	s.failRegion(largest)
-	s.runFor(5 * time.Second)
-	s.restartRegion(largest)
-	for _, hasWakeBackoff := range []bool{true, false} {
-		largest.edges[0].report.HasWakeBackoff = hasWakeBackoff
-		s.runFor(40 * time.Second)
-		hasReturned := slices.ContainsFunc(s.moves, func(move simulatedMove) bool {
-			return move.reason == wire.ReasonRebalance && slices.Contains(largest.edges, move.to)
-		})
-		if hasReturned == hasWakeBackoff {
-			t.Errorf("with HasWakeBackoff %t, hasReturned is %t", hasWakeBackoff, hasReturned)
-		}
-	}
-}

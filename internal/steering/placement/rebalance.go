@@ -33,11 +33,6 @@ func (p *pool) isRebalancingHeld(now time.Duration) bool {
 	return p.mayHaveLostEdge || now < p.holdEndTime
 }
 
-// hasWakeBackoff reports whether shared cores, and not capacities, decide some edge's renditions. The gain of a move is then unknown.
-func (p *pool) hasWakeBackoff() bool {
-	return slices.ContainsFunc(p.edges, func(e *edge) bool { return e.report.HasWakeBackoff && e.state.isUsable() })
-}
-
 // canReceiveMove requires evidence that e works: a move is optional, so it takes no risk.
 func (p *pool) canReceiveMove(e *edge) bool {
 	return e.state == EdgeActive && e.stream.hasHadStreamFor(minReceivingDuration) && !e.isDegraded && p.estimateRoom(e) >= 1
@@ -61,14 +56,14 @@ func (p *Placer) buildMoveOffer(now time.Duration, reporter *edge) (offer loadre
 		if isHome {
 			r.homeEndTime = now + interestTimeout
 		}
-		if !r.isFresh(now) || r.pool.room < 1 || r.pool.hasWakeBackoff() {
+		if !r.isFresh(now) || r.pool.room < 1 {
 			continue
 		}
 		if room += r.pool.room; isHome {
 			offer.Returns = append(offer.Returns, loadreport.ReturnOffer{Region: r.id, Count: divideRoom(r.pool.room)})
 		}
 	}
-	if p.local.isRebalancingHeld(now) || p.local.hasWakeBackoff() || reporter.state != EdgeActive {
+	if p.local.isRebalancingHeld(now) || reporter.state != EdgeActive {
 		return loadreport.MoveOffer{}
 	}
 	offer.Count, offer.MaxUtilization = divideRoom(room), p.getReliefUtilization()
@@ -85,7 +80,7 @@ func (c regionChoice) chooseBetterEdges(decision *Decision) {
 	}
 	current := source.edgesByID[c.request.CurrentEdge]
 	tryPool := func(target *pool) {
-		if decision.edgeCount == 0 && target.room >= 1 && !target.hasWakeBackoff() {
+		if decision.edgeCount == 0 && target.room >= 1 {
 			c.addCandidates(c.now, target, c.request, decision, wire.MaxCandidateCount)
 		}
 	}

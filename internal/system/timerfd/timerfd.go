@@ -52,9 +52,9 @@ func New() (*Timer, error) {
 // GetDescriptor returns the descriptor, for an epoll instance. It is valid until Close.
 func (t *Timer) GetDescriptor() int { return t.descriptor }
 
-// RoundDeadline returns when the timer expires for deadline. That is the next multiple
+// roundDeadline returns when the timer expires for deadline. That is the next multiple
 // of the timer slack, so that the timers of all processes with that slack share interrupts.
-func (t *Timer) RoundDeadline(deadline time.Time) time.Time {
+func (t *Timer) roundDeadline(deadline time.Time) time.Time {
 	return t.clockOrigin.Add(max(deadline.Sub(t.clockOrigin), 0).Truncate(t.slack) + t.slack)
 }
 
@@ -62,7 +62,7 @@ func (t *Timer) RoundDeadline(deadline time.Time) time.Time {
 func (t *Timer) SetDeadline(deadline time.Time) error {
 	t.setting = unix.ItimerSpec{}
 	if !deadline.IsZero() {
-		t.setting.Value = unix.NsecToTimespec(int64(t.RoundDeadline(deadline).Sub(t.clockOrigin)))
+		t.setting.Value = unix.NsecToTimespec(int64(t.roundDeadline(deadline).Sub(t.clockOrigin)))
 	}
 	return t.connection.Control(t.applySetting)
 }

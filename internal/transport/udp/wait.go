@@ -78,11 +78,6 @@ func (s *Socket) UseKernelTimer() (err error) {
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(s.waiter.descriptor, unix.EPOLL_CTL_ADD, s.waiter.timer.GetDescriptor(), &event))
 }
 
-// RoundDeadline returns when a wait until deadline is due to end. It requires UseKernelTimer.
-func (s *Socket) RoundDeadline(deadline time.Time) time.Time {
-	return s.waiter.timer.RoundDeadline(deadline)
-}
-
 // Wait returns when a datagram can be received, when deadline passes, or when
 // Interrupt is called. The zero deadline never passes. Without UseKernelTimer, a
 // deadline may be up to 1 ms late in an idle process. The only error is net.ErrClosed.
