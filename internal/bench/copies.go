@@ -56,7 +56,7 @@ func (i *copyInspector) inspectAcknowledgement(event publisher.Event) {
 	}
 	i.isInspected[key] = true
 	i.copies.InspectedCount += int64(len(i.replicas))
-	for index, rendition := range event.Renditions {
+	for index, rendition := range event.ListSegments() {
 		if rendition.IsGap() {
 			continue
 		}

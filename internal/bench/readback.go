@@ -100,9 +100,9 @@ func readEntry(ctx context.Context, replica *feed.Client, channel string, sequen
 	if len(entries) == 0 {
 		return nil, feed.ErrUnavailable
 	}
-	digests := make([]media.Digest, len(entries[0].Renditions))
+	digests := make([]media.Digest, entries[0].CountSegments())
 	for index := range digests {
-		if entries[0].Renditions[index].IsGap() {
+		if entries[0].GetSegment(index).IsGap() {
 			continue
 		}
 		segment, err := replica.FetchSegment(ctx, feed.NewSegmentRequest(entries[0], index, feed.Replay), func(bool) {})

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"io"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -38,6 +39,15 @@ type Event struct {
 	Tracks []media.Track `json:"tracks,omitempty"`
 	// Reason explains an EventRefused.
 	Reason string `json:"reason,omitempty"`
+}
+
+// ListSegments describes the segments of the renditions, and then those of the tracks.
+func (e *Event) ListSegments() []media.Rendition {
+	segments := slices.Clone(e.Renditions)
+	for index := range e.Tracks {
+		segments = append(segments, e.Tracks[index].Rendition)
+	}
+	return segments
 }
 
 // NewEventWriter returns an Options.OnEvent that writes each event as a line of JSON.

@@ -19,6 +19,8 @@ const (
 	maxSyntheticBacklog = 256 << 20
 	// maxGeneratorCount bounds the entries that are in memory for the spool.
 	maxGeneratorCount = 16
+
+	syntheticAudioGroup = "audio"
 )
 
 // planRun publishes the channels of a plan.
@@ -126,6 +128,17 @@ func (r planRun) submitSequence(ctx context.Context, stream *synthetic.Stream, s
 	submission.ProgramTime = dueTime.Add(-stream.SegmentDuration).UTC()
 	for index, bitrate := range stream.Bitrates {
 		submission.Renditions = append(submission.Renditions, media.Rendition{Bitrate: bitrate})
+		if len(stream.AudioTracks) > 0 {
+			submission.Renditions[index].AudioGroup = syntheticAudioGroup
+		}
+	}
+	for index, track := range stream.AudioTracks {
+		submission.Tracks = append(submission.Tracks, media.Track{
+			Kind: media.TrackAudio, Group: syntheticAudioGroup, Name: track.Language, Language: track.Language,
+			IsDefault: index == 0, Rendition: media.Rendition{Bitrate: track.Bitrate},
+		})
+	}
+	for index := range len(submission.Renditions) + len(submission.Tracks) {
 		submission.Segments = append(submission.Segments, stream.GenerateSegment(index, sequence))
 	}
 	// Processes with one seed produce the same bytes, so they are one publisher to the origin.

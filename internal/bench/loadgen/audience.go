@@ -34,6 +34,7 @@ type visit struct {
 const (
 	clientNetworkStream = 100 + iota
 	playerStream
+	audioTrackStream
 )
 
 // getClientNetwork returns the index of the viewer's client network within its region.

@@ -227,8 +227,8 @@ func (g *Generator) RecordPublisherEvent(event publisher.Event) {
 		Time: event.Time.Sub(g.config.Start), Channel: channel, Sequence: event.Sequence,
 		StartTime: event.StartedAt.Sub(g.config.Start), IsAcknowledged: event.Type == publisher.EventAcknowledged,
 	}
-	for _, rendition := range event.Renditions {
-		upload.Digests = append(upload.Digests, rendition.Digest)
+	for _, segment := range event.ListSegments() {
+		upload.Digests = append(upload.Digests, segment.Digest)
 	}
 	g.writeHistory(history.Record{Upload: &upload})
 	g.run.AddUpload(upload)

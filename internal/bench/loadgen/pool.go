@@ -14,6 +14,8 @@ const (
 	cacheLineSize = 64
 	// minBufferSize holds most control datagrams.
 	minBufferSize = 2 * cacheLineSize
+	// maxTrackHeaderLength bounds what a synthetic track adds to a bundle's header.
+	maxTrackHeaderLength = 400
 )
 
 // listBufferSizes returns the size classes for plan, in ascending order: a
@@ -37,7 +39,7 @@ func listBufferSizes(plan *scenario.Scenario) []int {
 func getSegmentBufferSize(channel *scenario.Channel, rendition int) int {
 	length := math.Ceil(float64(channel.Renditions[rendition]) / 8 * channel.SegmentDuration.Seconds() * channel.SegmentSizeFactor.Max)
 	// The margin covers the padding of shorter segments, which is not monotonic in their length.
-	size := fec.NewLayout(int(length)).GetBufferLength()
+	size := fec.NewLayout(int(length) + maxTrackHeaderLength*len(channel.AudioTracks)).GetBufferLength()
 	return (size + size/64 + cacheLineSize) &^ (cacheLineSize - 1)
 }
 

@@ -53,6 +53,11 @@ func (c *referenceCache) computeDigest(channel int, event *history.Event, data [
 	return media.ComputeDigest(data)
 }
 
+// isPublishedAudio reports whether data is the whole segment of an audio track.
+func (c *referenceCache) isPublishedAudio(channel, track int, sequence uint64, data []byte) bool {
+	return bytes.Equal(data, c.getSegment(referenceKey{channel, len(c.plan.Schedules[channel].Bitrates) + track, sequence}).data)
+}
+
 // findBitrate returns the bitrate of the rendition in which a segment has length, or else defaultBitrate.
 func (c *referenceCache) findBitrate(channel int, sequence uint64, length int, defaultBitrate int64) int64 {
 	stream := &c.plan.Schedules[channel].Stream

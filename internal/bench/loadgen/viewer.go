@@ -67,6 +67,8 @@ type emulatedViewer struct {
 	// nextSessionID, if not 0, is the ID that a resumed join had.
 	nextSessionID wire.SessionID
 
+	prefix bundlePrefix
+
 	visit    *visit
 	observed observedViewer
 }
@@ -98,7 +100,7 @@ func (s *shard) createViewer(visit *visit) (*emulatedViewer, error) {
 	})
 	if err = errors.Join(err, s.assignAddress(v)); err == nil {
 		v.machine, err = viewer.NewViewer(viewer.Config{
-			Selection: viewer.Selection{Channel: channel, ReplayOffset: visit.replayOffset},
+			Selection: viewer.Selection{Channel: channel, ReplayOffset: visit.replayOffset, Tracks: visit.formatTrackSelection(s.plan)},
 			Token:     token, Steering: s.network.steering[visit.region], PlaysParts: !s.config.WholeSegments, AdjustsSpeed: !s.config.FixedSpeed,
 			RegionHint: s.plan.Regions[visit.region].Name, NetworkHint: visit.formatNetworkHint(s.plan),
 			ComputeDigest: s.digests.computeDigest, SharesAddress: !v.address.IsValid(),

@@ -28,7 +28,8 @@ type scenarioFile struct {
 	Faults    []faultEntry         `yaml:"faults"`
 	Windows   map[string]timeRange `yaml:"windows"`
 
-	ClientNetworkCount *int `yaml:"client_network_count"`
+	ClientNetworkCount *int        `yaml:"client_network_count"`
+	HLSPlatformShare   probability `yaml:"hls_platform_share"`
 }
 
 // SetDefaults implements strictyaml.Defaulter.
@@ -74,7 +75,17 @@ type channelEntry struct {
 	SegmentDuration   timeValue    `yaml:"segment_duration"`
 	SegmentSizeFactor factorRange  `yaml:"segment_size_factor"`
 	History           timeValue    `yaml:"history"`
+
+	AudioTracks []audioTrackEntry `yaml:"audio_tracks"`
 }
+
+type audioTrackEntry struct {
+	Language string       `yaml:"language" required:"true"`
+	Bitrate  units.Rate   `yaml:"bitrate" required:"true"`
+	Share    *probability `yaml:"share"`
+}
+
+func (e audioTrackEntry) getShare() *probability { return e.Share }
 
 // SetDefaults implements strictyaml.Defaulter.
 func (e *channelEntry) SetDefaults() {

@@ -53,6 +53,7 @@ func (b *builder) Validate() error {
 		Scale:    b.Scale.applyOverride(b.overrides.Scale),
 
 		ClientNetworkCount: getOrZero(b.ClientNetworkCount),
+		HLSPlatformShare:   float64(b.HLSPlatformShare),
 	}
 	b.regionNames, b.channelNames = instanceNames{}, instanceNames{}
 	if err := cmp.Or(

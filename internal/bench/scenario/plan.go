@@ -17,6 +17,9 @@ func (s *Scenario) BuildPlan() *synthetic.Plan {
 		for _, bitrate := range channel.Renditions {
 			stream.Bitrates = append(stream.Bitrates, int64(bitrate))
 		}
+		for _, track := range channel.AudioTracks {
+			stream.AudioTracks = append(stream.AudioTracks, synthetic.AudioTrack{Language: track.Language, Bitrate: int64(track.Bitrate)})
+		}
 		plan.Schedules = append(plan.Schedules, synthetic.Schedule{Stream: stream, History: channel.History, Phase: channel.Phase})
 	}
 	return &plan

@@ -35,6 +35,8 @@ type Scenario struct {
 	Audience []Group
 	// ClientNetworkCount is the number of client networks in each region, or 0 for one per link class.
 	ClientNetworkCount int `json:",omitzero"`
+	// HLSPlatformShare is the fraction of the HLS viewers that are the built-in player of a television or phone.
+	HLSPlatformShare float64 `json:",omitzero"`
 	// Faults is in order of At.
 	Faults []Fault
 	// Windows is in order of Start, and does not include the whole run.
@@ -55,14 +57,23 @@ type Region struct {
 
 // Channel is one channel instance. The shares of all channels sum to 1.
 type Channel struct {
-	Name              string
-	Share             float64
+	Name  string
+	Share float64
+	// Renditions includes the highest bitrate of AudioTracks, whose first is the default.
 	Renditions        []units.Rate
+	AudioTracks       []AudioTrack `json:",omitzero"`
 	SegmentDuration   time.Duration
 	SegmentSizeFactor Range[float64]
 	History           time.Duration
 	// Phase, in [0, SegmentDuration), delays the channel's publishing schedule.
 	Phase time.Duration
+}
+
+// AudioTrack is one language of a channel. The shares of a channel's tracks sum to 1.
+type AudioTrack struct {
+	Language string
+	Bitrate  units.Rate
+	Share    float64
 }
 
 // Link is one class of access link. The shares of all classes sum to 1.

@@ -86,6 +86,15 @@ func TestMediaFactorKeepsLinkBandwidth(t *testing.T) {
 	expectEqual(t, "bandwidth", s.Links[0].Bandwidth.Min, 20*units.Mbps)
 }
 
+func TestRenditionsIncludeHighestAudioBitrate(t *testing.T) {
+	tracks := "8Mbps], audio_tracks: [{language: en, bitrate: 64kbps, share: 75%}, {language: es, bitrate: 100kbps, share: 25%}]"
+	s := mustParse(t, strings.Replace(minimalScenario, "8Mbps]", tracks, 1)+"scale: {media: 0.5}")
+	expectEqual(t, "tracks", s.Channels[0].AudioTracks, []AudioTrack{{"en", 32 * units.Kbps, 0.75}, {"es", 50 * units.Kbps, 0.25}})
+	expectEqual(t, "lowest rendition", s.Channels[0].Renditions[0], 250*units.Kbps)
+	stream := s.BuildPlan().Schedules[0].Stream
+	expectEqual(t, "segment lengths", []int{stream.GetLength(0, 1), stream.GetLength(3, 1), stream.GetLength(4, 1)}, []int{50_000, 8000, 12_500})
+}
+
 func TestParseAcceptsTypedVariants(t *testing.T) {
 	variant := "\ufeff" + strings.NewReplacer("\n", "\r\n", "8Mbps", "8 mbps", "kill", "KILL", "duration", "Duration",
 		"20Mbps..", "20 Mbps .. ").Replace(minimalScenario)
@@ -100,6 +109,8 @@ func TestParseNamesLineKeyAndValue(t *testing.T) {
 		{"count: 2,", "count: 2, share: 60%,", "regions: must be a list whose shares sum to 100%, got 60%"},
 		{"2.5Mbps", "9Mbps", "line 5: channels[0].renditions[2]: must be above the previous bitrate, got 8Mbps"},
 		{"8Mbps", "80Mbps", "renditions[2]: must be low enough for segments under 16 MiB, got 80Mbps"},
+		{"8Mbps]", "8Mbps], audio_tracks: [{language: en, bitrate: 0kbps}]", "line 5: channels[0].audio_tracks[0].bitrate: must be positive"},
+		{"8Mbps]", "8Mbps], audio_tracks: [{language: en, bitrate: 1kbps}, {language: EN, bitrate: 1kbps}]", "audio_tracks[1].language: must be unique"},
 		{"100Mbps", "10Mbps", `line 7: links[0].bandwidth: must be a range from the lower to the higher value, got "20Mbps..10Mbps"`},
 		{"rtt: 20ms", "rtt: 20ms, loss: 120%", `links[0].loss: must be between 0% and 100%, got "120%"`},
 		{"10s: 800}", "10s: -1}", "line 9: audience[0].viewers.10s: must be between 0"},
