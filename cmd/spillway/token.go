@@ -23,6 +23,7 @@ func newTokenCommand() *cobra.Command {
 	configFile := addConfigFlag(command)
 	protocol := command.Flags().String("protocol", "udp", "udp for the watch command and the client library, or hls for a URL")
 	lifetime := command.Flags().Duration("lifetime", 6*time.Hour, "time until the token expires")
+	sessionLifetime := command.Flags().Duration("session-lifetime", 0, "time until its sessions end (default: 4h after the token expires)")
 	subject := command.Flags().String("subject", "", "identifier of the viewer")
 	command.RunE = func(command *cobra.Command, channels []string) error {
 		claims, err := newTokenClaims(channels, *protocol, *lifetime)
@@ -30,6 +31,11 @@ func newTokenCommand() *cobra.Command {
 			return newUsageError("%w", err)
 		}
 		claims.Subject = *subject
+		if *sessionLifetime < 0 {
+			return newUsageError("--session-lifetime must be positive, got %v", *sessionLifetime)
+		} else if *sessionLifetime > 0 {
+			claims.SessionExpiresAt = time.Now().Add(*sessionLifetime)
+		}
 		deployment, err := configFile.loadConfig()
 		if err != nil {
 			return err

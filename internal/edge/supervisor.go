@@ -33,6 +33,9 @@ func (s *server) superviseWorkers(ctx context.Context) error {
 		if now.Sub(sweepTime) >= sweepInterval {
 			sweepTime = now
 			s.catalog.removeExpired()
+			if s.shared.Ledger.EvictExpired(now) {
+				postRequest(s.workers, func(requests *workerRequests) { requests.hasEvictions = true })
+			}
 			if excess := s.shared.Ledger.GetExcess(); excess > 0 && !estimator.IsProvisional() {
 				s.evictViewers(excess, wire.RefusalFull)
 			}

@@ -107,7 +107,7 @@ func (h *joinHandler) decideJoin(now time.Time, address netip.Addr, shouldShed b
 		tag := h.responder.GetTag()
 		h.retryAfter = h.placeViewer(now, binary.BigEndian.Uint64(tag[:]), request, address)
 	}
-	h.ticket.Subject, h.ticket.ExpiresAt = h.responder.Grant.Subject, h.responder.Grant.AcceptedUntil
+	h.ticket.SetGrant(h.responder.Grant)
 	if len(h.candidates) == 0 && h.retryAfter > 0 && !h.placeOnYieldingEdge(now, h.ticket.Subject) {
 		h.status = wire.JoinNoCapacity
 		if !h.isRepeat {

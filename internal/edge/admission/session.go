@@ -32,6 +32,8 @@ const (
 	joinMoveHold = 4 * time.Second
 	// RebalanceMoveHold keeps two rebalancing moves of a viewer 30 s apart, allowing for the attach and for clock error.
 	RebalanceMoveHold = 33 * time.Second
+	// renewalLead is how long before its end a session asks for a renewal. A viewer renews its token no earlier.
+	renewalLead = 5 * time.Minute
 	// rebalanceMargin of the capacity absorbs the error in a rebalanced viewer's demand, and the joins that follow it.
 	rebalanceMargin = 0.02
 )
@@ -47,6 +49,8 @@ type Viewer struct {
 	// IsRebalanced is set if the viewer has a working edge, which it leaves only for its whole demand.
 	IsRebalanced bool
 	Transport    Transport
+	// endTime is when the session ends. The Ledger's mutex guards it.
+	endTime time.Time
 }
 
 // NewViewer describes the holder of ticket.
@@ -57,11 +61,13 @@ func NewViewer(ticket *auth.Ticket, transport Transport) Viewer {
 	}
 	return Viewer{
 		ID: ticket.Session, Subject: ticket.Subject, Network: ticket.Network, HomeRegion: ticket.HomeRegion,
-		EarliestMoveTime: ticket.IssuedAt.Add(moveHold), IsRebalanced: isRebalanced, Transport: transport,
+		EarliestMoveTime: ticket.IssuedAt.Add(moveHold), IsRebalanced: isRebalanced, Transport: transport, endTime: ticket.GetSessionEndTime(),
 	}
 }
 
 // Session is one admitted viewer, on any transport. The exported fields do not change.
+// The Ledger owns its slot and its rates, and may take them from any goroutine. A transport owns all other state
+// of the viewer, and must not assume that a Load includes the session.
 type Session struct {
 	Reservation
 	Viewer
@@ -76,9 +82,9 @@ type Session struct {
 	isPaused    bool
 
 	// observedInterval is the latest Observation in which the viewer was counted. The Ledger's observationMutex guards it.
-	observedInterval uint32
-	eviction         atomic.Uint32
-	isMoveRequested  atomic.Bool
+	observedInterval            uint32
+	eviction                    atomic.Uint32
+	isMoveRequested, isExpiring atomic.Bool
 }
 
 // GetEviction returns why the Ledger has closed the session, or 0. The transport must
@@ -91,6 +97,33 @@ func (s *Session) GetDemand() float64 { return s.demand }
 // TakeMoveRequest reports whether RequestMoves has chosen the session since the previous call.
 func (s *Session) TakeMoveRequest() bool {
 	return s.isMoveRequested.Load() && s.isMoveRequested.Swap(false)
+}
+
+// IsExpiring reports whether the session ends within renewalLead.
+func (s *Session) IsExpiring() bool { return s.isExpiring.Load() }
+
+// Renew postpones the end of s to that of ticket.
+func (l *Ledger) Renew(s *Session, ticket *auth.Ticket) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if endTime := ticket.GetSessionEndTime(); endTime.After(s.endTime) {
+		s.endTime = endTime
+	}
+}
+
+// EvictExpired closes the sessions that have outlived their tokens at now, and reports whether there were any.
+func (l *Ledger) EvictExpired(now time.Time) (hasEvicted bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	// Backwards, because an eviction moves the last session.
+	for _, s := range slices.Backward(l.sessions) {
+		remaining := s.endTime.Sub(now)
+		if s.isExpiring.Store(remaining < renewalLead); remaining <= 0 {
+			l.evictSession(s, wire.RefusalExpired)
+			hasEvicted = true
+		}
+	}
+	return hasEvicted
 }
 
 // Open admits a viewer, or returns nil. While the edge has room it refuses no subject. When it

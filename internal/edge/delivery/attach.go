@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"crypto/hmac"
 	"errors"
 	"math"
 	"net/netip"
@@ -40,11 +41,12 @@ func (e *Engine) handleAttach(now time.Duration, id wire.SessionID, from netip.A
 		return wire.ErrAuthentication
 	}
 
-	ticketAge := e.shared.Epoch.Add(now).Sub(ticket.IssuedAt)
+	wallTime := e.shared.Epoch.Add(now)
+	ticketAge := wallTime.Sub(ticket.IssuedAt)
 	use := e.guard.findUse(now, id)
 	isFresh := ticket.Address == from.Addr() && ticketAge.Abs() <= freshTicketAge && ticketAge <= now && !use.hadSession() && !e.guard.isFull(now)
 	reason := wire.RefusalTicket
-	if ticketAge <= MaxTicketAge && e.shared.Epoch.Add(now).Before(ticket.ExpiresAt) && slices.Contains(ticket.Candidates, e.shared.EdgeID) {
+	if ticketAge <= MaxTicketAge && wallTime.Before(ticket.ExpiresAt) && !ticket.HasSessionEnded(wallTime) && slices.Contains(ticket.Candidates, e.shared.EdgeID) {
 		if !isFresh && !e.guard.verifyCookie(now, id, from.Addr(), e.attach.Cookie) {
 			e.sendChallenge(now, &sealer, id, from)
 			return nil
@@ -155,6 +157,15 @@ func (e *Engine) handleRepeatedAttach(now time.Duration, s *session, from netip.
 		e.sendStatus(now, s)
 	}
 	return nil
+}
+
+// renewSession applies a wire.Feedback's Renewal. Tickets travel in the clear, so the secret shows that this one is the viewer's.
+func (e *Engine) renewSession(s *session, renewal []byte) {
+	secret := renewal[:min(len(renewal), auth.SecretSize)]
+	ticket, err := e.shared.Tickets.Load().Open(renewal[len(secret):])
+	if err == nil && hmac.Equal(secret, ticket.Secret[:]) && e.channels[ticket.Channel] == s.channel.channelState {
+		e.shared.Ledger.Renew(s.admission, &ticket)
+	}
 }
 
 func (e *Engine) getChannel(name string) (*channelState, error) {

@@ -38,7 +38,7 @@ func (e *Engine) buildStatus(now time.Duration, s *session) wire.Status {
 		Overloaded:     e.backlog.isOverloaded(now),
 		NewestSequence: newest.Sequence, NewestEnd: newest.Start + newest.Duration, NewestAge: max(now-newest.DueTime, 0),
 		SendTime: wire.NewTimestamp(now), TargetDuration: newest.TargetDuration, Move: e.shared.IsLeaving.Load(),
-		Rebalance: s.admission.TakeMoveRequest(),
+		Rebalance: s.admission.TakeMoveRequest(), Expiring: s.admission.IsExpiring(),
 		// The upper bound makes an idle viewer probe before its session expires.
 		NextSend: min(s.predictStartTime(recent)-now, s.segmentDuration+silenceTimeout/2),
 	}

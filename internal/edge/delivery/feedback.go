@@ -46,6 +46,9 @@ func (e *Engine) handleFeedback(now time.Duration, s *session, from netip.AddrPo
 	if !e.followAddress(now, s, from, feedback.Cookie) {
 		return nil
 	}
+	if len(feedback.Renewal) > 0 {
+		e.renewSession(s, feedback.Renewal)
+	}
 
 	measurement := s.meter.Measure(&feedback.Arrivals)
 	e.recordSample(now, s, s.controller.HandleReport(now, &measurement))

@@ -167,7 +167,7 @@ func (e *Engine) planNextTransfer(s *session, sendDuration time.Duration) {
 	load := e.shared.Ledger.GetLoad()
 	spread := min(max(spreadPerUtilization*max(load.Granted/load.Capacity, e.shared.GetUtilization()), minSpread), maxSpread)
 	// Starts that coincide share one wake-up of the worker.
-	granularity := min(s.segmentDuration*viewersPerStart/time.Duration(load.ViewerCount), maxStartGranularity)
+	granularity := min(s.segmentDuration*viewersPerStart/time.Duration(len(e.sessions)), maxStartGranularity)
 	s.expectedSendDuration = sendDuration
 	s.startOffset = scaleDuration(max(scaleDuration(s.segmentDuration, spread)-sendDuration, 0), float64(s.spreadPosition)).Truncate(granularity)
 }

@@ -165,13 +165,20 @@ func (s *simulation) deliverToEdge(from netip.AddrPort, datagram []byte) {
 func (s *simulation) answerJoin(viewer *testViewer, datagram []byte) {
 	var responder auth.JoinResponder
 	wallTime := s.shared.Epoch.Add(s.now)
-	if responder.Parse(datagram) != nil || responder.Verify(s.verifier, wallTime) != wire.JoinAccepted {
+	if err := responder.Parse(datagram); err != nil {
+		s.Fatal(err)
+	}
+	if status := responder.Verify(s.verifier, wallTime); status == wire.JoinExpiredToken {
+		viewer.receiveDatagram(s.now, steeringPeer, responder.AppendRefusal(nil, status, 0))
+		return
+	} else if status != wire.JoinAccepted {
 		s.Fatal("steering rejected a join")
 	}
 	ticket := auth.Ticket{
 		Session: responder.Request.Session, Channel: testChannelName, Address: viewer.address.Addr(), IssuedAt: wallTime,
-		ExpiresAt: responder.Grant.AcceptedUntil, Network: viewer.network, Candidates: []wire.EdgeID{s.shared.EdgeID},
+		Network: viewer.network, Candidates: []wire.EdgeID{s.shared.EdgeID},
 	}
+	ticket.SetGrant(responder.Grant)
 	candidates := []wire.Candidate{{ID: s.shared.EdgeID, Address: netip.MustParseAddrPort("192.0.2.1:7000")}}
 	viewer.receiveDatagram(s.now, steeringPeer, responder.AppendAcceptance(nil, s.shared.Tickets.Load(), &ticket, candidates, nil))
 }

@@ -17,6 +17,9 @@ import (
 const (
 	// clockLeeway is the tolerated clock difference between a token's issuer and its verifier.
 	clockLeeway = 30 * time.Second
+	// defaultSessionGrace is how long a session outlives a token without "session_exp". It outlasts a match,
+	// because stock players cannot renew a token, and the token service may be down.
+	defaultSessionGrace = 4 * time.Hour
 	// maxSubjectLength bounds the subject in a ticket, in bytes.
 	maxSubjectLength = 96
 	// anonymousPrefix begins the subject of a token without a "sub" claim.
@@ -35,6 +38,8 @@ type Grant struct {
 	Subject string
 	// AcceptedUntil is the token's expiry time plus clockLeeway.
 	AcceptedUntil time.Time
+	// SessionExpiresAt is the "session_exp" claim, or zero.
+	SessionExpiresAt time.Time
 }
 
 // checkClaims validates the header and the payload of an authenticated token.
@@ -47,7 +52,7 @@ func checkClaims(signingInput []byte, audience Audience, channel string, now tim
 	if !isValid || !isSupportedHeader(encodedHeader) {
 		return Grant{}, ErrInvalidToken
 	}
-	var audiences, channels, expiry, start, subject gjson.Result
+	var audiences, channels, expiry, sessionExpiry, start, subject gjson.Result
 	gjson.ParseBytes(payload).ForEach(func(name, value gjson.Result) bool {
 		switch name.Str {
 		case "aud":
@@ -56,6 +61,8 @@ func checkClaims(signingInput []byte, audience Audience, channel string, now tim
 			channels = value
 		case "exp":
 			expiry = value
+		case "session_exp":
+			sessionExpiry = value
 		case "sub":
 			subject = value
 		case "nbf":
@@ -67,19 +74,26 @@ func checkClaims(signingInput []byte, audience Audience, channel string, now tim
 	// the signature from which its UDP session keys derive.
 	hasOnlyAudience := containsString(audiences, string(AudienceUDP)) == (audience == AudienceUDP) &&
 		containsString(audiences, string(AudienceHLS)) == (audience == AudienceHLS)
-	endTime := convertNumericDate(expiry).Add(clockLeeway)
+	grant := Grant{Subject: shortenSubject(subject.String()), AcceptedUntil: convertNumericDate(expiry).Add(clockLeeway)}
+	if sessionExpiry.Type == gjson.Number {
+		grant.SessionExpiresAt = convertNumericDate(sessionExpiry)
+	}
 	switch {
-	case !hasOnlyAudience, expiry.Type != gjson.Number, start.Type != gjson.Number && start.Type != gjson.Null:
+	case !hasOnlyAudience, expiry.Type != gjson.Number, !isOptionalNumber(start), !isOptionalNumber(sessionExpiry):
 		return Grant{}, ErrInvalidToken
-	case now.After(endTime), convertNumericDate(start).Sub(now) > clockLeeway:
+	case now.After(grant.AcceptedUntil), sessionExpiry.Type == gjson.Number && !now.Before(grant.SessionExpiresAt), convertNumericDate(start).Sub(now) > clockLeeway:
 		return Grant{}, ErrExpiredToken
 	case !containsString(channels, channel) && !containsString(channels, AllChannels):
 		return Grant{}, ErrChannelDenied
 	}
-	if subject.String() == "" {
-		return Grant{Subject: anonymousPrefix + strconv.FormatUint(xxhash.Sum64(signingInput), 36), AcceptedUntil: endTime}, nil
+	if grant.Subject == "" {
+		grant.Subject = anonymousPrefix + strconv.FormatUint(xxhash.Sum64(signingInput), 36)
 	}
-	return Grant{Subject: shortenSubject(subject.String()), AcceptedUntil: endTime}, nil
+	return grant, nil
+}
+
+func isOptionalNumber(claim gjson.Result) bool {
+	return claim.Type == gjson.Number || claim.Type == gjson.Null
 }
 
 // IsAnonymousSubject reports whether subject stands for a token without a "sub" claim.
@@ -101,11 +115,15 @@ func shortenSubject(subject string) string {
 	return hex.EncodeToString(digest[:])
 }
 
-// GetExpiryTime returns the "exp" claim, which it does not verify.
+// GetExpiryTime returns the earlier of the claims "exp" and "session_exp", which it does not verify.
 func (c *Credential) GetExpiryTime() time.Time {
 	_, encodedPayload, _ := bytes.Cut(c.signingInput, []byte("."))
 	payload, _ := decodeJSONPart(nil, encodedPayload)
-	return convertNumericDate(gjson.GetBytes(payload, "exp"))
+	expiry := gjson.GetBytes(payload, "exp")
+	if sessionExpiry := gjson.GetBytes(payload, "session_exp"); sessionExpiry.Type == gjson.Number && sessionExpiry.Num < expiry.Num {
+		expiry = sessionExpiry
+	}
+	return convertNumericDate(expiry)
 }
 
 // decodeJSONPart decodes a header or a payload into buffer. RFC 7519, section 7.2, forbids

@@ -236,7 +236,7 @@ func (r *JoinResponder) AppendAcceptance(buffer []byte, ticketCipher *TicketCiph
 	start := len(buffer)
 	reply := wire.JoinReply{
 		Session: r.Request.Session, Status: wire.JoinAccepted, EchoTime: r.echoTime,
-		Ticket: r.ticket, Candidates: candidates, TokenLifetime: max(0, min(ticket.ExpiresAt.Sub(ticket.IssuedAt), MaxTokenLifetime)) - clockLeeway,
+		Ticket: r.ticket, Candidates: candidates, TokenLifetime: ticket.getTokenLifetime(),
 	}
 	if firstPart != nil {
 		sealer := wire.NewSealer(ticket.Secret, DrawNoncePrefix())

@@ -12,7 +12,8 @@ import (
 // jwtClaims is the JSON form of Claims.
 type jwtClaims struct {
 	jwt.RegisteredClaims
-	Channels []string `json:"channels"`
+	Channels      []string `json:"channels"`
+	SessionExpiry int64    `json:"session_exp,omitempty"`
 }
 
 // MintToken returns a JWT (HS256) for claims, signed with key.
@@ -29,7 +30,7 @@ func MintToken(key []byte, claims Claims) (string, error) {
 			Subject:   claims.Subject,
 			ExpiresAt: jwt.NewNumericDate(claims.ExpiresAt),
 		},
-		Channels: claims.Channels,
+		Channels: claims.Channels, SessionExpiry: max(claims.SessionExpiresAt.Unix(), 0),
 	}).SignedString(key)
 	if err != nil {
 		return "", fmt.Errorf("sign token: %w", err)

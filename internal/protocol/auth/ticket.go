@@ -57,6 +57,8 @@ type Ticket struct {
 	// Subject and ExpiresAt come from the token. Both are zero in a ticket of version 1.
 	Subject   string
 	ExpiresAt time.Time
+	// SessionExpiresAt is that of the Grant. It takes no space if it is zero.
+	SessionExpiresAt time.Time
 	// HomeRegion is the region to which rebalancing returns the viewer; 0 if unknown.
 	HomeRegion wire.RegionID
 	// Reason is that of the join request.
@@ -67,6 +69,29 @@ type Ticket struct {
 
 // GetJoinTime returns when the join would have reached steering without HandshakeDelay.
 func (t *Ticket) GetJoinTime() time.Time { return t.IssuedAt.Add(-t.HandshakeDelay) }
+
+// SetGrant copies what the viewer's token says.
+func (t *Ticket) SetGrant(grant Grant) {
+	t.Subject, t.ExpiresAt, t.SessionExpiresAt = grant.Subject, grant.AcceptedUntil, grant.SessionExpiresAt
+}
+
+// GetSessionEndTime returns when the ticket's session ends, unless the viewer renews it.
+func (t *Ticket) GetSessionEndTime() time.Time {
+	if t.SessionExpiresAt.IsZero() {
+		return t.ExpiresAt.Add(defaultSessionGrace - clockLeeway)
+	}
+	return t.SessionExpiresAt
+}
+
+// HasSessionEnded reports whether the ticket's "session_exp" has passed. A session's default end lies after ExpiresAt.
+func (t *Ticket) HasSessionEnded(now time.Time) bool {
+	return !t.SessionExpiresAt.IsZero() && !now.Before(t.SessionExpiresAt)
+}
+
+// getTokenLifetime returns the time from IssuedAt until the viewer needs a new token.
+func (t *Ticket) getTokenLifetime() time.Duration {
+	return max(0, min(t.ExpiresAt.Sub(t.IssuedAt), t.GetSessionEndTime().Add(clockLeeway).Sub(t.IssuedAt), MaxTokenLifetime)) - clockLeeway
+}
 
 // TicketCipher seals and opens tickets. It is safe for concurrent use.
 type TicketCipher struct {
@@ -147,8 +172,11 @@ func (c *TicketCipher) appendSealedFields(buffer []byte, ticket *Ticket) []byte 
 	buffer = binary.AppendUvarint(buffer, uint64(ticket.Demand))
 	buffer = binary.AppendUvarint(wire.AppendPrefixed(buffer, ticket.Subject), uint64(max(ticket.ExpiresAt.Unix(), 0)))
 	buffer = append(binary.BigEndian.AppendUint32(buffer, uint32(ticket.HomeRegion)), byte(ticket.Reason))
-	if milliseconds := ticket.HandshakeDelay.Milliseconds(); milliseconds > 0 {
-		buffer = binary.AppendUvarint(buffer, uint64(min(milliseconds, math.MaxUint16)))
+	if milliseconds := ticket.HandshakeDelay.Milliseconds(); milliseconds > 0 || !ticket.SessionExpiresAt.IsZero() {
+		buffer = binary.AppendUvarint(buffer, uint64(min(max(milliseconds, 0), math.MaxUint16)))
+	}
+	if !ticket.SessionExpiresAt.IsZero() {
+		buffer = binary.AppendUvarint(buffer, uint64(ticket.SessionExpiresAt.Unix()))
 	}
 	header := buffer[start-ticketHeaderSize : start]
 	return c.aeads[0].Seal(buffer[:start], header[1:], buffer[start:], header[:1])
@@ -187,6 +215,9 @@ func parseTicketFields(version byte, fields []byte) (Ticket, error) {
 	}
 	if reader.GetRemainingLength() > 0 {
 		ticket.HandshakeDelay = time.Duration(reader.ReadUvarint(math.MaxUint16)) * time.Millisecond
+	}
+	if reader.GetRemainingLength() > 0 {
+		ticket.SessionExpiresAt = time.Unix(int64(reader.ReadUvarint(maxNumericDate)), 0)
 	}
 	if reader.Err() != nil {
 		return Ticket{}, ErrInvalidTicket

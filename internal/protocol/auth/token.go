@@ -49,6 +49,8 @@ type Claims struct {
 	// Channels lists the channel names that the token grants, or AllChannels.
 	Channels  []string
 	ExpiresAt time.Time
+	// SessionExpiresAt, unless zero, ends the sessions that the token has opened. Otherwise they end 4 hours after ExpiresAt.
+	SessionExpiresAt time.Time
 }
 
 // Credential is a playback token, split into the part that a viewer sends and the part that it keeps.

@@ -42,7 +42,7 @@ func OpenTicket(cipher *auth.TicketCipher, text string, now time.Time) (auth.Tic
 	if err != nil || !hmac.Equal(tag, computeTicketTag(&ticket, expiry)) {
 		return auth.Ticket{}, auth.ErrInvalidTicket
 	}
-	if now.Unix() > int64(binary.BigEndian.Uint64(expiry)) {
+	if now.Unix() > int64(binary.BigEndian.Uint64(expiry)) || ticket.HasSessionEnded(now) {
 		return auth.Ticket{}, auth.ErrExpiredToken
 	}
 	return ticket, nil

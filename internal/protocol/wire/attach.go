@@ -105,6 +105,8 @@ const (
 	RefusalUnknownChannel
 	// RefusalOutsideWindow: the requested start is not in the replay window. Retrying cannot help.
 	RefusalOutsideWindow
+	// RefusalExpired: the session has outlived its token. The viewer needs a ticket for a renewed token.
+	RefusalExpired
 )
 
 var refusalReasonNames = map[RefusalReason]string{
@@ -113,6 +115,7 @@ var refusalReasonNames = map[RefusalReason]string{
 	RefusalTicket:         "invalid_ticket",
 	RefusalUnknownChannel: "unknown_channel",
 	RefusalOutsideWindow:  "outside_window",
+	RefusalExpired:        "token_expired",
 }
 
 // String returns the reason as a metric label.
