@@ -3,8 +3,10 @@ package relay
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
 )
 
@@ -17,33 +19,41 @@ func (r *Relay) GetDueTime(entry *media.Entry) time.Time {
 	return entry.SavedAt
 }
 
-// FindEntryAt returns the entry of channel that contains programTime. For a time between two entries it returns the later
-// one, and for a time after the newest entry that one. The error is media.ErrExpired if the time precedes the oldest entry.
+// FindEntryAt returns the newest entry of channel that contains programTime. If none does, it returns the one that begins
+// soonest after that time, or else the newest. The error is media.ErrExpired if an expired entry may have contained the time.
+//
+// Program times step back when an encoder with a slower clock takes over, so the search is linear. It goes from
+// the live point through aligned pages of growing length, which viewers share and which make a recent time cheap.
 func (r *Relay) FindEntryAt(ctx context.Context, channel string, programTime time.Time) (*media.Entry, error) {
-	later, err := r.FindEntry(ctx, channel, 0)
+	nearest, err := r.FindEntry(ctx, channel, 0)
 	if err != nil {
 		return nil, err
 	}
-	// The result is above earlierSequence and at most later. Without outages, the first estimate is correct.
-	var earlierSequence uint64
-	isEarlierRetained := false
-	for step := 0; later.Sequence > earlierSequence+1 && later.GetProgramTime().After(programTime); step++ {
-		distance := (later.Sequence - earlierSequence) / 2
-		if step%2 == 0 {
-			distance = min(uint64(later.GetProgramTime().Sub(programTime)/later.TargetDuration)+1, later.Sequence-earlierSequence-1)
+	page := []*media.Entry{nearest}
+	for length := uint64(pageLength); ; length = min(4*length, feed.MaxListCount) {
+		for _, entry := range slices.Backward(page) {
+			switch start := entry.GetProgramTime(); {
+			case !start.After(programTime):
+				if start.Add(entry.Duration).After(programTime) {
+					return entry, nil
+				}
+			case start.Before(nearest.GetProgramTime()) || !nearest.GetProgramTime().After(programTime):
+				nearest = entry
+			}
 		}
-		switch probe, err := r.GetEntry(ctx, channel, later.Sequence-distance); {
+		oldest := page[0]
+		if oldest.Sequence == 1 {
+			return nearest, nil
+		}
+		count := (oldest.Sequence-2)%length + 1
+		switch page, err = r.ListEntries(ctx, channel, oldest.Sequence-count, int(count)); {
+		case len(page) > 0:
 		case err != nil && !errors.Is(err, media.ErrExpired):
 			return nil, err
-		case err == nil && probe.GetProgramTime().Add(probe.Duration).After(programTime):
-			later = probe
+		case programTime.Before(oldest.GetProgramTime()):
+			return nil, media.ErrExpired
 		default:
-			earlierSequence, isEarlierRetained = later.Sequence-distance, err == nil
+			return nearest, nil
 		}
 	}
-	// A time before the channel's first entry selects that entry, since nothing has expired.
-	if earlierSequence > 0 && !isEarlierRetained && later.GetProgramTime().After(programTime) {
-		return nil, media.ErrExpired
-	}
-	return later, nil
 }

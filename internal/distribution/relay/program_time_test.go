@@ -43,3 +43,27 @@ func TestEntryIsFoundByWallClockTime(t *testing.T) {
 		expectEntry(getStart(oldest).Add(-time.Second), 0)
 	})
 }
+
+func TestEntryIsFoundAfterProgramTimeStepsBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, edge := startRegion(t)
+		const entryCount, duration = 300, 2 * time.Second
+		start := time.Date(2027, 1, 7, 20, 0, 0, 0, time.UTC)
+		steps := map[uint64]time.Duration{100: -time.Hour, 200: 2 * time.Hour, 290: -time.Minute, 295: -6 * time.Second}
+		newestByTime := map[time.Time]uint64{}
+		for sequence := uint64(1); sequence <= entryCount; sequence++ {
+			start = start.Add(duration + steps[sequence])
+			newestByTime[start.Add(time.Second)] = sequence
+			f.source.Append(media.Entry{
+				Channel: channel, Duration: duration, TargetDuration: duration, Renditions: []media.Rendition{{Bitrate: 1}},
+				Program: media.Program{ProgramTime: start},
+			}, []byte("segment"))
+		}
+		time.Sleep(time.Second)
+		for at, expected := range newestByTime {
+			if entry, err := edge.FindEntryAt(t.Context(), channel, at); err != nil || entry.Sequence != expected {
+				t.Fatalf("at %v: got %+v and %v, expected sequence %d", at, entry, err, expected)
+			}
+		}
+	})
+}
