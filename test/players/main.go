@@ -54,6 +54,7 @@ var (
 	contenders    = flag.String("players", "hls.js,hls.js+gateway,shaka,shaka+gateway,ffmpeg,ffmpeg+gateway,page,page+udp", "the players, which take turns")
 	roundTrip     = flag.Duration("rtt", 60*time.Millisecond, "the link's round-trip time")
 	loss          = flag.Float64("loss", 0.05, "the share of packets that the link loses in each direction")
+	burstLoss     = flag.Float64("burst-loss", 0, "the share of time in which the link loses every packet, in bursts of 50 ms on average")
 	bandwidth     = flag.Float64("bandwidth", 12e6, "the link's rate in bit/s")
 	joinCount     = flag.Int("joins", 10, "the number of joins of each player")
 	playDuration  = flag.Duration("play", time.Minute, "the duration of one long playback of each player; 0 omits it")
@@ -97,7 +98,7 @@ func comparePlayers(ctx context.Context, pair *testbed.Pair) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, b.Close()) }()
-	stopLink, err := lossylinks.StartLink(pair, *bandwidth, *roundTrip, *loss, *seed)
+	stopLink, err := lossylinks.StartLink(pair, *bandwidth, *roundTrip, *loss, *burstLoss, *seed)
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,8 @@ import (
 
 // cell is one row of a part's table.
 type cell struct {
+	// burstTimeFraction is the fraction of time in which the link drops every packet.
+	burstTimeFraction     float64
 	bandwidth             float64
 	roundTrip, queueDepth time.Duration
 	loss                  float64

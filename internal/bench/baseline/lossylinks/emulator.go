@@ -29,6 +29,8 @@ const (
 	// forwardInterval is the resolution of packet times. Waking for each packet
 	// instead costs so much in a virtual machine that packets are later.
 	forwardInterval = 200 * time.Microsecond
+	// meanBurstDuration is the mean length of a burst of loss.
+	meanBurstDuration = 50 * time.Millisecond
 	// maxClientCount is the number of addresses in an emulator's /16.
 	maxClientCount = 1<<16 - 2
 )
@@ -77,6 +79,7 @@ func newEmulator(pair *testbed.Pair, index int, settings cell, seed uint64) (*em
 	class := netem.LinkClass{
 		Bandwidth: netem.NewConstant(settings.bandwidth), RTT: netem.NewConstant(settings.roundTrip),
 		Loss: netem.NewConstant(settings.loss), QueueDepth: settings.queueDepth,
+		BurstTimeFraction: settings.burstTimeFraction, MeanBurstDuration: meanBurstDuration,
 	}
 	features := ""
 	if settings.usesECN {

@@ -9,10 +9,10 @@ import (
 )
 
 // StartLink puts every program of the pair's client namespace behind one link, until stop is called.
-// The link has bandwidth bit/s, a queue of 100 ms and random loss in both directions. TCP uses BBR.
-func StartLink(pair *testbed.Pair, bandwidth float64, roundTrip time.Duration, loss float64, seed uint64) (stop func(), err error) {
+// The link has bandwidth bit/s, a queue of 100 ms and random and burst loss in both directions. TCP uses BBR.
+func StartLink(pair *testbed.Pair, bandwidth float64, roundTrip time.Duration, loss, burstTimeFraction float64, seed uint64) (stop func(), err error) {
 	link, err := newEmulator(pair, 1, cell{
-		bandwidth: bandwidth, roundTrip: roundTrip, queueDepth: 100 * time.Millisecond, loss: loss, congestionControl: "bbr",
+		bandwidth: bandwidth, roundTrip: roundTrip, queueDepth: 100 * time.Millisecond, loss: loss, burstTimeFraction: burstTimeFraction, congestionControl: "bbr",
 	}, seed)
 	if err != nil {
 		return nil, err
