@@ -162,6 +162,7 @@ func (s *Sender) Flush() {
 		index += s.sendFrom(index)
 	}
 	if s.zeroCopy != nil {
+		s.zeroCopy.messageCount += len(s.slots)
 		s.zeroCopy.discardUntil(0) // The pipe is not empty if GSO was turned off in the middle of the batch.
 	}
 	clear(s.vectors) // releases the callers' slices

@@ -16,11 +16,12 @@ type SendMethod string
 // The send methods.
 const (
 	// MethodAuto is MethodZeroCopy while the device takes the pages, and MethodSplice while the kernel copies them.
+	// MethodCopy takes the place of MethodSplice on a kernel without it.
 	MethodAuto SendMethod = "auto"
 	// MethodZeroCopy is sendmmsg with MSG_ZEROCOPY. It is the cheapest on a physical
 	// device, and the most expensive where the receiver is on the same machine.
 	MethodZeroCopy SendMethod = "zerocopy"
-	// MethodSplice moves references to the pages through a pipe, which no device turns into a copy.
+	// MethodSplice moves references to the pages through a pipe, which no device turns into a copy. It needs Linux 6.5.
 	MethodSplice SendMethod = "splice"
 	// MethodCopy is plain sendmmsg.
 	MethodCopy SendMethod = "copy"
@@ -43,6 +44,21 @@ var (
 	pageShift = bits.TrailingZeros(uint(pageSize))
 )
 
+// supportsSplice is false where splice passes each page to the socket by itself. That costs more than one copy
+// of the message, and an IPv6 socket then ends the message after its first page.
+var supportsSplice = func() bool {
+	var system unix.Utsname
+	return unix.Uname(&system) == nil && isSpliceSupported(unix.ByteSliceToString(system.Release[:]))
+}()
+
+var errSpliceUnsupported = errors.New("splice to a UDP socket needs Linux 6.5")
+
+func isSpliceSupported(kernelRelease string) bool {
+	var major, minor int
+	_, err := fmt.Sscanf(kernelRelease, "%d.%d", &major, &minor)
+	return err == nil && (major > 6 || major == 6 && minor >= 5)
+}
+
 // zeroCopyState is the part of a Sender that sends without a copy.
 type zeroCopyState struct {
 	isAutomatic bool
@@ -51,8 +67,8 @@ type zeroCopyState struct {
 	pipedLength int
 	vectors     []unix.Iovec
 	discarded   [4096]byte
-	// splicedCount is the number of messages since MethodAuto chose MethodSplice.
-	splicedCount int
+	// messageCount is the number of messages since MethodAuto left MethodZeroCopy.
+	messageCount int
 }
 
 // SetMethod selects how the Sender sends Pages; the default is MethodCopy. It may be called once,
@@ -61,6 +77,9 @@ type zeroCopyState struct {
 func (s *Sender) SetMethod(method SendMethod) error {
 	if method == MethodCopy {
 		return nil
+	}
+	if method == MethodSplice && !supportsSplice {
+		return errSpliceUnsupported
 	}
 	state := &zeroCopyState{isAutomatic: method == MethodAuto, vectors: make([]unix.Iovec, 0, pipeSize/pageSize)}
 	if method != MethodSplice {
@@ -131,7 +150,7 @@ func (s *Sender) chooseMethod(slot *sendSlot) SendMethod {
 		return MethodCopy
 	case tailLength == 0:
 		return s.method
-	case tailLength <= pageSize && slot.fragmentCount < maxFragmentCount:
+	case supportsSplice && tailLength <= pageSize && slot.fragmentCount < maxFragmentCount:
 		return MethodSplice
 	default:
 		return MethodCopy
@@ -147,9 +166,11 @@ func (s *Sender) adaptMethod() {
 	case s.method == MethodZeroCopy && queue.completedCount >= trialMessageCount:
 		// A copy after MSG_ZEROCOPY loses about ten times what a message without one gains.
 		if 10*queue.copiedCount > queue.completedCount {
-			s.method, state.splicedCount = MethodSplice, 0
+			if s.method, state.messageCount = MethodCopy, 0; supportsSplice {
+				s.method = MethodSplice
+			}
 		}
-	case s.method == MethodSplice && state.splicedCount >= retrialMessageCount:
+	case s.method != MethodZeroCopy && state.messageCount >= retrialMessageCount:
 		s.method = MethodZeroCopy
 	default:
 		return
@@ -176,7 +197,6 @@ func (s *Sender) spliceMessages(firstIndex, endIndex int) int {
 			slot.method = MethodCopy
 			return index - firstIndex
 		}
-		state.splicedCount++
 	}
 	return endIndex - firstIndex
 }

@@ -28,8 +28,12 @@ type sharedSender struct {
 func newSharedSender(t testing.TB, address netip.AddrPort, method SendMethod) *sharedSender {
 	const length = 5 << 20 // One sequence number of five renditions.
 	sender := &sharedSender{Sender: openSocket(t, address, Options{SendErrors: true, DontFragment: true, SendBufferSize: 4 << 20}).NewSender()}
-	if err := sender.SetMethod(method); err != nil {
-		t.Fatal(err)
+	var expectedErr error
+	if method == MethodSplice && !supportsSplice {
+		expectedErr = errSpliceUnsupported
+	}
+	if err := sender.SetMethod(method); !errors.Is(err, expectedErr) {
+		t.Fatalf("SetMethod(%s) = %v, expected %v", method, err, expectedErr)
 	}
 	t.Cleanup(func() { _ = sender.Close() })
 	sender.data, sender.owner = AllocatePages(length, length)
@@ -79,8 +83,31 @@ func TestSpliceSendsThePagesThemselves(t *testing.T) {
 	sender, destination := newSharedSender(t, loopback, MethodSplice), openSocket(t, loopback, Options{GRO: true})
 	expected := sender.addRuns(destination.GetLocalAddress(), "", 40)
 	sender.Flush()
-	expected[7][7]++ // The receiver sees this change only if nothing was copied.
+	if supportsSplice {
+		expected[7][7]++ // The receiver sees this change only if nothing was copied.
+	}
 	expectDatagrams(t, destination, expected)
+}
+
+func TestKernelBefore65NeverSplices(t *testing.T) {
+	for release, expected := range map[string]bool{"5.15.0": false, "6.1.0-61-amd64": false, "6.4.16": false, "6.5.0": true, "6.12.1": true, "7.0-rc1": true, "": false} {
+		if isSpliceSupported(release) != expected {
+			t.Errorf("isSpliceSupported(%q) = %t, expected %t", release, !expected, expected)
+		}
+	}
+	defer func(original bool) { supportsSplice = original }(supportsSplice)
+	supportsSplice = false
+	for _, method := range allMethods {
+		sender, destination := newSharedSender(t, loopback, method), openSocket(t, loopback, Options{GRO: true})
+		for index := range 4 * trialMessageCount {
+			expected := sender.addRuns(destination.GetLocalAddress(), "tail"[:index%2], 20)
+			sender.Flush()
+			expectDatagrams(t, destination, expected)
+			if sender.slots[:1][0].method == MethodSplice {
+				t.Fatalf("method %s spliced message %d", method, index)
+			}
+		}
+	}
 }
 
 func TestFailedMessageLeavesTheOthersIntact(t *testing.T) {
@@ -121,8 +148,12 @@ func TestAutomaticMethodSplicesWhereTheKernelCopies(t *testing.T) {
 		sender.Flush()
 		expectDatagrams(t, destination, expected)
 	}
-	if method := sender.GetMethod(); method != MethodSplice {
-		t.Errorf("method on loopback = %s, expected %s", method, MethodSplice)
+	expected := MethodCopy
+	if supportsSplice {
+		expected = MethodSplice
+	}
+	if method := sender.GetMethod(); method != expected {
+		t.Errorf("method on loopback = %s, expected %s", method, expected)
 	}
 }
 
