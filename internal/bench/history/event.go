@@ -57,6 +57,8 @@ type Profile struct {
 	IsReplay bool `json:"replay,omitempty"`
 	// IsHLS is set for a stock HLS player, and clear for a viewer that embeds the client.
 	IsHLS bool `json:"hls,omitempty"`
+	// IsPlatform is set for an HLS player that is built into a television or phone, and clear for one in a browser.
+	IsPlatform bool `json:"platform,omitempty"`
 	// JoinFloor is the shortest join time that the viewer's link allows,
 	// without the transfer of the first segment.
 	JoinFloor time.Duration `json:"join_floor"`

@@ -3,7 +3,6 @@ package hlsplayer
 import (
 	"fmt"
 	"net/url"
-	"strconv"
 	"time"
 )
 
@@ -12,6 +11,8 @@ type level struct {
 	pathway, stableID           string
 	url                         *url.URL
 	peakBitrate, averageBitrate float64
+	// audioTracks is the variant's audio group, with the default first.
+	audioTracks []*audioTrack
 	// playlist is nil before the first load.
 	playlist *mediaPlaylist
 	// loadErrorCount counts the errors that caused a switch, and segmentErrorCount the failed segment requests.
@@ -25,10 +26,7 @@ type levelState struct {
 	// loading is the level that had loadIndex when it was chosen.
 	loading   *level
 	loadIndex int
-	request   *request
-	// generation increases with each request, which cancels a scheduled reload.
-	generation         int
-	playlistErrorCount int
+	playlistLoader
 	// lastLoadDuration is the time from the first to the last byte of the latest playlist.
 	lastLoadDuration time.Duration
 }
@@ -37,59 +35,37 @@ func (p *player) setLoadLevel(index int) {
 	if levels := &p.levels; levels.loading != levels.list[index] {
 		levels.loading, levels.loadIndex, p.stream.isMonitored = levels.list[index], index, false
 		p.loadPlaylist(levels.loading.url)
+		p.selectAudio()
 	}
 }
 
 func (p *player) loadPlaylist(address *url.URL) {
-	p.levels.request.abort()
-	p.levels.generation++
-	p.levels.request = p.fetch(address.String(), &playlistPolicy, p.handlePlaylist)
-}
-
-func (p *player) scheduleReload(delay time.Duration) {
-	generation := p.levels.generation
-	p.callAfter(delay, func() {
-		if p.levels.generation == generation {
-			p.loadPlaylist(p.levels.loading.url)
-		}
-	})
+	p.levels.cancelLoad()
+	p.levels.request = p.fetch(p.ctx, address.String(), &playlistPolicy, p.handlePlaylist)
 }
 
 func (p *player) handlePlaylist(result *response) {
-	var playlist *mediaPlaylist
-	if result.err == nil {
-		playlist, result.err = parseMediaPlaylist(result.url, result.body.String())
-	}
-	if result.err != nil {
+	playlist := result.parsePlaylist()
+	if playlist == nil {
 		p.handlePlaylistError(result)
 		return
 	}
 	level, previous := p.levels.loading, p.levels.loading.playlist
-	playlist.loadTime = result.startTime.Add(time.Duration(result.firstByteDelay.Load()))
 	p.levels.playlistErrorCount, p.levels.lastLoadDuration = 0, time.Since(playlist.loadTime)
 	if level.playlist = playlist; level.segmentErrorCount == 0 {
 		level.loadErrorCount = 0
 	}
-	switch {
-	case playlist.hasEnded:
-	case previous != nil && playlist.getLastSequence() <= previous.getLastSequence():
-		playlist.missCount = previous.missCount + 1
-		p.scheduleReload(playlist.targetDuration/2 - time.Since(result.startTime))
-	case playlist.canBlockReload:
-		p.loadPlaylist(setQueryParameter(level.url, "_HLS_msn", strconv.FormatUint(playlist.getLastSequence()+1, 10)))
-	default:
-		p.scheduleReload(min(playlist.targetDuration, playlist.segments[len(playlist.segments)-1].duration) - time.Since(result.startTime))
-	}
+	p.scheduleNextLoad(&p.levels.playlistLoader, level.url, previous, playlist, p.loadPlaylist)
 	p.applyPlaylist(playlist)
 }
 
 func (p *player) handlePlaylistError(result *response) {
-	isRetried, isBelowLimit, delay := result.getRetry(&playlistPolicy, p.levels.playlistErrorCount)
+	isRetried, isBelowLimit, delay := p.getRetry(result, &playlistPolicy, p.levels.playlistErrorCount)
 	p.levels.playlistErrorCount++
 	switch {
 	case !isRetried && p.switchAfterError(p.levels.loadIndex):
 	case isBelowLimit:
-		p.scheduleReload(delay)
+		p.scheduleLoad(&p.levels.playlistLoader, delay, func() { p.loadPlaylist(p.levels.loading.url) })
 	default:
 		p.fatalErr = fmt.Errorf("load a media playlist: %w", result.err)
 	}

@@ -1,6 +1,6 @@
 // Package hlsplayer is a stock HLS player without a decoder. It makes the requests that
 // hls.js 1.7 makes in Chromium with its default settings, at the same times.
-// journal/hls-viewers.md compares the two.
+// journal/hls-viewers.md compares the two. Config.IsPlatform makes it the built-in player of a television or phone.
 package hlsplayer
 
 import (
@@ -42,9 +42,10 @@ type Event struct {
 	IsGap bool
 
 	// Data is valid during Config.HandleEvent. Host sent it, and Bitrate is its variant's average.
-	Data    []byte
-	Host    string
-	Bitrate int64
+	// Audio is the segment of the separate audio track, if there is one.
+	Data, Audio []byte
+	Host        string
+	Bitrate     int64
 	// StartOffset is the position in the segment at which playback starts or continues.
 	StartOffset time.Duration
 
@@ -58,6 +59,11 @@ type Config struct {
 	// Transport must be the viewer's own. If it has a method Preconnect(host string), the player follows Link headers.
 	Transport   http.RoundTripper
 	HandleEvent func(Event)
+	// AudioLanguage selects among separate audio tracks.
+	AudioLanguage string
+	// IsPlatform selects a built-in player's header fields, start position and treatment of refusals, which
+	// are those of Media3, and ignores Link headers. Its adaptation and timeouts remain those of hls.js.
+	IsPlatform bool
 }
 
 // player is one hls.js instance. Only the goroutine of run uses it.
@@ -74,6 +80,7 @@ type player struct {
 	steering  steeringState
 	levels    levelState
 	stream    streamState
+	audio     audioState
 	selection selectionState
 }
 
@@ -119,7 +126,9 @@ func (p *player) run(ctx context.Context, joinURL string) error {
 			return ctx.Err()
 		}
 		if p.manifest != nil && p.fatalErr == nil {
+			p.deliverSegments()
 			p.loadNextSegment()
+			p.loadNextAudioSegment()
 		}
 	}
 	return p.fatalErr

@@ -30,6 +30,9 @@ type testNetwork struct {
 	// intercept may return another status than 200, or errConnectionRefused, or wait until the request ends.
 	intercept func(request *http.Request) (status int, err error)
 	priority  func() string
+	// audioLanguage gives the channel the tracks en and es, if it is not empty.
+	audioLanguage string
+	isPlatform    bool
 
 	events []observedEvent
 }
@@ -75,8 +78,13 @@ func (n *testNetwork) renderBody(request *http.Request) string {
 	case "index.m3u8":
 		body.WriteString("#EXTM3U\r\n#EXT-X-CONTENT-STEERING:SERVER-URI=\"https://b/x/steering.json\",PATHWAY-ID=\"a\"\n")
 		for _, host := range []string{"a", "b"} {
+			for _, language := range []string{"en", "es"} {
+				if n.audioLanguage != "" {
+					fmt.Fprintf(&body, "#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=%[1]q,LANGUAGE=%[2]q,URI=\"https://%[1]s/%[2]s/live.m3u8\"\n", host, language)
+				}
+			}
 			for index, bitrate := range testBitrates {
-				fmt.Fprintf(&body, "#EXT-X-STREAM-INF:BANDWIDTH=%d,CODECS=\"a,b\",PATHWAY-ID=%q\nhttps://%s/%d/live.m3u8\n", bitrate, host, host, index)
+				fmt.Fprintf(&body, "#EXT-X-STREAM-INF:BANDWIDTH=%d,CODECS=\"a,b\",AUDIO=%[2]q,PATHWAY-ID=%[2]q\nhttps://%[2]s/%d/live.m3u8\n", bitrate, host, index)
 			}
 		}
 	case "steering.json":
@@ -90,7 +98,10 @@ func (n *testNetwork) renderBody(request *http.Request) string {
 			fmt.Fprintf(&body, "#EXTINF:2.000,\n%d.ts\n", first+index)
 		}
 	default:
-		index, _ := strconv.Atoi(directory)
+		index, err := strconv.Atoi(directory)
+		if err != nil {
+			return request.URL.Host + request.URL.Path
+		}
 		return strings.Repeat("x", int(testBitrates[index]/4))
 	}
 	return body.String()
@@ -106,7 +117,7 @@ func playFor(t *testing.T, duration time.Duration, configure, check func(n *test
 		configure(n)
 		ctx, cancel := context.WithTimeout(t.Context(), duration)
 		defer cancel()
-		Play(ctx, Config{JoinURLs: []string{"https://s1/x/index.m3u8", "https://s2/x/index.m3u8"}, Transport: n, HandleEvent: func(event Event) {
+		Play(ctx, Config{JoinURLs: []string{"https://s1/x/index.m3u8", "https://s2/x/index.m3u8"}, Transport: n, AudioLanguage: n.audioLanguage, IsPlatform: n.isPlatform, HandleEvent: func(event Event) {
 			event.Data = nil
 			n.events = append(n.events, observedEvent{event, n.getTime()})
 		}})
@@ -222,6 +233,44 @@ func TestStopsWhenEveryPathwayFails(t *testing.T) {
 	}, func(n *testNetwork) {
 		if last := n.events[len(n.events)-1]; last.Kind != EventFailed || !errors.Is(last.Err, errNoResponse) {
 			t.Errorf("the last event is %+v, expected a failure", last)
+		}
+	})
+}
+
+func TestStartsWithBothTracksAndMovesBothToAnotherPathway(t *testing.T) {
+	const audioDelay = 700 * time.Millisecond
+	playFor(t, 20*time.Second, func(n *testNetwork) {
+		n.audioLanguage = "es"
+		n.intercept = func(request *http.Request) (int, error) {
+			if request.URL.Path == "/es/98.ts" {
+				time.Sleep(audioDelay)
+			}
+			if request.URL.Host == "a" && strings.HasPrefix(request.URL.Path, "/es/") && n.getTime() > 5*time.Second {
+				return 0, errConnectionRefused
+			}
+			return 0, nil
+		}
+	}, func(n *testNetwork) {
+		first, last := n.events[0], n.events[len(n.events)-1]
+		if first.time < audioDelay || string(first.Audio) != "a/es/98.ts" || last.Host != "b" || string(last.Audio) != "b/es/109.ts" || len(n.listEvents(EventSkip)) > 0 {
+			t.Errorf("expected a start after %s, no skip and a move to b, got %+v", audioDelay, n.events)
+		}
+		n.expectConsecutiveSequences(t)
+	})
+}
+
+func TestPlatformPlayerSendsNoOriginAndLeavesAfter503(t *testing.T) {
+	playFor(t, 3*time.Second, func(n *testNetwork) {
+		n.isPlatform = true
+		n.intercept = func(request *http.Request) (int, error) {
+			if request.URL.Host == "a" || request.Header.Get("Origin") != "" {
+				return http.StatusServiceUnavailable, nil
+			}
+			return 0, nil
+		}
+	}, func(n *testNetwork) {
+		if first := n.findFirstSegment("b"); first.time == 0 || first.time >= firstRetryDelay {
+			t.Errorf("expected a start on b without a retry, got %+v", n.events)
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"net/url"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -33,6 +34,7 @@ type mediaPlaylist struct {
 	holdBack                 time.Duration
 	startOffset              *time.Duration
 	canBlockReload, hasEnded bool
+	isStartPrecise           bool
 
 	// loadTime is when the response began. missCount counts the reloads before it that brought nothing new.
 	loadTime  time.Time
@@ -85,6 +87,7 @@ func toDuration(seconds float64) time.Duration { return time.Duration(seconds * 
 func parseMultivariantPlaylist(base *url.URL, text string) (*multivariantPlaylist, error) {
 	playlist := &multivariantPlaylist{pathway: defaultPathway}
 	var variant map[string]string
+	groups, groupIDs := map[string][]*audioTrack{}, map[*level]string{}
 	for name, value := range listLines(text) {
 		var err error
 		switch name {
@@ -94,6 +97,8 @@ func parseMultivariantPlaylist(base *url.URL, text string) (*multivariantPlaylis
 			attributes := parseAttributes(value)
 			playlist.pathway = cmp.Or(attributes["PATHWAY-ID"], defaultPathway)
 			playlist.steeringURL, err = base.Parse(attributes["SERVER-URI"])
+		case "#EXT-X-MEDIA":
+			err = addAudioTrack(groups, base, parseAttributes(value))
 		case "#EXT-X-STREAM-INF":
 			variant = parseAttributes(value)
 		case "":
@@ -102,7 +107,7 @@ func parseMultivariantPlaylist(base *url.URL, text string) (*multivariantPlaylis
 				peakBitrate: parseNumber(variant["BANDWIDTH"]), averageBitrate: parseNumber(cmp.Or(variant["AVERAGE-BANDWIDTH"], variant["BANDWIDTH"])),
 			}
 			added.url, err = base.Parse(value)
-			playlist.variants = append(playlist.variants, added)
+			playlist.variants, groupIDs[added] = append(playlist.variants, added), variant["AUDIO"]
 		}
 		if err != nil {
 			return nil, err
@@ -111,7 +116,24 @@ func parseMultivariantPlaylist(base *url.URL, text string) (*multivariantPlaylis
 	if len(playlist.variants) == 0 {
 		return nil, errors.New("the playlist has no variant")
 	}
+	for variant, groupID := range groupIDs {
+		variant.audioTracks = groups[groupID]
+	}
 	return playlist, nil
+}
+
+// addAudioTrack ignores an EXT-X-MEDIA tag that has another type or no playlist.
+func addAudioTrack(groups map[string][]*audioTrack, base *url.URL, attributes map[string]string) error {
+	if attributes["TYPE"] != "AUDIO" || attributes["URI"] == "" {
+		return nil
+	}
+	address, err := base.Parse(attributes["URI"])
+	groupID, index := attributes["GROUP-ID"], 0
+	if attributes["DEFAULT"] != "YES" {
+		index = len(groups[groupID])
+	}
+	groups[groupID] = slices.Insert(groups[groupID], index, &audioTrack{attributes["LANGUAGE"], attributes["STABLE-RENDITION-ID"], address})
+	return err
 }
 
 func parseMediaPlaylist(base *url.URL, text string) (*mediaPlaylist, error) {
@@ -128,7 +150,8 @@ func parseMediaPlaylist(base *url.URL, text string) (*mediaPlaylist, error) {
 			attributes := parseAttributes(value)
 			playlist.canBlockReload, playlist.holdBack = attributes["CAN-BLOCK-RELOAD"] == "YES", parseSeconds(attributes["HOLD-BACK"])
 		case "#EXT-X-START":
-			playlist.startOffset = new(parseSeconds(parseAttributes(value)["TIME-OFFSET"]))
+			attributes := parseAttributes(value)
+			playlist.startOffset, playlist.isStartPrecise = new(parseSeconds(attributes["TIME-OFFSET"])), attributes["PRECISE"] == "YES"
 		case "#EXT-X-ENDLIST":
 			playlist.hasEnded = true
 		case "#EXT-X-GAP":

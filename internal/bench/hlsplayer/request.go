@@ -52,6 +52,9 @@ var browserHeader = http.Header{
 	"Sec-Fetch-Site": {"cross-site"}, "Sec-Fetch-Mode": {"cors"}, "Sec-Fetch-Dest": {"empty"},
 }
 
+// platformHeader is what Media3 sends.
+var platformHeader = http.Header{"User-Agent": {"Dalvik/2.1.0 (Linux; U; Android 14; Television Build/UTT1.240305.001)"}}
+
 var (
 	preconnectLink = regexp.MustCompile(`<https://([^/>]+)[^>]*>[^,]*rel="?preconnect`)
 	bodyBuffers    = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -65,7 +68,7 @@ type request struct {
 	firstByteDelay, loadedLength atomic.Int64
 }
 
-// response is the result of a request. Its body is valid during the callback.
+// response is the result of a request. A callback that retains its body sets that field to nil.
 type response struct {
 	*request
 	// url is the last of any redirects.
@@ -77,18 +80,21 @@ type response struct {
 }
 
 // getRetry returns the limit and the delay of policy for a failed response that retryCount retries preceded.
-// hls.js retries neither a status from 400 to 499 nor a failed connection.
-func (r *response) getRetry(policy *loadPolicy, retryCount int) (isRetried, isBelowLimit bool, delay time.Duration) {
+// hls.js retries neither a status from 400 to 499 nor a failed connection. Media3 retries 429, and not 503.
+func (p *player) getRetry(r *response, policy *loadPolicy, retryCount int) (isRetried, isBelowLimit bool, delay time.Duration) {
 	if errors.Is(r.err, errTimeout) {
 		return retryCount < policy.timeoutRetryCount, retryCount < policy.timeoutRetryCount, 0
 	}
 	isBelowLimit = retryCount < policy.errorRetryCount
-	return isBelowLimit && r.status >= http.StatusInternalServerError, isBelowLimit, min(firstRetryDelay<<min(retryCount, 3), maxRetryDelay)
+	if isRetried = r.status >= http.StatusInternalServerError; p.IsPlatform {
+		isRetried = r.status == http.StatusTooManyRequests
+	}
+	return isBelowLimit && isRetried, isBelowLimit, min(firstRetryDelay<<min(retryCount, 3), maxRetryDelay)
 }
 
 // fetch starts a request. Unless that is aborted, handle gets the response on the player's goroutine.
-func (p *player) fetch(address string, policy *loadPolicy, handle func(*response)) *request {
-	ctx, cancel := context.WithCancelCause(p.ctx)
+func (p *player) fetch(ctx context.Context, address string, policy *loadPolicy, handle func(*response)) *request {
+	ctx, cancel := context.WithCancelCause(ctx)
 	r := &request{cancel: cancel, startTime: time.Now()}
 	hasConnection := make(chan struct{})
 	reportConnection := sync.OnceFunc(func() { close(hasConnection) })
@@ -102,8 +108,7 @@ func (p *player) fetch(address string, policy *loadPolicy, handle func(*response
 				handle(result)
 			}
 			r.abort()
-			result.body.Reset()
-			bodyBuffers.Put(result.body)
+			releaseBody(result.body)
 		})
 	}()
 	select {
@@ -113,9 +118,16 @@ func (p *player) fetch(address string, policy *loadPolicy, handle func(*response
 	return r
 }
 
+func releaseBody(body *bytes.Buffer) {
+	if body != nil {
+		body.Reset()
+		bodyBuffers.Put(body)
+	}
+}
+
 func (p *player) fetchWithRetries(address string, policy *loadPolicy, retryCount int, handle func(*response)) {
-	p.fetch(address, policy, func(result *response) {
-		if isRetried, _, delay := result.getRetry(policy, retryCount); result.err != nil && isRetried {
+	p.fetch(p.ctx, address, policy, func(result *response) {
+		if isRetried, _, delay := p.getRetry(result, policy, retryCount); result.err != nil && isRetried {
 			p.callAfter(delay, func() { p.fetchWithRetries(address, policy, retryCount+1, handle) })
 		} else {
 			handle(result)
@@ -137,7 +149,9 @@ func (p *player) receiveResponse(ctx context.Context, address string, policy *lo
 	if err != nil {
 		return err
 	}
-	httpRequest.Header = browserHeader
+	if httpRequest.Header = browserHeader; p.IsPlatform {
+		httpRequest.Header = platformHeader
+	}
 	httpResponse, err := (&http.Client{Transport: p.Transport}).Do(httpRequest)
 	if err == nil {
 		defer httpResponse.Body.Close()
@@ -165,7 +179,7 @@ func (p *player) followPreconnectLinks(header http.Header) {
 	transport, canPreconnect := p.Transport.(interface{ Preconnect(host string) })
 	for _, links := range header.Values("Link") {
 		for _, match := range preconnectLink.FindAllStringSubmatch(links, -1) {
-			if canPreconnect {
+			if canPreconnect && !p.IsPlatform {
 				transport.Preconnect(match[1])
 			}
 		}

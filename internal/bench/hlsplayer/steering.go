@@ -40,6 +40,7 @@ type pathwayClone struct {
 		Host        string            `json:"HOST"`
 		Parameters  map[string]string `json:"PARAMS"`
 		VariantURIs map[string]string `json:"PER-VARIANT-URIS"`
+		TrackURIs   map[string]string `json:"PER-RENDITION-URIS"`
 	} `json:"URI-REPLACEMENT"`
 }
 
@@ -99,16 +100,24 @@ func (p *player) applySteeringManifest(manifest *steeringManifest) {
 }
 
 func (c *pathwayClone) cloneLevel(base *level) *level {
-	cloned := &level{pathway: c.ID, stableID: base.stableID, peakBitrate: base.peakBitrate, averageBitrate: base.averageBitrate, url: new(*base.url)}
-	if address, err := url.Parse(c.Replacement.VariantURIs[base.stableID]); err == nil && address.IsAbs() {
-		cloned.url = address
-		return cloned
+	cloned := &level{pathway: c.ID, stableID: base.stableID, peakBitrate: base.peakBitrate, averageBitrate: base.averageBitrate}
+	cloned.url = c.replaceURL(base.url, c.Replacement.VariantURIs[base.stableID])
+	for _, track := range base.audioTracks {
+		cloned.audioTracks = append(cloned.audioTracks, &audioTrack{track.language, track.stableID, c.replaceURL(track.url, c.Replacement.TrackURIs[track.stableID])})
 	}
+	return cloned
+}
+
+func (c *pathwayClone) replaceURL(base *url.URL, replacement string) *url.URL {
+	if address, err := url.Parse(replacement); err == nil && address.IsAbs() {
+		return address
+	}
+	cloned := new(*base)
 	if c.Replacement.Host != "" {
-		cloned.url.Host = net.JoinHostPort(c.Replacement.Host, cmp.Or(base.url.Port(), "443"))
+		cloned.Host = net.JoinHostPort(c.Replacement.Host, cmp.Or(base.Port(), "443"))
 	}
 	for name, value := range c.Replacement.Parameters {
-		cloned.url = setQueryParameter(cloned.url, name, value)
+		cloned = setQueryParameter(cloned, name, value)
 	}
 	return cloned
 }

@@ -1,9 +1,11 @@
 package hlsplayer
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"time"
 )
 
@@ -27,7 +29,10 @@ type streamState struct {
 	hasPosition, hasStarted bool
 	nextSequence            uint64
 	startOffset             time.Duration
-	// bufferEndTime is when playback reaches the end of the buffer.
+	// pending holds the segments and skips that wait for their audio, and pendingDuration their media time.
+	pending         []pendingEvent
+	pendingDuration time.Duration
+	// bufferEndTime is when playback reaches the end of what has both video and audio.
 	bufferEndTime time.Time
 	stallCount    int
 
@@ -40,7 +45,16 @@ type streamState struct {
 	retryTime   time.Time
 }
 
-func (s *streamState) getBufferDuration() time.Duration { return max(0, time.Until(s.bufferEndTime)) }
+type pendingEvent struct {
+	Event
+	body     *bytes.Buffer
+	duration time.Duration
+}
+
+// getBufferDuration returns that of the video.
+func (s *streamState) getBufferDuration() time.Duration {
+	return max(0, time.Until(s.bufferEndTime)) + s.pendingDuration
+}
 
 func (s *streamState) abortDownload() {
 	s.request.abort()
@@ -54,9 +68,12 @@ func (p *player) applyPlaylist(playlist *mediaPlaylist) {
 		stream.abortDownload()
 	}
 	switch {
-	case !stream.hasStarted && stream.request == nil:
+	case !stream.hasStarted && stream.request == nil && len(stream.pending) == 0:
 		stream.nextSequence, stream.startOffset = playlist.findSegment(p.getStartPosition(playlist))
-		stream.hasPosition = true
+		if stream.hasPosition = true; p.IsPlatform && !playlist.isStartPrecise {
+			stream.startOffset = 0
+		}
+		p.audio.seek(stream.nextSequence)
 	case stream.hasStarted && stream.nextSequence < playlist.getFirstSequence() && stream.getBufferDuration() == 0:
 		stream.abortDownload()
 		sequence, offset := playlist.findSegment(p.getLivePosition(playlist))
@@ -95,9 +112,7 @@ func (m *mediaPlaylist) findSegment(position time.Duration) (sequence uint64, of
 }
 
 func (p *player) skipUntil(sequence uint64, isGap bool) {
-	if p.stream.hasStarted {
-		p.HandleEvent(Event{Kind: EventSkip, Sequence: p.stream.nextSequence, LastSequence: sequence - 1, IsGap: isGap})
-	}
+	p.stream.pending = append(p.stream.pending, pendingEvent{Event: Event{Kind: EventSkip, Sequence: p.stream.nextSequence, LastSequence: sequence - 1, IsGap: isGap}})
 	p.stream.nextSequence, p.stream.startOffset = sequence, 0
 }
 
@@ -122,7 +137,7 @@ func (p *player) loadNextSegment() {
 			continue
 		}
 		stream.levelIndex, stream.isMonitored = p.levels.loadIndex, true
-		stream.request = p.fetch(stream.segment.url.String(), &segmentPolicy, func(result *response) { p.handleSegment(level, result) })
+		stream.request = p.fetch(p.ctx, stream.segment.url.String(), &segmentPolicy, func(result *response) { p.handleSegment(level, result) })
 	}
 }
 
@@ -131,22 +146,53 @@ func (m *mediaPlaylist) isExpired() bool {
 }
 
 func (p *player) handleSegment(level *level, result *response) {
-	stream, now := &p.stream, time.Now()
+	stream := &p.stream
 	if stream.request = nil; result.err != nil {
 		p.handleSegmentError(result)
 		return
 	}
 	level.loadErrorCount, level.segmentErrorCount = 0, 0
 	p.selection.recordSegment(stream.levelIndex, result.request)
-	p.HandleEvent(Event{
+	added := pendingEvent{body: result.body, duration: stream.segment.duration - stream.startOffset, Event: Event{
 		Kind: EventSegment, Sequence: stream.nextSequence, StartOffset: stream.startOffset,
 		Data: result.body.Bytes(), Host: result.url.Host, Bitrate: int64(level.averageBitrate),
-	})
-	if stream.hasStarted && now.After(stream.bufferEndTime) {
-		stream.stallCount++
+	}}
+	stream.pending, stream.pendingDuration, result.body = append(stream.pending, added), stream.pendingDuration+added.duration, nil
+	stream.nextSequence, stream.startOffset = stream.nextSequence+1, 0
+}
+
+// deliverSegments reports the pending events in order, each segment once its audio has arrived or has been skipped.
+func (p *player) deliverSegments() {
+	stream, audio := &p.stream, &p.audio
+	for ; len(stream.pending) > 0; stream.pending = stream.pending[1:] {
+		next := &stream.pending[0]
+		if next.Kind == EventSegment && audio.track != nil {
+			if next.Sequence >= audio.nextSequence {
+				return
+			}
+			if next.Audio = audio.received[next.Sequence]; next.Audio == nil {
+				next.Event = Event{Kind: EventSkip, Sequence: next.Sequence, LastSequence: next.Sequence}
+			}
+			maps.DeleteFunc(audio.received, func(sequence uint64, _ []byte) bool { return sequence <= next.Sequence })
+		}
+		if next.Kind == EventSegment {
+			stream.extendBuffer(next.duration)
+		}
+		if stream.hasStarted {
+			p.HandleEvent(next.Event)
+		}
+		releaseBody(next.body)
+		stream.pendingDuration, *next = stream.pendingDuration-next.duration, pendingEvent{}
 	}
-	stream.bufferEndTime = now.Add(stream.getBufferDuration() + stream.segment.duration - stream.startOffset)
-	stream.nextSequence, stream.startOffset, stream.hasStarted = stream.nextSequence+1, 0, true
+}
+
+func (s *streamState) extendBuffer(duration time.Duration) {
+	if now := time.Now(); now.After(s.bufferEndTime) {
+		if s.bufferEndTime = now; s.hasStarted {
+			s.stallCount++
+		}
+	}
+	s.bufferEndTime, s.hasStarted = s.bufferEndTime.Add(duration), true
 }
 
 func (p *player) handleSegmentError(result *response) {
@@ -159,7 +205,7 @@ func (p *player) handleSegmentError(result *response) {
 	if errors.Is(result.err, errTimeout) {
 		p.selection.recordInterruption(result.request)
 	}
-	isRetried, isBelowLimit, delay := result.getRetry(&segmentPolicy, errorCount)
+	isRetried, isBelowLimit, delay := p.getRetry(result, &segmentPolicy, errorCount)
 	switch playlist := p.levels.loading.playlist; {
 	case !isRetried && p.switchAfterError(failedIndex):
 	case !isRetried && playlist != nil && stream.nextSequence < playlist.getLastSequence():

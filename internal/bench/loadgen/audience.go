@@ -56,6 +56,12 @@ func (v *visit) isHLS(plan *scenario.Scenario) bool {
 	return random.DrawFraction() < plan.Links[v.link].HLSShare
 }
 
+// isPlatform reports whether the viewer is the built-in HLS player of a television or phone.
+func (v *visit) isPlatform(plan *scenario.Scenario) bool {
+	random := netem.NewRandom(v.linkSeed, playerStream)
+	return random.DrawFraction() < plan.Links[v.link].HLSShare*plan.HLSPlatformShare
+}
+
 // audienceSlot is one unit of an audience curve, which successive viewers occupy.
 type audienceSlot struct{ start, end time.Duration }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/history"
 	"github.com/bolero-sports/spillway/internal/bench/hlsplayer"
 	"github.com/bolero-sports/spillway/internal/bench/netem"
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 )
@@ -76,8 +77,13 @@ func (v *hlsViewer) play(ctx context.Context) {
 	ctx, cancel := context.WithDeadline(ctx, config.Start.Add(leaveTime))
 	defer cancel()
 	tlsConfig := &tls.Config{RootCAs: config.TrustedAuthorities, ServerName: viewerCertificateName}
+	var language string
+	if track := v.visit.getAudioTrack(config.Scenario); track != noAudioTrack {
+		language = config.Scenario.Channels[v.visit.channel].AudioTracks[track].Language
+	}
 	hlsplayer.Play(ctx, hlsplayer.Config{
-		JoinURLs: v.joinURLs, Transport: hlsplayer.NewTransport(ctx, tlsConfig, v.dial),
+		JoinURLs: v.joinURLs, Transport: hlsplayer.NewTransport(ctx, tlsConfig, v.dial, join.Profile.IsPlatform),
+		AudioLanguage: language, IsPlatform: join.Profile.IsPlatform,
 		HandleEvent: func(event hlsplayer.Event) { v.handleEvent(&event, min(v.shard.getTime(), leaveTime)) },
 	})
 	<-ctx.Done()
@@ -110,6 +116,11 @@ func (v *hlsViewer) handleEvent(source *hlsplayer.Event, now time.Duration) {
 		// A playlist may list a segment of a lower rendition than its own.
 		event.Bitrate = references.findBitrate(channel, source.Sequence, len(source.Data), source.Bitrate)
 		event.Digest = references.computeDigest(channel, &event, source.Data)
+		if track := v.visit.getAudioTrack(v.shard.config.Scenario); track != noAudioTrack {
+			if includeAudio(&event, len(source.Audio)); !references.isPublishedAudio(channel, track, source.Sequence, source.Audio) {
+				event.Digest = media.ComputeDigest(source.Audio)
+			}
+		}
 	case hlsplayer.EventSkip:
 		event.Kind, event.LastSequence, event.IsMissing = history.KindSkip, source.LastSequence, source.IsGap
 	case hlsplayer.EventRefusal:

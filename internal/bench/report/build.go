@@ -134,9 +134,13 @@ func (b *builder) buildWindow(index int, interval scenario.Window) *Window {
 	for region, network := range b.regions {
 		window.Regions[b.plan.Regions[region].Name] = b.buildViewerMetrics(network, index, interval)
 	}
+	hls := newNetwork(b.plan)
 	for player, network := range b.players {
-		window.Players[playerNames[player]] = b.buildViewerMetrics(network, index, interval)
+		if window.Players[playerNames[player]] = b.buildViewerMetrics(network, index, interval); player > 0 {
+			hls.merge(network)
+		}
 	}
+	window.Players[allHLSPlayers] = b.buildViewerMetrics(hls, index, interval)
 	for edge := 0; edge < b.plan.EdgeCount && index < len(b.result.EdgeJoinCounts); edge++ {
 		window.EdgeJoinCounts[b.plan.Nodes[edge].Name] = b.result.EdgeJoinCounts[index][edge]
 	}

@@ -242,12 +242,18 @@ func (r *Recorder) countViewerOnce(viewer *Viewer, previous *time.Duration, firs
 }
 
 // playerNames is indexed by the player index of a network key.
-var playerNames = [...]string{"native", "hls"}
+var playerNames = [...]string{"native", "hls_browser", "hls_platform"}
+
+// allHLSPlayers is the group of every player index but 0.
+const allHLSPlayers = "hls"
 
 // getNetworkKey returns (player index x region count + region index) x link class count + link class index.
 func getNetworkKey(plan *scenario.Scenario, profile *history.Profile) int {
 	group := profile.Region
 	if profile.IsHLS {
+		group += len(plan.Regions)
+	}
+	if profile.IsPlatform {
 		group += len(plan.Regions)
 	}
 	return group*len(plan.Links) + profile.Link

@@ -94,8 +94,11 @@ func (r *Report) buildSummaryRows() [][]string {
 		if name == WholeRun && len(window.Links) > 1 {
 			rows = appendGroupRows(rows, window.Links)
 		}
-		if hls := window.Players[playerNames[1]]; hls != nil && hls.JoinCount+hls.PeakViewerCount > 0 {
-			rows = appendGroupRows(rows, window.Players)
+		hasViewers := func(group *ViewerMetrics) bool { return group != nil && group.JoinCount+group.PeakViewerCount > 0 }
+		if players := window.Players; hasViewers(players[playerNames[2]]) {
+			rows = appendGroupRows(rows, players)
+		} else if hasViewers(players[allHLSPlayers]) {
+			rows = appendGroupRows(rows, map[string]*ViewerMetrics{playerNames[0]: players[playerNames[0]], allHLSPlayers: players[allHLSPlayers]})
 		}
 	}
 	return rows

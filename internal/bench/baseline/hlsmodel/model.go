@@ -28,7 +28,7 @@ func newModel(deployment *video.Deployment) playFunc {
 					return nil, err
 				}
 				return path.Dial(ctx, 0, server)
-			})
+			}, false)
 		joinTime, bufferEndTime := time.Now(), time.Time{}
 		hlsplayer.Play(ctx, hlsplayer.Config{JoinURLs: []string{deployment.JoinURL}, Transport: transport, HandleEvent: func(event hlsplayer.Event) {
 			if event.Kind != hlsplayer.EventSegment {
