@@ -35,6 +35,7 @@ const (
 	clientNetworkStream = 100 + iota
 	playerStream
 	audioTrackStream
+	browserStream
 )
 
 // getClientNetwork returns the index of the viewer's client network within its region.
@@ -60,6 +61,12 @@ func (v *visit) isHLS(plan *scenario.Scenario) bool {
 func (v *visit) isPlatform(plan *scenario.Scenario) bool {
 	random := netem.NewRandom(v.linkSeed, playerStream)
 	return random.DrawFraction() < plan.Links[v.link].HLSShare*plan.HLSPlatformShare
+}
+
+// isBrowser reports whether a viewer that is no stock HLS player uses WebTransport.
+func (v *visit) isBrowser(plan *scenario.Scenario) bool {
+	random := netem.NewRandom(v.linkSeed, browserStream)
+	return random.DrawFraction() < plan.Links[v.link].WebTransportShare
 }
 
 // audienceSlot is one unit of an audience curve, which successive viewers occupy.

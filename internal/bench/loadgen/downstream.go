@@ -53,10 +53,12 @@ func (s *shard) routeMessage(received *udp.Message, sentAt time.Duration) {
 		offset := index * received.SegmentSize
 		datagram := received.Data[offset:min(offset+received.SegmentSize, len(received.Data))]
 		header, err := wire.ParseHeader(datagram)
-		if err != nil {
+		switch {
+		case udp.IsQUICPacket(datagram):
+			viewer = s.findViewerAt(received.To)
+		case err != nil:
 			continue
-		}
-		if viewer == nil || header.Session != session {
+		case viewer == nil || header.Session != session:
 			session, viewer = header.Session, s.sessions[header.Session]
 			if header.Type == wire.TypeSymbol {
 				viewer = s.findViewerAt(received.To)

@@ -47,8 +47,12 @@ func (v *emulatedViewer) SendDatagram(to viewer.PeerID, datagram []byte) {
 	if v.pending != nil && server != nil && server.isEdge {
 		v.routeToEdge(server)
 	}
-	if server != nil && !v.discardsOutput {
-		v.passUpstream(server, datagram)
+	switch {
+	case server == nil || v.discardsOutput:
+	case v.browserSessions != nil:
+		v.sendOverSession(server, datagram)
+	default:
+		v.passUpstream(v.clock, server, datagram)
 	}
 }
 
@@ -93,6 +97,9 @@ func (v *emulatedViewer) HandleEvent(source viewer.Event) {
 	if kind == history.KindSegment {
 		v.followsLinkLoss, v.dropCountSinceSegment = false, 0
 		v.delayTolerance = max(0, v.link.GetRTT()/2-maxLoopDelay-v.shard.config.TimerSlack)
+		if v.browserSessions != nil {
+			v.delayTolerance = browserBatchInterval
+		}
 	}
 }
 

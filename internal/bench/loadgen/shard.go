@@ -48,6 +48,9 @@ type shard struct {
 	wakeUps          *timerWheel[*emulatedViewer]
 	backlog          backlog
 	upstream         *timerWheel[*message]
+	// browserContext ends the sessions of browsers with the loop.
+	browserContext context.Context
+	browserOutputs chan browserOutput
 	// horizon is the emulated time up to which every datagram has been read from the socket.
 	horizon      time.Duration
 	freeMessages []*message
@@ -71,12 +74,13 @@ func newShard(generator *Generator, index int, visits []visit) (*shard, error) {
 	now := time.Since(config.Start)
 	return &shard{
 		config: config, plan: config.Scenario, run: generator.run, network: generator.network,
-		observer:      newObserver(generator.run, generator.history),
-		random:        netem.NewRandom(config.Scenario.Seed, uint64(config.MachineIndex)<<machineIDShift|uint64(index)),
-		buffers:       newBufferPool(generator.arena, listBufferSizes(config.Scenario)),
-		ports:         ports,
-		handoffs:      make(chan *Handoff, handoffQueueLength),
-		pendingVisits: visits, viewers: make(map[*emulatedViewer]struct{}), sessions: make(map[wire.SessionID]*emulatedViewer),
+		observer:       newObserver(generator.run, generator.history),
+		random:         netem.NewRandom(config.Scenario.Seed, uint64(config.MachineIndex)<<machineIDShift|uint64(index)),
+		buffers:        newBufferPool(generator.arena, listBufferSizes(config.Scenario)),
+		ports:          ports,
+		browserOutputs: make(chan browserOutput, browserOutputQueueLength),
+		handoffs:       make(chan *Handoff, handoffQueueLength),
+		pendingVisits:  visits, viewers: make(map[*emulatedViewer]struct{}), sessions: make(map[wire.SessionID]*emulatedViewer),
 		viewersByAddress: make(map[[4]byte]*emulatedViewer),
 		wakeUps:          newTimerWheel[*emulatedViewer](now), upstream: newTimerWheel[*message](now), horizon: now,
 	}, nil
@@ -85,6 +89,9 @@ func newShard(generator *Generator, index int, visits []visit) (*shard, error) {
 func (s *shard) getTime() time.Duration { return time.Since(s.config.Start) }
 
 func (s *shard) runLoop(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.browserContext = ctx
 	defer s.stopViewers()
 	for s.horizon < s.plan.Duration {
 		if err := ctx.Err(); err != nil {
@@ -115,6 +122,7 @@ func (s *shard) runIteration() (isIdle bool, err error) {
 	if err := s.startDueViewers(); err != nil {
 		return false, err
 	}
+	s.handleBrowserOutputs()
 	s.wakeUps.expireItems(s.horizon, s.wakeViewer)
 	if isDrained || isBacklogFull {
 		s.runBacklog()

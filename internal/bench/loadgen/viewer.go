@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net/netip"
+	"slices"
 	"strconv"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/netem"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/transport/udp"
 	"github.com/bolero-sports/spillway/internal/viewer"
 )
 
@@ -69,6 +71,9 @@ type emulatedViewer struct {
 
 	prefix bundlePrefix
 
+	// browserSessions is nil unless the viewer is a browser.
+	browserSessions map[*server]*browserSession
+
 	visit    *visit
 	observed observedViewer
 }
@@ -99,12 +104,20 @@ func (s *shard) createViewer(visit *visit) (*emulatedViewer, error) {
 		ExpiresAt: s.config.Start.Add(s.plan.Duration + tokenLifetimeMargin),
 	})
 	if err = errors.Join(err, s.assignAddress(v)); err == nil {
-		v.machine, err = viewer.NewViewer(viewer.Config{
+		config := viewer.Config{
 			Selection: viewer.Selection{Channel: channel, ReplayOffset: visit.replayOffset, Tracks: visit.formatTrackSelection(s.plan)},
 			Token:     token, Steering: s.network.steering[visit.region], PlaysParts: !s.config.WholeSegments, AdjustsSpeed: !s.config.FixedSpeed,
 			RegionHint: s.plan.Regions[visit.region].Name, NetworkHint: visit.formatNetworkHint(s.plan),
 			ComputeDigest: s.digests.computeDigest, SharesAddress: !v.address.IsValid(),
-		}, v)
+		}
+		if visit.isBrowser(s.plan) {
+			if config.SharesAddress {
+				return nil, errBrowserAddress
+			}
+			v.browserSessions = map[*server]*browserSession{}
+			config.Player, config.ProvesAddress, config.PlaysParts = wire.PlayerBrowser, true, false
+		}
+		v.machine, err = viewer.NewViewer(config, v)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("create viewer %d: %w", visit.id, err)
@@ -129,6 +142,7 @@ func (v *emulatedViewer) runUntil(horizon time.Duration) {
 		deadline += min(v.sendLag, never-max(0, deadline))
 		next := min(arrival, deadline, v.leaveTime)
 		if next > horizon {
+			v.flushBrowserPackets()
 			v.scheduleWakeUp(next)
 			return
 		}
@@ -155,7 +169,11 @@ func (v *emulatedViewer) deliverPacket(packet packet) {
 		v.pending.delivery = packet
 	}
 	v.sendLag = 0
-	v.machine.HandleDatagram(v.clock, server.getPeerID(), packet.getDatagram())
+	if datagram := packet.getDatagram(); !udp.IsQUICPacket(datagram) {
+		v.machine.HandleDatagram(v.clock, server.getPeerID(), datagram)
+	} else if session := v.browserSessions[server]; session != nil {
+		session.batch = append(session.batch, slices.Clone(datagram))
+	}
 	v.shard.releaseMessage(packet.message)
 }
 
@@ -201,9 +219,9 @@ func (v *emulatedViewer) passDownstream(packet packet, departure, faultDelay tim
 }
 
 // passUpstream queues a copy of datagram for the socket until it has crossed the link.
-func (v *emulatedViewer) passUpstream(server *server, datagram []byte) {
+func (v *emulatedViewer) passUpstream(now time.Duration, server *server, datagram []byte) {
 	v.countLinkPacket()
-	arrival, isDelivered := v.link.SendUpstreamPacket(v.clock, len(datagram)+netem.IPv4HeaderLength)
+	arrival, isDelivered := v.link.SendUpstreamPacket(now, len(datagram)+netem.IPv4HeaderLength)
 	if !isDelivered {
 		v.countLinkDrop(server)
 		return

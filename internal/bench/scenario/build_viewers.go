@@ -31,6 +31,7 @@ func (b *builder) addLinks() error {
 			Changes:    changes,
 
 			HLSShare:                    float64(entry.HLSShare),
+			WebTransportShare:           float64(entry.WebTransportShare),
 			UpstreamBandwidth:           Range[units.Rate](entry.UpstreamBandwidth),
 			MeanBandwidthChangeInterval: time.Duration(entry.MeanBandwidthChangeInterval),
 		})

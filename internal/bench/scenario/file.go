@@ -105,6 +105,7 @@ type linkEntry struct {
 	Changes     []changeEntry    `yaml:"changes"`
 
 	HLSShare                    probability       `yaml:"hls_share"`
+	WebTransportShare           probability       `yaml:"webtransport_share"`
 	UpstreamBandwidth           optionalRateRange `yaml:"upstream_bandwidth"`
 	MeanBandwidthChangeInterval meanInterval      `yaml:"mean_bandwidth_change_interval"`
 }

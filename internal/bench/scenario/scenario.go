@@ -92,6 +92,8 @@ type Link struct {
 	Changes []LinkChange
 	// HLSShare is the fraction of the class's viewers that are stock HLS players.
 	HLSShare float64 `json:",omitzero"`
+	// WebTransportShare is the fraction of the other viewers that are browsers with error correction.
+	WebTransportShare float64 `json:",omitzero"`
 	// UpstreamBandwidth is the zero range if the upstream rate is unlimited.
 	UpstreamBandwidth Range[units.Rate] `json:",omitzero"`
 }

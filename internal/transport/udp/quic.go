@@ -13,6 +13,9 @@ import (
 // quicFixedBit is set in the first byte of every QUIC packet, and in that of no viewer datagram.
 const quicFixedBit = 0x40
 
+// IsQUICPacket tells a QUIC packet from a viewer datagram. datagram must not be empty.
+func IsQUICPacket(datagram []byte) bool { return datagram[0]&quicFixedBit != 0 }
+
 // ListenForQUIC adds a socket to the address of group, which is the result of ListenGroup or one socket
 // from Listen. The kernel gives it the QUIC packets, so browsers need no port of their own.
 func ListenForQUIC(group []*Socket) (*net.UDPConn, error) {

@@ -164,19 +164,12 @@ func (b *benchmark) measureThroughput(ctx context.Context, coreCount, viewerCoun
 		settleTime:    func() { first = run.readMemory(ctx, false) },
 		plan.Duration: func() { last = run.readMemory(ctx, false) },
 	}
-	window, figures, err := b.executeRun(ctx, run)
-	if err != nil {
-		return nil, err
+	figures, err := b.measureAudience(ctx, run)
+	if err == nil {
+		datagramCount := figures["gbps"] * 1e9 * b.Duration.Seconds() / 8 / wire.MaxDatagramSize
+		figures["allocations_per_datagram"] = (last.allocationCount - first.allocationCount) / datagramCount
 	}
-	if window.VerifiedGbps == 0 {
-		return nil, errNoSegment
-	}
-	datagramCount := window.VerifiedGbps * 1e9 * b.Duration.Seconds() / 8 / wire.MaxDatagramSize
-	figures["allocations_per_datagram"] = (last.allocationCount - first.allocationCount) / datagramCount
-	addFigure(figures, "bitrate_ratio", window.BitrateRatio)
-	addFigure(figures, "overhead_ratio", window.OverheadRatio)
-	addThroughputFigures(figures, window.VerifiedGbps, window.VerifiedGbps / *window.EdgeGbpsPerCore)
-	return figures, nil
+	return figures, err
 }
 
 func addThroughputFigures(figures testbed.Figures, gbps, busyCoreCount float64) {

@@ -24,11 +24,12 @@ const (
 	PartMemory    = "memory"
 	PartFlood     = "flood"
 	PartDensity   = "density"
+	PartBrowsers  = "browsers"
 	PartOverload  = "overload"
 )
 
 // Parts lists every part in the order in which they run.
-var Parts = []string{PartPeer, PartNoOffload, PartCores, PartMemory, PartFlood, PartDensity, PartOverload}
+var Parts = []string{PartPeer, PartNoOffload, PartCores, PartMemory, PartFlood, PartDensity, PartBrowsers, PartOverload}
 
 const (
 	// scaledCoreCount is the larger edge of PartCores.
@@ -45,6 +46,8 @@ type Options struct {
 	RoundCount int
 	// ViewerCount is the number of viewers, or of nginx's plain connections, for each server core.
 	ViewerCount int
+	// BrowserCount is the audience of PartBrowsers.
+	BrowserCount int
 	// Duration is the measured time of each run.
 	Duration time.Duration
 	// Settings override the nodes' configuration, each as "section.key=value".
@@ -117,6 +120,8 @@ func (b *benchmark) listContenders(part string) []testbed.Contender {
 		return []testbed.Contender{{Name: "spillway", Measure: b.measureFlood}}
 	case PartDensity:
 		return []testbed.Contender{{Name: "spillway", Measure: b.measureDensity}}
+	case PartBrowsers:
+		return []testbed.Contender{{Name: "spillway", Measure: b.measureBrowsers}}
 	case PartOverload:
 		return []testbed.Contender{{Name: "spillway", Measure: b.measureOverload}}
 	case PartNoOffload:

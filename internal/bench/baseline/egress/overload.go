@@ -27,16 +27,7 @@ func (b *benchmark) measureDensity(ctx context.Context) (testbed.Figures, error)
 	}
 	plan.Channels[0].Renditions = plan.Channels[0].Renditions[:1]
 	plan.Windows[0].Start += densityRampTime
-	window, figures, err := b.executeRun(ctx, &edgeRun{plan: plan, coreCount: 1})
-	if err != nil {
-		return nil, err
-	}
-	if window.VerifiedGbps == 0 {
-		return nil, errNoSegment
-	}
-	figures["viewers"] = float64(window.PeakViewerCount)
-	figures["gbps"] = window.VerifiedGbps
-	return figures, nil
+	return b.measureAudience(ctx, &edgeRun{plan: plan, coreCount: 1})
 }
 
 // measureOverload offers one core about three times the viewers that it can carry, with segments at 1% of their
