@@ -94,3 +94,15 @@ func TestExpiredTokenIsReplacedAfterAFailedRefresh(t *testing.T) {
 	}
 	c.openViewer(passAll).readSegments(2)
 }
+
+func TestChangeOfTracksKeepsThePosition(t *testing.T) {
+	v := startCluster(t).openViewer(passAll)
+	first := readUntil[Segment](v)
+	testutil.RequireSuccess(t, v.SelectTracks("es", ""))
+	v.readSegments(2) // It checks that the sequence numbers continue.
+	testutil.RequireSuccess(t, errors.Join(v.Seek(90*time.Second), v.SelectTracks("en", "")))
+	v.nextSequence = 0
+	if sought := readUntil[Segment](v); sought.Sequence >= first.Sequence {
+		t.Errorf("a seek backwards from segment %d and a change of tracks went to %d", first.Sequence, sought.Sequence)
+	}
+}

@@ -116,6 +116,8 @@ const (
 	SkipExpired SkipReason = "expired"
 	// SkipRequested follows Stream.ReturnToLive.
 	SkipRequested SkipReason = "requested"
+	// SkipMissed means that the live point passed the segments during Stream.Suspend.
+	SkipMissed SkipReason = "missed"
 	// SkipSlowReader means that the application did not call ReadEvent in time.
 	SkipSlowReader SkipReason = "slow_reader"
 )
@@ -133,6 +135,8 @@ type Jump struct {
 	Sequence uint64
 	Offset   time.Duration
 	Distance time.Duration
+	// SeekDistance is the part of Distance that lies in delivered media. A player that appends each segment to the last seeks by it.
+	SeekDistance time.Duration
 }
 
 // RenditionChange precedes the first Segment with a new bitrate.
@@ -202,6 +206,7 @@ var (
 	}
 	skipReasons = map[viewer.SkipReason]SkipReason{
 		viewer.SkipGap: SkipGap, viewer.SkipLate: SkipLate, viewer.SkipExpired: SkipExpired, viewer.SkipRequested: SkipRequested,
+		viewer.SkipSuspended: SkipMissed,
 	}
 )
 
@@ -226,7 +231,7 @@ func convertEvent(event *viewer.Event, epoch time.Time) Event {
 	case viewer.EventSkip:
 		return Skip{First: event.Sequence, Last: event.LastSequence, Duration: event.Duration, Reason: skipReasons[event.SkipReason]}
 	case viewer.EventJump:
-		return Jump{Sequence: event.Sequence, Offset: event.StartOffset, Distance: event.Duration}
+		return Jump{Sequence: event.Sequence, Offset: event.StartOffset, Distance: event.Duration, SeekDistance: event.SeekDuration}
 	case viewer.EventRenditionChange:
 		return RenditionChange{PreviousBitrate: event.PreviousBitrate, Bitrate: event.Bitrate}
 	case viewer.EventRetryAfter:

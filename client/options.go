@@ -56,6 +56,11 @@ type Options struct {
 	ReplayOffset time.Duration
 	// StartTime starts a replay at that time on the channel's wall clock instead.
 	StartTime time.Time
+	// StartSequence starts a replay at the segment with that sequence number instead.
+	StartSequence uint64
+	// ReplayStartDelay is for a recording. It postpones the start of a replay, which then begins with the highest
+	// rendition that arrives in that time, instead of the lowest.
+	ReplayStartDelay time.Duration
 	// Audio and Subtitles select a track by language or name. Without a match, the stream has the default audio and no subtitles.
 	Audio, Subtitles string
 	// SeparateAudio is for a player that takes the audio of a channel with several tracks from Track.Data. Otherwise
@@ -87,6 +92,7 @@ func (o *Options) resolveConfig(ctx context.Context) (viewer.Config, *peerTable,
 		Token:     o.Token, RefreshesToken: o.RefreshToken != nil, RegionHint: o.RegionHint, NetworkHint: o.NetworkHint,
 		MaxBitrate: o.MaxBitrate, ChooseRegionByRTT: true, PlaysParts: o.Parts, AdjustsSpeed: o.AdjustSpeed, ReadsMarks: socketReadsMarks,
 	}
+	config.StartSequence, config.ReplayStartDelay = o.StartSequence, o.ReplayStartDelay
 	if !slices.Contains([]Transport{TransportAuto, TransportUDP, TransportHTTPS}, o.Transport) {
 		return config, nil, fmt.Errorf("transport must be empty, %q or %q, got %q", TransportUDP, TransportHTTPS, o.Transport)
 	}

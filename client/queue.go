@@ -1,20 +1,17 @@
 package client
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 )
 
 const (
-	// maxLiveSegmentCount is the lag limit of three segments, and one that the join sends early.
-	maxLiveSegmentCount = 4
-	// A replay pauses at pauseSegmentCount unread segments, so maxReplaySegmentCount
-	// is reached only if the edge ignores the pause.
-	pauseSegmentCount     = 4
-	maxReplaySegmentCount = 10
-	// keptSegmentCount is the buffer that a slow reader continues with.
+	// maxSegmentCount is the lag limit of three segments, and one that the join sends early. A replay pauses at that many unread segments.
+	maxSegmentCount = 4
+	// keptSegmentCount is the buffer that a slow reader of a live stream continues with.
 	keptSegmentCount = 2
-	// maxEventCount bounds the notices of a stream that nobody reads.
+	// maxEventCount bounds the other events of a stream that nobody reads.
 	maxEventCount = 256
 )
 
@@ -36,74 +33,75 @@ func (q *eventQueue) popEvent() (Event, bool) {
 	return event, true
 }
 
-func (q *eventQueue) pushEvent(event Event, maxSegmentCount int) {
+// isFull reports whether a replay must pause.
+func (q *eventQueue) isFull() bool {
+	return q.segmentCount >= maxSegmentCount || len(q.events) >= maxEventCount/2
+}
+
+// pushEvent drops no segment of a replay, which isFull bounds.
+func (q *eventQueue) pushEvent(event Event, isReplay bool) {
 	q.events = append(q.events, event)
 	if _, isSegment := event.(Segment); isSegment {
 		q.segmentCount++
 	}
-	if q.segmentCount > maxSegmentCount {
-		q.summarizePrefix(q.findFirstPart(q.findNewestSegments(keptSegmentCount)))
-	} else if len(q.events) > maxEventCount {
-		q.summarizePrefix(q.findFirstPart(len(q.events) / 2))
+	if len(q.events) > maxEventCount {
 		q.dropRepeatedNotices()
 	}
-}
-
-// findNewestSegments returns the index from which count segments remain.
-func (q *eventQueue) findNewestSegments(count int) int {
-	index := len(q.events)
-	for count > 0 {
-		index--
-		if _, isSegment := q.events[index].(Segment); isSegment {
-			count--
-		}
+	if !isReplay && (q.segmentCount > maxSegmentCount || len(q.events) > maxEventCount) {
+		q.skipOldEvents()
 	}
-	return index
 }
 
-// findFirstPart moves index back to the first Part of the segment that is unfinished there, if there is one.
-func (q *eventQueue) findFirstPart(index int) int {
-	first := index
-	for index--; index >= 0; index-- {
-		switch q.events[index].(type) {
-		case Part:
-			first = index
-		case Segment, Skip:
+// getRange returns the sequence numbers that event is about. They are 0 for a notice.
+func getRange(event Event) Skip {
+	switch event := event.(type) {
+	case Segment:
+		return Skip{First: event.Sequence, Last: event.Sequence, Duration: event.Duration}
+	case Part:
+		return Skip{First: event.Sequence, Last: event.Sequence}
+	case End:
+		return Skip{First: event.Sequence, Last: event.Sequence}
+	case Skip:
+		return event
+	default:
+		return Skip{}
+	}
+}
+
+// findFirstSequence returns the oldest sequence number that is not wholly read, or 0.
+func (q *eventQueue) findFirstSequence() uint64 {
+	for _, event := range q.events {
+		if first := getRange(event).First; first != 0 {
 			return first
 		}
 	}
-	return first
+	return 0
 }
 
-// summarizePrefix replaces the first length events with the last notice of each
-// type, and one Skip and Jump over all the sequence numbers that they cover.
-func (q *eventQueue) summarizePrefix(length int) {
-	skip := Skip{Reason: SkipSlowReader}
-	var summary []Event
-	for _, event := range q.events[:length] {
-		switch event := event.(type) {
-		case Segment:
-			q.segmentCount--
-			skip.extendRange(Skip{First: event.Sequence, Last: event.Sequence, Duration: event.Duration})
-		case Skip:
-			skip.extendRange(event)
-		case Part:
+// skipOldEvents replaces all but the newest segments by a Skip and a Jump. The last End among them stays, and divides the Skip.
+func (q *eventQueue) skipOldEvents() {
+	var notices, untilEnd []Event
+	var total, sinceEnd Skip
+	for q.segmentCount > keptSegmentCount || len(q.events) > maxEventCount/2 || total.Last != 0 && q.findFirstSequence() == total.Last {
+		event, _ := q.popEvent()
+		switch event.(type) {
+		case End:
+			untilEnd, sinceEnd = append(total.listEvents(), event), Skip{}
+			total.extendRange(getRange(event))
+		case Segment, Part, Skip:
+			total.extendRange(getRange(event))
+			sinceEnd.extendRange(getRange(event))
+		case Jump:
 		default:
-			summary = append(slices.DeleteFunc(summary, func(other Event) bool { return reflect.TypeOf(other) == reflect.TypeOf(event) }), event)
+			notices = append(notices, event)
 		}
 	}
-	if skip.First != 0 {
-		summary = slices.DeleteFunc(summary, func(event Event) bool { _, isJump := event.(Jump); return isJump })
-		summary = append(summary, skip, Jump{Sequence: skip.Last + 1, Distance: skip.Duration})
-	}
-	q.events = slices.Replace(q.events, 0, length, summary...)
+	q.events = slices.Concat(notices, untilEnd, sinceEnd.listEvents(), q.events)
+	q.dropRepeatedNotices()
 }
 
-// dropRepeatedNotices keeps the last notice of each type after a Part whose segment has not finished, so that the queue stays bounded.
+// dropRepeatedNotices keeps the last notice of each type.
 func (q *eventQueue) dropRepeatedNotices() {
-	if len(q.events) <= maxEventCount {
-		return
-	}
 	isSeen := map[reflect.Type]bool{}
 	for index, event := range slices.Backward(q.events) {
 		switch event.(type) {
@@ -118,8 +116,13 @@ func (q *eventQueue) dropRepeatedNotices() {
 }
 
 func (s *Skip) extendRange(next Skip) {
+	*s = Skip{First: cmp.Or(s.First, next.First), Last: next.Last, Duration: s.Duration + next.Duration, Reason: SkipSlowReader}
+}
+
+// listEvents returns s and its Jump, unless s is empty.
+func (s *Skip) listEvents() []Event {
 	if s.First == 0 {
-		s.First = next.First
+		return nil
 	}
-	s.Last, s.Duration = next.Last, s.Duration+next.Duration
+	return []Event{*s, Jump{Sequence: s.Last + 1, Distance: s.Duration}}
 }

@@ -10,11 +10,18 @@ func TestQueueIsBoundedAndAccountsForEverySequenceNumber(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var queue eventQueue
 		pushed, expected := uint64(1), uint64(1)
+		var pushedEnd, readEnd uint64
 		read := func() bool {
 			event, hasEvent := queue.popEvent()
 			covered, isCovering := event.(Skip)
 			if segment, isSegment := event.(Segment); isSegment {
 				covered, isCovering = Skip{First: segment.Sequence, Last: segment.Sequence}, true
+			}
+			if end, isEnd := event.(End); isEnd {
+				covered, isCovering, readEnd = Skip{First: end.Sequence, Last: end.Sequence}, true, end.Sequence
+			}
+			if part, isPart := event.(Part); isPart && part.Sequence != expected {
+				t.Fatalf("read a part of segment %d, expected sequence %d", part.Sequence, expected)
 			}
 			if isCovering {
 				if covered.First != expected {
@@ -24,26 +31,34 @@ func TestQueueIsBoundedAndAccountsForEverySequenceNumber(t *testing.T) {
 			}
 			return hasEvent
 		}
-		for _, action := range rapid.SliceOf(rapid.IntRange(0, 4)).Draw(t, "actions") {
+		for _, action := range rapid.SliceOf(rapid.IntRange(0, 6)).Draw(t, "actions") {
 			switch action {
 			case 0:
 				read()
 			case 1:
-				queue.pushEvent(Skip{First: pushed, Last: pushed + 1}, maxLiveSegmentCount)
+				queue.pushEvent(Skip{First: pushed, Last: pushed + 1}, false)
 				pushed += 2
 			case 2:
 				for range 100 {
-					queue.pushEvent(StreamLate{}, maxLiveSegmentCount)
+					queue.pushEvent(StreamLate{}, false)
 				}
+			case 3:
+				queue.pushEvent(End{Sequence: pushed}, false)
+				pushed, pushedEnd = pushed+1, pushed
+			case 4:
+				queue.pushEvent(Part{Sequence: pushed}, false)
 			default:
-				queue.pushEvent(Segment{Sequence: pushed}, maxLiveSegmentCount)
+				queue.pushEvent(Segment{Sequence: pushed}, false)
 				pushed++
 			}
-			if queue.segmentCount > maxLiveSegmentCount || len(queue.events) > maxEventCount {
+			if queue.segmentCount > maxSegmentCount || len(queue.events) > maxEventCount {
 				t.Fatalf("queue has %d segments in %d events", queue.segmentCount, len(queue.events))
 			}
 		}
 		for read() {
+		}
+		if readEnd != pushedEnd {
+			t.Fatalf("the last End that was read is %d, expected %d", readEnd, pushedEnd)
 		}
 		if expected != pushed || queue.segmentCount != 0 {
 			t.Fatalf("read up to %d of %d, and %d segments remain", expected, pushed, queue.segmentCount)

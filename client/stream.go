@@ -16,10 +16,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/viewer"
 )
 
-// pauseLead is how far ahead a replay is postponed while its events are unread.
-// It exceeds the longest interval between the viewer's timers, which renew it.
-const pauseLead = 4 * time.Second
-
 // Stream is the playback of one channel. Its methods are safe for concurrent use.
 type Stream struct {
 	epoch      time.Time
@@ -34,18 +30,16 @@ type Stream struct {
 
 	unpacker unpacker
 
-	mutex     sync.Mutex
-	selection viewer.Selection
-	viewer    *viewer.Viewer
-	network   *network
-	queue     eventQueue
+	mutex   sync.Mutex
+	viewer  *viewer.Viewer
+	network *network
+	queue   eventQueue
 	// err is set once the stream has ended.
 	err error
-	// isPrepared lasts from Prepare to Play, and isRefreshing during a call of fetchToken.
-	isReplay, isPrepared, isRefreshing bool
-	timer                              *time.Timer
-	timerTime                          time.Duration
-	pausedUntil                        time.Duration
+	// isRefreshing lasts during a call of fetchToken.
+	isRefreshing bool
+	timer        *time.Timer
+	timerTime    time.Duration
 }
 
 // OpenStream starts playback and returns without waiting for a server. ctx limits
@@ -72,7 +66,6 @@ func createStream(ctx context.Context, options Options, openSocket socketOpener,
 	}
 	s := &Stream{
 		epoch: time.Now(), wakeup: make(chan struct{}, 1), fetchToken: options.RefreshToken, timerTime: viewer.NoDeadline,
-		selection: config.Selection, isReplay: config.IsReplay(), isPrepared: isPrepared,
 	}
 	s.unpacker.logger, s.unpacker.bundles.KeepsAudioSeparate = options.Logger, options.SeparateAudio
 	if s.viewer, err = viewer.NewViewer(config, (*host)(s)); err != nil {
@@ -106,7 +99,7 @@ func (s *Stream) ReadEvent(ctx context.Context) (Event, error) {
 		s.mutex.Lock()
 		event, hasEvent := s.queue.popEvent()
 		err := s.err
-		if err == nil && s.pausedUntil != 0 {
+		if err == nil && hasEvent {
 			s.finishUpdate(time.Since(s.epoch))
 		}
 		if len(s.queue.events) > 0 || err != nil {
@@ -166,24 +159,11 @@ func (s *Stream) finishUpdate(now time.Duration) {
 	if s.network.takePathChange() {
 		s.viewer.ChangePath(now, s.network.usesTunnels)
 	}
-	s.updatePause(now)
+	s.viewer.SetPaused(now, s.queue.isFull())
 	// Most datagrams postpone the deadline. Letting the timer fire early is cheaper than resetting it for each.
 	if deadline := s.viewer.GetDeadline(); deadline < s.timerTime {
 		s.timerTime = deadline
 		s.timer.Reset(deadline - time.Since(s.epoch))
-	}
-}
-
-// updatePause keeps a replay postponed while its segments are unread, and takes back the unused lead afterwards.
-func (s *Stream) updatePause(now time.Duration) {
-	lead := max(0, s.pausedUntil-now)
-	switch isBlocked := s.isReplay && s.queue.segmentCount >= pauseSegmentCount; {
-	case isBlocked && lead < pauseLead-pauseLead/8:
-		s.viewer.Postpone(now, pauseLead-lead)
-		s.pausedUntil = now + pauseLead
-	case !isBlocked && s.pausedUntil != 0:
-		s.viewer.Postpone(now, -lead)
-		s.pausedUntil = 0
 	}
 }
 
@@ -208,11 +188,8 @@ func (s *Stream) handleDatagram(at time.Time, transport Transport, from netip.Ad
 }
 
 func (s *Stream) pushEvent(event Event) {
-	maxSegmentCount := maxLiveSegmentCount
-	if s.isReplay {
-		maxSegmentCount = maxReplaySegmentCount
-	}
-	s.queue.pushEvent(event, maxSegmentCount)
+	selection := s.viewer.GetSelection()
+	s.queue.pushEvent(event, selection.IsReplay())
 	s.notifyReader()
 }
 

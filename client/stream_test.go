@@ -175,9 +175,9 @@ func TestSlowLiveReaderIsJumpedForward(t *testing.T) {
 	cluster.options.ReplayOffset = 0
 	slow, other := cluster.openViewer(passAll), cluster.openViewer(passAll)
 	slow.readSegments(1)
-	other.readSegments(3 * maxLiveSegmentCount)
+	other.readSegments(3 * maxSegmentCount)
 	slow.waitForQueue("unread segments become a skip", func(queue *eventQueue) bool {
-		if queue.segmentCount > maxLiveSegmentCount {
+		if queue.segmentCount > maxSegmentCount {
 			t.Errorf("%d segments are queued", queue.segmentCount)
 		}
 		return slices.ContainsFunc(queue.events, func(event Event) bool { skip, _ := event.(Skip); return skip.Reason == SkipSlowReader })
@@ -189,7 +189,7 @@ func TestSlowLiveReaderIsJumpedForward(t *testing.T) {
 func TestSlowReplayReaderPausesReplay(t *testing.T) {
 	cluster := startCluster(t)
 	slow, other := cluster.openViewer(passAll), cluster.openViewer(passAll)
-	other.readSegments(2 * maxReplaySegmentCount)
-	slow.readSegments(2 * maxReplaySegmentCount)
+	other.readSegments(5 * maxSegmentCount)
+	slow.readSegments(5 * maxSegmentCount)
 	expectEventCount[Skip](slow, 0)
 }

@@ -5,11 +5,9 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/bundle"
-	"github.com/bolero-sports/spillway/internal/viewer"
 )
 
 // TrackKind is the role of a Track.
@@ -45,18 +43,6 @@ type Program struct {
 	Tags, Declarations []string
 }
 
-// SelectTracks changes Options.Audio and Options.Subtitles. Like Seek, it discards unread
-// events and sequence numbers start anew. A replay continues after the last segment that was read.
-func (s *Stream) SelectTracks(audio, subtitles string) error {
-	resumeTime := s.unpacker.getResumeTime()
-	return s.changeSelection(func(selection *viewer.Selection) {
-		selection.Tracks = bundle.FormatSelection(audio, subtitles)
-		if selection.IsReplay() && !resumeTime.IsZero() {
-			selection.ReplayOffset, selection.StartTime = 0, resumeTime
-		}
-	})
-}
-
 // unpacker separates the tags and tracks from the bytes of segments. It runs in
 // the application's ReadEvent, so that multiplexing does not delay any datagram.
 type unpacker struct {
@@ -66,14 +52,7 @@ type unpacker struct {
 	mutex   sync.Mutex
 	bundles bundle.Unpacker
 	// heldPart has the play time of the first part that could not be returned yet, and the stalls since.
-	heldPart   *Part
-	resumeTime time.Time
-}
-
-func (u *unpacker) getResumeTime() time.Time {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	return u.resumeTime
+	heldPart *Part
 }
 
 // unpackEvent returns the application's form of event, or nil for a part that adds nothing playable.
@@ -84,7 +63,6 @@ func (u *unpacker) unpackEvent(event Event) Event {
 			return u.unpackPart(event)
 		}
 	case Segment:
-		u.resumeTime = event.ProgramTime.Add(event.Duration + time.Millisecond)
 		if event.Container != ContainerSynthetic {
 			return u.unpackSegment(event)
 		}

@@ -47,6 +47,8 @@ type Options struct {
 type eventStream interface {
 	ReadEvent(ctx context.Context) (client.Event, error)
 	NotifyNetworkChange()
+	Suspend()
+	Resume()
 	Close()
 }
 
@@ -94,7 +96,8 @@ func startGateway(options Options, openStream func(context.Context, client.Optio
 }
 
 // GetURL returns the address of the multivariant playlist. It takes the query
-// parameters replay, such as 10m, max_bitrate, such as 2Mbps, and audio and subtitles, each a language or a name.
+// parameters replay, such as 10m, or else sequence, the number of the first segment;
+// max_bitrate, such as 2Mbps; and audio and subtitles, each a language or a name.
 func (g *Gateway) GetURL() string {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -110,7 +113,7 @@ func (g *Gateway) Suspend() {
 		g.server = nil
 	}
 	if g.playback != nil {
-		g.playback.stopStream()
+		g.playback.suspendStream()
 	}
 }
 
@@ -148,7 +151,9 @@ func (g *Gateway) NotifyNetworkChange() {
 // Close ends the playback, and waits until no callback runs.
 func (g *Gateway) Close() {
 	g.mutex.Lock()
-	g.isClosed = true
+	if g.isClosed = true; g.playback != nil {
+		g.playback.failPlayback(client.ErrClosed)
+	}
 	g.mutex.Unlock()
 	g.Suspend()
 	g.goroutines.Wait()
@@ -173,6 +178,7 @@ func (g *Gateway) selectPlayback(selected selection) *playback {
 		return previous
 	}
 	g.playback = newPlayback(g, selected)
+	g.playback.startStream()
 	if previous != nil {
 		g.playback.number = previous.number + 1
 		previous.failPlayback(errReplaced)

@@ -17,9 +17,9 @@ import (
 
 // scriptedStream delivers the events that a test sends, or an error.
 type scriptedStream struct {
-	options  client.Options
-	events   chan any
-	isClosed atomic.Bool
+	options               client.Options
+	events                chan any
+	isClosed, isSuspended atomic.Bool
 }
 
 func (s *scriptedStream) ReadEvent(ctx context.Context) (client.Event, error) {
@@ -34,6 +34,8 @@ func (s *scriptedStream) ReadEvent(ctx context.Context) (client.Event, error) {
 }
 
 func (*scriptedStream) NotifyNetworkChange() {}
+func (s *scriptedStream) Suspend()           { s.isSuspended.Store(true) }
+func (s *scriptedStream) Resume()            { s.isSuspended.Store(false) }
 func (s *scriptedStream) Close()             { s.isClosed.Store(true) }
 
 type fixture struct {
@@ -149,23 +151,47 @@ func TestReplayWaitsForThePlayerAndResumesAtItsPosition(t *testing.T) {
 	testutil.RequireValue(first.options.RefreshToken(t.Context()))
 
 	f.Suspend()
-	testutil.WaitUntil(t, "the suspended stream is closed", first.isClosed.Load)
 	testutil.RequireSuccess(t, f.Resume())
+	if !first.isSuspended.Load() {
+		t.Error("the stream runs before the player's first request after the background")
+	}
 	f.expectFile("0/4.ts", http.StatusOK, "media 4")
 	f.expectFile("0/media.m3u8", http.StatusOK, "\n4.ts\n#EXT-X-PROGRAM-DATE-TIME:1970-01-01T00:00:10.000Z\n#EXTINF:2.000,\n5.ts\n")
-	if options := (<-f.streams).options; options.ReplayOffset != 0 || options.StartTime.Unix() != 8 || options.Token != "token 2" {
-		t.Errorf("the resumed stream has the options %+v, expected the newest token and the time of segment 4", options)
+	if first.isSuspended.Load() {
+		t.Error("the player's request did not resume the stream")
 	}
+	f.expectFile("index.m3u8?sequence=0", http.StatusBadRequest, `got "0"`)
+	f.expectFile("index.m3u8?sequence=2", http.StatusOK, "")
+	if options := (<-f.streams).options; options.ReplayOffset != 0 || options.StartSequence != 2 || options.Token != "token 2" {
+		t.Errorf("the second stream has the options %+v, expected the newest token and sequence number 2", options)
+	}
+	testutil.WaitUntil(t, "the replaced stream is closed", first.isClosed.Load)
 }
 
 func TestLivePlaylistSlidesAndMarksTheTimeInTheBackground(t *testing.T) {
-	f := startFixture(t, client.Options{}, []any{newSegment(1)}, []any{newSegment(50), newSegment(51), newSegment(52), newSegment(53)})
+	f := startFixture(t, client.Options{}, []any{newSegment(1)})
 	f.expectFile("index.m3u8", http.StatusOK, "")
 	f.Suspend()
 	testutil.RequireSuccess(t, f.Resume())
+	stream := <-f.streams
+	for _, event := range []any{client.Skip{First: 2, Last: 49, Reason: client.SkipMissed}, newSegment(50), newSegment(51), newSegment(52), newSegment(53)} {
+		stream.events <- event
+	}
 	f.expectFile("0/media.m3u8?_HLS_msn=4", http.StatusOK,
 		"#EXT-X-MEDIA-SEQUENCE:1\n#EXT-X-DISCONTINUITY-SEQUENCE:1\n#EXT-X-SPILLWAY-SKIP:FIRST=2,LAST=49,REASON=\"missed\"\n#EXTINF:2.000,\n50.ts\n")
 	f.expectFile("0/1.ts", http.StatusOK, "media 1")
+}
+
+func TestSegmentAfterAStallIsListedAtItsPlayTime(t *testing.T) {
+	f := startFixture(t, client.Options{}, []any{newSegment(1)})
+	f.expectFile("index.m3u8", http.StatusOK, "")
+	segment := newSegment(2)
+	segment.Stall, segment.PlayAt = 5*time.Second, time.Now().Add(300*time.Millisecond)
+	(<-f.streams).events <- segment
+	f.expectFile("0/media.m3u8?_HLS_msn=1", http.StatusOK, "2.ts")
+	if lead := time.Until(segment.PlayAt); lead > 0 {
+		t.Errorf("the segment was listed %s before its play time", lead)
+	}
 }
 
 func TestSelectedTracksAndCuesReachThePlayer(t *testing.T) {

@@ -43,7 +43,10 @@ type httpError struct {
 	retryAfter time.Duration
 }
 
-var errNotFound = &httpError{status: http.StatusNotFound, message: "the gateway has no such file"}
+var (
+	errNotFound     = &httpError{status: http.StatusNotFound, message: "the gateway has no such file"}
+	errNotListening = &httpError{status: http.StatusServiceUnavailable, message: "the gateway is suspended or closed"}
+)
 
 func (g *Gateway) newHandler() http.Handler {
 	mux := http.NewServeMux()
@@ -62,7 +65,10 @@ func (g *Gateway) newFileHandler(readFile func(*http.Request) ([]byte, *httpErro
 		ctx, cancel := context.WithTimeout(request.Context(), holdTimeout)
 		defer cancel()
 		g.mutex.Lock()
-		body, failure := readFile(request.WithContext(ctx))
+		body, failure := []byte(nil), errNotListening
+		if g.server != nil && !g.isClosed {
+			body, failure = readFile(request.WithContext(ctx))
+		}
 		g.mutex.Unlock()
 		// A player in a web view has another origin.
 		writer.Header().Set("Access-Control-Allow-Origin", "*")
@@ -111,8 +117,12 @@ func (p *playback) renderMultivariant() []byte {
 func (g *Gateway) parseSelection(query url.Values) (selected selection, err error) {
 	selected.maxBitrate = g.options.Stream.MaxBitrate
 	selected.audio, selected.subtitles = cmp.Or(query.Get("audio"), g.options.Stream.Audio), cmp.Or(query.Get("subtitles"), g.options.Stream.Subtitles)
-	if text := query.Get("replay"); text == "" {
-		selected.replayOffset, selected.startTime = g.options.Stream.ReplayOffset, g.options.Stream.StartTime
+	if text := query.Get("replay"); query.Has("sequence") {
+		if selected.startSequence, err = strconv.ParseUint(query.Get("sequence"), 10, 63); err != nil || selected.startSequence == 0 || text != "" {
+			return selected, fmt.Errorf("sequence must be a positive integer, without the parameter replay, got %q and %q", query.Get("sequence"), text)
+		}
+	} else if text == "" {
+		selected.startSequence, selected.replayOffset, selected.startTime = g.options.Stream.StartSequence, g.options.Stream.ReplayOffset, g.options.Stream.StartTime
 	} else if startTime, err := time.Parse(time.RFC3339, strings.ToUpper(strings.ReplaceAll(text, " ", "+"))); err == nil {
 		selected.startTime = startTime.UTC()
 	} else if !strings.EqualFold(text, "live") {

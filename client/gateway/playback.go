@@ -22,15 +22,18 @@ var extensions = map[client.Container]string{client.ContainerSynthetic: ".bin", 
 
 // selection is what the URL of the multivariant playlist asks for.
 type selection struct {
+	startSequence    uint64
 	replayOffset     time.Duration
 	startTime        time.Time
 	maxBitrate       int64
 	audio, subtitles string
 }
 
-func (s *selection) isReplay() bool { return s.replayOffset > 0 || !s.startTime.IsZero() }
+func (s *selection) isReplay() bool {
+	return s.startSequence > 0 || s.replayOffset > 0 || !s.startTime.IsZero()
+}
 
-// playback is one media playlist. It outlives its stream, which stops while no player asks.
+// playback is one media playlist and its stream, which is suspended while no player asks.
 type playback struct {
 	gateway *Gateway
 	selection
@@ -48,10 +51,11 @@ type playback struct {
 	retryAfter time.Duration
 	err        error
 
-	// cancelStream is nil while the stream is stopped. stream is also nil while it opens.
-	cancelStream context.CancelFunc
-	stream       eventStream
-	idleTimer    *time.Timer
+	// stream is nil while it opens, and after stopStream.
+	stream      eventStream
+	stopStream  func()
+	isSuspended bool
+	idleTimer   *time.Timer
 }
 
 func newPlayback(g *Gateway, selected selection) *playback {
@@ -65,7 +69,7 @@ func newPlayback(g *Gateway, selected selection) *playback {
 }
 
 func (p *playback) isAtStartPosition() bool {
-	return p.err == nil && !p.window.HasEnded() && p.cancelStream != nil && p.fetchedCount == 0
+	return p.err == nil && !p.window.HasEnded() && !p.isSuspended && p.fetchedCount == 0
 }
 
 // getEntryCount returns the number of segments that the window has ever held.
@@ -76,27 +80,20 @@ func (p *playback) getEntryCount() uint64 {
 	return 0
 }
 
-// keepStreaming starts the stream if it is stopped, and postpones the idle timeout.
-func (p *playback) keepStreaming() {
+// startStream opens the stream, which ends with stopStream.
+func (p *playback) startStream() {
 	g := p.gateway
-	if p.cancelStream != nil {
-		p.idleTimer.Reset(idleTimeout)
-		return
-	}
-	if p.err != nil || p.window.HasEnded() || g.server == nil {
-		return
-	}
 	options := g.options.Stream
 	options.Parts, options.AdjustSpeed, options.SeparateAudio = false, false, false
-	options.StartTime, options.Audio, options.Subtitles = p.startTime, p.audio, p.subtitles
-	options.ReplayOffset, options.MaxBitrate = p.replayOffset, p.maxBitrate
-	if newest := p.window.GetNewestEntry(); newest != nil && p.isReplay() {
-		// The window ignores the segment that this repeats.
-		options.StartTime, options.ReplayOffset = newest.ProgramTime, 0
-	}
+	options.StartSequence, options.StartTime, options.ReplayOffset = p.startSequence, p.startTime, p.replayOffset
+	options.Audio, options.Subtitles, options.MaxBitrate = p.audio, p.subtitles, p.maxBitrate
 	ctx, cancel := context.WithCancel(context.Background())
-	p.cancelStream = cancel
-	p.idleTimer = time.AfterFunc(idleTimeout, func() { p.updateState(ctx, p.stopStream) })
+	p.idleTimer = time.AfterFunc(idleTimeout, func() { p.updateState(ctx, p.suspendStream) })
+	p.stopStream = func() {
+		cancel()
+		p.idleTimer.Stop()
+		p.stream = nil
+	}
 	g.goroutines.Go(func() {
 		err := p.receiveEvents(ctx, options)
 		if p.updateState(ctx, func() { p.failPlayback(err) }) {
@@ -105,11 +102,18 @@ func (p *playback) keepStreaming() {
 	})
 }
 
-func (p *playback) stopStream() {
-	if p.cancelStream != nil {
-		p.cancelStream()
-		p.idleTimer.Stop()
-		p.cancelStream, p.stream = nil, nil
+// keepStreaming resumes a suspended stream, and postpones the idle timeout.
+func (p *playback) keepStreaming() {
+	if p.isSuspended && p.stream != nil {
+		p.stream.Resume()
+	}
+	p.isSuspended = false
+	p.idleTimer.Reset(idleTimeout)
+}
+
+func (p *playback) suspendStream() {
+	if p.isSuspended = true; p.stream != nil {
+		p.stream.Suspend()
 	}
 }
 
@@ -148,15 +152,28 @@ func (p *playback) receiveEvents(ctx context.Context, options client.Options) er
 		return err
 	}
 	defer stream.Close()
-	p.updateState(ctx, func() { p.stream = stream })
+	p.updateState(ctx, func() {
+		if p.stream = stream; p.isSuspended {
+			stream.Suspend()
+		}
+	})
 	for {
 		event, err := stream.ReadEvent(ctx)
 		if err != nil {
 			return err
 		}
-		if p.updateState(ctx, func() { p.applyEvent(event) }) {
-			p.gateway.options.HandleEvent(event)
+		if ctx.Err() != nil {
+			return ctx.Err()
 		}
+		p.gateway.options.HandleEvent(event)
+		// A frozen player starts a segment as soon as it is listed, and would not regain its buffer.
+		if segment, isSegment := event.(client.Segment); isSegment && segment.Stall > 0 {
+			select {
+			case <-time.After(time.Until(segment.PlayAt)):
+			case <-ctx.Done():
+			}
+		}
+		p.updateState(ctx, func() { p.applyEvent(event) })
 		if _, isEnd := event.(client.End); isEnd {
 			p.updateState(ctx, p.stopStream)
 		} else if p.isReplay() {

@@ -10,18 +10,18 @@ import (
 
 // The values of Event.Kind.
 const (
-	// KindSegment reports a verified segment, with Sequence, DurationMillis, Bitrate, and its SHA-256 digest in Detail.
+	// KindSegment reports a verified segment, with Sequence, DurationMillis, Bitrate, PlayAtMillis, OffsetMillis, and its SHA-256 digest in Detail.
 	KindSegment = "segment"
 	// KindSkip marks Sequence to LastSequence as never delivered. Detail is the reason.
 	KindSkip = "skip"
 	// KindJump asks the video player to seek forward by DurationMillis, to stay within the live lag limit.
-	// That leaves out skipped segments, which are not in the playlist, and so can be 0.
+	// That leaves out skipped segments, which are not in the playlist, and so can be 0. The target is OffsetMillis within segment Sequence.
 	KindJump = "jump"
 	// KindRetryAfter reports that no edge has room. The Player tries again after DurationMillis.
 	KindRetryAfter = "retry_after"
 	// KindLate reports that segment Sequence is overdue. Detail is the cause.
 	KindLate = "late"
-	// KindEdge reports that the edge in Detail has admitted the viewer.
+	// KindEdge reports that the edge in Detail has admitted the viewer. Reason is "join", "failover", "leave" or "rebalance".
 	KindEdge = "edge"
 	// KindTransport reports a change to the transport in Detail, "udp" or "https".
 	KindTransport = "transport"
@@ -30,7 +30,7 @@ const (
 	// KindTracks reports the channel's tracks, before the first segment and after each change. Detail
 	// is a JSON array of objects with the keys kind, name, language and selected.
 	KindTracks = "tracks"
-	// KindEnd reports that the encoder has ended the channel. The video player ends after its buffer.
+	// KindEnd reports that the encoder has ended the channel. The video player ends after its buffer, at PlayAtMillis.
 	KindEnd = "end"
 	// KindDenied reports that steering refused the token, which ends the playback. Detail is the cause.
 	KindDenied = "denied"
@@ -44,9 +44,13 @@ type Event struct {
 	Sequence       int64
 	LastSequence   int64
 	DurationMillis int64
+	// PlayAtMillis is when playback should be at OffsetMillis within the segment, in Unix time on the device's clock.
+	PlayAtMillis int64
+	OffsetMillis int64
 	// Bitrate is in bit/s.
 	Bitrate int64
 	Detail  string
+	Reason  string
 }
 
 // convertEvent returns nil for an event that only concerns the gateway.
@@ -55,7 +59,7 @@ func convertEvent(event client.Event) *Event {
 	case client.Segment:
 		return &Event{
 			Kind: KindSegment, Sequence: int64(event.Sequence), DurationMillis: event.Duration.Milliseconds(),
-			Bitrate: event.Bitrate, Detail: hex.EncodeToString(event.Digest[:]),
+			PlayAtMillis: event.PlayAt.UnixMilli(), OffsetMillis: event.StartOffset.Milliseconds(), Bitrate: event.Bitrate, Detail: hex.EncodeToString(event.Digest[:]),
 		}
 	case client.Skip:
 		return &Event{
@@ -63,19 +67,19 @@ func convertEvent(event client.Event) *Event {
 			DurationMillis: event.Duration.Milliseconds(), Detail: string(event.Reason),
 		}
 	case client.Jump:
-		return &Event{Kind: KindJump, Sequence: int64(event.Sequence), DurationMillis: event.Distance.Milliseconds()}
+		return &Event{Kind: KindJump, Sequence: int64(event.Sequence), OffsetMillis: event.Offset.Milliseconds(), DurationMillis: event.SeekDistance.Milliseconds()}
 	case client.RetryAfter:
 		return &Event{Kind: KindRetryAfter, DurationMillis: event.Delay.Milliseconds()}
 	case client.StreamLate:
 		return &Event{Kind: KindLate, Sequence: int64(event.Sequence), Detail: event.Cause.Error()}
 	case client.EdgeChange:
-		return &Event{Kind: KindEdge, Detail: event.Edge.String()}
+		return &Event{Kind: KindEdge, Detail: event.Edge.String(), Reason: string(event.Reason)}
 	case client.TransportChange:
 		return &Event{Kind: KindTransport, Detail: string(event.Transport)}
 	case client.Unreachable:
 		return &Event{Kind: KindUnreachable, Detail: event.Cause.Error()}
 	case client.End:
-		return &Event{Kind: KindEnd, Sequence: int64(event.Sequence)}
+		return &Event{Kind: KindEnd, Sequence: int64(event.Sequence), PlayAtMillis: event.PlayAt.UnixMilli()}
 	default:
 		return nil
 	}

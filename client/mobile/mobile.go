@@ -62,8 +62,6 @@ type Player struct {
 	stopPlayer func()
 	// tracks holds the Detail of the last KindTracks.
 	tracks atomic.Value
-	// skippedMillis is the duration of the skips since the last segment or jump.
-	skippedMillis atomic.Int64
 }
 
 // Start returns at once, so the main thread may call it. The channel is joined when a video
@@ -128,17 +126,7 @@ func (p *Player) handleEvent(event client.Event) {
 			p.enqueueEvent(&Event{Kind: KindTracks, Detail: tracks})
 		}
 	}
-	converted := convertEvent(event)
-	switch event.(type) {
-	case client.Segment:
-		p.skippedMillis.Store(0)
-	case client.Skip:
-		p.skippedMillis.Add(converted.DurationMillis)
-	case client.Jump:
-		// The playlist omits skipped segments, so the video player passes them without a seek.
-		converted.DurationMillis = max(0, converted.DurationMillis-p.skippedMillis.Swap(0))
-	}
-	p.enqueueEvent(converted)
+	p.enqueueEvent(convertEvent(event))
 }
 
 func (p *Player) enqueueEvent(event *Event) {
@@ -156,6 +144,11 @@ func (p *Player) enqueueEvent(event *Event) {
 // To seek or to change a track, give the video player another such address.
 func (p *Player) GetURL(replaySeconds int64, audio, subtitles string) string {
 	return p.gateway.GetURL() + "?" + url.Values{"replay": {fmt.Sprint(replaySeconds, "s")}, "audio": {audio}, "subtitles": {subtitles}}.Encode()
+}
+
+// GetSegmentURL is like GetURL for a replay from the segment with that sequence number, such as the one that plays when the fan changes a track.
+func (p *Player) GetSegmentURL(sequence int64, audio, subtitles string) string {
+	return p.gateway.GetURL() + "?" + url.Values{"sequence": {fmt.Sprint(sequence)}, "audio": {audio}, "subtitles": {subtitles}}.Encode()
 }
 
 // SetForeground with false leaves the edge and closes the loopback listener, which iOS would reclaim. With true

@@ -1,31 +1,23 @@
 package mobile
 
 import (
-	"slices"
+	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/bolero-sports/spillway/client"
 )
 
-func TestJumpLeavesOutSkippedSegments(t *testing.T) {
-	events := []client.Event{
-		client.Skip{Duration: 14 * time.Second}, client.Jump{Distance: 15 * time.Second}, client.Jump{Distance: 300 * time.Millisecond},
-		client.Skip{Duration: 2 * time.Second}, client.Segment{}, client.Jump{Distance: 500 * time.Millisecond},
-		client.Skip{Duration: 2 * time.Second}, client.Jump{Distance: time.Second},
-	}
-	player := &Player{events: make(chan *Event, 2*len(events))}
-	for _, event := range events {
-		player.handleEvent(event)
-	}
-	close(player.events)
-	var distances []int64
-	for event := range player.events {
-		if event.Kind == KindJump {
-			distances = append(distances, event.DurationMillis)
+func TestEventsHaveSeekDistanceMoveReasonAndPlayTime(t *testing.T) {
+	for source, expected := range map[client.Event]Event{
+		client.Jump{Sequence: 9, Offset: time.Second, Distance: 15 * time.Second, SeekDistance: 300 * time.Millisecond}: {
+			Kind: KindJump, Sequence: 9, OffsetMillis: 1000, DurationMillis: 300,
+		},
+		client.EdgeChange{Edge: netip.MustParseAddrPort("192.0.2.1:443"), Reason: client.MoveLeave}: {Kind: KindEdge, Detail: "192.0.2.1:443", Reason: "leave"},
+		client.End{Sequence: 9, PlayAt: time.UnixMilli(5000)}:                                       {Kind: KindEnd, Sequence: 9, PlayAtMillis: 5000},
+	} {
+		if actual := *convertEvent(source); actual != expected {
+			t.Errorf("%+v became %+v, expected %+v", source, actual, expected)
 		}
-	}
-	if expected := []int64{1000, 300, 500, 0}; !slices.Equal(distances, expected) {
-		t.Errorf("jumps have %d ms, expected %d", distances, expected)
 	}
 }

@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -104,13 +105,16 @@ func (v *Viewer) sendAttach(now time.Duration, candidate int) {
 	attach := &memory.attach
 	*attach = wire.Attach{
 		Ticket: a.ticket.sealed, Cookie: a.cookies[candidate], IsMove: v.lastEdge != 0 || v.playhead.isStarted && v.search.wasRefused,
-		Replay: v.playhead.isReplay, SharesAddress: v.config.SharesAddress, PlaysParts: v.config.PlaysParts, MaxBitrate: v.config.MaxBitrate, Tracks: v.config.Tracks,
+		Replay: v.config.IsReplay(), SharesAddress: v.config.SharesAddress, PlaysParts: v.config.PlaysParts, MaxBitrate: v.config.MaxBitrate, Tracks: v.config.Tracks,
 		Position: v.getPosition(now), Bitrate: v.playhead.bitrate, Link: v.link,
 	}
 	attach.Link.RoundTrip = v.roundTrip
 	v.describeHeldSymbols(attach, memory)
 	if attach.Replay && attach.NextSequence == 0 {
 		attach.Offset, attach.StartTime = v.config.ReplayOffset, v.config.StartTime
+	}
+	if attach.Replay && attach.Bitrate == 0 && attach.Deadline > 0 {
+		attach.Bitrate = math.MaxInt64
 	}
 	a.isReplay = a.isReplay || attach.Replay
 	v.host.SendDatagram(a.ticket.candidates[candidate].peer, a.sealer.Seal(memory.datagram[:0], a.id, attach))

@@ -60,6 +60,8 @@ const (
 	SkipExpired
 	// SkipRequested means that the application returned from replay to live.
 	SkipRequested
+	// SkipSuspended means that the live point passed the segments during Suspend.
+	SkipSuspended
 )
 
 // Causes in Event.Err. An EventFailed has ErrOutsideWindow or a token error of package auth.
@@ -86,6 +88,8 @@ type Event struct {
 	SkipReason   SkipReason
 	// Duration is the media duration of a segment, skip or jump, or the delay of EventRetryAfter.
 	Duration time.Duration
+	// SeekDuration is the part of a jump that lies in delivered media, without skips, gaps and waits.
+	SeekDuration time.Duration
 
 	// Bitrate is the nominal rate of the segment's rendition, in bit/s.
 	Bitrate         int64

@@ -33,7 +33,7 @@ func (v *Viewer) sendFeedback(now time.Duration, options feedbackOptions) {
 	*feedback = wire.Feedback{
 		EdgeNoncePrefix: s.edgeNoncePrefix, Cookie: options.cookie, Probe: options.isProbe, Close: options.isClose,
 		HasCorruptPart: s.hasCorruptPart, Position: v.getPosition(now), Arrivals: s.log.TakeArrivals(now),
-		Playback: v.recorder.takeReport(now, v.playhead.getBufferedDuration(now), v.playhead.getLag(now), options.isClose),
+		Playback: v.recorder.takeReport(min(now, v.playhead.pauseTime), v.playhead.getBufferedDuration(now), v.playhead.getLag(now), options.isClose),
 	}
 	feedback.Arrivals.ReadsMarks = v.config.ReadsMarks
 	for slot := range s.transfers {

@@ -9,6 +9,7 @@ package viewer
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -43,15 +44,22 @@ type Host interface {
 // Selection is what a viewer plays.
 type Selection struct {
 	Channel string
-	// Playback starts at StartTime on the channel's wall clock, or else ReplayOffset behind the live point. Without either it is live.
-	StartTime    time.Time
-	ReplayOffset time.Duration
+	// A replay starts at segment StartSequence, at StartTime on the channel's wall clock, or ReplayOffset
+	// behind the live point. At most one of them is set. Without any, playback is live.
+	StartSequence uint64
+	StartTime     time.Time
+	ReplayOffset  time.Duration
 	// Tracks selects alternate tracks. It is passed to the edge.
 	Tracks string
 }
 
 // IsReplay reports whether playback starts behind the live point.
-func (s *Selection) IsReplay() bool { return s.ReplayOffset > 0 || !s.StartTime.IsZero() }
+func (s *Selection) IsReplay() bool {
+	return s.StartSequence > 0 || s.ReplayOffset > 0 || !s.StartTime.IsZero()
+}
+
+// ClearPosition selects live playback.
+func (s *Selection) ClearPosition() { *s = Selection{Channel: s.Channel, Tracks: s.Tracks} }
 
 func (s *Selection) validate() error {
 	switch {
@@ -59,6 +67,8 @@ func (s *Selection) validate() error {
 		return fmt.Errorf("replay offset must not be negative, got %s", s.ReplayOffset)
 	case !s.StartTime.IsZero() && (s.ReplayOffset > 0 || s.StartTime.UnixMilli() <= 0):
 		return fmt.Errorf("start time must be after 1970 and have no replay offset, got %s and %s", s.StartTime, s.ReplayOffset)
+	case s.StartSequence > math.MaxInt64, s.StartSequence > 0 && (s.ReplayOffset > 0 || !s.StartTime.IsZero()):
+		return fmt.Errorf("start sequence must be below 2^63 and have no replay offset or start time, got %d, %s and %s", s.StartSequence, s.ReplayOffset, s.StartTime)
 	case len(s.Tracks) > wire.MaxTracksLength:
 		return fmt.Errorf("track selection must have at most %d bytes, got %q", wire.MaxTracksLength, s.Tracks)
 	}
@@ -84,6 +94,8 @@ type Config struct {
 	NetworkHint string
 	// MaxBitrate limits the rendition, in bit/s; 0 means no limit.
 	MaxBitrate int64
+	// ReplayStartDelay postpones the start of a replay, whose first segment then has the highest rendition that arrives in that time.
+	ReplayStartDelay time.Duration
 	// PlaysParts says that the application plays EventPart, and so can start with a quarter of a segment.
 	PlaysParts bool
 	// AdjustsSpeed says that it follows Event.Speed, by which a viewer that started at a segment's beginning gains buffer.
@@ -108,6 +120,8 @@ func (c *Config) validate() error {
 		return errors.New("steering must list at least one region, and each region at least one address")
 	case c.MaxBitrate < 0:
 		return fmt.Errorf("maximum bitrate must not be negative, got %d", c.MaxBitrate)
+	case c.ReplayStartDelay < 0 || c.ReplayStartDelay > maxDeadline:
+		return fmt.Errorf("replay start delay must be between 0 and %s, got %s", maxDeadline, c.ReplayStartDelay)
 	case max(len(c.RegionHint), len(c.NetworkHint)) > wire.MaxHintLength:
 		return fmt.Errorf("region hint %q and network hint %q must each have at most %d bytes", c.RegionHint, c.NetworkHint, wire.MaxHintLength)
 	}

@@ -7,14 +7,14 @@ const repeatedSkipDistance = 8
 
 // getJumpTime returns when the playhead passes the lag limit if no segment arrives.
 func (p *playhead) getJumpTime() time.Duration {
-	if !p.isLive() {
+	if !p.isLive() || p.isWaitingForSource() || p.live.hasEnded && p.nextSequence == p.live.newestSequence {
 		return NoDeadline
 	}
 	return p.live.getExpiryTime(p.bufferEnd)
 }
 
 func (p *playhead) isLive() bool {
-	return p.isStarted && !p.isReplay && p.live.isKnown() && !p.isAtEnd()
+	return p.isStarted && !p.config.IsReplay() && p.live.isKnown() && !p.isAtEnd()
 }
 
 // isAtEnd reports whether the stream has ended and has not started again, so that the live point does not advance.
@@ -24,7 +24,7 @@ func (p *playhead) isAtEnd() bool { return p.hasEnded && p.isWaitingForSource() 
 // that only accompany transfers would reveal a lag violation too late.
 func (p *playhead) getPollStart(now time.Duration) time.Duration {
 	switch {
-	case p.isStarted && p.isReplay && !p.hasEnded:
+	case p.isStarted && p.config.IsReplay() && !p.hasEnded && !p.isPaused():
 		return p.bufferEndTime // The polls report the stall.
 	case !p.isLive():
 		return NoDeadline
@@ -42,26 +42,40 @@ func (p *playhead) getTargetPosition(now time.Duration) time.Duration {
 
 // enforceLagLimit skips segments if the end of the buffer is past the lag limit,
 // and otherwise calls jumpInBuffer. It reports whether the playhead jumped.
-func (p *playhead) enforceLagLimit(now time.Duration, reason SkipReason) bool {
+func (p *playhead) enforceLagLimit(now time.Duration) bool {
 	if now < p.getJumpTime() {
 		return p.jumpInBuffer(now)
 	}
 	position := p.getPosition(now)
-	p.skipSegments(now, reason)
+	seekDuration := p.measureMedia(position)
+	p.skipSegments(now)
 	p.bufferEndTime = min(p.bufferEndTime, now)
-	p.emitEvent(now, Event{Kind: EventJump, Sequence: p.nextSequence, Duration: p.bufferEnd - position})
+	p.emitEvent(now, Event{Kind: EventJump, Sequence: p.nextSequence, Duration: p.bufferEnd - position, SeekDuration: seekDuration})
 	return true
 }
 
 // getPosition returns the timeline position that plays at now.
 func (p *playhead) getPosition(now time.Duration) time.Duration {
-	position, remaining := p.bufferEnd, p.bufferEndTime-now
+	position, remaining := p.bufferEnd, p.getBufferedDuration(now)
 	for age := uint64(0); remaining > 0 && age < min(historyLength, p.nextSequence); age++ {
 		media := p.getMedia(p.nextSequence - age)
 		playDuration := min(remaining, media.getPlayDuration(media.duration))
 		position, remaining = position-time.Duration(float64(playDuration)*media.getSpeed()), remaining-playDuration
 	}
 	return position - max(0, remaining)
+}
+
+// measureMedia returns the duration of the delivered media from position on.
+func (p *playhead) measureMedia(position time.Duration) (total time.Duration) {
+	remaining := p.bufferEnd - max(position, p.bufferStart)
+	for age := uint64(0); remaining > 0 && age < min(historyLength, p.nextSequence); age++ {
+		media := p.getMedia(p.nextSequence - age)
+		if !media.isGap {
+			total += min(remaining, media.duration)
+		}
+		remaining -= media.duration
+	}
+	return total
 }
 
 // jumpInBuffer moves a playhead that is playing, and will be past the lag limit when the next
@@ -80,7 +94,8 @@ func (p *playhead) jumpInBuffer(now time.Duration) bool {
 	}
 	sequence, offset, buffered := p.findInBuffer(max(0, p.bufferEnd-max(position, p.getTargetPosition(now))))
 	p.bufferEndTime = now + buffered
-	p.emitEvent(now, Event{Kind: EventJump, Sequence: sequence, StartOffset: offset, Duration: p.bufferEnd - buffered - position})
+	target := p.bufferEnd - buffered
+	p.emitEvent(now, Event{Kind: EventJump, Sequence: sequence, StartOffset: offset, Duration: target - position, SeekDuration: p.measureMedia(position) - p.measureMedia(target)})
 	return true
 }
 
@@ -99,7 +114,7 @@ func (p *playhead) findInBuffer(distance time.Duration) (sequence uint64, offset
 // skipSegments moves the end of the buffer to the segment at the target position.
 // Soon after another skip it moves to the newest one instead, which
 // gives a link below the lowest rendition three segment durations for one transfer.
-func (p *playhead) skipSegments(now time.Duration, reason SkipReason) {
+func (p *playhead) skipSegments(now time.Duration) {
 	live := &p.live
 	target := p.getTargetPosition(now)
 	if p.skipTarget != 0 && p.nextSequence-p.skipTarget <= repeatedSkipDistance {
@@ -111,19 +126,22 @@ func (p *playhead) skipSegments(now time.Duration, reason SkipReason) {
 	if (target-newestStart)%live.targetDuration < 0 {
 		fromNewest--
 	}
-	// At least one segment is skipped, and none that is not known to be saved.
+	// At least one segment is skipped, but none that is not known to be saved, nor the end of the stream.
+	if live.hasEnded {
+		fromNewest = min(fromNewest, 0)
+	}
 	fromNewest = max(min(fromNewest, 1), int64(p.nextSequence+1-live.newestSequence))
 	sequence := live.newestSequence + uint64(fromNewest)
 	start := max(p.bufferEnd, newestStart+time.Duration(fromNewest)*live.targetDuration)
 
-	p.emitEvent(now, Event{Kind: EventSkip, Sequence: p.nextSequence, LastSequence: sequence - 1, SkipReason: reason, Duration: start - p.bufferEnd})
+	p.emitEvent(now, Event{Kind: EventSkip, Sequence: p.nextSequence, LastSequence: sequence - 1, SkipReason: p.skipReason, Duration: start - p.bufferEnd})
 	// The segment after the skip can arrive early, so a later jump can end among the skipped ones.
 	for count := range min(sequence-p.nextSequence, historyLength) {
 		*p.getMedia(sequence - 1 - count) = deliveredMedia{duration: live.targetDuration}
 	}
 	p.moveToSequence(sequence)
-	p.bufferEnd = start
-	if reason == SkipLate {
+	p.bufferStart, p.bufferEnd = start, start
+	if p.skipReason == SkipLate {
 		p.skipTarget = sequence
 	}
 }

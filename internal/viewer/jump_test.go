@@ -16,7 +16,7 @@ func TestJumpTargetCountsSkippedSegments(t *testing.T) {
 		handler: discardEvents{}, nextSequence: 42, bufferEnd: 41 * duration,
 		live: livePoint{newestSequence: 52, newestEnd: 52 * duration, targetDuration: duration},
 	}
-	p.skipSegments(0, SkipLate)
+	p.skipSegments(0)
 	sequence, offset, _ := p.findInBuffer(duration - time.Second/10)
 	if expected := p.nextSequence - 1; sequence != expected || offset != time.Second/10 {
 		t.Errorf("target is %v within segment %d, expected 100ms within segment %d", offset, sequence, expected)

@@ -17,8 +17,8 @@ type livePoint struct {
 	// irregularUntil ends the period after a late or early save in which more
 	// segments may be saved at once, as when a publisher catches up.
 	irregularUntil time.Duration
-	// isOverdue says that the next segment was due but not saved at the last status.
-	isOverdue bool
+	// isOverdue says that the next segment was due but not saved at the last status, and hasEnded that the newest entry ends the stream.
+	isOverdue, hasEnded bool
 }
 
 // observeStatus records a status that left the edge at sentAt, or up to queueDelay earlier.
@@ -48,7 +48,7 @@ func (l *livePoint) observeStatus(sentAt, queueDelay time.Duration, status *wire
 		}
 	}
 	l.newestSequence, l.newestEnd, l.dueAt = status.NewestSequence, status.NewestEnd, dueAt
-	l.targetDuration, l.isOverdue = status.TargetDuration, status.NewestAge > status.TargetDuration
+	l.targetDuration, l.isOverdue, l.hasEnded = status.TargetDuration, status.NewestAge > status.TargetDuration, status.Ended
 }
 
 func (l *livePoint) isKnown() bool { return l.newestSequence != 0 }

@@ -47,7 +47,7 @@ func (v *Viewer) getMoveReason() (wire.JoinReason, bool) {
 	switch s := v.session; {
 	case s.move.isLeaving, s.isSlow:
 		return wire.ReasonLeave, true
-	case s.isReplay && !v.playhead.isReplay:
+	case s.isReplay && !v.config.IsReplay():
 		return wire.ReasonJoin, true
 	default:
 		return wire.ReasonRebalance, s.move.isRebalance

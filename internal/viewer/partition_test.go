@@ -176,7 +176,7 @@ func TestFrozenViewerJumpsOnlyOnceItKnowsOfTheSaves(t *testing.T) {
 
 func TestJumpDoesNotPostponeLateNotice(t *testing.T) {
 	t.Parallel()
-	p := &playhead{handler: discardEvents{}}
+	p := &playhead{handler: discardEvents{}, pauseTime: NoDeadline}
 	p.reportLate(second, ErrSourceLate)
 	p.emitEvent(3*second, Event{Kind: EventJump})
 	if actual, expected := p.getNoticeTime(), second+noticeInterval; actual != expected {

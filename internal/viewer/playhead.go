@@ -16,7 +16,7 @@ const (
 	// Below minWholeDelay or minPartDelay the buffer is too short for a failover, and
 	// the playhead waits until the delay is rebufferDelay.
 	minWholeDelay = 1000
-	minPartDelay  = 800
+	minPartDelay  = 750
 	rebufferDelay = 1725
 )
 
@@ -35,11 +35,14 @@ const (
 	partLeadDivisor = 8
 	// Playback starts with 1/startBufferDivisor of a segment beyond its start position.
 	startBufferDivisor = 4
+	// maxDeadline is the deadline of a paused playhead. Each probe renews it.
+	maxDeadline = time.Minute
 )
 
 // playhead turns media in timeline order into events, and keeps playback within the lag limit.
 type playhead struct {
 	handler interface{ HandleEvent(event Event) }
+	config  *Config
 	live    livePoint
 
 	// nextSequence is the oldest segment that is neither wholly delivered nor skipped, or 0 while unknown.
@@ -49,6 +52,10 @@ type playhead struct {
 	// bufferEnd is the timeline position up to which media is delivered, and bufferEndTime
 	// is when the playhead reaches it. After that time the playhead is frozen.
 	bufferEnd, bufferEndTime time.Duration
+	// bufferStart is the position from which playback continues after the latest freeze or skip.
+	bufferStart time.Duration
+	// pauseTime is when the playhead's clock was stopped, or NoDeadline.
+	pauseTime time.Duration
 	// history holds the delivered media up to and including nextSequence, indexed by sequence number modulo its length.
 	history [historyLength]deliveredMedia
 
@@ -56,9 +63,10 @@ type playhead struct {
 	lastEventTime time.Duration
 	// lateSequence is the last segment reported as late, and skipTarget the segment after the last SkipLate.
 	lateSequence, skipTarget uint64
+	// skipReason is that of the next skip. It is SkipLate once a segment has been delivered.
+	skipReason SkipReason
 
-	playsParts, adjustsSpeed bool
-	isReplay, isStarted      bool
+	isStarted bool
 	// hasEnded says that no media has followed the last EventEnd.
 	hasEnded bool
 }
@@ -71,8 +79,8 @@ type partialSegment struct {
 }
 
 type deliveredMedia struct {
-	duration time.Duration
-	isSlow   bool
+	duration      time.Duration
+	isSlow, isGap bool
 }
 
 func (m deliveredMedia) getSpeed() float64 {
@@ -90,18 +98,27 @@ func (p *playhead) getMedia(sequence uint64) *deliveredMedia {
 	return &p.history[sequence%historyLength]
 }
 
+func (p *playhead) isPaused() bool { return p.pauseTime != NoDeadline }
+
+// hasDelivered reports whether an event has named a sequence number, from which the later ones must continue.
+func (p *playhead) hasDelivered() bool { return p.bufferEnd > 0 }
+
 // getDeadline returns the time from now until the playhead is at the beginning of
 // nextSequence. It is negative during a stall, and once that segment plays in parts.
 func (p *playhead) getDeadline(now time.Duration) time.Duration {
-	if !p.isStarted {
-		return 0
+	switch {
+	case p.isPaused():
+		return maxDeadline
+	case !p.isStarted:
+		return max(0, p.bufferEndTime-now)
+	default:
+		return p.bufferEndTime - p.getMedia(p.nextSequence).duration - now
 	}
-	return p.bufferEndTime - p.getMedia(p.nextSequence).duration - now
 }
 
 // getBufferedDuration returns the time until the playhead needs more media. It is negative during a stall.
 func (p *playhead) getBufferedDuration(now time.Duration) time.Duration {
-	if p.hasEnded {
+	if now = min(now, p.pauseTime); p.hasEnded || p.isPaused() {
 		return max(0, p.bufferEndTime-now)
 	}
 	return p.bufferEndTime - now
@@ -118,6 +135,9 @@ func (p *playhead) getLag(now time.Duration) time.Duration {
 // observeStatus records the live point, from a status that took transitTime, and up
 // to queueDelay more, to arrive.
 func (p *playhead) observeStatus(now, transitTime, queueDelay time.Duration, status *wire.Status) {
+	if p.isAtEnd() {
+		p.lastEventTime = now
+	}
 	p.live.observeStatus(now-transitTime, queueDelay, status)
 	if status.Late && !p.hasEnded && p.isWaitingForSource() && p.lateSequence != status.NewestSequence+1 {
 		p.lateSequence = status.NewestSequence + 1
@@ -128,7 +148,7 @@ func (p *playhead) observeStatus(now, transitTime, queueDelay time.Duration, sta
 // getPartTime returns from when an incomplete segment is delivered.
 func (p *playhead) getPartTime() time.Duration {
 	switch {
-	case !p.playsParts:
+	case !p.config.PlaysParts:
 		return NoDeadline
 	case !p.isStarted || p.partial.length > 0:
 		return immediately
@@ -156,6 +176,12 @@ func (p *playhead) deliverPrefix(now time.Duration, segment *wire.Announcement, 
 
 // deliverSegment emits the next segment, whose verified bytes are data, or its gap.
 func (p *playhead) deliverSegment(now time.Duration, segment *wire.Announcement, data []byte) {
+	if segment.Expired { // It has no position on the timeline, and takes no time.
+		p.moveToSequence(segment.Sequence + 1)
+		p.bufferEnd += segment.Duration
+		p.emitEvent(now, Event{Kind: EventSkip, Sequence: segment.Sequence, LastSequence: segment.Sequence, SkipReason: SkipExpired, Duration: segment.Duration, PlayAt: max(now, p.bufferEndTime)})
+		return
+	}
 	if segment.EndsStream {
 		p.moveToSequence(segment.Sequence + 1)
 		p.hasEnded, p.bufferEnd = true, segment.Start+segment.Duration
@@ -163,7 +189,7 @@ func (p *playhead) deliverSegment(now time.Duration, segment *wire.Announcement,
 		return
 	}
 	var event Event
-	if p.playsParts && segment.Length > 0 {
+	if p.config.PlaysParts && segment.Length > 0 {
 		p.deliverPrefix(now, segment, data)
 		event = p.describeSegment(segment)
 		event.PlayAt, event.StartOffset = p.partial.playAt, p.partial.startOffset
@@ -174,9 +200,9 @@ func (p *playhead) deliverSegment(now time.Duration, segment *wire.Announcement,
 	event.Kind, event.Data, event.Digest = EventSegment, data, segment.Digest
 	if segment.Length == 0 {
 		event.Kind, event.LastSequence, event.SkipReason = EventSkip, segment.Sequence, SkipGap
-		if segment.Expired {
-			event.SkipReason = SkipExpired
-		}
+	}
+	if now < p.getJumpTime() {
+		p.skipReason = SkipLate
 	}
 	p.emitEvent(now, event)
 }
@@ -207,15 +233,15 @@ func (p *playhead) scheduleMedia(now time.Duration, segment *wire.Announcement, 
 	if p.isStarted && !p.hasEnded {
 		event.Stall = playAt - p.bufferEndTime
 	}
-	media.duration = segment.Duration
+	if playAt > p.bufferEndTime || !p.isStarted {
+		p.bufferStart = segment.Start + startOffset
+	}
+	media.duration, media.isGap = segment.Duration, segment.Length == 0
 	if endOffset < segment.Length {
 		media.duration = time.Duration(float64(segment.Duration) * float64(endOffset) / float64(segment.Length))
 	}
 	p.partial.length, p.isStarted, p.hasEnded = endOffset, true, false
-	p.bufferEnd, p.bufferEndTime = segment.Start+media.duration, playAt
-	if !segment.Expired {
-		p.bufferEndTime += media.getPlayDuration(media.duration - startOffset)
-	}
+	p.bufferEnd, p.bufferEndTime = segment.Start+media.duration, playAt+media.getPlayDuration(media.duration-startOffset)
 	return event
 }
 
@@ -228,33 +254,33 @@ func (p *playhead) beginSegment(now time.Duration, segment *wire.Announcement) (
 		p.bitrate = segment.Bitrate
 	}
 	playAt = max(now, p.bufferEndTime)
-	if p.isReplay || !p.live.isKnown() {
+	if p.config.IsReplay() || !p.live.isKnown() {
 		return playAt, 0
 	}
 	dueTime, minDelay := p.live.getDueTime(segment.Start+segment.Duration), minWholeDelay
-	if p.playsParts {
+	if p.config.PlaysParts {
 		minDelay = minPartDelay
 	}
 	switch {
-	// A viewer that plays parts needs little buffer, and so waits for more only if its picture is frozen anyway.
-	case playAt-dueTime >= p.live.scaleTargetDuration(minDelay), p.playsParts && p.isStarted && now <= p.bufferEndTime:
+	// A viewer of parts that adjusts its speed regains its buffer that way, and so waits only if its picture is frozen anyway.
+	case playAt-dueTime >= p.live.scaleTargetDuration(minDelay), p.config.PlaysParts && p.config.AdjustsSpeed && p.isStarted && now <= p.bufferEndTime:
 		if !p.isStarted {
 			startOffset = p.getStartOffset(now, segment)
 		}
-	case p.adjustsSpeed && !p.isStarted:
+	case p.config.AdjustsSpeed && !p.isStarted:
 		playAt = dueTime + p.live.scaleTargetDuration(minDelay)
 	default:
 		playAt = dueTime + p.live.scaleTargetDuration(rebufferDelay)
 	}
 	slowEndTime := playAt + deliveredMedia{isSlow: true}.getPlayDuration(segment.Duration-startOffset)
-	p.getMedia(segment.Sequence).isSlow = p.adjustsSpeed && segment.Length > 0 &&
+	p.getMedia(segment.Sequence).isSlow = p.config.AdjustsSpeed && segment.Length > 0 &&
 		slowEndTime-segment.Duration-dueTime <= p.live.scaleTargetDuration(maxSlowDelay)
 	return playAt, startOffset
 }
 
 // getStartOffset returns the position within a first segment at which playback has at most the target delay.
 func (p *playhead) getStartOffset(now time.Duration, segment *wire.Announcement) time.Duration {
-	if p.isReplay || !p.live.isKnown() {
+	if p.config.IsReplay() || !p.live.isKnown() {
 		return 0
 	}
 	return max(0, min(p.getTargetPosition(now)-segment.Start, segment.Duration-time.Millisecond))
@@ -263,7 +289,7 @@ func (p *playhead) getStartOffset(now time.Duration, segment *wire.Announcement)
 // getNoticeTime returns when the application must be told something, if no event precedes it.
 func (p *playhead) getNoticeTime() time.Duration {
 	switch {
-	case p.hasEnded:
+	case p.isAtEnd(), p.isPaused():
 		return NoDeadline
 	case p.live.targetDuration > noticeInterval:
 		return p.lastEventTime + p.live.scaleTargetDuration(longSegmentNoticeInterval)

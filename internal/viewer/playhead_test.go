@@ -164,19 +164,21 @@ func TestReplayKeepsItsOffsetUntilReturnToLive(t *testing.T) {
 	s.finish()
 }
 
-func TestPostponedReplayIsSentLater(t *testing.T) {
+func TestPausedReplayIsSentLater(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(t, 1)
 	s.config.ReplayOffset = 60 * second
 	s.start()
 	s.runFor(second)
 	segmentCount := len(s.listEvents(EventSegment))
-	s.viewer.Postpone(s.now, 20*second)
-	s.runFor(15 * second)
+	s.viewer.SetPaused(s.now, true)
+	s.runFor(3 * maxDeadline)
 	if count := len(s.listEvents(EventSegment)); count > segmentCount+1 {
 		t.Errorf("%d segments arrived during the pause", count-segmentCount)
 	}
-	s.runFor(15 * second)
+	s.expectCounts(map[EventKind]int{EventAttached: 1, EventStreamLate: 0})
+	s.viewer.SetPaused(s.now, false)
+	s.runFor(10 * second)
 	if len(s.listEvents(EventSegment)) < segmentCount+4 || s.getTotalStall() != 0 {
 		t.Error("replay did not continue after the pause")
 	}

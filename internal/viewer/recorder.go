@@ -73,7 +73,7 @@ func (r *playbackRecorder) recordMedia(event *Event) {
 }
 
 func (r *playbackRecorder) recordSkip(event *Event) {
-	if !r.hasPlayTime || event.SkipReason == SkipRequested {
+	if !r.hasPlayTime || event.SkipReason == SkipRequested || event.SkipReason == SkipSuspended {
 		return
 	}
 	r.counts.SkippedSegmentCount += uint32(event.LastSequence - event.Sequence + 1)

@@ -21,6 +21,8 @@ type testTimeline struct {
 	getDurations func(sequence uint64) (duration, targetDuration time.Duration)
 	// The encoder restarts with restartSequence, and ends the stream with endSequence, unless they are 0.
 	restartSequence, endSequence uint64
+	// The segments before firstRetainedSequence have expired.
+	firstRetainedSequence uint64
 	// renditionCount renditions each have twice the bitrate of the one before.
 	renditionCount int
 
@@ -134,6 +136,9 @@ func (c edgeCatalog) FindAt(programTime time.Time) (*delivery.Segment, error) {
 }
 
 func (c edgeCatalog) GetEncoding(segment *delivery.Segment, rendition int, _ string) (*fec.Encoded, error) {
+	if segment.Sequence < c.firstRetainedSequence {
+		return nil, media.ErrExpired
+	}
 	var encoding *fec.Encoded
 	if !c.isFetchStuck {
 		encoding = c.getEncoding(segment.Entry, rendition)

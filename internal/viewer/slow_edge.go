@@ -26,7 +26,7 @@ func (p *playhead) isSourceLate() bool {
 // getOverdueTime returns from when the viewer checks whether its edge is slow, or NoDeadline. An overloaded edge sheds load by itself.
 func (v *Viewer) getOverdueTime() time.Duration {
 	p, delay := &v.playhead, overdueDelay
-	if !p.live.isKnown() || p.isSourceLate() || v.session.isOverloaded {
+	if !p.live.isKnown() || p.isSourceLate() || p.isPaused() || v.session.isOverloaded {
 		return NoDeadline
 	}
 	if v.isStreamPath {

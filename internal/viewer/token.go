@@ -21,40 +21,45 @@ type tokenState struct {
 	expiryTime time.Duration
 	// requestTime is when EventTokenNeeded is due, or NoDeadline.
 	requestTime, retryDelay time.Duration
-	// isDenied says that steering has found the token expired.
-	isDenied bool
 }
 
+// setLifetime never postpones the request, because a viewer that looks for an edge gets many tickets.
 func (t *tokenState) setLifetime(now, lifetime time.Duration) {
-	t.expiryTime, t.retryDelay = now+lifetime, minTokenRetryDelay
-	t.requestTime = max(t.expiryTime-min(lifetime/2, maxTokenLead), now+minTokenRetryDelay)
+	t.expiryTime = now + lifetime
+	t.requestTime = min(t.requestTime, max(t.expiryTime-min(lifetime/2, maxTokenLead), now+t.retryDelay))
 }
 
-// SetToken replaces the token for later joins. A viewer whose token was denied tries again at once.
+// SetToken replaces the token. A request that the old token has failed, or may fail, is repeated at once.
 func (v *Viewer) SetToken(now time.Duration, token string) error {
 	credential, err := auth.ParseCredential(token)
 	if err != nil {
 		return err
 	}
-	extension := credential.GetExpiryTime().Sub(v.token.credential.GetExpiryTime())
-	v.token.credential = credential
-	if extension <= 0 {
+	previous := v.token
+	extension := credential.GetExpiryTime().Sub(previous.credential.GetExpiryTime())
+	if v.token.credential = credential; extension <= 0 {
 		return nil // The requests continue to back off.
 	}
-	if v.token.expiryTime != NoDeadline {
-		v.token.setLifetime(now, v.token.expiryTime-now+min(extension, auth.MaxTokenLifetime))
+	if v.token = newTokenState(credential); previous.expiryTime != NoDeadline {
+		v.token.setLifetime(now, previous.expiryTime-now+min(extension, auth.MaxTokenLifetime))
 	}
-	if v.phase == phaseWaiting && v.token.isDenied {
+	if v.phase == phaseJoining {
+		v.releaseAttempt()
+		v.startJoin(now)
+	} else if v.phase == phaseWaiting && now >= previous.expiryTime {
 		v.applyTrigger(now, triggerRetry)
 	}
-	v.token.isDenied = false
 	return nil
+}
+
+func newTokenState(credential *auth.Credential) tokenState {
+	return tokenState{credential: credential, expiryTime: NoDeadline, requestTime: NoDeadline, retryDelay: minTokenRetryDelay}
 }
 
 // requestToken handles the denial of an expired token. It reports whether the application can supply another.
 func (v *Viewer) requestToken(now time.Duration) bool {
-	if !v.token.isDenied {
-		v.token.isDenied, v.token.requestTime = true, now
+	if now < v.token.expiryTime {
+		v.token.expiryTime, v.token.requestTime = now, now
 	}
 	return v.config.RefreshesToken
 }

@@ -148,7 +148,7 @@ func (v *Viewer) deliverMedia(now time.Duration) {
 // getDeliveryTime returns from when the playhead takes the verified bytes of segment, which is the next one or nil.
 func (v *Viewer) getDeliveryTime(segment *receiver.Segment) time.Duration {
 	switch {
-	case segment == nil:
+	case segment == nil, v.playhead.isPaused():
 		return NoDeadline
 	case segment.IsComplete():
 		return immediately

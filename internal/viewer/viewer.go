@@ -68,60 +68,12 @@ func NewViewer(config Config, host Host) (*Viewer, error) {
 		config.ComputeDigest = media.ComputeDigest
 	}
 	v := &Viewer{host: host, config: config, receiver: receiver.New(host, config.ComputeDigest)}
-	v.token = tokenState{credential: credential, expiryTime: NoDeadline, requestTime: NoDeadline, retryDelay: minTokenRetryDelay}
+	v.token = newTokenState(credential)
 	v.roundTrip, v.search.unreachableTime, v.rebalanceTime, v.slowMoveTime = initialRoundTrip, NoDeadline, immediately, immediately
 	if config.ChooseRegionByRTT && len(config.Steering) > 1 {
 		v.homeRegion = -1
 	}
 	return v, nil
-}
-
-// Prepare chooses the region and proves the viewer's address, so that a later Start needs one small request. It takes no room on an edge.
-func (v *Viewer) Prepare(now time.Duration) { v.restart(now, true) }
-
-// Start ends any playback, and begins that of the configured selection.
-func (v *Viewer) Start(now time.Duration) { v.restart(now, false) }
-
-// Select is like Start for another channel, position or choice of tracks. The viewer reuses its region, address proof and link estimate.
-func (v *Viewer) Select(now time.Duration, selection Selection) error {
-	if err := selection.validate(); err != nil {
-		return err
-	}
-	v.config.Selection = selection
-	v.Start(now)
-	return nil
-}
-
-func (v *Viewer) restart(now time.Duration, isPreparing bool) {
-	v.Stop(now)
-	v.playhead = playhead{
-		handler: (*eventForwarder)(v), lastEventTime: now, bufferEndTime: now,
-		isReplay: v.config.IsReplay(), playsParts: v.config.PlaysParts, adjustsSpeed: v.config.AdjustsSpeed,
-	}
-	v.lastEdge, v.isPreparing, v.recorder = 0, isPreparing, newPlaybackRecorder(now, v.config.Player)
-	v.applyTrigger(now, triggerStart)
-}
-
-// Stop tells the edge that the viewer leaves, and releases all buffers and session IDs.
-func (v *Viewer) Stop(now time.Duration) {
-	v.closeSession(now)
-	v.applyTrigger(now, triggerStop)
-	v.receiver.Reset()
-}
-
-// Postpone delays the playhead of a replay by duration, as a pause of that length
-// would, so that the edge sends later. A negative duration takes back a part of
-// an earlier one. It has no effect on live playback.
-func (v *Viewer) Postpone(now, duration time.Duration) {
-	if !v.playhead.isReplay {
-		return
-	}
-	v.playhead.bufferEndTime += duration
-	v.playhead.lastEventTime += duration
-	if v.session != nil {
-		v.session.segmentTime += duration
-		v.sendFeedback(now, feedbackOptions{})
-	}
 }
 
 // ChangePath tells the viewer that its network has changed, or that the host now carries its datagrams
@@ -135,26 +87,6 @@ func (v *Viewer) ChangePath(now time.Duration, isStream bool) {
 	if v.session != nil {
 		v.sendFeedback(now, feedbackOptions{isProbe: true})
 	}
-}
-
-// ReturnToLive ends a replay. It jumps at once, and then opens a new session,
-// because edges shed replay sessions first.
-func (v *Viewer) ReturnToLive(now time.Duration) {
-	if v.phase == phaseStopped || !v.playhead.isReplay {
-		return
-	}
-	v.config.ReplayOffset, v.config.StartTime = 0, time.Time{}
-	if !v.playhead.isStarted {
-		v.Start(now)
-		return
-	}
-	v.playhead.isReplay = false
-	v.playhead.enforceLagLimit(now, SkipRequested)
-	v.deliverMedia(now)
-	if v.session != nil {
-		v.sendFeedback(now, feedbackOptions{})
-	}
-	v.checkMove(now)
 }
 
 // HandleDatagram processes a received datagram, which it may modify but does not retain.
@@ -190,7 +122,7 @@ func (v *Viewer) GetDeadline() time.Duration {
 		return NoDeadline
 	}
 	deadline := min(v.getPhaseDeadline(), v.search.unreachableTime, v.playhead.getNoticeTime(), v.getTokenRequestTime())
-	if v.playhead.isStarted && v.playhead.playsParts && v.playhead.partial.length == 0 {
+	if v.playhead.isStarted && v.config.PlaysParts && v.playhead.partial.length == 0 {
 		deadline = min(deadline, v.getDeliveryTime(v.receiver.Find(v.playhead.nextSequence)))
 	}
 	if v.session == nil {
@@ -261,7 +193,7 @@ func (v *Viewer) enforceLagLimit(now time.Duration) bool {
 	if v.getEdgeState() != edgeAnswering || now < v.session.skipHoldTime {
 		return v.playhead.jumpInBuffer(now)
 	}
-	if !v.playhead.enforceLagLimit(now, SkipLate) {
+	if !v.playhead.enforceLagLimit(now) {
 		return false
 	}
 	v.deliverMedia(now)

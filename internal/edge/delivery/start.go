@@ -95,10 +95,12 @@ func (s *session) chooseFirstSequence(now time.Duration, attach *wire.Attach, pr
 	}
 	s.nextSequence, s.start = s.sendSequence, start
 	for index := range newest.Renditions {
-		if attach.IsMove && newest.Renditions[index].Bitrate <= attach.Bitrate {
+		if newest.Renditions[index].Bitrate <= attach.Bitrate {
 			s.rendition, s.linkRendition = uint8(index), uint8(index)
 		}
 	}
+	// A newcomer that names a higher rendition, as after a suspension, is served like a viewer that moves.
+	s.isMove = s.isMove || s.rendition > 0
 	return start.seekPosition >= 0
 }
 

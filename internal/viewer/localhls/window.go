@@ -71,7 +71,6 @@ type Window struct {
 	listedCount    int
 	entries        []*Entry
 	pendingSkips   []Skip
-	nextSequence   uint64
 	targetDuration time.Duration
 	hasEnded       bool
 }
@@ -81,13 +80,8 @@ func NewWindow(listedCount int) *Window {
 	return &Window{listedCount: listedCount, targetDuration: time.Second}
 }
 
-// AddSegment appends segment, and returns its entry. It returns nil for a sequence number
-// that the window has already passed, which a stream that was opened again can repeat.
+// AddSegment appends segment, and returns its entry.
 func (w *Window) AddSegment(segment Segment) *Entry {
-	if segment.Sequence < w.nextSequence {
-		return nil
-	}
-	w.markMissedBefore(segment.Sequence)
 	entry := &Entry{Segment: segment, skips: w.pendingSkips}
 	if segment.InitLength > 0 {
 		entry.InitName = fmt.Sprintf("init-%d.mp4", segment.Sequence)
@@ -104,29 +98,17 @@ func (w *Window) AddSegment(segment Segment) *Entry {
 	}
 	w.entries = append(w.entries, entry)
 	w.entries = slices.Delete(w.entries, 0, max(0, len(w.entries)-w.listedCount-unlistedCount))
-	w.pendingSkips, w.nextSequence = nil, segment.Sequence+1
+	w.pendingSkips = nil
 	w.targetDuration = max(w.targetDuration, segment.Duration.Round(time.Second))
 	return entry
 }
 
-// AddSkip marks the part of skip that the window has not passed.
+// AddSkip marks skip before the next segment.
 func (w *Window) AddSkip(skip Skip) {
-	if skip.First = max(skip.First, w.nextSequence); skip.First > skip.Last {
-		return
-	}
-	w.markMissedBefore(skip.First)
 	if len(w.pendingSkips) == maxSkipCount {
 		w.pendingSkips[maxSkipCount-1].Last = skip.Last
 	} else {
 		w.pendingSkips = append(w.pendingSkips, skip)
-	}
-	w.nextSequence = skip.Last + 1
-}
-
-// markMissedBefore marks the sequence numbers that a stream which was opened again has left out.
-func (w *Window) markMissedBefore(sequence uint64) {
-	if w.nextSequence > 0 && sequence > w.nextSequence {
-		w.AddSkip(Skip{First: w.nextSequence, Last: sequence - 1, Reason: "missed"})
 	}
 }
 

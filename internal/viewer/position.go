@@ -1,0 +1,132 @@
+package viewer
+
+import "time"
+
+// Prepare chooses the region and proves the viewer's address, so that a later Start or Resume needs one small request. It takes no room on an edge.
+func (v *Viewer) Prepare(now time.Duration) { v.restart(now, true) }
+
+// Start ends any playback, and begins that of the configured selection.
+func (v *Viewer) Start(now time.Duration) { v.restart(now, false) }
+
+// Select is like Start for another channel, position or choice of tracks. The viewer reuses its region, address proof and link estimate.
+func (v *Viewer) Select(now time.Duration, selection Selection) error {
+	if err := selection.validate(); err != nil {
+		return err
+	}
+	v.config.Selection = selection
+	v.Start(now)
+	return nil
+}
+
+// GetSelection returns what the viewer plays. Once an edge has resolved the start of a replay, its position is the next sequence number.
+func (v *Viewer) GetSelection() Selection {
+	selection := v.config.Selection
+	if selection.IsReplay() && v.playhead.nextSequence != 0 {
+		selection.ClearPosition()
+		selection.StartSequence = v.playhead.nextSequence
+	}
+	return selection
+}
+
+func (v *Viewer) restart(now time.Duration, isPreparing bool) {
+	v.Stop(now)
+	v.playhead = playhead{
+		handler: (*eventForwarder)(v), config: &v.config, nextSequence: v.config.StartSequence,
+		lastEventTime: now, bufferEndTime: now, pauseTime: NoDeadline, skipReason: SkipLate,
+	}
+	if v.config.IsReplay() {
+		v.playhead.bufferEndTime += v.config.ReplayStartDelay
+	}
+	v.lastEdge, v.isPreparing, v.recorder = 0, isPreparing, newPlaybackRecorder(now, v.config.Player)
+	v.applyTrigger(now, triggerStart)
+}
+
+// Stop is like Suspend, and also releases all buffers. Only Start or Select may follow it.
+func (v *Viewer) Stop(now time.Duration) {
+	v.Suspend(now)
+	v.receiver.Reset()
+}
+
+// Suspend stops the playhead, and tells the edge that the viewer leaves. The viewer then has no timer and no session ID.
+func (v *Viewer) Suspend(now time.Duration) {
+	v.closeSession(now)
+	v.applyTrigger(now, triggerStop)
+	v.playhead.pauseTime = min(v.playhead.pauseTime, now)
+}
+
+// Resume follows Prepare or Suspend, and continues at the next sequence number. Live playback jumps if it is past the lag limit.
+func (v *Viewer) Resume(now time.Duration) {
+	switch {
+	case v.phase != phaseStopped && !v.isPreparing:
+	case !v.playhead.hasDelivered():
+		v.config.Selection = v.GetSelection()
+		v.Start(now)
+	default:
+		v.endPause(now)
+		if v.lastEdge = 0; v.playhead.skipReason == SkipLate {
+			v.playhead.skipReason = SkipSuspended
+		}
+		v.playhead.jumpInBuffer(now)
+		v.applyTrigger(now, triggerStart)
+	}
+}
+
+// SetPaused stops or restarts the playhead of a replay, which keeps its edge. It has no effect on live or suspended playback.
+func (v *Viewer) SetPaused(now time.Duration, isPaused bool) {
+	if isPaused = isPaused && v.config.IsReplay(); isPaused == v.playhead.isPaused() || v.phase == phaseStopped {
+		return
+	}
+	if isPaused {
+		v.playhead.pauseTime = now
+	} else {
+		v.endPause(now)
+	}
+	if v.session != nil {
+		v.session.segmentTime = now
+		v.sendFeedback(now, feedbackOptions{isProbe: !isPaused})
+	}
+}
+
+func (v *Viewer) endPause(now time.Duration) {
+	p := &v.playhead
+	duration := now - p.pauseTime
+	p.bufferEndTime, p.lastEventTime, p.pauseTime = p.bufferEndTime+duration, now, NoDeadline
+	v.recorder.joinTime, v.recorder.playTime = v.recorder.joinTime+duration, v.recorder.playTime+duration
+	v.deliverMedia(now)
+}
+
+// ReturnToLive ends a replay. It jumps at once, and then opens a new session, because edges shed replay sessions first.
+func (v *Viewer) ReturnToLive(now time.Duration) {
+	if !v.config.IsReplay() {
+		return
+	}
+	v.SetPaused(now, false)
+	v.config.ClearPosition()
+	switch v.playhead.skipReason = SkipRequested; {
+	case v.phase == phaseStopped, v.isPreparing:
+	case !v.playhead.hasDelivered():
+		v.Start(now)
+	default:
+		v.playhead.enforceLagLimit(now)
+		v.deliverMedia(now)
+		if v.session != nil {
+			v.sendFeedback(now, feedbackOptions{})
+		}
+		v.checkMove(now)
+	}
+}
+
+// GetPlayhead returns the segment that plays at now, the offset within it, and the speed, which is 0 while playback is frozen.
+// The sequence number is 0 before the first media.
+func (v *Viewer) GetPlayhead(now time.Duration) (sequence uint64, offset time.Duration, speed float64) {
+	p := &v.playhead
+	if !p.isStarted {
+		return 0, 0, 0
+	}
+	position := p.getPosition(now)
+	sequence, offset, _ = p.findInBuffer(p.bufferEnd - max(position, p.bufferStart))
+	if position >= p.bufferStart && position < p.bufferEnd && !p.isPaused() {
+		speed = p.getMedia(sequence).getSpeed()
+	}
+	return sequence, offset, speed
+}

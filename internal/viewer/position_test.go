@@ -1,0 +1,185 @@
+package viewer
+
+import (
+	"testing"
+	"time"
+)
+
+func (s *simulation) getLastEvent(kind EventKind) Event {
+	s.t.Helper()
+	events := s.listEvents(kind)
+	if len(events) == 0 {
+		s.t.Fatalf("no event of kind %d among:%s", kind, formatEvents(s.events))
+	}
+	return events[len(events)-1]
+}
+
+// delaySavesFrom lets the encoder restart with sequence, after an outage.
+func (s *simulation) delaySavesFrom(first uint64, outage time.Duration) {
+	s.restartSequence = first
+	s.getSaveTime = func(sequence uint64) time.Duration {
+		if sequence >= first {
+			return time.Duration(sequence)*segmentDuration + outage
+		}
+		return time.Duration(sequence) * segmentDuration
+	}
+}
+
+func (s *simulation) suspendFor(duration time.Duration) {
+	s.t.Helper()
+	s.viewer.Suspend(s.now)
+	eventCount := len(s.events)
+	s.runFor(duration)
+	if len(s.events) != eventCount || len(s.sessionIDs) != 0 {
+		s.t.Errorf("a suspended viewer has %d session IDs, and the events:%s", len(s.sessionIDs), formatEvents(s.events[eventCount:]))
+	}
+	s.viewer.Resume(s.now)
+}
+
+func TestSuspendedReplayContinuesAtItsPosition(t *testing.T) {
+	t.Parallel()
+	runInEachMode(t, func(t *testing.T, create func(uint64) *simulation) {
+		for seed := range uint64(10) {
+			s := create(seed)
+			s.config.StartSequence = 7
+			s.setLink(createLinkClass(1e6, 40*millisecond, 0))
+			s.start()
+			for range 5 {
+				s.runFor(s.drawDuration(3 * second))
+				sequence, offset, _ := s.viewer.GetPlayhead(s.now)
+				s.suspendFor(s.drawDuration(20 * second))
+				if resumedSequence, resumedOffset, _ := s.viewer.GetPlayhead(s.now); resumedSequence != sequence || resumedOffset != offset {
+					t.Errorf("seed %d: resumed at %s within segment %d, expected %s within %d", seed, resumedOffset, resumedSequence, offset, sequence)
+				}
+			}
+			s.runFor(10 * second)
+			s.expectCounts(map[EventKind]int{EventSkip: 0, EventJump: 0, EventStreamLate: 0})
+			if last := s.getLastEvent(EventSegment); int(last.Sequence) != 6+len(s.listEvents(EventSegment)) || last.Time < s.now-2*segmentDuration {
+				t.Errorf("seed %d: the segments are%s", seed, formatEvents(s.listEvents(EventSegment)))
+			}
+		}
+	})
+}
+
+// A player that appends each segment to the last, pauses during Suspend and seeks by SeekDuration must agree with the viewer's play times.
+func TestSeekDurationsBringASuspendedPlayerToTheLivePoint(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(40) {
+		s := newSimulation(t, seed)
+		s.start()
+		s.runFor(4*second + s.drawDuration(segmentDuration))
+		last, eventCount, duration := s.getLastEvent(EventSegment), len(s.events), s.drawDuration(20*second)
+		s.suspendFor(duration)
+		resumeTime, bufferEndTime := s.now, last.PlayAt+last.Duration+duration
+		s.runFor(10 * second)
+		for _, event := range s.events[eventCount:] {
+			bufferEndTime -= event.SeekDuration
+			if event.Kind == EventSkip && event.SkipReason != SkipSuspended || event.SeekDuration > 0 && bufferEndTime < event.Time {
+				t.Errorf("seed %d: %+v has a wrong reason, or seeks beyond the buffer", seed, event)
+			}
+			if event.Kind == EventSegment {
+				bufferEndTime = max(bufferEndTime, event.Time) + event.Duration
+			}
+		}
+		if last = s.getLastEvent(EventSegment); (last.PlayAt + last.Duration - bufferEndTime).Abs() > millisecond {
+			t.Errorf("seed %d: the player's buffer ends at %s, expected %s", seed, bufferEndTime, last.PlayAt+last.Duration)
+		}
+		s.expectLagWithinLimit(resumeTime)
+		s.expectLastDelayInRange()
+	}
+}
+
+func TestNoSkipPassesTheEndOfTheStream(t *testing.T) {
+	t.Parallel()
+	for name, run := range map[string]func(*simulation){
+		"suspension": func(s *simulation) {
+			s.start()
+			s.runFor(3 * second)
+			s.suspendFor(time.Minute)
+		},
+		"return to live": func(s *simulation) {
+			s.now, s.config.ReplayOffset = s.now+time.Minute, 20*second
+			s.start()
+			s.runFor(second)
+			s.viewer.ReturnToLive(s.now)
+		},
+		"slow link": func(s *simulation) {
+			s.start()
+			s.runFor(second)
+			s.setLink(createLinkClass(50e3, 40*millisecond, 0))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSimulation(t, 1)
+			s.endSequence = 60
+			s.delaySavesFrom(s.endSequence+1, time.Hour)
+			run(s)
+			s.runFor(time.Minute)
+			s.expectCounts(map[EventKind]int{EventEnd: 1})
+		})
+	}
+}
+
+func TestViewerOfExpiredChannelPlaysItsNextSegment(t *testing.T) {
+	t.Parallel()
+	const nextSequence = 21
+	s := newSimulation(t, 1)
+	s.firstRetainedSequence = nextSequence
+	s.delaySavesFrom(nextSequence, 68*second)
+	s.start()
+	s.runFor(20 * second)
+	if first := s.listEvents(EventSegment)[0]; first.Sequence != nextSequence || s.getLastEvent(EventSkip).SkipReason != SkipExpired {
+		t.Errorf("the events are%s\nexpected only expired segments before number %d", formatEvents(s.events), nextSequence)
+	}
+	s.finish()
+}
+
+func TestDelayedReplayStartsWithTheHighestRendition(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1)
+	s.renditionCount, s.config.ReplayOffset, s.config.ReplayStartDelay = 4, time.Minute, 3*second
+	s.start()
+	s.runFor(10 * second)
+	if first := s.listEvents(EventSegment)[0]; first.Bitrate != 3_200_000 {
+		t.Errorf("the first segment has %d bit/s, expected 3200000", first.Bitrate)
+	}
+	s.expectCounts(map[EventKind]int{EventRenditionChange: 0})
+	s.finish()
+}
+
+func TestTicketsDoNotPostponeTheTokensRenewal(t *testing.T) {
+	t.Parallel()
+	const lifetime = 40 * second
+	s := newSimulation(t, 1)
+	s.config.Token, s.config.RefreshesToken = mintToken(startTime+lifetime), true
+	for _, edge := range s.edges {
+		edge.isFull = true
+	}
+	s.start()
+	s.runFor(lifetime/2 + second/2)
+	s.getLastEvent(EventTokenNeeded)
+}
+
+func TestMarginReturnsAfterAnEncoderRestart(t *testing.T) {
+	t.Parallel()
+	runInEachMode(t, func(t *testing.T, create func(uint64) *simulation) {
+		for outage := 200 * millisecond; outage < 7*second; outage += 330 * millisecond {
+			s := create(uint64(outage))
+			s.now += s.drawDuration(segmentDuration)
+			s.delaySavesFrom(55, outage)
+			s.start()
+			s.runFor(s.getSaveTime(55) + 45*second - s.now)
+			last, stall := s.getLastEvent(EventSegment), s.getTotalStall()
+			if delay := last.PlayAt - s.getSaveTime(last.Sequence); delay < 1500*millisecond {
+				t.Errorf("outage %s: a segment plays %s after its save, expected at least 1.5s", outage, delay)
+			}
+			s.runFor(s.drawDuration(segmentDuration))
+			s.edges[0].isDead = true
+			s.runFor(10 * second)
+			if s.getTotalStall() != stall {
+				t.Errorf("outage %s: the next fault caused a stall of %s", outage, s.getTotalStall()-stall)
+			}
+			s.finish()
+		}
+	})
+}
