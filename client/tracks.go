@@ -1,12 +1,15 @@
 package client
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"log/slog"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/attribute"
 	"github.com/bolero-sports/spillway/internal/media/bundle"
 )
 
@@ -27,17 +30,50 @@ type Track struct {
 	// Name and Language, a BCP 47 tag, are the encoder's. Either selects the track.
 	Name, Language        string
 	IsDefault, IsSelected bool
-	// Data is the track's segment as the origin saved it. It is nil if the track
-	// is not selected, has a gap, or is embedded in the channel's segments.
+	// IsMultiplexed means that the client has also put this audio into the Data of the Segment or Part. It never does so with encrypted media.
+	IsMultiplexed bool
+	// Codecs is an RFC 6381 list, or empty if it is not known.
+	Codecs string
+	// Data is the track's segment as the origin saved it, and in a Part its next bytes, from Offset on.
+	// It is empty if the track is not selected, has a gap, or is embedded in the channel's segments.
 	Data      []byte
+	Offset    int
 	Container Container
 	// InitLength is the size of the fMP4 initialization section that begins Data.
 	InitLength int
+	// InitKeys decrypt the initialization section.
+	InitKeys []Key
+	// Files divides the whole segment into the encoder's files. Most have one. An encoder
+	// cuts audio at other times than video, so some have several, or none.
+	Files []File
+}
+
+// File is one segment of the encoder's playlist for a Track.
+type File struct {
+	// Offset and Length locate the file in the track's segment. Length is 0 for a gap.
+	Offset, Length int
+	// StartOffset is the time from the start of the Segment to that of the file. It can be negative.
+	StartOffset, Duration time.Duration
+	// Keys is empty if the file is clear.
+	Keys []Key
+}
+
+// Key tells a player where to get a content key. It is an EXT-X-KEY tag of the encoder (RFC 8216, section 4.3.2.4).
+type Key struct {
+	// Method is AES-128, SAMPLE-AES or SAMPLE-AES-CTR, and Format the KEYFORMAT, which is "identity" by default.
+	Method, Format, URI string
+	// ID and IV are nil if the tag has none. An IV that the encoder's sequence number implied is stated.
+	ID, IV []byte
+	// Tag is the whole line.
+	Tag string
 }
 
 // Program is what the encoder sends beside a segment.
 type Program struct {
 	Tracks []Track
+	// Keys has one element for each key format, and is empty if the segment is clear.
+	// InitKeys is empty unless the initialization section is encrypted too.
+	Keys, InitKeys []Key
 	// Tags holds the lines that precede the segment in the encoder's media playlist, such as
 	// advertisement cues. Declarations holds those of its multivariant playlist, such as session data.
 	Tags, Declarations []string
@@ -83,7 +119,10 @@ func (u *unpacker) unpackPart(part Part) Event {
 		return nil
 	}
 	part.Data, part.Offset, part.SegmentLength, part.InitLength = unpacked.Data, unpacked.Offset, unpacked.Length, unpacked.InitLength
-	part.Program = convertHeader(&header)
+	if unpacked.Offset > 0 {
+		header.Tags, header.Declarations = "", ""
+	}
+	part.Program = convertHeader(&header, part.Duration, unpacked.IsMultiplexed)
 	return part
 }
 
@@ -92,10 +131,10 @@ func (u *unpacker) unpackSegment(segment Segment) Segment {
 		Data: segment.Data, Container: parseContainer(segment.Container), Length: len(segment.Data), InitLength: segment.InitLength,
 	})
 	u.logError(segment.Sequence, err)
-	if len(header.Tracks) > 0 {
+	if unpacked.IsMultiplexed {
 		segment.Digest = sha256.Sum256(unpacked.Data)
 	}
-	segment.Data, segment.InitLength, segment.Program = unpacked.Data, unpacked.InitLength, convertHeader(&header)
+	segment.Data, segment.InitLength, segment.Program = unpacked.Data, unpacked.InitLength, convertHeader(&header, segment.Duration, unpacked.IsMultiplexed)
 	return segment
 }
 
@@ -112,15 +151,40 @@ func parseContainer(container Container) media.Container {
 	return media.ContainerMPEGTS
 }
 
-func convertHeader(header *bundle.Header) Program {
-	program := Program{Tags: splitLines(header.Tags), Declarations: splitLines(header.Declarations)}
+func convertHeader(header *bundle.Header, duration time.Duration, isMultiplexed bool) Program {
+	program := Program{
+		Keys: parseKeys(header.Rendition.Keys), InitKeys: parseKeys(header.Rendition.InitKeys), Tags: splitLines(header.Tags), Declarations: splitLines(header.Declarations),
+	}
 	for _, track := range header.Tracks {
 		program.Tracks = append(program.Tracks, Track{
 			Kind: TrackKind(track.Kind.String()), Name: track.Name, Language: track.Language, IsDefault: track.IsDefault, IsSelected: track.IsSelected,
 			Data: track.Data, Container: containers[track.Container], InitLength: track.InitLength,
+			Offset: track.Offset, Codecs: track.Codecs, InitKeys: parseKeys(track.InitKeys), Files: convertFiles(&track, duration),
+			IsMultiplexed: isMultiplexed && track.IsSelected && track.Kind == media.TrackAudio,
 		})
 	}
 	return program
+}
+
+func convertFiles(track *bundle.Track, duration time.Duration) (files []File) {
+	if !track.IsSelected || track.IsEmbedded {
+		return nil
+	}
+	for offset, file := range track.ListFiles(duration) {
+		files = append(files, File{offset, file.Length, file.StartOffset, file.Duration, parseKeys(file.Keys)})
+	}
+	return files
+}
+
+func parseKeys(tags string) (keys []Key) {
+	for _, tag := range splitLines(tags) {
+		attributes := attribute.ParseList(tag)
+		keys = append(keys, Key{
+			Method: attributes.GetValue("METHOD"), Format: cmp.Or(attributes.GetValue("KEYFORMAT"), "identity"), URI: attributes.GetValue("URI"),
+			ID: attributes.GetBytes("KEYID"), IV: attributes.GetBytes("IV"), Tag: tag,
+		})
+	}
+	return keys
 }
 
 func splitLines(text string) (lines []string) {

@@ -3,7 +3,7 @@ package edge
 import (
 	"context"
 	"errors"
-	"slices"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,8 +58,20 @@ type catalogChannel struct {
 	*catalog
 	name   string
 	recent atomic.Pointer[[]*delivery.Segment]
-	// usedSequences holds the newest sequence number that a viewer asked for, per rendition.
-	usedSequences [media.MaxRenditionCount]atomic.Uint64
+
+	demandMutex sync.Mutex
+	demands     map[demandKey]demand
+}
+
+type demandKey struct {
+	rendition int
+	contents  bundle.Contents
+}
+
+// demand is the newest live sequence number that a viewer asked for, with that viewer's selection of tracks.
+type demand struct {
+	sequence uint64
+	tracks   string
 }
 
 func newCatalog(source *relay.Relay, settings config.CacheSettings, shared *delivery.Shared, workers []*worker) *catalog {
@@ -92,7 +104,7 @@ func (c *catalog) GetChannel(name string) (delivery.Channel, error) {
 	if channel := c.channels[name]; channel != nil {
 		return channel, nil
 	}
-	channel := &catalogChannel{catalog: c, name: name}
+	channel := &catalogChannel{catalog: c, name: name, demands: map[demandKey]demand{}}
 	if !channel.refreshEntries() {
 		if c.relay.GetStatus().IsStale(time.Now()) {
 			return nil, errTimelineStale
@@ -155,17 +167,20 @@ func (c *catalogChannel) refreshEntries() bool {
 	return true
 }
 
-// prefetchRenditions loads the newest segment in the renditions in which the one before it
+// prefetchRenditions loads the newest segment in the renditions and with the tracks with which the one before it
 // was sent, and in the lowest, which every join needs, while the channel has viewers.
 func (c *catalogChannel) prefetchRenditions() {
 	recent := c.ListRecent()
 	newest := recent[len(recent)-1]
-	isWatched := false
-	for rendition := range slices.Backward(newest.Renditions) {
-		usedSequence := c.usedSequences[rendition].Load()
-		isWatched = isWatched || usedSequence+feed.WindowLength >= newest.Sequence
-		if (usedSequence+1 >= newest.Sequence || rendition == 0 && isWatched) && !newest.Renditions[rendition].IsGap() {
-			_, _ = c.loadEncoding(newest, rendition, "", relay.Live)
+	c.demandMutex.Lock()
+	maps.DeleteFunc(c.demands, func(_ demandKey, last demand) bool { return last.sequence+feed.WindowLength < newest.Sequence })
+	demands := maps.Clone(c.demands)
+	c.demandMutex.Unlock()
+	for key, last := range demands {
+		for rendition := range newest.Renditions {
+			if (rendition == key.rendition && last.sequence+1 >= newest.Sequence || rendition == 0) && !newest.Renditions[rendition].IsGap() {
+				_, _ = c.loadEncoding(newest, rendition, last.tracks, relay.Live)
+			}
 		}
 	}
 }
@@ -203,10 +218,15 @@ func (c *catalogChannel) findOlder(key segmentKey, findEntry func(context.Contex
 func (c *catalogChannel) GetEncoding(segment *delivery.Segment, rendition int, tracks string) (*fec.Encoded, error) {
 	recent := c.ListRecent()
 	isLive := segment.Sequence+liveSegmentCount > recent[len(recent)-1].Sequence
-	if used := &c.usedSequences[rendition]; isLive && used.Load() < segment.Sequence {
-		used.Store(segment.Sequence)
+	key := bundle.NewKey(segment.Entry, rendition, tracks)
+	if isLive {
+		c.demandMutex.Lock()
+		if asked := (demandKey{rendition, key.Contents}); c.demands[asked].sequence < segment.Sequence {
+			c.demands[asked] = demand{segment.Sequence, tracks}
+		}
+		c.demandMutex.Unlock()
 	}
-	if encoding, _ := c.liveEncodings.Peek(bundle.NewKey(segment.Entry, rendition, tracks)); encoding != nil {
+	if encoding, _ := c.liveEncodings.Peek(key); encoding != nil {
 		return encoding, nil
 	}
 	if isLive {

@@ -13,7 +13,9 @@ const (
 	MaxRenditionCount    = 8
 	MaxTrackCount        = 24
 	MaxSegmentLength     = 1<<24 - 1
-	// MaxTagsLength bounds Entry.Tags and Entry.Declarations, and MaxTextLength every other string of an Entry.
+	// MaxFileCount bounds Track.Files.
+	MaxFileCount = 32
+	// MaxTagsLength bounds each list of tags or keys, and MaxTextLength every other string of an Entry.
 	MaxTagsLength = 8 << 10
 	MaxTextLength = 256
 )
@@ -44,8 +46,9 @@ const (
 	ContainerSynthetic Container = iota
 	ContainerMPEGTS
 	ContainerFMP4
-	// ContainerWebVTT occurs only in a Track.
+	// ContainerWebVTT and ContainerPackedAudio, which is audio frames after an ID3 timestamp, occur only in a Track.
 	ContainerWebVTT
+	ContainerPackedAudio
 )
 
 // Entry is one sequence number of a channel's timeline, in all renditions.
@@ -107,7 +110,7 @@ func RoundTargetDuration(nominal time.Duration) time.Duration {
 // HasGap reports whether any rendition or track lacks its segment.
 func (e *Entry) HasGap() bool {
 	return slices.ContainsFunc(e.Renditions, func(rendition Rendition) bool { return rendition.IsGap() }) ||
-		slices.ContainsFunc(e.Tracks, func(track Track) bool { return track.IsGap() && !track.IsEmbedded })
+		slices.ContainsFunc(e.Tracks, func(track Track) bool { return track.IsGap() && !track.IsEmbedded && !track.IsDeferred })
 }
 
 // Rendition describes one quality level of an Entry and its segment. It contains
@@ -130,6 +133,14 @@ type Rendition struct {
 	Digest Digest `json:"digest,omitzero"`
 	// InitLength is the size of the fMP4 initialization section that begins the segment.
 	InitLength int `json:"init_length,omitempty"`
+	// Layout is a checksum of the segment's streams, or 0 if they are not known. A player can decode
+	// another rendition's segment in the same playlist only if their layouts are equal.
+	Layout uint32 `json:"layout,omitempty"`
+	// Keys holds the EXT-X-KEY lines in effect for the segment, one for each key format, and is empty if the segment
+	// is clear. Each line ends in a newline, and states the IV if the encoder's sequence number implied one.
+	Keys string `json:"keys,omitempty"`
+	// InitKeys holds those of the initialization section, if it is encrypted with AES-128.
+	InitKeys string `json:"init_keys,omitempty"`
 	// Late marks a segment saved after its Entry. Live playlists keep it as a gap.
 	Late bool `json:"late,omitempty"`
 }

@@ -22,8 +22,8 @@ import (
 // The spool directory holds identityName and channelsName/CHANNEL/. A channel's
 // directory holds numberingName and one file per record, named by its serial number.
 const (
-	// Version 2 added the fields of media.Program, so a file of version 1 is also valid.
-	spoolVersion  = 2
+	// Each version only adds fields, so a file of an earlier one is also valid.
+	spoolVersion  = 3
 	identityName  = "identity"
 	channelsName  = "channels"
 	numberingName = "numbering"
@@ -140,7 +140,7 @@ func (s spool) loadPublisherID() (uint64, error) {
 	case stored.Version > spoolVersion:
 		return 0, fmt.Errorf("%s: version must be at most %d, got %d", path, spoolVersion, stored.Version)
 	}
-	// The new version keeps an older program from uploading records without their tracks.
+	// The new version keeps an older program from uploading records without their tracks or keys.
 	err = s.writeFrames(path, identity{spoolVersion, stored.PublisherID})
 	return stored.PublisherID, err
 }

@@ -20,11 +20,13 @@ const (
 	startChannelLifetime = 10 * time.Minute
 	// startSegmentCount is the number of newest entries among which a viewer starts.
 	startSegmentCount = 3
+	// maxStartEncodingCount bounds the selections of tracks that are encoded for one entry.
+	maxStartEncodingCount = 64
 	// firstPartFetchTimeout is about the time after which a new segment is old enough to start with.
 	firstPartFetchTimeout = 2 * time.Second
 )
 
-// startCatalog holds the newest lowest-rendition segments of the channels that viewers join.
+// startCatalog holds the newest lowest-rendition segments of the channels that viewers join, with all their tracks.
 type startCatalog struct {
 	// ctx ends the fetches.
 	ctx    context.Context
@@ -36,8 +38,16 @@ type startCatalog struct {
 
 type startChannel struct {
 	joinTime time.Time
-	// segments is replaced, never modified.
-	segments []firstpart.Segment
+	entries  []*startEntry
+}
+
+// startEntry is an entry at which a viewer can start.
+type startEntry struct {
+	*media.Entry
+	dueTime time.Duration
+	// segments has the indexes of Entry.GetSegment. An element is nil until it is fetched.
+	segments  [][]byte
+	encodings map[bundle.Key]*fec.Encoded
 }
 
 func newStartCatalog(ctx context.Context, s *server) *startCatalog {
@@ -54,8 +64,8 @@ func newStartCatalog(ctx context.Context, s *server) *startCatalog {
 	return c
 }
 
-// listSegments returns the newest segments of a channel in ascending order. The first join of a channel starts their fetch.
-func (c *startCatalog) listSegments(now time.Time, name string) []firstpart.Segment {
+// listSegments returns the newest segments of a channel with a selection of tracks, in ascending order. The first join of a channel starts their fetch.
+func (c *startCatalog) listSegments(now time.Time, name, selection string) []firstpart.Segment {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	channel := c.channels[name]
@@ -68,7 +78,22 @@ func (c *startCatalog) listSegments(now time.Time, name string) []firstpart.Segm
 		c.refreshChannel(name, channel)
 	}
 	channel.joinTime = now
-	return channel.segments
+	segments := make([]firstpart.Segment, len(channel.entries))
+	for index, entry := range channel.entries {
+		segments[index] = firstpart.Segment{Entry: entry.Entry, DueTime: entry.dueTime, Encoded: c.getEncoding(entry, selection)}
+	}
+	return segments
+}
+
+// getEncoding returns nil if a selected segment is not fetched. The caller holds the mutex.
+func (c *startCatalog) getEncoding(entry *startEntry, selection string) *fec.Encoded {
+	key := bundle.NewKey(entry.Entry, 0, selection)
+	if entry.encodings[key] == nil && entry.segments[0] != nil && len(entry.encodings) < maxStartEncodingCount {
+		if data, digest, err := bundle.Build(entry.Entry, 0, selection, func(index int) ([]byte, error) { return entry.segments[index], nil }); err == nil {
+			entry.encodings[key] = fec.Encode(data, c.server.getKeys().ticketCipher.DeriveSegmentKey(digest))
+		}
+	}
+	return entry.encodings[key]
 }
 
 // makeRoom removes the channels that have ended, if the catalog is full, and reports whether another fits.
@@ -81,35 +106,31 @@ func (c *startCatalog) makeRoom(now time.Time) bool {
 
 // refreshChannel follows the timeline, and fetches the segments that are new. The caller holds the mutex.
 func (c *startCatalog) refreshChannel(name string, channel *startChannel) {
-	entries, known := c.server.relay.ListRecent(name), channel.segments
-	var segments []firstpart.Segment
+	entries, known := c.server.relay.ListRecent(name), channel.entries
+	channel.entries = nil
 	for _, entry := range entries[max(0, len(entries)-startSegmentCount):] {
-		segment := firstpart.Segment{Entry: entry, DueTime: c.server.relay.GetDueTime(entry).Sub(c.server.startTime)}
-		if index := slices.IndexFunc(known, func(other firstpart.Segment) bool { return other.Entry == entry }); index >= 0 {
-			segment = known[index]
-		} else if firstpart.CanSend(entry) {
-			go c.fetchSegment(channel, entry)
+		if index := slices.IndexFunc(known, func(other *startEntry) bool { return other.Entry == entry }); index >= 0 {
+			channel.entries = append(channel.entries, known[index])
+			continue
 		}
-		segments = append(segments, segment)
+		added := &startEntry{entry, c.server.relay.GetDueTime(entry).Sub(c.server.startTime), make([][]byte, entry.CountSegments()), map[bundle.Key]*fec.Encoded{}}
+		channel.entries = append(channel.entries, added)
+		for index := range added.segments {
+			if (index == 0 || index >= len(entry.Renditions)) && !entry.GetSegment(index).IsGap() && firstpart.CanSend(entry) {
+				go c.fetchSegment(added, index)
+			}
+		}
 	}
-	channel.segments = segments
 }
 
-func (c *startCatalog) fetchSegment(channel *startChannel, entry *media.Entry) {
+func (c *startCatalog) fetchSegment(entry *startEntry, index int) {
 	ctx, cancel := context.WithTimeout(c.ctx, firstPartFetchTimeout)
 	defer cancel()
-	data, digest, err := bundle.Build(entry, 0, "", func(index int) ([]byte, error) { return c.server.relay.GetSegment(ctx, entry, index, relay.Live) })
+	data, err := c.server.relay.GetSegment(ctx, entry.Entry, index, relay.Live)
 	if err != nil {
 		return // Viewers that would start with this segment get a ticket alone.
 	}
-	encoded := fec.Encode(data, c.server.getKeys().ticketCipher.DeriveSegmentKey(digest))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	segments := slices.Clone(channel.segments)
-	for index := range segments {
-		if segments[index].Entry == entry {
-			segments[index].Encoded = encoded
-		}
-	}
-	channel.segments = segments
+	entry.segments[index] = data
 }

@@ -48,7 +48,7 @@ func (h *udpJoinHandler) beginExchange(now time.Time, request firstpart.Request)
 			isProven = h.firstParts.ConsumeProof(elapsed, &proof, request.From.Addr())
 		}
 		if isProven || len(h.message.Data) == wire.MaxDatagramSize {
-			recent = h.catalog.listSegments(now, join.Channel)
+			recent = h.catalog.listSegments(now, join.Channel, join.Tracks)
 		}
 	}
 	exchange := h.firstParts.Begin(elapsed, request, join.Session, recent, isProven)

@@ -48,7 +48,7 @@ func (s *server) serveBrowserJoins(session *webtransport.Session) {
 		now, join := time.Now(), &handler.responder.Request
 		handler.decideJoin(now, session.GetRemoteAddress(), false)
 		if segment == nil && join.NeedsFirstPart && handler.status == wire.JoinAccepted && handler.canSendMedia() {
-			if segment = firstpart.BeginWholeSegment(now.Sub(s.startTime), s.mediaBudget, join.Session, s.startCatalog.listSegments(now, join.Channel)); segment != nil {
+			if segment = firstpart.BeginWholeSegment(now.Sub(s.startTime), s.mediaBudget, join.Session, s.startCatalog.listSegments(now, join.Channel, join.Tracks)); segment != nil {
 				go s.sendFirstSegment(session, segment)
 			}
 		}

@@ -55,7 +55,11 @@ func (c *referenceCache) computeDigest(channel int, event *history.Event, data [
 
 // isPublishedAudio reports whether data is the whole segment of an audio track.
 func (c *referenceCache) isPublishedAudio(channel, track int, sequence uint64, data []byte) bool {
-	return bytes.Equal(data, c.getSegment(referenceKey{channel, len(c.plan.Schedules[channel].Bitrates) + track, sequence}).data)
+	return bytes.Equal(data, c.getAudio(channel, track, sequence))
+}
+
+func (c *referenceCache) getAudio(channel, track int, sequence uint64) []byte {
+	return c.getSegment(referenceKey{channel, len(c.plan.Schedules[channel].Bitrates) + track, sequence}).data
 }
 
 // findBitrate returns the bitrate of the rendition in which a segment has length, or else defaultBitrate.

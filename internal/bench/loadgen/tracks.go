@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
@@ -42,14 +43,15 @@ func includeAudio(event *history.Event, audioLength int) {
 	event.PartOffset, event.PartLength, event.Length = start, end-start, event.Length+audioLength
 }
 
-// bundlePrefix is what precedes the video in the bundle that a native viewer is receiving.
+// bundlePrefix is what a native viewer has received of a bundle.
 type bundlePrefix struct {
-	// received holds the parts that end before the video begins.
-	received []byte
-	// length is 0 until the video has begun.
-	length, audioLength int
+	reader bundle.Reader
+	// playableLength counts the video bytes whose audio has arrived too.
+	videoLength, playableLength int
 	// wrongDigest is that of audio that was not published, or zero.
 	wrongDigest media.Digest
+	// heldVideo holds the bytes from playableLength to videoLength.
+	heldVideo []byte
 }
 
 // describeMedia sets the digest of event, whose part or segment is data, and converts its byte counts from the bundle
@@ -62,31 +64,30 @@ func (p *bundlePrefix) describeMedia(references *referenceCache, channel, track 
 	if event.PartOffset == 0 {
 		*p = bundlePrefix{}
 	}
-	if p.length == 0 {
-		if p.received != nil {
-			data = slices.Concat(p.received, data)
-		}
-		header, video, err := bundle.Split(data)
-		if len(data) < event.Length && (errors.Is(err, bundle.ErrIncomplete) || len(video) == 0) {
-			p.received = slices.Clone(data)
-			return false
-		}
-		var audio []byte
-		if index := slices.IndexFunc(header.Tracks, func(track bundle.Track) bool { return track.IsSelected }); index >= 0 && err == nil {
-			audio = header.Tracks[index].Data
-		}
-		if !references.isPublishedAudio(channel, track, event.Sequence, audio) {
-			p.wrongDigest = media.ComputeDigest(audio)
-		}
-		p.received, p.length, p.audioLength, data = nil, len(data)-len(video), len(audio), video
+	header, video, err := p.reader.ReadPart(data)
+	index := slices.IndexFunc(header.Tracks, func(track bundle.Track) bool { return track.IsSelected })
+	if index < 0 || header.Rendition.Length == 0 {
+		event.Digest = media.ComputeDigest(data)
+		return !errors.Is(err, bundle.ErrIncomplete) || event.Kind != history.KindPart
 	}
-	event.Length = max(1, event.Length-p.length)
-	if event.Kind == history.KindPart {
-		event.PartOffset, event.PartLength = max(0, event.PartOffset-p.length), len(data)
+	audio, published := &header.Tracks[index], references.getAudio(channel, track, event.Sequence)
+	if audio.Length != len(published) || !bytes.HasPrefix(published[audio.Offset:], audio.Data) {
+		p.wrongDigest = media.ComputeDigest(audio.Data)
+	}
+	if p.videoLength += len(video); len(p.heldVideo) > 0 {
+		video = append(p.heldVideo, video...)
+	}
+	start, end := p.playableLength, p.videoLength
+	if audio.Length > 0 {
+		end = min(end, ((audio.Offset+len(audio.Data))*header.Rendition.Length+audio.Length-1)/audio.Length)
+	}
+	video, p.heldVideo, p.playableLength = video[:end-start], slices.Clone(video[end-start:]), end
+	if event.Length = header.Rendition.Length; event.Kind == history.KindPart {
+		event.PartOffset, event.PartLength = start, len(video)
 	}
 	if event.Digest = p.wrongDigest; event.Digest == (media.Digest{}) {
-		event.Digest = references.computeDigest(channel, event, data)
+		event.Digest = references.computeDigest(channel, event, video)
 	}
-	includeAudio(event, p.audioLength)
-	return true
+	includeAudio(event, audio.Length)
+	return len(video) > 0 || event.Kind != history.KindPart
 }

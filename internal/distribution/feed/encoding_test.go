@@ -15,7 +15,8 @@ var sampleEntry = &media.Entry{
 	Renditions: []media.Rendition{
 		{
 			Bitrate: 400_000, Codecs: "avc1.42c015,mp4a.40.2", Width: 426, Height: 240, FrameRate: 29.97, AudioGroup: "stereo",
-			Attributes: "VIDEO-RANGE=PQ", Length: 100_000, Digest: media.Digest{1, 2}, InitLength: 800, Late: true,
+			Attributes: "VIDEO-RANGE=PQ", Length: 100_000, Digest: media.Digest{1, 2}, InitLength: 800, Late: true, Layout: 9,
+			Keys: "#EXT-X-KEY:METHOD=AES-128,IV=0x2\n", InitKeys: "#EXT-X-KEY:METHOD=AES-128,IV=0x1\n",
 		},
 		{Bitrate: 8_000_000},
 	},
@@ -24,12 +25,13 @@ var sampleEntry = &media.Entry{
 		Tracks: []media.Track{{
 			Kind: media.TrackSubtitles, Group: "text", Name: "Español", Language: "es", IsDefault: true, IsEmbedded: true,
 			Container: media.ContainerWebVTT, Rendition: media.Rendition{Bitrate: 1, Length: 7, Digest: media.Digest{3}},
+			Files: []media.File{{Length: 7, StartOffset: -time.Second, Duration: time.Second, Keys: "#EXT-X-KEY:METHOD=SAMPLE-AES\n"}}, IsDeferred: true, SequenceOffset: -3,
 		}},
 	},
 }
 
 func TestEntriesRoundTripEveryField(t *testing.T) {
-	for _, sample := range []any{*sampleEntry, sampleEntry.Renditions[0], sampleEntry.Program, sampleEntry.Tracks[0]} {
+	for _, sample := range []any{*sampleEntry, sampleEntry.Renditions[0], sampleEntry.Program, sampleEntry.Tracks[0], sampleEntry.Tracks[0].Files[0]} {
 		for field, value := range reflect.ValueOf(sample).Fields() {
 			if value.IsZero() {
 				t.Errorf("sampleEntry does not set %s, so its encoding is untested", field.Name)

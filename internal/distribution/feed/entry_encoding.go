@@ -83,8 +83,8 @@ func readEntry(reader *wire.Reader) *media.Entry {
 
 func appendRendition(buffer []byte, rendition *media.Rendition) []byte {
 	buffer = appendUvarints(buffer, uint64(rendition.Bitrate), uint64(rendition.Width), uint64(rendition.Height),
-		math.Float64bits(rendition.FrameRate), uint64(rendition.Length), uint64(rendition.InitLength), encodeFlag(rendition.Late))
-	return append(appendStrings(buffer, rendition.Codecs, rendition.AudioGroup, rendition.Attributes), rendition.Digest[:]...)
+		math.Float64bits(rendition.FrameRate), uint64(rendition.Length), uint64(rendition.InitLength), encodeFlag(rendition.Late), uint64(rendition.Layout))
+	return append(appendStrings(buffer, rendition.Codecs, rendition.AudioGroup, rendition.Attributes, rendition.Keys, rendition.InitKeys), rendition.Digest[:]...)
 }
 
 func readRendition(reader *wire.Reader) media.Rendition {
@@ -96,9 +96,12 @@ func readRendition(reader *wire.Reader) media.Rendition {
 		Length:     int(reader.ReadUvarint(media.MaxSegmentLength)),
 		InitLength: int(reader.ReadUvarint(media.MaxSegmentLength)),
 		Late:       readFlag(reader),
+		Layout:     uint32(reader.ReadUvarint(math.MaxUint32)),
 		Codecs:     readString(reader),
 		AudioGroup: readString(reader),
 		Attributes: readString(reader),
+		Keys:       readString(reader),
+		InitKeys:   readString(reader),
 	}
 	reader.ReadInto(rendition.Digest[:])
 	return rendition
@@ -111,6 +114,10 @@ func appendProgram(buffer []byte, program *media.Program) []byte {
 		track := &program.Tracks[index]
 		buffer = appendUvarints(buffer, uint64(track.Kind), encodeFlag(track.IsDefault), encodeFlag(track.IsEmbedded), uint64(track.Container))
 		buffer = appendRendition(appendStrings(buffer, track.Group, track.Name, track.Language), &track.Rendition)
+		buffer = appendUvarints(buffer, encodeFlag(track.IsDeferred), uint64(track.SequenceOffset), uint64(len(track.Files)))
+		for _, file := range track.Files {
+			buffer = appendStrings(appendUvarints(buffer, uint64(file.Length), uint64(file.StartOffset), uint64(file.Duration)), file.Keys)
+		}
 	}
 	return buffer
 }
@@ -119,15 +126,30 @@ func readProgram(reader *wire.Reader) media.Program {
 	program := media.Program{ProgramTime: readTime(reader), Tags: readString(reader), Declarations: readString(reader), IsEnd: readFlag(reader), BeginsEncoder: readFlag(reader)}
 	for range reader.ReadUvarint(media.MaxTrackCount) {
 		program.Tracks = append(program.Tracks, media.Track{
-			Kind:       media.TrackKind(reader.ReadUvarint(uint64(media.TrackCaptions))),
-			IsDefault:  readFlag(reader),
-			IsEmbedded: readFlag(reader),
-			Container:  media.Container(reader.ReadUvarint(math.MaxUint8)),
-			Group:      readString(reader),
-			Name:       readString(reader),
-			Language:   readString(reader),
-			Rendition:  readRendition(reader),
+			Kind:           media.TrackKind(reader.ReadUvarint(uint64(media.TrackCaptions))),
+			IsDefault:      readFlag(reader),
+			IsEmbedded:     readFlag(reader),
+			Container:      media.Container(reader.ReadUvarint(math.MaxUint8)),
+			Group:          readString(reader),
+			Name:           readString(reader),
+			Language:       readString(reader),
+			Rendition:      readRendition(reader),
+			IsDeferred:     readFlag(reader),
+			SequenceOffset: int64(reader.ReadUvarint(math.MaxUint64)),
+			Files:          readFiles(reader),
 		})
 	}
 	return program
+}
+
+func readFiles(reader *wire.Reader) (files []media.File) {
+	for range reader.ReadUvarint(media.MaxFileCount) {
+		files = append(files, media.File{
+			Length:      int(reader.ReadUvarint(media.MaxSegmentLength)),
+			StartOffset: time.Duration(reader.ReadUvarint(math.MaxUint64)),
+			Duration:    readDuration(reader),
+			Keys:        readString(reader),
+		})
+	}
+	return files
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // PathPrefix begins every path of the protocol, and holds its version.
-const PathPrefix = "/feed/v2/"
+const PathPrefix = "/feed/v3/"
 
 const (
 	healthPath   = PathPrefix + "health"

@@ -1,17 +1,18 @@
-// Package bundle packs a rendition's segment with the tags and tracks of its entry, so that
+// Package bundle packs a rendition's segment with the tags, keys and tracks of its entry, so that
 // the sender and the viewer's state machine move one run of bytes and know nothing of tracks.
 //
-// A bundle is signature, the length of a JSON header as 4 big-endian bytes, the header, the
-// segments of the selected tracks, and the rendition's segment. An entry without tags or tracks needs none.
+// A bundle is signature, a version digit, the length of a JSON header as 4 big-endian bytes, the header, and the
+// segments of the selected tracks and of the rendition. Version 1 has each segment whole. Version 2 interleaves
+// audio and video in stripes and ends in padding, so that each quarter of it completes a quarter of both.
+// An entry without tags, keys or tracks needs no bundle.
 package bundle
 
 import (
-	"bytes"
 	"encoding/binary"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,29 +20,57 @@ import (
 )
 
 const (
-	// signature ends with the format's version. It begins no MPEG-TS or fMP4 segment.
-	signature    = "\x00\x00\x00\x01SWB1"
-	prefixLength = len(signature) + 4
+	// signature begins no MPEG-TS or fMP4 segment.
+	signature                        = "\x00\x00\x00\x01SWB"
+	versionWhole, versionInterleaved = '1', '2'
+	prefixLength                     = len(signature) + 1 + 4
+	// A viewer receives a bundle in partCount parts of about equal length. Each has several stripes, so that it can end anywhere.
+	partCount, stripeCount = 4, 64
+	// maxPaddingDivisor bounds the padding as a part of the media. Longer tags and keys count as media of the first part.
+	maxPaddingDivisor = 32
 	// MaxHeaderLength exceeds the header of any valid entry. A segment that leaves this much of media.MaxSegmentLength can be sent.
 	MaxHeaderLength = 448 << 10
 )
-
-// ErrIncomplete means that the data ends before the rendition's segment begins.
-var ErrIncomplete = errors.New("bundle is incomplete")
 
 // Track is a track that the channel offers.
 type Track struct {
 	media.Track
 	IsSelected bool `json:"selected,omitempty"`
-	// Data is the segment of a selected track, unless it is embedded or has a gap.
-	Data []byte `json:"-"`
+	// Data is the bytes from Offset on of a selected track's segment. It is nil if the track is embedded or has no segment.
+	Data   []byte `json:"-"`
+	Offset int    `json:"-"`
 }
 
-// Header is what precedes the rendition's segment.
+// Header is what precedes the media. Its segments have no digests, since the transfer verifies all of a bundle.
 type Header struct {
-	Tracks       []Track `json:"tracks,omitempty"`
-	Tags         string  `json:"tags,omitempty"`
-	Declarations string  `json:"declarations,omitempty"`
+	// Rendition is zero for a plain segment.
+	Rendition    media.Rendition `json:"rendition"`
+	Tracks       []Track         `json:"tracks,omitempty"`
+	Tags         string          `json:"tags,omitempty"`
+	Declarations string          `json:"declarations,omitempty"`
+}
+
+// piece is a run of bytes of one segment. index is that of a track of the Header, or their count for the rendition.
+type piece struct{ index, length int }
+
+// listPieces returns the layout of the media. Text is of use only whole, so all of it is in the first stripe.
+func (h *Header) listPieces(version byte) (pieces []piece) {
+	for stripe := range stripeCount {
+		for index := range len(h.Tracks) + 1 {
+			length, divisor := h.Rendition.Length, stripeCount
+			if index < len(h.Tracks) {
+				length = h.Tracks[index].Length
+			}
+			if version == versionWhole || index < len(h.Tracks) && h.Tracks[index].Kind != media.TrackAudio {
+				divisor = 1
+			}
+			length = min(max(length, 0), media.MaxSegmentLength)
+			if start, end := (stripe*length+divisor-1)/divisor, ((stripe+1)*length+divisor-1)/divisor; stripe < divisor && end > start {
+				pieces = append(pieces, piece{index, end - start})
+			}
+		}
+	}
+	return pieces
 }
 
 // Key identifies the bytes that Build returns, within one timeline.
@@ -50,20 +79,26 @@ type Key struct {
 	// The other fields are zero for a plain segment.
 	channel  string
 	sequence uint64
-	tracks   TrackSet
+	Contents
 }
 
-func isPlain(entry *media.Entry) bool {
-	return len(entry.Tracks) == 0 && entry.Tags == "" && entry.Declarations == ""
+// Contents identifies what a selection matches, however it is spelled.
+type Contents struct {
+	tracks  TrackSet
+	version byte
 }
 
-// NewKey returns the Key of a rendition with a selection. It does not allocate for a plain segment.
+// NewKey returns the Key of a rendition with a selection.
 func NewKey(entry *media.Entry, renditionIndex int, selection string) Key {
-	digest := entry.Renditions[renditionIndex].Digest
-	if isPlain(entry) {
-		return Key{Digest: digest}
+	rendition := &entry.Renditions[renditionIndex]
+	if len(entry.Tracks) == 0 && entry.Tags == "" && entry.Declarations == "" && rendition.Keys == "" && rendition.InitKeys == "" {
+		return Key{Digest: rendition.Digest}
 	}
-	return Key{digest, entry.Channel, entry.Sequence, SelectTracks(entry, renditionIndex, selection)}
+	key := Key{rendition.Digest, entry.Channel, entry.Sequence, Contents{SelectTracks(entry, renditionIndex, selection), versionWhole}}
+	if strings.HasSuffix(selection, interleavedSuffix) {
+		key.version = versionInterleaved
+	}
+	return key
 }
 
 // MeasureDefault returns the length of a rendition's segment and its default tracks, which is close to that of any selection.
@@ -79,75 +114,67 @@ func MeasureDefault(entry *media.Entry, renditionIndex int) int {
 
 // Build returns the bytes for a viewer with selection, and their digest. getSegment takes an index of Entry.GetSegment.
 func Build(entry *media.Entry, renditionIndex int, selection string, getSegment func(index int) ([]byte, error)) ([]byte, media.Digest, error) {
-	rendition := &entry.Renditions[renditionIndex]
-	if isPlain(entry) {
+	key := NewKey(entry, renditionIndex, selection)
+	if key.version == 0 {
 		segment, err := getSegment(renditionIndex)
-		return segment, rendition.Digest, err
+		return segment, key.Digest, err
 	}
-	header, indexes := newHeader(entry, renditionIndex, SelectTracks(entry, renditionIndex, selection))
+	header, indexes := newHeader(entry, renditionIndex, key.tracks)
 	document, err := json.Marshal(header)
 	if err != nil {
 		return nil, media.Digest{}, fmt.Errorf("encode bundle header: %w", err)
 	}
-	parts := make([][]byte, 1+len(indexes))
-	parts[0] = append(binary.BigEndian.AppendUint32([]byte(signature), uint32(len(document))), document...)
+	data := append(binary.BigEndian.AppendUint32(append([]byte(signature), key.version), uint32(len(document))), document...)
+	identity, segments, mediaLength, leadLength := slices.Clone(data), make([][]byte, len(indexes)), 0, len(data)
 	var fetches errgroup.Group
 	for position, index := range indexes {
+		if index < 0 {
+			continue
+		}
+		described := entry.GetSegment(index)
+		identity, mediaLength = append(identity, described.Digest[:]...), mediaLength+described.Length
+		if position < len(header.Tracks) && header.Tracks[position].Kind != media.TrackAudio {
+			leadLength += described.Length
+		}
 		fetches.Go(func() (err error) {
-			parts[1+position], err = getSegment(index)
+			if segments[position], err = getSegment(index); err == nil && len(segments[position]) != described.Length {
+				err = fmt.Errorf("segment %d must have %d bytes, got %d", index, described.Length, len(segments[position]))
+			}
 			return err
 		})
 	}
 	if err := fetches.Wait(); err != nil {
 		return nil, media.Digest{}, err
 	}
-	// The header holds the digests of the selected tracks.
-	return slices.Concat(parts...), media.ComputeDigest(slices.Concat(parts[0], rendition.Digest[:])), nil
+	length := len(data) + mediaLength
+	if key.version == versionInterleaved {
+		length += max(0, min((partCount-1)*leadLength+partCount*len(indexes), mediaLength/maxPaddingDivisor, media.MaxSegmentLength-length))
+	}
+	data = append(make([]byte, 0, length), data...)
+	for _, next := range header.listPieces(key.version) {
+		data, segments[next.index] = append(data, segments[next.index][:next.length]...), segments[next.index][next.length:]
+	}
+	return data[:length], media.ComputeDigest(identity), nil
 }
 
-// newHeader also returns the indexes of the segments that follow the header.
+// newHeader also returns the index in entry of each track's segment, or -1 if it is not sent, and then that of the rendition.
 func newHeader(entry *media.Entry, renditionIndex int, selected TrackSet) (header Header, indexes []int) {
-	header = Header{Tags: entry.Tags, Declarations: entry.Declarations}
-	freeLength := media.MaxSegmentLength - MaxHeaderLength - entry.Renditions[renditionIndex].Length
+	header = Header{Rendition: entry.Renditions[renditionIndex], Tags: entry.Tags, Declarations: entry.Declarations}
+	header.Rendition.Digest, header.Rendition.Layout = media.Digest{}, 0
+	freeLength := media.MaxSegmentLength - MaxHeaderLength - header.Rendition.Length
 	for index, track := range entry.Tracks {
-		if track.Kind == media.TrackAudio && track.Group != entry.Renditions[renditionIndex].AudioGroup {
+		if track.Kind == media.TrackAudio && track.Group != header.Rendition.AudioGroup {
 			continue
 		}
 		if selected.hasTrack(index) && !track.IsGap() && track.Length <= freeLength {
 			indexes, freeLength = append(indexes, len(entry.Renditions)+index), freeLength-track.Length
 		} else {
-			track.Length, track.InitLength, track.Digest = 0, 0, media.Digest{}
+			indexes, track.Length, track.InitLength, track.Keys, track.InitKeys = append(indexes, -1), 0, 0, "", ""
+		}
+		if track.Digest = (media.Digest{}); !selected.hasTrack(index) {
+			track.Files = nil
 		}
 		header.Tracks = append(header.Tracks, Track{Track: track, IsSelected: selected.hasTrack(index)})
 	}
 	return header, append(indexes, renditionIndex)
-}
-
-// Split returns the header of a bundle with its tracks' segments, and the rest of data, which
-// can be the first bytes of a bundle. The header is empty if data is a plain segment.
-func Split(data []byte) (header Header, segment []byte, err error) {
-	if !bytes.HasPrefix(data, []byte(signature)) {
-		return Header{}, data, nil
-	}
-	if len(data) < prefixLength {
-		return Header{}, nil, ErrIncomplete
-	}
-	segment = data[prefixLength:]
-	take := func(length int) (head []byte) {
-		if length < 0 || length > len(segment) {
-			err = ErrIncomplete
-			return nil
-		}
-		head, segment = segment[:length:length], segment[length:]
-		return head
-	}
-	if document := take(int(binary.BigEndian.Uint32(data[len(signature):]))); err == nil {
-		err = json.Unmarshal(document, &header)
-	}
-	for index := range header.Tracks {
-		if track := &header.Tracks[index]; !track.IsGap() {
-			track.Data = take(track.Length)
-		}
-	}
-	return header, segment, err
 }

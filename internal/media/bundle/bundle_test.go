@@ -33,7 +33,7 @@ func TestViewerReceivesOnlyTheSelectedTracks(t *testing.T) {
 	entry, getSegment := newEntry()
 	digests := map[media.Digest]Key{}
 	for selection, expected := range map[[2]string][]string{
-		{"", ""}: {"English"}, {"de", "de"}: {"English"}, {"ES", ""}: {"Castellano"}, {"es-419", "FR-ca"}: {"Latino", "Français & co"},
+		{"en", ""}: {"English"}, {"de", "de"}: {"English"}, {"ES", ""}: {"Castellano"}, {"es-419", "FR-ca"}: {"Latino", "Français & co"},
 		{" latino ", "français & co"}: {"Latino", "Français & co"},
 	} {
 		text := FormatSelection(selection[0], selection[1])
@@ -81,7 +81,10 @@ func TestPartsYieldTheVideoAsItArrives(t *testing.T) {
 			if err != nil || len(part.Data) > 0 && (part.Offset != len(received) || part.Length != len(video)) {
 				t.Fatalf("part at %d is at %d of %d with the error %v, expected %d of %d", offset, part.Offset, part.Length, err, len(received), len(video))
 			}
-			if received, tags = append(received, part.Data...), tags+header.Tags; len(received) != max(0, end-len(data)+len(video)) {
+			if part.Offset == 0 {
+				tags = header.Tags
+			}
+			if received = append(received, part.Data...); len(received) != max(0, end-len(data)+len(video)) {
 				t.Fatalf("%d bytes of the bundle yield %d of video", end, len(received))
 			}
 		}

@@ -7,8 +7,11 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 )
 
+// interleavedSuffix ends a selection that asks for audio and video in stripes.
+const interleavedSuffix = "&v=2"
+
 // FormatSelection returns the text with which a viewer asks for tracks by name or language.
-// Without audio it gets the default, and without subtitles none; the result is then empty.
+// Without audio it gets the default, and without subtitles none.
 func FormatSelection(audio, subtitles string) string {
 	values := url.Values{}
 	for kind, name := range map[media.TrackKind]string{media.TrackAudio: audio, media.TrackSubtitles: subtitles} {
@@ -16,7 +19,25 @@ func FormatSelection(audio, subtitles string) string {
 			values.Set(kind.String(), name)
 		}
 	}
-	return values.Encode()
+	if len(values) == 0 {
+		return ""
+	}
+	return values.Encode() + interleavedSuffix
+}
+
+// WithWholeTracks returns a selection whose bundles have all their audio before the video.
+func WithWholeTracks(selection string) string {
+	return strings.TrimSuffix(selection, interleavedSuffix)
+}
+
+// getRequestedName returns what selection asks for, or "". Unlike url.ParseQuery, it allocates only for an escaped name.
+func getRequestedName(selection string, kind media.TrackKind) (name string) {
+	for pair := range strings.SplitSeq(selection, "&") {
+		if key, value, _ := strings.Cut(pair, "="); key == kind.String() {
+			name, _ = url.QueryUnescape(value) // A malformed name selects nothing.
+		}
+	}
+	return name
 }
 
 // TrackSet has bit i set for the track at index i of an entry.
@@ -29,13 +50,12 @@ func SelectTracks(entry *media.Entry, renditionIndex int, selection string) (sel
 	if len(entry.Tracks) == 0 {
 		return 0
 	}
-	values, _ := url.ParseQuery(selection) // A malformed pair selects nothing.
 	for _, kind := range []media.TrackKind{media.TrackAudio, media.TrackSubtitles} {
-		bestRank, bestSet := 0, TrackSet(0)
+		bestRank, bestSet, requested := 0, TrackSet(0), getRequestedName(selection, kind)
 		for index := range entry.Tracks {
 			track := &entry.Tracks[index]
 			isOffered := track.Kind == kind && (kind != media.TrackAudio || track.Group == entry.Renditions[renditionIndex].AudioGroup)
-			if rank := rankTrack(track, values.Get(kind.String())); isOffered && rank > bestRank {
+			if rank := rankTrack(track, requested); isOffered && rank > bestRank {
 				bestRank, bestSet = rank, 1<<index
 			}
 		}

@@ -18,96 +18,170 @@ type Media struct {
 	Container media.Container
 	// Length and InitLength describe the whole segment.
 	Offset, Length, InitLength int
+	// IsMultiplexed means that the segment has been given the selected audio.
+	IsMultiplexed bool
 }
 
 // Unpacker turns the parts and segments that one viewer receives into playable media. The zero value is ready to use.
 type Unpacker struct {
-	// KeepsAudioSeparate leaves the selected audio in its Track instead of multiplexing it into the segment.
+	// KeepsAudioSeparate leaves the selected audio in its Track alone. Encrypted media is never multiplexed.
 	KeepsAudioSeparate bool
 
-	// received holds the parts of the current segment that have not been returned, and prefixLength
-	// the bytes before its rendition's segment, or -1 while that is not known.
-	received     []byte
-	prefixLength int
-	header       Header
-	// multiplexed is the current segment, if its parts had to be multiplexed.
-	multiplexed *Media
-	// silentAudio declares the audio track while it has a gap.
+	current unpacking
+	// silentAudio declares the audio track while it has no segment.
 	silentAudio *remux.Clip
 }
 
-// UnpackPart returns the playable bytes that part adds, which can be none, and the header with the first of them.
-// Audio can be multiplexed only into a whole segment, which is then returned for the last part.
+// unpacking is the state of one bundle.
+type unpacking struct {
+	reader      Reader
+	multiplexer remux.Multiplexer
+	// received, video and the tracks of header hold all bytes so far.
+	received, video []byte
+	header          Header
+	// output holds all that has been returned, and returnedLengths how much of each track.
+	output          Media
+	returnedLengths []int
+}
+
+// UnpackPart returns the playable bytes that part adds, which can be none, and a header whose tracks have the bytes that they have gained.
+// If the audio cannot be multiplexed, it returns the video with the error.
 func (u *Unpacker) UnpackPart(part Media) (Media, Header, error) {
+	c := &u.current
 	if part.Offset == 0 {
-		u.received, u.prefixLength, u.multiplexed = nil, -1, nil
+		*c = unpacking{output: Media{Container: part.Container}}
 	}
-	if u.prefixLength >= 0 {
-		part.Offset, part.Length = part.Offset-u.prefixLength, part.Length-u.prefixLength
-		return part, Header{}, nil
-	}
-	u.received = append(u.received, part.Data...)
-	header, segment, err := Split(u.received)
-	switch {
-	case len(u.received) == part.Length:
-		part.Data, part.Offset = u.received, 0
-		part, u.header, err = u.UnpackSegment(part)
-		u.multiplexed = &Media{slices.Clone(part.Data), part.Container, 0, part.Length, part.InitLength}
-		return part, u.header, err
-	case errors.Is(err, ErrIncomplete) || len(segment) == 0 || u.findAudio(&header) != nil:
+	isLast := part.Offset+len(part.Data) >= part.Length
+	switch err := c.addPart(part.Data); {
+	case errors.Is(err, ErrIncomplete) && !isLast:
 		return Media{}, Header{}, nil
+	case err != nil || c.received == nil:
+		return part, Header{}, err
 	}
-	u.prefixLength = len(u.received) - len(segment)
-	part.Data, part.Offset, part.Length, u.received = segment, 0, part.Length-u.prefixLength, nil
-	return part, header, err
-}
-
-// UnpackSegment returns a whole segment and its header. If the audio cannot be multiplexed, it returns the video with the error.
-func (u *Unpacker) UnpackSegment(received Media) (Media, Header, error) {
-	if segment := u.multiplexed; segment != nil && slices.Equal(u.received, received.Data) {
-		u.multiplexed, u.received = nil, nil
-		return *segment, u.header, nil
-	}
-	header, segment, err := Split(received.Data)
-	if err != nil {
-		return received, Header{}, fmt.Errorf("split bundle: %w", err)
-	}
-	received.Data, received.Length = segment, len(segment)
-	if audio := u.findAudio(&header); audio != nil {
-		multiplexed, err := u.multiplexAudio(received, audio)
-		if err != nil {
-			return received, header, fmt.Errorf("multiplex audio track %q: %w", audio.Name, err)
+	var data []byte
+	var err error
+	if audio := u.findAudio(); audio != nil && (c.output.IsMultiplexed || len(c.output.Data) == 0) {
+		switch data, err = u.multiplexAudio(part, audio, isLast); {
+		case errors.Is(err, remux.ErrEncrypted):
+			err = nil
+		case err != nil && !isLast:
+			return Media{}, Header{}, nil
+		case err != nil:
+			err = fmt.Errorf("multiplex audio track %q: %w", audio.Name, err)
 		}
-		received = multiplexed
 	}
-	return received, header, nil
+	if !c.output.IsMultiplexed {
+		data, c.output.Length, c.output.InitLength = slices.Clone(c.video[len(c.output.Data):]), c.header.Rendition.Length, part.InitLength
+	} else if isLast {
+		data = remux.AppendPadding(data, part.Container, c.output.Length-len(c.output.Data)-len(data))
+	}
+	if len(data) == 0 {
+		return Media{}, Header{}, err
+	}
+	c.output.Data = append(c.output.Data, data...)
+	c.output.Length = max(c.output.Length, len(c.output.Data))
+	added := c.output
+	added.Data, added.Offset = data, len(c.output.Data)-len(data)
+	return added, c.takeHeader(), err
 }
 
-// findAudio returns the track to multiplex, or nil.
-func (u *Unpacker) findAudio(header *Header) *Track {
+// addPart keeps nothing of a plain segment.
+func (c *unpacking) addPart(data []byte) error {
+	header, video, err := c.reader.ReadPart(data)
+	if c.reader.isPlain {
+		return nil
+	}
+	if c.received = append(c.received, data...); err != nil {
+		return err
+	}
 	for index := range header.Tracks {
-		if track := &header.Tracks[index]; track.Kind == media.TrackAudio && track.IsSelected && !track.IsEmbedded && !u.KeepsAudioSeparate {
-			return track
+		var earlier []byte
+		if index < len(c.header.Tracks) {
+			earlier = c.header.Tracks[index].Data
 		}
+		header.Tracks[index].Data, header.Tracks[index].Offset = append(earlier, header.Tracks[index].Data...), 0
 	}
+	c.header, c.video = header, append(c.video, video...)
 	return nil
 }
 
-func (u *Unpacker) multiplexAudio(segment Media, track *Track) (Media, error) {
-	video, err := remux.ParseSegment(segment.Container, segment.Data, segment.InitLength, 0)
+// takeHeader returns the header with the bytes of its tracks that have not been returned.
+func (c *unpacking) takeHeader() Header {
+	header := c.header
+	header.Tracks = slices.Clone(header.Tracks)
+	if c.returnedLengths == nil {
+		c.returnedLengths = make([]int, len(header.Tracks))
+	}
+	for index := range header.Tracks {
+		track := &header.Tracks[index]
+		track.Offset, c.returnedLengths[index] = c.returnedLengths[index], len(track.Data)
+		track.Data = slices.Clone(track.Data[track.Offset:])
+	}
+	return header
+}
+
+// UnpackSegment returns a whole segment and its header. After its parts, that is the concatenation of their results.
+func (u *Unpacker) UnpackSegment(received Media) (Media, Header, error) {
+	c := &u.current
+	var err error
+	if !slices.Equal(c.received, received.Data) {
+		_, _, err = u.UnpackPart(received)
+	}
+	segment, header := c.output, c.header
+	if *c = (unpacking{}); len(segment.Data) == 0 {
+		return received, Header{}, err
+	}
+	segment.Length = len(segment.Data)
+	return segment, header, err
+}
+
+// findAudio returns the track to multiplex, or nil.
+func (u *Unpacker) findAudio() *Track {
+	header := &u.current.header
+	index := slices.IndexFunc(header.Tracks, func(track Track) bool { return track.Kind == media.TrackAudio && track.IsSelected && !track.IsEmbedded })
+	if index < 0 || u.KeepsAudioSeparate || header.Rendition.Keys != "" {
+		return nil
+	}
+	for _, file := range header.Tracks[index].ListFiles(0) {
+		if file.Keys != "" {
+			return nil
+		}
+	}
+	return &header.Tracks[index]
+}
+
+// multiplexAudio returns the next bytes of the multiplexed segment. Its length is not known before
+// its last part, but every part must state it, so the first one sets a length to which the last is padded.
+func (u *Unpacker) multiplexAudio(part Media, track *Track, isLast bool) ([]byte, error) {
+	c := &u.current
+	video, err := remux.ParsePrefix(part.Container, c.video, min(c.header.Rendition.Length, part.Length), part.InitLength, 0)
 	if err != nil {
-		return segment, err
+		return nil, err
 	}
 	audio := u.silentAudio
-	if track.Data != nil {
-		if audio, err = remux.ParseSegment(track.Container, track.Data, track.InitLength, video.GetStart()); err != nil {
-			return segment, err
+	hasSamples := track.Length > track.InitLength
+	if hasSamples {
+		audio, err = remux.ParsePrefix(track.Container, track.Data, min(track.Length, part.Length), track.InitLength, video.GetStart())
+	} else if audio == nil {
+		audio, err = remux.DeclareAudio(track.Codecs, track.Data)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case audio == nil || !hasSamples && audio.Container != video.Container:
+		return nil, nil
+	case video.IsEncrypted() || audio.IsEncrypted():
+		return nil, remux.ErrEncrypted
+	}
+	if audio, err = audio.ConvertAudio(video.Container); err != nil {
+		return nil, err
+	}
+	u.silentAudio = audio.WithoutSamples()
+	data, initLength, err := c.multiplexer.EncodeNext(video, audio)
+	if err == nil && !c.output.IsMultiplexed {
+		if c.output.IsMultiplexed, c.output.InitLength = true, initLength; !isLast {
+			c.output.Length = c.multiplexer.EstimateLength(len(c.received), part.Length)
 		}
-		u.silentAudio = audio.WithoutSamples()
 	}
-	if audio == nil || audio.Container != video.Container {
-		return segment, nil
-	}
-	data, initLength, err := video.Merge(audio).Encode()
-	return Media{data, segment.Container, 0, len(data), initLength}, err
+	return data, err
 }

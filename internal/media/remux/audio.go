@@ -10,6 +10,8 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+
+	"github.com/bolero-sports/spillway/internal/media"
 )
 
 const (
@@ -115,4 +117,22 @@ func convertToFMP4(source *track) (*track, bool) {
 		}
 	}
 	return converted, converted.initTrack != nil
+}
+
+// DeclareAudio returns a Clip without samples for the track that initSection describes, or else for
+// an MPEG-TS track with codecName. It returns nil for an unknown codec.
+func DeclareAudio(codecName string, initSection []byte) (*Clip, error) {
+	if len(initSection) > 0 {
+		clearInit, protection := removeProtection(initSection)
+		tracks, err := parseInitSection(clearInit)
+		return &Clip{Container: media.ContainerFMP4, tracks: tracks, protection: protection}, err
+	}
+	streamType, isKnown := map[string]astits.StreamType{
+		"mp4a.40.2": astits.StreamTypeAACAudio, "mp4a.40.34": astits.StreamTypeMPEG1Audio, "ac-3": astits.StreamTypeAC3Audio, "ec-3": astits.StreamTypeEAC3Audio,
+	}[codecName]
+	if !isKnown {
+		return nil, nil
+	}
+	declared := &track{kind: kindAudio, timeScale: mpegTSTimeScale, stream: &astits.PMTElementaryStream{StreamType: streamType}}
+	return &Clip{Container: media.ContainerMPEGTS, tracks: []*track{declared}}, nil
 }

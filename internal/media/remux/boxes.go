@@ -3,6 +3,8 @@ package remux
 import (
 	"bytes"
 	"encoding/binary"
+	"iter"
+	"slices"
 	"strings"
 
 	"github.com/abema/go-mp4"
@@ -20,13 +22,59 @@ func extractBoxes(data []byte, paths ...string) []*mp4.BoxInfoWithPayload {
 	return boxes
 }
 
+// listBoxes yields the type and the bytes of the boxes that follow each other in data, up to the first that is incomplete.
+func listBoxes(data []byte) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		for {
+			box, err := mp4.ReadBoxInfo(bytes.NewReader(data))
+			if err != nil || box.Size < box.HeaderSize || box.Size > uint64(len(data)) || !yield(box.Type.String(), data[:box.Size]) {
+				return
+			}
+			data = data[box.Size:]
+		}
+	}
+}
+
+// findBoxes returns the bytes of the boxes at a path such as "moov/pssh". They alias data.
+func findBoxes(data []byte, path string) (boxes [][]byte) {
+	name, rest, hasRest := strings.Cut(path, "/")
+	for boxType, box := range listBoxes(data) {
+		if boxType == name && hasRest {
+			boxes = append(boxes, findBoxes(box[mp4.SmallHeaderSize:], rest)...)
+		} else if boxType == name {
+			boxes = append(boxes, box)
+		}
+	}
+	return boxes
+}
+
+// removeProtection returns a copy of initSection in which each track has one clear sample entry, which is all
+// that the fmp4 package reads, and the sinf and pssh boxes. A clear lead has a second sample entry.
+func removeProtection(initSection []byte) (clearInit, protection []byte) {
+	const typeOffset, firstEntryOffset = 4, 16
+	childOffsets := map[string]int{"encv": 86, "enca": 36}
+	clearInit = bytes.Clone(initSection)
+	for _, descriptions := range findBoxes(clearInit, "moov/trak/mdia/minf/stbl/stsd") {
+		isFirst := true
+		for entryType, entry := range listBoxes(descriptions[min(firstEntryOffset, len(descriptions)):]) {
+			if offset, isProtected := childOffsets[entryType]; isProtected && offset < len(entry) {
+				protection = slices.Concat(protection, slices.Concat(findBoxes(entry[offset:], "sinf")...))
+				for _, format := range findBoxes(entry[offset:], "sinf/frma") {
+					copy(entry[typeOffset:mp4.SmallHeaderSize], format[mp4.SmallHeaderSize:])
+				}
+			}
+			if !isFirst {
+				copy(entry[typeOffset:], "free")
+			}
+			isFirst = false
+		}
+	}
+	return clearInit, slices.Concat(protection, slices.Concat(findBoxes(clearInit, "moov/pssh")...))
+}
+
 // copyEvents returns the emsg boxes of a segment, which hold timed metadata such as ID3 and SCTE-35.
 func copyEvents(body []byte) (events []byte) {
-	boxes, _ := mp4.ExtractBox(bytes.NewReader(body), nil, mp4.BoxPath{mp4.BoxTypeEmsg()}) // The caller has parsed body.
-	for _, box := range boxes {
-		events = append(events, body[box.Offset:min(box.Offset+box.Size, uint64(len(body)))]...)
-	}
-	return events
+	return slices.Concat(findBoxes(body, "emsg")...)
 }
 
 // appendID3Event appends a version 1 emsg box with the ID3 tag in an MPEG-TS packet.

@@ -29,6 +29,8 @@ type Clip struct {
 	events []byte
 	// unknownTrackCount counts the fMP4 tracks that only initSection and body have, because their codec is not recognized.
 	unknownTrackCount int
+	// protection holds the boxes of an fMP4 initialization section that describe its encryption.
+	protection []byte
 }
 
 type trackKind uint8
@@ -47,6 +49,8 @@ type track struct {
 	kind      trackKind
 	timeScale int64
 	samples   []sample
+	// isContinued means that earlier samples of the track have been encoded into the same segment.
+	isContinued bool
 
 	// stream and streamID describe an MPEG-TS track.
 	stream   *astits.PMTElementaryStream
@@ -78,11 +82,18 @@ type Description struct {
 
 // newClip sorts and validates the tracks of clip.
 func newClip(clip *Clip) (*Clip, error) {
-	slices.SortStableFunc(clip.tracks, func(a, b *track) int { return cmp.Compare(a.kind, b.kind) })
+	slices.SortStableFunc(clip.tracks, compareKinds)
 	if clip.getMainTrack() == nil {
 		return nil, errNoSamples
 	}
 	return clip, nil
+}
+
+func compareKinds(a, b *track) int { return cmp.Compare(min(a.kind, kindData), min(b.kind, kindData)) }
+
+// IsEncrypted reports whether the container declares encrypted samples. Splitting or merging such a Clip would lose what decrypts them.
+func (c *Clip) IsEncrypted() bool {
+	return c.protection != nil || slices.ContainsFunc(c.tracks, func(t *track) bool { return t.stream != nil && clearStreamTypes[t.stream.StreamType] != 0 })
 }
 
 // getMainTrack returns the track that defines the Clip's times. It is nil only after WithoutSamples.
@@ -179,7 +190,7 @@ func (c *Clip) listFrameDurations() (durations []int64) {
 
 // Describe returns the Clip's codecs and picture size.
 func (c *Clip) Describe() Description {
-	description := Description{Width: c.tracks[0].codec.width, Height: c.tracks[0].codec.height}
+	description := Description{Width: c.tracks[0].codec.width, Height: c.tracks[0].codec.height, Configuration: string(c.protection)}
 	var names []string
 	for _, track := range c.tracks {
 		if track.kind <= kindAudio {
@@ -214,7 +225,7 @@ func (c *Clip) Encode() (segment []byte, initLength int, err error) {
 // Merge returns a Clip in which the tracks of audio, which has the same Container, replace the audio of c.
 func (c *Clip) Merge(audio *Clip) *Clip {
 	tracks := slices.Concat(slices.DeleteFunc(slices.Clone(c.tracks), func(t *track) bool { return t.kind == kindAudio }), audio.tracks)
-	slices.SortStableFunc(tracks, func(a, b *track) int { return cmp.Compare(a.kind, b.kind) })
+	slices.SortStableFunc(tracks, compareKinds)
 	return &Clip{
 		Container: c.Container, tracks: tracks, events: slices.Concat(c.events, audio.events),
 		unknownTrackCount: c.unknownTrackCount + audio.unknownTrackCount,
@@ -345,13 +356,4 @@ func convertTicks(ticks, timeScale int64) time.Duration {
 // convertToTicks is the inverse of convertTicks, and rounds to the nearest tick.
 func convertToTicks(duration time.Duration, timeScale int64) int64 {
 	return int64(duration/time.Second)*timeScale + int64(math.Round((duration%time.Second).Seconds()*float64(timeScale)))
-}
-
-// ParseSegment reads an MPEG-TS or fMP4 segment in the form that Encode returns.
-func ParseSegment(container media.Container, segment []byte, initLength int, expectedStart time.Duration) (*Clip, error) {
-	if container == media.ContainerFMP4 {
-		initLength = min(max(initLength, 0), len(segment))
-		return ParseFMP4(segment[:initLength], segment[initLength:])
-	}
-	return ParseMPEGTS(segment, expectedStart)
 }

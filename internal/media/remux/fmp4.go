@@ -18,7 +18,8 @@ import (
 
 // ParseFMP4 reads the fragments in body, which initSection describes.
 func ParseFMP4(initSection, body []byte) (*Clip, error) {
-	tracks, err := parseInitSection(initSection)
+	clearInit, protection := removeProtection(initSection)
+	tracks, err := parseInitSection(clearInit)
 	if err != nil {
 		return nil, fmt.Errorf("parse fMP4 initialization section: %w", err)
 	}
@@ -35,12 +36,12 @@ func ParseFMP4(initSection, body []byte) (*Clip, error) {
 			}
 		}
 	}
-	if len(tracks) == 1 && tracks[0].kind == kindAudio && removeOffsets(tracks[0]) {
+	if len(tracks) == 1 && tracks[0].kind == kindAudio && removeOffsets(tracks[0]) && protection == nil {
 		return newClip(&Clip{Container: media.ContainerFMP4, tracks: tracks, initSection: initSection, events: copyEvents(body)})
 	}
 	return newClip(&Clip{
 		Container: media.ContainerFMP4, tracks: tracks, initSection: initSection, body: body, events: copyEvents(body),
-		unknownTrackCount: len(extractBoxes(initSection, "moov/trak/tkhd")) - len(tracks),
+		unknownTrackCount: len(extractBoxes(initSection, "moov/trak/tkhd")) - len(tracks), protection: protection,
 	})
 }
 
@@ -174,7 +175,11 @@ func encodeFMP4(tracks []*track, initSection []byte) (_, body []byte, err error)
 func newRun(t *track, trackID int, shift time.Duration) *fmp4.PartTrack {
 	baseTime := t.samples[0].decodeTime + int64(shift.Seconds()*float64(t.timeScale))
 	run := &fmp4.PartTrack{ID: trackID, BaseTime: uint64(max(baseTime, 0))}
-	for _, source := range t.samples {
+	for index, source := range t.samples {
+		// A run has only one decode time, so the sample before missing media lasts until the next.
+		if index+1 < len(t.samples) {
+			source.duration = max(source.duration, t.samples[index+1].decodeTime-source.decodeTime)
+		}
 		run.Samples = append(run.Samples, &fmp4.Sample{
 			Duration: uint32(source.duration), PTSOffset: int32(source.presentationOffset),
 			IsNonSyncSample: !source.isSync, Payload: source.payload,

@@ -26,6 +26,11 @@ const (
 	firstPID  = 0x100
 )
 
+// clearStreamTypes maps the stream types of SAMPLE-AES to those of their codecs.
+var clearStreamTypes = map[astits.StreamType]astits.StreamType{
+	0xdb: astits.StreamTypeH264Video, 0xcf: astits.StreamTypeAACAudio, 0xc1: astits.StreamTypeAC3Audio, 0xc2: astits.StreamTypeEAC3Audio,
+}
+
 // SyncByte begins every MPEG-TS packet.
 const SyncByte = 0x47
 
@@ -88,10 +93,10 @@ func classifyStream(stream *astits.PMTElementaryStream) trackKind {
 	isPrivateAudio := slices.ContainsFunc(stream.ElementaryStreamDescriptors, func(descriptor *astits.Descriptor) bool {
 		return descriptor.AC3 != nil || descriptor.EnhancedAC3 != nil || descriptor.Registration != nil && descriptor.Registration.FormatIdentifier == opusIdentifier
 	})
-	switch {
-	case stream.StreamType.IsVideo():
+	switch streamType := cmp.Or(clearStreamTypes[stream.StreamType], stream.StreamType); {
+	case streamType.IsVideo():
 		return kindVideo
-	case stream.StreamType.IsAudio() || isPrivateAudio:
+	case streamType.IsAudio() || isPrivateAudio:
 		return kindAudio
 	default:
 		return kindData
@@ -142,7 +147,7 @@ func inspectAccessUnit(t *track, payload []byte) bool {
 	for _, unit := range bytes.Split(payload[:min(len(payload), maxHeaderLength)], []byte{0, 0, 1})[1:] {
 		switch unit = bytes.TrimRight(unit, "\x00"); {
 		case len(unit) == 0:
-		case t.stream.StreamType == astits.StreamTypeH264Video && h264.NALUType(unit[0]&0x1f) == h264.NALUTypeSPS:
+		case cmp.Or(clearStreamTypes[t.stream.StreamType], t.stream.StreamType) == astits.StreamTypeH264Video && h264.NALUType(unit[0]&0x1f) == h264.NALUTypeSPS:
 			t.codec = cmp.Or(t.codec, describeCodec(&codecs.H264{SPS: unit}))
 			return true
 		case t.stream.StreamType == astits.StreamTypeH265Video && h265.NALUType(unit[0]>>1&0x3f) == h265.NALUType_SPS_NUT:
@@ -186,7 +191,7 @@ func encodeMPEGTS(tracks []*track) ([]byte, error) {
 		packet := newPacket(pid, next.sample)
 		packet.PES.Header.StreamID = source.streamID
 		// Continuity counters start again in each segment. Without this flag a player discards the packet as corrupt.
-		packet.AdaptationField.DiscontinuityIndicator = next.sampleIndex == 0
+		packet.AdaptationField.DiscontinuityIndicator = next.sampleIndex == 0 && !source.isContinued
 		if _, err := muxer.WriteData(packet); err != nil {
 			return nil, fmt.Errorf("write MPEG-TS track %d: %w", next.trackIndex, err)
 		}

@@ -44,8 +44,8 @@ func ParsePackedAudio(body []byte, expectedStart time.Duration) (*Clip, error) {
 	for rest := body; len(rest) > 0; {
 		if length := measureID3Tag(rest); length > 0 {
 			_, timestamp, _ := bytes.Cut(rest[:length], []byte(id3TimestampOwner))
-			if len(timestamp) >= 8 && elapsed == 0 {
-				start += subtractTimestamps(int64(binary.BigEndian.Uint64(timestamp)), start)
+			if len(timestamp) >= 8 {
+				start, elapsed = start+subtractTimestamps(int64(binary.BigEndian.Uint64(timestamp)), start), 0
 			}
 			if timestamp == nil || length > id3TimestampTagLength {
 				metadata.samples = append(metadata.samples, sample{decodeTime: start + convertToTicks(elapsed, mpegTSTimeScale), payload: rest[:length]})
@@ -58,7 +58,7 @@ func ParsePackedAudio(body []byte, expectedStart time.Duration) (*Clip, error) {
 			return nil, fmt.Errorf("packed audio has no complete AAC, MP3, AC-3 or E-AC-3 frame at byte %d", len(body)-len(rest))
 		}
 		audio.stream, audio.codec = &astits.PMTElementaryStream{StreamType: frame.streamType}, codecDescription{name: frame.codecName}
-		appendPackedFrame(audio, rest[:frame.length], start+convertToTicks(elapsed, mpegTSTimeScale), start+convertToTicks(elapsed+frame.getDuration(), mpegTSTimeScale))
+		appendPackedFrame(audio, rest[:frame.length], elapsed == 0, start+convertToTicks(elapsed, mpegTSTimeScale), start+convertToTicks(elapsed+frame.getDuration(), mpegTSTimeScale))
 		rest, elapsed = rest[frame.length:], elapsed+frame.getDuration()
 	}
 	audio.streamID = audioStreamID
@@ -71,8 +71,8 @@ func ParsePackedAudio(body []byte, expectedStart time.Duration) (*Clip, error) {
 	return newClip(&Clip{Container: media.ContainerMPEGTS, tracks: []*track{audio, metadata}})
 }
 
-func appendPackedFrame(audio *track, frame []byte, start, end int64) {
-	if count := len(audio.samples); count == 0 || audio.samples[count-1].duration >= packedPacketTicks && end > start {
+func appendPackedFrame(audio *track, frame []byte, isFirst bool, start, end int64) {
+	if isFirst || audio.samples[len(audio.samples)-1].duration >= packedPacketTicks && end > start {
 		audio.samples = append(audio.samples, sample{decodeTime: start, isSync: true})
 	}
 	last := &audio.samples[len(audio.samples)-1]

@@ -64,6 +64,9 @@ func (c *Channel) appendEntry(request *upload.Entry, command *Command, saveClock
 		Renditions:     request.Renditions,
 		Program:        request.Program,
 	}
+	if len(c.Entries) > 0 {
+		entry.Tracks = numberFiles(entry.Tracks, c.Entries[len(c.Entries)-1].Tracks)
+	}
 	c.Entries = append(c.Entries, entry)
 	c.SaveClocks = append(c.SaveClocks, saveClock)
 	c.LastSequence = entry.Sequence
@@ -72,6 +75,24 @@ func (c *Channel) appendEntry(request *upload.Entry, command *Command, saveClock
 	c.Omissions = request.Omissions
 	change.Entries = append(change.Entries, entry)
 	change.Added = upload.AppendSegments(change.Added, entry.Renditions, entry.Tracks...)
+}
+
+// numberFiles returns a copy of tracks whose file numbers continue those of previous.
+// A track with a new name continues the first of its kind, for which it stands in.
+func numberFiles(tracks, previous []media.Track) []media.Track {
+	tracks = slices.Clone(tracks)
+	for index := range tracks {
+		track := &tracks[index]
+		for _, earlier := range slices.Backward(previous) {
+			if earlier.Kind == track.Kind && !earlier.IsEmbedded {
+				track.SequenceOffset = earlier.SequenceOffset + int64(earlier.CountFiles()) - 1
+				if earlier.Group == track.Group && earlier.Name == track.Name {
+					break
+				}
+			}
+		}
+	}
+	return tracks
 }
 
 // mergeEntry reports whether request agrees with a retained entry. If so, its

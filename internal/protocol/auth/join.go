@@ -88,7 +88,7 @@ type Join struct {
 }
 
 // NewJoin encodes and authenticates request. It fills in request.Token, keeps the last
-// wire.MaxExcludedEdgeCount of request.Excluded, and omits an address proof that does not fit the datagram.
+// wire.MaxExcludedEdgeCount of request.Excluded, and asks for no first part if that does not fit the datagram.
 func NewJoin(credential *Credential, request wire.JoinRequest) (*Join, error) {
 	if err := media.ValidateChannelName(request.Channel); err != nil {
 		return nil, err
@@ -106,7 +106,7 @@ func NewJoin(credential *Credential, request wire.JoinRequest) (*Join, error) {
 
 	message := request.Append(make([]byte, 0, wire.MinJoinSize))
 	if len(message)+joinTrailerSize > wire.MaxDatagramSize {
-		request.AddressProof = nil
+		request.AddressProof, request.Tracks, request.NeedsFirstPart = nil, "", false
 		message = request.Append(message[:0])
 	}
 	tag := credential.deriveValue(labelRequest, nil, message)

@@ -16,11 +16,11 @@ import (
 // The endpoints of an origin replica. The version is that of the manifest and of the replies.
 const (
 	// EntriesPath takes a POST of a manifest followed by its segments, and replies with a Result.
-	EntriesPath = "/upload/v2/entries"
+	EntriesPath = "/upload/v3/entries"
 	// ChannelsPath, followed by a channel name, replies with a quorum-confirmed ChannelStatus.
-	ChannelsPath = "/upload/v2/channels/"
+	ChannelsPath = "/upload/v3/channels/"
 	// HealthPath replies with status 204 if the replica accepts uploads.
-	HealthPath = "/upload/v2/health"
+	HealthPath = "/upload/v3/health"
 )
 
 const (
@@ -152,9 +152,13 @@ func validateProgram(program *media.Program) error {
 			return fmt.Errorf("tracks[%d]: %w", index, err)
 		}
 	}
-	for _, tags := range []string{program.Tags, program.Declarations} {
+	return validateTags(program.Tags, program.Declarations)
+}
+
+func validateTags(lists ...string) error {
+	for _, tags := range lists {
 		if len(tags) > media.MaxTagsLength {
-			return fmt.Errorf("tags and declarations must have at most %d bytes, got %d", media.MaxTagsLength, len(tags))
+			return fmt.Errorf("tags, declarations and keys must have at most %d bytes, got %d", media.MaxTagsLength, len(tags))
 		}
 		for line := range strings.Lines(tags) {
 			if !strings.HasPrefix(line, "#") || strings.IndexAny(line, "\r\n") != len(line)-1 {
@@ -169,8 +173,21 @@ func validateTrack(track *media.Track) error {
 	switch {
 	case track.Kind > media.TrackCaptions:
 		return fmt.Errorf("kind must be at most %d, got %d", media.TrackCaptions, track.Kind)
-	case track.Container > media.ContainerWebVTT:
-		return fmt.Errorf("container must be at most %d, got %d", media.ContainerWebVTT, track.Container)
+	case track.Container > media.ContainerPackedAudio:
+		return fmt.Errorf("container must be at most %d, got %d", media.ContainerPackedAudio, track.Container)
+	case len(track.Files) > media.MaxFileCount:
+		return fmt.Errorf("files must have at most %d elements, got %d", media.MaxFileCount, len(track.Files))
+	case track.IsDeferred && len(track.Files) > 0:
+		return fmt.Errorf("a deferred track must have no files, got %d", len(track.Files))
+	}
+	freeLength := track.Length - track.InitLength
+	for index, file := range track.Files {
+		if freeLength -= file.Length; file.Length < 0 || freeLength < 0 && !track.IsGap() || file.Duration <= 0 || file.Duration > MaxDuration {
+			return fmt.Errorf("files[%d] must lie within the segment and last at most %s, got %d bytes and %s", index, MaxDuration, file.Length, file.Duration)
+		}
+		if err := validateTags(file.Keys); err != nil {
+			return fmt.Errorf("files[%d]: %w", index, err)
+		}
 	}
 	return errors.Join(validateRendition(&track.Rendition), validateText(track.Group, track.Name, track.Language))
 }
@@ -201,5 +218,5 @@ func validateRendition(rendition *media.Rendition) error {
 	if err := validateText(rendition.Codecs, rendition.AudioGroup, rendition.Attributes); err != nil {
 		return fmt.Errorf("codecs, audio_group or attributes: %w", err)
 	}
-	return nil
+	return validateTags(rendition.Keys, rendition.InitKeys)
 }

@@ -79,6 +79,8 @@ type JoinRequest struct {
 	NeedsFirstPart bool
 	// AddressProof is a ticket that the viewer received earlier, or empty. It lifts AmplificationLimit once.
 	AddressProof []byte
+	// Tracks is Attach.Tracks, for the first part. A flag says whether it is on the wire.
+	Tracks string
 }
 
 // Append appends the header and the fields of r to buffer.
@@ -89,10 +91,14 @@ func (r *JoinRequest) Append(buffer []byte) []byte {
 	buffer = AppendPrefixed(buffer, r.NetworkHint)
 	buffer = AppendPrefixed(buffer, r.RegionHint)
 	buffer = binary.AppendUvarint(buffer, uint64(r.Bitrate))
-	buffer = append(AppendEdgeIDs(buffer, r.Excluded), byte(r.Reason), packFlags(r.NeedsFirstPart))
+	buffer = append(AppendEdgeIDs(buffer, r.Excluded), byte(r.Reason), packFlags(r.NeedsFirstPart, r.Tracks != ""))
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(r.CurrentEdge))
 	buffer = binary.AppendUvarint(buffer, uint64(r.CurrentBitrate))
-	return AppendPrefixed(AppendDuration(buffer, r.WaitTime), r.AddressProof)
+	buffer = AppendPrefixed(AppendDuration(buffer, r.WaitTime), r.AddressProof)
+	if r.Tracks != "" {
+		buffer = AppendPrefixed(buffer, r.Tracks)
+	}
+	return buffer
 }
 
 // Parse decodes a request into r and returns the bytes after it. r.Token and
@@ -113,9 +119,15 @@ func (r *JoinRequest) Parse(datagram []byte) (trailer []byte, err error) {
 	r.Bitrate = int64(reader.ReadUvarint(math.MaxInt64))
 	r.Excluded = reader.ReadEdgeIDs(r.Excluded[:0], MaxExcludedEdgeCount)
 	r.Reason = JoinReason(reader.ReadUvarint(uint64(ReasonPrepare)))
-	reader.readFlags(&r.NeedsFirstPart)
+	var hasTracks bool
+	reader.readFlags(&r.NeedsFirstPart, &hasTracks)
 	r.CurrentEdge, r.CurrentBitrate = EdgeID(reader.ReadUint64()), int64(reader.ReadUvarint(math.MaxInt64))
 	r.WaitTime, r.AddressProof = reader.ReadDuration(), reader.ReadPrefixed()
+	if hasTracks {
+		readString(&reader, &r.Tracks)
+	} else {
+		r.Tracks = ""
+	}
 	trailer = reader.ReadRemaining()
 	return trailer, reader.Err()
 }

@@ -15,7 +15,7 @@ var (
 		Session: 1, Token: []byte("header.claims"), Channel: "final", NetworkHint: "carrier", RegionHint: "north",
 		Bitrate: 2_500_000,
 		Reason:  wire.ReasonLeave, CurrentEdge: 2, CurrentBitrate: 1e6, NeedsFirstPart: true, AddressProof: []byte("earlier ticket"),
-		Excluded: []wire.EdgeID{2, 3},
+		Excluded: []wire.EdgeID{2, 3}, Tracks: "audio=es",
 	}
 	sampleJoinReplies = []wire.JoinReply{
 		{Session: 1, Status: wire.JoinNoCapacity, RetryAfter: time.Second},

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -112,7 +113,7 @@ func (c *channel) addMultivariant(file upload) error {
 	if slices.ContainsFunc(c.catalog.multivariants[unknownPlaylistPath].ladder.Variants, func(v variant) bool { return declared.hasTrack(v.Track) }) {
 		delete(c.catalog.multivariants, unknownPlaylistPath)
 	}
-	if declared.hasSameTracks(saved) && slices.Equal(declared.Alternates, saved.Alternates) && declared.Declarations == saved.Declarations {
+	if declared.hasSameTracks(saved) && reflect.DeepEqual(declared.Alternates, saved.Alternates) && declared.Declarations == saved.Declarations {
 		return nil
 	}
 	return c.saveState()

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/attribute"
 )
 
 // shakaPackagerComment is in each playlist of Shaka Packager.
@@ -29,15 +30,15 @@ type ladderParser struct {
 func parseLadder(file upload) (ladder, []string) {
 	parser := ladderParser{playlistPath: file.path}
 	parser.mayGrow = strings.Contains(string(file.body), shakaPackagerComment)
-	var streamAttributes attributeList
+	var streamAttributes attribute.List
 	for line := range strings.Lines(string(file.body)) {
 		line = strings.TrimSpace(line)
 		switch name, value, _ := strings.Cut(line, ":"); {
 		case line == "":
 		case name == "#EXT-X-STREAM-INF":
-			streamAttributes = parseAttributes(value)
+			streamAttributes = attribute.ParseList(value)
 		case name == "#EXT-X-MEDIA":
-			parser.addAlternate(parseAttributes(value))
+			parser.addAlternate(attribute.ParseList(value))
 		case line[0] != '#':
 			parser.addVariant(line, streamAttributes)
 		case shouldPassTag(line, &parser.omissions):
@@ -64,29 +65,29 @@ func (p *ladderParser) limitText(text string) string {
 	return text
 }
 
-func (p *ladderParser) addVariant(uri string, attributes attributeList) {
+func (p *ladderParser) addVariant(uri string, attributes attribute.List) {
 	// A playlist repeats a variant for each audio group that it can play with.
 	if track := resolvePath(p.playlistPath, uri); !p.hasVariant(track) && len(p.Variants) < maxTrackCount {
 		p.Variants = append(p.Variants, variant{
-			Track: track, Codecs: p.limitText(attributes.getValue("CODECS")), AudioGroup: p.limitText(attributes.getValue("AUDIO")),
-			Bitrate: int64(cmp.Or(attributes.getNumber("AVERAGE-BANDWIDTH"), attributes.getNumber("BANDWIDTH"))), FrameRate: attributes.getNumber("FRAME-RATE"),
-			Attributes: p.limitText(attributes.formatOthers("BANDWIDTH", "AVERAGE-BANDWIDTH", "CODECS", "RESOLUTION", "FRAME-RATE", "AUDIO", "VIDEO", "PATHWAY-ID", "PROGRAM-ID")),
+			Track: track, Codecs: p.limitText(attributes.GetValue("CODECS")), AudioGroup: p.limitText(attributes.GetValue("AUDIO")),
+			Bitrate: int64(cmp.Or(attributes.GetNumber("AVERAGE-BANDWIDTH"), attributes.GetNumber("BANDWIDTH"))), FrameRate: attributes.GetNumber("FRAME-RATE"),
+			Attributes: p.limitText(attributes.FormatOthers("BANDWIDTH", "AVERAGE-BANDWIDTH", "CODECS", "RESOLUTION", "FRAME-RATE", "AUDIO", "VIDEO", "PATHWAY-ID", "PROGRAM-ID")),
 		})
 	}
 }
 
-func (p *ladderParser) addAlternate(attributes attributeList) {
-	kind, isKnown := trackKinds[attributes.getValue("TYPE")]
+func (p *ladderParser) addAlternate(attributes attribute.List) {
+	kind, isKnown := trackKinds[attributes.GetValue("TYPE")]
 	if !isKnown || len(p.Alternates) == media.MaxTrackCount {
-		p.recordOmission("the track %q: a channel carries %d audio and text tracks, and no alternate video", attributes.getValue("NAME"), media.MaxTrackCount)
+		p.recordOmission("the track %q: a channel carries %d audio and text tracks, and no alternate video", attributes.GetValue("NAME"), media.MaxTrackCount)
 		return
 	}
 	added := alternate{Track: media.Track{
-		Kind: kind, Group: p.limitText(attributes.getValue("GROUP-ID")), Name: p.limitText(attributes.getValue("NAME")),
-		Language: p.limitText(attributes.getValue("LANGUAGE")), IsDefault: attributes.getValue("DEFAULT") == "YES", IsEmbedded: true,
+		Kind: kind, Group: p.limitText(attributes.GetValue("GROUP-ID")), Name: p.limitText(attributes.GetValue("NAME")),
+		Language: p.limitText(attributes.GetValue("LANGUAGE")), IsDefault: attributes.GetValue("DEFAULT") == "YES", IsEmbedded: true,
 	}}
-	added.Attributes = p.limitText(attributes.formatOthers("TYPE", "GROUP-ID", "NAME", "LANGUAGE", "DEFAULT", "URI"))
-	if uri := attributes.getValue("URI"); uri != "" {
+	added.Attributes = p.limitText(attributes.FormatOthers("TYPE", "GROUP-ID", "NAME", "LANGUAGE", "DEFAULT", "URI"))
+	if uri := attributes.GetValue("URI"); uri != "" {
 		added.Path, added.IsEmbedded = resolvePath(p.playlistPath, uri), false
 	}
 	p.Alternates = append(p.Alternates, added)
@@ -135,7 +136,7 @@ func (p *ladderParser) selectAlternates() {
 func (p *ladderParser) shareSubtitles() {
 	first := slices.IndexFunc(p.Alternates, func(a alternate) bool { return a.Kind == media.TrackSubtitles })
 	for index := range p.Variants {
-		if listed := &p.Variants[index]; first >= 0 && parseAttributes(listed.Attributes).getValue("SUBTITLES") == "" {
+		if listed := &p.Variants[index]; first >= 0 && attribute.ParseList(listed.Attributes).GetValue("SUBTITLES") == "" {
 			listed.Attributes = p.limitText(strings.TrimPrefix(listed.Attributes+`,SUBTITLES="`+p.Alternates[first].Group+`"`, ","))
 		}
 	}

@@ -6,9 +6,10 @@ import (
 	"path"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/media/attribute"
 )
 
 const (
@@ -18,7 +19,6 @@ const (
 )
 
 var (
-	attributePattern = regexp.MustCompile(`([A-Z0-9-]+)=("[^"]*"|[^,"]*)`)
 	// channelPrefix is the part of an upload's URL before the file's path.
 	channelPrefix = regexp.MustCompile(`^(\w*:?//[^/]+)?(/token/[^/]+)?/ingest/[^/]+/`)
 
@@ -31,49 +31,13 @@ var (
 	unsupportedTags = []string{"#EXT-X-START", "#EXT-X-DEFINE", "#EXT-X-PART-INF", "#EXT-X-CONTENT-STEERING"}
 )
 
-// attributeList is the NAME=VALUE pairs of a tag. Each element is the pair, its name, and its value with any quotes.
-type attributeList [][]string
-
-func parseAttributes(text string) attributeList {
-	return attributePattern.FindAllStringSubmatch(text, -1)
-}
-
-// getValue returns an attribute's value without quotes, or "".
-func (l attributeList) getValue(name string) string {
-	for _, attribute := range l {
-		if attribute[1] == name {
-			return strings.Trim(attribute[2], `"`)
-		}
-	}
-	return ""
-}
-
-// getNumber returns an attribute's value, or 0 if it is absent, malformed, negative or implausibly large.
-func (l attributeList) getNumber(name string) float64 {
-	if number, err := strconv.ParseFloat(l.getValue(name), 64); err == nil && number > 0 && number < 1e12 {
-		return number
-	}
-	return 0
-}
-
-// formatOthers returns the list without the named attributes.
-func (l attributeList) formatOthers(names ...string) string {
-	var others []string
-	for _, attribute := range l {
-		if !slices.Contains(names, attribute[1]) {
-			others = append(others, attribute[0])
-		}
-	}
-	return strings.Join(others, ",")
-}
-
 // shouldPassTag reports whether viewers get a line that the parser does not interpret. It adds a tag that is lost to omissions.
 func shouldPassTag(line string, omissions *[]string) bool {
 	name, value, _ := strings.Cut(line, ":")
 	if !strings.HasPrefix(name, "#EXT") || slices.Contains(structuralTags, name) {
 		return false
 	}
-	uri := parseAttributes(value).getValue("URI")
+	uri := attribute.ParseList(value).GetValue("URI")
 	if slices.Contains(unsupportedTags, name) || uri != "" && !strings.Contains(uri, "://") || channelPrefix.MatchString(uri) || strings.Contains(line, "\r") {
 		*omissions = append(*omissions, "the tag "+name[1:])
 		return false
@@ -145,7 +109,7 @@ func parseMediaPlaylist(file upload) (parsed mediaPlaylist, err error) {
 func (s *listedSegment) readTag(playlistPath, name, value string) bool {
 	switch name {
 	case "#EXT-X-MAP":
-		s.initPath = resolvePath(playlistPath, parseAttributes(value).getValue("URI"))
+		s.initPath = resolvePath(playlistPath, attribute.ParseList(value).GetValue("URI"))
 	case "#EXT-X-DISCONTINUITY":
 		s.isDiscontinuity = true
 	case "#EXTINF":

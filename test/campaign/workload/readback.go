@@ -68,7 +68,7 @@ func (w *Workload) readSegments(ctx context.Context, address string, upload reco
 		if rendition.Length == 0 {
 			continue
 		}
-		data, _, err := fetchURL(ctx, w.adminClient, fmt.Sprintf("https://%s/feed/v2/segments/%s?channel=%s&sequence=%d&length=%d&priority=replay",
+		data, _, err := fetchURL(ctx, w.adminClient, fmt.Sprintf("https://%s/feed/v3/segments/%s?channel=%s&sequence=%d&length=%d&priority=replay",
 			address, rendition.Digest, upload.Channel, upload.Sequence, rendition.Length))
 		if err != nil {
 			return err
