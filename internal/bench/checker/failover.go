@@ -43,9 +43,9 @@ func (c *Checker) checkFailover(viewer *Viewer, step *history.Step) {
 }
 
 // checkMove finds a playing viewer that left a healthy edge soon after another edge died. A move
-// that the viewer calls a rebalancing one has the rules of checkRebalancing instead.
+// that the viewer calls a rebalancing one has the rules of checkRebalancing instead, if its gain can be observed.
 func (c *Checker) checkMove(viewer *Viewer, step *history.Step) {
-	if step.MovedFrom == history.NoEdge || !step.Session.IsPlaying || step.Event.Reason == history.ReasonRebalance ||
+	if step.MovedFrom == history.NoEdge || !step.Session.IsPlaying || step.Event.Reason == history.ReasonRebalance && c.hasObservableGain(step) ||
 		step.Event.FollowsLinkLoss || viewer.hasFailoverViolation {
 		return
 	}

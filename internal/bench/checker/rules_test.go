@@ -103,9 +103,21 @@ func TestRebalancing(t *testing.T) {
 		viewer.Bitrate = historytest.LowBitrate
 		viewer.Play(8, 12)
 	}
+	lowerRenditionAtHome := func(script *historytest.Script) {
+		script.Scenario.Nodes[1].Region = 1
+		lowerRendition(script, history.ReasonRebalance)
+	}
 	moveAfterDeath := func(script *historytest.Script, deathTime time.Duration, deadEdge int) {
 		script.AddFault(killAt(deathTime), deadEdge)
-		move(script, history.ReasonRebalance).Play(8, 12)
+		viewer := script.Start(1, 6)
+		viewer.Bitrate = historytest.LowBitrate
+		viewer.Play(7, 7)
+		viewer.Attach(15*second, 2).Reason = history.ReasonRebalance
+		viewer.Play(8, 12)
+	}
+	slowLink := func(script *historytest.Script, eventIndex int, goodput int64) {
+		lowerRendition(script, history.ReasonRebalance)
+		script.Viewers[0].Events[eventIndex].ReducedGoodput = goodput
 	}
 	moveTwice := func(script *historytest.Script, last uint64) {
 		viewer := move(script, history.ReasonRebalance)
@@ -130,15 +142,28 @@ func TestRebalancing(t *testing.T) {
 		}, nil},
 		{"lower rendition as the new edge takes a dead edge's viewers", func(s *historytest.Script) {
 			s.AddFault(killAt(14900*millisecond), 0)
-			lowerRendition(s, history.ReasonRebalance)
+			lowerRenditionAtHome(s)
 		}, nil},
 		{"stall as the new edge takes a dead edge's viewers", func(s *historytest.Script) {
+			s.Scenario.Nodes[1].Region = 1
 			s.AddFault(killAt(14900*millisecond), 0)
 			move(s, history.ReasonRebalance).Deliver(16700*millisecond, 8)
 		}, violation},
 		{"lower rendition after a death in another region", func(s *historytest.Script) {
+			s.Scenario.Nodes[0].Region = 1
 			s.AddFault(killAt(14900*millisecond), 3)
+			lowerRenditionAtHome(s)
+		}, violation},
+		{"lower rendition as the new edge takes a dead region's viewers", func(s *historytest.Script) {
+			s.AddFault(killAt(15100*millisecond), 3)
 			lowerRendition(s, history.ReasonRebalance)
+		}, nil},
+		{"lower rendition after the link slowed before the move", func(s *historytest.Script) { slowLink(s, 8, 5e6) }, nil},
+		{"lower rendition long after the link slowed", func(s *historytest.Script) { slowLink(s, 5, 5e6) }, violation},
+		{"lower rendition on a link that is still fast", func(s *historytest.Script) { slowLink(s, 8, 9e6) }, violation},
+		{"claim of a rebalancing without a gain, 2 s after a death", func(s *historytest.Script) {
+			s.AddFault(killAt(13*second), 0)
+			move(s, history.ReasonRebalance).Play(8, 12)
 		}, violation},
 		{"2 s after a death", func(s *historytest.Script) { moveAfterDeath(s, 13*second, 0) }, nil},
 		{"4 s after a death", func(s *historytest.Script) { moveAfterDeath(s, 11*second, 0) }, violation},

@@ -65,13 +65,15 @@ func NewViewer(ticket *auth.Ticket, transport Transport) Viewer {
 	}
 }
 
-// Session is one admitted viewer, on any transport. The exported fields do not change.
+// Session is one admitted viewer, on any transport. Viewer and IsReplay do not change.
 // The Ledger owns its slot and its rates, and may take them from any goroutine. A transport owns all other state
 // of the viewer, and must not assume that a Load includes the session.
 type Session struct {
 	Reservation
 	Viewer
 	IsReplay bool
+	// IsLinkBusy is set by the transport while the viewer's rendition takes most of its link.
+	IsLinkBusy atomic.Bool
 
 	// The Ledger's mutex guards the next five fields.
 	admissionNumber uint64

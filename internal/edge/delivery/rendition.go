@@ -15,6 +15,8 @@ const (
 	gapRendition = -1
 	// A link carries a new rendition up to raiseLinkFraction of its rate, and keeps one up to keepLinkFraction.
 	raiseLinkFraction, keepLinkFraction = 0.88, 0.95
+	// busyLinkFraction is the share of a link above which a rendition would not survive the cold estimates of a new edge.
+	busyLinkFraction = 0.6
 	// lateHoldCount is the number of segments for which a rendition lowered by a deadline does not rise.
 	lateHoldCount = 2
 	// sizeAllowance is the segment size, relative to the mean, for which the next transfer is planned.
@@ -97,6 +99,7 @@ func (e *Engine) requestGrant(s *session, segment *Segment) (rendition int, next
 	wireRates := e.listLinkRates(s, segment, buffer[:0])
 	s.linkRendition = uint8(len(wireRates) - 1)
 	rendition = e.shared.Ledger.Grant(&s.admission.Reservation, wireRates)
+	s.admission.IsLinkBusy.Store(wireRates[rendition] > busyLinkFraction*float64(s.controller.GetSustainedRate()))
 	return rendition, wireRates[min(rendition+1, len(wireRates)-1)]
 }
 

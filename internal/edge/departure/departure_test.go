@@ -96,6 +96,7 @@ func TestOnlyViewersOfTheOfferedRegionReturn(t *testing.T) {
 	openSessions(ledger, 10, admission.Viewer{HomeRegion: local})
 	openSessions(ledger, 10, admission.Viewer{HomeRegion: dead})
 	openSessions(ledger, 10, admission.Viewer{HomeRegion: recovered, EarliestMoveTime: startTime.Add(time.Second)})
+	openSessions(ledger, 1, admission.Viewer{HomeRegion: recovered})[0].IsLinkBusy.Store(true)
 	movable := openSessions(ledger, 3, admission.Viewer{HomeRegion: recovered})
 	if regions := departure.ListHomeRegions(ledger, local); !slices.Equal(regions, []wire.RegionID{recovered, dead}) {
 		t.Errorf("home regions are %v, expected %v and %v", regions, recovered, dead)
@@ -103,7 +104,7 @@ func TestOnlyViewersOfTheOfferedRegionReturn(t *testing.T) {
 	var policy departure.Policy
 	count := policy.RequestMoves(startTime, &loadreport.MoveOffer{Returns: []loadreport.ReturnOffer{{Region: recovered, Count: 100}}}, ledger)
 	if count != len(movable) || slices.ContainsFunc(movable, func(s *admission.Session) bool { return !s.TakeMoveRequest() }) {
-		t.Errorf("%d sessions were asked, expected the %d whose hold has ended", count, len(movable))
+		t.Errorf("%d sessions were asked, expected the %d whose hold has ended and whose link is not busy", count, len(movable))
 	}
 }
 

@@ -35,6 +35,7 @@ func ListHomeRegions(ledger *admission.Ledger, local wire.RegionID) []wire.Regio
 }
 
 // RequestMoves asks the sessions of ledger that gain from offer to find another edge, and returns their number.
+// A viewer whose own link is the limit gains only by leaving a degraded path.
 // The excess comes from the ledger and not from steering, so a late report cannot move too many.
 func (p *Policy) RequestMoves(now time.Time, offer *loadreport.MoveOffer, ledger *admission.Ledger) int {
 	load := ledger.GetLoad()
@@ -47,12 +48,12 @@ func (p *Policy) RequestMoves(now time.Time, offer *loadreport.MoveOffer, ledger
 		round.demand = min(round.demand, p.expectedDemand) // The viewers of the previous round may still be attached.
 	}
 	for _, home := range offer.Returns {
-		round.requestMoves(home.Count, math.Inf(-1), func(s *admission.Session) bool { return s.HomeRegion == home.Region })
+		round.requestMoves(home.Count, math.Inf(-1), func(s *admission.Session) bool { return s.HomeRegion == home.Region && !s.IsLinkBusy.Load() })
 	}
 	if offer.IsDegraded {
 		round.requestMoves(offer.Count, math.Inf(-1), func(*admission.Session) bool { return true })
 	} else if isOverloaded {
-		round.requestMoves(offer.Count, offer.MaxUtilization*load.Capacity, (*admission.Session).IsLimited)
+		round.requestMoves(offer.Count, offer.MaxUtilization*load.Capacity, func(s *admission.Session) bool { return s.IsLimited() && !s.IsLinkBusy.Load() })
 	}
 	if round.requestedCount > 0 {
 		p.nextMoveTime, p.expectedDemand = now.Add(moveInterval), round.demand
