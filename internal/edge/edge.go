@@ -17,6 +17,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/distribution/relay"
 	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/edge/delivery"
+	"github.com/bolero-sports/spillway/internal/edge/tunnels"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
@@ -40,6 +41,7 @@ type server struct {
 	catalog     *catalog
 	shared      *delivery.Shared
 	workers     []*worker
+	tunnels     tunnels.Router
 	https       *httpsService
 	browsers    *browserService
 	departure   lockedPolicy
@@ -122,7 +124,7 @@ func newServer(env *node.Environment) (*server, error) {
 	if s.browsers, err = newBrowserService(s); err != nil {
 		return nil, err
 	}
-	if s.https, err = newHTTPSService(env, s.shared, s.relay, s.workers[0].socket.GetLocalAddress()); err != nil {
+	if s.https, err = newHTTPSService(env, s.shared, s.relay, &s.tunnels); err != nil {
 		return nil, err
 	}
 	s.catalog = newCatalog(s.relay, env.GetConfig().Edge.Cache, s.shared, s.workers)
@@ -155,7 +157,7 @@ func (s *server) createWorkers(entry config.Node) error {
 	if s.sockets, err = dualstack.ListenForViewers(context.Background(), entry.ViewerAddress, entry.ViewerListenAddress, workerCount, options); err != nil {
 		return err
 	}
-	for _, socket := range s.sockets.ListSockets() {
+	for index, socket := range s.sockets.ListSockets() {
 		if err := socket.UseKernelTimer(); err != nil {
 			return err
 		}
@@ -163,7 +165,7 @@ func (s *server) createWorkers(entry config.Node) error {
 		if err := sender.SetMethod(udp.SendMethod(s.env.GetConfig().Edge.SendMethod)); err != nil {
 			s.env.Logger.Warn("edge.send_method is not available; the worker copies each burst", "error", err)
 		}
-		s.workers = append(s.workers, newWorker(socket, sender, s.shared))
+		s.workers = append(s.workers, newWorker(socket, s.tunnels.NewPort(socket, sender, index < workerCount), s.shared))
 	}
 	return nil
 }

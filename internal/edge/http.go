@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"net/http"
-	"net/netip"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
@@ -12,6 +11,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/edge/audience"
 	"github.com/bolero-sports/spillway/internal/edge/delivery"
 	"github.com/bolero-sports/spillway/internal/edge/hls"
+	"github.com/bolero-sports/spillway/internal/edge/tunnels"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
@@ -32,21 +32,21 @@ const (
 
 // httpsService serves HLS and tunnels on the viewer port. It implements hls.Edge.
 type httpsService struct {
-	env        *node.Environment
-	shared     *delivery.Shared
-	listener   net.Listener
-	udpAddress netip.AddrPort
-	meter      *viewerhttp.Meter
-	handler    *hls.Handler
-	peers      peerDirectory
+	env      *node.Environment
+	shared   *delivery.Shared
+	listener net.Listener
+	tunnels  *tunnels.Router
+	meter    *viewerhttp.Meter
+	handler  *hls.Handler
+	peers    peerDirectory
 }
 
-func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *relay.Relay, udpAddress netip.AddrPort) (*httpsService, error) {
+func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *relay.Relay, router *tunnels.Router) (*httpsService, error) {
 	listener, err := viewerhttp.Listen(context.Background(), env.GetNode().ViewerListenAddress, env.Logger)
 	if err != nil {
 		return nil, err
 	}
-	s := &httpsService{env: env, shared: shared, listener: listener, udpAddress: udpAddress}
+	s := &httpsService{env: env, shared: shared, listener: listener, tunnels: router}
 	s.peers.update(env.GetConfig(), env.Name)
 	env.OnReload(func(deployment *config.Config) { s.peers.update(deployment, env.Name) })
 	s.meter = viewerhttp.NewMeter(viewerhttp.MeterOptions{Pacer: shared.Pacer, Epoch: shared.Epoch, RecordRetransmission: s.RecordEgress})
@@ -72,7 +72,7 @@ func (s *httpsService) serveViewers(ctx context.Context) error {
 
 // serveTunnel forwards datagrams that a worker has already charged to the pacer.
 func (s *httpsService) serveTunnel(request *http.Request, conn *tunnel.Conn) {
-	err := tunnel.Bridge(conn, s.udpAddress, func(wireLength int, chargeTime time.Time) error {
+	err := s.tunnels.Serve(conn, viewerhttp.GetRemoteAddress(request).Addr(), func(_, wireLength int, chargeTime time.Time) error {
 		return s.meter.WaitToWrite(request, wireLength, chargeTime)
 	})
 	s.env.Logger.Debug("tunnel ended", "error", err)

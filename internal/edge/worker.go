@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/edge/delivery"
+	"github.com/bolero-sports/spillway/internal/edge/tunnels"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/transport/udp"
 )
@@ -30,7 +31,7 @@ const (
 // worker runs one engine on one socket of the edge's group.
 type worker struct {
 	socket     *udp.Socket
-	sender     *udp.Sender
+	port       *tunnels.Port
 	engine     *delivery.Engine
 	epoch      time.Time
 	waitPolicy waitPolicy
@@ -55,9 +56,9 @@ type workerRequests struct {
 	hasEvictions    bool
 }
 
-func newWorker(socket *udp.Socket, sender *udp.Sender, shared *delivery.Shared) *worker {
+func newWorker(socket *udp.Socket, port *tunnels.Port, shared *delivery.Shared) *worker {
 	return &worker{
-		socket: socket, sender: sender, engine: delivery.NewEngine(shared, sender), epoch: shared.Epoch,
+		socket: socket, port: port, engine: delivery.NewEngine(shared, port), epoch: shared.Epoch,
 		waitPolicy: waitPolicy{wakeInterval: shared.Pacer.WakeInterval},
 		requests:   workerRequests{changedChannels: map[string]struct{}{}},
 	}
@@ -83,8 +84,8 @@ func (w *worker) run(ctx context.Context) error {
 		err = w.runStep(receiver)
 	}
 	w.engine.EndAllSessions(time.Since(w.epoch), wire.RefusalUnavailable)
-	w.sender.Flush()
-	return errors.Join(err, w.sender.Close(), w.socket.Close())
+	w.port.Flush()
+	return errors.Join(err, w.port.Close(), w.socket.Close())
 }
 
 // runStep handles the queued datagrams and a batch of bursts, then waits if nothing more is due.
@@ -100,7 +101,7 @@ func (w *worker) runStep(receiver *udp.Receiver) error {
 		w.handleRequests(now)
 	}
 	w.engine.Advance(now)
-	w.sender.Flush()
+	w.port.Flush()
 	w.busyTime.Add(int64(min(time.Since(w.epoch)-startTime, maxStepDuration)))
 	if datagramCount >= maxDatagramsPerStep {
 		return nil
@@ -140,9 +141,9 @@ func (w *worker) waitForWork(now time.Duration, areDatagramsFrequent bool) error
 		w.socket.SleepOnProcessor(w.epoch.Add(endTime))
 	case waitForDatagram:
 		if endTime == delivery.NoDeadline {
-			return w.socket.Wait(time.Time{})
+			return w.port.Wait(time.Time{})
 		}
-		return w.socket.Wait(w.epoch.Add(endTime))
+		return w.port.Wait(w.epoch.Add(endTime))
 	}
 	return nil
 }
@@ -152,24 +153,29 @@ func (w *worker) receiveDatagrams(receiver *udp.Receiver) (int, error) {
 	datagramCount := 0
 	for {
 		messages, err := receiver.Poll()
-		now := time.Since(w.epoch)
-		w.prefetchSessions(messages)
-		for index := range messages {
-			w.engine.HandleDatagram(now, messages[index].From, messages[index].Data)
-		}
-		if datagramCount += len(messages); len(messages) < receiveBatchSize || datagramCount >= maxDatagramsPerStep {
+		batchCount := w.handleMessages(messages) + w.handleMessages(w.port.Poll(receiveBatchSize))
+		if datagramCount += batchCount; batchCount < receiveBatchSize || datagramCount >= maxDatagramsPerStep {
 			return datagramCount, err
 		}
 	}
 }
 
-func (w *worker) prefetchSessions(messages []udp.Message) {
+// handleMessages returns the number of messages.
+func (w *worker) handleMessages(messages []udp.Message) int {
+	if len(messages) == 0 {
+		return 0
+	}
 	var ids [receiveBatchSize]wire.SessionID
 	for index := range messages {
 		header, _ := wire.ParseHeader(messages[index].Data) // HandleDatagram counts a malformed one.
 		ids[index] = header.Session
 	}
 	w.engine.PrefetchSessions(ids[:len(messages)])
+	now := time.Since(w.epoch)
+	for index := range messages {
+		w.engine.HandleDatagram(now, messages[index].From, messages[index].Data)
+	}
+	return len(messages)
 }
 
 func (w *worker) handleRequests(now time.Duration) {

@@ -29,13 +29,6 @@ const (
 	lengthSize = 2
 )
 
-// Channel carries one viewer's datagrams. Conn and a WebTransport session implement it.
-type Channel interface {
-	Send(datagrams ...[]byte) error
-	Receive(buffer []byte) ([]byte, error)
-	Close() error
-}
-
 // Conn is one end of a tunnel. Send may be called concurrently with everything; Receive by one goroutine.
 type Conn struct {
 	stream io.WriteCloser

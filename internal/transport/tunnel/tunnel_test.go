@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -26,24 +25,13 @@ func dialTestServer(t *testing.T, handler http.Handler) (*Conn, error) {
 	return conn, err
 }
 
-func TestBridgeKeepsDatagramBoundaries(t *testing.T) {
-	echoServer, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer echoServer.Close()
-	go func() {
-		buffer := make([]byte, MaxDatagramLength)
-		for {
-			length, from, err := echoServer.ReadFromUDPAddrPort(buffer)
-			if err != nil {
+func TestTunnelKeepsDatagramBoundaries(t *testing.T) {
+	conn, err := dialTestServer(t, NewHandler(time.Minute, func(_ *http.Request, conn *Conn) {
+		for buffer := make([]byte, MaxDatagramLength); ; {
+			if datagram, err := conn.Receive(buffer); err != nil || conn.Send(datagram) != nil {
 				return
 			}
-			_, _ = echoServer.WriteToUDPAddrPort(buffer[:length], from)
 		}
-	}()
-	conn, err := dialTestServer(t, NewHandler(time.Minute, func(_ *http.Request, conn *Conn) {
-		_ = Bridge(conn, echoServer.LocalAddr().(*net.UDPAddr).AddrPort(), func(int, time.Time) error { return nil })
 	}))
 	if err != nil {
 		t.Fatal(err)

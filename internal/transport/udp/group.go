@@ -1,6 +1,7 @@
 package udp
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -54,7 +55,16 @@ func (s *Socket) configureGroup(index, socketCount int) error {
 	return nil
 }
 
-// buildRoutingProgram returns the program that maps a session ID to one of socketCount sockets.
+// SelectSocket returns the index of the socket that receives datagram in a group of socketCount.
+func SelectSocket(datagram []byte, socketCount int) int {
+	if len(datagram) < sessionIDOffset+8 {
+		return 0
+	}
+	id := binary.BigEndian.Uint64(datagram[sessionIDOffset:])
+	return int(uint32(id^id>>32) % uint32(socketCount))
+}
+
+// buildRoutingProgram returns SelectSocket as a program for the kernel.
 func buildRoutingProgram(socketCount int) []unix.SockFilter {
 	return []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: sessionIDOffset},
