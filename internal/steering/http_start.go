@@ -104,37 +104,32 @@ func (s *startServer) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 
 // findBody returns the requested file and sets its header fields, or returns nil.
 func (s *startServer) findBody(header http.Header, request *http.Request, ticket *auth.Ticket) []byte {
-	recent, fileName := s.server.relay.ListRecent(ticket.Channel), request.PathValue("file")
-	renditionIndex, err := strconv.Atoi(request.PathValue("rendition"))
-	if err != nil || len(recent) == 0 || renditionIndex < 0 || renditionIndex >= countStartRenditions(recent[len(recent)-1]) {
+	recent := s.server.relay.ListRecent(ticket.Channel)
+	file, isValid := hlsformat.ParseFile(request.PathValue("rendition"), request.PathValue("file"))
+	if !isValid || len(recent) == 0 || file.TrackID != "" || file.RenditionIndex >= countStartRenditions(recent[len(recent)-1]) {
 		return nil
 	}
-	if hlsformat.PlaylistKind(fileName) == hlsformat.LivePlaylist {
+	if newest := recent[len(recent)-1]; file.Playlist == hlsformat.LivePlaylist {
 		hlsformat.SetPlaylistHeaders(header)
-		return s.getPlaylist(recent, renditionIndex).Encode(header, request, "")
+		prefix := hlsformat.PlaylistHeader + hlsformat.FormatLiveStartTag(newest, time.Since(s.server.relay.GetDueTime(newest)))
+		return s.getPlaylist(recent, file.RenditionIndex).Encode(header, request, prefix)
 	}
-	number, isInit, isValid := hlsformat.ParseFileNumber(fileName)
-	var entry *media.Entry
-	if isInit {
-		entry = hlsformat.FindInitEntry(recent, renditionIndex, number)
-	} else if found := feed.ClipEntries(recent, number, 1); len(found) > 0 && found[0].Sequence == number {
-		entry = found[0]
-	}
-	if !isValid || entry == nil {
+	entry := file.FindEntry(recent)
+	if entry == nil {
 		return nil
 	}
-	renditionIndex = hlsformat.ClampRenditionIndex(entry, renditionIndex)
+	location, isFound := file.Locate(entry)
+	if !isFound || location.IsGap() {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(request.Context(), startFetchTimeout)
 	defer cancel()
-	segment, err := s.server.relay.GetSegment(ctx, entry, renditionIndex, feed.Live)
+	segment, err := s.server.relay.GetSegment(ctx, entry, location.SegmentIndex, feed.Live)
 	if err != nil {
 		return nil
 	}
-	hlsformat.SetSegmentHeaders(header, entry.Container)
-	if isInit {
-		return segment[:entry.Renditions[renditionIndex].InitLength]
-	}
-	return segment[entry.Renditions[renditionIndex].InitLength:]
+	location.SetHeaders(header)
+	return segment[location.Start:location.End]
 }
 
 func (s *startServer) getPlaylist(recent []*media.Entry, renditionIndex int) viewerhttp.Text {
@@ -149,8 +144,8 @@ func (s *startServer) getPlaylist(recent []*media.Entry, renditionIndex int) vie
 	}
 	cached := &s.playlists[newest.Channel][renditionIndex]
 	if cached.newest != newest {
-		playlist := hlsformat.MediaPlaylist{Entries: hlsformat.ClipLiveWindow(recent), RenditionIndex: renditionIndex, Kind: hlsformat.LivePlaylist}
-		*cached = startPlaylist{newest, viewerhttp.NewText(playlist.Render())}
+		playlist := hlsformat.MediaPlaylist{Entries: hlsformat.ClipLiveWindow(recent), Stream: hlsformat.Stream{RenditionIndex: renditionIndex}, Kind: hlsformat.LivePlaylist}
+		*cached = startPlaylist{newest, viewerhttp.NewText(playlist.Render()[len(hlsformat.PlaylistHeader):])}
 	}
 	return cached.text
 }

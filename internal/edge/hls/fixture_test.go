@@ -85,7 +85,9 @@ func (e *testEdge) FetchStatus(ctx context.Context, id wire.EdgeID) (Status, err
 }
 
 func (e *testEdge) SetPathObserver(_ *http.Request, observer viewerhttp.PathObserver) {
-	e.pathObserver.Store(&observer)
+	if observer != nil {
+		e.pathObserver.Store(&observer)
+	}
 }
 func (e *testEdge) GetMaxWriteLength() int { return e.pacer.GetMaxBurstSize() }
 func (e *testEdge) WaitToWrite(_ *http.Request, wireLength int, _ time.Time) error {

@@ -165,16 +165,15 @@ func (h *Handler) Run(ctx context.Context) {
 func (h *Handler) ResetTimeline(now time.Time) {
 	h.resetTime.Store(new(now.Truncate(time.Millisecond)))
 	h.store.clearChannels()
-	// No session is active after the longest idle timeout.
-	h.sessions.closeIdleSessions(now.Add(24 * time.Hour))
+	h.sessions.closeAllSessions()
 }
 
 // mediaRequest is a request of an admitted viewer for a playlist, segment or initialization section.
 type mediaRequest struct {
 	*http.Request
-	writer         http.ResponseWriter
-	session        *session
-	renditionIndex int
+	writer  http.ResponseWriter
+	session *session
+	file    hlsformat.File
 	// recent is the channel's newest entries on arrival.
 	recent []*media.Entry
 	// delivery is set once a segment has been sent, and isAborted by a failed write.
@@ -184,17 +183,18 @@ type mediaRequest struct {
 
 func (r *mediaRequest) getNewestEntry() *media.Entry { return r.recent[len(r.recent)-1] }
 
-func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) error {
-	directory := request.PathValue("rendition")
-	renditionIndex, err := strconv.Atoi(directory)
-	isTrack := err != nil && hlsformat.IsTrackID(directory)
-	if !isTrack && (err != nil || renditionIndex < 0 || renditionIndex >= media.MaxRenditionCount) {
+// needsGrant reports whether r is for a rendition's segment.
+func (r *mediaRequest) needsGrant() bool {
+	return r.file.TrackID == "" && r.file.Playlist == "" && !r.file.IsInit
+}
+
+func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) (err error) {
+	file, isValid := hlsformat.ParseFile(request.PathValue("rendition"), request.PathValue("file"))
+	if !isValid {
 		return errNotFound
 	}
-	fileName := request.PathValue("file")
-	kind := hlsformat.PlaylistKind(fileName)
-	r := &mediaRequest{Request: request, writer: writer, renditionIndex: renditionIndex}
-	if r.session, err = h.openSession(request.PathValue("ticket"), kind == hlsformat.ReplayPlaylist); err != nil {
+	r := &mediaRequest{Request: request, writer: writer, file: file}
+	if r.session, err = h.openSession(request.PathValue("ticket"), file.Playlist == hlsformat.ReplayPlaylist); err != nil {
 		return err
 	}
 	r.session.countRequest(1)
@@ -210,20 +210,20 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 	if loss, isKnown := r.session.getLoss(); isKnown {
 		writer.Header().Set(HeaderLoss, strconv.FormatFloat(loss, 'f', 3, 64))
 	}
-	if isTrack {
-		return h.serveTrack(r, directory, fileName)
+	limiter := r.session.trackLimiter
+	if file.TrackID == "" {
+		limiter = r.session.metadataLimiter
+		defer h.observeRequest(r, r.needsGrant())()
 	}
-	number, isInit, ok := hlsformat.ParseFileNumber(fileName)
-	defer h.observeRequest(r, ok && !isInit)()
+	ctx, cancel := r.newWaitContext()
+	defer cancel()
 	switch {
-	case kind == hlsformat.LivePlaylist || kind == hlsformat.ReplayPlaylist:
-		return h.servePlaylist(r, kind)
-	case !ok:
-		return errNotFound
-	case isInit:
-		return h.serveInitSection(r, number)
+	case !r.needsGrant() && limiter.Wait(ctx) != nil:
+		return errTooFast
+	case file.Playlist != "":
+		return h.servePlaylist(ctx, r)
 	default:
-		return h.serveSegment(r, number)
+		return h.serveFile(ctx, r)
 	}
 }
 
@@ -261,6 +261,9 @@ func (h *Handler) openSession(ticketText string, isReplay bool) (*session, error
 // openTicket accepts a ticket that names other edges, because a player cannot replace the ticket in its URLs when it moves.
 func (h *Handler) openTicket(text string) (auth.Ticket, error) {
 	ticket, err := hlsformat.OpenTicket(h.options.Edge.GetTicketCipher(), text, time.Now())
+	if errors.Is(err, auth.ErrExpiredToken) {
+		return auth.Ticket{}, errExpired
+	}
 	resetTime := h.resetTime.Load()
 	if err != nil || len(ticket.Candidates) == 0 || resetTime != nil && ticket.IssuedAt.Before(*resetTime) {
 		return auth.Ticket{}, errForbidden
@@ -277,7 +280,8 @@ type statusError struct {
 func (e *statusError) Error() string { return e.message }
 
 var (
-	errForbidden   = &statusError{http.StatusForbidden, "invalid_ticket", "the ticket is invalid or has expired"}
+	errForbidden   = &statusError{http.StatusForbidden, "invalid_ticket", "the ticket is invalid"}
+	errExpired     = &statusError{http.StatusForbidden, "token_expired", "the session has ended because its token expired"}
 	errNotFound    = &statusError{http.StatusNotFound, "not_found", "no such playlist or segment"}
 	errBadSequence = &statusError{http.StatusBadRequest, "invalid_sequence", "_HLS_msn must be a number at most 2 above the newest sequence number"}
 	errBadQuery    = &statusError{http.StatusBadRequest, "invalid_query", "replay must be a duration such as 10m"}

@@ -202,8 +202,10 @@ func TestRangesAndCompression(t *testing.T) {
 		if status := edge.sendRequest(ticket, "2/2.ts", "Range", "bytes=99999999-").Code; status != http.StatusRequestedRangeNotSatisfiable {
 			t.Errorf("a range past the end has status %d, expected 416", status)
 		}
+		time.Sleep(feedtest.SegmentDuration)
 		for target, prefix := range map[string]string{
-			"0/live.m3u8": "#EXTM3U\n#EXT-X-VERSION", "0/replay.m3u8?replay=90s": "#EXTM3U\n#EXT-X-START:TIME-OFFSET=-90.000\n#EXT-X-VERSION",
+			"0/live.m3u8":              "#EXTM3U\n#EXT-X-START:TIME-OFFSET=-3.800,PRECISE=YES\n#EXT-X-VERSION",
+			"0/replay.m3u8?replay=90s": "#EXTM3U\n#EXT-X-START:TIME-OFFSET=-90.000\n#EXT-X-VERSION",
 		} {
 			plain := edge.sendRequest(ticket, target, "Accept-Encoding", "").Body.String()
 			if edge.sendRequest(ticket, target).Header().Get("Content-Encoding") != "gzip" || edge.getText(ticket, target) != plain || !strings.HasPrefix(plain, prefix) {

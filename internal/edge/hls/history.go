@@ -58,10 +58,10 @@ func (s *store) listHistory(ctx context.Context, channel string) ([]*media.Entry
 // listOlderEntries returns the retained entries that precede recent.
 func (h *history) listOlderEntries(ctx context.Context, timeline Timeline, recent []*media.Entry) ([]*media.Entry, error) {
 	next, newest := recent[0], recent[len(recent)-1]
-	from := newest.Sequence - min(newest.Sequence, feed.MaxListCount) + 1
+	from := uint64(1)
 	if len(h.entries) > 0 {
 		// A cached answer must not bring back an entry that a playlist has dropped.
-		from = max(from, h.entries[0].Sequence)
+		from = h.entries[0].Sequence
 	}
 	count := int(next.Sequence - from)
 	if count <= 0 {
@@ -78,18 +78,33 @@ func (h *history) listOlderEntries(ctx context.Context, timeline Timeline, recen
 			return retained, nil
 		}
 	}
-	// The range includes one recent entry, which shows that the answer is complete.
-	fetched, err := timeline.ListEntries(ctx, next.Channel, from, count+1)
-	switch {
-	case errors.Is(err, media.ErrExpired):
-		return nil, nil
-	case err != nil:
-		return nil, err
-	case len(fetched) == 0 || fetched[len(fetched)-1].Sequence != next.Sequence:
-		return nil, feed.ErrUnavailable
+	older, err := fetchEntriesBefore(ctx, timeline, from, next)
+	if err == nil {
+		h.fetchTime = time.Now()
 	}
-	h.fetchTime = time.Now()
-	return fetched[:len(fetched)-1], nil
+	return older, err
+}
+
+// fetchEntriesBefore returns the retained entries from sequence number from until next, exclusive.
+func fetchEntriesBefore(ctx context.Context, timeline Timeline, from uint64, next *media.Entry) (entries []*media.Entry, err error) {
+	for end := next.Sequence; end > from; {
+		// Each page includes a known entry, which shows that the answer is complete.
+		count := min(end-from+1, feed.MaxListCount)
+		page, err := timeline.ListEntries(ctx, next.Channel, end+1-count, int(count))
+		switch {
+		case errors.Is(err, media.ErrExpired):
+			return entries, nil
+		case err != nil:
+			return nil, err
+		case len(page) == 0 || page[len(page)-1].Sequence != end:
+			return nil, feed.ErrUnavailable
+		}
+		entries, end = slices.Concat(page[:len(page)-1], entries), page[0].Sequence
+		if uint64(len(page)) < count {
+			break
+		}
+	}
+	return entries, nil
 }
 
 // dropExpiredEntries asks the origin about the first feed.WindowLength of entries. It returns nil if all of those have expired.

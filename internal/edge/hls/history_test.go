@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
 	"github.com/bolero-sports/spillway/internal/media"
 )
@@ -31,6 +32,24 @@ func TestReplayPlaylistBeginsAtTheOriginsOldestEntry(t *testing.T) {
 			source.ExpireBefore(testChannel, firstSequence)
 			appendEntry(source, media.ContainerMPEGTS, 0)
 			edge.expectFirstReplaySequence(firstSequence)
+		}
+	})
+}
+
+func TestReplayPlaylistIsLongerThanOneTimelineRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := feedtest.NewSource()
+		entry := media.Entry{Channel: testChannel, Duration: time.Second, TargetDuration: time.Second}
+		const entryCount = 2*feed.MaxListCount + 100
+		for range entryCount {
+			entry.Renditions = []media.Rendition{{Bitrate: 8}}
+			source.Append(entry, []byte{0})
+		}
+		source.ExpireBefore(testChannel, 7)
+		edge := startTestEdge(t, source, ampleCapacity)
+		edge.expectFirstReplaySequence(7)
+		if count := strings.Count(edge.getText(edge.issueTicket(), "0/replay.m3u8"), "#EXTINF"); count != entryCount-6 {
+			t.Errorf("the playlist has %d entries, expected %d", count, entryCount-6)
 		}
 	})
 }

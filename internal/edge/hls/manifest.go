@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -55,7 +56,9 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 		return errForbidden
 	}
 	viewerhttp.SetOwner(request, r.ticket.Subject)
-	pathway, isFirst := query.Get("_HLS_pathway"), r.route.Primary.ID == 0
+	// The connection may have carried media, and a manifest must not keep that session admitted.
+	h.options.Meter.SetPathObserver(request, nil)
+	pathway, isFirst := strings.Trim(query.Get("_HLS_pathway"), `"`), r.route.Primary.ID == 0
 	r.backup = r.self
 	// A player that meets an error, or ignores a clone, chooses a pathway by itself.
 	if id, err := hlsformat.ParsePathwayID(pathway); err == nil && id == r.self.ID {

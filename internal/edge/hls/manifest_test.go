@@ -161,9 +161,9 @@ func TestPlayerThatIgnoresClonesReachesItsReserve(t *testing.T) {
 func TestTemporaryPathwayRefusesOnePlaylistAndListsNothingHigher(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		edge := startTestEdge(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity)
-		ticket := edge.issueTicket()
-		edge.expectStatus(ticket, "0/live.m3u8?interrupt=1", http.StatusConflict)
 		for target, expected := range map[string]string{"2/live.m3u8?interrupt=1": "\n../0/2.ts\n", "2/live.m3u8": "\n2.ts\n"} {
+			ticket := edge.issueTicket()
+			edge.expectStatus(ticket, "0/live.m3u8?interrupt=1", http.StatusConflict)
 			if text := edge.getText(ticket, target); !strings.HasSuffix(text, expected) {
 				t.Errorf("%s should end with %q:\n%s", target, expected, text)
 			}

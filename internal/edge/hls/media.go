@@ -20,22 +20,17 @@ const (
 	spreadPerUtilization = 1.5
 )
 
-func (h *Handler) servePlaylist(r *mediaRequest, kind hlsformat.PlaylistKind) error {
+func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 	query := r.URL.Query()
 	route, err := hlsformat.ParseRoute("", query)
 	if err != nil {
 		return errBadQuery
 	}
-	listedIndex := r.renditionIndex
+	maxIndex := r.file.RenditionIndex
 	if query.Has(interruptParameter) {
-		if listedIndex, err = r.session.interruptPlayer(listedIndex); err != nil {
+		if maxIndex, err = r.session.interruptPlayer(maxIndex); err != nil {
 			return err
 		}
-	}
-	ctx, cancel := r.newWaitContext()
-	defer cancel()
-	if r.session.metadataLimiter.Wait(ctx) != nil {
-		return errTooFast
 	}
 	if query.Has("_HLS_msn") || query.Has("_HLS_part") {
 		if err := h.blockReload(ctx, r, query.Get("_HLS_msn")); err != nil {
@@ -45,39 +40,32 @@ func (h *Handler) servePlaylist(r *mediaRequest, kind hlsformat.PlaylistKind) er
 	if r.recent, err = h.store.listRecent(r.session.ticket.Channel); err != nil {
 		return err
 	}
-	playlist := hlsformat.MediaPlaylist{
-		Entries: hlsformat.ClipLiveWindow(r.recent), RenditionIndex: r.renditionIndex, Kind: kind,
-		// The player of a ticket of version 1 began with playlists that had no dates. Shaka Player freezes if a later one has them.
-		OmitsDates: r.session.ticket.ExpiresAt.IsZero(),
+	header, newest := r.writer.Header(), r.getNewestEntry()
+	playlist := hlsformat.MediaPlaylist{Entries: hlsformat.ClipLiveWindow(r.recent), Stream: r.file.Stream, Kind: r.file.Playlist}
+	if r.file.TrackID == "" {
+		// A replay playlist lists everything at once, and could never change a substitute.
+		canSubstitute := playlist.Kind == hlsformat.LivePlaylist && (newest.Container != media.ContainerFMP4 || hlsformat.ClassifyPlayer(r.Header).CanChangeInit)
+		if shareIndex, isLimited := r.session.grantPlaylist(&playlist, maxIndex, canSubstitute); isLimited {
+			header.Set(HeaderMaxRendition, strconv.Itoa(shareIndex))
+		}
+		if count := len(playlist.Substitutes); count > 0 && int(playlist.Substitutes[count-1]) < r.file.RenditionIndex {
+			h.metrics.loweredPlaylists.Inc()
+		}
+		header.Set(HeaderAge, strconv.FormatInt(time.Since(h.options.Timeline.GetSavedTime(newest)).Milliseconds(), 10))
 	}
-	limits, grantedIndex, isLimited := r.session.grantPlaylist(playlist.Entries, listedIndex, kind)
-	playlist.Limits = limits
 	text, err := h.store.getPlaylist(ctx, playlist)
 	if err != nil {
 		return err
 	}
-	header := r.writer.Header()
-	if isLimited {
-		header.Set(HeaderMaxRendition, strconv.Itoa(grantedIndex))
-	}
-	if int(limits[len(limits)-1]) < r.renditionIndex {
-		h.metrics.loweredPlaylists.Inc()
-	}
-	header.Set(HeaderAge, strconv.FormatInt(time.Since(h.options.Timeline.GetSavedTime(r.getNewestEntry())).Milliseconds(), 10))
-	h.sendPlaylist(r, &route, kind, text)
-	return nil
-}
-
-// sendPlaylist sends text after the lines that depend on the request.
-func (h *Handler) sendPlaylist(r *mediaRequest, route *hlsformat.Route, kind hlsformat.PlaylistKind, text viewerhttp.Text) {
-	header, prefix := r.writer.Header(), hlsformat.PlaylistHeader
+	prefix := hlsformat.PlaylistHeader
 	if route.ReplayOffset > 0 {
 		prefix += hlsformat.FormatStartTag(route.ReplayOffset)
-	} else if route.IsBlocking {
+	} else if prefix += hlsformat.FormatLiveStartTag(newest, time.Since(h.options.Timeline.GetDueTime(newest))); route.IsBlocking {
 		prefix += hlsformat.BlockingReloadTag
 	}
 	hlsformat.SetPlaylistHeaders(header)
-	h.sendBody(&responseWriter{ResponseWriter: r.writer, handler: h, request: r, hasPriority: kind == hlsformat.LivePlaylist}, text.Encode(header, r.Request, prefix))
+	h.sendBody(&responseWriter{ResponseWriter: r.writer, handler: h, request: r, hasPriority: playlist.Kind == hlsformat.LivePlaylist}, text.Encode(header, r.Request, prefix))
+	return nil
 }
 
 // blockReload waits for the entry that a player has asked for, and then for the viewer's turn. If all viewers fetched
@@ -86,15 +74,18 @@ func (h *Handler) sendPlaylist(r *mediaRequest, route *hlsformat.Route, kind hls
 // It counts from when the entry was due, so that it does not add to the delay of a late one.
 func (h *Handler) blockReload(ctx context.Context, r *mediaRequest, sequenceText string) error {
 	sequence, err := strconv.ParseUint(sequenceText, 10, 64)
-	if err != nil || sequence > r.getNewestEntry().Sequence+maxSequenceLead {
+	entry := r.getNewestEntry()
+	first, next := r.file.GetMediaSequences(entry)
+	if err != nil || sequence >= next+maxSequenceLead {
 		return errBadSequence
 	}
-	if sequence < r.getNewestEntry().Sequence {
+	if sequence < first {
 		return nil
 	}
-	entry, err := h.getEntry(ctx, r, sequence)
-	if err != nil {
-		return err
+	for ; sequence >= next; _, next = r.file.GetMediaSequences(entry) {
+		if entry, err = h.getEntry(ctx, r, entry.Sequence+1); err != nil {
+			return err
+		}
 	}
 	dueTime, load := h.options.Timeline.GetDueTime(entry), h.options.Ledger.GetLoad()
 	phase := (r.session.ticket.IssuedAt.Sub(dueTime)%entry.TargetDuration + entry.TargetDuration) % entry.TargetDuration
@@ -102,61 +93,74 @@ func (h *Handler) blockReload(ctx context.Context, r *mediaRequest, sequenceText
 	return nil
 }
 
-func (h *Handler) serveSegment(r *mediaRequest, sequence uint64) error {
-	if sequence == 0 || sequence > r.getNewestEntry().Sequence+maxSequenceLead {
-		return errNotFound
-	}
-	ctx, cancel := r.newWaitContext()
-	defer cancel()
-	entry, err := h.getEntry(ctx, r, sequence)
+// serveFile sends a segment or an initialization section. A track needs no grant, because a rendition's bitrate includes its tracks.
+func (h *Handler) serveFile(ctx context.Context, r *mediaRequest) error {
+	entry, err := h.findEntry(ctx, r)
 	if err != nil {
 		return err
 	}
-	renditionIndex := hlsformat.ClampRenditionIndex(entry, r.renditionIndex)
-	rendition := &entry.Renditions[renditionIndex]
-	if rendition.IsGap() {
+	location, isFound := r.file.Locate(entry)
+	if !isFound {
 		return errNotFound
 	}
-	grantedIndex, isFirst := r.session.grantSegment(entry, renditionIndex, r.getNewestEntry().Sequence)
-	if grantedIndex < renditionIndex {
-		r.writer.Header().Set(HeaderMaxRendition, strconv.Itoa(grantedIndex))
-		return errRendition
+	if location.IsGap() {
+		hlsformat.WriteGap(r.writer, location)
+		return nil
 	}
-	mediaDuration := min(entry.Duration, 2*entry.TargetDuration)
-	writer := &responseWriter{ResponseWriter: r.writer, handler: h, request: r, hasPriority: isFirst}
-	if viewerhttp.HasRange(r.Request) {
-		writer.millisecondsPerByte = float64(mediaDuration.Milliseconds()) / float64(rendition.Length)
-	} else if r.session.mediaLimiter.WaitN(ctx, int(mediaDuration.Milliseconds())) != nil {
-		return errTooFast
+	priority := feed.Live
+	if entry.Sequence < r.recent[0].Sequence {
+		priority = feed.Replay
 	}
-	segment, err := h.getSegment(ctx, r, entry)
+	writer := &responseWriter{ResponseWriter: r.writer, handler: h, request: r, hasPriority: priority == feed.Live}
+	if r.needsGrant() {
+		if err := writer.chargeSegment(ctx, entry, location.SegmentIndex); err != nil {
+			return err
+		}
+	}
+	segment, err := h.options.Timeline.GetSegment(ctx, entry, location.SegmentIndex, priority)
 	if err != nil {
 		return err
 	}
-	hlsformat.SetSegmentHeaders(r.writer.Header(), entry.Container)
-	h.sendBody(writer, segment[rendition.InitLength:])
-	r.recordDelivery(entry, rendition.Bitrate)
+	location.SetHeaders(r.writer.Header())
+	h.sendBody(writer, segment[location.Start:location.End])
+	if r.needsGrant() {
+		r.recordDelivery(entry, entry.Renditions[location.SegmentIndex].Bitrate)
+	}
 	return nil
 }
 
-func (h *Handler) serveInitSection(r *mediaRequest, discontinuity uint64) error {
-	ctx, cancel := r.newWaitContext()
-	defer cancel()
-	if r.session.metadataLimiter.Wait(ctx) != nil {
+// chargeSegment checks a rendition's segment against the session's grant and download speed.
+func (w *responseWriter) chargeSegment(ctx context.Context, entry *media.Entry, renditionIndex int) error {
+	r := w.request
+	grantedIndex, isFirst := r.session.grantSegment(entry, renditionIndex, r.getNewestEntry().Sequence)
+	if grantedIndex < renditionIndex {
+		w.Header().Set(HeaderMaxRendition, strconv.Itoa(grantedIndex))
+		return errRendition
+	}
+	w.hasPriority = isFirst
+	milliseconds := min(entry.Duration, 2*entry.TargetDuration).Milliseconds()
+	if viewerhttp.HasRange(r.Request) {
+		w.millisecondsPerByte = float64(milliseconds) / float64(entry.Renditions[renditionIndex].Length)
+	} else if r.session.mediaLimiter.WaitN(ctx, int(milliseconds)) != nil {
 		return errTooFast
 	}
-	entry, err := h.store.findInitEntry(ctx, r.session.ticket.Channel, r.renditionIndex, discontinuity)
-	if err != nil {
-		return err
-	}
-	segment, err := h.getSegment(ctx, r, entry)
-	if err != nil {
-		return err
-	}
-	hlsformat.SetSegmentHeaders(r.writer.Header(), entry.Container)
-	initLength := entry.Renditions[hlsformat.ClampRenditionIndex(entry, r.renditionIndex)].InitLength
-	h.sendBody(&responseWriter{ResponseWriter: r.writer, handler: h, request: r, hasPriority: true}, segment[:initLength])
 	return nil
+}
+
+// findEntry returns the entry that has the requested segment or initialization section.
+func (h *Handler) findEntry(ctx context.Context, r *mediaRequest) (*media.Entry, error) {
+	if entry := r.file.FindEntry(r.recent); entry != nil {
+		return entry, nil
+	}
+	if r.file.IsInit {
+		history, err := h.store.listHistory(ctx, r.session.ticket.Channel)
+		if entry := r.file.FindEntry(history); entry != nil || err != nil {
+			return entry, err
+		}
+	} else if r.file.Number <= r.getNewestEntry().Sequence+maxSequenceLead {
+		return h.getEntry(ctx, r, r.file.Number)
+	}
+	return nil, errNotFound
 }
 
 func (r *mediaRequest) newWaitContext() (context.Context, context.CancelFunc) {
@@ -170,12 +174,4 @@ func (h *Handler) getEntry(ctx context.Context, r *mediaRequest, sequence uint64
 		return nil, errStreamLate
 	}
 	return entry, err
-}
-
-func (h *Handler) getSegment(ctx context.Context, r *mediaRequest, entry *media.Entry) ([]byte, error) {
-	priority := feed.Live
-	if entry.Sequence < r.recent[0].Sequence {
-		priority = feed.Replay
-	}
-	return h.options.Timeline.GetSegment(ctx, entry, hlsformat.ClampRenditionIndex(entry, r.renditionIndex), priority)
 }

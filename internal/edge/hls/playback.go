@@ -29,26 +29,15 @@ func (s *session) openPlayback(now time.Time) {
 	s.player = audience.NewStockPlayer(s.options.Edge.GetAudience().OpenSession(s.options.Edge.GetTime(), &s.ticket, wire.PlayerHLS), reason)
 }
 
-// updatePlayback advances or ends the figures of s. The caller holds s.mutex.
-func (s *session) updatePlayback(isIdle bool) {
-	switch now, eviction := s.options.Edge.GetTime(), s.admission.GetEviction(); {
-	case !isIdle:
-		s.player.Tick(now)
-	case eviction != 0:
-		s.player.Close(now, eviction.String())
-	default:
-		s.player.Close(now, "timeout")
-	}
-}
-
 // observeRequest tells the session's player model about r. The caller must call the result when r ends.
 func (h *Handler) observeRequest(r *mediaRequest, isSegment bool) (endRequest func()) {
 	request := audience.Request{CMCD: parseCMCD(r.Request), Newest: r.getNewestEntry(), IsSegment: isSegment}
-	r.session.player.BeginRequest(h.options.Edge.GetTime(), &request)
+	player := r.session.player
+	player.BeginRequest(h.options.Edge.GetTime(), &request)
 	return func() {
-		if r.session.player.EndRequest(h.options.Edge.GetTime(), &request, r.delivery) {
+		if player.EndRequest(h.options.Edge.GetTime(), &request, r.delivery) {
 			viewerhttp.MeasureStart(r.Request, r.session.ticket.GetJoinTime(), func(startTime time.Duration) {
-				r.session.player.SetStartTime(h.options.Edge.GetTime(), startTime)
+				player.SetStartTime(h.options.Edge.GetTime(), startTime)
 			})
 		}
 	}

@@ -85,6 +85,9 @@ func (w *responseWriter) writeChunk(chunk []byte) error {
 	if err := h.options.Meter.WaitToWrite(r.Request, wireLength, time.Time{}); err != nil {
 		return err
 	}
+	if !r.session.hasSlot() {
+		return errFull
+	}
 	if err := tlsbatch.Write(w.ResponseWriter, r.Request, chunk); err != nil {
 		return err
 	}

@@ -38,6 +38,9 @@ const (
 	overdueMargin = time.Second
 	// trackRequestCount lets ffmpeg, which reads every track, fetch a playlist and a segment of each.
 	trackRequestCount = 2 * media.MaxTrackCount
+	// A viewer whose playlist cannot list its share is charged the lowest rendition that it can list as its floor, while
+	// all floors take under maxRaisedFloorFraction of their capacity. The rest stays for joins and for the others' shares.
+	maxRaisedFloorFraction = 0.75
 	// moveRequestLifetime covers the pause between two steering manifests, and one poll by the backup edge.
 	moveRequestLifetime = manifestTTL + 3*peerPollInterval
 )
@@ -54,7 +57,7 @@ type session struct {
 	metadataLimiter *rate.Limiter
 	// trackLimiter has one token per file of an audio or subtitle track.
 	trackLimiter *rate.Limiter
-	// player is set by the first admission.
+	// player is replaced when an idle session is admitted, and so never during a request.
 	player *audience.StockPlayer
 
 	// mutex guards the remaining fields.
@@ -62,6 +65,8 @@ type session struct {
 	// admission is replaced when an evicted viewer is admitted again.
 	admission                        *admission.Session
 	lastRequestTime, moveRequestTime time.Time
+	// lastSendTime is when the viewer last acknowledged bytes of a response.
+	lastSendTime time.Time
 	// lastPlayTime is when the viewer last requested a segment, or had none left to request.
 	lastPlayTime time.Time
 	// requestedSequence is the entry of the latest segment request.
@@ -72,25 +77,28 @@ type session struct {
 	activeRequestCount int
 	// playlistIndex and segmentIndex are the renditions of the latest requests. The higher one is the viewer's demand.
 	playlistIndex, segmentIndex int
+	// grantedIndex is the highest rendition that the viewer may fetch.
+	grantedIndex int
+	// canSubstitute is set if the viewer's latest playlist may list other renditions.
+	canSubstitute bool
+	// isIdle is set while the admission is released for lack of requests.
+	isIdle bool
 	// segmentBitrate is 0 before the first segment.
 	segmentBitrate int64
 	listings       [media.MaxRenditionCount]listing
 	path           PathEstimator
 }
 
-// listing remembers the limits of one variant's playlist, because a listed URI must never change.
+// listing remembers what one variant's live playlist has listed, because a listed URI must never change.
 type listing struct {
-	// newestSequence is the newest entry listed live, and limits is indexed by sequence number modulo its length.
 	newestSequence uint64
-	limits         [feed.WindowLength]uint8
-	// A replay playlist lists everything at once, so it has one limit.
-	replayLimit    uint8
-	hasReplayLimit bool
+	// substitutes and grants hold rendition indexes, by sequence number modulo their length.
+	substitutes, grants [feed.WindowLength]uint8
 }
 
 func newSession(options *Options, pacer *pacing.Pacer, ticket *auth.Ticket, targetDuration time.Duration) *session {
 	return &session{
-		options: options, pacer: pacer, ticket: *ticket, idleTimeout: idleSegmentCount * targetDuration,
+		options: options, pacer: pacer, ticket: *ticket, idleTimeout: idleSegmentCount * targetDuration, isIdle: true,
 		mediaLimiter:    rate.NewLimiter(maxDownloadSpeed*1000, int(burstSegmentCount*targetDuration.Milliseconds())),
 		metadataLimiter: rate.NewLimiter(rate.Every(targetDuration/metadataRequestCount), 2*metadataRequestCount),
 		trackLimiter:    rate.NewLimiter(rate.Every(targetDuration/trackRequestCount), 2*trackRequestCount),
@@ -101,7 +109,7 @@ func newSession(options *Options, pacer *pacing.Pacer, ticket *auth.Ticket, targ
 func (s *session) recordRequest(now time.Time) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.admission.GetEviction() != 0 {
+	if s.isIdle || s.admission.GetEviction() != 0 {
 		return false
 	}
 	s.lastRequestTime, s.path.isStalled = now, false
@@ -132,54 +140,70 @@ func (s *session) openAdmission(now time.Time, newest *media.Entry, isReplay boo
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.admission, s.lastRequestTime, s.lastPlayTime = opened, now, now
-	if s.player == nil {
+	s.admission, s.lastRequestTime, s.lastPlayTime, s.grantedIndex = opened, now, now, 0
+	if s.isIdle {
+		s.isIdle = false
 		s.openPlayback(now)
 	}
 	return true
 }
 
-// renewGrant returns the highest rendition of entry that s may have, and whether that is below its demand.
-func (s *session) renewGrant(entry *media.Entry) (grantedIndex int, isLimited bool) {
-	wireRates := make([]float64, 0, media.MaxRenditionCount)
+// renewGrant sets grantedIndex for a player of the variant with variantIndex. It
+// returns the rendition of the viewer's fair share, and whether that is below its demand.
+func (s *session) renewGrant(entry *media.Entry, variantIndex int) (shareIndex int, isLimited bool) {
+	ledger, wireRates := s.options.Ledger, make([]float64, 0, media.MaxRenditionCount)
 	for index := range hlsformat.ClampRenditionIndex(entry, max(s.playlistIndex, s.segmentIndex)) + 1 {
 		wireRates = append(wireRates, getWireRate(entry, index))
 	}
-	grantedIndex = s.options.Ledger.Grant(&s.admission.Reservation, wireRates)
-	return grantedIndex, grantedIndex < len(wireRates)-1
+	shareIndex = ledger.Grant(&s.admission.Reservation, wireRates)
+	s.grantedIndex = shareIndex
+	neededIndex := hlsformat.ClampRenditionIndex(entry, variantIndex)
+	if s.canSubstitute {
+		neededIndex = hlsformat.ChooseSubstitute(entry, neededIndex, shareIndex)
+	}
+	if neededIndex > shareIndex {
+		if load := ledger.GetLoad(); load.Floor+wireRates[neededIndex]-wireRates[0] <= maxRaisedFloorFraction*load.FloorCapacity {
+			for index := range neededIndex {
+				wireRates[index] = wireRates[neededIndex]
+			}
+			s.grantedIndex = max(neededIndex, ledger.Grant(&s.admission.Reservation, wireRates))
+		}
+	}
+	return shareIndex, shareIndex < len(wireRates)-1
 }
 
-// grantPlaylist renews the grant, applies it to the entries of window that the variant has not
-// listed yet, and returns the result as hlsformat.MediaPlaylist.Limits.
-func (s *session) grantPlaylist(window []*media.Entry, renditionIndex int, kind hlsformat.PlaylistKind) (limits []uint8, grantedIndex int, isLimited bool) {
+// grantPlaylist renews the grant and returns the results of renewGrant. It sets the Substitutes of a live playlist,
+// in which the entries that the variant has not listed yet are limited to the grant and to maxIndex if canSubstitute is set.
+func (s *session) grantPlaylist(playlist *hlsformat.MediaPlaylist, maxIndex int, canSubstitute bool) (shareIndex int, isLimited bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.playlistIndex = renditionIndex
+	window, variantIndex := playlist.Entries, playlist.Stream.RenditionIndex
+	s.playlistIndex, s.canSubstitute = variantIndex, canSubstitute
 	if !slices.ContainsFunc(window, func(entry *media.Entry) bool {
-		return entry.Sequence > s.requestedSequence && !entry.Renditions[hlsformat.ClampRenditionIndex(entry, renditionIndex)].IsGap()
+		return entry.Sequence > s.requestedSequence && !entry.Renditions[hlsformat.ClampRenditionIndex(entry, variantIndex)].IsGap()
 	}) {
 		s.recordPlay()
 	}
-	grantedIndex, isLimited = s.renewGrant(window[len(window)-1])
-	limit, l := uint8(renditionIndex), &s.listings[renditionIndex]
+	shareIndex, isLimited = s.renewGrant(window[len(window)-1], variantIndex)
+	if playlist.Kind != hlsformat.LivePlaylist {
+		return shareIndex, isLimited
+	}
 	if isLimited {
-		limit = min(limit, uint8(grantedIndex))
+		maxIndex = min(maxIndex, shareIndex)
 	}
-	if kind == hlsformat.ReplayPlaylist {
-		if !l.hasReplayLimit {
-			l.replayLimit, l.hasReplayLimit = limit, true
-		}
-		return []uint8{l.replayLimit}, grantedIndex, isLimited
-	}
-	limits = make([]uint8, len(window))
+	l := &s.listings[variantIndex]
+	playlist.Substitutes = make([]uint8, len(window))
 	for index, entry := range window {
-		slot := &l.limits[entry.Sequence%feed.WindowLength]
+		slot := entry.Sequence % feed.WindowLength
 		if entry.Sequence > l.newestSequence {
-			*slot, l.newestSequence = limit, entry.Sequence
+			l.newestSequence, l.substitutes[slot], l.grants[slot] = entry.Sequence, uint8(variantIndex), uint8(s.grantedIndex)
+			if canSubstitute {
+				l.substitutes[slot] = uint8(hlsformat.ChooseSubstitute(entry, variantIndex, maxIndex))
+			}
 		}
-		limits[index] = *slot
+		playlist.Substitutes[index] = l.substitutes[slot]
 	}
-	return limits, grantedIndex, isLimited
+	return shareIndex, isLimited
 }
 
 // grantSegment returns a rendition index that is at least renditionIndex if the viewer may have that segment of entry,
@@ -192,14 +216,14 @@ func (s *session) grantSegment(entry *media.Entry, renditionIndex int, newestSeq
 	s.requestedSequence = entry.Sequence
 	isFirst = s.segmentBitrate == 0
 	s.segmentIndex, s.segmentBitrate = renditionIndex, entry.Renditions[renditionIndex].Bitrate
-	if renditionIndex > s.admission.GetRendition() {
-		s.renewGrant(entry)
+	if renditionIndex > s.grantedIndex {
+		s.renewGrant(entry, renditionIndex)
 	}
-	grantedIndex = s.admission.GetRendition()
+	grantedIndex = s.grantedIndex
 	for index := range s.listings {
 		// A listing expires with its entry, so that a viewer cannot use one old grant for ever.
 		if l := &s.listings[index]; l.newestSequence-entry.Sequence < feed.WindowLength && entry.Sequence+feed.WindowLength > newestSequence {
-			grantedIndex = max(grantedIndex, int(l.limits[entry.Sequence%feed.WindowLength]))
+			grantedIndex = max(grantedIndex, int(l.grants[entry.Sequence%feed.WindowLength]))
 		}
 	}
 	return grantedIndex, isFirst
@@ -218,6 +242,9 @@ func (s *session) recordPlay() {
 func (s *session) findMove(now time.Time) (Move, bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.isIdle {
+		return Move{}, false
+	}
 	if s.admission.TakeMoveRequest() {
 		s.moveRequestTime = now
 	}
@@ -229,19 +256,41 @@ func (s *session) findMove(now time.Time) (Move, bool) {
 	return Move{wire.ReasonRebalance, s.segmentBitrate}, now.Sub(s.moveRequestTime) < moveRequestLifetime
 }
 
-// closeIfIdle releases the admission of a session that has been idle since before now minus its timeout.
-// A session that has made requests in that time, but none for a segment, counts as paused.
-func (s *session) closeIfIdle(now time.Time) bool {
+// closeIfIdle releases the admission of a session that has neither made a request nor received a response for its timeout.
+// One that has made requests in that time, but none for a segment, counts as paused.
+// It returns true once the entries that the session has listed are in no live playlist.
+func (s *session) closeIfIdle(now time.Time) (isObsolete bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isIdle := now.Sub(s.lastRequestTime) > s.idleTimeout
-	s.updatePlayback(isIdle)
-	if isIdle {
-		s.options.Ledger.Close(s.admission)
-	} else if now.Sub(s.lastPlayTime) > s.idleTimeout {
-		s.options.Ledger.SetPaused(s.admission, true)
+	switch {
+	case s.isIdle:
+	case s.activeRequestCount == 0 && min(now.Sub(s.lastRequestTime), now.Sub(s.lastSendTime)) > s.idleTimeout:
+		s.closeAdmission()
+	default:
+		s.player.Tick(s.options.Edge.GetTime())
+		if now.Sub(s.lastPlayTime) > s.idleTimeout {
+			s.options.Ledger.SetPaused(s.admission, true)
+		}
 	}
-	return isIdle
+	return s.isIdle && now.Sub(s.lastRequestTime) > feed.WindowLength*s.idleTimeout/idleSegmentCount
+}
+
+// closeAdmission releases the slot and ends the figures of s. The caller holds s.mutex.
+func (s *session) closeAdmission() {
+	reason := "timeout"
+	if eviction := s.admission.GetEviction(); eviction != 0 {
+		reason = eviction.String()
+	}
+	s.player.Close(s.options.Edge.GetTime(), reason)
+	s.options.Ledger.Close(s.admission)
+	s.isIdle, s.interruptedIndex, s.segmentBitrate = true, 0, 0
+}
+
+// hasSlot reports whether the ledger still counts s.
+func (s *session) hasSlot() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return !s.isIdle && s.admission.GetEviction() == 0
 }
 
 // getWireRate returns a whole number, so that sums of rates are exact.

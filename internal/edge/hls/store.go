@@ -3,6 +3,7 @@ package hls
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -24,10 +25,10 @@ type Timeline interface {
 	GetSegment(ctx context.Context, entry *media.Entry, renditionIndex int, priority feed.Priority) ([]byte, error)
 }
 
-// maxVersionCount bounds the versions of one playlist that differ in their limits.
+// maxVersionCount bounds the playlists in one slot. It exceeds the number of renditions and tracks.
 const maxVersionCount = 64
 
-// store renders each playlist once per timeline change and set of limits, on the first request for it.
+// store renders each playlist once per timeline change and set of substitutes, on the first request for it.
 type store struct {
 	timeline     Timeline
 	replayWindow time.Duration
@@ -38,15 +39,15 @@ type store struct {
 }
 
 type channelPlaylists struct {
-	live, replay [media.MaxRenditionCount]playlistSlot
-	// tracks has the playlists of all tracks as its versions.
-	tracks  playlistSlot
-	history history
+	live [media.MaxRenditionCount]playlistSlot
+	// The versions in these slots are the playlists of different streams.
+	liveTracks, replay playlistSlot
+	history            history
 }
 
 type playlistSlot struct {
 	mutex sync.Mutex
-	// versions holds the playlists that end with newest, by their limits. They lack hlsformat.PlaylistHeader.
+	// versions holds the playlists that end with newest, by their substitutes. They lack hlsformat.PlaylistHeader.
 	newest   *media.Entry
 	versions map[string]viewerhttp.Text
 }
@@ -84,18 +85,17 @@ func (s *store) listRecent(channel string) ([]*media.Entry, error) {
 func (s *store) getPlaylist(ctx context.Context, playlist hlsformat.MediaPlaylist) (viewerhttp.Text, error) {
 	newest := playlist.Entries[len(playlist.Entries)-1]
 	playlists := s.getChannel(newest.Channel)
-	slot := &playlists.live[playlist.RenditionIndex]
+	slot, version := &playlists.live[playlist.Stream.RenditionIndex], string(playlist.Substitutes)
+	if playlist.Stream.TrackID != "" {
+		slot, version = &playlists.liveTracks, playlist.Stream.TrackID
+	}
 	if playlist.Kind == hlsformat.ReplayPlaylist {
-		slot = &playlists.replay[playlist.RenditionIndex]
+		slot, version = &playlists.replay, fmt.Sprint(playlist.Stream)
 	}
 	slot.mutex.Lock()
 	defer slot.mutex.Unlock()
 	if slot.newest != newest || len(slot.versions) >= maxVersionCount {
 		slot.newest, slot.versions = newest, map[string]viewerhttp.Text{}
-	}
-	version := string(playlist.Limits)
-	if playlist.OmitsDates {
-		version += "undated"
 	}
 	if text, isRendered := slot.versions[version]; isRendered {
 		return text, nil
@@ -110,19 +110,4 @@ func (s *store) getPlaylist(ctx context.Context, playlist hlsformat.MediaPlaylis
 	text := viewerhttp.NewText(bytes.TrimPrefix(playlist.Render(), []byte(hlsformat.PlaylistHeader)))
 	slot.versions[version] = text
 	return text, nil
-}
-
-// findInitEntry returns an entry whose segment begins with the initialization section of discontinuity.
-func (s *store) findInitEntry(ctx context.Context, channel string, renditionIndex int, discontinuity uint64) (*media.Entry, error) {
-	if entry := hlsformat.FindInitEntry(s.timeline.ListRecent(channel), renditionIndex, discontinuity); entry != nil {
-		return entry, nil
-	}
-	history, err := s.listHistory(ctx, channel)
-	if err != nil {
-		return nil, err
-	}
-	if entry := hlsformat.FindInitEntry(history, renditionIndex, discontinuity); entry != nil {
-		return entry, nil
-	}
-	return nil, errNotFound
 }

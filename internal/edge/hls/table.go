@@ -10,7 +10,7 @@ import (
 )
 
 // sessionTable finds sessions by the text of their tickets. The ledger's viewer limit bounds it,
-// apart from evicted sessions, which stay until they are idle.
+// apart from evicted and idle sessions, which stay for the length of a live playlist.
 type sessionTable struct {
 	mutex    sync.RWMutex
 	sessions map[string]*session
@@ -28,7 +28,7 @@ func (t *sessionTable) findSession(ticketText string, now time.Time) *session {
 	return nil
 }
 
-// admitSession admits the evicted session of ticketText again, or else created. It returns
+// admitSession admits the evicted or idle session of ticketText again, or else created. It returns
 // nil if the edge is full. Concurrent requests with one ticket are admitted once.
 func (t *sessionTable) admitSession(ticketText string, created *session, newest *media.Entry, isReplay bool, now time.Time) *session {
 	t.mutex.Lock()
@@ -54,6 +54,19 @@ func (t *sessionTable) closeIdleSessions(now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	maps.DeleteFunc(t.sessions, func(_ string, s *session) bool { return s.closeIfIdle(now) })
+}
+
+func (t *sessionTable) closeAllSessions() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, s := range t.sessions {
+		s.mutex.Lock()
+		if !s.isIdle {
+			s.closeAdmission()
+		}
+		s.mutex.Unlock()
+	}
+	clear(t.sessions)
 }
 
 func (t *sessionTable) isEmpty() bool {

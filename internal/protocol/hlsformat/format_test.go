@@ -6,16 +6,17 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 )
 
-func FuzzParseFileNumber(f *testing.F) {
-	f.Add("17.ts")
-	f.Add("init-3.mp4")
-	f.Fuzz(func(t *testing.T, name string) {
-		number, isInit, ok := ParseFileNumber(name)
-		if !ok || isInit {
+func FuzzParseFile(f *testing.F) {
+	f.Add("0", "17.ts")
+	f.Add("audio-0123abcd", "17-2.aac")
+	f.Add("1", "init-3.mp4")
+	f.Fuzz(func(t *testing.T, directory, name string) {
+		file, ok := ParseFile(directory, name)
+		if !ok || file.IsInit || file.Playlist != "" || file.Index >= media.MaxFileCount {
 			return
 		}
-		if reparsed, _, _ := ParseFileNumber(FormatSegmentName(&media.Entry{Sequence: number})); reparsed != number {
-			t.Errorf("%q parses to %d, whose name parses to %d", name, number, reparsed)
+		if reparsed, _ := ParseFile(directory, formatFileName(&media.Entry{Sequence: file.Number}, &media.Track{}, int(file.Index))); reparsed != file {
+			t.Errorf("%q parses to %+v, whose name parses to %+v", name, file, reparsed)
 		}
 	})
 }

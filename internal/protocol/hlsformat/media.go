@@ -2,11 +2,12 @@ package hlsformat
 
 import (
 	"fmt"
-	"slices"
+	"math"
 	"strconv"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/hlstag"
 )
 
 // A live playlist has twice the 3 target durations that a stock player stays behind the live point, so that it
@@ -14,6 +15,13 @@ import (
 const (
 	minLiveWindowLength  = 6
 	minLiveWindowTargets = 5
+)
+
+const (
+	// peakLagSegments is a live player's lag at each save, apart from its start time, for which it leaves room below the limit.
+	peakLagSegments = media.MaxLiveLagSegments - 0.1
+	// minStartFraction of the first segment must follow the start position, so that the second arrives in time.
+	minStartFraction = 0.25
 )
 
 const programTimeLayout = "2006-01-02T15:04:05.000Z"
@@ -32,22 +40,6 @@ func ClipLiveWindow(recent []*media.Entry) []*media.Entry {
 	return recent[startIndex:]
 }
 
-// ClampRenditionIndex keeps a player's variant valid when a restarted encoder has fewer renditions.
-func ClampRenditionIndex(entry *media.Entry, index int) int {
-	return min(index, len(entry.Renditions)-1)
-}
-
-// FindInitEntry returns the newest of entries whose segment begins with the initialization section of discontinuity, or nil.
-func FindInitEntry(entries []*media.Entry, renditionIndex int, discontinuity uint64) *media.Entry {
-	for _, entry := range slices.Backward(entries) {
-		rendition := &entry.Renditions[ClampRenditionIndex(entry, renditionIndex)]
-		if uint64(entry.Discontinuity) == discontinuity && !rendition.IsGap() && rendition.InitLength > 0 {
-			return entry
-		}
-	}
-	return nil
-}
-
 // PlaylistHeader is the first line of every playlist.
 const PlaylistHeader = "#EXTM3U\n"
 
@@ -60,17 +52,27 @@ func FormatStartTag(replayOffset time.Duration) string {
 	return fmt.Sprintf("#EXT-X-START:TIME-OFFSET=%.3f\n", -replayOffset.Seconds())
 }
 
-// MediaPlaylist describes the playlist of one variant. Its text depends on nothing else.
+// FormatLiveStartTag returns the line that starts a live player inside the lag limit. age is the time since newest was due.
+// Without it a player starts three target durations before the end of the playlist, and so passes the limit by that age.
+func FormatLiveStartTag(newest *media.Entry, age time.Duration) string {
+	if newest.IsEnd {
+		return ""
+	}
+	segmentCount := peakLagSegments - min(max(age.Seconds()/newest.TargetDuration.Seconds(), 0), 1)
+	if whole, fraction := math.Modf(segmentCount); fraction < minStartFraction {
+		segmentCount = whole
+	}
+	return fmt.Sprintf("#EXT-X-START:TIME-OFFSET=%.3f,PRECISE=YES\n", -segmentCount*newest.TargetDuration.Seconds())
+}
+
+// MediaPlaylist describes the playlist of one Stream. Its text depends on nothing else.
 type MediaPlaylist struct {
 	// Entries is contiguous and not empty.
-	Entries        []*media.Entry
-	RenditionIndex int
-	Kind           PlaylistKind
-	// Limits holds the highest rendition index that the viewer may have for each entry. An entry with a lower
-	// limit than RenditionIndex lists that rendition's segment. The last limit repeats, and none means no limit.
-	Limits []uint8
-	// OmitsDates leaves out the program times, and the encoder's tags, whose date ranges need them.
-	OmitsDates bool
+	Entries []*media.Entry
+	Stream  Stream
+	Kind    PlaylistKind
+	// Substitutes is empty, or holds for each entry the rendition whose segment it lists. See ChooseSubstitute.
+	Substitutes []uint8
 }
 
 // Render returns the playlist.
@@ -81,53 +83,42 @@ func (p *MediaPlaylist) Render() []byte {
 		targetDuration = max(targetDuration, media.RoundTargetDuration(entry.TargetDuration), entry.Duration.Round(time.Second))
 	}
 	text := fmt.Appendf(nil, PlaylistHeader+"#EXT-X-VERSION:6\n#EXT-X-INDEPENDENT-SEGMENTS\n#EXT-X-TARGETDURATION:%d\n", targetDuration/time.Second)
-	text = fmt.Appendf(text, "#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", first.Sequence, first.Discontinuity)
+	firstSequence, _ := p.Stream.GetMediaSequences(first)
+	text = fmt.Appendf(text, "#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", firstSequence, first.Discontinuity)
 
-	// mappedIndex is the rendition of the initialization section in effect, or -1.
-	discontinuity, mappedIndex := first.Discontinuity, -1
+	var keys hlstag.KeyState
+	discontinuity, mappedURI := first.Discontinuity, ""
 	for entryIndex, entry := range p.Entries {
 		if entry.IsEnd && entryIndex == len(p.Entries)-1 {
 			return append(text, "#EXT-X-ENDLIST\n"...)
 		}
 		for ; discontinuity < entry.Discontinuity; discontinuity++ {
-			text, mappedIndex = append(text, "#EXT-X-DISCONTINUITY\n"...), -1
+			text = append(text, "#EXT-X-DISCONTINUITY\n"...)
 		}
-		sourceIndex, directory := p.chooseSource(entryIndex), ""
-		if sourceIndex != p.RenditionIndex {
-			directory = "../" + strconv.Itoa(sourceIndex) + "/"
+		source, directory, tags := p.Stream, "", entry.Tags
+		if len(p.Substitutes) > 0 && int(p.Substitutes[entryIndex]) != source.RenditionIndex {
+			source.RenditionIndex = int(p.Substitutes[entryIndex])
+			directory = "../" + strconv.Itoa(source.RenditionIndex) + "/"
 		}
-		switch {
-		case p.isGap(entry, sourceIndex):
-			text = append(text, "#EXT-X-GAP\n"...)
-		case entry.Renditions[ClampRenditionIndex(entry, sourceIndex)].InitLength > 0 && mappedIndex != sourceIndex:
-			text, mappedIndex = fmt.Appendf(text, "#EXT-X-MAP:URI=\"%s%s\"\n", directory, FormatInitName(discontinuity)), sourceIndex
+		if source.TrackID != "" {
+			tags = ""
 		}
-		if !p.OmitsDates {
-			text = fmt.Appendf(text, "#EXT-X-PROGRAM-DATE-TIME:%s\n%s", entry.GetProgramTime().UTC().Format(programTimeLayout), entry.Tags)
+		track, _ := source.findSegment(entry)
+		fileIndex := 0
+		for _, file := range track.ListFiles(entry.Duration) {
+			if file.Length == 0 || track.Late && p.Kind == LivePlaylist {
+				text = append(text, "#EXT-X-GAP\n"...)
+			} else {
+				if initURI := directory + FormatInitName(discontinuity); track.InitLength > 0 && initURI != mappedURI {
+					text, mappedURI = keys.AppendMap(text, initURI, track.InitKeys, file.Keys), initURI
+				}
+				text = keys.AppendKeys(text, file.Keys)
+			}
+			text = fmt.Appendf(text, "#EXT-X-PROGRAM-DATE-TIME:%s\n%s#EXTINF:%.3f,\n%s%s\n",
+				entry.GetProgramTime().Add(file.StartOffset).UTC().Format(programTimeLayout), tags,
+				file.Duration.Seconds(), directory, formatFileName(entry, &track, fileIndex))
+			fileIndex++
 		}
-		text = fmt.Appendf(text, "#EXTINF:%.3f,\n%s%s\n", entry.Duration.Seconds(), directory, FormatSegmentName(entry))
 	}
 	return text
-}
-
-// chooseSource returns the rendition whose segment the entry at entryIndex lists.
-func (p *MediaPlaylist) chooseSource(entryIndex int) int {
-	if len(p.Limits) == 0 {
-		return p.RenditionIndex
-	}
-	entry, limit := p.Entries[entryIndex], int(p.Limits[min(entryIndex, len(p.Limits)-1)])
-	if limit >= ClampRenditionIndex(entry, p.RenditionIndex) {
-		return p.RenditionIndex
-	}
-	for index := limit; index >= 0; index-- {
-		if !p.isGap(entry, index) {
-			return index
-		}
-	}
-	return limit
-}
-
-func (p *MediaPlaylist) isGap(entry *media.Entry, renditionIndex int) bool {
-	rendition := &entry.Renditions[ClampRenditionIndex(entry, renditionIndex)]
-	return rendition.IsGap() || rendition.Late && p.Kind == LivePlaylist
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/hlstag"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
@@ -109,7 +110,7 @@ func (m *Multivariant) measurePeakFactor(renditionIndex int) float64 {
 func appendStreamInfo(text []byte, rendition *media.Rendition, tracks []media.Track, peakFactor float64) []byte {
 	text = fmt.Appendf(text, "#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d",
 		int64(float64(rendition.Bitrate)*peakFactor), rendition.Bitrate)
-	if codecs := listCodecs(rendition, tracks); validCodecs.MatchString(codecs) {
+	if codecs := hlstag.ListCodecs(rendition, tracks); validCodecs.MatchString(codecs) {
 		text = fmt.Appendf(text, ",CODECS=\"%s\"", codecs)
 	}
 	if rendition.Width > 0 && rendition.Height > 0 {

@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
@@ -27,11 +26,7 @@ const MediaPattern = "GET " + PathPrefix + "{ticket}/{rendition}/{file}"
 // SteeringFileName is the name of the Content Steering manifest.
 const SteeringFileName = "steering.json"
 
-const (
-	multivariantFileName = "index.m3u8"
-	initPrefix           = "init-"
-	initExtension        = ".mp4"
-)
+const multivariantFileName = "index.m3u8"
 
 // PlaylistKind is the file name of a media playlist.
 type PlaylistKind string
@@ -63,47 +58,7 @@ func ParsePathwayID(text string) (wire.EdgeID, error) {
 	return wire.EdgeID(id), nil
 }
 
-// GetSegmentFormat returns the file extension and media type of a container's segments.
-func GetSegmentFormat(container media.Container) (extension, contentType string) {
-	switch container {
-	case media.ContainerMPEGTS:
-		return ".ts", "video/mp2t"
-	case media.ContainerFMP4:
-		return ".m4s", "video/mp4"
-	case media.ContainerWebVTT:
-		return ".vtt", "text/vtt; charset=utf-8"
-	default:
-		return ".bin", "application/octet-stream"
-	}
-}
-
 // SetPlaylistHeaders sets the type and the lifetime of a media playlist.
 func SetPlaylistHeaders(header http.Header) {
 	header["Content-Type"], header["Cache-Control"] = []string{PlaylistContentType}, []string{"max-age=1"}
-}
-
-// SetSegmentHeaders sets the type and the lifetime of a segment or an initialization section.
-func SetSegmentHeaders(header http.Header, container media.Container) {
-	_, contentType := GetSegmentFormat(container)
-	header["Content-Type"], header["Cache-Control"] = []string{contentType}, []string{"max-age=7200, immutable"}
-}
-
-// FormatSegmentName returns the file name of the segments of entry.
-func FormatSegmentName(entry *media.Entry) string {
-	extension, _ := GetSegmentFormat(entry.Container)
-	return strconv.FormatUint(entry.Sequence, 10) + extension
-}
-
-// FormatInitName names an initialization section by its discontinuity number, which
-// stays the same while the playlist's window moves.
-func FormatInitName(discontinuity uint32) string {
-	return initPrefix + strconv.FormatUint(uint64(discontinuity), 10) + initExtension
-}
-
-// ParseFileNumber returns the sequence or discontinuity number in the name of a segment or initialization section.
-func ParseFileNumber(name string) (number uint64, isInit, ok bool) {
-	name, isInit = strings.CutPrefix(name, initPrefix)
-	digits, _, _ := strings.Cut(name, ".")
-	number, err := strconv.ParseUint(digits, 10, 64)
-	return number, isInit, err == nil
 }

@@ -17,7 +17,7 @@ import (
 )
 
 func renderLivePlaylist(entries []*media.Entry, renditionIndex int) []byte {
-	return (&MediaPlaylist{Entries: entries, RenditionIndex: renditionIndex, Kind: LivePlaylist}).Render()
+	return (&MediaPlaylist{Entries: entries, Stream: Stream{RenditionIndex: renditionIndex}, Kind: LivePlaylist}).Render()
 }
 
 // An independent parser must find each entry's numbers in every window of a timeline.
@@ -45,7 +45,8 @@ func TestMediaPlaylistParsesToItsEntries(t *testing.T) {
 				parsedDiscontinuity++
 			}
 			entry := entries[index]
-			sequence, _, _ := ParseFileNumber(segment.URI)
+			file, _ := ParseFile("0", segment.URI)
+			sequence := file.Number
 			if sequence != entry.Sequence || uint64(parsed.MediaSequence+index) != sequence || uint32(parsedDiscontinuity) != entry.Discontinuity ||
 				segment.DateTime == nil || !segment.DateTime.Equal(entry.GetProgramTime()) ||
 				segment.Gap != entry.Renditions[0].IsGap() || segment.Duration.Round(time.Millisecond) != entry.Duration {

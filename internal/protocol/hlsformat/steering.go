@@ -111,7 +111,9 @@ type PathwayClone struct {
 	ID          string `json:"ID"`
 	Replacement struct {
 		// Host is for players that read nothing else. It cannot change the port, which VariantURIs can.
-		Host        string            `json:"HOST"`
+		Host string `json:"HOST"`
+		// Parameters is always empty. video.js fails if it is absent.
+		Parameters  struct{}          `json:"PARAMS"`
 		VariantURIs map[string]string `json:"PER-VARIANT-URIS"`
 		TrackURIs   map[string]string `json:"PER-RENDITION-URIS,omitempty"`
 	} `json:"URI-REPLACEMENT"`

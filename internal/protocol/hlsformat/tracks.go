@@ -8,12 +8,12 @@ import (
 	"strings"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/hlstag"
 )
 
 var (
 	trackIDPattern     = regexp.MustCompile(`^(audio|subtitles)-[0-9a-f]{8}$`)
 	subtitlesAttribute = regexp.MustCompile(`\bSUBTITLES="[^"]*`)
-	mediaTypes         = [...]string{media.TrackAudio: "AUDIO", media.TrackSubtitles: "SUBTITLES", media.TrackCaptions: "CLOSED-CAPTIONS"}
 )
 
 // FormatTrackID returns the directory of a track's files. Unlike its index, it survives a change of the other tracks.
@@ -21,12 +21,9 @@ func FormatTrackID(track *media.Track) string {
 	return fmt.Sprintf("%s-%08x", track.Kind, crc32.ChecksumIEEE([]byte(track.Group+"\n"+track.Name)))
 }
 
-// IsTrackID reports whether directory has the form of a result of FormatTrackID.
-func IsTrackID(directory string) bool { return trackIDPattern.MatchString(directory) }
-
-// FindTrack returns the index in entry.Tracks of the track with trackID, or -1. Another audio
+// findTrack returns the index in entry.Tracks of the track with trackID, or -1. Another audio
 // track stands in for one that a restarted encoder has renamed, since a player stalls without audio.
-func FindTrack(entry *media.Entry, trackID string) int {
+func findTrack(entry *media.Entry, trackID string) int {
 	index := slices.IndexFunc(entry.Tracks, func(track media.Track) bool { return !track.IsEmbedded && FormatTrackID(&track) == trackID })
 	if index < 0 && strings.HasPrefix(trackID, media.TrackAudio.String()) {
 		return slices.IndexFunc(entry.Tracks, isSeparateAudio)
@@ -40,20 +37,6 @@ func isSeparateAudio(track media.Track) bool {
 
 func hasSeparateTracks(tracks []media.Track) bool {
 	return slices.ContainsFunc(tracks, func(track media.Track) bool { return !track.IsEmbedded })
-}
-
-// ViewTrack returns entries in which a track is the only rendition, for a MediaPlaylist. An entry that lacks the track has a gap.
-func ViewTrack(entries []*media.Entry, trackID string) []*media.Entry {
-	views := make([]*media.Entry, len(entries))
-	for position, entry := range entries {
-		view := *entry
-		view.Renditions, view.Tracks, view.Tags = make([]media.Rendition, 1), nil, ""
-		if index := FindTrack(entry, trackID); index >= 0 {
-			view.Renditions[0], view.Container = entry.Tracks[index].Rendition, entry.Tracks[index].Container
-		}
-		views[position] = &view
-	}
-	return views
 }
 
 // declaresAudio is false if the only audio is multiplexed into fMP4 segments. Shaka Player fails on a declaration of that.
@@ -70,7 +53,7 @@ func appendTracks(text []byte, tracks []media.Track, pathwayID string, formatURI
 		if track.Kind == media.TrackCaptions || track.Kind == media.TrackAudio && !declaresAudio(tracks) {
 			continue
 		}
-		text = appendMediaTag(text, track, track.Group+"-"+pathwayID)
+		text = hlstag.AppendMediaTag(text, track, track.Group+"-"+pathwayID)
 		// The attribute is not standard here, but Shaka Player finds no URI for subtitles without it.
 		text = fmt.Appendf(text, ",PATHWAY-ID=\"%s\"", pathwayID)
 		if !track.IsEmbedded {
@@ -84,49 +67,16 @@ func appendTracks(text []byte, tracks []media.Track, pathwayID string, formatURI
 func appendCaptions(text []byte, tracks []media.Track) []byte {
 	for index := range tracks {
 		if track := &tracks[index]; track.Kind == media.TrackCaptions {
-			text = append(appendMediaTag(text, track, track.Group), '\n')
+			text = append(hlstag.AppendMediaTag(text, track, track.Group), '\n')
 		}
 	}
 	return text
-}
-
-func appendMediaTag(text []byte, track *media.Track, group string) []byte {
-	text = fmt.Appendf(text, "#EXT-X-MEDIA:TYPE=%s,GROUP-ID=%s,NAME=%s", mediaTypes[track.Kind], quoteString(group), quoteString(track.Name))
-	if track.Language != "" {
-		text = append(text, ",LANGUAGE="+quoteString(track.Language)...)
-	}
-	if track.IsDefault {
-		text = append(text, ",DEFAULT=YES"...)
-	}
-	if track.Attributes != "" {
-		text = append(text, ","+track.Attributes...)
-	}
-	return text
-}
-
-// quoteString returns a quoted-string of HLS, which has no escape sequences.
-func quoteString(text string) string { return `"` + strings.ReplaceAll(text, `"`, "'") + `"` }
-
-// listCodecs returns the codecs of rendition and of the tracks that play with it, or "" if one is not known.
-func listCodecs(rendition *media.Rendition, tracks []media.Track) string {
-	codecs := strings.Split(rendition.Codecs, ",")
-	for _, track := range tracks {
-		if isSeparateAudio(track) && track.Group == rendition.AudioGroup || track.Kind == media.TrackSubtitles && track.Codecs != "" {
-			if !slices.Contains(codecs, track.Codecs) {
-				codecs = append(codecs, track.Codecs)
-			}
-		}
-	}
-	if slices.Contains(codecs, "") {
-		return ""
-	}
-	return strings.Join(codecs, ",")
 }
 
 // appendGroups appends the attributes that refer to a pathway's tracks, and those of the encoder.
 func appendGroups(text []byte, rendition *media.Rendition, tracks []media.Track, pathwayID string) []byte {
 	if rendition.AudioGroup != "" && declaresAudio(tracks) {
-		text = append(text, ",AUDIO="+quoteString(rendition.AudioGroup+"-"+pathwayID)...)
+		text = append(text, ",AUDIO="+hlstag.QuoteString(rendition.AudioGroup+"-"+pathwayID)...)
 	}
 	if rendition.Attributes != "" {
 		text = append(text, ","+subtitlesAttribute.ReplaceAllString(rendition.Attributes, "${0}-"+pathwayID)...)

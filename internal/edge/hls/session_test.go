@@ -1,0 +1,116 @@
+package hls
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
+	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
+	"github.com/bolero-sports/spillway/internal/edge/admission"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
+)
+
+const testIdleTimeout = idleSegmentCount * feedtest.SegmentDuration
+
+// blockedWriter accepts no byte until isReleased is closed.
+type blockedWriter struct {
+	*httptest.ResponseRecorder
+	isReleased chan struct{}
+}
+
+func (w blockedWriter) Write(data []byte) (int, error) {
+	<-w.isReleased
+	return w.ResponseRecorder.Write(data)
+}
+
+func (e *testEdge) startBlockedDownload() blockedWriter {
+	writer := blockedWriter{httptest.NewRecorder(), make(chan struct{})}
+	go e.ServeHTTP(writer, httptest.NewRequest(http.MethodGet, hlsformat.PathPrefix+e.issueTicket()+"/2/2.ts", nil))
+	time.Sleep(time.Second)
+	return writer
+}
+
+func TestSessionKeepsItsSlotUntilItsResponseIsSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startTestEdge(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity)
+		edge.options.Ledger.SetLimits(ampleCapacity, 1)
+		writer := edge.startBlockedDownload()
+		time.Sleep(testIdleTimeout + time.Second)
+		edge.expectStatus(edge.issueTicket(), "0/live.m3u8", http.StatusTooManyRequests)
+		close(writer.isReleased)
+		// The kernel sends the rest.
+		for range testIdleTimeout/time.Second + 1 {
+			time.Sleep(time.Second)
+			(*edge.pathObserver.Load()).ObservePath(viewerhttp.PathMeasurement{AcknowledgedLength: 50_000, PacketLength: 1500})
+		}
+		edge.expectStatus(edge.issueTicket(), "0/live.m3u8", http.StatusTooManyRequests)
+		time.Sleep(testIdleTimeout + time.Second)
+		edge.expectStatus(edge.issueTicket(), "0/live.m3u8", http.StatusOK)
+	})
+}
+
+func TestEvictionEndsResponse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startTestEdge(t, newTestSource(2, media.ContainerMPEGTS), 10e6)
+		writer := edge.startBlockedDownload()
+		edge.options.Ledger.Evict(1, wire.RefusalFull)
+		close(writer.isReleased)
+		time.Sleep(time.Second)
+		synctest.Wait()
+		if length := writer.Body.Len(); length > max(edge.GetMaxWriteLength(), minChunkLength) {
+			t.Errorf("the evicted viewer received %d bytes, expected only the write that had begun", length)
+		}
+	})
+}
+
+func TestListedURISurvivesIdleTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startTestEdge(t, newTestSource(2, media.ContainerMPEGTS), 150_000)
+		ticket := edge.issueTicket()
+		for range 2 {
+			if text := edge.getText(ticket, "2/live.m3u8"); !strings.HasSuffix(text, "\n../0/2.ts\n") {
+				t.Errorf("expected the last URI ../0/2.ts:\n%s", text)
+			}
+			edge.options.Ledger.SetLimits(ampleCapacity, testMaxViewers)
+			time.Sleep(testIdleTimeout + time.Second)
+		}
+		time.Sleep(feed.WindowLength * feedtest.SegmentDuration)
+		if !edge.sessions.isEmpty() {
+			t.Error("the session outlives its listed entries")
+		}
+	})
+}
+
+func TestPlayerWithOneInitSectionKeepsItsRenditionWhileItsFloorFits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const capacity = 10e6
+		source := newTestSource(2, media.ContainerFMP4)
+		edge := startTestEdge(t, source, capacity)
+		edge.admitAtTopRendition(30)
+		ticket, floor := edge.issueTicket(), edge.options.Ledger.GetLoad().Floor
+		expectSegmentStatus := func(name string, expected int) {
+			t.Helper()
+			if text := edge.sendRequest(ticket, "2/live.m3u8", "Origin", "", "Accept-Encoding", "").Body.String(); strings.Contains(text, "../") || !strings.Contains(text, name) {
+				t.Errorf("expected %s and no other rendition:\n%s", name, text)
+			}
+			if status := edge.sendRequest(ticket, "2/"+name, "Origin", "").Code; status != expected {
+				t.Errorf("%s has status %d, expected %d", name, status, expected)
+			}
+		}
+		expectSegmentStatus("2.m4s", http.StatusOK)
+		if added := edge.options.Ledger.GetLoad().Floor - floor; added < float64(testBitrates[2]) {
+			t.Errorf("the viewer's floor is %v, expected that of its rendition", added)
+		}
+		edge.options.Ledger.Open(admission.Request{Floor: 0.35 * capacity})
+		appendEntry(source, media.ContainerFMP4, 0)
+		synctest.Wait()
+		expectSegmentStatus("3.m4s", http.StatusServiceUnavailable)
+	})
+}

@@ -1,0 +1,171 @@
+package hlsformat
+
+import (
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+const initPrefix = "init-"
+
+// Stream is what one media playlist lists: the track with TrackID, or else a rendition.
+type Stream struct {
+	RenditionIndex int
+	TrackID        string
+}
+
+// ClampRenditionIndex keeps a player's variant valid when a restarted encoder has fewer renditions.
+func ClampRenditionIndex(entry *media.Entry, index int) int {
+	return min(index, len(entry.Renditions)-1)
+}
+
+// findSegment describes the stream's segment of entry as a track, and returns its index for Entry.GetSegment. An absent track is a gap.
+func (s Stream) findSegment(entry *media.Entry) (track media.Track, segmentIndex int) {
+	if s.TrackID == "" {
+		segmentIndex = ClampRenditionIndex(entry, s.RenditionIndex)
+		return media.Track{Container: entry.Container, Rendition: entry.Renditions[segmentIndex]}, segmentIndex
+	}
+	if index := findTrack(entry, s.TrackID); index >= 0 {
+		return entry.Tracks[index], len(entry.Renditions) + index
+	}
+	return media.Track{Container: entry.Container}, 0
+}
+
+// GetMediaSequences returns the media sequence number of the stream's first file in entry, and that of the next entry.
+func (s Stream) GetMediaSequences(entry *media.Entry) (first, next uint64) {
+	track, _ := s.findSegment(entry)
+	first = uint64(int64(entry.Sequence) + track.SequenceOffset)
+	return first, first + uint64(track.CountFiles())
+}
+
+// File is what a path of MediaPattern names.
+type File struct {
+	Stream
+	// Playlist is empty for a segment or an initialization section.
+	Playlist PlaylistKind
+	IsInit   bool
+	// Number is the sequence number of a segment's entry, or the discontinuity number of an initialization section.
+	Number uint64
+	// Index selects one of a track's files in the entry.
+	Index uint64
+}
+
+// ParseFile reads the last two elements of a path of MediaPattern.
+func ParseFile(directory, name string) (file File, ok bool) {
+	if index, err := strconv.Atoi(directory); err == nil && index >= 0 && index < media.MaxRenditionCount {
+		file.RenditionIndex = index
+	} else if file.TrackID = directory; !trackIDPattern.MatchString(directory) {
+		return File{}, false
+	}
+	if kind := PlaylistKind(name); kind == LivePlaylist || kind == ReplayPlaylist {
+		file.Playlist = kind
+		return file, true
+	}
+	name, file.IsInit = strings.CutPrefix(name, initPrefix)
+	name, _, _ = strings.Cut(name, ".")
+	number, index, hasIndex := strings.Cut(name, "-")
+	var err error
+	if file.Number, err = strconv.ParseUint(number, 10, 64); err == nil && hasIndex {
+		file.Index, err = strconv.ParseUint(index, 10, 64)
+	}
+	return file, err == nil
+}
+
+// FindEntry returns the newest of entries that has the segment or initialization section, or nil.
+func (f *File) FindEntry(entries []*media.Entry) *media.Entry {
+	for _, entry := range slices.Backward(entries) {
+		if !f.IsInit && entry.Sequence == f.Number {
+			return entry
+		}
+		if f.IsInit && uint64(entry.Discontinuity) == f.Number {
+			if _, ok := f.Locate(entry); ok {
+				return entry
+			}
+		}
+	}
+	return nil
+}
+
+// Location is the position of a File in a saved segment.
+type Location struct {
+	// SegmentIndex is for Entry.GetSegment. The file is the bytes from Start to End of that segment.
+	SegmentIndex, Start, End int
+	ContentType              string
+}
+
+// Locate returns false if entry has no such file.
+func (f *File) Locate(entry *media.Entry) (Location, bool) {
+	track, segmentIndex := f.findSegment(entry)
+	_, contentType := getFileFormat(&track)
+	if f.IsInit {
+		return Location{segmentIndex, 0, track.InitLength, contentType}, !track.IsGap() && track.InitLength > 0
+	}
+	index := uint64(0)
+	for offset, file := range track.ListFiles(entry.Duration) {
+		if index == f.Index {
+			return Location{segmentIndex, offset, offset + file.Length, contentType}, true
+		}
+		index++
+	}
+	return Location{}, false
+}
+
+// IsGap reports whether the file has no bytes. WriteGap answers a request for it.
+func (l Location) IsGap() bool { return l.Start >= l.End }
+
+// SetHeaders sets the type and the lifetime of a segment or an initialization section.
+func (l Location) SetHeaders(header http.Header) {
+	header["Content-Type"], header["Cache-Control"] = []string{l.ContentType}, []string{"max-age=7200, immutable"}
+}
+
+// WriteGap answers a player that ignores EXT-X-GAP. An error status would end its playback.
+func WriteGap(writer http.ResponseWriter, location Location) {
+	writer.Header().Set("Content-Type", location.ContentType)
+	writer.WriteHeader(http.StatusNoContent)
+}
+
+// getFileFormat returns the file extension and media type of a track's segments.
+func getFileFormat(track *media.Track) (extension, contentType string) {
+	switch track.Container {
+	case media.ContainerMPEGTS:
+		return ".ts", "video/mp2t"
+	case media.ContainerFMP4:
+		return ".m4s", "video/mp4"
+	case media.ContainerWebVTT:
+		return ".vtt", "text/vtt; charset=utf-8"
+	case media.ContainerPackedAudio:
+		switch track.Codecs {
+		case "ac-3":
+			return ".ac3", "audio/ac3"
+		case "ec-3":
+			return ".ec3", "audio/eac3"
+		case "mp4a.40.34", "mp3":
+			return ".mp3", "audio/mpeg"
+		}
+		return ".aac", "audio/aac"
+	default:
+		return ".bin", "application/octet-stream"
+	}
+}
+
+func formatFileName(entry *media.Entry, track *media.Track, index int) string {
+	extension, _ := getFileFormat(track)
+	if index > 0 {
+		extension = "-" + strconv.Itoa(index) + extension
+	}
+	return strconv.FormatUint(entry.Sequence, 10) + extension
+}
+
+// FormatSegmentName returns the file name of the renditions' segments of entry.
+func FormatSegmentName(entry *media.Entry) string {
+	return formatFileName(entry, &media.Track{Container: entry.Container}, 0)
+}
+
+// FormatInitName names an initialization section by its discontinuity number, which
+// stays the same while the playlist's window moves.
+func FormatInitName(discontinuity uint32) string {
+	return initPrefix + strconv.FormatUint(uint64(discontinuity), 10) + ".mp4"
+}

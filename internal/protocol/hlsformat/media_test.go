@@ -1,0 +1,103 @@
+package hlsformat
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+// summarizePlaylist keeps the media sequence number, keys, initialization sections, gaps and URIs.
+func summarizePlaylist(playlist MediaPlaylist) string {
+	lines := regexp.MustCompile(`(?m)^(#EXT-X-(MEDIA-SEQUENCE|KEY|MAP|GAP).*|[^#].*)$`).FindAllString(string(playlist.Render()), -1)
+	return strings.NewReplacer("#EXT-X-", "", "METHOD=", "", "URI=", "", `"`, "").Replace(strings.Join(lines, " "))
+}
+
+func formatKeys(attributeLists ...string) (keys string) {
+	for _, attributes := range attributeLists {
+		keys += "#EXT-X-KEY:METHOD=" + attributes + "\n"
+	}
+	return keys
+}
+
+func TestKeyTagsPrecedeTheirSegments(t *testing.T) {
+	first, second := formatKeys(`AES-128,URI="a"`), formatKeys(`AES-128,URI="b"`)
+	oneFormat, twoFormats := formatKeys(`SAMPLE-AES,KEYFORMAT="x"`), formatKeys(`SAMPLE-AES,KEYFORMAT="x"`, `SAMPLE-AES,KEYFORMAT="y"`)
+	for expected, renditions := range map[string][]media.Rendition{
+		"1.bin KEY:AES-128,a 2.bin GAP 3.bin 4.bin KEY:AES-128,b 5.bin KEY:NONE 6.bin": {
+			{Length: 9}, {Length: 9, Keys: first}, {}, {Length: 9, Keys: first}, {Length: 9, Keys: second}, {Length: 9},
+		},
+		"MAP:init-0.mp4 KEY:AES-128,a 1.bin":               {{Length: 9, InitLength: 1, Keys: first}},
+		"KEY:AES-128,a MAP:init-0.mp4 KEY:AES-128,b 1.bin": {{Length: 9, InitLength: 1, InitKeys: first, Keys: second}},
+		"KEY:SAMPLE-AES,KEYFORMAT=x KEY:SAMPLE-AES,KEYFORMAT=y MAP:init-0.mp4 1.bin KEY:NONE KEY:SAMPLE-AES,KEYFORMAT=x 2.bin": {
+			{Length: 9, InitLength: 1, Keys: twoFormats}, {Length: 9, InitLength: 1, Keys: oneFormat},
+		},
+	} {
+		var playlist MediaPlaylist
+		for index := range renditions {
+			playlist.Entries = append(playlist.Entries, &media.Entry{Sequence: uint64(index + 1), Renditions: renditions[index : index+1]})
+		}
+		if actual := summarizePlaylist(playlist); actual != "MEDIA-SEQUENCE:1 "+expected {
+			t.Errorf("the playlist has %s, expected %s", actual, expected)
+		}
+	}
+}
+
+func TestTrackPlaylistListsEachFile(t *testing.T) {
+	var playlist MediaPlaylist
+	for index, track := range []media.Track{
+		{IsDeferred: true, SequenceOffset: 3},
+		{Rendition: media.Rendition{Length: 9}, Files: []media.File{{Length: 4}, {}, {Length: 5, Keys: formatKeys("SAMPLE-AES")}}, SequenceOffset: 2},
+		{Rendition: media.Rendition{Length: 9}, SequenceOffset: 4},
+	} {
+		track.Container = media.ContainerPackedAudio
+		playlist.Entries = append(playlist.Entries, &media.Entry{Sequence: uint64(index + 10), Renditions: make([]media.Rendition, 2), Program: media.Program{Tracks: []media.Track{track}}})
+		playlist.Stream.TrackID = FormatTrackID(&track)
+	}
+	if actual, expected := summarizePlaylist(playlist), "MEDIA-SEQUENCE:13 11.aac GAP 11-1.aac KEY:SAMPLE-AES 11-2.aac KEY:NONE 12.aac"; actual != expected {
+		t.Errorf("the playlist has %s, expected %s", actual, expected)
+	}
+	file, _ := ParseFile(playlist.Stream.TrackID, "11-2.aac")
+	if actual, _ := file.Locate(file.FindEntry(playlist.Entries)); actual != (Location{2, 4, 9, "audio/aac"}) {
+		t.Errorf("11-2.aac is at %+v, expected bytes 4 to 9 of segment 2", actual)
+	}
+}
+
+func TestSubstituteIsDecodable(t *testing.T) {
+	plain := media.Rendition{Length: 1, Layout: 1}
+	encrypt := func(layout uint32, attributes string) media.Rendition {
+		return media.Rendition{Length: 1, Layout: layout, Keys: formatKeys(attributes)}
+	}
+	for name, test := range map[string]struct {
+		renditions         []media.Rendition
+		maxIndex, expected int
+	}{
+		"uniform ladder":       {[]media.Rendition{plain, plain, plain}, 1, 1},
+		"no limit":             {[]media.Rendition{plain, plain}, 1, 1},
+		"other codec at limit": {[]media.Rendition{plain, {Length: 1, Layout: 2}, plain}, 1, 0},
+		"other audio below":    {[]media.Rendition{{Length: 1, Layout: 2}, plain, plain}, 0, 1},
+		"gap at limit":         {[]media.Rendition{plain, {Layout: 1}, plain}, 1, 0},
+		"other video range":    {[]media.Rendition{plain, {Length: 1, Layout: 1, Attributes: "VIDEO-RANGE=PQ"}}, 0, 1},
+		"other key":            {[]media.Rendition{encrypt(1, `SAMPLE-AES,URI="sd"`), encrypt(1, `SAMPLE-AES,URI="hd"`)}, 0, 1},
+		"other IV":             {[]media.Rendition{encrypt(1, "SAMPLE-AES,IV=0x01"), encrypt(1, "SAMPLE-AES,IV=0x02")}, 0, 0},
+		"encrypted layout":     {[]media.Rendition{encrypt(0, "AES-128"), encrypt(0, "AES-128")}, 0, 1},
+	} {
+		if actual := ChooseSubstitute(&media.Entry{Renditions: test.renditions}, len(test.renditions)-1, test.maxIndex); actual != test.expected {
+			t.Errorf("%s: rendition %d, expected %d", name, actual, test.expected)
+		}
+	}
+}
+
+func TestLiveStartIsInsideLagLimit(t *testing.T) {
+	newest := &media.Entry{TargetDuration: 2 * time.Second}
+	for age := time.Duration(0); age <= newest.TargetDuration; age += 50 * time.Millisecond {
+		var offset float64
+		_, err := fmt.Sscanf(FormatLiveStartTag(newest, age), "#EXT-X-START:TIME-OFFSET=%f,PRECISE=YES\n", &offset)
+		if peakLag := age.Seconds() - offset; err != nil || peakLag > 6 || peakLag < 5 {
+			t.Errorf("age %s: the lag at the next save is %.2f s with error %v, expected 5 to 6 s", age, peakLag, err)
+		}
+	}
+}

@@ -1,0 +1,32 @@
+package hlsformat
+
+import (
+	"regexp"
+
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+var (
+	videoRangeAttribute = regexp.MustCompile(`VIDEO-RANGE=\w+`)
+	ivAttribute         = regexp.MustCompile(`IV=0[xX]\w+`)
+)
+
+// ChooseSubstitute returns the rendition whose segment of entry the playlist of renditionIndex should list for a viewer that is
+// limited to maxIndex. Among those that the player can decode there, it is the highest within that limit, or else the lowest.
+func ChooseSubstitute(entry *media.Entry, renditionIndex, maxIndex int) int {
+	chosenIndex, ownIndex := renditionIndex, ClampRenditionIndex(entry, renditionIndex)
+	for index := ownIndex - 1; index >= 0 && min(chosenIndex, ownIndex) > maxIndex; index-- {
+		if canSubstitute(&entry.Renditions[index], &entry.Renditions[ownIndex]) {
+			chosenIndex = index
+		}
+	}
+	return chosenIndex
+}
+
+// canSubstitute reports whether a player needs no other decoder, display mode or licence for substitute than for own.
+func canSubstitute(substitute, own *media.Rendition) bool {
+	isLayoutHidden := own.Layout == 0 && own.Keys != ""
+	return !substitute.IsGap() && !substitute.Late && !isLayoutHidden && substitute.Layout == own.Layout &&
+		videoRangeAttribute.FindString(substitute.Attributes) == videoRangeAttribute.FindString(own.Attributes) &&
+		ivAttribute.ReplaceAllString(substitute.Keys, "") == ivAttribute.ReplaceAllString(own.Keys, "")
+}

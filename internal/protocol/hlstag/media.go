@@ -1,0 +1,44 @@
+package hlstag
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+var mediaTypes = [...]string{media.TrackAudio: "AUDIO", media.TrackSubtitles: "SUBTITLES", media.TrackCaptions: "CLOSED-CAPTIONS"}
+
+// AppendMediaTag appends the EXT-X-MEDIA tag of track, without its URI and newline.
+func AppendMediaTag(text []byte, track *media.Track, group string) []byte {
+	text = fmt.Appendf(text, "#EXT-X-MEDIA:TYPE=%s,GROUP-ID=%s,NAME=%s", mediaTypes[track.Kind], QuoteString(group), QuoteString(track.Name))
+	text = append(text, ",LANGUAGE="+QuoteString(cmp.Or(track.Language, "und"))...)
+	if track.IsDefault {
+		text = append(text, ",DEFAULT=YES"...)
+	}
+	if track.Attributes != "" {
+		text = append(text, ","+track.Attributes...)
+	}
+	return text
+}
+
+// QuoteString returns a quoted-string of HLS, which has no escape sequences.
+func QuoteString(text string) string { return `"` + strings.ReplaceAll(text, `"`, "'") + `"` }
+
+// ListCodecs returns the codecs of rendition and of the tracks that play with it, or "" if one is not known.
+func ListCodecs(rendition *media.Rendition, tracks []media.Track) string {
+	codecs := strings.Split(rendition.Codecs, ",")
+	for _, track := range tracks {
+		if track.Kind == media.TrackAudio && !track.IsEmbedded && track.Group == rendition.AudioGroup || track.Kind == media.TrackSubtitles && track.Codecs != "" {
+			if !slices.Contains(codecs, track.Codecs) {
+				codecs = append(codecs, track.Codecs)
+			}
+		}
+	}
+	if slices.Contains(codecs, "") {
+		return ""
+	}
+	return strings.Join(codecs, ",")
+}
