@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -44,7 +45,7 @@ links: [{name: unused, bandwidth: 1Gbps, rtt: 1ms}]
 audience: [{viewers: {0s: 1}}]
 `
 
-const regionFormat = "{name: %s, edges: [{count: %d, capacity: %s, max_viewers: %d}]}"
+const edgesFormat = "{count: %d, capacity: %s, max_viewers: %d}"
 
 // Options describes a Deployment.
 type Options struct {
@@ -54,6 +55,8 @@ type Options struct {
 	RemoteEdgeCount int
 	EdgeCapacity    units.Rate
 	MaxViewers      int
+	// FirstEdgeFactor, if it is not 0, multiplies the limits of the first of several edges, so that it gets nearly every join.
+	FirstEdgeFactor int
 	Container       media.Container
 	// Renditions holds each rendition's Width, Height and video Bitrate, in ascending order.
 	Renditions []media.Rendition
@@ -76,6 +79,8 @@ type Deployment struct {
 	Encoder *process.Process
 	// JoinURL is for any HLS player, and PageURL for a browser.
 	JoinURL, PageURL string
+	// LocalNodes holds the edges, shields and steering nodes of the first region.
+	LocalNodes []int
 
 	options   Options
 	publisher *process.Process
@@ -87,15 +92,21 @@ func Start(ctx context.Context, options Options) (*Deployment, error) {
 	if _, err := exec.LookPath("ffmpeg"); err != nil {
 		return nil, fmt.Errorf("the test picture needs ffmpeg: %w", err)
 	}
-	regions := fmt.Sprintf(regionFormat, "local", options.EdgeCount, options.EdgeCapacity, options.MaxViewers)
+	edges := fmt.Sprintf(edgesFormat, options.EdgeCount, options.EdgeCapacity, options.MaxViewers)
+	if factor := options.FirstEdgeFactor; factor > 0 {
+		edges = fmt.Sprintf(edgesFormat+", "+edgesFormat, 1, units.Rate(factor)*options.EdgeCapacity, factor*options.MaxViewers,
+			options.EdgeCount-1, options.EdgeCapacity, options.MaxViewers)
+	}
+	regions := "{name: local, edges: [" + edges + "]}"
 	if options.RemoteEdgeCount > 0 {
-		regions += ", " + fmt.Sprintf(regionFormat, "remote", options.RemoteEdgeCount, options.EdgeCapacity, options.MaxViewers)
+		regions += fmt.Sprintf(", {name: remote, edges: ["+edgesFormat+"]}", options.RemoteEdgeCount, options.EdgeCapacity, options.MaxViewers)
 	}
 	s, err := scenario.Parse(fmt.Appendf(nil, scenarioFormat, regions), scenario.Overrides{})
 	if err != nil {
 		return nil, err
 	}
 	d := &Deployment{options: options}
+	d.LocalNodes = slices.Concat(s.ListNodes(scenario.RoleEdge, 0), s.ListNodes(scenario.RoleShield, 0), s.ListNodes(scenario.RoleSteering, 0))
 	if d.Cluster, err = cluster.New(s, options.Cluster); err != nil {
 		return nil, err
 	}
