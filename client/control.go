@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/media/bundle"
 	"github.com/bolero-sports/spillway/internal/viewer"
 )
 
@@ -56,7 +55,9 @@ func (s *Stream) seekPosition(position viewer.Selection) error {
 // SelectTracks changes Options.Audio and Options.Subtitles. It is like a Seek to the present position:
 // a replay continues at the first segment that was not read, and a live stream starts anew.
 func (s *Stream) SelectTracks(audio, subtitles string) error {
-	return s.changeSelection(func(selection *viewer.Selection) { selection.Tracks = bundle.FormatSelection(audio, subtitles) })
+	return s.changeSelection(func(selection *viewer.Selection) {
+		selection.Tracks = formatSelection(audio, subtitles, s.unpacker.bundles.KeepsAudioSeparate)
+	})
 }
 
 // changeSelection applies change to the selection at the application's position.

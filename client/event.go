@@ -41,12 +41,13 @@ const (
 	ContainerSynthetic Container = "synthetic"
 	ContainerMPEGTS    Container = "mpegts"
 	ContainerFMP4      Container = "fmp4"
-	// ContainerWebVTT occurs only in a Track.
-	ContainerWebVTT Container = "webvtt"
+	// ContainerPackedAudio, which is audio frames after an ID3 timestamp, and ContainerWebVTT occur only in a Track.
+	ContainerPackedAudio Container = "packed_audio"
+	ContainerWebVTT      Container = "webvtt"
 )
 
 // Segment is the next segment, byte for byte as the origin saved it. It arrives before it is due to play.
-// If the channel has several audio tracks, the selected one is multiplexed into it, unless Options.SeparateAudio is set.
+// If the channel has separate audio, the selected track is multiplexed into it, unless Options.SeparateAudio is set or the media is encrypted.
 type Segment struct {
 	Sequence uint64
 	// Data belongs to the caller.
@@ -92,7 +93,7 @@ type Part struct {
 	Speed       float64
 	// Stall is how long playback was frozen, waiting for this part.
 	Stall time.Duration
-	// Program is set in the first part.
+	// Program has Tags and Declarations only in the first part.
 	Program
 }
 
@@ -202,7 +203,7 @@ func (Unreachable) isEvent()     {}
 var (
 	containers = map[media.Container]Container{
 		media.ContainerSynthetic: ContainerSynthetic, media.ContainerMPEGTS: ContainerMPEGTS, media.ContainerFMP4: ContainerFMP4,
-		media.ContainerWebVTT: ContainerWebVTT,
+		media.ContainerWebVTT: ContainerWebVTT, media.ContainerPackedAudio: ContainerPackedAudio,
 	}
 	skipReasons = map[viewer.SkipReason]SkipReason{
 		viewer.SkipGap: SkipGap, viewer.SkipLate: SkipLate, viewer.SkipExpired: SkipExpired, viewer.SkipRequested: SkipRequested,

@@ -14,7 +14,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/bolero-sports/spillway/internal/media/bundle"
 	"github.com/bolero-sports/spillway/internal/viewer"
 )
 
@@ -63,8 +62,8 @@ type Options struct {
 	ReplayStartDelay time.Duration
 	// Audio and Subtitles select a track by language or name. Without a match, the stream has the default audio and no subtitles.
 	Audio, Subtitles string
-	// SeparateAudio is for a player that takes the audio of a channel with several tracks from Track.Data. Otherwise
-	// that audio is multiplexed into each segment, which then has a single Part.
+	// SeparateAudio is for a player that takes a channel's separate audio from Track.Data, all of
+	// which is then in the first Part. Otherwise clear audio is multiplexed into each Part and Segment.
 	SeparateAudio bool
 	// Parts adds Part events, with which playback starts after one round trip and a quarter of a segment.
 	Parts bool
@@ -88,7 +87,7 @@ type Options struct {
 // resolveConfig returns the viewer's configuration, and its steering nodes.
 func (o *Options) resolveConfig(ctx context.Context) (viewer.Config, *peerTable, error) {
 	config := viewer.Config{
-		Selection: viewer.Selection{Channel: o.Channel, ReplayOffset: o.ReplayOffset, StartTime: o.StartTime, Tracks: bundle.FormatSelection(o.Audio, o.Subtitles)},
+		Selection: viewer.Selection{Channel: o.Channel, ReplayOffset: o.ReplayOffset, StartTime: o.StartTime, Tracks: formatSelection(o.Audio, o.Subtitles, o.SeparateAudio)},
 		Token:     o.Token, RefreshesToken: o.RefreshToken != nil, RegionHint: o.RegionHint, NetworkHint: o.NetworkHint,
 		MaxBitrate: o.MaxBitrate, ChooseRegionByRTT: true, PlaysParts: o.Parts, AdjustsSpeed: o.AdjustSpeed, ReadsMarks: socketReadsMarks,
 	}

@@ -79,6 +79,14 @@ type Program struct {
 	Tags, Declarations []string
 }
 
+func formatSelection(audio, subtitles string, keepsAudioSeparate bool) string {
+	selection := bundle.FormatSelection(audio, subtitles)
+	if keepsAudioSeparate {
+		return bundle.WithWholeTracks(selection)
+	}
+	return selection
+}
+
 // unpacker separates the tags and tracks from the bytes of segments. It runs in
 // the application's ReadEvent, so that multiplexing does not delay any datagram.
 type unpacker struct {

@@ -33,7 +33,7 @@ func TestViewerReceivesOnlyTheSelectedTracks(t *testing.T) {
 	entry, getSegment := newEntry()
 	digests := map[media.Digest]Key{}
 	for selection, expected := range map[[2]string][]string{
-		{"en", ""}: {"English"}, {"de", "de"}: {"English"}, {"ES", ""}: {"Castellano"}, {"es-419", "FR-ca"}: {"Latino", "Français & co"},
+		{"", ""}: {"English"}, {"de", "de"}: {"English"}, {"ES", ""}: {"Castellano"}, {"es-419", "FR-ca"}: {"Latino", "Français & co"},
 		{" latino ", "français & co"}: {"Latino", "Français & co"},
 	} {
 		text := FormatSelection(selection[0], selection[1])

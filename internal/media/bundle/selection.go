@@ -19,9 +19,6 @@ func FormatSelection(audio, subtitles string) string {
 			values.Set(kind.String(), name)
 		}
 	}
-	if len(values) == 0 {
-		return ""
-	}
 	return values.Encode() + interleavedSuffix
 }
 
