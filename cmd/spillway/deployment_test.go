@@ -115,7 +115,7 @@ type testDeployment struct {
 	cluster, publisher *process.Process
 }
 
-func startDeployment(t *testing.T) *testDeployment {
+func initDeployment(t *testing.T) *testDeployment {
 	d := &testDeployment{workspace: newWorkspace(t)}
 	// A random loopback address keeps the fixed ports of concurrent tests apart.
 	d.requireCommand("init", "--hosts", fmt.Sprintf("127.%d.%d.1", 1+rand.IntN(254), rand.IntN(256)))
@@ -124,6 +124,11 @@ func startDeployment(t *testing.T) *testDeployment {
 	d.config, err = config.Load(d.getPath("spillway.yaml"))
 	testutil.RequireSuccess(t, err)
 	d.secrets = secrets.Directory(d.config.SecretsDirectory)
+	return d
+}
+
+func startDeployment(t *testing.T) *testDeployment {
+	d := initDeployment(t)
 	d.cluster = d.startCommand("cluster")
 	d.requireCommand("status", "--wait", "1m")
 	d.publisher = d.startCommand("publish", "--channel", testChannel, "--renditions", "100kbps,200kbps", "--history", "6s")

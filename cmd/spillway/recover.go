@@ -15,13 +15,14 @@ func newRecoverCommand() *cobra.Command {
 		Use:   "recover --without REPLICA",
 		Short: "Let two origin replicas continue without the third",
 		Long: "Let two origin replicas stop waiting for a third that will not return soon. They suspend it, and readmit it when it returns.\n" +
-			"No saved segment is lost if the disks of both are current. If one was replaced or restored, segments that only the\n" +
-			"third replica holds are lost.",
+			"The command refuses unless the two are certain to hold every saved segment. With --accept-loss it continues anyway:\n" +
+			"segments that only the third replica holds then become gaps. It returns once both replicas hold every segment.",
 		Example: "  spillway recover --without origin-3",
 		Args:    cobra.NoArgs,
 	}
 	configFile := addConfigFlag(command)
 	name := command.Flags().String("without", "", "name of the absent replica")
+	acceptsLoss := command.Flags().Bool("accept-loss", false, "continue even if only the absent replica may hold some saved segments")
 	timeout := command.Flags().Duration("timeout", 2*time.Minute, "time for both other replicas to become ready")
 	command.RunE = func(*cobra.Command, []string) error {
 		deployment, err := configFile.loadConfig()
@@ -37,7 +38,7 @@ func newRecoverCommand() *cobra.Command {
 			return err
 		}
 		defer client.Close()
-		if err := client.RecoverWithout(command.Context(), deployment, absent, *timeout); err != nil {
+		if err := client.RecoverWithout(command.Context(), deployment, absent, *acceptsLoss, *timeout); err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "The origin continues without %s.\n", absent.Name)

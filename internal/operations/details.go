@@ -75,7 +75,7 @@ func summarizeOrigin(status *origin.Status) string {
 }
 
 func summarizeShield(report *relay.Report) string {
-	summary := fmt.Sprintf("index %d, fetches %d", report.Timeline.Position, report.LiveCache.LoadCount+report.ReplayCache.LoadCount)
+	summary := fmt.Sprintf("fetches %d", report.LiveCache.LoadCount+report.ReplayCache.LoadCount)
 	if report.IsStale {
 		summary += ", timeline is stale"
 	}

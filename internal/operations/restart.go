@@ -15,6 +15,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/origin"
 	"github.com/bolero-sports/spillway/internal/system/wait"
+	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
 // RestartOptions controls RestartNodes.
@@ -64,13 +65,18 @@ func checkPeersAllowRestart(peers []NodeStatus) error {
 	return RequireAllReady(peers)
 }
 
-// RecoverWithout makes the other origin replicas give up absent, and waits until they are ready.
-func (c *Client) RecoverWithout(ctx context.Context, deployment *config.Config, absent config.Node, timeout time.Duration) error {
+// RecoverWithout makes the other origin replicas give up absent, and waits until both are ready and hold every segment.
+func (c *Client) RecoverWithout(ctx context.Context, deployment *config.Config, absent config.Node, acceptsLoss bool, timeout time.Duration) error {
 	if _, err := c.GetStatus(ctx, absent); err == nil {
 		return fmt.Errorf("%s is running; stop it, or let it reach the other replicas", absent.Name)
 	}
 	remaining := slices.Delete(deployment.ListNodes()[:config.OriginReplicaCount], absent.Index, absent.Index+1)
-	if err := c.sendToNodes(ctx, http.MethodPost, remaining, origin.RecoverWithoutPath+absent.Name); err != nil {
+	err := c.sendToNodes(ctx, http.MethodPost, remaining, fmt.Sprintf("%s%s?accept_loss=%t", origin.RecoverWithoutPath, absent.Name, acceptsLoss))
+	if refusal, ok := errors.AsType[*httpcall.StatusError](err); ok && refusal.StatusCode == http.StatusPreconditionFailed {
+		return fmt.Errorf("this may lose saved segments: if the disk of %s or %s was replaced, restored or damaged, only %s may hold the newest ones; "+
+			"start %[3]s, or make sure that it is stopped and repeat the command with --accept-loss", remaining[0].Name, remaining[1].Name, absent.Name)
+	}
+	if err != nil {
 		return err
 	}
 	return RequireAllReady(c.CollectReadyStatuses(ctx, remaining, timeout))

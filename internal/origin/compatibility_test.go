@@ -23,17 +23,24 @@ func copyFixture(t *testing.T, name string) (path string) {
 	return path
 }
 
-func TestDataDirectoryOfVersion1IsMigrated(t *testing.T) {
+func TestOlderDataDirectoriesAreMigrated(t *testing.T) {
+	t.Parallel()
+	for _, commit := range []string{"088b3df", "4d16799"} {
+		t.Run(commit, func(t *testing.T) { checkMigration(t, commit) })
+	}
+}
+
+func checkMigration(t *testing.T, commit string) {
 	t.Parallel()
 	stream := synthetic.Stream{
 		Seed: 1, Channel: "synthetic", Bitrates: []int64{800, 1600}, SegmentDuration: time.Second, MinSizeFactor: 1, MaxSizeFactor: 1,
 	}
 	c := startCluster(t)
 	c.killReplicas()
-	// All three disks were written by commit 088b3df, so each replica derives the log's identity by itself.
+	// All three disks were written by that commit, so each replica derives the log's identity by itself.
 	for _, m := range c.members {
 		path := filepath.Join(t.TempDir(), "origin")
-		testutil.RequireSuccess(t, os.CopyFS(path, os.DirFS(filepath.Join("testdata", "088b3df", "origin"))))
+		testutil.RequireSuccess(t, os.CopyFS(path, os.DirFS(filepath.Join("testdata", commit, "origin"))))
 		m.restartWithDisk(path)
 	}
 	c.requireStreamEverywhere(stream, 5)
@@ -42,7 +49,7 @@ func TestDataDirectoryOfVersion1IsMigrated(t *testing.T) {
 	c.startReplicas()
 	c.requireStreamEverywhere(stream, 6)
 	format, _, _ := disk.CutFrame(testutil.RequireValue(os.ReadFile(filepath.Join(c.members[0].dataDirectory, "log"))))
-	if expected := "spillway origin log, version 2"; string(format) != expected {
+	if expected := "spillway origin log, version 3"; string(format) != expected {
 		t.Errorf("expected the format %q, got %q", expected, format)
 	}
 }

@@ -115,17 +115,48 @@ func TestEncoderContinuesAfterWipeOfAllReplicas(t *testing.T) {
 	c, p := startOutageWithSpooledSegment(t)
 	c.wipeReplicas()
 	c.submitSegments(p, "c")
-	c.requireTimeline("0:b", "0:c")
+	c.flushSpool(p)
+	c.waitUntilComplete()
+	entries := testutil.RequireValue(c.members[0].feed.ListEntries(t.Context(), "match", 1, 3))
+	if len(entries) != 2 || entries[0].Sequence != 2 || string(c.members[0].fetchSegment(entries[0], 0)) != "b" {
+		t.Errorf(`expected "b" and "c" at sequences 2 and 3, got %+v`, entries)
+	}
 }
 
-func TestSyntheticSourceStartsAgainAfterWipeOfAllReplicas(t *testing.T) {
+func TestRestoreOfAllDisksReusesNoSequenceNumber(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	p := c.startPublisher(t.TempDir(), c.members[0])
+	c.submitSegments(p, "a")
+	c.requireTimeline("0:a")
+	var backups []string
+	for _, m := range c.members {
+		backups = append(backups, m.backUpDisk())
+	}
+	c.submitSegments(p, "b")
+	c.submitSegments(p, "c")
+	c.flushSpool(p)
+	c.killReplicas()
+	for index, m := range c.members {
+		m.restartWithDisk(backups[index])
+	}
+	c.submitSegments(c.restartPublisher(p), "d")
+	c.requireTimeline("0:a", "0:", "0:", "1:d")
+}
+
+func TestSyntheticSourceContinuesAfterWipeOfAllReplicas(t *testing.T) {
 	t.Parallel()
 	c, stream := startCluster(t), newTestStream()
 	p := c.startPublisher(t.TempDir(), c.members[0])
 	c.startPlan(p, &synthetic.Plan{Schedules: []synthetic.Schedule{{Stream: stream}}})
 	p.waitForAcknowledgements(t, 3)
 	c.wipeReplicas()
-	c.members[0].requireStream(stream, 5)
+	p.waitForAcknowledgements(t, len(p.listEvents(publisher.EventAcknowledged))+5)
+	for index, event := range p.listEvents(publisher.EventAcknowledged) {
+		if event.Sequence != uint64(index)+1 {
+			t.Fatalf("expected acknowledgement %d to have that sequence number, got %d", index+1, event.Sequence)
+		}
+	}
 }
 
 func TestSyntheticBacklogHasConsecutiveProgramTimes(t *testing.T) {

@@ -34,6 +34,8 @@ func (s *server) checkReadiness() (err error) {
 			err = s.describeWait(&status)
 		case status.SuspendedID == getReplicaID(s.env.GetNode().Index):
 			err = replica.ErrSuspended
+		case status.AbandonedID != 0:
+			err = fmt.Errorf("some segments have one copy until the remaining replicas have copied those of %s", s.peers[status.AbandonedID].name)
 		}
 	})
 	return err

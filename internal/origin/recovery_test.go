@@ -147,7 +147,7 @@ func TestWaitNamesTheCommandThatEndsIt(t *testing.T) {
 			"publishing and replay are down, waiting for origin-3: start it, or run `spillway recover --without origin-3`")
 	}
 	for _, m := range remaining {
-		m.postAsAdmin(RecoverWithoutPath + "origin-3")
+		m.postAsAdmin(RecoverWithoutPath + "origin-3?accept_loss=true")
 	}
 	c.saveSequences(p, stream, 3)
 	remaining[1].requireStream(stream, 3)

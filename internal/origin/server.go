@@ -5,9 +5,11 @@ package origin
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
@@ -31,6 +33,8 @@ const (
 	maxReadDelay = feed.StaleAge
 )
 
+var errSuperseded = errors.New("the other replicas have continued without entries of this one; start it again, and it archives its log and copies theirs")
+
 type server struct {
 	env        *node.Environment
 	settings   config.OriginSettings
@@ -44,6 +48,9 @@ type server struct {
 	lifetime context.Context
 	// tasks holds the goroutines that use the storage.
 	tasks sync.WaitGroup
+	// shieldQuery is the result of the last queryShields.
+	shieldQuery atomic.Pointer[func(channel string) upload.ChannelStatus]
+	requestStop context.CancelCauseFunc
 
 	// mutex guards the fields below, and is held during every replica.Host call.
 	mutex     sync.Mutex
@@ -74,6 +81,9 @@ func runWithFailpoints(stopRequest context.Context, env *node.Environment, failp
 		lifetime: ctx, env: env, settings: env.GetConfig().Origin, failpoints: failpoints, window: feed.NewWindow(), startTime: time.Now(),
 		lastMaintenanceTime: time.Now(), logQueue: newLogQueue(), uploadResults: make(map[uint64]chan upload.Result), progress: make(chan struct{}),
 	}
+	stopRequest, s.requestStop = context.WithCancelCause(stopRequest)
+	defer s.requestStop(nil)
+	s.shieldQuery.Store(new(queryShields(ctx, env)))
 	var contents replica.Disk
 	var err error
 	s.storage, contents, err = storage.Open(storage.Options{
@@ -107,8 +117,14 @@ func runWithFailpoints(stopRequest context.Context, env *node.Environment, failp
 	cancel()
 	s.updateReplica(func() { s.isStopped = true })
 	s.tasks.Wait()
+	if errors.Is(context.Cause(stopRequest), errSuperseded) {
+		return errSuperseded
+	}
 	return nil
 }
+
+// RequestRestart implements replica.Host. The process exits with an error, and its supervisor starts it again.
+func (s *server) RequestRestart() { s.requestStop(errSuperseded) }
 
 func getReplicaID(configIndex int) uint64 { return uint64(configIndex) + 1 }
 
@@ -225,12 +241,12 @@ func (s *server) RunInBackground(work func() func()) {
 }
 
 // PublishEntries implements replica.Host.
-func (s *server) PublishEntries(timelineID, logIndex uint64, entries []*media.Entry) {
+func (s *server) PublishEntries(timelineID, position uint64, entries []*media.Entry) {
 	if timelineID == 0 {
 		return
 	}
 	now := time.Now()
-	update := feed.Update{Status: feed.Status{TimelineID: timelineID, Position: logIndex}}
+	update := feed.Update{Status: feed.Status{TimelineID: timelineID, Position: position}}
 	for _, entry := range entries {
 		update.Records = append(update.Records, feed.Record{Entry: entry, SavedTime: s.estimateSavedTime(now, entry)})
 	}

@@ -119,7 +119,9 @@ func (s *server) openSavedSegment(ctx context.Context, request feed.SegmentReque
 		switch {
 		case s.replica.HasFile(request.Digest):
 			err = nil
-		case channel != nil && request.Sequence < channel.GetFirstSequence():
+		case channel != nil && request.Sequence < channel.GetFirstSequence(),
+			// A replay skips a lost segment. A newer one may still return with the publisher's next attempt.
+			channel != nil && request.Sequence+feed.WindowLength <= channel.LastSequence && s.replica.IsFileLost(request.Digest):
 			err = media.ErrExpired
 		default:
 			err = feed.ErrUnavailable

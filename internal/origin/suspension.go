@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -12,6 +13,7 @@ import (
 )
 
 // RecoverWithoutPath precedes the name of an absent replica, which the receiver then stops waiting for.
+// Status 412 means that this may lose segments, and needs the query accept_loss=true.
 const RecoverWithoutPath = "/origin/v1/recover-without/"
 
 // stopPreparationTimeout covers an election and a commit between continents.
@@ -38,10 +40,15 @@ func (s *server) serveRecoverWithout(writer http.ResponseWriter, request *http.R
 		return
 	}
 	var err error
-	if s.updateReplica(func() { err = s.replica.RecoverWithout(getReplicaID(absent.Index)) }); err != nil {
+	acceptsLoss := request.FormValue("accept_loss") == "true"
+	s.shieldQuery.Store(new(queryShields(s.lifetime, s.env)))
+	switch s.updateReplica(func() { err = s.replica.RecoverWithout(getReplicaID(absent.Index), acceptsLoss, time.Now()) }); {
+	case errors.Is(err, replica.ErrMayLoseSegments):
+		http.Error(writer, err.Error(), http.StatusPreconditionFailed)
+	case err != nil:
 		http.Error(writer, err.Error(), http.StatusConflict)
-		return
+	default:
+		s.env.Logger.Warn("continuing without a replica at an administrator's request", "peer", absent.Name, "accepts_loss", acceptsLoss)
+		writer.WriteHeader(http.StatusNoContent)
 	}
-	s.env.Logger.Warn("continuing without a replica at an administrator's request", "peer", absent.Name)
-	writer.WriteHeader(http.StatusNoContent)
 }

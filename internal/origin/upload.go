@@ -56,8 +56,8 @@ func (s *server) serveChannelStatus(writer http.ResponseWriter, request *http.Re
 		return
 	}
 	var status upload.ChannelStatus
-	s.updateReplica(func() { status.LastSequence = s.replica.GetTimelines().GetLastSequence(request.PathValue("channel")) })
-	httpcall.WriteJSON(writer, status)
+	s.updateReplica(func() { status = s.replica.GetTimelines().GetChannelStatus(request.PathValue("channel")) })
+	httpcall.WriteJSON(writer, status.SelectLater(s.getKnownStatus(request.PathValue("channel"))))
 }
 
 func (s *server) serveUpload(writer http.ResponseWriter, request *http.Request) {
@@ -72,6 +72,9 @@ func (s *server) serveUpload(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		s.refuseUpload(writer, err, http.StatusBadRequest)
 		return
+	}
+	for index := range entries {
+		entries[index].Known = entries[index].Known.SelectLater(s.getKnownStatus(entries[index].Channel))
 	}
 	result, err := s.saveUpload(ctx, entries, request.Body)
 	switch {

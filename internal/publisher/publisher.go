@@ -88,6 +88,9 @@ func (p *Publisher) loadSpool() (err error) {
 	if p.publisherID, err = p.spool.loadPublisherID(); err != nil {
 		return err
 	}
+	if err := disk.CreateDirectory(p.spool.GetPath(knownName)); err != nil {
+		p.options.Logger.Warn("the spool cannot record where channels end", "error", err)
+	}
 	directories, err := os.ReadDir(p.spool.GetPath(channelsName))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
@@ -204,6 +207,7 @@ func (p *Publisher) acquireChannel(name string) (*channelQueue, error) {
 			return nil, fmt.Errorf("channel %s exceeds the limit of %d channels with unsaved segments", name, cap(p.newChannels))
 		}
 		p.channels[name] = &channelQueue{Publisher: p, name: name, wakeup: make(chan struct{}, 1), removed: make(chan struct{})}
+		p.channels[name].loadKnownStatus()
 		p.newChannels <- p.channels[name]
 	}
 	p.channels[name].userCount++

@@ -39,6 +39,8 @@ type channelQueue struct {
 	numbering numbering
 	// refusalDelay also belongs to uploadRecords. It is 0 unless the origin has no room for the channel.
 	refusalDelay time.Duration
+	// known is the latest end of the channel that the origin has reported to this spool. The Publisher's mutex guards it.
+	known upload.ChannelStatus
 	// isAheadOfOrigin tells the synthetic source that records were discarded because the origin lacks their predecessors.
 	isAheadOfOrigin atomic.Bool
 }

@@ -19,7 +19,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
-// The spool directory holds identityName and channelsName/CHANNEL/. A channel's
+// The spool directory holds identityName, knownName/CHANNEL and channelsName/CHANNEL/. A channel's
 // directory holds numberingName and one file per record, named by its serial number.
 const (
 	// Each version only adds fields, so a file of an earlier one is also valid.
@@ -27,6 +27,7 @@ const (
 	identityName  = "identity"
 	channelsName  = "channels"
 	numberingName = "numbering"
+	knownName     = "known"
 	// maxHeaderLength exceeds the JSON of any valid record.
 	maxHeaderLength = upload.MaxEncodedEntryLength
 	// diskRetryInterval limits the warnings about a full or failing disk.

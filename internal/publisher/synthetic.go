@@ -83,7 +83,7 @@ func (r planRun) runSchedule(ctx context.Context, schedule *synthetic.Schedule, 
 	defer r.releaseChannel(queue)
 	for {
 		queue.isAheadOfOrigin.Store(false)
-		status, err := r.origin.getChannelStatus(ctx, schedule.Channel)
+		status, err := queue.fetchChannelStatus(ctx)
 		if err != nil {
 			return err
 		}

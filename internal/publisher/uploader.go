@@ -41,7 +41,7 @@ func (q *channelQueue) uploadBatch(ctx context.Context, batch []*record, length 
 			q.discardRecord(oldest, "the entry that the late segment belongs to was not saved")
 			return nil
 		}
-		status, err := q.origin.getChannelStatus(ctx, q.name)
+		status, err := q.fetchChannelStatus(ctx)
 		if err != nil {
 			return err
 		}
@@ -51,6 +51,7 @@ func (q *channelQueue) uploadBatch(ctx context.Context, batch []*record, length 
 	if err != nil {
 		return err
 	}
+	q.recordKnownStatus(result.ChannelStatus)
 	for index, saved := range batch[:result.SavedCount] {
 		q.reportEvent(EventAcknowledged, saved, &entries[index], "")
 		q.removeOldest()
@@ -89,6 +90,7 @@ func (q *channelQueue) sendBatch(ctx context.Context, batch []*record, length in
 			q.reportEvent(EventUpload, stored, &entry, "")
 		}
 	}
+	entries[0].Known = q.getKnownStatus()
 	result, err := q.origin.uploadEntries(ctx, entries, segments)
 	return entries, result, err
 }

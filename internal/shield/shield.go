@@ -5,6 +5,7 @@ package shield
 import (
 	"context"
 	"errors"
+	"net/http"
 	"sync"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/pki"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
+	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
 // maxTimelineAge is the confirmation age above which a shield is not ready. It outlasts an election at the origin.
@@ -34,6 +37,9 @@ func Run(ctx context.Context, env *node.Environment) error {
 		}
 	})
 	env.Handle(feed.PathPrefix, feed.NewHandler(source, env.Metrics), pki.RoleEdge, pki.RoleSteering)
+	env.Handle("GET "+upload.ChannelsPath+"{$}", http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		httpcall.WriteJSON(writer, listChannelStatuses(source.GetWindow()))
+	}), pki.RoleOrigin)
 	env.SetStatusSource(func() any { return source.GetReport() })
 	var group sync.WaitGroup
 	group.Go(func() { source.Run(ctx) })
@@ -46,6 +52,17 @@ func Run(ctx context.Context, env *node.Environment) error {
 	env.SetReady(source.GetWindow().WaitUntilConfirmed(ctx))
 	group.Wait()
 	return nil
+}
+
+// listChannelStatuses tells a starting origin replica where the channels end, because its log may have lost entries.
+func listChannelStatuses(window *feed.Window) map[string]upload.ChannelStatus {
+	statuses := make(map[string]upload.ChannelStatus)
+	for _, channel := range window.ListChannels() {
+		for _, entry := range window.ListRecent(channel) {
+			statuses[channel] = upload.ChannelStatus{LastSequence: entry.Sequence, End: entry.Start + entry.Duration, Discontinuity: entry.Discontinuity}
+		}
+	}
+	return statuses
 }
 
 // shouldPrefetch reports whether edges would ask this shield for the lowest

@@ -2,7 +2,9 @@ package replica_test
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -24,9 +26,15 @@ type checker struct {
 	// visible holds every sequence number that any replica has published, from 1 on.
 	visible                  []visibleEntry
 	visibleDigests           map[media.Digest]uint64
+	saveTimes                map[media.Digest]time.Duration
 	lastAcknowledgedSequence uint64
-	leaderByTerm             map[uint64]*process
-	votes                    map[ballot]uint64
+	// shieldStatus is the latest end of the channel that was published.
+	shieldStatus upload.ChannelStatus
+	// lastLosableSequence is the end of visible when an operator last accepted a loss, and lostCount counts the gaps.
+	lastLosableSequence uint64
+	lostCount           int
+	leaderByTerm        map[uint64]*process
+	votes               map[ballot]uint64
 	// The last fields show how often a run reaches the rules of suspension.
 	lastSuspendedID                    uint64
 	suspensionCount, pairRecoveryCount int
@@ -35,6 +43,7 @@ type checker struct {
 type visibleEntry struct {
 	digest media.Digest
 	time   time.Duration
+	isLost bool
 }
 
 // ballot identifies the one vote that a replica has in a term.
@@ -45,7 +54,7 @@ type read struct{ id, minSequence uint64 }
 func newChecker(s *simulation) *checker {
 	return &checker{
 		simulation: s, visibleDigests: make(map[media.Digest]uint64), leaderByTerm: make(map[uint64]*process),
-		votes: make(map[ballot]uint64),
+		votes: make(map[ballot]uint64), saveTimes: make(map[media.Digest]time.Duration),
 	}
 }
 
@@ -57,11 +66,25 @@ func (c *checker) reportViolation(format string, arguments ...any) {
 	}
 }
 
+// allowLoss lets the entries so far become gaps. Their sequence numbers still must not name other segments.
+func (c *checker) allowLoss() { c.lastLosableSequence = uint64(len(c.visible)) }
+
 func (c *checker) checkPublishedEntry(p *process, entry *media.Entry) {
 	digest := getDigest(entry.Renditions)
+	if c.saveTimes[digest] = cmp.Or(c.saveTimes[digest], c.now); p.isCutOffFromClients {
+		return
+	}
+	c.shieldStatus = c.shieldStatus.SelectLater(upload.ChannelStatus{LastSequence: entry.Sequence, End: entry.Start + entry.Duration})
 	switch {
+	case entry.HasGap() && entry.Sequence > c.lastLosableSequence:
+		c.reportViolation("durability: replica %d published sequence %d as lost", p.id, entry.Sequence)
+	case entry.HasGap():
+		if !c.visible[entry.Sequence-1].isLost {
+			c.visible[entry.Sequence-1].isLost = true
+			c.lostCount++
+		}
 	case entry.Sequence == uint64(len(c.visible))+1:
-		c.visible = append(c.visible, visibleEntry{digest, c.now})
+		c.visible = append(c.visible, visibleEntry{digest: digest, time: c.saveTimes[digest]})
 		c.visibleDigests[digest] = entry.Sequence
 	case entry.Sequence > uint64(len(c.visible)):
 		c.reportViolation("agreement: replica %d skipped to sequence %d", p.id, entry.Sequence)
@@ -105,11 +128,11 @@ func hasEntry(records []*replica.Record, sequence uint64, digest media.Digest) b
 		return true
 	}
 	state, err := timeline.Decode(records[0].GetSnapshot().GetData())
-	return err == nil && state.GetLastSequence(channelName) >= sequence
+	return err == nil && state.GetChannelStatus(channelName).LastSequence >= sequence
 }
 
 func (c *checker) isRetained(sequence uint64) bool {
-	return c.now-c.visible[sequence-1].time < c.conditions.retention
+	return sequence > c.lastLosableSequence && c.now-c.visible[sequence-1].time < c.conditions.retention
 }
 
 func (c *checker) checkRemoval(p *process, digest media.Digest) {
@@ -164,12 +187,15 @@ func (c *checker) checkProcess(p *process) {
 	}
 	for ; len(p.reads) > 0 && p.reads[0].id <= p.replica.GetConfirmedReadID(); p.reads = p.reads[1:] {
 		c.checkConfirmedRead(p, p.reads[0])
+		if c.now-time.Duration(p.reads[0].id) < 400*time.Millisecond && status.SuspendedID == 0 && status.MissingFileCount == 0 {
+			p.hasStaleSuspension, p.mayHaveOtherBranch, p.isCutOffFromClients = false, false, false
+		}
 	}
 }
 
 func (c *checker) checkConfirmedRead(p *process, confirmed read) {
 	state := p.replica.GetTimelines()
-	if lastSequence := state.GetLastSequence(channelName); lastSequence < confirmed.minSequence {
+	if lastSequence := state.GetChannelStatus(channelName).LastSequence; max(lastSequence, c.lastLosableSequence) < confirmed.minSequence {
 		c.reportViolation("absence: replica %d denied sequence %d, which was saved", p.id, lastSequence+1)
 	}
 	if channel := state.Channels[channelName]; channel != nil && channel.GetFirstSequence() > 1 && c.isRetained(channel.GetFirstSequence()-1) {
@@ -184,13 +210,19 @@ func (c *checker) hasConverged() bool {
 			return false
 		}
 		channel := machine.process.replica.GetTimelines().Channels[channelName]
-		if channel == nil || channel.LastSequence != uint64(len(c.visible)) || len(channel.Entries) != len(machine.disk.files) {
+		if channel == nil || channel.LastSequence != uint64(len(c.visible)) {
 			return false
 		}
+		surplus := maps.Clone(machine.disk.files)
 		for _, entry := range channel.Entries {
-			if !machine.disk.files[getDigest(entry.Renditions)] {
+			digest := getDigest(entry.Renditions)
+			isLost := entry.Sequence <= c.lastLosableSequence && (entry.HasGap() || machine.process.replica.IsFileLost(digest))
+			if delete(surplus, digest); !isLost && !machine.disk.files[digest] {
 				return false
 			}
+		}
+		if len(surplus) > 0 {
+			return false
 		}
 	}
 	return true

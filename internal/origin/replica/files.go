@@ -56,6 +56,12 @@ func (r *Replica) HasFile(digest media.Digest) bool {
 	return file != nil && file.isPresent
 }
 
+// IsFileLost reports whether the log needs a segment that no replica in the quorum has.
+func (r *Replica) IsFileLost(digest media.Digest) bool {
+	file := r.files.byDigest[digest]
+	return file != nil && file.isLost()
+}
+
 func (t *fileTable) loadDigests(digests []media.Digest) {
 	t.byDigest = make(map[media.Digest]*file, len(digests))
 	for _, digest := range digests {

@@ -42,6 +42,7 @@ func (r *Replica) handleRaftMessage(sender *peer, message *Message) {
 	r.recordLeaderContact(payload)
 	switch messageType := payload.GetType(); {
 	case r.isIgnoredBySuspension(sender, messageType):
+	case isResponse(messageType) && !payload.GetReject() && r.isOnOtherBranch(message.Report):
 	case messageType == raftpb.MsgApp:
 		if commit := (Position{payload.GetTerm(), payload.GetCommit()}); sender.commit.isBehind(commit) {
 			sender.commit = commit

@@ -65,8 +65,10 @@ type Host interface {
 	// ArchiveDisk durably preserves the log and all files under name, where RemoveFile
 	// and WriteRecord do not reach them, and then calls HandleDiskArchived.
 	ArchiveDisk(name string)
-	// PublishEntries announces the entries and revisions that were committed up to logIndex.
-	PublishEntries(timelineID, logIndex uint64, entries []*media.Entry)
+	// RequestRestart asks for a new incarnation, because the peers have continued on another branch of the log.
+	RequestRestart()
+	// PublishEntries announces the entries and revisions that were committed up to position.
+	PublishEntries(timelineID, position uint64, entries []*media.Entry)
 	// FinishUpload reports the committed result of an upload.
 	FinishUpload(uploadID uint64, result upload.Result)
 }
@@ -102,6 +104,8 @@ type Envelope struct {
 	// running incarnations learned of each other.
 	Nonce, Echo uint64
 	Report      Report
+	// SupersedesLog says that the sender's log lacks an entry that the receiver has committed, and has a commit of a later term.
+	SupersedesLog bool
 	// LogRequest is the last committed position of a recovering sender.
 	LogRequest *Position
 	// Offer is a segment of an upload in progress. The receiver fetches it ahead of its entry.
@@ -115,8 +119,9 @@ type Report struct {
 	Phase        Phase
 	Term         uint64
 	LastPosition Position
-	CommitIndex  uint64
-	// Lineage has its Epochs only if the receiver may be polling.
+	// CommitIndex and CommitTerm identify the last entry that is known to be committed.
+	CommitIndex, CommitTerm uint64
+	// Lineage has only the last of its Epochs, unless the receiver may be polling.
 	Lineage Lineage
 	// SuspendedID is the replica whose suspension is committed, unless the log holds a later change.
 	SuspendedID uint64

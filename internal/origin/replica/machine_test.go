@@ -57,6 +57,8 @@ type machine struct {
 	// lastDiskLoss is the last time at which the machine's disk lost data, and hasLostDisk holds until it has recovered.
 	lastDiskLoss time.Duration
 	hasLostDisk  bool
+	// These are set on a replica that was given up, and count as a lost disk until it is ready again.
+	hasStaleSuspension, mayHaveOtherBranch bool
 	// archives holds the disks that ArchiveDisk has preserved.
 	archives []simulatedDisk
 }
@@ -74,6 +76,10 @@ type process struct {
 	reads        []read
 
 	lastPublishedSequence uint64
+	// shieldStatus is the shields' answer at the start or at the last recoverWithout.
+	shieldStatus upload.ChannelStatus
+	// isCutOffFromClients holds from a lossy recovery without this replica until it has a quorum again.
+	isCutOffFromClients bool
 }
 
 type fetch struct {
@@ -85,10 +91,19 @@ type fetch struct {
 func (m *machine) isRunning() bool { return m.process != nil }
 func (m *machine) isActive() bool  { return m.isRunning() && m.process.replica.GetTimelines() != nil }
 
+// isReady is the replica's own answer to a readiness check, except for the state of its disk.
+func (m *machine) isReady() bool {
+	if !m.isActive() {
+		return false
+	}
+	status, readID := m.process.replica.GetStatus(), m.process.replica.GetConfirmedReadID()
+	return status.SuspendedID != m.id && status.AbandonedID == 0 && readID != 0 && m.now-time.Duration(readID) <= 1500*time.Millisecond
+}
+
 func (m *machine) getStallDuration() time.Duration { return max(0, m.diskResumeTime-m.now) }
 
 func (m *machine) startProcess() {
-	p := &process{machine: m, uploads: make(map[uint64]func(upload.Result))}
+	p := &process{machine: m, uploads: make(map[uint64]func(upload.Result)), shieldStatus: m.checker.shieldStatus}
 	config := replica.Config{
 		ID: m.id, Retention: m.conditions.retention, CompactionLength: m.conditions.compactionLength,
 		SuspensionDelay: m.conditions.suspensionDelay, Logger: slog.New(slog.DiscardHandler),
@@ -272,11 +287,18 @@ func (p *process) RemoveFile(digest media.Digest) {
 
 func (p *process) ArchiveDisk(string) {
 	p.scheduleInput(p.getStallDuration()+p.drawDuration(p.conditions.maxSyncDelay), func() {
-		if !p.hasLostDisk {
+		if !p.hasLostDisk && !p.mayHaveOtherBranch {
 			p.checker.reportViolation("recovery: replica %d archived an intact disk", p.id)
 		}
 		p.archives = append(p.archives, p.disk.clone())
 		p.replica.HandleDiskArchived()
+	})
+}
+
+func (p *process) RequestRestart() {
+	p.scheduleInput(p.drawDuration(p.conditions.maxDelay), func() {
+		p.crashProcess()
+		p.startProcess()
 	})
 }
 
@@ -294,8 +316,12 @@ func (p *process) uploadEntry(entry upload.Entry, timeout time.Duration, handleR
 	if p.isPaused || p.replica.CheckUploadsAccepted() != nil {
 		return false
 	}
+	entry.Known = entry.Known.SelectLater(p.shieldStatus)
 	startTime, uploadID := p.now, p.replica.BeginUpload([]upload.Entry{entry})
 	p.uploads[uploadID] = func(result upload.Result) {
+		if p.isCutOffFromClients {
+			return
+		}
 		if result.Outcome == upload.Saved {
 			p.checker.checkAcknowledgement(entry, startTime)
 		}

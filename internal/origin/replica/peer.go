@@ -61,7 +61,9 @@ func (r *Replica) sendMessage(receiver *peer, message *Message) {
 	message.Incarnation, message.Nonce, message.Echo = r.incarnation, receiver.nonce, receiver.echo
 	message.Report = r.newReport()
 	if receiver.hasAnswered() && receiver.report.Phase != PhasePolling {
-		message.Report.Lineage.Epochs = nil
+		epochs := message.Report.Lineage.Epochs
+		message.Report.Lineage.Epochs = epochs[max(0, len(epochs)-1):]
+		message.SupersedesLog = r.phase != PhasePolling && receiver.report.CommitTerm < message.Report.CommitTerm && r.isOnOtherBranch(receiver.report)
 	}
 	message.LostFiles = r.listLostFiles(message)
 	receiver.lastSentTick = r.tick
@@ -74,6 +76,7 @@ func (r *Replica) newReport() Report {
 		Term:             r.getTerm(),
 		LastPosition:     r.log.getLastPosition(),
 		CommitIndex:      r.log.getHardState().GetCommit(),
+		CommitTerm:       r.log.getCommitPosition().Term,
 		Lineage:          r.log.committed.Lineage,
 		SuspendedID:      r.log.getSuspendedID(),
 		CompleteIndex:    r.suspension.completeIndex,
@@ -129,6 +132,8 @@ func (r *Replica) acceptMessage(sender *peer, message *Message) bool {
 func (r *Replica) resetPeer(restarted *peer, incarnation uint64) {
 	r.dropHeldMessages(restarted, func(*heldMessage) bool { return true })
 	r.host.CancelFetches(restarted.id)
+	// RecoverWithout has relied on the previous incarnation.
+	r.suspension.abandonedID = 0
 	*restarted = peer{
 		id: restarted.id, incarnation: incarnation, nonce: r.drawNonce(),
 		lastReceiveTick: restarted.lastReceiveTick, lastReceiveIndex: restarted.lastReceiveIndex,

@@ -17,15 +17,18 @@ func (r Report) conflictsWith(other Report) bool {
 		areKnownAndDifferent(r.Lineage.getEpochID(index), other.Lineage.getEpochID(index))
 }
 
-// isForeign reports whether a log is certain not to be the deployment's current one: it conflicts with
-// that of a replica that has recovered, or with both other logs while those agree. reports includes its own.
+// isForeign reports whether a log is certain not to be the deployment's current one: it is in the minority,
+// or its replica is polling and it conflicts with a recovered log that is not. reports includes subject.
 func isForeign(subject Report, reports []Report) bool {
+	return isInMinority(subject, reports) || subject.Phase == PhasePolling && slices.ContainsFunc(reports, func(other Report) bool {
+		return other.Phase != PhasePolling && subject.conflictsWith(other) && !isInMinority(other, reports)
+	})
+}
+
+// isInMinority reports whether a log conflicts with both other logs while those agree.
+func isInMinority(subject Report, reports []Report) bool {
 	conflicting := slices.DeleteFunc(slices.Clone(reports), func(other Report) bool { return !subject.conflictsWith(other) })
-	if subject.Phase != PhasePolling {
-		return false
-	}
-	return slices.ContainsFunc(conflicting, func(other Report) bool { return other.Phase != PhasePolling }) ||
-		len(conflicting) == Count-1 && !conflicting[0].conflictsWith(conflicting[1])
+	return len(conflicting) == Count-1 && !conflicting[0].conflictsWith(conflicting[1])
 }
 
 // pollOutcome is the next step of a polling replica.
@@ -75,13 +78,18 @@ func (r *Replica) isAnswerRequired(subject *peer, own Report) bool {
 	if subject.id == r.suspension.abandonedID {
 		return false
 	}
-	// One of the two disks is intact, so the more recent log holds every committed readmission.
-	isOwnRecent, isPartnerRecent := !own.isBehind(partner.report), !partner.report.isBehind(own)
-	if own.conflictsWith(partner.report) {
-		isOwnRecent, isPartnerRecent = false, partner.report.Phase != PhasePolling
+	switch other := partner.report; {
+	case own.conflictsWith(other):
+		isOwnForeign := other.Phase != PhasePolling && (own.Lineage.LogID != other.Lineage.LogID || own.CommitTerm < other.CommitTerm)
+		return !isOwnForeign || other.SuspendedID != subject.id
+	case other.Phase == PhasePolling:
+		// One disk alone may be that of a replica which was given up, and has missed the readmission.
+		return own.SuspendedID != subject.id || other.SuspendedID != subject.id
+	case other.isBehind(own):
+		return own.SuspendedID != subject.id
+	default:
+		return other.SuspendedID != subject.id && (own.isBehind(other) || own.SuspendedID != subject.id)
 	}
-	isSuspended := isOwnRecent && own.SuspendedID == subject.id || isPartnerRecent && partner.report.SuspendedID == subject.id
-	return !isSuspended
 }
 
 // isCaughtUp reports whether a log is behind none of the answers of sources.

@@ -43,7 +43,7 @@ func simulateSeed(seed uint64) (s *simulation, faultCounts map[string]int) {
 	}()
 	publishers := []*publisher{s.startPublisher(1), s.startPublisher(2)}
 	injector := &faultInjector{simulation: s, meanInterval: 300*time.Millisecond + s.drawDuration(2*time.Second), counts: map[string]int{}}
-	injector.foreignDisks = listForeignDisks()
+	injector.foreignDisks, injector.hasOperator = listForeignDisks(), seed%4 != 0
 	s.scheduleEvent(s.drawDuration(time.Second), injector.injectNext)
 	s.runFor(30 * time.Second)
 
@@ -51,22 +51,39 @@ func simulateSeed(seed uint64) (s *simulation, faultCounts map[string]int) {
 	s.runFor(longOutageDuration)
 	s.requireWithin(time.Minute, "all replicas are active", s.areAllActive)
 
-	faultyIndex, isSendBlocked := s.random.IntN(replica.Count), s.drawEvent(0.5)
-	for other := range s.machines {
-		s.isBlocked[faultyIndex][other], s.isBlocked[other][faultyIndex] = isSendBlocked, !isSendBlocked
+	if !s.areAllMembers() {
+		injector.counts["permanent fault before a readmission"]++
+		s.requireProgressDuringPartition(true)
+		s.requireWithin(time.Minute, "the suspended replica is readmitted", s.areAllMembers)
 	}
-	expectedSequence := uint64(len(s.checker.visible)) + 5
-	s.requireWithin(time.Minute, "uploads succeed during a one-way partition", func() bool {
-		return s.checker.lastAcknowledgedSequence >= expectedSequence
-	})
-
-	s.setIsolated(s.machines[faultyIndex], false)
+	s.requireProgressDuringPartition(false)
 	for _, publisher := range publishers {
 		publisher.isStopped = true
 	}
 	s.runFor(2 * uploadTimeout)
 	s.requireWithin(time.Minute, "all replicas hold exactly the retained files", s.checker.hasConverged)
 	return s, injector.counts
+}
+
+// requireProgressDuringPartition cuts one direction of a random replica's links. Beside a suspended replica no protocol can
+// continue safely by itself (journal/origin-loss.md), so an operator then stops the faulty one and recovers, without accepting a loss.
+func (s *simulation) requireProgressDuringPartition(hasSuspension bool) {
+	faulty, isSendBlocked := s.drawMachine(), s.drawEvent(0.5)
+	for other := range s.machines {
+		s.isBlocked[faulty.id-1][other], s.isBlocked[other][faulty.id-1] = isSendBlocked, !isSendBlocked
+	}
+	expectedSequence := uint64(len(s.checker.visible)) + 5
+	hasProgressed := func() bool { return s.checker.lastAcknowledgedSequence >= expectedSequence }
+	if hasSuspension && !s.runUntil(30*time.Second, hasProgressed) {
+		faulty.crashProcess()
+		defer faulty.startProcess()
+		s.runFor(2 * time.Second)
+		if err := s.recoverWithout(faulty, false); err != nil {
+			s.checker.reportViolation("liveness: recover refused: %v", err)
+		}
+	}
+	s.requireWithin(time.Minute, "uploads succeed during a one-way partition", hasProgressed)
+	s.setIsolated(faulty, false)
 }
 
 func TestRandomFaults(t *testing.T) {
@@ -83,6 +100,7 @@ func TestRandomFaults(t *testing.T) {
 				t.Errorf("-first-seed=%d -seeds=1: %v", seed, s.checker.violation)
 			}
 			totals["saved entry"] += len(s.checker.visible)
+			totals["lost entry"] += s.checker.lostCount
 			totals["suspension"] += s.checker.suspensionCount
 			totals["recovery without the third replica"] += s.checker.pairRecoveryCount
 			for _, machine := range s.machines {

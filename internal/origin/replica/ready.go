@@ -151,6 +151,9 @@ func (r *Replica) applyEntries(entryCount int) {
 	results := make([]upload.Result, entryCount)
 	for index, entry := range committed {
 		change := r.state.Apply(entry.command)
+		if change.LostCount > 0 {
+			r.config.Logger.Error("the log has lost saved entries; their sequence numbers are skipped", "entry_count", change.LostCount, "index", entry.index)
+		}
 		r.files.addReferences(change.Added)
 		r.files.dropReferences(change.Removed)
 		saved, results[index] = append(saved, change.Entries...), change.Result
@@ -158,7 +161,7 @@ func (r *Replica) applyEntries(entryCount int) {
 	}
 	r.tail = r.tail[entryCount:]
 	r.releaseTailEntries(committed)
-	r.host.PublishEntries(r.state.ID, r.appliedIndex, saved)
+	r.host.PublishEntries(r.state.ID, r.state.GetPosition(r.appliedIndex), saved)
 	for index, entry := range committed {
 		r.finishUpload(entry.command.ID, results[index])
 	}

@@ -84,6 +84,8 @@ func (r *Replica) HandleMessage(message *Message) {
 		return
 	}
 	switch {
+	case message.SupersedesLog:
+		r.host.RequestRestart()
 	case message.LogRequest != nil:
 		r.sendMessage(sender, &Message{LogReply: r.log.exportAfter(*message.LogRequest)})
 	// A polling replica removes no file, so it would fill its disk with offered ones.

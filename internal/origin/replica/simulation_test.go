@@ -126,7 +126,11 @@ func (s *simulation) findLeader() *machine {
 	return nil
 }
 
-// areAllActive also requires that no replica is suspended.
 func (s *simulation) areAllActive() bool {
+	return s.machines[0].isActive() && s.machines[1].isActive() && s.machines[2].isActive()
+}
+
+// areAllMembers also requires that no replica is suspended.
+func (s *simulation) areAllMembers() bool {
 	return !slices.ContainsFunc(s.machines[:], func(m *machine) bool { return !m.isActive() || m.process.replica.GetStatus().SuspendedID != 0 })
 }

@@ -19,7 +19,7 @@ func (r *Replica) installSnapshot(snapshot *raftpb.Snapshot) {
 	for _, channel := range r.state.ListChannels() {
 		recent = append(recent, channel.Entries[max(0, len(channel.Entries)-feed.WindowLength):]...)
 	}
-	r.host.PublishEntries(r.state.ID, r.appliedIndex, recent)
+	r.host.PublishEntries(r.state.ID, r.state.GetPosition(r.appliedIndex), recent)
 }
 
 // compactLog takes a snapshot when the log has grown by the size of the last

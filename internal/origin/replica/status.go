@@ -17,6 +17,8 @@ type Status struct {
 	LogID uint64 `json:"log_id,string"`
 	// SuspendedID is the replica that neither votes nor counts, or 0.
 	SuspendedID uint64 `json:"suspended_id"`
+	// AbandonedID is the replica that an operator has given up, until both others have all files and suspend it.
+	AbandonedID uint64 `json:"abandoned_id,omitempty"`
 	// HasLogConflict is set while the replica waits because two logs conflict and neither is known to be foreign.
 	HasLogConflict bool `json:"has_log_conflict"`
 
@@ -56,6 +58,7 @@ func (r *Replica) GetStatus() Status {
 		PendingSyncDuration: time.Duration(r.getPendingSyncTicks()) * TickInterval,
 		LogID:               r.log.committed.LogID,
 		SuspendedID:         r.getIgnoredID(),
+		AbandonedID:         r.suspension.abandonedID,
 		FileCount:           r.files.presentCount,
 		MissingFileCount:    r.files.missingCount,
 		MissingBytes:        r.files.missingLength,

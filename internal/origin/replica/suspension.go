@@ -2,8 +2,6 @@ package replica
 
 import (
 	"encoding/json"
-	"errors"
-	"fmt"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -15,9 +13,6 @@ import (
 // SuspensionDelay is the absence after which a replica is suspended. It outlasts a restart and most
 // partitions, because a suspended replica that returns cannot replace a third one that fails meanwhile.
 const SuspensionDelay = 20 * time.Second
-
-// ErrPeerReachable is returned by RecoverWithout for a peer that answers.
-var ErrPeerReachable = errors.New("the replica to give up is reachable")
 
 type suspension struct {
 	// isStopping makes an absent peer due for suspension at once.
@@ -42,22 +37,6 @@ func (r *Replica) IsStopPrepared() bool {
 	return true
 }
 
-// RecoverWithout gives up an absent peer, which has the effect of losing its disk. The operator calls it on both other replicas.
-func (r *Replica) RecoverWithout(peerID uint64) error {
-	absent := r.getPeer(peerID)
-	switch {
-	case absent == nil:
-		return fmt.Errorf("replica %d is not a peer of replica %d", peerID, r.config.ID)
-	case absent.isReachable:
-		return ErrPeerReachable
-	case !r.getOtherPeer(peerID).isReachable:
-		return ErrNoPeer
-	}
-	r.suspension.abandonedID = peerID
-	r.processPendingWork()
-	return nil
-}
-
 // getIgnoredID returns the replica that must not campaign and whose responses must not count, or 0.
 // A suspension takes effect when it is appended, and a readmission when it is committed.
 func (r *Replica) getIgnoredID() uint64 {
@@ -75,9 +54,7 @@ func (r *Replica) isIgnoredBySuspension(sender *peer, messageType raftpb.Message
 	if messageType == raftpb.MsgTimeoutNow {
 		return r.getIgnoredID() == r.config.ID
 	}
-	isResponse := messageType == raftpb.MsgAppResp || messageType == raftpb.MsgHeartbeatResp ||
-		messageType == raftpb.MsgVoteResp || messageType == raftpb.MsgPreVoteResp
-	return isResponse && r.getIgnoredID() == sender.id
+	return isResponse(messageType) && r.getIgnoredID() == sender.id
 }
 
 func (r *Replica) trackSuspension() {
@@ -103,7 +80,7 @@ func (r *Replica) proposeSuspensionChange() {
 		partner := r.getOtherPeer(subject.id)
 		isPresent := subject.isReachable || partner.isReachable && partner.report.ReachesBothPeers
 		switch isSuspended := r.log.committed.SuspendedID == subject.id; {
-		case isSuspended && isPresent && r.suspension.abandonedID == 0:
+		case isSuspended && isPresent:
 			r.proposeControl(control{ReadmittedID: subject.id})
 			return
 		case !isSuspended && !isPresent && r.isSuspensionDue(subject, partner):
@@ -114,10 +91,7 @@ func (r *Replica) proposeSuspensionChange() {
 }
 
 func (r *Replica) isSuspensionDue(absent, partner *peer) bool {
-	if absent.id == r.suspension.abandonedID {
-		return true
-	}
-	isPlanned := r.suspension.isStopping || partner.report.IsStopping
+	isPlanned := r.suspension.isStopping || partner.report.IsStopping || absent.id == r.suspension.abandonedID
 	isLongAbsent := r.tick-absent.lastReceiveTick >= uint64(r.config.SuspensionDelay/TickInterval)
 	// Each remaining replica must hold the files of all entries that the absent one may have helped to commit.
 	sharedIndex := max(absent.lastReceiveIndex, r.election.firstIndex)

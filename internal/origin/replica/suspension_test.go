@@ -44,7 +44,7 @@ func TestRestartBesideADeadReplicaPausesUploadsBriefly(t *testing.T) {
 				s.requireProgress(3 * time.Second)
 
 				c.startProcess()
-				s.requireWithin(time.Minute, "the third replica is readmitted", s.areAllActive)
+				s.requireWithin(time.Minute, "the third replica is readmitted", s.areAllMembers)
 				target.crashProcess()
 				s.requireProgress(3 * time.Second)
 				target.startProcess()
@@ -73,9 +73,23 @@ func TestBothRemainingReplicasRestartTogether(t *testing.T) {
 	c.crashProcess()
 	s.requireSuspended(a, c)
 	a.crashProcess()
+	b.crashProcess()
+	a.startProcess()
+	b.startProcess()
+	s.requireProgress(3 * time.Second)
+
+	// With one disk empty, the other could be that of TestAbandonedDiskDoesNotOutvoteTheCurrentLog.
+	savedCount := len(s.checker.visible)
+	a.crashProcess()
 	b.restartWithDisk(newSimulatedDisk())
 	a.startProcess()
-	s.requireProgress(3 * time.Second)
+	s.runFor(time.Second)
+	if err := s.recoverWithout(c, true); err != nil {
+		t.Fatal(err)
+	}
+	if s.requireProgress(3 * time.Second); len(b.disk.files) <= savedCount {
+		t.Errorf("expected more than %d files, got %d", savedCount, len(b.disk.files))
+	}
 }
 
 // b's old disk says that c is suspended, but b and c have since saved a segment that a lacks.
@@ -85,7 +99,7 @@ func TestOldDiskDoesNotReviveASuspension(t *testing.T) {
 	s.requireSuspended(b, c)
 	oldDisk := b.disk.clone()
 	c.startProcess()
-	s.requireWithin(time.Minute, "the third replica is readmitted", s.areAllActive)
+	s.requireWithin(time.Minute, "the third replica is readmitted", s.areAllMembers)
 	a.crashProcess()
 	s.requireWithin(2*time.Second, "the upload is acknowledged", b.startUpload(1))
 	c.crashProcess()
@@ -147,7 +161,7 @@ func TestRecoverWithoutEndsEveryWait(t *testing.T) {
 			s, a, b, c := startCluster(t)
 			publisher := s.startPublisher(1)
 			s.runFor(time.Second)
-			if err := a.process.replica.RecoverWithout(c.id); !errors.Is(err, replica.ErrPeerReachable) {
+			if err := s.recoverWithout(c, true); !errors.Is(err, replica.ErrPeerReachable) {
 				t.Errorf("expected ErrPeerReachable, got %v", err)
 			}
 			loseReplica(s, a, b, c)
@@ -155,7 +169,7 @@ func TestRecoverWithoutEndsEveryWait(t *testing.T) {
 			if s.findLeader() != nil {
 				t.Error("expected no leader before the operator acts")
 			}
-			if err := errors.Join(a.process.replica.RecoverWithout(c.id), b.process.replica.RecoverWithout(c.id)); err != nil {
+			if err := s.recoverWithout(c, !a.isActive()); err != nil {
 				t.Fatal(err)
 			}
 			s.requireProgress(5 * time.Second)

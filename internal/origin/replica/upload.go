@@ -60,7 +60,7 @@ func (r *Replica) CheckUploadsAccepted() error {
 // BeginUpload protects the segments of entries from removal until EndUpload.
 // The host has called CheckUploadsAccepted, and stores the segments next.
 func (r *Replica) BeginUpload(entries []upload.Entry) (uploadID uint64) {
-	pending := &pendingUpload{command: timeline.NewUploadCommand(r.drawNonce(), entries), segments: upload.ListSegments(entries)}
+	pending := &pendingUpload{command: timeline.NewUploadCommand(r.drawNonce(), entries, r.config.Retention), segments: upload.ListSegments(entries)}
 	r.files.addPins(pending.segments)
 	r.uploads = append(r.uploads, pending)
 	return pending.command.ID
@@ -100,8 +100,8 @@ func (r *Replica) hasFiles(segments []upload.Segment) bool {
 }
 
 func (r *Replica) proposeUploads() {
-	// An upload follows the commit of the LogID, so that a log with a saved segment always has its identity.
-	if len(r.uploads) == 0 || r.election.leaderID == 0 || r.log.committed.LogID == 0 {
+	// An upload follows a commit of the LogID and of the term, so that a log with a saved segment has the identity of its branch.
+	if len(r.uploads) == 0 || !r.isLeaderCurrent() || r.log.committed.LogID == 0 {
 		return
 	}
 	term := r.getTerm()

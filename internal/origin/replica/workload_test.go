@@ -28,12 +28,13 @@ func newEntry(publisherID, sequence uint64) upload.Entry {
 // publisher uploads its next sequence number to a random replica every uploadInterval, whatever is in flight.
 type publisher struct {
 	*simulation
-	id, nextSequence uint64
-	isStopped        bool
+	id        uint64
+	known     upload.ChannelStatus
+	isStopped bool
 }
 
 func (s *simulation) startPublisher(id uint64) *publisher {
-	p := &publisher{simulation: s, id: id, nextSequence: 1}
+	p := &publisher{simulation: s, id: id}
 	p.uploadNext()
 	return p
 }
@@ -43,9 +44,9 @@ func (p *publisher) uploadNext() {
 		return
 	}
 	if target := p.drawMachine().process; target != nil {
-		target.uploadEntry(newEntry(p.id, p.nextSequence), uploadTimeout, func(result upload.Result) {
-			p.nextSequence = max(p.nextSequence, result.LastSequence+1)
-		})
+		entry := newEntry(p.id, p.known.LastSequence+1)
+		entry.Known = p.known
+		target.uploadEntry(entry, uploadTimeout, func(result upload.Result) { p.known = p.known.SelectLater(result.ChannelStatus) })
 	}
 	p.scheduleEvent(p.drawDuration(2*uploadInterval), p.uploadNext)
 }
@@ -56,8 +57,10 @@ type faultInjector struct {
 	meanInterval time.Duration
 	backups      [replica.Count][]simulatedDisk
 	foreignDisks []simulatedDisk
-	isStopped    bool
-	counts       map[string]int
+	// hasOperator adds `spillway recover` and the restore of all disks.
+	hasOperator bool
+	isStopped   bool
+	counts      map[string]int
 }
 
 func (f *faultInjector) injectNext() {
@@ -74,6 +77,9 @@ func (f *faultInjector) injectNext() {
 	faults := []func(*machine, time.Duration){
 		f.restartMachine, f.loseDisk, f.loseDisk, f.loseDisk, f.cutPower, f.pauseMachine, f.blockLink, f.isolateMachine,
 		f.corruptFile, f.fillDisk, f.stallDisk, f.stopMachine, f.startLongOutage,
+	}
+	if f.hasOperator {
+		faults = append(faults, f.abandonMachine, f.abandonMachine, f.abandonMachine, f.runRecover, f.restoreAllDisks)
 	}
 	faults[f.random.IntN(len(faults))](target, duration)
 	f.scheduleEvent(f.drawDuration(2*f.meanInterval), f.injectNext)
@@ -106,15 +112,17 @@ func (f *faultInjector) startLongOutage(target *machine, _ time.Duration) {
 }
 
 func (f *faultInjector) loseDisk(target *machine, duration time.Duration) {
-	for _, other := range f.machines {
-		if other != target && other.hasLostDisk || !target.isRunning() {
-			return
-		}
+	kind := f.random.IntN(5)
+	if f.hasAnyLostDisk(target, kind != 0) || !target.isRunning() {
+		return
 	}
 	f.restartMachine(target, duration)
 	backups := f.backups[target.id-1]
+	if len(backups) == 0 {
+		backups = []simulatedDisk{newSimulatedDisk()}
+	}
 	disk := backups[max(0, len(backups)-1-f.random.IntN(4))].clone()
-	switch kind := f.random.IntN(5); {
+	switch {
 	// A foreign log beside one that has never committed anything is ambiguous, and waits for an operator.
 	case kind == 4 && f.hasSavedEverywhere():
 		f.counts["foreign disk"]++

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,10 +16,11 @@ const (
 	logName = "log"
 	// logFormat is the payload of the first frame. Each further frame is one
 	// record. It also versions the commands, the snapshot and the directory layout.
-	logFormat = "spillway origin log, version 2"
-	// Version 2 only adds fields and commands, so a version 1 log needs only a new first frame.
-	logFormatVersion1 = "spillway origin log, version 1"
+	logFormat = "spillway origin log, version 3"
 )
+
+// Each version only adds fields and commands, so an older log needs only a new first frame.
+var olderLogFormats = []string{"spillway origin log, version 1", "spillway origin log, version 2"}
 
 // Log is the file of a replica's records. It is not safe for concurrent use.
 type Log struct {
@@ -45,7 +47,7 @@ func openLog(directory *disk.Directory, options Options) (*Log, []*replica.Recor
 	}
 	log := &Log{directory: directory, failpoints: options.Failpoints, length: int64(intactLength)}
 	if len(records) > 0 {
-		if format, frames, _ := disk.CutFrame(data[:intactLength]); string(format) == logFormatVersion1 {
+		if format, frames, _ := disk.CutFrame(data[:intactLength]); string(format) != logFormat {
 			return log, records, log.replaceFrames(append(disk.AppendFrame(nil, []byte(logFormat)), frames...))
 		}
 		// An earlier process may have written records without syncing them.
@@ -59,7 +61,7 @@ func decodeLog(data []byte) (records []*replica.Record, intactLength int, err er
 	if !isIntact {
 		return nil, 0, nil
 	}
-	if string(payload) != logFormat && string(payload) != logFormatVersion1 {
+	if string(payload) != logFormat && !slices.Contains(olderLogFormats, string(payload)) {
 		return nil, 0, fmt.Errorf("format must be %q, got %.64q", logFormat, payload)
 	}
 	for {

@@ -4,6 +4,7 @@ package timeline
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/gob"
 	"fmt"
 	"maps"
@@ -34,7 +35,7 @@ type Command struct {
 	Version int `json:"version,omitempty"`
 
 	Entries []upload.Entry `json:"entries,omitempty"`
-	// SavedAt is the proposer's wall clock. It decides nothing in the timeline's state.
+	// SavedAt is the proposer's wall clock. It decides no outcome and no expiry.
 	SavedAt time.Time `json:"saved_at,omitzero"`
 	// HoldDuration is how long the proposer delayed the upload.
 	HoldDuration time.Duration `json:"hold_duration,omitempty"`
@@ -45,8 +46,8 @@ type Command struct {
 }
 
 // NewUploadCommand returns the Command that saves entries.
-func NewUploadCommand(id uint64, entries []upload.Entry) Command {
-	return Command{ID: id, Version: commandVersion, Entries: entries}
+func NewUploadCommand(id uint64, entries []upload.Entry, retention time.Duration) Command {
+	return Command{ID: id, Version: commandVersion, Entries: entries, Retention: retention}
 }
 
 // Change is the effect of one Command.
@@ -56,6 +57,8 @@ type Change struct {
 	Entries []*media.Entry
 	// Added and Removed hold the references to segments that the State gained and lost.
 	Added, Removed []upload.Segment
+	// LostCount counts the sequence numbers that were skipped because the log has lost their entries.
+	LostCount uint64
 }
 
 // State holds all timelines. Its fields are exported for encoding; only Apply changes them.
@@ -69,7 +72,12 @@ type State struct {
 	// Retired has the highest LastSequence, End and Discontinuity of the channels whose names were freed.
 	// A channel that is not in Channels continues from it, so that no name uses a sequence number twice.
 	Retired Channel
+	// SaveMicroseconds is the highest SavedAt of any Command, as Unix time.
+	SaveMicroseconds int64
 }
+
+// GetPosition returns the feed's position of the State at logIndex. An index alone would repeat after the log has lost entries.
+func (s *State) GetPosition(logIndex uint64) uint64 { return logIndex + uint64(s.SaveMicroseconds) }
 
 // Decode returns the State that Encode serialized. Empty data is the initial State.
 func Decode(data []byte) (*State, error) {
@@ -85,7 +93,8 @@ func Decode(data []byte) (*State, error) {
 
 // Clone returns a copy that later commands do not change. It shares the immutable entries.
 func (s *State) Clone() *State {
-	clone := &State{ID: s.ID, Clock: s.Clock, Retired: s.Retired, Channels: make(map[string]*Channel, len(s.Channels))}
+	clone := new(*s)
+	clone.Channels = make(map[string]*Channel, len(s.Channels))
 	for name, channel := range s.Channels {
 		copied := *channel
 		copied.Entries, copied.SaveClocks = slices.Clone(channel.Entries), slices.Clone(channel.SaveClocks)
@@ -123,12 +132,10 @@ func (s *State) ListSegments() []upload.Segment {
 	return segments
 }
 
-// GetLastSequence returns the sequence number that precedes the next entry of channel.
-func (s *State) GetLastSequence(channel string) uint64 {
-	if found := s.Channels[channel]; found != nil {
-		return found.LastSequence
-	}
-	return s.Retired.LastSequence
+// GetChannelStatus returns what precedes the next entry of the channel name.
+func (s *State) GetChannelStatus(name string) upload.ChannelStatus {
+	channel := cmp.Or(s.Channels[name], &s.Retired)
+	return upload.ChannelStatus{LastSequence: channel.LastSequence, End: channel.End, Discontinuity: channel.Discontinuity}
 }
 
 // Apply executes a committed command.
@@ -136,6 +143,7 @@ func (s *State) Apply(command *Command) Change {
 	if s.ID == 0 {
 		s.ID = command.ID
 	}
+	s.SaveMicroseconds = max(s.SaveMicroseconds, command.SavedAt.UnixMicro())
 	change := Change{Result: upload.Result{Outcome: upload.Saved}}
 	if command.Elapsed > 0 {
 		s.Clock += command.Elapsed
@@ -146,7 +154,7 @@ func (s *State) Apply(command *Command) Change {
 	for index := range command.Entries {
 		request := &command.Entries[index]
 		change.Result.Outcome = s.saveEntry(request, command, &change)
-		change.Result.LastSequence = s.GetLastSequence(request.Channel)
+		change.Result.ChannelStatus = s.GetChannelStatus(request.Channel)
 		if change.Result.Outcome != upload.Saved {
 			break
 		}
@@ -162,6 +170,10 @@ func (s *State) saveEntry(request *upload.Entry, command *Command, change *Chang
 			return upload.TooManyChannels
 		}
 		channel = new(s.Retired)
+	}
+	if request.Known.LastSequence > channel.LastSequence {
+		channel.skipLostEntries(request, command, s.Clock+saveClockMargin, change)
+		s.Channels[request.Channel] = channel
 	}
 	if channel.mergeEntry(request, change) {
 		return upload.Saved

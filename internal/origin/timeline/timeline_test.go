@@ -149,9 +149,9 @@ func TestEndedChannelKeepsNoArrays(t *testing.T) {
 func TestExpiredChannelsFreeTheirNames(t *testing.T) {
 	state := newState(t, newEntry(1, 1, "a"), newEntry(1, 2, "b"))
 	saveEntry := func(channel string) upload.Outcome {
-		entry := newEntry(1, state.GetLastSequence(channel)+1, "c")
+		entry := newEntry(1, state.GetChannelStatus(channel).LastSequence+1, "c")
 		entry.Channel = channel
-		return state.Apply(new(NewUploadCommand(1, []upload.Entry{entry}))).Result.Outcome
+		return state.Apply(new(NewUploadCommand(1, []upload.Entry{entry}, time.Hour))).Result.Outcome
 	}
 	state.Apply(&Command{Elapsed: time.Hour, Retention: time.Minute})
 	for index := range MaxChannelCount - 1 {
@@ -164,7 +164,7 @@ func TestExpiredChannelsFreeTheirNames(t *testing.T) {
 	if outcome := saveEntry("match"); outcome != upload.TooManyChannels {
 		t.Fatalf("expected a refusal while every channel has entries, got %s", outcome)
 	}
-	if sequence := state.Clone().GetLastSequence("match"); sequence != 2 {
+	if sequence := state.Clone().GetChannelStatus("match").LastSequence; sequence != 2 {
 		t.Errorf("expected the freed name to continue after sequence 2, got %d", sequence)
 	}
 }
@@ -184,5 +184,22 @@ func TestTracksAreSavedFilledAndExpiredLikeRenditions(t *testing.T) {
 	listedCount := len(state.ListSegments())
 	if change := state.Apply(&Command{Elapsed: time.Hour, Retention: time.Minute}); listedCount != 3 || len(change.Removed) != 3 {
 		t.Errorf("expected 3 listed and expired segments, got %d and %d", listedCount, len(change.Removed))
+	}
+}
+
+func TestLostEntriesKeepTheirSequenceNumbers(t *testing.T) {
+	for _, testCase := range []struct {
+		lastLost, expectedFirst uint64
+	}{{11, 1}, {1 << 40, 1<<40 + 1}} {
+		state, next := newState(t, newEntry(1, 1, "a")), newEntry(1, 2, "b")
+		next.Known = upload.ChannelStatus{LastSequence: testCase.lastLost, End: 25 * time.Second, Discontinuity: 3}
+		if result := state.Apply(new(NewUploadCommand(1, []upload.Entry{next}, time.Hour))).Result; result.Outcome != upload.Conflict || result.ChannelStatus != next.Known {
+			t.Errorf("expected a conflict at %+v, got %+v", next.Known, result)
+		}
+		next.Sequence = testCase.lastLost + 1
+		saved := state.Apply(new(NewUploadCommand(2, []upload.Entry{next}, time.Hour))).Entries
+		if first := state.Channels["match"].GetFirstSequence(); first != testCase.expectedFirst || len(saved) != 1 || saved[0].Start != next.Known.End || saved[0].Discontinuity != 3 {
+			t.Errorf("expected entries from %d that continue %+v, got %d and %+v", testCase.expectedFirst, next.Known, first, saved)
+		}
 	}
 }

@@ -18,6 +18,7 @@ const (
 	// EntriesPath takes a POST of a manifest followed by its segments, and replies with a Result.
 	EntriesPath = "/upload/v3/entries"
 	// ChannelsPath, followed by a channel name, replies with a quorum-confirmed ChannelStatus.
+	// A shield serves it without a name, and replies with the ChannelStatus of each channel that it has seen.
 	ChannelsPath = "/upload/v3/channels/"
 	// HealthPath replies with status 204 if the replica accepts uploads.
 	HealthPath = "/upload/v3/health"
@@ -48,6 +49,8 @@ type Entry struct {
 	media.Program
 	// Omissions names what the encoder sends and the publisher cannot carry. The origin's status shows the newest.
 	Omissions []string `json:"omissions,omitempty"`
+	// Known is the latest end of the channel that the origin has ever reported. An origin that is behind it has lost entries.
+	Known ChannelStatus `json:"known,omitzero"`
 }
 
 // Outcome is the origin's decision on an Entry.
@@ -69,6 +72,17 @@ const (
 type ChannelStatus struct {
 	// LastSequence is 0 if the channel has never had a saved entry.
 	LastSequence uint64 `json:"last_sequence"`
+	// End and Discontinuity are the media time and the count of discontinuities after that entry.
+	End           time.Duration `json:"end,omitempty"`
+	Discontinuity uint32        `json:"discontinuity,omitempty"`
+}
+
+// SelectLater returns the status with the higher LastSequence.
+func (s ChannelStatus) SelectLater(other ChannelStatus) ChannelStatus {
+	if other.LastSequence > s.LastSequence {
+		return other
+	}
+	return s
 }
 
 // Result is the reply to an upload, whose entries are processed in order until one is refused.

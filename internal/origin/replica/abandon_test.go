@@ -1,0 +1,99 @@
+package replica_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/origin/replica"
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+// loseBesideSuspended crashes lost while suspended is cut off, and then heals the partition.
+func (s *simulation) loseBesideSuspended(lost, suspended *machine, partitionDuration time.Duration) {
+	s.setIsolated(suspended, true)
+	s.requireSuspended(lost, suspended)
+	s.runFor(partitionDuration)
+	lost.crashProcess()
+	s.setIsolated(suspended, false)
+	s.runFor(time.Second)
+}
+
+func TestSurvivorsAreNotReadyUntilBothHoldEverySegment(t *testing.T) {
+	s, a, b, c := startCluster(t)
+	publisher := s.startPublisher(1)
+	b.extraFetchDelay = 200 * time.Millisecond
+	s.loseBesideSuspended(c, b, 40*time.Second)
+	testutil.RequireSuccess(t, s.recoverWithout(c, false))
+	s.requireProgress(5 * time.Second)
+	publisher.isStopped = true
+	savedCount := len(s.checker.visible)
+	s.requireWithin(time.Minute, "both survivors are ready", func() bool { return a.isReady() && b.isReady() })
+	if len(b.disk.files) < savedCount {
+		t.Errorf("expected %d files on a ready replica, got %d", savedCount, len(b.disk.files))
+	}
+	a.restartWithDisk(newSimulatedDisk())
+	c.restartWithDisk(newSimulatedDisk())
+	s.requireConvergence()
+}
+
+func TestAbandonedDiskDoesNotOutvoteTheCurrentLog(t *testing.T) {
+	for _, isDiskEmpty := range []bool{false, true} {
+		s, a, b, c := startCluster(t)
+		a.saveSequence(1)
+		disk := a.disk.clone()
+		if isDiskEmpty {
+			disk = newSimulatedDisk()
+		}
+		s.loseBesideSuspended(c, b, 0)
+		testutil.RequireSuccess(t, s.recoverWithout(c, false))
+		s.requireWithin(5*time.Second, "the upload is acknowledged", a.startUpload(2))
+		s.runFor(time.Second)
+
+		b.crashProcess()
+		a.restartWithDisk(disk)
+		c.startProcess()
+		if s.runFor(time.Minute); a.isActive() || c.isActive() {
+			t.Error("expected both replicas to wait for the only copy of sequence 2")
+		}
+		b.startProcess()
+		s.requireConvergence()
+	}
+}
+
+func TestLossyRecoveryNeedsConsentAndReusesNoSequenceNumber(t *testing.T) {
+	for _, isAbandonedRunning := range []bool{false, true} {
+		t.Run(fmt.Sprint("running=", isAbandonedRunning), func(t *testing.T) {
+			s, a, b, c := startCluster(t)
+			first := s.startPublisher(1)
+			s.runFor(time.Second)
+			b.crashProcess()
+			s.runFor(70 * time.Second)
+			first.isStopped = true
+			s.runFor(time.Second)
+			if s.setIsolated(c, true); !isAbandonedRunning {
+				c.crashProcess()
+				c.startProcess()
+			}
+			a.restartWithDisk(newSimulatedDisk())
+			b.startProcess()
+			s.runFor(time.Second)
+			if err := s.recoverWithout(c, false); !errors.Is(err, replica.ErrMayLoseSegments) {
+				t.Errorf("expected ErrMayLoseSegments, got %v", err)
+			}
+			if s.runFor(10 * time.Second); s.findLeader() != nil {
+				t.Error("expected a refused command to change nothing")
+			}
+			testutil.RequireSuccess(t, s.recoverWithout(c, true))
+			second := s.startPublisher(2)
+			s.requireProgress(5 * time.Second)
+
+			abandonedDisk := c.disk.clone()
+			s.setIsolated(c, false)
+			second.isStopped = true
+			s.requireConvergence()
+			s.requireArchive(c, abandonedDisk)
+		})
+	}
+}
