@@ -128,3 +128,28 @@ func readFirstSegment(t *testing.T, stream *client.Stream) error {
 		}
 	}
 }
+
+func TestDrainThatCutsViewersOffFails(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	d.startViewer().waitForSegment()
+	if output, exitCode := d.runCommand("drain", "edge", "--deadline", "1s"); exitCode != exitFailure || !strings.Contains(output, "cut off at the deadline: 1") {
+		t.Errorf("expected a failure that counts the viewer, got exit code %d and %q", exitCode, output)
+	}
+}
+
+func TestViewerCertificateForOtherHostsIsReported(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	testutil.RequireSuccess(t, d.secrets.RenewCertificates([]string{"other.example"}))
+	requireReport := func(arguments ...string) {
+		testutil.WaitUntil(t, arguments[0]+" names the certificate", func() bool {
+			output, exitCode := d.runCommand(arguments...)
+			return exitCode == exitFailure && strings.Contains(output, "viewer.crt does not cover viewer_address")
+		})
+	}
+	requireReport("reload")
+	d.requireCommand("status")
+	d.runCommand("restart", "steering-1", "--timeout", "1s")
+	requireReport("status")
+}

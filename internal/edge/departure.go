@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config/units"
@@ -24,6 +25,8 @@ const (
 type lockedPolicy struct {
 	mutex  sync.Mutex
 	policy departure.Policy
+	// cutOffCount counts the sessions that the deadline of a drain has ended.
+	cutOffCount atomic.Int64
 }
 
 func (l *lockedPolicy) isDraining() bool {
@@ -63,6 +66,7 @@ func (s *server) updateDeparture(now time.Time) {
 		}
 	}
 	if decision.ShouldEvict {
+		s.departure.cutOffCount.Add(int64(s.shared.Ledger.GetLoad().ViewerCount))
 		s.evictViewers(1, wire.RefusalUnavailable)
 	}
 }

@@ -25,10 +25,12 @@ type statistics struct {
 type Status struct {
 	loadreport.Report
 	Relay relay.Report `json:"relay"`
+	// CutOffCount is the number of sessions since the edge's start that were still open at the deadline of a drain.
+	CutOffCount int64 `json:"cut_off_count"`
 }
 
 func (s *server) getStatus() Status {
-	return Status{Report: s.buildReport(), Relay: s.relay.GetReport()}
+	return Status{Report: s.buildReport(), Relay: s.relay.GetReport(), CutOffCount: s.departure.cutOffCount.Load()}
 }
 
 // runReporter registers the edge with steering once it has a timeline to serve.

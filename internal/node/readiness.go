@@ -1,6 +1,9 @@
 package node
 
-import "errors"
+import (
+	"errors"
+	"time"
+)
 
 // ErrNotServing is the readiness error of a node that is starting, draining or stopping.
 var ErrNotServing = errors.New("the node is starting, draining or stopping")
@@ -30,7 +33,7 @@ func (e *Environment) CheckReadiness() error {
 	if !e.isServing.Load() {
 		return ErrNotServing
 	}
-	return nil
+	return e.state.Load().checkViewerCertificate(time.Now())
 }
 
 // IsReady is the result of /readyz.

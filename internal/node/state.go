@@ -4,7 +4,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/node/pki"
@@ -61,7 +63,24 @@ func loadSecrets(deployment *config.Config, entry config.Node) (*state, error) {
 	return loaded, errors.Join(identityErr, viewerErr, ticketErr, tokenErr)
 }
 
-// checkReloadable returns an error if next changes something that a running node cannot change.
+// checkViewerCertificate returns the reason for which every HTTPS client would refuse the node, or nil.
+func (s *state) checkViewerCertificate(now time.Time) error {
+	if s.viewerCertificate == nil {
+		return nil
+	}
+	const remedy = "install another viewer.crt and viewer.key, or run `spillway secrets renew`"
+	host, _, _ := net.SplitHostPort(s.node.ViewerAddress) // The configuration is valid.
+	leaf := s.viewerCertificate.Leaf
+	if err := leaf.VerifyHostname(host); err != nil {
+		return fmt.Errorf("viewer.crt does not cover viewer_address %s (%w); %s", s.node.ViewerAddress, err, remedy)
+	}
+	if now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {
+		return fmt.Errorf("viewer.crt is valid only from %s to %s; %s", leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339), remedy)
+	}
+	return nil
+}
+
+// checkReloadable returns an error if next changes something that a running node cannot change, or would lock viewers out.
 func (s *state) checkReloadable(next *state) error {
 	changes := []struct {
 		key       string
@@ -83,5 +102,5 @@ func (s *state) checkReloadable(next *state) error {
 			return fmt.Errorf("a change of %s requires a restart of node %q", change.key, s.node.Name)
 		}
 	}
-	return nil
+	return next.checkViewerCertificate(time.Now())
 }

@@ -9,22 +9,37 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/edge"
-	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
 // drainGracePeriod is the time after the deadline in which an edge closes its last sessions.
 const drainGracePeriod = 5 * time.Second
 
-// Drain makes each of edges move its viewers away within deadline, and waits until all are empty.
-// The edges admit no viewer until CancelDrain or a restart.
+// Drain makes each of edges move its viewers away within deadline, and waits until all are empty. It returns an
+// error if an edge has cut viewers off instead. The edges admit no viewer until CancelDrain or a restart.
 func (c *Client) Drain(ctx context.Context, edges []config.Node, deadline time.Duration) error {
-	err := c.sendToNodes(ctx, http.MethodPost, edges, edge.DrainPath+"?deadline="+deadline.String())
+	initial, final := c.CollectStatuses(ctx, edges), make([]edge.Status, len(edges))
+	if err := c.sendToNodes(ctx, http.MethodPost, edges, edge.DrainPath+"?deadline="+deadline.String()); err != nil {
+		return err
+	}
+	err := wait.PollUntilSuccess(ctx, pollInterval, deadline+drainGracePeriod, func() error {
+		return runOnNodes(edges, func(index int, target config.Node) (err error) {
+			final[index], err = c.requireDrainEnded(ctx, target)
+			return err
+		})
+	})
 	if err != nil {
 		return err
 	}
-	return wait.PollUntilSuccess(ctx, pollInterval, deadline+drainGracePeriod, func() error {
-		return runOnNodes(edges, func(_ int, target config.Node) error { return c.requireNoViewers(ctx, target) })
+	return runOnNodes(edges, func(index int, _ config.Node) error {
+		before, _ := DecodeDetails[edge.Status](initial[index].Status)
+		if cutOffCount := final[index].CutOffCount - before.CutOffCount; cutOffCount > 0 {
+			return fmt.Errorf("sessions cut off at the deadline: %d; check that other edges have room, or run `spillway drain --cancel`", cutOffCount)
+		}
+		if !final[index].Draining {
+			return errors.New("the edge has restarted, or the drain was cancelled")
+		}
+		return nil
 	})
 }
 
@@ -33,17 +48,17 @@ func (c *Client) CancelDrain(ctx context.Context, edges []config.Node) error {
 	return c.sendToNodes(ctx, http.MethodDelete, edges, edge.DrainPath)
 }
 
-func (c *Client) requireNoViewers(ctx context.Context, target config.Node) error {
+func (c *Client) requireDrainEnded(ctx context.Context, target config.Node) (edge.Status, error) {
 	status, err := c.GetStatus(ctx, target)
 	if err != nil {
-		return err
+		return edge.Status{}, err
 	}
-	report, ok := DecodeDetails[loadreport.Report](status)
+	details, ok := DecodeDetails[edge.Status](status)
 	if !ok {
-		return errors.New("the status has no viewer count")
+		return details, errors.New("the status has no viewer count")
 	}
-	if report.ViewerCount > 0 {
-		return fmt.Errorf("%d viewers remain", report.ViewerCount)
+	if details.Draining && details.ViewerCount > 0 {
+		return details, fmt.Errorf("%d viewers remain", details.ViewerCount)
 	}
-	return nil
+	return details, nil
 }
