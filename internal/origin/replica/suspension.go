@@ -76,6 +76,11 @@ func (r *Replica) proposeSuspensionChange() {
 	if r.log.pendingSubjectID != 0 || !r.isLeaderCurrent() {
 		return
 	}
+	// A suspended replica can lead after RecoverWithout.
+	if r.log.committed.SuspendedID == r.config.ID {
+		r.proposeControl(control{ReadmittedID: r.config.ID})
+		return
+	}
 	for _, subject := range r.peers {
 		partner := r.getOtherPeer(subject.id)
 		isPresent := subject.isReachable || partner.isReachable && partner.report.ReachesBothPeers
