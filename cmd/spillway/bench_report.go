@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -44,7 +45,7 @@ func requirePassingRun(result *report.Report) error {
 }
 
 func (f *reportFlags) writeFiles(result *report.Report) error {
-	result.Scenario = filepath.Base(f.scenarioPath)
+	result.Scenario, result.Date = filepath.Base(f.scenarioPath), time.Now().UTC().Truncate(time.Second)
 	return errors.Join(
 		writeOutputFile(f.jsonPath, result.WriteJSON),
 		writeOutputFile(f.htmlPath, func(output io.Writer) error { return report.WriteHTML(output, result) }),

@@ -26,10 +26,10 @@ func (c *Checker) checkFailover(viewer *Viewer, step *history.Step) {
 	if failover.Fault == nil || !failover.Fault.IsDeath() || viewer.hasFailoverViolation {
 		return
 	}
-	c.markChecked(Failover, step)
 	start := failover.Fault.At
 	elapsed := step.Event.Time - start
 	if elapsed <= history.FailoverLimit && failover.FirstSkipped == 0 {
+		c.markChecked(Failover, step)
 		return
 	}
 	nextSequence := cmp.Or(failover.FirstSkipped, viewer.nextSequence)

@@ -43,7 +43,6 @@ func (c *Checker) checkRebalancing(viewer *Viewer, step *history.Step) {
 		problem = c.findMoveEffect(viewer, step)
 	}
 	if session := step.Session; step.IsRebalancing && problem == "" {
-		c.markChecked(Failover, step)
 		problem = c.findMoveTimeProblem(&viewer.rebalance, step)
 		wasFrozen := len(step.Intervals) > 0 && step.Intervals[len(step.Intervals)-1].IsFrozen()
 		viewer.rebalance = rebalancingMove{

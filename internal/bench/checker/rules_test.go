@@ -176,7 +176,10 @@ func TestRebalancing(t *testing.T) {
 
 func TestFailoverIsUncheckedWithoutADeath(t *testing.T) {
 	script := historytest.NewScript(t)
-	script.Start(0, 10).Leave(0)
+	viewer := script.Start(1, 7)
+	viewer.Attach(15*second, 2).Reason = history.ReasonRebalance
+	viewer.Play(8, 12)
+	viewer.Leave(0)
 	result, err := checker.CheckHistory(bytes.NewReader(script.Encode(t)))
 	if err != nil {
 		t.Fatal(err)

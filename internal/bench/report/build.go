@@ -198,13 +198,10 @@ func (b *builder) buildTimeSeries() TimeSeries {
 		second := &b.result.Seconds[index]
 		start := time.Duration(index) * time.Second
 		end := min(start+time.Second, b.plan.Duration)
-		var joinP50, joinP99 *float64
-		if join := second.Join.Summarize(); join != nil {
-			joinP50, joinP99 = &join.P50, &join.P99
-		}
+		appendQuantiles(&series.StartP50, &series.StartP99, second.Start.Summarize())
+		appendQuantiles(&series.JoinP50, &series.JoinP99, second.Join.Summarize())
 		series.ViewerCount = append(series.ViewerCount, new(float64(findMax(viewerCounts, start, end))))
 		series.JoinCount = append(series.JoinCount, new(float64(second.JoinCount)))
-		series.JoinP50, series.JoinP99 = append(series.JoinP50, joinP50), append(series.JoinP99, joinP99)
 		series.RefusalCount = append(series.RefusalCount, new(float64(second.RefusalCount)))
 		series.MoveCount = append(series.MoveCount, new(float64(second.MoveCount)))
 		series.StalledViewerCount = append(series.StalledViewerCount, computeRatio(second.StallSeconds, (end-start).Seconds()))
@@ -213,6 +210,15 @@ func (b *builder) buildTimeSeries() TimeSeries {
 		series.MaxLoadRatio = append(series.MaxLoadRatio, b.findMaxLoadRatio(start, end))
 	}
 	return series
+}
+
+// appendQuantiles appends nil to both series if distribution is nil.
+func appendQuantiles(p50, p99 *[]*float64, distribution *Distribution) {
+	if distribution == nil {
+		*p50, *p99 = append(*p50, nil), append(*p99, nil)
+	} else {
+		*p50, *p99 = append(*p50, &distribution.P50), append(*p99, &distribution.P99)
+	}
 }
 
 // findMax returns the largest value, or 0, among the ticks in [start, end).

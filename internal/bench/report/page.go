@@ -36,7 +36,7 @@ type page struct {
 
 // section describes one report. Status fields are CSS classes: passed, warning or failed.
 type section struct {
-	Name, Status, Verdict, Setup, Generator string
+	Name, Date, Status, Verdict, Setup, Generator string
 	// Findings says what made the run invalid, and how viewers suffered.
 	Findings, Faults []string
 	Promises         []promiseResult
@@ -64,7 +64,10 @@ func WriteHTML(output io.Writer, reports ...*Report) error {
 func (r *Report) buildSection() section {
 	built := section{
 		Name: cmp.Or(r.Name, r.Scenario, "Run"), Setup: r.describeSetup(), Generator: string(r.describeGenerator()),
-		Findings: r.listQualityFindings(), Rows: r.buildSummaryRows(),
+		Findings: r.listQualityFindings(), Rows: r.buildLabelledRows(),
+	}
+	if !r.Date.IsZero() {
+		built.Date = r.Date.UTC().Format("2 January 2006, 15:04 MST")
 	}
 	checks := r.getChecks()
 	switch {
@@ -91,6 +94,22 @@ func (r *Report) buildSection() section {
 		built.Faults = append(built.Faults, text)
 	}
 	return built
+}
+
+// buildLabelledRows adds each column's unit and each window's times to buildSummaryRows.
+func (r *Report) buildLabelledRows() [][]string {
+	rows := r.buildSummaryRows()
+	for index, column := range summaryColumns {
+		if column.Unit != "" {
+			rows[0][index] += " (" + column.Unit + ")"
+		}
+	}
+	for _, row := range rows[1:] {
+		if window := r.Windows[row[0]]; window != nil {
+			row[0] += fmt.Sprintf(", %g–%g s", window.StartSeconds, window.EndSeconds)
+		}
+	}
+	return rows
 }
 
 func describePromise(checks *checker.Result, kind checker.Kind) promiseResult {

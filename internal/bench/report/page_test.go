@@ -3,6 +3,7 @@ package report
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/checker"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
@@ -14,6 +15,9 @@ func TestPageStatesWhatViewersGot(t *testing.T) {
 		expected []string
 	}{
 		{func(*Report) {}, []string{"benchmark: herd.yaml", `verdict passed`, "Kept</td><td>Every delivered segment", "Not tested by this run</td><td>When an edge dies"}},
+		{func(r *Report) {
+			r.Date, r.Windows[WholeRun].EndSeconds, r.TimeSeries.StartP99 = time.Unix(1.8e9, 0), 50, []*float64{new(120.0)}
+		}, []string{"15 January 2027, 08:00 UTC", "all, 0–50 s", "start p99 (ms)", "Time to the start of playback (ms)"}},
 		{func(r *Report) { r.Windows[WholeRun].StallRatio = new(0.36) }, []string{`verdict warning`, "for 36% of their time"}},
 		{func(r *Report) { r.Windows[WholeRun].UnfinishedJoinCount = 9 }, []string{`verdict warning`, "9 joins never finished"}},
 		{func(r *Report) { r.Violations[checker.Order] = 2 }, []string{`verdict failed`, "Violated (2)</td><td>Segments arrive in order"}},

@@ -58,7 +58,15 @@ func buildCharts(reports []*Report) []chart {
 	joinLines := slices.Concat(
 		listLines(reports, "p99", false, func(r *Report) []*float64 { return r.TimeSeries.JoinP99 }),
 		listLines(reports, "p50", true, func(r *Report) []*float64 { return r.TimeSeries.JoinP50 }))
-	charts := []chart{layOutChart("join-time", "Time to the first complete segment (ms)", timeLabel, joinLines, faults)}
+	startLines := slices.Concat(
+		listLines(reports, "p99", false, func(r *Report) []*float64 { return r.TimeSeries.StartP99 }),
+		listLines(reports, "p50", true, func(r *Report) []*float64 { return r.TimeSeries.StartP50 }))
+	var charts []chart
+	// An older report file lacks this series.
+	if slices.ContainsFunc(startLines, func(drawn line) bool { return len(drawn.values) > 0 }) {
+		charts = append(charts, layOutChart("start-time", "Time to the start of playback (ms)", timeLabel, startLines, faults))
+	}
+	charts = append(charts, layOutChart("join-time", "Time to the first complete segment (ms)", timeLabel, joinLines, faults))
 	for _, plot := range timePlots {
 		lines := listLines(reports, "", false, func(r *Report) []*float64 { return plot.getValues(&r.TimeSeries) })
 		charts = append(charts, layOutChart(plot.name, plot.title, timeLabel, lines, faults))

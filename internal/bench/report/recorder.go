@@ -104,9 +104,11 @@ func (r *Recorder) recordJoin(viewer *Viewer, event *history.Event) {
 func (r *Recorder) recordStart(viewer *Viewer, step *history.Step) {
 	event, session := step.Event, step.Session
 	viewer.network.ViewerChanges.RaiseLevel(event.Time, r.plan.Duration, 1)
+	startTime := max(session.PlayingSince, event.Time+event.Lag) - session.JoinTime
+	r.getSecond(session.JoinTime).Start.addValue(coarseMapping, toMilliseconds(startTime))
 	for totals := range r.findTotals(viewer, session.JoinTime) {
 		totals.StartedViewerCount++
-		totals.Start.AddDuration(max(session.PlayingSince, event.Time+event.Lag) - session.JoinTime)
+		totals.Start.AddDuration(startTime)
 	}
 }
 
@@ -139,6 +141,9 @@ func (r *Recorder) recordLeave(viewer *Viewer, step *history.Step) {
 		return
 	}
 	r.addJoinSample(viewer, session, UnfinishedMilliseconds, UnfinishedMilliseconds)
+	if !session.IsPlaying {
+		r.getSecond(session.JoinTime).Start.addValue(coarseMapping, UnfinishedMilliseconds)
+	}
 	for totals := range r.findTotals(viewer, session.JoinTime) {
 		totals.UnfinishedJoinCount++
 		if !session.IsPlaying {

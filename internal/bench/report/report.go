@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/checker"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
@@ -24,6 +25,8 @@ type Report struct {
 	Version int `json:"version"`
 	// Scenario is the name of the scenario's file. The caller of Build may set it.
 	Scenario string `json:"scenario,omitempty"`
+	// Date is when the report was made. The caller of Build may set it.
+	Date time.Time `json:"date,omitzero"`
 	// Name labels the report in plots. The caller of Build may set it.
 	Name              string                             `json:"name,omitempty"`
 	Valid             bool                               `json:"valid"`
@@ -112,6 +115,8 @@ type FaultMark struct {
 type TimeSeries struct {
 	ViewerCount        []*float64 `json:"viewer_count"`
 	JoinCount          []*float64 `json:"join_count"`
+	StartP50           []*float64 `json:"start_ms_p50"`
+	StartP99           []*float64 `json:"start_ms_p99"`
 	JoinP50            []*float64 `json:"join_ms_p50"`
 	JoinP99            []*float64 `json:"join_ms_p99"`
 	RefusalCount       []*float64 `json:"refusal_count"`

@@ -84,6 +84,7 @@ type Totals struct {
 // Second is the additive measurements of one second, for the plots.
 type Second struct {
 	Join         Sketch  `json:"join,omitzero"`
+	Start        Sketch  `json:"start,omitzero"`
 	JoinCount    int64   `json:"joins,omitempty"`
 	RefusalCount int64   `json:"refusals,omitempty"`
 	MoveCount    int64   `json:"moves,omitempty"`
@@ -190,6 +191,7 @@ func (t *Totals) merge(other *Totals) {
 
 func (s *Second) merge(other *Second) {
 	s.Join.Merge(&other.Join)
+	s.Start.Merge(&other.Start)
 	s.JoinCount += other.JoinCount
 	s.RefusalCount += other.RefusalCount
 	s.MoveCount += other.MoveCount

@@ -22,27 +22,27 @@ const deliveryLagWarningMilliseconds = 50
 const packetLagWarningMilliseconds = 10
 
 // summaryColumn is a column of the table of windows.
-type summaryColumn struct{ Name, Meaning string }
+type summaryColumn struct{ Name, Unit, Meaning string }
 
 var summaryColumns = []summaryColumn{
-	{"window", "A period of the scenario; all is the whole run. Indented rows are one class of link or one kind of player."},
-	{"peak", "Most viewers playing at once."},
-	{"joins", "Viewers that were scheduled to join."},
-	{"start p50", "Median time in ms from a scheduled join to the start of playback, including retries."},
-	{"start p99", "The start time that 99% of joins stayed within. It is never if over 1% did not finish."},
-	{"join p50", "Median time in ms from a scheduled join to the first complete segment."},
-	{"join p99", "The join time that 99% of joins stayed within."},
-	{"over floor p99", "Join time in ms beyond what two round trips and one smallest segment need on the viewer's link."},
-	{"refused", "Viewers that were told at least once to retry later."},
-	{"stall", "Fraction of watch time that was frozen or skipped. 0.01 is 1%."},
-	{"bitrate", "Played bitrate as a fraction of what the viewers' links and the edges' capacity allow."},
-	{"overhead", "Extra bytes sent per byte of media: headers, repair data and retransmissions."},
-	{"Gbit/s", "Rate of verified media that reached viewers."},
-	{"failover p99", "Time in ms from the failure of a viewer's edge to its next complete segment."},
-	{"moved", "Playing viewers that changed their edge."},
-	{"load", "Load of the fullest edge over its region's average. 1 is perfectly even."},
-	{"origin", "Times that the origin sent each segment to shields."},
-	{"Gbit/s/core", "Media delivered per core that the edges used."},
+	{"window", "", "A period of the scenario; all is the whole run. Indented rows are one class of link or one kind of player."},
+	{"peak", "viewers", "Most viewers playing at once."},
+	{"joins", "viewers", "Viewers that were scheduled to join."},
+	{"start p50", "ms", "Median time in ms from a scheduled join to the start of playback, including retries."},
+	{"start p99", "ms", "The start time that 99% of joins stayed within. It is never if over 1% did not finish."},
+	{"join p50", "ms", "Median time in ms from a scheduled join to the first complete segment."},
+	{"join p99", "ms", "The join time that 99% of joins stayed within."},
+	{"over floor p99", "ms", "Join time in ms beyond what two round trips and one smallest segment need on the viewer's link."},
+	{"refused", "viewers", "Viewers that were told at least once to retry later."},
+	{"stall", "ratio", "Fraction of watch time that was frozen or skipped. 0.01 is 1%."},
+	{"bitrate", "ratio", "Played bitrate as a fraction of what the viewers' links and the edges' capacity allow."},
+	{"overhead", "ratio", "Extra bytes sent per byte of media: headers, repair data and retransmissions."},
+	{"Gbit/s", "", "Rate of verified media that reached viewers."},
+	{"failover p99", "ms", "Time in ms from the failure of a viewer's edge to its next complete segment."},
+	{"moved", "viewers", "Playing viewers that changed their edge."},
+	{"load", "ratio", "Load of the fullest edge over its region's average. 1 is perfectly even."},
+	{"origin", "copies", "Times that the origin sent each segment to shields."},
+	{"Gbit/s/core", "", "Media delivered per core that the edges used."},
 }
 
 // WriteSummary prints the key figures of each window, the generator's health and the verdicts.
