@@ -161,7 +161,13 @@ func (c *Cluster) writeFiles() (err error) {
 		return err
 	}
 	if createsSecrets {
-		if err := c.GetSecrets().Create([]string{c.GetHost().String()}); err != nil {
+		hosts := []string{c.GetHost().String()}
+		for _, address := range c.ViewerAddresses {
+			if host := address.Addr().String(); address.IsValid() && !slices.Contains(hosts, host) {
+				hosts = append(hosts, host)
+			}
+		}
+		if err := c.GetSecrets().Create(hosts); err != nil {
 			return err
 		}
 	}
