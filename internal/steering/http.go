@@ -41,7 +41,7 @@ func (s *server) serveHTTPViewers(ctx context.Context, listener net.Listener) er
 	})
 	mux.Handle(hlsformat.MediaPattern, start)
 	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(tunnelIdleTimeout, s.serveTunnel))
-	mux.Handle("GET "+player.PathPrefix, player.NewHandler())
+	mux.Handle("GET "+player.PathPrefix, player.NewHandler(s.listPageSteering))
 	mux.Handle("GET /{$}", http.RedirectHandler(player.PathPrefix, http.StatusFound))
 	return viewerhttp.Serve(ctx, listener, mux, viewerhttp.Options{
 		TLSConfig: s.env.NewViewerTLSConfig(), MaxConnectionCount: maxHTTPConnectionCount, Logger: s.env.Logger,

@@ -42,9 +42,11 @@ const recordSegments = `
 			this.addEventListener("message", async ({ data }) => {
 				if (data.kind !== "segment") return;
 				const segment = { sequence: data.sequence, time: performance.now(), edge: player.getStatus().edge };
-				const digest = crypto.subtle.digest("SHA-256", data.data);
+				const digest = new Blob(Object.keys(data.files).filter((name) => /^(init|\d)/.test(name)).sort().reverse().map((name) => data.files[name]))
+					.arrayBuffer().then((bytes) => crypto.subtle.digest("SHA-256", bytes));
 				segment.digest = [...new Uint8Array(await digest)].map((byte) => byte.toString(16).padStart(2, "0")).join("");
 				segments.push(segment);
+				segments.sort((a, b) => a.time - b.time);
 			});
 		}
 	};`

@@ -45,6 +45,12 @@ func (p *playerPage) waitForMessage(text string) {
 	p.WaitUntil(fmt.Sprintf("message.checkVisibility() && messageText.innerText.includes(%q)", text))
 }
 
+// clickControl first shows the controls, because hidden ones take no click.
+func (p *playerPage) clickControl(selector string) {
+	p.RunScript("video.click()")
+	p.Click(selector)
+}
+
 func TestPageControlsAndMessages(t *testing.T) {
 	reserveCores(t)
 	d := startDeployment(t, media.ContainerFMP4, 2, units.Gbps, 100)
@@ -55,7 +61,7 @@ func TestPageControlsAndMessages(t *testing.T) {
 	page.checkReplay()
 	page.checkSlowLink()
 
-	page.Click("#fullScreenButton")
+	page.clickControl("#fullScreenButton")
 	page.WaitUntil("document.fullscreenElement?.contains(message)")
 	testutil.RequireSuccess(t, d.Encoder.Signal(syscall.SIGSTOP))
 	page.waitForMessage("The broadcast is interrupted")
@@ -92,16 +98,16 @@ func (p *playerPage) checkOutageKeepsBuffer() {
 }
 
 func (p *playerPage) checkReplay() {
-	// A replay starts requestedLag behind the newest segment's end, and its lag falls for up to 2 s until the next segment.
-	const isReplaying = "!player.getStatus().isLive && player.getStatus().behindLiveSeconds > requestedLag - 2 && liveButton.ariaPressed === 'false'"
+
+	const isReplaying = "!player.getStatus().isLive && player.getStatus().behindLiveSeconds > Math.max(11, requestedLag - 2) && liveButton.ariaPressed === 'false'"
 	// The first is the page's seek bar, and the second the browser's own.
 	for _, seek := range []string{
-		"seekBar.value = -14; window.requestedLag = Math.max(-seekBar.value, 13); seekBar.dispatchEvent(new Event('change'))",
+		"seekBar.value = -14; window.requestedLag = -seekBar.value; seekBar.dispatchEvent(new Event('change'))",
 		"window.requestedLag = player.getStatus().behindLiveSeconds + 9; video.currentTime -= 9",
 	} {
 		p.WaitUntil("video.currentTime > 9.5")
-		p.RunScript(seek)
-		p.WaitUntil("!player.getStatus().isLive")
+		p.RunScript("emptiedCount = 0;" + seek)
+		p.WaitUntil("!player.getStatus().isLive && emptiedCount > 0")
 		p.waitUntilPlaying(0, 1)
 		p.expectTrue(isReplaying)
 		p.d.t.Logf("the replay's lag is %.2f s after a request for %.2f s", p.getNumber("player.getStatus().behindLiveSeconds"), p.getNumber("requestedLag"))
@@ -114,7 +120,8 @@ func (p *playerPage) checkReplay() {
 		}
 		p.expectTrue("video.paused && video.currentTime === pausedTime && " + isReplaying)
 
-		p.Click("#liveButton")
+		p.clickControl("#liveButton")
+		p.WaitUntil("player.getStatus().behindLiveSeconds")
 		p.waitUntilPlaying(0, 1)
 		p.expectTrue("player.getStatus().isLive && player.getStatus().behindLiveSeconds <= 6")
 	}

@@ -31,10 +31,9 @@ func TestPageAndGatewaySelectTracks(t *testing.T) {
 	})
 	subtitles := tracks[slices.IndexFunc(tracks, func(track media.Track) bool { return track.Kind == media.TrackSubtitles })]
 
-	// The viewer in the browser carries no tracks, so the page must end on HLS.
 	udpToken := d.mintToken(auth.AudienceUDP, video.Channel, time.Now().Add(time.Hour))
 	page := d.openApplication(d.PageURL+"&transport=webtransport&udp_token="+udpToken, "")
-	page.waitForTransport("hls")
+	page.waitForTransport("webtransport")
 	page.WaitUntil("audioMenu.length === 2 && subtitleMenu.length === 2")
 	page.RunScript(`audioMenu.value = player.listAudioTracks().find(({language}) => language === "es").name; subtitleMenu.selectedIndex = 1;
 		[audioMenu, subtitleMenu].forEach((menu) => menu.dispatchEvent(new Event("change")))`)

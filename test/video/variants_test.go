@@ -18,6 +18,8 @@ import (
 
 const supportedCodecs, unsupportedCodecs = "avc1.42c01e,mp4a.40.2", "avc1.ffffff,mp4a.40.2"
 
+const oneSegmentPlaylist = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\n1.ts\n"
+
 // openPageWithVariants loads the page from a server that is both steering node and primary edge.
 // It has one rendition for each of codecs, and serveMedia answers for all of them.
 func openPageWithVariants(t *testing.T, serveMedia http.HandlerFunc, backups []wire.Candidate, codecs ...string) *browsertest.Page {
@@ -42,7 +44,7 @@ func openPageWithVariants(t *testing.T, serveMedia http.HandlerFunc, backups []w
 
 func TestPageNamesCodecsThatTheBrowserLacks(t *testing.T) {
 	reserveCores(t)
-	page := openPageWithVariants(t, http.NotFound, nil, unsupportedCodecs)
+	page := openPageWithVariants(t, func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, oneSegmentPlaylist) }, nil, unsupportedCodecs)
 	page.WaitUntil("messageText.innerText.includes('This browser cannot play')")
 	if message := browsertest.Evaluate[string](page, "player.getStatus().error.message"); !strings.Contains(message, unsupportedCodecs) {
 		t.Errorf("the player's error is %q, expected it to name %s", message, unsupportedCodecs)
@@ -53,7 +55,7 @@ func TestPageConvertsRenditionLimitToLevelIndex(t *testing.T) {
 	reserveCores(t)
 	page := openPageWithVariants(t, func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set(hls.HeaderMaxRendition, "2")
-		fmt.Fprint(writer, "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\n1.ts\n")
+		fmt.Fprint(writer, oneSegmentPlaylist)
 	}, nil, unsupportedCodecs, supportedCodecs, supportedCodecs, supportedCodecs)
 	page.WaitUntil("player.getStatus().maxBitrate")
 	if bitrate := browsertest.Evaluate[int](page, "player.getStatus().maxBitrate"); bitrate != 300_000 {

@@ -1,43 +1,20 @@
 import { Player } from "../src/index.js";
-import { createTokenSource, parseBitrate, parseReplay, readLink } from "./link.js";
-import { describeNotice, describeStatus, formatDuration, INCOMPLETE_LINK_TEXT } from "./text.js";
+import { readRecord } from "../src/storage.js";
+import { connectControls, renderControls } from "./controls.js";
+import { getElement, setText, video } from "./elements.js";
+import { createTokenSource, parseBitrate, parseReplay, readKeyOptions, readLink } from "./link.js";
+import { describeNotice, describeStatus, INCOMPLETE_LINK_TEXT } from "./text.js";
 
-/** @import { Notice, Status } from "../src/index.js" */
+/** @import { Notice } from "../src/index.js" */
 
 const RENDER_INTERVAL_MS = 250;
 const NOTICE_DURATION_MS = 4000;
-const CONTROLS_TIMEOUT_MS = 3000;
-const REWIND_SECONDS = 30;
-/** A position on the seek bar that is this close to its end means live. */
-const LIVE_RANGE_SECONDS = 8;
 const MAX_LOGGED_NOTICE_COUNT = 8;
 
-/** @param {string} id */
-function getElement(id) {
-  return /** @type {HTMLElement} */ (document.getElementById(id));
-}
-
-const video = /** @type {HTMLVideoElement} */ (getElement("video"));
-const seekBar = /** @type {HTMLInputElement} */ (getElement("seekBar"));
-const audioMenu = /** @type {HTMLSelectElement} */ (getElement("audioMenu"));
-const subtitleMenu = /** @type {HTMLSelectElement} */ (getElement("subtitleMenu"));
 const link = readLink();
 /** @type {string[]} */
 let loggedNotices = [];
 let noticeTimer = 0;
-let activityTime = performance.now();
-let isDragging = false;
-
-/**
- * Leaves an unchanged text alone, because a screen reader announces every write to a status element.
- * @param {string} id
- * @param {string} text
- */
-function setText(id, text) {
-  if (getElement(id).textContent !== text) {
-    getElement(id).textContent = text;
-  }
-}
 
 /** @param {Notice} notice */
 function showNotice(notice) {
@@ -51,34 +28,6 @@ function showNotice(notice) {
   }
 }
 
-/**
- * @param {HTMLSelectElement} menu
- * @param {string[]} names
- * @param {number} selectedIndex
- */
-function renderMenu(menu, names, selectedIndex) {
-  menu.hidden = names.length < 2;
-  if (names.join() !== [...menu.options].map(({ text }) => text).join()) {
-    menu.replaceChildren(...names.map((name) => new Option(name, name)));
-    menu.selectedIndex = selectedIndex;
-  }
-}
-
-function listSubtitleTracks() {
-  return Array.from(video.textTracks).filter(({ kind }) => kind === "subtitles" || kind === "captions");
-}
-
-/** @param {Status} status */
-function renderPosition({ isLive, behindLiveSeconds, replayWindowSeconds }) {
-  getElement("liveButton").ariaPressed = String(isLive);
-  setText("liveButton", isLive ? "Live" : "Go live");
-  if (!isDragging && replayWindowSeconds !== undefined && (isLive || behindLiveSeconds !== undefined)) {
-    seekBar.min = String(-Math.floor(replayWindowSeconds));
-    seekBar.valueAsNumber = isLive ? 0 : -Number(behindLiveSeconds);
-  }
-  setText("position", seekBar.valueAsNumber < 0 ? `−${formatDuration(-seekBar.valueAsNumber)}` : "");
-}
-
 /** @param {Player} player */
 function renderPage(player) {
   const status = player.getStatus();
@@ -86,71 +35,18 @@ function renderPage(player) {
   setText("messageText", message);
   getElement("message").hidden = !message;
   getElement("retryButton").hidden = !status.error;
-  setText("playButton", video.paused ? "Play" : "Pause");
-  setText("muteButton", video.muted ? "Sound on" : "Mute");
-  setText("fullScreenButton", document.fullscreenElement ? "Exit full screen" : "Full screen");
-  renderPosition(status);
-  const [audioTracks, subtitleTracks] = [player.listAudioTracks(), listSubtitleTracks()];
-  renderMenu(audioMenu, audioTracks.map(({ name }) => name), audioTracks.findIndex(({ isSelected }) => isSelected));
-  renderMenu(subtitleMenu, ["No subtitles", ...subtitleTracks.map(({ label }) => label)], 1 + subtitleTracks.findIndex(({ mode }) => mode === "showing"));
-  getElement("screen").classList.toggle("inactive", status.state === "playing" && performance.now() - activityTime > CONTROLS_TIMEOUT_MS);
+  getElement("replayButton").hidden = status.state !== "ended";
+  renderControls(player, status);
   if (link.has("debug")) {
     getElement("diagnostics").hidden = false;
     setText("diagnostics", [JSON.stringify({ ...status, error: status.error?.message }, null, 1), ...loggedNotices].join("\n"));
   }
 }
 
-/** A rejection means that the browser wants a click first, which the Play button offers. */
-function resumeVideo() {
-  video.autoplay = true;
-  video.play().catch(() => {});
-}
-
-function toggleFullScreen() {
-  if (document.fullscreenElement) {
-    document.exitFullscreen();
-  } else if (document.fullscreenEnabled) {
-    getElement("screen").requestFullscreen();
-  } else {
-    // An iPhone shows only a video element in full screen.
-    Reflect.get(video, "webkitEnterFullscreen")?.call(video);
-  }
-}
-
-/** @param {Player} player */
-function connectControls(player) {
-  const actions = {
-    playButton: () => (video.paused ? resumeVideo() : video.pause()),
-    rewindButton: () => player.seekBehindLive(Math.max(0, player.getStatus().behindLiveSeconds ?? 0) + REWIND_SECONDS),
-    liveButton: () => {
-      const { isLive, state } = player.getStatus();
-      if (!isLive || state === "ended") {
-        player.returnToLive();
-      }
-      resumeVideo();
-    },
-    muteButton: () => (video.muted = !video.muted),
-    fullScreenButton: toggleFullScreen,
-    retryButton: () => player.start(),
-  };
-  Object.entries(actions).forEach(([id, action]) => getElement(id).addEventListener("click", action));
-  seekBar.addEventListener("input", () => (isDragging = true));
-  seekBar.addEventListener("change", () => {
-    isDragging = false;
-    player.seekBehindLive(-seekBar.valueAsNumber < LIVE_RANGE_SECONDS ? 0 : -seekBar.valueAsNumber);
-  });
-  // An arrow key moves by one step, which would stay within the live range.
-  seekBar.addEventListener("keydown", (event) => {
-    const direction = Number(event.key === "ArrowRight") - Number(event.key === "ArrowLeft");
-    seekBar.valueAsNumber += direction * (LIVE_RANGE_SECONDS + 1);
-  });
-  audioMenu.addEventListener("change", () => player.selectAudioTrack(audioMenu.value));
-  subtitleMenu.addEventListener("change", () => {
-    listSubtitleTracks().forEach((track, index) => (track.mode = index + 1 === subtitleMenu.selectedIndex ? "showing" : "disabled"));
-  });
-  for (const type of ["pointermove", "pointerdown", "keydown"]) {
-    addEventListener(type, () => (activityTime = performance.now()));
-  }
+/** Lists the node that has served the page, and then the others that it names. */
+function listSteeringNodes() {
+  const others = document.querySelector("meta[name=steering]")?.getAttribute("content")?.split(" ") ?? [];
+  return [...new Set([`${location.hostname}:${location.port || 443}`, ...others.filter(Boolean)])];
 }
 
 function startPage() {
@@ -161,15 +57,19 @@ function startPage() {
     getElement("controls").hidden = true;
     return;
   }
+  const { audio, subtitles } = readRecord("preferences");
   const player = new Player(video, {
-    steering: [`${location.hostname}:${location.port || 443}`],
+    steering: listSteeringNodes(),
     channel,
     getToken: createTokenSource(link),
     replaySeconds,
     maxBitrate,
+    audio,
+    subtitles,
     region: link.get("region") ?? undefined,
     network: link.get("network") ?? undefined,
     transport: /** @type {const} */ (["hls", "webtransport"]).find((name) => name === link.get("transport")?.toLowerCase()),
+    ...readKeyOptions(link),
   });
   // For the browser's console, and for tests.
   Reflect.set(window, "player", player);

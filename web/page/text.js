@@ -10,13 +10,16 @@ const STATE_TEXTS = {
   not_started: "The broadcast has not started yet. It will start here by itself.",
   refused: "Too many people are watching right now. Stay on this page, and the video will start as soon as there is room.",
   unreachable: "The connection is lost. Check your network; the video will continue by itself.",
-  ended: "The broadcast has ended. Use the bar below to watch it again.",
+  slow: "The connection is slow. The video will continue by itself.",
+  ended: "The broadcast has ended. The next one will start here by itself.",
 };
 
 const ERROR_TEXTS = {
   token_invalid: "This link does not work. Open the video again from the broadcaster's site or app.",
   token_expired: "This link has expired. Open the video again from the broadcaster's site or app.",
   channel_denied: "Your access does not include this channel. Check your subscription on the broadcaster's site.",
+  sign_in_required: "Sign in on the broadcaster's site or app, and then try again.",
+  license_denied: "This video is not licensed for you on this device. Sign in on the broadcaster's site or app, and check your subscription.",
   invalid_options: INCOMPLETE_LINK_TEXT,
   unsupported: "This browser cannot play the video. Try an up-to-date Chrome, Edge or Safari.",
 };
@@ -44,6 +47,31 @@ export function describeNotice(notice) {
     default:
       return "";
   }
+}
+
+/** Encoders give tracks such names when nobody has named them. */
+const GENERATED_NAME_PATTERN = /^(audio|subtitles?|stream|text|track)[_ -]?\d+$/i;
+
+/**
+ * Returns a language's name in that language, or "".
+ * @param {string} language A BCP 47 tag.
+ */
+function nameLanguage(language) {
+  try {
+    const name = new Intl.DisplayNames([language], { type: "language", fallback: "none" }).of(language) ?? "";
+    return language === "und" ? "" : name.replace(/^./, (letter) => letter.toLocaleUpperCase(language));
+  } catch {
+    return ""; // The tag is empty or malformed.
+  }
+}
+
+/**
+ * Returns a distinct label for each track: the broadcaster's name for it, or else its language.
+ * @param {{name: string, language?: string}[]} tracks
+ */
+export function describeTracks(tracks) {
+  const labels = tracks.map(({ name, language = "" }) => ((GENERATED_NAME_PATTERN.test(name) || name === language) && nameLanguage(language)) || name);
+  return labels.map((label, index) => (labels.indexOf(label) < index ? `${label} ${labels.slice(0, index + 1).filter((other) => other === label).length}` : label));
 }
 
 /**

@@ -2,31 +2,60 @@ import { deriveController } from "./wait.js";
 
 /** @import { HlsConfig, LoaderCallbacks, LoaderContext, LoaderStats } from "hls.js" */
 
-/** @typedef {{status: number, headers?: Headers, body: ArrayBuffer | string}} Reply */
+/** @typedef {{status: number, body: ArrayBuffer | string}} Reply */
 
 /**
- * @typedef {object} Progress
- * @property {() => void} recordStart Begins an attempt, so that the time of failed ones is not taken for a slow link.
- * @property {(byteCount: number) => void} recordHeaders
- * @property {(byteCount: number) => void} recordBytes
+ * Transfer is the progress of one file, from which hls.js estimates the link's rate.
+ * @implements {LoaderStats}
  */
+export class Transfer {
+  aborted = false;
+  loaded = 0;
+  total = 0;
+  retry = 0;
+  chunkCount = 0;
+  bwEstimate = 0;
+  loading = { start: performance.now(), first: 0, end: 0 };
+  parsing = { start: 0, end: 0 };
+  buffering = { start: 0, first: 0, end: 0 };
+
+  /** Begins another attempt, so that the time of failed ones is not taken for a slow link. */
+  restart() {
+    [this.loaded, this.loading] = [0, { start: performance.now(), first: 0, end: 0 }];
+  }
+
+  /** @param {number} byteCount */
+  recordHeaders(byteCount) {
+    [this.loading.first, this.total] = [performance.now(), byteCount];
+  }
+
+  /**
+   * Takes the durations of a finished transfer, as if it had ended now.
+   * @param {Transfer} finished
+   */
+  copyTiming({ loading: { start, first, end } }) {
+    const shift = performance.now() - end;
+    this.loading = { start: start + shift, first: first + shift, end: end + shift };
+  }
+}
+
+/** @param {Reply["body"]} body */
+export function decodeText(body) {
+  return typeof body === "string" ? body : new TextDecoder().decode(body);
+}
 
 /**
- * Returns an hls.js loader that gets every file from fetchFile, without timeouts or retries of its own.
- * @param {(url: string, progress: Progress, signal: AbortSignal) => Promise<Reply>} fetchFile
+ * Returns an hls.js loader that gets every file from readFile, without timeouts or retries of its own.
+ * @param {(context: LoaderContext, transfer: Transfer, signal: AbortSignal) => Promise<Reply>} readFile
  * @param {(error: unknown) => void} handleFailure Receives the rejection of a request that was not aborted.
- * @param {AbortSignal} signal
+ * @param {AbortSignal} signal After it is aborted, no request ends.
  * @returns {HlsConfig["loader"]}
  */
-export function defineLoader(fetchFile, handleFailure, signal) {
+export function defineLoader(readFile, handleFailure, signal) {
   return class {
     /** @type {LoaderContext | null} */
     context = null;
-    /** @type {LoaderStats} */
-    stats = {
-      aborted: false, loaded: 0, retry: 0, total: 0, chunkCount: 0, bwEstimate: 0,
-      loading: { start: 0, first: 0, end: 0 }, parsing: { start: 0, end: 0 }, buffering: { start: 0, first: 0, end: 0 },
-    };
+    stats = new Transfer();
     #request = deriveController(signal);
     /** @type {LoaderCallbacks<LoaderContext> | undefined} */
     #callbacks;
@@ -37,17 +66,8 @@ export function defineLoader(fetchFile, handleFailure, signal) {
      * @param {LoaderCallbacks<LoaderContext>} callbacks
      */
     load(context, _config, callbacks) {
-      const { stats } = this;
-      this.context = context;
-      this.#callbacks = callbacks;
-      /** @type {Progress} */
-      const progress = {
-        recordStart: () => Object.assign(stats, { loaded: 0, loading: { start: performance.now(), first: 0, end: 0 } }),
-        recordHeaders: (byteCount) => ([stats.loading.first, stats.total] = [performance.now(), byteCount]),
-        recordBytes: (byteCount) => (stats.loaded += byteCount),
-      };
-      progress.recordStart();
-      fetchFile(context.url, progress, this.#request.signal).then(
+      [this.context, this.#callbacks] = [context, callbacks];
+      readFile(context, this.stats, this.#request.signal).then(
         (reply) => this.#request.signal.aborted || this.#deliverReply(context, callbacks, reply),
         (error) => this.#request.signal.aborted || handleFailure(error),
       );
@@ -68,7 +88,7 @@ export function defineLoader(fetchFile, handleFailure, signal) {
         return;
       }
       stats.loaded = stats.total = typeof body === "string" ? body.length : body.byteLength;
-      const data = typeof body === "string" || context.responseType === "arraybuffer" ? body : new TextDecoder().decode(body);
+      const data = context.responseType === "arraybuffer" ? body : decodeText(body);
       callbacks.onProgress?.(stats, context, data, null);
       callbacks.onSuccess({ url: context.url, data, code: status }, stats, context, null);
     }

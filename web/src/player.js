@@ -1,63 +1,57 @@
 import { PlaybackError } from "./errors.js";
-import { HLSEngine } from "./hls-engine.js";
-import { loadLibrary } from "./media.js";
+import { HLSSource } from "./hls-source.js";
+import { LibraryEngine, loadLibrary } from "./library-engine.js";
 import { NativeEngine } from "./native-engine.js";
-import { isLinkKnownAsLossy, rememberLink } from "./preference.js";
-import { EdgeRoute } from "./route.js";
+import { preconnect } from "./preconnect.js";
+import { readRecord, updateRecord } from "./storage.js";
 import { TokenCache } from "./tokens.js";
-import { ViewerEngine } from "./viewer-engine.js";
-import { ViewerSession } from "./viewer-session.js";
-import { deriveController, waitForRetry } from "./wait.js";
+import { ViewerSource } from "./viewer-source.js";
+import { deriveController, drawBackoffMs, waitForRetry } from "./wait.js";
+import { Watchdog } from "./watchdog.js";
 
-/** @import { Context, Engine, Notice, Options, State, Status } from "./types.js" */
+/** @import { Position } from "./timeline.js" */
+/** @import { Context, Engine, Options, Playback, Source, Start, State, Status } from "./types.js" */
 
 const TICK_INTERVAL_MS = 100;
 const WORKER_START_MS = 80;
-/** The time for the viewer's download while the picture waits for it, and while HLS plays. */
-const LOAD_TIMEOUT_MS = 4000;
-const BACKGROUND_LOAD_TIMEOUT_MS = 60_000;
+/** A start over WebTransport has this long before HLS starts beside it. */
+const HLS_HEDGE_DELAY_MS = 2000;
+/** The time for the viewer's download and its first segment. */
+const VIEWER_TIMEOUT_MS = 60_000;
 /** From this loss ratio, WebTransport is worth its cost to the edge. See journal/browser-player.md. */
 const LOSSY_RATIO = 0.015;
+/** A link that was lossy is assumed to stay so for this long. After that, a visit measures it again over HLS. */
+const LOSSY_LIFETIME_MS = 7 * 24 * 3600 * 1000;
 /** After WebTransport has failed, the player stays on HLS for this long. */
 const WEBTRANSPORT_HOLD_MS = 5 * 60_000;
-/** A seek backwards by more than this is the viewer's. The browser and hls.js correct positions by less. */
-const MIN_REWIND_SECONDS = 1;
-/** The random delay before a failed engine is replaced is below a limit that doubles in this range. */
-const MIN_RESTART_DELAY_MS = 125;
-const MAX_RESTART_DELAY_MS = 4000;
 
 /**
- * Player plays a Spillway channel in a video element.
+ * Player plays a Spillway channel in a video element. A source supplies files, and an engine shows
+ * them. The engine of one source keeps its picture until the next source has its first segment.
  *
- * It dispatches two CustomEvents: "status", whose detail is a Status, when its state
- * changes, and "notice", whose detail is a Notice, for each jump, skip, refusal or move.
+ * It dispatches the CustomEvents that the type EventDetails lists.
  */
 export class Player extends EventTarget {
   /** @type {Context} */
   #context;
   #lifetime = new AbortController();
-  /** Ends the current engine, or the attempt to start one. */
-  #playback = deriveController(this.#lifetime.signal);
+  #watchdog = new Watchdog();
   /** @type {ReturnType<typeof loadLibrary>} */
   #library;
-  /** @type {Engine | undefined} */
-  #engine;
-  /** @type {EdgeRoute | undefined} */
-  #route;
-  /** @type {{session: ViewerSession, controller: AbortController} | undefined} A viewer that is loaded and has not joined. */
-  #prepared;
-  #replaySeconds;
+  /** @type {{engine: Engine, playback: Playback, controller: AbortController} | undefined} */
+  #shown;
+  /** @type {{hls?: Playback, webtransport?: Playback}} The sources that have no engine yet. */
+  #pending = {};
+  /** @type {{position?: Position, behindLiveSeconds?: number} | undefined} Where the viewer has asked to be, until an engine is there. */
+  #request;
   /** @type {PlaybackError | undefined} */
   #error;
-  /** @type {State} */
-  #state = "idle";
+  /** @type {State} The state of the last event "status". */
+  #reportedState = "idle";
   #isStarted = false;
-  #hasPlayed = false;
-  #failureCount = 0;
   /** The earliest time for another attempt at WebTransport. */
-  #nextUpgradeTime = 0;
-  /** The position at the last tick, or of the last seek that an engine made. */
-  #position = 0;
+  #nextViewerTime = 0;
+  #lastTick = { time: performance.now(), currentTime: 0 };
 
   /**
    * @param {HTMLVideoElement} video
@@ -69,24 +63,24 @@ export class Player extends EventTarget {
       throw new TypeError("options must have steering, a list of HOST:PORT addresses, channel and the function getToken");
     }
     const { signal } = this.#lifetime;
-    this.#replaySeconds = options.replaySeconds ?? 0;
+    const { replaySeconds = 0, audio = "", subtitles = "" } = options;
+    /** @type {Context["dispatchEvent"]} */
+    const dispatchEvent = (type, detail) => void this.dispatchEvent(new CustomEvent(type, { detail }));
     this.#context = {
-      video,
-      options,
-      tokens: new TokenCache(options, signal),
-      reportNotice: (notice) => this.#reportNotice(notice),
-      seekTo: (position) => (video.currentTime = this.#position = position),
+      video, options, dispatchEvent, isLive: replaySeconds === 0, tracks: { audio, subtitles }, tokens: new TokenCache(options, signal),
+      reportNotice: (notice) => dispatchEvent("notice", notice),
+      handleRewind: () => this.#context.isLive && !this.#request && this.seekBehindLive(Math.max(0, this.getStatus().behindLiveSeconds ?? 0)),
     };
-    video.addEventListener("seeking", () => this.#handleSeek(), { signal });
-    video.addEventListener("playing", () => ([this.#hasPlayed, this.#failureCount] = [true, 0]), { signal });
-    video.addEventListener("waiting", () => video.seeking || video.played.length === 0 || this.#reportNotice({ kind: "stall" }), { signal });
+    this.#request = replaySeconds > 0 ? { position: { offsetSeconds: -replaySeconds }, behindLiveSeconds: replaySeconds } : {};
+    // The next source waits for the channel to start again.
+    video.addEventListener("ended", () => this.#request || this.returnToLive(), { signal });
+    video.addEventListener("waiting", () => video.seeking || video.played.length === 0 || dispatchEvent("notice", { kind: "stall" }), { signal });
     const timer = setInterval(() => this.#handleTick(), TICK_INTERVAL_MS);
     signal.addEventListener("abort", () => clearInterval(timer));
-    if (this.#shouldStartWithViewer()) {
-      this.#prepared = this.#prepareViewer();
-    }
+    preconnect(options, signal);
+    const isPrepared = this.#prefersViewer() && this.#prepareViewer();
     // Workers start only while this thread is free, and hls.js is not needed before their first segment.
-    this.#library = this.#prepared ? waitForRetry(WORKER_START_MS, signal).then(loadLibrary, () => undefined) : loadLibrary();
+    this.#library = isPrepared ? waitForRetry(WORKER_START_MS, signal).then(loadLibrary, () => undefined) : loadLibrary();
     if (!options.startsIdle) {
       this.start();
     }
@@ -94,7 +88,8 @@ export class Player extends EventTarget {
 
   /** Starts playback of a player that was idle, or tries again after an error. */
   start() {
-    this.#restartPlayback(this.#replaySeconds);
+    this.#releaseEngine();
+    this.#startSources();
   }
 
   /**
@@ -105,13 +100,15 @@ export class Player extends EventTarget {
     if (!(seconds >= 0 && Number.isFinite(seconds))) {
       throw new RangeError(`seconds must be a finite number and not negative, got ${seconds}`);
     }
-    const { video, seekTo } = this.#context;
-    const { behindLiveSeconds } = this.getStatus();
-    if (seconds > 0 && this.#replaySeconds > 0 && behindLiveSeconds !== undefined && this.#engine instanceof HLSEngine) {
-      seekTo(Math.max(0, video.currentTime + behindLiveSeconds - seconds));
-    } else {
-      this.#restartPlayback(seconds);
+    const [{ behindLiveSeconds, isLive }, position, shown] = [this.getStatus(), this.#getPosition(), this.#shown];
+    const distance = Number(behindLiveSeconds) - seconds;
+    if (seconds > 0 && !isLive && !this.#request && !this.#pending.hls && shown?.engine instanceof LibraryEngine) {
+      shown.engine.seekBy(distance);
+      return;
     }
+    const target = position && behindLiveSeconds !== undefined ? { ...position, offsetSeconds: position.offsetSeconds + distance } : { offsetSeconds: -seconds };
+    [this.#request, this.#context.isLive] = seconds > 0 ? [{ position: target, behindLiveSeconds: seconds }, false] : [{}, true];
+    this.#startSources((this.#pending.hls ?? shown?.playback)?.source);
   }
 
   returnToLive() {
@@ -120,31 +117,32 @@ export class Player extends EventTarget {
 
   /** Lists the channel's alternate audio tracks. Subtitles are in the video element's textTracks. */
   listAudioTracks() {
-    const hls = this.#engine instanceof HLSEngine ? this.#engine.hls : undefined;
-    return (hls?.audioTracks ?? []).map(({ name, lang }, index) => ({ name, language: lang, isSelected: index === hls?.audioTrack }));
+    return this.#shown?.engine instanceof LibraryEngine ? this.#shown.engine.listAudioTracks() : [];
   }
 
   /** @param {string} name The name of a track from listAudioTracks. It stays selected across seeks. */
   selectAudioTrack(name) {
-    this.#context.audioTrackName = name;
-    if (this.#engine instanceof HLSEngine) {
-      this.#engine.hls.setAudioOption({ name });
+    this.#context.tracks.audio = name;
+    if (this.#shown?.engine instanceof LibraryEngine) {
+      this.#shown.engine.selectAudioTrack(name);
     }
   }
 
   /** @returns {Status} */
   getStatus() {
+    const { edge, replayWindowSeconds } = this.#pending.hls?.source.getFigures() ?? {};
+    const figures = this.#shown?.engine.getFigures();
     return {
-      behindLiveSeconds: undefined, replayWindowSeconds: undefined, bitrate: undefined, maxBitrate: undefined, sequence: undefined, edge: undefined,
-      ...this.#engine?.getFigures(),
-      state: this.#getState(), error: this.#error, isLive: this.#replaySeconds === 0, transport: this.#engine?.transport,
+      edge, replayWindowSeconds, bitrate: undefined, maxBitrate: undefined, sequence: undefined, ...figures,
+      behindLiveSeconds: (this.#request ?? figures)?.behindLiveSeconds,
+      state: this.#getState(), error: this.#error, isLive: this.#context.isLive, transport: this.#shown?.engine.transport,
     };
   }
 
   /** Ends playback and releases the video element. */
   destroy() {
     this.#lifetime.abort();
-    [this.#engine, this.#route, this.#isStarted] = [undefined, undefined, false];
+    [this.#shown, this.#pending, this.#isStarted] = [undefined, {}, false];
   }
 
   /** @returns {State} */
@@ -152,183 +150,223 @@ export class Player extends EventTarget {
     const { paused, ended, readyState, seeking, HAVE_FUTURE_DATA } = this.#context.video;
     if (this.#error || !this.#isStarted) {
       return this.#error ? "error" : "idle";
-    } else if (ended) {
+    } else if (ended && this.#context.isLive) {
       return "ended";
-    } else if (this.#engine && readyState >= HAVE_FUTURE_DATA && !seeking) {
+    } else if (this.#shown && readyState >= HAVE_FUTURE_DATA && !seeking && !ended && !this.#watchdog.isOverdue()) {
       return paused ? "paused" : "playing";
     }
-    return this.#engine?.getCondition() ?? this.#route?.condition ?? (this.#hasPlayed ? "buffering" : "joining");
+    const isFirstStart = this.#reportedState === "idle" || this.#reportedState === "joining";
+    return this.#getCondition() ?? (this.#watchdog.isOverdue() ? "slow" : isFirstStart ? "joining" : "buffering");
   }
 
-  /** @param {Notice} detail */
-  #reportNotice(detail) {
-    this.dispatchEvent(new CustomEvent("notice", { detail }));
+  #getCondition() {
+    return (this.#pending.hls ?? this.#shown?.playback)?.source.getCondition();
+  }
+
+  #getPosition() {
+    return this.#request ? this.#request.position : this.#shown?.engine.getPosition();
   }
 
   #canUseViewer() {
     const isSupported = "WebTransport" in globalThis && "WebAssembly" in globalThis;
-    return isSupported && this.#context.options.transport !== "hls" && this.#replaySeconds === 0 && performance.now() >= this.#nextUpgradeTime;
+    return isSupported && this.#context.options.transport !== "hls" && this.#context.isLive && performance.now() >= this.#nextViewerTime;
   }
 
-  #shouldStartWithViewer() {
-    return this.#canUseViewer() && (this.#context.options.transport === "webtransport" || isLinkKnownAsLossy(this.#context.options.channel));
+  #isLinkLossy() {
+    return Number(this.#shown?.playback.source.lossRatio) >= LOSSY_RATIO;
+  }
+
+  #prefersViewer() {
+    return this.#canUseViewer() && (this.#isLinkLossy() || this.#context.options.transport === "webtransport" || readRecord("lossyLink").expiryTime > Date.now());
+  }
+
+  /**
+   * Starts the sources for the current request. The first that has a segment gets the video element, and the viewer also takes it from HLS.
+   * @param {Source} [previous] The source whose edge session HLS continues.
+   * @param {number} [delayMs]
+   */
+  #startSources(previous, delayMs = 0) {
+    [this.#error, this.#isStarted] = [undefined, true];
+    this.#watchdog.recordStart();
+    const startsWithViewer = !previous && this.#prefersViewer();
+    if (startsWithViewer) {
+      this.#startViewer();
+    } else {
+      this.#pending.webtransport?.controller.abort();
+    }
+    const playback = this.#addSource("hls", (_, signal) => new HLSSource(this.#context, { isLive: this.#context.isLive, previous }, signal));
+    // The viewer's failure ends the delay.
+    const delaySignal = (startsWithViewer ? this.#pending.webtransport : playback)?.controller.signal ?? AbortSignal.abort();
+    this.#openSource(playback, startsWithViewer || delayMs > 0 ? waitForRetry(startsWithViewer ? HLS_HEDGE_DELAY_MS : delayMs, delaySignal) : undefined);
   }
 
   #prepareViewer() {
-    const controller = deriveController(this.#lifetime.signal);
     try {
-      return { session: new ViewerSession(this.#context, controller.signal), controller };
-    } catch {
-      return undefined; // The page's origin or policy forbids the workers.
+      return this.#pending.webtransport ?? this.#addSource("webtransport", (handleFailure, signal) => new ViewerSource(this.#context, handleFailure, signal));
+    } catch (error) {
+      this.#abandonViewer(error);
+      return undefined;
+    }
+  }
+
+  #startViewer() {
+    const playback = this.#prepareViewer();
+    if (playback && !playback.opened) {
+      setTimeout(() => playback === this.#pending.webtransport && playback.handleFailure(new Error("no edge delivers over WebTransport")), VIEWER_TIMEOUT_MS);
+      playback.opened = this.#openSource(playback);
+    }
+  }
+
+  /** @param {unknown} error */
+  #abandonViewer(error) {
+    this.#nextViewerTime = performance.now() + WEBTRANSPORT_HOLD_MS;
+    updateRecord("lossyLink", { expiryTime: 0 });
+    this.#context.reportNotice({ kind: "transport", transport: "hls", reason: String(error) });
+  }
+
+  /**
+   * Replaces the pending source of transport.
+   * @param {Source["transport"]} transport
+   * @param {(handleFailure: (error: unknown) => void, signal: AbortSignal) => Source} createSource
+   */
+  #addSource(transport, createSource) {
+    const controller = deriveController(this.#lifetime.signal);
+    const handleFailure = (/** @type {unknown} */ error) => void (controller.signal.aborted || this.#handleFailure(playback, error));
+    /** @type {Playback} */
+    const playback = { controller, handleFailure, source: createSource(handleFailure, controller.signal) };
+    this.#pending[transport]?.controller.abort();
+    controller.signal.addEventListener("abort", () => this.#pending[transport] === playback && delete this.#pending[transport]);
+    return (this.#pending[transport] = playback);
+  }
+
+  /**
+   * @param {Playback} playback
+   * @param {Promise<void>} [delay]
+   */
+  async #openSource(playback, delay) {
+    const { source, controller } = playback;
+    try {
+      await delay?.catch(() => {});
+      controller.signal.throwIfAborted();
+      const start = await source.open({ library: this.#library, getPosition: () => this.#getPosition() });
+      const downloaded = start.downloaded?.catch(playback.handleFailure);
+      const [library] = await Promise.all([this.#library, this.#shown && downloaded]);
+      controller.signal.throwIfAborted();
+      if (!library && !this.#context.video.canPlayType("application/vnd.apple.mpegurl")) {
+        throw new PlaybackError("unsupported", "the browser has no native HLS, and hls.js is missing or does not support it");
+      }
+      this.#showSource(playback, start, library);
+    } catch (error) {
+      playback.handleFailure(error);
     }
   }
 
   /**
-   * Ends the current engine. The next one plays only if this one was playing.
-   * @param {AbortController} controller Ends the next engine.
+   * @param {Playback} playback
+   * @param {Start} start
+   * @param {Awaited<ReturnType<typeof loadLibrary>>} library
    */
-  #replacePlayback(controller) {
+  #showSource(playback, start, library) {
+    const [context, { source }, position] = [this.#context, playback, this.#getPosition()];
+    if (source.transport === "webtransport" && this.#isLinkLossy()) {
+      updateRecord("lossyLink", { expiryTime: Date.now() + LOSSY_LIFETIME_MS });
+    }
+    this.#releaseEngine();
+    delete this.#pending[source.transport];
+    this.#pending.hls?.controller.abort();
+    const controller = deriveController(this.#lifetime.signal);
+    const engine = library ? new LibraryEngine(context, { library, playback, start }, controller.signal) : new NativeEngine(context, { playback, start }, controller.signal);
+    this.#shown = { engine, playback, controller };
+    const { fragments: [first], targetduration } = start.timeline;
+    const seconds = (Number(source.describeSegment(first.sn)?.sequence) - Number(position?.sequence)) * targetduration + start.time - Number(position?.offsetSeconds);
+    if (context.isLive && seconds > targetduration / 4) {
+      context.reportNotice({ kind: "jump", seconds });
+    }
+    if (source.transport === "webtransport") {
+      context.reportNotice({ kind: "transport", transport: "webtransport", reason: "the link is lossy, or the application asked for it" });
+    }
+  }
+
+  /** Ends the current engine and its source. The next one continues at its position, and plays only if this one was playing. */
+  #releaseEngine() {
     const { video } = this.#context;
-    if (video.readyState > video.HAVE_NOTHING || !video.paused) {
+    this.#request ??= { position: this.#getPosition(), behindLiveSeconds: this.getStatus().behindLiveSeconds };
+    if (video.readyState > video.HAVE_NOTHING && (video.played.length > 0 || !video.paused)) {
       video.autoplay = !video.paused || video.ended;
     }
-    if (this.#engine instanceof HLSEngine && this.#engine.hls.subtitleTracks.length > 0) {
-      this.#context.subtitleTrackName = Array.from(video.textTracks).find(({ mode }) => mode === "showing")?.label;
-    }
-    this.#playback.abort();
-    [this.#playback, this.#engine, this.#route, this.#error, this.#position] = [controller, undefined, undefined, undefined, 0];
+    this.#shown?.playback.controller.abort();
+    this.#shown?.controller.abort();
+    this.#shown = undefined;
   }
 
   /**
-   * @param {number} replaySeconds
-   * @param {number} [delayMs]
-   */
-  async #restartPlayback(replaySeconds, delayMs = 0) {
-    this.#replacePlayback(deriveController(this.#lifetime.signal));
-    [this.#replaySeconds, this.#isStarted] = [replaySeconds, true];
-    const { signal } = this.#playback;
-    try {
-      if (delayMs > 0) {
-        await waitForRetry(delayMs, signal);
-      }
-      if (!this.#shouldStartWithViewer() || !(await this.#switchToViewer())) {
-        await this.#startHLS(signal);
-      }
-    } catch (error) {
-      this.#handleFailure(error, signal);
-    }
-  }
-
-  /** @param {AbortSignal} signal */
-  async #startHLS(signal) {
-    signal.throwIfAborted();
-    const replaySeconds = this.#replaySeconds;
-    const route = (this.#route = new EdgeRoute(this.#context, replaySeconds, signal));
-    const [library, placement] = await Promise.all([this.#library, route.joinChannel()]);
-    signal.throwIfAborted();
-    const handleFailure = (/** @type {unknown} */ error) => this.#handleFailure(error, signal);
-    if (library) {
-      this.#engine = new HLSEngine(this.#context, { library, route, placement, isLive: replaySeconds === 0, handleFailure }, signal);
-    } else if (this.#context.video.canPlayType("application/vnd.apple.mpegurl")) {
-      this.#engine = new NativeEngine(this.#context, { route, placement, replaySeconds, handleFailure }, signal);
-    } else {
-      throw new PlaybackError("unsupported", "the browser has no native HLS, and hls.js is missing or does not support it");
-    }
-  }
-
-  /** Joins over WebTransport. A current engine keeps playing until the first segment has arrived. Reports whether it was replaced. */
-  async #switchToViewer() {
-    const previous = this.#playback;
-    this.#nextUpgradeTime = performance.now() + WEBTRANSPORT_HOLD_MS;
-    let viewer = this.#prepared;
-    this.#prepared = undefined;
-    try {
-      if (!(await this.#context.tokens.getToken("udp")) || !(viewer ??= this.#prepareViewer())) {
-        throw new Error("the viewer needs a token for udp, and workers");
-      }
-      const { session, controller } = viewer;
-      const handleFailure = (/** @type {unknown} */ error) => this.#handleFailure(error, controller.signal);
-      const cancelSwitch = () => controller.abort();
-      previous.signal.addEventListener("abort", cancelSwitch);
-      const joined = session.joinChannel(this.#engine ? BACKGROUND_LOAD_TIMEOUT_MS : LOAD_TIMEOUT_MS);
-      joined.catch(() => this.#playback === controller && rememberLink(this.#context.options.channel, false));
-      // Without an engine to keep, hls.js is set up during the join.
-      const [library] = await Promise.all([this.#library, this.#engine && joined]);
-      previous.signal.throwIfAborted();
-      if (!library) {
-        throw new Error("the viewer needs hls.js");
-      }
-      previous.signal.removeEventListener("abort", cancelSwitch);
-      this.#replacePlayback(controller);
-      this.#engine = new ViewerEngine(this.#context, { library, session, handleFailure }, controller.signal);
-      this.#nextUpgradeTime = 0;
-      joined.catch(handleFailure);
-      this.#reportNotice({ kind: "transport", transport: "webtransport", reason: "the link is lossy, or the application asked for it" });
-      return true;
-    } catch (error) {
-      viewer?.controller.abort();
-      if (previous.signal.aborted) {
-        this.#nextUpgradeTime = 0;
-      } else {
-        rememberLink(this.#context.options.channel, false);
-        this.#reportNotice({ kind: "transport", transport: "hls", reason: String(error) });
-      }
-      return false;
-    }
-  }
-
-  /**
-   * Starts another engine at the same position, unless error is final.
+   * Starts other sources at the same position, unless error is final. The engine plays the rest of its buffer meanwhile.
+   * @param {Playback} playback
    * @param {unknown} error
-   * @param {AbortSignal} signal The signal of the engine that failed.
    */
-  #handleFailure(error, signal) {
-    if (signal.aborted) {
+  #handleFailure(playback, error) {
+    const isUpgrade = playback === this.#pending.webtransport;
+    playback.controller.abort();
+    if (error instanceof PlaybackError && !isUpgrade) {
+      this.#releaseEngine();
+      Object.values(this.#pending).forEach(({ controller }) => controller.abort());
+      this.#error = error;
       return;
     }
-    const { behindLiveSeconds, transport } = this.getStatus();
-    const replaySeconds = this.#replaySeconds && (behindLiveSeconds ?? this.#replaySeconds);
-    if (error instanceof PlaybackError) {
-      this.#replacePlayback(deriveController(this.#lifetime.signal));
-      [this.#error, this.#replaySeconds] = [error, replaySeconds];
-      return;
+    if (playback.source.transport === "webtransport") {
+      this.#abandonViewer(error);
     }
-    if (transport === "webtransport") {
-      this.#nextUpgradeTime = performance.now() + WEBTRANSPORT_HOLD_MS;
+    if (!isUpgrade && !this.#pending.hls) {
+      this.#startSources(undefined, drawBackoffMs(this.#watchdog.startCount));
+      this.#context.reportNotice({ kind: "failover", reason: error instanceof Error ? error.message : String(error) });
     }
-    this.#reportNotice({ kind: "failover", reason: error instanceof Error ? error.message : String(error) });
-    this.#restartPlayback(replaySeconds, Math.random() * Math.min(MIN_RESTART_DELAY_MS * 2 ** this.#failureCount++, MAX_RESTART_DELAY_MS));
   }
 
-  /** Turns the viewer's own seek backwards, such as on the browser's seek bar, into a replay. */
-  #handleSeek() {
-    const { currentTime, played } = this.#context.video;
-    const { behindLiveSeconds, isLive } = this.getStatus();
-    if (isLive && played.length > 0 && behindLiveSeconds !== undefined && currentTime < this.#position - MIN_REWIND_SECONDS) {
-      this.#restartPlayback(behindLiveSeconds);
+  /** Joins again if the picture is frozen without a known cause, whatever the engine and the source. */
+  #checkProgress() {
+    const { currentTime, paused, ended, autoplay, seeking, played, readyState, HAVE_FUTURE_DATA } = this.#context.video;
+    const [previous, time, isReady] = [this.#lastTick, performance.now(), readyState >= HAVE_FUTURE_DATA && !seeking];
+    this.#lastTick = { time, currentTime };
+    const isStalled = paused && !ended ? autoplay && played.length === 0 && !isReady : !isReady || currentTime === previous.currentTime;
+    this.#watchdog.addSample({ elapsedMs: time - previous.time, isStalled, hasCondition: Boolean(this.#getCondition()) });
+    if (!this.#watchdog.needsRestart()) {
+      return;
     }
+    const { sequence, offsetSeconds = 0 } = this.#getPosition() ?? {};
+    if (!this.#context.isLive && !this.#pending.hls && this.#watchdog.startCount > 1 && sequence && offsetSeconds >= 0) {
+      // Two engines have failed at this position of the replay.
+      this.#request = { behindLiveSeconds: this.getStatus().behindLiveSeconds, position: { sequence: sequence + 1, offsetSeconds } };
+      this.#context.reportNotice({ kind: "skip", first: sequence, last: sequence });
+    }
+    (this.#pending.hls ?? this.#shown?.playback)?.handleFailure(new Error("the picture is frozen"));
   }
 
   #handleTick() {
-    const { video } = this.#context;
-    const engine = this.#engine;
-    // The event "seeking" follows a change of currentTime only after other tasks.
-    if (!video.seeking) {
-      this.#position = video.currentTime;
+    this.#shown?.engine.handleTick();
+    if (!this.#pending.hls && (this.#shown?.engine.getPosition() || this.#context.video.played.length > 0 && this.#shown?.engine instanceof NativeEngine)) {
+      this.#request = undefined;
     }
-    if (video.currentTime >= this.#position - MIN_REWIND_SECONDS) {
-      engine?.handleTick();
-    }
-    if (engine instanceof HLSEngine && Number(engine.lossRatio) >= LOSSY_RATIO && video.played.length > 0 && this.#canUseViewer()) {
-      // The viewer in the browser carries no alternate tracks.
-      if (engine.hls.audioTracks.length + engine.hls.subtitleTracks.length === 0) {
-        this.#switchToViewer().then((hasSwitched) => hasSwitched && rememberLink(this.#context.options.channel, true));
-      }
+    if (this.#isStarted && !this.#error) {
+      this.#checkProgress();
     }
     const status = this.getStatus();
-    if (status.state !== this.#state) {
-      this.#state = status.state;
-      this.dispatchEvent(new CustomEvent("status", { detail: status }));
+    if (status.state === "playing" && status.transport === "hls" && !this.#pending.webtransport && this.#prefersViewer()) {
+      this.#upgradeTransport();
+    }
+    if (status.state !== this.#reportedState) {
+      this.#reportedState = status.state;
+      this.#context.dispatchEvent("status", status);
+    }
+  }
+
+  /** Downloads the viewer only if the application has a token for it. */
+  async #upgradeTransport() {
+    this.#nextViewerTime = performance.now() + WEBTRANSPORT_HOLD_MS;
+    if (await this.#context.tokens.getToken("udp").catch(() => "")) {
+      this.#nextViewerTime = 0;
+      if (this.#shown && this.#prefersViewer()) {
+        this.#startViewer();
+      }
     }
   }
 }

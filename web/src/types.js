@@ -1,3 +1,6 @@
+/** @import { Reply, Transfer } from "./loader.js" */
+/** @import { Position, Target, Timeline } from "./timeline.js" */
+
 /**
  * @typedef {object} Options
  * @property {string[]} steering The steering nodes as HOST:PORT, in order of preference.
@@ -9,19 +12,24 @@
  * @property {string} [region] The viewer's home region.
  * @property {string} [network] The name of the viewer's access network.
  * @property {"auto" | "hls" | "webtransport"} [transport] "auto" uses WebTransport on lossy links. Every value falls back to HLS.
+ * @property {string} [audio] The name or the language of the first audio track.
+ * @property {string} [subtitles] The name or the language of the subtitles to show at the start.
+ * @property {Partial<Pick<import("hls.js").HlsConfig, "drmSystems" | "drmSystemOptions" | "licenseXhrSetup" | "licenseResponseCallback" |
+ *   "requestMediaKeySystemAccessFunc">>} [drm] The settings of hls.js for Encrypted Media Extensions.
+ * @property {(url: string, init: RequestInit) => Promise<Response>} [fetchKey] Replaces fetch for AES-128 keys and server certificates.
  * @property {boolean} [startsIdle] Only prepares connections and code, until the application calls start.
  */
 
 /** @typedef {"hls" | "udp"} Protocol */
 
-/** @typedef {"token_invalid" | "token_expired" | "channel_denied" | "invalid_options" | "unsupported"} ErrorCode */
+/** @typedef {"token_invalid" | "token_expired" | "channel_denied" | "sign_in_required" | "license_denied" | "invalid_options" | "unsupported"} ErrorCode */
 
 /**
- * Why no media arrives: the encoder is late, the channel has no segment yet, no edge has room, or no server answers.
- * @typedef {"late" | "not_started" | "refused" | "unreachable"} Condition
+ * Why the picture waits: the encoder is late, the channel has no segment yet or has ended, no edge has room, no server answers, or media arrives too slowly.
+ * @typedef {"late" | "not_started" | "ended" | "refused" | "unreachable" | "slow"} Condition
  */
 
-/** @typedef {"idle" | "joining" | "playing" | "paused" | "buffering" | "ended" | "error" | Condition} State */
+/** @typedef {"idle" | "joining" | "playing" | "paused" | "buffering" | "error" | Condition} State */
 
 /**
  * @typedef {object} Status
@@ -48,22 +56,68 @@
  */
 
 /**
- * What an engine needs from its player.
- * @typedef {object} Context
- * @property {HTMLVideoElement} video
- * @property {Options} options
- * @property {import("./tokens.js").TokenCache} tokens
- * @property {(notice: Notice) => void} reportNotice
- * @property {(position: number) => void} seekTo Seeks without being taken for the viewer.
- * @property {string} [subtitleTrackName] The subtitles that the previous engine showed.
- * @property {string} [audioTrackName] The audio track that the application selected.
+ * A playlist tag of the encoder, such as an advertisement's EXT-X-DATERANGE or EXT-X-CUE-OUT. It precedes segment sequence, which begins at the element's time.
+ * @typedef {{tag: string, sequence: number | undefined, time: number, programTime: Date}} Cue
  */
 
 /**
- * An engine plays from one source until its signal is aborted.
+ * Timed metadata from inside a segment: an ID3 tag, or the message of an emsg box.
+ * @typedef {{scheme: string, data: Uint8Array, time: number, durationSeconds: number}} Metadata
+ */
+
+/**
+ * The detail of each event of a Player. "status" follows a change of the state.
+ * @typedef {{status: Status, notice: Notice, cue: Cue, metadata: Metadata}} EventDetails
+ */
+
+/**
+ * What sources and engines need from their player.
+ * @typedef {object} Context
+ * @property {HTMLVideoElement} video
+ * @property {Options} options
+ * @property {boolean} isLive
+ * @property {{audio: string, subtitles: string}} tracks The selected tracks, by name or language.
+ * @property {import("./tokens.js").TokenCache} tokens
+ * @property {<Type extends keyof EventDetails>(type: Type, detail: EventDetails[Type]) => void} dispatchEvent
+ * @property {(notice: Notice) => void} reportNotice
+ * @property {() => void} handleRewind Follows a seek backwards on the element itself.
+ */
+
+/**
+ * Where an engine starts: at time on the timeline of the first variant.
+ * @typedef {object} Start
+ * @property {string} url
+ * @property {string} multivariant
+ * @property {Timeline} timeline
+ * @property {number} time
+ * @property {Promise<unknown>} [downloaded] Resolves when the first files have arrived, if they have not yet.
+ */
+
+/**
+ * A source supplies playlists and segments over one transport, until its signal is aborted.
+ * @typedef {object} Source
+ * @property {"hls" | "webtransport"} transport
+ * @property {number} [lossRatio]
+ * @property {number} [maxRendition]
+ * @property {(request: {library: Promise<unknown>, getPosition: () => Position | undefined}) => Promise<Start>} open
+ * @property {(url: string, transfer: Transfer, signal: AbortSignal) => Promise<Reply>} readFile
+ * @property {() => void} [updateTracks] Follows a change of the context's tracks.
+ * @property {() => Condition | undefined} getCondition
+ * @property {(timeline?: Timeline) => {edge?: string, replayWindowSeconds?: number, overdueSeconds?: number}} getFigures
+ * @property {(index: number) => {sequence: number, bitrate?: number} | undefined} describeSegment Takes a media sequence number of its playlists.
+ * @property {(timeline: Timeline) => Target | undefined} getTarget
+ */
+
+/**
+ * A source, and the means to end it.
+ * @typedef {{source: Source, controller: AbortController, handleFailure: (error: unknown) => void, opened?: Promise<void>}} Playback
+ */
+
+/**
+ * An engine shows one source in the video element, until its signal is aborted.
  * @typedef {object} Engine
  * @property {NonNullable<Status["transport"]>} transport
- * @property {() => Condition | undefined} getCondition
+ * @property {() => Position | undefined} getPosition
  * @property {() => Partial<Status>} getFigures
  * @property {() => void} handleTick
  */

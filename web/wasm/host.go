@@ -27,6 +27,10 @@ type host struct {
 	// peerHosts holds the HOST:PORT of each peer, at its ID minus 1. Only steering's authenticated replies add to it.
 	peerHosts []string
 	batch     []byte
+	// nextSequence follows the last sequence number that window has or marks as skipped, or is 0.
+	nextSequence uint64
+	// jumpDuration sums the jumps since the last sample of the playhead.
+	jumpDuration, nextPlayheadTime time.Duration
 }
 
 func (h *host) parseTime(milliseconds float64) time.Duration {
@@ -74,24 +78,26 @@ func (h *host) convertEvent(event *viewer.Event) map[string]any {
 	case viewer.EventSegment:
 		return h.addSegment(event)
 	case viewer.EventSkip:
-		return map[string]any{"kind": "skip", "first": event.Sequence, "last": event.LastSequence}
+		h.skipUpTo(event.LastSequence)
+		return nil
 	case viewer.EventEnd:
 		if h.window.GetNewestEntry() == nil {
 			return map[string]any{"kind": "failed", "message": "the channel has ended"}
 		}
 		h.window.MarkEnded()
-		return map[string]any{"kind": "ended", "playlist": string(h.window.RenderPlaylist(localhls.FormSaved))}
+		return map[string]any{"kind": "ended", "playlists": h.renderPlaylists()}
 	case viewer.EventJump:
-		return map[string]any{"kind": "jump", "seconds": event.Duration.Seconds()}
+		h.jumpDuration += event.Duration
+		return nil
 	case viewer.EventRetryAfter:
 		return map[string]any{"kind": "refusal", "seconds": event.Duration.Seconds()}
 	case viewer.EventAttached:
-		return map[string]any{"kind": "attached", "edge": h.peerHosts[event.Edge-1]}
+		return map[string]any{"kind": "attached", "edge": h.peerHosts[event.Edge-1], "isMove": event.Reason != wire.ReasonJoin}
 	case viewer.EventStreamLate, viewer.EventUnreachable:
 		if errors.Is(event.Err, viewer.ErrSourceLate) {
 			return map[string]any{"kind": "condition", "condition": "late"}
 		} else if errors.Is(event.Err, viewer.ErrTransferSlow) {
-			return nil
+			return map[string]any{"kind": "condition", "condition": "slow"}
 		}
 		return map[string]any{"kind": "condition", "condition": "unreachable"}
 	case viewer.EventFailed:
@@ -101,23 +107,65 @@ func (h *host) convertEvent(event *viewer.Event) map[string]any {
 	}
 }
 
+func (h *host) postPlayhead(now time.Duration) {
+	sequence, offset, speed := h.viewer.GetPlayhead(now)
+	h.script.Call("postEvent", map[string]any{
+		"kind": "playhead", "time": h.formatTime(now), "sequence": sequence, "offsetSeconds": offset.Seconds(), "speed": speed, "jumpSeconds": h.jumpDuration.Seconds(),
+	})
+	h.jumpDuration, h.nextPlayheadTime = 0, now+playheadInterval
+}
+
 func (h *host) addSegment(event *viewer.Event) map[string]any {
 	header, data, err := bundle.Split(event.Data)
-	if err != nil || slices.ContainsFunc(header.Tracks, func(track bundle.Track) bool { return !track.IsEmbedded }) {
-		return map[string]any{"kind": "failed", "message": "the channel has alternate tracks"}
+	if err != nil {
+		return map[string]any{"kind": "failed", "message": err.Error()}
 	}
-	// The page keeps the media, so the window needs only the initialization section.
-	entry := h.window.AddSegment(localhls.Segment{
-		Sequence: event.Sequence, Data: slices.Clone(data[:event.InitLength]), InitLength: event.InitLength,
-		Discontinuity: event.Discontinuity, Bitrate: event.Bitrate, Duration: event.Duration,
-		ProgramTime: event.ProgramTime, Tags: strings.FieldsFunc(header.Tags, func(r rune) bool { return r == '\n' }),
-	})
-	return map[string]any{
-		"kind": "segment", "index": entry.Index, "sequence": event.Sequence, "name": entry.GetName(), "initName": entry.InitName,
-		"initLength": event.InitLength, "data": copyToScript(data).Get("buffer"), "bitrate": event.Bitrate,
-		"playTime": h.formatTime(event.PlayAt), "startSeconds": event.StartOffset.Seconds(), "speed": event.Speed,
-		"durationSeconds": event.Duration.Seconds(), "playlist": string(h.window.RenderPlaylist(localhls.FormSaved)),
+	// After a change of tracks, the viewer starts anew: it can repeat segments, or leave some out.
+	entry := h.window.AddTracks(event.Sequence, header.Tracks)
+	if event.Sequence >= h.nextSequence {
+		h.skipUpTo(event.Sequence - 1)
+		h.nextSequence = event.Sequence + 1
+		entry = h.window.AddSegment(localhls.Segment{
+			Sequence: event.Sequence, Data: data, InitLength: event.InitLength, Discontinuity: event.Discontinuity, Bitrate: event.Bitrate,
+			Duration: event.Duration, ProgramTime: event.ProgramTime, Tags: strings.FieldsFunc(header.Tags, func(r rune) bool { return r == '\n' }),
+			Rendition: header.Rendition, Tracks: header.Tracks, Declarations: header.Declarations,
+		})
+		return map[string]any{
+			"kind": "segment", "index": entry.Index, "sequence": event.Sequence, "bitrate": event.Bitrate, "files": copyFiles(entry),
+			"playTime": h.formatTime(event.PlayAt), "startSeconds": event.StartOffset.Seconds(), "playlists": h.renderPlaylists(),
+		}
+	} else if entry == nil {
+		return nil
 	}
+	return map[string]any{"kind": "tracks", "index": entry.Index, "files": copyFiles(entry), "playlists": h.renderPlaylists()}
+}
+
+// skipUpTo marks and reports the sequence numbers from nextSequence to last as skipped.
+func (h *host) skipUpTo(last uint64) {
+	if h.nextSequence > 0 && last >= h.nextSequence {
+		h.window.AddSkip(localhls.Skip{First: h.nextSequence, Last: last})
+		h.script.Call("postEvent", map[string]any{"kind": "skip", "first": h.nextSequence, "last": last})
+		h.nextSequence = last + 1
+	}
+}
+
+func (h *host) renderPlaylists() map[string]any {
+	playlists := map[string]any{
+		localhls.MultivariantName:  string(h.window.RenderMultivariant("")),
+		localhls.MediaPlaylistName: string(h.window.RenderPlaylist(localhls.FormSaved)),
+	}
+	for name, text := range h.window.RenderTrackPlaylists() {
+		playlists[name] = string(text)
+	}
+	return playlists
+}
+
+func copyFiles(entry *localhls.Entry) map[string]any {
+	files := map[string]any{}
+	for name, data := range entry.ListFiles() {
+		files[name] = copyToScript(data).Get("buffer")
+	}
+	return files
 }
 
 func copyToScript(data []byte) js.Value {

@@ -9,6 +9,7 @@ import (
 	"syscall/js"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/media/bundle"
 	"github.com/bolero-sports/spillway/internal/protocol/fec"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/viewer"
@@ -18,6 +19,9 @@ import (
 // recordHeaderLength is the arrival time and the length that precede each datagram of a batch.
 const recordHeaderLength = 10
 
+// playheadInterval is the time between two samples of the playhead for the page.
+const playheadInterval = 200 * time.Millisecond
+
 func main() {
 	h := &host{
 		script: js.Global().Get("spillwayHost"), window: localhls.NewWindow(localhls.LiveListedCount),
@@ -25,6 +29,7 @@ func main() {
 	}
 	h.script.Call("registerViewer", map[string]any{
 		"startViewer":   h.exportFunction(h.startViewer),
+		"selectTracks":  h.exportFunction(h.selectTracks),
 		"handleBatch":   h.exportFunction(h.handleBatch),
 		"replaceToken":  h.exportFunction(func(now time.Duration, arguments []js.Value) { _ = h.viewer.SetToken(now, arguments[0].String()) }),
 		"handleTimeout": h.exportFunction(func(now time.Duration, _ []js.Value) { h.viewer.HandleTimeout(now) }),
@@ -37,11 +42,15 @@ func main() {
 // It calls the other functions only once startViewer has succeeded.
 func (h *host) exportFunction(call func(now time.Duration, arguments []js.Value)) js.Func {
 	return js.FuncOf(func(_ js.Value, arguments []js.Value) any {
-		call(h.parseTime(arguments[0].Float()), arguments[1:])
+		now := h.parseTime(arguments[0].Float())
+		call(now, arguments[1:])
 		if h.viewer == nil || h.viewer.GetDeadline() == viewer.NoDeadline {
 			return math.Inf(1)
 		}
-		return h.formatTime(h.viewer.GetDeadline())
+		if now >= h.nextPlayheadTime || h.jumpDuration > 0 {
+			h.postPlayhead(now)
+		}
+		return h.formatTime(min(h.viewer.GetDeadline(), h.nextPlayheadTime))
 	})
 }
 
@@ -53,7 +62,7 @@ func (h *host) startViewer(now time.Duration, arguments []js.Value) {
 	}
 	var err error
 	if h.viewer, err = viewer.NewViewer(viewer.Config{
-		Selection: viewer.Selection{Channel: options.Get("channel").String()}, Token: options.Get("token").String(),
+		Selection: viewer.Selection{Channel: options.Get("channel").String(), Tracks: formatTracks(options)}, Token: options.Get("token").String(),
 		Steering: [][]viewer.PeerID{steering}, RegionHint: options.Get("region").String(), NetworkHint: options.Get("network").String(),
 		MaxBitrate: int64(options.Get("maxBitrate").Float()), Player: wire.PlayerBrowser, ProvesAddress: true, AdjustsSpeed: true,
 	}, h); err != nil {
@@ -63,6 +72,18 @@ func (h *host) startViewer(now time.Duration, arguments []js.Value) {
 	h.viewer.Start(now)
 	// The other worker sends the request, so this overlaps with the round trip.
 	fec.PrepareTables()
+}
+
+func formatTracks(tracks js.Value) string {
+	return bundle.FormatSelection(tracks.Get("audio").String(), tracks.Get("subtitles").String())
+}
+
+func (h *host) selectTracks(now time.Duration, arguments []js.Value) {
+	selection := h.viewer.GetSelection()
+	selection.Tracks = formatTracks(arguments[0])
+	if err := h.viewer.Select(now, selection); err != nil {
+		h.HandleEvent(viewer.Event{Kind: viewer.EventFailed, Err: err})
+	}
 }
 
 func (h *host) handleBatch(_ time.Duration, arguments []js.Value) {

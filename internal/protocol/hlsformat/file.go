@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/hlstag"
 )
 
 const initPrefix = "init-"
@@ -99,7 +100,7 @@ type Location struct {
 // Locate returns false if entry has no such file.
 func (f *File) Locate(entry *media.Entry) (Location, bool) {
 	track, segmentIndex := f.findSegment(entry)
-	_, contentType := getFileFormat(&track)
+	_, contentType := hlstag.GetFileFormat(&track)
 	if f.IsInit {
 		return Location{segmentIndex, 0, track.InitLength, contentType}, !track.IsGap() && track.InitLength > 0
 	}
@@ -127,32 +128,8 @@ func WriteGap(writer http.ResponseWriter, location Location) {
 	writer.WriteHeader(http.StatusNoContent)
 }
 
-// getFileFormat returns the file extension and media type of a track's segments.
-func getFileFormat(track *media.Track) (extension, contentType string) {
-	switch track.Container {
-	case media.ContainerMPEGTS:
-		return ".ts", "video/mp2t"
-	case media.ContainerFMP4:
-		return ".m4s", "video/mp4"
-	case media.ContainerWebVTT:
-		return ".vtt", "text/vtt; charset=utf-8"
-	case media.ContainerPackedAudio:
-		switch track.Codecs {
-		case "ac-3":
-			return ".ac3", "audio/ac3"
-		case "ec-3":
-			return ".ec3", "audio/eac3"
-		case "mp4a.40.34", "mp3":
-			return ".mp3", "audio/mpeg"
-		}
-		return ".aac", "audio/aac"
-	default:
-		return ".bin", "application/octet-stream"
-	}
-}
-
 func formatFileName(entry *media.Entry, track *media.Track, index int) string {
-	extension, _ := getFileFormat(track)
+	extension, _ := hlstag.GetFileFormat(track)
 	if index > 0 {
 		extension = "-" + strconv.Itoa(index) + extension
 	}

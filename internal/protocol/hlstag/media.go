@@ -42,3 +42,27 @@ func ListCodecs(rendition *media.Rendition, tracks []media.Track) string {
 	}
 	return strings.Join(codecs, ",")
 }
+
+// GetFileFormat returns the file extension and media type of a track's segments.
+func GetFileFormat(track *media.Track) (extension, contentType string) {
+	switch track.Container {
+	case media.ContainerMPEGTS:
+		return ".ts", "video/mp2t"
+	case media.ContainerFMP4:
+		return ".m4s", "video/mp4"
+	case media.ContainerWebVTT:
+		return ".vtt", "text/vtt; charset=utf-8"
+	case media.ContainerPackedAudio:
+		switch track.Codecs {
+		case "ac-3":
+			return ".ac3", "audio/ac3"
+		case "ec-3":
+			return ".ec3", "audio/eac3"
+		case "mp4a.40.34", "mp3":
+			return ".mp3", "audio/mpeg"
+		}
+		return ".aac", "audio/aac"
+	default:
+		return ".bin", "application/octet-stream"
+	}
+}

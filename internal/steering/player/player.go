@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
+	"html"
 	"io/fs"
 	"net/http"
 	"net/url"
@@ -20,13 +21,15 @@ import (
 // PathPrefix is the page's path on a steering node's viewer port.
 const PathPrefix = "/player/"
 
-// contentSecurityPolicy allows the page's own scripts and WebAssembly, any edge, and the blobs of hls.js.
-const contentSecurityPolicy = "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; connect-src https:; media-src https: blob:; img-src data:"
+// contentSecurityPolicy allows the page's own scripts and WebAssembly, any edge or key, and the blobs of hls.js.
+const contentSecurityPolicy = "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; connect-src https: data:; media-src https: blob:; img-src data:"
 
 const (
 	pagePath = "page/index.html"
 	// buildIDPlaceholder begins the URL of each resource in the page.
 	buildIDPlaceholder = "BUILD_ID"
+	// steeringPrefix precedes the page's list of steering nodes.
+	steeringPrefix = `<meta name="steering" content="`
 	// A returning viewer starts from its cached page, without a round trip, and gets a new build on the visit after.
 	pageCacheControl     = "max-age=300, stale-while-revalidate=604800"
 	resourceCacheControl = "max-age=31536000, immutable"
@@ -46,8 +49,10 @@ func FormatURL(steeringHostPort, token, channel string) string {
 	return "https://" + steeringHostPort + PathPrefix + "#" + url.Values{"channel": {channel}, "token": {token}}.Encode()
 }
 
-// NewHandler serves the page under PathPrefix.
-func NewHandler() http.Handler { return newSiteHandler(web.OpenSite()) }
+// NewHandler serves the page under PathPrefix. listSteering returns the HOST:PORT of the nodes at which the page joins if this one fails.
+func NewHandler(listSteering func() []string) http.Handler {
+	return newSiteHandler(web.OpenSite(), listSteering)
+}
 
 // site is the page's files by path. The resources' URLs contain buildID, so that browsers can keep them for good.
 type site struct {
@@ -55,11 +60,12 @@ type site struct {
 	buildID string
 }
 
-func newSiteHandler(files fs.FS) http.Handler {
+func newSiteHandler(files fs.FS, listSteering func() []string) http.Handler {
 	getSite := sync.OnceValue(func() *site { return readSite(files) })
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+PathPrefix+"{$}", func(writer http.ResponseWriter, _ *http.Request) {
-		writeFile(writer, "text/html; charset=utf-8", pageCacheControl, getSite().files[pagePath])
+		nodes := steeringPrefix + html.EscapeString(strings.Join(listSteering(), " "))
+		writeFile(writer, "text/html; charset=utf-8", pageCacheControl, bytes.Replace(getSite().files[pagePath], []byte(steeringPrefix), []byte(nodes), 1))
 	})
 	mux.HandleFunc("GET "+PathPrefix+"{build}/{path...}", func(writer http.ResponseWriter, request *http.Request) {
 		getSite().serveResource(writer, request)

@@ -10,7 +10,7 @@ import (
 	"testing/fstest"
 )
 
-var resourcePattern = regexp.MustCompile(`(?:src=|href=|from )"([\w./-]+)"`)
+var resourcePattern = regexp.MustCompile(`(?:src=|href=|from )"([\w./-]{2,})"`)
 
 func fetchFile(handler http.Handler, name, acceptedEncodings string) *httptest.ResponseRecorder {
 	recorder, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, PathPrefix+name, nil)
@@ -19,8 +19,16 @@ func fetchFile(handler http.Handler, name, acceptedEncodings string) *httptest.R
 	return recorder
 }
 
+func listSteering() []string { return []string{"a.example:443", `"b`} }
+
+func TestPageListsSteeringNodesAsText(t *testing.T) {
+	if page, expected := fetchFile(NewHandler(listSteering), "", "").Body.String(), `content="a.example:443 &#34;b"`; !strings.Contains(page, expected) {
+		t.Errorf("the page lacks %s:\n%s", expected, page)
+	}
+}
+
 func TestPageAndEveryModuleThatItImportsAreServed(t *testing.T) {
-	handler, names, isVisited := NewHandler(), []string{""}, map[string]bool{}
+	handler, names, isVisited := NewHandler(listSteering), []string{""}, map[string]bool{}
 	for ; len(names) > 0; names = names[1:] {
 		response := fetchFile(handler, names[0], "")
 		if contentType := response.Header().Get("Content-Type"); response.Code != http.StatusOK ||
@@ -42,7 +50,7 @@ func TestResourcesAreCompressedAndCachedByBuild(t *testing.T) {
 	handler := newSiteHandler(fstest.MapFS{
 		pagePath:       {Data: []byte(buildIDPlaceholder + "/page/main.js")},
 		"page/main.js": {Data: []byte("")}, "page/main.js.br": {Data: []byte("br")}, "page/main.js.gz": {Data: []byte("gzip")},
-	})
+	}, listSteering)
 	name := fetchFile(handler, "", "").Body.String()
 	for accepted, expected := range map[string]string{"gzip, deflate, br": "br", "GZIP": "gzip", "br;q=0, gzip": "gzip", "": ""} {
 		response := fetchFile(handler, name, accepted)

@@ -1,6 +1,14 @@
 package localhls
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/hlstag"
+)
+
+const playlistExtension = ".m3u8"
 
 // Form selects the files that a playlist lists.
 type Form uint8
@@ -19,25 +27,74 @@ const ConvertedSuffix = ".joined.ts"
 
 // RenderPlaylist returns a media playlist. The window must have a segment.
 func (w *Window) RenderPlaylist(form Form) []byte {
-	listed := w.entries[max(0, len(w.entries)-w.listedCount):]
+	return w.renderFiles(form != FormSubtitles, func(entry *Entry) *fileGroup {
+		group := &fileGroup{firstIndex: entry.Index, files: []file{{File: media.File{Duration: entry.Duration}, name: entry.GetName(), data: entry.Data}}}
+		switch form {
+		case FormSaved:
+			group.init, group.files[0].Keys = file{File: media.File{Keys: entry.Rendition.InitKeys}, name: entry.InitName}, entry.Rendition.Keys
+		case FormConverted:
+			group.files[0].name += ConvertedSuffix
+		case FormSubtitles:
+			group.files[0].name = entry.GetSubtitleName()
+		}
+		return group
+	})
+}
+
+// RenderTrackPlaylists returns the media playlist of each track that has files, by name.
+func (w *Window) RenderTrackPlaylists() map[string][]byte {
+	playlists := map[string][]byte{}
+	for _, entry := range w.entries[max(0, len(w.entries)-w.listedCount):] {
+		for id := range entry.trackFiles {
+			if playlists[id+playlistExtension] == nil {
+				playlists[id+playlistExtension] = w.renderFiles(false, func(entry *Entry) *fileGroup { return entry.trackFiles[id] })
+			}
+		}
+	}
+	return playlists
+}
+
+// listNewestRun returns the last consecutive listed entries for which getFiles does not return nil.
+func (w *Window) listNewestRun(getFiles func(*Entry) *fileGroup) (run []*Entry) {
+	listed, startIndex := w.entries[max(0, len(w.entries)-w.listedCount):], 0
+	for index, entry := range listed {
+		if getFiles(entry) == nil {
+			startIndex = index + 1
+		} else {
+			run = listed[startIndex : index+1]
+		}
+	}
+	return run
+}
+
+func (w *Window) renderFiles(hasTags bool, getFiles func(*Entry) *fileGroup) []byte {
+	listed := w.listNewestRun(getFiles)
+	discontinuitySequence, initName := listed[0].discontinuitySequence, ""
 	text := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:%d\n#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n"+
 		"#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n",
-		int(w.targetDuration.Seconds()), listed[0].Index, listed[0].discontinuitySequence)
+		w.targetDuration/time.Second, getFiles(listed[0]).firstIndex, discontinuitySequence)
 	if listed[0].Index == 0 {
 		// The viewer has chosen its first segment, so a player must not look for a live position of its own.
 		text = append(text, "#EXT-X-START:TIME-OFFSET=0\n"...)
 	}
-	previous := &Entry{discontinuitySequence: listed[0].discontinuitySequence}
+	var keys hlstag.KeyState
 	for _, entry := range listed {
 		text = appendSkips(text, entry.skips)
-		if entry.discontinuitySequence != previous.discontinuitySequence {
-			text = append(text, "#EXT-X-DISCONTINUITY\n"...)
+		group := getFiles(entry)
+		for _, next := range group.files {
+			for ; discontinuitySequence < entry.discontinuitySequence; discontinuitySequence++ {
+				text = append(text, "#EXT-X-DISCONTINUITY\n"...)
+			}
+			if group.init.name != initName && group.init.name != "" {
+				text, initName = keys.AppendMap(text, group.init.name, group.init.Keys, next.Keys), group.init.name
+			}
+			if len(next.data) == 0 {
+				text = append(text, "#EXT-X-GAP\n"...)
+			} else {
+				text = keys.AppendKeys(text, next.Keys)
+			}
+			text = appendFile(text, entry, &next, hasTags)
 		}
-		if entry.InitName != previous.InitName && entry.InitName != "" && form == FormSaved {
-			text = fmt.Appendf(text, "#EXT-X-MAP:URI=%q\n", entry.InitName)
-		}
-		text = appendEntry(text, entry, form)
-		previous = entry
 	}
 	if w.hasEnded {
 		text = append(appendSkips(text, w.pendingSkips), "#EXT-X-ENDLIST\n"...)
@@ -52,15 +109,14 @@ func appendSkips(text []byte, skips []Skip) []byte {
 	return text
 }
 
-func appendEntry(text []byte, entry *Entry, form Form) []byte {
+func appendFile(text []byte, entry *Entry, next *file, hasTags bool) []byte {
 	if !entry.ProgramTime.IsZero() {
-		text = fmt.Appendf(text, "#EXT-X-PROGRAM-DATE-TIME:%s\n", entry.ProgramTime.UTC().Format("2006-01-02T15:04:05.000Z"))
+		text = fmt.Appendf(text, "#EXT-X-PROGRAM-DATE-TIME:%s\n", entry.ProgramTime.Add(next.StartOffset).UTC().Format("2006-01-02T15:04:05.000Z"))
 	}
-	if form != FormSubtitles {
+	if hasTags {
 		for _, tag := range entry.Tags {
 			text = append(append(text, tag...), '\n')
 		}
 	}
-	name := [...]string{FormSaved: entry.GetName(), FormConverted: entry.GetName() + ConvertedSuffix, FormSubtitles: entry.GetSubtitleName()}[form]
-	return fmt.Appendf(text, "#EXTINF:%.3f,\n%s\n", entry.Duration.Seconds(), name)
+	return fmt.Appendf(text, "#EXTINF:%.3f,\n%s\n", next.Duration.Seconds(), next.name)
 }

@@ -1,6 +1,6 @@
-// Package localhls presents a viewer's segments as an HLS media playlist, for a player on the same device.
+// Package localhls presents a viewer's segments as HLS playlists, for a player on the same device.
 //
-// The playlist has one variant, because the edge chooses the renditions. It has its own consecutive
+// There is one variant, because the edge chooses the renditions. Each playlist has its own consecutive
 // media sequence numbers, because a skip can be of any length; file names keep the origin's numbers.
 package localhls
 
@@ -10,6 +10,9 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/bundle"
 )
 
 const (
@@ -40,6 +43,10 @@ type Segment struct {
 	Tags        []string
 	// Subtitles is the WebVTT segment of the selected track, or nil.
 	Subtitles []byte
+	// Rendition, Tracks and Declarations are those of the segment's bundle.Header. Each selected track that is not embedded gets a playlist.
+	Rendition    media.Rendition
+	Tracks       []bundle.Track
+	Declarations string
 }
 
 // Skip marks the sequence numbers from First to Last, inclusive, as never delivered.
@@ -58,6 +65,8 @@ type Entry struct {
 
 	skips                 []Skip
 	discontinuitySequence uint64
+	// trackFiles is indexed by track ID.
+	trackFiles map[string]*fileGroup
 }
 
 // GetName returns the file name of the entry's media.
@@ -73,16 +82,18 @@ type Window struct {
 	pendingSkips   []Skip
 	targetDuration time.Duration
 	hasEnded       bool
+	// nextTrackIndexes holds the media sequence number after the last file of each track that was ever selected.
+	nextTrackIndexes map[string]uint64
 }
 
 // NewWindow returns a window whose playlist has at most listedCount segments.
 func NewWindow(listedCount int) *Window {
-	return &Window{listedCount: listedCount, targetDuration: time.Second}
+	return &Window{listedCount: listedCount, targetDuration: time.Second, nextTrackIndexes: map[string]uint64{}}
 }
 
 // AddSegment appends segment, and returns its entry.
 func (w *Window) AddSegment(segment Segment) *Entry {
-	entry := &Entry{Segment: segment, skips: w.pendingSkips}
+	entry := &Entry{Segment: segment, skips: w.pendingSkips, trackFiles: map[string]*fileGroup{}}
 	if segment.InitLength > 0 {
 		entry.InitName = fmt.Sprintf("init-%d.mp4", segment.Sequence)
 	}
@@ -100,7 +111,7 @@ func (w *Window) AddSegment(segment Segment) *Entry {
 	w.entries = slices.Delete(w.entries, 0, max(0, len(w.entries)-w.listedCount-unlistedCount))
 	w.pendingSkips = nil
 	w.targetDuration = max(w.targetDuration, segment.Duration.Round(time.Second))
-	return entry
+	return w.AddTracks(segment.Sequence, segment.Tracks)
 }
 
 // AddSkip marks skip before the next segment.
@@ -132,18 +143,18 @@ func (w *Window) GetNewestEntry() *Entry {
 // FindFile returns the bytes of a segment, its subtitles or its initialization section, and an entry that has them, or nil.
 func (w *Window) FindFile(name string) ([]byte, *Entry) {
 	for _, entry := range w.entries {
-		if name == entry.GetName() {
-			return entry.Data[entry.InitLength:], entry
+		for fileName, data := range entry.ListFiles() {
+			if fileName == name {
+				return data, entry
+			}
 		}
 		if name == entry.GetSubtitleName() {
 			if entry.Subtitles == nil {
-				return []byte("WEBVTT\n"), entry
+				return []byte(emptySubtitles), entry
 			}
 			return entry.Subtitles, entry
 		}
-		if entry.InitLength > 0 && name == entry.InitName {
-			return entry.Data[:entry.InitLength], entry
-		}
+
 	}
 	return nil, nil
 }

@@ -1,32 +1,31 @@
 /**
- * A verified segment. The viewer's playhead is at startSeconds within it at playTime, on the shared clock, and moves at speed.
+ * A verified segment. The viewer's playhead is at startSeconds within it at playTime, on the shared clock.
  * @typedef {object} SegmentEvent
  * @property {"segment"} kind
- * @property {number} index The media sequence number in playlist.
+ * @property {number} index The media sequence number in the rendition's playlist.
  * @property {number} sequence The origin's sequence number.
- * @property {string} name
- * @property {string} initName
- * @property {number} initLength
- * @property {ArrayBuffer} data
  * @property {number} bitrate
  * @property {number} playTime
  * @property {number} startSeconds
- * @property {number} durationSeconds
- * @property {number} speed
- * @property {string} playlist
+ * @property {Record<string, ArrayBuffer>} files The files of the rendition and of the selected tracks, by name.
+ * @property {Record<string, string>} playlists All playlists, by name.
+ */
+
+/**
+ * The viewer's playhead at time, on the shared clock. jumpSeconds is how far it has jumped since the previous message.
+ * @typedef {{kind: "playhead", time: number, sequence: number, offsetSeconds: number, speed: number, jumpSeconds: number}} Playhead
  */
 
 /**
  * A message from a worker to the page.
  * @typedef {SegmentEvent
- *   | {kind: "loaded"}
- *   | {kind: "opened"}
- *   | {kind: "ended", playlist: string}
- *   | {kind: "jump", seconds: number}
+ *   | Playhead
+ *   | {kind: "tracks"} & Pick<SegmentEvent, "index" | "files" | "playlists">
+ *   | {kind: "ended", playlists: Record<string, string>}
  *   | {kind: "refusal", seconds: number}
  *   | {kind: "skip", first: number, last: number}
  *   | {kind: "condition", condition: import("../types.js").Condition}
- *   | {kind: "attached", edge: string}
+ *   | {kind: "attached", edge: string, isMove: boolean}
  *   | {kind: "failed", message: string}} ViewerEvent
  */
 
@@ -36,6 +35,7 @@
  * @typedef {object} ViewerExports
  * @property {(time: number, config: object) => number} startViewer
  * @property {(time: number, token: string) => number} replaceToken
+ * @property {(time: number, tracks: object) => number} selectTracks
  * @property {(time: number, host: string, batch: Uint8Array) => number} handleBatch
  * @property {(time: number) => number} handleTimeout
  * @property {(time: number) => number} stopViewer

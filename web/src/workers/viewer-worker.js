@@ -2,8 +2,10 @@
 
 /** @import { ViewerEvent, ViewerExports } from "./messages.js" */
 
-/** @type {ViewerExports | undefined} */
-let loadedViewer;
+/** @type {(exported: ViewerExports) => void} */
+let registerViewer;
+/** @type {Promise<ViewerExports>} */
+const loadedViewer = new Promise((resolve) => (registerViewer = resolve));
 /** @type {ViewerExports | undefined} Set once the viewer has started. */
 let viewer;
 /** @type {MessagePort} */
@@ -37,11 +39,8 @@ async function loadViewer(moduleURL) {
   const { instance } = await WebAssembly.instantiateStreaming(fetch(moduleURL), go.importObject);
   Reflect.set(globalThis, "spillwayHost", {
     sendDatagram: (/** @type {string} */ host, /** @type {Uint8Array} */ datagram) => transportPort.postMessage({ host, datagram }),
-    postEvent: (/** @type {ViewerEvent} */ event) => postMessage(event, { transfer: event.kind === "segment" ? [event.data] : [] }),
-    registerViewer: (/** @type {ViewerExports} */ exported) => {
-      loadedViewer = exported;
-      postMessage({ kind: "loaded" });
-    },
+    postEvent: (/** @type {ViewerEvent} */ event) => postMessage(event, { transfer: event.kind === "segment" ? Object.values(event.files) : [] }),
+    registerViewer,
   });
   await go.run(instance);
   throw new Error("the viewer has exited");
@@ -54,12 +53,16 @@ onmessage = ({ data }) => {
       transportPort.onmessage = ({ data }) => scheduleTimeout(viewer?.handleBatch(getSharedTime(), data.host, data.batch));
       loadViewer(data.moduleURL).catch((error) => postMessage({ kind: "failed", message: String(error) }));
       break;
-    case "start": {
-      const deadline = loadedViewer?.startViewer(getSharedTime(), data.config);
-      viewer = deadline === Infinity ? undefined : loadedViewer;
-      scheduleTimeout(deadline);
+    case "start":
+      loadedViewer.then((loaded) => {
+        const deadline = loaded.startViewer(getSharedTime(), data.config);
+        viewer = deadline === Infinity ? undefined : loaded;
+        scheduleTimeout(deadline);
+      });
       break;
-    }
+    case "tracks":
+      scheduleTimeout(viewer?.selectTracks(getSharedTime(), data.tracks));
+      break;
     case "token":
       scheduleTimeout(viewer?.replaceToken(getSharedTime(), data.token));
       break;

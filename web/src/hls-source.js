@@ -1,0 +1,196 @@
+import { decodeText, Transfer } from "./loader.js";
+import { findFirstVariant, findTrack, parseMediaPlaylist } from "./playlist.js";
+import { EdgeRoute } from "./route.js";
+import { chooseLiveStart, estimateReplayWindow, findPlayableStart, getLiveTarget, locatePosition } from "./timeline.js";
+import { waitForRetry } from "./wait.js";
+
+/** @import { Reply } from "./loader.js" */
+/** @import { Position, Timeline } from "./timeline.js" */
+/** @import { Condition, Context, Source } from "./types.js" */
+
+/** A playlist older than this many target durations means that the stream is late. */
+const LATE_AGE_SEGMENTS = 1.5;
+
+/**
+ * HLSSource supplies the files of one live playback or replay from an edge's HLS.
+ * @implements {Source}
+ */
+export class HLSSource {
+  /** @readonly */
+  transport = "hls";
+  /** @type {number | undefined} The share of packets that the edge has to send again. */
+  lossRatio;
+  /** The index of the highest rendition that the edge grants. */
+  maxRendition = Infinity;
+  #context;
+  #signal;
+  #route;
+  #isLive;
+  /** @type {Timeline | undefined} The first playlist. */
+  #timeline;
+  /** @type {Condition | undefined} Why open waits. */
+  #condition;
+  /** When the origin saved the newest segment, on the clock of performance.now. */
+  #savedTime = Infinity;
+  /** When the edge last stated savedTime. */
+  #reportTime = 0;
+  /** @type {Map<string, {transfer: Transfer, reply: Promise<Reply>}>} The first files by path, until the engine takes them. */
+  #firstFiles = new Map();
+  /** @type {Set<Transfer>} */
+  #transfers = new Set();
+
+  /**
+   * @param {Context} context
+   * @param {{isLive: boolean, previous?: Source}} options The source continues the edge session of previous, and then needs no steering node.
+   * @param {AbortSignal} signal
+   */
+  constructor(context, { isLive, previous }, signal) {
+    this.#context = context;
+    this.#isLive = isLive;
+    this.#signal = signal;
+    const handleHeaders = (/** @type {Headers} */ headers) => this.#readHeaders(headers);
+    /** @type {EdgeRoute | undefined} */
+    const previousRoute = previous instanceof HLSSource ? previous.#route : undefined;
+    this.#route = new EdgeRoute(context, { handleHeaders, previous: previousRoute }, signal);
+  }
+
+  /** @type {Source["open"]} */
+  async open({ library, getPosition }) {
+    const route = this.#route;
+    for (;;) {
+      const [{ placement }, hasLibrary] = await Promise.all([route.findEdge(), library.then(Boolean)]);
+      const multivariant = this.#isLive ? placement.playlist : placement.playlist.replaceAll("/live.m3u8", "/replay.m3u8");
+      const urls = [findFirstVariant(multivariant), (hasLibrary && findTrack(multivariant, "audio", this.#context.tracks.audio)?.uri) || ""];
+      const [timeline, audioTimeline] = await Promise.all(urls.filter(Boolean).map((url) => this.#fetchTimeline(url)));
+      [this.#timeline, route.targetSeconds] = [timeline, timeline?.targetduration ?? route.targetSeconds];
+      const hadEnded = this.#condition === "ended" || this.#condition === "not_started";
+      this.#condition = this.#findObstacle(timeline, hasLibrary);
+      if (!timeline || this.#condition) {
+        await waitForRetry(route.targetSeconds * 1000, this.#signal);
+      } else if (hadEnded) {
+        // The new stream may have other renditions and tracks.
+        route.discardTicket();
+      } else {
+        const { fragment, time } = this.#chooseStart(timeline, getPosition());
+        if (hasLibrary) {
+          const audioURLs = audioTimeline ? findPlayableStart(audioTimeline, time).fragment.fileURLs : [];
+          [...fragment.fileURLs, ...audioURLs].forEach((url) => this.#prefetchFile(url));
+        }
+        const downloaded = Promise.all(Array.from(this.#firstFiles.values(), ({ reply }) => reply));
+        return { url: placement.url, multivariant, timeline, time, downloaded };
+      }
+    }
+  }
+
+  /**
+   * Live playback never begins with the last seconds of a finished stream, which give away the result.
+   * A browser's native HLS cannot start at a position, so it would also repeat those of a late one.
+   * @param {Timeline | undefined} timeline
+   * @param {boolean} hasLibrary
+   * @returns {Condition | undefined}
+   */
+  #findObstacle(timeline, hasLibrary) {
+    if (!timeline) {
+      return "not_started";
+    } else if (this.#isLive && !timeline.live) {
+      return "ended";
+    }
+    return this.#isLive && !hasLibrary && this.#isLate() ? "late" : undefined;
+  }
+
+  /**
+   * Live playback starts no earlier than position, and so repeats nothing.
+   * @param {ReturnType<typeof parseMediaPlaylist>} timeline
+   * @param {Position | undefined} position
+   */
+  #chooseStart(timeline, position) {
+    const liveStart = this.#isLive ? chooseLiveStart(timeline, this.#getAge(), this.#route.connectMs / 1000) : 0;
+    return findPlayableStart(timeline, Math.max(liveStart, position ? locatePosition(timeline, position) : 0));
+  }
+
+  /** @param {string} url */
+  async #fetchTimeline(url) {
+    const { status, body } = await this.#prefetchFile(url);
+    const timeline = parseMediaPlaylist(status === 200 ? decodeText(body) : "", url);
+    return timeline.fragments.length > 0 ? timeline : undefined;
+  }
+
+  /** @param {string} url */
+  #prefetchFile(url) {
+    const transfer = new Transfer();
+    const reply = this.#fetchFile(url, transfer, this.#signal);
+    this.#firstFiles.set(new URL(url).pathname, { transfer, reply });
+    return reply;
+  }
+
+  /** @type {Source["readFile"]} */
+  async #fetchFile(url, transfer, signal) {
+    this.#transfers.add(transfer);
+    return this.#route.fetchFile(url, transfer, signal).finally(() => this.#transfers.delete(transfer));
+  }
+
+  /** @type {Source["readFile"]} */
+  async readFile(url, transfer, signal) {
+    const { pathname } = new URL(url);
+    const first = this.#firstFiles.get(pathname);
+    this.#firstFiles.delete(pathname);
+    return first ? first.reply.finally(() => transfer.copyTiming(first.transfer)) : this.#fetchFile(url, transfer, signal);
+  }
+
+  /** @param {Headers} headers */
+  #readHeaders(headers) {
+    const [age, maxRendition, lossRatio] = ["Age", "Max-Rendition", "Loss"].map((name) => headers.get(`Spillway-${name}`));
+    if (age !== null) {
+      this.#reportTime = performance.now();
+      this.#savedTime = this.#reportTime - Number(age);
+    }
+    if (age !== null || maxRendition !== null) {
+      this.maxRendition = Number(maxRendition ?? Infinity);
+    }
+    if (lossRatio !== null) {
+      this.lossRatio = Number(lossRatio);
+    }
+  }
+
+  /** Returns the seconds since the origin saved the newest segment. */
+  #getAge() {
+    return Math.max(0, performance.now() - this.#savedTime) / 1000;
+  }
+
+  /** The age also grows if the engine has stopped loading, so only an edge that keeps reporting an overdue segment shows a late stream. */
+  #isLate() {
+    const [now, targetMs] = [performance.now(), this.#route.targetSeconds * 1000];
+    return now - this.#savedTime > LATE_AGE_SEGMENTS * targetMs && this.#reportTime - this.#savedTime > targetMs && now - this.#reportTime < 2 * targetMs;
+  }
+
+  getCondition() {
+    const { condition, targetSeconds } = this.#route;
+    const [now, targetMs] = [performance.now(), targetSeconds * 1000];
+    const isSlow = [...this.#transfers].some(({ loading: { first } }) => first > 0 && now - first > targetMs / 2);
+    return condition ?? this.#condition ?? (isSlow ? "slow" : this.#timeline?.live && this.#isLate() ? "late" : undefined);
+  }
+
+  /** @type {Source["getFigures"]} */
+  getFigures(timeline = this.#timeline) {
+    const edge = this.#route.getEdgeHost();
+    if (!timeline) {
+      return { edge };
+    }
+    const { fragments, targetduration, live } = timeline;
+    return {
+      edge,
+      overdueSeconds: live ? Math.max(0, this.#getAge() - targetduration) : 0,
+      replayWindowSeconds: this.#isLive ? estimateReplayWindow(fragments[fragments.length - 1].sn, targetduration) : timeline.edge - fragments[0].start,
+    };
+  }
+
+  /** @type {Source["describeSegment"]} */
+  describeSegment(index) {
+    return { sequence: index };
+  }
+
+  /** @type {Source["getTarget"]} */
+  getTarget(timeline) {
+    return this.#isLive && timeline.live ? getLiveTarget(timeline, this.#getAge(), this.#context.video) : undefined;
+  }
+}

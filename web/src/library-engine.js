@@ -1,0 +1,228 @@
+import { CueQueue } from "./cues.js";
+import { explainKeyFailure, fetchKey } from "./encryption.js";
+import { PlaybackError } from "./errors.js";
+import { defineLoader } from "./loader.js";
+import { findTrack } from "./playlist.js";
+import { chooseSpeed } from "./timeline.js";
+
+/** @import Hls, { ErrorData, Fragment } from "hls.js" */
+/** @import { Context, Engine, Playback, Start } from "./types.js" */
+
+const BACK_BUFFER_SECONDS = 10;
+/** A replay buffers enough for a failover. An edge limits the download rate, so a longer buffer would delay the next seek. */
+const FORWARD_BUFFER_SEGMENTS = 3;
+/** A busy edge changes its limit every few segments, and the viewer need not hear of each change. */
+const LIMIT_NOTICE_INTERVAL_MS = 60_000;
+/** How long hls.js avoids a rendition that an edge refused. */
+const RENDITION_PENALTY_MS = 10_000;
+/** A seek by more than this is the viewer's. The browser and hls.js correct positions by less. */
+const MIN_SEEK_SECONDS = 1;
+
+/** Returns hls.js, or undefined if the bundle lacks it or the browser has no Media Source Extensions. */
+export async function loadLibrary() {
+  const library = await import("hls.js").then(
+    (module) => module.default,
+    () => undefined,
+  );
+  return library?.isSupported() ? library : undefined;
+}
+
+/**
+ * LibraryEngine plays any source through hls.js, and makes the picture follow the source's target.
+ * @implements {Engine}
+ */
+export class LibraryEngine {
+  #context;
+  #playback;
+  #hls;
+  #cues;
+  /** The time at the last tick, or of the engine's last seek. */
+  #expectedTime;
+  /** @type {Fragment | undefined} */
+  #playingFragment;
+  #lastSkippedSequence = 0;
+  #nextLimitNoticeTime = 0;
+
+  /**
+   * @param {Context} context
+   * @param {{library: typeof Hls, playback: Playback, start: Start}} input
+   * @param {AbortSignal} signal
+   */
+  constructor(context, { library, playback, start }, signal) {
+    const { video, options, tracks } = context;
+    const { Events } = library;
+    this.#context = context;
+    this.#playback = playback;
+    this.#cues = new CueQueue(context.dispatchEvent);
+    this.#expectedTime = start.time;
+    this.transport = playback.source.transport;
+    this.#cues.seekTo(start.time - MIN_SEEK_SECONDS);
+    /** @type {Parameters<typeof defineLoader>[0]} */
+    const readFile = async ({ type, url }, transfer, signal) => {
+      if (type === "manifest") {
+        return { status: 200, body: start.multivariant };
+      } else if (type === "key" || type === "server-certificate") {
+        return fetchKey(options, url, signal);
+      }
+      const reply = await playback.source.readFile(url, transfer, signal);
+      signal.throwIfAborted();
+      this.#limitRendition();
+      return reply;
+    };
+    const [audio, subtitles] = [findTrack(start.multivariant, "audio", tracks.audio), findTrack(start.multivariant, "subtitles", tracks.subtitles)];
+    const hls = (this.#hls = new library({
+      ...options.drm,
+      emeEnabled: true,
+      // Chromium cannot add a key system after the clear lead of a stream has begun to play.
+      requireKeySystemAccessOnStart: Boolean(options.drm),
+      loader: defineLoader(readFile, playback.handleFailure, playback.controller.signal),
+      // The application gets advertisements as cues.
+      interstitialsController: undefined,
+      startLevel: 0,
+      startPosition: start.time,
+      backBufferLength: BACK_BUFFER_SECONDS,
+      maxMaxBufferLength: FORWARD_BUFFER_SEGMENTS * start.timeline.targetduration,
+      liveSyncOnStallIncrease: 0,
+      errorPenaltyExpireMs: RENDITION_PENALTY_MS,
+      cmcd: { contentId: options.channel },
+      audioPreference: audio && { name: audio.name },
+      subtitlePreference: subtitles && { name: subtitles.name },
+    }));
+    signal.addEventListener("abort", () => {
+      hls.destroy();
+      video.playbackRate = video.defaultPlaybackRate;
+    });
+    // Deferred, so that hls.js finishes its own handling first.
+    hls.on(Events.ERROR, (_, failure) => queueMicrotask(() => signal.aborted || this.#handleError(failure)));
+    hls.on(Events.FRAG_CHANGED, (_, { frag }) => (this.#playingFragment = frag));
+    hls.on(Events.FRAG_PARSING_METADATA, (_, { samples }) => this.#cues.addSamples(samples, video.currentTime - 2 * BACK_BUFFER_SECONDS));
+    hls.on(Events.SUBTITLE_TRACK_SWITCH, (_, { id }) => signal.aborted || this.#recordTrack("subtitles", hls.subtitleTracks[id]?.name ?? ""));
+    // Between these two events, hls.js moves a stalled picture that the playlist no longer covers.
+    let time = Infinity;
+    hls.on(Events.LEVEL_UPDATED, () => (time = video.currentTime));
+    hls.on(Events.LEVEL_LOADED, () => {
+      if (video.seeking && video.currentTime > time && video.played.length > 0) {
+        context.reportNotice({ kind: "jump", seconds: (this.#expectedTime = video.currentTime) - time });
+      }
+      time = Infinity;
+      this.handleTick();
+    });
+    video.addEventListener("seeking", () => this.#detectSeek(), { signal });
+    hls.attachMedia(video);
+    hls.loadSource(start.url);
+  }
+
+  /** @param {ErrorData} failure */
+  #handleError(failure) {
+    const { details, fatal, error, reason, frag } = failure;
+    const isUnsupported = fatal && (details === "manifestIncompatibleCodecsError" || details === "bufferAddCodecError");
+    const finalError = isUnsupported ? new PlaybackError("unsupported", reason ?? error.message) : explainKeyFailure(failure);
+    if (fatal || finalError) {
+      this.#playback.handleFailure(finalError ?? error);
+    } else if (details === "fragGap" && frag?.type === "main" && Number(frag.sn) > this.#lastSkippedSequence) {
+      // hls.js meets the same gap again in each rendition that it tries.
+      this.#lastSkippedSequence = Number(frag.sn);
+      this.#context.reportNotice({ kind: "skip", first: Number(frag.sn), last: Number(frag.sn) });
+    }
+  }
+
+  /** hls.js omits variants that the browser cannot decode and sorts the rest by picture size, so its indexes are not the edge's. */
+  #limitRendition() {
+    const { levels, loadLevel } = this.#hls;
+    const refusedIndex = levels.findIndex((level) => Number(level.attrs["STABLE-VARIANT-ID"]) > (this.#playback.source.maxRendition ?? Infinity));
+    const levelIndex = refusedIndex < 0 ? -1 : Math.max(refusedIndex - 1, 0);
+    if (levelIndex >= 0 && levelIndex < loadLevel && performance.now() > this.#nextLimitNoticeTime) {
+      this.#nextLimitNoticeTime = performance.now() + LIMIT_NOTICE_INTERVAL_MS;
+      this.#context.reportNotice({ kind: "rendition", bitrate: levels[levelIndex].averageBitrate });
+    }
+    this.#hls.autoLevelCapping = levelIndex;
+  }
+
+  listAudioTracks() {
+    return this.#hls.audioTracks.map(({ name, lang }, index) => ({ name, language: lang, isSelected: index === this.#hls.audioTrack }));
+  }
+
+  /** @param {string} name */
+  selectAudioTrack(name) {
+    this.#recordTrack("audio", name);
+    this.#hls.setAudioOption({ name });
+  }
+
+  /**
+   * @param {"audio" | "subtitles"} kind
+   * @param {string} name
+   */
+  #recordTrack(kind, name) {
+    this.#context.tracks[kind] = name;
+    this.#playback.source.updateTracks?.();
+  }
+
+  getPosition() {
+    const fragment = this.#playingFragment;
+    const sequence = fragment && this.#playback.source.describeSegment(Number(fragment.sn))?.sequence;
+    return fragment && sequence ? { sequence, offsetSeconds: this.#context.video.currentTime - fragment.start } : undefined;
+  }
+
+  getFigures() {
+    const { source } = this.#playback;
+    const { levels, autoLevelCapping, latestLevelDetails: details } = this.#hls;
+    const { overdueSeconds = 0, ...figures } = { ...source.getFigures(details ?? undefined), maxBitrate: levels[autoLevelCapping]?.averageBitrate };
+    const fragment = this.#playingFragment;
+    if (!details || !fragment) {
+      return figures;
+    }
+    const { sequence, bitrate = levels[fragment.level]?.averageBitrate } = source.describeSegment(Number(fragment.sn)) ?? {};
+    const behindLiveSeconds = details.edge - this.#context.video.currentTime + overdueSeconds;
+    return { ...figures, sequence, bitrate, behindLiveSeconds };
+  }
+
+  /** @param {number} seconds */
+  seekBy(seconds) {
+    const { fragments, edge, targetduration } = /** @type {import("hls.js").LevelDetails} */ (this.#hls.latestLevelDetails);
+    // The oldest segment may expire before it has arrived.
+    const earliestTime = fragments[0].sn > 1 ? fragments[0].end : 0;
+    this.#context.video.currentTime = Math.max(earliestTime, Math.min(this.#context.video.currentTime + seconds, edge - targetduration));
+  }
+
+  /** Notices a seek that the engine has not made. The event "seeking" follows a change of currentTime only after other tasks. */
+  #detectSeek() {
+    const { currentTime, seeking } = this.#context.video;
+    const seconds = currentTime - this.#expectedTime;
+    if (!this.#playingFragment) {
+      return;
+    }
+    this.#expectedTime = currentTime;
+    if (seeking && seconds < -MIN_SEEK_SECONDS) {
+      this.#context.handleRewind();
+    }
+    if (seeking && Math.abs(seconds) > MIN_SEEK_SECONDS && !this.#context.isLive) {
+      this.#cues.seekTo(currentTime);
+    }
+  }
+
+  handleTick() {
+    const { video, reportNotice } = this.#context;
+    const { source, controller } = this.#playback;
+    const details = this.#hls.latestLevelDetails;
+    this.#detectSeek();
+    if (!details || video.played.length === 0) {
+      return;
+    }
+    if (this.#playingFragment && !video.seeking) {
+      const playing = details.fragments.find(({ end }) => video.currentTime < end) ?? this.#playingFragment;
+      this.#cues.advanceTo(video.currentTime, Number(playing.sn), details.fragments, (index) => source.describeSegment(index)?.sequence);
+    }
+    const target = this.#context.isLive && !video.paused && !controller.signal.aborted && source.getTarget(details);
+    if (!target) {
+      return;
+    }
+    // hls.js extends the duration after the playlist, and the browser would clamp a seek beyond it.
+    if (target.jumpTime !== undefined && target.jumpTime <= video.duration) {
+      if (!target.isJumpReported) {
+        reportNotice({ kind: "jump", seconds: target.jumpTime - video.currentTime });
+      }
+      video.currentTime = this.#expectedTime = target.jumpTime;
+    }
+    video.playbackRate = chooseSpeed(target, video.currentTime);
+  }
+}

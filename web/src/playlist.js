@@ -1,0 +1,82 @@
+// The player reads the first playlists itself, to choose its start position and to request all first files at once.
+
+/** @import { Timeline } from "./timeline.js" */
+
+/**
+ * @typedef {object} Edge
+ * @property {string} baseURL The edge's origin and the ticket.
+ * @property {string} pathwayID
+ */
+
+/** Matches the part of a URL that differs between edges. */
+export const BASE_URL_PATTERN = /https:\/\/[^/]+\/hls\/[^/]+\//;
+
+/**
+ * @param {string} tag
+ * @param {string} name
+ */
+function readAttribute(tag, name) {
+  return new RegExp(`[:,]${name}=(?:"(.*?)"|([^,\\n]*))`).exec(tag)?.slice(1).join("") ?? "";
+}
+
+/**
+ * Lists the edges of a multivariant playlist. The returned playlist has only the first, so that hls.js never chooses one.
+ * @param {string} text
+ */
+export function splitPathways(text) {
+  /** @type {Edge[]} */
+  const edges = [];
+  const items = text.split(/^(?=#)/m).filter((item) => !item.startsWith("#EXT-X-CONTENT-STEERING"));
+  for (const item of items.filter((item) => item.startsWith("#EXT-X-STREAM-INF"))) {
+    const baseURL = BASE_URL_PATTERN.exec(item)?.[0];
+    if (baseURL && !edges.some((edge) => edge.baseURL === baseURL)) {
+      edges.push({ baseURL, pathwayID: readAttribute(item, "PATHWAY-ID") });
+    }
+  }
+  return { edges, playlist: items.filter((item) => !edges.slice(1).some((edge) => item.includes(edge.baseURL))).join("") };
+}
+
+/**
+ * Returns the URI of the lowest rendition's playlist.
+ * @param {string} multivariant
+ */
+export function findFirstVariant(multivariant) {
+  return /^[^#\n].*/m.exec(multivariant)?.[0] ?? "";
+}
+
+/**
+ * Returns the track whose name, or else whose language, is requested. Without a match it returns the default audio, and no subtitles.
+ * @param {string} multivariant
+ * @param {"audio" | "subtitles"} kind
+ * @param {string} [requested]
+ */
+export function findTrack(multivariant, kind, requested) {
+  const tags = multivariant.split("\n").filter((line) => line.startsWith("#EXT-X-MEDIA:") && readAttribute(line, "TYPE") === kind.toUpperCase());
+  const findTag = (/** @type {string} */ name, value = "") => tags.find((tag) => value && readAttribute(tag, name).toLowerCase() === value.toLowerCase());
+  const tag = findTag("NAME", requested) ?? findTag("LANGUAGE", requested) ?? (kind === "audio" ? (findTag("DEFAULT", "YES") ?? tags[0]) : undefined);
+  return tag ? { name: readAttribute(tag, "NAME"), uri: readAttribute(tag, "URI") } : undefined;
+}
+
+/**
+ * Parses a media playlist. A fragment's fileURLs are those of its segment and its initialization section.
+ * @param {string} text
+ * @param {string} url
+ * @returns {Omit<Timeline, "fragments"> & {fragments: (Timeline["fragments"][number] & {fileURLs: string[]})[]}}
+ */
+export function parseMediaPlaylist(text, url) {
+  const readNumber = (/** @type {string} */ lines, /** @type {string} */ name) => Number(new RegExp(`^#${name}:([\\d.]+)`, "m").exec(lines)?.[1] ?? 0);
+  const firstSequence = readNumber(text, "EXT-X-MEDIA-SEQUENCE");
+  let [edge, initURI] = [0, ""];
+  const fragments = Array.from(text.matchAll(/((?:#.*\n)+)([^#\n].*)\n?/gy), ([, tags, uri], index) => {
+    initURI = /^#EXT-X-MAP:URI="(.*?)"/m.exec(tags)?.[1] ?? initURI;
+    const [start, duration, fileURIs] = [edge, readNumber(tags, "EXTINF"), initURI ? [uri, initURI] : [uri]];
+    edge += duration;
+    return {
+      sn: firstSequence + index, start, duration, gap: tags.includes("#EXT-X-GAP\n"),
+      get fileURLs() {
+        return fileURIs.map((fileURI) => new URL(fileURI, url).href);
+      },
+    };
+  });
+  return { fragments, edge, targetduration: readNumber(text, "EXT-X-TARGETDURATION"), live: !text.includes("#EXT-X-ENDLIST") };
+}

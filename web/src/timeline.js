@@ -1,0 +1,139 @@
+// Positions, and the rules for the picture's distance to the live point. Times are seconds on a playlist's timeline.
+
+/**
+ * The part of a media playlist that these rules need. The names are those of LevelDetails in hls.js.
+ * @typedef {object} Timeline
+ * @property {{sn: number, start: number, duration: number, gap?: boolean}[]} fragments Not empty.
+ * @property {number} edge The end of the newest segment.
+ * @property {number} targetduration
+ * @property {boolean} live False once the stream has ended.
+ */
+
+/**
+ * A position is offsetSeconds after the beginning of segment sequence, which may lead into another segment. It
+ * means the same in every playlist. Only a request from before the first playlist has no sequence, and counts from the live point.
+ * @typedef {{sequence?: number, offsetSeconds: number}} Position
+ */
+
+/**
+ * Where a live picture should be: from slackSeconds before time up to time, moving at speed. With jumpTime, it must seek there.
+ * @typedef {{time: number, slackSeconds: number, speed: number, jumpTime?: number, isJumpReported?: boolean}} Target
+ */
+
+/** The picture may trail the end of the newest segment by this many target durations. */
+const MAX_LAG_SEGMENTS = 3;
+/** The lag just after a new segment. It leaves 1.6 segments of buffer for a failover. */
+const PEAK_LAG_SEGMENTS = 2.6;
+/** After a first request that took this many target durations, the link is too slow to fill a buffer of older segments. */
+const SLOW_CONNECT_SEGMENTS = 0.2;
+/** A picture within this distance of its target is not corrected. */
+const TOLERANCE_SECONDS = 0.08;
+/** The change of speed grows in this range with the distance, up to 1 s. That restores an empty buffer in 35 s with segments of 2 s. */
+const MIN_SPEED_CORRECTION = 0.04;
+const MAX_SPEED_CORRECTION = 0.1;
+
+/**
+ * Returns the time of position, which may be outside the playlist. Segments that it does not list count as one target duration.
+ * @param {Timeline} timeline
+ * @param {Position} position
+ */
+export function locatePosition({ fragments, edge, targetduration }, { sequence, offsetSeconds }) {
+  if (sequence === undefined) {
+    return edge + offsetSeconds;
+  }
+  const nearest = fragments[Math.max(0, Math.min(sequence - fragments[0].sn, fragments.length - 1))];
+  return nearest.start + (sequence - nearest.sn) * targetduration + offsetSeconds;
+}
+
+/**
+ * Returns the first time from time on that has media, or else the beginning of the last segment that has.
+ * @template {Timeline["fragments"][number]} Fragment
+ * @param {{fragments: Fragment[]}} timeline
+ * @param {number} time
+ */
+export function findPlayableStart({ fragments }, time) {
+  const playable = fragments.filter(({ gap }) => !gap);
+  const fragment = playable.find(({ start, duration }) => time < start + duration - TOLERANCE_SECONDS);
+  const last = playable[playable.length - 1] ?? fragments[fragments.length - 1];
+  return fragment ? { fragment, time: Math.max(time, fragment.start) } : { fragment: last, time: last.start };
+}
+
+/**
+ * Returns the time whose lag grows to PEAK_LAG_SEGMENTS with the next segment.
+ * @param {Timeline} timeline
+ * @param {number} ageSeconds The time since the newest segment was saved.
+ */
+function getTargetTime({ edge, targetduration }, ageSeconds) {
+  return edge - PEAK_LAG_SEGMENTS * targetduration + Math.min(ageSeconds, targetduration);
+}
+
+/**
+ * Returns the time at which live playback over HLS starts.
+ * @param {Timeline} timeline
+ * @param {number} ageSeconds
+ * @param {number} connectSeconds The duration of the first request. The first segment takes about twice as long, and the lag grows meanwhile.
+ */
+export function chooseLiveStart(timeline, ageSeconds, connectSeconds) {
+  const { fragments, targetduration } = timeline;
+  const time = connectSeconds > SLOW_CONNECT_SEGMENTS * targetduration ? fragments[fragments.length - 1].start : getTargetTime(timeline, ageSeconds) + 2 * connectSeconds;
+  // Playback starts no later than the middle of a segment, so that the next one arrives in time.
+  return Math.max(time, fragments.find(({ start, duration }) => time < start + duration / 2)?.start ?? time);
+}
+
+/**
+ * Returns the target of live playback over HLS, with a jump if currentTime is past the lag limit. A link that has not buffered beyond
+ * the target cannot catch up from there, and would jump again and again. So it goes to the newest segment, which leaves it the most time.
+ * @param {Timeline} timeline
+ * @param {number} ageSeconds
+ * @param {Pick<HTMLVideoElement, "currentTime" | "buffered">} video
+ * @returns {Target}
+ */
+export function getLiveTarget(timeline, ageSeconds, video) {
+  const { fragments, edge, targetduration } = timeline;
+  const time = getTargetTime(timeline, ageSeconds);
+  const target = { time, slackSeconds: ((MAX_LAG_SEGMENTS - PEAK_LAG_SEGMENTS) / 2) * targetduration, speed: 1 };
+  // The next segment counts once it is due, because a busy edge releases its playlist up to one target duration later.
+  const livePoint = ageSeconds < targetduration ? edge : edge + targetduration;
+  if (livePoint - video.currentTime <= MAX_LAG_SEGMENTS * targetduration) {
+    return target;
+  }
+  const newestStart = fragments[fragments.length - 1].start;
+  return { ...target, jumpTime: time + getBufferedSeconds(video, time) > newestStart - targetduration / 2 ? time : newestStart };
+}
+
+/**
+ * Returns the playback rate that brings a picture at currentTime to target. It is how a viewer regains its buffer after an outage.
+ * @param {Target} target
+ * @param {number} currentTime
+ */
+export function chooseSpeed({ time, slackSeconds, speed }, currentTime) {
+  const behindSeconds = Math.max(time - slackSeconds, Math.min(currentTime, time)) - currentTime;
+  const correction = Math.abs(behindSeconds) > TOLERANCE_SECONDS ? Math.sign(behindSeconds) * MIN_SPEED_CORRECTION + behindSeconds * (MAX_SPEED_CORRECTION - MIN_SPEED_CORRECTION) : 0;
+  return Number(Math.max(1 - MAX_SPEED_CORRECTION, Math.min(speed + correction, 1 + MAX_SPEED_CORRECTION)).toFixed(2));
+}
+
+/**
+ * Returns the seconds of media that video can play from time without a download.
+ * @param {Pick<HTMLVideoElement, "buffered">} video
+ * @param {number} time
+ */
+export function getBufferedSeconds({ buffered }, time) {
+  for (let index = 0; index < buffered.length; index++) {
+    if (buffered.start(index) <= time && time < buffered.end(index)) {
+      return buffered.end(index) - time;
+    }
+  }
+  return 0;
+}
+
+/** The longest replay window of a default deployment. */
+const DEFAULT_RETENTION_SECONDS = 7200;
+
+/**
+ * Estimates the replay window from the newest sequence number, since a channel's numbers start at 1.
+ * @param {number} sequence
+ * @param {number} targetSeconds
+ */
+export function estimateReplayWindow(sequence, targetSeconds) {
+  return Math.min(sequence * targetSeconds, DEFAULT_RETENTION_SECONDS);
+}

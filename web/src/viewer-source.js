@@ -1,0 +1,211 @@
+import { findFirstVariant, findTrack, parseMediaPlaylist } from "./playlist.js";
+import { estimateReplayWindow, getBufferedSeconds, locatePosition } from "./timeline.js";
+
+/** @import { Condition, Context, Source } from "./types.js" */
+/** @import { Playhead, SegmentEvent, ViewerEvent } from "./workers/messages.js" */
+
+/** No request reaches this URL. It only names the files for hls.js. */
+const PLAYLIST_URL = "https://viewer.invalid/index.m3u8";
+/** The number of segments that stay readable, as in the viewer's own window. */
+const KEPT_SEGMENT_COUNT = 6;
+/** Further behind the viewer's playhead than this, the picture seeks. */
+const SEEK_SECONDS = 0.75;
+/** With no edge and less buffer than this, HLS gets its turn. */
+const MIN_BUFFER_SECONDS = 0.5;
+
+/** Returns the time in milliseconds on a clock that the page and its workers share. */
+function getSharedTime() {
+  return performance.timeOrigin + performance.now();
+}
+
+/**
+ * ViewerSource runs the Go viewer as WebAssembly, and supplies the files that it has verified. The viewer and the edge decide on renditions, failover and lag.
+ *
+ * Datagrams get their arrival times in a worker of their own. Decoding a segment blocks the
+ * viewer's worker for up to 100 ms, which the edge would take for a queue on the link.
+ * @implements {Source}
+ */
+export class ViewerSource extends EventTarget {
+  /** @readonly */
+  transport = "webtransport";
+  #context;
+  #signal;
+  #handleFailure;
+  #viewerWorker = new Worker(new URL("./viewer-worker.js", import.meta.url), { type: "module" });
+  /** @type {SegmentEvent[]} The newest first. */
+  #segments = [];
+  /** @type {Record<string, string>} */
+  #playlists = {};
+  /** @type {Playhead | undefined} */
+  #playhead;
+  /** Set from a jump of the viewer until the picture has followed it. A change of speed would leave it past the lag limit for seconds. */
+  #hasJumped = false;
+  /** @type {Condition | undefined} */
+  #condition;
+  /** @type {string | undefined} */
+  #edge;
+  /** The selection that the viewer has. */
+  #tracks = { audio: "", subtitles: "" };
+
+  /**
+   * Loads the viewer and opens the steering sessions, but does not join. It throws if the page's origin or policy forbids the workers.
+   * @param {Context} context
+   * @param {(error: unknown) => void} handleFailure
+   * @param {AbortSignal} signal
+   */
+  constructor(context, handleFailure, signal) {
+    super();
+    this.#context = context;
+    this.#handleFailure = handleFailure;
+    this.#signal = signal;
+    const transportWorker = new Worker(new URL("./transport-worker.js", import.meta.url), { type: "module" });
+    const { port1, port2 } = new MessageChannel();
+    transportWorker.postMessage({ port: port1, hosts: context.options.steering.slice(0, 2) }, [port1]);
+    this.#viewerWorker.postMessage({ kind: "load", port: port2, moduleURL: new URL("./viewer.wasm", import.meta.url).href }, [port2]);
+    for (const worker of [transportWorker, this.#viewerWorker]) {
+      worker.addEventListener("message", ({ data }) => this.#handleEvent(data), { signal });
+      worker.onerror = () => handleFailure(new Error("a worker of the viewer failed"));
+    }
+    signal.addEventListener("abort", () => {
+      // The workers tell the edge that the viewer leaves, and then end themselves.
+      this.#viewerWorker.postMessage({ kind: "stop" });
+      this.dispatchEvent(new Event("change"));
+    });
+  }
+
+  /** @type {Source["open"]} */
+  async open({ library, getPosition }) {
+    const { tokens, options, video } = this.#context;
+    const { steering, channel, region = "", network = "", maxBitrate = 0 } = options;
+    const token = await tokens.getToken("udp");
+    this.#tracks = { ...this.#context.tracks };
+    this.#viewerWorker.postMessage({ kind: "start", config: { token, steering, channel, region, network, maxBitrate, ...this.#tracks } });
+    const sendToken = async () => this.#viewerWorker.postMessage({ kind: "token", token: await tokens.getToken("udp") });
+    tokens.addEventListener("udp", sendToken, { signal: this.#signal });
+    if (!(await library)) {
+      throw new Error("the viewer needs hls.js");
+    }
+    await this.#waitUntil(() => this.#segments.length > 0);
+    const first = this.#segments[this.#segments.length - 1];
+    // A picture that plays over HLS first reaches this segment, and then continues at its position.
+    await this.#waitUntil(() => getPosition()?.sequence !== first.sequence - 1 || video.paused || video.readyState < video.HAVE_FUTURE_DATA);
+    const [multivariant, position] = [this.#playlists["index.m3u8"], getPosition()];
+    const timeline = parseMediaPlaylist(this.#playlists[findFirstVariant(multivariant)], PLAYLIST_URL);
+    const time = position?.sequence ? locatePosition(timeline, { ...position, sequence: position.sequence - first.sequence }) : -1;
+    return { url: PLAYLIST_URL, multivariant, timeline, time: time < 0 ? first.startSeconds : Math.min(time, timeline.edge - MIN_BUFFER_SECONDS) };
+  }
+
+  updateTracks() {
+    const { tracks } = this.#context;
+    const findName = (/** @type {"audio" | "subtitles"} */ kind, /** @type {Context["tracks"]} */ tracks) => findTrack(this.#playlists["index.m3u8"], kind, tracks[kind])?.name;
+    if (/** @type {const} */ (["audio", "subtitles"]).some((kind) => findName(kind, tracks) !== findName(kind, this.#tracks))) {
+      this.#tracks = { ...tracks };
+      this.#viewerWorker.postMessage({ kind: "tracks", tracks });
+    }
+  }
+
+  /** @type {Source["readFile"]} */
+  async readFile(url, _transfer, signal) {
+    const { pathname, searchParams } = new URL(url);
+    const name = pathname.slice(1);
+    if (name.endsWith(".m3u8")) {
+      await this.#waitUntil(() => {
+        const { fragments, live } = parseMediaPlaylist(this.#playlists[name] ?? "", url);
+        return signal.aborted || !live || fragments.some(({ sn }) => sn >= Number(searchParams.get("_HLS_msn")));
+      });
+      return { status: 200, body: this.#playlists[name] };
+    }
+    // hls.js takes the buffer that it is given, and may ask again after a seek.
+    const body = this.#segments.find(({ files }) => name in files)?.files[name].slice(0);
+    return { status: body ? 200 : 404, body: body ?? "" };
+  }
+
+  /** @param {() => boolean} isDone */
+  async #waitUntil(isDone) {
+    for (this.#signal.throwIfAborted(); !isDone(); this.#signal.throwIfAborted()) {
+      await new Promise((resolve) => this.addEventListener("change", resolve, { once: true }));
+    }
+  }
+
+  getCondition() {
+    return this.#condition;
+  }
+
+  /** @type {Source["getFigures"]} */
+  getFigures(timeline) {
+    const [newest] = this.#segments;
+    if (!timeline || !newest) {
+      return {};
+    }
+    const overdueSeconds = Math.max(0, (getSharedTime() - newest.playTime) / 1000 + newest.startSeconds);
+    return { edge: this.#edge, overdueSeconds, replayWindowSeconds: estimateReplayWindow(newest.sequence, timeline.targetduration) };
+  }
+
+  /** @type {Source["describeSegment"]} */
+  describeSegment(index) {
+    return this.#segments.find((segment) => segment.index === index);
+  }
+
+  /** @type {Source["getTarget"]} */
+  getTarget({ fragments, edge }) {
+    const { video } = this.#context;
+    if ((this.#condition === "unreachable" || this.#condition === "refused") && getBufferedSeconds(video, video.currentTime) < MIN_BUFFER_SECONDS) {
+      this.#handleFailure(new Error("no edge delivers over WebTransport"));
+    }
+    const playhead = this.#playhead;
+    const fragment = fragments.find(({ sn }) => this.describeSegment(sn)?.sequence === playhead?.sequence);
+    if (!playhead || !fragment || video.seeking || this.#signal.aborted) {
+      return undefined;
+    }
+    const time = Math.min(fragment.start + playhead.offsetSeconds + ((getSharedTime() - playhead.time) / 1000) * playhead.speed, edge);
+    const isJumpReported = this.#hasJumped;
+    this.#hasJumped = false;
+    return { time, slackSeconds: 0, speed: playhead.speed, isJumpReported, jumpTime: time - video.currentTime > (isJumpReported ? 0 : SEEK_SECONDS) ? time : undefined };
+  }
+
+  /** @param {ViewerEvent} event */
+  #handleEvent(event) {
+    const { reportNotice } = this.#context;
+    switch (event.kind) {
+      case "segment":
+        [this.#segments, this.#playlists, this.#condition] = [[event, ...this.#segments].slice(0, KEPT_SEGMENT_COUNT), event.playlists, undefined];
+        break;
+      case "tracks":
+        this.#segments = this.#segments.map((segment) => (segment.index === event.index ? { ...segment, files: event.files } : segment));
+        this.#playlists = event.playlists;
+        break;
+      case "ended":
+        this.#playlists = event.playlists;
+        break;
+      case "playhead":
+        this.#playhead = event;
+        if (event.jumpSeconds > 0) {
+          this.#hasJumped = true;
+          reportNotice({ kind: "jump", seconds: event.jumpSeconds });
+        }
+        break;
+      case "skip":
+        reportNotice(event);
+        break;
+      case "refusal":
+        this.#condition = "refused";
+        reportNotice(event);
+        if (this.#segments.length === 0) {
+          this.#handleFailure(new Error("the join over WebTransport was refused"));
+        }
+        break;
+      case "condition":
+        this.#condition = event.condition;
+        break;
+      case "attached":
+        if (event.isMove) {
+          reportNotice({ kind: "failover", reason: "the viewer has changed its edge" });
+        }
+        [this.#edge, this.#condition] = [event.edge, undefined];
+        break;
+      case "failed":
+        this.#handleFailure(new Error(event.message));
+    }
+    this.dispatchEvent(new Event("change"));
+  }
+}

@@ -1,0 +1,18 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { CueQueue } from "../src/cues.js";
+
+test("cues and metadata are dispatched once, also when a jump passes them, but not when a seek does", () => {
+  const events = [];
+  const queue = new CueQueue((_, detail) => events.push(detail.tag ?? detail.data));
+  const tagLists = [[["INF", "2"]], [["EXT-X-CUE-OUT", "DURATION=4"], ["DIS"]], [["EXT-X-SPILLWAY-SKIP", "FIRST=1"]], [["EXT-X-CUE-IN"]], []];
+  const fragments = tagLists.map((tagList, sn) => ({ sn, start: 2 * sn, tagList, programDateTime: 0 }));
+  const advanceTo = (time) => queue.advanceTo(time, Math.floor(time / 2), fragments, Number) ?? events.splice(0);
+  queue.addSamples([{ pts: 3, data: "goal" }], 0);
+  queue.addSamples([{ pts: 3, data: "goal" }], 0);
+  assert.deepEqual([1.9, 2, 2.5, 3.1, 9].map(advanceTo), [[], ["#EXT-X-CUE-OUT:DURATION=4"], [], ["goal"], ["#EXT-X-CUE-IN"]]);
+  queue.seekTo(0);
+  assert.deepEqual([0, 3.5].map(advanceTo), [[], ["#EXT-X-CUE-OUT:DURATION=4", "goal"]]);
+  queue.seekTo(9);
+  assert.deepEqual(advanceTo(9), []);
+});

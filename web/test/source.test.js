@@ -1,0 +1,67 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { HLSSource } from "../src/hls-source.js";
+import { Transfer } from "../src/loader.js";
+import { TokenCache } from "../src/tokens.js";
+import { createEnvironment } from "./environment.js";
+
+const RESUME_LIMIT_MS = 5000;
+
+/** Opens a live source. fetchSegment waits for the next segment with a blocking reload, as hls.js does. */
+async function openSource(t, options) {
+  const environment = createEnvironment(t);
+  const { signal, deployment } = environment;
+  const context = { video: environment.video, options: { ...environment.options, ...options }, tracks: {}, reportNotice() {} };
+  const source = new HLSSource({ ...context, tokens: new TokenCache(context.options, signal) }, { isLive: true }, signal);
+  await environment.waitForResult(source.open({ library: Promise.resolve(true), getPosition() {} }));
+  const readFile = (name) => source.readFile(`https://e1/hls/first/0/${name}`, new Transfer(), signal);
+  await readFile("live.m3u8");
+  const fetchSegment = () => {
+    const sequence = deployment.getNewestSequence() + 1;
+    return readFile(`live.m3u8?_HLS_msn=${sequence}`).then(() => readFile(`${sequence}.ts`));
+  };
+  await environment.waitForResult(fetchSegment());
+  return { ...environment, source, fetchSegment };
+}
+
+for (const [name, faults, expectedEdge, expectedJoinCount] of [
+  ["a dead edge", { e1: "dead" }, "e2", 1],
+  ["a hung edge", { e1: "hung" }, "e2", 1],
+  ["a full edge", { e1: 429 }, "e2", 1],
+  ["a silent region", { e1: "hung", e2: "hung", s1: "hung", s2: "hung" }, "e3", 4],
+]) {
+  test(`the next segment arrives within 5 s of ${name}`, async (t) => {
+    const { source, deployment, fetchSegment, waitForResult } = await openSource(t);
+    const faultTime = performance.now();
+    deployment.faults = faults;
+    assert.equal((await waitForResult(fetchSegment())).status, 200);
+    assert.ok(performance.now() - faultTime < RESUME_LIMIT_MS, `it took ${performance.now() - faultTime} ms`);
+    assert.deepEqual([source.getFigures().edge, deployment.listJoins().length], [expectedEdge, expectedJoinCount]);
+  });
+}
+
+test("a stream is late only while its edge says so", async (t) => {
+  const { source, deployment, clock, fetchSegment, waitForResult } = await openSource(t);
+  deployment.lastSequence = deployment.getNewestSequence();
+  const segment = fetchSegment();
+  await clock.tickAsync(3100);
+  for (let step = 0; step < 300; step++) {
+    assert.deepEqual([source.getCondition(), source.getFigures().edge], ["late", "e1"]);
+    await clock.tickAsync(100);
+  }
+  deployment.lastSequence = Infinity;
+  await waitForResult(segment);
+  // An engine that has stopped loading must reach the watchdog.
+  await clock.tickAsync(4100);
+  assert.equal(source.getCondition(), undefined);
+});
+
+test("a session that ends with its token continues with a new one, or names the reason", async (t) => {
+  let token = "first";
+  const { source, deployment, fetchSegment, waitForResult } = await openSource(t, { getToken: () => token });
+  token = deployment.validToken = `header.${btoa(JSON.stringify({ exp: 1 }))}.signature`;
+  assert.equal((await waitForResult(fetchSegment())).status, 200);
+  assert.equal(source.getFigures().edge, "e1");
+  deployment.validToken = "third";
+  await assert.rejects(waitForResult(fetchSegment()), { code: "token_expired" });
+});
