@@ -105,7 +105,7 @@ func readEntry(ctx context.Context, replica *feed.Client, channel string, sequen
 		if entries[0].GetSegment(index).IsGap() {
 			continue
 		}
-		segment, err := replica.FetchSegment(ctx, feed.NewSegmentRequest(entries[0], index, feed.Replay), func(bool) {})
+		segment, err := replica.FetchSegment(ctx, feed.NewSegmentRequest(entries[0], index, feed.Replay), func(feed.Progress) {})
 		if err != nil {
 			return nil, err
 		}

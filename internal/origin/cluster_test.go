@@ -253,7 +253,7 @@ func (m *member) listEntries(channel string, count int) (entries []*media.Entry)
 func (m *member) fetchSegment(entry *media.Entry, renditionIndex int) (segment []byte) {
 	m.Helper()
 	testutil.WaitUntil(m, fmt.Sprint(m.name, " serves sequence ", entry.Sequence), func() bool {
-		segment, _ = m.feed.FetchSegment(m.Context(), feed.NewSegmentRequest(entry, renditionIndex, feed.Replay), func(bool) {})
+		segment, _ = m.feed.FetchSegment(m.Context(), feed.NewSegmentRequest(entry, renditionIndex, feed.Replay), func(feed.Progress) {})
 		return segment != nil
 	})
 	return segment

@@ -22,7 +22,7 @@ func TestRangesOfDamagedFileCauseItsRepair(t *testing.T) {
 	testutil.RequireSuccess(t, os.WriteFile(filepath.Join(target.dataDirectory, "segments", request.Digest.String()), damaged, 0o600))
 	testutil.WaitUntil(t, "two ranges give the saved bytes", func() bool {
 		actual, middle := make([]byte, request.Length), request.Length/2
-		return target.feed.FetchRange(t.Context(), request, 0, actual[:middle], func(bool) {}) == nil &&
-			target.feed.FetchRange(t.Context(), request, middle, actual[middle:], func(bool) {}) == nil && slices.Equal(actual, expected)
+		return target.feed.FetchRange(t.Context(), request, 0, actual[:middle], func(feed.Progress) {}) == nil &&
+			target.feed.FetchRange(t.Context(), request, middle, actual[middle:], func(feed.Progress) {}) == nil && slices.Equal(actual, expected)
 	})
 }

@@ -2,29 +2,15 @@ package feed
 
 import (
 	"context"
-	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io"
-	"math/bits"
 	"net/http"
-	"net/http/httptrace"
-	"net/textproto"
 	"net/url"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
-
-const (
-	// minPooledBitrate is the lowest bitrate, in bit/s, whose segments do not share the connections of health checks and lookups.
-	minPooledBitrate = 1_000_000
-	rangePoolIndex   = httpcall.PoolCount - 1
-)
-
-// ErrCorrupt means that a node sent bytes that do not match the requested digest.
-var ErrCorrupt = errors.New("segment does not match its digest")
 
 // Client reads from one node. It neither retries nor times out by itself.
 type Client struct {
@@ -105,59 +91,7 @@ func (c *Client) fetchEntries(ctx context.Context, target string) ([]*media.Entr
 	return parseEntries(payload)
 }
 
-// FetchSegment returns the segment after checking its digest. It calls onProgress whenever
-// the node sends anything, with isWaiting set if the node says that it waits for its own upstream.
-func (c *Client) FetchSegment(ctx context.Context, request SegmentRequest, onProgress func(isWaiting bool)) ([]byte, error) {
-	response, err := c.requestBytes(httpcall.WithPool(ctx, selectPool(request.Bitrate)), FormatSegmentTarget(request), onProgress)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	segment, digest, err := readSegment(progressReader{response.Body, onProgress}, request.Length)
-	if err != nil {
-		return nil, fmt.Errorf("read segment %s: %w", request.Digest, err)
-	}
-	if digest != request.Digest {
-		return nil, fmt.Errorf("%w %s", ErrCorrupt, request.Digest)
-	}
-	return segment, nil
-}
-
-// readSegment hashes each piece as it arrives, which overlaps with the transfer of the next.
-func readSegment(body io.Reader, length int) ([]byte, media.Digest, error) {
-	segment, hash := make([]byte, length), sha256.New()
-	if _, err := io.ReadFull(io.TeeReader(body, hash), segment); err != nil {
-		return nil, media.Digest{}, err
-	}
-	return segment, media.Digest(hash.Sum(nil)), nil
-}
-
-// selectPool gives each doubling of the bitrate its own connections. BBR paces a connection at no more than its recent
-// responses per round trip, so a large segment is slow after small ones (journal/distant-origin.md).
-func selectPool(bitrate int64) int {
-	return min(bits.Len64(uint64(bitrate/minPooledBitrate)), rangePoolIndex-1)
-}
-
-// requestBytes reports each progress response to onProgress. The caller must close the body.
-func (c *Client) requestBytes(ctx context.Context, target string, onProgress func(isWaiting bool)) (*http.Response, error) {
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		Got1xxResponse: func(int, textproto.MIMEHeader) error { onProgress(true); return nil },
-	})
-	response, err := httpcall.GetResponse(ctx, c.httpClient, c.baseURL+target)
-	return response, convertError(err)
-}
-
 func (c *Client) openBody(ctx context.Context, target string) (io.ReadCloser, error) {
 	body, err := httpcall.OpenURL(ctx, c.httpClient, c.baseURL+target)
 	return body, convertError(err)
-}
-
-type progressReader struct {
-	reader     io.Reader
-	onProgress func(isWaiting bool)
-}
-
-func (r progressReader) Read(buffer []byte) (int, error) {
-	r.onProgress(false)
-	return r.reader.Read(buffer)
 }

@@ -21,7 +21,7 @@ func TestConnectionsAreReusedOnlyForSimilarBitrates(t *testing.T) {
 		client := feed.NewClient(&http.Client{Transport: transport}, "http://origin")
 		entry := source.AppendRandom("final", 100_000, 400_000, 1_000_000, 1_500_000, 8_000_000)
 		checkDialCount := func(renditionIndex, expected int) {
-			_, err := client.FetchSegment(t.Context(), feed.NewSegmentRequest(entry, renditionIndex, feed.Live), func(bool) {})
+			_, err := client.FetchSegment(t.Context(), feed.NewSegmentRequest(entry, renditionIndex, feed.Live), func(feed.Progress) {})
 			testutil.RequireSuccess(t, err)
 			if synctest.Wait(); network.GetDialCount() != expected {
 				t.Fatalf("rendition %d: dial count is %d, expected %d", renditionIndex, network.GetDialCount(), expected)

@@ -61,7 +61,7 @@ func NewHandler(source Source, registerer prometheus.Registerer) http.Handler {
 	mux.HandleFunc("GET "+timelinePath, h.serveTimeline)
 	mux.HandleFunc("GET "+entriesPath, h.serveEntries)
 	mux.HandleFunc("GET "+findPath, h.serveFind)
-	mux.HandleFunc("GET "+segmentsPath+"{digest}", h.serveSegment)
+	mux.HandleFunc("GET "+SegmentsPath+"{digest}", h.serveSegment)
 	mux.HandleFunc("GET "+upcomingPath, h.serveUpcoming)
 	return mux
 }
@@ -172,7 +172,9 @@ func (h *handler) sendSegment(writer http.ResponseWriter, request *http.Request,
 		return
 	}
 	writer.Header().Set("Content-Type", "application/octet-stream")
-	writer.Header().Set("Content-Length", strconv.Itoa(selected.end-selected.start))
+	if _, isPartial := segment.(PartialSegment); !isPartial {
+		writer.Header().Set("Content-Length", strconv.Itoa(selected.end-selected.start))
+	}
 	extendWriteDeadline(writer)
 	buffer := copyBuffers.Get().(*[tlsbatch.MaxLength]byte)
 	defer copyBuffers.Put(buffer)
@@ -180,7 +182,7 @@ func (h *handler) sendSegment(writer http.ResponseWriter, request *http.Request,
 	priority := segmentRequest.Priority.String()
 	h.segmentBytes.WithLabelValues(priority).Add(float64(byteCount))
 	// A segment in ranges counts once, with its last range.
-	if err == nil && selected.end == segmentRequest.Length {
+	if err == nil && selected.start+int(byteCount) == segmentRequest.Length {
 		h.segmentCount.WithLabelValues(priority).Inc()
 	}
 }

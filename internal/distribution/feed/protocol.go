@@ -15,17 +15,21 @@ import (
 // PathPrefix begins every path of the protocol, and holds its version.
 const PathPrefix = "/feed/v3/"
 
+// SegmentsPath begins the path of every segment.
+const SegmentsPath = PathPrefix + "segments/"
+
 const (
 	healthPath   = PathPrefix + "health"
 	timelinePath = PathPrefix + "timeline"
 	entriesPath  = PathPrefix + "entries"
 	findPath     = PathPrefix + "find"
-	segmentsPath = PathPrefix + "segments/"
 	upcomingPath = PathPrefix + "upcoming"
 
 	// errorHeader names one of protocolErrors. A status code alone, such as the 404 of
 	// a node with another protocol version, must never read as a definite answer.
 	errorHeader = "Spillway-Error"
+	// referralHeader holds ReferralError.Edge.
+	referralHeader = "Spillway-Referral"
 )
 
 // protocolErrors maps the errors that keep their identity across a hop. The last is the default.
@@ -46,6 +50,9 @@ func IsDefinite(err error) bool {
 }
 
 func writeError(writer http.ResponseWriter, err error) {
+	if referral, isReferral := errors.AsType[*ReferralError](err); isReferral {
+		writer.Header().Set(referralHeader, referral.Edge)
+	}
 	for index, candidate := range protocolErrors {
 		if errors.Is(err, candidate.err) || index == len(protocolErrors)-1 {
 			writer.Header().Set(errorHeader, candidate.name)
@@ -61,6 +68,9 @@ func convertError(err error) error {
 	if !ok {
 		return err
 	}
+	if edge := status.Header.Get(referralHeader); edge != "" {
+		return &ReferralError{edge}
+	}
 	for _, candidate := range protocolErrors {
 		if status.Header.Get(errorHeader) == candidate.name {
 			return candidate.err
@@ -71,8 +81,9 @@ func convertError(err error) error {
 
 // FormatSegmentTarget returns the path and query of the HTTP request for a segment.
 func FormatSegmentTarget(request SegmentRequest) string {
-	return fmt.Sprintf("%s%s?channel=%s&sequence=%d&index=%d&length=%d&bitrate=%d&priority=%s&hedge=%t", segmentsPath, request.Digest,
-		url.QueryEscape(request.Channel), request.Sequence, request.Index, request.Length, request.Bitrate, request.Priority, request.IsHedge)
+	return fmt.Sprintf("%s%s?channel=%s&sequence=%d&index=%d&length=%d&bitrate=%d&priority=%s&hedge=%t&start=%d&edge=%s&abandoned=%s",
+		SegmentsPath, request.Digest, url.QueryEscape(request.Channel), request.Sequence, request.Index, request.Length, request.Bitrate,
+		request.Priority, request.IsHedge, request.Start, url.QueryEscape(request.Edge), url.QueryEscape(request.AbandonedEdge))
 }
 
 func parseSegmentRequest(request *http.Request) (SegmentRequest, byteRange, error) {
@@ -81,6 +92,7 @@ func parseSegmentRequest(request *http.Request) (SegmentRequest, byteRange, erro
 		SegmentID: SegmentID{Channel: query.parseChannel(), Sequence: query.parseInteger("sequence", MaxSequence)},
 		Length:    int(query.parseInteger("length", media.MaxSegmentLength)),
 		IsHedge:   query.values.Get("hedge") == "true",
+		Edge:      query.values.Get("edge"), AbandonedEdge: query.values.Get("abandoned"),
 	}
 	if query.values.Get("priority") != Live.String() {
 		parsed.Priority = Replay
@@ -92,10 +104,13 @@ func parseSegmentRequest(request *http.Request) (SegmentRequest, byteRange, erro
 		parsed.Bitrate = int64(query.parseInteger("bitrate", math.MaxInt64))
 	}
 	selected := byteRange{0, parsed.Length}
-	if query.values.Has("start") || query.values.Has("end") {
+	if query.values.Has("end") {
 		selected.end = int(query.parseInteger("end", uint64(parsed.Length)))
+	}
+	if query.values.Has("start") {
 		selected.start = int(query.parseInteger("start", uint64(selected.end)))
 	}
+	parsed.Start = selected.start
 	return parsed, selected, errors.Join(query.err, parsed.Digest.UnmarshalText([]byte(request.PathValue("digest"))))
 }
 

@@ -28,8 +28,9 @@ func RecommendRanges(handler http.Handler) http.Handler {
 
 // FetchRange fills buffer with the bytes of the segment from start. The caller must check
 // the digest of the whole segment. onProgress is that of FetchSegment.
-func (c *Client) FetchRange(ctx context.Context, request SegmentRequest, start int, buffer []byte, onProgress func(isWaiting bool)) error {
-	target := fmt.Sprintf("%s&start=%d&end=%d", FormatSegmentTarget(request), start, start+len(buffer))
+func (c *Client) FetchRange(ctx context.Context, request SegmentRequest, start int, buffer []byte, onProgress func(Progress)) error {
+	request.Start = start
+	target := fmt.Sprintf("%s&end=%d", FormatSegmentTarget(request), start+len(buffer))
 	response, err := c.requestBytes(httpcall.WithPool(ctx, rangePoolIndex), target, onProgress)
 	if err != nil {
 		return err
@@ -45,6 +46,9 @@ func (c *Client) FetchRange(ctx context.Context, request SegmentRequest, start i
 // range sequentially, because only then can a Source detect that its copy is damaged.
 func selectRange(segment io.Reader, segmentLength int, selected byteRange) (io.Reader, error) {
 	start, length := int64(selected.start), int64(selected.end-selected.start)
+	if _, isPartial := segment.(PartialSegment); isPartial {
+		return io.LimitReader(segment, length), nil
+	}
 	if selected.end < segmentLength {
 		if file, ok := segment.(io.ReaderAt); ok {
 			return io.NewSectionReader(file, start, length), nil
@@ -53,4 +57,14 @@ func selectRange(segment io.Reader, segmentLength int, selected byteRange) (io.R
 	}
 	_, err := io.CopyN(io.Discard, segment, start)
 	return segment, err
+}
+
+type progressReader struct {
+	reader     io.Reader
+	onProgress func(Progress)
+}
+
+func (r progressReader) Read(buffer []byte) (int, error) {
+	r.onProgress(Progress{})
+	return r.reader.Read(buffer)
 }

@@ -51,12 +51,28 @@ type SegmentRequest struct {
 	Priority Priority
 	// IsHedge means that the client preferred another node, to which it will probably send its next request.
 	IsHedge bool
+	// Start is the offset of the first byte that the client lacks.
+	Start int
+	// Edge names a client that accepts a ReferralError, and to which other edges may be referred.
+	// AbandonedEdge names the edge of a referral that has failed or is slow.
+	Edge, AbandonedEdge string
 }
+
+// ReferralError answers a request that has an Edge. It names another edge that has or is receiving the segment.
+type ReferralError struct{ Edge string }
+
+func (e *ReferralError) Error() string { return "request the segment from edge " + e.Edge }
+
+// PartialSegment is a result of OpenSegment that is still arriving. It begins at SegmentRequest.Start, is not verified, and may end early.
+type PartialSegment struct{ io.ReadCloser }
 
 // NewSegmentRequest describes the segment of entry at index, which is that of Entry.GetSegment.
 func NewSegmentRequest(entry *media.Entry, index int, priority Priority) SegmentRequest {
 	rendition := entry.GetSegment(index)
-	return SegmentRequest{SegmentID{entry.Channel, entry.Sequence, index}, rendition.Digest, rendition.Length, rendition.Bitrate, priority, false}
+	return SegmentRequest{
+		SegmentID: SegmentID{entry.Channel, entry.Sequence, index},
+		Digest:    rendition.Digest, Length: rendition.Length, Bitrate: rendition.Bitrate, Priority: priority,
+	}
 }
 
 // Source is the data behind a Handler. Its methods are safe for concurrent use.

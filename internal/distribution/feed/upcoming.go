@@ -24,7 +24,7 @@ type SegmentID struct {
 
 // FetchUpcoming returns the segment as soon as the node has its entry, and the digest of the received
 // bytes, which the caller must compare with the entry's. bitrate is as in SegmentRequest.
-func (c *Client) FetchUpcoming(ctx context.Context, id SegmentID, bitrate int64, onProgress func(isWaiting bool)) ([]byte, media.Digest, error) {
+func (c *Client) FetchUpcoming(ctx context.Context, id SegmentID, bitrate int64, onProgress func(Progress)) ([]byte, media.Digest, error) {
 	target := fmt.Sprintf("%s?channel=%s&sequence=%d&index=%d", upcomingPath, url.QueryEscape(id.Channel), id.Sequence, id.Index)
 	response, err := c.requestBytes(httpcall.WithPool(ctx, selectPool(bitrate)), target, onProgress)
 	if err != nil {
@@ -34,7 +34,11 @@ func (c *Client) FetchUpcoming(ctx context.Context, id SegmentID, bitrate int64,
 	if response.ContentLength < 1 || response.ContentLength > media.MaxSegmentLength {
 		return nil, media.Digest{}, fmt.Errorf("content length must be from 1 to %d, got %d", media.MaxSegmentLength, response.ContentLength)
 	}
-	return readSegment(progressReader{response.Body, onProgress}, int(response.ContentLength))
+	buffer := newSegmentBuffer(int(response.ContentLength), onProgress)
+	if err := buffer.appendBody(response.Body); err != nil {
+		return nil, media.Digest{}, err
+	}
+	return buffer.data, buffer.computeDigest(), nil
 }
 
 func (h *handler) serveUpcoming(writer http.ResponseWriter, request *http.Request) {

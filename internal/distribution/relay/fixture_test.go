@@ -40,6 +40,8 @@ type fixture struct {
 	network *feedtest.Network
 	cache   config.CacheSettings
 	group   sync.WaitGroup
+	// findPeerURL is the option of relays that start later.
+	findPeerURL func(name string) string
 
 	relays         map[string]*relay.Relay
 	killFuncs      map[string]func()
@@ -103,7 +105,7 @@ func (f *fixture) startEdge(name string) *relay.Relay {
 
 func (f *fixture) startRelay(name string, isShield bool, upstreams []relay.Upstream) *relay.Relay {
 	started := relay.New(relay.Options{
-		Name: name, Upstreams: upstreams, StreamFromAll: isShield, FetchUpcoming: isShield, Cache: f.cache,
+		Name: name, Upstreams: upstreams, StreamFromAll: isShield, FetchUpcoming: isShield, Cache: f.cache, FindPeerURL: f.findPeerURL,
 		HTTPClient: f.network.NewClient(name), Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	f.relays[name] = started

@@ -52,9 +52,15 @@ var (
 	lookupPolicy = hedgePolicy{500 * time.Millisecond, 2 * time.Second, 0, 4 * time.Second, false}
 )
 
+// isFinal reports whether err is an answer after which no other upstream is asked.
+func isFinal(err error) bool {
+	_, isReferral := errors.AsType[*feed.ReferralError](err)
+	return err == nil || isReferral || feed.IsDefinite(err)
+}
+
 // isNodeFailure reports whether err counts against the upstream, as opposed to being its answer.
 func isNodeFailure(err error) bool {
-	return err != nil && !feed.IsDefinite(err) && !errors.Is(err, feed.ErrUnavailable) && !errors.Is(err, feed.ErrOverloaded)
+	return !isFinal(err) && !errors.Is(err, feed.ErrUnavailable) && !errors.Is(err, feed.ErrOverloaded)
 }
 
 // attemptFunc sends a request to one upstream, and calls onProgress when it receives anything.
@@ -90,7 +96,7 @@ type hedgedRequest[T any] struct {
 	lastErr        error
 }
 
-// runHedged returns the first success or definite error from upstreams. It
+// runHedged returns the first final answer from upstreams. It
 // moves to the next upstream on failure, silence or slowness, and leaves earlier
 // attempts running, because a hedge may be the slower one.
 func runHedged[T any](ctx context.Context, upstreams []*upstream, policy hedgePolicy, budget *rate.Limiter, attempt attemptFunc[T]) (value T, err error) {
@@ -168,7 +174,7 @@ func (h *hedgedRequest[T]) startAttempt(ctx context.Context) {
 func (h *hedgedRequest[T]) handleResult(result attemptResult[T]) bool {
 	finished := result.candidate
 	index := slices.Index(h.running, finished.upstream)
-	if result.err == nil || feed.IsDefinite(result.err) {
+	if isFinal(result.err) {
 		for _, overtaken := range h.running[:index] {
 			overtaken.markSuspect(errOvertaken)
 		}

@@ -79,9 +79,11 @@ func (m *metrics) observeReady(record feed.Record, fetchDuration time.Duration) 
 
 func (m *metrics) countAttempt(byteCount int, err error) {
 	result := "refused"
-	switch {
+	switch _, isReferral := errors.AsType[*feed.ReferralError](err); {
 	case err == nil:
 		result = "success"
+	case isReferral:
+		result = "referred"
 	case errors.Is(err, context.Canceled):
 		result = "cancelled"
 	case errors.Is(err, feed.ErrCorrupt):

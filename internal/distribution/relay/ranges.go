@@ -55,7 +55,7 @@ func (s *rangeSlots) raiseLimit(count int) {
 }
 
 // fetchRanges returns the verified segment from rangeCount concurrent requests, whose slots the caller has acquired.
-func (u *upstream) fetchRanges(ctx context.Context, request feed.SegmentRequest, rangeCount int, onProgress func(isWaiting bool)) ([]byte, error) {
+func (u *upstream) fetchRanges(ctx context.Context, request feed.SegmentRequest, rangeCount int, onProgress func(feed.Progress)) ([]byte, error) {
 	segment, results := make([]byte, request.Length), make(chan error, rangeCount)
 	for index := range rangeCount {
 		start, end := index*request.Length/rangeCount, (index+1)*request.Length/rangeCount
@@ -88,7 +88,7 @@ func (u *upstream) acquireRangeSlots(request feed.SegmentRequest) int {
 }
 
 // fetchRange releases one slot. It outlives a cancelled fetch, which would otherwise cost a handshake for each range.
-func (u *upstream) fetchRange(request feed.SegmentRequest, start int, buffer []byte, onProgress func(isWaiting bool)) error {
+func (u *upstream) fetchRange(request feed.SegmentRequest, start int, buffer []byte, onProgress func(feed.Progress)) error {
 	ctx, cancel := context.WithTimeout(u.lifetime, rangeTimeout)
 	defer cancel()
 	err := u.client.FetchRange(ctx, request, start, buffer, onProgress)

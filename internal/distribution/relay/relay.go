@@ -38,10 +38,13 @@ type Options struct {
 	StreamFromAll bool
 	// FetchUpcoming requests the next segment of each fetched rendition from a distant upstream before it is saved.
 	FetchUpcoming bool
-	Cache         config.CacheSettings
-	HTTPClient    *http.Client
-	Logger        *slog.Logger
-	Metrics       prometheus.Registerer
+	// FindPeerURL, if not nil, lets shields refer this node and the other edges of its region
+	// to each other. It returns the Upstream.URL of such an edge, or "" for an unknown name.
+	FindPeerURL func(name string) string
+	Cache       config.CacheSettings
+	HTTPClient  *http.Client
+	Logger      *slog.Logger
+	Metrics     prometheus.Registerer
 }
 
 // Relay is safe for concurrent use. It implements feed.Source.
@@ -63,6 +66,8 @@ type Relay struct {
 	liveSegments   *cache.Cache[media.Digest, []byte]
 	replaySegments *cache.Cache[media.Digest, []byte]
 	lookups        *cache.Cache[lookupKey, []*media.Entry]
+	transfers      *cache.Cache[media.Digest, *transfer]
+	referrals      referrals
 	replayLimiter  *feed.ReplayLimiter
 	lookupLimiter  *feed.ReplayLimiter
 	// hedgeBudget is shared by live fetches and lookups. Replay has its own, so that it cannot use up theirs.
@@ -80,6 +85,8 @@ func New(options Options) *Relay {
 		liveSegments:      newSegmentCache(int64(settings.LiveSize), settings.LiveLifetime, settings.MergeMisses),
 		replaySegments:    newSegmentCache(int64(settings.ReplaySize), settings.ReplayLifetime, settings.MergeMisses),
 		lookups:           newLookupCache(),
+		transfers:         newTransferCache(),
+		referrals:         referrals{abandonedTimes: make(map[string]time.Time)},
 		hedgeBudget:       rate.NewLimiter(hedgeRate, hedgeBurst),
 		replayHedgeBudget: rate.NewLimiter(hedgeRate, hedgeBurst),
 		replayLimiter:     feed.NewReplayLimiter(settings.MaxReplayFetches),
@@ -110,6 +117,7 @@ func (r *Relay) Run(ctx context.Context) {
 		r.liveSegments.RemoveExpired()
 		r.replaySegments.RemoveExpired()
 		r.lookups.RemoveExpired()
+		r.transfers.RemoveExpired()
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():

@@ -21,7 +21,7 @@ const (
 type upcomingFetch struct {
 	cancel context.CancelFunc
 	// onProgress is nil until a request claims the fetch.
-	onProgress atomic.Pointer[func(isWaiting bool)]
+	onProgress atomic.Pointer[func(feed.Progress)]
 	// segment and digest are set when done is closed. segment is nil after a failure.
 	done    chan struct{}
 	segment []byte
@@ -58,9 +58,9 @@ func (r *Relay) startUpcoming(u *upstream, fetched feed.SegmentRequest) {
 	}()
 }
 
-func (f *upcomingFetch) reportProgress(isWaiting bool) {
+func (f *upcomingFetch) reportProgress(progress feed.Progress) {
 	if onProgress := f.onProgress.Load(); onProgress != nil {
-		(*onProgress)(isWaiting)
+		(*onProgress)(progress)
 	}
 }
 
@@ -72,7 +72,7 @@ func (u *upcomingFetches) removeFetch(id feed.SegmentID) *upcomingFetch {
 }
 
 // claimSegment waits for the upcoming fetch of request. It returns nil if there is none, or if that does not yield request.Digest.
-func (u *upcomingFetches) claimSegment(ctx context.Context, request feed.SegmentRequest, onProgress func(isWaiting bool)) []byte {
+func (u *upcomingFetches) claimSegment(ctx context.Context, request feed.SegmentRequest, onProgress func(feed.Progress)) []byte {
 	fetch := u.removeFetch(request.SegmentID)
 	if fetch == nil {
 		return nil

@@ -82,16 +82,20 @@ func (r *Relay) SetUpstreams(descriptions []Upstream) {
 	}
 	upstreams := make([]*upstream, len(descriptions))
 	for index, description := range descriptions {
-		upstreams[index] = cmp.Or(previous[description], &upstream{
-			Upstream: description,
-			client:   feed.NewClient(r.options.HTTPClient, description.URL),
-			lifetime: r.lifetime,
-			upcoming: upcomingFetches{fetches: make(map[feed.SegmentID]*upcomingFetch)},
-			logger:   r.options.Logger.With("upstream", description.Name),
-		})
+		upstreams[index] = cmp.Or(previous[description], r.newUpstream(description))
 	}
 	slices.SortStableFunc(upstreams, func(a, b *upstream) int { return cmp.Compare(a.Tier, b.Tier) })
 	r.upstreams.Store(&upstreams)
+}
+
+func (r *Relay) newUpstream(description Upstream) *upstream {
+	return &upstream{
+		Upstream: description,
+		client:   feed.NewClient(r.options.HTTPClient, description.URL),
+		lifetime: r.lifetime,
+		upcoming: upcomingFetches{fetches: make(map[feed.SegmentID]*upcomingFetch)},
+		logger:   r.options.Logger.With("upstream", description.Name),
+	}
 }
 
 func (r *Relay) getUpstreams() []*upstream {

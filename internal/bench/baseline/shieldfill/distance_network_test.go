@@ -3,12 +3,15 @@ package shieldfill
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/netip"
 	"os"
 	"os/exec"
 	"runtime"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -18,6 +21,8 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/bench/netem"
 	"github.com/bolero-sports/spillway/internal/bench/tcppath"
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
+	"github.com/bolero-sports/spillway/internal/distribution/relay"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/transport/connlimit"
@@ -41,6 +46,22 @@ func isolateBenchmark(b *testing.B) bool {
 	tcppath.IsolateCommand(command)
 	testutil.RequireSuccess(b, command.Run())
 	return false
+}
+
+// limitEgress shapes what the server at address sends over loopback. The kernel does that, because a region's bursts exceed the emulator's rate.
+func limitEgress(b *testing.B, address string, bitrate float64) {
+	const burstLength = 128 << 10
+	port := netip.MustParseAddrPort(address).Port()
+	runTrafficControl(b, "class replace dev lo parent 1: classid 1:%x htb rate %.0fbit burst %d cburst %[3]d quantum %[3]d", port, bitrate, min(burstLength, int(bitrate)))
+	runTrafficControl(b, "qdisc replace dev lo parent 1:%x bfifo limit %.0f", port, bitrate/8*queueDepthFlag.Seconds())
+	runTrafficControl(b, "filter add dev lo parent 1: protocol ip prio 1 u32 match ip sport %d 0xffff flowid 1:%[1]x", port)
+}
+
+func runTrafficControl(b *testing.B, format string, arguments ...any) {
+	command := exec.Command("tc", strings.Fields(fmt.Sprintf(format, arguments...))...)
+	if output, err := command.CombinedOutput(); err != nil {
+		b.Errorf("%s: %v: %s", command, err, output)
+	}
 }
 
 // emulatedNetwork is a node.Network that passes each TCP packet of the servers in links through their link.
@@ -135,6 +156,28 @@ func setCongestionControl(socket syscall.RawConn, name string) (err error) {
 		err = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
 	})
 	return errors.Join(controlErr, err)
+}
+
+// sendInOrder lets a shield send only slotCount complete segments at a time, in the order of their requests.
+func sendInOrder(source *relay.Relay, slotCount int) feed.FetchingSource {
+	return orderedSource{source, make(chan struct{}, slotCount)}
+}
+
+type orderedSource struct {
+	*relay.Relay
+	slots chan struct{}
+}
+
+func (s orderedSource) OpenSegment(ctx context.Context, request feed.SegmentRequest) (io.ReadCloser, error) {
+	// The request for the last byte waits for the whole segment.
+	lastByte := request
+	lastByte.Start, lastByte.Edge = request.Length-1, ""
+	if _, err := s.Relay.OpenSegment(ctx, lastByte); err != nil {
+		return nil, err
+	}
+	s.slots <- struct{}{}
+	context.AfterFunc(ctx, func() { <-s.slots })
+	return s.Relay.OpenSegment(ctx, request)
 }
 
 // restartBBR selects BBR anew before each response, which then begins in the startup phase with the congestion

@@ -2,7 +2,6 @@ package shieldfill
 
 import (
 	"bytes"
-	"context"
 	"flag"
 	"fmt"
 	"io"
@@ -18,6 +17,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/bolero-sports/spillway/internal/bench/netem"
 	"github.com/bolero-sports/spillway/internal/config"
@@ -45,6 +45,11 @@ var (
 	bandwidthFlag         = flag.Float64("bandwidth", 1000, "bandwidth of that link, in Mbit/s")
 	queueDepthFlag        = flag.Duration("queue", 20*time.Millisecond, "queue depth of each link")
 	shieldBandwidthFlag   = flag.Float64("shield-bandwidth", 0, "egress of each shield in Mbit/s, or 0 for loopback")
+	edgeBandwidthFlag     = flag.Float64("edge-bandwidth", 0, "egress of each edge in Mbit/s, or 0 for loopback")
+	peersFlag             = flag.Bool("peers", true, "edges forward segments to each other")
+	stripeCountFlag       = flag.Int("stripes", 1, "fetch each segment in this many stripes from consecutive shields, a rejected design")
+	sendSlotsFlag         = flag.Int("send-slots", 0, "shields send this many complete segments at a time, a rejected design")
+	lostShieldFlag        = flag.Uint64("lose-shield", 0, "sequence number before which the top rendition's shield goes silent")
 	congestionControlFlag = flag.String("congestion", "bbr", "TCP congestion control of the servers")
 	rangesFlag            = flag.Bool("ranges", false, "fetch in ranges with BBR too, a rejected design")
 	restartFlag           = flag.Bool("restart-bbr", false, "restart BBR for each response of the origin, a rejected design")
@@ -62,6 +67,7 @@ func BenchmarkDistantOrigin(b *testing.B) {
 	if !isolateBenchmark(b) {
 		return
 	}
+	runTrafficControl(b, "qdisc add dev lo root handle 1: htb")
 	network := newEmulatedNetwork(b, *congestionControlFlag)
 	var regions []*distantRegion
 	for _, roundTrip := range parseNumbers(b, *roundTripsFlag) {
@@ -135,10 +141,9 @@ func newDistantRegion(b *testing.B, network *emulatedNetwork, roundTrip time.Dur
 	network.addLink(netem.LinkClass{
 		Bandwidth: netem.NewConstant(*bandwidthFlag * 1e6), RTT: netem.NewConstant(roundTrip), Loss: netem.NewConstant(lossPercent / 100), QueueDepth: *queueDepthFlag,
 	}, *seedFlag, replicas[0].Address, replicas[1].Address, replicas[2].Address)
-	if *shieldBandwidthFlag > 0 {
-		class := netem.LinkClass{Bandwidth: netem.NewConstant(*shieldBandwidthFlag * 1e6), RTT: netem.NewConstant(2 * time.Millisecond), QueueDepth: *queueDepthFlag}
-		for _, server := range r.Config.Regions[0].Shields {
-			network.addLink(class, *seedFlag, server.Address)
+	for _, server := range r.Config.ListNodes() {
+		if bandwidth := map[pki.Role]float64{pki.RoleShield: *shieldBandwidthFlag, pki.RoleEdge: *edgeBandwidthFlag}[server.Role]; bandwidth > 0 {
+			limitEgress(b, server.Address, bandwidth*1e6)
 		}
 	}
 	return r
@@ -158,13 +163,28 @@ func (r *distantRegion) startNodes(b *testing.B) {
 	}
 	var shields []*nodetest.Node
 	for _, server := range r.Config.Regions[0].Shields {
-		shields = append(shields, r.Start(server.Name, shield.Run))
+		if *sendSlotsFlag == 0 {
+			shields = append(shields, r.Start(server.Name, shield.Run))
+			continue
+		}
+		r.StartHandlers(server.Name, func(env *node.Environment) {
+			source := relay.NewForShield(env)
+			go source.Run(b.Context())
+			env.Handle(feed.PathPrefix, feed.NewHandler(sendInOrder(source, *sendSlotsFlag), env.Metrics), pki.RoleEdge)
+		})
 	}
 	for _, server := range shields {
 		server.WaitUntilReady()
 	}
 	for _, server := range r.Config.Regions[0].Edges {
-		edge := relay.NewOverShields(r.NewEnvironment(server.Name))
+		var edge *relay.Relay
+		r.StartHandlers(server.Name, func(env *node.Environment) {
+			if *peersFlag {
+				edge = testutil.RequireValue(relay.NewForEdge(env))
+			} else {
+				edge = relay.NewOverShields(env)
+			}
+		})
 		go edge.Run(b.Context())
 		edge.GetWindow().WaitUntilConfirmed(b.Context())
 		r.edges = append(r.edges, edge)
@@ -177,25 +197,32 @@ func (r *distantRegion) publishEntries(b *testing.B, content []byte, random *ran
 	defer group.Wait()
 	ticker := time.NewTicker(feedtest.SegmentDuration)
 	defer ticker.Stop()
-	for range warmUpCount + *entryCountFlag {
+	for previous := range uint64(warmUpCount + *entryCountFlag) {
 		<-ticker.C
-		segments := make([][]byte, len(ladder))
-		for index, rendition := range ladder {
+		if previous+1 == *lostShieldFlag {
+			limitEgress(b, r.Config.Regions[0].Shields[relay.ComputeSegmentKey(channel, len(ladder)-1)%regionShieldCount].Address, 8)
+		}
+		var segments [][]byte
+		// An entry has room for more tracks than renditions.
+		var stripes []media.Track
+		for _, rendition := range ladder {
 			length := int(float64(rendition.Bitrate) / 8 * feedtest.SegmentDuration.Seconds() * (0.8 + 0.4*random.Float64()))
-			segments[index] = content[random.IntN(len(content)-length):][:length]
+			for range *stripeCountFlag {
+				stripes, segments = append(stripes, media.Track{Rendition: rendition}), append(segments, content[random.IntN(len(content)-length):][:length / *stripeCountFlag])
+			}
 			r.savedBytes += length
 		}
-		entry := r.source.Append(media.Entry{Channel: channel, Duration: feedtest.SegmentDuration, TargetDuration: feedtest.SegmentDuration, Renditions: ladder}, segments...)
+		entry := r.source.Append(media.Entry{
+			Channel: channel, Duration: feedtest.SegmentDuration, TargetDuration: feedtest.SegmentDuration, Renditions: ladder[:1], Program: media.Program{Tracks: stripes[1:]},
+		}, segments...)
 		savedTime := time.Now()
 		for _, edge := range r.edges {
-			for index, expected := range segments {
+			for index := range ladder {
 				group.Go(func() {
-					segment, err := fetchRendition(b.Context(), edge, entry.Sequence, index)
+					err := fetchRendition(b, edge, entry.Sequence, index, segments)
 					delay := time.Since(savedTime).Round(time.Millisecond)
 					if err != nil {
 						delay = failedDelay
-					} else if !bytes.Equal(segment, expected) {
-						b.Errorf("sequence %d, rendition %d: the bytes differ from the origin's", entry.Sequence, index)
 					}
 					r.recordDelay(entry.Sequence, index, delay)
 				})
@@ -204,12 +231,24 @@ func (r *distantRegion) publishEntries(b *testing.B, content []byte, random *ran
 	}
 }
 
-func fetchRendition(ctx context.Context, edge *relay.Relay, sequence uint64, renditionIndex int) ([]byte, error) {
-	entry, err := edge.GetEntry(ctx, channel, sequence)
+// fetchRendition fetches all stripes of a rendition, and compares them with those of expected.
+func fetchRendition(b *testing.B, edge *relay.Relay, sequence uint64, renditionIndex int, expected [][]byte) error {
+	entry, err := edge.GetEntry(b.Context(), channel, sequence)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return edge.GetSegment(ctx, entry, renditionIndex, relay.Live)
+	var fetches errgroup.Group
+	for stripe := range *stripeCountFlag {
+		index := renditionIndex**stripeCountFlag + stripe
+		fetches.Go(func() error {
+			segment, err := edge.GetSegment(b.Context(), entry, index, relay.Live)
+			if err == nil && !bytes.Equal(segment, expected[index]) {
+				b.Errorf("sequence %d, rendition %d: the bytes differ from the origin's", sequence, renditionIndex)
+			}
+			return err
+		})
+	}
+	return fetches.Wait()
 }
 
 func (r *distantRegion) recordDelay(sequence uint64, renditionIndex int, delay time.Duration) {

@@ -73,7 +73,7 @@ func loadWorkload(ctx context.Context, nodes deployment, options Options) (*work
 	maxLength := 0
 	for index := 0; err == nil && index < len(w.entries)*len(measuredRenditions); index++ {
 		request := feed.NewSegmentRequest(w.entries[index/len(measuredRenditions)], measuredRenditions[index%len(measuredRenditions)].index, feed.Live)
-		w.segments[feed.FormatSegmentTarget(request)], err = replica.FetchSegment(ctx, request, func(bool) {})
+		w.segments[feed.FormatSegmentTarget(request)], err = replica.FetchSegment(ctx, request, func(feed.Progress) {})
 		maxLength = max(maxLength, request.Length)
 	}
 	for range options.EdgeCount {

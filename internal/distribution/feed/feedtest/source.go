@@ -74,7 +74,7 @@ func (s *Source) AppendRandom(channel string, bitrates ...int64) *media.Entry {
 }
 
 // Append saves entry as the next of its channel, with one of segments per
-// rendition; an empty segment is a gap. It sets Sequence, Start, SavedAt if it
+// rendition and track; an empty segment is a gap. It sets Sequence, Start, SavedAt if it
 // is zero, and each rendition's Length and Digest.
 func (s *Source) Append(entry media.Entry, segments ...[]byte) *media.Entry {
 	s.mutex.Lock()
@@ -87,9 +87,9 @@ func (s *Source) Append(entry media.Entry, segments ...[]byte) *media.Entry {
 	if entry.SavedAt.IsZero() {
 		entry.SavedAt = time.Now()
 	}
-	entry.Renditions = slices.Clone(entry.Renditions)
+	entry.Renditions, entry.Tracks = slices.Clone(entry.Renditions), slices.Clone(entry.Tracks)
 	for index, segment := range segments {
-		s.storeSegment(&entry.Renditions[index], segment)
+		s.storeSegment(entry.GetSegment(index), segment)
 	}
 	s.channels[entry.Channel] = append(s.channels[entry.Channel], &entry)
 	s.publishEntry(&entry)

@@ -1,0 +1,123 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
+)
+
+// segmentFetch is one load of a segment, over any number of attempts.
+type segmentFetch struct {
+	relay       *Relay
+	request     feed.SegmentRequest
+	upstreamKey uint64
+	// transfer is nil for replay, which is forwarded only when it is complete.
+	transfer *transfer
+}
+
+func (r *Relay) fetchLive(request feed.SegmentRequest, upstreamKey uint64) ([]byte, error) {
+	overdue := time.AfterFunc(livePolicy.slowTimeout, func() { r.overdueLiveCount.Add(1) })
+	startTime := time.Now()
+	if r.isPeer() {
+		request.Edge = r.options.Name
+	}
+	fetch := segmentFetch{r, request, upstreamKey, r.getTransfer(request.Digest)}
+	defer fetch.transfer.releasePrefix()
+	segment, err := fetch.askUpstreams(r.lifetime, livePolicy, r.hedgeBudget)
+	if referral, isReferred := errors.AsType[*feed.ReferralError](err); isReferred {
+		segment, err = fetch.askPeer(r.lifetime, referral.Edge)
+	}
+	if !overdue.Stop() {
+		r.overdueLiveCount.Add(-1)
+	}
+	if record, ok := r.window.FindRecord(request.Channel, request.Sequence); ok && err == nil {
+		r.metrics.observeReady(record, time.Since(startTime))
+	}
+	return segment, err
+}
+
+// fetchReplay sheds the request while a live fetch is overdue, since they share the upstream path.
+func (r *Relay) fetchReplay(request feed.SegmentRequest, upstreamKey uint64) ([]byte, error) {
+	err := feed.ErrOverloaded
+	if r.overdueLiveCount.Load() <= 0 {
+		err = r.replayLimiter.AcquireSlot(r.lifetime)
+	}
+	if err != nil {
+		r.metrics.shedCount.Inc()
+		return nil, err
+	}
+	defer r.replayLimiter.ReleaseSlot()
+	return segmentFetch{r, request, upstreamKey, nil}.askUpstreams(r.lifetime, replayPolicy, r.replayHedgeBudget)
+}
+
+// askUpstreams accepts a referral only from the near tier, whose other clients are this node's peers.
+func (f segmentFetch) askUpstreams(ctx context.Context, policy hedgePolicy, budget *rate.Limiter) ([]byte, error) {
+	upstreams := orderUpstreams(f.relay.getUpstreams(), f.upstreamKey)
+	return runHedged(ctx, upstreams, policy, budget, func(ctx context.Context, upstream *upstream, onProgress func()) ([]byte, error) {
+		attempt := f
+		attempt.request.IsHedge = f.request.IsHedge || upstream != upstreams[0]
+		if upstream.Tier != TierNear {
+			attempt.request.Edge = ""
+		}
+		return attempt.runAttempt(ctx, upstream, onProgress)
+	})
+}
+
+// askPeer follows a referral, and hedges with the upstreams. That needs no budget, because it is the request that the referral saved.
+func (f segmentFetch) askPeer(ctx context.Context, name string) ([]byte, error) {
+	r := f.relay
+	f.request.Edge = ""
+	peer, shields := r.newUpstream(Upstream{Name: name, URL: r.options.FindPeerURL(name)}), r.newUpstream(Upstream{Name: "shields"})
+	policy := livePolicy
+	policy.retries = false
+	return runHedged(ctx, []*upstream{peer, shields}, policy, rate.NewLimiter(rate.Inf, 0), func(ctx context.Context, upstream *upstream, onProgress func()) ([]byte, error) {
+		if upstream == peer {
+			return f.runAttempt(ctx, peer, onProgress)
+		}
+		direct := f
+		direct.request.AbandonedEdge = name
+		return direct.askUpstreams(ctx, livePolicy, r.hedgeBudget)
+	})
+}
+
+func (f segmentFetch) runAttempt(ctx context.Context, upstream *upstream, onProgress func()) ([]byte, error) {
+	// A progress response can arrive after a cancelled fetch has returned, and restart the timer.
+	var hasReturned atomic.Bool
+	defer hasReturned.Store(true)
+	slowTimer := time.AfterFunc(slowTransferTime, func() {
+		if !hasReturned.Load() {
+			f.relay.recordSlowTransfer(upstream, f.request.Priority)
+		}
+	})
+	defer slowTimer.Stop()
+	segment, err := upstream.fetchSegment(ctx, f.request, func(progress feed.Progress) {
+		if progress.IsWaiting {
+			slowTimer.Reset(slowTransferTime)
+		}
+		if f.transfer != nil {
+			f.transfer.extendPrefix(progress.Prefix)
+		}
+		onProgress()
+	})
+	f.relay.metrics.countAttempt(len(segment), err)
+	if err == nil {
+		f.relay.startUpcoming(upstream, f.request)
+	}
+	return segment, err
+}
+
+// fetchSegment returns the verified segment from an upcoming fetch, from ranges or from one request.
+func (u *upstream) fetchSegment(ctx context.Context, request feed.SegmentRequest, onProgress func(feed.Progress)) ([]byte, error) {
+	if segment := u.upcoming.claimSegment(ctx, request, onProgress); segment != nil {
+		return segment, nil
+	}
+	if rangeCount := u.acquireRangeSlots(request); rangeCount > 0 {
+		return u.fetchRanges(ctx, request, rangeCount, onProgress)
+	}
+	return u.client.FetchSegment(ctx, request, onProgress)
+}
