@@ -95,7 +95,6 @@ func TestStockPlayersChangeLanguageAndOutliveTheEncoder(t *testing.T) {
 	}
 }
 
-// One language is multiplexed into the renditions, and is declared without a URI.
 func TestStockPlayersPlayANamedSingleLanguage(t *testing.T) {
 	reserveCores(t)
 	d := startDeploymentWithOptions(t, video.Options{EdgeCount: 2, EdgeCapacity: units.Gbps, MaxViewers: 100, OmitsEncoder: true})

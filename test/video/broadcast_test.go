@@ -52,8 +52,7 @@ var broadcastCases = map[string]func(b *broadcast){
 
 func TestBroadcastReachesViewersWhole(t *testing.T) { runBroadcasts(t, broadcastCases) }
 
-// Shaka Packager uploads each track from its own thread, as fast as the CPU allows. The threads
-// drift apart by up to its whole run time, so the rendition deadline must exceed that.
+// Shaka Packager uploads each track from its own thread, as fast as the CPU allows. The threads drift apart by up to its whole run time.
 func TestPackagedBroadcastReachesViewersWhole(t *testing.T) {
 	runBroadcasts(t, map[string]func(b *broadcast){
 		"packed-aac":      func(b *broadcast) { checkPackager(b, "aac", "ts", "aac") },
@@ -61,12 +60,12 @@ func TestPackagedBroadcastReachesViewersWhole(t *testing.T) {
 		"packed-ac3":      func(b *broadcast) { checkPackager(b, "ac3", "ts", "ac3") },
 		"packed-aac-fmp4": func(b *broadcast) { checkPackager(b, "aac", "m4s", "aac") },
 		"packager-fmp4":   func(b *broadcast) { checkPackager(b, "aac", "m4s", "m4s") },
-	}, "--rendition-deadline=6s")
+	})
 }
 
-func runBroadcasts(t *testing.T, checks map[string]func(b *broadcast), publisherFlags ...string) {
+func runBroadcasts(t *testing.T, checks map[string]func(b *broadcast)) {
 	reserveCores(t)
-	d := startDeploymentWithOptions(t, video.Options{EdgeCount: 1, EdgeCapacity: units.Gbps, MaxViewers: 100, OmitsEncoder: true, PublisherFlags: publisherFlags})
+	d := startDeploymentWithOptions(t, video.Options{EdgeCount: 1, EdgeCapacity: units.Gbps, MaxViewers: 100, OmitsEncoder: true})
 	// The cases mostly wait for real time, so t.Parallel's limit of one per core would only make them slow.
 	var cases sync.WaitGroup
 	for name, check := range checks {

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"hash/crc32"
 	"math"
 	"slices"
 	"strings"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/asticode/go-astits"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
 	"github.com/bolero-sports/spillway/internal/media"
 )
@@ -94,6 +97,15 @@ func compareKinds(a, b *track) int { return cmp.Compare(min(a.kind, kindData), m
 // IsEncrypted reports whether the container declares encrypted samples. Splitting or merging such a Clip would lose what decrypts them.
 func (c *Clip) IsEncrypted() bool {
 	return c.protection != nil || slices.ContainsFunc(c.tracks, func(t *track) bool { return t.stream != nil && clearStreamTypes[t.stream.StreamType] != 0 })
+}
+
+// NewOpaqueClip returns a Clip for bytes that cannot be read. It has one sample, so it is never split.
+func NewOpaqueClip(container media.Container, initSection, body []byte, hasVideo bool, start, duration time.Duration) *Clip {
+	whole := &track{kind: kindAudio, timeScale: int64(time.Second), samples: []sample{{decodeTime: int64(start), duration: int64(duration), isSync: true}}}
+	if hasVideo {
+		whole.kind = kindVideo
+	}
+	return &Clip{Container: container, tracks: []*track{whole}, initSection: initSection, body: body, protection: initSection}
 }
 
 // getMainTrack returns the track that defines the Clip's times. It is nil only after WithoutSamples.
@@ -207,12 +219,39 @@ func (c *Clip) Describe() Description {
 	return description
 }
 
+// ComputeLayout returns the value of media.Rendition.Layout. It ignores the profile, level and size of the picture.
+func (c *Clip) ComputeLayout() uint32 {
+	var text []byte
+	for _, next := range c.tracks {
+		var codec codecs.Codec
+		switch {
+		case next.initTrack != nil:
+			text, codec = fmt.Appendf(text, "%d %d %T;", next.initTrack.ID, next.timeScale, next.initTrack.Codec), next.initTrack.Codec
+		case next.stream == nil:
+			return 0
+		default:
+			text = fmt.Appendf(text, "%d %d;", next.stream.ElementaryPID, next.stream.StreamType)
+			if len(next.samples) > 0 {
+				frame, _ := parseAudioFrame(next.samples[0].payload)
+				codec = frame.mp4Codec
+			}
+		}
+		if next.kind == kindAudio {
+			configuration, _ := json.Marshal(codec) // No codec has a field that can fail.
+			text = append(text, configuration...)
+		}
+	}
+	return max(1, crc32.ChecksumIEEE(text))
+}
+
 // Encode returns the segment, which for fMP4 begins with an initialization section
 // of initLength bytes. A Clip that was neither split nor merged keeps the encoder's bytes.
 func (c *Clip) Encode() (segment []byte, initLength int, err error) {
 	initSection, body := c.initSection, c.body
 	switch {
 	case body != nil:
+	case c.Container == media.ContainerPackedAudio:
+		body = encodePackedAudio(c.tracks)
 	case c.Container == media.ContainerMPEGTS:
 		body, err = encodeMPEGTS(c.tracks)
 	default:
@@ -253,41 +292,6 @@ func (c *Clip) Split(targetDuration, maxDuration time.Duration) []*Clip {
 		parts = append(parts, head)
 	}
 	return append(parts, c)
-}
-
-// CutBefore returns the samples of an audio Clip that begin before cutTime, and the others. A part without samples is nil.
-func (c *Clip) CutBefore(cutTime time.Duration) (head, tail *Clip) {
-	switch cutIndex := c.getMainTrack().countSamplesBefore(cutTime); cutIndex {
-	case 0:
-		return nil, c
-	case len(c.getMainTrack().samples):
-		return c, nil
-	default:
-		return c.cutAt(cutIndex)
-	}
-}
-
-// Append returns a Clip with the samples of c and then those of next, or nil if their encodings differ.
-func (c *Clip) Append(next *Clip) *Clip {
-	if c.Container != next.Container || c.Describe() != next.Describe() || c.getMainTrack().editOffset != next.getMainTrack().editOffset {
-		return nil
-	}
-	joined := &Clip{
-		Container: c.Container, initSection: c.initSection, events: slices.Concat(c.events, next.events), unknownTrackCount: c.unknownTrackCount,
-		// Packed audio has a data track only in the segments with metadata.
-		tracks: slices.Clone(slices.MaxFunc([][]*track{c.tracks, next.tracks}, func(a, b []*track) int { return len(a) - len(b) })),
-	}
-	for index, first := range c.tracks[:min(len(c.tracks), len(next.tracks))] {
-		whole := *first
-		whole.samples = slices.Concat(first.samples, next.tracks[index].samples)
-		// An fMP4 run has only one decode time, so the sample before missing media lasts until the next.
-		if count := len(first.samples); 0 < count && count < len(whole.samples) {
-			last := &whole.samples[count-1]
-			last.duration = max(whole.samples[count].decodeTime-last.decodeTime, last.duration)
-		}
-		joined.tracks[index] = &whole
-	}
-	return joined
 }
 
 // cutAt splits the main track before cutIndex, and the others at the same time.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/asticode/go-astits"
@@ -33,19 +34,20 @@ func IsPackedAudio(body []byte) bool {
 	return isFrame || measureID3Tag(body) > 0
 }
 
-// ParsePackedAudio converts AAC, MP3, AC-3 or E-AC-3 frames and their ID3 tags to an MPEG-TS
-// Clip. Its start is the timestamp's value nearest to expectedStart, or expectedStart if it has none.
+// ParsePackedAudio reads AAC, MP3, AC-3 or E-AC-3 frames and their ID3 tags. The Clip's start is the timestamp's
+// value nearest to expectedStart. Without a timestamp it is expectedStart, and Encode adds one, because players need it.
 func ParsePackedAudio(body []byte, expectedStart time.Duration) (*Clip, error) {
 	audio := &track{kind: kindAudio, timeScale: mpegTSTimeScale}
 	metadata := &track{kind: kindData, timeScale: mpegTSTimeScale, streamID: privateStreamID, stream: &astits.PMTElementaryStream{
 		StreamType: astits.StreamTypeMetadata, ElementaryStreamDescriptors: []*astits.Descriptor{id3Descriptor},
 	}}
 	start, elapsed := convertToTicks(expectedStart, mpegTSTimeScale), time.Duration(0)
+	clip := &Clip{Container: media.ContainerPackedAudio, tracks: []*track{audio}}
 	for rest := body; len(rest) > 0; {
 		if length := measureID3Tag(rest); length > 0 {
 			_, timestamp, _ := bytes.Cut(rest[:length], []byte(id3TimestampOwner))
 			if len(timestamp) >= 8 {
-				start, elapsed = start+subtractTimestamps(int64(binary.BigEndian.Uint64(timestamp)), start), 0
+				start, elapsed, clip.body = start+subtractTimestamps(int64(binary.BigEndian.Uint64(timestamp)), start), 0, body
 			}
 			if timestamp == nil || length > id3TimestampTagLength {
 				metadata.samples = append(metadata.samples, sample{decodeTime: start + convertToTicks(elapsed, mpegTSTimeScale), payload: rest[:length]})
@@ -65,10 +67,24 @@ func ParsePackedAudio(body []byte, expectedStart time.Duration) (*Clip, error) {
 	if len(audio.samples) > 0 && audio.stream.StreamType >= astits.StreamTypeAC3Audio {
 		audio.streamID = privateStreamID
 	}
-	if len(metadata.samples) == 0 {
-		return newClip(&Clip{Container: media.ContainerMPEGTS, tracks: []*track{audio}})
+	if len(metadata.samples) > 0 {
+		clip.tracks = append(clip.tracks, metadata)
 	}
-	return newClip(&Clip{Container: media.ContainerMPEGTS, tracks: []*track{audio, metadata}})
+	return newClip(clip)
+}
+
+// encodePackedAudio writes the timestamp, the other ID3 tags and the frames.
+func encodePackedAudio(tracks []*track) []byte {
+	const frameLength = id3TimestampTagLength - id3HeaderLength
+	body := binary.BigEndian.AppendUint32([]byte("ID3\x04\x00\x00"), uint32(frameLength))
+	body = binary.BigEndian.AppendUint32(append(body, "PRIV"...), uint32(frameLength-id3HeaderLength))
+	body = binary.BigEndian.AppendUint64(append(body, "\x00\x00"+id3TimestampOwner...), uint64(tracks[0].samples[0].decodeTime&(timestampModulus-1)))
+	for _, source := range slices.Backward(tracks) {
+		for _, next := range source.samples {
+			body = append(body, next.payload...)
+		}
+	}
+	return body
 }
 
 func appendPackedFrame(audio *track, frame []byte, isFirst bool, start, end int64) {
@@ -94,10 +110,13 @@ func measureID3Tag(data []byte) int {
 	return length
 }
 
-// ConvertAudio returns an audio Clip in container. It converts AAC and MP3 from MPEG-TS to fMP4, and puts ID3 tags into emsg boxes.
+// ConvertAudio returns an audio Clip in container. It converts packed audio to MPEG-TS, and AAC and MP3 to fMP4, with ID3 tags in emsg boxes.
 func (c *Clip) ConvertAudio(container media.Container) (*Clip, error) {
 	if c.Container == container {
 		return c, nil
+	}
+	if c.Container == media.ContainerPackedAudio && container == media.ContainerMPEGTS {
+		return &Clip{Container: container, tracks: c.tracks}, nil
 	}
 	converted := &Clip{Container: container}
 	for _, source := range c.tracks {

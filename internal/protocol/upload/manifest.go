@@ -10,7 +10,7 @@ import (
 // maxManifestLength fits MaxEntryCount entries.
 const maxManifestLength = MaxEntryCount * MaxEncodedEntryLength
 
-// MaxEncodedEntryLength exceeds the JSON of a valid Entry in which every byte of text needs an escape sequence.
+// MaxEncodedEntryLength exceeds the JSON of a valid Entry.
 const MaxEncodedEntryLength = 448 << 10
 
 // EncodeManifest returns the start of an upload's body: a 4-byte big-endian

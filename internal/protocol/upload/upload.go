@@ -4,6 +4,7 @@ package upload
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -153,6 +154,10 @@ func (e *Entry) Validate() error {
 	}
 	if len(e.Omissions) > MaxOmissionCount {
 		return fmt.Errorf("omissions must have at most %d elements, got %d", MaxOmissionCount, len(e.Omissions))
+	}
+	// A spool record adds a few fields.
+	if document, _ := json.Marshal(e); len(document) > MaxEncodedEntryLength-media.MaxTextLength {
+		return fmt.Errorf("entry with its keys and tags must have at most %d bytes, got %d", MaxEncodedEntryLength-media.MaxTextLength, len(document))
 	}
 	return errors.Join(validateProgram(&e.Program), validateText(e.Omissions...))
 }

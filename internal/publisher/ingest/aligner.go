@@ -27,15 +27,12 @@ type trackPart struct {
 	// digest identifies the upload that the part is from.
 	digest media.Digest
 	// bitrate is that upload's mean rate in bit/s.
-	bitrate        int64
-	uploadDuration time.Duration
-	// coveredDuration is the sum of the uploads' pieces in the audio of a slot.
-	coveredDuration time.Duration
-	// previousDuration, tags, programTime, isDiscontinuity and isLast are from the playlist.
-	previousDuration        time.Duration
-	tags                    []string
-	programTime             time.Time
-	isDiscontinuity, isLast bool
+	bitrate int64
+	// period tells apart media with equal timestamps. It rises with each encoder, and each marked discontinuity at which they go back.
+	period int
+	// isSplice means that a marked discontinuity separates the part from the one before it in the playlist, which is on air.
+	isSplice bool
+	segmentTags
 	// clip is nil if the media was unusable. The part then only keeps time, and becomes a gap.
 	clip *remux.Clip
 }
@@ -43,6 +40,24 @@ type trackPart struct {
 func (p trackPart) hasVideo() bool { return p.clip != nil && p.clip.HasVideo() }
 
 func (p trackPart) getEnd() time.Duration { return p.start + p.duration }
+
+// splitParts cuts clear media that is too long for partDuration. The first part has the playlist's tags.
+func (p trackPart) splitParts(partDuration time.Duration) (parts []trackPart) {
+	if p.isEncrypted() {
+		return []trackPart{p}
+	}
+	for index, clip := range p.clip.Split(partDuration, getMaxDuration(partDuration)) {
+		next := p.withClip(clip)
+		next.duration, next.isLast = max(next.duration, time.Millisecond), p.isLast && next.getEnd() > p.getEnd()-minAudioSpan
+		if index > 0 {
+			next.tags, next.isDiscontinuity, next.isSplice, next.programTime = nil, false, false, advanceTime(p.programTime, next.start-p.start)
+		}
+		parts = append(parts, next)
+	}
+	return parts
+}
+
+func (p trackPart) isEncrypted() bool { return p.isOpaque || p.keys != "" || p.clip.IsEncrypted() }
 
 // withClip returns p with the media and times of clip, which may be nil.
 func (p trackPart) withClip(clip *remux.Clip) trackPart {
@@ -56,15 +71,19 @@ func (p trackPart) withClip(clip *remux.Clip) trackPart {
 type slot struct {
 	start, duration, targetDuration time.Duration
 	// epoch counts the timestamp discontinuities up to this slot.
-	epoch        int
-	creationTime time.Time
+	epoch, period int
+	creationTime  time.Time
+	// parts has the last of the files of a separate audio track.
 	parts        map[string]trackPart
+	files        map[string][]trackPart
 	hasVideoTime bool
 	// isLast means that no later slot will carry audio that this one leaves without.
 	isLast bool
 	// submission is nil until the slot is submitted.
 	submission *submittedSlot
 }
+
+func (s *slot) getEnd() time.Duration { return s.start + s.duration }
 
 // aligner groups parts into slots by media time, because file numbers restart
 // with the encoder and drift apart between tracks after an outage. It has no I/O or clock.
@@ -73,10 +92,8 @@ type aligner struct {
 	// slots is in timeline order. The last one is kept however old it is.
 	slots []*slot
 	// newest holds each track's latest part in the current epoch, without its clip.
-	newest map[string]trackPart
-	epoch  int
-	// isEpochEnded makes the next part begin an epoch.
-	isEpochEnded bool
+	newest        map[string]trackPart
+	epoch, period int
 	// audioQueue is in order of arrival, and of time within a track.
 	audioQueue   []queuedAudio
 	hasLostAudio bool
@@ -92,7 +109,8 @@ func (a *aligner) getMaxLateness() time.Duration { return max(maxLateness, 2*a.t
 func (a *aligner) addToSlot(now time.Time, next trackPart) (*slot, error) {
 	a.removeOldSlots(now)
 	target := a.findSlot(next)
-	if a.isEpochEnded {
+	if next.period > a.period {
+		a.period = next.period
 		a.beginEpoch()
 		target = a.appendSlot(now, next.start, next.duration)
 	} else if target == nil {
@@ -100,7 +118,7 @@ func (a *aligner) addToSlot(now time.Time, next trackPart) (*slot, error) {
 		switch {
 		case len(a.slots) == 0:
 		case a.followsLastSlot(next):
-			a.bridgeJump(now, next.start)
+			a.bridgeJump(now, next)
 		case hasPrevious && next.start <= previous.start:
 			a.beginEpoch()
 		default:
@@ -136,11 +154,11 @@ func (a *aligner) hasRecentVideo(now time.Time) bool {
 // of an earlier epoch does not qualify if next also continues the current one.
 func (a *aligner) findSlot(next trackPart) *slot {
 	for _, candidate := range slices.Backward(a.slots) {
-		if candidate.epoch != a.epoch && isNear(a.getEnd(), next.start, a.targetDuration) {
+		if next.period == a.period && candidate.epoch != a.epoch && isNear(a.getEnd(), next.start, a.targetDuration) {
 			break
 		}
 		// The shorter duration keeps a short segment out of the slots next to its own.
-		if isNear(candidate.start, next.start, min(candidate.duration, next.duration)) {
+		if candidate.period <= next.period && isNear(candidate.start, next.start, min(candidate.duration, next.duration)) {
 			if _, hasTrack := candidate.parts[next.track]; !hasTrack {
 				return candidate
 			}
@@ -165,20 +183,19 @@ func (a *aligner) getEnd() time.Duration {
 	if len(a.slots) == 0 {
 		return 0
 	}
-	last := a.slots[len(a.slots)-1]
-	return last.start + last.duration
+	return a.slots[len(a.slots)-1].getEnd()
 }
 
-// bridgeJump covers the media time from the last slot to start with empty slots.
-// A jump that no outage explains is a change of timestamps instead.
-func (a *aligner) bridgeJump(now time.Time, start time.Duration) {
-	jump := start - a.getEnd()
-	elapsed := now.Sub(a.slots[len(a.slots)-1].creationTime)
-	if jump > min(elapsed+outageToleranceSegments*a.targetDuration, maxOutage) {
-		a.beginEpoch()
+// bridgeJump covers the media time from the last slot to next with empty slots.
+// A jump that the playlist marks, or that no outage explains, is a change of timestamps instead.
+func (a *aligner) bridgeJump(now time.Time, next trackPart) {
+	jump := next.start - a.getEnd()
+	if jump < a.targetDuration/2 {
 		return
 	}
-	if jump < a.targetDuration/2 {
+	elapsed := now.Sub(a.slots[len(a.slots)-1].creationTime)
+	if next.isSplice || jump > min(elapsed+outageToleranceSegments*a.targetDuration, maxOutage) {
+		a.beginEpoch()
 		return
 	}
 	// The tolerance keeps a jump of 4.02 s at two gaps of 2.01 s.
@@ -190,12 +207,15 @@ func (a *aligner) bridgeJump(now time.Time, start time.Duration) {
 }
 
 func (a *aligner) beginEpoch() {
-	a.epoch, a.isEpochEnded = a.epoch+1, false
+	a.epoch++
 	clear(a.newest)
 }
 
 func (a *aligner) appendSlot(now time.Time, start, duration time.Duration) *slot {
-	added := &slot{start: start, duration: duration, targetDuration: a.targetDuration, epoch: a.epoch, creationTime: now, parts: make(map[string]trackPart)}
+	added := &slot{
+		start: start, duration: duration, targetDuration: a.targetDuration, epoch: a.epoch, period: a.period, creationTime: now,
+		parts: make(map[string]trackPart), files: make(map[string][]trackPart),
+	}
 	a.slots = append(a.slots, added)
 	return added
 }

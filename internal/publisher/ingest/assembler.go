@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/media/remux"
 	"github.com/bolero-sports/spillway/internal/publisher"
 )
 
@@ -21,6 +20,8 @@ type assembler struct {
 	aligner           *aligner
 	target            targetEstimator
 	textQueues        map[string]*textQueue
+	// burstTime is when the encoder last sent a segment far ahead of real time.
+	burstTime time.Time
 
 	// declaredLadder is from the encoder's multivariant playlist. The other fields describe the last Submission.
 	declaredLadder, activeLadder ladder
@@ -30,7 +31,7 @@ type assembler struct {
 	nextProgramTime              time.Time
 	container                    media.Container
 	encodings                    map[string]encoding
-	pausedAudio                  map[string]*remux.Clip
+	fileCursors                  map[string]fileCursor
 	sentDateRanges               []media.Digest
 
 	outputs   []output
@@ -43,13 +44,13 @@ func newAssembler(channel string, minTargetDuration, renditionDeadline time.Dura
 		channel: channel, renditionDeadline: renditionDeadline, aligner: newAligner(minTargetDuration),
 		target:     targetEstimator{minimum: minTargetDuration, current: minTargetDuration},
 		textQueues: make(map[string]*textQueue), lastUnusedTracks: make(map[string]bool),
-		encodings: make(map[string]encoding), pausedAudio: make(map[string]*remux.Clip),
+		encodings: make(map[string]encoding), fileCursors: make(map[string]fileCursor),
 	}
 }
 
-// beginEncoder makes the next segment a discontinuity, whatever its timestamps.
+// beginEncoder forgets what is known of the previous encoder.
 func (a *assembler) beginEncoder() {
-	a.aligner.isEpochEnded, a.aligner.audioQueue = true, nil
+	a.aligner.audioQueue = nil
 	a.target.reset()
 	maps.DeleteFunc(a.textQueues, func(_ string, queue *textQueue) bool { return queue.uploadCredit < 0 })
 }
@@ -70,7 +71,7 @@ func (a *assembler) addSegment(now time.Time, segment *parsedSegment) {
 		}
 		a.recordError(segment.path, a.addParts(now, whole))
 	}
-	a.aligner.distributeAudio(now)
+	a.aligner.distributeAudio(now, a.getPartDuration())
 }
 
 func (a *assembler) addText(now time.Time, segment *parsedSegment) {
@@ -96,18 +97,12 @@ func (a *assembler) addParts(now time.Time, whole trackPart) (err error) {
 			a.target.reset()
 		}
 	}
-	partDuration := a.getPartDuration()
-	for index, clip := range whole.clip.Split(partDuration, getMaxDuration(partDuration)) {
-		next := whole.withClip(clip)
-		next.isLast = whole.isLast && next.getEnd() > whole.getEnd()-minAudioSpan
-		if index > 0 {
-			next.tags, next.isDiscontinuity, next.programTime = nil, false, advanceTime(whole.programTime, next.start-whole.start)
-		}
+	for index, next := range whole.splitParts(a.getPartDuration()) {
 		// The frame before a pause is shown for longer than an entry lasts. Gaps then cover the rest.
-		if next.duration = max(next.duration, time.Millisecond); next.duration > getMaxDuration(a.aligner.targetDuration) {
+		if next.duration > getMaxDuration(a.aligner.targetDuration) && !next.isEncrypted() {
 			next.duration = a.aligner.targetDuration
 		}
-		if isDamaged && index > 0 && !clip.BeginsWithSync() {
+		if isDamaged && index > 0 && !next.clip.BeginsWithSync() {
 			next.clip = nil
 			err = fmt.Errorf("segment of %v lacks frames and has no keyframe after %v, so the rest is a gap; "+
 				"ffmpeg discards the keyframes that it fails to upload", whole.duration, next.start-whole.start)
@@ -145,7 +140,7 @@ func (a *assembler) isSeparateAudio(now time.Time, next trackPart) bool {
 	case next.hasVideo():
 		return false
 	case tracks.hasTrack(next.track):
-		return tracks.hasAudioTrack(next.track)
+		return !tracks.hasVariant(next.track)
 	default:
 		return a.aligner.hasRecentVideo(now) || !a.aligner.isVideoOverdue(now)
 	}
@@ -191,13 +186,21 @@ func (a *assembler) getDeadline() (time.Time, bool) {
 // getSlotDeadline gives a stream's first audio longer, because players set up their decoders from the
 // first segment. So does its last: ffmpeg can pause for a second between its final uploads.
 func (a *assembler) getSlotDeadline(pending *slot) time.Time {
+	// The tracks of an encoder that reads a file or sends a backlog are as far apart as the CPU makes them, so the wait begins when it has caught up.
+	startTime := pending.creationTime
+	if a.burstTime.After(startTime) && slices.Index(a.aligner.slots, pending) >= len(a.aligner.slots)-maxSlotCount {
+		startTime = startTime.Add(min(a.burstTime.Sub(startTime), maxAudioDelaySegments*a.aligner.targetDuration))
+	}
+	if tracks, _ := a.chooseLadder(pending); tracks.mayGrow && a.isComplete(pending, tracks) {
+		return startTime.Add(min(a.renditionDeadline, DefaultRenditionDeadline))
+	}
 	lacksAudio := func(track string) bool {
-		return a.lastHeader == nil && pending.parts[track].clip == nil || pending.isLast && !pending.hasAudio(track)
+		return a.lastHeader == nil && pending.parts[track].clip == nil || pending.isLast && !a.hasAudio(pending, track)
 	}
 	if slices.ContainsFunc(a.getLadder().listAudioTracks(), lacksAudio) {
-		return pending.creationTime.Add(a.renditionDeadline + a.target.minimum)
+		return startTime.Add(a.renditionDeadline + a.target.minimum)
 	}
-	return pending.creationTime.Add(a.renditionDeadline)
+	return startTime.Add(a.renditionDeadline)
 }
 
 // takeOutputs returns the Submissions that are complete or due at now, in order, and the errors and omissions since the last call.
@@ -223,7 +226,9 @@ func (a *assembler) takeOutputs(now time.Time) (outputs []output, errs []error, 
 // isComplete reports whether pending need not wait for any of tracks.
 func (a *assembler) isComplete(pending *slot, tracks ladder) bool {
 	lacksVariant := func(v variant) bool { _, ok := pending.parts[v.Track]; return !ok }
-	lacksAudio := func(track string) bool { return !pending.hasAudio(track) }
+	lacksAudio := func(track string) bool {
+		return !a.hasAudio(pending, track) || pending.isLast && !pending.parts[track].isLast
+	}
 	lacksText := func(listed alternate) bool {
 		queue := a.textQueues[listed.Path]
 		return listed.Kind == media.TrackSubtitles && (queue == nil && a.lastHeader == nil || queue != nil && queue.isUploadImminent(pending))

@@ -1,13 +1,16 @@
 package ingest
 
 import (
+	"cmp"
 	"slices"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
 )
 
 // An encoder cuts separate audio by the clock and video at keyframes, so their boundaries drift
-// apart: by one segment in 33 minutes at 29.97 frames/s. The aligner therefore cuts the audio
-// again, at the end of each slot. See journal/ingest-alignment.md.
+// apart: by one segment in 33 minutes at 29.97 frames/s. Encrypted audio cannot be cut again,
+// so a slot takes any number of whole files. See journal/track-files.md.
 const (
 	// videoTimeout is how long unlisted audio waits for video before it becomes a rendition.
 	// It covers x264's default of 250 frames between keyframes, at 24 frames/s.
@@ -16,7 +19,7 @@ const (
 	audioQueueTimeout = maxTargetDuration + videoTimeout
 	// maxAudioDelaySegments is how many segment durations audio can trail the entry that carries it.
 	maxAudioDelaySegments = 3
-	// minAudioSpan gives even a very short slot one MPEG-TS audio packet, in which ffmpeg puts up to 350 ms.
+	// minAudioSpan is the missing audio that is no loss: one MPEG-TS audio packet, in which ffmpeg puts up to 350 ms.
 	minAudioSpan = 400 * time.Millisecond
 	// audioToleranceDivisor gives the part of an audio upload within which the next one counts as imminent.
 	audioToleranceDivisor = 8
@@ -31,7 +34,7 @@ type queuedAudio struct {
 // queueAudio adds next, which has a clip, for distributeAudio. Audio creates no slot: during
 // an outage ffmpeg cuts it into fragments that have no relation to the video's segments.
 func (a *aligner) queueAudio(now time.Time, next trackPart) {
-	if len(a.audioQueue) == maxPendingCount {
+	if len(a.audioQueue) >= maxPendingCount {
 		a.audioQueue, a.hasLostAudio = a.audioQueue[1:], true
 	}
 	a.audioQueue = append(a.audioQueue, queuedAudio{next, now})
@@ -67,60 +70,111 @@ func (a *aligner) discardAudioAfterOutage(now time.Time) {
 	}
 }
 
-// distributeAudio moves queued audio into the pending slots of the current epoch.
-func (a *aligner) distributeAudio(now time.Time) {
+// distributeAudio moves queued audio into the pending slots. An overlong clear file is split as its video is.
+func (a *aligner) distributeAudio(now time.Time, partDuration time.Duration) {
 	a.discardAudio(func(queued queuedAudio) bool { return now.Sub(queued.arrivalTime) > audioQueueTimeout })
+	if a.findPendingSlot() != nil {
+		var parts []queuedAudio
+		for _, queued := range a.audioQueue {
+			for _, part := range queued.splitParts(partDuration) {
+				parts = append(parts, queuedAudio{part, queued.arrivalTime})
+			}
+		}
+		a.audioQueue = parts
+	}
 	for _, target := range a.slots {
-		if target.epoch == a.epoch && !a.isEpochEnded && target.submission == nil {
-			a.fillAudio(target)
+		if target.submission == nil {
+			a.audioQueue = slices.DeleteFunc(a.audioQueue, target.takeFile)
 		}
 	}
+	a.discardAudio(func(queued queuedAudio) bool { return queued.period < a.period })
 }
 
-// fillAudio gives target the queued audio up to its end. That includes audio which an earlier
-// slot was submitted without, so that none is lost and no video waits for the next audio upload.
-func (a *aligner) fillAudio(target *slot) {
-	for index := range a.audioQueue {
-		queued := &a.audioQueue[index]
-		_, hasTrack := target.parts[queued.track]
-		if (hasTrack || len(target.parts) < maxTrackCount) && queued.getEnd() > target.start-maxAudioDelaySegments*a.targetDuration {
-			target.takeAudio(&queued.trackPart)
-		}
-	}
-	a.audioQueue = slices.DeleteFunc(a.audioQueue, func(queued queuedAudio) bool { return queued.clip == nil })
-}
-
-// takeAudio moves the samples that begin before the slot's end out of source, whose clip is nil if none remain.
-func (s *slot) takeAudio(source *trackPart) {
-	head, tail := source.clip.CutBefore(s.start + max(s.duration, minAudioSpan))
-	earlier, added := s.parts[source.track], source.withClip(head).duration
-	switch {
-	case head == nil || earlier.clip == nil:
-	case head.GetStart() < earlier.start:
-		head = head.Append(earlier.clip)
-	default:
-		head = earlier.clip.Append(head)
-	}
-	if head != nil {
-		joined := source.withClip(head)
-		joined.tags, joined.coveredDuration, joined.isLast = slices.Concat(earlier.tags, source.tags), earlier.coveredDuration+added, earlier.isLast || source.isLast
-		s.parts[source.track], *source = joined, source.withClip(tail)
-	}
-}
-
-// hasAudio reports whether the slot need not wait for more of the separate audio
-// track. It waits only if about a whole upload is missing, which then is imminent, or at the end of the stream.
-func (s *slot) hasAudio(track string) bool {
-	audio, ok := s.parts[track]
-	// A short upload can overtake the one before it.
-	if !ok || audio.getEnd()-s.start-audio.coveredDuration > max(s.duration/2, minAudioSpan) {
+// takeFile reports whether the slot carries a file. It takes those that lie mostly before its end, which includes
+// those that an earlier slot was submitted without, so that none is lost and no video waits for the next upload.
+func (s *slot) takeFile(file queuedAudio) bool {
+	files := s.files[file.track]
+	// The playlist's durations, which alone time an opaque file, are rounded, so the time that it has waited counts too.
+	isDue := s.isLast || file.start+min(file.duration, s.duration)/2 <= s.getEnd() || file.isOpaque && s.creationTime.Sub(file.arrivalTime) > s.duration
+	isStale := !file.isOpaque && file.getEnd() <= s.start-maxAudioDelaySegments*s.targetDuration
+	if file.period != s.period || !isDue || isStale || len(files) == media.MaxFileCount || len(files) == 0 && len(s.parts) >= maxTrackCount {
 		return false
 	}
-	if s.isLast {
-		return audio.isLast || s.start+s.duration-audio.getEnd() < minAudioSpan
+	// The files of one entry share an initialization section.
+	if len(files) > 0 && (files[0].clip.Container != file.clip.Container || files[0].clip.Describe() != file.clip.Describe()) {
+		return false
 	}
-	uploadDuration := min(s.duration, max(audio.uploadDuration, minAudioSpan))
-	return s.start+s.duration-audio.getEnd() < uploadDuration-uploadDuration/audioToleranceDivisor
+	files = append(files, file.trackPart)
+	slices.SortStableFunc(files, func(a, b trackPart) int { return cmp.Compare(a.start, b.start) })
+	s.files[file.track], s.parts[file.track] = files, files[len(files)-1]
+	return true
+}
+
+// fileCursor is how far the submitted files of a track reach.
+type fileCursor struct {
+	epoch int
+	// uploadDuration is that of the last file, or 0 after a gap.
+	end, uploadDuration time.Duration
+	initSection         []byte
+	initKeys            string
+}
+
+// getFileCursor returns the cursor of track before target.
+func (a *assembler) getFileCursor(target *slot, track string) fileCursor {
+	if cursor, ok := a.fileCursors[track]; ok && cursor.epoch == target.epoch {
+		return cursor
+	}
+	return fileCursor{epoch: target.epoch, end: target.start}
+}
+
+// hasAudio reports whether pending need not wait for more of a separate audio track.
+// It waits only if about a whole upload is missing, which then is imminent, or at the end of the stream.
+func (a *assembler) hasAudio(pending *slot, track string) bool {
+	cursor := a.getFileCursor(pending, track)
+	for _, file := range pending.files[track] {
+		// A short upload can overtake the one before it.
+		if file.start-cursor.end > max(pending.duration/2, minAudioSpan) {
+			return false
+		}
+		cursor.end, cursor.uploadDuration = max(cursor.end, file.getEnd()), file.duration
+	}
+	if pending.isLast {
+		return pending.parts[track].isLast || pending.getEnd()-cursor.end < min(minAudioSpan, pending.duration)
+	}
+	uploadDuration := cmp.Or(cursor.uploadDuration, pending.duration)
+	return pending.getEnd()-cursor.end < uploadDuration-uploadDuration/audioToleranceDivisor
+}
+
+// encodeFiles describes the slot's files of the track at path in track, and returns their segment.
+func (a *assembler) encodeFiles(source *slot, path string, track *media.Track) (segment []byte) {
+	cursor, files := a.getFileCursor(source, path), source.files[path]
+	appendGaps := func(end time.Duration, freeCount int) {
+		for ; freeCount > 0 && end-cursor.end > minAudioSpan; freeCount-- {
+			gap := media.File{StartOffset: cursor.end - source.start, Duration: min(end-cursor.end, getMaxDuration(source.targetDuration))}
+			track.Files, cursor.end, cursor.uploadDuration = append(track.Files, gap), cursor.end+gap.Duration, 0
+		}
+	}
+	for index, file := range files {
+		data, initLength, err := a.encodeClip(path, file.clip)
+		if a.recordError(path, err); err != nil {
+			continue
+		}
+		if segment == nil {
+			segment, cursor.initSection, cursor.initKeys = slices.Clone(data[:initLength]), slices.Clone(data[:initLength]), file.initKeys
+		}
+		appendGaps(file.start, media.MaxFileCount-len(track.Files)-len(files[index:]))
+		track.Files = append(track.Files, media.File{Length: len(data) - initLength, StartOffset: file.start - source.start, Duration: file.duration, Keys: file.keys})
+		segment, cursor.end, cursor.uploadDuration = append(segment, data[initLength:]...), max(cursor.end, file.getEnd()), file.duration
+	}
+	// A file that is less than one entry overdue is expected in the next.
+	if segment == nil && source.start-cursor.end >= cursor.uploadDuration-minAudioSpan {
+		appendGaps(source.getEnd(), media.MaxFileCount)
+		cursor.end = max(cursor.end, source.getEnd())
+	} else if track.InitLength, track.InitKeys = len(cursor.initSection), cursor.initKeys; segment == nil {
+		segment, track.IsDeferred = cursor.initSection, true
+	}
+	a.fileCursors[path] = cursor
+	return segment
 }
 
 // getOldestAudioTrack returns the track of the first queued audio, or "".

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 // pushInRealTimeOrder uploads the segments that ffmpeg wrote to directory, in the order of their end times.
@@ -46,6 +49,9 @@ func TestSeparateAudioThatDriftsFromVideoIsComplete(t *testing.T) {
 			}
 			prefix, sink, stop := startPushServer(t)
 			pushInRealTimeOrder(t, prefix, directory, 24, 2.4, 2.4, 2)
+			// ffmpeg ends the audio with a file of one frame. The first entry waits for further tracks.
+			putFiles(t, prefix, directory, "2/12.*")
+			time.Sleep(2 * DefaultRenditionDeadline)
 			timeline := sink.formatTimeline()
 			stop()
 			if expected := "|" + strings.Repeat("2.4xx ", 9) + "2.4xx"; timeline != expected {
@@ -101,8 +107,55 @@ func TestLastEntryWaitsForItsAudio(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		source.putSegment("audio", 2, encodeAudio(t, 2048, 1920))
 		time.Sleep(time.Minute)
-		if count := bytes.Count(sink.listSubmissions()[1].Segments[0], []byte{1, 2, 3}); count < 15 || sink.countEnds() != 1 {
+		if count := bytes.Count(sink.listSubmissions()[1].Segments[1], []byte{1, 2, 3}); count < 15 || sink.countEnds() != 1 {
 			t.Errorf("the last entry has %d audio frames and %d ends follow it, expected about 16 and 1", count, sink.countEnds())
 		}
 	})
+}
+
+func TestEachAdvertisementKeepsItsOwnAudio(t *testing.T) {
+	for container, extension := range map[media.Container]string{media.ContainerMPEGTS: "ts", media.ContainerFMP4: "m4s"} {
+		clips := []string{t.TempDir(), t.TempDir()}
+		for index, directory := range clips {
+			testutil.RequireSuccess(t, newFFmpeg(t, directory, "", containerFlags[container], separateAudio, fmt.Sprintf("-t 4 -vf hue=h=%[1]d0 -af volume=0.%[1]d", index+1)).Run())
+		}
+		readSegment := func(track, number int) []byte {
+			return testutil.RequireValue(os.ReadFile(fmt.Sprintf("%s/%d/%d.%s", clips[number/2], track, number%2, extension)))
+		}
+		// Each step is a track's digit and a segment's, or a wait of 1 s.
+		for name, steps := range map[string]string{
+			"video first": "00 10 20 - - 01 11 21 - - 02 12 22 - - 03 13 23", "audio first": "20 00 10 - - 21 01 11 - - 22 02 12 - - 23 03 13",
+			"at once": "00 10 20 01 11 21 02 12 22 03 13 23", "all audio first": "20 00 21 22 23 10 01 11 02 12 03 13", "track by track": "00 01 02 03 10 11 12 13 20 21 22 23",
+		} {
+			t.Run(extension+" "+name, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					source := newEncoder(t)
+					for _, path := range slices.Concat(testutil.RequireValue(filepath.Glob(clips[0]+"/*/init*")), []string{clips[0] + "/master.m3u8"}) {
+						source.putFile(strings.TrimPrefix(path, clips[0]+"/"), testutil.RequireValue(os.ReadFile(path)))
+					}
+					var playlists [3]string
+					for step := range strings.FieldsSeq(steps) {
+						if step == "-" {
+							time.Sleep(time.Second)
+							continue
+						}
+						track, number := int(step[0]-'0'), int(step[1]-'0')
+						playlists[track] += fmt.Sprintf("%s#EXTINF:2,\n%d.%s\n", map[int]string{2: "#EXT-X-DISCONTINUITY\n"}[number], number, extension)
+						source.putFile(fmt.Sprintf("%d/%d.%s", track, number, extension), readSegment(track, number))
+						source.putFile(fmt.Sprint(track, "/index.m3u8"), fmt.Appendf(nil, "#EXTM3U\n#EXT-X-MAP:URI=\"init_%d.mp4\"\n%s", track, playlists[track]))
+					}
+					time.Sleep(time.Minute)
+					if timeline, expected := source.sink.formatTimeline(), "|2xx 2xx |2xx 2xx"; timeline != expected {
+						t.Fatalf("timeline is %q, expected %q", timeline, expected)
+					}
+					for number, entry := range source.sink.listSubmissions() {
+						if !bytes.Equal(entry.Segments[2][entry.Tracks[0].InitLength:], readSegment(2, number)) ||
+							!bytes.HasSuffix(entry.Segments[0], readSegment(1, number)) || !bytes.HasSuffix(entry.Segments[1], readSegment(0, number)) {
+							t.Errorf("entry %d does not hold the encoder's segments with that number", number)
+						}
+					}
+				})
+			})
+		}
+	}
 }

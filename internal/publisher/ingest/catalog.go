@@ -32,8 +32,9 @@ type upload struct {
 // listing is what the last playlist that had a segment's path said about it.
 type listing struct {
 	listedSegment
-	track      string
-	updateTime time.Time
+	track string
+	// beginTime is when the first of the playlist's overlapping versions arrived.
+	beginTime, updateTime time.Time
 	// isUsed means that a file has matched the listing. The next file with its path is from another encoder, and waits for its own playlist.
 	isUsed bool
 }
@@ -44,6 +45,8 @@ type trackSegment struct {
 	track       string
 	listing     listedSegment
 	initSection []byte
+	// hasNoVideo is what the multivariant playlist says.
+	hasNoVideo bool
 }
 
 type multivariant struct {
@@ -105,11 +108,13 @@ func (c *catalog) findLadder(track string) ladder {
 func (c *catalog) addListings(track string, segments []listedSegment, updateTime time.Time) {
 	// A date range can be added anywhere in a playlist, so each segment also gets the earlier ones.
 	var dateRanges []string
+	startOffset, beginTime, wasOpaque := c.continuePlaylist(track, segments[max(0, len(segments)-maxListedSegments):], updateTime)
 	for index, segment := range segments {
 		ownTags := segment.tags
 		if index >= len(segments)-maxListedSegments {
 			segment.tags = slices.Concat(dateRanges[max(0, len(dateRanges)-maxListedSegments):], ownTags)
-			c.listings[segment.path] = listing{segment, track, updateTime, c.listings[segment.path].isUsed && index < len(segments)-1}
+			segment.start, segment.isOpaque = segment.start+startOffset, segment.isOpaque || wasOpaque
+			c.listings[segment.path] = listing{segment, track, beginTime, updateTime, c.listings[segment.path].isUsed && index < len(segments)-1}
 			evictOldest(c.listings, maxTrackCount*maxListedSegments, func(l listing) time.Time { return l.updateTime })
 		}
 		for _, line := range ownTags {
@@ -118,6 +123,36 @@ func (c *catalog) addListings(track string, segments []listedSegment, updateTime
 			}
 		}
 	}
+}
+
+// continuePlaylist relates a playlist's newest segments to its earlier versions. startOffset makes their starts continue
+// those of the earlier versions, or else equal those that other playlists have for the same sequence numbers.
+func (c *catalog) continuePlaylist(track string, segments []listedSegment, now time.Time) (startOffset time.Duration, beginTime time.Time, wasOpaque bool) {
+	if len(segments) == 0 {
+		return 0, now, false
+	}
+	// A restarted encoder uses the same names, and lists at first one segment.
+	for _, segment := range segments[:len(segments)-1] {
+		if known := c.listings[segment.path]; known.track == track {
+			return known.start - segment.start, known.beginTime, known.isOpaque
+		}
+	}
+	var match listing
+	for _, known := range c.listings {
+		index := known.sequence + 1 - segments[0].sequence
+		isBetter := known.track == track || match.track != track && known.updateTime.After(match.updateTime)
+		switch {
+		case !isBetter || now.Sub(known.updateTime) > pendingTimeout:
+		case index == 0:
+			match, startOffset = known, known.start+known.duration-segments[0].start
+		case index <= uint64(len(segments)) && known.track != track:
+			match, startOffset = known, known.start-segments[index-1].start
+		}
+	}
+	if match.track == track {
+		return startOffset, match.beginTime, match.isOpaque
+	}
+	return startOffset, now, false
 }
 
 // evictOldest keeps table within maxCount after one insertion.
@@ -136,7 +171,7 @@ func (c *catalog) addSegment(file upload) { c.pending = append(c.pending, file) 
 func (c *catalog) takeSegments(now time.Time, maxLength int) (ready []trackSegment, dropped []error) {
 	var waiting []upload
 	for _, file := range c.pending {
-		if segment, ok := c.resolveSegment(file); ok && now.Sub(file.arrivalTime) <= pendingTimeout {
+		if segment, ok := c.resolveSegment(now, file); ok && now.Sub(file.arrivalTime) <= pendingTimeout {
 			// The wait for a playlist is not part of the encoder's silence.
 			segment.arrivalTime = now
 			ready = append(ready, segment)
@@ -166,15 +201,57 @@ func (c *catalog) explainDrop(file upload) error {
 	return fmt.Errorf("%s: no media playlist lists the segment, or its initialization section is missing", file.path)
 }
 
-func (c *catalog) resolveSegment(file upload) (trackSegment, bool) {
+// takeEncryptedInits returns the pending files that a playlist has since shown to be initialization sections.
+func (c *catalog) takeEncryptedInits() (inits []upload) {
+	c.pending = slices.DeleteFunc(c.pending, func(file upload) bool {
+		for _, listed := range c.listings {
+			if listed.initKeySet != nil && listed.initPath == file.path {
+				inits = append(inits, file)
+				return true
+			}
+		}
+		return false
+	})
+	return inits
+}
+
+// getReadyTime returns until when a listed file waits for the multivariant playlist, which
+// alone says whether an opaque track has video. ffmpeg sends it after the first segments.
+func (c *catalog) getReadyTime(listed listing) time.Time {
+	if !listed.isOpaque || c.findMultivariant(listed.track) != "" {
+		return time.Time{}
+	}
+	return listed.beginTime.Add(min(listed.duration, maxLateness))
+}
+
+// getDeadline returns the next time after now at which takeSegments can have a result without another upload.
+func (c *catalog) getDeadline(now time.Time) (time.Time, bool) {
+	if len(c.pending) == 0 {
+		return time.Time{}, false
+	}
+	deadline := c.pending[0].arrivalTime.Add(pendingTimeout + time.Millisecond)
+	for _, file := range c.pending {
+		if readyTime := c.getReadyTime(c.listings[file.path]); readyTime.After(now) && readyTime.Before(deadline) {
+			deadline = readyTime
+		}
+	}
+	return deadline, true
+}
+
+func (c *catalog) resolveSegment(now time.Time, file upload) (trackSegment, bool) {
 	listed, ok := c.listings[file.path]
-	segment := trackSegment{upload: file, track: listed.track, listing: listed.listedSegment}
-	if classifyFile(file) == kindFMP4 {
+	segment := trackSegment{upload: file, track: listed.track, listing: listed.listedSegment, hasNoVideo: c.findLadder(listed.track).declaresNoVideo(listed.track)}
+	if classifyFile(file) == kindFMP4 || listed.isOpaque && listed.initPath != "" {
 		segment.initSection = c.initSections[listed.initPath].body
 		ok = ok && segment.initSection != nil && !c.replacedInits[listed.initPath]
 	}
-	if !ok || listed.isUsed && listed.updateTime.Before(file.arrivalTime) {
+	if !ok || listed.isUsed && listed.updateTime.Before(file.arrivalTime) || now.Before(c.getReadyTime(listed)) {
 		return segment, false
+	}
+	segment.listing.keys = listed.keySet.formatTags(listed.sequence, segment.initSection != nil)
+	// Some packagers list a clear initialization section after the key.
+	if classifyFile(c.initSections[listed.initPath]) != kindInitSection {
+		segment.listing.initKeys = listed.initKeySet.formatTags(0, true)
 	}
 	listed.isUsed = true
 	c.listings[file.path] = listed

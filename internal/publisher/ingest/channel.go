@@ -39,7 +39,7 @@ func newChannel(name string, options *Options, reporter *reporter, heldMemory *m
 		name: name, options: options, reporter: reporter, heldMemory: &memoryAccount{budget: heldMemory}, catalog: newCatalog(),
 		assembler: newAssembler(name, options.SegmentDuration, options.RenditionDeadline), endedTracks: make(map[string]time.Time),
 	}
-	c.switcher = &switcher{assembler: c.assembler, catalog: c.catalog, runs: make(map[string][]*run), passedAudio: make(map[string][]span)}
+	c.switcher = &switcher{assembler: c.assembler, catalog: c.catalog, runs: make(map[string][]*run), passed: make(map[string]passedTrack)}
 	reporter.addChannel(name)
 	if err := c.loadState(); err != nil {
 		reporter.reportError(name, fmt.Errorf("restart the encoder, because its saved headers are unreadable: %w", err))
@@ -74,12 +74,17 @@ func (c *channel) addUpload(file upload) error {
 		err = c.addPlaylist(file)
 	case kindInitSection:
 		err = c.addInitSection(file)
-	case kindMPEGTS, kindFMP4, kindPackedAudio, kindWebVTT:
+	case kindMPEGTS, kindFMP4, kindPackedAudio, kindWebVTT, kindCiphertext:
 		c.catalog.addSegment(file)
 	case kindSideFile:
 		c.reporter.reportOmissions(c.name, []string{"files of the type " + path.Ext(file.path)})
+	case kindContentKey:
+		err = errors.New("file looks like a content key and is discarded: serve keys from a key server, and give its URI to the encoder")
 	case kindUnknown:
 		err = errors.New("file must be a playlist, an initialization section, or a segment of MPEG-TS, fMP4, packed audio or WebVTT")
+	}
+	for _, initSection := range c.catalog.takeEncryptedInits() {
+		err = errors.Join(err, c.addInitSection(initSection))
 	}
 	c.submitDue(time.Now())
 	return err
@@ -109,6 +114,7 @@ func (c *channel) addMultivariant(file upload) error {
 		return nil
 	}
 	saved := c.catalog.multivariants[file.path].ladder
+	declared.mayGrow = saved.mayGrow || !declared.hasSameTracks(saved)
 	c.catalog.addMultivariant(file.path, declared, file.arrivalTime)
 	if slices.ContainsFunc(c.catalog.multivariants[unknownPlaylistPath].ladder.Variants, func(v variant) bool { return declared.hasTrack(v.Track) }) {
 		delete(c.catalog.multivariants, unknownPlaylistPath)
@@ -153,7 +159,7 @@ func (c *channel) submitDue(now time.Time) {
 	if c.timer != nil {
 		c.timer.Stop()
 	}
-	if deadline, ok := c.getDeadline(); ok {
+	if deadline, ok := c.getDeadline(now); ok {
 		c.timer = time.AfterFunc(time.Until(deadline), func() {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
@@ -206,14 +212,14 @@ func (c *channel) getMediaDeadline() (time.Time, bool) {
 	return deadline, ok
 }
 
-func (c *channel) getDeadline() (time.Time, bool) {
+func (c *channel) getDeadline(now time.Time) (time.Time, bool) {
 	if deadline, ok := c.getMediaDeadline(); ok {
 		return deadline, true
 	}
-	if endTime, ok := c.getEndTime(); ok || len(c.catalog.pending) == 0 {
-		return endTime, ok
+	if endTime, ok := c.getEndTime(); ok {
+		return endTime, true
 	}
-	return c.catalog.pending[0].arrivalTime.Add(pendingTimeout + time.Millisecond), true
+	return c.catalog.getDeadline(now)
 }
 
 func (c *channel) submitOutputs(now time.Time) {

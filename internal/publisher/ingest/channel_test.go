@@ -84,6 +84,11 @@ type encoder struct {
 	sink    *recordingSink
 }
 
+func newEncoder(t *testing.T) *encoder {
+	options, sink := newTestOptions(t)
+	return &encoder{t, newChannel("final", &options, newReporter(options.Logger, prometheus.NewRegistry()), &memoryBudget{freeLength: maxHeldMemory}), sink}
+}
+
 func (e *encoder) putFile(path string, body []byte) {
 	if err := e.channel.addUpload(upload{path, body, time.Now()}); err != nil {
 		e.t.Fatal(err)
@@ -152,12 +157,11 @@ var timelineCases = map[string]struct {
 	"restart with the same bytes": {script: func(e *encoder) { e.putRounds(0, 2, 4, 0, 2) }, expected: "|2xx 2xx 2xx |2xx 2xx", hasNewEncoder: true},
 	"timestamps jump forward":     {script: func(e *encoder) { e.putRounds(0, 5000, 5002) }, expected: "|2xx |2xx 2xx", hasNewEncoder: true},
 	"outage":                      {script: func(e *encoder) { e.putRounds(0, 6) }, expected: "|2xx 2-- 2-- 2xx"},
-	"first multivariant playlist of Shaka Packager lacks a track": {
+	"first multivariant playlist lacks a track": {
 		script: func(e *encoder) {
-			const comment = "## Generated with https://github.com/shaka-project/shaka-packager version v3.4.2\n"
-			e.putFile("master.m3u8", []byte("#EXTM3U\n"+comment+"#EXT-X-STREAM-INF:BANDWIDTH=1000\nlow/index.m3u8\n"))
+			e.putFile("master.m3u8", []byte("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\nlow/index.m3u8\n"))
 			e.putTracks(0, "low")
-			e.putFile("master.m3u8", []byte(twoVariants+"\n"+comment))
+			e.putFile("master.m3u8", []byte(twoVariants))
 			e.putRound(0, "high")
 			e.putRounds(2)
 		},

@@ -2,10 +2,12 @@ package ingest
 
 import (
 	"bytes"
+	"crypto/aes"
 	"path"
 	"slices"
 	"strings"
 
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/remux"
 )
 
@@ -28,7 +30,18 @@ const (
 	kindFMP4
 	kindPackedAudio
 	kindWebVTT
+	// kindCiphertext has the length of a file that is encrypted with AES-128. Others can look like any segment.
+	kindCiphertext
+	kindContentKey
 )
+
+// opaqueContainers gives the container of an encrypted file without an initialization section, unless it is MPEG-TS.
+var opaqueContainers = map[string]media.Container{
+	".aac": media.ContainerPackedAudio, ".ac3": media.ContainerPackedAudio, ".ec3": media.ContainerPackedAudio, ".mp3": media.ContainerPackedAudio,
+	".vtt": media.ContainerWebVTT, ".webvtt": media.ContainerWebVTT,
+}
+
+func getExtension(file upload) string { return strings.ToLower(path.Ext(file.path)) }
 
 // classifyFile goes by content, because encoders send no Content-Type and users choose the names.
 func classifyFile(file upload) fileKind {
@@ -38,8 +51,10 @@ func classifyFile(file upload) fileKind {
 		return kindPlaylist
 	case remux.IsWebVTT(body):
 		return kindWebVTT
-	case slices.Contains(sideFileExtensions, strings.ToLower(path.Ext(file.path))):
+	case slices.Contains(sideFileExtensions, getExtension(file)):
 		return kindSideFile
+	case len(body) == aes.BlockSize && opaqueContainers[getExtension(file)] == 0:
+		return kindContentKey
 	case len(body) < boxTypeEnd:
 		return kindUnknown
 	case body[0] == remux.SyncByte:
@@ -52,7 +67,9 @@ func classifyFile(file upload) fileKind {
 		return kindInitSection
 	case "styp", "sidx", "moof", "prft", "emsg":
 		return kindFMP4
-	default:
-		return kindUnknown
 	}
+	if len(file.body)%aes.BlockSize == 0 {
+		return kindCiphertext
+	}
+	return kindUnknown
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -45,15 +46,16 @@ type encoding struct {
 	frameRate float64
 }
 
-// updateEncoding records the media of track, and reports whether it has changed. A codec that is unknown, as in a pause, is no change.
-func (a *assembler) updateEncoding(track string, clip *remux.Clip) (isChanged bool) {
+// updateEncoding records the media of part's track, and reports whether it has changed. A codec that is unknown, as in a pause, is no change.
+func (a *assembler) updateEncoding(part trackPart) (isChanged bool) {
+	track, clip := part.track, part.clip
 	previous, wasKnown := a.encodings[track]
 	current := encoding{clip.Describe(), clip.Container, previous.frameRate}
 	if current.Codecs == "" && previous.Configuration == current.Configuration {
 		current.Description = previous.Description
 	}
 	previous.Codecs = cmp.Or(previous.Codecs, current.Codecs)
-	if isChanged = wasKnown && current != previous; isChanged || current.frameRate == 0 {
+	if isChanged = wasKnown && current != previous; (isChanged || current.frameRate == 0) && !part.isOpaque {
 		current.frameRate = clip.GetFrameRate()
 	}
 	a.encodings[track] = current
@@ -82,36 +84,34 @@ func (a *assembler) submitSlot(pending *slot, tracks ladder) {
 	}
 	for index, listed := range tracks.Variants {
 		if clip := a.encodeRendition(pending, index, submission); clip != nil {
-			isChanged := a.updateEncoding(listed.Track, clip)
+			isChanged := a.updateEncoding(pending.parts[listed.Track])
 			submission.Discontinuity, a.container = submission.Discontinuity || isChanged || pending.parts[listed.Track].isDiscontinuity, clip.Container
 		}
 		current, rendition := a.encodings[listed.Track], &submission.Renditions[index]
 		rendition.Bitrate, rendition.Codecs, rendition.FrameRate = listed.Bitrate, cmp.Or(current.Codecs, listed.Codecs), cmp.Or(listed.FrameRate, current.frameRate)
-		rendition.Width, rendition.Height, rendition.AudioGroup, rendition.Attributes = current.Width, current.Height, listed.AudioGroup, listed.Attributes
+		rendition.Width, rendition.Height = cmp.Or(current.Width, listed.Width), cmp.Or(current.Height, listed.Height)
+		rendition.AudioGroup, rendition.Attributes = listed.AudioGroup, listed.Attributes
 	}
 	submission.Container = cmp.Or(a.container, media.ContainerMPEGTS)
+	if pending.duration > getMaxDuration(submission.TargetDuration) {
+		// Encrypted media is not split.
+		submission.TargetDuration = media.RoundTargetDuration(pending.duration)
+	}
 	for _, listed := range tracks.Alternates {
-		a.appendTrack(pending, listed, submission)
+		a.appendTrack(pending, tracks, listed, submission)
 	}
 	a.activeLadder, a.lastEpoch, a.nextProgramTime = tracks, pending.epoch, submission.ProgramTime.Add(pending.duration)
 	a.lastHeader = newGapSubmission(submission)
 	pending.submission.header, submission.BeginsEncoder = *a.lastHeader, isNewEncoder
 	a.outputs = append(a.outputs, output{submission, pending.submission, false})
 	a.reportUnusedTracks(pending)
-	if !slices.Contains(pending.submission.isFilled, true) && slices.ContainsFunc(tracks.Variants, func(v variant) bool { return pending.parts[v.AudioTrack].clip != nil }) {
-		a.recordOmission(lostAudioOmission)
-	}
 	releaseClips(pending)
 }
 
 // resetTracks forgets what does not apply to a new ladder.
 func (a *assembler) resetTracks(first *slot, tracks ladder) {
-	for track := range a.encodings {
-		if !tracks.hasTrack(track) {
-			delete(a.encodings, track)
-			delete(a.pausedAudio, track)
-		}
-	}
+	maps.DeleteFunc(a.encodings, func(track string, _ encoding) bool { return !tracks.hasTrack(track) })
+	maps.DeleteFunc(a.fileCursors, func(track string, _ fileCursor) bool { return !tracks.hasTrack(track) })
 	if first.epoch != a.lastEpoch {
 		for _, queue := range a.textQueues {
 			queue.restartAt(first)
@@ -136,26 +136,29 @@ func (a *assembler) reportUnusedTracks(submitted *slot) {
 func newGapSubmission(submission *publisher.Submission) *publisher.Submission {
 	header := *submission
 	header.Renditions, header.Segments = slices.Clone(header.Renditions), make([][]byte, len(header.Segments))
+	header.Tracks = slices.Clone(header.Tracks)
+	for index := range header.Tracks {
+		header.Tracks[index].Files, header.Tracks[index].IsDeferred = nil, false
+	}
 	return &header
 }
 
-// appendTrack adds an alternate track and its segment to submission.
-func (a *assembler) appendTrack(source *slot, listed alternate, submission *publisher.Submission) {
+// appendTrack adds an alternate track of tracks, and its segment, to submission.
+func (a *assembler) appendTrack(source *slot, tracks ladder, listed alternate, submission *publisher.Submission) {
 	track := listed.Track
 	var segment []byte
-	switch queue, part := a.textQueues[listed.Path], source.parts[listed.Path]; {
+	switch queue, files := a.textQueues[listed.Path], source.files[listed.Path]; {
 	case track.IsEmbedded:
 		track.Container = submission.Container
-	case track.Kind == media.TrackAudio:
-		if part.clip != nil {
-			clip, err := part.clip.ConvertAudio(submission.Container)
-			if err == nil {
-				submission.Discontinuity = a.updateEncoding(listed.Path, clip) || submission.Discontinuity
-				segment, track.InitLength, err = a.encodeClip(listed.Path, clip)
-			}
-			a.recordError(listed.Path, err)
+	case track.Kind == media.TrackAudio || len(files) > 0 || queue == nil && a.encodings[listed.Path].container != 0:
+		if len(files) > 0 {
+			submission.Discontinuity = a.updateEncoding(files[0]) || submission.Discontinuity
 		}
-		track.Container, track.Codecs = submission.Container, a.encodings[listed.Path].Codecs
+		segment = a.encodeFiles(source, listed.Path, &track)
+		current := a.encodings[listed.Path]
+		if track.Container, track.Codecs = cmp.Or(current.container, submission.Container), current.Codecs; track.Kind == media.TrackAudio {
+			track.Codecs = cmp.Or(track.Codecs, tracks.findAudioCodec(track.Group))
+		}
 	case queue != nil:
 		segment, track.InitLength = queue.takeSegment(source)
 		track.Container, track.Codecs = queue.format.Container, queue.format.Codecs
@@ -202,34 +205,24 @@ func (a *assembler) encodeRendition(source *slot, index int, submission *publish
 		return nil
 	}
 	source.submission.isFilled[index] = true
-	clip := a.mergeAudio(source, listed)
+	part, rendition := source.parts[listed.Track], &submission.Renditions[index]
+	clip := part.clip
+	if clip.Container == media.ContainerPackedAudio && !part.isEncrypted() {
+		clip, _ = clip.ConvertAudio(media.ContainerMPEGTS) // This conversion cannot fail.
+	}
 	segment, initLength, err := a.encodeClip(listed.Track, clip)
-	if err == nil && submission.Container != media.ContainerSynthetic && submission.Container != clip.Container {
+	if clip.Container > media.ContainerFMP4 {
+		err = errors.New("an encrypted rendition must be MPEG-TS or fMP4")
+	} else if err == nil && submission.Container != media.ContainerSynthetic && submission.Container != clip.Container {
 		err = errors.New("all renditions must have the same container")
 	}
 	if err != nil {
 		a.recordError(listed.Track, err)
 		return nil
 	}
-	submission.Container, submission.Segments[index], submission.Renditions[index].InitLength = clip.Container, segment, initLength
+	submission.Container, submission.Segments[index], rendition.InitLength = clip.Container, segment, initLength
+	rendition.Keys, rendition.InitKeys, rendition.Layout = part.keys, part.initKeys, clip.ComputeLayout()
 	return clip
-}
-
-// mergeAudio returns a variant's media. While its separate audio pauses, that track is declared without samples.
-func (a *assembler) mergeAudio(source *slot, listed variant) *remux.Clip {
-	video, audio := source.parts[listed.Track].clip, source.parts[listed.AudioTrack].clip
-	if audio == nil {
-		audio = a.pausedAudio[listed.AudioTrack]
-	} else if converted, err := audio.ConvertAudio(video.Container); err != nil {
-		a.recordOmission("the track %s: %v", listed.AudioTrack, err)
-		return video
-	} else {
-		audio, a.pausedAudio[listed.AudioTrack] = converted, converted.WithoutSamples()
-	}
-	if audio == nil || audio.Container != video.Container {
-		return video
-	}
-	return video.Merge(audio)
 }
 
 func (a *assembler) encodeClip(track string, clip *remux.Clip) (segment []byte, initLength int, err error) {

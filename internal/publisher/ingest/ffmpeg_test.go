@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/bundle"
 	"github.com/bolero-sports/spillway/internal/publisher"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
@@ -58,13 +59,46 @@ func waitForSubmissions(t *testing.T, sink *recordingSink, count int) {
 	testutil.WaitUntil(t, fmt.Sprint(count, " segments are submitted"), func() bool { return len(sink.listSubmissions()) >= count })
 }
 
+// receiveInParts returns what a client makes of a rendition and its default audio that arrive in quarters.
+func receiveInParts(t *testing.T, unpacker *bundle.Unpacker, submission *publisher.Submission, renditionIndex int) (whole bundle.Media) {
+	entry := media.Entry{Renditions: slices.Clone(submission.Renditions), Program: media.Program{Tracks: slices.Clone(submission.Tracks)}}
+	for index, segment := range submission.Segments {
+		entry.GetSegment(index).Length = len(segment)
+	}
+	data, _, err := bundle.Build(&entry, renditionIndex, bundle.FormatSelection("", ""), func(index int) ([]byte, error) { return submission.Segments[index], nil })
+	testutil.RequireSuccess(t, err)
+	received := bundle.Media{Container: submission.Container, Length: len(data), InitLength: entry.Renditions[renditionIndex].InitLength}
+	for received.Data = range slices.Chunk(data, len(data)/4+1) {
+		part, _, err := unpacker.UnpackPart(received)
+		testutil.RequireSuccess(t, err)
+		// The first quarter of the highest rendition holds more than a keyframe.
+		if len(part.Data) == 0 && renditionIndex > 0 && submission.Duration >= 2*time.Second {
+			t.Errorf("the part at offset %d of %d adds nothing to play", received.Offset, len(data))
+		}
+		if received.Offset += len(received.Data); len(whole.Data) == 0 {
+			whole = part
+		} else if len(part.Data) > 0 && (part.Offset != len(whole.Data) || part.Length != whole.Length) {
+			t.Errorf("a part is at offset %d of %d, expected %d of %d", part.Offset, part.Length, len(whole.Data), whole.Length)
+		} else {
+			whole.Data = slices.Concat(whole.Data, part.Data)
+		}
+	}
+	received.Data, received.Offset = data, 0
+	if segment, _, err := unpacker.UnpackSegment(received); err != nil || len(whole.Data) != whole.Length || !bytes.Equal(segment.Data, whole.Data) {
+		t.Errorf("the segment has %d bytes and the error %v, and its parts have %d of %d", len(segment.Data), err, len(whole.Data), whole.Length)
+	}
+	return whole
+}
+
 // checkPlayback decodes the concatenation of each rendition, as a player receives it.
 func checkPlayback(t *testing.T, submissions []*publisher.Submission, expectedSeconds int) {
 	t.Helper()
 	for index := range submissions[0].Renditions {
 		var stream []byte
+		var unpacker bundle.Unpacker
 		for position, submission := range submissions {
-			stream = append(stream, submission.Segments[index][min(position, 1)*submission.Renditions[index].InitLength:]...)
+			segment := receiveInParts(t, &unpacker, submission, index)
+			stream = append(stream, segment.Data[min(position, 1)*segment.InitLength:]...)
 		}
 		var warnings bytes.Buffer
 		command := exec.CommandContext(t.Context(), "ffprobe", strings.Fields("-v warning -analyzeduration 30M -count_frames -show_entries stream=start_time,nb_read_frames -of default=nw=1:nk=1 -")...)
@@ -115,8 +149,12 @@ func TestFFmpegPushIsPlayable(t *testing.T) {
 		}
 		first := sink.listSubmissions()[0]
 		low, high := first.Renditions[0], first.Renditions[1]
-		if first.Container != container || low.Height != 36 || high.Width != 128 || low.Bitrate >= high.Bitrate ||
-			!strings.HasPrefix(low.Codecs, "avc1.64") || !strings.HasSuffix(low.Codecs, ",mp4a.40.2") {
+		codecs := low.Codecs
+		if len(first.Tracks) == 1 {
+			codecs += "," + first.Tracks[0].Codecs
+		}
+		if low.Layout == 0 || low.Layout != high.Layout || first.Container != container || low.Height != 36 || high.Width != 128 || low.Bitrate >= high.Bitrate ||
+			!strings.HasPrefix(low.Codecs, "avc1.64") || !strings.HasSuffix(codecs, ",mp4a.40.2") {
 			t.Errorf("container is %d and renditions are %+v", first.Container, first.Renditions)
 		}
 		checkPlayback(t, sink.listSubmissions(), 7)

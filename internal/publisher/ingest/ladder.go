@@ -17,11 +17,13 @@ const bitrateTolerance = 0.2
 // variant is one rendition of a channel. A track is named by the path of its media playlist.
 type variant struct {
 	Track string `json:"track"`
-	// AudioTrack, if not empty, is multiplexed into Track.
+	// AudioTrack occurs only in a state file before version 3.
 	AudioTrack string `json:"audio_track,omitempty"`
 	// Bitrate is in bit/s, and includes the audio.
 	Bitrate    int64   `json:"bitrate"`
 	Codecs     string  `json:"codecs,omitempty"`
+	Width      int     `json:"width,omitempty"`
+	Height     int     `json:"height,omitempty"`
 	FrameRate  float64 `json:"frame_rate,omitempty"`
 	AudioGroup string  `json:"audio_group,omitempty"`
 	Attributes string  `json:"attributes,omitempty"`
@@ -39,7 +41,7 @@ type ladder struct {
 	Variants     []variant   `json:"variants"`
 	Alternates   []alternate `json:"alternates,omitempty"`
 	Declarations string      `json:"declarations,omitempty"`
-	// mayGrow is set if the encoder declares only the tracks that have begun.
+	// mayGrow is set unless the tracks were known before this process started. A packager declares only those that have begun.
 	mayGrow bool
 }
 
@@ -69,7 +71,6 @@ func inferLadder(parts map[string]trackPart, textTracks []string) (inferred ladd
 		inferred.Variants = append(inferred.Variants, added)
 	}
 	inferred.sortVariants()
-	inferred.embedSingleAudio()
 	return inferred
 }
 
@@ -80,33 +81,6 @@ func (l *ladder) sortVariants() {
 	for index := range l.Variants {
 		l.Variants[index].Bitrate = max(l.Variants[index].Bitrate, previous+1)
 		previous = l.Variants[index].Bitrate
-	}
-}
-
-// embedSingleAudio multiplexes the audio into the variants if a viewer has no choice of it, which saves every viewer a request per segment.
-func (l *ladder) embedSingleAudio() {
-	byGroup := make(map[string]alternate)
-	for _, listed := range l.Alternates {
-		if listed.Kind != media.TrackAudio {
-			continue
-		}
-		if _, hasChoice := byGroup[listed.Group]; hasChoice {
-			return
-		}
-		byGroup[listed.Group] = listed
-	}
-	for index := range l.Variants {
-		l.Variants[index].AudioTrack = byGroup[l.Variants[index].AudioGroup].Path
-		if byGroup[l.Variants[index].AudioGroup].Language == "" {
-			l.Variants[index].AudioGroup = ""
-		}
-	}
-	// A track without a language has only a name that the encoder made up.
-	l.Alternates = slices.DeleteFunc(l.Alternates, func(a alternate) bool { return a.Kind == media.TrackAudio && a.Language == "" })
-	for index := range l.Alternates {
-		if listed := &l.Alternates[index]; listed.Kind == media.TrackAudio {
-			listed.Path, listed.IsEmbedded = "", true
-		}
 	}
 }
 
@@ -122,35 +96,37 @@ func (l ladder) hasTrack(track string) bool {
 	return l.hasVariant(track) || l.hasAudioTrack(track) || slices.ContainsFunc(l.Alternates, func(a alternate) bool { return a.Path == track })
 }
 
-// listAudioTracks returns the tracks that are separate at the encoder. It can repeat one.
+// listAudioTracks returns the tracks that are not embedded.
 func (l ladder) listAudioTracks() (tracks []string) {
-	for _, listed := range l.Variants {
-		tracks = append(tracks, listed.AudioTrack)
-	}
 	for _, listed := range l.Alternates {
-		if listed.Kind == media.TrackAudio {
+		if listed.Kind == media.TrackAudio && !listed.IsEmbedded {
 			tracks = append(tracks, listed.Path)
 		}
 	}
-	return slices.DeleteFunc(tracks, func(track string) bool { return track == "" })
+	return tracks
+}
+
+// declaresNoVideo reports whether track is an alternate track or an audio-only variant.
+func (l ladder) declaresNoVideo(track string) bool {
+	return l.hasTrack(track) && !slices.ContainsFunc(l.Variants, func(v variant) bool { return v.Track == track && !audioOnlyCodecs.MatchString(v.Codecs) })
+}
+
+// findAudioCodec returns the format that the variants declare for an audio group, or "".
+func (l ladder) findAudioCodec(group string) string {
+	for _, listed := range l.Variants {
+		for codec := range strings.SplitSeq(listed.Codecs, ",") {
+			if codec = strings.TrimSpace(codec); listed.AudioGroup == group && audioOnlyCodecs.MatchString(codec) {
+				return codec
+			}
+		}
+	}
+	return ""
 }
 
 // hasSameTracks reports whether two ladders differ at most in statistics and descriptions.
 func (l ladder) hasSameTracks(other ladder) bool {
-	lacksVariant := func(a variant) bool {
-		return !slices.ContainsFunc(other.Variants, func(b variant) bool { return a.Track == b.Track && a.AudioTrack == b.AudioTrack })
-	}
-	return len(l.Variants) == len(other.Variants) && !slices.ContainsFunc(l.Variants, lacksVariant) &&
-		slices.Equal(l.listAudioAlternates(), other.listAudioAlternates())
-}
-
-func (l ladder) listAudioAlternates() (paths []string) {
-	for _, listed := range l.Alternates {
-		if listed.Kind == media.TrackAudio {
-			paths = append(paths, listed.Path)
-		}
-	}
-	return paths
+	return len(l.Variants) == len(other.Variants) && !slices.ContainsFunc(l.Variants, func(v variant) bool { return !other.hasVariant(v.Track) }) &&
+		slices.Equal(l.listAudioTracks(), other.listAudioTracks())
 }
 
 // withBitratesOf returns l, which has the same tracks as active, with the order and bitrates of active unless they are outdated.

@@ -11,9 +11,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/media/attribute"
 )
 
-// shakaPackagerComment is in each playlist of Shaka Packager.
-const shakaPackagerComment = "/shaka-packager version "
-
 // audioOnlyCodecs matches an RFC 6381 list of audio formats.
 var audioOnlyCodecs = regexp.MustCompile(`(?i)^((mp4a\.[^,]+|ac-3|ec-3|opus|flac),?)+$`)
 
@@ -29,7 +26,6 @@ type ladderParser struct {
 // parseLadder returns the ladder that file declares, and what it has to omit. A packager's first playlist can have no variants.
 func parseLadder(file upload) (ladder, []string) {
 	parser := ladderParser{playlistPath: file.path}
-	parser.mayGrow = strings.Contains(string(file.body), shakaPackagerComment)
 	var streamAttributes attribute.List
 	for line := range strings.Lines(string(file.body)) {
 		line = strings.TrimSpace(line)
@@ -48,7 +44,6 @@ func parseLadder(file upload) (ladder, []string) {
 	parser.selectVariants()
 	parser.selectAlternates()
 	parser.shareSubtitles()
-	parser.embedSingleAudio()
 	return parser.ladder, parser.omissions
 }
 
@@ -68,7 +63,10 @@ func (p *ladderParser) limitText(text string) string {
 func (p *ladderParser) addVariant(uri string, attributes attribute.List) {
 	// A playlist repeats a variant for each audio group that it can play with.
 	if track := resolvePath(p.playlistPath, uri); !p.hasVariant(track) && len(p.Variants) < maxTrackCount {
+		var width, height uint16
+		_, _ = fmt.Sscanf(attributes.GetValue("RESOLUTION"), "%dx%d", &width, &height) // The size is optional.
 		p.Variants = append(p.Variants, variant{
+			Width: int(width), Height: int(height),
 			Track: track, Codecs: p.limitText(attributes.GetValue("CODECS")), AudioGroup: p.limitText(attributes.GetValue("AUDIO")),
 			Bitrate: int64(cmp.Or(attributes.GetNumber("AVERAGE-BANDWIDTH"), attributes.GetNumber("BANDWIDTH"))), FrameRate: attributes.GetNumber("FRAME-RATE"),
 			Attributes: p.limitText(attributes.FormatOthers("BANDWIDTH", "AVERAGE-BANDWIDTH", "CODECS", "RESOLUTION", "FRAME-RATE", "AUDIO", "VIDEO", "PATHWAY-ID", "PROGRAM-ID")),

@@ -6,6 +6,7 @@ import (
 	"path"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -38,7 +39,7 @@ func shouldPassTag(line string, omissions *[]string) bool {
 		return false
 	}
 	uri := attribute.ParseList(value).GetValue("URI")
-	if slices.Contains(unsupportedTags, name) || uri != "" && !strings.Contains(uri, "://") || channelPrefix.MatchString(uri) || strings.Contains(line, "\r") {
+	if slices.Contains(unsupportedTags, name) || uri != "" && !isExternalURI(uri) || strings.Contains(line, "\r") {
 		*omissions = append(*omissions, "the tag "+name[1:])
 		return false
 	}
@@ -49,8 +50,16 @@ func shouldPassTag(line string, omissions *[]string) bool {
 type listedSegment struct {
 	// initPath is empty if the segment has no initialization section.
 	path, initPath string
-	// duration is 0 and programTime is zero if the playlist gives none.
-	duration        time.Duration
+	sequence       uint64
+	// start is the sum of the earlier durations. duration is 0 if the playlist gives none.
+	start, duration    time.Duration
+	keySet, initKeySet keySet
+	segmentTags
+}
+
+// segmentTags is the part of a listing that accompanies the segment's media.
+type segmentTags struct {
+	// programTime is zero if the playlist gives none.
 	programTime     time.Time
 	isDiscontinuity bool
 	// previousDuration is the duration of the segment that the playlist lists before this one, or 0.
@@ -59,6 +68,10 @@ type listedSegment struct {
 	isLast bool
 	// tags holds the lines to pass through.
 	tags []string
+	// keys and initKeys are as in media.Rendition.
+	keys, initKeys string
+	// isOpaque means that the segment is not read, because it or an earlier one of its playlist is encrypted as a whole.
+	isOpaque bool
 }
 
 // mediaPlaylist is a parsed media playlist.
@@ -76,14 +89,17 @@ func isMultivariantPlaylist(body string) bool {
 // numbers that ffmpeg writes: a target duration of 0, and sequence numbers from 2^31.
 func parseMediaPlaylist(file upload) (parsed mediaPlaylist, err error) {
 	var next listedSegment
-	var isEncrypted, isByteRange bool
+	var isByteRange bool
 	for line := range strings.Lines(string(file.body)) {
 		line = strings.TrimSpace(line)
 		switch name, value, _ := strings.Cut(line, ":"); {
 		case name == "#EXT-X-I-FRAMES-ONLY", name == "#EXT-X-IMAGES-ONLY":
 			return mediaPlaylist{omissions: []string{"the trick-play playlist " + file.path}}, nil
 		case name == "#EXT-X-KEY":
-			isEncrypted = !strings.Contains(line, "METHOD=NONE")
+			if next.keySet, err = next.keySet.withTag(line); err != nil {
+				return mediaPlaylist{}, err
+			}
+			next.isOpaque = next.isOpaque || next.keySet.encryptsWholeFiles()
 		case name == "#EXT-X-BYTERANGE":
 			isByteRange = true
 		case name == "#EXT-X-ENDLIST":
@@ -95,8 +111,8 @@ func parseMediaPlaylist(file upload) (parsed mediaPlaylist, err error) {
 			if shouldPassTag(line, &parsed.omissions) {
 				next.tags = append(next.tags, line)
 			}
-		case isEncrypted || isByteRange:
-			return mediaPlaylist{}, fmt.Errorf("segment %q must be a whole, unencrypted file", path.Base(line))
+		case isByteRange:
+			return mediaPlaylist{}, fmt.Errorf("segment %q must be a whole file", path.Base(line))
 		default:
 			next.path = resolvePath(file.path, line)
 			parsed.segments, next = append(parsed.segments, next), next.newSuccessor()
@@ -110,6 +126,11 @@ func (s *listedSegment) readTag(playlistPath, name, value string) bool {
 	switch name {
 	case "#EXT-X-MAP":
 		s.initPath = resolvePath(playlistPath, attribute.ParseList(value).GetValue("URI"))
+		if s.initKeySet = nil; s.keySet.encryptsWholeFiles() {
+			s.initKeySet = s.keySet
+		}
+	case "#EXT-X-MEDIA-SEQUENCE":
+		s.sequence, _ = strconv.ParseUint(strings.TrimSpace(value), 10, 64) // Without a valid one, players count from 0 too.
 	case "#EXT-X-DISCONTINUITY":
 		s.isDiscontinuity = true
 	case "#EXTINF":
@@ -130,7 +151,10 @@ func (s *listedSegment) readTag(playlistPath, name, value string) bool {
 
 // newSuccessor returns what the next segment inherits.
 func (s *listedSegment) newSuccessor() listedSegment {
-	return listedSegment{initPath: s.initPath, previousDuration: s.duration, programTime: advanceTime(s.programTime, s.duration)}
+	return listedSegment{
+		initPath: s.initPath, sequence: s.sequence + 1, start: s.start + s.duration, keySet: s.keySet, initKeySet: s.initKeySet,
+		segmentTags: segmentTags{previousDuration: s.duration, programTime: advanceTime(s.programTime, s.duration), isOpaque: s.isOpaque},
+	}
 }
 
 // advanceTime keeps a zero time zero.

@@ -39,10 +39,15 @@ func TestMediaPlaylistListsUploadPaths(t *testing.T) {
 	}
 }
 
-func TestEncryptedSegmentsAndByteRangesAreRefused(t *testing.T) {
-	for _, tag := range []string{`#EXT-X-KEY:METHOD=AES-128,URI="key"`, "#EXT-X-BYTERANGE:188@0"} {
+func TestUnusableKeysAndByteRangesAreRefused(t *testing.T) {
+	for tag, expected := range map[string]string{
+		`#EXT-X-KEY:METHOD=AES-128,URI="key"`:                                       "absolute URI of a key server",
+		`#EXT-X-KEY:METHOD=AES-128,URI="http://host.test/token/T/ingest/final/key"`: "absolute URI of a key server",
+		`#EXT-X-KEY:METHOD=SAMPLE-AES,URI="data:` + strings.Repeat("a", 9000) + `"`: "at most 8192 bytes",
+		"#EXT-X-BYTERANGE:188@0":                                                    `segment "0.ts" must be a whole file`,
+	} {
 		_, err := parseMediaPlaylist(upload{path: "index.m3u8", body: []byte("#EXTM3U\n#EXTINF:2,\n" + tag + "\n0.ts\n")})
-		if expected := `segment "0.ts" must be a whole, unencrypted file`; err == nil || !strings.Contains(err.Error(), expected) {
+		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s: got error %v, expected %q", tag, err, expected)
 		}
 	}

@@ -1,6 +1,8 @@
 package ingest
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
@@ -20,7 +22,13 @@ func parseSegment(segment trackSegment, expectedStart time.Duration) (*parsedSeg
 	parsed := &parsedSegment{trackSegment: segment, part: trackPart{track: segment.track, digest: media.ComputeDigest(segment.body)}}
 	var clip *remux.Clip
 	var err error
-	switch classifyFile(segment.upload) {
+	kind := classifyFile(segment.upload)
+	if segment.listing.isOpaque {
+		kind = kindCiphertext
+	}
+	switch kind {
+	case kindCiphertext:
+		clip, err = newOpaqueClip(segment)
 	case kindWebVTT:
 		parsed.text = remux.ParseWebVTT(segment.body, expectedStart)
 	case kindPackedAudio:
@@ -43,11 +51,19 @@ func parseSegment(segment trackSegment, expectedStart time.Duration) (*parsedSeg
 	}
 	part := &parsed.part
 	*part = part.withClip(clip)
-	part.uploadDuration, part.bitrate = part.duration, int64(float64(8*len(segment.body))/part.duration.Seconds())
-	part.previousDuration = segment.listing.previousDuration
-	part.tags, part.programTime, part.isDiscontinuity = segment.listing.tags, segment.listing.programTime, segment.listing.isDiscontinuity
-	part.isLast = segment.listing.isLast
+	part.segmentTags, part.bitrate = segment.listing.segmentTags, int64(float64(8*len(segment.body))/part.duration.Seconds())
 	return parsed, nil
+}
+
+func newOpaqueClip(segment trackSegment) (*remux.Clip, error) {
+	if !segment.listing.isOpaque {
+		return nil, errors.New("segment must be MPEG-TS, fMP4, packed audio or WebVTT, unless its playlist has an AES-128 key")
+	}
+	container := cmp.Or(opaqueContainers[getExtension(segment.upload)], media.ContainerMPEGTS)
+	if segment.initSection != nil {
+		container = media.ContainerFMP4
+	}
+	return remux.NewOpaqueClip(container, segment.initSection, segment.body, container <= media.ContainerFMP4 && !segment.hasNoVideo, segment.listing.start, segment.listing.duration), nil
 }
 
 // isListedDurationBetter reports whether a playlist knows how long the last frame

@@ -57,7 +57,7 @@ func TestRequestsAreCheckedAndRefusalsReported(t *testing.T) {
 		{"PUT", "/ingest/final/notes.txt", bearer, "not a segment", 400, "notes.txt: file must be a playlist"},
 		{"PUT", "/ingest/final/a%0Ab.ts", bearer, "", 400, "no control characters"},
 		{"MKCOL", "/ingest/final/low/", bearer, "", 201, ""},
-		{"PUT", "/ingest/final/0.m3u8", bearer, "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-KEY:METHOD=AES-128,URI=\"k\"\n#EXTINF:2,\n0.ts\n", 400, "unencrypted"},
+		{"PUT", "/ingest/final/0.m3u8", bearer, "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-KEY:METHOD=AES-128,URI=\"k\"\n#EXTINF:2,\n0.ts\n", 400, "absolute URI"},
 	} {
 		code, text := sendRequest(t, testCase.method, url+testCase.path, testCase.authorization, strings.NewReader(testCase.body))
 		if code != testCase.expectedCode || !strings.Contains(text, testCase.expectedText) {

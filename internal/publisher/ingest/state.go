@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,12 +15,13 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/publisher"
 	"github.com/bolero-sports/spillway/internal/system/disk"
 )
 
 const (
-	stateVersion = 2
+	stateVersion = 3
 	// unknownPlaylistPath stands for the path of the multivariant playlist, which version 1 did not keep. No upload has it.
 	unknownPlaylistPath = "/"
 )
@@ -88,10 +90,10 @@ func (c *channel) loadState() error {
 		return fmt.Errorf("%s: content does not match its checksum", c.getStatePath())
 	}
 	if len(state.Ladder) > 0 {
-		c.catalog.addMultivariant(unknownPlaylistPath, ladder{Variants: state.Ladder}, time.Time{})
+		c.catalog.addMultivariant(unknownPlaylistPath, migrateLadder(ladder{Variants: state.Ladder}), time.Time{})
 	}
 	for path, declared := range state.Ladders {
-		c.catalog.addMultivariant(path, declared, time.Time{})
+		c.catalog.addMultivariant(path, migrateLadder(declared), time.Time{})
 	}
 	for path, body := range state.InitSections {
 		c.catalog.addInitSection(upload{path: path, body: body})
@@ -104,6 +106,24 @@ func (c *channel) loadState() error {
 		c.endedTracks[track] = time.Now()
 	}
 	return c.saveState()
+}
+
+// migrateLadder makes an alternate track of the audio that a variant named before version 3.
+func migrateLadder(stored ladder) ladder {
+	for index := range stored.Variants {
+		listed := &stored.Variants[index]
+		if listed.AudioTrack == "" {
+			continue
+		}
+		listed.AudioGroup = cmp.Or(listed.AudioGroup, listed.AudioTrack)
+		position := slices.IndexFunc(stored.Alternates, func(a alternate) bool { return a.Kind == media.TrackAudio && a.Group == listed.AudioGroup })
+		if position < 0 {
+			position = len(stored.Alternates)
+			stored.Alternates = append(stored.Alternates, alternate{Track: media.Track{Group: listed.AudioGroup, Name: media.TrackAudio.String(), IsDefault: true}})
+		}
+		stored.Alternates[position].Path, stored.Alternates[position].IsEmbedded, listed.AudioTrack = listed.AudioTrack, false, ""
+	}
+	return stored
 }
 
 // listEndingChannels returns the channels whose encoders had announced the end when the previous process stopped.

@@ -27,6 +27,7 @@ type run struct {
 	// wasOnAir lets a delayed segment of an encoder that has been replaced still fill its gap.
 	wasOnAir      bool
 	end, duration time.Duration
+	sequence      uint64
 	digest        media.Digest
 	counters      remux.Counters
 	// continuityCount is the number of consecutive segments that continued counters. Some encoders restart them in each.
@@ -39,6 +40,18 @@ type run struct {
 
 type span struct{ start, end time.Duration }
 
+// passedTrack describes a track's last upload from the encoder on air.
+type passedTrack struct {
+	sequence uint64
+	period   int
+	end      time.Duration
+	// listedOffset is the media time minus the playlist's, by which opaque segments continue a clear lead.
+	listedOffset time.Duration
+	arrivalTime  time.Time
+	// spans holds the times of the last audio uploads in period.
+	spans []span
+}
+
 type heldSegment struct {
 	*parsedSegment
 	run *run
@@ -50,9 +63,12 @@ type switcher struct {
 	assembler *assembler
 	catalog   *catalog
 	runs      map[string][]*run
-	// passedAudio holds the times of each track's last uploads from the encoder on air.
-	passedAudio map[string][]span
-	// earlyAudio holds the audio that has passed since the last lead segment. With equal timestamps it can be a backup's.
+	passed    map[string]passedTrack
+	// period is the highest of any track, which began at periodTime with the segment periodSequence.
+	period         int
+	periodTime     time.Time
+	periodSequence uint64
+	// earlyAudio holds the audio that has passed ahead of its video. With equal timestamps it can be a backup's.
 	earlyAudio []heldSegment
 	// held is in order of arrival.
 	held []heldSegment
@@ -73,13 +89,14 @@ func (s *switcher) addSegment(now time.Time, segment trackSegment) {
 	case err != nil:
 		s.assembler.recordError(segment.path, err)
 		return
-	case source != nil && parsed.text == nil && source.digest == parsed.part.digest:
+	case source != nil && parsed.text == nil && source.digest == parsed.part.digest && !parsed.isMarkedSuccessor(source.sequence):
 		// Only a repeat of the previous upload is a duplicate: an encoder that restarts on a file repeats its bytes exactly.
 		return
 	}
 	s.dropHeld(func(held heldSegment) bool {
 		return held.arrivalTime.Before(s.leadTime.Add(-s.getTimeout())) || now.Sub(held.arrivalTime) > pendingTimeout
 	})
+	parsed.part.period = s.assembler.aligner.period
 	isOnAir := s.belongsOnAir(now, parsed, source)
 	if source == nil {
 		source = s.addRun(now, segment.track)
@@ -142,6 +159,9 @@ func (s *switcher) matchRun(segment trackSegment) (*parsedSegment, *run, error) 
 		// Packed audio without a timestamp begins with the video that waits for it.
 		expectedStart = pending.start
 	}
+	if segment.listing.isOpaque {
+		segment.listing.start += s.passed[segment.track].listedOffset
+	}
 	parsed, err := parseSegment(segment, expectedStart)
 	if err != nil {
 		return nil, nil, err
@@ -170,14 +190,20 @@ func (s *switcher) matchRun(segment trackSegment) (*parsedSegment, *run, error) 
 }
 
 func (r *run) isContinuedBy(segment *parsedSegment) bool {
-	return isNear(r.end, segment.part.start, min(r.duration, segment.part.duration)) && (r.continuityCount < minContinuityCount || r.hasCountersOf(segment.body))
+	return segment.isMarkedSuccessor(r.sequence) ||
+		isNear(r.end, segment.part.start, min(r.duration, segment.part.duration)) && (r.continuityCount < minContinuityCount || segment.part.isOpaque || r.hasCountersOf(segment.body))
+}
+
+// isMarkedSuccessor reports whether the playlist has only a discontinuity between the segment with sequence and s.
+func (s *parsedSegment) isMarkedSuccessor(sequence uint64) bool {
+	return s.listing.isDiscontinuity && s.listing.sequence == sequence+1
 }
 
 func (r *run) hasCountersOf(body []byte) bool { return maps.Clone(r.counters).Advance(body) }
 
 func (r *run) recordSegment(now time.Time, segment *parsedSegment) {
 	r.end, r.duration, r.digest, r.arrivalTime = segment.part.getEnd(), segment.part.duration, segment.part.digest, now
-	r.initPath, r.initSection = segment.listing.initPath, segment.initSection
+	r.sequence, r.initPath, r.initSection = segment.listing.sequence, segment.listing.initPath, segment.initSection
 	if r.continuityCount++; !r.counters.Advance(segment.body) {
 		r.continuityCount = 0
 	}
@@ -259,7 +285,7 @@ func (s *switcher) isNewAudio(now time.Time, part trackPart, source, current *ru
 }
 
 func (s *switcher) repeatsAudio(part trackPart) bool {
-	return slices.ContainsFunc(s.passedAudio[part.track], func(passed span) bool {
+	return slices.ContainsFunc(s.passed[part.track].spans, func(passed span) bool {
 		return min(passed.end, part.getEnd())-max(passed.start, part.start) > part.duration/2
 	})
 }
@@ -278,14 +304,47 @@ func (s *switcher) passSegment(now time.Time, segment heldSegment) {
 		}
 		segment.run.isOnAir, segment.run.wasOnAir = true, true
 	}
+	if segment.text == nil {
+		s.recordPassed(now, segment.parsedSegment)
+	}
 	if s.isLead(segment.parsedSegment) {
 		s.leadTrack, s.leadTime, s.earlyAudio = segment.track, segment.arrivalTime, nil
-	} else if passed := s.passedAudio[segment.track]; segment.text == nil && (passed != nil || len(s.passedAudio) < maxTrackCount) {
-		s.passedAudio[segment.track] = append(passed[max(0, len(passed)+1-maxListedSegments):], span{segment.part.start, segment.part.getEnd()})
+	} else if segment.text == nil && segment.part.start+segment.part.duration/2 > s.assembler.aligner.getEnd() {
 		s.earlyAudio = append(s.earlyAudio[max(0, len(s.earlyAudio)+1-maxTrackCount):], segment)
 	}
 	s.updateLadder(segment.track)
 	s.assembler.addSegment(now, segment.parsedSegment)
+}
+
+// recordPassed gives segment its period. Each track counts its own, because they reach a discontinuity
+// at different times. One that has not followed the others within maxLateness has missed the mark.
+func (s *switcher) recordPassed(now time.Time, segment *parsedSegment) {
+	part := &segment.part
+	last, isKnown := s.passed[segment.track]
+	if isSettled := now.Sub(s.periodTime) > s.assembler.aligner.getMaxLateness(); isSettled || !isKnown && segment.listing.sequence >= s.periodSequence {
+		last.period = s.period
+	} else if !isKnown {
+		last.period = s.period - 1
+	}
+	part.isSplice = isKnown && segment.isMarkedSuccessor(last.sequence)
+	if part.start < last.end-minAudioSpan && (part.isSplice || last.period < s.period && segment.listing.sequence > last.sequence) {
+		last.period, last.spans = last.period+1, nil
+	}
+	if part.period = last.period; last.period > s.period {
+		s.period, s.periodTime, s.periodSequence = last.period, now, segment.listing.sequence
+	}
+	if segment.arrivalTime.Sub(last.arrivalTime) < part.duration/2 {
+		s.assembler.burstTime = now
+	}
+	if !part.isOpaque {
+		last.listedOffset = part.start - segment.listing.start
+	}
+	if !s.isLead(segment) {
+		last.spans = append(last.spans[max(0, len(last.spans)+1-maxListedSegments):], span{part.start, part.getEnd()})
+	}
+	last.sequence, last.end, last.arrivalTime = segment.listing.sequence, part.getEnd(), segment.arrivalTime
+	s.passed[segment.track] = last
+	evictOldest(s.passed, maxTrackCount, func(passed passedTrack) time.Time { return passed.arrivalTime })
 }
 
 // updateLadder gives the assembler the multivariant playlist of the encoder on air, or else that of track.
@@ -339,6 +398,7 @@ func (s *switcher) takeOver(now time.Time) {
 		s.takeoverCount++
 	}
 	if previous := s.findRunOnAir(candidate.track); isBackup || previous == nil || first.part.start < previous.end {
+		s.period, s.periodSequence = s.period+1, 0
 		s.assembler.beginEncoder()
 	}
 	for _, runs := range s.runs {
@@ -347,7 +407,7 @@ func (s *switcher) takeOver(now time.Time) {
 		}
 	}
 	s.held, s.leadTrack = nil, ""
-	clear(s.passedAudio)
+	clear(s.passed)
 	for _, audio := range s.earlyAudio {
 		if s.catalog.findMultivariant(audio.track) == playlist && audio.part.start < candidate.part.getEnd()+s.getTimeout() {
 			held = append(held, audio)
@@ -379,6 +439,7 @@ func (s *switcher) hasStandby() bool {
 func (s *switcher) reset() {
 	s.dropHeld(func(heldSegment) bool { return true })
 	clear(s.runs)
-	clear(s.passedAudio)
+	clear(s.passed)
+	s.period, s.periodSequence = s.period+1, 0
 	s.held, s.leadTrack = nil, ""
 }

@@ -52,14 +52,15 @@ func runEncoders(t *testing.T, duration time.Duration, encoders ...redundantEnco
 			timeline += "|"
 		}
 		var letters []byte
-		for _, segment := range submission.Segments {
+		for _, segment := range submission.Segments[:len(submission.Renditions)] {
 			if segment == nil {
 				t.Fatalf("entry %d has a gap", len(timeline))
 			}
 			clip := testutil.RequireValue(remux.ParseMPEGTS(segment, 0))
 			index := slices.IndexFunc(encoders, func(e redundantEncoder) bool { return float64(e.framesPerSecond) == clip.GetFrameRate() })
 			letters = append(letters, byte('a'+index))
-			if own, other := bytes.Count(segment, encoders[index].getAudioFrame()), bytes.Count(segment, encoders[1-index].getAudioFrame()); encoders[index].hasSeparateAudio && (own < 14 || other > 0 && encoders[0].framesPerSecond != encoders[1].framesPerSecond) {
+			audio := submission.Segments[len(submission.Segments)-1]
+			if own, other := bytes.Count(audio, encoders[index].getAudioFrame()), bytes.Count(audio, encoders[1-index].getAudioFrame()); encoders[index].hasSeparateAudio && (own < 14 || other > 0 && encoders[0].framesPerSecond != encoders[1].framesPerSecond) {
 				t.Errorf("entry %d has %d audio frames of its encoder and %d of the other, expected about 16 and none", len(timeline), own, other)
 			}
 		}

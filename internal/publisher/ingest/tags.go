@@ -26,7 +26,7 @@ func appendTag(tags, line string, recordOmission func(format string, arguments .
 func (a *assembler) collectTags(source *slot, variants []variant) (tags string) {
 	var lines []string
 	for _, track := range slices.Sorted(maps.Keys(source.parts)) {
-		// Audio that is cut again has lost the position of its tags, except for those that state their own time.
+		// An audio file does not begin with the entry, so only its tags that state their own time apply.
 		isVariant := slices.ContainsFunc(variants, func(v variant) bool { return v.Track == track })
 		earlierLines := lines
 		for _, line := range source.parts[track].tags {

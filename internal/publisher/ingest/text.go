@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"time"
 
@@ -94,10 +95,11 @@ func (q *textQueue) takeSegment(target *slot) (segment []byte, initLength int) {
 // names has had its cues sent with the other encoder's video, and needs them again.
 func (q *textQueue) restartAt(first *slot) {
 	candidates := slices.Concat(q.cues, q.sentCues)
+	isSplice := slices.ContainsFunc(slices.Collect(maps.Values(first.parts)), func(part trackPart) bool { return part.isSplice })
 	q.cues, q.sentCues = nil, nil
 	for _, cue := range candidates {
 		isNear := cue.End > first.start && cue.Start < first.start+maxAudioDelaySegments*first.duration
-		if (isNear || !cue.isSent) && !q.hasCue(cue.Cue) {
+		if (isNear && !isSplice || !cue.isSent) && !q.hasCue(cue.Cue) {
 			q.cues = append(q.cues, cue)
 		}
 	}
