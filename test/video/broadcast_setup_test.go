@@ -14,7 +14,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -24,6 +23,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/internal/testutil/broadcasttest"
 )
 
 const (
@@ -51,8 +51,7 @@ func (d *deployment) newBroadcast(t *testing.T, channel string) *broadcast {
 }
 
 func findPackager(t *testing.T) string {
-	name := "packager-linux-" + strings.ReplaceAll(runtime.GOARCH, "amd64", "x64")
-	path := testutil.RequireValue(filepath.Abs(filepath.Join(repositoryRoot, "node_modules/shaka-packager/bin", name)))
+	path := testutil.RequireValue(broadcasttest.GetPackagerPath(repositoryRoot))
 	if _, err := os.Stat(path); err != nil {
 		testutil.SkipOutsideCI(t, "Shaka Packager is missing; run `npm ci`")
 	}

@@ -66,8 +66,6 @@ type Options struct {
 	OmitsEncoder bool
 	// EncoderNiceness is the nice value of ffmpeg. With 0, it inherits the caller's.
 	EncoderNiceness int
-	// PublisherFlags are added to the command line of the publisher.
-	PublisherFlags []string
 	// LogOutput receives the messages of ffmpeg and the publisher.
 	LogOutput io.Writer
 }
@@ -145,7 +143,7 @@ func (d *Deployment) startIngest(ctx context.Context, address netip.AddrPort) er
 	}
 	command := exec.Command(cmp.Or(d.options.Cluster.Executable, executable), "publish", "--config", d.GetConfigPath(),
 		"--listen", address.String(), "--token-file", tokenPath, "--spool", filepath.Join(d.GetDirectory(), "data", "ingest"))
-	command.Args, command.Stderr = append(command.Args, d.options.PublisherFlags...), d.options.LogOutput
+	command.Stderr = d.options.LogOutput
 	if d.publisher, err = process.Start(command); err != nil {
 		return err
 	}

@@ -125,8 +125,7 @@ func (c *catalog) addListings(track string, segments []listedSegment, updateTime
 	}
 }
 
-// continuePlaylist relates a playlist's newest segments to its earlier versions. startOffset makes their starts continue
-// those of the earlier versions, or else equal those that other playlists have for the same sequence numbers.
+// continuePlaylist relates a playlist's newest segments to its earlier versions. startOffset makes their starts continue those.
 func (c *catalog) continuePlaylist(track string, segments []listedSegment, now time.Time) (startOffset time.Duration, beginTime time.Time, wasOpaque bool) {
 	if len(segments) == 0 {
 		return 0, now, false
@@ -137,22 +136,32 @@ func (c *catalog) continuePlaylist(track string, segments []listedSegment, now t
 			return known.start - segment.start, known.beginTime, known.isOpaque
 		}
 	}
-	var match listing
 	for _, known := range c.listings {
-		index := known.sequence + 1 - segments[0].sequence
-		isBetter := known.track == track || match.track != track && known.updateTime.After(match.updateTime)
-		switch {
-		case !isBetter || now.Sub(known.updateTime) > pendingTimeout:
-		case index == 0:
-			match, startOffset = known, known.start+known.duration-segments[0].start
-		case index <= uint64(len(segments)) && known.track != track:
-			match, startOffset = known, known.start-segments[index-1].start
+		if known.track == track && known.sequence+1 == segments[0].sequence && now.Sub(known.updateTime) <= pendingTimeout {
+			return known.start + known.duration - segments[0].start, known.beginTime, known.isOpaque
 		}
 	}
-	if match.track == track {
-		return startOffset, match.beginTime, match.isOpaque
+	return c.alignPlaylist(track, segments, now), now, false
+}
+
+// alignPlaylist returns the startOffset of a playlist without earlier versions. Unless it lists the beginning of the stream, its
+// sequence numbers relate it to other renditions. Those of audio drift from the video's, so between the two the arrival decides.
+func (c *catalog) alignPlaylist(track string, segments []listedSegment, now time.Time) time.Duration {
+	tracks, first, last := c.findLadder(track), segments[0], segments[len(segments)-1]
+	var newest listing
+	for _, known := range c.listings {
+		switch index := known.sequence - first.sequence; {
+		case first.sequence <= 1 || known.track == track || now.Sub(known.updateTime) > maxLateness || !tracks.isEmpty() && !tracks.hasTrack(known.track):
+		case index < uint64(len(segments)) && tracks.hasVariant(known.track) == tracks.hasVariant(track):
+			return known.start - segments[index].start
+		case known.start >= newest.start:
+			newest = known
+		}
 	}
-	return startOffset, now, false
+	if newest.track == "" {
+		return 0
+	}
+	return newest.start + newest.duration + now.Sub(newest.updateTime) - last.start - last.duration
 }
 
 // evictOldest keeps table within maxCount after one insertion.
