@@ -24,8 +24,8 @@ const (
 	signature                        = "\x00\x00\x00\x01SWB"
 	versionWhole, versionInterleaved = '1', '2'
 	prefixLength                     = len(signature) + 1 + 4
-	// A viewer receives a bundle in partCount parts of about equal length. Each has several stripes, so that it can end anywhere.
-	partCount, stripeCount = 4, 64
+	// A viewer receives a bundle in partCount parts of about equal length. Each has many stripes, so that it can end anywhere.
+	partCount, stripeCount = 4, 512
 	// maxPaddingDivisor bounds the padding as a part of the media. Longer tags and keys count as media of the first part.
 	maxPaddingDivisor = 32
 	// MaxHeaderLength exceeds the header of any valid entry. A segment that leaves this much of media.MaxSegmentLength can be sent.
