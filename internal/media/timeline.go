@@ -65,7 +65,7 @@ type Entry struct {
 	TargetDuration time.Duration `json:"target_duration"`
 	// SavedAt is the origin's wall clock when it first saved the entry.
 	SavedAt time.Time `json:"saved_at"`
-	// HoldDuration is how long the origin delayed that save, because it was early.
+	// HoldDuration is how long that save was delayed on purpose: by the origin because it was early, or by ingest for further tracks.
 	HoldDuration time.Duration `json:"hold_duration,omitempty"`
 	// Discontinuity counts the timestamp or encoding changes up to and including this entry.
 	Discontinuity uint32    `json:"discontinuity,omitempty"`

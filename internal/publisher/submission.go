@@ -17,6 +17,8 @@ type Submission struct {
 	Container      media.Container
 	// Discontinuity marks a timestamp or encoding change since the previous submission.
 	Discontinuity bool
+	// HoldDuration is how long the source held the complete segments, which is no part of its cadence.
+	HoldDuration time.Duration
 	// Renditions is in ascending order of Bitrate. The publisher computes Length and Digest.
 	Renditions []media.Rendition
 	media.Program
@@ -32,7 +34,7 @@ func (s *Submission) newRecord(publisherID uint64) (*record, error) {
 		return nil, fmt.Errorf("submission must have one segment per rendition and track, got %d and %d", len(s.Segments), expected)
 	}
 	entry := upload.Entry{
-		Channel: s.Channel, Sequence: 1, PublisherID: publisherID, Duration: s.Duration, TargetDuration: s.TargetDuration,
+		Channel: s.Channel, Sequence: 1, PublisherID: publisherID, Duration: s.Duration, TargetDuration: s.TargetDuration, HoldDuration: min(s.HoldDuration, s.TargetDuration),
 		Container: s.Container, Discontinuity: s.Discontinuity, Renditions: s.Renditions, Program: s.Program, Omissions: s.Omissions,
 	}
 	descriptions := detachSegments(&entry)

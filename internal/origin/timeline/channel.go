@@ -58,7 +58,7 @@ func (c *Channel) appendEntry(request *upload.Entry, command *Command, saveClock
 		Start:          c.End,
 		TargetDuration: request.TargetDuration,
 		SavedAt:        command.SavedAt,
-		HoldDuration:   command.HoldDuration,
+		HoldDuration:   command.HoldDuration + request.HoldDuration,
 		Discontinuity:  c.Discontinuity,
 		Container:      request.Container,
 		Renditions:     request.Renditions,

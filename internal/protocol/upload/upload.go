@@ -44,6 +44,8 @@ type Entry struct {
 	TargetDuration time.Duration   `json:"target_duration"`
 	Container      media.Container `json:"container,omitempty"`
 	Discontinuity  bool            `json:"discontinuity,omitempty"`
+	// HoldDuration is how long the publisher held the complete entry.
+	HoldDuration time.Duration `json:"hold_duration,omitempty"`
 	// IsLate restricts the Entry to filling gaps of a saved sequence number.
 	IsLate     bool              `json:"late,omitempty"`
 	Renditions []media.Rendition `json:"renditions"`
@@ -140,6 +142,8 @@ func (e *Entry) Validate() error {
 		return fmt.Errorf("duration must be in (0s, %s], got %s", MaxDuration, e.Duration)
 	case e.TargetDuration <= 0 || e.TargetDuration > MaxDuration:
 		return fmt.Errorf("target_duration must be in (0s, %s], got %s", MaxDuration, e.TargetDuration)
+	case e.HoldDuration < 0 || e.HoldDuration > e.TargetDuration:
+		return fmt.Errorf("hold_duration must be in [0s, %s], got %s", e.TargetDuration, e.HoldDuration)
 	case e.Container > media.ContainerFMP4:
 		return fmt.Errorf("container must be at most %d, got %d", media.ContainerFMP4, e.Container)
 	case len(e.Renditions) == 0 || len(e.Renditions) > media.MaxRenditionCount:

@@ -20,8 +20,8 @@ type assembler struct {
 	aligner           *aligner
 	target            targetEstimator
 	textQueues        map[string]*textQueue
-	// burstTime is when the encoder last sent a segment far ahead of real time.
-	burstTime time.Time
+	// arrivalTime is when the encoder last sent a segment, and burstTime when it last did so far ahead of real time.
+	arrivalTime, burstTime time.Time
 
 	// declaredLadder is from the encoder's multivariant playlist. The other fields describe the last Submission.
 	declaredLadder, activeLadder ladder
@@ -62,6 +62,7 @@ func (a *assembler) addSegment(now time.Time, segment *parsedSegment) {
 		return
 	}
 	whole := segment.part
+	a.arrivalTime = now
 	a.aligner.discardAudioAfterOutage(now)
 	if a.isSeparateAudio(now, whole) {
 		a.aligner.queueAudio(now, whole)
@@ -210,10 +211,16 @@ func (a *assembler) takeOutputs(now time.Time) (outputs []output, errs []error, 
 	}
 	for pending := a.aligner.findPendingSlot(); pending != nil; pending = a.aligner.findPendingSlot() {
 		tracks, isCertain := a.chooseLadder(pending)
-		if (!isCertain || !a.isComplete(pending, tracks)) && now.Before(a.getSlotDeadline(pending)) {
+		isComplete := a.isComplete(pending, tracks)
+		if (!isCertain || !isComplete) && now.Before(a.getSlotDeadline(pending)) {
 			break
 		}
-		a.submitSlot(pending, tracks)
+		// Viewers take the first entry's time for the encoder's cadence.
+		var holdDuration time.Duration
+		if !isCertain && isComplete {
+			holdDuration = max(0, now.Sub(a.arrivalTime))
+		}
+		a.submitSlot(pending, tracks, holdDuration)
 	}
 	if a.aligner.hasLostAudio {
 		a.recordOmission(lostAudioOmission)

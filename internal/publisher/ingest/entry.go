@@ -62,7 +62,7 @@ func (a *assembler) updateEncoding(part trackPart) (isChanged bool) {
 	return isChanged
 }
 
-func (a *assembler) submitSlot(pending *slot, tracks ladder) {
+func (a *assembler) submitSlot(pending *slot, tracks ladder, holdDuration time.Duration) {
 	isNewEncoder := pending.epoch != a.lastEpoch && !a.activeLadder.isEmpty()
 	isNewLadder := pending.epoch != a.lastEpoch || !tracks.hasSameTracks(a.activeLadder)
 	if isNewLadder {
@@ -77,7 +77,7 @@ func (a *assembler) submitSlot(pending *slot, tracks ladder) {
 	}
 	submission := &publisher.Submission{
 		Channel: a.channel, Duration: pending.duration, TargetDuration: max(a.aligner.targetDuration, pending.targetDuration), Discontinuity: isNewLadder,
-		Renditions: make([]media.Rendition, len(tracks.Variants)), Segments: make([][]byte, len(tracks.Variants)),
+		Renditions: make([]media.Rendition, len(tracks.Variants)), Segments: make([][]byte, len(tracks.Variants)), HoldDuration: holdDuration,
 		Program: media.Program{
 			ProgramTime: a.computeProgramTime(pending, tracks.Variants), Tags: a.collectTags(pending, tracks.Variants), Declarations: tracks.Declarations,
 		},
