@@ -2,20 +2,20 @@ package edge
 
 import (
 	"context"
-	"net"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/bolero-sports/spillway/internal/transport/udp"
 	"github.com/bolero-sports/spillway/internal/transport/webtransport"
 )
 
 // browserService connects WebTransport sessions to the workers, which admit them like any UDP viewer.
 type browserService struct {
 	server      *server
-	sockets     []*net.UDPConn
+	sockets     []*udp.Socket
 	viewerCount prometheus.Gauge
 }
 

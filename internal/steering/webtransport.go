@@ -2,12 +2,12 @@ package steering
 
 import (
 	"context"
-	"net"
 	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/steering/firstpart"
+	"github.com/bolero-sports/spillway/internal/transport/udp"
 	"github.com/bolero-sports/spillway/internal/transport/webtransport"
 )
 
@@ -24,7 +24,7 @@ const (
 )
 
 // serveBrowsers answers joins over WebTransport until ctx is cancelled.
-func (s *server) serveBrowsers(ctx context.Context, socket *net.UDPConn) error {
+func (s *server) serveBrowsers(ctx context.Context, socket *udp.Socket) error {
 	return webtransport.Serve(ctx, socket, webtransport.Options{
 		TLSConfig: s.env.NewViewerTLSConfig(), MaxConnectionCount: maxBrowserConnectionCount, IdleTimeout: tunnelIdleTimeout,
 		HasRoom:      func() bool { return true },

@@ -2,6 +2,7 @@ package tunnels
 
 import (
 	"net/netip"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -116,6 +117,10 @@ func (p *Port) Flush() {
 	p.sender.Flush()
 	for _, complete := range p.batch {
 		complete.queue.pushMessage(complete)
+	}
+	if len(p.batch) > 0 {
+		// The connections do most of the work. A worker that ran ahead of them would take their queues for congested links.
+		runtime.Gosched()
 	}
 	clear(p.batch)
 	p.batch, p.current = p.batch[:0], nil

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
 	"slices"
 	"syscall"
@@ -18,7 +17,8 @@ type ViewerSockets struct {
 	Groups [][]*udp.Socket
 	// Address is the IPv4 address, unless there is none. IPv6Address is valid only if there are both.
 	Address, IPv6Address netip.AddrPort
-	quicSockets          []*net.UDPConn
+	quicOptions          udp.Options
+	quicSockets          []*udp.Socket
 }
 
 // ListenForViewers binds socketCount sockets to each local address of listenAddress.
@@ -34,7 +34,9 @@ func ListenForViewers(ctx context.Context, viewerAddress, listenAddress string, 
 	if err != nil {
 		return nil, fmt.Errorf("viewer_listen_address: %w", err)
 	}
-	result := &ViewerSockets{}
+	result := &ViewerSockets{quicOptions: udp.Options{
+		ReceiveBufferSize: options.ReceiveBufferSize, SendBufferSize: options.SendBufferSize, LocalAddresses: true, DontFragment: true,
+	}}
 	bind := func(address netip.AddrPort) (uint16, error) {
 		sockets, err := udp.ListenGroup(address, socketCount, options)
 		if err != nil {
@@ -96,9 +98,9 @@ func (v *ViewerSockets) selectPublicAddresses(public []netip.AddrPort) {
 func (v *ViewerSockets) ListSockets() []*udp.Socket { return slices.Concat(v.Groups...) }
 
 // ListenForQUIC returns the result of udp.ListenForQUIC for each group. Close closes those sockets too.
-func (v *ViewerSockets) ListenForQUIC() ([]*net.UDPConn, error) {
+func (v *ViewerSockets) ListenForQUIC() ([]*udp.Socket, error) {
 	for _, group := range v.Groups {
-		socket, err := udp.ListenForQUIC(group)
+		socket, err := udp.ListenForQUIC(group, v.quicOptions)
 		if err != nil {
 			return nil, err
 		}

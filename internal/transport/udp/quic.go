@@ -1,11 +1,8 @@
 package udp
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"net"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,23 +15,12 @@ func IsQUICPacket(datagram []byte) bool { return datagram[0]&quicFixedBit != 0 }
 
 // ListenForQUIC adds a socket to the address of group, which is the result of ListenGroup or one socket
 // from Listen. The kernel gives it the QUIC packets, so browsers need no port of their own.
-func ListenForQUIC(group []*Socket) (*net.UDPConn, error) {
+func ListenForQUIC(group []*Socket, options Options) (*Socket, error) {
 	first := group[0]
 	if err := unix.SetsockoptInt(first.descriptor, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1); err != nil {
 		return nil, fmt.Errorf("share %s with QUIC: %w", first.localAddress, err)
 	}
-	network := "udp"
-	if first.localAddress.Addr().Is4() {
-		network = "udp4"
-	}
-	config := net.ListenConfig{Control: func(_, _ string, connection syscall.RawConn) error {
-		var optionErr error
-		controlErr := connection.Control(func(descriptor uintptr) {
-			optionErr = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
-		})
-		return errors.Join(controlErr, optionErr)
-	}}
-	connection, err := config.ListenPacket(context.Background(), network, first.localAddress.String())
+	socket, err := createSocket(first.localAddress, options, true)
 	if err != nil {
 		return nil, fmt.Errorf("share %s with QUIC: %w", first.localAddress, err)
 	}
@@ -44,7 +30,7 @@ func ListenForQUIC(group []*Socket) (*net.UDPConn, error) {
 		{Code: unix.BPF_RET | unix.BPF_K, K: uint32(len(group))},
 	}, buildRoutingProgram(len(group))...)
 	if err := first.attachRoutingProgram(program); err != nil {
-		return nil, errors.Join(fmt.Errorf("route the QUIC packets of %s: %w", first.localAddress, err), connection.Close())
+		return nil, errors.Join(fmt.Errorf("route the QUIC packets of %s: %w", first.localAddress, err), socket.Close())
 	}
-	return connection.(*net.UDPConn), nil
+	return socket, nil
 }

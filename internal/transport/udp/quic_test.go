@@ -1,8 +1,10 @@
 package udp
 
 import (
+	"bytes"
 	"net"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,17 +14,16 @@ import (
 func TestQUICPacketsAndViewerDatagramsShareAPort(t *testing.T) {
 	for _, socketCount := range []int{1, 3} {
 		group := testutil.RequireValue(ListenGroup(netip.MustParseAddrPort("127.0.0.1:0"), socketCount, Options{}))
-		quicSocket := testutil.RequireValue(ListenForQUIC(group))
+		quicSocket := testutil.RequireValue(ListenForQUIC(group, Options{}))
 		sender := testutil.RequireValue(net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(group[0].GetLocalAddress())))
 		deadline := time.Now().Add(time.Minute)
-		testutil.RequireSuccess(t, quicSocket.SetReadDeadline(deadline))
 		for index, socket := range group {
 			for _, firstByte := range []byte{0xc0, 0x40, 0x21} {
 				testutil.RequireValue(sender.Write([]byte{firstByte, 0, 0, 0, 0, 0, 0, 0, byte(index)}))
 			}
-			for buffer := []byte{0}; buffer[0] != 0x40; {
-				if testutil.RequireValue(quicSocket.Read(buffer)); buffer[0] == 0x21 {
-					t.Fatal("the QUIC socket received a viewer's datagram")
+			for _, expected := range []byte{0xc0, 0x40} {
+				if messages := testutil.RequireValue(quicSocket.NewReceiver(1, 16).Receive(deadline)); len(messages) != 1 || messages[0].Data[0] != expected {
+					t.Fatalf("the QUIC socket received %v, expected the packet that begins with %#x", messages, expected)
 				}
 			}
 			if messages := testutil.RequireValue(socket.NewReceiver(4, 16).Receive(deadline)); len(messages) != 1 || messages[0].Data[0] != 0x21 {
@@ -35,4 +36,18 @@ func TestQUICPacketsAndViewerDatagramsShareAPort(t *testing.T) {
 		testutil.RequireSuccess(t, quicSocket.Close())
 		testutil.RequireSuccess(t, sender.Close())
 	}
+}
+
+func TestAddSegmentKeepsDatagramBoundaries(t *testing.T) {
+	sender, destination := openSocket(t, loopback, Options{}).NewSender(), openSocket(t, loopback, Options{GRO: true})
+	var expected [][]byte
+	for index, length := range slices.Concat([]int{30, 1220, 1194, 1194, 200, 200, 1194}, slices.Repeat([]int{1194}, 60), slices.Repeat([]int{100}, 140)) {
+		expected = append(expected, bytes.Repeat([]byte{byte(index)}, length))
+		sender.AddSegment(destination.GetLocalAddress(), expected[index])
+	}
+	if messageCount := len(sender.slots); messageCount > 10 {
+		t.Errorf("%d datagrams take %d messages, expected at most 10", len(expected), messageCount)
+	}
+	sender.Flush()
+	expectDatagrams(t, destination, expected)
 }

@@ -137,6 +137,20 @@ func (s *Sender) Add(destination netip.AddrPort, datagram []byte) {
 	copy(s.Reserve(len(datagram)), datagram)
 }
 
+// AddSegment is like Add, but extends the current message where the kernel can cut datagram from it.
+// All messages of the batch must come from AddSegment, with the same destination.
+func (s *Sender) AddSegment(destination netip.AddrPort, datagram []byte) {
+	if len(s.slots) == 0 || !s.getCurrentSlot().canAppendSegment(len(datagram)) {
+		s.Begin(destination, len(datagram))
+	}
+	copy(s.Reserve(len(datagram)), datagram)
+}
+
+func (s *sendSlot) canAppendSegment(length int) bool {
+	segmentSize := int(s.control.segmentSize)
+	return length <= segmentSize && s.length%segmentSize == 0 && s.length+length <= min(MaxMessageLength, MaxSegmentCount*segmentSize)
+}
+
 // AddReply is like Add to the sender of request, from the address at which request arrived. See Options.LocalAddresses.
 func (s *Sender) AddReply(request *Message, datagram []byte) {
 	s.Add(request.From, datagram)

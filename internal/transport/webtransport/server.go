@@ -17,6 +17,9 @@ import (
 
 	"github.com/apernet/quic-go"
 	"github.com/apernet/quic-go/http3"
+	"github.com/apernet/quic-go/quicvarint"
+
+	"github.com/bolero-sports/spillway/internal/transport/udp"
 )
 
 // Path is the path of the CONNECT request, on the viewer port of steering nodes and edges.
@@ -26,10 +29,10 @@ const Path = "/webtransport"
 const DatagramOverhead = 24
 
 const (
-	// packetSize holds a datagram of 1,200 bytes with any QUIC header, and fits a path with an MTU of 1,300 bytes.
-	packetSize       = 1252
-	handshakeTimeout = 5 * time.Second
-	maxHeaderLength  = 8 << 10
+	// Packets of these sizes fit a path with an MTU of 1,280 bytes. They hold datagrams of 1,214 and 1,194 bytes.
+	ipv4PacketSize, ipv6PacketSize = 1252, 1232
+	handshakeTimeout               = 5 * time.Second
+	maxHeaderLength                = 8 << 10
 	// receiveWindow is for the request and the control streams.
 	receiveWindow = 32 << 10
 	// controlStreamCount covers the control stream, the two of QPACK, and one that a browser reserves.
@@ -54,19 +57,14 @@ type Options struct {
 }
 
 // Serve accepts sessions on socket, which it closes, until ctx is cancelled.
-func Serve(ctx context.Context, socket *net.UDPConn, options Options) error {
+func Serve(ctx context.Context, socket *udp.Socket, options Options) error {
 	defer socket.Close()
 	transport := newTransport(socket, &options)
 	var connections sync.WaitGroup
 	defer connections.Wait()
 	defer transport.Close()
 	// An early listener sends the settings with its first flight. The browser waits for them before its request.
-	listener, err := transport.ListenEarly(http3.ConfigureTLSConfig(options.TLSConfig), &quic.Config{
-		EnableDatagrams: true, EnableStreamResetPartialDelivery: true, InitialPacketSize: packetSize, DisablePathMTUDiscovery: true,
-		HandshakeIdleTimeout: handshakeTimeout, MaxIdleTimeout: options.IdleTimeout, MaxIncomingStreams: 1, MaxIncomingUniStreams: controlStreamCount,
-		InitialStreamReceiveWindow: receiveWindow, MaxStreamReceiveWindow: receiveWindow,
-		InitialConnectionReceiveWindow: receiveWindow, MaxConnectionReceiveWindow: receiveWindow,
-	})
+	listener, err := transport.ListenEarly(http3.ConfigureTLSConfig(options.TLSConfig), &quic.Config{GetConfigForClient: options.configureConnection})
 	if err != nil {
 		return err
 	}
@@ -81,16 +79,29 @@ func Serve(ctx context.Context, socket *net.UDPConn, options Options) error {
 	}
 }
 
-func newTransport(socket *net.UDPConn, options *Options) *quic.Transport {
+func (o *Options) configureConnection(client *quic.ClientInfo) (*quic.Config, error) {
+	config := &quic.Config{
+		EnableDatagrams: true, EnableStreamResetPartialDelivery: true, InitialPacketSize: ipv4PacketSize, DisablePathMTUDiscovery: true,
+		HandshakeIdleTimeout: handshakeTimeout, MaxIdleTimeout: o.IdleTimeout, MaxIncomingStreams: 1, MaxIncomingUniStreams: controlStreamCount,
+		InitialStreamReceiveWindow: receiveWindow, MaxStreamReceiveWindow: receiveWindow,
+		InitialConnectionReceiveWindow: receiveWindow, MaxConnectionReceiveWindow: receiveWindow,
+	}
+	if client.RemoteAddr.(*path).remote.Addr().Is6() {
+		config.InitialPacketSize = ipv6PacketSize
+	}
+	return config, nil
+}
+
+func newTransport(socket *udp.Socket, options *Options) *quic.Transport {
 	limits := newLimits(options.MaxConnectionCount)
 	return &quic.Transport{
-		Conn: socket, VerifySourceAddress: func(net.Addr) bool { return limits.needsProof(time.Now()) },
+		Conn: newPacketSocket(socket), VerifySourceAddress: func(net.Addr) bool { return limits.needsProof(time.Now()) },
 		ConnContext: func(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
 			if !options.HasRoom() {
 				return nil, errBusy
 			}
 			startTime := time.Now()
-			release := limits.acquireConnection(startTime, client.RemoteAddr.(*net.UDPAddr).AddrPort().Addr(), client.AddrVerified)
+			release := limits.acquireConnection(startTime, client.RemoteAddr.(*path).remote.Addr(), client.AddrVerified)
 			if release == nil {
 				return nil, errBusy
 			}
@@ -128,17 +139,31 @@ type Session struct {
 	stream      *http3.Stream
 	idleTimer   *time.Timer
 	idleTimeout time.Duration
+
+	sendMutex sync.Mutex
+	// path is that of the latest Send, and payload its scratch space.
+	path    *path
+	payload []byte
 }
 
 // GetRemoteAddress returns the browser's address, which the handshake has proven.
 func (s *Session) GetRemoteAddress() netip.Addr {
-	return s.connection.RemoteAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()
+	return s.connection.RemoteAddr().(*path).remote.Addr()
 }
 
 // Send queues datagrams. It blocks while the browser acknowledges nothing.
 func (s *Session) Send(datagrams ...[]byte) error {
+	s.sendMutex.Lock()
+	defer s.sendMutex.Unlock()
+	if current := s.connection.RemoteAddr().(*path); current != s.path {
+		s.path = current
+		current.movedConnection.Store(s.connection)
+	}
+	s.path.expectPackets(len(datagrams))
 	for _, datagram := range datagrams {
-		if err := s.stream.SendDatagram(datagram); err != nil {
+		// This is the framing of RFC 9297. The stream's own method would allocate a copy for it.
+		s.payload = append(quicvarint.Append(s.payload[:0], uint64(s.stream.StreamID()/4)), datagram...)
+		if err := s.connection.SendDatagram(s.payload); err != nil {
 			return err
 		}
 	}

@@ -1,34 +1,54 @@
-package webtransport
+package webtransport_test
 
 import (
 	"bytes"
 	"crypto/tls"
 	"net"
-	"net/http"
 	"net/http/httptest"
-	"net/url"
+	"net/netip"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/apernet/quic-go"
 	"github.com/apernet/quic-go/http3"
 
+	"github.com/bolero-sports/spillway/internal/protocol/fec"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/internal/transport/udp"
+	"github.com/bolero-sports/spillway/internal/transport/webtransport"
+	"github.com/bolero-sports/spillway/internal/transport/webtransport/webtransporttest"
 )
 
-// startEchoServer returns a function that connects to a server that accepts one connection.
-func startEchoServer(t *testing.T, idleTimeout time.Duration, hasRoom func() bool) (dial func() (*quic.Conn, error)) {
+const maxSymbolDatagramSize = wire.HeaderSize + wire.SymbolOverhead + fec.MaxSymbolSize
+
+var ipv4Loopback = netip.MustParseAddr("127.0.0.1")
+
+// echoServer accepts one connection, and passes its session to sessions.
+type echoServer struct {
+	address  *net.UDPAddr
+	sessions chan *webtransport.Session
+}
+
+func startEchoServer(t *testing.T, address netip.Addr, idleTimeout time.Duration, hasRoom bool) *echoServer {
 	certificateSource := httptest.NewTLSServer(nil)
 	certificateSource.Close()
-	socket := testutil.RequireValue(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
-	var server sync.WaitGroup
-	t.Cleanup(server.Wait)
-	server.Go(func() {
-		if err := Serve(t.Context(), socket, Options{
-			TLSConfig: certificateSource.TLS, MaxConnectionCount: 1, IdleTimeout: idleTimeout, HasRoom: hasRoom,
-			ServeSession: func(session *Session) {
+	socket, err := udp.Listen(netip.AddrPortFrom(address, 0), udp.Options{LocalAddresses: true})
+	if err != nil && address.Is6() {
+		t.Skipf("IPv6 is not available: %v", err)
+	}
+	testutil.RequireSuccess(t, err)
+	server := &echoServer{address: net.UDPAddrFromAddrPort(socket.GetLocalAddress()), sessions: make(chan *webtransport.Session, 1)}
+	var goroutines sync.WaitGroup
+	t.Cleanup(goroutines.Wait)
+	goroutines.Go(func() {
+		if err := webtransport.Serve(t.Context(), socket, webtransport.Options{
+			TLSConfig: certificateSource.TLS, MaxConnectionCount: 1, IdleTimeout: idleTimeout, HasRoom: func() bool { return hasRoom },
+			ServeSession: func(session *webtransport.Session) {
+				server.sessions <- session
 				for buffer := make([]byte, wire.MaxDatagramSize); ; {
 					if datagram, err := session.Receive(buffer); err != nil || session.Send(datagram) != nil {
 						return
@@ -39,42 +59,134 @@ func startEchoServer(t *testing.T, idleTimeout time.Duration, hasRoom func() boo
 			t.Error(err)
 		}
 	})
-	return func() (*quic.Conn, error) {
-		return quic.DialAddr(t.Context(), socket.LocalAddr().String(), &tls.Config{InsecureSkipVerify: true, NextProtos: []string{http3.NextProtoH3}},
-			&quic.Config{EnableDatagrams: true, KeepAlivePeriod: idleTimeout / 4})
+	return server
+}
+
+// testPath is a browser's path through a NAT, with an MTU of 1,280 bytes.
+type testPath struct {
+	net.PacketConn // nil; QUIC calls only the methods below
+	sockets        [2]*udp.Socket
+	socketIndex    atomic.Int32
+	dropsUpstream  atomic.Bool
+	packets        chan udp.Message
+	// receivedCounts holds the packets for each socket, and messageCount the GSO messages for both.
+	receivedCounts [2]atomic.Int64
+	messageCount   atomic.Int64
+	done           <-chan struct{}
+}
+
+func openPath(t *testing.T, address netip.Addr) *testPath {
+	p, maxLength := &testPath{packets: make(chan udp.Message, 4096), done: t.Context().Done()}, 1280-28
+	if address.Is6() {
+		maxLength = 1280 - 48
+	}
+	for index := range p.sockets {
+		socket := testutil.RequireValue(udp.Listen(netip.AddrPortFrom(address, 0), udp.Options{GRO: true}))
+		t.Cleanup(func() { _ = socket.Close() })
+		p.sockets[index] = socket
+		go func() {
+			receiver := socket.NewReceiver(1, udp.MaxMessageLength)
+			for messages, err := receiver.Poll(); err == nil; messages, err = receiver.Receive(time.Time{}) {
+				for _, message := range messages {
+					p.messageCount.Add(1)
+					for packet := range message.SplitDatagrams() {
+						if p.receivedCounts[index].Add(1); len(packet) <= maxLength {
+							p.packets <- udp.Message{From: message.From, Data: slices.Clone(packet)}
+						}
+					}
+				}
+			}
+		}()
+	}
+	return p
+}
+
+func (p *testPath) ReadFrom(buffer []byte) (int, net.Addr, error) {
+	select {
+	case packet := <-p.packets:
+		return copy(buffer, packet.Data), net.UDPAddrFromAddrPort(packet.From), nil
+	case <-p.done:
+		return 0, nil, net.ErrClosed
 	}
 }
 
-func TestSessionCarriesLargestDatagram(t *testing.T) {
-	connection := testutil.RequireValue(startEchoServer(t, time.Minute, func() bool { return true })())
-	stream := testutil.RequireValue((&http3.Transport{EnableDatagrams: true}).NewClientConn(connection).OpenRequestStream(t.Context()))
-	testutil.RequireSuccess(t, stream.SendRequestHeader(&http.Request{
-		Method: http.MethodConnect, Proto: "webtransport", Host: "edge", URL: &url.URL{Scheme: "https", Host: "edge", Path: Path}, Header: http.Header{},
-	}))
-	if status := testutil.RequireValue(stream.ReadResponse()).StatusCode; status != http.StatusOK {
-		t.Fatalf("the request has status %d", status)
+func (p *testPath) WriteTo(packet []byte, address net.Addr) (int, error) {
+	if !p.dropsUpstream.Load() {
+		p.sockets[p.socketIndex.Load()].Send(address.(*net.UDPAddr).AddrPort(), packet)
 	}
-	expected := bytes.Repeat([]byte{7}, wire.MaxDatagramSize)
-	testutil.RequireSuccess(t, stream.SendDatagram(make([]byte, wire.MaxDatagramSize+1)))
-	testutil.RequireSuccess(t, stream.SendDatagram(expected))
-	if actual := testutil.RequireValue(stream.ReceiveDatagram(t.Context())); !bytes.Equal(actual, expected) {
-		t.Errorf("the echo has %d bytes, expected the %d of the valid datagram", len(actual), len(expected))
+	return len(packet), nil
+}
+
+func (p *testPath) LocalAddr() net.Addr {
+	return net.UDPAddrFromAddrPort(p.sockets[0].GetLocalAddress())
+}
+func (*testPath) SetReadDeadline(time.Time) error { return nil }
+
+func TestSessionCarriesLargestDatagramAtMinimumMTU(t *testing.T) {
+	for address, length := range map[netip.Addr]int{ipv4Loopback: wire.MaxDatagramSize, netip.IPv6Loopback(): maxSymbolDatagramSize} {
+		t.Run(address.String(), func(t *testing.T) {
+			server := startEchoServer(t, address, time.Minute, true)
+			stream := testutil.RequireValue(webtransporttest.Dial(t.Context(), openPath(t, address), server.address))
+			expected := bytes.Repeat([]byte{7}, length)
+			testutil.RequireSuccess(t, stream.SendDatagram(make([]byte, wire.MaxDatagramSize+1)))
+			testutil.RequireSuccess(t, stream.SendDatagram(expected))
+			if actual := testutil.RequireValue(stream.ReceiveDatagram(t.Context())); !bytes.Equal(actual, expected) {
+				t.Errorf("the echo has %d bytes, expected the %d of the valid datagram", len(actual), len(expected))
+			}
+		})
+	}
+}
+
+func TestWildcardSocketRepliesFromTheRequestedAddress(t *testing.T) {
+	server, path := startEchoServer(t, netip.IPv4Unspecified(), time.Minute, true), openPath(t, ipv4Loopback)
+	expected := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.9"), server.address.AddrPort().Port())
+	// An unknown version gets a Version Negotiation packet.
+	path.sockets[0].Send(expected, append([]byte{0xc0, 0x1a, 0x1a, 0x1a, 0x1a}, make([]byte, 1200)...))
+	if source := (<-path.packets).From; source != expected {
+		t.Errorf("the reply came from %s, expected %s", source, expected)
+	}
+}
+
+// Reno would stop at its initial window of 32 packets.
+func TestPortChangeKeepsTheWindowAndTheBursts(t *testing.T) {
+	const burstCount, burstLength = 10, 50
+	server, path := startEchoServer(t, ipv4Loopback, time.Minute, true), openPath(t, ipv4Loopback)
+	stream := testutil.RequireValue(webtransporttest.Dial(t.Context(), path, server.address))
+	path.socketIndex.Store(1)
+	for path.receivedCounts[1].Load() < 20 {
+		testutil.RequireSuccess(t, stream.SendDatagram([]byte{1}))
+		testutil.RequireValue(stream.ReceiveDatagram(t.Context()))
+	}
+	path.dropsUpstream.Store(true)
+	session, expectedCount, firstMessageCount := <-server.sessions, path.receivedCounts[1].Load(), path.messageCount.Load()
+	for range burstCount {
+		go func() { _ = session.Send(slices.Repeat([][]byte{make([]byte, maxSymbolDatagramSize)}, burstLength)...) }()
+		expectedCount += burstLength
+		testutil.WaitUntil(t, "the burst arrives without an acknowledgement", func() bool { return path.receivedCounts[1].Load() >= expectedCount })
+	}
+	if messageCount := path.messageCount.Load() - firstMessageCount; messageCount > burstCount*burstLength/4 {
+		t.Errorf("%d bursts of %d packets took %d messages", burstCount, burstLength, messageCount)
 	}
 }
 
 func TestConnectionsAreRefusedWithoutRoomAndClosedWhenUnused(t *testing.T) {
-	if _, err := startEchoServer(t, 2*time.Second, func() bool { return false })(); err == nil {
+	const idleTimeout = 2 * time.Second
+	dial := func(server *echoServer) (*quic.Conn, error) {
+		return quic.DialAddr(t.Context(), server.address.String(), &tls.Config{InsecureSkipVerify: true, NextProtos: []string{http3.NextProtoH3}},
+			&quic.Config{EnableDatagrams: true, KeepAlivePeriod: idleTimeout / 4})
+	}
+	if _, err := dial(startEchoServer(t, ipv4Loopback, idleTimeout, false)); err == nil {
 		t.Fatal("a server without room accepted a connection")
 	}
 	// This is a second server, because a late packet of the refused handshake could take the only slot.
-	dial := startEchoServer(t, 2*time.Second, func() bool { return true })
-	first := testutil.RequireValue(dial())
-	if _, err := dial(); err == nil && first.Context().Err() == nil {
+	server := startEchoServer(t, ipv4Loopback, idleTimeout, true)
+	first := testutil.RequireValue(dial(server))
+	if _, err := dial(server); err == nil && first.Context().Err() == nil {
 		t.Fatal("the server exceeded its connection limit")
 	}
 	testutil.WaitUntil(t, "the server closes a connection that only sends keep-alives", func() bool { return first.Context().Err() != nil })
 	testutil.WaitUntil(t, "the server accepts another connection", func() bool {
-		_, err := dial()
+		_, err := dial(server)
 		return err == nil
 	})
 }

@@ -15,8 +15,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/transport/webtransport"
 )
 
-// packetSize is that of Chromium over IPv6.
-const packetSize = 1230
+// packetSize is that of Chromium.
+const packetSize = 1250
 
 // Dial opens a session with server over socket. It does not verify the certificate. The connection is closed when ctx is done.
 func Dial(ctx context.Context, socket net.PacketConn, server net.Addr) (*http3.RequestStream, error) {
