@@ -18,6 +18,7 @@ func newPeerCommand() *cobra.Command {
 		newEgressPeerCommand(),
 		newHLSPeerCommand(),
 		newModelPeerCommand(),
+		newOverloadPeerCommand(),
 		newReadyPeerCommand(),
 		newShieldPeerCommand(),
 		newLossyPeerCommand(),
@@ -26,12 +27,12 @@ func newPeerCommand() *cobra.Command {
 	return command
 }
 
-// normalizeParts converts the elements of --parts to lower case, and returns a usage error for one that is not in knownParts.
-func normalizeParts(parts, knownParts []string) error {
-	for index, part := range parts {
-		parts[index] = strings.ToLower(strings.TrimSpace(part))
-		if !slices.Contains(knownParts, parts[index]) {
-			return newUsageError("--parts must be among %v, got %q", knownParts, part)
+// normalizeChoices converts the values of a flag to lower case, and returns a usage error for one that is not in choices.
+func normalizeChoices(flagName string, values, choices []string) error {
+	for index, value := range values {
+		values[index] = strings.ToLower(strings.TrimSpace(value))
+		if !slices.Contains(choices, values[index]) {
+			return newUsageError("--%s must be among %v, got %q", flagName, choices, value)
 		}
 	}
 	return nil

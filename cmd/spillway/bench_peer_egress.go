@@ -21,7 +21,7 @@ func newEgressPeerCommand() *cobra.Command {
 				return newUsageError("--rounds, --viewers and --browsers must be positive and --duration whole seconds, got %d, %d, %d and %s",
 					options.RoundCount, options.ViewerCount, options.BrowserCount, options.Duration)
 			}
-			if err := normalizeParts(options.Parts, egress.Parts); err != nil {
+			if err := normalizeChoices("parts", options.Parts, egress.Parts); err != nil {
 				return err
 			}
 			return egress.Run(command.Context(), command.OutOrStdout(), options)

@@ -21,7 +21,7 @@ func newLossyPeerCommand() *cobra.Command {
 				return newUsageError("--joins, --players and --duration must be positive, with at most %d viewers in all, got %d, %d and %s",
 					lossylinks.MaxViewerCount, options.JoinCount, options.PlayerCount, options.Duration)
 			}
-			if err := normalizeParts(options.Parts, lossylinks.Parts); err != nil {
+			if err := normalizeChoices("parts", options.Parts, lossylinks.Parts); err != nil {
 				return err
 			}
 			return lossylinks.Run(command.Context(), command.OutOrStdout(), options)
