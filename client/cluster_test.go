@@ -177,16 +177,24 @@ func dropAll(netip.AddrPort, []byte) bool { return false }
 
 // faultySocket filters a real socket, and can change its port as a NAT would.
 type faultySocket struct {
-	mutex    sync.Mutex
-	filter   datagramFilter
-	current  socket
-	isClosed bool
+	mutex      sync.Mutex
+	filter     datagramFilter
+	current    socket
+	closeCount int
 }
 
 func (s *faultySocket) openSocket(address netip.Addr, logger *slog.Logger) (socket, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	var err error
 	s.current, err = openSocket(address, logger)
-	return s, err
+	return openedSocket{s, s.closeCount}, err
+}
+
+// openedSocket is a faultySocket from one openSocket to the next close.
+type openedSocket struct {
+	*faultySocket
+	initialCloseCount int
 }
 
 func (s *faultySocket) setFilter(filter datagramFilter) {
@@ -214,10 +222,10 @@ func (s *faultySocket) sendDatagram(to netip.AddrPort, datagram []byte) {
 	}
 }
 
-func (s *faultySocket) receiveDatagrams(handle datagramHandler) {
+func (s openedSocket) receiveDatagrams(handle datagramHandler) {
 	for {
 		s.mutex.Lock()
-		current, isClosed := s.current, s.isClosed
+		current, isClosed := s.current, s.closeCount > s.initialCloseCount
 		s.mutex.Unlock()
 		if isClosed {
 			return
@@ -247,6 +255,6 @@ func (s *faultySocket) wrapHandler(source socket, handle datagramHandler) datagr
 func (s *faultySocket) close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isClosed = true
+	s.closeCount++
 	s.current.close()
 }

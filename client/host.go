@@ -12,7 +12,7 @@ import (
 type host Stream
 
 func (h *host) ResolveEdge(candidate *wire.Candidate) viewer.PeerID {
-	return h.network.peers.addPeer(candidate.Address, candidate.HTTPSHost)
+	return h.network.peers.addPeer(peer{address: candidate.Address, httpsHost: candidate.HTTPSHost, isEdge: true})
 }
 
 func (h *host) SendDatagram(to viewer.PeerID, datagram []byte) {

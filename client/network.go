@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
@@ -18,12 +19,14 @@ const maxTunnelCount = 16
 // network carries a stream's datagrams over UDP, HTTPS tunnels, or both. Its
 // fields are guarded by the stream's mutex.
 //
-// Silence does not tell blocked UDP from dead servers. So after it both transports
-// are used, and the one that brings the first symbol is kept. See journal/http-fallback.md.
+// While UDP seems to be blocked both transports are used, and the one that brings the first symbol is kept.
 type network struct {
-	stream     *Stream
-	logger     *slog.Logger
-	socket     socket
+	stream *Stream
+	logger *slog.Logger
+	// socket is nil until the next datagram after it has failed, or the network has changed. It can be read without the mutex.
+	socket     atomic.Pointer[socket]
+	openSocket func() (socket, error)
+	evidence   udpEvidence
 	httpClient *http.Client
 	peers      *peerTable
 	tunnels    map[netip.AddrPort]*tunnelWriter
@@ -40,18 +43,34 @@ func openNetwork(stream *Stream, options *Options, peers *peerTable, openSocket 
 		stream: stream, logger: options.Logger, httpClient: tunnel.NewClient(options.TLSConfig),
 		peers: peers, tunnels: map[netip.AddrPort]*tunnelWriter{},
 		isAutomatic: options.Transport == TransportAuto, reported: TransportUDP,
+		openSocket: func() (socket, error) { return openSocket(options.LocalAddress, options.Logger) },
 	}
 	if options.Transport == TransportHTTPS {
 		n.setTransports(false, true)
 		return n, nil
 	}
-	var err error
-	if n.socket, err = openSocket(options.LocalAddress, options.Logger); err != nil {
+	n.usesUDP = true
+	_, err := n.getSocket()
+	return n, err
+}
+
+// getSocket opens a socket if there is none.
+func (n *network) getSocket() (socket, error) {
+	if current := n.socket.Load(); current != nil {
+		return *current, nil
+	}
+	opened, err := n.openSocket()
+	if err != nil {
 		return nil, fmt.Errorf("open UDP socket: %w", err)
 	}
-	n.usesUDP = true
-	stream.goroutines.Go(func() { n.socket.receiveDatagrams(n.handleUDP) })
-	return n, nil
+	n.socket.Store(&opened)
+	n.stream.goroutines.Go(func() {
+		// iOS reclaims the sockets of a suspended application.
+		if opened.receiveDatagrams(n.handleUDP); n.socket.CompareAndSwap(&opened, nil) {
+			opened.close()
+		}
+	})
+	return opened, nil
 }
 
 func (n *network) handleUDP(at time.Time, from netip.AddrPort, datagram []byte, isMarked bool) {
@@ -61,42 +80,61 @@ func (n *network) handleUDP(at time.Time, from netip.AddrPort, datagram []byte, 
 	n.stream.handleDatagram(at, TransportUDP, from, datagram)
 }
 
-func (n *network) sendDatagram(server peer, datagram []byte) {
-	to := server.address
+func (n *network) sendDatagram(server *peer, datagram []byte) {
+	to, now := server.address, time.Now()
 	if n.usesUDP {
-		n.socket.sendDatagram(to, datagram)
-	}
-	if !n.usesTunnels {
-		return
+		if !server.route.IsValid() {
+			n.findRoute(server)
+		}
+		if current, err := n.getSocket(); err == nil {
+			current.sendDatagram(server.route, datagram)
+		}
+		n.evidence.recordSend(now, server.isEdge)
+		n.tryUDP(now)
+		if !n.usesTunnels || !n.evidence.isBlocked(now, server.isEdge) {
+			return
+		}
 	}
 	if n.tunnels[to] == nil && len(n.tunnels) < maxTunnelCount {
-		n.tunnels[to] = n.startTunnel(to, server.httpsHost)
+		n.tunnels[to] = n.startTunnel(server)
 	}
 	if writer := n.tunnels[to]; writer != nil {
 		writer.enqueueDatagram(datagram)
 	}
 }
 
+// tryUDP selects UDP, and tunnels beside it while it seems to be blocked.
+func (n *network) tryUDP(now time.Time) {
+	n.setTransports(true, n.isAutomatic && n.evidence.isBlocked(now, true))
+}
+
 func (n *network) handleUnreachable(cause error) {
 	switch {
 	case !n.isAutomatic:
 	case errors.Is(cause, ErrNoAnswer):
-		n.setTransports(true, true)
-	case n.usesUDP:
+		n.tryUDP(time.Now())
+	case n.usesUDP && (errors.Is(cause, ErrSymbolsDropped) || errors.Is(cause, ErrCorrupt)):
+		n.evidence.dropsSymbols = true
 		n.setTransports(false, true)
 	}
 }
 
-// handleNetworkChange drops the connections of the previous network, and tries UDP again if that one had blocked it.
+// handleNetworkChange drops the sockets and routes of the previous network, and tries UDP again if that one had blocked it.
 func (n *network) handleNetworkChange() {
-	n.closeTunnels()
-	if n.hasPathChanged = true; n.isAutomatic {
-		n.setTransports(true, n.usesTunnels)
+	n.close()
+	for _, server := range n.peers.peers {
+		server.route, server.redialDelay = netip.AddrPort{}, 0
+	}
+	if n.hasPathChanged, n.evidence.hasEdgeAnswered = true, false; n.isAutomatic {
+		n.tryUDP(time.Now())
 	}
 }
 
 // selectTransport ends a race on its first symbol, and reports whether the application must be told.
-func (n *network) selectTransport(transport Transport, datagram []byte) bool {
+func (n *network) selectTransport(transport Transport, from netip.AddrPort, datagram []byte) bool {
+	if id := n.peers.ids[from]; id != 0 && transport == TransportUDP {
+		n.evidence.recordAnswer(n.peers.getPeer(id).isEdge)
+	}
 	if !n.isAutomatic || transport == TransportUDP && !n.usesUDP || transport == TransportHTTPS && !n.usesTunnels {
 		return false
 	}
@@ -104,6 +142,7 @@ func (n *network) selectTransport(transport Transport, datagram []byte) bool {
 		return false
 	}
 	n.setTransports(transport == TransportUDP, transport == TransportHTTPS)
+	n.evidence.dropsSymbols = transport == TransportHTTPS
 	isChanged := transport != n.reported
 	n.reported = transport
 	return isChanged
@@ -134,7 +173,7 @@ func (n *network) closeTunnels() {
 
 func (n *network) close() {
 	n.closeTunnels()
-	if n.socket != nil {
-		n.socket.close()
+	if current := n.socket.Swap(nil); current != nil {
+		(*current).close()
 	}
 }

@@ -101,7 +101,7 @@ func (o *Options) resolveConfig(ctx context.Context) (viewer.Config, *peerTable,
 		var nodes []viewer.PeerID
 		for _, lookup := range lookups[index] {
 			for _, address := range lookup.addresses {
-				nodes = append(nodes, peers.addPeer(address, lookup.hostPort))
+				nodes = append(nodes, peers.addPeer(peer{address: address, httpsHost: lookup.hostPort}))
 			}
 			if lookup.err != nil {
 				o.Logger.Warn("steering address is unusable", "error", lookup.err)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"net/netip"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/viewer"
 )
@@ -9,7 +10,7 @@ import (
 // peerTable gives each server's address a viewer.PeerID. It grows only with the edges that steering names. The zero value is empty.
 type peerTable struct {
 	// peers is indexed by ID minus one.
-	peers []peer
+	peers []*peer
 	ids   map[netip.AddrPort]viewer.PeerID
 }
 
@@ -17,24 +18,31 @@ type peer struct {
 	address netip.AddrPort
 	// httpsHost is the host and port of the server's HTTPS listener.
 	httpsHost string
+	isEdge    bool
+	// route is the destination of UDP datagrams on the present network, or zero before the first.
+	route netip.AddrPort
+	// redialDelay follows the next failed handshake, if it is not 0.
+	redialDelay time.Duration
 }
 
-func (t *peerTable) addPeer(address netip.AddrPort, httpsHost string) viewer.PeerID {
-	if t.ids[address] == 0 {
+// addPeer returns the ID of server's address.
+func (t *peerTable) addPeer(server peer) viewer.PeerID {
+	if t.ids[server.address] == 0 {
 		if t.ids == nil {
 			t.ids = map[netip.AddrPort]viewer.PeerID{}
 		}
-		t.peers = append(t.peers, peer{})
-		t.ids[address] = viewer.PeerID(len(t.peers))
+		t.peers = append(t.peers, &server)
+		t.ids[server.address] = viewer.PeerID(len(t.peers))
 	}
-	t.peers[t.ids[address]-1] = peer{address: address, httpsHost: httpsHost}
-	return t.ids[address]
+	id := t.ids[server.address]
+	t.getPeer(id).httpsHost = server.httpsHost
+	return id
 }
 
-// getPeer returns the zero value for ID 0.
-func (t *peerTable) getPeer(id viewer.PeerID) peer {
+// getPeer returns an empty peer for ID 0.
+func (t *peerTable) getPeer(id viewer.PeerID) *peer {
 	if id == 0 {
-		return peer{}
+		return &peer{}
 	}
 	return t.peers[id-1]
 }

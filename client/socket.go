@@ -1,13 +1,11 @@
 package client
 
 import (
-	"errors"
 	"log/slog"
+	"math"
 	"net"
 	"net/netip"
 	"time"
-
-	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
 // receiveBufferSize holds 20 ms of a 400 Mbit/s burst, so that a delayed reader does not look like loss.
@@ -19,7 +17,7 @@ type datagramHandler func(at time.Time, from netip.AddrPort, datagram []byte, is
 // socket is a dual-stack UDP socket. A failed send is a lost datagram.
 type socket interface {
 	sendDatagram(to netip.AddrPort, datagram []byte)
-	// receiveDatagrams calls handle for each datagram until close.
+	// receiveDatagrams calls handle for each datagram until close, or until the socket fails.
 	receiveDatagrams(handle datagramHandler)
 	// drainDatagrams handles the datagrams that receiveDatagrams has left waiting on purpose, and returns their number.
 	drainDatagrams(handle datagramHandler) int
@@ -50,15 +48,13 @@ func (s portableSocket) sendDatagram(to netip.AddrPort, datagram []byte) {
 }
 
 func (s portableSocket) receiveDatagrams(handle datagramHandler) {
-	buffer := make([]byte, wire.MaxDatagramSize)
+	buffer := make([]byte, math.MaxUint16) // On Windows, a datagram that does not fit is an error.
 	for {
 		length, from, err := s.connection.ReadFromUDPAddrPort(buffer)
-		if errors.Is(err, net.ErrClosed) {
+		if err != nil {
 			return
 		}
-		if err == nil {
-			handle(time.Now(), netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), buffer[:length], false)
-		}
+		handle(time.Now(), netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), buffer[:length], false)
 	}
 }
 

@@ -169,8 +169,8 @@ func (s *Stream) finishUpdate(now time.Duration) {
 
 func (s *Stream) handleTimeout() {
 	// A report must not count as lost what is waiting in the socket.
-	if socket := s.network.socket; socket != nil {
-		socket.drainDatagrams(s.network.handleUDP)
+	if socket := s.network.socket.Load(); socket != nil {
+		(*socket).drainDatagrams(s.network.handleUDP)
 	}
 	s.updateViewer(time.Now(), func(now time.Duration) {
 		s.timerTime = viewer.NoDeadline
@@ -180,7 +180,7 @@ func (s *Stream) handleTimeout() {
 
 func (s *Stream) handleDatagram(at time.Time, transport Transport, from netip.AddrPort, datagram []byte) {
 	s.updateViewer(at, func(now time.Duration) {
-		if s.network.selectTransport(transport, datagram) {
+		if s.network.selectTransport(transport, from, datagram) {
 			s.pushEvent(TransportChange{Transport: transport})
 		}
 		s.viewer.HandleDatagram(now, s.network.peers.ids[from], datagram)

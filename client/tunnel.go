@@ -14,8 +14,8 @@ const (
 	// window. The protocol repeats every message, so the rest can be dropped.
 	tunnelQueueLength = 8
 	dialTimeout       = 5 * time.Second
-	// redialDelay follows a failed handshake.
-	redialDelay = 250 * time.Millisecond
+	// An overloaded server refuses a connection by closing it, so the delay after a failed handshake doubles.
+	minRedialDelay, maxRedialDelay = 250 * time.Millisecond, 4 * time.Second
 	// tunnelIdleTimeout ends a tunnel that delivers nothing: the viewer no longer talks to its server, or the
 	// connection has lost its path, which TCP takes minutes to notice. A working edge is never silent this long.
 	tunnelIdleTimeout = 5 * time.Second
@@ -42,7 +42,8 @@ func (w *tunnelWriter) close() {
 }
 
 // startTunnel dials in the background. When the tunnel ends it leaves the table, so the next datagram dials again.
-func (n *network) startTunnel(address netip.AddrPort, hostPort string) *tunnelWriter {
+func (n *network) startTunnel(server *peer) *tunnelWriter {
+	address, hostPort, redialDelay := server.address, server.httpsHost, max(server.redialDelay, minRedialDelay)
 	ctx, cancel := context.WithCancel(context.Background())
 	writer := &tunnelWriter{datagrams: make(chan []byte, tunnelQueueLength), cancel: cancel}
 	n.stream.goroutines.Go(func() {
@@ -53,9 +54,12 @@ func (n *network) startTunnel(address netip.AddrPort, hostPort string) *tunnelWr
 			case <-ctx.Done():
 			case <-time.After(redialDelay):
 			}
+		} else {
+			redialDelay = 0
 		}
 		n.stream.mutex.Lock()
 		defer n.stream.mutex.Unlock()
+		server.redialDelay = min(2*redialDelay, maxRedialDelay)
 		if n.tunnels[address] == writer {
 			delete(n.tunnels, address)
 		}
