@@ -48,9 +48,6 @@ type server struct {
 	statistics  statistics
 	sessionLog  *sessionLog
 	joinSeconds prometheus.Histogram
-	// processorMeter and processorEstimator belong to superviseWorkers.
-	processorMeter     processorMeter
-	processorEstimator admission.ProcessorEstimator
 	// withheldSlotCount is the part of the ledger's limit on viewers that load reports leave out.
 	withheldSlotCount atomic.Int64
 	// reportTrigger requests a load report ahead of its interval.
@@ -67,6 +64,7 @@ func Run(ctx context.Context, env *node.Environment) error {
 }
 
 func (s *server) serveViewers(ctx context.Context) error {
+	supervisor := newSupervisor(s)
 	defer reserveProcessors(s.workers)()
 	// Everything keeps running during the drain that follows ctx.
 	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
@@ -77,7 +75,7 @@ func (s *server) serveViewers(ctx context.Context) error {
 	}
 	group.Go(func() error { return s.https.serveViewers(serveContext) })
 	group.Go(func() error { return s.browsers.serveViewers(serveContext) })
-	group.Go(func() error { return s.superviseWorkers(serveContext) })
+	group.Go(func() error { return supervisor.run(serveContext) })
 	for _, run := range []func(context.Context){s.relay.Run, s.https.handler.Run, s.runReporter, s.sessionLog.writeRecords} {
 		group.Go(func() error {
 			run(serveContext)
@@ -98,7 +96,7 @@ func (s *server) serveViewers(ctx context.Context) error {
 
 func newServer(env *node.Environment) (*server, error) {
 	entry := env.GetNode()
-	s := &server{env: env, processorMeter: newProcessorMeter(), reportTrigger: make(chan struct{}, 1)}
+	s := &server{env: env, reportTrigger: make(chan struct{}, 1)}
 	var err error
 	if s.relay, err = relay.NewForEdge(env); err != nil {
 		return nil, err
@@ -108,7 +106,7 @@ func newServer(env *node.Environment) (*server, error) {
 		EdgeID: wire.ComputeEdgeID(env.Name), Epoch: time.Now(), ObserveJoin: s.observeJoin,
 		Ledger: admission.NewLedger(float64(entry.Capacity), entry.MaxViewers), Pacer: pacing.NewPacer(float64(entry.Capacity)),
 	}
-	s.shared.Audience.HandleRecord = s.sessionLog.addRecord
+	s.shared.Audience.Clock, s.shared.Audience.HandleRecord = &s.shared.Clock, s.sessionLog.addRecord
 	s.shared.Pacer.WakeInterval = env.GetConfig().Edge.WakeInterval
 	if err := s.applyConfig(env.GetConfig()); err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
@@ -17,6 +18,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
+	"github.com/bolero-sports/spillway/internal/transport/overload"
 	"github.com/bolero-sports/spillway/internal/transport/tunnel"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
@@ -38,7 +40,9 @@ type httpsService struct {
 	tunnels  *tunnels.Router
 	meter    *viewerhttp.Meter
 	handler  *hls.Handler
-	peers    peerDirectory
+	// hasDelayedRequest is cleared by the supervisor.
+	hasDelayedRequest atomic.Bool
+	peers             peerDirectory
 }
 
 func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *relay.Relay, router *tunnels.Router) (*httpsService, error) {
@@ -62,9 +66,17 @@ func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *rel
 
 func (s *httpsService) serveViewers(ctx context.Context) error {
 	mux := http.NewServeMux()
-	mux.Handle(hlsformat.PathPrefix, s.handler)
+	mux.HandleFunc(hlsformat.PathPrefix, func(writer http.ResponseWriter, request *http.Request) {
+		if s.env.ViewerGate.Wait() {
+			s.hasDelayedRequest.Store(true)
+		}
+		if request.Context().Err() != nil {
+			panic(http.ErrAbortHandler) // The viewer has left meanwhile. Returning would send status 200.
+		}
+		s.handler.ServeHTTP(writer, request)
+	})
 	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(tunnelIdleTimeout, s.serveTunnel))
-	return viewerhttp.Serve(ctx, s.listener, mux, viewerhttp.Options{
+	return viewerhttp.Serve(ctx, overload.NewListener(s.listener, &s.env.ViewerGate), mux, viewerhttp.Options{
 		TLSConfig: s.env.NewViewerTLSConfig(), Meter: s.meter, Logger: s.env.Logger,
 		MaxConnectionCount: connectionsPerViewer*s.env.GetNode().MaxViewers + spareConnectionCount,
 	})

@@ -84,6 +84,9 @@ func (s *httpsService) FetchStatus(ctx context.Context, id wire.EdgeID) (status 
 }
 
 func (s *httpsService) RequestPlacement(ctx context.Context, request hlsformat.MoveRequest) (candidates []wire.Candidate) {
+	if s.shared.IsBehind.Load() {
+		return nil // Hundreds of these calls would overlap, and each would need a TLS handshake.
+	}
 	body, _ := json.Marshal(request) // strings and integers cannot fail
 	nodes := s.peers.Load()
 	for _, address := range append(sampleElements(nodes.localSteering, localNodeCount), sampleElements(nodes.remoteSteering, remoteNodeCount)...) {

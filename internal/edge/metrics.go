@@ -42,7 +42,7 @@ func (s *server) registerLoadMetrics(factory promauto.Factory) {
 	addGauge("max_viewers", "Lower of the configured limit on viewers and the number that the CPU allows.", func(load admission.Load) float64 { return float64(load.MaxViewers) })
 	addGauge("capacity_bits_per_second", "Lowest of the configured capacity, the uplink's and the CPU's.",
 		func(load admission.Load) float64 { return load.Capacity })
-	addGauge("cpu_utilization_ratio", "Busy fraction of the busiest worker, or of the process's cores if that is higher.",
+	addGauge("cpu_utilization_ratio", "Busy fraction of the busiest worker, or of the available cores if that is higher.",
 		func(admission.Load) float64 { return s.shared.GetUtilization() })
 	addGauge("floor_bits_per_second", "Rate reserved for the viewers' lowest renditions.",
 		func(load admission.Load) float64 { return load.Floor })

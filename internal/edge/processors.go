@@ -50,13 +50,12 @@ func newProcessorMeter() processorMeter {
 // takeSample returns the sample of the interval since the previous call. sentBytes is cumulative.
 func (m *processorMeter) takeSample(interval time.Duration, workers []*worker, sentBytes uint64) admission.ProcessorSample {
 	processTime := getProcessTime()
-	sample := admission.ProcessorSample{
-		Interval: interval, BusyTime: (processTime - m.processTime) / time.Duration(m.coreCount), SentBytes: float64(sentBytes - m.sentBytes),
-	}
-	otherTime := processTime - m.processTime
+	sample := admission.ProcessorSample{Interval: interval, ProcessTime: processTime - m.processTime, SentBytes: float64(sentBytes - m.sentBytes)}
+	otherTime := sample.ProcessTime
 	for _, w := range workers {
-		busyTime := time.Duration(w.busyTime.Swap(0))
-		sample.BusyTime, otherTime = max(sample.BusyTime, busyTime), otherTime-busyTime
+		busyTime, completeStepCount := min(time.Duration(w.busyTime.Swap(0)), interval), w.completeStepCount.Swap(0)
+		sample.WorkerTime, otherTime = max(sample.WorkerTime, busyTime), otherTime-busyTime
+		sample.HasBacklog = sample.HasBacklog || completeStepCount == 0 && busyTime > 0
 	}
 	for _, w := range workers {
 		w.shouldKeepProcessor.Store(m.coreCount > 1 && otherTime.Seconds() >= contendedCoreFraction*interval.Seconds())

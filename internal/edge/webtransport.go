@@ -29,7 +29,7 @@ func newBrowserService(s *server) (*browserService, error) {
 func (b *browserService) serveViewers(ctx context.Context) error {
 	options := webtransport.Options{
 		TLSConfig: b.server.env.NewViewerTLSConfig(), MaxConnectionCount: b.server.env.GetNode().MaxViewers + spareConnectionCount,
-		IdleTimeout: tunnelIdleTimeout, HasRoom: func() bool { return true }, ServeSession: b.serveSession,
+		IdleTimeout: tunnelIdleTimeout, HasRoom: func() bool { return !b.server.shared.IsBehind.Load() }, ServeSession: b.serveSession,
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, socket := range b.sockets {

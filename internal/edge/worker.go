@@ -19,8 +19,6 @@ const (
 	// maxDatagramsPerStep is several times the feedback on one step's bursts, and takes about as long as they do.
 	// A flood of datagrams therefore leaves media half of the time, and the kernel drops its excess.
 	maxDatagramsPerStep = 3 * receiveBatchSize
-	// maxStepDuration is the most that one step adds to busyTime. A longer one was suspended.
-	maxStepDuration = 50 * time.Millisecond
 	// maxUnmonitoredTime is how long a worker may keep its processor after a wake-up before it wakes the runtime's monitor thread.
 	// That thread polls the network only after 10 ms without a poll, so an earlier wake-up would only cost CPU time.
 	maxUnmonitoredTime = 10 * time.Millisecond
@@ -39,6 +37,8 @@ type worker struct {
 	monitorTime time.Duration
 	// busyTime is the nanoseconds spent in steps since the processorMeter last took them.
 	busyTime atomic.Int64
+	// completeStepCount is the number of those steps that left no due work.
+	completeStepCount atomic.Int64
 	// shouldKeepProcessor is set by the processorMeter.
 	shouldKeepProcessor atomic.Bool
 
@@ -102,7 +102,10 @@ func (w *worker) runStep(receiver *udp.Receiver) error {
 	}
 	w.engine.Advance(now)
 	w.port.Flush()
-	w.busyTime.Add(int64(min(time.Since(w.epoch)-startTime, maxStepDuration)))
+	w.busyTime.Add(int64(time.Since(w.epoch) - startTime))
+	if w.engine.GetDeadline() > now {
+		w.completeStepCount.Add(1)
+	}
 	if datagramCount >= maxDatagramsPerStep {
 		return nil
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/node/secrets"
 	"github.com/bolero-sports/spillway/internal/node/telemetry"
+	"github.com/bolero-sports/spillway/internal/transport/overload"
 )
 
 // RunFunc runs a node. When ctx is cancelled, it drains and returns nil.
@@ -45,7 +46,9 @@ type Environment struct {
 	Metrics prometheus.Registerer
 	// HTTPClient calls other nodes at https://ADDRESS/PATH with this node's role certificate.
 	HTTPClient *http.Client
-	Network    Network
+	// NodeGate admits new work from other nodes, and ViewerGate from viewers, whose queue therefore never delays a node.
+	NodeGate, ViewerGate overload.Gate
+	Network              Network
 
 	options   Options
 	startTime time.Time

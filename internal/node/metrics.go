@@ -32,6 +32,9 @@ func newProcessMetrics(env *Environment) *processMetrics {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "spillway_node_certificate_expiry_timestamp_seconds", Help: "Unix time at which the role certificate expires.",
 	}, func() float64 { return float64(env.state.Load().identity.Certificate.Leaf.NotAfter.Unix()) })
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "spillway_node_overload_refusals_total", Help: "New connections, and a shield's transfers, that were refused for lack of CPU time.",
+	}, func() float64 { return float64(env.NodeGate.RefusalCount.Load() + env.ViewerGate.RefusalCount.Load()) })
 	return &processMetrics{
 		lastReloadFailed: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "spillway_node_last_reload_failed", Help: "1 if the last reload was rejected, otherwise 0.",

@@ -19,6 +19,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/node/telemetry"
 	"github.com/bolero-sports/spillway/internal/transport/connlimit"
+	"github.com/bolero-sports/spillway/internal/transport/overload"
 	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
 )
 
@@ -72,7 +73,7 @@ func (e *Environment) Run(ctx context.Context, run RunFunc) error {
 	serveResult := make(chan error, 1)
 	go func() {
 		defer cancelRun()
-		serveResult <- server.Serve(tlsbatch.NewListener(connlimit.NewListener(listener, maxConnections), e.newServerTLSConfig()))
+		serveResult <- server.Serve(tlsbatch.NewListener(connlimit.NewListener(overload.NewListener(listener, &e.NodeGate), maxConnections), e.newServerTLSConfig()))
 	}()
 
 	runErr := run(runCtx, e)

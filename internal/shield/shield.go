@@ -36,7 +36,7 @@ func Run(ctx context.Context, env *node.Environment) error {
 			source.PrefetchSegment(entry, 0)
 		}
 	})
-	env.Handle(feed.PathPrefix, feed.NewHandler(source, env.Metrics), pki.RoleEdge, pki.RoleSteering)
+	env.Handle(feed.PathPrefix, feed.NewHandler(gatedSource{source, &env.NodeGate}, env.Metrics), pki.RoleEdge, pki.RoleSteering)
 	env.Handle("GET "+upload.ChannelsPath+"{$}", http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		httpcall.WriteJSON(writer, listChannelStatuses(source.GetWindow()))
 	}), pki.RoleOrigin)

@@ -45,17 +45,7 @@ func (s *server) serveHTTPViewers(ctx context.Context, listener net.Listener) er
 	mux.Handle("GET /{$}", http.RedirectHandler(player.PathPrefix, http.StatusFound))
 	return viewerhttp.Serve(ctx, listener, mux, viewerhttp.Options{
 		TLSConfig: s.env.NewViewerTLSConfig(), MaxConnectionCount: maxHTTPConnectionCount, Logger: s.env.Logger,
-		ShouldShed: s.shouldShedConnection,
 	})
-}
-
-// shouldShedConnection applies the overload rule of UDP joins to TLS handshakes, which are most of an HLS join's cost.
-func (s *server) shouldShedConnection(queueDelay time.Duration) (shouldShed bool) {
-	s.updatePlacer(func(now time.Duration) { shouldShed = s.handshakeQueue.HasStandingQueue(now, queueDelay) })
-	if shouldShed {
-		s.counters.shed.Add(1)
-	}
-	return shouldShed
 }
 
 func (s *server) serveTunnel(request *http.Request, conn *tunnel.Conn) {

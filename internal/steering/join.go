@@ -12,7 +12,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/qoe"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/steering/firstpart"
-	"github.com/bolero-sports/spillway/internal/steering/placement"
+	"github.com/bolero-sports/spillway/internal/transport/overload"
 	"github.com/bolero-sports/spillway/internal/transport/udp"
 )
 
@@ -31,8 +31,8 @@ func (s *server) serveJoins(ctx context.Context, socket *udp.Socket) error {
 		joinHandler: joinHandler{server: s}, sender: sender,
 		catalog: s.startCatalog, firstParts: firstpart.NewSender(s.mediaBudget, s.startTime),
 	}
-	var queue placement.QueueMonitor
-	for {
+	var queue overload.QueueMonitor
+	for shouldShed := false; ; {
 		messages, err := receiver.Receive(time.Time{})
 		if errors.Is(err, net.ErrClosed) {
 			return nil
@@ -42,7 +42,8 @@ func (s *server) serveJoins(ctx context.Context, socket *udp.Socket) error {
 		now := time.Now()
 		for i := range messages {
 			message := &messages[i]
-			shouldShed := queue.ShouldShedJoin(now.Sub(s.startTime), now.Sub(message.ReceivedAt))
+			// A refusal costs over half as much as a placement. Refusing all might not drain the queue, and would place nobody.
+			shouldShed = queue.HasStandingQueue(now, message.ReceivedAt) && !shouldShed
 			handler.answerMessage(now, message, shouldShed)
 		}
 		sender.Flush()
@@ -91,8 +92,8 @@ func (h *joinHandler) decideJoin(now time.Time, address netip.Addr, shouldShed b
 	h.retryAfter, h.candidates = 0, h.candidates[:0]
 	if shouldShed {
 		h.status = wire.JoinOverloaded
-		s.updatePlacer(func(now time.Duration) { h.retryAfter = s.placer.ScheduleRetry(now) })
-		s.counters.shed.Add(1)
+		s.updatePlacer(func(now time.Duration) { h.retryAfter = s.placer.ScheduleRetry(now, request.CurrentBitrate > 0) })
+		s.env.ViewerGate.RefusalCount.Add(1)
 		s.recordRefusal(now, qoe.OtherChannels, wire.PlayerNative, 0, h.retryAfter)
 		return
 	}

@@ -22,6 +22,7 @@ func (h *joinHandler) placeViewer(now time.Time, requestID uint64, join *wire.Jo
 		Excluded:    join.Excluded,
 		Reason:      join.Reason,
 		CurrentEdge: join.CurrentEdge,
+		HasPlayed:   join.CurrentBitrate > 0,
 	}
 	home := cmp.Or(s.regions.Load().findHomeRegion(join.RegionHint, address), s.env.Region)
 	if home != s.env.Region {

@@ -25,6 +25,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
 	"github.com/bolero-sports/spillway/internal/transport/dualstack"
+	"github.com/bolero-sports/spillway/internal/transport/overload"
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
 	"github.com/bolero-sports/spillway/internal/transport/udp"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
@@ -57,8 +58,6 @@ type server struct {
 	// mutex guards the fields below.
 	mutex  sync.Mutex
 	placer *placement.Placer
-	// handshakeQueue watches the viewers' new HTTPS connections.
-	handshakeQueue placement.QueueMonitor
 	// spillingNodes maps a node of another region to the time of its last summary request as a spilling node.
 	spillingNodes map[string]time.Time
 }
@@ -116,7 +115,7 @@ func Run(ctx context.Context, env *node.Environment) error {
 		group.Go(func() error { return s.serveJoins(ctx, socket) })
 		group.Go(func() error { return s.serveBrowsers(ctx, quicSockets[index]) })
 	}
-	group.Go(func() error { return s.serveHTTPViewers(ctx, listener) })
+	group.Go(func() error { return s.serveHTTPViewers(ctx, overload.NewListener(listener, &env.ViewerGate)) })
 	group.Go(func() error { s.runMaintenance(ctx); return nil })
 	group.Go(func() error { s.relay.Run(ctx); return nil })
 	env.SetReadinessCheck(s.checkReadiness)

@@ -24,8 +24,6 @@ const (
 	briefLength, sustainedLength = 2, 5
 	// A saturated uplink delivers rates within steadyRatio of each other. A pause delivers little, and then a burst.
 	steadyRatio = 1.4
-	// An observation longer than maxInterval contains a pause of the edge, in which the uplink was idle.
-	maxInterval = ObservationInterval * 3 / 2
 )
 
 // How the estimate moves. Lengths are in observations.
@@ -92,7 +90,7 @@ func (e *CapacityEstimator) IsProvisional() bool {
 	return e.provisionalCutCount > 0 && e.provisionalCutCount <= maxCutCount
 }
 
-// Update takes the observation of the last interval.
+// Update takes the observation of the last interval. That of a pause must be empty, because the uplink was idle.
 func (e *CapacityEstimator) Update(observation Observation, interval time.Duration) {
 	ratePerByte := 8 / interval.Seconds() / e.configured
 	// The edge sends no more than its estimate. Anything beyond that is late feedback, or TCP resending earlier losses.
@@ -104,7 +102,7 @@ func (e *CapacityEstimator) Update(observation Observation, interval time.Durati
 		(len(e.congestedRates) > 0 || e.fraction < 1) && observation.ViewerCount >= minObservedViewers/2
 	isLossy := delivered < (1-maxUnexplainedLoss)*sent
 	hasSignal := isLossy || e.hasCongestedMajority(observation)
-	isSending := interval <= maxInterval && slices.Max(getLatest(e.sentRates, briefLength)) >= peakFraction*min(slices.Max(e.sentRates), e.fraction)
+	isSending := slices.Max(getLatest(e.sentRates, briefLength)) >= peakFraction*min(slices.Max(e.sentRates), e.fraction)
 	if isObserved && hasSignal && isSending {
 		e.congestedRates = getSteadySuffix(getLatest(append(e.congestedRates, delivered), sustainedLength))
 	} else {

@@ -114,6 +114,8 @@ type Ledger struct {
 	observationMutex sync.Mutex
 	observation      Observation
 	controlByteCount atomic.Int64
+	// deliveredTime is a time.Duration.
+	deliveredTime atomic.Int64
 }
 
 // NewLedger returns an empty Ledger.
@@ -135,12 +137,17 @@ func (l *Ledger) SetLimits(capacity float64, maxViewers int) {
 // above the capacity that viewers should not finish their current segments. It takes no lock.
 func (l *Ledger) IsOvercommitted() bool { return l.isOvercommitted.Load() }
 
+// RecordDelivery counts media time that was sent to a viewer. It takes no lock.
+func (l *Ledger) RecordDelivery(duration time.Duration) { l.deliveredTime.Add(int64(duration)) }
+
 // AdvanceTime lets the capacity that is not granted clear the backlog for interval.
-func (l *Ledger) AdvanceTime(interval time.Duration) {
+// It returns the media time that all viewers have played in it, and what they have received.
+func (l *Ledger) AdvanceTime(interval time.Duration) (dueTime, deliveredTime time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.elapsedTime += interval
 	l.backlogBits = max(l.backlogBits-max(pacing.PacedFraction*l.load.Capacity-l.load.Granted, 0)*interval.Seconds(), 0)
+	return interval * time.Duration(l.load.ViewerCount-l.pausedSubjects.GetTotalCount()), time.Duration(l.deliveredTime.Swap(0))
 }
 
 // AddBacklog records that a segment which no lower rendition can replace has

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// The cost of serving viewers is modelled as one rate, the work: the bit rate that is sent, plus
-// viewerWork for each viewer. journal/cpu-headroom.md gives the measurements.
+// The cost of serving viewers is modelled as one rate, the work: the bit rate that is sent, plus viewerWork for each viewer.
+// Its price in CPU time is measured, and so follows the mix of transports. See journal/cpu-headroom.md and journal/overload.md.
 const (
 	// viewerWork, in bit/s, costs as much CPU as a viewer's feedback, announcements and partial bursts. Too low
 	// a value admits viewers that lower renditions do not make room for; too high a one only admits them later.
@@ -18,80 +18,124 @@ const (
 	// A joining viewer costs joinCostFactor times as much as a playing one in its first segment
 	// interval. Steering fills the reported room at once, so only that part of the room is offered.
 	joinCostFactor = 3
-	// minWorkCapacity is far below any core's. It keeps CPU time that viewers do not cause from closing the edge.
-	minWorkCapacity = 200e6
+	// minWorkCapacity keeps CPU time that viewers do not cause from closing the edge.
+	minWorkCapacity = 20e6
 
-	// targetUtilization leaves time for joins, and to catch up after a delay.
-	targetUtilization = 0.85
+	// TargetUtilization leaves time for joins, and to catch up after a delay.
+	TargetUtilization = 0.9
 	// admissionSlack lets the viewers that already have tickets use most of that time.
-	admissionSlack = 1.12
-	// Below minUtilization, wake-ups are too much of the cost for an estimate. The last one then grows by idleGrowth per observation.
-	minUtilization, idleGrowth = 0.5, 1.05
-	// Above busyUtilization the estimate rises by at most busyGrowth per observation. Viewers that are
-	// admitted stay, so the limit must follow a core's slower seconds rather than its fastest.
-	busyUtilization, busyGrowth = 0.7, 1.002
-	// utilizationLength observations cover a segment interval, within which the load is uneven.
-	utilizationLength = 10
-	// An edge that has been above saturatedUtilization for shedDelay, in which refusals
-	// and lower renditions have had their effect and a backlog has cleared, gives up shedFraction of its viewers at a time.
-	saturatedUtilization, shedDelay, shedFraction = 0.97, 10 * time.Second, 0.05
+	admissionSlack = 1.08
+	// Below minUtilization, wake-ups are too much of the cost for the estimate to fall.
+	minUtilization = 0.5
+	// riseGain is the part of a higher measurement that the estimate takes per observation. Viewers
+	// that are admitted stay, so the limit must follow a core's slower seconds rather than its fastest.
+	riseGain = 0.05
+	// coreAcceleration, per second squared, raises the available cores since they were last measured: by 10% in 10 s, and threefold in 33 s.
+	coreAcceleration = 0.002
+	// windowDuration is a segment interval, within which the load is uneven.
+	windowDuration = 2 * time.Second
+	// An edge sheds viewers once they have missed maxDeficit, which is before they fail over and multiply its load.
+	// A backlog wastes CPU time and so lowers the estimate, so minKeptFraction of them stay in any case.
+	maxDeficit, minKeptFraction = time.Second, 0.25
+	// An edge is behind if it was saturated for minSaturatedDuration of the window.
+	minSaturatedDuration = 500 * time.Millisecond
 )
 
-// ProcessorSample is the use of the CPU in one observation interval.
+// ProcessorSample is what the edge has used and done in one observation interval.
 type ProcessorSample struct {
 	Interval time.Duration
-	// BusyTime is the part of Interval in which the scarcest processor had work.
-	BusyTime  time.Duration
-	SentBytes float64
+	// ProcessTime is the CPU time of the process, and WorkerTime the part of Interval in which its busiest worker had work.
+	ProcessTime, WorkerTime time.Duration
+	// SaturatedTime is Interval if work has waited for a processor throughout, and otherwise 0.
+	SaturatedTime time.Duration
+	// HasBacklog says that this included the media of admitted viewers.
+	HasBacklog bool
+	// DueTime is the media time that all viewers have played, and DeliveredTime what they have received.
+	DueTime, DeliveredTime time.Duration
+	SentBytes              float64
 }
 
-// ProcessorEstimator finds the capacity and the number of viewers that the
-// edge's CPU allows, from its utilization at the present load. The zero value sets no limit.
+// ProcessorEstimator finds the capacity and the number of viewers that the edge's CPU allows. It sets no limit at first.
 type ProcessorEstimator struct {
-	// window holds the latest samples, newest first.
-	window [utilizationLength]struct{ seconds, busySeconds, viewerSeconds, sentBits float64 }
-	// workCapacity is the work at targetUtilization, or 0 before the first estimate.
-	workCapacity float64
-	// meanRate is the bit rate per viewer at which workCapacity was measured.
-	meanRate, utilization float64
-	saturatedDuration     time.Duration
+	window []ProcessorSample
+	// availableCores is below coreCount if a quota or other processes have kept a saturated edge from using them all.
+	coreCount, availableCores float64
+	// timeSinceBehind is 0 while the edge is behind. deficit is the media time that a mean viewer has missed in the present backlog.
+	timeSinceBehind, deficit time.Duration
+	// workCapacity is the work at TargetUtilization. meanRate is the bit rate per viewer at which it was measured.
+	workCapacity, meanRate, utilization float64
 }
 
-// Update takes the sample of the last interval, at whose end the edge has viewerCount viewers.
-func (e *ProcessorEstimator) Update(sample ProcessorSample, viewerCount int) {
-	// A longer interval means that the process was suspended, which says nothing of its speed.
-	if sample.Interval > 4*ObservationInterval {
-		e.saturatedDuration = 0
-		return
-	}
-	copy(e.window[1:], e.window[:])
-	newest := &e.window[0]
-	newest.seconds, newest.busySeconds = sample.Interval.Seconds(), min(sample.BusyTime, sample.Interval).Seconds()
-	newest.viewerSeconds, newest.sentBits = float64(viewerCount)*newest.seconds, 8*sample.SentBytes
-	var seconds, busySeconds, viewerSeconds, sentBits float64
-	for _, entry := range e.window {
-		seconds, busySeconds = seconds+entry.seconds, busySeconds+entry.busySeconds
-		viewerSeconds, sentBits = viewerSeconds+entry.viewerSeconds, sentBits+entry.sentBits
-	}
-	e.utilization = busySeconds / max(seconds, utilizationLength*ObservationInterval.Seconds()/2)
-	if e.utilization >= minUtilization {
-		estimate := max(targetUtilization*(sentBits+viewerWork*viewerSeconds)/busySeconds, minWorkCapacity)
-		if e.utilization >= busyUtilization && e.workCapacity > 0 {
-			estimate = min(estimate, e.workCapacity*busyGrowth)
-		}
-		e.workCapacity = estimate
-		e.meanRate = sentBits / max(viewerSeconds, 1)
+// NewProcessorEstimator returns the estimator of a process that may use coreCount cores.
+func NewProcessorEstimator(coreCount int) *ProcessorEstimator {
+	return &ProcessorEstimator{coreCount: float64(coreCount), availableCores: float64(coreCount), workCapacity: math.MaxFloat32}
+}
+
+// Update takes the sample of the last interval.
+func (e *ProcessorEstimator) Update(sample ProcessorSample) {
+	sum, saturatedProcessTime := e.addSample(sample)
+	seconds, servedTime := max(sum.Interval, windowDuration/2).Seconds(), sum.DeliveredTime
+	e.updateDeficit(sample)
+	usedCores, isBehind := max(sum.ProcessTime, 1).Seconds()/seconds, sum.SaturatedTime >= minSaturatedDuration
+	if isBehind {
+		// A process that never idles gets exactly what is available.
+		e.availableCores = saturatedProcessTime.Seconds() / sum.SaturatedTime.Seconds()
+		e.timeSinceBehind = 0
 	} else {
-		e.workCapacity = min(e.workCapacity*idleGrowth, math.MaxFloat32)
+		e.timeSinceBehind, servedTime = e.timeSinceBehind+sample.Interval, max(servedTime, sum.DueTime)
+		growth := 1 + coreAcceleration*e.timeSinceBehind.Seconds()*sample.Interval.Seconds()
+		e.availableCores = min(max(growth*e.availableCores, usedCores), e.coreCount)
 	}
-	e.saturatedDuration += sample.Interval
-	if e.utilization < saturatedUtilization {
-		e.saturatedDuration = 0
+	e.utilization = max(usedCores/e.availableCores, sum.WorkerTime.Seconds()/seconds)
+
+	work := (8*sum.SentBytes + viewerWork*servedTime.Seconds()) / seconds
+	measured := max(TargetUtilization*work/e.utilization, minWorkCapacity)
+	if e.utilization < minUtilization && !isBehind {
+		e.workCapacity = min(max(measured, (1+riseGain)*e.workCapacity), math.MaxFloat32)
+	} else {
+		e.workCapacity = min(measured, e.workCapacity+riseGain*(measured-e.workCapacity))
+	}
+	e.meanRate = 8 * sum.SentBytes / max(servedTime.Seconds(), 1)
+}
+
+func (e *ProcessorEstimator) updateDeficit(sample ProcessorSample) {
+	switch {
+	case e.deficit >= maxDeficit:
+		e.deficit = -maxDeficit // LimitLoad has shed viewers, and it takes time to tell them.
+	case !sample.HasBacklog:
+		e.deficit /= 2
+	default:
+		// An edge that only just keeps up never clears its backlog.
+		missedFraction := (float64(sample.DueTime) - TargetUtilization*float64(sample.DeliveredTime)) / float64(max(sample.DueTime, sample.Interval))
+		e.deficit = max(e.deficit+time.Duration(missedFraction*float64(sample.Interval)), -maxDeficit)
 	}
 }
 
-// GetUtilization returns the busy fraction of the latest segment interval.
-func (e *ProcessorEstimator) GetUtilization() float64 { return e.utilization }
+// addSample returns the sum of the latest windowDuration, and the ProcessTime of its saturated samples.
+func (e *ProcessorEstimator) addSample(newest ProcessorSample) (sum ProcessorSample, saturatedProcessTime time.Duration) {
+	e.window = append(e.window, newest)
+	index := len(e.window)
+	for index > 0 && sum.Interval < windowDuration-ObservationInterval/2 {
+		index--
+		sample := &e.window[index]
+		sum = ProcessorSample{
+			Interval: sum.Interval + sample.Interval, ProcessTime: sum.ProcessTime + sample.ProcessTime, WorkerTime: sum.WorkerTime + sample.WorkerTime,
+			SaturatedTime: sum.SaturatedTime + sample.SaturatedTime, SentBytes: sum.SentBytes + sample.SentBytes,
+			DueTime: sum.DueTime + sample.DueTime, DeliveredTime: sum.DeliveredTime + sample.DeliveredTime,
+		}
+		if sample.SaturatedTime > 0 {
+			saturatedProcessTime += sample.ProcessTime
+		}
+	}
+	e.window = e.window[index:]
+	return sum, saturatedProcessTime
+}
+
+// GetUtilization returns the busy fraction of the available cores, or of the busiest worker if that is higher.
+func (e *ProcessorEstimator) GetUtilization() float64 { return min(e.utilization, 1) }
+
+// IsBehind reports whether work has recently queued for the CPU.
+func (e *ProcessorEstimator) IsBehind() bool { return e.timeSinceBehind == 0 }
 
 // Limits is what an edge may serve.
 type Limits struct {
@@ -103,20 +147,20 @@ type Limits struct {
 }
 
 // LimitLoad lowers capacity and maxViewers to what the CPU allows at load.
-// The result covers the floors of the present viewers, unless the CPU has stayed saturated.
+// The result covers the floors of the present viewers, unless their buffers have run out.
 func (e *ProcessorEstimator) LimitLoad(load Load, capacity float64, maxViewers int) Limits {
-	if e.workCapacity == 0 || load.ViewerCount == 0 {
-		return Limits{Capacity: capacity, MaxViewers: maxViewers, OfferedViewers: maxViewers}
-	}
-	viewerCount := float64(load.ViewerCount)
+	viewerCount := max(float64(load.ViewerCount), 1)
 	meanFloor := load.Floor / viewerCount
 	meanReserve := min((load.Demand-load.Floor)/viewerCount, renditionReserve)
 	meanExcess := max(e.meanRate-meanFloor-meanReserve, 0)
 	viewerLimit := e.workCapacity / (viewerWork + meanFloor + meanReserve + (1-trustedSaving)*meanExcess)
 	offeredCount := viewerCount + max(viewerLimit-viewerCount, 0)/joinCostFactor
+	if e.utilization > TargetUtilization {
+		offeredCount = viewerCount // A backlog is sent in larger batches, so the estimate is too high.
+	}
 	admittedCount := max(admissionSlack*viewerLimit, viewerCount)
-	if e.saturatedDuration >= shedDelay {
-		admittedCount = max(viewerLimit, (1-shedFraction)*viewerCount)
+	if e.deficit >= maxDeficit {
+		admittedCount = max(viewerLimit, minKeptFraction*viewerCount)
 	}
 	rateLimit := max(e.workCapacity-viewerWork*viewerCount, load.Floor+max(meanReserve*viewerCount, (admissionSlack-1)*load.Floor))
 	return Limits{

@@ -8,13 +8,15 @@ import (
 // modelEdge is a ledger on a core whose costs differ from those that the estimator assumes.
 type modelEdge struct {
 	ledger    *Ledger
-	estimator ProcessorEstimator
+	estimator *ProcessorEstimator
 	sessions  []*Session
 	wireRates []float64
 	// A viewer takes viewerCost of the core, and one bit/s takes bitCost.
 	viewerCost, bitCost float64
 	// foreignLoad is the part of the core that viewers do not cause.
-	foreignLoad    float64
+	foreignLoad float64
+	// quota is the part of the core that the edge gets.
+	quota          float64
 	offeredViewers int
 }
 
@@ -22,7 +24,7 @@ const modelCapacity, modelMaxViewers = 1e12, 1_000_000
 
 func (m *modelEdge) getUtilization() float64 {
 	load := m.ledger.GetLoad()
-	return m.foreignLoad + m.viewerCost*float64(load.ViewerCount) + m.bitCost*load.Granted
+	return (m.foreignLoad + m.viewerCost*float64(load.ViewerCount) + m.bitCost*load.Granted) / m.quota
 }
 
 // runFor sends up to joinCount viewers in each observation interval, within the offered room, and grants each viewer once in ten.
@@ -39,14 +41,20 @@ func (m *modelEdge) runFor(duration time.Duration, joinCount int) {
 			}
 		}
 		load, utilization := m.ledger.GetLoad(), m.getUtilization()
-		m.estimator.Update(ProcessorSample{
-			Interval: ObservationInterval, BusyTime: time.Duration(utilization * float64(ObservationInterval)),
+		dueTime, _ := m.ledger.AdvanceTime(ObservationInterval)
+		sample := ProcessorSample{
+			Interval: ObservationInterval, ProcessTime: time.Duration(m.quota * min(utilization, 1) * float64(ObservationInterval)),
+			DueTime: dueTime, DeliveredTime: time.Duration(float64(dueTime) / max(utilization, 1)),
 			SentBytes: load.Granted / max(utilization, 1) / 8 * ObservationInterval.Seconds(),
-		}, load.ViewerCount)
+		}
+		if utilization >= 1 {
+			sample.SaturatedTime, sample.HasBacklog = ObservationInterval, true
+		}
+		m.estimator.Update(sample)
 		limits := m.estimator.LimitLoad(load, modelCapacity, modelMaxViewers)
 		m.ledger.SetLimits(limits.Capacity, limits.MaxViewers)
 		m.offeredViewers = limits.OfferedViewers
-		if excess := m.ledger.GetExcess(); excess > 0 && step%5 == 0 {
+		if excess := m.ledger.GetExcess(); excess > 0 {
 			m.ledger.Evict(excess, 1)
 		}
 	}
@@ -54,7 +62,7 @@ func (m *modelEdge) runFor(duration time.Duration, joinCount int) {
 
 func newModelEdge(mediaScale, viewerCost float64) *modelEdge {
 	return &modelEdge{
-		ledger: NewLedger(modelCapacity, modelMaxViewers), viewerCost: viewerCost, bitCost: 1 / 4e9,
+		ledger: NewLedger(modelCapacity, modelMaxViewers), estimator: NewProcessorEstimator(1), quota: 1, viewerCost: viewerCost, bitCost: 1 / 4e9,
 		wireRates: []float64{4e5 * mediaScale, 1e6 * mediaScale, 2.5e6 * mediaScale, 8e6 * mediaScale},
 	}
 }
@@ -65,7 +73,7 @@ func TestSurgeStopsAtTheProcessorLimit(t *testing.T) {
 			edge := newModelEdge(mediaScale, viewerCost)
 			edge.runFor(time.Minute, 100)
 			load := edge.ledger.GetLoad()
-			if utilization := edge.getUtilization(); utilization < targetUtilization-0.05 || utilization > saturatedUtilization || load.DepartureCount > 0 {
+			if utilization := edge.getUtilization(); utilization < TargetUtilization-0.05 || utilization > 0.97 || load.DepartureCount > 0 {
 				t.Errorf("cost %g, scale %g: utilization %.2f with %d viewers shed, expected about the target with none", viewerCost, mediaScale, utilization, load.DepartureCount)
 			}
 			// Renditions give way only where that makes room for many more viewers.
@@ -93,6 +101,27 @@ func TestLostProcessorTimeShedsOnlyIfItLasts(t *testing.T) {
 	edge.runFor(20*time.Second, 100)
 	if count := edge.ledger.GetLoad().ViewerCount; count < viewerCount*95/100 {
 		t.Errorf("%d viewers after the recovery, expected about %d", count, viewerCount)
+	}
+}
+
+func TestLimitFollowsAQuota(t *testing.T) {
+	for _, factor := range []float64{3, 10} {
+		edge := newModelEdge(0.01, 1e-4)
+		edge.runFor(6*time.Second, 100)
+		viewerCount := edge.ledger.GetLoad().ViewerCount
+		edge.quota = edge.getUtilization() / factor
+		edge.runFor(8*time.Second, 100)
+		for second := range 20 {
+			edge.runFor(time.Second, 100)
+			if utilization := edge.getUtilization(); utilization < 0.8 || utilization > 1.05 {
+				t.Fatalf("factor %g: utilization of the quota after %d s = %.2f, expected 0.8 to 1.05", factor, 9+second, utilization)
+			}
+		}
+		edge.quota = 1
+		edge.runFor(time.Minute, 100)
+		if count := edge.ledger.GetLoad().ViewerCount; count < viewerCount {
+			t.Errorf("factor %g: %d viewers a minute after the quota's end, expected at least %d", factor, count, viewerCount)
+		}
 	}
 }
 

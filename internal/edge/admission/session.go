@@ -32,8 +32,6 @@ const (
 	joinMoveHold = 4 * time.Second
 	// RebalanceMoveHold keeps two rebalancing moves of a viewer 30 s apart, allowing for the attach and for clock error.
 	RebalanceMoveHold = 33 * time.Second
-	// renewalLead is how long before its end a session asks for a renewal. A viewer renews its token no earlier.
-	renewalLead = 5 * time.Minute
 	// rebalanceMargin of the capacity absorbs the error in a rebalanced viewer's demand, and the joins that follow it.
 	rebalanceMargin = 0.02
 )
@@ -49,7 +47,7 @@ type Viewer struct {
 	// IsRebalanced is set if the viewer has a working edge, which it leaves only for its whole demand.
 	IsRebalanced bool
 	Transport    Transport
-	// endTime is when the session ends. The Ledger's mutex guards it.
+	// endTime is when the session ends.
 	endTime time.Time
 }
 
@@ -84,9 +82,9 @@ type Session struct {
 	isPaused    bool
 
 	// observedInterval is the latest Observation in which the viewer was counted. The Ledger's observationMutex guards it.
-	observedInterval            uint32
-	eviction                    atomic.Uint32
-	isMoveRequested, isExpiring atomic.Bool
+	observedInterval uint32
+	eviction         atomic.Uint32
+	isMoveRequested  atomic.Bool
 }
 
 // GetEviction returns why the Ledger has closed the session, or 0. The transport must
@@ -101,26 +99,13 @@ func (s *Session) TakeMoveRequest() bool {
 	return s.isMoveRequested.Load() && s.isMoveRequested.Swap(false)
 }
 
-// IsExpiring reports whether the session ends within renewalLead.
-func (s *Session) IsExpiring() bool { return s.isExpiring.Load() }
-
-// Renew postpones the end of s to that of ticket.
-func (l *Ledger) Renew(s *Session, ticket *auth.Ticket) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if endTime := ticket.GetSessionEndTime(); endTime.After(s.endTime) {
-		s.endTime = endTime
-	}
-}
-
 // EvictExpired closes the sessions that have outlived their tokens at now, and reports whether there were any.
 func (l *Ledger) EvictExpired(now time.Time) (hasEvicted bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	// Backwards, because an eviction moves the last session.
 	for _, s := range slices.Backward(l.sessions) {
-		remaining := s.endTime.Sub(now)
-		if s.isExpiring.Store(remaining < renewalLead); remaining <= 0 {
+		if !now.Before(s.endTime) {
 			l.evictSession(s, wire.RefusalExpired)
 			hasEvicted = true
 		}
@@ -153,14 +138,16 @@ func (l *Ledger) Open(request Request) *Session {
 // findYieldingSession returns the session that gives way to request on a full edge, or nil. Paused sessions go first.
 func (l *Ledger) findYieldingSession(request *Request) *Session {
 	largest := l.subjects.GetLargest()
-	if request.Replay || l.countYieldable(largest) == 0 || largest.GetCount() <= l.subjects.GetCount(request.Subject)+1 {
+	if request.Replay || largest == nil || largest.GetCount() <= max(l.subjects.GetCount(request.Subject)+1, protectedSessionCount) {
 		return nil
 	}
-	if paused := l.pausedSubjects.GetGroup(largest.Owner); paused != nil {
+	isYieldable := l.countYieldable(largest) > 0
+	if paused := l.pausedSubjects.GetGroup(largest.Owner); paused != nil && isYieldable {
 		return paused.GetOldest()
 	}
-	if auth.CanDisplacePlayingSession(request.Subject, largest.Owner) {
-		return largest.GetNewest()
+	// A token without a subject stands for many viewers only as far as they have played.
+	if newest := largest.GetNewest(); (isYieldable || !newest.isMeasured) && auth.CanDisplacePlayingSession(request.Subject, largest.Owner) {
+		return newest
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/qoe"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
@@ -25,7 +26,7 @@ const (
 // Collector holds the figures of one edge. The zero value is ready, and it is safe for concurrent use.
 type Collector struct {
 	qoe.Table
-	suspensionDetector
+	Clock *admission.Clock
 	// HandleRecord, if not nil, receives the record of each session that ends. It must not block.
 	HandleRecord func(*Record)
 }

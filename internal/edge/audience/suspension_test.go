@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
@@ -11,15 +12,15 @@ const resumeTime = 11 * time.Second
 
 func TestResumedEdgeCountsOnlyViewersThatMakeContactAgain(t *testing.T) {
 	for _, isHeartbeatFirst := range []bool{false, true} {
-		var collector Collector
+		collector := Collector{Clock: new(admission.Clock)}
 		moved, remaining := collector.OpenSession(0, testTicket, wire.PlayerNative), collector.OpenSession(0, testTicket, wire.PlayerNative)
 		reportStall := func(session *Session, now time.Duration, milliseconds uint32) {
 			session.RecordContact(now)
 			session.AddReport(now, &wire.PlaybackReport{IsPresent: true, IsFrozen: true, PlaybackCounters: wire.PlaybackCounters{StallMilliseconds: milliseconds}}, 8e6)
 		}
-		collector.RecordHeartbeat(time.Second)
+		collector.Clock.Advance(time.Second)
 		if isHeartbeatFirst {
-			collector.RecordHeartbeat(resumeTime)
+			collector.Clock.Advance(resumeTime)
 		}
 		reportStall(moved, resumeTime, 700)
 		reportStall(remaining, resumeTime, 5000)
@@ -28,7 +29,7 @@ func TestResumedEdgeCountsOnlyViewersThatMakeContactAgain(t *testing.T) {
 		}
 		endTime := resumeTime + queueDrainTime + recountDuration
 		for now := resumeTime; now <= endTime; now += time.Second {
-			collector.RecordHeartbeat(now)
+			collector.Clock.Advance(now)
 			reportStall(remaining, now, 6000)
 		}
 		if sum := sumCumulative(&collector, endTime); sum.ViewerCount != 1 || sum.FrozenCount != 1 || sum.StallMilliseconds != 6000 || !collector.IsComplete(endTime) {
@@ -40,8 +41,9 @@ func TestResumedEdgeCountsOnlyViewersThatMakeContactAgain(t *testing.T) {
 func TestRequestsQueuedDuringASuspensionAddNoViewerAndNoStall(t *testing.T) {
 	arriving := &playerScript{}
 	for name, s := range map[string]*playerScript{"playing": startPlayer(""), "arriving": arriving} {
-		s.collector.RecordHeartbeat(time.Second)
-		s.collector.RecordHeartbeat(resumeTime)
+		s.collector.Clock = new(admission.Clock)
+		s.collector.Clock.Advance(time.Second)
+		s.collector.Clock.Advance(resumeTime)
 		s.now, s.newest = resumeTime, 16
 		if s == arriving {
 			s.StockPlayer = NewStockPlayer(s.collector.OpenSession(s.now, testTicket, wire.PlayerHLS), wire.ReasonFailover)

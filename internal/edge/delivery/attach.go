@@ -1,7 +1,6 @@
 package delivery
 
 import (
-	"crypto/hmac"
 	"errors"
 	"math"
 	"net/netip"
@@ -85,9 +84,6 @@ func (e *Engine) admitViewer(now time.Duration, ticket *auth.Ticket, sealer wire
 	if err != nil || e.shared.IsLeaving.Load() {
 		return wire.RefusalUnavailable
 	}
-	if e.backlog.age > refusalAge {
-		return wire.RefusalFull
-	}
 	recent := channel.ListRecent()
 	if reason := checkResumeSequence(now, recent, e.attach.NextSequence); reason != 0 {
 		return reason
@@ -157,15 +153,6 @@ func (e *Engine) handleRepeatedAttach(now time.Duration, s *session, from netip.
 		e.sendStatus(now, s)
 	}
 	return nil
-}
-
-// renewSession applies a wire.Feedback's Renewal. Tickets travel in the clear, so the secret shows that this one is the viewer's.
-func (e *Engine) renewSession(s *session, renewal []byte) {
-	secret := renewal[:min(len(renewal), auth.SecretSize)]
-	ticket, err := e.shared.Tickets.Load().Open(renewal[len(secret):])
-	if err == nil && hmac.Equal(secret, ticket.Secret[:]) && e.channels[ticket.Channel] == s.channel.channelState {
-		e.shared.Ledger.Renew(s.admission, &ticket)
-	}
 }
 
 func (e *Engine) getChannel(name string) (*channelState, error) {

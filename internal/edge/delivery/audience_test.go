@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/protocol/qoe"
 )
 
@@ -15,17 +14,13 @@ func TestAudienceAfterASuspensionOmitsViewersThatLeft(t *testing.T) {
 	viewers := s.addViewers(20, time.Second, newFixedLink(20e6, 0))
 	s.runUntil(pauseOffset)
 	collector := &s.shared.Audience
-	collector.RecordHeartbeat(s.now)
 	s.worker = &slowWorker{simulation: s, pauseEndTime: simulationStart + resumeOffset}
 	s.worker.runStep()
 	s.runUntil(resumeOffset - 100*time.Millisecond)
 	for _, viewer := range viewers[5:] {
 		viewer.filterUpstream = func([]byte) bool { return false }
 	}
-	for offset := resumeOffset; offset <= endOffset; offset += admission.ObservationInterval {
-		s.runUntil(offset)
-		collector.RecordHeartbeat(s.now)
-	}
+	s.runUntil(endOffset)
 	if viewerCount := qoe.SumGroups(collector.ListRecent(s.now)).ViewerCount; viewerCount != 5 || !collector.IsComplete(s.now) {
 		t.Errorf("the audience is %d of %d sessions, expected a complete count of 5", viewerCount, len(s.engine.sessions))
 	}

@@ -47,7 +47,8 @@ func (e *Engine) sendBurst(now time.Duration, s *session, t *transfer) {
 	}
 
 	e.shared.Counters.SentBytes.Add(uint64(byteCount))
-	e.backlog.recordBurst(byteCount)
+	e.answerCredit = min(e.answerCredit+max(byteCount, minBurstCost), maxAnswerCredit)
+	e.shared.Ledger.RecordDelivery(t.segment.Duration * time.Duration(count-repairCount) / time.Duration(t.encoding.GetLayout().GetSegmentSourceCount()))
 	if repairBytes := repairCount * packetSize; repairBytes > 0 {
 		e.shared.Counters.RepairBytes.Add(uint64(repairBytes))
 		if !e.shared.Settings.Load().SharedBudget {
@@ -56,7 +57,7 @@ func (e *Engine) sendBurst(now time.Duration, s *session, t *transfer) {
 	}
 	e.shared.Pacer.Charge(now, byteCount)
 	s.chargeAllowance(now, byteCount, t.wireRate)
-	s.lastBurstTime, s.reminderTime = now, now+s.controller.GetReportTimeout()
+	s.lastBurstTime, s.reminderTime = now, now+s.controller.GetReportTimeout()+e.getInputDelay(now)
 	if s.controller.IsQueueShallow() {
 		e.shortTickEnd = max(e.shortTickEnd, s.controller.GetSendTime()+shortTick)
 	}

@@ -35,10 +35,10 @@ func (e *Engine) buildStatus(now time.Duration, s *session) wire.Status {
 	recent := s.channel.ListRecent()
 	newest := getNewest(recent)
 	status := wire.Status{
-		Overloaded:     e.backlog.isOverloaded(now),
+		Overloaded:     e.isOverloaded(now),
 		NewestSequence: newest.Sequence, Ended: newest.IsEnd, NewestEnd: newest.Start + newest.Duration, NewestAge: max(now-newest.DueTime, 0),
 		SendTime: wire.NewTimestamp(now), TargetDuration: newest.TargetDuration, Move: e.shared.IsLeaving.Load(),
-		Rebalance: s.admission.TakeMoveRequest(), Expiring: s.admission.IsExpiring(),
+		Rebalance: s.admission.TakeMoveRequest(),
 		// The upper bound makes an idle viewer probe before its session expires.
 		NextSend: min(s.predictStartTime(recent)-now, s.segmentDuration+silenceTimeout/2),
 	}

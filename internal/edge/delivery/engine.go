@@ -49,7 +49,7 @@ type Engine struct {
 	guard         replayGuard
 	admittedCount uint64
 	shortTickEnd  time.Duration
-	backlog       backlog
+	answerCredit  int
 	prefetchBatch []*session
 
 	// Messages are reused, so that the datagram paths do not allocate.
@@ -78,8 +78,7 @@ func (e *Engine) HandleDatagram(now time.Duration, from netip.AddrPort, datagram
 		err = e.handleFeedback(now, s, from, datagram)
 	case header.Type == wire.TypeFeedback:
 		// A viewer repeats its Close, and reports to an edge that has restarted.
-	case header.Type == wire.TypeAttach && !e.backlog.takeAnswer(s == nil && !e.guard.findUse(now, header.Session).isKnown):
-		e.shared.Counters.IgnoredRequests.Add(1)
+	case header.Type == wire.TypeAttach && !e.takeAnswer(now):
 	case header.Type == wire.TypeAttach && s != nil:
 		err = e.handleRepeatedAttach(now, s, from, datagram)
 	case header.Type == wire.TypeAttach:
@@ -115,18 +114,13 @@ func (e *Engine) wakeAll(now time.Duration, list *waitList) {
 // Advance sends what is due at now, in order of priority and within the edge's
 // budget. It may leave work for the next call, which GetDeadline then reports.
 func (e *Engine) Advance(now time.Duration) {
-	if tick, isFound := e.timers.findFirstTick(); isFound {
-		e.backlog.observeDelay(now, now-time.Duration(tick)*wheelResolution)
-	}
 	e.timers.expireSessions(now, &e.ready)
 	for range maxBurstsPerAdvance {
 		if len(e.ready) == 0 || e.shared.Pacer.GetSendTime() > now {
-			e.backlog.recordEnd(now)
 			return
 		}
 		e.serveSession(now, e.ready[0].session)
 	}
-	e.backlog.recordStep(now)
 }
 
 // GetDeadline returns when Advance is next due.

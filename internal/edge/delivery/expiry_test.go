@@ -45,30 +45,18 @@ func TestSessionEndsWithItsToken(t *testing.T) {
 	}
 }
 
-func TestRenewalNeedsTheSecretAndTheChannel(t *testing.T) {
+func TestViewerWithARenewedTokenPlaysOn(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct {
-		channel    string
-		secret     [auth.SecretSize]byte
-		isAccepted bool
-	}{
-		"valid":         {testChannelName, [auth.SecretSize]byte{1}, true},
-		"other secret":  {testChannelName, [auth.SecretSize]byte{2}, false},
-		"other channel": {"other", [auth.SecretSize]byte{1}, false},
-	} {
-		s, _, startTime := startSession(t, time.Minute, time.Minute)
-		s.shared.Ledger.EvictExpired(startTime)
-		ticket := auth.Ticket{Secret: [auth.SecretSize]byte{1}, Channel: test.channel, ExpiresAt: startTime.Add(time.Hour)}
-		for _, session := range s.engine.sessions {
-			if ticket.Address = session.address.Addr(); !s.engine.buildStatus(s.now, session).Expiring {
-				t.Errorf("%s: the status does not ask for a renewal", name)
-			}
-			s.engine.renewSession(session, s.shared.Tickets.Load().Seal(test.secret[:], &ticket))
-		}
-		if hasEnded := s.shared.Ledger.EvictExpired(startTime.Add(time.Hour)); hasEnded == test.isAccepted {
-			t.Errorf("%s: hasEnded = %t", name, hasEnded)
-		}
+	s, viewer, startTime := startSession(t, 10*time.Second, 10*time.Second)
+	claims := auth.Claims{Audience: auth.AudienceUDP, Channels: []string{testChannelName}, ExpiresAt: startTime.Add(time.Hour)}
+	testutil.RequireSuccess(t, viewer.SetToken(s.now, testutil.RequireValue(auth.MintToken(testKeys[0], claims))))
+	s.runUntil(10 * time.Second)
+	if !s.shared.Ledger.EvictExpired(startTime.Add(10 * time.Second)) {
+		t.Fatal("the first session did not end")
 	}
+	result := s.measurePlayback(20*time.Second, viewer)
+	requireAtMost(t, "stall ratio", result.stallRatio, 0)
+	requireAtLeast(t, "segments in 10 s", result.segmentCount, 5)
 }
 
 func TestEvictionDuringAStepLeavesTheEngineIntact(t *testing.T) {

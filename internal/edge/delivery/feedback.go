@@ -46,9 +46,6 @@ func (e *Engine) handleFeedback(now time.Duration, s *session, from netip.AddrPo
 	if !e.followAddress(now, s, from, feedback.Cookie) {
 		return nil
 	}
-	if len(feedback.Renewal) > 0 {
-		e.renewSession(s, feedback.Renewal)
-	}
 
 	measurement := s.meter.Measure(&feedback.Arrivals)
 	e.recordSample(now, s, s.controller.HandleReport(now, &measurement))
@@ -131,7 +128,7 @@ func (e *Engine) applyReport(now time.Duration, s *session, t *transfer, report 
 		t.close()
 	default:
 		t.isAnnounced = state == wire.TransferReceiving
-		if !t.isAnnounced && t.announceTime != minTime && now-t.announceTime > s.controller.GetRTT() {
+		if !t.isAnnounced && t.announceTime != minTime && now-t.announceTime > s.controller.GetRTT()+e.getInputDelay(now) {
 			e.sendControl(now, s, e.sealAnnouncement(now, s, t))
 		}
 		if state != wire.TransferNone && t.encoding != nil && len(report.Missing) == t.encoding.GetLayout().GetBlockCount() {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/netem"
+	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	playout "github.com/bolero-sports/spillway/internal/viewer"
 )
@@ -18,6 +19,27 @@ type slowWorker struct {
 	messageCost  time.Duration
 	pauseEndTime time.Duration
 	socketBuffer []func()
+
+	// estimator is optional. The other fields cover the time since its latest sample.
+	estimator *admission.ProcessorEstimator
+	busyTime  time.Duration
+	hasWaited bool
+}
+
+func (w *slowWorker) limitLoad(sample admission.ProcessorSample) {
+	if w.estimator == nil {
+		return
+	}
+	if sample.ProcessTime = w.busyTime; !w.hasWaited {
+		sample.SaturatedTime, sample.HasBacklog = sample.Interval, true
+	}
+	w.busyTime, w.hasWaited = 0, false
+	w.estimator.Update(sample)
+	w.shared.IsBehind.Store(w.estimator.IsBehind())
+	load := w.shared.Ledger.GetLoad()
+	limits := w.estimator.LimitLoad(load, load.Capacity, load.MaxViewers)
+	w.shared.Ledger.SetLimits(limits.Capacity, limits.MaxViewers)
+	w.shared.Ledger.Evict(w.shared.Ledger.GetExcess(), wire.RefusalFull)
 }
 
 func (w *slowWorker) queueDatagram(from netip.AddrPort, datagram []byte) {
@@ -38,6 +60,8 @@ func (w *slowWorker) runStep() {
 	w.engine.Advance(w.now)
 	w.flushDatagrams()
 	cost := w.messageCost * time.Duration(3*w.messageCount+datagramCount) / 3
+	w.busyTime += cost
+	w.hasWaited = w.hasWaited || w.engine.GetDeadline() > w.now
 	w.scheduleAt(max(w.now+max(cost, time.Millisecond), w.pauseEndTime), w.runStep)
 }
 
@@ -51,7 +75,7 @@ func TestBusyEdgeRecoversFromAPause(t *testing.T) {
 		s.shared.SetUtilization(0.6)
 		s.runUntil(5 * time.Second)
 		// A segment is one message and one report, so the processor is 60% busy.
-		s.worker = &slowWorker{simulation: s, messageCost: 300 * time.Microsecond}
+		s.worker = &slowWorker{simulation: s, messageCost: 300 * time.Microsecond, estimator: admission.NewProcessorEstimator(1)}
 		s.worker.runStep()
 		requireAtMost(t, "stall ratio before the pause", s.measurePlayback(11*time.Second, viewers...).stallRatio, 0)
 		s.worker.pauseEndTime = s.now + 3*time.Second
@@ -62,26 +86,10 @@ func TestBusyEdgeRecoversFromAPause(t *testing.T) {
 	}, 1, 2)
 }
 
-func TestLongBurstsEarnAnswersForNewTicketsOnly(t *testing.T) {
-	t.Parallel()
-	b := backlog{age: 2 * overloadAge}
-	for range 100 {
-		b.recordBurst(shortBurstSize)
-	}
-	if b.takeAnswer(true) {
-		t.Error("short bursts earned an answer")
-	}
-	b.recordBurst(shortBurstSize + 2*bytesPerFirstAnswer)
-	answers := [4]bool{b.takeAnswer(false), b.takeAnswer(true), b.takeAnswer(true), b.takeAnswer(true)}
-	if expected := [4]bool{false, true, true, false}; answers != expected {
-		t.Errorf("answers to a probe and three new tickets = %v, expected %v", answers, expected)
-	}
-}
-
 func TestViewerOfAnOverloadedEdgeReportsLostSymbols(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(t, 1e9, 10, 4e3)
-	s.engine.backlog.overloadEndTime = NoDeadline
+	s.shared.IsBehind.Store(true)
 	viewer := s.addViewer(0, newFixedLink(20e6, 0))
 	s.runUntil(5 * time.Second)
 	// Only the announcement of one segment arrives.

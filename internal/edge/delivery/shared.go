@@ -28,6 +28,9 @@ type Shared struct {
 	Settings atomic.Pointer[config.EdgeSettings]
 	// IsLeaving makes engines refuse new viewers and ask the attached ones to move.
 	IsLeaving atomic.Bool
+	// IsBehind is set while work queues for the CPU.
+	IsBehind atomic.Bool
+	Clock    admission.Clock
 	// utilization holds the bits of a float64.
 	utilization atomic.Uint64
 

@@ -82,7 +82,8 @@ func newSimulation(tb testing.TB, capacity float64, maxViewers int, bitrates ...
 	}))
 	s.engine = NewEngine(s.shared, s)
 	s.channel.publishSegment()
-	s.superviseCapacity(maxViewers, admission.ObservationInterval)
+	s.shared.Audience.Clock = &s.shared.Clock
+	s.scheduleAt(admission.ObservationInterval, func() { s.superviseCapacity(maxViewers) })
 	s.runUntil(0)
 	return s
 }
@@ -98,15 +99,22 @@ func runWithSeeds(t *testing.T, test func(t *testing.T, random netem.Random), se
 	}
 }
 
-func (s *simulation) superviseCapacity(maxViewers int, interval time.Duration) {
-	if observation := s.shared.Ledger.TakeObservation(); s.shared.Settings.Load().SharedBudget {
-		s.estimator.Update(observation, interval)
+func (s *simulation) superviseCapacity(maxViewers int) {
+	interval, wasPaused := s.shared.Clock.Advance(s.now)
+	observation := s.shared.Ledger.TakeObservation()
+	if wasPaused || !s.shared.Settings.Load().SharedBudget {
+		observation = admission.Observation{}
 	}
+	s.estimator.Update(observation, interval)
 	s.shared.Ledger.SetLimits(s.estimator.GetCapacity(), maxViewers)
-	s.shared.Ledger.AdvanceTime(interval)
+	dueTime, deliveredTime := s.shared.Ledger.AdvanceTime(interval)
 	s.shared.Pacer.SetCapacity(s.estimator.GetCapacity())
-	interval = s.edgePauses.getResumeTime(s.now.Truncate(admission.ObservationInterval)+admission.ObservationInterval) - s.now
-	s.scheduleAt(s.now+interval, func() { s.superviseCapacity(maxViewers, interval) })
+	nextTime := s.edgePauses.getResumeTime(s.now.Truncate(admission.ObservationInterval) + admission.ObservationInterval)
+	if s.worker != nil {
+		s.worker.limitLoad(admission.ProcessorSample{Interval: interval, DueTime: dueTime, DeliveredTime: deliveredTime})
+		nextTime = max(nextTime, s.worker.pauseEndTime)
+	}
+	s.scheduleAt(nextTime, func() { s.superviseCapacity(maxViewers) })
 }
 
 func (s *simulation) scheduleAt(dueTime time.Duration, run func()) {

@@ -48,6 +48,7 @@ func (r *mediaRequest) recordDelivery(entry *media.Entry, bitrate int64) {
 	if r.Method == http.MethodHead || r.isAborted {
 		return
 	}
+	r.session.options.Ledger.RecordDelivery(entry.Duration)
 	r.delivery = &audience.Delivery{Entry: entry, Bitrate: bitrate}
 	if r.session.player.NeedsFirstSegment() {
 		r.delivery.IsContinuation, r.delivery.NewestAge = r.hasStartedOnSteering(entry), time.Since(r.session.options.Timeline.GetSavedTime(r.getNewestEntry()))

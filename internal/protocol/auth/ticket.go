@@ -21,12 +21,10 @@ import (
 
 // A sealed ticket is: version, nonce, AES-128-GCM ciphertext of the fields, tag.
 const (
-	ticketVersion = 2
-	// oldestTicketVersion is still opened, because a running HLS player cannot replace the ticket in its URLs.
-	oldestTicketVersion = 1
-	ticketKeySize       = 16
-	ticketNonceSize     = 12
-	ticketHeaderSize    = 1 + ticketNonceSize
+	ticketVersion    = 2
+	ticketKeySize    = 16
+	ticketNonceSize  = 12
+	ticketHeaderSize = 1 + ticketNonceSize
 )
 
 // SecretSize is the length of a session secret in bytes.
@@ -54,7 +52,7 @@ type Ticket struct {
 	Candidates []wire.EdgeID
 	// Demand is the rate in bit/s that steering charged to the first candidate.
 	Demand int64
-	// Subject and ExpiresAt come from the token. Both are zero in a ticket of version 1.
+	// Subject and ExpiresAt come from the token.
 	Subject   string
 	ExpiresAt time.Time
 	// SessionExpiresAt is that of the Grant. It takes no space if it is zero.
@@ -185,18 +183,18 @@ func (c *TicketCipher) appendSealedFields(buffer []byte, ticket *Ticket) []byte 
 // Open authenticates and decodes sealed, which it does not modify or retain.
 // The caller checks the ticket's age, address and candidates.
 func (c *TicketCipher) Open(sealed []byte) (Ticket, error) {
-	if len(sealed) < ticketHeaderSize || sealed[0] < oldestTicketVersion || sealed[0] > ticketVersion {
+	if len(sealed) < ticketHeaderSize || sealed[0] != ticketVersion {
 		return Ticket{}, ErrInvalidTicket
 	}
 	for _, aead := range c.aeads {
 		if fields, err := aead.Open(nil, sealed[1:ticketHeaderSize], sealed[ticketHeaderSize:], sealed[:1]); err == nil {
-			return parseTicketFields(sealed[0], fields)
+			return parseTicketFields(fields)
 		}
 	}
 	return Ticket{}, ErrInvalidTicket
 }
 
-func parseTicketFields(version byte, fields []byte) (Ticket, error) {
+func parseTicketFields(fields []byte) (Ticket, error) {
 	reader := wire.NewReader(fields)
 	ticket := Ticket{Session: wire.SessionID(reader.ReadUint64())}
 	reader.ReadInto(ticket.Secret[:])
@@ -206,13 +204,11 @@ func parseTicketFields(version byte, fields []byte) (Ticket, error) {
 	ticket.Network = reader.ReadUint32()
 	ticket.Candidates = reader.ReadEdgeIDs(make([]wire.EdgeID, 0, wire.MaxCandidateCount), wire.MaxCandidateCount)
 	ticket.Demand = int64(reader.ReadUvarint(math.MaxInt64))
-	if version > oldestTicketVersion {
-		ticket.Subject = string(reader.ReadPrefixed())
-		if expiry := reader.ReadUvarint(math.MaxInt64); expiry > 0 {
-			ticket.ExpiresAt = time.Unix(int64(expiry), 0)
-		}
-		ticket.HomeRegion, ticket.Reason = wire.RegionID(reader.ReadUint32()), wire.JoinReason(reader.ReadUint8())
+	ticket.Subject = string(reader.ReadPrefixed())
+	if expiry := reader.ReadUvarint(math.MaxInt64); expiry > 0 {
+		ticket.ExpiresAt = time.Unix(int64(expiry), 0)
 	}
+	ticket.HomeRegion, ticket.Reason = wire.RegionID(reader.ReadUint32()), wire.JoinReason(reader.ReadUint8())
 	if reader.GetRemainingLength() > 0 {
 		ticket.HandshakeDelay = time.Duration(reader.ReadUvarint(math.MaxUint16)) * time.Millisecond
 	}

@@ -31,8 +31,6 @@ type Status struct {
 	Overloaded bool
 	// Ended says that the newest entry is the end of the stream.
 	Ended bool
-	// Expiring says that the session ends soon, and asks for a Feedback with a Renewal.
-	Expiring bool
 	// Link is the edge's estimate, which the viewer passes to its next edge.
 	Link Link
 }
@@ -44,7 +42,7 @@ func (s *Status) appendFields(buffer []byte) []byte {
 	for _, duration := range [...]time.Duration{s.NewestEnd, s.NewestAge, s.TargetDuration, s.NextSend} {
 		buffer = AppendDuration(buffer, duration)
 	}
-	return s.Link.appendFields(append(buffer, packFlags(s.Late, s.Move, s.Rebalance, s.Overloaded, s.Ended, s.Expiring)))
+	return s.Link.appendFields(append(buffer, packFlags(s.Late, s.Move, s.Rebalance, s.Overloaded, s.Ended)))
 }
 
 func (s *Status) parseFields(plaintext []byte) error {
@@ -57,7 +55,7 @@ func (s *Status) readFields(reader *Reader) {
 	s.SendTime, s.NewestSequence = Timestamp(reader.ReadUint16()), reader.ReadUvarint(math.MaxInt64)
 	s.NewestEnd, s.NewestAge = reader.ReadDuration(), reader.ReadDuration()
 	s.TargetDuration, s.NextSend = reader.ReadDuration(), reader.ReadDuration()
-	reader.readFlags(&s.Late, &s.Move, &s.Rebalance, &s.Overloaded, &s.Ended, &s.Expiring)
+	reader.readFlags(&s.Late, &s.Move, &s.Rebalance, &s.Overloaded, &s.Ended)
 	s.Link.readFields(reader)
 }
 

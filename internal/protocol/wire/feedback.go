@@ -19,8 +19,6 @@ type Feedback struct {
 	Playback PlaybackReport
 	// Transfers is indexed by slot.
 	Transfers [TransferSlotCount]TransferReport
-	// Renewal is empty, or the secret and then the ticket of a join with a renewed token, whose session end this session takes.
-	Renewal []byte
 }
 
 // TransferState is the viewer's view of a transfer.
@@ -55,9 +53,6 @@ func (f *Feedback) appendFields(buffer []byte) []byte {
 	for _, report := range f.Transfers {
 		buffer = AppendPrefixed(append(buffer, byte(report.Transfer), byte(report.State)), report.Missing)
 	}
-	if len(f.Renewal) > 0 {
-		buffer = AppendPrefixed(buffer, f.Renewal)
-	}
 	return buffer
 }
 
@@ -72,9 +67,6 @@ func (f *Feedback) parseFields(plaintext []byte) error {
 		report := &f.Transfers[slot]
 		report.Transfer, report.State = TransferID(reader.ReadUint8()), TransferState(reader.ReadUint8())
 		report.Missing = reader.ReadPrefixed()
-	}
-	if f.Renewal = nil; reader.GetRemainingLength() > 0 {
-		f.Renewal = reader.ReadPrefixed()
 	}
 	return reader.Err()
 }

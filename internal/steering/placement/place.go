@@ -33,6 +33,7 @@ type Request struct {
 	Reason   wire.JoinReason
 	// CurrentEdge serves a viewer that asks with wire.ReasonRebalance.
 	CurrentEdge wire.EdgeID
+	HasPlayed   bool
 }
 
 // Decision is the answer to a Request: candidates, or else a time to retry.
@@ -90,14 +91,18 @@ func (p *Placer) Place(now time.Duration, request *Request) Decision {
 		p.recordFailureReport(now, request.Excluded[len(request.Excluded)-1])
 	}
 	if choice.chooseCandidates(&entry.decision); entry.decision.edgeCount == 0 {
-		entry.decision.RetryAfter = p.ScheduleRetry(now)
+		entry.decision.RetryAfter = p.ScheduleRetry(now, request.HasPlayed)
 	}
 	return entry.decision
 }
 
-// ScheduleRetry returns the retry-after time for a viewer that is refused.
-func (p *Placer) ScheduleRetry(now time.Duration) time.Duration {
-	return p.retries.scheduleRetry(now, float64(p.settings.RetryRate), p.random)
+// ScheduleRetry returns the retry-after time for a viewer that is refused. One that has played does not wait behind the new ones.
+func (p *Placer) ScheduleRetry(now time.Duration, hasPlayed bool) time.Duration {
+	retries := &p.retries
+	if hasPlayed {
+		retries = &p.resumeRetries
+	}
+	return retries.scheduleRetry(now, float64(p.settings.RetryRate), p.random)
 }
 
 // chooseCandidates applies the overload order: the best region with spare slots, any

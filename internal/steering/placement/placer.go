@@ -36,8 +36,8 @@ type Placer struct {
 	stream   streamState
 	progress streamProgress
 
-	retries retryScheduler
-	repeats []repeatEntry
+	retries, resumeRetries retryScheduler
+	repeats                []repeatEntry
 }
 
 // NewPlacer returns a Placer without edges. Equal seeds and inputs give equal decisions.

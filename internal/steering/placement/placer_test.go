@@ -170,18 +170,6 @@ func TestDeadRegionDoesNotHideTheOthers(t *testing.T) {
 	}
 }
 
-func TestOnlyAStandingQueueIsShed(t *testing.T) {
-	var monitor placement.QueueMonitor
-	for _, step := range []struct {
-		nowMilliseconds, delayMilliseconds int
-		expected                           bool
-	}{{10_000, 9000, false}, {10_200, 300, false}, {10_300, 1, false}, {10_600, 150, false}, {11_100, 150, true}, {11_101, 150, false}, {11_102, 150, true}, {11_200, 50, false}, {11_201, 50, false}} {
-		if got := monitor.ShouldShedJoin(time.Duration(step.nowMilliseconds)*time.Millisecond, time.Duration(step.delayMilliseconds)*time.Millisecond); got != step.expected {
-			t.Errorf("step %+v: got %v", step, got)
-		}
-	}
-}
-
 func BenchmarkPlace(b *testing.B) {
 	const edgeCount, joinInterval = 60, 10 * time.Microsecond
 	placer := newPlacer(b, 0)

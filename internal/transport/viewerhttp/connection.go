@@ -1,7 +1,6 @@
 package viewerhttp
 
 import (
-	"errors"
 	"net"
 	"net/http"
 	"sync"
@@ -14,8 +13,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/transport/connlimit"
 	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
 )
-
-var errOverloaded = errors.New("handshake refused because the server is overloaded")
 
 // getConnection returns the connection of a request that Serve received.
 func getConnection(request *http.Request) *viewerConnection {
@@ -41,8 +38,8 @@ func (l *viewerListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	socket, _ := accepted.(*connlimit.Conn).Conn.(syscall.Conn).SyscallConn() // fails only for a nil connection
-	connection := &viewerConnection{Conn: accepted, socket: socket, shouldShed: l.options.ShouldShed, meter: l.options.Meter}
-	if connection.shouldShed != nil {
+	connection := &viewerConnection{Conn: accepted, socket: socket, meter: l.options.Meter}
+	if connection.meter == nil {
 		connection.handshake = &handshakeTimer{beginTime: time.Now()}
 	}
 	if connection.meter != nil {
@@ -55,9 +52,7 @@ func (l *viewerListener) Accept() (net.Conn, error) {
 type viewerConnection struct {
 	net.Conn
 	socket syscall.RawConn
-	// shouldShed is nil after the first read.
-	shouldShed func(queueDelay time.Duration) bool
-	// handshake is nil on a server without Options.ShouldShed, which receives no joins.
+	// handshake is nil on an edge, which has a meter and receives no joins.
 	handshake *handshakeTimer
 
 	// meter is optional. isActive is set while the connection awaits its next reconciliation.
@@ -77,18 +72,14 @@ type pathState struct {
 	progressTime time.Time
 }
 
-// Read offers the connection for shedding when its ClientHello is read, before any costly step of the handshake.
 func (c *viewerConnection) Read(buffer []byte) (int, error) {
 	length, err := c.Conn.Read(buffer)
-	if shouldShed := c.shouldShed; shouldShed != nil && err == nil {
-		c.shouldShed = nil
-		// The kernel's arrival time covers the wait in the backlog and for a core, and not the viewer's round trip.
+	switch {
+	case c.handshake == nil || err != nil:
+	case !c.handshake.hasHello:
 		info := c.getTCPInfo()
-		if shouldShed(time.Duration(info.Last_data_recv) * time.Millisecond) {
-			return 0, errOverloaded
-		}
 		c.handshake.recordHello(time.Now(), &info)
-	} else if c.handshake != nil && c.handshake.isAwaitingFinished() && err == nil {
+	case c.handshake.isAwaitingFinished():
 		c.handshake.endTime = time.Now()
 	}
 	return length, err

@@ -40,9 +40,6 @@ type Options struct {
 	TLSConfig *tls.Config
 	// MaxConnectionCount is the limit above which a new connection replaces one of the client with the most.
 	MaxConnectionCount int
-	// ShouldShed is optional, and is called concurrently. It gets the time for which a new
-	// connection's first bytes waited, and returns true to close it without a handshake.
-	ShouldShed func(queueDelay time.Duration) bool
 	// Meter is optional. It counts every byte that the connections send.
 	Meter  *Meter
 	Logger *slog.Logger

@@ -18,7 +18,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/bolero-sports/spillway/internal/testutil"
-	"github.com/bolero-sports/spillway/internal/transport/connlimit"
 	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
 )
 
@@ -128,36 +127,6 @@ func TestIdleConnectionYieldsItsSlotAtTheLimit(t *testing.T) {
 	testutil.RequireSuccess(t, occupant.SetReadDeadline(time.Now().Add(readTimeout/2)))
 	if _, err := occupant.Read(make([]byte, 1)); err == nil || os.IsTimeout(err) {
 		t.Errorf("the idle connection has error %v, expected it to be closed", err)
-	}
-}
-
-func TestConnectionWhoseFirstBytesWaitedIsShed(t *testing.T) {
-	listener, err := Listen(t.Context(), "127.0.0.1:0", slog.New(slog.DiscardHandler))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	client, err := net.Dial("tcp", listener.Addr().String())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer client.Close()
-	if _, err := client.Write([]byte("hello")); err != nil {
-		t.Fatal(err)
-	}
-	const maxQueueDelay = 20 * time.Millisecond
-	shouldShed := func(queueDelay time.Duration) bool { return queueDelay > maxQueueDelay }
-	connection, err := (&viewerListener{Listener: connlimit.NewListener(listener, 1), options: Options{ShouldShed: shouldShed}}).Accept()
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer connection.Close()
-	testutil.WaitUntil(t, "the first bytes have waited", func() bool {
-		info := connection.(*viewerConnection).getTCPInfo()
-		return info.Bytes_received > 0 && shouldShed(time.Duration(info.Last_data_recv)*time.Millisecond)
-	})
-	if _, err := connection.Read(make([]byte, 1)); !errors.Is(err, errOverloaded) {
-		t.Errorf("error %v, expected %v", err, errOverloaded)
 	}
 }
 

@@ -25,11 +25,13 @@ const (
 type handshakeTimer struct {
 	// beginTime is when the ClientHello would have arrived without loss, and endTime when the client's Finished did.
 	beginTime, endTime time.Time
+	hasHello           bool
 	hasReplied         atomic.Bool
 }
 
 // recordHello takes the socket's state at the first read. Both peers retransmit after one lost SYN-ACK, so the count proves only one timeout.
 func (h *handshakeTimer) recordHello(now time.Time, info *unix.TCPInfo) {
+	h.hasHello = true
 	if arrivalTime := now.Add(-time.Duration(info.Last_data_recv) * time.Millisecond); arrivalTime.Before(h.beginTime) {
 		h.beginTime = arrivalTime
 	}

@@ -1,0 +1,84 @@
+package overload
+
+import (
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+func TestOnlyAStandingQueueIsRefused(t *testing.T) {
+	var monitor QueueMonitor
+	for _, step := range []struct {
+		nowMilliseconds, delayMilliseconds int64
+		expected                           bool
+	}{{10_000, 9000, false}, {10_200, 300, false}, {10_300, 1, false}, {10_600, 150, false}, {11_100, 150, true}, {11_102, 150, true}, {11_200, 50, false}, {11_201, 150, false}} {
+		if actual := monitor.HasStandingQueue(time.UnixMilli(step.nowMilliseconds), time.UnixMilli(step.nowMilliseconds-step.delayMilliseconds)); actual != step.expected {
+			t.Errorf("step %+v: got %t", step, actual)
+		}
+	}
+}
+
+// startAdmittedWork keeps one processor busy with a goroutine, and returns the number of its turns.
+func startAdmittedWork(t *testing.T) *atomic.Int64 {
+	processorCount := runtime.GOMAXPROCS(1)
+	var group sync.WaitGroup
+	var turnCount atomic.Int64
+	t.Cleanup(func() { group.Wait(); runtime.GOMAXPROCS(processorCount) })
+	group.Go(func() {
+		for ; t.Context().Err() == nil; runtime.Gosched() {
+			turnCount.Add(1)
+		}
+	})
+	return &turnCount
+}
+
+func TestACrowdAtTheGateLeavesAdmittedWorkItsTurns(t *testing.T) {
+	const requestCount = 2000
+	turnCount := startAdmittedWork(t)
+	var gate Gate
+	var group sync.WaitGroup
+	for range requestCount {
+		group.Go(func() { gate.Wait() })
+	}
+	if group.Wait(); turnCount.Load() < requestCount/2 {
+		t.Errorf("admitted work had %d turns beside %d requests, expected about as many", turnCount.Load(), requestCount)
+	}
+}
+
+func TestProcessIsIdleOnlyWithoutRunnableWork(t *testing.T) {
+	if !WaitUntilIdle(time.Now().Add(time.Minute)) {
+		t.Error("the process is not idle without work")
+	}
+	if startAdmittedWork(t); WaitUntilIdle(time.Now().Add(20 * time.Millisecond)) {
+		t.Error("the process is idle beside a busy goroutine")
+	}
+}
+
+func TestListenerClosesOnlyConnectionsOfAStandingQueue(t *testing.T) {
+	gate := Gate{monitor: QueueMonitor{delayStartTime: time.Now().Add(-standingDuration)}}
+	listener := NewListener(testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0")), &gate)
+	defer listener.Close()
+	waiting := testutil.RequireValue(net.Dial("tcp", listener.Addr().String()))
+	defer waiting.Close()
+	testutil.RequireValue(waiting.Write([]byte("hello")))
+	time.Sleep(2 * MaxQueueDelay)
+	accepted := make(chan net.Conn)
+	go func() { accepted <- testutil.RequireValue(listener.Accept()) }()
+	if _, err := waiting.Read(make([]byte, 1)); err == nil || gate.RefusalCount.Load() != 1 {
+		t.Fatalf("the waiting connection has error %v after %d refusals, expected it to be closed", err, gate.RefusalCount.Load())
+	}
+	testutil.WaitUntil(t, "a new connection is accepted", func() bool {
+		defer testutil.RequireValue(net.Dial("tcp", listener.Addr().String())).Close()
+		select {
+		case connection := <-accepted:
+			return connection.Close() == nil
+		default:
+			return false
+		}
+	})
+}
