@@ -9,11 +9,11 @@ import (
 	"github.com/bolero-sports/spillway/internal/viewer/localhls"
 )
 
-// needsConversion reports whether the player uses libavformat, as ffmpeg, mpv and many set-top boxes do. It ignores
-// EXT-X-DISCONTINUITY and every initialization section but the first, so a rendition change would corrupt its picture.
+// needsConversion reports whether the player is VLC or uses libavformat, as ffmpeg, mpv and many set-top
+// boxes do. It ignores every initialization section but the first, so a rendition change would corrupt its picture.
 func needsConversion(request *http.Request) bool {
 	agent := request.UserAgent()
-	return strings.HasPrefix(agent, "Lavf") || strings.Contains(agent, "mpv")
+	return strings.HasPrefix(agent, "Lavf") || strings.Contains(agent, "mpv") || strings.Contains(agent, "VLC/")
 }
 
 // converter makes the segments that one player requests in order into pieces of one MPEG-TS stream.

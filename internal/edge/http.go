@@ -36,6 +36,7 @@ const (
 type httpsService struct {
 	env      *node.Environment
 	shared   *delivery.Shared
+	relay    *relay.Relay
 	listener net.Listener
 	tunnels  *tunnels.Router
 	meter    *viewerhttp.Meter
@@ -50,7 +51,7 @@ func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *rel
 	if err != nil {
 		return nil, err
 	}
-	s := &httpsService{env: env, shared: shared, listener: listener, tunnels: router}
+	s := &httpsService{env: env, shared: shared, relay: source, listener: listener, tunnels: router}
 	s.peers.update(env.GetConfig(), env.Name)
 	env.OnReload(func(deployment *config.Config) { s.peers.update(deployment, env.Name) })
 	s.meter = viewerhttp.NewMeter(viewerhttp.MeterOptions{Pacer: shared.Pacer, Epoch: shared.Epoch, RecordRetransmission: s.RecordEgress})

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
@@ -22,10 +23,10 @@ import (
 const (
 	// placementTimeout covers a TLS handshake with a steering node of another region.
 	placementTimeout = 750 * time.Millisecond
-	// A viewer is moved by one of up to localNodeCount steering nodes of this region and remoteNodeCount of others.
-	localNodeCount, remoteNodeCount = 2, 2
-	// maxBackupCount edges of this region, and as many of others, are offered as a viewer's new backup.
-	maxBackupCount = 8
+	// A viewer is moved by one of up to steeringNodeCount steering nodes of one region, and as many of others.
+	steeringNodeCount = 2
+	// maxServerCount edges outside a viewer's region, and as many inside, are offered as the server of its manifest.
+	maxServerCount = 8
 	// maxPeerReplyLength holds the longest hls.Status.
 	maxPeerReplyLength = 1 << 20
 )
@@ -34,62 +35,87 @@ const (
 type peerDirectory struct{ atomic.Pointer[peerNodes] }
 
 type peerNodes struct {
-	addresses                     map[wire.EdgeID]string
-	localEdges, remoteEdges       []wire.Candidate
-	localSteering, remoteSteering []string
+	own config.Node
+	// edges has one random order, which keeps the number of edges that this one polls small.
+	edges, steering []config.Node
+	edgesByID       map[wire.EdgeID]config.Node
 }
 
 func (d *peerDirectory) update(deployment *config.Config, ownName string) {
-	own, _ := deployment.FindNode(ownName) // a node that is not listed has no region
-	nodes := &peerNodes{addresses: map[wire.EdgeID]string{}}
-	for _, peer := range deployment.ListNodes() {
-		edges, steering := &nodes.remoteEdges, &nodes.remoteSteering
-		if peer.Region == own.Region {
-			edges, steering = &nodes.localEdges, &nodes.localSteering
-		}
+	nodes := &peerNodes{edgesByID: map[wire.EdgeID]config.Node{}}
+	nodes.own, _ = deployment.FindNode(ownName) // a node that is not listed has no region
+	for _, peer := range shuffleElements(deployment.ListNodes()) {
 		if peer.Role == pki.RoleSteering {
-			*steering = append(*steering, peer.Address)
-		} else if id := wire.ComputeEdgeID(peer.Name); peer.Role == pki.RoleEdge && peer.Name != ownName {
-			nodes.addresses[id], *edges = peer.Address, append(*edges, wire.Candidate{ID: id, HTTPSHost: peer.ViewerAddress})
+			nodes.steering = append(nodes.steering, peer)
+		}
+		if peer.Role == pki.RoleEdge {
+			nodes.edgesByID[wire.ComputeEdgeID(peer.Name)], nodes.edges = peer, append(nodes.edges, peer)
 		}
 	}
-	// One order per edge keeps the number of other regions' edges that it polls small.
-	nodes.remoteEdges = sampleElements(nodes.remoteEdges, maxBackupCount)
 	d.Store(nodes)
 }
 
-// sampleElements returns up to count elements in random order.
-func sampleElements[T any](elements []T, count int) []T {
+// shuffleElements returns a copy of elements in random order.
+func shuffleElements[T any](elements []T) []T {
 	shuffled := slices.Clone(elements)
 	rand.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
-	return shuffled[:min(count, len(shuffled))]
+	return shuffled
 }
 
-func (s *httpsService) ListPeers() []wire.Candidate {
+// selectByRegion returns the first count of nodes inside the region of edge, and the first count outside. It omits edge and this node.
+func (n *peerNodes) selectByRegion(nodes []config.Node, edge wire.EdgeID, count int) (inside, outside []*config.Node) {
+	reference := n.edgesByID[edge]
+	for index := range nodes {
+		peer, selected := &nodes[index], &outside
+		if peer.Region == reference.Region {
+			selected = &inside
+		}
+		if len(*selected) < count && peer.Name != reference.Name && peer.Name != n.own.Name {
+			*selected = append(*selected, peer)
+		}
+	}
+	return inside, outside
+}
+
+func (s *httpsService) GetViewerAddress(id wire.EdgeID) string {
+	return s.peers.Load().edgesByID[id].ViewerAddress
+}
+
+func (s *httpsService) ListPeers(primary wire.EdgeID) (candidates []wire.Candidate) {
 	nodes := s.peers.Load()
-	return append(sampleElements(nodes.localEdges, maxBackupCount), sampleElements(nodes.remoteEdges, maxBackupCount)...)
+	inside, outside := nodes.selectByRegion(nodes.edges, primary, maxServerCount)
+	for _, peer := range append(shuffleElements(outside), shuffleElements(inside)...) {
+		candidates = append(candidates, wire.Candidate{ID: wire.ComputeEdgeID(peer.Name), HTTPSHost: peer.ViewerAddress})
+	}
+	return candidates
 }
 
-// FetchStatus assumes that an edge works if this edge's configuration does not list it yet, or if its version lacks the path.
+// FetchStatus assumes that an edge works if this edge's configuration does not list it yet. It assumes the same of
+// a silent edge of another region while the origin is silent too, because this region may be the one that is cut off.
 func (s *httpsService) FetchStatus(ctx context.Context, id wire.EdgeID) (status hls.Status, err error) {
-	address, isListed := s.peers.Load().addresses[id]
+	nodes := s.peers.Load()
+	peer, isListed := nodes.edgesByID[id]
 	if !isListed {
 		return status, nil
 	}
-	err = s.callPeer(ctx, http.MethodGet, address+hls.StatusPath, nil, &status)
-	if response, hasAnswered := errors.AsType[*httpcall.StatusError](err); hasAnswered && response.StatusCode == http.StatusNotFound {
-		return status, nil
+	err = s.callPeer(ctx, http.MethodGet, peer.Address+hls.StatusPath, nil, &status)
+	if err != nil && peer.Region != nodes.own.Region && !errors.Is(err, syscall.ECONNREFUSED) {
+		if <-ctx.Done(); s.relay.GetStatus().IsStale(time.Now()) {
+			return hls.Status{}, nil
+		}
 	}
 	return status, err
 }
 
-func (s *httpsService) RequestPlacement(ctx context.Context, request hlsformat.MoveRequest) (candidates []wire.Candidate) {
+func (s *httpsService) RequestPlacement(ctx context.Context, near wire.EdgeID, request hlsformat.MoveRequest) (candidates []wire.Candidate) {
 	if s.shared.IsBehind.Load() {
 		return nil // Hundreds of these calls would overlap, and each would need a TLS handshake.
 	}
 	body, _ := json.Marshal(request) // strings and integers cannot fail
 	nodes := s.peers.Load()
-	for _, address := range append(sampleElements(nodes.localSteering, localNodeCount), sampleElements(nodes.remoteSteering, remoteNodeCount)...) {
+	inside, outside := nodes.selectByRegion(shuffleElements(nodes.steering), near, steeringNodeCount)
+	for _, peer := range append(inside, outside...) {
+		address := peer.Address
 		attemptContext, cancel := context.WithTimeout(ctx, placementTimeout)
 		err := s.callPeer(attemptContext, http.MethodPost, address+hlsformat.MovePath, body, &candidates)
 		cancel()

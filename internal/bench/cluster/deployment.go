@@ -145,8 +145,8 @@ func applySetting(document map[string]any, setting string) error {
 	return nil
 }
 
-// writeConfigs writes the whole configuration, and for each local region a copy without the
-// other regions' edges. No node needs those, and 2,400 processes would each parse and hold them.
+// writeConfigs writes the whole configuration, and for each local region a copy. That of a dense
+// machine lacks the other regions' edges, because 2,400 processes would each parse and hold them.
 func (c *Cluster) writeConfigs() error {
 	isWritten := make([]bool, len(c.scenario.Regions))
 	for _, index := range c.LocalNodes {
@@ -158,7 +158,7 @@ func (c *Cluster) writeConfigs() error {
 		regional := *c.Config
 		regional.Regions = slices.Clone(regional.Regions)
 		for otherRegion := range regional.Regions {
-			if otherRegion != region {
+			if otherRegion != region && c.isDense {
 				regional.Regions[otherRegion].Edges = nil
 			}
 		}

@@ -31,6 +31,7 @@ const (
 	testChannel                   = "final"
 	primaryID, backupID           = wire.EdgeID(1), wire.EdgeID(2)
 	ampleCapacity, testMaxViewers = 1e9, 100
+	unknownEdgeID                 = wire.EdgeID(99)
 	testReplayWindow              = 2 * time.Minute
 )
 
@@ -65,16 +66,20 @@ func (e *testEdge) ShouldViewersMove() bool                      { return e.isDr
 func (e *testEdge) RecordArrival()                               { e.arrivalCount.Add(1) }
 func (e *testEdge) RecordEgress(byteCount int)                   { e.sentBytes.Add(int64(byteCount)) }
 func (e *testEdge) RecordQuality(uint32, time.Duration, float64) {}
-func (e *testEdge) ListPeers() []wire.Candidate {
-	return []wire.Candidate{spareEdge, {ID: backupID, HTTPSHost: "backup.test:443"}}
+func (e *testEdge) ListPeers(wire.EdgeID) []wire.Candidate       { return []wire.Candidate{spareEdge} }
+func (e *testEdge) GetViewerAddress(id wire.EdgeID) string {
+	if id == unknownEdgeID {
+		return ""
+	}
+	return fmt.Sprintf("edge-%d.test:443", id)
 }
-func (e *testEdge) RequestPlacement(context.Context, hlsformat.MoveRequest) []wire.Candidate {
+func (e *testEdge) RequestPlacement(context.Context, wire.EdgeID, hlsformat.MoveRequest) []wire.Candidate {
 	return e.placement
 }
 
-// FetchStatus lets a failed edge time out.
+// FetchStatus lets the edges up to failedEdge time out.
 func (e *testEdge) FetchStatus(ctx context.Context, id wire.EdgeID) (Status, error) {
-	if uint64(id) == e.failedEdge.Load() {
+	if uint64(id) <= e.failedEdge.Load() {
 		<-ctx.Done()
 		return Status{}, ctx.Err()
 	}

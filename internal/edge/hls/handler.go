@@ -50,10 +50,12 @@ type Edge interface {
 	ShouldViewersMove() bool
 	// FetchStatus asks another edge for its StatusPath.
 	FetchStatus(ctx context.Context, id wire.EdgeID) (Status, error)
-	// ListPeers returns other edges in random order, those of this region first.
-	ListPeers() []wire.Candidate
-	// RequestPlacement asks steering for a viewer's next edges. It returns none if no steering node answers.
-	RequestPlacement(ctx context.Context, request hlsformat.MoveRequest) []wire.Candidate
+	// GetViewerAddress returns "" for an edge that the configuration lacks.
+	GetViewerAddress(id wire.EdgeID) string
+	// ListPeers returns some edges other than this one and primary, in random order. Those outside the region of primary are first.
+	ListPeers(primary wire.EdgeID) []wire.Candidate
+	// RequestPlacement asks steering for a viewer's next edges, first in the region of the edge near. It returns none if no steering node answers.
+	RequestPlacement(ctx context.Context, near wire.EdgeID, request hlsformat.MoveRequest) []wire.Candidate
 	// RecordQuality adds one viewer's path to the quality of its client network.
 	RecordQuality(network uint32, rtt time.Duration, loss float64)
 	// RecordArrival and RecordEgress count an admission and sent IP bytes in the load reports.
@@ -105,7 +107,7 @@ func NewHandler(options Options) *Handler {
 	h := &Handler{options: options, mux: http.NewServeMux(), pacer: pacing.NewPacer(options.Ledger.GetLoad().Capacity)}
 	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
 	h.sessions.sessions, h.sessions.admissions = map[string]*session{}, make(chan struct{}, 1)
-	h.peers = peerTable{fetchStatus: h.fetchStatus, isLeaving: options.Edge.ShouldViewersMove, peers: map[wire.EdgeID]*peer{}}
+	h.peers = peerTable{fetchStatus: h.fetchStatus, lifetime: h.lifetime, peers: map[wire.EdgeID]*peer{}}
 	h.collectMoves(time.Now())
 	h.metrics = newMetrics(options.Metrics, options.Ledger)
 	h.store = &store{timeline: options.Timeline, replayWindow: options.ReplayWindow, renders: h.metrics.playlistRenders}

@@ -19,7 +19,7 @@ const (
 
 // addInterruptPathway puts the temporary pathway to the new primary edge first.
 func addInterruptPathway(manifest *hlsformat.Manifest, r *manifestRequest, renditionCount int, tracks []media.Track) {
-	clone := r.route.BuildClone(r.route.Primary, r.ticket.Candidates[0], renditionCount, tracks)
+	clone := r.route.BuildClone(r.route.Primary, r.ticket.Candidates, renditionCount, tracks)
 	clone.ID += interruptPathwaySuffix
 	for id, uri := range clone.Replacement.VariantURIs {
 		address, err := url.Parse(uri)

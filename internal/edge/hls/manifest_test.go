@@ -60,15 +60,15 @@ func TestManifestMovesViewer(t *testing.T) {
 		"eviction with a full backup": {func(primary, backup *testEdge) {
 			backup.options.Ledger.Open(admission.Request{Floor: 0.9 * ampleCapacity})
 			primary.options.Ledger.Evict(1, wire.RefusalFull)
-		}, remote, []wire.EdgeID{8, 9}, "far-2.test:443"},
+		}, remote, []wire.EdgeID{8, backupID}, "example.com"},
 		"draining backup": {
 			func(_, backup *testEdge) { backup.isDraining.Store(true) }, remote, []wire.EdgeID{primaryID, spareEdge.ID}, spareEdge.HTTPSHost,
 		},
 		"draining region": {func(primary, backup *testEdge) {
 			primary.isDraining.Store(true)
 			backup.isDraining.Store(true)
-		}, remote, []wire.EdgeID{8, 9}, "far-2.test:443"},
-		"rebalancing":          {requestMove, remote, []wire.EdgeID{8, 9}, "far-2.test:443"},
+		}, remote, []wire.EdgeID{8, spareEdge.ID}, spareEdge.HTTPSHost},
+		"rebalancing":          {requestMove, remote, []wire.EdgeID{8, primaryID}, "example.com"},
 		"rebalancing declined": {requestMove, nil, []wire.EdgeID{primaryID, backupID}, "example.com"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -77,7 +77,7 @@ func TestManifestMovesViewer(t *testing.T) {
 			backup.peer, backup.placement = primary, test.placement
 			ticket := primary.issueTicket()
 			primary.getText(ticket, "0/live.m3u8")
-			time.AfterFunc(feedtest.SegmentDuration, func() { primary.sendRequest(ticket, "0/live.m3u8") })
+			reload := time.AfterFunc(feedtest.SegmentDuration, func() { primary.sendRequest(ticket, "0/live.m3u8") })
 			query := getReloadQuery(backup.getManifest(ticket, ""))
 			startTime := time.Now()
 			time.AfterFunc(time.Second, func() { test.startFault(primary, backup) })
@@ -87,11 +87,18 @@ func TestManifestMovesViewer(t *testing.T) {
 			} else if isInterrupted {
 				manifest.Priority = manifest.Priority[1:]
 			}
-			if !slices.Equal(manifest.Priority[:2], formatPathways(test.expected...)) || !strings.HasPrefix(manifest.ReloadURI, "https://"+test.expectedHost+"/") {
-				t.Errorf("%s: manifest %+v, expected the edges %v and the next manifest from %s", name, manifest, test.expected, test.expectedHost)
+			if manifest.Priority[0] != hlsformat.FormatPathwayID(test.expected[0]) {
+				t.Errorf("%s: priority %v, expected edge %d first", name, manifest.Priority, test.expected[0])
 			}
 			if delay := time.Since(startTime) - time.Second; (name == "no fault") != (delay > peerPollInterval+peerPollTimeout) {
 				t.Errorf("%s: the answer came %s after the fault, expected a held request only without one", name, delay)
+			}
+			if reload.Stop(); test.expectedHost != "example.com" {
+				time.Sleep(manifestTTL)
+				manifest = backup.getManifest(ticket, getReloadQuery(manifest))
+			}
+			if !slices.Equal(manifest.Priority[:2], formatPathways(test.expected...)) || !strings.HasPrefix(manifest.ReloadURI, "https://"+test.expectedHost+"/") {
+				t.Errorf("%s: manifest %+v, expected the edges %v and the next manifest from %s", name, manifest, test.expected, test.expectedHost)
 			}
 			for _, id := range test.expected {
 				hasClone := slices.ContainsFunc(manifest.Clones, func(clone hlsformat.PathwayClone) bool {
@@ -132,7 +139,7 @@ func TestStartPathwayLastsForOneManifest(t *testing.T) {
 		ticket, query, startTime := backup.issueTicket(), "", time.Now()
 		for index, expected := range []string{hlsformat.StartPathwayID, hlsformat.FormatPathwayID(primaryID)} {
 			manifest := backup.getManifest(ticket, query+"&_HLS_pathway="+hlsformat.StartPathwayID)
-			if manifest.Priority[0] != expected || time.Since(startTime) != time.Duration(index)*manifestHoldDuration {
+			if manifest.Priority[0] != expected || time.Since(startTime) != time.Duration(index)*manifestHoldDuration.Round(peerPollInterval) {
 				t.Errorf("manifest %+v after %s, expected %s first and a hold only after the first", manifest, time.Since(startTime), expected)
 			}
 			query = getReloadQuery(manifest)
@@ -146,14 +153,45 @@ func TestPlayerThatIgnoresClonesReachesItsReserve(t *testing.T) {
 		backup := startEdgeWithID(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity, backupID)
 		backup.failedEdge.Store(uint64(primaryID))
 		backup.isDraining.Store(true)
-		backup.placement = []wire.Candidate{{ID: 8}, {ID: 9}}
+		backup.placement = []wire.Candidate{{ID: 8, HTTPSHost: "far.test"}}
 		ticket := hlsformat.SealTicket(backup.cipher, &auth.Ticket{Channel: testChannel, Candidates: []wire.EdgeID{primaryID, backupID, reserveID}}, time.Now().Add(time.Hour))
 		manifest := backup.getManifest(ticket, "")
-		if actual, expected := manifest.Priority[1:], formatPathways(8, 9, reserveID, primaryID, backupID); !slices.Equal(actual, expected) {
+		if actual, expected := manifest.Priority[1:], formatPathways(8, reserveID, backupID, primaryID); !slices.Equal(actual, expected) {
 			t.Errorf("priority %v, expected %v", actual, expected)
 		}
-		if actual := backup.getManifest(ticket, getReloadQuery(manifest)+"&_HLS_pathway=7").Priority; actual[0] != hlsformat.FormatPathwayID(reserveID) {
+		if actual := backup.getManifest(ticket, getReloadQuery(manifest)+"&_HLS_pathway=%227%22").Priority; actual[0] != hlsformat.FormatPathwayID(reserveID) {
 			t.Errorf("priority %v, expected the reserve that the player has chosen first", actual)
+		}
+	})
+}
+
+func TestReserveMovesViewerFromSilentEdgeOrRegion(t *testing.T) {
+	const reserveID = wire.EdgeID(7)
+	for failedEdge, expected := range map[wire.EdgeID]wire.EdgeID{primaryID: backupID, backupID: reserveID} {
+		for faultDelay := time.Second; faultDelay < 6*time.Second; faultDelay += 130 * time.Millisecond {
+			synctest.Test(t, func(t *testing.T) {
+				reserve := startEdgeWithID(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity, reserveID)
+				ticket := hlsformat.SealTicket(reserve.cipher, &auth.Ticket{Channel: testChannel, Candidates: []wire.EdgeID{primaryID, backupID, reserveID}}, time.Now().Add(time.Hour))
+				manifest, faultTime := reserve.getManifest(ticket, ""), time.Now().Add(faultDelay)
+				time.AfterFunc(faultDelay, func() { reserve.failedEdge.Store(uint64(failedEdge)) })
+				for manifest.Priority[0] == hlsformat.FormatPathwayID(primaryID) && time.Since(faultTime) < time.Minute {
+					time.Sleep(manifestTTL)
+					manifest = reserve.getManifest(ticket, getReloadQuery(manifest))
+				}
+				if delay := time.Since(faultTime); manifest.Priority[1] != hlsformat.FormatPathwayID(expected) || delay > peerPollInterval+peerPollTimeout {
+					t.Errorf("priority %v after %s, expected edge %d within one poll", manifest.Priority, delay, expected)
+				}
+			})
+		}
+	}
+}
+
+func TestReserveThatCannotPollPrimaryLeavesManifestToBackup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reserve := startEdgeWithID(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity, spareEdge.ID)
+		ticket := hlsformat.SealTicket(reserve.cipher, &auth.Ticket{Channel: testChannel, Candidates: []wire.EdgeID{unknownEdgeID, backupID, spareEdge.ID}}, time.Now().Add(time.Hour))
+		if uri := reserve.getManifest(ticket, "backup=backup.test").ReloadURI; !strings.HasPrefix(uri, "https://backup.test/") {
+			t.Errorf("the next manifest is at %s, expected backup.test", uri)
 		}
 	})
 }

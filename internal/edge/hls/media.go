@@ -43,9 +43,7 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 	header, newest := r.writer.Header(), r.getNewestEntry()
 	playlist := hlsformat.MediaPlaylist{Entries: hlsformat.ClipLiveWindow(r.recent), Stream: r.file.Stream, Kind: r.file.Playlist}
 	if r.file.TrackID == "" {
-		// A replay playlist lists everything at once, and could never change a substitute.
-		canSubstitute := playlist.Kind == hlsformat.LivePlaylist && (newest.Container != media.ContainerFMP4 || hlsformat.ClassifyPlayer(r.Header).CanChangeInit)
-		if shareIndex, isLimited := r.session.grantPlaylist(&playlist, maxIndex, canSubstitute); isLimited {
+		if shareIndex, isLimited := r.session.grantPlaylist(&playlist, maxIndex, hlsformat.ClassifyPlayer(r.Header)); isLimited {
 			header.Set(HeaderMaxRendition, strconv.Itoa(shareIndex))
 		}
 		if count := len(playlist.Substitutes); count > 0 && int(playlist.Substitutes[count-1]) < r.file.RenditionIndex {

@@ -17,9 +17,10 @@ const (
 	peerPollTimeout  = 750 * time.Millisecond
 	// peerIdleTimeout ends the polls of an edge that no viewer has named.
 	peerIdleTimeout = 10 * time.Second
-	maxPeerCount    = 4096
 	// maxMoveCount bounds Status.Moves. The sessions are listed in random order, so the others follow in later polls.
 	maxMoveCount = 4096
+	// fullLoadFraction of its limits is how full an edge may be to take over a viewer without asking steering.
+	fullLoadFraction = 0.9
 )
 
 // Status tells the edges that serve steering manifests which of this edge's viewers should move.
@@ -27,6 +28,7 @@ type Status struct {
 	// Reason applies to all viewers, unless it is wire.ReasonJoin.
 	Reason wire.JoinReason         `json:"reason,omitempty"`
 	Moves  map[wire.SessionID]Move `json:"moves,omitempty"`
+	IsFull bool                    `json:"full,omitempty"`
 }
 
 // Move is the reason for one viewer's move, and the bitrate that it plays.
@@ -48,7 +50,8 @@ func (h *Handler) GetStatus() Status {
 	if h.options.Edge.ShouldViewersMove() {
 		return Status{Reason: wire.ReasonLeave}
 	}
-	return Status{Moves: *h.moves.Load()}
+	load := h.options.Ledger.GetLoad()
+	return Status{Moves: *h.moves.Load(), IsFull: max(float64(load.ViewerCount)/float64(load.MaxViewers), load.Floor/load.FloorCapacity) >= fullLoadFraction}
 }
 
 func (h *Handler) collectMoves(now time.Time) {
@@ -62,75 +65,91 @@ func (h *Handler) collectMoves(now time.Time) {
 }
 
 // peerTable follows the Status of the edges that this edge's steering manifests name.
+// The deployment bounds it, because tickets and routes are authenticated.
 type peerTable struct {
 	// fetchStatus returns an error if the edge does not answer.
 	fetchStatus func(ctx context.Context, id wire.EdgeID) (Status, error)
-	// isLeaving reports the state of this edge, which the waiting requests must notice too.
-	isLeaving func() bool
+	// lifetime ends the polls.
+	lifetime context.Context
 
 	mutex sync.Mutex
 	peers map[wire.EdgeID]*peer
 }
 
+// polledStatus is the result of a poll. pollTime is its start, rounded down to a multiple of peerPollInterval.
+type polledStatus struct {
+	Status
+	pollTime time.Time
+}
+
 type peer struct {
-	// status is nil until the first poll ends. changed is closed and replaced after a poll that may move a viewer.
-	status      *Status
+	// status is nil until the first poll ends. changed is closed and replaced after each poll.
+	status      *polledStatus
 	changed     chan struct{}
 	lastUseTime time.Time
 }
 
-// watchPeer returns the latest Status of the edge with id, or nil, and a channel that is closed when it should be read again.
-// The polls end with ctx, which must outlive the request.
-func (t *peerTable) watchPeer(ctx context.Context, id wire.EdgeID) (*Status, <-chan struct{}) {
+// watchPeer returns the latest status of the edge with id, or nil, and a channel that is closed when there is another.
+func (t *peerTable) watchPeer(id wire.EdgeID) (*polledStatus, <-chan struct{}) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	p := t.peers[id]
 	if p == nil {
-		if len(t.peers) >= maxPeerCount {
-			return &Status{}, nil
-		}
 		p = &peer{changed: make(chan struct{})}
 		t.peers[id] = p
-		go t.pollPeer(ctx, id, p)
+		go t.pollPeer(id, p)
 	}
 	p.lastUseTime = time.Now()
 	return p.status, p.changed
 }
 
-func (t *peerTable) pollPeer(ctx context.Context, id wire.EdgeID, p *peer) {
-	ticker := time.NewTicker(peerPollInterval)
-	defer ticker.Stop()
+// waitForStatus waits for a poll that began after pollTime, unless the latest one has failed. The status is empty if ctx ends before.
+func (t *peerTable) waitForStatus(ctx context.Context, id wire.EdgeID, pollTime time.Time) *polledStatus {
 	for {
+		status, changed := t.watchPeer(id)
+		if status != nil && (status.pollTime.After(pollTime) || status.Reason == wire.ReasonFailover) {
+			return status
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return &polledStatus{}
+		}
+	}
+}
+
+func (t *peerTable) pollPeer(id wire.EdgeID, p *peer) {
+	// The first poll also opens a connection.
+	for timeout := 2 * peerPollTimeout; ; timeout = peerPollTimeout {
 		startTime := time.Now()
-		pollContext, cancel := context.WithTimeout(ctx, peerPollTimeout)
-		status, err := t.fetchStatus(pollContext, id)
+		ctx, cancel := context.WithTimeout(t.lifetime, timeout)
+		status, err := t.fetchStatus(ctx, id)
 		cancel()
-		if err != nil && time.Since(startTime) > 2*peerPollTimeout {
+		if err != nil && time.Since(startTime) > timeout+peerPollTimeout {
 			// This process was suspended, which says nothing of the peer.
 			continue
 		} else if err != nil {
 			status = Status{Reason: wire.ReasonFailover}
 		}
-		if !t.storeStatus(id, p, &status) {
+		pollTime := startTime.Add(startTime.Truncate(peerPollInterval).Sub(startTime))
+		if !t.storeStatus(id, p, &polledStatus{status, pollTime}) {
 			return
 		}
+		// All polls begin together, so that the edges of a silent region time out together.
 		select {
-		case <-ticker.C:
-		case <-ctx.Done():
+		case <-time.After(time.Until(pollTime.Add(peerPollInterval))):
+		case <-t.lifetime.Done():
 			return
 		}
 	}
 }
 
 // storeStatus returns false if p is no longer used.
-func (t *peerTable) storeStatus(id wire.EdgeID, p *peer, status *Status) bool {
+func (t *peerTable) storeStatus(id wire.EdgeID, p *peer, status *polledStatus) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if p.status == nil || status.Reason != wire.ReasonJoin || len(status.Moves) > 0 || t.isLeaving() {
-		close(p.changed)
-		p.changed = make(chan struct{})
-	}
-	p.status = status
+	close(p.changed)
+	p.status, p.changed = status, make(chan struct{})
 	if time.Since(p.lastUseTime) > peerIdleTimeout {
 		delete(t.peers, id)
 		return false

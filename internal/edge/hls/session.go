@@ -40,7 +40,8 @@ const (
 	trackRequestCount = 2 * media.MaxTrackCount
 	// A viewer whose playlist cannot list its share is charged the lowest rendition that it can list as its floor, while
 	// all floors take under maxRaisedFloorFraction of their capacity. The rest stays for joins and for the others' shares.
-	maxRaisedFloorFraction = 0.75
+	// Beyond that a refusal makes it step down, so maxPinnedFloorFraction applies to a player that a refusal would stop.
+	maxRaisedFloorFraction, maxPinnedFloorFraction = 0.5, 0.9
 	// moveRequestLifetime covers the pause between two steering manifests, and one poll by the backup edge.
 	moveRequestLifetime = manifestTTL + 3*peerPollInterval
 )
@@ -81,6 +82,8 @@ type session struct {
 	grantedIndex int
 	// canSubstitute is set if the viewer's latest playlist may list other renditions.
 	canSubstitute bool
+	// isPinned is set for a player that tries no other variant after a refusal.
+	isPinned bool
 	// isIdle is set while the admission is released for lack of requests.
 	isIdle bool
 	// segmentBitrate is 0 before the first segment.
@@ -162,7 +165,11 @@ func (s *session) renewGrant(entry *media.Entry, variantIndex int) (shareIndex i
 		neededIndex = hlsformat.ChooseSubstitute(entry, neededIndex, shareIndex)
 	}
 	if neededIndex > shareIndex {
-		if load := ledger.GetLoad(); load.Floor+wireRates[neededIndex]-wireRates[0] <= maxRaisedFloorFraction*load.FloorCapacity {
+		maxFraction := maxRaisedFloorFraction
+		if s.isPinned {
+			maxFraction = maxPinnedFloorFraction
+		}
+		if load := ledger.GetLoad(); load.Floor+wireRates[neededIndex]-wireRates[0] <= maxFraction*load.FloorCapacity {
 			for index := range neededIndex {
 				wireRates[index] = wireRates[neededIndex]
 			}
@@ -173,12 +180,14 @@ func (s *session) renewGrant(entry *media.Entry, variantIndex int) (shareIndex i
 }
 
 // grantPlaylist renews the grant and returns the results of renewGrant. It sets the Substitutes of a live playlist,
-// in which the entries that the variant has not listed yet are limited to the grant and to maxIndex if canSubstitute is set.
-func (s *session) grantPlaylist(playlist *hlsformat.MediaPlaylist, maxIndex int, canSubstitute bool) (shareIndex int, isLimited bool) {
+// in which the entries that the variant has not listed yet are limited to the grant and to maxIndex, as far as player can decode that.
+func (s *session) grantPlaylist(playlist *hlsformat.MediaPlaylist, maxIndex int, player hlsformat.Player) (shareIndex int, isLimited bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	window, variantIndex := playlist.Entries, playlist.Stream.RenditionIndex
-	s.playlistIndex, s.canSubstitute = variantIndex, canSubstitute
+	s.playlistIndex, s.isPinned = variantIndex, !player.CanFailOver
+	// A replay playlist lists everything at once, and could never change a substitute.
+	s.canSubstitute = playlist.Kind == hlsformat.LivePlaylist && (window[len(window)-1].Container != media.ContainerFMP4 || player.CanChangeInit)
 	if !slices.ContainsFunc(window, func(entry *media.Entry) bool {
 		return entry.Sequence > s.requestedSequence && !entry.Renditions[hlsformat.ClampRenditionIndex(entry, variantIndex)].IsGap()
 	}) {
@@ -197,7 +206,7 @@ func (s *session) grantPlaylist(playlist *hlsformat.MediaPlaylist, maxIndex int,
 		slot := entry.Sequence % feed.WindowLength
 		if entry.Sequence > l.newestSequence {
 			l.newestSequence, l.substitutes[slot], l.grants[slot] = entry.Sequence, uint8(variantIndex), uint8(s.grantedIndex)
-			if canSubstitute {
+			if s.canSubstitute {
 				l.substitutes[slot] = uint8(hlsformat.ChooseSubstitute(entry, variantIndex, maxIndex))
 			}
 		}

@@ -97,7 +97,7 @@ func TestPlayerWithOneInitSectionKeepsItsRenditionWhileItsFloorFits(t *testing.T
 		ticket, floor := edge.issueTicket(), edge.options.Ledger.GetLoad().Floor
 		expectSegmentStatus := func(name string, expected int) {
 			t.Helper()
-			if text := edge.sendRequest(ticket, "2/live.m3u8", "Origin", "", "Accept-Encoding", "").Body.String(); strings.Contains(text, "../") || !strings.Contains(text, name) {
+			if text := edge.sendRequest(ticket, "2/live.m3u8", "Origin", "", "User-Agent", "Lavf/59", "Accept-Encoding", "").Body.String(); strings.Contains(text, "../") || !strings.Contains(text, name) {
 				t.Errorf("expected %s and no other rendition:\n%s", name, text)
 			}
 			if status := edge.sendRequest(ticket, "2/"+name, "Origin", "").Code; status != expected {
@@ -108,7 +108,7 @@ func TestPlayerWithOneInitSectionKeepsItsRenditionWhileItsFloorFits(t *testing.T
 		if added := edge.options.Ledger.GetLoad().Floor - floor; added < float64(testBitrates[2]) {
 			t.Errorf("the viewer's floor is %v, expected that of its rendition", added)
 		}
-		edge.options.Ledger.Open(admission.Request{Floor: 0.35 * capacity})
+		edge.options.Ledger.Open(admission.Request{Floor: 0.45 * capacity})
 		appendEntry(source, media.ContainerFMP4, 0)
 		synctest.Wait()
 		expectSegmentStatus("3.m4s", http.StatusServiceUnavailable)

@@ -122,10 +122,11 @@ func (l Location) SetHeaders(header http.Header) {
 	header["Content-Type"], header["Cache-Control"] = []string{l.ContentType}, []string{"max-age=7200, immutable"}
 }
 
-// WriteGap answers a player that ignores EXT-X-GAP. An error status would end its playback.
+// WriteGap answers a player that ignores EXT-X-GAP. The body is empty, because
+// an error status ends VLC and GStreamer, and libavformat waits for a body after status 204.
 func WriteGap(writer http.ResponseWriter, location Location) {
 	writer.Header().Set("Content-Type", location.ContentType)
-	writer.WriteHeader(http.StatusNoContent)
+	writer.Header().Set("Content-Length", "0")
 }
 
 func formatFileName(entry *media.Entry, track *media.Track, index int) string {

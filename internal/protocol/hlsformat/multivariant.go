@@ -65,9 +65,12 @@ func (m *Multivariant) Render() []byte {
 	if hasStartPathway {
 		firstPathwayID = StartPathwayID
 	}
-	// The backup serves the steering manifest, because it must outlive the primary.
+	// The last edge serves the steering manifest, which must outlive the primary and, given a reserve, its region.
+	if len(m.Edges) > PathwayCount {
+		route.BackupHost = m.Edges[PathwayCount-1].HTTPSHost
+	}
 	text = fmt.Appendf(text, "#EXT-X-CONTENT-STEERING:SERVER-URI=\"%s\",PATHWAY-ID=\"%s\"\n",
-		route.formatManifestURL(m.Edges[min(len(m.Edges), PathwayCount)-1].HTTPSHost), firstPathwayID)
+		route.formatManifestURL(m.Edges[len(m.Edges)-1].HTTPSHost), firstPathwayID)
 	for _, edge := range m.Edges {
 		text = m.appendPathway(text, FormatPathwayID(edge.ID), func(directory string) string { return route.formatPlaylistURL(edge.HTTPSHost, directory) })
 	}

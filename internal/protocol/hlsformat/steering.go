@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -23,13 +24,18 @@ type Route struct {
 	IsBlocking   bool
 	// Primary is zero until a manifest has named it. HTTPSHost is needed only for an edge that the ticket does not list.
 	Primary wire.Candidate
+	// Pathway is the one that the player reports in its request.
+	Pathway string
+	// BackupHost is set only for the first manifest from a reserve, whose configuration may lack the other edges.
+	BackupHost string
 	// Secret is the ticket's, which the viewer does not know. It authenticates Primary in the URL.
 	Secret [auth.SecretSize]byte
 }
 
 // ParseRoute reads all but Primary from the query of a steering manifest's or a media playlist's URL.
 func ParseRoute(ticket string, query url.Values) (route Route, err error) {
-	route.Ticket, route.IsBlocking = ticket, query.Get("reload") == "blocking"
+	route.Ticket, route.IsBlocking, route.BackupHost = ticket, query.Get("reload") == "blocking", query.Get("backup")
+	route.Pathway = strings.Trim(query.Get("_HLS_pathway"), `"`)
 	if text := query.Get("replay"); text != "" {
 		if route.ReplayOffset, err = time.ParseDuration(text); err != nil || route.ReplayOffset < 0 {
 			return Route{}, fmt.Errorf("replay must be a duration such as 10m, got %q", text)
@@ -86,6 +92,8 @@ func (r *Route) formatManifestURL(hostPort string) string {
 	if r.Primary.ID != 0 {
 		query.Set("edge", FormatPathwayID(r.Primary.ID))
 		query.Set("tag", r.computeTag())
+	} else if r.BackupHost != "" {
+		query.Set("backup", r.BackupHost)
 	}
 	if r.Primary.HTTPSHost != "" {
 		query.Set("host", r.Primary.HTTPSHost)
@@ -119,11 +127,11 @@ type PathwayClone struct {
 	} `json:"URI-REPLACEMENT"`
 }
 
-// BuildManifest sends a player to r.Primary, and then to backup for the next manifest.
+// BuildManifest ranks the pathways of edges, without repetitions, and sends the player to serverHost for the next manifest.
 // listed holds the edges of the player's multivariant playlist, and is not empty.
-func (r *Route) BuildManifest(backup wire.Candidate, listed []wire.EdgeID, renditionCount int, tracks []media.Track, ttl time.Duration) *Manifest {
-	manifest := &Manifest{Version: 1, TTLSeconds: int(ttl / time.Second), ReloadURI: r.formatManifestURL(backup.HTTPSHost)}
-	for _, edge := range []wire.Candidate{r.Primary, backup} {
+func (r *Route) BuildManifest(edges []wire.Candidate, serverHost string, listed []wire.EdgeID, renditionCount int, tracks []media.Track, ttl time.Duration) *Manifest {
+	manifest := &Manifest{Version: 1, TTLSeconds: int(ttl / time.Second), ReloadURI: r.formatManifestURL(serverHost)}
+	for _, edge := range edges {
 		pathwayID := FormatPathwayID(edge.ID)
 		if slices.Contains(manifest.Priority, pathwayID) {
 			continue
@@ -132,14 +140,18 @@ func (r *Route) BuildManifest(backup wire.Candidate, listed []wire.EdgeID, rendi
 		if slices.Contains(listed, edge.ID) {
 			continue
 		}
-		manifest.Clones = append(manifest.Clones, r.BuildClone(edge, listed[0], renditionCount, tracks))
+		manifest.Clones = append(manifest.Clones, r.BuildClone(edge, listed, renditionCount, tracks))
 	}
 	return manifest
 }
 
-// BuildClone returns the pathway of edge, as a clone of the listed edge with baseID.
-func (r *Route) BuildClone(edge wire.Candidate, baseID wire.EdgeID, renditionCount int, tracks []media.Track) PathwayClone {
-	clone := PathwayClone{BaseID: FormatPathwayID(baseID), ID: FormatPathwayID(edge.ID)}
+// BuildClone returns the pathway of edge, as a clone of a listed one that the player is not using.
+// In hls.js a clone shares the subtitles' element with its base, which removes it at the change.
+func (r *Route) BuildClone(edge wire.Candidate, listed []wire.EdgeID, renditionCount int, tracks []media.Track) PathwayClone {
+	clone := PathwayClone{BaseID: FormatPathwayID(listed[len(listed)-1]), ID: FormatPathwayID(edge.ID)}
+	if clone.BaseID == r.Pathway {
+		clone.BaseID = FormatPathwayID(listed[0])
+	}
 	clone.Replacement.Host, clone.Replacement.VariantURIs = (&url.URL{Host: edge.HTTPSHost}).Hostname(), map[string]string{}
 	for index := range renditionCount {
 		clone.Replacement.VariantURIs[strconv.Itoa(index)] = r.FormatVariantURL(edge.HTTPSHost, index)

@@ -57,6 +57,16 @@ func OpenPage(t testing.TB, url string, extraOptions ...chromedp.ExecAllocatorOp
 	return page
 }
 
+// OpenWindow loads url in another window of the same browser, which shares no connection or cache with p.
+func (p *Page) OpenWindow(url string) *Page {
+	p.t.Helper()
+	ctx, cancel := chromedp.NewContext(p.ctx, chromedp.WithNewBrowserContext())
+	p.t.Cleanup(cancel)
+	page := &Page{ctx: ctx, t: p.t}
+	runAction(page, chromedp.Navigate(url))
+	return page
+}
+
 // Evaluate runs a JavaScript expression in page and decodes its JSON value.
 func Evaluate[Result any](page *Page, expression string) Result {
 	page.t.Helper()
