@@ -22,13 +22,11 @@ var agreementScenario = flag.String("agreement", "", "compare the dashboard with
 type dashboardView struct {
 	History []struct{ Time, Viewers float64 }
 	Totals  struct {
-		Joins        float64
-		Refusals     float64
-		IsStartBound bool    `json:"start_is_bound"`
-		IsStallBound bool    `json:"stall_is_bound"`
-		StartP50     float64 `json:"start_p50"`
-		StartP99     float64 `json:"start_p99"`
-		StallRatio   float64 `json:"stall_ratio"`
+		Joins      float64
+		Refusals   float64
+		StartP50   float64 `json:"start_p50"`
+		StartP99   float64 `json:"start_p99"`
+		StallRatio float64 `json:"stall_ratio"`
 	}
 }
 
@@ -82,20 +80,17 @@ func TestDashboardAgreesWithTheReport(t *testing.T) {
 	for _, figure := range []struct {
 		name            string
 		shown, reported float64
-		// isBound says that the page marks the figure with "≥", so that it may be lower.
-		isBound bool
 	}{
-		{"peak viewers", peakViewerCount, float64(all.PeakViewerCount), false},
-		{"viewer seconds", shownViewerSeconds, reportedViewerSeconds, false},
-		{"joins", view.Totals.Joins, float64(all.JoinCount - all.UnfinishedJoinCount), false},
-		{"refusals", view.Totals.Refusals, refusalCount, false},
-		// Lost SYNs are too rare to move the median, so only the unseen retries of refused viewers may lower it.
-		{"start p50", view.Totals.StartP50, all.Start.P50, view.Totals.IsStartBound && refusalCount > 0},
-		{"start p99", view.Totals.StartP99, all.Start.P99, view.Totals.IsStartBound},
-		{"stall ratio", view.Totals.StallRatio, *all.StallRatio, view.Totals.IsStallBound},
+		{"peak viewers", peakViewerCount, float64(all.PeakViewerCount)},
+		{"viewer seconds", shownViewerSeconds, reportedViewerSeconds},
+		{"joins", view.Totals.Joins, float64(all.JoinCount - all.UnfinishedJoinCount)},
+		{"refusals", view.Totals.Refusals, refusalCount},
+		{"start p50", view.Totals.StartP50, all.Start.P50},
+		{"start p99", view.Totals.StartP99, all.Start.P99},
+		{"stall ratio", view.Totals.StallRatio, *all.StallRatio},
 	} {
-		t.Logf("%s: dashboard %.5g, report %.5g, lower bound %t", figure.name, figure.shown, figure.reported, figure.isBound)
-		if figure.shown > 1.1*figure.reported || figure.shown < 0.9*figure.reported && !figure.isBound {
+		t.Logf("%s: dashboard %.5g, report %.5g", figure.name, figure.shown, figure.reported)
+		if figure.shown > 1.1*figure.reported || figure.shown < 0.9*figure.reported {
 			t.Errorf("%s differs by more than 10%%", figure.name)
 		}
 	}

@@ -78,22 +78,22 @@ func TestOperatorSeesNodesFailAndAppear(t *testing.T) {
 	d.waitForText("#joins .value", `^0/s$`)
 
 	restartTime := d.signalNodes(syscall.SIGKILL, "steering-1")
-	d.expectOnPage(restartTime, "#events", `steering-1: restarted`)
+	d.expectOnPage(restartTime, "#events", `steering-1 in main: restarted`)
 	for time.Since(restartTime) < 4*time.Second {
 		// On a busy machine a report can be late, and the page must then say so.
-		if text := d.page.GetText(".charts"); !regexp.MustCompile(`(?s)^Audience\s+(24|≥ \d+) .*\sjoins\s+(≥ )?0/s `).MatchString(text) {
+		if text := d.page.GetText(".charts"); !regexp.MustCompile(`(?s)^Audience\s+(24|\d+ incomplete)\s.*\sjoins\s+(≥ )?0/s `).MatchString(text) {
 			t.Fatalf("after the restart of steering-1, expected 24 viewers and 0 joins/s, got:\n%s", text)
 		}
 	}
 
 	fullest := d.waitForText("#edges tbody", `(edge-\d)\s+active\s+\S+\s+(\d+) of`)
-	d.expectOnPage(d.signalNodes(syscall.SIGKILL, fullest[1]), "#events", fmt.Sprintf(`%s: \w+. Of %s viewers there, `, fullest[1], fullest[2]))
-	d.waitForText("#events", fmt.Sprintf(`Of %[1]s viewers there, %[1]s resumed`, fullest[2]))
+	d.expectOnPage(d.signalNodes(syscall.SIGKILL, fullest[1]), "#events", fmt.Sprintf(`%s in main: \w+. This affects %s viewers\.`, fullest[1], fullest[2]))
+	d.waitForText("#events", fmt.Sprintf(`\b%s viewers resumed`, fullest[2]))
 	d.waitForText("#joins", `Joins\s+refusals\s+moves\s+joins\s+(≥ )?0/s moves [^0]|moves 0\.\d`)
 	d.waitForAlerts("NodeRestarted")
 	d.waitForText("h1", "24 viewers are playing smoothly.$")
 
-	d.expectOnPage(d.signalNodes(syscall.SIGSTOP, "edge-3"), "#verdict", `The figures are incomplete[\s\S]*no current report from edge-3`)
+	d.expectOnPage(d.signalNodes(syscall.SIGSTOP, "edge-3"), "#verdict", `The figures are incomplete[\s\S]*edge-3 in main \((silent|down)\)`)
 	d.waitForAlerts("EdgeReportsAreMissing")
 	d.signalNodes(syscall.SIGCONT, "edge-3")
 	d.waitForText("h1", "24 viewers are playing smoothly.$")
@@ -106,7 +106,7 @@ func TestOperatorSeesNodesFailAndAppear(t *testing.T) {
 `, "HOST", d.config.ListNodes()[0].GetHost()))
 	d.expectOnPage(d.reloadCluster(), "#regions", `east\s+0`)
 
-	d.expectOnPage(d.signalNodes(syscall.SIGSTOP, "steering-1", "steering-2", "steering-3"), "#audience", `≥ 0 incomplete`)
+	d.expectOnPage(d.signalNodes(syscall.SIGSTOP, "steering-1", "steering-2", "steering-3"), "#audience", `\s0 incomplete`)
 	defer d.signalNodes(syscall.SIGCONT, "steering-1", "steering-2", "steering-3")
 	d.waitForText("#regions", `main\s+unknown`)
 	d.waitForAlerts("RegionHasNoSteering")

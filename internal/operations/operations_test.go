@@ -65,7 +65,7 @@ func TestDrainReturnsOnlyWhenTheEdgeIsEmpty(t *testing.T) {
 				viewerCount.Store(3)
 			}
 		}), pki.RoleAdmin)
-		env.SetStatusSource(func() any { return loadreport.Report{ViewerCount: int(viewerCount.Add(-1))} })
+		env.SetStatusSource(func() any { return loadreport.Report{Draining: true, ViewerCount: int(viewerCount.Add(-1))} })
 	})
 	err := newAdminClient(t, deployment).Drain(t.Context(), selectNodes(t, deployment, "edge"), 90*time.Second)
 	if err != nil || viewerCount.Load() != 0 {

@@ -17,6 +17,15 @@ groups:
             >= clamp_min(0.05 * sum by (region, channel, player) (spillway_playback_viewers), 3)
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} {{ $labels.player }} viewers of {{ $labels.channel }} in {{ $labels.region }} are frozen."}
+      - alert: SpillwayViewersFindNoEdge
+        expr: sum by (region) (rate(spillway_playback_detached_seconds_total[15s])) >= 3
+        labels: {severity: critical}
+        annotations: {summary: "Viewers in {{ $labels.region }} have lost their edge, and no other has room."}
+      - alert: SpillwayDemandExceedsCapacity
+        expr: 0.85 * sum by (region) (spillway_edge_demand_bits_per_second) > sum by (region) (spillway_edge_capacity_bits_per_second)
+        for: 15s
+        labels: {severity: warning}
+        annotations: {summary: "Viewers in {{ $labels.region }} get lower renditions, because the edges lack capacity."}
       - alert: SpillwayViewersOfAnEdgeAreFrozen
         expr: >
           sum by (region, node) (spillway_playback_frozen_viewers) >= clamp_min(0.5 * sum by (region, node) (spillway_playback_viewers), 3)

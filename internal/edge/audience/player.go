@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/qoe"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
@@ -187,8 +188,11 @@ func (p *StockPlayer) Tick(now time.Duration) {
 	defer p.mutex.Unlock()
 	p.session.ExcludeIfStale(now)
 	// A player in trouble backs off, and must not vanish from the figures.
-	if p.pendingCount == 0 && p.absenceTimeout > 0 && now > p.requestEndTime+p.absenceTimeout && !p.report.IsFrozen && !p.hasFailedSegment {
+	if p.pendingCount == 0 && p.absenceTimeout > 0 && now > p.requestEndTime+p.absenceTimeout && !p.report.IsFrozen && !p.hasFailedSegment && !p.session.isAbsent {
 		p.session.setPresence(now, false)
+		// On average it left halfway to its next request.
+		departureTime := p.requestEndTime + time.Duration(float64(p.absenceTimeout)/absenceFactor/2)
+		p.session.collector.Add(now, p.session.key, &qoe.Summary{Totals: qoe.Totals{DepartedMilliseconds: (now - departureTime).Milliseconds()}})
 	}
 	if p.pendingCount > 0 && now > p.modelTime+p.bufferedDuration {
 		p.advanceModel(now)

@@ -79,6 +79,11 @@ func (c *Collector) CountRefusal(now time.Duration, channel string, player wire.
 	c.Add(now, qoe.Key{Channel: channel, Player: player.String()}, &qoe.Summary{Totals: qoe.Totals{RefusalCount: 1}})
 }
 
+// CountDetachedViewer counts a refused stock player that has lost its edge, and that will wait for retryAfter.
+func (c *Collector) CountDetachedViewer(now time.Duration, channel string, retryAfter time.Duration) {
+	c.Add(now, qoe.Key{Channel: channel, Player: wire.PlayerHLS.String()}, &qoe.Summary{Totals: qoe.Totals{DetachedMilliseconds: retryAfter.Milliseconds()}})
+}
+
 // AddReport counts what report adds to the earlier ones. maxBitrate, in bit/s, bounds the bitrate that it may claim.
 func (s *Session) AddReport(now time.Duration, report *wire.PlaybackReport, maxBitrate int64) {
 	if !report.IsPresent || s.isStale(now) {

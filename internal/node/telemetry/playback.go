@@ -36,10 +36,12 @@ var (
 	refusalMetric = newPlaybackCounter("refusals_total", "Requests to play that this node refused.", 1, func(g *qoe.Group) int64 { return g.RefusalCount })
 	retryMetric   = newPlaybackCounter("retry_seconds_total", "Delays that refused viewers were told to wait. Its rate is the number of waiting viewers.",
 		1e-3, func(g *qoe.Group) int64 { return g.RetryMilliseconds })
+	detachedMetric = newPlaybackCounter("detached_seconds_total", "Delays for refused viewers that have lost their edge. Its rate is the number of those viewers.",
+		1e-3, func(g *qoe.Group) int64 { return g.DetachedMilliseconds })
 	startDescription = describePlayback("start_seconds", "Time from a viewer's first request to the start of playback, including retries.", nil)
 
 	sessionMetrics = []playbackMetric{
-		refusalMetric,
+		refusalMetric, detachedMetric,
 		newPlaybackGauge("viewers", "Admitted viewers.", func(g *qoe.Group) int { return g.ViewerCount }),
 		newPlaybackGauge("frozen_viewers", "Viewers whose picture is frozen.", func(g *qoe.Group) int { return g.FrozenCount }),
 		newPlaybackCounter("watch_seconds_total", "Time since the start of playback, including stalls.", 1e-3, func(g *qoe.Group) int64 { return g.WatchMilliseconds }),
@@ -72,7 +74,7 @@ func NewJoinCollector(listGroups func() []qoe.Group) prometheus.Collector {
 		// The empty group makes the metrics exist before the first refusal.
 		groups := append(listGroups(), qoe.Group{Key: qoe.Key{Channel: qoe.OtherChannels, Player: wire.PlayerNative.String()}})
 		for _, group := range qoe.MergeGroups(groups, len(groups)) {
-			collectGroup(metrics, &group, refusalMetric, retryMetric)
+			collectGroup(metrics, &group, refusalMetric, retryMetric, detachedMetric)
 		}
 	})
 }

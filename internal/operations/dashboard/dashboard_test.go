@@ -89,7 +89,21 @@ func TestVerdictNamesEachFault(t *testing.T) {
 		{func(s *simulation) { stopNodes(s, func(*operations.NodeStatus) bool { return true }) }, overview.SeverityCritical, `"viewers":null`},
 		{func(s *simulation) {
 			s.editSteering = func(_ string, status *steering.Status) { status.Edges[3].ReportAge = 4 * time.Second }
-		}, overview.SeverityWarning, "no current report from region-1-edge-4 and region-2-edge-4."},
+		}, overview.SeverityWarning, "Not in service: region-1-edge-4 in region-1 (silent) and region-2-edge-4 in region-2 (silent)."},
+		{func(s *simulation) { s.stopEdges("region-2-edge-7") }, overview.SeverityWarning, `region-2-edge-7 in region-2 (down).","region":"region-2","edge":"region-2-edge-7"`},
+		{func(s *simulation) {
+			s.editEdge = func(edge *placement.EdgeStatus) { edge.Demand = 11 * edge.Capacity }
+		}, overview.SeverityWarning, "get lower renditions. Their demand is 11.0 times"},
+		{func(s *simulation) { s.addChannel("second", 10*time.Second) }, overview.SeverityWarning, "Channel second is off air."},
+		{func(s *simulation) {
+			s.refuseViewers(qoe.Totals{DetachedMilliseconds: 5000 * qoe.Window.Milliseconds()})
+		},
+			overview.SeverityCritical, "30,000 of 90,000 viewers are frozen."},
+		{func(s *simulation) {
+			s.refuseViewers(qoe.Totals{DetachedMilliseconds: 5000 * qoe.Window.Milliseconds()})
+		},
+			overview.SeverityCritical, `"stall_ratio":0.333`},
+		{(*simulation).makeOriginWait, overview.SeverityCritical, "or run `spillway recover --without origin-1`"},
 		{func(s *simulation) {
 			s.editSteering = func(nodeName string, status *steering.Status) {
 				if strings.HasSuffix(nodeName, "-1") {
@@ -107,25 +121,6 @@ func TestVerdictNamesEachFault(t *testing.T) {
 		if encoded, _ := json.Marshal(built); built.Severity != test.severity || !strings.Contains(string(encoded), test.expected) {
 			t.Errorf("expected severity %v and %q, got %+v", test.severity, test.expected, built.Verdict)
 		}
-	}
-}
-
-func TestEventsSayWhatBecameOfARestartedEdgesViewers(t *testing.T) {
-	simulated := newSimulation(1, 3)
-	simulated.runPoll()
-	for _, failoverCount := range []int64{0, 200, 490, 100, 0} {
-		simulated.editEdge = func(edge *placement.EdgeStatus) {
-			if edge.Name == "region-1-edge-2" {
-				edge.Incarnation, edge.ViewerCount, edge.Playback = 2, 0, nil
-			} else {
-				edge.Playback[0].FailoverCount = failoverCount
-			}
-		}
-		simulated.runPoll()
-	}
-	events := simulated.runPoll().Events
-	if expected := "region-1-edge-2: restarted. Of 1,000 viewers there, 980 resumed on an edge."; len(events) != 1 || events[0].Text != expected {
-		t.Errorf("events are %+v, expected %q", events, expected)
 	}
 }
 

@@ -6,14 +6,11 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/operations/overview"
-	"github.com/bolero-sports/spillway/internal/protocol/qoe"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
 )
 
 const (
 	maxEventCount = 100
-	// moveObservationPeriod is how long after an edge's failure the arrivals at other edges are attributed to it.
-	moveObservationPeriod = 20 * time.Second
 	// stateRestarted and stateAdded describe changes that are not states of a node.
 	stateRestarted, stateAdded = "restarted", "added"
 )
@@ -23,19 +20,16 @@ type event struct {
 	UnixMilliseconds int64             `json:"time"`
 	Severity         overview.Severity `json:"severity"`
 	Text             string            `json:"text"`
-
-	// viewerCount is the audience of the edges that the event names, and movedCount the arrivals at edges since.
-	viewerCount, movedCount int
-	// moveSum adds up the windows of the polls since. Each move is in several.
-	moveSum int64
+	overview.Location
 }
 
 // eventLog records the differences between successive overviews.
 type eventLog struct {
 	// events has the newest last.
-	events []event
-	nodes  map[string]nodeRecord
-	alarms []overview.Alarm
+	events    []*event
+	nodes     map[string]nodeRecord
+	incidents []*incident
+	moves     moveCounter
 }
 
 type nodeRecord struct {
@@ -45,45 +39,31 @@ type nodeRecord struct {
 	viewerCount int
 }
 
-// nodeChange is the nodes that entered one state in one poll.
+// nodeChange is the nodes of one region that entered one state in one poll.
 type nodeChange struct {
+	overview.Location
 	state       string
 	severity    overview.Severity
 	names       []string
 	viewerCount int
 }
 
-func (l *eventLog) addOverview(now time.Time, latest *overview.Overview, alarms []overview.Alarm) {
+func (l *eventLog) addOverview(now time.Time, latest *overview.Overview, verdict *overview.Verdict) {
 	for _, change := range l.compareNodes(latest.ListNodeStates()) {
-		text := fmt.Sprintf("%s: %s.", overview.FormatNames(change.names), change.state)
-		l.addEvent(now, event{Severity: change.severity, Text: text, viewerCount: change.viewerCount})
-	}
-	for _, alarm := range listMissingAlarms(alarms, l.alarms) {
-		l.addEvent(now, event{Severity: alarm.Severity, Text: alarm.Text})
-	}
-	for _, alarm := range listMissingAlarms(l.alarms, alarms) {
-		l.addEvent(now, event{Text: "Resolved: " + alarm.Text})
-	}
-	l.alarms = alarms
-	// The largest window counts a quick failover at once, and the sum counts one that outlasts a window.
-	for index := range l.events {
-		if recent := &l.events[index]; now.Sub(time.UnixMilli(recent.UnixMilliseconds)) <= moveObservationPeriod {
-			recent.moveSum += latest.FailoverCount + latest.LeaveCount
-			recent.movedCount = max(recent.movedCount, int(latest.FailoverCount+latest.LeaveCount), int(recent.moveSum/int64(qoe.Window/pollInterval)))
+		text := fmt.Sprintf("%s: %s.", overview.FormatNodes(change.names, change.Region), change.state)
+		if change.viewerCount > 0 {
+			text += fmt.Sprintf(" This affects %s.", overview.FormatViewers(change.viewerCount))
 		}
+		l.addEvent(now, event{Severity: change.severity, Text: text, Location: change.Location})
 	}
+	l.updateIncidents(now, latest, verdict)
+	l.countMoves(now, latest.FailoverCount+latest.LeaveCount)
 }
 
-// listMissingAlarms returns the alarms that others lacks, except the one about nodes, which have their own events.
-func listMissingAlarms(alarms, others []overview.Alarm) []overview.Alarm {
-	return slices.DeleteFunc(slices.Clone(alarms), func(alarm overview.Alarm) bool {
-		return alarm.Name == overview.NodesAlarmName || slices.ContainsFunc(others, func(other overview.Alarm) bool { return other.Name == alarm.Name })
-	})
-}
-
-func (l *eventLog) addEvent(now time.Time, added event) {
+func (l *eventLog) addEvent(now time.Time, added event) *event {
 	added.UnixMilliseconds = now.UnixMilli()
-	l.events = appendBounded(l.events, added, maxEventCount)
+	l.events = appendBounded(l.events, &added, maxEventCount)
+	return &added
 }
 
 func (l *eventLog) compareNodes(nodes []overview.NodeState) (changes []nodeChange) {
@@ -103,9 +83,12 @@ func (l *eventLog) compareNodes(nodes []overview.NodeState) (changes []nodeChang
 		if change.state == "" || previous == nil {
 			continue
 		}
-		index := slices.IndexFunc(changes, func(other nodeChange) bool { return other.state == change.state })
+		location := node.GetLocation()
+		index := slices.IndexFunc(changes, func(other nodeChange) bool { return other.state == change.state && other.Region == location.Region })
 		if index < 0 {
-			index, changes = len(changes), append(changes, nodeChange{state: change.state, severity: change.severity})
+			index, changes = len(changes), append(changes, nodeChange{Location: location, state: change.state, severity: change.severity})
+		} else {
+			changes[index].Edge = ""
 		}
 		changes[index].names = append(changes[index].names, node.Name)
 		changes[index].viewerCount += change.viewerCount
@@ -141,11 +124,7 @@ func (r *nodeRecord) update(node overview.NodeState) {
 func (l *eventLog) listEvents() []event {
 	events := make([]event, 0, len(l.events))
 	for _, listed := range slices.Backward(l.events) {
-		if listed.viewerCount > 0 {
-			listed.Text += fmt.Sprintf(" Of %s there, %s resumed on an edge.", overview.FormatViewers(listed.viewerCount),
-				overview.FormatCount(min(listed.movedCount, listed.viewerCount)))
-		}
-		events = append(events, listed)
+		events = append(events, *listed)
 	}
 	return events
 }

@@ -77,9 +77,9 @@ func (m *monitor) addOverview(now time.Time, latest *overview.Overview, configEr
 	}
 	m.latest, m.latestTime, m.verdict = latest, now, latest.Assess()
 	if configError != nil {
-		m.verdict.AddAlarm("configuration", overview.SeverityWarning, "The dashboard keeps its previous list of nodes: %v", configError)
+		m.verdict.AddAlarm(overview.Alarm{Name: "configuration", Severity: overview.SeverityWarning}, "The dashboard keeps its previous list of nodes: %v", configError)
 	}
-	m.events.addOverview(now, latest, m.verdict.Alarms)
+	m.events.addOverview(now, latest, &m.verdict)
 	m.shields.addNodes(latest.Nodes, now)
 	m.periods = appendBounded(m.periods, period{latest.Totals, elapsed.Seconds() / qoe.Window.Seconds()}, maxHistoryLength)
 

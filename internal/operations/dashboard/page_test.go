@@ -8,7 +8,10 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/bolero-sports/spillway/internal/protocol/qoe"
+	"github.com/bolero-sports/spillway/internal/steering"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
 	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/testutil/browsertest"
@@ -61,9 +64,9 @@ func TestPageFollowsASurgeOn2400Edges(t *testing.T) {
 			edge.MaxViewers = edge.ViewerCount
 		}
 	}
-	waitForText("#audience", "≥ 5,997,500")
+	waitForText("#audience", "5,997,500 incomplete")
 	for selector, text := range map[string]string{
-		"header": "edge 2,399/2,400", "#events": "region-1-edge-1: unreachable", "#origin": "<b>origin-3", "#edges tbody tr": "2,500 of 2,500", "#groups": "final, HLS",
+		"header": "edge 2,399/2,400", "#events": "region-1-edge-1 in region-1: down", "#origin": "<b>origin-3", "#edges tbody tr": "2,500 of 2,500", "#groups": "final, HLS",
 	} {
 		waitForText(selector, text)
 	}
@@ -71,12 +74,12 @@ func TestPageFollowsASurgeOn2400Edges(t *testing.T) {
 	page.WaitUntil(`performance.getEntriesByType("resource").every((entry) => entry.name.startsWith(location.origin))`)
 	requireReadable(t, page, "deployment")
 
-	// The second link is the first region. It keeps the focus through an update.
-	page.PressKeys("\t\t")
+	// The third link is the first region. It keeps the focus through an update.
+	page.PressKeys("\t\t\t")
 	simulated.viewerCount = 2400
 	waitForText("#audience", "5,757,600")
 	page.PressKeys("\r")
-	waitForText("#audience", "≥ 141,600")
+	waitForText("#audience", "141,600 incomplete")
 	requireReadable(t, page, "region")
 
 	page.SetViewport(390, 844)
@@ -87,4 +90,35 @@ func TestPageFollowsASurgeOn2400Edges(t *testing.T) {
 
 	server.Close()
 	page.WaitUntil(`document.title.startsWith("No current data")`)
+}
+
+func TestOverviewOfAnOutageFitsAWallDisplay(t *testing.T) {
+	for _, regionCount := range []int{3, 40} {
+		simulated := newSimulation(regionCount, 6)
+		server := httptest.NewServer(simulated.handler)
+		defer server.Close()
+		simulated.runPolls(10)
+		simulated.pollCount += 10 // The dashboard misses these polls.
+		simulated.makeOriginWait()
+		simulated.editSteering = func(_ string, status *steering.Status) {
+			status.Audience.Channels[0].NewestAge, status.Edges[0].State = time.Minute, placement.EdgeUnreachable
+			status.Audience.Joins = []qoe.Group{{Key: status.Edges[1].Playback[0].Key, Summary: qoe.Summary{Totals: qoe.Totals{
+				RefusalCount: 900, RetryMilliseconds: 3e6, DetachedMilliseconds: 2e6,
+			}}}}
+		}
+		page := browsertest.OpenPage(t, server.URL)
+		page.SetViewport(1920, 1080)
+		simulated.runPolls(10)
+		testutil.WaitUntil(t, "the page shows the outage", func() bool {
+			simulated.runPoll()
+			return strings.Contains(page.GetText("#alarms"), "spillway recover")
+		})
+		if height := browsertest.Evaluate[int](page, "document.documentElement.scrollHeight"); height > 1080 {
+			t.Errorf("with %d regions, the page is %d pixels high", regionCount, height)
+		}
+		if path := browsertest.Evaluate[string](page, `document.querySelector("#audience .line.blue").getAttribute("d")`); strings.Count(path, "M") != 2 {
+			t.Errorf("expected the missed polls to interrupt the line, got %s", path)
+		}
+		requireReadable(t, page, fmt.Sprint("outage-", regionCount))
+	}
 }

@@ -3,6 +3,7 @@ package dashboard
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
@@ -123,4 +124,36 @@ func (s *simulation) runPoll() *view {
 
 func makeUnreachable(status *operations.NodeStatus) {
 	*status = operations.NodeStatus{Status: node.Status{Name: status.Name, Role: status.Role, Region: status.Region}, Error: "connection refused"}
+}
+
+func (s *simulation) stopEdges(names ...string) {
+	s.editEdge = func(edge *placement.EdgeStatus) {
+		if slices.Contains(names, edge.Name) {
+			edge.State = placement.EdgeUnreachable
+		}
+	}
+}
+
+func (s *simulation) addChannel(name string, newestAge time.Duration) {
+	s.editSteering = func(_ string, status *steering.Status) {
+		status.Audience.Channels = append(status.Audience.Channels, steering.ChannelStatus{Name: name, NewestAge: newestAge, TargetDuration: 2 * time.Second})
+	}
+}
+
+// refuseViewers gives each steering node totals.
+func (s *simulation) refuseViewers(totals qoe.Totals) {
+	s.editSteering = func(_ string, status *steering.Status) {
+		status.Audience.Joins = []qoe.Group{{Key: qoe.Key{Channel: "final", Player: "native"}, Summary: qoe.Summary{Totals: totals}}}
+	}
+}
+
+func (s *simulation) makeOriginWait() {
+	s.editStatus = func(status *operations.NodeStatus) {
+		if status.Name == "origin-1" || status.Region == "region-3" {
+			makeUnreachable(status)
+		} else if status.Role == pki.RoleOrigin {
+			status.IsReady, status.NotReadyReason = false, "publishing is down, waiting for origin-1: start it, or run `spillway recover --without origin-1`"
+			status.Details, _ = json.Marshal(origin.Status{WaitingFor: []string{"origin-1"}})
+		}
+	}
 }

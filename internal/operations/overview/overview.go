@@ -17,8 +17,12 @@ import (
 	"github.com/bolero-sports/spillway/internal/steering/placement"
 )
 
-// EdgeUnknown is the state of an edge that no steering node describes.
-const EdgeUnknown placement.EdgeState = "unknown"
+const (
+	// EdgeUnknown is the state of an edge that no steering node describes.
+	EdgeUnknown placement.EdgeState = "unknown"
+	// EdgeDown is the state of an edge that neither reports nor answers steering's probes.
+	EdgeDown placement.EdgeState = "down"
+)
 
 // Node is a node's status. The details of its role are set if it sent them.
 type Node struct {
@@ -159,6 +163,13 @@ func (a *Audience) SumChannel(name string) (sum qoe.Summary) {
 		}
 	}
 	return sum
+}
+
+// IsOffAir reports whether the channel called name is known to be off air.
+func (a *Audience) IsOffAir(name string) bool {
+	return slices.ContainsFunc(a.Channels, func(channel steering.ChannelStatus) bool {
+		return channel.Name == name && ClassifyChannel(channel) == ChannelOffAir
+	})
 }
 
 // ChannelState says whether a channel's segments arrive.

@@ -113,18 +113,24 @@ func ComputeFigures(summary *qoe.Summary, isUnknown bool) Figures {
 	if isUnknown {
 		unit, seconds = 0, 0
 	}
+	viewerCount, frozenCount := summary.EstimateAudience()
+	// A detached viewer reports its stall again if it finds an edge.
+	unreported := max(summary.DetachedMilliseconds-summary.StallMilliseconds, 0)
 	figures := Figures{
-		Viewers: Divide(float64(summary.ViewerCount), unit), Frozen: Divide(float64(summary.FrozenCount), unit),
+		Viewers: Divide(float64(viewerCount), unit), Frozen: Divide(float64(frozenCount), unit),
 		Waiting: Divide(summary.EstimateWaitingCount(), unit), WaitP99: estimateQuantile(&summary.WaitTimes, 0.99),
 		Refusals: Divide(float64(summary.RefusalCount), seconds), Joins: Divide(float64(summary.StartTimes.GetCount()), seconds),
 		Moves:    Divide(float64(summary.FailoverCount+summary.LeaveCount+summary.RebalanceCount), seconds),
 		StartP50: estimateQuantile(&summary.StartTimes, 0.5), StartP99: estimateQuantile(&summary.StartTimes, 0.99),
-		StallRatio: min(Divide(float64(summary.StallMilliseconds), float64(summary.WatchMilliseconds)), 1),
+		StallRatio: min(Divide(float64(summary.StallMilliseconds+unreported), float64(summary.WatchMilliseconds+unreported)), 1),
 		Skips:      Divide(float64(summary.SkippedSegmentCount), seconds), Jumps: Divide(float64(summary.JumpCount), seconds),
 		Bitrate: Divide(1e6*float64(summary.PlayedKilobits), float64(max(summary.WatchMilliseconds-summary.StallMilliseconds, 0))),
 		Lag:     Divide(float64(summary.LagIntegral), float64(summary.LiveMilliseconds)),
 
 		IsStartBound: summary.ModelledStartCount > 0 || summary.RetryMilliseconds > 0, IsStallBound: summary.ModelledMilliseconds > 0,
+	}
+	if frozenCount > 0 {
+		figures.Frozen = Figure(frozenCount)
 	}
 	if summary.RefusalCount > 0 { // Steering counts refusals without the edges.
 		figures.Waiting, figures.Refusals = Figure(summary.EstimateWaitingCount()), Divide(float64(summary.RefusalCount), qoe.Window.Seconds())

@@ -127,6 +127,14 @@ func FormatNames(names []string) string {
 	}
 }
 
+// FormatNodes returns a phrase such as "a and b in north". region is empty for origin replicas.
+func FormatNodes(names []string, region string) string {
+	if region == "" {
+		return FormatNames(names)
+	}
+	return FormatNames(names) + " in " + region
+}
+
 // formatChannelSubject returns the beginning of a sentence about channels.
 func formatChannelSubject(channels []string) string {
 	if len(channels) == 1 {

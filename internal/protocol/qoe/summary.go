@@ -4,6 +4,7 @@ package qoe
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -48,16 +49,20 @@ type Totals struct {
 	// RefusalCount is the number of retry-after replies, and RetryMilliseconds the sum of the delays in steering's.
 	RefusalCount      int64 `json:"refusals,omitempty"`
 	RetryMilliseconds int64 `json:"retry_ms,omitempty"`
+	// DetachedMilliseconds is the sum of the delays for viewers that were playing, have lost their edge and find no room.
+	DetachedMilliseconds int64 `json:"detached_ms,omitempty"`
+	// DepartedMilliseconds is the expected time for which stock players still counted as viewers after they had left.
+	DepartedMilliseconds int64 `json:"departed_ms,omitempty"`
 	// WaitTimes holds how long each viewer that steering refused had already been waiting.
 	WaitTimes Histogram `json:"wait_times,omitzero"`
 }
 
-func (t *Totals) listSums() [17]*int64 {
+func (t *Totals) listSums() [19]*int64 {
 	return [...]*int64{
 		&t.StartMilliseconds, &t.RefusedStartCount, &t.WatchMilliseconds, &t.StallMilliseconds, &t.PlayedKilobits,
 		&t.StallCount, &t.SkippedSegmentCount, &t.JumpCount, &t.LiveMilliseconds, &t.LagIntegral,
 		&t.FailoverCount, &t.LeaveCount, &t.RebalanceCount, &t.RefusalCount, &t.RetryMilliseconds,
-		&t.ModelledStartCount, &t.ModelledMilliseconds,
+		&t.ModelledStartCount, &t.ModelledMilliseconds, &t.DetachedMilliseconds, &t.DepartedMilliseconds,
 	}
 }
 
@@ -94,6 +99,20 @@ func (s *Summary) Add(other *Summary) {
 // EstimateWaitingCount returns the mean number of viewers that were waiting out a refusal, by Little's law.
 func (s *Summary) EstimateWaitingCount() float64 {
 	return float64(s.RetryMilliseconds) / float64(Window.Milliseconds())
+}
+
+// EstimateDetachedCount returns the mean number of waiting viewers that have lost their edge.
+func (s *Summary) EstimateDetachedCount() int { return computeMeanCount(s.DetachedMilliseconds) }
+
+// EstimateAudience corrects ViewerCount for the departures that no edge has noticed yet, at their recent
+// rate. It counts the viewers without an edge as frozen.
+func (s *Summary) EstimateAudience() (viewerCount, frozenCount int) {
+	detachedCount := s.EstimateDetachedCount()
+	return max(s.ViewerCount-computeMeanCount(s.DepartedMilliseconds), s.FrozenCount) + detachedCount, s.FrozenCount + detachedCount
+}
+
+func computeMeanCount(viewerMilliseconds int64) int {
+	return int(math.Round(float64(viewerMilliseconds) / float64(Window.Milliseconds())))
 }
 
 // Key names a group. Player is the label of a wire.PlayerKind.

@@ -66,17 +66,17 @@ export function createChart(definition, history) {
 }
 
 /**
- * Returns the runs of consecutive [time, value] points that have a value.
+ * Returns the runs of [time, value] points between unknown values and missed polls.
  * @param {Sample[]} history
  * @param {Series} series
  */
 function splitAtGaps(history, series) {
   /** @type {number[][][]} */
   const runs = [[]];
-  for (const sample of history) {
+  for (const [index, sample] of history.entries()) {
     const value = series.getValue(sample);
-    if (value === null) runs.push([]);
-    else runs[runs.length - 1].push([sample.time, value]);
+    if (value === null || (index > 0 && sample.time - history[index - 1].time > 3 * sampleIntervalMilliseconds)) runs.push([]);
+    if (value !== null) runs[runs.length - 1].push([sample.time, value]);
   }
   return runs.filter((run) => run.length > 0);
 }

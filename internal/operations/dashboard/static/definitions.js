@@ -38,11 +38,19 @@ function describeStartTime(latest) {
   return [formatStartTime(latest, start_p99), `p99; median ${formatStartTime(latest, start_p50)}`];
 }
 
+/**
+ * Names the limit on bits per second once the demand exceeds it, and otherwise that on viewers.
+ * @param {Sample} sample
+ */
+function describeLimit({ demand, capacity, max_viewers }) {
+  return demand && capacity && demand > capacity ? `need ${formatPercentage(demand / capacity)} of capacity` : `of at most ${formatInteger(max_viewers)}`;
+}
+
 /** @type {ChartDefinition[]} */
 export const chartDefinitions = [
   {
     id: "audience", title: "Audience", formatAxis: formatCompact, minAxisMaximum: 10,
-    describe: (latest) => [markLowerBound(latest, formatInteger(latest.viewers)), latest.incomplete ? "incomplete" : `of at most ${formatInteger(latest.max_viewers)}`],
+    describe: (latest) => [formatInteger(latest.viewers), latest.incomplete ? "incomplete" : describeLimit(latest)],
     listSeries: () => [{ label: "", color: "blue", fill: "area", getValue: (sample) => sample.viewers }],
   },
   {

@@ -2,7 +2,7 @@ import { createChart } from "./chart.js";
 import { chartDefinitions } from "./definitions.js";
 import { createElement, getElement, patchChildren } from "./dom.js";
 import { formatInteger, formatMilliseconds, formatTime } from "./format.js";
-import { createRegionsPanel, formatLink } from "./regions.js";
+import { createRegionsPanel, describeAlarm, formatLink } from "./regions.js";
 import { createEdgesPanel, createEventsPanel, createGroupsPanel, createOriginPanel } from "./tables.js";
 
 /** @import { Severity, View } from "./types.js" */
@@ -19,7 +19,7 @@ function showVerdict(severity, headline, alarms) {
   document.title = `${headline} – Spillway`;
   getElement("verdict").dataset.severity = severity;
   patchChildren(getElement("headline"), [new Text(headline)]);
-  patchChildren(getElement("alarms"), alarms.map((alarm) => createElement("li", alarm.severity, alarm.text)));
+  patchChildren(getElement("alarms"), alarms.map((alarm) => createElement("li", alarm.severity, ...describeAlarm(alarm))));
 }
 
 /** @param {View} view */

@@ -1,7 +1,7 @@
 import { createElement, createPlot } from "./dom.js";
-import { formatCompact, markLowerBound } from "./format.js";
+import { formatCompact } from "./format.js";
 
-/** @import { Bar, Region } from "./types.js" */
+/** @import { Alarm, Bar, Region } from "./types.js" */
 
 /** Above this number of regions, each region's chart is small. */
 const maxLargeRegionCount = 6;
@@ -14,6 +14,13 @@ const barLabels = { blue: "in service", amber: "full", red: "viewers frozen", gr
  * @param {string} [edge]
  */
 export const formatLink = (region, edge) => `#${new URLSearchParams(edge ? { region, edge } : { region })}`;
+
+/**
+ * Returns the text of an alarm or event, and a link to its region or edge.
+ * @param {Alarm} alarm
+ */
+export const describeAlarm = ({ text, region, edge }) =>
+  region ? [text, " ", createElement("a", { href: formatLink(region, edge) }, `Show ${edge ?? region}`)] : [text];
 
 /** @param {Bar} bar */
 function classifyBar({ state, fullness, frozen }) {
@@ -38,7 +45,7 @@ function createRegion({ name, latest, bars }) {
     paths.grid += drawBar(1);
     paths[color] += drawBar(color === "blue" || color === "amber" ? (bar.fullness ?? 0) : 1);
   }
-  const summary = latest.viewers === null ? "unknown" : markLowerBound(latest, formatCompact(latest.viewers));
+  const summary = latest.viewers === null ? "unknown" : formatCompact(latest.viewers);
   return createElement("a", { class: "region", href: formatLink(name) },
     createElement("div", "heading", createElement("strong", "", name), createElement("span", "note", summary)),
     createPlot(`Fullness of the edges in ${name}`, Object.entries(paths).map(([color, data]) => [`stack ${color}`, data])));

@@ -2,7 +2,7 @@ import { createElement } from "./dom.js";
 import {
   formatInteger, formatMilliseconds, formatPercentage, formatPerSecond, formatRate, formatStallRatio, formatStartTime, formatTime,
 } from "./format.js";
-import { formatLink } from "./regions.js";
+import { describeAlarm, formatLink } from "./regions.js";
 
 /** @import { Child } from "./dom.js" */
 /** @import { Figures, View } from "./types.js" */
@@ -45,7 +45,7 @@ function createTablePanel(id, title, columns, rows, ...footer) {
 /** @param {string} state */
 function createState(state) {
   const isGood = ["leader", "follower", "active"].includes(state);
-  return createElement("span", isGood ? "good" : state === "unreachable" ? "critical" : "warning", state);
+  return createElement("span", isGood ? "good" : ["unreachable", "down"].includes(state) ? "critical" : "warning", state);
 }
 
 /** @param {View} view */
@@ -87,7 +87,7 @@ export function createOriginPanel({ replicas, origin_fetches, shield_requests })
 
 /** @param {View} view */
 export function createEventsPanel({ events }) {
-  const items = events.map(({ time, severity, text }) => createElement("li", severity, createElement("time", "note", formatTime(time)), " ", text));
+  const items = events.map((event) => createElement("li", event.severity, createElement("time", "note", formatTime(event.time)), " ", ...describeAlarm(event)));
   const list = createElement("ul", { tabindex: "0", "aria-label": "Recent events" }, ...(items.length ? items : [createElement("li", "note", "None yet.")]));
   return createElement("section", { id: "events", class: "panel" }, createElement("h2", "", "Recent events"), list);
 }

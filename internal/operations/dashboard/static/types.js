@@ -2,6 +2,7 @@
 
 /** @typedef {number | null} Figure */
 /** @typedef {"good" | "warning" | "critical"} Severity */
+/** @typedef {{severity: Severity, text: string, region?: string, edge?: string}} Alarm */
 /** @typedef {{start_is_bound?: boolean, stall_is_bound?: boolean}} Bounds */
 
 /**
@@ -24,9 +25,9 @@
  * @typedef {object} View
  * @property {Severity} severity
  * @property {string} headline
- * @property {{severity: Severity, text: string}[]} alarms
+ * @property {Alarm[]} alarms
  * @property {{role: string, ready: number, total: number}[]} roles
- * @property {{time: number, severity: Severity, text: string}[]} events
+ * @property {(Alarm & {time: number})[]} events
  * @property {string} region
  * @property {string} edge
  * @property {Sample[]} history

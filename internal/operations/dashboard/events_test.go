@@ -1,0 +1,74 @@
+package dashboard
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/qoe"
+	"github.com/bolero-sports/spillway/internal/steering/placement"
+)
+
+func (s *simulation) runPolls(count int) {
+	for range count {
+		s.runPoll()
+	}
+}
+
+// expectEvents compares the events' texts, oldest first.
+func (s *simulation) expectEvents(t *testing.T, expected ...string) {
+	t.Helper()
+	var actual []string
+	for _, listed := range slices.Backward(s.handler.monitor.events.listEvents()) {
+		actual = append(actual, listed.Text)
+	}
+	if !slices.Equal(actual, expected) {
+		t.Errorf("expected the events %q, got %q", expected, actual)
+	}
+}
+
+func TestEachMoveIsCountedOnceHoweverLate(t *testing.T) {
+	s := newSimulation(1, 3)
+	s.runPoll()
+	s.stopEdges("region-1-edge-1")
+	s.runPolls(6)
+	s.stopEdges("region-1-edge-1", "region-1-edge-2")
+	s.runPolls(30)
+	expected := []string{"region-1-edge-1 in region-1: down. This affects 1,000 viewers.", "region-1-edge-2 in region-1: down. This affects 1,000 viewers."}
+	s.expectEvents(t, expected...)
+
+	stopEdges := s.editEdge
+	for _, failoverCount := range []int64{400, 980, 200, 0} {
+		s.editEdge = func(edge *placement.EdgeStatus) {
+			stopEdges(edge)
+			edge.Playback[0].FailoverCount = failoverCount
+		}
+		s.runPoll()
+	}
+	s.expectEvents(t, append(expected, "980 viewers resumed on an edge after a failure or drain.")...)
+}
+
+func TestIncidentKeepsItsPeakAndLastsWhileEdgesRefuse(t *testing.T) {
+	s := newSimulation(1, 1)
+	for _, waitingCount := range []int64{10, 300, 20} {
+		s.refuseViewers(qoe.Totals{RefusalCount: 12, RetryMilliseconds: waitingCount * qoe.Window.Milliseconds()})
+		s.runPoll()
+	}
+	s.refuseViewers(qoe.Totals{RefusalCount: 1000})
+	s.runPolls(20)
+	const peak = "About 900 viewers cannot get in. They are told to retry 6.0 times a second."
+	s.expectEvents(t, peak)
+	s.editSteering = nil
+	s.runPolls(6)
+	s.expectEvents(t, peak, "Resolved after 23s. At the peak: "+peak)
+}
+
+func TestChannelThatStaysOffAirIsNeverResolved(t *testing.T) {
+	s := newSimulation(1, 1)
+	const alarm = "No new segment of second arrives. Check the publisher and its encoder."
+	for _, age := range []time.Duration{time.Minute, 3 * time.Hour} {
+		s.addChannel("second", age)
+		s.runPolls(10)
+		s.expectEvents(t, alarm)
+	}
+}

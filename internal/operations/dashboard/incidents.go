@@ -1,0 +1,70 @@
+package dashboard
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/operations/overview"
+	"github.com/bolero-sports/spillway/internal/protocol/qoe"
+)
+
+// incident follows one alarm from its first poll until it is resolved.
+type incident struct {
+	// peak is the alarm at its worst, and event shows it.
+	peak     overview.Alarm
+	event    *event
+	lastTime time.Time
+}
+
+func (l *eventLog) updateIncidents(now time.Time, latest *overview.Overview, verdict *overview.Verdict) {
+	for _, alarm := range verdict.Alarms {
+		if alarm.Name == overview.NodesAlarmName {
+			continue // Each node has its own events.
+		}
+		index := slices.IndexFunc(l.incidents, func(open *incident) bool { return open.peak.Name == alarm.Name })
+		if index < 0 {
+			index, l.incidents = len(l.incidents), append(l.incidents, &incident{peak: alarm, event: l.addEvent(now, event{})})
+		}
+		open := l.incidents[index]
+		if alarm.IsWorseThan(open.peak) {
+			open.peak = alarm
+		}
+		open.event.Severity, open.event.Text, open.event.Location, open.lastTime = open.peak.Severity, open.peak.Text, open.peak.Location, now
+	}
+	// During an outage an alarm also ends because viewers give up, or because their figures are missing.
+	if verdict.Severity == overview.SeverityCritical {
+		return
+	}
+	l.incidents = slices.DeleteFunc(l.incidents, func(open *incident) bool {
+		if now.Sub(open.lastTime) < qoe.Window || slices.ContainsFunc(open.peak.Channels, latest.IsOffAir) {
+			return false
+		}
+		duration := open.lastTime.Sub(time.UnixMilli(open.event.UnixMilliseconds)) + pollInterval
+		l.addEvent(now, event{Text: fmt.Sprintf("Resolved after %v. At the peak: %s", duration.Round(time.Second), open.peak.Text), Location: open.peak.Location})
+		return true
+	})
+}
+
+// moveCounter adds up a period in which viewers arrive from edges that have failed or drain. An edge does
+// not learn which edge an arrival comes from, so the count belongs to no other event.
+type moveCounter struct {
+	event *event
+	// sum adds up the windows of the polls, of which several hold each move.
+	sum, count int64
+}
+
+func (l *eventLog) countMoves(now time.Time, windowCount int64) {
+	counter := &l.moves
+	if windowCount == 0 {
+		*counter = moveCounter{}
+		return
+	}
+	if counter.event == nil {
+		counter.event = l.addEvent(now, event{})
+	}
+	// The largest window counts a quick failover at once, and the sum counts one that outlasts a window.
+	counter.sum += windowCount
+	counter.count = max(counter.count, windowCount, counter.sum/int64(qoe.Window/pollInterval))
+	counter.event.Text = overview.FormatViewers(int(counter.count)) + " resumed on an edge after a failure or drain."
+}

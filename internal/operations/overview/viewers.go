@@ -1,0 +1,108 @@
+package overview
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+
+	"github.com/bolero-sports/spillway/internal/protocol/qoe"
+)
+
+// assessViewers returns the second sentence of the headline, which states the most severe finding.
+func (o *Overview) assessViewers(verdict *Verdict) string {
+	var findings []string
+	addFinding := func(alarm Alarm, finding, details string) {
+		findings = append(findings, finding)
+		verdict.AddAlarm(alarm, "%s %s", finding, details)
+	}
+	figures := ComputeFigures(&o.Summary, o.IsUnknown())
+	viewerCount, frozenCount := o.EstimateAudience()
+	names, location := o.locateFrozenViewers()
+	isFrozen := len(names) > 0 || hasManyFrozen(&o.Summary)
+	if isFrozen {
+		addFinding(Alarm{Name: "stalls", Severity: SeverityCritical, Location: location, magnitude: Figure(frozenCount)},
+			fmt.Sprintf("%s of %s frozen.", FormatCount(frozenCount), formatViewerSubject(viewerCount)), o.describeFrozenViewers(names))
+	}
+	if figures.Waiting >= 0.5 {
+		details := fmt.Sprintf("They are told to retry %.1f times a second.", figures.Refusals)
+		if figures.WaitP99.IsKnown() {
+			details = fmt.Sprintf("They have waited for up to %s.", formatMilliseconds(figures.WaitP99))
+		}
+		addFinding(Alarm{Name: "refused", Severity: SeverityCritical, magnitude: figures.Waiting},
+			fmt.Sprintf("About %s cannot get in.", FormatViewers(int(math.Round(float64(figures.Waiting))))), details)
+	} else if figures.Refusals > max(figures.Joins+figures.Moves, 1) {
+		addFinding(Alarm{Name: "refused", Severity: SeverityWarning, magnitude: figures.Refusals}, fmt.Sprintf("Edges refuse %.0f viewers a second.", figures.Refusals), "")
+	}
+	if figures.StallRatio >= stallRatioThreshold && !isFrozen {
+		addFinding(Alarm{Name: "stalls", Severity: SeverityWarning, magnitude: figures.StallRatio},
+			fmt.Sprintf("Viewers stall for %s of their time.", formatPercentage(figures.StallRatio)), "")
+	}
+	if regions, demandRatio := o.listOverloadedRegions(); len(regions) > 0 {
+		addFinding(Alarm{Name: "overload", Severity: SeverityWarning, Location: Location{Region: regions[0]}, magnitude: demandRatio},
+			fmt.Sprintf("Viewers in %s get lower renditions.", FormatNames(regions)), fmt.Sprintf("Their demand is %.1f times the edges' capacity.", demandRatio))
+	}
+	if o.StartTimes.GetCount() >= minStartCount && figures.StartP99 > Figure(startTimeThreshold.Milliseconds()) {
+		addFinding(Alarm{Name: "slow starts", Severity: SeverityWarning, magnitude: figures.StartP99},
+			fmt.Sprintf("The slowest 1%% of starts take %s or more.", formatMilliseconds(figures.StartP99)), "")
+	}
+	switch {
+	case len(findings) > 0:
+		return findings[0]
+	case o.IsUnknown():
+		return "The state of the viewers is unknown."
+	case viewerCount == 0:
+		return "No viewer is connected."
+	case verdict.Severity == SeverityCritical || o.WatchMilliseconds == 0:
+		return formatViewerSubject(viewerCount) + " connected."
+	default:
+		return formatViewerSubject(viewerCount) + " playing smoothly."
+	}
+}
+
+func hasManyFrozen(summary *qoe.Summary) bool {
+	viewerCount, frozenCount := summary.EstimateAudience()
+	return frozenCount > 0 && frozenCount >= min(minFrozenCount, viewerCount) && float64(frozenCount) >= frozenFractionThreshold*float64(viewerCount)
+}
+
+// locateFrozenViewers looks at each region, edge and group, because all of one can be a small fraction of the audience.
+func (o *Overview) locateFrozenViewers() (names []string, first Location) {
+	for regionIndex := range o.Regions {
+		region := &o.Regions[regionIndex]
+		if hasManyFrozen(&region.Summary) {
+			names, first = append(names, "region "+region.Name), cmp.Or(first, Location{Region: region.Name})
+			continue
+		}
+		for index := range region.Edges {
+			if edge := &region.Edges[index]; edge.FrozenCount >= minFrozenCount && 2*edge.FrozenCount >= edge.ViewerCount {
+				names, first = append(names, edge.Status.Name), cmp.Or(first, Location{region.Name, edge.Status.Name})
+			}
+		}
+	}
+	for index := range o.Groups {
+		if group := &o.Groups[index]; group.FrozenCount >= minFrozenCount && hasManyFrozen(&group.Summary) {
+			names = append(names, fmt.Sprintf("%s players of %s", group.Player, formatChannel(group.Channel)))
+		}
+	}
+	return names, first
+}
+
+func (o *Overview) describeFrozenViewers(names []string) (text string) {
+	if len(names) > 0 {
+		text = "This affects " + FormatNames(names) + ". "
+	}
+	if count := o.EstimateDetachedCount(); count > 0 {
+		text += fmt.Sprintf("About %s lost their edge, and no other has room.", FormatCount(count))
+	}
+	return text
+}
+
+// listOverloadedRegions returns the regions whose edges cannot grant their viewers' demand, and that demand over their capacity.
+func (o *Overview) listOverloadedRegions() (names []string, demandRatio Figure) {
+	var demand, capacity float64
+	for index := range o.Regions {
+		if region := &o.Regions[index]; minGrantedShare*float64(region.Demand) > float64(region.Capacity) {
+			names, demand, capacity = append(names, region.Name), demand+float64(region.Demand), capacity+float64(region.Capacity)
+		}
+	}
+	return names, Divide(demand, capacity)
+}
