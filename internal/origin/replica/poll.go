@@ -25,9 +25,14 @@ func isForeign(subject Report, reports []Report) bool {
 	})
 }
 
-// isInMinority reports whether a log conflicts with both other logs while those agree.
+// isInMinority reports whether a log contradicts both other logs while those agree.
 func isInMinority(subject Report, reports []Report) bool {
 	conflicting := slices.DeleteFunc(slices.Clone(reports), func(other Report) bool { return !subject.conflictsWith(other) })
+	if len(conflicting) == 1 && conflicting[0].Lineage.LogID == subject.Lineage.LogID && conflicting[0].CommitTerm > subject.LastPosition.Term {
+		// After RecoverWithout, the third log can hold the new branch without knowing that it is committed.
+		branchTerm := conflicting[0].CommitTerm
+		conflicting = slices.DeleteFunc(slices.Clone(reports), func(other Report) bool { return other.LastPosition.Term < branchTerm })
+	}
 	return len(conflicting) == Count-1 && !conflicting[0].conflictsWith(conflicting[1])
 }
 
