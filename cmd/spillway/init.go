@@ -18,27 +18,37 @@ func newInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "init",
 		Short: "Write a commented configuration and generate the secrets",
-		Long: "Write a commented configuration for one region and generate the secrets.\n\n" +
+		Long: "Write a commented configuration and generate the secrets.\n\n" +
 			"Nothing is overwritten. If the configuration exists, only its secrets are generated.",
-		Example: "  spillway init\n  spillway init --hosts 192.0.2.1,192.0.2.2,192.0.2.3 --edge-capacity 10Gbps --edge-max-viewers 2500",
-		Args:    cobra.NoArgs,
+		Example: "  spillway init\n  spillway init --hosts 192.0.2.1,192.0.2.2,192.0.2.3 --edge-capacity 10Gbps --edge-max-viewers 2500\n" +
+			"  spillway init --region north=192.0.2.1,192.0.2.2 --region south=198.51.100.1,198.51.100.2",
+		Args: cobra.NoArgs,
 	}
 	configFile := addConfigFlag(command)
 	options := config.StarterOptions{EdgeCapacity: units.Gbps}
 	flags := command.Flags()
-	flags.StringSliceVar(&options.Hosts, "hosts", []string{"127.0.0.1"}, "IP addresses or DNS names of the machines")
+	hosts := flags.StringSlice("hosts", []string{"127.0.0.1"}, "IP addresses or DNS names of the machines of the only region")
+	regions := flags.StringArray("region", nil, "a region and its machines, as `NAME=HOST,...`; repeat it for each region")
+	command.MarkFlagsMutuallyExclusive("hosts", "region")
 	flags.StringVar(&options.DataDirectory, "data-directory", "data", "`directory` for the origin's data, absolute or relative to the configuration")
 	flags.Var(&options.EdgeCapacity, "edge-capacity", "egress rate of each edge")
 	flags.IntVar(&options.EdgeMaxViewers, "edge-max-viewers", 1000, "concurrent viewers of each edge")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		for index, host := range options.Hosts {
-			options.Hosts[index] = strings.TrimSpace(host)
+		if len(*regions) == 0 {
+			*regions = []string{"main=" + strings.Join(*hosts, ",")}
+		}
+		for _, text := range *regions {
+			name, regionHosts, err := parseRegionFlag("--region", text)
+			if err != nil {
+				return err
+			}
+			options.Regions = append(options.Regions, config.StarterRegion{Name: name, Hosts: regionHosts})
 		}
 		starter, err := config.NewStarter(options)
 		if err != nil {
 			return newUsageError("the flags give an invalid configuration: %w", err)
 		}
-		hasLayoutFlags := slices.ContainsFunc([]string{"hosts", "data-directory", "edge-capacity", "edge-max-viewers"}, flags.Changed)
+		hasLayoutFlags := slices.ContainsFunc([]string{"hosts", "region", "data-directory", "edge-capacity", "edge-max-viewers"}, flags.Changed)
 		if err := config.WriteStarter(configFile.path, starter); err == nil {
 			fmt.Fprintf(command.OutOrStdout(), "Wrote %s.\n", configFile.path)
 		} else if hasLayoutFlags || !errors.Is(err, fs.ErrExist) {
@@ -56,4 +66,13 @@ func newInitCommand() *cobra.Command {
 		return nil
 	}
 	return command
+}
+
+// parseRegionFlag splits a value of the form NAME=HOST,HOST.
+func parseRegionFlag(flagName, text string) (name string, hosts []string, err error) {
+	name, list, _ := strings.Cut(text, "=")
+	if hosts = strings.Fields(strings.ReplaceAll(list, ",", " ")); len(hosts) == 0 {
+		return "", nil, newUsageError("%s must be a region's name, \"=\" and at least one host, got %q", flagName, text)
+	}
+	return strings.TrimSpace(name), hosts, nil
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"text/template"
 
@@ -32,54 +33,78 @@ const (
 // redundantNodeCount is the number of shields and steering nodes of a region, and the minimum of edges.
 const redundantNodeCount = 3
 
+// StarterRegion lists the machines of one region.
+type StarterRegion struct {
+	Name  string
+	Hosts []string
+}
+
 // StarterOptions describes the machines of a starter configuration.
 type StarterOptions struct {
-	Hosts []string
+	Regions []StarterRegion
 	// DataDirectory is the parent of each origin replica's directory.
 	DataDirectory  string
 	EdgeCapacity   units.Rate
 	EdgeMaxViewers int
 }
 
-// NewStarter returns a configuration with one region, whose nodes are spread over the hosts.
-// It has at least 3 edges, and the same number on every host.
-func NewStarter(options StarterOptions) (*Config, error) {
-	hosts := options.Hosts
-	if len(hosts) == 0 {
-		return nil, fmt.Errorf("expected at least 1 host, got %d", len(hosts))
-	}
-	formatAddress := func(basePort, index int) string {
-		return net.JoinHostPort(hosts[index%len(hosts)], strconv.Itoa(basePort+1+index/len(hosts)))
-	}
-	formatName := func(role string, index int) string { return fmt.Sprintf("%s-%d", role, index+1) }
+// nodeAllocator gives each node of one role the next name, and the next port of its host.
+type nodeAllocator struct {
+	role                     string
+	basePort, viewerBasePort int
+	hosts                    []string
+}
 
+func (a *nodeAllocator) allocateNode(host string) (name, address, viewerAddress string) {
+	a.hosts = append(a.hosts, host)
+	portOffset := len(slices.DeleteFunc(slices.Clone(a.hosts), func(other string) bool { return other != host }))
+	return fmt.Sprintf("%s-%d", a.role, len(a.hosts)),
+		net.JoinHostPort(host, strconv.Itoa(a.basePort+portOffset)), net.JoinHostPort(host, strconv.Itoa(a.viewerBasePort+portOffset))
+}
+
+// NewStarter returns a configuration whose origin replicas are spread over the regions, and whose other nodes
+// over the hosts of each region. A region has at least 3 edges, and the same number on every host.
+func NewStarter(options StarterOptions) (*Config, error) {
 	starter := NewDefault()
-	region := Region{Name: "main"}
-	for index := range OriginReplicaCount {
-		name := formatName("origin", index)
+	origins, shields := nodeAllocator{"origin", originBasePort, 0, nil}, nodeAllocator{"shield", shieldBasePort, 0, nil}
+	steering, edges := nodeAllocator{"steering", steeringBasePort, steeringViewerBasePort, nil}, nodeAllocator{"edge", edgeBasePort, edgeViewerBasePort, nil}
+	type machine struct {
+		region, host string
+		index        int
+	}
+	var machines []machine
+	for _, listed := range options.Regions {
+		region, hosts := Region{Name: listed.Name}, listed.Hosts
+		if len(hosts) == 0 {
+			return nil, fmt.Errorf("region %q must have at least 1 host", listed.Name)
+		}
+		for index, host := range hosts {
+			machines = append(machines, machine{region.Name, host, index})
+		}
+		for index := range redundantNodeCount {
+			name, address, _ := shields.allocateNode(hosts[index%len(hosts)])
+			region.Shields = append(region.Shields, ShieldNode{Name: name, Address: address})
+			name, address, viewerAddress := steering.allocateNode(hosts[index%len(hosts)])
+			region.Steering = append(region.Steering, SteeringNode{Name: name, Address: address, ViewerAddress: viewerAddress})
+		}
+		edgesPerHost := (redundantNodeCount + len(hosts) - 1) / len(hosts)
+		for index := range edgesPerHost * len(hosts) {
+			name, address, viewerAddress := edges.allocateNode(hosts[index%len(hosts)])
+			region.Edges = append(region.Edges, EdgeNode{
+				Name: name, Address: address, ViewerAddress: viewerAddress, Capacity: options.EdgeCapacity, MaxViewers: options.EdgeMaxViewers,
+			})
+		}
+		starter.Regions = append(starter.Regions, region)
+	}
+	// Each region's first host precedes all second ones.
+	slices.SortStableFunc(machines, func(a, b machine) int { return a.index - b.index })
+	for index := 0; index < OriginReplicaCount && len(machines) > 0; index++ {
+		chosen := machines[index%len(machines)]
+		name, address, _ := origins.allocateNode(chosen.host)
 		starter.Origins = append(starter.Origins, OriginNode{
-			Name: name, Address: formatAddress(originBasePort, index), Region: region.Name,
-			DataDirectory: filepath.Join(options.DataDirectory, name),
+			Name: name, Address: address, Region: chosen.region, DataDirectory: filepath.Join(options.DataDirectory, name),
 		})
 	}
-	for index := range redundantNodeCount {
-		region.Shields = append(region.Shields, ShieldNode{
-			Name: formatName("shield", index), Address: formatAddress(shieldBasePort, index),
-		})
-		region.Steering = append(region.Steering, SteeringNode{
-			Name: formatName("steering", index), Address: formatAddress(steeringBasePort, index),
-			ViewerAddress: formatAddress(steeringViewerBasePort, index),
-		})
-	}
-	edgesPerHost := (redundantNodeCount + len(hosts) - 1) / len(hosts)
-	for index := range edgesPerHost * len(hosts) {
-		region.Edges = append(region.Edges, EdgeNode{
-			Name: formatName("edge", index), Address: formatAddress(edgeBasePort, index),
-			ViewerAddress: formatAddress(edgeViewerBasePort, index),
-			Capacity:      options.EdgeCapacity, MaxViewers: options.EdgeMaxViewers,
-		})
-	}
-	starter.Regions = []Region{region}
 	return starter, starter.Validate()
 }
 
