@@ -57,3 +57,18 @@ Simulated with 2.3 times a region's capacity, 6 s after the surge began: 0.45 to
 - Two overloaded regions are leveled only by joins. A move between them would lower another viewer's rendition.
 - An edge that gets no replies moves nobody.
 - While a viewer's home region is down it is not rebalanced. Its host region hands on its own viewers instead, which costs them a longer path.
+
+## Moves that lowered a rendition
+
+`peak-failures.yaml` had 10 and 18 such violations, and 4 at half its audience. We traced those four. All were mobile viewers that returned to their recovered region.
+
+| Case | Trace | Who was wrong |
+|---|---|---|
+| Two viewers | Each transfer already took 1.7 s of the 2 s. The new edge's first took 0.2 to 0.4 s longer, so it chose a lower rendition for the second. | The product. Such a viewer gains only a shorter round trip, so it now stays while its rendition takes over 60% of its link. |
+| Two viewers | The link had slowed just before the move, and the viewer still played above its reference. Any edge would have gone down two renditions to refill the buffer. | The judge, which looked only for a slowdown after the move. |
+
+Three more changes to the judge come from reading it against earlier reports:
+
+- A viewer that was moved in the second in which a whole other region died lost its rendition to that region's viewers. No node can know of the death so soon, so the judge treats it like a death in the new edge's own region.
+- It asked whether the stream was on time only at the move and at the stall, and so missed an outage between the two.
+- It believed any move that the client called a rebalancing. Within 5 s of a death it now requires a gain that the generator can see: the viewer returns home, or played below its reference.
