@@ -91,7 +91,7 @@ func TestSettingsReachTheNodes(t *testing.T) {
 	if loaded.LogLevel != slog.LevelDebug || loaded.Shield.Cache.MergeMisses {
 		t.Errorf("log_level = %v, merge_misses = %v", loaded.LogLevel, loaded.Shield.Cache.MergeMisses)
 	}
-	if north, south := loaded.Regions[0], loaded.Regions[1]; len(north.Edges) != 0 || len(north.Shields) != 2 || len(south.Edges) != 8 {
+	if north, south := loaded.Regions[0], loaded.Regions[1]; (len(north.Edges) == 0) != c.isDense || len(north.Shields) != 2 || len(south.Edges) != 8 {
 		t.Errorf("the configuration of south has the regions %+v", loaded.Regions)
 	}
 }
