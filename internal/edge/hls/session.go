@@ -80,6 +80,9 @@ type session struct {
 	playlistIndex, segmentIndex int
 	// grantedIndex is the highest rendition that the viewer may fetch.
 	grantedIndex int
+	// refusedSequence is the entry of the latest refused segment, and servedIndex the variant of the latest granted one.
+	refusedSequence uint64
+	servedIndex     int
 	// canSubstitute is set if the viewer's latest playlist may list other renditions.
 	canSubstitute bool
 	// isPinned is set for a player that tries no other variant after a refusal.
@@ -235,6 +238,16 @@ func (s *session) grantSegment(entry *media.Entry, renditionIndex int, newestSeq
 			grantedIndex = max(grantedIndex, int(l.grants[entry.Sequence%feed.WindowLength]))
 		}
 	}
+	// Shaka Player needs 2 s for each step down, so one step per segment must be enough.
+	if grantedIndex < renditionIndex {
+		if s.refusedSequence == entry.Sequence && max(s.playlistIndex, renditionIndex) < s.servedIndex {
+			grantedIndex = renditionIndex
+		} else {
+			s.refusedSequence = entry.Sequence
+			return grantedIndex, isFirst
+		}
+	}
+	s.servedIndex = max(s.playlistIndex, renditionIndex)
 	return grantedIndex, isFirst
 }
 

@@ -88,6 +88,32 @@ func TestListedURISurvivesIdleTimeout(t *testing.T) {
 	})
 }
 
+func TestRefusedPlayerStepsDownOneVariantPerSegment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startTestEdge(t, newTestSource(4, media.ContainerMPEGTS), ampleCapacity)
+		ticket := edge.issueTicket()
+		edge.expectStatus(ticket, "2/1.ts", http.StatusOK)
+		edge.options.Ledger.Open(admission.Request{Floor: 0.9 * ampleCapacity})
+		edge.getText(ticket, "0/replay.m3u8")
+		edge.expectStatus(ticket, "2/2.ts", http.StatusTooManyRequests)
+		edge.expectStatus(ticket, "1/2.ts", http.StatusOK)
+		edge.expectStatus(ticket, "2/3.ts", http.StatusTooManyRequests)
+		edge.expectStatus(ticket, "1/3.ts", http.StatusTooManyRequests)
+		edge.expectStatus(ticket, "0/3.ts", http.StatusOK)
+	})
+}
+
+func TestGapHasAnEmptyBody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(1, media.ContainerMPEGTS)
+		appendEntry(source, media.ContainerMPEGTS, 0, 1)
+		edge := startTestEdge(t, source, ampleCapacity)
+		if header := edge.expectStatus(edge.issueTicket(), "1/2.ts", http.StatusOK).Header(); header.Get("Content-Length") != "0" || header.Get("Cache-Control") != "" {
+			t.Errorf("header %v, expected a length of 0 and no lifetime, because a late segment may fill the gap", header)
+		}
+	})
+}
+
 func TestPlayerWithOneInitSectionKeepsItsRenditionWhileItsFloorFits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const capacity = 10e6
