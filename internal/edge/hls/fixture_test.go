@@ -53,8 +53,9 @@ type testEdge struct {
 	sentBytes    atomic.Int64
 	pathObserver atomic.Pointer[viewerhttp.PathObserver]
 	// peer is another edge, and placement is the answer of steering.
-	peer      *testEdge
-	placement []wire.Candidate
+	peer       *testEdge
+	placement  []wire.Candidate
+	otherEdges []wire.Candidate
 	// retransmittedLength is what TCP retransmits for each write.
 	retransmittedLength int
 }
@@ -66,7 +67,7 @@ func (e *testEdge) ShouldViewersMove() bool                      { return e.isDr
 func (e *testEdge) RecordArrival()                               { e.arrivalCount.Add(1) }
 func (e *testEdge) RecordEgress(byteCount int)                   { e.sentBytes.Add(int64(byteCount)) }
 func (e *testEdge) RecordQuality(uint32, time.Duration, float64) {}
-func (e *testEdge) ListPeers(wire.EdgeID) []wire.Candidate       { return []wire.Candidate{spareEdge} }
+func (e *testEdge) ListPeers(wire.EdgeID) []wire.Candidate       { return slices.Clone(e.otherEdges) }
 func (e *testEdge) GetViewerAddress(id wire.EdgeID) string {
 	if id == unknownEdgeID {
 		return ""
@@ -114,7 +115,7 @@ func startTestEdge(t *testing.T, source *feedtest.Source, capacity float64) *tes
 }
 
 func startEdgeWithID(t *testing.T, source *feedtest.Source, capacity float64, id wire.EdgeID) *testEdge {
-	edge := &testEdge{t: t, startTime: time.Now(), cipher: newTestCipher(t), pacer: pacing.NewPacer(capacity)}
+	edge := &testEdge{t: t, startTime: time.Now(), cipher: newTestCipher(t), pacer: pacing.NewPacer(capacity), otherEdges: []wire.Candidate{spareEdge}}
 	edge.Handler = NewHandler(Options{
 		ID: id, Edge: edge, Timeline: relaytest.Start(t, source), ReplayWindow: testReplayWindow,
 		Ledger: admission.NewLedger(capacity, testMaxViewers), Meter: edge, Metrics: prometheus.NewRegistry(),

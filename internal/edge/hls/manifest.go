@@ -132,7 +132,12 @@ func (h *Handler) updateRoute(r *manifestRequest, mayHold bool) {
 		}
 	}
 	if needsServer() {
-		h.replaceServer(r)
+		h.replaceServer(r, h.options.Edge.ListPeers(r.route.Primary.ID))
+	} else if slices.Contains(r.listPlacedEdges(), r.self.ID) {
+		// The viewer has no reserve. With a third edge of its region, one death cannot take both its backup and its manifest.
+		peers := h.options.Edge.ListPeers(r.route.Primary.ID)
+		slices.Reverse(peers)
+		h.replaceServer(r, peers)
 	}
 }
 
@@ -186,10 +191,10 @@ func (h *Handler) findBackup(r *manifestRequest, primaryStatus *polledStatus) (b
 	return backup, status
 }
 
-// replaceServer sets r.server to another edge that is known to be ready. It starts
+// replaceServer sets r.server to the first of peers that is known to be ready. It starts
 // to poll those that it passes, but waits for none, which would delay a move.
-func (h *Handler) replaceServer(r *manifestRequest) {
-	for _, candidate := range h.options.Edge.ListPeers(r.route.Primary.ID) {
+func (h *Handler) replaceServer(r *manifestRequest, peers []wire.Candidate) {
+	for _, candidate := range peers {
 		status, _ := h.peers.watchPeer(candidate.ID)
 		if status != nil && status.Reason == wire.ReasonJoin {
 			r.server = candidate

@@ -75,6 +75,9 @@ func TestManifestMovesViewer(t *testing.T) {
 			source := newTestSource(2, media.ContainerMPEGTS)
 			primary, backup := startTestEdge(t, source, ampleCapacity), startEdgeWithID(t, source, ampleCapacity, backupID)
 			backup.peer, backup.placement = primary, test.placement
+			if test.expectedHost == "example.com" {
+				backup.otherEdges = nil
+			}
 			ticket := primary.issueTicket()
 			primary.getText(ticket, "0/live.m3u8")
 			reload := time.AfterFunc(feedtest.SegmentDuration, func() { primary.sendRequest(ticket, "0/live.m3u8") })
@@ -184,6 +187,17 @@ func TestReserveMovesViewerFromSilentEdgeOrRegion(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestBackupPassesManifestToThirdEdge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backup := startEdgeWithID(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity, backupID)
+		ticket := backup.issueTicket()
+		manifest := backup.getManifest(ticket, getReloadQuery(backup.getManifest(ticket, "")))
+		if !slices.Equal(manifest.Priority, formatPathways(primaryID, backupID, spareEdge.ID)) || !strings.Contains(manifest.ReloadURI, spareEdge.HTTPSHost) {
+			t.Errorf("manifest %+v, expected an unchanged primary and the next manifest from %s", manifest, spareEdge.HTTPSHost)
+		}
+	})
 }
 
 func TestReserveThatCannotPollPrimaryLeavesManifestToBackup(t *testing.T) {
