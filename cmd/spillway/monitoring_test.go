@@ -198,3 +198,21 @@ func TestAlertRulesAndManualNameOnlyExistingMetrics(t *testing.T) {
 		}
 	}
 }
+
+func TestOperatorSeesViewersThatLostTheirEdgeAndFindNoRoom(t *testing.T) {
+	t.Parallel()
+	d := startMonitoredDeployment(t)
+	d.replaceInConfig("max_viewers: 1000", "max_viewers: 7")
+	d.reloadCluster()
+	d.waitForText("#audience", "of at most 21")
+	d.startViewers(21)
+	d.waitForText("h1", "21 viewers are playing smoothly.$")
+	defer d.signalNodes(syscall.SIGCONT, "edge-3")
+	d.signalNodes(syscall.SIGSTOP, "edge-3")
+	d.waitForText("#verdict", `7 of 21 viewers are frozen[\s\S]*About 7 lost their edge[\s\S]*edge-3 in main \(down\)`)
+	d.waitForText("#stalls .value", `^3\d(\.\d+)?%$`)
+	d.waitForAlerts("ViewersFindNoEdge")
+	if events := d.page.GetText("#events"); strings.Contains(events, "resumed") {
+		t.Errorf("no viewer has resumed, but the events are:\n%s", events)
+	}
+}

@@ -91,6 +91,14 @@ func (s *server) recordRefusal(now time.Time, channel string, player wire.Player
 	s.joins.Add(now.Sub(s.startTime), qoe.Key{Channel: channel, Player: player.String()}, &change)
 }
 
+// recordDetachedViewer counts a refused viewer that has lost its edge, because no edge sees its stall.
+func (s *server) recordDetachedViewer(now time.Time, request *wire.JoinRequest, retryAfter time.Duration) {
+	if request.Reason == wire.ReasonFailover {
+		change := qoe.Summary{Totals: qoe.Totals{DetachedMilliseconds: retryAfter.Milliseconds()}}
+		s.joins.Add(now.Sub(s.startTime), qoe.Key{Channel: request.Channel, Player: wire.PlayerNative.String()}, &change)
+	}
+}
+
 func (s *server) registerAudienceMetrics() {
 	const prefix = "spillway_channel_"
 	age := prometheus.NewDesc(prefix+"newest_segment_age_seconds", "Time since the origin saved the newest segment that has reached the region.", []string{"channel"}, nil)

@@ -113,6 +113,7 @@ func (h *joinHandler) decideJoin(now time.Time, address netip.Addr, shouldShed b
 		h.status = wire.JoinNoCapacity
 		if !h.isRepeat {
 			s.recordRefusal(now, request.Channel, wire.PlayerNative, request.WaitTime, h.retryAfter)
+			s.recordDetachedViewer(now, request, h.retryAfter)
 		}
 	}
 }
