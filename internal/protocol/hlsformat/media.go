@@ -21,7 +21,7 @@ const (
 	// peakLagSegments is a live player's lag at each save, apart from its start time, for which it leaves room below the limit.
 	peakLagSegments = media.MaxLiveLagSegments - 0.1
 	// minStartFraction of the first segment must follow the start position, so that the second arrives in time.
-	minStartFraction = 0.25
+	minStartFraction = 0.5
 )
 
 const programTimeLayout = "2006-01-02T15:04:05.000Z"
