@@ -131,7 +131,7 @@ type Skip struct {
 }
 
 // Jump moves playback forward by Distance, to Offset within segment Sequence.
-// Segments that were already delivered play that much earlier than their PlayAt.
+// Segments that were already delivered play that much earlier than their PlayAt. Offset is negative if playback has yet to start.
 type Jump struct {
 	Sequence uint64
 	Offset   time.Duration
@@ -148,6 +148,8 @@ type RenditionChange struct {
 // RetryAfter reports that no edge has room. The stream tries again by itself after Delay.
 type RetryAfter struct {
 	Delay time.Duration
+	// Cause is ErrExpiredToken if the stream waits for Options.RefreshToken instead, and otherwise nil.
+	Cause error
 }
 
 // StreamLate reports that segment Sequence is overdue. Cause is ErrSourceLate,
@@ -236,7 +238,7 @@ func convertEvent(event *viewer.Event, epoch time.Time) Event {
 	case viewer.EventRenditionChange:
 		return RenditionChange{PreviousBitrate: event.PreviousBitrate, Bitrate: event.Bitrate}
 	case viewer.EventRetryAfter:
-		return RetryAfter{Delay: event.Duration}
+		return RetryAfter{Delay: event.Duration, Cause: event.Err}
 	case viewer.EventStreamLate:
 		return StreamLate{Sequence: event.Sequence, Cause: event.Err}
 	default:

@@ -3,8 +3,8 @@ package client
 import "time"
 
 const (
-	// steeringSilenceTimeout ends just before the viewer reports that no server answers.
-	steeringSilenceTimeout = 900 * time.Millisecond
+	// steeringSilenceTimeout ends as the viewer reports that no server answers.
+	steeringSilenceTimeout = time.Second
 	// While steering answers, silent edges are probably paused or overloaded, and HTTPS would add a handshake to their load.
 	// They get edgeSilenceTimeout, or provenEdgeSilenceTimeout once any edge has answered on this network.
 	edgeSilenceTimeout, provenEdgeSilenceTimeout = 2 * time.Second, 10 * time.Second
@@ -28,6 +28,13 @@ func (e *udpEvidence) recordSend(now time.Time, isEdge bool) {
 		e.edgeSendTime = now
 	} else if e.steeringRequestTime.IsZero() {
 		e.steeringRequestTime = now
+	}
+}
+
+// recordTimeout follows that report. The viewer's timer starts a little before its request is sent.
+func (e *udpEvidence) recordTimeout(now time.Time) {
+	if !e.steeringRequestTime.IsZero() && now.Sub(e.steeringRequestTime) >= steeringSilenceTimeout*3/4 {
+		e.steeringRequestTime = now.Add(-steeringSilenceTimeout)
 	}
 }
 

@@ -112,6 +112,7 @@ func (n *network) handleUnreachable(cause error) {
 	switch {
 	case !n.isAutomatic:
 	case errors.Is(cause, ErrNoAnswer):
+		n.evidence.recordTimeout(time.Now())
 		n.tryUDP(time.Now())
 	case n.usesUDP && (errors.Is(cause, ErrSymbolsDropped) || errors.Is(cause, ErrCorrupt)):
 		n.evidence.dropsSymbols = true

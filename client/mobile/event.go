@@ -17,7 +17,7 @@ const (
 	// KindJump asks the video player to seek forward by DurationMillis, to stay within the live lag limit.
 	// That leaves out skipped segments, which are not in the playlist, and so can be 0. The target is OffsetMillis within segment Sequence.
 	KindJump = "jump"
-	// KindRetryAfter reports that no edge has room. The Player tries again after DurationMillis.
+	// KindRetryAfter reports that no edge has room, or in Detail that the token has expired. The Player tries again after DurationMillis.
 	KindRetryAfter = "retry_after"
 	// KindLate reports that segment Sequence is overdue. Detail is the cause.
 	KindLate = "late"
@@ -69,7 +69,11 @@ func convertEvent(event client.Event) *Event {
 	case client.Jump:
 		return &Event{Kind: KindJump, Sequence: int64(event.Sequence), OffsetMillis: event.Offset.Milliseconds(), DurationMillis: event.SeekDistance.Milliseconds()}
 	case client.RetryAfter:
-		return &Event{Kind: KindRetryAfter, DurationMillis: event.Delay.Milliseconds()}
+		converted := &Event{Kind: KindRetryAfter, DurationMillis: event.Delay.Milliseconds()}
+		if event.Cause != nil {
+			converted.Detail = event.Cause.Error()
+		}
+		return converted
 	case client.StreamLate:
 		return &Event{Kind: KindLate, Sequence: int64(event.Sequence), Detail: event.Cause.Error()}
 	case client.EdgeChange:

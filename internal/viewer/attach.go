@@ -55,8 +55,6 @@ type handshake struct {
 	sealer wire.Sealer
 	// askedCount is the number of candidates that have been sent the request.
 	askedCount int
-	// hedgeTime is when the next candidate is asked, or the ticket abandoned.
-	hedgeTime  time.Duration
 	cookies    [wire.MaxCandidateCount][]byte
 	hasRefused [wire.MaxCandidateCount]bool
 	// retryAfter is the shortest delay among the refusals.
@@ -69,7 +67,7 @@ type handshake struct {
 }
 
 func (a *attempt) beginHandshake(ticket ticket) {
-	a.request, a.handshake = nil, handshake{ticket: ticket, sealer: wire.NewSealer(ticket.secret, auth.DrawNoncePrefix())}
+	a.request, a.remoteRequest, a.hedgeTime, a.handshake = nil, nil, immediately, handshake{ticket: ticket, sealer: wire.NewSealer(ticket.secret, auth.DrawNoncePrefix())}
 }
 
 // continueAttach sends what is due: the first request, a copy, or a request to the next candidate.
@@ -81,13 +79,16 @@ func (v *Viewer) continueAttach(now time.Duration) {
 			return
 		}
 		a.askedCount++
-		a.timer, a.hedgeTime = retransmitTimer{dueTime: now}, now+v.getHedgeDelay()
+		a.timer, a.hedgeTime = v.newRetransmitTimer(now), now+v.getHedgeDelay()
 		if a.askedCount == len(a.ticket.candidates) {
 			a.hedgeTime = now + lastCandidateFactor*v.getHedgeDelay()<<min(v.search.unansweredCount, maxHedgeShift)
 		}
 	}
 	if now < a.timer.dueTime {
 		return
+	}
+	if v.isTicketReused() {
+		v.probeFailedEdge(now)
 	}
 	for index := range a.askedCount {
 		if !a.hasRefused[index] {
@@ -137,7 +138,7 @@ func (v *Viewer) handleAttachChallenge(now time.Duration, candidate int, cookie 
 	isFirst := a.cookies[candidate] == nil
 	a.cookies[candidate] = slices.Clone(cookie)
 	if isFirst {
-		a.hedgeTime, a.timer = max(a.hedgeTime, now+v.getHedgeDelay()), retransmitTimer{dueTime: now}
+		a.hedgeTime, a.timer = max(a.hedgeTime, now+v.getHedgeDelay()), v.newRetransmitTimer(now)
 		v.continueAttach(now)
 	}
 }
@@ -185,17 +186,17 @@ func (v *Viewer) abandonTicket(now time.Duration) {
 // reuseTicket turns to the other candidates of the failed edge's ticket, for when
 // no steering node answers. It reports whether there are any.
 func (v *Viewer) reuseTicket(now time.Duration) bool {
-	if v.getEdgeState() != edgeFailed {
+	failed := v.session
+	if failed == nil || failed.missCount < failedMissCount {
 		return false
 	}
-	failed := v.session
 	spare := failed.ticket
 	spare.candidates = slices.DeleteFunc(slices.Clone(spare.candidates), func(c candidate) bool { return c == failed.edge })
 	if len(spare.candidates) == 0 {
 		return false
 	}
 	v.releaseAttempt()
-	v.session, v.attempt = nil, &attempt{id: failed.id, reason: wire.ReasonFailover}
+	v.attempt = &attempt{id: failed.id, reason: wire.ReasonFailover}
 	v.attempt.beginHandshake(spare)
 	v.applyTrigger(now, triggerTicket)
 	return true

@@ -1,9 +1,12 @@
 package viewer
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/bolero-sports/spillway/internal/bench/netem"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
@@ -52,22 +55,87 @@ func BenchmarkRetransmission(b *testing.B) {
 	}
 }
 
-// BenchmarkFalseMoves counts the searches and moves that a lossy link causes while the edge is healthy.
+// runSeeds returns the simulations that run has completed, one for each seed.
+func runSeeds(b *testing.B, seedCount int, run func(*simulation)) []*simulation {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	simulations := make([]*simulation, seedCount)
+	for seed := range simulations {
+		group.Go(func() error {
+			simulations[seed] = newSimulation(b, uint64(seed))
+			run(simulations[seed])
+			clear(simulations[seed].encodings)
+			return nil
+		})
+	}
+	_ = group.Wait() // No function returns an error.
+	return simulations
+}
+
+// BenchmarkFalseMoves counts the searches and moves that the viewer's own link causes while the edge is healthy.
 func BenchmarkFalseMoves(b *testing.B) {
-	const viewerCount, duration = 60, 10 * time.Minute
-	for _, burst := range []time.Duration{40 * millisecond, 200 * millisecond} {
-		b.Run(burst.String(), func(b *testing.B) {
+	const viewerCount, duration = 120, 10 * time.Minute
+	for _, c := range []struct {
+		name      string
+		outage    time.Duration
+		bandwidth float64
+	}{
+		{"40ms", 40 * millisecond, 5e6}, {"200ms", 200 * millisecond, 5e6}, {"1s", second, 5e6}, {"200ms-slow", 200 * millisecond, 450e3},
+	} {
+		b.Run(c.name, func(b *testing.B) {
 			searchCount, moveCount := 0, 0
-			for seed := range uint64(viewerCount) {
-				s, class := newSimulation(b, seed), createLossyLinkClass(0.08)
-				class.MeanBurstDuration = burst
+			for _, s := range runSeeds(b, viewerCount, func(s *simulation) {
+				class := createLossyLinkClass(0.08)
+				class.MeanBurstDuration, class.Bandwidth = c.outage, netem.NewConstant(c.bandwidth)
 				s.setLink(class)
 				s.start()
 				s.runFor(duration)
+			}) {
 				searchCount, moveCount = searchCount+s.searchCount-1, moveCount+len(s.listEvents(EventAttached))-1
 			}
 			b.ReportMetric(float64(searchCount)/viewerCount/duration.Hours(), "searches/hour")
 			b.ReportMetric(float64(moveCount)/viewerCount/duration.Hours(), "moves/hour")
+		})
+	}
+}
+
+// BenchmarkFailover measures the longest wait for a segment, and the stall, when the edge is at fault.
+func BenchmarkFailover(b *testing.B) {
+	const seedCount = 600
+	for _, c := range []struct {
+		name        string
+		injectFault func(*simulation, *testEdge)
+	}{
+		{"death", func(_ *simulation, edge *testEdge) { edge.isDead = true }},
+		{"region", func(s *simulation, edge *testEdge) {
+			edge.isDead, s.steering[0].isDead, s.steering[1].isDead = true, true, true
+		}},
+		{"starved", func(s *simulation, edge *testEdge) {
+			edge.inputDelay, edge.isFetchStuck = 120*millisecond+s.drawDuration(600*millisecond), true
+		}},
+		{"stream", func(s *simulation, edge *testEdge) { edge.getStreamDelay = s.drawRetransmissionDelay }},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			var waits []time.Duration
+			var stall time.Duration
+			for _, s := range runSeeds(b, seedCount, func(s *simulation) {
+				if s.config.PlaysParts = true; c.name == "stream" {
+					s.startOnStream()
+				} else {
+					s.setLink(new(createMobileLinks(3, 20, 30, 80, 0.015, 0.075)))
+					s.start()
+					s.runFor(6*second + s.drawDuration(segmentDuration))
+				}
+				c.injectFault(s, s.edges[0])
+				s.runFor(20 * second)
+			}) {
+				waits, stall = append(waits, s.measureLongestWait()), stall+s.getTotalStall()
+			}
+			slices.Sort(waits)
+			for name, index := range map[string]int{"p50": seedCount / 2, "p99": seedCount * 99 / 100, "max": seedCount - 1} {
+				b.ReportMetric(waits[index].Seconds()*1e3, "wait-"+name+"-ms")
+			}
+			b.ReportMetric(stall.Seconds()*1e3/seedCount, "stall-ms")
 		})
 	}
 }

@@ -91,16 +91,13 @@ func (v *Viewer) handleStatusMessage(now time.Duration, message *controlMessage,
 
 func (v *Viewer) handleStatus(now time.Duration, status *wire.Status) {
 	s := v.session
-	v.recordEdgeActivity(now)
-	queueDelay := s.queue.measureDelay(now, status.SendTime)
-	v.recordAnswerDelay(now, queueDelay)
-	s.statusTime, s.nextSendTime, s.isOverloaded = now, now+status.NextSend, status.Overloaded
+	s.lastReceiveTime, s.statusTime, s.nextSendTime, s.isOverloaded = now, now, now+status.NextSend, status.Overloaded
 	if status.Link.Rate > 0 {
 		v.link = status.Link
 	}
-	v.playhead.observeStatus(now, v.roundTrip/2, queueDelay, status)
+	v.playhead.observeStatus(now, v.roundTrip/2, s.queue.measureDelay(now, status.SendTime), status)
+	v.recordAnswer(now)
 	v.observeMoveRequest(now, status)
-	v.detectSlowEdge(now)
 	if now >= s.symbolTimeoutTime && v.hasUnfinishedTransfer() {
 		s.symbolTimeoutTime = now + noticeInterval
 		v.emitEvent(now, Event{Kind: EventUnreachable, Err: ErrSymbolsDropped})
@@ -112,6 +109,9 @@ func (v *Viewer) handleEviction(now time.Duration, refusal *wire.Refusal) {
 	if refusal.Reason == wire.RefusalOutsideWindow {
 		v.failPlayback(now, ErrOutsideWindow)
 		return
+	}
+	if refusal.Reason != wire.RefusalExpired { // A renewed token returns to the same edge.
+		v.search.reason = wire.ReasonFailover
 	}
 	v.releaseSession()
 	v.edgeLossTime = now

@@ -19,11 +19,11 @@ const (
 	EventSkip
 	// EventJump moves the playhead forward by Duration, to StartOffset within segment
 	// Sequence, at Time. Media that was already delivered plays that much earlier, at normal speed.
-	// An EventSkip precedes it if it passes segments that were not delivered.
+	// A negative StartOffset shortens the wait for that segment. An EventSkip precedes it if it passes segments that were not delivered.
 	EventJump
 	// EventRenditionChange precedes a segment whose Bitrate differs from PreviousBitrate.
 	EventRenditionChange
-	// EventRetryAfter reports a refusal. The viewer retries by itself within Duration.
+	// EventRetryAfter reports a refusal. The viewer retries by itself within Duration. Err is auth.ErrExpiredToken if it waits for SetToken.
 	EventRetryAfter
 	// EventStreamLate reports that segment Sequence is overdue. Err is ErrSourceLate,
 	// ErrTransferSlow or ErrNoAnswer. Sequence is 0 until the first segment is known.

@@ -1,104 +1,122 @@
 package viewer
 
-import (
-	"time"
-)
+import "time"
 
-// See journal/failover-detection.md for these values.
+// A viewer leaves an edge that misses failedMissCount probes without progress between them, the last ones after steering has answered
+// through the same link. That covers an edge that is dead, lacks CPU time or has a lossy TCP stream. See journal/who-moves.md.
 const (
-	// silenceTimeout is how long an edge may be overdue before it is probed.
+	// silenceTimeout is how long an edge may be overdue before it is probed. It also separates the polls of an edge that answers.
 	silenceTimeout = 250 * time.Millisecond
-	// maxSilence bounds the wait for an edge that announced a long pause, so that
-	// its death is noticed in time to resume within 5 s.
+	// maxSilence bounds the wait for an edge that announced a long pause, so that its death is noticed in time.
 	maxSilence = 2750 * time.Millisecond
-	// probeInterval is stretched by an eighth of the round trip.
+	// A probe is missed, and repeated, for each probeInterval by which its answer is late.
 	probeInterval = 60 * time.Millisecond
-	// streamProbeInterval lets TCP time out three times in a row before the edge has failed.
-	streamProbeInterval = 175 * time.Millisecond
-	// An edge that has said that it is overloaded gets these instead of silenceTimeout and probeInterval, and is polled after maxSilence.
-	overloadedSilenceTimeout = time.Second
-	overloadedProbeInterval  = 200 * time.Millisecond
-	// A ticket is requested with probe number ticketProbeCount, and used when the
-	// edge has left the probes before number failedProbeCount unanswered.
-	ticketProbeCount = 5
-	failedProbeCount = 10
+	// overloadFactor stretches silenceTimeout and probeInterval for an edge that may answer late.
+	overloadFactor = 3
+	// A ticket is requested at ticketMissCount, so that it is ready at failedMissCount. At least confirmingMissCount misses follow it.
+	ticketMissCount, failedMissCount, confirmingMissCount = 4, 9, 3
 	// failedProbeInterval separates the probes of a failed edge, until another one admits the viewer.
 	failedProbeInterval = 500 * time.Millisecond
-	// pollInterval separates requests for the live point while the lag limit may be near.
-	pollInterval = 250 * time.Millisecond
+	// lateAnswerHold follows a move for late answers. If the new edge's are late too, the viewer's own link is at fault.
+	lateAnswerHold = 10 * time.Second
 	// resumeTimeout is the time in which a viewer that loses its edge is promised its next segment.
 	resumeTimeout = 5 * time.Second
 	// unreachableTimeout is how long a search may go without an edge or a refusal before it is reported.
 	unreachableTimeout = time.Second
 )
 
-// getEdgeState allows for the few unanswered probes that loss or a slow link causes.
-func (v *Viewer) getEdgeState() edgeState {
-	switch {
-	case v.session == nil:
-		return edgeNone
-	case v.session.probeCount < ticketProbeCount:
-		return edgeAnswering
-	case v.session.probeCount < failedProbeCount:
-		return edgeSilent
+// isEdgeAnswering reports whether the viewer hears from its edge, however late.
+func (v *Viewer) isEdgeAnswering() bool {
+	return v.session != nil && v.session.silentMissCount < ticketMissCount
+}
+
+// needsFailover reports whether the viewer has no edge, or one that is failing.
+func (v *Viewer) needsFailover() bool {
+	return v.session == nil || v.session.missCount >= ticketMissCount
+}
+
+func (s *session) mayAnswerLate() bool {
+	return s.isOverloaded || s.lastReceiveTime < s.lateAnswerHoldTime
+}
+
+// recordAnswer notes a status, which answers every probe so far. A prompt one is progress, and a late one is a further miss.
+func (v *Viewer) recordAnswer(now time.Duration) {
+	switch s := v.session; {
+	// Another edge has no segment either, and an overloaded one sheds load by itself.
+	case v.playhead.isWaitingForSource(), v.playhead.isPaused(), s.mayAnswerLate():
+		s.segmentTime = now
+		v.recordProgress(now)
+	case s.unansweredProbeTime == NoDeadline:
+	case s.unansweredProbeTime == s.lastProbeTime, v.isTicketReused(): // If steering is silent too, the link was at fault.
+		v.recordProgress(now)
 	default:
-		return edgeFailed
+		s.silentMissCount, s.unansweredProbeTime = 0, NoDeadline
+		v.countMiss(now)
 	}
 }
 
-// recordEdgeActivity notes a datagram from the edge, and cancels a failover that its silence began.
-func (v *Viewer) recordEdgeActivity(now time.Duration) {
-	wasAnswering := v.session.probeCount < ticketProbeCount
-	if v.getEdgeState() == edgeFailed {
-		v.session.unansweredProbeTime = NoDeadline // An edge that has recovered is not slow.
-	}
-	v.session.lastReceiveTime, v.session.probeCount = now, 0
-	if !wasAnswering {
+// recordProgress clears the edge's misses, and cancels a failover that they began.
+func (v *Viewer) recordProgress(now time.Duration) {
+	if v.needsFailover() {
 		v.applyTrigger(now, triggerStay)
 	}
+	v.session.missCount, v.session.silentMissCount, v.session.unansweredProbeTime = 0, 0, NoDeadline
 }
 
-// getProbeTime returns when the edge is next probed if it stays silent.
+// getProbeTime returns when the edge is next probed.
 func (v *Viewer) getProbeTime() time.Duration {
-	switch s := v.session; {
-	case s.probeCount >= failedProbeCount:
+	s, timeout, interval := v.session, silenceTimeout, probeInterval
+	if s.mayAnswerLate() {
+		timeout, interval = overloadFactor*timeout, overloadFactor*interval
+	} else if v.isStreamPath && !v.isEdgeAnswering() {
+		interval *= 2 // TCP doubles its retransmission timeout.
+	}
+	switch {
+	case s.missCount >= failedMissCount:
 		return s.lastProbeTime + failedProbeInterval
-	case s.isOverloaded && s.probeCount > 0:
-		return s.lastProbeTime + overloadedProbeInterval
-	case s.isOverloaded:
-		return min(max(s.nextSendTime, s.lastReceiveTime+overloadedSilenceTimeout), s.lastReceiveTime+maxSilence)
-	case s.probeCount > 0 && v.isStreamPath:
-		return s.lastProbeTime + streamProbeInterval
-	case s.probeCount > 0:
-		return s.lastProbeTime + probeInterval + v.roundTrip/8
-	case v.hasUnfinishedTransfer():
-		return s.lastReceiveTime + silenceTimeout
-	default:
-		return min(max(s.nextSendTime, s.lastReceiveTime)+silenceTimeout, s.lastReceiveTime+maxSilence)
+	case s.unansweredProbeTime != NoDeadline:
+		return max(s.unansweredProbeTime+v.roundTrip, s.lastProbeTime) + interval
+	}
+	dueTime := s.lastReceiveTime + timeout
+	if s.isOverloaded || !v.hasUnfinishedTransfer() {
+		dueTime = min(max(dueTime, s.nextSendTime+silenceTimeout), s.lastReceiveTime+maxSilence)
+	}
+	if s.isOverloaded {
+		return dueTime
+	}
+	earliest := max(s.statusTime, s.lastProbeTime) + silenceTimeout
+	pollStart := v.playhead.getPollStart(earliest)
+	if v.isStreamPath || s.missCount > 0 { // Such an edge may deliver too little, and yet never be silent.
+		pollStart = min(pollStart, s.segmentTime+v.playhead.live.targetDuration+silenceTimeout)
+	}
+	return min(dueTime, max(earliest, pollStart))
+}
+
+// probeEdge counts probes instead of time, so that a viewer whose own process was suspended does not take its edge for failed.
+func (v *Viewer) probeEdge(now time.Duration) {
+	s := v.session
+	isMissed := s.unansweredProbeTime != NoDeadline
+	if v.sendFeedback(now, feedbackOptions{isProbe: true}); isMissed {
+		s.silentMissCount++
+		v.countMiss(now)
 	}
 }
 
-// getPollTime returns when an answering edge is next asked for the live point.
-func (v *Viewer) getPollTime() time.Duration {
-	earliest := max(v.session.statusTime, v.session.lastProbeTime) + pollInterval
-	if v.session.isOverloaded {
-		earliest += maxSilence - pollInterval
-	}
-	return max(earliest, min(v.playhead.getPollStart(earliest), v.getOverdueTime()))
-}
-
-// probeSilentEdge counts probes instead of time, so that a viewer whose own
-// process was suspended does not take its edge for failed.
-func (v *Viewer) probeSilentEdge(now time.Duration) {
-	v.sendFeedback(now, feedbackOptions{isProbe: true})
-	v.session.probeCount++
-	switch v.session.probeCount {
+func (v *Viewer) countMiss(now time.Duration) {
+	switch v.session.missCount++; v.session.missCount {
 	case 1:
 		v.edgeLossTime = now
-	case ticketProbeCount:
+	case ticketMissCount:
 		v.applyTrigger(now, triggerEdgeSilent)
-	case failedProbeCount:
+	case failedMissCount:
 		v.handleEdgeLoss(now)
+	}
+}
+
+// probeFailedEdge precedes each request until steering has answered. If the viewer's own link was at fault, its edge therefore answers first.
+func (v *Viewer) probeFailedEdge(now time.Duration) {
+	if v.session != nil && v.session.missCount >= failedMissCount && now > v.session.lastProbeTime {
+		v.sendFeedback(now, feedbackOptions{isProbe: true})
 	}
 }
 

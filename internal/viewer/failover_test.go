@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/netem"
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
@@ -116,17 +117,25 @@ func TestSlowFailoverResumesAtNextSegmentAndThenJumps(t *testing.T) {
 
 func TestViewerJumpsAtOnceAfterLongOutage(t *testing.T) {
 	t.Parallel()
-	s := newSimulation(t, 1)
-	s.start()
-	s.runFor(5 * second)
-	attach := s.resumeAfterOutage(15 * second)[0]
-	// The first skip leads to a segment that reaches the lag limit before the slow link has delivered it.
-	if skips := s.listEvents(EventSkip); skips[0].Time != attach.Time || len(skips) > 2 {
-		t.Errorf("the skips are %s, expected one at %s and at most one more", formatEvents(skips), attach.Time)
+	// transferDuration is what the slow link needs for the symbols in its queue and one segment.
+	const transferDuration = 1200 * millisecond
+	for seed := range uint64(30) {
+		s := newSimulation(t, seed)
+		s.start()
+		s.runFor(5 * second)
+		events := s.resumeAfterOutage(15*second + s.drawDuration(segmentDuration))
+		attach, skips := events[0], s.listEvents(EventSkip)
+		isTargetUnreachable := s.getSaveTime(skips[0].LastSequence+1+media.MaxLiveLagSegments) < attach.Time+transferDuration
+		if skips[0].Time != attach.Time || len(skips) > 2 || len(skips) == 2 && !isTargetUnreachable {
+			t.Errorf("seed %d: the events are %s, expected one skip, at %s", seed, formatEvents(events), attach.Time)
+		}
+		if first := events[slices.IndexFunc(events, func(event Event) bool { return event.Kind == EventSegment })]; first.PlayAt > attach.Time+2*transferDuration {
+			t.Errorf("seed %d: playback resumed %s after the attach", seed, first.PlayAt-attach.Time)
+		}
+		s.expectLagWithinLimit(attach.Time)
+		s.expectLastDelayInRange()
+		s.finish()
 	}
-	s.expectLagWithinLimit(attach.Time)
-	s.expectLastDelayInRange()
-	s.finish()
 }
 
 func TestViewerReturnsToRestartedOnlyEdge(t *testing.T) {
@@ -282,4 +291,33 @@ func testRandomFaults(t *testing.T, seed uint64) {
 	}
 	s.expectLagWithinLimit(s.now - 10*second)
 	s.finish()
+}
+
+// The outages end before the edge expires the session.
+func TestOutageOfTheViewersOwnLinkCausesNoMove(t *testing.T) {
+	t.Parallel()
+	for outage := 500 * millisecond; outage < 2800*millisecond; outage += 37 * millisecond {
+		s := newSimulation(t, uint64(outage))
+		s.start()
+		s.runFor(6*second + s.drawDuration(segmentDuration))
+		s.setLink(createLinkClass(20e6, 40*millisecond, 1))
+		s.runFor(outage)
+		s.setLink(createLinkClass(20e6, 40*millisecond, 0))
+		s.runFor(6 * second)
+		s.expectCounts(map[EventKind]int{EventAttached: 1})
+		s.finish()
+	}
+}
+
+func TestLossyLinkAtTheLowestBitrateCausesNoMove(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		s, class := newSimulation(t, seed), createLossyLinkClass(0.08)
+		class.Bandwidth, class.MeanBurstDuration = netem.NewConstant(450e3), 200*millisecond
+		s.setLink(class)
+		s.start()
+		s.runFor(3 * time.Minute)
+		s.expectCounts(map[EventKind]int{EventAttached: 1})
+		s.finish()
+	}
 }

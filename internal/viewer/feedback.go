@@ -20,7 +20,7 @@ func (v *Viewer) getFeedbackTime() time.Duration {
 	}
 	// An overloaded edge gets one report for each of its messages. Its repeated announcements postpone every probe,
 	// so without that report it would never learn of a lost symbol.
-	if s.probeCount == 0 && (!s.isOverloaded || s.lastReceiveTime > s.lastFeedbackTime) && v.hasUnfinishedTransfer() {
+	if s.unansweredProbeTime == NoDeadline && (!s.isOverloaded || s.lastReceiveTime > s.lastFeedbackTime) && v.hasUnfinishedTransfer() {
 		return max(s.lastFeedbackTime, s.lastReceiveTime) + linkmeter.ReportInterval
 	}
 	return NoDeadline

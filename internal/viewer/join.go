@@ -10,25 +10,19 @@ import (
 )
 
 const (
-	// otherNodeCopy (100 ms) and otherRegionCopy (about 500 ms) are the first copies
-	// of a request that also go to another node and to other regions. Each node that
-	// answers counts a placement, so earlier copies go to one node only.
-	otherNodeCopy   = 3
-	otherRegionCopy = 6
-	// failoverRegionCopy (175 ms) replaces otherRegionCopy after an edge has failed, which may have failed with its region.
-	failoverRegionCopy = 4
-	// ticketReuseCopy (about 1.3 s) is when a viewer whose edge has failed stops waiting for steering.
-	ticketReuseCopy = 8
-	// regionsPerCopy bounds the other regions that one copy goes to.
-	regionsPerCopy = 3
+	// minHedgeDelay is how long a request goes to one node only, if the round trip is shorter or unknown. Each node
+	// that answers counts a placement. See journal/join-hedging.md.
+	minHedgeDelay = 75 * time.Millisecond
+	// The copies after that delay are numbered anew. From rotationCopy on, each goes to other nodes than the one before.
+	rotationCopy = 3
+	// ticketReuseCopy (about 0.9 s) is when a viewer that has an edge stops waiting for steering.
+	ticketReuseCopy = 7
 	// minRetryDelay keeps a server that says "retry at once" from causing a busy loop.
 	minRetryDelay = 100 * time.Millisecond
 	// stayRetryDelay separates the requests of a viewer whose edge asks it to leave, while steering knows no better one.
 	stayRetryDelay = time.Second
 	// deniedRetryDelay separates joins whose token is denied.
 	deniedRetryDelay = 5 * time.Second
-	// initialRoundTrip stands in until the first reply measures the round-trip time.
-	initialRoundTrip = 100 * time.Millisecond
 )
 
 var joinErrors = map[wire.JoinStatus]error{
@@ -39,6 +33,8 @@ var joinErrors = map[wire.JoinStatus]error{
 
 // search is the state of all attempts to find the next edge.
 type search struct {
+	// reason is why a viewer without a session searches. The zero value is wire.ReasonJoin.
+	reason wire.JoinReason
 	// retryTime ends phaseWaiting.
 	retryTime time.Duration
 	// unreachableTime is when EventUnreachable is due, or NoDeadline.
@@ -60,10 +56,13 @@ type attempt struct {
 	id     wire.SessionID
 	reason wire.JoinReason
 	timer  retransmitTimer
+	// hedgeTime is when the request goes to other nodes or the next candidate, or the ticket is abandoned.
+	hedgeTime time.Duration
 
 	startTime time.Duration
-	request   *auth.Join
-	padding   padding
+	// request is for the home region, and remoteRequest for the others.
+	request, remoteRequest *auth.Join
+	padding                padding
 	// node selects the node within each region, modulo the region's node count.
 	node          int
 	overloadCount int
@@ -78,10 +77,10 @@ func (s *search) excludeEdge(edge wire.EdgeID) {
 }
 
 func (v *Viewer) releaseAttempt() {
-	if v.attempt != nil {
+	if v.attempt != nil && !v.isTicketReused() {
 		v.host.ReleaseSessionID(v.attempt.id)
-		v.attempt = nil
 	}
+	v.attempt = nil
 }
 
 // getJoinReason derives from the viewer's state why it needs a ticket.
@@ -89,11 +88,11 @@ func (v *Viewer) getJoinReason() wire.JoinReason {
 	switch {
 	case v.isPreparing:
 		return wire.ReasonPrepare
-	case v.getEdgeState() == edgeAnswering:
+	case !v.needsFailover():
 		reason, _ := v.getMoveReason()
 		return reason
-	case v.lastEdge == 0:
-		return wire.ReasonJoin
+	case v.session == nil:
+		return v.search.reason
 	default:
 		return wire.ReasonFailover
 	}
@@ -106,7 +105,7 @@ func (v *Viewer) startJoin(now time.Duration) {
 	if v.session != nil && (reason == wire.ReasonFailover || reason == wire.ReasonLeave) && !v.search.wasRefused {
 		v.search.excludeEdge(v.lastEdge)
 	}
-	if v.getEdgeState() != edgeAnswering && v.search.unreachableTime == NoDeadline {
+	if v.needsFailover() && v.search.unreachableTime == NoDeadline {
 		v.search.unreachableTime = now + unreachableTimeout
 	}
 	if !v.search.hasStarted {
@@ -122,41 +121,57 @@ func (v *Viewer) startJoin(now time.Duration) {
 		request.RegionHint = cmp.Or(request.RegionHint, v.chosenRegionName)
 	}
 	v.requestFirstPart(now, &request)
-	var err error
-	if v.attempt.request, err = auth.NewJoin(v.token.credential, request); err != nil {
+	a := v.attempt
+	var err, remoteErr error
+	a.request, err = auth.NewJoin(v.token.credential, request)
+	if reason == wire.ReasonJoin && v.homeRegion >= 0 {
+		request.Reason = wire.ReasonFailover // Another region would otherwise place the viewer in the one that has not answered.
+	}
+	a.remoteRequest, remoteErr = auth.NewJoin(v.token.credential, request)
+	if err = cmp.Or(err, remoteErr); err != nil {
 		v.failPlayback(now, err)
 		return
 	}
-	v.attempt.timer.dueTime = now
+	a.timer = v.newRetransmitTimer(now)
+	a.hedgeTime = now + max(v.getJoinHedgeDelay(), a.timer.minInterval)
+	if v.isStreamPath || v.config.ProvesAddress {
+		a.hedgeTime += v.getJoinHedgeDelay() // The request may wait for a handshake, and each other node costs one.
+	}
 	v.continueJoin(now)
 }
 
-// continueJoin sends the next copy of the request, to more nodes the longer it has gone unanswered.
+func (v *Viewer) getJoinHedgeDelay() time.Duration { return max(minHedgeDelay, v.roundTrip*5/4) }
+
+// continueJoin sends the next copy of the request. Once the answer is overdue, each copy goes to another node and to one other region.
 func (v *Viewer) continueJoin(now time.Duration) {
 	a, regionCount := v.attempt, len(v.config.Steering)
-	copyIndex := a.timer.copyCount
-	if copyIndex >= otherRegionCopy && v.cancelRebalance(now) || copyIndex >= ticketReuseCopy && v.reuseTicket(now) {
+	if a.padding.passedCount > 0 { // A node's reply can be queued behind its symbols.
+		a.hedgeTime = max(a.hedgeTime, a.startTime+v.getJoinHedgeDelay()+hedgeMargin)
+	}
+	if now >= a.hedgeTime {
+		a.timer, a.hedgeTime = v.newRetransmitTimer(now), NoDeadline
+	}
+	isDue, isHedged := now >= a.timer.dueTime, a.hedgeTime == NoDeadline
+	if isDue && !isHedged || now >= a.padding.getDeadline() {
+		v.sendJoin(now, v.search.region, a.node, a.padding.takeCopy(now))
+	}
+	if !isDue || isHedged && a.timer.copyCount >= ticketReuseCopy && (v.cancelRebalance(now) || v.reuseTicket(now)) {
 		return
 	}
-	v.sendJoin(now, v.search.region, a.node, a.padding.takeCopy(now))
-	if now < a.timer.dueTime {
-		return
+	v.probeFailedEdge(now)
+	turn, otherCount := a.node+max(1, a.timer.copyCount+2-rotationCopy), 0
+	if isHedged {
+		v.sendJoin(now, v.search.region, turn, 0)
 	}
-	// A node's reply can be queued behind its symbols, and a second node would send those again.
-	isReplyDue := copyIndex == otherNodeCopy && a.padding.passedCount > 0
-	if nodeCount := len(v.config.Steering[v.search.region]); copyIndex >= otherNodeCopy && nodeCount > 1 && !isReplyDue {
-		v.sendJoin(now, v.search.region, a.node+1+copyIndex%(nodeCount-1), 0)
-	}
-	otherCount := 0
-	if v.homeRegion < 0 && copyIndex%otherNodeCopy == 0 {
+	if v.homeRegion < 0 && a.timer.copyCount == 0 {
 		otherCount = regionCount - 1
-	} else if copyIndex >= otherRegionCopy || copyIndex >= failoverRegionCopy && a.reason == wire.ReasonFailover {
-		otherCount = min(regionCount-1, regionsPerCopy)
+	} else if isHedged && a.reason != wire.ReasonRebalance {
+		otherCount = min(1, regionCount-1)
 	}
 	for index := range otherCount {
 		// Starting from a random region spreads the viewers of a failed one over all others.
-		distance := 1 + (a.node+copyIndex*regionsPerCopy+index)%(regionCount-1)
-		v.sendJoin(now, (v.search.region+distance)%regionCount, a.node+copyIndex, 0)
+		distance := 1 + (turn+index)%(regionCount-1)
+		v.sendJoin(now, (v.search.region+distance)%regionCount, turn/(regionCount-1), 0)
 	}
 	a.timer.advanceDeadline(now, &v.random)
 }
@@ -166,10 +181,17 @@ func (v *Viewer) getSteeringNode(region, node int) PeerID {
 	return nodes[node%len(nodes)]
 }
 
+func (v *Viewer) getRequest(region int) *auth.Join {
+	if region == v.homeRegion {
+		return v.attempt.request
+	}
+	return v.attempt.remoteRequest
+}
+
 func (v *Viewer) sendJoin(now time.Duration, region, node, size int) {
 	memory := acquireScratch()
 	defer memory.release()
-	v.host.SendDatagram(v.getSteeringNode(region, node), v.attempt.request.AppendCopy(memory.datagram[:0], wire.NewTimestamp(now), size))
+	v.host.SendDatagram(v.getSteeringNode(region, node), v.getRequest(region).AppendCopy(memory.datagram[:0], wire.NewTimestamp(now), size))
 }
 
 func (v *Viewer) handleJoinReply(now time.Duration, from PeerID, datagram []byte) {
@@ -177,10 +199,12 @@ func (v *Viewer) handleJoinReply(now time.Duration, from PeerID, datagram []byte
 	if region < 0 {
 		return
 	}
-	result, err := v.attempt.request.OpenReply(datagram)
+	result, err := v.getRequest(region).OpenReply(datagram)
 	if err != nil || result.Status == wire.JoinOverloaded && v.tryNextNode(now, from) {
 		return
 	}
+	// The latest sample replaces the estimate, because the viewer's path can have changed since the one before.
+	v.roundTrip = min(time.Duration(wire.NewTimestamp(now)-result.EchoTime)*wire.TimestampUnit, now-v.attempt.startTime)
 	v.search.region = region
 	if v.homeRegion < 0 {
 		v.homeRegion = region
@@ -193,7 +217,7 @@ func (v *Viewer) handleJoinReply(now time.Duration, from PeerID, datagram []byte
 		v.acceptTicket(now, &result)
 	case result.Status.IsRetryable():
 		v.waitForRetry(now, result.RetryAfter)
-	case result.Status == wire.JoinExpiredToken && v.requestToken(now), v.getEdgeState() == edgeAnswering:
+	case result.Status == wire.JoinExpiredToken && v.requestToken(now), v.isEdgeAnswering():
 		v.waitForRetry(now, deniedRetryDelay)
 	default:
 		v.failPlayback(now, joinErrors[result.Status])
@@ -201,8 +225,6 @@ func (v *Viewer) handleJoinReply(now time.Duration, from PeerID, datagram []byte
 }
 
 func (v *Viewer) acceptTicket(now time.Duration, result *auth.JoinResult) {
-	// The latest sample replaces the estimate, because the viewer's path can have changed since the one before.
-	v.roundTrip = min(time.Duration(wire.NewTimestamp(now)-result.EchoTime)*wire.TimestampUnit, now-v.attempt.startTime)
 	v.proof = addressProof{ticket: result.Ticket, expiryTime: now + auth.AddressProofLifetime - v.roundTrip}
 	v.token.setLifetime(now, result.TokenLifetime)
 	switch {
@@ -212,6 +234,9 @@ func (v *Viewer) acceptTicket(now time.Duration, result *auth.JoinResult) {
 	case len(result.Candidates) > 0:
 		if v.search.failureCount == 0 {
 			v.search.unreachableTime = max(v.search.unreachableTime, now+2*v.roundTrip)
+		}
+		if s := v.session; s != nil && !v.search.wasRefused {
+			s.missCount = min(s.missCount, failedMissCount-confirmingMissCount)
 		}
 		v.attempt.beginHandshake(v.resolveTicket(result))
 		v.acceptFirstPart(now, result.FirstPart)
@@ -239,17 +264,21 @@ func (v *Viewer) tryNextNode(now time.Duration, from PeerID) bool {
 // waitForRetry ends the current attempt after a refusal. Excluded edges may have
 // recovered by the next one, and may be the only ones with room.
 func (v *Viewer) waitForRetry(now, delay time.Duration) {
-	if v.cancelRebalance(now) || v.cancelSlowMove(now) {
+	if v.cancelRebalance(now) {
 		return
 	}
 	v.search.retryTime, v.search.unreachableTime = now+max(delay, minRetryDelay), NoDeadline
 	v.search.excluded, v.search.wasRefused = nil, true
 	v.applyTrigger(now, triggerRefusal)
-	if v.getEdgeState() != edgeAnswering {
-		v.reportRefusal(now)
-	}
+	v.reportRefusal(now)
 }
 
 func (v *Viewer) reportRefusal(now time.Duration) {
-	v.playhead.emitEvent(now, Event{Kind: EventRetryAfter, Duration: v.search.retryTime - now})
+	event := Event{Kind: EventRetryAfter, Duration: v.search.retryTime - now}
+	if now >= v.token.expiryTime {
+		event.Err = auth.ErrExpiredToken
+	}
+	if !v.isEdgeAnswering() {
+		v.playhead.emitEvent(now, event)
+	}
 }

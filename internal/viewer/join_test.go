@@ -46,10 +46,10 @@ func TestJoinDelayAfterFault(t *testing.T) {
 		{"lost announcement", dropFirst(wire.TypeAnnouncement), 25 * millisecond},
 		{"challenge", func(s *simulation) { s.hasChangedAddress = true }, 45 * millisecond},
 		{"two full edges", func(s *simulation) { s.edges[0].isFull, s.edges[1].isFull = true, true }, 85 * millisecond},
-		{"dead steering node", func(s *simulation) { s.steering[0].isDead = true }, 100 * millisecond},
+		{"dead steering node", func(s *simulation) { s.steering[0].isDead = true }, 75 * millisecond},
 		{"overloaded steering node", func(s *simulation) { s.steering[0].refusal = wire.JoinOverloaded }, 45 * millisecond},
 		{"dead edge", func(s *simulation) { s.edges[0].isDead = true }, 175 * millisecond},
-		{"dead steering region", func(s *simulation) { s.steering[0].isDead, s.steering[1].isDead = true, true }, 600 * millisecond},
+		{"dead steering region", func(s *simulation) { s.steering[0].isDead, s.steering[1].isDead = true, true }, 75 * millisecond},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			for seed := range uint64(8) {
@@ -82,16 +82,20 @@ func TestCleanJoinAsksOneSteeringNodeAndOneEdge(t *testing.T) {
 
 func TestSatelliteLinkIsNotTakenForAFault(t *testing.T) {
 	t.Parallel()
-	s := newSimulation(t, 1)
-	s.setLink(createLinkClass(20e6, 600*millisecond, 0))
-	s.start()
-	s.runFor(30 * second)
-	s.expectJoinWithin(1320 * millisecond)
-	s.expectCounts(map[EventKind]int{EventAttached: 1, EventUnreachable: 0})
-	if s.edges[1].getAdmissionCount() != 0 {
-		t.Error("a second edge was asked")
+	// The edge sends the first segment to an unknown network on a long path at about 8 Mbit/s.
+	for length, limit := range map[int]time.Duration{20_000: 1250 * millisecond, 100_000: 1320 * millisecond} {
+		s := newSimulation(t, 1)
+		s.getLength = func(uint64) int { return length }
+		s.setLink(createLinkClass(20e6, 600*millisecond, 0))
+		s.start()
+		s.runFor(30 * second)
+		s.expectJoinWithin(limit)
+		s.expectCounts(map[EventKind]int{EventAttached: 1, EventUnreachable: 0})
+		if s.edges[1].getAdmissionCount() != 0 {
+			t.Error("a second edge was asked")
+		}
+		s.finish()
 	}
-	s.finish()
 }
 
 func TestHedgedEdgeThatAlsoAdmitsIsClosed(t *testing.T) {
@@ -206,5 +210,48 @@ func TestInvalidConfigIsRejected(t *testing.T) {
 		if _, err := NewViewer(s.config, s); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected it to name %q", err, expected)
 		}
+	}
+}
+
+func TestOtherRegionIsToldThatTheHomeRegionHasNotAnswered(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1)
+	s.steering[0].isDead, s.steering[1].isDead = true, true
+	s.start()
+	s.runFor(second)
+	if reason := max(s.steering[2].lastRequest.Reason, s.steering[3].lastRequest.Reason); reason != wire.ReasonFailover {
+		t.Errorf("the other region got the reason %s, expected %s", reason, wire.ReasonFailover)
+	}
+	if reason := s.getLastEvent(EventAttached).Reason; reason != wire.ReasonJoin {
+		t.Errorf("the application got the reason %s, expected %s", reason, wire.ReasonJoin)
+	}
+}
+
+func TestKnownLongRoundTripCausesNoHedge(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1)
+	s.setLink(createLinkClass(20e6, 300*millisecond, 0))
+	s.start()
+	s.runFor(3 * second)
+	clear(s.upstreamBytes)
+	s.viewer.Start(s.now)
+	s.runFor(3 * second)
+	if len(s.upstreamBytes) != 2 {
+		t.Errorf("the second join sent %v bytes by peer, expected one steering node and one edge", s.upstreamBytes)
+	}
+}
+
+func TestRetryAfterARefusalIsOneRequest(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1)
+	for _, node := range s.steering {
+		node.refusal, node.retryAfter, node.extraDelay = wire.JoinNoCapacity, second, 200*millisecond
+	}
+	s.start()
+	s.runFor(second)
+	requestCount, searchCount := s.sentCounts[wire.TypeJoin], s.searchCount
+	s.runFor(20 * second)
+	if requestCount, searchCount = s.sentCounts[wire.TypeJoin]-requestCount, s.searchCount-searchCount; requestCount != searchCount {
+		t.Errorf("%d retries sent %d requests", searchCount, requestCount)
 	}
 }

@@ -1,6 +1,10 @@
 package viewer
 
-import "time"
+import (
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+)
 
 // repeatedSkipDistance is the most segments between two skips that show a persistently slow link.
 const repeatedSkipDistance = 8
@@ -92,23 +96,22 @@ func (p *playhead) jumpInBuffer(now time.Duration) bool {
 	for index := range p.history {
 		p.history[index].isSlow = false
 	}
-	sequence, offset, buffered := p.findInBuffer(max(0, p.bufferEnd-max(position, p.getTargetPosition(now))))
+	buffered := max(0, p.bufferEnd-max(position, p.getTargetPosition(now)))
+	sequence, offset := p.findInBuffer(buffered)
 	p.bufferEndTime = now + buffered
 	target := p.bufferEnd - buffered
 	p.emitEvent(now, Event{Kind: EventJump, Sequence: sequence, StartOffset: offset, Duration: target - position, SeekDuration: p.measureMedia(position) - p.measureMedia(target)})
 	return true
 }
 
-// findInBuffer returns the segment and offset at distance before the end of the
-// buffer. If the history is too short, it returns a smaller distance.
-func (p *playhead) findInBuffer(distance time.Duration) (sequence uint64, offset, foundDistance time.Duration) {
-	sequence, foundDistance = p.nextSequence, p.getMedia(p.nextSequence).duration
-	for foundDistance < distance && sequence > 1 && p.nextSequence-sequence < historyLength-1 {
+// findInBuffer returns the segment and offset at distance before the end of the buffer. The offset is negative before the oldest known segment.
+func (p *playhead) findInBuffer(distance time.Duration) (sequence uint64, offset time.Duration) {
+	sequence, offset = p.nextSequence, p.getMedia(p.nextSequence).duration-distance
+	for offset < 0 && p.nextSequence-sequence < historyLength-1 && p.getMedia(sequence-1).duration > 0 {
 		sequence--
-		foundDistance += p.getMedia(sequence).duration
+		offset += p.getMedia(sequence).duration
 	}
-	offset = max(0, foundDistance-distance)
-	return sequence, offset, foundDistance - offset
+	return sequence, offset
 }
 
 // skipSegments moves the end of the buffer to the segment at the target position.
@@ -139,9 +142,9 @@ func (p *playhead) skipSegments(now time.Duration) {
 	for count := range min(sequence-p.nextSequence, historyLength) {
 		*p.getMedia(sequence - 1 - count) = deliveredMedia{duration: live.targetDuration}
 	}
-	p.moveToSequence(sequence)
-	p.bufferStart, p.bufferEnd = start, start
-	if p.skipReason == SkipLate {
+	if sequence-p.nextSequence <= media.MaxLiveLagSegments+1 { // A longer skip follows an outage, not a slow link.
 		p.skipTarget = sequence
 	}
+	p.moveToSequence(sequence)
+	p.bufferStart, p.bufferEnd = start, start
 }

@@ -17,8 +17,25 @@ func TestJumpTargetCountsSkippedSegments(t *testing.T) {
 		live: livePoint{newestSequence: 52, newestEnd: 52 * duration, targetDuration: duration},
 	}
 	p.skipSegments(0)
-	sequence, offset, _ := p.findInBuffer(duration - time.Second/10)
+	sequence, offset := p.findInBuffer(duration - time.Second/10)
 	if expected := p.nextSequence - 1; sequence != expected || offset != time.Second/10 {
 		t.Errorf("target is %v within segment %d, expected 100ms within segment %d", offset, sequence, expected)
 	}
+}
+
+func TestJumpBeforeTheFirstFrameKeepsTheMargin(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1)
+	s.now = segmentDuration + 700*millisecond
+	firstSaveTime := s.now
+	s.getSaveTime = func(sequence uint64) time.Duration {
+		return max(firstSaveTime, time.Duration(sequence)*segmentDuration)
+	}
+	s.start()
+	s.runFor(20 * second)
+	if jump := s.getLastEvent(EventJump); jump.Duration > 700*millisecond || jump.SeekDuration != 0 {
+		t.Errorf("the jump is %+v, expected at most 700ms and no seek", jump)
+	}
+	s.expectLastDelayInRange()
+	s.finish()
 }

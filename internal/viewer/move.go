@@ -27,25 +27,18 @@ func (v *Viewer) observeMoveRequest(now time.Duration, status *wire.Status) {
 	case status.Move != move.isLeaving:
 		*move = moveRequest{startTime: now + status.TargetDuration/2, isLeaving: status.Move}
 		v.edgeLossTime = now
-		v.stayUnlessMoveIsNeeded(now)
+		if _, isNeeded := v.getMoveReason(); !isNeeded && !v.needsFailover() {
+			v.applyTrigger(now, triggerStay)
+		}
 	case status.Rebalance && v.phase == phaseStreaming && !move.isLeaving && !move.isRebalance && now >= v.rebalanceTime:
 		move.startTime, move.isRebalance = now+status.TargetDuration, true
 	}
 }
 
-// stayUnlessMoveIsNeeded ends a search that has lost its reason, and reports whether the viewer stays.
-func (v *Viewer) stayUnlessMoveIsNeeded(now time.Duration) bool {
-	_, isNeeded := v.getMoveReason()
-	if !isNeeded {
-		v.applyTrigger(now, triggerStay)
-	}
-	return !isNeeded
-}
-
 // getMoveReason returns why the session must be replaced, and whether it must.
 func (v *Viewer) getMoveReason() (wire.JoinReason, bool) {
 	switch s := v.session; {
-	case s.move.isLeaving, s.isSlow:
+	case s.move.isLeaving:
 		return wire.ReasonLeave, true
 	case s.isReplay && !v.config.IsReplay():
 		return wire.ReasonJoin, true
@@ -56,7 +49,7 @@ func (v *Viewer) getMoveReason() (wire.JoinReason, bool) {
 
 // cancelRebalance ends an attempt to reach a better edge at its first setback, and reports whether the attempt was one.
 func (v *Viewer) cancelRebalance(now time.Duration) bool {
-	if v.attempt.reason != wire.ReasonRebalance || v.getEdgeState() != edgeAnswering {
+	if v.attempt.reason != wire.ReasonRebalance || v.needsFailover() {
 		return false
 	}
 	v.session.move.isRebalance = false
@@ -67,7 +60,7 @@ func (v *Viewer) cancelRebalance(now time.Duration) bool {
 // checkMove starts the search for a new session, if one is needed. It prefers the pause
 // between two transfers, in which the two edges send nothing twice.
 func (v *Viewer) checkMove(now time.Duration) {
-	if v.getEdgeState() != edgeAnswering {
+	if v.needsFailover() {
 		return // A failover brings a new session.
 	}
 	reason, isNeeded := v.getMoveReason()

@@ -28,26 +28,17 @@ const (
 	triggerStop                      // it stops playback, or an error is final
 	triggerMove                      // a working session must be replaced
 	triggerStay                      // the reason to replace the session has gone
-	triggerEdgeSilent                // the edge has left ticketProbeCount probes unanswered
-	triggerEdgeLost                  // it has left failedProbeCount unanswered, or has ended the session
+	triggerEdgeSilent                // the edge has missed ticketMissCount probes
+	triggerEdgeLost                  // it has missed failedMissCount, or has ended the session
 	triggerTicket                    // the viewer has a ticket
 	triggerRefusal                   // the attempt has failed, and the next must wait
 	triggerRetry                     // the next attempt is due
 	triggerAdmission                 // an edge has admitted the viewer
 )
 
-// edgeState is what the viewer knows of its session's edge.
-type edgeState uint8
-
-const (
-	edgeNone edgeState = iota
-	edgeAnswering
-	edgeSilent
-	edgeFailed
-)
-
 // getNextPhase is the transition function. A trigger that does not apply to the phase leaves it unchanged.
-func getNextPhase(current phase, input trigger, edge edgeState) phase {
+// isEdgeInDoubt says that the edge has missed some probes, but has not failed yet.
+func getNextPhase(current phase, input trigger, isEdgeInDoubt bool) phase {
 	switch {
 	case input == triggerStart:
 		return phaseJoining
@@ -57,7 +48,7 @@ func getNextPhase(current phase, input trigger, edge edgeState) phase {
 		return phaseStreaming
 	case input == triggerRefusal:
 		return phaseWaiting
-	case input == triggerTicket && edge == edgeSilent:
+	case input == triggerTicket && isEdgeInDoubt:
 		return phaseHolding
 	case input == triggerTicket, input == triggerEdgeLost && current == phaseHolding:
 		return phaseAttaching
@@ -71,7 +62,7 @@ func getNextPhase(current phase, input trigger, edge edgeState) phase {
 // applyTrigger is the only function that changes the phase. It releases what the
 // new phase does not use, and takes that phase's first step.
 func (v *Viewer) applyTrigger(now time.Duration, input trigger) {
-	next := getNextPhase(v.phase, input, v.getEdgeState())
+	next := getNextPhase(v.phase, input, v.session != nil && v.needsFailover() && v.session.missCount < failedMissCount)
 	if next == v.phase {
 		return
 	}
@@ -94,7 +85,7 @@ func (v *Viewer) applyTrigger(now time.Duration, input trigger) {
 func (v *Viewer) getPhaseDeadline() time.Duration {
 	switch v.phase {
 	case phaseJoining:
-		return min(v.attempt.timer.dueTime, v.attempt.padding.getDeadline())
+		return min(v.attempt.timer.dueTime, v.attempt.hedgeTime, v.attempt.padding.getDeadline())
 	case phaseAttaching:
 		return min(v.attempt.timer.dueTime, v.attempt.hedgeTime)
 	case phaseWaiting:

@@ -61,7 +61,7 @@ type playhead struct {
 
 	bitrate       int64
 	lastEventTime time.Duration
-	// lateSequence is the last segment reported as late, and skipTarget the segment after the last SkipLate.
+	// lateSequence is the last segment reported as late, and skipTarget the segment after the last short skip.
 	lateSequence, skipTarget uint64
 	// skipReason is that of the next skip. It is SkipLate once a segment has been delivered.
 	skipReason SkipReason

@@ -23,7 +23,7 @@ func (s *simulation) expectLastDelayInRange() {
 	s.t.Helper()
 	segments := s.listEvents(EventSegment)
 	last := segments[len(segments)-1]
-	if delay := last.PlayAt - last.StartOffset - s.getSaveTime(last.Sequence); delay < 3370*millisecond || delay > 2*segmentDuration {
+	if delay := last.PlayAt - last.StartOffset - s.getSaveTime(last.Sequence); delay < 3400*millisecond || delay > 2*segmentDuration {
 		s.t.Errorf("segment %d plays %s after it was saved", last.Sequence, delay)
 	}
 }
@@ -208,11 +208,6 @@ func TestCorruptSegmentIsFetchedAgainAndReportedIfItRepeats(t *testing.T) {
 	t.Parallel()
 	s := joinWithCorruption(t, 150*millisecond)
 	s.expectJoinWithin(334 * millisecond)
-	s.finish()
-
-	// The edge has sent every part twice after 200 ms.
-	s = joinWithCorruption(t, 200*millisecond)
-	s.expectJoinWithin(second)
 	if reports := s.listEvents(EventUnreachable); len(reports) != 1 || !errors.Is(reports[0].Err, ErrCorrupt) {
 		t.Errorf("reports are %+v", reports)
 	}

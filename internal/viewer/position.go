@@ -124,9 +124,18 @@ func (v *Viewer) GetPlayhead(now time.Duration) (sequence uint64, offset time.Du
 		return 0, 0, 0
 	}
 	position := p.getPosition(now)
-	sequence, offset, _ = p.findInBuffer(p.bufferEnd - max(position, p.bufferStart))
+	sequence, offset = p.findInBuffer(p.bufferEnd - max(position, p.bufferStart))
 	if position >= p.bufferStart && position < p.bufferEnd && !p.isPaused() {
 		speed = p.getMedia(sequence).getSpeed()
 	}
 	return sequence, offset, speed
+}
+
+// GetLagSlack returns how far a picture may trail GetPlayhead and keep the lag limit, or NoDeadline if no limit applies.
+func (v *Viewer) GetLagSlack(now time.Duration) time.Duration {
+	p := &v.playhead
+	if !p.isLive() {
+		return NoDeadline
+	}
+	return max(0, p.live.getLagLimit()-p.live.getPosition(now)+max(p.getPosition(now), p.bufferStart))
 }

@@ -19,9 +19,17 @@ const firstJitteredCopy = 4
 
 // retransmitTimer schedules the copies of one request.
 type retransmitTimer struct {
-	dueTime time.Duration
+	dueTime, minInterval time.Duration
 	// copyCount is the number of copies sent so far.
 	copyCount int
+}
+
+// newRetransmitTimer is due at now. After a refusal or an unanswered ticket the servers may be overloaded, so each copy then waits for its answer.
+func (v *Viewer) newRetransmitTimer(now time.Duration) retransmitTimer {
+	if v.search.wasRefused || v.search.failureCount > 0 {
+		return retransmitTimer{dueTime: now, minInterval: v.getHedgeDelay()}
+	}
+	return retransmitTimer{dueTime: now}
 }
 
 // advanceDeadline schedules the copy after the one that is sent at now.
@@ -30,6 +38,6 @@ func (t *retransmitTimer) advanceDeadline(now time.Duration, random *rand.PCG) {
 	if t.copyCount >= firstJitteredCopy {
 		interval += time.Duration(random.Uint64()%uint64(interval/2)) - interval/4
 	}
-	t.dueTime = now + interval
+	t.dueTime = now + max(interval, t.minInterval)
 	t.copyCount++
 }

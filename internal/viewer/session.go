@@ -27,12 +27,14 @@ type session struct {
 	// nextSendTime is when the edge expects to start another transfer.
 	nextSendTime                                     time.Duration
 	lastReceiveTime, lastFeedbackTime, lastProbeTime time.Duration
-	// probeCount is the number of probes since the edge fell silent.
-	probeCount int
-	// unansweredProbeTime is the first probe or poll since the newest status, or NoDeadline.
+	// missCount is the number of probes missed since the edge's last progress, and silentMissCount since its last answer.
+	missCount, silentMissCount int
+	// unansweredProbeTime is the first probe since that answer, or NoDeadline.
 	unansweredProbeTime time.Duration
-	// totalAnswerDelay is the sum of the statuses' long delays since segmentTime: the last segment, status of a late source, or admission.
-	totalAnswerDelay, segmentTime time.Duration
+	// Until lateAnswerHoldTime, only silence fails the edge.
+	lateAnswerHoldTime time.Duration
+	// segmentTime is when the edge last delivered a segment, or had none to send.
+	segmentTime time.Duration
 	// symbolTimeoutTime is when a transfer that has had no symbol counts as blocked, or NoDeadline.
 	symbolTimeoutTime time.Duration
 	// skipHoldTime delays skips after a move, so that playback resumes at the next segment.
@@ -45,17 +47,21 @@ type session struct {
 	hasCorruptPart bool
 	// isOverloaded repeats the newest status.
 	isOverloaded bool
-	// isSlow says that the viewer leaves because the edge has held back a segment.
-	isSlow bool
 }
 
 // openSession replaces the session by that of the attempt, after the first sealed answer of candidate.
 func (v *Viewer) openSession(now time.Duration, candidate int, noncePrefix uint64) {
-	a := v.attempt
+	a, holdTime := v.attempt, immediately
+	if s := v.session; s != nil && s.missCount >= failedMissCount && s.silentMissCount < failedMissCount {
+		a.reason = wire.ReasonLeave // The edge was slow, not dead.
+	}
+	if v.session != nil && v.needsFailover() && (a.reason == wire.ReasonLeave || v.isStreamPath) {
+		holdTime = now + lateAnswerHold
+	}
 	v.closeSession(now)
 	v.session = &session{
 		id: a.id, edge: a.ticket.candidates[candidate], ticket: a.ticket, sealer: a.sealer, edgeNoncePrefix: noncePrefix,
-		symbolTimeoutTime: NoDeadline, unansweredProbeTime: NoDeadline, segmentTime: now, move: moveRequest{startTime: now}, isReplay: a.isReplay,
+		symbolTimeoutTime: NoDeadline, unansweredProbeTime: NoDeadline, segmentTime: now, lateAnswerHoldTime: holdTime, move: moveRequest{startTime: now}, isReplay: a.isReplay,
 		// From resumeTimeout after the loss of an edge, the promise to resume is void, and only the lag limit remains.
 		skipHoldTime: min(now+v.playhead.live.targetDuration, v.edgeLossTime+resumeTimeout),
 	}
@@ -86,8 +92,15 @@ func (v *Viewer) closeSession(now time.Duration) {
 }
 
 func (v *Viewer) releaseSession() {
-	v.host.ReleaseSessionID(v.session.id)
+	if !v.isTicketReused() {
+		v.host.ReleaseSessionID(v.session.id)
+	}
 	v.session = nil
+}
+
+// isTicketReused reports whether the attempt shares the session's ticket, and so its ID.
+func (v *Viewer) isTicketReused() bool {
+	return v.session != nil && v.attempt != nil && v.session.id == v.attempt.id
 }
 
 // scratch is the memory for sealing and opening control messages. It is pooled

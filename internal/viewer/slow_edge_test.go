@@ -118,17 +118,19 @@ func TestStreamViewerStaysIfTheSourceIsLate(t *testing.T) {
 func TestStreamViewerSeldomMovesIfItsOwnLinkIsLossy(t *testing.T) {
 	t.Parallel()
 	const duration = time.Minute
-	s := newSimulation(t, 1)
-	s.startOnStream()
-	for _, edge := range s.edges {
-		edge.getStreamDelay = s.drawShortDelay
+	for seed := range uint64(10) {
+		s := newSimulation(t, seed)
+		s.startOnStream()
+		for _, edge := range s.edges {
+			edge.getStreamDelay = s.drawShortDelay
+		}
+		s.runFor(duration)
+		moves := slices.DeleteFunc(s.listEvents(EventAttached), func(event Event) bool { return event.Reason != wire.ReasonLeave })
+		if limit := int(duration / (10 * second)); len(moves) == 0 || len(moves) > limit {
+			t.Errorf("got %d moves from a blocked stream, expected 1 to %d", len(moves), limit)
+		}
+		s.finish()
 	}
-	s.runFor(duration)
-	moves := slices.DeleteFunc(s.listEvents(EventAttached), func(event Event) bool { return event.Reason != wire.ReasonLeave })
-	if limit := int(duration / slowMoveInterval); len(moves) == 0 || len(moves) > limit {
-		t.Errorf("got %d moves from a blocked stream, expected 1 to %d", len(moves), limit)
-	}
-	s.finish()
 }
 
 func TestStreamViewerEndsItsSearchIfOtherEdgesAreFull(t *testing.T) {
@@ -142,8 +144,8 @@ func TestStreamViewerEndsItsSearchIfOtherEdgesAreFull(t *testing.T) {
 	s.runFor(10 * second)
 	s.edges[0].getStreamDelay = nil
 	s.runFor(5 * second)
-	if s.viewer.slowMoveTime == immediately || s.viewer.phase != phaseStreaming {
-		t.Errorf("phase is %d and slowMoveTime %s, expected a search that has ended", s.viewer.phase, s.viewer.slowMoveTime)
+	if s.searchCount == 1 || s.viewer.phase != phaseStreaming {
+		t.Errorf("phase is %d after %d searches, expected a search that has ended", s.viewer.phase, s.searchCount)
 	}
 	s.finish()
 }

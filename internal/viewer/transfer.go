@@ -11,8 +11,8 @@ const (
 	// symbolTimeout is how long an announced transfer may bring no symbol while
 	// control messages arrive, before the path is taken to drop large datagrams.
 	symbolTimeout = 1500 * time.Millisecond
-	// maxCorruptCount is the number of wrong digests, without a segment between them, that EventUnreachable reports.
-	maxCorruptCount = 2 * wire.MaxPartCount
+	// maxCorruptCount is the number of wrong digests, without a segment between them, that EventUnreachable reports. Some part has then failed twice.
+	maxCorruptCount = wire.MaxPartCount + 1
 )
 
 // transfer is an edge's attempt to send one segment. Its sequence is 0 in an unused slot.
@@ -71,8 +71,9 @@ func (v *Viewer) handleSymbol(now time.Duration, from PeerID, datagram []byte, i
 		}
 		s.log.AddSymbol(now, &symbol, result.IsTail)
 		if result.IsNew {
-			v.recordEdgeActivity(now)
-			v.recordSymbolAsAnswer(now)
+			if s.lastReceiveTime, s.silentMissCount = now, 0; !v.isStreamPath || s.mayAnswerLate() {
+				v.recordProgress(now)
+			}
 		}
 		if result.IsAuthentic {
 			s.symbolTimeoutTime = NoDeadline
@@ -138,8 +139,8 @@ func (v *Viewer) deliverMedia(now time.Duration) {
 			return
 		}
 		if v.session != nil {
-			v.session.skipHoldTime, v.session.corruptCount = now, 0
-			v.recordSegmentArrival(now)
+			v.session.skipHoldTime, v.session.segmentTime, v.session.corruptCount = now, now, 0
+			v.recordProgress(now)
 		}
 		p.deliverSegment(now, &segment.Announcement, v.receiver.Take(segment))
 	}

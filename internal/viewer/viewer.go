@@ -44,10 +44,10 @@ type connection struct {
 
 	// The remaining fields outlast a playback.
 
-	// From rebalanceTime the viewer may be rebalanced again, and from slowMoveTime leave a slow edge.
-	rebalanceTime, slowMoveTime time.Duration
-	token                       tokenState
-	proof                       addressProof
+	// From rebalanceTime the viewer may be rebalanced again.
+	rebalanceTime time.Duration
+	token         tokenState
+	proof         addressProof
 	// roundTrip is measured by the latest join, and link by the latest edge.
 	roundTrip time.Duration
 	link      wire.Link
@@ -69,7 +69,7 @@ func NewViewer(config Config, host Host) (*Viewer, error) {
 	}
 	v := &Viewer{host: host, config: config, receiver: receiver.New(host, config.ComputeDigest)}
 	v.token = newTokenState(credential)
-	v.roundTrip, v.search.unreachableTime, v.rebalanceTime, v.slowMoveTime = initialRoundTrip, NoDeadline, immediately, immediately
+	v.search.unreachableTime, v.rebalanceTime = NoDeadline, immediately
 	if config.ChooseRegionByRTT && len(config.Steering) > 1 {
 		v.homeRegion = -1
 	}
@@ -100,7 +100,7 @@ func (v *Viewer) HandleDatagram(now time.Duration, from PeerID, datagram []byte)
 	case !isSession && (v.attempt == nil || v.attempt.id != header.Session):
 	case header.Type == wire.TypeAddressedSymbol:
 		v.handleSymbol(now, from, datagram, true)
-	case isSession:
+	case isSession && (from == v.session.edge.peer || !v.isTicketReused()):
 		v.handleSessionMessage(now, from, header.Type, datagram)
 	case v.phase == phaseJoining:
 		v.handleJoinReply(now, from, datagram)
@@ -133,8 +133,8 @@ func (v *Viewer) GetDeadline() time.Duration {
 		return min(deadline, reportTime)
 	}
 	deadline = min(deadline, v.getFeedbackTime(), v.getProbeTime())
-	if v.getEdgeState() == edgeAnswering {
-		deadline = min(deadline, v.getPollTime(), max(v.playhead.getJumpTime(), v.session.skipHoldTime))
+	if v.isEdgeAnswering() {
+		deadline = min(deadline, max(v.playhead.getJumpTime(), v.session.skipHoldTime))
 	}
 	return deadline
 }
@@ -152,7 +152,9 @@ func (v *Viewer) HandleTimeout(now time.Duration) {
 	v.runPhaseTimer(now)
 	if now >= v.search.unreachableTime {
 		v.search.unreachableTime = now + noticeInterval
-		v.emitEvent(now, Event{Kind: EventUnreachable, Err: ErrNoAnswer})
+		if !v.isEdgeAnswering() {
+			v.emitEvent(now, Event{Kind: EventUnreachable, Err: ErrNoAnswer})
+		}
 	}
 	if v.phase != phaseStopped && now >= v.playhead.getNoticeTime() {
 		v.reportWaiting(now)
@@ -161,7 +163,7 @@ func (v *Viewer) HandleTimeout(now time.Duration) {
 
 // reportWaiting tells an application that has had no event for a while what the viewer is waiting for.
 func (v *Viewer) reportWaiting(now time.Duration) {
-	switch hasEdge := v.getEdgeState() == edgeAnswering; {
+	switch hasEdge := v.isEdgeAnswering(); {
 	case hasEdge && v.playhead.isWaitingForSource():
 		v.playhead.reportLate(now, ErrSourceLate)
 	case hasEdge:
@@ -174,15 +176,10 @@ func (v *Viewer) reportWaiting(now time.Duration) {
 }
 
 func (v *Viewer) runSessionTimers(now time.Duration) {
-	v.detectSlowEdge(now)
-	if now >= v.getProbeTime() {
-		v.probeSilentEdge(now)
-		return
-	}
-	hasJumped := v.enforceLagLimit(now)
-	isPollDue := v.getEdgeState() == edgeAnswering && now >= v.getPollTime()
-	if hasJumped || isPollDue || now >= v.getFeedbackTime() {
-		v.sendFeedback(now, feedbackOptions{isProbe: isPollDue})
+	if hasJumped := v.enforceLagLimit(now); now >= v.getProbeTime() {
+		v.probeEdge(now)
+	} else if hasJumped || now >= v.getFeedbackTime() {
+		v.sendFeedback(now, feedbackOptions{})
 	}
 	v.checkMove(now)
 }
@@ -190,7 +187,7 @@ func (v *Viewer) runSessionTimers(now time.Duration) {
 // enforceLagLimit reports whether the playhead jumped. A viewer whose edge is
 // silent skips nothing, because it must resume at its next segment.
 func (v *Viewer) enforceLagLimit(now time.Duration) bool {
-	if v.getEdgeState() != edgeAnswering || now < v.session.skipHoldTime {
+	if !v.isEdgeAnswering() || now < v.session.skipHoldTime {
 		return v.playhead.jumpInBuffer(now)
 	}
 	if !v.playhead.enforceLagLimit(now) {

@@ -71,14 +71,10 @@ func TestSlowLinksGetTheSecondSegmentInTime(t *testing.T) {
 	t.Parallel()
 	links := newLinkRange(0.9e6, 3e6, 0)
 	links.QueueDepth = 500 * time.Millisecond
-	// One stall of 100 ms is a ratio of 0.0002 in a run, so only the mean of several is stable.
-	const seedCount = 10
-	var sum float64
-	for seed := range uint64(seedCount) {
-		_, result := joinKnownNetwork(t, netem.NewRandom(seed+1, 1), links)
-		sum += result.stallRatio
-	}
-	requireAtMost(t, "mean stall ratio", sum/seedCount, 0.0005)
+	runWithSeeds(t, func(t *testing.T, random netem.Random) {
+		_, result := joinKnownNetwork(t, random, links)
+		requireAtMost(t, "stall ratio", result.stallRatio, 0.0005)
+	}, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10)
 }
 
 func TestJoinAfterADelayedSaveNeedsNoJump(t *testing.T) {

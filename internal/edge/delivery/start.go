@@ -16,7 +16,7 @@ const (
 	// It gives nearly the largest buffer that the live lag limit allows.
 	liveStartAge = 1.7
 	// minStartAge is the least to which slow links lower that age. A younger segment leaves no buffer for a failover.
-	minStartAge = 1.2
+	minStartAge = 1.0
 	// initialSpread is the part of a round trip over which a first segment is spread. See journal/rate-controller.md.
 	initialSpread = 1.0 / 3
 	// A segment that slow links pass within minSpreadDuration fits their queues, and is not spread. It may be too
@@ -91,7 +91,7 @@ func (s *session) chooseFirstSequence(now time.Duration, attach *wire.Attach, pr
 	case attach.PlaysParts:
 		s.sendSequence = findLiveStart(now, scaleDuration(newest.TargetDuration, media.PartStartAge), recent).Sequence
 	default:
-		s.sendSequence = findLiveStart(now, s.computeStartAge(newest, prior), recent).Sequence
+		s.sendSequence = findLiveStart(now, s.computeStartAge(recent, prior), recent).Sequence
 	}
 	s.nextSequence, s.start = s.sendSequence, start
 	for index := range newest.Renditions {
@@ -131,12 +131,18 @@ func choosePrior(prior congestion.Prior, attach *wire.Attach, newest *Segment) c
 }
 
 // computeStartAge returns the smallest age of a live viewer's first segment when it is sent.
-func (s *session) computeStartAge(newest *Segment, prior congestion.Prior) time.Duration {
-	duration, sendDuration := newest.TargetDuration, s.estimateSendDuration(newest.getLength(0))
-	typical := scaleDuration(duration, liveStartAge) - sendDuration - prior.RTT
+func (s *session) computeStartAge(recent []*Segment, prior congestion.Prior) time.Duration {
+	duration, length := getNewest(recent).TargetDuration, 0
+	for _, segment := range recent[max(0, len(recent)-media.MaxLiveLagSegments):] {
+		length = max(length, segment.getLength(0))
+	}
 	// On a slow link of the network, the second segment must arrive before the oldest possible first one has played.
-	slow := scaleDuration(duration, media.TargetDelay) - 2*scaleDuration(sendDuration, sizeAllowance*float64(prior.Rate/prior.SlowRate)) - prior.RTT
-	return max(min(typical, slow), scaleDuration(duration, minStartAge))
+	age := scaleDuration(duration, media.TargetDelay) - 2*scaleDuration(s.estimateSendDuration(length), float64(prior.Rate/prior.SlowRate)) - prior.RTT
+	typical := scaleDuration(duration, liveStartAge) - prior.RTT
+	if !prior.IsDefault { // An unknown link may be much faster than its prior.
+		typical -= s.estimateSendDuration(length)
+	}
+	return max(min(age, typical), scaleDuration(duration, minStartAge))
 }
 
 // findLiveStart measures age along the timeline, because segments that were saved together still play apart.
