@@ -30,7 +30,9 @@ type Track struct {
 	// Name and Language, a BCP 47 tag, are the encoder's. Either selects the track.
 	Name, Language        string
 	IsDefault, IsSelected bool
-	// IsMultiplexed means that the client has also put this audio into the Data of the Segment or Part. It never does so with encrypted media.
+	// IsEmbedded means that the encoder has put the track into the channel's segments.
+	IsEmbedded bool
+	// IsMultiplexed means that the client has also put this audio into the Data of the Segment or Part. It never does so in an encrypted stream.
 	IsMultiplexed bool
 	// Codecs is an RFC 6381 list, or empty if it is not known.
 	Codecs string
@@ -71,6 +73,10 @@ type Key struct {
 // Program is what the encoder sends beside a segment.
 type Program struct {
 	Tracks []Track
+	// Codecs is the RFC 6381 list of the saved segment. It can be empty.
+	Codecs string
+	// IsEncrypted holds for an encrypted stream, also during its clear lead and clear advertisements.
+	IsEncrypted bool
 	// Keys has one element for each key format, and is empty if the segment is clear.
 	// InitKeys is empty unless the initialization section is encrypted too.
 	Keys, InitKeys []Key
@@ -161,6 +167,7 @@ func parseContainer(container Container) media.Container {
 
 func convertHeader(header *bundle.Header, duration time.Duration, isMultiplexed bool) Program {
 	program := Program{
+		Codecs: header.Rendition.Codecs, IsEncrypted: header.IsEncrypted,
 		Keys: parseKeys(header.Rendition.Keys), InitKeys: parseKeys(header.Rendition.InitKeys), Tags: splitLines(header.Tags), Declarations: splitLines(header.Declarations),
 	}
 	for _, track := range header.Tracks {
@@ -168,7 +175,7 @@ func convertHeader(header *bundle.Header, duration time.Duration, isMultiplexed 
 			Kind: TrackKind(track.Kind.String()), Name: track.Name, Language: track.Language, IsDefault: track.IsDefault, IsSelected: track.IsSelected,
 			Data: track.Data, Container: containers[track.Container], InitLength: track.InitLength,
 			Offset: track.Offset, Codecs: track.Codecs, InitKeys: parseKeys(track.InitKeys), Files: convertFiles(&track, duration),
-			IsMultiplexed: isMultiplexed && track.IsSelected && track.Kind == media.TrackAudio,
+			IsEmbedded: track.IsEmbedded, IsMultiplexed: isMultiplexed && track.IsSelected && track.Kind == media.TrackAudio,
 		})
 	}
 	return program

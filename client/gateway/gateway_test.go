@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"net/http"
 	"net/netip"
@@ -198,16 +199,33 @@ func TestSelectedTracksAndCuesReachThePlayer(t *testing.T) {
 	first, second := newSegment(1), newSegment(2)
 	first.Program = client.Program{Tags: []string{"#EXT-X-CUE-OUT:30"}, Tracks: []client.Track{
 		{Kind: client.TrackSubtitles, Name: "English", Language: "en"},
-		{Kind: client.TrackSubtitles, Name: `Espa"nol`, Language: "es", IsSelected: true, Data: []byte("WEBVTT\n\ngol")},
+		{Kind: client.TrackSubtitles, Name: `Espa"nol`, Language: "es", IsSelected: true, Container: client.ContainerWebVTT, Data: []byte("WEBVTT\n\ngol"), Files: []client.File{{Length: 11, Duration: first.Duration}}},
 	}}
-	second.Tracks = []client.Track{{Kind: client.TrackSubtitles, Name: `Espa"nol`, Language: "es", IsSelected: true}}
+	second.Tracks = []client.Track{{Kind: client.TrackSubtitles, Name: `Espa"nol`, Language: "es", IsSelected: true, Container: client.ContainerWebVTT, Files: []client.File{{Duration: second.Duration}}}}
+	name := fmt.Sprintf("subtitles-%08x", crc32.ChecksumIEEE([]byte(`Espa"nol`)))
 	f := startFixture(t, client.Options{Audio: "en"}, []any{first, second})
-	f.expectFile("index.m3u8?subtitles=es", http.StatusOK, `NAME="Espa'nol",LANGUAGE="es",DEFAULT=YES,AUTOSELECT=YES,URI="0/subtitles.m3u8"`)
+	f.expectFile("index.m3u8?subtitles=es", http.StatusOK, `NAME="Espa'nol",LANGUAGE="es",DEFAULT=YES,AUTOSELECT=YES,URI="0/`+name+`.m3u8"`)
 	if options := (<-f.streams).options; options.Audio != "en" || options.Subtitles != "es" {
 		t.Errorf("the stream has the audio %q and the subtitles %q, expected en and es", options.Audio, options.Subtitles)
 	}
 	f.expectFile("0/media.m3u8", http.StatusOK, "#EXT-X-CUE-OUT:30\n#EXTINF:2.000,\n1.ts\n")
-	f.expectFile("0/subtitles.m3u8?_HLS_msn=1", http.StatusOK, "1.vtt\n#EXTINF:2.000,\n2.vtt\n")
-	f.expectFile("0/1.vtt", http.StatusOK, "gol")
-	f.expectFile("0/2.vtt", http.StatusOK, "WEBVTT")
+	f.expectFile("0/"+name+".m3u8?_HLS_msn=1", http.StatusOK, "-1-0.vtt\n#EXTINF:2.000,\n"+name+"-2-0.vtt\n")
+	f.expectFile("0/"+name+"-1-0.vtt", http.StatusOK, "gol")
+	f.expectFile("0/"+name+"-2-0.vtt", http.StatusOK, "WEBVTT")
+}
+
+func TestAudioPlaylistContinuesAfterAClearLead(t *testing.T) {
+	const tag = `#EXT-X-KEY:METHOD=AES-128,URI="https://keys.test/1",IV=0x09`
+	lead, encrypted := newSegment(1), newSegment(2)
+	audio := client.Track{Kind: client.TrackAudio, IsSelected: true, Container: client.ContainerMPEGTS, Data: []byte("sound")}
+	lead.Tracks, encrypted.Tracks, encrypted.IsEncrypted, encrypted.Keys = []client.Track{audio}, []client.Track{audio}, true, []client.Key{{Tag: tag}}
+	lead.Tracks[0].Files = []client.File{{Length: 5, Duration: 2 * time.Second}}
+	encrypted.Tracks[0].Files = []client.File{{Length: 2, Duration: time.Second}, {Offset: 2, Length: 3, Duration: time.Second, Keys: encrypted.Keys}}
+	f := startFixture(t, client.Options{}, []any{lead, encrypted})
+	f.expectFile("index.m3u8", http.StatusOK, `URI="0/audio-00000000.m3u8"`)
+	f.expectFile("0/media.m3u8?_HLS_msn=1", http.StatusOK, "1.ts\n"+tag+"\n#EXTINF:2.000,\n2.ts\n")
+	f.expectFile("0/audio-00000000.m3u8?_HLS_msn=2", http.StatusOK, "-2-0.ts\n"+tag+"\n#EXTINF:1.000,\naudio-00000000-2-1.ts\n")
+	if _, body := f.fetchFile("0/audio-00000000-2-1.ts"); body != "und" {
+		t.Errorf("the second file holds %q, expected the last 3 bytes of %q", body, audio.Data)
+	}
 }

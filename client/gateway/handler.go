@@ -21,20 +21,15 @@ import (
 )
 
 const (
-	multivariantName     = "index.m3u8"
-	mediaPlaylistName    = "media.m3u8"
-	subtitlePlaylistName = "subtitles.m3u8"
+	multivariantName = localhls.MultivariantName
 	// holdTimeout limits how long a playlist request waits for a segment. ExoPlayer's own timeout is 8 s.
 	holdTimeout = 7 * time.Second
 )
 
 var contentTypes = map[string]string{
 	".m3u8": "application/vnd.apple.mpegurl", ".ts": "video/mp2t", ".m4s": "video/mp4", ".mp4": "video/mp4", ".bin": "application/octet-stream",
-	".vtt": "text/vtt",
+	".vtt": "text/vtt", ".aac": "audio/aac", ".mp3": "audio/mpeg", ".ac3": "audio/ac3", ".ec3": "audio/eac3",
 }
-
-// unquotableCharacters cannot occur in a quoted string of a playlist.
-var unquotableCharacters = strings.NewReplacer(`"`, "'", "\n", " ", "\r", " ")
 
 // httpError is a response other than a file.
 type httpError struct {
@@ -90,27 +85,14 @@ func (g *Gateway) readMultivariant(request *http.Request) ([]byte, *httpError) {
 	if err != nil {
 		return nil, &httpError{status: http.StatusBadRequest, message: err.Error()}
 	}
+	selected.needsConversion = needsConversion(request)
 	p := g.selectPlayback(selected)
 	p.keepStreaming()
 	g.waitUntil(request.Context(), p, func() bool { return p.getEntryCount() > 0 || p.window.HasEnded() })
 	if failure := p.getFailure(); failure != nil {
 		return nil, failure
 	}
-	return p.renderMultivariant(), nil
-}
-
-// renderMultivariant lists only the selected subtitles, because the edge sends no others. The selected audio is in the segments.
-func (p *playback) renderMultivariant() []byte {
-	text, attributes := []byte("#EXTM3U\n#EXT-X-INDEPENDENT-SEGMENTS\n"), ""
-	for _, declaration := range p.program.Declarations {
-		text = append(append(text, declaration...), '\n')
-	}
-	if track := findSubtitles(&p.program); track != nil {
-		attributes = `,SUBTITLES="text"`
-		text = fmt.Appendf(text, `#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="text",NAME="%s",LANGUAGE="%s",DEFAULT=YES,AUTOSELECT=YES,URI="%d/%s"`+"\n",
-			unquotableCharacters.Replace(track.Name), unquotableCharacters.Replace(cmp.Or(track.Language, "und")), p.number, subtitlePlaylistName)
-	}
-	return fmt.Appendf(text, "#EXT-X-STREAM-INF:BANDWIDTH=%d%s\n%d/%s\n", p.window.GetNewestEntry().Bitrate, attributes, p.number, mediaPlaylistName)
+	return p.window.RenderMultivariant(strconv.Itoa(p.number) + "/"), nil
 }
 
 // parseSelection ignores unknown parameters, because players add their own.
@@ -146,8 +128,10 @@ func (g *Gateway) readPlaybackFile(request *http.Request) ([]byte, *httpError) {
 		return nil, &httpError{status: http.StatusGone, message: errReplaced.Error()}
 	}
 	p.keepStreaming()
-	if name == mediaPlaylistName || name == subtitlePlaylistName {
+	if name == localhls.MediaPlaylistName {
 		return p.readMediaPlaylist(request)
+	} else if path.Ext(name) == path.Ext(multivariantName) {
+		return p.readTrackPlaylist(request)
 	}
 	name, isConverted := strings.CutSuffix(name, localhls.ConvertedSuffix)
 	data, entry := p.window.FindFile(name)
@@ -157,6 +141,8 @@ func (g *Gateway) readPlaybackFile(request *http.Request) ([]byte, *httpError) {
 	if name == entry.GetName() {
 		p.fetchedCount = max(p.fetchedCount, entry.Index+1)
 		p.changed.Broadcast()
+	} else if isAudioFile(name) {
+		p.fetchedAudioCount = max(p.fetchedAudioCount, entry.Index+1)
 	}
 	if !isConverted {
 		return data, nil
@@ -172,22 +158,40 @@ func (g *Gateway) readPlaybackFile(request *http.Request) ([]byte, *httpError) {
 // reload. Otherwise the player's reload interval would come out of its margin for a failover.
 func (p *playback) readMediaPlaylist(request *http.Request) ([]byte, *httpError) {
 	expectedIndex, err := strconv.ParseUint(request.URL.Query().Get("_HLS_msn"), 10, 64)
-	isSubtitles := request.PathValue("name") == subtitlePlaylistName
-	if err != nil && !isSubtitles {
+	if err != nil {
 		expectedIndex = p.fetchedCount
 	}
 	p.gateway.waitUntil(request.Context(), p, func() bool { return p.getEntryCount() > expectedIndex || p.window.HasEnded() })
 	if failure := p.getFailure(); failure != nil {
 		return nil, failure
 	}
-	switch {
-	case isSubtitles:
-		return p.window.RenderPlaylist(localhls.FormSubtitles), nil
-	case needsConversion(request) && p.window.GetNewestEntry().Extension != extensions[client.ContainerSynthetic]:
+	if needsConversion(request) && p.window.GetNewestEntry().Extension != extensions[client.ContainerSynthetic] {
 		return p.window.RenderPlaylist(localhls.FormConverted), nil
-	default:
-		return p.window.RenderPlaylist(localhls.FormSaved), nil
 	}
+	return p.window.RenderPlaylist(localhls.FormSaved), nil
+}
+
+func isAudioFile(name string) bool { return strings.HasPrefix(name, string(client.TrackAudio)) }
+
+// readTrackPlaylist holds the reloads of audio as readMediaPlaylist does.
+func (p *playback) readTrackPlaylist(request *http.Request) ([]byte, *httpError) {
+	name := request.PathValue("name")
+	expectedIndex, err := strconv.ParseUint(request.URL.Query().Get("_HLS_msn"), 10, 64)
+	p.gateway.waitUntil(request.Context(), p, func() bool {
+		if nextIndex, isKnown := p.window.GetNextTrackIndex(name); !isKnown || p.window.HasEnded() {
+			return true
+		} else if err == nil {
+			return nextIndex > expectedIndex
+		}
+		return !isAudioFile(name) || p.getEntryCount() > p.fetchedAudioCount
+	})
+	if failure := p.getFailure(); failure != nil {
+		return nil, failure
+	}
+	if playlist := p.window.RenderTrackPlaylists()[name]; playlist != nil {
+		return playlist, nil
+	}
+	return nil, errNotFound
 }
 
 // getFailure returns why the playback has no playlist, or nil.
@@ -195,7 +199,7 @@ func (p *playback) getFailure() *httpError {
 	switch {
 	case errors.Is(p.err, client.ErrInvalidToken), errors.Is(p.err, client.ErrExpiredToken), errors.Is(p.err, client.ErrChannelDenied):
 		return &httpError{status: http.StatusForbidden, message: p.err.Error()}
-	case errors.Is(p.err, client.ErrOutsideWindow), errors.Is(p.err, errReplaced):
+	case errors.Is(p.err, client.ErrOutsideWindow), errors.Is(p.err, errReplaced), errors.Is(p.err, errEncryptionChanged):
 		return &httpError{status: http.StatusGone, message: p.err.Error()}
 	case p.err != nil:
 		return &httpError{status: http.StatusBadGateway, message: p.err.Error()}

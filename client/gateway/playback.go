@@ -18,6 +18,8 @@ const (
 
 var errReplaced = errors.New("a newer request for the multivariant playlist has replaced this playback")
 
+var errEncryptionChanged = errors.New("the channel's encryption has begun or ended, which moves its audio to another playlist: request the multivariant playlist again")
+
 var extensions = map[client.Container]string{client.ContainerSynthetic: ".bin", client.ContainerMPEGTS: ".ts", client.ContainerFMP4: ".m4s"}
 
 // selection is what the URL of the multivariant playlist asks for.
@@ -27,6 +29,8 @@ type selection struct {
 	startTime        time.Time
 	maxBitrate       int64
 	audio, subtitles string
+	// needsConversion depends on the player that asks.
+	needsConversion bool
 }
 
 func (s *selection) isReplay() bool {
@@ -42,11 +46,11 @@ type playback struct {
 	// changed is signaled when the window, fetchedCount or err changes.
 	changed *sync.Cond
 	window  *localhls.Window
-	// fetchedCount is the index after the newest entry that the player has requested.
-	fetchedCount uint64
-	converter    converter
-	// program holds the tracks and declarations of the newest segment.
-	program client.Program
+	// fetchedCount is the index after the newest entry that the player has requested, and fetchedAudioCount the same for its audio.
+	fetchedCount, fetchedAudioCount uint64
+	converter                       converter
+	// listsAudio means that the selected audio has a playlist of its own.
+	listsAudio bool
 	// retryAfter is the delay of the last refusal, or 0 once an edge has admitted the viewer.
 	retryAfter time.Duration
 	err        error
@@ -188,15 +192,8 @@ func (p *playback) receiveEvents(ctx context.Context, options client.Options) er
 func (p *playback) applyEvent(event client.Event) {
 	switch event := event.(type) {
 	case client.Segment:
-		p.retryAfter, p.program = 0, event.Program
-		segment := localhls.Segment{
-			Sequence: event.Sequence, Data: event.Data, InitLength: event.InitLength, Extension: extensions[event.Container],
-			Discontinuity: event.Discontinuity, Bitrate: event.Bitrate, Duration: event.Duration, ProgramTime: event.ProgramTime, Tags: event.Tags,
-		}
-		if track := findSubtitles(&event.Program); track != nil {
-			segment.Subtitles = track.Data
-		}
-		p.window.AddSegment(segment)
+		p.retryAfter = 0
+		p.addSegment(&event)
 	case client.Skip:
 		p.window.AddSkip(localhls.Skip{First: event.First, Last: event.Last, Reason: string(event.Reason)})
 	case client.End:
@@ -204,14 +201,4 @@ func (p *playback) applyEvent(event client.Event) {
 	case client.RetryAfter:
 		p.retryAfter = event.Delay
 	}
-}
-
-// findSubtitles returns the selected WebVTT track, or nil.
-func findSubtitles(program *client.Program) *client.Track {
-	for index, track := range program.Tracks {
-		if track.Kind == client.TrackSubtitles && track.IsSelected && track.Container != client.ContainerFMP4 {
-			return &program.Tracks[index]
-		}
-	}
-	return nil
 }

@@ -85,6 +85,8 @@ type Program struct {
 	// advertisement cues. Declarations holds those of its multivariant playlist. Each line ends in a newline.
 	Tags         string `json:"tags,omitempty"`
 	Declarations string `json:"declarations,omitempty"`
+	// IsEncrypted means that the encoder has sent or announced encrypted media. The entry itself can be clear, as an advertisement is.
+	IsEncrypted bool `json:"encrypted,omitempty"`
 	// IsEnd marks the entry that follows the last segment of a stream. It has only gaps, and
 	// is not played. An entry after it begins the channel's next stream.
 	IsEnd bool `json:"end,omitempty"`

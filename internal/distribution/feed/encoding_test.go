@@ -21,7 +21,7 @@ var sampleEntry = &media.Entry{
 		{Bitrate: 8_000_000},
 	},
 	Program: media.Program{
-		ProgramTime: time.Unix(1_799_999_998, 456).UTC(), Tags: "#EXT-X-CUE-OUT:30\n", Declarations: "#EXT-X-INDEPENDENT-SEGMENTS\n", IsEnd: true, BeginsEncoder: true,
+		ProgramTime: time.Unix(1_799_999_998, 456).UTC(), Tags: "#EXT-X-CUE-OUT:30\n", Declarations: "#EXT-X-INDEPENDENT-SEGMENTS\n", IsEncrypted: true, IsEnd: true, BeginsEncoder: true,
 		Tracks: []media.Track{{
 			Kind: media.TrackSubtitles, Group: "text", Name: "Español", Language: "es", IsDefault: true, IsEmbedded: true,
 			Container: media.ContainerWebVTT, Rendition: media.Rendition{Bitrate: 1, Length: 7, Digest: media.Digest{3}},

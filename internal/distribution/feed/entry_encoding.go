@@ -109,7 +109,7 @@ func readRendition(reader *wire.Reader) media.Rendition {
 
 func appendProgram(buffer []byte, program *media.Program) []byte {
 	buffer = appendStrings(appendTime(buffer, program.ProgramTime), program.Tags, program.Declarations)
-	buffer = appendUvarints(buffer, encodeFlag(program.IsEnd), encodeFlag(program.BeginsEncoder), uint64(len(program.Tracks)))
+	buffer = appendUvarints(buffer, encodeFlag(program.IsEncrypted), encodeFlag(program.IsEnd), encodeFlag(program.BeginsEncoder), uint64(len(program.Tracks)))
 	for index := range program.Tracks {
 		track := &program.Tracks[index]
 		buffer = appendUvarints(buffer, uint64(track.Kind), encodeFlag(track.IsDefault), encodeFlag(track.IsEmbedded), uint64(track.Container))
@@ -123,7 +123,10 @@ func appendProgram(buffer []byte, program *media.Program) []byte {
 }
 
 func readProgram(reader *wire.Reader) media.Program {
-	program := media.Program{ProgramTime: readTime(reader), Tags: readString(reader), Declarations: readString(reader), IsEnd: readFlag(reader), BeginsEncoder: readFlag(reader)}
+	program := media.Program{
+		ProgramTime: readTime(reader), Tags: readString(reader), Declarations: readString(reader),
+		IsEncrypted: readFlag(reader), IsEnd: readFlag(reader), BeginsEncoder: readFlag(reader),
+	}
 	for range reader.ReadUvarint(media.MaxTrackCount) {
 		program.Tracks = append(program.Tracks, media.Track{
 			Kind:           media.TrackKind(reader.ReadUvarint(uint64(media.TrackCaptions))),

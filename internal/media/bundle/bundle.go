@@ -48,6 +48,7 @@ type Header struct {
 	Tracks       []Track         `json:"tracks,omitempty"`
 	Tags         string          `json:"tags,omitempty"`
 	Declarations string          `json:"declarations,omitempty"`
+	IsEncrypted  bool            `json:"encrypted,omitempty"`
 }
 
 // piece is a run of bytes of one segment. index is that of a track of the Header, or their count for the rendition.
@@ -91,7 +92,7 @@ type Contents struct {
 // NewKey returns the Key of a rendition with a selection.
 func NewKey(entry *media.Entry, renditionIndex int, selection string) Key {
 	rendition := &entry.Renditions[renditionIndex]
-	if len(entry.Tracks) == 0 && entry.Tags == "" && entry.Declarations == "" && rendition.Keys == "" && rendition.InitKeys == "" {
+	if len(entry.Tracks) == 0 && entry.Tags == "" && entry.Declarations == "" && rendition.Keys == "" && !entry.IsEncrypted {
 		return Key{Digest: rendition.Digest}
 	}
 	key := Key{rendition.Digest, entry.Channel, entry.Sequence, Contents{SelectTracks(entry, renditionIndex, selection), versionWhole}}
@@ -159,7 +160,7 @@ func Build(entry *media.Entry, renditionIndex int, selection string, getSegment 
 
 // newHeader also returns the index in entry of each track's segment, or -1 if it is not sent, and then that of the rendition.
 func newHeader(entry *media.Entry, renditionIndex int, selected TrackSet) (header Header, indexes []int) {
-	header = Header{Rendition: entry.Renditions[renditionIndex], Tags: entry.Tags, Declarations: entry.Declarations}
+	header = Header{Rendition: entry.Renditions[renditionIndex], Tags: entry.Tags, Declarations: entry.Declarations, IsEncrypted: entry.IsEncrypted}
 	header.Rendition.Digest, header.Rendition.Layout = media.Digest{}, 0
 	freeLength := media.MaxSegmentLength - MaxHeaderLength - header.Rendition.Length
 	for index, track := range entry.Tracks {

@@ -62,8 +62,6 @@ func (u *Unpacker) UnpackPart(part Media) (Media, Header, error) {
 	var err error
 	if audio := u.findAudio(); audio != nil && (c.output.IsMultiplexed || len(c.output.Data) == 0) {
 		switch data, err = u.multiplexAudio(part, audio, isLast); {
-		case errors.Is(err, remux.ErrEncrypted):
-			err = nil
 		case err != nil && !isLast:
 			return Media{}, Header{}, nil
 		case err != nil:
@@ -139,13 +137,8 @@ func (u *Unpacker) UnpackSegment(received Media) (Media, Header, error) {
 func (u *Unpacker) findAudio() *Track {
 	header := &u.current.header
 	index := slices.IndexFunc(header.Tracks, func(track Track) bool { return track.Kind == media.TrackAudio && track.IsSelected && !track.IsEmbedded })
-	if index < 0 || u.KeepsAudioSeparate || header.Rendition.Keys != "" {
+	if index < 0 || u.KeepsAudioSeparate || header.IsEncrypted {
 		return nil
-	}
-	for _, file := range header.Tracks[index].ListFiles(0) {
-		if file.Keys != "" {
-			return nil
-		}
 	}
 	return &header.Tracks[index]
 }
@@ -170,8 +163,6 @@ func (u *Unpacker) multiplexAudio(part Media, track *Track, isLast bool) ([]byte
 		return nil, err
 	case audio == nil || !hasSamples && audio.Container != video.Container:
 		return nil, nil
-	case video.IsEncrypted() || audio.IsEncrypted():
-		return nil, remux.ErrEncrypted
 	}
 	if audio, err = audio.ConvertAudio(video.Container); err != nil {
 		return nil, err

@@ -72,12 +72,6 @@ func removeProtection(initSection []byte) (clearInit, protection []byte) {
 	return clearInit, slices.Concat(protection, slices.Concat(findBoxes(clearInit, "moov/pssh")...))
 }
 
-// IsProtected reports whether an fMP4 initialization section declares encryption, as it does during a clear lead too.
-func IsProtected(initSection []byte) bool {
-	_, protection := removeProtection(initSection)
-	return protection != nil
-}
-
 // copyEvents returns the emsg boxes of a segment, which hold timed metadata such as ID3 and SCTE-35.
 func copyEvents(body []byte) (events []byte) {
 	return slices.Concat(findBoxes(body, "emsg")...)

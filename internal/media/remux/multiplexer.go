@@ -3,7 +3,6 @@ package remux
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"slices"
 	"time"
 
@@ -12,9 +11,6 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/media"
 )
-
-// ErrEncrypted means that an operation needs clear media.
-var ErrEncrypted = errors.New("media is encrypted")
 
 // ParseSegment reads a segment in the form that Encode returns.
 func ParseSegment(container media.Container, segment []byte, initLength int, expectedStart time.Duration) (*Clip, error) {

@@ -15,13 +15,6 @@ const mpegTSPacketLength = 188
 
 var errEncrypted = errors.New("the channel is encrypted, so it cannot be converted: play it through `spillway gateway`, or add --raw for the video's bytes")
 
-// hasKeys reports whether the segment, or a track of kind, is encrypted.
-func hasKeys(program *client.Program, kind client.TrackKind) bool {
-	return len(program.Keys) > 0 || slices.ContainsFunc(program.Tracks, func(track client.Track) bool {
-		return track.Kind == kind && slices.ContainsFunc(track.Files, func(file client.File) bool { return len(file.Keys) > 0 })
-	})
-}
-
 // recorder writes a stream's media and subtitles.
 type recorder struct {
 	settings *Settings
@@ -53,7 +46,7 @@ func (r *recorder) writePart(part *client.Part) error {
 		r.partSequence = part.Sequence
 		_, err := r.settings.Media.Write(part.Data)
 		return err
-	case hasKeys(&part.Program, client.TrackAudio):
+	case part.IsEncrypted:
 		return errEncrypted
 	case part.Container != client.ContainerMPEGTS || r.mp4 != nil:
 		return nil
@@ -74,7 +67,7 @@ func (r *recorder) writeSegment(segment *client.Segment) error {
 		_, err := r.settings.Media.Write(segment.Data)
 		return err
 	}
-	if hasKeys(&segment.Program, client.TrackAudio) || remux.IsProtected(segment.Data[:segment.InitLength]) {
+	if segment.IsEncrypted {
 		return errEncrypted
 	}
 	if !r.hasWritten && segment.Container == client.ContainerFMP4 && !tsstream.CanConvert(segment.Data[:segment.InitLength]) {
@@ -96,7 +89,7 @@ func (r *recorder) writeSubtitles(tracks []client.Track) error {
 	if track == nil || r.settings.Subtitles == nil {
 		return nil
 	}
-	if hasKeys(&client.Program{Tracks: tracks}, client.TrackSubtitles) {
+	if slices.ContainsFunc(track.Files, func(file client.File) bool { return len(file.Keys) > 0 }) {
 		return errors.New("the subtitle track is encrypted, so it cannot be written")
 	}
 	text := &remux.Text{Header: track.Data[:track.InitLength], Cues: []remux.Cue{{Payload: string(track.Data[track.InitLength:])}}}

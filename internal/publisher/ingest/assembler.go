@@ -22,6 +22,7 @@ type assembler struct {
 	textQueues        map[string]*textQueue
 	// arrivalTime is when the encoder last sent a segment, and burstTime when it last did so far ahead of real time.
 	arrivalTime, burstTime time.Time
+	hasEncryptedMedia      bool
 
 	// declaredLadder is from the encoder's multivariant playlist. The other fields describe the last Submission.
 	declaredLadder, activeLadder ladder
@@ -50,7 +51,7 @@ func newAssembler(channel string, minTargetDuration, renditionDeadline time.Dura
 
 // beginEncoder forgets what is known of the previous encoder.
 func (a *assembler) beginEncoder() {
-	a.aligner.audioQueue = nil
+	a.aligner.audioQueue, a.hasEncryptedMedia = nil, false
 	a.target.reset()
 	maps.DeleteFunc(a.textQueues, func(_ string, queue *textQueue) bool { return queue.uploadCredit < 0 })
 }
@@ -62,7 +63,7 @@ func (a *assembler) addSegment(now time.Time, segment *parsedSegment) {
 		return
 	}
 	whole := segment.part
-	a.arrivalTime = now
+	a.arrivalTime, a.hasEncryptedMedia = now, a.hasEncryptedMedia || whole.isEncrypted()
 	a.aligner.discardAudioAfterOutage(now)
 	if a.isSeparateAudio(now, whole) {
 		a.aligner.queueAudio(now, whole)

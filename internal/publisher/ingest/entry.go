@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -80,6 +81,7 @@ func (a *assembler) submitSlot(pending *slot, tracks ladder, holdDuration time.D
 		Renditions: make([]media.Rendition, len(tracks.Variants)), Segments: make([][]byte, len(tracks.Variants)), HoldDuration: holdDuration,
 		Program: media.Program{
 			ProgramTime: a.computeProgramTime(pending, tracks.Variants), Tags: a.collectTags(pending, tracks.Variants), Declarations: tracks.Declarations,
+			IsEncrypted: a.hasEncryptedMedia || strings.Contains(tracks.Declarations, "#EXT-X-SESSION-KEY:"),
 		},
 	}
 	for index, listed := range tracks.Variants {

@@ -2,6 +2,7 @@ package localhls
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -18,8 +19,6 @@ const (
 	FormSaved Form = iota
 	// FormConverted lists each segment's name with ConvertedSuffix. The caller serves those files, which need no initialization section.
 	FormConverted
-	// FormSubtitles lists the subtitles.
-	FormSubtitles
 )
 
 // ConvertedSuffix ends the file names of FormConverted.
@@ -27,15 +26,12 @@ const ConvertedSuffix = ".joined.ts"
 
 // RenderPlaylist returns a media playlist. The window must have a segment.
 func (w *Window) RenderPlaylist(form Form) []byte {
-	return w.renderFiles(form != FormSubtitles, func(entry *Entry) *fileGroup {
+	return w.renderFiles(true, func(entry *Entry) *fileGroup {
 		group := &fileGroup{firstIndex: entry.Index, files: []file{{File: media.File{Duration: entry.Duration}, name: entry.GetName(), data: entry.Data}}}
-		switch form {
-		case FormSaved:
+		if form == FormSaved || entry.IsEncrypted {
 			group.init, group.files[0].Keys = file{File: media.File{Keys: entry.Rendition.InitKeys}, name: entry.InitName}, entry.Rendition.Keys
-		case FormConverted:
+		} else {
 			group.files[0].name += ConvertedSuffix
-		case FormSubtitles:
-			group.files[0].name = entry.GetSubtitleName()
 		}
 		return group
 	})
@@ -52,6 +48,12 @@ func (w *Window) RenderTrackPlaylists() map[string][]byte {
 		}
 	}
 	return playlists
+}
+
+// GetNextTrackIndex returns the media sequence number after the last file in a playlist of RenderTrackPlaylists.
+func (w *Window) GetNextTrackIndex(playlistName string) (index uint64, isKnown bool) {
+	index, isKnown = w.nextTrackIndexes[strings.TrimSuffix(playlistName, playlistExtension)]
+	return index, isKnown
 }
 
 // listNewestRun returns the last consecutive listed entries for which getFiles does not return nil.

@@ -41,8 +41,8 @@ type Segment struct {
 	// ProgramTime is the wall-clock time of the first frame, or zero. Tags holds the encoder's playlist lines that precede the segment.
 	ProgramTime time.Time
 	Tags        []string
-	// Subtitles is the WebVTT segment of the selected track, or nil.
-	Subtitles []byte
+	// IsEncrypted prevents FormConverted.
+	IsEncrypted bool
 	// Rendition, Tracks and Declarations are those of the segment's bundle.Header. Each selected track that is not embedded gets a playlist.
 	Rendition    media.Rendition
 	Tracks       []bundle.Track
@@ -71,9 +71,6 @@ type Entry struct {
 
 // GetName returns the file name of the entry's media.
 func (e *Entry) GetName() string { return strconv.FormatUint(e.Sequence, 10) + e.Extension }
-
-// GetSubtitleName returns the file name of the entry's subtitles.
-func (e *Entry) GetSubtitleName() string { return strconv.FormatUint(e.Sequence, 10) + ".vtt" }
 
 // Window holds the newest segments of one playback. It is not safe for concurrent use.
 type Window struct {
@@ -148,13 +145,6 @@ func (w *Window) FindFile(name string) ([]byte, *Entry) {
 				return data, entry
 			}
 		}
-		if name == entry.GetSubtitleName() {
-			if entry.Subtitles == nil {
-				return []byte(emptySubtitles), entry
-			}
-			return entry.Subtitles, entry
-		}
-
 	}
 	return nil, nil
 }

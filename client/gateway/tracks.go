@@ -1,0 +1,71 @@
+package gateway
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/bolero-sports/spillway/client"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/bundle"
+	"github.com/bolero-sports/spillway/internal/viewer/localhls"
+)
+
+var trackContainers = map[client.Container]media.Container{
+	client.ContainerMPEGTS: media.ContainerMPEGTS, client.ContainerFMP4: media.ContainerFMP4,
+	client.ContainerWebVTT: media.ContainerWebVTT, client.ContainerPackedAudio: media.ContainerPackedAudio,
+}
+
+// addSegment lists only the selected tracks, because the edge sends no others.
+func (p *playback) addSegment(event *client.Segment) {
+	segment := localhls.Segment{
+		Sequence: event.Sequence, Data: event.Data, InitLength: event.InitLength, Extension: extensions[event.Container],
+		Discontinuity: event.Discontinuity, Bitrate: event.Bitrate, Duration: event.Duration, ProgramTime: event.ProgramTime, Tags: event.Tags,
+		Rendition: media.Rendition{Keys: joinKeys(event.Keys), InitKeys: joinKeys(event.InitKeys)}, Declarations: joinLines(event.Declarations), IsEncrypted: event.IsEncrypted,
+	}
+	if slices.ContainsFunc(event.Tracks, func(track client.Track) bool {
+		return track.Kind == client.TrackAudio && track.IsSelected && !track.IsEmbedded
+	}) {
+		// Nothing shows that clear MPEG-TS is the lead of an encrypted stream. Its audio is therefore
+		// both in the segments and in a playlist, which players prefer. They cannot ignore audio in fMP4.
+		if p.getEntryCount() == 0 {
+			p.listsAudio = event.IsEncrypted || event.Container == client.ContainerMPEGTS && !p.needsConversion
+		} else if event.IsEncrypted != p.listsAudio && (event.IsEncrypted || event.Container == client.ContainerFMP4) {
+			p.failPlayback(errEncryptionChanged)
+			return
+		}
+	}
+	if p.listsAudio {
+		segment.Rendition.Codecs = event.Codecs
+	}
+	for _, track := range event.Tracks {
+		if track.IsSelected && !track.IsEmbedded && (track.Kind == client.TrackSubtitles || p.listsAudio) {
+			segment.Tracks = append(segment.Tracks, convertTrack(&track))
+		}
+	}
+	p.window.AddSegment(segment)
+}
+
+func convertTrack(source *client.Track) bundle.Track {
+	track := media.Track{
+		Kind: media.TrackAudio, Name: source.Name, Language: source.Language, Container: trackContainers[source.Container], IsDeferred: len(source.Files) == 0,
+		Rendition: media.Rendition{Codecs: source.Codecs, Attributes: "AUTOSELECT=YES", Length: len(source.Data), InitLength: source.InitLength, InitKeys: joinKeys(source.InitKeys)},
+	}
+	if source.Kind == client.TrackSubtitles {
+		track.Kind = media.TrackSubtitles
+	}
+	for _, file := range source.Files {
+		track.Files = append(track.Files, media.File{Length: file.Length, StartOffset: file.StartOffset, Duration: file.Duration, Keys: joinKeys(file.Keys)})
+	}
+	return bundle.Track{Track: track, IsSelected: true, Data: source.Data}
+}
+
+func joinKeys(keys []client.Key) string {
+	var tags []string
+	for _, key := range keys {
+		tags = append(tags, key.Tag)
+	}
+	return joinLines(tags)
+}
+
+// joinLines ends each line with a newline.
+func joinLines(lines []string) string { return strings.Join(slices.Concat(lines, []string{""}), "\n") }
