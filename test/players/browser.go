@@ -42,6 +42,11 @@ const recordFrames = `
 		setInterval(() => target.readyState > 2 && recordFrame(), 40);
 	}, { capture: true, once: true });`
 
+const measureLicence = `{
+	const requests = performance.getEntriesByType("resource").filter(({ name, responseEnd }) => /\/(licence|keys\/)/.test(name) && responseEnd - startTime < shown[0]?.Time / 1e6);
+	requests.length && Math.max(...requests.map(({ responseEnd }) => responseEnd)) - requests[0].startTime;
+}`
+
 // playInBrowser counts a stock player's start from the call that loads its URL, and the page's from the navigation.
 func (t *trial) playInBrowser(ctx context.Context, name string) (*recording, error) {
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath("chromium-headless-shell"), chromedp.NoSandbox, chromedp.DisableGPU,
@@ -65,7 +70,7 @@ func (t *trial) playInBrowser(ctx context.Context, name string) (*recording, err
 	for deadline := time.Now().Add(firstFrameTimeout); evaluateScript[int](ctx, "shown.length") == 0 && time.Now().Before(deadline); {
 		time.Sleep(50 * time.Millisecond)
 	}
-	played := &recording{cpuSeconds: -getTreeCPUSeconds()}
+	played := &recording{cpuSeconds: -getTreeCPUSeconds(), licenceTime: time.Duration(evaluateScript[float64](ctx, measureLicence) * float64(time.Millisecond))}
 	time.Sleep(t.Duration / 2)
 	if t.Duration > 0 {
 		t.printGatewayEdge()

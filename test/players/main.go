@@ -6,6 +6,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -51,7 +52,7 @@ var renditions = []media.Rendition{
 
 var (
 	executable    = flag.String("executable", "./spillway", "the release build that runs the nodes")
-	contenders    = flag.String("players", "hls.js,hls.js+gateway,shaka,shaka+gateway,ffmpeg,ffmpeg+gateway,page,page+udp", "the players, which take turns")
+	contenders    = flag.String("players", "hls.js,hls.js+gateway,shaka,shaka+gateway,ffmpeg,ffmpeg+gateway,page,page+udp", "the players, which take turns; client is the package with Parts, and has only joins")
 	roundTrip     = flag.Duration("rtt", 60*time.Millisecond, "the link's round-trip time")
 	loss          = flag.Float64("loss", 0.05, "the share of packets that the link loses in each direction")
 	burstLoss     = flag.Float64("burst-loss", 0, "the share of time in which the link loses every packet, in bursts of 50 ms on average")
@@ -62,6 +63,9 @@ var (
 	failsEdge     = flag.Bool("fail-edge", false, "pause the player's edge in the middle of the long playback")
 	isFirstVisit  = flag.Bool("first-visit", false, "give the page an empty browser profile for each visit")
 	usesFragments = flag.Bool("fmp4", false, "use fMP4 instead of MPEG-TS")
+	method        = flag.String("broadcast", "", "push two languages and subtitles as tracks, with this encryption: clear, aes-128, sample-aes, cenc or cbcs")
+	audio         = flag.String("audio", "", "the language that the client, the gateway and the page select: en or es")
+	subtitles     = flag.String("subtitles", "", "the subtitles that they select: en")
 	seed          = flag.Uint64("seed", 1, "the seed of the link's losses")
 )
 
@@ -93,11 +97,18 @@ func comparePlayers(ctx context.Context, pair *testbed.Pair) (err error) {
 	if b.Deployment, err = video.Start(ctx, video.Options{
 		Cluster:   cluster.Options{Executable: *executable, Hosts: []netip.Addr{pair.Server.Address}},
 		EdgeCount: edgeCount, EdgeCapacity: units.Gbps, MaxViewers: 1000, Renditions: renditions, HasConstantBitrate: true,
-		Container: map[bool]media.Container{false: media.ContainerMPEGTS, true: media.ContainerFMP4}[*usesFragments],
+		Container: map[bool]media.Container{false: media.ContainerMPEGTS, true: media.ContainerFMP4}[*usesFragments], OmitsEncoder: *method != "",
 	}); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, b.Close()) }()
+	if *method != "" {
+		stopBroadcast, err := b.startBroadcast(ctx)
+		defer stopBroadcast()
+		if err != nil {
+			return err
+		}
+	}
 	stopLink, err := lossylinks.StartLink(pair, *bandwidth, *roundTrip, *loss, *burstLoss, *seed)
 	if err != nil {
 		return err
@@ -124,7 +135,7 @@ func (b *benchmark) prepareTemplate(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	b.template = trial{JoinURL: b.JoinURL, PageURL: b.PageURL, Steering: pageURL.Host}
+	b.template = trial{JoinURL: b.JoinURL, PageURL: b.PageURL + "&audio=" + *audio + "&subtitles=" + *subtitles, Steering: pageURL.Host, Audio: *audio, Subtitles: *subtitles}
 	if b.template.KeyDigest, err = browsertest.FetchKeyDigest(pageURL.Host); err != nil {
 		return err
 	}
@@ -208,19 +219,24 @@ func (b *benchmark) reportPlayback(player string) {
 }
 
 func (b *benchmark) reportJoins(players []string) {
-	times := map[string][]int{}
+	times, licenceTimes := map[string][]int{}, map[string][]int{}
 	for range *joinCount {
 		for _, player := range players {
-			firstFrame := b.startTrial(player, 0, 0).FirstFrame
-			if firstFrame == 0 {
-				firstFrame = firstFrameTimeout
+			outcome := b.startTrial(player, 0, 0)
+			times[player] = append(times[player], int(cmp.Or(outcome.FirstFrame, firstFrameTimeout).Milliseconds()))
+			if outcome.LicenceTime > 0 {
+				licenceTimes[player] = append(licenceTimes[player], int(outcome.LicenceTime.Milliseconds()))
 			}
-			times[player] = append(times[player], int(firstFrame.Milliseconds()))
 		}
 	}
 	for _, player := range players {
-		if sorted := slices.Sorted(slices.Values(times[player])); len(sorted) > 0 {
-			fmt.Printf("%-15s first frame: median %d ms of %v\n", player, sorted[len(sorted)/2], sorted)
-		}
+		printTimes(player, "first frame", times[player])
+		printTimes(player, "first keys", licenceTimes[player])
+	}
+}
+
+func printTimes(player, name string, milliseconds []int) {
+	if sorted := slices.Sorted(slices.Values(milliseconds)); len(sorted) > 0 {
+		fmt.Printf("%-15s %s: median %d ms, p90 %d ms, p99 %d ms of %v\n", player, name, sorted[len(sorted)/2], sorted[len(sorted)*9/10], sorted[len(sorted)*99/100], sorted)
 	}
 }

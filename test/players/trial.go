@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -28,6 +29,7 @@ type trial struct {
 	Player                                       string
 	Duration                                     time.Duration
 	JoinURL, PageURL, Steering, Token, KeyDigest string
+	Audio, Subtitles                             string
 	// Bitrates holds the measured rate of each rendition's segments, by picture height.
 	Bitrates map[int]float64
 	// ProfileDirectory is empty for a new browser profile.
@@ -46,6 +48,8 @@ type result struct {
 	Bitrate                float64
 	StallCount             int
 	StallSeconds, CPUShare float64
+	// LicenceTime is from the first request for a key or licence to the last answer before the first frame.
+	LicenceTime time.Duration
 	// AddedLag is how far the picture is behind the gateway's playhead at the end.
 	AddedLag time.Duration
 	Error    string
@@ -62,6 +66,7 @@ type recording struct {
 	startTime, endTime time.Time
 	frames             []frame
 	cpuSeconds         float64
+	licenceTime        time.Duration
 }
 
 var gatewayMutex sync.Mutex
@@ -71,12 +76,13 @@ func runTrial(ctx context.Context, encodedTrial string) error {
 	if err := json.Unmarshal([]byte(encodedTrial), &t); err != nil {
 		return err
 	}
+	options := client.Options{Token: t.Token, Channel: video.Channel, Regions: []client.Region{{Steering: []string{t.Steering}}}, Audio: t.Audio, Subtitles: t.Subtitles}
+	if t.Player == "client" {
+		return measureFirstPart(ctx, options)
+	}
 	name, usesGateway := strings.CutSuffix(t.Player, "+gateway")
 	if usesGateway {
-		server, err := gateway.Start(gateway.Options{
-			Stream:      client.Options{Token: t.Token, Channel: video.Channel, Regions: []client.Region{{Steering: []string{t.Steering}}}},
-			HandleEvent: t.recordEvent,
-		})
+		server, err := gateway.Start(gateway.Options{Stream: options, HandleEvent: t.recordEvent})
 		if err != nil {
 			return err
 		}
@@ -92,6 +98,32 @@ func runTrial(ctx context.Context, encodedTrial string) error {
 		return fmt.Errorf("%s: %w", t.Player, err)
 	}
 	return json.NewEncoder(os.Stdout).Encode(t.summarizeRecording(played))
+}
+
+// measureFirstPart reports when the first part, which has a picture and sound, is due to play.
+func measureFirstPart(ctx context.Context, options client.Options) error {
+	ctx, cancel := context.WithTimeout(ctx, firstFrameTimeout)
+	defer cancel()
+	options.Parts = true
+	startTime := time.Now()
+	stream, err := client.OpenStream(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	// Reading the whole segment keeps its datagrams out of the next trial's way.
+	for outcome := (result{}); ; {
+		event, err := stream.ReadEvent(ctx)
+		if err != nil {
+			return err
+		}
+		switch event := event.(type) {
+		case client.Part:
+			outcome.FirstFrame = cmp.Or(outcome.FirstFrame, max(time.Since(startTime), event.PlayAt.Sub(startTime)))
+		case client.Segment:
+			return json.NewEncoder(os.Stdout).Encode(outcome)
+		}
+	}
 }
 
 func (t *trial) recordEvent(event client.Event) {
@@ -125,7 +157,7 @@ func (t *trial) summarizeRecording(played *recording) result {
 	}
 	first, last := played.frames[0], played.frames[len(played.frames)-1]
 	endTime := max(played.endTime.Sub(played.startTime), last.Time+1)
-	r := result{FirstFrame: first.Time, CPUShare: played.cpuSeconds / (endTime - first.Time).Seconds()}
+	r := result{FirstFrame: first.Time, LicenceTime: played.licenceTime, CPUShare: played.cpuSeconds / (endTime - first.Time).Seconds()}
 	for index, next := range append(played.frames[1:], frame{Time: endTime}) {
 		shown := played.frames[index]
 		if interval := next.Time - shown.Time; interval > minStall {

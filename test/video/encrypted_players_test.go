@@ -19,7 +19,9 @@ import (
 // clearKeyScripts start each player with its default settings and a licence server, and select the rendition with a height.
 var clearKeyScripts = map[string]struct{ start, selectHeight string }{
 	"hls.js": {
-		`const player = new Hls({emeEnabled: true, drmSystems: {"org.w3.clearkey": {licenseUrl: %q}}}); player.attachMedia(video); player.loadSource(url)`,
+		`const generateRequest = (_, __, {decryptdata: {keyId}}) =>
+		   ({initDataType: "keyids", initData: new TextEncoder().encode(JSON.stringify({kids: [keyId.toBase64({alphabet: "base64url", omitPadding: true})]})).buffer});
+		 const player = new Hls({emeEnabled: true, drmSystems: {"org.w3.clearkey": {licenseUrl: %q, generateRequest}}}); player.attachMedia(video); player.loadSource(url)`,
 		`$.player.loadLevel = $.player.levels.findIndex(({height}) => height === %d)`,
 	},
 	"Shaka Player": {
@@ -70,7 +72,9 @@ func TestStockPlayersDecodeEncryptedBroadcast(t *testing.T) {
 				return viewers
 			}
 			direct := startViewers("direct", func() string { return d.JoinURL })
-			viewers := slices.Concat(direct, startViewers("gateway", func() string { url, _ := d.startGateway(); return url + "?audio=es" }))
+			// The replay begins in the clear lead.
+			viewers := slices.Concat(direct, startViewers("replay", func() string { return b.getJoinURL("?from=" + beforeFirstSegment) }),
+				startViewers("gateway", func() string { url, _ := d.startGateway(); return url + "?audio=es" }))
 			expectDecoding(t, viewers, 1, "start")
 			d.changeRenditionAndLanguage(direct)
 			expectDecoding(t, viewers, broadcasttest.KeyPeriod.Seconds(), "key rotation")
@@ -78,7 +82,6 @@ func TestStockPlayersDecodeEncryptedBroadcast(t *testing.T) {
 
 			edge := slices.Index(d.ViewerAddresses, netip.MustParseAddrPort(direct[0].getHost()))
 			d.StartFault(&cluster.ActiveFault{Fault: scenario.Fault{Action: scenario.ActionKill}, Nodes: []int{edge}})
-			viewers = append(viewers, startViewers("replay", func() string { return b.getJoinURL("?from=" + beforeFirstSegment) })...)
 			expectDecoding(t, viewers, 9, "death of an edge")
 		})
 	}

@@ -148,7 +148,7 @@ func (o *Options) newCommands(uploadURL string) ([]*exec.Cmd, error) {
 
 func (o *Options) newPackager(uploadURL string) (*exec.Cmd, error) {
 	path, err := GetPackagerPath(o.RepositoryRoot)
-	packager := exec.Command(path, strings.Fields("--quiet --minloglevel 2 --io_block_size 1880 --segment_duration 2 --default_language en --hls_playlist_type LIVE "+
+	packager := exec.Command(path, strings.Fields("--minloglevel 2 --io_block_size 1880 --segment_duration 2 --default_language en --hls_playlist_type LIVE "+
 		"--time_shift_buffer_depth 3600 --hls_master_playlist_output "+uploadURL+"/master.m3u8 "+
 		"in=in.vtt,stream=text,lang=en,hls_name=English,playlist_name=text/index.m3u8,segment_template="+uploadURL+"/text/$Number$.vtt")...)
 	for index := range len(o.Renditions) + 2 {

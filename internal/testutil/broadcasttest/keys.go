@@ -58,7 +58,7 @@ func (o *Options) listEncryptionFlags() []string {
 }
 
 // signalClearKey completes a playlist of Shaka Packager, which has no key tag for Clear Key and no key URI that rotates.
-// MPEG-TS gets the key's URI. fMP4 gains the key format that hls.js needs, and keeps the one that Shaka Player needs.
+// MPEG-TS gets the key's URI. fMP4 gets the key format that hls.js needs; Shaka Player reads the pssh boxes.
 func (o *Options) signalClearKey(filePath string, body []byte) []byte {
 	if path.Ext(filePath) != ".m3u8" {
 		return body
@@ -69,7 +69,7 @@ func (o *Options) signalClearKey(filePath string, body []byte) []byte {
 		if o.Method == SampleAES {
 			return fmt.Appendf(nil, `%s%s/keys/%x%sidentity"`, fields[1], o.KeyURL, keyID, fields[3])
 		}
-		return fmt.Appendf(nil, "%s\n%s", tag, strings.Replace(string(tag), "identity", "org.w3.clearkey", 1))
+		return []byte(strings.Replace(string(tag), "identity", "org.w3.clearkey", 1))
 	})
 }
 
