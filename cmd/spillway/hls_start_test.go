@@ -48,9 +48,11 @@ func TestBrowserGetsItsFirstSegmentFromSteering(t *testing.T) {
 		}
 	}
 
-	_, native := sendRequest(t, httpClient, http.MethodGet, joinURL)
+	request := testutil.RequireValue(http.NewRequestWithContext(t.Context(), http.MethodGet, joinURL, nil))
+	request.Header.Set("User-Agent", "Lavf/59.27.100")
+	_, native := testutil.SendRequest(httpClient, request)
 	_, declined := fetchAsScript(joinURL + "?start=edge")
 	if !strings.HasPrefix(native, hlsformat.PlaylistHeader) || startPattern.MatchString(native) || startPattern.MatchString(declined) {
-		t.Errorf("expected no start pathway for a native player, or with start=edge:\n%s\n%s", native, declined)
+		t.Errorf("expected no start pathway for ffmpeg, or with start=edge:\n%s\n%s", native, declined)
 	}
 }

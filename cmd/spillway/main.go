@@ -37,6 +37,7 @@ func newRootCommand() *cobra.Command {
 		newInitCommand(),
 		newConfigCommand(),
 		newClusterCommand(),
+		newTuneCommand(),
 		newStatusCommand(),
 		newDashboardCommand(),
 		newTokenCommand(),

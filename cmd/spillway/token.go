@@ -21,7 +21,7 @@ func newTokenCommand() *cobra.Command {
 		Args:    cobra.MinimumNArgs(1),
 	}
 	configFile := addConfigFlag(command)
-	protocol := command.Flags().String("protocol", "udp", "udp for the watch command and the client library, or hls for a URL")
+	protocol := command.Flags().String("protocol", "udp", "udp for the watch command and the client library, hls for a URL, or backend for the placement API")
 	lifetime := command.Flags().Duration("lifetime", 6*time.Hour, "time until the token expires")
 	sessionLifetime := command.Flags().Duration("session-lifetime", 0, "time until its sessions end (default: 4h after the token expires)")
 	subject := command.Flags().String("subject", "", "identifier of the viewer")
@@ -55,9 +55,9 @@ func newTokenCommand() *cobra.Command {
 }
 
 func newTokenClaims(channels []string, protocol string, lifetime time.Duration) (auth.Claims, error) {
-	audience, isKnown := map[string]auth.Audience{"udp": auth.AudienceUDP, "hls": auth.AudienceHLS}[strings.ToLower(protocol)]
+	audience, isKnown := map[string]auth.Audience{"udp": auth.AudienceUDP, "hls": auth.AudienceHLS, "backend": auth.AudienceBackend}[strings.ToLower(protocol)]
 	if !isKnown {
-		return auth.Claims{}, fmt.Errorf("--protocol must be udp or hls, got %q", protocol)
+		return auth.Claims{}, fmt.Errorf("--protocol must be udp, hls or backend, got %q", protocol)
 	}
 	if lifetime <= 0 {
 		return auth.Claims{}, fmt.Errorf("--lifetime must be positive, got %v", lifetime)

@@ -30,7 +30,7 @@ func (r *run) serveRelay(ctx context.Context) error {
 	}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp4", r.cluster.GetRelayAddress(r.Cluster.MachineIndex).String())
 	if err == nil {
-		err = tcppath.ServeRelay(ctx, listener, r.Cluster.Hosts, servers)
+		err = tcppath.ServeRelay(ctx, listener, r.Cluster.Hosts, servers, !r.Playback.DefaultTCP)
 	}
 	if err != nil {
 		return fmt.Errorf("relay the packets of HLS viewers: %w", err)

@@ -78,7 +78,7 @@ func (s *httpsService) serveViewers(ctx context.Context) error {
 	})
 	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(tunnelIdleTimeout, s.serveTunnel))
 	return viewerhttp.Serve(ctx, overload.NewListener(s.listener, &s.env.ViewerGate), mux, viewerhttp.Options{
-		TLSConfig: s.env.NewViewerTLSConfig(), Meter: s.meter, Logger: s.env.Logger,
+		TLSConfig: s.env.NewViewerTLSConfig(), Meter: s.meter, Metrics: s.env.Metrics, Logger: s.env.Logger,
 		MaxConnectionCount: connectionsPerViewer*s.env.GetNode().MaxViewers + spareConnectionCount,
 	})
 }

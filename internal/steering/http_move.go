@@ -14,7 +14,7 @@ import (
 // maxMoveRequestLength holds the longest ticket.
 const maxMoveRequestLength = 4 << 10
 
-// handleHLSMove places an HLS viewer again, for the edge that serves its steering manifest.
+// handleHLSMove places an HLS viewer again, for the edge that serves its steering manifest or, with wire.ReasonJoin, its multivariant playlist.
 func (s *server) handleHLSMove(writer http.ResponseWriter, request *http.Request) {
 	var move hlsformat.MoveRequest
 	if err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxMoveRequestLength)).Decode(&move); err != nil {
@@ -30,7 +30,7 @@ func (s *server) handleHLSMove(writer http.ResponseWriter, request *http.Request
 	join := &wire.JoinRequest{
 		Session: ticket.Session, Channel: ticket.Channel, Reason: move.Reason, CurrentEdge: move.CurrentEdge, CurrentBitrate: move.CurrentBitrate,
 	}
-	if move.Reason != wire.ReasonRebalance {
+	if move.Reason != wire.ReasonRebalance && move.CurrentEdge != 0 {
 		join.Excluded = []wire.EdgeID{move.CurrentEdge}
 	}
 	for _, region := range s.env.GetConfig().Regions {
@@ -40,5 +40,8 @@ func (s *server) handleHLSMove(writer http.ResponseWriter, request *http.Request
 	}
 	handler := joinHandler{server: s, knownNetwork: ticket.Network}
 	handler.placeViewer(now, rand.Uint64(), join, ticket.Address)
+	if move.Reason == wire.ReasonJoin && len(handler.candidates) > 0 {
+		handler.candidates = s.listPathwayEdges(handler.candidates)
+	}
 	httpcall.WriteJSON(writer, handler.candidates)
 }

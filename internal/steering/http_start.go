@@ -15,6 +15,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/system/tcptuning"
 	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
@@ -23,48 +24,54 @@ const (
 	// startLifetime after a join, steering serves the start pathway. It covers a steering manifest that a lossy link delays.
 	startLifetime = 12 * time.Second
 	// startByteRate bounds the media of all start pathways, in bytes/s: 800 joins/s with three segments of 100 kB.
-	startByteRate                          = 250_000_000
-	minBudgetFraction, ampleBudgetFraction = 0.5, 0.95
+	startByteRate = 250_000_000
+	// minBudgetFraction of a second's budget stays for players that have begun.
+	minBudgetFraction = 0.5
+	// climbByteRate is the part of startByteRate for the renditions above the lowest.
+	climbByteRate = startByteRate / 2
 	// maxStartBitrate lets a player climb on its warm connection, and meet the slow start of the edge's with a segment large enough to hide it.
 	maxStartBitrate = 3_000_000
 	// startFetchTimeout bounds the wait for a shield, after which the player is sent to its edge.
 	startFetchTimeout = 500 * time.Millisecond
 )
 
-// startServer serves the lowest renditions on the connection of a join, until the steering manifest moves the
+// startServer serves the tracks and the lowest renditions on the connection of a join, until the steering manifest moves the
 // player to its edge. That saves a TCP and a TLS handshake before the first frame (journal/hls-join.md).
 type startServer struct {
 	server *server
-	budget *rate.Limiter
+	// budget is charged with each response, and climbBudget at the join with the most that it can cost.
+	budget, climbBudget *rate.Limiter
 
 	mutex sync.Mutex
-	// playlists is indexed by channel and rendition.
-	playlists map[string]*[media.MaxRenditionCount]startPlaylist
+	// playlists is keyed by channel.
+	playlists map[string]startPlaylists
 	started   recentSessions
 }
 
-type startPlaylist struct {
+type startPlaylists struct {
 	newest *media.Entry
-	text   viewerhttp.Text
+	texts  map[hlsformat.Stream]viewerhttp.Text
 }
 
 func newStartServer(s *server) *startServer {
-	return &startServer{server: s, budget: rate.NewLimiter(startByteRate, startByteRate), playlists: map[string]*[media.MaxRenditionCount]startPlaylist{}}
+	return &startServer{
+		server: s, playlists: map[string]startPlaylists{},
+		budget: rate.NewLimiter(startByteRate, startByteRate), climbBudget: rate.NewLimiter(climbByteRate, climbByteRate),
+	}
 }
 
-// countRenditions returns how many renditions a join's start pathway should have on this node. A surge that
-// uses up the budget first limits it to the lowest, and then to none. Half of the budget stays for players that have begun.
+// countRenditions returns how many renditions a join's start pathway should have on this node. In a surge, most joins get only the lowest.
 func (s *startServer) countRenditions(now time.Time, channel string, primary wire.EdgeID) int {
 	_, isConfigured := (*s.server.edgeHosts.Load())[primary]
 	recent, budgetFraction := s.server.relay.ListRecent(channel), s.budget.TokensAt(now)/startByteRate
-	switch {
-	case !isConfigured || len(recent) == 0 || s.server.relay.GetStatus().IsStale(now) || budgetFraction < minBudgetFraction:
+	if !isConfigured || len(recent) == 0 || s.server.relay.GetStatus().IsStale(now) || budgetFraction < minBudgetFraction {
 		return 0
-	case budgetFraction < ampleBudgetFraction:
-		return 1
-	default:
-		return countStartRenditions(recent[len(recent)-1])
 	}
+	newest := recent[len(recent)-1]
+	if count := countStartRenditions(newest); count > 1 && tcptuning.Knob("CLIMB", 1) == 1 && s.climbBudget.AllowN(now, int(float64(newest.Renditions[count-1].Bitrate)*startLifetime.Seconds()/8)) {
+		return count
+	}
+	return 1
 }
 
 // countStartRenditions leaves the top rendition to the edge, so that a viewer on a fast link arrives there at once, as placement expects.
@@ -106,13 +113,13 @@ func (s *startServer) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 func (s *startServer) findBody(header http.Header, request *http.Request, ticket *auth.Ticket) []byte {
 	recent := s.server.relay.ListRecent(ticket.Channel)
 	file, isValid := hlsformat.ParseFile(request.PathValue("rendition"), request.PathValue("file"))
-	if !isValid || len(recent) == 0 || file.TrackID != "" || file.RenditionIndex >= countStartRenditions(recent[len(recent)-1]) {
+	if !isValid || len(recent) == 0 || file.RenditionIndex >= countStartRenditions(recent[len(recent)-1]) {
 		return nil
 	}
 	if newest := recent[len(recent)-1]; file.Playlist == hlsformat.LivePlaylist {
 		hlsformat.SetPlaylistHeaders(header)
 		prefix := hlsformat.PlaylistHeader + hlsformat.FormatLiveStartTag(newest, time.Since(s.server.relay.GetDueTime(newest)))
-		return s.getPlaylist(recent, file.RenditionIndex).Encode(header, request, prefix)
+		return s.getPlaylist(recent, file.Stream).Encode(header, request, prefix)
 	}
 	entry := file.FindEntry(recent)
 	if entry == nil {
@@ -132,22 +139,23 @@ func (s *startServer) findBody(header http.Header, request *http.Request, ticket
 	return segment[location.Start:location.End]
 }
 
-func (s *startServer) getPlaylist(recent []*media.Entry, renditionIndex int) viewerhttp.Text {
+func (s *startServer) getPlaylist(recent []*media.Entry, stream hlsformat.Stream) viewerhttp.Text {
 	newest := recent[len(recent)-1]
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.playlists[newest.Channel] == nil {
+	cached := s.playlists[newest.Channel]
+	if cached.newest != newest || len(cached.texts) > newest.CountSegments() {
 		if len(s.playlists) >= feed.MaxChannelCount {
 			clear(s.playlists)
 		}
-		s.playlists[newest.Channel] = new([media.MaxRenditionCount]startPlaylist)
+		cached = startPlaylists{newest, map[hlsformat.Stream]viewerhttp.Text{}}
+		s.playlists[newest.Channel] = cached
 	}
-	cached := &s.playlists[newest.Channel][renditionIndex]
-	if cached.newest != newest {
-		playlist := hlsformat.MediaPlaylist{Entries: hlsformat.ClipLiveWindow(recent), Stream: hlsformat.Stream{RenditionIndex: renditionIndex}, Kind: hlsformat.LivePlaylist}
-		*cached = startPlaylist{newest, viewerhttp.NewText(playlist.Render()[len(hlsformat.PlaylistHeader):])}
+	if _, isRendered := cached.texts[stream]; !isRendered {
+		playlist := hlsformat.MediaPlaylist{Entries: hlsformat.ClipLiveWindow(recent), Stream: stream, Kind: hlsformat.LivePlaylist}
+		cached.texts[stream] = viewerhttp.NewText(playlist.Render()[len(hlsformat.PlaylistHeader):])
 	}
-	return cached.text
+	return cached.texts[stream]
 }
 
 // writeBody sends body, or the requested ranges of it.
@@ -157,5 +165,10 @@ func writeBody(writer http.ResponseWriter, request *http.Request, body []byte) {
 		return
 	}
 	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	_ = tlsbatch.Write(writer, request, body) // an error means that the viewer has disconnected
+	// An error means that the viewer has disconnected.
+	if request.ProtoMajor == 1 {
+		_ = tlsbatch.Write(writer, request, body)
+	} else {
+		_, _ = writer.Write(body)
+	}
 }

@@ -17,6 +17,8 @@ const (
 	tickInterval = 100 * time.Millisecond
 	// rejoinDelay is the application's wait after a failed join whose answer had no Retry-After.
 	rejoinDelay = time.Second
+	// fallbackDelay is the application's wait for the multivariant playlist of its first URL, as in docs/guides/hls.md.
+	fallbackDelay = 2500 * time.Millisecond
 )
 
 // EventKind selects which fields of an Event are set.
@@ -56,6 +58,8 @@ type Event struct {
 type Config struct {
 	// JoinURLs holds multivariant playlists. A join that fails is repeated with the next.
 	JoinURLs []string
+	// LocalURLCount of them are in the viewer's region. If the first is silent for fallbackDelay, the join continues with the one after those.
+	LocalURLCount int
 	// Transport must be the viewer's own. If it has a method Preconnect(host string), the player follows Link headers.
 	Transport   http.RoundTripper
 	HandleEvent func(Event)
@@ -89,13 +93,21 @@ type player struct {
 func Play(ctx context.Context, config Config) {
 	for attempt := 0; ; attempt++ {
 		p := &player{Config: config, callbacks: make(chan func()), selection: newSelectionState()}
-		err := p.run(ctx, config.JoinURLs[attempt%len(config.JoinURLs)])
+		var fallbackTimer <-chan time.Time
+		if attempt == 0 && len(config.JoinURLs) > 1 {
+			fallbackTimer = time.After(fallbackDelay)
+		}
+		err := p.run(ctx, config.JoinURLs[attempt%len(config.JoinURLs)], fallbackTimer)
 		if ctx.Err() != nil {
 			return
 		}
 		if p.stream.hasStarted {
 			config.HandleEvent(Event{Kind: EventFailed, Err: err})
 			return
+		}
+		if errors.Is(err, errSilentHost) {
+			attempt = max(0, config.LocalURLCount%len(config.JoinURLs)-1)
+			continue
 		}
 		// A browser tries the next address of a name at once if one refuses the connection.
 		if p.manifest == nil && errors.Is(err, errNoResponse) && (attempt+1)%len(config.JoinURLs) != 0 {
@@ -109,7 +121,7 @@ func Play(ctx context.Context, config Config) {
 	}
 }
 
-func (p *player) run(ctx context.Context, joinURL string) error {
+func (p *player) run(ctx context.Context, joinURL string, fallbackTimer <-chan time.Time) error {
 	var cancel context.CancelFunc
 	p.ctx, cancel = context.WithCancel(ctx)
 	defer cancel()
@@ -122,6 +134,10 @@ func (p *player) run(ctx context.Context, joinURL string) error {
 			callback()
 		case <-ticker.C:
 			p.checkSlowDownload()
+		case <-fallbackTimer:
+			if p.manifest == nil && p.retryAfter == 0 {
+				return errSilentHost
+			}
 		case <-ctx.Done():
 			return ctx.Err()
 		}

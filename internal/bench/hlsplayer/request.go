@@ -41,6 +41,7 @@ var (
 
 var (
 	errTimeout    = errors.New("the request timed out")
+	errSilentHost = errors.New("the first URL has not answered")
 	errNoResponse = errors.New("the connection failed")
 )
 

@@ -30,10 +30,14 @@ import (
 	"github.com/bolero-sports/spillway/internal/publisher"
 )
 
-// Playback turns off features of native viewers, to measure what each gains.
+// Playback changes how viewers join and play, to measure what each gains.
 type Playback struct {
 	// WholeSegments and FixedSpeed clear viewer.Config.PlaysParts and AdjustsSpeed.
 	WholeSegments, FixedSpeed bool
+	// DefaultTCP leaves the nodes without the kernel settings of `spillway tune`.
+	DefaultTCP bool
+	// BackendPlacement gives HLS viewers a URL on an edge, from the placement API.
+	BackendPlacement bool
 }
 
 // Config describes one generator's part of a run.

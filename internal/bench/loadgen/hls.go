@@ -3,6 +3,7 @@ package loadgen
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/bench/netem"
 	"github.com/bolero-sports/spillway/internal/bench/tcppath"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
@@ -25,10 +27,12 @@ const (
 // hlsShard runs stock HLS players, each on its own goroutine, and forwards their packets through their links.
 // Unlike a native viewer, they run on the real clock, because the kernel's TCP does.
 type hlsShard struct {
-	config    *Config
-	network   *network
-	forwarder *tcppath.Forwarder
-	visits    []visit
+	config        *Config
+	network       *network
+	forwarder     *tcppath.Forwarder
+	visits        []visit
+	backendClient *http.Client
+	backendToken  string
 	// viewers holds the latest viewer of each address.
 	viewers [tcppath.AddressCount]atomic.Pointer[hlsViewer]
 	// random belongs to the forwarder's goroutine.
@@ -43,15 +47,21 @@ func (g *Generator) createHLSShards(visits []visit) error {
 	if len(visits) == 0 {
 		return nil
 	}
+	backendToken, err := auth.MintToken(g.config.TokenKey, auth.Claims{
+		Audience: auth.AudienceBackend, Channels: []string{auth.AllChannels}, ExpiresAt: g.config.Start.Add(g.config.Scenario.Duration + tokenLifetimeMargin),
+	})
+	if err != nil {
+		return err
+	}
 	shardCount := min(runtime.GOMAXPROCS(0)/coresPerHLSShard, len(visits)/minHLSVisitsPerShard, tcppath.MaxForwarderCount)
 	for index, ownVisits := range divideVisits(visits, max(1, shardCount)) {
 		s := &hlsShard{
 			config: &g.config, network: g.network, visits: ownVisits, observer: newObserver(g.run, g.history),
-			random: netem.NewRandom(g.config.Scenario.Seed, uint64(g.config.MachineIndex)<<machineIDShift|uint64(hlsRandomStream+index)),
+			random:       netem.NewRandom(g.config.Scenario.Seed, uint64(g.config.MachineIndex)<<machineIDShift|uint64(hlsRandomStream+index)),
+			backendToken: backendToken, backendClient: &http.Client{Transport: &http.Transport{TLSClientConfig: g.config.newTLSConfig(), ForceAttemptHTTP2: true}},
 		}
-		var err error
 		if s.forwarder, err = tcppath.NewForwarder(tcppath.Config{
-			MachineIndex: g.config.MachineIndex, Index: index, Start: g.config.Start, Relays: g.config.Relays,
+			MachineIndex: g.config.MachineIndex, Index: index, Start: g.config.Start, Relays: g.config.Relays, TunesServers: !g.config.DefaultTCP,
 			ScheduleTrain: s.scheduleTrain, RecordLag: s.observer.recorder.GetResult().Health.PacketLag.AddDuration,
 		}); err != nil {
 			return fmt.Errorf("HLS viewers need root or a user namespace, and /dev/net/tun: %w", err)
@@ -146,6 +156,7 @@ func (s *hlsShard) scheduleTrain(train *tcppath.Train) {
 func (s *hlsShard) close() error {
 	stats, err := s.forwarder.Close()
 	health := &s.observer.recorder.GetResult().Health
+	health.HasTunedTCP = s.forwarder.IsTuned()
 	health.DatagramCount, health.DroppedDatagramCount = stats.PacketCount, stats.DropCount
 	return err
 }

@@ -23,12 +23,18 @@ import (
 // viewerCertificateName is in every generated viewer certificate, whatever the machines' addresses.
 const viewerCertificateName = "localhost"
 
+func (c *Config) newTLSConfig() *tls.Config {
+	return &tls.Config{RootCAs: c.TrustedAuthorities, ServerName: viewerCertificateName}
+}
+
 // hlsViewer is one stock HLS player with its emulated link.
 type hlsViewer struct {
 	shard        *hlsShard
 	visit        *visit
 	addressIndex int
-	joinURLs     []string
+	// joinURLs begins with the localURLCount of the viewer's region.
+	joinURLs      []string
+	localURLCount int
 	// edge sent the latest segment. It is history.NoEdge before the first from an edge, and after a refusal.
 	edge     int
 	observed observedViewer
@@ -51,7 +57,7 @@ func newHLSViewer(s *hlsShard, visit *visit, addressIndex int) (*hlsViewer, erro
 		return nil, fmt.Errorf("create viewer %d: %w", visit.id, err)
 	}
 	v := &hlsViewer{
-		shard: s, visit: visit, addressIndex: addressIndex, edge: history.NoEdge,
+		shard: s, visit: visit, addressIndex: addressIndex, edge: history.NoEdge, localURLCount: len(s.network.steering[visit.region][0]),
 		link: netem.NewLink(&s.network.linkClasses[visit.link], visit.linkSeed, visit.linkStart),
 	}
 	query := url.Values{"region": {plan.Regions[visit.region].Name}, "network": {visit.formatNetworkHint(plan)}}
@@ -76,13 +82,15 @@ func (v *hlsViewer) play(ctx context.Context) {
 	leaveTime := min(v.visit.leave, config.Scenario.Duration)
 	ctx, cancel := context.WithDeadline(ctx, config.Start.Add(leaveTime))
 	defer cancel()
-	tlsConfig := &tls.Config{RootCAs: config.TrustedAuthorities, ServerName: viewerCertificateName}
+	if config.BackendPlacement {
+		v.requestPlacement(ctx)
+	}
 	var language string
 	if track := v.visit.getAudioTrack(config.Scenario); track != noAudioTrack {
 		language = config.Scenario.Channels[v.visit.channel].AudioTracks[track].Language
 	}
 	hlsplayer.Play(ctx, hlsplayer.Config{
-		JoinURLs: v.joinURLs, Transport: hlsplayer.NewTransport(ctx, tlsConfig, v.dial, join.Profile.IsPlatform),
+		JoinURLs: v.joinURLs, LocalURLCount: v.localURLCount, Transport: hlsplayer.NewTransport(ctx, config.newTLSConfig(), v.dial, join.Profile.IsPlatform),
 		AudioLanguage: language, IsPlatform: join.Profile.IsPlatform,
 		HandleEvent: func(event hlsplayer.Event) { v.handleEvent(&event, min(v.shard.getTime(), leaveTime)) },
 	})

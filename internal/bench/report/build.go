@@ -93,6 +93,7 @@ func (r *Report) addGeneratorMetrics(health *Health) {
 		JoinLateness: health.JoinLateness.Summarize(),
 		DeliveryLag:  health.DeliveryLag.Summarize(),
 		PacketLag:    health.PacketLag.Summarize(),
+		HasTunedTCP:  health.HasTunedTCP,
 		DropRatio:    float64(health.DroppedDatagramCount) / float64(max(1, health.DatagramCount)),
 		CPUSeconds:   health.CPUSeconds,
 		FirstError:   health.FirstError,

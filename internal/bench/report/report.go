@@ -53,6 +53,7 @@ type GeneratorMetrics struct {
 	JoinLateness *Distribution `json:"join_lateness_ms"`
 	DeliveryLag  *Distribution `json:"delivery_lag_ms"`
 	PacketLag    *Distribution `json:"hls_packet_lag_ms"`
+	HasTunedTCP  bool          `json:"tuned_tcp"`
 	DropRatio    float64       `json:"drop_ratio"`
 	CPUSeconds   float64       `json:"cpu_seconds"`
 	FirstError   string        `json:"first_viewer_error,omitempty"`

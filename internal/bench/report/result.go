@@ -99,6 +99,8 @@ type Health struct {
 	DeliveryLag Sketch `json:"delivery_lag"`
 	// PacketLag is the time from the emulated arrival of an HLS viewer's packets until the kernel got them.
 	PacketLag Sketch `json:"packet_lag,omitzero"`
+	// HasTunedTCP says that the nodes served HLS viewers with the kernel settings of `spillway tune`.
+	HasTunedTCP bool `json:"tuned_tcp,omitempty"`
 	// DatagramCount counts datagrams received or sent, including the dropped ones.
 	DatagramCount        int64   `json:"datagram_count"`
 	DroppedDatagramCount int64   `json:"dropped_datagram_count"`
@@ -202,6 +204,7 @@ func (h *Health) merge(other *Health) {
 	h.JoinLateness.Merge(&other.JoinLateness)
 	h.DeliveryLag.Merge(&other.DeliveryLag)
 	h.PacketLag.Merge(&other.PacketLag)
+	h.HasTunedTCP = h.HasTunedTCP || other.HasTunedTCP
 	h.DatagramCount += other.DatagramCount
 	h.DroppedDatagramCount += other.DroppedDatagramCount
 	h.CPUSeconds += other.CPUSeconds

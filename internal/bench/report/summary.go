@@ -62,6 +62,9 @@ func (r *Report) describeGenerator() []byte {
 	if generator.PacketLag != nil {
 		text = fmt.Appendf(text, "The packets of HLS viewers were %.1f ms late at p50 and %.1f ms at p99.\n", generator.PacketLag.P50, generator.PacketLag.P99)
 	}
+	if generator.HasTunedTCP {
+		text = append(text, "The nodes had the kernel settings of spillway tune.\n"...)
+	}
 	if lag, packetLag := generator.DeliveryLag, generator.PacketLag; lag != nil && lag.P99 > deliveryLagWarningMilliseconds ||
 		packetLag != nil && packetLag.P99 > packetLagWarningMilliseconds {
 		text = append(text, "The generator was short of CPU time, so join times and stalls are worse than the cluster's own.\n"...)

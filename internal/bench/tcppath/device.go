@@ -10,12 +10,15 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/netip"
 	"os"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"github.com/bolero-sports/spillway/internal/system/tcptuning"
 )
 
 // A viewer's address is in the reserved range 240.0.0.0/4, with 10 bits for its machine, 4 for its forwarder and 14 for itself.
@@ -51,7 +54,21 @@ func convertPrefix(prefix netip.Prefix) *net.IPNet {
 type device struct {
 	descriptor int
 	// link must be used in the device's network namespace.
-	link netlink.Link
+	link    netlink.Link
+	isTuned bool
+}
+
+// openServerDevice opens the device through which servers reach the viewers of prefix. A kernel
+// that lacks a setting only makes joins slower, as it does in a deployment, so that is a warning.
+func openServerDevice(prefix netip.Prefix, isTuned bool) (*device, error) {
+	d, err := openDevice(prefix)
+	if err == nil && isTuned {
+		tuningErr := tcptuning.TuneDevice(d.link, nil)
+		if d.isTuned = tuningErr == nil; !d.isTuned {
+			slog.Warn("the nodes lack a kernel setting of spillway tune, so HLS joins are slower", "error", tuningErr)
+		}
+	}
+	return d, err
 }
 
 // openDevice creates a device in the calling thread's network namespace, and routes prefix to it.
@@ -98,4 +115,14 @@ func (d *device) countDrops() (int64, error) {
 	return int64(link.Attrs().Statistics.TxDropped), nil
 }
 
-func (d *device) close() error { return unix.Close(d.descriptor) }
+// removeTuning deletes the nftables table, which would outlive the device.
+func (d *device) removeTuning() {
+	if d.isTuned {
+		_ = tcptuning.RemoveDuplication(d.link) // The next device of that name replaces a table that remains.
+	}
+}
+
+func (d *device) close() error {
+	d.removeTuning()
+	return unix.Close(d.descriptor)
+}

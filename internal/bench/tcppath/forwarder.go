@@ -51,6 +51,8 @@ type Config struct {
 	RecordLag func(time.Duration)
 	// Relays holds the address of ServeRelay on each machine with nodes.
 	Relays map[netip.Addr]netip.AddrPort
+	// TunesServers gives the servers' device the settings of `spillway tune`.
+	TunesServers bool
 }
 
 // Stats counts packets, and the frames that the emulation itself dropped.
@@ -108,11 +110,14 @@ func NewForwarder(config Config) (*Forwarder, error) {
 	if f.viewers, err = openNamespace(f.prefix); err != nil {
 		return nil, err
 	}
-	if f.serverDevice, err = openDevice(f.prefix); err != nil {
+	if f.serverDevice, err = openServerDevice(f.prefix, config.TunesServers); err != nil {
 		return nil, errors.Join(err, f.viewers.close())
 	}
 	return f, nil
 }
+
+// IsTuned reports whether Config.TunesServers has taken full effect.
+func (f *Forwarder) IsTuned() bool { return f.serverDevice.isTuned }
 
 // Dial connects the viewer with an index below AddressCount to server. It is safe for concurrent use.
 func (f *Forwarder) Dial(ctx context.Context, viewerIndex int, server netip.AddrPort) (net.Conn, error) {

@@ -100,7 +100,7 @@ func readFrames(reader io.Reader, handle func(frame)) error {
 
 // ServeRelay connects the forwarders on the machines of peers to this machine's servers, until ctx is done. It accepts
 // only TCP packets from a viewer's address to one of servers. It needs CAP_NET_ADMIN, and returns if it lacks that.
-func ServeRelay(ctx context.Context, listener net.Listener, peers []netip.Addr, servers []netip.AddrPort) error {
+func ServeRelay(ctx context.Context, listener net.Listener, peers []netip.Addr, servers []netip.AddrPort, tunesServers bool) error {
 	var connections sync.WaitGroup
 	defer connections.Wait()
 	relayCtx, cancel := context.WithCancelCause(ctx)
@@ -118,14 +118,14 @@ func ServeRelay(ctx context.Context, listener net.Listener, peers []netip.Addr, 
 			continue
 		}
 		connections.Go(func() {
-			if err := relayFrames(relayCtx, connection, servers); errors.Is(err, os.ErrPermission) {
+			if err := relayFrames(relayCtx, connection, servers, tunesServers); errors.Is(err, os.ErrPermission) {
 				cancel(err)
 			}
 		})
 	}
 }
 
-func relayFrames(ctx context.Context, connection net.Conn, servers []netip.AddrPort) error {
+func relayFrames(ctx context.Context, connection net.Conn, servers []netip.AddrPort, tunesServers bool) error {
 	defer connection.Close()
 	defer context.AfterFunc(ctx, func() { connection.Close() })()
 	var header [5]byte
@@ -136,12 +136,13 @@ func relayFrames(ctx context.Context, connection net.Conn, servers []netip.AddrP
 	if header[0] != relayVersion || !viewerRange.Contains(prefix.Addr()) {
 		return fmt.Errorf("a stream must have version %d and a prefix in %s, got %d and %s", relayVersion, viewerRange, header[0], prefix)
 	}
-	serverDevice, err := openDevice(prefix)
+	serverDevice, err := openServerDevice(prefix, tunesServers)
 	if err != nil {
 		return err
 	}
 	file, remote := os.NewFile(uintptr(serverDevice.descriptor), "tun"), newStream()
 	defer file.Close()
+	defer serverDevice.removeTuning()
 	go func() {
 		buffer := make([]byte, maxFrameLength)
 		for length, err := file.Read(buffer); err == nil; length, err = file.Read(buffer) {

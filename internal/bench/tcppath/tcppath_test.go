@@ -124,7 +124,7 @@ func TestDownloadThroughARelay(t *testing.T) {
 	relay, relayAddress := listen(t, "127.0.0.1:0")
 	go func() {
 		if connection, err := relay.Accept(); err == nil {
-			_ = machine.callInside(func() error { return relayFrames(t.Context(), connection, []netip.AddrPort{serverAddress}) })
+			_ = machine.callInside(func() error { return relayFrames(t.Context(), connection, []netip.AddrPort{serverAddress}, true) })
 		}
 	}()
 	checkDownload(t, server, map[netip.Addr]netip.AddrPort{serverAddress.Addr(): relayAddress})

@@ -87,7 +87,7 @@ type Deployment struct {
 
 // Start returns once enough segments are saved for a live viewer. The caller must close the Deployment.
 func Start(ctx context.Context, options Options) (*Deployment, error) {
-	if _, err := exec.LookPath("ffmpeg"); err != nil {
+	if _, err := exec.LookPath("ffmpeg"); err != nil && !options.OmitsEncoder {
 		return nil, fmt.Errorf("the test picture needs ffmpeg: %w", err)
 	}
 	edges := fmt.Sprintf(edgesFormat, options.EdgeCount, options.EdgeCapacity, options.MaxViewers)

@@ -113,6 +113,7 @@ func NewHandler(options Options) *Handler {
 	h.store = &store{timeline: options.Timeline, replayWindow: options.ReplayWindow, renders: h.metrics.playlistRenders}
 	h.addRoute("GET "+hlsformat.PathPrefix+"{ticket}/"+hlsformat.SteeringFileName, h.serveSteeringManifest)
 	h.addRoute(hlsformat.MediaPattern, h.serveMedia)
+	h.addRoute(hlsformat.PlacedPattern, h.serveMultivariant)
 	return h
 }
 

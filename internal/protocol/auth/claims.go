@@ -73,7 +73,7 @@ func checkClaims(signingInput []byte, audience Audience, channel string, now tim
 	// A token for both audiences is invalid: its use in a URL would disclose
 	// the signature from which its UDP session keys derive.
 	hasOnlyAudience := containsString(audiences, string(AudienceUDP)) == (audience == AudienceUDP) &&
-		containsString(audiences, string(AudienceHLS)) == (audience == AudienceHLS)
+		containsString(audiences, string(AudienceHLS)) == (audience == AudienceHLS) && containsString(audiences, string(audience))
 	grant := Grant{Subject: shortenSubject(subject.String()), AcceptedUntil: convertNumericDate(expiry).Add(clockLeeway)}
 	if sessionExpiry.Type == gjson.Number {
 		grant.SessionExpiresAt = convertNumericDate(sessionExpiry)

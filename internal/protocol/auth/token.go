@@ -22,6 +22,8 @@ const (
 	AudienceUDP Audience = "spillway-udp"
 	// AudienceHLS tokens appear in URLs, so they open no UDP session.
 	AudienceHLS Audience = "spillway-hls"
+	// AudienceBackend tokens let a broadcaster's backend have HLS viewers placed. They play nothing.
+	AudienceBackend Audience = "spillway-backend"
 )
 
 const (

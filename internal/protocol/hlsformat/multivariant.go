@@ -2,11 +2,13 @@ package hlsformat
 
 import (
 	"fmt"
+	"net/http"
 	"regexp"
 	"strconv"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlstag"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
@@ -14,11 +16,10 @@ import (
 // PlaylistContentType is the media type of every playlist.
 const PlaylistContentType = "application/vnd.apple.mpegurl"
 
-// PathwayCount is the number of edges in a multivariant playlist: a primary and a
-// backup. ffmpeg opens every variant of every pathway, so only a script player gets a reserve as well.
+// PathwayCount is the number of edges in a multivariant playlist besides the reserve: a primary and a backup.
 const PathwayCount = 2
 
-// StartPathwayID is the primary edge's pathway, except that the steering node serves its lowest
+// StartPathwayID is the primary edge's pathway, except that the steering node serves its tracks and its lowest
 // renditions. A player then gets its first segment on the connection that is already open.
 const StartPathwayID = "start"
 
@@ -39,6 +40,8 @@ type Multivariant struct {
 	// Edges holds the primary edge, and then the backup and the reserve, if there are any.
 	Edges      []wire.Candidate
 	Renditions []media.Rendition
+	// MaxBitrate, unless 0, omits the renditions above it, except the lowest.
+	MaxBitrate int64
 	// Program is that of the newest entry.
 	Program media.Program
 	// Recent holds the newest entries, whose sizes give the peak bitrates.
@@ -46,17 +49,32 @@ type Multivariant struct {
 	// ReplayOffset is how far behind the live point playback starts; 0 plays live.
 	ReplayOffset time.Duration
 	// StartRenditionCount, if not 0, adds StartPathwayID, on which a player with Content Steering begins. Steering serves that many renditions of it.
-	// It has no effect if Program has separate tracks, which only edges serve.
 	StartRenditionCount int
 	// IsBlocking makes live playlists offer blocking reload.
 	IsBlocking bool
+
+	// secret is the ticket's.
+	secret [auth.SecretSize]byte
+}
+
+// SetPlayer omits the pathways that player cannot use.
+func (m *Multivariant) SetPlayer(player Player) {
+	if !player.CanFailOver {
+		m.Edges = m.Edges[:1]
+	}
+}
+
+// SetHeaders sets the playlist's type, and lets a browser open its connection to the primary edge early.
+func (m *Multivariant) SetHeaders(header http.Header) {
+	header.Set("Content-Type", PlaylistContentType)
+	header.Set("Link", "<https://"+m.Edges[0].HTTPSHost+">; rel=preconnect; crossorigin")
 }
 
 // Render returns the playlist.
 func (m *Multivariant) Render() []byte {
 	text := []byte(PlaylistHeader + "#EXT-X-INDEPENDENT-SEGMENTS\n" + m.Program.Declarations)
 	text = appendCaptions(text, m.Program.Tracks)
-	hasStartPathway := m.StartRenditionCount > 0 && !hasSeparateTracks(m.Program.Tracks)
+	hasStartPathway := m.StartRenditionCount > 0
 	if m.ReplayOffset > 0 {
 		text = append(text, FormatStartTag(m.ReplayOffset)...)
 	}
@@ -77,7 +95,7 @@ func (m *Multivariant) Render() []byte {
 	// A player without Content Steering takes the variants in order, so this pathway is last.
 	if hasStartPathway {
 		text = m.appendPathway(text, StartPathwayID, func(directory string) string {
-			if index, err := strconv.Atoi(directory); err == nil && index < m.StartRenditionCount {
+			if index, err := strconv.Atoi(directory); err != nil || index < m.StartRenditionCount {
 				return route.formatPlaylistPath(directory)
 			}
 			return route.formatPlaylistURL(primary.HTTPSHost, directory)
@@ -89,6 +107,9 @@ func (m *Multivariant) Render() []byte {
 func (m *Multivariant) appendPathway(text []byte, pathwayID string, formatURI func(directory string) string) []byte {
 	text = appendTracks(text, m.Program.Tracks, pathwayID, formatURI)
 	for index := range m.Renditions {
+		if index > 0 && m.MaxBitrate > 0 && m.Renditions[index].Bitrate > m.MaxBitrate {
+			break
+		}
 		text = appendGroups(appendStreamInfo(text, &m.Renditions[index], m.Program.Tracks, m.measurePeakFactor(index)), &m.Renditions[index], m.Program.Tracks, pathwayID)
 		text = fmt.Appendf(text, ",STABLE-VARIANT-ID=\"%d\",PATHWAY-ID=\"%s\"\n%s\n", index, pathwayID, formatURI(strconv.Itoa(index)))
 	}

@@ -35,10 +35,6 @@ func isSeparateAudio(track media.Track) bool {
 	return track.Kind == media.TrackAudio && !track.IsEmbedded
 }
 
-func hasSeparateTracks(tracks []media.Track) bool {
-	return slices.ContainsFunc(tracks, func(track media.Track) bool { return !track.IsEmbedded })
-}
-
 // declaresAudio is false if the only audio is multiplexed into fMP4 segments. Shaka Player fails on a declaration of that.
 func declaresAudio(tracks []media.Track) bool {
 	return slices.ContainsFunc(tracks, func(track media.Track) bool {

@@ -30,6 +30,7 @@ func SetOwner(request *http.Request, subject string) {
 type viewerListener struct {
 	net.Listener
 	options Options
+	tuning  *tuningMetrics
 }
 
 func (l *viewerListener) Accept() (net.Conn, error) {
@@ -39,7 +40,8 @@ func (l *viewerListener) Accept() (net.Conn, error) {
 	}
 	socket, _ := accepted.(*connlimit.Conn).Conn.(syscall.Conn).SyscallConn() // fails only for a nil connection
 	connection := &viewerConnection{Conn: accepted, socket: socket, meter: l.options.Meter}
-	if connection.meter == nil {
+	connection.startDuplication(l.tuning)
+	if l.options.ReceivesJoins {
 		connection.handshake = &handshakeTimer{beginTime: time.Now()}
 	}
 	if connection.meter != nil {
@@ -52,8 +54,9 @@ func (l *viewerListener) Accept() (net.Conn, error) {
 type viewerConnection struct {
 	net.Conn
 	socket syscall.RawConn
-	// handshake is nil on an edge, which has a meter and receives no joins.
-	handshake *handshakeTimer
+	// handshake is nil without Options.ReceivesJoins.
+	handshake   *handshakeTimer
+	duplication duplicationState
 
 	// meter is optional. isActive is set while the connection awaits its next reconciliation.
 	meter    *Meter
@@ -86,6 +89,7 @@ func (c *viewerConnection) Read(buffer []byte) (int, error) {
 }
 
 func (c *viewerConnection) Write(data []byte) (int, error) {
+	c.limitDuplication(len(data))
 	if c.handshake != nil {
 		c.handshake.hasReplied.Store(true)
 	}

@@ -12,8 +12,10 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sys/unix"
 
+	"github.com/bolero-sports/spillway/internal/system/tcptuning"
 	"github.com/bolero-sports/spillway/internal/transport/connlimit"
 	"github.com/bolero-sports/spillway/internal/transport/dualstack"
 	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
@@ -40,6 +42,11 @@ type Options struct {
 	TLSConfig *tls.Config
 	// MaxConnectionCount is the limit above which a new connection replaces one of the client with the most.
 	MaxConnectionCount int
+	// ReceivesJoins offers HTTP/2, so that a player's video and audio share one cold connection, and
+	// enables GetHandshakeDelay. HTTP/2 halves the throughput per core (journal/hls-throughput.md).
+	ReceivesJoins bool
+	// Metrics is optional.
+	Metrics prometheus.Registerer
 	// Meter is optional. It counts every byte that the connections send.
 	Meter  *Meter
 	Logger *slog.Logger
@@ -75,7 +82,6 @@ func tuneSocket(descriptor int, logger *slog.Logger) {
 }
 
 // Serve answers requests on listener until ctx is done, and then closes all connections.
-// It offers HTTP/1.1 only (journal/hls-throughput.md).
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, options Options) error {
 	tlsConfig := options.TLSConfig.Clone()
 	tlsConfig.NextProtos = []string{"http/1.1"}
@@ -90,11 +96,17 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 		// Failed handshakes are routine on a public port.
 		ErrorLog:    slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 		BaseContext: func(net.Listener) context.Context { return ctx },
-		ConnContext: tlsbatch.AttachConnection,
+		ConnContext: attachConnection,
+	}
+	if options.ReceivesJoins && tcptuning.Knob("H2", 1) == 1 {
+		offerHTTP2(server, tlsConfig)
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	listener = &viewerListener{Listener: connlimit.NewFairListener(listener, options.MaxConnectionCount), options: options}
-	if err := server.Serve(tlsbatch.NewFullRecordListener(listener, tlsConfig)); !errors.Is(err, http.ErrServerClosed) {
+	listener = &viewerListener{Listener: connlimit.NewFairListener(listener, options.MaxConnectionCount), options: options, tuning: newTuningMetrics(options.Metrics)}
+	if listener = tlsbatch.NewFullRecordListener(listener, tlsConfig); options.ReceivesJoins {
+		listener = probingListener{listener}
+	}
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve HTTPS viewers: %w", err)
 	}
 	return nil

@@ -76,7 +76,11 @@ func MeasureStart(request *http.Request, joinTime time.Time, report func(startTi
 		for info.Snd_mss != 0 && info.Bytes_acked < writtenLength && time.Since(beginTime) < maxStartTime {
 			time.Sleep(max(time.Since(beginTime)/startPollDivisor, minStartPollInterval))
 			info = connection.getTCPInfo()
+			if int(info.Notsent_bytes) < redupLength {
+				connection.setPriority(6)
+			}
 		}
+		connection.setPriority(0)
 		report(time.Since(beginTime))
 	}()
 }

@@ -40,7 +40,7 @@ http {
 	tcp_nopush on;
 	output_buffers 2 64k;
 	server {
-		listen %s ssl backlog=4096;
+		listen %s ssl%s backlog=4096;
 		%s
 		ssl_protocols TLSv1.3;
 		ssl_conf_command Ciphersuites TLS_AES_128_GCM_SHA256;
@@ -60,7 +60,8 @@ type Options struct {
 	// Files maps a URL path to its content.
 	Files map[string][]byte
 	// IsLive lets any page read the files, and lets them change.
-	IsLive bool
+	IsLive      bool
+	OffersHTTP2 bool
 	// PrepareCommand, if not nil, may change the command, as to pin it or run it in a namespace.
 	PrepareCommand func(*exec.Cmd)
 }
@@ -98,7 +99,11 @@ func (s *Server) startProcess(ctx context.Context, options Options) error {
 	if options.IsLive {
 		fileSettings = "add_header Access-Control-Allow-Origin *; add_header Cache-Control no-cache;"
 	}
-	files := map[string][]byte{"nginx.conf": fmt.Appendf(nil, configFormat, fileSettings, options.Address, plainListener), "server.pem": keyPair}
+	protocol := ""
+	if options.OffersHTTP2 {
+		protocol = " http2"
+	}
+	files := map[string][]byte{"nginx.conf": fmt.Appendf(nil, configFormat, fileSettings, options.Address, protocol, plainListener), "server.pem": keyPair}
 	for urlPath, content := range options.Files {
 		files[filepath.Join("files", urlPath)] = content
 	}

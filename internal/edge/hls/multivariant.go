@@ -1,0 +1,49 @@
+package hls
+
+import (
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
+)
+
+// placementLifetime is about how long steering counts a placement that no load report shows.
+const placementLifetime = 2 * loadreport.Interval
+
+// serveMultivariant answers a viewer that the broadcaster's backend has had placed. Steering places it again if the URL is
+// used late, so that URLs from a quiet hour cannot herd at kickoff, or if it is a fallback, whose primary has not answered.
+// Without an answer from steering, the first placement stands and the edges' admission protects them.
+func (h *Handler) serveMultivariant(writer http.ResponseWriter, request *http.Request) error {
+	ticket, err := h.openTicket(request.PathValue("ticket"))
+	if err != nil {
+		return err
+	}
+	playlist := hlsformat.ParsePlacedURL(request.PathValue("ticket"), &ticket, request.URL.Query())
+	if playlist == nil {
+		return errForbidden
+	}
+	viewerhttp.SetOwner(request, ticket.Subject)
+	if playlist.Recent, err = h.store.listRecent(ticket.Channel); err != nil {
+		return err
+	}
+	move := hlsformat.MoveRequest{Ticket: playlist.Ticket, Reason: wire.ReasonJoin}
+	if ticket.Candidates[0] != h.options.ID || h.options.Edge.ShouldViewersMove() {
+		move.CurrentEdge = ticket.Candidates[0]
+	}
+	if move.CurrentEdge != 0 || time.Since(ticket.IssuedAt) > placementLifetime {
+		if edges := h.options.Edge.RequestPlacement(request.Context(), h.options.ID, move); len(edges) > 0 {
+			ticket.Session, ticket.IssuedAt = wire.SessionID(rand.Uint64()), time.Now()
+			playlist.IssueTicket(h.options.Edge.GetTicketCipher(), &ticket, edges)
+		}
+	}
+	newest := playlist.Recent[len(playlist.Recent)-1]
+	playlist.Renditions, playlist.Program = newest.Renditions, newest.Program
+	playlist.SetPlayer(hlsformat.ClassifyPlayer(request.Header))
+	playlist.SetHeaders(writer.Header())
+	_, _ = writer.Write(viewerhttp.NewText(playlist.Render()).Encode(writer.Header(), request, "")) // an error means that the viewer has disconnected
+	return nil
+}

@@ -1,0 +1,49 @@
+package hls
+
+import (
+	"net/http"
+	"regexp"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+func TestPlacedURLIsPlacedAgainWhenLateOrAFallback(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(6, media.ContainerMPEGTS)
+		primary, backup := startTestEdge(t, source, ampleCapacity), startEdgeWithID(t, source, ampleCapacity, backupID)
+		primary.placement, backup.placement = []wire.Candidate{spareEdge}, []wire.Candidate{spareEdge}
+		placed := hlsformat.Multivariant{MaxBitrate: testBitrates[1]}
+		placed.IssueTicket(primary.cipher, &auth.Ticket{Channel: testChannel, Subject: "alice", IssuedAt: time.Now(), ExpiresAt: time.Now().Add(time.Minute)},
+			[]wire.Candidate{{ID: primaryID, HTTPSHost: "primary.test"}, {ID: backupID, HTTPSHost: "backup.test"}})
+		_, target, _ := strings.Cut(placed.BuildPlacement().URL, placed.Ticket+"/")
+		expectPrimary := func(edge *testEdge, expected wire.Candidate) {
+			t.Helper()
+			playlist := edge.getText(placed.Ticket, target)
+			match := regexp.MustCompile(`\nhttps://([^/]+)/hls/([^/]+)/0/`).FindStringSubmatch(playlist)
+			ticket := testutil.RequireValue(edge.openTicket(match[2]))
+			if match[1] != expected.HTTPSHost || ticket.Candidates[0] != expected.ID || ticket.Subject != "alice" || !strings.Contains(playlist, "/1/live") || strings.Contains(playlist, "/2/live") {
+				t.Errorf("expected two renditions on %+v, got ticket %+v and\n%s", expected, ticket, playlist)
+			}
+		}
+		expectPrimary(primary, placed.Edges[0])
+		expectPrimary(backup, spareEdge)
+		primary.expectStatus(placed.Ticket, strings.Replace(target, "backup.test", "other.test", 1), http.StatusForbidden)
+		time.Sleep(placementLifetime + time.Second)
+		expectPrimary(primary, spareEdge)
+		primary.placement = nil
+		expectPrimary(primary, placed.Edges[0])
+		if count := primary.arrivalCount.Load(); count != 0 {
+			t.Errorf("%d viewers were admitted before a media request", count)
+		}
+		time.Sleep(time.Minute)
+		primary.expectStatus(placed.Ticket, target, http.StatusForbidden)
+	})
+}

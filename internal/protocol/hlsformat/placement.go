@@ -1,0 +1,91 @@
+package hlsformat
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"net/url"
+	"strconv"
+
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+const (
+	// PlacementPattern is the call with which a broadcaster's backend has a steering node place a viewer. The reply is a Placement.
+	PlacementPattern = "POST " + PathPrefix + "{token}/{channel}/" + placementFileName
+	// PlacedPattern is the pattern of such a viewer's multivariant playlist on an edge.
+	PlacedPattern = "GET " + PathPrefix + "{ticket}/" + multivariantFileName
+
+	placementFileName = "placement"
+)
+
+// Placement holds the URLs of one viewer's multivariant playlist.
+type Placement struct {
+	// URL is on the primary edge. FallbackURLs are on the others, that of another region first.
+	URL          string   `json:"url"`
+	FallbackURLs []string `json:"fallback_urls"`
+}
+
+// FormatPlacementURL returns the URL of PlacementPattern on the steering node at hostPort.
+func FormatPlacementURL(hostPort, token, channel string) string {
+	return formatURL(hostPort, url.PathEscape(token), url.PathEscape(channel), placementFileName)
+}
+
+// IssueTicket sets m.Edges to edges, and m.Ticket to ticket with those candidates.
+func (m *Multivariant) IssueTicket(cipher *auth.TicketCipher, ticket *auth.Ticket, edges []wire.Candidate) {
+	ticket.Candidates = nil
+	for _, edge := range edges {
+		ticket.Candidates = append(ticket.Candidates, edge.ID)
+	}
+	m.Ticket = SealTicket(cipher, ticket, ticket.ExpiresAt)
+	m.Edges, m.secret = edges, ticket.Secret
+}
+
+// BuildPlacement follows IssueTicket. Its URLs carry all of m that an edge cannot read from the timeline.
+func (m *Multivariant) BuildPlacement() Placement {
+	query := url.Values{}
+	for _, edge := range m.Edges {
+		query.Add("host", edge.HTTPSHost)
+	}
+	if query.Set("tag", m.computeHostsTag()); m.MaxBitrate > 0 {
+		query.Set("max_bitrate", strconv.FormatInt(m.MaxBitrate, 10))
+	}
+	if m.ReplayOffset > 0 {
+		query.Set("replay", m.ReplayOffset.String())
+	}
+	if m.IsBlocking {
+		query.Set("reload", "blocking")
+	}
+	var urls []string
+	for index := range m.Edges {
+		urls = append(urls, formatURL(m.Edges[(len(m.Edges)-index)%len(m.Edges)].HTTPSHost, m.Ticket, multivariantFileName)+"?"+query.Encode())
+	}
+	return Placement{URL: urls[0], FallbackURLs: urls[1:]}
+}
+
+// ParsePlacedURL is the inverse of BuildPlacement. ticket is the opened form of ticketText. It returns nil for a query that steering has not made.
+func ParsePlacedURL(ticketText string, ticket *auth.Ticket, query url.Values) *Multivariant {
+	route, err := ParseRoute(ticketText, query)
+	if err != nil || len(query["host"]) != len(ticket.Candidates) {
+		return nil
+	}
+	m := &Multivariant{Ticket: ticketText, ReplayOffset: route.ReplayOffset, IsBlocking: route.IsBlocking, secret: ticket.Secret}
+	m.MaxBitrate, _ = strconv.ParseInt(query.Get("max_bitrate"), 10, 64) // 0 if it is absent
+	for index, host := range query["host"] {
+		m.Edges = append(m.Edges, wire.Candidate{ID: ticket.Candidates[index], HTTPSHost: host})
+	}
+	if !hmac.Equal([]byte(query.Get("tag")), []byte(m.computeHostsTag())) {
+		return nil
+	}
+	return m
+}
+
+func (m *Multivariant) computeHostsTag() string {
+	mac := hmac.New(sha256.New, m.secret[:])
+	mac.Write([]byte("spillway hls hosts"))
+	for _, edge := range m.Edges {
+		mac.Write([]byte("\n" + edge.HTTPSHost))
+	}
+	return base64.RawURLEncoding.EncodeToString(mac.Sum(nil)[:ticketTagSize])
+}

@@ -1,0 +1,175 @@
+package steering
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/config/units"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/transport/httpcall"
+	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
+)
+
+func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request, start *startServer) {
+	playlist, mayBeRefused := s.placeHLSViewer(writer, request, viewerhttp.GetRemoteAddress(request).Addr())
+	if playlist == nil {
+		return
+	}
+	player := hlsformat.ClassifyPlayer(request.Header)
+	playlist.SetPlayer(player)
+	// A player that its edges refuse before playback joins again, but one that has started fails.
+	if player.CanFailOver && !mayBeRefused && request.URL.Query().Get("start") != "edge" && playlist.ReplayOffset == 0 {
+		playlist.StartRenditionCount = start.countRenditions(time.Now(), request.PathValue("channel"), playlist.Edges[0].ID)
+	}
+	playlist.SetHeaders(writer.Header())
+	writeBody(writer, request, viewerhttp.NewText(playlist.Render()).Encode(writer.Header(), request, ""))
+}
+
+// servePlacement places a viewer for the broadcaster's backend. That needs a credential of
+// its own, because the viewer's address selects a region and a client network's statistics.
+func (s *server) servePlacement(writer http.ResponseWriter, request *http.Request) {
+	scheme, credential, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	backend, err := s.getKeys().verifier.VerifyToken(credential, auth.AudienceBackend, request.PathValue("channel"), time.Now())
+	if !strings.EqualFold(scheme, "Bearer") {
+		err = fmt.Errorf("expected Bearer and a token for the audience %s", auth.AudienceBackend)
+	}
+	if err != nil {
+		s.counters.denied.Add(1)
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+		http.Error(writer, "Authorization: "+err.Error(), http.StatusUnauthorized)
+		return
+	}
+	viewerhttp.SetOwner(request, backend.Subject)
+	address, err := netip.ParseAddr(request.URL.Query().Get("address"))
+	if err != nil {
+		s.counters.malformed.Add(1)
+		http.Error(writer, fmt.Sprintf("address must be the viewer's IP address without a port, got %q", request.URL.Query().Get("address")), http.StatusBadRequest)
+		return
+	}
+	if playlist, _ := s.placeHLSViewer(writer, request, address.WithZone("").Unmap()); playlist != nil {
+		httpcall.WriteJSON(writer, playlist.BuildPlacement())
+	}
+}
+
+// placeHLSViewer places the viewer at address. If that fails, it answers request and returns nil.
+func (s *server) placeHLSViewer(writer http.ResponseWriter, request *http.Request, address netip.Addr) (playlist *hlsformat.Multivariant, mayBeRefused bool) {
+	query := request.URL.Query()
+	join, replayOffset, err := parseHLSJoin(request.PathValue("channel"), query)
+	if err != nil {
+		s.counters.malformed.Add(1)
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+		return nil, false
+	}
+	keys := s.getKeys()
+	grant, err := keys.verifier.VerifyToken(request.PathValue("token"), auth.AudienceHLS, join.Channel, time.Now())
+	if err != nil {
+		s.counters.denied.Add(1)
+		http.Error(writer, err.Error(), http.StatusForbidden)
+		return nil, false
+	}
+	viewerhttp.SetOwner(request, grant.Subject)
+	newest, err := s.findNewestEntry(request.Context(), join.Channel)
+	if errors.Is(err, media.ErrUnknownChannel) {
+		viewerhttp.WriteRefusal(writer, http.StatusNotFound, unknownChannelRetryAfter, "channel "+join.Channel+" has not started")
+		return nil, false
+	} else if err != nil {
+		viewerhttp.WriteRefusal(writer, http.StatusServiceUnavailable, unknownChannelRetryAfter, "no shield answers")
+		return nil, false
+	}
+	if replayOffset, err = s.resolveReplayOffset(request, newest, replayOffset); err != nil {
+		writeReplayError(writer, err)
+		return nil, false
+	}
+	now, handler := time.Now(), joinHandler{server: s}
+	retryAfter := handler.placeViewer(now, rand.Uint64(), join, address)
+	if len(handler.candidates) == 0 && !handler.placeOnYieldingEdge(now, grant.Subject) {
+		s.recordRefusal(now, join.Channel, wire.PlayerHLS, 0, retryAfter)
+		// Stock hls.js retries a join once after 503, and never after 429.
+		viewerhttp.WriteRefusal(writer, http.StatusServiceUnavailable, retryAfter, "all edges are full")
+		return nil, false
+	}
+	handler.ticket.SetGrant(grant)
+	handler.ticket.HandshakeDelay = viewerhttp.GetHandshakeDelay(request, now)
+	playlist = &hlsformat.Multivariant{
+		Renditions: newest.Renditions, MaxBitrate: join.Bitrate, ReplayOffset: replayOffset,
+		Recent: s.relay.ListRecent(join.Channel), Program: newest.Program, IsBlocking: query.Get("reload") == "blocking",
+	}
+	playlist.IssueTicket(keys.ticketCipher, &handler.ticket, s.listPathwayEdges(handler.candidates))
+	return playlist, handler.mayBeRefused
+}
+
+// listPathwayEdges returns the primary, the backup and the reserve. The released builds of Shaka
+// Player ignore PATHWAY-CLONES, so only a listed edge can take one out of its region.
+func (s *server) listPathwayEdges(candidates []wire.Candidate) []wire.Candidate {
+	edges := candidates[:min(len(candidates), hlsformat.PathwayCount)]
+	s.updatePlacer(func(now time.Duration) {
+		if reserve, isFound := s.placer.ChooseReserve(now, edges); isFound {
+			edges = append(edges, reserve)
+		}
+	})
+	return edges
+}
+
+// findNewestEntry asks a shield only while this node has no current timeline.
+func (s *server) findNewestEntry(ctx context.Context, channel string) (*media.Entry, error) {
+	if recent := s.relay.ListRecent(channel); len(recent) > 0 {
+		return recent[len(recent)-1], nil
+	}
+	if !s.relay.GetStatus().IsStale(time.Now()) {
+		return nil, media.ErrUnknownChannel
+	}
+	ctx, cancel := context.WithTimeout(ctx, shieldTimeout)
+	defer cancel()
+	return s.relay.FindEntry(ctx, channel, 0)
+}
+
+// parseHLSJoin ignores unknown parameters, because players add their own.
+func parseHLSJoin(channel string, query url.Values) (join *wire.JoinRequest, replayOffset time.Duration, err error) {
+	if err := media.ValidateChannelName(channel); err != nil {
+		return nil, 0, err
+	}
+	join = &wire.JoinRequest{
+		Session: wire.SessionID(rand.Uint64()), Channel: channel, RegionHint: query.Get("region"), NetworkHint: query.Get("network"),
+	}
+	if length := max(len(join.RegionHint), len(join.NetworkHint)); length > wire.MaxHintLength {
+		return nil, 0, fmt.Errorf("region and network must have at most %d bytes, got %d", wire.MaxHintLength, length)
+	}
+	if text := query.Get("replay"); text != "" {
+		if replayOffset, err = units.ParseDuration(text); err != nil || replayOffset < 0 {
+			return nil, 0, fmt.Errorf("replay must be a duration such as 10m, got %q", text)
+		}
+	}
+	if text := query.Get("max_bitrate"); text != "" {
+		bitrate, err := units.ParseRate(text)
+		if err != nil {
+			return nil, 0, fmt.Errorf("max_bitrate: %w", err)
+		}
+		join.Bitrate = int64(bitrate)
+	}
+	join.Excluded, err = parseExcludedEdges(query.Get("exclude"))
+	return join, replayOffset, err
+}
+
+func parseExcludedEdges(list string) ([]wire.EdgeID, error) {
+	var ids []wire.EdgeID
+	for text := range strings.FieldsFuncSeq(list, func(r rune) bool { return r == ',' }) {
+		id, err := hlsformat.ParsePathwayID(text)
+		if err != nil {
+			return nil, fmt.Errorf("exclude: %w", err)
+		}
+		if ids = append(ids, id); len(ids) > wire.MaxExcludedEdgeCount {
+			return nil, fmt.Errorf("exclude must have at most %d pathway IDs", wire.MaxExcludedEdgeCount)
+		}
+	}
+	return ids, nil
+}
