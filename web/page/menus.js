@@ -20,7 +20,7 @@ function renderMenu(menu, tracks, selectedIndex) {
   // A menu that is rebuilt closes, so only a change does that.
   const content = JSON.stringify([tracks, selectedIndex]);
   if (menu.dataset.content !== content) {
-    menu.replaceChildren(...describeTracks(tracks).map((label, index) => new Option(label, tracks[index].name)));
+    menu.replaceChildren(...describeTracks(tracks, menu.getAttribute("aria-label") ?? "").map((label, index) => new Option(label, tracks[index].name)));
     [menu.dataset.content, menu.selectedIndex, menu.hidden] = [content, selectedIndex, tracks.length < 2];
   }
 }

@@ -66,11 +66,12 @@ function nameLanguage(language) {
 }
 
 /**
- * Returns a distinct label for each track: the broadcaster's name for it, or else its language.
+ * Returns a distinct label for each track: the broadcaster's name for it, or else its language, or else kindLabel.
  * @param {{name: string, language?: string}[]} tracks
+ * @param {string} kindLabel
  */
-export function describeTracks(tracks) {
-  const labels = tracks.map(({ name, language = "" }) => ((GENERATED_NAME_PATTERN.test(name) || name === language) && nameLanguage(language)) || name);
+export function describeTracks(tracks, kindLabel) {
+  const labels = tracks.map(({ name, language = "" }) => (GENERATED_NAME_PATTERN.test(name) || name === language ? nameLanguage(language) || kindLabel : name));
   return labels.map((label, index) => (labels.indexOf(label) < index ? `${label} ${labels.slice(0, index + 1).filter((other) => other === label).length}` : label));
 }
 
