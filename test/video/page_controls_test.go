@@ -60,6 +60,7 @@ func TestPageControlsAndMessages(t *testing.T) {
 	page.checkOutageKeepsBuffer()
 	page.checkReplay()
 	page.checkSlowLink()
+	page.checkControls()
 
 	page.clickControl("#fullScreenButton")
 	page.WaitUntil("document.fullscreenElement?.contains(message)")
@@ -82,6 +83,25 @@ func (p *playerPage) checkLayoutAndSecrets() {
 	}
 	p.RunScript("video.style.width = '128px'")
 	p.expectTrue(`!/eyJ|127\./.test(document.body.innerText + location.hash)`)
+}
+
+func (p *playerPage) checkControls() {
+	p.WaitUntil("getComputedStyle(controls).opacity === '0'")
+	p.Tap("#seekBar")
+	p.WaitUntil("getComputedStyle(controls).opacity === '1'")
+	p.expectTrue("player.getStatus().isLive && liveButton.ariaPressed === 'true'")
+
+	p.PressKeys("km")
+	p.WaitUntil("video.paused && !video.muted && liveButton.ariaPressed === 'false'")
+	p.PressKeys("km")
+	p.waitUntilPlaying(0, 0.1)
+
+	// A drag that ends where it began has no event "change".
+	p.RunScript("seekBar.dispatchEvent(new Event('input')); seekBar.dispatchEvent(new Event('pointerup'))")
+	p.expectTrue("(rewindButton.click(), rewindButton.click(), player.getStatus().behindLiveSeconds > 60)")
+	p.WaitUntil("seekBar.value < -30 && player.getStatus().state === 'playing'")
+	p.PressKeys("l")
+	p.WaitUntil("liveButton.ariaPressed === 'true'")
 }
 
 func (p *playerPage) interruptNetwork() {
@@ -162,12 +182,16 @@ func (p *playerPage) checkTokenErrors() {
 	backend := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Access-Control-Allow-Origin", request.Header.Get("Origin"))
 		writer.Header().Set("Access-Control-Allow-Credentials", "true")
-		if request.FormValue("protocol") == "hls" {
+		if request.URL.Path == "/signed-out" {
+			writer.WriteHeader(http.StatusUnauthorized)
+		} else if request.FormValue("protocol") == "hls" {
 			requestCount.Add(1)
 			fmt.Fprintln(writer, d.mintToken(auth.AudienceHLS, request.FormValue("channel"), time.Now().Add(5*time.Second)))
 		}
 	}))
 	defer backend.Close()
+	p.Navigate(player.FormatURL(d.getSteeringHost(), expiredToken, video.Channel)+"&token_url="+url.QueryEscape(backend.URL+"/signed-out"), "")
+	p.waitForMessage("Sign in")
 	p.Navigate(player.FormatURL(d.getSteeringHost(), expiredToken, video.Channel)+"&token_url="+url.QueryEscape(backend.URL), "")
 	p.waitUntilPlaying(0, 1)
 	testutil.WaitUntil(d.t, "the page replaces a token that steering has not denied", func() bool { return requestCount.Load() >= 2 })

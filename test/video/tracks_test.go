@@ -12,6 +12,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/internal/testutil/browsertest"
 )
 
 const hasActiveCue = "[...%s.textTracks].some((track) => track.activeCues?.[0]?.text.startsWith('Second'))"
@@ -41,6 +42,12 @@ func TestPageAndGatewaySelectTracks(t *testing.T) {
 	page.WaitUntil(isSelected)
 	page.RunScript("player.seekBehindLive(9)")
 	page.WaitUntil("player.getStatus().state === 'playing' && " + isSelected)
+	page.expectTrue(`[...audioMenu.options].map(({text}) => text).sort().join() === "English,Español"`)
+
+	// A bookmark has no token, and opens with the fan's language, subtitles and volume.
+	page.RunScript("volumeBar.value = 0.5; volumeBar.dispatchEvent(new Event('input'))")
+	page.Navigate(browsertest.Evaluate[string](page.Page, "location.href"), "")
+	page.WaitUntil("player.getStatus().state === 'playing' && video.volume === 0.5 && " + isSelected)
 
 	gatewayURL, _ := d.startGateway()
 	stock := d.openStockPage()

@@ -147,16 +147,22 @@ export class Player extends EventTarget {
 
   /** @returns {State} */
   #getState() {
-    const { paused, ended, readyState, seeking, HAVE_FUTURE_DATA } = this.#context.video;
+    const { paused, ended } = this.#context.video;
     if (this.#error || !this.#isStarted) {
       return this.#error ? "error" : "idle";
     } else if (ended && this.#context.isLive) {
       return "ended";
-    } else if (this.#shown && readyState >= HAVE_FUTURE_DATA && !seeking && !ended && !this.#watchdog.isOverdue()) {
+    } else if (this.#isReady() && !this.#watchdog.isOverdue()) {
       return paused ? "paused" : "playing";
     }
     const isFirstStart = this.#reportedState === "idle" || this.#reportedState === "joining";
     return this.#getCondition() ?? (this.#watchdog.isOverdue() ? "slow" : isFirstStart ? "joining" : "buffering");
+  }
+
+  /** Reports whether the element can play at the position that the viewer has asked for. */
+  #isReady() {
+    const { ended, readyState, seeking, HAVE_FUTURE_DATA } = this.#context.video;
+    return Boolean(this.#shown) && readyState >= HAVE_FUTURE_DATA && !seeking && !ended && !(this.#request && this.#pending.hls);
   }
 
   #getCondition() {
@@ -324,8 +330,8 @@ export class Player extends EventTarget {
 
   /** Joins again if the picture is frozen without a known cause, whatever the engine and the source. */
   #checkProgress() {
-    const { currentTime, paused, ended, autoplay, seeking, played, readyState, HAVE_FUTURE_DATA } = this.#context.video;
-    const [previous, time, isReady] = [this.#lastTick, performance.now(), readyState >= HAVE_FUTURE_DATA && !seeking];
+    const { currentTime, paused, ended, autoplay, played } = this.#context.video;
+    const [previous, time, isReady] = [this.#lastTick, performance.now(), this.#isReady()];
     this.#lastTick = { time, currentTime };
     const isStalled = paused && !ended ? autoplay && played.length === 0 && !isReady : !isReady || currentTime === previous.currentTime;
     this.#watchdog.addSample({ elapsedMs: time - previous.time, isStalled, hasCondition: Boolean(this.#getCondition()) });
