@@ -27,8 +27,11 @@ var surgeViewerCounts = map[surge]int{fittingSurge: 60, highBitrateSurge: 70, ov
 // syntheticChannels lists a channel once for each share of the audience.
 var syntheticChannels = []string{"final", "final", "final", "final", "studio"}
 
-// browserTransports holds the option "transport" of each browser's player.
-var browserTransports = []string{record.TransportWebTransport, "auto"}
+// browsers holds the option "transport" of each browser's player, and its link.
+var browsers = []struct {
+	transport string
+	isLossy   bool
+}{{record.TransportWebTransport, false}, {"auto", false}, {"auto", true}}
 
 // listVideoChannels returns the channels that ffmpeg encodes.
 func (o Options) listVideoChannels() map[string]workload.Container {
@@ -99,32 +102,31 @@ func drawHost(random *rand.Rand, viewer *workload.Viewer) {
 	}
 }
 
-// runBrowsers keeps one page for each of browserTransports on the video channels until ctx ends.
+// runBrowsers keeps one page for each of browsers on the video channels until ctx ends.
 func (a *audience) runBrowsers(ctx context.Context, options Options) {
 	if options.PlayerDirectory == "" {
 		return
 	}
 	channels := slices.Sorted(maps.Keys(options.listVideoChannels()))
-	var browsers sync.WaitGroup
-	for index, transport := range browserTransports {
-		browsers.Go(func() {
-			browser, err := a.workload.StartBrowser(options.PlayerDirectory)
+	var pages sync.WaitGroup
+	for index, settings := range browsers {
+		pages.Go(func() {
+			browser, err := a.workload.StartBrowser(options.PlayerDirectory, settings.isLossy)
 			if err != nil {
 				a.recorder.AddFailure("start a browser: %v", err)
 				return
 			}
 			defer browser.Close()
 			a.repeatSessions(ctx, newRandom(options.Seed+uint64(index)), func(random *rand.Rand) workload.Viewer {
-				viewer := workload.Viewer{Host: record.HostBrowser, Browser: browser, Transport: transport, Choice: random.IntN(1 << 16)}
-				// A channel with alternate audio always plays over HLS.
-				for viewer.Channel == "" || viewer.Channel == workload.TracksChannel && transport == record.TransportWebTransport {
-					viewer.Channel = channels[random.IntN(len(channels))]
+				viewer := workload.Viewer{Host: record.HostBrowser, Browser: browser, Transport: settings.transport, Choice: random.IntN(1 << 16)}
+				if viewer.Channel = channels[random.IntN(len(channels))]; settings.isLossy {
+					viewer.LossyAddress = a.lossyAddress
 				}
 				return viewer
 			})
 		})
 	}
-	browsers.Wait()
+	pages.Wait()
 }
 
 // measureReplayWindow returns the duration of the media that channel has saved within maxReplayAge. An outage shortens it.

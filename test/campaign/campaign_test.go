@@ -42,7 +42,7 @@ var (
 	roundGroup        = flag.String("rounds", "", "with -faults or -soak, run only one group of rounds: outage, cpu, foreign or rebalancing")
 	outputDirectory   = flag.String("output", "", "keep the logs and record.json in this new directory")
 	previousDirectory = flag.String("upgrade-from", "", "source tree of an earlier version, from which the run first upgrades by the steps of CHANGELOG.md; needs -browser")
-	playerDirectory   = flag.String("browser", "", "add two Chromium pages with the player that npm has built in this repository root, given as an absolute path")
+	playerDirectory   = flag.String("browser", "", "add three Chromium pages with the player that npm has built in this repository root, given as an absolute path")
 	recordPath        = flag.String("record", "", "check this record.json again, in place of a run")
 	observedDirectory = flag.String("observe", "", "directory with the spillway, spillway.yaml and publisher.events of a running deployment, for TestObserve")
 )

@@ -36,7 +36,7 @@ type Options struct {
 	RoundGroup string
 	// WithAllHosts adds the gateway, the mobile API, Content Steering, alternate audio and changed playback speed to the audience.
 	WithAllHosts bool
-	// PlayerDirectory, if set, adds two browsers. It is a repository root in which `npm ci && npm run build` has run.
+	// PlayerDirectory, if set, adds three browsers. It is a repository root in which `npm ci && npm run build` has run.
 	PlayerDirectory string
 	// KeepFirstNodes never restarts the first process of each role, so that a leak would accumulate in it.
 	KeepFirstNodes bool

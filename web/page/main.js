@@ -16,10 +16,13 @@ const link = readLink();
 let loggedNotices = [];
 let noticeTimer = 0;
 
-/** @param {Notice} notice */
-function showNotice(notice) {
+/**
+ * @param {Player} player
+ * @param {Notice} notice
+ */
+function showNotice(player, notice) {
   loggedNotices = [`${new Date().toLocaleTimeString()} ${JSON.stringify(notice)}`, ...loggedNotices].slice(0, MAX_LOGGED_NOTICE_COUNT);
-  const text = describeNotice(notice);
+  const text = describeNotice(notice, player.getStatus().isLive);
   if (text) {
     setText("notice", text);
     getElement("notice").hidden = false;
@@ -73,7 +76,7 @@ function startPage() {
   });
   // For the browser's console, and for tests.
   Reflect.set(window, "player", player);
-  player.addEventListener("notice", (event) => showNotice(/** @type {CustomEvent<Notice>} */ (event).detail));
+  player.addEventListener("notice", (event) => showNotice(player, /** @type {CustomEvent<Notice>} */ (event).detail));
   player.addEventListener("status", () => renderPage(player));
   connectControls(player);
   setInterval(() => renderPage(player), RENDER_INTERVAL_MS);

@@ -35,11 +35,12 @@ export function describeStatus({ state, error }) {
 /**
  * Returns the message that shows briefly, or "" for a notice that the viewer cannot perceive.
  * @param {Notice} notice
+ * @param {boolean} isLive
  */
-export function describeNotice(notice) {
+export function describeNotice(notice, isLive) {
   switch (notice.kind) {
     case "jump":
-      return `Skipped ahead ${Math.max(1, Math.round(notice.seconds))} s to stay live.`;
+      return `Skipped ahead ${Math.max(1, Math.round(notice.seconds))} s${isLive ? " to stay live" : ""}.`;
     case "skip":
       return "A moment of the broadcast was skipped.";
     case "rendition":

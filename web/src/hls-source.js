@@ -1,7 +1,7 @@
 import { decodeText, Transfer } from "./loader.js";
 import { findFirstVariant, findTrack, parseMediaPlaylist } from "./playlist.js";
 import { EdgeRoute } from "./route.js";
-import { chooseLiveStart, estimateReplayWindow, findPlayableStart, getLiveTarget, locatePosition } from "./timeline.js";
+import { chooseLiveStart, estimateReplayWindow, findPlayableStart, FORWARD_BUFFER_SEGMENTS, getLiveTarget, locatePosition } from "./timeline.js";
 import { waitForRetry } from "./wait.js";
 
 /** @import { Reply } from "./loader.js" */
@@ -55,7 +55,7 @@ export class HLSSource {
   }
 
   /** @type {Source["open"]} */
-  async open({ library, getPosition }) {
+  async open({ library, getPosition, isRetry }) {
     const route = this.#route;
     for (;;) {
       const [{ placement }, hasLibrary] = await Promise.all([route.findEdge(), library.then(Boolean)]);
@@ -71,13 +71,13 @@ export class HLSSource {
         // The new stream may have other renditions and tracks.
         route.discardTicket();
       } else {
-        const { fragment, time } = this.#chooseStart(timeline, getPosition());
+        const { fragment, time, skippedSeconds } = this.#chooseStart(timeline, getPosition(), isRetry);
         if (hasLibrary) {
           const audioURLs = audioTimeline ? findPlayableStart(audioTimeline, time).fragment.fileURLs : [];
           [...fragment.fileURLs, ...audioURLs].forEach((url) => this.#prefetchFile(url));
         }
         const downloaded = Promise.all(Array.from(this.#firstFiles.values(), ({ reply }) => reply));
-        return { url: placement.url, multivariant, timeline, time, downloaded };
+        return { url: placement.url, multivariant, timeline, time, skippedSeconds, downloaded };
       }
     }
   }
@@ -99,13 +99,19 @@ export class HLSSource {
   }
 
   /**
-   * Live playback starts no earlier than position, and so repeats nothing.
+   * Live playback starts no earlier than position, and so repeats nothing. A retry also passes the
+   * discontinuities that the failed engine may have buffered, because hls.js cannot play across a change of the tracks.
    * @param {ReturnType<typeof parseMediaPlaylist>} timeline
    * @param {Position | undefined} position
+   * @param {boolean} isRetry
    */
-  #chooseStart(timeline, position) {
+  #chooseStart(timeline, position, isRetry) {
     const liveStart = this.#isLive ? chooseLiveStart(timeline, this.#getAge(), this.#route.connectMs / 1000) : 0;
-    return findPlayableStart(timeline, Math.max(liveStart, position ? locatePosition(timeline, position) : 0));
+    const requestedTime = position && Math.max(locatePosition(timeline, position), this.#isLive ? -Infinity : 0);
+    const time = Math.max(liveStart, requestedTime ?? 0);
+    const passed = timeline.fragments.filter(({ isDiscontinuous, start }) => isRetry && isDiscontinuous && start <= time + FORWARD_BUFFER_SEGMENTS * timeline.targetduration);
+    const start = findPlayableStart(timeline, Math.max(time, passed.pop()?.start ?? 0));
+    return { ...start, skippedSeconds: start.time - (requestedTime ?? start.time) };
   }
 
   /** @param {string} url */

@@ -3,14 +3,13 @@ import { explainKeyFailure, fetchKey } from "./encryption.js";
 import { PlaybackError } from "./errors.js";
 import { defineLoader } from "./loader.js";
 import { findTrack } from "./playlist.js";
-import { chooseSpeed } from "./timeline.js";
+import { chooseSpeed, FORWARD_BUFFER_SEGMENTS } from "./timeline.js";
 
 /** @import Hls, { ErrorData, Fragment } from "hls.js" */
 /** @import { Context, Engine, Playback, Start } from "./types.js" */
 
 const BACK_BUFFER_SECONDS = 10;
-/** A replay buffers enough for a failover. An edge limits the download rate, so a longer buffer would delay the next seek. */
-const FORWARD_BUFFER_SEGMENTS = 3;
+
 /** A busy edge changes its limit every few segments, and the viewer need not hear of each change. */
 const LIMIT_NOTICE_INTERVAL_MS = 60_000;
 /** How long hls.js avoids a rendition that an edge refused. */

@@ -89,7 +89,7 @@ export class Player extends EventTarget {
   /** Starts playback of a player that was idle, or tries again after an error. */
   start() {
     this.#releaseEngine();
-    this.#startSources();
+    this.#startSources({});
   }
 
   /**
@@ -108,7 +108,7 @@ export class Player extends EventTarget {
     }
     const target = position && behindLiveSeconds !== undefined ? { ...position, offsetSeconds: position.offsetSeconds + distance } : { offsetSeconds: -seconds };
     [this.#request, this.#context.isLive] = seconds > 0 ? [{ position: target, behindLiveSeconds: seconds }, false] : [{}, true];
-    this.#startSources((this.#pending.hls ?? shown?.playback)?.source);
+    this.#startSources({ previous: (this.#pending.hls ?? shown?.playback)?.source });
   }
 
   returnToLive() {
@@ -188,10 +188,10 @@ export class Player extends EventTarget {
 
   /**
    * Starts the sources for the current request. The first that has a segment gets the video element, and the viewer also takes it from HLS.
-   * @param {Source} [previous] The source whose edge session HLS continues.
-   * @param {number} [delayMs]
+   * @param {{previous?: Source, isRetry?: boolean}} options HLS continues the edge session of previous.
    */
-  #startSources(previous, delayMs = 0) {
+  #startSources({ previous, isRetry }) {
+    const backoffMs = drawBackoffMs(this.#watchdog.startCount);
     [this.#error, this.#isStarted] = [undefined, true];
     this.#watchdog.recordStart();
     const startsWithViewer = !previous && this.#prefersViewer();
@@ -203,7 +203,7 @@ export class Player extends EventTarget {
     const playback = this.#addSource("hls", (_, signal) => new HLSSource(this.#context, { isLive: this.#context.isLive, previous }, signal));
     // The viewer's failure ends the delay.
     const delaySignal = (startsWithViewer ? this.#pending.webtransport : playback)?.controller.signal ?? AbortSignal.abort();
-    this.#openSource(playback, startsWithViewer || delayMs > 0 ? waitForRetry(startsWithViewer ? HLS_HEDGE_DELAY_MS : delayMs, delaySignal) : undefined);
+    this.#openSource(playback, startsWithViewer || isRetry ? waitForRetry(startsWithViewer ? HLS_HEDGE_DELAY_MS : backoffMs, delaySignal) : undefined, isRetry);
   }
 
   #prepareViewer() {
@@ -248,13 +248,14 @@ export class Player extends EventTarget {
   /**
    * @param {Playback} playback
    * @param {Promise<void>} [delay]
+   * @param {boolean} [isRetry]
    */
-  async #openSource(playback, delay) {
+  async #openSource(playback, delay, isRetry = false) {
     const { source, controller } = playback;
     try {
       await delay?.catch(() => {});
       controller.signal.throwIfAborted();
-      const start = await source.open({ library: this.#library, getPosition: () => this.#getPosition() });
+      const start = await source.open({ library: this.#library, getPosition: () => this.#getPosition(), isRetry });
       const downloaded = start.downloaded?.catch(playback.handleFailure);
       const [library] = await Promise.all([this.#library, this.#shown && downloaded]);
       controller.signal.throwIfAborted();
@@ -273,7 +274,7 @@ export class Player extends EventTarget {
    * @param {Awaited<ReturnType<typeof loadLibrary>>} library
    */
   #showSource(playback, start, library) {
-    const [context, { source }, position] = [this.#context, playback, this.#getPosition()];
+    const [context, { source }] = [this.#context, playback];
     if (source.transport === "webtransport" && this.#isLinkLossy()) {
       updateRecord("lossyLink", { expiryTime: Date.now() + LOSSY_LIFETIME_MS });
     }
@@ -283,10 +284,8 @@ export class Player extends EventTarget {
     const controller = deriveController(this.#lifetime.signal);
     const engine = library ? new LibraryEngine(context, { library, playback, start }, controller.signal) : new NativeEngine(context, { playback, start }, controller.signal);
     this.#shown = { engine, playback, controller };
-    const { fragments: [first], targetduration } = start.timeline;
-    const seconds = (Number(source.describeSegment(first.sn)?.sequence) - Number(position?.sequence)) * targetduration + start.time - Number(position?.offsetSeconds);
-    if (context.isLive && seconds > targetduration / 4) {
-      context.reportNotice({ kind: "jump", seconds });
+    if (start.skippedSeconds > start.timeline.targetduration / 4) {
+      context.reportNotice({ kind: "jump", seconds: start.skippedSeconds });
     }
     if (source.transport === "webtransport") {
       context.reportNotice({ kind: "transport", transport: "webtransport", reason: "the link is lossy, or the application asked for it" });
@@ -323,7 +322,7 @@ export class Player extends EventTarget {
       this.#abandonViewer(error);
     }
     if (!isUpgrade && !this.#pending.hls) {
-      this.#startSources(undefined, drawBackoffMs(this.#watchdog.startCount));
+      this.#startSources({ isRetry: true });
       this.#context.reportNotice({ kind: "failover", reason: error instanceof Error ? error.message : String(error) });
     }
   }

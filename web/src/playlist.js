@@ -61,7 +61,7 @@ export function findTrack(multivariant, kind, requested) {
  * Parses a media playlist. A fragment's fileURLs are those of its segment and its initialization section.
  * @param {string} text
  * @param {string} url
- * @returns {Omit<Timeline, "fragments"> & {fragments: (Timeline["fragments"][number] & {fileURLs: string[]})[]}}
+ * @returns {Omit<Timeline, "fragments"> & {fragments: (Timeline["fragments"][number] & {fileURLs: string[], isDiscontinuous: boolean})[]}}
  */
 export function parseMediaPlaylist(text, url) {
   const readNumber = (/** @type {string} */ lines, /** @type {string} */ name) => Number(new RegExp(`^#${name}:([\\d.]+)`, "m").exec(lines)?.[1] ?? 0);
@@ -72,7 +72,7 @@ export function parseMediaPlaylist(text, url) {
     const [start, duration, fileURIs] = [edge, readNumber(tags, "EXTINF"), initURI ? [uri, initURI] : [uri]];
     edge += duration;
     return {
-      sn: firstSequence + index, start, duration, gap: tags.includes("#EXT-X-GAP\n"),
+      sn: firstSequence + index, start, duration, gap: tags.includes("#EXT-X-GAP\n"), isDiscontinuous: tags.includes("#EXT-X-DISCONTINUITY\n"),
       get fileURLs() {
         return fileURIs.map((fileURI) => new URL(fileURI, url).href);
       },

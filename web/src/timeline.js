@@ -24,6 +24,8 @@
 const MAX_LAG_SEGMENTS = 3;
 /** The lag just after a new segment. It leaves 1.6 segments of buffer for a failover. */
 const PEAK_LAG_SEGMENTS = 2.6;
+/** A replay buffers enough for a failover. An edge limits the download rate, so a longer buffer would delay the next seek. */
+export const FORWARD_BUFFER_SEGMENTS = 3;
 /** After a first request that took this many target durations, the link is too slow to fill a buffer of older segments. */
 const SLOW_CONNECT_SEGMENTS = 0.2;
 /** A picture within this distance of its target is not corrected. */

@@ -90,6 +90,7 @@
  * @property {string} multivariant
  * @property {Timeline} timeline
  * @property {number} time
+ * @property {number} skippedSeconds How far time is after the requested position.
  * @property {Promise<unknown>} [downloaded] Resolves when the first files have arrived, if they have not yet.
  */
 
@@ -99,7 +100,7 @@
  * @property {"hls" | "webtransport"} transport
  * @property {number} [lossRatio]
  * @property {number} [maxRendition]
- * @property {(request: {library: Promise<unknown>, getPosition: () => Position | undefined}) => Promise<Start>} open
+ * @property {(request: {library: Promise<unknown>, getPosition: () => Position | undefined, isRetry: boolean}) => Promise<Start>} open
  * @property {(url: string, transfer: Transfer, signal: AbortSignal) => Promise<Reply>} readFile
  * @property {() => void} [updateTracks] Follows a change of the context's tracks.
  * @property {() => Condition | undefined} getCondition

@@ -91,8 +91,9 @@ export class ViewerSource extends EventTarget {
     await this.#waitUntil(() => getPosition()?.sequence !== first.sequence - 1 || video.paused || video.readyState < video.HAVE_FUTURE_DATA);
     const [multivariant, position] = [this.#playlists["index.m3u8"], getPosition()];
     const timeline = parseMediaPlaylist(this.#playlists[findFirstVariant(multivariant)], PLAYLIST_URL);
-    const time = position?.sequence ? locatePosition(timeline, { ...position, sequence: position.sequence - first.sequence }) : -1;
-    return { url: PLAYLIST_URL, multivariant, timeline, time: time < 0 ? first.startSeconds : Math.min(time, timeline.edge - MIN_BUFFER_SECONDS) };
+    const shownTime = position?.sequence ? locatePosition(timeline, { ...position, sequence: position.sequence - first.sequence }) : first.startSeconds;
+    const time = shownTime < 0 ? first.startSeconds : Math.min(shownTime, Math.max(first.startSeconds, timeline.edge - MIN_BUFFER_SECONDS));
+    return { url: PLAYLIST_URL, multivariant, timeline, time, skippedSeconds: time - shownTime };
   }
 
   updateTracks() {

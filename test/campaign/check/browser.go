@@ -11,12 +11,60 @@ import (
 // maxPictureStep is how far the picture may move beyond the elapsed time without a notice. hls.js closes smaller holes in its buffer by itself.
 const maxPictureStep = 500 * time.Millisecond
 
-// checkBrowser evaluates failover and progress on the segments that reach the page, and silence and lag on its picture.
+// checkBrowser evaluates each period between two seeks as a live session or a replay.
 func (c *checker) checkBrowser(session *record.Session) {
+	c.checkWebTransportOrder(session)
+	c.checkTracks(session)
+	seeks := slices.Concat([]record.Event{{Time: session.Start}}, listEvents(session, record.EventPageSeek), []record.Event{{Time: session.End}})
+	for index, seek := range seeks[:len(seeks)-1] {
+		period := *session
+		period.Start, period.End, period.ReplayOffset = seek.Time, seeks[index+1].Time, seek.Distance
+		isOutside := func(event record.Event) bool { return event.Time < period.Start || event.Time > period.End }
+		period.Events, period.Parts = slices.DeleteFunc(slices.Clone(session.Events), isOutside), slices.DeleteFunc(slices.Clone(session.Parts), isOutside)
+		c.checkBrowserPeriod(&period)
+		if seek.Distance > 0 && len(period.Parts) > 0 {
+			c.checkPageSeek(&period, seek)
+		}
+	}
+}
+
+// checkPageSeek requires that the first picture of period is at the position that seek asks for, if that has media.
+func (c *checker) checkPageSeek(period *record.Session, seek record.Event) {
+	starts, first := newPositions(c.timeline.acknowledgementsByChannel[period.Channel], c.run.SegmentDuration), period.Parts[0]
+	expected := starts.getStart(seek.Sequence) + seek.Offset - seek.Distance
+	for _, position := range []time.Duration{expected - maxPictureStep, expected + maxPictureStep} {
+		sequence, _ := slices.BinarySearch(starts.starts[1:], position)
+		if saved := c.timeline.firstAcknowledgements[entryKey{period.Channel, uint64(sequence)}]; !hasMedia(saved, 0) || first.Time-saved.Time > c.run.Retention/2 {
+			return
+		}
+	}
+	c.CaseCounts[Seek]++
+	if miss := starts.getStart(first.Sequence) + first.Offset - expected; miss < -maxPictureStep || miss > first.Distance+maxPictureStep {
+		c.addViolation(Seek, first.Time, "%s: a seek by %v from segment %d missed its position by %v", describeSession(period), seek.Distance, seek.Sequence, miss)
+	}
+}
+
+// checkTracks requires that the picture plays for at most maxSilence without the selected audio and subtitles.
+func (c *checker) checkTracks(session *record.Session) {
+	var missing time.Duration
+	for _, sample := range session.Parts {
+		if sample.Detail == record.TracksLoaded {
+			c.CaseCounts[Tracks]++
+		}
+		if missing += sample.Distance; sample.Detail != record.TracksMissing {
+			missing = 0
+		} else if missing > maxSilence {
+			c.addViolation(Tracks, sample.Time, "%s played for %v without its selected tracks, up to segment %d", describeSession(session), missing, sample.Sequence)
+			return
+		}
+	}
+}
+
+// checkBrowserPeriod evaluates failover and progress on the segments that reach the page, and silence and lag on its picture.
+func (c *checker) checkBrowserPeriod(session *record.Session) {
 	c.checkProgress(session)
 	c.checkFailover(session)
 	c.checkLiveLag(session)
-	c.checkWebTransportOrder(session)
 	c.checkPicture(session)
 
 	// The page reports a condition only once its picture has stopped.

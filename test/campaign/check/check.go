@@ -35,6 +35,7 @@ const (
 	Token       = "token"
 	Seek        = "seek"
 	Picture     = "picture"
+	Tracks      = "tracks"
 	Upgrade     = "upgrade"
 )
 

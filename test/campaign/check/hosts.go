@@ -18,7 +18,7 @@ const (
 	groupBrowser      = "browser_auto"
 )
 
-// requiredHostChecks holds the checks of which a full run must have a case in each group. Two browsers may meet no death of their edge.
+// requiredHostChecks holds the checks of which a full run must have a case in each group. Three browsers may meet no death of their edge.
 var requiredHostChecks = map[string][]string{
 	"udp":                         {Integrity, Order, SilentStall, Failover, LiveLag},
 	"https":                       {Integrity, Order, SilentStall, Failover, LiveLag},
@@ -28,8 +28,8 @@ var requiredHostChecks = map[string][]string{
 	string(record.HostSteeredHLS): {Integrity, Order, Failover, Audio},
 	groupAudio:                    {Integrity, Order, SilentStall, Failover, LiveLag, Audio},
 	groupSpeed:                    {Integrity, Order, SilentStall, Failover, LiveLag, Speed},
-	groupWebTransport:             {Integrity, Order, SilentStall, LiveLag, Picture},
-	groupBrowser:                  {Integrity, SilentStall, LiveLag, Picture},
+	groupWebTransport:             {Integrity, Order, SilentStall, LiveLag, Picture, Seek, Tracks},
+	groupBrowser:                  {Integrity, SilentStall, LiveLag, Picture, Seek, Tracks},
 }
 
 // listHostGroups returns the names under which the cases of session are counted.

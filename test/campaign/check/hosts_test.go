@@ -194,6 +194,17 @@ func TestBrowser(t *testing.T) {
 			session.Events = slices.Insert(session.Events, 10, record.Event{Time: 20 * time.Second, Type: eventType})
 		})
 	}
+	seekBack := func(distance time.Duration) func(*record.Record) {
+		return editSession(func(session *record.Session) {
+			seek := record.Event{Time: 20*time.Second - 1, Type: record.EventPageSeek, Sequence: 9, Offset: time.Second, Distance: distance}
+			session.Events = slices.Insert(session.Events, 10, seek)
+		})
+	}
+	loseTracks := editSession(func(session *record.Session) {
+		for index := range session.Parts[:60] {
+			session.Parts[index].Detail = record.TracksMissing
+		}
+	})
 	play := changeDelay(time.Second, time.Second)
 	freezePicture := editSession(func(session *record.Session) { session.End, session.Parts = 24*time.Second, session.Parts[:170] })
 	runRecordCases(t, []recordCase{
@@ -206,6 +217,9 @@ func TestBrowser(t *testing.T) {
 		{"frozen picture with a condition", applyAll(play, freezePicture, addNotice(record.EventLate)), nil},
 		{"jump without a notice", changeDelay(3*time.Second, time.Second), []string{check.Picture}},
 		{"jump with a notice", applyAll(changeDelay(3*time.Second, time.Second), addNotice(record.EventJump)), nil},
+		{"seek", applyAll(changeDelay(time.Second, 11*time.Second), seekBack(10*time.Second)), nil},
+		{"seek to another position", applyAll(changeDelay(time.Second, 11*time.Second), seekBack(8*time.Second)), []string{check.Seek}},
+		{"picture without its tracks", applyAll(play, loseTracks), []string{check.Tracks}},
 		{"repeated picture", changeDelay(time.Second, 3*time.Second), []string{check.Picture}},
 	})
 }

@@ -68,6 +68,8 @@ const (
 	EventEnd EventType = "end"
 	// EventRestart is a browser's change to another engine or WebTransport session, which joins anew.
 	EventRestart EventType = "restart"
+	// EventPageSeek is a browser's seek by Distance backwards from Offset within Sequence. Without a Distance it returns to live.
+	EventPageSeek EventType = "page_seek"
 	// EventFailure is an answer that no correct server gives to this viewer. It ends the session.
 	EventFailure EventType = "failure"
 )
@@ -80,6 +82,12 @@ const (
 
 // SkipMissed is the Event.Detail with which a gateway marks the segments of a period in the background.
 const SkipMissed = "missed"
+
+// The values of Event.Detail in a sample of a browser's picture, if the channel has tracks. They say whether it has loaded the selected ones for that position.
+const (
+	TracksLoaded  = "tracks_loaded"
+	TracksMissing = "tracks_missing"
+)
 
 // MoveRebalance is the Event.Detail of an EventEdge by which a viewer leaves a working edge for a better one.
 const MoveRebalance = "rebalance"

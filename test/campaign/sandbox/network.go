@@ -18,11 +18,15 @@ const (
 	ViewerAddress = "198.19.0.1"
 	// LossyViewerAddress has the delay of mobileDelay, and loses lossyViewerPercent of its packets in each direction.
 	LossyViewerAddress = "198.19.0.2"
-	viewerPrefix       = "198.19.0.0/24"
-	testPrefix         = "198.18.0.0/15"
-	nodeAddressFormat  = "198.18.0.%d"
+	// LossyUserID is a user whose sockets to the nodes have LossyViewerAddress, for a program that cannot choose its source address.
+	LossyUserID = 65534
+
+	viewerPrefix      = "198.19.0.0/24"
+	testPrefix        = "198.18.0.0/15"
+	nodeAddressFormat = "198.18.0.%d"
 
 	lossyViewerPercent = 5
+	lossyUserTable     = 3
 	namespaceDirectory = "/run/netns"
 )
 
@@ -41,7 +45,9 @@ func createRouter() error {
 		func() error {
 			_, delayErr := mobileDelay.delayAddress(LossyViewerAddress)
 			_, lossErr := addFilter(exec.Command, "iifname "+mobileDelay.name+formatLoss(lossyViewerPercent))
-			return errors.Join(delayErr, lossErr)
+			return errors.Join(delayErr, lossErr, runBatch(exec.Command,
+				fmt.Sprintf("route add %s dev %s src %s table %d", testPrefix, mobileDelay.name, LossyViewerAddress, lossyUserTable),
+				fmt.Sprintf("rule add priority %d uidrange %[2]d-%[2]d lookup %d", delayPriority, LossyUserID, lossyUserTable)))
 		})
 }
 

@@ -10,14 +10,18 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
+	"syscall"
 	"time"
 
 	"github.com/chromedp/chromedp"
 
 	"github.com/bolero-sports/spillway/internal/testutil/browsertest"
 	"github.com/bolero-sports/spillway/test/campaign/record"
+	"github.com/bolero-sports/spillway/test/campaign/sandbox"
 )
 
 const (
@@ -38,7 +42,7 @@ type Browser struct {
 }
 
 // StartBrowser serves the player package that was built in repositoryRoot on a loopback address, and starts Chromium. The caller must call Close.
-func (w *Workload) StartBrowser(repositoryRoot string) (*Browser, error) {
+func (w *Workload) StartBrowser(repositoryRoot string, isLossy bool) (*Browser, error) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/{$}", func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, applicationPage) })
 	for prefix, directory := range map[string]string{"/player/": "web/dist/package", "/hls.js/": "node_modules/hls.js/dist"} {
@@ -54,6 +58,9 @@ func (w *Workload) StartBrowser(repositoryRoot string) (*Browser, error) {
 	}
 	// Chromium does not start as root with its sandbox.
 	options := append(browsertest.TrustKey(keyDigest), chromedp.DisableGPU, chromedp.NoSandbox, chromedp.Flag("disable-component-update", true))
+	if isLossy {
+		options = append(options, chromedp.ModifyCmdFunc(useLossyLink))
+	}
 	allocator, stopProcess := chromedp.NewExecAllocator(context.Background(), slices.Concat(chromedp.DefaultExecAllocatorOptions[:], options)...)
 	page, closePage := chromedp.NewContext(allocator)
 	browser := &Browser{workload: w, page: page, server: httptest.NewServer(mux), stopProcess: func() { closePage(); stopProcess() }}
@@ -62,6 +69,16 @@ func (w *Workload) StartBrowser(repositoryRoot string) (*Browser, error) {
 		return nil, err
 	}
 	return browser, nil
+}
+
+// useLossyLink runs Chromium as sandbox.LossyUserID, who gets its profile directory.
+func useLossyLink(command *exec.Cmd) {
+	command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: sandbox.LossyUserID, Gid: sandbox.LossyUserID}, Pdeathsig: syscall.SIGKILL}
+	for _, argument := range command.Args {
+		if directory, isFound := strings.CutPrefix(argument, "--user-data-dir="); isFound {
+			command.Err, command.Env = os.Chown(directory, sandbox.LossyUserID, sandbox.LossyUserID), append(command.Environ(), "HOME="+directory)
+		}
+	}
 }
 
 // Close ends Chromium.
@@ -79,7 +96,7 @@ func (b *Browser) formatPageURL(viewer Viewer) (string, error) {
 	}
 	options, err := json.Marshal(map[string]any{
 		"steering": steering, "channel": viewer.Channel, "transport": viewer.Transport, "tokens": map[string]string{"hls": w.hlsToken, "udp": w.udpToken},
-		"runStartMs": time.Now().Add(-w.recorder.GetTime()).UnixMilli(),
+		"runStartMs": time.Now().Add(-w.recorder.GetTime()).UnixMilli(), "seed": viewer.Choice,
 	})
 	// Without another query, a new fragment would not load the page again.
 	return fmt.Sprintf("%s/?%d#%s", b.server.URL, w.recorder.GetTime(), url.PathEscape(string(options))), err

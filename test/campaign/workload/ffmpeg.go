@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os/exec"
 	"strings"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/system/process"
 )
@@ -17,6 +18,8 @@ const (
 		"-f hls -hls_time 2 -master_pl_name master.m3u8 -master_pl_publish_rate 5 -method PUT -ignore_io_errors 1 -timeout 2"
 	// decodedFrameCount is one segment.
 	decodedFrameCount = 20
+	// subtitleHours outlasts any run.
+	subtitleHours = 6
 )
 
 // Container is a format of an encoder's segments.
@@ -32,11 +35,11 @@ var (
 		arguments:   FMP4.arguments + " -map 1:a -c:a aac -b:a 16k", extension: FMP4.extension,
 		streamMap: "v:0,agroup:a v:1,agroup:a a:0,agroup:a,language:en,default:yes",
 	}
-	// FMP4WithTracks has another tone for each of Languages.
+	// FMP4WithTracks has another tone for each of Languages, and subtitles.
 	FMP4WithTracks = Container{
-		audioInputs: "-re -f lavfi -i sine=440:r=16000 -re -f lavfi -i sine=880:r=16000",
-		arguments:   FMP4.arguments + " -map 1:a -map 2:a -c:a aac -b:a 16k", extension: FMP4.extension,
-		streamMap: "v:0,agroup:a v:1,agroup:a a:0,agroup:a,language:en,default:yes a:1,agroup:a,language:es",
+		audioInputs: "-re -f lavfi -i sine=440:r=16000 -re -f lavfi -i sine=880:r=16000 -f webvtt -i pipe:0",
+		arguments:   FMP4.arguments + " -map 1:a -map 2:a -map 3:s -c:s webvtt -c:a aac -b:a 16k", extension: FMP4.extension,
+		streamMap: "v:0,agroup:a,s:0,sgroup:s v:1,agroup:a a:0,agroup:a,language:en,default:yes a:1,agroup:a,language:es",
 	}
 )
 
@@ -44,8 +47,14 @@ var (
 func Encode(ctx context.Context, ingestURL string, container Container) error {
 	arguments := append(strings.Fields(fmt.Sprintf(encoderArguments, container.audioInputs)+" "+container.arguments), "-var_stream_map", container.streamMap,
 		"-hls_segment_filename", ingestURL+"/%v/%d"+container.extension, ingestURL+"/%v/index.m3u8")
+	subtitles := []byte("WEBVTT\n")
+	for start := (time.Time{}); start.Hour() < subtitleHours; start = start.Add(time.Second) {
+		subtitles = fmt.Appendf(subtitles, "\n%s.000 --> %[1]s.900\n%[1]s\n", start.Format(time.TimeOnly))
+	}
 	for {
-		encoder, err := process.Start(exec.CommandContext(ctx, "ffmpeg", arguments...))
+		command := exec.CommandContext(ctx, "ffmpeg", append([]string{"-nostdin"}, arguments...)...)
+		command.Stdin = bytes.NewReader(subtitles)
+		encoder, err := process.Start(command)
 		if err != nil {
 			return err
 		}

@@ -20,7 +20,7 @@ var stockPage string
 
 // PlayStock plays channels in hls.js and Shaka Player until ctx ends, and records their decoded frames and fatal errors.
 func (w *Workload) PlayStock(ctx context.Context, repositoryRoot string, channels []string) error {
-	browser, err := w.StartBrowser(repositoryRoot)
+	browser, err := w.StartBrowser(repositoryRoot, false)
 	if err != nil {
 		return err
 	}
