@@ -84,10 +84,7 @@ func TestPageFollowsAChangeOfTheAudioTracks(t *testing.T) {
 	common := "-re " + pictureInput + " " + toneInput + " " + x264Flags + " -g 50 -c:a aac -map 0 -map 1 " + pushFlags + " " + segmentFlags["fmp4"]
 	multiplexing := b.newFFmpeg(common, "-var_stream_map v:0,a:0 URL/%v/index.m3u8")
 	b.startProgram(multiplexing)
-	testutil.WaitUntil(t, "two segments are saved", func() bool {
-		entries, _ := d.ListSavedEntries(t.Context())
-		return len(entries) >= 2
-	})
+	d.waitForFirstSegments(2)
 	pages := d.openPagePerTransport("", recordMargin)
 	for transport, page := range pages {
 		page.waitForTransport(transport)
@@ -116,10 +113,7 @@ func TestPackageDispatchesCuesAndMetadata(t *testing.T) {
 	b.insertProxy(insertCues(7))
 	b.startProgram(b.newFFmpeg("-re", pictureInput, "-itsoffset 10 -f mpegts -i id3.ts -map 0 -map 1 -max_interleave_delta 1 -t 22", x264Flags, "-g 50 -c:d copy",
 		"-f hls -method PUT -hls_flags program_date_time -hls_segment_filename URL/video/%d.ts URL/video/index.m3u8"))
-	testutil.WaitUntil(t, "two segments are saved", func() bool {
-		entries, _ := d.ListSavedEntries(t.Context())
-		return len(entries) >= 2
-	})
+	d.waitForFirstSegments(2)
 	for transport, page := range d.openPagePerTransport("", recordCues) {
 		page.WaitUntil("video.ended")
 		expected := fmt.Sprintf("%s %s,%s,%s 0,1,2,3,4,5,6,7,8,9", transport, dateRange, cueOut, cueIn)

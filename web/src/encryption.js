@@ -1,7 +1,38 @@
 import { PlaybackError } from "./errors.js";
 
-/** @import { ErrorData } from "hls.js" */
+/** @import { DRMSystemConfiguration, ErrorData, HlsConfig } from "hls.js" */
 /** @import { Options } from "./types.js" */
+
+const CLEAR_KEY = "org.w3.clearkey";
+
+/** @type {DRMSystemConfiguration["generateRequest"]} hls.js has no initialization data for Clear Key, and would request no licence. */
+const generateClearKeyRequest = (_type, _data, { decryptdata: { keyId } }) => {
+  const encodedID = btoa(String.fromCharCode(...(keyId ?? []))).replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");
+  return { initDataType: "keyids", initData: new TextEncoder().encode(JSON.stringify({ kids: [encodedID] })).buffer };
+};
+
+/**
+ * @param {Options} options
+ * @returns {Partial<HlsConfig>}
+ */
+export function buildKeyConfig({ drm }) {
+  const clearKey = drm?.drmSystems?.[CLEAR_KEY];
+  return {
+    ...drm,
+    drmSystems: { ...drm?.drmSystems, [CLEAR_KEY]: clearKey && { generateRequest: generateClearKeyRequest, ...clearKey } },
+    emeEnabled: true,
+    // Chromium cannot add a key system after the clear lead of a stream has begun to play.
+    requireKeySystemAccessOnStart: Boolean(drm),
+  };
+}
+
+/**
+ * Packagers declare Clear Key in fMP4 with the key format "identity", whose URI hls.js would take for the key itself.
+ * @param {string} playlist A media playlist.
+ */
+export function declareClearKey(playlist) {
+  return playlist.includes("#EXT-X-MAP:") ? playlist.replace(/^(#EXT-X-KEY:(?=.*METHOD=SAMPLE-AES).*KEYFORMAT=)"identity"/gm, `$1"${CLEAR_KEY}"`) : playlist;
+}
 
 /**
  * Gets an AES-128 key or a licence server's certificate, which come from the broadcaster and never from an edge.

@@ -1,7 +1,7 @@
 import { CueQueue } from "./cues.js";
-import { explainKeyFailure, fetchKey } from "./encryption.js";
+import { buildKeyConfig, declareClearKey, explainKeyFailure, fetchKey } from "./encryption.js";
 import { PlaybackError } from "./errors.js";
-import { defineLoader } from "./loader.js";
+import { decodeText, defineLoader } from "./loader.js";
 import { findTrack } from "./playlist.js";
 import { chooseSpeed, FORWARD_BUFFER_SEGMENTS } from "./timeline.js";
 
@@ -57,7 +57,7 @@ export class LibraryEngine {
     this.transport = playback.source.transport;
     this.#cues.seekTo(start.time - MIN_SEEK_SECONDS);
     /** @type {Parameters<typeof defineLoader>[0]} */
-    const readFile = async ({ type, url }, transfer, signal) => {
+    const readFile = async ({ type, url, responseType }, transfer, signal) => {
       if (type === "manifest") {
         return { status: 200, body: start.multivariant };
       } else if (type === "key" || type === "server-certificate") {
@@ -66,14 +66,11 @@ export class LibraryEngine {
       const reply = await playback.source.readFile(url, transfer, signal);
       signal.throwIfAborted();
       this.#limitRendition();
-      return reply;
+      return responseType === "text" ? { ...reply, body: declareClearKey(decodeText(reply.body)) } : reply;
     };
     const [audio, subtitles] = [findTrack(start.multivariant, "audio", tracks.audio), findTrack(start.multivariant, "subtitles", tracks.subtitles)];
     const hls = (this.#hls = new library({
-      ...options.drm,
-      emeEnabled: true,
-      // Chromium cannot add a key system after the clear lead of a stream has begun to play.
-      requireKeySystemAccessOnStart: Boolean(options.drm),
+      ...buildKeyConfig(options),
       loader: defineLoader(readFile, playback.handleFailure, playback.controller.signal),
       // The application gets advertisements as cues.
       interstitialsController: undefined,

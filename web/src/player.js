@@ -318,7 +318,8 @@ export class Player extends EventTarget {
       this.#error = error;
       return;
     }
-    if (playback.source.transport === "webtransport") {
+    // If HLS does not play either, the channel may be the cause, and the viewer gets another attempt.
+    if (playback.source.transport === "webtransport" && (!isUpgrade || this.#reportedState === "playing")) {
       this.#abandonViewer(error);
     }
     if (!isUpgrade && !this.#pending.hls) {

@@ -44,6 +44,7 @@ export class ViewerSource extends EventTarget {
   #condition;
   /** @type {string | undefined} */
   #edge;
+  #isOpen = false;
   /** The selection that the viewer has. */
   #tracks = { audio: "", subtitles: "" };
 
@@ -85,21 +86,27 @@ export class ViewerSource extends EventTarget {
     if (!(await library)) {
       throw new Error("the viewer needs hls.js");
     }
-    await this.#waitUntil(() => this.#segments.length > 0);
-    const first = this.#segments[this.#segments.length - 1];
-    // A picture that plays over HLS first reaches this segment, and then continues at its position.
-    await this.#waitUntil(() => getPosition()?.sequence !== first.sequence - 1 || video.paused || video.readyState < video.HAVE_FUTURE_DATA);
-    const [multivariant, position] = [this.#playlists["index.m3u8"], getPosition()];
+    // A picture that plays over HLS changes over once the viewer has its segment.
+    await this.#waitUntil(() => {
+      const playingSequence = video.paused || video.readyState < video.HAVE_FUTURE_DATA ? undefined : getPosition()?.sequence;
+      return this.#segments.some(({ sequence }) => sequence === (playingSequence ?? sequence));
+    });
+    this.#isOpen = true;
+    const [first, multivariant, position] = [this.#segments[this.#segments.length - 1], this.#playlists["index.m3u8"], getPosition()];
     const timeline = parseMediaPlaylist(this.#playlists[findFirstVariant(multivariant)], PLAYLIST_URL);
-    const shownTime = position?.sequence ? locatePosition(timeline, { ...position, sequence: position.sequence - first.sequence }) : first.startSeconds;
+    const nearest = this.#segments.find(({ sequence }) => sequence === position?.sequence) ?? first;
+    const shownTime = position?.sequence ? locatePosition(timeline, { ...position, sequence: position.sequence - nearest.sequence + nearest.index }) : first.startSeconds;
     const time = shownTime < 0 ? first.startSeconds : Math.min(shownTime, Math.max(first.startSeconds, timeline.edge - MIN_BUFFER_SECONDS));
     return { url: PLAYLIST_URL, multivariant, timeline, time, skippedSeconds: time - shownTime };
   }
 
   updateTracks() {
     const { tracks } = this.#context;
-    const findName = (/** @type {"audio" | "subtitles"} */ kind, /** @type {Context["tracks"]} */ tracks) => findTrack(this.#playlists["index.m3u8"], kind, tracks[kind])?.name;
-    if (/** @type {const} */ (["audio", "subtitles"]).some((kind) => findName(kind, tracks) !== findName(kind, this.#tracks))) {
+    const isMissing = (/** @type {"audio" | "subtitles"} */ kind) => {
+      const [selected, requested] = [tracks, this.#tracks].map((names) => findTrack(this.#playlists["index.m3u8"], kind, names[kind]));
+      return selected?.uri && tracks[kind] !== this.#tracks[kind] && (selected.name !== requested?.name || !this.#playlists[selected.uri]);
+    };
+    if (isMissing("audio") || isMissing("subtitles")) {
       this.#tracks = { ...tracks };
       this.#viewerWorker.postMessage({ kind: "tracks", tracks });
     }
@@ -169,7 +176,9 @@ export class ViewerSource extends EventTarget {
     const { reportNotice } = this.#context;
     switch (event.kind) {
       case "segment":
-        [this.#segments, this.#playlists, this.#condition] = [[event, ...this.#segments].slice(0, KEPT_SEGMENT_COUNT), event.playlists, undefined];
+        // A new stream begins at index 0.
+        this.#segments = [event, ...this.#segments.slice(0, Math.min(event.index, KEPT_SEGMENT_COUNT - 1))];
+        [this.#playlists, this.#condition] = [event.playlists, undefined];
         break;
       case "tracks":
         this.#segments = this.#segments.map((segment) => (segment.index === event.index ? { ...segment, files: event.files } : segment));
@@ -177,6 +186,9 @@ export class ViewerSource extends EventTarget {
         break;
       case "ended":
         this.#playlists = event.playlists;
+        if (this.#isOpen) {
+          this.#viewerWorker.postMessage({ kind: "stop" });
+        }
         break;
       case "playhead":
         this.#playhead = event;

@@ -85,6 +85,7 @@ func (h *host) convertEvent(event *viewer.Event) map[string]any {
 			return map[string]any{"kind": "failed", "message": "the channel has ended"}
 		}
 		h.window.MarkEnded()
+		h.nextSequence = 0
 		return map[string]any{"kind": "ended", "playlists": h.renderPlaylists()}
 	case viewer.EventJump:
 		h.jumpDuration += event.Duration
@@ -119,6 +120,9 @@ func (h *host) addSegment(event *viewer.Event) map[string]any {
 	header, data, err := bundle.Split(event.Data)
 	if err != nil {
 		return map[string]any{"kind": "failed", "message": err.Error()}
+	}
+	if h.window.HasEnded() {
+		h.window = localhls.NewWindow(localhls.LiveListedCount)
 	}
 	// After a change of tracks, the viewer starts anew: it can repeat segments, or leave some out.
 	entry := h.window.AddTracks(event.Sequence, header.Tracks)

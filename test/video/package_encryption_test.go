@@ -1,0 +1,92 @@
+package video_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
+	"github.com/bolero-sports/spillway/internal/bench/video"
+	"github.com/bolero-sports/spillway/internal/config/units"
+	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/internal/testutil/broadcasttest"
+)
+
+func formatDRMScript(keyURL string) string {
+	return fmt.Sprintf(`window.extraOptions = {subtitles: "en", drm: {drmSystems: {"org.w3.clearkey": {licenseUrl: %q}}}};`, keyURL+broadcasttest.LicencePath)
+}
+
+// expectDecoding waits until the page has decoded seconds of video, and audio, with subtitles and without another start of its decoder.
+func (p *playerPage) expectDecoding(seconds float64) {
+	p.d.t.Helper()
+	p.WaitUntil(fmt.Sprintf("video.webkitDecodedFrameCount > %v && video.webkitAudioDecodedByteCount > %v && %s",
+		p.getNumber("video.webkitDecodedFrameCount")+25*seconds, p.getNumber("video.webkitAudioDecodedByteCount"), fmt.Sprintf(hasActiveCue, "video")))
+	p.expectTrue("startCount === 1")
+}
+
+func TestPackagePlaysEncryptedChannels(t *testing.T) {
+	t.Parallel()
+	for _, method := range []broadcasttest.Method{broadcasttest.AES128, broadcasttest.SampleAES, broadcasttest.CENC, broadcasttest.CBCS} {
+		t.Run(string(method), func(t *testing.T) {
+			reserveCores(t)
+			d := startDeploymentWithOptions(t, video.Options{EdgeCount: 3, EdgeCapacity: units.Gbps, MaxViewers: 100, OmitsEncoder: true})
+			// The pages start within the clear lead of one scheme.
+			options := broadcasttest.Options{Method: method, Duration: 3 * time.Minute, ClearLead: map[broadcasttest.Method]time.Duration{broadcasttest.CENC: 8 * time.Second}[method]}
+			keyURL, _ := d.newBroadcast(t, video.Channel).startEncryptedBroadcast(options)
+			formatURL := d.servePackedApplication()
+			d.waitForFirstSegments(3)
+			pages := map[string]*playerPage{}
+			for _, transport := range []string{"hls", "webtransport"} {
+				pages[transport] = d.openApplication(formatURL(transport), formatDRMScript(keyURL)+`
+					window.startCount = 0;
+					window.heights = new Set();
+					addEventListener("loadedmetadata", () => startCount++, true);
+					addEventListener("resize", () => heights.add(video.videoHeight), true);`)
+			}
+			for transport, page := range pages {
+				page.waitForTransport(transport)
+				page.WaitUntil("heights.size === 2")
+				page.RunScript(`player.selectAudioTrack(player.listAudioTracks().find(({language}) => language === "es").name)`)
+				page.expectDecoding(1)
+			}
+			for edge := range map[int]bool{pages["hls"].findEdge(): true, pages["webtransport"].findEdge(): true} {
+				d.startFault(scenario.ActionKill, edge)
+			}
+			for transport, page := range pages {
+				// Both pages together outlast the buffer and a key.
+				page.expectDecoding(broadcasttest.KeyPeriod.Seconds())
+				page.expectTrue(fmt.Sprintf("player.getStatus().transport === %q && player.listAudioTracks().find(({isSelected}) => isSelected).language === 'es'", transport))
+			}
+			for _, page := range pages {
+				page.expectDecoding(0.2)
+				page.RunScript("startCount = 0; player.seekBehindLive(15)")
+				page.WaitUntil("startCount > 0")
+				page.expectDecoding(1)
+			}
+			if method == broadcasttest.CBCS {
+				pages["hls"].checkLicenceErrors(formatURL("hls"))
+			}
+		})
+	}
+}
+
+func (p *playerPage) checkLicenceErrors(url string) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Access-Control-Allow-Origin", "*")
+		writer.WriteHeader(http.StatusForbidden)
+	}))
+	defer server.Close()
+	for code, setupScript := range map[string]string{"license_denied": formatDRMScript(server.URL), "invalid_options": "window.extraOptions = {}"} {
+		p.Navigate(url, setupScript)
+		p.WaitUntil(fmt.Sprintf("player.getStatus().error?.code === %q", code))
+	}
+}
+
+func (d *deployment) waitForFirstSegments(count int) {
+	testutil.WaitUntil(d.t, fmt.Sprint(count, " segments are saved"), func() bool {
+		entries, _ := d.ListSavedEntries(d.t.Context())
+		return len(entries) >= count
+	})
+}
