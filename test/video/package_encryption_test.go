@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -78,7 +79,10 @@ func (p *playerPage) checkLicenceErrors(url string) {
 		writer.WriteHeader(http.StatusForbidden)
 	}))
 	defer server.Close()
-	for code, setupScript := range map[string]string{"license_denied": formatDRMScript(server.URL), "invalid_options": "window.extraOptions = {}"} {
+	for code, setupScript := range map[string]string{
+		"license_denied": formatDRMScript(server.URL), "invalid_options": "window.extraOptions = {}",
+		"unsupported": strings.Replace(formatDRMScript(server.URL), "org.w3.clearkey", "com.microsoft.playready", 1),
+	} {
 		p.Navigate(url, setupScript)
 		p.WaitUntil(fmt.Sprintf("player.getStatus().error?.code === %q", code))
 	}

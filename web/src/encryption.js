@@ -28,10 +28,16 @@ export function buildKeyConfig({ drm }) {
 
 /**
  * Packagers declare Clear Key in fMP4 with the key format "identity", whose URI hls.js would take for the key itself.
+ * It throws if the playlist needs a key system and options has none, which hls.js does not report.
+ * @param {Options} options
  * @param {string} playlist A media playlist.
  */
-export function declareClearKey(playlist) {
-  return playlist.includes("#EXT-X-MAP:") ? playlist.replace(/^(#EXT-X-KEY:(?=.*METHOD=SAMPLE-AES).*KEYFORMAT=)"identity"/gm, `$1"${CLEAR_KEY}"`) : playlist;
+export function prepareKeyTags(options, playlist) {
+  const text = playlist.includes("#EXT-X-MAP:") ? playlist.replace(/^(#EXT-X-KEY:(?=.*METHOD=SAMPLE-AES).*KEYFORMAT=)"identity"/gm, `$1"${CLEAR_KEY}"`) : playlist;
+  if (/KEYFORMAT="(?!identity)/.test(text) && !text.includes('KEYFORMAT="identity"') && Object.keys(options.drm?.drmSystems ?? {}).length === 0) {
+    throw new PlaybackError("invalid_options", "the channel is encrypted, so options.drm.drmSystems must name a licence server");
+  }
+  return text;
 }
 
 /**
@@ -57,8 +63,7 @@ export async function fetchKey(options, url, signal) {
 export function explainKeyFailure({ details, error, response }) {
   if (details === "keySystemNoAccess") {
     return new PlaybackError("unsupported", error.message);
-  } else if (details === "keySystemNoConfiguredLicense") {
-    return new PlaybackError("invalid_options", "the channel is encrypted, and options.drm.drmSystems has none of its key systems");
+
   } else if ((details === "keyLoadError" || details === "keySystemLicenseRequestFailed") && (response?.code === 401 || response?.code === 403)) {
     return new PlaybackError("license_denied", error.message);
   }

@@ -1,5 +1,5 @@
 import { decodeText, Transfer } from "./loader.js";
-import { findFirstVariant, findTrack, parseMediaPlaylist } from "./playlist.js";
+import { findFirstVariant, findTrack, getFileName, parseMediaPlaylist } from "./playlist.js";
 import { EdgeRoute } from "./route.js";
 import { chooseLiveStart, estimateReplayWindow, findPlayableStart, FORWARD_BUFFER_SEGMENTS, getLiveTarget, locatePosition } from "./timeline.js";
 import { waitForRetry } from "./wait.js";
@@ -34,7 +34,7 @@ export class HLSSource {
   #savedTime = Infinity;
   /** When the edge last stated savedTime. */
   #reportTime = 0;
-  /** @type {Map<string, {transfer: Transfer, reply: Promise<Reply>}>} The first files by path, until the engine takes them. */
+  /** @type {Map<string, {transfer: Transfer, reply: Promise<Reply>}>} The first files by name, until the engine takes them. */
   #firstFiles = new Map();
   /** @type {Set<Transfer>} */
   #transfers = new Set();
@@ -65,17 +65,22 @@ export class HLSSource {
       [this.#timeline, route.targetSeconds] = [timeline, timeline?.targetduration ?? route.targetSeconds];
       const hadEnded = this.#condition === "ended" || this.#condition === "not_started";
       this.#condition = this.#findObstacle(timeline, hasLibrary);
+      // The join's playlists are current only once.
+      urls.forEach((url) => placement.files.delete(getFileName(url)));
       if (!timeline || this.#condition) {
         await waitForRetry(route.targetSeconds * 1000, this.#signal);
       } else if (hadEnded) {
         // The new stream may have other renditions and tracks.
         route.discardTicket();
       } else {
-        const { fragment, time, skippedSeconds } = this.#chooseStart(timeline, getPosition(), isRetry);
+        const connectSeconds = placement.files.size > 0 ? undefined : route.connectMs / 1000;
+        const liveStart = this.#isLive ? chooseLiveStart(timeline, this.#getAge(), connectSeconds) : 0;
+        const { fragment, time, skippedSeconds } = this.#chooseStart(timeline, { position: getPosition(), liveStart, isRetry });
         if (hasLibrary) {
           const audioURLs = audioTimeline ? findPlayableStart(audioTimeline, time).fragment.fileURLs : [];
           [...fragment.fileURLs, ...audioURLs].forEach((url) => this.#prefetchFile(url));
         }
+        placement.files.clear();
         const downloaded = Promise.all(Array.from(this.#firstFiles.values(), ({ reply }) => reply));
         return { url: placement.url, multivariant, timeline, time, skippedSeconds, downloaded };
       }
@@ -102,11 +107,9 @@ export class HLSSource {
    * Live playback starts no earlier than position, and so repeats nothing. A retry also passes the
    * discontinuities that the failed engine may have buffered, because hls.js cannot play across a change of the tracks.
    * @param {ReturnType<typeof parseMediaPlaylist>} timeline
-   * @param {Position | undefined} position
-   * @param {boolean} isRetry
+   * @param {{position: Position | undefined, liveStart: number, isRetry: boolean}} request
    */
-  #chooseStart(timeline, position, isRetry) {
-    const liveStart = this.#isLive ? chooseLiveStart(timeline, this.#getAge(), this.#route.connectMs / 1000) : 0;
+  #chooseStart(timeline, { position, liveStart, isRetry }) {
     const requestedTime = position && Math.max(locatePosition(timeline, position), this.#isLive ? -Infinity : 0);
     const time = Math.max(liveStart, requestedTime ?? 0);
     const passed = timeline.fragments.filter(({ isDiscontinuous, start }) => isRetry && isDiscontinuous && start <= time + FORWARD_BUFFER_SEGMENTS * timeline.targetduration);
@@ -125,7 +128,7 @@ export class HLSSource {
   #prefetchFile(url) {
     const transfer = new Transfer();
     const reply = this.#fetchFile(url, transfer, this.#signal);
-    this.#firstFiles.set(new URL(url).pathname, { transfer, reply });
+    this.#firstFiles.set(getFileName(url), { transfer, reply });
     return reply;
   }
 
@@ -137,9 +140,8 @@ export class HLSSource {
 
   /** @type {Source["readFile"]} */
   async readFile(url, transfer, signal) {
-    const { pathname } = new URL(url);
-    const first = this.#firstFiles.get(pathname);
-    this.#firstFiles.delete(pathname);
+    const first = this.#firstFiles.get(getFileName(url));
+    this.#firstFiles.delete(getFileName(url));
     return first ? first.reply.finally(() => transfer.copyTiming(first.transfer)) : this.#fetchFile(url, transfer, signal);
   }
 

@@ -1,7 +1,7 @@
 import { PlaybackError } from "./errors.js";
 import { splitPathways } from "./playlist.js";
 import { explainDenial } from "./tokens.js";
-import { deriveController, drawBackoffMs, hedgeAttempts, waitForRetry } from "./wait.js";
+import { drawBackoffMs, hedgeAttempts, waitForRetry } from "./wait.js";
 
 /** @import { Condition, Context } from "./types.js" */
 
@@ -10,6 +10,8 @@ import { deriveController, drawBackoffMs, hedgeAttempts, waitForRetry } from "./
  * @property {string} url The URL of the join.
  * @property {string} playlist The multivariant playlist, reduced to one edge.
  * @property {import("./playlist.js").Edge[]} edges In order of preference.
+ * @property {Headers} headers
+ * @property {Map<string, Promise<ArrayBuffer | undefined>>} files The files that follow the playlist in the response, by their path below an edge's baseURL.
  */
 
 /** The timeout of a join doubles up to the maximum, so that a slow link succeeds. */
@@ -39,13 +41,58 @@ export function buildJoinURL({ options }, host, token, extraParameters) {
 }
 
 /**
+ * Divides a response into the parts that its header Spillway-Files lists as NAME=LENGTH, so that each
+ * can be used as soon as it has arrived. A part that never arrives is undefined. The first is the playlist.
+ * @param {Response} response
+ */
+function splitFiles(response) {
+  const reader = /** @type {ReadableStream<Uint8Array<ArrayBuffer>>} */ (response.body).getReader();
+  let unread = new Uint8Array();
+  const readPart = async (/** @type {number} */ length) => {
+    const part = new Uint8Array(length);
+    for (let offset = 0; offset < length; ) {
+      const value = unread.length > 0 ? unread : (await reader.read()).value;
+      if (!value) {
+        return undefined;
+      }
+      part.set(value.subarray(0, length - offset), offset);
+      [unread, offset] = [value.subarray(length - offset), offset + value.length];
+    }
+    return part.buffer;
+  };
+  /** @type {Promise<ArrayBuffer | undefined>} */
+  let previous = Promise.resolve(undefined);
+  const parts = Array.from(new URLSearchParams(response.headers.get("Spillway-Files") ?? ""));
+  return new Map(parts.map(([name, length]) => [name, (previous = previous.then(() => readPart(Number(length))).catch(() => undefined))]));
+}
+
+/**
+ * Resolves once the playlist has arrived. After that, only timeoutMs ends the request.
+ * @param {URL} url
+ * @param {number} timeoutMs
+ * @param {AbortSignal} signal
+ */
+async function fetchJoin(url, timeoutMs, signal) {
+  const request = new AbortController();
+  const abortRequest = () => request.abort();
+  signal.throwIfAborted();
+  signal.addEventListener("abort", abortRequest);
+  setTimeout(abortRequest, timeoutMs);
+  const response = await fetch(url, { signal: request.signal });
+  const files = response.headers.has("Spillway-Files") ? splitFiles(response) : new Map();
+  const text = files.size > 0 ? new TextDecoder().decode(await files.get("index.m3u8")) : await response.text();
+  signal.removeEventListener("abort", abortRequest);
+  return { response, text, files };
+}
+
+/**
  * Asks the steering nodes in turn until one places the viewer. Rejects with a PlaybackError, or when signal is aborted.
  * @param {Context} context
- * @param {{failedPathwayIDs: string[], hedgeDelayMs: number, setCondition: (condition: Condition) => void}} request
+ * @param {{needsFiles: boolean, failedPathwayIDs: string[], hedgeDelayMs: number, setCondition: (condition: Condition) => void}} request
  * @param {AbortSignal} signal
  * @returns {Promise<Placement>}
  */
-export async function joinChannel(context, { failedPathwayIDs, hedgeDelayMs, setCondition }, signal) {
+export async function joinChannel(context, { needsFiles, failedPathwayIDs, hedgeDelayMs, setCondition }, signal) {
   const { steering, channel } = context.options;
   for (let attempt = 0; ; attempt++) {
     let retrySeconds = 0;
@@ -53,13 +100,12 @@ export async function joinChannel(context, { failedPathwayIDs, hedgeDelayMs, set
       const token = await context.tokens.getToken("hls");
       // After a failed attempt, the cause may be the viewer's own network, or the excluded edges may be the only ones.
       const exclude = attempt === 0 && failedPathwayIDs.join(",");
-      const requests = steering.slice(0, MAX_HEDGED_NODE_COUNT).map((_, index) => async (/** @type {AbortSignal} */ signal) => {
-        const url = buildJoinURL(context, steering[(attempt + index) % steering.length], token, { exclude });
-        const response = await fetch(url, { signal: deriveController(signal, Math.min(MIN_TIMEOUT_MS * 2 ** attempt, MAX_TIMEOUT_MS)).signal });
-        return { response, text: await response.text() };
+      const requests = steering.slice(0, MAX_HEDGED_NODE_COUNT).map((_, index) => (/** @type {AbortSignal} */ signal) => {
+        const url = buildJoinURL(context, steering[(attempt + index) % steering.length], token, needsFiles ? { start: "files", audio: context.tracks.audio } : { exclude });
+        return fetchJoin(url, Math.min(MIN_TIMEOUT_MS * 2 ** attempt, MAX_TIMEOUT_MS), signal);
       });
-      const { response, text } = await hedgeAttempts(requests, hedgeDelayMs, signal);
-      const placement = { url: response.url, ...splitPathways(text) };
+      const { response, text, files } = await hedgeAttempts(requests, hedgeDelayMs, signal);
+      const placement = { url: response.url, headers: response.headers, files, ...splitPathways(text) };
       if (response.ok && placement.edges.length > 0) {
         return placement;
       } else if (response.status === 400) {

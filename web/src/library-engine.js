@@ -1,5 +1,5 @@
 import { CueQueue } from "./cues.js";
-import { buildKeyConfig, declareClearKey, explainKeyFailure, fetchKey } from "./encryption.js";
+import { buildKeyConfig, explainKeyFailure, fetchKey, prepareKeyTags } from "./encryption.js";
 import { PlaybackError } from "./errors.js";
 import { decodeText, defineLoader } from "./loader.js";
 import { findTrack } from "./playlist.js";
@@ -66,7 +66,7 @@ export class LibraryEngine {
       const reply = await playback.source.readFile(url, transfer, signal);
       signal.throwIfAborted();
       this.#limitRendition();
-      return responseType === "text" ? { ...reply, body: declareClearKey(decodeText(reply.body)) } : reply;
+      return responseType === "text" ? { ...reply, body: prepareKeyTags(options, decodeText(reply.body)) } : reply;
     };
     const [audio, subtitles] = [findTrack(start.multivariant, "audio", tracks.audio), findTrack(start.multivariant, "subtitles", tracks.subtitles)];
     const hls = (this.#hls = new library({

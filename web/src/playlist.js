@@ -11,6 +11,11 @@
 /** Matches the part of a URL that differs between edges. */
 export const BASE_URL_PATTERN = /https:\/\/[^/]+\/hls\/[^/]+\//;
 
+/** @param {string} url */
+export function getFileName(url) {
+  return url.replace(BASE_URL_PATTERN, "").split("?")[0];
+}
+
 /**
  * @param {string} tag
  * @param {string} name

@@ -1,5 +1,5 @@
 import { joinChannel } from "./join.js";
-import { BASE_URL_PATTERN } from "./playlist.js";
+import { BASE_URL_PATTERN, getFileName } from "./playlist.js";
 import { deriveController, drawBackoffMs, hedgeAttempts, waitForRetry } from "./wait.js";
 
 /** @import { Placement } from "./join.js" */
@@ -87,8 +87,7 @@ export class EdgeRoute {
     const [backups, previous] = [this.#backups, this.#placement];
     const hedgeDelayMs = Math.min(Math.max(this.connectMs || Infinity, MIN_HEDGE_DELAY_MS), MAX_HEDGE_DELAY_MS);
     const probes = backups.map((edge, index) => async (/** @type {AbortSignal} */ signal) => {
-      // This request opens a connection, but no session.
-      await fetch(new URL(edge.baseURL).origin, { method: "HEAD", mode: "no-cors", credentials: "omit", cache: "no-store", signal });
+      await this.#openConnection(edge, signal);
       return { .../** @type {Placement} */ (previous), edges: backups.slice(index) };
     });
     const join = async (/** @type {AbortSignal} */ signal) => {
@@ -96,10 +95,26 @@ export class EdgeRoute {
         await waitForRetry(this.#retrySeconds * 1000 + drawBackoffMs(this.#fruitlessJoinCount - 1), signal);
       }
       const failedPathwayIDs = [...this.#failedPathwayIDs.splice(0), ...backups.map(({ pathwayID }) => pathwayID)];
-      return joinChannel(this.#context, { failedPathwayIDs, hedgeDelayMs, setCondition: (condition) => (this.condition = condition) }, signal);
+      const needsFiles = !previous && this.#context.isLive;
+      return joinChannel(this.#context, { needsFiles, failedPathwayIDs, hedgeDelayMs, setCondition: (condition) => (this.condition = condition) }, signal);
     };
     this.#placement = await hedgeAttempts([...probes, join], hedgeDelayMs, this.#signal);
     [this.#edge, ...this.#backups] = this.#placement.edges;
+    if (!previous && this.#placement.files.size > 0) {
+      this.#handleHeaders(this.#placement.headers);
+      this.#openConnection(this.#edge, this.#signal).catch(() => {});
+    }
+  }
+
+  /**
+   * The request opens no session.
+   * @param {Edge} edge
+   * @param {AbortSignal} signal
+   */
+  async #openConnection(edge, signal) {
+    const startTime = performance.now();
+    await fetch(new URL(edge.baseURL).origin, { method: "HEAD", mode: "no-cors", credentials: "omit", cache: "no-store", signal });
+    this.connectMs ||= performance.now() - startTime;
   }
 
   /**
@@ -110,6 +125,14 @@ export class EdgeRoute {
    * @returns {Promise<Reply>}
    */
   async fetchFile(url, transfer, signal) {
+    if (/\/\d+\/\w+\.m3u8/.test(url)) {
+      this.#playlistURL = url.split("?")[0];
+    }
+    const body = await this.#placement?.files.get(getFileName(url));
+    if (body) {
+      Object.assign(transfer.loading, { first: transfer.loading.start, end: performance.now() });
+      return { status: 200, body };
+    }
     for (;;) {
       const { edge } = await this.findEdge();
       const reply = await this.#fetchFromEdge(edge, url, transfer, signal).catch(() => undefined);
@@ -145,9 +168,6 @@ export class EdgeRoute {
    */
   async #fetchFromEdge(edge, url, transfer, signal) {
     const request = deriveController(signal);
-    if (/\/\d+\/\w+\.m3u8/.test(url)) {
-      this.#playlistURL = url.split("?")[0];
-    }
     this.#requests.add(request);
     const silenceLimitMs = url.includes("_HLS_msn") ? this.targetSeconds * 1000 + PLAYLIST_SLACK_MS : SEGMENT_SILENCE_MS;
     this.#waitUntilHung(edge, silenceLimitMs, request.signal).catch(() => {}).then(() => request.abort());

@@ -73,10 +73,15 @@ function getTargetTime({ edge, targetduration }, ageSeconds) {
  * Returns the time at which live playback over HLS starts.
  * @param {Timeline} timeline
  * @param {number} ageSeconds
- * @param {number} connectSeconds The duration of the first request. The first segment takes about twice as long, and the lag grows meanwhile.
+ * @param {number} [connectSeconds] The duration of the first request to an edge. The first segment takes about twice as long, and
+ *   the lag grows meanwhile. Without such a request, the playlist has come with the join, and so does the segment before the newest.
  */
 export function chooseLiveStart(timeline, ageSeconds, connectSeconds) {
   const { fragments, targetduration } = timeline;
+  if (connectSeconds === undefined) {
+    const { start, duration } = fragments[Math.max(0, fragments.length - 2)];
+    return Math.max(start, Math.min(getTargetTime(timeline, ageSeconds), start + duration / 2));
+  }
   const time = connectSeconds > SLOW_CONNECT_SEGMENTS * targetduration ? fragments[fragments.length - 1].start : getTargetTime(timeline, ageSeconds) + 2 * connectSeconds;
   // Playback starts no later than the middle of a segment, so that the next one arrives in time.
   return Math.max(time, fragments.find(({ start, duration }) => time < start + duration / 2)?.start ?? time);

@@ -47,6 +47,8 @@ func startDelayLines() error {
 		func() error { return writeIPSetting("conf/all/accept_local", "1") },
 		func() error { return writeIPSetting("conf/all/rp_filter", "0") },
 		func() error { return writeIPSetting("conf/default/rp_filter", "0") },
+		// The kernel does not forward a packet that it has already matched to a TCP socket.
+		func() error { return writeIPSetting("ip_early_demux", "0") },
 		func() error {
 			return runBatch(exec.Command, fmt.Sprintf("rule add priority %d lookup local", localPriority), "rule delete priority 0")
 		},
