@@ -40,7 +40,7 @@ export function describeStatus({ state, error }) {
 export function describeNotice(notice, isLive) {
   switch (notice.kind) {
     case "jump":
-      return `Skipped ahead ${Math.max(1, Math.round(notice.seconds))} s${isLive ? " to stay live" : ""}.`;
+      return notice.seconds < 0.5 ? "" : `Skipped ahead ${Math.round(notice.seconds)} s${isLive ? " to stay live" : ""}.`;
     case "skip":
       return "A moment of the broadcast was skipped.";
     case "rendition":

@@ -17,8 +17,15 @@ const generateClearKeyRequest = (_type, _data, { decryptdata: { keyId } }) => {
  */
 export function buildKeyConfig({ drm }) {
   const clearKey = drm?.drmSystems?.[CLEAR_KEY];
+  const requestAccess = drm?.requestMediaKeySystemAccessFunc ?? ((keySystem, configurations) => navigator.requestMediaKeySystemAccess(keySystem, configurations));
+  /** @type {Promise<MediaKeys> | undefined} All engines share it, because Chromium cannot replace that of an element with a source. */
+  let mediaKeys;
   return {
     ...drm,
+    requestMediaKeySystemAccessFunc: async (keySystem, configurations) => {
+      const access = await requestAccess(keySystem, configurations);
+      return { keySystem, getConfiguration: () => access.getConfiguration(), createMediaKeys: () => (mediaKeys = (mediaKeys ?? Promise.reject()).catch(() => access.createMediaKeys())) };
+    },
     drmSystems: { ...drm?.drmSystems, [CLEAR_KEY]: clearKey && { generateRequest: generateClearKeyRequest, ...clearKey } },
     emeEnabled: true,
     // Chromium cannot add a key system after the clear lead of a stream has begun to play.

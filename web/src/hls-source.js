@@ -59,6 +59,10 @@ export class HLSSource {
     const route = this.#route;
     for (;;) {
       const [{ placement }, hasLibrary] = await Promise.all([route.findEdge(), library.then(Boolean)]);
+      if (performance.now() - this.#reportTime > route.targetSeconds * 1000) {
+        // The join's files have become too old during the download of hls.js.
+        placement.files.clear();
+      }
       const multivariant = this.#isLive ? placement.playlist : placement.playlist.replaceAll("/live.m3u8", "/replay.m3u8");
       const urls = [findFirstVariant(multivariant), (hasLibrary && findTrack(multivariant, "audio", this.#context.tracks.audio)?.uri) || ""];
       const [timeline, audioTimeline] = await Promise.all(urls.filter(Boolean).map((url) => this.#fetchTimeline(url)));

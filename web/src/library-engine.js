@@ -1,5 +1,5 @@
 import { CueQueue } from "./cues.js";
-import { buildKeyConfig, explainKeyFailure, fetchKey, prepareKeyTags } from "./encryption.js";
+import { explainKeyFailure, fetchKey, prepareKeyTags } from "./encryption.js";
 import { PlaybackError } from "./errors.js";
 import { decodeText, defineLoader } from "./loader.js";
 import { findTrack } from "./playlist.js";
@@ -70,7 +70,7 @@ export class LibraryEngine {
     };
     const [audio, subtitles] = [findTrack(start.multivariant, "audio", tracks.audio), findTrack(start.multivariant, "subtitles", tracks.subtitles)];
     const hls = (this.#hls = new library({
-      ...buildKeyConfig(options),
+      ...context.keyConfig,
       loader: defineLoader(readFile, playback.handleFailure, playback.controller.signal),
       // The application gets advertisements as cues.
       interstitialsController: undefined,

@@ -1,3 +1,4 @@
+import { buildKeyConfig } from "./encryption.js";
 import { PlaybackError } from "./errors.js";
 import { HLSSource } from "./hls-source.js";
 import { LibraryEngine, loadLibrary } from "./library-engine.js";
@@ -68,6 +69,7 @@ export class Player extends EventTarget {
     const dispatchEvent = (type, detail) => void this.dispatchEvent(new CustomEvent(type, { detail }));
     this.#context = {
       video, options, dispatchEvent, isLive: replaySeconds === 0, tracks: { audio, subtitles }, tokens: new TokenCache(options, signal),
+      keyConfig: buildKeyConfig(options),
       reportNotice: (notice) => dispatchEvent("notice", notice),
       handleRewind: () => this.#context.isLive && !this.#request && this.seekBehindLive(Math.max(0, this.getStatus().behindLiveSeconds ?? 0)),
     };
@@ -284,6 +286,7 @@ export class Player extends EventTarget {
     const controller = deriveController(this.#lifetime.signal);
     const engine = library ? new LibraryEngine(context, { library, playback, start }, controller.signal) : new NativeEngine(context, { playback, start }, controller.signal);
     this.#shown = { engine, playback, controller };
+    this.#watchdog.renewTimeout();
     if (start.skippedSeconds > start.timeline.targetduration / 4) {
       context.reportNotice({ kind: "jump", seconds: start.skippedSeconds });
     }

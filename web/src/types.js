@@ -75,6 +75,7 @@
  * @typedef {object} Context
  * @property {HTMLVideoElement} video
  * @property {Options} options
+ * @property {Partial<import("hls.js").HlsConfig>} keyConfig
  * @property {boolean} isLive
  * @property {{audio: string, subtitles: string}} tracks The selected tracks, by name or language.
  * @property {import("./tokens.js").TokenCache} tokens

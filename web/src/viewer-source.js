@@ -8,8 +8,8 @@ import { estimateReplayWindow, getBufferedSeconds, locatePosition } from "./time
 const PLAYLIST_URL = "https://viewer.invalid/index.m3u8";
 /** The number of segments that stay readable, as in the viewer's own window. */
 const KEPT_SEGMENT_COUNT = 6;
-/** Further behind the viewer's playhead than this, the picture seeks. */
-const SEEK_SECONDS = 0.75;
+/** The picture stays this far inside the lag limit. It does not seek by less, because a seek itself takes time. */
+const MIN_SLACK_SECONDS = 0.3;
 /** With no edge and less buffer than this, HLS gets its turn. */
 const MIN_BUFFER_SECONDS = 0.5;
 
@@ -95,9 +95,11 @@ export class ViewerSource extends EventTarget {
     const [first, multivariant, position] = [this.#segments[this.#segments.length - 1], this.#playlists["index.m3u8"], getPosition()];
     const timeline = parseMediaPlaylist(this.#playlists[findFirstVariant(multivariant)], PLAYLIST_URL);
     const nearest = this.#segments.find(({ sequence }) => sequence === position?.sequence) ?? first;
-    const shownTime = position?.sequence ? locatePosition(timeline, { ...position, sequence: position.sequence - nearest.sequence + nearest.index }) : first.startSeconds;
-    const time = shownTime < 0 ? first.startSeconds : Math.min(shownTime, Math.max(first.startSeconds, timeline.edge - MIN_BUFFER_SECONDS));
-    return { url: PLAYLIST_URL, multivariant, timeline, time, skippedSeconds: time - shownTime };
+    const shownTime = position?.sequence ? locatePosition(timeline, { ...position, sequence: position.sequence - nearest.sequence + nearest.index }) : NaN;
+    // A playhead that starts within a segment is near the lag limit, and moves on while the decoder starts.
+    const viewerTime = first.startSeconds > 0 ? first.startSeconds + MIN_SLACK_SECONDS : 0;
+    const time = Math.min(shownTime >= 0 ? shownTime : viewerTime, Math.max(first.startSeconds, timeline.edge - MIN_BUFFER_SECONDS));
+    return { url: PLAYLIST_URL, multivariant, timeline, time, skippedSeconds: time - shownTime || 0 };
   }
 
   updateTracks() {
@@ -168,7 +170,10 @@ export class ViewerSource extends EventTarget {
     const time = Math.min(fragment.start + playhead.offsetSeconds + ((getSharedTime() - playhead.time) / 1000) * playhead.speed, edge);
     const isJumpReported = this.#hasJumped;
     this.#hasJumped = false;
-    return { time, slackSeconds: 0, speed: playhead.speed, isJumpReported, jumpTime: time - video.currentTime > (isJumpReported ? 0 : SEEK_SECONDS) ? time : undefined };
+    const [behindSeconds, slackSeconds] = [time - video.currentTime, Math.max(0, playhead.slackSeconds - MIN_SLACK_SECONDS)];
+    const needsJump = behindSeconds > (isJumpReported ? 0 : slackSeconds + MIN_SLACK_SECONDS);
+    // A picture that trails a slow playhead already has the buffer that the viewer is gaining.
+    return { time, slackSeconds, speed: behindSeconds > MIN_SLACK_SECONDS ? 1 : playhead.speed, isJumpReported, jumpTime: needsJump ? time : undefined };
   }
 
   /** @param {ViewerEvent} event */

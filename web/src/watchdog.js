@@ -21,7 +21,13 @@ export class Watchdog {
   }
 
   recordStart() {
-    this.#restartStallMs = this.#stallMs + TIMEOUT_MS * 2 ** Math.min(++this.startCount, MAX_DOUBLING_COUNT);
+    this.startCount++;
+    this.renewTimeout();
+  }
+
+  /** Gives a new engine its own time. */
+  renewTimeout() {
+    this.#restartStallMs = this.#stallMs + TIMEOUT_MS * 2 ** Math.min(this.startCount || 1, MAX_DOUBLING_COUNT);
   }
 
   /** Reports whether the viewer must be told of the stall. It stays true across restarts, until the picture moves. */

@@ -111,7 +111,8 @@ func (h *host) convertEvent(event *viewer.Event) map[string]any {
 func (h *host) postPlayhead(now time.Duration) {
 	sequence, offset, speed := h.viewer.GetPlayhead(now)
 	h.script.Call("postEvent", map[string]any{
-		"kind": "playhead", "time": h.formatTime(now), "sequence": sequence, "offsetSeconds": offset.Seconds(), "speed": speed, "jumpSeconds": h.jumpDuration.Seconds(),
+		"kind": "playhead", "time": h.formatTime(now), "sequence": sequence, "offsetSeconds": offset.Seconds(), "speed": speed,
+		"slackSeconds": h.viewer.GetLagSlack(now).Seconds(), "jumpSeconds": h.jumpDuration.Seconds(),
 	})
 	h.jumpDuration, h.nextPlayheadTime = 0, now+playheadInterval
 }

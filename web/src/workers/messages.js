@@ -13,7 +13,8 @@
 
 /**
  * The viewer's playhead at time, on the shared clock. jumpSeconds is how far it has jumped since the previous message.
- * @typedef {{kind: "playhead", time: number, sequence: number, offsetSeconds: number, speed: number, jumpSeconds: number}} Playhead
+ * The picture may trail it by slackSeconds, and still keep the lag limit.
+ * @typedef {{kind: "playhead", time: number, sequence: number, offsetSeconds: number, speed: number, slackSeconds: number, jumpSeconds: number}} Playhead
  */
 
 /**
