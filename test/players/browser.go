@@ -15,6 +15,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/testutil/browsertest"
 )
 
+const browserProgram = "chromium-headless-shell"
+
 const stockPage = `<!doctype html>
 <script src="hls.js/dist/hls.min.js"></script><script src="shaka-player/dist/shaka-player.compiled.js"></script>
 <video id="video" autoplay muted></video>`
@@ -49,7 +51,7 @@ const measureLicence = `{
 
 // playInBrowser counts a stock player's start from the call that loads its URL, and the page's from the navigation.
 func (t *trial) playInBrowser(ctx context.Context, name string) (*recording, error) {
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath("chromium-headless-shell"), chromedp.NoSandbox, chromedp.DisableGPU,
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(browserProgram), chromedp.NoSandbox, chromedp.DisableGPU,
 		chromedp.WindowSize(320, 240))
 	options = append(options, browsertest.TrustKey(t.KeyDigest)...)
 	if t.ProfileDirectory != "" {

@@ -16,7 +16,9 @@ import (
 	"net/netip"
 	"net/url"
 	"os"
+	"os/exec"
 	"os/signal"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -75,7 +77,7 @@ func main() {
 	var err error
 	if encodedTrial, isClient := os.LookupEnv(trialVariable); isClient {
 		err = runTrial(ctx, encodedTrial)
-	} else {
+	} else if err = checkPrograms(); err == nil {
 		err = testbed.RunInServerNamespace(ctx, os.Stdout, func(pair testbed.Pair) error { return comparePlayers(ctx, &pair) })
 	}
 	stop()
@@ -83,6 +85,14 @@ func main() {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
+}
+
+// checkPrograms names a missing program, which would otherwise fail every trial by a timeout.
+func checkPrograms() error {
+	if _, err := exec.LookPath(browserProgram); err != nil && regexp.MustCompile(`hls\.js|shaka|page`).MatchString(*contenders) {
+		return fmt.Errorf("the players %s need Debian's package %s: %w", *contenders, browserProgram, err)
+	}
+	return nil
 }
 
 // benchmark is the state of the process inside the server namespace.

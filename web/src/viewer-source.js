@@ -172,8 +172,10 @@ export class ViewerSource extends EventTarget {
     this.#hasJumped = false;
     const [behindSeconds, slackSeconds] = [time - video.currentTime, Math.max(0, playhead.slackSeconds - MIN_SLACK_SECONDS)];
     const needsJump = behindSeconds > (isJumpReported ? 0 : slackSeconds + MIN_SLACK_SECONDS);
+    // A slow device takes long to seek, and would trail again at once, so the jump leads by up to 1 s.
+    const leadSeconds = isJumpReported ? 0 : Math.max(0, Math.min(2 * (behindSeconds - MIN_SLACK_SECONDS), 1, edge - MIN_BUFFER_SECONDS - time));
     // A picture that trails a slow playhead already has the buffer that the viewer is gaining.
-    return { time, slackSeconds, speed: behindSeconds > MIN_SLACK_SECONDS ? 1 : playhead.speed, isJumpReported, jumpTime: needsJump ? time : undefined };
+    return { time, slackSeconds, speed: behindSeconds > MIN_SLACK_SECONDS ? 1 : playhead.speed, isJumpReported, jumpTime: needsJump ? time + leadSeconds : undefined };
   }
 
   /** @param {ViewerEvent} event */

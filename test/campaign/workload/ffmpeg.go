@@ -39,7 +39,7 @@ var (
 	FMP4WithTracks = Container{
 		audioInputs: "-re -f lavfi -i sine=440:r=16000 -re -f lavfi -i sine=880:r=16000 -f webvtt -i pipe:0",
 		arguments:   FMP4.arguments + " -map 1:a -map 2:a -map 3:s -c:s webvtt -c:a aac -b:a 16k", extension: FMP4.extension,
-		streamMap: "v:0,agroup:a,s:0,sgroup:s v:1,agroup:a a:0,agroup:a,language:en,default:yes a:1,agroup:a,language:es",
+		streamMap: "v:0,agroup:a,s:0,sgroup:s,language:fr v:1,agroup:a a:0,agroup:a,language:en,default:yes a:1,agroup:a,language:es",
 	}
 )
 
