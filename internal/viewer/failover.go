@@ -14,7 +14,7 @@ const (
 	// overloadFactor stretches silenceTimeout and probeInterval for an edge that may answer late.
 	overloadFactor = 3
 	// A ticket is requested at ticketMissCount, so that it is ready at failedMissCount. At least confirmingMissCount misses follow it.
-	ticketMissCount, failedMissCount, confirmingMissCount = 4, 9, 0
+	ticketMissCount, failedMissCount, confirmingMissCount = 4, 9, 3
 	// failedProbeInterval separates the probes of a failed edge, until another one admits the viewer.
 	failedProbeInterval = 500 * time.Millisecond
 	// lateAnswerHold follows a move for late answers. If the new edge's are late too, the viewer's own link is at fault.
@@ -46,7 +46,7 @@ func (v *Viewer) recordAnswer(now time.Duration) {
 	case v.playhead.isWaitingForSource(), v.playhead.isPaused(), s.mayAnswerLate():
 		s.segmentTime = now
 		v.recordProgress(now)
-	case s.unansweredProbeTime == NoDeadline, v.needsFailover():
+	case s.unansweredProbeTime == NoDeadline:
 	case s.unansweredProbeTime == s.lastProbeTime, v.isTicketReused(): // If steering is silent too, the link was at fault.
 		v.recordProgress(now)
 	default:

@@ -71,7 +71,7 @@ func (v *Viewer) handleSymbol(now time.Duration, from PeerID, datagram []byte, i
 		}
 		s.log.AddSymbol(now, &symbol, result.IsTail)
 		if result.IsNew {
-			if s.lastReceiveTime, s.silentMissCount = now, 0; !v.needsFailover() && !v.isStreamPath {
+			if s.lastReceiveTime, s.silentMissCount = now, 0; !v.isStreamPath || s.mayAnswerLate() {
 				v.recordProgress(now)
 			}
 		}

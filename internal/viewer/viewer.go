@@ -176,11 +176,6 @@ func (v *Viewer) reportWaiting(now time.Duration) {
 }
 
 func (v *Viewer) runSessionTimers(now time.Duration) {
-	// The segment would arrive too late for a move, whatever the edge answers.
-	if s := v.session; v.playhead.isStarted && !s.isOverloaded && now > s.segmentTime+v.playhead.live.scaleTargetDuration(1550) {
-		s.missCount = failedMissCount
-		v.applyTrigger(now, triggerEdgeLost)
-	}
 	if hasJumped := v.enforceLagLimit(now); now >= v.getProbeTime() {
 		v.probeEdge(now)
 	} else if hasJumped || now >= v.getFeedbackTime() {
