@@ -1,5 +1,7 @@
 # An edge that is slow, but never silent
 
+[One rule](who-moves.md) has since replaced this detector.
+
 Two faults broke or nearly broke the 5 s of `progress` while other edges had room: 20% loss on an edge's link for viewers on the tunnel, and another process on an edge's core.
 
 ## Viewers on the tunnel

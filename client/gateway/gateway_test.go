@@ -183,15 +183,21 @@ func TestLivePlaylistSlidesAndMarksTheTimeInTheBackground(t *testing.T) {
 	f.expectFile("0/1.ts", http.StatusOK, "media 1")
 }
 
-func TestSegmentAfterAStallIsListedAtItsPlayTime(t *testing.T) {
-	f := startFixture(t, client.Options{}, []any{newSegment(1)})
-	f.expectFile("index.m3u8", http.StatusOK, "")
-	segment := newSegment(2)
-	segment.Stall, segment.PlayAt = 5*time.Second, time.Now().Add(300*time.Millisecond)
-	(<-f.streams).events <- segment
-	f.expectFile("0/media.m3u8?_HLS_msn=1", http.StatusOK, "2.ts")
-	if lead := time.Until(segment.PlayAt); lead > 0 {
-		t.Errorf("the segment was listed %s before its play time", lead)
+func TestSegmentOfAWaitingPlayerIsListedAtItsPlayTime(t *testing.T) {
+	for name, stall := range map[string]time.Duration{"start": 0, "stall": 5 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, client.Options{}, nil)
+			script, segment := <-f.scripts, newSegment(2)
+			if segment.Stall, segment.PlayAt = stall, time.Now().Add(300*time.Millisecond); stall > 0 {
+				script = append(script, newSegment(1))
+			}
+			f.scripts <- append(script, segment)
+			f.expectFile("index.m3u8", http.StatusOK, "")
+			f.expectFile(fmt.Sprint("0/media.m3u8?_HLS_msn=", len(script)), http.StatusOK, "2.ts")
+			if lead := time.Until(segment.PlayAt); lead > 0 {
+				t.Errorf("the segment was listed %s before its play time", lead)
+			}
+		})
 	}
 }
 

@@ -161,7 +161,7 @@ func (p *playback) receiveEvents(ctx context.Context, options client.Options) er
 			stream.Suspend()
 		}
 	})
-	for {
+	for hasSegment := false; ; {
 		event, err := stream.ReadEvent(ctx)
 		if err != nil {
 			return err
@@ -170,8 +170,9 @@ func (p *playback) receiveEvents(ctx context.Context, options client.Options) er
 			return ctx.Err()
 		}
 		p.gateway.options.HandleEvent(event)
-		// A frozen player starts a segment as soon as it is listed, and would not regain its buffer.
-		if segment, isSegment := event.(client.Segment); isSegment && segment.Stall > 0 {
+		// A waiting player starts a segment as soon as it is listed, and would then never have a buffer.
+		if segment, isSegment := event.(client.Segment); isSegment && (segment.Stall > 0 || !hasSegment) {
+			hasSegment = true
 			select {
 			case <-time.After(time.Until(segment.PlayAt)):
 			case <-ctx.Done():

@@ -1,0 +1,34 @@
+# When a join asks another node
+
+## Problem
+
+In `peak-failures.yaml` a join in a dead region took 945 ms at p99, and a paused steering node added about 130 ms. A request went to a second node after 100 ms, and to three other regions after 500 ms.
+The targets, 500 and 380 ms, leave about 100 ms for the wait. And a slow steering node must not get more requests because it is slow.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Ask two nodes at once. | Not built. It doubles steering's work at kickoff, and each answer counts as a placement. |
+| Measure the round trip with a request that places nothing, and hedge when that is answered first. | Not built. At 25 ms plus a mobile round trip it is no earlier than a fixed delay, and most viewers would pay for it. |
+| The old fan-out, only earlier | Not built. Every copy would be five requests. |
+| **After 75 ms, or 1.25 known round trips, each copy goes to one other node and one other region.** | Chosen. A copy is two requests, and the silent node gets fewer. |
+
+The hedge has its own quick copies to the same two nodes, which recognize repeats. Later copies rotate over all nodes and regions.
+
+A region that is asked by a viewer from another places it at home, and a dead region's summary looks healthy for some seconds. The ticket then began with two dead edges. The copy for other
+regions now has the reason `failover`, for which steering already assumes that the home region has not answered. That needed no change of the protocol. We did not measure this part by itself.
+
+A refusal now gives a round-trip sample too, and the copies after a refusal or an unanswered ticket wait for their answer. A retry against a node that answers in 240 ms is therefore one request.
+
+## Result
+
+A shortened `peak-failures.yaml`: half of the nodes, 6,207 joins in 45 s, `bytes: 0.2`, on 8 cores. Each is one run, on different machines of one type, so the calm window shows the noise.
+
+| Start p99, ms | No fault, while the edges learn the links | Paused node | Dead region |
+|---|---|---|---|
+| Before (99a2cfc) | 440 | 472 | 928 |
+| After | 364 | 355 | 504 |
+
+With the paused node, 0.2% of the watch time was in another region, where it was none. A viewer whose copy to the second node is lost takes the remote ticket, until it is rebalanced.
+A first join with a round trip above 75 ms always hedges, and so counts as three placements until the next load report.
