@@ -90,6 +90,7 @@ func (s *Socket) NewSender() *Sender {
 // cuts the message into datagrams of segmentSize bytes, of which the last may be
 // shorter. A segmentSize of 0 sends one datagram.
 func (s *Sender) Begin(destination netip.AddrPort, segmentSize int) {
+	s.limitFragments()
 	if len(s.slots) == sendBatchSize || len(s.vectors)+MaxSliceCount > vectorCapacity ||
 		len(s.scratch)+MaxMessageLength > scratchLength {
 		s.Flush()
@@ -169,6 +170,7 @@ func (s *Sender) getCurrentSlot() *sendSlot { return &s.slots[len(s.slots)-1] }
 // Flush sends the batch and never blocks. A message that the kernel refuses is
 // counted in Stats.SendDrops, and the remaining messages are still sent.
 func (s *Sender) Flush() {
+	s.limitFragments()
 	for index := range s.slots {
 		s.completeHeader(index)
 	}

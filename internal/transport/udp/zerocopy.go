@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/bits"
 	"os"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -30,10 +31,11 @@ const (
 const (
 	// minZeroCopyLength is the message length from which references to pages cost less than a copy.
 	minZeroCopyLength = 12 << 10
-	// maxFragmentCount is the kernel's MAX_SKB_FRAGS, at least. Each page of a message is one fragment,
-	// and so are the copied bytes after them. Rarely those take two, and the splice then fails.
+	// maxFragmentCount is the kernel's MAX_SKB_FRAGS, at least. Each page of a message is one fragment.
 	maxFragmentCount = 17
-	pipeSize         = 1 << 20
+	// maxTailLength is the size of the buffers into which the kernel copies what follows the pages.
+	maxTailLength = 32 << 10
+	pipeSize      = 1 << 20
 	// MethodAuto decides after trialMessageCount completions, and tries MethodZeroCopy
 	// again after retrialMessageCount messages, because the viewers' routes may have changed.
 	trialMessageCount, retrialMessageCount = 32, 1 << 18
@@ -142,15 +144,39 @@ func countPages(vector unix.Iovec) int {
 	return (int(getAddress(vector.Base))&(pageSize-1) + int(vector.Len) + pageSize - 1) >> pageShift
 }
 
+// countFragments includes the copied tail. Rarely that takes one more, and the splice then fails.
+func (s *sendSlot) countFragments() int {
+	return s.fragmentCount + min((s.length-s.sharedLength+pageSize-1)>>pageShift, 2)
+}
+
+// limitFragments makes the pages that the current message has too many a part of its copied tail. Repair symbols cause those.
+func (s *Sender) limitFragments() {
+	if len(s.slots) == 0 || s.method == MethodCopy {
+		return
+	}
+	for slot := s.getCurrentSlot(); slot.countFragments() > maxFragmentCount; {
+		index := slot.firstVector + slot.sharedVectorCount - 1
+		data, pageCount := unsafe.Slice(s.vectors[index].Base, s.vectors[index].Len), countPages(s.vectors[index])
+		removedCount, keptLength := min(slot.fragmentCount-(maxFragmentCount-2), pageCount), 0
+		if removedCount < pageCount {
+			keptLength = (pageCount-removedCount)<<pageShift - int(getAddress(&data[0]))&(pageSize-1)
+			s.vectors = slices.Replace(s.vectors, index, index+1, makeVector(data[:keptLength]), makeVector(data[keptLength:]))
+		} else {
+			slot.sharedVectorCount--
+		}
+		slot.fragmentCount, slot.sharedLength = slot.fragmentCount-removedCount, slot.sharedLength-len(data)+keptLength
+	}
+}
+
 // chooseMethod returns the method for one complete message.
 func (s *Sender) chooseMethod(slot *sendSlot) SendMethod {
 	tailLength := slot.length - slot.sharedLength
 	switch {
-	case s.method == MethodCopy || slot.sharedLength < minZeroCopyLength || slot.fragmentCount > maxFragmentCount:
+	case s.method == MethodCopy || slot.sharedLength < minZeroCopyLength:
 		return MethodCopy
 	case tailLength == 0:
 		return s.method
-	case supportsSplice && tailLength <= pageSize && slot.fragmentCount < maxFragmentCount:
+	case supportsSplice && tailLength <= min(maxTailLength, slot.sharedLength):
 		return MethodSplice
 	default:
 		return MethodCopy

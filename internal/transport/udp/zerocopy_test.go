@@ -64,7 +64,7 @@ func TestEveryMethodDeliversTheSameDatagrams(t *testing.T) {
 				sender := newSharedSender(t, netip.MustParseAddrPort(addresses[0]), method)
 				destination := openSocket(t, netip.MustParseAddrPort(addresses[1]), Options{GRO: true})
 				for _, tail := range []string{"", "tail"} {
-					for _, runs := range [][]int{{55}, {2}, {30, 4}, {20, 3, 20, 2, 9}} {
+					for _, runs := range [][]int{{55}, {2}, {30, 4}, {20, 3, 20, 2, 9}, {50, 2, 3}, {2, 53}} {
 						expected := sender.addRuns(destination.GetLocalAddress(), tail, runs...)
 						sender.Flush()
 						expectDatagrams(t, destination, expected)
