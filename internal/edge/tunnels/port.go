@@ -118,8 +118,8 @@ func (p *Port) Flush() {
 	for _, complete := range p.batch {
 		complete.queue.pushMessage(complete)
 	}
-	if len(p.batch) > 0 {
-		// The connections do most of the work. A worker that ran ahead of them would take their queues for congested links.
+	if len(p.batch) > 0 && runtime.GOMAXPROCS(0) == 1 {
+		// The connections do most of the work. A worker that kept the only thread would take their queues for congested links.
 		runtime.Gosched()
 	}
 	clear(p.batch)
