@@ -9,11 +9,12 @@ import (
 	"sync"
 )
 
-// MaxLength is the largest write for which Write does not allocate.
-const MaxLength = 256 << 10
+// MaxLength is the largest write for which Write does not allocate. With its framing
+// it fits four of TCP's 64 KiB buffers; a fifth for the last few bytes would cost nearly as much as a full one.
+const MaxLength = 252 << 10
 
 // batchOverhead covers the response header and the TLS framing of one batch.
-const batchOverhead = 8 << 10
+const batchOverhead = 4 << 10
 
 var batchBuffers = sync.Pool{New: func() any { return new([MaxLength + batchOverhead]byte) }}
 
