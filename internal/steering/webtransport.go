@@ -2,6 +2,7 @@ package steering
 
 import (
 	"context"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -28,12 +29,12 @@ func (s *server) serveBrowsers(ctx context.Context, socket *udp.Socket) error {
 	return webtransport.Serve(ctx, socket, webtransport.Options{
 		TLSConfig: s.env.NewViewerTLSConfig(), MaxConnectionCount: maxBrowserConnectionCount, IdleTimeout: tunnelIdleTimeout,
 		HasRoom:      func() bool { return true },
-		ServeSession: s.serveBrowserJoins,
+		ServeSession: func(session *webtransport.Session) { s.serveBrowserJoins(session, session.GetRemoteAddress()) },
 	})
 }
 
 // serveBrowserJoins sends at most one first segment, with the first ticket that asks for media.
-func (s *server) serveBrowserJoins(session *webtransport.Session) {
+func (s *server) serveBrowserJoins(session browserConnection, address netip.Addr) {
 	handler := joinHandler{server: s}
 	var segment *firstpart.WholeSegment
 	buffer := make([]byte, wire.MaxDatagramSize)
@@ -46,7 +47,7 @@ func (s *server) serveBrowserJoins(session *webtransport.Session) {
 			continue
 		}
 		now, join := time.Now(), &handler.responder.Request
-		handler.decideJoin(now, session.GetRemoteAddress(), false)
+		handler.decideJoin(now, address, false)
 		if segment == nil && join.NeedsFirstPart && handler.status == wire.JoinAccepted && handler.canSendMedia() {
 			if segment = firstpart.BeginWholeSegment(now.Sub(s.startTime), s.mediaBudget, join.Session, s.startCatalog.listSegments(now, join.Channel, join.Tracks)); segment != nil {
 				go s.sendFirstSegment(session, segment)
@@ -62,7 +63,7 @@ func (s *server) serveBrowserJoins(session *webtransport.Session) {
 	}
 }
 
-func (s *server) sendFirstSegment(session *webtransport.Session, segment *firstpart.WholeSegment) {
+func (s *server) sendFirstSegment(session browserConnection, segment *firstpart.WholeSegment) {
 	s.counters.firstParts.Add(1)
 	for burst := range slices.Chunk(segment.ListDatagrams(), segmentBurstCount) {
 		if session.Send(burst...) != nil {
@@ -71,4 +72,10 @@ func (s *server) sendFirstSegment(session *webtransport.Session, segment *firstp
 		s.counters.mediaBytes.Add(uint64(len(burst) * (wire.IPOverhead + webtransport.DatagramOverhead + len(burst[0]))))
 		time.Sleep(segmentBurstInterval)
 	}
+}
+
+// browserConnection is a WebTransport session or a WebSocket.
+type browserConnection interface {
+	Send(datagrams ...[]byte) error
+	Receive(buffer []byte) ([]byte, error)
 }
