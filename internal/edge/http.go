@@ -77,7 +77,6 @@ func (s *httpsService) serveViewers(ctx context.Context) error {
 		s.handler.ServeHTTP(writer, request)
 	})
 	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(tunnelIdleTimeout, s.serveTunnel))
-	mux.Handle("GET "+tunnel.WebSocketPath, tunnel.NewWebSocketHandler(tunnelIdleTimeout, s.serveTunnel))
 	return viewerhttp.Serve(ctx, overload.NewListener(s.listener, &s.env.ViewerGate), mux, viewerhttp.Options{
 		TLSConfig: s.env.NewViewerTLSConfig(), Meter: s.meter, Metrics: s.env.Metrics, Logger: s.env.Logger,
 		MaxConnectionCount: connectionsPerViewer*s.env.GetNode().MaxViewers + spareConnectionCount,

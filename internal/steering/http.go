@@ -37,9 +37,6 @@ func (s *server) serveHTTPViewers(ctx context.Context, listener net.Listener) er
 	mux.Handle(hlsformat.MediaPattern, start)
 	mux.HandleFunc("GET "+node.ReadinessPath, s.serveReadiness)
 	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(tunnelIdleTimeout, s.serveTunnel))
-	mux.Handle("GET "+tunnel.WebSocketPath, tunnel.NewWebSocketHandler(tunnelIdleTimeout, func(request *http.Request, conn *tunnel.Conn) {
-		s.serveBrowserJoins(conn, viewerhttp.GetRemoteAddress(request).Addr())
-	}))
 	mux.Handle("GET "+player.PathPrefix, player.NewHandler(s.listPageSteering))
 	mux.Handle("GET /{$}", http.RedirectHandler(player.PathPrefix, http.StatusFound))
 	return viewerhttp.Serve(ctx, listener, mux, viewerhttp.Options{

@@ -2,7 +2,6 @@ package steering
 
 import (
 	"context"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -29,12 +28,12 @@ func (s *server) serveBrowsers(ctx context.Context, socket *udp.Socket) error {
 	return webtransport.Serve(ctx, socket, webtransport.Options{
 		TLSConfig: s.env.NewViewerTLSConfig(), MaxConnectionCount: maxBrowserConnectionCount, IdleTimeout: tunnelIdleTimeout,
 		HasRoom:      func() bool { return true },
-		ServeSession: func(session *webtransport.Session) { s.serveBrowserJoins(session, session.GetRemoteAddress()) },
+		ServeSession: s.serveBrowserJoins,
 	})
 }
 
 // serveBrowserJoins sends at most one first segment, with the first ticket that asks for media.
-func (s *server) serveBrowserJoins(session browserConnection, address netip.Addr) {
+func (s *server) serveBrowserJoins(session *webtransport.Session) {
 	handler := joinHandler{server: s}
 	var segment *firstpart.WholeSegment
 	buffer := make([]byte, wire.MaxDatagramSize)
@@ -47,7 +46,7 @@ func (s *server) serveBrowserJoins(session browserConnection, address netip.Addr
 			continue
 		}
 		now, join := time.Now(), &handler.responder.Request
-		handler.decideJoin(now, address, false)
+		handler.decideJoin(now, session.GetRemoteAddress(), false)
 		if segment == nil && join.NeedsFirstPart && handler.status == wire.JoinAccepted && handler.canSendMedia() {
 			if segment = firstpart.BeginWholeSegment(now.Sub(s.startTime), s.mediaBudget, join.Session, s.startCatalog.listSegments(now, join.Channel, join.Tracks)); segment != nil {
 				go s.sendFirstSegment(session, segment)
@@ -63,7 +62,7 @@ func (s *server) serveBrowserJoins(session browserConnection, address netip.Addr
 	}
 }
 
-func (s *server) sendFirstSegment(session browserConnection, segment *firstpart.WholeSegment) {
+func (s *server) sendFirstSegment(session *webtransport.Session, segment *firstpart.WholeSegment) {
 	s.counters.firstParts.Add(1)
 	for burst := range slices.Chunk(segment.ListDatagrams(), segmentBurstCount) {
 		if session.Send(burst...) != nil {
@@ -72,10 +71,4 @@ func (s *server) sendFirstSegment(session browserConnection, segment *firstpart.
 		s.counters.mediaBytes.Add(uint64(len(burst) * (wire.IPOverhead + webtransport.DatagramOverhead + len(burst[0]))))
 		time.Sleep(segmentBurstInterval)
 	}
-}
-
-// browserConnection is a WebTransport session or a WebSocket.
-type browserConnection interface {
-	Send(datagrams ...[]byte) error
-	Receive(buffer []byte) ([]byte, error)
 }

@@ -69,7 +69,6 @@ func (h *host) startViewer(now time.Duration, arguments []js.Value) {
 		h.HandleEvent(viewer.Event{Kind: viewer.EventFailed, Err: err})
 		return
 	}
-	h.viewer.ChangePath(now, true)
 	h.viewer.Start(now)
 	// The other worker sends the request, so this overlaps with the round trip.
 	fec.PrepareTables()

@@ -34,9 +34,6 @@ type Controller struct {
 	ecn                    ecnValidator
 	limit                  rateLimit
 	pacer                  pacer
-	// IsStream leaves the rate and the repair of loss to a reliable transport.
-	IsStream bool
-	goodput  goodputFilter
 }
 
 // Prior is what an edge assumes of a link before any report.
@@ -65,17 +62,11 @@ func NewController(now time.Duration, prior Prior) Controller {
 
 // GetRate returns the pacing rate.
 func (c *Controller) GetRate() Rate {
-	if c.IsStream {
-		return streamRateFactor * max(c.GetSustainedRate(), minStreamRate)
-	}
 	return min(linkFraction*c.link.getRate(), c.limit.current)
 }
 
 // GetSustainedRate is like GetRate, but ignores a rate that is lowered only briefly to drain a queue, and excludes what a full queue drops.
 func (c *Controller) GetSustainedRate() Rate {
-	if c.IsStream {
-		return c.goodput.getRate(c.limit.current)
-	}
 	return min(linkFraction*c.link.getRate(), max(c.limit.current, c.limit.mean)) * c.contention.getUsefulFraction(c.GetLoss())
 }
 
@@ -83,12 +74,7 @@ func (c *Controller) GetSustainedRate() Rate {
 func (c *Controller) GetLinkRate() Rate { return c.link.getRate() }
 
 // GetLoss returns the probability of random loss.
-func (c *Controller) GetLoss() float64 {
-	if c.IsStream {
-		return 0
-	}
-	return c.loss.getLoss()
-}
+func (c *Controller) GetLoss() float64 { return c.loss.getLoss() }
 
 // GetRTT returns the round-trip time with the standing queue.
 func (c *Controller) GetRTT() time.Duration { return c.flight.pathRTT }
@@ -132,9 +118,6 @@ func (c *Controller) GetEstimates() Prior {
 
 // IsWindowFull reports whether so much is unreported that the viewer may have stopped receiving.
 func (c *Controller) IsWindowFull() bool {
-	if c.IsStream {
-		return c.flight.getBytesInFlight() > max(c.GetSustainedRate(), minStreamRate).GetByteCount(streamWindow)
-	}
 	window := initialWindow
 	if c.flight.hasReport {
 		window = c.GetRate().GetByteCount(c.GetRTT() + windowReportCount*linkmeter.ReportInterval)
@@ -149,9 +132,6 @@ func (c *Controller) GetReportTimeout() time.Duration {
 
 // StartBurst accounts for count packets of packetSize bytes sent at now, and returns the record of the first.
 func (c *Controller) StartBurst(now time.Duration, count, packetSize int) PacketRecord {
-	if c.flight.getBytesInFlight() == 0 {
-		c.goodput.startTime = now + c.flight.pathRTT
-	}
 	c.pacer.addBurst(now, c.GetSendDuration(ByteCount(count*packetSize)), c.IsQueueShallow())
 	first := c.flight.addBurst(now, count, packetSize)
 	c.ecn.addBurst(first)
@@ -166,5 +146,5 @@ func (c *Controller) IsSuspect(packet PacketRecord) bool {
 // IsSettled reports whether packet had arrived or was lost when the viewer
 // made its latest report, which reached the edge at now.
 func (c *Controller) IsSettled(now time.Duration, packet PacketRecord) bool {
-	return !c.IsStream && c.flight.isSettled(now, packet, c.link.getRate())
+	return c.flight.isSettled(now, packet, c.link.getRate())
 }

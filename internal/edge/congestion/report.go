@@ -45,10 +45,6 @@ func (c *Controller) HandleReport(now time.Duration, measurement *linkmeter.Meas
 	if measurement.HighestPacket-flight.previous.HighestPacket > flight.last.Number-flight.previous.HighestPacket {
 		return Sample{}
 	}
-	if c.IsStream {
-		c.handleStreamReport(now, measurement)
-		return Sample{}
-	}
 	if measurement.HasSymbols {
 		sample = c.runStages(now, measurement)
 	} else {

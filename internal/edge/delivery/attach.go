@@ -116,7 +116,6 @@ func (e *Engine) admitViewer(now time.Duration, ticket *auth.Ticket, sealer wire
 		deadline: now + min(max(e.attach.Deadline, -maxReportedDeadline), maxReportedDeadline) - prior.RTT, attachTime: now, lastHeardTime: now,
 		allowanceTime: minTime, startAllowanceTime: minTime,
 	}
-	s.controller.IsStream = from.Addr().Zone() != ""
 	for slot := range s.transfers {
 		s.transfers[slot].id = wire.TransferID(slot)
 	}

@@ -1,7 +1,12 @@
-// This worker holds one WebSocket for each server, and gives each datagram its arrival time.
+// This worker holds one WebTransport session for each server, and gives each datagram its arrival time.
 
+/** Datagrams go to the viewer's worker in batches, because a message costs more than a datagram. */
+const BATCH_INTERVAL_MS = 4;
+const BATCH_CAPACITY = 64 * 1024;
 /** In a batch, each datagram follows its arrival time as a float64 and its length as a uint16, both big-endian. */
 const RECORD_HEADER_LENGTH = 10;
+/** The browser's own queue holds this many datagrams while the worker does not run. */
+const MAX_BUFFERED_DATAGRAM_COUNT = 4096;
 /** The protocol repeats every message, so only the newest ones wait for a handshake. */
 const MAX_PENDING_COUNT = 3;
 const MAX_SESSION_COUNT = 8;
@@ -17,54 +22,77 @@ const sessions = new Map();
 let viewerPort;
 
 class Session {
-  #socket;
+  #host;
+  #transport;
+  /** @type {WritableStreamDefaultWriter | undefined} */
+  #writer;
   /** @type {Uint8Array[]} */
   #pendingDatagrams = [];
+  #batch = new Uint8Array(BATCH_CAPACITY);
+  #batchView = new DataView(this.#batch.buffer);
+  #batchLength = 0;
+  #arrivalTime = performance.now();
 
   /** @param {string} host */
   constructor(host) {
-    const socket = (this.#socket = new WebSocket(`wss://${host}/websocket`));
-    let arrivalTime = performance.now();
-    const timer = setInterval(() => performance.now() - arrivalTime > IDLE_TIMEOUT_MS && this.close(), IDLE_TIMEOUT_MS / 4);
-    socket.binaryType = "arraybuffer";
-    socket.onopen = () => {
-      postMessage({ kind: "opened" });
-      this.#pendingDatagrams.splice(0).forEach((datagram) => this.sendDatagram(datagram));
-    };
-    socket.onclose = () => {
+    this.#host = host;
+    this.#transport = new WebTransport(`https://${host}/webtransport`);
+    const timer = setInterval(() => performance.now() - this.#arrivalTime > IDLE_TIMEOUT_MS && this.close(), IDLE_TIMEOUT_MS / 4);
+    // A failed session leaves the table, so the viewer's next datagram opens another.
+    Promise.allSettled([this.#receiveDatagrams(), this.#transport.closed]).then(() => {
       clearInterval(timer);
       setTimeout(() => sessions.delete(host), REDIAL_DELAY_MS);
-    };
-    socket.onmessage = ({ data }) => {
-      arrivalTime = performance.now();
-      const input = new DataView(data);
-      const records = [];
-      for (let offset = 0; offset < data.byteLength; offset += 2 + input.getUint16(offset)) {
-        records.push(new Uint8Array(data, offset, 2 + input.getUint16(offset)));
-      }
-      const batch = new Uint8Array(data.byteLength + (RECORD_HEADER_LENGTH - 2) * records.length);
-      const output = new DataView(batch.buffer);
-      let offset = 0;
-      for (const record of records) {
-        output.setFloat64(offset, performance.timeOrigin + arrivalTime);
-        batch.set(record, offset + 8);
-        offset += 8 + record.length;
-      }
-      viewerPort.postMessage({ host, batch }, [batch.buffer]);
-    };
+    });
   }
 
   /** @param {Uint8Array} datagram */
   sendDatagram(datagram) {
-    if (this.#socket.readyState === WebSocket.OPEN) {
-      this.#socket.send(Uint8Array.of(datagram.length >> 8, datagram.length & 255, ...datagram));
+    if (this.#writer) {
+      this.#writer.write(datagram).catch(() => {}); // A failed write is a lost datagram.
     } else {
       this.#pendingDatagrams = [...this.#pendingDatagrams, datagram].slice(-MAX_PENDING_COUNT);
     }
   }
 
   close() {
-    this.#socket.close();
+    this.#transport.close();
+  }
+
+  async #receiveDatagrams() {
+    // Browsers differ in the names of the queue limit and of the writable side.
+    const datagrams = /** @type {WebTransportDatagramDuplexStream & {createWritable?: () => WritableStream}} */ (this.#transport.datagrams);
+    Object.assign(datagrams, { incomingHighWaterMark: MAX_BUFFERED_DATAGRAM_COUNT, incomingMaxBufferedDatagrams: MAX_BUFFERED_DATAGRAM_COUNT });
+    await this.#transport.ready;
+    postMessage({ kind: "opened" });
+    this.#writer = (datagrams.createWritable?.() ?? datagrams.writable).getWriter();
+    this.#pendingDatagrams.splice(0).forEach((datagram) => this.sendDatagram(datagram));
+    const reader = datagrams.readable.getReader();
+    for (let datagram; (datagram = (await reader.read()).value); ) {
+      this.#appendDatagram(datagram);
+    }
+  }
+
+  /** @param {Uint8Array} datagram */
+  #appendDatagram(datagram) {
+    this.#arrivalTime = performance.now();
+    if (this.#batchLength + RECORD_HEADER_LENGTH + datagram.length > BATCH_CAPACITY) {
+      this.#flushBatch();
+    }
+    if (this.#batchLength === 0) {
+      setTimeout(() => this.#flushBatch(), BATCH_INTERVAL_MS);
+    }
+    this.#batchView.setFloat64(this.#batchLength, performance.timeOrigin + this.#arrivalTime);
+    this.#batchView.setUint16(this.#batchLength + 8, datagram.length);
+    this.#batch.set(datagram, this.#batchLength + RECORD_HEADER_LENGTH);
+    this.#batchLength += RECORD_HEADER_LENGTH + datagram.length;
+  }
+
+  #flushBatch() {
+    if (this.#batchLength > 0) {
+      const batch = this.#batch.slice(0, this.#batchLength);
+      this.#batchLength = 0;
+      viewerPort.postMessage({ host: this.#host, batch }, [batch.buffer]);
+    }
   }
 }
 
