@@ -42,20 +42,26 @@ type startServer struct {
 	// budget is charged with each response, and climbBudget at the join with the most that it can cost.
 	budget, climbBudget *rate.Limiter
 
-	mutex sync.Mutex
-	// playlists is keyed by channel.
-	playlists map[string]startPlaylists
-	started   recentSessions
+	mutex    sync.Mutex
+	channels map[string]pathwayChannel
+	started  recentSessions
 }
 
-type startPlaylists struct {
-	newest *media.Entry
-	texts  map[hlsformat.Stream]viewerhttp.Text
+// pathwayChannel holds what is computed once for each newest entry.
+type pathwayChannel struct {
+	newest    *media.Entry
+	playlists map[playlistKey]viewerhttp.Text
+	heads     map[*media.Entry]hlsformat.Head
+}
+
+type playlistKey struct {
+	hlsformat.Stream
+	head hlsformat.Head
 }
 
 func newStartServer(s *server) *startServer {
 	return &startServer{
-		server: s, playlists: map[string]startPlaylists{},
+		server: s, channels: map[string]pathwayChannel{},
 		budget: rate.NewLimiter(startByteRate, startByteRate), climbBudget: rate.NewLimiter(climbByteRate, climbByteRate),
 	}
 }
@@ -116,10 +122,8 @@ func (s *startServer) findBody(header http.Header, request *http.Request, ticket
 	if !isValid || len(recent) == 0 || file.RenditionIndex >= countStartRenditions(recent[len(recent)-1]) {
 		return nil
 	}
-	if newest := recent[len(recent)-1]; file.Playlist == hlsformat.LivePlaylist {
-		hlsformat.SetPlaylistHeaders(header)
-		prefix := hlsformat.PlaylistHeader + hlsformat.FormatLiveStartTag(newest, time.Since(s.server.relay.GetDueTime(newest)))
-		return s.getPlaylist(recent, file.Stream).Encode(header, request, prefix)
+	if file.Playlist == hlsformat.LivePlaylist {
+		return s.encodePlaylist(header, request, recent, file.Stream)
 	}
 	entry := file.FindEntry(recent)
 	if entry == nil {
@@ -139,23 +143,48 @@ func (s *startServer) findBody(header http.Header, request *http.Request, ticket
 	return segment[location.Start:location.End]
 }
 
-func (s *startServer) getPlaylist(recent []*media.Entry, stream hlsformat.Stream) viewerhttp.Text {
-	newest := recent[len(recent)-1]
+// encodePlaylist returns nil if the head that request names cannot be read.
+func (s *startServer) encodePlaylist(header http.Header, request *http.Request, recent []*media.Entry, stream hlsformat.Stream) []byte {
+	newest, key := recent[len(recent)-1], playlistKey{Stream: stream}
+	startTag := hlsformat.FormatLiveStartTag(newest, time.Since(s.server.relay.GetDueTime(newest)))
+	sequence, _ := strconv.ParseUint(request.URL.Query().Get(hlsformat.HeadParameter), 10, 64) // no entry has number 0
+	if entry := (&hlsformat.File{Number: sequence}).FindEntry(hlsformat.ClipLiveWindow(recent)); entry != nil {
+		if startTag = hlsformat.FormatHeadStartTag(entry, newest); stream == (hlsformat.Stream{}) {
+			var err error
+			if key.head, err = s.findHead(request.Context(), newest, entry); err != nil {
+				return nil
+			}
+		}
+	}
+	hlsformat.SetPlaylistHeaders(header)
+	return s.getPlaylist(recent, key).Encode(header, request, hlsformat.PlaylistHeader+startTag)
+}
+
+func (s *startServer) getPlaylist(recent []*media.Entry, key playlistKey) viewerhttp.Text {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	cached := s.playlists[newest.Channel]
-	if cached.newest != newest || len(cached.texts) > newest.CountSegments() {
-		if len(s.playlists) >= feed.MaxChannelCount {
-			clear(s.playlists)
+	newest := recent[len(recent)-1]
+	playlists := s.getChannel(newest).playlists
+	if _, isRendered := playlists[key]; !isRendered {
+		// Only requests for tracks that do not exist reach this bound.
+		if len(playlists) > newest.CountSegments()+len(recent) {
+			clear(playlists)
 		}
-		cached = startPlaylists{newest, map[hlsformat.Stream]viewerhttp.Text{}}
-		s.playlists[newest.Channel] = cached
+		playlist := hlsformat.MediaPlaylist{Entries: hlsformat.ClipLiveWindow(recent), Stream: key.Stream, Kind: hlsformat.LivePlaylist, Head: key.head}
+		playlists[key] = viewerhttp.NewText(playlist.Render()[len(hlsformat.PlaylistHeader):])
 	}
-	if _, isRendered := cached.texts[stream]; !isRendered {
-		playlist := hlsformat.MediaPlaylist{Entries: hlsformat.ClipLiveWindow(recent), Stream: stream, Kind: hlsformat.LivePlaylist}
-		cached.texts[stream] = viewerhttp.NewText(playlist.Render()[len(hlsformat.PlaylistHeader):])
+	return playlists[key]
+}
+
+// getChannel needs the mutex.
+func (s *startServer) getChannel(newest *media.Entry) pathwayChannel {
+	if s.channels[newest.Channel].newest != newest {
+		if len(s.channels) >= feed.MaxChannelCount {
+			clear(s.channels)
+		}
+		s.channels[newest.Channel] = pathwayChannel{newest, map[playlistKey]viewerhttp.Text{}, map[*media.Entry]hlsformat.Head{}}
 	}
-	return cached.texts[stream]
+	return s.channels[newest.Channel]
 }
 
 // writeBody sends body, or the requested ranges of it.

@@ -28,6 +28,8 @@ type EventKind uint8
 const (
 	// EventSegment delivers a complete segment.
 	EventSegment EventKind = iota + 1
+	// EventHead delivers a playlist entry that is the beginning of a segment. That segment's EventSegment or EventSkip follows.
+	EventHead
 	// EventSkip passes Sequence to LastSequence without playing them.
 	EventSkip
 	// EventRefusal is a response with Retry-After.
@@ -50,6 +52,9 @@ type Event struct {
 	Bitrate     int64
 	// StartOffset is the position in the segment at which playback starts or continues.
 	StartOffset time.Duration
+	// Duration is the media time that the event adds to the buffer. HeadLength bytes of an EventSegment were in an EventHead.
+	Duration   time.Duration
+	HeadLength int
 
 	Err error
 }

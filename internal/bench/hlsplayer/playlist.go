@@ -46,10 +46,28 @@ type segment struct {
 	url      *url.URL
 	duration time.Duration
 	isGap    bool
+	// headLength and headDuration are those of the first byte range, if the playlist lists the segment as two entries.
+	headLength   int
+	headDuration time.Duration
 }
 
 func (m *mediaPlaylist) getFirstSequence() uint64 { return m.segments[0].sequence }
 func (m *mediaPlaylist) getLastSequence() uint64  { return m.segments[len(m.segments)-1].sequence }
+
+// addEntry joins the two byte ranges of one file. A player aligns playlists by their dates, which
+// gives the earlier entries the sequence numbers that they have in the other playlists.
+func (m *mediaPlaylist) addEntry(entry segment) {
+	m.duration += entry.duration
+	if last := len(m.segments) - 1; entry.headLength > 0 && last >= 0 && m.segments[last].headLength > 0 {
+		m.segments[last].headDuration = m.segments[last].duration
+		m.segments[last].duration += entry.duration
+		for index := range m.segments {
+			m.segments[index].sequence++
+		}
+		return
+	}
+	m.segments = append(m.segments, entry)
+}
 
 // listLines yields the name and value of each tag, and an empty name with each URI.
 func listLines(text string) iter.Seq2[string, string] {
@@ -159,9 +177,12 @@ func parseMediaPlaylist(base *url.URL, text string) (*mediaPlaylist, error) {
 		case "#EXTINF":
 			seconds, _, _ := strings.Cut(value, ",")
 			next.duration = parseSeconds(seconds)
+		case "#EXT-X-BYTERANGE":
+			length, _, _ := strings.Cut(value, "@")
+			next.headLength, err = strconv.Atoi(length)
 		case "":
 			next.url, err = base.Parse(value)
-			playlist.segments, playlist.duration = append(playlist.segments, next), playlist.duration+next.duration
+			playlist.addEntry(next)
 			next = segment{sequence: next.sequence + 1}
 		}
 		if err != nil {

@@ -61,6 +61,9 @@ var (
 	bodyBuffers    = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 )
 
+// rangeKey is the context key of a request's Range field.
+type rangeKey struct{}
+
 // request is one HTTP request in progress.
 type request struct {
 	cancel    context.CancelCauseFunc
@@ -152,6 +155,10 @@ func (p *player) receiveResponse(ctx context.Context, address string, policy *lo
 	}
 	if httpRequest.Header = browserHeader; p.IsPlatform {
 		httpRequest.Header = platformHeader
+	}
+	if byteRange, hasRange := ctx.Value(rangeKey{}).(string); hasRange {
+		httpRequest.Header = httpRequest.Header.Clone()
+		httpRequest.Header.Set("Range", byteRange)
 	}
 	httpResponse, err := (&http.Client{Transport: p.Transport}).Do(httpRequest)
 	if err == nil {

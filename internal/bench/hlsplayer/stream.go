@@ -3,9 +3,11 @@ package hlsplayer
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 )
 
@@ -40,6 +42,8 @@ type streamState struct {
 	request    *request
 	segment    segment
 	levelIndex int
+	// head is the first entry, while playback has begun with it and the rest of its segment has not arrived.
+	head []byte
 	// isMonitored is set while checkSlowDownload applies. A change of level clears it.
 	isMonitored bool
 	retryTime   time.Time
@@ -47,8 +51,7 @@ type streamState struct {
 
 type pendingEvent struct {
 	Event
-	body     *bytes.Buffer
-	duration time.Duration
+	body *bytes.Buffer
 }
 
 // getBufferDuration returns that of the video.
@@ -113,7 +116,7 @@ func (m *mediaPlaylist) findSegment(position time.Duration) (sequence uint64, of
 
 func (p *player) skipUntil(sequence uint64, isGap bool) {
 	p.stream.pending = append(p.stream.pending, pendingEvent{Event: Event{Kind: EventSkip, Sequence: p.stream.nextSequence, LastSequence: sequence - 1, IsGap: isGap}})
-	p.stream.nextSequence, p.stream.startOffset = sequence, 0
+	p.stream.nextSequence, p.stream.startOffset, p.stream.head = sequence, 0, nil
 }
 
 // loadNextSegment chooses the level, and requests the next segment once that level's playlist lists it.
@@ -122,7 +125,10 @@ func (p *player) loadNextSegment() {
 	if stream.request != nil || time.Now().Before(stream.retryTime) {
 		return
 	}
-	p.setLoadLevel(p.chooseLevel())
+	// Media3 steps up only with three quarters of the time to the live edge in its buffer, and so never after a head.
+	if stream.head == nil || !p.IsPlatform {
+		p.setLoadLevel(p.chooseLevel())
+	}
 	level, playlist := p.levels.loading, p.levels.loading.playlist
 	bufferGoal := min(max(toDuration(8*maxBufferBytes/max(1, level.peakBitrate)), minBufferGoal), maxBufferGoal)
 	if playlist == nil || !stream.hasPosition || playlist.isExpired() || stream.getBufferDuration() >= bufferGoal {
@@ -137,7 +143,18 @@ func (p *player) loadNextSegment() {
 			continue
 		}
 		stream.levelIndex, stream.isMonitored = p.levels.loadIndex, true
-		stream.request = p.fetch(p.ctx, stream.segment.url.String(), &segmentPolicy, func(result *response) { p.handleSegment(level, result) })
+		stream.request = p.fetch(stream.addRange(p.ctx), stream.segment.url.String(), &segmentPolicy, func(result *response) { p.handleSegment(level, result) })
+	}
+}
+
+func (s *streamState) addRange(ctx context.Context) context.Context {
+	switch {
+	case s.segment.headLength == 0:
+		return ctx
+	case s.head == nil:
+		return context.WithValue(ctx, rangeKey{}, fmt.Sprintf("bytes=0-%d", s.segment.headLength-1))
+	default:
+		return context.WithValue(ctx, rangeKey{}, fmt.Sprintf("bytes=%d-", s.segment.headLength))
 	}
 }
 
@@ -153,12 +170,24 @@ func (p *player) handleSegment(level *level, result *response) {
 	}
 	level.loadErrorCount, level.segmentErrorCount = 0, 0
 	p.selection.recordSegment(stream.levelIndex, result.request)
-	added := pendingEvent{body: result.body, duration: stream.segment.duration - stream.startOffset, Event: Event{
-		Kind: EventSegment, Sequence: stream.nextSequence, StartOffset: stream.startOffset,
+	added := pendingEvent{body: result.body, Event: Event{
+		Kind: EventSegment, Sequence: stream.nextSequence, StartOffset: stream.startOffset, Duration: stream.segment.duration - stream.startOffset,
 		Data: result.body.Bytes(), Host: result.url.Host, Bitrate: int64(level.averageBitrate),
 	}}
-	stream.pending, stream.pendingDuration, result.body = append(stream.pending, added), stream.pendingDuration+added.duration, nil
-	stream.nextSequence, stream.startOffset = stream.nextSequence+1, 0
+	switch isRange := stream.segment.headLength > 0; {
+	case isRange && stream.head == nil:
+		added.Kind, added.Duration, stream.head = EventHead, stream.segment.headDuration, bytes.Clone(added.Data)
+	case isRange:
+		added.Data, added.HeadLength, added.Duration = slices.Concat(stream.head, added.Data), len(stream.head), stream.segment.duration-stream.segment.headDuration
+	case stream.head != nil:
+		// A history cannot hold a segment in two renditions, so the rest counts as lost.
+		p.skipUntil(stream.nextSequence+1, false)
+		return
+	}
+	stream.pending, stream.pendingDuration, result.body = append(stream.pending, added), stream.pendingDuration+added.Duration, nil
+	if added.Kind == EventSegment {
+		stream.nextSequence, stream.startOffset, stream.head = stream.nextSequence+1, 0, nil
+	}
 }
 
 // deliverSegments reports the pending events in order, each segment once its audio has arrived or has been skipped.
@@ -166,23 +195,24 @@ func (p *player) deliverSegments() {
 	stream, audio := &p.stream, &p.audio
 	for ; len(stream.pending) > 0; stream.pending = stream.pending[1:] {
 		next := &stream.pending[0]
-		if next.Kind == EventSegment && audio.track != nil {
+		duration := next.Duration
+		if next.Kind != EventSkip && audio.track != nil {
 			if next.Sequence >= audio.nextSequence {
 				return
 			}
 			if next.Audio = audio.received[next.Sequence]; next.Audio == nil {
 				next.Event = Event{Kind: EventSkip, Sequence: next.Sequence, LastSequence: next.Sequence}
 			}
-			maps.DeleteFunc(audio.received, func(sequence uint64, _ []byte) bool { return sequence <= next.Sequence })
+			maps.DeleteFunc(audio.received, func(sequence uint64, _ []byte) bool { return sequence < next.Sequence })
 		}
-		if next.Kind == EventSegment {
-			stream.extendBuffer(next.duration)
+		if next.Kind != EventSkip {
+			stream.extendBuffer(duration)
 		}
 		if stream.hasStarted {
 			p.HandleEvent(next.Event)
 		}
 		releaseBody(next.body)
-		stream.pendingDuration, *next = stream.pendingDuration-next.duration, pendingEvent{}
+		stream.pendingDuration, *next = stream.pendingDuration-duration, pendingEvent{}
 	}
 }
 

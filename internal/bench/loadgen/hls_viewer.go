@@ -117,18 +117,15 @@ func (v *hlsViewer) findServer(host string) *server {
 func (v *hlsViewer) handleEvent(source *hlsplayer.Event, now time.Duration) {
 	event := history.Event{Sequence: source.Sequence}
 	switch source.Kind {
-	case hlsplayer.EventSegment:
+	case hlsplayer.EventSegment, hlsplayer.EventHead:
 		v.recordSender(v.findServer(source.Host), now)
-		channel, references := int(v.visit.channel), v.shard.network.references
-		event.Kind, event.Length, event.StartOffset, event.PlayAt = history.KindSegment, len(source.Data), source.StartOffset, now
-		// A playlist may list a segment of a lower rendition than its own.
-		event.Bitrate = references.findBitrate(channel, source.Sequence, len(source.Data), source.Bitrate)
-		event.Digest = references.computeDigest(channel, &event, source.Data)
-		if track := v.visit.getAudioTrack(v.shard.config.Scenario); track != noAudioTrack {
-			if includeAudio(&event, len(source.Audio)); !references.isPublishedAudio(channel, track, source.Sequence, source.Audio) {
-				event.Digest = media.ComputeDigest(source.Audio)
-			}
+		if source.Kind == hlsplayer.EventHead || source.HeadLength > 0 {
+			v.observeEvent(v.describeMedia(history.KindPart, source, now), now)
 		}
+		if source.Kind == hlsplayer.EventHead {
+			return
+		}
+		event = *v.describeMedia(history.KindSegment, source, now)
 	case hlsplayer.EventSkip:
 		event.Kind, event.LastSequence, event.IsMissing = history.KindSkip, source.LastSequence, source.IsGap
 	case hlsplayer.EventRefusal:
@@ -137,6 +134,28 @@ func (v *hlsViewer) handleEvent(source *hlsplayer.Event, now time.Duration) {
 		event.Kind, event.Error, v.edge = history.KindFailed, source.Err.Error(), history.NoEdge
 	}
 	v.observeEvent(&event, now)
+}
+
+// describeMedia returns the event for the whole segment of source or, with history.KindPart, for its new bytes.
+func (v *hlsViewer) describeMedia(kind history.Kind, source *hlsplayer.Event, now time.Duration) *history.Event {
+	channel, references := int(v.visit.channel), v.shard.network.references
+	event := &history.Event{Kind: kind, Sequence: source.Sequence, Length: len(source.Data), StartOffset: source.StartOffset, PlayAt: now}
+	if source.Kind == hlsplayer.EventHead {
+		event.Length = references.plan.Schedules[channel].GetLength(0, source.Sequence)
+	}
+	if kind == history.KindPart {
+		event.PartOffset, event.PartLength = source.HeadLength, len(source.Data)-source.HeadLength
+		event.StartOffset = v.shard.config.Scenario.Channels[channel].SegmentDuration * time.Duration(source.HeadLength) / time.Duration(event.Length)
+	}
+	// A playlist may list a segment of a lower rendition than its own.
+	event.Bitrate = references.findBitrate(channel, source.Sequence, event.Length, source.Bitrate)
+	event.Digest = references.computeDigest(channel, event, source.Data[event.PartOffset:])
+	if track := v.visit.getAudioTrack(v.shard.config.Scenario); track != noAudioTrack {
+		if includeAudio(event, len(source.Audio)); !references.isPublishedAudio(channel, track, source.Sequence, source.Audio) {
+			event.Digest = media.ComputeDigest(source.Audio)
+		}
+	}
+	return event
 }
 
 // recordSender attaches the viewer to an edge that has sent a segment. If steering has, its whole connection counts as media.

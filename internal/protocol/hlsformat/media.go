@@ -3,6 +3,7 @@ package hlsformat
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -43,6 +44,8 @@ func ClipLiveWindow(recent []*media.Entry) []*media.Entry {
 // PlaylistHeader is the first line of every playlist.
 const PlaylistHeader = "#EXTM3U\n"
 
+const independentSegmentsTag = "#EXT-X-INDEPENDENT-SEGMENTS\n"
+
 // BlockingReloadTag is only for a player that asks for it. A blocked reload occupies a connection, so a stock player
 // would alternate its segments between two, each with its own handshake and slow start (journal/hls-join.md).
 const BlockingReloadTag = "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n"
@@ -73,6 +76,8 @@ type MediaPlaylist struct {
 	Kind    PlaylistKind
 	// Substitutes is empty, or holds for each entry the rendition whose segment it lists. See ChooseSubstitute.
 	Substitutes []uint8
+	// Head has no effect unless its Entry is in Entries.
+	Head Head
 }
 
 // Render returns the playlist.
@@ -82,8 +87,14 @@ func (p *MediaPlaylist) Render() []byte {
 		// Entries from before a change of the encoder's settings can be longer than the newest target.
 		targetDuration = max(targetDuration, media.RoundTargetDuration(entry.TargetDuration), entry.Duration.Round(time.Second))
 	}
-	text := fmt.Appendf(nil, PlaylistHeader+"#EXT-X-VERSION:6\n#EXT-X-INDEPENDENT-SEGMENTS\n#EXT-X-TARGETDURATION:%d\n", targetDuration/time.Second)
+	text := []byte(PlaylistHeader + "#EXT-X-VERSION:6\n")
 	firstSequence, _ := p.Stream.GetMediaSequences(first)
+	if slices.Contains(p.Entries, p.Head.Entry) {
+		firstSequence--
+	} else {
+		text = append(text, independentSegmentsTag...)
+	}
+	text = fmt.Appendf(text, "#EXT-X-TARGETDURATION:%d\n", targetDuration/time.Second)
 	text = fmt.Appendf(text, "#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", firstSequence, first.Discontinuity)
 
 	var keys hlstag.KeyState
@@ -113,6 +124,10 @@ func (p *MediaPlaylist) Render() []byte {
 					text, mappedURI = keys.AppendMap(text, initURI, track.InitKeys, file.Keys), initURI
 				}
 				text = keys.AppendKeys(text, file.Keys)
+			}
+			if entry == p.Head.Entry {
+				text = p.Head.appendEntries(text, FormatSegmentName(entry), file.Length)
+				continue
 			}
 			text = fmt.Appendf(text, "#EXT-X-PROGRAM-DATE-TIME:%s\n%s#EXTINF:%.3f,\n%s%s\n",
 				entry.GetProgramTime().Add(file.StartOffset).UTC().Format(programTimeLayout), tags,

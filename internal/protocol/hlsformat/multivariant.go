@@ -50,6 +50,8 @@ type Multivariant struct {
 	ReplayOffset time.Duration
 	// StartRenditionCount, if not 0, adds StartPathwayID, on which a player with Content Steering begins. Steering serves that many renditions of it.
 	StartRenditionCount int
+	// HeadSequence, if not 0, is the segment with whose Head that pathway starts. It excludes IsBlocking.
+	HeadSequence uint64
 	// IsBlocking makes live playlists offer blocking reload.
 	IsBlocking bool
 
@@ -72,8 +74,11 @@ func (m *Multivariant) SetHeaders(header http.Header) {
 
 // Render returns the playlist.
 func (m *Multivariant) Render() []byte {
-	text := []byte(PlaylistHeader + "#EXT-X-INDEPENDENT-SEGMENTS\n" + m.Program.Declarations)
-	text = appendCaptions(text, m.Program.Tracks)
+	text := []byte(PlaylistHeader)
+	if m.HeadSequence == 0 {
+		text = append(text, independentSegmentsTag...)
+	}
+	text = appendCaptions(append(text, m.Program.Declarations...), m.Program.Tracks)
 	hasStartPathway := m.StartRenditionCount > 0
 	if m.ReplayOffset > 0 {
 		text = append(text, FormatStartTag(m.ReplayOffset)...)
@@ -95,10 +100,14 @@ func (m *Multivariant) Render() []byte {
 	// A player without Content Steering takes the variants in order, so this pathway is last.
 	if hasStartPathway {
 		text = m.appendPathway(text, StartPathwayID, func(directory string) string {
-			if index, err := strconv.Atoi(directory); err != nil || index < m.StartRenditionCount {
+			switch index, err := strconv.Atoi(directory); {
+			case err == nil && index >= m.StartRenditionCount:
+				return route.formatPlaylistURL(primary.HTTPSHost, directory)
+			case m.HeadSequence != 0:
+				return fmt.Sprintf("%s?%s=%d", route.formatPlaylistPath(directory), HeadParameter, m.HeadSequence)
+			default:
 				return route.formatPlaylistPath(directory)
 			}
-			return route.formatPlaylistURL(primary.HTTPSHost, directory)
 		})
 	}
 	return text

@@ -52,6 +52,8 @@ type Options struct {
 	Renditions []media.Rendition
 	// Duration is at most 10 minutes, and ClearLead does not apply to AES128.
 	Duration, ClearLead time.Duration
+	// ChunkDuration, if not 0, divides each fMP4 segment into fragments.
+	ChunkDuration time.Duration
 	// RewriteUpload, if not nil, returns the body to upload for each file. It is called concurrently.
 	RewriteUpload func(path string, body []byte) []byte
 	LogOutput     io.Writer
@@ -151,6 +153,9 @@ func (o *Options) newPackager(uploadURL string) (*exec.Cmd, error) {
 	packager := exec.Command(path, strings.Fields("--minloglevel 2 --io_block_size 1880 --segment_duration 2 --default_language en --hls_playlist_type LIVE "+
 		"--time_shift_buffer_depth 3600 --hls_master_playlist_output "+uploadURL+"/master.m3u8 "+
 		"in=in.vtt,stream=text,lang=en,hls_name=English,playlist_name=text/index.m3u8,segment_template="+uploadURL+"/text/$Number$.vtt")...)
+	if o.ChunkDuration > 0 {
+		packager.Args = append(packager.Args, fmt.Sprint("--fragment_duration=", o.ChunkDuration.Seconds()), "--fragment_sap_aligned=false")
+	}
 	for index := range len(o.Renditions) + 2 {
 		extension, details := "ts", "drm_label=video"
 		if index >= len(o.Renditions) {

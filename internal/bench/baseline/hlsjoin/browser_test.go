@@ -54,6 +54,7 @@ func startPageServer(b *testing.B) *pageServer {
 // runBrowser returns once the join that is under way at the end of ctx has finished.
 func (s *pageServer) runBrowser(ctx context.Context, b *testing.B, c *cell, n *network) {
 	id, done := s.browserCount.Add(1), make(chan struct{})
+	n.linkCount.Store(uint64(id) << 32)
 	var joinCount atomic.Int32
 	formatPageURL := func() string {
 		return fmt.Sprintf("http://127.%d.%d.%d:%d/?%[1]d", id, joinCount.Load()/250, 1+joinCount.Load()%250, pagePort)

@@ -59,7 +59,7 @@ func (c *cell) playModel(joinTime time.Time, dial hlsplayer.DialFunc) observatio
 	hlsplayer.Play(ctx, hlsplayer.Config{
 		JoinURLs: []string{c.getJoinURL()}, Transport: hlsplayer.NewTransport(ctx, clientTLSConfig, dial, isPlatform), IsPlatform: isPlatform,
 		HandleEvent: func(event hlsplayer.Event) {
-			if event.Kind != hlsplayer.EventSegment {
+			if event.Duration == 0 {
 				return
 			}
 			now := time.Now()
@@ -67,7 +67,7 @@ func (c *cell) playModel(joinTime time.Time, dial hlsplayer.DialFunc) observatio
 				observed.Start, bufferEndTime, endTime = toMilliseconds(now.Sub(joinTime)), now, now.Add(*playDuration)
 				timer.Reset(*playDuration)
 			}
-			frozen, length := max(0, now.Sub(bufferEndTime)), segmentDuration-event.StartOffset
+			frozen, length := max(0, now.Sub(bufferEndTime)), event.Duration
 			played := max(0, min(length, endTime.Sub(bufferEndTime)-frozen))
 			observed.Bitrate += float64(event.Bitrate) * float64(played) / float64(max(1, *playDuration))
 			observed.Frozen, bufferEndTime = observed.Frozen+toMilliseconds(frozen), bufferEndTime.Add(frozen+length)

@@ -1,7 +1,6 @@
 package hlsjoin
 
 import (
-	"math/rand/v2"
 	"runtime"
 	"strings"
 	"sync"
@@ -42,6 +41,8 @@ var networkCount atomic.Int32
 type network struct {
 	*tcppath.Forwarder
 	startTime time.Time
+	// linkCount is the seed of the latest link, so that the nth joins of all models have the same one.
+	linkCount atomic.Uint64
 	links     [tcppath.AddressCount]atomic.Pointer[netem.Link]
 }
 
@@ -72,7 +73,7 @@ func newNetwork(b *testing.B, server string) *network {
 }
 
 func (n *network) drawLink(viewerIndex int) {
-	n.links[viewerIndex].Store(new(netem.NewLink(linkClasses[*linkName], rand.Uint64(), time.Since(n.startTime))))
+	n.links[viewerIndex].Store(new(netem.NewLink(linkClasses[*linkName], n.linkCount.Add(1), time.Since(n.startTime))))
 }
 
 func (n *network) scheduleTrain(train *tcppath.Train) {

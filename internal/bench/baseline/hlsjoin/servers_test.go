@@ -31,8 +31,7 @@ import (
 )
 
 const (
-	segmentDuration = 2 * time.Second
-	liveEntryCount  = 5
+	liveEntryCount = 5
 	// extensionLength stands for a public certificate's policies, URLs and transparency proofs, and makes the chain 3 kB.
 	extensionLength = 800
 )
