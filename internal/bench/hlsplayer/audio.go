@@ -79,6 +79,10 @@ func (p *player) loadNextAudioSegment() {
 	if playlist == nil || !p.stream.hasPosition || audio.download != nil || time.Now().Before(audio.retryTime) {
 		return
 	}
+	// hls.js needs the timestamps of a live stream's first video segment before it requests audio.
+	if !p.IsPlatform && p.selection.lastIndex == noLevel {
+		return
+	}
 	// The audio stays at most one segment ahead of the video.
 	lastSequence := min(playlist.getLastSequence(), p.stream.nextSequence+1)
 	for audio.nextSequence = max(audio.nextSequence, playlist.getFirstSequence()); audio.nextSequence <= lastSequence; audio.nextSequence++ {
