@@ -51,7 +51,10 @@ func TestStockPlayersDecodeEncryptedBroadcast(t *testing.T) {
 	for _, method := range []broadcasttest.Method{broadcasttest.AES128, broadcasttest.SampleAES, broadcasttest.CENC, broadcasttest.CBCS} {
 		t.Run(string(method), func(t *testing.T) {
 			reserveCores(t)
-			d := startDeploymentWithOptions(t, video.Options{EdgeCount: 2, EdgeCapacity: units.Gbps, MaxViewers: 100, FirstEdgeFactor: 100, OmitsEncoder: true})
+			// Shaka Player tells edges apart by their hosts alone.
+			d := startDeploymentWithOptions(t, video.Options{
+				Cluster: cluster.Options{SharesEdgePort: true}, EdgeCount: 2, EdgeCapacity: units.Gbps, MaxViewers: 100, FirstEdgeFactor: 100, OmitsEncoder: true,
+			})
 			b := d.newBroadcast(t, video.Channel)
 			keyURL, _ := b.startEncryptedBroadcast(broadcasttest.Options{Method: method, Duration: 3 * time.Minute, ClearLead: 2 * time.Second})
 			testutil.WaitUntil(t, "four segments are saved", func() bool {
