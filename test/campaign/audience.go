@@ -39,6 +39,10 @@ func (o Options) listVideoChannels() map[string]workload.Container {
 	if o.WithAllHosts {
 		channels[workload.TracksChannel] = workload.FMP4WithTracks
 	}
+	// The previous version refuses an encrypted stream.
+	if o.WithAllHosts && o.PreviousExecutable == "" {
+		channels[workload.EncryptedChannel] = workload.EncryptedMPEGTS
+	}
 	return channels
 }
 
@@ -96,8 +100,10 @@ func drawHost(random *rand.Rand, viewer *workload.Viewer) {
 	default:
 		viewer.AdjustsSpeed = random.IntN(2) == 0
 	}
-	if viewer.Channel == workload.TracksChannel {
+	if viewer.Channel == workload.TracksChannel || viewer.Channel == workload.EncryptedChannel {
 		viewer.Audio = workload.Languages[random.IntN(len(workload.Languages))]
+	}
+	if viewer.Channel == workload.TracksChannel {
 		viewer.MultiplexesAudio = viewer.Host == record.HostGateway || viewer.Host == record.HostMobile || viewer.Host == "" && random.IntN(2) == 0
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/bolero-sports/spillway/test/campaign/record"
 )
 
-// checkAudio requires that each segment comes with the uploaded audio of the selected language, unless an upload had a gap there.
+// checkAudio requires that each segment comes with the uploaded audio of the selected language, unless an upload had none of its files there.
 func (c *checker) checkAudio(session *record.Session) {
 	if session.Audio == "" {
 		return
@@ -17,7 +17,8 @@ func (c *checker) checkAudio(session *record.Session) {
 		for _, track := range c.timeline.sentTracks[entryKey{session.Channel, event.Sequence}] {
 			if track.Language == session.Audio && track.Length > 0 {
 				sentDigests = append(sentDigests, track.Digest)
-			} else if track.Language == session.Audio && !track.IsEmbedded {
+			}
+			if track.Language == session.Audio && !track.IsEmbedded && (track.Length == 0 || track.IsDeferred) {
 				hasGap = true
 			}
 		}

@@ -81,6 +81,8 @@ type Track struct {
 	Language string
 	// IsEmbedded means that the renditions contain the track, which has no segment of its own.
 	IsEmbedded bool `json:"embedded,omitempty"`
+	// IsDeferred means that other entries carry the media for this one's time.
+	IsDeferred bool `json:"deferred,omitempty"`
 	Rendition
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os/exec"
+	"slices"
 	"strings"
 	"time"
 
@@ -43,10 +44,24 @@ var (
 	}
 )
 
+// EncryptedMPEGTS has the audio of FMP4WithTracks, and is encrypted with AES-128 under rotating keys.
+var EncryptedMPEGTS = Container{
+	audioInputs: "-re -f lavfi -i sine=440:r=16000 -re -f lavfi -i sine=880:r=16000",
+	arguments:   MPEGTS.arguments + " -map 1:a -map 2:a -c:a aac -b:a 16k", extension: MPEGTS.extension,
+	streamMap: "v:0,agroup:a v:1,agroup:a a:0,agroup:a,language:en,default:yes a:1,agroup:a,language:es",
+}
+
 // Encode pushes a test picture to ingestURL until ctx ends. It restarts ffmpeg if that exits.
 func Encode(ctx context.Context, ingestURL string, container Container) error {
 	arguments := append(strings.Fields(fmt.Sprintf(encoderArguments, container.audioInputs)+" "+container.arguments), "-var_stream_map", container.streamMap,
 		"-hls_segment_filename", ingestURL+"/%v/%d"+container.extension, ingestURL+"/%v/index.m3u8")
+	if container == EncryptedMPEGTS {
+		keyArguments, err := rotateKeys(ctx)
+		if err != nil {
+			return err
+		}
+		arguments = slices.Insert(arguments, len(arguments)-1, keyArguments...)
+	}
 	subtitles := []byte("WEBVTT\n")
 	for start := (time.Time{}); start.Hour() < subtitleHours; start = start.Add(time.Second) {
 		subtitles = fmt.Appendf(subtitles, "\n%s.000 --> %[1]s.900\n%[1]s\n", start.Format(time.TimeOnly))

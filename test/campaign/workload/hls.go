@@ -161,25 +161,42 @@ func (p *hlsPlayer) fetchSegment(ctx context.Context, variants []*url.URL, index
 	return event, err
 }
 
-// fetchAudioDigest returns "" for a gap.
+// fetchAudioDigest returns that of all audio files whose names begin with sequence, or "" if they are gaps.
 func (p *hlsPlayer) fetchAudioDigest(ctx context.Context, sequence uint64) (string, error) {
 	entries, err := fetchEntries(ctx, p.httpClient, p.audioURL)
 	if err != nil {
 		return "", err
 	}
-	index := slices.IndexFunc(entries, func(entry playlistEntry) bool { return entry.sequence == sequence })
-	if index < 0 {
+	getNumber := func(entry playlistEntry) (number uint64) {
+		_, _ = fmt.Sscanf(entry.fileName, "%d", &number) // 0 is no segment's number.
+		return number
+	}
+	if getNumber(entries[0]) > sequence || getNumber(entries[len(entries)-1]) < sequence {
 		return "", fmt.Errorf("the audio playlist does not list segment %d", sequence)
-	} else if entries[index].isGap {
+	}
+	var segment []byte
+	for _, entry := range slices.DeleteFunc(entries, func(entry playlistEntry) bool { return entry.isGap || getNumber(entry) != sequence }) {
+		if segment != nil {
+			entry.initFileName = ""
+		}
+		data, _, err := fetchEntry(ctx, p.httpClient, p.audioURL, entry)
+		if err != nil {
+			return "", err
+		}
+		segment = append(segment, data...)
+	}
+	if segment == nil {
 		return "", nil
 	}
-	data, _, err := fetchEntry(ctx, p.httpClient, p.audioURL, entries[index])
-	return computeDigest(data), err
+	return computeDigest(segment), nil
 }
 
 // fetchEntry returns the saved form of a segment, which for fMP4 begins with its initialization section.
 func fetchEntry(ctx context.Context, httpClient *http.Client, playlistURL *url.URL, entry playlistEntry) (data []byte, finalURL string, err error) {
 	data, finalURL, err = fetchURL(ctx, httpClient, playlistURL.JoinPath("..", entry.fileName).String())
+	if err == nil && entry.keyTag != "" {
+		err = checkDecryption(data, entry.keyTag)
+	}
 	if err != nil || entry.initFileName == "" {
 		return data, finalURL, err
 	}

@@ -36,6 +36,7 @@ type playlistEntry struct {
 	fileName string
 	// initFileName names the initialization section of an fMP4 segment.
 	initFileName string
+	keyTag       string
 	isGap        bool
 	endsStream   bool
 	// skips holds the EXT-X-SPILLWAY-SKIP tags that precede the segment in a gateway's playlist.
@@ -60,12 +61,14 @@ func parseEntries(playlist []byte) ([]playlistEntry, error) {
 				return nil, fmt.Errorf("line %q: %w", line, err)
 			}
 			next.skips = append(next.skips, skip)
+		} else if strings.HasPrefix(line, "#EXT-X-KEY:") {
+			next.keyTag = line
 		} else if line == "#EXT-X-GAP" {
 			next.isGap = true
 		} else if !strings.HasPrefix(line, "#") {
 			next.fileName = line
 			entries = append(entries, next)
-			next = playlistEntry{sequence: next.sequence + 1, initFileName: next.initFileName}
+			next = playlistEntry{sequence: next.sequence + 1, initFileName: next.initFileName, keyTag: next.keyTag}
 		}
 	}
 	if len(entries) == 0 {

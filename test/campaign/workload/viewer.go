@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/netip"
 	"time"
 
@@ -116,6 +117,11 @@ func (w *Workload) playStream(ctx context.Context, viewer Viewer, addEvent func(
 		if viewer.PlaysParts {
 			if err := parts.checkEvent(received); err != nil {
 				return err
+			}
+		}
+		if segment, isSegment := received.(client.Segment); isSegment && viewer.Channel == EncryptedChannel {
+			if err := checkSegmentKeys(&segment); err != nil {
+				return fmt.Errorf("segment %d: %w", segment.Sequence, err)
 			}
 		}
 		if change, isChange := received.(client.EdgeChange); isChange {
