@@ -86,6 +86,11 @@ func TestStockPlayersDecodeEncryptedBroadcast(t *testing.T) {
 			edge := slices.Index(d.ViewerAddresses, netip.MustParseAddrPort(direct[0].getHost()))
 			d.StartFault(&cluster.ActiveFault{Fault: scenario.Fault{Action: scenario.ActionKill}, Nodes: []int{edge}})
 			expectDecoding(t, viewers, 9, "death of an edge")
+			for _, v := range viewers {
+				if freeze := v.takeLongestFreeze(); freeze > 5*time.Second {
+					t.Errorf("%s froze for %s after the death of its edge, expected at most 5s", v.name, freeze)
+				}
+			}
 		})
 	}
 }

@@ -11,6 +11,9 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/bundle"
 )
 
 // channel connects one channel's catalog, switcher and assembler to the clock, the disk and the Sink.
@@ -32,6 +35,9 @@ type channel struct {
 	// hasLostSubmission makes the next submission a discontinuity.
 	hasLostSubmission bool
 	isClosed          bool
+	// embedsAudio and unpackers are for embedAudio.
+	embedsAudio bool
+	unpackers   [media.MaxRenditionCount]bundle.Unpacker
 }
 
 func newChannel(name string, options *Options, reporter *reporter, heldMemory *memoryBudget) *channel {
@@ -201,6 +207,7 @@ func (c *channel) endStream(now time.Time) {
 	c.switcher.reset()
 	c.assembler.submitEnd()
 	c.submitOutputs(now)
+	c.embedsAudio = false
 }
 
 // getMediaDeadline returns when the next segment that waits is due.
@@ -227,6 +234,11 @@ func (c *channel) submitOutputs(now time.Time) {
 	omissions = c.reporter.reportOmissions(c.name, omissions)
 	for _, next := range outputs {
 		next.submission.Omissions = omissions
+		if c.embedsAudio {
+			if err := c.embedAudio(next); err != nil {
+				errs = append(errs, err)
+			}
+		}
 		if err := c.submitOutput(next); err != nil {
 			errs = append(errs, fmt.Errorf("segment is lost: %w", err))
 		}

@@ -30,6 +30,9 @@ type submittedSlot struct {
 	// header is the Submission without segments, and isFilled marks the renditions that are no gaps.
 	header   publisher.Submission
 	isFilled []bool
+	// tracks and trackSegments are set only by embedAudio.
+	tracks        []media.Track
+	trackSegments [][]byte
 }
 
 // output is a Submission to make. A late one fills gaps of the slot's earlier Submission.

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/media/bundle"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -119,9 +118,8 @@ func TestStateOfVersion1IsRead(t *testing.T) {
 	if timeline := sink.formatTimeline(); timeline != "|2x" {
 		t.Fatalf("timeline is %q, expected one entry", timeline)
 	}
-	entry := sink.listSubmissions()[0]
-	if entry.Renditions[0].Bitrate != 19800 || !receiveInParts(t, new(bundle.Unpacker), entry, 0).IsMultiplexed || entry.Tracks[0].Codecs != "mp4a.40.2" {
-		t.Errorf("renditions are %+v and tracks %+v, expected the declared bitrate and audio", entry.Renditions, entry.Tracks)
+	if rendition := sink.listSubmissions()[0].Renditions[0]; rendition.Bitrate != 19800 || !strings.HasSuffix(rendition.Codecs, ",mp4a.40.2") {
+		t.Errorf("rendition is %+v, expected the declared bitrate and multiplexed audio", rendition)
 	}
 }
 

@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/publisher"
 	"github.com/bolero-sports/spillway/internal/system/disk"
 )
@@ -36,6 +34,7 @@ type channelState struct {
 	// LastEntry and EndedTracks are set only between a shutdown and the next start, so that the stream can still end.
 	LastEntry   *publisher.Submission `json:"last_entry,omitempty"`
 	EndedTracks []string              `json:"ended_tracks,omitempty"`
+	EmbedsAudio bool                  `json:"embeds_audio,omitempty"`
 	// Checksum covers the other fields. It is nil in a file of the first release.
 	Checksum *uint32 `json:"checksum,omitempty"`
 }
@@ -51,7 +50,7 @@ func (c *channel) getStatePath() string {
 }
 
 func (c *channel) saveState() error {
-	state := channelState{Version: stateVersion, Ladders: make(map[string]ladder), InitSections: make(map[string][]byte)}
+	state := channelState{Version: stateVersion, EmbedsAudio: c.embedsAudio, Ladders: make(map[string]ladder), InitSections: make(map[string][]byte)}
 	for path, declared := range c.catalog.multivariants {
 		state.Ladders[path] = declared.ladder
 	}
@@ -89,11 +88,12 @@ func (c *channel) loadState() error {
 	if state.Checksum != nil && *state.Checksum != state.computeChecksum() {
 		return fmt.Errorf("%s: content does not match its checksum", c.getStatePath())
 	}
+	c.embedsAudio = state.EmbedsAudio
 	if len(state.Ladder) > 0 {
-		c.catalog.addMultivariant(unknownPlaylistPath, migrateLadder(ladder{Variants: state.Ladder}), time.Time{})
+		c.catalog.addMultivariant(unknownPlaylistPath, c.migrateLadder(ladder{Variants: state.Ladder}), time.Time{})
 	}
 	for path, declared := range state.Ladders {
-		c.catalog.addMultivariant(path, migrateLadder(declared), time.Time{})
+		c.catalog.addMultivariant(path, c.migrateLadder(declared), time.Time{})
 	}
 	for path, body := range state.InitSections {
 		c.catalog.addInitSection(upload{path: path, body: body})
@@ -106,24 +106,6 @@ func (c *channel) loadState() error {
 		c.endedTracks[track] = time.Now()
 	}
 	return c.saveState()
-}
-
-// migrateLadder makes an alternate track of the audio that a variant named before version 3.
-func migrateLadder(stored ladder) ladder {
-	for index := range stored.Variants {
-		listed := &stored.Variants[index]
-		if listed.AudioTrack == "" {
-			continue
-		}
-		listed.AudioGroup = cmp.Or(listed.AudioGroup, listed.AudioTrack)
-		position := slices.IndexFunc(stored.Alternates, func(a alternate) bool { return a.Kind == media.TrackAudio && a.Group == listed.AudioGroup })
-		if position < 0 {
-			position = len(stored.Alternates)
-			stored.Alternates = append(stored.Alternates, alternate{Track: media.Track{Group: listed.AudioGroup, Name: media.TrackAudio.String(), IsDefault: true}})
-		}
-		stored.Alternates[position].Path, stored.Alternates[position].IsEmbedded, listed.AudioTrack = listed.AudioTrack, false, ""
-	}
-	return stored
 }
 
 // listEndingChannels returns the channels whose encoders had announced the end when the previous process stopped.
