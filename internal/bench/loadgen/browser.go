@@ -13,7 +13,7 @@ import (
 
 const (
 	// browserBatchInterval is how long a browser's packets collect before its QUIC connection reads them. The
-	// connection acknowledges each batch, which gives the servers as many packets as Chromium does (journal/browser-transport.md).
+	// connection acknowledges each batch, which gives the servers about as many packets as Chromium does (journal/browser-transport.md).
 	browserBatchInterval = 2 * time.Millisecond
 	// browserPacketQueueLength and browserDatagramQueueLength bound what waits for a session's goroutines. The rest is dropped.
 	browserPacketQueueLength, browserDatagramQueueLength = 1024, 4

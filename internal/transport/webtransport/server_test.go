@@ -2,6 +2,7 @@ package webtransport_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"net"
 	"net/http/httptest"
@@ -72,11 +73,13 @@ type testPath struct {
 	// receivedCounts holds the packets for each socket, and messageCount the GSO messages for both.
 	receivedCounts [2]atomic.Int64
 	messageCount   atomic.Int64
-	done           <-chan struct{}
+	ctx            context.Context
+	cancel         context.CancelFunc
 }
 
 func openPath(t *testing.T, address netip.Addr) *testPath {
-	p, maxLength := &testPath{packets: make(chan udp.Message, 4096), done: t.Context().Done()}, 1280-28
+	p, maxLength := &testPath{packets: make(chan udp.Message, 4096)}, 1280-28
+	p.ctx, p.cancel = context.WithCancel(t.Context())
 	if address.Is6() {
 		maxLength = 1280 - 48
 	}
@@ -105,7 +108,7 @@ func (p *testPath) ReadFrom(buffer []byte) (int, net.Addr, error) {
 	select {
 	case packet := <-p.packets:
 		return copy(buffer, packet.Data), net.UDPAddrFromAddrPort(packet.From), nil
-	case <-p.done:
+	case <-p.ctx.Done():
 		return 0, nil, net.ErrClosed
 	}
 }
@@ -120,7 +123,12 @@ func (p *testPath) WriteTo(packet []byte, address net.Addr) (int, error) {
 func (p *testPath) LocalAddr() net.Addr {
 	return net.UDPAddrFromAddrPort(p.sockets[0].GetLocalAddress())
 }
-func (*testPath) SetReadDeadline(time.Time) error { return nil }
+
+// SetReadDeadline is called only to interrupt ReadFrom, once the connection is closed.
+func (p *testPath) SetReadDeadline(time.Time) error {
+	p.cancel()
+	return nil
+}
 
 func TestSessionCarriesLargestDatagramAtMinimumMTU(t *testing.T) {
 	for address, length := range map[netip.Addr]int{ipv4Loopback: wire.MaxDatagramSize, netip.IPv6Loopback(): maxSymbolDatagramSize} {
