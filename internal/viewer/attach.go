@@ -1,7 +1,7 @@
 package viewer
 
 import (
-	"math"
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,6 +21,8 @@ const (
 	maxHedgeShift = 3
 	// immediateRetryCount tickets that the edges refuse are each followed by a new one at once.
 	immediateRetryCount = 2
+	// assumedLinkRate, in bit/s, starts a delayed replay, which leaves the edge time to lower the rendition on a slower link.
+	assumedLinkRate = 50_000_000
 	// maxCookieLength bounds the memory that a challenge can take.
 	maxCookieLength = 128
 )
@@ -115,7 +117,7 @@ func (v *Viewer) sendAttach(now time.Duration, candidate int) {
 		attach.Offset, attach.StartTime = v.config.ReplayOffset, v.config.StartTime
 	}
 	if attach.Replay && attach.Bitrate == 0 && attach.Deadline > 0 {
-		attach.Bitrate = math.MaxInt64
+		attach.Bitrate, attach.Link.Rate = assumedLinkRate, cmp.Or(attach.Link.Rate, assumedLinkRate)
 	}
 	a.isReplay = a.isReplay || attach.Replay
 	v.host.SendDatagram(a.ticket.candidates[candidate].peer, a.sealer.Seal(memory.datagram[:0], a.id, attach))

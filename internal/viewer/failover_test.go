@@ -311,7 +311,7 @@ func TestOutageOfTheViewersOwnLinkCausesNoMove(t *testing.T) {
 
 func TestLossyLinkAtTheLowestBitrateCausesNoMove(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(10) {
+	for seed := range uint64(20) {
 		s, class := newSimulation(t, seed), createLossyLinkClass(0.08)
 		class.Bandwidth, class.MeanBurstDuration = netem.NewConstant(450e3), 200*millisecond
 		s.setLink(class)

@@ -271,6 +271,9 @@ func (p *playhead) beginSegment(now time.Duration, segment *wire.Announcement) (
 		playAt = dueTime + p.live.scaleTargetDuration(minDelay)
 	default:
 		playAt = dueTime + p.live.scaleTargetDuration(rebufferDelay)
+		if p.isStarted && !p.hasEnded {
+			p.reportLate(now, ErrSourceLate)
+		}
 	}
 	slowEndTime := playAt + deliveredMedia{isSlow: true}.getPlayDuration(segment.Duration-startOffset)
 	p.getMedia(segment.Sequence).isSlow = p.config.AdjustsSpeed && segment.Length > 0 &&

@@ -134,17 +134,19 @@ func TestViewerOfExpiredChannelPlaysItsNextSegment(t *testing.T) {
 	s.finish()
 }
 
-func TestDelayedReplayStartsWithTheHighestRendition(t *testing.T) {
+func TestDelayedReplayStartsWithTheHighestRenditionThatTheLinkCarries(t *testing.T) {
 	t.Parallel()
-	s := newSimulation(t, 1)
-	s.renditionCount, s.config.ReplayOffset, s.config.ReplayStartDelay = 4, time.Minute, 3*second
-	s.start()
-	s.runFor(10 * second)
-	if first := s.listEvents(EventSegment)[0]; first.Bitrate != 3_200_000 {
-		t.Errorf("the first segment has %d bit/s, expected 3200000", first.Bitrate)
+	for bandwidth, expected := range map[float64]int64{20e6: 6_400_000, 3e6: 1_600_000, 700e3: 400_000} {
+		s := newSimulation(t, 1)
+		s.renditionCount, s.config.ReplayOffset, s.config.ReplayStartDelay = 5, time.Minute, 4*second
+		s.setLink(createLinkClass(bandwidth, 40*millisecond, 0))
+		s.start()
+		s.runFor(20 * second)
+		if first := s.listEvents(EventSegment)[0]; first.Bitrate < expected || first.PlayAt != startTime+4*second || s.getTotalStall() != 0 {
+			t.Errorf("%v bit/s: the first segment has %d bit/s and plays at %s, and the stall is %s; expected at least %d", bandwidth, first.Bitrate, first.PlayAt, s.getTotalStall(), expected)
+		}
+		s.finish()
 	}
-	s.expectCounts(map[EventKind]int{EventRenditionChange: 0})
-	s.finish()
 }
 
 func TestTicketsDoNotPostponeTheTokensRenewal(t *testing.T) {

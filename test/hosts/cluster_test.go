@@ -63,7 +63,7 @@ type cluster struct {
 	newestSequence atomic.Uint64
 }
 
-func startCluster(t *testing.T) *cluster {
+func startCluster(t testing.TB) *cluster {
 	c := &cluster{source: feedtest.NewSource(), deployment: nodetest.NewDeployment(t, nodetest.Layout{ShieldCount: 1, SteeringCount: 2, EdgeCount: 3})}
 	c.deployment.UpdateConfig(func(settings *config.Config) { settings.Edge.DrainTimeout = time.Millisecond })
 	for range historyLength {
@@ -139,5 +139,5 @@ func (b *tokenBackend) FetchToken() (string, error) {
 		return "", errors.New("the token backend is unavailable")
 	}
 	expiryTime := time.Now().Add(tokenLifetime)
-	return auth.MintToken(b.key, auth.Claims{Audience: auth.AudienceUDP, Channels: channels, ExpiresAt: expiryTime, SessionExpiresAt: expiryTime})
+	return auth.MintToken(b.key, auth.Claims{Audience: auth.AudienceUDP, Channels: []string{auth.AllChannels}, ExpiresAt: expiryTime, SessionExpiresAt: expiryTime})
 }

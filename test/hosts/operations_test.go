@@ -48,9 +48,7 @@ func TestRandomOperationsKeepThePosition(t *testing.T) {
 	}
 	c := startCluster(t)
 	var viewers sync.WaitGroup
-	for name, openPlayer := range map[string]func(*testing.T, *cluster, *tokenBackend) player{
-		"client": openStreamPlayer, "gateway": openGatewayPlayer, "mobile": openMobilePlayer,
-	} {
+	for name, openPlayer := range playerOpeners {
 		// The viewers mostly wait, so they all run at once, whatever -parallel allows.
 		for seed := *firstSeed; seed < *firstSeed+*viewerCount; seed++ {
 			viewers.Go(func() {

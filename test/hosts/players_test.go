@@ -42,6 +42,8 @@ type player interface {
 	readOutput(ctx context.Context) output
 }
 
+var playerOpeners = map[string]func(testing.TB, *cluster, *tokenBackend) player{"client": openStreamPlayer, "gateway": openGatewayPlayer, "mobile": openMobilePlayer}
+
 func newOptions(c *cluster, tokens *tokenBackend, channel string) client.Options {
 	return client.Options{
 		Channel: channel, Regions: []client.Region{{Steering: c.steering}}, Subtitles: languages[0], Parts: true,
@@ -50,11 +52,11 @@ func newOptions(c *cluster, tokens *tokenBackend, channel string) client.Options
 }
 
 type streamPlayer struct {
-	t      *testing.T
+	t      testing.TB
 	stream *client.Stream
 }
 
-func openStreamPlayer(t *testing.T, c *cluster, tokens *tokenBackend) player {
+func openStreamPlayer(t testing.TB, c *cluster, tokens *tokenBackend) player {
 	stream := testutil.RequireValue(client.OpenStream(t.Context(), newOptions(c, tokens, channels[0])))
 	t.Cleanup(stream.Close)
 	return &streamPlayer{t, stream}
@@ -112,7 +114,7 @@ type loopbackHost struct {
 	changeNetwork, stop func()
 }
 
-func openGatewayPlayer(t *testing.T, c *cluster, tokens *tokenBackend) player {
+func openGatewayPlayer(t testing.TB, c *cluster, tokens *tokenBackend) player {
 	return newHLSPlayer(t, func(channel string) loopbackHost {
 		server := testutil.RequireValue(gateway.Start(gateway.Options{Stream: newOptions(c, tokens, channel)}))
 		return loopbackHost{
@@ -134,7 +136,7 @@ func openGatewayPlayer(t *testing.T, c *cluster, tokens *tokenBackend) player {
 	})
 }
 
-func openMobilePlayer(t *testing.T, c *cluster, tokens *tokenBackend) player {
+func openMobilePlayer(t testing.TB, c *cluster, tokens *tokenBackend) player {
 	return newHLSPlayer(t, func(channel string) loopbackHost {
 		config := mobile.NewConfig(channel)
 		config.AddRegion("", strings.Join(c.steering, ","))
@@ -153,18 +155,18 @@ func openMobilePlayer(t *testing.T, c *cluster, tokens *tokenBackend) player {
 
 // hlsPlayer follows the playlists of a loopbackHost.
 type hlsPlayer struct {
-	t         *testing.T
+	t         testing.TB
 	startHost func(channel string) loopbackHost
 	host      loopbackHost
 	target    position
 	language  string
 	// playlistURL is nil until the multivariant playlist of target is loaded.
-	playlistURL *url.URL
+	playlistURL, subtitlesURL *url.URL
 	// nextIndex is a media sequence number of that playlist, and nextSequence one of the origin, or 0.
 	nextIndex, nextSequence uint64
 }
 
-func newHLSPlayer(t *testing.T, startHost func(channel string) loopbackHost) *hlsPlayer {
+func newHLSPlayer(t testing.TB, startHost func(channel string) loopbackHost) *hlsPlayer {
 	p := &hlsPlayer{t: t, startHost: startHost, host: startHost(channels[0]), language: languages[0]}
 	t.Cleanup(func() { p.host.stop() })
 	return p
@@ -220,6 +222,9 @@ func (p *hlsPlayer) readOutput(ctx context.Context) output {
 		if len(words) == 0 {
 			return output{}
 		}
+		_, reference, _ := strings.Cut(strings.Join(words, ""), `URI="`)
+		reference, _, _ = strings.Cut(reference, `"`)
+		p.subtitlesURL = testutil.RequireValue(address.Parse(reference))
 		p.playlistURL = testutil.RequireValue(address.Parse(words[len(words)-1]))
 	}
 	for {
@@ -255,8 +260,12 @@ func (p *hlsPlayer) findNextOutput(ctx context.Context, playlist string) output 
 		case !isSegment:
 			return result
 		default:
-			result.last, result.subtitles = result.first, p.fetchFile(ctx, p.playlistURL, fmt.Sprint(result.first, ".vtt"))
-			if result.data = p.fetchFile(ctx, p.playlistURL, line); result.data == nil {
+			for name := range strings.FieldsSeq(string(p.fetchFile(ctx, p.subtitlesURL, ""))) {
+				if path.Ext(name) == ".vtt" && strings.Contains(name, fmt.Sprintf("-%d-", result.first)) {
+					result.subtitles = p.fetchFile(ctx, p.subtitlesURL, name)
+				}
+			}
+			if result.last, result.data = result.first, p.fetchFile(ctx, p.playlistURL, line); result.data == nil || result.subtitles == nil {
 				return output{}
 			}
 			p.nextIndex = index + 1
