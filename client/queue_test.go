@@ -10,7 +10,7 @@ func TestQueueIsBoundedAndAccountsForEverySequenceNumber(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var queue eventQueue
 		pushed, expected := uint64(1), uint64(1)
-		var pushedEnd, readEnd uint64
+		var pushedEnd, readEnd, partSequence uint64
 		read := func() bool {
 			event, hasEvent := queue.popEvent()
 			covered, isCovering := event.(Skip)
@@ -43,9 +43,13 @@ func TestQueueIsBoundedAndAccountsForEverySequenceNumber(t *testing.T) {
 					queue.pushEvent(StreamLate{}, false)
 				}
 			case 3:
+				if partSequence == pushed {
+					continue // An End has no parts.
+				}
 				queue.pushEvent(End{Sequence: pushed}, false)
 				pushed, pushedEnd = pushed+1, pushed
 			case 4:
+				partSequence = pushed
 				queue.pushEvent(Part{Sequence: pushed}, false)
 			default:
 				queue.pushEvent(Segment{Sequence: pushed}, false)

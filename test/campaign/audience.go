@@ -19,6 +19,8 @@ const (
 	minSessionDuration = 5 * time.Second
 	maxSessionDuration = 2 * time.Minute
 	minReplayOffset    = 8 * time.Second
+	// One that uses its controls does so at intervals of up to maxOperationInterval.
+	maxOperationInterval = 20 * time.Second
 )
 
 // surgeViewerCounts add to the steady viewers, on edges with 180 slots in all.
@@ -100,11 +102,39 @@ func drawHost(random *rand.Rand, viewer *workload.Viewer) {
 	default:
 		viewer.AdjustsSpeed = random.IntN(2) == 0
 	}
-	if viewer.Channel == workload.TracksChannel || viewer.Channel == workload.EncryptedChannel {
-		viewer.Audio = workload.Languages[random.IntN(len(workload.Languages))]
-	}
-	if viewer.Channel == workload.TracksChannel {
+	if drawTracks(random, viewer); viewer.Channel == workload.TracksChannel {
 		viewer.MultiplexesAudio = viewer.Host == record.HostGateway || viewer.Host == record.HostMobile || viewer.Host == "" && random.IntN(2) == 0
+	}
+}
+
+func drawTracks(random *rand.Rand, viewer *workload.Viewer) {
+	if viewer.Audio, viewer.Subtitles = "", ""; viewer.Channel != workload.TracksChannel && viewer.Channel != workload.EncryptedChannel {
+		return
+	}
+	if viewer.Audio = workload.Languages[random.IntN(len(workload.Languages))]; viewer.Host == "" && random.IntN(2) == 0 {
+		viewer.Subtitles = workload.SubtitleLanguage
+	}
+}
+
+// watchWithOperations seeks, or changes the channel or the tracks, until ctx ends. Each operation begins a session of the record.
+func (a *audience) watchWithOperations(ctx context.Context, viewer workload.Viewer) {
+	random := rand.New(rand.NewPCG(uint64(viewer.Choice), 0))
+	viewer.Stream, viewer.MultiplexesAudio = new(workload.SharedStream), false
+	defer viewer.Stream.Close()
+	for ctx.Err() == nil {
+		sessionContext, cancel := context.WithTimeout(ctx, drawDuration(random, 0, maxOperationInterval))
+		a.workload.Watch(sessionContext, viewer)
+		<-sessionContext.Done()
+		cancel()
+		switch draw, maxOffset := random.IntN(4), a.measureReplayWindow(viewer.Channel); {
+		case draw == 0:
+			viewer.Channel, viewer.ReplayOffset = a.channels[random.IntN(len(a.channels))], 0
+		case draw == 1:
+			viewer.ReplayOffset = 0
+		case draw == 2 && maxOffset > minReplayOffset:
+			viewer.ReplayOffset = drawDuration(random, minReplayOffset, maxOffset)
+		}
+		drawTracks(random, &viewer)
 	}
 }
 
@@ -155,7 +185,11 @@ func (a *audience) runSteady(ctx context.Context, seed uint64) {
 func (a *audience) repeatSessions(ctx context.Context, random *rand.Rand, drawViewer func(*rand.Rand) workload.Viewer) {
 	for ctx.Err() == nil {
 		sessionContext, cancel := context.WithTimeout(ctx, drawDuration(random, minSessionDuration, maxSessionDuration))
-		a.workload.Watch(sessionContext, drawViewer(random))
+		if viewer := drawViewer(random); a.withAllHosts && viewer.Host == "" && viewer.Transport != record.TransportHLS && random.IntN(4) == 0 {
+			a.watchWithOperations(sessionContext, viewer)
+		} else {
+			a.workload.Watch(sessionContext, viewer)
+		}
 		<-sessionContext.Done()
 		cancel()
 	}

@@ -51,3 +51,23 @@ func (c *checker) compareSamples(name string, session *record.Session, event rec
 		c.addViolation(name, event.Time, "%s: the samples of segment %d have digest %q, expected one of %v", describeSession(session), event.Sequence, sampleDigest, expected)
 	}
 }
+
+// checkSubtitles requires that each segment has the subtitles of one of its uploads.
+func (c *checker) checkSubtitles(session *record.Session) {
+	for _, event := range listEvents(session, record.EventSegment) {
+		var sentDigests []string
+		for _, track := range c.timeline.sentTracks[entryKey{session.Channel, event.Sequence}] {
+			if session.Subtitles == "" || track.Language != session.Subtitles {
+				continue
+			}
+			if track.Length == 0 {
+				track.Digest = ""
+			}
+			sentDigests = append(sentDigests, track.Digest)
+		}
+		if (len(sentDigests) > 0 || event.SubtitleDigest != "") && !slices.Contains(sentDigests, event.SubtitleDigest) {
+			c.addViolation(Integrity, event.Time, "%s: the subtitles of segment %d have digest %q, expected one of %q",
+				describeSession(session), event.Sequence, event.SubtitleDigest, sentDigests)
+		}
+	}
+}

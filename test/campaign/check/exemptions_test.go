@@ -39,3 +39,11 @@ func TestRetentionCountsFromTheFirstProofOfASave(t *testing.T) {
 		{name: "within the retention", modify: expireSegment(40 * time.Second), expected: []string{check.Durability}},
 	})
 }
+
+func TestMobileViewerIsABystanderToo(t *testing.T) {
+	runRecordCases(t, []recordCase{{name: "another edge dies", expected: []string{check.Bystander}, modify: func(run *record.Record) {
+		run.Sessions[0].Host = record.HostMobile
+		addFault(run, record.RoleEdge, "edge-3")
+		moveViewer(run)
+	}}})
+}

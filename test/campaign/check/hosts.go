@@ -13,6 +13,8 @@ import (
 // The groups of sessions that are not a host or a transport.
 const (
 	groupAudio        = "alternate_audio"
+	groupSubtitles    = "subtitles"
+	groupOperations   = "reused_stream"
 	groupSpeed        = "adjusted_speed"
 	groupWebTransport = "browser_webtransport"
 	groupBrowser      = "browser_auto"
@@ -24,7 +26,9 @@ var requiredHostChecks = map[string][]string{
 	"https":                       {Integrity, Order, SilentStall, Failover, LiveLag},
 	record.TransportHLS:           {Integrity, Order},
 	string(record.HostGateway):    {Integrity, Order, SilentStall, Failover, LiveLag, Audio},
-	string(record.HostMobile):     {Integrity, Order, SilentStall, Failover, LiveLag, Token, Seek},
+	string(record.HostMobile):     {Integrity, Order, SilentStall, Failover, LiveLag, Token, Seek, Bystander},
+	groupOperations:               {Integrity, Order, SilentStall, LiveLag},
+	groupSubtitles:                {Integrity},
 	string(record.HostSteeredHLS): {Integrity, Order, Failover, Audio},
 	groupAudio:                    {Integrity, Order, SilentStall, Failover, LiveLag, Audio},
 	groupSpeed:                    {Integrity, Order, SilentStall, Failover, LiveLag, Speed},
@@ -43,6 +47,12 @@ func listHostGroups(session *record.Session) []string {
 	}
 	if session.AdjustsSpeed {
 		groups = append(groups, groupSpeed)
+	}
+	if session.ReusesStream {
+		groups = append(groups, groupOperations)
+	}
+	if slices.ContainsFunc(session.Events, func(event record.Event) bool { return event.SubtitleDigest != "" }) {
+		groups = append(groups, groupSubtitles)
 	}
 	return groups
 }
@@ -76,6 +86,7 @@ func (c *checker) checkSession(session *record.Session) {
 	previousCounts := maps.Clone(c.CaseCounts)
 	c.checkIntegrity(session)
 	c.checkAudio(session)
+	c.checkSubtitles(session)
 	c.checkAbsence(session)
 	c.checkEnd(session)
 	if session.Host == record.HostBrowser {
@@ -112,9 +123,6 @@ func (c *checker) checkPlayback(session *record.Session) {
 		c.checkSpeed(session)
 		c.checkTokens(session)
 		c.checkSeeks(session)
-	}
-	// Neither HLS nor the mobile API tells a rebalancing move from another one.
-	if session.Transport != record.TransportHLS && session.Host != record.HostMobile {
 		c.checkBystander(session)
 		c.checkRebalancing(session)
 	}

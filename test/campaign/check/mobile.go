@@ -24,7 +24,7 @@ func splitAtBackgrounds(session *record.Session) []*record.Session {
 				return notice.Type == record.EventSkipNotice && notice.Sequence == event.Sequence && notice.Time < foreground.Start
 			})
 			isEarlierMedia := wasReported || event.Type == record.EventSegment && !hasEdge ||
-				event.Type == record.EventSkip && (!hasEdge || !hasSegment && event.Detail == record.SkipMissed)
+				event.Type == record.EventSkip && !hasEdge || !hasSegment && event.Detail == record.SkipMissed
 			if event.Time >= foreground.Start && event.Time <= foreground.End && !isEarlierMedia {
 				foreground.Events = append(foreground.Events, event)
 				hasEdge, hasSegment = hasEdge || event.Type == record.EventEdge, hasSegment || event.Type == record.EventSegment

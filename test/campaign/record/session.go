@@ -18,6 +18,9 @@ type Session struct {
 	Audio            string `json:",omitempty"`
 	MultiplexesAudio bool   `json:",omitempty"`
 	AdjustsSpeed     bool   `json:",omitempty"`
+	Subtitles        string `json:",omitempty"`
+	// ReusesStream is set if the session began with a seek, or a change of channel or tracks, on the stream of an earlier one.
+	ReusesStream bool `json:",omitempty"`
 	// TokenExpiries holds the expiry of each token that the application's callback returned, if they are short-lived.
 	TokenExpiries []time.Duration `json:",omitempty"`
 	// Backgrounds are the periods in which a mobile application was not in the foreground.
@@ -108,7 +111,8 @@ type Event struct {
 	// Digest is computed by the recorder from the received bytes.
 	Digest string `json:",omitempty"`
 	// AudioDigest is that of the selected audio track. With Session.MultiplexesAudio, both digests cover only the samples.
-	AudioDigest string `json:",omitempty"`
+	AudioDigest    string `json:",omitempty"`
+	SubtitleDigest string `json:",omitempty"`
 	// Transport is set in a browser's segments, because it can change within a session.
 	Transport string `json:",omitempty"`
 	// Speed is the rate of playback from PlayAt, or 0 if the host reports none.

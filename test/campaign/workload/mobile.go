@@ -30,7 +30,7 @@ type application struct {
 	hasFailedRenewal atomic.Bool
 	// tokenExpiries is guarded by mutex.
 	tokenExpiries []time.Duration
-	// hasSegment is false until the current stream has delivered one.
+	// hasSegment is false until the stream has delivered one.
 	hasSegment atomic.Bool
 }
 
@@ -49,20 +49,20 @@ func (a *application) FetchToken() (string, error) {
 	return a.workload.runSpillway("token", "*", "--lifetime", record.ShortTokenLifetime.String())
 }
 
-// OnEvent records received. The API has no play times or offsets, so the record has the earliest playback that is consistent with it:
-// each segment plays on arrival, and the first segment of a stream and the target of a jump are entered at their end.
+// OnEvent records received.
 func (a *application) OnEvent(received *mobile.Event) {
-	event := record.Event{Type: record.EventType(received.Kind), Sequence: uint64(received.Sequence), Bitrate: received.Bitrate}
+	event := record.Event{
+		Type: record.EventType(received.Kind), Sequence: uint64(received.Sequence), LastSequence: uint64(received.LastSequence),
+		Bitrate: received.Bitrate, Offset: time.Duration(received.OffsetMillis) * time.Millisecond,
+	}
 	switch received.Kind {
 	case mobile.KindSegment:
-		event.Digest = received.Detail
-		if !a.hasSegment.Swap(true) {
-			event.Offset = time.Duration(received.DurationMillis) * time.Millisecond
-		}
+		event.Digest, event.PlayAt = received.Detail, a.workload.recorder.ConvertTime(time.UnixMilli(received.PlayAtMillis))
+		a.hasSegment.Store(true)
 	case mobile.KindJump:
-		event.Sequence, event.Distance = event.Sequence+1, time.Duration(received.DurationMillis)*time.Millisecond
+		event.Distance = time.Duration(received.DurationMillis) * time.Millisecond
 	case mobile.KindEdge:
-		event.Edge = a.workload.edgeNames[received.Detail]
+		event.Edge, event.Detail = a.workload.edgeNames[received.Detail], received.Reason
 	case mobile.KindDenied, mobile.KindError:
 		event.Type, event.Detail = record.EventFailure, received.Detail
 	default:
@@ -111,7 +111,6 @@ func (w *Workload) playMobile(ctx context.Context, viewer Viewer, session *recor
 		err := player.SetForeground(false)
 		Sleep(ctx, drawDuration(maxBackgroundDuration))
 		session.Backgrounds = append(session.Backgrounds, record.Interval{Start: start, End: w.recorder.GetTime()})
-		app.hasSegment.Store(false)
 		if err := errors.Join(err, ctx.Err(), player.SetForeground(true)); err != nil {
 			return err
 		}

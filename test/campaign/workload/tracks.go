@@ -17,6 +17,18 @@ const TracksChannel = "video-tracks"
 // Languages are those of the audio tracks of TracksChannel.
 var Languages = []string{"en", "es"}
 
+// SubtitleLanguage is that of the subtitles of TracksChannel.
+const SubtitleLanguage = "fr"
+
+func computeSubtitleDigest(segment client.Segment) string {
+	for _, track := range segment.Tracks {
+		if track.Kind == client.TrackSubtitles && track.Data != nil {
+			return computeDigest(track.Data)
+		}
+	}
+	return ""
+}
+
 // computeSampleDigests hashes the samples of an fMP4 segment, which multiplexing must not change. A digest is
 // empty for a track without samples, and holds the parser's error for a malformed segment.
 func computeSampleDigests(data []byte) (videoDigest, audioDigest string) {

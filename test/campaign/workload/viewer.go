@@ -32,6 +32,9 @@ type Viewer struct {
 	// Audio is the language to select. MultiplexesAudio is the inverse of client.Options.SeparateAudio.
 	Audio            string
 	MultiplexesAudio bool
+	// Subtitles is the language that a viewer of the client package selects, and Stream its stream if that outlasts the session.
+	Subtitles string
+	Stream    *SharedStream
 	// KeepsURLs makes a plain HTTP player retry the URLs of its first join after an error.
 	KeepsURLs bool
 	// Browser plays a session of record.HostBrowser.
@@ -42,9 +45,9 @@ type Viewer struct {
 func (w *Workload) Watch(ctx context.Context, viewer Viewer) {
 	session := &record.Session{
 		Channel: viewer.Channel, Transport: viewer.Transport, ReplayOffset: viewer.ReplayOffset, IsLossy: viewer.LossyAddress.IsValid(),
-		Host: viewer.Host, Audio: viewer.Audio, MultiplexesAudio: viewer.MultiplexesAudio, AdjustsSpeed: viewer.AdjustsSpeed,
+		Host: viewer.Host, Audio: viewer.Audio, Subtitles: viewer.Subtitles, MultiplexesAudio: viewer.MultiplexesAudio, AdjustsSpeed: viewer.AdjustsSpeed,
 	}
-	session.Start = w.recorder.GetTime()
+	session.Start, session.ReusesStream = w.recorder.GetTime(), viewer.Stream != nil && viewer.Stream.stream != nil
 	addEvent := func(event record.Event) {
 		event.Time = w.recorder.GetTime()
 		if event.Type == record.EventPart {
@@ -89,25 +92,32 @@ func (w *Workload) newStreamOptions(viewer Viewer) client.Options {
 	return client.Options{
 		Token: w.udpToken, Channel: viewer.Channel, Regions: w.regions, RegionHint: w.regions[viewer.Choice%len(w.regions)].Name,
 		ReplayOffset: viewer.ReplayOffset, Transport: transport, LocalAddress: viewer.LossyAddress, TLSConfig: w.viewerTLS, Parts: viewer.PlaysParts,
-		AdjustSpeed: viewer.AdjustsSpeed, Audio: viewer.Audio, SeparateAudio: !viewer.MultiplexesAudio,
+		AdjustSpeed: viewer.AdjustsSpeed, Audio: viewer.Audio, Subtitles: viewer.Subtitles, SeparateAudio: !viewer.MultiplexesAudio,
 	}
 }
 
 // playStream returns the error that ended the stream.
 func (w *Workload) playStream(ctx context.Context, viewer Viewer, addEvent func(record.Event)) error {
-	stream, err := client.OpenStream(ctx, w.newStreamOptions(viewer))
-	if err != nil {
+	shared := cmp.Or(viewer.Stream, new(SharedStream))
+	defer func() {
+		if viewer.Stream == nil || ctx.Err() == nil {
+			shared.Close()
+		}
+	}()
+	if err := shared.selectViewer(ctx, w, viewer); err != nil {
 		return err
 	}
-	// Close waits for the stream's goroutines, which must not extend the session.
-	defer func() { go stream.Close() }()
+	return w.recordStream(ctx, viewer, shared, addEvent)
+}
+
+func (w *Workload) recordStream(ctx context.Context, viewer Viewer, shared *SharedStream, addEvent func(record.Event)) error {
 	var edge string
 	var parts partJoiner
 	if viewer.PlaysParts {
 		edge = record.SourceSteering
 	}
 	for {
-		received, err := stream.ReadEvent(ctx)
+		received, err := shared.stream.ReadEvent(ctx)
 		if err != nil {
 			return err
 		}
@@ -131,8 +141,12 @@ func (w *Workload) playStream(ctx context.Context, viewer Viewer, addEvent func(
 			event.Edge = edge
 			if segment, isSegment := received.(client.Segment); isSegment && viewer.Audio != "" {
 				event.Digest, event.AudioDigest = w.computeTrackDigests(viewer, segment)
+				event.SubtitleDigest = computeSubtitleDigest(segment)
 			}
 			addEvent(event)
+			if err := shared.checkPosition(event); err != nil {
+				return err
+			}
 		}
 	}
 }
