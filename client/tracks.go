@@ -109,13 +109,9 @@ type unpacker struct {
 func (u *unpacker) unpackEvent(event Event) Event {
 	switch event := event.(type) {
 	case Part:
-		if event.Container != ContainerSynthetic {
-			return u.unpackPart(event)
-		}
+		return u.unpackPart(event)
 	case Segment:
-		if event.Container != ContainerSynthetic {
-			return u.unpackSegment(event)
-		}
+		return u.unpackSegment(event)
 	}
 	return event
 }
@@ -159,10 +155,12 @@ func (u *unpacker) logError(sequence uint64, err error) {
 }
 
 func parseContainer(container Container) media.Container {
-	if container == ContainerFMP4 {
-		return media.ContainerFMP4
+	for value, name := range containers {
+		if name == container {
+			return value
+		}
 	}
-	return media.ContainerMPEGTS
+	return media.ContainerSynthetic
 }
 
 func convertHeader(header *bundle.Header, duration time.Duration, isMultiplexed bool) Program {

@@ -82,13 +82,17 @@ func TestEncryptedBroadcastIsDeliveredByteForByte(t *testing.T) {
 
 func checkEncryptedFiles(b *broadcast, method broadcasttest.Method) {
 	var uploads sync.Map
-	_, wait := b.startEncryptedBroadcast(broadcasttest.Options{Method: method, Duration: 14 * time.Second, ClearLead: 2 * time.Second, RewriteUpload: func(path string, body []byte) []byte {
+	recordUpload := func(path string, body []byte) []byte {
 		// The packager finally uploads each initialization section again, with the stream's duration.
 		if _, isRepeat := uploads.LoadOrStore(path, body); isRepeat && strings.HasSuffix(path, ".m3u8") {
 			uploads.Store(path, body)
 		}
 		return body
-	}})
+	}
+	_, wait := b.startEncryptedBroadcast(broadcasttest.Options{
+		Method: method, Duration: 14 * time.Second, ClearLead: 2 * time.Second, RewriteUpload: recordUpload,
+		PackagerFlags: map[broadcasttest.Method][]string{broadcasttest.CBCS: {"--protection_systems=Widevine,PlayReady,FairPlay", "--hls_key_uri=skd://keys.test/1"}}[method],
+	})
 	wait()
 	// The two renditions precede the languages en and es.
 	var sent [4][]playedFile

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"time"
+	"unique"
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
@@ -38,6 +39,9 @@ func readString(reader *wire.Reader) string {
 	reader.ReadInto(value)
 	return string(value)
 }
+
+// readKeys shares the text among entries, since a licence system's tag has kilobytes and rarely changes.
+func readKeys(reader *wire.Reader) string { return unique.Make(readString(reader)).Value() }
 
 func appendTime(buffer []byte, value time.Time) []byte {
 	return appendUvarints(buffer, uint64(value.Unix()), uint64(value.Nanosecond()))
@@ -100,8 +104,8 @@ func readRendition(reader *wire.Reader) media.Rendition {
 		Codecs:     readString(reader),
 		AudioGroup: readString(reader),
 		Attributes: readString(reader),
-		Keys:       readString(reader),
-		InitKeys:   readString(reader),
+		Keys:       readKeys(reader),
+		InitKeys:   readKeys(reader),
 	}
 	reader.ReadInto(rendition.Digest[:])
 	return rendition
@@ -151,7 +155,7 @@ func readFiles(reader *wire.Reader) (files []media.File) {
 			Length:      int(reader.ReadUvarint(media.MaxSegmentLength)),
 			StartOffset: time.Duration(reader.ReadUvarint(math.MaxUint64)),
 			Duration:    readDuration(reader),
-			Keys:        readString(reader),
+			Keys:        readKeys(reader),
 		})
 	}
 	return files

@@ -2,9 +2,12 @@ package bundle
 
 import (
 	"bytes"
+	"crypto/rand"
 	"slices"
 	"strings"
 	"testing"
+
+	"pgregory.net/rapid"
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/testutil"
@@ -93,6 +96,26 @@ func TestPartsYieldTheVideoAsItArrives(t *testing.T) {
 			t.Errorf("parts of %d bytes give %d bytes, the tags %q and the error %v", partLength, len(received), tags, err)
 		}
 	}
+}
+
+func TestEachPartCompletesItsQuarterOfAudioAndVideo(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		segments := [][]byte{make([]byte, rapid.IntRange(50_000, 2_000_000).Draw(t, "video")), make([]byte, rapid.IntRange(1, 100_000).Draw(t, "audio"))}
+		for _, segment := range segments {
+			_, _ = rand.Read(segment)
+		}
+		entry := &media.Entry{Renditions: []media.Rendition{{Length: len(segments[0])}}}
+		entry.Tracks = []media.Track{{Language: "es", Rendition: media.Rendition{Length: len(segments[1])}}}
+		data, _, _ := Build(entry, 0, FormatSelection("es", ""), func(index int) ([]byte, error) { return segments[index], nil })
+		for count := 1; count <= partCount; count++ {
+			header, video, err := Split(data[:len(data)*count/partCount])
+			for index, prefix := range [][]byte{video, header.Tracks[0].Data} {
+				if err != nil || !bytes.HasPrefix(segments[index], prefix) || len(prefix) < len(segments[index])*count/partCount*995/1000 || count == partCount && len(prefix) != len(segments[index]) {
+					t.Fatalf("%d parts hold %d of the %d bytes of segment %d, with the error %v", count, len(prefix), len(segments[index]), index, err)
+				}
+			}
+		}
+	})
 }
 
 func FuzzUnpacker(f *testing.F) {

@@ -137,7 +137,7 @@ func (u *Unpacker) UnpackSegment(received Media) (Media, Header, error) {
 func (u *Unpacker) findAudio() *Track {
 	header := &u.current.header
 	index := slices.IndexFunc(header.Tracks, func(track Track) bool { return track.Kind == media.TrackAudio && track.IsSelected && !track.IsEmbedded })
-	if index < 0 || u.KeepsAudioSeparate || header.IsEncrypted {
+	if index < 0 || u.KeepsAudioSeparate || header.IsEncrypted || u.current.output.Container == media.ContainerSynthetic {
 		return nil
 	}
 	return &header.Tracks[index]

@@ -203,3 +203,25 @@ func TestLostEntriesKeepTheirSequenceNumbers(t *testing.T) {
 		}
 	}
 }
+
+func TestFileNumbersOfATrackHaveNoHoles(t *testing.T) {
+	var entries []upload.Entry
+	for index, tracks := range [][]media.Track{
+		{{Name: "en", Files: make([]media.File, 3)}, {Name: "es", IsDeferred: true}},
+		{{Name: "es", IsDeferred: true}, {Name: "en"}},
+		{{Name: "en"}, {Name: "es"}},
+		{{Name: "renamed"}},
+	} {
+		entries = append(entries, newEntry(1, uint64(index+1), "a"))
+		entries[index].Tracks = tracks
+	}
+	var numbers []int64
+	for _, entry := range newState(t, entries...).Channels["match"].Entries {
+		for _, track := range entry.Tracks {
+			numbers = append(numbers, int64(entry.Sequence)+track.SequenceOffset)
+		}
+	}
+	if expected := []int64{1, 1, 1, 4, 5, 1, 6}; !reflect.DeepEqual(numbers, expected) {
+		t.Errorf("the first files have the numbers %v, expected %v", numbers, expected)
+	}
+}

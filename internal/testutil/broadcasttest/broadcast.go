@@ -54,6 +54,8 @@ type Options struct {
 	Duration, ClearLead time.Duration
 	// ChunkDuration, if not 0, divides each fMP4 segment into fragments.
 	ChunkDuration time.Duration
+	// PackagerFlags are added to the command line of Shaka Packager.
+	PackagerFlags []string
 	// RewriteUpload, if not nil, returns the body to upload for each file. It is called concurrently.
 	RewriteUpload func(path string, body []byte) []byte
 	LogOutput     io.Writer
@@ -169,5 +171,6 @@ func (o *Options) newPackager(uploadURL string) (*exec.Cmd, error) {
 	if o.Method != Clear {
 		packager.Args = append(packager.Args, o.listEncryptionFlags()...)
 	}
+	packager.Args = append(packager.Args, o.PackagerFlags...)
 	return packager, err
 }

@@ -78,7 +78,11 @@ func checkDecryption(file []byte, keyTag string) error {
 }
 
 // checkSegmentKeys applies checkDecryption to a segment of EncryptedChannel and to its audio.
-func checkSegmentKeys(segment *client.Segment) error {
+func checkSegmentKeys(channel string, received client.Event) error {
+	segment, isSegment := received.(client.Segment)
+	if !isSegment || channel != EncryptedChannel {
+		return nil
+	}
 	checkFile := func(file []byte, keys []client.Key) error {
 		return checkDecryption(file, append(keys, client.Key{})[0].Tag)
 	}

@@ -61,7 +61,7 @@ func parseEntries(playlist []byte) ([]playlistEntry, error) {
 				return nil, fmt.Errorf("line %q: %w", line, err)
 			}
 			next.skips = append(next.skips, skip)
-		} else if strings.HasPrefix(line, "#EXT-X-KEY:") {
+		} else if _, found := strings.CutPrefix(line, "#EXT-X-KEY:"); found {
 			next.keyTag = line
 		} else if line == "#EXT-X-GAP" {
 			next.isGap = true

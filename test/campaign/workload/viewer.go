@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net/netip"
 	"time"
 
@@ -129,10 +128,8 @@ func (w *Workload) recordStream(ctx context.Context, viewer Viewer, shared *Shar
 				return err
 			}
 		}
-		if segment, isSegment := received.(client.Segment); isSegment && viewer.Channel == EncryptedChannel {
-			if err := checkSegmentKeys(&segment); err != nil {
-				return fmt.Errorf("segment %d: %w", segment.Sequence, err)
-			}
+		if err := checkSegmentKeys(viewer.Channel, received); err != nil {
+			return err
 		}
 		if change, isChange := received.(client.EdgeChange); isChange {
 			edge = w.edgeNames[change.Edge.String()]

@@ -1,0 +1,50 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+func TestSteeringSendsTheSelectedAudioAndTheKeys(t *testing.T) {
+	const channel, tag = "languages", `#EXT-X-KEY:METHOD=AES-128,URI="https://keys.test/1",IV=0x0A0B`
+	c := startCluster(t)
+	video, english, spanish := bytes.Repeat([]byte("v"), 80_000), bytes.Repeat([]byte("e"), 16_000), bytes.Repeat([]byte("s"), 16_000)
+	entry := media.Entry{
+		Channel: channel, Duration: testSegmentDuration, TargetDuration: testSegmentDuration, Container: media.ContainerMPEGTS,
+		Renditions: []media.Rendition{{Bitrate: 400_000, Keys: tag + "\n"}},
+		Program:    media.Program{IsEncrypted: true, Tracks: []media.Track{{Language: "en", IsDefault: true}, {Language: "es"}}},
+	}
+	go func() {
+		for ticks := time.Tick(testSegmentDuration); t.Context().Err() == nil; <-ticks {
+			c.source.Append(entry, video, english, spanish)
+		}
+	}()
+	c.options.Parts, c.options.ReplayOffset, c.options.Channel, c.options.Audio = true, 0, channel, "es"
+	c.options.Token = testutil.RequireValue(auth.MintToken(c.tokenKey, auth.Claims{
+		Audience: auth.AudienceUDP, Channels: []string{channel}, ExpiresAt: time.Now().Add(time.Hour),
+	}))
+	// No edge answers, so media can come only from steering.
+	v := c.openViewer(func(peer netip.AddrPort, _ []byte) bool { return c.edges[peer] == nil })
+	var part Part
+	testutil.WaitUntil(t, "a part", func() (isPart bool) {
+		testutil.RequireSuccess(t, v.SwitchChannel(channel))
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		defer cancel()
+		event, _ := v.ReadEvent(ctx)
+		part, isPart = event.(Part)
+		return isPart
+	})
+	if audio := part.Tracks[1].Data; !bytes.HasPrefix(part.Data, video[:len(video)/4]) || !bytes.HasPrefix(audio, spanish[:len(spanish)/4]) || part.Tracks[0].Data != nil {
+		t.Errorf("the first part has %d bytes of video and %d of Spanish audio, expected a quarter of each", len(part.Data), len(audio))
+	}
+	if key := part.Keys[0]; !part.IsEncrypted || key.Method != "AES-128" || key.Format != "identity" || key.URI != "https://keys.test/1" || !bytes.Equal(key.IV, []byte{10, 11}) {
+		t.Errorf("the keys are %+v, expected those of %s", part.Keys, tag)
+	}
+}
