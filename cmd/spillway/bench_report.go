@@ -29,6 +29,9 @@ func addReportFlags(command *cobra.Command) *reportFlags {
 
 // mergeAndWrite prints and writes the report, and returns an error unless the run passes.
 func (f *reportFlags) mergeAndWrite(command *cobra.Command, s *scenario.Scenario, partials []*bench.Partial) error {
+	if partials[0].Run.IsRehearsal {
+		return f.writeRehearsal(command.OutOrStdout(), s, partials)
+	}
 	result, deployment, err := bench.Merge(s, partials)
 	if err != nil {
 		return newUsageError("%w", err)

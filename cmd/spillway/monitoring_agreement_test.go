@@ -64,7 +64,10 @@ func TestDashboardAgreesWithTheReport(t *testing.T) {
 	<-bench.Done()
 	t.Log(w.readFile("bench.log"))
 
-	result := testutil.RequireValue(report.ReadFile(w.getPath("report.json")))
+	expectAgreement(t, view, testutil.RequireValue(report.ReadFile(w.getPath("report.json"))))
+}
+
+func expectAgreement(t *testing.T, view dashboardView, result *report.Report) {
 	all := result.Windows[report.WholeRun]
 	var peakViewerCount, shownViewerSeconds, reportedViewerSeconds float64
 	for _, sample := range view.History {

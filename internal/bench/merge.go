@@ -81,7 +81,7 @@ func validatePartials(s *scenario.Scenario, partials []*Partial) error {
 			return fmt.Errorf("machines %d and %d are of different runs: %+v and %+v", first.MachineIndex, partial.MachineIndex, first.Run, partial.Run)
 		case isSeen[partial.MachineIndex]:
 			return fmt.Errorf("machine %d has two results", partial.MachineIndex)
-		case len(partial.Samples) != sampleCount:
+		case len(partial.Samples) != sampleCount && !partial.Run.IsRehearsal:
 			return fmt.Errorf("machine %d has %d samples, expected %d", partial.MachineIndex, len(partial.Samples), sampleCount)
 		}
 		isSeen[partial.MachineIndex] = true

@@ -48,6 +48,8 @@ type RunIdentity struct {
 	WarmUpStartUnixMs  int64  `json:"warm_up_start_unix_ms,omitempty"`
 	MachineCount       int    `json:"machine_count"`
 	ViewerMachineCount int    `json:"viewer_machine_count"`
+	// IsRehearsal marks a result of Rehearse, which has no samples of servers.
+	IsRehearsal bool `json:"rehearsal,omitempty"`
 }
 
 // Hardware describes a machine.

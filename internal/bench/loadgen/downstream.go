@@ -38,7 +38,7 @@ func (s *shard) receiveDatagrams() (isDrained bool, err error) {
 // any fault on the path, and its viewer's link.
 func (s *shard) routeMessage(received *udp.Message, sentAt time.Duration) {
 	s.receivedMessageCount++
-	server := s.network.serversByAddress[received.From]
+	server := s.network.findServer(received.From)
 	if server == nil {
 		return
 	}

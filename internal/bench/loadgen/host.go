@@ -28,7 +28,7 @@ var eventKinds = map[viewer.EventKind]history.Kind{
 
 // ResolveEdge implements viewer.Host. An address that is not one of the scenario's own servers gets ID 0, to which nothing is sent.
 func (v *emulatedViewer) ResolveEdge(candidate *wire.Candidate) viewer.PeerID {
-	if server := v.shard.network.serversByAddress[candidate.Address]; server != nil {
+	if server := v.shard.network.resolveEdge(candidate.Address); server != nil {
 		return server.getPeerID()
 	}
 	return 0

@@ -14,8 +14,10 @@ import (
 
 // network is what all shards share: the servers, their egress queues and the link classes.
 type network struct {
-	servers              []server
-	serversByAddress     map[netip.AddrPort]*server
+	servers          []server
+	serversByAddress map[netip.AddrPort]*server
+	// external is nil unless the generator comes from NewExternal.
+	external             *externalServers
 	linkClasses          []netem.LinkClass
 	references           *referenceCache
 	assignedAddressCount atomic.Uint32
@@ -28,7 +30,9 @@ type server struct {
 	node    int
 	region  int
 	address netip.AddrPort
-	isEdge  bool
+	// host is the address or name in a URL.
+	host   string
+	isEdge bool
 	// capacity is an edge's egress rate, and share the expected part of its viewers that this generator has.
 	capacity, share float64
 
@@ -64,7 +68,7 @@ func newNetwork(config *Config) *network {
 		}
 		server := &n.servers[index]
 		server.node, server.region, server.address = index, node.Region, config.ViewerAddresses[index]
-		server.isEdge = node.Role == scenario.RoleEdge
+		server.host, server.isEdge = server.address.String(), node.Role == scenario.RoleEdge
 		server.capacity, server.share = float64(node.Capacity), cmp.Or(config.RegionShares[node.Region], 1)
 		if config.Router != nil && config.Router.IsLocal(index) {
 			server.share = 1

@@ -16,6 +16,8 @@ const maxReferenceBytes = 128 << 20
 // that the application receives, with nothing that a viewer computed. It is safe for concurrent use.
 type referenceCache struct {
 	plan *synthetic.Plan
+	// isUnknown says that another publisher sends the channels, so that no digest can be checked.
+	isUnknown bool
 
 	mutex sync.Mutex
 	// current replaces previous when it holds maxReferenceBytes.
@@ -40,6 +42,9 @@ func newReferenceCache(plan *synthetic.Plan) *referenceCache {
 
 // computeDigest returns the history.Event.Digest of data, which is the part or segment of event.
 func (c *referenceCache) computeDigest(channel int, event *history.Event, data []byte) media.Digest {
+	if c.isUnknown {
+		return media.Digest{}
+	}
 	// Scaling can give several renditions one bitrate.
 	for rendition, bitrate := range c.plan.Schedules[channel].Bitrates {
 		if bitrate != event.Bitrate {

@@ -64,7 +64,7 @@ func WriteHTML(output io.Writer, reports ...*Report) error {
 func (r *Report) buildSection() section {
 	built := section{
 		Name: cmp.Or(r.Name, r.Scenario, "Run"), Setup: r.describeSetup(), Generator: string(r.describeGenerator()),
-		Findings: r.listQualityFindings(), Rows: r.buildLabelledRows(),
+		Findings: r.ListQualityFindings(), Rows: r.buildLabelledRows(),
 	}
 	if !r.Date.IsZero() {
 		built.Date = r.Date.UTC().Format("2 January 2006, 15:04 MST")
@@ -128,8 +128,8 @@ func describePromise(checks *checker.Result, kind checker.Kind) promiseResult {
 	return result
 }
 
-// listQualityFindings describes each way in which the whole run's viewers fared badly.
-func (r *Report) listQualityFindings() (findings []string) {
+// ListQualityFindings describes each way in which the whole run's viewers fared badly.
+func (r *Report) ListQualityFindings() (findings []string) {
 	metrics := r.Windows[WholeRun]
 	if metrics.PeakViewerCount == 0 {
 		findings = append(findings, "No viewer played.")
@@ -156,9 +156,12 @@ func (r *Report) listQualityFindings() (findings []string) {
 }
 
 func (r *Report) describeSetup() string {
-	counts := r.ProcessCounts
-	return fmt.Sprintf("%g s with up to %d viewers. Processes: %d origin, %d shield, %d steering, %d edge. Seed %d. Scale factors, where 1 is the scenario as written: %s.",
-		r.Windows[WholeRun].EndSeconds, r.Windows[WholeRun].PeakViewerCount, counts["origin"], counts["shield"], counts["steering"], counts["edge"], r.Seed, r.formatScale())
+	nodes := "This is a rehearsal against a running deployment"
+	if counts := r.ProcessCounts; len(counts) > 0 {
+		nodes = fmt.Sprintf("Processes: %d origin, %d shield, %d steering, %d edge", counts["origin"], counts["shield"], counts["steering"], counts["edge"])
+	}
+	return fmt.Sprintf("%g s with up to %d viewers. %s. Seed %d. Scale factors, where 1 is the scenario as written: %s.",
+		r.Windows[WholeRun].EndSeconds, r.Windows[WholeRun].PeakViewerCount, nodes, r.Seed, r.formatScale())
 }
 
 // maxListedNodeCount keeps the failure of a whole region on one line.

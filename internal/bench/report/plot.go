@@ -72,7 +72,7 @@ func buildCharts(reports []*Report) []chart {
 		charts = append(charts, layOutChart(plot.name, plot.title, timeLabel, lines, faults))
 	}
 	for index, window := range reports[0].listWindowNames() {
-		if reports[0].Windows[window].JoinCount > 0 {
+		if metrics := reports[0].Windows[window]; metrics.JoinCount > 0 && len(metrics.EdgeJoinCounts) > 0 {
 			lines := listLines(reports, "", false, func(r *Report) []*float64 { return r.rankEdgeJoinCounts(window) })
 			charts = append(charts, layOutChart(fmt.Sprintf("edge-joins-%d", index), "Joins per edge in window "+window, "edges, busiest first", lines, nil))
 		}

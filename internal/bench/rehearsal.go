@@ -1,0 +1,88 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bolero-sports/spillway/internal/bench/checker"
+	"github.com/bolero-sports/spillway/internal/bench/loadgen"
+	"github.com/bolero-sports/spillway/internal/bench/report"
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
+	"github.com/bolero-sports/spillway/internal/node/telemetry"
+)
+
+// RehearsalOptions describes one machine's part in playing a scenario's audience against a running deployment.
+type RehearsalOptions struct {
+	// Generator needs Scenario, TokenKey, TrustedAuthorities and MachineIndex.
+	Generator loadgen.Config
+	// SteeringHosts is the argument of loadgen.NewExternal.
+	SteeringHosts [][]string
+	MachineCount  int
+	// WarmUpStart must be the same on every machine.
+	WarmUpStart time.Time
+	Observer    Observer
+}
+
+// Rehearse runs this machine's share of the audience.
+func Rehearse(ctx context.Context, options RehearsalOptions) (*Partial, error) {
+	config, plan := options.Generator, options.Generator.Scenario
+	config.Start = options.WarmUpStart.Add(scenario.WarmUp)
+	config.RegionShares = slices.Repeat([]float64{1 / float64(options.MachineCount)}, len(plan.Regions))
+	if err := loadgen.CheckMemory(plan, config.RegionShares); err != nil {
+		return nil, err
+	}
+	generator, err := loadgen.NewExternal(config, options.SteeringHosts)
+	if err != nil {
+		return nil, err
+	}
+	progress := run{Options: Options{Scenario: plan, Observer: options.Observer}, generator: generator, start: config.Start}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return generator.Run(ctx) })
+	group.Go(func() error { return progress.reportProgress(ctx) })
+	runErr := group.Wait()
+	viewers, err := generator.Finish()
+	return &Partial{
+		FormatVersion: partialFormatVersion, MachineIndex: config.MachineIndex, Hardware: readHardware(), Viewers: viewers,
+		Run: RunIdentity{
+			Version: telemetry.GetVersion(), Seed: plan.Seed, Scale: plan.Scale, ScenarioDigest: computeScenarioDigest(plan),
+			WarmUpStartUnixMs: options.WarmUpStart.UnixMilli(), MachineCount: options.MachineCount, IsRehearsal: true,
+		},
+	}, errors.Join(runErr, err)
+}
+
+// MergeRehearsal is Merge for the results of Rehearse. The report omits what only the servers or the publisher know.
+func MergeRehearsal(plan *scenario.Scenario, partials []*Partial) (*report.Report, error) {
+	if err := validatePartials(plan, partials); err != nil {
+		return nil, err
+	}
+	viewers := report.NewResult()
+	for _, partial := range partials {
+		if err := viewers.Merge(partial.Viewers); err != nil {
+			return nil, fmt.Errorf("machine %d: %w", partial.MachineIndex, err)
+		}
+	}
+	result := report.Build(plan.WithExternalNodes(nil), viewers, report.Servers{})
+	for _, kind := range checker.Kinds {
+		if kind != checker.Order && kind != checker.SilentStall && !slices.Contains(result.Unchecked, kind) {
+			result.Unchecked, result.Violations[kind] = append(result.Unchecked, kind), 0
+			delete(result.ViolationExamples, kind)
+		}
+	}
+	for _, window := range result.Windows {
+		window.EdgeJoinCounts, window.RemoteViewerRatio = nil, nil
+		for _, groups := range []map[string]*report.ViewerMetrics{window.Links, window.Regions, window.Players} {
+			for _, group := range groups {
+				group.RemoteViewerRatio = nil
+			}
+		}
+	}
+	if expected := partials[0].Run.MachineCount; len(partials) != expected {
+		result.Invalidate(fmt.Sprintf("there are results of %d of %d machines", len(partials), expected))
+	}
+	return result, nil
+}
