@@ -42,3 +42,15 @@ Replacing the page's elements every second would lose the focus and interrupt ta
 A password over plain HTTP protects little, and TLS needs a certificate that the operator's browser trusts. The page listens on loopback only,
 and SSH supplies the authentication. Loopback alone is not enough, because a web page can point its own DNS name at 127.0.0.1, so the
 server also checks the `Host` header.
+
+## Statements that were false
+
+| The page said | Cause | Change |
+|---|---|---|
+| "Of 7 viewers there, 7 resumed" when none had; "0 resumed" when 127 had | Every arrival within 20 s was credited to every event. | Arrivals are one event of their own. Exact attribution was not built: it needs the previous edge in each ticket, and a map by edge in each load report. |
+| 0 frozen, with an edge's viewers refused everywhere | Only edges counted frozen viewers. | The retry delays of refused failovers give their number, as for waiting viewers: 7 of a true 7. A viewer reports that stall again to its next edge, so the ratio takes the larger of the two sums. |
+| "Resolved" during the fault | One condition had two alarm names, and an alarm also ends when viewers give up. | One name per condition. Nothing is resolved within 6 s, during a critical alarm, or while its channel is off air. |
+| "≥ 225" for 200 viewers | A stock player counts until its timeout. | No `≥`. Each timeout adds its expected excess time to a sum, which is subtracted. The close of the connection was not used, because browsers keep theirs open. |
+
+With that correction the peak was 209 and 225 for 200, against 217 to 225. We infer that the rest is an edge's last report, which counts for 3 s while its viewers arrive elsewhere.
+The agreement test has no exemption for lower bounds any more, and fails on the stall ratio of stock players: 0 against 0.0002 and 0.0005, which is 2 to 4 s in a whole run. No server sees those stalls.

@@ -1,0 +1,62 @@
+# When the origin loses entries
+
+## Problem
+
+`spillway recover` was added beside the protocol, and the simulation never ran it. At commit 4d16799:
+
+| Steps | Result |
+|---|---|
+| Suspend C, lose B's disk, recover without B | Both survivors were ready with 560 of 600 segments on one disk. |
+| Suspend B, recover without C, later stop B, wipe A and start C | C's disk still held B's suspension, so A and C continued without the only current log. |
+| Stop C for 70 s, lose A and B, recover with an empty A | No warning. 35 sequence numbers got a second segment, and viewers froze for 69 s. |
+| Restore all three disks | Numbers were used again. |
+
+## Who can know that numbers were used?
+
+No replica can: a restored disk is a correct earlier state. Something outside the origin has to remember.
+
+| Option | Verdict |
+|---|---|
+| Skip numbers by the wall clock after every start of all replicas | Not built. Each power loss would leave gaps, and a backlog is saved faster than the clock runs. |
+| A new timeline ID | Not built. Edges then end every session, the numbers still repeat, and a restore is still not detected. |
+| The publisher's spool keeps the last end of each channel, and every upload carries it | Chosen. It is exact, and costs one small synced file after each acknowledgement. It fails if the publisher is lost with the replicas. |
+| Shields push their ends to a replica without a quorum | Not built. The first upload could precede the push. |
+| A starting replica asks the shields, and uploads wait for that | Chosen too. The wait is at most 1 s, and overlaps the election. |
+
+Both sources fill one field of the upload, so the log has one new rule: entries up to that end which it lacks become gaps. The field has the media time and the count of
+discontinuities too, so playheads continue.
+
+**A second cause of the freeze.** The feed's position was the log index, and relays keep the highest that they have seen. After a loss they would pass on nothing until the index had caught up,
+even if only clock steps were lost. The position is now the index plus the latest save time. Sending the whole window on every connection would have needed no clock, at 16 entries per channel each time.
+
+**The lease.** In the first end-to-end run a viewer had its next segment 4.99 s after the command: 0.9 s for the command, 2 s for a new synthetic publisher's first segment, and 2 s for the lease
+of a publisher whose later entries were lost. A loss now ends the lease: 3.2 s (`TestViewersPlayAgainAfterLossyRecovery`, one run each on a busy machine).
+
+## The command
+
+We first designed generations, in which the survivors' log always wins. That can lose segments that the returning replica helps to save *after* the command, although no disk was lost.
+The chosen form stays plain Raft whenever both disks are intact. It only waives one answer, and raises the term to the wall clock in milliseconds, because an earlier incarnation
+may have voted in a term that only the absent replica knows. If a disk was not intact, the absent replica is on another branch; the survivors tell it so, and it restarts and archives its log.
+
+The revived suspension looks, to A and C, exactly like a case that had a test: both members of a pair restart, one with an empty disk. One of the two had to go. Two restarted replicas now continue
+alone only if both disks hold the suspension. Trusting only a running partner would also exclude an old backup of A together with C's abandoned disk, which are two lost disks. But then
+every power loss beside a dead replica would need an operator.
+
+## Why a suspended replica cannot replace a failed one
+
+`TestRandomFaults` once required progress under a permanent fault from the moment at which all three replicas had recovered. It was later changed to wait for the readmission. With the old condition,
+8 of the first 2,100 seeds fail, and no protocol can pass them. Suppose that C is suspended, B is cut off, and A and C continue. Let A then return with an old disk while C is cut off. A and B see exactly
+what they would see had C never come back, and in that case they must continue, or a restart beside a dead replica is an outage. One lost disk would lose saved segments.
+
+The test starts the fault at the old moment again. If a suspension is in force then, and publishing stops, the operator's command must restore it without `--accept-loss` and without a loss. That seed then also runs the unaided phase.
+
+## What the simulation found
+
+The operator runs the command at random moments, with late or lost requests, and restores all disks. The checker allows a gap only for a number that was saved before an accepted loss with a lost disk, or before a restore.
+A replica that runs while it is given up with a loss is cut off from publishers and shields until it has a quorum; the manual requires stopping it.
+
+| Seeds | Finding | Change |
+|---|---|---|
+| 7 of about 900 | A suspended survivor won the election, the abandoned replica returned, and nobody readmitted the leader. | A leader readmits itself. |
+| 1 of 10,000 | All three restarted before one survivor knew that the new branch was committed, and waited on a conflict. | Its uncommitted entries count for that branch. |
+| 3 | The checker expected files that only lost disks held, and dated an entry by a later replica. | Errors of the new checks |
