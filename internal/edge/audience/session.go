@@ -26,7 +26,8 @@ const (
 // Collector holds the figures of one edge. The zero value is ready, and it is safe for concurrent use.
 type Collector struct {
 	qoe.Table
-	Clock *admission.Clock
+	detached detachedPlayers
+	Clock    *admission.Clock
 	// HandleRecord, if not nil, receives the record of each session that ends. It must not block.
 	HandleRecord func(*Record)
 }
@@ -77,11 +78,6 @@ func (c *Collector) OpenSession(now time.Duration, ticket *auth.Ticket, player w
 // CountRefusal counts a viewer that the edge did not admit.
 func (c *Collector) CountRefusal(now time.Duration, channel string, player wire.PlayerKind) {
 	c.Add(now, qoe.Key{Channel: channel, Player: player.String()}, &qoe.Summary{Totals: qoe.Totals{RefusalCount: 1}})
-}
-
-// CountDetachedViewer counts a refused stock player that has lost its edge, and that will wait for retryAfter.
-func (c *Collector) CountDetachedViewer(now time.Duration, channel string, retryAfter time.Duration) {
-	c.Add(now, qoe.Key{Channel: channel, Player: wire.PlayerHLS.String()}, &qoe.Summary{Totals: qoe.Totals{DetachedMilliseconds: retryAfter.Milliseconds()}})
 }
 
 // AddReport counts what report adds to the earlier ones. maxBitrate, in bit/s, bounds the bitrate that it may claim.

@@ -253,6 +253,9 @@ func (h *Handler) openSession(ticketText string, isReplay bool) (*session, error
 	s := h.sessions.admitSession(ticketText, created, newest, isReplay, now)
 	if s == nil {
 		h.options.Edge.GetAudience().CountRefusal(h.options.Edge.GetTime(), ticket.Channel, wire.PlayerHLS)
+		if now.Sub(ticket.IssuedAt) > maxFirstCandidateTicketAge {
+			h.options.Edge.GetAudience().CountDetachedPlayer(h.options.Edge.GetTime(), &ticket)
+		}
 		return nil, errFull
 	}
 	if s == created {
