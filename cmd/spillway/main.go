@@ -51,6 +51,7 @@ func newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Measure:", []*cobra.Command{
 		newDemoCommand(),
 		newBenchCommand(),
+		newRehearseCommand(),
 		newCheckCommand(),
 		newPlotCommand(),
 	})

@@ -106,6 +106,9 @@ func (t *Transport) openConnection(host string, state *hostState) (net.Conn, err
 	}
 	context.AfterFunc(t.ctx, func() { socket.Close() })
 	config := t.tlsConfig.Clone()
+	if config.ServerName == "" {
+		config.ServerName, _, _ = net.SplitHostPort(host) // A dialed host has a port.
+	}
 	config.NextProtos, config.ClientSessionCache = []string{"h2", "http/1.1"}, state.sessions
 	connection := tls.Client(countedSocket{wrapSocket(socket), countClose}, config)
 	if err := connection.HandshakeContext(t.ctx); err != nil {

@@ -23,7 +23,8 @@ func NewExternal(config Config, steeringHosts [][]string) (*Generator, error) {
 	for _, hosts := range steeringHosts {
 		counts = append(counts, len(hosts))
 	}
-	config.Scenario = config.Scenario.WithExternalNodes(counts)
+	// The deployment's kernel settings are the operator's.
+	config.Scenario, config.DefaultTCP = config.Scenario.WithExternalNodes(counts), true
 	edgeCount, hosts := config.Scenario.EdgeCount, slices.Concat(steeringHosts...)
 	config.ViewerAddresses = make([]netip.AddrPort, edgeCount)
 	for _, host := range hosts {

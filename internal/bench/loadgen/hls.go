@@ -110,7 +110,7 @@ func (s *hlsShard) runViewers(ctx context.Context) error {
 
 // scheduleTrain passes packets through an edge's egress queue, any fault on the path, and the viewer's link.
 func (s *hlsShard) scheduleTrain(train *tcppath.Train) {
-	server, run := s.network.serversByAddress[train.Server], s.observer.run
+	server, run := s.network.findServer(train.Server), s.observer.run
 	if server == nil || train.ViewerIndex < 0 || train.ViewerIndex >= len(s.viewers) {
 		return
 	}

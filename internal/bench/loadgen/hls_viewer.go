@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
-	"net/netip"
 	"net/url"
 	"slices"
 	"strconv"
@@ -68,7 +67,7 @@ func newHLSViewer(s *hlsShard, visit *visit, addressIndex int) (*hlsViewer, erro
 	for _, nodes := range s.network.steering[visit.region] {
 		first := int(visit.linkSeed % uint64(len(nodes)))
 		for _, node := range slices.Concat(nodes[first:], nodes[:first]) {
-			v.joinURLs = append(v.joinURLs, hlsformat.FormatJoinURL(s.network.servers[node-1].address.String(), token, channel)+"?"+query.Encode())
+			v.joinURLs = append(v.joinURLs, hlsformat.FormatJoinURL(s.network.servers[node-1].host, token, channel)+"?"+query.Encode())
 		}
 	}
 	return v, nil
@@ -89,8 +88,12 @@ func (v *hlsViewer) play(ctx context.Context) {
 	if track := v.visit.getAudioTrack(config.Scenario); track != noAudioTrack {
 		language = config.Scenario.Channels[v.visit.channel].AudioTracks[track].Language
 	}
+	tlsConfig := config.newTLSConfig()
+	if v.shard.network.external != nil {
+		tlsConfig.ServerName = ""
+	}
 	hlsplayer.Play(ctx, hlsplayer.Config{
-		JoinURLs: v.joinURLs, LocalURLCount: v.localURLCount, Transport: hlsplayer.NewTransport(ctx, config.newTLSConfig(), v.dial, join.Profile.IsPlatform),
+		JoinURLs: v.joinURLs, LocalURLCount: v.localURLCount, Transport: hlsplayer.NewTransport(ctx, tlsConfig, v.dial, join.Profile.IsPlatform),
 		AudioLanguage: language, IsPlatform: join.Profile.IsPlatform,
 		HandleEvent: func(event hlsplayer.Event) { v.handleEvent(&event, min(v.shard.getTime(), leaveTime)) },
 	})
@@ -110,8 +113,7 @@ func (v *hlsViewer) dial(ctx context.Context, host string) (net.Conn, error) {
 }
 
 func (v *hlsViewer) findServer(host string) *server {
-	address, _ := netip.ParseAddrPort(host) // No server has the zero address.
-	return v.shard.network.serversByAddress[address]
+	return v.shard.network.resolveHost(host)
 }
 
 func (v *hlsViewer) handleEvent(source *hlsplayer.Event, now time.Duration) {
