@@ -67,6 +67,8 @@ Simulated with 2.3 times a region's capacity, 6 s after the surge began: 0.45 to
 | Two viewers | Each transfer already took 1.7 s of the 2 s. The new edge's first took 0.2 to 0.4 s longer, so it chose a lower rendition for the second. | The product. Such a viewer gains only a shorter round trip, so it now stays while its rendition takes over 60% of its link. |
 | Two viewers | The link had slowed just before the move, and the viewer still played above its reference. Any edge would have gone down two renditions to refill the buffer. | The judge, which looked only for a slowdown after the move. |
 
+That left 2 in one of three full runs, and 2 in a run with 70% mobile viewers. Those had been asked at a low rendition, and had moved just after a slow transfer of the next higher one. The 60% now apply to that one.
+
 Three more changes to the judge come from reading it against earlier reports:
 
 - A viewer that was moved in the second in which a whole other region died lost its rendition to that region's viewers. No node can know of the death so soon, so the judge treats it like a death in the new edge's own region.

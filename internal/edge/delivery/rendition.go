@@ -99,7 +99,9 @@ func (e *Engine) requestGrant(s *session, segment *Segment) (rendition int, next
 	wireRates := e.listLinkRates(s, segment, buffer[:0])
 	s.linkRendition = uint8(len(wireRates) - 1)
 	rendition = e.shared.Ledger.Grant(&s.admission.Reservation, wireRates)
-	s.admission.IsLinkBusy.Store(wireRates[rendition] > busyLinkFraction*float64(s.controller.GetSustainedRate()))
+	// The rendition can rise between the request to move and the move.
+	raisedWireRate := e.computeWireRate(segment, min(rendition+1, len(segment.Renditions)-1), s.controller.GetLoss())
+	s.admission.IsLinkBusy.Store(raisedWireRate > busyLinkFraction*float64(s.controller.GetSustainedRate()))
 	return rendition, wireRates[min(rendition+1, len(wireRates)-1)]
 }
 
