@@ -32,6 +32,7 @@ type Config struct {
 	Shield   ShieldSettings   `yaml:"shield"`
 	Steering SteeringSettings `yaml:"steering"`
 	Edge     EdgeSettings     `yaml:"edge"`
+	Overflow OverflowSettings `yaml:"overflow,omitempty"`
 }
 
 // Region is a group of nodes that are near each other and serve the same viewers.

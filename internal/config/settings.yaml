@@ -74,3 +74,10 @@ edge:
     # Leading bits of the viewer's address that are logged. 0 logs none.
     ipv4_prefix_length: 24
     ipv6_prefix_length: 48
+
+# A CDN for the HLS viewers that the edges have no room for. It needs cdn-signing.key and cdn-pull.key in the secrets directory.
+overflow:
+  # Host and HTTPS port of the CDN, such as cdn.example.com:443. Empty means none.
+  address: ""
+  # Share of HLS joins that go to the CDN even while the edges have room.
+  share: 0%

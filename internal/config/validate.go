@@ -38,6 +38,7 @@ func (c *Config) Validate() error {
 		strictyaml.Prefix("shield", c.Shield.validate()),
 		strictyaml.Prefix("steering", c.Steering.validate()),
 		strictyaml.Prefix("edge", c.Edge.validate()),
+		strictyaml.Prefix("overflow", c.Overflow.validate()),
 	)
 }
 

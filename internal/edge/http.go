@@ -17,6 +17,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/overflow"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 	"github.com/bolero-sports/spillway/internal/transport/overload"
 	"github.com/bolero-sports/spillway/internal/transport/tunnel"
@@ -67,6 +68,7 @@ func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *rel
 
 func (s *httpsService) serveViewers(ctx context.Context) error {
 	mux := http.NewServeMux()
+	mux.Handle(overflow.PullPrefix, s.handler)
 	mux.HandleFunc(hlsformat.PathPrefix, func(writer http.ResponseWriter, request *http.Request) {
 		if s.env.ViewerGate.Wait() {
 			s.hasDelayedRequest.Store(true)
@@ -92,6 +94,7 @@ func (s *httpsService) serveTunnel(request *http.Request, conn *tunnel.Conn) {
 }
 
 func (s *httpsService) GetTicketCipher() *auth.TicketCipher { return s.shared.Tickets.Load() }
+func (s *httpsService) GetCDN() *overflow.CDN               { return s.env.GetCDN() }
 func (s *httpsService) GetAudience() *audience.Collector    { return &s.shared.Audience }
 func (s *httpsService) GetTime() time.Duration              { return time.Since(s.shared.Epoch) }
 func (s *httpsService) ShouldViewersMove() bool             { return s.shared.IsLeaving.Load() }

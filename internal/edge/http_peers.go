@@ -81,11 +81,20 @@ func (s *httpsService) GetViewerAddress(id wire.EdgeID) string {
 	return s.peers.Load().edgesByID[id].ViewerAddress
 }
 
-func (s *httpsService) ListPeers(primary wire.EdgeID) (candidates []wire.Candidate) {
+func (s *httpsService) SharesRegion(id wire.EdgeID) bool {
 	nodes := s.peers.Load()
-	inside, outside := nodes.selectByRegion(nodes.edges, primary, maxServerCount)
-	for _, peer := range append(shuffleElements(outside), shuffleElements(inside)...) {
-		candidates = append(candidates, wire.Candidate{ID: wire.ComputeEdgeID(peer.Name), HTTPSHost: peer.ViewerAddress})
+	return nodes.edgesByID[id].Region == nodes.own.Region
+}
+
+func (s *httpsService) ListPeers(primary wire.EdgeID) (outside, inside []wire.Candidate) {
+	nodes := s.peers.Load()
+	insideNodes, outsideNodes := nodes.selectByRegion(nodes.edges, primary, maxServerCount)
+	return shuffleCandidates(outsideNodes), shuffleCandidates(insideNodes)
+}
+
+func shuffleCandidates(edges []*config.Node) (candidates []wire.Candidate) {
+	for _, edge := range shuffleElements(edges) {
+		candidates = append(candidates, wire.Candidate{ID: wire.ComputeEdgeID(edge.Name), HTTPSHost: edge.ViewerAddress})
 	}
 	return candidates
 }

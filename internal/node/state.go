@@ -11,6 +11,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/node/secrets"
+	"github.com/bolero-sports/spillway/internal/protocol/overflow"
 )
 
 // state is everything that a reload replaces. It is immutable.
@@ -21,7 +22,11 @@ type state struct {
 	viewerCertificate *tls.Certificate
 	tokenKeys         secrets.Keys
 	ticketKeys        secrets.Keys
+	cdn               *overflow.CDN
 }
+
+// GetCDN returns the overflow CDN of an edge or steering node, or nil.
+func (e *Environment) GetCDN() *overflow.CDN { return e.state.Load().cdn }
 
 // ConfigError reports a configuration file that is unreadable, is invalid or lacks the requested node.
 type ConfigError struct{ error }
@@ -60,7 +65,13 @@ func loadSecrets(deployment *config.Config, entry config.Node) (*state, error) {
 	if entry.Role == pki.RoleSteering {
 		loaded.tokenKeys, tokenErr = directory.ReadTokenKeys()
 	}
-	return loaded, errors.Join(identityErr, viewerErr, ticketErr, tokenErr)
+	var signingErr, pullErr error
+	if entry.ViewerAddress != "" && deployment.Overflow.Address != "" {
+		loaded.cdn = &overflow.CDN{Address: deployment.Overflow.Address}
+		loaded.cdn.SigningKey, signingErr = directory.ReadCDNKey(secrets.CDNSigningKeyFileName)
+		loaded.cdn.PullKey, pullErr = directory.ReadCDNKey(secrets.CDNPullKeyFileName)
+	}
+	return loaded, errors.Join(identityErr, viewerErr, ticketErr, tokenErr, signingErr, pullErr)
 }
 
 // checkViewerCertificate returns the reason for which every HTTPS client would refuse the node, or nil.

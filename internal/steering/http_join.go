@@ -33,7 +33,7 @@ func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request,
 		playlist.StartRenditionCount = start.countRenditions(time.Now(), request.PathValue("channel"), playlist.Edges[0].ID)
 	}
 	// hls.js would change its rendition after the head, and stall until it has that whole segment.
-	if playlist.StartRenditionCount > 0 && !playlist.IsBlocking && (!viewerhttp.IsFromScript(request) || tcptuning.Knob("SCRIPT_HEAD", 0) == 1) {
+	if playlist.StartRenditionCount > 0 && !playlist.IsBlocking && !player.IsApple && (!viewerhttp.IsFromScript(request) || tcptuning.Knob("SCRIPT_HEAD", 0) == 1) {
 		playlist.HeadSequence = start.chooseHeadSequence(request.Context(), playlist.Recent)
 	}
 	playlist.SetHeaders(writer.Header())
@@ -96,8 +96,12 @@ func (s *server) placeHLSViewer(writer http.ResponseWriter, request *http.Reques
 		return nil, false
 	}
 	now, handler := time.Now(), joinHandler{server: s}
-	retryAfter := handler.placeViewer(now, rand.Uint64(), join, address)
-	if len(handler.candidates) == 0 && !handler.placeOnYieldingEdge(now, grant.Subject) {
+	cdn, prefersCDN := s.chooseCDN(join)
+	var retryAfter time.Duration
+	if !prefersCDN {
+		retryAfter = handler.placeViewer(now, rand.Uint64(), join, address)
+	}
+	if len(handler.candidates) == 0 && cdn == nil && !handler.placeOnYieldingEdge(now, grant.Subject) {
 		s.recordRefusal(now, join.Channel, wire.PlayerHLS, 0, retryAfter)
 		// Stock hls.js retries a join once after 503, and never after 429.
 		viewerhttp.WriteRefusal(writer, http.StatusServiceUnavailable, retryAfter, "all edges are full")
@@ -108,6 +112,12 @@ func (s *server) placeHLSViewer(writer http.ResponseWriter, request *http.Reques
 	playlist = &hlsformat.Multivariant{
 		Renditions: newest.Renditions, MaxBitrate: join.Bitrate, ReplayOffset: replayOffset,
 		Recent: s.relay.ListRecent(join.Channel), Program: newest.Program, IsBlocking: query.Get("reload") == "blocking",
+	}
+	if cdn != nil {
+		if playlist.OverflowURL = cdn.SignBaseURL(join.Channel, handler.ticket.GetSessionEndTime()); len(handler.candidates) == 0 {
+			s.counters.overflowed.Add(1)
+			return playlist, true
+		}
 	}
 	playlist.IssueTicket(keys.ticketCipher, &handler.ticket, s.listPathwayEdges(handler.candidates))
 	return playlist, handler.mayBeRefused

@@ -156,6 +156,9 @@ func (s *startServer) encodePlaylist(header http.Header, request *http.Request, 
 			}
 		}
 	}
+	if hlsformat.ClassifyPlayer(request.Header).IsApple {
+		startTag = ""
+	}
 	hlsformat.SetPlaylistHeaders(header)
 	return s.getPlaylist(recent, key).Encode(header, request, hlsformat.PlaylistHeader+startTag)
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/protocol/overflow"
 	"github.com/bolero-sports/spillway/internal/protocol/qoe"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
@@ -45,6 +46,8 @@ type server struct {
 	yields    yieldTable
 	// edgeHosts holds the viewer address of every configured edge.
 	edgeHosts atomic.Pointer[map[wire.EdgeID]string]
+	// workingCDN is nil unless the overflow CDN has answered its latest probe.
+	workingCDN atomic.Pointer[overflow.CDN]
 	// joins holds the refusals and starts of this node, for operators.
 	joins qoe.Table
 	// relay mirrors the timeline, for the media that steering sends itself.
@@ -118,6 +121,7 @@ func Run(ctx context.Context, env *node.Environment) error {
 	group.Go(func() error { return s.serveHTTPViewers(ctx, overload.NewListener(listener, &env.ViewerGate)) })
 	group.Go(func() error { s.runMaintenance(ctx); return nil })
 	group.Go(func() error { s.relay.Run(ctx); return nil })
+	group.Go(func() error { s.probeCDN(ctx); return nil })
 	env.SetReadinessCheck(s.checkReadiness)
 	env.SetReady(true)
 	return group.Wait()

@@ -28,7 +28,7 @@ type Status struct {
 
 // counters has one count per outcome of a join request, and the count of load reports.
 type counters struct {
-	placed, spilled, repeated, refused, denied, malformed atomic.Uint64
+	placed, spilled, repeated, refused, denied, malformed, overflowed atomic.Uint64
 	// rebalanced and stayed are the outcomes of wire.ReasonRebalance.
 	rebalanced, stayed atomic.Uint64
 
@@ -81,7 +81,7 @@ func (s *server) registerMetrics(sockets []*udp.Socket) {
 	}
 	c := &s.counters
 	for outcome, counter := range map[string]*atomic.Uint64{
-		"placed": &c.placed, "spilled": &c.spilled, "repeated": &c.repeated, "refused": &c.refused,
+		"placed": &c.placed, "spilled": &c.spilled, "repeated": &c.repeated, "refused": &c.refused, "overflowed": &c.overflowed,
 		"shed": &s.env.ViewerGate.RefusalCount, "denied": &c.denied, "malformed": &c.malformed, "rebalanced": &c.rebalanced, "stayed": &c.stayed,
 	} {
 		registerCounter("joins_total", "Join requests by outcome.", prometheus.Labels{"outcome": outcome}, counter.Load)

@@ -22,6 +22,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/overflow"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
@@ -53,21 +54,31 @@ type testEdge struct {
 	sentBytes    atomic.Int64
 	pathObserver atomic.Pointer[viewerhttp.PathObserver]
 	// peer is another edge, and placement is the answer of steering.
-	peer       *testEdge
-	placement  []wire.Candidate
-	otherEdges []wire.Candidate
+	peer                    *testEdge
+	placement               []wire.Candidate
+	otherEdges, remoteEdges []wire.Candidate
+	cdn                     *overflow.CDN
 	// retransmittedLength is what TCP retransmits for each write.
 	retransmittedLength int
 }
 
 func (e *testEdge) GetTicketCipher() *auth.TicketCipher          { return e.cipher }
+func (e *testEdge) GetCDN() *overflow.CDN                        { return e.cdn }
 func (e *testEdge) GetAudience() *audience.Collector             { return &e.audience }
 func (e *testEdge) GetTime() time.Duration                       { return time.Since(e.startTime) }
 func (e *testEdge) ShouldViewersMove() bool                      { return e.isDraining.Load() }
 func (e *testEdge) RecordArrival()                               { e.arrivalCount.Add(1) }
 func (e *testEdge) RecordEgress(byteCount int)                   { e.sentBytes.Add(int64(byteCount)) }
 func (e *testEdge) RecordQuality(uint32, time.Duration, float64) {}
-func (e *testEdge) ListPeers(wire.EdgeID) []wire.Candidate       { return slices.Clone(e.otherEdges) }
+func (e *testEdge) ListPeers(wire.EdgeID) (outside, inside []wire.Candidate) {
+	return e.remoteEdges, e.otherEdges
+}
+
+// SharesRegion puts the edges up to spareEdge in one region, and all others in a second.
+func (e *testEdge) SharesRegion(id wire.EdgeID) bool {
+	return (id <= spareEdge.ID) == (e.options.ID <= spareEdge.ID)
+}
+
 func (e *testEdge) GetViewerAddress(id wire.EdgeID) string {
 	if id == unknownEdgeID {
 		return ""

@@ -17,6 +17,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/overflow"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
@@ -44,6 +45,8 @@ const (
 type Edge interface {
 	GetTicketCipher() *auth.TicketCipher
 	GetAudience() *audience.Collector
+	// GetCDN returns nil without an overflow CDN.
+	GetCDN() *overflow.CDN
 	// GetTime reads a monotonic clock.
 	GetTime() time.Duration
 	// ShouldViewersMove reports whether the edge is draining or behind its peers.
@@ -52,8 +55,10 @@ type Edge interface {
 	FetchStatus(ctx context.Context, id wire.EdgeID) (Status, error)
 	// GetViewerAddress returns "" for an edge that the configuration lacks.
 	GetViewerAddress(id wire.EdgeID) string
-	// ListPeers returns some edges other than this one and primary, in random order. Those outside the region of primary are first.
-	ListPeers(primary wire.EdgeID) []wire.Candidate
+	// SharesRegion reports whether the edge with id is in the region of this one.
+	SharesRegion(id wire.EdgeID) bool
+	// ListPeers returns some edges outside and inside the region of primary, in random order. It omits primary and this edge.
+	ListPeers(primary wire.EdgeID) (outside, inside []wire.Candidate)
 	// RequestPlacement asks steering for a viewer's next edges, first in the region of the edge near. It returns none if no steering node answers.
 	RequestPlacement(ctx context.Context, near wire.EdgeID, request hlsformat.MoveRequest) []wire.Candidate
 	// RecordQuality adds one viewer's path to the quality of its client network.
@@ -98,6 +103,8 @@ type Handler struct {
 	moves       atomic.Pointer[map[wire.SessionID]Move]
 	// lastManifestTime is when a steering manifest last named this edge for the next one, on the edge's clock.
 	lastManifestTime atomic.Int64
+	// manifestCount manifest requests are being answered.
+	manifestCount atomic.Int64
 	// resetTime is the time of the last ResetTimeline, or nil.
 	resetTime atomic.Pointer[time.Time]
 }
@@ -114,6 +121,8 @@ func NewHandler(options Options) *Handler {
 	h.addRoute("GET "+hlsformat.PathPrefix+"{ticket}/"+hlsformat.SteeringFileName, h.serveSteeringManifest)
 	h.addRoute(hlsformat.MediaPattern, h.serveMedia)
 	h.addRoute(hlsformat.PlacedPattern, h.serveMultivariant)
+	h.addRoute("GET "+overflow.PullPrefix+"{channel}/{rendition}/{file}", h.servePull)
+	h.addRoute("GET "+overflow.PullPrefix+"{channel}/{file}", h.servePull)
 	return h
 }
 
@@ -171,7 +180,7 @@ func (h *Handler) ResetTimeline(now time.Time) {
 	h.sessions.closeAllSessions()
 }
 
-// mediaRequest is a request of an admitted viewer for a playlist, segment or initialization section.
+// mediaRequest is a request of an admitted viewer for a playlist, segment or initialization section. That of the CDN has no session.
 type mediaRequest struct {
 	*http.Request
 	writer  http.ResponseWriter
@@ -186,9 +195,9 @@ type mediaRequest struct {
 
 func (r *mediaRequest) getNewestEntry() *media.Entry { return r.recent[len(r.recent)-1] }
 
-// needsGrant reports whether r is for a rendition's segment.
+// needsGrant reports whether r is a viewer's request for a rendition's segment.
 func (r *mediaRequest) needsGrant() bool {
-	return r.file.TrackID == "" && r.file.Playlist == "" && !r.file.IsInit
+	return r.session != nil && r.file.TrackID == "" && r.file.Playlist == "" && !r.file.IsInit
 }
 
 func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) (err error) {
@@ -288,6 +297,7 @@ func (e *statusError) Error() string { return e.message }
 var (
 	errForbidden   = &statusError{http.StatusForbidden, "invalid_ticket", "the ticket is invalid"}
 	errExpired     = &statusError{http.StatusForbidden, "token_expired", "the session has ended because its token expired"}
+	errPullKey     = &statusError{http.StatusForbidden, "invalid_pull_key", "Spillway-Pull-Key must be the content of cdn-pull.key, and overflow.address must be set"}
 	errNotFound    = &statusError{http.StatusNotFound, "not_found", "no such playlist or segment"}
 	errBadSequence = &statusError{http.StatusBadRequest, "invalid_sequence", "_HLS_msn must be a number at most 2 above the newest sequence number"}
 	errBadQuery    = &statusError{http.StatusBadRequest, "invalid_query", "replay must be a duration such as 10m"}

@@ -9,6 +9,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/overflow"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
@@ -19,9 +20,8 @@ const (
 	// It stays below the shortest timeout that the manual recommends.
 	manifestHoldDuration = 2600 * time.Millisecond
 	manifestTTL          = time.Second
-	// startTTL follows the first manifest. With the hold of the second, a player stays on the start pathway
-	// for 5 s. hls.js may fetch a segment again when its pathway changes, so its buffer should be full by then.
-	startTTL = 2 * time.Second
+	// overflowTTL is for a player on the CDN, which stays there until it meets an error.
+	overflowTTL = time.Minute
 )
 
 // manifestRequest is one viewer's request for its steering manifest.
@@ -71,9 +71,13 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 		h.peers.watchPeer(id)
 	}
 
-	isStarting, ttl := isFirst && pathway == hlsformat.StartPathwayID, startTTL
-	if !isStarting {
-		ttl = manifestTTL
+	// A player stays on the start pathway until the hold of its second manifest ends, because hls.js may fetch a
+	// segment again when its pathway changes. That pathway has its high renditions on the primary edge, which must work.
+	status, _ := h.peers.watchPeer(r.route.Primary.ID)
+	isStarting, ttl := isFirst && pathway == hlsformat.StartPathwayID && (status == nil || status.Reason == wire.ReasonJoin), manifestTTL
+	if pathway == overflow.PathwayID {
+		ttl = overflowTTL
+	} else if !isStarting {
 		h.updateRoute(r, !isFirst)
 	}
 	serverHost := r.server.HTTPSHost
@@ -89,6 +93,11 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 	manifest := r.route.BuildManifest(h.rankEdges(r), serverHost, r.ticket.Candidates, renditionCount, tracks, ttl)
 	if r.hasFailed && r.route.Primary.HTTPSHost != "" && viewerhttp.IsFromScript(request) {
 		addInterruptPathway(manifest, r, renditionCount, tracks)
+	}
+	if r.route.Pathway == overflow.PathwayID {
+		manifest.Priority = slices.Insert(manifest.Priority, 0, overflow.PathwayID)
+	} else if h.options.Edge.GetCDN() != nil {
+		manifest.Priority = append(manifest.Priority, overflow.PathwayID)
 	}
 	if isStarting {
 		manifest.Priority = slices.Insert(manifest.Priority, 0, hlsformat.StartPathwayID)
@@ -117,6 +126,8 @@ func (h *Handler) rankEdges(r *manifestRequest) []wire.Candidate {
 // updateRoute replaces the primary edge if the viewer should move, and the manifest's server if this edge cannot remain it.
 func (h *Handler) updateRoute(r *manifestRequest, mayHold bool) {
 	needsServer := func() bool { return r.route.Primary.ID == r.self.ID || h.options.Edge.ShouldViewersMove() }
+	h.manifestCount.Add(1)
+	defer h.manifestCount.Add(-1)
 	endTime := time.Now().Add(manifestHoldDuration)
 	for status := (&polledStatus{}); r.Context().Err() == nil; {
 		status = h.peers.waitForStatus(r.Context(), r.route.Primary.ID, status.pollTime)
@@ -124,6 +135,8 @@ func (h *Handler) updateRoute(r *manifestRequest, mayHold bool) {
 			if primary, isFound := h.choosePrimary(r, move, status); isFound {
 				r.route.Primary, r.hasFailed = primary, move.Reason == wire.ReasonFailover
 				h.metrics.moves.WithLabelValues(move.Reason.String()).Inc()
+			} else if move.Reason != wire.ReasonRebalance && h.options.Edge.GetCDN() != nil {
+				r.route.Pathway = overflow.PathwayID
 			}
 			break
 		}
@@ -131,12 +144,12 @@ func (h *Handler) updateRoute(r *manifestRequest, mayHold bool) {
 			break
 		}
 	}
-	if needsServer() {
-		h.replaceServer(r, h.options.Edge.ListPeers(r.route.Primary.ID))
-	} else if slices.Contains(r.listPlacedEdges(), r.self.ID) {
-		// The viewer has no reserve. With a third edge of its region, one death cannot take both its backup and its manifest.
-		peers := h.options.Edge.ListPeers(r.route.Primary.ID)
-		slices.Reverse(peers)
+	// One failure should not take both a viewer's manifest and its primary's region, or at least not its backup.
+	if needsServer() || h.options.Edge.SharesRegion(r.route.Primary.ID) {
+		peers, inside := h.options.Edge.ListPeers(r.route.Primary.ID)
+		if needsServer() || slices.Contains(r.listPlacedEdges(), r.self.ID) {
+			peers = append(peers, inside...)
+		}
 		h.replaceServer(r, peers)
 	}
 }
@@ -155,7 +168,9 @@ func (h *Handler) choosePrimary(r *manifestRequest, move Move, primaryStatus *po
 		if status.Reason == wire.ReasonJoin && !status.IsFull && backup.ID != r.route.Primary.ID {
 			return backup, true
 		}
-		fullEdges = []wire.Candidate{backup, r.self}
+		if h.options.Edge.GetCDN() == nil {
+			fullEdges = []wire.Candidate{backup, r.self}
+		}
 	}
 	for _, candidate := range append(h.options.Edge.RequestPlacement(r.Context(), steeringEdge, hlsformat.MoveRequest{
 		Ticket: r.route.Ticket, Reason: move.Reason, CurrentEdge: r.route.Primary.ID, CurrentBitrate: move.Bitrate,
@@ -191,12 +206,13 @@ func (h *Handler) findBackup(r *manifestRequest, primaryStatus *polledStatus) (b
 	return backup, status
 }
 
-// replaceServer sets r.server to the first of peers that is known to be ready. It starts
-// to poll those that it passes, but waits for none, which would delay a move.
+// replaceServer sets r.server to the first of peers that is ready. It leaves that to
+// the next request if it would have to wait for a poll, which would delay a move.
 func (h *Handler) replaceServer(r *manifestRequest, peers []wire.Candidate) {
+	isUnknown := false
 	for _, candidate := range peers {
 		status, _ := h.peers.watchPeer(candidate.ID)
-		if status != nil && status.Reason == wire.ReasonJoin {
+		if isUnknown = isUnknown || status == nil; !isUnknown && status.Reason == wire.ReasonJoin && !status.HasManyManifests {
 			r.server = candidate
 			return
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/overflow"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
@@ -196,6 +197,33 @@ func TestBackupPassesManifestToThirdEdge(t *testing.T) {
 		manifest := backup.getManifest(ticket, getReloadQuery(backup.getManifest(ticket, "")))
 		if !slices.Equal(manifest.Priority, formatPathways(primaryID, backupID, spareEdge.ID)) || !strings.Contains(manifest.ReloadURI, spareEdge.HTTPSHost) {
 			t.Errorf("manifest %+v, expected an unchanged primary and the next manifest from %s", manifest, spareEdge.HTTPSHost)
+		}
+	})
+}
+
+func TestViewerWithoutRoomOnAnyEdgeMovesToCDNAndStays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backup := startEdgeWithID(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity, backupID)
+		backup.cdn = &overflow.CDN{}
+		backup.options.Ledger.Open(admission.Request{Floor: 0.9 * ampleCapacity})
+		backup.failedEdge.Store(uint64(primaryID))
+		for _, query := range []string{"", "_HLS_pathway=" + overflow.PathwayID} {
+			if priority := backup.getManifest(backup.issueTicket(), query).Priority; priority[0] != overflow.PathwayID {
+				t.Errorf("query %q: priority %v, expected the CDN first", query, priority)
+			}
+			backup.failedEdge.Store(0)
+			time.Sleep(manifestHoldDuration)
+		}
+	})
+}
+
+func TestManifestLeavesRegionOfPrimary(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backup := startEdgeWithID(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity, backupID)
+		backup.remoteEdges = []wire.Candidate{{ID: 8, HTTPSHost: "far.test"}}
+		ticket := hlsformat.SealTicket(backup.cipher, &auth.Ticket{Channel: testChannel, Candidates: []wire.EdgeID{primaryID, backupID, 7}}, time.Now().Add(time.Hour))
+		if uri := backup.getManifest(ticket, getReloadQuery(backup.getManifest(ticket, ""))).ReloadURI; !strings.HasPrefix(uri, "https://far.test/") {
+			t.Errorf("the next manifest is at %s, expected far.test", uri)
 		}
 	})
 }

@@ -37,7 +37,7 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 			return err
 		}
 	}
-	if r.recent, err = h.store.listRecent(r.session.ticket.Channel); err != nil {
+	if r.recent, err = h.store.listRecent(r.getNewestEntry().Channel); err != nil {
 		return err
 	}
 	header, newest := r.writer.Header(), r.getNewestEntry()
@@ -58,7 +58,10 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 	prefix := hlsformat.PlaylistHeader
 	if route.ReplayOffset > 0 {
 		prefix += hlsformat.FormatStartTag(route.ReplayOffset)
-	} else if prefix += hlsformat.FormatLiveStartTag(newest, time.Since(h.options.Timeline.GetDueTime(newest))); route.IsBlocking {
+	} else if !hlsformat.ClassifyPlayer(r.Header).IsApple {
+		prefix += hlsformat.FormatLiveStartTag(newest, time.Since(h.options.Timeline.GetDueTime(newest)))
+	}
+	if route.IsBlocking && route.ReplayOffset == 0 {
 		prefix += hlsformat.BlockingReloadTag
 	}
 	hlsformat.SetPlaylistHeaders(header)
@@ -151,7 +154,7 @@ func (h *Handler) findEntry(ctx context.Context, r *mediaRequest) (*media.Entry,
 		return entry, nil
 	}
 	if r.file.IsInit {
-		history, err := h.store.listHistory(ctx, r.session.ticket.Channel)
+		history, err := h.store.listHistory(ctx, r.getNewestEntry().Channel)
 		if entry := r.file.FindEntry(history); entry != nil || err != nil {
 			return entry, err
 		}
@@ -167,7 +170,7 @@ func (r *mediaRequest) newWaitContext() (context.Context, context.CancelFunc) {
 
 // getEntry waits for an entry that is not saved yet.
 func (h *Handler) getEntry(ctx context.Context, r *mediaRequest, sequence uint64) (*media.Entry, error) {
-	entry, err := h.options.Timeline.GetEntry(ctx, r.session.ticket.Channel, sequence)
+	entry, err := h.options.Timeline.GetEntry(ctx, r.getNewestEntry().Channel, sequence)
 	if errors.Is(err, context.DeadlineExceeded) && sequence > r.getNewestEntry().Sequence {
 		return nil, errStreamLate
 	}

@@ -42,6 +42,9 @@ func (h *Handler) serveMultivariant(writer http.ResponseWriter, request *http.Re
 	}
 	newest := playlist.Recent[len(playlist.Recent)-1]
 	playlist.Renditions, playlist.Program = newest.Renditions, newest.Program
+	if cdn := h.options.Edge.GetCDN(); cdn != nil {
+		playlist.OverflowURL = cdn.SignBaseURL(ticket.Channel, ticket.GetSessionEndTime())
+	}
 	playlist.SetPlayer(hlsformat.ClassifyPlayer(request.Header))
 	playlist.SetHeaders(writer.Header())
 	_, _ = writer.Write(viewerhttp.NewText(playlist.Render()).Encode(writer.Header(), request, "")) // an error means that the viewer has disconnected

@@ -29,6 +29,8 @@ type Status struct {
 	Reason wire.JoinReason         `json:"reason,omitempty"`
 	Moves  map[wire.SessionID]Move `json:"moves,omitempty"`
 	IsFull bool                    `json:"full,omitempty"`
+	// HasManyManifests is set while the edge holds as many manifest requests as it has viewer slots.
+	HasManyManifests bool `json:"many_manifests,omitempty"`
 }
 
 // Move is the reason for one viewer's move, and the bitrate that it plays.
@@ -51,7 +53,10 @@ func (h *Handler) GetStatus() Status {
 		return Status{Reason: wire.ReasonLeave}
 	}
 	load := h.options.Ledger.GetLoad()
-	return Status{Moves: *h.moves.Load(), IsFull: max(float64(load.ViewerCount)/float64(load.MaxViewers), load.Floor/load.FloorCapacity) >= fullLoadFraction}
+	return Status{
+		Moves: *h.moves.Load(), HasManyManifests: h.manifestCount.Load() >= int64(load.MaxViewers),
+		IsFull: max(float64(load.ViewerCount)/float64(load.MaxViewers), load.Floor/load.FloorCapacity) >= fullLoadFraction,
+	}
 }
 
 func (h *Handler) collectMoves(now time.Time) {

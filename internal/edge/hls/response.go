@@ -77,15 +77,17 @@ func (w *responseWriter) writeChunk(chunk []byte) error {
 		}
 	}
 	wireLength, now := int(float64(len(chunk))*wireOverheadFactor), h.options.Edge.GetTime()
-	sendTime := h.pacer.Charge(now, wireLength)
-	if !w.hasPriority {
-		time.Sleep(sendTime - now)
+	// Many viewers wait for one response to the CDN.
+	if r.session != nil {
+		if sendTime := h.pacer.Charge(now, wireLength); !w.hasPriority {
+			time.Sleep(sendTime - now)
+		}
 	}
 	w.hasPriority = false
 	if err := h.options.Meter.WaitToWrite(r.Request, wireLength, time.Time{}); err != nil {
 		return err
 	}
-	if !r.session.hasSlot() {
+	if r.session != nil && !r.session.hasSlot() {
 		return errFull
 	}
 	if err := tlsbatch.Write(w.ResponseWriter, r.Request, chunk); err != nil {

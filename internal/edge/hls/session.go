@@ -190,7 +190,7 @@ func (s *session) grantPlaylist(playlist *hlsformat.MediaPlaylist, maxIndex int,
 	window, variantIndex := playlist.Entries, playlist.Stream.RenditionIndex
 	s.playlistIndex, s.isPinned = variantIndex, !player.CanFailOver
 	// A replay playlist lists everything at once, and could never change a substitute.
-	s.canSubstitute = playlist.Kind == hlsformat.LivePlaylist && (window[len(window)-1].Container != media.ContainerFMP4 || player.CanChangeInit)
+	s.canSubstitute = playlist.Kind == hlsformat.LivePlaylist && player.CanSubstitute(window[len(window)-1].Container)
 	if !slices.ContainsFunc(window, func(entry *media.Entry) bool {
 		return entry.Sequence > s.requestedSequence && !entry.Renditions[hlsformat.ClampRenditionIndex(entry, variantIndex)].IsGap()
 	}) {
@@ -240,12 +240,11 @@ func (s *session) grantSegment(entry *media.Entry, renditionIndex int, newestSeq
 	}
 	// Shaka Player needs 2 s for each step down, so one step per segment must be enough.
 	if grantedIndex < renditionIndex {
-		if s.refusedSequence == entry.Sequence && max(s.playlistIndex, renditionIndex) < s.servedIndex {
-			grantedIndex = renditionIndex
-		} else {
+		if s.refusedSequence != entry.Sequence || max(s.playlistIndex, renditionIndex) >= s.servedIndex {
 			s.refusedSequence = entry.Sequence
 			return grantedIndex, isFirst
 		}
+		grantedIndex = renditionIndex
 	}
 	s.servedIndex = max(s.playlistIndex, renditionIndex)
 	return grantedIndex, isFirst

@@ -12,7 +12,7 @@ import (
 func listRoleFiles(role pki.Role) []string {
 	fileNames := []string{trustFileName, string(role) + certificateExtension, string(role) + privateKeyExtension}
 	if role == pki.RoleEdge || role == pki.RoleSteering {
-		fileNames = append(fileNames, viewerName+certificateExtension, viewerName+privateKeyExtension, ticketKeysFileName)
+		fileNames = append(fileNames, viewerName+certificateExtension, viewerName+privateKeyExtension, ticketKeysFileName, CDNSigningKeyFileName, CDNPullKeyFileName)
 	}
 	if role == pki.RoleSteering {
 		fileNames = append(fileNames, tokenKeysFileName)
@@ -32,7 +32,9 @@ func (d Directory) Export(destination Directory, roles []pki.Role) error {
 	slices.Sort(fileNames)
 	for _, fileName := range slices.Compact(fileNames) {
 		data, err := os.ReadFile(d.getPath(fileName))
-		if err != nil {
+		if os.IsNotExist(err) && (fileName == CDNSigningKeyFileName || fileName == CDNPullKeyFileName) {
+			continue
+		} else if err != nil {
 			return err
 		}
 		writeFile := writePrivateFile

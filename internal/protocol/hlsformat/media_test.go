@@ -2,6 +2,7 @@ package hlsformat
 
 import (
 	"fmt"
+	"net/http"
 	"regexp"
 	"strings"
 	"testing"
@@ -87,6 +88,31 @@ func TestSubstituteIsDecodable(t *testing.T) {
 	} {
 		if actual := ChooseSubstitute(&media.Entry{Renditions: test.renditions}, len(test.renditions)-1, test.maxIndex); actual != test.expected {
 			t.Errorf("%s: rendition %d, expected %d", name, actual, test.expected)
+		}
+	}
+}
+
+func TestPlayerAbilities(t *testing.T) {
+	for _, test := range []struct {
+		agent, destination string
+		// expected holds whether the player fails over, and takes substitutes in MPEG-TS and in fMP4.
+		expected [3]bool
+	}{
+		{"Mozilla/5.0 Chrome/156.0", "empty", [3]bool{true, true, true}},
+		{"Mozilla/5.0 Chrome/156.0", "video", [3]bool{false, true, true}},
+		{"Lavf/59.27.100", "", [3]bool{false, true, false}},
+		{"libmpv", "", [3]bool{false, true, false}},
+		{"VLC/3.0.24 LibVLC/3.0.24", "", [3]bool{false, true, false}},
+		{"AppleCoreMedia/1.0.0", "", [3]bool{true, false, false}},
+		{"Dalvik/2.1.0", "", [3]bool{true, true, false}},
+	} {
+		header := http.Header{"User-Agent": {test.agent}}
+		if test.destination != "" {
+			header["Sec-Fetch-Dest"], header["Sec-Fetch-Mode"] = []string{test.destination}, []string{"cors"}
+		}
+		player := ClassifyPlayer(header)
+		if actual := [3]bool{player.CanFailOver, player.CanSubstitute(media.ContainerMPEGTS), player.CanSubstitute(media.ContainerFMP4)}; actual != test.expected {
+			t.Errorf("header %v gives %v, expected %v", header, actual, test.expected)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlstag"
+	"github.com/bolero-sports/spillway/internal/protocol/overflow"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
@@ -54,6 +55,8 @@ type Multivariant struct {
 	HeadSequence uint64
 	// IsBlocking makes live playlists offer blocking reload.
 	IsBlocking bool
+	// OverflowURL, unless empty, is the directory of a last pathway on the CDN. Edges may then be empty.
+	OverflowURL string
 
 	// secret is the ticket's.
 	secret [auth.SecretSize]byte
@@ -61,15 +64,17 @@ type Multivariant struct {
 
 // SetPlayer omits the pathways that player cannot use.
 func (m *Multivariant) SetPlayer(player Player) {
-	if !player.CanFailOver {
-		m.Edges = m.Edges[:1]
+	if !player.CanFailOver && len(m.Edges) > 0 {
+		m.Edges, m.OverflowURL = m.Edges[:1], ""
 	}
 }
 
 // SetHeaders sets the playlist's type, and lets a browser open its connection to the primary edge early.
 func (m *Multivariant) SetHeaders(header http.Header) {
 	header.Set("Content-Type", PlaylistContentType)
-	header.Set("Link", "<https://"+m.Edges[0].HTTPSHost+">; rel=preconnect; crossorigin")
+	if len(m.Edges) > 0 {
+		header.Set("Link", "<https://"+m.Edges[0].HTTPSHost+">; rel=preconnect; crossorigin")
+	}
 }
 
 // Render returns the playlist.
@@ -79,10 +84,24 @@ func (m *Multivariant) Render() []byte {
 		text = append(text, independentSegmentsTag...)
 	}
 	text = appendCaptions(append(text, m.Program.Declarations...), m.Program.Tracks)
-	hasStartPathway := m.StartRenditionCount > 0
 	if m.ReplayOffset > 0 {
 		text = append(text, FormatStartTag(m.ReplayOffset)...)
 	}
+	if len(m.Edges) > 0 {
+		text = m.appendEdgePathways(text)
+	}
+	if m.OverflowURL != "" {
+		kind := LivePlaylist
+		if m.ReplayOffset > 0 {
+			kind = ReplayPlaylist
+		}
+		text = m.appendPathway(text, overflow.PathwayID, func(directory string) string { return m.OverflowURL + directory + "/" + string(kind) })
+	}
+	return text
+}
+
+func (m *Multivariant) appendEdgePathways(text []byte) []byte {
+	hasStartPathway := m.StartRenditionCount > 0
 	route := Route{Ticket: m.Ticket, ReplayOffset: m.ReplayOffset, IsBlocking: m.IsBlocking}
 	primary, firstPathwayID := m.Edges[0], FormatPathwayID(m.Edges[0].ID)
 	if hasStartPathway {

@@ -18,7 +18,7 @@ import (
 const PathPrefix = "/hls/"
 
 // JoinPattern is the http.ServeMux pattern of the multivariant playlist on a steering node.
-const JoinPattern = "GET " + PathPrefix + "{token}/{channel}/" + multivariantFileName
+const JoinPattern = "GET " + PathPrefix + "{token}/{channel}/" + MultivariantFileName
 
 // MediaPattern is the pattern of media playlists, segments and initialization sections.
 const MediaPattern = "GET " + PathPrefix + "{ticket}/{rendition}/{file}"
@@ -26,7 +26,8 @@ const MediaPattern = "GET " + PathPrefix + "{ticket}/{rendition}/{file}"
 // SteeringFileName is the name of the Content Steering manifest.
 const SteeringFileName = "steering.json"
 
-const multivariantFileName = "index.m3u8"
+// MultivariantFileName is the name of every multivariant playlist.
+const MultivariantFileName = "index.m3u8"
 
 // PlaylistKind is the file name of a media playlist.
 type PlaylistKind string
@@ -39,7 +40,7 @@ const (
 
 // FormatJoinURL returns the URL that a player opens, on the steering node at hostPort.
 func FormatJoinURL(hostPort, token, channel string) string {
-	return formatURL(hostPort, url.PathEscape(token), url.PathEscape(channel), multivariantFileName)
+	return formatURL(hostPort, url.PathEscape(token), url.PathEscape(channel), MultivariantFileName)
 }
 
 func formatURL(hostPort string, elements ...string) string {

@@ -15,7 +15,7 @@ const (
 	// PlacementPattern is the call with which a broadcaster's backend has a steering node place a viewer. The reply is a Placement.
 	PlacementPattern = "POST " + PathPrefix + "{token}/{channel}/" + placementFileName
 	// PlacedPattern is the pattern of such a viewer's multivariant playlist on an edge.
-	PlacedPattern = "GET " + PathPrefix + "{ticket}/" + multivariantFileName
+	PlacedPattern = "GET " + PathPrefix + "{ticket}/" + MultivariantFileName
 
 	placementFileName = "placement"
 )
@@ -57,9 +57,13 @@ func (m *Multivariant) BuildPlacement() Placement {
 	if m.IsBlocking {
 		query.Set("reload", "blocking")
 	}
+	if len(m.Edges) == 0 {
+		query.Del("tag")
+		return Placement{URL: m.OverflowURL + MultivariantFileName + "?" + query.Encode(), FallbackURLs: []string{}}
+	}
 	var urls []string
 	for index := range m.Edges {
-		urls = append(urls, formatURL(m.Edges[(len(m.Edges)-index)%len(m.Edges)].HTTPSHost, m.Ticket, multivariantFileName)+"?"+query.Encode())
+		urls = append(urls, formatURL(m.Edges[(len(m.Edges)-index)%len(m.Edges)].HTTPSHost, m.Ticket, MultivariantFileName)+"?"+query.Encode())
 	}
 	return Placement{URL: urls[0], FallbackURLs: urls[1:]}
 }
@@ -71,7 +75,7 @@ func ParsePlacedURL(ticketText string, ticket *auth.Ticket, query url.Values) *M
 		return nil
 	}
 	m := &Multivariant{Ticket: ticketText, ReplayOffset: route.ReplayOffset, IsBlocking: route.IsBlocking, secret: ticket.Secret}
-	m.MaxBitrate, _ = strconv.ParseInt(query.Get("max_bitrate"), 10, 64) // 0 if it is absent
+	m.MaxBitrate = ParseMaxBitrate(query)
 	for index, host := range query["host"] {
 		m.Edges = append(m.Edges, wire.Candidate{ID: ticket.Candidates[index], HTTPSHost: host})
 	}
@@ -79,6 +83,12 @@ func ParsePlacedURL(ticketText string, ticket *auth.Ticket, query url.Values) *M
 		return nil
 	}
 	return m
+}
+
+// ParseMaxBitrate returns the Multivariant.MaxBitrate in the query of a Placement's URL.
+func ParseMaxBitrate(query url.Values) int64 {
+	bitrate, _ := strconv.ParseInt(query.Get("max_bitrate"), 10, 64) // 0 if it is absent
+	return bitrate
 }
 
 func (m *Multivariant) computeHostsTag() string {

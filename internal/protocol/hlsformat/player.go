@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"regexp"
 	"strings"
+
+	"github.com/bolero-sports/spillway/internal/media"
 )
 
 // singlePathwayAgents matches libavformat, mpv, VLC and GStreamer.
@@ -16,13 +18,22 @@ type Player struct {
 	CanFailOver bool
 	// CanChangeInit is set for a player that obeys an EXT-X-MAP which follows no discontinuity.
 	CanChangeInit bool
+	// IsApple is set for AVPlayer and Safari. Their authoring rules allow a change
+	// of encoding only at a discontinuity, and they reject FormatLiveStartTag.
+	IsApple bool
 }
 
-// ClassifyPlayer assumes of an unknown player what the HLS specification requires.
+// CanSubstitute reports whether the player decodes another rendition's segments of container in its playlist.
+func (p Player) CanSubstitute(container media.Container) bool {
+	return !p.IsApple && (container != media.ContainerFMP4 || p.CanChangeInit)
+}
+
+// ClassifyPlayer assumes that an unknown player fails over, and keeps its first initialization section.
 func ClassifyPlayer(header http.Header) Player {
 	isChromiumElement := header.Get("Sec-Fetch-Dest") == "video" && strings.Contains(header.Get("User-Agent"), "Chrome/")
 	return Player{
 		CanFailOver:   !singlePathwayAgents.MatchString(header.Get("User-Agent")) && !isChromiumElement,
 		CanChangeInit: header.Get("Origin") != "" || header.Get("Sec-Fetch-Mode") != "",
+		IsApple:       strings.HasPrefix(header.Get("User-Agent"), "AppleCoreMedia") || header.Get("X-Playback-Session-Id") != "",
 	}
 }

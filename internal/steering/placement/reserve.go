@@ -28,3 +28,12 @@ func (p *Placer) ChooseReserve(now time.Duration, chosen []wire.Candidate) (wire
 	}
 	return wire.Candidate{}, false
 }
+
+// nativeSlotFraction of the slots is kept for native viewers, who cannot use a CDN.
+const nativeSlotFraction = 0.1
+
+// IsNearlyFull reports whether no available region has more free slots than those kept for native viewers.
+func (p *Placer) IsNearlyFull(now time.Duration) bool {
+	hasRoom := func(pool *pool) bool { return pool.estimateFreeSlotFraction(&pool.usable) > nativeSlotFraction }
+	return !hasRoom(p.local) && !slices.ContainsFunc(p.remotes, func(region *remoteRegion) bool { return region.wasAvailableAt(now) && hasRoom(region.pool) })
+}

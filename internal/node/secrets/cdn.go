@@ -1,0 +1,24 @@
+package secrets
+
+import (
+	"fmt"
+	"strings"
+)
+
+// The operator writes these files, and gives their contents to the overflow CDN.
+const (
+	CDNSigningKeyFileName = "cdn-signing.key"
+	CDNPullKeyFileName    = "cdn-pull.key"
+)
+
+const minCDNKeyLength = 20
+
+// ReadCDNKey returns the text of one of those files, without surrounding white space.
+func (d Directory) ReadCDNKey(fileName string) (string, error) {
+	data, err := readTextFile(d.getPath(fileName))
+	key := strings.TrimSpace(string(data))
+	if err == nil && len(key) < minCDNKeyLength {
+		err = fmt.Errorf("%s must have at least %d characters, got %d", d.getPath(fileName), minCDNKeyLength, len(key))
+	}
+	return key, err
+}

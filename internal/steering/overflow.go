@@ -1,0 +1,69 @@
+package steering
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/node/secrets"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/overflow"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/transport/httpcall"
+)
+
+// cdnProbeInterval is also the timeout of a probe.
+const cdnProbeInterval = 2 * time.Second
+
+// probeCDN keeps s.workingCDN current until ctx is done. A probe takes a viewer's path: its signature, the CDN, the pull and an edge.
+func (s *server) probeCDN(ctx context.Context) {
+	authorities, err := x509.SystemCertPool()
+	if err != nil {
+		authorities = x509.NewCertPool()
+	}
+	own, _ := os.ReadFile(secrets.Directory(s.env.GetConfig().SecretsDirectory).GetTrustPath()) // the node has just read it
+	authorities.AppendCertsFromPEM(own)
+	client := &http.Client{Timeout: cdnProbeInterval, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}}}
+	defer client.CloseIdleConnections()
+	for hasFailed := false; ; {
+		cdn := s.env.GetCDN()
+		if cdn != nil {
+			err := sendProbe(ctx, client, cdn)
+			if err != nil && !hasFailed && ctx.Err() == nil {
+				s.env.Logger.Warn("the CDN does not work, so viewers without room are refused", "address", cdn.Address, "error", err)
+			}
+			if hasFailed = err != nil; hasFailed {
+				cdn = nil
+			}
+		}
+		s.workingCDN.Store(cdn)
+		select {
+		case <-time.After(cdnProbeInterval):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func sendProbe(ctx context.Context, client *http.Client, cdn *overflow.CDN) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, cdn.SignBaseURL(overflow.ProbeChannel, time.Now().Add(time.Minute))+overflow.ProbeFile, nil)
+	if err == nil {
+		_, err = httpcall.FetchBody(client, request, 1)
+	}
+	return err
+}
+
+// chooseCDN returns the CDN if it works for this viewer, and whether the viewer should go there without a placement.
+func (s *server) chooseCDN(join *wire.JoinRequest) (cdn *overflow.CDN, isPreferred bool) {
+	cdn = s.workingCDN.Load()
+	if cdn == nil || slices.ContainsFunc(join.Excluded, func(id wire.EdgeID) bool { return hlsformat.FormatPathwayID(id) == overflow.PathwayID }) {
+		return nil, false
+	}
+	s.updatePlacer(func(now time.Duration) { isPreferred = s.placer.IsNearlyFull(now) })
+	return cdn, isPreferred || rand.Float64() < float64(s.env.GetConfig().Overflow.Share)
+}

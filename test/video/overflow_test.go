@@ -1,0 +1,142 @@
+package video_test
+
+import (
+	"crypto/rand"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench/cluster"
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
+	"github.com/bolero-sports/spillway/internal/bench/video"
+	"github.com/bolero-sports/spillway/internal/config/units"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/node/secrets"
+	"github.com/bolero-sports/spillway/internal/protocol/overflow"
+	"github.com/bolero-sports/spillway/internal/system/process"
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+// testCDN is nginx with the shipped configuration, in front of a deployment with one edge.
+type testCDN struct {
+	overflow.CDN
+	directory string
+	nginx     *process.Process
+}
+
+func startDeploymentWithCDN(t *testing.T, slotCount int) (*deployment, *testCDN) {
+	if _, err := exec.LookPath("nginx"); err != nil {
+		testutil.SkipOutsideCI(t, "nginx is not on PATH")
+	}
+	listener := testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
+	cdn := &testCDN{CDN: overflow.CDN{Address: listener.Addr().String(), SigningKey: rand.Text(), PullKey: rand.Text()}, directory: t.TempDir()}
+	var writeKeys sync.Once
+	d := startDeploymentWithOptions(t, video.Options{
+		EdgeCount: 1, EdgeCapacity: units.Gbps, MaxViewers: slotCount, Container: media.ContainerFMP4,
+		Cluster: cluster.Options{Directory: filepath.Join(cdn.directory, "cluster"), Settings: []string{"overflow.address=" + cdn.Address}, PrepareCommand: func(scenario.Node, *exec.Cmd) {
+			writeKeys.Do(func() {
+				for name, key := range map[string]string{secrets.CDNSigningKeyFileName: cdn.SigningKey, secrets.CDNPullKeyFileName: cdn.PullKey} {
+					testutil.RequireSuccess(t, os.WriteFile(filepath.Join(cdn.directory, "cluster", "secrets", name), []byte(key+"\r\n"), 0o600))
+				}
+			})
+		}},
+	})
+	server := strings.NewReplacer(
+		"CACHE_DIRECTORY", cdn.directory+"/cache", "EDGE_ADDRESS", d.ViewerAddresses[0].String(), "CDN_ADDRESS", cdn.Address,
+		"CDN_CERTIFICATE", string(d.GetSecrets())+"/viewer.crt", "CDN_PRIVATE_KEY", string(d.GetSecrets())+"/viewer.key",
+		"SIGNING_KEY", cdn.SigningKey, "PULL_KEY", cdn.PullKey, "EDGE_CERTIFICATE_NAME", "localhost", "EDGE_AUTHORITIES", d.GetSecrets().GetTrustPath(),
+	).Replace(string(testutil.RequireValue(os.ReadFile(repositoryRoot + "/packaging/nginx/overflow.conf"))))
+	configuration := `daemon off; master_process off; pid nginx.pid; events {} http { log_format cache $upstream_cache_status; access_log access.log cache;
+		client_body_temp_path t1; proxy_temp_path t2; fastcgi_temp_path t3; uwsgi_temp_path t4; scgi_temp_path t5;` + "\n" + server + "}"
+	testutil.RequireSuccess(t, os.WriteFile(cdn.directory+"/nginx.conf", []byte(configuration), 0o600))
+	command := exec.Command("nginx", "-p", cdn.directory, "-c", "nginx.conf", "-e", "stderr")
+	command.Stderr = t.Output()
+	testutil.RequireSuccess(t, listener.Close())
+	cdn.nginx = testutil.RequireValue(process.Start(command))
+	t.Cleanup(cdn.nginx.Kill)
+	testutil.WaitUntil(t, "steering lists the CDN", func() bool {
+		time.Sleep(time.Second)
+		playlist, _, _ := d.fetchURL(d.JoinURL)
+		return strings.Contains(string(playlist), cdn.Address)
+	})
+	return d, cdn
+}
+
+// followPlaylist fetches a live playlist and its newest segment once per segment duration, until the test ends.
+func (d *deployment) followPlaylist(playlistURL string) {
+	for d.t.Context().Err() == nil {
+		if playlist, _, err := d.fetchURL(playlistURL); err == nil {
+			uris := listURIs(playlist)
+			_, _, _ = d.fetchURL(strings.TrimSuffix(playlistURL, "live.m3u8") + uris[len(uris)-1]) // the real players report failures
+		}
+		time.Sleep(2 * time.Second)
+	}
+}
+
+func TestExcessViewersOverflowToCDN(t *testing.T) {
+	reserveCores(t)
+	const slotCount = 100
+	d, cdn := startDeploymentWithCDN(t, slotCount)
+	var followers sync.WaitGroup
+	t.Cleanup(followers.Wait)
+	overflowCount, manifestURL := 0, expectMatch(t, "the multivariant playlist", string(d.fetchWithCacheControl(d.JoinURL, "no-store")), `SERVER-URI="(.*?)"`)[1]
+	expectMatch(t, "the steering manifest", string(d.fetchWithCacheControl(manifestURL, "no-store")), overflow.PathwayID+`"\]`)
+	// Steering's estimate runs ahead of a surge, so the edge's last slots fill later.
+	edgeCount := 0
+	testutil.WaitUntil(t, "the audience is 1.5 times the slots, and the edge nearly full", func() bool {
+		playlistURL := listURIs(d.fetchWithCacheControl(d.JoinURL, "no-store"))[0]
+		d.fetchWithCacheControl(playlistURL, "max-age=1")
+		if strings.Contains(playlistURL, cdn.Address) {
+			overflowCount++
+		} else {
+			edgeCount++
+		}
+		followers.Go(func() { d.followPlaylist(playlistURL) })
+		time.Sleep(40 * time.Millisecond)
+		return edgeCount >= slotCount*9/10 && edgeCount+overflowCount >= slotCount*3/2
+	})
+	if edgeCount > slotCount*95/100 {
+		t.Errorf("HLS viewers took %d of %d slots, expected some to stay free for native viewers", edgeCount, slotCount)
+	}
+
+	viewers := d.openStockViewers()
+	page := d.openApplication(d.PageURL, "")
+	waitUntilAllPlay(viewers, 8)
+	page.WaitUntil(fmt.Sprintf("video.played.length > 0 && video.played.end(0) - video.played.start(0) > 8 && player.getStatus().edge === %q", cdn.Address))
+	expectNoFreeze(t, viewers, "on the CDN")
+	for _, v := range viewers {
+		if host := v.getHost(); host != cdn.Address {
+			t.Errorf("%s plays from %s, expected the CDN at %s", v.name, host, cdn.Address)
+		}
+	}
+	log := testutil.RequireValue(os.ReadFile(cdn.directory + "/access.log"))
+	hitCount, missCount := len(regexp.MustCompile("HIT|UPDATING").FindAll(log, -1)), len(regexp.MustCompile("MISS|EXPIRED").FindAll(log, -1))
+	if t.Logf("%d viewers on the CDN had %d hits and %d misses", overflowCount, hitCount, missCount); hitCount < 9*missCount {
+		t.Error("expected a hit ratio of at least 90%")
+	}
+
+	for _, url := range []string{
+		cdn.SignBaseURL(video.Channel, time.Now().Add(-time.Minute)), strings.Replace(cdn.SignBaseURL("other", time.Now().Add(time.Hour)), ".other/", "."+video.Channel+"/", 1),
+		fmt.Sprintf("https://%s%s%s/", d.ViewerAddresses[0], overflow.PullPrefix, video.Channel),
+	} {
+		if _, _, err := d.fetchURL(url + "0/live.m3u8"); !strings.Contains(fmt.Sprint(err), "status 403") {
+			t.Errorf("%s gives the error %v, expected status 403", url, err)
+		}
+	}
+
+	cdn.nginx.Kill()
+	testutil.WaitUntil(t, "a join is refused", func() bool {
+		playlist, header, err := d.fetchURL(d.JoinURL)
+		if err == nil && !strings.Contains(listURIs(playlist)[0], cdn.Address) {
+			followers.Go(func() { d.followPlaylist(listURIs(playlist)[0]) })
+		}
+		return header.Get("Retry-After") != ""
+	})
+}
