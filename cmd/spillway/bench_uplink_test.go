@@ -1,6 +1,7 @@
 package main
 
 import (
+	"flag"
 	"math"
 	"os"
 	"regexp"
@@ -23,13 +24,18 @@ audience: [{viewers: {0s: 30, 2s: 60}}]
 faults: [{at: 6s, action: limit_capacity, role: edge, capacity_factor: 28%, duration: 1m}]
 `
 
-// BenchmarkNarrowedUplink measures the estimate with real TCP. It needs idle cores, because the emulated uplink
-// forwards nothing while the generator is descheduled. Package delivery tests the same audience in simulated time.
-func BenchmarkNarrowedUplink(b *testing.B) {
+var isMachineIdle = flag.Bool("idle-machine", false, "run the tests that no other test may run beside")
+
+// The emulated uplink forwards nothing while the generator is descheduled, and is then really
+// narrower. Package delivery tests the same audience with such pauses, in simulated time.
+func TestEdgeFindsNarrowedUplinkWithBothKindsOfViewer(t *testing.T) {
+	if !*isMachineIdle {
+		t.Skip("the test needs -idle-machine")
+	}
 	const realCapacity = 28e6
-	requireTunnelDevice(b)
-	w := newWorkspace(b)
-	testutil.RequireSuccess(b, os.WriteFile(w.getPath("scenario.yaml"), []byte(narrowUplinkScenario), 0o600))
+	requireTunnelDevice(t)
+	w := newWorkspace(t)
+	testutil.RequireSuccess(t, os.WriteFile(w.getPath("scenario.yaml"), []byte(narrowUplinkScenario), 0o600))
 	w.checkReport(w.runCommand("bench", "scenario.yaml", "--report", "report.json", "--output-directory", "output"))
 	log := testutil.RequireValue(os.ReadFile(w.getPath("output/logs/city-edge-1.log")))
 	// The estimate grows between these cuts, so they are its lowest values.
@@ -37,10 +43,8 @@ func BenchmarkNarrowedUplink(b *testing.B) {
 	for _, match := range regexp.MustCompile(`lowering capacity.*"capacity":(\d+)`).FindAllSubmatch(log, -1) {
 		estimates = append(estimates, testutil.RequireValue(strconv.ParseFloat(string(match[1]), 64)))
 	}
-	b.Logf("estimates: %.3g", estimates)
+	t.Logf("estimates: %.3g", estimates)
 	if slices.Sort(estimates); len(estimates) == 0 || math.Abs(estimates[len(estimates)/2]/realCapacity-1) > 0.1 {
-		b.Fatalf("the estimates are %.3g, expected a median within 10%% of %.3g", estimates, realCapacity)
+		t.Errorf("the estimates are %.3g, expected a median within 10%% of %.3g", estimates, realCapacity)
 	}
-	b.ReportMetric(estimates[len(estimates)/2]/realCapacity, "median-ratio")
-	b.ReportMetric(estimates[0]/realCapacity, "lowest-ratio")
 }
