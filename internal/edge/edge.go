@@ -64,8 +64,6 @@ func Run(ctx context.Context, env *node.Environment) error {
 }
 
 func (s *server) serveViewers(ctx context.Context) error {
-	supervisor := newSupervisor(s)
-	defer reserveProcessors(s.workers)()
 	// Everything keeps running during the drain that follows ctx.
 	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
@@ -75,7 +73,7 @@ func (s *server) serveViewers(ctx context.Context) error {
 	}
 	group.Go(func() error { return s.https.serveViewers(serveContext) })
 	group.Go(func() error { return s.browsers.serveViewers(serveContext) })
-	group.Go(func() error { return supervisor.run(serveContext) })
+	group.Go(func() error { return newSupervisor(s).run(serveContext) })
 	for _, run := range []func(context.Context){s.relay.Run, s.https.handler.Run, s.runReporter, s.sessionLog.writeRecords} {
 		group.Go(func() error {
 			run(serveContext)

@@ -2,7 +2,11 @@ package edge
 
 import (
 	"context"
+	"runtime"
 	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
@@ -16,14 +20,19 @@ const sweepInterval = time.Second
 // supervisor sets the edge's limits from what its uplink and its CPU carry.
 type supervisor struct {
 	*server
-	meter     processorMeter
+	yielder   overload.Yielder
 	uplink    *admission.CapacityEstimator
 	processor *admission.ProcessorEstimator
+	// processTime and sentBytes are the totals at the latest sample.
+	processTime time.Duration
+	sentBytes   uint64
 }
 
 func newSupervisor(s *server) *supervisor {
-	meter := newProcessorMeter()
-	return &supervisor{s, meter, admission.NewCapacityEstimator(float64(s.env.GetNode().Capacity)), admission.NewProcessorEstimator(meter.coreCount)}
+	return &supervisor{
+		server: s, processTime: getProcessTime(),
+		uplink: admission.NewCapacityEstimator(float64(s.env.GetNode().Capacity)), processor: admission.NewProcessorEstimator(),
+	}
 }
 
 // run follows the edge's capacity and the state of its timeline until ctx is cancelled.
@@ -35,19 +44,13 @@ func (s *supervisor) run(ctx context.Context) error {
 	context.AfterFunc(ctx, func() { _ = timer.Close() })
 	for startTime, sweepTime := time.Now(), time.Now(); ; {
 		dueTime := startTime.Add(time.Since(startTime).Truncate(admission.ObservationInterval) + admission.ObservationInterval)
-		wasIdle := overload.WaitUntilIdle(dueTime)
+		wasIdle := s.yielder.WaitUntilIdle(dueTime)
 		if timer.SleepUntil(dueTime) != nil {
 			return nil //nolint:nilerr // Only the cancellation of ctx closes the timer.
 		}
 		now := time.Now()
 		interval, wasPaused := s.shared.Clock.Advance(now.Sub(s.shared.Epoch))
-		sample := s.meter.takeSample(interval, s.workers, s.shared.Counters.SentBytes.Load())
-		// The goroutines of tunnels wait as long as this one.
-		isDelayed := s.https.hasDelayedRequest.Swap(false) || now.Sub(dueTime) > overload.MaxQueueDelay
-		if sample.HasBacklog = sample.HasBacklog || isDelayed && !wasIdle; sample.HasBacklog || !wasIdle {
-			sample.SaturatedTime = interval
-		}
-		hasExcess := s.updateLimits(sample, s.updateUplink(interval, wasPaused))
+		hasExcess := s.updateLimits(s.takeSample(interval, now.Sub(dueTime), wasIdle), s.updateUplink(interval, wasPaused))
 		s.updateDeparture(now)
 		if hasExcess || now.Sub(sweepTime) >= sweepInterval {
 			sweepTime = now
@@ -60,6 +63,31 @@ func (s *supervisor) run(ctx context.Context) error {
 			}
 		}
 	}
+}
+
+// takeSample describes the interval since the previous call. wakeDelay is how long this goroutine has waited for a processor, as those of tunnels do.
+func (s *supervisor) takeSample(interval, wakeDelay time.Duration, wasIdle bool) admission.ProcessorSample {
+	processTime, sentBytes := getProcessTime(), s.shared.Counters.SentBytes.Load()
+	sample := admission.ProcessorSample{
+		Interval: interval, CoreCount: runtime.GOMAXPROCS(0), ProcessTime: processTime - s.processTime, SentBytes: float64(sentBytes - s.sentBytes),
+		HasBacklog: (s.https.hasDelayedRequest.Swap(false) || wakeDelay > overload.MaxQueueDelay) && !wasIdle,
+	}
+	s.processTime, s.sentBytes = processTime, sentBytes
+	for _, w := range s.workers {
+		busyTime, completeStepCount := min(time.Duration(w.busyTime.Swap(0)), interval), w.completeStepCount.Swap(0)
+		sample.WorkerTime, sample.HasBacklog = max(sample.WorkerTime, busyTime), sample.HasBacklog || completeStepCount == 0 && busyTime > 0
+	}
+	if sample.HasBacklog || !wasIdle {
+		sample.SaturatedTime = interval
+	}
+	return sample
+}
+
+func getProcessTime() time.Duration {
+	var reading unix.Timespec
+	// unix.ClockGettime would wake the runtime's monitor thread. The call fails only for an unknown clock.
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_PROCESS_CPUTIME_ID, uintptr(unsafe.Pointer(&reading)), 0)
+	return time.Duration(reading.Nano())
 }
 
 // updateUplink returns the uplink's capacity.
@@ -86,14 +114,14 @@ func (s *supervisor) updateLimits(sample admission.ProcessorSample, capacity flo
 	s.processor.Update(sample)
 	s.shared.SetUtilization(s.processor.GetUtilization())
 	s.shared.IsBehind.Store(s.processor.IsBehind())
-	// Handshakes would otherwise take all spare time, which the estimate would count as the cost of viewers.
-	s.env.ViewerGate.IsClosed.Store(sample.SaturatedTime > 0 && s.processor.GetUtilization() > admission.TargetUtilization && s.shared.Settings.Load().CPUBudget)
 	load, limits := ledger.GetLoad(), admission.Limits{Capacity: capacity, MaxViewers: maxViewers, OfferedViewers: maxViewers}
 	if s.shared.Settings.Load().CPUBudget {
 		limits = s.processor.LimitLoad(load, capacity, maxViewers)
 	}
 	ledger.SetLimits(limits.Capacity, limits.MaxViewers)
 	s.withheldSlotCount.Store(int64(limits.MaxViewers - limits.OfferedViewers))
+	// The handshakes of a full edge would take all spare time, which the estimate would count as the cost of its viewers.
+	s.env.ViewerGate.IsClosed.Store(sample.SaturatedTime > 0 && limits.OfferedViewers <= load.ViewerCount && limits.OfferedViewers < maxViewers)
 	return load.ViewerCount > limits.MaxViewers
 }
 

@@ -12,10 +12,8 @@ type waitMode uint8
 const (
 	// waitSkipped starts the next step at once.
 	waitSkipped waitMode = iota
-	// waitParked leaves arriving datagrams queued, and frees the processor.
+	// waitParked leaves arriving datagrams queued.
 	waitParked
-	// waitOnProcessor leaves arriving datagrams queued, and keeps the processor for a cheaper wake-up.
-	waitOnProcessor
 	// waitForDatagram ends early when a datagram arrives.
 	waitForDatagram
 )
@@ -26,8 +24,6 @@ type waitPolicy struct {
 	wakeInterval time.Duration
 	// wakeTime is the end of the latest such period.
 	wakeTime time.Duration
-	// ownsProcessor is set while other goroutines could delay a parked worker.
-	ownsProcessor bool
 }
 
 // chooseWait returns the mode and the end of the wait, given the engine's next deadline. While deadlines or
@@ -44,8 +40,6 @@ func (p *waitPolicy) chooseWait(now, deadline, tickInterval time.Duration, areDa
 		return waitParked, p.wakeTime
 	case !isBusy:
 		return waitForDatagram, deadline
-	case p.ownsProcessor:
-		return waitOnProcessor, now + tickInterval
 	default:
 		return waitParked, now + tickInterval
 	}

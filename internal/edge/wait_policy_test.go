@@ -9,7 +9,7 @@ import (
 
 func TestChooseWait(t *testing.T) {
 	const now, tickInterval = 1003 * time.Millisecond, time.Millisecond
-	dedicated, periodic := waitPolicy{ownsProcessor: true}, waitPolicy{ownsProcessor: true, wakeInterval: 10 * time.Millisecond}
+	dedicated, periodic := waitPolicy{}, waitPolicy{wakeInterval: 10 * time.Millisecond}
 	for name, test := range map[string]struct {
 		policy               waitPolicy
 		deadline             time.Duration
@@ -20,9 +20,8 @@ func TestChooseWait(t *testing.T) {
 		"work is due":                    {periodic, now, true, waitSkipped, now},
 		"no session":                     {dedicated, delivery.NoDeadline, false, waitForDatagram, delivery.NoDeadline},
 		"distant deadline":               {dedicated, now + 3*tickInterval, false, waitForDatagram, now + 3*tickInterval},
-		"near deadline":                  {dedicated, now + 2*tickInterval, false, waitOnProcessor, now + tickInterval},
-		"frequent datagrams":             {dedicated, delivery.NoDeadline, true, waitOnProcessor, now + tickInterval},
-		"shared processor":               {waitPolicy{}, now + tickInterval, false, waitParked, now + tickInterval},
+		"near deadline":                  {dedicated, now + 2*tickInterval, false, waitParked, now + tickInterval},
+		"frequent datagrams":             {dedicated, delivery.NoDeadline, true, waitParked, now + tickInterval},
 		"wake interval":                  {periodic, now + tickInterval, true, waitParked, 1010 * time.Millisecond},
 		"wake interval without sessions": {periodic, delivery.NoDeadline, false, waitForDatagram, delivery.NoDeadline},
 	} {

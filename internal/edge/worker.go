@@ -5,12 +5,12 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/edge/delivery"
 	"github.com/bolero-sports/spillway/internal/edge/tunnels"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/transport/overload"
 	"github.com/bolero-sports/spillway/internal/transport/udp"
 )
 
@@ -19,11 +19,8 @@ const (
 	// maxDatagramsPerStep is several times the feedback on one step's bursts, and takes about as long as they do.
 	// A flood of datagrams therefore leaves media half of the time, and the kernel drops its excess.
 	maxDatagramsPerStep = 3 * receiveBatchSize
-	// maxUnmonitoredTime is how long a worker may keep its processor after a wake-up before it wakes the runtime's monitor thread.
-	// That thread polls the network only after 10 ms without a poll, so an earlier wake-up would only cost CPU time.
-	maxUnmonitoredTime = 10 * time.Millisecond
-	// A wait under minParkedDuration may have found a datagram or its deadline without parking.
-	minParkedDuration = 200 * time.Microsecond
+	// timeSlice is the work after which a worker lets the other goroutines run. Nothing preempts it, because the runtime is told of none of its system calls.
+	timeSlice = 10 * time.Millisecond
 )
 
 // worker runs one engine on one socket of the edge's group.
@@ -33,14 +30,13 @@ type worker struct {
 	engine     *delivery.Engine
 	epoch      time.Time
 	waitPolicy waitPolicy
-	// monitorTime is when maxUnmonitoredTime ends, or delivery.NoDeadline once the monitor thread is awake.
-	monitorTime time.Duration
-	// busyTime is the nanoseconds spent in steps since the processorMeter last took them.
+	yielder    overload.Yielder
+	// sliceTime is the part of timeSlice that the worker has used.
+	sliceTime time.Duration
+	// busyTime is the nanoseconds spent in steps since the supervisor last took them.
 	busyTime atomic.Int64
 	// completeStepCount is the number of those steps that left no due work.
 	completeStepCount atomic.Int64
-	// shouldKeepProcessor is set by the processorMeter.
-	shouldKeepProcessor atomic.Bool
 
 	hasRequests   atomic.Bool
 	requestsMutex sync.Mutex
@@ -91,7 +87,6 @@ func (w *worker) run(ctx context.Context) error {
 // runStep handles the queued datagrams and a batch of bursts, then waits if nothing more is due.
 func (w *worker) runStep(receiver *udp.Receiver) error {
 	startTime := time.Since(w.epoch)
-	w.wakeMonitor(startTime)
 	datagramCount, err := w.receiveDatagrams(receiver)
 	if err != nil {
 		return err
@@ -102,9 +97,14 @@ func (w *worker) runStep(receiver *udp.Receiver) error {
 	}
 	w.engine.Advance(now)
 	w.port.Flush()
-	w.busyTime.Add(int64(time.Since(w.epoch) - startTime))
+	stepTime := time.Since(w.epoch) - startTime
+	w.busyTime.Add(int64(stepTime))
 	if w.engine.GetDeadline() > now {
 		w.completeStepCount.Add(1)
+	}
+	if w.sliceTime += stepTime; w.sliceTime >= timeSlice {
+		w.sliceTime = 0
+		w.yielder.YieldProcessor()
 	}
 	if datagramCount >= maxDatagramsPerStep {
 		return nil
@@ -112,36 +112,13 @@ func (w *worker) runStep(receiver *udp.Receiver) error {
 	return w.waitForWork(now, datagramCount > 1)
 }
 
-// wakeMonitor makes a system call that the scheduler is told of, which none of the worker's others is.
-// While the worker does not park, only the monitor thread polls the network for the other goroutines.
-func (w *worker) wakeMonitor(now time.Duration) {
-	if now >= w.monitorTime {
-		w.monitorTime = delivery.NoDeadline
-		_, _, _ = syscall.Syscall(syscall.SYS_GETPID, 0, 0, 0)
-	}
-}
-
-// scheduleMonitor follows a wait. One that ended at once has let no other goroutine run, so it postpones nothing.
-func (w *worker) scheduleMonitor(startTime, endTime time.Duration) {
-	if endTime-startTime >= minParkedDuration || w.monitorTime == delivery.NoDeadline {
-		w.monitorTime = endTime + maxUnmonitoredTime
-	}
-}
-
 // waitForWork carries out the wait that the policy chooses.
 func (w *worker) waitForWork(now time.Duration, areDatagramsFrequent bool) error {
-	w.waitPolicy.ownsProcessor = w.shouldKeepProcessor.Load()
 	mode, endTime := w.waitPolicy.chooseWait(now, w.engine.GetDeadline(), w.engine.GetTickInterval(now), areDatagramsFrequent)
-	if mode == waitParked || mode == waitForDatagram {
-		startTime := time.Since(w.epoch)
-		defer func() { w.scheduleMonitor(startTime, time.Since(w.epoch)) }()
-	}
 	switch mode {
 	case waitSkipped:
 	case waitParked:
 		return w.socket.Sleep(w.epoch.Add(endTime))
-	case waitOnProcessor:
-		w.socket.SleepOnProcessor(w.epoch.Add(endTime))
 	case waitForDatagram:
 		if endTime == delivery.NoDeadline {
 			return w.port.Wait(time.Time{})

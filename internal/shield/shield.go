@@ -16,6 +16,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
+	"github.com/bolero-sports/spillway/internal/transport/overload"
 )
 
 // maxTimelineAge is the confirmation age above which a shield is not ready. It outlasts an election at the origin.
@@ -26,6 +27,12 @@ var errNoOrigin = errors.New("no origin replica confirms the timeline")
 
 // Status is a shield's part of /v1/status.
 type Status = relay.Report
+
+// gatedSource is a feed.GatedSource.
+type gatedSource struct {
+	*relay.Relay
+	*overload.Gate
+}
 
 // Run serves the feed protocol to edges and steering nodes until ctx is cancelled.
 // There is nothing to drain: edges repeat an interrupted request at another shield.

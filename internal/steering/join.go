@@ -19,6 +19,8 @@ import (
 const (
 	// socketBufferSize queues about 20,000 requests, 200 ms of work for one core.
 	socketBufferSize = 16 << 20
+	// After staleRequestAge, a viewer has sent a later copy of its request.
+	staleRequestAge = 3 * overload.MaxQueueDelay
 	// receiveBatchSize amortizes system calls and delays a reply by under 0.3 ms.
 	receiveBatchSize = 64
 )
@@ -42,8 +44,14 @@ func (s *server) serveJoins(ctx context.Context, socket *udp.Socket) error {
 		now := time.Now()
 		for i := range messages {
 			message := &messages[i]
+			// Behind a standing queue the node first gives up first parts, then refuses, and then ignores what is stale.
+			handler.isBehind = queue.HasStandingQueue(now, message.ReceivedAt)
+			queueDelay := now.Sub(message.ReceivedAt)
+			if handler.isBehind && queueDelay > staleRequestAge {
+				continue
+			}
 			// A refusal costs over half as much as a placement. Refusing all might not drain the queue, and would place nobody.
-			shouldShed = queue.HasStandingQueue(now, message.ReceivedAt) && !shouldShed
+			shouldShed = handler.isBehind && queueDelay > staleRequestAge/2 && !shouldShed
 			handler.answerMessage(now, message, shouldShed)
 		}
 		sender.Flush()
@@ -63,6 +71,8 @@ type joinHandler struct {
 	mayBeRefused bool
 	// isRepeat says that the request is a copy of one that was already decided.
 	isRepeat bool
+	// isBehind says that requests queue for the CPU.
+	isBehind bool
 	reply    []byte
 	// knownNetwork, if not 0, is the client network from an earlier ticket, and replaces the one of the request.
 	knownNetwork uint32
@@ -120,7 +130,7 @@ func (h *joinHandler) decideJoin(now time.Time, address netip.Addr, shouldShed b
 
 // canSendMedia reports whether the viewer of the last decideJoin may get media with its ticket.
 func (h *joinHandler) canSendMedia() bool {
-	return len(h.candidates) > 0 && !h.mayBeRefused && h.server.env.GetConfig().Steering.MediaBudget > 0
+	return len(h.candidates) > 0 && !h.mayBeRefused && !h.isBehind && h.server.env.GetConfig().Steering.MediaBudget > 0
 }
 
 // buildReply encodes the outcome of decideJoin, with firstPart unless that is nil.

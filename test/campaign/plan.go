@@ -20,7 +20,7 @@ const (
 	longFaultExtension = 32 * time.Second
 	// longOutageExtension makes an outage last minutes, but less than the retention.
 	longOutageExtension = 2 * time.Minute
-	// overloadExtension outlasts the 10 s after which an edge without CPU headroom sends viewers elsewhere.
+	// overloadExtension outlasts the time after which an edge that only just keeps up sends viewers elsewhere.
 	overloadExtension = 10 * time.Second
 	// rebalancingDelay is the time from a recovery until viewers are moved to the recovered edges.
 	rebalancingDelay = 4 * time.Second

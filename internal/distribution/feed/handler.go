@@ -25,6 +25,8 @@ const (
 	healthyAge = 2 * HeartbeatInterval
 	// writeTimeout frees the resources of a client that has stopped reading.
 	writeTimeout = 20 * time.Second
+	// All edges ask for a segment at once, so a wait of transferSpread is no sign of overload. Refusals then begin as the next segment is saved.
+	transferSpread = 1400 * time.Millisecond
 	// maxReplayResponses bounds the replay segments that a node sends at one time.
 	maxReplayResponses = 64
 )
@@ -153,6 +155,10 @@ func (h *handler) serveSegment(writer http.ResponseWriter, request *http.Request
 			return
 		}
 		defer h.replayLimiter.ReleaseSlot()
+	}
+	if gate, isGated := h.source.(GatedSource); isGated && !gate.Admit(time.Now().Add(transferSpread)) {
+		writeError(writer, ErrOverloaded)
+		return
 	}
 	h.sendSegment(writer, request, segmentRequest, selected)
 }

@@ -19,8 +19,8 @@ const MaxListCount = 4096
 var (
 	// ErrUnavailable means that the node does not hold the data or may be behind.
 	ErrUnavailable = errors.New("data is not available on this node")
-	// ErrOverloaded means that a replay request was shed to protect live traffic.
-	ErrOverloaded = errors.New("too many concurrent replay requests")
+	// ErrOverloaded means that a replay request was shed to protect live traffic, or that the node lacks CPU time.
+	ErrOverloaded = errors.New("the node is overloaded")
 )
 
 // Priority is the traffic class of a segment request.
@@ -98,6 +98,12 @@ type Source interface {
 	// at once if the node cannot get them. The caller closes the result.
 	// Ranges are cheaper if the result is also an io.ReaderAt.
 	OpenSegment(ctx context.Context, request SegmentRequest) (io.ReadCloser, error)
+}
+
+// GatedSource is a Source that refuses transfers while its node lacks CPU time.
+type GatedSource interface {
+	Source
+	Admit(arrivalTime time.Time) bool
 }
 
 // FetchingSource is a Source whose OpenSegment may wait for another node.

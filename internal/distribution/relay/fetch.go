@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -10,6 +11,9 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 )
+
+// An upstream that has refused a live segment is left alone for up to maxRefusalHold, because a refusal costs it an eighth of a transfer.
+const maxRefusalHold = 7 * time.Second
 
 // segmentFetch is one load of a segment, over any number of attempts.
 type segmentFetch struct {
@@ -86,6 +90,9 @@ func (f segmentFetch) askPeer(ctx context.Context, name string) ([]byte, error) 
 }
 
 func (f segmentFetch) runAttempt(ctx context.Context, upstream *upstream, onProgress func()) ([]byte, error) {
+	if retryTime := upstream.retryTime.Load(); retryTime != nil && time.Now().Before(*retryTime) {
+		return nil, feed.ErrOverloaded
+	}
 	// A progress response can arrive after a cancelled fetch has returned, and restart the timer.
 	var hasReturned atomic.Bool
 	defer hasReturned.Store(true)
@@ -107,6 +114,8 @@ func (f segmentFetch) runAttempt(ctx context.Context, upstream *upstream, onProg
 	f.relay.metrics.countAttempt(len(segment), err)
 	if err == nil {
 		f.relay.startUpcoming(upstream, f.request)
+	} else if errors.Is(err, feed.ErrOverloaded) && f.request.Priority == Live {
+		upstream.retryTime.Store(new(time.Now().Add(maxRefusalHold - rand.N(maxRefusalHold/2))))
 	}
 	return segment, err
 }

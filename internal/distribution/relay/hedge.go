@@ -192,7 +192,7 @@ func (h *hedgedRequest[T]) handleResult(result attemptResult[T]) bool {
 	if isNodeFailure(result.err) {
 		finished.upstream.markSuspect(result.err)
 	}
-	if h.policy.retries {
+	if h.policy.retries && !errors.Is(result.err, feed.ErrOverloaded) {
 		finished.retryDelay = min(max(2*finished.retryDelay, firstRetryDelay), maxRetryDelay)
 		finished.readyTime = time.Now().Add(finished.retryDelay)
 		h.queue = append(h.queue, finished)

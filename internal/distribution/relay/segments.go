@@ -24,7 +24,7 @@ func newSegmentCache(capacity int64, lifetime time.Duration, mergeMisses bool) *
 
 // GetSegment returns the verified bytes of entry at renditionIndex, an index of Entry.GetSegment.
 // The caller must not modify them. Concurrent calls share one fetch. The error is ErrGap,
-// media.ErrExpired, feed.ErrOverloaded for a shed replay, or one worth a retry.
+// media.ErrExpired, feed.ErrOverloaded for a shed request, or one worth a retry.
 func (r *Relay) GetSegment(ctx context.Context, entry *media.Entry, renditionIndex int, priority feed.Priority) ([]byte, error) {
 	if isGap(entry, renditionIndex) {
 		return nil, ErrGap

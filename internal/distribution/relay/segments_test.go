@@ -167,6 +167,38 @@ func TestReplayIsShedWhileLiveIsOverdue(t *testing.T) {
 	})
 }
 
+// refusingSource is a feed.GatedSource without CPU time.
+type refusingSource struct {
+	feed.Source
+	refusalCount atomic.Int64
+}
+
+func (s *refusingSource) Admit(time.Time) bool {
+	s.refusalCount.Add(1)
+	return false
+}
+
+func TestOverloadedShieldIsAskedOnceAndThenLeftAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		shield := &refusingSource{Source: f.source}
+		f.serveSource("shield", shield)
+		edge := f.startRelay("edge", false, listUpstreams(relay.TierNear, "shield"))
+		entries := f.appendEntries(3)
+		for _, entry := range entries {
+			if _, err := edge.GetSegment(t.Context(), entry, 0, relay.Live); !errors.Is(err, feed.ErrOverloaded) || shield.refusalCount.Load() != 1 {
+				t.Errorf("error is %v after %d refusals, expected ErrOverloaded after 1", err, shield.refusalCount.Load())
+			}
+			time.Sleep(time.Second)
+		}
+		f.serveSource("shield", f.source)
+		time.Sleep(5 * time.Second)
+		if err := f.fetchAndCompare(edge, entries[2], 0, relay.Live); err != nil {
+			t.Errorf("8 s after the refusal: %v", err)
+		}
+	})
+}
+
 func TestReplayLeavesSlowShieldWithinOneSegmentDuration(t *testing.T) {
 	for _, slowShield := range nearShields {
 		synctest.Test(t, func(t *testing.T) {

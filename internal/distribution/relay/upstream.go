@@ -49,6 +49,8 @@ type Upstream struct {
 
 // upstream adds the observed health. A suspect upstream is tried last, until it passes a health check.
 type upstream struct {
+	// retryTime is nil until the upstream refuses a live segment.
+	retryTime atomic.Pointer[time.Time]
 	Upstream
 	client *feed.Client
 	logger *slog.Logger

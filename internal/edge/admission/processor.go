@@ -30,8 +30,9 @@ const (
 	// riseGain is the part of a higher measurement that the estimate takes per observation. Viewers
 	// that are admitted stay, so the limit must follow a core's slower seconds rather than its fastest.
 	riseGain = 0.05
-	// coreAcceleration, per second squared, raises the available cores since they were last measured: by 10% in 10 s, and threefold in 33 s.
-	coreAcceleration = 0.002
+	// The memory of a lack of cores, in seconds, is the square of its duration, up to maxShortageDuration.
+	// A moment without a processor thus costs no capacity, and a quota is probed slowly.
+	maxShortageDuration = 3500 * time.Millisecond
 	// windowDuration is a segment interval, within which the load is uneven.
 	windowDuration = 2 * time.Second
 	// An edge sheds viewers once they have missed maxDeficit, which is before they fail over and multiply its load.
@@ -43,7 +44,8 @@ const (
 
 // ProcessorSample is what the edge has used and done in one observation interval.
 type ProcessorSample struct {
-	Interval time.Duration
+	Interval  time.Duration
+	CoreCount int
 	// ProcessTime is the CPU time of the process, and WorkerTime the part of Interval in which its busiest worker had work.
 	ProcessTime, WorkerTime time.Duration
 	// SaturatedTime is Interval if work has waited for a processor throughout, and otherwise 0.
@@ -55,20 +57,22 @@ type ProcessorSample struct {
 	SentBytes              float64
 }
 
-// ProcessorEstimator finds the capacity and the number of viewers that the edge's CPU allows. It sets no limit at first.
+// ProcessorEstimator finds the capacity and the number of viewers that the edge's CPU allows.
 type ProcessorEstimator struct {
 	window []ProcessorSample
-	// availableCores is below coreCount if a quota or other processes have kept a saturated edge from using them all.
-	coreCount, availableCores float64
+	// availableCores is below CoreCount if a quota or other processes have kept a saturated edge from using them all.
+	availableCores float64
 	// timeSinceBehind is 0 while the edge is behind. deficit is the media time that a mean viewer has missed in the present backlog.
 	timeSinceBehind, deficit time.Duration
+	// shortageDuration is the saturated time since availableCores last equalled CoreCount.
+	shortageDuration time.Duration
 	// workCapacity is the work at TargetUtilization. meanRate is the bit rate per viewer at which it was measured.
 	workCapacity, meanRate, utilization float64
 }
 
-// NewProcessorEstimator returns the estimator of a process that may use coreCount cores.
-func NewProcessorEstimator(coreCount int) *ProcessorEstimator {
-	return &ProcessorEstimator{coreCount: float64(coreCount), availableCores: float64(coreCount), workCapacity: math.MaxFloat32}
+// NewProcessorEstimator returns an estimator that sets no limit at first.
+func NewProcessorEstimator() *ProcessorEstimator {
+	return &ProcessorEstimator{availableCores: math.MaxFloat32, workCapacity: math.MaxFloat32}
 }
 
 // Update takes the sample of the last interval.
@@ -79,21 +83,28 @@ func (e *ProcessorEstimator) Update(sample ProcessorSample) {
 	usedCores, isBehind := max(sum.ProcessTime, 1).Seconds()/seconds, sum.SaturatedTime >= minSaturatedDuration
 	if isBehind {
 		// A process that never idles gets exactly what is available.
-		e.availableCores = saturatedProcessTime.Seconds() / sum.SaturatedTime.Seconds()
-		e.timeSinceBehind = 0
+		e.availableCores = max(saturatedProcessTime, 1).Seconds() / sum.SaturatedTime.Seconds()
+		e.timeSinceBehind, e.shortageDuration = 0, min(e.shortageDuration+sample.SaturatedTime, maxShortageDuration)
 	} else {
 		e.timeSinceBehind, servedTime = e.timeSinceBehind+sample.Interval, max(servedTime, sum.DueTime)
-		growth := 1 + coreAcceleration*e.timeSinceBehind.Seconds()*sample.Interval.Seconds()
-		e.availableCores = min(max(growth*e.availableCores, usedCores), e.coreCount)
+		memory := math.Pow(1+e.shortageDuration.Seconds(), 2)
+		e.availableCores = max(e.availableCores*(1+e.timeSinceBehind.Seconds()*sample.Interval.Seconds()/(memory*memory)), usedCores)
+	}
+	if e.availableCores >= float64(sample.CoreCount) {
+		e.availableCores, e.shortageDuration = float64(sample.CoreCount), 0
 	}
 	e.utilization = max(usedCores/e.availableCores, sum.WorkerTime.Seconds()/seconds)
 
 	work := (8*sum.SentBytes + viewerWork*servedTime.Seconds()) / seconds
 	measured := max(TargetUtilization*work/e.utilization, minWorkCapacity)
-	if e.utilization < minUtilization && !isBehind {
-		e.workCapacity = min(max(measured, (1+riseGain)*e.workCapacity), math.MaxFloat32)
-	} else {
+	switch {
+	case e.utilization > TargetUtilization:
+		// A backlog is sent in larger batches, which cost less than the usual load.
+		e.workCapacity = min(measured, e.workCapacity)
+	case e.utilization >= minUtilization:
 		e.workCapacity = min(measured, e.workCapacity+riseGain*(measured-e.workCapacity))
+	default:
+		e.workCapacity = min(max(measured, (1+riseGain*minUtilization/e.utilization)*e.workCapacity), math.MaxFloat32)
 	}
 	e.meanRate = 8 * sum.SentBytes / max(servedTime.Seconds(), 1)
 }
@@ -134,8 +145,11 @@ func (e *ProcessorEstimator) addSample(newest ProcessorSample) (sum ProcessorSam
 // GetUtilization returns the busy fraction of the available cores, or of the busiest worker if that is higher.
 func (e *ProcessorEstimator) GetUtilization() float64 { return min(e.utilization, 1) }
 
-// IsBehind reports whether work has recently queued for the CPU.
-func (e *ProcessorEstimator) IsBehind() bool { return e.timeSinceBehind == 0 }
+// IsBehind reports whether work has recently queued for the CPU, and shedding viewers
+// would end that. Those of an edge with almost no CPU time must leave by themselves.
+func (e *ProcessorEstimator) IsBehind() bool {
+	return e.timeSinceBehind == 0 && e.workCapacity > minWorkCapacity
+}
 
 // Limits is what an edge may serve.
 type Limits struct {
@@ -155,9 +169,6 @@ func (e *ProcessorEstimator) LimitLoad(load Load, capacity float64, maxViewers i
 	meanExcess := max(e.meanRate-meanFloor-meanReserve, 0)
 	viewerLimit := e.workCapacity / (viewerWork + meanFloor + meanReserve + (1-trustedSaving)*meanExcess)
 	offeredCount := viewerCount + max(viewerLimit-viewerCount, 0)/joinCostFactor
-	if e.utilization > TargetUtilization {
-		offeredCount = viewerCount // A backlog is sent in larger batches, so the estimate is too high.
-	}
 	admittedCount := max(admissionSlack*viewerLimit, viewerCount)
 	if e.deficit >= maxDeficit {
 		admittedCount = max(viewerLimit, minKeptFraction*viewerCount)

@@ -43,7 +43,7 @@ func (m *modelEdge) runFor(duration time.Duration, joinCount int) {
 		load, utilization := m.ledger.GetLoad(), m.getUtilization()
 		dueTime, _ := m.ledger.AdvanceTime(ObservationInterval)
 		sample := ProcessorSample{
-			Interval: ObservationInterval, ProcessTime: time.Duration(m.quota * min(utilization, 1) * float64(ObservationInterval)),
+			Interval: ObservationInterval, CoreCount: 1, ProcessTime: time.Duration(m.quota * min(utilization, 1) * float64(ObservationInterval)),
 			DueTime: dueTime, DeliveredTime: time.Duration(float64(dueTime) / max(utilization, 1)),
 			SentBytes: load.Granted / max(utilization, 1) / 8 * ObservationInterval.Seconds(),
 		}
@@ -62,7 +62,7 @@ func (m *modelEdge) runFor(duration time.Duration, joinCount int) {
 
 func newModelEdge(mediaScale, viewerCost float64) *modelEdge {
 	return &modelEdge{
-		ledger: NewLedger(modelCapacity, modelMaxViewers), estimator: NewProcessorEstimator(1), quota: 1, viewerCost: viewerCost, bitCost: 1 / 4e9,
+		ledger: NewLedger(modelCapacity, modelMaxViewers), estimator: NewProcessorEstimator(), quota: 1, viewerCost: viewerCost, bitCost: 1 / 4e9,
 		wireRates: []float64{4e5 * mediaScale, 1e6 * mediaScale, 2.5e6 * mediaScale, 8e6 * mediaScale},
 	}
 }
@@ -122,6 +122,17 @@ func TestLimitFollowsAQuota(t *testing.T) {
 		if count := edge.ledger.GetLoad().ViewerCount; count < viewerCount {
 			t.Errorf("factor %g: %d viewers a minute after the quota's end, expected at least %d", factor, count, viewerCount)
 		}
+	}
+}
+
+func TestBriefLackOfCoresLeavesNoLimit(t *testing.T) {
+	edge := newModelEdge(1, 1e-4)
+	edge.foreignLoad, edge.quota = 0.02, 0.01
+	edge.runFor(time.Second, 0)
+	edge.quota = 1
+	edge.runFor(10*time.Second, 0)
+	if edge.offeredViewers < 10_000 {
+		t.Errorf("the edge offers %d viewers 10 s later, expected at least 10,000", edge.offeredViewers)
 	}
 }
 

@@ -44,6 +44,17 @@ func TestSubjectWithManySessionsYieldsThemOnlyWhenFull(t *testing.T) {
 	}
 }
 
+func TestTokenWithoutASubjectProtectsOnlySessionsThatHavePlayed(t *testing.T) {
+	ledger := NewLedger(1e12, 1000)
+	held := openSessions(ledger, 100, repeatSubject("token:1"))
+	for _, s := range held[:30] {
+		ledger.Grant(&s.Reservation, wireRates)
+	}
+	if others := openSessions(ledger, 1000, strconv.Itoa); len(others) != 970 || countEvicted(held[:30]) != 0 {
+		t.Errorf("%d others admitted and %d playing sessions evicted, expected 970 and 0", len(others), countEvicted(held[:30]))
+	}
+}
+
 func TestFullEdgeEvictsNoOrdinaryViewer(t *testing.T) {
 	for name, getSubject := range map[string]func(int) string{
 		"households":                    func(index int) string { return strconv.Itoa(index / protectedSessionCount) },

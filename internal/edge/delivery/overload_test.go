@@ -75,7 +75,7 @@ func TestBusyEdgeRecoversFromAPause(t *testing.T) {
 		s.shared.SetUtilization(0.6)
 		s.runUntil(5 * time.Second)
 		// A segment is one message and one report, so the processor is 60% busy.
-		s.worker = &slowWorker{simulation: s, messageCost: 300 * time.Microsecond, estimator: admission.NewProcessorEstimator(1)}
+		s.worker = &slowWorker{simulation: s, messageCost: 300 * time.Microsecond, estimator: admission.NewProcessorEstimator()}
 		s.worker.runStep()
 		requireAtMost(t, "stall ratio before the pause", s.measurePlayback(11*time.Second, viewers...).stallRatio, 0)
 		s.worker.pauseEndTime = s.now + 3*time.Second

@@ -111,7 +111,7 @@ func (s *simulation) superviseCapacity(maxViewers int) {
 	s.shared.Pacer.SetCapacity(s.estimator.GetCapacity())
 	nextTime := s.edgePauses.getResumeTime(s.now.Truncate(admission.ObservationInterval) + admission.ObservationInterval)
 	if s.worker != nil {
-		s.worker.limitLoad(admission.ProcessorSample{Interval: interval, DueTime: dueTime, DeliveredTime: deliveredTime})
+		s.worker.limitLoad(admission.ProcessorSample{Interval: interval, CoreCount: 1, DueTime: dueTime, DeliveredTime: deliveredTime})
 		nextTime = max(nextTime, s.worker.pauseEndTime)
 	}
 	s.scheduleAt(nextTime, func() { s.superviseCapacity(maxViewers) })

@@ -123,6 +123,11 @@ func (c regionChoice) chooseCandidates(decision *Decision) {
 	if decision.edgeCount == 0 {
 		c.addLastResortCandidates(decision)
 	}
+	// A viewer that replaces its own session, as after renewing its token, has freed a slot that no report shows yet.
+	if e := c.local.edgesByID[c.request.CurrentEdge]; decision.edgeCount == 0 && c.request.Reason == wire.ReasonJoin && e != nil && e.state.isUsable() {
+		decision.addEdge(e)
+		decision.MayBeRefused = true
+	}
 }
 
 // addRegionCandidates adds a first candidate in first, and further ones there or in other regions.

@@ -83,6 +83,25 @@ func TestExcludedEdgeIsOfferedOnlyWithoutAlternative(t *testing.T) {
 	}
 }
 
+func TestFullRegionPrefersViewersThatHavePlayed(t *testing.T) {
+	placer, report := newPlacer(t, 0), newReport(0)
+	report.ViewerCount = report.MaxViewers
+	handleReport(t, placer, 0, report)
+	for range 200_000 {
+		if ids := placeViewer(placer, 0, placement.Request{}); len(ids) > 0 {
+			t.Fatalf("a new viewer got %v, expected a refusal", ids)
+		}
+	}
+	for id := range uint64(100) {
+		if delay := placer.Place(0, &placement.Request{ID: id + 1, HasPlayed: true}).RetryAfter; delay > 2*time.Second {
+			t.Fatalf("a viewer that has played must wait for %v, expected at most 2 s", delay)
+		}
+	}
+	if ids := placeViewer(placer, 0, placement.Request{Reason: wire.ReasonJoin, CurrentEdge: wire.ComputeEdgeID(report.Name)}); len(ids) != 1 {
+		t.Errorf("a viewer that replaces its session got %v, expected its edge", ids)
+	}
+}
+
 func TestFailureReportsSuspendAtMostHalfOfTheEdges(t *testing.T) {
 	placer := newPlacer(t, 6)
 	for index := range 60 {

@@ -4,8 +4,6 @@
 package overload
 
 import (
-	"runtime"
-	"runtime/metrics"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,6 +44,7 @@ type Gate struct {
 	// mutex is the queue. It passes to its waiters in order once one has waited for a millisecond.
 	mutex   sync.Mutex
 	monitor QueueMonitor
+	yielder Yielder
 }
 
 // Admit returns true for one caller in each round of the runnable goroutines. While
@@ -55,7 +54,7 @@ func (g *Gate) Admit(arrivalTime time.Time) bool {
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
 		if !g.monitor.HasStandingQueue(time.Now(), arrivalTime) {
-			runtime.Gosched()
+			g.yielder.YieldProcessor()
 			return true
 		}
 	}
@@ -69,17 +68,6 @@ func (g *Gate) Wait() (isDelayed bool) {
 	arrivalTime := time.Now()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	runtime.Gosched()
+	g.yielder.YieldProcessor()
 	return time.Since(arrivalTime) > MaxQueueDelay
-}
-
-// WaitUntilIdle reports whether there is a moment before deadline at which no goroutine waits for a processor.
-func WaitUntilIdle(deadline time.Time) bool {
-	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-	for ; time.Now().Before(deadline); runtime.Gosched() {
-		if metrics.Read(sample); sample[0].Value.Uint64() == 0 {
-			return true
-		}
-	}
-	return false
 }

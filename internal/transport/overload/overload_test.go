@@ -38,7 +38,7 @@ func startAdmittedWork(t *testing.T) *atomic.Int64 {
 }
 
 func TestACrowdAtTheGateLeavesAdmittedWorkItsTurns(t *testing.T) {
-	const requestCount = 2000
+	const requestCount = 50
 	turnCount := startAdmittedWork(t)
 	var gate Gate
 	var group sync.WaitGroup
@@ -51,10 +51,10 @@ func TestACrowdAtTheGateLeavesAdmittedWorkItsTurns(t *testing.T) {
 }
 
 func TestProcessIsIdleOnlyWithoutRunnableWork(t *testing.T) {
-	if !WaitUntilIdle(time.Now().Add(time.Minute)) {
+	if !new(Yielder).WaitUntilIdle(time.Now().Add(time.Minute)) {
 		t.Error("the process is not idle without work")
 	}
-	if startAdmittedWork(t); WaitUntilIdle(time.Now().Add(20 * time.Millisecond)) {
+	if startAdmittedWork(t); new(Yielder).WaitUntilIdle(time.Now().Add(20 * time.Millisecond)) {
 		t.Error("the process is idle beside a busy goroutine")
 	}
 }

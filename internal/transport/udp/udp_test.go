@@ -10,7 +10,6 @@ import (
 	mathrand "math/rand/v2"
 	"net"
 	"net/netip"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -294,26 +293,6 @@ func TestSleepIgnoresDatagrams(t *testing.T) {
 	deadline := time.Now().Add(20 * time.Millisecond)
 	if err := socket.Sleep(deadline); err != nil || time.Now().Before(deadline) {
 		t.Errorf("Sleep returned %v, %s before its deadline", err, time.Until(deadline))
-	}
-}
-
-func TestSleepOnProcessorEndsOnlyAtDeadlineOrInterrupt(t *testing.T) {
-	socket := openSocket(t, loopback, Options{})
-	socket.Send(socket.GetLocalAddress(), []byte{1})
-	deadline := time.Now().Add(50 * time.Millisecond)
-	if socket.SleepOnProcessor(deadline); time.Now().Before(deadline) {
-		t.Errorf("SleepOnProcessor returned %s before its deadline", time.Until(deadline))
-	}
-	deadline = time.Now().Add(testTimeout)
-	for range 20 {
-		go func() {
-			runtime.GC() // It stops every goroutine, the sleeping one too.
-			socket.Interrupt()
-		}()
-		socket.SleepOnProcessor(deadline)
-	}
-	if !time.Now().Before(deadline) {
-		t.Error("SleepOnProcessor missed an interrupt, or delayed a garbage collection until its deadline")
 	}
 }
 

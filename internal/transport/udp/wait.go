@@ -25,7 +25,7 @@ type waiter struct {
 	timer *timerfd.Timer
 	// isRegistered is set from a Wait until a sleep. Each datagram sent or received costs a callback meanwhile.
 	isRegistered bool
-	// interruptFlag is 1 from an Interrupt until a wait ends. It is also the futex word of SleepOnProcessor.
+	// interruptFlag is 1 from an Interrupt until a wait ends.
 	interruptFlag atomic.Uint32
 
 	// These describe the current wait. checkWait is isWaitOver, bound once so that a wait does not allocate.
@@ -33,12 +33,6 @@ type waiter struct {
 	watchesSocket, isReadable bool
 	checkWait                 func(descriptor uintptr) bool
 }
-
-// The futex operations on a word that is private to the process.
-const (
-	futexWait = 128
-	futexWake = 129
-)
 
 // timerEventID tells the timer's epoll event from the socket's, which has 0.
 const timerEventID = 1
@@ -97,23 +91,10 @@ func (s *Socket) Sleep(deadline time.Time) error {
 	return err
 }
 
-// SleepOnProcessor is like Sleep, but keeps the goroutine's thread and processor, so that the
-// wake-up involves no other thread. Other goroutines need a processor of their own meanwhile.
-func (s *Socket) SleepOnProcessor(deadline time.Time) {
-	s.unregisterSocket()
-	flag := &s.waiter.interruptFlag
-	// The runtime's preemption signal ends the system call, so a garbage collection does not wait for deadline.
-	for remaining := time.Until(deadline); flag.Swap(0) == 0 && remaining > 0; remaining = time.Until(deadline) {
-		timeout := unix.NsecToTimespec(remaining.Nanoseconds())
-		_, _, _ = unix.RawSyscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(flag)), futexWait, 0, uintptr(unsafe.Pointer(&timeout)), 0, 0)
-	}
-}
-
-// Interrupt ends the current call to Wait, Sleep or SleepOnProcessor, or else the next one.
+// Interrupt ends the current call to Wait or Sleep, or else the next one.
 func (s *Socket) Interrupt() {
-	if flag := &s.waiter.interruptFlag; flag.Swap(1) == 0 {
+	if s.waiter.interruptFlag.Swap(1) == 0 {
 		_ = s.waiter.file.SetReadDeadline(time.Unix(0, 1)) // fails only after Close
-		_, _, _ = unix.RawSyscall(unix.SYS_FUTEX, uintptr(unsafe.Pointer(flag)), futexWake, 1)
 	}
 }
 

@@ -25,16 +25,16 @@ const (
 
 // workload is the load on one role. Its limit is in viewers, joins per second or edges.
 type workload struct {
-	limit     float64
-	edgeCount int
-	bitrate   string
-	run       func(*clients, context.Context)
+	limit      float64
+	edgeCount  int
+	renditions string
+	run        func(*clients, context.Context)
 }
 
 var workloads = map[scenario.Role]workload{
 	scenario.RoleEdge:     {1000, 1, "200kbps", func(c *clients, ctx context.Context) { c.runPopulation(ctx, c.runViewer) }},
 	scenario.RoleSteering: {300, 3, "200kbps", (*clients).runJoins},
-	scenario.RoleShield:   {60, 1, "8Mbps", func(c *clients, ctx context.Context) { c.runPopulation(ctx, c.runEdge) }},
+	scenario.RoleShield:   {60, 1, "400kbps, 1Mbps, 2.5Mbps, 5Mbps, 8Mbps", func(c *clients, ctx context.Context) { c.runPopulation(ctx, c.runEdge) }},
 }
 
 // outcome is what a client has got from the node.
@@ -56,7 +56,7 @@ type clients struct {
 	goroutines sync.WaitGroup
 
 	load, workCount atomic.Int64
-	outcomeCounts   [outcomeCount]atomic.Int64
+	all, hls        outcomeCounts
 }
 
 func newClients(nodes *cluster.Cluster, limit float64) (*clients, error) {
@@ -72,17 +72,25 @@ func newClients(nodes *cluster.Cluster, limit float64) (*clients, error) {
 
 func (c *clients) setLoad(factor float64) { c.load.Store(max(int64(factor*c.limit), 1)) }
 
-// takeCounts returns the units of work since the previous call, and the share of each outcome.
-func (c *clients) takeCounts() (workCount float64, shares [outcomeCount]float64) {
+type outcomeCounts [outcomeCount]atomic.Int64
+
+// takeShares returns the share of each outcome since the previous call.
+func (c *outcomeCounts) takeShares() (shares [outcomeCount]float64) {
 	var sum float64
 	for index := range shares {
-		shares[index] = float64(c.outcomeCounts[index].Swap(0))
+		shares[index] = float64(c[index].Swap(0))
 		sum += shares[index]
 	}
 	for index := range shares {
 		shares[index] /= max(sum, 1)
 	}
-	return float64(c.workCount.Swap(0)), shares
+	return shares
+}
+
+func (c *clients) countOutcome(viewerIndex int, result outcome) {
+	if c.all[result].Add(1); viewerIndex%hlsPeriod == 0 {
+		c.hls[result].Add(1)
+	}
 }
 
 // runPopulation keeps c.load calls of runClient running. When the load falls, random ones end.
@@ -122,7 +130,7 @@ func (c *clients) runViewer(ctx context.Context, index int) {
 		for result > outcomeUnanswered && time.Now().UnixNano() > endTimes[result].Load() {
 			result--
 		}
-		c.outcomeCounts[result].Add(1)
+		c.countOutcome(index, result)
 	}
 }
 
@@ -148,7 +156,7 @@ func (c *clients) runJoin(ctx context.Context, index int, startTime time.Time) {
 			cancel()
 		}
 	})
-	if c.outcomeCounts[best.Load()].Add(1); outcome(best.Load()) == outcomeServed {
+	if c.countOutcome(index, outcome(best.Load())); outcome(best.Load()) == outcomeServed {
 		c.workCount.Add(1)
 	}
 }

@@ -99,7 +99,7 @@ func (t reportingTransport) RoundTrip(request *http.Request) (*http.Response, er
 	return response, err
 }
 
-// runEdge fetches each new segment with an edge's own code, and so with its hedges and retries.
+// runEdge fetches each new segment with an edge's own code, and so with its hedges and retries. It takes no referral to another edge.
 func (c *clients) runEdge(ctx context.Context, index int) {
 	deployment, name := c.nodes.Config, fmt.Sprint("edge-", index)
 	httpClient, err := node.NewClient(deployment, pki.RoleEdge, nil)
@@ -114,23 +114,23 @@ func (c *clients) runEdge(ctx context.Context, index int) {
 		HTTPClient: httpClient, Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	edge.Subscribe(func(entry *media.Entry) {
-		if time.Since(edge.GetSavedTime(entry)) < entry.TargetDuration {
-			c.goroutines.Go(func() { c.fetchSegment(ctx, edge, entry) })
+		for index := 0; index < len(entry.Renditions) && time.Since(edge.GetSavedTime(entry)) < entry.TargetDuration; index++ {
+			c.goroutines.Go(func() { c.fetchSegment(ctx, edge, entry, index) })
 		}
 	})
 	edge.Run(ctx)
 }
 
 // fetchSegment counts a segment as served if a live viewer could still play it.
-func (c *clients) fetchSegment(ctx context.Context, edge *relay.Relay, entry *media.Entry) {
-	switch _, err := edge.GetSegment(ctx, entry, 0, relay.Live); {
+func (c *clients) fetchSegment(ctx context.Context, edge *relay.Relay, entry *media.Entry, renditionIndex int) {
+	switch segment, err := edge.GetSegment(ctx, entry, renditionIndex, relay.Live); {
 	case ctx.Err() != nil:
 	case err == nil:
-		c.workCount.Add(1)
-		c.outcomeCounts[outcomeServed].Add(1)
+		c.workCount.Add(int64(len(segment)))
+		c.all[outcomeServed].Add(1)
 	case errors.Is(err, feed.ErrOverloaded):
-		c.outcomeCounts[outcomeRefused].Add(1)
+		c.all[outcomeRefused].Add(1)
 	default:
-		c.outcomeCounts[outcomeUnanswered].Add(1)
+		c.all[outcomeUnanswered].Add(1)
 	}
 }

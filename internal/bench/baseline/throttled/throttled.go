@@ -95,7 +95,7 @@ type run struct {
 
 func (r run) measureNode(ctx context.Context) (_ testbed.Figures, err error) {
 	load := workloads[r.role]
-	plan, err := scenario.Parse(fmt.Appendf(nil, scenarioFormat, load.edgeCount, load.bitrate), scenario.Overrides{})
+	plan, err := scenario.Parse(fmt.Appendf(nil, scenarioFormat, load.edgeCount, load.renditions), scenario.Overrides{})
 	if err != nil {
 		return nil, err
 	}
@@ -156,15 +156,16 @@ func (r run) measurePhases(ctx context.Context) (testbed.Figures, error) {
 		"control_served": control.shares[outcomeServed], "allowed_cores": share, "used_cores": overloaded.coreFraction,
 		"useful_work": overloaded.workRate / (control.workRate * share / control.coreFraction),
 		"served":      overloaded.shares[outcomeServed], "unanswered": overloaded.shares[outcomeUnanswered],
+		"hls_served": overloaded.hlsShares[outcomeServed], "hls_unanswered": overloaded.hlsShares[outcomeUnanswered],
 		"recovered_served": recovered.shares[outcomeServed],
 	}, err
 }
 
 // phase is the result of one measured period.
 type phase struct {
-	// workRate is in segments or joins per second.
+	// workRate is in segments, joins or bytes per second.
 	workRate, coreFraction float64
-	shares                 [outcomeCount]float64
+	shares, hlsShares      [outcomeCount]float64
 }
 
 func (r run) measurePhase(ctx context.Context, factor float64, delay, duration time.Duration) (phase, error) {
@@ -173,12 +174,18 @@ func (r run) measurePhase(ctx context.Context, factor float64, delay, duration t
 		return phase{}, err
 	}
 	processID := r.nodes.GetProcessID(r.nodeIndex)
-	r.clients.takeCounts()
+	r.takeCounts(duration)
 	firstTime, firstErr := usage.GetCPUTime(processID)
 	sleepErr := wait.Sleep(ctx, duration)
 	lastTime, lastErr := usage.GetCPUTime(processID)
-	workCount, shares := r.clients.takeCounts()
-	return phase{workCount / duration.Seconds(), (lastTime - firstTime).Seconds() / duration.Seconds(), shares}, errors.Join(firstErr, sleepErr, lastErr)
+	result := r.takeCounts(duration)
+	result.coreFraction = (lastTime - firstTime).Seconds() / duration.Seconds()
+	return result, errors.Join(firstErr, sleepErr, lastErr)
+}
+
+// takeCounts returns what the clients have observed in the duration since the previous call.
+func (r run) takeCounts(duration time.Duration) phase {
+	return phase{workRate: float64(r.clients.workCount.Swap(0)) / duration.Seconds(), shares: r.clients.all.takeShares(), hlsShares: r.clients.hls.takeShares()}
 }
 
 // saveProfile writes what the overloaded node answers. One that is too slow to answer leaves no file.
