@@ -8,13 +8,7 @@
 package bundle
 
 import (
-	"encoding/binary"
-	"encoding/json"
-	"fmt"
-	"slices"
 	"strings"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/bolero-sports/spillway/internal/media"
 )
@@ -41,7 +35,7 @@ type Track struct {
 	Offset int    `json:"-"`
 }
 
-// Header is what precedes the media. Its segments have no digests, since the transfer verifies all of a bundle.
+// Header is what precedes the media. Its segments need no digests, since the transfer verifies all of a bundle.
 type Header struct {
 	// Rendition is zero for a plain segment.
 	Rendition    media.Rendition `json:"rendition"`
@@ -111,71 +105,4 @@ func MeasureDefault(entry *media.Entry, renditionIndex int) int {
 		}
 	}
 	return length
-}
-
-// Build returns the bytes for a viewer with selection, and their digest. getSegment takes an index of Entry.GetSegment.
-func Build(entry *media.Entry, renditionIndex int, selection string, getSegment func(index int) ([]byte, error)) ([]byte, media.Digest, error) {
-	key := NewKey(entry, renditionIndex, selection)
-	if key.version == 0 {
-		segment, err := getSegment(renditionIndex)
-		return segment, key.Digest, err
-	}
-	header, indexes := newHeader(entry, renditionIndex, key.tracks)
-	document, err := json.Marshal(header)
-	if err != nil {
-		return nil, media.Digest{}, fmt.Errorf("encode bundle header: %w", err)
-	}
-	data := append(binary.BigEndian.AppendUint32(append([]byte(signature), key.version), uint32(len(document))), document...)
-	identity, segments, mediaLength, leadLength := slices.Clone(data), make([][]byte, len(indexes)), 0, len(data)
-	var fetches errgroup.Group
-	for position, index := range indexes {
-		if index < 0 {
-			continue
-		}
-		described := entry.GetSegment(index)
-		identity, mediaLength = append(identity, described.Digest[:]...), mediaLength+described.Length
-		if position < len(header.Tracks) && header.Tracks[position].Kind != media.TrackAudio {
-			leadLength += described.Length
-		}
-		fetches.Go(func() (err error) {
-			if segments[position], err = getSegment(index); err == nil && len(segments[position]) != described.Length {
-				err = fmt.Errorf("segment %d must have %d bytes, got %d", index, described.Length, len(segments[position]))
-			}
-			return err
-		})
-	}
-	if err := fetches.Wait(); err != nil {
-		return nil, media.Digest{}, err
-	}
-	length := len(data) + mediaLength
-	if key.version == versionInterleaved {
-		length += max(0, min((partCount-1)*leadLength+partCount*len(indexes), mediaLength/maxPaddingDivisor, media.MaxSegmentLength-length))
-	}
-	data = append(make([]byte, 0, length), data...)
-	for _, next := range header.listPieces(key.version) {
-		data, segments[next.index] = append(data, segments[next.index][:next.length]...), segments[next.index][next.length:]
-	}
-	return data[:length], media.ComputeDigest(identity), nil
-}
-
-// newHeader also returns the index in entry of each track's segment, or -1 if it is not sent, and then that of the rendition.
-func newHeader(entry *media.Entry, renditionIndex int, selected TrackSet) (header Header, indexes []int) {
-	header = Header{Rendition: entry.Renditions[renditionIndex], Tags: entry.Tags, Declarations: entry.Declarations, IsEncrypted: entry.IsEncrypted}
-	header.Rendition.Digest, header.Rendition.Layout = media.Digest{}, 0
-	freeLength := media.MaxSegmentLength - MaxHeaderLength - header.Rendition.Length
-	for index, track := range entry.Tracks {
-		if track.Kind == media.TrackAudio && track.Group != header.Rendition.AudioGroup {
-			continue
-		}
-		if selected.hasTrack(index) && !track.IsGap() && track.Length <= freeLength {
-			indexes, freeLength = append(indexes, len(entry.Renditions)+index), freeLength-track.Length
-		} else {
-			indexes, track.Length, track.InitLength, track.Keys, track.InitKeys = append(indexes, -1), 0, 0, "", ""
-		}
-		if track.Digest = (media.Digest{}); !selected.hasTrack(index) {
-			track.Files = nil
-		}
-		header.Tracks = append(header.Tracks, Track{Track: track, IsSelected: selected.hasTrack(index)})
-	}
-	return header, append(indexes, renditionIndex)
 }

@@ -6,10 +6,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/remux"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -116,6 +118,22 @@ func TestEachPartCompletesItsQuarterOfAudioAndVideo(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestOnlyVersion1HasPackedAudioInTheVideosContainer(t *testing.T) {
+	segments := [][]byte{[]byte(video), bytes.Repeat([]byte("\xff\xf1\x4c\x40\x01\x3f\xfc\x01\x02"), 90)}
+	entry := &media.Entry{Container: media.ContainerFMP4, Renditions: []media.Rendition{{Length: len(video)}}}
+	entry.Tracks = []media.Track{{Container: media.ContainerPackedAudio, Rendition: media.Rendition{Length: len(segments[1])}}}
+	for selection, expected := range map[string]media.Container{"": media.ContainerFMP4, FormatSelection("", ""): media.ContainerPackedAudio} {
+		data, _, _ := Build(entry, 0, selection, func(index int) ([]byte, error) { return segments[index], nil })
+		header, segment, err := Split(data)
+		testutil.RequireSuccess(t, err)
+		audio := header.Tracks[0]
+		clip := testutil.RequireValue(remux.ParseSegment(expected, audio.Data, audio.InitLength, 0))
+		if audio.Container != expected || clip.GetDuration() != 1920*time.Millisecond || string(segment) != video {
+			t.Errorf("selection %q gives %v of audio in container %d, expected 1.92s in %d", selection, clip.GetDuration(), audio.Container, expected)
+		}
+	}
 }
 
 func FuzzUnpacker(f *testing.F) {

@@ -117,7 +117,7 @@ func TestEachAdvertisementKeepsItsOwnAudio(t *testing.T) {
 	for container, extension := range map[media.Container]string{media.ContainerMPEGTS: "ts", media.ContainerFMP4: "m4s"} {
 		clips := []string{t.TempDir(), t.TempDir()}
 		for index, directory := range clips {
-			testutil.RequireSuccess(t, newFFmpeg(t, directory, "", containerFlags[container], separateAudio, fmt.Sprintf("-t 4 -vf hue=h=%[1]d0 -af volume=0.%[1]d", index+1)).Run())
+			testutil.RequireSuccess(t, newFFmpeg(t, directory, "", containerFlags[container], separateAudio, fmt.Sprintf("-t 4 -vf hue=h=%[1]d0 -af aeval=sin(%[1]d700*t):c=same", index+1)).Run())
 		}
 		readSegment := func(track, number int) []byte {
 			return testutil.RequireValue(os.ReadFile(fmt.Sprintf("%s/%d/%d.%s", clips[number/2], track, number%2, extension)))

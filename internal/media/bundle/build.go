@@ -1,0 +1,117 @@
+// The WebAssembly viewer omits this file, as it does unpack.go.
+//go:build !js
+
+package bundle
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/remux"
+)
+
+// Build returns the bytes for a viewer with selection, and their digest. getSegment takes an index of Entry.GetSegment.
+func Build(entry *media.Entry, renditionIndex int, selection string, getSegment func(index int) ([]byte, error)) ([]byte, media.Digest, error) {
+	key := NewKey(entry, renditionIndex, selection)
+	if key.version == 0 {
+		segment, err := getSegment(renditionIndex)
+		return segment, key.Digest, err
+	}
+	header, indexes := newHeader(entry, renditionIndex, key.tracks)
+	segments, digests := make([][]byte, len(indexes)), []byte(nil)
+	var fetches errgroup.Group
+	for position, index := range indexes {
+		if index < 0 {
+			continue
+		}
+		described := entry.GetSegment(index)
+		digests = append(digests, described.Digest[:]...)
+		fetches.Go(func() (err error) {
+			if segments[position], err = getSegment(index); err == nil && len(segments[position]) != described.Length {
+				err = fmt.Errorf("segment %d must have %d bytes, got %d", index, described.Length, len(segments[position]))
+			}
+			return err
+		})
+	}
+	if err := fetches.Wait(); err != nil {
+		return nil, media.Digest{}, err
+	}
+	for position := range header.Tracks {
+		if track := &header.Tracks[position].Track; key.version == versionWhole && !entry.IsEncrypted && track.Kind == media.TrackAudio && track.Container != entry.Container {
+			segments[position] = convertAudio(track, segments[position], entry.Container)
+		}
+	}
+	data, headerLength, err := encodeBundle(&header, key.version, segments)
+	return data, media.ComputeDigest(slices.Concat(data[:headerLength], digests)), err
+}
+
+// convertAudio gives a track the video's container, as the readers of version 1 expect. Audio that cannot be converted stays as it is.
+func convertAudio(track *media.Track, segment []byte, container media.Container) []byte {
+	// Timestamps near the middle of their range of 26.5 hours are never negative.
+	const expectedStart = 13 * time.Hour
+	clip, err := remux.ParseSegment(track.Container, segment, track.InitLength, expectedStart)
+	if err == nil {
+		clip, err = clip.ConvertAudio(container)
+	}
+	if err != nil {
+		return segment
+	}
+	converted, initLength, err := clip.Encode()
+	if err != nil || len(converted) > len(segment)+MaxHeaderLength/2 {
+		return segment
+	}
+	track.Container, track.Files, track.Length, track.InitLength, track.Digest = container, nil, len(converted), initLength, media.ComputeDigest(converted)
+	return converted
+}
+
+// encodeBundle consumes segments, which has an element for each track of header and then for its rendition.
+func encodeBundle(header *Header, version byte, segments [][]byte) (data []byte, headerLength int, err error) {
+	document, err := json.Marshal(header)
+	if err != nil {
+		return nil, 0, fmt.Errorf("encode bundle header: %w", err)
+	}
+	headerLength = prefixLength + len(document)
+	length, leadLength := headerLength+header.Rendition.Length, headerLength
+	for _, track := range header.Tracks {
+		if length += track.Length; track.Kind != media.TrackAudio {
+			leadLength += track.Length
+		}
+	}
+	if version == versionInterleaved {
+		length += max(0, min((partCount-1)*leadLength+partCount*len(segments), length/maxPaddingDivisor, media.MaxSegmentLength-length))
+	}
+	data = append(append(make([]byte, 0, length), signature...), version)
+	data = append(binary.BigEndian.AppendUint32(data, uint32(len(document))), document...)
+	for _, next := range header.listPieces(version) {
+		data, segments[next.index] = append(data, segments[next.index][:next.length]...), segments[next.index][next.length:]
+	}
+	return data[:length], headerLength, nil
+}
+
+// newHeader also returns the index in entry of each track's segment, or -1 if it is not sent, and then that of the rendition.
+func newHeader(entry *media.Entry, renditionIndex int, selected TrackSet) (header Header, indexes []int) {
+	header = Header{Rendition: entry.Renditions[renditionIndex], Tags: entry.Tags, Declarations: entry.Declarations, IsEncrypted: entry.IsEncrypted}
+	header.Rendition.Digest, header.Rendition.Layout = media.Digest{}, 0
+	freeLength := media.MaxSegmentLength - MaxHeaderLength - header.Rendition.Length
+	for index, track := range entry.Tracks {
+		if track.Kind == media.TrackAudio && track.Group != header.Rendition.AudioGroup {
+			continue
+		}
+		if selected.hasTrack(index) && !track.IsGap() && track.Length <= freeLength {
+			indexes, freeLength = append(indexes, len(entry.Renditions)+index), freeLength-track.Length
+		} else {
+			indexes, track.Length, track.InitLength, track.Keys, track.InitKeys = append(indexes, -1), 0, 0, "", ""
+		}
+		if track.Digest = (media.Digest{}); !selected.hasTrack(index) {
+			track.Files = nil
+		}
+		header.Tracks = append(header.Tracks, Track{Track: track, IsSelected: selected.hasTrack(index)})
+	}
+	return header, append(indexes, renditionIndex)
+}
