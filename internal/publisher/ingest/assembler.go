@@ -189,11 +189,16 @@ func (a *assembler) getDeadline() (time.Time, bool) {
 // first segment. So does its last: ffmpeg can pause for a second between its final uploads.
 func (a *assembler) getSlotDeadline(pending *slot) time.Time {
 	// The tracks of an encoder that reads a file or sends a backlog are as far apart as the CPU makes them, so the wait begins when it has caught up.
-	startTime := pending.creationTime
+	// Until its tracks are known, nothing shows when that is, and no viewer waits yet.
+	tracks, isCertain := a.chooseLadder(pending)
+	startTime, maxDelay := pending.creationTime, maxAudioDelaySegments*a.aligner.targetDuration
 	if a.burstTime.After(startTime) && slices.Index(a.aligner.slots, pending) >= len(a.aligner.slots)-maxSlotCount {
-		startTime = startTime.Add(min(a.burstTime.Sub(startTime), maxAudioDelaySegments*a.aligner.targetDuration))
+		if tracks.mayGrow && !isCertain {
+			return startTime.Add(maxDelay)
+		}
+		startTime = startTime.Add(min(a.burstTime.Sub(startTime), maxDelay))
 	}
-	if tracks, _ := a.chooseLadder(pending); tracks.mayGrow && a.isComplete(pending, tracks) {
+	if tracks.mayGrow && a.isComplete(pending, tracks) {
 		return startTime.Add(min(a.renditionDeadline, DefaultRenditionDeadline))
 	}
 	lacksAudio := func(track string) bool {

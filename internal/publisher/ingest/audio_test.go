@@ -51,7 +51,8 @@ func TestSeparateAudioThatDriftsFromVideoIsComplete(t *testing.T) {
 			pushInRealTimeOrder(t, prefix, directory, 24, 2.4, 2.4, 2)
 			// ffmpeg ends the audio with a file of one frame. The first entry waits for further tracks.
 			putFiles(t, prefix, directory, "2/12.*")
-			time.Sleep(2 * DefaultRenditionDeadline)
+			waitForSubmissions(t, sink, 1)
+			time.Sleep(DefaultRenditionDeadline)
 			timeline := sink.formatTimeline()
 			stop()
 			if expected := "|" + strings.Repeat("2.4xx ", 9) + "2.4xx"; timeline != expected {
