@@ -44,7 +44,7 @@ func Run(ctx context.Context, env *node.Environment) error {
 		}
 	})
 	env.Handle(feed.PathPrefix, feed.NewHandler(gatedSource{source, &env.NodeGate}, env.Metrics), pki.RoleEdge, pki.RoleSteering)
-	env.Handle("GET "+upload.ChannelsPath+"{$}", http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+	env.Handle("GET "+upload.ChannelsPath, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		httpcall.WriteJSON(writer, listChannelStatuses(source.GetWindow()))
 	}), pki.RoleOrigin)
 	env.SetStatusSource(func() any { return source.GetReport() })

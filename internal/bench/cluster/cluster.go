@@ -153,23 +153,15 @@ func (c *Cluster) planMachines() (err error) {
 }
 
 func (c *Cluster) writeFiles() (err error) {
-	createsSecrets := c.options.SecretsDirectory == ""
-	if c.options.SecretsDirectory, err = filepath.Abs(cmp.Or(c.options.SecretsDirectory, filepath.Join(c.options.Directory, "secrets"))); err != nil {
+	sharedSecrets := c.options.SecretsDirectory
+	if c.options.SecretsDirectory, err = filepath.Abs(filepath.Join(c.options.Directory, "secrets")); err != nil {
 		return err
 	}
 	if c.Config, err = c.buildConfig(); err != nil {
 		return err
 	}
-	if createsSecrets {
-		hosts := []string{c.GetHost().String()}
-		for _, address := range c.ViewerAddresses {
-			if host := address.Addr().String(); address.IsValid() && !slices.Contains(hosts, host) {
-				hosts = append(hosts, host)
-			}
-		}
-		if err := c.GetSecrets().Create(hosts); err != nil {
-			return err
-		}
+	if err := c.writeSecrets(sharedSecrets); err != nil {
+		return err
 	}
 	if c.AdminClient, err = node.NewClient(c.Config, pki.RoleAdmin, nil); err != nil {
 		return err
@@ -185,6 +177,23 @@ func (c *Cluster) MintToken(audience auth.Audience, channel string) (string, err
 		return "", err
 	}
 	return auth.MintToken(keys[0], auth.Claims{Audience: audience, Channels: []string{channel}, ExpiresAt: time.Now().Add(24 * time.Hour)})
+}
+
+// writeSecrets creates the secrets, or copies those in sharedPath, with a viewer certificate for this machine's nodes.
+func (c *Cluster) writeSecrets(sharedPath string) error {
+	hosts := []string{c.GetHost().String()}
+	for _, node := range c.LocalNodes {
+		if address := c.ViewerAddresses[node]; address.IsValid() {
+			hosts = append(hosts, address.Addr().String())
+		}
+	}
+	if sharedPath == "" {
+		return c.GetSecrets().Create(hosts)
+	}
+	if err := errors.Join(os.MkdirAll(c.options.SecretsDirectory, 0o700), os.CopyFS(c.options.SecretsDirectory, os.DirFS(sharedPath))); err != nil {
+		return fmt.Errorf("copy the secrets in %s: %w", sharedPath, err)
+	}
+	return c.GetSecrets().RenewCertificates(hosts)
 }
 
 // GetSecrets returns the deployment's secrets.
