@@ -72,3 +72,16 @@ With one edge the p99 is already 460 to 560 ms. BBR spreads a response over one 
 |---|---|
 | A minimum retransmission timeout of 20 ms instead of 200 | 18 of 2,400 fetches took over 500 ms instead of 25, with the same mean. That is within the noise, so it was dropped. |
 | The erasure code over UDP | Not built, so not measured. Its floor is the 84 ms above. It would be a second transport between nodes, with its own authentication and congestion control, for a delay that already fits the viewers' margin three times. |
+
+## Between machines
+
+`one-region.yaml` on 93 machines, with shields of 4 cores where the earlier run had 8, and edges of one. An edge's machine was destroyed at 25 s, and that of the top rendition's shield at 45 s.
+
+| | Before | After |
+|---|---|---|
+| Saved to ready at the edges, mean | 0.63 s | 0.21 s, of which the shields' own fetch is 0.17 |
+| Within 0.5 s | 52% | 99.9% before the shield's loss, 95% after it |
+| Within 1 s | 73% | 100% |
+| Native bitrate ratio in the surge | 0.785 | 0.991 |
+
+A first try measured nothing: the edges never became ready, because the benchmark's shared certificate covered only loopback.
