@@ -39,7 +39,7 @@ type Record struct {
 type Status struct {
 	// TimelineID identifies the origin's log. It changes only if all replicas are wiped.
 	TimelineID uint64 `json:"timeline_id"`
-	// Position is an index into the origin's log, and so is comparable across nodes.
+	// Position grows with the origin's log, also across a loss of entries, and is comparable across nodes.
 	Position uint64 `json:"position"`
 	// ConfirmedTime is the last local time at which, according to a quorum of
 	// replicas, the Window lacked no saved entry. It is zero before the first confirmation.
