@@ -90,3 +90,5 @@ The next thing to try is a limit on joins per segment interval: the reported thi
 At 400 kbit/s a segment is 87 symbols: two bursts on a fast link and up to eight on a slow one, plus one to five reports. The roofline for 2.5 messages and two reports is about 30 µs, or
 66,000 viewers on a full core. The edge takes about 48 µs: 31,000 viewers kept its worker 74% busy, with 69% of that in the kernel's send path. Another run admitted 27,700. For 48,000 viewers at 85% it would need 35 µs.
 Longer bursts on slow links would gain most, and would lengthen their queues beyond 40 ms. We did not try them.
+
+[overload.md](overload.md) has the model that replaced the backlog rules and the shedding described here.

@@ -43,3 +43,9 @@ next transfer (simulated, 2 s segments, 40 ms RTT).
 We later timed the real client in a network namespace with nftables rules; `docs/guides/client.md` has the figures. The worst of 60 viewers had its first segment over
 HTTPS after 3.9 s, inside the 5 s of a failover. That link had no delay, because the kernel lacked `netem`, so the tunnel's round trips are not in the figure.
 Dropping only large datagrams is the slower case: control messages still arrive, so the client needs 1.5 s of evidence instead of silence.
+
+## Silence of a slow server
+
+Under [overload](overload.md), that rule made every viewer of a slow edge open tunnels, to the edge and to steering, and a race that brought no symbol never ended.
+An answer from any server shows that UDP passes, so only the silence of steering now starts the race at once, and any answer ends it. We kept a late race for silent edges,
+because a firewall that blocks only their ports would otherwise be an outage. The price is that such a viewer waits 2 s at a join, and 10 s in playback. We did not measure this change by itself.

@@ -58,7 +58,7 @@ Both versions ran at once under the race detector, on 4 cores with 4 busy loops.
 | After | 7, 8, 8 | 23.6, 21.1, 19.1 | 24.4, 26.3, 26.1 |
 
 With packets 340 and 730 ms late, the new estimator still fell to 13.9 and 16.3, and the trace shows the emulated uplink dropping packets while it carried 12 to 16.
-No estimator can pass there, so the run with real TCP is now `BenchmarkNarrowedUplink`, with the same limit.
+No estimator can pass there, so the run with real TCP became a benchmark, with the same limit. It is now a test again, which CI runs with no other beside it.
 
 ## Cost
 

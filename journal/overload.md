@@ -1,0 +1,76 @@
+# No collapse under overload
+
+## Problem
+
+`spillway bench peer overload` measures the CPU time that a load takes, and then leaves the node a third of it. With the nodes of commit 4d16799, stopped for a part of every 40 ms,
+an edge and a steering node did no useful work. From 10 s after the load had fallen to half of the limit, the edge still served nobody, and steering 64%.
+
+The edge divided its CPU time by its cores, so under a quota it looked 14% busy. Six detectors each took some delay for a pause, and discarded the evidence.
+Go's scheduler has no priorities: with 2,000 handshakes runnable, the worker, the fetches and the supervisor each got one turn in 2,000.
+
+Unless a table says otherwise, each figure below is one run at three times the limit with that throttle, on 4 to 8 cores of AMD EPYC. "Useful work" is relative to what the same CPU time did without a throttle.
+
+## How to know the CPU that is available
+
+| Option | Result |
+|---|---|
+| The kernel's run delay, or the cgroup's files | Rejected on paper. They miss a stopped process and a hypervisor's limit. |
+| The lateness of frequent probe timers | Rejected on paper. It needs about 100 wake-ups a second on an idle edge, and is still 25% too optimistic under a quota. |
+| **A process that never idles gets exactly what is available** | Exact, and free until it matters. The price is that a quota is found only by reaching it. |
+
+The first version forgot a shortage at one fixed rate. A trace then showed an idle edge that still offered 12 viewers long after a moment without a processor.
+The memory now grows with the square of the shortage. A linear one probed a real quota too soon, and overshot it by 5% in the model.
+
+## Edge
+
+Each row adds to the one before.
+
+| Change | Useful work | What the trace or profile showed |
+|---|---|---|
+| Measured cores, one clock, and a gate for new connections | 0 | Requests on existing connections made one round of the scheduler last up to 9 s. |
+| HLS requests take turns at the gate | 0.33 | 27% of the time went to the edge's *own* TLS handshakes: each evicted HLS viewer made it call steering. |
+| No such calls while behind; a full edge closes new connections; shedding after 1 s of lost buffer instead of 2 | 1.02, 0.71 | The edge stayed at exactly 100%, and never cleared its backlog. |
+| A backlog counts against the buffer unless the edge delivers 11% more than is due | 1.08, 1.12 | |
+
+Useful work exceeds 1 because the newest viewers are shed first, and those are mostly the costlier HLS viewers, who joined later.
+
+We deleted the budget for answers, expecting the shedding to replace it. In the simulated 3 s pause, refusals then caused retries until 70 of 9,000 segments arrived. Exempting only new tickets gave 49.
+One credit, earned by media bytes, replaced the two of before. That left a stall ratio of 0.02: a sixth of all messages repeated announcements whose confirmation was waiting in the socket. With 300 ms allowed for that, it is under 0.001.
+Delivery is counted when it is sent, because counting confirmations read as zero while the socket dropped feedback, and shed everybody.
+
+A worker used to keep a scheduler processor beside HLS work, on the unmeasured guess that it would otherwise queue. Commit cf1183f still has that. In `matchday.yaml --scale viewers=0.4`, alternately with three seeds:
+
+| | Native start p50, ms | p99 | Gbit/s per core |
+|---|---|---|---|
+| Own processor | 72, 67, 69 | 151, 181, 196 | 1.61, 1.64, 1.58 |
+| **Always parks** | 70, 70, 67 | 164, 179, 218 | 1.62, 1.62, 1.59 |
+
+That p99 rests on two or three viewers. The edge again follows a change of its container's CPU limit.
+
+## Steering
+
+The gate alone took useful work from 0 to 2.3, because cheap native joins run ahead of handshakes. At ten times the limit it was 0 again: a refusal costs most of a placement, and each viewer sent
+up to nine copies into a socket that held seconds of them. Giving up first parts, and ignoring copies older than 300 ms, gave 3.4. We did not measure those two separately.
+
+## Shield
+
+We expected the gate to be enough here too. It made the shield worse, for four different reasons. From the third row on, edges fetch five renditions instead of one, and `perf` ran beside the shield, which costs about 0.2.
+
+| Version | Useful work | Cause |
+|---|---|---|
+| Commit 4d16799 | 0.40 | Two thirds of the fetches timed out. |
+| Gate between the fetch and the transfer | 0.17 | Progress responses to the waiting requests took 25% of the time. |
+| The same without those, and one retry | 0.12, 0.26 | 900 requests starved the shield's own fetch. |
+| Gate before the fetch | 0.30 | `runtime.Gosched` does not poll the network, so everything was admitted while the fetch waited for its socket. |
+| The gate yields through the poller, and refuses before and after the fetch | 0.04 | A refusal costs an eighth of a transfer, and 1,500 of them took the whole share. |
+| **One gate, a wait of 2 s, and no request for up to 7 s after a refusal** | 0.33; 0.57 without `perf` | |
+
+Heartbeats to 180 edges are 23% of the share, and the shield's own fetch 4 to 9%. Neither falls with the load. A longer heartbeat interval would make edges leave as isolated, so we did not try it.
+
+## Viewers that have started
+
+After the 3 s pause of `bench peer egress --parts overload --viewers 900`, the stall ratio was 0.0012, and nearly the same before the pause. That fits viewers that got a first part, were refused, and then waited
+among 60,000 others. They now have retry times of their own.
+
+In `flood`, the slow newcomers had not been admitted at all. Bare requests without a subject overtook about 1,350 of them, and kept an eighth of the slots until their timeout.
+Such sessions are now protected only once they have played. That alone took the p99 from 4.4 s to 0.83 to 0.92 s.
