@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"time"
 )
 
 // externalServers gives each edge of a running deployment one of the scenario's, when steering first names it.
@@ -48,6 +49,14 @@ func NewExternal(config Config, steeringHosts [][]string) (*Generator, error) {
 		n.external.byHost.Store(host, &n.servers[edgeCount+index])
 	}
 	return generator, nil
+}
+
+// getCloseDuration returns how long the links outlast the run. A deployment that misses the viewers' last packets counts them as frozen.
+func (n *network) getCloseDuration() time.Duration {
+	if n.external == nil {
+		return 0
+	}
+	return time.Second
 }
 
 // findServer returns nil for an unknown address.

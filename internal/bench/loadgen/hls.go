@@ -105,7 +105,7 @@ func (s *hlsShard) runViewers(ctx context.Context) error {
 		})
 	}
 	viewers.Wait()
-	return ctx.Err()
+	return wait.Sleep(ctx, s.network.getCloseDuration())
 }
 
 // scheduleTrain passes packets through an edge's egress queue, any fault on the path, and the viewer's link.

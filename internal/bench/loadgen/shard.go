@@ -93,7 +93,7 @@ func (s *shard) runLoop(ctx context.Context) error {
 	defer cancel()
 	s.browserContext = ctx
 	defer s.stopViewers()
-	for s.horizon < s.plan.Duration {
+	for s.horizon < s.plan.Duration+s.network.getCloseDuration() {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
