@@ -77,6 +77,10 @@ func (a *aligner) distributeAudio(now time.Time, partDuration time.Duration) {
 		var parts []queuedAudio
 		for _, queued := range a.audioQueue {
 			for _, part := range queued.splitParts(partDuration) {
+				// ffmpeg stretches the frame before an outage over all of it. Gaps then cover the rest.
+				if part.duration > getMaxDuration(a.targetDuration) && !part.isEncrypted() {
+					part.duration = a.targetDuration
+				}
 				parts = append(parts, queuedAudio{part, queued.arrivalTime})
 			}
 		}

@@ -167,6 +167,22 @@ var timelineCases = map[string]struct {
 		},
 		expected: "|2xx 2xx",
 	},
+	"packager that reads a file declares a starved track late": {
+		script: func(e *encoder) {
+			e.putFile("master.m3u8", []byte("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\nlow/index.m3u8\n"))
+			for start := 0; start < 6; start += 2 {
+				e.putTracks(start, "low")
+				time.Sleep(100 * time.Millisecond)
+			}
+			time.Sleep(3 * time.Second)
+			e.putTracks(0, "high")
+			e.putFile("master.m3u8", []byte(twoVariants))
+			e.putTracks(2, "high")
+			e.putTracks(4, "high")
+			time.Sleep(3 * time.Second)
+		},
+		expected: "|2xx 2xx 2xx",
+	},
 	"missing rendition": {
 		script:   func(e *encoder) { e.putRounds(0); e.putRound(2, "high"); e.putRounds(4) },
 		expected: "|2xx 2-x 2xx",

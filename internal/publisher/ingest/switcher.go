@@ -108,6 +108,10 @@ func (s *switcher) addSegment(now time.Time, segment trackSegment) {
 		s.held = append(s.held, heldSegment{parsed, source})
 		return
 	}
+	// A rendition's first segment can precede the multivariant playlist that adds it.
+	if index := slices.IndexFunc(s.held, func(held heldSegment) bool { return held.run == source }); index >= 0 && s.assembler.activeLadder.isEmpty() {
+		s.passHeldRun(now, index)
+	}
 	s.passSegment(now, heldSegment{parsed, source})
 	for index := s.findOvertaker(now, source); index >= 0; index = s.findOvertaker(now, source) {
 		source = s.held[index].run
@@ -377,6 +381,8 @@ func (s *switcher) findCandidate() (candidate heldSegment, ok bool) {
 // getDeadline returns when takeOver must next be called.
 func (s *switcher) getDeadline() (time.Time, bool) {
 	_, ok := s.findCandidate()
+	// While the first entry waits for further tracks, the candidate can be one of them.
+	ok = ok && (!s.assembler.activeLadder.isEmpty() || s.assembler.aligner.findPendingSlot() == nil)
 	return s.leadTime.Add(s.getTimeout()), ok
 }
 
