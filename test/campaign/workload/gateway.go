@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,12 +20,16 @@ import (
 	"github.com/bolero-sports/spillway/test/campaign/record"
 )
 
+var audioIDPattern = regexp.MustCompile(`audio-[0-9a-f]{8}`)
+
 // loopbackPlayer plays a gateway's HLS output, and collects the events that its application gets.
 type loopbackPlayer struct {
 	workload *Workload
 	session  *record.Session
 	// playlistURL is nil before the multivariant playlist has arrived.
 	playlistURL *url.URL
+	// audioID is empty unless the audio has a playlist.
+	audioID string
 	// nextIndex is a media sequence number of the playlist, and nextSequence one of the origin.
 	nextIndex, nextSequence uint64
 	output                  []record.Event
@@ -90,7 +95,7 @@ func (p *loopbackPlayer) reloadPlaylist(ctx context.Context, httpClient *http.Cl
 		if err := errors.Join(variantErr, err); err != nil {
 			return err
 		}
-		p.playlistURL = base.ResolveReference(variants[0])
+		p.playlistURL, p.audioID = base.ResolveReference(variants[0]), string(audioIDPattern.Find(playlist))
 	}
 	entries, err := fetchEntries(ctx, httpClient, p.playlistURL)
 	index := slices.IndexFunc(entries, func(entry playlistEntry) bool { return entry.sequence >= p.nextIndex })
@@ -121,6 +126,12 @@ func (p *loopbackPlayer) fetchSegment(ctx context.Context, httpClient *http.Clie
 	segment.Detail = segment.Digest
 	if p.session.MultiplexesAudio {
 		segment.Digest, segment.AudioDigest = computeSampleDigests(data)
+	} else if p.audioID != "" {
+		// The number keeps the gateway from holding the reload.
+		audioURL := p.playlistURL.ResolveReference(&url.URL{Path: p.audioID + ".m3u8", RawQuery: "_HLS_msn=0"})
+		if segment.AudioDigest, err = fetchAudioDigest(ctx, httpClient, audioURL, p.audioID+"-", sequence); err != nil && !errors.Is(err, errAudioNotListed) {
+			return fmt.Errorf("audio of segment %d: %w", sequence, err)
+		}
 	}
 	events := append(slices.Clone(entry.skips), segment)
 	if entry.sequence > p.nextIndex && p.nextSequence > 0 {

@@ -23,6 +23,8 @@ const (
 // errProtocol marks a response that no correct server sends.
 var errProtocol = errors.New("protocol violation")
 
+var errAudioNotListed = errors.New("the audio playlist does not list the segment")
+
 // hlsPlayer follows a live playlist, and joins again after any error.
 type hlsPlayer struct {
 	workload   *Workload
@@ -156,30 +158,30 @@ func (p *hlsPlayer) fetchSegment(ctx context.Context, variants []*url.URL, index
 	}
 	event := record.Event{Type: record.EventSegment, Sequence: entry.sequence, RenditionIndex: servedIndex, Digest: computeDigest(data)}
 	if p.audioURL != nil {
-		event.AudioDigest, err = p.fetchAudioDigest(ctx, entry.sequence)
+		event.AudioDigest, err = fetchAudioDigest(ctx, p.httpClient, p.audioURL, "", entry.sequence)
 	}
 	return event, err
 }
 
-// fetchAudioDigest returns that of all audio files whose names begin with sequence, or "" if they are gaps.
-func (p *hlsPlayer) fetchAudioDigest(ctx context.Context, sequence uint64) (string, error) {
-	entries, err := fetchEntries(ctx, p.httpClient, p.audioURL)
+// fetchAudioDigest returns that of all audio files whose names begin with prefix and sequence, or "" if they are gaps.
+func fetchAudioDigest(ctx context.Context, httpClient *http.Client, audioURL *url.URL, prefix string, sequence uint64) (string, error) {
+	entries, err := fetchEntries(ctx, httpClient, audioURL)
 	if err != nil {
 		return "", err
 	}
 	getNumber := func(entry playlistEntry) (number uint64) {
-		_, _ = fmt.Sscanf(entry.fileName, "%d", &number) // 0 is no segment's number.
+		_, _ = fmt.Sscanf(entry.fileName, prefix+"%d", &number) // 0 is no segment's number.
 		return number
 	}
 	if getNumber(entries[0]) > sequence || getNumber(entries[len(entries)-1]) < sequence {
-		return "", fmt.Errorf("the audio playlist does not list segment %d", sequence)
+		return "", errAudioNotListed
 	}
 	var segment []byte
 	for _, entry := range slices.DeleteFunc(entries, func(entry playlistEntry) bool { return entry.isGap || getNumber(entry) != sequence }) {
 		if segment != nil {
 			entry.initFileName = ""
 		}
-		data, _, err := fetchEntry(ctx, p.httpClient, p.audioURL, entry)
+		data, _, err := fetchEntry(ctx, httpClient, audioURL, entry)
 		if err != nil {
 			return "", err
 		}
