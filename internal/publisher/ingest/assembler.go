@@ -78,6 +78,9 @@ func (a *assembler) addSegment(now time.Time, segment *parsedSegment) {
 
 func (a *assembler) addText(now time.Time, segment *parsedSegment) {
 	queue := cmp.Or(a.textQueues[segment.track], &textQueue{})
+	if now.Sub(queue.arrivalTime) < segment.listing.duration/2 {
+		a.burstTime = now
+	}
 	if !queue.addText(now, segment.text) {
 		a.recordOmission("cues of the track %s beyond %d bytes that wait for their video", segment.track, maxTextLength)
 	}
@@ -242,9 +245,11 @@ func (a *assembler) isComplete(pending *slot, tracks ladder) bool {
 	lacksAudio := func(track string) bool {
 		return !a.hasAudio(pending, track) || pending.isLast && !pending.parts[track].isLast
 	}
+	// Text does not show which slot it is for. A late cue travels in the next, so only the last slot of a burst must wait for its end.
+	endsBurst := !a.burstTime.Before(pending.creationTime) && pending == a.aligner.slots[len(a.aligner.slots)-1]
 	lacksText := func(listed alternate) bool {
 		queue := a.textQueues[listed.Path]
-		return listed.Kind == media.TrackSubtitles && (queue == nil && a.lastHeader == nil || queue != nil && queue.isUploadImminent(pending))
+		return listed.Kind == media.TrackSubtitles && (endsBurst || queue == nil && a.lastHeader == nil || queue != nil && queue.isUploadImminent(pending))
 	}
 	return !slices.ContainsFunc(tracks.Variants, lacksVariant) && !slices.ContainsFunc(tracks.listAudioTracks(), lacksAudio) &&
 		!slices.ContainsFunc(tracks.Alternates, lacksText)
