@@ -70,7 +70,7 @@ func TestOperatorSeesViewersFreeze(t *testing.T) {
 func TestOperatorSeesNodesFailAndAppear(t *testing.T) {
 	t.Parallel()
 	d := startMonitoredDeployment(t)
-	d.expectOnPage(d.joinWithHLS(), "#groups", `final, HLS\s+\d\s+0\s+(–|≥ \S+)\s+0.2/s`)
+	d.expectOnPage(d.joinWithHLS(), "#groups", `final, HLS\s+\d\s+0\s+(–|≈ \S+)\s+0.2/s`)
 	d.waitForText("h1", "No viewer is connected")
 	d.startViewers(24)
 	d.waitForText("#joins .value", `^[1-4](\.\d)?/s$`)

@@ -203,7 +203,7 @@ func TestFiguresWithUnobservedDelaysAreLowerBounds(t *testing.T) {
 		}
 		built := simulated.runPoll()
 		latest, expected := built.getLatest(), [2]bool{test.isStartBound, test.isStallBound}
-		if [2]bool{latest.IsStartBound, latest.IsStallBound} != expected || [2]bool{built.Totals.IsStartBound, built.Totals.IsStallBound} != expected {
+		if [2]bool{latest.IsStartBound, latest.IsStallEstimate} != expected || [2]bool{built.Totals.IsStartBound, built.Totals.IsStallEstimate} != expected {
 			t.Errorf("%s: got %+v and %+v, expected the start and stall bounds %v", name, latest.Figures, built.Totals, expected)
 		}
 	}

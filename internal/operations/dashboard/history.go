@@ -114,8 +114,8 @@ type historyTotals struct {
 	StartP99     overview.Figure `json:"start_p99"`
 	StallRatio   overview.Figure `json:"stall_ratio"`
 	// These are as in overview.Figures.
-	IsStartBound bool `json:"start_is_bound,omitempty"`
-	IsStallBound bool `json:"stall_is_bound,omitempty"`
+	IsStartBound    bool `json:"start_is_bound,omitempty"`
+	IsStallEstimate bool `json:"stall_is_bound,omitempty"`
 }
 
 // sumPeriods weights the counts, because each event is in the windows of several polls. That cancels out of ratios and quantiles.
@@ -132,6 +132,6 @@ func (m *monitor) sumPeriods() historyTotals {
 	}
 	figures := overview.ComputeFigures(&sum, false)
 	totals.StartP50, totals.StartP99, totals.StallRatio = figures.StartP50, figures.StartP99, figures.StallRatio
-	totals.IsStartBound, totals.IsStallBound = figures.IsStartBound, figures.IsStallBound
+	totals.IsStartBound, totals.IsStallEstimate = figures.IsStartBound, figures.IsStallEstimate
 	return totals
 }

@@ -103,8 +103,8 @@ type Figures struct {
 
 	// IsStartBound says that the start times are lower bounds: they include stock players, or omit viewers that were refused.
 	IsStartBound bool `json:"start_is_bound,omitempty"`
-	// IsStallBound says that StallRatio is a lower bound, because it includes stock players.
-	IsStallBound bool `json:"stall_is_bound,omitempty"`
+	// IsStallEstimate says that StallRatio includes stock players, whose model can err in both directions.
+	IsStallEstimate bool `json:"stall_is_bound,omitempty"`
 }
 
 // ComputeFigures returns the figures of summary. isUnknown says that summary lacks the reports of all its edges.
@@ -127,7 +127,7 @@ func ComputeFigures(summary *qoe.Summary, isUnknown bool) Figures {
 		Bitrate: Divide(1e6*float64(summary.PlayedKilobits), float64(max(summary.WatchMilliseconds-summary.StallMilliseconds, 0))),
 		Lag:     Divide(float64(summary.LagIntegral), float64(summary.LiveMilliseconds)),
 
-		IsStartBound: summary.ModelledStartCount > 0 || summary.RetryMilliseconds > 0, IsStallBound: summary.ModelledMilliseconds > 0,
+		IsStartBound: summary.ModelledStartCount > 0 || summary.RetryMilliseconds > 0, IsStallEstimate: summary.ModelledMilliseconds > 0,
 	}
 	if frozenCount > 0 {
 		figures.Frozen = Figure(frozenCount)

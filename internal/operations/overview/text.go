@@ -54,16 +54,16 @@ func writeFigures(table io.Writer, label string, f Figures) {
 	}
 	fmt.Fprintln(table, strings.Join([]string{
 		label, formatFigure("%.0f", f.Viewers), formatFigure("%.0f", f.Frozen), formatFigure("%.1f", f.Joins),
-		markLowerBound(f.IsStartBound, formatMilliseconds(f.StartP50)), markLowerBound(f.IsStartBound, formatMilliseconds(f.StartP99)),
-		markLowerBound(f.IsStallBound, formatPercentage(f.StallRatio)), formatFigure("%.1f", f.Skips),
+		addMark("≥", f.IsStartBound, formatMilliseconds(f.StartP50)), addMark("≥", f.IsStartBound, formatMilliseconds(f.StartP99)),
+		addMark("≈", f.IsStallEstimate, formatPercentage(f.StallRatio)), formatFigure("%.1f", f.Skips),
 		formatFigure("%.1f", f.Jumps), formatFigure("%.1f", f.Refusals), formatFigure("%.1f", f.Moves), bitrate, formatMilliseconds(f.Lag),
 	}, "\t"))
 }
 
-// markLowerBound adds no space, so that a row keeps its number of fields.
-func markLowerBound(isBound bool, text string) string {
-	if isBound && text != "-" {
-		return "≥" + text
+// addMark adds no space, so that a row keeps its number of fields.
+func addMark(mark string, isMarked bool, text string) string {
+	if isMarked && text != "-" {
+		return mark + text
 	}
 	return text
 }

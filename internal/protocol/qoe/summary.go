@@ -26,7 +26,7 @@ type Totals struct {
 	// RefusedStartCount is the number of those starts that followed a refusal.
 	RefusedStartCount int64 `json:"refused_starts,omitempty"`
 	// ModelledStartCount and ModelledMilliseconds are the starts and the watch time that servers inferred
-	// for stock players. A server misses some delays and stalls, so figures that include them are lower bounds.
+	// for stock players. A server misses some delays, and can only estimate stalls.
 	ModelledStartCount   int64 `json:"modelled_starts,omitempty"`
 	ModelledMilliseconds int64 `json:"modelled_ms,omitempty"`
 

@@ -44,4 +44,4 @@ export const markLowerBound = (sample, text) => (sample.incomplete && sample.vie
 export const formatStartTime = ({ start_is_bound }, milliseconds) => (start_is_bound && milliseconds !== null ? "≥ " : "") + formatMilliseconds(milliseconds);
 
 /** @param {{stall_is_bound?: boolean, stall_ratio: Figure}} figures */
-export const formatStallRatio = ({ stall_is_bound, stall_ratio }) => (stall_is_bound ? "≥ " : "") + formatSmallPercentage(stall_ratio);
+export const formatStallRatio = ({ stall_is_bound, stall_ratio }) => (stall_is_bound ? "≈ " : "") + formatSmallPercentage(stall_ratio);
