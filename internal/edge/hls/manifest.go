@@ -78,8 +78,9 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 	if pathway == overflow.PathwayID {
 		ttl = overflowTTL
 	} else if !isStarting {
-		h.updateRoute(r, !isFirst)
+		h.updatePrimary(r, !isFirst)
 	}
+	h.updateServer(r)
 	serverHost := r.server.HTTPSHost
 	if r.route.BackupHost != "" && h.options.Edge.GetViewerAddress(r.route.Primary.ID) == "" {
 		serverHost = r.route.BackupHost
@@ -123,9 +124,8 @@ func (h *Handler) rankEdges(r *manifestRequest) []wire.Candidate {
 	return slices.Concat(working, []wire.Candidate{r.server}, failed)
 }
 
-// updateRoute replaces the primary edge if the viewer should move, and the manifest's server if this edge cannot remain it.
-func (h *Handler) updateRoute(r *manifestRequest, mayHold bool) {
-	needsServer := func() bool { return r.route.Primary.ID == r.self.ID || h.options.Edge.ShouldViewersMove() }
+// updatePrimary replaces the primary edge if the viewer should move.
+func (h *Handler) updatePrimary(r *manifestRequest, mayHold bool) {
 	h.manifestCount.Add(1)
 	defer h.manifestCount.Add(-1)
 	endTime := time.Now().Add(manifestHoldDuration)
@@ -140,17 +140,9 @@ func (h *Handler) updateRoute(r *manifestRequest, mayHold bool) {
 			}
 			break
 		}
-		if !mayHold || needsServer() || time.Now().After(endTime) {
+		if !mayHold || h.needsOtherServer(r) || time.Now().After(endTime) {
 			break
 		}
-	}
-	// One failure should not take both a viewer's manifest and its primary's region, or at least not its backup.
-	if needsServer() || h.options.Edge.SharesRegion(r.route.Primary.ID) {
-		peers, inside := h.options.Edge.ListPeers(r.route.Primary.ID)
-		if needsServer() || slices.Contains(r.listPlacedEdges(), r.self.ID) {
-			peers = append(peers, inside...)
-		}
-		h.replaceServer(r, peers)
 	}
 }
 
@@ -206,9 +198,20 @@ func (h *Handler) findBackup(r *manifestRequest, primaryStatus *polledStatus) (b
 	return backup, status
 }
 
-// replaceServer sets r.server to the first of peers that is ready. It leaves that to
-// the next request if it would have to wait for a poll, which would delay a move.
-func (h *Handler) replaceServer(r *manifestRequest, peers []wire.Candidate) {
+func (h *Handler) needsOtherServer(r *manifestRequest) bool {
+	return r.route.Primary.ID == r.self.ID || h.options.Edge.ShouldViewersMove()
+}
+
+// updateServer sets r.server so that one failure cannot take both the manifest and the primary's region, or at least
+// not the backup. It leaves that to the next request if it would have to wait for a poll, which would delay a move.
+func (h *Handler) updateServer(r *manifestRequest) {
+	if !h.needsOtherServer(r) && !h.options.Edge.SharesRegion(r.route.Primary.ID) {
+		return
+	}
+	peers, inside := h.options.Edge.ListPeers(r.route.Primary.ID)
+	if h.needsOtherServer(r) || slices.Contains(r.listPlacedEdges(), r.self.ID) {
+		peers = append(peers, inside...)
+	}
 	isUnknown := false
 	for _, candidate := range peers {
 		status, _ := h.peers.watchPeer(candidate.ID)

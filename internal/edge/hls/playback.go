@@ -1,12 +1,15 @@
 package hls
 
 import (
+	"math"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/edge/audience"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
@@ -15,7 +18,6 @@ const (
 	// A player keeps its ticket when it moves, so the ticket's age tells a join from a move.
 	// The edge that steering chose first allows for the retries of a slow join.
 	maxJoinTicketAge, maxFirstCandidateTicketAge = 5 * time.Second, 30 * time.Second
-	holdBackCount                                = 3
 )
 
 var cmcdHeaders = [...]string{"Cmcd-Request", "Cmcd-Session", "Cmcd-Status"}
@@ -55,19 +57,19 @@ func (r *mediaRequest) recordDelivery(entry *media.Entry, bitrate int64) {
 	}
 }
 
-// hasStartedOnSteering evaluates by the first entry that a player requests from the edge. Steering offers its start pathway only to
-// scripts, and a player starts holdBackCount segments before the end of its first playlist, so a later entry is not its first.
+// hasStartedOnSteering reports whether entry, the first that a player requests from the edge, follows the one at which its join started it.
 func (r *mediaRequest) hasStartedOnSteering(entry *media.Entry) bool {
-	if !viewerhttp.IsFromScript(r.Request) {
-		return false
-	}
-	listedCount := 0
-	for _, listed := range r.recent {
-		if listed.Sequence >= entry.Sequence && !r.session.options.Timeline.GetSavedTime(listed).After(r.session.ticket.IssuedAt) {
-			listedCount++
+	timeline, joinTime, player := r.session.options.Timeline, r.session.ticket.IssuedAt, hlsformat.ClassifyPlayer(r.Header)
+	for _, newest := range slices.Backward(r.recent) {
+		if !timeline.GetSavedTime(newest).After(joinTime) {
+			segmentCount := uint64(media.MaxLiveLagSegments)
+			if !player.IsApple {
+				segmentCount = uint64(math.Ceil(hlsformat.CountLiveStartSegments(newest, joinTime.Sub(timeline.GetDueTime(newest)))))
+			}
+			return player.CanFailOver && entry.Sequence+segmentCount > newest.Sequence+1 && entry.Sequence > r.recent[0].Sequence
 		}
 	}
-	return listedCount < holdBackCount && entry.Sequence > r.recent[0].Sequence
+	return player.CanFailOver
 }
 
 func parseCMCD(request *http.Request) (data audience.CMCD) {

@@ -61,11 +61,16 @@ func FormatLiveStartTag(newest *media.Entry, age time.Duration) string {
 	if newest.IsEnd {
 		return ""
 	}
+	return fmt.Sprintf("#EXT-X-START:TIME-OFFSET=%.3f,PRECISE=YES\n", -CountLiveStartSegments(newest, age)*newest.TargetDuration.Seconds())
+}
+
+// CountLiveStartSegments returns the distance from that start position to the end of newest, in segment durations.
+func CountLiveStartSegments(newest *media.Entry, age time.Duration) float64 {
 	segmentCount := peakLagSegments - min(max(age.Seconds()/newest.TargetDuration.Seconds(), 0), 1)
 	if whole, fraction := math.Modf(segmentCount); fraction < minStartFraction {
-		segmentCount = whole
+		return whole
 	}
-	return fmt.Sprintf("#EXT-X-START:TIME-OFFSET=%.3f,PRECISE=YES\n", -segmentCount*newest.TargetDuration.Seconds())
+	return segmentCount
 }
 
 // MediaPlaylist describes the playlist of one Stream. Its text depends on nothing else.

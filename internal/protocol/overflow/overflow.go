@@ -15,9 +15,10 @@ const (
 	PathwayID = "ffffffffffffffff"
 	// PullPrefix begins the paths at which the CDN pulls from an edge. The channel follows it.
 	PullPrefix = "/cdn/"
-	// ProbeChannel and ProbeFile name a file that every edge has, and that the CDN must not cache.
+	// ProbeChannel is signed into the URL of ProbeFile.
 	ProbeChannel = "probe"
-	ProbeFile    = "health"
+	// ProbeFile is a file that every edge has, and that the CDN must not cache.
+	ProbeFile = "health"
 )
 
 // CDN holds the address and the keys of the deployment's CDN.
