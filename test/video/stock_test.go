@@ -19,6 +19,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/edge"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/internal/testutil/broadcasttest"
 	"github.com/bolero-sports/spillway/internal/testutil/browsertest"
 )
 
@@ -26,25 +27,35 @@ import (
 const stockPage = `<!doctype html>
 <script src="hls.js/dist/hls.min.js"></script>
 <script src="shaka-player/dist/shaka-player.compiled.js"></script>
-<body><script>
+<script src="video.js/dist/video.min.js"></script>
+<link rel="stylesheet" href="video.js/dist/video-js.min.css">
+<body style="transform: scale(0.2); transform-origin: 0 0"><script>
+performance.setResourceTimingBufferSize(1000);
 const viewers = [];
 function startViewer(code, url) {
-  const video = Object.assign(document.body.appendChild(document.createElement("video")), {muted: true, autoplay: true, width: 128});
+  const video = Object.assign(document.body.appendChild(document.createElement("video")), {muted: true, autoplay: true, width: 448, height: 252});
   const player = new Function("video", "url", code + "; return player;")(video, url);
-  const viewer = {video, player, segments: [], errors: [], longestFreeze: 0};
+  const viewer = {video, player, segments: [], errors: [], longestFreeze: 0, frameTimes: [], decodeErrorCount: 0};
+  video.addEventListener("error", () => {
+    viewer.errors.push(video.error?.message);
+    viewer.decodeErrorCount += video.error?.code === MediaError.MEDIA_ERR_DECODE;
+  });
   const addSegment = (url) => viewer.segments.push({host: new URL(url).host, time: performance.now()});
   const holdRequest = (url) => viewer.holdsRequest && /\.(ts|m4s)$/.test(url) ? new Promise((resolve) => viewer.sendRequest = resolve) : undefined;
   if (player instanceof Hls) {
     player.config.xhrSetup = (_, url) => holdRequest(url);
     player.on(Hls.Events.FRAG_LOADED, (_, {frag}) => addSegment(frag.url));
     player.on(Hls.Events.ERROR, (_, error) => error.fatal && viewer.errors.push(error.details));
-  } else {
+  } else if (player instanceof shaka.Player) {
     player.getNetworkingEngine().registerRequestFilter((_, {uris}) => holdRequest(uris[0]));
     player.getNetworkingEngine().registerResponseFilter((_, {uri}) => { if (/\.(ts|m4s)$/.test(uri)) addSegment(uri); });
     player.addEventListener("error", ({detail}) => detail.severity === 2 && viewer.errors.push(detail.message));
   }
-  let position, progressTime;
+  let position, progressTime, frameCount = 0;
   setInterval(() => {
+    const {totalVideoFrames} = video.getVideoPlaybackQuality();
+    if (video.currentTime !== position && totalVideoFrames > frameCount) viewer.frameTimes.push(Date.now());
+    frameCount = totalVideoFrames;
     if (video.currentTime !== position || video.played.length === 0) [position, progressTime] = [video.currentTime, performance.now()];
     viewer.longestFreeze = Math.max(viewer.longestFreeze, performance.now() - progressTime);
   }, 100);
@@ -156,8 +167,15 @@ func (d *deployment) holdSessions(count int) {
 	var pollers sync.WaitGroup
 	d.t.Cleanup(pollers.Wait)
 	for range count {
-		playlistURL := listURIs(d.fetchWithCacheControl(d.JoinURL, "no-store"))[len(renditions)-1]
-		testutil.WaitUntil(d.t, "the edge admits a session", func() bool {
+		var playlistURL string
+		testutil.WaitUntil(d.t, "steering places a session", func() bool {
+			playlist, _, err := d.fetchURL(d.JoinURL)
+			if err == nil {
+				playlistURL = listURIs(playlist)[len(renditions)-1]
+			}
+			return err == nil
+		})
+		testutil.WaitUntil(d.t, "the edge admits the session", func() bool {
 			_, _, err := d.fetchURL(playlistURL)
 			return err == nil
 		})
@@ -217,13 +235,17 @@ func TestStockPlayersSurviveSilentEdgeAndRegionDrain(t *testing.T) {
 	}
 }
 
+func (d *deployment) drainEdge(index int) {
+	response, err := d.AdminClient.Post("https://"+d.Config.Regions[0].Edges[index].Address+edge.DrainPath, "", nil)
+	testutil.RequireSuccess(d.t, err)
+	testutil.RequireSuccess(d.t, response.Body.Close())
+}
+
 // drainFirstRegion kills the region's edges once the viewers have left them, and plays on beyond the buffers.
 func (d *deployment) drainFirstRegion(viewers []*stockViewer) {
 	edges := d.Config.Regions[0].Edges
-	for _, node := range edges {
-		response, err := d.AdminClient.Post("https://"+node.Address+edge.DrainPath, "", nil)
-		testutil.RequireSuccess(d.t, err)
-		testutil.RequireSuccess(d.t, response.Body.Close())
+	for index := range edges {
+		d.drainEdge(index)
 	}
 	for _, v := range viewers {
 		testutil.WaitUntil(d.t, v.name+" has left the region", func() bool {
@@ -284,4 +306,33 @@ func checkRecommendedPlayersReturnToLive(t *testing.T, viewers []*stockViewer) {
 			t.Errorf("%s is %.1f s behind the live point, expected at most %d segments", v.name, lag, media.MaxLiveLagSegments)
 		}
 	}
+}
+
+// The first move is to the region's third edge, which the playlist does not list.
+func TestHLSJSKeepsItsTracksThroughMoves(t *testing.T) {
+	reserveCores(t)
+	d := startDeploymentWithOptions(t, video.Options{
+		Cluster: cluster.Options{SharesEdgePort: true}, OmitsEncoder: true, EdgeCount: 3, RemoteEdgeCount: 1, EdgeCapacity: units.Gbps, MaxViewers: 100,
+	})
+	d.newBroadcast(t, video.Channel).startEncryptedBroadcast(broadcasttest.Options{Method: broadcasttest.Clear, Duration: 2 * time.Minute})
+	d.waitForLiveWindow()
+	v := &stockViewer{Page: d.openStockPage(), name: "hls.js", variable: "viewers[0]"}
+	viewers := []*stockViewer{v}
+	v.RunScript(fmt.Sprintf("startViewer(%q, %q)", defaultHLSScript, d.JoinURL))
+	d.waitUntilOnEdges(viewers)
+	v.RunScript(v.expandScript(playerScripts[v.name].selectSpanish + "; 0"))
+	expectTracks := func() {
+		// Each sequence number has three segments, and the buffer must be played out.
+		waitUntilAllPlay(viewers, 3*(media.MaxLiveLagSegments+2))
+		v.WaitUntil(v.expandScript(fmt.Sprintf(hasActiveCue, "$.video") + ` && $.player.audioTracks[$.player.audioTrack].lang === "es"`))
+	}
+	expectTracks()
+	v.takeLongestFreeze()
+	d.drainEdge(d.findEdge(v.getText(`performance.getEntriesByType("resource").map(({name}) => new URL(name).searchParams.get("backup")).find(Boolean)`)))
+	waitUntilAllPlay(viewers, 3)
+	d.drainEdge(d.findEdge(v.getHost()))
+	expectTracks()
+	d.startFault(scenario.ActionPause, d.findEdge(v.getHost()))
+	expectTracks()
+	expectNoFreeze(t, viewers, "a drain and a silent edge")
 }

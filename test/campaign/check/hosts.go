@@ -129,10 +129,9 @@ func (c *checker) checkPlayback(session *record.Session) {
 }
 
 // exceedsHostLimits reports whether the manual excludes faults for this host alone: a wall clock that
-// expires its short-lived token, or the loss of both the primary and the backup edge of an HLS player.
+// expires its short-lived token.
 func exceedsHostLimits(session *record.Session, faults []record.Fault) bool {
 	return slices.ContainsFunc(faults, func(fault record.Fault) bool {
-		return len(session.TokenExpiries) > 0 && fault.Kind == record.FaultClockSkew && fault.Role == record.RoleSteering ||
-			session.Host == record.HostSteeredHLS && fault.IsRegional && fault.Kind != record.FaultCutBackbone
+		return len(session.TokenExpiries) > 0 && fault.Kind == record.FaultClockSkew && fault.Role == record.RoleSteering
 	})
 }

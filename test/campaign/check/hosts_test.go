@@ -48,9 +48,9 @@ func TestContentSteering(t *testing.T) {
 	}
 	runRecordCases(t, []recordCase{
 		{"correct run", useContentSteering, nil},
-		{"slow failover", applyAll(useContentSteering, failOverSlowly), []string{check.Failover}},
-		{"both edges are dead", applyAll(useContentSteering, loseRegionBy(record.FaultPowerLoss)), nil},
-		{"both edges are cut off", applyAll(useContentSteering, loseRegionBy(record.FaultCutBackbone)), []string{check.Failover}},
+		{"slow failover", applyAll(useContentSteering, failOverSlowly), []string{check.Failover, check.Progress}},
+		{"both edges are dead", applyAll(useContentSteering, loseRegionBy(record.FaultPowerLoss)), []string{check.Failover, check.Progress}},
+		{"both edges are cut off", applyAll(useContentSteering, loseRegionBy(record.FaultCutBackbone)), []string{check.Failover, check.Progress}},
 		{"stall under one shield's fault", applyAll(useContentSteering, func(run *record.Record) {
 			addFault(run, record.RoleShield, "shield-1")
 			delayUntil(run, 14100*time.Millisecond)

@@ -64,13 +64,18 @@ func (c *checker) measureUnexcusedWait(session *record.Session, pause record.Int
 }
 
 // isServiceExpected reports whether the edges have room, the publishers work, and at most one node of each other role is faulty.
-// A plain HTTP player fails over by its own timeouts, so it is evaluated only without a fault. One with Content Steering
-// joins by its own timeouts, so under the faults of edges only checkFailover evaluates it.
+// A plain HTTP player fails over by its own timeouts, so it is evaluated only without a fault.
 func (c *checker) isServiceExpected(session *record.Session, period record.Interval) bool {
 	faults := c.listFaults(period)
 	isIntolerable := func(fault record.Fault) bool {
-		isViewerServer := fault.Role == record.RoleEdge || fault.Role == record.RoleSteering
-		return fault.Role == record.RolePublisher || session.Transport == record.TransportHLS && (session.Host != record.HostSteeredHLS || isViewerServer)
+		return fault.Role == record.RolePublisher || session.Transport == record.TransportHLS && session.Host != record.HostSteeredHLS
+	}
+	// A player on the start pathway of a failed steering node needs the edge that serves its manifest.
+	hasSingleFault := func(role record.Role) bool {
+		return slices.ContainsFunc(faults, func(fault record.Fault) bool { return fault.Role == role && !fault.IsRegional })
+	}
+	if session.Host == record.HostSteeredHLS && hasSingleFault(record.RoleEdge) && hasSingleFault(record.RoleSteering) {
+		return false
 	}
 	return !c.isOverloaded(period) && !hasRepeatedRole(faults) && !exceedsHostLimits(session, faults) && !slices.ContainsFunc(faults, isIntolerable)
 }
