@@ -68,3 +68,14 @@ Each defect was applied to a copy of the tree, and run with 60 viewers in three 
 | A byte of the first part is wrong only while it is delivered | 1 | `integrity` 18, of 18 viewers |
 
 The last defect first passed, at `media=0.05`. A segment of 5 kB arrives at once, so the defective branch never ran. The row is for full-size segments.
+
+## Stalls in a window that had none
+
+After a publisher's outage of 15 s, the window from 5 s later had a stall ratio of 0.018, although no viewer froze or skipped in it. Viewers who joined during the outage had started on the last saved segment, and then
+skipped up to 13 s that were overdue before they came. The report spread those over their next 13 s of smooth playback.
+
+| Option | Verdict |
+|---|---|
+| Give such a viewer nothing until the stream returns | It would lose the last picture, and `watch` on a stopped channel would wait for ever. |
+| Do not count that media | It would loosen the definition. |
+| **Count it in the seconds in which it was overdue** | The run's total of skipped seconds does not fall. |

@@ -37,7 +37,9 @@ type Viewer struct {
 	unmatchedFrozen, unmatchedSkipped time.Duration
 	// uncountedSkipped is skipped time that the next seconds of watch time will count.
 	uncountedSkipped time.Duration
-	bitrate          int64
+	// unmatchedSaveDelay is the part of history.Step.SaveDelay that no skip has made up for.
+	unmatchedSaveDelay time.Duration
+	bitrate            int64
 }
 
 // NewRecorder returns a recorder for viewers of plan.
@@ -67,6 +69,7 @@ func (r *Recorder) Observe(viewer *Viewer, step *history.Step) {
 		r.recordInterval(viewer, step, &step.Intervals[index])
 	}
 	if step.IsStart {
+		viewer.unmatchedSaveDelay = step.SaveDelay
 		r.recordStart(viewer, step)
 	}
 	r.recordEdgeChange(viewer, step)
