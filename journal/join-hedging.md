@@ -32,3 +32,6 @@ A shortened `peak-failures.yaml`: half of the nodes, 6,207 joins in 45 s, `bytes
 
 With the paused node, 0.2% of the watch time was in another region, where it was none. A viewer whose copy to the second node is lost takes the remote ticket, until it is rebalanced.
 A first join with a round trip above 75 ms always hedges, and so counts as three placements until the next load report.
+
+At full size, three runs gave 402, 415 and 445 ms with the paused node, which misses the target, and 522, 504 and 496 ms with the dead region. The tail has a step: about 1% of joins are on links of
+0.6 Mbit/s whose queue overflows, and their repair takes about 190 ms more. In one run of 9,876 joins the p99 was 320, 323 and 456 ms in the regions without a fault, and 482 ms in that with the paused node.

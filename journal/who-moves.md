@@ -50,3 +50,5 @@ barely late can still take over 5 s. One that answers promptly is never left by 
 | An answer after nine silent probes ends an outage, and so is progress. | An edge that answers 700 ms late was never left: waits of 21 s. | That holds only while steering is silent too. |
 | A late answer need not count itself. | An edge that is 120 ms late took 5.7 s. | It is one miss. |
 | The count needs no limit on repeated moves. | A viewer whose own TCP stream was lossy moved 8 to 15 times a minute. | For 10 s after such a move, only silence fails the new edge. |
+
+With real processes, 4,000 viewers for 50 s, 80% of them mobile, had no failover while no edge was faulty.

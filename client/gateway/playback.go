@@ -161,7 +161,7 @@ func (p *playback) receiveEvents(ctx context.Context, options client.Options) er
 			stream.Suspend()
 		}
 	})
-	for hasSegment := false; ; {
+	for isLiveStart := !p.isReplay(); ; {
 		event, err := stream.ReadEvent(ctx)
 		if err != nil {
 			return err
@@ -171,8 +171,8 @@ func (p *playback) receiveEvents(ctx context.Context, options client.Options) er
 		}
 		p.gateway.options.HandleEvent(event)
 		// A waiting player starts a segment as soon as it is listed, and would then never have a buffer.
-		if segment, isSegment := event.(client.Segment); isSegment && (segment.Stall > 0 || !hasSegment) {
-			hasSegment = true
+		if segment, isSegment := event.(client.Segment); isSegment && (segment.Stall > 0 || isLiveStart) {
+			isLiveStart = false
 			select {
 			case <-time.After(time.Until(segment.PlayAt)):
 			case <-ctx.Done():
