@@ -27,8 +27,9 @@ func (e *Engine) getListeningEndTime(now time.Duration) time.Duration {
 	return minTime
 }
 
+// isOverloaded expects a backlog after a pause, unless one step serves every session.
 func (e *Engine) isOverloaded(now time.Duration) bool {
-	return e.shared.IsBehind.Load() || now < e.getListeningEndTime(now)
+	return e.shared.IsBehind.Load() || len(e.sessions) > maxBurstsPerAdvance && now < e.getListeningEndTime(now)
 }
 
 // getInputDelay keeps an engine from repeating what a viewer has confirmed in feedback that is still unread.
