@@ -107,11 +107,17 @@ func TestEndDelayContinuesAfterARestartOfThePublisher(t *testing.T) {
 	testutil.WaitUntil(t, "the next process ends the stream", func() bool { return sink.countEnds() == 1 })
 }
 
-// The state file is from commit 088b3df. The encoder's next segments need its ladder and its initialization sections.
-func TestStateOfVersion1IsRead(t *testing.T) {
+// The encoder's next segments need the state's ladder and its initialization sections, and running players the audio in the renditions.
+func TestStateOfEarlierVersionsIsRead(t *testing.T) {
+	for _, commit := range []string{"088b3df", "4d16799"} {
+		t.Run(commit, func(t *testing.T) { checkStoredState(t, "../testdata/"+commit+"/spool/ingest") })
+	}
+}
+
+func checkStoredState(t *testing.T, stateDirectory string) {
 	const fixture = "../testdata/088b3df"
 	options, sink := newTestOptions(t)
-	testutil.RequireSuccess(t, os.CopyFS(options.StateDirectory, os.DirFS(fixture+"/spool/ingest")))
+	testutil.RequireSuccess(t, os.CopyFS(options.StateDirectory, os.DirFS(stateDirectory)))
 	url, stop := startServer(t, options)
 	putFiles(t, url+"/token/"+testToken+"/ingest/final", fixture+"/encoder", "*/*")
 	stop()

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -35,13 +36,15 @@ type channelState struct {
 	LastEntry   *publisher.Submission `json:"last_entry,omitempty"`
 	EndedTracks []string              `json:"ended_tracks,omitempty"`
 	EmbedsAudio bool                  `json:"embeds_audio,omitempty"`
-	// Checksum covers the other fields. It is nil in a file of the first release.
+	// Checksum is last, and covers the other fields. It is nil in a file of the first release.
 	Checksum *uint32 `json:"checksum,omitempty"`
 }
 
-func (s channelState) computeChecksum() uint32 {
-	s.Checksum = nil
-	data, _ := json.Marshal(s) // no field's type can fail
+// computeChecksum covers the stored bytes, because the fields of another version would be encoded differently.
+func computeChecksum(data []byte) uint32 {
+	if index := bytes.LastIndex(data, []byte(`,"checksum":`)); index >= 0 {
+		data = append(data[:index:index], '}')
+	}
 	return crc32.ChecksumIEEE(data)
 }
 
@@ -60,7 +63,8 @@ func (c *channel) saveState() error {
 	if c.isClosed {
 		state.LastEntry, state.EndedTracks = c.assembler.lastHeader, slices.Sorted(maps.Keys(c.endedTracks))
 	}
-	state.Checksum = new(state.computeChecksum())
+	fields, _ := json.Marshal(state) // The next call has the same error.
+	state.Checksum = new(computeChecksum(fields))
 	data, err := json.Marshal(state)
 	if err != nil {
 		return err
@@ -85,7 +89,7 @@ func (c *channel) loadState() error {
 	if state.Version < 1 || state.Version > stateVersion {
 		return fmt.Errorf("%s: version must be from 1 to %d, got %d", c.getStatePath(), stateVersion, state.Version)
 	}
-	if state.Checksum != nil && *state.Checksum != state.computeChecksum() {
+	if state.Checksum != nil && *state.Checksum != computeChecksum(data) {
 		return fmt.Errorf("%s: content does not match its checksum", c.getStatePath())
 	}
 	c.embedsAudio = state.EmbedsAudio
