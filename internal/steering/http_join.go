@@ -16,7 +16,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
-	"github.com/bolero-sports/spillway/internal/system/tcptuning"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
@@ -32,9 +31,8 @@ func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request,
 	if player.CanFailOver && !mayBeRefused && request.URL.Query().Get("start") != "edge" && playlist.ReplayOffset == 0 {
 		playlist.StartRenditionCount = start.countRenditions(time.Now(), request.PathValue("channel"), playlist.Edges[0].ID)
 	}
-	// hls.js would change its rendition after the head, and stall until it has that whole segment.
-	if playlist.StartRenditionCount > 0 && !playlist.IsBlocking && !player.IsApple && (!viewerhttp.IsFromScript(request) || tcptuning.Knob("SCRIPT_HEAD", 0) == 1) {
-		playlist.HeadSequence = start.chooseHeadSequence(request.Context(), playlist.Recent)
+	if playlist.StartRenditionCount > 0 && !playlist.IsBlocking && !player.IsApple {
+		start.setStartPosition(request, playlist)
 	}
 	playlist.SetHeaders(writer.Header())
 	writeBody(writer, request, viewerhttp.NewText(playlist.Render()).Encode(writer.Header(), request, ""))

@@ -56,7 +56,7 @@ type pathwayChannel struct {
 
 type playlistKey struct {
 	hlsformat.Stream
-	head hlsformat.Head
+	firstEntry *media.Entry
 }
 
 func newStartServer(s *server) *startServer {
@@ -133,9 +133,7 @@ func (s *startServer) findBody(header http.Header, request *http.Request, ticket
 	if !isFound || location.IsGap() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), startFetchTimeout)
-	defer cancel()
-	segment, err := s.server.relay.GetSegment(ctx, entry, location.SegmentIndex, feed.Live)
+	segment, err := s.getSegment(request.Context(), entry, location.SegmentIndex)
 	if err != nil {
 		return nil
 	}
@@ -143,40 +141,55 @@ func (s *startServer) findBody(header http.Header, request *http.Request, ticket
 	return segment[location.Start:location.End]
 }
 
-// encodePlaylist returns nil if the head that request names cannot be read.
+// encodePlaylist returns nil if it needs a segment that cannot be read.
 func (s *startServer) encodePlaylist(header http.Header, request *http.Request, recent []*media.Entry, stream hlsformat.Stream) []byte {
-	newest, key := recent[len(recent)-1], playlistKey{Stream: stream}
-	startTag := hlsformat.FormatLiveStartTag(newest, time.Since(s.server.relay.GetDueTime(newest)))
-	sequence, _ := strconv.ParseUint(request.URL.Query().Get(hlsformat.HeadParameter), 10, 64) // no entry has number 0
-	if entry := (&hlsformat.File{Number: sequence}).FindEntry(hlsformat.ClipLiveWindow(recent)); entry != nil {
-		if startTag = hlsformat.FormatHeadStartTag(entry, newest); stream == (hlsformat.Stream{}) {
-			var err error
-			if key.head, err = s.findHead(request.Context(), newest, entry); err != nil {
-				return nil
-			}
-		}
+	newest, window := recent[len(recent)-1], hlsformat.ClipLiveWindow(recent)
+	key := playlistKey{Stream: stream}
+	position, err := time.ParseDuration(request.URL.Query().Get(hlsformat.PositionParameter))
+	if entry := findEntryAt(window, position); err != nil || entry == nil {
+		position = s.chooseLivePosition(newest)
+	} else if hasFirstEntry(request, stream) {
+		key.firstEntry = entry
+	}
+	text, err := s.getPlaylist(request.Context(), window, key)
+	if err != nil {
+		return nil
 	}
 	if hlsformat.ClassifyPlayer(request.Header).IsApple {
 		startTag = ""
 	}
 	hlsformat.SetPlaylistHeaders(header)
-	return s.getPlaylist(recent, key).Encode(header, request, hlsformat.PlaylistHeader+startTag)
+	return text.Encode(header, request, hlsformat.PlaylistHeader+hlsformat.FormatPositionTag(newest, position))
 }
 
-func (s *startServer) getPlaylist(recent []*media.Entry, key playlistKey) viewerhttp.Text {
+func (s *startServer) getPlaylist(ctx context.Context, window []*media.Entry, key playlistKey) (viewerhttp.Text, error) {
+	newest := window[len(window)-1]
+	s.mutex.Lock()
+	playlists := s.getChannel(newest).playlists
+	text, isRendered := playlists[key]
+	s.mutex.Unlock()
+	if isRendered {
+		return text, nil
+	}
+	playlist := hlsformat.MediaPlaylist{Entries: window, Stream: key.Stream, Kind: hlsformat.LivePlaylist}
+	if err := s.setFirstEntry(ctx, &playlist, key.firstEntry); err != nil {
+		return text, err
+	}
+	text = viewerhttp.NewText(playlist.Render()[len(hlsformat.PlaylistHeader):])
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	newest := recent[len(recent)-1]
-	playlists := s.getChannel(newest).playlists
-	if _, isRendered := playlists[key]; !isRendered {
-		// Only requests for tracks that do not exist reach this bound.
-		if len(playlists) > newest.CountSegments()+len(recent) {
-			clear(playlists)
-		}
-		playlist := hlsformat.MediaPlaylist{Entries: hlsformat.ClipLiveWindow(recent), Stream: key.Stream, Kind: hlsformat.LivePlaylist, Head: key.head}
-		playlists[key] = viewerhttp.NewText(playlist.Render()[len(hlsformat.PlaylistHeader):])
+	// Only requests for tracks that do not exist reach this bound.
+	if len(playlists) > newest.CountSegments()*(len(window)+1) {
+		clear(playlists)
 	}
-	return playlists[key]
+	playlists[key] = text
+	return text, nil
+}
+
+func (s *startServer) getSegment(ctx context.Context, entry *media.Entry, segmentIndex int) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, startFetchTimeout)
+	defer cancel()
+	return s.server.relay.GetSegment(ctx, entry, segmentIndex, feed.Live)
 }
 
 // getChannel needs the mutex.

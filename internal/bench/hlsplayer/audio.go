@@ -2,9 +2,11 @@ package hlsplayer
 
 import (
 	"bytes"
+	"encoding/base64"
 	"fmt"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -86,7 +88,10 @@ func (p *player) loadNextAudioSegment() {
 	// The audio stays at most one segment ahead of the video.
 	lastSequence := min(playlist.getLastSequence(), p.stream.nextSequence+1)
 	for audio.nextSequence = max(audio.nextSequence, playlist.getFirstSequence()); audio.nextSequence <= lastSequence; audio.nextSequence++ {
-		if next := playlist.segments[audio.nextSequence-playlist.getFirstSequence()]; !next.isGap {
+		next := playlist.segments[audio.nextSequence-playlist.getFirstSequence()]
+		if _, encoded, isInline := strings.Cut(next.url.Opaque, ";base64,"); isInline && next.url.Scheme == "data" && !p.IsPlatform {
+			audio.received[audio.nextSequence], p.fatalErr = base64.StdEncoding.DecodeString(encoded)
+		} else if !next.isGap {
 			audio.download = p.fetch(withAudioMark(p.ctx), next.url.String(), &segmentPolicy, p.handleAudioSegment)
 			return
 		}

@@ -150,6 +150,8 @@ func (p *player) run(ctx context.Context, joinURL string, fallbackTimer <-chan t
 			p.deliverSegments()
 			p.loadNextSegment()
 			p.loadNextAudioSegment()
+			// Those two may have passed a gap or read a data: URI.
+			p.deliverSegments()
 		}
 	}
 	return p.fatalErr

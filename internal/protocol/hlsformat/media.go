@@ -3,7 +3,6 @@ package hlsformat
 import (
 	"fmt"
 	"math"
-	"slices"
 	"strconv"
 	"time"
 
@@ -55,22 +54,32 @@ func FormatStartTag(replayOffset time.Duration) string {
 	return fmt.Sprintf("#EXT-X-START:TIME-OFFSET=%.3f\n", -replayOffset.Seconds())
 }
 
-// FormatLiveStartTag returns the line that starts a live player inside the lag limit. age is the time since newest was due.
-// Without it a player starts three target durations before the end of the playlist, and so passes the limit by that age.
+// FormatLiveStartTag returns the line that starts a live player at ChooseLivePosition.
+// Without it a player starts three target durations before the end of the playlist, and so passes the lag limit by age.
 func FormatLiveStartTag(newest *media.Entry, age time.Duration) string {
-	if newest.IsEnd {
-		return ""
-	}
-	return fmt.Sprintf("#EXT-X-START:TIME-OFFSET=%.3f,PRECISE=YES\n", -CountLiveStartSegments(newest, age)*newest.TargetDuration.Seconds())
+	return FormatPositionTag(newest, ChooseLivePosition(newest, age))
 }
 
-// CountLiveStartSegments returns the distance from that start position to the end of newest, in segment durations.
+// ChooseLivePosition returns the media time at which a live player starts inside the lag limit. age is the time since newest was due.
+func ChooseLivePosition(newest *media.Entry, age time.Duration) time.Duration {
+	return newest.Start + newest.Duration - time.Duration(CountLiveStartSegments(newest, age)*float64(newest.TargetDuration))
+}
+
+// CountLiveStartSegments returns the distance from that position to the end of newest, in segment durations.
 func CountLiveStartSegments(newest *media.Entry, age time.Duration) float64 {
 	segmentCount := peakLagSegments - min(max(age.Seconds()/newest.TargetDuration.Seconds(), 0), 1)
 	if whole, fraction := math.Modf(segmentCount); fraction < minStartFraction {
 		return whole
 	}
 	return segmentCount
+}
+
+// FormatPositionTag returns the line that starts a live player at position, in a playlist that ends with newest.
+func FormatPositionTag(newest *media.Entry, position time.Duration) string {
+	if newest.IsEnd {
+		return ""
+	}
+	return fmt.Sprintf("#EXT-X-START:TIME-OFFSET=%.3f,PRECISE=YES\n", (position - newest.Start - newest.Duration).Seconds())
 }
 
 // MediaPlaylist describes the playlist of one Stream. Its text depends on nothing else.
@@ -81,8 +90,9 @@ type MediaPlaylist struct {
 	Kind    PlaylistKind
 	// Substitutes is empty, or holds for each entry the rendition whose segment it lists. See ChooseSubstitute.
 	Substitutes []uint8
-	// Head has no effect unless its Entry is in Entries.
-	Head Head
+	// Head and Inline are optional, and have an element of Entries.
+	Head   Head
+	Inline InlineSegment
 }
 
 // Render returns the playlist.
@@ -94,7 +104,7 @@ func (p *MediaPlaylist) Render() []byte {
 	}
 	text := []byte(PlaylistHeader + "#EXT-X-VERSION:6\n")
 	firstSequence, _ := p.Stream.GetMediaSequences(first)
-	if slices.Contains(p.Entries, p.Head.Entry) {
+	if p.Head.Entry != nil {
 		firstSequence--
 	} else {
 		text = append(text, independentSegmentsTag...)
@@ -126,7 +136,7 @@ func (p *MediaPlaylist) Render() []byte {
 				text = append(text, "#EXT-X-GAP\n"...)
 			} else {
 				if initURI := directory + FormatInitName(discontinuity); track.InitLength > 0 && initURI != mappedURI {
-					text, mappedURI = keys.AppendMap(text, initURI, track.InitKeys, file.Keys), initURI
+					text, mappedURI = keys.AppendMap(text, p.Inline.formatURI(File{Stream: source, IsInit: true, Number: uint64(discontinuity)}, initURI), track.InitKeys, file.Keys), initURI
 				}
 				text = keys.AppendKeys(text, file.Keys)
 			}
@@ -136,7 +146,7 @@ func (p *MediaPlaylist) Render() []byte {
 			}
 			text = fmt.Appendf(text, "#EXT-X-PROGRAM-DATE-TIME:%s\n%s#EXTINF:%.3f,\n%s%s\n",
 				entry.GetProgramTime().Add(file.StartOffset).UTC().Format(programTimeLayout), tags,
-				file.Duration.Seconds(), directory, formatFileName(entry, &track, fileIndex))
+				file.Duration.Seconds(), directory, p.Inline.formatURI(File{Stream: source, Number: entry.Sequence, Index: uint64(fileIndex)}, formatFileName(entry, &track, fileIndex)))
 			fileIndex++
 		}
 	}

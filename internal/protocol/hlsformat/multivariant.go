@@ -51,8 +51,8 @@ type Multivariant struct {
 	ReplayOffset time.Duration
 	// StartRenditionCount, if not 0, adds StartPathwayID, on which a player with Content Steering begins. Steering serves that many renditions of it.
 	StartRenditionCount int
-	// HeadSequence, if not 0, is the segment with whose Head that pathway starts. It excludes IsBlocking.
-	HeadSequence uint64
+	// StartPosition, if not 0, is the media time at which that pathway starts, possibly with a Head. It excludes IsBlocking.
+	StartPosition time.Duration
 	// IsBlocking makes live playlists offer blocking reload.
 	IsBlocking bool
 	// OverflowURL, unless empty, is the directory of a last pathway on the CDN. Edges may then be empty.
@@ -80,7 +80,7 @@ func (m *Multivariant) SetHeaders(header http.Header) {
 // Render returns the playlist.
 func (m *Multivariant) Render() []byte {
 	text := []byte(PlaylistHeader)
-	if m.HeadSequence == 0 {
+	if m.StartPosition == 0 {
 		text = append(text, independentSegmentsTag...)
 	}
 	text = appendCaptions(append(text, m.Program.Declarations...), m.Program.Tracks)
@@ -122,8 +122,8 @@ func (m *Multivariant) appendEdgePathways(text []byte) []byte {
 			switch index, err := strconv.Atoi(directory); {
 			case err == nil && index >= m.StartRenditionCount:
 				return route.formatPlaylistURL(primary.HTTPSHost, directory)
-			case m.HeadSequence != 0:
-				return fmt.Sprintf("%s?%s=%d", route.formatPlaylistPath(directory), HeadParameter, m.HeadSequence)
+			case m.StartPosition != 0:
+				return fmt.Sprintf("%s?%s=%dns", route.formatPlaylistPath(directory), PositionParameter, m.StartPosition)
 			default:
 				return route.formatPlaylistPath(directory)
 			}

@@ -10,9 +10,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/system/tcptuning"
 )
 
-var redupLength = tcptuning.Knob("REDUP", 0)
 var dupLength = int64(tcptuning.Knob("DUP", joinLength))
-var paceDivisor = tcptuning.Knob("PACE", 0)
+var lossyLength = int64(tcptuning.Knob("LOSSY", 0))
 
 const (
 	// joinLength covers a connection's handshake and first playlists, and ends within its first segment.
@@ -53,21 +52,24 @@ func (c *viewerConnection) startDuplication(metrics *tuningMetrics) {
 // limitDuplication precedes each write of length bytes.
 func (c *viewerConnection) limitDuplication(length int) {
 	state := &c.duplication
-	if total := state.writtenLength.Add(int64(length)); total < dupLength || total-int64(length) >= dupLength {
+	total := state.writtenLength.Add(int64(length))
+	isPassing := func(limit int64) bool { return total >= limit && total-int64(length) < limit }
+	if isPassing(lossyLength) {
+		c.setPriority(0)
+	}
+	if !isPassing(dupLength) {
 		return
 	}
-	c.setPriority(0)
-	if paceDivisor > 0 && c.handshake != nil {
-		_ = c.socket.Control(func(descriptor uintptr) {
-			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, paceDivisor*125000)
-		})
+	info := c.getTCPInfo()
+	if isLossy := info.Dsack_dups+uint32(tcptuning.Knob("SLACK", 1)) < info.Delivered; !isLossy || lossyLength == 0 {
+		c.setPriority(0)
 	}
 	state.metrics.all.Inc()
 	if state.initialWindow > defaultInitialWindow {
 		state.metrics.largeWindow.Inc()
 	}
 	// The viewer reports each copy with a DSACK.
-	if info := c.getTCPInfo(); info.Dsack_dups > info.Total_retrans {
+	if info.Dsack_dups > info.Total_retrans {
 		state.metrics.duplicated.Inc()
 	}
 }

@@ -59,6 +59,11 @@ func GetHandshakeDelay(request *http.Request, requestTime time.Time) time.Durati
 	return connection.handshake.computeDelay(requestTime, time.Duration(connection.getTCPInfo().Min_rtt)*time.Microsecond)
 }
 
+// GetRTT returns the shortest round-trip time of the request's connection.
+func GetRTT(request *http.Request) time.Duration {
+	return time.Duration(getConnection(request).getTCPInfo().Min_rtt) * time.Microsecond
+}
+
 // MeasureStart estimates a player's start time, after its first segment has been written in response to request.
 // Steering received the join at joinTime. A write returns before its bytes arrive, so report is
 // called on another goroutine once they are acknowledged or the connection has closed.
@@ -76,11 +81,7 @@ func MeasureStart(request *http.Request, joinTime time.Time, report func(startTi
 		for info.Snd_mss != 0 && info.Bytes_acked < writtenLength && time.Since(beginTime) < maxStartTime {
 			time.Sleep(max(time.Since(beginTime)/startPollDivisor, minStartPollInterval))
 			info = connection.getTCPInfo()
-			if int(info.Notsent_bytes) < redupLength {
-				connection.setPriority(6)
-			}
 		}
-		connection.setPriority(0)
 		report(time.Since(beginTime))
 	}()
 }

@@ -1,0 +1,114 @@
+package steering
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/remux"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/system/tcptuning"
+	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
+)
+
+// headFraction of the lowest rendition fits a new connection's receive window of 64 kB with its audio, and plays while the rest arrives.
+var headFraction = float64(tcptuning.Knob("HEAD", 35)) / 100
+
+// maxInlineLength holds 2 s of audio at 192 kbit/s. More would delay the first video segment for longer than a round trip.
+const maxInlineLength = 50_000
+
+// hasFirstEntry reports whether a stream's playlist lists the segment at the start position in a form that arrives sooner
+// (journal/hls-join.md). hls.js would request the audio only after it has the video, so a script player gets that inside its playlist. It gets no
+// head, because it would change its rendition after that, and stall. A built-in player gets a head, and reads no data: URI.
+func hasFirstEntry(request *http.Request, stream hlsformat.Stream) bool {
+	if viewerhttp.IsFromScript(request) && (stream.TrackID != "" || tcptuning.Knob("SCRIPT_HEAD", 0) == 0) {
+		return strings.HasPrefix(stream.TrackID, media.TrackAudio.String()) && tcptuning.Knob("INLINE", 1) == 1
+	}
+	return stream == hlsformat.Stream{}
+}
+
+// setStartPosition fixes the position at the join, because a listed entry must stay the same in every reload.
+func (s *startServer) setStartPosition(request *http.Request, playlist *hlsformat.Multivariant) {
+	window := hlsformat.ClipLiveWindow(playlist.Recent)
+	index := len(window) - (media.MaxLiveLagSegments - 1)
+	if index < 0 {
+		return
+	}
+	newest := window[len(window)-1]
+	if !viewerhttp.IsFromScript(request) || tcptuning.Knob("SCRIPT_HEAD", 0) == 1 {
+		if head, _ := s.findHead(request.Context(), newest, window[index]); head.Entry != nil && headFraction > 0 && viewerhttp.GetRTT(request) >= time.Duration(tcptuning.Knob("MIN_RTT", 0))*time.Millisecond {
+			// A playlist's durations are rounded, and a position just before the head would select the previous segment.
+			playlist.StartPosition = head.Entry.Start + 5*time.Millisecond
+		}
+	} else {
+		playlist.StartPosition = s.chooseLivePosition(newest)
+	}
+}
+
+func (s *startServer) chooseLivePosition(newest *media.Entry) time.Duration {
+	return hlsformat.ChooseLivePosition(newest, time.Since(s.server.relay.GetDueTime(newest)))
+}
+
+func findEntryAt(entries []*media.Entry, position time.Duration) *media.Entry {
+	for _, entry := range entries {
+		if entry.Start <= position && position < entry.Start+entry.Duration {
+			return entry
+		}
+	}
+	return nil
+}
+
+// setFirstEntry gives playlist the head or the inline segment of entry, unless that is nil.
+func (s *startServer) setFirstEntry(ctx context.Context, playlist *hlsformat.MediaPlaylist, entry *media.Entry) (err error) {
+	if entry == nil {
+		return nil
+	}
+	if playlist.Stream.TrackID == "" {
+		playlist.Head, err = s.findHead(ctx, playlist.Entries[len(playlist.Entries)-1], entry)
+	} else if location, isFound := (&hlsformat.File{Stream: playlist.Stream}).Locate(entry); isFound && !location.IsGap() && entry.GetSegment(location.SegmentIndex).Length <= maxInlineLength {
+		playlist.Inline.Entry = entry
+		playlist.Inline.Data, err = s.getSegment(ctx, entry, location.SegmentIndex)
+	}
+	return err
+}
+
+// findHead returns the zero value if the encoder has made no chunk boundary in the lowest rendition of entry.
+func (s *startServer) findHead(ctx context.Context, newest, entry *media.Entry) (hlsformat.Head, error) {
+	lowest := &entry.Renditions[0]
+	hasChunks := entry.Container == media.ContainerSynthetic || entry.Container == media.ContainerFMP4 && !strings.Contains(lowest.Keys, "METHOD=AES-128")
+	if !hasChunks || lowest.IsGap() || lowest.Late {
+		return hlsformat.Head{}, nil
+	}
+	s.mutex.Lock()
+	heads := s.getChannel(newest).heads
+	head, isKnown := heads[entry]
+	s.mutex.Unlock()
+	if isKnown {
+		return head, nil
+	}
+	segment, err := s.getSegment(ctx, entry, 0)
+	if err != nil {
+		return head, err
+	}
+	head = computeHead(entry, segment)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	heads[entry] = head
+	return head, nil
+}
+
+// computeHead divides a synthetic segment anywhere, because its bytes are proportional to media time.
+func computeHead(entry *media.Entry, segment []byte) hlsformat.Head {
+	initSection, body := segment[:entry.Renditions[0].InitLength], segment[entry.Renditions[0].InitLength:]
+	head := hlsformat.Head{Entry: entry, Length: int(math.Ceil(headFraction * float64(len(body)))), Duration: time.Duration(headFraction * float64(entry.Duration))}
+	if entry.Container == media.ContainerFMP4 {
+		head.Length, head.Duration = remux.FindChunkBoundary(initSection, body, head.Duration)
+	}
+	if head.Length == 0 || head.Length >= len(body) || head.Duration >= entry.Duration {
+		return hlsformat.Head{}
+	}
+	return head
+}
