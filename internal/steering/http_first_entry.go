@@ -10,27 +10,23 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/remux"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
-	"github.com/bolero-sports/spillway/internal/system/tcptuning"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
-// headFraction of the lowest rendition fits a new connection's receive window of 64 kB with its audio, and plays while the rest arrives.
-var headFraction = float64(tcptuning.Knob("HEAD", 35)) / 100
+const (
+	// headFraction of the lowest rendition fits a new connection's first flight with its audio, and plays while the rest arrives.
+	headFraction = 0.3
+	// Below minHeadRTT, a head saves too little for the buffer that a start at the next segment boundary gives up.
+	minHeadRTT = 30 * time.Millisecond
+	// positionOffset exceeds the rounding of a playlist's durations, which could otherwise select the segment before a boundary.
+	positionOffset = 5 * time.Millisecond
+	// maxInlineLength holds 2 s of audio at 192 kbit/s. More would delay the first video segment for longer than a round trip.
+	maxInlineLength = 50_000
+)
 
-// maxInlineLength holds 2 s of audio at 192 kbit/s. More would delay the first video segment for longer than a round trip.
-const maxInlineLength = 50_000
-
-// hasFirstEntry reports whether a stream's playlist lists the segment at the start position in a form that arrives sooner
-// (journal/hls-join.md). hls.js would request the audio only after it has the video, so a script player gets that inside its playlist. It gets no
-// head, because it would change its rendition after that, and stall. A built-in player gets a head, and reads no data: URI.
-func hasFirstEntry(request *http.Request, stream hlsformat.Stream) bool {
-	if viewerhttp.IsFromScript(request) && (stream.TrackID != "" || tcptuning.Knob("SCRIPT_HEAD", 0) == 0) {
-		return strings.HasPrefix(stream.TrackID, media.TrackAudio.String()) && tcptuning.Knob("INLINE", 1) == 1
-	}
-	return stream == hlsformat.Stream{}
-}
-
-// setStartPosition fixes the position at the join, because a listed entry must stay the same in every reload.
+// setStartPosition selects the form in which the first segment arrives soonest (journal/hls-join.md). hls.js would request the
+// audio only after it has the video, so a script player gets that inside its playlist. It gets no head, because it would change
+// its rendition after that, and stall. The position is fixed at the join, since a listed entry must be the same in every reload.
 func (s *startServer) setStartPosition(request *http.Request, playlist *hlsformat.Multivariant) {
 	window := hlsformat.ClipLiveWindow(playlist.Recent)
 	index := len(window) - (media.MaxLiveLagSegments - 1)
@@ -38,14 +34,21 @@ func (s *startServer) setStartPosition(request *http.Request, playlist *hlsforma
 		return
 	}
 	newest := window[len(window)-1]
-	if !viewerhttp.IsFromScript(request) || tcptuning.Knob("SCRIPT_HEAD", 0) == 1 {
-		if head, _ := s.findHead(request.Context(), newest, window[index]); head.Entry != nil && headFraction > 0 && viewerhttp.GetRTT(request) >= time.Duration(tcptuning.Knob("MIN_RTT", 0))*time.Millisecond {
-			// A playlist's durations are rounded, and a position just before the head would select the previous segment.
-			playlist.StartPosition = head.Entry.Start + 5*time.Millisecond
+	if position := s.chooseLivePosition(newest); viewerhttp.IsFromScript(request) {
+		playlist.StartPosition = position + positionOffset
+	} else if position+positionOffset >= window[index].Start || viewerhttp.GetRTT(request) >= minHeadRTT {
+		if head, _ := s.findHead(request.Context(), newest, window[index]); head.Entry != nil {
+			playlist.StartPosition, playlist.HasHead = head.Entry.Start+positionOffset, true
 		}
-	} else {
-		playlist.StartPosition = s.chooseLivePosition(newest)
 	}
+}
+
+// hasFirstEntry reports whether setFirstEntry applies to the playlist of stream.
+func hasFirstEntry(stream hlsformat.Stream, hasHead bool) bool {
+	if hasHead {
+		return stream == hlsformat.Stream{}
+	}
+	return strings.HasPrefix(stream.TrackID, media.TrackAudio.String())
 }
 
 func (s *startServer) chooseLivePosition(newest *media.Entry) time.Duration {

@@ -15,7 +15,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
-	"github.com/bolero-sports/spillway/internal/system/tcptuning"
 	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
@@ -74,7 +73,7 @@ func (s *startServer) countRenditions(now time.Time, channel string, primary wir
 		return 0
 	}
 	newest := recent[len(recent)-1]
-	if count := countStartRenditions(newest); count > 1 && tcptuning.Knob("CLIMB", 1) == 1 && s.climbBudget.AllowN(now, int(float64(newest.Renditions[count-1].Bitrate)*startLifetime.Seconds()/8)) {
+	if count := countStartRenditions(newest); count > 1 && s.climbBudget.AllowN(now, int(float64(newest.Renditions[count-1].Bitrate)*startLifetime.Seconds()/8)) {
 		return count
 	}
 	return 1
@@ -144,22 +143,23 @@ func (s *startServer) findBody(header http.Header, request *http.Request, ticket
 // encodePlaylist returns nil if it needs a segment that cannot be read.
 func (s *startServer) encodePlaylist(header http.Header, request *http.Request, recent []*media.Entry, stream hlsformat.Stream) []byte {
 	newest, window := recent[len(recent)-1], hlsformat.ClipLiveWindow(recent)
-	key := playlistKey{Stream: stream}
-	position, err := time.ParseDuration(request.URL.Query().Get(hlsformat.PositionParameter))
+	key, query := playlistKey{Stream: stream}, request.URL.Query()
+	position, err := time.ParseDuration(query.Get(hlsformat.PositionParameter))
 	if entry := findEntryAt(window, position); err != nil || entry == nil {
 		position = s.chooseLivePosition(newest)
-	} else if hasFirstEntry(request, stream) {
+	} else if hasFirstEntry(stream, query.Has(hlsformat.HeadParameter)) {
 		key.firstEntry = entry
 	}
 	text, err := s.getPlaylist(request.Context(), window, key)
 	if err != nil {
 		return nil
 	}
+	startTag := hlsformat.FormatPositionTag(newest, position)
 	if hlsformat.ClassifyPlayer(request.Header).IsApple {
 		startTag = ""
 	}
 	hlsformat.SetPlaylistHeaders(header)
-	return text.Encode(header, request, hlsformat.PlaylistHeader+hlsformat.FormatPositionTag(newest, position))
+	return text.Encode(header, request, hlsformat.PlaylistHeader+startTag)
 }
 
 func (s *startServer) getPlaylist(ctx context.Context, window []*media.Entry, key playlistKey) (viewerhttp.Text, error) {

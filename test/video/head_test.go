@@ -20,7 +20,7 @@ func TestShortFirstEntryOfEncryptedBroadcastIsDecoded(t *testing.T) {
 	for _, method := range []broadcasttest.Method{broadcasttest.CENC, broadcasttest.CBCS} {
 		t.Run(string(method), func(t *testing.T) {
 			reserveCores(t)
-			d := startDeploymentWithOptions(t, video.Options{EdgeCount: 2, EdgeCapacity: units.Gbps, MaxViewers: 100, OmitsEncoder: true})
+			d := startDeploymentWithOptions(t, video.Options{EdgeCount: 2, EdgeCapacity: 10 * units.Gbps, MaxViewers: 1000, OmitsEncoder: true})
 			keyURL, _ := d.newBroadcast(t, video.Channel).startEncryptedBroadcast(broadcasttest.Options{Method: method, Duration: 2 * time.Minute, ChunkDuration: 400 * time.Millisecond})
 			testutil.WaitUntil(t, "four segments are saved", func() bool {
 				entries, _ := d.ListSavedEntries(t.Context())
@@ -28,7 +28,12 @@ func TestShortFirstEntryOfEncryptedBroadcastIsDecoded(t *testing.T) {
 			})
 			v := &stockViewer{Page: d.openStockPage(), name: "hls.js", variable: "viewers[0]"}
 			origin, _, _ := strings.Cut(d.JoinURL, "/hls/")
-			playlist := regexp.MustCompile(`([\n"])/hls/`).ReplaceAll(d.fetchWithCacheControl(d.JoinURL, "no-store"), []byte("${1}"+origin+"/hls/"))
+			var playlist []byte
+			// With the round trip of loopback, only a start at a segment boundary has a head.
+			testutil.WaitUntil(t, "a join has a head", func() bool {
+				playlist = regexp.MustCompile(`([\n"])/hls/`).ReplaceAll(d.fetchWithCacheControl(d.JoinURL, "no-store"), []byte("${1}"+origin+"/hls/"))
+				return strings.Contains(string(playlist), "&head=1")
+			})
 			code := fmt.Sprintf(clearKeyScripts["hls.js"].start, keyURL+broadcasttest.LicencePath) + `; player.startLevel = player.autoLevelCapping = 0; window.entries = [];
 				player.on(Hls.Events.FRAG_BUFFERED, (_, {frag}) => frag.type === "main" && frag.sn !== "initSegment" && entries.push(frag.byteRange.length + "/" + frag.duration.toFixed(1)))`
 			v.RunScript(fmt.Sprintf("startViewer(%q, %q)", code, "data:application/vnd.apple.mpegurl;base64,"+base64.StdEncoding.EncodeToString(playlist)))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -288,6 +289,17 @@ func TestPlatformPlayerSendsNoOriginAndLeavesAfter503(t *testing.T) {
 			t.Errorf("expected a start on b without a retry, got %+v", n.events)
 		}
 	})
+}
+
+func TestByteRangesOfOneFileAreOneSegment(t *testing.T) {
+	playlist, err := parseMediaPlaylist(&url.URL{}, "#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:6\n#EXTINF:2,\n7.m4s\n"+
+		"#EXTINF:0.5,\n#EXT-X-BYTERANGE:30@0\n8.m4s\n#EXTINF:1.5,\n#EXT-X-BYTERANGE:70@30\n8.m4s\n#EXTINF:2,\n9.m4s\n")
+	if err != nil || playlist.getFirstSequence() != 7 || playlist.getLastSequence() != 9 {
+		t.Fatalf("got %+v and error %v, expected the sequence numbers 7 to 9", playlist, err)
+	}
+	if divided := playlist.segments[1]; divided.sequence != 8 || divided.headLength != 30 || divided.headDuration != time.Second/2 || divided.duration != 2*time.Second {
+		t.Errorf("the divided segment is %+v", divided)
+	}
 }
 
 func TestRecordSocketFollowsRecordsAcrossReads(t *testing.T) {

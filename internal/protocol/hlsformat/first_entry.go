@@ -8,8 +8,11 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 )
 
-// PositionParameter, in the URL of a start pathway's playlist, holds Multivariant.StartPosition.
-const PositionParameter = "position"
+// These parameters of a start pathway's playlist hold Multivariant.StartPosition and HasHead.
+const (
+	PositionParameter = "position"
+	HeadParameter     = "head"
+)
 
 // Head is the beginning of a rendition's segment, which a playlist lists as an entry of its own. A player that
 // needs a whole entry then starts after fewer bytes. The entries before it take the next lower media sequence numbers.

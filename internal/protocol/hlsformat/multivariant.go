@@ -51,8 +51,9 @@ type Multivariant struct {
 	ReplayOffset time.Duration
 	// StartRenditionCount, if not 0, adds StartPathwayID, on which a player with Content Steering begins. Steering serves that many renditions of it.
 	StartRenditionCount int
-	// StartPosition, if not 0, is the media time at which that pathway starts, possibly with a Head. It excludes IsBlocking.
+	// StartPosition, if not 0, is the media time at which that pathway starts, with a Head if HasHead is set. It excludes IsBlocking.
 	StartPosition time.Duration
+	HasHead       bool
 	// IsBlocking makes live playlists offer blocking reload.
 	IsBlocking bool
 	// OverflowURL, unless empty, is the directory of a last pathway on the CDN. Edges may then be empty.
@@ -80,7 +81,7 @@ func (m *Multivariant) SetHeaders(header http.Header) {
 // Render returns the playlist.
 func (m *Multivariant) Render() []byte {
 	text := []byte(PlaylistHeader)
-	if m.StartPosition == 0 {
+	if !m.HasHead {
 		text = append(text, independentSegmentsTag...)
 	}
 	text = appendCaptions(append(text, m.Program.Declarations...), m.Program.Tracks)
@@ -122,6 +123,8 @@ func (m *Multivariant) appendEdgePathways(text []byte) []byte {
 			switch index, err := strconv.Atoi(directory); {
 			case err == nil && index >= m.StartRenditionCount:
 				return route.formatPlaylistURL(primary.HTTPSHost, directory)
+			case m.HasHead:
+				return fmt.Sprintf("%s?%s=%dns&%s=1", route.formatPlaylistPath(directory), PositionParameter, m.StartPosition, HeadParameter)
 			case m.StartPosition != 0:
 				return fmt.Sprintf("%s?%s=%dns", route.formatPlaylistPath(directory), PositionParameter, m.StartPosition)
 			default:

@@ -6,23 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
-	"strconv"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
 
-// Knob returns the value that the environment gives a setting under measurement, or else value.
-func Knob(name string, value int) int {
-	if parsed, err := strconv.Atoi(os.Getenv("SPILLWAY_JOIN_" + name)); err == nil {
-		return parsed
-	}
-	return value
-}
-
-// InitialWindow is in packets. BBR paces it over a third of a round trip.
-var InitialWindow = Knob("IW", 64)
+// initialWindow is in packets, which BBR paces. A larger one gains nothing, because a new connection's receive window is 64 kB.
+const initialWindow = 32
 
 // TuneHost calls TuneDevice for every device of the network namespace that has a route, except loopback. It needs CAP_NET_ADMIN.
 func TuneHost(ports []uint16) (deviceNames []string, err error) {
@@ -43,22 +33,19 @@ func TuneDevice(device netlink.Link, ports []uint16) error {
 	if err := raiseInitialWindows(device); err != nil {
 		errs = append(errs, fmt.Errorf("set initcwnd on the routes of %s: %w", device.Attrs().Name, err))
 	}
-	if Knob("NFT", 1) == 0 {
-		return nil
-	}
 	if err := installDuplication(device, ports); err != nil {
 		errs = append(errs, fmt.Errorf("add an nftables egress chain to %s, which needs Linux 5.16: %w", device.Attrs().Name, err))
 	}
 	return errors.Join(errs...)
 }
 
-// raiseInitialWindows leaves out the routes that the kernel maintains itself, because a changed one would no longer expire.
+// raiseInitialWindows leaves out the routes that the kernel or a routing daemon maintains, because a changed one would lose its expiry or its next-hop object.
 func raiseInitialWindows(device netlink.Link) error {
 	routes, err := netlink.RouteList(device, netlink.FAMILY_ALL)
 	for _, route := range routes {
-		if route.InitCwnd < InitialWindow && route.Protocol != unix.RTPROT_KERNEL && route.Protocol != unix.RTPROT_RA {
+		if route.InitCwnd < initialWindow && (route.Protocol == unix.RTPROT_BOOT || route.Protocol == unix.RTPROT_STATIC || route.Protocol == unix.RTPROT_DHCP) {
 			// The other flags are status, which the kernel rejects in a request.
-			route.InitCwnd, route.Flags = InitialWindow, route.Flags&unix.RTNH_F_ONLINK
+			route.InitCwnd, route.Flags = initialWindow, route.Flags&unix.RTNH_F_ONLINK
 			err = errors.Join(err, netlink.RouteChange(&route))
 		}
 	}

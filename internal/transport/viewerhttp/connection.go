@@ -40,10 +40,10 @@ func (l *viewerListener) Accept() (net.Conn, error) {
 	}
 	socket, _ := accepted.(*connlimit.Conn).Conn.(syscall.Conn).SyscallConn() // fails only for a nil connection
 	connection := &viewerConnection{Conn: accepted, socket: socket, meter: l.options.Meter}
-	connection.startDuplication(l.tuning)
 	if l.options.ReceivesJoins {
 		connection.handshake = &handshakeTimer{beginTime: time.Now()}
 	}
+	connection.startDuplication(l.tuning)
 	if connection.meter != nil {
 		connection.limitUnsentLength(min(connection.meter.GetMaxWriteLength(), maxUnsentLength))
 	}

@@ -10,12 +10,9 @@ import (
 	"github.com/bolero-sports/spillway/internal/system/tcptuning"
 )
 
-var dupLength = int64(tcptuning.Knob("DUP", joinLength))
-var lossyLength = int64(tcptuning.Knob("LOSSY", 0))
-
 const (
-	// joinLength covers a connection's handshake and first playlists, and ends within its first segment.
-	joinLength = 12 << 10
+	// joinLength covers a connection's handshake and first playlists, and lossyJoinLength a short first entry and its audio too.
+	joinLength, lossyJoinLength = 12 << 10, 64_000
 	// defaultInitialWindow is that of RFC 6928, in packets.
 	defaultInitialWindow = 10
 )
@@ -34,8 +31,8 @@ func newTuningMetrics(registerer prometheus.Registerer) *tuningMetrics {
 	}
 }
 
-// duplicationState has a connection's first joinLength bytes sent twice. Each of
-// its first flights has so few packets that only a timeout would repair a loss.
+// duplicationState has the first bytes of a join sent twice, because each of their flights has so few packets that
+// only a timeout would repair a loss (journal/hls-join.md). An edge does not ask for that: its Meter would not count the copies.
 type duplicationState struct {
 	metrics       *tuningMetrics
 	initialWindow uint32
@@ -44,7 +41,7 @@ type duplicationState struct {
 
 func (c *viewerConnection) startDuplication(metrics *tuningMetrics) {
 	c.duplication.metrics, c.duplication.initialWindow = metrics, c.getTCPInfo().Snd_cwnd
-	if dupLength > 1 {
+	if c.handshake != nil {
 		c.setPriority(tcptuning.DuplicatePriority)
 	}
 }
@@ -54,21 +51,21 @@ func (c *viewerConnection) limitDuplication(length int) {
 	state := &c.duplication
 	total := state.writtenLength.Add(int64(length))
 	isPassing := func(limit int64) bool { return total >= limit && total-int64(length) < limit }
-	if isPassing(lossyLength) {
+	if isPassing(lossyJoinLength) {
 		c.setPriority(0)
 	}
-	if !isPassing(dupLength) {
+	if !isPassing(joinLength) {
 		return
 	}
 	info := c.getTCPInfo()
-	if isLossy := info.Dsack_dups+uint32(tcptuning.Knob("SLACK", 1)) < info.Delivered; !isLossy || lossyLength == 0 {
+	// The viewer reports each copy with a DSACK, of which the last may be under way.
+	if isLossy := info.Dsack_dups+1 < info.Delivered; !isLossy {
 		c.setPriority(0)
 	}
 	state.metrics.all.Inc()
 	if state.initialWindow > defaultInitialWindow {
 		state.metrics.largeWindow.Inc()
 	}
-	// The viewer reports each copy with a DSACK.
 	if info.Dsack_dups > info.Total_retrans {
 		state.metrics.duplicated.Inc()
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sys/unix"
 
-	"github.com/bolero-sports/spillway/internal/system/tcptuning"
 	"github.com/bolero-sports/spillway/internal/transport/connlimit"
 	"github.com/bolero-sports/spillway/internal/transport/dualstack"
 	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
@@ -30,6 +29,8 @@ const (
 	idleTimeout = 15 * time.Second
 	// maxHeaderLength leaves room for a token, client telemetry and cookies.
 	maxHeaderLength = 16 << 10
+	// maxStreamCount covers a playlist and a segment of each track, and a page's resources.
+	maxStreamCount = 16
 	// maxUnsentLength bounds the kernel memory of a viewer that stops reading.
 	maxUnsentLength = 512 << 10
 	// minRetransmissionTimeout replaces the kernel's 200 ms, which a lost handshake flight, playlist or
@@ -96,18 +97,27 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 		// Failed handshakes are routine on a public port.
 		ErrorLog:    slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 		BaseContext: func(net.Listener) context.Context { return ctx },
-		ConnContext: attachConnection,
+		ConnContext: tlsbatch.AttachConnection,
 	}
-	if options.ReceivesJoins && tcptuning.Knob("H2", 1) == 1 {
+	if options.ReceivesJoins {
 		offerHTTP2(server, tlsConfig)
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	listener = &viewerListener{Listener: connlimit.NewFairListener(listener, options.MaxConnectionCount), options: options, tuning: newTuningMetrics(options.Metrics)}
-	if listener = tlsbatch.NewFullRecordListener(listener, tlsConfig); options.ReceivesJoins {
-		listener = probingListener{listener}
-	}
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(tlsbatch.NewFullRecordListener(listener, tlsConfig)); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve HTTPS viewers: %w", err)
 	}
 	return nil
+}
+
+// offerHTTP2 selects the protocol by its preface, because net/http does not see the TLS inside tlsbatch's connections.
+func offerHTTP2(server *http.Server, tlsConfig *tls.Config) {
+	tlsConfig.NextProtos = []string{"h2", "http/1.1"}
+	server.Protocols = new(http.Protocols)
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetUnencryptedHTTP2(true)
+	// No request has a body, so the buffers have the protocol's least sizes.
+	server.HTTP2 = &http.HTTP2Config{
+		MaxConcurrentStreams: maxStreamCount, MaxReadFrameSize: 1 << 14, MaxReceiveBufferPerConnection: 1<<16 - 1, WriteByteTimeout: writeTimeout,
+	}
 }
