@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config/units"
+	"github.com/bolero-sports/spillway/internal/edge/delivery"
 	"github.com/bolero-sports/spillway/internal/edge/departure"
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
@@ -57,7 +58,7 @@ func (s *server) updateDeparture(now time.Time) {
 	s.shared.IsLeaving.Store(isLeaving)
 	if decision.HasChanged && !confirmedTime.IsZero() {
 		s.env.Logger.Info("availability changed", "leaving", isLeaving, "cause", decision.Cause)
-		postRequest(s.workers, func(requests *workerRequests) { requests.shouldBroadcast = true })
+		postCall(s.workers, (*delivery.Engine).BroadcastStatus)
 	}
 	if decision.ShouldReport {
 		select {

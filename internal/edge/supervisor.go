@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/bolero-sports/spillway/internal/edge/admission"
+	"github.com/bolero-sports/spillway/internal/edge/delivery"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/system/timerfd"
 	"github.com/bolero-sports/spillway/internal/transport/overload"
@@ -56,7 +57,7 @@ func (s *supervisor) run(ctx context.Context) error {
 			sweepTime = now
 			s.catalog.removeExpired()
 			if s.shared.Ledger.EvictExpired(now) {
-				postRequest(s.workers, func(requests *workerRequests) { requests.hasEvictions = true })
+				postCall(s.workers, (*delivery.Engine).EndEvictedSessions)
 			}
 			if excess := s.shared.Ledger.GetExcess(); excess > 0 && (hasExcess || !s.uplink.IsProvisional()) {
 				s.evictViewers(excess, wire.RefusalFull)
@@ -130,11 +131,11 @@ func (s *server) resetTimeline() {
 	s.env.Logger.Warn("the origin has started a new timeline; ending all sessions")
 	s.catalog.clearChannels()
 	s.https.handler.ResetTimeline(time.Now())
-	postRequest(s.workers, func(requests *workerRequests) { requests.isTimelineReset = true })
+	postCall(s.workers, (*delivery.Engine).ResetTimeline)
 }
 
 // evictViewers ends that fraction of the sessions, on all transports.
 func (s *server) evictViewers(fraction float64, reason wire.RefusalReason) {
 	s.shared.Ledger.Evict(fraction, reason)
-	postRequest(s.workers, func(requests *workerRequests) { requests.hasEvictions = true })
+	postCall(s.workers, (*delivery.Engine).EndEvictedSessions)
 }

@@ -43,13 +43,11 @@ type worker struct {
 	requests      workerRequests
 }
 
-// workerRequests is what other goroutines ask of a worker. Requests of one kind merge, so it is bounded.
+// workerRequests is what other goroutines ask of a worker. The frequent ones merge.
 type workerRequests struct {
 	changedChannels map[string]struct{}
 	hasFetched      bool
-	shouldBroadcast bool
-	isTimelineReset bool
-	hasEvictions    bool
+	calls           []func(*delivery.Engine, time.Duration)
 }
 
 func newWorker(socket *udp.Socket, port *tunnels.Port, shared *delivery.Shared) *worker {
@@ -69,6 +67,11 @@ func postRequest(workers []*worker, update func(*workerRequests)) {
 		w.hasRequests.Store(true)
 		w.socket.Interrupt()
 	}
+}
+
+// postCall makes every worker pass its engine and the time to call.
+func postCall(workers []*worker, call func(*delivery.Engine, time.Duration)) {
+	postRequest(workers, func(requests *workerRequests) { requests.calls = append(requests.calls, call) })
 }
 
 // run serves the socket until ctx is cancelled, then tells the remaining viewers to go elsewhere.
@@ -161,20 +164,14 @@ func (w *worker) handleMessages(messages []udp.Message) int {
 func (w *worker) handleRequests(now time.Duration) {
 	w.requestsMutex.Lock()
 	defer w.requestsMutex.Unlock()
-	if w.requests.isTimelineReset {
-		w.engine.ResetTimeline(now)
+	for _, call := range w.requests.calls {
+		call(w.engine, now)
 	}
 	for channel := range w.requests.changedChannels {
 		w.engine.HandleEntry(now, channel)
 	}
 	if w.requests.hasFetched {
 		w.engine.HandleFetch(now)
-	}
-	if w.requests.shouldBroadcast {
-		w.engine.BroadcastStatus(now)
-	}
-	if w.requests.hasEvictions {
-		w.engine.EndEvictedSessions(now)
 	}
 	clear(w.requests.changedChannels)
 	w.requests = workerRequests{changedChannels: w.requests.changedChannels}
