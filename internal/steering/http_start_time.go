@@ -34,7 +34,14 @@ func (r *recentSessions) addSession(now time.Time, id wire.SessionID) bool {
 
 // recordStart counts the start of playback if the response to request was the viewer's first segment.
 func (s *startServer) recordStart(now time.Time, request *http.Request, ticket *auth.Ticket) {
-	if file, _ := hlsformat.ParseFile(request.PathValue("rendition"), request.PathValue("file")); file.IsInit || file.TrackID != "" || file.Playlist != "" || request.Method == http.MethodHead {
+	if file, _ := hlsformat.ParseFile(request.PathValue("rendition"), request.PathValue("file")); !file.IsInit && file.TrackID == "" && file.Playlist == "" {
+		s.measureStart(now, request, ticket)
+	}
+}
+
+// measureStart counts a session's first start of playback, once the response to request has arrived.
+func (s *startServer) measureStart(now time.Time, request *http.Request, ticket *auth.Ticket) {
+	if request.Method == http.MethodHead {
 		return
 	}
 	s.mutex.Lock()

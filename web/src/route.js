@@ -1,5 +1,5 @@
 import { joinChannel } from "./join.js";
-import { BASE_URL_PATTERN, getFileName } from "./playlist.js";
+import { BASE_URL_PATTERN, findFirstVariant, getFileName } from "./playlist.js";
 import { deriveController, drawBackoffMs, hedgeAttempts, waitForRetry } from "./wait.js";
 
 /** @import { Placement } from "./join.js" */
@@ -87,7 +87,8 @@ export class EdgeRoute {
     const [backups, previous] = [this.#backups, this.#placement];
     const hedgeDelayMs = Math.min(Math.max(this.connectMs || Infinity, MIN_HEDGE_DELAY_MS), MAX_HEDGE_DELAY_MS);
     const probes = backups.map((edge, index) => async (/** @type {AbortSignal} */ signal) => {
-      await this.#openConnection(edge, signal);
+      // This request opens no session.
+      await this.#openConnection(new URL(edge.baseURL).origin, signal);
       return { .../** @type {Placement} */ (previous), edges: backups.slice(index) };
     });
     const join = async (/** @type {AbortSignal} */ signal) => {
@@ -102,18 +103,17 @@ export class EdgeRoute {
     [this.#edge, ...this.#backups] = this.#placement.edges;
     if (!previous && this.#placement.files.size > 0) {
       this.#handleHeaders(this.#placement.headers);
-      this.#openConnection(this.#edge, this.#signal).catch(() => {});
+      this.#openConnection(findFirstVariant(this.#placement.playlist), this.#signal).catch(() => {});
     }
   }
 
   /**
-   * The request opens no session.
-   * @param {Edge} edge
+   * @param {string} url
    * @param {AbortSignal} signal
    */
-  async #openConnection(edge, signal) {
+  async #openConnection(url, signal) {
     const startTime = performance.now();
-    await fetch(new URL(edge.baseURL).origin, { method: "HEAD", mode: "no-cors", credentials: "omit", cache: "no-store", signal });
+    await fetch(url, { method: "HEAD", mode: "no-cors", credentials: "omit", cache: "no-store", signal });
     this.connectMs ||= performance.now() - startTime;
   }
 

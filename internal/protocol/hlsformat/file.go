@@ -42,6 +42,15 @@ func (s Stream) GetMediaSequences(entry *media.Entry) (first, next uint64) {
 	return first, first + uint64(track.CountFiles())
 }
 
+// ListFileNames returns the names of the stream's segments in entry.
+func (s Stream) ListFileNames(entry *media.Entry) (names []string) {
+	track, _ := s.findSegment(entry)
+	for index := range track.CountFiles() {
+		names = append(names, formatFileName(entry, &track, index))
+	}
+	return names
+}
+
 // File is what a path of MediaPattern names.
 type File struct {
 	Stream
