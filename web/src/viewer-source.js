@@ -92,6 +92,7 @@ export class ViewerSource extends EventTarget {
       return this.#segments.some(({ sequence }) => sequence === (playingSequence ?? sequence));
     });
     this.#isOpen = true;
+    this.updateTracks();
     const [first, multivariant, position] = [this.#segments[this.#segments.length - 1], this.#playlists["index.m3u8"], getPosition()];
     const timeline = parseMediaPlaylist(this.#playlists[findFirstVariant(multivariant)], PLAYLIST_URL);
     const nearest = this.#segments.find(({ sequence }) => sequence === position?.sequence) ?? first;

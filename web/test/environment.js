@@ -29,6 +29,8 @@ class Deployment {
   lastSequence = Infinity;
   hasEnded = false;
   validToken = "first";
+  /** The number of bytes that are missing from the end of a join's response with files, or undefined for one without. */
+  missingByteCount;
   /** The URLs of all requests. */
   requests = [];
 
@@ -63,9 +65,17 @@ class Deployment {
     return name === "index.m3u8" ? this.#placeViewer(url, credential) : name.endsWith(".m3u8") ? this.#renderPlaylist(name) : new Response(name);
   }
 
-  #placeViewer(url, ticket) {
+  async #placeViewer(url, ticket) {
     const edges = ["e1", "e2", "e3", "e4"].filter((edge) => !url.searchParams.get("exclude")?.includes(edge)).slice(0, 2);
-    return new Response(`#EXTM3U\n${edges.map((edge) => `#EXT-X-STREAM-INF:BANDWIDTH=1,PATHWAY-ID="${edge}"\nhttps://${edge}/hls/${ticket}/0/live.m3u8\n`).join("")}`);
+    const multivariant = `#EXTM3U\n${edges.map((edge) => `#EXT-X-STREAM-INF:BANDWIDTH=1,PATHWAY-ID="${edge}"\nhttps://${edge}/hls/${ticket}/0/live.m3u8\n`).join("")}`;
+    if (this.missingByteCount === undefined || url.searchParams.get("start") !== "files") {
+      return new Response(multivariant);
+    }
+    const [playlist, segment] = [await this.#renderPlaylist("live.m3u8").text(), `${this.getNewestSequence() - 1}.ts`];
+    const body = new TextEncoder().encode(multivariant + playlist + segment);
+    const chunks = Array.from({ length: Math.ceil(body.length / 7) }, (_, index) => body.subarray(0, body.length - this.missingByteCount).subarray(7 * index, 7 * index + 7));
+    const headers = { "Spillway-Age": 0, "Spillway-Files": `index.m3u8=${multivariant.length}&0/live.m3u8=${playlist.length}&0/${segment}=${segment.length}` };
+    return new Response(ReadableStream.from(chunks), { headers });
   }
 
   #renderPlaylist(name) {

@@ -8,9 +8,10 @@ import { createEnvironment } from "./environment.js";
 const RESUME_LIMIT_MS = 5000;
 
 /** Opens a live source. fetchSegment waits for the next segment with a blocking reload, as hls.js does. */
-async function openSource(t, options) {
+async function openSource(t, options, missingByteCount) {
   const environment = createEnvironment(t);
   const { signal, deployment } = environment;
+  deployment.missingByteCount = missingByteCount;
   const context = { video: environment.video, options: { ...environment.options, ...options }, tracks: {}, reportNotice() {} };
   const source = new HLSSource({ ...context, tokens: new TokenCache(context.options, signal) }, { isLive: true }, signal);
   await environment.waitForResult(source.open({ library: Promise.resolve(true), getPosition() {} }));
@@ -21,7 +22,7 @@ async function openSource(t, options) {
     return readFile(`live.m3u8?_HLS_msn=${sequence}`).then(() => readFile(`${sequence}.ts`));
   };
   await environment.waitForResult(fetchSegment());
-  return { ...environment, source, fetchSegment };
+  return { ...environment, source, readFile, fetchSegment };
 }
 
 for (const [name, faults, expectedEdge, expectedJoinCount] of [
@@ -37,6 +38,14 @@ for (const [name, faults, expectedEdge, expectedJoinCount] of [
     assert.equal((await waitForResult(fetchSegment())).status, 200);
     assert.ok(performance.now() - faultTime < RESUME_LIMIT_MS, `it took ${performance.now() - faultTime} ms`);
     assert.deepEqual([source.getFigures().edge, deployment.listJoins().length], [expectedEdge, expectedJoinCount]);
+  });
+}
+
+for (const missingByteCount of [0, 1]) {
+  test(`the first segment comes with the join, or from the edge: ${missingByteCount} bytes are missing`, async (t) => {
+    const { deployment, readFile } = await openSource(t, {}, missingByteCount);
+    assert.equal(new TextDecoder().decode((await readFile("99.ts")).body), "99.ts");
+    assert.equal(deployment.requests.filter(({ pathname }) => pathname.endsWith("/99.ts")).length, missingByteCount);
   });
 }
 
