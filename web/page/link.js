@@ -17,7 +17,9 @@ export function readLink() {
     tokens[name] = parameters.get(name) ?? tokens[name];
     parameters.delete(name);
   }
-  updateRecord(recordName, tokens);
+  if (!parameters.has("token_url")) {
+    updateRecord(recordName, tokens);
+  }
   history.replaceState(tokens, "", `#${parameters}`);
   Object.entries(tokens).forEach(([name, token]) => token && parameters.set(name, token));
   return parameters;

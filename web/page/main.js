@@ -68,7 +68,7 @@ function startPage() {
     replaySeconds,
     maxBitrate,
     audio: audio ?? link.get("audio") ?? "",
-    subtitles: subtitles ?? link.get("subtitles") ?? "",
+    subtitles: subtitles ?? link.get("subtitles") ?? undefined,
     region: link.get("region") ?? undefined,
     network: link.get("network") ?? undefined,
     transport: /** @type {const} */ (["hls", "webtransport"]).find((name) => name === link.get("transport")?.toLowerCase()),

@@ -59,7 +59,7 @@ export class LibraryEngine {
     /** @type {Parameters<typeof defineLoader>[0]} */
     const readFile = async ({ type, url, responseType }, transfer, signal) => {
       if (type === "manifest") {
-        return { status: 200, body: start.multivariant };
+        return { status: 200, body: tracks.subtitles === "" ? start.multivariant.replace(/(TYPE=SUBTITLES.*),DEFAULT=YES/g, "$1") : start.multivariant };
       } else if (type === "key" || type === "server-certificate") {
         return fetchKey(options, url, signal);
       }

@@ -64,7 +64,7 @@ export class Player extends EventTarget {
       throw new TypeError("options must have steering, a list of HOST:PORT addresses, channel and the function getToken");
     }
     const { signal } = this.#lifetime;
-    const { replaySeconds = 0, audio = "", subtitles = "" } = options;
+    const { replaySeconds = 0, audio = "", subtitles } = options;
     /** @type {Context["dispatchEvent"]} */
     const dispatchEvent = (type, detail) => void this.dispatchEvent(new CustomEvent(type, { detail }));
     this.#context = {
@@ -299,7 +299,7 @@ export class Player extends EventTarget {
   #releaseEngine() {
     const { video } = this.#context;
     this.#request ??= { position: this.#getPosition(), behindLiveSeconds: this.getStatus().behindLiveSeconds };
-    if (video.readyState > video.HAVE_NOTHING && (video.played.length > 0 || !video.paused)) {
+    if (video.played.length > 0 || !video.paused) {
       video.autoplay = !video.paused || video.ended;
     }
     this.#shown?.playback.controller.abort();

@@ -13,7 +13,7 @@
  * @property {string} [network] The name of the viewer's access network.
  * @property {"auto" | "hls" | "webtransport"} [transport] "auto" uses WebTransport on lossy links. Every value falls back to HLS.
  * @property {string} [audio] The name or the language of the first audio track.
- * @property {string} [subtitles] The name or the language of the subtitles to show at the start.
+ * @property {string} [subtitles] The name or the language of the subtitles to show at the start, or "" for none.
  * @property {Partial<Pick<import("hls.js").HlsConfig, "drmSystems" | "drmSystemOptions" | "licenseXhrSetup" | "licenseResponseCallback" |
  *   "requestMediaKeySystemAccessFunc">>} [drm] The settings of hls.js for Encrypted Media Extensions.
  * @property {(url: string, init: RequestInit) => Promise<Response>} [fetchKey] Replaces fetch for AES-128 keys and server certificates.
@@ -77,7 +77,7 @@
  * @property {Options} options
  * @property {Partial<import("hls.js").HlsConfig>} keyConfig
  * @property {boolean} isLive
- * @property {{audio: string, subtitles: string}} tracks The selected tracks, by name or language.
+ * @property {{audio: string, subtitles?: string}} tracks The selected tracks, by name or language.
  * @property {import("./tokens.js").TokenCache} tokens
  * @property {<Type extends keyof EventDetails>(type: Type, detail: EventDetails[Type]) => void} dispatchEvent
  * @property {(notice: Notice) => void} reportNotice

@@ -45,8 +45,8 @@ export class ViewerSource extends EventTarget {
   /** @type {string | undefined} */
   #edge;
   #isOpen = false;
-  /** The selection that the viewer has. */
-  #tracks = { audio: "", subtitles: "" };
+  /** @type {Context["tracks"]} The selection that the viewer has. */
+  #tracks = { audio: "" };
 
   /**
    * Loads the viewer and opens the steering sessions, but does not join. It throws if the page's origin or policy forbids the workers.
@@ -79,12 +79,12 @@ export class ViewerSource extends EventTarget {
     const { tokens, options, video } = this.#context;
     const { steering, channel, region = "", network = "", maxBitrate = 0 } = options;
     const token = await tokens.getToken("udp");
-    this.#tracks = { ...this.#context.tracks };
+    this.#copyTracks();
     this.#viewerWorker.postMessage({ kind: "start", config: { token, steering, channel, region, network, maxBitrate, ...this.#tracks } });
     const sendToken = async () => this.#viewerWorker.postMessage({ kind: "token", token: await tokens.getToken("udp") });
     tokens.addEventListener("udp", sendToken, { signal: this.#signal });
-    if (!(await library)) {
-      throw new Error("the viewer needs hls.js");
+    if (!token || !(await library)) {
+      throw new Error("the viewer needs a token for udp, and hls.js");
     }
     // A picture that plays over HLS changes over once the viewer has its segment.
     await this.#waitUntil(() => {
@@ -110,9 +110,14 @@ export class ViewerSource extends EventTarget {
       return selected?.uri && tracks[kind] !== this.#tracks[kind] && (selected.name !== requested?.name || !this.#playlists[selected.uri]);
     };
     if (isMissing("audio") || isMissing("subtitles")) {
-      this.#tracks = { ...tracks };
-      this.#viewerWorker.postMessage({ kind: "tracks", tracks });
+      this.#copyTracks();
+      this.#viewerWorker.postMessage({ kind: "tracks", tracks: this.#tracks });
     }
+  }
+
+  #copyTracks() {
+    const { audio, subtitles = "" } = this.#context.tracks;
+    this.#tracks = { audio, subtitles };
   }
 
   /** @type {Source["readFile"]} */

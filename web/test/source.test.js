@@ -16,7 +16,7 @@ async function openSource(t, options, missingByteCount) {
   const source = new HLSSource({ ...context, tokens: new TokenCache(context.options, signal) }, { isLive: true }, signal);
   await environment.waitForResult(source.open({ library: Promise.resolve(true), getPosition() {} }));
   const readFile = (name) => source.readFile(`https://e1/hls/first/0/${name}`, new Transfer(), signal);
-  await readFile("live.m3u8");
+  await environment.waitForResult(readFile("live.m3u8"));
   const fetchSegment = () => {
     const sequence = deployment.getNewestSequence() + 1;
     return readFile(`live.m3u8?_HLS_msn=${sequence}`).then(() => readFile(`${sequence}.ts`));
@@ -43,8 +43,8 @@ for (const [name, faults, expectedEdge, expectedJoinCount] of [
 
 for (const missingByteCount of [0, 1]) {
   test(`the first segment comes with the join, or from the edge: ${missingByteCount} bytes are missing`, async (t) => {
-    const { deployment, readFile } = await openSource(t, {}, missingByteCount);
-    assert.equal(new TextDecoder().decode((await readFile("99.ts")).body), "99.ts");
+    const { deployment, readFile, waitForResult } = await openSource(t, {}, missingByteCount);
+    assert.equal(new TextDecoder().decode((await waitForResult(readFile("99.ts"))).body), "99.ts");
     assert.equal(deployment.requests.filter(({ pathname }) => pathname.endsWith("/99.ts")).length, missingByteCount);
   });
 }
