@@ -12,7 +12,7 @@ async function openSource(t, options, missingByteCount) {
   const environment = createEnvironment(t);
   const { signal, deployment } = environment;
   deployment.missingByteCount = missingByteCount;
-  const context = { video: environment.video, options: { ...environment.options, ...options }, tracks: {}, reportNotice() {} };
+  const context = { video: environment.video, options: { ...environment.options, ...options }, isLive: true, tracks: {}, reportNotice() {} };
   const source = new HLSSource({ ...context, tokens: new TokenCache(context.options, signal) }, { isLive: true }, signal);
   await environment.waitForResult(source.open({ library: Promise.resolve(true), getPosition() {} }));
   const readFile = (name) => source.readFile(`https://e1/hls/first/0/${name}`, new Transfer(), signal);
