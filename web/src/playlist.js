@@ -38,7 +38,7 @@ export function splitPathways(text) {
       edges.push({ baseURL, pathwayID: readAttribute(item, "PATHWAY-ID") });
     }
   }
-  return { edges, playlist: items.filter((item) => !edges.slice(1).some((edge) => item.includes(edge.baseURL))).join("") };
+  return { edges, playlist: items.filter((item) => ["", edges[0]?.pathwayID].includes(readAttribute(item, "PATHWAY-ID"))).join("") };
 }
 
 /**
