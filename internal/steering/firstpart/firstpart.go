@@ -114,7 +114,7 @@ func CanSend(entry *media.Entry) bool {
 // nothing if the viewer may be refused. The exchange has no media then, nor if the stream is late or the budget is used up.
 func (s *Sender) Begin(now time.Duration, request Request, session wire.SessionID, recent []Segment, isProven bool) *Exchange {
 	exchange := &Exchange{budget: s.budget, session: session, isProven: isProven}
-	segment := findStart(now, recent)
+	segment := findStart(now, recent, media.PartStartAge)
 	if !s.exchanges.add(now, request, exchange) || !segment.isReady() || s.budget.GetSendTime() > now+maxBudgetDebt {
 		return exchange
 	}
@@ -124,13 +124,13 @@ func (s *Sender) Begin(now time.Duration, request Request, session wire.SessionI
 	return exchange
 }
 
-// findStart returns the newest segment that is old enough to start at its beginning, or nil if the stream is not on time.
-func findStart(now time.Duration, recent []Segment) *Segment {
+// findStart returns the newest segment that was due at least startAge target durations ago, or nil if the stream is not on time.
+func findStart(now time.Duration, recent []Segment, startAge float64) *Segment {
 	if len(recent) == 0 {
 		return nil
 	}
 	newest := &recent[len(recent)-1]
-	minAge := time.Duration(media.PartStartAge * float64(newest.TargetDuration))
+	minAge := time.Duration(startAge * float64(newest.TargetDuration))
 	for index, segment := range slices.Backward(recent) {
 		if age := now - newest.DueTime + newest.Start + newest.Duration - segment.Start - segment.Duration; age >= minAge {
 			if age > minAge+newest.TargetDuration+newest.TargetDuration/20 || now-newest.DueTime > newest.TargetDuration*5/4 {

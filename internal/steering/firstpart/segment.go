@@ -9,6 +9,10 @@ import (
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
 )
 
+// wholeStartAge is below media.PartStartAge by the time that a browser needs for the transfer, a licence
+// and its decoder. With an older segment it would pass the lag limit, and jump just after its first frame.
+const wholeStartAge = 0.55
+
 // WholeSegment is a browser's first segment. A browser needs two more round trips than a UDP viewer
 // to reach its edge, and plays no parts. Its handshake has proven its address, so it gets all of the segment.
 type WholeSegment struct {
@@ -18,7 +22,7 @@ type WholeSegment struct {
 // BeginWholeSegment charges budget for the segment of a verified request. recent is as for
 // Sender.Begin. It returns nil if the stream is late or the budget is used up.
 func BeginWholeSegment(now time.Duration, budget *pacing.Pacer, session wire.SessionID, recent []Segment) *WholeSegment {
-	segment := findStart(now, recent)
+	segment := findStart(now, recent, wholeStartAge)
 	if !segment.isReady() || budget.GetSendTime() > now+maxBudgetDebt {
 		return nil
 	}
