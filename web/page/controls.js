@@ -33,7 +33,10 @@ export function renderControls(player, { state, isLive, behindLiveSeconds, repla
     seekBar.valueAsNumber = isLive ? 0 : -Number(behindLiveSeconds);
   }
   setText("position", seekBar.valueAsNumber < 0 ? `−${formatDuration(-seekBar.valueAsNumber)}` : "");
-  renderMenus(player);
+  // The first language name loads the browser's locale data, which must not delay the first frame.
+  if (state === "playing" || state === "paused") {
+    renderMenus(player);
+  }
   const screen = getElement("screen");
   screen.classList.toggle("inactive", state === "playing" && !isDragging && performance.now() - activityTime > CONTROLS_TIMEOUT_MS);
   screen.style.setProperty("--controls-height", `${getElement("controls").offsetHeight}px`);

@@ -21,7 +21,7 @@ let noticeTimer = 0;
  * @param {Notice} notice
  */
 function showNotice(player, notice) {
-  loggedNotices = [`${new Date().toLocaleTimeString()} ${JSON.stringify(notice)}`, ...loggedNotices].slice(0, MAX_LOGGED_NOTICE_COUNT);
+  loggedNotices = [`${new Date().toISOString()} ${JSON.stringify(notice)}`, ...loggedNotices].slice(0, MAX_LOGGED_NOTICE_COUNT);
   const text = describeNotice(notice, player.getStatus().isLive);
   if (text) {
     setText("notice", text);

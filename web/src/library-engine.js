@@ -4,8 +4,10 @@ import { PlaybackError } from "./errors.js";
 import { decodeText, defineLoader } from "./loader.js";
 import { findTrack } from "./playlist.js";
 import { chooseSpeed, FORWARD_BUFFER_SEGMENTS } from "./timeline.js";
+import { deriveController } from "./wait.js";
 
 /** @import Hls, { ErrorData, Fragment } from "hls.js" */
+/** @import { FileSupplier } from "./loader.js" */
 /** @import { Context, Engine, Playback, Start } from "./types.js" */
 
 const BACK_BUFFER_SECONDS = 10;
@@ -27,6 +29,34 @@ export async function loadLibrary() {
 }
 
 /**
+ * Attaches a new instance of hls.js to the video element, until the returned controller is aborted. This takes tens
+ * of milliseconds, so a first start does it during the join. An engine later completes files, from which the instance loads.
+ * @param {Context} context
+ * @param {typeof Hls} library
+ * @param {AbortSignal} signal
+ */
+export function attachLibrary({ video, options, keyConfig }, library, signal) {
+  const [controller, files] = [deriveController(signal), /** @type {FileSupplier} */ ({})];
+  const hls = new library({
+    ...keyConfig,
+    loader: defineLoader(files),
+    // The application gets advertisements as cues.
+    interstitialsController: undefined,
+    startLevel: 0,
+    backBufferLength: BACK_BUFFER_SECONDS,
+    liveSyncOnStallIncrease: 0,
+    errorPenaltyExpireMs: RENDITION_PENALTY_MS,
+    cmcd: { contentId: options.channel },
+  });
+  controller.signal.addEventListener("abort", () => {
+    hls.destroy();
+    video.playbackRate = video.defaultPlaybackRate;
+  });
+  hls.attachMedia(video);
+  return { hls, files, controller, Events: library.Events };
+}
+
+/**
  * LibraryEngine plays any source through hls.js, and makes the picture follow the source's target.
  * @implements {Engine}
  */
@@ -44,19 +74,19 @@ export class LibraryEngine {
 
   /**
    * @param {Context} context
-   * @param {{library: typeof Hls, playback: Playback, start: Start}} input
-   * @param {AbortSignal} signal
+   * @param {{playback: Playback, start: Start}} input
+   * @param {ReturnType<typeof attachLibrary>} attachment
    */
-  constructor(context, { library, playback, start }, signal) {
+  constructor(context, { playback, start }, { hls, files, Events, controller: { signal } }) {
     const { video, options, tracks } = context;
-    const { Events } = library;
+    this.#hls = hls;
     this.#context = context;
     this.#playback = playback;
     this.#cues = new CueQueue(context.dispatchEvent);
     this.#expectedTime = start.time;
     this.transport = playback.source.transport;
     this.#cues.seekTo(start.time - MIN_SEEK_SECONDS);
-    /** @type {Parameters<typeof defineLoader>[0]} */
+    /** @type {FileSupplier["readFile"]} */
     const readFile = async ({ type, url, responseType }, transfer, signal) => {
       if (type === "manifest") {
         return { status: 200, body: tracks.subtitles === "" ? start.multivariant.replace(/(TYPE=SUBTITLES.*),DEFAULT=YES/g, "$1") : start.multivariant };
@@ -69,24 +99,12 @@ export class LibraryEngine {
       return responseType === "text" ? { ...reply, body: prepareKeyTags(options, decodeText(reply.body)) } : reply;
     };
     const [audio, subtitles] = [findTrack(start.multivariant, "audio", tracks.audio), findTrack(start.multivariant, "subtitles", tracks.subtitles)];
-    const hls = (this.#hls = new library({
-      ...context.keyConfig,
-      loader: defineLoader(readFile, playback.handleFailure, playback.controller.signal),
-      // The application gets advertisements as cues.
-      interstitialsController: undefined,
-      startLevel: 0,
+    Object.assign(files, { readFile, handleFailure: playback.handleFailure, signal: playback.controller.signal });
+    Object.assign(hls.config, {
       startPosition: start.time,
-      backBufferLength: BACK_BUFFER_SECONDS,
       maxMaxBufferLength: FORWARD_BUFFER_SEGMENTS * start.timeline.targetduration,
-      liveSyncOnStallIncrease: 0,
-      errorPenaltyExpireMs: RENDITION_PENALTY_MS,
-      cmcd: { contentId: options.channel },
       audioPreference: audio && { name: audio.name },
       subtitlePreference: subtitles && { name: subtitles.name },
-    }));
-    signal.addEventListener("abort", () => {
-      hls.destroy();
-      video.playbackRate = video.defaultPlaybackRate;
     });
     // Deferred, so that hls.js finishes its own handling first.
     hls.on(Events.ERROR, (_, failure) => queueMicrotask(() => signal.aborted || this.#handleError(failure)));
@@ -104,7 +122,6 @@ export class LibraryEngine {
       this.handleTick();
     });
     video.addEventListener("seeking", () => this.#detectSeek(), { signal });
-    hls.attachMedia(video);
     hls.loadSource(start.url);
   }
 

@@ -45,18 +45,23 @@ export function decodeText(body) {
 }
 
 /**
- * Returns an hls.js loader that gets every file from readFile, without timeouts or retries of its own.
- * @param {(context: LoaderContext, transfer: Transfer, signal: AbortSignal) => Promise<Reply>} readFile
- * @param {(error: unknown) => void} handleFailure Receives the rejection of a request that was not aborted.
- * @param {AbortSignal} signal After it is aborted, no request ends.
+ * @typedef {object} FileSupplier
+ * @property {(context: LoaderContext, transfer: Transfer, signal: AbortSignal) => Promise<Reply>} readFile
+ * @property {(error: unknown) => void} handleFailure Receives the rejection of a request that was not aborted.
+ * @property {AbortSignal} signal After it is aborted, no request ends.
+ */
+
+/**
+ * Returns an hls.js loader that gets everything from files, without timeouts or retries of its own.
+ * @param {FileSupplier} files
  * @returns {HlsConfig["loader"]}
  */
-export function defineLoader(readFile, handleFailure, signal) {
+export function defineLoader(files) {
   return class {
     /** @type {LoaderContext | null} */
     context = null;
     stats = new Transfer();
-    #request = deriveController(signal);
+    #request = deriveController(files.signal);
     /** @type {LoaderCallbacks<LoaderContext> | undefined} */
     #callbacks;
 
@@ -67,9 +72,9 @@ export function defineLoader(readFile, handleFailure, signal) {
      */
     load(context, _config, callbacks) {
       [this.context, this.#callbacks] = [context, callbacks];
-      readFile(context, this.stats, this.#request.signal).then(
+      files.readFile(context, this.stats, this.#request.signal).then(
         (reply) => this.#request.signal.aborted || this.#deliverReply(context, callbacks, reply),
-        (error) => this.#request.signal.aborted || handleFailure(error),
+        (error) => this.#request.signal.aborted || files.handleFailure(error),
       );
     }
 

@@ -1,7 +1,7 @@
 import { buildKeyConfig } from "./encryption.js";
 import { PlaybackError } from "./errors.js";
 import { HLSSource } from "./hls-source.js";
-import { LibraryEngine, loadLibrary } from "./library-engine.js";
+import { attachLibrary, LibraryEngine, loadLibrary } from "./library-engine.js";
 import { NativeEngine } from "./native-engine.js";
 import { preconnect } from "./preconnect.js";
 import { readRecord, updateRecord } from "./storage.js";
@@ -41,6 +41,8 @@ export class Player extends EventTarget {
   #library;
   /** @type {{engine: Engine, playback: Playback, controller: AbortController} | undefined} */
   #shown;
+  /** @type {ReturnType<typeof attachLibrary> | undefined} An instance of hls.js that waits for the first source. */
+  #attachment;
   /** @type {{hls?: Playback, webtransport?: Playback}} The sources that have no engine yet. */
   #pending = {};
   /** @type {{position?: Position, behindLiveSeconds?: number} | undefined} Where the viewer has asked to be, until an engine is there. */
@@ -92,6 +94,7 @@ export class Player extends EventTarget {
   start() {
     this.#releaseEngine();
     this.#startSources({});
+    this.#library.then((library) => library && !this.#shown && this.#isStarted && (this.#attachment ??= attachLibrary(this.#context, library, this.#lifetime.signal)));
   }
 
   /**
@@ -283,9 +286,10 @@ export class Player extends EventTarget {
     this.#releaseEngine();
     delete this.#pending[source.transport];
     this.#pending.hls?.controller.abort();
-    const controller = deriveController(this.#lifetime.signal);
-    const engine = library ? new LibraryEngine(context, { library, playback, start }, controller.signal) : new NativeEngine(context, { playback, start }, controller.signal);
-    this.#shown = { engine, playback, controller };
+    const attachment = this.#attachment ?? (library && attachLibrary(context, library, this.#lifetime.signal));
+    const controller = attachment?.controller ?? deriveController(this.#lifetime.signal);
+    const engine = attachment ? new LibraryEngine(context, { playback, start }, attachment) : new NativeEngine(context, { playback, start }, controller.signal);
+    [this.#shown, this.#attachment] = [{ engine, playback, controller }, undefined];
     this.#watchdog.renewTimeout();
     if (start.skippedSeconds > start.timeline.targetduration / 4) {
       context.reportNotice({ kind: "jump", seconds: start.skippedSeconds });
