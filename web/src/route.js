@@ -144,7 +144,7 @@ export class EdgeRoute {
       } else if (reply.status === 400 && url.includes("_HLS_msn")) {
         // This edge is further behind than a blocking reload may ask.
         url = url.replace(/_HLS_msn=\d+/, "");
-      } else if ([200, 204, 404].includes(reply.status) || (reply.status === 429 && reply.headers.has("Spillway-Max-Rendition"))) {
+      } else if (reply.status === 200 || reply.status === 404 || (reply.status === 429 && reply.headers.has("Spillway-Max-Rendition"))) {
         [this.condition, this.#fruitlessJoinCount] = [undefined, 0];
         if (reply.headers.has("Spillway-Move")) {
           this.#leaveEdge(edge, undefined, "the edge asked its viewers to move");
