@@ -4,8 +4,8 @@ import { HLSSource } from "./hls-source.js";
 import { attachLibrary, LibraryEngine, loadLibrary } from "./library-engine.js";
 import { NativeEngine } from "./native-engine.js";
 import { preconnect } from "./preconnect.js";
-import { readRecord, updateRecord } from "./storage.js";
 import { TokenCache } from "./tokens.js";
+import { TransportChoice } from "./transport-choice.js";
 import { ViewerSource } from "./viewer-source.js";
 import { deriveController, drawBackoffMs, waitForRetry } from "./wait.js";
 import { Watchdog } from "./watchdog.js";
@@ -19,12 +19,6 @@ const WORKER_START_MS = 80;
 const HLS_HEDGE_DELAY_MS = 2000;
 /** The time for the viewer's download and its first segment. */
 const VIEWER_TIMEOUT_MS = 60_000;
-/** From this loss ratio, WebTransport is worth its cost to the edge. See journal/browser-player.md. */
-const LOSSY_RATIO = 0.015;
-/** A link that was lossy is assumed to stay so for this long. After that, a visit measures it again over HLS. */
-const LOSSY_LIFETIME_MS = 7 * 24 * 3600 * 1000;
-/** After WebTransport has failed, the player stays on HLS for this long. */
-const WEBTRANSPORT_HOLD_MS = 5 * 60_000;
 
 /**
  * Player plays a Spillway channel in a video element. A source supplies files, and an engine shows
@@ -52,8 +46,7 @@ export class Player extends EventTarget {
   /** @type {State} The state of the last event "status". */
   #reportedState = "idle";
   #isStarted = false;
-  /** The earliest time for another attempt at WebTransport. */
-  #nextViewerTime = 0;
+  #transportChoice;
   #lastTick = { time: performance.now(), currentTime: 0 };
 
   /**
@@ -75,6 +68,7 @@ export class Player extends EventTarget {
       reportNotice: (notice) => dispatchEvent("notice", notice),
       handleRewind: () => this.#context.isLive && !this.#request && this.seekBehindLive(Math.max(0, this.getStatus().behindLiveSeconds ?? 0)),
     };
+    this.#transportChoice = new TransportChoice(options);
     this.#request = replaySeconds > 0 ? { position: { offsetSeconds: -replaySeconds }, behindLiveSeconds: replaySeconds } : {};
     // The next source waits for the channel to start again.
     video.addEventListener("ended", () => this.#request || this.returnToLive(), { signal });
@@ -178,17 +172,8 @@ export class Player extends EventTarget {
     return this.#request ? this.#request.position : this.#shown?.engine.getPosition();
   }
 
-  #canUseViewer() {
-    const isSupported = "WebTransport" in globalThis && "WebAssembly" in globalThis;
-    return isSupported && this.#context.options.transport !== "hls" && this.#context.isLive && performance.now() >= this.#nextViewerTime;
-  }
-
-  #isLinkLossy() {
-    return Number(this.#shown?.playback.source.lossRatio) >= LOSSY_RATIO;
-  }
-
   #prefersViewer() {
-    return this.#canUseViewer() && (this.#isLinkLossy() || this.#context.options.transport === "webtransport" || readRecord("lossyLink").expiryTime > Date.now());
+    return this.#context.isLive && this.#transportChoice.prefersViewer(this.#shown?.playback.source.lossRatio);
   }
 
   /**
@@ -230,8 +215,7 @@ export class Player extends EventTarget {
 
   /** @param {unknown} error */
   #abandonViewer(error) {
-    this.#nextViewerTime = performance.now() + WEBTRANSPORT_HOLD_MS;
-    updateRecord("lossyLink", { expiryTime: 0 });
+    this.#transportChoice.recordFailure();
     this.#context.reportNotice({ kind: "transport", transport: "hls", reason: String(error) });
   }
 
@@ -280,9 +264,7 @@ export class Player extends EventTarget {
    */
   #showSource(playback, start, library) {
     const [context, { source }] = [this.#context, playback];
-    if (source.transport === "webtransport" && this.#isLinkLossy()) {
-      updateRecord("lossyLink", { expiryTime: Date.now() + LOSSY_LIFETIME_MS });
-    }
+    const lossRatio = this.#shown?.playback.source.lossRatio;
     this.#releaseEngine();
     delete this.#pending[source.transport];
     this.#pending.hls?.controller.abort();
@@ -295,6 +277,7 @@ export class Player extends EventTarget {
       context.reportNotice({ kind: "jump", seconds: start.skippedSeconds });
     }
     if (source.transport === "webtransport") {
+      this.#transportChoice.recordSuccess(lossRatio);
       context.reportNotice({ kind: "transport", transport: "webtransport", reason: "the link is lossy, or the application asked for it" });
     }
   }
@@ -374,12 +357,10 @@ export class Player extends EventTarget {
 
   /** Downloads the viewer only if the application has a token for it. */
   async #upgradeTransport() {
-    this.#nextViewerTime = performance.now() + WEBTRANSPORT_HOLD_MS;
-    if (await this.#context.tokens.getToken("udp").catch(() => "")) {
-      this.#nextViewerTime = 0;
-      if (this.#shown && this.#prefersViewer()) {
-        this.#startViewer();
-      }
+    if (!(await this.#context.tokens.getToken("udp").catch(() => ""))) {
+      this.#transportChoice.recordFailure();
+    } else if (this.#shown?.engine.transport === "hls" && this.#prefersViewer()) {
+      this.#startViewer();
     }
   }
 }

@@ -42,6 +42,8 @@ export class TokenCache extends EventTarget {
   #signal;
   /** @type {Map<Protocol, string>} */
   #tokens = new Map();
+  /** @type {Partial<Record<Protocol, Promise<string>>>} */
+  #requests = {};
   /** @type {Map<Protocol, number>} */
   #timers = new Map();
 
@@ -56,9 +58,12 @@ export class TokenCache extends EventTarget {
     signal.addEventListener("abort", () => this.#timers.forEach(clearTimeout));
   }
 
-  /** @param {Protocol} protocol */
+  /**
+   * Concurrent callers share the first request.
+   * @param {Protocol} protocol
+   */
   async getToken(protocol) {
-    return this.#tokens.get(protocol) ?? this.refreshToken(protocol);
+    return this.#tokens.get(protocol) ?? (this.#requests[protocol] ??= this.refreshToken(protocol).finally(() => delete this.#requests[protocol]));
   }
 
   /**
