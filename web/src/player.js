@@ -287,7 +287,8 @@ export class Player extends EventTarget {
     const { video } = this.#context;
     this.#request ??= { position: this.#getPosition(), behindLiveSeconds: this.getStatus().behindLiveSeconds };
     if (video.played.length > 0 || !video.paused) {
-      video.autoplay = !video.paused || video.ended;
+      // The element pauses by itself at the end, and after an error.
+      video.autoplay = !video.paused || video.ended || Boolean(video.error);
     }
     this.#shown?.playback.controller.abort();
     this.#shown?.controller.abort();
@@ -320,10 +321,10 @@ export class Player extends EventTarget {
 
   /** Joins again if the picture is frozen without a known cause, whatever the engine and the source. */
   #checkProgress() {
-    const { currentTime, paused, ended, autoplay, played } = this.#context.video;
+    const { currentTime, paused, ended, error, autoplay, played } = this.#context.video;
     const [previous, time, isReady] = [this.#lastTick, performance.now(), this.#isReady()];
     this.#lastTick = { time, currentTime };
-    const isStalled = paused && !ended ? autoplay && played.length === 0 && !isReady : !isReady || currentTime === previous.currentTime;
+    const isStalled = paused && !ended && !error ? autoplay && played.length === 0 && !isReady : !isReady || currentTime === previous.currentTime;
     this.#watchdog.addSample({ elapsedMs: time - previous.time, isStalled, hasCondition: Boolean(this.#getCondition()) });
     if (!this.#watchdog.needsRestart()) {
       return;
