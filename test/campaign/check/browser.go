@@ -21,11 +21,30 @@ func (c *checker) checkBrowser(session *record.Session) {
 		period.Start, period.End, period.ReplayOffset = seek.Time, seeks[index+1].Time, seek.Distance
 		isOutside := func(event record.Event) bool { return event.Time < period.Start || event.Time > period.End }
 		period.Events, period.Parts = slices.DeleteFunc(slices.Clone(session.Events), isOutside), slices.DeleteFunc(slices.Clone(session.Parts), isOutside)
+		c.checkProgress(addBufferedSegments(session, period))
 		c.checkBrowserPeriod(&period)
 		if seek.Distance > 0 && len(period.Parts) > 0 {
 			c.checkPageSeek(&period, seek)
 		}
 	}
+}
+
+// addBufferedSegments counts a segment of session that had arrived before a seek into the buffer as arriving again when period plays it.
+func addBufferedSegments(session *record.Session, period record.Session) *record.Session {
+	isBuffered := map[uint64]bool{}
+	for _, segment := range listEvents(session, record.EventSegment) {
+		if segment.Time <= period.End {
+			isBuffered[segment.Sequence] = segment.Time < period.Start
+		}
+	}
+	period.Events = slices.Clone(period.Events)
+	for _, sample := range period.Parts {
+		if isBuffered[sample.Sequence] {
+			period.Events, isBuffered[sample.Sequence] = append(period.Events, record.Event{Time: sample.Time, Type: record.EventSegment}), false
+		}
+	}
+	slices.SortStableFunc(period.Events, func(a, b record.Event) int { return cmp.Compare(a.Time, b.Time) })
+	return &period
 }
 
 // checkPageSeek requires that the first picture of period is at the position that seek asks for, if that has media.
@@ -60,9 +79,9 @@ func (c *checker) checkTracks(session *record.Session) {
 	}
 }
 
-// checkBrowserPeriod evaluates failover and progress on the segments that reach the page, and silence and lag on its picture.
+// checkBrowserPeriod evaluates failover on the segments that reach the page, and silence and lag on its picture.
 func (c *checker) checkBrowserPeriod(session *record.Session) {
-	c.checkProgress(session)
+
 	c.checkFailover(session)
 	c.checkLiveLag(session)
 	c.checkPicture(session)
