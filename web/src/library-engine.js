@@ -158,7 +158,12 @@ export class LibraryEngine {
   /** @param {string} name */
   selectAudioTrack(name) {
     this.#recordTrack("audio", name);
-    this.#hls.setAudioOption({ name });
+    if (this.transport === "hls") {
+      this.#hls.setAudioOption({ name });
+    } else {
+      // The viewer may deliver the new track only from the next segment on, so the old one plays until then.
+      this.#hls.nextAudioTrack = this.#hls.audioTracks.findIndex((track) => track.name === name);
+    }
   }
 
   /**
@@ -231,9 +236,7 @@ export class LibraryEngine {
     }
     // hls.js extends the duration after the playlist, and the browser would clamp a seek beyond it.
     if (target.jumpTime !== undefined && target.jumpTime <= video.duration) {
-      if (!target.isJumpReported) {
-        reportNotice({ kind: "jump", seconds: target.jumpTime - video.currentTime });
-      }
+      reportNotice({ kind: "jump", seconds: target.jumpTime - video.currentTime });
       video.currentTime = this.#expectedTime = target.jumpTime;
     }
     video.playbackRate = chooseSpeed(target, video.currentTime);

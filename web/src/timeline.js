@@ -17,7 +17,7 @@
 
 /**
  * Where a live picture should be: from slackSeconds before time up to time, moving at speed. With jumpTime, it must seek there.
- * @typedef {{time: number, slackSeconds: number, speed: number, jumpTime?: number, isJumpReported?: boolean}} Target
+ * @typedef {{time: number, slackSeconds: number, speed: number, jumpTime?: number}} Target
  */
 
 /** The picture may trail the end of the newest segment by this many target durations. */

@@ -133,7 +133,8 @@ export class ViewerSource extends EventTarget {
     }
     // hls.js takes the buffer that it is given, and may ask again after a seek.
     const body = this.#segments.find(({ files }) => name in files)?.files[name].slice(0);
-    return { status: body ? 200 : 404, body: body ?? "" };
+    // After a change of tracks it can also ask by an outdated playlist, and retries this status with the next.
+    return { status: body ? 200 : 503, body: body ?? "" };
   }
 
   /** @param {() => boolean} isDone */
@@ -174,14 +175,14 @@ export class ViewerSource extends EventTarget {
       return undefined;
     }
     const time = Math.min(fragment.start + playhead.offsetSeconds + ((getSharedTime() - playhead.time) / 1000) * playhead.speed, edge);
-    const isJumpReported = this.#hasJumped;
-    this.#hasJumped = false;
+
     const [behindSeconds, slackSeconds] = [time - video.currentTime, Math.max(0, playhead.slackSeconds - MIN_SLACK_SECONDS)];
-    const needsJump = behindSeconds > (isJumpReported ? 0 : slackSeconds + MIN_SLACK_SECONDS);
+    const needsJump = behindSeconds > slackSeconds + (this.#hasJumped ? 0 : MIN_SLACK_SECONDS);
+    this.#hasJumped = false;
     // A slow device takes long to seek, and would trail again at once, so the jump leads by up to 1 s.
-    const leadSeconds = isJumpReported ? 0 : Math.max(0, Math.min(2 * (behindSeconds - MIN_SLACK_SECONDS), 1, edge - MIN_BUFFER_SECONDS - time));
+    const leadSeconds = Math.max(0, Math.min(2 * (behindSeconds - MIN_SLACK_SECONDS), 1, edge - MIN_BUFFER_SECONDS - time));
     // A picture that trails a slow playhead already has the buffer that the viewer is gaining.
-    return { time, slackSeconds, speed: behindSeconds > MIN_SLACK_SECONDS ? 1 : playhead.speed, isJumpReported, jumpTime: needsJump ? time + leadSeconds : undefined };
+    return { time, slackSeconds, speed: behindSeconds > MIN_SLACK_SECONDS ? 1 : playhead.speed, jumpTime: needsJump ? time + leadSeconds : undefined };
   }
 
   /** @param {ViewerEvent} event */
@@ -205,11 +206,9 @@ export class ViewerSource extends EventTarget {
         break;
       case "playhead":
         this.#playhead = event;
-        if (event.jumpSeconds > 0) {
-          this.#hasJumped = true;
-          reportNotice({ kind: "jump", seconds: event.jumpSeconds });
-        }
+        this.#hasJumped ||= event.hasJumped;
         break;
+      case "jump":
       case "skip":
         reportNotice(event);
         break;

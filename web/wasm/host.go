@@ -28,9 +28,10 @@ type host struct {
 	peerHosts []string
 	batch     []byte
 	// nextSequence follows the last sequence number that window has or marks as skipped, or is 0.
-	nextSequence uint64
-	// jumpDuration sums the jumps since the last sample of the playhead.
-	jumpDuration, nextPlayheadTime time.Duration
+	nextSequence     uint64
+	nextPlayheadTime time.Duration
+	// hasJumped is set from a jump until the next sample of the playhead.
+	hasJumped bool
 }
 
 func (h *host) parseTime(milliseconds float64) time.Duration {
@@ -88,8 +89,12 @@ func (h *host) convertEvent(event *viewer.Event) map[string]any {
 		h.nextSequence = 0
 		return map[string]any{"kind": "ended", "playlists": h.renderPlaylists()}
 	case viewer.EventJump:
-		h.jumpDuration += event.Duration
-		return nil
+		// The page reports the part in delivered media when its picture seeks.
+		h.hasJumped = true
+		if event.Duration == event.SeekDuration {
+			return nil
+		}
+		return map[string]any{"kind": "jump", "seconds": (event.Duration - event.SeekDuration).Seconds()}
 	case viewer.EventRetryAfter:
 		return map[string]any{"kind": "refusal", "seconds": event.Duration.Seconds()}
 	case viewer.EventAttached:
@@ -112,9 +117,9 @@ func (h *host) postPlayhead(now time.Duration) {
 	sequence, offset, speed := h.viewer.GetPlayhead(now)
 	h.script.Call("postEvent", map[string]any{
 		"kind": "playhead", "time": h.formatTime(now), "sequence": sequence, "offsetSeconds": offset.Seconds(), "speed": speed,
-		"slackSeconds": h.viewer.GetLagSlack(now).Seconds(), "jumpSeconds": h.jumpDuration.Seconds(),
+		"slackSeconds": h.viewer.GetLagSlack(now).Seconds(), "hasJumped": h.hasJumped,
 	})
-	h.jumpDuration, h.nextPlayheadTime = 0, now+playheadInterval
+	h.hasJumped, h.nextPlayheadTime = false, now+playheadInterval
 }
 
 func (h *host) addSegment(event *viewer.Event) map[string]any {

@@ -47,7 +47,7 @@ func (h *host) exportFunction(call func(now time.Duration, arguments []js.Value)
 		if h.viewer == nil || h.viewer.GetDeadline() == viewer.NoDeadline {
 			return math.Inf(1)
 		}
-		if now >= h.nextPlayheadTime || h.jumpDuration > 0 {
+		if now >= h.nextPlayheadTime || h.hasJumped {
 			h.postPlayhead(now)
 		}
 		return h.formatTime(min(h.viewer.GetDeadline(), h.nextPlayheadTime))

@@ -12,9 +12,9 @@
  */
 
 /**
- * The viewer's playhead at time, on the shared clock. jumpSeconds is how far it has jumped since the previous message.
+ * The viewer's playhead at time, on the shared clock. hasJumped refers to the time since the previous message.
  * The picture may trail it by slackSeconds, and still keep the lag limit.
- * @typedef {{kind: "playhead", time: number, sequence: number, offsetSeconds: number, speed: number, slackSeconds: number, jumpSeconds: number}} Playhead
+ * @typedef {{kind: "playhead", time: number, sequence: number, offsetSeconds: number, speed: number, slackSeconds: number, hasJumped: boolean}} Playhead
  */
 
 /**
@@ -23,6 +23,7 @@
  *   | Playhead
  *   | {kind: "tracks"} & Pick<SegmentEvent, "index" | "files" | "playlists">
  *   | {kind: "ended", playlists: Record<string, string>}
+ *   | {kind: "jump", seconds: number}
  *   | {kind: "refusal", seconds: number}
  *   | {kind: "skip", first: number, last: number}
  *   | {kind: "condition", condition: import("../types.js").Condition}
