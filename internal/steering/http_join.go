@@ -28,7 +28,13 @@ func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request,
 	player := hlsformat.ClassifyPlayer(request.Header)
 	playlist.SetPlayer(player)
 	// A player that its edges refuse before playback joins again, but one that has started fails.
-	if player.CanFailOver && !mayBeRefused && request.URL.Query().Get("start") != "edge" && playlist.ReplayOffset == 0 {
+	switch startKind := request.URL.Query().Get("start"); {
+	case mayBeRefused || startKind == "edge" || playlist.ReplayOffset > 0:
+	case startKind == "files":
+		if start.sendFirstFiles(writer, request, playlist) {
+			return
+		}
+	case player.CanFailOver:
 		playlist.StartRenditionCount = start.countRenditions(time.Now(), request.PathValue("channel"), playlist.Edges[0].ID)
 	}
 	if playlist.StartRenditionCount > 0 && !playlist.IsBlocking && !player.IsApple {
