@@ -97,23 +97,9 @@ type MediaPlaylist struct {
 
 // Render returns the playlist.
 func (p *MediaPlaylist) Render() []byte {
-	first, targetDuration := p.Entries[0], time.Duration(0)
-	for _, entry := range p.Entries {
-		// Entries from before a change of the encoder's settings can be longer than the newest target.
-		targetDuration = max(targetDuration, media.RoundTargetDuration(entry.TargetDuration), entry.Duration.Round(time.Second))
-	}
-	text := []byte(PlaylistHeader + "#EXT-X-VERSION:6\n")
-	firstSequence, _ := p.Stream.GetMediaSequences(first)
-	if p.Head.Entry != nil {
-		firstSequence--
-	} else {
-		text = append(text, independentSegmentsTag...)
-	}
-	text = fmt.Appendf(text, "#EXT-X-TARGETDURATION:%d\n", targetDuration/time.Second)
-	text = fmt.Appendf(text, "#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", firstSequence, first.Discontinuity)
-
+	text := p.renderHeader()
 	var keys hlstag.KeyState
-	discontinuity, mappedURI := first.Discontinuity, ""
+	discontinuity, mappedURI := p.Entries[0].Discontinuity, ""
 	for entryIndex, entry := range p.Entries {
 		if entry.IsEnd && entryIndex == len(p.Entries)-1 {
 			return append(text, "#EXT-X-ENDLIST\n"...)
@@ -121,14 +107,7 @@ func (p *MediaPlaylist) Render() []byte {
 		for ; discontinuity < entry.Discontinuity; discontinuity++ {
 			text = append(text, "#EXT-X-DISCONTINUITY\n"...)
 		}
-		source, directory, tags := p.Stream, "", entry.Tags
-		if len(p.Substitutes) > 0 && int(p.Substitutes[entryIndex]) != source.RenditionIndex {
-			source.RenditionIndex = int(p.Substitutes[entryIndex])
-			directory = "../" + strconv.Itoa(source.RenditionIndex) + "/"
-		}
-		if source.TrackID != "" {
-			tags = ""
-		}
+		source, directory, tags := p.getSource(entryIndex)
 		track, _ := source.findSegment(entry)
 		fileIndex := 0
 		for _, file := range track.ListFiles(entry.Duration) {
@@ -151,4 +130,34 @@ func (p *MediaPlaylist) Render() []byte {
 		}
 	}
 	return text
+}
+
+func (p *MediaPlaylist) renderHeader() []byte {
+	first, targetDuration := p.Entries[0], time.Duration(0)
+	for _, entry := range p.Entries {
+		// Entries from before a change of the encoder's settings can be longer than the newest target.
+		targetDuration = max(targetDuration, media.RoundTargetDuration(entry.TargetDuration), entry.Duration.Round(time.Second))
+	}
+	text := []byte(PlaylistHeader + "#EXT-X-VERSION:6\n")
+	firstSequence, _ := p.Stream.GetMediaSequences(first)
+	if p.Head.Entry != nil {
+		firstSequence--
+	} else {
+		text = append(text, independentSegmentsTag...)
+	}
+	text = fmt.Appendf(text, "#EXT-X-TARGETDURATION:%d\n", targetDuration/time.Second)
+	return fmt.Appendf(text, "#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", firstSequence, first.Discontinuity)
+}
+
+// getSource returns the stream whose files the entry at entryIndex lists, the prefix of their URIs, and the tags before them.
+func (p *MediaPlaylist) getSource(entryIndex int) (source Stream, directory, tags string) {
+	source, tags = p.Stream, p.Entries[entryIndex].Tags
+	if len(p.Substitutes) > 0 && int(p.Substitutes[entryIndex]) != source.RenditionIndex {
+		source.RenditionIndex = int(p.Substitutes[entryIndex])
+		directory = "../" + strconv.Itoa(source.RenditionIndex) + "/"
+	}
+	if source.TrackID != "" {
+		tags = ""
+	}
+	return source, directory, tags
 }

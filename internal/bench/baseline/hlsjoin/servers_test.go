@@ -121,11 +121,12 @@ func createCertificateChain() *tls.Certificate {
 // startEncoder writes small pictures at constant bitrates to destination, which is a directory or a URL.
 func startEncoder(b *testing.B, destination string) {
 	arguments := "-nostdin -loglevel error -re -f lavfi -i testsrc2=size=128x72:rate=25 -re -f lavfi -i sine=sample_rate=48000 -map 1:a -map 1:a"
-	streamMap := "a:0,agroup:audio,language:en,default:yes a:1,agroup:audio,language:es"
+	streamMap, renditions := []string{"a:0,agroup:audio,language:en,default:yes", "a:1,agroup:audio,language:es"}, []byte(nil)
 	for index, rate := range videoKilobitRates {
-		arguments += fmt.Sprintf(" -map 0:v -s:v:%[1]d %[4]dx%[5]d -b:v:%[1]d %[2]dk -maxrate:v:%[1]d %[2]dk -bufsize:v:%[1]d %[3]dk", index, rate, rate/2, 128+32*index, 72+18*index)
-		streamMap += fmt.Sprintf(" v:%d,agroup:audio", index)
+		renditions = fmt.Appendf(renditions, " -map 0:v -s:v:%[1]d %[4]dx%[5]d -b:v:%[1]d %[2]dk -maxrate:v:%[1]d %[2]dk -bufsize:v:%[1]d %[3]dk", index, rate, rate/2, 128+32*index, 72+18*index)
+		streamMap = append(streamMap, fmt.Sprintf("v:%d,agroup:audio", index))
 	}
+	arguments += string(renditions)
 	if *isEncrypted {
 		keyPath, infoPath := filepath.Join(b.TempDir(), "key"), filepath.Join(b.TempDir(), "key.info")
 		testutil.RequireSuccess(b, os.WriteFile(keyPath, []byte(contentKey), 0o600))
@@ -138,7 +139,7 @@ func startEncoder(b *testing.B, destination string) {
 	arguments += " -c:v libx264 -threads 1 -nal-hrd cbr -preset ultrafast -tune zerolatency -pix_fmt yuv420p -sc_threshold 0 -g 50 -c:a aac -b:a 56k -f hls -hls_time 2 -hls_list_size 6" +
 		" -hls_flags independent_segments+program_date_time+delete_segments -master_pl_name master.m3u8 -hls_segment_type " + *segmentType +
 		fmt.Sprintf(" -hls_segment_filename %s/%%v/%%d.%s -var_stream_map", destination, map[string]string{"mpegts": "ts", "fmp4": "m4s"}[*segmentType])
-	startProcess(b, exec.Command("ffmpeg", append(strings.Fields(arguments), streamMap, destination+"/%v/index.m3u8")...))
+	startProcess(b, exec.Command("ffmpeg", append(strings.Fields(arguments), strings.Join(streamMap, " "), destination+"/%v/index.m3u8")...))
 }
 
 func startProcess(b *testing.B, command *exec.Cmd) {
