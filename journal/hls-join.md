@@ -72,3 +72,87 @@ those joins only the lowest rendition. Serving all renditions would take about 5
 
 The two now take the same round trips, so they tie, and the shorter retransmission timeout helps the tail. In `matchday.yaml` the median start fell from about
 450 to 190 ms. Its p99 is a mobile viewer that loses a SYN, and varies from 1.1 to 1.8 s with the seed.
+
+# Built-in players and separate audio
+
+## Problem
+
+On 4d16799 only a browser on a multiplexed channel had the start pathway. `broadcast.yaml` has neither: a television opened three cold connections (steering,
+the edge's video, its audio), and each lost SYN or SYN-ACK cost a second. Mobile HLS viewers are 5% of that audience, so the p99 of all viewers is about their **p80**.
+
+The model got built-in players, separate audio and Chromium's second dial first, so that the baseline has them too.
+
+**Wrong guess: hls.js loads audio and video side by side.** I had read its controller and modelled that. A trace of the real player showed each audio request 50 ms after the
+end of the first video segment: in a live stream it waits for the video's timestamps. The correction moved the model browser's p80 from 849 to 1,074 ms.
+
+## Each lever
+
+`BenchmarkJoin -container synthetic -link mobile` draws that scenario's mobile links. Each row has 1,500 or 1,800 joins on an 8-core machine, with a 3 kB certificate chain, and two
+runs of one row differ by about 15 ms at p50 and p80, and by 100 at p99. Commit 0911a9c has every lever behind an environment variable `SPILLWAY_JOIN_*`, except for
+the pacing limit and the duplicated tail, which are in 0c5682d.
+
+| Built-in player, start pathway, SYN-ACK twice | p50 | p80 | p99 |
+|---|---|---|---|
+| Whole segment, window 64, first 12 kB twice, HTTP/2, 3 PINGs | 653 | 880 | 1,817 |
+| The same with HTTP/1.1 | 721 | 1,120 | 2,764 |
+| Without the 12 kB of copies | 706 | 979 | 2,071 |
+| Without PINGs | 673 | 895 | 1,989 |
+| Window 10 | 697 | 885 | 1,969 |
+| **Window 32** | 642 | 822 | 1,919 |
+| Window 100 | 667 | 914 | 2,049 |
+| Window 64, paced at no more than 15 Mbit/s | 685 | 942 | 2,099 |
+| Window 100, the segment's last 50 kB and its retransmissions twice | 615 | 792 | 1,909 |
+| Window 32, first entry of 50% | 553 | 738 | 1,834 |
+| Of 35% | 538 | 716 | 1,830 |
+| Of 26% | 524 | 711 | 1,780 |
+| **Of 26%, all of it twice** (two runs) | 498, 489 | 665, 651 | 1,763, 1,739 |
+| That without PINGs | 502 | 684 | 1,819 |
+| That with window 10 | 521 | 667 | 1,746 |
+
+| Browser, window 32, first 12 kB twice | p50 | p80 | p99 |
+|---|---|---|---|
+| Audio by URL | 805 | 1,074 | 1,823 |
+| **Audio inside its playlist** | 651 | 854 | 1,400 |
+| And 32 kB twice on a lossy link | 620 | 803 | 1,342 |
+| And 140 kB twice on a lossy link | 604 | 796 | 1,311 |
+| And 32 kB twice on every link, with and without PINGs | 613, 607 | 793, 795 | 1,442, 1,418 |
+
+The product has a first entry of 30%, and 64 kB twice if the DSACKs for the earlier copies show loss.
+
+- **Wrong guess: a window of 100 sends the segment in one flight.** Packet traces stopped at 58 packets. A new Linux connection's *receive* window is about 64 kB, and a lost
+  packet holds it shut for a round trip. A 100 kB segment thus needs two flights, each with its own repair. That is why a short first entry gains 110 ms and not the 40 of its bytes.
+- **PING probes.** A lost request is the client's last packet, and waits for a timeout of over 200 ms. The answer to an HTTP/2 PING is a later packet, so the loss shows after one
+  round trip. Traces confirmed it, but it gained under 20 ms, because HTTP/2's second request and acknowledgements already do the same. Deleted.
+- **A preload link** for the first segments did nothing. Chromium 156 obeys `rel=preconnect` on the response to an XMLHttpRequest, but never requested a `rel=preload` there, from the same origin or another.
+- **A short first entry for hls.js** had a p50 / p80 of 586 / 774 ms instead of 701 / 921, and then 77% of the model's joins froze, for 730 ms per join: it steps up after the first entry, and needs that whole segment.
+  A pathway with one rendition would prevent that, but a page's quality menu would show one level, and Media3 rejects pathways with different variants.
+- **Playlists and video as `data:` URIs in the multivariant playlist** need a gap to move hls.js on. Shaka Player and video.js send the same header fields and would skip it. Not built. The package's own player has `start=files`.
+- **HTTP/3** was not built. The remaining tail is a built-in player's lost SYN, and the scenario's player has no HTTP/3.
+- **Placement by the backend** has the same five round trips, one more to the backend, and a second cold connection for the audio. It is for sparing steering and DNS, not for speed.
+
+## Costs
+
+| Built-in player; browser. p50 / p99, ms | Default kernel | `spillway tune` |
+|---|---|---|
+| 12 Mbit/s, 20 ms, no loss | 149 / 157; 182 / 198 | 151 / 186; 187 / 200 |
+| 1.5 Mbit/s, 60 ms, a queue of 30 ms | 717 / 1,315; 965 / 2,340 | 906 / 2,020; 1,071 / 2,631 |
+| 12 Mbit/s, 60 ms, 5% loss in bursts of 4 ms | 454 / 1,771; 500 / 1,476 | 414 / 2,014; 476 / 1,427 |
+
+These cells have 150 or 360 joins. A copy follows its packet at once, so a burst takes both.
+
+The short first entry costs buffer. It must begin at a segment's key frame, where 40% of players would otherwise start up to 1.8 s further back, and an earlier start is itself less margin.
+In the first 10 s on mobile links, built-in players froze for 84 ms per join instead of 20 (700 joins each), mostly at a step up or at the move to the edge's cold connections. The
+model steps up as eagerly as hls.js does. So it is given only above 30 ms of round trip, or where the start is at a boundary anyway. In `broadcast.yaml`, seed 1:
+
+| Short first entry | `kickoff` p99, ms | Stall ratio there |
+|---|---|---|
+| None | 914 | 0.00013 |
+| For all built-in players (the generator was late, so the run is invalid) | 771 | 0.00060 |
+| Above 30 ms | 752 | 0.00036 |
+
+Its gain rests on the scenario's player, which needs a whole entry. Media3 parses a segment while it arrives, and would gain little. No built-in player runs here; hls.js decodes the two ranges under `cenc` and `cbcs`.
+
+## A failed steering node
+
+A killed node refuses the connection, and the next address is tried at once. A paused one completes TCP and never answers, and no health check is faster than the
+joins that it already holds. Only the application can bound that, so the guide has it load a URL of another region after 2.5 s, and the model does the same.

@@ -48,7 +48,7 @@ It was written from the source of hls.js 1.7.5. These details matter, and a simp
 - A change of rendition aborts the playlist request, which closes its connection.
 - In a live stream the buffer affects the choice of a rendition only through whether average or peak bitrates are compared.
 
-It leaves out initialization sections and separate audio, which synthetic channels do not have, and the change of pathway after a gap.
+It leaves out initialization sections, which synthetic channels do not have, and the change of pathway after a gap.
 
 ## Calibration
 

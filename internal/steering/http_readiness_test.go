@@ -1,0 +1,24 @@
+package steering_test
+
+import (
+	"crypto/tls"
+	"net/http"
+	"testing"
+
+	"github.com/bolero-sports/spillway/internal/node/nodetest"
+	"github.com/bolero-sports/spillway/internal/steering"
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+func TestViewerPortIsNotReadyWithoutAShield(t *testing.T) {
+	t.Parallel()
+	deployment := nodetest.NewDeployment(t, nodetest.Layout{ShieldCount: 1, SteeringCount: 1, EdgeCount: 1})
+	target := deployment.Start("steering-1", steering.Run).WaitUntilReady()
+	startReportingEdge(deployment, "edge-1", 0)
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
+	defer client.CloseIdleConnections()
+	testutil.WaitUntil(t, "the health check fails", func() bool {
+		status, _ := testutil.SendRequest(client, testutil.RequireValue(http.NewRequest(http.MethodGet, "https://"+target.GetNode().ViewerAddress+"/readyz", nil)))
+		return status == http.StatusServiceUnavailable
+	})
+}
