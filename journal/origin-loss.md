@@ -19,7 +19,7 @@ No replica can: a restored disk is a correct earlier state. Something outside th
 |---|---|
 | Skip numbers by the wall clock after every start of all replicas | Not built. Each power loss would leave gaps, and a backlog is saved faster than the clock runs. |
 | A new timeline ID | Not built. Edges then end every session, the numbers still repeat, and a restore is still not detected. |
-| The publisher's spool keeps the last end of each channel, and every upload carries it | Chosen. It is exact, and costs one small synced file after each acknowledgement. It fails if the publisher is lost with the replicas. |
+| The publisher's spool keeps the last end of each channel, and every upload carries it | Chosen. It is exact, and costs one small synced file after each acknowledgement: the median upload took 36.0, 32.8 and 32.8 ms against 32.2, 32.3 and 29.8, alternately on 4 cores. It fails if the publisher is lost with the replicas. |
 | Shields push their ends to a replica without a quorum | Not built. The first upload could precede the push. |
 | A starting replica asks the shields, and uploads wait for that | Chosen too. The wait is at most 1 s, and overlaps the election. |
 

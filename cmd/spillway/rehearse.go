@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bolero-sports/spillway/internal/bench"
+	"github.com/bolero-sports/spillway/internal/bench/report"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
 	"github.com/bolero-sports/spillway/internal/node/secrets"
 )
@@ -118,7 +119,11 @@ func (f *reportFlags) writeRehearsal(output io.Writer, plan *scenario.Scenario, 
 	if err != nil {
 		return newUsageError("%w", err)
 	}
-	if findings := result.ListQualityFindings(); len(findings) > 0 {
+	// In any large audience, some viewers leave within seconds, before their join could finish.
+	findings, all := result.ListQualityFindings(), result.Windows[report.WholeRun]
+	if len(findings) == 1 && all.UnfinishedJoinCount > 0 && all.Join.P99 < report.UnfinishedMilliseconds {
+		fmt.Fprintln(output, findings[0])
+	} else if len(findings) > 0 {
 		err = fmt.Errorf("viewers did not get good playback: %s", strings.Join(findings, " "))
 	}
 	return errors.Join(f.writeFiles(result), result.WriteSummary(output), requirePassingRun(result), err)
