@@ -58,7 +58,7 @@ Each `Part` states its segment's length, which a multiplexer knows only at the e
 
 ## Four things that broke compatibility
 
-- A build of 4d16799 played packed audio without sound, because ingest no longer converted it. Version 1 bundles now get that conversion.
+- A build of 4d16799 played packed audio without sound, because ingest no longer converted it. A selection that names no version of the bundle now gets that conversion.
 - An HLS player that was running on a multiplexed stream knows no audio playlist. Such a stream stays multiplexed until it ends.
 - The upgrade campaign still froze both stock players. The checksum of ingest's state was computed from decoded fields, so one new field made every older file look corrupt.
 - The gateway's segments had always contained the audio, and nothing shows that clear MPEG-TS is the lead of an encrypted stream. It now has that audio both in the segments and in a playlist.

@@ -61,6 +61,13 @@ func TestStockPlayersDecodeEncryptedBroadcast(t *testing.T) {
 				entries, _ := d.ListSavedEntries(t.Context())
 				return len(entries) >= 4
 			})
+			if method == broadcasttest.AES128 {
+				gatewayURL, _ := d.startGateway()
+				b.runFFmpeg("-analyzeduration 1 -i", gatewayURL, "-t 3 -c copy out.ts")
+				if picture, sound := b.probeStream("out.ts", "video"), b.probeStream("out.ts", "audio"); picture.FrameCount < 70 || sound.FrameCount < 130 {
+					t.Errorf("ffmpeg has decoded %d video and %d audio frames from the gateway, expected 3 s of each", picture.FrameCount, sound.FrameCount)
+				}
+			}
 			page, viewerCount := d.openStockPage(), 0
 			startViewers := func(path string, getURL func() string) (viewers []*stockViewer) {
 				for name, scripts := range clearKeyScripts {

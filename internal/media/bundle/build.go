@@ -43,7 +43,7 @@ func Build(entry *media.Entry, renditionIndex int, selection string, getSegment 
 		return nil, media.Digest{}, err
 	}
 	for position := range header.Tracks {
-		if track := &header.Tracks[position].Track; key.version == versionWhole && !entry.IsEncrypted && track.Kind == media.TrackAudio && track.Container != entry.Container {
+		if track := &header.Tracks[position].Track; key.convertsAudio && !entry.IsEncrypted && track.Kind == media.TrackAudio && track.Container != entry.Container {
 			segments[position] = convertAudio(track, segments[position], entry.Container)
 		}
 	}
@@ -51,7 +51,7 @@ func Build(entry *media.Entry, renditionIndex int, selection string, getSegment 
 	return data, media.ComputeDigest(slices.Concat(data[:headerLength], digests)), err
 }
 
-// convertAudio gives a track the video's container, as the readers of version 1 expect. Audio that cannot be converted stays as it is.
+// convertAudio gives a track the video's container. Audio that cannot be converted stays as it is.
 func convertAudio(track *media.Track, segment []byte, container media.Container) []byte {
 	// Timestamps near the middle of their range of 26.5 hours are never negative.
 	const expectedStart = 13 * time.Hour

@@ -79,8 +79,9 @@ type Key struct {
 
 // Contents identifies what a selection matches, however it is spelled.
 type Contents struct {
-	tracks  TrackSet
-	version byte
+	tracks        TrackSet
+	version       byte
+	convertsAudio bool
 }
 
 // NewKey returns the Key of a rendition with a selection.
@@ -89,9 +90,9 @@ func NewKey(entry *media.Entry, renditionIndex int, selection string) Key {
 	if len(entry.Tracks) == 0 && entry.Tags == "" && entry.Declarations == "" && rendition.Keys == "" && !entry.IsEncrypted {
 		return Key{Digest: rendition.Digest}
 	}
-	key := Key{rendition.Digest, entry.Channel, entry.Sequence, Contents{SelectTracks(entry, renditionIndex, selection), versionWhole}}
+	key := Key{rendition.Digest, entry.Channel, entry.Sequence, Contents{SelectTracks(entry, renditionIndex, selection), versionWhole, !strings.HasSuffix(selection, wholeSuffix)}}
 	if strings.HasSuffix(selection, interleavedSuffix) {
-		key.version = versionInterleaved
+		key.version, key.convertsAudio = versionInterleaved, false
 	}
 	return key
 }

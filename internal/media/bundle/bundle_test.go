@@ -120,11 +120,13 @@ func TestEachPartCompletesItsQuarterOfAudioAndVideo(t *testing.T) {
 	})
 }
 
-func TestOnlyVersion1HasPackedAudioInTheVideosContainer(t *testing.T) {
+func TestOnlyASelectionWithoutVersionGetsPackedAudioInTheVideosContainer(t *testing.T) {
 	segments := [][]byte{[]byte(video), bytes.Repeat([]byte("\xff\xf1\x4c\x40\x01\x3f\xfc\x01\x02"), 90)}
 	entry := &media.Entry{Container: media.ContainerFMP4, Renditions: []media.Rendition{{Length: len(video)}}}
 	entry.Tracks = []media.Track{{Container: media.ContainerPackedAudio, Rendition: media.Rendition{Length: len(segments[1])}}}
-	for selection, expected := range map[string]media.Container{"": media.ContainerFMP4, FormatSelection("", ""): media.ContainerPackedAudio} {
+	for selection, expected := range map[string]media.Container{
+		"": media.ContainerFMP4, FormatSelection("", ""): media.ContainerPackedAudio, WithWholeTracks(FormatSelection("", "")): media.ContainerPackedAudio,
+	} {
 		data, _, _ := Build(entry, 0, selection, func(index int) ([]byte, error) { return segments[index], nil })
 		header, segment, err := Split(data)
 		testutil.RequireSuccess(t, err)

@@ -7,8 +7,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 )
 
-// interleavedSuffix ends a selection that asks for audio and video in stripes.
-const interleavedSuffix = "&v=2"
+// A selection ends with the version of bundle that it asks for. One without a version gets the first, with audio in the video's container.
+const wholeSuffix, interleavedSuffix = "&v=1", "&v=2"
 
 // FormatSelection returns the text with which a viewer asks for tracks by name or language.
 // Without audio it gets the default, and without subtitles none.
@@ -24,7 +24,7 @@ func FormatSelection(audio, subtitles string) string {
 
 // WithWholeTracks returns a selection whose bundles have all their audio before the video.
 func WithWholeTracks(selection string) string {
-	return strings.TrimSuffix(selection, interleavedSuffix)
+	return strings.TrimSuffix(selection, interleavedSuffix) + wholeSuffix
 }
 
 // getRequestedName returns what selection asks for, or "". Unlike url.ParseQuery, it allocates only for an escaped name.

@@ -83,7 +83,7 @@ func Encode(ctx context.Context, ingestURL string, container Container) error {
 // DecodeVideo has ffmpeg join channel over HLS and decode its newest segment, without an error.
 func (w *Workload) DecodeVideo(ctx context.Context, channel string) error {
 	command := exec.CommandContext(ctx, "ffmpeg", "-loglevel", "error", "-xerror", "-live_start_index", "-1",
-		"-analyzeduration", "1", "-allowed_extensions", "ALL", "-i", w.formatJoinURL(channel, 0),
+		"-analyzeduration", "1", "-allowed_extensions", "ALL", "-protocol_whitelist", "https,tls,tcp,crypto,data", "-i", w.formatJoinURL(channel, 0),
 		"-map", "0:v:0", "-frames:v", fmt.Sprint(decodedFrameCount), "-f", "framecrc", "-")
 	var errorOutput bytes.Buffer
 	command.Stderr = &errorOutput
