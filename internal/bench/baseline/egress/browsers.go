@@ -31,20 +31,3 @@ func (b *benchmark) measureBrowsers(ctx context.Context) (testbed.Figures, error
 	}
 	return b.measureAudience(ctx, &edgeRun{plan: plan, coreCount: 1})
 }
-
-// measureAudience returns the size, bitrate and cost of run's audience.
-func (b *benchmark) measureAudience(ctx context.Context, run *edgeRun) (testbed.Figures, error) {
-	window, figures, err := b.executeRun(ctx, run)
-	if err != nil {
-		return nil, err
-	}
-	if window.VerifiedGbps == 0 {
-		return nil, errNoSegment
-	}
-	figures["viewers"] = float64(window.PeakViewerCount)
-	figures["mbps_per_viewer"] = 1000 * window.VerifiedGbps / figures["viewers"]
-	addFigure(figures, "bitrate_ratio", window.BitrateRatio)
-	addFigure(figures, "overhead_ratio", window.OverheadRatio)
-	addThroughputFigures(figures, window.VerifiedGbps, window.VerifiedGbps / *window.EdgeGbpsPerCore)
-	return figures, nil
-}

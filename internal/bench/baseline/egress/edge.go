@@ -19,6 +19,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/report"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
 	"github.com/bolero-sports/spillway/internal/bench/testbed"
+	"github.com/bolero-sports/spillway/internal/bench/usage"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
@@ -66,7 +67,11 @@ type edgeRun struct {
 	nodes  *cluster.Cluster
 	// viewers is the generator's configuration, from before the first action.
 	viewers loadgen.Config
-	err     error
+	// busyCoreCount is the edge's own in the measured window. The report's figure includes steering.
+	busyCoreCount float64
+	startCPUTime  time.Duration
+	startTime     time.Time
+	err           error
 }
 
 func (r *edgeRun) HandleReady(nodes *cluster.Cluster) { r.nodes = nodes }
@@ -76,6 +81,11 @@ func (*edgeRun) HandleStep(string) {}
 func (r *edgeRun) HandleProgress(at time.Duration, _ report.Progress) {
 	if action := r.actions[at]; action != nil {
 		action()
+	}
+	if window := r.plan.Windows[0]; at == window.Start || at == window.End {
+		cpuTime, err := usage.GetCPUTime(r.nodes.GetProcessID(edgeIndex))
+		r.busyCoreCount = (cpuTime - r.startCPUTime).Seconds() / time.Since(r.startTime).Seconds()
+		r.startCPUTime, r.startTime, r.err = cpuTime, time.Now(), errors.Join(r.err, err)
 	}
 }
 
@@ -149,6 +159,23 @@ func addFigure(figures testbed.Figures, name string, value *float64) {
 	if value != nil {
 		figures[name] = *value
 	}
+}
+
+// measureAudience returns the size, bitrate and cost of run's audience.
+func (b *benchmark) measureAudience(ctx context.Context, run *edgeRun) (testbed.Figures, error) {
+	window, figures, err := b.executeRun(ctx, run)
+	if err != nil {
+		return nil, err
+	}
+	if window.VerifiedGbps == 0 {
+		return nil, errNoSegment
+	}
+	figures["viewers"] = float64(window.PeakViewerCount)
+	figures["mbps_per_viewer"] = 1000 * window.VerifiedGbps / figures["viewers"]
+	addFigure(figures, "bitrate_ratio", window.BitrateRatio)
+	addFigure(figures, "overhead_ratio", window.OverheadRatio)
+	addThroughputFigures(figures, window.VerifiedGbps, run.busyCoreCount)
+	return figures, nil
 }
 
 // measureThroughput gives the edge 10 Mbit/s of capacity for each viewer, which never limits a rendition.

@@ -95,5 +95,5 @@ func prepareWorkload(ctx context.Context, nodes *cluster.Cluster, steering netip
 		return nil, err
 	}
 	w := &workload{options: options, authorities: authorities, files: map[string][]byte{}}
-	return w, w.openSessions(ctx, hlsformat.FormatJoinURL(steering.String(), token, channel))
+	return w, w.openSessions(ctx, hlsformat.FormatJoinURL(steering.String(), token, channel)+"?start=edge")
 }
