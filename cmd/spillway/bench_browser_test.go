@@ -1,0 +1,17 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/bolero-sports/spillway/internal/bench/report"
+)
+
+func TestBenchRunsWebTransportViewers(t *testing.T) {
+	w := newBenchWorkspace(t, strings.NewReplacer("loss: 2%", "loss: 2%, webtransport_share: 100%", "count: 4", "count: 1").Replace(smallScenario))
+	window := w.checkReport(w.runCommand("bench", "scenario.yaml", "--report", "report.json")).Windows[report.WholeRun]
+	// The handshake, the CONNECT request and the join take a round trip of 20 ms each.
+	if window.JoinCount != 40 || window.PeakViewerCount != 60 || window.Start.P50 < 60 {
+		t.Errorf("%d joins, %d viewers and a median start of %v ms; expected 40, 60 and at least 60", window.JoinCount, window.PeakViewerCount, window.Start.P50)
+	}
+}
