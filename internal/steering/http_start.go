@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"net/http"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -73,6 +75,12 @@ func (s *startServer) countRenditions(now time.Time, channel string, primary wir
 		return 0
 	}
 	newest := recent[len(recent)-1]
+	// After a change of pathway video.js forgets which variants it cannot decode, and HEVC in MPEG-TS then stops its picture.
+	if newest.Container == media.ContainerMPEGTS && slices.ContainsFunc(newest.Renditions, func(rendition media.Rendition) bool {
+		return strings.Contains(rendition.Codecs, "hvc1") || strings.Contains(rendition.Codecs, "hev1")
+	}) {
+		return 0
+	}
 	if count := countStartRenditions(newest); count > 1 && s.climbBudget.AllowN(now, int(float64(newest.Renditions[count-1].Bitrate)*startLifetime.Seconds()/8)) {
 		return count
 	}

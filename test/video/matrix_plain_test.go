@@ -30,6 +30,8 @@ type plainServers struct {
 	mutex sync.Mutex
 	// currentIndex is the server of the latest segment request.
 	currentIndex int
+	// segmentTimes holds the time of each server's latest segment request. libavformat may take audio and video from two.
+	segmentTimes [plainServerCount]time.Time
 	states       [plainServerCount]serverState
 	// maxBitrate paces segments, unless it is 0.
 	maxBitrate int64
@@ -69,12 +71,13 @@ func (d *deployment) startPlainServers() *plainServers {
 
 func (s *plainServers) getJoinURL() string { return s.urls[plainServerCount] + "/index.m3u8" }
 
-// setState changes serverCount servers, beginning with the player's, and all that are not ready.
+// setState changes serverCount servers, beginning with the player's, and all that it uses or that are not ready.
 func (s *plainServers) setState(state serverState, serverCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for offset := range plainServerCount {
-		if index := (s.currentIndex + offset) % plainServerCount; offset < serverCount || s.states[index] != serverReady {
+		if index := (s.currentIndex + offset) % plainServerCount; offset < serverCount || s.states[index] != serverReady ||
+			serverCount > 0 && time.Since(s.segmentTimes[index]) < 3*time.Second {
 			s.states[index] = state
 		}
 	}
@@ -131,7 +134,7 @@ func (s *plainServers) serveMedia(serverIndex int, writer http.ResponseWriter, r
 	}
 	state, maxBitrate := s.states[serverIndex], s.maxBitrate
 	if name != "live.m3u8" {
-		s.currentIndex = serverIndex
+		s.currentIndex, s.segmentTimes[serverIndex] = serverIndex, time.Now()
 	}
 	s.mutex.Unlock()
 	if state == serverSilent {

@@ -17,8 +17,8 @@ import (
 const (
 	// A manifest request is held for about manifestHoldDuration while its answer would not change, and the next follows
 	// after manifestTTL. The hold ends with a successful poll of the primary edge, so the player is back before another can time out.
-	// It stays below the shortest timeout that the manual recommends.
-	manifestHoldDuration = 2600 * time.Millisecond
+	// With that poll it stays below the 2.5 s after which the manual lets Shaka Player abort a request.
+	manifestHoldDuration = 1800 * time.Millisecond
 	manifestTTL          = time.Second
 	// overflowTTL is for a player on the CDN, which stays there until it meets an error.
 	overflowTTL = time.Minute
@@ -140,7 +140,7 @@ func (h *Handler) updatePrimary(r *manifestRequest, mayHold bool) {
 			}
 			break
 		}
-		if !mayHold || h.needsOtherServer(r) || time.Now().After(endTime) {
+		if !mayHold || h.needsOtherServer(r) && len(r.ticket.Candidates) > 1 || time.Now().After(endTime) {
 			break
 		}
 	}

@@ -84,7 +84,8 @@ func TestManifestMovesViewer(t *testing.T) {
 			reload := time.AfterFunc(feedtest.SegmentDuration, func() { primary.sendRequest(ticket, "0/live.m3u8") })
 			query := getReloadQuery(backup.getManifest(ticket, ""))
 			startTime := time.Now()
-			time.AfterFunc(time.Second, func() { test.startFault(primary, backup) })
+			const faultDelay = 500 * time.Millisecond
+			time.AfterFunc(faultDelay, func() { test.startFault(primary, backup) })
 			manifest := backup.getManifest(ticket, query+"&_HLS_pathway="+hlsformat.FormatPathwayID(primaryID))
 			if isInterrupted := strings.HasSuffix(manifest.Priority[0], interruptPathwaySuffix); isInterrupted != slices.Contains(failovers, name) {
 				t.Errorf("%s: priority %v, expected a temporary pathway only for %q", name, manifest.Priority, failovers)
@@ -94,7 +95,7 @@ func TestManifestMovesViewer(t *testing.T) {
 			if manifest.Priority[0] != hlsformat.FormatPathwayID(test.expected[0]) {
 				t.Errorf("%s: priority %v, expected edge %d first", name, manifest.Priority, test.expected[0])
 			}
-			if delay := time.Since(startTime) - time.Second; (name == "no fault") != (delay > peerPollInterval+peerPollTimeout) {
+			if delay := time.Since(startTime) - faultDelay; (name == "no fault") != (delay > peerPollInterval+peerPollTimeout) {
 				t.Errorf("%s: the answer came %s after the fault, expected a held request only without one", name, delay)
 			}
 			if reload.Stop(); test.expectedHost != "example.com" {
