@@ -86,7 +86,7 @@ func (a *audience) drawViewer(random *rand.Rand) workload.Viewer {
 }
 
 // drawHost changes, of 8 viewers of the client package, 1 to the gateway and 1 to the mobile API, and 1 of 8 live ones on a clean
-// link to Content Steering, as it does half of the HLS viewers. Half of the remaining ones adjust their speed.
+// link to Content Steering, as it does half of the HLS viewers. The backend places a third of those. Half of the remaining ones adjust their speed.
 func drawHost(random *rand.Rand, viewer *workload.Viewer) {
 	// The mobile API has no option for the transport or the source address.
 	usesDefaults := viewer.Transport == "udp" && !viewer.LossyAddress.IsValid()
@@ -95,6 +95,7 @@ func drawHost(random *rand.Rand, viewer *workload.Viewer) {
 		return
 	case viewer.Transport == record.TransportHLS, draw == 0 && usesDefaults && viewer.ReplayOffset == 0:
 		viewer.Host, viewer.Transport = record.HostSteeredHLS, record.TransportHLS
+		viewer.IsPlacedByBackend = random.IntN(3) == 0
 	case draw == 1:
 		viewer.Host = record.HostGateway
 	case draw == 2 && usesDefaults:

@@ -96,10 +96,10 @@ func newSandboxOptions(directory string) sandbox.Options {
 	return options
 }
 
-func buildExecutable(t *testing.T, sourceDirectory, executable string, withClockSkew bool) {
+func buildExecutable(t *testing.T, sourceDirectory, executable string, withOverlay bool) {
 	moduleDirectory, err := filepath.Abs(sourceDirectory)
 	requireSuccess(t, err)
-	requireSuccess(t, sandbox.Build(moduleDirectory, executable, withClockSkew))
+	requireSuccess(t, sandbox.Build(moduleDirectory, executable, withOverlay))
 }
 
 func rerunInNamespaces(t *testing.T) {

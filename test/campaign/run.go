@@ -80,6 +80,8 @@ func Run(ctx context.Context, options Options) (run *record.Record, err error) {
 		if err := r.runUpgrade(ctx); err != nil {
 			return run, err
 		}
+		options.PreviousExecutable = ""
+		r.options = options
 	}
 	stopEncoders := r.startEncoders(ctx, options.listVideoChannels())
 	defer stopEncoders()

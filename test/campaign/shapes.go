@@ -41,6 +41,7 @@ var (
 
 	originPowerLoss = faultShape{role: record.RoleOrigin, kind: record.FaultPowerLoss, isSimultaneous: true}
 	originDestroy   = faultShape{role: record.RoleOrigin, kind: record.FaultDestroy, isSimultaneous: true}
+	originAbandon   = faultShape{role: record.RoleOrigin, kind: record.FaultAbandon, isSimultaneous: true}
 	originPause     = faultShape{role: record.RoleOrigin, kind: record.FaultPause}
 	originHungDisk  = faultShape{role: record.RoleOrigin, kind: record.FaultHungDisk, isSimultaneous: true}
 
@@ -112,6 +113,8 @@ var (
 		// No running replica vouches for the current log.
 		{faults: []faultShape{otherTimelineDisk, originPowerLoss, originPowerLoss}, extension: segmentDuration},
 		{faults: []faultShape{otherDeploymentDisk}},
+		// Both remaining disks are intact, so the recovery must lose nothing.
+		{faults: []faultShape{originAbandon, originPowerLoss, originPowerLoss}},
 	}
 	cpuRounds = []roundShape{
 		{faults: []faultShape{edgeOverload}, surge: fittingSurge, extension: overloadExtension},

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/bolero-sports/spillway/test/campaign/record"
@@ -12,17 +13,15 @@ import (
 )
 
 const (
-	// upgradePlayTime is how long the HLS viewers play before an upgrade, and after it.
+	// upgradePlayTime is how long the viewers play before an upgrade, and after it.
 	upgradePlayTime = 25 * time.Second
-	// upgradeViewerCount is the number of plain HTTP players.
+	// upgradeViewerCount is the number of plain HTTP players, and of native clients of the previous version.
 	upgradeViewerCount = 24
 )
 
-// runUpgrade upgrades the deployment under HLS viewers that joined the previous version and never join again.
+// runUpgrade upgrades the deployment under viewers that joined the previous version and never join again.
 func (r *runner) runUpgrade(ctx context.Context) error {
-	// The upgrade steps limit an encoder to the one audio track that the previous version carried.
 	videoChannels := r.options.listVideoChannels()
-	videoChannels[workload.TracksChannel] = workload.FMP4WithAudio
 	stopEncoders := r.startEncoders(ctx, videoChannels)
 	defer stopEncoders()
 	if err := r.waitForRecovery(ctx); err != nil {
@@ -30,7 +29,7 @@ func (r *runner) runUpgrade(ctx context.Context) error {
 	}
 	// A stock player needs three segments in its first playlist.
 	workload.Sleep(ctx, 3*segmentDuration)
-	stopViewers := startTasks(ctx, r.runUpgradeViewers, func(ctx context.Context) {
+	stopViewers := startTasks(ctx, r.runUpgradeViewers, r.runPreviousClients, func(ctx context.Context) {
 		if err := r.workload.PlayStock(ctx, r.options.PlayerDirectory, slices.Sorted(maps.Keys(videoChannels))); err != nil {
 			r.recorder.AddFailure("start the stock players: %v", err)
 		}
@@ -70,4 +69,21 @@ func (r *runner) runUpgradeViewers(ctx context.Context) {
 			Channel: channels[random.IntN(len(channels))], Transport: record.TransportHLS, Choice: random.IntN(1 << 16), KeepsURLs: true,
 		})
 	})
+}
+
+// runPreviousClients plays each channel on both transports.
+func (r *runner) runPreviousClients(ctx context.Context) {
+	var clients sync.WaitGroup
+	channels := r.options.listChannels()
+	for index := range upgradeViewerCount {
+		viewer := workload.Viewer{Host: record.HostWatch, Executable: r.options.PreviousExecutable, Channel: channels[index%len(channels)], Transport: "udp"}
+		if index < len(channels) {
+			viewer.Transport = "https"
+		}
+		if viewer.Channel == workload.TracksChannel {
+			viewer.Audio, viewer.MultiplexesAudio = workload.Languages[index/len(channels)%len(workload.Languages)], true
+		}
+		clients.Go(func() { r.workload.Watch(ctx, viewer) })
+	}
+	clients.Wait()
 }

@@ -15,6 +15,7 @@ const (
 	groupAudio        = "alternate_audio"
 	groupSubtitles    = "subtitles"
 	groupOperations   = "reused_stream"
+	groupBackend      = "placed_by_backend"
 	groupSpeed        = "adjusted_speed"
 	groupWebTransport = "browser_webtransport"
 	groupBrowser      = "browser_auto"
@@ -28,6 +29,7 @@ var requiredHostChecks = map[string][]string{
 	string(record.HostGateway):    {Integrity, Order, SilentStall, Failover, LiveLag, Audio},
 	string(record.HostMobile):     {Integrity, Order, SilentStall, Failover, LiveLag, Token, Seek, Bystander},
 	groupOperations:               {Integrity, Order, SilentStall, LiveLag},
+	groupBackend:                  {Integrity, Order, Failover},
 	groupSubtitles:                {Integrity},
 	string(record.HostSteeredHLS): {Integrity, Order, Failover, Audio},
 	groupAudio:                    {Integrity, Order, SilentStall, Failover, LiveLag, Audio},
@@ -47,6 +49,9 @@ func listHostGroups(session *record.Session) []string {
 	}
 	if session.AdjustsSpeed {
 		groups = append(groups, groupSpeed)
+	}
+	if session.IsPlacedByBackend {
+		groups = append(groups, groupBackend)
 	}
 	if session.ReusesStream {
 		groups = append(groups, groupOperations)

@@ -14,7 +14,7 @@ const maxRecordingDelay = 100 * time.Millisecond
 var stopsSaving = []record.FaultKind{
 	record.FaultKill, record.FaultTerminate, record.FaultPause, record.FaultPowerLoss, record.FaultDestroy, record.FaultIsolate,
 	record.FaultDropInbound, record.FaultDropOutbound, record.FaultOldDisk, record.FaultEmptyDisk, record.FaultCorruptDisk, record.FaultHungDisk,
-	record.FaultOtherDeployment, record.FaultOtherTimeline, record.FaultOtherReplica,
+	record.FaultOtherDeployment, record.FaultOtherTimeline, record.FaultOtherReplica, record.FaultAbandon,
 }
 
 // checkQuorum requires that no entry is first uploaded and acknowledged while two replicas cannot save it.

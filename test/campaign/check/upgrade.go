@@ -14,7 +14,7 @@ const (
 	minPlayingShare = 0.8
 )
 
-// checkUpgrade requires that an upgrade keeps the saved segments, the spools and the HLS viewers.
+// checkUpgrade requires that an upgrade keeps the saved segments, the spools and the viewers.
 // The other checks evaluate the bytes and the order of what those viewers receive.
 func (c *checker) checkUpgrade() {
 	index := slices.IndexFunc(c.run.Faults, func(fault record.Fault) bool { return fault.Kind == record.FaultUpgrade })

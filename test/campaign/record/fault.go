@@ -43,6 +43,8 @@ const (
 	FaultFullDisk    FaultKind = "full_disk"
 	// FaultDestroy is a power loss, after which the process starts with an empty disk.
 	FaultDestroy FaultKind = "destroy"
+	// FaultAbandon is a power loss of a replica, which returns only after `spillway recover --accept-loss` has given it up.
+	FaultAbandon FaultKind = "abandon"
 )
 
 // The faults that restart a replica on a data directory that is not its own.
@@ -60,7 +62,7 @@ func (k FaultKind) HasForeignLog() bool { return k == FaultOtherDeployment || k 
 
 // LosesData reports whether the fault destroys synced data.
 func (k FaultKind) LosesData() bool {
-	return k == FaultOldDisk || k == FaultEmptyDisk || k == FaultCorruptDisk || k == FaultDestroy || k == FaultOtherReplica || k.HasForeignLog()
+	return k == FaultOldDisk || k == FaultEmptyDisk || k == FaultCorruptDisk || k == FaultDestroy || k == FaultAbandon || k == FaultOtherReplica || k.HasForeignLog()
 }
 
 // EndsProcess reports whether the fault restarts the process.

@@ -19,6 +19,8 @@ type Session struct {
 	MultiplexesAudio bool   `json:",omitempty"`
 	AdjustsSpeed     bool   `json:",omitempty"`
 	Subtitles        string `json:",omitempty"`
+	// IsPlacedByBackend is set if an HLS player gets the URL of its edge from the backend's request to steering.
+	IsPlacedByBackend bool `json:",omitempty"`
 	// ReusesStream is set if the session began with a seek, or a change of channel or tracks, on the stream of an earlier one.
 	ReusesStream bool `json:",omitempty"`
 	// TokenExpiries holds the expiry of each token that the application's callback returned, if they are short-lived.
@@ -39,6 +41,8 @@ const (
 	HostGateway Host = "gateway"
 	HostMobile  Host = "mobile"
 	HostBrowser Host = "browser"
+	// HostWatch is a process of `spillway watch`.
+	HostWatch Host = "watch"
 	// HostSteeredHLS is an HLS player that follows Content Steering.
 	HostSteeredHLS Host = "steered_hls"
 )

@@ -39,13 +39,14 @@ func init() {
 
 // Build compiles the spillway command of the module in moduleDirectory into the file executable.
 //
-// Linux has one wall clock, and a Go program does not read it through libc. With withClockSkew,
+// Linux has one wall clock, and a Go program does not read it through libc. With withOverlay,
 // a build overlay therefore adds an offset to time.Now and to the kernel's receive timestamps.
-// That recompiles most of the standard library once.
-func Build(moduleDirectory, executable string, withClockSkew bool) error {
+// That recompiles most of the standard library once. The overlay also scales a shield's directBytes to the
+// campaign's small segments and regions, in which no edge would otherwise forward a segment to another.
+func Build(moduleDirectory, executable string, withOverlay bool) error {
 	arguments := []string{"build", "-C", moduleDirectory, "-o", executable}
-	if withClockSkew {
-		overlayPath, err := writeClockOverlay(moduleDirectory, filepath.Dir(executable))
+	if withOverlay {
+		overlayPath, err := writeOverlay(moduleDirectory, filepath.Dir(executable))
 		if err != nil {
 			return err
 		}
@@ -54,7 +55,7 @@ func Build(moduleDirectory, executable string, withClockSkew bool) error {
 	return runProgram("go", append(arguments, "./cmd/spillway")...)
 }
 
-func writeClockOverlay(moduleDirectory, outputDirectory string) (string, error) {
+func writeOverlay(moduleDirectory, outputDirectory string) (string, error) {
 	goRoot, err := exec.Command("go", "env", "GOROOT").Output()
 	if err != nil {
 		return "", err
@@ -63,6 +64,7 @@ func writeClockOverlay(moduleDirectory, outputDirectory string) (string, error) 
 	patches := []struct{ path, anchor, addition string }{
 		{timeDirectory + "/time.go", "func Now() Time {\n\tsec, nsec, mono := runtimeNow()", "\n\tsec += WallOffsetSeconds.Load()"},
 		{moduleDirectory + "/internal/transport/udp/receiver.go", "(&data[0])).Unix())", ".Add(time.Duration(time.WallOffsetSeconds.Load()) * time.Second)"},
+		{moduleDirectory + "/internal/distribution/relay/referral.go", "directBytes = 4 << 20", " / 64"},
 	}
 	sources := map[string]string{timeDirectory + "/offset.go": `package time; import ("sync/atomic"; "syscall")` + clockOffsetSource}
 	for _, patch := range patches {

@@ -11,7 +11,11 @@ import (
 	"github.com/bolero-sports/spillway/test/campaign/record"
 )
 
-const faultLossPercent = 20
+const (
+	faultLossPercent = 20
+	// abandonedTime is two segment durations.
+	abandonedTime = 4 * time.Second
+)
 
 // clockOffsets straddle the 5 s of a ticket's proof, the 30 s allowed for a token, and the retention.
 var clockOffsets = []time.Duration{-3 * time.Hour, -time.Minute, -8 * time.Second, 8 * time.Second, time.Minute, 3 * time.Hour}
@@ -104,6 +108,9 @@ func (n *Node) beginDiskFault(kind record.FaultKind, endTime time.Time, random *
 	case record.FaultDestroy:
 		restorePower, err := n.beginPowerLoss()
 		return func() error { return runSteps(n.disk.erase, n.disk.sync, restorePower) }, err
+	case record.FaultAbandon:
+		restorePower, err := n.beginPowerLoss()
+		return func() error { return runSteps(n.abandon, restorePower) }, err
 	case record.FaultFullDisk:
 		return n.disk.fill()
 	case record.FaultHungDisk:
@@ -113,6 +120,17 @@ func (n *Node) beginDiskFault(kind record.FaultKind, endTime time.Time, random *
 	default:
 		return nil, fmt.Errorf("unknown fault kind %q", kind)
 	}
+}
+
+// abandon lets the other replicas, once both run, save segments without this one.
+func (n *Node) abandon() (err error) {
+	for deadline := time.Now().Add(readinessTimeout); time.Now().Before(deadline); time.Sleep(time.Second) {
+		if err = n.sandbox.runSpillway("recover", "--without", n.Name, "--accept-loss"); err == nil {
+			time.Sleep(abandonedTime)
+			break
+		}
+	}
+	return err
 }
 
 // resetConnections destroys the sockets that are still closing, so that peers do not learn of a power loss from them.

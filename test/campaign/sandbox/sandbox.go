@@ -46,7 +46,7 @@ var regionNames = []string{"west", "east"}
 type Options struct {
 	// IsSoak gives the edges' replay caches soakReplayLifetime.
 	IsSoak bool
-	// IsLongForm prepares the foreign disks. Executable must then have been built with clock skew.
+	// IsLongForm prepares the foreign disks. Executable must then have been built with the overlay.
 	IsLongForm bool
 	Executable string
 	// PreviousExecutable, if set, creates the configuration and the secrets, and is installed until Upgrade.

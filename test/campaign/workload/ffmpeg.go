@@ -30,12 +30,6 @@ type Container struct{ audioInputs, arguments, streamMap, extension string }
 var (
 	MPEGTS = Container{arguments: "-hls_segment_type mpegts", streamMap: "v:0 v:1", extension: ".ts"}
 	FMP4   = Container{arguments: "-hls_segment_type fmp4 -hls_fmp4_init_resend 1", streamMap: "v:0 v:1", extension: ".m4s"}
-	// FMP4WithAudio has only the first audio track of FMP4WithTracks.
-	FMP4WithAudio = Container{
-		audioInputs: "-re -f lavfi -i sine=440:r=16000",
-		arguments:   FMP4.arguments + " -map 1:a -c:a aac -b:a 16k", extension: FMP4.extension,
-		streamMap: "v:0,agroup:a v:1,agroup:a a:0,agroup:a,language:en,default:yes",
-	}
 	// FMP4WithTracks has another tone for each of Languages, and subtitles.
 	FMP4WithTracks = Container{
 		audioInputs: "-re -f lavfi -i sine=440:r=16000 -re -f lavfi -i sine=880:r=16000 -f webvtt -i pipe:0",

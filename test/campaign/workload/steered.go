@@ -54,7 +54,7 @@ func (w *Workload) playSteeredHLS(ctx context.Context, viewer Viewer, addEvent f
 	}
 	player := &hlsPlayer{workload: w, httpClient: &http.Client{Timeout: steeredRequestTimeout, Transport: joinClient.Transport}, addEvent: addEvent}
 	return player.repeatJoins(ctx, viewer.Choice, func(attempt int) error {
-		playlist, joinURL, err := fetchURL(ctx, joinClient, w.formatJoinURL(viewer.Channel, attempt))
+		playlist, joinURL, err := w.fetchFirstPlaylist(ctx, joinClient, viewer, attempt)
 		if err != nil {
 			return err
 		}
@@ -68,6 +68,23 @@ func (w *Workload) playSteeredHLS(ctx context.Context, viewer Viewer, addEvent f
 		group.Go(func() error { return playback.followPathways(ctx, viewer.Choice) })
 		return group.Wait()
 	})
+}
+
+// fetchFirstPlaylist returns the multivariant playlist of a steering node or, after a placement by the backend, of the first edge that answers.
+func (w *Workload) fetchFirstPlaylist(ctx context.Context, joinClient *http.Client, viewer Viewer, attempt int) (playlist []byte, joinURL string, err error) {
+	joinURLs := []string{w.formatJoinURL(viewer.Channel, attempt)}
+	if viewer.IsPlacedByBackend {
+		if joinURLs, err = w.placeViewer(ctx, viewer.Channel, attempt); err != nil {
+			return nil, "", err
+		}
+	}
+	for _, joinURL = range joinURLs {
+		playlist, joinURL, err = fetchURL(ctx, joinClient, joinURL)
+		if _, isResponse := errors.AsType[*statusError](err); err == nil || isResponse {
+			break
+		}
+	}
+	return playlist, joinURL, err
 }
 
 // findPathway returns the ID of the first pathway without a recent error, or "". The caller holds the mutex.

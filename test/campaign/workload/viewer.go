@@ -36,6 +36,10 @@ type Viewer struct {
 	Stream    *SharedStream
 	// KeepsURLs makes a plain HTTP player retry the URLs of its first join after an error.
 	KeepsURLs bool
+	// IsPlacedByBackend makes a player of record.HostSteeredHLS join at an edge.
+	IsPlacedByBackend bool
+	// Executable plays a session of record.HostWatch.
+	Executable string
 	// Browser plays a session of record.HostBrowser.
 	Browser *Browser
 }
@@ -45,6 +49,7 @@ func (w *Workload) Watch(ctx context.Context, viewer Viewer) {
 	session := &record.Session{
 		Channel: viewer.Channel, Transport: viewer.Transport, ReplayOffset: viewer.ReplayOffset, IsLossy: viewer.LossyAddress.IsValid(),
 		Host: viewer.Host, Audio: viewer.Audio, Subtitles: viewer.Subtitles, MultiplexesAudio: viewer.MultiplexesAudio, AdjustsSpeed: viewer.AdjustsSpeed,
+		IsPlacedByBackend: viewer.IsPlacedByBackend,
 	}
 	session.Start, session.ReusesStream = w.recorder.GetTime(), viewer.Stream != nil && viewer.Stream.stream != nil
 	addEvent := func(event record.Event) {
@@ -61,6 +66,8 @@ func (w *Workload) Watch(ctx context.Context, viewer Viewer) {
 		err = w.playGateway(ctx, viewer, session)
 	case viewer.Host == record.HostMobile:
 		err = w.playMobile(ctx, viewer, session)
+	case viewer.Host == record.HostWatch:
+		err = w.runWatch(ctx, viewer, session)
 	case viewer.Host == record.HostBrowser:
 		err = viewer.Browser.playPage(ctx, viewer, session)
 	case viewer.Host == record.HostSteeredHLS:

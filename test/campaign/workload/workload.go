@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"os/exec"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/bolero-sports/spillway/client"
@@ -36,6 +37,8 @@ type Workload struct {
 	udpToken, hlsToken string
 	viewerTLS          *tls.Config
 	adminClient        *http.Client
+	// getBackendToken mints on first use, because the version before an upgrade has no such token.
+	getBackendToken func() (string, error)
 }
 
 // New reads the configuration and the secrets, records the limits, and mints playback tokens with executable.
@@ -72,6 +75,7 @@ func New(executable, configPath string, recorder *record.Recorder) (*Workload, e
 	if w.hlsToken, err = w.runSpillway("token", "*", "--protocol", "hls"); err != nil {
 		return nil, err
 	}
+	w.getBackendToken = sync.OnceValues(func() (string, error) { return w.runSpillway("token", "*", "--protocol", "backend") })
 	authorities, err := secrets.Directory(deployment.SecretsDirectory).ReadTrustedAuthorities()
 	if err != nil {
 		return nil, err
@@ -119,6 +123,10 @@ func fetchURL(ctx context.Context, httpClient *http.Client, url string) (body []
 	if err != nil {
 		return nil, "", err
 	}
+	return sendRequest(httpClient, request)
+}
+
+func sendRequest(httpClient *http.Client, request *http.Request) (body []byte, finalURL string, err error) {
 	response, err := httpClient.Do(request)
 	if err != nil {
 		return nil, "", err
