@@ -35,3 +35,15 @@ A first join with a round trip above 75 ms always hedges, and so counts as three
 
 At full size, three runs gave 402, 415 and 445 ms with the paused node, which misses the target, and 522, 504 and 496 ms with the dead region. The tail has a step: about 1% of joins are on links of
 0.6 Mbit/s whose queue overflows, and their repair takes about 190 ms more. In one run of 9,876 joins the p99 was 320, 323 and 456 ms in the regions without a fault, and 482 ms in that with the paused node.
+
+## The step in the tail
+
+Steering's burst overflowed the queue, and each repeated Attach still told the edge that those symbols were on their way. The loss showed only in feedback, after the queue had drained.
+From 100 ms on, the viewer now reports what it really lacks, and the edge acts on that for a segment of one part too. `BenchmarkStart`, simulated, 4,000 joins each:
+
+| Rule | `scaled`: start p99 | `slow`: start p99 | `slow`: joins with a stall |
+|---|---|---|---|
+| Before | 528 ms | 704 ms | 0.55% |
+| The edge's change alone | 531 | 704 | 0.55% |
+| Both, for every segment | 422 | 503 | 1.5%, because the surplus delays the second part |
+| **Both, for segments of one part** | 422 | 704 | 0.55% |

@@ -18,6 +18,8 @@ const (
 	symbolsPerCopy = 2.83
 	// expectedArrivalRatio allows for loss in each direction.
 	expectedArrivalRatio = 0.92
+	// By overflowCopy of the Attach (100 ms), steering has long sent all. Symbols that have not arrived are in a full queue, or were dropped by it.
+	overflowCopy = 3
 )
 
 // padding schedules the padded copies of one request. The zero value sends none.
@@ -108,6 +110,9 @@ func (v *Viewer) describeHeldSymbols(attach *wire.Attach, memory *scratch) {
 	}
 	attach.HeldTag, attach.Missing = segment.Tag, segment.AppendMissingCounts(memory.missing[0][:0])
 	missingCount, dueCount := int(attach.Missing[0]), v.attempt.padding.countDueSymbols(fec.NewLayout(segment.Length).GetSourceCount(0))
+	if v.attempt.timer.copyCount >= overflowCopy && len(attach.Missing) == 1 { // Surplus would delay a second part.
+		dueCount = 0
+	}
 	attach.Missing[0] = uint8(min(missingCount, max(missingCount-dueCount, wire.MinFirstPartRemainder)))
 }
 

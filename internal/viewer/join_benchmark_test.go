@@ -57,6 +57,7 @@ func listJoinWorkloads() []joinWorkload {
 		{name: "shallow", links: shallow},
 		{name: "large", links: mobile, lengthFactor: 2},
 		{name: "small", links: mobile, lengthFactor: 0.5},
+		{name: "scaled", links: createMobileLinks(0.6, 4, 30, 80, 0.015, 0.075), lengthFactor: 0.2},
 	}
 }
 

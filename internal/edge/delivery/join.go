@@ -47,7 +47,7 @@ func (e *Engine) planJoinTransfer(s *session, t *transfer) {
 // extendFirstPart sends further symbols of the first part, if a repeated Attach shows that more of steering's were lost
 // than the edge has replaced. That is over a round trip before feedback shows it.
 func (e *Engine) extendFirstPart(now time.Duration, s *session, t *transfer, attach *wire.Attach) {
-	if t.encoding == nil || len(t.blocks) == t.encoding.GetLayout().GetBlockCount() || attach.HeldTag != t.encoding.GetTag() || len(attach.Missing) == 0 {
+	if t.encoding == nil || attach.HeldTag != t.encoding.GetTag() || len(attach.Missing) == 0 {
 		return
 	}
 	count := min(int(attach.Missing[0]), t.encoding.GetLayout().GetSourceCount(0)) - int(t.firstPartCount)

@@ -73,6 +73,7 @@ func (e *Engine) openTransfer(now time.Duration, s *session, sequence uint64, se
 		t.blocks[index].sentCount = uint16(firstIndex)
 		e.queueSymbols(s, t, index, neededCount)
 	}
+	t.firstPartCount = t.blocks[0].pendingCount
 	return t
 }
 
