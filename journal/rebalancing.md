@@ -74,3 +74,6 @@ Three more changes to the judge come from reading it against earlier reports:
 - A viewer that was moved in the second in which a whole other region died lost its rendition to that region's viewers. No node can know of the death so soon, so the judge treats it like a death in the new edge's own region.
 - It asked whether the stream was on time only at the move and at the stall, and so missed an outage between the two.
 - It believed any move that the client called a rebalancing. Within 5 s of a death it now requires a gain that the generator can see: the viewer returns home, or played below its reference.
+
+That rule found a real case in 2 of 20 runs of `matchday.yaml`: 4.7 s after an edge died in its home region, a viewer in the other region moved sideways there. By our reading it had been asked to return, and steering
+had fallen back on any edge with room. A death at home now holds a viewer's rebalancing too.

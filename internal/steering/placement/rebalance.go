@@ -84,12 +84,20 @@ func (c regionChoice) chooseBetterEdges(decision *Decision) {
 			c.addCandidates(c.now, target, c.request, decision, wire.MaxCandidateCount)
 		}
 	}
-	isOverloaded := current.baseLoad > c.getReliefUtilization()*current.capacity
-	if home := c.findHome(); home == nil && source != c.local {
-		tryPool(c.local)
-	} else if home != nil && source != home.pool && home.isFresh(c.now) {
-		tryPool(home.pool)
+	homePool := source
+	if home := c.findHome(); home == nil {
+		homePool = c.local
+	} else if home.isFresh(c.now) {
+		homePool = home.pool
 	}
+	// A death at home takes the room for which the viewer was asked to return, and its spill overloads the viewer's edge.
+	if homePool.isRebalancingHeld(c.now) {
+		return
+	}
+	if homePool != source {
+		tryPool(homePool)
+	}
+	isOverloaded := current.baseLoad > c.getReliefUtilization()*current.capacity
 	if isOverloaded || current.isDegraded {
 		tryPool(c.local)
 	}
