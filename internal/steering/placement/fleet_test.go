@@ -165,12 +165,15 @@ func TestSurgeWithinCapacityRebalancesFewViewers(t *testing.T) {
 }
 
 func TestNoViewerIsRebalancedSoonAfterAnEdgeDies(t *testing.T) {
-	for name, isRemote := range map[string]bool{"overloaded": false, "returning": true} {
+	for name, test := range map[string]struct {
+		isRemote         bool
+		deathRegionIndex int
+	}{"overloaded": {false, 0}, "returning": {true, 0}, "returning to the region of the death": {true, 1}} {
 		t.Run(name, func(t *testing.T) {
 			runOnSeeds(t, func(t *testing.T, seed uint64) {
 				s := newFleet(seed, repeatCapacity(8, 3000), repeatCapacity(8, 3000))
 				source := s.regions[0]
-				if s.fillFleet(0.35); isRemote {
+				if s.fillFleet(0.35); test.isRemote {
 					s.failRegion(s.regions[1])
 					s.runFor(15 * time.Second)
 					s.restartRegion(s.regions[1])
@@ -184,11 +187,12 @@ func TestNoViewerIsRebalancedSoonAfterAnEdgeDies(t *testing.T) {
 					s.runFor(simulationStep)
 				}
 				// Its viewers report nothing, so only the missing reports show the death.
-				for _, viewer := range source.edges[0].viewers {
+				dead := s.regions[test.deathRegionIndex].edges[0]
+				for _, viewer := range dead.viewers {
 					viewer.edge = nil
 				}
-				source.edges[0].isDead = true
-				source.edges[0].setViewers(nil, 0)
+				dead.isDead = true
+				dead.setViewers(nil, 0)
 				deathTime := s.now
 				s.runFor(25 * time.Second)
 				earlyCount := s.countMoves(func(move simulatedMove) bool {
