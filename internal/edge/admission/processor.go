@@ -2,6 +2,7 @@ package admission
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -24,7 +25,8 @@ const (
 	// TargetUtilization leaves time for joins, and to catch up after a delay.
 	TargetUtilization = 0.9
 	// admissionSlack lets the viewers that already have tickets use most of that time.
-	admissionSlack = 1.08
+	// Their joins lower the estimate, so it holds for promiseLength observations, which cover a load report and a join.
+	admissionSlack, promiseLength = 1.08, 20
 	// Below minUtilization, wake-ups are too much of the cost for the estimate to fall.
 	minUtilization = 0.5
 	// riseGain is the part of a higher measurement that the estimate takes per observation. Viewers
@@ -38,6 +40,8 @@ const (
 	// An edge sheds viewers once they have missed maxDeficit, which is before they fail over and multiply its load.
 	// A backlog wastes CPU time and so lowers the estimate, so minKeptFraction of them stay in any case.
 	maxDeficit, minKeptFraction = time.Second, 0.25
+	// An edge that only just keeps up never clears its backlog, and sheds viewers after maxBacklogAge.
+	maxBacklogAge = 12 * time.Second
 	// An edge is behind if it was saturated for minSaturatedDuration of the window.
 	minSaturatedDuration = 500 * time.Millisecond
 )
@@ -63,11 +67,13 @@ type ProcessorEstimator struct {
 	// availableCores is below CoreCount if a quota or other processes have kept a saturated edge from using them all.
 	availableCores float64
 	// timeSinceBehind is 0 while the edge is behind. deficit is the media time that a mean viewer has missed in the present backlog.
-	timeSinceBehind, deficit time.Duration
+	timeSinceBehind, backlogAge, deficit time.Duration
 	// shortageDuration is the saturated time since availableCores last equalled CoreCount.
 	shortageDuration time.Duration
 	// workCapacity is the work at TargetUtilization. meanRate is the bit rate per viewer at which it was measured.
 	workCapacity, meanRate, utilization float64
+	// viewerLimits holds the latest promiseLength limits since viewers were last shed.
+	viewerLimits []float64
 }
 
 // NewProcessorEstimator returns an estimator that sets no limit at first.
@@ -79,7 +85,7 @@ func NewProcessorEstimator() *ProcessorEstimator {
 func (e *ProcessorEstimator) Update(sample ProcessorSample) {
 	sum, saturatedProcessTime := e.addSample(sample)
 	seconds, servedTime := max(sum.Interval, windowDuration/2).Seconds(), sum.DeliveredTime
-	e.updateDeficit(sample)
+	e.updateBacklog(sample)
 	usedCores, isBehind := max(sum.ProcessTime, 1).Seconds()/seconds, sum.SaturatedTime >= minSaturatedDuration
 	if isBehind {
 		// A process that never idles gets exactly what is available.
@@ -98,28 +104,33 @@ func (e *ProcessorEstimator) Update(sample ProcessorSample) {
 	work := (8*sum.SentBytes + viewerWork*servedTime.Seconds()) / seconds
 	measured := max(TargetUtilization*work/e.utilization, minWorkCapacity)
 	switch {
+	case e.shouldShed():
+		e.workCapacity = measured
 	case e.utilization > TargetUtilization:
 		// A backlog is sent in larger batches, which cost less than the usual load.
 		e.workCapacity = min(measured, e.workCapacity)
 	case e.utilization >= minUtilization:
 		e.workCapacity = min(measured, e.workCapacity+riseGain*(measured-e.workCapacity))
 	default:
-		e.workCapacity = min(max(measured, (1+riseGain*minUtilization/e.utilization)*e.workCapacity), math.MaxFloat32)
+		e.workCapacity = min(max(measured, (1+riseGain*(minUtilization/e.utilization-1))*e.workCapacity), math.MaxFloat32)
 	}
 	e.meanRate = 8 * sum.SentBytes / max(servedTime.Seconds(), 1)
 }
 
-func (e *ProcessorEstimator) updateDeficit(sample ProcessorSample) {
+func (e *ProcessorEstimator) updateBacklog(sample ProcessorSample) {
 	switch {
-	case e.deficit >= maxDeficit:
-		e.deficit = -maxDeficit // LimitLoad has shed viewers, and it takes time to tell them.
+	case e.shouldShed():
+		e.backlogAge, e.deficit = 0, -maxDeficit // LimitLoad has shed viewers, and it takes time to tell them.
 	case !sample.HasBacklog:
-		e.deficit /= 2
+		e.backlogAge, e.deficit = e.backlogAge/2, e.deficit/2
 	default:
-		// An edge that only just keeps up never clears its backlog.
-		missedFraction := (float64(sample.DueTime) - TargetUtilization*float64(sample.DeliveredTime)) / float64(max(sample.DueTime, sample.Interval))
-		e.deficit = max(e.deficit+time.Duration(missedFraction*float64(sample.Interval)), -maxDeficit)
+		missedFraction := float64(sample.DueTime-sample.DeliveredTime) / float64(max(sample.DueTime, sample.Interval))
+		e.backlogAge, e.deficit = e.backlogAge+sample.Interval, max(e.deficit+time.Duration(missedFraction*float64(sample.Interval)), -maxDeficit)
 	}
+}
+
+func (e *ProcessorEstimator) shouldShed() bool {
+	return e.deficit >= maxDeficit || e.backlogAge >= maxBacklogAge
 }
 
 // addSample returns the sum of the latest windowDuration, and the ProcessTime of its saturated samples.
@@ -161,7 +172,7 @@ type Limits struct {
 }
 
 // LimitLoad lowers capacity and maxViewers to what the CPU allows at load.
-// The result covers the floors of the present viewers, unless their buffers have run out.
+// Call it once after each Update. The result covers the floors of the present viewers, unless their buffers have run out.
 func (e *ProcessorEstimator) LimitLoad(load Load, capacity float64, maxViewers int) Limits {
 	viewerCount := max(float64(load.ViewerCount), 1)
 	meanFloor := load.Floor / viewerCount
@@ -169,11 +180,15 @@ func (e *ProcessorEstimator) LimitLoad(load Load, capacity float64, maxViewers i
 	meanExcess := max(e.meanRate-meanFloor-meanReserve, 0)
 	viewerLimit := e.workCapacity / (viewerWork + meanFloor + meanReserve + (1-trustedSaving)*meanExcess)
 	offeredCount := viewerCount + max(viewerLimit-viewerCount, 0)/joinCostFactor
-	admittedCount := max(admissionSlack*viewerLimit, viewerCount)
-	if e.deficit >= maxDeficit {
-		admittedCount = max(viewerLimit, minKeptFraction*viewerCount)
+	e.viewerLimits = getLatest(append(e.viewerLimits, viewerLimit), promiseLength)
+	admittedCount := max(admissionSlack*slices.Max(e.viewerLimits), viewerCount)
+	if e.shouldShed() {
+		admittedCount, e.viewerLimits = max(min(viewerLimit, TargetUtilization*viewerCount), minKeptFraction*viewerCount), nil
 	}
 	rateLimit := max(e.workCapacity-viewerWork*viewerCount, load.Floor+max(meanReserve*viewerCount, (admissionSlack-1)*load.Floor))
+	if e.backlogAge >= windowDuration || admittedCount <= viewerCount && e.utilization > TargetUtilization {
+		rateLimit = admissionSlack * load.Floor // The lowest rendition may make shedding unnecessary.
+	}
 	return Limits{
 		Capacity:       min(capacity, rateLimit/grantFraction),
 		MaxViewers:     int(math.Ceil(min(float64(maxViewers), admittedCount))),

@@ -125,6 +125,18 @@ func TestLimitFollowsAQuota(t *testing.T) {
 	}
 }
 
+func TestViewersThatWereOfferedRoomAreAdmittedAfterTheEstimateFalls(t *testing.T) {
+	edge := newModelEdge(0.01, 1e-4)
+	edge.runFor(10*time.Second, 100)
+	offeredCount := edge.offeredViewers
+	// Their joins take the core.
+	edge.foreignLoad = 0.5
+	edge.runFor(3*time.Second, 0)
+	if load := edge.ledger.GetLoad(); edge.offeredViewers != load.ViewerCount || load.MaxViewers < offeredCount {
+		t.Errorf("%d viewers, %d offered and a limit of %d; expected no offer and at least %d", load.ViewerCount, edge.offeredViewers, load.MaxViewers, offeredCount)
+	}
+}
+
 func TestBriefLackOfCoresLeavesNoLimit(t *testing.T) {
 	edge := newModelEdge(1, 1e-4)
 	edge.foreignLoad, edge.quota = 0.02, 0.01
