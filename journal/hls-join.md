@@ -116,8 +116,12 @@ the pacing limit and the duplicated tail, which are in 0c5682d.
 | And 32 kB twice on a lossy link | 620 | 803 | 1,342 |
 | And 140 kB twice on a lossy link | 604 | 796 | 1,311 |
 | And 32 kB twice on every link, with and without PINGs | 613, 607 | 793, 795 | 1,442, 1,418 |
+| 64 kB twice on a lossy link, no PINGs (two runs) | 616, 616 | 799, 806 | 1,425, 1,373 |
+| **And the segment's last 25 kB and its retransmissions twice** | 592 | 753 | 1,250 |
+| Its last 50 kB (two runs) | 594, 594 | 760, 764 | 1,327, 1,336 |
+| All of it | 589 | 773 | 1,361 |
 
-The product has a first entry of 30%, and 64 kB twice if the DSACKs for the earlier copies show loss.
+The product has a first entry of 30%. If the DSACKs for the earlier copies show loss, it sends the first 64 kB and the last 25 kB twice.
 
 - **Wrong guess: a window of 100 sends the segment in one flight.** Packet traces stopped at 58 packets. A new Linux connection's *receive* window is about 64 kB, and a lost
   packet holds it shut for a round trip. A 100 kB segment thus needs two flights, each with its own repair. That is why a short first entry gains 110 ms and not the 40 of its bytes.

@@ -20,13 +20,14 @@ import (
 )
 
 // fetchSegment returns the server's metrics by their label, and the SYN-ACKs and bytes that it sent, after tune has got its port.
-func fetchSegment(t *testing.T, length int, tune func(port uint16)) (metrics map[string]float64, synCount, sentLength int) {
+// Each forwarderIndex has its own viewer address, which the closing packets of an earlier call do not reach.
+func fetchSegment(t *testing.T, forwarderIndex, length int, tune func(port uint16)) (metrics map[string]float64, synCount, sentLength int) {
 	certificateSource, registry, logger := httptest.NewTLSServer(nil), prometheus.NewRegistry(), slog.New(slog.DiscardHandler)
 	defer certificateSource.Close()
 	listener := testutil.RequireValue(viewerhttp.Listen(t.Context(), "127.1.2.3:0", logger))
 	address := listener.Addr().(*net.TCPAddr).AddrPort()
 	upstreamCount := 0
-	forwarder := testutil.RequireValue(NewForwarder(Config{Start: time.Now(), RecordLag: func(time.Duration) {}, ScheduleTrain: func(train *Train) {
+	forwarder := testutil.RequireValue(NewForwarder(Config{Index: forwarderIndex, Start: time.Now(), RecordLag: func(time.Duration) {}, ScheduleTrain: func(train *Train) {
 		for index, packetLength := range train.Lengths {
 			if train.Arrivals[index] = train.SentAt + 20*time.Millisecond; !train.IsDownstream {
 				upstreamCount++
@@ -76,13 +77,13 @@ func TestTuningDuplicatesOnlyAJoinAndShowsInMetrics(t *testing.T) {
 			}
 		}
 	}
-	for _, expected := range []struct {
+	for index, expected := range []struct {
 		name                       string
 		tune                       func(port uint16)
 		initialWindow, duplication float64
 		synCount                   int
 	}{{"tuned", tuneTwice, 1, 1, 2}, {"tuned for another port", func(port uint16) { tuneTwice(port - 1) }, 1, 0, 1}, {"not tuned", func(uint16) {}, 0, 0, 1}} {
-		metrics, synCount, sentLength := fetchSegment(t, length, expected.tune)
+		metrics, synCount, sentLength := fetchSegment(t, index, length, expected.tune)
 		if len(metrics) != 2 || metrics["initial_window"] != expected.initialWindow || metrics["duplication"] != expected.duplication || synCount != expected.synCount || sentLength > 3*length/2 {
 			t.Errorf("metrics %v, %d SYN-ACKs and %d bytes for a body of %d; expected %+v", metrics, synCount, sentLength, length, expected)
 		}

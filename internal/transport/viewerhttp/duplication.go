@@ -13,6 +13,8 @@ import (
 const (
 	// joinLength covers a connection's handshake and first playlists, and lossyJoinLength a short first entry and its audio too.
 	joinLength, lossyJoinLength = 12 << 10, 64_000
+	// tailLength is about the last flight of a first segment.
+	tailLength = 25_000
 	// defaultInitialWindow is that of RFC 6928, in packets.
 	defaultInitialWindow = 10
 )
@@ -37,6 +39,7 @@ type duplicationState struct {
 	metrics       *tuningMetrics
 	initialWindow uint32
 	writtenLength atomic.Int64
+	isLossy       atomic.Bool
 }
 
 func (c *viewerConnection) startDuplication(metrics *tuningMetrics) {
@@ -59,7 +62,7 @@ func (c *viewerConnection) limitDuplication(length int) {
 	}
 	info := c.getTCPInfo()
 	// The viewer reports each copy with a DSACK, of which the last may be under way.
-	if isLossy := info.Dsack_dups+1 < info.Delivered; !isLossy {
+	if state.isLossy.Store(info.Dsack_dups+1 < info.Delivered); !state.isLossy.Load() {
 		c.setPriority(0)
 	}
 	state.metrics.all.Inc()
@@ -68,6 +71,13 @@ func (c *viewerConnection) limitDuplication(length int) {
 	}
 	if info.Dsack_dups > info.Total_retrans {
 		state.metrics.duplicated.Inc()
+	}
+}
+
+// duplicateTail has the end of the first segment sent twice on a lossy link, and with it the retransmissions.
+func (c *viewerConnection) duplicateTail(info *unix.TCPInfo) {
+	if info.Notsent_bytes < tailLength && (c.duplication.isLossy.Load() || info.Total_retrans > 0) && c.handshake != nil {
+		c.setPriority(tcptuning.DuplicatePriority)
 	}
 }
 

@@ -66,7 +66,7 @@ func GetRTT(request *http.Request) time.Duration {
 
 // MeasureStart estimates a player's start time, after its first segment has been written in response to request.
 // Steering received the join at joinTime. A write returns before its bytes arrive, so report is
-// called on another goroutine once they are acknowledged or the connection has closed.
+// called on another goroutine once they are acknowledged or the connection has closed. The duplication of its packets ends then.
 func MeasureStart(request *http.Request, joinTime time.Time, report func(startTime time.Duration)) {
 	connection, hasSocket := tlsbatch.GetConnection(request).(*viewerConnection)
 	if !hasSocket {
@@ -81,7 +81,9 @@ func MeasureStart(request *http.Request, joinTime time.Time, report func(startTi
 		for info.Snd_mss != 0 && info.Bytes_acked < writtenLength && time.Since(beginTime) < maxStartTime {
 			time.Sleep(max(time.Since(beginTime)/startPollDivisor, minStartPollInterval))
 			info = connection.getTCPInfo()
+			connection.duplicateTail(&info)
 		}
+		connection.setPriority(0)
 		report(time.Since(beginTime))
 	}()
 }
