@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"path"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/bolero-sports/spillway/test/campaign/record"
@@ -169,10 +171,15 @@ func fetchAudioDigest(ctx context.Context, httpClient *http.Client, audioURL *ur
 	if err != nil {
 		return "", err
 	}
-	getNumber := func(entry playlistEntry) (number uint64) {
-		_, _ = fmt.Sscanf(entry.fileName, prefix+"%d", &number) // 0 is no segment's number.
-		return number
+	numbers, namedNumber := map[uint64]uint64{}, entries[0].sequence-1
+	for _, entry := range entries {
+		// The data: URIs of a start pathway are the files of the entry after the last named one.
+		if _, err := fmt.Sscanf(entry.fileName, prefix+"%d", &namedNumber); err != nil {
+			numbers[entry.sequence] = 1
+		}
+		numbers[entry.sequence] += namedNumber
 	}
+	getNumber := func(entry playlistEntry) uint64 { return numbers[entry.sequence] }
 	if getNumber(entries[0]) > sequence || getNumber(entries[len(entries)-1]) < sequence {
 		return "", errAudioNotListed
 	}
@@ -193,15 +200,23 @@ func fetchAudioDigest(ctx context.Context, httpClient *http.Client, audioURL *ur
 	return computeDigest(segment), nil
 }
 
+func fetchFile(ctx context.Context, httpClient *http.Client, playlistURL *url.URL, uri string) (data []byte, finalURL string, err error) {
+	if _, encoded, isInline := strings.Cut(uri, ";base64,"); isInline {
+		data, err = base64.StdEncoding.DecodeString(encoded)
+		return data, "", err
+	}
+	return fetchURL(ctx, httpClient, playlistURL.JoinPath("..", uri).String())
+}
+
 // fetchEntry returns the saved form of a segment, which for fMP4 begins with its initialization section.
 func fetchEntry(ctx context.Context, httpClient *http.Client, playlistURL *url.URL, entry playlistEntry) (data []byte, finalURL string, err error) {
-	data, finalURL, err = fetchURL(ctx, httpClient, playlistURL.JoinPath("..", entry.fileName).String())
+	data, finalURL, err = fetchFile(ctx, httpClient, playlistURL, entry.fileName)
 	if err == nil && entry.keyTag != "" {
 		err = checkDecryption(data, entry.keyTag)
 	}
 	if err != nil || entry.initFileName == "" {
 		return data, finalURL, err
 	}
-	initSection, _, err := fetchURL(ctx, httpClient, playlistURL.JoinPath("..", entry.initFileName).String())
+	initSection, _, err := fetchFile(ctx, httpClient, playlistURL, entry.initFileName)
 	return append(initSection, data...), finalURL, err
 }
