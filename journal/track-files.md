@@ -32,6 +32,8 @@ AES-128 hides the timestamps by which ingest aligns. The sum of a playlist's dur
 | Arrival | A restart between two renditions' uploads would leave them one segment apart for ever. Not built. |
 | **Sequence number between renditions, and arrival for audio** | No gap. |
 
+Only the multivariant playlist says which of those tracks is audio. In the campaign, a publisher that had lost its disk waited one segment for it, and then made the audio its lowest rendition. Several tracks now wait 11 s.
+
 Rounded durations make that sum drift, so a file that has waited for a whole entry is taken whatever its time. Two limits remain. Encrypted media is not split: after an outage of 17 s, ffmpeg's one long
 segment became an entry of 18 s, although it lacks its keyframes. And two encoders with the same file names cannot be told apart.
 
@@ -51,7 +53,7 @@ The bundle had all audio before the video. With 64 and 336 kbit/s, its first qua
 |---|---|
 | The join request names the tracks, and steering encodes each selection at its first join | The second round trip of every viewer who names a language |
 | Audio and video in 64 stripes, with padding that keeps the header from shortening the first quarter | Stall ratio 0.0002, but nearly every viewer had a freeze of a few milliseconds, where a part ended between a stripe's audio and its video |
-| 512 stripes | STRIPES |
+| 512 stripes | No viewer of 1,129 stalls, where 961 had |
 | The client multiplexes the samples of each part | With default options it had waited for the whole segment. The first part takes 1.2 to 5.6 ms on a busy machine. |
 
 Each `Part` states its segment's length, which a multiplexer knows only at the end. The first part therefore states an upper bound, and the last is padded to it with null packets or a `free` box. A segment that arrives whole has no padding.

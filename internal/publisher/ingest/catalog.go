@@ -225,10 +225,15 @@ func (c *catalog) takeEncryptedInits() (inits []upload) {
 }
 
 // getReadyTime returns until when a listed file waits for the multivariant playlist, which
-// alone says whether an opaque track has video. ffmpeg sends it after the first segments.
+// alone says whether an opaque track has video. ffmpeg sends it after the first segments. A track that stays alone has video.
 func (c *catalog) getReadyTime(listed listing) time.Time {
 	if !listed.isOpaque || c.findMultivariant(listed.track) != "" {
 		return time.Time{}
+	}
+	for _, other := range c.listings {
+		if other.track != listed.track && other.updateTime.After(listed.beginTime.Add(-maxLateness)) {
+			return listed.beginTime.Add(videoTimeout)
+		}
 	}
 	return listed.beginTime.Add(min(listed.duration, maxLateness))
 }

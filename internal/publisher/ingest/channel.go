@@ -120,7 +120,9 @@ func (c *channel) addMultivariant(file upload) error {
 		return nil
 	}
 	saved := c.catalog.multivariants[file.path].ladder
-	declared.mayGrow = saved.mayGrow || !declared.hasSameTracks(saved)
+	// A playlist for which segments have been waiting is a repetition, from an encoder whose tracks have all begun.
+	isAwaited := len(c.catalog.pending) > 0 && file.arrivalTime.Sub(c.catalog.pending[0].arrivalTime) > c.options.RenditionDeadline
+	declared.mayGrow = saved.mayGrow || !declared.hasSameTracks(saved) && !isAwaited
 	c.catalog.addMultivariant(file.path, declared, file.arrivalTime)
 	if slices.ContainsFunc(c.catalog.multivariants[unknownPlaylistPath].ladder.Variants, func(v variant) bool { return declared.hasTrack(v.Track) }) {
 		delete(c.catalog.multivariants, unknownPlaylistPath)

@@ -151,6 +151,22 @@ func TestClearSegmentsBetweenEncryptedOnesAreNoDiscontinuity(t *testing.T) {
 	})
 }
 
+// A publisher that has lost its spool gets the multivariant playlist with every fifth segment.
+func TestEncryptedAudioIsNoRenditionWhileTheMultivariantPlaylistIsAwaited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newEncoder(t)
+		for _, name := range []string{"low", "high", "audio"} {
+			go opaqueTrack{name: name, duration: 2 * time.Second, firstIndex: 50}.pushFiles(source, 100*time.Second, 114*time.Second)
+		}
+		time.Sleep(10*time.Second + time.Millisecond)
+		source.putFile("master.m3u8", []byte(encryptedLadder))
+		time.Sleep(5 * time.Second)
+		if timeline, expected := source.sink.formatTimeline(), "|2xx"+strings.Repeat(" 2xx", 6); timeline != expected {
+			t.Errorf("timeline is %q, expected %q", timeline, expected)
+		}
+	})
+}
+
 // ffmpeg with -hls_enc uploads its key beside the segments.
 func TestUploadedContentKeyIsDiscarded(t *testing.T) {
 	target := newEncoder(t).channel
