@@ -13,6 +13,7 @@ import (
 	"path"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,8 +24,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
-// warmUpDuration covers the first TLS handshakes and TCP's start-up, which are not measured.
-const warmUpDuration = time.Second
+// warmUpDuration covers TCP's start-up, which is not measured. retryDelay follows a connection that a saturated edge has refused.
+const warmUpDuration, retryDelay = time.Second, time.Second
 
 // workload is a closed loop of viewers who each fetch a playlist and then a segment, and compare both with files.
 type workload struct {
@@ -111,17 +112,30 @@ type loadResult struct {
 
 // runLoad repeats step on every connection.
 func (w *workload) runLoad(ctx context.Context, processID int, baseURLs []string, step func(context.Context, *http.Client, string, *atomic.Int64) error) (loadResult, error) {
-	var stepCount, byteCount atomic.Int64
+	clients := make([]*http.Client, w.options.ConnectionCount)
+	for index := range clients {
+		clients[index] = w.newClient()
+		defer clients[index].CloseIdleConnections()
+		if err := step(ctx, clients[index], baseURLs[index%len(baseURLs)], new(atomic.Int64)); err != nil {
+			return loadResult{}, err
+		}
+	}
+	var attemptCount, stepCount, byteCount atomic.Int64
 	var isStopping atomic.Bool
 	group, ctx := errgroup.WithContext(ctx)
-	for range w.options.ConnectionCount {
-		group.Go(func() (err error) {
-			client := w.newClient()
-			defer client.CloseIdleConnections()
-			for err == nil && !isStopping.Load() {
-				err = step(ctx, client, baseURLs[int(stepCount.Add(1))%len(baseURLs)], &byteCount)
+	for _, client := range clients {
+		group.Go(func() error {
+			for !isStopping.Load() {
+				switch err := step(ctx, client, baseURLs[int(attemptCount.Add(1))%len(baseURLs)], &byteCount); {
+				case err == nil:
+					stepCount.Add(1)
+				case errors.Is(err, syscall.ECONNRESET):
+					time.Sleep(retryDelay)
+				default:
+					return err
+				}
 			}
-			return err
+			return nil
 		})
 	}
 	time.Sleep(warmUpDuration)
