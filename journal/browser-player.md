@@ -84,6 +84,8 @@ The multiplexer is why a channel with alternate tracks stays on HLS. A first vis
 
 ## The edge's cost
 
+[browser-transport](browser-transport.md) has since measured this at saturation, and removed the limit.
+
 Eight browsers at 60 ms and 5% loss took 39.7% of a core on two edges, while eight gateways took 7.8%, and idle edges about 1.5%. That is 5% of a core for each browser, six
 times a UDP viewer, and at most 0.17 Gbit/s per core. The first limit, 25 viewers per core, came from the prototype's 0.8 Gbit/s with Go clients on a lossless loopback, and would
 have filled the core. It is now 10. The cost was not profiled; the candidates are Chromium's acknowledgements under loss, one system call per packet, and the loopback bridge.

@@ -27,6 +27,7 @@ through a `CONNECT` proxy. A proxy that terminates TLS and allows only WebSocket
 
 The edge bridges each tunnel to its own UDP port instead of feeding the engines directly, so they have no second input path.
 The bridge's socket buffer is the bound on a viewer that reads slowly: it drops datagrams, as a congested link would.
+([A queue in the edge](browser-transport.md#steps) has since replaced the bridge.)
 Steering answers tunnelled joins directly, because it needs the viewer's real address to choose a region.
 
 ## When to change

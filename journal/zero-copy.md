@@ -46,6 +46,12 @@ splices if more than a tenth of 32 completions have that flag.
   Our first version also emptied the whole pipe, which would have cost up to 1 MiB of reading for each dropped burst. It now discards one message.
 - `IP_RECVERR`, which reveals drops in the queueing discipline, also makes any viewer's ICMP error the result of the next send or receive. That call is repeated once.
 
+## Linux 6.1
+
+On Debian's 6.1 kernel, an IPv6 or dual-stack socket sent 56 datagrams for a burst of 55. Before 6.5, `splice` passes each page to the socket by itself. Our reading is that IPv6 ended the message after the first page,
+the next page failed, and the sender then copied the whole burst. We had expected IPv4 to be fine, but `TestSpliceSendsThePagesThemselves` failed too: that kernel copies the pages. So there is nothing to gain there, and the sender
+never splices before 6.5. Always closing the message with a separate call might have made it correct, at one more system call on every kernel. The package's tests pass on 6.1.0-61 in QEMU, from an initramfs with the test binary, `ip`, `tc` and `veth.ko`.
+
 ## Roofline and distance
 
 A message costs 7.5 µs whatever its length, and 2 µs more at the 64 kB that IPv4 allows. That is a roofline of **53 Gbit/s per core**.
