@@ -22,6 +22,7 @@ and the client paused a replay by renewing a lead of 4 s.
   The status now says whether the newest entry is an end.
 - An expired entry was scheduled at position 0, so the viewer was far past the lag limit and skipped a segment that did not exist yet.
 - A jump before the first frame went to the first segment's start: 2.15 s where 0.7 s was needed.
+- In two campaigns, one encrypted segment of 6 to 7 s followed an outage, with a target duration of its own. Viewers waited up to 13 s for a buffer of that scale, without a notice. The viewer now scales its delays only from the second such entry. Hiding the target at the edge instead broke the lag limit, because a skip assumes that duration.
 - The second skip after an outage was taken for a slow link, and went to the newest segment. In one trace that froze the picture for 4.5 s after the attach.
 
 ## The margin

@@ -14,6 +14,8 @@ type livePoint struct {
 	// dueAt is when the newest segment was due, on the local clock.
 	dueAt          time.Duration
 	targetDuration time.Duration
+	// usualDuration is at most the previous entry's target duration, so that one long segment does not enlarge the buffer.
+	usualDuration time.Duration
 	// irregularUntil ends the period after a late or early save in which more
 	// segments may be saved at once, as when a publisher catches up.
 	irregularUntil time.Duration
@@ -36,13 +38,14 @@ func (l *livePoint) observeStatus(sentAt, queueDelay time.Duration, status *wire
 	offset := dueAt - status.NewestEnd
 	switch {
 	case !l.isKnown():
-		l.irregularUntil = sentAt
+		l.irregularUntil, l.usualDuration = sentAt, status.TargetDuration
 		if status.NewestAge > status.TargetDuration {
 			l.irregularUntil += 2 * status.TargetDuration
 		}
 	case status.NewestSequence == l.newestSequence:
 		dueAt = min(dueAt, l.dueAt) // Queueing only ever makes the estimate late.
 	default:
+		l.usualDuration = min(l.targetDuration, status.TargetDuration)
 		if (offset - l.getOffset()).Abs() > status.TargetDuration/2 {
 			l.irregularUntil = sentAt + 2*status.TargetDuration
 		}
@@ -83,7 +86,7 @@ func (l *livePoint) getExpiryTime(position time.Duration) time.Duration {
 	}
 }
 
-// scaleTargetDuration returns perMille thousandths of the target duration.
+// scaleTargetDuration returns perMille thousandths of the usual target duration.
 func (l *livePoint) scaleTargetDuration(perMille int) time.Duration {
-	return l.targetDuration * time.Duration(perMille) / 1000
+	return l.usualDuration * time.Duration(perMille) / 1000
 }

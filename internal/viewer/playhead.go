@@ -294,7 +294,7 @@ func (p *playhead) getNoticeTime() time.Duration {
 	switch {
 	case p.isAtEnd(), p.isPaused():
 		return NoDeadline
-	case p.live.targetDuration > noticeInterval:
+	case p.live.usualDuration > noticeInterval:
 		return p.lastEventTime + p.live.scaleTargetDuration(longSegmentNoticeInterval)
 	default:
 		return p.lastEventTime + noticeInterval

@@ -84,3 +84,30 @@ func TestLagFollowsChangesOfTargetDuration(t *testing.T) {
 		}
 	})
 }
+
+// An encrypted segment cannot be cut, so one that spans an outage has a target duration of its own.
+func TestOneLongSegmentDoesNotRescaleThePlayhead(t *testing.T) {
+	t.Parallel()
+	const longSequence, longDuration = 54, 7 * second
+	runInEachMode(t, func(t *testing.T, create func(uint64) *simulation) {
+		s := create(1)
+		s.delaySavesFrom(longSequence, longDuration-segmentDuration)
+		s.restartSequence = 0
+		s.getDurations = func(sequence uint64) (time.Duration, time.Duration) {
+			if sequence == longSequence {
+				return longDuration, longDuration
+			}
+			return segmentDuration, segmentDuration
+		}
+		s.start()
+		s.runFor(s.getSaveTime(longSequence) + rebufferDelay*segmentDuration/1000 + 50*millisecond - s.now)
+		if sequence, _, speed := s.viewer.GetPlayhead(s.now); sequence != longSequence || speed == 0 {
+			t.Errorf("segment %d plays at speed %v, expected the long one to play", sequence, speed)
+		}
+		stall := s.getTotalStall()
+		if s.runFor(20 * second); s.getTotalStall() != stall {
+			t.Errorf("a stall of %s followed", s.getTotalStall()-stall)
+		}
+		s.finish()
+	})
+}

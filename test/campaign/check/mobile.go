@@ -18,15 +18,16 @@ func splitAtBackgrounds(session *record.Session) []*record.Session {
 	for index, background := range append(slices.Clone(session.Backgrounds), record.Interval{Start: session.End}) {
 		foreground := *session
 		foreground.Start, foreground.End, foreground.Events = start, background.Start, nil
-		hasEdge, hasSegment := index == 0, index == 0
+		hasEdge, hasSegment, edges := index == 0, index == 0, map[string]bool{}
 		for _, event := range session.Events {
 			wasReported := event.Type == record.EventSkip && slices.ContainsFunc(session.Events, func(notice record.Event) bool {
 				return notice.Type == record.EventSkipNotice && notice.Sequence == event.Sequence && notice.Time < foreground.Start
 			})
-			isEarlierMedia := wasReported || event.Type == record.EventSegment && !hasEdge ||
+			isEarlierMedia := wasReported || event.Type == record.EventSegment && !hasSegment && !edges[event.Edge] ||
 				event.Type == record.EventSkip && !hasEdge || !hasSegment && event.Detail == record.SkipMissed
 			if event.Time >= foreground.Start && event.Time <= foreground.End && !isEarlierMedia {
 				foreground.Events = append(foreground.Events, event)
+				edges[event.Edge] = edges[event.Edge] || event.Type == record.EventEdge
 				hasEdge, hasSegment = hasEdge || event.Type == record.EventEdge, hasSegment || event.Type == record.EventSegment
 			}
 		}
