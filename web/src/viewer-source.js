@@ -170,17 +170,21 @@ export class ViewerSource extends EventTarget {
       this.#handleFailure(new Error("no edge delivers over WebTransport"));
     }
     const playhead = this.#playhead;
-    const fragment = fragments.find(({ sn }) => this.describeSegment(sn)?.sequence === playhead?.sequence);
-    if (!playhead || !fragment || video.seeking || this.#signal.aborted) {
+    if (!playhead?.sequence || video.seeking || this.#signal.aborted) {
       return undefined;
     }
-    const time = Math.min(fragment.start + playhead.offsetSeconds + ((getSharedTime() - playhead.time) / 1000) * playhead.speed, edge);
-
+    // The timeline omits skipped segments. A playhead among them is at the next listed one, or at the end.
+    const getSequence = (/** @type {{sn: number}} */ { sn }) => Number(this.describeSegment(sn)?.sequence);
+    const shown = fragments.find(({ start, duration }) => video.currentTime < start + duration);
+    const next = fragments.find((fragment) => getSequence(fragment) >= playhead.sequence) ?? { sn: fragments[fragments.length - 1].sn + 1, start: edge };
+    const offsetSeconds = getSequence(next) === playhead.sequence ? playhead.offsetSeconds + ((getSharedTime() - playhead.time) / 1000) * playhead.speed : 0;
+    const time = Math.min(next.start + offsetSeconds, edge, video.duration);
+    const hasPassedSkip = shown && playhead.sequence - getSequence(shown) > next.sn - shown.sn;
     const [behindSeconds, slackSeconds] = [time - video.currentTime, Math.max(0, playhead.slackSeconds - MIN_SLACK_SECONDS)];
-    const needsJump = behindSeconds > slackSeconds + (this.#hasJumped ? 0 : MIN_SLACK_SECONDS);
+    const needsJump = behindSeconds > (hasPassedSkip ? 0 : slackSeconds) + (this.#hasJumped ? 0 : MIN_SLACK_SECONDS);
     this.#hasJumped = false;
     // A slow device takes long to seek, and would trail again at once, so the jump leads by up to 1 s.
-    const leadSeconds = Math.max(0, Math.min(2 * (behindSeconds - MIN_SLACK_SECONDS), 1, edge - MIN_BUFFER_SECONDS - time));
+    const leadSeconds = Math.max(0, Math.min(2 * (behindSeconds - MIN_SLACK_SECONDS), 1, getBufferedSeconds(video, time) - MIN_BUFFER_SECONDS));
     // A picture that trails a slow playhead already has the buffer that the viewer is gaining.
     return { time, slackSeconds, speed: behindSeconds > MIN_SLACK_SECONDS ? 1 : playhead.speed, jumpTime: needsJump ? time + leadSeconds : undefined };
   }

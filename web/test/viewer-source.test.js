@@ -1,0 +1,27 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { ViewerSource } from "../src/viewer-source.js";
+import { createEnvironment } from "./environment.js";
+
+// The picture is 1.6 s into segment 66.
+for (const [name, sequences, playhead, expectedJumpTime] of [
+  ["a playhead within the slack", [66, 67], { sequence: 67, offsetSeconds: 0.4, hasJumped: false }, undefined],
+  ["a playhead beyond the slack", [66, 67], { sequence: 67, offsetSeconds: 1, hasJumped: false }, 3],
+  ["a jump over skipped segments", [66, 71], { sequence: 71, offsetSeconds: 0, hasJumped: true }, 2],
+  ["a jump to a segment that has not arrived", [66], { sequence: 71, offsetSeconds: 0, hasJumped: true }, 2],
+]) {
+  test(`the picture follows ${name}`, (t) => {
+    const { options, signal } = createEnvironment(t);
+    const worker = Object.assign(new EventTarget(), { postMessage() {} });
+    globalThis.Worker = function (url) {
+      return url.pathname.endsWith("viewer-worker.js") ? worker : { postMessage() {}, addEventListener() {} };
+    };
+    const video = { currentTime: 1.6, duration: 2 * sequences.length, buffered: [] };
+    const source = new ViewerSource({ options, video }, assert.fail, signal);
+    const postEvent = (data) => worker.dispatchEvent(new MessageEvent("message", { data }));
+    sequences.forEach((sequence, index) => postEvent({ kind: "segment", sequence, index }));
+    postEvent({ kind: "playhead", time: 0, speed: 0, slackSeconds: 1, ...playhead });
+    const fragments = sequences.map((_, sn) => ({ sn, start: 2 * sn, duration: 2 }));
+    assert.equal(source.getTarget({ fragments, edge: video.duration }).jumpTime, expectedJumpTime);
+  });
+}
