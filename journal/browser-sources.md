@@ -1,0 +1,100 @@
+# One engine, one watchdog and one failover in the browser
+
+## Problem
+
+The player had three engines, each with its own rules. Campaigns and trials as a fan showed what that cost:
+
+- The HLS engine had no rule of progress, and froze until a reload when the channel's audio tracks changed.
+- After an outage it kept 0.1 to 0.2 s of buffer for good.
+- A seek destroyed the engine, and asked steering for "N seconds behind live". The picture was black while steering hung, and the position moved with every segment
+  that was saved meanwhile. The rewind test's bound had been loosened for that.
+- The page repeated the viewer's jump arithmetic, and the error-correcting transport carried no tracks.
+
+## Model
+
+A *source* supplies files: HLS from an edge, or the WebAssembly viewer. One engine plays either through hls.js. Above both are three rules.
+
+| Rule | Replaces |
+|---|---|
+| The watchdog sums the time in which the picture should move, does not, and no source says why. After 3 s it reports `slow` and joins again. | The native engine's two limits, and the viewer's three start timeouts |
+| A source names a target range, and the speed brings the picture there. | The viewer engine's correction state. HLS had nothing. |
+| A position is an offset from a sequence number, fixed when the fan asks. | Seconds behind live |
+
+The old engine plays until the next source has its first segment. A start over WebTransport is the same race as a change to it: HLS starts beside it after 2 s.
+
+| `web/src` | Lines | Without comments and blank lines | Numeric constants | Boolean fields |
+|---|---|---|---|---|
+| 4d16799 | 1,949 | 1,283 | 56 | 7 |
+| After | 2,649 | 1,642 | 48 | 4 |
+
+It grew. Keys, cues, tracks over WebTransport, the playlist parser and the join's files are new. The lag limit over HLS is still JavaScript, because the Go viewer is a download of 1 MB.
+
+## Which failover
+
+We kept the loader that changes edges within a request, and the player strips Content Steering from the playlist. We did not build the player on Content Steering again:
+[its earlier form](browser-player.md#failover-under-hlsjs) lost the buffer at each new join, a ticket in hls.js's URLs cannot be renewed, and a silent region silences the manifest too, so the
+player would need its own timeout anyway. The loader lost its separate probing of backups: backups and a new join are now one hedged race, with the helper that joins use.
+The next segment arrived 0.2 to 1.9 s after a kill and 2.1 to 3.9 s after a pause in `TestPageResumesAfterItsEdgeFails`.
+
+## The margin
+
+| Option | Time to regain 3.2 s | |
+|---|---|---|
+| 95% speed, as the viewer has | 64 s, computed | Too slow |
+| Hold the picture until the buffer is back | 0 | Adds 3 s to a freeze. Not built. |
+| 4 to 10% slower, by distance | 29 to 31 s over HLS and 33 to 36 s over WebTransport, measured | Chosen |
+
+Over WebTransport the edge paces by the viewer's later playhead, so the picture can stall once more, briefly, just after an outage.
+
+## The start
+
+First frame of a repeat visit at 60 ms and 5% loss, from the navigation: `go run ./test/players -play 0`, alternating, on 4 cores. Each figure is the median of one seed, in ms.
+
+| Over HLS, 7 joins each | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| 4d16799 | 1,579 | 1,392 | 1,408 |
+| Preconnect, and all first files requested at once from the edge. The servers had changed too. | 1,046 | 978 | 1,140 |
+| Steering sends those files with the join (`start=files`) | 601 | 779 | Not run |
+
+That is one request on one connection. Appending a segment while it arrives could save about two more round trips, but not for encrypted media, so it was not built.
+
+| Over WebTransport, 9 joins each | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| 4d16799 | 561 | 681 | 465 |
+| The first form of the new engine | 723 | 733 | 774 |
+| With the two fixes below | 512 | 596 | 556 |
+
+The first form created hls.js after the first segment, which we blamed for the whole loss. It was about half. The rest was the page's `toLocaleTimeString` for its log of notices,
+which loads locale data: 55 ms on a busy core, and the first notice had moved onto the critical path.
+
+At 120 ms and 8% loss, one of three encrypted runs stalled for 0.9 s just after its first frame. We infer that the licence had taken the picture past the lag limit, so that it jumped
+to a segment that had not arrived. Steering now sends a browser a segment that is 0.6 s newer. That is a trade, because the edge raises the rendition
+more slowly with less buffer. In 18 joins each, side by side, of 18 s:
+
+| Least age of the first segment | Mbit/s | Joins with a stall | Stalled in all |
+|---|---|---|---|
+| 0.85 target durations, as for native viewers | 5.9 | 7 | 6.0 s |
+| 0.55, chosen | 4.6 | 5 | 2.3 s |
+
+Twelve runs of a minute then averaged 4.5 to 7.6 Mbit/s, with a median of 6.7. Two had a stall, of 1.1 s at the start and of 4.4 s near the end. The latter and the run of 4.5 Mbit/s are unexplained.
+Requesting the licence from the first datagrams, before the segment is complete, would remove the cause of the early stalls, and is untried.
+
+## Seeks
+
+A seek within a replay took 0.6 to 1.5 s on loopback. hls.js had buffered 30 s, which used up the burst of the edge's download limit. With a buffer of three segments, the first seven
+seeks, one a second, take 20 to 100 ms. Further ones meet the limit as before.
+
+## What failed
+
+| Observation | Cause | Change |
+|---|---|---|
+| Six restarts in 3 s after a change of the audio tracks | Each began before the change, with the playlist from after it. | A retry starts after the discontinuity. |
+| The watchdog ended a viewer 2 s after it took over | Its timeout had begun with the join. | A new engine renews it. |
+| An encrypted channel never recovered | Chromium refuses to replace the `MediaKeys` of an element with a source. | All engines share one. |
+| A change of language jumped by 1.1 s | The viewer starts anew, with another playhead. | The picture may trail it up to the lag limit, which the viewer states. |
+| The campaign's lossy page froze for 6 s | Its audio changed while the viewer was joining. | The viewer gets the selection again when it takes over. |
+| No TCP connection opened on the campaign's lossy link | Linux does not forward a packet that early demultiplexing has matched to a socket. | The router turns that off. |
+| hls.js requested no Clear Key licence | It has no initialization data for that system, and takes the key format `identity` for a plain key. | The player supplies both. |
+| The picture moved 0.7 s without a notice | The viewer's jump was reported at once, but made when its segment had arrived. | The engine reports the seeks that it makes. |
+| The picture played 10 s behind after a backlog | The local timeline omits skipped segments, so the playhead seemed near. | A skip between the two always causes a seek. |
+| A change of language stalled over WebTransport | hls.js discarded the old audio, and the new began a segment later. | The old plays until then. 1 of 20 quick changes still stalled, for 0.35 s. |
