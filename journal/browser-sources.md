@@ -25,7 +25,7 @@ The old engine plays until the next source has its first segment. A start over W
 | `web/src` | Lines | Without comments and blank lines | Numeric constants | Boolean fields |
 |---|---|---|---|---|
 | 4d16799 | 1,949 | 1,283 | 56 | 7 |
-| After | 2,649 | 1,642 | 48 | 4 |
+| After | 2,652 | 1,644 | 48 | 5 |
 
 It grew. Keys, cues, tracks over WebTransport, the playlist parser and the join's files are new. The lag limit over HLS is still JavaScript, because the Go viewer is a download of 1 MB.
 
@@ -97,4 +97,6 @@ seeks, one a second, take 20 to 100 ms. Further ones meet the limit as before.
 | hls.js requested no Clear Key licence | It has no initialization data for that system, and takes the key format `identity` for a plain key. | The player supplies both. |
 | The picture moved 0.7 s without a notice | The viewer's jump was reported at once, but made when its segment had arrived. | The engine reports the seeks that it makes. |
 | The picture played 10 s behind after a backlog | The local timeline omits skipped segments, so the playhead seemed near. | A skip between the two always causes a seek. |
+| A restart stood silently for 11 s | Autoplay waits for more data than playback needs, which looked like a pause. | The watchdog uses autoplay's threshold. |
+| A lossy page needed 5.7 s when its region lost power | Its fallback to HLS gave two dead steering nodes 800 ms each. | A retry hedges after 200 ms. |
 | A change of language stalled over WebTransport | hls.js discarded the old audio, and the new began a segment later. | The old plays until then. 1 of 20 quick changes still stalled, for 0.35 s. |

@@ -57,6 +57,7 @@ export class HLSSource {
   /** @type {Source["open"]} */
   async open({ library, getPosition, isRetry }) {
     const route = this.#route;
+    route.isRetry = isRetry;
     for (;;) {
       const [{ placement }, hasLibrary] = await Promise.all([route.findEdge(), library.then(Boolean)]);
       if (performance.now() - this.#reportTime > route.targetSeconds * 1000) {

@@ -321,10 +321,10 @@ export class Player extends EventTarget {
 
   /** Joins again if the picture is frozen without a known cause, whatever the engine and the source. */
   #checkProgress() {
-    const { currentTime, paused, ended, error, autoplay, played } = this.#context.video;
+    const { currentTime, paused, ended, error, autoplay, played, readyState, HAVE_ENOUGH_DATA } = this.#context.video;
     const [previous, time, isReady] = [this.#lastTick, performance.now(), this.#isReady()];
     this.#lastTick = { time, currentTime };
-    const isStalled = paused && !ended && !error ? autoplay && played.length === 0 && !isReady : !isReady || currentTime === previous.currentTime;
+    const isStalled = paused && !ended && !error ? autoplay && played.length === 0 && readyState < HAVE_ENOUGH_DATA : !isReady || currentTime === previous.currentTime;
     this.#watchdog.addSample({ elapsedMs: time - previous.time, isStalled, hasCondition: Boolean(this.#getCondition()) });
     if (!this.#watchdog.needsRestart()) {
       return;

@@ -26,6 +26,8 @@ export class EdgeRoute {
   /** @type {Condition | undefined} */
   condition;
   targetSeconds = 2;
+  /** Another source has just failed, perhaps with its whole region. */
+  isRetry = false;
   /** The duration of the first request to an edge, which includes its handshakes, or 0 before it. */
   connectMs = 0;
   /** When an edge last sent anything, on the clock of performance.now. */
@@ -85,7 +87,7 @@ export class EdgeRoute {
   /** Takes the first backup that answers. The backups may have failed with the edge's region, so a join competes with them. */
   async #searchEdges() {
     const [backups, previous] = [this.#backups, this.#placement];
-    const hedgeDelayMs = Math.min(Math.max(this.connectMs || Infinity, MIN_HEDGE_DELAY_MS), MAX_HEDGE_DELAY_MS);
+    const hedgeDelayMs = Math.min(Math.max(this.connectMs || (this.isRetry ? 0 : Infinity), MIN_HEDGE_DELAY_MS), MAX_HEDGE_DELAY_MS);
     const probes = backups.map((edge, index) => async (/** @type {AbortSignal} */ signal) => {
       // This request opens no session.
       await this.#openConnection(new URL(edge.baseURL).origin, signal);

@@ -91,6 +91,7 @@ class Deployment {
 class Video extends EventTarget {
   HAVE_NOTHING = 0;
   HAVE_FUTURE_DATA = 3;
+  HAVE_ENOUGH_DATA = 4;
   autoplay = true;
   isFrozen = false;
 
@@ -100,7 +101,7 @@ class Video extends EventTarget {
     setInterval(() => {
       if (this.src && !this.ended && !this.isFrozen && (this.played.length === 0 ? this.autoplay : !this.paused)) {
         Object.assign(this, { currentTime: this.currentTime + 0.05, paused: false, readyState: 4, played: { length: 1, start: () => 0 } });
-      } else if (this.isFrozen) {
+      } else if (this.isFrozen && !this.paused) {
         this.readyState = Math.min(this.readyState, 2);
       }
     }, 50);

@@ -30,6 +30,14 @@ test("a picture that freezes without a cause is reported and joins again", async
   await waitForState("playing");
 });
 
+test("a start that has too little data for autoplay is no pause", async (t) => {
+  const { video, waitForState, waitUntil } = startPlayer(createEnvironment(t));
+  video.isFrozen = true;
+  await waitUntil(() => video.src);
+  video.readyState = video.HAVE_FUTURE_DATA;
+  assert.ok((await waitForState("slow")) < SILENCE_LIMIT_MS);
+});
+
 test("restarts of a picture that never starts back off", async (t) => {
   const { video, deployment, clock } = startPlayer(createEnvironment(t));
   video.isFrozen = true;
