@@ -11,6 +11,9 @@ import (
 // maxPictureStep is how far the picture may move beyond the elapsed time without a notice. hls.js closes smaller holes in its buffer by itself.
 const maxPictureStep = 500 * time.Millisecond
 
+// bufferedSegmentCount is how far a page's replay loads ahead of its picture.
+const bufferedSegmentCount = 3
+
 // checkBrowser evaluates each period between two seeks as a live session or a replay.
 func (c *checker) checkBrowser(session *record.Session) {
 	c.checkWebTransportOrder(session)
@@ -29,7 +32,7 @@ func (c *checker) checkBrowser(session *record.Session) {
 	}
 }
 
-// addBufferedSegments counts a segment of session that had arrived before a seek into the buffer as arriving again when period plays it.
+// addBufferedSegments counts a segment of session that had arrived before a seek into the buffer as arriving again when the page would have loaded it.
 func addBufferedSegments(session *record.Session, period record.Session) *record.Session {
 	isBuffered := map[uint64]bool{}
 	for _, segment := range listEvents(session, record.EventSegment) {
@@ -39,8 +42,10 @@ func addBufferedSegments(session *record.Session, period record.Session) *record
 	}
 	period.Events = slices.Clone(period.Events)
 	for _, sample := range period.Parts {
-		if isBuffered[sample.Sequence] {
-			period.Events, isBuffered[sample.Sequence] = append(period.Events, record.Event{Time: sample.Time, Type: record.EventSegment}), false
+		for sequence := sample.Sequence; sequence <= sample.Sequence+bufferedSegmentCount; sequence++ {
+			if isBuffered[sequence] {
+				period.Events, isBuffered[sequence] = append(period.Events, record.Event{Time: sample.Time, Type: record.EventSegment}), false
+			}
 		}
 	}
 	slices.SortStableFunc(period.Events, func(a, b record.Event) int { return cmp.Compare(a.Time, b.Time) })
