@@ -201,6 +201,18 @@ func TestSegmentOfAWaitingPlayerIsListedAtItsPlayTime(t *testing.T) {
 	}
 }
 
+func TestListingAfterAStallWaitsForLessThanThePromisedRecovery(t *testing.T) {
+	t.Parallel()
+	segment := newSegment(2)
+	segment.Stall, segment.PlayAt = time.Second, time.Now().Add(5*time.Second)
+	f := startFixture(t, client.Options{}, []any{newSegment(1), segment})
+	f.expectFile("index.m3u8", http.StatusOK, "")
+	f.expectFile("0/media.m3u8?_HLS_msn=1", http.StatusOK, "2.ts")
+	if time.Now().After(segment.PlayAt) {
+		t.Error("the segment was listed after 5 s")
+	}
+}
+
 func TestSelectedTracksAndCuesReachThePlayer(t *testing.T) {
 	first, second := newSegment(1), newSegment(2)
 	first.Program = client.Program{Tags: []string{"#EXT-X-CUE-OUT:30"}, Tracks: []client.Track{

@@ -14,6 +14,8 @@ import (
 const (
 	// maxUnfetchedCount is how far a replay runs ahead of the player's requests before it pauses.
 	maxUnfetchedCount = 3
+	// maxListingDelay leaves a segment 2.5 s to be saved and to arrive, of the 5 s in which the output must continue after a fault.
+	maxListingDelay = 2500 * time.Millisecond
 )
 
 var errReplaced = errors.New("a newer request for the multivariant playlist has replaced this playback")
@@ -174,7 +176,7 @@ func (p *playback) receiveEvents(ctx context.Context, options client.Options) er
 		if segment, isSegment := event.(client.Segment); isSegment && (segment.Stall > 0 || isLiveStart) {
 			isLiveStart = false
 			select {
-			case <-time.After(time.Until(segment.PlayAt)):
+			case <-time.After(min(time.Until(segment.PlayAt), maxListingDelay)):
 			case <-ctx.Done():
 			}
 		}
