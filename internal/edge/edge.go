@@ -14,11 +14,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/distribution/relay"
 	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/edge/delivery"
 	"github.com/bolero-sports/spillway/internal/edge/tunnels"
 	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/transport/dualstack"
@@ -126,6 +128,7 @@ func newServer(env *node.Environment) (*server, error) {
 	s.catalog = newCatalog(s.relay, env.GetConfig().Edge.Cache, s.shared, s.workers)
 	s.shared.Catalog = s.catalog
 	s.relay.SetResetHandler(s.resetTimeline)
+	env.Handle(feed.SegmentsPath, paceResponses(feed.NewHandler(s.relay, env.Metrics), s.shared.Pacer, s.shared.Epoch), pki.RoleEdge)
 	s.registerMetrics()
 	s.registerDrainHandlers()
 	env.SetStatusSource(func() any { return s.getStatus() })

@@ -7,30 +7,26 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/bolero-sports/spillway/internal/config"
-	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/node"
-	"github.com/bolero-sports/spillway/internal/node/pki"
 )
 
 // fallbackShieldCount bounds the connections that an edge opens while the whole
 // origin is down, when it searches all its upstreams for a current one.
 const fallbackShieldCount = 3
 
-// NewForEdge is NewOverShields for an edge, which cannot work without a shield, and serves live segments to the other edges of its region.
+// NewForEdge is NewOverShields for an edge, which cannot work without a shield, and follows referrals to the other edges of its region.
 func NewForEdge(env *node.Environment) (*Relay, error) {
 	if len(ListShields(env.GetConfig(), env.Region, env.Name)) == 0 {
 		return nil, fmt.Errorf("edge %q needs a shield, but no region has one", env.Name)
 	}
-	relay := newOverShields(env, func(name string) string {
+	return newOverShields(env, func(name string) string {
 		for _, edge := range env.GetRegion().Edges {
 			if edge.Name == name {
 				return "https://" + edge.Address
 			}
 		}
 		return ""
-	})
-	env.Handle(feed.SegmentsPath, feed.NewHandler(relay, env.Metrics), pki.RoleEdge)
-	return relay, nil
+	}), nil
 }
 
 // NewOverShields returns a Relay over the shields of env's region, and a few of
