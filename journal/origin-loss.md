@@ -26,6 +26,9 @@ No replica can: a restored disk is a correct earlier state. Something outside th
 Both sources fill one field of the upload, so the log has one new rule: entries up to that end which it lacks become gaps. The field has the media time and the count of
 discontinuities too, so playheads continue.
 
+**A spool from elsewhere.** The first form believed every spool. A standby whose spool came from a rehearsal, or from before a wipe, then took the lease of a running channel and filled it with gaps.
+If it was more than the retention ahead, it also expired the whole replay window. The end now names its timeline, and that of another timeline applies only to a channel without entries.
+
 **A second cause of the freeze.** The feed's position was the log index, and relays keep the highest that they have seen. After a loss they would pass on nothing until the index had caught up,
 even if only clock steps were lost. The position is now the index plus the latest save time. Sending the whole window on every connection would have needed no clock, at 16 entries per channel each time.
 

@@ -123,6 +123,23 @@ func TestEncoderContinuesAfterWipeOfAllReplicas(t *testing.T) {
 	}
 }
 
+func TestSpoolOfAnotherTimelineLeavesARunningChannelIntact(t *testing.T) {
+	t.Parallel()
+	rehearsal, spoolDirectory := startCluster(t), t.TempDir()
+	standby := rehearsal.startPublisher(spoolDirectory, rehearsal.members[0])
+	for _, segment := range []string{"x", "y", "z"} {
+		rehearsal.submitSegments(standby, segment)
+	}
+	rehearsal.flushSpool(standby)
+	standby.stop()
+
+	c := startCluster(t)
+	c.submitSegments(c.startPublisher(t.TempDir(), c.members[0]), "a")
+	c.requireTimeline("0:a")
+	c.submitSegments(c.startPublisher(spoolDirectory, c.members[0]), "b")
+	c.requireTimeline("0:a", "1:b")
+}
+
 func TestRestoreOfAllDisksReusesNoSequenceNumber(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)

@@ -23,9 +23,9 @@ func (q *channelQueue) getKnownStatus() upload.ChannelStatus {
 	return q.known
 }
 
-// recordKnownStatus syncs status if it is the latest. Only uploadRecords calls it, before it removes the acknowledged records.
+// recordKnownStatus syncs status if it is the latest, or from a new timeline. Only uploadRecords calls it, before it removes the acknowledged records.
 func (q *channelQueue) recordKnownStatus(status upload.ChannelStatus) {
-	if status.LastSequence <= q.getKnownStatus().LastSequence {
+	if known := q.getKnownStatus(); status.LastSequence <= known.LastSequence && status.TimelineID == known.TimelineID {
 		return
 	}
 	if err := q.spool.writeFrames(q.spool.GetPath(knownName, q.name), status); err != nil {

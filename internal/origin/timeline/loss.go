@@ -12,6 +12,12 @@ import (
 // lostRevision makes the gap of a lost entry replace that entry at the shields and edges that still list it.
 const lostRevision = math.MaxUint32
 
+// hasLostEntries reports whether known is ahead of the channel. If known is from another timeline than timelineID,
+// as after a wipe of all replicas or in the spool of another deployment, it applies only to a channel without entries.
+func (c *Channel) hasLostEntries(known upload.ChannelStatus, timelineID uint64) bool {
+	return known.LastSequence > c.LastSequence && (len(c.Entries) == 0 || known.TimelineID == 0 || known.TimelineID == timelineID)
+}
+
 // skipLostEntries extends the channel to request.Known, because the log has lost the entries up to there.
 // They become gaps with the renditions and tracks of request, so that no sequence number names a second segment.
 func (c *Channel) skipLostEntries(request *upload.Entry, command *Command, saveClock time.Duration, change *Change) {

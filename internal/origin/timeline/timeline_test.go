@@ -192,7 +192,7 @@ func TestLostEntriesKeepTheirSequenceNumbers(t *testing.T) {
 		lastLost, expectedFirst uint64
 	}{{11, 1}, {1 << 40, 1<<40 + 1}} {
 		state, next := newState(t, newEntry(1, 1, "a")), newEntry(1, 2, "b")
-		next.Known = upload.ChannelStatus{LastSequence: testCase.lastLost, End: 25 * time.Second, Discontinuity: 3}
+		next.Known = upload.ChannelStatus{LastSequence: testCase.lastLost, End: 25 * time.Second, Discontinuity: 3, TimelineID: state.ID}
 		if result := state.Apply(new(NewUploadCommand(1, []upload.Entry{next}, time.Hour))).Result; result.Outcome != upload.Conflict || result.ChannelStatus != next.Known {
 			t.Errorf("expected a conflict at %+v, got %+v", next.Known, result)
 		}
@@ -201,6 +201,15 @@ func TestLostEntriesKeepTheirSequenceNumbers(t *testing.T) {
 		if first := state.Channels["match"].GetFirstSequence(); first != testCase.expectedFirst || len(saved) != 1 || saved[0].Start != next.Known.End || saved[0].Discontinuity != 3 {
 			t.Errorf("expected entries from %d that continue %+v, got %d and %+v", testCase.expectedFirst, next.Known, first, saved)
 		}
+	}
+}
+
+func TestStatusOfAnotherTimelineExpiresNoEntry(t *testing.T) {
+	state, next := newState(t, newEntry(1, 1, "a")), newEntry(2, 50_001, "b")
+	next.Known = upload.ChannelStatus{LastSequence: 50_000, TimelineID: state.ID + 100}
+	change := state.Apply(new(NewUploadCommand(1, []upload.Entry{next}, time.Hour)))
+	if len(change.Removed) > 0 || change.Result.Outcome != upload.ChannelBusy || change.Result.LastSequence != 1 {
+		t.Errorf("expected a busy channel at sequence 1, got %+v and %d removed segments", change.Result, len(change.Removed))
 	}
 }
 
