@@ -202,10 +202,10 @@ func TestSegmentOfAWaitingPlayerIsListedAtItsPlayTime(t *testing.T) {
 }
 
 func TestListingAfterAStallWaitsForLessThanThePromisedRecovery(t *testing.T) {
-	t.Parallel()
-	segment := newSegment(2)
+	f := startFixture(t, client.Options{}, nil)
+	script, segment := <-f.scripts, newSegment(2)
 	segment.Stall, segment.PlayAt = time.Second, time.Now().Add(5*time.Second)
-	f := startFixture(t, client.Options{}, []any{newSegment(1), segment})
+	f.scripts <- append(script, newSegment(1), segment)
 	f.expectFile("index.m3u8", http.StatusOK, "")
 	f.expectFile("0/media.m3u8?_HLS_msn=1", http.StatusOK, "2.ts")
 	if time.Now().After(segment.PlayAt) {
