@@ -39,6 +39,8 @@ const (
 	// minRetryAfter is doubled at random, so that refused viewers do not return together.
 	minRetryAfter = 2 * time.Second
 	sweepInterval = 300 * time.Millisecond
+	// startupDuration after the edge's start, a viewer no longer waits for a missing timeline.
+	startupDuration = 5 * time.Second
 )
 
 // Edge is what a Handler needs from its edge. The methods are safe for concurrent use.
@@ -249,6 +251,10 @@ func (h *Handler) openSession(ticketText string, isReplay bool) (*session, error
 	ticket, err := h.openTicket(ticketText)
 	if err != nil {
 		return nil, err
+	}
+	// hls.js never retries a refused audio playlist, and an edge that has just started is about to have its timeline.
+	for h.options.Edge.GetTime() < startupDuration && len(h.options.Timeline.ListRecent(ticket.Channel)) == 0 {
+		time.Sleep(startupDuration / 100)
 	}
 	if h.options.Edge.ShouldViewersMove() {
 		return nil, errLeaving

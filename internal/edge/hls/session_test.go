@@ -103,6 +103,17 @@ func TestRefusedPlayerStepsDownOneVariantPerSegment(t *testing.T) {
 	})
 }
 
+func TestNewEdgeWaitsForItsTimeline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := feedtest.NewSource()
+		edge := startTestEdge(t, source, ampleCapacity)
+		time.AfterFunc(time.Second, func() { appendEntry(source, media.ContainerMPEGTS, 0) })
+		edge.expectStatus(edge.issueTicket(), "0/live.m3u8", http.StatusOK)
+		emptyEdge := startTestEdge(t, feedtest.NewSource(), ampleCapacity)
+		emptyEdge.expectStatus(emptyEdge.issueTicket(), "0/live.m3u8", http.StatusTooManyRequests)
+	})
+}
+
 func TestGapHasAnEmptyBody(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := newTestSource(1, media.ContainerMPEGTS)
