@@ -1,0 +1,34 @@
+# Who serves the steering manifest
+
+## Problem
+
+The [backup edge](hls-moves.md) served it. When a region went silent, or the backup died before the primary, the player had nobody left to move it.
+
+## Options
+
+| Server | Result |
+|---|---|
+| The backup | hls.js and video.js stop when the region is silent. |
+| A steering node | Not built. It is in the same region, and would hold a connection for each of about 30,000 viewers. |
+| One name with the addresses of many edges | Not built. It is the only one that survives any death, but needs DNS that the product does not control. |
+| **An edge of another region** | hls.js and video.js do not freeze. The move to the backup needs a new connection. |
+
+A viewer whose manifest's edge is down still has its backup and its own timeouts, and nothing faster until that edge returns.
+
+## What it needed
+
+- **Which side is cut off?** An edge that loses the backbone sees every primary of the other region as dead. It therefore believes a silence only while it still hears the origin.
+- **The hold ends with a successful poll.** A fault just before the end of a timed hold cost the poll's timeout and then the TTL. Now the player is back before
+  the next poll can time out, so it learns of a silence within 1.15 s at any phase.
+- **A small region beside a large one** would get all its manifests. A region is the reserve of at most as many viewers as it has slots, and an edge takes over no more.
+
+## Failures
+
+- The benchmark gave each node only its own region's edges, and an unknown edge counts as working. The first run had a median failover of 10.4 s.
+  A reserve that cannot poll the primary now passes the manifest back to the backup.
+- Without the campaign's exemption for a region's death, 3 of 18 steered failovers took 8 to 11 s. A handover took the first edge with a known status,
+  which is one of the primary's region, and nothing followed a viewer that moved to its manifest's region.
+- With five times as many steered viewers, 7 more failed. They had joined while the other region was down or starting, presumably without a reserve. Every
+  manifest now leaves its primary's region whenever it can. That left 1 of 62, a viewer whose region died before its second manifest. With the handover in
+  the first manifest, the same seed had no violation in 52 steered failovers.
+- hls.js copies a subtitle track's DOM element into a clone, and removes it when it leaves the base. A clone's base is now a pathway that the player is not using.
