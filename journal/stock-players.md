@@ -42,7 +42,8 @@ segments to fall, and a live buffer holds two. A pathway without the high rendit
 
 ## Other findings
 
-- Chromium's own player obeys `EXT-X-START` by a seek. In 1 of 20 joins it then ended with a parsing error, and in none of 20 without the tag, so it no longer gets the tag.
+- **Open:** with MPEG-TS, Chromium's own player ended 2 of 44 joins before the first frame, with `DEMUXER_ERROR_COULD_NOT_PARSE`, just after its first change of variant.
+  On the plain servers it made the same requests, and none of 44 failed. **Wrong guess: `EXT-X-START`.** One of the two failures was among 24 joins without the tag.
 - After any change of pathway, video.js may choose a variant that it had excluded for its codec. With HEVC in MPEG-TS its picture then stops, so such a ladder has no start pathway.
 - With the manual's timeout of 2.5 s, Shaka Player aborted every manifest request that was held for 3 s. The hold is now about 2 s.
 - One run of a player is one phase of the segment interval, so the same player's freeze differs by up to 2 s between the two kinds of server. The test allows the control that much.

@@ -58,8 +58,7 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 	prefix := hlsformat.PlaylistHeader
 	if route.ReplayOffset > 0 {
 		prefix += hlsformat.FormatStartTag(route.ReplayOffset)
-	} else if player := hlsformat.ClassifyPlayer(r.Header); player.CanFailOver && !player.IsApple {
-		// Of the players that cannot fail over, only Chromium's obeys the tag, and its seek sometimes fails.
+	} else if !hlsformat.ClassifyPlayer(r.Header).IsApple {
 		prefix += hlsformat.FormatLiveStartTag(newest, time.Since(h.options.Timeline.GetDueTime(newest)))
 	}
 	if route.IsBlocking && route.ReplayOffset == 0 {
