@@ -135,7 +135,9 @@ var (
 		{faults: []faultShape{publisherCutOff, publisherCutOff}, extension: longOutageExtension},
 	}
 
-	roundGroups = map[string][]roundShape{"outage": outageRounds, "cpu": cpuRounds, "foreign": foreignRounds, "rebalancing": rebalancingRounds}
+	roundGroups = map[string][]roundShape{
+		"outage": outageRounds, "cpu": cpuRounds, "foreign": foreignRounds, "rebalancing": rebalancingRounds, "server": serverRounds, "publisher": publisherRounds,
+	}
 )
 
 // listRoundShapes returns the first cycle of a plan, and the one that it then repeats.
