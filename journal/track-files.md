@@ -56,6 +56,9 @@ The bundle had all audio before the video. With 64 and 336 kbit/s, its first qua
 | 512 stripes | No viewer of 1,129 stalls, where 961 had |
 | The client multiplexes the samples of each part | With default options it had waited for the whole segment. The first part takes 1.2 to 5.6 ms on a busy machine. |
 
+The client's median is then 10% above a multiplexed channel's, but its p99 was 6 to 55% above in two runs. Multiplexing a first fMP4 part takes 1.8 ms of CPU time, mostly in the libraries' boxes, and on saturated
+cores up to 72 ms of wall time. Both runs shared 4 cores among three deployments, so that may be the tail. We have no run on idle cores to confirm it.
+
 Each `Part` states its segment's length, which a multiplexer knows only at the end. The first part therefore states an upper bound, and the last is padded to it with null packets or a `free` box. A segment that arrives whole has no padding.
 
 ## Four things that broke compatibility
