@@ -34,8 +34,8 @@ AES-128 hides the timestamps by which ingest aligns. The sum of a playlist's dur
 
 Only the multivariant playlist says which of those tracks is audio. In the campaign, a publisher that had lost its disk waited one segment for it, and then made the audio its lowest rendition. Several tracks now wait 11 s.
 
-Rounded durations make that sum drift, so a file that has waited for a whole entry is taken whatever its time. Two limits remain. Encrypted media is not split: after an outage of 17 s, ffmpeg's one long
-segment became an entry of 18 s, although it lacks its keyframes. And two encoders with the same file names cannot be told apart.
+Rounded durations make that sum drift, so a file that has waited for a whole entry is taken whatever its time. After an outage, ffmpeg's one long segment first became an entry
+of 6 to 18 s without its keyframes, and viewers fell 9 s behind. One of over two target durations is now gaps, unless such durations recur. Two encoders with the same file names cannot be told apart.
 
 ## The advertisement's audio
 

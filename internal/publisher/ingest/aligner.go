@@ -105,6 +105,11 @@ func newAligner(targetDuration time.Duration) *aligner {
 
 func (a *aligner) getMaxLateness() time.Duration { return max(maxLateness, 2*a.targetDuration) }
 
+// spansOutage reports whether part lasts longer than one missed keyframe explains.
+func (a *aligner) spansOutage(part trackPart) bool {
+	return part.duration > getMaxDuration(2*a.targetDuration)
+}
+
 // addToSlot puts next into an existing slot or a new one, and returns that slot.
 func (a *aligner) addToSlot(now time.Time, next trackPart) (*slot, error) {
 	a.removeOldSlots(now)

@@ -94,7 +94,8 @@ func (a *assembler) addText(now time.Time, segment *parsedSegment) {
 // addParts splits an overlong clip and aligns each part. A part that follows a missing keyframe becomes a gap.
 func (a *assembler) addParts(now time.Time, whole trackPart) (err error) {
 	missingFrames := whole.clip.ListMissingFrames()
-	isDamaged := len(missingFrames) > 0
+	// An opaque segment shows an outage only by a duration that the one before it did not have.
+	isDamaged := len(missingFrames) > 0 || whole.isOpaque && whole.previousDuration > 0 && whole.duration > 2*whole.previousDuration && a.aligner.spansOutage(whole)
 	if !isDamaged || len(a.aligner.slots) == 0 {
 		a.aligner.targetDuration = a.target.addSegment(whole.start, whole.duration, a.target.inferUsualDuration(whole, missingFrames))
 		// The duration of a damaged first segment can be that of an outage, so the first intact one replaces it.
@@ -102,12 +103,20 @@ func (a *assembler) addParts(now time.Time, whole trackPart) (err error) {
 			a.target.reset()
 		}
 	}
-	for index, next := range whole.splitParts(a.getPartDuration()) {
+	parts := whole.splitParts(a.getPartDuration())
+	if isDamaged && whole.isEncrypted() && a.aligner.spansOutage(whole) {
+		parts, err = nil, fmt.Errorf("encrypted segment of %v cannot be split, so it is a gap; ffmpeg sends one without keyframes after an outage", whole.duration)
+		gap, gapCount := whole.withClip(nil), (whole.duration+a.aligner.targetDuration*9/10)/a.aligner.targetDuration
+		for gap.duration = whole.duration / gapCount; gapCount > 0; gapCount-- {
+			parts, gap.start, gap.segmentTags = append(parts, gap), gap.getEnd(), segmentTags{}
+		}
+	}
+	for index, next := range parts {
 		// The frame before a pause is shown for longer than an entry lasts. Gaps then cover the rest.
 		if next.duration > getMaxDuration(a.aligner.targetDuration) && !next.isEncrypted() {
 			next.duration = a.aligner.targetDuration
 		}
-		if isDamaged && index > 0 && !next.clip.BeginsWithSync() {
+		if isDamaged && index > 0 && next.clip != nil && !next.clip.BeginsWithSync() {
 			next.clip = nil
 			err = fmt.Errorf("segment of %v lacks frames and has no keyframe after %v, so the rest is a gap; "+
 				"ffmpeg discards the keyframes that it fails to upload", whole.duration, next.start-whole.start)

@@ -167,6 +167,23 @@ func TestEncryptedAudioIsNoRenditionWhileTheMultivariantPlaylistIsAwaited(t *tes
 	})
 }
 
+func TestEncryptedSegmentThatSpansAnOutageBecomesGaps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, track := newEncoder(t), opaqueTrack{name: "video"}
+		playlist := fmt.Appendln(nil, "#EXTM3U\n"+track.formatKey(0))
+		for index, seconds := range []int{2, 2, 6, 2, 2, 18, 2} {
+			time.Sleep(time.Duration(seconds) * time.Second)
+			playlist = fmt.Appendf(playlist, "#EXTINF:%d,\n%d.ts\n", seconds, index)
+			source.putFile(fmt.Sprint(index, ".ts"), track.getFile(index))
+			source.putFile("index.m3u8", playlist)
+		}
+		time.Sleep(time.Second)
+		if timeline, expected := source.sink.formatTimeline(), "|2x 2x 2- 2- 2- 2x 2x"+strings.Repeat(" 2-", 9)+" 2x"; timeline != expected {
+			t.Errorf("timeline is %q, expected %q", timeline, expected)
+		}
+	})
+}
+
 // ffmpeg with -hls_enc uploads its key beside the segments.
 func TestUploadedContentKeyIsDiscarded(t *testing.T) {
 	target := newEncoder(t).channel
