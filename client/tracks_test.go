@@ -14,15 +14,17 @@ import (
 
 func TestSteeringSendsTheSelectedAudioAndTheKeys(t *testing.T) {
 	const channel, tag = "languages", `#EXT-X-KEY:METHOD=AES-128,URI="https://keys.test/1",IV=0x0A0B`
+	// A viewer plays the first part without its edge only if that part lasts longer than a round trip.
+	const duration = 2 * time.Second
 	c := startCluster(t)
 	video, english, spanish := bytes.Repeat([]byte("v"), 80_000), bytes.Repeat([]byte("e"), 16_000), bytes.Repeat([]byte("s"), 16_000)
 	entry := media.Entry{
-		Channel: channel, Duration: testSegmentDuration, TargetDuration: testSegmentDuration, Container: media.ContainerMPEGTS,
+		Channel: channel, Duration: duration, TargetDuration: duration, Container: media.ContainerMPEGTS,
 		Renditions: []media.Rendition{{Bitrate: 400_000, Keys: tag + "\n"}},
 		Program:    media.Program{IsEncrypted: true, Tracks: []media.Track{{Language: "en", IsDefault: true}, {Language: "es"}}},
 	}
 	go func() {
-		for ticks := time.Tick(testSegmentDuration); t.Context().Err() == nil; <-ticks {
+		for ticks := time.Tick(duration); t.Context().Err() == nil; <-ticks {
 			c.source.Append(entry, video, english, spanish)
 		}
 	}()
@@ -31,11 +33,11 @@ func TestSteeringSendsTheSelectedAudioAndTheKeys(t *testing.T) {
 		Audience: auth.AudienceUDP, Channels: []string{channel}, ExpiresAt: time.Now().Add(time.Hour),
 	}))
 	// No edge answers, so media can come only from steering.
-	v := c.openViewer(func(peer netip.AddrPort, _ []byte) bool { return c.edges[peer] == nil })
 	var part Part
 	testutil.WaitUntil(t, "a part", func() (isPart bool) {
-		testutil.RequireSuccess(t, v.SwitchChannel(channel))
-		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		v := c.openViewer(func(peer netip.AddrPort, _ []byte) bool { return c.edges[peer] == nil })
+		defer v.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		event, _ := v.ReadEvent(ctx)
 		part, isPart = event.(Part)
