@@ -20,6 +20,8 @@ const (
 	// With that poll it stays below the 2.5 s after which the manual lets Shaka Player abort a request.
 	manifestHoldDuration = 1800 * time.Millisecond
 	manifestTTL          = time.Second
+	// refusedTTL is for a player that this full edge does not serve and cannot move. Its polls would take time from the admitted ones.
+	refusedTTL = 10 * time.Second
 	// overflowTTL is for a player on the CDN, which stays there until it meets an error.
 	overflowTTL = time.Minute
 )
@@ -79,6 +81,9 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 		ttl = overflowTTL
 	} else if !isStarting {
 		h.updatePrimary(r, !isFirst)
+		if !isFirst && r.route.Primary.ID == r.self.ID && h.GetStatus().IsFull && !h.sessions.isAdmitted(r.route.Ticket) {
+			ttl = refusedTTL
+		}
 	}
 	h.updateServer(r)
 	serverHost := r.server.HTTPSHost

@@ -251,3 +251,18 @@ func TestTemporaryPathwayRefusesOnePlaylistAndListsNothingHigher(t *testing.T) {
 		}
 	})
 }
+
+func TestRefusedPlayerPollsAFullEdgeRarely(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startEdgeWithID(t, newTestSource(5, media.ContainerSynthetic), ampleCapacity, primaryID)
+		edge.failedEdge.Store(uint64(backupID))
+		edge.options.Ledger.SetLimits(ampleCapacity, 1)
+		admitted, refused := edge.issueTicket(), edge.issueTicket()
+		edge.getText(admitted, "0/"+string(hlsformat.LivePlaylist))
+		for ticket, expected := range map[string]time.Duration{admitted: manifestTTL, refused: refusedTTL} {
+			if manifest := edge.getManifest(ticket, getReloadQuery(edge.getManifest(ticket, ""))); float64(manifest.TTLSeconds) != expected.Seconds() {
+				t.Errorf("TTL is %v s, expected %v", manifest.TTLSeconds, expected)
+			}
+		}
+	})
+}

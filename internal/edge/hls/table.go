@@ -80,3 +80,16 @@ func (t *sessionTable) listSessions() []*session {
 	defer t.mutex.RUnlock()
 	return slices.AppendSeq(make([]*session, 0, len(t.sessions)), maps.Values(t.sessions))
 }
+
+// isAdmitted is like findSession, but does not keep the session alive.
+func (t *sessionTable) isAdmitted(ticketText string) bool {
+	t.mutex.RLock()
+	s := t.sessions[ticketText]
+	t.mutex.RUnlock()
+	if s == nil {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.admission.GetEviction() == 0
+}
