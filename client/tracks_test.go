@@ -35,8 +35,12 @@ func TestSteeringSendsTheSelectedAudioAndTheKeys(t *testing.T) {
 	// No edge answers, so media can come only from steering.
 	var part Part
 	testutil.WaitUntil(t, "a part", func() (isPart bool) {
-		v := c.openViewer(func(peer netip.AddrPort, _ []byte) bool { return c.edges[peer] == nil })
+		socket := &faultySocket{filter: func(peer netip.AddrPort, _ []byte) bool { return c.edges[peer] == nil }}
+		v := testutil.RequireValue(createStream(t.Context(), c.options, socket.openSocket, true))
 		defer v.Close()
+		// A round trip on loopback is too short for the padded copies of a whole part, so the viewer first gets an address proof.
+		time.Sleep(300 * time.Millisecond)
+		testutil.RequireSuccess(t, v.SwitchChannel(channel))
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		event, _ := v.ReadEvent(ctx)
