@@ -74,3 +74,20 @@ among 60,000 others. They now have retry times of their own.
 
 In `flood`, the slow newcomers had not been admitted at all. Bare requests without a subject overtook about 1,350 of them, and kept an eighth of the slots until their timeout.
 Such sessions are now protected only once they have played. That alone took the p99 from 4.4 s to 0.83 to 0.92 s.
+
+## The pause, again
+
+Those retry times were not enough. With `--viewers 600` on 8 cores, commit 4d16799 had stall ratios of 0.024 to 0.062 after the pause. Each row adds to the one before.
+
+| Version | Stall ratio in the surge | From 10 s after the pause | Cause |
+|---|---|---|---|
+| The model above, six runs | 0.0001 to 0.14 | 0.04 to 0.26 | Joins lowered the estimate, so the edge refused viewers that steering had started. |
+| The limit on admission holds for 4 s; any backlog sheds after 10 s at most; an estimate from 30% utilization | Under 0.0001 | Two runs under 0.001, four at 0.27 to 0.29 | An edge that was catching up shed a third, by the lowest estimate of the backlog. |
+| A surplus counts again; shedding takes the present measurement; an estimate from 50%, because fixed costs otherwise limit an idle edge | Up to 0.038 | Three under 0.001, three at 0.011 to 0.028 | |
+| **8% above the held limit; the lowest rendition above the limit** | 0.0006 to 0.005 | 0.0003, 0.0004, 0.0011, 0.009, 0.034, 0.22 | Not traced. |
+
+**The target of 0.001 is missed.** The last two rows do not differ beyond their spread. Catching up takes 5 to 9 s at this utilization, and a viewer that is refused or shed
+finds no slot again while the surge waits. A lower target utilization should help, at the price of useful work; we did not try it.
+
+A later repetition of the edge at three times its limit gave 0.60 to 0.93 instead of 0.87 to 2.0, and 0.76 and 1.02 with the earlier estimator. The edge stayed saturated while its worker had a third of the time.
+We suspected the steering manifests of shed HLS players. Giving those a TTL of 10 s gave 0.83 to 1.32. Their connections still take about 30% of the time.
