@@ -30,6 +30,8 @@ export class EdgeRoute {
   isRetry = false;
   /** The duration of the first request to an edge, which includes its handshakes, or 0 before it. */
   connectMs = 0;
+  /** The duration of the first join, which is at least one round trip. It stands in for connectMs until an edge has answered. */
+  #joinMs = Infinity;
   /** When an edge last sent anything, on the clock of performance.now. */
   #answerTime = 0;
   /** @type {Placement | undefined} */
@@ -86,8 +88,8 @@ export class EdgeRoute {
 
   /** Takes the first backup that answers. The backups may have failed with the edge's region, so a join competes with them. */
   async #searchEdges() {
-    const [backups, previous] = [this.#backups, this.#placement];
-    const hedgeDelayMs = Math.min(Math.max(this.connectMs || (this.isRetry ? 0 : Infinity), MIN_HEDGE_DELAY_MS), MAX_HEDGE_DELAY_MS);
+    const [backups, previous, startTime] = [this.#backups, this.#placement, performance.now()];
+    const hedgeDelayMs = Math.min(Math.max(this.connectMs || (this.isRetry ? 0 : this.#joinMs), MIN_HEDGE_DELAY_MS), MAX_HEDGE_DELAY_MS);
     const probes = backups.map((edge, index) => async (/** @type {AbortSignal} */ signal) => {
       // This request opens no session.
       await this.#openConnection(new URL(edge.baseURL).origin, signal);
@@ -104,6 +106,7 @@ export class EdgeRoute {
     this.#placement = await hedgeAttempts([...probes, join], hedgeDelayMs, this.#signal);
     [this.#edge, ...this.#backups] = this.#placement.edges;
     if (!previous && this.#placement.files.size > 0) {
+      this.#joinMs = performance.now() - startTime;
       this.#handleHeaders(this.#placement.headers);
       this.#openConnection(findFirstVariant(this.#placement.playlist), this.#signal).catch(() => {});
     }
@@ -212,7 +215,7 @@ export class EdgeRoute {
       if (this.#answerTime > silenceStartTime) {
         continue;
       }
-      const probe = deriveController(signal, Math.min(Math.max(2 * this.connectMs || Infinity, MIN_PROBE_TIMEOUT_MS), MAX_PROBE_TIMEOUT_MS));
+      const probe = deriveController(signal, Math.min(Math.max(2 * this.connectMs || 3 * this.#joinMs, MIN_PROBE_TIMEOUT_MS), MAX_PROBE_TIMEOUT_MS));
       const url = this.#playlistURL.replace(BASE_URL_PATTERN, edge.baseURL);
       const response = await fetch(url, { method: "HEAD", cache: "no-store", signal: probe.signal }).catch(() => undefined);
       if (response?.ok && !response.headers.has("Spillway-Move")) {

@@ -74,3 +74,13 @@ test("a session that ends with its token continues with a new one, or names the 
   deployment.validToken = "third";
   await assert.rejects(waitForResult(fetchSegment()), { code: "token_expired" });
 });
+
+test("a region that goes silent just after the join is left within 3 s", async (t) => {
+  const { signal, deployment, video, options, waitForResult } = createEnvironment(t);
+  Object.assign(deployment, { missingByteCount: 0, faults: { e1: "hung", e2: "hung" } });
+  const source = new HLSSource({ video, options, isLive: true, tracks: {}, reportNotice() {}, tokens: new TokenCache(options, signal) }, { isLive: true }, signal);
+  await waitForResult(source.open({ library: Promise.resolve(true), getPosition() {} }));
+  Object.assign(deployment.faults, { s1: "hung", s2: "hung" });
+  assert.equal((await waitForResult(source.readFile("https://e1/hls/first/0/100.ts", new Transfer(), signal))).status, 200);
+  assert.ok(performance.now() < 3000, `it took ${performance.now()} ms`);
+});
