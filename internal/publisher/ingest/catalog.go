@@ -20,6 +20,8 @@ const (
 	maxPendingCount = 256
 	// pendingTimeout is how long such a segment waits.
 	pendingTimeout = 30 * time.Second
+	// Playlists that arrive within maxUploadSkew, half of the shortest segment duration, end at the same media time.
+	maxUploadSkew = 250 * time.Millisecond
 )
 
 // upload is a complete file from the encoder.
@@ -144,24 +146,37 @@ func (c *catalog) continuePlaylist(track string, segments []listedSegment, now t
 	return c.alignPlaylist(track, segments, now), now, false
 }
 
-// alignPlaylist returns the startOffset of a playlist without earlier versions. Unless it lists the beginning of the stream, its
-// sequence numbers relate it to other renditions. Those of audio drift from the video's, so between the two the arrival decides.
+// alignPlaylist returns the startOffset of a playlist without earlier versions. Unless it lists the beginning of the stream, it ends with another
+// rendition's that has just arrived. Otherwise its sequence numbers relate it to other renditions, although an outage of ffmpeg's uploads can
+// have shifted them. Those of audio always drift from the video's, so between the two the arrival decides.
 func (c *catalog) alignPlaylist(track string, segments []listedSegment, now time.Time) time.Duration {
 	tracks, first, last := c.findLadder(track), segments[0], segments[len(segments)-1]
-	var newest listing
+	var newest, newestOfKind, numbered listing
 	for _, known := range c.listings {
-		switch index := known.sequence - first.sequence; {
-		case first.sequence <= 1 || known.track == track || now.Sub(known.updateTime) > maxLateness || !tracks.isEmpty() && !tracks.hasTrack(known.track):
-		case index < uint64(len(segments)) && tracks.hasVariant(known.track) == tracks.hasVariant(track):
-			return known.start - segments[index].start
-		case known.start >= newest.start:
+		if first.sequence <= 1 || known.track == track || now.Sub(known.updateTime) > maxLateness || !tracks.isEmpty() && !tracks.hasTrack(known.track) {
+			continue
+		}
+		isSameKind := tracks.hasVariant(known.track) == tracks.hasVariant(track)
+		if isSameKind && known.sequence-first.sequence < uint64(len(segments)) {
+			numbered = known
+		}
+		if isSameKind && known.start+known.duration >= newestOfKind.start+newestOfKind.duration {
+			newestOfKind = known
+		}
+		if known.start >= newest.start {
 			newest = known
 		}
 	}
-	if newest.track == "" {
+	switch {
+	case now.Sub(newestOfKind.updateTime) < maxUploadSkew:
+		return newestOfKind.start + newestOfKind.duration - last.start - last.duration
+	case numbered.track != "":
+		return numbered.start - segments[numbered.sequence-first.sequence].start
+	case newest.track != "":
+		return newest.start + newest.duration + now.Sub(newest.updateTime) - last.start - last.duration
+	default:
 		return 0
 	}
-	return newest.start + newest.duration + now.Sub(newest.updateTime) - last.start - last.duration
 }
 
 // evictOldest keeps table within maxCount after one insertion.

@@ -184,6 +184,30 @@ func TestEncryptedSegmentThatSpansAnOutageBecomesGaps(t *testing.T) {
 	})
 }
 
+// ffmpeg does not count a segment that it fails to upload, so an earlier outage can have shifted one rendition's numbers.
+func TestEncryptedRenditionsWithShiftedNumbersStayAligned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newEncoder(t)
+		source.putFile("master.m3u8", []byte("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\n0.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2000\n1.m3u8\n"))
+		for index := range 3 {
+			time.Sleep(2 * time.Second)
+			for shift := range 2 {
+				track, first := opaqueTrack{name: fmt.Sprint(shift)}, 50+index+shift
+				playlist := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:%d\n%s\n", first, track.formatKey(0))
+				for offset := range 5 {
+					playlist = fmt.Appendf(playlist, "#EXTINF:2,\n%d-%d.ts\n", shift, first+offset)
+				}
+				source.putFile(fmt.Sprintf("%d-%d.ts", shift, first+4), track.getFile(index))
+				source.putFile(track.name+".m3u8", playlist)
+			}
+		}
+		time.Sleep(time.Second)
+		if timeline, expected := source.sink.formatTimeline(), "|2xx 2xx 2xx"; timeline != expected {
+			t.Errorf("timeline is %q, expected %q", timeline, expected)
+		}
+	})
+}
+
 // ffmpeg with -hls_enc uploads its key beside the segments.
 func TestUploadedContentKeyIsDiscarded(t *testing.T) {
 	target := newEncoder(t).channel
