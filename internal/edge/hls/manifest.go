@@ -33,8 +33,8 @@ type manifestRequest struct {
 	route  hlsformat.Route
 	// self is this edge, and server the edge that serves the next manifest.
 	self, server wire.Candidate
-	// hasFailed is set if the viewer moves from an edge that may never answer its open requests.
-	hasFailed bool
+	// moveReason is set if the viewer moves. After a failover, its edge may never answer its open requests.
+	moveReason wire.JoinReason
 }
 
 // listPlacedEdges returns the primary and the backup edge of the viewer's join.
@@ -97,7 +97,7 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 		renditionCount, tracks = len(recent[len(recent)-1].Renditions), recent[len(recent)-1].Tracks
 	}
 	manifest := r.route.BuildManifest(h.rankEdges(r), serverHost, r.ticket.Candidates, renditionCount, tracks, ttl)
-	if r.hasFailed && r.route.Primary.HTTPSHost != "" && viewerhttp.IsFromScript(request) {
+	if r.moveReason == wire.ReasonFailover && r.route.Primary.HTTPSHost != "" && viewerhttp.IsFromScript(request) {
 		addInterruptPathway(manifest, r, renditionCount, tracks)
 	}
 	if r.route.Pathway == overflow.PathwayID {
@@ -138,7 +138,7 @@ func (h *Handler) updatePrimary(r *manifestRequest, mayHold bool) {
 		status = h.peers.waitForStatus(r.Context(), r.route.Primary.ID, status.pollTime)
 		if move, shouldMove := status.findMove(r.ticket.Session); shouldMove {
 			if primary, isFound := h.choosePrimary(r, move, status); isFound {
-				r.route.Primary, r.hasFailed = primary, move.Reason == wire.ReasonFailover
+				r.route.Primary, r.moveReason = primary, move.Reason
 				h.metrics.moves.WithLabelValues(move.Reason.String()).Inc()
 			} else if move.Reason != wire.ReasonRebalance && h.options.Edge.GetCDN() != nil {
 				r.route.Pathway = overflow.PathwayID
@@ -208,7 +208,7 @@ func (h *Handler) needsOtherServer(r *manifestRequest) bool {
 }
 
 // updateServer sets r.server so that one failure cannot take both the manifest and the primary's region, or at least
-// not the backup. It leaves that to the next request if it would have to wait for a poll, which would delay a move.
+// not the backup. It leaves that to the next request if it would have to wait for a poll, which would delay an urgent move.
 func (h *Handler) updateServer(r *manifestRequest) {
 	if !h.needsOtherServer(r) && !h.options.Edge.SharesRegion(r.route.Primary.ID) {
 		return
@@ -216,6 +216,9 @@ func (h *Handler) updateServer(r *manifestRequest) {
 	peers, inside := h.options.Edge.ListPeers(r.route.Primary.ID)
 	if h.needsOtherServer(r) || slices.Contains(r.listPlacedEdges(), r.self.ID) {
 		peers = append(peers, inside...)
+	}
+	if r.moveReason == wire.ReasonRebalance && len(peers) > 0 {
+		h.peers.waitForStatus(r.Context(), peers[0].ID, time.Time{})
 	}
 	isUnknown := false
 	for _, candidate := range peers {

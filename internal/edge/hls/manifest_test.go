@@ -229,6 +229,21 @@ func TestManifestLeavesRegionOfPrimary(t *testing.T) {
 	})
 }
 
+func TestManifestLeavesTheRegionToWhichItsViewerIsRebalanced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(2, media.ContainerMPEGTS)
+		home, remote := startEdgeWithID(t, source, ampleCapacity, backupID), startEdgeWithID(t, source, ampleCapacity, 7)
+		home.peer, home.placement, home.remoteEdges = remote, []wire.Candidate{spareEdge}, []wire.Candidate{{ID: 8, HTTPSHost: "far.test"}}
+		ticket := auth.Ticket{Channel: testChannel, Candidates: []wire.EdgeID{7, backupID}}
+		synctest.Wait()
+		remote.moves.Store(&map[wire.SessionID]Move{ticket.Session: {Reason: wire.ReasonRebalance}})
+		manifest := home.getManifest(hlsformat.SealTicket(home.cipher, &ticket, time.Now().Add(time.Hour)), "")
+		if manifest.Priority[0] != hlsformat.FormatPathwayID(spareEdge.ID) || !strings.HasPrefix(manifest.ReloadURI, "https://far.test/") {
+			t.Errorf("the manifest is %+v, expected a move to the spare edge and a reload at far.test", manifest)
+		}
+	})
+}
+
 func TestReserveThatCannotPollPrimaryLeavesManifestToBackup(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		reserve := startEdgeWithID(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity, spareEdge.ID)
