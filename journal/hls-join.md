@@ -160,3 +160,19 @@ Its gain rests on the scenario's player, which needs a whole entry. Media3 parse
 
 A killed node refuses the connection, and the next address is tried at once. A paused one completes TCP and never answers, and no health check is faster than the
 joins that it already holds. Only the application can bound that, so the guide has it load a URL of another region after 2.5 s, and the model does the same.
+
+In the first 60 s of `peak-failures.yaml`, with the tracks and players of `broadcast.yaml` and `viewers=0.15`, the slowest of 404 stock players that joined during the steering node's pause took 4.3 s,
+and of 336 during the region's loss 2.3 s. With that region paused instead, at `viewers=0.04`, the slowest of 82 took 3.9 s.
+
+## Result
+
+`broadcast.yaml` on 32 cores, all viewers in `kickoff`, seeds 1 to 3. The first two rows alternated. The baseline is f9023e0 with the model's corrected audio order.
+
+| Version | Start p50, ms | Start p99 (pooled) | Stall ratio | HLS stall ratio in the first 10 s, joins before 22 s |
+|---|---|---|---|---|
+| Baseline | 211 | 1,777, 1,831, 1,831 (1,808) | 0.017, of native viewers | 0.00002, 0, 0 |
+| 3d99925 | 114 | 759, 819, 819 (786) | 0.00019, 0.00021, 0.00031 | 0.0003, 0.0004, 0.0005 |
+| 48f8303, with the duplicated tail; seed 1 invalid | 118 | 748, 756, 823 (758) | 0.00040, 0.00042, 0.00062 | 0.0006, 0.0007, 0.0012 |
+
+The baseline's HLS players start beyond the lag limit, and so have 2 s more buffer. Why the early stalls doubled between the last two rows is **not known**. The start pathway had become 3 s instead of 5.
+Lengthening it to 6 s changed nothing for built-in players on mobile links (75 against 77 ms per join, 700 joins each, on a busy machine). Broadband links were not tried, nor the duplicated tail, which may raise the first bandwidth estimate.
