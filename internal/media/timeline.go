@@ -102,6 +102,9 @@ func (e *Entry) GetProgramTime() time.Time {
 	return e.ProgramTime
 }
 
+// GetEnd returns the media time at which the next entry starts.
+func (e *Entry) GetEnd() time.Duration { return e.Start + e.Duration }
+
 // RoundTargetDuration returns the whole seconds that an HLS playlist states for a nominal segment duration. It
 // rounds up, except that the 2.002 s of 60 frames at 29.97 frames/s is 2 s: players stay three times this behind.
 func RoundTargetDuration(nominal time.Duration) time.Duration {

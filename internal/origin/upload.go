@@ -127,7 +127,7 @@ func (s *server) getHoldDuration(entries []upload.Entry) time.Duration {
 		return 0
 	}
 	newest := recent[len(recent)-1]
-	end := newest.Start + newest.Duration
+	end := newest.GetEnd()
 	for index := range entries {
 		if entry := &entries[index]; entry.Channel == newest.Channel && entry.Sequence > newest.Sequence {
 			end += entry.Duration

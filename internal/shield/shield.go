@@ -66,7 +66,7 @@ func listChannelStatuses(window *feed.Window) map[string]upload.ChannelStatus {
 	statuses := make(map[string]upload.ChannelStatus)
 	for _, channel := range window.ListChannels() {
 		for _, entry := range window.ListRecent(channel) {
-			statuses[channel] = upload.ChannelStatus{LastSequence: entry.Sequence, End: entry.Start + entry.Duration, Discontinuity: entry.Discontinuity}
+			statuses[channel] = upload.ChannelStatus{LastSequence: entry.Sequence, End: entry.GetEnd(), Discontinuity: entry.Discontinuity}
 		}
 	}
 	return statuses

@@ -57,7 +57,7 @@ func (s *startServer) chooseLivePosition(newest *media.Entry) time.Duration {
 
 func findEntryAt(entries []*media.Entry, position time.Duration) *media.Entry {
 	for _, entry := range entries {
-		if entry.Start <= position && position < entry.Start+entry.Duration {
+		if entry.Start <= position && position < entry.GetEnd() {
 			return entry
 		}
 	}

@@ -30,7 +30,7 @@ func (s *server) resolveReplayOffset(request *http.Request, newest *media.Entry,
 	if err != nil {
 		return 0, err
 	}
-	return max(0, newest.Start+newest.Duration-entry.Start-max(0, startTime.Sub(entry.GetProgramTime()))), nil
+	return max(0, newest.GetEnd()-entry.Start-max(0, startTime.Sub(entry.GetProgramTime()))), nil
 }
 
 func writeReplayError(writer http.ResponseWriter, err error) {

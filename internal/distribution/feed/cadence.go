@@ -67,7 +67,7 @@ func (c *Cadence) AddSave(entry *media.Entry, savedTime time.Duration) (dueTime 
 	if c.hasEnded {
 		*c = Cadence{}
 	}
-	end := entry.Start + entry.Duration
+	end := entry.GetEnd()
 	dueTime = c.addArrival(entry, savedTime-entry.HoldDuration)
 	// Viewers learn only of the last entry of one save, and an expectation that a save has broken protects nobody.
 	c.expectations = slices.DeleteFunc(c.expectations[max(0, len(c.expectations)+1-WindowLength):], func(e expectation) bool {
@@ -78,7 +78,7 @@ func (c *Cadence) AddSave(entry *media.Entry, savedTime time.Duration) (dueTime 
 }
 
 func (c *Cadence) addArrival(entry *media.Entry, arrivalTime time.Duration) (dueTime time.Duration) {
-	end := entry.Start + entry.Duration
+	end := entry.GetEnd()
 	if len(c.offsets) == 0 || arrivalTime-c.arrivalTime >= entry.Duration*burstPercent/100 {
 		if entry.BeginsEncoder {
 			// It has no backlog to catch up with. After any other discontinuity, a publisher may have one.

@@ -20,7 +20,7 @@ func ClipEntries(entries []*media.Entry, from uint64, count int) []*media.Entry 
 // entries is ascending and not empty.
 func SearchEntries(entries []*media.Entry, offset time.Duration) *media.Entry {
 	newest := entries[len(entries)-1]
-	target := newest.Start + newest.Duration - offset
+	target := newest.GetEnd() - offset
 	nextIndex := sort.Search(len(entries), func(index int) bool { return entries[index].Start > target })
 	if nextIndex == 0 {
 		return nil

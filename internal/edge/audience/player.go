@@ -83,7 +83,7 @@ func (p *StockPlayer) BeginRequest(now time.Duration, request *Request) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.advanceModel(now)
-	p.newestEnd = request.Newest.Start + request.Newest.Duration
+	p.newestEnd = request.Newest.GetEnd()
 	p.absenceTimeout = time.Duration(absenceFactor * float64(request.Newest.TargetDuration))
 	p.pendingCount++
 	if !p.isClosed {
@@ -149,7 +149,7 @@ func (p *StockPlayer) EndRequest(now time.Duration, request *Request, delivery *
 
 func (p *StockPlayer) addSegment(now time.Duration, delivery *Delivery, isStart bool) {
 	entry := delivery.Entry
-	end := entry.Start + entry.Duration
+	end := entry.GetEnd()
 	p.report.Bitrate, p.newestEnd = delivery.Bitrate, max(p.newestEnd, end)
 	switch {
 	case isStart:

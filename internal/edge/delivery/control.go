@@ -36,7 +36,7 @@ func (e *Engine) buildStatus(now time.Duration, s *session) wire.Status {
 	newest := getNewest(recent)
 	status := wire.Status{
 		Overloaded:     e.isOverloaded(now),
-		NewestSequence: newest.Sequence, Ended: newest.IsEnd, NewestEnd: newest.Start + newest.Duration, NewestAge: max(now-newest.DueTime, 0),
+		NewestSequence: newest.Sequence, Ended: newest.IsEnd, NewestEnd: newest.GetEnd(), NewestAge: max(now-newest.DueTime, 0),
 		SendTime: wire.NewTimestamp(now), TargetDuration: newest.TargetDuration, Move: e.shared.IsLeaving.Load(),
 		Rebalance: s.admission.TakeMoveRequest(),
 		// The upper bound makes an idle viewer probe before its session expires.

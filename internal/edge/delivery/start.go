@@ -40,7 +40,7 @@ const (
 // after a regular save: within a backlog the newest segment can be minutes old, and other edges far ahead.
 func checkResumeSequence(now time.Duration, recent []*Segment, sequence uint64) wire.RefusalReason {
 	newest := getNewest(recent)
-	if sequence <= estimateSequence(newest, newest.Start+newest.Duration+max(now-newest.SavedTime, 0)+maxResumeLead) {
+	if sequence <= estimateSequence(newest, newest.GetEnd()+max(now-newest.SavedTime, 0)+maxResumeLead) {
 		return 0
 	}
 	if len(recent) < 2 || (newest.SavedTime-recent[len(recent)-2].SavedTime-newest.Duration).Abs() > newest.Duration/2 {
@@ -86,7 +86,7 @@ func (s *session) chooseFirstSequence(now time.Duration, attach *wire.Attach, pr
 	case attach.Replay && !attach.StartTime.IsZero():
 		start.seekTime, start.seekCount, s.sendSequence = attach.StartTime, 1, newest.Sequence
 	case attach.Replay:
-		start.seekPosition, start.seekCount = newest.Start+newest.Duration-max(attach.Offset, 1), maxSeekCount
+		start.seekPosition, start.seekCount = newest.GetEnd()-max(attach.Offset, 1), maxSeekCount
 		s.sendSequence = estimateSequence(newest, start.seekPosition)
 	case attach.PlaysParts:
 		s.sendSequence = findLiveStart(now, scaleDuration(newest.TargetDuration, media.PartStartAge), recent).Sequence
@@ -163,7 +163,7 @@ func estimateSequence(known *Segment, position time.Duration) uint64 {
 		distance := uint64((known.Start - position + known.TargetDuration - 1) / known.TargetDuration)
 		return known.Sequence - min(distance, known.Sequence-1)
 	}
-	if position < known.Start+known.Duration {
+	if position < known.GetEnd() {
 		return known.Sequence
 	}
 	return known.Sequence + 1 + uint64((position-known.Start-known.Duration)/known.TargetDuration)

@@ -62,7 +62,7 @@ func FormatLiveStartTag(newest *media.Entry, age time.Duration) string {
 
 // ChooseLivePosition returns the media time at which a live player starts inside the lag limit. age is the time since newest was due.
 func ChooseLivePosition(newest *media.Entry, age time.Duration) time.Duration {
-	return newest.Start + newest.Duration - time.Duration(CountLiveStartSegments(newest, age)*float64(newest.TargetDuration))
+	return newest.GetEnd() - time.Duration(CountLiveStartSegments(newest, age)*float64(newest.TargetDuration))
 }
 
 // CountLiveStartSegments returns the distance from that position to the end of newest, in segment durations.
@@ -79,7 +79,7 @@ func FormatPositionTag(newest *media.Entry, position time.Duration) string {
 	if newest.IsEnd {
 		return ""
 	}
-	return fmt.Sprintf("#EXT-X-START:TIME-OFFSET=%.3f,PRECISE=YES\n", (position - newest.Start - newest.Duration).Seconds())
+	return fmt.Sprintf("#EXT-X-START:TIME-OFFSET=%.3f,PRECISE=YES\n", (position - newest.GetEnd()).Seconds())
 }
 
 // MediaPlaylist describes the playlist of one Stream. Its text depends on nothing else.

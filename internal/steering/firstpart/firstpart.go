@@ -132,7 +132,7 @@ func findStart(now time.Duration, recent []Segment, startAge float64) *Segment {
 	newest := &recent[len(recent)-1]
 	minAge := time.Duration(startAge * float64(newest.TargetDuration))
 	for index, segment := range slices.Backward(recent) {
-		if age := now - newest.DueTime + newest.Start + newest.Duration - segment.Start - segment.Duration; age >= minAge {
+		if age := now - newest.DueTime + newest.GetEnd() - segment.GetEnd(); age >= minAge {
 			if age > minAge+newest.TargetDuration+newest.TargetDuration/20 || now-newest.DueTime > newest.TargetDuration*5/4 {
 				return nil
 			}
@@ -184,7 +184,7 @@ func (e *Exchange) announceSegment(now time.Duration) *wire.Announcement {
 	announcement := &wire.Announcement{
 		Sequence: e.segment.Sequence, Start: e.segment.Start, Duration: e.segment.Duration,
 		Status: wire.Status{
-			NewestSequence: e.newest.Sequence, NewestEnd: e.newest.Start + e.newest.Duration,
+			NewestSequence: e.newest.Sequence, NewestEnd: e.newest.GetEnd(),
 			NewestAge: max(0, now-e.newest.DueTime), TargetDuration: e.newest.TargetDuration,
 		},
 	}

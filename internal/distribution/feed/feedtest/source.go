@@ -82,7 +82,7 @@ func (s *Source) Append(entry media.Entry, segments ...[]byte) *media.Entry {
 	entry.Sequence, entry.Start = 1, 0
 	if entries := s.channels[entry.Channel]; len(entries) > 0 {
 		newest := entries[len(entries)-1]
-		entry.Sequence, entry.Start = newest.Sequence+1, newest.Start+newest.Duration
+		entry.Sequence, entry.Start = newest.Sequence+1, newest.GetEnd()
 	}
 	if entry.SavedAt.IsZero() {
 		entry.SavedAt = time.Now()
