@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/transport/tunnel"
 )
 
@@ -50,10 +51,7 @@ func (n *network) startTunnel(server *peer) *tunnelWriter {
 		defer cancel()
 		if err := n.runTunnel(ctx, writer, address, hostPort); err != nil && ctx.Err() == nil {
 			n.logger.Warn("HTTPS tunnel failed", "server", hostPort, "error", err)
-			select {
-			case <-ctx.Done():
-			case <-time.After(redialDelay):
-			}
+			_ = wait.Sleep(ctx, redialDelay)
 		} else {
 			redialDelay = 0
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/client"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/viewer/localhls"
 )
 
@@ -175,10 +176,7 @@ func (p *playback) receiveEvents(ctx context.Context, options client.Options) er
 		// A waiting player starts a segment as soon as it is listed, and would then never have a buffer.
 		if segment, isSegment := event.(client.Segment); isSegment && (segment.Stall > 0 || isLiveStart) {
 			isLiveStart = false
-			select {
-			case <-time.After(min(time.Until(segment.PlayAt), maxListingDelay)):
-			case <-ctx.Done():
-			}
+			_ = wait.Sleep(ctx, min(time.Until(segment.PlayAt), maxListingDelay))
 		}
 		p.updateState(ctx, func() { p.applyEvent(event) })
 		if _, isEnd := event.(client.End); isEnd {

@@ -14,6 +14,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/overflow"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
@@ -42,9 +43,7 @@ func (s *server) probeCDN(ctx context.Context) {
 			}
 		}
 		s.workingCDN.Store(cdn)
-		select {
-		case <-time.After(cdnProbeInterval):
-		case <-ctx.Done():
+		if wait.Sleep(ctx, cdnProbeInterval) != nil {
 			return
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
 // StatusPath is the versioned path at which an edge serves its Status to other edges, as JSON.
@@ -141,9 +142,7 @@ func (t *peerTable) pollPeer(id wire.EdgeID, p *peer) {
 			return
 		}
 		// All polls begin together, so that the edges of a silent region time out together.
-		select {
-		case <-time.After(time.Until(pollTime.Add(peerPollInterval))):
-		case <-t.lifetime.Done():
+		if wait.SleepUntil(t.lifetime, pollTime.Add(peerPollInterval)) != nil {
 			return
 		}
 	}
