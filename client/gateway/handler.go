@@ -165,7 +165,7 @@ func (p *playback) readMediaPlaylist(request *http.Request) ([]byte, *httpError)
 	if failure := p.getFailure(); failure != nil {
 		return nil, failure
 	}
-	if needsConversion(request) && p.window.GetNewestEntry().Extension != extensions[client.ContainerSynthetic] {
+	if needsConversion(request) && p.window.GetNewestEntry().Extension != getExtension(client.ContainerSynthetic) {
 		return p.window.RenderPlaylist(localhls.FormConverted), nil
 	}
 	return p.window.RenderPlaylist(localhls.FormSaved), nil

@@ -23,8 +23,6 @@ var errReplaced = errors.New("a newer request for the multivariant playlist has 
 
 var errEncryptionChanged = errors.New("the channel's encryption has begun or ended, which moves its audio to another playlist: request the multivariant playlist again")
 
-var extensions = map[client.Container]string{client.ContainerSynthetic: ".bin", client.ContainerMPEGTS: ".ts", client.ContainerFMP4: ".m4s"}
-
 // selection is what the URL of the multivariant playlist asks for.
 type selection struct {
 	startSequence    uint64

@@ -26,10 +26,10 @@ type Head struct {
 
 // appendEntries appends the two byte ranges of the file with name, which has length bytes.
 func (h *Head) appendEntries(text []byte, name string, length int) []byte {
-	const format = "#EXT-X-PROGRAM-DATE-TIME:%s\n%s#EXTINF:%.3f,\n#EXT-X-BYTERANGE:%d@%d\n%s\n"
-	programTime := h.Entry.GetProgramTime().UTC()
-	text = fmt.Appendf(text, format, programTime.Format(programTimeLayout), h.Entry.Tags, h.Duration.Seconds(), h.Length, 0, name)
-	return fmt.Appendf(text, format, programTime.Add(h.Duration).Format(programTimeLayout), "", (h.Entry.Duration - h.Duration).Seconds(), length-h.Length, h.Length, name)
+	const rangeFormat = "#EXT-X-BYTERANGE:%d@%d\n%s"
+	programTime := h.Entry.GetProgramTime()
+	text = appendSegment(text, programTime, h.Entry.Tags, h.Duration, fmt.Sprintf(rangeFormat, h.Length, 0, name))
+	return appendSegment(text, programTime.Add(h.Duration), "", h.Entry.Duration-h.Duration, fmt.Sprintf(rangeFormat, length-h.Length, h.Length, name))
 }
 
 // InlineSegment is a track's segment that a playlist contains, as data: URIs, with its initialization section.

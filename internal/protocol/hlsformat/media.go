@@ -24,8 +24,6 @@ const (
 	minStartFraction = 0.5
 )
 
-const programTimeLayout = "2006-01-02T15:04:05.000Z"
-
 // ClipLiveWindow returns the entries of a live playlist. Its first entry never moves backwards as recent advances.
 // It begins after the end of an earlier stream.
 func ClipLiveWindow(recent []*media.Entry) []*media.Entry {
@@ -123,13 +121,17 @@ func (p *MediaPlaylist) Render() []byte {
 				text = p.Head.appendEntries(text, FormatSegmentName(entry), file.Length)
 				continue
 			}
-			text = fmt.Appendf(text, "#EXT-X-PROGRAM-DATE-TIME:%s\n%s#EXTINF:%.3f,\n%s%s\n",
-				entry.GetProgramTime().Add(file.StartOffset).UTC().Format(programTimeLayout), tags,
-				file.Duration.Seconds(), directory, p.Inline.formatURI(File{Stream: source, Number: entry.Sequence, Index: uint64(fileIndex)}, formatFileName(entry, &track, fileIndex)))
+			uri := p.Inline.formatURI(File{Stream: source, Number: entry.Sequence, Index: uint64(fileIndex)}, formatFileName(entry, &track, fileIndex))
+			text = appendSegment(text, entry.GetProgramTime().Add(file.StartOffset), tags, file.Duration, directory+uri)
 			fileIndex++
 		}
 	}
 	return text
+}
+
+// appendSegment appends one entry of a playlist. location is its URI, after any EXT-X-BYTERANGE line.
+func appendSegment(text []byte, programTime time.Time, tags string, duration time.Duration, location string) []byte {
+	return fmt.Appendf(hlstag.AppendProgramTime(text, programTime), "%s#EXTINF:%.3f,\n%s\n", tags, duration.Seconds(), location)
 }
 
 func (p *MediaPlaylist) renderHeader() []byte {

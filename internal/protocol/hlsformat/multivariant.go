@@ -101,9 +101,13 @@ func (m *Multivariant) Render() []byte {
 	return text
 }
 
+func (m *Multivariant) newRoute() *Route {
+	return &Route{Ticket: m.Ticket, ReplayOffset: m.ReplayOffset, IsBlocking: m.IsBlocking}
+}
+
 func (m *Multivariant) appendEdgePathways(text []byte) []byte {
 	hasStartPathway := m.StartRenditionCount > 0
-	route := Route{Ticket: m.Ticket, ReplayOffset: m.ReplayOffset, IsBlocking: m.IsBlocking}
+	route := m.newRoute()
 	primary, firstPathwayID := m.Edges[0], FormatPathwayID(m.Edges[0].ID)
 	if hasStartPathway {
 		firstPathwayID = StartPathwayID

@@ -2,10 +2,9 @@ package hlsformat
 
 import (
 	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/base64"
 	"net/url"
 	"strconv"
+	"strings"
 
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
@@ -44,18 +43,12 @@ func (m *Multivariant) IssueTicket(cipher *auth.TicketCipher, ticket *auth.Ticke
 
 // BuildPlacement follows IssueTicket. Its URLs carry all of m that an edge cannot read from the timeline.
 func (m *Multivariant) BuildPlacement() Placement {
-	query := url.Values{}
+	query := m.newRoute().buildPlaybackQuery()
 	for _, edge := range m.Edges {
 		query.Add("host", edge.HTTPSHost)
 	}
 	if query.Set("tag", m.computeHostsTag()); m.MaxBitrate > 0 {
 		query.Set("max_bitrate", strconv.FormatInt(m.MaxBitrate, 10))
-	}
-	if m.ReplayOffset > 0 {
-		query.Set("replay", m.ReplayOffset.String())
-	}
-	if m.IsBlocking {
-		query.Set("reload", "blocking")
 	}
 	if len(m.Edges) == 0 {
 		query.Del("tag")
@@ -92,10 +85,9 @@ func ParseMaxBitrate(query url.Values) int64 {
 }
 
 func (m *Multivariant) computeHostsTag() string {
-	mac := hmac.New(sha256.New, m.secret[:])
-	mac.Write([]byte("spillway hls hosts"))
+	lines := []string{"spillway hls hosts"}
 	for _, edge := range m.Edges {
-		mac.Write([]byte("\n" + edge.HTTPSHost))
+		lines = append(lines, edge.HTTPSHost)
 	}
-	return base64.RawURLEncoding.EncodeToString(mac.Sum(nil)[:ticketTagSize])
+	return computeURLTag(m.secret, strings.Join(lines, "\n"))
 }

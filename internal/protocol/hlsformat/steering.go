@@ -56,8 +56,13 @@ func (r *Route) ReadPrimary(query url.Values) bool {
 }
 
 func (r *Route) computeTag() string {
-	mac := hmac.New(sha256.New, r.Secret[:])
-	mac.Write([]byte("spillway hls route" + FormatPathwayID(r.Primary.ID) + r.Primary.HTTPSHost))
+	return computeURLTag(r.Secret, "spillway hls route"+FormatPathwayID(r.Primary.ID)+r.Primary.HTTPSHost)
+}
+
+// computeURLTag authenticates message with the secret of a ticket.
+func computeURLTag(secret [auth.SecretSize]byte, message string) string {
+	mac := hmac.New(sha256.New, secret[:])
+	mac.Write([]byte(message))
 	return base64.RawURLEncoding.EncodeToString(mac.Sum(nil)[:ticketTagSize])
 }
 
@@ -81,7 +86,8 @@ func (r *Route) formatPlaylistURL(hostPort, directory string) string {
 	return "https://" + hostPort + r.formatPlaylistPath(directory)
 }
 
-func (r *Route) formatManifestURL(hostPort string) string {
+// buildPlaybackQuery returns the parameters from which ParseRoute reads ReplayOffset and IsBlocking.
+func (r *Route) buildPlaybackQuery() url.Values {
 	query := url.Values{}
 	if r.ReplayOffset > 0 {
 		query.Set("replay", r.ReplayOffset.String())
@@ -89,6 +95,11 @@ func (r *Route) formatManifestURL(hostPort string) string {
 	if r.IsBlocking {
 		query.Set("reload", "blocking")
 	}
+	return query
+}
+
+func (r *Route) formatManifestURL(hostPort string) string {
+	query := r.buildPlaybackQuery()
 	if r.Primary.ID != 0 {
 		query.Set("edge", FormatPathwayID(r.Primary.ID))
 		query.Set("tag", r.computeTag())

@@ -5,15 +5,17 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
 )
 
-var mediaTypes = [...]string{media.TrackAudio: "AUDIO", media.TrackSubtitles: "SUBTITLES", media.TrackCaptions: "CLOSED-CAPTIONS"}
+// MediaTypes holds the TYPE of each media.TrackKind, which is also the attribute by which a variant names a group.
+var MediaTypes = [...]string{media.TrackAudio: "AUDIO", media.TrackSubtitles: "SUBTITLES", media.TrackCaptions: "CLOSED-CAPTIONS"}
 
 // AppendMediaTag appends the EXT-X-MEDIA tag of track, without its URI and newline.
 func AppendMediaTag(text []byte, track *media.Track, group string) []byte {
-	text = fmt.Appendf(text, "#EXT-X-MEDIA:TYPE=%s,GROUP-ID=%s,NAME=%s", mediaTypes[track.Kind], QuoteString(group), QuoteString(track.Name))
+	text = fmt.Appendf(text, "#EXT-X-MEDIA:TYPE=%s,GROUP-ID=%s,NAME=%s", MediaTypes[track.Kind], QuoteString(group), QuoteString(track.Name))
 	text = append(text, ",LANGUAGE="+QuoteString(cmp.Or(track.Language, "und"))...)
 	if track.IsDefault {
 		text = append(text, ",DEFAULT=YES"...)
@@ -22,6 +24,11 @@ func AppendMediaTag(text []byte, track *media.Track, group string) []byte {
 		text = append(text, ","+track.Attributes...)
 	}
 	return text
+}
+
+// AppendProgramTime appends an EXT-X-PROGRAM-DATE-TIME line.
+func AppendProgramTime(text []byte, programTime time.Time) []byte {
+	return programTime.UTC().AppendFormat(append(text, "#EXT-X-PROGRAM-DATE-TIME:"...), "2006-01-02T15:04:05.000Z\n")
 }
 
 // QuoteString returns a quoted-string of HLS, which has no escape sequences.

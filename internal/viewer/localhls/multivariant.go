@@ -13,15 +13,13 @@ const (
 	MediaPlaylistName = "media.m3u8"
 )
 
-var groupAttributes = [...]string{media.TrackAudio: "AUDIO", media.TrackSubtitles: "SUBTITLES", media.TrackCaptions: "CLOSED-CAPTIONS"}
-
 // RenderMultivariant returns a playlist with one variant and the Tracks of the newest entry, which must exist. The selected
 // tracks are the defaults, and only they have a playlist. directory precedes each URI.
 func (w *Window) RenderMultivariant(directory string) []byte {
 	newest := w.GetNewestEntry()
 	text := []byte("#EXTM3U\n#EXT-X-INDEPENDENT-SEGMENTS\n" + newest.Declarations)
 	var tracks []media.Track
-	var groups [len(groupAttributes)]string
+	var groups [len(hlstag.MediaTypes)]string
 	for _, track := range newest.Tracks {
 		track.IsDefault = track.IsSelected
 		text = hlstag.AppendMediaTag(text, &track.Track, track.Kind.String())
@@ -29,7 +27,7 @@ func (w *Window) RenderMultivariant(directory string) []byte {
 			text = fmt.Appendf(text, ",URI=%q", directory+formatTrackID(&track.Track)+playlistExtension)
 		}
 		text, tracks = append(text, '\n'), append(tracks, track.Track)
-		groups[track.Kind] = fmt.Sprintf(",%s=%q", groupAttributes[track.Kind], track.Kind)
+		groups[track.Kind] = fmt.Sprintf(",%s=%q", hlstag.MediaTypes[track.Kind], track.Kind)
 	}
 	text = fmt.Appendf(text, "#EXT-X-STREAM-INF:BANDWIDTH=%d", newest.Bitrate)
 	if codecs := hlstag.ListCodecs(&newest.Rendition, tracks); codecs != "" {

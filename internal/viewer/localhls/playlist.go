@@ -113,7 +113,7 @@ func appendSkips(text []byte, skips []Skip) []byte {
 
 func appendFile(text []byte, entry *Entry, next *file, hasTags bool) []byte {
 	if !entry.ProgramTime.IsZero() {
-		text = fmt.Appendf(text, "#EXT-X-PROGRAM-DATE-TIME:%s\n", entry.ProgramTime.Add(next.StartOffset).UTC().Format("2006-01-02T15:04:05.000Z"))
+		text = hlstag.AppendProgramTime(text, entry.ProgramTime.Add(next.StartOffset))
 	}
 	if hasTags {
 		for _, tag := range entry.Tags {
