@@ -10,6 +10,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/remux"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/hlstag"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
@@ -81,7 +82,7 @@ func (s *startServer) setFirstEntry(ctx context.Context, playlist *hlsformat.Med
 // findHead returns the zero value if the encoder has made no chunk boundary in the lowest rendition of entry.
 func (s *startServer) findHead(ctx context.Context, newest, entry *media.Entry) (hlsformat.Head, error) {
 	lowest := &entry.Renditions[0]
-	hasChunks := entry.Container == media.ContainerSynthetic || entry.Container == media.ContainerFMP4 && !strings.Contains(lowest.Keys, "METHOD=AES-128")
+	hasChunks := entry.Container == media.ContainerSynthetic || entry.Container == media.ContainerFMP4 && !hlstag.EncryptsWholeFile(lowest.Keys)
 	if !hasChunks || lowest.IsGap() || lowest.Late {
 		return hlsformat.Head{}, nil
 	}

@@ -29,17 +29,17 @@ func (f *firstFiles) addFile(path string, data []byte) {
 // of the query's audio, and their files in the entry before the newest. It reports false if it has sent nothing.
 func (s *startServer) sendFirstFiles(writer http.ResponseWriter, request *http.Request, playlist *hlsformat.Multivariant) bool {
 	now, entries := time.Now(), hlsformat.ClipLiveWindow(playlist.Recent)
-	if len(entries) < 2 || entries[len(entries)-1].IsEnd || s.server.relay.GetStatus().IsStale(now) || s.budget.TokensAt(now) < minBudgetFraction*startByteRate {
+	if len(entries) < 2 || entries[len(entries)-1].IsEnd || !s.canStartViewer(now) {
 		return false
 	}
 	entry, files := entries[len(entries)-2], firstFiles{}
 	directories, selected := []string{"0"}, bundle.SelectTracks(entry, 0, bundle.FormatSelection(request.FormValue("audio"), ""))
 	for index, track := range entry.Tracks {
-		if !track.IsEmbedded && selected&(1<<index) != 0 {
+		if !track.IsEmbedded && selected.HasTrack(index) {
 			directories = []string{hlsformat.FormatTrackID(&track), "0"}
 		}
 	}
-	files.addFile("index.m3u8", playlist.Render())
+	files.addFile(hlsformat.MultivariantFileName, playlist.Render())
 	// The initialization sections precede the segments, because the licence request needs them.
 	var initPaths, segmentPaths []string
 	for _, directory := range directories {

@@ -67,11 +67,16 @@ func newStartServer(s *server) *startServer {
 	}
 }
 
+// canStartViewer reports whether the timeline is current and the budget has room for another join.
+func (s *startServer) canStartViewer(now time.Time) bool {
+	return !s.server.relay.GetStatus().IsStale(now) && s.budget.TokensAt(now) >= minBudgetFraction*startByteRate
+}
+
 // countRenditions returns how many renditions a join's start pathway should have on this node. In a surge, most joins get only the lowest.
 func (s *startServer) countRenditions(now time.Time, channel string, primary wire.EdgeID) int {
 	_, isConfigured := (*s.server.edgeHosts.Load())[primary]
-	recent, budgetFraction := s.server.relay.ListRecent(channel), s.budget.TokensAt(now)/startByteRate
-	if !isConfigured || len(recent) == 0 || s.server.relay.GetStatus().IsStale(now) || budgetFraction < minBudgetFraction {
+	recent := s.server.relay.ListRecent(channel)
+	if !isConfigured || len(recent) == 0 || !s.canStartViewer(now) {
 		return 0
 	}
 	newest := recent[len(recent)-1]

@@ -34,7 +34,7 @@ func (r *recentSessions) addSession(now time.Time, id wire.SessionID) bool {
 
 // recordStart counts the start of playback if the response to request was the viewer's first segment.
 func (s *startServer) recordStart(now time.Time, request *http.Request, ticket *auth.Ticket) {
-	if file, _ := hlsformat.ParseFile(request.PathValue("rendition"), request.PathValue("file")); !file.IsInit && file.TrackID == "" && file.Playlist == "" {
+	if file, _ := hlsformat.ParseFile(request.PathValue("rendition"), request.PathValue("file")); file.IsRenditionSegment() {
 		s.measureStart(now, request, ticket)
 	}
 }

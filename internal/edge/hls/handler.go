@@ -199,7 +199,7 @@ func (r *mediaRequest) getNewestEntry() *media.Entry { return r.recent[len(r.rec
 
 // needsGrant reports whether r is a viewer's request for a rendition's segment.
 func (r *mediaRequest) needsGrant() bool {
-	return r.session != nil && r.file.TrackID == "" && r.file.Playlist == "" && !r.file.IsInit
+	return r.session != nil && r.file.IsRenditionSegment()
 }
 
 func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) (err error) {

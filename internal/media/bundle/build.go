@@ -103,15 +103,15 @@ func newHeader(entry *media.Entry, renditionIndex int, selected TrackSet) (heade
 		if track.Kind == media.TrackAudio && track.Group != header.Rendition.AudioGroup {
 			continue
 		}
-		if selected.hasTrack(index) && !track.IsGap() && track.Length <= freeLength {
+		if selected.HasTrack(index) && !track.IsGap() && track.Length <= freeLength {
 			indexes, freeLength = append(indexes, len(entry.Renditions)+index), freeLength-track.Length
 		} else {
 			indexes, track.Length, track.InitLength, track.Keys, track.InitKeys = append(indexes, -1), 0, 0, "", ""
 		}
-		if track.Digest = (media.Digest{}); !selected.hasTrack(index) {
+		if track.Digest = (media.Digest{}); !selected.HasTrack(index) {
 			track.Files = nil
 		}
-		header.Tracks = append(header.Tracks, Track{Track: track, IsSelected: selected.hasTrack(index)})
+		header.Tracks = append(header.Tracks, Track{Track: track, IsSelected: selected.HasTrack(index)})
 	}
 	return header, append(indexes, renditionIndex)
 }

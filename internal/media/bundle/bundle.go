@@ -101,7 +101,7 @@ func NewKey(entry *media.Entry, renditionIndex int, selection string) Key {
 func MeasureDefault(entry *media.Entry, renditionIndex int) int {
 	length, selected := entry.Renditions[renditionIndex].Length, SelectTracks(entry, renditionIndex, "")
 	for index := range entry.Tracks {
-		if selected.hasTrack(index) && length > 0 {
+		if selected.HasTrack(index) && length > 0 {
 			length += entry.Tracks[index].Length
 		}
 	}

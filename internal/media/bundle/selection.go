@@ -40,7 +40,8 @@ func getRequestedName(selection string, kind media.TrackKind) (name string) {
 // TrackSet has bit i set for the track at index i of an entry.
 type TrackSet uint32
 
-func (s TrackSet) hasTrack(index int) bool { return s&(1<<index) != 0 }
+// HasTrack reports whether s holds the track at index of Entry.Tracks.
+func (s TrackSet) HasTrack(index int) bool { return s&(1<<index) != 0 }
 
 // SelectTracks returns the tracks of entry that play with a rendition. selection is from FormatSelection.
 func SelectTracks(entry *media.Entry, renditionIndex int, selection string) (selected TrackSet) {

@@ -84,6 +84,9 @@ func ParseFile(directory, name string) (file File, ok bool) {
 	return file, err == nil
 }
 
+// IsRenditionSegment reports whether the file is neither of a track, nor a playlist or an initialization section.
+func (f *File) IsRenditionSegment() bool { return f.TrackID == "" && f.Playlist == "" && !f.IsInit }
+
 // FindEntry returns the newest of entries that has the segment or initialization section, or nil.
 func (f *File) FindEntry(entries []*media.Entry) *media.Entry {
 	for _, entry := range slices.Backward(entries) {

@@ -25,11 +25,14 @@ func (s *KeyState) AppendKeys(text []byte, keys string) []byte {
 // AppendMap appends the EXT-X-MAP for a segment with keys. An AES-128 key before that tag would apply to
 // the initialization section. Any other precedes it, so that a player sets up decryption before its first append.
 func (s *KeyState) AppendMap(text []byte, uri, initKeys, keys string) []byte {
-	if initKeys != "" || strings.Contains(keys, "METHOD=AES-128") {
+	if initKeys != "" || EncryptsWholeFile(keys) {
 		keys = initKeys
 	}
 	return append(s.AppendKeys(text, keys), `#EXT-X-MAP:URI="`+uri+"\"\n"...)
 }
+
+// EncryptsWholeFile reports whether keys encrypt the container as well as the samples.
+func EncryptsWholeFile(keys string) bool { return strings.Contains(keys, "METHOD=AES-128") }
 
 func listKeyFormats(keys string) (formats []string) {
 	for line := range strings.Lines(keys) {
