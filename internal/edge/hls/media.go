@@ -40,10 +40,10 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 	if r.recent, err = h.store.listRecent(r.getNewestEntry().Channel); err != nil {
 		return err
 	}
-	header, newest := r.writer.Header(), r.getNewestEntry()
+	header, newest, player := r.writer.Header(), r.getNewestEntry(), hlsformat.ClassifyPlayer(r.Header)
 	playlist := hlsformat.MediaPlaylist{Entries: hlsformat.ClipLiveWindow(r.recent), Stream: r.file.Stream, Kind: r.file.Playlist}
 	if r.file.TrackID == "" {
-		if shareIndex, isLimited := r.session.grantPlaylist(&playlist, maxIndex, hlsformat.ClassifyPlayer(r.Header)); isLimited {
+		if shareIndex, isLimited := r.session.grantPlaylist(&playlist, maxIndex, player); isLimited {
 			header.Set(HeaderMaxRendition, strconv.Itoa(shareIndex))
 		}
 		if count := len(playlist.Substitutes); count > 0 && int(playlist.Substitutes[count-1]) < r.file.RenditionIndex {
@@ -58,7 +58,7 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 	prefix := hlsformat.PlaylistHeader
 	if route.ReplayOffset > 0 {
 		prefix += hlsformat.FormatStartTag(route.ReplayOffset)
-	} else if !hlsformat.ClassifyPlayer(r.Header).IsApple {
+	} else if !player.IsApple {
 		prefix += hlsformat.FormatLiveStartTag(newest, time.Since(h.options.Timeline.GetDueTime(newest)))
 	}
 	if route.IsBlocking && route.ReplayOffset == 0 {
