@@ -1,8 +1,6 @@
 package hls
 
 import (
-	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -13,7 +11,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/edge/audience"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
-	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
 )
@@ -38,10 +35,6 @@ const (
 	overdueMargin = time.Second
 	// trackRequestCount lets ffmpeg, which reads every track, fetch a playlist and a segment of each.
 	trackRequestCount = 2 * media.MaxTrackCount
-	// A viewer whose playlist cannot list its share is charged the lowest rendition that it can list as its floor, while
-	// all floors take under maxRaisedFloorFraction of their capacity. The rest stays for joins and for the others' shares.
-	// Beyond that a refusal makes it step down, so maxPinnedFloorFraction applies to a player that a refusal would stop.
-	maxRaisedFloorFraction, maxPinnedFloorFraction = 0.5, 0.9
 	// moveRequestLifetime covers the pause between two steering manifests, and one poll by the backup edge.
 	moveRequestLifetime = manifestTTL + 3*peerPollInterval
 )
@@ -95,13 +88,6 @@ type session struct {
 	path           PathEstimator
 }
 
-// listing remembers what one variant's live playlist has listed, because a listed URI must never change.
-type listing struct {
-	newestSequence uint64
-	// substitutes and grants hold rendition indexes, by sequence number modulo their length.
-	substitutes, grants [feed.WindowLength]uint8
-}
-
 func newSession(options *Options, pacer *pacing.Pacer, ticket *auth.Ticket, targetDuration time.Duration) *session {
 	return &session{
 		options: options, pacer: pacer, ticket: *ticket, idleTimeout: idleSegmentCount * targetDuration, isIdle: true,
@@ -152,102 +138,6 @@ func (s *session) openAdmission(now time.Time, newest *media.Entry, isReplay boo
 		s.openPlayback(now)
 	}
 	return true
-}
-
-// renewGrant sets grantedIndex for a player of the variant with variantIndex. It
-// returns the rendition of the viewer's fair share, and whether that is below its demand.
-func (s *session) renewGrant(entry *media.Entry, variantIndex int) (shareIndex int, isLimited bool) {
-	ledger, wireRates := s.options.Ledger, make([]float64, 0, media.MaxRenditionCount)
-	for index := range hlsformat.ClampRenditionIndex(entry, max(s.playlistIndex, s.segmentIndex)) + 1 {
-		wireRates = append(wireRates, getWireRate(entry, index))
-	}
-	shareIndex = ledger.Grant(&s.admission.Reservation, wireRates)
-	s.grantedIndex = shareIndex
-	neededIndex := hlsformat.ClampRenditionIndex(entry, variantIndex)
-	if s.canSubstitute {
-		neededIndex = hlsformat.ChooseSubstitute(entry, neededIndex, shareIndex)
-	}
-	if neededIndex > shareIndex {
-		maxFraction := maxRaisedFloorFraction
-		if s.isPinned {
-			maxFraction = maxPinnedFloorFraction
-		}
-		if load := ledger.GetLoad(); load.Floor+wireRates[neededIndex]-wireRates[0] <= maxFraction*load.FloorCapacity {
-			for index := range neededIndex {
-				wireRates[index] = wireRates[neededIndex]
-			}
-			s.grantedIndex = max(neededIndex, ledger.Grant(&s.admission.Reservation, wireRates))
-		}
-	}
-	return shareIndex, shareIndex < len(wireRates)-1
-}
-
-// grantPlaylist renews the grant and returns the results of renewGrant. It sets the Substitutes of a live playlist,
-// in which the entries that the variant has not listed yet are limited to the grant and to maxIndex, as far as player can decode that.
-func (s *session) grantPlaylist(playlist *hlsformat.MediaPlaylist, maxIndex int, player hlsformat.Player) (shareIndex int, isLimited bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	window, variantIndex := playlist.Entries, playlist.Stream.RenditionIndex
-	s.playlistIndex, s.isPinned = variantIndex, !player.CanFailOver
-	// A replay playlist lists everything at once, and could never change a substitute.
-	s.canSubstitute = playlist.Kind == hlsformat.LivePlaylist && player.CanSubstitute(window[len(window)-1].Container)
-	if !slices.ContainsFunc(window, func(entry *media.Entry) bool {
-		return entry.Sequence > s.requestedSequence && !entry.Renditions[hlsformat.ClampRenditionIndex(entry, variantIndex)].IsGap()
-	}) {
-		s.recordPlay()
-	}
-	shareIndex, isLimited = s.renewGrant(window[len(window)-1], variantIndex)
-	if playlist.Kind != hlsformat.LivePlaylist {
-		return shareIndex, isLimited
-	}
-	if isLimited {
-		maxIndex = min(maxIndex, shareIndex)
-	}
-	l := &s.listings[variantIndex]
-	playlist.Substitutes = make([]uint8, len(window))
-	for index, entry := range window {
-		slot := entry.Sequence % feed.WindowLength
-		if entry.Sequence > l.newestSequence {
-			l.newestSequence, l.substitutes[slot], l.grants[slot] = entry.Sequence, uint8(variantIndex), uint8(s.grantedIndex)
-			if s.canSubstitute {
-				l.substitutes[slot] = uint8(hlsformat.ChooseSubstitute(entry, variantIndex, maxIndex))
-			}
-		}
-		playlist.Substitutes[index] = l.substitutes[slot]
-	}
-	return shareIndex, isLimited
-}
-
-// grantSegment returns a rendition index that is at least renditionIndex if the viewer may have that segment of entry,
-// and otherwise the highest that it may have. A live playlist is a grant for the segments that it lists.
-func (s *session) grantSegment(entry *media.Entry, renditionIndex int, newestSequence uint64) (grantedIndex int, isFirst bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.reportQuality()
-	s.recordPlay()
-	s.requestedSequence = entry.Sequence
-	isFirst = s.segmentBitrate == 0
-	s.segmentIndex, s.segmentBitrate = renditionIndex, entry.Renditions[renditionIndex].Bitrate
-	if renditionIndex > s.grantedIndex {
-		s.renewGrant(entry, renditionIndex)
-	}
-	grantedIndex = s.grantedIndex
-	for index := range s.listings {
-		// A listing expires with its entry, so that a viewer cannot use one old grant for ever.
-		if l := &s.listings[index]; l.newestSequence-entry.Sequence < feed.WindowLength && entry.Sequence+feed.WindowLength > newestSequence {
-			grantedIndex = max(grantedIndex, int(l.grants[entry.Sequence%feed.WindowLength]))
-		}
-	}
-	// Shaka Player needs 2 s for each step down, so one step per segment must be enough.
-	if grantedIndex < renditionIndex {
-		if s.refusedSequence != entry.Sequence || max(s.playlistIndex, renditionIndex) >= s.servedIndex {
-			s.refusedSequence = entry.Sequence
-			return grantedIndex, isFirst
-		}
-		grantedIndex = renditionIndex
-	}
-	s.servedIndex = max(s.playlistIndex, renditionIndex)
-	return grantedIndex, isFirst
 }
 
 // recordPlay ends the pause that closeIfIdle may have recorded. The caller holds s.mutex.
@@ -312,9 +202,4 @@ func (s *session) hasSlot() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return !s.isIdle && s.admission.GetEviction() == 0
-}
-
-// getWireRate returns a whole number, so that sums of rates are exact.
-func getWireRate(entry *media.Entry, renditionIndex int) float64 {
-	return math.Ceil(float64(entry.Renditions[renditionIndex].Bitrate)*wireOverheadFactor + 8*controlBytesPerSegment/entry.TargetDuration.Seconds())
 }

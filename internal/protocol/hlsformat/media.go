@@ -2,7 +2,6 @@ package hlsformat
 
 import (
 	"fmt"
-	"math"
 	"strconv"
 	"time"
 
@@ -15,13 +14,6 @@ import (
 const (
 	minLiveWindowLength  = 6
 	minLiveWindowTargets = 5
-)
-
-const (
-	// peakLagSegments is a live player's lag at each save, apart from its start time, for which it leaves room below the limit.
-	peakLagSegments = media.MaxLiveLagSegments - 0.1
-	// minStartFraction of the first segment must follow the start position, so that the second arrives in time.
-	minStartFraction = 0.5
 )
 
 // ClipLiveWindow returns the entries of a live playlist. Its first entry never moves backwards as recent advances.
@@ -46,39 +38,6 @@ const independentSegmentsTag = "#EXT-X-INDEPENDENT-SEGMENTS\n"
 // BlockingReloadTag is only for a player that asks for it. A blocked reload occupies a connection, so a stock player
 // would alternate its segments between two, each with its own handshake and slow start (journal/hls-join.md).
 const BlockingReloadTag = "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n"
-
-// FormatStartTag returns the line that starts playback replayOffset behind the live point.
-func FormatStartTag(replayOffset time.Duration) string {
-	return fmt.Sprintf("#EXT-X-START:TIME-OFFSET=%.3f\n", -replayOffset.Seconds())
-}
-
-// FormatLiveStartTag returns the line that starts a live player at ChooseLivePosition.
-// Without it a player starts three target durations before the end of the playlist, and so passes the lag limit by age.
-func FormatLiveStartTag(newest *media.Entry, age time.Duration) string {
-	return FormatPositionTag(newest, ChooseLivePosition(newest, age))
-}
-
-// ChooseLivePosition returns the media time at which a live player starts inside the lag limit. age is the time since newest was due.
-func ChooseLivePosition(newest *media.Entry, age time.Duration) time.Duration {
-	return newest.GetEnd() - time.Duration(CountLiveStartSegments(newest, age)*float64(newest.TargetDuration))
-}
-
-// CountLiveStartSegments returns the distance from that position to the end of newest, in segment durations.
-func CountLiveStartSegments(newest *media.Entry, age time.Duration) float64 {
-	segmentCount := peakLagSegments - min(max(age.Seconds()/newest.TargetDuration.Seconds(), 0), 1)
-	if whole, fraction := math.Modf(segmentCount); fraction < minStartFraction {
-		return whole
-	}
-	return segmentCount
-}
-
-// FormatPositionTag returns the line that starts a live player at position, in a playlist that ends with newest.
-func FormatPositionTag(newest *media.Entry, position time.Duration) string {
-	if newest.IsEnd {
-		return ""
-	}
-	return fmt.Sprintf("#EXT-X-START:TIME-OFFSET=%.3f,PRECISE=YES\n", (position - newest.GetEnd()).Seconds())
-}
 
 // MediaPlaylist describes the playlist of one Stream. Its text depends on nothing else.
 type MediaPlaylist struct {
