@@ -189,7 +189,7 @@ func (v *Viewer) abandonTicket(now time.Duration) {
 // no steering node answers. It reports whether there are any.
 func (v *Viewer) reuseTicket(now time.Duration) bool {
 	failed := v.session
-	if failed == nil || failed.missCount < failedMissCount {
+	if !v.hasEdgeFailed() {
 		return false
 	}
 	spare := failed.ticket

@@ -35,6 +35,11 @@ func (v *Viewer) needsFailover() bool {
 	return v.session == nil || v.session.missCount >= ticketMissCount
 }
 
+// hasEdgeFailed reports whether the viewer still has a session, but no longer waits for its edge.
+func (v *Viewer) hasEdgeFailed() bool {
+	return v.session != nil && v.session.missCount >= failedMissCount
+}
+
 func (s *session) mayAnswerLate() bool {
 	return s.isOverloaded || s.lastReceiveTime < s.lateAnswerHoldTime
 }
@@ -72,7 +77,7 @@ func (v *Viewer) getProbeTime() time.Duration {
 		interval *= 2 // TCP doubles its retransmission timeout.
 	}
 	switch {
-	case s.missCount >= failedMissCount:
+	case v.hasEdgeFailed():
 		return s.lastProbeTime + failedProbeInterval
 	case s.unansweredProbeTime != NoDeadline:
 		return max(s.unansweredProbeTime+v.roundTrip, s.lastProbeTime) + interval
@@ -115,7 +120,7 @@ func (v *Viewer) countMiss(now time.Duration) {
 
 // probeFailedEdge precedes each request until steering has answered. If the viewer's own link was at fault, its edge therefore answers first.
 func (v *Viewer) probeFailedEdge(now time.Duration) {
-	if v.session != nil && v.session.missCount >= failedMissCount && now > v.session.lastProbeTime {
+	if v.hasEdgeFailed() && now > v.session.lastProbeTime {
 		v.sendFeedback(now, feedbackOptions{isProbe: true})
 	}
 }

@@ -62,7 +62,7 @@ func getNextPhase(current phase, input trigger, isEdgeInDoubt bool) phase {
 // applyTrigger is the only function that changes the phase. It releases what the
 // new phase does not use, and takes that phase's first step.
 func (v *Viewer) applyTrigger(now time.Duration, input trigger) {
-	next := getNextPhase(v.phase, input, v.session != nil && v.needsFailover() && v.session.missCount < failedMissCount)
+	next := getNextPhase(v.phase, input, v.session != nil && v.needsFailover() && !v.hasEdgeFailed())
 	if next == v.phase {
 		return
 	}

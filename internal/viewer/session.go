@@ -52,7 +52,7 @@ type session struct {
 // openSession replaces the session by that of the attempt, after the first sealed answer of candidate.
 func (v *Viewer) openSession(now time.Duration, candidate int, noncePrefix uint64) {
 	a, holdTime := v.attempt, immediately
-	if s := v.session; s != nil && s.missCount >= failedMissCount && s.silentMissCount < failedMissCount {
+	if v.hasEdgeFailed() && v.session.silentMissCount < failedMissCount {
 		a.reason = wire.ReasonLeave // The edge was slow, not dead.
 	}
 	if v.session != nil && v.needsFailover() && (a.reason == wire.ReasonLeave || v.isStreamPath) {

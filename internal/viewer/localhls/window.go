@@ -126,9 +126,6 @@ func (w *Window) MarkEnded() { w.hasEnded = true }
 // HasEnded reports whether MarkEnded was called.
 func (w *Window) HasEnded() bool { return w.hasEnded }
 
-// GetTargetDuration returns the playlist's EXT-X-TARGETDURATION.
-func (w *Window) GetTargetDuration() time.Duration { return w.targetDuration }
-
 // GetNewestEntry returns nil before the first segment.
 func (w *Window) GetNewestEntry() *Entry {
 	if len(w.entries) == 0 {
