@@ -2,13 +2,10 @@ package main
 
 import (
 	"cmp"
-	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -100,15 +97,10 @@ func (f *rehearseFlags) completeOptions() error {
 func (f *rehearseFlags) readSecrets() error {
 	directory := secrets.Directory(f.secretsPath)
 	keys, keysErr := directory.ReadTokenKeys()
-	authorities, systemErr := x509.SystemCertPool()
-	ownAuthority, err := os.ReadFile(directory.GetTrustPath())
-	if errors.Is(err, fs.ErrNotExist) {
-		err = nil
-	}
-	if err := errors.Join(keysErr, systemErr, err); err != nil {
+	authorities, authoritiesErr := directory.ReadViewerAuthorities()
+	if err := errors.Join(keysErr, authoritiesErr); err != nil {
 		return err
 	}
-	authorities.AppendCertsFromPEM(ownAuthority)
 	f.options.Generator.TokenKey, f.options.Generator.TrustedAuthorities = keys[0], authorities
 	return nil
 }

@@ -3,10 +3,8 @@ package steering
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"math/rand/v2"
 	"net/http"
-	"os"
 	"slices"
 	"time"
 
@@ -23,12 +21,7 @@ const cdnProbeInterval = 2 * time.Second
 
 // probeCDN keeps s.workingCDN current until ctx is done. A probe takes a viewer's path: its signature, the CDN, the pull and an edge.
 func (s *server) probeCDN(ctx context.Context) {
-	authorities, err := x509.SystemCertPool()
-	if err != nil {
-		authorities = x509.NewCertPool()
-	}
-	own, _ := os.ReadFile(secrets.Directory(s.env.GetConfig().SecretsDirectory).GetTrustPath()) // the node has just read it
-	authorities.AppendCertsFromPEM(own)
+	authorities, _ := secrets.Directory(s.env.GetConfig().SecretsDirectory).ReadViewerAuthorities() // A missing authority fails the probe.
 	client := &http.Client{Timeout: cdnProbeInterval, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}}}
 	defer client.CloseIdleConnections()
 	for hasFailed := false; ; {

@@ -59,6 +59,20 @@ func (d Directory) Create(viewerHosts []string) error {
 // GetTrustPath returns the path of the PEM file of trusted authorities. It is not secret.
 func (d Directory) GetTrustPath() string { return d.getPath(trustFileName) }
 
+// ReadViewerAuthorities returns the system's authorities, and those of GetTrustPath if that exists. With an error it returns those that it could read.
+func (d Directory) ReadViewerAuthorities() (*x509.CertPool, error) {
+	authorities, systemErr := x509.SystemCertPool()
+	if systemErr != nil {
+		authorities = x509.NewCertPool()
+	}
+	data, err := os.ReadFile(d.GetTrustPath())
+	if errors.Is(err, os.ErrNotExist) {
+		return authorities, systemErr
+	}
+	authorities.AppendCertsFromPEM(data)
+	return authorities, errors.Join(systemErr, err)
+}
+
 // ReadTrustedAuthorities returns the authorities under which the generated viewer certificate is valid.
 func (d Directory) ReadTrustedAuthorities() (*x509.CertPool, error) {
 	data, err := readTextFile(d.GetTrustPath())
