@@ -54,8 +54,12 @@ var (
 
 // isFinal reports whether err is an answer after which no other upstream is asked.
 func isFinal(err error) bool {
-	_, isReferral := errors.AsType[*feed.ReferralError](err)
-	return err == nil || isReferral || feed.IsDefinite(err)
+	return err == nil || isReferral(err) || feed.IsDefinite(err)
+}
+
+func isReferral(err error) bool {
+	_, ok := errors.AsType[*feed.ReferralError](err)
+	return ok
 }
 
 // isNodeFailure reports whether err counts against the upstream, as opposed to being its answer.

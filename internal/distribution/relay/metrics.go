@@ -79,10 +79,10 @@ func (m *metrics) observeReady(record feed.Record, fetchDuration time.Duration) 
 
 func (m *metrics) countAttempt(byteCount int, err error) {
 	result := "refused"
-	switch _, isReferral := errors.AsType[*feed.ReferralError](err); {
+	switch {
 	case err == nil:
 		result = "success"
-	case isReferral:
+	case isReferral(err):
 		result = "referred"
 	case errors.Is(err, context.Canceled):
 		result = "cancelled"

@@ -31,6 +31,10 @@ var clearStreamTypes = map[astits.StreamType]astits.StreamType{
 	0xdb: astits.StreamTypeH264Video, 0xcf: astits.StreamTypeAACAudio, 0xc1: astits.StreamTypeAC3Audio, 0xc2: astits.StreamTypeEAC3Audio,
 }
 
+func getClearStreamType(stream *astits.PMTElementaryStream) astits.StreamType {
+	return cmp.Or(clearStreamTypes[stream.StreamType], stream.StreamType)
+}
+
 // SyncByte begins every MPEG-TS packet.
 const SyncByte = 0x47
 
@@ -93,7 +97,7 @@ func classifyStream(stream *astits.PMTElementaryStream) trackKind {
 	isPrivateAudio := slices.ContainsFunc(stream.ElementaryStreamDescriptors, func(descriptor *astits.Descriptor) bool {
 		return descriptor.AC3 != nil || descriptor.EnhancedAC3 != nil || descriptor.Registration != nil && descriptor.Registration.FormatIdentifier == opusIdentifier
 	})
-	switch streamType := cmp.Or(clearStreamTypes[stream.StreamType], stream.StreamType); {
+	switch streamType := getClearStreamType(stream); {
 	case streamType.IsVideo():
 		return kindVideo
 	case streamType.IsAudio() || isPrivateAudio:
@@ -147,7 +151,7 @@ func inspectAccessUnit(t *track, payload []byte) bool {
 	for _, unit := range bytes.Split(payload[:min(len(payload), maxHeaderLength)], []byte{0, 0, 1})[1:] {
 		switch unit = bytes.TrimRight(unit, "\x00"); {
 		case len(unit) == 0:
-		case cmp.Or(clearStreamTypes[t.stream.StreamType], t.stream.StreamType) == astits.StreamTypeH264Video && h264.NALUType(unit[0]&0x1f) == h264.NALUTypeSPS:
+		case getClearStreamType(t.stream) == astits.StreamTypeH264Video && h264.NALUType(unit[0]&0x1f) == h264.NALUTypeSPS:
 			t.codec = cmp.Or(t.codec, describeCodec(&codecs.H264{SPS: unit}))
 			return true
 		case t.stream.StreamType == astits.StreamTypeH265Video && h265.NALUType(unit[0]>>1&0x3f) == h265.NALUType_SPS_NUT:
