@@ -24,8 +24,12 @@ func TestSteeringSendsTheSelectedAudioAndTheKeys(t *testing.T) {
 		Program:    media.Program{IsEncrypted: true, Tracks: []media.Track{{Language: "en", IsDefault: true}, {Language: "es"}}},
 	}
 	go func() {
-		for ticks := time.Tick(duration); t.Context().Err() == nil; <-ticks {
+		for ticks := time.Tick(duration); t.Context().Err() == nil; {
 			c.source.Append(entry, video, english, spanish)
+			select {
+			case <-ticks:
+			case <-t.Context().Done():
+			}
 		}
 	}()
 	c.options.Parts, c.options.ReplayOffset, c.options.Channel, c.options.Audio = true, 0, channel, "es"
