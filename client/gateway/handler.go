@@ -188,7 +188,7 @@ func (p *playback) readTrackPlaylist(request *http.Request) ([]byte, *httpError)
 	if failure := p.getFailure(); failure != nil {
 		return nil, failure
 	}
-	if playlist := p.window.RenderTrackPlaylists()[name]; playlist != nil {
+	if playlist := p.window.RenderTrackPlaylist(name); playlist != nil {
 		return playlist, nil
 	}
 	return nil, errNotFound

@@ -40,14 +40,20 @@ func (w *Window) RenderPlaylist(form Form) []byte {
 // RenderTrackPlaylists returns the media playlist of each track that has files, by name.
 func (w *Window) RenderTrackPlaylists() map[string][]byte {
 	playlists := map[string][]byte{}
-	for _, entry := range w.entries[max(0, len(w.entries)-w.listedCount):] {
+	for _, entry := range w.getListedEntries() {
 		for id := range entry.trackFiles {
-			if playlists[id+playlistExtension] == nil {
-				playlists[id+playlistExtension] = w.renderFiles(false, func(entry *Entry) *fileGroup { return entry.trackFiles[id] })
+			if name := id + playlistExtension; playlists[name] == nil {
+				playlists[name] = w.RenderTrackPlaylist(name)
 			}
 		}
 	}
 	return playlists
+}
+
+// RenderTrackPlaylist returns one playlist of RenderTrackPlaylists, or nil.
+func (w *Window) RenderTrackPlaylist(name string) []byte {
+	id := strings.TrimSuffix(name, playlistExtension)
+	return w.renderFiles(false, func(entry *Entry) *fileGroup { return entry.trackFiles[id] })
 }
 
 // GetNextTrackIndex returns the media sequence number after the last file in a playlist of RenderTrackPlaylists.
@@ -56,9 +62,11 @@ func (w *Window) GetNextTrackIndex(playlistName string) (index uint64, isKnown b
 	return index, isKnown
 }
 
+func (w *Window) getListedEntries() []*Entry { return w.entries[max(0, len(w.entries)-w.listedCount):] }
+
 // listNewestRun returns the last consecutive listed entries for which getFiles does not return nil.
 func (w *Window) listNewestRun(getFiles func(*Entry) *fileGroup) (run []*Entry) {
-	listed, startIndex := w.entries[max(0, len(w.entries)-w.listedCount):], 0
+	listed, startIndex := w.getListedEntries(), 0
 	for index, entry := range listed {
 		if getFiles(entry) == nil {
 			startIndex = index + 1
@@ -71,6 +79,9 @@ func (w *Window) listNewestRun(getFiles func(*Entry) *fileGroup) (run []*Entry) 
 
 func (w *Window) renderFiles(hasTags bool, getFiles func(*Entry) *fileGroup) []byte {
 	listed := w.listNewestRun(getFiles)
+	if len(listed) == 0 {
+		return nil
+	}
 	discontinuitySequence, initName := listed[0].discontinuitySequence, ""
 	text := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:%d\n#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n"+
 		"#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n",
