@@ -96,7 +96,8 @@ func (s *Stream) refreshToken() {
 		defer cancel()
 		token, err := s.fetchToken(ctx)
 		s.updateViewer(time.Now(), func(now time.Duration) {
-			if s.isRefreshing = false; err == nil {
+			s.isRefreshing = false
+			if err == nil {
 				err = s.viewer.SetToken(now, token)
 			}
 			if err != nil {

@@ -39,7 +39,8 @@ func (e *udpEvidence) recordTimeout(now time.Time) {
 }
 
 func (e *udpEvidence) recordAnswer(isEdge bool) {
-	if e.steeringRequestTime = (time.Time{}); isEdge {
+	e.steeringRequestTime = (time.Time{})
+	if isEdge {
 		e.edgeRequestTime, e.hasEdgeAnswered = time.Time{}, true
 	}
 }

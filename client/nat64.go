@@ -60,7 +60,8 @@ func embedAddress(prefix netip.Prefix, address netip.Addr) netip.Addr {
 
 // findRoute sets server.route. An IPv4 server to which the system has no route is reached through NAT64, once its prefix is known.
 func (n *network) findRoute(server *peer) {
-	if server.route = server.address; !server.address.Addr().Is4() || hasRoute(server.address) {
+	server.route = server.address
+	if !server.address.Addr().Is4() || hasRoute(server.address) {
 		return
 	}
 	n.stream.goroutines.Go(func() {

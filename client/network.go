@@ -126,7 +126,8 @@ func (n *network) handleNetworkChange() {
 	for _, server := range n.peers.peers {
 		server.route, server.redialDelay = netip.AddrPort{}, 0
 	}
-	if n.hasPathChanged, n.evidence.hasEdgeAnswered = true, false; n.isAutomatic {
+	n.hasPathChanged, n.evidence.hasEdgeAnswered = true, false
+	if n.isAutomatic {
 		n.tryUDP(time.Now())
 	}
 }

@@ -79,7 +79,8 @@ func (s *batchSocket) drainDatagrams(handle datagramHandler) (count int) {
 			// ReceivedAt has no monotonic reading, so only its age is used.
 			handle(now.Add(-min(max(0, now.Sub(message.ReceivedAt)), maxDatagramAge)), message.From, message.Data, message.IsMarked)
 		}
-		if count += len(messages); len(messages) < receiveBatchSize {
+		count += len(messages)
+		if len(messages) < receiveBatchSize {
 			return count
 		}
 	}

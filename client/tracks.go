@@ -124,7 +124,8 @@ func (u *unpacker) unpackPart(part Part) Event {
 	if held := u.heldPart; held != nil && part.Offset > 0 {
 		part.PlayAt, part.StartOffset, part.Speed, part.Stall = held.PlayAt.Add(part.Stall), held.StartOffset, held.Speed, held.Stall+part.Stall
 	}
-	if u.heldPart = nil; len(unpacked.Data) == 0 {
+	u.heldPart = nil
+	if len(unpacked.Data) == 0 {
 		u.heldPart = &part
 		return nil
 	}

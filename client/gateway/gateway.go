@@ -151,7 +151,8 @@ func (g *Gateway) NotifyNetworkChange() {
 // Close ends the playback, and waits until no callback runs.
 func (g *Gateway) Close() {
 	g.mutex.Lock()
-	if g.isClosed = true; g.playback != nil {
+	g.isClosed = true
+	if g.playback != nil {
 		g.playback.failPlayback(client.ErrClosed)
 	}
 	g.mutex.Unlock()

@@ -117,7 +117,8 @@ func (p *playback) keepStreaming() {
 }
 
 func (p *playback) suspendStream() {
-	if p.isSuspended = true; p.stream != nil {
+	p.isSuspended = true
+	if p.stream != nil {
 		p.stream.Suspend()
 	}
 }
@@ -158,7 +159,8 @@ func (p *playback) receiveEvents(ctx context.Context, options client.Options) er
 	}
 	defer stream.Close()
 	p.updateState(ctx, func() {
-		if p.stream = stream; p.isSuspended {
+		p.stream = stream
+		if p.isSuspended {
 			stream.Suspend()
 		}
 	})

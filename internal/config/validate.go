@@ -155,7 +155,8 @@ func (u uniqueValues) addAddress(key, scope, address string) error {
 		return nil //nolint:nilerr // validateAddresses reports it, unless the role has no such address.
 	}
 	if ip, err := netip.ParseAddr(host); err == nil {
-		if host = ip.Unmap().String(); ip.IsUnspecified() {
+		host = ip.Unmap().String()
+		if ip.IsUnspecified() {
 			host = ""
 		}
 	}

@@ -151,7 +151,8 @@ func (c *catalogChannel) refreshEntries() bool {
 	var previous *delivery.Segment
 	if recent := c.recent.Load(); recent != nil {
 		for _, segment := range *recent {
-			if known[segment.Entry] = segment; segment.Sequence < entries[0].Sequence {
+			known[segment.Entry] = segment
+			if segment.Sequence < entries[0].Sequence {
 				previous = segment
 			}
 		}

@@ -118,7 +118,8 @@ func (s *server) placeHLSViewer(writer http.ResponseWriter, request *http.Reques
 		Recent: s.relay.ListRecent(join.Channel), Program: newest.Program, IsBlocking: query.Get("reload") == "blocking",
 	}
 	if cdn != nil {
-		if playlist.OverflowURL = cdn.SignBaseURL(join.Channel, handler.ticket.GetSessionEndTime()); len(handler.candidates) == 0 {
+		playlist.OverflowURL = cdn.SignBaseURL(join.Channel, handler.ticket.GetSessionEndTime())
+		if len(handler.candidates) == 0 {
 			s.counters.overflowed.Add(1)
 			return playlist, true
 		}

@@ -31,7 +31,8 @@ func openControlMessage(sealer *wire.Sealer, messageType wire.Type, datagram []b
 	default:
 		return message, wire.ErrMalformed
 	}
-	if message.nonce, err = sealer.Open(datagram, body); message.challenge != nil && len(message.challenge.Cookie) > maxCookieLength {
+	message.nonce, err = sealer.Open(datagram, body)
+	if message.challenge != nil && len(message.challenge.Cookie) > maxCookieLength {
 		err = wire.ErrMalformed
 	}
 	return message, err

@@ -118,7 +118,8 @@ func (p *playhead) getDeadline(now time.Duration) time.Duration {
 
 // getBufferedDuration returns the time until the playhead needs more media. It is negative during a stall.
 func (p *playhead) getBufferedDuration(now time.Duration) time.Duration {
-	if now = min(now, p.pauseTime); p.hasEnded || p.isPaused() {
+	now = min(now, p.pauseTime)
+	if p.hasEnded || p.isPaused() {
 		return max(0, p.bufferEndTime-now)
 	}
 	return p.bufferEndTime - now

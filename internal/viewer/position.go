@@ -63,7 +63,8 @@ func (v *Viewer) Resume(now time.Duration) {
 		v.Start(now)
 	default:
 		v.endPause(now)
-		if v.lastEdge, v.playhead.skipTarget = 0, 0; v.playhead.skipReason == SkipLate {
+		v.lastEdge, v.playhead.skipTarget = 0, 0
+		if v.playhead.skipReason == SkipLate {
 			v.playhead.skipReason = SkipSuspended
 		}
 		v.playhead.jumpInBuffer(now)

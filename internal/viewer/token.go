@@ -37,10 +37,12 @@ func (v *Viewer) SetToken(now time.Duration, token string) error {
 	}
 	previous := v.token
 	extension := credential.GetExpiryTime().Sub(previous.credential.GetExpiryTime())
-	if v.token.credential = credential; extension <= 0 {
+	v.token.credential = credential
+	if extension <= 0 {
 		return nil // The requests continue to back off.
 	}
-	if v.token = newTokenState(credential); previous.expiryTime != NoDeadline {
+	v.token = newTokenState(credential)
+	if previous.expiryTime != NoDeadline {
 		v.token.setLifetime(now, previous.expiryTime-now+min(extension, auth.MaxTokenLifetime))
 	}
 	if v.phase == phaseJoining {

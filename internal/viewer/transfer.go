@@ -71,7 +71,8 @@ func (v *Viewer) handleSymbol(now time.Duration, from PeerID, datagram []byte, i
 		}
 		s.log.AddSymbol(now, &symbol, result.IsTail)
 		if result.IsNew {
-			if s.lastReceiveTime, s.silentMissCount = now, 0; !v.isStreamPath || s.mayAnswerLate() {
+			s.lastReceiveTime, s.silentMissCount = now, 0
+			if !v.isStreamPath || s.mayAnswerLate() {
 				v.recordProgress(now)
 			}
 		}

@@ -87,7 +87,8 @@ func (c *Cadence) addArrival(entry *media.Entry, arrivalTime time.Duration) (due
 		c.offsets = append(c.getNewest(cadenceSampleCount-1), arrivalTime-end)
 	}
 	if last := c.getNewest(2); len(last) == 2 && (last[0]-last[1]).Abs() <= entry.TargetDuration*steadyPercent/100 {
-		if c.isLive = true; slices.Min(last)-slices.Min(c.offsets) > entry.TargetDuration*playableDelayPercent/100 {
+		c.isLive = true
+		if slices.Min(last)-slices.Min(c.offsets) > entry.TargetDuration*playableDelayPercent/100 {
 			c.offsets = last
 		}
 	}

@@ -77,7 +77,8 @@ func (b *segmentBuffer) appendBody(body io.Reader) error {
 		free := b.data[len(b.data):cap(b.data)]
 		length, err := body.Read(free)
 		b.hash.Write(free[:length])
-		if b.data = b.data[:len(b.data)+length]; length == len(free) {
+		b.data = b.data[:len(b.data)+length]
+		if length == len(free) {
 			// Reading to the end of a chunked body returns the connection to the pool.
 			_, _ = io.CopyN(io.Discard, body, 1)
 			return nil

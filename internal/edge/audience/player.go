@@ -203,7 +203,8 @@ func (p *StockPlayer) Tick(now time.Duration) {
 // advanceModel plays the buffer. With an empty one, a player that leaves available segments unrequested is paused, not frozen.
 func (p *StockPlayer) advanceModel(now time.Duration) {
 	elapsed := max(now-p.modelTime, 0)
-	if p.modelTime += elapsed; !p.hasSegment() || elapsed == 0 {
+	p.modelTime += elapsed
+	if !p.hasSegment() || elapsed == 0 {
 		return
 	}
 	if p.latest.IsPaused {

@@ -101,7 +101,8 @@ func (s *Session) AddReport(now time.Duration, report *wire.PlaybackReport, maxB
 	}
 	change.PlayedKilobits = max(change.WatchMilliseconds-change.StallMilliseconds, 0) * min(report.Bitrate, maxBitrate) / 1e6
 	s.record.PlayedKilobits += change.PlayedKilobits
-	if s.record.Lag = report.Lag; report.Lag > 0 && report.Lag <= maxLag {
+	s.record.Lag = report.Lag
+	if report.Lag > 0 && report.Lag <= maxLag {
 		change.LiveMilliseconds, change.LagIntegral = change.WatchMilliseconds, change.WatchMilliseconds*report.Lag.Milliseconds()
 	}
 	if !s.isAbsent {

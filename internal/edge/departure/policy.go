@@ -75,7 +75,8 @@ func (p *Policy) IsDraining() bool { return !p.drainDeadline.IsZero() }
 // HandleReply records one steering node's reply to report.
 func (p *Policy) HandleReply(now time.Time, report *loadreport.Report, reply loadreport.Reply) {
 	if report.HeartbeatAge >= loadreport.OverdueAge {
-		if p.replyTime = now; reply.PeersAhead {
+		p.replyTime = now
+		if reply.PeersAhead {
 			p.behindTime = now
 		}
 	}

@@ -53,7 +53,8 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 	if r.route, err = hlsformat.ParseRoute(request.PathValue("ticket"), query); err != nil {
 		return errBadQuery
 	}
-	if r.route.Secret = r.ticket.Secret; !r.route.ReadPrimary(query) {
+	r.route.Secret = r.ticket.Secret
+	if !r.route.ReadPrimary(query) {
 		return errForbidden
 	}
 	viewerhttp.SetOwner(request, r.ticket.Subject)
@@ -192,7 +193,8 @@ func (h *Handler) findBackup(r *manifestRequest, primaryStatus *polledStatus) (b
 		if id == r.route.Primary.ID || status.Reason == wire.ReasonJoin {
 			continue
 		}
-		if backup, status = r.self, h.GetStatus(); id != r.self.ID {
+		backup, status = r.self, h.GetStatus()
+		if id != r.self.ID {
 			backup, status = wire.Candidate{ID: id, HTTPSHost: h.options.Edge.GetViewerAddress(id)}, h.peers.waitForStatus(r.Context(), id, pollTime).Status
 		}
 		// An edge that has lost only this viewer is no sign of a silent region.

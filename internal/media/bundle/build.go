@@ -79,7 +79,8 @@ func encodeBundle(header *Header, version byte, segments [][]byte) (data []byte,
 	headerLength = prefixLength + len(document)
 	length, leadLength := headerLength+header.Rendition.Length, headerLength
 	for _, track := range header.Tracks {
-		if length += track.Length; track.Kind != media.TrackAudio {
+		length += track.Length
+		if track.Kind != media.TrackAudio {
 			leadLength += track.Length
 		}
 	}
@@ -108,7 +109,8 @@ func newHeader(entry *media.Entry, renditionIndex int, selected TrackSet) (heade
 		} else {
 			indexes, track.Length, track.InitLength, track.Keys, track.InitKeys = append(indexes, -1), 0, 0, "", ""
 		}
-		if track.Digest = (media.Digest{}); !selected.HasTrack(index) {
+		track.Digest = (media.Digest{})
+		if !selected.HasTrack(index) {
 			track.Files = nil
 		}
 		header.Tracks = append(header.Tracks, Track{Track: track, IsSelected: selected.HasTrack(index)})

@@ -89,7 +89,8 @@ func (c *unpacking) addPart(data []byte) error {
 	if c.reader.isPlain {
 		return nil
 	}
-	if c.received = append(c.received, data...); err != nil {
+	c.received = append(c.received, data...)
+	if err != nil {
 		return err
 	}
 	for index := range header.Tracks {
@@ -126,7 +127,8 @@ func (u *Unpacker) UnpackSegment(received Media) (Media, Header, error) {
 		_, _, err = u.UnpackPart(received)
 	}
 	segment, header := c.output, c.header
-	if *c = (unpacking{}); len(segment.Data) == 0 {
+	*c = (unpacking{})
+	if len(segment.Data) == 0 {
 		return received, Header{}, err
 	}
 	segment.Length = len(segment.Data)
@@ -170,7 +172,8 @@ func (u *Unpacker) multiplexAudio(part Media, track *Track, isLast bool) ([]byte
 	u.silentAudio = audio.WithoutSamples()
 	data, initLength, err := c.multiplexer.EncodeNext(video, audio)
 	if err == nil && !c.output.IsMultiplexed {
-		if c.output.IsMultiplexed, c.output.InitLength = true, initLength; !isLast {
+		c.output.IsMultiplexed, c.output.InitLength = true, initLength
+		if !isLast {
 			c.output.Length = c.multiplexer.EstimateLength(len(c.received), part.Length)
 		}
 	}

@@ -7,7 +7,8 @@ import "time"
 func FindChunkBoundary(initSection, body []byte, minDuration time.Duration) (length int, duration time.Duration) {
 	offset := 0
 	for boxType, box := range listBoxes(body) {
-		if offset += len(box); boxType != "mdat" {
+		offset += len(box)
+		if boxType != "mdat" {
 			continue
 		}
 		if length > 0 {

@@ -59,7 +59,8 @@ func measureParsablePrefix(container media.Container, prefix []byte, length int)
 			if err != nil || box.Size < box.HeaderSize || box.Size > uint64(length-offset) {
 				break
 			}
-			if offset += int(box.Size); box.Type == mp4.BoxTypeMdat() {
+			offset += int(box.Size)
+			if box.Type == mp4.BoxTypeMdat() {
 				end = offset
 			}
 		}

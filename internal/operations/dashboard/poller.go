@@ -109,7 +109,8 @@ func (p *poller) startRequests(ctx context.Context, entries []config.Node) (resp
 		if latest == nil {
 			latest = &target{}
 		}
-		if p.targets[entry.Name] = latest; latest.isInFlight {
+		p.targets[entry.Name] = latest
+		if latest.isInFlight {
 			continue
 		}
 		latest.isInFlight, requestCount = true, requestCount+1

@@ -94,7 +94,8 @@ func (r *Reporter) takeReport(address string) *encodedReport {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	report := r.waitingReports[address]
-	if r.waitingReports[address] = nil; report == nil {
+	r.waitingReports[address] = nil
+	if report == nil {
 		delete(r.waitingReports, address)
 	}
 	return report

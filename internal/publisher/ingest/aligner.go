@@ -61,7 +61,8 @@ func (p trackPart) isEncrypted() bool { return p.isOpaque || p.keys != "" || p.c
 
 // withClip returns p with the media and times of clip, which may be nil.
 func (p trackPart) withClip(clip *remux.Clip) trackPart {
-	if p.clip = clip; clip != nil {
+	p.clip = clip
+	if clip != nil {
 		p.start, p.duration = clip.GetStart(), clip.GetDuration()
 	}
 	return p

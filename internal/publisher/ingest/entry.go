@@ -161,7 +161,8 @@ func (a *assembler) appendTrack(source *slot, tracks ladder, listed alternate, s
 		}
 		segment = a.encodeFiles(source, listed.Path, &track)
 		current := a.encodings[listed.Path]
-		if track.Container, track.Codecs = cmp.Or(current.container, submission.Container), current.Codecs; track.Kind == media.TrackAudio {
+		track.Container, track.Codecs = cmp.Or(current.container, submission.Container), current.Codecs
+		if track.Kind == media.TrackAudio {
 			track.Codecs = cmp.Or(track.Codecs, tracks.findAudioCodec(track.Group))
 		}
 	case queue != nil:

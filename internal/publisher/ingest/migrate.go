@@ -54,7 +54,8 @@ func (c *channel) embedAudio(next output) (err error) {
 		}
 		data, _, buildErr := bundle.Build(&entry, index, "", func(index int) ([]byte, error) { return segments[index], nil })
 		merged, header, mergeErr := c.unpackers[index].UnpackSegment(bundle.Media{Data: data, Container: submission.Container, Length: len(data), InitLength: saved.InitLength})
-		if err = errors.Join(err, buildErr, mergeErr); merged.IsMultiplexed {
+		err = errors.Join(err, buildErr, mergeErr)
+		if merged.IsMultiplexed {
 			audio := header.Tracks[slices.IndexFunc(header.Tracks, func(track bundle.Track) bool { return track.IsSelected })]
 			submission.Segments[index], submission.Renditions[index].InitLength, submission.Renditions[index].Codecs = merged.Data, merged.InitLength, saved.Codecs+","+audio.Codecs
 		}

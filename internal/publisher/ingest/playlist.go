@@ -103,7 +103,8 @@ func parseMediaPlaylist(file upload) (parsed mediaPlaylist, err error) {
 		case name == "#EXT-X-BYTERANGE":
 			isByteRange = true
 		case name == "#EXT-X-ENDLIST":
-			if parsed.isEnded = true; len(parsed.segments) > 0 {
+			parsed.isEnded = true
+			if len(parsed.segments) > 0 {
 				parsed.segments[len(parsed.segments)-1].isLast = true
 			}
 		case line == "" || next.readTag(file.path, name, value):
@@ -126,7 +127,8 @@ func (s *listedSegment) readTag(playlistPath, name, value string) bool {
 	switch name {
 	case "#EXT-X-MAP":
 		s.initPath = resolvePath(playlistPath, attribute.ParseList(value).GetValue("URI"))
-		if s.initKeySet = nil; s.keySet.encryptsWholeFiles() {
+		s.initKeySet = nil
+		if s.keySet.encryptsWholeFiles() {
 			s.initKeySet = s.keySet
 		}
 	case "#EXT-X-MEDIA-SEQUENCE":

@@ -334,7 +334,8 @@ func (s *switcher) recordPassed(now time.Time, segment *parsedSegment) {
 	if part.start < last.end-minAudioSpan && (part.isSplice || last.period < s.period && segment.listing.sequence > last.sequence) {
 		last.period, last.spans = last.period+1, nil
 	}
-	if part.period = last.period; last.period > s.period {
+	part.period = last.period
+	if last.period > s.period {
 		s.period, s.periodTime, s.periodSequence = last.period, now, segment.listing.sequence
 	}
 	if segment.arrivalTime.Sub(last.arrivalTime) < part.duration/2 {

@@ -79,7 +79,8 @@ func (e *targetEstimator) addSegment(start, duration, usualDuration time.Duratio
 	// The first segment can be a fraction of the encoder's, if its source was joined between keyframes.
 	isStart := len(e.durations) == 1 || len(e.durations) == 2 && e.durations[0] < e.minimum*3/4 && overlongCount > 0
 	if isStart || overlongCount > 1 || len(e.durations) == durationSampleCount && longest <= e.current/2 {
-		if e.current = e.minimum; longest > getMaxDuration(e.minimum) {
+		e.current = e.minimum
+		if longest > getMaxDuration(e.minimum) {
 			e.current = min(media.RoundTargetDuration(longest), maxTargetDuration)
 		}
 	}

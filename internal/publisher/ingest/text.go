@@ -85,7 +85,8 @@ func (q *textQueue) takeSegment(target *slot) (segment []byte, initLength int) {
 			q.sentCues = append(q.sentCues[max(0, len(q.sentCues)+1-maxSentCueCount):], cue)
 		}
 	}
-	if q.cues = remaining; len(segment) == initLength {
+	q.cues = remaining
+	if len(segment) == initLength {
 		return nil, 0
 	}
 	return segment, initLength

@@ -59,7 +59,8 @@ func (p *Placer) buildMoveOffer(now time.Duration, reporter *edge) (offer loadre
 		if !r.isFresh(now) || r.pool.room < 1 {
 			continue
 		}
-		if room += r.pool.room; isHome {
+		room += r.pool.room
+		if isHome {
 			offer.Returns = append(offer.Returns, loadreport.ReturnOffer{Region: r.id, Count: divideRoom(r.pool.room)})
 		}
 	}

@@ -19,7 +19,8 @@ func TuneHost(ports []uint16) (deviceNames []string, err error) {
 	devices, err := netlink.LinkList()
 	for _, device := range devices {
 		routes, listErr := netlink.RouteList(device, netlink.FAMILY_ALL)
-		if err = errors.Join(err, listErr); len(routes) > 0 && device.Attrs().Flags&net.FlagLoopback == 0 {
+		err = errors.Join(err, listErr)
+		if len(routes) > 0 && device.Attrs().Flags&net.FlagLoopback == 0 {
 			deviceNames, err = append(deviceNames, device.Attrs().Name), errors.Join(err, TuneDevice(device, ports))
 		}
 	}

@@ -113,7 +113,8 @@ func (c *Conn) moveToIndex(index *owners.Index[*Conn], owner string) {
 	if c.index != nil {
 		c.index.Remove(c.entry)
 	}
-	if c.index = index; index != nil {
+	c.index = index
+	if index != nil {
 		c.entry = index.Add(owner, c)
 	}
 }

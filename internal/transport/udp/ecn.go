@@ -16,7 +16,8 @@ func (s *Sender) SetECNCapable() { s.setTrafficClass(ecnCapable) }
 func (s *Sender) setTrafficClass(value uint32) {
 	slot := s.getCurrentSlot()
 	control := &slot.source
-	if control.Level, control.Type = unix.SOL_IPV6, unix.IPV6_TCLASS; slot.destination.decodeAddress().Addr().Is4() {
+	control.Level, control.Type = unix.SOL_IPV6, unix.IPV6_TCLASS
+	if slot.destination.decodeAddress().Addr().Is4() {
 		control.Level, control.Type = unix.SOL_IP, unix.IP_TOS
 	}
 	binary.NativeEndian.PutUint32(control.info[:], value)

@@ -192,7 +192,8 @@ func (s *Sender) adaptMethod() {
 	case s.method == MethodZeroCopy && queue.completedCount >= trialMessageCount:
 		// A copy after MSG_ZEROCOPY loses about ten times what a message without one gains.
 		if 10*queue.copiedCount > queue.completedCount {
-			if s.method, state.messageCount = MethodCopy, 0; supportsSplice {
+			s.method, state.messageCount = MethodCopy, 0
+			if supportsSplice {
 				s.method = MethodSplice
 			}
 		}

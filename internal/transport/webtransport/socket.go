@@ -116,7 +116,8 @@ func (s *packetSocket) receiveBatch() (err error) {
 	}
 	s.unread, err = s.receiver.Receive(time.Time{})
 	now := time.Now()
-	if s.recentCount += len(s.unread); len(s.unread) < receiveBatchSize {
+	s.recentCount += len(s.unread)
+	if len(s.unread) < receiveBatchSize {
 		if s.recentCount >= frequentCount {
 			s.readTime = now.Add(readInterval)
 		}

@@ -61,7 +61,8 @@ func (q *symbolQueue) takeSymbols(now time.Duration, buffers Buffers, tag wire.S
 			keptLength += copy(q.buffer[keptLength:], record)
 		}
 	}
-	if q.length = keptLength; keptLength == 0 || now >= q.expiryTime {
+	q.length = keptLength
+	if keptLength == 0 || now >= q.expiryTime {
 		q.release(buffers)
 	}
 }
