@@ -30,14 +30,9 @@ func (h *Handler) servePull(writer http.ResponseWriter, request *http.Request) (
 	var text viewerhttp.Text
 	switch r.file, isValid = hlsformat.ParseFile(request.PathValue("rendition"), request.PathValue("file")); {
 	case request.PathValue("rendition") == "" && request.PathValue("file") == hlsformat.MultivariantFileName:
-		route, err := hlsformat.ParseRoute("", request.URL.Query())
-		if err != nil {
-			return errBadQuery
+		if text, err = r.renderPullMultivariant(); err != nil {
+			return err
 		}
-		newest := r.getNewestEntry()
-		playlist := hlsformat.Multivariant{Renditions: newest.Renditions, Program: newest.Program, Recent: r.recent, ReplayOffset: route.ReplayOffset, OverflowURL: "./"}
-		playlist.MaxBitrate = hlsformat.ParseMaxBitrate(request.URL.Query())
-		text = viewerhttp.NewText(playlist.Render()[len(hlsformat.PlaylistHeader):])
 	case !isValid:
 		return errNotFound
 	case r.file.Playlist == "":
@@ -50,4 +45,17 @@ func (h *Handler) servePull(writer http.ResponseWriter, request *http.Request) (
 	hlsformat.SetPlaylistHeaders(writer.Header())
 	h.sendBody(&responseWriter{ResponseWriter: writer, handler: h, request: r}, text.Encode(writer.Header(), request, hlsformat.PlaylistHeader))
 	return nil
+}
+
+// renderPullMultivariant returns a playlist with relative URIs. Like those of the store, it lacks hlsformat.PlaylistHeader.
+func (r *mediaRequest) renderPullMultivariant() (viewerhttp.Text, error) {
+	query := r.URL.Query()
+	route, err := hlsformat.ParseRoute("", query)
+	if err != nil {
+		return viewerhttp.Text{}, errBadQuery
+	}
+	newest := r.getNewestEntry()
+	playlist := hlsformat.Multivariant{Renditions: newest.Renditions, Program: newest.Program, Recent: r.recent, ReplayOffset: route.ReplayOffset, OverflowURL: "./"}
+	playlist.MaxBitrate = hlsformat.ParseMaxBitrate(query)
+	return viewerhttp.NewText(playlist.Render()[len(hlsformat.PlaylistHeader):]), nil
 }
