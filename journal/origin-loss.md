@@ -28,6 +28,7 @@ discontinuities too, so playheads continue.
 
 **A spool from elsewhere.** The first form believed every spool. A standby whose spool came from a rehearsal, or from before a wipe, then took the lease of a running channel and filled it with gaps.
 If it was more than the retention ahead, it also expired the whole replay window. The end now names its timeline, and that of another timeline applies only to a channel without entries.
+That alone failed 1 of 2,100 seeds, in which a backup from before a wipe was restored. A channel therefore keeps the ID of the timeline that it continues.
 
 **A second cause of the freeze.** The feed's position was the log index, and relays keep the highest that they have seen. After a loss they would pass on nothing until the index had caught up,
 even if only clock steps were lost. The position is now the index plus the latest save time. Sending the whole window on every connection would have needed no clock, at 16 entries per channel each time.
@@ -63,3 +64,4 @@ A replica that runs while it is given up with a loss is cut off from publishers 
 | 7 of about 900 | A suspended survivor won the election, the abandoned replica returned, and nobody readmitted the leader. | A leader readmits itself. |
 | 1 of 10,000 | All three restarted before one survivor knew that the new branch was committed, and waited on a conflict. | Its uncommitted entries count for that branch. |
 | 3 | The checker expected files that only lost disks held, and dated an entry by a later replica. | Errors of the new checks |
+| 1 of 2,100 | The checker missed an entry that only cut-off replicas had published, and rejected its later acknowledgement. | It checks those entries when the replica has a quorum again. |

@@ -72,6 +72,7 @@ func (c *checker) allowLoss() { c.lastLosableSequence = uint64(len(c.visible)) }
 func (c *checker) checkPublishedEntry(p *process, entry *media.Entry) {
 	digest := getDigest(entry.Renditions)
 	if c.saveTimes[digest] = cmp.Or(c.saveTimes[digest], c.now); p.isCutOffFromClients {
+		p.withheldEntries = append(p.withheldEntries, entry)
 		return
 	}
 	c.shieldStatus = c.shieldStatus.SelectLater(upload.ChannelStatus{LastSequence: entry.Sequence, End: entry.Start + entry.Duration})
@@ -189,6 +190,9 @@ func (c *checker) checkProcess(p *process) {
 		c.checkConfirmedRead(p, p.reads[0])
 		if c.now-time.Duration(p.reads[0].id) < 400*time.Millisecond && status.SuspendedID == 0 && status.MissingFileCount == 0 {
 			p.hasStaleSuspension, p.mayHaveOtherBranch, p.isCutOffFromClients = false, false, false
+			for ; len(p.withheldEntries) > 0; p.withheldEntries = p.withheldEntries[1:] {
+				c.checkPublishedEntry(p, p.withheldEntries[0])
+			}
 		}
 	}
 }

@@ -80,6 +80,8 @@ type process struct {
 	shieldStatus upload.ChannelStatus
 	// isCutOffFromClients holds from a lossy recovery without this replica until it has a quorum again.
 	isCutOffFromClients bool
+	// withheldEntries were published during that time. Clients see them when it ends.
+	withheldEntries []*media.Entry
 }
 
 type fetch struct {

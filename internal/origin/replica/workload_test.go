@@ -46,7 +46,11 @@ func (p *publisher) uploadNext() {
 	if target := p.drawMachine().process; target != nil {
 		entry := newEntry(p.id, p.known.LastSequence+1)
 		entry.Known = p.known
-		target.uploadEntry(entry, uploadTimeout, func(result upload.Result) { p.known = p.known.SelectLater(result.ChannelStatus) })
+		target.uploadEntry(entry, uploadTimeout, func(result upload.Result) {
+			if result.LastSequence > p.known.LastSequence || result.TimelineID != p.known.TimelineID {
+				p.known = result.ChannelStatus
+			}
+		})
 	}
 	p.scheduleEvent(p.drawDuration(2*uploadInterval), p.uploadNext)
 }

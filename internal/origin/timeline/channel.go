@@ -29,6 +29,8 @@ type Channel struct {
 	LastSequence  uint64
 	End           time.Duration
 	Discontinuity uint32
+	// TimelineID, unless 0, is the earlier timeline whose sequence numbers the channel continues.
+	TimelineID uint64
 
 	// PublisherID has saved every entry from PublisherFirstSequence on, and is
 	// the only publisher that may append until State.Clock reaches LeaseEnd.

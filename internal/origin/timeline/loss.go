@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -22,6 +23,7 @@ func (c *Channel) hasLostEntries(known upload.ChannelStatus, timelineID uint64) 
 // They become gaps with the renditions and tracks of request, so that no sequence number names a second segment.
 func (c *Channel) skipLostEntries(request *upload.Entry, command *Command, saveClock time.Duration, change *Change) {
 	known := request.Known
+	c.TimelineID = cmp.Or(known.TimelineID, c.TimelineID)
 	lostCount := known.LastSequence - c.LastSequence
 	if len(c.Entries) == 0 || lostCount > uint64(command.Retention/max(request.TargetDuration, ClockStep)) {
 		// No entry precedes the lost ones within the retention, so they count as expired.

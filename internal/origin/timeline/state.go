@@ -135,7 +135,7 @@ func (s *State) ListSegments() []upload.Segment {
 // GetChannelStatus returns what precedes the next entry of the channel name.
 func (s *State) GetChannelStatus(name string) upload.ChannelStatus {
 	channel := cmp.Or(s.Channels[name], &s.Retired)
-	return upload.ChannelStatus{LastSequence: channel.LastSequence, End: channel.End, Discontinuity: channel.Discontinuity, TimelineID: s.ID}
+	return upload.ChannelStatus{LastSequence: channel.LastSequence, End: channel.End, Discontinuity: channel.Discontinuity, TimelineID: cmp.Or(channel.TimelineID, s.ID)}
 }
 
 // Apply executes a committed command.
@@ -171,7 +171,7 @@ func (s *State) saveEntry(request *upload.Entry, command *Command, change *Chang
 		}
 		channel = new(s.Retired)
 	}
-	if channel.hasLostEntries(request.Known, s.ID) {
+	if channel.hasLostEntries(request.Known, cmp.Or(channel.TimelineID, s.ID)) {
 		channel.skipLostEntries(request, command, s.Clock+saveClockMargin, change)
 		s.Channels[request.Channel] = channel
 	}

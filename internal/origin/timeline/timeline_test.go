@@ -213,6 +213,16 @@ func TestStatusOfAnotherTimelineExpiresNoEntry(t *testing.T) {
 	}
 }
 
+func TestBackupFromBeforeAWipeSkipsTheEntriesSinceThen(t *testing.T) {
+	backup, wiped, next := newState(t, newEntry(1, 1, "a")), &State{Channels: map[string]*Channel{}}, newEntry(1, 2, "b")
+	next.Known = backup.GetChannelStatus("match")
+	known := wiped.Apply(new(NewUploadCommand(backup.ID+100, []upload.Entry{next}, time.Hour))).Result.ChannelStatus
+	next.Sequence, next.Known = 3, known
+	if change := backup.Apply(new(NewUploadCommand(1, []upload.Entry{next}, time.Hour))); change.Result.Outcome != upload.Saved || change.LostCount != 1 {
+		t.Errorf("expected sequence 3 to be saved after 1 lost entry, got %+v after %d", change.Result, change.LostCount)
+	}
+}
+
 func TestFileNumbersOfATrackHaveNoHoles(t *testing.T) {
 	var entries []upload.Entry
 	for index, tracks := range [][]media.Track{

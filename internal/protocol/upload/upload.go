@@ -78,7 +78,7 @@ type ChannelStatus struct {
 	// End and Discontinuity are the media time and the count of discontinuities after that entry.
 	End           time.Duration `json:"end,omitempty"`
 	Discontinuity uint32        `json:"discontinuity,omitempty"`
-	// TimelineID identifies the log that has numbered the entries. It is 0 from a shield.
+	// TimelineID identifies the log in which the numbering began. It is 0 from a shield.
 	TimelineID uint64 `json:"timeline_id,omitempty,string"`
 }
 
