@@ -218,11 +218,9 @@ func (c *matrixCase) checkPlayers(fault matrixFault, playerPattern *regexp.Regex
 		if strings.HasPrefix(player.name, "hls.js") && fault.name == "silent_edge" && actual.longestFreeze > maxFreeze {
 			c.t.Errorf("%s: %s, expected no freeze", player.name, actual)
 		}
-		if fault.maxFreeze >= resumeLimit {
-			// The two players meet the fault with buffers that differ by up to one segment.
-			control.longestFreeze += 2 * time.Second
-		}
-		if actual.decodeErrorCount > 0 || actual.startDelay == 0 || hasFailed(actual) && !hasFailed(control) || actual.hasStopped && !control.hasStopped {
+		// The two players meet the fault with buffers that differ by up to one segment.
+		isExcused := hasFailed(control) || fault.maxFreeze >= resumeLimit && actual.longestFreeze <= control.longestFreeze+2*time.Second
+		if actual.decodeErrorCount > 0 || actual.startDelay == 0 || hasFailed(actual) && !isExcused || actual.hasStopped && !control.hasStopped {
 			c.t.Errorf("%s: %s, expected an undamaged picture and a freeze of at most %s", player.name, actual, fault.maxFreeze)
 		}
 	}

@@ -82,7 +82,7 @@ func (d *deployment) followPlaylist(playlistURL string) {
 
 func TestExcessViewersOverflowToCDN(t *testing.T) {
 	reserveCores(t)
-	const slotCount = 100
+	const slotCount = 400
 	d, cdn := startDeploymentWithCDN(t, slotCount)
 	var followers sync.WaitGroup
 	t.Cleanup(followers.Wait)
@@ -99,7 +99,7 @@ func TestExcessViewersOverflowToCDN(t *testing.T) {
 			edgeCount++
 		}
 		followers.Go(func() { d.followPlaylist(playlistURL) })
-		time.Sleep(40 * time.Millisecond)
+		time.Sleep(10 * time.Millisecond)
 		return edgeCount >= slotCount*9/10 && edgeCount+overflowCount >= slotCount*3/2
 	})
 	if edgeCount > slotCount*95/100 {
@@ -118,8 +118,8 @@ func TestExcessViewersOverflowToCDN(t *testing.T) {
 	}
 	log := testutil.RequireValue(os.ReadFile(cdn.directory + "/access.log"))
 	hitCount, missCount := len(regexp.MustCompile("HIT|UPDATING").FindAll(log, -1)), len(regexp.MustCompile("MISS|EXPIRED").FindAll(log, -1))
-	if t.Logf("%d viewers on the CDN had %d hits and %d misses", overflowCount, hitCount, missCount); hitCount < 9*missCount {
-		t.Error("expected a hit ratio of at least 90%")
+	if t.Logf("%d viewers on the CDN had %d hits and %d misses", overflowCount, hitCount, missCount); hitCount <= 19*missCount {
+		t.Error("expected a hit ratio of over 95%")
 	}
 
 	for _, url := range []string{

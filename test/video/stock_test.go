@@ -167,14 +167,7 @@ func (d *deployment) holdSessions(count int) {
 	var pollers sync.WaitGroup
 	d.t.Cleanup(pollers.Wait)
 	for range count {
-		var playlistURL string
-		testutil.WaitUntil(d.t, "steering places a session", func() bool {
-			playlist, _, err := d.fetchURL(d.JoinURL)
-			if err == nil {
-				playlistURL = listURIs(playlist)[len(renditions)-1]
-			}
-			return err == nil
-		})
+		playlistURL := listURIs(d.joinWithRetry())[len(renditions)-1]
 		testutil.WaitUntil(d.t, "the edge admits the session", func() bool {
 			_, _, err := d.fetchURL(playlistURL)
 			return err == nil

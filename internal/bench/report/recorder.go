@@ -69,7 +69,8 @@ func (r *Recorder) Observe(viewer *Viewer, step *history.Step) {
 		r.recordInterval(viewer, step, &step.Intervals[index])
 	}
 	if step.IsStart {
-		viewer.unmatchedSaveDelay = step.SaveDelay
+		// No window includes the warm-up, so a skip must not be counted there.
+		viewer.unmatchedSaveDelay = min(step.SaveDelay, max(0, step.Session.PlayingSince))
 		r.recordStart(viewer, step)
 	}
 	r.recordEdgeChange(viewer, step)

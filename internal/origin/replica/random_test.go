@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"strings"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -69,12 +70,19 @@ func simulateSeed(seed uint64) (s *simulation, faultCounts map[string]int) {
 // continue safely by itself (journal/origin-loss.md), so an operator then stops the faulty one and recovers, without accepting a loss.
 func (s *simulation) requireProgressDuringPartition(hasSuspension bool) {
 	faulty, isSendBlocked := s.drawMachine(), s.drawEvent(0.5)
-	for other := range s.machines {
+	var suspendedIDs []uint64
+	for other, m := range s.machines {
+		if m.isActive() {
+			suspendedIDs = append(suspendedIDs, m.process.replica.GetStatus().SuspendedID)
+		}
 		s.isBlocked[faulty.id-1][other], s.isBlocked[other][faulty.id-1] = isSendBlocked, !isSendBlocked
 	}
 	expectedSequence := uint64(len(s.checker.visible)) + 5
 	hasProgressed := func() bool { return s.checker.lastAcknowledgedSequence >= expectedSequence }
 	if hasSuspension && !s.runUntil(30*time.Second, hasProgressed) {
+		if !slices.ContainsFunc(faulty.listPeers(), func(m *machine) bool { return slices.Contains(suspendedIDs, m.id) }) {
+			s.checker.reportViolation("liveness: uploads wait for replica %d, although neither other one was suspended", faulty.id)
+		}
 		faulty.crashProcess()
 		defer faulty.startProcess()
 		s.runFor(2 * time.Second)

@@ -87,8 +87,8 @@ func TestBothRemainingReplicasRestartTogether(t *testing.T) {
 	if err := s.recoverWithout(c, true); err != nil {
 		t.Fatal(err)
 	}
-	if s.requireProgress(3 * time.Second); len(b.disk.files) <= savedCount {
-		t.Errorf("expected more than %d files, got %d", savedCount, len(b.disk.files))
+	if s.requireProgress(3 * time.Second); len(b.disk.files) <= savedCount || s.checker.lostCount > 0 {
+		t.Errorf("expected more than %d files and no lost entry, got %d and %d", savedCount, len(b.disk.files), s.checker.lostCount)
 	}
 }
 

@@ -412,9 +412,9 @@ var timelineCases = map[string]struct {
 	"spool refuses a segment": {
 		script: func(e *encoder) {
 			e.putRounds(0)
-			e.sink.err = errors.New("spool is full")
+			e.sink.setError(errors.New("spool is full"))
 			e.putRounds(2)
-			e.sink.err = nil
+			e.sink.setError(nil)
 			e.putRounds(4, 6)
 		},
 		expected: "|2xx |2xx 2xx", expectedError: "segment is lost: spool is full",

@@ -24,6 +24,12 @@ type recordingSink struct {
 	err         error
 }
 
+func (s *recordingSink) setError(err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.err = err
+}
+
 func (s *recordingSink) Submit(_ context.Context, submission *publisher.Submission) (uint64, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
