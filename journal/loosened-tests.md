@@ -1,0 +1,44 @@
+# Tests that had been loosened
+
+Several tests had been relaxed after a failure. A model that wrote none of the fixes compared each with its history. The verdicts are that model's reading, not a person's.
+
+## Loosened before 4d16799
+
+| Test | Before | Loosened | Now | Fix | Verdict |
+|---|---|---|---|---|---|
+| Narrowed uplink with real TCP | Median within 10%, in CI | A benchmark, which CI did not run | 10%, in CI | It runs with no other test beside it. | As strict |
+| Detection of a narrowing by delay | 0.4 s | 1 s (510de89) | 1 s | None. A shorter time [takes pauses for congestion](uplink-estimate.md). | **Weaker** |
+| Shaka Packager's rendition deadline | The default, 0.7 s | 6 s | The default | After a burst of uploads the wait begins later. | As strict |
+| `TestCorruptSegment` | One report after 150 ms of corruption | After 200 ms (314a533) | 150 ms | The viewer passes the old form again. | As strict |
+| The page's rewind | Over 11 s behind | The request minus 2 s (e12f7de) | The larger of the two | A seek keeps its position by sequence number. | As strict |
+| Stall ratio on slow links | 0.0005 in each of 4 seeds | In the mean of 10 (67945a0) | In each of 10 | [A lower start age](viewer-position.md) | As strict. 2 of 40 seeds exceed it. |
+| Delay from save to play | 3,400 ms | 3,350 (4695f83), then 3,370 | 3,400 ms | The edge's start age | As strict |
+| Join over a satellite | 1,250 ms with 20 kB | 1,350 with 100 kB (4695f83), then 1,320 | Both | The 20 kB case runs again. | As strict |
+| Skips after a 15 s outage | One | Any number (4695f83), then two | One, or two if the first target expires within 1.2 s. Playback within 2.4 s. | The second skip no longer goes to the newest segment. | **Weaker**: 24 of the 30 seeds have two. The time limit is new. |
+| `RandomFaults` | Progress under a permanent fault once all replicas are active | Only after the readmission | The old moment. If another replica was suspended, `recover` without a loss may help. | The test was wrong. | A right correction; see below |
+| The dashboard's agreement | A tolerance in both directions | No lower limit for a figure marked `≥` (1b46d52) | 10% in both directions | [Timeouts are subtracted](dashboard.md). | As strict, but CI does not run it, and it **fails** on stock players' stall ratio. |
+| Campaign: `bystander` for mobile viewers | Every native viewer | Exempt | Checked | The mobile API gives a move's reason. | As strict |
+| Campaign: steered HLS | No exemption | Exempt from a region's death, and from `progress` under a fault of an edge or steering node | Exempt only while one of each is faulty | [Another region serves the manifest](hls-manifest-server.md). | Stricter, with one double fault left out |
+| Rebalancing, in the benchmark | No move of another edge's viewer after a death | Any move that the client calls rebalancing | Only with a gain that the generator sees | A death at home holds the move. | As strict as the metric's definition |
+| Rebalancing, in the campaign | The same | The same, and a move whose destination is faulty | Unchanged | None | **Weaker** |
+| Campaign: a gateway's skip | Judged when it is listed | When it is reported (3b39bac) | Unchanged | None | **Weaker** |
+| The join in a video test's setup | One attempt | Retried after a refusal (214758a) | Unchanged, and used by `holdSessions` too | None | **Weaker** |
+
+The [argument about `RandomFaults`](origin-loss.md) holds for any protocol that continues after a restart with an old disk beside a dead replica. One that waits there could pass the old form, so this is a choice between two outages.
+The test had let the operator help also when the suspended replica itself was the faulty one. It no longer does.
+
+## Replaced since 4d16799
+
+| Test or measure | Change | Verdict |
+|---|---|---|
+| `TestBothRemainingReplicasRestartTogether` | With one disk empty, an operator must run `recover --accept-loss`. | **Weaker**, for safety: the case looks like a revived suspension. It now also requires that no entry is lost. |
+| A rebalancing move that lowers a rendition | Excused after a slowdown of the link to under twice the bitrate, or a region's death. Any effect is excused after a late stream. | **Weaker** than before. The [causes](rebalancing.md) are plausible, but 2 of 4 traced violations ended by this change. |
+| `recordSaveDelay` | Skipped media that was overdue at a viewer's start counts during the outage. | Slightly **weaker**: it adds that time to the watch time, and also applies to a much later skip. It had dropped seconds before 0 s, and no longer does. |
+| The campaign's browsers and mobile viewers | Judged between two seeks. After a background, segments count from the announced edge on. | Right corrections |
+| `TestManifestMovesViewer` | The second edge and the next server may come one manifest later. | A right correction. The move's time limit is the same. |
+| `TestPlayerMatrix` (new) | 5 s at a silence, and 7 s at a gap or restart | 2 s had been added to the control's freeze, so that one of 3.1 s excused any. A passing control now excuses its own freeze plus 2 s. The long form was not run again. |
+| The CDN's hit ratio (new) | 90% with 100 slots | Now over 95% with 400: 98.8 to 99.1% in three runs. The misses do not depend on the audience. |
+| The egress benchmark | Steering's CPU time no longer counts. | Fair against nginx, but a few percent of any gain over earlier figures is this change. |
+| The benchmark's HLS players | Servers have the settings of `spillway tune`. A silent join is repeated after 2.5 s. A built-in player starts with 30% of a segment, and keeps its rendition for the rest. | Favourable. The repeat needs application code, the short entry needs chunked fMP4, and no real built-in player was run. |
+
+Deleted tests went with their code or have a successor. The other changed assertions are as strict.
