@@ -5,9 +5,11 @@ import (
 	"testing"
 
 	"github.com/bolero-sports/spillway/internal/bench/report"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 func TestBenchRunsWebTransportViewers(t *testing.T) {
+	testutil.SkipIfShort(t)
 	w := newBenchWorkspace(t, strings.NewReplacer("loss: 2%", "loss: 2%, webtransport_share: 100%", "count: 4", "count: 1").Replace(smallScenario))
 	window := w.checkReport(w.runCommand("bench", "scenario.yaml", "--report", "report.json")).Windows[report.WholeRun]
 	// The handshake, the CONNECT request and the join take a round trip of 20 ms each.

@@ -71,6 +71,7 @@ func (w *workspace) checkReport(output string, exitCode int) *report.Report {
 }
 
 func TestBenchInjectsEveryFault(t *testing.T) {
+	testutil.SkipIfShort(t)
 	w := newBenchWorkspace(t, smallScenario+everyFault)
 	result := w.checkReport(w.runCommand("bench", "scenario.yaml", "--report", "report.json", "--history", "history", "--output-directory", "run"))
 	if joinCount := result.Windows[report.WholeRun].JoinCount; len(result.Faults) != 10 || joinCount != 40 {
@@ -89,6 +90,7 @@ func TestBenchInjectsEveryFault(t *testing.T) {
 }
 
 func TestBenchReportsLostSegments(t *testing.T) {
+	testutil.SkipIfShort(t)
 	w := newBenchWorkspace(t, smallScenario+`faults:
   - {at: 5s, action: kill, role: publisher}
   - {at: 5s, action: restart, role: origin, disk: wipe, duration: 0s}
@@ -97,6 +99,7 @@ func TestBenchReportsLostSegments(t *testing.T) {
 }
 
 func TestBenchOnTwoMachines(t *testing.T) {
+	testutil.SkipIfShort(t)
 	w := newBenchWorkspace(t, smallScenario+"faults: [{at: 3s, action: kill, role: edge, count: 1, select: busiest}]")
 	w.requireCommand("bench", "secrets", "secrets")
 	hosts := fmt.Sprintf("127.%[1]d.%[2]d.1,127.%[1]d.%[2]d.2", 1+rand.IntN(254), rand.IntN(256))
@@ -192,6 +195,7 @@ func requireTunnelDevice(tb testing.TB) {
 }
 
 func TestBenchRunsHLSViewers(t *testing.T) {
+	testutil.SkipIfShort(t)
 	requireTunnelDevice(t)
 	w := newBenchWorkspace(t, strings.Replace(smallScenario, "loss: 2%", "loss: 2%, hls_share: 50%, upstream_bandwidth: 1Mbps", 1)+"client_network_count: 5\n")
 	players := w.checkReport(w.runCommand("bench", "scenario.yaml", "--report", "report.json")).Windows[report.WholeRun].Players

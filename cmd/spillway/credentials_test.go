@@ -25,6 +25,7 @@ import (
 )
 
 func TestEveryListenerRefusesInvalidCredentials(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	d := startDeployment(t)
 	d.startViewer().waitForSegment()

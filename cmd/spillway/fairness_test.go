@@ -14,6 +14,7 @@ import (
 )
 
 func TestOneTokenCannotLockOutOtherViewers(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const slotCount = 3 * 12
 	t.Parallel()
 	d := startDeployment(t)

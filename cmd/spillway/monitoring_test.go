@@ -34,6 +34,7 @@ func (d *monitoredDeployment) startViewers(count int) time.Time {
 }
 
 func TestOperatorSeesViewersFreeze(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	d := startMonitoredDeployment(t)
 	d.startViewers(12)
@@ -68,6 +69,7 @@ func TestOperatorSeesViewersFreeze(t *testing.T) {
 }
 
 func TestOperatorSeesNodesFailAndAppear(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	d := startMonitoredDeployment(t)
 	d.expectOnPage(d.joinWithHLS(), "#groups", `final, HLS\s+\d\s+0\s+(–|≈ \S+)\s+0.2/s`)
@@ -130,6 +132,7 @@ func (d *monitoredDeployment) joinWithHLS() time.Time {
 }
 
 func TestOperatorSeesRefusedViewersAndTheirWait(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	d := startMonitoredDeployment(t)
 	text := d.readFile("spillway.yaml")
@@ -200,6 +203,7 @@ func TestAlertRulesAndManualNameOnlyExistingMetrics(t *testing.T) {
 }
 
 func TestOperatorSeesViewersThatLostTheirEdgeAndFindNoRoom(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	d := startMonitoredDeployment(t)
 	d.replaceInConfig("max_viewers: 1000", "max_viewers: 7")

@@ -82,6 +82,7 @@ func TestViewerPlaysThroughReloadAndKeyRotation(t *testing.T) {
 }
 
 func TestViewerPlaysThroughDrainCrashAndRollingRestart(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	d := startDeployment(t)
 	viewer := d.startViewer()

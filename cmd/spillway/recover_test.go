@@ -23,9 +23,7 @@ func (w *workspace) startKillableNode(role, name string) *process.Process {
 // The publisher is lost with the replicas, so only the shields know where the channel ended.
 func TestViewersPlayAgainAfterLossyRecovery(t *testing.T) {
 	t.Parallel()
-	if testing.Short() {
-		t.Skip("plays for 30 s")
-	}
+	testutil.SkipIfShort(t)
 	d := initDeployment(t)
 	var replicas []*process.Process
 	for _, replica := range d.config.Origins {

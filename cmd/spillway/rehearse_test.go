@@ -39,9 +39,7 @@ func (w *workspace) startTwoRegions(publishArguments ...string) []string {
 
 func TestRehearsalFromTwoMachinesClaimsOnlyWhatViewersObserve(t *testing.T) {
 	t.Parallel()
-	if testing.Short() {
-		t.Skip("plays for 20 s")
-	}
+	testutil.SkipIfShort(t)
 	w := newWorkspace(t)
 	testutil.RequireSuccess(t, os.WriteFile(w.getPath("small.yaml"), []byte(smallRehearsal), 0o600))
 	arguments := append(w.startTwoRegions("--renditions", "100kbps,200kbps"), "small.yaml", "--machine-count", "2")

@@ -21,6 +21,7 @@ import (
 )
 
 func TestCrashAtEveryFailpoint(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	c, stream := startCluster(t), newTestStream()
 	lastSequence := 0
@@ -49,6 +50,7 @@ func TestCrashAtEveryFailpoint(t *testing.T) {
 }
 
 func TestEachReplicaIsKilledWipedAndRolledBackUnderLoad(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	c, stream := startCluster(t), newTestStream()
 	stream.SegmentDuration = 250 * time.Millisecond
@@ -173,6 +175,7 @@ func TestCorruptLogIsRecovered(t *testing.T) {
 }
 
 func TestFullDiskCostsOnlyItsReplica(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	c, stream := startCluster(t), newTestStream()
 	for index, failpoint := range []storage.Failpoint{storage.BeforeSegmentWrite, storage.BeforeLogSync} {

@@ -44,6 +44,7 @@ func (m *member) postAsAdmin(path string) {
 }
 
 func TestDiskFromAnEarlierTimelineIsArchived(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	c, rehearsal, stream := startCluster(t), newTestStream(), newTestStream()
 	rehearsal.Seed++
@@ -100,6 +101,7 @@ func TestReplicaWithoutPeersIsNotReady(t *testing.T) {
 }
 
 func TestSurvivorsRestartBesideADeadReplica(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	c, stream := startCluster(t), newTestStream()
 	a, b, dead := c.members[0], c.members[1], c.members[2]

@@ -57,3 +57,11 @@ func SkipOutsideCI(t testing.TB, reason string) {
 	}
 	t.Skip(reason)
 }
+
+// SkipIfShort skips a test that takes more than a few seconds, so that `go test -short ./...` stays a quick check.
+func SkipIfShort(t testing.TB) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("the test is slow and -short is set")
+	}
+}

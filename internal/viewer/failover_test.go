@@ -9,6 +9,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/netem"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 func createLossyLinkClass(loss float64) *netem.LinkClass {
@@ -210,6 +211,7 @@ func TestReturnToLiveOutlastsShortOutage(t *testing.T) {
 }
 
 func TestReturnToLiveDuringFailoverEndsInLiveSession(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for delay := time.Duration(0); delay < 3*second; delay += 30 * millisecond {
 		s := newSimulation(t, 1)
@@ -229,6 +231,7 @@ func TestReturnToLiveDuringFailoverEndsInLiveSession(t *testing.T) {
 }
 
 func TestLossAndShortOutagesCauseNoMove(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for seed := range uint64(20) {
 		s := newSimulation(t, seed)
@@ -256,6 +259,7 @@ func TestSuspendedViewerKeepsItsEdge(t *testing.T) {
 
 // TestRandomFaultsKeepOrderAndEndInPlayback relies on finish for order, silence and leaks.
 func TestRandomFaultsKeepOrderAndEndInPlayback(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for seed := range uint64(200) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -295,6 +299,7 @@ func testRandomFaults(t *testing.T, seed uint64) {
 
 // The outages end before the edge expires the session.
 func TestOutageOfTheViewersOwnLinkCausesNoMove(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for outage := 500 * millisecond; outage < 2800*millisecond; outage += 37 * millisecond {
 		s := newSimulation(t, uint64(outage))
@@ -310,6 +315,7 @@ func TestOutageOfTheViewersOwnLinkCausesNoMove(t *testing.T) {
 }
 
 func TestLossyLinkAtTheLowestBitrateCausesNoMove(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for seed := range uint64(20) {
 		s, class := newSimulation(t, seed), createLossyLinkClass(0.08)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 // partitionCount is the number of seeded cases of each test.
@@ -63,6 +64,7 @@ func (s *simulation) isolateEdge(edge *testEdge) {
 }
 
 func TestViewerPlaysNothingOldFromEdgeThatWasIsolated(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	runPartitions(t, func(s *simulation, edge *testEdge) time.Duration {
 		s.isolateEdge(edge)
@@ -71,6 +73,7 @@ func TestViewerPlaysNothingOldFromEdgeThatWasIsolated(t *testing.T) {
 }
 
 func TestViewerSkipsNoUnsavedSegmentIfEncoderStoppedDuringIsolation(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	runPartitions(t, func(s *simulation, edge *testEdge) time.Duration {
 		const outage = 20 * second
@@ -88,6 +91,7 @@ func TestViewerSkipsNoUnsavedSegmentIfEncoderStoppedDuringIsolation(t *testing.T
 }
 
 func TestViewerPlaysNothingOldAfterJoiningEdgeWithoutShields(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	runPartitions(t, func(s *simulation, edge *testEdge) time.Duration {
 		s.now += s.drawDuration(segmentDuration)
@@ -98,6 +102,7 @@ func TestViewerPlaysNothingOldAfterJoiningEdgeWithoutShields(t *testing.T) {
 }
 
 func TestViewerPlaysNothingOldIfEdgeDiesBeforeBacklogIsSaved(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	runPartitions(t, func(s *simulation, edge *testEdge) time.Duration {
 		outageStart, outageEnd := s.now-s.drawDuration(10*second), s.now+second+s.drawDuration(2*second)
@@ -117,6 +122,7 @@ func TestViewerPlaysNothingOldIfEdgeDiesBeforeBacklogIsSaved(t *testing.T) {
 }
 
 func TestViewerPlaysNothingOldIfEncoderGetsAheadWhileEdgeIsSilent(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const lastRegularSequence = 53
 	runPartitions(t, func(s *simulation, edge *testEdge) time.Duration {

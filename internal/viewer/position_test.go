@@ -3,6 +3,8 @@ package viewer
 import (
 	"testing"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 func (s *simulation) getLastEvent(kind EventKind) Event {
@@ -163,6 +165,7 @@ func TestTicketsDoNotPostponeTheTokensRenewal(t *testing.T) {
 }
 
 func TestMarginReturnsAfterAnEncoderRestart(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	runInEachMode(t, func(t *testing.T, create func(uint64) *simulation) {
 		for outage := 200 * millisecond; outage < 7*second; outage += 330 * millisecond {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 // newPartSimulation has a viewer that plays parts, on a clean link with roundTrip.
@@ -70,6 +71,7 @@ func TestSlowNetworkRarelyStallsInTheFirstSegment(t *testing.T) {
 }
 
 func TestEarlyStartLeavesTimeForAFailover(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	runInEachMode(t, func(t *testing.T, create func(uint64) *simulation) {
 		for seed := range uint64(60) {
@@ -136,6 +138,7 @@ func TestPreparedJoinAndChannelChangeNeedNoPadding(t *testing.T) {
 }
 
 func TestMoveKeepsTheRendition(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	runInEachMode(t, func(t *testing.T, create func(uint64) *simulation) {
 		for seed := range uint64(10) {

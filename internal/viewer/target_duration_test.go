@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 // computePlayedPosition returns the timeline position of a player that has obeyed the events up to now.
@@ -48,6 +49,7 @@ func (s *simulation) measureCurrentLagExcess(since time.Duration) (longest time.
 }
 
 func TestLagFollowsChangesOfTargetDuration(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const longSequence = 54
 	runInEachMode(t, func(t *testing.T, create func(seed uint64) *simulation) {

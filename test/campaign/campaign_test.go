@@ -52,6 +52,7 @@ func isLongForm() bool {
 }
 
 func TestCampaign(t *testing.T) {
+	testutil.SkipIfShort(t)
 	switch directory := os.Getenv(directoryVariable); {
 	case *recordPath != "":
 		run, err := record.Read(*recordPath)

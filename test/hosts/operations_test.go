@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/client"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 var (
@@ -43,9 +44,7 @@ type oracle struct {
 }
 
 func TestRandomOperationsKeepThePosition(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it runs in real time")
-	}
+	testutil.SkipIfShort(t)
 	c := startCluster(t)
 	var viewers sync.WaitGroup
 	for name, openPlayer := range playerOpeners {

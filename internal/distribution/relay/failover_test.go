@@ -16,6 +16,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
 	"github.com/bolero-sports/spillway/internal/distribution/relay"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 var blocked = feedtest.Link{IsBlocked: true}
@@ -88,6 +89,7 @@ var faults = map[string]func(f *fixture, index int){
 }
 
 func TestFaultDelaysNoSegmentBeyondViewerMargin(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, injectFault := range faults {
 		t.Run(name, func(t *testing.T) {
 			var worstDelay time.Duration

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/netem"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 const sharedBandwidth = 10e6
@@ -56,6 +57,7 @@ func measureShares(queue string, isBBR bool, seed uint64) (viewerShares, tcpShar
 }
 
 func TestViewerAndCUBICEachKeepAFifthOfTheLink(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, queue := range []string{"30ms", "100ms", "400ms", "pie", "codel", "pie+ecn", "codel+ecn"} {
 		t.Run(queue, func(t *testing.T) {
 			t.Parallel()
@@ -70,6 +72,7 @@ func TestViewerAndCUBICEachKeepAFifthOfTheLink(t *testing.T) {
 
 // The viewer has to yield for some seconds before it can tell BBR from other viewers, so this test takes its median share.
 func TestViewerRegainsAFifthOfTheLinkFromBBR(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, queue := range []string{"30ms", "100ms", "400ms", "pie", "codel"} {
 		t.Run(queue, func(t *testing.T) {
 			t.Parallel()

@@ -61,6 +61,7 @@ func TestMaxViewersHoldsAndFreesOnClose(t *testing.T) {
 }
 
 func TestEdgeFindsItsRealCapacityAndRecovers(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const configured, limited = 40e6, 26e6
 	s := newSimulation(t, configured, 1000, smallLadder...)
@@ -94,6 +95,7 @@ func TestSlowerLinksLeaveTheCapacity(t *testing.T) {
 }
 
 func TestDeepCapacityDropLeavesNoViewerWithoutSegments(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	runWithSeeds(t, testDeepCapacityDrop, 1, 4, 9)
 }
@@ -111,6 +113,7 @@ func testDeepCapacityDrop(t *testing.T, random netem.Random) {
 }
 
 func TestControlMessagesDoNotDisplaceSmallSegments(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	runWithSeeds(t, func(t *testing.T, random netem.Random) {
 		const capacity, viewerCount = 3.5e6, 500

@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 // The slower fiber links overflow once at their network's rate. Their queues are not shallow,
 // and one viewer that passed for that would keep its whole worker on shortTick.
 func TestOverflowAtTheNetworksRateLeavesBurstsLong(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	s := newSimulation(t, 100e9, 1000, fullLadder...)
 	s.addViewers(12, time.Second, fiberLinks)

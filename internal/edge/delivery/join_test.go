@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/netem"
+	"github.com/bolero-sports/spillway/internal/testutil"
 	playout "github.com/bolero-sports/spillway/internal/viewer"
 )
 
 func TestLossyJoinsStayNearTheLinkFloor(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	s := newSimulation(t, 10e9, 1000, 400e3)
 	viewers := s.addViewers(200, time.Second, mobileLinks)
@@ -39,6 +41,7 @@ func joinKnownNetwork(t *testing.T, random netem.Random, links *netem.LinkClass)
 }
 
 func TestJoinsRecoverFromAnOverflow(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	links := newLinkRange(2e6, 20e6, 0)
 	links.QueueDepth = 10 * time.Millisecond
@@ -49,6 +52,7 @@ func TestJoinsRecoverFromAnOverflow(t *testing.T) {
 }
 
 func TestJoinsOnLongPathsAvoidARepairRound(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	links := newLinkRange(4e6, 40e6, 0)
 	links.RTT = newMillisecondRange(300, 300)
@@ -68,6 +72,7 @@ func TestSmallFirstSegmentsLeaveTheNetworksRate(t *testing.T) {
 }
 
 func TestSlowLinksGetTheSecondSegmentInTime(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	links := newLinkRange(0.9e6, 3e6, 0)
 	links.QueueDepth = 500 * time.Millisecond

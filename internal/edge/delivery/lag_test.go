@@ -9,6 +9,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/checker"
 	"github.com/bolero-sports/spillway/internal/bench/history"
 	"github.com/bolero-sports/spillway/internal/bench/netem"
+	"github.com/bolero-sports/spillway/internal/testutil"
 	playout "github.com/bolero-sports/spillway/internal/viewer"
 )
 
@@ -111,6 +112,7 @@ func (v *testViewer) checkPlayback() (lagExcess time.Duration, isPlaying bool) {
 }
 
 func TestViewersStayWithinLagLimitWithoutNewsOfEarlySave(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const seedCount = 10
 	sources := map[string]irregularSource{"late save": drawLateSave, "backlog": drawBacklog, "slow uploads": drawSlowUploads}

@@ -9,6 +9,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/netem"
 	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/testutil"
 	playout "github.com/bolero-sports/spillway/internal/viewer"
 )
 
@@ -66,6 +67,7 @@ func (w *slowWorker) runStep() {
 }
 
 func TestBusyEdgeRecoversFromAPause(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	runWithSeeds(t, func(t *testing.T, random netem.Random) {
 		const viewerCount = 3000

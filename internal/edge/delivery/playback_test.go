@@ -9,6 +9,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/netem"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/testutil"
 	playout "github.com/bolero-sports/spillway/internal/viewer"
 )
 
@@ -30,6 +31,7 @@ func requireAtLeast[T time.Duration | ~float64 | int](t *testing.T, name string,
 }
 
 func TestRandomLossCostsRepairButNoRendition(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for _, loss := range []float64{0, 0.02, 0.08, 0.2} {
 		s := newSimulation(t, 10e9, 10, 400e3, 2.5e6, 8e6)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/bench/netem"
 	"github.com/bolero-sports/spillway/internal/edge/admission"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 var uplinkSeedCount = flag.Int("uplink-seeds", 4, "number of seeds for each case of the uplink tests")
@@ -78,6 +79,7 @@ func (s *simulation) recordCuts(offset time.Duration) (estimates []float64) {
 }
 
 func TestEdgeFindsNarrowedUplinkWithBothKindsOfViewer(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	runWithMixedAudience(t, func(t *testing.T, s *simulation) {
 		s.scheduleAt(simulationStart+6*time.Second, func() { s.uplink.SetCapacity(narrowedUplink) })
@@ -90,6 +92,7 @@ func TestEdgeFindsNarrowedUplinkWithBothKindsOfViewer(t *testing.T) {
 }
 
 func TestPausesLeaveTheCapacityOfAHealthyUplink(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	runWithMixedAudience(t, func(t *testing.T, s *simulation) {
 		if estimates := s.recordCuts(30 * time.Second); len(estimates) > 0 {

@@ -40,6 +40,7 @@ func pushInRealTimeOrder(t *testing.T, prefix, directory string, totalSeconds fl
 
 // Keyframes every 2.4 s against audio segments of 2 s give in 12 s the drift that 29.97 frames/s gives in 33 minutes.
 func TestSeparateAudioThatDriftsFromVideoIsComplete(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for container, flags := range containerFlags {
 		t.Run(fmt.Sprint(container), func(t *testing.T) {
 			t.Parallel()

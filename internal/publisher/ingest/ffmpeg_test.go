@@ -137,6 +137,7 @@ func runForAllFormats(t *testing.T, test func(t *testing.T, container media.Cont
 }
 
 func TestFFmpegPushIsPlayable(t *testing.T) {
+	testutil.SkipIfShort(t)
 	runForAllFormats(t, func(t *testing.T, container media.Container, flags string) {
 		prefix, sink, stop := startPushServer(t)
 		if err := newFFmpeg(t, prefix, "-readrate 4", flags, "-t 7 -method PUT -hls_flags delete_segments").Run(); err != nil {
@@ -258,6 +259,7 @@ func TestCorruptHeadersAreNotPrependedToSegments(t *testing.T) {
 }
 
 func TestFFmpegRestartIsOneDiscontinuity(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for container, signal := range map[media.Container]syscall.Signal{media.ContainerMPEGTS: syscall.SIGTERM, media.ContainerFMP4: syscall.SIGKILL} {
 		t.Run(signal.String(), func(t *testing.T) {
 			t.Parallel()

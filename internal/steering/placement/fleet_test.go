@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 var isFullSize = flag.Bool("full-size", false, "simulate 40 regions of 60 edges instead of 10 of 6")
@@ -31,6 +32,7 @@ func isLimitedRebalance(move simulatedMove) bool {
 }
 
 func TestViewersOfALargeRegionSpreadOutAndReturn(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, fault := range map[string]struct {
 		start, end func(*simulation, *simulatedRegion)
 		// maxResumeTime runs from the fault, or from the request to leave.
@@ -150,6 +152,7 @@ func TestSurgeSpillsWhileReportsAreLost(t *testing.T) {
 }
 
 func TestSurgeWithinCapacityRebalancesFewViewers(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, utilization := range []float64{0.8, 0.92, 1.05} {
 		runOnSeeds(t, func(t *testing.T, seed uint64) {
 			s, _ := newUnevenFleet(seed)

@@ -24,9 +24,10 @@ type Page struct {
 	t   testing.TB
 }
 
-// FindChromium returns the path of Chromium. Without one, it skips the test outside CI.
+// FindChromium returns the path of Chromium. It skips the test under -short, and outside CI if there is none.
 func FindChromium(t testing.TB) string {
 	t.Helper()
+	testutil.SkipIfShort(t)
 	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
 		if path, err := exec.LookPath(name); err == nil {
 			return path
