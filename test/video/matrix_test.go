@@ -25,6 +25,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/system/process"
 	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/internal/testutil/browsertest"
 )
 
 var (
@@ -251,5 +252,32 @@ func TestVLCPlaysRenditionChangeThroughGateway(t *testing.T) {
 	time.Sleep(resumeLimit)
 	if result := player.getOutcome(since); result.longestFreeze > maxFreeze || result.decodeErrorCount > 0 {
 		t.Errorf("VLC %s, expected an undamaged picture without a freeze", result)
+	}
+}
+
+// Playback starts once Chromium has buffered every listed segment, which with autoplay happens only by chance.
+func TestChromiumStartsAfterBufferingWholePlaylist(t *testing.T) {
+	const script = `const player = Object.assign(video, {autoplay: false, preload: "auto", src: url});
+		video.onloadedmetadata = () => setTimeout(() => video.play(), %d)`
+	t.Parallel()
+	for _, hasTracks := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasTracks=", hasTracks), func(t *testing.T) {
+			reserveCores(t)
+			d := startDeploymentWithOptions(t, video.Options{Container: media.ContainerMPEGTS, EdgeCount: 1, EdgeCapacity: units.Gbps, MaxViewers: 100, OmitsEncoder: hasTracks})
+			if hasTracks {
+				b := d.newBroadcast(t, video.Channel)
+				b.startProgram(b.newFFmpeg(b.encodeBroadcast("fmp4")...))
+			}
+			d.waitForLiveWindow()
+			page := d.openStockPage()
+			for _, delayMilliseconds := range []int{300, 700, 2300} {
+				page.RunScript(fmt.Sprintf("startViewer(%q, %q)", fmt.Sprintf(script, delayMilliseconds), fmt.Sprint(d.JoinURL, "?viewer=", delayMilliseconds)))
+				time.Sleep(700 * time.Millisecond) // The joins cover one segment interval.
+			}
+			page.WaitUntil("viewers.every(({errors, frameTimes}) => errors.length > 0 || frameTimes.length > 40)")
+			if messages := browsertest.Evaluate[[]string](page, "viewers.flatMap(({errors}) => errors)"); len(messages) > 0 {
+				t.Errorf("Chromium reported %q, expected no error", messages)
+			}
+		})
 	}
 }

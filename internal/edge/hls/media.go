@@ -3,6 +3,7 @@ package hls
 import (
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 	"time"
 
@@ -37,10 +38,17 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 			return err
 		}
 	}
+	player := hlsformat.ClassifyPlayer(r.Header)
+	if player.NeedsNewEntry {
+		h.waitForNewEntry(ctx, r)
+	}
 	if r.recent, err = h.store.listRecent(r.getNewestEntry().Channel); err != nil {
 		return err
 	}
-	header, newest, player := r.writer.Header(), r.getNewestEntry(), hlsformat.ClassifyPlayer(r.Header)
+	header, newest := r.writer.Header(), r.getNewestEntry()
+	if player.NeedsNewEntry {
+		r.session.recordListing(r.file.Stream, newest.Sequence)
+	}
 	playlist := hlsformat.MediaPlaylist{Entries: hlsformat.ClipLiveWindow(r.recent), Stream: r.file.Stream, Kind: r.file.Playlist}
 	if r.file.TrackID == "" {
 		if shareIndex, isLimited := r.session.grantPlaylist(&playlist, maxIndex, player); isLimited {
@@ -67,6 +75,19 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 	hlsformat.SetPlaylistHeaders(header)
 	h.sendBody(&responseWriter{ResponseWriter: r.writer, handler: h, request: r, hasPriority: playlist.Kind == hlsformat.LivePlaylist}, text.Encode(header, r.Request, prefix))
 	return nil
+}
+
+// waitForNewEntry blocks a reload that would repeat the viewer's previous playlist. After a timeout it is sent unchanged, because an error status ends playback.
+func (h *Handler) waitForNewEntry(ctx context.Context, r *mediaRequest) {
+	newest := r.getNewestEntry()
+	// The player alternates between one request for video and one for audio, so audio with more files than the video would fall behind.
+	hasShorterAudio := slices.ContainsFunc(newest.Tracks, func(track media.Track) bool { return track.Kind == media.TrackAudio && track.CountFiles() > 1 })
+	if newest.IsEnd || hasShorterAudio || !r.session.hasListed(r.file.Stream, newest.Sequence) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, (waitSegmentCount-1)*newest.TargetDuration)
+	defer cancel()
+	_, _ = h.getEntry(ctx, r, newest.Sequence+1)
 }
 
 // blockReload waits for the entry that a player has asked for, and then for the viewer's turn. If all viewers fetched

@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/edge/audience"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
 )
@@ -86,6 +88,13 @@ type session struct {
 	segmentBitrate int64
 	listings       [media.MaxRenditionCount]listing
 	path           PathEstimator
+	// latestPlaylists holds the latest playlist of a rendition, and of a track, for a player with NeedsNewEntry.
+	latestPlaylists [2]playlistVersion
+}
+
+type playlistVersion struct {
+	stream         hlsformat.Stream
+	newestSequence uint64
 }
 
 func newSession(options *Options, pacer *pacing.Pacer, ticket *auth.Ticket, targetDuration time.Duration) *session {
@@ -138,6 +147,22 @@ func (s *session) openAdmission(now time.Time, newest *media.Entry, isReplay boo
 		s.openPlayback(now)
 	}
 	return true
+}
+
+func (s *session) recordListing(stream hlsformat.Stream, newestSequence uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := 0
+	if stream.TrackID != "" {
+		index = 1
+	}
+	s.latestPlaylists[index] = playlistVersion{stream, newestSequence}
+}
+
+func (s *session) hasListed(stream hlsformat.Stream, newestSequence uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Contains(s.latestPlaylists[:], playlistVersion{stream, newestSequence})
 }
 
 // recordPlay ends the pause that closeIfIdle may have recorded. The caller holds s.mutex.

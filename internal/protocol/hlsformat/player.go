@@ -21,6 +21,9 @@ type Player struct {
 	// IsApple is set for AVPlayer and Safari. Their authoring rules allow a change
 	// of encoding only at a discontinuity, and they reject FormatLiveStartTag.
 	IsApple bool
+	// NeedsNewEntry is set for Chromium's own player. If a pause, or the time before playback starts, has outlasted
+	// its unrequested segments, it reloads the playlist once, and ends with an error unless that has a new entry.
+	NeedsNewEntry bool
 }
 
 // CanSubstitute reports whether the player decodes another rendition's segments of container in its playlist.
@@ -35,5 +38,6 @@ func ClassifyPlayer(header http.Header) Player {
 		CanFailOver:   !singlePathwayAgents.MatchString(header.Get("User-Agent")) && !isChromiumElement,
 		CanChangeInit: header.Get("Origin") != "" || header.Get("Sec-Fetch-Mode") != "",
 		IsApple:       strings.HasPrefix(header.Get("User-Agent"), "AppleCoreMedia") || header.Get("X-Playback-Session-Id") != "",
+		NeedsNewEntry: isChromiumElement,
 	}
 }
