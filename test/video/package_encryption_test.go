@@ -2,9 +2,11 @@ package video_test
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -68,6 +70,7 @@ func TestPackagePlaysEncryptedChannels(t *testing.T) {
 			}
 			if method == broadcasttest.CBCS {
 				pages["hls"].checkLicenceErrors(formatURL("hls"))
+				pages["webtransport"].checkEarlyLicenceRequests(formatURL("webtransport"))
 			}
 		})
 	}
@@ -86,6 +89,24 @@ func (p *playerPage) checkLicenceErrors(url string) {
 		p.Navigate(url, setupScript)
 		p.WaitUntil(fmt.Sprintf("player.getStatus().error?.code === %q", code))
 	}
+}
+
+// checkEarlyLicenceRequests requires that the player connects before it has media, and that the audio's request does not wait for the video's licence.
+func (p *playerPage) checkEarlyLicenceRequests(url string) {
+	var headCount, postCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodHead {
+			headCount.Add(1)
+			return
+		}
+		postCount.Add(1)
+		defer postCount.Add(-1)
+		_, _ = io.Copy(io.Discard, request.Body) // The server detects an aborted request only after its body.
+		<-request.Context().Done()
+	}))
+	defer func() { _ = server.Config.Close() }()
+	p.Navigate(url, formatDRMScript(server.URL))
+	testutil.WaitUntil(p.d.t, "one HEAD request is answered and two licence requests are open", func() bool { return headCount.Load() == 1 && postCount.Load() == 2 })
 }
 
 func (d *deployment) waitForFirstSegments(count int) {

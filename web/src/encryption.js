@@ -1,6 +1,6 @@
 import { PlaybackError } from "./errors.js";
 
-/** @import { DRMSystemConfiguration, ErrorData, HlsConfig } from "hls.js" */
+/** @import Hls, { DRMSystemConfiguration, ErrorData, Fragment, HlsConfig } from "hls.js" */
 /** @import { Options } from "./types.js" */
 
 const CLEAR_KEY = "org.w3.clearkey";
@@ -45,6 +45,18 @@ export function prepareKeyTags(options, playlist) {
     throw new PlaybackError("invalid_options", "the channel is encrypted, so options.drm.drmSystems must name a licence server");
   }
   return text;
+}
+
+/**
+ * Requests the licence of the first audio fragment. In a live stream hls.js does so only once the video's licence has arrived, and has no option against that.
+ * @param {Hls} hls
+ * @param {Fragment | undefined} fragment
+ */
+export function requestFirstKey(hls, fragment) {
+  // Without an ID in the playlist, the request needs the initialization section.
+  if (fragment && Object.values(fragment.levelkeys ?? {}).some((key) => key?.isCommonEncryption && key.getDecryptData(fragment.sn)?.keyId)) {
+    Reflect.get(hls, "streamController")?.keyLoader?.load(fragment).catch(() => {}); // hls.js reports the error as an event.
+  }
 }
 
 /**

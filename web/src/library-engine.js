@@ -1,5 +1,5 @@
 import { CueQueue } from "./cues.js";
-import { explainKeyFailure, fetchKey, prepareKeyTags } from "./encryption.js";
+import { explainKeyFailure, fetchKey, prepareKeyTags, requestFirstKey } from "./encryption.js";
 import { PlaybackError } from "./errors.js";
 import { decodeText, defineLoader } from "./loader.js";
 import { findTrack } from "./playlist.js";
@@ -121,6 +121,8 @@ export class LibraryEngine {
       time = Infinity;
       this.handleTick();
     });
+    hls.once(Events.AUDIO_TRACK_LOADED, (_, { details }) => requestFirstKey(hls, details.fragments.find(({ end }) => start.time < end)));
+    video.addEventListener("loadedmetadata", () => this.handleTick(), { signal });
     video.addEventListener("seeking", () => this.#detectSeek(), { signal });
     hls.loadSource(start.url);
   }
@@ -223,20 +225,22 @@ export class LibraryEngine {
     const { source, controller } = this.#playback;
     const details = this.#hls.latestLevelDetails;
     this.#detectSeek();
-    if (!details || video.played.length === 0) {
+    // The viewer's playhead moves while the licence is requested. The start position follows it, so that the picture need not jump after its first frame.
+    const isStarting = this.transport === "webtransport" && video.played.length === 0 && video.readyState === video.HAVE_METADATA && (video.autoplay || !video.paused);
+    if (!details || (video.played.length === 0 && !isStarting)) {
       return;
     }
     if (this.#playingFragment && !video.seeking) {
       const playing = details.fragments.find(({ end }) => video.currentTime < end) ?? this.#playingFragment;
       this.#cues.advanceTo(video.currentTime, Number(playing.sn), details.fragments, (index) => source.describeSegment(index)?.sequence);
     }
-    const target = this.#context.isLive && !video.paused && !controller.signal.aborted && source.getTarget(details);
+    const target = this.#context.isLive && (isStarting || !video.paused) && !controller.signal.aborted && source.getTarget(details);
     if (!target) {
       return;
     }
     // hls.js extends the duration after the playlist, and the browser would clamp a seek beyond it.
     if (target.jumpTime !== undefined && target.jumpTime <= video.duration) {
-      reportNotice({ kind: "jump", seconds: target.jumpTime - video.currentTime });
+      reportNotice({ kind: "jump", seconds: target.jumpTime - (video.currentTime || this.#expectedTime) });
       video.currentTime = this.#expectedTime = target.jumpTime;
     }
     video.playbackRate = chooseSpeed(target, video.currentTime);

@@ -4,10 +4,13 @@
  * @param {AbortSignal} signal
  */
 export function preconnect({ steering, drm }, signal) {
-  for (const href of [`https://${steering[0]}`, ...Object.values(drm?.drmSystems ?? {}).map(({ licenseUrl }) => licenseUrl)]) {
-    // Requests with and without credentials use separate connections, and only those to the page's origin have them.
-    const crossOrigin = new URL(href, location.href).origin === location.origin ? null : "anonymous";
-    const link = document.head.appendChild(Object.assign(document.createElement("link"), { rel: "preconnect", href, crossOrigin }));
-    signal.addEventListener("abort", () => link.remove());
+  const href = `https://${steering[0]}`;
+  // Requests with and without credentials use separate connections, and only those to the page's origin have them.
+  const crossOrigin = new URL(href).origin === location.origin ? null : "anonymous";
+  const link = document.head.appendChild(Object.assign(document.createElement("link"), { rel: "preconnect", href, crossOrigin }));
+  signal.addEventListener("abort", () => link.remove());
+  // A browser may ignore such a hint, and the handshakes would then follow the first segment. Any response leaves the connection open.
+  for (const { licenseUrl } of Object.values(drm?.drmSystems ?? {})) {
+    fetch(new URL("/", new URL(licenseUrl, location.href)), { method: "HEAD", mode: "no-cors", cache: "no-store", signal }).catch(() => {});
   }
 }

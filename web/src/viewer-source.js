@@ -44,7 +44,8 @@ export class ViewerSource extends EventTarget {
   #condition;
   /** @type {string | undefined} */
   #edge;
-  #isOpen = false;
+  /** @type {number | undefined} Set once the source is open. */
+  #startTime;
   /** @type {Context["tracks"]} The selection that the viewer has. */
   #tracks = { audio: "" };
 
@@ -91,7 +92,6 @@ export class ViewerSource extends EventTarget {
       const playingSequence = video.paused || video.readyState < video.HAVE_FUTURE_DATA ? undefined : getPosition()?.sequence;
       return this.#segments.some(({ sequence }) => sequence === (playingSequence ?? sequence));
     });
-    this.#isOpen = true;
     this.updateTracks();
     const [first, multivariant, position] = [this.#segments[this.#segments.length - 1], this.#playlists["index.m3u8"], getPosition()];
     const timeline = parseMediaPlaylist(this.#playlists[findFirstVariant(multivariant)], PLAYLIST_URL);
@@ -100,6 +100,7 @@ export class ViewerSource extends EventTarget {
     // A playhead that starts within a segment is near the lag limit, and moves on while the decoder starts.
     const viewerTime = first.startSeconds > 0 ? first.startSeconds + MIN_SLACK_SECONDS : 0;
     const time = Math.min(shownTime >= 0 ? shownTime : viewerTime, Math.max(first.startSeconds, timeline.edge - MIN_BUFFER_SECONDS));
+    this.#startTime = time;
     return { url: PLAYLIST_URL, multivariant, timeline, time, skippedSeconds: time - shownTime || 0 };
   }
 
@@ -169,19 +170,21 @@ export class ViewerSource extends EventTarget {
     if ((this.#condition === "unreachable" || this.#condition === "refused") && getBufferedSeconds(video, video.currentTime) < MIN_BUFFER_SECONDS) {
       this.#handleFailure(new Error("no edge delivers over WebTransport"));
     }
-    const playhead = this.#playhead;
-    if (!playhead?.sequence || video.seeking || this.#signal.aborted) {
+    const [playhead, isStarting] = [this.#playhead, video.played.length === 0];
+    // hls.js seeks to the start time only once it has buffered it.
+    const currentTime = isStarting ? Math.max(video.currentTime, this.#startTime ?? 0) : video.currentTime;
+    if (!playhead?.sequence || (video.seeking && (!isStarting || getBufferedSeconds(video, currentTime) > 0)) || this.#signal.aborted) {
       return undefined;
     }
     // The timeline omits skipped segments. A playhead among them is at the next listed one, or at the end.
     const getSequence = (/** @type {{sn: number}} */ { sn }) => Number(this.describeSegment(sn)?.sequence);
-    const shown = fragments.find(({ start, duration }) => video.currentTime < start + duration);
+    const shown = fragments.find(({ start, duration }) => currentTime < start + duration);
     const next = fragments.find((fragment) => getSequence(fragment) >= playhead.sequence) ?? { sn: fragments[fragments.length - 1].sn + 1, start: edge };
     const offsetSeconds = getSequence(next) === playhead.sequence ? playhead.offsetSeconds + ((getSharedTime() - playhead.time) / 1000) * playhead.speed : 0;
     const time = Math.min(next.start + offsetSeconds, edge, video.duration);
     const hasPassedSkip = shown && playhead.sequence - getSequence(shown) > next.sn - shown.sn;
-    const [behindSeconds, slackSeconds] = [time - video.currentTime, Math.max(0, playhead.slackSeconds - MIN_SLACK_SECONDS)];
-    const needsJump = behindSeconds > (hasPassedSkip ? 0 : slackSeconds) + (this.#hasJumped ? 0 : MIN_SLACK_SECONDS);
+    const [behindSeconds, slackSeconds] = [time - currentTime, Math.max(0, playhead.slackSeconds - MIN_SLACK_SECONDS)];
+    const needsJump = behindSeconds > (hasPassedSkip ? 0 : slackSeconds) + (this.#hasJumped || isStarting ? 0 : MIN_SLACK_SECONDS);
     this.#hasJumped = false;
     // A slow device takes long to seek, and would trail again at once, so the jump leads by up to 1 s.
     const leadSeconds = Math.max(0, Math.min(2 * (behindSeconds - MIN_SLACK_SECONDS), 1, getBufferedSeconds(video, time) - MIN_BUFFER_SECONDS));
@@ -204,7 +207,7 @@ export class ViewerSource extends EventTarget {
         break;
       case "ended":
         this.#playlists = event.playlists;
-        if (this.#isOpen) {
+        if (this.#startTime !== undefined) {
           this.#viewerWorker.postMessage({ kind: "stop" });
         }
         break;

@@ -4,11 +4,13 @@ import { ViewerSource } from "../src/viewer-source.js";
 import { createEnvironment } from "./environment.js";
 
 // The picture is 1.6 s into segment 66.
-for (const [name, sequences, playhead, expectedJumpTime] of [
+for (const [name, sequences, playhead, expectedJumpTime, played = [{}]] of [
   ["a playhead within the slack", [66, 67], { sequence: 67, offsetSeconds: 0.4, hasJumped: false }, undefined],
   ["a playhead beyond the slack", [66, 67], { sequence: 67, offsetSeconds: 1, hasJumped: false }, 3],
   ["a jump over skipped segments", [66, 71], { sequence: 71, offsetSeconds: 0, hasJumped: true }, 2],
   ["a jump to a segment that has not arrived", [66], { sequence: 71, offsetSeconds: 0, hasJumped: true }, 2],
+  ["a playhead just beyond the slack by its speed", [66, 67], { sequence: 67, offsetSeconds: 0.5, hasJumped: false }, undefined],
+  ["that playhead by a seek before the first frame", [66, 67], { sequence: 67, offsetSeconds: 0.5, hasJumped: false }, 2.5, []],
 ]) {
   test(`the picture follows ${name}`, (t) => {
     const { options, signal } = createEnvironment(t);
@@ -16,7 +18,7 @@ for (const [name, sequences, playhead, expectedJumpTime] of [
     globalThis.Worker = function (url) {
       return url.pathname.endsWith("viewer-worker.js") ? worker : { postMessage() {}, addEventListener() {} };
     };
-    const video = { currentTime: 1.6, duration: 2 * sequences.length, buffered: [] };
+    const video = { currentTime: 1.6, duration: 2 * sequences.length, buffered: [], played };
     const source = new ViewerSource({ options, video }, assert.fail, signal);
     const postEvent = (data) => worker.dispatchEvent(new MessageEvent("message", { data }));
     sequences.forEach((sequence, index) => postEvent({ kind: "segment", sequence, index }));

@@ -9,9 +9,9 @@ import (
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
 )
 
-// wholeStartAge is below media.PartStartAge by the time that a browser needs for the transfer, a licence
-// and its decoder. With an older segment it would pass the lag limit, and jump just after its first frame.
-const wholeStartAge = 0.55
+// wholeStartAge exceeds media.PartStartAge, because a viewer of whole segments needs more buffer for its highest rendition. It starts
+// within a segment that is past the target delay, so an older one would end before the edge delivers (journal/browser-sources.md).
+const wholeStartAge = 1.15
 
 // WholeSegment is a browser's first segment. A browser needs two more round trips than a UDP viewer
 // to reach its edge, and plays no parts. Its handshake has proven its address, so it gets all of the segment.

@@ -20,7 +20,7 @@ func (heapBuffers) AcquireBuffer(length int) []byte { return make([]byte, length
 func (heapBuffers) ReleaseBuffer([]byte)            {}
 
 func TestWholeSegmentSurvivesLossAndStaysWithinBudget(t *testing.T) {
-	const session, now = 7, 1900 * time.Millisecond
+	const session, now = 7, 2400 * time.Millisecond
 	data := make([]byte, 100_000)
 	testutil.RequireValue(rand.Read(data))
 	entry := &media.Entry{Sequence: 1, Duration: 2 * time.Second, TargetDuration: 2 * time.Second, Renditions: []media.Rendition{{Length: len(data)}}}
