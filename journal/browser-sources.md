@@ -68,16 +68,32 @@ The first form created hls.js after the first segment, which we blamed for the w
 which loads locale data: 55 ms on a busy core, and the first notice had moved onto the critical path.
 
 At 120 ms and 8% loss, one of three encrypted runs stalled for 0.9 s just after its first frame. We infer that the licence had taken the picture past the lag limit, so that it jumped
-to a segment that had not arrived. Steering now sends a browser a segment that is 0.6 s newer. That is a trade, because the edge raises the rendition
+to a segment that had not arrived. We first let steering send a browser a segment that is 0.6 s newer. That is a trade, because the edge raises the rendition
 more slowly with less buffer. In 18 joins each, side by side, of 18 s:
 
 | Least age of the first segment | Mbit/s | Joins with a stall | Stalled in all |
 |---|---|---|---|
 | 0.85 target durations, as for native viewers | 5.9 | 7 | 6.0 s |
-| 0.55, chosen | 4.6 | 5 | 2.3 s |
+| 0.55 | 4.6 | 5 | 2.3 s |
 
 Twelve runs of a minute then averaged 4.5 to 7.6 Mbit/s, with a median of 6.7. Two had a stall, of 1.1 s at the start and of 4.4 s near the end. The latter and the run of 4.5 Mbit/s are unexplained.
-Requesting the licence from the first datagrams, before the segment is complete, would remove the cause of the early stalls, and is untried.
+
+Traces of segments, licence requests and element events then showed four causes. The changes were run together, and each figure is its own part of the traces.
+
+| Cause | Before, 3 joins | Change | After, 7 joins |
+|---|---|---|---|
+| The headless shell seems to ignore `rel=preconnect`, so the licence's handshakes shared the link with the edge's first burst. | The first licence took 1.0 to 1.9 s. | A `HEAD` request opens the connection. | 0.12 to 0.29 s |
+| In a live stream, hls.js requests the audio's licence only after the video's. | 0.14 to 0.76 s more | The engine starts it at once, through hls.js's private key loader. | No more in six joins, and 0.77 s in one |
+| The first frame was at a position that the viewer's playhead had left. | Two jumped by 2.3 s just after it. | The start position follows the playhead. | None |
+| With the newer segment, the edge's deadline excludes the highest rendition until slow playback has gained buffer. | One played 14 s at 4.8 Mbit/s. | The least age is 1.15 target durations. | The third to fifth segment has 7.7 Mbit/s. |
+
+**Wrong guess: request the licence from the first datagrams.** The whole segment is decoded 0.3 to 1.0 s after the session opens, so that could not have hidden the handshakes.
+
+Six runs of a minute (`-seed` 11 to 16) then had 7.02, 7.31, 7.33, 7.06, 6.66 and 6.71 Mbit/s, and none of ten joins stalled at its start. **Open:**
+
+- The sixth stalled for 0.44 s at 56 s. A segment came late and in the lowest rendition, and the licence of its new key took 1.1 s over TCP. Why the edge lowered it is not known.
+- The fifth got five segments of at most 1 Mbit/s at its start.
+- A first visit starts over HLS on this link, and can still jump once before it changes the transport.
 
 ## Seeks
 

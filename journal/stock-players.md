@@ -40,10 +40,27 @@ segments to fall, and a live buffer holds two. A pathway without the high rendit
 | 204 | They continue, but mpv and ffmpeg freeze for 10 to 13 s or stop: libavformat waits for a body. |
 | **200 with `Content-Length: 0`** | All four pause for about the gap's 2 s. |
 
+## Chromium's failed joins
+
+Chromium's own player ended 2 of 44 joins in MPEG-TS before the first frame, with `DEMUXER_ERROR_COULD_NOT_PARSE`, and none of 44 on the plain servers.
+**Wrong guesses: `EXT-X-START`, the container, and our playlists at all.** DevTools' Media domain gave the inner error, "Segment queue never had any data".
+The player takes the time before playback for a pause. If that outlasts the segments that it has not requested yet, it discards its queue, reloads the playlist once,
+and fails unless there is a new entry. So the failure is a race between autoplay and the third download, and a script that calls `play()` later loses it.
+
+| Server | Start | Failed joins |
+|---|---|---|
+| Edge | Autoplay | 2 of 199 |
+| Plain servers | Autoplay | 0 of 53 |
+| Plain servers | `play()` after 0.4 or 1.5 s | 7 of 10 |
+| Edge | After 0.3 to 2.3 s, in MPEG-TS and in fMP4 with tracks | 4 of 6 |
+| **Edge that blocks a reload until the playlist has changed** | The same | 0 of 6 |
+
+Such a start waits for the next entry: up to 1.4 s in twelve joins. The first form blocked only once the newest segment had been requested, but the player
+compares with the newest that it has seen listed. The player makes one request at a time, alternating between video and audio, so by its source audio with
+several files per entry would fall behind. Such entries are not blocked, and can still meet the failure, as can a start during an encoder's outage.
+
 ## Other findings
 
-- **Open:** with MPEG-TS, Chromium's own player ended 2 of 44 joins before the first frame, with `DEMUXER_ERROR_COULD_NOT_PARSE`, just after its first change of variant.
-  On the plain servers it made the same requests, and none of 44 failed. **Wrong guess: `EXT-X-START`.** One of the two failures was among 24 joins without the tag.
 - After any change of pathway, video.js may choose a variant that it had excluded for its codec. With HEVC in MPEG-TS its picture then stops, so such a ladder has no start pathway.
 - With the manual's timeout of 2.5 s, Shaka Player aborted every manifest request that was held for 3 s. The hold is now about 2 s.
 - One run of a player is one phase of the segment interval, so the same player's freeze differs by up to 2 s between the two kinds of server. The test allows the control that much.

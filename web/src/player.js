@@ -65,7 +65,8 @@ export class Player extends EventTarget {
     this.#context = {
       video, options, dispatchEvent, isLive: replaySeconds === 0, tracks: { audio, subtitles }, tokens: new TokenCache(options, signal),
       keyConfig: buildKeyConfig(options),
-      reportNotice: (notice) => dispatchEvent("notice", notice),
+      // A jump before the first frame only chooses the start position.
+      reportNotice: (notice) => void ((notice.kind === "jump" && this.#context.isLive && this.#reportedState === "joining" && video.played.length === 0) || dispatchEvent("notice", notice)),
       handleRewind: () => this.#context.isLive && !this.#request && this.seekBehindLive(Math.max(0, this.getStatus().behindLiveSeconds ?? 0)),
     };
     this.#transportChoice = new TransportChoice(options);
