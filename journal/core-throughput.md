@@ -69,3 +69,10 @@ The ratio of 5.2 is a slow round of nginx, which varied from 4.8 to 6.5. `densit
 
 The benchmark had charged the edge with the steering nodes' CPU time, because it took the figure from the report. We noticed when `density` claimed 1.4 busy cores on one. It now reads the edge's own time.
 The earlier series and the 58 µs above still include steering, and so do the figures of [browser-transport](browser-transport.md). Without refusals the difference is a few percent.
+
+## Parts that were not measured again
+
+Measured on AMD EPYC guests with version 0.4.0, which is what "now" and "current" mean here, unless a commit is named.
+
+Without segmentation offload, the edge sent 3.4 Gbit/s per core, and nginx 2.6 with TLS and 5.9 without. Four cores sent 48 Gbit/s, which at equal utilization is 3.4 times one core.
+Each of 21,000 viewers took 2,900 bytes of heap and 3,600 resident.

@@ -50,3 +50,47 @@ first run had a stall ratio of 0.01. We first blamed the new due times. One view
 In `overload.yaml` the stall ratio of the surge rose from 0.00001 to 0.0095. Steering withheld the first part only when slots ran out. But an edge with free slots also refuses joins while its viewers
 step down from a high rendition, so about 1 viewer in 40 saw half a second of video and then waited, for up to 27 s. Steering now also withholds the part while a region's demand exceeds 1.5 times
 its capacity, and the stall ratio is 0 (`--scale viewers=0.3`). A limit of 1.0 would have cost a round trip wherever uplinks only lower the rendition, as in `matchday.yaml`; we did not measure that.
+
+## The kickoff before version 0.5.0
+
+Measured on AMD EPYC guests with version 0.4.0, which is what "now" and "current" mean here, unless a commit is named.
+
+300 native viewers become 6,000 in 20 s, with full-size segments and 47 Gbit/s, and then the busiest edge is killed. 30 processes, loopback, and tokens that name no address.
+
+    spillway bench scenarios/kickoff.yaml --seed N
+
+Seeds 1, 2 and 3, alternating with commit 088b3df, where playback starts when the first segment is complete. Every run was valid and had no violation. The first five rows are from the window `kickoff`.
+
+| Figure | Now | 088b3df | Target |
+|---|---|---|---|
+| Start of playback p99, ms | 153, 144, 150 | 385, 389, 381 | 190 |
+| Start of playback p50, ms | 51, 51, 52 | 87, 87, 86 | |
+| First whole segment p99, ms | 328, 326, **336** | 385, 389, 381 | 330 |
+| Stall ratio | 0 | 0 | 0.0005 |
+| Bitrate ratio | 0.996, 0.993, 0.996 | 0.973, 0.970, 0.976 | 0.95 |
+| Failover p99, ms | 2,800, 2,773, 2,900 | 2,624, 2,585, 2,745 | |
+| Edge Gbit/s per core in `steady` | 17.1, 18.7, 17.4 | 9.4, 9.7, 9.5 | 1.8 times |
+
+The slowest links need about 293 ms for one round trip and the segment's bytes. Most of the rest is [the first part's repair](global-repair.md). A failover takes longer than at 088b3df, because the viewer [keeps its rendition](failover-detection.md#the-cost-of-keeping-the-rendition).
+[The journal](first-part.md) has the gains of parts and of the single round trip separately. Viewers play two thirds of this short run at 95% speed, to build their buffer.
+The figure per core is lower than in the next section: each of the 16 edges is far from saturation, so its wake-ups weigh more, and they share the caches with the generator.
+
+`matchday.yaml` has limited uplinks and mixed networks, and two thirds of its 1,000 viewers are stock HLS players. Seeds 1, 2 and 3 were valid and had no violation:
+
+| Figure | Native | HLS |
+|---|---|---|
+| Start p99 in `kickoff`, ms | 187, 165, 198 | 1,440, 1,608, 1,657 |
+| Start p50 in `kickoff`, ms | 69, 69, 67 | 196, 178, 191 |
+| Stall ratio | 0, 0, 0 | 0.00011, 0.00004, 0.00008 |
+| Bitrate ratio | 0.944, 0.929, 0.943 | 0.922, 0.918, 0.919 |
+
+These runs had 8 cores each, and also use seeds 1, 2 and 3. All were valid and had no violation.
+
+| `spillway bench` with | Figure | Result |
+|---|---|---|
+| `kickoff.yaml --scale viewers=0.1 --fixed-speed` | Start p99 in `kickoff`, ms; no stall, also when the edge dies | 157, 146, 139 |
+| `herd.yaml --scale viewers=0.2,nodes=0.2` | Start p99 in the second shock, ms | 93, 93, 93 |
+| The same, with one of the three steering nodes paused during that shock | | 282, 292, 282 |
+
+With real video at 400 kbit/s, `spillway watch final -o - | ffmpeg` decodes its first frame a median of 168 ms after `watch` is started, against 289 ms at commit 088b3df. The slowest took 357 and 517 ms.
+That is 21 alternating joins each, over a TUN link of 12 Mbit/s with 60 ms and 5% loss, on 8 shared cores. The target of half is **missed**: starting the process takes 21 ms, and one round trip and the part's bytes 80.

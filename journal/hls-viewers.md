@@ -77,3 +77,20 @@ it: `start_ms` is defined by the bytes that a player holds, and native viewers a
 | `bitrate_ratio` | 0.835, 0.892, 0.898 | 0.877, 0.917, 0.912 |
 
 Packets were 12 to 15 ms late at p99, which is above the summary's warning. The cause of the native viewers' result with seed 1 was not looked for.
+
+## The model against hls.js before version 0.5.0
+
+Measured on AMD EPYC guests with version 0.4.0, which is what "now" and "current" mean here, unless a commit is named.
+
+hls.js 1.7.5 in Chromium 156 and the model join the same cluster over links of 20 Mbit/s and 60 ms, on 8 cores.
+Each figure is the median over rounds of the mean of four viewers.
+
+| Figure | Rounds | hls.js | Model | Ratio |
+|---|---|---|---|---|
+| First segment, no loss | 4 | 554 ms | 502 ms | 0.91 |
+| First segment, 5% loss | 6 | 649 ms | 653 ms | 1.01 |
+| Start of playback, no loss | 4 | 744 ms | 502 ms | 0.67 |
+| Start of playback, 5% loss | 6 | 817 ms | 653 ms | 0.80 |
+| Freeze after the edge goes silent | 1 | 0 | 0 | |
+
+The model has no decoder, so a browser shows its first picture about 0.2 s after the benchmark's `start_ms`.

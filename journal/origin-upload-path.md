@@ -80,3 +80,27 @@ a slow link is not made slower by restarts.
 Refusing other bytes for a saved sequence number is enough for safety, but two live encoders would then interleave, each winning some numbers. So the timeline
 records which publisher extends a channel, and another one stands by until the first has been silent for 3 segment durations. The first standby discarded an entry
 whenever the channel had advanced since its previous refusal, which dropped the first entry after the primary's death. Each record now needs an advance after its own first refusal.
+
+## The origin before version 0.5.0
+
+Measured on AMD EPYC guests with version 0.4.0, which is what "now" and "current" mean here, unless a commit is named.
+
+Most rows are from commit 088b3df or earlier. A method is the name of a benchmark in `./internal/origin`, or a scenario.
+
+| Figure | Result | Method |
+|---|---|---|
+| Upload to acknowledgement, 8 cores | p50 32 to 35 ms, p99 45 to 49 ms | `Upload/to=leader`: 300 uploads, 10 per second; 4 fresh machines |
+| The same, 4 cores | p50 38 to 64 ms, p99 53 to 105 ms | 3 machines |
+| The same, while files expire as fast as they arrive | p50 33 to 39 ms, p99 49 to 65 ms | `SteadyUpload`; 4 cores of a shared machine, 6 runs |
+| Slowest upload across 8 kills of the leader | 249 to 398 ms | `LeaderFailure`; 4 cores, 3 machines |
+| Slowest upload across 8 pauses of the leader | 423 to 487 ms | The same |
+| Slowest upload across 8 stalls of the leader's disk | 1.3 and 1.7 s | `LeaderFailure`; 4 cores of a shared machine, 2 runs |
+| Replica memory at 200 entries per second, with a fault every 8 s | Level at 17 MB of heap and 63 MB resident | `Churn -rounds 80 -timeout 1h`; 5 s of retention, 259,000 entries, one run |
+| Upload with replicas 10 to 70 ms apart | p50 115 to 164 ms; at most 410 ms across a restart, wipe or rollback, with no viewer stall | `origin-faults.yaml`; 8 cores, 3 seeds |
+| Restart to quorum, with a 2-hour window of 15.2 GB | 0.29 s | `Window -window 2h`, under 4 live channels; 8 cores of a shared machine, one run |
+| Rebuild of that window on an empty disk | 823 MB/s; the slowest live upload took 90 ms | The same. Every byte is then compared with the published one. |
+| Loading that window | 116 MB/s | The same. Four copies, with the spool's, go to one disk. |
+| Replay from the whole window through edges, during a rebuild | No stall or violation; join p99 121 ms | `replay-window.yaml --scale media=0.05`; 4 cores, one run |
+| Loading 6 s of 200 channels, 2.5 GB | 10 to 13 s | `HistoryOfManyChannels`; 8 cores, 8 machines |
+| 12 simultaneous power losses of all replicas | None of 6,678 acknowledged segments lost or changed on any replica | One virtual machine per replica, whose unsynced writes are dropped; 11 channels, 5 live viewers |
+| Pause of publishing after a survivor's start, with one replica dead for a minute | 0.79 s with its own disk, 1.3 s with one that is a minute old, 2.1 s with an empty one and 80 s of stream | `BesideDead`; 4 cores of a shared machine, the slower of two restarts |

@@ -53,3 +53,22 @@ Runs differ as much as settings do. We took 0.9, which gives nginx its highest b
 
 A run with 10 players and 1,000 joins a cell overloaded its 8 cores. 5.7% of packets were late and nginx's median join rose by 300 ms,
 which flattered our ratio, so it was discarded and the defaults were lowered.
+
+## Against nginx before version 0.5.0
+
+Measured on AMD EPYC guests with version 0.4.0, which is what "now" and "current" mean here, unless a commit is named.
+
+Each viewer has 12 Mbit/s, a 100 ms queue and random loss in both directions. With `--joins 400 --duration 40s`, each row has 400 joins and 4 players for each side.
+A join ends with the first whole segment. nginx 1.22 serves HLS with TLS 1.3 and BBR to an adaptive player with the same delay. That player reloads no playlist, and takes the
+multivariant playlist from a separate steering connection. Each cell is Spillway / nginx.
+
+| RTT | Loss | Join p50, ms | Join p99, ms | p99 ratio | Ratio if nginx has no steering | Stall, s | Played Mbit/s |
+|---|---|---|---|---|---|---|---|
+| 60 ms | 2% | 205 / 670 | 262 / 1,964 | 7.5 | 5.9 | 0 / 0 | 8.00 / 8.00 |
+| 60 ms | 5% | 208 / 918 | 255 / 2,829 | 11.1 | 7.8 | 0 / 0 | 8.00 / 7.89 |
+| 60 ms | 8% | 223 / 1,122 | 300 / 5,128 | 17.1 | 12.9 | 0 / 0 | 8.00 / 7.61 |
+| 150 ms | 2% | 383 / 1,608 | 425 / 3,221 | 7.6 | 5.7 | 0 / 0 | 8.00 / 7.79 |
+| 150 ms | 5% | 398 / 2,095 | 451 / 4,977 | 11.0 | 7.8 | 0 / 6.0 | 8.00 / 5.29 |
+| 150 ms | 8% | 394 / 2,435 | 458 / 8,669 | 18.9 | 11.5 | 0 / 0 | 8.00 / 3.78 |
+
+`spillway watch` uses 1.5% of a core at 8 Mbps and 5% loss on Linux.

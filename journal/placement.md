@@ -108,3 +108,43 @@ We could not derive them from the arrival count, which includes refused viewers 
 a death, and the report ended each viewer's load at its last segment, up to 2 s earlier. At the last sample before the kill, the edge therefore looked empty but still
 counted in the region's capacity. It had a fifth of that capacity, so every other edge read 1.25 times too high. The load now lasts until the fault
 (`TestEdgeKeepsItsLoadUntilItDies`). Placement needed no change. In `herd.yaml --scale viewers=0.3,nodes=0.3`, that window went from 1.10 or 1.11 to 1.01 or 1.02 in three runs each.
+
+## Scenarios before version 0.5.0
+
+Measured on AMD EPYC guests with version 0.4.0, which is what "now" and "current" mean here, unless a commit is named.
+
+These runs had the listed cores to themselves while the machine's other cores were busy, and used each file's own scale factors.
+Lists give seeds 1, 2 and 3. Every run was valid, had no violation and refused no viewer.
+
+| Scenario | Cores | Figure | Result |
+|---|---|---|---|
+| `cut-off-region.yaml`: a region loses its backbone | 4 | Stall ratio during the partition | 0, 0, 0 |
+| `large-region-loss.yaml`: 40% of the audience loses its region | 8 | Slowest failover, ms | 2,843, 3,045, 3,143 |
+| | | Bitrate ratio while the region is down | 0.969, 0.974, 0.975 |
+| | | Bitrate ratio 35 s after its return | 1.000, 1.000, 1.000 |
+| | | Share of watch time in other regions by then | at most 0.0001 |
+| `local-surge.yaml`: a surge while reports are lost | 8 | Bitrate ratio at the end | 0.989, 0.997, 0.987 |
+| | | Stall ratio | 0, 0, 0 |
+| `mixed-edges.yaml`: edges with different limits | 8 | Join p99 in the surge, ms | 200, 197, 200 |
+
+With the audience of `mixed-edges.yaml` raised to 11,200 over 20 s, the edges admit 9,119 viewers, and none is refused before 8,404 play (one run).
+
+A variant of `large-region-loss.yaml` has 39 regions of two edges, and a 40th with 35% of 6,000 viewers. In one run each on 8 cores, nobody was refused and all viewers returned.
+When that region died, no viewer stalled and the slowest failover took 3,105 ms. When it lost its backbone, the stall ratio during the partition was 0.0014.
+
+### Herding
+
+`herd.yaml` at commit 088b3df on 32 idle cores, and the textbook row on 20: twice 40,000 joins in 2 s on 60 edges, with segments at 1% of their size. Pairs are the first and the second shock.
+
+| Run | Load ratio | Join p99, ms | Refused | Stall ratio | Bitrate ratio |
+|---|---|---|---|---|---|
+| `--seed 1` | 1.05, 1.02 | 197, 208 | 0 | under 0.00001 | 0.997 |
+| `--seed 2` | 1.03, 1.02 | 195, 194 | 0 | under 0.00001 | 0.997 |
+| `--seed 3` | 1.04, 1.03 | 196, 196 | 0 | under 0.00001 | 0.997 |
+| `--set steering.algorithm=textbook` | 19.7, 6.3 | 1,246, 1,110 | 654 | 0.0013 | 0.417 |
+
+![Load ratio over time with bounded rings and with the textbook algorithm](../docs/images/herd-load.svg)
+![Join time with bounded rings and with the textbook algorithm](../docs/images/herd-join-time.svg)
+
+The edges and the generator peak at about 15 cores. With fewer, the run is invalid; `--scale viewers=0.2,nodes=0.2` needs 8.
+At full size the current version has a load ratio of 1.02 to 1.05 and a join p99 of 93 to 95 ms in the shocks, and refuses nobody (three seeds).

@@ -54,3 +54,9 @@ After a deep cut, transfers of the old renditions held the uplink for 3 s.
 
 A viewer that is into its reserve also takes one rendition less than its share. Otherwise a fast link keeps choosing its full share with 0.3 s of buffer, and the edge's
 backlog never clears.
+
+## Plots
+
+Measured on AMD EPYC guests with version 0.4.0, which is what "now" and "current" mean here, unless a commit is named.
+
+![Egress with and without the shared budget](../docs/images/spiral-egress.svg) ![Stalled viewers with and without it](../docs/images/spiral-stalls.svg)
