@@ -90,3 +90,8 @@ The whole topology on one machine is no longer a goal, because it runs between m
 The wake backoff with its flag in load reports and placement, the wait before a second connection, the raw connection, the 14 intervals of
 allowance in hedges and probes, and the full spread served only that run, and did not prevent its collapse. **Commit 4d16799 is the last release that has them.**
 The plain interval stays. [overload.md](overload.md) has the model that replaces them.
+
+## The last runs of the full topology on one machine
+
+At commit 3758cc8, on 32 cores, `cup-final.yaml --scale viewers=0.05,media=0.01` had no stall up to 120,000 of its 330,000 viewers, and saturated the machine at about 240,000. With `viewers=0.025` all 165,000 played, at a bitrate ratio
+of 0.546, in an invalid run with 7 `failover` violations. The edges used 10.9 cores, the generator 7.0, steering 4.4 and the other nodes 2.8. That run is no longer a goal.

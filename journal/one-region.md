@@ -26,3 +26,5 @@ We suspected TCP from the origin to the shields, where 2 MB cross a long, lossy 
 
 An edge replaced a rendition whose fetch was late by a lower one, whatever the viewer's buffer. On loopback a late fetch meant a failed shield, so that rule had never cost anything. The edge now waits
 while the viewer has buffer beyond its failover reserve. With it, and with 8 cores for each shield, a third run on 99 machines had a native bitrate ratio of 0.915. Error correction between the origin and the shields would shorten the fetch itself, and is not built.
+
+That third run had 52% of its fetches ready within 0.5 s and 73% within 1 s, and a native bitrate ratio of 0.785 in the surge. [The fan-out](fan-out.md) removed that limit.

@@ -77,3 +77,5 @@ Three more changes to the judge come from reading it against earlier reports:
 
 That rule found a real case in 2 of 20 runs of `matchday.yaml`: 4.7 s after an edge died in its home region, a viewer in the other region moved sideways there. By our reading it had been asked to return, and steering
 had fallen back on any edge with room. A death at home now holds a viewer's rebalancing too.
+
+Five full-size seeds of `peak-failures.yaml` then had no violation, with about 2,400 moves each in `region_return` where there had been 2,700.
