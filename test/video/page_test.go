@@ -126,7 +126,7 @@ func TestPageResumesAfterItsEdgeFails(t *testing.T) {
 
 // checkSteeringManifestDemotesPausedEdge covers the only way for a stock player to leave an edge that hangs.
 func (d *deployment) checkSteeringManifestDemotesPausedEdge() {
-	playlist := d.fetchWithCacheControl(d.JoinURL, "no-store")
+	playlist := d.fetchWithCacheControl(d.JoinURL+"?start=edge", "no-store")
 	match := regexp.MustCompile(`SERVER-URI="(.*?)",PATHWAY-ID="(.*?)"`).FindStringSubmatch(string(playlist))
 	isPrimaryFirst := func() bool {
 		return strings.Contains(string(d.fetchWithCacheControl(match[1], "no-store")), `["`+match[2])
