@@ -89,10 +89,10 @@ Traces of segments, licence requests and element events then showed four causes.
 
 **Wrong guess: request the licence from the first datagrams.** The whole segment is decoded 0.3 to 1.0 s after the session opens, so that could not have hidden the handshakes.
 
-Six runs of a minute (`-seed` 11 to 16) then had 7.02, 7.31, 7.33, 7.06, 6.66 and 6.71 Mbit/s, and none of ten joins stalled at its start. **Open:**
+Nine runs of a minute (`-seed` 11 to 19) then had 7.02, 7.31, 7.33, 7.06, 6.66, 6.71, 6.56, 7.21 and 7.33 Mbit/s, and none of 13 joins stalled at its start. **Open:**
 
 - The sixth stalled for 0.44 s at 56 s. A segment came late and in the lowest rendition, and the licence of its new key took 1.1 s over TCP. Why the edge lowered it is not known.
-- The fifth got five segments of at most 1 Mbit/s at its start.
+- The fifth got five segments of at most 1 Mbit/s at its start. The seventh got three in a row after one late transfer, the last with 3.6 s of buffer, which points to `lateHoldCount`.
 - A first visit starts over HLS on this link, and can still jump once before it changes the transport.
 
 ## Seeks
