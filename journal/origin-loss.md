@@ -65,3 +65,7 @@ A replica that runs while it is given up with a loss is cut off from publishers 
 | 1 of 10,000 | All three restarted before one survivor knew that the new branch was committed, and waited on a conflict. | Its uncommitted entries count for that branch. |
 | 3 | The checker expected files that only lost disks held, and dated an entry by a later replica. | Errors of the new checks |
 | 1 of 2,100 | The checker missed an entry that only cut-off replicas had published, and rejected its later acknowledgement. | It checks those entries when the replica has a quorum again. |
+
+**Open: seed 55 of the first 3,000 gives one number two segments.** A replica that still follows an old term accepts a second publisher's upload, whose known end precedes the last save. A lossy recovery then commits it.
+We infer that it was in that replica's uncommitted log: holding back pending uploads at the command, and dropping proposals of earlier terms, changed nothing.
+The server, unlike the simulation, refuses uploads after 1.5 s without a quorum, which narrows the case but does not exclude it.
