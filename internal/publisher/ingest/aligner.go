@@ -111,6 +111,13 @@ func (a *aligner) spansOutage(part trackPart) bool {
 	return part.duration > getMaxDuration(2*a.targetDuration)
 }
 
+// isLate reports whether no earlier slot was created within about the duration of part.
+func (a *aligner) isLate(now time.Time, part trackPart) bool {
+	return !slices.ContainsFunc(a.slots, func(s *slot) bool {
+		return s.start+s.duration/2 < part.start && now.Sub(s.creationTime) < part.duration+a.targetDuration/2
+	})
+}
+
 // addToSlot puts next into an existing slot or a new one, and returns that slot.
 func (a *aligner) addToSlot(now time.Time, next trackPart) (*slot, error) {
 	a.removeOldSlots(now)

@@ -95,9 +95,9 @@ func (a *assembler) addText(now time.Time, segment *parsedSegment) {
 func (a *assembler) addParts(now time.Time, whole trackPart) (err error) {
 	missingFrames := whole.clip.ListMissingFrames()
 	// An opaque segment shows an outage only by a duration that the one before it did not have. Twice that can
-	// also be a missed keyframe, unless the publisher has just started.
+	// also be a missed keyframe, unless it is late.
 	isOpaqueOutage := whole.isOpaque && whole.previousDuration > 0 && (whole.duration > 2*whole.previousDuration && a.aligner.spansOutage(whole) ||
-		a.lastHeader == nil && (whole.duration-2*whole.previousDuration).Abs() < keyframeTolerance && whole.duration > getMaxDuration(a.aligner.targetDuration))
+		a.aligner.isLate(now, whole) && (whole.duration-2*whole.previousDuration).Abs() < keyframeTolerance && whole.duration > getMaxDuration(a.aligner.targetDuration))
 	isDamaged := len(missingFrames) > 0 || isOpaqueOutage
 	if !isDamaged || len(a.aligner.slots) == 0 {
 		a.aligner.targetDuration = a.target.addSegment(whole.start, whole.duration, a.target.inferUsualDuration(whole, missingFrames))

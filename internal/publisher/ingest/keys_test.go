@@ -184,19 +184,19 @@ func TestEncryptedSegmentThatSpansAnOutageBecomesGaps(t *testing.T) {
 	})
 }
 
-func TestEncryptedSegmentOfDoubleDurationIsAnOutageOnlyAtThePublishersStart(t *testing.T) {
+func TestEncryptedSegmentOfDoubleDurationIsAnOutageOnlyIfFirstOrLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source, track := newEncoder(t), opaqueTrack{name: "video"}
 		source.putFile("master.m3u8", []byte("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\nindex.m3u8\n"))
 		playlist := fmt.Appendln(nil, "#EXTM3U\n"+track.formatKey(0)+"\n#EXTINF:2,\nearlier.ts")
-		for index, seconds := range []int{4, 2, 2, 4, 2} {
-			time.Sleep(time.Duration(seconds) * time.Second)
+		for index, seconds := range []int{4, 2, 2, 4, 2, 2, 4, 2} {
+			time.Sleep(time.Duration([]int{4, 2, 2, 4, 2, 2, 6, 0}[index]) * time.Second)
 			playlist = fmt.Appendf(playlist, "#EXTINF:%d,\n%d.ts\n", seconds, index)
 			source.putFile(fmt.Sprint(index, ".ts"), track.getFile(index))
 			source.putFile("index.m3u8", playlist)
 		}
 		time.Sleep(time.Second)
-		if timeline, expected := source.sink.formatTimeline(), "|2- 2- 2x 2x 4x 2x"; timeline != expected {
+		if timeline, expected := source.sink.formatTimeline(), "|2- 2- 2x 2x 4x 2x 2x 2- 2- 2x"; timeline != expected {
 			t.Errorf("timeline is %q, expected %q", timeline, expected)
 		}
 	})
