@@ -48,6 +48,13 @@ func queryShields(ctx context.Context, env *node.Environment) (getKnown func(cha
 	}
 }
 
+// FetchShieldStatuses implements replica.Host.
+func (s *server) FetchShieldStatuses() func(channel string) upload.ChannelStatus {
+	getKnown := queryShields(s.lifetime, s.env)
+	getKnown("") // The first call waits for the answers.
+	return getKnown
+}
+
 func fetchChannelStatuses(ctx context.Context, client *http.Client, address string) (statuses map[string]upload.ChannelStatus, err error) {
 	ctx, cancel := context.WithTimeout(ctx, shieldQueryTimeout)
 	defer cancel()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/origin/replica"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -59,6 +60,50 @@ func TestAbandonedDiskDoesNotOutvoteTheCurrentLog(t *testing.T) {
 		}
 		b.startProcess()
 		s.requireConvergence()
+	}
+}
+
+func TestStandbyUploadTakesNoLostSequenceNumber(t *testing.T) {
+	for name, test := range map[string]struct{ isLeader, missesCommand bool }{
+		"accepted by a deposed leader":                   {isLeader: true},
+		"pending at a follower":                          {},
+		"accepted by a survivor that missed the command": {missesCommand: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, wiped, survivor, abandoned := startCluster(t)
+			if test.isLeader {
+				wiped, survivor = survivor, wiped
+			}
+			survivor.saveSequence(1)
+			s.setIsolated(survivor, true)
+			survivor.process.isPaused = true
+			s.runFor(time.Second)
+			wiped.saveSequence(2)
+			standbyEntry := newEntry(2, 3)
+			standbyEntry.Known = wiped.process.replica.GetTimelines().GetChannelStatus(channelName)
+			wiped.saveSequence(3)
+			var outcome upload.Outcome
+			startStandbyUpload := func() {
+				if !survivor.process.uploadEntry(standbyEntry, time.Minute, func(result upload.Result) { outcome = result.Outcome }) {
+					t.Fatal("expected the survivor to accept the upload")
+				}
+			}
+
+			abandoned.crashProcess()
+			wiped.restartWithDisk(newSimulatedDisk())
+			s.setIsolated(survivor, false)
+			survivor.process.resumeInputs()
+			if test.missesCommand {
+				s.runFor(2 * time.Second)
+				testutil.RequireSuccess(t, wiped.process.recoverWithout(abandoned, true))
+				startStandbyUpload()
+			} else {
+				startStandbyUpload()
+				s.runFor(2 * time.Second)
+				testutil.RequireSuccess(t, s.recoverWithout(abandoned, true))
+			}
+			s.requireWithin(5*time.Second, "the upload is refused as a conflict", func() bool { return outcome == upload.Conflict })
+		})
 	}
 }
 

@@ -54,6 +54,8 @@ type Host interface {
 	SendMessage(message *Message)
 	// WriteRecord syncs records in call order, and reports them with HandleRecordsSynced.
 	WriteRecord(record *Record)
+	// FetchShieldStatuses asks the shields where the channels end. It blocks, so only the work of RunInBackground calls it.
+	FetchShieldStatuses() (getStatus func(channel string) upload.ChannelStatus)
 	// RunInBackground calls work concurrently with the Replica, and then its result like a method of the Replica.
 	RunInBackground(work func() (finish func()))
 	// FetchFile copies a segment from a peer, verifies and syncs it, and calls HandleFetchResult.

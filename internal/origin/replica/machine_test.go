@@ -238,6 +238,11 @@ func (p *process) RunInBackground(work func() func()) {
 	p.scheduleInput(p.drawDuration(10*p.conditions.maxSyncDelay), func() { work()() })
 }
 
+func (p *process) FetchShieldStatuses() func(string) upload.ChannelStatus {
+	status := p.checker.shieldStatus
+	return func(string) upload.ChannelStatus { return status }
+}
+
 // FetchFile hangs until CancelFetches or a 15 s timeout if the peer is paused or cut off.
 func (p *process) FetchFile(peerID uint64, segment upload.Segment) {
 	running := &fetch{peerID: peerID, digest: segment.Digest}

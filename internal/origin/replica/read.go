@@ -18,6 +18,7 @@ type pendingRead struct{ id, logIndex uint64 }
 
 type reads struct {
 	pending     []pendingRead
+	requestedID uint64
 	confirmedID uint64
 	// postponedCount is the number of requests that Raft holds until this replica commits an entry as leader.
 	postponedCount int
@@ -26,6 +27,7 @@ type reads struct {
 // RequestRead asks a quorum for the commit index. readID increases from call
 // to call. The request can be lost, so the host repeats it periodically.
 func (r *Replica) RequestRead(readID uint64) {
+	r.reads.requestedID = readID
 	if r.phase != PhaseActive || !r.admitReadRequest() {
 		return
 	}

@@ -39,6 +39,8 @@ type Replica struct {
 	reads      reads
 	files      fileTable
 	uploads    []*pendingUpload
+	// shieldQuery is nil until an upload has revealed a loss.
+	shieldQuery *shieldQuery
 }
 
 // New starts an incarnation in PhasePolling, whatever disk holds.

@@ -34,6 +34,8 @@ type pendingUpload struct {
 	proposedTerm uint64
 	retryTick    uint64
 	isProposing  bool
+	// precedingReadID is the last read that was requested before the upload began.
+	precedingReadID uint64
 }
 
 // CheckUploadsAccepted returns the reason for which the host must not call BeginUpload, or nil.
@@ -60,7 +62,11 @@ func (r *Replica) CheckUploadsAccepted() error {
 // BeginUpload protects the segments of entries from removal until EndUpload.
 // The host has called CheckUploadsAccepted, and stores the segments next.
 func (r *Replica) BeginUpload(entries []upload.Entry) (uploadID uint64) {
-	pending := &pendingUpload{command: timeline.NewUploadCommand(r.drawNonce(), entries, r.config.Retention), segments: upload.ListSegments(entries)}
+	pending := &pendingUpload{
+		command:         timeline.NewUploadCommand(r.drawNonce(), slices.Clone(entries), r.config.Retention),
+		segments:        upload.ListSegments(entries),
+		precedingReadID: r.reads.requestedID,
+	}
 	r.files.addPins(pending.segments)
 	r.uploads = append(r.uploads, pending)
 	return pending.command.ID
@@ -107,7 +113,7 @@ func (r *Replica) proposeUploads() {
 	term := r.getTerm()
 	for _, pending := range r.uploads {
 		isDue := pending.isProposing && (pending.proposedTerm != term || r.tick >= pending.retryTick)
-		if isDue && r.hasFiles(pending.segments) && r.proposeCommand(&pending.command) {
+		if isDue && r.hasFiles(pending.segments) && r.confirmKnownEnds(pending) && r.proposeCommand(&pending.command) {
 			pending.proposedTerm, pending.retryTick = term, r.tick+proposalRetryTicks
 		}
 	}

@@ -19,6 +19,12 @@ func (c *Channel) hasLostEntries(known upload.ChannelStatus, timelineID uint64) 
 	return known.LastSequence > c.LastSequence && (len(c.Entries) == 0 || known.TimelineID == 0 || known.TimelineID == timelineID)
 }
 
+// IsBehindUpload reports whether applying request would skip sequence numbers up to request.Known.
+func (s *State) IsBehindUpload(request upload.Entry) bool {
+	channel := cmp.Or(s.Channels[request.Channel], &s.Retired)
+	return channel.hasLostEntries(request.Known, cmp.Or(channel.TimelineID, s.ID))
+}
+
 // skipLostEntries extends the channel to request.Known, because the log has lost the entries up to there.
 // They become gaps with the renditions and tracks of request, so that no sequence number names a second segment.
 func (c *Channel) skipLostEntries(request *upload.Entry, command *Command, saveClock time.Duration, change *Change) {

@@ -171,7 +171,7 @@ func (s *State) saveEntry(request *upload.Entry, command *Command, change *Chang
 		}
 		channel = new(s.Retired)
 	}
-	if channel.hasLostEntries(request.Known, cmp.Or(channel.TimelineID, s.ID)) {
+	if s.IsBehindUpload(*request) {
 		channel.skipLostEntries(request, command, s.Clock+saveClockMargin, change)
 		s.Channels[request.Channel] = channel
 	}
