@@ -66,6 +66,31 @@ A replica that runs while it is given up with a loss is cut off from publishers 
 | 3 | The checker expected files that only lost disks held, and dated an entry by a later replica. | Errors of the new checks |
 | 1 of 2,100 | The checker missed an entry that only cut-off replicas had published, and rejected its later acknowledgement. | It checks those entries when the replica has a quorum again. |
 
-**Open: seed 55 of the first 3,000 gives one number two segments.** A replica that still follows an old term accepts a second publisher's upload, whose known end precedes the last save. A lossy recovery then commits it.
-We infer that it was in that replica's uncommitted log: holding back pending uploads at the command, and dropping proposals of earlier terms, changed nothing.
-The server, unlike the simulation, refuses uploads after 1.5 s without a quorum, which narrows the case but does not exclude it.
+## A standby's end inside the lost entries
+
+Seed 55 gave one number two segments. A trace of every append showed why:
+
+1. Replica 2 led term 4 with the channel at 54. The others saved up to 62 in term 5, and were lost.
+2. Replica 2 still led its term, and appended the standby's 62, whose known end was 61. Its answer from the shields dated from its start.
+3. The lossy recovery committed that tail. The upload turned 57 to 61 into gaps, which ended the lease, and took 62.
+
+The wrong assumption was that an upload ahead of the log proves a loss and states its end. The replica may only be stale, and a standby's end is a lower bound.
+
+| Option | Verdict |
+|---|---|
+| Hold back uploads that are pending at the command, or drop proposals of earlier terms | Both built. The seed still failed, because the upload was already in the log. |
+| Refuse the upload that reveals a loss | Not built. The tail held it three times, and the second copy would be saved. |
+| Keep the lease after a loss | Not built. It costs the 2 s above, and the lease may be the wrong publisher's. |
+| Discard the uncommitted tail at the command | Not built. A follower's tail can hold acknowledged segments, so intact disks would lose them. |
+| An upload ahead of the log waits for a read index, and then for the shields' ends, which are fetched once per term | Chosen. Other uploads do not wait. One at a lagging follower waits for the next periodic read at most. |
+
+`TestStandbyUploadTakesNoLostSequenceNumber` has that case, an upload pending at a follower, and a survivor that missed the command. All three fail without the rule.
+With it, and with the same checker and faults, none of seeds 1 to 10,000 gives a number two segments, and 9,999 pass.
+
+**Open: seed 2857 reports "archived an intact disk".** A lossy recovery gives up B, and A and C start a branch without segments. A restarts before it has synced that commit index.
+A second `--accept-loss` gives up C, and A adopts the longer log of B. C returns and archives its branch. No segment is lost. The checker does not count B's abandoned disk as lost at the
+second command, although the manual does, so we think that the checker is wrong. The seed passes without the new rule, which changes its schedule. Making A and B wait on a conflict would turn a complete recovery into an outage.
+
+**Open: a lost takeover.** No seed finds it, but a script does. Cut off the leader, and let it append the primary's upload of 2. Let the standby take over and save its own 2 at the others.
+Lose both, and recover: the primary's 2 is committed. That upload was never ahead of its log, and an end alone does not say whether a tail holds the saved segment or a competing one.
+The shields would have to report digests, and the survivors compare their tail with them before they commit it.
