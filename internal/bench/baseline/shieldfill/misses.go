@@ -118,14 +118,15 @@ func (w *workload) connectTarget(ctx context.Context, server target) (testbed.Co
 
 // requestConcurrently returns each client's time from a common start to its last byte, and then verifies all bytes.
 func (w *workload) requestConcurrently(ctx context.Context, url string, clients []*http.Client, entry *media.Entry, renditionIndex int) ([]time.Duration, error) {
-	path := feed.FormatSegmentTarget(feed.NewSegmentRequest(entry, renditionIndex, feed.Live))
+	request := feed.NewSegmentRequest(entry, renditionIndex, feed.Live)
+	path := feed.FormatSegmentTarget(request)
 	expected := w.segments[path]
 	latencies := make([]time.Duration, len(clients))
 	var group errgroup.Group
 	startTime := time.Now()
 	for index, client := range clients {
 		group.Go(func() error {
-			err := downloadSegment(ctx, client, url+path, w.buffers[index][:len(expected)])
+			err := downloadSegment(ctx, client, url, request, w.buffers[index][:len(expected)])
 			latencies[index] = time.Since(startTime)
 			return err
 		})
@@ -141,12 +142,22 @@ func (w *workload) requestConcurrently(ctx context.Context, url string, clients 
 	return latencies, nil
 }
 
-func downloadSegment(ctx context.Context, client *http.Client, url string, buffer []byte) error {
-	body, err := httpcall.OpenURL(ctx, client, url)
-	if err != nil {
-		return fmt.Errorf("GET %s: %w", url, err)
+// downloadSegment is feed.Client.FetchSegment without its allocation and digest, which would take the clients longer than the servers need.
+func downloadSegment(ctx context.Context, client *http.Client, baseURL string, request feed.SegmentRequest, buffer []byte) error {
+	for request.Start < len(buffer) {
+		url := baseURL + feed.FormatSegmentTarget(request)
+		body, err := httpcall.OpenURL(ctx, client, url)
+		if err != nil {
+			return fmt.Errorf("GET %s: %w", url, err)
+		}
+		length, err := io.ReadFull(body, buffer[request.Start:])
+		// Reading to the end of a chunked body returns the connection to the pool.
+		_, _ = io.CopyN(io.Discard, body, 1)
+		body.Close()
+		if length == 0 {
+			return fmt.Errorf("read %s: %w", url, err)
+		}
+		request.Start += length
 	}
-	defer body.Close()
-	_, err = io.ReadFull(body, buffer)
-	return err
+	return nil
 }
