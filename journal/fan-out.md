@@ -85,3 +85,8 @@ With one edge the p99 is already 460 to 560 ms. BBR spreads a response over one 
 | Native bitrate ratio in the surge | 0.785 | 0.991 |
 
 A first try measured nothing: the edges never became ready, because the benchmark's shared certificate covered only loopback.
+
+## A regression that was the benchmark's
+
+`spillway bench peer shield` then had a p99 of 83 ms for 0.1 MB, where it had been 32. We blamed the extra writes, and sending small segments whole did cure it. The cause was the benchmark's client: it closed a chunked
+response before its end, and paid a handshake in the next round. With that corrected the p99 is 32 ms again, and the product has no rule for small segments.
