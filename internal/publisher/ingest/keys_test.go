@@ -226,6 +226,34 @@ func TestEncryptedRenditionsWithShiftedNumbersStayAligned(t *testing.T) {
 	})
 }
 
+// A publisher that starts while ffmpeg catches up can first get two renditions' playlists that end one segment apart.
+func TestEncryptedRenditionThatStartsOneSegmentBehindIsRealigned(t *testing.T) {
+	for _, order := range [][]int{{0, 1}, {1, 0}} {
+		synctest.Test(t, func(t *testing.T) {
+			source := newEncoder(t)
+			source.putFile("master.m3u8", []byte("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\n0.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2000\n1.m3u8\n"))
+			putSegment := func(rendition, sequence int) {
+				track := opaqueTrack{name: fmt.Sprint(rendition)}
+				source.putFile(fmt.Sprintf("%d-%d.ts", rendition, sequence), track.getFile(sequence))
+				source.putFile(track.name+".m3u8", fmt.Appendf(nil, "#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:%d\n%s\n#EXTINF:2,\n%d-%[1]d.ts\n#EXTINF:2,\n%[3]d-%d.ts\n",
+					sequence-1, track.formatKey(0), rendition, sequence))
+			}
+			putSegment(0, 50)
+			putSegment(1, 51)
+			putSegment(0, 51)
+			for sequence := 52; sequence < 56; sequence++ {
+				time.Sleep(2 * time.Second)
+				putSegment(order[0], sequence)
+				putSegment(order[1], sequence)
+			}
+			time.Sleep(time.Second)
+			if timeline, expected := source.sink.formatTimeline(), "|2xx 2x- 2xx 2xx 2xx 2xx"; timeline != expected {
+				t.Errorf("order %v: timeline is %q, expected %q", order, timeline, expected)
+			}
+		})
+	}
+}
+
 // ffmpeg with -hls_enc uploads its key beside the segments.
 func TestUploadedContentKeyIsDiscarded(t *testing.T) {
 	target := newEncoder(t).channel

@@ -164,6 +164,7 @@ func (s *switcher) matchRun(segment trackSegment) (*parsedSegment, *run, error) 
 		expectedStart = pending.start
 	}
 	if segment.listing.isOpaque {
+		s.realignRendition(segment)
 		segment.listing.start += s.passed[segment.track].listedOffset
 	}
 	parsed, err := parseSegment(segment, expectedStart)
@@ -191,6 +192,27 @@ func (s *switcher) matchRun(segment trackSegment) (*parsedSegment, *run, error) 
 		parsed, err = parseSegment(segment, expectedStart)
 	}
 	return parsed, match, err
+}
+
+// realignRendition advances an opaque rendition that arrives regularly and with another, but whole segments behind it. Its times
+// come from its first playlist, which can have arrived in a burst after an outage.
+func (s *switcher) realignRendition(segment trackSegment) {
+	current, now, duration := s.findRunOnAir(segment.track), segment.arrivalTime, segment.listing.duration
+	if current == nil || !current.isLead || (now.Sub(current.arrivalTime)-duration).Abs() >= maxUploadSkew {
+		return
+	}
+	for track := range s.runs {
+		other := s.findRunOnAir(track)
+		if other == nil || !other.isLead || now.Sub(other.arrivalTime) >= duration+maxUploadSkew {
+			continue
+		}
+		lag := other.end + now.Sub(other.arrivalTime) - current.end - duration
+		if shift := lag.Round(duration); shift > 0 && (lag-shift).Abs() < maxUploadSkew {
+			passed := s.passed[segment.track]
+			passed.listedOffset += shift
+			s.passed[segment.track], current.end = passed, current.end+shift
+		}
+	}
 }
 
 func (r *run) isContinuedBy(segment *parsedSegment) bool {
