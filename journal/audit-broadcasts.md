@@ -43,6 +43,24 @@ One failed upload gives 4 s instead of 2 s, and so does a missed keyframe, whose
 | Always save gaps | Not built: it discards intact media. |
 | Save gaps if it is the publisher's first segment, or arrives late | Chosen. Of the four such segments in the records, two followed a restart and two were over 5 s late. |
 
+## The long runs
+
+No long run of 9fa2332 was clean. `docs/guarantees.md` has the seeds; these are the traces.
+
+| Seed, time in s | Finding |
+|---|---|
+| 9401, 9406 | The shifted rendition returned, so aligning the first playlists was not enough. ffmpeg probably sent them in a burst, with different ends. Ingest now advances a rendition that keeps arriving with another, whole segments behind it. One that really is late by exactly that would be misaligned. Nine runs of 52 faults in publisher rounds had no decoding hang afterwards, but only two were clean. |
+| 9402, 9404, 9405, 9408, 9410 | Eleven misses of `progress`, by 32 to 738 ms, all during an edge's CPU overload. |
+| 9408 at 417 | A page's replay loaded nothing for 13 s at three gaps. Its watchdog then restarted it. |
+| 9405 at 1439 | A seek into a segment that only the lowest rendition lacks goes to the next segment, because the page starts in that rendition. |
+| 9403 at 92 | A save came early, and the page over HLS jumped 0.64 s after it. |
+| 9404 at 799 | A steered player left the start pathway for an edge that was cut off from viewers only. That edge had no session that it could report as silent. |
+| 9404 at 164 | A steered player joined as a publisher with a corrupt spool restarted, and had no audio in its language. Its playlist probably preceded the encoder's multivariant. |
+| 9410 at 208 | `tracks` probably misjudges: the first sample after a delayed seek carries the time for which the previous picture played. The check is unchanged. |
+| 9413 at 1721 | A 4 s encrypted segment after a publisher's restart was saved whole. So was an 8 s one after an empty spool, in a later short run. |
+
+The page's unannounced steps in replay are not traced.
+
 ## Upgrades
 
 From 4d16799, the last run had no violation. A single run with that release's npm player beside the others kept all six pages; the two on WebTransport continued over HLS.
