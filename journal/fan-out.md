@@ -90,3 +90,9 @@ A first try measured nothing: the edges never became ready, because the benchmar
 
 `spillway bench peer shield` then had a p99 of 83 ms for 0.1 MB, where it had been 32. We blamed the extra writes, and sending small segments whole did cure it. The cause was the benchmark's client: it closed a chunked
 response before its end, and paid a handshake in the next round. With that corrected the p99 is 32 ms again, and the product has no rule for small segments.
+
+## Open: small edges
+
+The fault campaign then found an edge at 1.06 times its capacity, so forwarded bytes now pass its pacer, ahead of its viewers. All figures above precede that. Two copies of 2 MB take an edge of 10 Gbit/s 3 ms, but one of
+120 Mbit/s 270 ms. One run of `one-region.yaml` on one busy machine kept a native bitrate ratio of 0.982 in the surge, while its native start p99 was 275 ms instead of about 150.
+The candidates are to let first segments go ahead of forwarded bytes, and to refer edges only when the shield's own link is the limit.
