@@ -175,4 +175,36 @@ and of 336 during the region's loss 2.3 s. With that region paused instead, at `
 | 48f8303, with the duplicated tail; seed 1 invalid | 118 | 748, 756, 823 (758) | 0.00040, 0.00042, 0.00062 | 0.0006, 0.0007, 0.0012 |
 
 The baseline's HLS players start beyond the lag limit, and so have 2 s more buffer. Why the early stalls doubled between the last two rows is **not known**. The start pathway had become 3 s instead of 5.
-Lengthening it to 6 s changed nothing for built-in players on mobile links (75 against 77 ms per join, 700 joins each, on a busy machine). Broadband links were not tried, nor the duplicated tail, which may raise the first bandwidth estimate.
+Lengthening it to 6 s changed nothing for built-in players on mobile links (75 against 77 ms per join, 700 joins each, on a busy machine). Broadband links were not tried.
+
+**Wrong guess: the duplicated tail causes those stalls**, by raising the first bandwidth estimate. e299d97 alternated with 7c99c48 without the code of b6d68f7, with seeds 1 to 3.
+An asterisk marks an invalid run, in which the virtual CPUs waited 177 or 253 s for the host, against under 3 s in the others.
+
+| Duplicated tail | With | Without |
+|---|---|---|
+| `kickoff` start p99 (pooled), ms | 779\*, 691, 827 (764) | 719, 741, 865\* (766) |
+| Of browsers | 848\*, 726, 975 | 865, 831, 1,122\* |
+| Of built-in players | 896\*, 823, 942 | 715, 1,005, 783\* |
+| `kickoff` stall ratio | 0.00060\*, 0.00041, 0.00072 | 0.00056, 0.00076, 0.00057\* |
+| Of browsers | 0.00017\*, 0.00013, 0.00034 | 0.00019, 0.00099, 0.00047\* |
+| Of built-in players | 0.00135\*, 0.00096, 0.00160 | 0.00125, 0.00123, 0.00113\* |
+| HLS stall ratio in the first 10 s, joins before 22 s | 0.00114\*, 0.00068, 0.00115 | 0.00109, 0.00114, 0.00109\* |
+| The whole run's stall ratio | 0.0014\*, 0.0017, 0.0025 | 0.0014, 0.0022, 0.0088\* |
+| Violations | 0\*, 0, 0 | 0, 0, 6\* |
+
+The stalls remain without it, so it stays. The target of 0.0005 is missed either way, mostly by built-in players. The next step is to bisect 3d99925..48f8303.
+
+## Native viewers
+
+4d16799 alternated with b50ba45 on 32 cores, at full size, with seeds 1 to 3. Figures are of the whole run. The valid runs show no difference, and had no stall, refusal or violation.
+Seed 2 was invalid for both, with 599 and 312 s of waiting for the host, so it compares nothing.
+
+| Scenario | Version | Start p50, ms | Start p99, ms | Failover p99, ms | Bitrate ratio | Load ratio | Seed 2 |
+|---|---|---|---|---|---|---|---|
+| `kickoff.yaml` | 4d16799 | 51, 230, 51 | 153, 7,205, 147 | 2,800, never, 2,857 | 0.992, 0.465, 0.990 | 1.05, 1.13, 1.06 | 5,615 violations, stall ratio 0.2 |
+| | b50ba45 | 51, 63, 51 | 153, 546, 147 | 2,786, 6,684, 2,843 | 0.991, 0.977, 0.991 | 1.06, 1.07, 1.05 | 47 violations, stall ratio 0.0009 |
+| `herd.yaml` | 4d16799 | 31, 267, 32 | 93, 1,246, 97 | 2,900, 2,974, 2,929 | 1.000 | 1.04, 1.13, 1.04 | 1 viewer refused |
+| | b50ba45 | 31, 236, 32 | 93, 856, 98 | 2,915, 3,079, 2,915 | 1.000 | 1.05, 1.10, 1.05 | 10 viewers refused |
+
+In `matchday.yaml` on b50ba45, seeds 2 and 3 had no violation, and `live_lag` was missed 10 times in 1,931 HLS joins and 6 times in 1,899. Seed 1 was invalid: its joins began 3.4 s late at p99, and it had 164 violations.
+One of three earlier runs had a move from a healthy edge. Two valid runs do not show that it is gone.
