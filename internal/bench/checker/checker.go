@@ -47,12 +47,10 @@ type Viewer struct {
 	heldLength  int
 	partBitrate int64
 	// starvedSince is the latest segment, refusal or time at which the link was too slow.
-	starvedSince time.Duration
-	rebalance    rebalancingMove
-	// slowdownEndTime is when the latest slowdown of the viewer's link stops explaining a lower rendition.
-	slowdownEndTime time.Duration
-	lastNoticeTime  time.Duration
-	lag             lagMeter
+	starvedSince   time.Duration
+	rebalance      rebalancingMove
+	lastNoticeTime time.Duration
+	lag            lagMeter
 	// isUnanswered is Event.IsUnanswered of the notice at lastNoticeTime.
 	isUnanswered bool
 	// Each of these violations counts a viewer once.
@@ -70,7 +68,7 @@ func New(run *history.Run) *Checker {
 // Observe evaluates one step of viewer's session.
 func (c *Checker) Observe(viewer *Viewer, step *history.Step) {
 	if event := step.Event; event.Kind == history.KindJoin {
-		*viewer = Viewer{lastNoticeTime: event.Time, starvedSince: event.Time, slowdownEndTime: event.Time}
+		*viewer = Viewer{lastNoticeTime: event.Time, starvedSince: event.Time}
 		c.markChecked(SilentStall, step)
 		return
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/history"
-	"github.com/bolero-sports/spillway/internal/bench/scenario"
 )
 
 const (
@@ -16,8 +15,6 @@ const (
 	// lower rendition in the next renditionSegmentCount segments: one may still come from the former edge.
 	effectSegmentCount    = 3
 	renditionSegmentCount = 2
-	// A link that slows to less than slowdownHeadroom times the viewer's bitrate costs a rendition also without a move.
-	slowdownHeadroom = 2
 )
 
 // rebalancingMove is a viewer's latest rebalancing move.
@@ -35,12 +32,9 @@ func (c *Checker) checkRebalancing(viewer *Viewer, step *history.Step) {
 	if viewer.hasFailoverViolation {
 		return
 	}
-	if goodput := step.Event.ReducedGoodput; goodput > 0 && goodput < slowdownHeadroom*max(step.Session.Bitrate, viewer.rebalance.bitrate) {
-		viewer.slowdownEndTime = step.Event.Time + c.getEffectDuration(step.Session)
-	}
 	var problem string
 	if viewer.rebalance.isUnderReview {
-		problem = c.findMoveEffect(viewer, step)
+		problem = c.findMoveEffect(&viewer.rebalance, step)
 	}
 	if session := step.Session; step.IsRebalancing && problem == "" {
 		problem = c.findMoveTimeProblem(&viewer.rebalance, step)
@@ -81,22 +75,6 @@ func (c *Checker) findDeathNear(edge int, start, end time.Duration) *history.Fau
 	return nil
 }
 
-// hasRegionDied reports whether one fault in [start, end] killed all edges of a region, whose viewers must then go to the others.
-func (c *Checker) hasRegionDied(start, end time.Duration) bool {
-	plan := c.run.Scenario
-	return slices.ContainsFunc(c.run.ListFaults(), func(fault *history.Fault) bool {
-		return fault.IsDeath() && start <= fault.At && fault.At <= end && slices.ContainsFunc(fault.Nodes, func(node int) bool {
-			return node < plan.EdgeCount && !slices.ContainsFunc(plan.ListNodes(scenario.RoleEdge, plan.Nodes[node].Region), func(edge int) bool {
-				return !slices.Contains(fault.Nodes, edge)
-			})
-		})
-	})
-}
-
-func (c *Checker) getEffectDuration(session *history.Session) time.Duration {
-	return effectSegmentCount * c.run.Scenario.Channels[session.Channel].SegmentDuration
-}
-
 // hasObservableGain reports whether the move of step returns the viewer to its region, or leaves an edge on which it had less than its link allows.
 func (c *Checker) hasObservableGain(step *history.Step) bool {
 	nodes, session := c.run.Scenario.Nodes, step.Session
@@ -104,14 +82,13 @@ func (c *Checker) hasObservableGain(step *history.Step) bool {
 }
 
 // findMoveEffect ends the review without a finding once the link, the new edge or the stream can explain an effect.
-// A slowdown of the link explains only a lower rendition. So does a death that steering could not yet know of, if the new edge takes its viewers.
-func (c *Checker) findMoveEffect(viewer *Viewer, step *history.Step) string {
-	event, session, move := step.Event, step.Session, &viewer.rebalance
-	end := move.time + c.getEffectDuration(session)
+// A death in the new edge's region that steering could not yet know of explains only a lower rendition: that edge takes the dead one's viewers.
+func (c *Checker) findMoveEffect(move *rebalancingMove, step *history.Step) string {
+	event, session := step.Event, step.Session
+	end := move.time + effectSegmentCount*c.run.Scenario.Channels[session.Channel].SegmentDuration
 	until := min(event.Time, end)
-	isStreamLate := func(now time.Duration) bool { return !c.isBeingSaved(session.Channel, now) }
 	if event.Reference < move.reference || event.IsLinkTooSlow || c.run.WasImpaired(step.FormerEdge, move.time, until) ||
-		findLongestTime(move.time, until, isStreamLate) > 0 || isStreamLate(until) {
+		!c.isBeingSaved(session.Channel, move.time) || !c.isBeingSaved(session.Channel, until) {
 		move.isUnderReview = false
 		return ""
 	}
@@ -124,8 +101,7 @@ func (c *Checker) findMoveEffect(viewer *Viewer, step *history.Step) string {
 	case event.Kind == history.KindSkip && !event.IsMissing:
 		return "caused a skip"
 	case event.Kind == history.KindSegment && session.SegmentCount-move.segmentCount <= renditionSegmentCount && event.Bitrate < min(move.bitrate, move.reference):
-		since := move.time - minDeathAge
-		if event.Time > viewer.slowdownEndTime && c.findDeathNear(step.FormerEdge, since, until) == nil && !c.hasRegionDied(since, until) {
+		if c.findDeathNear(step.FormerEdge, move.time-minDeathAge, until) == nil {
 			return "lowered its rendition"
 		}
 	}

@@ -115,10 +115,6 @@ func TestRebalancing(t *testing.T) {
 		viewer.Attach(15*second, 2).Reason = history.ReasonRebalance
 		viewer.Play(8, 12)
 	}
-	slowLink := func(script *historytest.Script, eventIndex int, goodput int64) {
-		lowerRendition(script, history.ReasonRebalance)
-		script.Viewers[0].Events[eventIndex].ReducedGoodput = goodput
-	}
 	moveTwice := func(script *historytest.Script, last uint64) {
 		viewer := move(script, history.ReasonRebalance)
 		viewer.Play(8, last)
@@ -154,13 +150,10 @@ func TestRebalancing(t *testing.T) {
 			s.AddFault(killAt(14900*millisecond), 3)
 			lowerRenditionAtHome(s)
 		}, violation},
-		{"lower rendition as the new edge takes a dead region's viewers", func(s *historytest.Script) {
+		{"lower rendition as another whole region dies", func(s *historytest.Script) {
 			s.AddFault(killAt(15100*millisecond), 3)
 			lowerRendition(s, history.ReasonRebalance)
-		}, nil},
-		{"lower rendition after the link slowed before the move", func(s *historytest.Script) { slowLink(s, 8, 5e6) }, nil},
-		{"lower rendition long after the link slowed", func(s *historytest.Script) { slowLink(s, 5, 5e6) }, violation},
-		{"lower rendition on a link that is still fast", func(s *historytest.Script) { slowLink(s, 8, 9e6) }, violation},
+		}, violation},
 		{"claim of a rebalancing without a gain, 2 s after a death", func(s *historytest.Script) {
 			s.AddFault(killAt(13*second), 0)
 			move(s, history.ReasonRebalance).Play(8, 12)

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"sort"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/history"
@@ -61,8 +62,9 @@ func (c *Checker) canBeServed(step *history.Step, now time.Duration) bool {
 
 // isBeingSaved reports whether the channel's next save was not overdue at now.
 func (c *Checker) isBeingSaved(channel int, now time.Duration) bool {
-	saveTime, isSaved := c.run.FindLatestSaveTime(channel, now)
-	return isSaved && now-saveTime <= c.run.Scenario.Channels[channel].SegmentDuration+streamMargin
+	saves := c.run.ListSaves(channel)
+	count := sort.Search(len(saves), func(index int) bool { return saves[index].Time > now })
+	return count > 0 && now-saves[count-1].Time <= c.run.Scenario.Channels[channel].SegmentDuration+streamMargin
 }
 
 // countServingSlots returns the number of viewers of lowestBitrate that fit on the edges that serve at tick.

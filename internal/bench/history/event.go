@@ -84,8 +84,6 @@ type Event struct {
 	FollowsLinkLoss bool `json:"follows_link_loss,omitempty"`
 	// IsLinkTooSlow is set if the link did not carry the lowest rendition at some time since the viewer's previous event.
 	IsLinkTooSlow bool `json:"link_too_slow,omitempty"`
-	// ReducedGoodput is the rate, in bit/s, to which the link has slowed since the viewer's previous event, or 0.
-	ReducedGoodput int64 `json:"reduced_goodput,omitempty"`
 
 	// Profile is set for KindJoin.
 	Profile Profile `json:"profile,omitzero"`

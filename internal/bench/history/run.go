@@ -1,7 +1,6 @@
 package history
 
 import (
-	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,15 +73,6 @@ func (r *Run) ListUploads() []Upload { return r.uploads.listItems() }
 
 // ListSaves returns the progress of a channel's live point, in ascending order.
 func (r *Run) ListSaves(channel int) []Save { return r.saves[channel].listItems() }
-
-// FindLatestSaveTime returns the time of a channel's last save up to now, and whether there was one.
-func (r *Run) FindLatestSaveTime(channel int, now time.Duration) (time.Duration, bool) {
-	saves := r.ListSaves(channel)
-	if count := sort.Search(len(saves), func(index int) bool { return saves[index].Time > now }); count > 0 {
-		return saves[count-1].Time, true
-	}
-	return 0, false
-}
 
 // appendOnlyList gives readers an immutable snapshot without a lock.
 type appendOnlyList[T any] struct {

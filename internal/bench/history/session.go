@@ -74,8 +74,6 @@ type Step struct {
 	FormerEdge int
 	// IsStart is set if the event lets playback start.
 	IsStart bool
-	// SaveDelay is how long the channel's next save was overdue when a live viewer started.
-	SaveDelay time.Duration
 	// IsFirstAttach is set if the event is the first that shows an edge.
 	IsFirstAttach bool
 	// Failover has a Fault if the event ends a failover.
@@ -93,13 +91,7 @@ func (s *Session) Apply(run *Run, event *Event, step *Step) {
 	s.updateEdge(run, step)
 	step.IsRebalancing = step.MovedFrom != NoEdge && s.IsPlaying && s.isRebalancing(run, step)
 	s.wasRefused = s.edge == NoEdge && (s.wasRefused || event.Kind == KindRetryAfter)
-	segmentDuration := run.Scenario.Channels[s.Channel].SegmentDuration
-	s.updatePlayer(segmentDuration, step)
-	if step.IsStart && !s.IsReplay {
-		if saveTime, isSaved := run.FindLatestSaveTime(s.Channel, event.Time); isSaved {
-			step.SaveDelay = max(0, event.Time-saveTime-segmentDuration)
-		}
-	}
+	s.updatePlayer(run.Scenario.Channels[s.Channel].SegmentDuration, step)
 	s.updateFailover(step)
 }
 

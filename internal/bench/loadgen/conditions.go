@@ -12,11 +12,7 @@ import (
 // describeLink sets the fields of event that state what the viewer's link carries at now.
 // The reference is the highest rendition within the usable share of the link, or else the lowest.
 func describeLink(event *history.Event, link *netem.Link, channel *scenario.Channel, now time.Duration) {
-	lowestGoodput, hasFallen := link.TakeLowestGoodput(now)
-	if hasFallen {
-		event.ReducedGoodput = max(1, int64(lowestGoodput))
-	}
-	event.IsLinkTooSlow = report.UsableShare*lowestGoodput < float64(channel.Renditions[0])
+	event.IsLinkTooSlow = report.UsableShare*link.TakeLowestGoodput(now) < float64(channel.Renditions[0])
 	event.Reference = int64(channel.Renditions[0])
 	for _, bitrate := range channel.Renditions {
 		if float64(bitrate) <= report.UsableShare*link.GetGoodput() {

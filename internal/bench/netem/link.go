@@ -57,8 +57,8 @@ type Link struct {
 
 	upstreamBandwidth float64
 	upstreamBusyUntil time.Duration
-	// lowestGoodput covers the time since the previous TakeLowestGoodput, at which the link had previousGoodput.
-	lowestGoodput, previousGoodput float64
+	// lowestGoodput covers the time since the previous TakeLowestGoodput.
+	lowestGoodput float64
 }
 
 // NewLink draws a link of class that exists from time now.
@@ -100,15 +100,14 @@ func (l *Link) GetLoss() float64 { return l.loss }
 func (l *Link) GetGoodput() float64 { return l.bandwidth * (1 - l.loss) }
 
 // TakeLowestGoodput returns the lowest goodput since its previous call, which is 0 after a burst of minOutageDuration.
-// hasFallen is set if a change of the bandwidth or loss has lowered it.
-func (l *Link) TakeLowestGoodput(now time.Duration) (lowest float64, hasFallen bool) {
+func (l *Link) TakeLowestGoodput(now time.Duration) float64 {
 	l.Advance(now)
-	lowest, hasFallen = l.lowestGoodput, l.lowestGoodput < l.previousGoodput
+	lowest := l.lowestGoodput
 	if l.bursts.takeLongestDuration(l.class, now) >= minOutageDuration {
 		lowest = 0
 	}
-	l.lowestGoodput, l.previousGoodput = l.GetGoodput(), l.GetGoodput()
-	return lowest, hasFallen
+	l.lowestGoodput = l.GetGoodput()
+	return lowest
 }
 
 // SendDownstream passes a packet from a server through the queue, the loss and

@@ -23,7 +23,6 @@ func (r *Recorder) recordInterval(viewer *Viewer, step *history.Step, interval *
 		// Skipped media that catches up with earlier frozen time is already counted.
 		matched := min(viewer.unmatchedFrozen, interval.Skipped)
 		viewer.unmatchedFrozen -= matched
-		matched += r.recordSaveDelay(viewer, session, interval.Skipped-matched)
 		viewer.unmatchedSkipped += interval.Skipped - matched
 		viewer.uncountedSkipped += interval.Skipped - matched
 		r.countStalledViewer(viewer, session, start, start)
@@ -56,18 +55,6 @@ func (r *Recorder) recordInterval(viewer *Viewer, step *history.Step, interval *
 	r.recordSkippedTime(viewer, start, matched)
 	r.addStallTime(viewer, start+matched, end, func(totals *Totals, seconds float64) { totals.FrozenSeconds += seconds })
 	r.countStalledViewer(viewer, session, start, end-1)
-}
-
-// recordSaveDelay counts up to skipped of the media that was already overdue when the viewer started, and returns
-// that duration. Those seconds passed during the publisher's outage, and not in the smooth playback after it.
-func (r *Recorder) recordSaveDelay(viewer *Viewer, session *history.Session, skipped time.Duration) time.Duration {
-	start, duration := session.PlayingSince-viewer.unmatchedSaveDelay, min(viewer.unmatchedSaveDelay, skipped)
-	viewer.unmatchedSaveDelay -= duration
-	r.addStallTime(viewer, start, start+duration, func(totals *Totals, seconds float64) {
-		totals.SkippedSeconds += seconds
-		totals.WatchSeconds += seconds
-	})
-	return duration
 }
 
 // recordSkippedTime counts skipped media in the watch time that follows the skip, so no second counts twice.

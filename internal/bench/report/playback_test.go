@@ -80,23 +80,6 @@ func TestSkippedTimeCountsInTheWindowInWhichItPasses(t *testing.T) {
 	expectNear(t, "late stall_ratio", windows["late"].StallRatio, 0.9)
 }
 
-func TestSkipOfOverdueMediaCountsDuringTheOutage(t *testing.T) {
-	script := historytest.NewScript(t)
-	script.Uploads = script.Uploads[:4] // Segment 5 is due at 8 s.
-	viewer := script.Join(15 * second)
-	viewer.Attach(15*second, 0)
-	viewer.Deliver(16*second, 4)
-	viewer.Skip(18*second, 5, 10)
-	for index := range uint64(5) {
-		viewer.Deliver(18*second, 11+index)
-	}
-	viewer.Leave(10 * second)
-	windows := buildReport(script).Windows
-	// Of the 12 skipped seconds, 8 were overdue at the start, and 4 count from the skip on.
-	expectNear(t, "early stall_ratio", windows["early"].StallRatio, 10.0/12)
-	expectNear(t, "late stall_ratio", windows["late"].StallRatio, 2.0/8)
-}
-
 func TestPlayersAndRebalancing(t *testing.T) {
 	script := historytest.NewScript(t)
 	script.Start(0, 3).Leave(0)

@@ -37,9 +37,7 @@ type Viewer struct {
 	unmatchedFrozen, unmatchedSkipped time.Duration
 	// uncountedSkipped is skipped time that the next seconds of watch time will count.
 	uncountedSkipped time.Duration
-	// unmatchedSaveDelay is the part of history.Step.SaveDelay that no skip has made up for.
-	unmatchedSaveDelay time.Duration
-	bitrate            int64
+	bitrate          int64
 }
 
 // NewRecorder returns a recorder for viewers of plan.
@@ -69,8 +67,6 @@ func (r *Recorder) Observe(viewer *Viewer, step *history.Step) {
 		r.recordInterval(viewer, step, &step.Intervals[index])
 	}
 	if step.IsStart {
-		// No window includes the warm-up, so a skip must not be counted there.
-		viewer.unmatchedSaveDelay = min(step.SaveDelay, max(0, step.Session.PlayingSince))
 		r.recordStart(viewer, step)
 	}
 	r.recordEdgeChange(viewer, step)
