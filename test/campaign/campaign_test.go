@@ -61,16 +61,17 @@ func TestCampaign(t *testing.T) {
 	case directory == "":
 		rerunInNamespaces(t)
 	default:
+		outputPath := filepath.Join(directory, "record.json")
 		run, err := campaign.Run(t.Context(), campaign.Options{
 			Options: newSandboxOptions(directory),
 			Seed:    *seed, MinFaultCount: max(*faultCount, shortFaultCount), MinDuration: *soakDuration,
 			RoundGroup: *roundGroup, KeepFirstNodes: *soakDuration > 0, Log: t.Logf,
-			WithAllHosts: isLongForm(), PlayerDirectory: *playerDirectory,
+			WithAllHosts: isLongForm(), PlayerDirectory: *playerDirectory, RecordPath: outputPath,
 		})
 		if err != nil {
 			t.Error(err)
 		}
-		requireSuccess(t, run.Write(filepath.Join(directory, "record.json")))
+		requireSuccess(t, run.Write(outputPath))
 		checkRecord(t, run)
 	}
 }

@@ -40,7 +40,9 @@ type Options struct {
 	PlayerDirectory string
 	// KeepFirstNodes never restarts the first process of each role, so that a leak would accumulate in it.
 	KeepFirstNodes bool
-	Log            func(format string, arguments ...any)
+	// RecordPath receives the record so far about once a minute, between two rounds. It lacks the sessions that have not ended.
+	RecordPath string
+	Log        func(format string, arguments ...any)
 }
 
 type runner struct {
@@ -130,6 +132,9 @@ func (r *runner) runRounds(ctx context.Context, plan *planner) error {
 		if r.recorder.GetTime()-lastAudit > r.options.Retention/3 {
 			r.auditContent(ctx)
 			lastAudit = r.recorder.GetTime()
+			if err := r.recorder.CopyRecord().Write(r.options.RecordPath); err != nil {
+				return err
+			}
 		}
 		injectedCount, err := r.runRound(ctx, plan.drawRound(), newRandom(plan.random.Uint64()))
 		if err != nil {

@@ -62,10 +62,11 @@ func playParts(run *record.Record, delay time.Duration) {
 	}
 }
 
-// rebalanceViewer is moveViewer, with a rebalancing move at each of moveTimes.
+// rebalanceViewer is moveViewer, with a return to the home region at each of moveTimes.
 func rebalanceViewer(run *record.Record, moveTimes ...time.Duration) {
 	moveViewer(run)
 	session := run.Sessions[0]
+	session.HomeRegion, run.EdgeRegions = "home", map[string]string{"edge-2": "home"}
 	session.Events = append(session.Events, record.Event{Type: record.EventEdge, Edge: "edge-1"})
 	for _, moveTime := range moveTimes {
 		session.Events = append(session.Events, record.Event{Time: moveTime, Type: record.EventEdge, Edge: "edge-2", Detail: record.MoveRebalance})

@@ -15,22 +15,34 @@ const (
 	busyUtilization = 0.7
 )
 
+// egressUsage is the share of its capacity that an edge used in a period of at least egressWindow.
+type egressUsage struct {
+	record.Interval
+	utilization float64
+}
+
+func (c *checker) listEgressUsage(edge string) (windows []egressUsage) {
+	samples, first := c.run.EgressSamples[edge], 0
+	for _, last := range samples {
+		for ; last.Start-samples[first].End >= egressWindow; first++ {
+			// The counters were read within their intervals, so the bytes were sent within period.
+			period := record.Interval{Start: samples[first].Start, End: last.End}
+			rate := 8 * float64(last.ByteCount-samples[first].ByteCount) / (period.End - period.Start).Seconds()
+			windows = append(windows, egressUsage{period, rate / c.run.MaxCapacity})
+		}
+	}
+	return windows
+}
+
 // checkEgress requires that an edge's link carries at most MaxCapacity in every egressWindow.
 func (c *checker) checkEgress() {
-	for edge, samples := range c.run.EgressSamples {
-		first := 0
-		for _, last := range samples {
-			for ; last.Start-samples[first].End >= egressWindow; first++ {
-				// The counters were read within their intervals, so the bytes were sent within period.
-				period := record.Interval{Start: samples[first].Start, End: last.End}
-				sendingTime := time.Duration(8 * float64(last.ByteCount-samples[first].ByteCount) / c.run.MaxCapacity * float64(time.Second))
-				utilization := float64(sendingTime) / float64(period.End-period.Start)
-				if utilization >= busyUtilization {
-					c.CaseCounts[Egress]++
-				}
-				if sendingTime > period.End-period.Start+maxEgressBurst {
-					c.addViolation(Egress, period.End, "%s sent %.2f times its capacity since %.2fs", edge, utilization, period.Start.Seconds())
-				}
+	for edge := range c.run.EgressSamples {
+		for _, window := range c.listEgressUsage(edge) {
+			if window.utilization >= busyUtilization {
+				c.CaseCounts[Egress]++
+			}
+			if window.utilization > 1+float64(maxEgressBurst)/float64(window.End-window.Start) {
+				c.addViolation(Egress, window.End, "%s sent %.2f times its capacity since %.2fs", edge, window.utilization, window.Start.Seconds())
 			}
 		}
 	}

@@ -24,6 +24,43 @@ func TestBystanderFollowsARebalancedViewer(t *testing.T) {
 	runRecordCases(t, []recordCase{
 		{name: "destination dies", modify: killEdge("edge-2")},
 		{name: "another edge dies", modify: killEdge("edge-3"), expected: []string{check.Bystander}},
+		{name: "source dies", modify: killEdge("edge-1"), expected: []string{check.Bystander}},
+		{name: "slow failover from the destination", expected: []string{check.Failover, check.Progress}, modify: func(run *record.Record) {
+			delayUntil(run, 14100*time.Millisecond)
+			addLateNotice(run)
+			run.Sessions[0].Events[segmentCount].Edge = "edge-2"
+			killEdge("edge-2")(run)
+		}},
+	})
+}
+
+func TestRebalancingNeedsAReasonAndHasNoCost(t *testing.T) {
+	move := func(run *record.Record) { rebalanceViewer(run, 9*time.Second) }
+	moveWithinRegion := applyAll(move, func(run *record.Record) { run.EdgeRegions["edge-1"] = "home" })
+	stall := func(run *record.Record) {
+		event := &run.Sessions[0].Events[5]
+		event.Time, event.PlayAt = 11500*time.Millisecond, 11500*time.Millisecond
+	}
+	lowerRendition := func(run *record.Record) {
+		run.Uploads[5].Renditions[0].Bitrate--
+		run.Sessions[0].Events[5].Bitrate--
+	}
+	degradeDestination := func(start time.Duration) func(*record.Record) {
+		return func(run *record.Record) {
+			addFault(run, record.RoleEdge, "edge-2")
+			run.Faults[0].Kind, run.Faults[0].Start = record.FaultPacketLoss, start
+		}
+	}
+	violation := []string{check.Rebalancing}
+	runRecordCases(t, []recordCase{
+		{"source is idle", moveWithinRegion, violation},
+		{"source is full", applyAll(moveWithinRegion, func(run *record.Record) { addEgress(run, 0.9) }), nil},
+		{"another edge has just died", applyAll(moveWithinRegion, func(run *record.Record) { addFault(run, record.RoleEdge, "edge-3") }), violation},
+		{"stall", applyAll(stall, move), violation},
+		{"lower rendition", applyAll(lowerRendition, move), violation},
+		{"destination degrades after the move", applyAll(stall, move, degradeDestination(10*time.Second)), nil},
+		{"destination was degraded long before", applyAll(stall, move, degradeDestination(5*time.Second)), violation},
+		{"skip at such a destination", applyAll(func(run *record.Record) { skipSegment(run, "late") }, move, degradeDestination(5*time.Second)), violation},
 	})
 }
 

@@ -34,7 +34,12 @@ func (c *checker) checkFailover(session *record.Session) {
 		repairTime := cmp.Or(fault.Applied.End, fault.End)
 		for index := 1; index < len(events); index++ {
 			previous, next := events[index-1], events[index]
-			if previous.Edge != fault.Node || previous.Type != record.EventSegment || next.Time <= fault.Start || previous.Time >= repairTime {
+			if previous.Type != record.EventSegment || next.Time <= fault.Start || previous.Time >= repairTime {
+				continue
+			}
+			// The destination of a rebalancing move can fail before it has sent a segment.
+			beforeRepair := record.Interval{Start: previous.Time - c.run.SegmentDuration, End: min(next.Time, repairTime)}
+			if previous.Edge != fault.Node && followRebalancing(session, previous.Edge, beforeRepair) != fault.Node {
 				continue
 			}
 			// An edge that drains, or only hears nothing, can still send some segments.
@@ -100,21 +105,19 @@ func (c *checker) checkBystander(session *record.Session) {
 	for index := 1; index < len(segments); index++ {
 		previous, next := segments[index-1], segments[index]
 		period := record.Interval{Start: previous.Time - c.run.SegmentDuration, End: next.Time}
-		faults := c.listFaults(period)
+		faults, edge := c.listFaults(period), followRebalancing(session, previous.Edge, period)
 		if index == 1 && previous.Edge == record.SourceSteering {
 			continue
 		}
 		if !isSingleShieldStop(faults) && slices.ContainsFunc(faults, func(fault record.Fault) bool {
-			return fault.Node == previous.Edge || fault.Role == record.RoleShield || fault.Role == record.RoleOrigin
+			return fault.Node == edge || fault.Role == record.RoleShield || fault.Role == record.RoleOrigin
 		}) {
 			continue
 		}
 		c.CaseCounts[Bystander]++
-		// The destination of a rebalancing move can fail before it has sent a segment.
-		isDestination := func(fault record.Fault) bool { return isRebalancedTo(session, fault.Node, period) }
-		if next.Edge != previous.Edge && !isRebalancedTo(session, next.Edge, period) && !slices.ContainsFunc(faults, isDestination) {
+		if next.Edge != edge && next.Edge != previous.Edge {
 			c.addTimeViolation(Bystander, period, failureDetectionTime,
-				"%s moved from %s to %s under faults %v", describeSession(session), previous.Edge, next.Edge, faults)
+				"%s moved from %s to %s under faults %v", describeSession(session), edge, next.Edge, faults)
 		}
 	}
 }

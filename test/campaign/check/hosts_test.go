@@ -49,6 +49,8 @@ func TestContentSteering(t *testing.T) {
 	runRecordCases(t, []recordCase{
 		{"correct run", useContentSteering, nil},
 		{"slow failover", applyAll(useContentSteering, failOverSlowly), []string{check.Failover, check.Progress}},
+		{"slow failover beside a dead steering node", applyAll(useContentSteering, failOverSlowly,
+			func(run *record.Record) { addFault(run, record.RoleSteering, "steering-1") }), []string{check.Failover, check.Progress}},
 		{"both edges are dead", applyAll(useContentSteering, loseRegionBy(record.FaultPowerLoss)), []string{check.Failover, check.Progress}},
 		{"both edges are cut off", applyAll(useContentSteering, loseRegionBy(record.FaultCutBackbone)), []string{check.Failover, check.Progress}},
 		{"stall under one shield's fault", applyAll(useContentSteering, func(run *record.Record) {
@@ -85,13 +87,16 @@ func TestMobile(t *testing.T) {
 	returnInTime := enterBackground(19 * time.Second)
 	skipBeforeBackground := applyAll(returnInTime, editSession(func(session *record.Session) {
 		session.Events[6].Detail = "late"
-		session.Events = slices.Insert(session.Events, 5, record.Event{Time: 8500 * time.Millisecond, Type: record.EventSkipNotice, Sequence: 5, Detail: "late"})
+		session.Events = slices.Insert(session.Events, 5, record.Event{Time: 8500 * time.Millisecond, Type: record.EventSkipNotice, Sequence: 5, LastSequence: 9, Detail: "late"})
 	}))
+	overloadBeforeBackground := func(run *record.Record) { run.Overloads = []record.Interval{{End: 9 * time.Second}} }
 	runRecordCases(t, []recordCase{
 		{"skip before the background", skipBeforeBackground, []string{check.Continuity}},
-		{"skip in an overload before the background", applyAll(skipBeforeBackground, func(run *record.Record) {
-			run.Overloads = []record.Interval{{End: 9 * time.Second}}
-		}), nil},
+		{"skip in an overload before the background", applyAll(skipBeforeBackground, overloadBeforeBackground), nil},
+		{"playlist skips more than the notice", applyAll(skipBeforeBackground, overloadBeforeBackground,
+			editSession(func(session *record.Session) { session.Events[5].LastSequence-- })), []string{check.Continuity}},
+		{"skip reported in the background", applyAll(skipBeforeBackground,
+			editSession(func(session *record.Session) { session.Events[5].Time = 15 * time.Second })), []string{check.Continuity}},
 		{"silence in the background", returnInTime, nil},
 		{"silence after the background", enterBackground(14 * time.Second), []string{check.Progress, check.SilentStall}},
 		{"unmarked background", applyAll(returnInTime, editSession(func(session *record.Session) { session.Events[6].LastSequence-- })), []string{check.Order}},

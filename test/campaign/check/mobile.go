@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,22 +9,19 @@ import (
 )
 
 // splitAtBackgrounds returns one session for each period in the foreground. After a return,
-// it omits the segments that were still in the gateway, the skip of those that were missed, and skips that were reported before.
+// it omits the segments that were still in the gateway, and the skip of those that were missed.
 func splitAtBackgrounds(session *record.Session) []*record.Session {
 	if len(session.Backgrounds) == 0 {
 		return []*record.Session{session}
 	}
 	var foregrounds []*record.Session
-	start := session.Start
+	start, events := session.Start, backdateHeldSkips(session)
 	for index, background := range append(slices.Clone(session.Backgrounds), record.Interval{Start: session.End}) {
 		foreground := *session
 		foreground.Start, foreground.End, foreground.Events = start, background.Start, nil
 		hasEdge, hasSegment, edges := index == 0, index == 0, map[string]bool{}
-		for _, event := range session.Events {
-			wasReported := event.Type == record.EventSkip && slices.ContainsFunc(session.Events, func(notice record.Event) bool {
-				return notice.Type == record.EventSkipNotice && notice.Sequence == event.Sequence && notice.Time < foreground.Start
-			})
-			isEarlierMedia := wasReported || event.Type == record.EventSegment && !hasSegment && !edges[event.Edge] ||
+		for _, event := range events {
+			isEarlierMedia := event.Type == record.EventSegment && !hasSegment && !edges[event.Edge] ||
 				event.Type == record.EventSkip && !hasEdge || !hasSegment && event.Detail == record.SkipMissed
 			if event.Time >= foreground.Start && event.Time <= foreground.End && !isEarlierMedia {
 				foreground.Events = append(foreground.Events, event)
@@ -34,6 +32,26 @@ func splitAtBackgrounds(session *record.Session) []*record.Session {
 		foregrounds, start = append(foregrounds, &foreground), background.End
 	}
 	return foregrounds
+}
+
+// backdateHeldSkips returns the events of session. A playlist lists a skip only with the next segment. If a background
+// began between the skip's notice and that segment, the skip gets the time of its notice, at which every check then evaluates it.
+func backdateHeldSkips(session *record.Session) []record.Event {
+	events := slices.Clone(session.Events)
+	for _, notice := range listEvents(session, record.EventSkipNotice) {
+		index := slices.IndexFunc(events, func(skip record.Event) bool {
+			return skip.Type == record.EventSkip && skip.Sequence == notice.Sequence && skip.LastSequence == notice.LastSequence
+		})
+		nextIndex := slices.IndexFunc(session.Backgrounds, func(background record.Interval) bool { return background.End > notice.Time })
+		if index < 0 || nextIndex < 0 {
+			continue
+		}
+		if start := session.Backgrounds[nextIndex].Start; notice.Time <= start && start < events[index].Time {
+			events[index].Time = notice.Time
+		}
+	}
+	slices.SortStableFunc(events, func(a, b record.Event) int { return cmp.Compare(a.Time, b.Time) })
+	return events
 }
 
 // checkTokens requires that the application's callback replaced each token that expired at least maxRecoveryTime after the

@@ -70,13 +70,6 @@ func (c *checker) isServiceExpected(session *record.Session, period record.Inter
 	isIntolerable := func(fault record.Fault) bool {
 		return fault.Role == record.RolePublisher || session.Transport == record.TransportHLS && session.Host != record.HostSteeredHLS
 	}
-	// A player on the start pathway of a failed steering node needs the edge that serves its manifest.
-	hasSingleFault := func(role record.Role) bool {
-		return slices.ContainsFunc(faults, func(fault record.Fault) bool { return fault.Role == role && !fault.IsRegional })
-	}
-	if session.Host == record.HostSteeredHLS && hasSingleFault(record.RoleEdge) && hasSingleFault(record.RoleSteering) {
-		return false
-	}
 	return !c.isOverloaded(period) && !hasRepeatedRole(faults) && !exceedsHostLimits(session, faults) && !slices.ContainsFunc(faults, isIntolerable)
 }
 

@@ -4,6 +4,7 @@ package record
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"sync"
 	"time"
@@ -196,6 +197,15 @@ func (r *Recorder) Update(function func(*Record)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	function(r.run)
+}
+
+// CopyRecord returns the record so far. It shares the elements of the slices, which are only appended to.
+func (r *Recorder) CopyRecord() *Record {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	run := *r.run
+	run.EgressSamples, run.SampleDigests = maps.Clone(run.EgressSamples), maps.Clone(run.SampleDigests)
+	return &run
 }
 
 // AddFailure records a Failure.

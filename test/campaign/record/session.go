@@ -7,6 +7,8 @@ type Session struct {
 	Interval
 	ID      int
 	Channel string
+	// HomeRegion is the region that the viewer names to steering.
+	HomeRegion string `json:",omitempty"`
 	// Host is empty for the client package and for the plain HTTP player.
 	Host Host `json:",omitempty"`
 	// Transport is "udp", "https" or TransportHLS. For HostBrowser it is the player's option, "auto" or TransportWebTransport.

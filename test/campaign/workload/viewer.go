@@ -49,7 +49,7 @@ func (w *Workload) Watch(ctx context.Context, viewer Viewer) {
 	session := &record.Session{
 		Channel: viewer.Channel, Transport: viewer.Transport, ReplayOffset: viewer.ReplayOffset, IsLossy: viewer.LossyAddress.IsValid(),
 		Host: viewer.Host, Audio: viewer.Audio, Subtitles: viewer.Subtitles, MultiplexesAudio: viewer.MultiplexesAudio, AdjustsSpeed: viewer.AdjustsSpeed,
-		IsPlacedByBackend: viewer.IsPlacedByBackend,
+		IsPlacedByBackend: viewer.IsPlacedByBackend, HomeRegion: w.newStreamOptions(viewer).RegionHint,
 	}
 	session.Start, session.ReusesStream = w.recorder.GetTime(), viewer.Stream != nil && viewer.Stream.stream != nil
 	addEvent := func(event record.Event) {
