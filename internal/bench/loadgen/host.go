@@ -74,7 +74,7 @@ func (v *emulatedViewer) HandleEvent(source viewer.Event) {
 			event.Length, event.PartOffset, event.PartLength = source.Length, source.Offset, len(source.Data)
 		}
 		// Integrity is evaluated on the delivered bytes, not on the digest that the viewer reports.
-		isPlayable := v.prefix.describeMedia(v.shard.network.references, int(v.visit.channel), v.visit.getAudioTrack(v.shard.plan), event, source.Data)
+		isPlayable := v.prefix.describeMedia(v.shard.network.references, &v.shard.parts, int(v.visit.channel), v.visit.getAudioTrack(v.shard.plan), event, source.Data)
 		if kind == history.KindSegment {
 			v.ReleaseBuffer(source.Data)
 		}

@@ -34,6 +34,7 @@ type shard struct {
 	random   netem.Random
 	buffers  *bufferPool
 	digests  digestCache
+	parts    partCache
 
 	ports []*port
 	// createdViewerCount assigns viewers to ports in turn.

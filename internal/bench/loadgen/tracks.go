@@ -45,7 +45,7 @@ func includeAudio(event *history.Event, audioLength int) {
 
 // bundlePrefix is what a native viewer has received of a bundle.
 type bundlePrefix struct {
-	reader bundle.Reader
+	position bundlePosition
 	// playableLength counts the video bytes whose audio has arrived too.
 	videoLength, playableLength int
 	// wrongDigest is that of audio that was not published, or zero.
@@ -56,7 +56,7 @@ type bundlePrefix struct {
 
 // describeMedia sets the digest of event, whose part or segment is data, and converts its byte counts from the bundle
 // to the media. It reports false for a part that adds nothing to play.
-func (p *bundlePrefix) describeMedia(references *referenceCache, channel, track int, event *history.Event, data []byte) bool {
+func (p *bundlePrefix) describeMedia(references *referenceCache, parts *partCache, channel, track int, event *history.Event, data []byte) bool {
 	if track == noAudioTrack {
 		event.Digest = references.computeDigest(channel, event, data)
 		return true
@@ -64,7 +64,7 @@ func (p *bundlePrefix) describeMedia(references *referenceCache, channel, track 
 	if event.PartOffset == 0 {
 		*p = bundlePrefix{}
 	}
-	header, video, err := p.reader.ReadPart(data)
+	header, video, err := parts.readPart(&p.position, data)
 	index := slices.IndexFunc(header.Tracks, func(track bundle.Track) bool { return track.IsSelected })
 	if index < 0 || header.Rendition.Length == 0 {
 		event.Digest = media.ComputeDigest(data)

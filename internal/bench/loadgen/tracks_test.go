@@ -26,13 +26,14 @@ func TestBundleCountsOnlyWithTheViewersAudio(t *testing.T) {
 	}
 	references := newReferenceCache(&synthetic.Plan{Schedules: []synthetic.Schedule{{Stream: stream}}})
 	published := media.ComputeDigest(stream.GenerateSegment(0, sequence))
+	var parts partCache
 	for track, isExpectedIntact := range []bool{false, true} {
 		var prefix bundlePrefix
 		playableLength := 0
 		for offset := 0; offset < len(data); offset += partLength {
 			part := data[offset:min(len(data), offset+partLength)]
 			event := history.Event{Kind: history.KindPart, Sequence: sequence, Bitrate: 120_000, Length: len(data), PartOffset: offset, PartLength: len(part)}
-			if !prefix.describeMedia(references, 0, track, &event, part) {
+			if !prefix.describeMedia(references, &parts, 0, track, &event, part) {
 				continue
 			}
 			if event.PartOffset != playableLength || event.Length != 15_000 || (event.Digest == published) != isExpectedIntact {

@@ -70,7 +70,7 @@ func convertAudio(track *media.Track, segment []byte, container media.Container)
 	return converted
 }
 
-// encodeBundle consumes segments, which has an element for each track of header and then for its rendition.
+// encodeBundle takes an element of segments for each track of header and then for its rendition.
 func encodeBundle(header *Header, version byte, segments [][]byte) (data []byte, headerLength int, err error) {
 	document, err := json.Marshal(header)
 	if err != nil {
@@ -89,8 +89,8 @@ func encodeBundle(header *Header, version byte, segments [][]byte) (data []byte,
 	}
 	data = append(append(make([]byte, 0, length), signature...), version)
 	data = append(binary.BigEndian.AppendUint32(data, uint32(len(document))), document...)
-	for _, next := range header.listPieces(version) {
-		data, segments[next.index] = append(data, segments[next.index][:next.length]...), segments[next.index][next.length:]
+	for next := range header.iteratePieces(version) {
+		data = append(data, segments[next.index][next.start:next.end]...)
 	}
 	return data[:length], headerLength, nil
 }

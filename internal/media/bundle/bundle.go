@@ -8,6 +8,7 @@
 package bundle
 
 import (
+	"iter"
 	"strings"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -45,27 +46,33 @@ type Header struct {
 	IsEncrypted  bool            `json:"encrypted,omitempty"`
 }
 
-// piece is a run of bytes of one segment. index is that of a track of the Header, or their count for the rendition.
-type piece struct{ index, length int }
+// piece is the bytes [start, end) of one segment. index is that of a track of the Header, or their count for the rendition.
+type piece struct{ index, start, end int }
 
-// listPieces returns the layout of the media. Text is of use only whole, so all of it is in the first stripe.
-func (h *Header) listPieces(version byte) (pieces []piece) {
-	for stripe := range stripeCount {
-		for index := range len(h.Tracks) + 1 {
-			length, divisor := h.Rendition.Length, stripeCount
-			if index < len(h.Tracks) {
-				length = h.Tracks[index].Length
-			}
-			if version == versionWhole || index < len(h.Tracks) && h.Tracks[index].Kind != media.TrackAudio {
-				divisor = 1
-			}
-			length = min(max(length, 0), media.MaxSegmentLength)
-			if start, end := (stripe*length+divisor-1)/divisor, ((stripe+1)*length+divisor-1)/divisor; stripe < divisor && end > start {
-				pieces = append(pieces, piece{index, end - start})
+// getLength returns the length of the segment with a piece's index.
+func (h *Header) getLength(index int) int {
+	length := h.Rendition.Length
+	if index < len(h.Tracks) {
+		length = h.Tracks[index].Length
+	}
+	return min(max(length, 0), media.MaxSegmentLength)
+}
+
+// iteratePieces yields the layout of the media. Text is of use only whole, so all of it is in the first stripe.
+func (h *Header) iteratePieces(version byte) iter.Seq[piece] {
+	return func(yield func(piece) bool) {
+		for stripe := range stripeCount {
+			for index := range len(h.Tracks) + 1 {
+				length, divisor := h.getLength(index), stripeCount
+				if version == versionWhole || index < len(h.Tracks) && h.Tracks[index].Kind != media.TrackAudio {
+					divisor = 1
+				}
+				if stripe < divisor && length > 0 && !yield(piece{index, (stripe*length + divisor - 1) / divisor, ((stripe+1)*length + divisor - 1) / divisor}) {
+					return
+				}
 			}
 		}
 	}
-	return pieces
 }
 
 // Key identifies the bytes that Build returns, within one timeline.

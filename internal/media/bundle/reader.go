@@ -7,21 +7,20 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-
-	"github.com/bolero-sports/spillway/internal/media"
 )
 
 // ErrIncomplete means that the data ends within the header.
 var ErrIncomplete = errors.New("bundle is incomplete")
 
-// Reader separates the segments of one bundle while its bytes arrive. The zero value is ready to use.
+// Reader separates the segments of one bundle while its bytes arrive. The zero value is ready to use, and a copy continues independently.
 type Reader struct {
 	// received holds the bytes before the header is complete.
 	received []byte
 	header   *Header
+	version  byte
 	isPlain  bool
-	// pieces is the layout of the bytes that have not arrived.
-	pieces []piece
+	// mediaLength counts the bytes that have followed the header.
+	mediaLength int
 }
 
 // Split returns the header of a bundle with its tracks' segments, and the rendition's segment. If data is only the
@@ -36,29 +35,24 @@ func (r *Reader) ReadPart(data []byte) (header Header, segment []byte, err error
 			return Header{}, nil, err
 		}
 	}
-	runs := make([][][]byte, len(r.header.Tracks)+1)
-	for len(data) > 0 && len(r.pieces) > 0 {
-		next := &r.pieces[0]
-		length := min(next.length, len(data))
-		runs[next.index], data = append(runs[next.index], data[:length:length]), data[length:]
-		if next.length -= length; next.length == 0 {
-			r.pieces = r.pieces[1:]
-		}
+	if r.isPlain {
+		return Header{}, slices.Clip(data), nil
 	}
 	header = *r.header
-	header.Tracks = slices.Clone(header.Tracks)
-	for index := range header.Tracks {
-		header.Tracks[index].Data = joinRuns(runs[index])
-		r.header.Tracks[index].Offset += len(header.Tracks[index].Data)
+	// The last element collects the rendition's bytes.
+	tracks := append(slices.Clip(header.Tracks), Track{})
+	skippedLength := r.mediaLength
+	r.mediaLength += len(data)
+	for next := range r.header.iteratePieces(r.version) {
+		track, earlierLength := &tracks[next.index], min(next.end-next.start, skippedLength)
+		track.Offset, skippedLength = track.Offset+earlierLength, skippedLength-earlierLength
+		if length := min(next.end-next.start-earlierLength, len(data)); length > 0 {
+			maxAddedLength := min(len(data), r.header.getLength(next.index)-next.start-earlierLength)
+			track.Data, data = append(slices.Grow(track.Data, maxAddedLength), data[:length]...), data[length:]
+		}
 	}
-	return header, joinRuns(runs[len(header.Tracks)]), nil
-}
-
-func joinRuns(runs [][]byte) []byte {
-	if len(runs) == 1 {
-		return runs[0]
-	}
-	return slices.Concat(runs...)
+	header.Tracks = tracks[:len(header.Tracks)]
+	return header, tracks[len(header.Tracks)].Data, nil
 }
 
 // readHeader returns the bytes after the header.
@@ -67,7 +61,7 @@ func (r *Reader) readHeader(data []byte) ([]byte, error) {
 		data = slices.Concat(r.received, data)
 	}
 	if !bytes.HasPrefix(data, []byte(signature)) {
-		r.header, r.pieces, r.isPlain = new(Header), []piece{{length: media.MaxSegmentLength}}, true
+		r.header, r.isPlain = new(Header), true
 		return data, nil
 	}
 	end := uint64(prefixLength)
@@ -82,6 +76,6 @@ func (r *Reader) readHeader(data []byte) ([]byte, error) {
 	if err := json.Unmarshal(data[prefixLength:end], &header); err != nil {
 		return nil, fmt.Errorf("decode bundle header: %w", err)
 	}
-	r.header, r.pieces, r.received = &header, header.listPieces(data[len(signature)]), nil
+	r.header, r.version, r.received = &header, data[len(signature)], nil
 	return data[end:], nil
 }
