@@ -22,6 +22,10 @@ func (h *Handler) serveMultivariant(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		return err
 	}
+	// The ticket outlasts its token, but only for a session that has begun.
+	if time.Now().After(ticket.ExpiresAt) {
+		return errExpired
+	}
 	playlist := hlsformat.ParsePlacedURL(request.PathValue("ticket"), &ticket, request.URL.Query())
 	if playlist == nil {
 		return errForbidden

@@ -47,3 +47,25 @@ func TestPlacedURLIsPlacedAgainWhenLateOrAFallback(t *testing.T) {
 		primary.expectStatus(placed.Ticket, target, http.StatusForbidden)
 	})
 }
+
+func TestViewerFailsOverUntilItsSessionEnds(t *testing.T) {
+	for sessionLifetime, hasClaim := range map[time.Duration]bool{10 * time.Minute: true, 4 * time.Hour: false} {
+		synctest.Test(t, func(t *testing.T) {
+			ticket, placed := auth.Ticket{Channel: testChannel, IssuedAt: time.Now(), ExpiresAt: time.Now().Add(time.Minute)}, hlsformat.Multivariant{}
+			if hasClaim {
+				ticket.SessionExpiresAt = time.Now().Add(sessionLifetime)
+			}
+			placed.IssueTicket(newTestCipher(t), &ticket, []wire.Candidate{{ID: primaryID}, {ID: backupID}})
+			time.Sleep(sessionLifetime - time.Minute)
+			backup := startEdgeWithID(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity, backupID)
+			backup.failedEdge.Store(uint64(primaryID))
+			if priority := backup.getManifest(placed.Ticket, "").Priority; !strings.HasPrefix(priority[0], hlsformat.FormatPathwayID(backupID)) {
+				t.Errorf("priority %v after the token's expiry, expected the backup first", priority)
+			}
+			backup.expectStatus(placed.Ticket, "0/2.ts", http.StatusOK)
+			time.Sleep(2 * time.Minute)
+			backup.expectStatus(placed.Ticket, "0/2.ts", http.StatusForbidden)
+			backup.expectStatus(placed.Ticket, hlsformat.SteeringFileName, http.StatusForbidden)
+		})
+	}
+}

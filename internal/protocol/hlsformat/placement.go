@@ -37,7 +37,7 @@ func (m *Multivariant) IssueTicket(cipher *auth.TicketCipher, ticket *auth.Ticke
 	for _, edge := range edges {
 		ticket.Candidates = append(ticket.Candidates, edge.ID)
 	}
-	m.Ticket = SealTicket(cipher, ticket, ticket.ExpiresAt)
+	m.Ticket = SealTicket(cipher, ticket, ticket.GetSessionEndTime())
 	m.Edges, m.secret = edges, ticket.Secret
 }
 

@@ -22,7 +22,7 @@ const (
 )
 
 // SealTicket gives ticket a new secret and returns its form in a URL path. A player never
-// asks for new variant URLs, so the ticket lasts until expiresAt, the expiry of its token.
+// asks for new variant URLs, so expiresAt must be the end of its session for it to fail over until then.
 func SealTicket(cipher *auth.TicketCipher, ticket *auth.Ticket, expiresAt time.Time) string {
 	rand.Read(ticket.Secret[:])
 	expiry := binary.BigEndian.AppendUint64(nil, uint64(expiresAt.Unix()))
