@@ -102,7 +102,8 @@ type Handler struct {
 	// lifetime ends when Run returns.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
-	moves       atomic.Pointer[map[wire.SessionID]Move]
+	// sessionStatus has the fields of Status that need a pass over all sessions.
+	sessionStatus atomic.Pointer[Status]
 	// lastManifestTime is when a steering manifest last named this edge for the next one, on the edge's clock.
 	lastManifestTime atomic.Int64
 	// manifestCount manifest requests are being answered.
@@ -117,7 +118,7 @@ func NewHandler(options Options) *Handler {
 	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
 	h.sessions.sessions, h.sessions.admissions = map[string]*session{}, make(chan struct{}, 1)
 	h.peers = peerTable{fetchStatus: h.fetchStatus, lifetime: h.lifetime, peers: map[wire.EdgeID]*peer{}}
-	h.collectMoves(time.Now())
+	h.updateSessionStatus(time.Now())
 	h.metrics = newMetrics(options.Metrics, options.Ledger)
 	h.store = &store{timeline: options.Timeline, replayWindow: options.ReplayWindow, renders: h.metrics.playlistRenders}
 	h.addRoute("GET "+hlsformat.PathPrefix+"{ticket}/"+hlsformat.SteeringFileName, h.serveSteeringManifest)
@@ -157,7 +158,7 @@ func (h *Handler) Run(ctx context.Context) {
 		// A ticker whose channel has no receiver does not wake the process.
 		ticks, admissions := ticker.C, h.sessions.admissions
 		if h.sessions.isEmpty() {
-			h.collectMoves(time.Now())
+			h.updateSessionStatus(time.Now())
 			ticks = nil
 		} else {
 			admissions = nil
@@ -167,7 +168,7 @@ func (h *Handler) Run(ctx context.Context) {
 		case <-ticks:
 			now := time.Now()
 			h.sessions.closeIdleSessions(now)
-			h.collectMoves(now)
+			h.updateSessionStatus(now)
 		case <-ctx.Done():
 			return
 		}

@@ -134,10 +134,14 @@ func (h *Handler) rankEdges(r *manifestRequest) []wire.Candidate {
 func (h *Handler) updatePrimary(r *manifestRequest, mayHold bool) {
 	h.manifestCount.Add(1)
 	defer h.manifestCount.Add(-1)
-	endTime := time.Now().Add(manifestHoldDuration)
+	startTime := time.Now()
 	for status := (&polledStatus{}); r.Context().Err() == nil; {
 		status = h.peers.waitForStatus(r.Context(), r.route.Primary.ID, status.pollTime)
-		if move, shouldMove := status.findMove(r.ticket.Session); shouldMove {
+		move, shouldMove := status.findMove(r.ticket.Session)
+		if !shouldMove && status.lacksArrival(r.ticket.Session) && h.isArrivalOverdue(r, startTime) {
+			move, shouldMove = Move{Reason: wire.ReasonFailover}, true
+		}
+		if shouldMove {
 			if primary, isFound := h.choosePrimary(r, move, status); isFound {
 				r.route.Primary, r.moveReason = primary, move.Reason
 				h.metrics.moves.WithLabelValues(move.Reason.String()).Inc()
@@ -146,10 +150,18 @@ func (h *Handler) updatePrimary(r *manifestRequest, mayHold bool) {
 			}
 			break
 		}
-		if !mayHold || h.needsOtherServer(r) && len(r.ticket.Candidates) > 1 || time.Now().After(endTime) {
+		if !mayHold || h.needsOtherServer(r) && len(r.ticket.Candidates) > 1 || time.Since(startTime) > manifestHoldDuration {
 			break
 		}
 	}
+}
+
+// isArrivalOverdue reports whether the first edge of a recent join should have had a request. That edge cannot report a viewer
+// whose connections never open. The player changed its pathway manifestTTL before requestTime, and reloads once per target duration.
+func (h *Handler) isArrivalOverdue(r *manifestRequest, requestTime time.Time) bool {
+	recent := h.options.Timeline.ListRecent(r.ticket.Channel)
+	return len(recent) > 0 && r.route.Pathway == hlsformat.FormatPathwayID(r.ticket.Candidates[0]) &&
+		time.Since(requestTime)+manifestTTL > recent[len(recent)-1].TargetDuration && time.Since(r.ticket.IssuedAt) < arrivalLifetime-overdueMargin
 }
 
 // choosePrimary returns the next edge of a viewer whose primary edge has move in its primaryStatus.

@@ -138,6 +138,27 @@ func TestViewerWhoseRequestsAreLostIsMoved(t *testing.T) {
 	})
 }
 
+func TestViewerThatNeverReachesItsPrimaryIsMoved(t *testing.T) {
+	for expected, hasArrived := range map[wire.EdgeID]bool{primaryID: true, backupID: false} {
+		synctest.Test(t, func(t *testing.T) {
+			source := newTestSource(2, media.ContainerMPEGTS)
+			primary, backup := startTestEdge(t, source, ampleCapacity), startEdgeWithID(t, source, ampleCapacity, backupID)
+			backup.peer, backup.otherEdges = primary, nil
+			ticket, handoverTime := primary.issueTicket(), time.Now()
+			query := getReloadQuery(backup.getManifest(ticket, ""))
+			if hasArrived {
+				// The first SYN is lost.
+				time.AfterFunc(1300*time.Millisecond, func() { primary.sendRequest(ticket, "0/live.m3u8") })
+			}
+			time.Sleep(manifestTTL)
+			priority := backup.getManifest(ticket, query+"&_HLS_pathway="+hlsformat.FormatPathwayID(primaryID)).Priority
+			if elapsed := time.Since(handoverTime); !strings.HasPrefix(priority[0], hlsformat.FormatPathwayID(expected)) || !hasArrived && elapsed > 2500*time.Millisecond {
+				t.Errorf("priority %v after %s, expected edge %d first, and any move within 2.5 s", priority, elapsed, expected)
+			}
+		})
+	}
+}
+
 func TestStartPathwayLastsForOneManifest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		backup := startEdgeWithID(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity, backupID)
@@ -236,7 +257,7 @@ func TestManifestLeavesTheRegionToWhichItsViewerIsRebalanced(t *testing.T) {
 		home.peer, home.placement, home.remoteEdges = remote, []wire.Candidate{spareEdge}, []wire.Candidate{{ID: 8, HTTPSHost: "far.test"}}
 		ticket := auth.Ticket{Channel: testChannel, Candidates: []wire.EdgeID{7, backupID}}
 		synctest.Wait()
-		remote.moves.Store(&map[wire.SessionID]Move{ticket.Session: {Reason: wire.ReasonRebalance}})
+		remote.sessionStatus.Store(&Status{Moves: map[wire.SessionID]Move{ticket.Session: {Reason: wire.ReasonRebalance}}})
 		manifest := home.getManifest(hlsformat.SealTicket(home.cipher, &ticket, time.Now().Add(time.Hour)), "")
 		if manifest.Priority[0] != hlsformat.FormatPathwayID(spareEdge.ID) || !strings.HasPrefix(manifest.ReloadURI, "https://far.test/") {
 			t.Errorf("the manifest is %+v, expected a move to the spare edge and a reload at far.test", manifest)

@@ -2,6 +2,7 @@ package hls
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,8 +19,10 @@ const (
 	peerPollTimeout  = 750 * time.Millisecond
 	// peerIdleTimeout ends the polls of an edge that no viewer has named.
 	peerIdleTimeout = 10 * time.Second
-	// maxMoveCount bounds Status.Moves. The sessions are listed in random order, so the others follow in later polls.
+	// maxMoveCount bounds Status.Arrivals and Moves. The sessions are listed in random order, so the other moves follow in later polls.
 	maxMoveCount = 4096
+	// arrivalLifetime after its join, a viewer has left the start pathway, and its arrival on the primary edge has been checked.
+	arrivalLifetime = 12 * time.Second
 	// fullLoadFraction of its limits is how full an edge may be to take over a viewer without asking steering.
 	fullLoadFraction = 0.9
 )
@@ -30,6 +33,8 @@ type Status struct {
 	Reason wire.JoinReason         `json:"reason,omitempty"`
 	Moves  map[wire.SessionID]Move `json:"moves,omitempty"`
 	IsFull bool                    `json:"full,omitempty"`
+	// Arrivals holds the sessions that joined within arrivalLifetime, in ascending order. It is nil if they are unknown or too many.
+	Arrivals []wire.SessionID `json:"arrivals,omitzero"`
 	// HasManyManifests is set while the edge holds as many manifest requests as it has viewer slots.
 	HasManyManifests bool `json:"many_manifests,omitempty"`
 }
@@ -48,26 +53,36 @@ func (s *Status) findMove(id wire.SessionID) (Move, bool) {
 	return move, isFound
 }
 
+func (s *Status) lacksArrival(id wire.SessionID) bool {
+	_, isFound := slices.BinarySearch(s.Arrivals, id)
+	return s.Arrivals != nil && !isFound
+}
+
 // GetStatus returns the answer for StatusPath. The caller must not modify it.
 func (h *Handler) GetStatus() Status {
 	if h.options.Edge.ShouldViewersMove() {
 		return Status{Reason: wire.ReasonLeave}
 	}
-	load := h.options.Ledger.GetLoad()
-	return Status{
-		Moves: *h.moves.Load(), HasManyManifests: h.manifestCount.Load() >= int64(load.MaxViewers),
-		IsFull: max(float64(load.ViewerCount)/float64(load.MaxViewers), load.Floor/load.FloorCapacity) >= fullLoadFraction,
-	}
+	status, load := *h.sessionStatus.Load(), h.options.Ledger.GetLoad()
+	status.HasManyManifests = h.manifestCount.Load() >= int64(load.MaxViewers)
+	status.IsFull = max(float64(load.ViewerCount)/float64(load.MaxViewers), load.Floor/load.FloorCapacity) >= fullLoadFraction
+	return status
 }
 
-func (h *Handler) collectMoves(now time.Time) {
-	moves := map[wire.SessionID]Move{}
+func (h *Handler) updateSessionStatus(now time.Time) {
+	status := &Status{Moves: map[wire.SessionID]Move{}, Arrivals: []wire.SessionID{}}
 	for _, s := range h.sessions.listSessions() {
-		if move, shouldMove := s.findMove(now); shouldMove && len(moves) < maxMoveCount {
-			moves[s.ticket.Session] = move
+		if move, shouldMove := s.findMove(now); shouldMove && len(status.Moves) < maxMoveCount {
+			status.Moves[s.ticket.Session] = move
+		}
+		if now.Sub(s.ticket.IssuedAt) < arrivalLifetime {
+			status.Arrivals = append(status.Arrivals, s.ticket.Session)
 		}
 	}
-	h.moves.Store(&moves)
+	if slices.Sort(status.Arrivals); len(status.Arrivals) > maxMoveCount {
+		status.Arrivals = nil
+	}
+	h.sessionStatus.Store(status)
 }
 
 // peerTable follows the Status of the edges that this edge's steering manifests name.
