@@ -113,6 +113,9 @@ func BenchmarkFailover(b *testing.B) {
 		{"starved", func(s *simulation, edge *testEdge) {
 			edge.inputDelay, edge.isFetchStuck = 120*millisecond+s.drawDuration(600*millisecond), true
 		}},
+		{"erratic", func(s *simulation, edge *testEdge) {
+			edge.inputDelay, edge.promptShare, edge.isFetchStuck = 70*millisecond+s.drawDuration(200*millisecond), 0.5, true
+		}},
 		{"stream", func(s *simulation, edge *testEdge) { edge.getStreamDelay = s.drawRetransmissionDelay }},
 	} {
 		b.Run(c.name, func(b *testing.B) {

@@ -15,6 +15,8 @@ const (
 	overloadFactor = 3
 	// A ticket is requested at ticketMissCount, so that it is ready at failedMissCount. At least confirmingMissCount misses follow it.
 	ticketMissCount, failedMissCount, confirmingMissCount = 4, 9, 3
+	// overdueTimeout is how long after session.dueTime an edge that has missed a probe may answer without media.
+	overdueTimeout = time.Second
 	// failedProbeInterval separates the probes of a failed edge, until another one admits the viewer.
 	failedProbeInterval = 500 * time.Millisecond
 	// lateAnswerHold follows a move for late answers. If the new edge's are late too, the viewer's own link is at fault.
@@ -44,19 +46,20 @@ func (s *session) mayAnswerLate() bool {
 	return s.isOverloaded || s.lastReceiveTime < s.lateAnswerHoldTime
 }
 
-// recordAnswer notes a status, which answers every probe so far. A prompt one is progress, and a late one is a further miss.
+// recordAnswer notes a status, which answers every probe so far. A prompt one is progress while no media is due.
 func (v *Viewer) recordAnswer(now time.Duration) {
-	switch s := v.session; {
-	// Another edge has no segment either, and an overloaded one sheds load by itself.
-	case v.playhead.isWaitingForSource(), v.playhead.isPaused(), s.mayAnswerLate():
-		s.segmentTime = now
+	s := v.session
+	// An overloaded edge sheds load by itself.
+	isExcused := v.playhead.isPaused() || s.mayAnswerLate()
+	if isExcused || now <= s.dueTime || v.playhead.nextSequence > v.playhead.live.newestSequence {
+		s.dueTime = max(s.dueTime, s.nextSendTime, now)
+	}
+	isPrompt := s.unansweredProbeTime == s.lastProbeTime
+	switch s.silentMissCount = 0; {
+	case isExcused, isPrompt && now <= s.dueTime, v.isTicketReused(): // If steering is silent too, the link was at fault.
 		v.recordProgress(now)
-	case s.unansweredProbeTime == NoDeadline:
-	case s.unansweredProbeTime == s.lastProbeTime, v.isTicketReused(): // If steering is silent too, the link was at fault.
-		v.recordProgress(now)
-	default:
-		s.silentMissCount, s.unansweredProbeTime = 0, NoDeadline
-		v.countMiss(now)
+	case s.missCount == 0 || now < s.dueTime+overdueTimeout:
+		s.unansweredProbeTime = NoDeadline
 	}
 }
 
@@ -82,19 +85,18 @@ func (v *Viewer) getProbeTime() time.Duration {
 	case s.unansweredProbeTime != NoDeadline:
 		return max(s.unansweredProbeTime+v.roundTrip, s.lastProbeTime) + interval
 	}
-	dueTime := s.lastReceiveTime + timeout
+	probeTime := s.lastReceiveTime + timeout
 	if s.isOverloaded || !v.hasUnfinishedTransfer() {
-		dueTime = min(max(dueTime, s.nextSendTime+silenceTimeout), s.lastReceiveTime+maxSilence)
+		probeTime = min(max(probeTime, s.nextSendTime+silenceTimeout), s.lastReceiveTime+maxSilence)
 	}
 	if s.isOverloaded {
-		return dueTime
+		return probeTime
 	}
 	earliest := max(s.statusTime, s.lastProbeTime) + silenceTimeout
-	pollStart := v.playhead.getPollStart(earliest)
-	if v.isStreamPath || s.missCount > 0 { // Such an edge may deliver too little, and yet never be silent.
-		pollStart = min(pollStart, s.segmentTime+v.playhead.live.targetDuration+silenceTimeout)
+	if s.missCount > 0 {
+		return earliest
 	}
-	return min(dueTime, max(earliest, pollStart))
+	return min(probeTime, max(earliest, min(v.playhead.getPollStart(earliest), s.dueTime+silenceTimeout)))
 }
 
 // probeEdge counts probes instead of time, so that a viewer whose own process was suspended does not take its edge for failed.

@@ -83,7 +83,7 @@ func (v *Viewer) SetPaused(now time.Duration, isPaused bool) {
 		v.endPause(now)
 	}
 	if v.session != nil {
-		v.session.segmentTime = now
+		v.session.dueTime = now + v.playhead.live.targetDuration
 		v.sendFeedback(now, feedbackOptions{isProbe: !isPaused})
 	}
 }

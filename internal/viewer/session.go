@@ -33,8 +33,8 @@ type session struct {
 	unansweredProbeTime time.Duration
 	// Until lateAnswerHoldTime, only silence fails the edge.
 	lateAnswerHoldTime time.Duration
-	// segmentTime is when the edge last delivered a segment, or had none to send.
-	segmentTime time.Duration
+	// dueTime is when the edge owes more media. Its statuses can postpone that time only until it has passed, or while the source is late.
+	dueTime time.Duration
 	// symbolTimeoutTime is when a transfer that has had no symbol counts as blocked, or NoDeadline.
 	symbolTimeoutTime time.Duration
 	// skipHoldTime delays skips after a move, so that playback resumes at the next segment.
@@ -61,7 +61,7 @@ func (v *Viewer) openSession(now time.Duration, candidate int, noncePrefix uint6
 	v.closeSession(now)
 	v.session = &session{
 		id: a.id, edge: a.ticket.candidates[candidate], ticket: a.ticket, sealer: a.sealer, edgeNoncePrefix: noncePrefix,
-		symbolTimeoutTime: NoDeadline, unansweredProbeTime: NoDeadline, segmentTime: now, lateAnswerHoldTime: holdTime, move: moveRequest{startTime: now}, isReplay: a.isReplay,
+		symbolTimeoutTime: NoDeadline, unansweredProbeTime: NoDeadline, dueTime: now + v.playhead.live.targetDuration, lateAnswerHoldTime: holdTime, move: moveRequest{startTime: now}, isReplay: a.isReplay,
 		// From resumeTimeout after the loss of an edge, the promise to resume is void, and only the lag limit remains.
 		skipHoldTime: min(now+v.playhead.live.targetDuration, v.edgeLossTime+resumeTimeout),
 	}

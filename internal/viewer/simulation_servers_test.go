@@ -121,8 +121,9 @@ type testEdge struct {
 	// getStreamDelay, if set, returns how long the next datagram blocks all later ones, as on TCP. They are blocked until streamTime.
 	getStreamDelay func() time.Duration
 	streamTime     time.Duration
-	// inputDelay precedes the handling of each datagram. With isFetchStuck the edge has no segment's bytes.
+	// inputDelay precedes the handling of each datagram, except for a random promptShare. With isFetchStuck the edge has no segment's bytes.
 	inputDelay   time.Duration
+	promptShare  float64
 	isFetchStuck bool
 	// lastAttach is the latest request for a session.
 	lastAttach wire.Attach

@@ -275,9 +275,13 @@ func (s *simulation) SendDatagram(to PeerID, datagram []byte) {
 		}
 	}
 	for _, edge := range s.edges {
-		if edge.peer == to {
-			s.scheduleEvent(arrival+edge.inputDelay, func() { edge.handleDatagram(datagram) })
+		if edge.peer != to {
+			continue
 		}
+		if edge.promptShare == 0 || s.random.Float64() >= edge.promptShare {
+			arrival += edge.inputDelay
+		}
+		s.scheduleEvent(arrival, func() { edge.handleDatagram(datagram) })
 	}
 }
 

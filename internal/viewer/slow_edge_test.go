@@ -74,6 +74,37 @@ func TestViewerLeavesEdgeThatAnswersLate(t *testing.T) {
 	}
 }
 
+// A scheduler lets a starved process answer many probes at once, while its fetches wait.
+func TestViewerLeavesEdgeThatOftenAnswersPromptlyAndSendsNothing(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		s := newSimulation(t, seed)
+		s.config.ReplayOffset = time.Duration(seed%2) * time.Minute
+		s.start()
+		s.runFor(6*second + s.drawDuration(segmentDuration))
+		s.edges[0].inputDelay, s.edges[0].promptShare, s.edges[0].isFetchStuck = 100*millisecond, 0.5, true
+		s.runFor(15 * second)
+		if wait := s.measureLongestWait(); wait > resumeTimeout {
+			t.Errorf("seed %d: waited %s for a segment, expected at most %s", seed, wait, resumeTimeout)
+		}
+		s.expectCounts(map[EventKind]int{EventSkip: 0, EventAttached: 2})
+		s.finish()
+	}
+}
+
+func TestViewerLeavesLateEdgeThatReportsALateSource(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1)
+	s.start()
+	s.runFor(7 * second)
+	s.edges[0].inputDelay, s.edges[0].cutStart, s.edges[0].cutEnd = 280*millisecond, s.now, NoDeadline
+	s.runFor(15 * second)
+	if wait := s.measureLongestWait(); wait > resumeTimeout {
+		t.Errorf("waited %s for a segment, expected at most %s", wait, resumeTimeout)
+	}
+	s.finish()
+}
+
 func TestViewerStaysOnPromptEdgeWhoseFetchIsLate(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(t, 1)

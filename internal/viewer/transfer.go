@@ -73,6 +73,7 @@ func (v *Viewer) handleSymbol(now time.Duration, from PeerID, datagram []byte, i
 		if result.IsNew {
 			s.lastReceiveTime, s.silentMissCount = now, 0
 			if !v.isStreamPath || s.mayAnswerLate() {
+				s.dueTime = max(s.dueTime, now)
 				v.recordProgress(now)
 			}
 		}
@@ -139,8 +140,8 @@ func (v *Viewer) deliverMedia(now time.Duration) {
 			p.deliverPrefix(now, &segment.Announcement, segment.GetPrefix())
 			return
 		}
-		if v.session != nil {
-			v.session.skipHoldTime, v.session.segmentTime, v.session.corruptCount = now, now, 0
+		if s := v.session; s != nil {
+			s.skipHoldTime, s.dueTime, s.corruptCount = now, max(now+p.live.targetDuration, s.nextSendTime), 0
 			v.recordProgress(now)
 		}
 		p.deliverSegment(now, &segment.Announcement, v.receiver.Take(segment))

@@ -51,7 +51,7 @@ func (e *Engine) buildStatus(now time.Duration, s *session) wire.Status {
 	case delay <= 0:
 	case s.hasOpenTransfer():
 		status.NextSend = 0
-	case s.readyQueue != nil:
+	case s.readyQueue != nil && !s.isFetching:
 		// Each answer takes from the budget for which the transfer waits, so the probes back off.
 		status.NextSend = min(max(2*delay, overdueProbeInterval), s.segmentDuration)
 	default:
