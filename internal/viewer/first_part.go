@@ -14,9 +14,10 @@ const (
 	paddedCopyInterval = 4 * time.Millisecond
 	// maxPaddedCopyCount is enough for a part of 36 kB with its repair. A shorter one is followed by global repair.
 	maxPaddedCopyCount = 15
-	// symbolsPerCopy allows for the replies among the symbols.
-	symbolsPerCopy = 2.83
-	// expectedArrivalRatio allows for loss in each direction.
+	// A copy earns 2.83 symbols beside the replies. symbolsPerCopy allows for the loss of a quarter of the copies,
+	// because the mean loss would leave a part that needs nearly all of them a round trip short in 1 of 100 joins.
+	symbolsPerCopy = 2.1
+	// expectedArrivalRatio allows for the loss of symbols.
 	expectedArrivalRatio = 0.92
 	// By overflowCopy of the Attach (100 ms), steering has long sent all. Symbols that have not arrived are in a full queue, or were dropped by it.
 	overflowCopy = 3
@@ -53,7 +54,7 @@ func (p *padding) observeSymbol(symbol *wire.Symbol) {
 
 // countDueSymbols returns how many more symbols of a first part with sourceCount source symbols should arrive from steering.
 func (p *padding) countDueSymbols(sourceCount int) int {
-	earnedCount := min(symbolsPerCopy*expectedArrivalRatio*float64(p.sentCount), float64(wire.GetFirstPartSymbolLimit(sourceCount)))
+	earnedCount := min(symbolsPerCopy*float64(p.sentCount), float64(wire.GetFirstPartSymbolLimit(sourceCount)))
 	return int(expectedArrivalRatio * max(earnedCount-float64(p.passedCount), 0))
 }
 
