@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
 // repeatedSkipDistance is the most segments between two skips that show a persistently slow link.
@@ -56,6 +57,16 @@ func (p *playhead) enforceLagLimit(now time.Duration) bool {
 	p.bufferEndTime = min(p.bufferEndTime, now)
 	p.emitEvent(now, Event{Kind: EventJump, Sequence: p.nextSequence, Duration: p.bufferEnd - position, SeekDuration: seekDuration})
 	return true
+}
+
+// passStaleStart keeps live playback from beginning with a segment that is wholly past the lag limit, as during a publisher's outage.
+// None of it would play. No event has named a sequence number yet, so the viewer then starts after the backlog, and skips nothing.
+// A player of whole segments gets that segment, because a stock player behind it gives up without a playlist.
+func (p *playhead) passStaleStart(now time.Duration, segment *wire.Announcement) {
+	isStart := p.config.PlaysParts && !p.config.IsReplay() && !p.hasDelivered() && segment.Sequence == p.nextSequence
+	if isStart && !segment.Expired && !p.live.hasEnded && now-p.live.getDueTime(segment.Start+segment.Duration) > p.live.getLagLimit() {
+		p.nextSequence = max(segment.Sequence+1, p.live.newestSequence-1)
+	}
 }
 
 // getPosition returns the timeline position that plays at now.

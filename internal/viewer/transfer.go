@@ -113,6 +113,9 @@ func (v *Viewer) handleAnnouncement(now time.Duration, announcement *wire.Announ
 	if p.nextSequence == 0 {
 		p.nextSequence = announcement.Sequence
 	}
+	if isNew {
+		p.passStaleStart(now, announcement)
+	}
 	*t = transfer{sequence: announcement.Sequence, tag: announcement.Tag, id: announcement.Transfer}
 	position := v.getPosition(now)
 	isOtherRendition := position.IsPlaying && announcement.Sequence == p.nextSequence && announcement.Rendition != position.Rendition
