@@ -153,7 +153,8 @@ func (p *playhead) skipSegments(now time.Duration) {
 	for count := range min(sequence-p.nextSequence, historyLength) {
 		*p.getMedia(sequence - 1 - count) = deliveredMedia{duration: live.targetDuration}
 	}
-	if sequence-p.nextSequence <= media.MaxLiveLagSegments+1 { // A longer skip follows an outage, not a slow link.
+	// A longer skip follows an outage of the connection, and one among irregular saves follows the publisher's.
+	if sequence-p.nextSequence <= media.MaxLiveLagSegments+1 && now >= live.irregularUntil {
 		p.skipTarget = sequence
 	}
 	p.moveToSequence(sequence)

@@ -50,6 +50,9 @@ func (l *livePoint) observeStatus(sentAt, queueDelay time.Duration, status *wire
 			l.irregularUntil = sentAt + 2*status.TargetDuration
 		}
 	}
+	if status.NewestAge > media.MaxLiveLagSegments*status.TargetDuration { // A backlog may follow.
+		l.irregularUntil = sentAt + 2*status.TargetDuration
+	}
 	l.newestSequence, l.newestEnd, l.dueAt = status.NewestSequence, status.NewestEnd, dueAt
 	l.targetDuration, l.isOverdue, l.hasEnded = status.TargetDuration, status.NewestAge > status.TargetDuration, status.Ended
 }

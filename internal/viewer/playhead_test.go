@@ -100,6 +100,53 @@ func TestPublisherOutage(t *testing.T) {
 	}
 }
 
+// saveBacklog delays the saves from sequence number first on until outage after its due time, and returns when they resume.
+func (s *simulation) saveBacklog(first uint64, outage time.Duration) time.Duration {
+	endTime := time.Duration(first)*segmentDuration + outage
+	s.getSaveTime = func(sequence uint64) time.Duration {
+		if sequence < first {
+			return time.Duration(sequence) * segmentDuration
+		}
+		return max(time.Duration(sequence)*segmentDuration, endTime+time.Duration(sequence-first)*30*millisecond)
+	}
+	return endTime
+}
+
+func TestPlayerOfPartsThatJoinsLateInAnOutageStartsAfterTheBacklog(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		s := newSimulation(t, seed)
+		s.config.PlaysParts, s.config.AdjustsSpeed = true, seed%2 == 0
+		endTime := s.saveBacklog(50, 13*second+s.drawDuration(segmentDuration))
+		s.now = endTime - s.drawDuration(8*second)
+		s.start()
+		s.runFor(20 * second)
+		s.expectCounts(map[EventKind]int{EventSkip: 0, EventJump: 0, EventAttached: 1})
+		if delay := s.listEvents(EventPart)[0].PlayAt - endTime; delay > segmentDuration || s.getTotalStall() != 0 {
+			t.Errorf("seed %d: playback starts %s after the outage and stalls for %s, expected at most 2s and 0", seed, delay, s.getTotalStall())
+		}
+		s.expectLagWithinLimit(0)
+		s.finish()
+	}
+}
+
+func TestRenditionReturnsSoonAfterABacklog(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		s := newSimulation(t, seed)
+		s.renditionCount = 3
+		endTime := s.saveBacklog(58, 13*second+s.drawDuration(segmentDuration))
+		s.start()
+		s.runFor(40 * second)
+		for _, segment := range s.listEvents(EventSegment) {
+			if segment.PlayAt > endTime+3500*millisecond && segment.Bitrate != 1.6e6 {
+				t.Errorf("seed %d: %d bit/s play %s after the outage, expected the highest rendition", seed, segment.Bitrate, segment.PlayAt-endTime)
+			}
+		}
+		s.finish()
+	}
+}
+
 func TestJoinDuringLateSaveStaysWithinLagLimit(t *testing.T) {
 	t.Parallel()
 	for phase := time.Duration(0); phase < 2*second; phase += 100 * millisecond {

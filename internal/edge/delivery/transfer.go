@@ -58,7 +58,7 @@ func (e *Engine) openTransfer(now time.Duration, s *session, sequence uint64, se
 	if encoding == nil {
 		return t
 	}
-	s.recordRendition(uint8(rendition))
+	s.recordRendition(segment, uint8(rendition))
 	t.rendition, t.wireRate = uint8(rendition), e.computeRealTimeRate(segment, rendition, s.controller.GetLoss())
 
 	layout := encoding.GetLayout()
@@ -79,9 +79,11 @@ func (e *Engine) openTransfer(now time.Duration, s *session, sequence uint64, se
 
 // recordRendition notes the rendition of a new transfer. A drop below the
 // grant was forced by a deadline, and is held so that the rendition does not oscillate.
-func (s *session) recordRendition(rendition uint8) {
+// A deadline that a late save has missed says nothing of the viewer's link.
+func (s *session) recordRendition(segment *Segment, rendition uint8) {
 	s.holdCount = max(s.holdCount, 1) - 1
-	if rendition < s.rendition && int(rendition) < s.admission.GetRendition() {
+	isOnTime := segment.SavedTime-segment.DueTime <= scaleDuration(segment.TargetDuration, maxPlayableDelay)
+	if isOnTime && rendition < s.rendition && int(rendition) < s.admission.GetRendition() {
 		s.holdCount = lateHoldCount
 	}
 	s.rendition = rendition
