@@ -23,10 +23,13 @@ func (p *process) recoverWithout(absent *machine, acceptsLoss bool) (err error) 
 		}
 		if acceptsLoss && slices.ContainsFunc(absent.listPeers(), func(m *machine) bool { return m.hasLostDisk }) {
 			p.checker.allowLoss()
-			absent.mayHaveOtherBranch = true
 			if absent.isRunning() {
 				absent.process.isCutOffFromClients = true
 			}
+		}
+		// A survivor that was itself given up can bring its branch back. That may archive the absent disk, but must lose no segment.
+		if acceptsLoss && slices.ContainsFunc(absent.listPeers(), func(m *machine) bool { return m.hasLostDisk || m.mayHaveOtherBranch }) {
+			absent.mayHaveOtherBranch = true
 		}
 	})
 	return err
