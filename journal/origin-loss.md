@@ -21,9 +21,9 @@ No replica can: a restored disk is a correct earlier state. Something outside th
 | A new timeline ID | Not built. Edges then end every session, the numbers still repeat, and a restore is still not detected. |
 | The publisher's spool keeps the last end of each channel, and every upload carries it | Chosen. It is exact, and costs one small synced file after each acknowledgement: the median upload took 36.0, 32.8 and 32.8 ms against 32.2, 32.3 and 29.8, alternately on 4 cores. It fails if the publisher is lost with the replicas. |
 | Shields push their ends to a replica without a quorum | Not built. The first upload could precede the push. |
-| A starting replica asks the shields, and uploads wait for that | Chosen too. The wait is at most 1 s, and overlaps the election. |
+| A starting replica asks the shields, and uploads wait for that | Built too, and later replaced: see [the lost takeover](#a-lost-takeover). |
 
-Both sources fill one field of the upload, so the log has one new rule: entries up to that end which it lacks become gaps. The field has the media time and the count of
+The log has one new rule: entries up to a known end which it lacks become gaps. An end has the media time and the count of
 discontinuities too, so playheads continue.
 
 **A spool from elsewhere.** The first form believed every spool. A standby whose spool came from a rehearsal, or from before a wipe, then took the lease of a running channel and filled it with gaps.
@@ -82,15 +82,70 @@ The wrong assumption was that an upload ahead of the log proves a loss and state
 | Refuse the upload that reveals a loss | Not built. The tail held it three times, and the second copy would be saved. |
 | Keep the lease after a loss | Not built. It costs the 2 s above, and the lease may be the wrong publisher's. |
 | Discard the uncommitted tail at the command | Not built. A follower's tail can hold acknowledged segments, so intact disks would lose them. |
-| An upload ahead of the log waits for a read index, and then for the shields' ends, which are fetched once per term | Chosen. Other uploads do not wait. One at a lagging follower waits for the next periodic read at most. |
+| An upload ahead of the log waits for a read index, and then for the shields' ends, which are fetched once per term | Built, and last in 0427d1a. It left the next case open. |
 
-`TestStandbyUploadTakesNoLostSequenceNumber` has that case, an upload pending at a follower, and a survivor that missed the command. All three fail without the rule.
-With it, and with the same checker and faults, none of seeds 1 to 10,000 gives a number two segments, and 9,999 pass.
+`TestStandbyUploadTakesNoLostSequenceNumber` has that case, an upload pending at a follower, and a survivor that missed the command. With that rule 9,999 of 10,000 seeds passed.
 
-**Open: seed 2857 reports "archived an intact disk".** A lossy recovery gives up B, and A and C start a branch without segments. A restarts before it has synced that commit index.
-A second `--accept-loss` gives up C, and A adopts the longer log of B. C returns and archives its branch. No segment is lost. The checker does not count B's abandoned disk as lost at the
-second command, although the manual does, so we think that the checker is wrong. The seed passes without the new rule, which changes its schedule. Making A and B wait on a conflict would turn a complete recovery into an outage.
+## A lost takeover
 
-**Open: a lost takeover.** No seed finds it, but a script does. Cut off the leader, and let it append the primary's upload of 2. Let the standby take over and save its own 2 at the others.
-Lose both, and recover: the primary's 2 is committed. That upload was never ahead of its log, and an end alone does not say whether a tail holds the saved segment or a competing one.
-The shields would have to report digests, and the survivors compare their tail with them before they commit it.
+Cut off the leader, and let it append the primary's upload of 2. Let the standby take over and save its own 2 at the others. Lose both, and recover: the primary's 2 was committed.
+That upload was never ahead of its log. No seed found it, because the simulated publishers reached every replica and so hardly ever took over. One is now cut off together with a replica, and spools are lost.
+
+The wrong model was to check *uploads*. It needed three queries of the shields (at a start, at the command, and when an upload was ahead), and could not see an upload that was already in the log.
+What needs the check is the *log*, once, when it gets a leader. Every loss passes through the start of a replica that has lost its disk, and no quorum forms without such a replica.
+
+| Option | Verdict |
+|---|---|
+| The recovering replica appends the gaps itself, in a new term | Not built. It would be a leader without an election, and could overwrite what the other two commit meanwhile. |
+| The winner of the election truncates its tail, and campaigns again | Not built. It takes up to three elections, and a voter may know more of the tail to be committed. |
+| Every tail becomes gaps after `--accept-loss` | Not built. It needs no shield, but loses acknowledged segments although both disks are intact. |
+| Every leader asks the shields | Not built. One dead shield would add 1 s to each failover. |
+| A replica asks once before it votes, the vote carries the answer, and the first entry of the term applies it | Chosen |
+
+A shield reports the save time of its newest entry, which tells two uploads of one number apart. If the log holds that entry, nothing changes. The answer predates the election, so the
+entry of an intact log is always found, and the rule cannot lose a segment by mistake. The answer has the feed's position too, which thus rises even if the lost replicas' clocks were hours ahead.
+
+Each part has a test that fails without it:
+
+| Part | Test |
+|---|---|
+| Inherited entries that became gaps are neither published nor acknowledged. | `TestLostTakeoverReusesNoSequenceNumber` |
+| The vote carries the answer. | `TestStandbyUploadTakesNoLostSequenceNumber` |
+| A follower ignores the commit index until it has the term's first entry. | `TestFollowerAppliesInheritedEntriesOnlyWithTheFirstEntryOfTheTerm` |
+| A replica ends the term unless both peers had recovered. | `TestPausedLeaderReusesNoSequenceNumberAfterTwoLostDisks` |
+
+The cost: a shield that does not answer delays a restarted replica's vote by 1 s. Before, it delayed only the uploads to that replica.
+
+## Why a witness is necessary
+
+We looked for a model without shields and spools: numbers reserved ahead, a bound by elapsed time, or a recovery epoch in the number.
+
+**Proof.** Take backups when the channel ends at n. In run P, the power then fails, and returns at time t. In run R(k), k more segments are saved, the backups are restored at t, and every
+shield and spool that saw those segments is lost or silent. From t on, the replicas have the same disks, clocks and messages in both runs. In P they must continue, say at number m, because a dead shield
+or publisher must not stop the origin. So they continue at m in R(m - n) too, where m is already used. `--accept-loss` with one stale and one empty disk is the same: the stale disk is the backup.
+
+The only way out is to make R(m - n) impossible, with a jump after *every* start of all replicas:
+
+| Bound | Why not |
+|---|---|
+| Numbers reserved ahead | Two replicas must continue without the third for ever, so they renew the reservation, and the stale disk or backup does not know it. |
+| Elapsed time over the shortest duration | Clocks step by hours, and a history or backlog is saved hundreds of times faster than real time. |
+| An epoch, such as a multiple of 2^32 | Two restores of one backup choose the same epoch, unless it comes from a clock, or is random and so not ascending. An HLS playlist numbers its segments by position, so it cannot span the jump: each power failure would take the replay window from stock players. |
+
+So the promise is as strong as it can be for shields: one that answers is enough. A spool speaks only when its publisher uploads, and the origin cannot wait for a publisher that may be dead.
+
+## Seed 2857
+
+At 0427d1a it reported "archived an intact disk". A lossy recovery gives up B, and A and C start a branch without segments. A restarts before it has synced that commit index.
+A second `--accept-loss` gives up C, and A adopts the longer log of B. C returns and archives its branch.
+
+A model that wrote neither the code nor the check judged the check wrong. Two branches were committed, so one disk has to be archived, and the operator had given up C's. The check allowed that only
+if a survivor had lost its disk. B's disk lacked committed entries, which is what "lost" means, and the fault injector already counted it so. The alternative, to wait, would turn a recovery of every segment into an outage.
+The check now allows the archive in that case. It still allows no lost segment there, and no archive after a command whose survivors were both current.
+
+## Why two restarted replicas wait if one is empty
+
+`TestBothRemainingReplicasRestartTogether` once required X to continue with an empty Y, when X's disk holds the suspension of a silent Z. That is unsafe. Let X crash with that same disk, let Z return, and
+run `recover --without X`, which needs no `--accept-loss`. Y and Z save more segments. Then Z stops with an intact disk, Y is wiped, and X starts. X and Y have the same disks and messages as in the test,
+so they would continue, and Z, with the only copy of acknowledged segments, would be outvoted. The command cannot write to X, and a lease on the suspension would need a clock that survives a power failure.
+So one of the two runs must wait, and it cannot be known which. `TestAbandonedDiskDoesNotOutvoteTheCurrentLog` is the second run. With both disks intact, the test still needs no operator.

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
@@ -47,9 +46,7 @@ type server struct {
 	// lifetime is cancelled when the replica stops, which is before the requests' contexts are.
 	lifetime context.Context
 	// tasks holds the goroutines that use the storage.
-	tasks sync.WaitGroup
-	// shieldQuery is the result of the last queryShields.
-	shieldQuery atomic.Pointer[func(channel string) upload.ChannelStatus]
+	tasks       sync.WaitGroup
 	requestStop context.CancelCauseFunc
 
 	// mutex guards the fields below, and is held during every replica.Host call.
@@ -83,7 +80,6 @@ func runWithFailpoints(stopRequest context.Context, env *node.Environment, failp
 	}
 	stopRequest, s.requestStop = context.WithCancelCause(stopRequest)
 	defer s.requestStop(nil)
-	s.shieldQuery.Store(new(queryShields(ctx, env)))
 	var contents replica.Disk
 	var err error
 	s.storage, contents, err = storage.Open(storage.Options{

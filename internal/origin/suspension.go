@@ -41,7 +41,6 @@ func (s *server) serveRecoverWithout(writer http.ResponseWriter, request *http.R
 	}
 	var err error
 	acceptsLoss := request.FormValue("accept_loss") == "true"
-	s.shieldQuery.Store(new(queryShields(s.lifetime, s.env)))
 	switch s.updateReplica(func() { err = s.replica.RecoverWithout(getReplicaID(absent.Index), acceptsLoss, time.Now()) }); {
 	case errors.Is(err, replica.ErrMayLoseSegments):
 		http.Error(writer, err.Error(), http.StatusPreconditionFailed)

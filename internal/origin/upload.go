@@ -57,7 +57,7 @@ func (s *server) serveChannelStatus(writer http.ResponseWriter, request *http.Re
 	}
 	var status upload.ChannelStatus
 	s.updateReplica(func() { status = s.replica.GetTimelines().GetChannelStatus(request.PathValue("channel")) })
-	httpcall.WriteJSON(writer, status.SelectLater(s.getKnownStatus(request.PathValue("channel"))))
+	httpcall.WriteJSON(writer, status)
 }
 
 func (s *server) serveUpload(writer http.ResponseWriter, request *http.Request) {
@@ -72,9 +72,6 @@ func (s *server) serveUpload(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		s.refuseUpload(writer, err, http.StatusBadRequest)
 		return
-	}
-	for index := range entries {
-		entries[index].Known = entries[index].Known.SelectLater(s.getKnownStatus(entries[index].Channel))
 	}
 	result, err := s.saveUpload(ctx, entries, request.Body)
 	switch {

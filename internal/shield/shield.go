@@ -45,7 +45,7 @@ func Run(ctx context.Context, env *node.Environment) error {
 	})
 	env.Handle(feed.PathPrefix, feed.NewHandler(gatedSource{source, &env.NodeGate}, env.Metrics), pki.RoleEdge, pki.RoleSteering)
 	env.Handle("GET "+upload.ChannelsPath, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		httpcall.WriteJSON(writer, listChannelStatuses(source.GetWindow()))
+		httpcall.WriteJSON(writer, getShieldStatus(source.GetWindow()))
 	}), pki.RoleOrigin)
 	env.SetStatusSource(func() any { return source.GetReport() })
 	var group sync.WaitGroup
@@ -61,15 +61,15 @@ func Run(ctx context.Context, env *node.Environment) error {
 	return nil
 }
 
-// listChannelStatuses tells a starting origin replica where the channels end, because its log may have lost entries.
-func listChannelStatuses(window *feed.Window) map[string]upload.ChannelStatus {
+// getShieldStatus tells a starting origin replica where the channels end, because its log may have lost entries.
+func getShieldStatus(window *feed.Window) upload.ShieldStatus {
 	statuses := make(map[string]upload.ChannelStatus)
 	for _, channel := range window.ListChannels() {
 		for _, entry := range window.ListRecent(channel) {
-			statuses[channel] = upload.ChannelStatus{LastSequence: entry.Sequence, End: entry.GetEnd(), Discontinuity: entry.Discontinuity}
+			statuses[channel] = upload.ChannelStatus{LastSequence: entry.Sequence, End: entry.GetEnd(), Discontinuity: entry.Discontinuity, SavedAt: entry.SavedAt}
 		}
 	}
-	return statuses
+	return upload.ShieldStatus{Position: window.GetStatus().Position, Channels: statuses}
 }
 
 // shouldPrefetch reports whether edges would ask this shield for the lowest

@@ -3,8 +3,12 @@ package replica_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/bolero-sports/spillway/internal/origin/replica"
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
@@ -105,6 +109,88 @@ func TestStandbyUploadTakesNoLostSequenceNumber(t *testing.T) {
 			s.requireWithin(5*time.Second, "the upload is refused as a conflict", func() bool { return outcome == upload.Conflict })
 		})
 	}
+}
+
+// The primary's upload of 2 is uncommitted in the survivor's log, or still pending there. The standby's is saved and lost.
+func TestLostTakeoverReusesNoSequenceNumber(t *testing.T) {
+	for _, isLeader := range []bool{true, false} {
+		for _, missesCommand := range []bool{false, true} {
+			for _, lastLostSequence := range []uint64{2, 4} {
+				t.Run(fmt.Sprintf("leader=%t,missesCommand=%t,last=%d", isLeader, missesCommand, lastLostSequence), func(t *testing.T) {
+					s, wiped, survivor, abandoned := startCluster(t)
+					if isLeader {
+						wiped, survivor = survivor, wiped
+					}
+					survivor.saveSequence(1)
+					s.runFor(time.Second)
+					s.setIsolated(survivor, true)
+					isPrimaryAcknowledged := survivor.startUpload(2)
+					s.runFor(3 * time.Second)
+					for sequence := uint64(2); sequence <= lastLostSequence; sequence++ {
+						s.requireWithin(time.Second, "the standby's upload is acknowledged", wiped.startEntryUpload(newEntry(2, sequence)))
+					}
+
+					abandoned.crashProcess()
+					wiped.restartWithDisk(newSimulatedDisk())
+					s.setIsolated(survivor, false)
+					s.runFor(time.Second)
+					testutil.RequireSuccess(t, wiped.process.recoverWithout(abandoned, true))
+					if !missesCommand {
+						testutil.RequireSuccess(t, survivor.process.recoverWithout(abandoned, true))
+					}
+					s.runFor(3 * time.Second)
+					survivor.saveSequence(lastLostSequence + 1)
+					if expected := int(lastLostSequence - 1); isPrimaryAcknowledged() || s.checker.lostCount != expected {
+						t.Errorf("expected %d gaps and no acknowledgement, got %d and %t", expected, s.checker.lostCount, isPrimaryAcknowledged())
+					}
+				})
+			}
+		}
+	}
+}
+
+// The follower has the inherited entries, and hears that they are committed, but lacks the first entry of the term.
+func TestFollowerAppliesInheritedEntriesOnlyWithTheFirstEntryOfTheTerm(t *testing.T) {
+	s, a, b, c := startCluster(t)
+	s.setIsolated(c, true)
+	a.saveSequence(1)
+	oldTerm := a.process.replica.GetStatus().Term
+	s.setIsolated(b, true)
+	s.runFor(2 * time.Second)
+	s.tamperMessage = func(message *replica.Message) *replica.Message {
+		if message.To != c.id || message.Raft == nil {
+			return message
+		}
+		shortened := &replica.Message{Envelope: message.Envelope, Raft: proto.CloneOf(message.Raft)}
+		shortened.Raft.Entries = slices.DeleteFunc(shortened.Raft.Entries, func(entry *raftpb.Entry) bool { return entry.GetTerm() > oldTerm })
+		return shortened
+	}
+	s.setIsolated(b, false)
+	s.setIsolated(c, false)
+	if s.runFor(5 * time.Second); !hasEntry(c.disk.records, 1, getDigest(newEntry(1, 1).Renditions)) || c.process.lastPublishedSequence != 0 {
+		t.Errorf("expected the follower to hold sequence 1 without publishing it, got %+v", c.process.replica.GetStatus())
+	}
+	s.tamperMessage = nil
+	s.requireConvergence()
+}
+
+// No command is needed: both empty replicas get all answers, and the third still believes that it leads.
+func TestPausedLeaderReusesNoSequenceNumberAfterTwoLostDisks(t *testing.T) {
+	s, a, b, c := startCluster(t)
+	a.saveSequence(1)
+	a.process.isPaused = true
+	s.setIsolated(a, true)
+	s.runFor(3 * time.Second)
+	s.requireWithin(time.Second, "the standby's upload is acknowledged", b.startEntryUpload(newEntry(2, 2)))
+	b.restartWithDisk(newSimulatedDisk())
+	c.restartWithDisk(newSimulatedDisk())
+	s.checker.allowLoss()
+	s.checker.allowTermReuse()
+	s.setIsolated(a, false)
+	a.process.resumeInputs()
+	a.startUpload(2)
+	s.runFor(2 * time.Second)
+	a.saveSequence(3)
 }
 
 func TestLossyRecoveryNeedsConsentAndReusesNoSequenceNumber(t *testing.T) {

@@ -69,13 +69,19 @@ func (c *checker) reportViolation(format string, arguments ...any) {
 // allowLoss lets the entries so far become gaps. Their sequence numbers still must not name other segments.
 func (c *checker) allowLoss() { c.lastLosableSequence = uint64(len(c.visible)) }
 
+// allowTermReuse follows the loss of every disk that knew the latest terms.
+func (c *checker) allowTermReuse() {
+	clear(c.votes)
+	clear(c.leaderByTerm)
+}
+
 func (c *checker) checkPublishedEntry(p *process, entry *media.Entry) {
 	digest := getDigest(entry.Renditions)
 	if c.saveTimes[digest] = cmp.Or(c.saveTimes[digest], c.now); p.isCutOffFromClients {
 		p.withheldEntries = append(p.withheldEntries, entry)
 		return
 	}
-	c.shieldStatus = c.shieldStatus.SelectLater(upload.ChannelStatus{LastSequence: entry.Sequence, End: entry.Start + entry.Duration})
+	c.shieldStatus = c.shieldStatus.SelectLater(upload.ChannelStatus{LastSequence: entry.Sequence, End: entry.GetEnd(), SavedAt: entry.SavedAt})
 	switch {
 	case entry.HasGap() && entry.Sequence > c.lastLosableSequence:
 		c.reportViolation("durability: replica %d published sequence %d as lost", p.id, entry.Sequence)

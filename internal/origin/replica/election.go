@@ -38,8 +38,10 @@ type election struct {
 	// leaderTicks counts from this replica's election.
 	leaderTicks uint64
 	// firstIndex is the end of the log when the leader changed.
-	firstIndex    uint64
-	hasBegunEpoch bool
+	firstIndex uint64
+	// epochTerm is the last term that this replica has led, and epochCommand is the data of its first entry.
+	epochTerm    uint64
+	epochCommand []byte
 	// clockStepIndex is the log index of the leader's last clock command, or of its first entry.
 	clockStepIndex uint64
 }
@@ -55,8 +57,11 @@ func (r *Replica) recordLeader(leaderID uint64) {
 		r.config.Logger.Info("leader changed", "leader_id", leaderID, "term", r.getTerm())
 	}
 	r.election.leaderID, r.election.leaderTicks = leaderID, 0
-	r.election.firstIndex, r.election.hasBegunEpoch = r.log.getLastPosition().Index, false
+	r.election.firstIndex = r.log.getLastPosition().Index
 	r.election.clockStepIndex = r.election.firstIndex + 1
+	if r.isLeader() {
+		r.election.epochTerm, r.election.epochCommand = r.getTerm(), r.encodeEpochCommand()
+	}
 }
 
 func (r *Replica) recordLeaderContact(message *raftpb.Message) {
@@ -104,9 +109,6 @@ func (r *Replica) tickLeader() {
 		if r.tick == peer.snapshotRetryTick {
 			r.node.ReportSnapshot(peer.id, raft.SnapshotFailure)
 		}
-	}
-	if !r.election.hasBegunEpoch {
-		r.election.hasBegunEpoch = r.proposeControl(control{BeginsEpoch: true})
 	}
 	r.proposeSuspensionChange()
 	r.election.leaderTicks++

@@ -74,9 +74,7 @@ func TestDiskFromBeforeARestoreErasesNothing(t *testing.T) {
 		machine.crashProcess()
 		machine.replaceDisk(backup.clone())
 	}
-	// The restored replicas use the abandoned log's terms again.
-	clear(s.checker.leaderByTerm)
-	clear(s.checker.votes)
+	s.checker.allowTermReuse()
 	s.restartAll()
 	a.saveSequence(2)
 	s.runFor(time.Second)

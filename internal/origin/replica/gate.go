@@ -56,6 +56,9 @@ func (r *Replica) handleRaftMessage(sender *peer, message *Message) {
 		if r.admitReadRequest() {
 			r.stepRaft(payload)
 		}
+	case message.ShieldStatus != nil && r.phase == PhaseActive:
+		r.shieldStatus = new(r.shieldStatus.Merge(*message.ShieldStatus))
+		r.stepRaft(payload)
 	case r.phase == PhaseActive || !isElectionRequest(messageType):
 		r.stepRaft(payload)
 	}

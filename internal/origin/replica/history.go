@@ -43,18 +43,18 @@ func areKnownAndDifferent(firstID, secondID uint64) bool {
 	return firstID != 0 && secondID != 0 && firstID != secondID
 }
 
-// control is a command that concerns the replicas and changes no timeline. One field is set.
+// control is the part of a command that concerns the replicas. One field is set.
 type control struct {
 	BeginsEpoch  bool   `json:"begins_epoch,omitempty"`
 	SuspendedID  uint64 `json:"suspend,omitempty"`
 	ReadmittedID uint64 `json:"readmit,omitempty"`
 }
 
-// controlCommand is also a valid timeline.Command, whose only field is ID.
+// controlCommand is also a valid timeline.Command.
 type controlCommand struct {
 	Control control `json:"control"`
-	ID      uint64  `json:"id"`
-	index   uint64
+	timeline.Command
+	index uint64
 }
 
 // controlPrefix selects the entries that hold a controlCommand, so that uploads need no second decoding.

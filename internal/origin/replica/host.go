@@ -54,8 +54,8 @@ type Host interface {
 	SendMessage(message *Message)
 	// WriteRecord syncs records in call order, and reports them with HandleRecordsSynced.
 	WriteRecord(record *Record)
-	// FetchShieldStatuses asks the shields where the channels end. It blocks, so only the work of RunInBackground calls it.
-	FetchShieldStatuses() (getStatus func(channel string) upload.ChannelStatus)
+	// QueryShields asks every shield, and calls HandleShieldStatus with the merged answers of those that are reachable.
+	QueryShields()
 	// RunInBackground calls work concurrently with the Replica, and then its result like a method of the Replica.
 	RunInBackground(work func() (finish func()))
 	// FetchFile copies a segment from a peer, verifies and syncs it, and calls HandleFetchResult.
@@ -112,6 +112,8 @@ type Envelope struct {
 	LogRequest *Position
 	// Offer is a segment of an upload in progress. The receiver fetches it ahead of its entry.
 	Offer *upload.Segment
+	// ShieldStatus accompanies a vote.
+	ShieldStatus *upload.ShieldStatus
 	// LostFiles lists the segments of the enclosed entries that no replica has.
 	LostFiles []media.Digest
 }
@@ -153,7 +155,7 @@ type Phase string
 const (
 	// PhasePolling waits for answers from the peers, and copies the most recent log.
 	PhasePolling Phase = "polling"
-	// PhaseRepairing follows the leader and copies missing files. It does not vote or serve.
+	// PhaseRepairing follows the leader, copies missing files and queries the shields. It does not vote or serve.
 	PhaseRepairing Phase = "repairing"
 	// PhaseActive is a full member of the quorum.
 	PhaseActive Phase = "active"

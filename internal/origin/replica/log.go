@@ -125,7 +125,7 @@ func (l *raftLog) exportAfter(known Position) *Record {
 
 func encodeCommand(command *timeline.Command) []byte { return mustGet(json.Marshal(command)) }
 
-// decodeCommand returns an empty command for the entry that Raft appends after an election.
+// decodeCommand returns an empty command for an entry without data, with which earlier versions began a term.
 func decodeCommand(entry *raftpb.Entry) *timeline.Command {
 	command := &timeline.Command{}
 	if len(entry.GetData()) > 0 {

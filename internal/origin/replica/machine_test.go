@@ -76,8 +76,6 @@ type process struct {
 	reads        []read
 
 	lastPublishedSequence uint64
-	// shieldStatus is the shields' answer at the start or at the last recoverWithout.
-	shieldStatus upload.ChannelStatus
 	// isCutOffFromClients holds from a lossy recovery without this replica until it has a quorum again.
 	isCutOffFromClients bool
 	// withheldEntries were published during that time. Clients see them when it ends.
@@ -105,7 +103,7 @@ func (m *machine) isReady() bool {
 func (m *machine) getStallDuration() time.Duration { return max(0, m.diskResumeTime-m.now) }
 
 func (m *machine) startProcess() {
-	p := &process{machine: m, uploads: make(map[uint64]func(upload.Result)), shieldStatus: m.checker.shieldStatus}
+	p := &process{machine: m, uploads: make(map[uint64]func(upload.Result))}
 	config := replica.Config{
 		ID: m.id, Retention: m.conditions.retention, CompactionLength: m.conditions.compactionLength,
 		SuspensionDelay: m.conditions.suspensionDelay, Logger: slog.New(slog.DiscardHandler),
@@ -238,9 +236,9 @@ func (p *process) RunInBackground(work func() func()) {
 	p.scheduleInput(p.drawDuration(10*p.conditions.maxSyncDelay), func() { work()() })
 }
 
-func (p *process) FetchShieldStatuses() func(string) upload.ChannelStatus {
-	status := p.checker.shieldStatus
-	return func(string) upload.ChannelStatus { return status }
+func (p *process) QueryShields() {
+	status := upload.ShieldStatus{Channels: map[string]upload.ChannelStatus{channelName: p.checker.shieldStatus}}
+	p.scheduleInput(p.drawDuration(4*p.conditions.maxDelay), func() { p.replica.HandleShieldStatus(status) })
 }
 
 // FetchFile hangs until CancelFetches or a 15 s timeout if the peer is paused or cut off.
@@ -323,7 +321,6 @@ func (p *process) uploadEntry(entry upload.Entry, timeout time.Duration, handleR
 	if p.isPaused || p.replica.CheckUploadsAccepted() != nil {
 		return false
 	}
-	entry.Known = entry.Known.SelectLater(p.shieldStatus)
 	startTime, uploadID := p.now, p.replica.BeginUpload([]upload.Entry{entry})
 	p.uploads[uploadID] = func(result upload.Result) {
 		if p.isCutOffFromClients {
@@ -337,7 +334,7 @@ func (p *process) uploadEntry(entry upload.Entry, timeout time.Duration, handleR
 	p.scheduleInput(p.getStallDuration()+p.drawDuration(p.conditions.maxSyncDelay), func() {
 		p.disk.files[getDigest(entry.Renditions)] = true
 		p.replica.HandleFileStored(upload.ListSegments([]upload.Entry{entry})[0])
-		p.replica.SubmitUpload(uploadID, time.Time{}, 0)
+		p.replica.SubmitUpload(uploadID, p.getWallTime(), 0)
 		p.scheduleInput(timeout, func() {
 			p.replica.EndUpload(uploadID)
 			delete(p.uploads, uploadID)

@@ -17,7 +17,6 @@ func (m *machine) listPeers() []*machine {
 // recoverWithout is one of the two requests of `spillway recover`. Only with acceptsLoss, and with a lost disk, may it lose a segment.
 func (p *process) recoverWithout(absent *machine, acceptsLoss bool) (err error) {
 	p.runInput(func() {
-		p.shieldStatus = p.checker.shieldStatus
 		if err = p.replica.RecoverWithout(absent.id, acceptsLoss, p.getWallTime()); err != nil {
 			return
 		}
@@ -95,8 +94,7 @@ func (f *faultInjector) restoreAllDisks(_ *machine, duration time.Duration) {
 			machine.disk, machine.hasLostDisk, f.backups[index] = backups[index], false, []simulatedDisk{backups[index].clone()}
 		}
 		f.checker.allowLoss()
-		clear(f.checker.votes)
-		clear(f.checker.leaderByTerm)
+		f.checker.allowTermReuse()
 	})
 }
 

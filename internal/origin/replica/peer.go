@@ -60,10 +60,13 @@ func (r *Replica) sendMessage(receiver *peer, message *Message) {
 	message.From, message.To = r.config.ID, receiver.id
 	message.Incarnation, message.Nonce, message.Echo = r.incarnation, receiver.nonce, receiver.echo
 	message.Report = r.newReport()
-	if receiver.hasAnswered() && receiver.report.Phase != PhasePolling {
+	if receiver.report.hasRecoveredLog() {
 		epochs := message.Report.Lineage.Epochs
 		message.Report.Lineage.Epochs = epochs[max(0, len(epochs)-1):]
 		message.SupersedesLog = r.phase != PhasePolling && receiver.report.CommitTerm < message.Report.CommitTerm && r.isOnOtherBranch(receiver.report)
+	}
+	if message.Raft.GetType() == raftpb.MsgVoteResp {
+		message.ShieldStatus = r.shieldStatus
 	}
 	message.LostFiles = r.listLostFiles(message)
 	receiver.lastSentTick = r.tick

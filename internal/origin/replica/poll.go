@@ -10,6 +10,9 @@ func (r Report) isBehind(other Report) bool {
 	return r.LastPosition.Index < other.CommitIndex || other.LastPosition.Index >= r.CommitIndex && r.LastPosition.isBehind(other.LastPosition)
 }
 
+// hasRecoveredLog is false for the zero Report of a peer that has not answered.
+func (r Report) hasRecoveredLog() bool { return r.Phase == PhaseRepairing || r.Phase == PhaseActive }
+
 // conflictsWith reports whether the two logs have committed different entries.
 func (r Report) conflictsWith(other Report) bool {
 	index := min(r.CommitIndex, other.CommitIndex)

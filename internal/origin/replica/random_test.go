@@ -43,7 +43,7 @@ func simulateSeed(seed uint64) (s *simulation, faultCounts map[string]int) {
 		}
 	}()
 	publishers := []*publisher{s.startPublisher(1), s.startPublisher(2)}
-	injector := &faultInjector{simulation: s, meanInterval: 300*time.Millisecond + s.drawDuration(2*time.Second), counts: map[string]int{}}
+	injector := &faultInjector{simulation: s, publishers: publishers, meanInterval: 300*time.Millisecond + s.drawDuration(2*time.Second), counts: map[string]int{}}
 	injector.foreignDisks, injector.hasOperator = listForeignDisks(), seed%4 != 0
 	s.scheduleEvent(s.drawDuration(time.Second), injector.injectNext)
 	s.runFor(30 * time.Second)

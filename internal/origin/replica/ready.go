@@ -22,6 +22,11 @@ type tailEntry struct {
 	command *timeline.Command
 }
 
+type uploadResult struct {
+	commandID uint64
+	upload.Result
+}
+
 // HandleRecordsSynced reports that the oldest recordCount records of Host.WriteRecord are on disk.
 func (r *Replica) HandleRecordsSynced(recordCount int) {
 	r.lastSyncTicks = r.getPendingSyncTicks()
@@ -55,6 +60,7 @@ func (r *Replica) processReady() {
 		// The log is extended first, so that the Report of every message covers its entries.
 		var responses []*raftpb.Message
 		for _, message := range ready.Messages {
+			r.insertEpochCommand(message)
 			if message.GetType() == raftpb.MsgStorageAppend {
 				responses = r.storeEntries(message)
 			}
@@ -90,6 +96,7 @@ func (r *Replica) routeMessages(messages []*raftpb.Message) {
 func (r *Replica) isTermUnsynced() bool { return len(r.unsynced) > 0 && r.syncedTerm < r.getTerm() }
 
 func (r *Replica) stepRaft(message *raftpb.Message) {
+	r.deferCommit(message)
 	if err := r.node.Step(message); err != nil {
 		r.config.Logger.Debug("raft dropped a message", "type", message.GetType(), "error", err)
 	}
@@ -148,21 +155,25 @@ func (r *Replica) releaseTailEntries(entries []tailEntry) {
 func (r *Replica) applyEntries(entryCount int) {
 	var saved []*media.Entry
 	committed := r.tail[:entryCount]
-	results := make([]upload.Result, entryCount)
-	for index, entry := range committed {
+	var results []uploadResult
+	for _, entry := range committed {
 		change := r.state.Apply(entry.command)
 		if change.LostCount > 0 {
 			r.config.Logger.Error("the log has lost saved entries; their sequence numbers are skipped", "entry_count", change.LostCount, "index", entry.index)
 		}
+		if change.LostCount > 0 && entry.command.ShieldEnds != nil {
+			// Inherited entries may have become gaps. A pending upload is proposed again, and gets its result then.
+			saved, results = slices.DeleteFunc(saved, func(inherited *media.Entry) bool { return !r.state.HasEntry(inherited) }), nil
+		}
 		r.files.addReferences(change.Added)
 		r.files.dropReferences(change.Removed)
-		saved, results[index] = append(saved, change.Entries...), change.Result
+		saved, results = append(saved, change.Entries...), append(results, uploadResult{entry.command.ID, change.Result})
 		r.appliedIndex = entry.index
 	}
 	r.tail = r.tail[entryCount:]
 	r.releaseTailEntries(committed)
 	r.host.PublishEntries(r.state.ID, r.state.GetPosition(r.appliedIndex), saved)
-	for index, entry := range committed {
-		r.finishUpload(entry.command.ID, results[index])
+	for _, result := range results {
+		r.finishUpload(result.commandID, result.Result)
 	}
 }

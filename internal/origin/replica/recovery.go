@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -93,6 +94,10 @@ func (r *Replica) finishPolling() {
 	if outcome != pollComplete || r.recovery.isArchiving || !isCaughtUp(r.newReport(), sources) || len(r.unsynced) > 0 {
 		return
 	}
+	if !r.peers[0].answer.hasRecoveredLog() || !r.peers[1].answer.hasRecoveredLog() {
+		// Two disks may have lost a later term, so a leader that was paused meanwhile must be elected again.
+		r.recovery.highestTerm++
+	}
 	r.writeRecord(r.newAbstentionRecord())
 	r.state = mustGet(timeline.Decode(nil))
 	r.installSnapshot(mustGet(r.log.Snapshot()))
@@ -107,19 +112,21 @@ func (r *Replica) finishPolling() {
 		CheckQuorum:               true,
 		PreVote:                   true,
 		MaxSizePerMsg:             maxAppendLength,
+		MaxCommittedSizePerReady:  math.MaxUint64, // Inherited entries are applied together with the first entry of the term.
 		MaxInflightMsgs:           maxInflightAppends,
 		MaxUncommittedEntriesSize: maxUncommittedBytes,
 		Logger:                    newRaftLogger(r.config.Logger),
 	}))
 	r.phase = PhaseRepairing
+	r.host.QueryShields()
 	r.processReady()
 	r.files.requireMissingFiles()
 	r.config.Logger.Info("log recovered", "last_index", r.log.getLastPosition().Index, "missing_files", r.files.requiredCount)
 }
 
-// finishRepair joins the quorum once the files of the recovered log are on disk or known to be lost.
+// finishRepair joins the quorum once the shields have answered, and the files of the recovered log are on disk or known to be lost.
 func (r *Replica) finishRepair() {
-	if r.phase == PhaseRepairing && r.files.requiredCount == 0 {
+	if r.phase == PhaseRepairing && r.files.requiredCount == 0 && r.shieldStatus != nil {
 		r.phase = PhaseActive
 		r.config.Logger.Info("replica recovered", "applied_index", r.appliedIndex, "lost_files", r.files.lostCount)
 	}

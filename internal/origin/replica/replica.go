@@ -7,6 +7,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/origin/timeline"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
 // Replica is one incarnation of an origin replica. It is not safe for concurrent use.
@@ -39,8 +40,8 @@ type Replica struct {
 	reads      reads
 	files      fileTable
 	uploads    []*pendingUpload
-	// shieldQuery is nil until an upload has revealed a loss.
-	shieldQuery *shieldQuery
+	// shieldStatus merges the shields' answers to this replica and to its voters. It is nil until HandleShieldStatus.
+	shieldStatus *upload.ShieldStatus
 }
 
 // New starts an incarnation in PhasePolling, whatever disk holds.

@@ -28,9 +28,13 @@ func startClusterWith(t *testing.T, initial conditions) (s *simulation, a, b, c 
 
 // startUpload returns a function that reports whether the upload has been acknowledged.
 func (m *machine) startUpload(sequence uint64) (isAcknowledged func() bool) {
+	return m.startEntryUpload(newEntry(1, sequence))
+}
+
+func (m *machine) startEntryUpload(entry upload.Entry) (isAcknowledged func() bool) {
 	var outcome upload.Outcome
-	if !m.process.uploadEntry(newEntry(1, sequence), time.Minute, func(result upload.Result) { outcome = result.Outcome }) {
-		m.checker.reportViolation("replica %d refused the upload of sequence %d", m.id, sequence)
+	if !m.process.uploadEntry(entry, time.Minute, func(result upload.Result) { outcome = result.Outcome }) {
+		m.checker.reportViolation("replica %d refused the upload of sequence %d", m.id, entry.Sequence)
 	}
 	return func() bool { return outcome == upload.Saved }
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/bolero-sports/spillway/internal/origin/timeline"
 )
 
 // While a replica is suspended, every commit and election needs both others, so either can recover from the other alone.
@@ -105,5 +107,5 @@ func (r *Replica) isSuspensionDue(absent, partner *peer) bool {
 }
 
 func (r *Replica) proposeControl(value control) bool {
-	return r.node.Propose(mustGet(json.Marshal(controlCommand{Control: value, ID: r.drawNonce()}))) == nil
+	return r.node.Propose(mustGet(json.Marshal(controlCommand{Control: value, Command: timeline.Command{ID: r.drawNonce()}}))) == nil
 }

@@ -34,8 +34,6 @@ type pendingUpload struct {
 	proposedTerm uint64
 	retryTick    uint64
 	isProposing  bool
-	// precedingReadID is the last read that was requested before the upload began.
-	precedingReadID uint64
 }
 
 // CheckUploadsAccepted returns the reason for which the host must not call BeginUpload, or nil.
@@ -63,9 +61,8 @@ func (r *Replica) CheckUploadsAccepted() error {
 // The host has called CheckUploadsAccepted, and stores the segments next.
 func (r *Replica) BeginUpload(entries []upload.Entry) (uploadID uint64) {
 	pending := &pendingUpload{
-		command:         timeline.NewUploadCommand(r.drawNonce(), slices.Clone(entries), r.config.Retention),
-		segments:        upload.ListSegments(entries),
-		precedingReadID: r.reads.requestedID,
+		command:  timeline.NewCommand(r.drawNonce(), entries, r.config.Retention),
+		segments: upload.ListSegments(entries),
 	}
 	r.files.addPins(pending.segments)
 	r.uploads = append(r.uploads, pending)
@@ -106,14 +103,14 @@ func (r *Replica) hasFiles(segments []upload.Segment) bool {
 }
 
 func (r *Replica) proposeUploads() {
-	// An upload follows a commit of the LogID and of the term, so that a log with a saved segment has the identity of its branch.
-	if len(r.uploads) == 0 || !r.isLeaderCurrent() || r.log.committed.LogID == 0 {
+	// An upload follows the commit of the term's first entry, so that a log with a saved segment has the identity of its branch.
+	if len(r.uploads) == 0 || !r.isLeaderCurrent() {
 		return
 	}
 	term := r.getTerm()
 	for _, pending := range r.uploads {
 		isDue := pending.isProposing && (pending.proposedTerm != term || r.tick >= pending.retryTick)
-		if isDue && r.hasFiles(pending.segments) && r.confirmKnownEnds(pending) && r.proposeCommand(&pending.command) {
+		if isDue && r.hasFiles(pending.segments) && r.proposeCommand(&pending.command) {
 			pending.proposedTerm, pending.retryTick = term, r.tick+proposalRetryTicks
 		}
 	}

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -31,6 +32,8 @@ type publisher struct {
 	id        uint64
 	known     upload.ChannelStatus
 	isStopped bool
+	// onlyTarget, unless nil, is the only machine that the publisher reaches.
+	onlyTarget *machine
 }
 
 func (s *simulation) startPublisher(id uint64) *publisher {
@@ -43,7 +46,7 @@ func (p *publisher) uploadNext() {
 	if p.isStopped {
 		return
 	}
-	if target := p.drawMachine().process; target != nil {
+	if target := cmp.Or(p.onlyTarget, p.drawMachine()).process; target != nil {
 		entry := newEntry(p.id, p.known.LastSequence+1)
 		entry.Known = p.known
 		target.uploadEntry(entry, uploadTimeout, func(result upload.Result) {
@@ -58,6 +61,7 @@ func (p *publisher) uploadNext() {
 // faultInjector starts random faults. At most one disk is lost at a time; nothing else is limited.
 type faultInjector struct {
 	*simulation
+	publishers   []*publisher
 	meanInterval time.Duration
 	backups      [replica.Count][]simulatedDisk
 	foreignDisks []simulatedDisk
@@ -80,7 +84,7 @@ func (f *faultInjector) injectNext() {
 	duration := f.drawDuration([]time.Duration{5 * time.Millisecond, 300 * time.Millisecond, 3 * time.Second}[f.random.IntN(3)])
 	faults := []func(*machine, time.Duration){
 		f.restartMachine, f.loseDisk, f.loseDisk, f.loseDisk, f.cutPower, f.pauseMachine, f.blockLink, f.isolateMachine,
-		f.corruptFile, f.fillDisk, f.stallDisk, f.stopMachine, f.startLongOutage,
+		f.corruptFile, f.fillDisk, f.stallDisk, f.stopMachine, f.startLongOutage, f.loseSpool,
 	}
 	if f.hasOperator {
 		faults = append(faults, f.abandonMachine, f.abandonMachine, f.abandonMachine, f.runRecover, f.restoreAllDisks)
@@ -183,6 +187,11 @@ func (f *faultInjector) blockLink(target *machine, duration time.Duration) {
 func (f *faultInjector) isolateMachine(target *machine, duration time.Duration) {
 	f.counts["isolation"]++
 	f.setIsolated(target, true)
+	if cutOff := f.drawPublisher(); f.drawEvent(0.7) {
+		// The other publisher can take over meanwhile.
+		cutOff.onlyTarget = target
+		f.scheduleEvent(2*duration, func() { cutOff.onlyTarget = nil })
+	}
 	f.scheduleEvent(2*duration, func() { f.setIsolated(target, false) })
 }
 
@@ -210,4 +219,13 @@ func (f *faultInjector) fillDisk(target *machine, duration time.Duration) {
 func (f *faultInjector) stallDisk(target *machine, duration time.Duration) {
 	f.counts["stalled disk"]++
 	target.diskResumeTime = max(target.diskResumeTime, f.now+2*duration)
+}
+
+func (f *faultInjector) drawPublisher() *publisher {
+	return f.publishers[f.random.IntN(len(f.publishers))]
+}
+
+func (f *faultInjector) loseSpool(*machine, time.Duration) {
+	f.counts["lost spool"]++
+	f.drawPublisher().known = upload.ChannelStatus{}
 }

@@ -45,6 +45,14 @@ type Channel struct {
 // GetFirstSequence returns the lowest sequence number that has not expired.
 func (c *Channel) GetFirstSequence() uint64 { return c.LastSequence + 1 - uint64(len(c.Entries)) }
 
+// findEntry returns the retained entry with sequence, or nil.
+func (c *Channel) findEntry(sequence uint64) *media.Entry {
+	if sequence < c.GetFirstSequence() || sequence > c.LastSequence {
+		return nil
+	}
+	return c.Entries[sequence-c.GetFirstSequence()]
+}
+
 func (c *Channel) appendEntry(request *upload.Entry, command *Command, saveClock time.Duration, change *Change) {
 	isNewPublisher := c.LastSequence == 0 || request.PublisherID != c.PublisherID
 	if isNewPublisher {
@@ -100,11 +108,11 @@ func numberFiles(tracks, previous []media.Track) []media.Track {
 // mergeEntry reports whether request agrees with a retained entry. If so, its
 // segments fill that entry's gaps; only the entry's own publisher may do that.
 func (c *Channel) mergeEntry(request *upload.Entry, change *Change) bool {
-	if request.Sequence < c.GetFirstSequence() || request.Sequence > c.LastSequence {
+	saved := c.findEntry(request.Sequence)
+	if saved == nil {
 		return false
 	}
-	index := request.Sequence - c.GetFirstSequence()
-	revised, added, isCompatible := mergeSegments(c.Entries[index], request)
+	revised, added, isCompatible := mergeSegments(saved, request)
 	if !isCompatible {
 		return false
 	}
@@ -115,7 +123,7 @@ func (c *Channel) mergeEntry(request *upload.Entry, change *Change) bool {
 		return false
 	}
 	revised.Revision++
-	c.Entries[index] = revised
+	c.Entries[request.Sequence-c.GetFirstSequence()] = revised
 	change.Entries = append(change.Entries, revised)
 	change.Added = append(change.Added, added...)
 	return true

@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -10,54 +11,107 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
+// A log that has lost entries is a correct earlier state, so only a shield or a spool can reveal the loss. See journal/origin-loss.md.
+
 // lostRevision makes the gap of a lost entry replace that entry at the shields and edges that still list it.
 const lostRevision = math.MaxUint32
 
-// hasLostEntries reports whether known is ahead of the channel. If known is from another timeline than timelineID,
-// as after a wipe of all replicas or in the spool of another deployment, it applies only to a channel without entries.
-func (c *Channel) hasLostEntries(known upload.ChannelStatus, timelineID uint64) bool {
-	return known.LastSequence > c.LastSequence && (len(c.Entries) == 0 || known.TimelineID == 0 || known.TimelineID == timelineID)
+// ShieldEnd is the newest entry of a channel that a shield has seen, and that a new leader did not know to be committed.
+type ShieldEnd struct {
+	Channel string `json:"channel"`
+	upload.ChannelStatus
+	// CommittedSequence is the last sequence number that the leader knew to be committed.
+	CommittedSequence uint64 `json:"committed_sequence"`
 }
 
-// IsBehindUpload reports whether applying request would skip sequence numbers up to request.Known.
-func (s *State) IsBehindUpload(request upload.Entry) bool {
-	channel := cmp.Or(s.Channels[request.Channel], &s.Retired)
-	return channel.hasLostEntries(request.Known, cmp.Or(channel.TimelineID, s.ID))
+// ListShieldEnds returns the statuses that are ahead of the State, in order of channel name.
+func (s *State) ListShieldEnds(statuses map[string]upload.ChannelStatus) (ends []ShieldEnd) {
+	for _, name := range slices.Sorted(maps.Keys(statuses)) {
+		if lastSequence := s.GetChannelStatus(name).LastSequence; statuses[name].LastSequence > lastSequence {
+			ends = append(ends, ShieldEnd{name, statuses[name], lastSequence})
+		}
+	}
+	return ends
 }
 
-// skipLostEntries extends the channel to request.Known, because the log has lost the entries up to there.
-// They become gaps with the renditions and tracks of request, so that no sequence number names a second segment.
-func (c *Channel) skipLostEntries(request *upload.Entry, command *Command, saveClock time.Duration, change *Change) {
+// HasEntry reports whether entry is retained, and has no later revision.
+func (s *State) HasEntry(entry *media.Entry) bool {
+	return cmp.Or(s.Channels[entry.Channel], &s.Retired).findEntry(entry.Sequence) == entry
+}
+
+// applyShieldEnd changes nothing if the log holds the shield's entry. Otherwise the log has lost entries, and its
+// own after end.CommittedSequence become gaps too: the lost ones may have given their numbers to another publisher.
+func (s *State) applyShieldEnd(end ShieldEnd, command *Command, change *Change) {
+	channel := s.getOrCreateChannel(end.Channel, command)
+	if channel == nil || !channel.lacksEntry(end.ChannelStatus) {
+		return
+	}
+	end.LastSequence = max(end.LastSequence, channel.LastSequence)
+	channel.truncateEntries(end.CommittedSequence, change)
+	channel.skipLostEntries(end.ChannelStatus, command, s.Clock+saveClockMargin, change)
+	s.Channels[end.Channel] = channel
+}
+
+// applySpoolEnd skips the sequence numbers up to request.Known. The end of another timeline, as after a
+// wipe of all replicas or in the spool of another deployment, applies only to a channel without entries.
+func (s *State) applySpoolEnd(channel *Channel, request *upload.Entry, command *Command, change *Change) {
 	known := request.Known
-	c.TimelineID = cmp.Or(known.TimelineID, c.TimelineID)
+	if len(channel.Entries) == 0 && known.LastSequence >= channel.LastSequence {
+		channel.TimelineID = known.TimelineID
+	}
+	if known.LastSequence > channel.LastSequence && known.TimelineID == cmp.Or(channel.TimelineID, s.ID) {
+		channel.skipLostEntries(known, command, s.Clock+saveClockMargin, change)
+		s.Channels[request.Channel] = channel
+	}
+}
+
+// lacksEntry reports whether the channel ends before known, or holds another upload under its sequence number.
+func (c *Channel) lacksEntry(known upload.ChannelStatus) bool {
+	entry := c.findEntry(known.LastSequence)
+	return known.LastSequence > c.LastSequence || entry != nil && entry.Revision != lostRevision && !entry.SavedAt.Equal(known.SavedAt)
+}
+
+// truncateEntries removes the retained entries after lastSequence.
+func (c *Channel) truncateEntries(lastSequence uint64, change *Change) {
+	for index := len(c.Entries) - 1; index >= 0 && c.LastSequence > lastSequence; index-- {
+		entry := c.Entries[index]
+		change.Removed = upload.AppendSegments(change.Removed, entry.Renditions, entry.Tracks...)
+		c.Entries, c.SaveClocks, c.LastSequence, c.End = c.Entries[:index], c.SaveClocks[:index], entry.Sequence-1, entry.Start
+	}
+}
+
+// skipLostEntries extends the channel to known with gaps, so that no sequence number names a second segment.
+func (c *Channel) skipLostEntries(known upload.ChannelStatus, command *Command, saveClock time.Duration, change *Change) {
 	lostCount := known.LastSequence - c.LastSequence
-	if len(c.Entries) == 0 || lostCount > uint64(command.Retention/max(request.TargetDuration, ClockStep)) {
+	if last := c.findEntry(c.LastSequence); last == nil || lostCount > uint64(command.Retention/max(last.TargetDuration, ClockStep)) {
 		// No entry precedes the lost ones within the retention, so they count as expired.
 		c.expireEntries(math.MaxInt64, change)
 		c.LastSequence, c.End = known.LastSequence, max(c.End, known.End)
 	}
 	// The lease was for an entry before the lost ones.
 	c.Discontinuity, c.PublisherFirstSequence, c.LeaseEnd = max(c.Discontinuity, known.Discontinuity), known.LastSequence+1, 0
-	for gap := newGapEntry(request); c.LastSequence < known.LastSequence; {
+	for c.LastSequence < known.LastSequence {
+		gap := newGapEntry(c.findEntry(c.LastSequence))
 		gap.Duration = max((known.End-c.End)/time.Duration(known.LastSequence-c.LastSequence), time.Millisecond)
-		gap.Sequence, gap.Start, gap.Discontinuity, gap.SavedAt = c.LastSequence+1, c.End, c.Discontinuity, command.SavedAt
-		previous := c.Entries[len(c.Entries)-1]
-		gap.ProgramTime, gap.Tracks = previous.GetProgramTime().Add(previous.Duration), numberFiles(gap.Tracks, previous.Tracks)
-		entry := new(gap)
-		c.Entries, c.SaveClocks, change.Entries = append(c.Entries, entry), append(c.SaveClocks, saveClock), append(change.Entries, entry)
-		c.LastSequence, c.End = gap.Sequence, c.End+gap.Duration
+		gap.Discontinuity, gap.SavedAt = c.Discontinuity, cmp.Or(known.SavedAt, command.SavedAt)
+		c.Entries, c.SaveClocks, change.Entries = append(c.Entries, gap), append(c.SaveClocks, saveClock), append(change.Entries, gap)
+		c.LastSequence, c.End = gap.Sequence, gap.GetEnd()
 	}
 	change.LostCount += lostCount
 }
 
-func newGapEntry(request *upload.Entry) media.Entry {
-	gap := media.Entry{
-		Channel: request.Channel, Revision: lostRevision, TargetDuration: request.TargetDuration, Container: request.Container,
-		Renditions: slices.Clone(request.Renditions), Program: media.Program{Tracks: slices.Clone(request.Tracks), Declarations: request.Declarations},
+// newGapEntry returns the successor of previous, with a gap for each of its renditions and tracks.
+func newGapEntry(previous *media.Entry) *media.Entry {
+	gap := &media.Entry{
+		Channel: previous.Channel, Sequence: previous.Sequence + 1, Start: previous.GetEnd(), Revision: lostRevision,
+		TargetDuration: previous.TargetDuration, Container: previous.Container, Renditions: slices.Clone(previous.Renditions),
+		Program: media.Program{
+			ProgramTime: previous.GetProgramTime().Add(previous.Duration), Tracks: numberFiles(previous.Tracks, previous.Tracks), Declarations: previous.Declarations,
+		},
 	}
 	for index := range gap.CountSegments() {
 		segment := gap.GetSegment(index)
-		segment.Length, segment.Digest, segment.InitLength = 0, media.Digest{}, 0
+		segment.Length, segment.Digest, segment.InitLength, segment.Late = 0, media.Digest{}, 0, false
 	}
 	for index := range gap.Tracks {
 		gap.Tracks[index].Files, gap.Tracks[index].IsDeferred = nil, false

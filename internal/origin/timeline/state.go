@@ -27,7 +27,7 @@ const (
 	MaxChannelCount = feed.MaxChannelCount
 )
 
-// Command is the payload of a log entry: an upload or a clock step.
+// Command is the payload of a log entry: an upload, a clock step, or the beginning of a leader's term.
 type Command struct {
 	// ID is random. It matches an upload's result to its request.
 	ID uint64 `json:"id"`
@@ -40,13 +40,17 @@ type Command struct {
 	// HoldDuration is how long the proposer delayed the upload.
 	HoldDuration time.Duration `json:"hold_duration,omitempty"`
 
+	// ShieldEnds and ShieldPosition say how far the shields had seen the timelines before the leader's election.
+	ShieldEnds     []ShieldEnd `json:"shield_ends,omitempty"`
+	ShieldPosition uint64      `json:"shield_position,omitempty"`
+
 	// Elapsed advances the Clock, after which entries older than Retention expire.
 	Elapsed   time.Duration `json:"elapsed,omitempty"`
 	Retention time.Duration `json:"retention,omitempty"`
 }
 
-// NewUploadCommand returns the Command that saves entries.
-func NewUploadCommand(id uint64, entries []upload.Entry, retention time.Duration) Command {
+// NewCommand returns a Command of the current version that saves entries.
+func NewCommand(id uint64, entries []upload.Entry, retention time.Duration) Command {
 	return Command{ID: id, Version: commandVersion, Entries: entries, Retention: retention}
 }
 
@@ -72,12 +76,12 @@ type State struct {
 	// Retired has the highest LastSequence, End and Discontinuity of the channels whose names were freed.
 	// A channel that is not in Channels continues from it, so that no name uses a sequence number twice.
 	Retired Channel
-	// SaveMicroseconds is the highest SavedAt of any Command, as Unix time.
-	SaveMicroseconds int64
+	// PositionOffset is the highest ShieldPosition, or SavedAt in Unix microseconds, of any Command.
+	PositionOffset int64
 }
 
 // GetPosition returns the feed's position of the State at logIndex. An index alone would repeat after the log has lost entries.
-func (s *State) GetPosition(logIndex uint64) uint64 { return logIndex + uint64(s.SaveMicroseconds) }
+func (s *State) GetPosition(logIndex uint64) uint64 { return logIndex + uint64(s.PositionOffset) }
 
 // Decode returns the State that Encode serialized. Empty data is the initial State.
 func Decode(data []byte) (*State, error) {
@@ -143,13 +147,16 @@ func (s *State) Apply(command *Command) Change {
 	if s.ID == 0 {
 		s.ID = command.ID
 	}
-	s.SaveMicroseconds = max(s.SaveMicroseconds, command.SavedAt.UnixMicro())
+	s.PositionOffset = max(s.PositionOffset, command.SavedAt.UnixMicro(), int64(command.ShieldPosition))
 	change := Change{Result: upload.Result{Outcome: upload.Saved}}
 	if command.Elapsed > 0 {
 		s.Clock += command.Elapsed
 		for _, channel := range s.ListChannels() {
 			channel.expireEntries(s.Clock-command.Retention, &change)
 		}
+	}
+	for _, end := range command.ShieldEnds {
+		s.applyShieldEnd(end, command, &change)
 	}
 	for index := range command.Entries {
 		request := &command.Entries[index]
@@ -163,18 +170,23 @@ func (s *State) Apply(command *Command) Change {
 	return change
 }
 
+// getOrCreateChannel returns nil if there is no room for name. The caller adds a new channel to Channels once it has changed it.
+func (s *State) getOrCreateChannel(name string, command *Command) *Channel {
+	if channel := s.Channels[name]; channel != nil {
+		return channel
+	}
+	if len(s.Channels) >= MaxChannelCount && (command.Version < commandVersion || !s.retireChannels()) {
+		return nil
+	}
+	return new(s.Retired)
+}
+
 func (s *State) saveEntry(request *upload.Entry, command *Command, change *Change) upload.Outcome {
-	channel := s.Channels[request.Channel]
+	channel := s.getOrCreateChannel(request.Channel, command)
 	if channel == nil {
-		if len(s.Channels) >= MaxChannelCount && (command.Version < commandVersion || !s.retireChannels()) {
-			return upload.TooManyChannels
-		}
-		channel = new(s.Retired)
+		return upload.TooManyChannels
 	}
-	if s.IsBehindUpload(*request) {
-		channel.skipLostEntries(request, command, s.Clock+saveClockMargin, change)
-		s.Channels[request.Channel] = channel
-	}
+	s.applySpoolEnd(channel, request, command, change)
 	if channel.mergeEntry(request, change) {
 		return upload.Saved
 	}

@@ -151,7 +151,7 @@ func TestExpiredChannelsFreeTheirNames(t *testing.T) {
 	saveEntry := func(channel string) upload.Outcome {
 		entry := newEntry(1, state.GetChannelStatus(channel).LastSequence+1, "c")
 		entry.Channel = channel
-		return state.Apply(new(NewUploadCommand(1, []upload.Entry{entry}, time.Hour))).Result.Outcome
+		return state.Apply(new(NewCommand(1, []upload.Entry{entry}, time.Hour))).Result.Outcome
 	}
 	state.Apply(&Command{Elapsed: time.Hour, Retention: time.Minute})
 	for index := range MaxChannelCount - 1 {
@@ -193,11 +193,11 @@ func TestLostEntriesKeepTheirSequenceNumbers(t *testing.T) {
 	}{{11, 1}, {1 << 40, 1<<40 + 1}} {
 		state, next := newState(t, newEntry(1, 1, "a")), newEntry(1, 2, "b")
 		next.Known = upload.ChannelStatus{LastSequence: testCase.lastLost, End: 25 * time.Second, Discontinuity: 3, TimelineID: state.ID}
-		if result := state.Apply(new(NewUploadCommand(1, []upload.Entry{next}, time.Hour))).Result; result.Outcome != upload.Conflict || result.ChannelStatus != next.Known {
+		if result := state.Apply(new(NewCommand(1, []upload.Entry{next}, time.Hour))).Result; result.Outcome != upload.Conflict || result.ChannelStatus != next.Known {
 			t.Errorf("expected a conflict at %+v, got %+v", next.Known, result)
 		}
 		next.Sequence = testCase.lastLost + 1
-		saved := state.Apply(new(NewUploadCommand(2, []upload.Entry{next}, time.Hour))).Entries
+		saved := state.Apply(new(NewCommand(2, []upload.Entry{next}, time.Hour))).Entries
 		if first := state.Channels["match"].GetFirstSequence(); first != testCase.expectedFirst || len(saved) != 1 || saved[0].Start != next.Known.End || saved[0].Discontinuity != 3 {
 			t.Errorf("expected entries from %d that continue %+v, got %d and %+v", testCase.expectedFirst, next.Known, first, saved)
 		}
@@ -207,7 +207,7 @@ func TestLostEntriesKeepTheirSequenceNumbers(t *testing.T) {
 func TestStatusOfAnotherTimelineExpiresNoEntry(t *testing.T) {
 	state, next := newState(t, newEntry(1, 1, "a")), newEntry(2, 50_001, "b")
 	next.Known = upload.ChannelStatus{LastSequence: 50_000, TimelineID: state.ID + 100}
-	change := state.Apply(new(NewUploadCommand(1, []upload.Entry{next}, time.Hour)))
+	change := state.Apply(new(NewCommand(1, []upload.Entry{next}, time.Hour)))
 	if len(change.Removed) > 0 || change.Result.Outcome != upload.ChannelBusy || change.Result.LastSequence != 1 {
 		t.Errorf("expected a busy channel at sequence 1, got %+v and %d removed segments", change.Result, len(change.Removed))
 	}
@@ -216,9 +216,9 @@ func TestStatusOfAnotherTimelineExpiresNoEntry(t *testing.T) {
 func TestBackupFromBeforeAWipeSkipsTheEntriesSinceThen(t *testing.T) {
 	backup, wiped, next := newState(t, newEntry(1, 1, "a")), &State{Channels: map[string]*Channel{}}, newEntry(1, 2, "b")
 	next.Known = backup.GetChannelStatus("match")
-	known := wiped.Apply(new(NewUploadCommand(backup.ID+100, []upload.Entry{next}, time.Hour))).Result.ChannelStatus
+	known := wiped.Apply(new(NewCommand(backup.ID+100, []upload.Entry{next}, time.Hour))).Result.ChannelStatus
 	next.Sequence, next.Known = 3, known
-	if change := backup.Apply(new(NewUploadCommand(1, []upload.Entry{next}, time.Hour))); change.Result.Outcome != upload.Saved || change.LostCount != 1 {
+	if change := backup.Apply(new(NewCommand(1, []upload.Entry{next}, time.Hour))); change.Result.Outcome != upload.Saved || change.LostCount != 1 {
 		t.Errorf("expected sequence 3 to be saved after 1 lost entry, got %+v after %d", change.Result, change.LostCount)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -19,7 +20,7 @@ const (
 	// EntriesPath takes a POST of a manifest followed by its segments, and replies with a Result.
 	EntriesPath = "/upload/v3/entries"
 	// ChannelsPath, followed by a channel name, replies with a quorum-confirmed ChannelStatus.
-	// A shield serves it without a name, and replies with the ChannelStatus of each channel that it has seen.
+	// A shield serves it without a name, and replies with its ShieldStatus.
 	ChannelsPath = "/upload/v3/channels/"
 	// HealthPath replies with status 204 if the replica accepts uploads.
 	HealthPath = "/upload/v3/health"
@@ -80,6 +81,8 @@ type ChannelStatus struct {
 	Discontinuity uint32        `json:"discontinuity,omitempty"`
 	// TimelineID identifies the log in which the numbering began. It is 0 from a shield.
 	TimelineID uint64 `json:"timeline_id,omitempty,string"`
+	// SavedAt tells that entry from another upload of its sequence number. Only a shield sets it.
+	SavedAt time.Time `json:"saved_at,omitzero"`
 }
 
 // SelectLater returns the status with the higher LastSequence.
@@ -88,6 +91,23 @@ func (s ChannelStatus) SelectLater(other ChannelStatus) ChannelStatus {
 		return other
 	}
 	return s
+}
+
+// ShieldStatus is how far a shield has seen the timelines. It is immutable.
+type ShieldStatus struct {
+	// Position is that of the shield's feed.
+	Position uint64                   `json:"position"`
+	Channels map[string]ChannelStatus `json:"channels"`
+}
+
+// Merge returns the later Position, and the later status of each channel.
+func (s ShieldStatus) Merge(other ShieldStatus) ShieldStatus {
+	merged := ShieldStatus{max(s.Position, other.Position), make(map[string]ChannelStatus)}
+	maps.Copy(merged.Channels, s.Channels)
+	for name, status := range other.Channels {
+		merged.Channels[name] = merged.Channels[name].SelectLater(status)
+	}
+	return merged
 }
 
 // Result is the reply to an upload, whose entries are processed in order until one is refused.
