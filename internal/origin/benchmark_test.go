@@ -147,6 +147,36 @@ func BenchmarkHistoryOfManyChannels(b *testing.B) {
 	b.StopTimer()
 }
 
+// BenchmarkBacklog saves what a publisher has spooled during an outage of 2 minutes.
+func BenchmarkBacklog(b *testing.B) {
+	for _, load := range []struct {
+		name         string
+		channelCount int
+		bitrates     []int64
+	}{{"small", 6, []int64{64_000, 200_000, 400_000, 800_000}}, {"full-size", 1, newFullSizeStream("").Bitrates}} {
+		b.Run(load.name, func(b *testing.B) {
+			c, spoolDirectory := startCluster(b), b.TempDir()
+			spool := testutil.RequireValue(publisher.Open(publisher.Options{SpoolDirectory: spoolDirectory}))
+			for index := range load.channelCount {
+				stream := newFullSizeStream(fmt.Sprint("channel-", index))
+				stream.Bitrates = load.bitrates
+				for sequence := range uint64(2 * time.Minute / stream.SegmentDuration) {
+					var segments []string
+					for rendition := range stream.Bitrates {
+						segments = append(segments, string(stream.GenerateSegment(rendition, sequence+1)))
+					}
+					testutil.RequireValue(spool.Submit(b.Context(), newSubmission(stream.Channel, segments...)))
+				}
+			}
+			testutil.RequireSuccess(b, spool.Close())
+			leader := c.findLeader()
+			b.ResetTimer()
+			c.flushSpool(c.startPublisher(spoolDirectory, leader))
+			b.StopTimer()
+		})
+	}
+}
+
 // BenchmarkWindow loads a replay window. Under live load it then restarts the
 // leader, wipes it, and compares the rebuilt replica with the published bytes.
 func BenchmarkWindow(b *testing.B) {

@@ -31,7 +31,7 @@ func (r *Replica) RecoverWithout(peerID uint64, acceptsLoss bool, wallTime time.
 	case !acceptsLoss && !own.coversAllCommits(r.config.ID, partner.report) && !partner.report.coversAllCommits(partner.id, own):
 		return ErrMayLoseSegments
 	}
-	r.suspension.abandonedID, r.election.campaignCount = peerID, 0
+	r.suspension.abandonedID = peerID
 	// An earlier incarnation may have voted in a term that only the absent peer knows. Elections are slower than this clock.
 	r.recovery.highestTerm = max(r.recovery.highestTerm, uint64(wallTime.UnixMilli()))
 	r.processPendingWork()

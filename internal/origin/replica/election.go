@@ -20,7 +20,8 @@ const (
 	campaignTicks = 12
 	// staggerTicks is the 100 ms for which a replica defers to each live peer with a lower ID, to avoid a split vote.
 	staggerTicks = 4
-	// The timeout doubles on every second campaign, up to 16 times, for slow disks and long round trips.
+	// The timeout doubles on every second granted pre-vote, up to 16 times, for slow disks and long round trips.
+	// A campaign that nobody supports has not failed for lack of time, so an outage leaves no backoff.
 	maxCampaignShift = 4
 	// snapshotRetryTicks is 5 s, after which an unanswered snapshot is sent again.
 	snapshotRetryTicks = 200
@@ -32,9 +33,10 @@ type election struct {
 	leaderID uint64
 	term     uint64
 	// silenceTicks counts from the last leader contact, term change or campaign.
-	silenceTicks  uint64
-	jitterTicks   uint64
-	campaignCount int
+	silenceTicks uint64
+	jitterTicks  uint64
+	// preVoteCount counts the granted pre-votes since the last leader contact.
+	preVoteCount int
 	// leaderTicks counts from this replica's election.
 	leaderTicks uint64
 	// firstIndex is the end of the log when the leader changed.
@@ -64,15 +66,17 @@ func (r *Replica) recordLeader(leaderID uint64) {
 	}
 }
 
-func (r *Replica) recordLeaderContact(message *raftpb.Message) {
+func (r *Replica) updateCampaignTimeout(message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgHeartbeat && message.GetTerm() >= r.getTerm() {
-		r.election.silenceTicks, r.election.campaignCount = 0, 0
+		r.election.silenceTicks, r.election.preVoteCount = 0, 0
+	} else if message.GetType() == raftpb.MsgPreVoteResp && !message.GetReject() && message.GetFrom() != r.getIgnoredID() {
+		r.election.preVoteCount++
 	}
 }
 
 func (r *Replica) tickElection() {
 	if r.isLeader() {
-		r.election.silenceTicks, r.election.campaignCount = 0, 0
+		r.election.silenceTicks, r.election.preVoteCount = 0, 0
 		r.tickLeader()
 		return
 	}
@@ -85,7 +89,6 @@ func (r *Replica) tickElection() {
 	}
 	if r.phase == PhaseActive && r.getIgnoredID() != r.config.ID && r.election.silenceTicks >= r.getCampaignTimeout() {
 		r.election.silenceTicks, r.election.jitterTicks = 0, r.random.Uint64N(staggerTicks)
-		r.election.campaignCount++
 		mustSucceed(r.node.Campaign())
 	}
 }
@@ -97,10 +100,10 @@ func (r *Replica) getCampaignTimeout() uint64 {
 			timeoutTicks += staggerTicks
 		}
 	}
-	if r.election.campaignCount > 0 {
+	if r.election.preVoteCount > 0 {
 		timeoutTicks += r.election.jitterTicks
 	}
-	return timeoutTicks << min(r.election.campaignCount/2, maxCampaignShift)
+	return timeoutTicks << min(r.election.preVoteCount/2, maxCampaignShift)
 }
 
 func (r *Replica) tickLeader() {

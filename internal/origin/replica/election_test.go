@@ -35,6 +35,19 @@ func TestUploadSurvivesLeaderFailureWithinOneSecond(t *testing.T) {
 	}
 }
 
+func TestUploadsResumeWithinOneSecondOfALongPartition(t *testing.T) {
+	for duration := 50 * time.Second; duration < 55*time.Second; duration += time.Second {
+		s, a, b, c := startCluster(t)
+		s.setIsolated(a, true)
+		s.setIsolated(b, true)
+		isAcknowledged := c.startUpload(1)
+		s.runFor(duration)
+		s.setIsolated(a, false)
+		s.setIsolated(b, false)
+		s.requireWithin(time.Second, "the upload is acknowledged", isAcknowledged)
+	}
+}
+
 func TestSlowDisksElectALeader(t *testing.T) {
 	s, a, b, c := startCluster(t)
 	a.crashProcess()

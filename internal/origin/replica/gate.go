@@ -39,7 +39,7 @@ func getPayload(message *Message) *raftpb.Message {
 
 func (r *Replica) handleRaftMessage(sender *peer, message *Message) {
 	payload := message.Raft
-	r.recordLeaderContact(payload)
+	r.updateCampaignTimeout(payload)
 	switch messageType := payload.GetType(); {
 	case r.isIgnoredBySuspension(sender, messageType):
 	case isResponse(messageType) && !payload.GetReject() && r.isOnOtherBranch(message.Report):

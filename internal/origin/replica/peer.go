@@ -118,10 +118,6 @@ func (r *Replica) acceptMessage(sender *peer, message *Message) bool {
 		r.suspension.abandonedID = 0
 	}
 	r.recovery.highestTerm = max(r.recovery.highestTerm, message.Report.Term)
-	if message.Report.Phase == PhaseActive && sender.report.Phase != PhaseActive {
-		// The earlier campaigns failed for lack of this voter.
-		r.election.campaignCount = 0
-	}
 	sender.report, sender.lastReceiveTick, sender.lastReceiveIndex = message.Report, r.tick, r.log.getLastPosition().Index
 	if !sender.isReachable {
 		sender.isReachable = true

@@ -106,6 +106,7 @@ func (r *Replica) isSuspensionDue(absent, partner *peer) bool {
 	return (isPlanned || isLongAbsent) && hasAllFiles && partner.isReachable && r.log.committed.SuspendedID == 0
 }
 
-func (r *Replica) proposeControl(value control) bool {
-	return r.node.Propose(mustGet(json.Marshal(controlCommand{Control: value, Command: timeline.Command{ID: r.drawNonce()}}))) == nil
+func (r *Replica) proposeControl(value control) {
+	command := controlCommand{Control: value, Command: timeline.Command{ID: r.drawNonce()}}
+	_ = r.node.Propose(mustGet(json.Marshal(command))) // The next tick repeats a dropped proposal.
 }
