@@ -121,9 +121,6 @@ func (f *benchFlags) completeOptions(command *cobra.Command, scenarioPath string
 	if f.options.Scenario, err = scenario.Load(scenarioPath, overrides); err != nil {
 		return err
 	}
-	if f.options.ShardCount < 0 || f.options.Cluster.TimerSlack < 0 {
-		return fmt.Errorf("--generator-threads and --timer-slack must not be negative, got %d and %v", f.options.ShardCount, f.options.Cluster.TimerSlack)
-	}
 	for _, target := range f.options.Profiles {
 		if err := bench.ValidateProfileTarget(f.options.Scenario, target); err != nil {
 			return fmt.Errorf("--profile: %w", err)

@@ -57,7 +57,7 @@ func (f *machineFlags) completeOptions() error {
 		machines.Hosts = append(machines.Hosts, address)
 	}
 	machineCount := max(1, len(f.hosts))
-	if machines.MachineIndex < 0 || machines.MachineIndex >= machineCount {
+	if machines.MachineIndex >= machineCount {
 		return fmt.Errorf("--machine-index must be between 0 and %d, got %d", machineCount-1, machines.MachineIndex)
 	}
 	if _, err := cluster.NewLayout(f.options.Scenario, machineCount, machines.ViewerMachineCount); err != nil {

@@ -29,9 +29,6 @@ func newClusterCommand() *cobra.Command {
 	configFile := addConfigFlag(command)
 	stopTimeout := command.Flags().Duration("stop-timeout", time.Minute, "time between SIGTERM and SIGKILL for a node")
 	command.RunE = func(command *cobra.Command, selectors []string) error {
-		if *stopTimeout < 0 {
-			return newUsageError("--stop-timeout must not be negative, got %v", *stopTimeout)
-		}
 		executable, err := os.Executable()
 		if err != nil {
 			return err

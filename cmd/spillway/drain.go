@@ -24,6 +24,7 @@ func newDrainCommand() *cobra.Command {
 	deadline := command.Flags().Duration("deadline", 30*time.Second, "time by which every viewer has moved")
 	isCancel := command.Flags().Bool("cancel", false, "admit viewers again")
 	command.MarkFlagsMutuallyExclusive("deadline", "cancel")
+	requirePositiveFlags(command, "deadline")
 	setControlFunc(command, []pki.Role{pki.RoleAdmin}, func(session controlSession) error {
 		edges := slices.DeleteFunc(session.targets, func(target config.Node) bool { return target.Role != pki.RoleEdge })
 		if len(edges) == 0 {
@@ -31,9 +32,6 @@ func newDrainCommand() *cobra.Command {
 		}
 		if *isCancel {
 			return session.client.CancelDrain(command.Context(), edges)
-		}
-		if *deadline <= 0 {
-			return newUsageError("--deadline must be positive, got %v", *deadline)
 		}
 		if err := session.client.Drain(command.Context(), edges, *deadline); err != nil {
 			return err

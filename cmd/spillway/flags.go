@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -64,6 +66,43 @@ func addSettingsFlag(command *cobra.Command, settings *[]string) {
 	command.Flags().StringArrayVar(settings, "set", nil, "override the nodes' configuration with `section.key=value`; repeatable")
 }
 
+// addChoicesFlag adds a flag that selects some of choices, in any letter case, and by default all.
+func addChoicesFlag(command *cobra.Command, values *[]string, name string, choices []string, usage string) {
+	command.Flags().StringSliceVar(values, name, choices, usage)
+	addFlagCheck(command, func() error {
+		for index, value := range *values {
+			if (*values)[index] = strings.ToLower(strings.TrimSpace(value)); !slices.Contains(choices, (*values)[index]) {
+				return newUsageError("--%s must be among %v, got %q", name, choices, value)
+			}
+		}
+		return nil
+	})
+}
+
+// requirePositiveFlags refuses 0 for the named counts and durations. prepareNumericFlags refuses negative ones.
+func requirePositiveFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		value := command.Flag(name).Value
+		addFlagCheck(command, func() error {
+			if text := value.String(); text == "0" || text == "0s" {
+				return newUsageError("--%s must be positive, got %s", name, text)
+			}
+			return nil
+		})
+	}
+}
+
+// addFlagCheck runs check after the flags are parsed.
+func addFlagCheck(command *cobra.Command, check func() error) {
+	runEarlierChecks := command.PreRunE
+	command.PreRunE = func(command *cobra.Command, arguments []string) error {
+		if err := check(); err != nil || runEarlierChecks == nil {
+			return err
+		}
+		return runEarlierChecks(command, arguments)
+	}
+}
+
 // durationValue makes a duration flag accept the syntax of the configuration file, such as "30 S".
 type durationValue struct{ pflag.Value }
 
@@ -75,18 +114,25 @@ func (v durationValue) Set(text string) error {
 	return v.Value.Set(duration.String())
 }
 
-// wrapDurationFlags applies durationValue to command and its subcommands.
-func wrapDurationFlags(command *cobra.Command) {
+// prepareNumericFlags applies durationValue to command and its subcommands, and refuses every negative count or duration.
+func prepareNumericFlags(command *cobra.Command) {
 	for _, subcommand := range command.Commands() {
-		wrapDurationFlags(subcommand)
+		prepareNumericFlags(subcommand)
 	}
 	command.Flags().VisitAll(func(flag *pflag.Flag) {
-		if flag.Value.Type() != "duration" {
+		if flag.Value.Type() == "duration" {
+			flag.Value = durationValue{flag.Value}
+		} else if flag.Value.Type() != "int" {
 			return
 		}
-		flag.Value = durationValue{flag.Value}
 		if flag.DefValue == "0s" {
 			flag.DefValue = "0" // The help text omits this default for any type.
 		}
+		addFlagCheck(command, func() error {
+			if strings.HasPrefix(flag.Value.String(), "-") {
+				return newUsageError("--%s must not be negative, got %s", flag.Name, flag.Value)
+			}
+			return nil
+		})
 	})
 }

@@ -55,7 +55,7 @@ func newRootCommand() *cobra.Command {
 		newCheckCommand(),
 		newPlotCommand(),
 	})
-	wrapDurationFlags(root)
+	prepareNumericFlags(root)
 	return root
 }
 

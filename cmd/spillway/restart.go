@@ -21,10 +21,8 @@ func newRestartCommand() *cobra.Command {
 	var options operations.RestartOptions
 	command.Flags().DurationVar(&options.Timeout, "timeout", 2*time.Minute, "time for one node to stop and become ready again")
 	command.Flags().DurationVar(&options.Pause, "pause", 3*time.Second, "time between one node's readiness and the next one's stop")
+	requirePositiveFlags(command, "timeout")
 	setControlFunc(command, []pki.Role{pki.RoleAdmin}, func(session controlSession) error {
-		if options.Timeout <= 0 {
-			return newUsageError("--timeout must be positive, got %v", options.Timeout)
-		}
 		progress := log.New(command.OutOrStdout(), "", 0)
 		options.OnRestarted = func(target config.Node, elapsed time.Duration) {
 			progress.Printf("Restarted %s in %v.", target.Name, elapsed.Round(100*time.Millisecond))

@@ -25,15 +25,14 @@ func newTokenCommand() *cobra.Command {
 	lifetime := command.Flags().Duration("lifetime", 6*time.Hour, "time until the token expires")
 	sessionLifetime := command.Flags().Duration("session-lifetime", 0, "time until its sessions end (default: 4h after the token expires)")
 	subject := command.Flags().String("subject", "", "identifier of the viewer")
+	requirePositiveFlags(command, "lifetime")
 	command.RunE = func(command *cobra.Command, channels []string) error {
 		claims, err := newTokenClaims(channels, *protocol, *lifetime)
 		if err != nil {
 			return newUsageError("%w", err)
 		}
 		claims.Subject = *subject
-		if *sessionLifetime < 0 {
-			return newUsageError("--session-lifetime must be positive, got %v", *sessionLifetime)
-		} else if *sessionLifetime > 0 {
+		if *sessionLifetime > 0 {
 			claims.SessionExpiresAt = time.Now().Add(*sessionLifetime)
 		}
 		deployment, err := configFile.loadConfig()
@@ -58,9 +57,6 @@ func newTokenClaims(channels []string, protocol string, lifetime time.Duration) 
 	audience, isKnown := map[string]auth.Audience{"udp": auth.AudienceUDP, "hls": auth.AudienceHLS, "backend": auth.AudienceBackend}[strings.ToLower(protocol)]
 	if !isKnown {
 		return auth.Claims{}, fmt.Errorf("--protocol must be udp, hls or backend, got %q", protocol)
-	}
-	if lifetime <= 0 {
-		return auth.Claims{}, fmt.Errorf("--lifetime must be positive, got %v", lifetime)
 	}
 	for _, channel := range channels {
 		if err := media.ValidateChannelName(channel); err != nil && channel != auth.AllChannels {

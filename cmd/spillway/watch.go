@@ -87,9 +87,6 @@ func addStreamFlags(command *cobra.Command) *watchFlags {
 
 func (f *watchFlags) completeOptions() error {
 	switch {
-	case min(f.duration, f.settings.ReplayDuration) < 0 || f.settings.SegmentCount < 0:
-		return fmt.Errorf("--duration, --replay-for and --segments must not be negative, got %s, %s and %d",
-			f.duration, f.settings.ReplayDuration, f.settings.SegmentCount)
 	case f.settings.ReplayDuration > 0 && f.options.ReplayOffset == 0 && f.options.StartTime.IsZero():
 		return errors.New("--replay-for needs --from")
 	case f.subtitlesPath != "" && f.options.Subtitles == "":

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/client"
+	"github.com/bolero-sports/spillway/internal/config/units"
 )
 
 // startFlag is the value of watch's --from.
@@ -16,7 +17,7 @@ func (startFlag) String() string { return "" }
 
 func (f startFlag) Set(text string) (err error) {
 	f.options.StartTime = time.Time{}
-	if f.options.ReplayOffset, err = time.ParseDuration(text); err == nil {
+	if f.options.ReplayOffset, err = units.ParseDuration(text); err == nil {
 		return nil
 	}
 	if f.options.StartTime, err = time.Parse(time.RFC3339, strings.ToUpper(strings.Replace(strings.TrimSpace(text), " ", "T", 1))); err != nil {
