@@ -171,8 +171,10 @@ func BenchmarkBacklog(b *testing.B) {
 			testutil.RequireSuccess(b, spool.Close())
 			leader := c.findLeader()
 			b.ResetTimer()
-			c.flushSpool(c.startPublisher(spoolDirectory, leader))
+			p := c.startPublisher(spoolDirectory, leader)
+			c.flushSpool(p)
 			b.StopTimer()
+			reportLatency(b, "", p.listEvents(publisher.EventAcknowledged))
 		})
 	}
 }

@@ -3,7 +3,6 @@ package origin
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"strconv"
@@ -28,26 +27,23 @@ func (s *server) CancelFetches(peerID uint64) {
 
 // FetchFile implements replica.Host.
 func (s *server) FetchFile(peerID uint64, segment upload.Segment) {
-	if s.isStopped {
-		return
-	}
 	peer := s.peers[peerID]
 	ctx := peer.fetchContext
-	s.tasks.Go(func() {
+	s.RunInBackground(func() func() {
 		result := replica.FetchStored
 		if err := s.copyFile(ctx, s.getPeerAddress(peerID), segment); err == nil {
 			s.metrics.fetchedBytes.Add(float64(segment.Length))
 		} else {
 			s.env.Logger.Debug("fetch from a peer failed", "peer", peer.name, "error", err)
 			result = replica.FetchFailed
-			if errors.Is(err, errNoCopy) {
+			if status, isStatusError := errors.AsType[*httpcall.StatusError](err); isStatusError && status.StatusCode == http.StatusGone {
 				result = replica.FetchNotFound
 			}
 		}
-		s.updateReplica(func() {
+		return func() {
 			s.replica.HandleFetchResult(segment.Digest, result)
-			s.signalProgress()
-		})
+			s.progress.Notify()
+		}
 	})
 }
 
@@ -55,7 +51,7 @@ func (s *server) copyFile(ctx context.Context, address string, segment upload.Se
 	if err := s.storage.Segments.CheckSpace(segment); err != nil {
 		return err
 	}
-	body, err := s.openPeerResource(ctx, "https://"+address+filesPath+segment.Digest.String())
+	body, err := httpcall.OpenURL(ctx, s.env.HTTPClient, "https://"+address+filesPath+segment.Digest.String())
 	if err != nil {
 		return err
 	}
@@ -65,20 +61,6 @@ func (s *server) copyFile(ctx context.Context, address string, segment upload.Se
 		return err
 	}
 	return commit()
-}
-
-var errNoCopy = errors.New("peer has no intact copy")
-
-func (s *server) openPeerResource(ctx context.Context, url string) (io.ReadCloser, error) {
-	body, err := httpcall.OpenURL(ctx, s.env.HTTPClient, url)
-	status, isStatusError := errors.AsType[*httpcall.StatusError](err)
-	if !isStatusError {
-		return body, err
-	}
-	if status.StatusCode == http.StatusGone {
-		return nil, errNoCopy
-	}
-	return nil, fmt.Errorf("GET %s: %w", url, err)
 }
 
 // serveFile answers in every phase: a digest proves the bytes, and peers that recover together need each other's files.

@@ -8,11 +8,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/origin/replica"
 )
 
-const (
-	// maxQueuedRecordCount is reached only if the disk hangs for seconds under load.
-	maxQueuedRecordCount = 4096
-	logRetryInterval     = 500 * time.Millisecond
-)
+// maxQueuedRecordCount is reached only if the disk hangs for seconds under load.
+const maxQueuedRecordCount = 4096
 
 // logQueue holds the records that are not yet synced.
 type logQueue struct {
@@ -56,7 +53,7 @@ func (s *server) writeLog(ctx context.Context) {
 		}
 		err := s.storage.Log.WriteRecords(records)
 		if err != nil {
-			retry = time.After(logRetryInterval)
+			retry = time.After(maintenanceInterval)
 		}
 		s.updateReplica(func() { s.finishLogWrite(len(records), err) })
 	}

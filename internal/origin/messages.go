@@ -12,6 +12,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/origin/replica"
 	"github.com/bolero-sports/spillway/internal/system/wait"
+	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
 const (
@@ -115,7 +116,7 @@ func (s *server) readMessageStream(ctx context.Context, url string, handleMessag
 	defer cancel()
 	watchdog := time.AfterFunc(streamTimeout, cancel)
 	defer watchdog.Stop()
-	body, err := s.openPeerResource(ctx, url)
+	body, err := httpcall.OpenURL(ctx, s.env.HTTPClient, url)
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/origin/replica"
 	"github.com/bolero-sports/spillway/internal/origin/storage"
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
 const (
@@ -28,8 +29,6 @@ const (
 	// readInterval is the period of quorum confirmations. It is below
 	// feed.HeartbeatInterval, because a lookup that asserts absence waits for the next one.
 	readInterval = 100 * time.Millisecond
-	// maxReadDelay is the time after which the answer to a read no longer shows that the replica is current.
-	maxReadDelay = feed.StaleAge
 )
 
 var errSuperseded = errors.New("the other replicas have continued without entries of this one; start it again, and it archives its log and copies theirs")
@@ -58,12 +57,10 @@ type server struct {
 	diskError           error
 	archiveCount        int
 	lastMaintenanceTime time.Time
-	// uploadResults has the waiter of each upload in progress.
-	uploadResults map[uint64]chan upload.Result
 	// confirmedReadID is the latest confirmed read. A read's ID is the uptime at which it was requested.
 	confirmedReadID uint64
-	// progress is closed and replaced when a read is confirmed or a fetch ends.
-	progress chan struct{}
+	// progress is notified when a read is confirmed or a fetch ends.
+	progress wait.Signal
 }
 
 // Run runs an origin replica until ctx is cancelled.
@@ -76,7 +73,7 @@ func runWithFailpoints(stopRequest context.Context, env *node.Environment, failp
 	defer cancel()
 	s := &server{
 		lifetime: ctx, env: env, settings: env.GetConfig().Origin, failpoints: failpoints, window: feed.NewWindow(), startTime: time.Now(),
-		lastMaintenanceTime: time.Now(), logQueue: newLogQueue(), uploadResults: make(map[uint64]chan upload.Result), progress: make(chan struct{}),
+		lastMaintenanceTime: time.Now(), logQueue: newLogQueue(),
 	}
 	stopRequest, s.requestStop = context.WithCancelCause(stopRequest)
 	defer s.requestStop(nil)
@@ -162,7 +159,7 @@ func (s *server) updateReplica(action func()) {
 	if s.isCurrent() {
 		s.window.Confirm(time.Now())
 	}
-	s.signalProgress()
+	s.progress.Notify()
 }
 
 // getConfirmedTime returns a time before which no entry was committed that the replica lacks.
@@ -172,32 +169,7 @@ func (s *server) getConfirmedTime() time.Time {
 
 // isCurrent reports whether a quorum has recently confirmed that the replica lacks no entry.
 func (s *server) isCurrent() bool {
-	return s.confirmedReadID != 0 && time.Since(s.getConfirmedTime()) < maxReadDelay
-}
-
-func (s *server) signalProgress() {
-	close(s.progress)
-	s.progress = make(chan struct{})
-}
-
-// waitUntil returns once isDone, which runs under the mutex after each progress signal, is true.
-func (s *server) waitUntil(ctx context.Context, isDone func() bool) error {
-	for {
-		var progress chan struct{}
-		s.updateReplica(func() {
-			if !isDone() {
-				progress = s.progress
-			}
-		})
-		if progress == nil {
-			return nil
-		}
-		select {
-		case <-progress:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
+	return s.confirmedReadID != 0 && time.Since(s.getConfirmedTime()) < feed.StaleAge
 }
 
 func (s *server) runTimers(ctx context.Context) {

@@ -12,7 +12,7 @@ import (
 func TestSavedTimeIgnoresAClockThatContradictsTheLastConfirmation(t *testing.T) {
 	const uptime = time.Hour
 	for name, test := range map[string]struct{ confirmationAge, wallClockAge, expectedAge time.Duration }{
-		"current replica":                     {maxReadDelay / 2, maxReadDelay / 4, 0},
+		"current replica":                     {feed.StaleAge / 2, feed.StaleAge / 4, 0},
 		"catch-up after a partition":          {20 * time.Second, 5 * time.Second, 5*time.Second - commitAllowance},
 		"election, proposer's clock is ahead": {2 * time.Second, -time.Minute, 0},
 		"election, proposer's clock is late":  {2 * time.Second, time.Minute, 0},

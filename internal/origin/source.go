@@ -27,7 +27,7 @@ func (s *server) waitForConfirmation(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	callTime := time.Now()
-	if s.waitUntil(ctx, func() bool { return s.getConfirmedTime().After(callTime) }) != nil {
+	if s.progress.WaitUntil(ctx, &s.mutex, func() bool { return s.getConfirmedTime().After(callTime) }) != nil {
 		return feed.ErrUnavailable
 	}
 	return nil
@@ -129,7 +129,7 @@ func (s *server) openSavedSegment(ctx context.Context, request feed.SegmentReque
 		}
 		return true
 	}
-	if s.waitUntil(ctx, isSettled) != nil || err != nil {
+	if s.progress.WaitUntil(ctx, &s.mutex, isSettled) != nil || err != nil {
 		return nil, err
 	}
 	return s.openSegment(request.Digest)

@@ -135,13 +135,11 @@ func (s *server) getHoldDuration(entries []upload.Entry) time.Duration {
 
 // saveEntries stores the segments that follow the manifest in body, and waits for the log's decision.
 func (s *server) saveEntries(ctx context.Context, entries []upload.Entry, body io.Reader) (upload.Result, error) {
-	results := make(chan upload.Result, 1)
 	var uploadID uint64
 	var err error
 	s.updateReplica(func() {
 		if err = s.checkUploadsAccepted(); err == nil {
 			uploadID = s.replica.BeginUpload(entries)
-			s.uploadResults[uploadID] = results
 			s.tasks.Add(1)
 		}
 	})
@@ -150,7 +148,6 @@ func (s *server) saveEntries(ctx context.Context, entries []upload.Entry, body i
 	}
 	defer s.updateReplica(func() {
 		s.replica.EndUpload(uploadID)
-		delete(s.uploadResults, uploadID)
 		s.tasks.Done()
 	})
 	if err := s.storeSegments(upload.ListSegments(entries), body); err != nil {
@@ -160,7 +157,10 @@ func (s *server) saveEntries(ctx context.Context, entries []upload.Entry, body i
 	if err := wait.Sleep(ctx, holdDuration); err != nil {
 		return upload.Result{}, err
 	}
-	s.updateReplica(func() { s.replica.SubmitUpload(uploadID, time.Now().UTC(), holdDuration) })
+	results := make(chan upload.Result, 1)
+	s.updateReplica(func() {
+		s.replica.SubmitUpload(uploadID, time.Now().UTC(), holdDuration, func(result upload.Result) { results <- result })
+	})
 	select {
 	case result := <-results:
 		return result, s.failpoints(storage.BeforeAcknowledgement)
@@ -187,9 +187,4 @@ func (s *server) storeSegments(segments []upload.Segment, body io.Reader) error 
 		})
 	}
 	return syncs.Wait()
-}
-
-// FinishUpload implements replica.Host.
-func (s *server) FinishUpload(uploadID uint64, result upload.Result) {
-	s.uploadResults[uploadID] <- result
 }

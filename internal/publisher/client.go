@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
@@ -26,15 +27,16 @@ type originClient struct {
 	logger     *slog.Logger
 	// preferredIndex selects the replica that answered last.
 	preferredIndex atomic.Int64
-	health         healthTable
+	healthStates   []atomic.Uint32
+	healthChanged  wait.Signal
 	failureLog     rate.Sometimes
 }
 
 func newOriginClient(options Options) *originClient {
 	return &originClient{
 		addresses: options.OriginAddresses, httpClient: options.HTTPClient, logger: options.Logger,
-		health:     healthTable{states: make([]health, len(options.OriginAddresses)), changed: make(chan struct{})},
-		failureLog: rate.Sometimes{Interval: failureLogInterval},
+		healthStates: make([]atomic.Uint32, len(options.OriginAddresses)),
+		failureLog:   rate.Sometimes{Interval: failureLogInterval},
 	}
 }
 

@@ -36,9 +36,9 @@ func callReplicas[T any](ctx context.Context, client *originClient, send func(co
 	attempts, results := make([]attemptState, len(client.addresses)), make(chan attemptResult[T], len(client.addresses))
 	firstIndex := int(client.preferredIndex.Load())
 	for {
-		states, healthChanged := client.health.getSnapshot()
-		cancelFailedAttempts(attempts, states)
-		if replicaIndex, isNeeded := selectReplica(attempts, states, firstIndex); isNeeded {
+		healthChanged := client.healthChanged.Watch()
+		client.cancelFailedAttempts(attempts)
+		if replicaIndex, isNeeded := client.selectReplica(attempts, firstIndex); isNeeded {
 			ctx, cancel := context.WithCancel(ctx)
 			attempts[replicaIndex].cancel = cancel
 			go func(delay time.Duration) {
@@ -71,19 +71,19 @@ func callReplicas[T any](ctx context.Context, client *originClient, send func(co
 
 // cancelFailedAttempts ends the attempts on failed replicas. After a power loss
 // their connections are never closed, and they would block a retry once the replica is back.
-func cancelFailedAttempts(attempts []attemptState, states []health) {
+func (c *originClient) cancelFailedAttempts(attempts []attemptState) {
 	for index, attempt := range attempts {
-		if states[index] == failed && attempt.cancel != nil {
+		if c.getHealth(index) == failed && attempt.cancel != nil {
 			attempt.cancel()
 		}
 	}
 }
 
 // selectReplica returns the first healthy replica from firstIndex on, unless an attempt is running on a healthy one.
-func selectReplica(attempts []attemptState, states []health, firstIndex int) (replicaIndex int, isNeeded bool) {
+func (c *originClient) selectReplica(attempts []attemptState, firstIndex int) (replicaIndex int, isNeeded bool) {
 	for offset := range attempts {
 		switch index := (firstIndex + offset) % len(attempts); {
-		case states[index] != healthy:
+		case c.getHealth(index) != healthy:
 		case attempts[index].cancel != nil:
 			return 0, false
 		case !isNeeded:

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -24,7 +23,7 @@ const (
 )
 
 // health is the result of a replica's last probe. A replica counts as healthy before its first one.
-type health uint8
+type health uint32
 
 const (
 	healthy health = iota
@@ -32,32 +31,6 @@ const (
 	suspected
 	failed
 )
-
-type healthTable struct {
-	mutex  sync.Mutex
-	states []health
-	// changed is closed and replaced when states changes.
-	changed chan struct{}
-}
-
-// getSnapshot returns an immutable copy of states, and a channel that is closed when it is outdated.
-func (t *healthTable) getSnapshot() (states []health, changed <-chan struct{}) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.states, t.changed
-}
-
-func (t *healthTable) setHealth(replicaIndex int, state health) (previous health) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if previous = t.states[replicaIndex]; previous != state {
-		t.states = slices.Clone(t.states)
-		t.states[replicaIndex] = state
-		close(t.changed)
-		t.changed = make(chan struct{})
-	}
-	return previous
-}
 
 // monitorHealth probes the replicas until ctx is done.
 func (c *originClient) monitorHealth(ctx context.Context) {
@@ -103,10 +76,18 @@ func (c *originClient) probeReplica(ctx context.Context, replicaIndex int, suspi
 }
 
 func (c *originClient) reportHealth(replicaIndex int, state health, cause error) {
-	switch previous := c.health.setHealth(replicaIndex, state); {
+	previous := health(c.healthStates[replicaIndex].Swap(uint32(state)))
+	if previous != state {
+		c.healthChanged.Notify()
+	}
+	switch {
 	case previous == healthy && state != healthy:
 		c.logger.Warn("origin replica is unavailable", "address", c.addresses[replicaIndex], "error", cause)
 	case previous != healthy && state == healthy:
 		c.logger.Info("origin replica is available", "address", c.addresses[replicaIndex])
 	}
+}
+
+func (c *originClient) getHealth(replicaIndex int) health {
+	return health(c.healthStates[replicaIndex].Load())
 }

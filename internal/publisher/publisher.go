@@ -20,6 +20,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/system/disk"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
 const (
@@ -61,8 +62,8 @@ type Publisher struct {
 	channels    map[string]*channelQueue
 	spoolLength int64
 	recordCount int
-	// changed is closed and replaced when a record leaves the spool.
-	changed chan struct{}
+	// changed is notified when a record leaves the spool.
+	changed wait.Signal
 }
 
 // Open locks the spool directory and loads the submissions that an earlier process has left.
@@ -76,7 +77,7 @@ func Open(options Options) (*Publisher, error) {
 		options: options, spool: spool{directory}, buffers: semaphore.NewWeighted(maxBufferedLength),
 		origin:      newOriginClient(options),
 		newChannels: make(chan *channelQueue, feed.MaxChannelCount),
-		channels:    make(map[string]*channelQueue), changed: make(chan struct{}),
+		channels:    make(map[string]*channelQueue),
 	}
 	if err := p.loadSpool(); err != nil {
 		return nil, errors.Join(fmt.Errorf("load spool: %w", err), directory.Close())
@@ -166,24 +167,7 @@ func (p *Publisher) SubmitLate(ctx context.Context, index uint64, submission *Su
 
 // Flush returns once the origin has acknowledged or refused every submission.
 func (p *Publisher) Flush(ctx context.Context) error {
-	return p.waitUntil(ctx, func() bool { return p.recordCount == 0 })
-}
-
-// waitUntil returns once isDone, which runs under the mutex whenever the spool shrinks, is true.
-func (p *Publisher) waitUntil(ctx context.Context, isDone func() bool) error {
-	for {
-		p.mutex.Lock()
-		isFinished, changed := isDone(), p.changed
-		p.mutex.Unlock()
-		if isFinished {
-			return nil
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
+	return p.changed.WaitUntil(ctx, &p.mutex, func() bool { return p.recordCount == 0 })
 }
 
 func (p *Publisher) addRecord(ctx context.Context, stored *record, segments [][]byte) error {

@@ -156,8 +156,8 @@ func TestFailover(t *testing.T) {
 func TestUploadIsRepeatedWhenReplicaReturns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client := newOriginClient(Options{OriginAddresses: []string{"a"}, Logger: slog.New(slog.DiscardHandler)})
-		time.AfterFunc(time.Second, func() { client.health.setHealth(0, failed) })
-		time.AfterFunc(2*time.Second, func() { client.health.setHealth(0, healthy) })
+		time.AfterFunc(time.Second, func() { client.reportHealth(0, failed, nil) })
+		time.AfterFunc(2*time.Second, func() { client.reportHealth(0, healthy, nil) })
 		attemptCount := 0
 		answer, err := callReplicas(t.Context(), client, func(ctx context.Context, _ string) (int, error) {
 			if attemptCount++; attemptCount == 1 {

@@ -160,6 +160,5 @@ func (q *channelQueue) removeOldest() {
 	q.records[0], q.records = nil, q.records[1:]
 	q.spoolLength -= oldest.getLength()
 	q.recordCount--
-	close(q.changed)
-	q.changed = make(chan struct{})
+	q.changed.Notify()
 }

@@ -91,7 +91,7 @@ func (r planRun) runSchedule(ctx context.Context, schedule *synthetic.Schedule, 
 		if err := r.submitRange(ctx, queue, schedule, status.LastSequence+1, last, start); err != nil {
 			return err
 		}
-		if err := r.waitUntil(ctx, func() bool { return len(queue.records) == 0 }); err != nil || !queue.isAheadOfOrigin.Load() {
+		if err := r.changed.WaitUntil(ctx, &r.mutex, func() bool { return len(queue.records) == 0 }); err != nil || !queue.isAheadOfOrigin.Load() {
 			return err
 		}
 	}
@@ -108,7 +108,7 @@ func (r planRun) submitRange(ctx context.Context, queue *channelQueue, schedule 
 		if err := wait.SleepUntil(ctx, dueTime); err != nil {
 			return err
 		}
-		if err := r.waitUntil(ctx, hasFreeSpace); err != nil {
+		if err := r.changed.WaitUntil(ctx, &r.mutex, hasFreeSpace); err != nil {
 			return err
 		}
 		if err := r.submitSequence(ctx, &schedule.Stream, sequence, dueTime); err != nil {

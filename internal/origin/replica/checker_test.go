@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -223,15 +222,19 @@ func (c *checker) hasConverged() bool {
 		if channel == nil || channel.LastSequence != uint64(len(c.visible)) {
 			return false
 		}
-		surplus := maps.Clone(machine.disk.files)
+		surplusCount := len(machine.disk.files)
 		for _, entry := range channel.Entries {
 			digest := getDigest(entry.Renditions)
 			isLost := entry.Sequence <= c.lastLosableSequence && (entry.HasGap() || machine.process.replica.IsFileLost(digest))
-			if delete(surplus, digest); !isLost && !machine.disk.files[digest] {
+			isIntact, isPresent := machine.disk.files[digest]
+			if !isLost && !isIntact {
 				return false
 			}
+			if isPresent {
+				surplusCount--
+			}
 		}
-		if len(surplus) > 0 {
+		if surplusCount != 0 {
 			return false
 		}
 	}

@@ -71,8 +71,6 @@ type Host interface {
 	RequestRestart()
 	// PublishEntries announces the entries and revisions that were committed up to position.
 	PublishEntries(timelineID, position uint64, entries []*media.Entry)
-	// FinishUpload reports the committed result of an upload.
-	FinishUpload(uploadID uint64, result upload.Result)
 }
 
 // FetchResult is the outcome of Host.FetchFile.

@@ -72,7 +72,6 @@ type process struct {
 	deferred     []func()
 	unsynced     []*replica.Record
 	fetches      []*fetch
-	uploads      map[uint64]func(upload.Result)
 	reads        []read
 
 	lastPublishedSequence uint64
@@ -103,7 +102,7 @@ func (m *machine) isReady() bool {
 func (m *machine) getStallDuration() time.Duration { return max(0, m.diskResumeTime-m.now) }
 
 func (m *machine) startProcess() {
-	p := &process{machine: m, uploads: make(map[uint64]func(upload.Result))}
+	p := &process{machine: m}
 	config := replica.Config{
 		ID: m.id, Retention: m.conditions.retention, CompactionLength: m.conditions.compactionLength,
 		SuspensionDelay: m.conditions.suspensionDelay, Logger: slog.New(slog.DiscardHandler),
@@ -314,15 +313,13 @@ func (p *process) PublishEntries(_, _ uint64, entries []*media.Entry) {
 	}
 }
 
-func (p *process) FinishUpload(uploadID uint64, result upload.Result) { p.uploads[uploadID](result) }
-
 // uploadEntry calls handleResult if the upload finishes within timeout, and reports whether it has begun.
 func (p *process) uploadEntry(entry upload.Entry, timeout time.Duration, handleResult func(upload.Result)) bool {
 	if p.isPaused || p.replica.CheckUploadsAccepted() != nil {
 		return false
 	}
 	startTime, uploadID := p.now, p.replica.BeginUpload([]upload.Entry{entry})
-	p.uploads[uploadID] = func(result upload.Result) {
+	checkResult := func(result upload.Result) {
 		if p.isCutOffFromClients {
 			return
 		}
@@ -334,11 +331,8 @@ func (p *process) uploadEntry(entry upload.Entry, timeout time.Duration, handleR
 	p.scheduleInput(p.getStallDuration()+p.drawDuration(p.conditions.maxSyncDelay), func() {
 		p.disk.files[getDigest(entry.Renditions)] = true
 		p.replica.HandleFileStored(upload.ListSegments([]upload.Entry{entry})[0])
-		p.replica.SubmitUpload(uploadID, p.getWallTime(), 0)
-		p.scheduleInput(timeout, func() {
-			p.replica.EndUpload(uploadID)
-			delete(p.uploads, uploadID)
-		})
+		p.replica.SubmitUpload(uploadID, p.getWallTime(), 0, checkResult)
+		p.scheduleInput(timeout, func() { p.replica.EndUpload(uploadID) })
 	})
 	return true
 }

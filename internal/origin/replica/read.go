@@ -1,18 +1,16 @@
 package replica
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
 	"go.etcd.io/raft/v3"
 )
 
-const (
-	// maxPendingReadCount bounds the reads that wait for the log to be applied, and those
-	// that wait for a leader's first commit. A later read supersedes a dropped one.
-	maxPendingReadCount = 64
-	incarnationLength   = 8
-)
+// maxPendingReadCount bounds the reads that wait for the log to be applied, and those
+// that wait for a leader's first commit. A later read supersedes a dropped one.
+const maxPendingReadCount = 64
 
 type pendingRead struct{ id, logIndex uint64 }
 
@@ -56,8 +54,9 @@ func (r *Replica) GetConfirmedReadID() uint64 { return r.reads.confirmedID }
 
 func (s *reads) addReadStates(states []raft.ReadState, incarnation uint64) {
 	for _, state := range states {
-		if binary.BigEndian.Uint64(state.RequestCtx) == incarnation && len(s.pending) < maxPendingReadCount {
-			s.pending = append(s.pending, pendingRead{binary.BigEndian.Uint64(state.RequestCtx[incarnationLength:]), state.Index})
+		readID, isOwn := bytes.CutPrefix(state.RequestCtx, binary.BigEndian.AppendUint64(nil, incarnation))
+		if isOwn && len(s.pending) < maxPendingReadCount {
+			s.pending = append(s.pending, pendingRead{binary.BigEndian.Uint64(readID), state.Index})
 		}
 	}
 }

@@ -32,7 +32,7 @@ func (r *Replica) PrepareStop() { r.suspension.isStopping = true }
 func (r *Replica) IsStopPrepared() bool {
 	for _, absent := range r.peers {
 		partner := r.getOtherPeer(absent.id)
-		if r.phase != PhasePolling && !absent.isReachable && partner.isReachable && partner.report.Phase != PhasePolling {
+		if r.phase != PhasePolling && !absent.isReachable && partner.isReachable && partner.report.hasRecoveredLog() {
 			return r.log.getSuspendedID() == absent.id && partner.report.SuspendedID == absent.id && len(r.unsynced) == 0
 		}
 	}

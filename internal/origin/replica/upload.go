@@ -33,7 +33,8 @@ type pendingUpload struct {
 	// proposedTerm is the term of the last proposal, which is repeated at retryTick or in a new term.
 	proposedTerm uint64
 	retryTick    uint64
-	isProposing  bool
+	// handleResult is set from SubmitUpload until the result is committed.
+	handleResult func(upload.Result)
 }
 
 // CheckUploadsAccepted returns the reason for which the host must not call BeginUpload, or nil.
@@ -78,10 +79,10 @@ func (r *Replica) HandleFileStored(segment upload.Segment) {
 }
 
 // SubmitUpload reports that the host has stored all segments of an upload, and has waited for holdDuration since. The
-// replica proposes its entries until it calls Host.FinishUpload or the host calls EndUpload.
-func (r *Replica) SubmitUpload(uploadID uint64, wallTime time.Time, holdDuration time.Duration) {
+// replica proposes its entries until it calls handleResult, like a method of Host, or the host calls EndUpload.
+func (r *Replica) SubmitUpload(uploadID uint64, wallTime time.Time, holdDuration time.Duration, handleResult func(upload.Result)) {
 	pending := r.uploads[r.findUpload(uploadID)]
-	pending.command.SavedAt, pending.command.HoldDuration, pending.isProposing = wallTime, holdDuration, true
+	pending.command.SavedAt, pending.command.HoldDuration, pending.handleResult = wallTime, holdDuration, handleResult
 	r.processPendingWork()
 }
 
@@ -109,7 +110,7 @@ func (r *Replica) proposeUploads() {
 	}
 	term := r.getTerm()
 	for _, pending := range r.uploads {
-		isDue := pending.isProposing && (pending.proposedTerm != term || r.tick >= pending.retryTick)
+		isDue := pending.handleResult != nil && (pending.proposedTerm != term || r.tick >= pending.retryTick)
 		if isDue && r.hasFiles(pending.segments) && r.proposeCommand(&pending.command) {
 			pending.proposedTerm, pending.retryTick = term, r.tick+proposalRetryTicks
 		}
@@ -122,8 +123,8 @@ func (r *Replica) finishUpload(commandID uint64, result upload.Result) {
 		return
 	}
 	// A file that was damaged since the proposal may have been committed as lost.
-	if pending := r.uploads[index]; pending.isProposing && r.hasFiles(pending.segments) {
-		pending.isProposing = false
-		r.host.FinishUpload(commandID, result)
+	if pending := r.uploads[index]; pending.handleResult != nil && r.hasFiles(pending.segments) {
+		pending.handleResult(result)
+		pending.handleResult = nil
 	}
 }
