@@ -58,7 +58,7 @@ func TestBuiltInPlayerJoinsAtSteeringOrThroughTheBackend(t *testing.T) {
 		t.Errorf("%q sent the first segment, with %d bytes of audio, after %d connections to steering; expected steering and 1", first.Host, len(first.Audio), connectionCount)
 	}
 
-	placementURL, credential := hlsformat.FormatPlacementURL(steeringAddress, token, testChannel), d.requireCommand("token", "*", "--protocol", "backend")
+	placementURL, credential := formatPlacementURL(steeringAddress, token), d.requireCommand("token", "*", "--protocol", "backend")
 	urls, err := hlsplayer.RequestPlacement(t.Context(), httpClient, placementURL+"?address=2001:DB8::1", credential)
 	testutil.RequireSuccess(t, err)
 	if len(urls) < 2 {
@@ -74,10 +74,14 @@ func TestBuiltInPlayerJoinsAtSteeringOrThroughTheBackend(t *testing.T) {
 		{placementURL + "?address=192.0.2.1", token, "401"},
 		{placementURL + "?address=192.0.2.1", d.requireCommand("token", "other", "--protocol", "backend"), "does not cover"},
 		{placementURL + "?address=192.0.2.1:443", credential, "address must be"},
-		{hlsformat.FormatPlacementURL(steeringAddress, credential, testChannel) + "?address=192.0.2.1", credential, "403"},
+		{formatPlacementURL(steeringAddress, credential) + "?address=192.0.2.1", credential, "403"},
 	} {
 		if _, err := hlsplayer.RequestPlacement(t.Context(), httpClient, call.url, call.credential); err == nil || !strings.Contains(err.Error(), call.expectedError) {
 			t.Errorf("%+v: got error %v", call, err)
 		}
 	}
+}
+
+func formatPlacementURL(hostPort, token string) string {
+	return "https://" + hostPort + "/hls/" + token + "/" + testChannel + "/placement"
 }

@@ -86,22 +86,13 @@ func (s *startServer) findHead(ctx context.Context, newest, entry *media.Entry) 
 	if !hasChunks || lowest.IsGap() || lowest.Late {
 		return hlsformat.Head{}, nil
 	}
-	s.mutex.Lock()
-	heads := s.getChannel(newest).heads
-	head, isKnown := heads[entry]
-	s.mutex.Unlock()
-	if isKnown {
-		return head, nil
-	}
-	segment, err := s.getSegment(ctx, entry, 0)
-	if err != nil {
-		return head, err
-	}
-	head = computeHead(entry, segment)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	heads[entry] = head
-	return head, nil
+	return s.heads.GetValue(newest, hlsformat.PlaylistVersion{FirstEntry: entry}, func() (hlsformat.Head, error) {
+		segment, err := s.getSegment(ctx, entry, 0)
+		if err != nil {
+			return hlsformat.Head{}, err
+		}
+		return computeHead(entry, segment), nil
+	})
 }
 
 // computeHead divides a synthetic segment anywhere, because its bytes are proportional to media time.

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -43,28 +42,13 @@ type startServer struct {
 	// budget is charged with each response, and climbBudget at the join with the most that it can cost.
 	budget, climbBudget *rate.Limiter
 
-	mutex    sync.Mutex
-	channels map[string]pathwayChannel
-	started  recentSessions
-}
-
-// pathwayChannel holds what is computed once for each newest entry.
-type pathwayChannel struct {
-	newest    *media.Entry
-	playlists map[playlistKey]viewerhttp.Text
-	heads     map[*media.Entry]hlsformat.Head
-}
-
-type playlistKey struct {
-	hlsformat.Stream
-	firstEntry *media.Entry
+	playlists hlsformat.Cache[viewerhttp.Text]
+	heads     hlsformat.Cache[hlsformat.Head]
+	started   recentSessions
 }
 
 func newStartServer(s *server) *startServer {
-	return &startServer{
-		server: s, channels: map[string]pathwayChannel{},
-		budget: rate.NewLimiter(startByteRate, startByteRate), climbBudget: rate.NewLimiter(climbByteRate, climbByteRate),
-	}
+	return &startServer{server: s, budget: rate.NewLimiter(startByteRate, startByteRate), climbBudget: rate.NewLimiter(climbByteRate, climbByteRate)}
 }
 
 // canStartViewer reports whether the timeline is current and the budget has room for another join.
@@ -156,14 +140,20 @@ func (s *startServer) findBody(header http.Header, request *http.Request, ticket
 // encodePlaylist returns nil if it needs a segment that cannot be read.
 func (s *startServer) encodePlaylist(header http.Header, request *http.Request, recent []*media.Entry, stream hlsformat.Stream) []byte {
 	newest, window := recent[len(recent)-1], hlsformat.ClipLiveWindow(recent)
-	key, query := playlistKey{Stream: stream}, request.URL.Query()
+	version, query := hlsformat.PlaylistVersion{Stream: stream}, request.URL.Query()
 	position, err := time.ParseDuration(query.Get(hlsformat.PositionParameter))
 	if entry := findEntryAt(window, position); err != nil || entry == nil {
 		position = s.chooseLivePosition(newest)
 	} else if hasFirstEntry(stream, query.Has(hlsformat.HeadParameter)) {
-		key.firstEntry = entry
+		version.FirstEntry = entry
 	}
-	text, err := s.getPlaylist(request.Context(), window, key)
+	text, err := s.playlists.GetValue(newest, version, func() (viewerhttp.Text, error) {
+		playlist := hlsformat.MediaPlaylist{Entries: window, Stream: stream, Kind: hlsformat.LivePlaylist}
+		if err := s.setFirstEntry(request.Context(), &playlist, version.FirstEntry); err != nil {
+			return viewerhttp.Text{}, err
+		}
+		return viewerhttp.NewText(playlist.Render()[len(hlsformat.PlaylistHeader):]), nil
+	})
 	if err != nil {
 		return nil
 	}
@@ -175,45 +165,10 @@ func (s *startServer) encodePlaylist(header http.Header, request *http.Request, 
 	return text.Encode(header, request, hlsformat.PlaylistHeader+startTag)
 }
 
-func (s *startServer) getPlaylist(ctx context.Context, window []*media.Entry, key playlistKey) (viewerhttp.Text, error) {
-	newest := window[len(window)-1]
-	s.mutex.Lock()
-	playlists := s.getChannel(newest).playlists
-	text, isRendered := playlists[key]
-	s.mutex.Unlock()
-	if isRendered {
-		return text, nil
-	}
-	playlist := hlsformat.MediaPlaylist{Entries: window, Stream: key.Stream, Kind: hlsformat.LivePlaylist}
-	if err := s.setFirstEntry(ctx, &playlist, key.firstEntry); err != nil {
-		return text, err
-	}
-	text = viewerhttp.NewText(playlist.Render()[len(hlsformat.PlaylistHeader):])
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	// Only requests for tracks that do not exist reach this bound.
-	if len(playlists) > newest.CountSegments()*(len(window)+1) {
-		clear(playlists)
-	}
-	playlists[key] = text
-	return text, nil
-}
-
 func (s *startServer) getSegment(ctx context.Context, entry *media.Entry, segmentIndex int) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, startFetchTimeout)
 	defer cancel()
 	return s.server.relay.GetSegment(ctx, entry, segmentIndex, feed.Live)
-}
-
-// getChannel needs the mutex.
-func (s *startServer) getChannel(newest *media.Entry) pathwayChannel {
-	if s.channels[newest.Channel].newest != newest {
-		if len(s.channels) >= feed.MaxChannelCount {
-			clear(s.channels)
-		}
-		s.channels[newest.Channel] = pathwayChannel{newest, map[playlistKey]viewerhttp.Text{}, map[*media.Entry]hlsformat.Head{}}
-	}
-	return s.channels[newest.Channel]
 }
 
 // writeBody sends body, or the requested ranges of it.

@@ -2,6 +2,7 @@ package steering
 
 import (
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
@@ -16,12 +17,15 @@ const maxRecentSessionCount = 1 << 17
 
 // recentSessions remembers sessions for at least startLifetime, in two generations.
 type recentSessions struct {
+	mutex             sync.Mutex
 	current, previous map[wire.SessionID]bool
 	rotationTime      time.Time
 }
 
 // addSession reports whether id is new and has been added.
 func (r *recentSessions) addSession(now time.Time, id wire.SessionID) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	if now.After(r.rotationTime) {
 		r.current, r.previous, r.rotationTime = map[wire.SessionID]bool{}, r.current, now.Add(startLifetime)
 	}
@@ -41,13 +45,7 @@ func (s *startServer) recordStart(now time.Time, request *http.Request, ticket *
 
 // measureStart counts a session's first start of playback, once the response to request has arrived.
 func (s *startServer) measureStart(now time.Time, request *http.Request, ticket *auth.Ticket) {
-	if request.Method == http.MethodHead {
-		return
-	}
-	s.mutex.Lock()
-	isFirst := s.started.addSession(now, ticket.Session)
-	s.mutex.Unlock()
-	if !isFirst {
+	if request.Method == http.MethodHead || !s.started.addSession(now, ticket.Session) {
 		return
 	}
 	viewerhttp.MeasureStart(request, ticket.GetJoinTime(), func(startTime time.Duration) {

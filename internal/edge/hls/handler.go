@@ -179,7 +179,7 @@ func (h *Handler) Run(ctx context.Context) {
 // origin's sequence numbers have started again and a segment's URL must keep its bytes.
 func (h *Handler) ResetTimeline(now time.Time) {
 	h.resetTime.Store(new(now.Truncate(time.Millisecond)))
-	h.store.clearChannels()
+	h.store.clearHistories()
 	h.sessions.closeAllSessions()
 }
 

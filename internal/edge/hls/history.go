@@ -31,7 +31,7 @@ type history struct {
 
 // listHistory returns the entries of the replay window. After the first call it extends them from the pushed timeline.
 func (s *store) listHistory(ctx context.Context, channel string) ([]*media.Entry, error) {
-	h := &s.getChannel(channel).history
+	h := s.getHistory(channel)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	recent, err := s.listRecent(channel)

@@ -1,9 +1,7 @@
 package hls
 
 import (
-	"bytes"
 	"context"
-	"fmt"
 	"sync"
 	"time"
 
@@ -25,51 +23,33 @@ type Timeline interface {
 	GetSegment(ctx context.Context, entry *media.Entry, renditionIndex int, priority feed.Priority) ([]byte, error)
 }
 
-// maxVersionCount bounds the playlists in one slot. It exceeds the number of renditions and tracks.
-const maxVersionCount = 64
-
 // store renders each playlist once per timeline change and set of substitutes, on the first request for it.
 type store struct {
 	timeline     Timeline
 	replayWindow time.Duration
 	renders      prometheus.Counter
+	playlists    hlsformat.Cache[viewerhttp.Text]
 
-	mutex    sync.Mutex
-	channels map[string]*channelPlaylists
+	mutex     sync.Mutex
+	histories map[string]*history
 }
 
-type channelPlaylists struct {
-	live [media.MaxRenditionCount]playlistSlot
-	// The versions in these slots are the playlists of different streams.
-	liveTracks, replay playlistSlot
-	history            history
-}
-
-type playlistSlot struct {
-	mutex sync.Mutex
-	// versions holds the playlists that end with newest, by their substitutes. They lack hlsformat.PlaylistHeader.
-	newest   *media.Entry
-	versions map[string]viewerhttp.Text
-}
-
-func (s *store) getChannel(name string) *channelPlaylists {
+func (s *store) getHistory(channel string) *history {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	channel := s.channels[name]
-	if channel == nil {
-		if s.channels == nil || len(s.channels) >= feed.MaxChannelCount {
-			s.channels = make(map[string]*channelPlaylists)
-		}
-		channel = &channelPlaylists{}
-		s.channels[name] = channel
+	if s.histories == nil || len(s.histories) > feed.MaxChannelCount {
+		s.histories = map[string]*history{}
 	}
-	return channel
+	if s.histories[channel] == nil {
+		s.histories[channel] = &history{}
+	}
+	return s.histories[channel]
 }
 
-func (s *store) clearChannels() {
+func (s *store) clearHistories() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	clear(s.channels)
+	clear(s.histories)
 }
 
 // listRecent returns the channel's newest entries, of which there is at least one.
@@ -84,30 +64,14 @@ func (s *store) listRecent(channel string) ([]*media.Entry, error) {
 // the history, and needs only the newest in playlist.Entries.
 func (s *store) getPlaylist(ctx context.Context, playlist hlsformat.MediaPlaylist) (viewerhttp.Text, error) {
 	newest := playlist.Entries[len(playlist.Entries)-1]
-	playlists := s.getChannel(newest.Channel)
-	slot, version := &playlists.live[playlist.Stream.RenditionIndex], string(playlist.Substitutes)
-	if playlist.Stream.TrackID != "" {
-		slot, version = &playlists.liveTracks, playlist.Stream.TrackID
-	}
-	if playlist.Kind == hlsformat.ReplayPlaylist {
-		slot, version = &playlists.replay, fmt.Sprint(playlist.Stream)
-	}
-	slot.mutex.Lock()
-	defer slot.mutex.Unlock()
-	if slot.newest != newest || len(slot.versions) >= maxVersionCount {
-		slot.newest, slot.versions = newest, map[string]viewerhttp.Text{}
-	}
-	if text, isRendered := slot.versions[version]; isRendered {
-		return text, nil
-	}
-	if playlist.Kind == hlsformat.ReplayPlaylist {
-		var err error
-		if playlist.Entries, err = s.listHistory(ctx, newest.Channel); err != nil {
-			return viewerhttp.Text{}, err
+	version := hlsformat.PlaylistVersion{Stream: playlist.Stream, Kind: playlist.Kind, Substitutes: string(playlist.Substitutes)}
+	return s.playlists.GetValue(newest, version, func() (text viewerhttp.Text, err error) {
+		if playlist.Kind == hlsformat.ReplayPlaylist {
+			if playlist.Entries, err = s.listHistory(ctx, newest.Channel); err != nil {
+				return text, err
+			}
 		}
-	}
-	s.renders.Inc()
-	text := viewerhttp.NewText(bytes.TrimPrefix(playlist.Render(), []byte(hlsformat.PlaylistHeader)))
-	slot.versions[version] = text
-	return text, nil
+		s.renders.Inc()
+		return viewerhttp.NewText(playlist.Render()[len(hlsformat.PlaylistHeader):]), nil
+	})
 }

@@ -12,11 +12,9 @@ import (
 
 const (
 	// PlacementPattern is the call with which a broadcaster's backend has a steering node place a viewer. The reply is a Placement.
-	PlacementPattern = "POST " + PathPrefix + "{token}/{channel}/" + placementFileName
+	PlacementPattern = "POST " + PathPrefix + "{token}/{channel}/placement"
 	// PlacedPattern is the pattern of such a viewer's multivariant playlist on an edge.
 	PlacedPattern = "GET " + PathPrefix + "{ticket}/" + MultivariantFileName
-
-	placementFileName = "placement"
 )
 
 // Placement holds the URLs of one viewer's multivariant playlist.
@@ -24,11 +22,6 @@ type Placement struct {
 	// URL is on the primary edge. FallbackURLs are on the others, that of another region first.
 	URL          string   `json:"url"`
 	FallbackURLs []string `json:"fallback_urls"`
-}
-
-// FormatPlacementURL returns the URL of PlacementPattern on the steering node at hostPort.
-func FormatPlacementURL(hostPort, token, channel string) string {
-	return formatURL(hostPort, url.PathEscape(token), url.PathEscape(channel), placementFileName)
 }
 
 // IssueTicket sets m.Edges to edges, and m.Ticket to ticket with those candidates.
