@@ -21,6 +21,8 @@ const (
 	minReplayOffset    = 8 * time.Second
 	// One that uses its controls does so at intervals of up to maxOperationInterval.
 	maxOperationInterval = 20 * time.Second
+	// maxReadPause exceeds the four segments that a live stream keeps for a slow reader.
+	maxReadPause = 14 * time.Second
 )
 
 // surgeViewerCounts add to the steady viewers, on edges with 180 slots in all.
@@ -117,7 +119,7 @@ func drawTracks(random *rand.Rand, viewer *workload.Viewer) {
 	}
 }
 
-// watchWithOperations seeks, or changes the channel or the tracks, until ctx ends. Each operation begins a session of the record.
+// watchWithOperations seeks, changes the channel or the tracks, or reads slowly, until ctx ends. Each operation begins a session of the record.
 func (a *audience) watchWithOperations(ctx context.Context, viewer workload.Viewer) {
 	random := rand.New(rand.NewPCG(uint64(viewer.Choice), 0))
 	viewer.Stream, viewer.MultiplexesAudio = new(workload.SharedStream), false
@@ -136,6 +138,9 @@ func (a *audience) watchWithOperations(ctx context.Context, viewer workload.View
 			viewer.ReplayOffset = drawDuration(random, minReplayOffset, maxOffset)
 		}
 		drawTracks(random, &viewer)
+		if viewer.ReadPause = 0; random.IntN(5) == 0 {
+			viewer.ReadPause = drawDuration(random, segmentDuration, maxReadPause)
+		}
 	}
 }
 

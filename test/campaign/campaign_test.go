@@ -39,7 +39,7 @@ var (
 	seed              = flag.Uint64("seed", 1, "seed of the faults and the audience")
 	faultCount        = flag.Int("faults", 0, "run the long form, with at least this many faults")
 	soakDuration      = flag.Duration("soak", 0, "run the long form for this long, and check that resource use levels off")
-	roundGroup        = flag.String("rounds", "", "with -faults or -soak, run only one group of rounds: outage, cpu, foreign, rebalancing, server or publisher")
+	roundGroup        = flag.String("rounds", "", "with -faults or -soak, run only one group of rounds: outage, cpu, foreign, rebalancing, server, publisher or external")
 	outputDirectory   = flag.String("output", "", "keep the logs and record.json in this new directory")
 	previousDirectory = flag.String("upgrade-from", "", "source tree of an earlier version, from which the run first upgrades by the steps of CHANGELOG.md; needs -browser")
 	playerDirectory   = flag.String("browser", "", "add three Chromium pages with the player that npm has built in this repository root, given as an absolute path")

@@ -22,6 +22,8 @@ const (
 	longOutageExtension = 2 * time.Minute
 	// overloadExtension outlasts the time after which an edge that only just keeps up sends viewers elsewhere.
 	overloadExtension = 10 * time.Second
+	// endExtension is the time after which ingest ends the channel of an encoder that has stopped cleanly.
+	endExtension = 12 * time.Second
 	// rebalancingDelay is the time from a recovery until viewers are moved to the recovered edges.
 	rebalancingDelay = 4 * time.Second
 	// maxFaultDelay spreads the faults of a round over more than one segment.

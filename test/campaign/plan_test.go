@@ -26,7 +26,7 @@ func TestSeedDeterminesPlan(t *testing.T) {
 
 func TestPlanCoversEveryFaultWithinTheFaultModel(t *testing.T) {
 	for seed := range uint64(20) {
-		usedKinds := map[record.Role]map[record.FaultKind]bool{}
+		usedKinds := map[record.Role]map[record.FaultKind]bool{record.RoleViewer: {}}
 		for _, role := range allRoles {
 			usedKinds[role] = map[record.FaultKind]bool{}
 		}

@@ -51,6 +51,8 @@ type runner struct {
 	sandbox  *sandbox.Sandbox
 	workload *workload.Workload
 	audience *audience
+	// stopEncoders is set by startEncoders.
+	stopEncoders func()
 }
 
 // Run performs a campaign inside the namespaces of sandbox.NewIsolatedCommand. An error means that
@@ -62,6 +64,10 @@ func Run(ctx context.Context, options Options) (run *record.Record, err error) {
 		return run, err
 	}
 	r := &runner{options: options, recorder: record.NewRecorder(run)}
+	options.StopEncoders = func() (restart func()) {
+		r.stopEncoders()
+		return func() { r.startEncoders(ctx) }
+	}
 	r.sandbox, err = sandbox.Start(options.Options, r.recorder)
 	defer func() { err = errors.Join(err, r.sandbox.Close()) }()
 	if err != nil {
@@ -85,8 +91,8 @@ func Run(ctx context.Context, options Options) (run *record.Record, err error) {
 		options.PreviousExecutable = ""
 		r.options = options
 	}
-	stopEncoders := r.startEncoders(ctx, options.listVideoChannels())
-	defer stopEncoders()
+	r.startEncoders(ctx)
+	defer func() { r.stopEncoders() }()
 	if err := r.waitForRecovery(ctx); err != nil {
 		return run, err
 	}
@@ -113,16 +119,16 @@ func startTasks(ctx context.Context, tasks ...func(context.Context)) (stop func(
 	}
 }
 
-func (r *runner) startEncoders(ctx context.Context, channels map[string]workload.Container) (stop func()) {
+func (r *runner) startEncoders(ctx context.Context) {
 	var encoders []func(context.Context)
-	for channel, container := range channels {
+	for channel, container := range r.options.listVideoChannels() {
 		encoders = append(encoders, func(ctx context.Context) {
 			if err := workload.Encode(ctx, r.sandbox.GetIngestURL(channel), container); err != nil && ctx.Err() == nil {
 				r.recorder.AddFailure("start the encoder of %s: %v", channel, err)
 			}
 		})
 	}
-	return startTasks(ctx, encoders...)
+	r.stopEncoders = startTasks(ctx, encoders...)
 }
 
 func (r *runner) runRounds(ctx context.Context, plan *planner) error {
@@ -235,7 +241,7 @@ func (r *runner) removeArchives(targets map[*sandbox.Node]plannedFault) {
 func (r *runner) selectTargets(ctx context.Context, faults []plannedFault) map[*sandbox.Node]plannedFault {
 	targets := map[*sandbox.Node]plannedFault{}
 	for _, fault := range faults {
-		nodes := r.sandbox.ListNodes(fault.role)
+		nodes := r.sandbox.ListTargets(fault.role)
 		firstIndex := int(fault.seed % uint64(len(nodes)))
 		// Two of three draws select the leader.
 		if fault.role == record.RoleOrigin && firstIndex > 0 {

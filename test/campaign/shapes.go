@@ -126,6 +126,10 @@ var (
 		// An edge dies while viewers return from its region to their own.
 		{faults: []faultShape{regionCutOff}, extension: outageExtension, sequel: &edgeKillDuringReturn},
 	}
+	externalRounds = []roundShape{
+		{faults: []faultShape{{role: record.RolePublisher, kind: record.FaultEncoderEnd}}, extension: endExtension},
+		{faults: []faultShape{{role: record.RoleViewer, kind: record.FaultAddressChange}}, extension: outageExtension},
+	}
 	outageRounds = []roundShape{
 		{faults: []faultShape{originPowerLoss, originPowerLoss}, extension: longOutageExtension},
 		{faults: []faultShape{regionPowerLoss}, extension: longOutageExtension},
@@ -137,6 +141,7 @@ var (
 
 	roundGroups = map[string][]roundShape{
 		"outage": outageRounds, "cpu": cpuRounds, "foreign": foreignRounds, "rebalancing": rebalancingRounds, "server": serverRounds, "publisher": publisherRounds,
+		"external": externalRounds,
 	}
 )
 
@@ -144,7 +149,7 @@ var (
 // A run has time for one outage of minutes, and three consecutive seeds have one of the origin, a region and the publishers.
 func listRoundShapes(seed uint64, group string) (first, repeated []roundShape, err error) {
 	if group == "" {
-		repeated = slices.Concat(shortRounds, foreignRounds, mixedRounds, cpuRounds, rebalancingRounds,
+		repeated = slices.Concat(shortRounds, foreignRounds, externalRounds, mixedRounds, cpuRounds, rebalancingRounds,
 			slices.Repeat(serverRounds, 2), slices.Repeat(publisherRounds, 3))
 		return append(slices.Clone(repeated), outageRounds[seed%uint64(len(outageRounds))]), repeated, nil
 	}

@@ -22,8 +22,8 @@ const (
 // runUpgrade upgrades the deployment under viewers that joined the previous version and never join again.
 func (r *runner) runUpgrade(ctx context.Context) error {
 	videoChannels := r.options.listVideoChannels()
-	stopEncoders := r.startEncoders(ctx, videoChannels)
-	defer stopEncoders()
+	r.startEncoders(ctx)
+	defer r.stopEncoders()
 	if err := r.waitForRecovery(ctx); err != nil {
 		return err
 	}
@@ -55,7 +55,7 @@ func (r *runner) runUpgrade(ctx context.Context) error {
 		r.auditContent(ctx)
 		workload.Sleep(ctx, upgradePlayTime)
 		stopViewers()
-		stopEncoders()
+		r.stopEncoders()
 		// The next recovery must not count the last segments of these encoders.
 		workload.Sleep(ctx, settleTime)
 	}

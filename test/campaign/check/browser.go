@@ -86,14 +86,13 @@ func (c *checker) checkTracks(session *record.Session) {
 
 // checkBrowserPeriod evaluates failover on the segments that reach the page, and silence and lag on its picture.
 func (c *checker) checkBrowserPeriod(session *record.Session) {
-
 	c.checkFailover(session)
 	c.checkLiveLag(session)
 	c.checkPicture(session)
 
 	// The page reports a condition only once its picture has stopped.
 	visible := *session
-	visible.Events = listEvents(session, record.EventSkip, record.EventRetryAfter, record.EventLate, record.EventUnreachable)
+	visible.Events = listEvents(session, record.EventSkip, record.EventRetryAfter, record.EventLate, record.EventUnreachable, record.EventEnd)
 	for _, sample := range session.Parts {
 		visible.Events = append(visible.Events, record.Event{Time: sample.Time, Type: record.EventSegment})
 	}

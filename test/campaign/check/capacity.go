@@ -19,7 +19,7 @@ func (c *checker) checkCapacity() {
 	}
 	changesByEdge := map[string][]change{}
 	for _, session := range c.run.Sessions {
-		for index := 1; index < len(session.Events); index++ {
+		for index := 1; index < len(session.Events) && !session.ReadsSlowly; index++ {
 			previous, next := session.Events[index-1], session.Events[index]
 			isSameEdge := previous.Edge == next.Edge && next.Edge != record.SourceSteering
 			if isSameEdge && previous.Type == record.EventSegment && next.Type == record.EventSegment && next.Time-previous.Time < maxSessionSilence {

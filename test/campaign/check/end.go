@@ -29,12 +29,30 @@ func (c *checker) checkEndDelays() {
 	}
 }
 
+// findRestartTime returns the first save after an end of which the viewer was told during pause or just before it or, without such an end, pause.Start.
+func (c *checker) findRestartTime(session *record.Session, pause record.Interval) time.Duration {
+	for _, end := range listEvents(session, record.EventEnd) {
+		if end.Time < pause.Start-maxNoticeTime || end.Time > pause.Start+maxSilence {
+			continue
+		}
+		for _, saved := range c.timeline.acknowledgementsByChannel[session.Channel] {
+			if saved.Time > end.Time && saved.Duration != endEntryDuration {
+				return saved.Time
+			}
+		}
+		return pause.End
+	}
+	return pause.Start
+}
+
 // checkEnd requires that a viewer is told of the channel's end only if a publisher has sent one that follows the viewer's segments.
 func (c *checker) checkEnd(session *record.Session) {
 	for _, end := range listEvents(session, record.EventEnd) {
 		var lastSequence uint64
 		for _, segment := range listEvents(session, record.EventSegment) {
-			lastSequence = segment.Sequence
+			if segment.Time <= end.Time {
+				lastSequence = segment.Sequence
+			}
 		}
 		c.CaseCounts[Absence]++
 		if !slices.ContainsFunc(c.run.Uploads, func(upload record.Upload) bool {

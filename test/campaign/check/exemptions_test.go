@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -83,4 +84,40 @@ func TestMobileViewerIsABystanderToo(t *testing.T) {
 		addFault(run, record.RoleEdge, "edge-3")
 		moveViewer(run)
 	}}})
+}
+
+func TestEndExplainsSilenceUntilTheRestart(t *testing.T) {
+	// Sequence number 5 ends the channel at 10 s, and 6 starts it again at 18 s.
+	restartChannel := func(run *record.Record) {
+		run.Uploads[5].Duration, run.Uploads[5].Renditions = time.Millisecond, nil
+		run.Uploads[4].Time = run.Uploads[3].Time
+		for index := 6; index < 9; index++ {
+			run.Uploads[index].Time = 18 * time.Second
+		}
+		addFault(run, record.RolePublisher, "publisher-1")
+		skipSegment(run, record.SkipGap)
+		run.Sessions[0].ReplayOffset = time.Second
+	}
+	resumeAt := func(resumeTime time.Duration) func(*record.Record) {
+		return func(run *record.Record) {
+			delayUntil(run, resumeTime)
+			run.Sessions[0].Events[5].Time = 10100 * time.Millisecond
+		}
+	}
+	reportEnd := editSession(func(session *record.Session) {
+		session.Events = slices.Insert(session.Events, 5, record.Event{Time: session.Events[5].Time, Type: record.EventEnd})
+	})
+	runRecordCases(t, []recordCase{
+		{"viewer follows the restart", applyAll(restartChannel, resumeAt(19*time.Second), reportEnd), nil},
+		{"viewer misses the restart", applyAll(restartChannel, resumeAt(24*time.Second), reportEnd), []string{check.SilentStall}},
+		{"viewer is not told of the end", applyAll(restartChannel, resumeAt(19*time.Second)), []string{check.SilentStall}},
+	})
+}
+
+func TestSlowReaderKeepsItsOrder(t *testing.T) {
+	readSlowly := applyAll(func(run *record.Record) { delayUntil(run, 20*time.Second) }, editSession(func(session *record.Session) { session.ReadsSlowly = true }))
+	runRecordCases(t, []recordCase{
+		{"pause", readSlowly, nil},
+		{"unmarked skip", applyAll(readSlowly, deleteSegment), []string{check.Order}},
+	})
 }

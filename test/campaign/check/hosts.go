@@ -15,6 +15,7 @@ const (
 	groupAudio        = "alternate_audio"
 	groupSubtitles    = "subtitles"
 	groupOperations   = "reused_stream"
+	groupSlowReader   = "slow_reader"
 	groupBackend      = "placed_by_backend"
 	groupSpeed        = "adjusted_speed"
 	groupWebTransport = "browser_webtransport"
@@ -29,6 +30,7 @@ var requiredHostChecks = map[string][]string{
 	string(record.HostGateway):    {Integrity, Order, SilentStall, Failover, LiveLag, Audio},
 	string(record.HostMobile):     {Integrity, Order, SilentStall, Failover, LiveLag, Token, Seek, Bystander},
 	groupOperations:               {Integrity, Order, SilentStall, LiveLag},
+	groupSlowReader:               {Integrity, Order},
 	groupBackend:                  {Integrity, Order, Failover},
 	groupSubtitles:                {Integrity},
 	string(record.HostSteeredHLS): {Integrity, Order, Failover, Audio},
@@ -52,6 +54,9 @@ func listHostGroups(session *record.Session) []string {
 	}
 	if session.IsPlacedByBackend {
 		groups = append(groups, groupBackend)
+	}
+	if session.ReadsSlowly {
+		groups = append(groups, groupSlowReader)
 	}
 	if session.ReusesStream {
 		groups = append(groups, groupOperations)
@@ -94,9 +99,12 @@ func (c *checker) checkSession(session *record.Session) {
 	c.checkSubtitles(session)
 	c.checkAbsence(session)
 	c.checkEnd(session)
-	if session.Host == record.HostBrowser {
+	switch {
+	case session.Host == record.HostBrowser:
 		c.checkBrowser(session)
-	} else {
+	case session.ReadsSlowly:
+		c.checkOrder(session)
+	default:
 		c.checkOrder(session)
 		for _, foreground := range splitAtBackgrounds(session) {
 			c.checkPlayback(foreground)

@@ -23,11 +23,14 @@ func (c *checker) forEachPause(session *record.Session, visit func(record.Interv
 	visit(record.Interval{Start: start, End: session.End})
 }
 
-// checkSilence requires a segment or an explanation every maxSilence, under any fault.
+// checkSilence requires a segment or an explanation every maxSilence, under any fault. An end explains the time until the channel starts again.
 func (c *checker) checkSilence(session *record.Session) {
 	c.forEachPause(session, func(pause record.Interval) {
 		c.CaseCounts[SilentStall]++
-		if excess := pause.End - pause.Start - maxSilence; excess > 0 {
+		if pause.End-pause.Start <= maxSilence {
+			return
+		}
+		if excess := pause.End - c.findRestartTime(session, pause) - maxSilence; excess > 0 {
 			c.addTimeViolation(SilentStall, pause, excess, "%s received nothing since %.2fs", describeSession(session), pause.Start.Seconds())
 		}
 	}, record.EventSegment, record.EventSkip, record.EventSkipNotice, record.EventRetryAfter, record.EventLate, record.EventUnreachable)

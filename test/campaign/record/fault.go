@@ -33,6 +33,14 @@ const (
 	FaultUpgrade FaultKind = "upgrade"
 )
 
+// The faults outside the deployment.
+const (
+	// FaultEncoderEnd, of RolePublisher, stops every encoder cleanly, which ends its channel, and starts it again.
+	FaultEncoderEnd FaultKind = "encoder_end"
+	// FaultAddressChange, of RoleViewer, gives the UDP sockets on clean links another public address, and then the former one. No viewer is notified.
+	FaultAddressChange FaultKind = "address_change"
+)
+
 // The faults of the roles that have a disk.
 const (
 	FaultOldDisk     FaultKind = "old_disk"

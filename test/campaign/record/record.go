@@ -23,6 +23,8 @@ const (
 	RoleShield    Role = "shield"
 	RoleSteering  Role = "steering"
 	RoleEdge      Role = "edge"
+	// RoleViewer is the viewers' network, which has no process.
+	RoleViewer Role = "viewer"
 )
 
 // Record is one run. Every time is a duration since the start of the run.

@@ -25,6 +25,8 @@ type Session struct {
 	IsPlacedByBackend bool `json:",omitempty"`
 	// ReusesStream is set if the session began with a seek, or a change of channel or tracks, on the stream of an earlier one.
 	ReusesStream bool `json:",omitempty"`
+	// ReadsSlowly is set if the application pauses between two reads. The times of its events then say nothing about their delivery.
+	ReadsSlowly bool `json:",omitempty"`
 	// TokenExpiries holds the expiry of each token that the application's callback returned, if they are short-lived.
 	TokenExpiries []time.Duration `json:",omitempty"`
 	// Backgrounds are the periods in which a mobile application was not in the foreground.
@@ -73,12 +75,14 @@ const (
 	EventUnreachable EventType = "unreachable"
 	// EventSkipNotice is a skip that a gateway reports to its application. The playlist marks it only with the next segment.
 	EventSkipNotice EventType = "skip_notice"
-	// EventEnd is the end of the channel, at which the viewer leaves.
+	// EventEnd is the end of the channel. The client package and the page wait for its restart, and the other hosts leave.
 	EventEnd EventType = "end"
 	// EventRestart is a browser's change to another engine or WebTransport session, which joins anew.
 	EventRestart EventType = "restart"
 	// EventPageSeek is a browser's seek by Distance backwards from Offset within Sequence. Without a Distance it returns to live.
 	EventPageSeek EventType = "page_seek"
+	// EventDiagnostic is an error that hls.js reports within a page. No check reads it.
+	EventDiagnostic EventType = "diagnostic"
 	// EventFailure is an answer that no correct server gives to this viewer. It ends the session.
 	EventFailure EventType = "failure"
 )

@@ -76,6 +76,11 @@ func (n *Node) beginFault(kind record.FaultKind, endTime time.Time, random *rand
 		return n.dropBothWays(testPrefix, formatLoss(faultLossPercent))
 	case record.FaultDelay:
 		return faultDelay.delayAddress(n.Host)
+	case record.FaultAddressChange:
+		return translateViewerAddress()
+	case record.FaultEncoderEnd:
+		restart := n.sandbox.options.StopEncoders()
+		return func() error { restart(); return nil }, nil
 	case record.FaultCPUOverload:
 		return n.overloadProcessor(random)
 	case record.FaultClockSkew:

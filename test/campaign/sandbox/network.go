@@ -21,9 +21,10 @@ const (
 	// LossyUserID is a user whose sockets to the nodes have LossyViewerAddress, for a program that cannot choose its source address.
 	LossyUserID = 65534
 
-	viewerPrefix      = "198.19.0.0/24"
-	testPrefix        = "198.18.0.0/15"
-	nodeAddressFormat = "198.18.0.%d"
+	translatedViewerAddress = "198.19.0.3"
+	viewerPrefix            = "198.19.0.0/24"
+	testPrefix              = "198.18.0.0/15"
+	nodeAddressFormat       = "198.18.0.%d"
 
 	lossyViewerPercent = 5
 	lossyUserTable     = 3
@@ -115,8 +116,20 @@ func runBatch(newCommand commandFactory, lines ...string) error {
 
 // addFilter drops the arriving packets that satisfy match. A filter on output would report an error to the sender.
 func addFilter(newCommand commandFactory, match string) (undoFunc, error) {
+	return addTable(newCommand, fmt.Sprintf("chain arrivals { type filter hook prerouting priority 0; %s drop; };", match))
+}
+
+// translateViewerAddress acts as a NAT that has replaced its mappings of the datagrams from ViewerAddress.
+func translateViewerAddress() (undoFunc, error) {
+	return addTable(exec.Command, fmt.Sprintf(
+		"chain departures { type filter hook postrouting priority 0; ip saddr %[1]s ip protocol udp ip saddr set %[2]s; }; "+
+			"chain arrivals { type filter hook prerouting priority 0; ip daddr %[1]s ip protocol udp drop; ip daddr %[2]s ip daddr set %[1]s; };",
+		ViewerAddress, translatedViewerAddress))
+}
+
+func addTable(newCommand commandFactory, chains string) (undoFunc, error) {
 	table := fmt.Sprintf("ip filter%d", filterCount.Add(1))
-	rules := fmt.Sprintf("table %s { chain arrivals { type filter hook prerouting priority 0; %s drop; }; }", table, match)
+	rules := fmt.Sprintf("table %s { %s }", table, chains)
 	remove := func() error { return runCommand(newCommand("nft", "delete table "+table)) }
 	return remove, runCommand(newCommand("nft", rules))
 }

@@ -54,6 +54,8 @@ type Options struct {
 	// Directory receives the configuration, the secrets, the logs and the publishers' events.
 	Directory string
 	Retention time.Duration
+	// StopEncoders performs record.FaultEncoderEnd.
+	StopEncoders func() (restart func())
 }
 
 // Sandbox is a deployment with a synthetic publisher and one for the encoders.
@@ -194,6 +196,14 @@ func (s *Sandbox) ListEventPaths() []string {
 // ListNodes returns the nodes that have one of roles or, without roles, all nodes.
 func (s *Sandbox) ListNodes(roles ...record.Role) []*Node {
 	return slices.DeleteFunc(slices.Clone(s.nodes), func(node *Node) bool { return len(roles) > 0 && !slices.Contains(roles, node.Role) })
+}
+
+// ListTargets returns the nodes that a fault of role can strike.
+func (s *Sandbox) ListTargets(role record.Role) []*Node {
+	if role == record.RoleViewer {
+		return []*Node{{Name: "viewers", Role: role, sandbox: s}}
+	}
+	return s.ListNodes(role)
 }
 
 // newStep returns a function that calls action concurrently for the nodes of ListNodes(roles...).

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -21,6 +22,8 @@ const (
 	decodedFrameCount = 20
 	// subtitleHours outlasts any run.
 	subtitleHours = 6
+	// encoderStopTimeout lets ffmpeg send its last segments and EXT-X-ENDLIST.
+	encoderStopTimeout = 3 * time.Second
 )
 
 // Container is a format of an encoder's segments.
@@ -50,7 +53,10 @@ func Encode(ctx context.Context, ingestURL string, container Container) error {
 	arguments := append(strings.Fields(fmt.Sprintf(encoderArguments, container.audioInputs)+" "+container.arguments), "-var_stream_map", container.streamMap,
 		"-hls_segment_filename", ingestURL+"/%v/%d"+container.extension, ingestURL+"/%v/index.m3u8")
 	if container == EncryptedMPEGTS {
-		keyArguments, err := rotateKeys(ctx)
+		// ffmpeg still reads the keys while it stops.
+		keyContext, removeKeys := context.WithCancel(context.WithoutCancel(ctx))
+		defer removeKeys()
+		keyArguments, err := rotateKeys(keyContext)
 		if err != nil {
 			return err
 		}
@@ -63,6 +69,7 @@ func Encode(ctx context.Context, ingestURL string, container Container) error {
 	for {
 		command := exec.CommandContext(ctx, "ffmpeg", append([]string{"-nostdin"}, arguments...)...)
 		command.Stdin = bytes.NewReader(subtitles)
+		command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(os.Interrupt) }, encoderStopTimeout
 		encoder, err := process.Start(command)
 		if err != nil {
 			return err

@@ -34,6 +34,8 @@ type Viewer struct {
 	// Subtitles is the language that a viewer of the client package selects, and Stream its stream if that outlasts the session.
 	Subtitles string
 	Stream    *SharedStream
+	// ReadPause is how long a viewer of the client package stops reading after each segment.
+	ReadPause time.Duration
 	// KeepsURLs makes a plain HTTP player retry the URLs of its first join after an error.
 	KeepsURLs bool
 	// IsPlacedByBackend makes a player of record.HostSteeredHLS join at an edge.
@@ -49,7 +51,7 @@ func (w *Workload) Watch(ctx context.Context, viewer Viewer) {
 	session := &record.Session{
 		Channel: viewer.Channel, Transport: viewer.Transport, ReplayOffset: viewer.ReplayOffset, IsLossy: viewer.LossyAddress.IsValid(),
 		Host: viewer.Host, Audio: viewer.Audio, Subtitles: viewer.Subtitles, MultiplexesAudio: viewer.MultiplexesAudio, AdjustsSpeed: viewer.AdjustsSpeed,
-		IsPlacedByBackend: viewer.IsPlacedByBackend, HomeRegion: w.newStreamOptions(viewer).RegionHint,
+		IsPlacedByBackend: viewer.IsPlacedByBackend, HomeRegion: w.newStreamOptions(viewer).RegionHint, ReadsSlowly: viewer.ReadPause > 0,
 	}
 	session.Start, session.ReusesStream = w.recorder.GetTime(), viewer.Stream != nil && viewer.Stream.stream != nil
 	addEvent := func(event record.Event) {
@@ -128,7 +130,7 @@ func (w *Workload) recordStream(ctx context.Context, viewer Viewer, shared *Shar
 			return err
 		}
 		if _, isEnd := received.(client.End); isEnd {
-			return errChannelEnded
+			addEvent(record.Event{Type: record.EventEnd})
 		}
 		if viewer.PlaysParts {
 			if err := parts.checkEvent(received); err != nil {
@@ -151,6 +153,9 @@ func (w *Workload) recordStream(ctx context.Context, viewer Viewer, shared *Shar
 			if err := shared.checkPosition(event); err != nil {
 				return err
 			}
+			if event.Type == record.EventSegment && viewer.ReadPause > 0 {
+				Sleep(ctx, viewer.ReadPause)
+			}
 		}
 	}
 }
@@ -169,6 +174,9 @@ func (w *Workload) convertEvent(received client.Event) record.Event {
 		}
 	case client.Skip:
 		return record.Event{Type: record.EventSkip, Sequence: event.First, LastSequence: event.Last, Detail: string(event.Reason)}
+	case client.End:
+		// The entry of an end has no media.
+		return record.Event{Type: record.EventSkip, Sequence: event.Sequence, LastSequence: event.Sequence, Detail: record.SkipGap}
 	case client.Jump:
 		return record.Event{Type: record.EventJump, Sequence: event.Sequence, Offset: event.Offset, Distance: event.Distance}
 	case client.EdgeChange:
