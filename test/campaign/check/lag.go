@@ -47,9 +47,9 @@ func (p *playhead) applyEvent(event record.Event) {
 	}
 }
 
-// listPlayedMedia returns the events that extend the viewer's buffer.
+// listPlayedMedia returns the events that extend the viewer's buffer. A page's segments have no play time, so only its picture counts.
 func listPlayedMedia(session *record.Session) []record.Event {
-	if len(session.Parts) > 0 {
+	if len(session.Parts) > 0 || session.Host == record.HostBrowser {
 		return session.Parts
 	}
 	return listEvents(session, record.EventSegment)

@@ -143,19 +143,21 @@ func (w *Workload) recordStream(ctx context.Context, viewer Viewer, shared *Shar
 		if change, isChange := received.(client.EdgeChange); isChange {
 			edge = w.edgeNames[change.Edge.String()]
 		}
-		if event := w.convertEvent(received); event.Type != "" {
-			event.Edge = edge
-			if segment, isSegment := received.(client.Segment); isSegment && viewer.Audio != "" {
-				event.Digest, event.AudioDigest = w.computeTrackDigests(viewer, segment)
-				event.SubtitleDigest = computeSubtitleDigest(segment)
-			}
-			addEvent(event)
-			if err := shared.checkPosition(event); err != nil {
-				return err
-			}
-			if event.Type == record.EventSegment && viewer.ReadPause > 0 {
-				Sleep(ctx, viewer.ReadPause)
-			}
+		event := w.convertEvent(received)
+		if event.Edge = edge; event.Type == "" {
+			continue
+		}
+		segment, isSegment := received.(client.Segment)
+		if isSegment && viewer.Audio != "" {
+			event.Digest, event.AudioDigest = w.computeTrackDigests(viewer, segment)
+			event.SubtitleDigest = computeSubtitleDigest(segment)
+		}
+		addEvent(event)
+		if err := shared.checkPosition(event); err != nil {
+			return err
+		}
+		if isSegment && viewer.ReadPause > 0 {
+			Sleep(ctx, viewer.ReadPause)
 		}
 	}
 }
