@@ -106,16 +106,12 @@ func newAligner(targetDuration time.Duration) *aligner {
 
 func (a *aligner) getMaxLateness() time.Duration { return max(maxLateness, 2*a.targetDuration) }
 
-// spansOutage reports whether part lasts longer than one missed keyframe explains.
+// spansOutage reports whether part is too long for an entry, and its playlist shows that the encoder has omitted a cut.
+// ffmpeg does so whenever it cannot begin an upload, and discards the keyframe there.
 func (a *aligner) spansOutage(part trackPart) bool {
-	return part.duration > getMaxDuration(2*a.targetDuration)
-}
-
-// isLate reports whether no earlier slot was created within about the duration of part.
-func (a *aligner) isLate(now time.Time, part trackPart) bool {
-	return !slices.ContainsFunc(a.slots, func(s *slot) bool {
-		return s.start+s.duration/2 < part.start && now.Sub(s.creationTime) < part.duration+a.targetDuration/2
-	})
+	multiple := part.duration.Round(part.usualDuration)
+	return part.usualDuration > 0 && multiple > part.usualDuration && part.duration > getMaxDuration(a.targetDuration) &&
+		((part.duration-multiple).Abs() < keyframeTolerance || part.duration > 2*max(part.usualDuration, a.targetDuration))
 }
 
 // addToSlot puts next into an existing slot or a new one, and returns that slot.
@@ -211,12 +207,17 @@ func (a *aligner) bridgeJump(now time.Time, next trackPart) {
 		a.beginEpoch()
 		return
 	}
-	// The tolerance keeps a jump of 4.02 s at two gaps of 2.01 s.
-	tolerance := a.targetDuration / 10
-	gapCount := int((jump - tolerance + a.targetDuration - 1) / a.targetDuration)
-	for range gapCount {
-		a.appendSlot(now, a.getEnd(), jump/time.Duration(gapCount))
+	for _, duration := range a.splitIntoGaps(jump) {
+		a.appendSlot(now, a.getEnd(), duration)
 	}
+}
+
+// splitIntoGaps returns equal durations that add up to total, which is at least half the target duration.
+func (a *aligner) splitIntoGaps(total time.Duration) []time.Duration {
+	// The tolerance keeps 4.02 s at two gaps of 2.01 s.
+	tolerance := a.targetDuration / 10
+	gapCount := (total - tolerance + a.targetDuration - 1) / a.targetDuration
+	return slices.Repeat([]time.Duration{total / gapCount}, int(gapCount))
 }
 
 func (a *aligner) beginEpoch() {

@@ -94,23 +94,20 @@ func (a *assembler) addText(now time.Time, segment *parsedSegment) {
 // addParts splits an overlong clip and aligns each part. A part that follows a missing keyframe becomes a gap.
 func (a *assembler) addParts(now time.Time, whole trackPart) (err error) {
 	missingFrames := whole.clip.ListMissingFrames()
-	// An opaque segment shows an outage only by a duration that the one before it did not have. Twice that can
-	// also be a missed keyframe, unless it is late.
-	isOpaqueOutage := whole.isOpaque && whole.previousDuration > 0 && (whole.duration > 2*whole.previousDuration && a.aligner.spansOutage(whole) ||
-		a.aligner.isLate(now, whole) && (whole.duration-2*whole.previousDuration).Abs() < keyframeTolerance && whole.duration > getMaxDuration(a.aligner.targetDuration))
-	isDamaged := len(missingFrames) > 0 || isOpaqueOutage
+	isDamaged := len(missingFrames) > 0 || whole.isOpaque && a.aligner.spansOutage(whole)
 	if !isDamaged || len(a.aligner.slots) == 0 {
-		a.aligner.targetDuration = a.target.addSegment(whole.start, whole.duration, a.target.inferUsualDuration(whole, missingFrames))
+		whole.usualDuration = a.target.inferUsualDuration(whole, missingFrames)
+		a.aligner.targetDuration = a.target.addSegment(whole.start, whole.duration, whole.usualDuration)
 		// The duration of a damaged first segment can be that of an outage, so the first intact one replaces it.
 		if isDamaged {
 			a.target.reset()
 		}
 	}
 	parts := whole.splitParts(a.getPartDuration())
-	if isOpaqueOutage && whole.duration > getMaxDuration(a.aligner.targetDuration) || isDamaged && whole.isEncrypted() && a.aligner.spansOutage(whole) {
+	if isDamaged && whole.isEncrypted() && a.aligner.spansOutage(whole) {
 		parts, err = nil, fmt.Errorf("encrypted segment of %v cannot be split, so it is a gap; ffmpeg sends one without keyframes after an outage", whole.duration)
-		gap, gapCount := whole.withClip(nil), (whole.duration+a.aligner.targetDuration*9/10)/a.aligner.targetDuration
-		for gap.duration = whole.duration / gapCount; gapCount > 0; gapCount-- {
+		gap := whole.withClip(nil)
+		for _, gap.duration = range a.aligner.splitIntoGaps(whole.duration) {
 			parts, gap.start, gap.segmentTags = append(parts, gap), gap.getEnd(), segmentTags{}
 		}
 	}

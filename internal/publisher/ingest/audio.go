@@ -78,7 +78,7 @@ func (a *aligner) distributeAudio(now time.Time, partDuration time.Duration) {
 		for _, queued := range a.audioQueue {
 			for _, part := range queued.splitParts(partDuration) {
 				// ffmpeg stretches the frame before an outage over all of it. Gaps then cover the rest.
-				if part.duration > getMaxDuration(a.targetDuration) && !part.isEncrypted() || a.spansOutage(part) && part.duration > 2*part.previousDuration && part.previousDuration > 0 {
+				if part.duration > getMaxDuration(a.targetDuration) && !part.isEncrypted() || a.spansOutage(part) {
 					part.duration = a.targetDuration
 				}
 				parts = append(parts, queuedAudio{part, queued.arrivalTime})

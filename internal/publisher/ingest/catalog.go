@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -19,8 +20,6 @@ const (
 	maxPendingCount = 256
 	// pendingTimeout is how long such a segment waits.
 	pendingTimeout = 30 * time.Second
-	// Playlists that arrive within maxUploadSkew, half of the shortest segment duration, end at the same media time.
-	maxUploadSkew = 250 * time.Millisecond
 )
 
 // upload is a complete file from the encoder.
@@ -35,6 +34,7 @@ type trackSegment struct {
 	upload
 	track       string
 	listing     listedSegment
+	clock       *playlistClock
 	initSection []byte
 	// hasNoVideo is what the multivariant playlist says.
 	hasNoVideo bool
@@ -48,8 +48,11 @@ type multivariant struct {
 // catalog matches segments with the playlists that list them, which arrive in either order. Its tables are keyed by path.
 type catalog struct {
 	listings      map[string]listing
+	clocks        map[string]*playlistClock
 	multivariants map[string]multivariant
-	initSections  map[string]upload
+	// infersLadder means that the encoder is known to send no multivariant playlist.
+	infersLadder bool
+	initSections map[string]upload
 	// replacedInits holds the initialization sections of which a new version is being uploaded.
 	replacedInits map[string]bool
 	pending       []upload
@@ -57,7 +60,7 @@ type catalog struct {
 
 func newCatalog() *catalog {
 	return &catalog{
-		listings: make(map[string]listing), multivariants: make(map[string]multivariant),
+		listings: make(map[string]listing), clocks: make(map[string]*playlistClock), multivariants: make(map[string]multivariant),
 		initSections: make(map[string]upload), replacedInits: make(map[string]bool),
 	}
 }
@@ -155,18 +158,31 @@ func (c *catalog) takeEncryptedInits() (inits []upload) {
 	return inits
 }
 
-// getReadyTime returns until when a listed file waits for the multivariant playlist, which
-// alone says whether an opaque track has video. ffmpeg sends it after the first segments. A track that stays alone has video.
+// getReadyTime returns until when a listed file waits. Only the multivariant playlist says whether an opaque track has video, and
+// which language a track has. ffmpeg sends it after the first segments, and repeats it for a publisher that has missed it.
 func (c *catalog) getReadyTime(listed listing) time.Time {
-	if !listed.isOpaque || c.findMultivariant(listed.track) != "" {
+	clock := listed.clock
+	if clock == nil || clock.missedCount == 0 && !listed.isOpaque {
 		return time.Time{}
 	}
-	for _, other := range c.listings {
-		if other.track != listed.track && other.updateTime.After(listed.beginTime.Add(-maxLateness)) {
-			return listed.beginTime.Add(videoTimeout)
+	lastUpdateTime, timeout := clock.updateTime, min(cmp.Or(listed.usualDuration, listed.duration), maxLateness)
+	for track, other := range c.clocks {
+		if track != listed.track && other.updateTime.After(clock.beginTime.Add(-maxLateness)) {
+			timeout = videoTimeout
+		}
+		if other.updateTime.After(lastUpdateTime) {
+			lastUpdateTime = other.updateTime
 		}
 	}
-	return listed.beginTime.Add(min(listed.duration, maxLateness))
+	switch {
+	case c.findMultivariant(listed.track) == "" && (clock.missedCount == 0 || !c.infersLadder):
+		return clock.beginTime.Add(timeout)
+	case listed.isOpaque && !clock.isExact:
+		// The playlists of an encoder that sends a backlog end at different times until it pauses.
+		return clock.beginTime.Add(min(lastUpdateTime.Sub(clock.beginTime)+maxUploadSkew, reorderWindow))
+	default:
+		return time.Time{}
+	}
 }
 
 // getDeadline returns the next time after now at which takeSegments can have a result without another upload.
@@ -185,7 +201,7 @@ func (c *catalog) getDeadline(now time.Time) (time.Time, bool) {
 
 func (c *catalog) resolveSegment(now time.Time, file upload) (trackSegment, bool) {
 	listed, ok := c.listings[file.path]
-	segment := trackSegment{upload: file, track: listed.track, listing: listed.listedSegment, hasNoVideo: c.findLadder(listed.track).declaresNoVideo(listed.track)}
+	segment := trackSegment{upload: file, track: listed.track, listing: listed.listedSegment, clock: listed.clock, hasNoVideo: c.findLadder(listed.track).declaresNoVideo(listed.track)}
 	if classifyFile(file) == kindFMP4 || listed.isOpaque && listed.initPath != "" {
 		segment.initSection = c.initSections[listed.initPath].body
 		ok = ok && segment.initSection != nil && !c.replacedInits[listed.initPath]
@@ -193,6 +209,7 @@ func (c *catalog) resolveSegment(now time.Time, file upload) (trackSegment, bool
 	if !ok || listed.isUsed && listed.updateTime.Before(file.arrivalTime) || now.Before(c.getReadyTime(listed)) {
 		return segment, false
 	}
+	c.alignClock(now, listed.track, listed.clock)
 	segment.listing.keys = listed.keySet.formatTags(listed.sequence, segment.initSection != nil)
 	// Some packagers list a clear initialization section after the key.
 	if classifyFile(c.initSections[listed.initPath]) != kindInitSection {

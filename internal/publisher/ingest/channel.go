@@ -222,13 +222,14 @@ func (c *channel) getMediaDeadline() (time.Time, bool) {
 }
 
 func (c *channel) getDeadline(now time.Time) (time.Time, bool) {
-	if deadline, ok := c.getMediaDeadline(); ok {
-		return deadline, true
+	deadline, ok := c.getMediaDeadline()
+	if !ok {
+		deadline, ok = c.getEndTime()
 	}
-	if endTime, ok := c.getEndTime(); ok {
-		return endTime, true
+	if readyTime, isWaiting := c.catalog.getDeadline(now); isWaiting && (!ok || readyTime.Before(deadline)) {
+		return readyTime, true
 	}
-	return c.catalog.getDeadline(now)
+	return deadline, ok
 }
 
 func (c *channel) submitOutputs(now time.Time) {
@@ -243,6 +244,12 @@ func (c *channel) submitOutputs(now time.Time) {
 		}
 		if err := c.submitOutput(next); err != nil {
 			errs = append(errs, fmt.Errorf("segment is lost: %w", err))
+		}
+	}
+	if len(outputs) > 0 && len(c.catalog.multivariants) == 0 && !c.catalog.infersLadder {
+		c.catalog.infersLadder = true
+		if err := c.saveState(); err != nil {
+			errs = append(errs, err)
 		}
 	}
 	for _, err := range errs {

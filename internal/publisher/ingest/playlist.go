@@ -17,6 +17,8 @@ const (
 	// maxPlaylistLength holds an event playlist of two days.
 	maxPlaylistLength = 8 << 20
 	dateRangeTag      = "#EXT-X-DATERANGE"
+	// usualDurationSampleCount is how many segments precede the newest in ffmpeg's default playlist.
+	usualDurationSampleCount = 4
 )
 
 var (
@@ -62,8 +64,8 @@ type segmentTags struct {
 	// programTime is zero if the playlist gives none.
 	programTime     time.Time
 	isDiscontinuity bool
-	// previousDuration is the duration of the segment that the playlist lists before this one, or 0.
-	previousDuration time.Duration
+	// usualDuration is the median of the last few durations before this one and since a discontinuity, or 0.
+	usualDuration time.Duration
 	// isLast means that EXT-X-ENDLIST follows.
 	isLast bool
 	// tags holds the lines to pass through.
@@ -90,6 +92,7 @@ func isMultivariantPlaylist(body string) bool {
 func parseMediaPlaylist(file upload) (parsed mediaPlaylist, err error) {
 	var next listedSegment
 	var isByteRange bool
+	var durations []time.Duration
 	for line := range strings.Lines(string(file.body)) {
 		line = strings.TrimSpace(line)
 		switch name, value, _ := strings.Cut(line, ":"); {
@@ -115,7 +118,13 @@ func parseMediaPlaylist(file upload) (parsed mediaPlaylist, err error) {
 		case isByteRange:
 			return mediaPlaylist{}, fmt.Errorf("segment %q must be a whole file", path.Base(line))
 		default:
-			next.path = resolvePath(file.path, line)
+			if next.path = resolvePath(file.path, line); next.isDiscontinuity {
+				durations = nil
+			}
+			if len(durations) > 0 {
+				next.usualDuration = slices.Sorted(slices.Values(durations))[(len(durations)-1)/2]
+			}
+			durations = append(durations[max(0, len(durations)+1-usualDurationSampleCount):], next.duration)
 			parsed.segments, next = append(parsed.segments, next), next.newSuccessor()
 		}
 	}
@@ -155,7 +164,7 @@ func (s *listedSegment) readTag(playlistPath, name, value string) bool {
 func (s *listedSegment) newSuccessor() listedSegment {
 	return listedSegment{
 		initPath: s.initPath, sequence: s.sequence + 1, start: s.start + s.duration, keySet: s.keySet, initKeySet: s.initKeySet,
-		segmentTags: segmentTags{previousDuration: s.duration, programTime: advanceTime(s.programTime, s.duration), isOpaque: s.isOpaque},
+		segmentTags: segmentTags{programTime: advanceTime(s.programTime, s.duration), isOpaque: s.isOpaque},
 	}
 }
 

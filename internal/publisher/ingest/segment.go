@@ -63,7 +63,7 @@ func newOpaqueClip(segment trackSegment) (*remux.Clip, error) {
 	if segment.initSection != nil {
 		container = media.ContainerFMP4
 	}
-	return remux.NewOpaqueClip(container, segment.initSection, segment.body, container <= media.ContainerFMP4 && !segment.hasNoVideo, segment.listing.start, segment.listing.duration), nil
+	return remux.NewOpaqueClip(container, segment.initSection, segment.body, container <= media.ContainerFMP4 && !segment.hasNoVideo, segment.listing.start+segment.clock.offset, segment.listing.duration), nil
 }
 
 // isListedDurationBetter reports whether a playlist knows how long the last frame

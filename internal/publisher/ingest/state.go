@@ -33,9 +33,10 @@ type channelState struct {
 	Ladders      map[string]ladder `json:"ladders,omitempty"`
 	InitSections map[string][]byte `json:"init_sections"`
 	// LastEntry and EndedTracks are set only between a shutdown and the next start, so that the stream can still end.
-	LastEntry   *publisher.Submission `json:"last_entry,omitempty"`
-	EndedTracks []string              `json:"ended_tracks,omitempty"`
-	EmbedsAudio bool                  `json:"embeds_audio,omitempty"`
+	LastEntry    *publisher.Submission `json:"last_entry,omitempty"`
+	EndedTracks  []string              `json:"ended_tracks,omitempty"`
+	EmbedsAudio  bool                  `json:"embeds_audio,omitempty"`
+	InfersLadder bool                  `json:"infers_ladder,omitempty"`
 	// Checksum is last, and covers the other fields. It is nil in a file of the first release.
 	Checksum *uint32 `json:"checksum,omitempty"`
 }
@@ -53,7 +54,7 @@ func (c *channel) getStatePath() string {
 }
 
 func (c *channel) saveState() error {
-	state := channelState{Version: stateVersion, EmbedsAudio: c.embedsAudio, Ladders: make(map[string]ladder), InitSections: make(map[string][]byte)}
+	state := channelState{Version: stateVersion, EmbedsAudio: c.embedsAudio, InfersLadder: c.catalog.infersLadder, Ladders: make(map[string]ladder), InitSections: make(map[string][]byte)}
 	for path, declared := range c.catalog.multivariants {
 		state.Ladders[path] = declared.ladder
 	}
@@ -92,7 +93,7 @@ func (c *channel) loadState() error {
 	if state.Checksum != nil && *state.Checksum != computeChecksum(data) {
 		return fmt.Errorf("%s: content does not match its checksum", c.getStatePath())
 	}
-	c.embedsAudio = state.EmbedsAudio
+	c.embedsAudio, c.catalog.infersLadder = state.EmbedsAudio, state.InfersLadder || state.LastEntry != nil && len(state.Ladders) == 0
 	if len(state.Ladder) > 0 {
 		c.catalog.addMultivariant(unknownPlaylistPath, c.migrateLadder(ladder{Variants: state.Ladder}), time.Time{})
 	}

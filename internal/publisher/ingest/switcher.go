@@ -42,12 +42,10 @@ type span struct{ start, end time.Duration }
 
 // passedTrack describes a track's last upload from the encoder on air.
 type passedTrack struct {
-	sequence uint64
-	period   int
-	end      time.Duration
-	// listedOffset is the media time minus the playlist's, by which opaque segments continue a clear lead.
-	listedOffset time.Duration
-	arrivalTime  time.Time
+	sequence    uint64
+	period      int
+	end         time.Duration
+	arrivalTime time.Time
 	// spans holds the times of the last audio uploads in period.
 	spans []span
 }
@@ -163,10 +161,6 @@ func (s *switcher) matchRun(segment trackSegment) (*parsedSegment, *run, error) 
 		// Packed audio without a timestamp begins with the video that waits for it.
 		expectedStart = pending.start
 	}
-	if segment.listing.isOpaque {
-		s.realignRendition(segment)
-		segment.listing.start += s.passed[segment.track].listedOffset
-	}
 	parsed, err := parseSegment(segment, expectedStart)
 	if err != nil {
 		return nil, nil, err
@@ -194,30 +188,13 @@ func (s *switcher) matchRun(segment trackSegment) (*parsedSegment, *run, error) 
 	return parsed, match, err
 }
 
-// realignRendition advances an opaque rendition that arrives regularly and with another, but whole segments behind it. Its times
-// come from its first playlist, which can have arrived in a burst after an outage.
-func (s *switcher) realignRendition(segment trackSegment) {
-	current, now, duration := s.findRunOnAir(segment.track), segment.arrivalTime, segment.listing.duration
-	if current == nil || !current.isLead || (now.Sub(current.arrivalTime)-duration).Abs() >= maxUploadSkew {
-		return
-	}
-	for track := range s.runs {
-		other := s.findRunOnAir(track)
-		if other == nil || !other.isLead || now.Sub(other.arrivalTime) >= duration+maxUploadSkew {
-			continue
-		}
-		lag := other.end + now.Sub(other.arrivalTime) - current.end - duration
-		if shift := lag.Round(duration); shift > 0 && (lag-shift).Abs() < maxUploadSkew {
-			passed := s.passed[segment.track]
-			passed.listedOffset += shift
-			s.passed[segment.track], current.end = passed, current.end+shift
-		}
-	}
-}
-
+// isContinuedBy goes by timestamps. An opaque segment has only those of its playlistClock, which can be corrected.
 func (r *run) isContinuedBy(segment *parsedSegment) bool {
+	if segment.part.isOpaque {
+		return segment.listing.sequence == r.sequence+1
+	}
 	return segment.isMarkedSuccessor(r.sequence) ||
-		isNear(r.end, segment.part.start, min(r.duration, segment.part.duration)) && (r.continuityCount < minContinuityCount || segment.part.isOpaque || r.hasCountersOf(segment.body))
+		isNear(r.end, segment.part.start, min(r.duration, segment.part.duration)) && (r.continuityCount < minContinuityCount || r.hasCountersOf(segment.body))
 }
 
 // isMarkedSuccessor reports whether the playlist has only a discontinuity between the segment with sequence and s.
@@ -364,7 +341,7 @@ func (s *switcher) recordPassed(now time.Time, segment *parsedSegment) {
 		s.assembler.burstTime = now
 	}
 	if !part.isOpaque {
-		last.listedOffset = part.start - segment.listing.start
+		segment.clock.offset, segment.clock.isExact = part.start-segment.listing.start, true
 	}
 	if !s.isLead(segment) {
 		last.spans = append(last.spans[max(0, len(last.spans)+1-maxListedSegments):], span{part.start, part.getEnd()})

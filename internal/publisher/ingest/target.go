@@ -34,8 +34,8 @@ func (e *targetEstimator) inferUsualDuration(segment trackPart, missingFrames []
 	switch {
 	case len(missingFrames) > 0 && missingFrames[0] >= e.minimum*3/4 && hasRegularIntervals(missingFrames, segment.duration):
 		return missingFrames[0]
-	case segment.previousDuration > 0:
-		return segment.previousDuration
+	case segment.usualDuration > 0:
+		return segment.usualDuration
 	case !segment.hasVideo():
 		// Audio shows no outage. It needs no keyframes, so it is split until long segments recur.
 		return segment.clip.Split(e.minimum, getMaxDuration(e.minimum))[0].GetDuration()
