@@ -2,7 +2,6 @@ package loadgen
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/history"
@@ -33,20 +32,27 @@ type Handoff struct {
 	JoinLag time.Duration
 	// LinkPacketCount is the number of packets for which the link has drawn loss and jitter.
 	LinkPacketCount int
-	// Reply came from the node Steering, and reached the viewer at ReplyArrival.
-	Reply        []byte
-	Steering     int
+	// Packets are steering's replies and symbols, including those that are still on the link. SentBytes also counts the lost ones.
+	Packets   []HandoffPacket
+	SentBytes int64
+	// ReplyArrival is when the viewer got its ticket.
 	ReplyArrival time.Duration
 }
 
-// pendingHandoff is the state of a viewer that may still be handed off. Its join is
-// observed by the generator that keeps it, so the event waits here.
+// HandoffPacket is a datagram from the node Steering that reaches the viewer at Arrival.
+type HandoffPacket struct {
+	Steering int
+	Arrival  time.Duration
+	Datagram []byte
+}
+
+// pendingHandoff is the state of a viewer that may still be handed off.
 type pendingHandoff struct {
-	joinEvent       history.Event
+	// events holds the join and the media from steering, which only the generator that keeps the viewer observes.
+	events          []history.Event
 	sessionID       wire.SessionID
 	linkPacketCount int
-	// delivery is the packet that the viewer is handling.
-	delivery packet
+	packets         []HandoffPacket
 }
 
 // AcceptHandoff continues a viewer of another generator. It waits while the viewer's shard is behind.
@@ -61,8 +67,19 @@ func (g *Generator) AcceptHandoff(ctx context.Context, handoff *Handoff) {
 func (v *emulatedViewer) finishHandoff() {
 	if pending := v.pending; pending != nil {
 		v.pending = nil
-		v.shard.observer.observeEvent(&v.observed, &pending.joinEvent)
+		for index := range pending.events {
+			v.shard.observer.observeEvent(&v.observed, &pending.events[index])
+		}
 	}
+}
+
+func (v *emulatedViewer) observeEvent(event *history.Event) {
+	if v.pending != nil && (event.Kind == history.KindJoin || event.Kind == history.KindPart || event.Kind == history.KindSegment) {
+		v.pending.events = append(v.pending.events, *event)
+		return
+	}
+	v.finishHandoff()
+	v.shard.observer.observeEvent(&v.observed, event)
 }
 
 func (v *emulatedViewer) countLinkPacket() {
@@ -78,11 +95,14 @@ func (v *emulatedViewer) routeToEdge(edge *server) {
 		v.finishHandoff()
 		return
 	}
+	for index := range pending.events {
+		v.sentBytes += pending.events[index].SentBytes
+	}
 	router.SendHandoff(edge.node, &Handoff{
 		ViewerID: visit.id, LinkSeed: visit.linkSeed, Join: visit.join, Leave: visit.leave, LinkStart: visit.linkStart,
 		ReplayOffset: visit.replayOffset, Region: visit.region, Link: visit.link, Channel: visit.channel,
-		SessionID: pending.sessionID, JoinLag: pending.joinEvent.Lag, LinkPacketCount: pending.linkPacketCount,
-		Reply: slices.Clone(pending.delivery.getDatagram()), Steering: pending.delivery.message.server.node, ReplyArrival: v.clock,
+		SessionID: pending.sessionID, JoinLag: pending.events[0].Lag, LinkPacketCount: pending.linkPacketCount,
+		Packets: pending.packets, SentBytes: v.sentBytes, ReplyArrival: v.clock,
 	})
 	v.pending, v.discardsOutput, v.leaveTime = nil, true, v.clock
 }
@@ -96,7 +116,7 @@ func (s *shard) resumeHandoffs() error {
 	return nil
 }
 
-// resumeViewer repeats the viewer's join without sending anything, and then gives it the reply.
+// resumeViewer repeats the viewer's join with the packets that it has already caused.
 func (s *shard) resumeViewer(handoff *Handoff) error {
 	v, err := s.createViewer(&visit{
 		id: handoff.ViewerID, linkSeed: handoff.LinkSeed, join: handoff.Join, leave: handoff.Leave, linkStart: handoff.LinkStart,
@@ -107,20 +127,18 @@ func (s *shard) resumeViewer(handoff *Handoff) error {
 	}
 	joinEvent := v.startJoinEvent()
 	joinEvent.Lag = handoff.JoinLag
-	s.observer.observeEvent(&v.observed, joinEvent)
+	v.observeEvent(joinEvent)
 
-	v.discardsOutput, v.nextSessionID = true, handoff.SessionID
-	v.machine.Start(v.clock)
-	for deadline := v.machine.GetDeadline(); deadline > v.clock && deadline < handoff.ReplyArrival; deadline = v.machine.GetDeadline() {
-		v.clock = deadline
-		v.machine.HandleTimeout(v.clock)
-	}
-	v.discardsOutput, v.clock = false, handoff.ReplyArrival
+	v.nextSessionID, v.repeatEndTime, v.sentBytes = handoff.SessionID, handoff.ReplyArrival, handoff.SentBytes
 	// Reusing the draws that delivered the reply would spare the next packets their loss.
 	for range handoff.LinkPacketCount {
-		v.link.SendUpstream(v.clock)
+		v.link.SendUpstream(handoff.ReplyArrival)
 	}
-	v.machine.HandleDatagram(v.clock, s.network.servers[handoff.Steering].getPeerID(), handoff.Reply)
-	v.scheduleWakeUp(min(v.machine.GetDeadline(), v.leaveTime))
+	for _, received := range handoff.Packets {
+		message := s.copyMessage(&s.network.servers[received.Steering], received.Datagram)
+		v.inbox.pushPacket(packet{arrival: received.Arrival, message: message, length: uint16(len(received.Datagram))})
+	}
+	v.machine.Start(v.clock)
+	v.runUntil(handoff.ReplyArrival)
 	return nil
 }

@@ -48,7 +48,7 @@ func (v *emulatedViewer) SendDatagram(to viewer.PeerID, datagram []byte) {
 		v.routeToEdge(server)
 	}
 	switch {
-	case server == nil || v.discardsOutput:
+	case server == nil || v.discardsOutput || !server.isEdge && v.clock <= v.repeatEndTime:
 	case v.browserSessions != nil:
 		v.sendOverSession(server, datagram)
 	default:
@@ -93,7 +93,7 @@ func (v *emulatedViewer) HandleEvent(source viewer.Event) {
 		event.Error = source.Err.Error()
 	default:
 	}
-	v.shard.observer.observeEvent(&v.observed, event)
+	v.observeEvent(event)
 	if kind == history.KindSegment {
 		v.followsLinkLoss, v.dropCountSinceSegment = false, 0
 		v.delayTolerance = max(0, v.link.GetRTT()/2-maxLoopDelay-v.shard.config.TimerSlack)
@@ -131,7 +131,6 @@ func (v *emulatedViewer) ReleaseSessionID(id wire.SessionID) { delete(v.shard.se
 
 // startEvent returns the shard's scratch event with the fields that all kinds share.
 func (v *emulatedViewer) startEvent(kind history.Kind) *history.Event {
-	v.finishHandoff()
 	event := &v.shard.event
 	*event = history.Event{
 		Kind: kind, Viewer: v.visit.id, Time: v.clock, Lag: max(0, v.shard.getTime()-v.clock-v.delayTolerance), Edge: history.NoEdge,

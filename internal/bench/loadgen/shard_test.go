@@ -201,12 +201,36 @@ func TestOnlyPlayingViewersWaitInTheBacklog(t *testing.T) {
 func TestAcceptedHandoffContinuesItsSession(t *testing.T) {
 	s := newTestShard(t)
 	session := s.session + 1
-	s.generator.AcceptHandoff(t.Context(), &Handoff{ViewerID: 7, Leave: never, SessionID: session, ReplyArrival: 20 * millisecond})
+	s.generator.AcceptHandoff(t.Context(), &Handoff{
+		ViewerID: 7, Leave: never, SessionID: session, ReplyArrival: 20 * millisecond, Packets: []HandoffPacket{{Arrival: 20 * millisecond, Datagram: []byte{0}}},
+	})
 	if err := s.startDueViewers(); err != nil {
 		t.Fatal(err)
 	}
 	if resumed := s.sessions[session]; resumed == nil || resumed.visit.id != 7 || resumed.clock != 20*millisecond {
 		t.Errorf("session %d belongs to %+v, expected viewer 7 at 20ms", session, resumed)
+	}
+}
+
+// remoteRouter takes every edge for one of another machine.
+type remoteRouter struct{ handoffs []*Handoff }
+
+func (*remoteRouter) IsLocal(int) bool { return false }
+
+func (r *remoteRouter) SendHandoff(_ int, handoff *Handoff) { r.handoffs = append(r.handoffs, handoff) }
+
+func TestViewerWithAPartFromSteeringIsHandedOff(t *testing.T) {
+	s, router := newTestShard(t), new(remoteRouter)
+	s.config.Router = router
+	s.viewer.endVisit()
+	testutil.RequireSuccess(t, s.startViewer(&visit{leave: never}))
+	for session, v := range s.sessions {
+		s.routeMessage(s.buildBurst(s.plan.ListNodes(scenario.RoleSteering, 0)[0], session, 2), 0)
+		v.HandleEvent(viewer.Event{Kind: viewer.EventPart, Sequence: 1, Length: 2, Data: []byte{0}})
+		v.SendDatagram(s.network.servers[nearEdge].getPeerID(), nil)
+	}
+	if len(router.handoffs) != 1 || len(router.handoffs[0].Packets) != 2 || router.handoffs[0].SentBytes < 2*datagramLength {
+		t.Errorf("got the handoffs %v, expected one with steering's 2 packets and their bytes", router.handoffs)
 	}
 }
 

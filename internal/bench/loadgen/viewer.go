@@ -64,8 +64,10 @@ type emulatedViewer struct {
 
 	// pending is nil once the viewer is certain to stay on this generator.
 	pending *pendingHandoff
-	// discardsOutput discards the viewer's datagrams and events: after a handoff, and while one is resumed.
+	// discardsOutput discards the viewer's datagrams and events after a handoff.
 	discardsOutput bool
+	// Another generator has already sent the viewer's requests to steering until repeatEndTime.
+	repeatEndTime time.Duration
 	// nextSessionID, if not 0, is the ID that a resumed join had.
 	nextSessionID wire.SessionID
 
@@ -83,11 +85,10 @@ func (s *shard) startViewer(visit *visit) error {
 	if err != nil {
 		return err
 	}
-	if event := v.startJoinEvent(); s.config.Router == nil {
-		s.observer.observeEvent(&v.observed, event)
-	} else {
-		v.pending = &pendingHandoff{joinEvent: *event}
+	if s.config.Router != nil {
+		v.pending = new(pendingHandoff)
 	}
+	v.observeEvent(v.startJoinEvent())
 	v.machine.Start(v.clock)
 	v.scheduleWakeUp(min(v.machine.GetDeadline(), v.leaveTime))
 	return nil
@@ -96,7 +97,8 @@ func (s *shard) startViewer(visit *visit) error {
 func (s *shard) createViewer(visit *visit) (*emulatedViewer, error) {
 	v := &emulatedViewer{
 		shard: s, port: s.ports[s.createdViewerCount%len(s.ports)], visit: visit, clock: visit.join, leaveTime: min(visit.leave, s.plan.Duration), wakeSlot: notScheduled,
-		region: int(visit.region), link: netem.NewLink(&s.network.linkClasses[visit.link], visit.linkSeed, visit.linkStart),
+		repeatEndTime: math.MinInt64,
+		region:        int(visit.region), link: netem.NewLink(&s.network.linkClasses[visit.link], visit.linkSeed, visit.linkStart),
 	}
 	channel := s.plan.Channels[visit.channel].Name
 	token, err := auth.MintToken(s.config.TokenKey, auth.Claims{
@@ -165,9 +167,6 @@ func (v *emulatedViewer) deliverPacket(packet packet) {
 	if server == v.edge {
 		v.edgeDropCount = 0
 	}
-	if v.pending != nil {
-		v.pending.delivery = packet
-	}
 	v.sendLag = 0
 	if datagram := packet.getDatagram(); !udp.IsQUICPacket(datagram) {
 		v.machine.HandleDatagram(v.clock, server.getPeerID(), datagram)
@@ -188,7 +187,7 @@ func (v *emulatedViewer) scheduleWakeUp(due time.Duration) {
 func (v *emulatedViewer) endVisit() {
 	v.machine.Stop(v.clock)
 	if !v.discardsOutput {
-		v.shard.observer.observeEvent(&v.observed, v.startEvent(history.KindLeave))
+		v.observeEvent(v.startEvent(history.KindLeave))
 	}
 	for v.inbox.getNextArrival() != never {
 		v.shard.releaseMessage(v.inbox.popPacket().message)
@@ -213,6 +212,9 @@ func (v *emulatedViewer) passDownstream(packet packet, departure, faultDelay tim
 		return
 	}
 	packet.arrival = arrival + v.getRegionDelay(server) + faultDelay
+	if v.pending != nil {
+		v.pending.packets = append(v.pending.packets, HandoffPacket{server.node, packet.arrival, slices.Clone(packet.getDatagram())})
+	}
 	packet.message.referenceCount++
 	v.inbox.pushPacket(packet)
 	v.scheduleWakeUp(packet.arrival)
