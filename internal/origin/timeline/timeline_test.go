@@ -204,6 +204,33 @@ func TestLostEntriesKeepTheirSequenceNumbers(t *testing.T) {
 	}
 }
 
+func TestShieldEndChangesOnlyALogThatLacksItsEntry(t *testing.T) {
+	savedAt := time.Unix(1_800_000_000, 0)
+	for name, testCase := range map[string]struct {
+		status           upload.ChannelStatus
+		expectedGapCount int
+	}{
+		"the same upload":         {upload.ChannelStatus{LastSequence: 2, SavedAt: savedAt}, 0},
+		"another upload":          {upload.ChannelStatus{LastSequence: 2, SavedAt: savedAt.Add(1)}, 2},
+		"a later sequence number": {upload.ChannelStatus{LastSequence: 5, SavedAt: savedAt}, 4},
+	} {
+		state := newState(t, newEntry(1, 1, "a"))
+		epoch := NewCommand(3, nil, time.Hour)
+		epoch.ShieldEnds = state.ListShieldEnds(map[string]upload.ChannelStatus{"match": testCase.status})
+		epoch.ShieldPosition = uint64(savedAt.Add(3 * time.Hour).UnixMicro())
+		state.Apply(&Command{Entries: []upload.Entry{newEntry(1, 2, "b"), newEntry(1, 3, "c")}, SavedAt: savedAt})
+		if gaps := state.Apply(&epoch).Entries; len(gaps) != testCase.expectedGapCount || len(gaps) > 0 && (gaps[0].Sequence != 2 || len(state.ListSegments()) != 1) {
+			t.Errorf("%s: expected %d gaps after sequence 1, got %+v", name, testCase.expectedGapCount, gaps)
+		}
+		if position := state.GetPosition(1); position <= epoch.ShieldPosition {
+			t.Errorf("%s: expected a position above %d, got %d", name, epoch.ShieldPosition, position)
+		}
+		if repeated := state.Apply(&epoch); repeated.LostCount > 0 {
+			t.Errorf("%s: expected the next leader's command to change nothing, got %+v", name, repeated)
+		}
+	}
+}
+
 func TestStatusOfAnotherTimelineExpiresNoEntry(t *testing.T) {
 	state, next := newState(t, newEntry(1, 1, "a")), newEntry(2, 50_001, "b")
 	next.Known = upload.ChannelStatus{LastSequence: 50_000, TimelineID: state.ID + 100}
