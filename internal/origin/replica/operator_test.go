@@ -56,6 +56,29 @@ func (f *faultInjector) abandonMachine(target *machine, duration time.Duration) 
 	})
 }
 
+// loseTakeover cuts off the leader with the publisher that holds the lease, and loses the other two replicas after that lease has ended.
+func (f *faultInjector) loseTakeover(_ *machine, duration time.Duration) {
+	leader := f.findLeader()
+	if leader == nil || leader.process.replica.GetTimelines().Channels[channelName] == nil {
+		return
+	}
+	f.counts["cut-off lease holder"]++
+	holder := f.publishers[max(1, leader.process.replica.GetTimelines().Channels[channelName].PublisherID)-1]
+	holder.onlyTarget = leader
+	f.setIsolated(leader, true)
+	f.scheduleEvent(2*time.Second+f.drawDuration(2*time.Second), func() {
+		holder.onlyTarget = nil
+		if f.setIsolated(leader, false); !f.isStopped {
+			peers := leader.listPeers()
+			f.restartMachine(peers[0], f.drawDuration(longOutageDuration))
+			f.loseDisk(peers[1], duration)
+			for range 3 {
+				f.scheduleFault(f.drawDuration(5*time.Second), func() { f.runRecover(peers[0], 0) })
+			}
+		}
+	})
+}
+
 // runRecover sends the command at any moment. Each of its requests may be late or lost.
 func (f *faultInjector) runRecover(absent *machine, _ time.Duration) {
 	acceptsLoss := f.drawEvent(0.5)

@@ -87,7 +87,7 @@ func (f *faultInjector) injectNext() {
 		f.corruptFile, f.fillDisk, f.stallDisk, f.stopMachine, f.startLongOutage, f.loseSpool,
 	}
 	if f.hasOperator {
-		faults = append(faults, f.abandonMachine, f.abandonMachine, f.abandonMachine, f.runRecover, f.restoreAllDisks)
+		faults = append(faults, f.abandonMachine, f.abandonMachine, f.abandonMachine, f.loseTakeover, f.runRecover, f.restoreAllDisks)
 	}
 	faults[f.random.IntN(len(faults))](target, duration)
 	f.scheduleEvent(f.drawDuration(2*f.meanInterval), f.injectNext)
