@@ -89,7 +89,8 @@ The wrong assumption was that an upload ahead of the log proves a loss and state
 ## A lost takeover
 
 Cut off the leader, and let it append the primary's upload of 2. Let the standby take over and save its own 2 at the others. Lose both, and recover: the primary's 2 was committed.
-That upload was never ahead of its log. No seed found it, because the simulated publishers reached every replica and so hardly ever took over. One is now cut off together with a replica, and spools are lost.
+That upload was never ahead of its log. No seed found it. With the fix disabled, cutting off a random publisher together with a replica found it in 0 of 400 seeds.
+A fault that cuts off the leader with the lease's holder, and then loses the others, finds it in 2 of 300.
 
 The wrong model was to check *uploads*. It needed three queries of the shields (at a start, at the command, and when an upload was ahead), and could not see an upload that was already in the log.
 What needs the check is the *log*, once, when it gets a leader. Every loss passes through the start of a replica that has lost its disk, and no quorum forms without such a replica.

@@ -13,8 +13,12 @@ import (
 	"github.com/bolero-sports/spillway/internal/system/disk"
 )
 
-// maxBatchLength bounds an upload of several records, which amortizes the round trips of a backlog.
-const maxBatchLength = 32 << 20
+// An upload of several records amortizes the round trips of a backlog. But it is saved, or repeated
+// at another replica, as a whole, and each file costs time however small it is. See journal/backlog.md.
+const (
+	maxBatchLength = 32 << 20
+	maxBatchCount  = 16
+)
 
 var errQueueRemoved = errors.New("channel was removed from the spool")
 
@@ -138,7 +142,7 @@ func (q *channelQueue) getBatch() (batch []*record, length int64) {
 	defer q.mutex.Unlock()
 	for _, next := range q.records {
 		// A late record goes first in its batch, where an outdated numbering is detected.
-		if len(batch) > 0 && (len(batch) == upload.MaxEntryCount || q.refusalDelay > 0 || length+next.getLength() > maxBatchLength ||
+		if len(batch) > 0 && (len(batch) == maxBatchCount || q.refusalDelay > 0 || length+next.getLength() > maxBatchLength ||
 			next.Entry.IsLate || next.IsPinned != batch[0].IsPinned) {
 			break
 		}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/synthetic"
-	"github.com/bolero-sports/spillway/internal/protocol/upload"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
@@ -101,7 +100,7 @@ func (r planRun) submitRange(ctx context.Context, queue *channelQueue, schedule 
 	maxBacklog := min(maxSyntheticBacklog, int64(r.options.MaxSpoolSize)/2)
 	// An empty queue always accepts a record, so that one channel's history does not delay the others.
 	hasFreeSpace := func() bool {
-		return len(queue.records) == 0 || r.spoolLength < maxBacklog && len(queue.records) < 2*upload.MaxEntryCount
+		return len(queue.records) == 0 || r.spoolLength < maxBacklog && len(queue.records) < 2*maxBatchCount
 	}
 	for sequence := first; sequence <= last && !queue.isAheadOfOrigin.Load(); sequence++ {
 		dueTime := start.Add(schedule.GetDueOffset(sequence))
