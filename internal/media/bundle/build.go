@@ -77,22 +77,38 @@ func encodeBundle(header *Header, version byte, segments [][]byte) (data []byte,
 		return nil, 0, fmt.Errorf("encode bundle header: %w", err)
 	}
 	headerLength = prefixLength + len(document)
-	length, leadLength := headerLength+header.Rendition.Length, headerLength
-	for _, track := range header.Tracks {
-		length += track.Length
-		if track.Kind != media.TrackAudio {
-			leadLength += track.Length
-		}
-	}
-	if version == versionInterleaved {
-		length += max(0, min((partCount-1)*leadLength+partCount*len(segments), length/maxPaddingDivisor, media.MaxSegmentLength-length))
-	}
+	length := header.computeBundleLength(version, headerLength)
 	data = append(append(make([]byte, 0, length), signature...), version)
 	data = append(binary.BigEndian.AppendUint32(data, uint32(len(document))), document...)
 	for next := range header.iteratePieces(version) {
 		data = append(data, segments[next.index][next.start:next.end]...)
 	}
 	return data[:length], headerLength, nil
+}
+
+func (h *Header) computeBundleLength(version byte, headerLength int) int {
+	length, leadLength := headerLength+h.Rendition.Length, headerLength
+	for _, track := range h.Tracks {
+		length += track.Length
+		if track.Kind != media.TrackAudio {
+			leadLength += track.Length
+		}
+	}
+	if version == versionInterleaved {
+		length += max(0, min((partCount-1)*leadLength+partCount*(len(h.Tracks)+1), length/maxPaddingDivisor, media.MaxSegmentLength-length))
+	}
+	return length
+}
+
+// MeasureDefault returns the length that Build gives a rendition with its default tracks, or 0 for a gap. It is close to that of any selection.
+func MeasureDefault(entry *media.Entry, renditionIndex int) int {
+	key, rendition := NewKey(entry, renditionIndex, interleavedSuffix), &entry.Renditions[renditionIndex]
+	if key.version == 0 || rendition.IsGap() {
+		return rendition.Length
+	}
+	header, _ := newHeader(entry, renditionIndex, key.tracks)
+	document, _ := json.Marshal(&header) // Build reports the error.
+	return header.computeBundleLength(key.version, prefixLength+len(document))
 }
 
 // newHeader also returns the index in entry of each track's segment, or -1 if it is not sent, and then that of the rendition.

@@ -103,14 +103,3 @@ func NewKey(entry *media.Entry, renditionIndex int, selection string) Key {
 	}
 	return key
 }
-
-// MeasureDefault returns the length of a rendition's segment and its default tracks, which is close to that of any selection.
-func MeasureDefault(entry *media.Entry, renditionIndex int) int {
-	length, selected := entry.Renditions[renditionIndex].Length, SelectTracks(entry, renditionIndex, "")
-	for index := range entry.Tracks {
-		if selected.HasTrack(index) && length > 0 {
-			length += entry.Tracks[index].Length
-		}
-	}
-	return length
-}

@@ -72,6 +72,14 @@ func TestEntryWithoutTracksOrTagsIsThePlainSegment(t *testing.T) {
 	}
 }
 
+func TestMeasuredLengthIncludesTheHeaderAndThePadding(t *testing.T) {
+	entry, getSegment := newEntry()
+	data, _, err := Build(entry, 0, FormatSelection("", ""), getSegment)
+	if length := MeasureDefault(entry, 0); err != nil || length != len(data) {
+		t.Errorf("got the length %d and the error %v, expected %d", length, err, len(data))
+	}
+}
+
 func TestPartsYieldTheVideoAsItArrives(t *testing.T) {
 	entry, getSegment := newEntry()
 	data, _, err := Build(entry, 0, "", getSegment)
