@@ -51,7 +51,7 @@ func (v *Viewer) recordAnswer(now time.Duration) {
 	s := v.session
 	// An overloaded edge sheds load by itself.
 	isExcused := v.playhead.isPaused() || s.mayAnswerLate()
-	if isExcused || now <= s.dueTime || v.playhead.nextSequence > v.playhead.live.newestSequence {
+	if isExcused || now <= s.dueTime && s.missCount == 0 || v.playhead.nextSequence > v.playhead.live.newestSequence {
 		s.dueTime = max(s.dueTime, s.nextSendTime, now)
 	}
 	isPrompt := s.unansweredProbeTime == s.lastProbeTime

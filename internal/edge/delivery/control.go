@@ -48,10 +48,12 @@ func (e *Engine) buildStatus(now time.Duration, s *session) wire.Status {
 	threshold := scaleDuration(newest.TargetDuration, lateThreshold)
 	status.Late = s.sendSequence > newest.Sequence && !newest.IsEnd && now-newest.SavedTime > newest.TargetDuration+threshold || s.isFetchLate(now)
 	switch delay := -status.NextSend; {
+	case s.isFetching:
+		status.NextSend = overdueProbeInterval
 	case delay <= 0:
 	case s.hasOpenTransfer():
 		status.NextSend = 0
-	case s.readyQueue != nil && !s.isFetching:
+	case s.readyQueue != nil:
 		// Each answer takes from the budget for which the transfer waits, so the probes back off.
 		status.NextSend = min(max(2*delay, overdueProbeInterval), s.segmentDuration)
 	default:
