@@ -17,6 +17,8 @@ const (
 	raiseLinkFraction, keepLinkFraction = 0.88, 0.95
 	// busyLinkFraction is the share of a link above which a rendition would not survive the cold estimates of a new edge.
 	busyLinkFraction = 0.6
+	// A link with more than radioLoss is taken for a radio link. Its rate can fall just before a move, unknown to the new edge.
+	radioLoss = 0.01
 	// lateHoldCount is the number of segments for which a rendition lowered by a deadline does not rise.
 	lateHoldCount = 2
 	// sizeAllowance is the segment size, relative to the mean, for which the next transfer is planned.
@@ -101,7 +103,8 @@ func (e *Engine) requestGrant(s *session, segment *Segment) (rendition int, next
 	rendition = e.shared.Ledger.Grant(&s.admission.Reservation, wireRates)
 	// The rendition can rise between the request to move and the move.
 	raisedWireRate := e.computeWireRate(segment, min(rendition+1, len(segment.Renditions)-1), s.controller.GetLoss())
-	s.admission.IsLinkBusy.Store(raisedWireRate > busyLinkFraction*float64(s.controller.GetSustainedRate()))
+	fillsRadioLink := s.controller.GetLoss() > radioLoss && rendition == int(s.linkRendition)
+	s.admission.IsLinkBusy.Store(fillsRadioLink || raisedWireRate > busyLinkFraction*float64(s.controller.GetSustainedRate()))
 	return rendition, wireRates[min(rendition+1, len(wireRates)-1)]
 }
 
