@@ -97,7 +97,8 @@ func startGateway(options Options, openStream func(context.Context, client.Optio
 
 // GetURL returns the address of the multivariant playlist. It takes the query
 // parameters replay, such as 10m, or else sequence, the number of the first segment;
-// max_bitrate, such as 2Mbps; and audio and subtitles, each a language or a name.
+// max_bitrate, such as 2Mbps; audio and subtitles, each a language or a name;
+// and overflow, the channel's HLS URL, to which the player is redirected if no edge has room.
 func (g *Gateway) GetURL() string {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

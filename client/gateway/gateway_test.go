@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/netip"
+	"net/url"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -83,6 +84,21 @@ func (f *fixture) expectFile(name string, expectedStatus int, expectedText strin
 	if response, body := f.fetchFile(name); response.StatusCode != expectedStatus || !strings.Contains(body, expectedText) {
 		f.t.Errorf("GET %s: status %d and\n%s\nexpected %d and\n%s", name, response.StatusCode, body, expectedStatus, expectedText)
 	}
+}
+
+func TestRefusedPlayerIsRedirectedToTheOverflowURL(t *testing.T) {
+	const target = "https://localhost/hls/token/final/index.m3u8?replay=1m"
+	f := startFixture(t, client.Options{}, []any{client.RetryAfter{Delay: time.Second}}, []any{newSegment(7)})
+	request := testutil.RequireValue(http.NewRequestWithContext(t.Context(), http.MethodGet, f.GetURL()+"?overflow="+url.QueryEscape(target), nil))
+	request.Close = true
+	response := testutil.RequireValue(http.DefaultTransport.RoundTrip(request)) // It follows no redirect.
+	defer response.Body.Close()
+	if location := response.Header.Get("Location"); response.StatusCode != http.StatusFound || location != target {
+		t.Errorf("status %d with location %q, expected 302 with %q", response.StatusCode, location, target)
+	}
+	testutil.WaitUntil(t, "the refused stream is closed", (<-f.streams).isClosed.Load)
+	f.expectFile("index.m3u8?overflow="+url.QueryEscape(target), http.StatusOK, "\n1/media.m3u8\n")
+	f.expectFile("index.m3u8?overflow=index.m3u8", http.StatusBadRequest, "https://")
 }
 
 func TestPlaylistMarksSkipsRenditionChangesAndTheEnd(t *testing.T) {

@@ -36,6 +36,7 @@ type httpError struct {
 	status     int
 	message    string
 	retryAfter time.Duration
+	location   string
 }
 
 var (
@@ -73,6 +74,9 @@ func (g *Gateway) newFileHandler(readFile func(*http.Request) ([]byte, *httpErro
 			http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(body))
 			return
 		}
+		if failure.location != "" {
+			writer.Header().Set("Location", failure.location)
+		}
 		if failure.retryAfter > 0 {
 			writer.Header().Set("Retry-After", strconv.Itoa(int(math.Ceil(failure.retryAfter.Seconds()))))
 		}
@@ -85,10 +89,19 @@ func (g *Gateway) readMultivariant(request *http.Request) ([]byte, *httpError) {
 	if err != nil {
 		return nil, &httpError{status: http.StatusBadRequest, message: err.Error()}
 	}
+	overflowURL := request.URL.Query().Get("overflow")
+	if overflowURL != "" && !strings.HasPrefix(strings.ToLower(overflowURL), "https://") {
+		return nil, &httpError{status: http.StatusBadRequest, message: "overflow must be the channel's HLS URL, which begins with https://"}
+	}
 	selected.needsConversion = needsConversion(request)
 	p := g.selectPlayback(selected)
 	p.keepStreaming()
-	g.waitUntil(request.Context(), p, func() bool { return p.getEntryCount() > 0 || p.window.HasEnded() })
+	mustOverflow := func() bool { return overflowURL != "" && p.retryAfter > 0 }
+	g.waitUntil(request.Context(), p, func() bool { return p.getEntryCount() > 0 || p.window.HasEnded() || mustOverflow() })
+	if mustOverflow() {
+		p.failPlayback(errReplaced)
+		return nil, &httpError{status: http.StatusFound, message: "no edge has room", location: overflowURL}
+	}
 	if failure := p.getFailure(); failure != nil {
 		return nil, failure
 	}

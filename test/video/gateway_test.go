@@ -3,6 +3,7 @@ package video_test
 import (
 	"bufio"
 	"fmt"
+	"net/url"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -159,4 +160,23 @@ func TestStockPlayersPlayThroughGatewayAcrossEdgeDeath(t *testing.T) {
 	if heights := listFrameHeights(t, outputPath); len(heights) < 19*framesPerSegment/2 || !slices.Contains(heights, strconv.Itoa(topHeight)) {
 		t.Errorf("ffmpeg recorded %d frames of the heights %v, expected 20 s that reach height %d", len(heights), slices.Compact(heights), topHeight)
 	}
+}
+
+func TestGatewayOverflowsToCDN(t *testing.T) {
+	d, cdn := startDeploymentWithCDN(t, 1)
+	query := "?overflow=" + url.QueryEscape(d.JoinURL)
+	admittedURL, _ := d.startGateway()
+	testutil.WaitUntil(t, "the first gateway has the only slot", func() bool {
+		_, _, err := d.fetchURL(admittedURL)
+		return err == nil
+	})
+	refusedURL, _ := d.startGateway()
+	var playlistURL string
+	testutil.WaitUntil(t, "the second gateway's player gets a playlist on the CDN", func() bool {
+		if playlist, _, err := d.fetchURL(refusedURL + query); err == nil {
+			playlistURL = listURIs(playlist)[0]
+		}
+		return strings.Contains(playlistURL, cdn.Address)
+	})
+	d.fetchWithCacheControl(playlistURL, "max-age=1")
 }

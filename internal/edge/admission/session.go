@@ -70,7 +70,7 @@ type Session struct {
 	Reservation
 	Viewer
 	IsReplay bool
-	// IsLinkBusy is set by the transport while the viewer's rendition, or the next higher one, takes most of its link.
+	// IsLinkBusy is set by the transport while the viewer's rendition, or the next higher one, takes most of its link, or is the highest of a lossy link.
 	IsLinkBusy atomic.Bool
 
 	// The Ledger's mutex guards the next five fields.
