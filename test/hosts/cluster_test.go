@@ -52,6 +52,18 @@ func createSubtitles(language string, sequence uint64) []byte {
 	return fmt.Appendf(nil, "WEBVTT\n\nNOTE %s %d\n", language, sequence)
 }
 
+func createEntry(channel string, sequence uint64, duration time.Duration) (media.Entry, [][]byte) {
+	entry := media.Entry{
+		Channel: channel, Duration: duration, TargetDuration: duration, Container: media.ContainerMPEGTS, Renditions: []media.Rendition{{Bitrate: 400_000}},
+	}
+	segments := [][]byte{createSegment(channel, sequence)}
+	for _, language := range languages {
+		entry.Tracks = append(entry.Tracks, media.Track{Kind: media.TrackSubtitles, Group: "text", Name: language, Language: language, Container: media.ContainerWebVTT})
+		segments = append(segments, createSubtitles(language, sequence))
+	}
+	return entry, segments
+}
+
 // cluster is real steering nodes and edges above an in-memory origin.
 type cluster struct {
 	deployment *nodetest.Deployment
@@ -95,17 +107,9 @@ func startCluster(t testing.TB) *cluster {
 func (c *cluster) publishEntries() {
 	sequence := c.newestSequence.Add(1)
 	for _, channel := range channels {
-		entry := media.Entry{
-			Channel: channel, Duration: segmentDuration, TargetDuration: segmentDuration, Container: media.ContainerMPEGTS,
-			Renditions: []media.Rendition{{Bitrate: 400_000}},
-		}
+		entry, segments := createEntry(channel, sequence, segmentDuration)
 		entry.IsEnd, entry.BeginsEncoder = isEnd(sequence), isEnd(sequence-1)
 		entry.ProgramTime = time.Unix(1_800_000_000, 0).Add(time.Duration(sequence%clockPeriod) * segmentDuration)
-		segments := [][]byte{createSegment(channel, sequence)}
-		for _, language := range languages {
-			entry.Tracks = append(entry.Tracks, media.Track{Kind: media.TrackSubtitles, Group: "text", Name: language, Language: language, Container: media.ContainerWebVTT})
-			segments = append(segments, createSubtitles(language, sequence))
-		}
 		if !hasMedia(sequence) {
 			segments = nil
 		}
@@ -132,12 +136,14 @@ func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
 type tokenBackend struct {
 	key    []byte
 	isDown atomic.Bool
+	// extraLifetime is added to tokenLifetime.
+	extraLifetime time.Duration
 }
 
 func (b *tokenBackend) FetchToken() (string, error) {
 	if b.isDown.Load() {
 		return "", errors.New("the token backend is unavailable")
 	}
-	expiryTime := time.Now().Add(tokenLifetime)
+	expiryTime := time.Now().Add(tokenLifetime + b.extraLifetime)
 	return auth.MintToken(b.key, auth.Claims{Audience: auth.AudienceUDP, Channels: []string{auth.AllChannels}, ExpiresAt: expiryTime, SessionExpiresAt: expiryTime})
 }

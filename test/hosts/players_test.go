@@ -30,6 +30,8 @@ type output struct {
 	first, last     uint64
 	data, subtitles []byte
 	skipReason      client.SkipReason
+	// playTime is when the beginning of a segment plays. A playlist states none.
+	playTime time.Time
 }
 
 // player is an application that uses one of the hosts.
@@ -57,7 +59,11 @@ type streamPlayer struct {
 }
 
 func openStreamPlayer(t testing.TB, c *cluster, tokens *tokenBackend) player {
-	stream := testutil.RequireValue(client.OpenStream(t.Context(), newOptions(c, tokens, channels[0])))
+	return newStreamPlayer(t, newOptions(c, tokens, channels[0]))
+}
+
+func newStreamPlayer(t testing.TB, options client.Options) player {
+	stream := testutil.RequireValue(client.OpenStream(t.Context(), options))
 	t.Cleanup(stream.Close)
 	return &streamPlayer{t, stream}
 }
@@ -94,7 +100,7 @@ func (p *streamPlayer) readOutput(ctx context.Context) output {
 		testutil.RequireSuccess(p.t, err)
 		switch event := event.(type) {
 		case client.Segment:
-			result := output{first: event.Sequence, last: event.Sequence, data: event.Data}
+			result := output{first: event.Sequence, last: event.Sequence, data: event.Data, playTime: event.PlayAt.Add(-event.StartOffset)}
 			for _, track := range event.Tracks {
 				result.subtitles = append(result.subtitles, track.Data...)
 			}
