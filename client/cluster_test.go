@@ -103,7 +103,7 @@ type testViewer struct {
 func (c *testCluster) openViewer(filter datagramFilter) *testViewer {
 	v := &testViewer{cluster: c, socket: &faultySocket{filter: filter}}
 	var err error
-	if v.Stream, err = openStream(c.t.Context(), c.options, v.socket.openSocket); err != nil {
+	if v.Stream, err = openStream(c.t.Context(), c.options, v.socket.openSocket, false); err != nil {
 		c.t.Fatal(err)
 	}
 	c.t.Cleanup(v.Close)

@@ -61,7 +61,7 @@ func TestPreparedStreamPlaysOnlyAfterPlayAndSeeks(t *testing.T) {
 		}
 		return true
 	}}}
-	v.Stream = testutil.RequireValue(createStream(t.Context(), c.options, v.socket.openSocket, true))
+	v.Stream = testutil.RequireValue(openStream(t.Context(), c.options, v.socket.openSocket, true))
 	t.Cleanup(v.Close)
 	testutil.WaitUntil(t, "a reply", func() bool { return replyCount.Load() > 0 })
 	if attachCount.Load() != 0 {

@@ -202,23 +202,14 @@ func (EdgeChange) isEvent()      {}
 func (TransportChange) isEvent() {}
 func (Unreachable) isEvent()     {}
 
-var (
-	containers = map[media.Container]Container{
-		media.ContainerSynthetic: ContainerSynthetic, media.ContainerMPEGTS: ContainerMPEGTS, media.ContainerFMP4: ContainerFMP4,
-		media.ContainerWebVTT: ContainerWebVTT, media.ContainerPackedAudio: ContainerPackedAudio,
-	}
-	skipReasons = map[viewer.SkipReason]SkipReason{
-		viewer.SkipGap: SkipGap, viewer.SkipLate: SkipLate, viewer.SkipExpired: SkipExpired, viewer.SkipRequested: SkipRequested,
-		viewer.SkipSuspended: SkipMissed,
-	}
-)
+func convertContainer(container media.Container) Container { return Container(container.GetName()) }
 
 // convertEvent returns the public form of an event that needs no state of the stream. Its times count from epoch.
 func convertEvent(event *viewer.Event, epoch time.Time) Event {
 	switch event.Kind {
 	case viewer.EventSegment:
 		return Segment{
-			Sequence: event.Sequence, Data: event.Data, Digest: event.Digest, Container: containers[event.Container],
+			Sequence: event.Sequence, Data: event.Data, Digest: event.Digest, Container: convertContainer(event.Container),
 			InitLength: event.InitLength, Discontinuity: event.Discontinuity, Bitrate: event.Bitrate,
 			Duration: event.Duration, PlayAt: epoch.Add(event.PlayAt), StartOffset: event.StartOffset, Speed: event.Speed, Stall: event.Stall,
 			ProgramTime: event.ProgramTime,
@@ -226,13 +217,13 @@ func convertEvent(event *viewer.Event, epoch time.Time) Event {
 	case viewer.EventPart:
 		return Part{
 			Sequence: event.Sequence, Data: bytes.Clone(event.Data), Offset: event.Offset, SegmentLength: event.Length,
-			Container: containers[event.Container], InitLength: event.InitLength, Discontinuity: event.Discontinuity, Bitrate: event.Bitrate,
+			Container: convertContainer(event.Container), InitLength: event.InitLength, Discontinuity: event.Discontinuity, Bitrate: event.Bitrate,
 			Duration: event.Duration, PlayAt: epoch.Add(event.PlayAt), StartOffset: event.StartOffset, Speed: event.Speed, Stall: event.Stall,
 		}
 	case viewer.EventEnd:
 		return End{Sequence: event.Sequence, PlayAt: epoch.Add(event.PlayAt)}
 	case viewer.EventSkip:
-		return Skip{First: event.Sequence, Last: event.LastSequence, Duration: event.Duration, Reason: skipReasons[event.SkipReason]}
+		return Skip{First: event.Sequence, Last: event.LastSequence, Duration: event.Duration, Reason: SkipReason(event.SkipReason)}
 	case viewer.EventJump:
 		return Jump{Sequence: event.Sequence, Offset: event.StartOffset, Distance: event.Duration, SeekDistance: event.SeekDuration}
 	case viewer.EventRenditionChange:

@@ -1,9 +1,7 @@
 package client
 
 import (
-	"crypto/rand"
-	"encoding/binary"
-
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/viewer"
 )
@@ -42,10 +40,6 @@ func (*host) AcquireBuffer(length int) []byte { return make([]byte, length) }
 func (*host) ReleaseBuffer([]byte) {}
 
 // AcquireSessionID needs no routing table, because the stream has its own socket.
-func (*host) AcquireSessionID() wire.SessionID {
-	var id [8]byte
-	_, _ = rand.Read(id[:]) // It never returns an error.
-	return wire.SessionID(binary.BigEndian.Uint64(id[:]))
-}
+func (*host) AcquireSessionID() wire.SessionID { return wire.SessionID(auth.DrawNoncePrefix()) }
 
 func (*host) ReleaseSessionID(wire.SessionID) {}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -15,6 +16,8 @@ import (
 
 // maxTunnelCount bounds the connections of a search that asks many steering regions.
 const maxTunnelCount = 16
+
+const transportBoth Transport = "both"
 
 // network carries a stream's datagrams over UDP, HTTPS tunnels, or both. Its
 // fields are guarded by the stream's mutex.
@@ -31,25 +34,22 @@ type network struct {
 	peers      *peerTable
 	tunnels    map[netip.AddrPort]*tunnelWriter
 
-	isAutomatic          bool
-	usesUDP, usesTunnels bool
-	hasPathChanged       bool
-	// reported is the transport that the application last heard of.
-	reported Transport
+	// configured is Options.Transport, and reported the transport that the application last heard of.
+	configured, reported Transport
+	// active is the transport in use, or transportBoth. viewerPath is its value at the viewer's last ChangePath.
+	active, viewerPath Transport
 }
 
 func openNetwork(stream *Stream, options *Options, peers *peerTable, openSocket socketOpener) (*network, error) {
 	n := &network{
 		stream: stream, logger: options.Logger, httpClient: tunnel.NewClient(options.TLSConfig),
 		peers: peers, tunnels: map[netip.AddrPort]*tunnelWriter{},
-		isAutomatic: options.Transport == TransportAuto, reported: TransportUDP,
+		configured: options.Transport, reported: TransportUDP, active: cmp.Or(options.Transport, TransportUDP), viewerPath: TransportUDP,
 		openSocket: func() (socket, error) { return openSocket(options.LocalAddress, options.Logger) },
 	}
 	if options.Transport == TransportHTTPS {
-		n.setTransports(false, true)
 		return n, nil
 	}
-	n.usesUDP = true
 	_, err := n.getSocket()
 	return n, err
 }
@@ -82,7 +82,7 @@ func (n *network) handleUDP(at time.Time, from netip.AddrPort, datagram []byte, 
 
 func (n *network) sendDatagram(server *peer, datagram []byte) {
 	to, now := server.address, time.Now()
-	if n.usesUDP {
+	if n.active != TransportHTTPS {
 		if !server.route.IsValid() {
 			n.findRoute(server)
 		}
@@ -91,7 +91,7 @@ func (n *network) sendDatagram(server *peer, datagram []byte) {
 		}
 		n.evidence.recordSend(now, server.isEdge)
 		n.tryUDP(now)
-		if !n.usesTunnels || !n.evidence.isBlocked(now, server.isEdge) {
+		if n.active == TransportUDP || !n.evidence.isBlocked(now, server.isEdge) {
 			return
 		}
 	}
@@ -105,18 +105,24 @@ func (n *network) sendDatagram(server *peer, datagram []byte) {
 
 // tryUDP selects UDP, and tunnels beside it while it seems to be blocked.
 func (n *network) tryUDP(now time.Time) {
-	n.setTransports(true, n.isAutomatic && n.evidence.isBlocked(now, true))
+	switch {
+	case n.configured != TransportAuto:
+	case n.evidence.isBlocked(now, true):
+		n.setTransport(transportBoth)
+	default:
+		n.setTransport(TransportUDP)
+	}
 }
 
 func (n *network) handleUnreachable(cause error) {
 	switch {
-	case !n.isAutomatic:
+	case n.configured != TransportAuto:
 	case errors.Is(cause, ErrNoAnswer):
 		n.evidence.recordTimeout(time.Now())
 		n.tryUDP(time.Now())
-	case n.usesUDP && (errors.Is(cause, ErrSymbolsDropped) || errors.Is(cause, ErrCorrupt)):
+	case n.active != TransportHTTPS:
 		n.evidence.dropsSymbols = true
-		n.setTransports(false, true)
+		n.setTransport(TransportHTTPS)
 	}
 }
 
@@ -126,10 +132,8 @@ func (n *network) handleNetworkChange() {
 	for _, server := range n.peers.peers {
 		server.route, server.redialDelay = netip.AddrPort{}, 0
 	}
-	n.hasPathChanged, n.evidence.hasEdgeAnswered = true, false
-	if n.isAutomatic {
-		n.tryUDP(time.Now())
-	}
+	n.viewerPath, n.evidence.hasEdgeAnswered = "", false
+	n.tryUDP(time.Now())
 }
 
 // selectTransport ends a race on its first symbol, and reports whether the application must be told.
@@ -137,33 +141,23 @@ func (n *network) selectTransport(transport Transport, from netip.AddrPort, data
 	if id := n.peers.ids[from]; id != 0 && transport == TransportUDP {
 		n.evidence.recordAnswer(n.peers.getPeer(id).isEdge)
 	}
-	if !n.isAutomatic || transport == TransportUDP && !n.usesUDP || transport == TransportHTTPS && !n.usesTunnels {
+	if n.configured != TransportAuto || n.active != transport && n.active != transportBoth {
 		return false
 	}
 	if header, err := wire.ParseHeader(datagram); err != nil || !header.Type.IsSymbol() {
 		return false
 	}
-	n.setTransports(transport == TransportUDP, transport == TransportHTTPS)
+	n.setTransport(transport)
 	n.evidence.dropsSymbols = transport == TransportHTTPS
 	isChanged := transport != n.reported
 	n.reported = transport
 	return isChanged
 }
 
-func (n *network) setTransports(usesUDP, usesTunnels bool) {
-	if usesUDP == n.usesUDP && usesTunnels == n.usesTunnels {
-		return
-	}
-	n.usesUDP, n.usesTunnels, n.hasPathChanged = usesUDP, usesTunnels, true
-	if !usesTunnels {
+func (n *network) setTransport(transport Transport) {
+	if n.active = transport; transport == TransportUDP {
 		n.closeTunnels()
 	}
-}
-
-func (n *network) takePathChange() bool {
-	hasChanged := n.hasPathChanged
-	n.hasPathChanged = false
-	return hasChanged
 }
 
 func (n *network) closeTunnels() {

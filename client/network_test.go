@@ -64,7 +64,7 @@ func TestFailedSocketIsReplaced(t *testing.T) {
 		opened := testutil.RequireValue(openPortableSocket(address, logger))
 		connections <- opened.(portableSocket).connection
 		return opened, nil
-	}))
+	}, false))
 	defer viewer.Close()
 	viewer.readSegments(2)
 	// Every read and write now fails, as on a socket that the system has reclaimed.

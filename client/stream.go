@@ -45,20 +45,16 @@ type Stream struct {
 // OpenStream starts playback and returns without waiting for a server. ctx limits
 // only the resolution of host names. The caller must call Close.
 func OpenStream(ctx context.Context, options Options) (*Stream, error) {
-	return openStream(ctx, options, openSocket)
+	return openStream(ctx, options, openSocket, false)
 }
 
 // Prepare is like OpenStream, but plays nothing and takes no room on an edge until Play. Meanwhile
 // it chooses the region and proves the viewer's address, which shortens the start for 20 minutes.
 func Prepare(ctx context.Context, options Options) (*Stream, error) {
-	return createStream(ctx, options, openSocket, true)
+	return openStream(ctx, options, openSocket, true)
 }
 
-func openStream(ctx context.Context, options Options, openSocket socketOpener) (*Stream, error) {
-	return createStream(ctx, options, openSocket, false)
-}
-
-func createStream(ctx context.Context, options Options, openSocket socketOpener, isPrepared bool) (*Stream, error) {
+func openStream(ctx context.Context, options Options, openSocket socketOpener, isPrepared bool) (*Stream, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	config, peers, err := options.resolveConfig(ctx)
 	if err != nil {
@@ -78,9 +74,7 @@ func createStream(ctx context.Context, options Options, openSocket socketOpener,
 	}
 	s.timer = time.AfterFunc(viewer.NoDeadline, s.handleTimeout)
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
-	if s.network.takePathChange() {
-		s.viewer.ChangePath(0, s.network.usesTunnels)
-	}
+	s.updatePath(0)
 	if isPrepared {
 		s.viewer.Prepare(0)
 	} else {
@@ -156,14 +150,19 @@ func (s *Stream) finishUpdate(now time.Duration) {
 		s.notifyReader()
 		return
 	}
-	if s.network.takePathChange() {
-		s.viewer.ChangePath(now, s.network.usesTunnels)
-	}
+	s.updatePath(now)
 	s.viewer.SetPaused(now, s.queue.isFull())
 	// Most datagrams postpone the deadline. Letting the timer fire early is cheaper than resetting it for each.
 	if deadline := s.viewer.GetDeadline(); deadline < s.timerTime {
 		s.timerTime = deadline
 		s.timer.Reset(deadline - time.Since(s.epoch))
+	}
+}
+
+func (s *Stream) updatePath(now time.Duration) {
+	if n := s.network; n.viewerPath != n.active {
+		n.viewerPath = n.active
+		s.viewer.ChangePath(now, n.active != TransportUDP)
 	}
 }
 

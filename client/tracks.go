@@ -118,7 +118,7 @@ func (u *unpacker) unpackEvent(event Event) Event {
 
 func (u *unpacker) unpackPart(part Part) Event {
 	unpacked, header, err := u.bundles.UnpackPart(bundle.Media{
-		Data: part.Data, Container: parseContainer(part.Container), Offset: part.Offset, Length: part.SegmentLength, InitLength: part.InitLength,
+		Data: part.Data, Container: media.ParseContainer(string(part.Container)), Offset: part.Offset, Length: part.SegmentLength, InitLength: part.InitLength,
 	})
 	u.logError(part.Sequence, err)
 	if held := u.heldPart; held != nil && part.Offset > 0 {
@@ -139,7 +139,7 @@ func (u *unpacker) unpackPart(part Part) Event {
 
 func (u *unpacker) unpackSegment(segment Segment) Segment {
 	unpacked, header, err := u.bundles.UnpackSegment(bundle.Media{
-		Data: segment.Data, Container: parseContainer(segment.Container), Length: len(segment.Data), InitLength: segment.InitLength,
+		Data: segment.Data, Container: media.ParseContainer(string(segment.Container)), Length: len(segment.Data), InitLength: segment.InitLength,
 	})
 	u.logError(segment.Sequence, err)
 	if unpacked.IsMultiplexed {
@@ -155,15 +155,6 @@ func (u *unpacker) logError(sequence uint64, err error) {
 	}
 }
 
-func parseContainer(container Container) media.Container {
-	for value, name := range containers {
-		if name == container {
-			return value
-		}
-	}
-	return media.ContainerSynthetic
-}
-
 func convertHeader(header *bundle.Header, duration time.Duration, isMultiplexed bool) Program {
 	program := Program{
 		Codecs: header.Rendition.Codecs, IsEncrypted: header.IsEncrypted,
@@ -172,7 +163,7 @@ func convertHeader(header *bundle.Header, duration time.Duration, isMultiplexed 
 	for _, track := range header.Tracks {
 		program.Tracks = append(program.Tracks, Track{
 			Kind: TrackKind(track.Kind.String()), Name: track.Name, Language: track.Language, IsDefault: track.IsDefault, IsSelected: track.IsSelected,
-			Data: track.Data, Container: containers[track.Container], InitLength: track.InitLength,
+			Data: track.Data, Container: convertContainer(track.Container), InitLength: track.InitLength,
 			Offset: track.Offset, Codecs: track.Codecs, InitKeys: parseKeys(track.InitKeys), Files: convertFiles(&track, duration),
 			IsEmbedded: track.IsEmbedded, IsMultiplexed: isMultiplexed && track.IsSelected && track.Kind == media.TrackAudio,
 		})

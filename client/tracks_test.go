@@ -40,7 +40,7 @@ func TestSteeringSendsTheSelectedAudioAndTheKeys(t *testing.T) {
 	var part Part
 	testutil.WaitUntil(t, "a part", func() (isPart bool) {
 		socket := &faultySocket{filter: func(peer netip.AddrPort, _ []byte) bool { return c.edges[peer] == nil }}
-		v := testutil.RequireValue(createStream(t.Context(), c.options, socket.openSocket, true))
+		v := testutil.RequireValue(openStream(t.Context(), c.options, socket.openSocket, true))
 		defer v.Close()
 		// A round trip on loopback is too short for the padded copies of a whole part, so the viewer first gets an address proof.
 		time.Sleep(300 * time.Millisecond)

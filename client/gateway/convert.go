@@ -16,22 +16,25 @@ func needsConversion(request *http.Request) bool {
 	return strings.HasPrefix(agent, "Lavf") || strings.Contains(agent, "mpv") || strings.Contains(agent, "VLC/")
 }
 
-// converter makes the segments that one player requests in order into pieces of one MPEG-TS stream.
+// converter makes the segments of one playback into pieces of one MPEG-TS stream.
 type converter struct {
 	output bytes.Buffer
 	writer *tsstream.Writer
 }
 
-func (c *converter) convertSegment(entry *localhls.Entry) ([]byte, error) {
+// convertSegment leaves a segment as it was saved if MPEG-TS cannot carry it.
+func (c *converter) convertSegment(segment *localhls.Segment) {
 	if c.writer == nil {
 		c.writer = tsstream.NewWriter(&c.output)
 	}
 	c.output = bytes.Buffer{}
 	var err error
-	if entry.InitLength > 0 {
-		err = c.writer.WriteFMP4(entry.Data, entry.InitLength)
+	if segment.InitLength > 0 {
+		err = c.writer.WriteFMP4(segment.Data, segment.InitLength)
 	} else {
-		err = c.writer.WriteMPEGTS(bytes.Clone(entry.Data))
+		err = c.writer.WriteMPEGTS(bytes.Clone(segment.Data))
 	}
-	return c.output.Bytes(), err
+	if err == nil {
+		segment.Data, segment.InitLength, segment.Extension = c.output.Bytes(), 0, ".joined.ts"
+	}
 }

@@ -89,6 +89,9 @@ func startGateway(options Options, openStream func(context.Context, client.Optio
 		options.HandleError = func(error) {}
 	}
 	g := &Gateway{options: options, openStream: openStream, secret: rand.Text()}
+	if fetchToken := options.Stream.RefreshToken; fetchToken != nil {
+		g.options.Stream.RefreshToken = func(ctx context.Context) (string, error) { return g.refreshToken(ctx, fetchToken) }
+	}
 	if err := g.Resume(); err != nil {
 		return nil, err
 	}
@@ -179,8 +182,7 @@ func (g *Gateway) selectPlayback(selected selection) *playback {
 	if previous != nil && previous.selection == selected && previous.isAtStartPosition() {
 		return previous
 	}
-	g.playback = newPlayback(g, selected)
-	g.playback.startStream()
+	g.playback = startPlayback(g, selected)
 	if previous != nil {
 		g.playback.number = previous.number + 1
 		previous.failPlayback(errReplaced)
@@ -188,14 +190,14 @@ func (g *Gateway) selectPlayback(selected selection) *playback {
 	return g.playback
 }
 
-// waitUntil blocks until isDone returns true, p fails or ctx ends. The caller holds the mutex.
+// waitUntil blocks until isDone returns true, p fails or ends, or ctx ends. The caller holds the mutex.
 func (g *Gateway) waitUntil(ctx context.Context, p *playback, isDone func() bool) {
 	defer context.AfterFunc(ctx, func() {
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
 		p.changed.Broadcast()
 	})()
-	for !isDone() && p.err == nil && ctx.Err() == nil {
+	for !isDone() && p.err == nil && !p.window.HasEnded() && ctx.Err() == nil {
 		p.changed.Wait()
 	}
 }

@@ -97,7 +97,7 @@ func (g *Gateway) readMultivariant(request *http.Request) ([]byte, *httpError) {
 	p := g.selectPlayback(selected)
 	p.keepStreaming()
 	mustOverflow := func() bool { return overflowURL != "" && p.retryAfter > 0 }
-	g.waitUntil(request.Context(), p, func() bool { return p.getEntryCount() > 0 || p.window.HasEnded() || mustOverflow() })
+	g.waitUntil(request.Context(), p, func() bool { return p.getEntryCount() > 0 || mustOverflow() })
 	if mustOverflow() {
 		p.failPlayback(errReplaced)
 		return nil, &httpError{status: http.StatusFound, message: "no edge has room", location: overflowURL}
@@ -113,15 +113,15 @@ func (g *Gateway) parseSelection(query url.Values) (selected selection, err erro
 	selected.maxBitrate = g.options.Stream.MaxBitrate
 	selected.audio, selected.subtitles = cmp.Or(query.Get("audio"), g.options.Stream.Audio), cmp.Or(query.Get("subtitles"), g.options.Stream.Subtitles)
 	if text := query.Get("replay"); query.Has("sequence") {
-		if selected.startSequence, err = strconv.ParseUint(query.Get("sequence"), 10, 63); err != nil || selected.startSequence == 0 || text != "" {
+		if selected.StartSequence, err = strconv.ParseUint(query.Get("sequence"), 10, 63); err != nil || selected.StartSequence == 0 || text != "" {
 			return selected, fmt.Errorf("sequence must be a positive integer, without the parameter replay, got %q and %q", query.Get("sequence"), text)
 		}
 	} else if text == "" {
-		selected.startSequence, selected.replayOffset, selected.startTime = g.options.Stream.StartSequence, g.options.Stream.ReplayOffset, g.options.Stream.StartTime
+		selected.StartSequence, selected.ReplayOffset, selected.StartTime = g.options.Stream.StartSequence, g.options.Stream.ReplayOffset, g.options.Stream.StartTime
 	} else if startTime, err := time.Parse(time.RFC3339, strings.ToUpper(strings.ReplaceAll(text, " ", "+"))); err == nil {
-		selected.startTime = startTime.UTC()
+		selected.StartTime = startTime.UTC()
 	} else if !strings.EqualFold(text, "live") {
-		if selected.replayOffset, err = units.ParseDuration(text); err != nil || selected.replayOffset < 0 {
+		if selected.ReplayOffset, err = units.ParseDuration(text); err != nil || selected.ReplayOffset < 0 {
 			return selected, fmt.Errorf("replay must be live, a duration such as 10m or a time such as 2027-01-07T20:31:00Z, got %q", text)
 		}
 	}
@@ -141,67 +141,33 @@ func (g *Gateway) readPlaybackFile(request *http.Request) ([]byte, *httpError) {
 		return nil, &httpError{status: http.StatusGone, message: errReplaced.Error()}
 	}
 	p.keepStreaming()
-	if name == localhls.MediaPlaylistName {
-		return p.readMediaPlaylist(request)
-	} else if path.Ext(name) == path.Ext(multivariantName) {
-		return p.readTrackPlaylist(request)
+	if path.Ext(name) == path.Ext(multivariantName) {
+		return p.readPlaylist(request, name)
 	}
-	name, isConverted := strings.CutSuffix(name, localhls.ConvertedSuffix)
-	data, entry := p.window.FindFile(name)
-	if entry == nil {
+	data, playlistName, nextIndex := p.window.FindFile(name)
+	if data == nil {
 		return nil, errNotFound
 	}
-	if name == entry.GetName() {
-		p.fetchedCount = max(p.fetchedCount, entry.Index+1)
-		p.changed.Broadcast()
-	} else if isAudioFile(name) {
-		p.fetchedAudioCount = max(p.fetchedAudioCount, entry.Index+1)
-	}
-	if !isConverted {
-		return data, nil
-	}
-	data, err := p.converter.convertSegment(entry)
-	if err != nil {
-		return nil, &httpError{status: http.StatusInternalServerError, message: err.Error()}
-	}
+	p.fetchedCounts[playlistName] = max(p.fetchedCounts[playlistName], nextIndex)
+	p.changed.Broadcast()
 	return data, nil
 }
 
-// readMediaPlaylist holds a reload that would bring the player nothing new, also if it is not a blocking
-// reload. Otherwise the player's reload interval would come out of its margin for a failover.
-func (p *playback) readMediaPlaylist(request *http.Request) ([]byte, *httpError) {
+// readPlaylist holds a reload of video or audio that would bring the player nothing new, also if it is not a
+// blocking reload. Otherwise the player's reload interval would come out of its margin for a failover.
+func (p *playback) readPlaylist(request *http.Request, name string) ([]byte, *httpError) {
 	expectedIndex, err := strconv.ParseUint(request.URL.Query().Get("_HLS_msn"), 10, 64)
-	if err != nil {
-		expectedIndex = p.fetchedCount
+	if err != nil && !strings.HasPrefix(name, string(client.TrackSubtitles)) {
+		expectedIndex = p.fetchedCounts[name]
 	}
-	p.gateway.waitUntil(request.Context(), p, func() bool { return p.getEntryCount() > expectedIndex || p.window.HasEnded() })
-	if failure := p.getFailure(); failure != nil {
-		return nil, failure
-	}
-	if needsConversion(request) && p.window.GetNewestEntry().Extension != getExtension(client.ContainerSynthetic) {
-		return p.window.RenderPlaylist(localhls.FormConverted), nil
-	}
-	return p.window.RenderPlaylist(localhls.FormSaved), nil
-}
-
-func isAudioFile(name string) bool { return strings.HasPrefix(name, string(client.TrackAudio)) }
-
-// readTrackPlaylist holds the reloads of audio as readMediaPlaylist does.
-func (p *playback) readTrackPlaylist(request *http.Request) ([]byte, *httpError) {
-	name := request.PathValue("name")
-	expectedIndex, err := strconv.ParseUint(request.URL.Query().Get("_HLS_msn"), 10, 64)
 	p.gateway.waitUntil(request.Context(), p, func() bool {
-		if nextIndex, isKnown := p.window.GetNextTrackIndex(name); !isKnown || p.window.HasEnded() {
-			return true
-		} else if err == nil {
-			return nextIndex > expectedIndex
-		}
-		return !isAudioFile(name) || p.getEntryCount() > p.fetchedAudioCount
+		nextIndex := p.window.GetNextIndex(name)
+		return nextIndex == 0 || nextIndex > expectedIndex
 	})
 	if failure := p.getFailure(); failure != nil {
 		return nil, failure
 	}
-	if playlist := p.window.RenderTrackPlaylist(name); playlist != nil {
+	if playlist := p.window.RenderPlaylist(name); playlist != nil {
 		return playlist, nil
 	}
 	return nil, errNotFound

@@ -9,6 +9,7 @@ import (
 
 	"github.com/bolero-sports/spillway/client"
 	"github.com/bolero-sports/spillway/internal/system/wait"
+	"github.com/bolero-sports/spillway/internal/viewer"
 	"github.com/bolero-sports/spillway/internal/viewer/localhls"
 )
 
@@ -25,17 +26,12 @@ var errEncryptionChanged = errors.New("the channel's encryption has begun or end
 
 // selection is what the URL of the multivariant playlist asks for.
 type selection struct {
-	startSequence    uint64
-	replayOffset     time.Duration
-	startTime        time.Time
+	// Selection has only the position.
+	viewer.Selection
 	maxBitrate       int64
 	audio, subtitles string
 	// needsConversion depends on the player that asks.
 	needsConversion bool
-}
-
-func (s *selection) isReplay() bool {
-	return s.startSequence > 0 || s.replayOffset > 0 || !s.startTime.IsZero()
 }
 
 // playback is one media playlist and its stream, which is suspended while no player asks.
@@ -44,12 +40,12 @@ type playback struct {
 	selection
 	// number distinguishes the URLs of successive playbacks.
 	number int
-	// changed is signaled when the window, fetchedCount or err changes.
+	// changed is signaled when the window, fetchedCounts or err changes.
 	changed *sync.Cond
 	window  *localhls.Window
-	// fetchedCount is the index after the newest entry that the player has requested, and fetchedAudioCount the same for its audio.
-	fetchedCount, fetchedAudioCount uint64
-	converter                       converter
+	// fetchedCounts holds the media sequence number after the newest file that the player has requested, by playlist.
+	fetchedCounts map[string]uint64
+	converter     converter
 	// listsAudio means that the selected audio has a playlist of its own.
 	listsAudio bool
 	// retryAfter is the delay of the last refusal, or 0 once an edge has admitted the viewer.
@@ -63,34 +59,18 @@ type playback struct {
 	idleTimer   *time.Timer
 }
 
-func newPlayback(g *Gateway, selected selection) *playback {
+// startPlayback opens the stream in the background. It ends with stopStream.
+func startPlayback(g *Gateway, selected selection) *playback {
 	listedCount := localhls.LiveListedCount
-	if selected.isReplay() {
+	if selected.IsReplay() {
 		listedCount = localhls.ReplayListedCount
 	}
-	return &playback{
-		gateway: g, selection: selected, changed: sync.NewCond(&g.mutex), window: localhls.NewWindow(listedCount),
+	p := &playback{
+		gateway: g, selection: selected, changed: sync.NewCond(&g.mutex), window: localhls.NewWindow(listedCount), fetchedCounts: map[string]uint64{},
 	}
-}
-
-func (p *playback) isAtStartPosition() bool {
-	return p.err == nil && !p.window.HasEnded() && !p.isSuspended && p.fetchedCount == 0
-}
-
-// getEntryCount returns the number of segments that the window has ever held.
-func (p *playback) getEntryCount() uint64 {
-	if newest := p.window.GetNewestEntry(); newest != nil {
-		return newest.Index + 1
-	}
-	return 0
-}
-
-// startStream opens the stream, which ends with stopStream.
-func (p *playback) startStream() {
-	g := p.gateway
 	options := g.options.Stream
 	options.Parts, options.AdjustSpeed, options.SeparateAudio = false, false, false
-	options.StartSequence, options.StartTime, options.ReplayOffset = p.startSequence, p.startTime, p.replayOffset
+	options.StartSequence, options.StartTime, options.ReplayOffset = p.StartSequence, p.StartTime, p.ReplayOffset
 	options.Audio, options.Subtitles, options.MaxBitrate = p.audio, p.subtitles, p.maxBitrate
 	ctx, cancel := context.WithCancel(context.Background())
 	p.idleTimer = time.AfterFunc(idleTimeout, func() { p.updateState(ctx, p.suspendStream) })
@@ -105,7 +85,15 @@ func (p *playback) startStream() {
 			g.options.HandleError(err)
 		}
 	})
+	return p
 }
+
+func (p *playback) isAtStartPosition() bool {
+	return p.err == nil && !p.window.HasEnded() && !p.isSuspended && p.fetchedCounts[localhls.MediaPlaylistName] == 0
+}
+
+// getEntryCount returns the number of segments that the window has ever held.
+func (p *playback) getEntryCount() uint64 { return p.window.GetNextIndex(localhls.MediaPlaylistName) }
 
 // keepStreaming resumes a suspended stream, and postpones the idle timeout.
 func (p *playback) keepStreaming() {
@@ -143,10 +131,6 @@ func (p *playback) updateState(ctx context.Context, update func()) bool {
 
 // receiveEvents copies a stream into the window, until the stream fails or ctx ends.
 func (p *playback) receiveEvents(ctx context.Context, options client.Options) error {
-	if options.RefreshToken != nil {
-		fetchToken := options.RefreshToken
-		options.RefreshToken = func(ctx context.Context) (string, error) { return p.gateway.refreshToken(ctx, fetchToken) }
-	}
 	if options.Token == "" && options.RefreshToken != nil {
 		var err error
 		if options.Token, err = options.RefreshToken(ctx); err != nil {
@@ -164,7 +148,7 @@ func (p *playback) receiveEvents(ctx context.Context, options client.Options) er
 			stream.Suspend()
 		}
 	})
-	for isLiveStart := !p.isReplay(); ; {
+	for isLiveStart := !p.IsReplay(); ; {
 		event, err := stream.ReadEvent(ctx)
 		if err != nil {
 			return err
@@ -181,10 +165,10 @@ func (p *playback) receiveEvents(ctx context.Context, options client.Options) er
 		p.updateState(ctx, func() { p.applyEvent(event) })
 		if _, isEnd := event.(client.End); isEnd {
 			p.updateState(ctx, p.stopStream)
-		} else if p.isReplay() {
+		} else if p.IsReplay() {
 			// A replay whose events stay unread pauses.
 			p.updateState(ctx, func() {
-				p.gateway.waitUntil(ctx, p, func() bool { return p.getEntryCount()-p.fetchedCount < maxUnfetchedCount })
+				p.gateway.waitUntil(ctx, p, func() bool { return p.getEntryCount()-p.fetchedCounts[localhls.MediaPlaylistName] < maxUnfetchedCount })
 			})
 		}
 	}

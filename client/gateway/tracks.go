@@ -11,22 +11,17 @@ import (
 	"github.com/bolero-sports/spillway/internal/viewer/localhls"
 )
 
-var containers = map[client.Container]media.Container{
-	client.ContainerSynthetic: media.ContainerSynthetic, client.ContainerMPEGTS: media.ContainerMPEGTS, client.ContainerFMP4: media.ContainerFMP4,
-	client.ContainerWebVTT: media.ContainerWebVTT, client.ContainerPackedAudio: media.ContainerPackedAudio,
-}
-
-func getExtension(container client.Container) string {
-	extension, _ := hlstag.GetFileFormat(&media.Track{Container: containers[container]})
-	return extension
-}
-
 // addSegment lists only the selected tracks, because the edge sends no others.
 func (p *playback) addSegment(event *client.Segment) {
+	extension, _ := hlstag.GetFileFormat(&media.Track{Container: media.ParseContainer(string(event.Container))})
 	segment := localhls.Segment{
-		Sequence: event.Sequence, Data: event.Data, InitLength: event.InitLength, Extension: getExtension(event.Container),
-		Discontinuity: event.Discontinuity, Bitrate: event.Bitrate, Duration: event.Duration, ProgramTime: event.ProgramTime, Tags: event.Tags,
-		Rendition: media.Rendition{Keys: joinKeys(event.Keys), InitKeys: joinKeys(event.InitKeys)}, Declarations: joinLines(event.Declarations), IsEncrypted: event.IsEncrypted,
+		Sequence: event.Sequence, Data: event.Data, InitLength: event.InitLength, Extension: extension,
+		Discontinuity: event.Discontinuity, Bitrate: event.Bitrate, Duration: event.Duration, ProgramTime: event.ProgramTime,
+	}
+	segment.Rendition = media.Rendition{Keys: joinKeys(event.Keys), InitKeys: joinKeys(event.InitKeys)}
+	segment.Tags, segment.Declarations = joinLines(event.Tags), joinLines(event.Declarations)
+	if p.needsConversion && !event.IsEncrypted && event.Container != client.ContainerSynthetic {
+		p.converter.convertSegment(&segment)
 	}
 	if slices.ContainsFunc(event.Tracks, func(track client.Track) bool {
 		return track.Kind == client.TrackAudio && track.IsSelected && !track.IsEmbedded
@@ -53,7 +48,7 @@ func (p *playback) addSegment(event *client.Segment) {
 
 func convertTrack(source *client.Track) bundle.Track {
 	track := media.Track{
-		Kind: media.TrackAudio, Name: source.Name, Language: source.Language, Container: containers[source.Container], IsDeferred: len(source.Files) == 0,
+		Kind: media.TrackAudio, Name: source.Name, Language: source.Language, Container: media.ParseContainer(string(source.Container)), IsDeferred: len(source.Files) == 0,
 		Rendition: media.Rendition{Codecs: source.Codecs, Attributes: "AUTOSELECT=YES", Length: len(source.Data), InitLength: source.InitLength, InitKeys: joinKeys(source.InitKeys)},
 	}
 	if source.Kind == client.TrackSubtitles {

@@ -51,6 +51,21 @@ const (
 	ContainerPackedAudio
 )
 
+var containerNames = []string{"synthetic", "mpegts", "fmp4", "webvtt", "packed_audio"}
+
+// GetName returns the name of c in the client package, or "" for a container of a later version.
+func (c Container) GetName() string {
+	if int(c) >= len(containerNames) {
+		return ""
+	}
+	return containerNames[c]
+}
+
+// ParseContainer is the inverse of GetName. It returns ContainerSynthetic for an unknown name.
+func ParseContainer(name string) Container {
+	return Container(max(0, slices.Index(containerNames, name)))
+}
+
 // Entry is one sequence number of a channel's timeline, in all renditions.
 // Sequence numbers are contiguous and start at 1. An Entry is immutable once
 // shared; a late rendition produces a new Entry with a higher Revision.

@@ -182,7 +182,7 @@ func (v *Viewer) abandonTicket(now time.Duration) {
 			v.search.excludeEdge(candidate.id)
 		}
 	}
-	v.applyTrigger(now, triggerRetry)
+	v.setPhase(now, phaseJoining)
 }
 
 // reuseTicket turns to the other candidates of the failed edge's ticket, for when
@@ -200,6 +200,6 @@ func (v *Viewer) reuseTicket(now time.Duration) bool {
 	v.releaseAttempt()
 	v.attempt = &attempt{id: failed.id, reason: wire.ReasonFailover}
 	v.attempt.beginHandshake(spare)
-	v.applyTrigger(now, triggerTicket)
+	v.setPhase(now, phaseAttaching)
 	return true
 }

@@ -48,20 +48,20 @@ const (
 )
 
 // SkipReason says why segments were skipped.
-type SkipReason uint8
+type SkipReason string
 
 // The reasons of an EventSkip.
 const (
 	// SkipGap means that the timeline has no segment for the sequence number.
-	SkipGap SkipReason = iota + 1
+	SkipGap SkipReason = "gap"
 	// SkipLate means that the segments could not arrive within the live lag limit.
-	SkipLate
+	SkipLate SkipReason = "late"
 	// SkipExpired means that the segments have left the replay window.
-	SkipExpired
+	SkipExpired SkipReason = "expired"
 	// SkipRequested means that the application returned from replay to live.
-	SkipRequested
+	SkipRequested SkipReason = "requested"
 	// SkipSuspended means that the live point passed the segments during Suspend.
-	SkipSuspended
+	SkipSuspended SkipReason = "missed"
 )
 
 // Causes in Event.Err. An EventFailed has ErrOutsideWindow or a token error of package auth.

@@ -66,7 +66,7 @@ func (v *Viewer) recordAnswer(now time.Duration) {
 // recordProgress clears the edge's misses, and cancels a failover that they began.
 func (v *Viewer) recordProgress(now time.Duration) {
 	if v.needsFailover() {
-		v.applyTrigger(now, triggerStay)
+		v.setPhase(now, phaseStreaming)
 	}
 	v.session.missCount, v.session.silentMissCount, v.session.unansweredProbeTime = 0, 0, NoDeadline
 }
@@ -114,7 +114,9 @@ func (v *Viewer) countMiss(now time.Duration) {
 	case 1:
 		v.edgeLossTime = now
 	case ticketMissCount:
-		v.applyTrigger(now, triggerEdgeSilent)
+		if v.phase == phaseStreaming || v.phase == phaseWaiting {
+			v.setPhase(now, phaseJoining)
+		}
 	case failedMissCount:
 		v.handleEdgeLoss(now)
 	}
@@ -129,10 +131,15 @@ func (v *Viewer) probeFailedEdge(now time.Duration) {
 
 // handleEdgeLoss proceeds to another edge without waiting for the session's.
 func (v *Viewer) handleEdgeLoss(now time.Duration) {
-	v.applyTrigger(now, triggerEdgeLost)
-	if v.phase == phaseWaiting {
+	switch v.phase {
+	case phaseWaiting:
 		v.reportRefusal(now)
-	} else {
-		v.search.unreachableTime = min(v.search.unreachableTime, now+unreachableTimeout)
+		return
+	case phaseStreaming:
+		v.setPhase(now, phaseJoining)
+	case phaseHolding:
+		v.setPhase(now, phaseAttaching)
+	default:
 	}
+	v.search.unreachableTime = min(v.search.unreachableTime, now+unreachableTimeout)
 }

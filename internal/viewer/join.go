@@ -44,9 +44,8 @@ type search struct {
 	// failureCount is the number of consecutive tickets that no edge accepted.
 	// unansweredCount counts those among them that no edge answered.
 	failureCount, unansweredCount int
-	// startTime is when the first attempt began, if hasStarted.
+	// startTime is when the first attempt began.
 	startTime  time.Duration
-	hasStarted bool
 	excluded   []wire.EdgeID
 	wasRefused bool
 }
@@ -86,8 +85,6 @@ func (v *Viewer) releaseAttempt() {
 // getJoinReason derives from the viewer's state why it needs a ticket.
 func (v *Viewer) getJoinReason() wire.JoinReason {
 	switch {
-	case v.isPreparing:
-		return wire.ReasonPrepare
 	case !v.needsFailover():
 		reason, _ := v.getMoveReason()
 		return reason
@@ -107,9 +104,6 @@ func (v *Viewer) startJoin(now time.Duration) {
 	}
 	if v.needsFailover() && v.search.unreachableTime == NoDeadline {
 		v.search.unreachableTime = now + unreachableTimeout
-	}
-	if !v.search.hasStarted {
-		v.search.startTime, v.search.hasStarted = now, true
 	}
 	request := wire.JoinRequest{
 		Session: id, Channel: v.config.Channel, NetworkHint: v.config.NetworkHint, RegionHint: v.config.RegionHint,
@@ -228,8 +222,8 @@ func (v *Viewer) acceptTicket(now time.Duration, result *auth.JoinResult) {
 	v.proof = addressProof{ticket: result.Ticket, expiryTime: now + auth.AddressProofLifetime - v.roundTrip}
 	v.token.setLifetime(now, result.TokenLifetime)
 	switch {
-	case v.isPreparing:
-		v.applyTrigger(now, triggerStop)
+	case v.isPreparing():
+		v.setPhase(now, phaseStopped)
 		v.emitEvent(now, Event{Kind: EventPrepared})
 	case len(result.Candidates) > 0:
 		if v.search.failureCount == 0 {
@@ -240,7 +234,11 @@ func (v *Viewer) acceptTicket(now time.Duration, result *auth.JoinResult) {
 		}
 		v.attempt.beginHandshake(v.resolveTicket(result))
 		v.acceptFirstPart(now, result.FirstPart)
-		v.applyTrigger(now, triggerTicket)
+		if v.session != nil && v.needsFailover() && !v.hasEdgeFailed() {
+			v.setPhase(now, phaseHolding)
+		} else {
+			v.setPhase(now, phaseAttaching)
+		}
 	default:
 		v.waitForRetry(now, stayRetryDelay)
 	}
@@ -269,7 +267,7 @@ func (v *Viewer) waitForRetry(now, delay time.Duration) {
 	}
 	v.search.retryTime, v.search.unreachableTime = now+max(delay, minRetryDelay), NoDeadline
 	v.search.excluded, v.search.wasRefused = nil, true
-	v.applyTrigger(now, triggerRefusal)
+	v.setPhase(now, phaseWaiting)
 	v.reportRefusal(now)
 }
 

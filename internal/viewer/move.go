@@ -28,7 +28,7 @@ func (v *Viewer) observeMoveRequest(now time.Duration, status *wire.Status) {
 		*move = moveRequest{startTime: now + status.TargetDuration/2, isLeaving: status.Move}
 		v.edgeLossTime = now
 		if _, isNeeded := v.getMoveReason(); !isNeeded && !v.needsFailover() {
-			v.applyTrigger(now, triggerStay)
+			v.setPhase(now, phaseStreaming)
 		}
 	case status.Rebalance && v.phase == phaseStreaming && !move.isLeaving && !move.isRebalance && now >= v.rebalanceTime:
 		move.startTime, move.isRebalance = now+status.TargetDuration, true
@@ -53,24 +53,22 @@ func (v *Viewer) cancelRebalance(now time.Duration) bool {
 		return false
 	}
 	v.session.move.isRebalance = false
-	v.applyTrigger(now, triggerStay)
+	v.setPhase(now, phaseStreaming)
 	return true
 }
 
 // checkMove starts the search for a new session, if one is needed. It prefers the pause
 // between two transfers, in which the two edges send nothing twice.
 func (v *Viewer) checkMove(now time.Duration) {
-	if v.needsFailover() {
-		return // A failover brings a new session.
+	if v.phase != phaseStreaming {
+		return
 	}
 	reason, isNeeded := v.getMoveReason()
 	isDue, isPause := now >= v.session.move.startTime, !v.hasUnfinishedTransfer()
 	switch {
 	case !isNeeded || !isDue && !isPause:
-	case reason != wire.ReasonRebalance || v.phase != phaseStreaming:
-		v.applyTrigger(now, triggerMove)
-	case isPause && v.playhead.getBufferedDuration(now).Seconds() >= minRebalanceBuffer*v.playhead.live.targetDuration.Seconds():
-		v.applyTrigger(now, triggerMove)
+	case reason != wire.ReasonRebalance, isPause && v.playhead.getBufferedDuration(now).Seconds() >= minRebalanceBuffer*v.playhead.live.targetDuration.Seconds():
+		v.setPhase(now, phaseJoining)
 	case isDue:
 		v.session.move.isRebalance = false // The move is optional, so it may not risk a stall.
 	}

@@ -20,51 +20,14 @@ const (
 	phaseWaiting
 )
 
-// trigger is an input of the phase machine.
-type trigger uint8
-
-const (
-	triggerStart      trigger = iota // the application asks for playback
-	triggerStop                      // it stops playback, or an error is final
-	triggerMove                      // a working session must be replaced
-	triggerStay                      // the reason to replace the session has gone
-	triggerEdgeSilent                // the edge has missed ticketMissCount probes
-	triggerEdgeLost                  // it has missed failedMissCount, or has ended the session
-	triggerTicket                    // the viewer has a ticket
-	triggerRefusal                   // the attempt has failed, and the next must wait
-	triggerRetry                     // the next attempt is due
-	triggerAdmission                 // an edge has admitted the viewer
-)
-
-// getNextPhase is the transition function. A trigger that does not apply to the phase leaves it unchanged.
-// isEdgeInDoubt says that the edge has missed some probes, but has not failed yet.
-func getNextPhase(current phase, input trigger, isEdgeInDoubt bool) phase {
-	switch {
-	case input == triggerStart:
-		return phaseJoining
-	case input == triggerStop, current == phaseStopped:
-		return phaseStopped
-	case input == triggerStay, input == triggerAdmission:
-		return phaseStreaming
-	case input == triggerRefusal:
-		return phaseWaiting
-	case input == triggerTicket && isEdgeInDoubt:
-		return phaseHolding
-	case input == triggerTicket, input == triggerEdgeLost && current == phaseHolding:
-		return phaseAttaching
-	case input == triggerRetry, current == phaseStreaming, input == triggerEdgeSilent && current == phaseWaiting:
-		return phaseJoining
-	default:
-		return current
-	}
-}
-
-// applyTrigger is the only function that changes the phase. It releases what the
+// setPhase is the only function that changes the phase. It releases what the
 // new phase does not use, and takes that phase's first step.
-func (v *Viewer) applyTrigger(now time.Duration, input trigger) {
-	next := getNextPhase(v.phase, input, v.session != nil && v.needsFailover() && !v.hasEdgeFailed())
+func (v *Viewer) setPhase(now time.Duration, next phase) {
 	if next == v.phase {
 		return
+	}
+	if v.phase == phaseStopped || v.phase == phaseStreaming {
+		v.search.startTime = now
 	}
 	v.phase = next
 	if next != phaseHolding && next != phaseAttaching {
@@ -103,6 +66,6 @@ func (v *Viewer) runPhaseTimer(now time.Duration) {
 	case v.phase == phaseAttaching:
 		v.continueAttach(now)
 	default:
-		v.applyTrigger(now, triggerRetry)
+		v.setPhase(now, phaseJoining)
 	}
 }

@@ -1,12 +1,18 @@
 package viewer
 
-import "time"
+import (
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
 
 // Prepare chooses the region and proves the viewer's address, so that a later Start or Resume needs one small request. It takes no room on an edge.
-func (v *Viewer) Prepare(now time.Duration) { v.restart(now, true) }
+func (v *Viewer) Prepare(now time.Duration) { v.restart(now, wire.ReasonPrepare) }
+
+func (v *Viewer) isPreparing() bool { return v.search.reason == wire.ReasonPrepare }
 
 // Start ends any playback, and begins that of the configured selection.
-func (v *Viewer) Start(now time.Duration) { v.restart(now, false) }
+func (v *Viewer) Start(now time.Duration) { v.restart(now, wire.ReasonJoin) }
 
 // Select is like Start for another channel, position or choice of tracks. The viewer reuses its region, address proof and link estimate.
 func (v *Viewer) Select(now time.Duration, selection Selection) error {
@@ -28,7 +34,7 @@ func (v *Viewer) GetSelection() Selection {
 	return selection
 }
 
-func (v *Viewer) restart(now time.Duration, isPreparing bool) {
+func (v *Viewer) restart(now time.Duration, reason wire.JoinReason) {
 	v.Stop(now)
 	v.playhead = playhead{
 		handler: (*eventForwarder)(v), config: &v.config, nextSequence: v.config.StartSequence,
@@ -37,8 +43,8 @@ func (v *Viewer) restart(now time.Duration, isPreparing bool) {
 	if v.config.IsReplay() {
 		v.playhead.bufferEndTime += v.config.ReplayStartDelay
 	}
-	v.lastEdge, v.isPreparing, v.recorder = 0, isPreparing, newPlaybackRecorder(now, v.config.Player)
-	v.applyTrigger(now, triggerStart)
+	v.lastEdge, v.search.reason, v.recorder = 0, reason, newPlaybackRecorder(now, v.config.Player)
+	v.setPhase(now, phaseJoining)
 }
 
 // Stop is like Suspend, and also releases all buffers. Only Start or Select may follow it.
@@ -50,14 +56,14 @@ func (v *Viewer) Stop(now time.Duration) {
 // Suspend stops the playhead, and tells the edge that the viewer leaves. The viewer then has no timer and no session ID.
 func (v *Viewer) Suspend(now time.Duration) {
 	v.closeSession(now)
-	v.applyTrigger(now, triggerStop)
+	v.setPhase(now, phaseStopped)
 	v.playhead.pauseTime = min(v.playhead.pauseTime, now)
 }
 
 // Resume follows Prepare or Suspend, and continues at the next sequence number. Live playback jumps if it is past the lag limit.
 func (v *Viewer) Resume(now time.Duration) {
 	switch {
-	case v.phase != phaseStopped && !v.isPreparing:
+	case v.phase != phaseStopped && !v.isPreparing():
 	case !v.playhead.hasDelivered():
 		v.config.Selection = v.GetSelection()
 		v.Start(now)
@@ -68,7 +74,7 @@ func (v *Viewer) Resume(now time.Duration) {
 			v.playhead.skipReason = SkipSuspended
 		}
 		v.playhead.jumpInBuffer(now)
-		v.applyTrigger(now, triggerStart)
+		v.setPhase(now, phaseJoining)
 	}
 }
 
@@ -104,7 +110,7 @@ func (v *Viewer) ReturnToLive(now time.Duration) {
 	v.SetPaused(now, false)
 	v.config.ClearPosition()
 	switch v.playhead.skipReason = SkipRequested; {
-	case v.phase == phaseStopped, v.isPreparing:
+	case v.phase == phaseStopped, v.isPreparing():
 	case !v.playhead.hasDelivered():
 		v.Start(now)
 	default:

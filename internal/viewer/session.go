@@ -73,7 +73,7 @@ func (v *Viewer) openSession(now time.Duration, candidate int, noncePrefix uint6
 		v.rebalanceTime = now + rebalanceInterval
 	}
 	v.recorder.beginSession(a.reason)
-	v.applyTrigger(now, triggerAdmission)
+	v.setPhase(now, phaseStreaming)
 	v.emitEvent(now, Event{Kind: EventAttached, Reason: a.reason})
 }
 

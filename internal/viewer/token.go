@@ -49,7 +49,7 @@ func (v *Viewer) SetToken(now time.Duration, token string) error {
 		v.releaseAttempt()
 		v.startJoin(now)
 	} else if v.phase == phaseWaiting && now >= previous.expiryTime {
-		v.applyTrigger(now, triggerRetry)
+		v.setPhase(now, phaseJoining)
 	}
 	return nil
 }

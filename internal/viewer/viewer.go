@@ -40,7 +40,6 @@ type connection struct {
 	lastEdge wire.EdgeID
 	// edgeLossTime is when the viewer last noticed that it may lose its edge.
 	edgeLossTime time.Duration
-	isPreparing  bool
 
 	// The remaining fields outlast a playback.
 

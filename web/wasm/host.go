@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
-	"strings"
 	"syscall/js"
 	"time"
 
@@ -137,8 +136,7 @@ func (h *host) addSegment(event *viewer.Event) map[string]any {
 		h.nextSequence = event.Sequence + 1
 		entry = h.window.AddSegment(localhls.Segment{
 			Sequence: event.Sequence, Data: data, InitLength: event.InitLength, Discontinuity: event.Discontinuity, Bitrate: event.Bitrate,
-			Duration: event.Duration, ProgramTime: event.ProgramTime, Tags: strings.FieldsFunc(header.Tags, func(r rune) bool { return r == '\n' }),
-			Rendition: header.Rendition, Tracks: header.Tracks, Declarations: header.Declarations,
+			Duration: event.Duration, ProgramTime: event.ProgramTime, Header: header,
 		})
 		return map[string]any{
 			"kind": "segment", "index": entry.Index, "sequence": event.Sequence, "bitrate": event.Bitrate, "files": copyFiles(entry),
@@ -160,11 +158,8 @@ func (h *host) skipUpTo(last uint64) {
 }
 
 func (h *host) renderPlaylists() map[string]any {
-	playlists := map[string]any{
-		localhls.MultivariantName:  string(h.window.RenderMultivariant("")),
-		localhls.MediaPlaylistName: string(h.window.RenderPlaylist(localhls.FormSaved)),
-	}
-	for name, text := range h.window.RenderTrackPlaylists() {
+	playlists := map[string]any{localhls.MultivariantName: string(h.window.RenderMultivariant(""))}
+	for name, text := range h.window.RenderPlaylists() {
 		playlists[name] = string(text)
 	}
 	return playlists

@@ -36,20 +36,15 @@ func formatTrackID(track *media.Track) string {
 
 // AddTracks adds the selected tracks to the entry of sequence, which a viewer delivers again after a change of tracks. It returns that entry, or nil.
 func (w *Window) AddTracks(sequence uint64, tracks []bundle.Track) *Entry {
-	previous := &Entry{}
+	var previous *Entry
 	for _, entry := range w.entries {
 		if entry.Sequence != sequence {
 			previous = entry
 			continue
 		}
 		for _, track := range tracks {
-			if id := formatTrackID(&track.Track); track.IsSelected && !track.IsEmbedded && entry.trackFiles[id] == nil {
-				group := newTrackFiles(entry, &track, previous.trackFiles[id])
-				// After an interruption the numbers leave a hole, so that a player does not take the files for contiguous.
-				if nextIndex, isKnown := w.nextTrackIndexes[id]; isKnown && previous.trackFiles[id] == nil {
-					group.firstIndex = max(entry.Index, nextIndex+1)
-				}
-				entry.trackFiles[id], w.nextTrackIndexes[id] = group, group.firstIndex+uint64(len(group.files))
+			if name := formatTrackID(&track.Track) + playlistExtension; track.IsSelected && !track.IsEmbedded && entry.groups[name] == nil {
+				w.addGroup(entry, previous, name, newTrackFiles(entry, &track))
 			}
 		}
 		return entry
@@ -57,19 +52,43 @@ func (w *Window) AddTracks(sequence uint64, tracks []bundle.Track) *Entry {
 	return nil
 }
 
-// newTrackFiles continues previous, which is the track's group in the previous entry, or nil.
-func newTrackFiles(entry *Entry, track *bundle.Track, previous *fileGroup) *fileGroup {
-	prefix := fmt.Sprintf("%s-%d-", formatTrackID(&track.Track), entry.Sequence)
-	group := &fileGroup{firstIndex: entry.Index}
-	if track.InitLength > 0 {
-		group.init = file{File: media.File{Keys: track.InitKeys}, name: prefix + "init.mp4", data: track.Data[:track.InitLength]}
-	}
-	if previous != nil {
-		group.firstIndex = previous.firstIndex + uint64(len(previous.files))
-		if bytes.Equal(previous.init.data, group.init.data) {
-			group.init.name = previous.init.name
+// addGroup continues a playlist with the files of entry. previous is the entry before it, or nil.
+func (w *Window) addGroup(entry, previous *Entry, playlistName string, group *fileGroup) {
+	switch nextIndex, isKnown := w.nextIndexes[playlistName]; {
+	case !isKnown:
+		group.firstIndex = entry.Index
+	case previous == nil || previous.groups[playlistName] == nil:
+		// After an interruption the numbers leave a hole, so that a player does not take the files for contiguous.
+		group.firstIndex = max(entry.Index, nextIndex+1)
+	default:
+		last := previous.groups[playlistName]
+		group.firstIndex = last.firstIndex + uint64(len(last.files))
+		if bytes.Equal(last.init.data, group.init.data) {
+			group.init.name = last.init.name
 		}
 	}
+	entry.groups[playlistName], w.nextIndexes[playlistName] = group, group.firstIndex+uint64(len(group.files))
+}
+
+func newRenditionFiles(segment *Segment) *fileGroup {
+	description := media.File{Duration: segment.Duration, Keys: segment.Rendition.Keys}
+	return &fileGroup{
+		init:  newInitFile(fmt.Sprintf("init-%d.mp4", segment.Sequence), segment.Data[:segment.InitLength], segment.Rendition.InitKeys),
+		files: []file{{description, fmt.Sprint(segment.Sequence, segment.Extension), segment.Data[segment.InitLength:]}},
+	}
+}
+
+// newInitFile returns the zero value if data is empty.
+func newInitFile(name string, data []byte, keys string) file {
+	if len(data) == 0 {
+		return file{}
+	}
+	return file{media.File{Keys: keys}, name, data}
+}
+
+func newTrackFiles(entry *Entry, track *bundle.Track) *fileGroup {
+	prefix := fmt.Sprintf("%s-%d-", formatTrackID(&track.Track), entry.Sequence)
+	group := &fileGroup{init: newInitFile(prefix+"init.mp4", track.Data[:track.InitLength], track.InitKeys)}
 	extension, _ := hlstag.GetFileFormat(&track.Track)
 	for offset, description := range track.ListFiles(entry.Duration) {
 		next := file{File: description, name: fmt.Sprint(prefix, len(group.files), extension)}
@@ -86,13 +105,11 @@ func newTrackFiles(entry *Entry, track *bundle.Track, previous *fileGroup) *file
 // ListFiles yields the name and the bytes of each file of the entry's rendition and tracks.
 func (e *Entry) ListFiles() iter.Seq2[string, []byte] {
 	return func(yield func(string, []byte) bool) {
-		files := []file{{name: e.InitName, data: e.Data[:e.InitLength]}, {name: e.GetName(), data: e.Data[e.InitLength:]}}
-		for _, group := range e.trackFiles {
-			files = append(append(files, group.init), group.files...)
-		}
-		for _, next := range files {
-			if len(next.data) > 0 && !yield(next.name, next.data) {
-				return
+		for _, group := range e.groups {
+			for _, next := range append([]file{group.init}, group.files...) {
+				if len(next.data) > 0 && !yield(next.name, next.data) {
+					return
+				}
 			}
 		}
 	}

@@ -30,7 +30,7 @@ func readPlaylist(window *Window, playlist []byte) string {
 	var fields []string
 	for line := range strings.FieldsSeq(string(playlist)) {
 		name := strings.Trim(strings.TrimPrefix(line, "#EXT-X-MAP:URI="), `"`)
-		if data, _ := window.FindFile(name); data != nil {
+		if data, _, _ := window.FindFile(name); data != nil {
 			fields = append(fields, string(data))
 		} else if number, isFound := strings.CutPrefix(line, "#EXT-X-MEDIA-SEQUENCE:"); isFound {
 			fields = append(fields, "#"+number)
@@ -46,7 +46,7 @@ func TestTrackPlaylistsFollowChangesOfLanguageAndKey(t *testing.T) {
 	addSegment := func(sequence uint64, language, key string) {
 		window.AddSegment(Segment{
 			Sequence: sequence, Data: fmt.Appendf(nil, "v%d", sequence), InitLength: 1, Duration: 2 * time.Second,
-			Rendition: media.Rendition{Keys: formatKey(key)}, Tracks: newTracks(sequence, language),
+			Header: bundle.Header{Rendition: media.Rendition{Keys: formatKey(key)}, Tracks: newTracks(sequence, language)},
 		})
 	}
 	addSegment(1, "en", "first")
@@ -55,8 +55,7 @@ func TestTrackPlaylistsFollowChangesOfLanguageAndKey(t *testing.T) {
 	addSegment(3, "es", "second")
 	addSegment(4, "en", "second")
 
-	playlists := window.RenderTrackPlaylists()
-	playlists[MediaPlaylistName] = window.RenderPlaylist(FormSaved)
+	playlists := window.RenderPlaylists()
 	for name, expected := range map[string]string{
 		MediaPlaylistName: "#0 key:first v 1 2 key:second 3 4",
 		formatTrackID(&media.Track{Name: "es"}) + playlistExtension: "#1 key:audio es 2a 2b 3a 3b",

@@ -6,12 +6,9 @@ package localhls
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
-	"strconv"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/bundle"
 )
 
@@ -38,15 +35,10 @@ type Segment struct {
 	Discontinuity uint32
 	Bitrate       int64
 	Duration      time.Duration
-	// ProgramTime is the wall-clock time of the first frame, or zero. Tags holds the encoder's playlist lines that precede the segment.
+	// ProgramTime is the wall-clock time of the first frame, or zero.
 	ProgramTime time.Time
-	Tags        []string
-	// IsEncrypted prevents FormConverted.
-	IsEncrypted bool
-	// Rendition, Tracks and Declarations are those of the segment's bundle.Header. Each selected track that is not embedded gets a playlist.
-	Rendition    media.Rendition
-	Tracks       []bundle.Track
-	Declarations string
+	// Each selected track of Header that is not embedded gets a playlist.
+	bundle.Header
 }
 
 // Skip marks the sequence numbers from First to Last, inclusive, as never delivered.
@@ -60,17 +52,12 @@ type Entry struct {
 	Segment
 	// Index is the entry's media sequence number.
 	Index uint64
-	// InitName is the file name of the initialization section, or empty.
-	InitName string
 
 	skips                 []Skip
 	discontinuitySequence uint64
-	// trackFiles is indexed by track ID.
-	trackFiles map[string]*fileGroup
+	// groups is indexed by the name of the playlist.
+	groups map[string]*fileGroup
 }
-
-// GetName returns the file name of the entry's media.
-func (e *Entry) GetName() string { return strconv.FormatUint(e.Sequence, 10) + e.Extension }
 
 // Window holds the newest segments of one playback. It is not safe for concurrent use.
 type Window struct {
@@ -79,31 +66,27 @@ type Window struct {
 	pendingSkips   []Skip
 	targetDuration time.Duration
 	hasEnded       bool
-	// nextTrackIndexes holds the media sequence number after the last file of each track that was ever selected.
-	nextTrackIndexes map[string]uint64
+	// nextIndexes holds the media sequence number after the last file of each playlist.
+	nextIndexes map[string]uint64
 }
 
 // NewWindow returns a window whose playlist has at most listedCount segments.
 func NewWindow(listedCount int) *Window {
-	return &Window{listedCount: listedCount, targetDuration: time.Second, nextTrackIndexes: map[string]uint64{}}
+	return &Window{listedCount: listedCount, targetDuration: time.Second, nextIndexes: map[string]uint64{}}
 }
 
 // AddSegment appends segment, and returns its entry.
 func (w *Window) AddSegment(segment Segment) *Entry {
-	entry := &Entry{Segment: segment, skips: w.pendingSkips, trackFiles: map[string]*fileGroup{}}
-	if segment.InitLength > 0 {
-		entry.InitName = fmt.Sprintf("init-%d.mp4", segment.Sequence)
-	}
-	if previous := w.GetNewestEntry(); previous != nil {
-		hasSameInit := bytes.Equal(previous.Data[:previous.InitLength], segment.Data[:segment.InitLength])
-		if hasSameInit {
-			entry.InitName = previous.InitName
-		}
+	entry := &Entry{Segment: segment, skips: w.pendingSkips, groups: map[string]*fileGroup{}}
+	previous := w.GetNewestEntry()
+	if previous != nil {
 		entry.Index, entry.discontinuitySequence = previous.Index+1, previous.discontinuitySequence
+		hasSameInit := bytes.Equal(previous.Data[:previous.InitLength], segment.Data[:segment.InitLength])
 		if !hasSameInit || len(entry.skips) > 0 || previous.Bitrate != segment.Bitrate || previous.Discontinuity != segment.Discontinuity {
 			entry.discontinuitySequence++
 		}
 	}
+	w.addGroup(entry, previous, MediaPlaylistName, newRenditionFiles(&segment))
 	w.entries = append(w.entries, entry)
 	w.entries = slices.Delete(w.entries, 0, max(0, len(w.entries)-w.listedCount-unlistedCount))
 	w.pendingSkips = nil
@@ -134,14 +117,20 @@ func (w *Window) GetNewestEntry() *Entry {
 	return w.entries[len(w.entries)-1]
 }
 
-// FindFile returns the bytes of a segment, its subtitles or its initialization section, and an entry that has them, or nil.
-func (w *Window) FindFile(name string) ([]byte, *Entry) {
+// GetNextIndex returns the media sequence number after the last file of a playlist, or 0 if it has never had one.
+func (w *Window) GetNextIndex(playlistName string) uint64 { return w.nextIndexes[playlistName] }
+
+// FindFile returns the bytes of a segment or an initialization section, or nil. It also returns the name
+// of its playlist, and the media sequence number after it, which is 0 for an initialization section.
+func (w *Window) FindFile(name string) (data []byte, playlistName string, nextIndex uint64) {
 	for _, entry := range w.entries {
-		for fileName, data := range entry.ListFiles() {
-			if fileName == name {
-				return data, entry
+		for playlistName, group := range entry.groups {
+			if index := slices.IndexFunc(group.files, func(f file) bool { return f.name == name }); index >= 0 {
+				return group.files[index].data, playlistName, group.firstIndex + uint64(index) + 1
+			} else if group.init.name == name {
+				return group.init.data, playlistName, 0
 			}
 		}
 	}
-	return nil, nil
+	return nil, "", 0
 }
