@@ -3,8 +3,8 @@
 package hosts
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -14,10 +14,10 @@ import (
 const (
 	realSegmentDuration = 2 * time.Second
 	// The save of firstLateSequence is late. The margin must have returned marginTimeout after it.
-	firstLateSequence = 9
+	firstLateSequence = 7
 	marginTimeout     = 45 * time.Second
 	// phaseCount viewers join in the course of one segment duration.
-	phaseCount = 5
+	phaseCount = 10
 )
 
 // outage delays the saves of the channel called name. A restarted encoder stays late, and a publisher saves its backlog.
@@ -25,26 +25,32 @@ type outage struct {
 	name      string
 	duration  time.Duration
 	isRestart bool
+	startTime time.Time
 }
 
-func (o outage) publishEntries(ctx context.Context, c *cluster, startTime time.Time) {
+func (o outage) getSaveTime(sequence uint64) time.Time {
+	saveTime := o.startTime.Add(time.Duration(sequence) * realSegmentDuration)
+	if sequence == firstLateSequence || sequence > firstLateSequence && o.isRestart {
+		return saveTime.Add(o.duration)
+	}
+	return saveTime
+}
+
+func (o outage) publishEntries(ctx context.Context, c *cluster) {
 	for sequence := uint64(1); ctx.Err() == nil; sequence++ {
-		saveTime := startTime.Add(time.Duration(sequence) * realSegmentDuration)
-		if sequence == firstLateSequence || sequence > firstLateSequence && o.isRestart {
-			saveTime = saveTime.Add(o.duration)
-		}
-		time.Sleep(time.Until(saveTime))
+		time.Sleep(time.Until(o.getSaveTime(sequence)))
 		entry, segments := createEntry(o.name, sequence, realSegmentDuration)
 		entry.BeginsEncoder = o.isRestart && sequence == firstLateSequence
 		c.source.Append(entry, segments...)
 	}
 }
 
-// measureMargin returns how long before its play time the last segment up to endTime arrived.
-// Behind a playlist, each segment plays when the one before has ended, as in a stock player.
-func measureMargin(ctx context.Context, p player, endTime time.Time) (margin time.Duration) {
+// measureMargins returns the time from a segment's save until it plays, at the join and marginTimeout after the outage.
+// Behind a playlist, a segment plays once it is listed and the one before has ended, as in a stock player.
+func (o outage) measureMargins(ctx context.Context, p player) (before, after time.Duration) {
 	var playTime time.Time
-	for segment := p.readOutput(ctx); time.Now().Before(endTime); segment = p.readOutput(ctx) {
+	for endTime := o.getSaveTime(firstLateSequence).Add(marginTimeout); playTime.Before(endTime); {
+		segment := p.readOutput(ctx)
 		switch {
 		case segment.data == nil:
 			continue
@@ -53,26 +59,26 @@ func measureMargin(ctx context.Context, p player, endTime time.Time) (margin tim
 		case time.Now().After(playTime):
 			playTime = time.Now()
 		}
-		margin, playTime = time.Until(playTime), playTime.Add(realSegmentDuration)
+		after, playTime = playTime.Sub(o.getSaveTime(segment.first)), playTime.Add(realSegmentDuration)
+		before = cmp.Or(before, after)
 	}
-	return margin
+	return before, after
 }
 
-// measureLeastMargin returns the smallest margin at endTime of phaseCount viewers that join from joinTime on.
-func measureLeastMargin(ctx context.Context, openPlayer func() player, channel string, joinTime, endTime time.Time) time.Duration {
-	var margins [phaseCount]time.Duration
+// measureLeastMargins returns the smallest margins of phaseCount viewers.
+func (o outage) measureLeastMargins(ctx context.Context, openPlayer func() player) (before, after time.Duration) {
+	var befores, afters [phaseCount]time.Duration
 	var viewers sync.WaitGroup
-	for index := range margins {
+	for index := range phaseCount {
 		viewers.Go(func() {
-			time.Sleep(time.Until(joinTime) + time.Duration(index)*realSegmentDuration/phaseCount)
+			time.Sleep(time.Until(o.getSaveTime(firstLateSequence-3)) + time.Duration(index)*realSegmentDuration/phaseCount)
 			p := openPlayer()
-			p.switchChannel(channel)
-			margins[index] = measureMargin(ctx, p, endTime)
-			p.setSuspended(true)
+			p.switchChannel(o.name)
+			befores[index], afters[index] = o.measureMargins(ctx, p)
 		})
 	}
 	viewers.Wait()
-	return slices.Min(margins[:])
+	return slices.Min(befores[:]), slices.Min(afters[:])
 }
 
 // BenchmarkMargin compares each host's buffer after an outage with that of a new viewer, in real time. Run it with -benchtime 1x.
@@ -94,18 +100,19 @@ func BenchmarkMargin(b *testing.B) {
 	var publishers, hosts sync.WaitGroup
 	var mutex sync.Mutex
 	b.Cleanup(publishers.Wait)
-	for _, o := range []outage{{"backlog-6s", 6 * time.Second, false}, {"restart-2s", 2 * time.Second, true}, {"restart-3s", 3 * time.Second, true}, {"restart-6s", 6 * time.Second, true}} {
-		publishers.Go(func() { o.publishEntries(b.Context(), c, startTime) })
-		outageTime := startTime.Add(firstLateSequence * realSegmentDuration)
+	for _, o := range []outage{
+		{"backlog-6s", 6 * time.Second, false, startTime}, {"restart-1s", time.Second, true, startTime},
+		{"restart-3s", 3 * time.Second, true, startTime}, {"restart-6s", 6 * time.Second, true, startTime},
+	} {
+		publishers.Go(func() { o.publishEntries(b.Context(), c) })
 		for hostName, openPlayer := range openers {
-			for period, endTime := range map[string]time.Time{"new": outageTime, "after": outageTime.Add(o.duration + marginTimeout)} {
-				hosts.Go(func() {
-					margin := measureLeastMargin(b.Context(), openPlayer, o.name, outageTime.Add(-4*realSegmentDuration), endTime)
-					mutex.Lock()
-					defer mutex.Unlock()
-					b.ReportMetric(margin.Seconds(), fmt.Sprintf("%s/%s/%s-s", hostName, o.name, period))
-				})
-			}
+			hosts.Go(func() {
+				before, after := o.measureLeastMargins(b.Context(), openPlayer)
+				mutex.Lock()
+				defer mutex.Unlock()
+				b.ReportMetric(before.Seconds(), hostName+"/"+o.name+"/join-s")
+				b.ReportMetric(after.Seconds(), hostName+"/"+o.name+"/later-s")
+			})
 		}
 	}
 	hosts.Wait()
