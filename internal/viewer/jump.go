@@ -153,8 +153,8 @@ func (p *playhead) skipSegments(now time.Duration) {
 	for count := range min(sequence-p.nextSequence, historyLength) {
 		*p.getMedia(sequence - 1 - count) = deliveredMedia{duration: live.targetDuration}
 	}
-	// A longer skip follows an outage of the connection, and one among irregular saves follows the publisher's.
-	if sequence-p.nextSequence <= media.MaxLiveLagSegments+1 && now >= live.irregularUntil {
+	// A longer skip, or one within a backlog, follows an outage and not a slow link.
+	if sequence-p.nextSequence <= media.MaxLiveLagSegments+1 && now >= live.backlogEndTime {
 		p.skipTarget = sequence
 	}
 	p.moveToSequence(sequence)

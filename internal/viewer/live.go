@@ -19,6 +19,8 @@ type livePoint struct {
 	// irregularUntil ends the period after a late or early save in which more
 	// segments may be saved at once, as when a publisher catches up.
 	irregularUntil time.Duration
+	// backlogEndTime ends the period after a publisher's outage in which its backlog causes skips.
+	backlogEndTime time.Duration
 	// isOverdue says that the next segment was due but not saved at the last status, and hasEnded that the newest entry ends the stream.
 	isOverdue, hasEnded bool
 }
@@ -38,7 +40,7 @@ func (l *livePoint) observeStatus(sentAt, queueDelay time.Duration, status *wire
 	offset := dueAt - status.NewestEnd
 	switch {
 	case !l.isKnown():
-		l.irregularUntil, l.usualDuration = sentAt, status.TargetDuration
+		l.irregularUntil, l.backlogEndTime, l.usualDuration = sentAt, sentAt, status.TargetDuration
 		if status.NewestAge > status.TargetDuration {
 			l.irregularUntil += 2 * status.TargetDuration
 		}
@@ -50,8 +52,8 @@ func (l *livePoint) observeStatus(sentAt, queueDelay time.Duration, status *wire
 			l.irregularUntil = sentAt + 2*status.TargetDuration
 		}
 	}
-	if status.NewestAge > media.MaxLiveLagSegments*status.TargetDuration { // A backlog may follow.
-		l.irregularUntil = sentAt + 2*status.TargetDuration
+	if status.NewestAge > media.MaxLiveLagSegments*status.TargetDuration {
+		l.backlogEndTime = sentAt + 2*status.TargetDuration
 	}
 	l.newestSequence, l.newestEnd, l.dueAt = status.NewestSequence, status.NewestEnd, dueAt
 	l.targetDuration, l.isOverdue, l.hasEnded = status.TargetDuration, status.NewestAge > status.TargetDuration, status.Ended
