@@ -25,7 +25,7 @@ func TestBrowserGetsItsFirstSegmentFromSteering(t *testing.T) {
 	}
 	steeringAddress := d.config.Regions[0].Steering[0].ViewerAddress
 	joinURL := hlsformat.FormatJoinURL(steeringAddress, d.requireCommand("token", testChannel, "--protocol", "hls"), testChannel)
-	startPattern := regexp.MustCompile(`(?s)\n(https://[^/]+)/.*\n(/hls/[^/]+/)0/live.m3u8\n`)
+	startPattern := regexp.MustCompile(`(?s)\n(https://[^/]+)/.*\n(/hls/[^/]+/)(0/live\.m3u8[^\n]*)\n`)
 	var match []string
 	testutil.WaitUntil(t, "a join has a start pathway", func() bool {
 		_, playlist := fetchAsScript(joinURL)
@@ -33,7 +33,7 @@ func TestBrowserGetsItsFirstSegmentFromSteering(t *testing.T) {
 		return match != nil
 	})
 	steeringURL, edgeURL := "https://"+steeringAddress+match[2], match[1]+match[2]
-	_, playlist := fetchAsScript(steeringURL + "0/live.m3u8")
+	_, playlist := fetchAsScript(steeringURL + match[3])
 	lines := strings.Fields(playlist)
 	status, segment := fetchAsScript(steeringURL + "0/" + lines[len(lines)-1])
 	if _, expected := fetchAsScript(edgeURL + "0/" + lines[len(lines)-1]); status != http.StatusOK || segment != expected {
