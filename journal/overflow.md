@@ -16,4 +16,8 @@ A full deployment could only refuse, and a cache in front of it got no hit, beca
 **Wrong guess: overflow whenever a placement may be refused.** That flag is set when one report interval's joins take a third of the slots. Of 150 viewers, 108
 went to the CDN while the edge had 58 free slots. The rule is now the estimate of free slots, which still runs ahead of a surge.
 
-In `TestExcessViewersOverflowToCDN`, nginx 1.22 had 6,131 hits and 124 misses for 216 viewers, which is 98%.
+**Wrong guess: a signed URL keeps its holder from causing misses.** The cache key had `replay` and `max_bitrate`, for the multivariant playlist of a viewer that a backend had placed, so any new value pulled a
+whole segment again. So did `00/7.m4s` and `0/7.x`, which edges read as `0/7.m4s`, and a new `Accept-Encoding` pulled a playlist. Steering now serves that multivariant playlist, which costs such a viewer one more connection.
+The CDN passes on no query or header, and an edge answers it for one spelling only. Signing the query was not built: relative URIs would need a second signature.
+
+In `TestExcessViewersOverflowToCDN`, nginx 1.22 had 10,772 hits and 131 misses for 417 viewers. The origin sent each of 46 segments once.

@@ -65,7 +65,11 @@ func (s *server) servePlacement(writer http.ResponseWriter, request *http.Reques
 		http.Error(writer, fmt.Sprintf("address must be the viewer's IP address without a port, got %q", request.URL.Query().Get("address")), http.StatusBadRequest)
 		return
 	}
-	if playlist, _ := s.placeHLSViewer(writer, request, address.WithZone("").Unmap()); playlist != nil {
+	switch playlist, _ := s.placeHLSViewer(writer, request, address.WithZone("").Unmap()); {
+	case playlist == nil:
+	case len(playlist.Edges) == 0:
+		httpcall.WriteJSON(writer, s.buildCDNPlacement(request))
+	default:
 		httpcall.WriteJSON(writer, playlist.BuildPlacement())
 	}
 }
@@ -100,7 +104,7 @@ func (s *server) placeHLSViewer(writer http.ResponseWriter, request *http.Reques
 		return nil, false
 	}
 	now, handler := time.Now(), joinHandler{server: s}
-	cdn, prefersCDN := s.chooseCDN(join)
+	cdn, prefersCDN := s.chooseCDN(join, query)
 	var retryAfter time.Duration
 	if !prefersCDN {
 		retryAfter = handler.placeViewer(now, rand.Uint64(), join, address)

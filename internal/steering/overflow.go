@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"slices"
 	"time"
 
@@ -51,11 +52,20 @@ func sendProbe(ctx context.Context, client *http.Client, cdn *overflow.CDN) erro
 }
 
 // chooseCDN returns the CDN if it works for this viewer, and whether the viewer should go there without a placement.
-func (s *server) chooseCDN(join *wire.JoinRequest) (cdn *overflow.CDN, isPreferred bool) {
+func (s *server) chooseCDN(join *wire.JoinRequest, query url.Values) (cdn *overflow.CDN, isPreferred bool) {
 	cdn = s.workingCDN.Load()
 	if cdn == nil || slices.ContainsFunc(join.Excluded, func(id wire.EdgeID) bool { return hlsformat.FormatPathwayID(id) == overflow.PathwayID }) {
 		return nil, false
 	}
 	s.updatePlacer(func(now time.Duration) { isPreferred = s.placer.IsNearlyFull(now) })
-	return cdn, isPreferred || rand.Float64() < float64(s.env.GetConfig().Overflow.Share)
+	return cdn, isPreferred || query.Get("start") == "cdn" || rand.Float64() < float64(s.env.GetConfig().Overflow.Share)
+}
+
+// buildCDNPlacement returns a join URL that leads to the CDN. The multivariant playlist depends on the viewer's parameters, so no CDN could cache it.
+func (s *server) buildCDNPlacement(request *http.Request) hlsformat.Placement {
+	query := request.URL.Query()
+	query.Del("address")
+	query.Set("start", "cdn")
+	joinURL := hlsformat.FormatJoinURL(s.env.GetNode().ViewerAddress, request.PathValue("token"), request.PathValue("channel"))
+	return hlsformat.Placement{URL: joinURL + "?" + query.Encode(), FallbackURLs: []string{}}
 }

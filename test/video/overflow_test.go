@@ -2,12 +2,15 @@ package video_test
 
 import (
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -19,6 +22,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/config/units"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/node/secrets"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/overflow"
 	"github.com/bolero-sports/spillway/internal/system/process"
 	"github.com/bolero-sports/spillway/internal/testutil"
@@ -53,7 +58,7 @@ func startDeploymentWithCDN(t *testing.T, slotCount int) (*deployment, *testCDN)
 		"CDN_CERTIFICATE", string(d.GetSecrets())+"/viewer.crt", "CDN_PRIVATE_KEY", string(d.GetSecrets())+"/viewer.key",
 		"SIGNING_KEY", cdn.SigningKey, "PULL_KEY", cdn.PullKey, "EDGE_CERTIFICATE_NAME", "localhost", "EDGE_AUTHORITIES", d.GetSecrets().GetTrustPath(),
 	).Replace(string(testutil.RequireValue(os.ReadFile(repositoryRoot + "/packaging/nginx/overflow.conf"))))
-	configuration := `daemon off; master_process off; pid nginx.pid; events {} http { log_format cache $upstream_cache_status; access_log access.log cache;
+	configuration := `daemon off; master_process off; pid nginx.pid; events {} http { log_format cache "$upstream_cache_status $status $http_origin"; access_log access.log cache;
 		client_body_temp_path t1; proxy_temp_path t2; fastcgi_temp_path t3; uwsgi_temp_path t4; scgi_temp_path t5;` + "\n" + server + "}"
 	testutil.RequireSuccess(t, os.WriteFile(cdn.directory+"/nginx.conf", []byte(configuration), 0o600))
 	command := exec.Command("nginx", "-p", cdn.directory, "-c", "nginx.conf", "-e", "stderr")
@@ -78,6 +83,43 @@ func (d *deployment) followPlaylist(playlistURL string) {
 		}
 		time.Sleep(2 * time.Second)
 	}
+}
+
+// countRequests counts the lines of nginx's log that match pattern. Each has the cache status, the HTTP status and the header Origin.
+func (c *testCDN) countRequests(pattern string) int {
+	return len(regexp.MustCompile(pattern).FindAll(testutil.RequireValue(os.ReadFile(c.directory+"/access.log")), -1))
+}
+
+// expectNoCacheBypass requests a cached segment with other queries, headers and spellings.
+func (d *deployment) expectNoCacheBypass(cdn *testCDN) {
+	base := cdn.SignBaseURL(video.Channel, time.Now().Add(time.Hour))
+	name := slices.Max(listURIs(d.fetchWithCacheControl(base+"0/live.m3u8", "max-age=1")))
+	d.fetchWithCacheControl(base+"0/"+name, "max-age=7200, immutable")
+	paths := []string{"0/" + name + "?replay=1s", "0/" + name + "?max_bitrate=1", "00/" + name, "0/0" + name, "0/" + name + "x", "0/" + strings.Replace(name, ".", "-0.", 1)}
+	for _, path := range paths {
+		request := testutil.RequireValue(http.NewRequest(http.MethodGet, base+path, nil))
+		request.Header = http.Header{"Origin": {"https://bypass.test"}, "Accept-Encoding": {rand.Text()}, "Cache-Control": {"no-cache"}}
+		testutil.SendRequest(d.client, request)
+	}
+	testutil.WaitUntil(d.t, "nginx has logged the requests", func() bool { return cdn.countRequests("bypass") == len(paths) })
+	if hitCount, refusalCount := cdn.countRequests("HIT 200 .*bypass"), cdn.countRequests("404 .*bypass"); hitCount != 2 || refusalCount != len(paths)-2 {
+		d.t.Errorf("got %d hits and %d refusals for %q, expected a hit for each query and a refusal for each spelling", hitCount, refusalCount, paths)
+	}
+}
+
+// expectPlacementOnCDN has a backend place viewers until one is sent to the CDN.
+func (d *deployment) expectPlacementOnCDN(cdn *testCDN) {
+	var placement hlsformat.Placement
+	testutil.WaitUntil(d.t, "a placement names no edge", func() bool {
+		request := testutil.RequireValue(http.NewRequest(http.MethodPost, strings.Replace(d.JoinURL, "index.m3u8", "placement?address=127.0.0.1&replay=6s", 1), nil))
+		request.Header.Set("Authorization", "Bearer "+testutil.RequireValue(d.MintToken(auth.AudienceBackend, video.Channel)))
+		_, body := testutil.SendRequest(d.client, request)
+		testutil.RequireSuccess(d.t, json.Unmarshal([]byte(body), &placement))
+		return !strings.Contains(placement.URL, d.ViewerAddresses[0].String())
+	})
+	playlistURL := listURIs(d.fetchWithCacheControl(placement.URL, "no-store"))[0]
+	expectMatch(d.t, "the placed viewer's playlist", playlistURL, "^https://"+cdn.Address+"/.*/replay.m3u8$")
+	d.fetchWithCacheControl(playlistURL, "max-age=1")
 }
 
 func TestExcessViewersOverflowToCDN(t *testing.T) {
@@ -116,11 +158,16 @@ func TestExcessViewersOverflowToCDN(t *testing.T) {
 			t.Errorf("%s plays from %s, expected the CDN at %s", v.name, host, cdn.Address)
 		}
 	}
-	log := testutil.RequireValue(os.ReadFile(cdn.directory + "/access.log"))
-	hitCount, missCount := len(regexp.MustCompile("HIT|UPDATING").FindAll(log, -1)), len(regexp.MustCompile("MISS|EXPIRED").FindAll(log, -1))
+	hitCount, missCount := cdn.countRequests("HIT|UPDATING"), cdn.countRequests("MISS|EXPIRED")
 	if t.Logf("%d viewers on the CDN had %d hits and %d misses", overflowCount, hitCount, missCount); hitCount <= 19*missCount {
 		t.Error("expected a hit ratio of over 95%")
 	}
+	traffic := d.ReadTraffic(t.Context())
+	if t.Logf("the origin sent %d segments %.0f times", len(traffic.NewSegments), traffic.Origin.SegmentCount); traffic.Origin.SegmentCount > 1.5*float64(len(traffic.NewSegments)) {
+		t.Error("expected each segment once, apart from the shield's hedged fetches")
+	}
+	d.expectNoCacheBypass(cdn)
+	d.expectPlacementOnCDN(cdn)
 
 	for _, url := range []string{
 		cdn.SignBaseURL(video.Channel, time.Now().Add(-time.Minute)), strings.Replace(cdn.SignBaseURL("other", time.Now().Add(time.Hour)), ".other/", "."+video.Channel+"/", 1),

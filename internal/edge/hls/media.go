@@ -122,7 +122,7 @@ func (h *Handler) serveFile(ctx context.Context, r *mediaRequest) error {
 		return err
 	}
 	location, isFound := r.file.Locate(entry)
-	if !isFound {
+	if !isFound || r.session == nil && r.PathValue("file") != r.file.FormatName(entry) {
 		return errNotFound
 	}
 	if location.IsGap() {

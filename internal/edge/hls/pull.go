@@ -2,6 +2,7 @@ package hls
 
 import (
 	"net/http"
+	"strconv"
 
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/overflow"
@@ -9,6 +10,7 @@ import (
 )
 
 // servePull answers the CDN. It has no session and takes no slot, but its bytes are within the egress budget.
+// Each file has one path and no query, so that no viewer can make the CDN pull it again.
 func (h *Handler) servePull(writer http.ResponseWriter, request *http.Request) (err error) {
 	if !h.options.Edge.GetCDN().IsPull(request.Header) {
 		return errPullKey
@@ -18,44 +20,28 @@ func (h *Handler) servePull(writer http.ResponseWriter, request *http.Request) (
 		return errLeaving
 	}
 	if request.PathValue("file") == overflow.ProbeFile {
+		writer.Header().Set("Cache-Control", "no-store")
 		return nil
 	}
-	r := &mediaRequest{Request: request, writer: writer}
+	directory := request.PathValue("rendition")
+	file, isValid := hlsformat.ParseFile(directory, request.PathValue("file"))
+	if !isValid || file.TrackID == "" && directory != strconv.Itoa(file.RenditionIndex) {
+		return errNotFound
+	}
+	r := &mediaRequest{Request: request, writer: writer, file: file}
 	if r.recent, err = h.store.listRecent(request.PathValue("channel")); err != nil {
 		return err
 	}
 	ctx, cancel := r.newWaitContext()
 	defer cancel()
-	var isValid bool
-	var text viewerhttp.Text
-	switch r.file, isValid = hlsformat.ParseFile(request.PathValue("rendition"), request.PathValue("file")); {
-	case request.PathValue("rendition") == "" && request.PathValue("file") == hlsformat.MultivariantFileName:
-		if text, err = r.renderPullMultivariant(); err != nil {
-			return err
-		}
-	case !isValid:
-		return errNotFound
-	case r.file.Playlist == "":
+	if file.Playlist == "" {
 		return h.serveFile(ctx, r)
-	default:
-		if text, err = h.store.getPlaylist(ctx, hlsformat.MediaPlaylist{Entries: hlsformat.ClipLiveWindow(r.recent), Stream: r.file.Stream, Kind: r.file.Playlist}); err != nil {
-			return err
-		}
+	}
+	text, err := h.store.getPlaylist(ctx, hlsformat.MediaPlaylist{Entries: hlsformat.ClipLiveWindow(r.recent), Stream: file.Stream, Kind: file.Playlist})
+	if err != nil {
+		return err
 	}
 	hlsformat.SetPlaylistHeaders(writer.Header())
 	h.sendBody(&responseWriter{ResponseWriter: writer, handler: h, request: r}, text.Encode(writer.Header(), request, hlsformat.PlaylistHeader))
 	return nil
-}
-
-// renderPullMultivariant returns a playlist with relative URIs. Like those of the store, it lacks hlsformat.PlaylistHeader.
-func (r *mediaRequest) renderPullMultivariant() (viewerhttp.Text, error) {
-	query := r.URL.Query()
-	route, err := hlsformat.ParseRoute("", query)
-	if err != nil {
-		return viewerhttp.Text{}, errBadQuery
-	}
-	newest := r.getNewestEntry()
-	playlist := hlsformat.Multivariant{Renditions: newest.Renditions, Program: newest.Program, Recent: r.recent, ReplayOffset: route.ReplayOffset, OverflowURL: "./"}
-	playlist.MaxBitrate = hlsformat.ParseMaxBitrate(query)
-	return viewerhttp.NewText(playlist.Render()[len(hlsformat.PlaylistHeader):]), nil
 }

@@ -149,6 +149,15 @@ func formatFileName(entry *media.Entry, track *media.Track, index int) string {
 	return strconv.FormatUint(entry.Sequence, 10) + extension
 }
 
+// FormatName returns the name that playlists give to the segment or initialization section of entry. ParseFile accepts others too.
+func (f *File) FormatName(entry *media.Entry) string {
+	if f.IsInit {
+		return FormatInitName(entry.Discontinuity)
+	}
+	track, _ := f.findSegment(entry)
+	return formatFileName(entry, &track, int(f.Index))
+}
+
 // FormatSegmentName returns the file name of the renditions' segments of entry.
 func FormatSegmentName(entry *media.Entry) string {
 	return formatFileName(entry, &media.Track{Container: entry.Container}, 0)

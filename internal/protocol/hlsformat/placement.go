@@ -43,10 +43,6 @@ func (m *Multivariant) BuildPlacement() Placement {
 	if query.Set("tag", m.computeHostsTag()); m.MaxBitrate > 0 {
 		query.Set("max_bitrate", strconv.FormatInt(m.MaxBitrate, 10))
 	}
-	if len(m.Edges) == 0 {
-		query.Del("tag")
-		return Placement{URL: m.OverflowURL + MultivariantFileName + "?" + query.Encode(), FallbackURLs: []string{}}
-	}
 	var urls []string
 	for index := range m.Edges {
 		urls = append(urls, formatURL(m.Edges[(len(m.Edges)-index)%len(m.Edges)].HTTPSHost, m.Ticket, MultivariantFileName)+"?"+query.Encode())
@@ -61,7 +57,7 @@ func ParsePlacedURL(ticketText string, ticket *auth.Ticket, query url.Values) *M
 		return nil
 	}
 	m := &Multivariant{Ticket: ticketText, ReplayOffset: route.ReplayOffset, IsBlocking: route.IsBlocking, secret: ticket.Secret}
-	m.MaxBitrate = ParseMaxBitrate(query)
+	m.MaxBitrate, _ = strconv.ParseInt(query.Get("max_bitrate"), 10, 64) // 0 if it is absent
 	for index, host := range query["host"] {
 		m.Edges = append(m.Edges, wire.Candidate{ID: ticket.Candidates[index], HTTPSHost: host})
 	}
@@ -69,12 +65,6 @@ func ParsePlacedURL(ticketText string, ticket *auth.Ticket, query url.Values) *M
 		return nil
 	}
 	return m
-}
-
-// ParseMaxBitrate returns the Multivariant.MaxBitrate in the query of a Placement's URL.
-func ParseMaxBitrate(query url.Values) int64 {
-	bitrate, _ := strconv.ParseInt(query.Get("max_bitrate"), 10, 64) // 0 if it is absent
-	return bitrate
 }
 
 func (m *Multivariant) computeHostsTag() string {
