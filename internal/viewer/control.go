@@ -97,7 +97,7 @@ func (v *Viewer) handleStatus(now time.Duration, status *wire.Status) {
 		v.link = status.Link
 	}
 	v.playhead.observeStatus(now, v.roundTrip/2, s.queue.measureDelay(now, status.SendTime), status)
-	v.recordAnswer(now)
+	v.recordAnswer(now, status)
 	v.observeMoveRequest(now, status)
 	if now >= s.symbolTimeoutTime && v.hasUnfinishedTransfer() {
 		s.symbolTimeoutTime = now + noticeInterval

@@ -1,6 +1,10 @@
 package viewer
 
-import "time"
+import (
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
 
 // A viewer leaves an edge that misses failedMissCount probes without progress between them, the last ones after steering has answered
 // through the same link. That covers an edge that is dead, lacks CPU time or has a lossy TCP stream. See journal/who-moves.md.
@@ -15,7 +19,7 @@ const (
 	overloadFactor = 3
 	// A ticket is requested at ticketMissCount, so that it is ready at failedMissCount. At least confirmingMissCount misses follow it.
 	ticketMissCount, failedMissCount, confirmingMissCount = 4, 9, 3
-	// overdueTimeout is how long after session.dueTime an edge that has missed a probe may answer without media.
+	// overdueTimeout is how long after session.dueTime an edge that has missed a probe may still be fetching.
 	overdueTimeout = time.Second
 	// failedProbeInterval separates the probes of a failed edge, until another one admits the viewer.
 	failedProbeInterval = 500 * time.Millisecond
@@ -46,19 +50,21 @@ func (s *session) mayAnswerLate() bool {
 	return s.isOverloaded || s.lastReceiveTime < s.lateAnswerHoldTime
 }
 
-// recordAnswer notes a status, which answers every probe so far. A prompt one is progress while no media is due.
-func (v *Viewer) recordAnswer(now time.Duration) {
-	s := v.session
+// recordAnswer notes a status, which answers every probe so far. A prompt one is progress, unless the edge still fetches a saved segment.
+func (v *Viewer) recordAnswer(now time.Duration, status *wire.Status) {
+	s, isSourceLate := v.session, v.playhead.nextSequence > status.NewestSequence
+	isFetching := status.Late && !isSourceLate
+	isPrompt := s.missCount == 0 || s.unansweredProbeTime == s.lastProbeTime
 	// An overloaded edge sheds load by itself.
 	isExcused := v.playhead.isPaused() || s.mayAnswerLate()
-	if isExcused || now <= s.dueTime && s.missCount == 0 || v.playhead.nextSequence > v.playhead.live.newestSequence {
-		s.dueTime = max(s.dueTime, s.nextSendTime, now)
+	if isExcused || isSourceLate || isPrompt && now <= s.dueTime {
+		s.dueTime = max(s.dueTime, s.nextSendTime)
 	}
-	isPrompt := s.unansweredProbeTime == s.lastProbeTime
 	switch s.silentMissCount = 0; {
-	case isExcused, isPrompt && now <= s.dueTime, v.isTicketReused(): // If steering is silent too, the link was at fault.
+	case isExcused, isPrompt && !isFetching, v.isTicketReused(): // If steering is silent too, the link was at fault.
 		v.recordProgress(now)
-	case s.missCount == 0 || now < s.dueTime+overdueTimeout:
+	case isFetching && s.missCount > 0 && now >= s.dueTime+overdueTimeout: // The probes stay unanswered.
+	default:
 		s.unansweredProbeTime = NoDeadline
 	}
 }

@@ -33,7 +33,7 @@ type session struct {
 	unansweredProbeTime time.Duration
 	// Until lateAnswerHoldTime, only silence fails the edge.
 	lateAnswerHoldTime time.Duration
-	// dueTime is when the edge owes more media. Its statuses can postpone that time while the source is late, and otherwise until it has passed or a probe is missed.
+	// dueTime is when the edge owes more media. It is polled from then on, whatever it announces.
 	dueTime time.Duration
 	// symbolTimeoutTime is when a transfer that has had no symbol counts as blocked, or NoDeadline.
 	symbolTimeoutTime time.Duration

@@ -105,6 +105,27 @@ func TestViewerLeavesLateEdgeThatReportsALateSource(t *testing.T) {
 	s.finish()
 }
 
+func TestLossyViewerStaysOnEdgeWhoseTransfersQueue(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		s := newSimulation(t, seed)
+		s.setLink(createLinkClass(20e6, 60*millisecond, 0.08))
+		s.start()
+		s.runFor(7 * second)
+		// Other viewers take the whole budget for 2.5 s at a time, but leave room for control messages.
+		for range 10 {
+			for pacer, endTime := s.edges[0].shared.Pacer, s.now+2500*millisecond; s.now < endTime; s.runFor(50 * millisecond) {
+				for pacer.GetSendTime() < s.now+100*millisecond {
+					pacer.Charge(s.now, 10e6)
+				}
+			}
+			s.runFor(3700 * millisecond)
+		}
+		s.expectCounts(map[EventKind]int{EventAttached: 1})
+		s.finish()
+	}
+}
+
 func TestViewerStaysOnPromptEdgeWhoseFetchIsLate(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(t, 1)

@@ -46,7 +46,8 @@ func (e *Engine) buildStatus(now time.Duration, s *session) wire.Status {
 		status.Link = wire.Link{Rate: int64(s.controller.GetSustainedRate()), Loss: uint8(min(1000*s.controller.GetLoss(), math.MaxUint8))}
 	}
 	threshold := scaleDuration(newest.TargetDuration, lateThreshold)
-	status.Late = s.sendSequence > newest.Sequence && !newest.IsEnd && now-newest.SavedTime > newest.TargetDuration+threshold || s.isFetchLate(now)
+	status.Late = s.sendSequence > newest.Sequence && !newest.IsEnd && now-newest.SavedTime > newest.TargetDuration+threshold ||
+		s.isFetchLate(now) || s.isFetching && s.phase != phaseAdmitted
 	switch delay := -status.NextSend; {
 	case s.isFetching:
 		status.NextSend = overdueProbeInterval
