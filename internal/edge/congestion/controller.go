@@ -138,11 +138,6 @@ func (c *Controller) StartBurst(now time.Duration, count, packetSize int) Packet
 	return first
 }
 
-// IsSuspect reports whether packet is unreported, and was sent into a queue that has overflowed.
-func (c *Controller) IsSuspect(packet PacketRecord) bool {
-	return packet.Number-c.flight.previous.HighestPacket-1 < c.flight.suspectCount
-}
-
 // IsSettled reports whether packet had arrived or was lost when the viewer
 // made its latest report, which reached the edge at now.
 func (c *Controller) IsSettled(now time.Duration, packet PacketRecord) bool {

@@ -29,8 +29,6 @@ type pacer struct {
 	sendTime   time.Duration
 	// activeSince is when the flow last resumed after being idle.
 	activeSince time.Duration
-	// hasShrunk is set once an overflow has replaced the burst limit of the viewer's network.
-	hasShrunk bool
 }
 
 // getBurstCount returns the number of packets of packetSize that fit in budget and in the queue.
@@ -53,7 +51,6 @@ func (p *pacer) addBurst(now, duration time.Duration, isQueueShallow bool) {
 // If that is two bursts, the rate was the cause, and shorter bursts would only cost CPU time.
 func (p *pacer) shrinkBursts(burstCount int, arrivedFraction, queueLength float64) {
 	p.burstLimit = max(min(overflowBurstFactor, arrivedFraction)*float64(burstCount), min(queueLength/2, p.burstLimit), minBurstCount)
-	p.hasShrunk = true
 }
 
 func (p *pacer) growBursts() { p.burstLimit = min(p.burstLimit+burstGrowth, MaxBurstCount) }

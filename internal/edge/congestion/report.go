@@ -141,7 +141,7 @@ func (c *Controller) detectSignal(observed *report) signal {
 }
 
 func (c *Controller) updateLimit(observed *report, detected signal) {
-	if detected == signalClear && (c.limit.hasCongested || c.pacer.hasShrunk) {
+	if detected == signalClear {
 		c.pacer.growBursts()
 	}
 	input := limitInput{now: observed.now, queueDelay: observed.queueDelay, pacingRate: c.GetRate(), linkRate: c.link.getRate()}

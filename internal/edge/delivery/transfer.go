@@ -119,18 +119,12 @@ func (e *Engine) applyMissing(now time.Duration, s *session, t *transfer, missin
 		if neededCount == 0 {
 			t.pendingCount -= int32(block.pendingCount)
 			block.pendingCount = 0
-		} else if block.pendingCount == 0 && s.needsRepairAfter(now, block.lastPacket) {
+		} else if block.pendingCount == 0 && s.controller.IsSettled(now, block.lastPacket) {
 			t.trailingCount = 0
 			e.queueSymbols(s, t, index, neededCount)
 		}
 	}
 	return missingCount * layout.GetSymbolSize()
-}
-
-// needsRepairAfter reports whether symbols up to packet count as lost if they have not arrived.
-// A first segment does not wait for those that an overflow has probably dropped.
-func (s *session) needsRepairAfter(now time.Duration, packet congestion.PacketRecord) bool {
-	return s.controller.IsSettled(now, packet) || s.phase != phasePlaying && s.controller.IsSuspect(packet)
 }
 
 // close releases the transfer's segment. The slot keeps its ID and its block storage.
