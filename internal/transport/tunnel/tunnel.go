@@ -33,6 +33,8 @@ const (
 type Conn struct {
 	stream io.WriteCloser
 	reader *bufio.Reader
+	// extendDeadline follows each write of a server, and is nil for a client.
+	extendDeadline func() error
 
 	sendMutex  sync.Mutex
 	sendBuffer []byte
@@ -85,11 +87,11 @@ func NewHandler(idleTimeout time.Duration, serve func(*http.Request, *Conn)) htt
 		if err != nil {
 			return
 		}
-		stream := &idleStream{connection, idleTimeout}
-		defer stream.Close()
-		defer context.AfterFunc(request.Context(), func() { _ = stream.Close() })()
-		if stream.extendDeadline() == nil {
-			serve(request, &Conn{stream: stream, reader: buffers.Reader})
+		defer connection.Close()
+		defer context.AfterFunc(request.Context(), func() { _ = connection.Close() })()
+		extendDeadline := func() error { return connection.SetDeadline(time.Now().Add(idleTimeout)) }
+		if extendDeadline() == nil {
+			serve(request, &Conn{stream: connection, reader: buffers.Reader, extendDeadline: extendDeadline})
 		}
 	})
 }
@@ -105,8 +107,10 @@ func (c *Conn) Send(datagrams ...[]byte) error {
 		}
 		c.sendBuffer = append(binary.BigEndian.AppendUint16(c.sendBuffer, uint16(len(datagram))), datagram...)
 	}
-	_, err := c.stream.Write(c.sendBuffer)
-	return err
+	if _, err := c.stream.Write(c.sendBuffer); err != nil || c.extendDeadline == nil {
+		return err
+	}
+	return c.extendDeadline()
 }
 
 // Receive reads the next datagram into buffer. After an error, which includes a
