@@ -58,6 +58,8 @@ type Report struct {
 	FloorCapacity int64 `json:"floor_capacity,omitempty"`
 	ViewerCount   int   `json:"viewer_count"`
 	MaxViewers    int   `json:"max_viewers"`
+	// ReservedSlotCount slots beyond MaxViewers are open only to viewers that have played.
+	ReservedSlotCount int `json:"reserved_slot_count,omitempty"`
 	// YieldableCount sessions of YieldingSubject give way to other subjects when the edge is full.
 	YieldingSubject string `json:"yielding_subject,omitempty"`
 	YieldableCount  int    `json:"yieldable_count,omitempty"`
@@ -89,6 +91,8 @@ type Report struct {
 	HeartbeatAge time.Duration `json:"heartbeat_age"`
 	// HasSlowFetches is set while live segments from several shields arrive slowly.
 	HasSlowFetches bool `json:"has_slow_fetches,omitempty"`
+	// IsStarved says that the edge waits for a core. It implies HasSlowFetches, whatever the shields do.
+	IsStarved bool `json:"starved,omitempty"`
 	// HasShieldChange is set for some seconds after a shield of the region has failed or recovered.
 	HasShieldChange bool `json:"has_shield_change,omitempty"`
 	// Draining is set while the edge takes no new viewers.

@@ -128,6 +128,23 @@ func (c regionChoice) chooseCandidates(decision *Decision) {
 		decision.addEdge(e)
 		decision.MayBeRefused = true
 	}
+	if decision.edgeCount == 0 && c.request.HasPlayed {
+		c.addReservedSlot(decision)
+	}
+}
+
+// addReservedSlot is for a viewer that has lost its slot. It would otherwise stall for as long as new viewers take each free one.
+func (c regionChoice) addReservedSlot(decision *Decision) {
+	drawn := drawWeighted(c.random, c.local.edges, func(e *edge) float64 {
+		if !e.state.isUsable() || e.report.ReservedSlotCount <= 0 {
+			return 0
+		}
+		return max(e.getMaxFreeSlots(float64(e.report.ReservedSlotCount)), 0)
+	})
+	if drawn != nil {
+		decision.addEdge(drawn)
+		c.chargeFirstCandidate(c.now, c.local, c.request, decision)
+	}
 }
 
 // addRegionCandidates adds a first candidate in first, and further ones there or in other regions.

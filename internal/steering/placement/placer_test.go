@@ -102,6 +102,20 @@ func TestFullRegionPrefersViewersThatHavePlayed(t *testing.T) {
 	}
 }
 
+func TestReservedSlotsAreOnlyForViewersThatHavePlayed(t *testing.T) {
+	placer, report := newPlacer(t, 0), newReport(0)
+	report.ViewerCount, report.ReservedSlotCount = report.MaxViewers, 10
+	handleReport(t, placer, 0, report)
+	newCount, resumedCount := 0, 0
+	for range 100 {
+		newCount += len(placeViewer(placer, 0, placement.Request{}))
+		resumedCount += len(placeViewer(placer, 0, placement.Request{HasPlayed: true}))
+	}
+	if newCount != 0 || resumedCount != report.ReservedSlotCount {
+		t.Errorf("placed %d new viewers and %d that have played, expected 0 and %d", newCount, resumedCount, report.ReservedSlotCount)
+	}
+}
+
 func TestFailureReportsSuspendAtMostHalfOfTheEdges(t *testing.T) {
 	placer := newPlacer(t, 6)
 	for index := range 60 {

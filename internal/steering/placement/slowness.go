@@ -19,7 +19,7 @@ func (e *edge) observeFetches(sampleTime time.Duration, hasSlowFetches bool) {
 }
 
 // markSlowEdges sets isSlowerThanPeers on the edges with slow fetches if they are few,
-// another edge has free slots, and most other edges have seen no shield fail or recover.
+// another edge has free slots, and most other edges have seen no shield fail or recover, unless the cause is known.
 func (p *pool) markSlowEdges(now time.Duration) {
 	slowCount, peerCount, shieldChangeCount, hasFreeSlots := 0, 0, 0, false
 	for _, e := range p.edges {
@@ -36,8 +36,8 @@ func (p *pool) markSlowEdges(now time.Duration) {
 		}
 	}
 	areShieldsStable := shieldChangeCount == 0 || 2*shieldChangeCount < peerCount
-	canMove := hasFreeSlots && areShieldsStable && float64(slowCount) <= max(1, maxSlowFraction*float64(slowCount+peerCount))
+	canMove := hasFreeSlots && float64(slowCount) <= max(1, maxSlowFraction*float64(slowCount+peerCount))
 	for _, e := range p.edges {
-		e.health.isSlowerThanPeers = canMove && e.report.HasSlowFetches && now-e.health.slowStartTime >= slowFetchDelay
+		e.health.isSlowerThanPeers = canMove && (areShieldsStable || e.report.IsStarved) && e.report.HasSlowFetches && now-e.health.slowStartTime >= slowFetchDelay
 	}
 }

@@ -10,7 +10,7 @@ func TestEdgeWithSlowFetchesLosesItsViewersOnlyIfFewAreSlow(t *testing.T) {
 		name                 string
 		edgeCount, slowCount int
 		modifyPeer           func(*simulatedEdge)
-		isLagging            bool
+		isStarved, isLagging bool
 	}{
 		{name: "one of 2", edgeCount: 2, slowCount: 1, isLagging: true},
 		{name: "an eighth", edgeCount: 16, slowCount: 2, isLagging: true},
@@ -19,6 +19,10 @@ func TestEdgeWithSlowFetchesLosesItsViewersOnlyIfFewAreSlow(t *testing.T) {
 		{name: "the only edge", edgeCount: 1, slowCount: 1},
 		{name: "all that have viewers", edgeCount: 16, slowCount: 2, modifyPeer: func(edge *simulatedEdge) { edge.setViewers(nil, 0) }},
 		{name: "a shield has failed", edgeCount: 16, slowCount: 1, modifyPeer: func(edge *simulatedEdge) { edge.report.HasShieldChange = true }},
+		{
+			name: "starved while a shield has failed", edgeCount: 16, slowCount: 1, isStarved: true, isLagging: true,
+			modifyPeer: func(edge *simulatedEdge) { edge.report.HasShieldChange = true },
+		},
 		{name: "peers are full", edgeCount: 2, slowCount: 1, modifyPeer: func(edge *simulatedEdge) { edge.report.MaxViewers = len(edge.viewers) }},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -37,7 +41,7 @@ func TestEdgeWithSlowFetchesLosesItsViewersOnlyIfFewAreSlow(t *testing.T) {
 				// Each edge reports the change at once, and again after 500 ms.
 				for reportIndex := range 2 {
 					for _, edge := range slowEdges {
-						edge.report.HasSlowFetches = true
+						edge.report.HasSlowFetches, edge.report.IsStarved = true, test.isStarved
 						s.sendReport(edge)
 					}
 					s.runFor(maxReportDelay + simulationStep)
