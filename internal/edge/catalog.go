@@ -122,7 +122,7 @@ func (c *catalog) handleEntry(entry *media.Entry) {
 	c.mutex.Unlock()
 	if isRefreshed {
 		channel.prefetchRenditions()
-		postRequest(c.workers, func(requests *workerRequests) { requests.changedChannels[entry.Channel] = struct{}{} })
+		postCall(c.workers, func(engine *delivery.Engine, now time.Duration) { engine.HandleEntry(now, entry.Channel) })
 	}
 }
 
@@ -287,7 +287,7 @@ func getOrFetch[K comparable, V any](c *catalog, values *cache.Cache[K, *V], key
 	_, _ = values.Get(cancelled, key, load)
 	c.fetches.Go(func() {
 		if _, err := values.Get(context.Background(), key, load); err == nil {
-			postRequest(c.workers, func(requests *workerRequests) { requests.hasFetched = true })
+			postCall(c.workers, (*delivery.Engine).HandleFetch)
 		}
 	})
 	return nil, nil

@@ -36,6 +36,10 @@ func (l *lockedPolicy) isDraining() bool {
 	return l.policy.IsDraining()
 }
 
+func (s *server) hasSlowFetches(now time.Time) bool {
+	return s.relay.HasSlowFetches(now) || s.shared.Clock.IsStarved(now.Sub(s.shared.Epoch))
+}
+
 func (s *server) handleReportReply(report *loadreport.Report, reply loadreport.Reply) {
 	now := time.Now()
 	s.departure.mutex.Lock()
@@ -51,7 +55,7 @@ func (s *server) updateDeparture(now time.Time) {
 	defer s.departure.mutex.Unlock()
 	confirmedTime := s.relay.GetStatus().ConfirmedTime
 	decision := s.departure.policy.Update(now, departure.Health{
-		HeartbeatAge: now.Sub(confirmedTime), HasSlowFetches: s.relay.HasSlowFetches(now), HasShieldChange: s.relay.HasUpstreamChange(now),
+		HeartbeatAge: now.Sub(confirmedTime), HasSlowFetches: s.hasSlowFetches(now), HasShieldChange: s.relay.HasUpstreamChange(now),
 	})
 	isLeaving := decision.Cause != departure.CauseNone
 	s.env.SetReady(!isLeaving && !confirmedTime.IsZero())
@@ -61,10 +65,7 @@ func (s *server) updateDeparture(now time.Time) {
 		postCall(s.workers, (*delivery.Engine).BroadcastStatus)
 	}
 	if decision.ShouldReport {
-		select {
-		case s.reportTrigger <- struct{}{}:
-		default:
-		}
+		s.requestReport()
 	}
 	if decision.ShouldEvict {
 		s.departure.cutOffCount.Add(int64(s.shared.Ledger.GetLoad().ViewerCount))

@@ -37,22 +37,20 @@ const (
 
 // server is one running edge.
 type server struct {
-	env         *node.Environment
-	sockets     *dualstack.ViewerSockets
-	relay       *relay.Relay
-	catalog     *catalog
-	shared      *delivery.Shared
-	workers     []*worker
-	tunnels     tunnels.Router
-	https       *httpsService
-	browsers    *browserService
-	departure   lockedPolicy
-	statistics  statistics
-	sessionLog  *sessionLog
-	joinSeconds prometheus.Histogram
-	// withheldSlotCount is the part of the ledger's limit on viewers that load reports leave out.
-	withheldSlotCount atomic.Int64
-	// reportTrigger requests a load report ahead of its interval.
+	env           *node.Environment
+	sockets       *dualstack.ViewerSockets
+	relay         *relay.Relay
+	catalog       *catalog
+	shared        *delivery.Shared
+	workers       []*worker
+	tunnels       tunnels.Router
+	https         *httpsService
+	browsers      *browserService
+	departure     lockedPolicy
+	statistics    statistics
+	sessionLog    *sessionLog
+	joinSeconds   prometheus.Histogram
+	limits        atomic.Pointer[admission.Limits]
 	reportTrigger chan struct{}
 }
 
@@ -97,6 +95,7 @@ func (s *server) serveViewers(ctx context.Context) error {
 func newServer(env *node.Environment) (*server, error) {
 	entry := env.GetNode()
 	s := &server{env: env, reportTrigger: make(chan struct{}, 1)}
+	s.limits.Store(&admission.Limits{OfferedViewers: entry.MaxViewers})
 	var err error
 	if s.relay, err = relay.NewForEdge(env); err != nil {
 		return nil, err
@@ -164,7 +163,7 @@ func (s *server) createWorkers(entry config.Node) error {
 		if err := sender.SetMethod(udp.SendMethod(s.env.GetConfig().Edge.SendMethod)); err != nil {
 			s.env.Logger.Warn("edge.send_method is not available; the worker copies each burst", "error", err)
 		}
-		s.workers = append(s.workers, newWorker(socket, s.tunnels.NewPort(socket, sender, index < workerCount), s.shared))
+		s.workers = append(s.workers, newWorker(socket, s.tunnels.NewPort(socket, sender, index < workerCount), s.shared, &s.env.ViewerGate))
 	}
 	return nil
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,16 +37,17 @@ const (
 
 // httpsService serves HLS and tunnels on the viewer port. It implements hls.Edge.
 type httpsService struct {
-	env      *node.Environment
-	shared   *delivery.Shared
-	relay    *relay.Relay
-	listener net.Listener
-	tunnels  *tunnels.Router
-	meter    *viewerhttp.Meter
-	handler  *hls.Handler
+	env             *node.Environment
+	shared          *delivery.Shared
+	relay           *relay.Relay
+	listener        net.Listener
+	tunnels         *tunnels.Router
+	meter           *viewerhttp.Meter
+	handler         *hls.Handler
+	unadmittedQueue sync.Mutex
 	// hasDelayedRequest is cleared by the supervisor.
 	hasDelayedRequest atomic.Bool
-	peers             peerDirectory
+	peers             atomic.Pointer[peerNodes]
 }
 
 func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *relay.Relay, router *tunnels.Router) (*httpsService, error) {
@@ -53,8 +56,8 @@ func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *rel
 		return nil, err
 	}
 	s := &httpsService{env: env, shared: shared, relay: source, listener: listener, tunnels: router}
-	s.peers.update(env.GetConfig(), env.Name)
-	env.OnReload(func(deployment *config.Config) { s.peers.update(deployment, env.Name) })
+	s.peers.Store(newPeerNodes(env.GetConfig(), env.Name))
+	env.OnReload(func(deployment *config.Config) { s.peers.Store(newPeerNodes(deployment, env.Name)) })
 	s.meter = viewerhttp.NewMeter(viewerhttp.MeterOptions{Pacer: shared.Pacer, Epoch: shared.Epoch, RecordRetransmission: s.RecordEgress})
 	s.handler = hls.NewHandler(hls.Options{
 		ID: shared.EdgeID, Edge: s, Timeline: source, Ledger: shared.Ledger, Meter: s.meter,
@@ -70,9 +73,7 @@ func (s *httpsService) serveViewers(ctx context.Context) error {
 	mux := http.NewServeMux()
 	mux.Handle(overflow.PullPrefix, s.handler)
 	mux.HandleFunc(hlsformat.PathPrefix, func(writer http.ResponseWriter, request *http.Request) {
-		if s.env.ViewerGate.Wait() {
-			s.hasDelayedRequest.Store(true)
-		}
+		s.waitAtGate(request)
 		if request.Context().Err() != nil {
 			panic(http.ErrAbortHandler) // The viewer has left meanwhile. Returning would send status 200.
 		}
@@ -83,6 +84,18 @@ func (s *httpsService) serveViewers(ctx context.Context) error {
 		TLSConfig: s.env.NewViewerTLSConfig(), Meter: s.meter, Metrics: s.env.Metrics, Logger: s.env.Logger,
 		MaxConnectionCount: connectionsPerViewer*s.env.GetNode().MaxViewers + spareConnectionCount,
 	})
+}
+
+// waitAtGate puts the requests of admitted viewers ahead of all others while the edge has no room.
+func (s *httpsService) waitAtGate(request *http.Request) {
+	ticket, _, _ := strings.Cut(strings.TrimPrefix(request.URL.Path, hlsformat.PathPrefix), "/")
+	if gate := &s.env.ViewerGate; gate.IsClosed.Load() && !s.handler.IsAdmitted(ticket) {
+		s.unadmittedQueue.Lock()
+		defer s.unadmittedQueue.Unlock()
+		gate.Wait()
+	} else if gate.Wait() {
+		s.hasDelayedRequest.Store(true)
+	}
 }
 
 // serveTunnel forwards datagrams that a worker has already charged to the pacer.

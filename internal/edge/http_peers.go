@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -31,9 +30,7 @@ const (
 	maxPeerReplyLength = 1 << 20
 )
 
-// peerDirectory holds the nodes that an edge calls in order to move HLS viewers.
-type peerDirectory struct{ atomic.Pointer[peerNodes] }
-
+// peerNodes holds the nodes that an edge calls in order to move HLS viewers.
 type peerNodes struct {
 	own config.Node
 	// edges has one random order, which keeps the number of edges that this one polls small.
@@ -41,7 +38,7 @@ type peerNodes struct {
 	edgesByID       map[wire.EdgeID]config.Node
 }
 
-func (d *peerDirectory) update(deployment *config.Config, ownName string) {
+func newPeerNodes(deployment *config.Config, ownName string) *peerNodes {
 	nodes := &peerNodes{edgesByID: map[wire.EdgeID]config.Node{}}
 	nodes.own, _ = deployment.FindNode(ownName) // a node that is not listed has no region
 	for _, peer := range shuffleElements(deployment.ListNodes()) {
@@ -52,7 +49,7 @@ func (d *peerDirectory) update(deployment *config.Config, ownName string) {
 			nodes.edgesByID[wire.ComputeEdgeID(peer.Name)], nodes.edges = peer, append(nodes.edges, peer)
 		}
 	}
-	d.Store(nodes)
+	return nodes
 }
 
 // shuffleElements returns a copy of elements in random order.

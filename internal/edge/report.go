@@ -50,6 +50,14 @@ func (s *server) runReporter(ctx context.Context) {
 	reporter.Run(ctx)
 }
 
+// requestReport sends a load report ahead of its interval.
+func (s *server) requestReport() {
+	select {
+	case s.reportTrigger <- struct{}{}:
+	default:
+	}
+}
+
 func (s *server) listSteeringAddresses() []string {
 	var addresses []string
 	for _, steering := range s.env.GetRegion().Steering {
@@ -79,19 +87,18 @@ func (s *server) closeStatisticsPeriod(now time.Time) {
 }
 
 func (s *server) buildReport() loadreport.Report {
-	load, timeline := s.shared.Ledger.GetLoad(), s.relay.GetStatus()
+	load, timeline, limits := s.shared.Ledger.GetLoad(), s.relay.GetStatus(), s.limits.Load()
 	report := loadreport.Report{
 		Name: s.env.Name, Address: s.sockets.Address, IPv6Address: s.sockets.IPv6Address, HTTPSHost: s.env.GetNode().ViewerAddress,
 		Capacity: max(int64(load.Capacity), 1), Demand: int64(load.Demand), MeanDemand: int64(load.MeanDemand),
 		FloorLoad: int64(load.Floor), FloorCapacity: int64(load.FloorCapacity),
-		ViewerCount: load.ViewerCount, MaxViewers: max(load.MaxViewers-int(s.withheldSlotCount.Load()), 1), RenditionViewerCounts: load.RenditionViewerCounts,
+		ViewerCount: load.ViewerCount, MaxViewers: limits.OfferedViewers, ReservedSlotCount: limits.ReservedSlotCount, RenditionViewerCounts: load.RenditionViewerCounts,
 		YieldingSubject: load.YieldingSubject, YieldableCount: load.YieldableCount, YieldablePausedCount: load.YieldablePausedCount,
 		ArrivalCount: s.shared.Counters.Arrivals.Load(), DepartureCount: load.DepartureCount,
 		TimelinePosition: timeline.Position, HeartbeatAge: time.Since(timeline.ConfirmedTime), Draining: s.departure.isDraining(),
-		HasSlowFetches: s.relay.HasSlowFetches(time.Now()),
-		HasPlayback:    s.shared.Audience.IsComplete(time.Since(s.shared.Epoch)), Playback: s.shared.Audience.ListRecent(time.Since(s.shared.Epoch)),
+		HasSlowFetches: s.hasSlowFetches(time.Now()), IsStarved: s.shared.Clock.IsStarved(time.Since(s.shared.Epoch)), HasShieldChange: s.relay.HasUpstreamChange(time.Now()),
+		HasPlayback: s.shared.Audience.IsComplete(time.Since(s.shared.Epoch)), Playback: s.shared.Audience.ListRecent(time.Since(s.shared.Epoch)),
 	}
-	report.HasShieldChange = s.relay.HasUpstreamChange(time.Now())
 	report.HomeRegions = departure.ListHomeRegions(s.shared.Ledger, wire.ComputeRegionID(s.env.Region))
 	if report.MeanDemand == 0 {
 		report.MeanDemand = s.estimateUnmeasuredDemand()

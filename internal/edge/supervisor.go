@@ -51,7 +51,10 @@ func (s *supervisor) run(ctx context.Context) error {
 		}
 		now := time.Now()
 		interval, wasPaused := s.shared.Clock.Advance(now.Sub(s.shared.Epoch))
-		hasExcess := s.updateLimits(s.takeSample(interval, now.Sub(dueTime), wasIdle), s.updateUplink(interval, wasPaused))
+		sample := s.takeSample(interval, now.Sub(dueTime), wasIdle)
+		// The edge's own goroutines can have delayed this one only by their CPU time.
+		s.shared.Clock.RecordCoreWait(now.Sub(s.shared.Epoch), max(now.Sub(dueTime)-sample.ProcessTime, 0))
+		hasExcess := s.updateLimits(sample, s.updateUplink(interval, wasPaused))
 		s.updateDeparture(now)
 		if hasExcess || now.Sub(sweepTime) >= sweepInterval {
 			sweepTime = now
@@ -68,10 +71,11 @@ func (s *supervisor) run(ctx context.Context) error {
 
 // takeSample describes the interval since the previous call. wakeDelay is how long this goroutine has waited for a processor, as those of tunnels do.
 func (s *supervisor) takeSample(interval, wakeDelay time.Duration, wasIdle bool) admission.ProcessorSample {
-	processTime, sentBytes := getProcessTime(), s.shared.Counters.SentBytes.Load()
+	now, processTime, sentBytes := time.Since(s.shared.Epoch), getProcessTime(), s.shared.Counters.SentBytes.Load()
 	sample := admission.ProcessorSample{
 		Interval: interval, CoreCount: runtime.GOMAXPROCS(0), ProcessTime: processTime - s.processTime, SentBytes: float64(sentBytes - s.sentBytes),
-		HasBacklog: (s.https.hasDelayedRequest.Swap(false) || wakeDelay > overload.MaxQueueDelay) && !wasIdle,
+		FollowsPause: now < s.shared.Clock.GetListeningEndTime(now),
+		HasBacklog:   (s.https.hasDelayedRequest.Swap(false) || wakeDelay > overload.MaxQueueDelay) && !wasIdle,
 	}
 	s.processTime, s.sentBytes = processTime, sentBytes
 	for _, w := range s.workers {
@@ -120,9 +124,13 @@ func (s *supervisor) updateLimits(sample admission.ProcessorSample, capacity flo
 		limits = s.processor.LimitLoad(load, capacity, maxViewers)
 	}
 	ledger.SetLimits(limits.Capacity, limits.MaxViewers)
-	s.withheldSlotCount.Store(int64(limits.MaxViewers - limits.OfferedViewers))
+	s.limits.Store(&limits)
 	// The handshakes of a full edge would take all spare time, which the estimate would count as the cost of its viewers.
-	s.env.ViewerGate.IsClosed.Store(sample.SaturatedTime > 0 && limits.OfferedViewers <= load.ViewerCount && limits.OfferedViewers < maxViewers)
+	isBusy := sample.SaturatedTime > 0 || s.processor.GetUtilization() > admission.TargetUtilization
+	isFull := isBusy && limits.OfferedViewers <= load.ViewerCount && limits.OfferedViewers < maxViewers
+	if wasFull := s.env.ViewerGate.IsClosed.Swap(isFull); isFull && !wasFull {
+		s.requestReport()
+	}
 	return load.ViewerCount > limits.MaxViewers
 }
 

@@ -25,12 +25,14 @@ const (
 
 // worker runs one engine on one socket of the edge's group.
 type worker struct {
-	socket     *udp.Socket
-	port       *tunnels.Port
-	engine     *delivery.Engine
-	epoch      time.Time
-	waitPolicy waitPolicy
-	yielder    overload.Yielder
+	socket *udp.Socket
+	port   *tunnels.Port
+	engine *delivery.Engine
+	gate   *overload.Gate
+	epoch  time.Time
+	// wakeInterval is 0, or the only period at which the worker wakes while it has sessions.
+	wakeInterval time.Duration
+	yielder      overload.Yielder
 	// sliceTime is the part of timeSlice that the worker has used.
 	sliceTime time.Duration
 	// busyTime is the nanoseconds spent in steps since the supervisor last took them.
@@ -38,40 +40,25 @@ type worker struct {
 	// completeStepCount is the number of those steps that left no due work.
 	completeStepCount atomic.Int64
 
-	hasRequests   atomic.Bool
-	requestsMutex sync.Mutex
-	requests      workerRequests
+	hasCalls   atomic.Bool
+	callsMutex sync.Mutex
+	// calls is what other goroutines have asked of the engine since the last step.
+	calls []func(*delivery.Engine, time.Duration)
 }
 
-// workerRequests is what other goroutines ask of a worker. The frequent ones merge.
-type workerRequests struct {
-	changedChannels map[string]struct{}
-	hasFetched      bool
-	calls           []func(*delivery.Engine, time.Duration)
-}
-
-func newWorker(socket *udp.Socket, port *tunnels.Port, shared *delivery.Shared) *worker {
-	return &worker{
-		socket: socket, port: port, engine: delivery.NewEngine(shared, port), epoch: shared.Epoch,
-		waitPolicy: waitPolicy{wakeInterval: shared.Pacer.WakeInterval},
-		requests:   workerRequests{changedChannels: map[string]struct{}{}},
-	}
-}
-
-// postRequest applies update to the requests of every worker, and wakes them.
-func postRequest(workers []*worker, update func(*workerRequests)) {
-	for _, w := range workers {
-		w.requestsMutex.Lock()
-		update(&w.requests)
-		w.requestsMutex.Unlock()
-		w.hasRequests.Store(true)
-		w.socket.Interrupt()
-	}
+func newWorker(socket *udp.Socket, port *tunnels.Port, shared *delivery.Shared, gate *overload.Gate) *worker {
+	return &worker{socket: socket, port: port, engine: delivery.NewEngine(shared, port), gate: gate, epoch: shared.Epoch, wakeInterval: shared.Pacer.WakeInterval}
 }
 
 // postCall makes every worker pass its engine and the time to call.
 func postCall(workers []*worker, call func(*delivery.Engine, time.Duration)) {
-	postRequest(workers, func(requests *workerRequests) { requests.calls = append(requests.calls, call) })
+	for _, w := range workers {
+		w.callsMutex.Lock()
+		w.calls = append(w.calls, call)
+		w.callsMutex.Unlock()
+		w.hasCalls.Store(true)
+		w.socket.Interrupt()
+	}
 }
 
 // run serves the socket until ctx is cancelled, then tells the remaining viewers to go elsewhere.
@@ -95,40 +82,46 @@ func (w *worker) runStep(receiver *udp.Receiver) error {
 		return err
 	}
 	now := time.Since(w.epoch)
-	if w.hasRequests.Swap(false) {
-		w.handleRequests(now)
+	if w.hasCalls.Swap(false) {
+		w.runCalls(now)
 	}
 	w.engine.Advance(now)
 	w.port.Flush()
 	stepTime := time.Since(w.epoch) - startTime
 	w.busyTime.Add(int64(stepTime))
-	if w.engine.GetDeadline() > now {
+	deadline := w.engine.GetDeadline()
+	if deadline > now {
 		w.completeStepCount.Add(1)
 	}
-	if w.sliceTime += stepTime; w.sliceTime >= timeSlice {
-		w.sliceTime = 0
-		w.yielder.YieldProcessor()
-	}
-	if datagramCount >= maxDatagramsPerStep {
+	w.shareProcessor(stepTime)
+	if deadline <= now || datagramCount >= maxDatagramsPerStep {
 		return nil
 	}
-	return w.waitForWork(now, datagramCount > 1)
+	switch tickTime, hasTick := findNextTick(now, deadline, w.engine.GetTickInterval(now), w.wakeInterval, datagramCount > 1); {
+	case hasTick:
+		return w.socket.Sleep(w.epoch.Add(tickTime))
+	case deadline == delivery.NoDeadline:
+		return w.port.Wait(time.Time{})
+	default:
+		return w.port.Wait(w.epoch.Add(deadline))
+	}
 }
 
-// waitForWork carries out the wait that the policy chooses.
-func (w *worker) waitForWork(now time.Duration, areDatagramsFrequent bool) error {
-	mode, endTime := w.waitPolicy.chooseWait(now, w.engine.GetDeadline(), w.engine.GetTickInterval(now), areDatagramsFrequent)
-	switch mode {
-	case waitSkipped:
-	case waitParked:
-		return w.socket.Sleep(w.epoch.Add(endTime))
-	case waitForDatagram:
-		if endTime == delivery.NoDeadline {
-			return w.port.Wait(time.Time{})
-		}
-		return w.port.Wait(w.epoch.Add(endTime))
+// shareProcessor follows a step. On a saturated edge, queued HLS requests get as much time, because the gate passes only one per yield.
+func (w *worker) shareProcessor(stepTime time.Duration) {
+	w.sliceTime += stepTime
+	for startTime := time.Now(); w.sliceTime >= timeSlice || w.gate.IsClosed.Load() && w.gate.WaitingCount.Load() > 0 && time.Since(startTime) < stepTime; w.sliceTime = 0 {
+		w.yielder.YieldProcessor()
 	}
-	return nil
+}
+
+// findNextTick returns until when deadlines and datagrams collect, so that one wake-up serves many.
+// It returns false while they are rare enough for each to get its own. See journal/edge-send-path.md.
+func findNextTick(now, deadline, tickInterval, wakeInterval time.Duration, areDatagramsFrequent bool) (time.Duration, bool) {
+	if wakeInterval > 0 && deadline != delivery.NoDeadline {
+		return now.Truncate(wakeInterval) + wakeInterval, true
+	}
+	return now + tickInterval, areDatagramsFrequent || deadline <= now+2*tickInterval
 }
 
 // receiveDatagrams passes the queued datagrams to the engine, and returns their number.
@@ -161,18 +154,11 @@ func (w *worker) handleMessages(messages []udp.Message) int {
 	return len(messages)
 }
 
-func (w *worker) handleRequests(now time.Duration) {
-	w.requestsMutex.Lock()
-	defer w.requestsMutex.Unlock()
-	for _, call := range w.requests.calls {
+func (w *worker) runCalls(now time.Duration) {
+	w.callsMutex.Lock()
+	defer w.callsMutex.Unlock()
+	for _, call := range w.calls {
 		call(w.engine, now)
 	}
-	for channel := range w.requests.changedChannels {
-		w.engine.HandleEntry(now, channel)
-	}
-	if w.requests.hasFetched {
-		w.engine.HandleFetch(now)
-	}
-	clear(w.requests.changedChannels)
-	w.requests = workerRequests{changedChannels: w.requests.changedChannels}
+	w.calls = nil
 }

@@ -10,14 +10,18 @@ const (
 	maxIntervalGrowth = 1.5
 	// A pause of minLongPause makes viewers leave.
 	minLongPause = time.Second
+	// listeningDuration after such a pause, each viewer that has stayed has made contact.
+	listeningDuration = 3 * time.Second
+	// The edge is starved while the moving average of its waits for a core exceeds maxMeanCoreWait, and for starvationMemory afterwards.
+	maxMeanCoreWait, starvationMemory = 35 * time.Millisecond, 10 * time.Second
 )
 
 // Clock measures the time in which the edge has run. It is the only detector of the
 // edge's pauses. The zero value is ready for use, and a nil Clock has never paused.
 type Clock struct {
-	// Both are a time.Duration, and 0 until the first Advance and the first long pause respectively.
-	advanceTime, resumeTime atomic.Int64
-	interval                time.Duration
+	// Each is a time.Duration, and 0 until the first Advance, long pause and starvation respectively.
+	advanceTime, resumeTime, starvationEndTime atomic.Int64
+	interval, meanCoreWait                     time.Duration
 }
 
 // Advance must be called by one goroutine, every ObservationInterval. It returns
@@ -38,4 +42,26 @@ func (c *Clock) GetResumeTime(now time.Duration) time.Duration {
 		return now
 	}
 	return time.Duration(c.resumeTime.Load())
+}
+
+// GetListeningEndTime returns until when a resumed edge waits to hear from its viewers, or 0 if it has never paused.
+func (c *Clock) GetListeningEndTime(now time.Duration) time.Duration {
+	if resumeTime := c.GetResumeTime(now); resumeTime > 0 {
+		return resumeTime + listeningDuration
+	}
+	return 0
+}
+
+// RecordCoreWait takes the time by which the kernel has delayed a call of Advance. One pause counts too little for starvation.
+func (c *Clock) RecordCoreWait(now, wait time.Duration) {
+	c.meanCoreWait += (min(wait, ObservationInterval) - c.meanCoreWait) / (windowDuration / ObservationInterval)
+	if c.meanCoreWait > maxMeanCoreWait {
+		c.starvationEndTime.Store(int64(now + starvationMemory))
+	}
+}
+
+// IsStarved reports whether other processes have recently had priority over the edge. Such an edge may be
+// mostly idle, and so shed nobody, but each step of a fetch or a request waits for a core.
+func (c *Clock) IsStarved(now time.Duration) bool {
+	return now < time.Duration(c.starvationEndTime.Load())
 }

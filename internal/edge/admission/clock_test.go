@@ -23,3 +23,17 @@ func TestClockExcludesAPauseButNotALackOfCPUTime(t *testing.T) {
 		t.Errorf("the fifth interval of 1 s gave %v and wasPaused %t", interval, wasPaused)
 	}
 }
+
+func TestRepeatedWaitsForACoreAreStarvationButAPauseIsNot(t *testing.T) {
+	var clock Clock
+	if clock.RecordCoreWait(time.Minute, 10*time.Second); clock.IsStarved(time.Minute) {
+		t.Error("one pause counts as starvation")
+	}
+	clock = Clock{}
+	for index := range 5 {
+		clock.RecordCoreWait(time.Duration(index)*ObservationInterval, 100*time.Millisecond)
+	}
+	if !clock.IsStarved(time.Second) || clock.IsStarved(time.Second+starvationMemory) {
+		t.Errorf("expected starvation for %v after five waits of 100 ms", starvationMemory)
+	}
+}

@@ -2,7 +2,6 @@ package admission
 
 import (
 	"math"
-	"slices"
 	"time"
 )
 
@@ -18,15 +17,14 @@ const (
 	trustedSaving = 2.0 / 3
 	// A joining viewer costs joinCostFactor times as much as a playing one in its first segment
 	// interval. Steering fills the reported room at once, so only that part of the room is offered.
-	joinCostFactor = 3
+	joinCostFactor = 4
 	// minWorkCapacity keeps CPU time that viewers do not cause from closing the edge.
 	minWorkCapacity = 20e6
 
 	// TargetUtilization leaves time for joins, and to catch up after a delay.
 	TargetUtilization = 0.9
-	// admissionSlack lets the viewers that already have tickets use most of that time.
-	// Their joins lower the estimate, so it holds for promiseLength observations, which cover a load report and a join.
-	admissionSlack, promiseLength = 1.08, 20
+	// admissionSlack gives most of that time to viewers that have a ticket, or that have played and lost their slot.
+	admissionSlack = 1.08
 	// Below minUtilization, wake-ups are too much of the cost for the estimate to fall.
 	minUtilization = 0.5
 	// riseGain is the part of a higher measurement that the estimate takes per observation. Viewers
@@ -38,10 +36,8 @@ const (
 	// windowDuration is a segment interval, within which the load is uneven.
 	windowDuration = 2 * time.Second
 	// An edge sheds viewers once they have missed maxDeficit, which is before they fail over and multiply its load.
-	// A backlog wastes CPU time and so lowers the estimate, so minKeptFraction of them stay in any case.
-	maxDeficit, minKeptFraction = time.Second, 0.25
-	// An edge that only just keeps up never clears its backlog, and sheds viewers after maxBacklogAge.
-	maxBacklogAge = 12 * time.Second
+	// Their retries take time too, so each round lowers the expected work per core by sheddingFactor.
+	maxDeficit, sheddingFactor = time.Second, 0.8
 	// An edge is behind if it was saturated for minSaturatedDuration of the window.
 	minSaturatedDuration = 500 * time.Millisecond
 )
@@ -56,6 +52,8 @@ type ProcessorSample struct {
 	SaturatedTime time.Duration
 	// HasBacklog says that this included the media of admitted viewers.
 	HasBacklog bool
+	// FollowsPause is set while the edge listens for its viewers after a long pause.
+	FollowsPause bool
 	// DueTime is the media time that all viewers have played, and DeliveredTime what they have received.
 	DueTime, DeliveredTime time.Duration
 	SentBytes              float64
@@ -67,25 +65,29 @@ type ProcessorEstimator struct {
 	// availableCores is below CoreCount if a quota or other processes have kept a saturated edge from using them all.
 	availableCores float64
 	// timeSinceBehind is 0 while the edge is behind. deficit is the media time that a mean viewer has missed in the present backlog.
-	timeSinceBehind, backlogAge, deficit time.Duration
+	timeSinceBehind, deficit time.Duration
 	// shortageDuration is the saturated time since availableCores last equalled CoreCount.
 	shortageDuration time.Duration
-	// workCapacity is the work at TargetUtilization. meanRate is the bit rate per viewer at which it was measured.
-	workCapacity, meanRate, utilization float64
-	// viewerLimits holds the latest promiseLength limits since viewers were last shed.
-	viewerLimits []float64
+	// measuredCapacity is the work at TargetUtilization, extrapolated from the window. workCapacity follows it, slowly when it rises.
+	measuredCapacity, workCapacity float64
+	// workPerCore is from the latest window without saturation. Shedding starts from it, because a backlog wastes CPU time.
+	workPerCore float64
+	// meanRate is the window's bit rate per viewer.
+	meanRate, utilization float64
+	// maxViewers holds while the edge is behind, because joins that steering has started lower the estimate.
+	maxViewers float64
 }
 
 // NewProcessorEstimator returns an estimator that sets no limit at first.
 func NewProcessorEstimator() *ProcessorEstimator {
-	return &ProcessorEstimator{availableCores: math.MaxFloat32, workCapacity: math.MaxFloat32}
+	return &ProcessorEstimator{availableCores: math.MaxFloat32, workCapacity: math.MaxFloat32, maxViewers: math.MaxFloat32}
 }
 
 // Update takes the sample of the last interval.
 func (e *ProcessorEstimator) Update(sample ProcessorSample) {
 	sum, saturatedProcessTime := e.addSample(sample)
 	seconds, servedTime := max(sum.Interval, windowDuration/2).Seconds(), sum.DeliveredTime
-	e.updateBacklog(sample)
+	e.updateDeficit(sample)
 	usedCores, isBehind := max(sum.ProcessTime, 1).Seconds()/seconds, sum.SaturatedTime >= minSaturatedDuration
 	if isBehind {
 		// A process that never idles gets exactly what is available.
@@ -102,35 +104,29 @@ func (e *ProcessorEstimator) Update(sample ProcessorSample) {
 	e.utilization = max(usedCores/e.availableCores, sum.WorkerTime.Seconds()/seconds)
 
 	work := (8*sum.SentBytes + viewerWork*servedTime.Seconds()) / seconds
-	measured := max(TargetUtilization*work/e.utilization, minWorkCapacity)
-	switch {
-	case e.shouldShed():
-		e.workCapacity = measured
-	case e.utilization > TargetUtilization:
-		// A backlog is sent in larger batches, which cost less than the usual load.
-		e.workCapacity = min(measured, e.workCapacity)
-	case e.utilization >= minUtilization:
-		e.workCapacity = min(measured, e.workCapacity+riseGain*(measured-e.workCapacity))
-	default:
-		e.workCapacity = min(max(measured, (1+riseGain*(minUtilization/e.utilization-1))*e.workCapacity), math.MaxFloat32)
+	e.measuredCapacity = TargetUtilization * work / e.utilization
+	if sum.SaturatedTime == 0 {
+		e.workPerCore = work / usedCores
+	}
+	// A backlog is sent in larger batches, which cost less than the usual load.
+	if e.utilization <= TargetUtilization {
+		rise := max(e.measuredCapacity-e.workCapacity, (minUtilization/e.utilization-1)*e.workCapacity, 0)
+		e.workCapacity = min(e.workCapacity+riseGain*rise, math.MaxFloat32)
+	}
+	if e.utilization >= minUtilization {
+		e.workCapacity = min(e.workCapacity, max(e.measuredCapacity, minWorkCapacity))
 	}
 	e.meanRate = 8 * sum.SentBytes / max(servedTime.Seconds(), 1)
 }
 
-func (e *ProcessorEstimator) updateBacklog(sample ProcessorSample) {
-	switch {
-	case e.shouldShed():
-		e.backlogAge, e.deficit = 0, -maxDeficit // LimitLoad has shed viewers, and it takes time to tell them.
-	case !sample.HasBacklog:
-		e.backlogAge, e.deficit = e.backlogAge/2, e.deficit/2
-	default:
-		missedFraction := float64(sample.DueTime-sample.DeliveredTime) / float64(max(sample.DueTime, sample.Interval))
-		e.backlogAge, e.deficit = e.backlogAge+sample.Interval, max(e.deficit+time.Duration(missedFraction*float64(sample.Interval)), -maxDeficit)
+// updateDeficit counts only TargetUtilization of what is delivered, because an edge that just keeps up never clears its backlog.
+func (e *ProcessorEstimator) updateDeficit(sample ProcessorSample) {
+	if !sample.HasBacklog {
+		e.deficit -= e.deficit / (windowDuration / ObservationInterval)
+		return
 	}
-}
-
-func (e *ProcessorEstimator) shouldShed() bool {
-	return e.deficit >= maxDeficit || e.backlogAge >= maxBacklogAge
+	missedFraction := (float64(sample.DueTime) - TargetUtilization*float64(sample.DeliveredTime)) / float64(max(sample.DueTime, sample.Interval))
+	e.deficit = max(e.deficit+time.Duration(missedFraction*float64(sample.Interval)), -maxDeficit)
 }
 
 // addSample returns the sum of the latest windowDuration, and the ProcessTime of its saturated samples.
@@ -169,6 +165,8 @@ type Limits struct {
 	// OfferedViewers is the limit that steering is told. It is lower, so that the edge can
 	// admit the viewers that steering has already started, also after its estimate has fallen.
 	OfferedViewers int
+	// ReservedSlotCount further slots are offered only to viewers that have played.
+	ReservedSlotCount int
 }
 
 // LimitLoad lowers capacity and maxViewers to what the CPU allows at load.
@@ -178,20 +176,26 @@ func (e *ProcessorEstimator) LimitLoad(load Load, capacity float64, maxViewers i
 	meanFloor := load.Floor / viewerCount
 	meanReserve := min((load.Demand-load.Floor)/viewerCount, renditionReserve)
 	meanExcess := max(e.meanRate-meanFloor-meanReserve, 0)
-	viewerLimit := e.workCapacity / (viewerWork + meanFloor + meanReserve + (1-trustedSaving)*meanExcess)
-	offeredCount := viewerCount + max(viewerLimit-viewerCount, 0)/joinCostFactor
-	e.viewerLimits = getLatest(append(e.viewerLimits, viewerLimit), promiseLength)
-	admittedCount := max(admissionSlack*slices.Max(e.viewerLimits), viewerCount)
-	if e.shouldShed() {
-		admittedCount, e.viewerLimits = max(min(viewerLimit, TargetUtilization*viewerCount), minKeptFraction*viewerCount), nil
+	workPerViewer := viewerWork + meanFloor + meanReserve + (1-trustedSaving)*meanExcess
+	switch newest := &e.window[len(e.window)-1]; {
+	case e.deficit >= maxDeficit:
+		e.workPerCore, e.shortageDuration = sheddingFactor*e.workPerCore, maxShortageDuration
+		keptCount := max(TargetUtilization*e.workPerCore*e.availableCores, e.measuredCapacity) / workPerViewer
+		// It takes time to tell the viewers that are shed.
+		e.maxViewers, e.deficit = max(min(keptCount, TargetUtilization*viewerCount), 1), -maxDeficit
+	case newest.FollowsPause && newest.HasBacklog && e.utilization >= minUtilization:
+		// Steering has issued tickets without a report, most of them to viewers that have a session here.
+		e.maxViewers = viewerCount
+	case e.timeSinceBehind > 0:
+		e.maxViewers = max(admissionSlack*max(e.workCapacity/workPerViewer, min(e.measuredCapacity/workPerViewer, viewerCount)), viewerCount)
 	}
+	offeredCount := viewerCount + max(e.workCapacity/workPerViewer-viewerCount, 0)/joinCostFactor
 	rateLimit := max(e.workCapacity-viewerWork*viewerCount, load.Floor+max(meanReserve*viewerCount, (admissionSlack-1)*load.Floor))
-	if e.backlogAge >= windowDuration || admittedCount <= viewerCount && e.utilization > TargetUtilization {
+	if e.maxViewers <= viewerCount && e.utilization > TargetUtilization {
 		rateLimit = admissionSlack * load.Floor // The lowest rendition may make shedding unnecessary.
 	}
-	return Limits{
-		Capacity:       min(capacity, rateLimit/grantFraction),
-		MaxViewers:     int(math.Ceil(min(float64(maxViewers), admittedCount))),
-		OfferedViewers: int(math.Ceil(min(float64(maxViewers), admittedCount, offeredCount))),
-	}
+	limits := Limits{Capacity: min(capacity, rateLimit/grantFraction), MaxViewers: int(math.Ceil(min(float64(maxViewers), e.maxViewers)))}
+	limits.OfferedViewers = int(math.Ceil(min(float64(limits.MaxViewers), offeredCount)))
+	limits.ReservedSlotCount = min(limits.MaxViewers-limits.OfferedViewers, int((admissionSlack-1)*viewerCount))
+	return limits
 }

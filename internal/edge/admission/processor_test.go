@@ -16,8 +16,9 @@ type modelEdge struct {
 	// foreignLoad is the part of the core that viewers do not cause.
 	foreignLoad float64
 	// quota is the part of the core that the edge gets.
-	quota          float64
-	offeredViewers int
+	quota        float64
+	followsPause bool
+	limits       Limits
 }
 
 const modelCapacity, modelMaxViewers = 1e12, 1_000_000
@@ -30,7 +31,7 @@ func (m *modelEdge) getUtilization() float64 {
 // runFor sends up to joinCount viewers in each observation interval, within the offered room, and grants each viewer once in ten.
 func (m *modelEdge) runFor(duration time.Duration, joinCount int) {
 	for step := range int(duration / ObservationInterval) {
-		for range min(joinCount, m.offeredViewers-m.ledger.GetLoad().ViewerCount) {
+		for range min(joinCount, m.limits.OfferedViewers-m.ledger.GetLoad().ViewerCount) {
 			if session := m.ledger.Open(Request{Floor: m.wireRates[0], Demand: m.wireRates[len(m.wireRates)-1]}); session != nil {
 				m.sessions = append(m.sessions, session)
 			}
@@ -44,7 +45,7 @@ func (m *modelEdge) runFor(duration time.Duration, joinCount int) {
 		dueTime, _ := m.ledger.AdvanceTime(ObservationInterval)
 		sample := ProcessorSample{
 			Interval: ObservationInterval, CoreCount: 1, ProcessTime: time.Duration(m.quota * min(utilization, 1) * float64(ObservationInterval)),
-			DueTime: dueTime, DeliveredTime: time.Duration(float64(dueTime) / max(utilization, 1)),
+			FollowsPause: m.followsPause, DueTime: dueTime, DeliveredTime: time.Duration(float64(dueTime) / max(utilization, 1)),
 			SentBytes: load.Granted / max(utilization, 1) / 8 * ObservationInterval.Seconds(),
 		}
 		if utilization >= 1 {
@@ -53,7 +54,7 @@ func (m *modelEdge) runFor(duration time.Duration, joinCount int) {
 		m.estimator.Update(sample)
 		limits := m.estimator.LimitLoad(load, modelCapacity, modelMaxViewers)
 		m.ledger.SetLimits(limits.Capacity, limits.MaxViewers)
-		m.offeredViewers = limits.OfferedViewers
+		m.limits = limits
 		if excess := m.ledger.GetExcess(); excess > 0 {
 			m.ledger.Evict(excess, 1)
 		}
@@ -128,12 +129,12 @@ func TestLimitFollowsAQuota(t *testing.T) {
 func TestViewersThatWereOfferedRoomAreAdmittedAfterTheEstimateFalls(t *testing.T) {
 	edge := newModelEdge(0.01, 1e-4)
 	edge.runFor(10*time.Second, 100)
-	offeredCount := edge.offeredViewers
+	offeredCount := edge.limits.OfferedViewers
 	// Their joins take the core.
 	edge.foreignLoad = 0.5
 	edge.runFor(3*time.Second, 0)
-	if load := edge.ledger.GetLoad(); edge.offeredViewers != load.ViewerCount || load.MaxViewers < offeredCount {
-		t.Errorf("%d viewers, %d offered and a limit of %d; expected no offer and at least %d", load.ViewerCount, edge.offeredViewers, load.MaxViewers, offeredCount)
+	if load := edge.ledger.GetLoad(); edge.limits.OfferedViewers != load.ViewerCount || load.MaxViewers < offeredCount {
+		t.Errorf("%d viewers, %d offered and a limit of %d; expected no offer and at least %d", load.ViewerCount, edge.limits.OfferedViewers, load.MaxViewers, offeredCount)
 	}
 }
 
@@ -143,8 +144,8 @@ func TestBriefLackOfCoresLeavesNoLimit(t *testing.T) {
 	edge.runFor(time.Second, 0)
 	edge.quota = 1
 	edge.runFor(10*time.Second, 0)
-	if edge.offeredViewers < 10_000 {
-		t.Errorf("the edge offers %d viewers 10 s later, expected at least 10,000", edge.offeredViewers)
+	if edge.limits.OfferedViewers < 10_000 {
+		t.Errorf("the edge offers %d viewers 10 s later, expected at least 10,000", edge.limits.OfferedViewers)
 	}
 }
 
@@ -154,5 +155,22 @@ func TestIdleProcessorSetsNoLimit(t *testing.T) {
 	edge.runFor(10*time.Second, 1)
 	if load := edge.ledger.GetLoad(); load.Capacity != modelCapacity || load.MaxViewers != modelMaxViewers {
 		t.Errorf("limits = %g bit/s and %d viewers, expected the configured ones", load.Capacity, load.MaxViewers)
+	}
+}
+
+func TestBusyEdgeAdmitsNobodyUntilItHasCaughtUpAfterAPause(t *testing.T) {
+	edge := newModelEdge(0.01, 1e-4)
+	edge.runFor(14*time.Second, 100)
+	edge.foreignLoad, edge.followsPause = 0.3, true
+	edge.runFor(time.Second, 0)
+	edge.followsPause = false
+	edge.runFor(2*time.Second, 0)
+	if load := edge.ledger.GetLoad(); load.MaxViewers != load.ViewerCount || load.DepartureCount > 0 {
+		t.Errorf("%d viewers, a limit of %d and %d shed; expected no room and none shed", load.ViewerCount, load.MaxViewers, load.DepartureCount)
+	}
+	edge.foreignLoad = 0
+	edge.runFor(2*time.Second, 0)
+	if edge.limits.ReservedSlotCount == 0 {
+		t.Error("no slot is reserved for viewers that have played, 2 s after the backlog")
 	}
 }

@@ -47,6 +47,8 @@ type Viewer struct {
 	// IsRebalanced is set if the viewer has a working edge, which it leaves only for its whole demand.
 	IsRebalanced bool
 	Transport    Transport
+	// ticketTime ranks the viewer for eviction. The time of admission would not, because an HLS player starts at steering.
+	ticketTime time.Time
 	// endTime is when the session ends.
 	endTime time.Time
 }
@@ -59,7 +61,8 @@ func NewViewer(ticket *auth.Ticket, transport Transport) Viewer {
 	}
 	return Viewer{
 		ID: ticket.Session, Subject: ticket.Subject, Network: ticket.Network, HomeRegion: ticket.HomeRegion,
-		EarliestMoveTime: ticket.IssuedAt.Add(moveHold), IsRebalanced: isRebalanced, Transport: transport, endTime: ticket.GetSessionEndTime(),
+		EarliestMoveTime: ticket.IssuedAt.Add(moveHold), IsRebalanced: isRebalanced, Transport: transport,
+		ticketTime: ticket.IssuedAt, endTime: ticket.GetSessionEndTime(),
 	}
 }
 
@@ -234,7 +237,7 @@ func (l *Ledger) listInEvictionOrder() []*Session {
 	return slices.SortedFunc(slices.Values(l.sessions), func(a, b *Session) int {
 		switch {
 		case a.IsReplay == b.IsReplay:
-			return cmp.Compare(b.admissionNumber, a.admissionNumber)
+			return cmp.Or(b.ticketTime.Compare(a.ticketTime), cmp.Compare(b.admissionNumber, a.admissionNumber))
 		case a.IsReplay:
 			return -1
 		default:

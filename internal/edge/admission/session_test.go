@@ -4,7 +4,9 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"time"
 
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
@@ -126,5 +128,14 @@ func TestMoveRequestsReachEverySessionOnce(t *testing.T) {
 		if requestCounts[s] != int(s.Transport) {
 			t.Errorf("session %d of transport %d was asked %d times", index, s.Transport, requestCounts[s])
 		}
+	}
+}
+
+func TestEvictionTakesTheNewestTicketAndNotTheLatestAdmission(t *testing.T) {
+	ledger, now := NewLedger(1e12, 10), time.Now()
+	native := ledger.Open(Request{Viewer: NewViewer(&auth.Ticket{IssuedAt: now}, TransportUDP)})
+	player := ledger.Open(Request{Viewer: NewViewer(&auth.Ticket{IssuedAt: now.Add(-time.Second)}, TransportHLS)})
+	if ledger.Evict(0.5, wire.RefusalFull); native.GetEviction() == 0 || player.GetEviction() != 0 {
+		t.Errorf("evictions are %v for the newer ticket and %v for the older, expected only the first", native.GetEviction(), player.GetEviction())
 	}
 }

@@ -19,17 +19,18 @@ const (
 	minProbeInterval = 10 * time.Millisecond
 )
 
-// getListeningEndTime returns until when a resumed edge waits to hear from its viewers, or minTime if it has never paused.
-func (e *Engine) getListeningEndTime(now time.Duration) time.Duration {
-	if resumeTime := e.shared.Clock.GetResumeTime(now); resumeTime > 0 {
-		return resumeTime + silenceTimeout
+// getExpiryTime returns when s ends for silence. Neither a pause nor a socket that drops feedback is the viewer's silence.
+func (e *Engine) getExpiryTime(now time.Duration, s *session) time.Duration {
+	expiryTime := max(s.getExpiryTime(), e.shared.Clock.GetListeningEndTime(now))
+	if e.shared.IsBehind.Load() {
+		expiryTime += silenceTimeout
 	}
-	return minTime
+	return expiryTime
 }
 
 // isOverloaded expects a backlog after a pause, unless one step serves every session.
 func (e *Engine) isOverloaded(now time.Duration) bool {
-	return e.shared.IsBehind.Load() || len(e.sessions) > maxBurstsPerAdvance && now < e.getListeningEndTime(now)
+	return e.shared.IsBehind.Load() || len(e.sessions) > maxBurstsPerAdvance && now < e.shared.Clock.GetListeningEndTime(now)
 }
 
 // getInputDelay keeps an engine from repeating what a viewer has confirmed in feedback that is still unread.

@@ -110,3 +110,16 @@ func TestViewerOfAnOverloadedEdgeReportsLostSymbols(t *testing.T) {
 	segments := viewer.listEvents(playout.EventSegment)
 	requireAtLeast(t, "time of the latest segment, 1 s after the loss", segments[len(segments)-1].Time, lossEndTime)
 }
+
+func TestEdgeThatIsBehindKeepsASessionWhoseFeedbackItDrops(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1e9, 10, 4e3)
+	s.shared.IsBehind.Store(true)
+	viewer := s.addViewer(0, newFixedLink(20e6, 0))
+	s.runUntil(5 * time.Second)
+	viewer.filterUpstream = func([]byte) bool { return false }
+	s.runUntil(14 * time.Second)
+	requireAtLeast(t, "sessions after 9 s without feedback", len(s.engine.sessions), 1)
+	s.runUntil(17 * time.Second)
+	requireAtMost(t, "sessions after 12 s", len(s.engine.sessions), 0)
+}

@@ -37,7 +37,7 @@ const (
 
 // serveSession does whatever is due for s, and schedules it again.
 func (e *Engine) serveSession(now time.Duration, s *session) {
-	if now >= max(s.getExpiryTime(), e.getListeningEndTime(now)) {
+	if now >= e.getExpiryTime(now, s) {
 		e.closeSession(now, s, "timeout")
 		return
 	}
@@ -69,7 +69,7 @@ func (e *Engine) serveSession(now time.Duration, s *session) {
 
 // scheduleSession queues s for the next time at which serveSession has work for it.
 func (e *Engine) scheduleSession(now time.Duration, s *session) {
-	wakeTime := max(s.getExpiryTime(), e.getListeningEndTime(now))
+	wakeTime := e.getExpiryTime(now, s)
 	if s.pendingPushCount > 0 {
 		wakeTime = min(wakeTime, s.pushTime)
 	}

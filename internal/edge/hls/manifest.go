@@ -82,7 +82,7 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 		ttl = overflowTTL
 	} else if !isStarting {
 		h.updatePrimary(r, !isFirst)
-		if !isFirst && r.route.Primary.ID == r.self.ID && h.GetStatus().IsFull && !h.sessions.isAdmitted(r.route.Ticket) {
+		if !isFirst && r.route.Primary.ID == r.self.ID && h.GetStatus().IsFull && !h.IsAdmitted(r.route.Ticket) {
 			ttl = refusedTTL
 		}
 	}

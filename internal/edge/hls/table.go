@@ -81,8 +81,9 @@ func (t *sessionTable) listSessions() []*session {
 	return slices.AppendSeq(make([]*session, 0, len(t.sessions)), maps.Values(t.sessions))
 }
 
-// isAdmitted is like findSession, but does not keep the session alive.
-func (t *sessionTable) isAdmitted(ticketText string) bool {
+// IsAdmitted reports whether ticketText has a session that was not evicted. It does not keep the session alive.
+func (h *Handler) IsAdmitted(ticketText string) bool {
+	t := &h.sessions
 	t.mutex.RLock()
 	s := t.sessions[ticketText]
 	t.mutex.RUnlock()

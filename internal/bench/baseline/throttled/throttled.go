@@ -28,6 +28,8 @@ const (
 	recoveryFactor, recoveryTime = 0.5, 10 * time.Second
 	// settleTime precedes the measurements of the calibration and of the overload.
 	settleTime = 10 * time.Second
+	// playlistFillTime precedes the first join. HLS players would otherwise wait for a playlist, be admitted last, and so be shed first.
+	playlistFillTime = 7 * time.Second
 	// shortDuration is the measured time of the calibration and of the recovery.
 	shortDuration = 6 * time.Second
 )
@@ -113,6 +115,9 @@ func (r run) measureNode(ctx context.Context) (_ testbed.Figures, err error) {
 		return nil, err
 	}
 	if err := r.nodes.StartPublisher(time.Now()); err != nil {
+		return nil, err
+	}
+	if err := wait.Sleep(ctx, playlistFillTime); err != nil {
 		return nil, err
 	}
 	r.nodeIndex = plan.ListNodes(r.role, 0)[0]
