@@ -115,6 +115,8 @@ Each part has a test that fails without it:
 | A follower ignores the commit index until it has the term's first entry. | `TestFollowerAppliesInheritedEntriesOnlyWithTheFirstEntryOfTheTerm` |
 | A replica ends the term unless both peers had recovered. | `TestPausedLeaderReusesNoSequenceNumberAfterTwoLostDisks` |
 
+The first form turned the whole tail into gaps. Seed 3670 rejected that, because the last of them was a number that had never been saved. The gaps now end where the shields do.
+
 The cost: a shield that does not answer delays a restarted replica's vote by 1 s. Before, it delayed only the uploads to that replica.
 
 ## Why a witness is necessary

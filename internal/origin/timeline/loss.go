@@ -40,13 +40,12 @@ func (s *State) HasEntry(entry *media.Entry) bool {
 }
 
 // applyShieldEnd changes nothing if the log holds the shield's entry. Otherwise the log has lost entries, and its
-// own after end.CommittedSequence become gaps too: the lost ones may have given their numbers to another publisher.
+// own after end.CommittedSequence are discarded too: the lost ones may have given their numbers to another publisher.
 func (s *State) applyShieldEnd(end ShieldEnd, command *Command, change *Change) {
 	channel := s.getOrCreateChannel(end.Channel, command)
 	if channel == nil || !channel.lacksEntry(end.ChannelStatus) {
 		return
 	}
-	end.LastSequence = max(end.LastSequence, channel.LastSequence)
 	channel.truncateEntries(end.CommittedSequence, change)
 	channel.skipLostEntries(end.ChannelStatus, command, s.Clock+saveClockMargin, change)
 	s.Channels[end.Channel] = channel

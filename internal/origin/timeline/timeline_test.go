@@ -211,7 +211,7 @@ func TestShieldEndChangesOnlyALogThatLacksItsEntry(t *testing.T) {
 		expectedGapCount int
 	}{
 		"the same upload":         {upload.ChannelStatus{LastSequence: 2, SavedAt: savedAt}, 0},
-		"another upload":          {upload.ChannelStatus{LastSequence: 2, SavedAt: savedAt.Add(1)}, 2},
+		"another upload":          {upload.ChannelStatus{LastSequence: 2, SavedAt: savedAt.Add(1)}, 1},
 		"a later sequence number": {upload.ChannelStatus{LastSequence: 5, SavedAt: savedAt}, 4},
 	} {
 		state := newState(t, newEntry(1, 1, "a"))
