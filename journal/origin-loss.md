@@ -112,10 +112,11 @@ Each part has a test that fails without it:
 |---|---|
 | Inherited entries that became gaps are neither published nor acknowledged. | `TestLostTakeoverReusesNoSequenceNumber` |
 | The vote carries the answer. | `TestStandbyUploadTakesNoLostSequenceNumber` |
-| A follower ignores the commit index until it has the term's first entry. | `TestFollowerAppliesInheritedEntriesOnlyWithTheFirstEntryOfTheTerm` |
+| A follower applies nothing inherited until it has synced the term's first entry. | `TestFollowerAppliesInheritedEntriesOnlyWithTheFirstEntryOfTheTerm` |
 | A replica ends the term unless both peers had recovered. | `TestPausedLeaderReusesNoSequenceNumberAfterTwoLostDisks` |
 
 The first form turned the whole tail into gaps. Seed 3670 rejected that, because the last of them was a number that had never been saved. The gaps now end where the shields do.
+Seed 4506 found that a follower with a slow disk still published the tail, because Raft hands over committed entries only as far as they are synced. We had assumed that the commit index was enough.
 
 The cost: a shield that does not answer delays a restarted replica's vote by 1 s. Before, it delayed only the uploads to that replica.
 

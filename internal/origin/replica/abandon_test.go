@@ -170,7 +170,10 @@ func TestFollowerAppliesInheritedEntriesOnlyWithTheFirstEntryOfTheTerm(t *testin
 	if s.runFor(5 * time.Second); !hasEntry(c.disk.records, 1, getDigest(newEntry(1, 1).Renditions)) || c.process.lastPublishedSequence != 0 {
 		t.Errorf("expected the follower to hold sequence 1 without publishing it, got %+v", c.process.replica.GetStatus())
 	}
-	s.tamperMessage = nil
+	s.tamperMessage, c.diskResumeTime = nil, s.now+5*time.Second
+	if s.runFor(4 * time.Second); c.process.lastPublishedSequence != 0 {
+		t.Error("expected the follower to publish nothing before it has synced the first entry of the term")
+	}
 	s.requireConvergence()
 }
 

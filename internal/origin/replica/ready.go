@@ -85,7 +85,10 @@ func (r *Replica) routeMessages(messages []*raftpb.Message) {
 			}
 			r.sendMessage(receiver, &Message{Raft: message})
 		case message.GetType() == raftpb.MsgStorageApply:
-			r.applyEntries(len(message.GetEntries()))
+			// Raft passes only synced entries. Inherited ones wait for the first entry of the term that has committed them.
+			if last := message.GetEntries()[len(message.GetEntries())-1]; last.GetTerm() == r.log.getCommitPosition().Term {
+				r.applyEntries(last.GetIndex() - r.appliedIndex)
+			}
 			r.routeMessages(message.GetResponses())
 		case message.GetTo() == r.config.ID:
 			r.stepRaft(message)
@@ -152,7 +155,7 @@ func (r *Replica) releaseTailEntries(entries []tailEntry) {
 }
 
 // applyEntries applies the first entryCount entries of the tail, which are committed.
-func (r *Replica) applyEntries(entryCount int) {
+func (r *Replica) applyEntries(entryCount uint64) {
 	var saved []*media.Entry
 	committed := r.tail[:entryCount]
 	var results []uploadResult

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -112,7 +111,6 @@ func (r *Replica) finishPolling() {
 		CheckQuorum:               true,
 		PreVote:                   true,
 		MaxSizePerMsg:             maxAppendLength,
-		MaxCommittedSizePerReady:  math.MaxUint64, // Inherited entries are applied together with the first entry of the term.
 		MaxInflightMsgs:           maxInflightAppends,
 		MaxUncommittedEntriesSize: maxUncommittedBytes,
 		Logger:                    newRaftLogger(r.config.Logger),
