@@ -35,6 +35,7 @@ even if only clock steps were lost. The position is now the index plus the lates
 
 **The lease.** In the first end-to-end run a viewer had its next segment 4.99 s after the command: 0.9 s for the command, 2 s for a new synthetic publisher's first segment, and 2 s for the lease
 of a publisher whose later entries were lost. A loss now ends the lease: 3.2 s (`TestViewersPlayAgainAfterLossyRecovery`, one run each on a busy machine).
+Under the race detector on saturated cores that became 5.3 s. The synthetic publisher now counts its wait for the origin towards those 2 s, as an encoder would.
 
 ## The command
 

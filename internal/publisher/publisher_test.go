@@ -73,8 +73,13 @@ func TestSyntheticSourceOutlastsDiskError(t *testing.T) {
 func TestContinuedChannelIsNeverAheadOfItsCadence(t *testing.T) {
 	schedule := &synthetic.Schedule{Stream: synthetic.Stream{SegmentDuration: 2 * time.Second}, Phase: 300 * time.Millisecond}
 	for next, expected := range map[uint64]time.Duration{1: 300 * time.Millisecond, 2: 2300 * time.Millisecond, 705: 2300 * time.Millisecond} {
-		if actual := computeStartOffset(schedule, next) + schedule.GetDueOffset(next); actual != expected {
+		if actual := computeStartOffset(schedule, next, 0) + schedule.GetDueOffset(next); actual != expected {
 			t.Errorf("segment %d is due after %v, expected %v", next, actual, expected)
+		}
+	}
+	for waitedDuration, expected := range map[time.Duration]time.Duration{time.Second: 1300 * time.Millisecond, time.Minute: schedule.Phase} {
+		if actual := computeStartOffset(schedule, 705, waitedDuration) + schedule.GetDueOffset(705); actual != expected {
+			t.Errorf("after waiting %v for the origin, the segment is due after %v, expected %v", waitedDuration, actual, expected)
 		}
 	}
 }

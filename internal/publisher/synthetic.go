@@ -32,9 +32,10 @@ type planRun struct {
 // after its last saved sequence number, and overdue segments follow without pacing.
 // If start is zero, computeStartOffset chooses one for each channel.
 func RunPlan(ctx context.Context, p *Publisher, plan *synthetic.Plan, start time.Time) error {
+	callTime := time.Now()
 	return runSchedules(ctx, p, plan, func(schedule *synthetic.Schedule, next uint64) (uint64, time.Time) {
 		if start.IsZero() {
-			return math.MaxUint64, time.Now().Add(computeStartOffset(schedule, next))
+			return math.MaxUint64, time.Now().Add(computeStartOffset(schedule, next, time.Since(callTime)))
 		}
 		return math.MaxUint64, start
 	})
@@ -43,11 +44,12 @@ func RunPlan(ctx context.Context, p *Publisher, plan *synthetic.Plan, start time
 // computeStartOffset returns the time from now at which the history ends, given the first sequence number that is not saved.
 // A new channel's first live segment is due after its phase. One that continues waits a whole segment duration more, as an
 // encoder would: a save ahead of the previous cadence moves the live point, and makes every viewer jump.
-func computeStartOffset(schedule *synthetic.Schedule, next uint64) time.Duration {
+// waitedDuration, which has passed since the start, counts towards that.
+func computeStartOffset(schedule *synthetic.Schedule, next uint64, waitedDuration time.Duration) time.Duration {
 	if next <= schedule.GetHistoryCount()+1 {
 		return 0
 	}
-	return schedule.Phase + schedule.SegmentDuration - schedule.GetDueOffset(next)
+	return schedule.Phase + max(0, schedule.SegmentDuration-waitedDuration) - schedule.GetDueOffset(next)
 }
 
 // SaveHistory returns once the origin has the history of every channel of plan.
