@@ -47,6 +47,10 @@ const everyFault = `faults:
 
 func newBenchWorkspace(t *testing.T, scenarioText string) *workspace {
 	t.Parallel()
+	return newSerialBenchWorkspace(t, scenarioText)
+}
+
+func newSerialBenchWorkspace(t *testing.T, scenarioText string) *workspace {
 	w := newWorkspace(t)
 	testutil.RequireSuccess(t, os.WriteFile(w.getPath("scenario.yaml"), []byte(scenarioText), 0o600))
 	return w
