@@ -17,7 +17,7 @@ const (
 	tickInterval = 100 * time.Millisecond
 	// rejoinDelay is the application's wait after a failed join whose answer had no Retry-After.
 	rejoinDelay = time.Second
-	// fallbackDelay is the application's wait for the multivariant playlist of its first URL, as in docs/guides/hls.md.
+	// fallbackDelay is the application's wait for the multivariant playlist of its first URL, and then for playback, as in docs/guides/hls-join.md.
 	fallbackDelay = 2500 * time.Millisecond
 )
 
@@ -84,6 +84,8 @@ type player struct {
 	// fatalErr ends the instance. retryAfter is from the latest refusal.
 	fatalErr   error
 	retryAfter time.Duration
+	// fallbackTimer is nil unless the application has another URL to try.
+	fallbackTimer <-chan time.Time
 
 	manifest  *multivariantPlaylist
 	steering  steeringState
@@ -98,11 +100,10 @@ type player struct {
 func Play(ctx context.Context, config Config) {
 	for attempt := 0; ; attempt++ {
 		p := &player{Config: config, callbacks: make(chan func()), selection: newSelectionState()}
-		var fallbackTimer <-chan time.Time
 		if attempt == 0 && len(config.JoinURLs) > 1 {
-			fallbackTimer = time.After(fallbackDelay)
+			p.fallbackTimer = time.After(fallbackDelay)
 		}
-		err := p.run(ctx, config.JoinURLs[attempt%len(config.JoinURLs)], fallbackTimer)
+		err := p.run(ctx, config.JoinURLs[attempt%len(config.JoinURLs)])
 		if ctx.Err() != nil {
 			return
 		}
@@ -126,7 +127,7 @@ func Play(ctx context.Context, config Config) {
 	}
 }
 
-func (p *player) run(ctx context.Context, joinURL string, fallbackTimer <-chan time.Time) error {
+func (p *player) run(ctx context.Context, joinURL string) error {
 	var cancel context.CancelFunc
 	p.ctx, cancel = context.WithCancel(ctx)
 	defer cancel()
@@ -139,8 +140,8 @@ func (p *player) run(ctx context.Context, joinURL string, fallbackTimer <-chan t
 			callback()
 		case <-ticker.C:
 			p.checkSlowDownload()
-		case <-fallbackTimer:
-			if p.manifest == nil && p.retryAfter == 0 {
+		case <-p.fallbackTimer:
+			if !p.stream.hasStarted && p.retryAfter == 0 {
 				return errSilentHost
 			}
 		case <-ctx.Done():
@@ -165,6 +166,9 @@ func (p *player) handleManifest(response *response) {
 	if err != nil {
 		p.fatalErr = fmt.Errorf("load the multivariant playlist: %w", err)
 		return
+	}
+	if p.fallbackTimer != nil {
+		p.fallbackTimer = time.After(fallbackDelay)
 	}
 	p.startSteering()
 	p.selection.setFirstLevel(p.levels.list, p.manifest.variants)

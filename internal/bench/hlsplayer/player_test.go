@@ -196,6 +196,21 @@ func TestJoinsAtTheNextURLIfTheFirstIsSilent(t *testing.T) {
 	})
 }
 
+func TestJoinsAtTheNextURLIfPlaybackDoesNotStart(t *testing.T) {
+	playFor(t, 5*time.Second, func(n *testNetwork) {
+		n.intercept = func(request *http.Request) (int, error) {
+			if strings.HasSuffix(request.URL.Path, ".ts") && n.getTime() < time.Second {
+				<-request.Context().Done()
+			}
+			return 0, request.Context().Err()
+		}
+	}, func(n *testNetwork) {
+		if first := n.findFirstSegment("a"); first.time < fallbackDelay || first.time > fallbackDelay+time.Second {
+			t.Errorf("started at %s, expected soon after %s", first.time, fallbackDelay)
+		}
+	})
+}
+
 func TestLeavesAFailedEdge(t *testing.T) {
 	const failureTime = 5 * time.Second
 	hang := func(request *http.Request) error {
