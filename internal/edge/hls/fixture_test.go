@@ -52,6 +52,7 @@ type testEdge struct {
 	failedEdge   atomic.Uint64
 	arrivalCount atomic.Int64
 	sentBytes    atomic.Int64
+	unsentLimit  atomic.Int64
 	pathObserver atomic.Pointer[viewerhttp.PathObserver]
 	// peer is another edge, and placement is the answer of steering.
 	peer                    *testEdge
@@ -106,7 +107,8 @@ func (e *testEdge) SetPathObserver(_ *http.Request, observer viewerhttp.PathObse
 		e.pathObserver.Store(&observer)
 	}
 }
-func (e *testEdge) GetMaxWriteLength() int { return e.pacer.GetMaxBurstSize() }
+func (e *testEdge) SetUnsentLimit(_ *http.Request, length int) { e.unsentLimit.Store(int64(length)) }
+func (e *testEdge) GetMaxWriteLength() int                     { return e.pacer.GetMaxBurstSize() }
 func (e *testEdge) WaitToWrite(_ *http.Request, wireLength int, _ time.Time) error {
 	time.Sleep(e.pacer.Charge(e.GetTime(), wireLength) - e.GetTime())
 	(*e.pathObserver.Load()).ObservePath(viewerhttp.PathMeasurement{RetransmittedLength: e.retransmittedLength, PacketLength: 1500})

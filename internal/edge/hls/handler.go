@@ -73,6 +73,7 @@ type Edge interface {
 // Meter is the edge's egress budget. [viewerhttp.Meter] implements it.
 type Meter interface {
 	GetMaxWriteLength() int
+	SetUnsentLimit(request *http.Request, length int)
 	SetPathObserver(request *http.Request, observer viewerhttp.PathObserver)
 	WaitToWrite(request *http.Request, wireLength int, chargeTime time.Time) error
 }

@@ -457,3 +457,17 @@ func TestOnlyCurrentHLSTicketsAreAccepted(t *testing.T) {
 		edge.expectStatus(hlsformat.SealTicket(edge.cipher, &valid, time.Now()), "0/live.m3u8", http.StatusOK)
 	})
 }
+
+func TestOnlySpareCapacityMayWaitInTheKernel(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startTestEdge(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity)
+		ticket := edge.issueTicket()
+		edge.expectStatus(ticket, "0/1.ts", http.StatusOK)
+		emptyLimit := edge.unsentLimit.Load()
+		edge.options.Ledger.Open(admission.Request{Floor: 0.8 * ampleCapacity})
+		edge.expectStatus(edge.issueTicket(), "0/1.ts", http.StatusOK)
+		if busyLimit := edge.unsentLimit.Load(); emptyLimit < ampleCapacity/4 || busyLimit > emptyLimit/10 {
+			t.Errorf("limits of %d and %d bytes, expected a tenth for two viewers with a fifth of the spare capacity", emptyLimit, busyLimit)
+		}
+	})
+}

@@ -18,6 +18,8 @@ const (
 	// sendSegmentCount is how many target durations a response may take. A viewer
 	// that needs longer is past the lag limit, and is disconnected.
 	sendSegmentCount = 2 * media.MaxLiveLagSegments
+	// The capacity is an average over capacityWindow. The unsent bytes of all viewers must fit what the grants leave of that.
+	capacityWindow = 4 * time.Second
 	// minChunkLength keeps a packet full on an edge with little capacity.
 	minChunkLength = 1400
 )
@@ -41,6 +43,8 @@ func (h *Handler) sendBody(writer *responseWriter, body []byte) {
 	_ = http.NewResponseController(r.writer).SetWriteDeadline(deadline) // a closed connection fails the write too
 	if load := h.options.Ledger.GetLoad(); load.TransportGranted[admission.TransportHLS] > 0 {
 		h.pacer.SetCapacity(load.Capacity * load.TransportGranted[admission.TransportHLS] / load.Granted)
+		spareLength := (load.Capacity - load.Granted) / 8 * capacityWindow.Seconds()
+		h.options.Meter.SetUnsentLimit(r.Request, int(spareLength)/max(1, load.TransportViewerCounts[admission.TransportHLS]))
 	}
 	// ServeContent copies a body and writes it in pieces of 32 KiB, so a whole body avoids it.
 	if viewerhttp.HasRange(r.Request) {

@@ -45,7 +45,7 @@ func (l *viewerListener) Accept() (net.Conn, error) {
 	}
 	connection.startDuplication(l.tuning)
 	if connection.meter != nil {
-		connection.limitUnsentLength(min(connection.meter.GetMaxWriteLength(), maxUnsentLength))
+		connection.meter.limitUnsentLength(connection, 0)
 	}
 	return connection, nil
 }

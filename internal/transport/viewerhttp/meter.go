@@ -48,6 +48,16 @@ func NewMeter(options MeterOptions) *Meter {
 // GetMaxWriteLength returns the most bytes that one write should have.
 func (m *Meter) GetMaxWriteLength() int { return m.options.Pacer.GetMaxBurstSize() }
 
+// SetUnsentLimit lets WaitToWrite continue while under length bytes of the request's connection are unsent. It clamps length to
+// GetMaxWriteLength and to the initial limit. The kernel sends those bytes even if this process is suspended or short of CPU time.
+func (m *Meter) SetUnsentLimit(request *http.Request, length int) {
+	m.limitUnsentLength(getConnection(request), length)
+}
+
+func (m *Meter) limitUnsentLength(connection *viewerConnection, length int) {
+	connection.limitUnsentLength(max(min(m.GetMaxWriteLength(), maxUnsentLength), 2*min(m.GetMaxWriteLength(), length)))
+}
+
 // WaitToWrite waits until the request's connection has sent most of its earlier writes, and wireLength more bytes
 // fit the budget. chargeTime is when the sender of those bytes charged them itself, or zero.
 // It fails if the connection is closed or its write deadline passes.

@@ -3,10 +3,13 @@ package viewerhttp
 import (
 	"bytes"
 	"crypto/tls"
+	"errors"
 	"io"
 	"math"
 	"net/http"
+	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -91,6 +94,26 @@ func TestStalledViewerHoldsOneWriteWhichIsChargedWhenSent(t *testing.T) {
 	testutil.WaitUntil(t, "the unsent bytes are refunded", isReconciled)
 	testutil.RequireValue(io.CopyN(io.Discard, response.Body, int64(prepaidLength)))
 	testutil.WaitUntil(t, "the refunded bytes are charged again", isReconciled)
+}
+
+func TestKernelTakesAWholeResponseWithinTheUnsentLimit(t *testing.T) {
+	const writeCount = 8
+	if text, _ := os.ReadFile("/proc/sys/net/core/wmem_max"); len(bytes.TrimSpace(text)) == 0 || testutil.RequireValue(strconv.Atoi(string(bytes.TrimSpace(text)))) < sendBufferSize {
+		t.Skipf("net.core.wmem_max is below %d", sendBufferSize)
+	}
+	meter := NewMeter(MeterOptions{Pacer: pacing.NewPacer(10e9), Epoch: time.Now(), RecordRetransmission: func(int) {}})
+	results := make(chan error, 1)
+	address, client := startServer(t, Options{MaxConnectionCount: 1, Meter: meter}, func(writer http.ResponseWriter, request *http.Request) {
+		meter.SetUnsentLimit(request, writeCount*tlsbatch.MaxLength)
+		var err error
+		for range writeCount {
+			err = errors.Join(err, meter.WaitToWrite(request, tlsbatch.MaxLength, time.Time{}), tlsbatch.Write(writer, request, make([]byte, tlsbatch.MaxLength)))
+		}
+		results <- err
+	})
+	// The viewer reads nothing, so a write that waits for it ends with the server's timeout.
+	defer sendRequest(t, client, address).Body.Close()
+	testutil.RequireSuccess(t, <-results)
 }
 
 func TestBytesWithAnOldChargeWaitForTheBudget(t *testing.T) {

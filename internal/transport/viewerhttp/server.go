@@ -31,8 +31,8 @@ const (
 	maxHeaderLength = 16 << 10
 	// maxStreamCount covers a playlist and a segment of each track, and a page's resources.
 	maxStreamCount = 16
-	// maxUnsentLength bounds the kernel memory of a viewer that stops reading.
-	maxUnsentLength = 512 << 10
+	// maxUnsentLength bounds the kernel memory of a viewer that stops reading. Meter.SetUnsentLimit raises it, within sendBufferSize.
+	maxUnsentLength, sendBufferSize = 512 << 10, 2 << 20
 	// minRetransmissionTimeout replaces the kernel's 200 ms, which a lost handshake flight, playlist or
 	// end of a segment would wait in full. It stays above the 40 ms of a delayed acknowledgement.
 	minRetransmissionTimeout = 50 * time.Millisecond
@@ -76,6 +76,11 @@ func tuneSocket(descriptor int, logger *slog.Logger) {
 	}
 	if err := unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentLength); err != nil {
 		logger.Warn("cannot set TCP_NOTSENT_LOWAT", "error", err)
+	}
+	// SO_SNDBUF ends the kernel's own tuning, which SO_BUF_LOCK restores from Linux 5.15. net.core.wmem_max limits the size.
+	unlockBuffer := func() error { return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_BUF_LOCK, 0) }
+	if unlockBuffer() == nil {
+		_, _ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, sendBufferSize), unlockBuffer()
 	}
 	if err := unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(minRetransmissionTimeout.Microseconds())); err != nil {
 		logger.Info("HTTPS viewers on lossy links would join faster with TCP_RTO_MIN_US, which needs Linux 6.15", "error", err)
