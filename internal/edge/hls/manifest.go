@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"slices"
@@ -31,6 +32,8 @@ type manifestRequest struct {
 	*http.Request
 	ticket auth.Ticket
 	route  hlsformat.Route
+	// newest is the channel's newest entry, or nil.
+	newest *media.Entry
 	// self is this edge, and server the edge that serves the next manifest.
 	self, server wire.Candidate
 	// moveReason is set if the viewer moves. After a failover, its edge may never answer its open requests.
@@ -40,6 +43,19 @@ type manifestRequest struct {
 // listPlacedEdges returns the primary and the backup edge of the viewer's join.
 func (r *manifestRequest) listPlacedEdges() []wire.EdgeID {
 	return r.ticket.Candidates[:min(len(r.ticket.Candidates), hlsformat.PathwayCount)]
+}
+
+func (r *manifestRequest) getTargetDuration() time.Duration {
+	if r.newest == nil {
+		return manifestHoldDuration
+	}
+	return r.newest.TargetDuration
+}
+
+// getHandoverTime returns the next time that is a whole number of target durations after the join. A player reloads its playlists when its pathway
+// changes, and then once per target duration. Any later phase than that of its join would cost it as much of its buffer (journal/hls-start-position.md).
+func (r *manifestRequest) getHandoverTime(now time.Time) time.Time {
+	return now.Add(r.getTargetDuration() - now.Sub(r.ticket.IssuedAt)%r.getTargetDuration())
 }
 
 // serveSteeringManifest keeps a player on its primary edge for as long as that serves it, and its
@@ -60,6 +76,9 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 	viewerhttp.SetOwner(request, r.ticket.Subject)
 	// The connection may have carried media, and a manifest must not keep that session admitted.
 	h.options.Meter.SetPathObserver(request, nil)
+	if recent := h.options.Timeline.ListRecent(r.ticket.Channel); len(recent) > 0 {
+		r.newest = recent[len(recent)-1]
+	}
 	pathway, isFirst := r.route.Pathway, r.route.Primary.ID == 0
 	r.server = r.self
 	// A player that meets an error, or ignores a clone, chooses a pathway by itself.
@@ -80,7 +99,9 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 	isStarting, ttl := isFirst && pathway == hlsformat.StartPathwayID && (status == nil || status.Reason == wire.ReasonJoin), manifestTTL
 	if pathway == overflow.PathwayID {
 		ttl = overflowTTL
-	} else if !isStarting {
+	} else if isStarting {
+		ttl = max(ttl, r.getTargetDuration()-manifestTTL)
+	} else {
 		h.updatePrimary(r, !isFirst)
 		if !isFirst && r.route.Primary.ID == r.self.ID && h.GetStatus().IsFull && !h.IsAdmitted(r.route.Ticket) {
 			ttl = refusedTTL
@@ -94,8 +115,8 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 		h.lastManifestTime.Store(int64(h.options.Edge.GetTime()))
 	}
 	renditionCount, tracks := media.MaxRenditionCount, []media.Track(nil)
-	if recent := h.options.Timeline.ListRecent(r.ticket.Channel); len(recent) > 0 {
-		renditionCount, tracks = len(recent[len(recent)-1].Renditions), recent[len(recent)-1].Tracks
+	if r.newest != nil {
+		renditionCount, tracks = len(r.newest.Renditions), r.newest.Tracks
 	}
 	manifest := r.route.BuildManifest(h.rankEdges(r), serverHost, r.ticket.Candidates, renditionCount, tracks, ttl)
 	if r.moveReason == wire.ReasonFailover && r.route.Primary.HTTPSHost != "" && viewerhttp.IsFromScript(request) {
@@ -117,7 +138,12 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 // rankEdges returns the primary edge, and then those to which the player may change by itself, with the ones that work first.
 func (h *Handler) rankEdges(r *manifestRequest) []wire.Candidate {
 	working, failed := []wire.Candidate{r.route.Primary}, []wire.Candidate(nil)
-	for _, id := range r.ticket.Candidates {
+	candidates := r.ticket.Candidates
+	if placed := r.listPlacedEdges(); r.route.HasOneRetry {
+		// That retry goes to the reserve, which is in another region. Later requests follow the next manifest.
+		candidates = slices.Concat(candidates[len(placed):], placed)
+	}
+	for _, id := range candidates {
 		// Another reserve is not polled, because every viewer has a different one.
 		if id == r.self.ID || slices.Contains(r.listPlacedEdges(), id) {
 			if status, _ := h.peers.watchPeer(id); status != nil && (status.Reason != wire.ReasonJoin || status.Moves[r.ticket.Session].Reason == wire.ReasonFailover) {
@@ -135,10 +161,15 @@ func (h *Handler) updatePrimary(r *manifestRequest, mayHold bool) {
 	h.manifestCount.Add(1)
 	defer h.manifestCount.Add(-1)
 	startTime := time.Now()
-	for status := (&polledStatus{}); r.Context().Err() == nil; {
-		status = h.peers.waitForStatus(r.Context(), r.route.Primary.ID, status.pollTime)
+	ctx := r.Context()
+	if r.route.Pathway == hlsformat.StartPathwayID {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, r.getHandoverTime(startTime))
+		defer cancel()
+	}
+	for status := h.peers.waitForStatus(r.Context(), r.route.Primary.ID, time.Time{}); ; status = h.peers.waitForStatus(ctx, r.route.Primary.ID, status.pollTime) {
 		move, shouldMove := status.findMove(r.ticket.Session)
-		if !shouldMove && status.lacksArrival(r.ticket.Session) && h.isArrivalOverdue(r, startTime) {
+		if !shouldMove && status.lacksArrival(r.ticket.Session) && r.isArrivalOverdue(startTime) {
 			move, shouldMove = Move{Reason: wire.ReasonFailover}, true
 		}
 		if shouldMove {
@@ -150,7 +181,7 @@ func (h *Handler) updatePrimary(r *manifestRequest, mayHold bool) {
 			}
 			break
 		}
-		if !mayHold || h.needsOtherServer(r) && len(r.ticket.Candidates) > 1 || time.Since(startTime) > manifestHoldDuration {
+		if !mayHold || ctx.Err() != nil || h.needsOtherServer(r) && len(r.ticket.Candidates) > 1 || time.Since(startTime) > manifestHoldDuration {
 			break
 		}
 	}
@@ -158,10 +189,9 @@ func (h *Handler) updatePrimary(r *manifestRequest, mayHold bool) {
 
 // isArrivalOverdue reports whether the first edge of a recent join should have had a request. That edge cannot report a viewer
 // whose connections never open. The player changed its pathway manifestTTL before requestTime, and reloads once per target duration.
-func (h *Handler) isArrivalOverdue(r *manifestRequest, requestTime time.Time) bool {
-	recent := h.options.Timeline.ListRecent(r.ticket.Channel)
-	return len(recent) > 0 && r.route.Pathway == hlsformat.FormatPathwayID(r.ticket.Candidates[0]) &&
-		time.Since(requestTime)+manifestTTL > recent[len(recent)-1].TargetDuration && time.Since(r.ticket.IssuedAt) < arrivalLifetime-overdueMargin
+func (r *manifestRequest) isArrivalOverdue(requestTime time.Time) bool {
+	return r.route.Pathway == hlsformat.FormatPathwayID(r.ticket.Candidates[0]) &&
+		time.Since(requestTime)+manifestTTL > r.getTargetDuration() && time.Since(r.ticket.IssuedAt) < arrivalLifetime-overdueMargin
 }
 
 // choosePrimary returns the next edge of a viewer whose primary edge has move in its primaryStatus.

@@ -159,18 +159,38 @@ func TestViewerThatNeverReachesItsPrimaryIsMoved(t *testing.T) {
 	}
 }
 
-func TestStartPathwayLastsForOneManifest(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		backup := startEdgeWithID(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity, backupID)
-		ticket, query, startTime := backup.issueTicket(), "", time.Now()
-		for index, expected := range []string{hlsformat.StartPathwayID, hlsformat.FormatPathwayID(primaryID)} {
-			manifest := backup.getManifest(ticket, query+"&_HLS_pathway="+hlsformat.StartPathwayID)
-			if manifest.Priority[0] != expected || time.Since(startTime) != time.Duration(index)*manifestHoldDuration.Round(peerPollInterval) {
-				t.Errorf("manifest %+v after %s, expected %s first and a hold only after the first", manifest, time.Since(startTime), expected)
+func TestStartPathwayEndsInThePhaseOfTheJoin(t *testing.T) {
+	for firstDelay, expectedAge := range map[time.Duration]time.Duration{0: 2 * time.Second, 700 * time.Millisecond: 2 * time.Second, 1300 * time.Millisecond: 4 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			backup := startEdgeWithID(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity, backupID)
+			ticket, joinTime := backup.issueTicket(), time.Now()
+			time.Sleep(firstDelay)
+			manifest := backup.getManifest(ticket, "_HLS_pathway="+hlsformat.StartPathwayID)
+			if manifest.Priority[0] != hlsformat.StartPathwayID || time.Since(joinTime) != firstDelay {
+				t.Errorf("manifest %+v after %s, expected the start pathway first and no hold", manifest, time.Since(joinTime))
 			}
-			query = getReloadQuery(manifest)
-		}
-	})
+			time.Sleep(time.Duration(manifest.TTLSeconds) * time.Second)
+			manifest = backup.getManifest(ticket, getReloadQuery(manifest)+"&_HLS_pathway="+hlsformat.StartPathwayID)
+			if manifest.Priority[0] != hlsformat.FormatPathwayID(primaryID) || (time.Since(joinTime)-expectedAge).Abs() > time.Millisecond {
+				t.Errorf("manifest %+v after %s, expected the primary first after %s", manifest, time.Since(joinTime), expectedAge)
+			}
+		})
+	}
+}
+
+func TestPlayerWithOneRetrySendsItToTheReserve(t *testing.T) {
+	const reserveID = wire.EdgeID(7)
+	pathwayQuery := "&_HLS_pathway=" + hlsformat.FormatPathwayID(primaryID)
+	for firstQuery, expected := range map[string]wire.EdgeID{"": reserveID, pathwayQuery: backupID} {
+		synctest.Test(t, func(t *testing.T) {
+			reserve := startEdgeWithID(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity, reserveID)
+			ticket := hlsformat.SealTicket(reserve.cipher, &auth.Ticket{Channel: testChannel, Candidates: []wire.EdgeID{primaryID, backupID, reserveID}}, time.Now().Add(time.Hour))
+			priority := reserve.getManifest(ticket, getReloadQuery(reserve.getManifest(ticket, firstQuery))+pathwayQuery).Priority
+			if !slices.Equal(priority[:2], formatPathways(primaryID, expected)) {
+				t.Errorf("first query %q: priority %v, expected edge %d after the primary", firstQuery, priority, expected)
+			}
+		})
+	}
 }
 
 func TestPlayerThatIgnoresClonesReachesItsReserve(t *testing.T) {

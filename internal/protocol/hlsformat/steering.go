@@ -26,6 +26,9 @@ type Route struct {
 	Primary wire.Candidate
 	// Pathway is the one that the player reports in its request.
 	Pathway string
+	// HasOneRetry is set for Shaka Player, which tries each request on the first two pathways and then fails.
+	// Its first request for a manifest is the only one of any player without a Pathway.
+	HasOneRetry bool
 	// BackupHost is set only for the first manifest from a reserve, whose configuration may lack the other edges.
 	BackupHost string
 	// Secret is the ticket's, which the viewer does not know. It authenticates Primary in the URL.
@@ -36,6 +39,7 @@ type Route struct {
 func ParseRoute(ticket string, query url.Values) (route Route, err error) {
 	route.Ticket, route.IsBlocking, route.BackupHost = ticket, query.Get("reload") == "blocking", query.Get("backup")
 	route.Pathway = strings.Trim(query.Get("_HLS_pathway"), `"`)
+	route.HasOneRetry = route.Pathway == "" || query.Has("retries")
 	if text := query.Get("replay"); text != "" {
 		if route.ReplayOffset, err = time.ParseDuration(text); err != nil || route.ReplayOffset < 0 {
 			return Route{}, fmt.Errorf("replay must be a duration such as 10m, got %q", text)
@@ -105,6 +109,9 @@ func (r *Route) formatManifestURL(hostPort string) string {
 		query.Set("tag", r.computeTag())
 	} else if r.BackupHost != "" {
 		query.Set("backup", r.BackupHost)
+	}
+	if r.HasOneRetry {
+		query.Set("retries", "1")
 	}
 	if r.Primary.HTTPSHost != "" {
 		query.Set("host", r.Primary.HTTPSHost)
