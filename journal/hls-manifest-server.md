@@ -32,3 +32,7 @@ A viewer whose manifest's edge is down still has its backup and its own timeouts
   manifest now leaves its primary's region whenever it can. That left 1 of 62, a viewer whose region died before its second manifest. With the handover in
   the first manifest, the same seed had no violation in 52 steered failovers.
 - hls.js copies a subtitle track's DOM element into a clone, and removes it when it leaves the base. A clone's base is now a pathway that the player is not using.
+- A viewer whose primary was cut off from viewers before the handover waited 7.3 s. That edge answered the polls, and had no session to report. Its status now lists the sessions of recent
+  joins, and a player that claims its pathway for one target duration without being listed is moved.
+- Shaka Player stopped at a silent region. It fixes a request's list of URLs when it sends it, and tries two, for 10 s each. Its manifest now ranks the reserve second.
+  For hls.js that order would send all viewers of a killed edge to another region, so it applies only to a player whose first request has no `_HLS_pathway`.

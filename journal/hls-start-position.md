@@ -28,3 +28,37 @@ on the paused edge, and that waited 2 s for their second manifest. Without that 
 
 The smaller buffer costs stalls at a silent edge. In the window `edge_death` the stall ratio was 0 without the tag, and 0 to 0.0018 with it.
 The benchmark's player has no decoder. A real one starts about 0.2 s later, and is that much further behind.
+
+# The phase of the reloads
+
+## Problem
+
+In `broadcast.yaml` the stall ratio at kickoff had risen from 0.0002 to 0.0006, mostly for built-in players. A log of each modelled request, beside the history, showed broadband
+viewers that froze 6.2 to 6.4 s after their join, on downloads of under 1 s.
+
+A player reloads when its pathway changes, and then once per target duration; hls.js and Media3 both count from the start of the request. A viewer that starts at a segment
+boundary has 2 s for each download, if it reloads in the phase of its join. The handover from the start pathway used to come after a hold of 3 s and a TTL of 1 s, which
+kept that phase by accident. The hold was then shortened for Shaka Player. A handover after 3.2 s made those viewers learn of each segment 1.2 to 1.5 s later.
+
+## Options
+
+`broadcast.yaml --seed 3` on 32 cores, one run each, all with [whole segments in the kernel](tcp-egress.md#a-process-that-hangs). The first row was invalid.
+
+| Handover | Stall ratio: `kickoff` | First 10 s of playback, until 30 s | Whole run | Bitrate ratio |
+|---|---|---|---|---|
+| After 3.2 s | 0.00071 | 0.00077 | 0.0012 | 0.915 |
+| **In the join's phase, after 2 s** | 0.00018 | 0.00008 | 0.0005 | 0.916 |
+| The same after 4 s | 0.00036 | 0.00044 | 0.0008 | 0.917 |
+| After about 4 s, nearer to the save on an edge with room | 0.00034 | 0.00029 | 0.0017 | 0.916 |
+| Nearer to the save for a slow link, after about 2 and 4 s | 0.00026, 0.00023 | 0.00024, 0.00025 | 0.0028, 0.0028 | 0.914, 0.917 |
+
+**Wrong guess: the earlier the phase, the better.** Viewers that download together wait for each other, and 15 instead of 3 were in a download when the edge was paused.
+
+Holding each reload until the next save, once the viewer has requested the newest segment, also undoes the drift from changes of rendition. With 230 viewers on 8 cores
+the stall ratio of mobile links was 0.0032 without it, 0.0032 for video alone, and 0.0025 with audio. It was not kept: Shaka Player would always have a request open at a silent edge.
+
+## After a publisher's pause
+
+A default player continues where it froze, and stays that much further behind. This was read, not built. hls.js seeks only when its frozen playhead has left the playlist, and then to three
+target durations before the end, which is still beyond the limit. A `HOLD-BACK` below three target durations would move it, but breaks the specification. A shorter playlist ends Media3 with
+`BehindLiveWindowException`. The guide's settings remain the only remedy.

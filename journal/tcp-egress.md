@@ -67,6 +67,20 @@ The final version, with the two fixes above, had 9.6, 8.8 and 9.2 against 9.4, 1
 
 That version also repeated the targeted plan with a new seed: loss, delay and isolation, each with the usual and the TCP-heavy audience. Its highest egress in those 288 faults was 0.99.
 
+## A process that hangs
+
+Media3 never aborts a download: `shouldCancelChunkLoad` is false, and a change of pathway affects only the next request. Each download that a paused edge leaves unfinished
+costs its player about 7 s. With half a megabyte in the kernel, a viewer on a link of 20 Mbit/s depended on the process for a third of the time.
+
+| Option | Result |
+|---|---|
+| The temporary pathway that interrupts hls.js | Not used. It would rescue the benchmark's built-in player, which inherits that behaviour from hls.js, and no real one. |
+| A watchdog that kills the process, so that its connections are reset | Not built. It turns each long pause into a crash. |
+| **The kernel takes the whole segment** | Only a download that is still in the edge's pacer, or whose request is under way, is lost. |
+
+The limit is the viewer's share of the capacity that is not granted, over 4 s, and at most 10 ms at the capacity. A full edge thus behaves as before. The send buffer is set to 2 MiB
+and then unlocked, because the kernel's own tuning follows the congestion window. None of this helps when the machine or its link dies.
+
 ## Limit
 
 Each stalled connection can hold one write: 10 ms at the capacity, and at most 256 KiB, plus half the low-water mark. If many resume in the same instant, they exceed the capacity until the next
