@@ -58,27 +58,35 @@ func (r *manifestRequest) getHandoverTime(now time.Time) time.Time {
 	return now.Add(r.getTargetDuration() - now.Sub(r.ticket.IssuedAt)%r.getTargetDuration())
 }
 
-// serveSteeringManifest keeps a player on its primary edge for as long as that serves it, and its
-// manifest on another edge. It admits nobody: a player stops polling after one refusal.
-func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *http.Request) (err error) {
-	r := &manifestRequest{Request: request, self: wire.Candidate{ID: h.options.ID, HTTPSHost: request.Host}}
+func (h *Handler) parseManifestRequest(request *http.Request) (r *manifestRequest, err error) {
+	r = &manifestRequest{Request: request, self: wire.Candidate{ID: h.options.ID, HTTPSHost: request.Host}}
 	if r.ticket, err = h.openTicket(request.PathValue("ticket")); err != nil {
-		return err
+		return nil, err
 	}
 	query := request.URL.Query()
 	if r.route, err = hlsformat.ParseRoute(request.PathValue("ticket"), query); err != nil {
-		return errBadQuery
+		return nil, errBadQuery
 	}
 	r.route.Secret = r.ticket.Secret
 	if !r.route.ReadPrimary(query) {
-		return errForbidden
+		return nil, errForbidden
+	}
+	if recent := h.options.Timeline.ListRecent(r.ticket.Channel); len(recent) > 0 {
+		r.newest = recent[len(recent)-1]
+	}
+	return r, nil
+}
+
+// serveSteeringManifest keeps a player on its primary edge for as long as that serves it, and its
+// manifest on another edge. It admits nobody: a player stops polling after one refusal.
+func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *http.Request) error {
+	r, err := h.parseManifestRequest(request)
+	if err != nil {
+		return err
 	}
 	viewerhttp.SetOwner(request, r.ticket.Subject)
 	// The connection may have carried media, and a manifest must not keep that session admitted.
 	h.options.Meter.SetPathObserver(request, nil)
-	if recent := h.options.Timeline.ListRecent(r.ticket.Channel); len(recent) > 0 {
-		r.newest = recent[len(recent)-1]
-	}
 	pathway, isFirst := r.route.Pathway, r.route.Primary.ID == 0
 	r.server = r.self
 	// A player that meets an error, or ignores a clone, chooses a pathway by itself.
@@ -97,11 +105,12 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 	// segment again when its pathway changes. That pathway has its high renditions on the primary edge, which must work.
 	status, _ := h.peers.watchPeer(r.route.Primary.ID)
 	isStarting, ttl := isFirst && pathway == hlsformat.StartPathwayID && (status == nil || status.Reason == wire.ReasonJoin), manifestTTL
-	if pathway == overflow.PathwayID {
+	switch {
+	case pathway == overflow.PathwayID:
 		ttl = overflowTTL
-	} else if isStarting {
+	case isStarting:
 		ttl = max(ttl, r.getTargetDuration()-manifestTTL)
-	} else {
+	default:
 		h.updatePrimary(r, !isFirst)
 		if !isFirst && r.route.Primary.ID == r.self.ID && h.GetStatus().IsFull && !h.IsAdmitted(r.route.Ticket) {
 			ttl = refusedTTL
