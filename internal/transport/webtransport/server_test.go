@@ -63,7 +63,7 @@ func startEchoServer(t *testing.T, address netip.Addr, idleTimeout time.Duration
 	return server
 }
 
-// testPath is a browser's path through a NAT, with an MTU of 1,280 bytes.
+// testPath is a browser's path through a NAT, with an MTU of 1,280 bytes. The NAT forwards packets only for its current port.
 type testPath struct {
 	net.PacketConn // nil; QUIC calls only the methods below
 	sockets        [2]*udp.Socket
@@ -93,7 +93,7 @@ func openPath(t *testing.T, address netip.Addr) *testPath {
 				for _, message := range messages {
 					p.messageCount.Add(1)
 					for packet := range message.SplitDatagrams() {
-						if p.receivedCounts[index].Add(1); len(packet) <= maxLength {
+						if p.receivedCounts[index].Add(1); len(packet) <= maxLength && index == int(p.socketIndex.Load()) {
 							p.packets <- udp.Message{From: message.From, Data: slices.Clone(packet)}
 						}
 					}
@@ -161,10 +161,11 @@ func TestPortChangeKeepsTheWindowAndTheBursts(t *testing.T) {
 	server, path := startEchoServer(t, ipv4Loopback, time.Minute, true), openPath(t, ipv4Loopback)
 	stream := testutil.RequireValue(webtransporttest.Dial(t.Context(), path, server.address))
 	path.socketIndex.Store(1)
-	for path.receivedCounts[1].Load() < 20 {
-		testutil.RequireSuccess(t, stream.SendDatagram([]byte{1}))
-		testutil.RequireValue(stream.ReceiveDatagram(t.Context()))
-	}
+	testutil.WaitUntil(t, "echoes arrive at the new port", func() bool {
+		// The server would take a datagram that is shorter than any viewer's for an acknowledgement.
+		testutil.RequireSuccess(t, stream.SendDatagram(make([]byte, 100)))
+		return path.receivedCounts[1].Load() >= 20
+	})
 	path.dropsUpstream.Store(true)
 	session, expectedCount, firstMessageCount := <-server.sessions, path.receivedCounts[1].Load(), path.messageCount.Load()
 	for range burstCount {
