@@ -59,7 +59,8 @@ func (s *startServer) sendFirstFiles(writer http.ResponseWriter, request *http.R
 	header := writer.Header()
 	header.Set("Content-Type", "application/octet-stream")
 	header.Set("Spillway-Files", strings.Join(files.names, "&"))
-	header.Set("Spillway-Age", strconv.FormatInt(time.Since(s.server.relay.GetSavedTime(entries[len(entries)-1])).Milliseconds(), 10))
+	hlsformat.SetProgramHeaders(header, entries[len(entries)-1])
+	header.Set(hlsformat.HeaderAge, strconv.FormatInt(time.Since(s.server.relay.GetSavedTime(entries[len(entries)-1])).Milliseconds(), 10))
 	writeBody(writer, request, body)
 	if ticket, err := hlsformat.OpenTicket(s.server.getKeys().ticketCipher, playlist.Ticket, now); err == nil {
 		s.measureStart(now, request, &ticket)

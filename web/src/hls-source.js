@@ -1,7 +1,7 @@
 import { decodeText, Transfer } from "./loader.js";
-import { findFirstVariant, findTrack, getFileName, parseMediaPlaylist } from "./playlist.js";
+import { findFirstVariant, findTrack, formatTrackIDs, getFileName, parseMediaPlaylist } from "./playlist.js";
 import { EdgeRoute } from "./route.js";
-import { chooseLiveStart, estimateReplayWindow, findPlayableStart, FORWARD_BUFFER_SEGMENTS, getLiveTarget, locatePosition } from "./timeline.js";
+import { chooseLiveStart, estimateReplayWindow, findPlayableStart, FORWARD_BUFFER_SEGMENTS, getBufferedSeconds, getLiveTarget, locatePosition } from "./timeline.js";
 import { waitForRetry } from "./wait.js";
 
 /** @import { Reply } from "./loader.js" */
@@ -34,6 +34,12 @@ export class HLSSource {
   #savedTime = Infinity;
   /** When the edge last stated savedTime. */
   #reportTime = 0;
+  /** When the edge expects the request for the newest segment. */
+  #turnTime = 0;
+  /** @type {number | undefined} The target duration of the newest segment. One long segment raises that of the playlist. */
+  #targetSeconds;
+  /** Those of the multivariant playlist. */
+  #trackIDs = "";
   /** @type {Map<string, {transfer: Transfer, reply: Promise<Reply>}>} The first files by name, until the engine takes them. */
   #firstFiles = new Map();
   /** @type {Set<Transfer>} */
@@ -64,7 +70,8 @@ export class HLSSource {
         // The join's files have become too old during the download of hls.js.
         placement.files.clear();
       }
-      const multivariant = this.#isLive ? placement.playlist : placement.playlist.replaceAll("/live.m3u8", "/replay.m3u8");
+      const multivariant = placement.playlist.replaceAll("/live.m3u8?", this.#isLive ? "/live.m3u8?turn=player&" : "/replay.m3u8?");
+      this.#trackIDs = formatTrackIDs(multivariant);
       const urls = [findFirstVariant(multivariant), (hasLibrary && findTrack(multivariant, "audio", this.#context.tracks.audio)?.uri) || ""];
       const [timeline, audioTimeline] = await Promise.all(urls.filter(Boolean).map((url) => this.#fetchTimeline(url)));
       [this.#timeline, route.targetSeconds] = [timeline, timeline?.targetduration ?? route.targetSeconds];
@@ -126,7 +133,7 @@ export class HLSSource {
   async #fetchTimeline(url) {
     const { status, body } = await this.#prefetchFile(url);
     const timeline = parseMediaPlaylist(status === 200 ? decodeText(body) : "", url);
-    return timeline.fragments.length > 0 ? timeline : undefined;
+    return timeline.fragments.length > 0 ? { ...timeline, targetduration: this.#targetSeconds ?? timeline.targetduration } : undefined;
   }
 
   /** @param {string} url */
@@ -140,19 +147,34 @@ export class HLSSource {
   /** @type {Source["readFile"]} */
   async #fetchFile(url, transfer, signal) {
     this.#transfers.add(transfer);
-    return this.#route.fetchFile(url, transfer, signal).finally(() => this.#transfers.delete(transfer));
+    const reply = await this.#route.fetchFile(url, transfer, signal).finally(() => this.#transfers.delete(transfer));
+    // hls.js reads the multivariant playlist once, so other tracks need another engine.
+    if (this.#isLive && (reply.headers?.get("Spillway-Tracks") ?? this.#trackIDs) !== this.#trackIDs) {
+      throw new Error("the channel's tracks have changed");
+    }
+    return reply;
   }
 
   /** @type {Source["readFile"]} */
   async readFile(url, transfer, signal) {
     const first = this.#firstFiles.get(getFileName(url));
     this.#firstFiles.delete(getFileName(url));
+    const { video } = this.#context;
+    // Only a picture that can afford it waits for its turn on a busy edge.
+    if (this.#turnTime > performance.now() && !url.includes(".m3u8") && getBufferedSeconds(video, video.currentTime) > this.#route.targetSeconds) {
+      transfer.loading.start = this.#turnTime;
+      await waitForRetry(this.#turnTime - performance.now(), signal);
+    }
     return first ? first.reply.finally(() => transfer.copyTiming(first.transfer)) : this.#fetchFile(url, transfer, signal);
   }
 
   /** @param {Headers} headers */
   #readHeaders(headers) {
-    const [age, maxRendition, lossRatio] = ["Age", "Max-Rendition", "Loss"].map((name) => headers.get(`Spillway-${name}`));
+    const [age, target, turn, maxRendition, lossRatio] = ["Age", "Target", "Turn", "Max-Rendition", "Loss"].map((name) => headers.get(`Spillway-${name}`));
+    this.#targetSeconds = Number(target) || this.#targetSeconds;
+    if (turn !== null) {
+      this.#turnTime = performance.now() + Number(turn);
+    }
     if (age !== null) {
       this.#reportTime = performance.now();
       this.#savedTime = this.#reportTime - Number(age);
@@ -203,7 +225,7 @@ export class HLSSource {
   }
 
   /** @type {Source["getTarget"]} */
-  getTarget(timeline) {
-    return this.#isLive && timeline.live ? getLiveTarget(timeline, this.#getAge(), this.#context.video) : undefined;
+  getTarget({ fragments, edge, live, targetduration }) {
+    return this.#isLive && live ? getLiveTarget({ fragments, edge, live, targetduration: this.#targetSeconds ?? targetduration }, this.#getAge(), this.#context.video) : undefined;
   }
 }

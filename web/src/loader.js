@@ -2,7 +2,7 @@ import { deriveController } from "./wait.js";
 
 /** @import { HlsConfig, LoaderCallbacks, LoaderContext, LoaderStats } from "hls.js" */
 
-/** @typedef {{status: number, body: ArrayBuffer | string}} Reply */
+/** @typedef {{status: number, body: ArrayBuffer | string, headers?: Headers}} Reply */
 
 /**
  * Transfer is the progress of one file, from which hls.js estimates the link's rate.

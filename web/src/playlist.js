@@ -50,6 +50,14 @@ export function findFirstVariant(multivariant) {
 }
 
 /**
+ * Returns the IDs of the separate tracks, in the form of the header Spillway-Tracks.
+ * @param {string} multivariant
+ */
+export function formatTrackIDs(multivariant) {
+  return multivariant.match(/(audio|subtitles)-\w{8}(?=(\/\w+)?\.m3u8)/g)?.join() ?? "";
+}
+
+/**
  * Returns the track whose name, or else whose language, is requested. Without a match it returns the default audio, and no subtitles.
  * @param {string} multivariant
  * @param {"audio" | "subtitles"} kind

@@ -1,4 +1,4 @@
-import { findFirstVariant, findTrack, parseMediaPlaylist } from "./playlist.js";
+import { findFirstVariant, findTrack, formatTrackIDs, parseMediaPlaylist } from "./playlist.js";
 import { estimateReplayWindow, getBufferedSeconds, locatePosition } from "./timeline.js";
 
 /** @import { Condition, Context, Source } from "./types.js" */
@@ -197,6 +197,9 @@ export class ViewerSource extends EventTarget {
     const { reportNotice } = this.#context;
     switch (event.kind) {
       case "segment":
+        if (this.#startTime !== undefined && formatTrackIDs(event.playlists["index.m3u8"]) !== formatTrackIDs(this.#playlists["index.m3u8"])) {
+          this.#handleFailure(new Error("the channel's tracks have changed"));
+        }
         // A new stream begins at index 0.
         this.#segments = [event, ...this.#segments.slice(0, Math.min(event.index, KEPT_SEGMENT_COUNT - 1))];
         [this.#playlists, this.#condition] = [event.playlists, undefined];

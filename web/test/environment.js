@@ -67,7 +67,7 @@ class Deployment {
 
   async #placeViewer(url, ticket) {
     const edges = ["e1", "e2", "e3", "e4"].filter((edge) => !url.searchParams.get("exclude")?.includes(edge)).slice(0, 2);
-    const multivariant = `#EXTM3U\n${edges.map((edge) => `#EXT-X-STREAM-INF:BANDWIDTH=1,PATHWAY-ID="${edge}"\nhttps://${edge}/hls/${ticket}/0/live.m3u8\n`).join("")}`;
+    const multivariant = `#EXTM3U\n${edges.map((edge) => `#EXT-X-STREAM-INF:BANDWIDTH=1,PATHWAY-ID="${edge}"\nhttps://${edge}/hls/${ticket}/0/live.m3u8?reload=blocking\n`).join("")}`;
     if (this.missingByteCount === undefined || url.searchParams.get("start") !== "files") {
       return new Response(multivariant);
     }

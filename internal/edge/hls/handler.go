@@ -29,8 +29,8 @@ const (
 	HeaderMaxRendition = "Spillway-Max-Rendition"
 	// HeaderMove asks the viewer to change to another edge.
 	HeaderMove = "Spillway-Move"
-	// HeaderAge is the time in milliseconds since a playlist's newest entry was saved.
-	HeaderAge = "Spillway-Age"
+	// HeaderTurn is the time in milliseconds until the viewer's turn, in a blocking reload with turn=player, which does not wait for it.
+	HeaderTurn = "Spillway-Turn"
 	// HeaderLoss is the fraction of the session's recent packets that TCP sent again without a queue. It is absent while unknown.
 	HeaderLoss = "Spillway-Loss"
 )

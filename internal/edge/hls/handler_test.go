@@ -237,6 +237,27 @@ func TestBusyEdgeSpreadsBlockingReloadsByJoinTime(t *testing.T) {
 	})
 }
 
+func TestPlayerThatWaitsForItsTurnLearnsOfAnEntryAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(3, media.ContainerMPEGTS)
+		edge := startTestEdge(t, source, ampleCapacity)
+		edge.options.Ledger.Open(admission.Request{Floor: 0.8 * ampleCapacity})
+		const saveDelay = feedtest.SegmentDuration / 4
+		time.Sleep(feedtest.SegmentDuration - saveDelay)
+		time.AfterFunc(saveDelay, func() { appendEntry(source, media.ContainerMPEGTS, 0) })
+		startTime := time.Now()
+		header := edge.expectStatus(edge.issueTicket(), "0/live.m3u8?reload=blocking&turn=player&_HLS_msn=4", http.StatusOK).Header()
+		delay := time.Since(startTime) - saveDelay
+		turnDelay, _ := time.ParseDuration(header.Get("Spillway-Turn") + "ms")
+		if expected := feedtest.SegmentDuration - saveDelay; delay > 50*time.Millisecond || (turnDelay-expected).Abs() > 50*time.Millisecond {
+			t.Errorf("the reload ended %s after the save with a turn in %s, expected no delay and a turn in %s", delay, turnDelay, expected)
+		}
+		if target := header.Get(hlsformat.HeaderTarget); target != "2" {
+			t.Errorf("%s is %q, expected 2", hlsformat.HeaderTarget, target)
+		}
+	})
+}
+
 func TestBusyEdgeAnswersReloadForLateEntryAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := newTestSource(1, media.ContainerMPEGTS)
