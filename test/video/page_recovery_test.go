@@ -89,13 +89,13 @@ func TestPageFollowsAChangeOfTheAudioTracks(t *testing.T) {
 	for transport, page := range pages {
 		page.waitForTransport(transport)
 	}
-	t.Cleanup(func() {
-		var trackCounts []int
+	defer func() {
+		trackCounts := map[uint32][]int{}
 		for _, entry := range d.listSavedEntries() {
-			trackCounts = append(trackCounts, len(entry.Tracks))
+			trackCounts[entry.Discontinuity] = append(trackCounts[entry.Discontinuity], len(entry.Tracks))
 		}
-		t.Logf("the saved entries have %v tracks", trackCounts)
-	})
+		t.Logf("the saved entries have these track counts, by discontinuity: %v", trackCounts)
+	}()
 	// The first change makes hls.js fail. The second does not, so only the servers can report it.
 	arguments, streams := "", "v:0,agroup:a~a:0,agroup:a,language:es"
 	for index, language := range []string{"en", "fr"} {

@@ -1,5 +1,5 @@
 import { decodeText, Transfer } from "./loader.js";
-import { findFirstVariant, findTrack, formatTrackIDs, getFileName, parseMediaPlaylist } from "./playlist.js";
+import { checkTracks, findTrack, getFileName, listVariants, parseMediaPlaylist } from "./playlist.js";
 import { EdgeRoute } from "./route.js";
 import { chooseLiveStart, estimateReplayWindow, findPlayableStart, FORWARD_BUFFER_SEGMENTS, getBufferedSeconds, getLiveTarget, locatePosition } from "./timeline.js";
 import { waitForRetry } from "./wait.js";
@@ -38,8 +38,7 @@ export class HLSSource {
   #turnTime = 0;
   /** @type {number | undefined} The target duration of the newest segment. One long segment raises that of the playlist. */
   #targetSeconds;
-  /** Those of the multivariant playlist. */
-  #trackIDs = "";
+  #multivariant = "";
   /** @type {Map<string, {transfer: Transfer, reply: Promise<Reply>}>} The first files by name, until the engine takes them. */
   #firstFiles = new Map();
   /** @type {Set<Transfer>} */
@@ -71,8 +70,8 @@ export class HLSSource {
         placement.files.clear();
       }
       const multivariant = placement.playlist.replaceAll("/live.m3u8?", this.#isLive ? "/live.m3u8?turn=player&" : "/replay.m3u8?");
-      this.#trackIDs = formatTrackIDs(multivariant);
-      const urls = [findFirstVariant(multivariant), (hasLibrary && findTrack(multivariant, "audio", this.#context.tracks.audio)?.uri) || ""];
+      this.#multivariant = multivariant;
+      const urls = [listVariants(multivariant)[0], (hasLibrary && findTrack(multivariant, "audio", this.#context.tracks.audio)?.uri) || ""];
       const [timeline, audioTimeline] = await Promise.all(urls.filter(Boolean).map((url) => this.#fetchTimeline(url)));
       [this.#timeline, route.targetSeconds] = [timeline, timeline?.targetduration ?? route.targetSeconds];
       const hadEnded = this.#condition === "ended" || this.#condition === "not_started";
@@ -87,14 +86,14 @@ export class HLSSource {
       } else {
         const connectSeconds = placement.files.size > 0 ? undefined : route.connectMs / 1000;
         const liveStart = this.#isLive ? chooseLiveStart(timeline, this.#getAge(), connectSeconds) : 0;
-        const { fragment, time, skippedSeconds } = this.#chooseStart(timeline, { position: getPosition(), liveStart, isRetry });
+        const { fragment, ...start } = await this.#chooseStart(timeline, { audioTimeline, position: getPosition(), liveStart, isRetry });
         if (hasLibrary) {
-          const audioURLs = audioTimeline ? findPlayableStart(audioTimeline, time).fragment.fileURLs : [];
+          const audioURLs = audioTimeline ? findPlayableStart(audioTimeline, start.time).fragment.fileURLs : [];
           [...fragment.fileURLs, ...audioURLs].forEach((url) => this.#prefetchFile(url));
         }
         placement.files.clear();
         const downloaded = Promise.all(Array.from(this.#firstFiles.values(), ({ reply }) => reply));
-        return { url: placement.url, multivariant, timeline, time, skippedSeconds, downloaded };
+        return { url: placement.url, multivariant, timeline, downloaded, ...start };
       }
     }
   }
@@ -119,13 +118,20 @@ export class HLSSource {
    * Live playback starts no earlier than position, and so repeats nothing. A retry also passes the
    * discontinuities that the failed engine may have buffered, because hls.js cannot play across a change of the tracks.
    * @param {ReturnType<typeof parseMediaPlaylist>} timeline
-   * @param {{position: Position | undefined, liveStart: number, isRetry: boolean}} request
+   * @param {{audioTimeline?: Timeline, position?: Position, liveStart: number, isRetry: boolean}} request
    */
-  #chooseStart(timeline, { position, liveStart, isRetry }) {
+  async #chooseStart(timeline, { audioTimeline, position, liveStart, isRetry }) {
     const requestedTime = position && Math.max(locatePosition(timeline, position), this.#isLive ? -Infinity : 0);
     const time = Math.max(liveStart, requestedTime ?? 0);
     const passed = timeline.fragments.filter(({ isDiscontinuous, start }) => isRetry && isDiscontinuous && start <= time + FORWARD_BUFFER_SEGMENTS * timeline.targetduration);
-    const start = findPlayableStart(timeline, Math.max(time, passed.pop()?.start ?? 0));
+    const earliestTime = Math.max(time, passed.pop()?.start ?? 0, audioTimeline ? findPlayableStart(audioTimeline, time).time : 0);
+    const [firstURL, ...otherURLs] = listVariants(this.#multivariant);
+    let start = { ...findPlayableStart(timeline, earliestTime), variantURL: firstURL };
+    // Another rendition may have a segment that the lowest lacks.
+    for (const variantURL of this.#isLive ? [] : otherURLs) {
+      const other = start.time > earliestTime ? findPlayableStart((await this.#fetchTimeline(variantURL)) ?? timeline, earliestTime) : start;
+      start = earliestTime <= other.time && other.time < start.time ? { ...other, variantURL } : start;
+    }
     return { ...start, skippedSeconds: start.time - (requestedTime ?? start.time) };
   }
 
@@ -148,9 +154,8 @@ export class HLSSource {
   async #fetchFile(url, transfer, signal) {
     this.#transfers.add(transfer);
     const reply = await this.#route.fetchFile(url, transfer, signal).finally(() => this.#transfers.delete(transfer));
-    // hls.js reads the multivariant playlist once, so other tracks need another engine.
-    if (this.#isLive && (reply.headers?.get("Spillway-Tracks") ?? this.#trackIDs) !== this.#trackIDs) {
-      throw new Error("the channel's tracks have changed");
+    if (this.#isLive) {
+      checkTracks(this.#multivariant, reply.headers?.get("Spillway-Tracks") ?? this.#multivariant);
     }
     return reply;
   }

@@ -3,7 +3,7 @@ import { explainKeyFailure, fetchKey, prepareKeyTags, requestFirstKey } from "./
 import { PlaybackError } from "./errors.js";
 import { decodeText, defineLoader } from "./loader.js";
 import { findTrack } from "./playlist.js";
-import { chooseSpeed, FORWARD_BUFFER_SEGMENTS } from "./timeline.js";
+import { chooseSpeed, findGapEnd, FORWARD_BUFFER_SEGMENTS, getBufferedSeconds } from "./timeline.js";
 import { deriveController } from "./wait.js";
 
 /** @import Hls, { ErrorData, Fragment } from "hls.js" */
@@ -16,8 +16,12 @@ const BACK_BUFFER_SECONDS = 10;
 const LIMIT_NOTICE_INTERVAL_MS = 60_000;
 /** How long hls.js avoids a rendition that an edge refused. */
 const RENDITION_PENALTY_MS = 10_000;
+/** hls.js also waits this long after each gap, by default for 1 s. */
+const RETRY_DELAY_MS = 50;
 /** A seek by more than this is the viewer's. The browser and hls.js correct positions by less. */
 const MIN_SEEK_SECONDS = 1;
+/** The picture stops up to this far before a hole in the buffer. A shorter step needs no notice. */
+const HOLE_SECONDS = 0.25;
 
 /** Returns hls.js, or undefined if the bundle lacks it or the browser has no Media Source Extensions. */
 export async function loadLibrary() {
@@ -42,12 +46,12 @@ export function attachLibrary({ video, options, keyConfig }, library, signal) {
     loader: defineLoader(files),
     // The application gets advertisements as cues.
     interstitialsController: undefined,
-    startLevel: 0,
     backBufferLength: BACK_BUFFER_SECONDS,
     liveSyncOnStallIncrease: 0,
     errorPenaltyExpireMs: RENDITION_PENALTY_MS,
     cmcd: { contentId: options.channel },
   });
+  Object.assign(hls.config.fragLoadPolicy.default.errorRetry ?? {}, { retryDelayMs: RETRY_DELAY_MS });
   controller.signal.addEventListener("abort", () => {
     hls.destroy();
     video.playbackRate = video.defaultPlaybackRate;
@@ -108,19 +112,11 @@ export class LibraryEngine {
     });
     // Deferred, so that hls.js finishes its own handling first.
     hls.on(Events.ERROR, (_, failure) => queueMicrotask(() => signal.aborted || this.#handleError(failure)));
+    hls.once(Events.MANIFEST_PARSED, (_, { levels }) => (hls.startLevel = Math.max(0, levels.findIndex(({ uri }) => uri === start.variantURL))));
     hls.on(Events.FRAG_CHANGED, (_, { frag }) => (this.#playingFragment = frag));
     hls.on(Events.FRAG_PARSING_METADATA, (_, { samples }) => this.#cues.addSamples(samples, video.currentTime - 2 * BACK_BUFFER_SECONDS));
     hls.on(Events.SUBTITLE_TRACK_SWITCH, (_, { id }) => signal.aborted || this.#recordTrack("subtitles", hls.subtitleTracks[id]?.name ?? ""));
-    // Between these two events, hls.js moves a stalled picture that the playlist no longer covers.
-    let time = Infinity;
-    hls.on(Events.LEVEL_UPDATED, () => (time = video.currentTime));
-    hls.on(Events.LEVEL_LOADED, () => {
-      if (video.seeking && video.currentTime > time && video.played.length > 0) {
-        context.reportNotice({ kind: "jump", seconds: (this.#expectedTime = video.currentTime) - time });
-      }
-      time = Infinity;
-      this.handleTick();
-    });
+    hls.on(Events.LEVEL_LOADED, () => this.handleTick());
     hls.once(Events.AUDIO_TRACK_LOADED, (_, { details }) => requestFirstKey(hls, details.fragments.find(({ end }) => start.time < end)));
     video.addEventListener("loadedmetadata", () => this.handleTick(), { signal });
     video.addEventListener("seeking", () => this.#detectSeek(), { signal });
@@ -129,15 +125,19 @@ export class LibraryEngine {
 
   /** @param {ErrorData} failure */
   #handleError(failure) {
-    const { details, fatal, error, reason, frag } = failure;
+    const { details, fatal, error, reason, frag, levelRetry } = failure;
     const isUnsupported = fatal && (details === "manifestIncompatibleCodecsError" || details === "bufferAddCodecError");
     const finalError = isUnsupported ? new PlaybackError("unsupported", reason ?? error.message) : explainKeyFailure(failure);
     if (fatal || finalError) {
       this.#playback.handleFailure(finalError ?? error);
-    } else if (details === "fragGap" && frag?.type === "main" && Number(frag.sn) > this.#lastSkippedSequence) {
-      // hls.js meets the same gap again in each rendition that it tries.
-      this.#lastSkippedSequence = Number(frag.sn);
-      this.#context.reportNotice({ kind: "skip", first: Number(frag.sn), last: Number(frag.sn) });
+    } else if (details === "fragGap" && frag) {
+      // hls.js would avoid a rendition with a gap, also for a later segment that no other has.
+      this.#hls.levels.forEach((level) => (level.loadError = 0));
+      // With levelRetry it tries another rendition. It can meet a gap more than once.
+      if (frag.type === "main" && !levelRetry && Number(frag.sn) > this.#lastSkippedSequence) {
+        this.#lastSkippedSequence = Number(frag.sn);
+        this.#context.reportNotice({ kind: "skip", first: Number(frag.sn), last: Number(frag.sn) });
+      }
     }
   }
 
@@ -196,32 +196,36 @@ export class LibraryEngine {
     return { ...figures, sequence, bitrate, behindLiveSeconds };
   }
 
-  /** @param {number} seconds */
-  seekBy(seconds) {
-    const { fragments, edge, targetduration } = /** @type {import("hls.js").LevelDetails} */ (this.#hls.latestLevelDetails);
-    // The oldest segment may expire before it has arrived.
-    const earliestTime = fragments[0].sn > 1 ? fragments[0].end : 0;
-    this.#context.video.currentTime = Math.max(earliestTime, Math.min(this.#context.video.currentTime + seconds, edge - targetduration));
-  }
-
-  /** Notices a seek that the engine has not made. The event "seeking" follows a change of currentTime only after other tasks. */
+  /** Reacts to a seek that the engine has not made. The event "seeking" follows a change of currentTime only after other tasks. */
   #detectSeek() {
-    const { currentTime, seeking } = this.#context.video;
-    const seconds = currentTime - this.#expectedTime;
+    const { video, isLive, reportNotice, handleRewind } = this.#context;
+    const [previousTime, seconds] = [this.#expectedTime, video.seeking ? video.currentTime - this.#expectedTime : 0];
     if (!this.#playingFragment) {
       return;
     }
-    this.#expectedTime = currentTime;
-    if (seeking && seconds < -MIN_SEEK_SECONDS) {
-      this.#context.handleRewind();
+    this.#expectedTime = video.currentTime;
+    if (isLive && seconds < -MIN_SEEK_SECONDS) {
+      handleRewind();
+    } else if (!isLive && Math.abs(seconds) > MIN_SEEK_SECONDS && (seconds < 0 || getBufferedSeconds(video, previousTime) > MIN_SEEK_SECONDS)) {
+      this.#cues.seekTo(video.currentTime);
+    } else if (seconds > HOLE_SECONDS) {
+      // hls.js has passed a hole in the buffer, or media that the playlist no longer covers.
+      reportNotice({ kind: "jump", seconds });
     }
-    if (seeking && Math.abs(seconds) > MIN_SEEK_SECONDS && !this.#context.isLive) {
-      this.#cues.seekTo(currentTime);
+  }
+
+  /** @param {number} time */
+  #jumpTo(time) {
+    const { video, reportNotice } = this.#context;
+    // hls.js extends the duration after the playlist, and the browser would clamp a seek beyond it.
+    if (time <= video.duration) {
+      reportNotice({ kind: "jump", seconds: time - (video.currentTime || this.#expectedTime) });
+      video.currentTime = this.#expectedTime = time;
     }
   }
 
   handleTick() {
-    const { video, reportNotice } = this.#context;
+    const { video } = this.#context;
     const { source, controller } = this.#playback;
     const details = this.#hls.latestLevelDetails;
     this.#detectSeek();
@@ -234,14 +238,18 @@ export class LibraryEngine {
       const playing = details.fragments.find(({ end }) => video.currentTime < end) ?? this.#playingFragment;
       this.#cues.advanceTo(video.currentTime, Number(playing.sn), details.fragments, (index) => source.describeSegment(index)?.sequence);
     }
+    // The element would show a frozen picture for as long as a gap has sound.
+    const { levels, audioTracks, audioTrack } = this.#hls;
+    const gapEnd = Math.max(...[levels, [audioTracks[audioTrack]]].map((streams) => findGapEnd(streams.flatMap((stream) => stream?.details ?? []), video.currentTime + HOLE_SECONDS)));
+    if (gapEnd > 0 && !video.paused) {
+      this.#jumpTo(gapEnd);
+    }
     const target = this.#context.isLive && (isStarting || !video.paused) && !controller.signal.aborted && source.getTarget(details);
     if (!target) {
       return;
     }
-    // hls.js extends the duration after the playlist, and the browser would clamp a seek beyond it.
-    if (target.jumpTime !== undefined && target.jumpTime <= video.duration) {
-      reportNotice({ kind: "jump", seconds: target.jumpTime - (video.currentTime || this.#expectedTime) });
-      video.currentTime = this.#expectedTime = target.jumpTime;
+    if (target.jumpTime !== undefined) {
+      this.#jumpTo(target.jumpTime);
     }
     video.playbackRate = chooseSpeed(target, video.currentTime);
   }

@@ -4,6 +4,7 @@ import { HLSSource } from "./hls-source.js";
 import { attachLibrary, LibraryEngine, loadLibrary } from "./library-engine.js";
 import { NativeEngine } from "./native-engine.js";
 import { preconnect } from "./preconnect.js";
+import { findPlayableStart } from "./timeline.js";
 import { TokenCache } from "./tokens.js";
 import { TransportChoice } from "./transport-choice.js";
 import { ViewerSource } from "./viewer-source.js";
@@ -67,7 +68,7 @@ export class Player extends EventTarget {
       keyConfig: buildKeyConfig(options),
       // A jump before the first frame only chooses the start position.
       reportNotice: (notice) => void ((notice.kind === "jump" && this.#context.isLive && this.#reportedState === "joining" && video.played.length === 0) || dispatchEvent("notice", notice)),
-      handleRewind: () => this.#context.isLive && !this.#request && this.seekBehindLive(Math.max(0, this.getStatus().behindLiveSeconds ?? 0)),
+      handleRewind: () => this.#request || this.seekBehindLive(Math.max(0, this.getStatus().behindLiveSeconds ?? 0)),
     };
     this.#transportChoice = new TransportChoice(options);
     this.#request = replaySeconds > 0 ? { position: { offsetSeconds: -replaySeconds }, behindLiveSeconds: replaySeconds } : {};
@@ -100,15 +101,10 @@ export class Player extends EventTarget {
     if (!(seconds >= 0 && Number.isFinite(seconds))) {
       throw new RangeError(`seconds must be a finite number and not negative, got ${seconds}`);
     }
-    const [{ behindLiveSeconds, isLive }, position, shown] = [this.getStatus(), this.#getPosition(), this.#shown];
-    const distance = Number(behindLiveSeconds) - seconds;
-    if (seconds > 0 && !isLive && !this.#request && !this.#pending.hls && shown?.engine instanceof LibraryEngine) {
-      shown.engine.seekBy(distance);
-      return;
-    }
-    const target = position && behindLiveSeconds !== undefined ? { ...position, offsetSeconds: position.offsetSeconds + distance } : { offsetSeconds: -seconds };
+    const [{ behindLiveSeconds }, position] = [this.getStatus(), this.#getPosition()];
+    const target = position && behindLiveSeconds !== undefined ? { ...position, offsetSeconds: position.offsetSeconds + behindLiveSeconds - seconds } : { offsetSeconds: -seconds };
     [this.#request, this.#context.isLive] = seconds > 0 ? [{ position: target, behindLiveSeconds: seconds }, false] : [{}, true];
-    this.#startSources({ previous: (this.#pending.hls ?? shown?.playback)?.source });
+    this.#startSources({ previous: (this.#pending.hls ?? this.#shown?.playback)?.source });
   }
 
   returnToLive() {
@@ -274,6 +270,10 @@ export class Player extends EventTarget {
     const engine = attachment ? new LibraryEngine(context, { playback, start }, attachment) : new NativeEngine(context, { playback, start }, controller.signal);
     [this.#shown, this.#attachment] = [{ engine, playback, controller }, undefined];
     this.#watchdog.renewTimeout();
+    if (!context.isLive) {
+      const { fragment } = findPlayableStart(start.timeline, start.time);
+      this.#request = { ...this.#request, position: { sequence: fragment.sn, offsetSeconds: start.time - fragment.start } };
+    }
     if (start.skippedSeconds > start.timeline.targetduration / 4) {
       context.reportNotice({ kind: "jump", seconds: start.skippedSeconds });
     }
@@ -331,7 +331,7 @@ export class Player extends EventTarget {
       return;
     }
     const { sequence, offsetSeconds = 0 } = this.#getPosition() ?? {};
-    if (!this.#context.isLive && !this.#pending.hls && this.#watchdog.startCount > 1 && sequence && offsetSeconds >= 0) {
+    if (!this.#context.isLive && !this.#pending.hls && this.#watchdog.startCount > 1 && sequence) {
       // Two engines have failed at this position of the replay.
       this.#request = { behindLiveSeconds: this.getStatus().behindLiveSeconds, position: { sequence: sequence + 1, offsetSeconds } };
       this.#context.reportNotice({ kind: "skip", first: sequence, last: sequence });

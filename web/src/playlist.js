@@ -42,19 +42,24 @@ export function splitPathways(text) {
 }
 
 /**
- * Returns the URI of the lowest rendition's playlist.
+ * Returns the URIs of the renditions' playlists, the lowest first.
  * @param {string} multivariant
+ * @returns {string[]}
  */
-export function findFirstVariant(multivariant) {
-  return /^[^#\n].*/m.exec(multivariant)?.[0] ?? "";
+export function listVariants(multivariant) {
+  return multivariant.match(/^[^#\n].*/gm) ?? [];
 }
 
 /**
- * Returns the IDs of the separate tracks, in the form of the header Spillway-Tracks.
+ * Throws if the channel has a separate track that multivariant lacks, or has lost all of them. hls.js reads that playlist once, so this needs another engine.
  * @param {string} multivariant
+ * @param {string} current Names the channel's tracks: a newer multivariant playlist, or the header Spillway-Tracks.
  */
-export function formatTrackIDs(multivariant) {
-  return multivariant.match(/(audio|subtitles)-\w{8}(?=(\/\w+)?\.m3u8)/g)?.join() ?? "";
+export function checkTracks(multivariant, current) {
+  const [knownIDs, currentIDs] = [multivariant, current].map((text) => text.match(/(audio|subtitles)-[\da-f]{8}(?=$|[,/.])/g));
+  if (currentIDs ? currentIDs.some((id) => !knownIDs?.includes(id)) : knownIDs) {
+    throw new Error("the channel's tracks have changed");
+  }
 }
 
 /**

@@ -1,5 +1,5 @@
 import { joinChannel } from "./join.js";
-import { BASE_URL_PATTERN, findFirstVariant, getFileName } from "./playlist.js";
+import { BASE_URL_PATTERN, getFileName, listVariants } from "./playlist.js";
 import { deriveController, drawBackoffMs, hedgeAttempts, waitForRetry } from "./wait.js";
 
 /** @import { Placement } from "./join.js" */
@@ -108,7 +108,7 @@ export class EdgeRoute {
     if (!previous && this.#placement.files.size > 0) {
       this.#joinMs = performance.now() - startTime;
       this.#handleHeaders(this.#placement.headers);
-      this.#openConnection(findFirstVariant(this.#placement.playlist), this.#signal).catch(() => {});
+      this.#openConnection(listVariants(this.#placement.playlist)[0], this.#signal).catch(() => {});
     }
   }
 

@@ -61,6 +61,17 @@ export function findPlayableStart({ fragments }, time) {
 }
 
 /**
+ * Returns a time just after the gap that contains time, or 0 if one of timelines has media at time or the gap has no end yet.
+ * @param {Pick<Timeline, "fragments">[]} timelines Alternatives, which may be outdated.
+ * @param {number} time
+ */
+export function findGapEnd(timelines, time) {
+  const findNext = (/** @type {boolean} */ isGap) => Math.min(...timelines.map(({ fragments }) => fragments.find(({ start, duration, gap = false }) => time < start + duration && gap === isGap)?.start ?? Infinity));
+  const [gapStart, mediaStart] = [findNext(true), findNext(false)];
+  return gapStart <= time && time < mediaStart && mediaStart < Infinity ? mediaStart + TOLERANCE_SECONDS : 0;
+}
+
+/**
  * Returns the time whose lag grows to PEAK_LAG_SEGMENTS with the next segment.
  * @param {Timeline} timeline
  * @param {number} ageSeconds The time since the newest segment was saved.

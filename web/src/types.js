@@ -91,6 +91,7 @@
  * @property {string} multivariant
  * @property {Timeline} timeline
  * @property {number} time
+ * @property {string} [variantURL] The playlist of the rendition to begin with.
  * @property {number} skippedSeconds How far time is after the requested position.
  * @property {Promise<unknown>} [downloaded] Resolves when the first files have arrived, if they have not yet.
  */

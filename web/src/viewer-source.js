@@ -1,7 +1,7 @@
-import { findFirstVariant, findTrack, formatTrackIDs, parseMediaPlaylist } from "./playlist.js";
+import { checkTracks, findTrack, listVariants, parseMediaPlaylist } from "./playlist.js";
 import { estimateReplayWindow, getBufferedSeconds, locatePosition } from "./timeline.js";
 
-/** @import { Condition, Context, Source } from "./types.js" */
+/** @import { Condition, Context, Source, Start } from "./types.js" */
 /** @import { Playhead, SegmentEvent, ViewerEvent } from "./workers/messages.js" */
 
 /** No request reaches this URL. It only names the files for hls.js. */
@@ -44,8 +44,8 @@ export class ViewerSource extends EventTarget {
   #condition;
   /** @type {string | undefined} */
   #edge;
-  /** @type {number | undefined} Set once the source is open. */
-  #startTime;
+  /** @type {Start | undefined} Set once the source is open. */
+  #start;
   /** @type {Context["tracks"]} The selection that the viewer has. */
   #tracks = { audio: "" };
 
@@ -94,14 +94,13 @@ export class ViewerSource extends EventTarget {
     });
     this.updateTracks();
     const [first, multivariant, position] = [this.#segments[this.#segments.length - 1], this.#playlists["index.m3u8"], getPosition()];
-    const timeline = parseMediaPlaylist(this.#playlists[findFirstVariant(multivariant)], PLAYLIST_URL);
+    const timeline = parseMediaPlaylist(this.#playlists[listVariants(multivariant)[0]], PLAYLIST_URL);
     const nearest = this.#segments.find(({ sequence }) => sequence === position?.sequence) ?? first;
     const shownTime = position?.sequence ? locatePosition(timeline, { ...position, sequence: position.sequence - nearest.sequence + nearest.index }) : NaN;
     // A playhead that starts within a segment is near the lag limit, and moves on while the decoder starts.
     const viewerTime = first.startSeconds > 0 ? first.startSeconds + MIN_SLACK_SECONDS : 0;
     const time = Math.min(shownTime >= 0 ? shownTime : viewerTime, Math.max(first.startSeconds, timeline.edge - MIN_BUFFER_SECONDS));
-    this.#startTime = time;
-    return { url: PLAYLIST_URL, multivariant, timeline, time, skippedSeconds: time - shownTime || 0 };
+    return (this.#start = { url: PLAYLIST_URL, multivariant, timeline, time, skippedSeconds: time - shownTime || 0 });
   }
 
   updateTracks() {
@@ -130,6 +129,7 @@ export class ViewerSource extends EventTarget {
         const { fragments, live } = parseMediaPlaylist(this.#playlists[name] ?? "", url);
         return signal.aborted || !live || fragments.some(({ sn }) => sn >= Number(searchParams.get("_HLS_msn")));
       });
+      checkTracks(this.#start?.multivariant ?? "", this.#playlists["index.m3u8"]);
       return { status: 200, body: this.#playlists[name] };
     }
     // hls.js takes the buffer that it is given, and may ask again after a seek.
@@ -172,7 +172,7 @@ export class ViewerSource extends EventTarget {
     }
     const [playhead, isStarting] = [this.#playhead, video.played.length === 0];
     // hls.js seeks to the start time only once it has buffered it.
-    const currentTime = isStarting ? Math.max(video.currentTime, this.#startTime ?? 0) : video.currentTime;
+    const currentTime = isStarting ? Math.max(video.currentTime, this.#start?.time ?? 0) : video.currentTime;
     if (!playhead?.sequence || (video.seeking && (!isStarting || getBufferedSeconds(video, currentTime) > 0)) || this.#signal.aborted) {
       return undefined;
     }
@@ -197,9 +197,6 @@ export class ViewerSource extends EventTarget {
     const { reportNotice } = this.#context;
     switch (event.kind) {
       case "segment":
-        if (this.#startTime !== undefined && formatTrackIDs(event.playlists["index.m3u8"]) !== formatTrackIDs(this.#playlists["index.m3u8"])) {
-          this.#handleFailure(new Error("the channel's tracks have changed"));
-        }
         // A new stream begins at index 0.
         this.#segments = [event, ...this.#segments.slice(0, Math.min(event.index, KEPT_SEGMENT_COUNT - 1))];
         [this.#playlists, this.#condition] = [event.playlists, undefined];
@@ -210,7 +207,7 @@ export class ViewerSource extends EventTarget {
         break;
       case "ended":
         this.#playlists = event.playlists;
-        if (this.#startTime !== undefined) {
+        if (this.#start) {
           this.#viewerWorker.postMessage({ kind: "stop" });
         }
         break;

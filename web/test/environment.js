@@ -29,6 +29,8 @@ class Deployment {
   lastSequence = Infinity;
   hasEnded = false;
   validToken = "first";
+  /** Further headers of a media playlist. */
+  playlistHeaders = {};
   /** The number of bytes that are missing from the end of a join's response with files, or undefined for one without. */
   missingByteCount;
   /** The URLs of all requests. */
@@ -83,7 +85,7 @@ class Deployment {
     const first = name === "live.m3u8" ? newest - LIVE_WINDOW_LENGTH + 1 : 1;
     const entries = Array.from({ length: newest - first + 1 }, (_, index) => `#EXTINF:${TARGET_SECONDS},\n${first + index}.ts\n`);
     const text = `#EXTM3U\n#EXT-X-TARGETDURATION:${TARGET_SECONDS}\n#EXT-X-MEDIA-SEQUENCE:${first}\n${entries.join("")}${this.hasEnded ? "#EXT-X-ENDLIST\n" : ""}`;
-    return new Response(text, { headers: { "Spillway-Age": performance.now() - (newest - 100) * TARGET_SECONDS * 1000 } });
+    return new Response(text, { headers: { ...this.playlistHeaders, "Spillway-Age": performance.now() - (newest - 100) * TARGET_SECONDS * 1000 } });
   }
 }
 

@@ -49,6 +49,35 @@ for (const missingByteCount of [0, 1]) {
   });
 }
 
+test("a track that the join did not list ends the source", async (t) => {
+  const { deployment, fetchSegment, waitForResult } = await openSource(t);
+  deployment.playlistHeaders = { "Spillway-Tracks": "" };
+  await waitForResult(fetchSegment());
+  deployment.playlistHeaders = { "Spillway-Tracks": "audio-0123abcd" };
+  await assert.rejects(waitForResult(fetchSegment()), /tracks have changed/);
+});
+
+for (const [bufferSeconds, expectedDelayMs] of [[3, 900], [1, 0]]) {
+  test(`with ${bufferSeconds} s of buffer, a segment waits ${expectedDelayMs} ms for its turn`, async (t) => {
+    const { deployment, video, readFile, waitForResult } = await openSource(t);
+    deployment.playlistHeaders = { "Spillway-Turn": 900 };
+    video.buffered = { length: 1, start: () => 0, end: () => bufferSeconds };
+    await waitForResult(readFile("live.m3u8"));
+    const startTime = performance.now();
+    await waitForResult(readFile("101.ts"));
+    assert.ok(Math.abs(performance.now() - startTime - expectedDelayMs) < 100, `it took ${performance.now() - startTime} ms`);
+  });
+}
+
+test("one long segment does not raise the lag limit", async (t) => {
+  const { source, deployment, video, fetchSegment, waitForResult } = await openSource(t);
+  deployment.playlistHeaders = { "Spillway-Target": 2 };
+  await waitForResult(fetchSegment());
+  video.buffered = [];
+  const fragments = [{ start: 0, duration: 4 }, { start: 4, duration: 2 }, { start: 6, duration: 2 }];
+  assert.equal(source.getTarget({ fragments, edge: 8, targetduration: 4, live: true }).jumpTime, 6);
+});
+
 test("a stream is late only while its edge says so", async (t) => {
   const { source, deployment, clock, fetchSegment, waitForResult } = await openSource(t);
   deployment.lastSequence = deployment.getNewestSequence();

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { findTrack, parseMediaPlaylist } from "../src/playlist.js";
-import { chooseLiveStart, chooseSpeed, findPlayableStart, getLiveTarget, locatePosition } from "../src/timeline.js";
+import { chooseLiveStart, chooseSpeed, findGapEnd, findPlayableStart, getLiveTarget, locatePosition } from "../src/timeline.js";
 import { createRandom } from "./environment.js";
 
 /** A negative duration is that of a gap. */
@@ -22,6 +22,11 @@ test("a position names the same media in every playlist", () => {
 test("playback starts neither in a gap nor outside the playlist", () => {
   const timeline = createTimeline(1, [2, -2, -2, 2, -2]);
   assert.deepEqual([-5, 1, 3, 9, 50].map((time) => findPlayableStart(timeline, time).time), [0, 1, 6, 6, 6]);
+});
+
+test("a gap ends with the first segment that any rendition has", () => {
+  const timelines = [[2, -2, -2, 2, -2], [-2, -2, 2, -2, -2], [2]].map((durations) => createTimeline(1, durations));
+  assert.deepEqual([-1, 1, 3, 5, 7, 9].map((time) => Math.round(findGapEnd(timelines, time))), [0, 0, 4, 0, 0, 0]);
 });
 
 test("a live start keeps the lag limit, and has half a segment before the next", () => {
