@@ -116,6 +116,8 @@ export class LibraryEngine {
     hls.on(Events.FRAG_CHANGED, (_, { frag }) => (this.#playingFragment = frag));
     hls.on(Events.FRAG_PARSING_METADATA, (_, { samples }) => this.#cues.addSamples(samples, video.currentTime - 2 * BACK_BUFFER_SECONDS));
     hls.on(Events.SUBTITLE_TRACK_SWITCH, (_, { id }) => signal.aborted || this.#recordTrack("subtitles", hls.subtitleTracks[id]?.name ?? ""));
+    // hls.js requests a gap's initialization section. When it turns to another rendition, the abort of that request would end the new one too.
+    hls.on(Events.LEVEL_UPDATED, (_, { details }) => details.fragments.filter(({ gap }) => gap).forEach((fragment) => (fragment.initSegment = null)));
     hls.on(Events.LEVEL_LOADED, () => this.handleTick());
     hls.once(Events.AUDIO_TRACK_LOADED, (_, { details }) => requestFirstKey(hls, details.fragments.find(({ end }) => start.time < end)));
     video.addEventListener("loadedmetadata", () => this.handleTick(), { signal });
@@ -224,27 +226,35 @@ export class LibraryEngine {
     }
   }
 
+  /** The element would show a frozen picture for as long as a gap has sound, and would stop at a gap in the sound. */
+  #passGap() {
+    const { levels, audioTracks, audioTrack } = this.#hls;
+    const time = (this.#context.video.currentTime || this.#expectedTime) + HOLE_SECONDS;
+    const gapEnd = Math.max(...[levels, [audioTracks[audioTrack]]].map((streams) => findGapEnd(streams.flatMap((stream) => stream?.details ?? []), time)));
+    if (gapEnd > 0) {
+      this.#jumpTo(gapEnd);
+    }
+  }
+
   handleTick() {
-    const { video } = this.#context;
+    const { video, isLive } = this.#context;
     const { source, controller } = this.#playback;
-    const details = this.#hls.latestLevelDetails;
+    const [details, hasPlayed] = [this.#hls.latestLevelDetails, video.played.length > 0];
     this.#detectSeek();
-    // The viewer's playhead moves while the licence is requested. The start position follows it, so that the picture need not jump after its first frame.
-    const isStarting = this.transport === "webtransport" && video.played.length === 0 && video.readyState === video.HAVE_METADATA && (video.autoplay || !video.paused);
-    if (!details || (video.played.length === 0 && !isStarting)) {
+    if (!details || video.readyState === video.HAVE_NOTHING) {
       return;
     }
-    if (this.#playingFragment && !video.seeking) {
+    if (hasPlayed && this.#playingFragment && !video.seeking) {
       const playing = details.fragments.find(({ end }) => video.currentTime < end) ?? this.#playingFragment;
       this.#cues.advanceTo(video.currentTime, Number(playing.sn), details.fragments, (index) => source.describeSegment(index)?.sequence);
     }
-    // The element would show a frozen picture for as long as a gap has sound.
-    const { levels, audioTracks, audioTrack } = this.#hls;
-    const gapEnd = Math.max(...[levels, [audioTracks[audioTrack]]].map((streams) => findGapEnd(streams.flatMap((stream) => stream?.details ?? []), video.currentTime + HOLE_SECONDS)));
-    if (gapEnd > 0 && !video.paused) {
-      this.#jumpTo(gapEnd);
+    if (video.paused && (hasPlayed || !video.autoplay)) {
+      return;
     }
-    const target = this.#context.isLive && (isStarting || !video.paused) && !controller.signal.aborted && source.getTarget(details);
+    this.#passGap();
+    // The viewer's playhead moves while the licence is requested. The start position follows it, so that the picture need not jump after its first frame.
+    const followsTarget = hasPlayed || (this.transport === "webtransport" && video.readyState === video.HAVE_METADATA);
+    const target = isLive && followsTarget && !controller.signal.aborted && source.getTarget(details);
     if (!target) {
       return;
     }
