@@ -34,14 +34,8 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 		}
 	}
 	if query.Has("_HLS_msn") || query.Has("_HLS_part") {
-		turnDelay, err := h.blockReload(ctx, r, query.Get("_HLS_msn"))
-		if err != nil {
+		if err := h.blockReload(ctx, r, query.Get("_HLS_msn")); err != nil {
 			return err
-		}
-		if query.Get("turn") == "player" {
-			r.writer.Header().Set(HeaderTurn, strconv.FormatInt(turnDelay.Milliseconds(), 10))
-		} else {
-			time.Sleep(turnDelay)
 		}
 	}
 	player := hlsformat.ClassifyPlayer(r.Header)
@@ -99,28 +93,34 @@ func (h *Handler) waitForNewEntry(ctx context.Context, r *mediaRequest) {
 	_, _ = h.getEntry(ctx, r, newest.Sequence+1)
 }
 
-// blockReload waits for the entry that a player has asked for, and returns the time until the viewer's turn. If all viewers fetched
+// blockReload waits for the entry that a player has asked for, and then for the viewer's turn. If all viewers fetched
 // at the same instant, each would measure only its share of a busy edge, and step down. The turn is
 // no later than the viewer's join was in the segment interval, when a player that polls would reload.
 // It counts from when the entry was due, so that it does not add to the delay of a late one.
-func (h *Handler) blockReload(ctx context.Context, r *mediaRequest, sequenceText string) (time.Duration, error) {
+func (h *Handler) blockReload(ctx context.Context, r *mediaRequest, sequenceText string) error {
 	sequence, err := strconv.ParseUint(sequenceText, 10, 64)
 	entry := r.getNewestEntry()
 	first, next := r.file.GetMediaSequences(entry)
 	if err != nil || sequence >= next+maxSequenceLead {
-		return 0, errBadSequence
+		return errBadSequence
 	}
 	if sequence < first {
-		return 0, nil
+		return nil
 	}
 	for ; sequence >= next; _, next = r.file.GetMediaSequences(entry) {
 		if entry, err = h.getEntry(ctx, r, entry.Sequence+1); err != nil {
-			return 0, err
+			return err
 		}
 	}
 	dueTime, load := h.options.Timeline.GetDueTime(entry), h.options.Ledger.GetLoad()
 	phase := (r.session.ticket.IssuedAt.Sub(dueTime)%entry.TargetDuration + entry.TargetDuration) % entry.TargetDuration
-	return max(0, time.Until(dueTime.Add(time.Duration(float64(phase)*min(spreadPerUtilization*load.Granted/load.Capacity, 1))))), nil
+	turnDelay := max(0, time.Until(dueTime.Add(time.Duration(float64(phase)*min(spreadPerUtilization*load.Granted/load.Capacity, 1)))))
+	if r.URL.Query().Get("turn") == "player" {
+		r.writer.Header().Set(HeaderTurn, strconv.FormatInt(turnDelay.Milliseconds(), 10))
+	} else {
+		time.Sleep(turnDelay)
+	}
+	return nil
 }
 
 // serveFile sends a segment or an initialization section. A track needs no grant, because a rendition's bitrate includes its tracks.
