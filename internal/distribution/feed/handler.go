@@ -144,7 +144,7 @@ func answerLookup(writer http.ResponseWriter, queryErr error, lookUp func() ([]*
 }
 
 func (h *handler) serveSegment(writer http.ResponseWriter, request *http.Request) {
-	segmentRequest, selected, err := parseSegmentRequest(request)
+	segmentRequest, err := parseSegmentRequest(request)
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
@@ -160,10 +160,10 @@ func (h *handler) serveSegment(writer http.ResponseWriter, request *http.Request
 		writeError(writer, ErrOverloaded)
 		return
 	}
-	h.sendSegment(writer, request, segmentRequest, selected)
+	h.sendSegment(writer, request, segmentRequest)
 }
 
-func (h *handler) sendSegment(writer http.ResponseWriter, request *http.Request, segmentRequest SegmentRequest, selected byteRange) {
+func (h *handler) sendSegment(writer http.ResponseWriter, request *http.Request, segmentRequest SegmentRequest) {
 	stopProgress := h.startProgress(writer, segmentRequest)
 	segment, err := h.source.OpenSegment(request.Context(), segmentRequest)
 	stopProgress()
@@ -172,14 +172,14 @@ func (h *handler) sendSegment(writer http.ResponseWriter, request *http.Request,
 		return
 	}
 	defer segment.Close()
-	content, err := selectRange(segment, segmentRequest.Length, selected)
+	content, err := selectRange(segment, segmentRequest)
 	if err != nil {
 		writeError(writer, err)
 		return
 	}
 	writer.Header().Set("Content-Type", "application/octet-stream")
 	if _, isPartial := segment.(PartialSegment); !isPartial {
-		writer.Header().Set("Content-Length", strconv.Itoa(selected.end-selected.start))
+		writer.Header().Set("Content-Length", strconv.Itoa(segmentRequest.End-segmentRequest.Start))
 	}
 	extendWriteDeadline(writer)
 	buffer := copyBuffers.Get().(*[tlsbatch.MaxLength]byte)
@@ -188,7 +188,7 @@ func (h *handler) sendSegment(writer http.ResponseWriter, request *http.Request,
 	priority := segmentRequest.Priority.String()
 	h.segmentBytes.WithLabelValues(priority).Add(float64(byteCount))
 	// A segment in ranges counts once, with its last range.
-	if err == nil && selected.start+int(byteCount) == segmentRequest.Length {
+	if err == nil && segmentRequest.Start+int(byteCount) == segmentRequest.Length {
 		h.segmentCount.WithLabelValues(priority).Inc()
 	}
 }

@@ -81,37 +81,26 @@ func convertError(err error) error {
 
 // FormatSegmentTarget returns the path and query of the HTTP request for a segment.
 func FormatSegmentTarget(request SegmentRequest) string {
-	return fmt.Sprintf("%s%s?channel=%s&sequence=%d&index=%d&length=%d&bitrate=%d&priority=%s&hedge=%t&start=%d&edge=%s&abandoned=%s",
+	return fmt.Sprintf("%s%s?channel=%s&sequence=%d&index=%d&length=%d&bitrate=%d&priority=%s&hedge=%t&start=%d&end=%d&edge=%s&abandoned=%s",
 		SegmentsPath, request.Digest, url.QueryEscape(request.Channel), request.Sequence, request.Index, request.Length, request.Bitrate,
-		request.Priority, request.IsHedge, request.Start, url.QueryEscape(request.Edge), url.QueryEscape(request.AbandonedEdge))
+		request.Priority, request.IsHedge, request.Start, request.End, url.QueryEscape(request.Edge), url.QueryEscape(request.AbandonedEdge))
 }
 
-func parseSegmentRequest(request *http.Request) (SegmentRequest, byteRange, error) {
+func parseSegmentRequest(request *http.Request) (SegmentRequest, error) {
 	query := queryParser{values: request.URL.Query()}
 	parsed := SegmentRequest{
-		SegmentID: SegmentID{Channel: query.parseChannel(), Sequence: query.parseInteger("sequence", MaxSequence)},
+		SegmentID: SegmentID{query.parseChannel(), query.parseInteger("sequence", MaxSequence), query.parseOptional("index", math.MaxUint8, 0)},
 		Length:    int(query.parseInteger("length", media.MaxSegmentLength)),
+		Bitrate:   int64(query.parseOptional("bitrate", math.MaxInt, 0)),
 		IsHedge:   query.values.Get("hedge") == "true",
 		Edge:      query.values.Get("edge"), AbandonedEdge: query.values.Get("abandoned"),
 	}
 	if query.values.Get("priority") != Live.String() {
 		parsed.Priority = Replay
 	}
-	if query.values.Has("index") {
-		parsed.Index = int(query.parseInteger("index", math.MaxUint8))
-	}
-	if query.values.Has("bitrate") {
-		parsed.Bitrate = int64(query.parseInteger("bitrate", math.MaxInt64))
-	}
-	selected := byteRange{0, parsed.Length}
-	if query.values.Has("end") {
-		selected.end = int(query.parseInteger("end", uint64(parsed.Length)))
-	}
-	if query.values.Has("start") {
-		selected.start = int(query.parseInteger("start", uint64(selected.end)))
-	}
-	parsed.Start = selected.start
-	return parsed, selected, errors.Join(query.err, parsed.Digest.UnmarshalText([]byte(request.PathValue("digest"))))
+	parsed.End = query.parseOptional("end", parsed.Length, parsed.Length)
+	parsed.Start = query.parseOptional("start", parsed.End, 0)
+	return parsed, errors.Join(query.err, parsed.Digest.UnmarshalText([]byte(request.PathValue("digest"))))
 }
 
 // MaxSequence bounds the sequence numbers in requests. It leaves room to add a count to a sequence number without overflow.
@@ -130,6 +119,13 @@ func (p *queryParser) parseInteger(key string, maximum uint64) uint64 {
 		p.err = errors.Join(p.err, fmt.Errorf("%s must be an integer from 0 to %d, got %q", key, maximum, text))
 	}
 	return value
+}
+
+func (p *queryParser) parseOptional(key string, maximum, defaultValue int) int {
+	if !p.values.Has(key) {
+		return defaultValue
+	}
+	return int(p.parseInteger(key, uint64(maximum)))
 }
 
 func (p *queryParser) parseChannel() string {

@@ -2,7 +2,6 @@ package feed
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"net/http"
 
@@ -11,9 +10,6 @@ import (
 
 // rangesHeader is in the responses of RecommendRanges.
 const rangesHeader = "Spillway-Prefer-Ranges"
-
-// byteRange is the bytes [start, end) of a segment.
-type byteRange struct{ start, end int }
 
 // RecommendRanges makes handler's health check recommend that distant clients fetch a segment as concurrent
 // ranges. It is for a node whose TCP congestion control shrinks its window at every loss.
@@ -26,30 +22,21 @@ func RecommendRanges(handler http.Handler) http.Handler {
 	})
 }
 
-// FetchRange fills buffer with the bytes of the segment from start. The caller must check
-// the digest of the whole segment. onProgress is that of FetchSegment.
+// FetchRange is DownloadBytes on connections that carry nothing else.
 func (c *Client) FetchRange(ctx context.Context, request SegmentRequest, start int, buffer []byte, onProgress func(Progress)) error {
-	request.Start = start
-	target := fmt.Sprintf("%s&end=%d", FormatSegmentTarget(request), start+len(buffer))
-	response, err := c.requestBytes(httpcall.WithPool(ctx, rangePoolIndex), target, onProgress)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if _, err := io.ReadFull(progressReader{response.Body, onProgress}, buffer); err != nil {
-		return fmt.Errorf("read segment %s from offset %d: %w", request.Digest, start, err)
-	}
-	return nil
+	return c.DownloadBytes(httpcall.WithPool(ctx, rangePoolIndex), request, start, buffer, func(progress Progress) {
+		onProgress(Progress{IsWaiting: progress.IsWaiting})
+	})
 }
 
-// selectRange returns the selected bytes of segment, which has segmentLength. It reads the last
-// range sequentially, because only then can a Source detect that its copy is damaged.
-func selectRange(segment io.Reader, segmentLength int, selected byteRange) (io.Reader, error) {
-	start, length := int64(selected.start), int64(selected.end-selected.start)
+// selectRange returns the requested bytes of segment. It reads the last range
+// sequentially, because only then can a Source detect that its copy is damaged.
+func selectRange(segment io.Reader, request SegmentRequest) (io.Reader, error) {
+	start, length := int64(request.Start), int64(request.End-request.Start)
 	if _, isPartial := segment.(PartialSegment); isPartial {
 		return io.LimitReader(segment, length), nil
 	}
-	if selected.end < segmentLength {
+	if request.End < request.Length {
 		if file, ok := segment.(io.ReaderAt); ok {
 			return io.NewSectionReader(file, start, length), nil
 		}
@@ -57,14 +44,4 @@ func selectRange(segment io.Reader, segmentLength int, selected byteRange) (io.R
 	}
 	_, err := io.CopyN(io.Discard, segment, start)
 	return segment, err
-}
-
-type progressReader struct {
-	reader     io.Reader
-	onProgress func(Progress)
-}
-
-func (r progressReader) Read(buffer []byte) (int, error) {
-	r.onProgress(Progress{})
-	return r.reader.Read(buffer)
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"hash"
 	"io"
 	"math/bits"
 	"net/http"
@@ -33,63 +32,69 @@ type Progress struct {
 	Prefix []byte
 }
 
-// FetchSegment returns the segment after checking its digest. A node that is still
-// receiving the segment may end a response early; the next request continues from there.
+// FetchSegment returns the segment after checking its digest.
 func (c *Client) FetchSegment(ctx context.Context, request SegmentRequest, onProgress func(Progress)) ([]byte, error) {
-	buffer := newSegmentBuffer(request.Length, onProgress)
-	for {
-		response, err := c.requestBytes(httpcall.WithPool(ctx, selectPool(request.Bitrate)), FormatSegmentTarget(request), onProgress)
-		if err != nil {
-			return nil, err
-		}
-		err = buffer.appendBody(response.Body)
-		response.Body.Close()
-		if err == nil {
-			break
-		}
-		if !errors.Is(err, io.EOF) || len(buffer.data) == request.Start {
-			return nil, fmt.Errorf("read segment %s: %w", request.Digest, err)
-		}
-		onProgress(Progress{IsWaiting: true})
-		request.Start, request.Edge, request.AbandonedEdge = len(buffer.data), "", ""
-	}
-	if buffer.computeDigest() != request.Digest {
+	segment, digest, err := receiveSegment(request.Length, onProgress, func(buffer []byte, onProgress func(Progress)) error {
+		return c.DownloadBytes(httpcall.WithPool(ctx, selectPool(request.Bitrate)), request, 0, buffer, onProgress)
+	})
+	if err == nil && digest != request.Digest {
 		return nil, fmt.Errorf("%w %s", ErrCorrupt, request.Digest)
 	}
-	return buffer.data, nil
+	return segment, err
 }
 
-// segmentBuffer hashes each piece of a segment as it arrives, which overlaps with the transfer of the next.
-type segmentBuffer struct {
-	// data has the segment's length as its capacity.
-	data       []byte
-	hash       hash.Hash
-	onProgress func(Progress)
-}
-
-func newSegmentBuffer(length int, onProgress func(Progress)) *segmentBuffer {
-	return &segmentBuffer{make([]byte, 0, length), sha256.New(), onProgress}
-}
-
-// appendBody returns nil once the segment is complete, and io.EOF if body ends before that.
-func (b *segmentBuffer) appendBody(body io.Reader) error {
-	for b.onProgress(Progress{}); ; {
-		free := b.data[len(b.data):cap(b.data)]
-		length, err := body.Read(free)
-		b.hash.Write(free[:length])
-		b.data = b.data[:len(b.data)+length]
-		if length == len(free) {
-			// Reading to the end of a chunked body returns the connection to the pool.
-			_, _ = io.CopyN(io.Discard, body, 1)
-			return nil
-		}
-		if b.onProgress(Progress{Prefix: b.data}); err != nil {
+// DownloadBytes fills buffer with the unverified bytes of the segment from start, and reports the prefixes of buffer.
+// A node that is still receiving the segment may end a response early; the next request continues from there.
+func (c *Client) DownloadBytes(ctx context.Context, request SegmentRequest, start int, buffer []byte, onProgress func(Progress)) error {
+	for request.Start, request.End = start, start+len(buffer); ; {
+		response, err := c.requestBytes(ctx, FormatSegmentTarget(request), onProgress)
+		if err != nil {
 			return err
 		}
+		filledLength, err := fillBuffer(buffer, request.Start-start, response.Body, onProgress)
+		response.Body.Close()
+		if err == nil {
+			return nil
+		}
+		if !errors.Is(err, io.EOF) || start+filledLength == request.Start {
+			return fmt.Errorf("read segment %s from offset %d: %w", request.Digest, request.Start, err)
+		}
+		onProgress(Progress{IsWaiting: true})
+		request.Start, request.Edge, request.AbandonedEdge = start+filledLength, "", ""
 	}
 }
 
-func (b *segmentBuffer) computeDigest() media.Digest { return media.Digest(b.hash.Sum(nil)) }
+// receiveSegment hashes each prefix that download reports, which overlaps with the transfer of the next bytes.
+func receiveSegment(length int, onProgress func(Progress), download func(buffer []byte, onProgress func(Progress)) error) ([]byte, media.Digest, error) {
+	segment, hash, hashedLength := make([]byte, length), sha256.New(), 0
+	err := download(segment, func(progress Progress) {
+		if progress.Prefix != nil {
+			hash.Write(progress.Prefix[hashedLength:])
+			hashedLength = len(progress.Prefix)
+		}
+		onProgress(progress)
+	})
+	if err != nil {
+		return nil, media.Digest{}, err
+	}
+	hash.Write(segment[hashedLength:])
+	return segment, media.Digest(hash.Sum(nil)), nil
+}
+
+// fillBuffer reads body into buffer from filledLength, and reports each incomplete prefix. The error is io.EOF if body ends early.
+func fillBuffer(buffer []byte, filledLength int, body io.Reader, onProgress func(Progress)) (int, error) {
+	for onProgress(Progress{}); ; {
+		length, err := body.Read(buffer[filledLength:])
+		if filledLength += length; filledLength == len(buffer) {
+			// Reading to the end of a chunked body returns the connection to the pool.
+			_, _ = io.CopyN(io.Discard, body, 1)
+			return filledLength, nil
+		}
+		if onProgress(Progress{Prefix: buffer[:filledLength]}); err != nil {
+			return filledLength, err
+		}
+	}
+}
 
 // selectPool gives each doubling of the bitrate its own connections. BBR paces a connection at no more than its recent
 // responses per round trip, so a large segment is slow after small ones (journal/distant-origin.md).

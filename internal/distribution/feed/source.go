@@ -51,8 +51,8 @@ type SegmentRequest struct {
 	Priority Priority
 	// IsHedge means that the client preferred another node, to which it will probably send its next request.
 	IsHedge bool
-	// Start is the offset of the first byte that the client lacks.
-	Start int
+	// The client asks for the bytes [Start, End).
+	Start, End int
 	// Edge names a client that accepts a ReferralError, and to which other edges may be referred.
 	// AbandonedEdge names the edge of a referral that has failed or is slow.
 	Edge, AbandonedEdge string
@@ -71,7 +71,7 @@ func NewSegmentRequest(entry *media.Entry, index int, priority Priority) Segment
 	rendition := entry.GetSegment(index)
 	return SegmentRequest{
 		SegmentID: SegmentID{entry.Channel, entry.Sequence, index},
-		Digest:    rendition.Digest, Length: rendition.Length, Bitrate: rendition.Bitrate, Priority: priority,
+		Digest:    rendition.Digest, Length: rendition.Length, End: rendition.Length, Bitrate: rendition.Bitrate, Priority: priority,
 	}
 }
 

@@ -34,11 +34,10 @@ func (c *Client) FetchUpcoming(ctx context.Context, id SegmentID, bitrate int64,
 	if response.ContentLength < 1 || response.ContentLength > media.MaxSegmentLength {
 		return nil, media.Digest{}, fmt.Errorf("content length must be from 1 to %d, got %d", media.MaxSegmentLength, response.ContentLength)
 	}
-	buffer := newSegmentBuffer(int(response.ContentLength), onProgress)
-	if err := buffer.appendBody(response.Body); err != nil {
-		return nil, media.Digest{}, err
-	}
-	return buffer.data, buffer.computeDigest(), nil
+	return receiveSegment(int(response.ContentLength), onProgress, func(buffer []byte, onProgress func(Progress)) error {
+		_, err := fillBuffer(buffer, 0, response.Body, onProgress)
+		return err
+	})
 }
 
 func (h *handler) serveUpcoming(writer http.ResponseWriter, request *http.Request) {
@@ -53,8 +52,7 @@ func (h *handler) serveUpcoming(writer http.ResponseWriter, request *http.Reques
 		writeError(writer, ErrUnavailable)
 		return
 	}
-	segmentRequest := NewSegmentRequest(entry, id.Index, Live)
-	h.sendSegment(writer, request, segmentRequest, byteRange{0, segmentRequest.Length})
+	h.sendSegment(writer, request, NewSegmentRequest(entry, id.Index, Live))
 }
 
 // waitForEntry returns nil if the window does not have the entry within UpcomingTimeout.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -17,9 +18,8 @@ const maxRefusalHold = 7 * time.Second
 
 // segmentFetch is one load of a segment, over any number of attempts.
 type segmentFetch struct {
-	relay       *Relay
-	request     feed.SegmentRequest
-	upstreamKey uint64
+	relay   *Relay
+	request feed.SegmentRequest
 	// transfer is nil for replay, which is forwarded only when it is complete.
 	transfer *transfer
 }
@@ -30,11 +30,14 @@ func (r *Relay) fetchLive(request feed.SegmentRequest, upstreamKey uint64) ([]by
 	if r.isPeer() {
 		request.Edge = r.options.Name
 	}
-	fetch := segmentFetch{r, request, upstreamKey, r.getTransfer(request.Digest)}
+	fetch := segmentFetch{r, request, r.getTransfer(request.Digest)}
 	defer fetch.transfer.releasePrefix()
-	segment, err := fetch.askUpstreams(r.lifetime, livePolicy, r.hedgeBudget)
+	segment, err := fetch.askUpstreams(orderUpstreams(r.getUpstreams(), upstreamKey), livePolicy, r.hedgeBudget)
 	if referral, isReferred := errors.AsType[*feed.ReferralError](err); isReferred {
-		segment, err = fetch.askPeer(r.lifetime, referral.Edge)
+		// A peer has passed no health check, so the hedge that leaves it needs no budget.
+		peer := r.newUpstream(Upstream{Name: referral.Edge, URL: r.options.FindPeerURL(referral.Edge), Tier: TierFallback})
+		peer.suspect, fetch.request.Edge, fetch.request.AbandonedEdge = true, "", referral.Edge
+		segment, err = fetch.askUpstreams(slices.Insert(orderUpstreams(r.getUpstreams(), upstreamKey), 0, peer), livePolicy, r.hedgeBudget)
 	}
 	if !overdue.Stop() {
 		r.overdueLiveCount.Add(-1)
@@ -56,36 +59,18 @@ func (r *Relay) fetchReplay(request feed.SegmentRequest, upstreamKey uint64) ([]
 		return nil, err
 	}
 	defer r.replayLimiter.ReleaseSlot()
-	return segmentFetch{r, request, upstreamKey, nil}.askUpstreams(r.lifetime, replayPolicy, r.replayHedgeBudget)
+	return segmentFetch{r, request, nil}.askUpstreams(orderUpstreams(r.getUpstreams(), upstreamKey), replayPolicy, r.replayHedgeBudget)
 }
 
-// askUpstreams accepts a referral only from the near tier, whose other clients are this node's peers.
-func (f segmentFetch) askUpstreams(ctx context.Context, policy hedgePolicy, budget *rate.Limiter) ([]byte, error) {
-	upstreams := orderUpstreams(f.relay.getUpstreams(), f.upstreamKey)
-	return runHedged(ctx, upstreams, policy, budget, func(ctx context.Context, upstream *upstream, onProgress func()) ([]byte, error) {
+// askUpstreams names edges only to the near tier, whose other clients are this node's peers.
+func (f segmentFetch) askUpstreams(upstreams []*upstream, policy hedgePolicy, budget *rate.Limiter) ([]byte, error) {
+	return runHedged(f.relay.lifetime, upstreams, policy, budget, func(ctx context.Context, upstream *upstream, onProgress func()) ([]byte, error) {
 		attempt := f
 		attempt.request.IsHedge = f.request.IsHedge || upstream != upstreams[0]
 		if upstream.Tier != TierNear {
-			attempt.request.Edge = ""
+			attempt.request.Edge, attempt.request.AbandonedEdge = "", ""
 		}
 		return attempt.runAttempt(ctx, upstream, onProgress)
-	})
-}
-
-// askPeer follows a referral, and hedges with the upstreams. That needs no budget, because it is the request that the referral saved.
-func (f segmentFetch) askPeer(ctx context.Context, name string) ([]byte, error) {
-	r := f.relay
-	f.request.Edge = ""
-	peer, shields := r.newUpstream(Upstream{Name: name, URL: r.options.FindPeerURL(name)}), r.newUpstream(Upstream{Name: "shields"})
-	policy := livePolicy
-	policy.retries = false
-	return runHedged(ctx, []*upstream{peer, shields}, policy, rate.NewLimiter(rate.Inf, 0), func(ctx context.Context, upstream *upstream, onProgress func()) ([]byte, error) {
-		if upstream == peer {
-			return f.runAttempt(ctx, peer, onProgress)
-		}
-		direct := f
-		direct.request.AbandonedEdge = name
-		return direct.askUpstreams(ctx, livePolicy, r.hedgeBudget)
 	})
 }
 

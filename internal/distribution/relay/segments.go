@@ -59,7 +59,7 @@ func (r *Relay) getSegment(ctx context.Context, request feed.SegmentRequest, ups
 		return segment, nil
 	}
 	// These fields concern one hop.
-	request.Start, request.Edge, request.AbandonedEdge = 0, "", ""
+	request.Start, request.End, request.Edge, request.AbandonedEdge = 0, request.Length, "", ""
 	if request.Priority == Live || r.liveSegments.Contains(request.Digest) {
 		request.Priority = Live
 		return r.liveSegments.Get(ctx, request.Digest, func() ([]byte, error) { return r.fetchLive(request, upstreamKey) })

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"time"
 
@@ -16,7 +15,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/system/wait"
-	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
 const (
@@ -126,7 +124,8 @@ func (w *workload) requestConcurrently(ctx context.Context, url string, clients 
 	startTime := time.Now()
 	for index, client := range clients {
 		group.Go(func() error {
-			err := downloadSegment(ctx, client, url, request, w.buffers[index][:len(expected)])
+			// An allocation and a digest would take the clients longer than the servers need.
+			err := feed.NewClient(client, url).DownloadBytes(ctx, request, 0, w.buffers[index][:len(expected)], func(feed.Progress) {})
 			latencies[index] = time.Since(startTime)
 			return err
 		})
@@ -140,24 +139,4 @@ func (w *workload) requestConcurrently(ctx context.Context, url string, clients 
 		}
 	}
 	return latencies, nil
-}
-
-// downloadSegment is feed.Client.FetchSegment without its allocation and digest, which would take the clients longer than the servers need.
-func downloadSegment(ctx context.Context, client *http.Client, baseURL string, request feed.SegmentRequest, buffer []byte) error {
-	for request.Start < len(buffer) {
-		url := baseURL + feed.FormatSegmentTarget(request)
-		body, err := httpcall.OpenURL(ctx, client, url)
-		if err != nil {
-			return fmt.Errorf("GET %s: %w", url, err)
-		}
-		length, err := io.ReadFull(body, buffer[request.Start:])
-		// Reading to the end of a chunked body returns the connection to the pool.
-		_, _ = io.CopyN(io.Discard, body, 1)
-		body.Close()
-		if length == 0 {
-			return fmt.Errorf("read %s: %w", url, err)
-		}
-		request.Start += length
-	}
-	return nil
 }
