@@ -109,6 +109,23 @@ a death, and the report ended each viewer's load at its last segment, up to 2 s 
 counted in the region's capacity. It had a fifth of that capacity, so every other edge read 1.25 times too high. The load now lasts until the fault
 (`TestEdgeKeepsItsLoadUntilItDies`). Placement needed no change. In `herd.yaml --scale viewers=0.3,nodes=0.3`, that window went from 1.10 or 1.11 to 1.01 or 1.02 in three runs each.
 
+## Removing one rule at a time
+
+Five **simulated** cases, six seeds each, beside the package's tests: a dead region at 66% load, a region's dead edges, a surge of all regions to 97% of their slots, a local surge through one steering node, and unequal edges
+at 98% of their slots. Commit 756a8d7 still has every rule.
+
+| Without | Effect | Decision |
+|---|---|---|
+| The bound's margin shrinks near capacity | Grants within 0.001, load ratio within 0.01 | **Deleted** |
+| Two choices among the edges above the bound | Grants within 0.002, load ratio within 0.03 | **Deleted** |
+| Near regions without room are polled every 5 s instead of 10 | None | **Deleted** |
+| The learned share of a node | 29% of the viewers spill in the local surge instead of 23% | Kept |
+| Waiting for a fresh summary | 11% spill in the global surge instead of 8% | Kept |
+| Half of the room is left to other regions | 3 refusals, and the slowest failover takes 3.7 s instead of 2.0 | Kept |
+| Mass failure moves the reporting viewers | Grants of 0.937 instead of 0.954 | Kept |
+| Local edges first in a full fleet | 28% remote instead of 26% | Kept |
+| Slot reserve, overdue fetches, the last candidate outside the ring, the last scans before a refusal, the minimum ring share, a steady stream before moves, balance among open edges only | Within the noise | Kept. They cover what these cases lack: the round trip of a refused attach, hung regions, cold channels and slow shields. |
+
 ## Scenarios before version 0.5.0
 
 Measured on AMD EPYC guests with version 0.4.0, which is what "now" and "current" mean here, unless a commit is named.

@@ -6,7 +6,11 @@ import "github.com/bolero-sports/spillway/internal/config"
 // take the load from the last reports alone. It returns nil if no edge can admit a viewer.
 func (s *selection) selectWithBaseline(algorithm config.Algorithm, epsilon float64) *edge {
 	if algorithm == config.AlgorithmTwoChoices {
-		return s.selectLessUtilized(s.isEligible, func(e *edge) float64 { return e.baseLoad })
+		first, second := s.drawByCapacity(s.isEligible), s.drawByCapacity(s.isEligible)
+		if first != nil && second.baseLoad/second.capacity < first.baseLoad/first.capacity {
+			return second
+		}
+		return first
 	}
 	if sum := &s.pool.usable; algorithm == config.AlgorithmTextbook && sum.capacity > 0 {
 		bound := (1 + epsilon) * (sum.baseLoad + s.pool.meanDemand) / sum.capacity

@@ -35,6 +35,8 @@ type edge struct {
 	clockOffset time.Duration
 
 	pending pendingQueue
+	// overlapCount placements of pending precede the report, which may therefore count them too.
+	overlapCount float64
 	// foreignPending is what the node that wrote a summary had placed beyond report.
 	foreignPending placements
 
@@ -88,7 +90,9 @@ func (e *edge) setReport(now, sampleTime time.Duration, report *loadreport.Repor
 	e.candidate.Address, e.candidate.HTTPSHost = report.Address, report.HTTPSHost
 	e.sampleTime, e.receiveTime, e.clockOffset = sampleTime, now, sampleTime-report.Uptime
 	e.foreignPending = placements{}
-	return e.pending.removeBefore(sampleTime - arrivalDelay)
+	placedCount := e.pending.removeBefore(sampleTime - arrivalDelay)
+	e.overlapCount = e.pending.countBefore(sampleTime)
+	return placedCount
 }
 
 // updateDepartures must precede the replacement of e.report. An extra report covers too short a time to change the estimate.
@@ -114,10 +118,10 @@ func (e *edge) deriveLoad(meanDemand, meanFloor float64) {
 }
 
 // getMaxFreeSlots returns an upper bound on the viewers that the edge can still
-// admit if departureCount leave: it subtracts only this node's own placements. A refusal
+// admit if departureCount leave: it subtracts only this node's placements since the report. A refusal
 // rests on it, so that a wrong estimate of other nodes' placements never causes a refusal.
 func (e *edge) getMaxFreeSlots(departureCount float64) float64 {
-	freeSlots := e.freeSlots + departureCount - e.pending.total.count
+	freeSlots := e.freeSlots + departureCount + e.overlapCount - e.pending.total.count
 	if e.state != EdgeActive {
 		return max(freeSlots, 1) // Without reports, departures are unknown; the edge decides.
 	}

@@ -43,13 +43,22 @@ func (q *pendingQueue) pushPlacements(now time.Duration, added placements) {
 	q.total.addPlacements(added)
 }
 
+func (q *pendingQueue) countBefore(cutoff time.Duration) (count float64) {
+	for _, bucket := range q.buckets {
+		if bucket.startTime < cutoff {
+			count += bucket.count
+		}
+	}
+	return count
+}
+
 // removeBefore drops the placements made before cutoff and returns their number.
 func (q *pendingQueue) removeBefore(cutoff time.Duration) float64 {
-	previousCount := q.total.count
+	removedCount := q.countBefore(cutoff)
 	q.buckets = slices.DeleteFunc(q.buckets, func(bucket pendingBucket) bool { return bucket.startTime < cutoff })
 	q.total = placements{}
 	for _, bucket := range q.buckets {
 		q.total.addPlacements(bucket.placements)
 	}
-	return previousCount - q.total.count
+	return removedCount
 }

@@ -242,3 +242,17 @@ func TestRefusalIsExpectedWhileJoinsWouldFillTheSlotsInTwoReportIntervals(t *tes
 		}
 	}
 }
+
+func TestViewerThatAReportAlreadyCountsLeavesTheLastSlotFree(t *testing.T) {
+	placer, report := newPlacer(t, 0), newReport(0)
+	report.MaxViewers, report.Uptime = 2, time.Second
+	handleReport(t, placer, time.Second, report)
+	placeViewer(placer, 3*time.Second-10*time.Millisecond, placement.Request{})
+	report.ViewerCount, report.ArrivalCount, report.Uptime = 1, 1, 3*time.Second
+	handleReport(t, placer, 3*time.Second, report)
+	for _, expected := range []int{1, 0} {
+		if ids := placeViewer(placer, 3*time.Second, placement.Request{}); len(ids) != expected {
+			t.Errorf("got %d candidates, expected %d", len(ids), expected)
+		}
+	}
+}

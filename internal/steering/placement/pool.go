@@ -35,7 +35,7 @@ func (t *totals) addEdge(e *edge, sign float64) {
 	t.baseLoad += sign * e.baseLoad
 	t.slots += sign * e.slots
 	t.freeSlots += sign * (e.freeSlots - e.foreignPending.count)
-	t.maxFreeSlots += sign * (e.freeSlots + e.expectedDepartureCount)
+	t.maxFreeSlots += sign * (e.freeSlots + e.expectedDepartureCount + e.overlapCount)
 	t.pending.addPlacements(placements{count: sign * e.pending.total.count, weight: sign * e.pending.total.weight})
 }
 

@@ -15,8 +15,8 @@ const (
 	idleSummaryInterval = 10 * time.Second
 	busySummaryInterval = time.Second
 	summaryTimeout      = idleSummaryInterval + 5*time.Second
-	// fullSummaryInterval applies to a near region without room. At a global peak that is every region.
-	fullSummaryInterval = 5 * time.Second
+	// searchSummaryInterval applies to regions that have shown no edge, and to all while a viewer's edge is unknown.
+	searchSummaryInterval = 5 * time.Second
 	// freshSummaryAge is the oldest summary that justifies a placement which the viewer could do without.
 	freshSummaryAge = 2500 * time.Millisecond
 	// interestTimeout is how long a region is tracked after a request or report has named it.
@@ -137,7 +137,7 @@ func (p *Placer) listDueSummaries(now time.Duration) (requests []SummaryRequest)
 			fetchIfDue(r, min(busySummaryInterval, now-p.stream.heartbeatTime-loadreport.OverdueAge+1))
 		}
 		if now < p.searchEndTime {
-			fetchIfDue(r, fullSummaryInterval)
+			fetchIfDue(r, searchSummaryInterval)
 		}
 		if now < r.sourceEndTime {
 			fetchIfDue(r, sourceSummaryInterval)
@@ -147,7 +147,7 @@ func (p *Placer) listDueSummaries(now time.Duration) (requests []SummaryRequest)
 		}
 	}
 	if r := p.findUndiscoveredRegion(); r != nil {
-		fetchIfDue(r, fullSummaryInterval)
+		fetchIfDue(r, searchSummaryInterval)
 	}
 	return requests
 }
@@ -156,7 +156,7 @@ func (p *Placer) listDueSummaries(now time.Duration) (requests []SummaryRequest)
 func (p *Placer) trackNeighbors(now time.Duration, fetchIfDue func(*remoteRegion, time.Duration)) {
 	isBusy, maxPressure := p.isShortOfCapacity(), p.local.getPressure()/levelingFactor
 	unplacedCount, targetCount := p.local.viewerCount, 0
-	for index, r := range p.remotes {
+	for _, r := range p.remotes {
 		isAvailable := r.wasAvailableAt(now)
 		isBetter := isAvailable && (r.pool.room >= 1 || r.pool.getPressure() < maxPressure)
 		r.isSpillTarget = isAvailable && (isBusy && isBetter && targetCount < minNeighborCount || r.pool.usable.pending.count > 0)
@@ -167,8 +167,6 @@ func (p *Placer) trackNeighbors(now time.Duration, fetchIfDue func(*remoteRegion
 			continue
 		case !isAvailable || len(r.pool.edges) == 0:
 			fetchIfDue(r, busySummaryInterval) // It is starting or has failed, and may return at any time.
-		case isBusy && index < minNeighborCount:
-			fetchIfDue(r, fullSummaryInterval)
 		default:
 			fetchIfDue(r, idleSummaryInterval)
 		}

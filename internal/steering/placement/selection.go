@@ -15,13 +15,9 @@ const (
 	maxDrawCount = 4
 )
 
-// computeBound returns the highest utilization at which an edge takes new
-// viewers. Near capacity the margin shrinks to half of what is free, so that no
-// edge lowers renditions while others have spare capacity; it never vanishes, because the
-// draw needs edges under the bound.
+// computeBound returns the highest utilization at which an edge takes new viewers.
 func computeBound(average, epsilon float64) float64 {
-	margin := epsilon * average
-	return max(average+min(margin, max((1-average)/2, margin/4)), utilizationFloor)
+	return max((1+epsilon)*average, utilizationFloor)
 }
 
 // selection is the choice of one join's candidates within one pool.
@@ -88,32 +84,13 @@ func (s *selection) selectBounded(ringLength int) *edge {
 			return e
 		}
 	}
-	return s.selectAboveBound()
-}
-
-// selectAboveBound handles a pool in which every edge under the bound is excluded or out of slots.
-func (s *selection) selectAboveBound() *edge {
-	if e := s.selectLessUtilized(s.hasSpareSlots, s.pool.getLoad); e != nil {
-		return e
-	}
+	// Every edge under the bound is excluded or out of slots.
 	return drawWeighted(s.random, s.order.edges, func(e *edge) float64 {
 		if !s.isEligible(e) {
 			return 0
 		}
 		return e.getMaxFreeSlots(e.expectedDepartureCount)
 	})
-}
-
-// selectLessUtilized returns the less utilized of two draws by capacity among the edges that pass filter.
-func (s *selection) selectLessUtilized(filter func(*edge) bool, getLoad func(*edge) float64) *edge {
-	first := s.drawByCapacity(filter)
-	if first == nil {
-		return nil
-	}
-	if second := s.drawByCapacity(filter); getLoad(second)/second.capacity < getLoad(first)/first.capacity {
-		return second
-	}
-	return first
 }
 
 // selectMostFreeSlots returns the edge with the most free slots among maxDrawCount uniform draws, or nil if none has spare slots.
