@@ -17,8 +17,8 @@ type Reader struct {
 	// received holds the bytes before the header is complete.
 	received []byte
 	header   *Header
-	version  byte
-	isPlain  bool
+	// version is 0 for a plain segment.
+	version byte
 	// mediaLength counts the bytes that have followed the header.
 	mediaLength int
 }
@@ -35,7 +35,7 @@ func (r *Reader) ReadPart(data []byte) (header Header, segment []byte, err error
 			return Header{}, nil, err
 		}
 	}
-	if r.isPlain {
+	if r.version == 0 {
 		return Header{}, slices.Clip(data), nil
 	}
 	header = *r.header
@@ -61,7 +61,7 @@ func (r *Reader) readHeader(data []byte) ([]byte, error) {
 		data = slices.Concat(r.received, data)
 	}
 	if !bytes.HasPrefix(data, []byte(signature)) {
-		r.header, r.isPlain = new(Header), true
+		r.header = new(Header)
 		return data, nil
 	}
 	end := uint64(prefixLength)

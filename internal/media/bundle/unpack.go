@@ -86,7 +86,7 @@ func (u *Unpacker) UnpackPart(part Media) (Media, Header, error) {
 // addPart keeps nothing of a plain segment.
 func (c *unpacking) addPart(data []byte) error {
 	header, video, err := c.reader.ReadPart(data)
-	if c.reader.isPlain {
+	if err == nil && c.reader.version == 0 {
 		return nil
 	}
 	c.received = append(c.received, data...)

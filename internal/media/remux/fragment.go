@@ -10,8 +10,8 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 )
 
-// ListParameterSets returns the NAL units that must precede a key frame of H.264 or H.265, or nil for another codec.
-func ListParameterSets(codec codecs.Codec) [][]byte {
+// listParameterSets returns the NAL units that must precede a key frame of H.264 or H.265, or nil for another codec.
+func listParameterSets(codec codecs.Codec) [][]byte {
 	switch codec := codec.(type) {
 	case *codecs.H264:
 		return [][]byte{codec.SPS, codec.PPS}
@@ -22,6 +22,25 @@ func ListParameterSets(codec codecs.Codec) [][]byte {
 	}
 }
 
+// convertSamples returns the samples of an fMP4 track for use without its initialization section: in units
+// of timeScale, later by shift, and with the parameter sets in each key frame.
+func (t *track) convertSamples(timeScale int64, shift time.Duration) (converted []sample, err error) {
+	convert := func(ticks int64, offset time.Duration) int64 {
+		return convertToTicks(convertTicks(ticks, t.timeScale)+offset, timeScale)
+	}
+	prefix, err := h264.AVCC(listParameterSets(t.initTrack.Codec)).Marshal()
+	if err != nil {
+		return nil, fmt.Errorf("write parameter sets: %w", err)
+	}
+	for _, next := range t.samples {
+		if next.isSync {
+			next.payload = slices.Concat(prefix, next.payload)
+		}
+		converted = append(converted, sample{convert(next.decodeTime, shift), convert(next.presentationOffset, 0), convert(next.duration, 0), next.isSync, next.payload})
+	}
+	return converted, nil
+}
+
 // EncodeFragment returns the samples of an fMP4 Clip, later by shift, as a fragment for the initialization section of header.
 func (c *Clip) EncodeFragment(header *Clip, shift time.Duration) ([]byte, error) {
 	var tracks []*track
@@ -30,20 +49,9 @@ func (c *Clip) EncodeFragment(header *Clip, shift time.Duration) ([]byte, error)
 			return nil, fmt.Errorf("codecs have changed from %q to %q", header.Describe().Codecs, c.Describe().Codecs)
 		}
 		target := *header.tracks[index]
-		convert := func(ticks int64, offset time.Duration) int64 {
-			return convertToTicks(convertTicks(ticks, source.timeScale)+offset, target.timeScale)
-		}
-		for _, next := range source.samples {
-			if units := ListParameterSets(source.initTrack.Codec); units != nil && next.isSync {
-				prefix, err := h264.AVCC(units).Marshal()
-				if err != nil {
-					return nil, fmt.Errorf("write parameter sets: %w", err)
-				}
-				next.payload = slices.Concat(prefix, next.payload)
-			}
-			target.samples = append(target.samples, sample{
-				convert(next.decodeTime, shift+source.editOffset-target.editOffset), convert(next.presentationOffset, 0), convert(next.duration, 0), next.isSync, next.payload,
-			})
+		var err error
+		if target.samples, err = source.convertSamples(target.timeScale, shift+source.editOffset-target.editOffset); err != nil {
+			return nil, err
 		}
 		tracks = append(tracks, &target)
 	}

@@ -162,7 +162,23 @@ func inspectAccessUnit(t *track, payload []byte) bool {
 	return false
 }
 
-// encodeMPEGTS interleaves the tracks by decode time. The first track carries the program clock.
+type trackSample struct {
+	sample
+	trackIndex, sampleIndex int
+}
+
+// interleaveSamples orders the samples of tracks, which have one time scale, by decode time.
+func interleaveSamples(tracks []*track) (samples []trackSample) {
+	for trackIndex, track := range tracks {
+		for sampleIndex, next := range track.samples {
+			samples = append(samples, trackSample{next, trackIndex, sampleIndex})
+		}
+	}
+	slices.SortStableFunc(samples, func(a, b trackSample) int { return cmp.Compare(a.decodeTime, b.decodeTime) })
+	return samples
+}
+
+// encodeMPEGTS gives the first track the program clock.
 func encodeMPEGTS(tracks []*track) ([]byte, error) {
 	var output bytes.Buffer
 	muxer := astits.NewMuxer(context.Background(), &output)
@@ -174,18 +190,7 @@ func encodeMPEGTS(tracks []*track) ([]byte, error) {
 			return nil, fmt.Errorf("add MPEG-TS track %d: %w", index, err)
 		}
 	}
-	type trackSample struct {
-		sample
-		trackIndex, sampleIndex int
-	}
-	var samples []trackSample
-	for trackIndex, track := range tracks {
-		for sampleIndex, next := range track.samples {
-			samples = append(samples, trackSample{next, trackIndex, sampleIndex})
-		}
-	}
-	slices.SortStableFunc(samples, func(a, b trackSample) int { return cmp.Compare(a.decodeTime, b.decodeTime) })
-	for _, next := range samples {
+	for _, next := range interleaveSamples(tracks) {
 		source, pid := tracks[next.trackIndex], uint16(firstPID+next.trackIndex)
 		if source.kind == kindSections {
 			output.Write([]byte{SyncByte, next.payload[1]&^0x1f | byte(pid>>8), byte(pid)})

@@ -5,13 +5,13 @@ import (
 	"io"
 	"slices"
 
+	"github.com/asticode/go-astits"
+
 	"github.com/bolero-sports/spillway/client"
 	"github.com/bolero-sports/spillway/internal/media/remux"
 	"github.com/bolero-sports/spillway/internal/operations/watch/mp4stream"
 	"github.com/bolero-sports/spillway/internal/operations/watch/tsstream"
 )
-
-const mpegTSPacketLength = 188
 
 var errEncrypted = errors.New("the channel is encrypted, so it cannot be converted: play it through `spillway gateway`, or add --raw for the video's bytes")
 
@@ -54,7 +54,7 @@ func (r *recorder) writePart(part *client.Part) error {
 		r.partSequence, r.unwritten, r.hasWritten = part.Sequence, nil, true
 	}
 	data := slices.Concat(r.unwritten, part.Data)
-	wholeLength := len(data) - len(data)%mpegTSPacketLength
+	wholeLength := len(data) - len(data)%astits.MpegTsPacketSize
 	r.unwritten = data[wholeLength:]
 	return r.mpegTS.WriteMPEGTS(data[:wholeLength])
 }
@@ -70,7 +70,7 @@ func (r *recorder) writeSegment(segment *client.Segment) error {
 	if segment.IsEncrypted {
 		return errEncrypted
 	}
-	if !r.hasWritten && segment.Container == client.ContainerFMP4 && !tsstream.CanConvert(segment.Data[:segment.InitLength]) {
+	if !r.hasWritten && segment.Container == client.ContainerFMP4 && !remux.CanConvertToMPEGTS(segment.Data[:segment.InitLength]) {
 		r.mp4 = mp4stream.NewWriter(r.settings.Media)
 	}
 	switch r.hasWritten = true; {
