@@ -37,6 +37,11 @@ Otherwise only arrivals are left. No segment is uploaded before it ends, so the 
 
 Without dates, a restarted publisher cannot tell a rendition that is always a segment late from one whose numbers an outage has shifted: their playlists and arrivals are identical. It assumes the latter.
 
+## Order
+
+A publisher that resumes from a pause reads its queued files in any order. Ingest took them as they came, and repaired only one kind of overtaking: 112 of 200 seeds of `TestReorderedBacklogLosesNoSegment` lost a segment.
+Files now leave the catalog in their playlist's order, clear ones too, and wait up to 250 ms for a predecessor. No seed loses one.
+
 ## An outage or a missed keyframe
 
 Both give a multiple of the usual duration. **Wrong guess:** the outage's segment would be late. After a refused connection it is punctual. Carrying it gives players frames without their keyframe,

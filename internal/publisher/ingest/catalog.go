@@ -109,10 +109,11 @@ func evictOldest[V any](table map[string]V, maxCount int, getTime func(V) time.T
 
 func (c *catalog) addSegment(file upload) { c.pending = append(c.pending, file) }
 
-// takeSegments returns the pending segments that can now be parsed, in order of arrival,
+// takeSegments returns the pending segments that can now be parsed,
 // and an error for each one that it dropped. Those that remain have at most maxLength bytes.
 func (c *catalog) takeSegments(now time.Time, maxLength int) (ready []trackSegment, dropped []error) {
 	var waiting []upload
+	c.sortPending()
 	for _, file := range c.pending {
 		if segment, ok := c.resolveSegment(now, file); ok && now.Sub(file.arrivalTime) <= pendingTimeout {
 			// The wait for a playlist is not part of the encoder's silence.
@@ -128,6 +129,20 @@ func (c *catalog) takeSegments(now time.Time, maxLength int) (ready []trackSegme
 		c.pending = slices.Delete(c.pending, 0, 1)
 	}
 	return ready, dropped
+}
+
+// sortPending gives the files of each playlist its order. Uploads on separate connections overtake each other.
+func (c *catalog) sortPending() {
+	indexes := map[*playlistClock][]int{}
+	for index, file := range c.pending {
+		listed := c.listings[file.path]
+		for _, earlier := range indexes[listed.clock] {
+			if c.listings[c.pending[earlier].path].sequence > c.listings[c.pending[index].path].sequence {
+				c.pending[earlier], c.pending[index] = c.pending[index], c.pending[earlier]
+			}
+		}
+		indexes[listed.clock] = append(indexes[listed.clock], index)
+	}
 }
 
 func (c *catalog) measurePending() (length int) {
@@ -158,10 +173,14 @@ func (c *catalog) takeEncryptedInits() (inits []upload) {
 	return inits
 }
 
-// getReadyTime returns until when a listed file waits. Only the multivariant playlist says whether an opaque track has video, and
-// which language a track has. ffmpeg sends it after the first segments, and repeats it for a publisher that has missed it.
-func (c *catalog) getReadyTime(listed listing) time.Time {
+// getReadyTime returns until when a listed file waits for its predecessor or for the multivariant playlist. Only that says whether an opaque
+// track has video, and which language a track has. ffmpeg sends it after the first segments, and repeats it for a publisher that has missed it.
+func (c *catalog) getReadyTime(file upload) time.Time {
+	listed := c.listings[file.path]
 	clock := listed.clock
+	if clock != nil && clock.expectedSequence > 0 && listed.sequence > clock.expectedSequence {
+		return file.arrivalTime.Add(maxUploadSkew)
+	}
 	if clock == nil || clock.missedCount == 0 && !listed.isOpaque {
 		return time.Time{}
 	}
@@ -192,7 +211,7 @@ func (c *catalog) getDeadline(now time.Time) (time.Time, bool) {
 	}
 	deadline := c.pending[0].arrivalTime.Add(pendingTimeout + time.Millisecond)
 	for _, file := range c.pending {
-		if readyTime := c.getReadyTime(c.listings[file.path]); readyTime.After(now) && readyTime.Before(deadline) {
+		if readyTime := c.getReadyTime(file); readyTime.After(now) && readyTime.Before(deadline) {
 			deadline = readyTime
 		}
 	}
@@ -206,7 +225,7 @@ func (c *catalog) resolveSegment(now time.Time, file upload) (trackSegment, bool
 		segment.initSection = c.initSections[listed.initPath].body
 		ok = ok && segment.initSection != nil && !c.replacedInits[listed.initPath]
 	}
-	if !ok || listed.isUsed && listed.updateTime.Before(file.arrivalTime) || now.Before(c.getReadyTime(listed)) {
+	if !ok || listed.isUsed && listed.updateTime.Before(file.arrivalTime) || now.Before(c.getReadyTime(file)) {
 		return segment, false
 	}
 	c.alignClock(now, listed.track, listed.clock)
@@ -215,7 +234,7 @@ func (c *catalog) resolveSegment(now time.Time, file upload) (trackSegment, bool
 	if classifyFile(c.initSections[listed.initPath]) != kindInitSection {
 		segment.listing.initKeys = listed.initKeySet.formatTags(0, true)
 	}
-	listed.isUsed = true
+	listed.isUsed, listed.clock.expectedSequence = true, max(listed.clock.expectedSequence, listed.sequence+1)
 	c.listings[file.path] = listed
 	return segment, true
 }

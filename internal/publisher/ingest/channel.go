@@ -48,7 +48,7 @@ func newChannel(name string, options *Options, reporter *reporter, heldMemory *m
 	c.switcher = &switcher{assembler: c.assembler, catalog: c.catalog, runs: make(map[string][]*run), passed: make(map[string]passedTrack)}
 	reporter.addChannel(name)
 	if err := c.loadState(); err != nil {
-		reporter.reportError(name, fmt.Errorf("restart the encoder, because its saved headers are unreadable: %w", err))
+		reporter.reportError(name, fmt.Errorf("the saved headers are unreadable, so the encoder must repeat them or be restarted: %w", err))
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

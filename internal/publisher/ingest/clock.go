@@ -21,8 +21,10 @@ type playlistClock struct {
 	// time that the arrivals allow: no segment is uploaded before its end, so no delay can move it.
 	originTime time.Time
 	// end is the sum before the segment nextSequence, which follows the newest version.
-	end                   time.Duration
-	nextSequence          uint64
+	end          time.Duration
+	nextSequence uint64
+	// expectedSequence follows the segments that have left the catalog, or is 0.
+	expectedSequence      uint64
 	beginTime, updateTime time.Time
 }
 

@@ -137,6 +137,43 @@ func TestOpaqueSegmentsKeepTheirPositionsThroughFailedUploads(t *testing.T) {
 	}
 }
 
+// After a pause, a publisher reads the files in its queue of connections at once and in any order.
+func TestReorderedBacklogLosesNoSegment(t *testing.T) {
+	for seed := range uint64(50) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				source, random := newEncoder(t), rand.New(rand.NewPCG(seed, 0))
+				source.channel.reporter.logger = slog.New(slog.DiscardHandler)
+				source.putFile("master.m3u8", []byte(encryptedLadder))
+				var tracks []*timedTrack
+				for _, name := range []string{"audio", "low", "high"} {
+					tracks = append(tracks, newTimedTrack(name, time.Minute, 20+random.IntN(4)))
+				}
+				var queued []upload
+				pauseRound, pauseCount := random.IntN(4), 1+random.IntN(8)
+				for round := range 20 {
+					time.Sleep(2 * time.Second)
+					for _, track := range tracks {
+						queued = append(queued, track.cutSegment(time.Minute+time.Duration(round+1)*2*time.Second)...)
+					}
+					if round < pauseRound || round >= pauseRound+pauseCount {
+						random.Shuffle(len(queued), func(a, b int) { queued[a], queued[b] = queued[b], queued[a] })
+						source.putFiles(queued)
+						queued = nil
+					}
+				}
+				time.Sleep(maxLateness)
+				for _, starts := range source.checkPositions() {
+					if len(starts) != 20 {
+						t.Errorf("LOSS pause %d+%d %q", pauseRound, pauseCount, source.sink.formatTimeline())
+						break
+					}
+				}
+			})
+		})
+	}
+}
+
 func TestOpaqueRenditionThatIsAlwaysLateKeepsItsPosition(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		missedCount int
