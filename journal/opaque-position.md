@@ -44,8 +44,14 @@ Files now leave the catalog in their playlist's order, clear ones too, and wait 
 
 ## An outage or a missed keyframe
 
-Both give a multiple of the usual duration. **Wrong guess:** the outage's segment would be late. After a refused connection it is punctual. Carrying it gives players frames without their keyframe,
-and raises the target duration, so that viewers trail by 12 s. Any such segment is now gaps, which costs an encoder with regular keyframes 4 s if it omits one.
+Both give twice the usual duration. Carrying an outage gives players frames without their keyframe, and raises the target duration, so that viewers trail by 12 s.
+
+| Rule | Result |
+|---|---|
+| Gaps if it is the first or late (0427d1a) | **Wrong guess:** after one failed connection the segment is punctual. |
+| Always gaps (272c5e2) | An encoder that omits one keyframe loses 4 s of intact media. |
+| Gaps if it is the first or late, if another rendition has the cut, or if the audio lacks it too | Chosen. A punctual outage that no other track shows is still carried. Three or more times the usual duration, to the frame, needs no further evidence. |
+
 The usual duration is the median of the four listed before, because comparing with the previous segment missed the second of two outages.
 
 ## A publisher without the multivariant playlist

@@ -94,7 +94,7 @@ func (a *assembler) addText(now time.Time, segment *parsedSegment) {
 // addParts splits an overlong clip and aligns each part. A part that follows a missing keyframe becomes a gap.
 func (a *assembler) addParts(now time.Time, whole trackPart) (err error) {
 	missingFrames := whole.clip.ListMissingFrames()
-	isDamaged := len(missingFrames) > 0 || whole.isOpaque && a.aligner.spansOutage(whole)
+	isDamaged := len(missingFrames) > 0 || whole.hasFailedUpload && a.aligner.spansOutage(whole)
 	if !isDamaged || len(a.aligner.slots) == 0 {
 		whole.usualDuration = a.target.inferUsualDuration(whole, missingFrames)
 		a.aligner.targetDuration = a.target.addSegment(whole.start, whole.duration, whole.usualDuration)

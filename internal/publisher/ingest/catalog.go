@@ -229,6 +229,7 @@ func (c *catalog) resolveSegment(now time.Time, file upload) (trackSegment, bool
 		return segment, false
 	}
 	c.alignClock(now, listed.track, listed.clock)
+	segment.listing.hasFailedUpload = listed.isOpaque && c.hasFailedUpload(file.arrivalTime, listed)
 	segment.listing.keys = listed.keySet.formatTags(listed.sequence, segment.initSection != nil)
 	// Some packagers list a clear initialization section after the key.
 	if classifyFile(c.initSections[listed.initPath]) != kindInitSection {

@@ -1,6 +1,9 @@
 package ingest
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// maxUploadSkew, half of the shortest segment duration, is how much the arrivals of files with the same end can differ.
@@ -11,15 +14,15 @@ const (
 
 // playlistClock gives media times to the segments of one media playlist, over all its versions: the sum of the earlier
 // durations, plus one offset. The offset is exact if the playlist begins the stream or has had a clear segment.
-// Otherwise originTime relates it to the encoder's other playlists. See journal/opaque-position.md.
+// Otherwise its origin relates it to the encoder's other playlists. See journal/opaque-position.md.
 type playlistClock struct {
 	offset  time.Duration
 	isExact bool
 	// missedCount is the number of segments before the newest in the first version that has arrived.
 	missedCount int
-	// originTime is when the sum was 0, by the playlist's dates. Without dates it is the latest
+	// originDate is when the sum was 0 by the playlist's dates, or zero. originTime is the latest such
 	// time that the arrivals allow: no segment is uploaded before its end, so no delay can move it.
-	originTime time.Time
+	originDate, originTime time.Time
 	// end is the sum before the segment nextSequence, which follows the newest version.
 	end          time.Duration
 	nextSequence uint64
@@ -29,14 +32,14 @@ type playlistClock struct {
 }
 
 // getZeroTime returns the time of media time 0, which aligned playlists share.
-func (p *playlistClock) getZeroTime() time.Time { return p.originTime.Add(-p.offset) }
+func (p *playlistClock) getZeroTime() time.Time {
+	return cmp.Or(p.originDate, p.originTime).Add(-p.offset)
+}
 
 // recordVersion takes the last segment of a version that has arrived at now.
 func (p *playlistClock) recordVersion(now time.Time, last listedSegment) {
 	end := last.start + last.duration
-	if last.programTime.IsZero() {
-		p.originTime = p.originTime.Add(min(now.Sub(p.updateTime)/clockDriftDivisor, now.Add(-end).Sub(p.originTime)))
-	}
+	p.originTime = p.originTime.Add(min(now.Sub(p.updateTime)/clockDriftDivisor, now.Add(-end).Sub(p.originTime)))
 	if p.updateTime = now; end >= p.end {
 		p.end, p.nextSequence = end, last.sequence+1
 	}
@@ -59,9 +62,9 @@ func (c *catalog) findClock(now time.Time, track string, segments []listedSegmen
 			return clock, clock.end + time.Duration(missingCount)*last.usualDuration - first.start, false
 		}
 	}
-	clock = &playlistClock{isExact: beginsStream, missedCount: len(segments) - 1, originTime: now.Add(-last.start - last.duration), beginTime: now, updateTime: now}
-	if !last.programTime.IsZero() {
-		clock.originTime = last.programTime.Add(-last.start)
+	clock = &playlistClock{
+		isExact: beginsStream, missedCount: len(segments) - 1, beginTime: now, updateTime: now,
+		originDate: advanceTime(last.programTime, -last.start), originTime: now.Add(-last.start - last.duration),
 	}
 	delete(c.clocks, track)
 	tracks := c.findLadder(track)
@@ -93,4 +96,30 @@ func (c *catalog) measureLag(now time.Time, clock *playlistClock, isReference fu
 		return 0
 	}
 	return clock.getZeroTime().Sub(reference.getZeroTime())
+}
+
+// hasFailedUpload reports whether an upload has failed during a segment that lasts several usual durations. Its
+// own playlist looks the same if the encoder has omitted one keyframe, and the segment is then intact.
+func (c *catalog) hasFailedUpload(arrivalTime time.Time, listed listing) bool {
+	clock, margin := listed.clock, listed.usualDuration/2
+	multiple, end := listed.duration.Round(listed.usualDuration), listed.start+listed.duration
+	switch {
+	case margin <= 0 || multiple <= listed.usualDuration:
+		return false
+	case clock.expectedSequence == 0, arrivalTime.Sub(clock.originTime.Add(end)) > margin:
+		// The publisher was down, or the encoder has waited for a connection.
+		return true
+	case multiple > 2*listed.usualDuration && (listed.duration-multiple).Abs() < keyframeTolerance:
+		return true
+	}
+	tracks := c.findLadder(listed.track)
+	for _, other := range c.listings {
+		otherEnd := other.start + other.duration + other.clock.offset - clock.offset
+		hasOmittedCut := tracks.hasVariant(other.track) && otherEnd < end-margin
+		hasLongAudio := tracks.hasAudioTrack(other.track) && otherEnd-other.duration < end-margin && other.duration > getMaxDuration(max(other.usualDuration, listed.usualDuration))
+		if other.clock == c.clocks[other.track] && otherEnd > listed.start+margin && (hasOmittedCut || hasLongAudio) {
+			return true
+		}
+	}
+	return false
 }

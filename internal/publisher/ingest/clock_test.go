@@ -105,8 +105,10 @@ func simulateFFmpeg(target *encoder, random *rand.Rand) (intactStarts [2][]time.
 				outageCount = random.IntN(8)
 			}
 			if outageCount--; outageCount >= 0 {
-				// The connection is refused or times out.
-				time.Sleep(time.Duration(random.IntN(2)) * 2 * time.Second)
+				// The connection times out. Until the publisher runs, it can be refused at once instead.
+				if round > 10 || random.IntN(2) == 0 {
+					time.Sleep(2 * time.Second)
+				}
 				continue
 			}
 			if start := end - 2*time.Second; index > 0 && slices.Contains(track.boundaries, start) {
@@ -170,6 +172,27 @@ func TestReorderedBacklogLosesNoSegment(t *testing.T) {
 					}
 				}
 			})
+		})
+	}
+}
+
+func TestPunctualOpaqueSegmentOfDoubleDurationIsAnOutageOnlyIfAnotherTrackShowsIt(t *testing.T) {
+	for uncutTracks, expected := range map[string]string{"low high": "4xx", "high": "2x- 2x-", "audio low high": "2-- 2--"} {
+		synctest.Test(t, func(t *testing.T) {
+			source, tracks := newEncoder(t), []*timedTrack{newTimedTrack("audio", 0, 0), newTimedTrack("low", 0, 0), newTimedTrack("high", 0, 0)}
+			source.putFile("master.m3u8", []byte(encryptedLadder))
+			for end := 2 * time.Second; end <= 10*time.Second; end += 2 * time.Second {
+				time.Sleep(2 * time.Second)
+				for _, track := range tracks {
+					if end != 6*time.Second || !strings.Contains(uncutTracks, track.name) {
+						source.putFiles(track.cutSegment(end))
+					}
+				}
+			}
+			time.Sleep(time.Second)
+			if timeline := source.sink.formatTimeline(); timeline != "|2xx 2xx "+expected+" 2xx" {
+				t.Errorf("without a cut in %s, the timeline is %q, expected %q in it", uncutTracks, timeline, expected)
+			}
 		})
 	}
 }
@@ -289,8 +312,7 @@ func TestEncryptedSegmentThatSpansAnOutageBecomesGaps(t *testing.T) {
 	})
 }
 
-// After one failed upload, such a segment can be the first that arrives, punctual or late.
-func TestEncryptedSegmentOfDoubleDurationBecomesGaps(t *testing.T) {
+func TestEncryptedSegmentOfDoubleDurationIsAnOutageOnlyIfFirstOrLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source, track := newEncoder(t), opaqueTrack{name: "video"}
 		source.putFile("master.m3u8", []byte("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\nindex.m3u8\n"))
@@ -302,7 +324,7 @@ func TestEncryptedSegmentOfDoubleDurationBecomesGaps(t *testing.T) {
 			source.putFile("index.m3u8", playlist)
 		}
 		time.Sleep(time.Second)
-		if timeline, expected := source.sink.formatTimeline(), "|2- 2- 2x 2x 2- 2- 2x 2x 2- 2- 2x"; timeline != expected {
+		if timeline, expected := source.sink.formatTimeline(), "|2- 2- 2x 2x 4x 2x 2x 2- 2- 2x"; timeline != expected {
 			t.Errorf("timeline is %q, expected %q", timeline, expected)
 		}
 	})

@@ -74,6 +74,8 @@ type segmentTags struct {
 	keys, initKeys string
 	// isOpaque means that the segment is not read, because it or an earlier one of its playlist is encrypted as a whole.
 	isOpaque bool
+	// hasFailedUpload is the result of catalog.hasFailedUpload.
+	hasFailedUpload bool
 }
 
 // mediaPlaylist is a parsed media playlist.
