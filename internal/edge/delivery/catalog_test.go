@@ -76,3 +76,22 @@ func TestLateFetchLowersRenditionBeforeTheBufferIsUsed(t *testing.T) {
 		})
 	}
 }
+
+// A viewer leaves an edge that misses a probe and reports a late fetch.
+func TestFetchedSegmentThatWaitsForThePacerIsNotLate(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1e9, 10, smallLadder...)
+	s.addViewer(0, newFixedLink(20e6, 0))
+	s.runUntil(10 * time.Second)
+	s.channel.extraFetchDelays[2] = time.Second
+	for len(s.engine.fetchWaiters) == 0 && s.now < simulationStart+15*time.Second {
+		s.runUntil(s.now - simulationStart + time.Millisecond)
+	}
+	waiter := s.engine.fetchWaiters[0]
+	wasLate := s.engine.buildStatus(s.now, waiter).Late
+	s.shared.Pacer.Charge(s.now, 1.5e9/8)
+	s.runUntil(s.now - simulationStart + 1100*time.Millisecond)
+	if isLate := s.engine.buildStatus(s.now, waiter).Late; !wasLate || isLate {
+		t.Errorf("Late is %t during the fetch and %t after it, expected true and false", wasLate, isLate)
+	}
+}

@@ -46,10 +46,12 @@ func (e *Engine) buildStatus(now time.Duration, s *session) wire.Status {
 		status.Link = wire.Link{Rate: int64(s.controller.GetSustainedRate()), Loss: uint8(min(1000*s.controller.GetLoss(), math.MaxUint8))}
 	}
 	threshold := scaleDuration(newest.TargetDuration, lateThreshold)
+	// s.isFetching also lasts while the fetched segment waits for the pacer, which is no reason to leave the edge.
+	isFetching := s.isFetching && s.waitList == &e.fetchWaiters
 	status.Late = s.sendSequence > newest.Sequence && !newest.IsEnd && now-newest.SavedTime > newest.TargetDuration+threshold ||
-		s.isFetchLate(now) || s.isFetching && s.phase != phaseAdmitted
+		isFetching && (s.isFetchLate(now) || s.phase != phaseAdmitted)
 	switch delay := -status.NextSend; {
-	case s.isFetching:
+	case isFetching:
 		status.NextSend = overdueProbeInterval
 	case delay <= 0:
 	case s.hasOpenTransfer():
