@@ -181,6 +181,7 @@ func (r *distantRegion) startNodes(b *testing.B) {
 		r.StartHandlers(server.Name, func(env *node.Environment) {
 			if *peersFlag {
 				edge = testutil.RequireValue(relay.NewForEdge(env))
+				env.Handle(feed.SegmentsPath, feed.NewHandler(edge, prometheus.NewRegistry()), pki.RoleEdge)
 			} else {
 				edge = relay.NewOverShields(env)
 			}
