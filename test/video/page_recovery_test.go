@@ -2,7 +2,9 @@ package video_test
 
 import (
 	"fmt"
+	"net/http"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -82,32 +84,26 @@ func TestPageFollowsAChangeOfTheAudioTracks(t *testing.T) {
 	d := startDeploymentWithOptions(t, video.Options{EdgeCount: 1, EdgeCapacity: units.Gbps, MaxViewers: 100, OmitsEncoder: true})
 	b := d.newBroadcast(t, video.Channel)
 	common := "-re " + pictureInput + " " + toneInput + " " + x264Flags + " -g 50 -c:a aac -map 0 -map 1 " + pushFlags + " " + segmentFlags["fmp4"]
-	encoder := b.newFFmpeg(common, "-var_stream_map v:0,a:0 URL/%v/index.m3u8")
-	b.startProgram(encoder)
+	multiplexing := b.newFFmpeg(common, "-var_stream_map v:0,a:0 URL/%v/index.m3u8")
+	b.startProgram(multiplexing)
 	d.waitForFirstSegments(2)
 	pages := d.openPagePerTransport("", recordMargin)
 	for transport, page := range pages {
 		page.waitForTransport(transport)
 	}
-	defer func() {
-		trackCounts := map[uint32][]int{}
-		for _, entry := range d.listSavedEntries() {
-			trackCounts[entry.Discontinuity] = append(trackCounts[entry.Discontinuity], len(entry.Tracks))
+	testutil.RequireSuccess(t, multiplexing.Process.Kill())
+	// The first new entry then has no audio, and the pages join again before any server knows the new tracks.
+	b.insertProxy(func(request *http.Request, body []byte) []byte {
+		if strings.HasSuffix(request.URL.Path, "master.m3u8") {
+			time.Sleep(time.Second)
 		}
-		t.Logf("the saved entries have these track counts, by discontinuity: %v", trackCounts)
-	}()
-	// The first change makes hls.js fail. The second does not, so only the servers can report it.
-	arguments, streams := "", "v:0,agroup:a~a:0,agroup:a,language:es"
-	for index, language := range []string{"en", "fr"} {
-		testutil.RequireSuccess(t, encoder.Process.Kill())
-		arguments, streams = arguments+" -map 1", fmt.Sprintf("%s~a:%d,agroup:a,language:%s", streams, index+1, language)
-		encoder = b.newFFmpeg(common, arguments, "-var_stream_map", streams, "URL/%v/index.m3u8")
-		b.startProgram(encoder)
-		for _, page := range pages {
-			page.WaitUntil(fmt.Sprintf("player.listAudioTracks().length === %d && video.webkitAudioDecodedByteCount > 0", index+2))
-			page.waitUntilPlaying(0, 2)
-			page.expectTrue("longestSilenceMs < 5000")
-		}
+		return body
+	})
+	b.startProgram(b.newFFmpeg(common, "-map 1 -var_stream_map v:0,agroup:a~a:0,agroup:a,language:es~a:1,agroup:a,language:en URL/%v/index.m3u8"))
+	for _, page := range pages {
+		page.WaitUntil("player.listAudioTracks().length === 2 && video.webkitAudioDecodedByteCount > 0")
+		page.waitUntilPlaying(0, 2)
+		page.expectTrue("longestSilenceMs < 5000")
 	}
 }
 
