@@ -1,7 +1,7 @@
 import { decodeText, Transfer } from "./loader.js";
 import { checkTracks, findTrack, getFileName, listVariants, parseMediaPlaylist } from "./playlist.js";
 import { EdgeRoute } from "./route.js";
-import { chooseLiveStart, estimateReplayWindow, findPlayableStart, FORWARD_BUFFER_SEGMENTS, getBufferedSeconds, getLiveTarget, locatePosition } from "./timeline.js";
+import { chooseLiveStart, estimateReplayWindow, findPlayableStart, FORWARD_BUFFER_SEGMENTS, getBufferedSeconds, getLiveTarget, locatePosition, measureShift } from "./timeline.js";
 import { waitForRetry } from "./wait.js";
 
 /** @import { Reply } from "./loader.js" */
@@ -86,11 +86,8 @@ export class HLSSource {
       } else {
         const connectSeconds = placement.files.size > 0 ? undefined : route.connectMs / 1000;
         const liveStart = this.#isLive ? chooseLiveStart(timeline, this.#getAge(), connectSeconds) : 0;
-        const { fragment, ...start } = await this.#chooseStart(timeline, { audioTimeline, position: getPosition(), liveStart, isRetry });
-        if (hasLibrary) {
-          const audioURLs = audioTimeline ? findPlayableStart(audioTimeline, start.time).fragment.fileURLs : [];
-          [...fragment.fileURLs, ...audioURLs].forEach((url) => this.#prefetchFile(url));
-        }
+        const { fileURLs, ...start } = await this.#chooseStart(timeline, { audioTimeline, position: getPosition(), liveStart, isRetry });
+        (hasLibrary ? fileURLs : []).forEach((url) => this.#prefetchFile(url));
         placement.files.clear();
         const downloaded = Promise.all(Array.from(this.#firstFiles.values(), ({ reply }) => reply));
         return { url: placement.url, multivariant, timeline, downloaded, ...start };
@@ -118,13 +115,14 @@ export class HLSSource {
    * Live playback starts no earlier than position, and so repeats nothing. A retry also passes the
    * discontinuities that the failed engine may have buffered, because hls.js cannot play across a change of the tracks.
    * @param {ReturnType<typeof parseMediaPlaylist>} timeline
-   * @param {{audioTimeline?: Timeline, position?: Position, liveStart: number, isRetry: boolean}} request
+   * @param {{audioTimeline?: typeof timeline, position?: Position, liveStart: number, isRetry: boolean}} request
    */
   async #chooseStart(timeline, { audioTimeline, position, liveStart, isRetry }) {
     const requestedTime = position && Math.max(locatePosition(timeline, position), this.#isLive ? -Infinity : 0);
     const time = Math.max(liveStart, requestedTime ?? 0);
     const passed = timeline.fragments.filter(({ isDiscontinuous, start }) => isRetry && isDiscontinuous && start <= time + FORWARD_BUFFER_SEGMENTS * timeline.targetduration);
-    const earliestTime = Math.max(time, passed.pop()?.start ?? 0, audioTimeline ? findPlayableStart(audioTimeline, time).time : 0);
+    const audioShift = audioTimeline ? measureShift(timeline, audioTimeline, time) : 0;
+    const earliestTime = Math.max(time, passed.pop()?.start ?? 0, audioTimeline ? findPlayableStart(audioTimeline, time + audioShift).time - audioShift : 0);
     const [firstURL, ...otherURLs] = listVariants(this.#multivariant);
     let start = { ...findPlayableStart(timeline, earliestTime), variantURL: firstURL };
     // Another rendition may have a segment that the lowest lacks.
@@ -132,7 +130,8 @@ export class HLSSource {
       const other = start.time > earliestTime ? findPlayableStart((await this.#fetchTimeline(variantURL)) ?? timeline, earliestTime) : start;
       start = earliestTime <= other.time && other.time < start.time ? { ...other, variantURL } : start;
     }
-    return { ...start, skippedSeconds: start.time - (requestedTime ?? start.time) };
+    const audioURLs = audioTimeline ? findPlayableStart(audioTimeline, start.time + audioShift).fragment.fileURLs : [];
+    return { ...start, fileURLs: [...start.fragment.fileURLs, ...audioURLs], skippedSeconds: start.time - (requestedTime ?? start.time) };
   }
 
   /** @param {string} url */

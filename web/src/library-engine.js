@@ -3,7 +3,7 @@ import { explainKeyFailure, fetchKey, prepareKeyTags, requestFirstKey } from "./
 import { PlaybackError } from "./errors.js";
 import { decodeText, defineLoader } from "./loader.js";
 import { findTrack } from "./playlist.js";
-import { chooseSpeed, findGapEnd, FORWARD_BUFFER_SEGMENTS, getBufferedSeconds } from "./timeline.js";
+import { chooseSpeed, findGapEnd, findPlayableStart, FORWARD_BUFFER_SEGMENTS, getBufferedSeconds } from "./timeline.js";
 import { deriveController } from "./wait.js";
 
 /** @import Hls, { ErrorData, Fragment } from "hls.js" */
@@ -67,6 +67,7 @@ export function attachLibrary({ video, options, keyConfig }, library, signal) {
 export class LibraryEngine {
   #context;
   #playback;
+  #start;
   #hls;
   #cues;
   /** The time at the last tick, or of the engine's last seek. */
@@ -84,6 +85,7 @@ export class LibraryEngine {
   constructor(context, { playback, start }, { hls, files, Events, controller: { signal } }) {
     const { video, options, tracks } = context;
     this.#hls = hls;
+    this.#start = start;
     this.#context = context;
     this.#playback = playback;
     this.#cues = new CueQueue(context.dispatchEvent);
@@ -179,23 +181,25 @@ export class LibraryEngine {
     this.#playback.source.updateTracks?.();
   }
 
-  getPosition() {
+  /** Until hls.js has reached it, the picture counts as being at its start. */
+  #locatePicture() {
     const fragment = this.#playingFragment;
-    const sequence = fragment && this.#playback.source.describeSegment(Number(fragment.sn))?.sequence;
-    return fragment && sequence ? { sequence, offsetSeconds: this.#context.video.currentTime - fragment.start } : undefined;
+    return fragment ? { fragment, time: this.#context.video.currentTime } : findPlayableStart(this.#start.timeline, this.#start.time);
+  }
+
+  getPosition() {
+    const { fragment, time } = this.#locatePicture();
+    const sequence = this.#playback.source.describeSegment(Number(fragment.sn))?.sequence;
+    return sequence ? { sequence, offsetSeconds: time - fragment.start } : undefined;
   }
 
   getFigures() {
     const { source } = this.#playback;
-    const { levels, autoLevelCapping, latestLevelDetails: details } = this.#hls;
-    const { overdueSeconds = 0, ...figures } = { ...source.getFigures(details ?? undefined), maxBitrate: levels[autoLevelCapping]?.averageBitrate };
-    const fragment = this.#playingFragment;
-    if (!details || !fragment) {
-      return figures;
-    }
-    const { sequence, bitrate = levels[fragment.level]?.averageBitrate } = source.describeSegment(Number(fragment.sn)) ?? {};
-    const behindLiveSeconds = details.edge - this.#context.video.currentTime + overdueSeconds;
-    return { ...figures, sequence, bitrate, behindLiveSeconds };
+    const { levels, autoLevelCapping, currentLevel, latestLevelDetails } = this.#hls;
+    const [timeline, { fragment, time }] = [latestLevelDetails ?? this.#start.timeline, this.#locatePicture()];
+    const { overdueSeconds = 0, ...figures } = source.getFigures(timeline);
+    const { sequence, bitrate = levels[currentLevel]?.averageBitrate } = source.describeSegment(Number(fragment.sn)) ?? {};
+    return { ...figures, sequence, bitrate, maxBitrate: levels[autoLevelCapping]?.averageBitrate, behindLiveSeconds: timeline.edge - time + overdueSeconds };
   }
 
   /** Reacts to a seek that the engine has not made. The event "seeking" follows a change of currentTime only after other tasks. */

@@ -14,6 +14,7 @@ export class NativeEngine {
   #source;
   #start;
   #openTime = performance.now();
+  #isLive;
   /** @type {number | undefined} The element's time at the start position. */
   #firstTime;
 
@@ -27,6 +28,7 @@ export class NativeEngine {
     this.#context = context;
     this.#source = source;
     this.#start = start;
+    this.#isLive = isLive;
     video.addEventListener("error", () => handleFailure(new Error(video.error?.message)), { signal });
     signal.addEventListener("abort", () => {
       video.removeAttribute("src");
@@ -38,7 +40,9 @@ export class NativeEngine {
 
   /** Returns the picture's time on the timeline of the first playlist. In live playback, the browser has chosen an unknown start. */
   #getReplayTime() {
-    return this.#firstTime === undefined ? undefined : this.#start.time + this.#context.video.currentTime - this.#firstTime;
+    const { currentTime, played } = this.#context.video;
+    this.#firstTime ??= played.length > 0 ? played.start(0) : undefined;
+    return this.#isLive ? undefined : this.#start.time + currentTime - (this.#firstTime ?? currentTime);
   }
 
   getPosition() {
@@ -50,12 +54,5 @@ export class NativeEngine {
     const [time, { edge, live }] = [this.#getReplayTime(), this.#start.timeline];
     const livePoint = live ? edge + (performance.now() - this.#openTime) / 1000 : edge;
     return { behindLiveSeconds: time === undefined ? undefined : livePoint - time, replayWindowSeconds: this.#source.getFigures().replayWindowSeconds };
-  }
-
-  handleTick() {
-    const { played, src } = this.#context.video;
-    if (played.length > 0 && new URL(src).searchParams.has("replay")) {
-      this.#firstTime ??= played.start(0);
-    }
   }
 }

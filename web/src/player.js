@@ -4,7 +4,6 @@ import { HLSSource } from "./hls-source.js";
 import { attachLibrary, LibraryEngine, loadLibrary } from "./library-engine.js";
 import { NativeEngine } from "./native-engine.js";
 import { preconnect } from "./preconnect.js";
-import { findPlayableStart } from "./timeline.js";
 import { TokenCache } from "./tokens.js";
 import { TransportChoice } from "./transport-choice.js";
 import { ViewerSource } from "./viewer-source.js";
@@ -268,12 +267,8 @@ export class Player extends EventTarget {
     const attachment = this.#attachment ?? (library && attachLibrary(context, library, this.#lifetime.signal));
     const controller = attachment?.controller ?? deriveController(this.#lifetime.signal);
     const engine = attachment ? new LibraryEngine(context, { playback, start }, attachment) : new NativeEngine(context, { playback, start }, controller.signal);
-    [this.#shown, this.#attachment] = [{ engine, playback, controller }, undefined];
+    [this.#shown, this.#attachment, this.#request] = [{ engine, playback, controller }, undefined, undefined];
     this.#watchdog.renewTimeout();
-    if (!context.isLive) {
-      const { fragment } = findPlayableStart(start.timeline, start.time);
-      this.#request = { ...this.#request, position: { sequence: fragment.sn, offsetSeconds: start.time - fragment.start } };
-    }
     if (start.skippedSeconds > start.timeline.targetduration / 4) {
       context.reportNotice({ kind: "jump", seconds: start.skippedSeconds });
     }
@@ -340,10 +335,7 @@ export class Player extends EventTarget {
   }
 
   #handleTick() {
-    this.#shown?.engine.handleTick();
-    if (!this.#pending.hls && (this.#shown?.engine.getPosition() || this.#context.video.played.length > 0 && this.#shown?.engine instanceof NativeEngine)) {
-      this.#request = undefined;
-    }
+    this.#shown?.engine.handleTick?.();
     if (this.#isStarted && !this.#error) {
       this.#checkProgress();
     }

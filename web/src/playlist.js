@@ -91,6 +91,7 @@ export function parseMediaPlaylist(text, url) {
     edge += duration;
     return {
       sn: firstSequence + index, start, duration, gap: tags.includes("#EXT-X-GAP\n"), isDiscontinuous: tags.includes("#EXT-X-DISCONTINUITY\n"),
+      programDateTime: Date.parse(/DATE-TIME:(.*)/.exec(tags)?.[1] ?? ""),
       get fileURLs() {
         return fileURIs.map((fileURI) => new URL(fileURI, url).href);
       },

@@ -3,7 +3,7 @@
 /**
  * The part of a media playlist that these rules need. The names are those of LevelDetails in hls.js.
  * @typedef {object} Timeline
- * @property {{sn: number, start: number, duration: number, gap?: boolean}[]} fragments Not empty.
+ * @property {{sn: number, start: number, duration: number, gap?: boolean, programDateTime?: number | null}[]} fragments Not empty.
  * @property {number} edge The end of the newest segment.
  * @property {number} targetduration
  * @property {boolean} live False once the stream has ended.
@@ -61,6 +61,19 @@ export function findPlayableStart({ fragments }, time) {
 }
 
 /**
+ * Returns what to add to time to get the same instant on other. The playlists of two tracks drift apart at each restart of the encoder.
+ * @param {Timeline} timeline
+ * @param {Timeline} other
+ * @param {number} time
+ */
+export function measureShift(timeline, other, time) {
+  const { start, programDateTime } = timeline.fragments.find(({ start, duration }) => time < start + duration) ?? timeline.fragments[0];
+  const getDistance = (/** @type {Timeline["fragments"][number]} */ fragment) => (Number(programDateTime) - Number(fragment.programDateTime)) / 1000;
+  const nearest = other.fragments.reduce((a, b) => (Math.abs(getDistance(b)) < Math.abs(getDistance(a)) ? b : a));
+  return nearest.start + getDistance(nearest) - start || 0;
+}
+
+/**
  * Returns a time just after the gap that contains time, or 0 if one of timelines has media at time or the gap has no end yet.
  * @param {Pick<Timeline, "fragments">[]} timelines Alternatives, which may be outdated.
  * @param {number} time
@@ -110,7 +123,7 @@ export function getLiveTarget(timeline, ageSeconds, video) {
   const { fragments, edge, targetduration } = timeline;
   const time = getTargetTime(timeline, ageSeconds);
   const target = { time, slackSeconds: ((MAX_LAG_SEGMENTS - PEAK_LAG_SEGMENTS) / 2) * targetduration, speed: 1 };
-  // The next segment counts once it is due, because a busy edge releases its playlist up to one target duration later.
+  // The next segment counts once it is due, because a lossy link or a failover delays its playlist.
   const livePoint = ageSeconds < targetduration ? edge : edge + targetduration;
   if (livePoint - video.currentTime <= MAX_LAG_SEGMENTS * targetduration) {
     return target;

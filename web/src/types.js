@@ -122,7 +122,7 @@
  * @property {NonNullable<Status["transport"]>} transport
  * @property {() => Position | undefined} getPosition
  * @property {() => Partial<Status>} getFigures
- * @property {() => void} handleTick
+ * @property {() => void} [handleTick]
  */
 
 export {};

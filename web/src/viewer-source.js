@@ -1,5 +1,6 @@
 import { checkTracks, findTrack, listVariants, parseMediaPlaylist } from "./playlist.js";
 import { estimateReplayWindow, getBufferedSeconds, locatePosition } from "./timeline.js";
+import { getSharedTime } from "./workers/messages.js";
 
 /** @import { Condition, Context, Source, Start } from "./types.js" */
 /** @import { Playhead, SegmentEvent, ViewerEvent } from "./workers/messages.js" */
@@ -12,11 +13,6 @@ const KEPT_SEGMENT_COUNT = 6;
 const MIN_SLACK_SECONDS = 0.3;
 /** With no edge and less buffer than this, HLS gets its turn. */
 const MIN_BUFFER_SECONDS = 0.5;
-
-/** Returns the time in milliseconds on a clock that the page and its workers share. */
-function getSharedTime() {
-  return performance.timeOrigin + performance.now();
-}
 
 /**
  * ViewerSource runs the Go viewer as WebAssembly, and supplies the files that it has verified. The viewer and the edge decide on renditions, failover and lag.

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { findTrack, parseMediaPlaylist } from "../src/playlist.js";
-import { chooseLiveStart, chooseSpeed, findGapEnd, findPlayableStart, getLiveTarget, locatePosition } from "../src/timeline.js";
+import { chooseLiveStart, chooseSpeed, findGapEnd, findPlayableStart, getLiveTarget, locatePosition, measureShift } from "../src/timeline.js";
 import { createRandom } from "./environment.js";
 
 /** A negative duration is that of a gap. */
@@ -27,6 +27,13 @@ test("playback starts neither in a gap nor outside the playlist", () => {
 test("a gap ends with the first segment that any rendition has", () => {
   const timelines = [[2, -2, -2, 2, -2], [-2, -2, 2, -2, -2], [2]].map((durations) => createTimeline(1, durations));
   assert.deepEqual([-1, 1, 3, 5, 7, 9].map((time) => Math.round(findGapEnd(timelines, time))), [0, 0, 4, 0, 0, 0]);
+});
+
+test("a track that has drifted is aligned by the dates near the position", () => {
+  const [video, audio] = [[0, 2, 10, 12], [0, 10.5, 12.5]].map((seconds) => ({
+    fragments: seconds.map((second, index) => ({ start: 2 * index, duration: 2, programDateTime: 1000 * second })),
+  }));
+  assert.deepEqual([1, 7].map((time) => measureShift(video, audio, time)), [0, -2.5]);
 });
 
 test("a live start keeps the lag limit, and has half a segment before the next", () => {

@@ -43,4 +43,7 @@
  * @property {(time: number) => number} stopViewer
  */
 
-export {};
+/** Returns the time in milliseconds on the clock that the page and its workers share. */
+export function getSharedTime() {
+  return performance.timeOrigin + performance.now();
+}

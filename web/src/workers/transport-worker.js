@@ -63,7 +63,6 @@ class Session {
     const datagrams = /** @type {WebTransportDatagramDuplexStream & {createWritable?: () => WritableStream}} */ (this.#transport.datagrams);
     Object.assign(datagrams, { incomingHighWaterMark: MAX_BUFFERED_DATAGRAM_COUNT, incomingMaxBufferedDatagrams: MAX_BUFFERED_DATAGRAM_COUNT });
     await this.#transport.ready;
-    postMessage({ kind: "opened" });
     this.#writer = (datagrams.createWritable?.() ?? datagrams.writable).getWriter();
     this.#pendingDatagrams.splice(0).forEach((datagram) => this.sendDatagram(datagram));
     const reader = datagrams.readable.getReader();

@@ -1,5 +1,7 @@
 // This worker runs the Go viewer. The build prepends Go's wasm_exec.js, which defines the class Go.
 
+import { getSharedTime } from "./messages.js";
+
 /** @import { ViewerEvent, ViewerExports } from "./messages.js" */
 
 /** @type {(exported: ViewerExports) => void} */
@@ -12,10 +14,6 @@ let viewer;
 let transportPort;
 let timer = 0;
 let timerTime = Infinity;
-
-function getSharedTime() {
-  return performance.timeOrigin + performance.now();
-}
 
 /**
  * Most datagrams postpone the deadline. Letting the timer fire early is cheaper than resetting it for each.
