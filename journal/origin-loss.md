@@ -144,7 +144,7 @@ So the promise is as strong as it can be for shields: one that answers is enough
 At 0427d1a it reported "archived an intact disk". A lossy recovery gives up B, and A and C start a branch without segments. A restarts before it has synced that commit index.
 A second `--accept-loss` gives up C, and A adopts the longer log of B. C returns and archives its branch.
 
-A model that wrote neither the code nor the check judged the check wrong. Two branches were committed, so one disk has to be archived, and the operator had given up C's. The check allowed that only
+A model that wrote neither the code nor the check judged the check wrong, and a second one accepted the correction. Two branches were committed, so one disk has to be archived, and the operator had given up C's. The check allowed that only
 if a survivor had lost its disk. B's disk lacked committed entries, which is what "lost" means, and the fault injector already counted it so. The alternative, to wait, would turn a recovery of every segment into an outage.
 The check now allows the archive in that case. It still allows no lost segment there, and no archive after a command whose survivors were both current.
 
