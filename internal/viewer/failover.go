@@ -19,7 +19,7 @@ const (
 	overloadFactor = 3
 	// A ticket is requested at ticketMissCount, so that it is ready at failedMissCount. At least confirmingMissCount misses follow it.
 	ticketMissCount, failedMissCount, confirmingMissCount = 4, 9, 3
-	// overdueTimeout is how long after session.dueTime an edge that has missed a probe may still be fetching.
+	// overdueTimeout is how long after session.dueTime an edge that has missed a probe may say that it is late.
 	overdueTimeout = time.Second
 	// failedProbeInterval separates the probes of a failed edge, until another one admits the viewer.
 	failedProbeInterval = 500 * time.Millisecond
@@ -50,10 +50,10 @@ func (s *session) mayAnswerLate() bool {
 	return s.isOverloaded || s.lastReceiveTime < s.lateAnswerHoldTime
 }
 
-// recordAnswer notes a status, which answers every probe so far. A prompt one is progress, unless the edge still fetches a saved segment.
+// recordAnswer notes a status, which answers every probe so far. A prompt one is progress, unless the edge says that it is late with a saved segment.
 func (v *Viewer) recordAnswer(now time.Duration, status *wire.Status) {
 	s, isSourceLate := v.session, v.playhead.nextSequence > status.NewestSequence
-	isFetching := status.Late && !isSourceLate
+	isEdgeLate := status.Late && !isSourceLate
 	isPrompt := s.missCount == 0 || s.unansweredProbeTime == s.lastProbeTime
 	// An overloaded edge sheds load by itself.
 	isExcused := v.playhead.isPaused() || s.mayAnswerLate()
@@ -61,9 +61,9 @@ func (v *Viewer) recordAnswer(now time.Duration, status *wire.Status) {
 		s.dueTime = max(s.dueTime, s.nextSendTime)
 	}
 	switch s.silentMissCount = 0; {
-	case isExcused, isPrompt && !isFetching, v.isTicketReused(): // If steering is silent too, the link was at fault.
+	case isExcused, isPrompt && !isEdgeLate, v.isTicketReused(): // If steering is silent too, the link was at fault.
 		v.recordProgress(now)
-	case isFetching && s.missCount > 0 && now >= s.dueTime+overdueTimeout: // The probes stay unanswered.
+	case isEdgeLate && s.missCount > 0 && now >= s.dueTime+overdueTimeout: // The probes stay unanswered.
 	default:
 		s.unansweredProbeTime = NoDeadline
 	}

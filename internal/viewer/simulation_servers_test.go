@@ -125,6 +125,8 @@ type testEdge struct {
 	inputDelay   time.Duration
 	promptShare  float64
 	isFetchStuck bool
+	// runPeriod, unless 0, is the only period at which the edge gets a core.
+	runPeriod time.Duration
 	// lastAttach is the latest request for a session.
 	lastAttach wire.Attach
 
@@ -195,7 +197,19 @@ func (e *testEdge) handleDatagram(datagram []byte) {
 	e.advanceEngine()
 }
 
+// getRunTime returns when the edge handles what is due at dueTime.
+func (e *testEdge) getRunTime(dueTime time.Duration) time.Duration {
+	if e.runPeriod == 0 {
+		return dueTime
+	}
+	return (dueTime + e.runPeriod - 1).Truncate(e.runPeriod)
+}
+
 func (e *testEdge) advanceEngine() {
+	if runTime := e.getRunTime(e.now); runTime > e.now {
+		e.scheduleEvent(runTime, e.advanceEngine)
+		return
+	}
 	for e.engine.GetDeadline() <= e.now {
 		e.engine.Advance(e.now)
 	}

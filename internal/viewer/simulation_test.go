@@ -281,7 +281,7 @@ func (s *simulation) SendDatagram(to PeerID, datagram []byte) {
 		if edge.promptShare == 0 || s.random.Float64() >= edge.promptShare {
 			arrival += edge.inputDelay
 		}
-		s.scheduleEvent(arrival, func() { edge.handleDatagram(datagram) })
+		s.scheduleEvent(edge.getRunTime(arrival), func() { edge.handleDatagram(datagram) })
 	}
 }
 

@@ -92,6 +92,29 @@ func TestViewerLeavesEdgeThatOftenAnswersPromptlyAndSendsNothing(t *testing.T) {
 	}
 }
 
+// Such an edge answers most probes in time, but sends only its pacer's credit whenever it runs.
+func TestViewerLeavesEdgeThatSeldomGetsACore(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		s := newSimulation(t, seed)
+		s.start()
+		s.runFor(6*second + s.drawDuration(segmentDuration))
+		edge := s.edges[0]
+		// Other viewers take that credit.
+		for endTime := s.now + 15*second; s.now < endTime; s.runFor(edge.getRunTime(s.now) - s.now + 1) {
+			edge.runPeriod = 140*millisecond + s.drawDuration(60*millisecond)
+			s.scheduleEvent(edge.getRunTime(s.now)-1, func() {
+				edge.shared.Pacer.Charge(s.now, 15e6)
+				edge.engine.Advance(s.now)
+			})
+		}
+		if wait := s.measureLongestWait(); wait > resumeTimeout {
+			t.Errorf("seed %d: waited %s for a segment, expected at most %s", seed, wait, resumeTimeout)
+		}
+		s.finish()
+	}
+}
+
 func TestViewerLeavesLateEdgeThatReportsALateSource(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(t, 1)

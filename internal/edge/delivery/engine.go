@@ -49,6 +49,7 @@ type Engine struct {
 	guard         replayGuard
 	admittedCount uint64
 	shortTickEnd  time.Duration
+	starvation    starvationMeter
 	answerCredit  int
 	prefetchBatch []*session
 
@@ -117,10 +118,15 @@ func (e *Engine) Advance(now time.Duration) {
 	e.timers.expireSessions(now, &e.ready)
 	for range maxBurstsPerAdvance {
 		if len(e.ready) == 0 || e.shared.Pacer.GetSendTime() > now {
-			return
+			break
 		}
 		e.serveSession(now, e.ready[0].session)
 	}
+	var dueTime time.Duration
+	if len(e.ready) > 0 {
+		dueTime = max(now, e.shared.Pacer.GetSendTime()) + e.shared.Pacer.WakeInterval
+	}
+	e.starvation.recordStep(now, dueTime)
 }
 
 // GetDeadline returns when Advance is next due.

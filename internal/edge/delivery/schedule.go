@@ -158,6 +158,9 @@ func (s *session) predictStartTime(recent []*Segment) time.Duration {
 		return savedTime
 	}
 	dueTime := max(savedTime, s.getDeadline(s.sendSequence)-scaleDuration(s.segmentDuration, maxLead))
+	if s.isReplay { // Each replay has a phase of its own.
+		return dueTime
+	}
 	return max(dueTime, min(dueTime+s.startOffset, s.getLatestStartTime()))
 }
 

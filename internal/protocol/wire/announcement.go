@@ -22,7 +22,7 @@ type Status struct {
 	SendTime Timestamp
 	// NextSend is the time until the edge expects to start another transfer.
 	NextSend time.Duration
-	// Late says that the next segment is overdue at the edge.
+	// Late says that the next segment is overdue at the edge: it is not saved, not fetched, or the edge gets no CPU time to send it.
 	Late bool
 	// Move asks the viewer to attach elsewhere. The edge serves it until it closes the session.
 	// Rebalance asks it to do so only if steering names a better edge.
