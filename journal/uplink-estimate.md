@@ -64,3 +64,12 @@ No estimator can pass there, so the run with real TCP became a benchmark, with t
 
 A new, smaller narrowing that causes under 20% loss is found after 1 s instead of 0.4 s. Over 40 **simulated** seeds of the drop to 20%, the worst stall ratio is 0.0021
 against 0.0027. `BenchmarkCapacityDrop` has the same bitrates within 1%.
+
+## The 0.4 s again
+
+We expected that a clock without pauses would allow the earlier 0.4 s. It does not: the edge's own pauses are the smallest cause. With 0.4 s, a healthy **simulated** uplink was cut in 4 of 30 runs without any pause,
+5 with a paused edge, 11 with paused viewers and 16 with both. In those runs the uplink still delivered 69% or more of its capacity.
+
+So we also tried a cut as soon as the congested observations have together delivered 0.85 observations less than the estimate. That finds a drop to 50% in 0.4 s, and one to 70% in 0.6 s, as the earlier tests ask.
+It cut a healthy uplink in 3 of 400 simulated runs. In three pairs of `broadcast.yaml --scale viewers=0.15,nodes=0.3` on busy cores, it made 6 false cuts against 2.
+It also fails the present test that a delay of under a second causes no cut, which has the same input as the earlier ones. We kept the second.
