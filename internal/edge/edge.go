@@ -163,7 +163,7 @@ func (s *server) createWorkers(entry config.Node) error {
 		if err := sender.SetMethod(udp.SendMethod(s.env.GetConfig().Edge.SendMethod)); err != nil {
 			s.env.Logger.Warn("edge.send_method is not available; the worker copies each burst", "error", err)
 		}
-		s.workers = append(s.workers, newWorker(socket, s.tunnels.NewPort(socket, sender, index < workerCount), s.shared, &s.env.ViewerGate))
+		s.workers = append(s.workers, newWorker(socket, s.tunnels.NewPort(socket, sender, index < workerCount), s.shared))
 	}
 	return nil
 }

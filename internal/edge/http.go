@@ -5,7 +5,6 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,14 +36,13 @@ const (
 
 // httpsService serves HLS and tunnels on the viewer port. It implements hls.Edge.
 type httpsService struct {
-	env             *node.Environment
-	shared          *delivery.Shared
-	relay           *relay.Relay
-	listener        net.Listener
-	tunnels         *tunnels.Router
-	meter           *viewerhttp.Meter
-	handler         *hls.Handler
-	unadmittedQueue sync.Mutex
+	env      *node.Environment
+	shared   *delivery.Shared
+	relay    *relay.Relay
+	listener net.Listener
+	tunnels  *tunnels.Router
+	meter    *viewerhttp.Meter
+	handler  *hls.Handler
 	// hasDelayedRequest is cleared by the supervisor.
 	hasDelayedRequest atomic.Bool
 	peers             atomic.Pointer[peerNodes]
@@ -86,14 +84,15 @@ func (s *httpsService) serveViewers(ctx context.Context) error {
 	})
 }
 
-// waitAtGate puts the requests of admitted viewers ahead of all others while the edge has no room.
+// waitAtGate closes the connection of a viewer for which the edge has no CPU time, unless it asks for the manifest that can move it.
 func (s *httpsService) waitAtGate(request *http.Request) {
-	ticket, _, _ := strings.Cut(strings.TrimPrefix(request.URL.Path, hlsformat.PathPrefix), "/")
-	if gate := &s.env.ViewerGate; gate.IsClosed.Load() && !s.handler.IsAdmitted(ticket) {
-		s.unadmittedQueue.Lock()
-		defer s.unadmittedQueue.Unlock()
-		gate.Wait()
-	} else if gate.Wait() {
+	ticket, file, _ := strings.Cut(strings.TrimPrefix(request.URL.Path, hlsformat.PathPrefix), "/")
+	if s.env.ViewerGate.IsClosed.Load() && file != hlsformat.SteeringFileName && !s.handler.IsAdmitted(ticket) {
+		panic(http.ErrAbortHandler)
+	}
+	s.shared.QueuedRequestCount.Add(1)
+	defer s.shared.QueuedRequestCount.Add(-1)
+	if s.env.ViewerGate.Wait() {
 		s.hasDelayedRequest.Store(true)
 	}
 }

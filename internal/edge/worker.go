@@ -25,14 +25,11 @@ const (
 
 // worker runs one engine on one socket of the edge's group.
 type worker struct {
-	socket *udp.Socket
-	port   *tunnels.Port
-	engine *delivery.Engine
-	gate   *overload.Gate
-	epoch  time.Time
-	// wakeInterval is 0, or the only period at which the worker wakes while it has sessions.
-	wakeInterval time.Duration
-	yielder      overload.Yielder
+	socket  *udp.Socket
+	port    *tunnels.Port
+	engine  *delivery.Engine
+	shared  *delivery.Shared
+	yielder overload.Yielder
 	// sliceTime is the part of timeSlice that the worker has used.
 	sliceTime time.Duration
 	// busyTime is the nanoseconds spent in steps since the supervisor last took them.
@@ -46,8 +43,8 @@ type worker struct {
 	calls []func(*delivery.Engine, time.Duration)
 }
 
-func newWorker(socket *udp.Socket, port *tunnels.Port, shared *delivery.Shared, gate *overload.Gate) *worker {
-	return &worker{socket: socket, port: port, engine: delivery.NewEngine(shared, port), gate: gate, epoch: shared.Epoch, wakeInterval: shared.Pacer.WakeInterval}
+func newWorker(socket *udp.Socket, port *tunnels.Port, shared *delivery.Shared) *worker {
+	return &worker{socket: socket, port: port, engine: delivery.NewEngine(shared, port), shared: shared}
 }
 
 // postCall makes every worker pass its engine and the time to call.
@@ -69,25 +66,25 @@ func (w *worker) run(ctx context.Context) error {
 	for err == nil && ctx.Err() == nil {
 		err = w.runStep(receiver)
 	}
-	w.engine.EndAllSessions(time.Since(w.epoch), wire.RefusalUnavailable)
+	w.engine.EndAllSessions(time.Since(w.shared.Epoch), wire.RefusalUnavailable)
 	w.port.Flush()
 	return errors.Join(err, w.port.Close(), w.socket.Close())
 }
 
 // runStep handles the queued datagrams and a batch of bursts, then waits if nothing more is due.
 func (w *worker) runStep(receiver *udp.Receiver) error {
-	startTime := time.Since(w.epoch)
+	startTime := time.Since(w.shared.Epoch)
 	datagramCount, err := w.receiveDatagrams(receiver)
 	if err != nil {
 		return err
 	}
-	now := time.Since(w.epoch)
+	now := time.Since(w.shared.Epoch)
 	if w.hasCalls.Swap(false) {
 		w.runCalls(now)
 	}
 	w.engine.Advance(now)
 	w.port.Flush()
-	stepTime := time.Since(w.epoch) - startTime
+	stepTime := time.Since(w.shared.Epoch) - startTime
 	w.busyTime.Add(int64(stepTime))
 	deadline := w.engine.GetDeadline()
 	if deadline > now {
@@ -97,25 +94,26 @@ func (w *worker) runStep(receiver *udp.Receiver) error {
 	if deadline <= now || datagramCount >= maxDatagramsPerStep {
 		return nil
 	}
-	switch tickTime, hasTick := findNextTick(now, deadline, w.engine.GetTickInterval(now), w.wakeInterval, datagramCount > 1); {
+	switch tickTime, hasTick := findNextTick(now, deadline, w.engine.GetTickInterval(now), w.shared.Pacer.WakeInterval, datagramCount > 1); {
 	case hasTick:
-		return w.socket.Sleep(w.epoch.Add(tickTime))
+		return w.socket.Sleep(w.shared.Epoch.Add(tickTime))
 	case deadline == delivery.NoDeadline:
 		return w.port.Wait(time.Time{})
 	default:
-		return w.port.Wait(w.epoch.Add(deadline))
+		return w.port.Wait(w.shared.Epoch.Add(deadline))
 	}
 }
 
 // shareProcessor follows a step. On a saturated edge, queued HLS requests get as much time, because the gate passes only one per yield.
 func (w *worker) shareProcessor(stepTime time.Duration) {
 	w.sliceTime += stepTime
-	for startTime := time.Now(); w.sliceTime >= timeSlice || w.gate.IsClosed.Load() && w.gate.WaitingCount.Load() > 0 && time.Since(startTime) < stepTime; w.sliceTime = 0 {
+	for startTime := time.Now(); w.sliceTime >= timeSlice || w.shared.IsBehind.Load() && w.shared.QueuedRequestCount.Load() > 0 && time.Since(startTime) < stepTime; w.sliceTime = 0 {
 		w.yielder.YieldProcessor()
 	}
 }
 
 // findNextTick returns until when deadlines and datagrams collect, so that one wake-up serves many.
+// A wakeInterval other than 0 replaces tickInterval while the worker has sessions.
 // It returns false while they are rare enough for each to get its own. See journal/edge-send-path.md.
 func findNextTick(now, deadline, tickInterval, wakeInterval time.Duration, areDatagramsFrequent bool) (time.Duration, bool) {
 	if wakeInterval > 0 && deadline != delivery.NoDeadline {
@@ -147,7 +145,7 @@ func (w *worker) handleMessages(messages []udp.Message) int {
 		ids[index] = header.Session
 	}
 	w.engine.PrefetchSessions(ids[:len(messages)])
-	now := time.Since(w.epoch)
+	now := time.Since(w.shared.Epoch)
 	for index := range messages {
 		w.engine.HandleDatagram(now, messages[index].From, messages[index].Data)
 	}

@@ -30,7 +30,9 @@ type Shared struct {
 	IsLeaving atomic.Bool
 	// IsBehind is set while work queues for the CPU.
 	IsBehind atomic.Bool
-	Clock    admission.Clock
+	// QueuedRequestCount requests of admitted HLS viewers wait for a processor.
+	QueuedRequestCount atomic.Int64
+	Clock              admission.Clock
 	// utilization holds the bits of a float64.
 	utilization atomic.Uint64
 

@@ -40,8 +40,6 @@ type Gate struct {
 	// IsClosed makes Admit refuse everything.
 	IsClosed     atomic.Bool
 	RefusalCount atomic.Uint64
-	// WaitingCount callers are in Wait.
-	WaitingCount atomic.Int64
 
 	// mutex is the queue. It passes to its waiters in order once one has waited for a millisecond.
 	mutex   sync.Mutex
@@ -68,8 +66,6 @@ func (g *Gate) Admit(arrivalTime time.Time) bool {
 // of such requests would be runnable at once, and delay each step of the node's own work by seconds.
 func (g *Gate) Wait() (isDelayed bool) {
 	arrivalTime := time.Now()
-	g.WaitingCount.Add(1)
-	defer g.WaitingCount.Add(-1)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.yielder.YieldProcessor()
