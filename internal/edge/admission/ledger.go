@@ -37,26 +37,14 @@ const (
 	maxBacklogSegments = 0.5
 )
 
-// Reservation is one viewer's entry in a Ledger.
-type Reservation struct {
-	floor, demand, grant float64
-	// priorityEndTime is the Ledger's time until which rank counts as 0.
-	priorityEndTime time.Duration
-	// rank, in [0, 1), orders viewers for the remainder that raises some of them one step.
-	rank                   float32
-	rendition              uint8
-	transport              Transport
-	isMeasured, isReleased bool
-}
-
 // GetGrant returns the wire rate of the viewer's current rendition.
-func (r *Reservation) GetGrant() float64 { return r.grant }
+func (s *Session) GetGrant() float64 { return s.grant }
 
 // GetRendition returns the result of the latest Grant.
-func (r *Reservation) GetRendition() int { return int(r.rendition) }
+func (s *Session) GetRendition() int { return int(s.rendition) }
 
 // IsLimited reports whether the edge's capacity holds the viewer below the rendition that its link carries.
-func (r *Reservation) IsLimited() bool { return r.isMeasured && r.grant < r.demand }
+func (s *Session) IsLimited() bool { return s.isMeasured && s.grant < s.demand }
 
 // Request describes a viewer that asks for admission.
 type Request struct {
@@ -125,7 +113,7 @@ func NewLedger(capacity float64, maxViewers int) *Ledger {
 	return ledger
 }
 
-// SetLimits changes the cap. Viewers that no longer fit keep their reservations; see GetExcess.
+// SetLimits changes the cap. Viewers that no longer fit keep their sessions; see GetExcess.
 func (l *Ledger) SetLimits(capacity float64, maxViewers int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -172,47 +160,28 @@ func (l *Ledger) isBacklogged(request *Request) bool {
 	return request.SegmentDuration > 0 && l.backlogBits > maxBacklogSegments*request.SegmentDuration.Seconds()*l.load.Capacity
 }
 
-func (l *Ledger) reserveFloor(request *Request) Reservation {
-	l.backlogBits += joinBufferSegments * request.SegmentDuration.Seconds() * request.Floor
-	// Multiples of the golden ratio are spread more evenly over [0, 1) than random draws.
-	l.admittedCount++
-	_, rank := math.Modf(float64(l.admittedCount) * math.Phi)
-	reservation := Reservation{
-		floor: request.Floor, demand: max(request.Demand, request.Floor), grant: request.Floor, rank: float32(rank), transport: request.Transport,
-	}
-	if request.IsRebalanced {
-		reservation.priorityEndTime = l.elapsedTime + rebalancedPriorityTime
-	}
-	l.accountReservation(&reservation, 1)
-	return reservation
-}
-
-func (l *Ledger) releaseReservation(reservation *Reservation) {
-	l.accountReservation(reservation, -1)
-	reservation.isReleased = true
-	l.load.DepartureCount++
-}
-
 // Grant returns the index of the highest rendition that the viewer may receive
 // next. wireRates is ascending and not empty, includes the viewer's repair, and
 // ends at the highest rendition that its link carries.
-func (l *Ledger) Grant(reservation *Reservation, wireRates []float64) int {
+func (l *Ledger) Grant(s *Session, wireRates []float64) int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if reservation.isReleased {
+	if s.isReleased {
 		return 0
 	}
-	l.accountReservation(reservation, -1)
-	previousRendition := int(reservation.rendition)
-	reservation.floor, reservation.demand, reservation.isMeasured = wireRates[0], wireRates[len(wireRates)-1], true
+	l.accountSession(s, -1)
+	previousRendition := int(s.rendition)
+	s.floor, s.demand, s.isMeasured = wireRates[0], wireRates[len(wireRates)-1], true
 
 	budget := grantFraction*l.load.Capacity - l.backlogBits/backlogClearTime.Seconds()
 	rendition := len(wireRates) - 1
-	if l.load.Demand+reservation.demand > budget {
-		extraBudget := budget - l.load.Floor - reservation.floor
-		share := reservation.floor + l.extraDemands.computeFairShare(extraBudget, reservation.demand-reservation.floor)
-		rank := float64(reservation.rank)
-		if l.elapsedTime < reservation.priorityEndTime {
+	if l.load.Demand+s.demand > budget {
+		extraBudget := budget - l.load.Floor - s.floor
+		share := s.floor + l.extraDemands.computeFairShare(extraBudget, s.demand-s.floor)
+		// The rank orders viewers for the remainder that raises some of them one step.
+		// Multiples of the golden ratio are spread more evenly over [0, 1) than random draws.
+		_, rank := math.Modf(float64(s.admissionNumber) * math.Phi)
+		if s.IsRebalanced && l.elapsedTime < s.admissionTime+rebalancedPriorityTime {
 			rank = 0
 		}
 		rendition = roundShare(share, wireRates, rank, previousRendition)
@@ -221,8 +190,8 @@ func (l *Ledger) Grant(reservation *Reservation, wireRates []float64) int {
 			rendition--
 		}
 	}
-	reservation.grant, reservation.rendition = wireRates[rendition], uint8(rendition)
-	l.accountReservation(reservation, 1)
+	s.grant, s.rendition = wireRates[rendition], uint8(rendition)
+	l.accountSession(s, 1)
 	return rendition
 }
 
@@ -266,19 +235,19 @@ func (l *Ledger) GetExcess() float64 {
 	return 1 - min(1, load.Capacity/load.Floor, float64(load.MaxViewers)/float64(load.ViewerCount))
 }
 
-// accountReservation adds reservation to the totals if sign is 1, and removes it if sign is -1.
-func (l *Ledger) accountReservation(reservation *Reservation, sign int) {
+// accountSession adds s to the totals if sign is 1, and removes it if sign is -1.
+func (l *Ledger) accountSession(s *Session, sign int) {
 	// Whole numbers keep the sums exact, so they return to zero with the last viewer.
 	factor := float64(sign)
-	floor, demand := math.Round(reservation.floor), math.Round(reservation.demand)
+	floor, demand := math.Round(s.floor), math.Round(s.demand)
 	l.load.ViewerCount += sign
-	l.load.RenditionViewerCounts[reservation.rendition] += sign
+	l.load.RenditionViewerCounts[s.rendition] += sign
 	l.load.Floor += factor * floor
 	l.load.Demand += factor * demand
-	l.load.Granted += factor * math.Round(reservation.grant)
-	l.load.TransportViewerCounts[reservation.transport] += sign
-	l.load.TransportGranted[reservation.transport] += factor * math.Round(reservation.grant)
-	if reservation.isMeasured {
+	l.load.Granted += factor * math.Round(s.grant)
+	l.load.TransportViewerCounts[s.Transport] += sign
+	l.load.TransportGranted[s.Transport] += factor * math.Round(s.grant)
+	if s.isMeasured {
 		l.measuredCount += sign
 		l.measuredDemand += factor * demand
 	}

@@ -88,7 +88,7 @@ func TestGrantsAreMaxMinFairAndFillTheBudget(t *testing.T) {
 				if index < slowCount {
 					rates = wireRates[:2]
 				}
-				ledger.Grant(&sessions[index].Reservation, rates)
+				ledger.Grant(sessions[index], rates)
 			}
 		}
 		lowest, highest := len(wireRates), 0
@@ -140,7 +140,7 @@ func TestSurgeDoesNotLowerAViewerThatWasJustRebalanced(t *testing.T) {
 	rebalanced := admitViewers(ledger, 10, move)
 	countLowered := func(sessions []*Session) (loweredCount int) {
 		for _, s := range sessions {
-			if ledger.Grant(&s.Reservation, wireRates) < 4 {
+			if ledger.Grant(s, wireRates) < 4 {
 				loweredCount++
 			}
 		}

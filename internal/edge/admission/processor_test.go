@@ -38,7 +38,7 @@ func (m *modelEdge) runFor(duration time.Duration, joinCount int) {
 		}
 		for index := step % 10; index < len(m.sessions); index += 10 {
 			if session := m.sessions[index]; session.GetEviction() == 0 {
-				m.ledger.Grant(&session.Reservation, m.wireRates)
+				m.ledger.Grant(session, m.wireRates)
 			}
 		}
 		load, utilization := m.ledger.GetLoad(), m.getUtilization()

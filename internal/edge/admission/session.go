@@ -70,13 +70,17 @@ func NewViewer(ticket *auth.Ticket, transport Transport) Viewer {
 // The Ledger owns its slot and its rates, and may take them from any goroutine. A transport owns all other state
 // of the viewer, and must not assume that a Load includes the session.
 type Session struct {
-	Reservation
 	Viewer
 	IsReplay bool
 	// IsLinkBusy is set by the transport while the viewer's rendition, or the next higher one, takes most of its link, or is the highest of a lossy link.
 	IsLinkBusy atomic.Bool
 
-	// The Ledger's mutex guards the next five fields.
+	// The Ledger's mutex guards the fields of this group.
+	floor, demand, grant   float64
+	rendition              uint8
+	isMeasured, isReleased bool
+	// admissionTime is a value of the Ledger's elapsedTime.
+	admissionTime   time.Duration
 	admissionNumber uint64
 	index           int
 	subjectEntry    owners.Entry[*Session]
@@ -131,8 +135,13 @@ func (l *Ledger) Open(request Request) *Session {
 		}
 		l.evictSession(yielding, wire.RefusalFull)
 	}
-	s := &Session{Reservation: l.reserveFloor(&request), Viewer: request.Viewer, IsReplay: request.Replay, index: len(l.sessions)}
-	s.admissionNumber = l.admittedCount
+	l.backlogBits += joinBufferSegments * request.SegmentDuration.Seconds() * request.Floor
+	l.admittedCount++
+	s := &Session{
+		Viewer: request.Viewer, IsReplay: request.Replay, floor: request.Floor, demand: max(request.Demand, request.Floor), grant: request.Floor,
+		admissionNumber: l.admittedCount, admissionTime: l.elapsedTime, index: len(l.sessions),
+	}
+	l.accountSession(s, 1)
 	s.subjectEntry = l.subjects.Add(s.Subject, s)
 	l.sessions = append(l.sessions, s)
 	return s
@@ -192,7 +201,9 @@ func (l *Ledger) closeSession(s *Session) {
 		return
 	}
 	l.setPaused(s, false)
-	l.releaseReservation(&s.Reservation)
+	l.accountSession(s, -1)
+	s.isReleased = true
+	l.load.DepartureCount++
 	l.subjects.Remove(s.subjectEntry)
 	lastIndex := len(l.sessions) - 1
 	last := l.sessions[lastIndex]

@@ -50,7 +50,7 @@ func TestTokenWithoutASubjectProtectsOnlySessionsThatHavePlayed(t *testing.T) {
 	ledger := NewLedger(1e12, 1000)
 	held := openSessions(ledger, 100, repeatSubject("token:1"))
 	for _, s := range held[:30] {
-		ledger.Grant(&s.Reservation, wireRates)
+		ledger.Grant(s, wireRates)
 	}
 	if others := openSessions(ledger, 1000, strconv.Itoa); len(others) != 970 || countEvicted(held[:30]) != 0 {
 		t.Errorf("%d others admitted and %d playing sessions evicted, expected 970 and 0", len(others), countEvicted(held[:30]))
@@ -104,7 +104,7 @@ func TestEvictionOrderIgnoresTheTransport(t *testing.T) {
 		t.Errorf("%d of the 5 expected sessions are evicted, and %d remain", countEvicted(evicted), ledger.GetLoad().ViewerCount)
 	}
 	for _, s := range slices.Concat(evicted, shared, others) {
-		ledger.Grant(&s.Reservation, wireRates)
+		ledger.Grant(s, wireRates)
 		ledger.Close(s)
 	}
 	if load := ledger.GetLoad(); load.ViewerCount != 0 || load.Granted != 0 || load.DepartureCount != 20 {

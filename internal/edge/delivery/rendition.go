@@ -100,7 +100,7 @@ func (e *Engine) requestGrant(s *session, segment *Segment) (rendition int, next
 	var buffer [media.MaxRenditionCount]float64
 	wireRates := e.listLinkRates(s, segment, buffer[:0])
 	s.linkRendition = uint8(len(wireRates) - 1)
-	rendition = e.shared.Ledger.Grant(&s.admission.Reservation, wireRates)
+	rendition = e.shared.Ledger.Grant(s.admission, wireRates)
 	// The rendition can rise between the request to move and the move.
 	raisedWireRate := e.computeWireRate(segment, min(rendition+1, len(segment.Renditions)-1), s.controller.GetLoss())
 	fillsRadioLink := s.controller.GetLoss() > radioLoss && rendition == int(s.linkRendition)

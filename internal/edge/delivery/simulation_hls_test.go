@@ -50,7 +50,7 @@ func (v *hlsViewer) requestSegment(dueTime time.Duration) {
 	for _, bitrate := range v.channel.bitrates {
 		wireRates = append(wireRates, tcpOverheadFactor*float64(bitrate))
 	}
-	wireRate, load := wireRates[v.shared.Ledger.Grant(&v.session.Reservation, wireRates)], v.shared.Ledger.GetLoad()
+	wireRate, load := wireRates[v.shared.Ledger.Grant(v.session, wireRates)], v.shared.Ledger.GetLoad()
 	v.pacer.SetCapacity(load.Capacity * load.TransportGranted[admission.TransportHLS] / load.Granted)
 	v.writePackets(int(wireRate*testSegmentDuration.Seconds()/8/tcpPacketLength), dueTime+testSegmentDuration)
 }

@@ -58,7 +58,7 @@ func openSessions(ledger *admission.Ledger, count int, viewer admission.Viewer) 
 		}
 	}
 	for _, s := range sessions {
-		ledger.Grant(&s.Reservation, []float64{1e5, 1e7})
+		ledger.Grant(s, []float64{1e5, 1e7})
 	}
 	return sessions
 }
@@ -82,7 +82,7 @@ func TestOverloadedEdgeAsksOnlyItsExcessToMove(t *testing.T) {
 		}
 		leaving = slices.DeleteFunc(slices.Clone(sessions), func(s *admission.Session) bool { return !s.TakeMoveRequest() })
 		for _, s := range sessions {
-			ledger.Grant(&s.Reservation, []float64{1e5, 1e7})
+			ledger.Grant(s, []float64{1e5, 1e7})
 		}
 	}
 	if viewerCount := ledger.GetLoad().ViewerCount; viewerCount < 90 || viewerCount > 95 || requestedCount != 150-viewerCount {

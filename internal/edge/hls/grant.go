@@ -28,7 +28,7 @@ func (s *session) renewGrant(entry *media.Entry, variantIndex int) (shareIndex i
 	for index := range hlsformat.ClampRenditionIndex(entry, max(s.playlistIndex, s.segmentIndex)) + 1 {
 		wireRates = append(wireRates, getWireRate(entry, index))
 	}
-	shareIndex = ledger.Grant(&s.admission.Reservation, wireRates)
+	shareIndex = ledger.Grant(s.admission, wireRates)
 	s.grantedIndex = shareIndex
 	neededIndex := hlsformat.ClampRenditionIndex(entry, variantIndex)
 	if s.canSubstitute {
@@ -43,7 +43,7 @@ func (s *session) renewGrant(entry *media.Entry, variantIndex int) (shareIndex i
 			for index := range neededIndex {
 				wireRates[index] = wireRates[neededIndex]
 			}
-			s.grantedIndex = max(neededIndex, ledger.Grant(&s.admission.Reservation, wireRates))
+			s.grantedIndex = max(neededIndex, ledger.Grant(s.admission, wireRates))
 		}
 	}
 	return shareIndex, shareIndex < len(wireRates)-1

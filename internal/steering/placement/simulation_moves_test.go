@@ -55,7 +55,7 @@ func (e *simulatedEdge) resetLedger() {
 
 func (v *simulatedViewer) grantRendition() {
 	wireRates := []float64{floorRate, 1 * megabit, 2.5 * megabit, 5 * megabit, 8 * megabit}
-	v.edge.ledger.Grant(&v.session.Reservation, wireRates[:slices.Index(wireRates, float64(v.demand))+1])
+	v.edge.ledger.Grant(v.session, wireRates[:slices.Index(wireRates, float64(v.demand))+1])
 }
 
 func (s *simulation) handleReply(edge *simulatedEdge, report *loadreport.Report, reply loadreport.Reply) {
