@@ -1,10 +1,11 @@
 import { decodeText, Transfer } from "./loader.js";
 import { checkTracks, findTrack, getFileName, listVariants, parseMediaPlaylist } from "./playlist.js";
 import { EdgeRoute } from "./route.js";
-import { chooseLiveStart, estimateReplayWindow, findPlayableStart, FORWARD_BUFFER_SEGMENTS, getBufferedSeconds, getLiveTarget, locatePosition, measureShift } from "./timeline.js";
+import { chooseLiveStart, convertTime, estimateReplayWindow, findGapEnd, findPlayableStart, FORWARD_BUFFER_SEGMENTS, getBufferedSeconds, getLiveTarget, locatePosition } from "./timeline.js";
 import { waitForRetry } from "./wait.js";
 
 /** @import { Reply } from "./loader.js" */
+/** @import { MediaPlaylist } from "./playlist.js" */
 /** @import { Position, Timeline } from "./timeline.js" */
 /** @import { Condition, Context, Source } from "./types.js" */
 
@@ -75,7 +76,7 @@ export class HLSSource {
       const [timeline, audioTimeline] = await Promise.all(urls.filter(Boolean).map((url) => this.#fetchTimeline(url)));
       [this.#timeline, route.targetSeconds] = [timeline, timeline?.targetduration ?? route.targetSeconds];
       const hadEnded = this.#condition === "ended" || this.#condition === "not_started";
-      this.#condition = this.#findObstacle(timeline, hasLibrary);
+      this.#condition = this.#findObstacle(timeline, audioTimeline, hasLibrary);
       // The join's playlists are current only once.
       urls.forEach((url) => placement.files.delete(getFileName(url)));
       if (!timeline || this.#condition) {
@@ -99,39 +100,54 @@ export class HLSSource {
    * Live playback never begins with the last seconds of a finished stream, which give away the result.
    * A browser's native HLS cannot start at a position, so it would also repeat those of a late one.
    * @param {Timeline | undefined} timeline
+   * @param {Timeline | undefined} audioTimeline
    * @param {boolean} hasLibrary
    * @returns {Condition | undefined}
    */
-  #findObstacle(timeline, hasLibrary) {
+  #findObstacle(timeline, audioTimeline, hasLibrary) {
     if (!timeline) {
       return "not_started";
     } else if (this.#isLive && !timeline.live) {
       return "ended";
     }
-    return this.#isLive && !hasLibrary && this.#isLate() ? "late" : undefined;
+    return this.#isLive && (hasLibrary ? audioTimeline?.fragments.slice(-1)[0].gap : this.#isLate()) ? "late" : undefined;
   }
 
   /**
    * Live playback starts no earlier than position, and so repeats nothing. A retry also passes the
    * discontinuities that the failed engine may have buffered, because hls.js cannot play across a change of the tracks.
-   * @param {ReturnType<typeof parseMediaPlaylist>} timeline
-   * @param {{audioTimeline?: typeof timeline, position?: Position, liveStart: number, isRetry: boolean}} request
+   * @param {MediaPlaylist} timeline
+   * @param {{audioTimeline?: MediaPlaylist, position?: Position, liveStart: number, isRetry: boolean}} request
    */
   async #chooseStart(timeline, { audioTimeline, position, liveStart, isRetry }) {
     const requestedTime = position && Math.max(locatePosition(timeline, position), this.#isLive ? -Infinity : 0);
     const time = Math.max(liveStart, requestedTime ?? 0);
     const passed = timeline.fragments.filter(({ isDiscontinuous, start }) => isRetry && isDiscontinuous && start <= time + FORWARD_BUFFER_SEGMENTS * timeline.targetduration);
-    const audioShift = audioTimeline ? measureShift(timeline, audioTimeline, time) : 0;
-    const earliestTime = Math.max(time, passed.pop()?.start ?? 0, audioTimeline ? findPlayableStart(audioTimeline, time + audioShift).time - audioShift : 0);
+    const start = await this.#findMedia(timeline, audioTimeline, Math.max(time, passed.pop()?.start ?? 0));
+    return { ...start, skippedSeconds: start.time - (requestedTime ?? start.time) };
+  }
+
+  /**
+   * Returns the first start from time on that has a picture and sound. hls.js hangs if its first segment is a gap.
+   * @param {MediaPlaylist} timeline
+   * @param {MediaPlaylist | undefined} audioTimeline
+   * @param {number} time
+   * @returns {Promise<{time: number, variantURL: string, fileURLs: string[]}>}
+   */
+  async #findMedia(timeline, audioTimeline, time) {
     const [firstURL, ...otherURLs] = listVariants(this.#multivariant);
-    let start = { ...findPlayableStart(timeline, earliestTime), variantURL: firstURL };
+    let start = { ...findPlayableStart(timeline, time), variantURL: firstURL };
     // Another rendition may have a segment that the lowest lacks.
     for (const variantURL of this.#isLive ? [] : otherURLs) {
-      const other = start.time > earliestTime ? findPlayableStart((await this.#fetchTimeline(variantURL)) ?? timeline, earliestTime) : start;
-      start = earliestTime <= other.time && other.time < start.time ? { ...other, variantURL } : start;
+      const other = start.time > time ? findPlayableStart((await this.#fetchTimeline(variantURL)) ?? timeline, time) : start;
+      start = time <= other.time && other.time < start.time ? { ...other, variantURL } : start;
     }
-    const audioURLs = audioTimeline ? findPlayableStart(audioTimeline, start.time + audioShift).fragment.fileURLs : [];
-    return { ...start, fileURLs: [...start.fragment.fileURLs, ...audioURLs], skippedSeconds: start.time - (requestedTime ?? start.time) };
+    const audioTime = audioTimeline ? convertTime(timeline, audioTimeline, start.time) : 0;
+    const soundTime = start.time + (audioTimeline ? findGapEnd([audioTimeline], audioTime) - audioTime : 0);
+    if (soundTime > Math.max(time, start.time)) {
+      return this.#findMedia(timeline, audioTimeline, soundTime);
+    }
+    return { ...start, fileURLs: [...start.fragment.fileURLs, ...(audioTimeline ? findPlayableStart(audioTimeline, audioTime).fragment.fileURLs : [])] };
   }
 
   /** @param {string} url */

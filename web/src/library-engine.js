@@ -223,9 +223,10 @@ export class LibraryEngine {
   /** @param {number} time */
   #jumpTo(time) {
     const { video, reportNotice } = this.#context;
+    const seconds = Number((time - (video.currentTime || this.#expectedTime)).toFixed(2));
     // hls.js extends the duration after the playlist, and the browser would clamp a seek beyond it.
-    if (time <= video.duration) {
-      reportNotice({ kind: "jump", seconds: time - (video.currentTime || this.#expectedTime) });
+    if (time <= video.duration && seconds > 0) {
+      reportNotice({ kind: "jump", seconds });
       video.currentTime = this.#expectedTime = time;
     }
   }
@@ -234,7 +235,9 @@ export class LibraryEngine {
   #passGap() {
     const { levels, audioTracks, audioTrack } = this.#hls;
     const time = (this.#context.video.currentTime || this.#expectedTime) + HOLE_SECONDS;
-    const gapEnd = Math.max(...[levels, [audioTracks[audioTrack]]].map((streams) => findGapEnd(streams.flatMap((stream) => stream?.details ?? []), time)));
+    // hls.js has the other renditions' playlists only once it has given up on a segment.
+    const variants = this.#lastSkippedSequence >= Number(this.#locatePicture().fragment.sn) ? levels : [];
+    const gapEnd = Math.max(...[variants, [audioTracks[audioTrack]]].map((streams) => findGapEnd(streams.flatMap((stream) => stream?.details ?? []), time)));
     if (gapEnd > 0) {
       this.#jumpTo(gapEnd);
     }

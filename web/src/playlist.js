@@ -8,6 +8,8 @@
  * @property {string} pathwayID
  */
 
+/** @typedef {Omit<Timeline, "fragments"> & {fragments: (Timeline["fragments"][number] & {fileURLs: string[], isDiscontinuous: boolean})[]}} MediaPlaylist */
+
 /** Matches the part of a URL that differs between edges. */
 export const BASE_URL_PATTERN = /https:\/\/[^/]+\/hls\/[^/]+\//;
 
@@ -79,7 +81,7 @@ export function findTrack(multivariant, kind, requested) {
  * Parses a media playlist. A fragment's fileURLs are those of its segment and its initialization section.
  * @param {string} text
  * @param {string} url
- * @returns {Omit<Timeline, "fragments"> & {fragments: (Timeline["fragments"][number] & {fileURLs: string[], isDiscontinuous: boolean})[]}}
+ * @returns {MediaPlaylist}
  */
 export function parseMediaPlaylist(text, url) {
   const readNumber = (/** @type {string} */ lines, /** @type {string} */ name) => Number(new RegExp(`^#${name}:([\\d.]+)`, "m").exec(lines)?.[1] ?? 0);

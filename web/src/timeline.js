@@ -61,16 +61,16 @@ export function findPlayableStart({ fragments }, time) {
 }
 
 /**
- * Returns what to add to time to get the same instant on other. The playlists of two tracks drift apart at each restart of the encoder.
+ * Returns the time on other that has the date of time. The playlists of two tracks drift apart at each restart of the encoder.
  * @param {Timeline} timeline
  * @param {Timeline} other
  * @param {number} time
  */
-export function measureShift(timeline, other, time) {
+export function convertTime(timeline, other, time) {
   const { start, programDateTime } = timeline.fragments.find(({ start, duration }) => time < start + duration) ?? timeline.fragments[0];
   const getDistance = (/** @type {Timeline["fragments"][number]} */ fragment) => (Number(programDateTime) - Number(fragment.programDateTime)) / 1000;
   const nearest = other.fragments.reduce((a, b) => (Math.abs(getDistance(b)) < Math.abs(getDistance(a)) ? b : a));
-  return nearest.start + getDistance(nearest) - start || 0;
+  return Math.max(0, time + (nearest.start + getDistance(nearest) - start || 0));
 }
 
 /**

@@ -195,19 +195,26 @@ export class ViewerSource extends EventTarget {
       case "segment":
         // A new stream begins at index 0.
         this.#segments = [event, ...this.#segments.slice(0, Math.min(event.index, KEPT_SEGMENT_COUNT - 1))];
-        [this.#playlists, this.#condition] = [event.playlists, undefined];
+        // A frozen playhead can jump over an overdue segment, so the stream stays late until it moves.
+        [this.#playlists, this.#condition] = [event.playlists, this.#condition === "late" && this.#playhead?.speed === 0 ? "late" : undefined];
         break;
       case "tracks":
         this.#segments = this.#segments.map((segment) => (segment.index === event.index ? { ...segment, files: event.files } : segment));
         this.#playlists = event.playlists;
         break;
       case "ended":
-        this.#playlists = event.playlists;
-        if (this.#start) {
+        // The viewer reports nothing more, so its last condition must not hold off the watchdog.
+        [this.#playlists, this.#condition] = [event.playlists, undefined];
+        if (this.#start && this.#context.video.played.length === 0) {
+          this.#handleFailure(new Error("the channel has ended"));
+        } else if (this.#start) {
           this.#viewerWorker.postMessage({ kind: "stop" });
         }
         break;
       case "playhead":
+        if (this.#condition === "late" && this.#playhead?.speed === 0 && event.speed > 0) {
+          this.#condition = undefined;
+        }
         this.#playhead = event;
         this.#hasJumped ||= event.hasJumped;
         break;

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { findTrack, parseMediaPlaylist } from "../src/playlist.js";
-import { chooseLiveStart, chooseSpeed, findGapEnd, findPlayableStart, getLiveTarget, locatePosition, measureShift } from "../src/timeline.js";
+import { chooseLiveStart, chooseSpeed, convertTime, findGapEnd, findPlayableStart, getLiveTarget, locatePosition } from "../src/timeline.js";
 import { createRandom } from "./environment.js";
 
 /** A negative duration is that of a gap. */
@@ -33,7 +33,7 @@ test("a track that has drifted is aligned by the dates near the position", () =>
   const [video, audio] = [[0, 2, 10, 12], [0, 10.5, 12.5]].map((seconds) => ({
     fragments: seconds.map((second, index) => ({ start: 2 * index, duration: 2, programDateTime: 1000 * second })),
   }));
-  assert.deepEqual([1, 7].map((time) => measureShift(video, audio, time)), [0, -2.5]);
+  assert.deepEqual([1, 7].map((time) => convertTime(video, audio, time)), [1, 4.5]);
 });
 
 test("a live start keeps the lag limit, and has half a segment before the next", () => {

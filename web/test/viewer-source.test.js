@@ -1,7 +1,34 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { TokenCache } from "../src/tokens.js";
 import { ViewerSource } from "../src/viewer-source.js";
 import { createEnvironment } from "./environment.js";
+
+function createSource(t, video, handleFailure = assert.fail) {
+  const { options, signal } = createEnvironment(t);
+  const worker = Object.assign(new EventTarget(), { postMessage() {} });
+  globalThis.Worker = function (url) {
+    return url.pathname.endsWith("viewer-worker.js") ? worker : { postMessage() {}, addEventListener() {} };
+  };
+  return { source: new ViewerSource({ options, video, tracks: { audio: "" }, tokens: new TokenCache(options, signal) }, handleFailure, signal), postEvent: (data) => worker.dispatchEvent(new MessageEvent("message", { data })) };
+}
+
+test("a stream is late until the playhead moves again", (t) => {
+  const { source, postEvent } = createSource(t);
+  const events = [{ kind: "playhead", speed: 0 }, { kind: "condition", condition: "late" }, { kind: "segment", index: 0 }, { kind: "playhead", speed: 1 }];
+  assert.deepEqual(events.map((event) => postEvent(event) && source.getCondition()), [undefined, "late", "late", undefined]);
+});
+
+test("a stream that ends before its first picture ends the source", async (t) => {
+  const errors = [];
+  const { source, postEvent } = createSource(t, { played: [], paused: true }, ({ message }) => errors.push(message));
+  const playlists = { "index.m3u8": "media.m3u8", "media.m3u8": "#EXTINF:2,\n1\n" };
+  postEvent({ kind: "segment", index: 0, sequence: 1, startSeconds: 2, playlists });
+  await source.open({ library: true, getPosition() {} });
+  postEvent({ kind: "condition", condition: "late" });
+  postEvent({ kind: "ended", playlists });
+  assert.deepEqual([errors, source.getCondition()], [["the channel has ended"], undefined]);
+});
 
 // The picture is 1.6 s into segment 66.
 for (const [name, sequences, playhead, expectedJumpTime, played = [{}]] of [
@@ -13,14 +40,8 @@ for (const [name, sequences, playhead, expectedJumpTime, played = [{}]] of [
   ["that playhead by a seek before the first frame", [66, 67], { sequence: 67, offsetSeconds: 0.5, hasJumped: false }, 2.5, []],
 ]) {
   test(`the picture follows ${name}`, (t) => {
-    const { options, signal } = createEnvironment(t);
-    const worker = Object.assign(new EventTarget(), { postMessage() {} });
-    globalThis.Worker = function (url) {
-      return url.pathname.endsWith("viewer-worker.js") ? worker : { postMessage() {}, addEventListener() {} };
-    };
     const video = { currentTime: 1.6, duration: 2 * sequences.length, buffered: [], played };
-    const source = new ViewerSource({ options, video }, assert.fail, signal);
-    const postEvent = (data) => worker.dispatchEvent(new MessageEvent("message", { data }));
+    const { source, postEvent } = createSource(t, video);
     sequences.forEach((sequence, index) => postEvent({ kind: "segment", sequence, index }));
     postEvent({ kind: "playhead", time: 0, speed: 0, slackSeconds: 1, ...playhead });
     const fragments = sequences.map((_, sn) => ({ sn, start: 2 * sn, duration: 2 }));
