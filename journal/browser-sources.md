@@ -95,10 +95,41 @@ Nine runs of a minute (`-seed` 11 to 19) then had 7.02, 7.31, 7.33, 7.06, 6.66, 
 - The fifth got five segments of at most 1 Mbit/s at its start. The seventh got three in a row after one late transfer, the last with 3.6 s of buffer, which points to `lateHoldCount`.
 - A first visit starts over HLS on this link, and can still jump once before it changes the transport.
 
-## Seeks
+## Seeks and gaps
 
-A seek within a replay took 0.6 to 1.5 s on loopback. hls.js had buffered 30 s, which used up the burst of the edge's download limit. With a buffer of three segments, the first seven
-seeks, one a second, take 20 to 100 ms. Further ones meet the limit as before.
+A seek within a replay first took 0.6 to 1.5 s on loopback. hls.js had buffered 30 s, which used up the burst of the edge's download limit, so it now buffers three segments.
+
+Such a seek then moved the element, in 20 to 100 ms, and gaps were left to hls.js (last in 0427d1a). Long campaigns found a freeze of 13 s, steps without a notice and missed seeks.
+Gaps are rare there, so we marked random runs of them in the playlists of a finished stream, and sought and changed languages at random, with the log of hls.js:
+
+| Cause | Change |
+|---|---|
+| hls.js waits its retry delay of 1 s at each gap. | 50 ms. The engine jumps to the gap's end in the playlists. |
+| It passes a gap without an event, and our skip notice came only on the first visit. | Every seek that the viewer has not made is reported. That replaced the detection of hls.js's return to the live point. |
+| After a seek backwards across a gap it stopped loading. We did not find out why. | Every seek of the API opens a new source and engine. This costs a playlist, a licence and one segment of the lowest rendition. |
+| It avoids a rendition for 10 s after a gap, and so lost a segment that only this rendition had. | A gap clears the penalties. |
+| It requests a gap's initialization section, and the abort of that request ends the next one too. | A gap has none. |
+| It hangs if its first segment is a gap, in video or audio. | The source starts where there is sound, in a rendition that has the picture. |
+
+With only the first form of the jump, which waited for hls.js's error at each gap, four pages needed ten restarts in two minutes. With all changes, three pages needed none in three minutes.
+Their four freezes of 1.5 to 2.7 s came late in the run; the two that we read were the download limit. The element cannot play where its audio has a hole, so a gap in the selected language is skipped too.
+
+## A change of the tracks
+
+The player relied on hls.js to fail. Its test failed once in CI: ffmpeg's first segment overtook its multivariant playlist, so the first new entry had no audio. The pages failed on that entry,
+joined again, and played without sound for good, because added tracks cause no error. Delaying that playlist by 1 s reproduced the failure. Playlist responses now name the newest entry's tracks.
+
+| Option | Verdict |
+|---|---|
+| Name them in each segment's response | Not built. A join describes the newest entry, so a start at an older segment would never agree with it. |
+| Join again on any difference | A restarted publisher omits the subtitles for a few entries, which would cost two joins. |
+| Join again if a track is new, or none is left | Chosen |
+
+## The lag limit over HLS
+
+A busy edge held each playlist until the viewer's turn, so after a backlog the picture passed the limit for up to 1.5 s without knowing. A second request that reports saves would double
+the requests, and exceptions for early saves had been tried. The player now gets the playlist at once and delays the segment, unless its buffer is short.
+One segment of 4 s also raised `EXT-X-TARGETDURATION`, and with it the limit, to 12 s. The limit now follows the newest entry's target duration, as the viewer's does.
 
 ## What failed
 
@@ -116,3 +147,5 @@ seeks, one a second, take 20 to 100 ms. Further ones meet the limit as before.
 | A restart stood silently for 11 s | Autoplay waits for more data than playback needs, which looked like a pause. | The watchdog uses autoplay's threshold. |
 | A lossy page needed 5.7 s when its region lost power | Its fallback to HLS gave two dead steering nodes 800 ms each. | A retry hedges after 200 ms. |
 | A change of language stalled over WebTransport | hls.js discarded the old audio, and the new began a segment later. | The old plays until then. 1 of 20 quick changes still stalled, for 0.35 s. |
+| A page that joined in a stream's last seconds never followed the next stream | It had no picture, so the element never ended, and the viewer's last condition held off the watchdog. | The end clears the condition, and ends a source without a picture. |
+| A fallback to HLS skipped 1.7 s without a notice | The failed engine had no position yet. | An engine is at its start until it has a picture. |
