@@ -118,6 +118,8 @@ Each part has a test that fails without it:
 
 The first form turned the whole tail into gaps. Seed 3670 rejected that, because the last of them was a number that had never been saved. The gaps now end where the shields do.
 Seed 4506 found that a follower with a slow disk still published the tail, because Raft hands over committed entries only as far as they are synced. We had assumed that the commit index was enough.
+Seeds 1 to 10,000 then passed, but 11235, 12573 and 14342 did not. A gap counted as the shield's entry, and a spool's end later in the same tail had made that gap. A gap no longer counts.
+Entries are now revised in place instead of being removed, so that a second check of the same loss can free no number.
 
 The cost: a shield that does not answer delays a restarted replica's vote by 1 s. Before, it delayed only the uploads to that replica.
 

@@ -166,7 +166,7 @@ func (r *Replica) applyEntries(entryCount uint64) {
 		}
 		if change.LostCount > 0 && entry.command.ShieldEnds != nil {
 			// Inherited entries may have become gaps. A pending upload is proposed again, and gets its result then.
-			saved, results = slices.DeleteFunc(saved, func(inherited *media.Entry) bool { return !r.state.HasEntry(inherited) }), nil
+			saved, results = r.state.ListLatestRevisions(saved), nil
 		}
 		r.files.addReferences(change.Added)
 		r.files.dropReferences(change.Removed)

@@ -119,7 +119,7 @@ func (c *Channel) mergeEntry(request *upload.Entry, change *Change) bool {
 	if len(added) == 0 {
 		return true
 	}
-	if request.PublisherID != c.PublisherID || request.Sequence < c.PublisherFirstSequence {
+	if request.PublisherID != c.PublisherID || request.Sequence < c.PublisherFirstSequence || saved.Revision == lostRevision {
 		return false
 	}
 	revised.Revision++

@@ -34,21 +34,35 @@ func (s *State) ListShieldEnds(statuses map[string]upload.ChannelStatus) (ends [
 	return ends
 }
 
-// HasEntry reports whether entry is retained, and has no later revision.
-func (s *State) HasEntry(entry *media.Entry) bool {
-	return cmp.Or(s.Channels[entry.Channel], &s.Retired).findEntry(entry.Sequence) == entry
+// ListLatestRevisions returns the present form of those entries that are retained.
+func (s *State) ListLatestRevisions(entries []*media.Entry) (latest []*media.Entry) {
+	for _, entry := range entries {
+		if retained := cmp.Or(s.Channels[entry.Channel], &s.Retired).findEntry(entry.Sequence); retained != nil {
+			latest = append(latest, retained)
+		}
+	}
+	return latest
 }
 
 // applyShieldEnd changes nothing if the log holds the shield's entry. Otherwise the log has lost entries, and its
-// own after end.CommittedSequence are discarded too: the lost ones may have given their numbers to another publisher.
+// own after end.CommittedSequence become gaps too: the lost ones may have given their numbers to another publisher.
 func (s *State) applyShieldEnd(end ShieldEnd, command *Command, change *Change) {
 	channel := s.getOrCreateChannel(end.Channel, command)
 	if channel == nil || !channel.lacksEntry(end.ChannelStatus) {
 		return
 	}
-	channel.truncateEntries(end.CommittedSequence, change)
-	channel.skipLostEntries(end.ChannelStatus, command, s.Clock+saveClockMargin, change)
-	s.Channels[end.Channel] = channel
+	for index, entry := range channel.Entries {
+		if entry.Sequence > end.CommittedSequence && entry.Sequence <= end.LastSequence && entry.Revision != lostRevision {
+			channel.Entries[index] = convertToGap(*entry)
+			change.Removed = upload.AppendSegments(change.Removed, entry.Renditions, entry.Tracks...)
+			change.Entries = append(change.Entries, channel.Entries[index])
+			change.LostCount++
+		}
+	}
+	if end.LastSequence >= channel.LastSequence {
+		channel.skipLostEntries(end.ChannelStatus, command, s.Clock+saveClockMargin, change)
+		s.Channels[end.Channel] = channel
+	}
 }
 
 // applySpoolEnd skips the sequence numbers up to request.Known. The end of another timeline, as after a
@@ -67,16 +81,7 @@ func (s *State) applySpoolEnd(channel *Channel, request *upload.Entry, command *
 // lacksEntry reports whether the channel ends before known, or holds another upload under its sequence number.
 func (c *Channel) lacksEntry(known upload.ChannelStatus) bool {
 	entry := c.findEntry(known.LastSequence)
-	return known.LastSequence > c.LastSequence || entry != nil && entry.Revision != lostRevision && !entry.SavedAt.Equal(known.SavedAt)
-}
-
-// truncateEntries removes the retained entries after lastSequence.
-func (c *Channel) truncateEntries(lastSequence uint64, change *Change) {
-	for index := len(c.Entries) - 1; index >= 0 && c.LastSequence > lastSequence; index-- {
-		entry := c.Entries[index]
-		change.Removed = upload.AppendSegments(change.Removed, entry.Renditions, entry.Tracks...)
-		c.Entries, c.SaveClocks, c.LastSequence, c.End = c.Entries[:index], c.SaveClocks[:index], entry.Sequence-1, entry.Start
-	}
+	return known.LastSequence > c.LastSequence || entry != nil && !entry.SavedAt.Equal(known.SavedAt)
 }
 
 // skipLostEntries extends the channel to known with gaps, so that no sequence number names a second segment.
@@ -88,7 +93,7 @@ func (c *Channel) skipLostEntries(known upload.ChannelStatus, command *Command, 
 		c.LastSequence, c.End = known.LastSequence, max(c.End, known.End)
 	}
 	// The lease was for an entry before the lost ones.
-	c.Discontinuity, c.PublisherFirstSequence, c.LeaseEnd = max(c.Discontinuity, known.Discontinuity), known.LastSequence+1, 0
+	c.Discontinuity, c.LeaseEnd = max(c.Discontinuity, known.Discontinuity), 0
 	for c.LastSequence < known.LastSequence {
 		gap := newGapEntry(c.findEntry(c.LastSequence))
 		gap.Duration = max((known.End-c.End)/time.Duration(known.LastSequence-c.LastSequence), time.Millisecond)
@@ -101,19 +106,25 @@ func (c *Channel) skipLostEntries(known upload.ChannelStatus, command *Command, 
 
 // newGapEntry returns the successor of previous, with a gap for each of its renditions and tracks.
 func newGapEntry(previous *media.Entry) *media.Entry {
-	gap := &media.Entry{
+	gap := media.Entry{
 		Channel: previous.Channel, Sequence: previous.Sequence + 1, Start: previous.GetEnd(), Revision: lostRevision,
-		TargetDuration: previous.TargetDuration, Container: previous.Container, Renditions: slices.Clone(previous.Renditions),
+		TargetDuration: previous.TargetDuration, Container: previous.Container, Renditions: previous.Renditions,
 		Program: media.Program{
 			ProgramTime: previous.GetProgramTime().Add(previous.Duration), Tracks: numberFiles(previous.Tracks, previous.Tracks), Declarations: previous.Declarations,
 		},
 	}
-	for index := range gap.CountSegments() {
-		segment := gap.GetSegment(index)
-		segment.Length, segment.Digest, segment.InitLength, segment.Late = 0, media.Digest{}, 0, false
-	}
 	for index := range gap.Tracks {
 		gap.Tracks[index].Files, gap.Tracks[index].IsDeferred = nil, false
 	}
-	return gap
+	return convertToGap(gap)
+}
+
+// convertToGap returns the last revision of entry, which has no segments.
+func convertToGap(entry media.Entry) *media.Entry {
+	entry.Revision, entry.Renditions, entry.Tracks = lostRevision, slices.Clone(entry.Renditions), slices.Clone(entry.Tracks)
+	for index := range entry.CountSegments() {
+		segment := entry.GetSegment(index)
+		segment.Length, segment.Digest, segment.InitLength, segment.Late = 0, media.Digest{}, 0, false
+	}
+	return &entry
 }

@@ -207,20 +207,21 @@ func TestLostEntriesKeepTheirSequenceNumbers(t *testing.T) {
 func TestShieldEndChangesOnlyALogThatLacksItsEntry(t *testing.T) {
 	savedAt := time.Unix(1_800_000_000, 0)
 	for name, testCase := range map[string]struct {
-		status           upload.ChannelStatus
-		expectedGapCount int
+		status                                 upload.ChannelStatus
+		expectedGapCount, expectedSegmentCount int
 	}{
-		"the same upload":         {upload.ChannelStatus{LastSequence: 2, SavedAt: savedAt}, 0},
-		"another upload":          {upload.ChannelStatus{LastSequence: 2, SavedAt: savedAt.Add(1)}, 1},
-		"a later sequence number": {upload.ChannelStatus{LastSequence: 5, SavedAt: savedAt}, 4},
+		"the same upload":         {upload.ChannelStatus{LastSequence: 2, SavedAt: savedAt}, 0, 3},
+		"another upload":          {upload.ChannelStatus{LastSequence: 2, SavedAt: savedAt.Add(1)}, 1, 2},
+		"a later sequence number": {upload.ChannelStatus{LastSequence: 5, SavedAt: savedAt}, 4, 1},
 	} {
 		state := newState(t, newEntry(1, 1, "a"))
 		epoch := NewCommand(3, nil, time.Hour)
 		epoch.ShieldEnds = state.ListShieldEnds(map[string]upload.ChannelStatus{"match": testCase.status})
 		epoch.ShieldPosition = uint64(savedAt.Add(3 * time.Hour).UnixMicro())
 		state.Apply(&Command{Entries: []upload.Entry{newEntry(1, 2, "b"), newEntry(1, 3, "c")}, SavedAt: savedAt})
-		if gaps := state.Apply(&epoch).Entries; len(gaps) != testCase.expectedGapCount || len(gaps) > 0 && (gaps[0].Sequence != 2 || len(state.ListSegments()) != 1) {
-			t.Errorf("%s: expected %d gaps after sequence 1, got %+v", name, testCase.expectedGapCount, gaps)
+		if gaps := state.Apply(&epoch).Entries; len(gaps) != testCase.expectedGapCount || len(gaps) > 0 && gaps[0].Sequence != 2 ||
+			len(state.ListSegments()) != testCase.expectedSegmentCount {
+			t.Errorf("%s: expected %+v after sequence 1, got the gaps %+v and %d segments", name, testCase, gaps, len(state.ListSegments()))
 		}
 		if position := state.GetPosition(1); position <= epoch.ShieldPosition {
 			t.Errorf("%s: expected a position above %d, got %d", name, epoch.ShieldPosition, position)
@@ -228,6 +229,20 @@ func TestShieldEndChangesOnlyALogThatLacksItsEntry(t *testing.T) {
 		if repeated := state.Apply(&epoch); repeated.LostCount > 0 {
 			t.Errorf("%s: expected the next leader's command to change nothing, got %+v", name, repeated)
 		}
+	}
+}
+
+func TestGapFromASpoolDoesNotHideALostTakeover(t *testing.T) {
+	state, standby, epoch := newState(t, newEntry(1, 1, "a")), newEntry(2, 4, "d"), NewCommand(3, nil, time.Hour)
+	epoch.ShieldEnds = state.ListShieldEnds(map[string]upload.ChannelStatus{"match": {LastSequence: 3, SavedAt: time.Unix(1, 0)}})
+	standby.Known = upload.ChannelStatus{LastSequence: 3, TimelineID: state.ID}
+	state.Apply(new(NewCommand(2, []upload.Entry{newEntry(1, 2, "b"), standby}, time.Hour)))
+	if gaps := state.Apply(&epoch).Entries; len(gaps) != 1 || gaps[0].Sequence != 2 || len(state.ListSegments()) != 2 {
+		t.Errorf("expected only sequence 2 to become a gap, got %+v", gaps)
+	}
+	repeated := newEntry(2, 2, "b")
+	if outcome := state.Apply(new(NewCommand(4, []upload.Entry{repeated}, time.Hour))).Result.Outcome; outcome != upload.Conflict {
+		t.Errorf("expected a conflict for an upload to the gap, got %s", outcome)
 	}
 }
 
