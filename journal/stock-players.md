@@ -40,6 +40,12 @@ segments to fall, and a live buffer holds two. A pathway without the high rendit
 | 204 | They continue, but mpv and ffmpeg freeze for 10 to 13 s or stop: libavformat waits for a body. |
 | **200 with `Content-Length: 0`** | All four pause for about the gap's 2 s. |
 
+That was one run. On two busy cores, VLC exited at a single gap in 2 of 15 runs, and at three gaps in 1 of 3. Its source asks whether a further entry is listed only before it calls the demuxer,
+so we infer that an empty last entry lets one call read past the playlist. Its playlist now lists a gap only once media follows: no exit in 12 and 3 runs, which is too few to be sure.
+
+In 3 of those 15 runs VLC also logged two decoding errors at its first change of size, after `get_buffer() failed`. That is the test's video output, which VLC replaces at that moment.
+**Wrong guess: the decoder's threads** (4 of 6 runs with one thread). Without direct rendering it is 0 of 18, and every decoding error still counts.
+
 ## Chromium's failed joins
 
 Chromium's own player ended 2 of 44 joins in MPEG-TS before the first frame, with `DEMUXER_ERROR_COULD_NOT_PARSE`, and none of 44 on the plain servers.

@@ -34,7 +34,8 @@ func listStockPlayers() []stockPlayer {
 		{name: "Shaka Player, configured", script: string(blocks[1][1])},
 		{name: "video.js", script: `const player = videojs(video); player.src({src: url, type: "application/x-mpegURL"})`},
 		{name: "Chromium", script: "const player = video; video.src = url"},
-		{name: "VLC", command: strings.Fields("vlc --ignore-config --intf=dummy --play-and-exit --aout=dummy --vout=yuv --yuv-file=/dev/stdout --verbose=1 URL")},
+		// With direct rendering, the decoder logs a decoding error if it asks for a buffer while VLC replaces its output for a new size.
+		{name: "VLC", command: strings.Fields("vlc --ignore-config --intf=dummy --play-and-exit --no-avcodec-dr --aout=dummy --vout=yuv --yuv-file=/dev/stdout --verbose=1 URL")},
 		{name: "mpv", command: strings.Fields("mpv --no-config --ytdl=no --quiet --vo=null --ao=null --vf=lavfi=[showinfo] --msg-level=ffmpeg=v URL")},
 		{name: "ffmpeg", command: strings.Fields("ffmpeg -nostdin -nostats -re -i URL -vf showinfo -f null -")},
 		{name: "GStreamer", command: []string{

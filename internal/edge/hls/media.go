@@ -49,7 +49,7 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 	if player.NeedsNewEntry {
 		r.session.recordListing(r.file.Stream, newest.Sequence)
 	}
-	playlist := hlsformat.MediaPlaylist{Entries: hlsformat.ClipLiveWindow(r.recent), Stream: r.file.Stream, Kind: r.file.Playlist}
+	playlist := hlsformat.MediaPlaylist{Entries: hlsformat.ClipLiveWindow(r.recent), Stream: r.file.Stream, Kind: r.file.Playlist, DefersGaps: player.EndsAtLastGap}
 	if r.file.TrackID == "" {
 		if shareIndex, isLimited := r.session.grantPlaylist(&playlist, maxIndex, player); isLimited {
 			header.Set(HeaderMaxRendition, strconv.Itoa(shareIndex))

@@ -125,6 +125,27 @@ func TestGapHasAnEmptyBody(t *testing.T) {
 	})
 }
 
+func TestVLCIsListedAGapOnlyWithTheMediaAfterIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(1, media.ContainerMPEGTS)
+		appendEntry(source, media.ContainerMPEGTS, 0, 0)
+		edge := startTestEdge(t, source, ampleCapacity)
+		ticket := edge.issueTicket()
+		expectPlaylist := func(userAgent, lastURI string, gapCount int) {
+			t.Helper()
+			text := edge.sendRequest(ticket, "0/live.m3u8", "User-Agent", userAgent, "Accept-Encoding", "").Body.String()
+			if !strings.HasSuffix(text, "\n"+lastURI+"\n") || strings.Count(text, "#EXT-X-GAP") != gapCount {
+				t.Errorf("%s: expected %d gaps and the last URI %s:\n%s", userAgent, gapCount, lastURI, text)
+			}
+		}
+		expectPlaylist("Lavf/59", "2.ts", 1)
+		expectPlaylist("VLC/3.0", "1.ts", 0)
+		appendEntry(source, media.ContainerMPEGTS, 0)
+		synctest.Wait()
+		expectPlaylist("VLC/3.0", "3.ts", 1)
+	})
+}
+
 func TestPlayerWithOneInitSectionKeepsItsRenditionWhileItsFloorFits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const capacity = 10e6

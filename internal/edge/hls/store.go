@@ -64,7 +64,7 @@ func (s *store) listRecent(channel string) ([]*media.Entry, error) {
 // the history, and needs only the newest in playlist.Entries.
 func (s *store) getPlaylist(ctx context.Context, playlist hlsformat.MediaPlaylist) (viewerhttp.Text, error) {
 	newest := playlist.Entries[len(playlist.Entries)-1]
-	version := hlsformat.PlaylistVersion{Stream: playlist.Stream, Kind: playlist.Kind, Substitutes: string(playlist.Substitutes)}
+	version := hlsformat.PlaylistVersion{Stream: playlist.Stream, Kind: playlist.Kind, Substitutes: string(playlist.Substitutes), DefersGaps: playlist.DefersGaps}
 	return s.playlists.GetValue(newest, version, func() (text viewerhttp.Text, err error) {
 		if playlist.Kind == hlsformat.ReplayPlaylist {
 			if playlist.Entries, err = s.listHistory(ctx, newest.Channel); err != nil {

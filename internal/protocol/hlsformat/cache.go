@@ -16,6 +16,7 @@ type PlaylistVersion struct {
 	Substitutes string
 	// FirstEntry has the Head or the InlineSegment, if there is one.
 	FirstEntry *media.Entry
+	DefersGaps bool
 }
 
 // Cache holds a value for each PlaylistVersion, until its channel has another newest entry.

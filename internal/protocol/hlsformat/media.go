@@ -50,13 +50,15 @@ type MediaPlaylist struct {
 	// Head and Inline are optional, and have an element of Entries.
 	Head   Head
 	Inline InlineSegment
+	// DefersGaps lists a gap only once media or the end of the stream follows it.
+	DefersGaps bool
 }
 
 // Render returns the playlist.
 func (p *MediaPlaylist) Render() []byte {
 	text := p.renderHeader()
 	var keys hlstag.KeyState
-	discontinuity, mappedURI := p.Entries[0].Discontinuity, ""
+	discontinuity, mappedURI, listedLength := p.Entries[0].Discontinuity, "", len(text)
 	for entryIndex, entry := range p.Entries {
 		if entry.IsEnd && entryIndex == len(p.Entries)-1 {
 			return append(text, "#EXT-X-ENDLIST\n"...)
@@ -68,7 +70,8 @@ func (p *MediaPlaylist) Render() []byte {
 		track, _ := source.findSegment(entry)
 		fileIndex := 0
 		for _, file := range track.ListFiles(entry.Duration) {
-			if file.Length == 0 || track.Late && p.Kind == LivePlaylist {
+			isGap := file.Length == 0 || p.omitsTrack(&track)
+			if isGap {
 				text = append(text, "#EXT-X-GAP\n"...)
 			} else {
 				if initURI := directory + FormatInitName(discontinuity); track.InitLength > 0 && initURI != mappedURI {
@@ -78,14 +81,22 @@ func (p *MediaPlaylist) Render() []byte {
 			}
 			if entry == p.Head.Entry {
 				text = p.Head.appendEntries(text, FormatSegmentName(entry), file.Length)
-				continue
+			} else {
+				uri := p.Inline.formatURI(File{Stream: source, Number: entry.Sequence, Index: uint64(fileIndex)}, formatFileName(entry, &track, fileIndex))
+				text = appendSegment(text, entry.GetProgramTime().Add(file.StartOffset), tags, file.Duration, directory+uri)
+				fileIndex++
 			}
-			uri := p.Inline.formatURI(File{Stream: source, Number: entry.Sequence, Index: uint64(fileIndex)}, formatFileName(entry, &track, fileIndex))
-			text = appendSegment(text, entry.GetProgramTime().Add(file.StartOffset), tags, file.Duration, directory+uri)
-			fileIndex++
+			if !isGap || !p.DefersGaps {
+				listedLength = len(text)
+			}
 		}
 	}
-	return text
+	return text[:listedLength]
+}
+
+// omitsTrack reports whether track arrived after a live playlist had listed it as a gap, which must not change.
+func (p *MediaPlaylist) omitsTrack(track *media.Track) bool {
+	return track.Late && p.Kind == LivePlaylist
 }
 
 // appendSegment appends one entry of a playlist. location is its URI, after any EXT-X-BYTERANGE line.

@@ -24,6 +24,8 @@ type Player struct {
 	// NeedsNewEntry is set for Chromium's own player. If a pause, or the time before playback starts, has outlasted
 	// its unrequested segments, it reloads the playlist once, and ends with an error unless that has a new entry.
 	NeedsNewEntry bool
+	// EndsAtLastGap is set for VLC, which takes a gap with no listed media after it for the end of the stream.
+	EndsAtLastGap bool
 }
 
 // CanSubstitute reports whether the player decodes another rendition's segments of container in its playlist.
@@ -39,5 +41,6 @@ func ClassifyPlayer(header http.Header) Player {
 		CanChangeInit: header.Get("Origin") != "" || header.Get("Sec-Fetch-Mode") != "",
 		IsApple:       strings.HasPrefix(header.Get("User-Agent"), "AppleCoreMedia") || header.Get("X-Playback-Session-Id") != "",
 		NeedsNewEntry: isChromiumElement,
+		EndsAtLastGap: strings.Contains(header.Get("User-Agent"), "VLC/"),
 	}
 }
