@@ -1,4 +1,4 @@
-# Which rules of delivery earn their place
+# Ablation of the delivery rules
 
 ## Problem
 
@@ -28,7 +28,7 @@ Three seeds of the unchanged code gave the noise: a mobile bitrate ratio of 0.98
 | One rendition less inside the failover reserve | The same: 0.0025 |
 | The hold after a late transfer | Stall ratio 0.00014 on the full edge instead of 0, in one seed |
 
-Five more showed no gain, but these simulations lack their cases, so they stay: an old queue as a sign of the uplink (deep uplink buffers), cautious growth (policers), the first report without symbols (steering's first part),
+Five more showed no gain, but these simulations lack their cases, so they stay: an old queue as a sign of the uplink (deep uplink buffers), cautious growth (policers, and [since narrowed](rate-controller.md#pauses-of-the-viewer)), the first report without symbols (steering's first part),
 the previous report's queue (real CoDel), and the hysteresis of shares (a steady full edge).
 
 We had expected several hundred lines. The two deletions are 15.

@@ -110,3 +110,19 @@ Traces of the joins that were still slow showed two more faults, which are not i
 With all of this, the real run that began the search has no violation. Its join p99 is 1,297 instead of 2,988 ms, and its stall ratio 0.0003 instead of 0.0056 (one run each).
 
 [Sharing with TCP](sharing-with-tcp.md) is a separate decision.
+
+## Pauses of the viewer
+
+Chromium at 12 Mbit/s, 120 ms and 8% loss sometimes stayed on low renditions for 20 s. A trace of its reports showed that a pause of its receive loop looks like a queue, and lowered the limit to a third.
+The growth of 0.8% per report, which is meant for a policer, then applied at any rate below that of the last drop. Each row is 30 **simulated** minutes of two such viewers, paused for 20 to 300 ms about every 1.5 s.
+
+| Variant | Mbit/s |
+|---|---|
+| Before | 5.57 |
+| A burst's missing tail counts only once a later packet has arrived | 5.56 |
+| Cautious growth only above the rate after the last drop | 5.70 |
+| The same, and a short fit cannot restart the link's estimate | 5.68 |
+| The same growth, and a fall of that estimate does not lower the limit | 6.50 |
+| **The same growth, and a clear queue returns the limit to its mean, from 1.5 s after a drop** | **7.20** |
+
+The tests of a shared link pass with 40 seeds, and the other simulated links are unchanged.

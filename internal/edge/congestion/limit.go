@@ -22,7 +22,7 @@ const (
 	maxLimitFactor = 1.5
 	// The limit grows by these factors per report: before the first congestion, and after it.
 	startupGrowth, steadyGrowth = 2, 1.06
-	// cautiousGrowth applies until the limit is dropMargin times the rate after the last drop,
+	// cautiousGrowth applies from the rate after the last drop to dropMargin times that,
 	// because a policer's bucket hides the excess for many reports.
 	cautiousGrowth, dropMargin = 1.008, 1.15
 	// meanLimitWeight averages the limit over about a second of reports.
@@ -81,6 +81,10 @@ func (l *rateLimit) applySignal(observed signal, input *limitInput) {
 		l.current, l.hasCongested = computeQueuedRate(input), true
 	case signalClear:
 		l.current *= l.getGrowth()
+		if input.now-l.dropTime > recentDelayWindow {
+			// A delay that has ended without a drop, such as a pause of the viewer, leaves no lasting limit.
+			l.current = max(l.current, min(l.mean, congestedLinkFraction*input.linkRate))
+		}
 	}
 	l.current = max(l.current, min(input.floor, steadyGrowth*previous), input.claim)
 	l.current = max(min(l.current, maxLimitFactor*input.linkRate), MinRate)
@@ -91,7 +95,7 @@ func (l *rateLimit) getGrowth() Rate {
 	switch {
 	case !l.hasCongested:
 		return startupGrowth
-	case l.current < dropMargin*l.dropRate:
+	case l.current >= l.dropRate && l.current < dropMargin*l.dropRate:
 		return cautiousGrowth
 	default:
 		return steadyGrowth

@@ -240,3 +240,19 @@ func TestViewerStaysWhileSymbolsArriveAndAnswersAreLost(t *testing.T) {
 	s.runUntil(20 * time.Second)
 	requireAtMost(t, "ended sessions", int(s.shared.Ledger.GetLoad().DepartureCount), 0)
 }
+
+func TestPausesOfAViewerLeaveNoLastingRateLimit(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	const seedCount = 8
+	links := newFixedLink(12e6, 0.08)
+	links.RTT = newMillisecondRange(120, 120)
+	var meanBitrate float64
+	for seed := range uint64(seedCount) {
+		s := newSimulation(t, 1e9, 10, fullLadder...)
+		s.random = netem.NewRandom(seed, 1)
+		s.viewerPauses = s.drawPauses()
+		meanBitrate += s.measurePlayback(time.Minute, s.addViewer(0, links)).meanBitrate / seedCount
+	}
+	requireAtLeast(t, "mean bitrate", meanBitrate, 6.5e6)
+}
