@@ -42,6 +42,9 @@ Without dates, a restarted publisher cannot tell a rendition that is always a se
 A publisher that resumes from a pause reads its queued files in any order. Ingest took them as they came, and repaired only one kind of overtaking: 112 of 200 seeds of `TestReorderedBacklogLosesNoSegment` lost a segment.
 Files now leave the catalog in their playlist's order, clear ones too, and wait up to 250 ms for a predecessor. No seed loses one.
 
+A listing used to wait for its file for ever. A restarted publisher gets four listings whose files it has missed, and a later encoder's files of the same names took their keys:
+three campaign runs saved segments that did not decrypt. A listing now lasts 10 s, and 1 s once its playlist has begun anew.
+
 ## An outage or a missed keyframe
 
 Both give twice the usual duration. Carrying an outage gives players frames without their keyframe, and raises the target duration, so that viewers trail by 12 s.

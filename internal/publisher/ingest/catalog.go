@@ -225,7 +225,7 @@ func (c *catalog) resolveSegment(now time.Time, file upload) (trackSegment, bool
 		segment.initSection = c.initSections[listed.initPath].body
 		ok = ok && segment.initSection != nil && !c.replacedInits[listed.initPath]
 	}
-	if !ok || listed.isUsed && listed.updateTime.Before(file.arrivalTime) || now.Before(c.getReadyTime(file)) {
+	if !ok || file.arrivalTime.Sub(listed.updateTime) > c.getListingLifetime(listed) || now.Before(c.getReadyTime(file)) {
 		return segment, false
 	}
 	c.alignClock(now, listed.track, listed.clock)

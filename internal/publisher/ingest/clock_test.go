@@ -10,6 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/publisher"
 )
 
 // timedTrack is a sliding playlist of opaque files, each of which contains its start time.
@@ -192,6 +194,29 @@ func TestPunctualOpaqueSegmentOfDoubleDurationIsAnOutageOnlyIfAnotherTrackShowsI
 			time.Sleep(time.Second)
 			if timeline := source.sink.formatTimeline(); timeline != "|2xx 2xx "+expected+" 2xx" {
 				t.Errorf("without a cut in %s, the timeline is %q, expected %q in it", uncutTracks, timeline, expected)
+			}
+		})
+	}
+}
+
+// A restarted publisher gets listings whose files it has missed. A later encoder uses the same names with other keys.
+func TestFileOfARestartedEncoderMatchesNoEarlierListing(t *testing.T) {
+	for _, pause := range []time.Duration{0, time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			source := newEncoder(t)
+			source.putFile("master.m3u8", []byte("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\nlow/index.m3u8\n"))
+			for _, file := range newTimedTrack("low", 10*time.Second, 5-int(pause/time.Minute)).cutSegment(12 * time.Second) {
+				source.putFile(file.path, bytes.ReplaceAll(file.body, []byte("keys.test"), []byte("earlier.test")))
+			}
+			time.Sleep(pause)
+			restarted := newTimedTrack("low", 0, 0)
+			for end := 2 * time.Second; end <= 10*time.Second; end += 2 * time.Second {
+				time.Sleep(2 * time.Second)
+				source.putFiles(restarted.cutSegment(end))
+			}
+			hasOtherKey := slices.ContainsFunc(source.sink.listSubmissions()[1:], func(entry *publisher.Submission) bool { return entry.Renditions[0].Keys != initKey })
+			if timeline, expected := source.sink.formatTimeline(), "|2x |2x 2x 2x 2x 2x"; timeline != expected || hasOtherKey {
+				t.Errorf("after a pause of %v, the timeline is %q and has another key: %t, expected %q", pause, timeline, hasOtherKey, expected)
 			}
 		})
 	}

@@ -13,8 +13,21 @@ type listing struct {
 	track      string
 	clock      *playlistClock
 	updateTime time.Time
-	// isUsed means that a file has matched the listing. The next file with its path is from another encoder, and waits for its own playlist.
+	// isUsed means that a file has matched the listing.
 	isUsed bool
+}
+
+// getListingLifetime returns how much later than a listing its file can arrive. A still later one is from
+// another encoder with the same file names, and needs the keys and times of its own playlist.
+func (c *catalog) getListingLifetime(listed listing) time.Duration {
+	switch {
+	case listed.isUsed:
+		return 0
+	case listed.clock != c.clocks[listed.track]:
+		return reorderWindow
+	default:
+		return maxLateness
+	}
 }
 
 // addListings records the segments of a track's playlist.
