@@ -194,6 +194,7 @@ func (f *watchFlags) runWatch(command *cobra.Command) (err error) {
 	}
 	defer stream.Close()
 	f.settings.Events = command.OutOrStdout()
+	f.settings.RequestedTracks = map[client.TrackKind]string{client.TrackAudio: f.options.Audio, client.TrackSubtitles: f.options.Subtitles}
 	if f.outputPath == "-" {
 		f.settings.Events, f.settings.Media = command.ErrOrStderr(), command.OutOrStdout()
 	}

@@ -62,6 +62,11 @@ func SelectTracks(entry *media.Entry, renditionIndex int, selection string) (sel
 	return selected
 }
 
+// MatchesTrack reports whether a viewer that has requested a name or language gets it with track, and not a substitute.
+func MatchesTrack(track *media.Track, requested string) bool {
+	return rankTrack(track, requested) > rankTrack(track, "")
+}
+
 // rankTrack returns how well track matches a requested name or language, or 0 if it must not be sent.
 func rankTrack(track *media.Track, requested string) (rank int) {
 	getPrimary := func(language string) string { primary, _, _ := strings.Cut(language, "-"); return primary }

@@ -10,6 +10,8 @@ import (
 
 	"github.com/bolero-sports/spillway/client"
 	"github.com/bolero-sports/spillway/internal/config/units"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/bundle"
 )
 
 type fields = map[string]any
@@ -22,8 +24,8 @@ type description struct {
 
 // describer remembers what it has printed of the state that every segment repeats.
 type describer struct {
-	tracks       string
-	declarations []string
+	tracks                      string
+	declarations, missingTracks []string
 }
 
 // describeEvent returns the lines for event. A segment's follow those of its tags.
@@ -45,6 +47,23 @@ func (d *describer) describeEvent(event client.Event) (lines []description) {
 	default:
 		return []description{describeNotice(event)}
 	}
+}
+
+// describeMissingTracks returns a line when the channel has come to lack requested tracks.
+func (d *describer) describeMissingTracks(tracks []client.Track, requested map[client.TrackKind]string) (lines []description) {
+	var missing []string
+	for kind, name := range requested {
+		if name = strings.TrimSpace(name); name != "" && !slices.ContainsFunc(tracks, func(track client.Track) bool {
+			return track.Kind == kind && bundle.MatchesTrack(&media.Track{Name: track.Name, Language: track.Language}, name)
+		}) {
+			missing = append(missing, fmt.Sprintf("%s %q", kind, name))
+		}
+	}
+	if slices.Sort(missing); missing != nil && !slices.Equal(missing, d.missingTracks) {
+		lines = []description{{"missing_tracks", "the channel has no " + strings.Join(missing, " or "), fields{"tracks": missing}}}
+	}
+	d.missingTracks = missing
+	return lines
 }
 
 // replaceControl keeps an encoder's text from controlling the terminal.

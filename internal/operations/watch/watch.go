@@ -33,6 +33,8 @@ type Settings struct {
 	SegmentCount int
 	// ReplayDuration is the media duration after which a replay returns to live; 0 means never.
 	ReplayDuration time.Duration
+	// RequestedTracks holds the names or languages that the stream has asked for.
+	RequestedTracks map[client.TrackKind]string
 
 	describer describer
 }
@@ -101,7 +103,11 @@ func copyEvents(ctx context.Context, stream Stream, settings Settings) error {
 
 // PrintEvent writes the lines of an event to s.Events.
 func (s *Settings) PrintEvent(elapsed time.Duration, event client.Event) (err error) {
-	for _, line := range s.describer.describeEvent(event) {
+	lines := s.describer.describeEvent(event)
+	if segment, ok := event.(client.Segment); ok {
+		lines = append(s.describer.describeMissingTracks(segment.Tracks, s.RequestedTracks), lines...)
+	}
+	for _, line := range lines {
 		err = errors.Join(err, s.printLine(elapsed, line))
 	}
 	return err

@@ -99,3 +99,18 @@ func TestDurationWithoutSegmentIsAnError(t *testing.T) {
 		t.Errorf("got error %v, expected %v", err, ErrNoSegment)
 	}
 }
+
+func TestMissingTrackIsNamedOnce(t *testing.T) {
+	var output strings.Builder
+	settings := Settings{Events: &output, RequestedTracks: map[client.TrackKind]string{client.TrackAudio: "ES", client.TrackSubtitles: "es"}}
+	var segment client.Segment
+	segment.Tracks = []client.Track{{Kind: client.TrackAudio, Language: "es-MX"}}
+	for range 2 {
+		if err := settings.PrintEvent(0, segment); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if strings.Count(output.String(), "the channel has no subtitles \"es\"\n") != 1 {
+		t.Errorf("got %q, expected one line that names only the subtitles", &output)
+	}
+}
