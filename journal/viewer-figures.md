@@ -94,3 +94,21 @@ What is still wrong, in five valid `matchday.yaml` runs at 0.15 to 0.3 of the vi
 
 Most runs were invalid because the generator was late. In those, the median start was up to 56% low, and many joins never finished, which no server sees.
 One invalid run without stock players had a p99 of 2,398 / 3,303 ms and a stall ratio of 0.027 / 0.031, with no `≥`.
+
+## Showing only what servers know
+
+Figures are dashboard / report, on 6 cores of a busy machine.
+
+| Symptom | Cause | Change | Result |
+|---|---|---|---|
+| Rehearsal's start p99 946 / 831 | Buckets were 19% wide, and the tail has one sample in each, so interpolation did not help. | Buckets of 9%, and their middle | 994 / 932, 994 / 923, 912 / 923 |
+| Joins 515 / 564 | The newest window's events had been in only half of their polls. | The totals repeat that window. | 550 / 564, 594 / 593, 570 / 572 |
+| Peak 222 / 200 | A player that left during a download counted until its session's timeout, without the correction. | Every departure has it. | 207, 211 and 217. The first version also subtracted a resumed edge's stale sessions, and showed 156. |
+| Stall ratio 0 / 0.0005 | No server sees a stock player's short stalls. | Below 1% the ratio omits them and says so. The test compares it with the native viewers'. | 0 / 0 in all runs but one, which had 0.000012 / 0.000010 before the totals repeated the newest window. |
+| Under refusals, start p50 80 / 259 | A stock player's earlier attempts are unknown, and the report gives viewers that never start an infinite time. | The totals then cover apps only. The test reads the finished starts from the history. | 57 / 58 |
+| Refusals 973 / 884 | An app that an edge refuses tries the next at once. | The totals omit those. Omitting all of the edges' gave 771 / 897. | 890 / 902 |
+
+Still wrong:
+
+- The p99 of `matchday.yaml` is its sixth slowest start. It was within 8% in seven runs, and 15% low in one; we suspect lost SYN packets, and did not trace it. A rehearsal on 4 saturated cores had it 16% low.
+- When 70 of 130 viewers leave at once, the audience reads 45 instead of 60 for 4 s, because the correction assumes that departures continue.

@@ -11,7 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/bench/history"
 	"github.com/bolero-sports/spillway/internal/bench/report"
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/protocol/qoe"
 	"github.com/bolero-sports/spillway/internal/system/process"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
@@ -27,6 +30,9 @@ type dashboardView struct {
 		StartP50   float64 `json:"start_p50"`
 		StartP99   float64 `json:"start_p99"`
 		StallRatio float64 `json:"stall_ratio"`
+		// A coverage below 1 means that the page says "in apps".
+		StartCoverage float64 `json:"start_coverage"`
+		StallCoverage float64 `json:"stall_coverage"`
 	}
 }
 
@@ -46,25 +52,78 @@ func followDashboard(url string) (last dashboardView) {
 	}
 }
 
-func TestDashboardAgreesWithTheReport(t *testing.T) {
+// parseAgreementScenario returns the scenario's absolute path and its options.
+func parseAgreementScenario(t *testing.T) []string {
 	arguments := strings.Fields(*agreementScenario)
 	if len(arguments) == 0 {
 		t.Skip("a full-size scenario needs several idle cores; name one with -agreement")
 	}
-	w := newWorkspace(t)
 	arguments[0] = testutil.RequireValue(filepath.Abs(arguments[0]))
-	command := w.newCommand(append([]string{"bench", "--dashboard", "--report", "report.json"}, arguments...)...)
+	return arguments
+}
+
+// startGenerator runs bench or rehearse on all cores, and returns a function that waits for its report.
+func (w *workspace) startGenerator(arguments []string) (wait func() *report.Report) {
+	command := w.newCommand(append(arguments, "--report", "report.json")...)
 	command.Env = append(command.Env, "GOMAXPROCS=")
-	output := testutil.RequireValue(os.Create(w.getPath("bench.log")))
+	output := testutil.RequireValue(os.Create(w.getPath("generator.log")))
 	defer output.Close()
 	command.Stdout, command.Stderr = output, output
-	bench := testutil.RequireValue(process.Start(command))
-	t.Cleanup(func() { _ = bench.Stop(time.Minute) }) // The exit code evaluates the promises, which this test does not.
-	view := followDashboard(w.waitForDashboardURL("bench.log"))
-	<-bench.Done()
-	t.Log(w.readFile("bench.log"))
+	generator := testutil.RequireValue(process.Start(command))
+	w.t.Cleanup(func() { _ = generator.Stop(time.Minute) }) // The exit code evaluates the promises, which these tests do not.
+	return func() *report.Report {
+		<-generator.Done()
+		w.t.Log(w.readFile("generator.log"))
+		return testutil.RequireValue(report.ReadFile(w.getPath("report.json")))
+	}
+}
 
-	expectAgreement(t, view, testutil.RequireValue(report.ReadFile(w.getPath("report.json"))))
+// The scenario must have the regions north and south.
+func TestRehearsalAgreesWithTheDashboard(t *testing.T) {
+	arguments, w := parseAgreementScenario(t), newWorkspace(t)
+	arguments = append(w.startTwoRegions(), arguments...)
+	dashboard, views := w.startCommand("dashboard", "--port", "0"), make(chan dashboardView, 1)
+	url := w.waitForDashboardURL("dashboard.log")
+	go func() { views <- followDashboard(url) }()
+	result := w.startGenerator(arguments)()
+	time.Sleep(qoe.Window + 2*loadreport.Interval) // The dashboard's totals trail by this much.
+	testutil.RequireSuccess(t, dashboard.Stop(time.Minute))
+	expectAgreement(t, <-views, result)
+}
+
+func TestDashboardAgreesWithTheReport(t *testing.T) {
+	arguments, w := parseAgreementScenario(t), newWorkspace(t)
+	wait := w.startGenerator(append([]string{"bench", "--dashboard", "--history", "history.jsonl"}, arguments...))
+	view := followDashboard(w.waitForDashboardURL("generator.log"))
+	result := wait()
+	w.omitUnfinishedStarts(result.Windows[report.WholeRun])
+	expectAgreement(t, view, result)
+}
+
+// omitUnfinishedStarts reads the start times again from the history. A report gives a viewer that
+// never starts an infinite one, whereas the dashboard shows it among the waiting viewers.
+func (w *workspace) omitUnfinishedStarts(window *report.Window) {
+	var run *history.Run
+	var all, apps report.Sketch
+	sessions := map[uint64]history.Session{}
+	testutil.RequireSuccess(w.t, history.ReadRecords(strings.NewReader(w.readFile("history.jsonl")), func(record *history.Record) error {
+		if record.Header != nil {
+			run = history.NewRun(record.Header.Scenario)
+		}
+		if record.Event == nil {
+			return nil
+		}
+		event, session, step := record.Event, sessions[record.Event.Viewer], history.Step{}
+		if session.Apply(run, event, &step); step.IsStart && session.JoinTime >= 0 {
+			startTime := max(session.PlayingSince, event.Time+event.Lag) - session.JoinTime
+			if all.AddDuration(startTime); !session.IsHLS {
+				apps.AddDuration(startTime)
+			}
+		}
+		sessions[event.Viewer] = session
+		return nil
+	}))
+	window.Start, window.Players["native"].Start = all.Summarize(), apps.Summarize()
 }
 
 func expectAgreement(t *testing.T, view dashboardView, result *report.Report) {
@@ -75,6 +134,12 @@ func expectAgreement(t *testing.T, view dashboardView, result *report.Report) {
 	}
 	for _, viewerCount := range result.TimeSeries.ViewerCount {
 		reportedViewerSeconds += *viewerCount
+	}
+	selectViewers := func(coverage float64) *report.ViewerMetrics {
+		if coverage < 1 {
+			return all.Players["native"]
+		}
+		return &all.ViewerMetrics
 	}
 	var refusalCount float64
 	for _, count := range result.TimeSeries.RefusalCount {
@@ -88,9 +153,9 @@ func expectAgreement(t *testing.T, view dashboardView, result *report.Report) {
 		{"viewer seconds", shownViewerSeconds, reportedViewerSeconds},
 		{"joins", view.Totals.Joins, float64(all.JoinCount - all.UnfinishedJoinCount)},
 		{"refusals", view.Totals.Refusals, refusalCount},
-		{"start p50", view.Totals.StartP50, all.Start.P50},
-		{"start p99", view.Totals.StartP99, all.Start.P99},
-		{"stall ratio", view.Totals.StallRatio, *all.StallRatio},
+		{"start p50", view.Totals.StartP50, selectViewers(view.Totals.StartCoverage).Start.P50},
+		{"start p99", view.Totals.StartP99, selectViewers(view.Totals.StartCoverage).Start.P99},
+		{"stall ratio", view.Totals.StallRatio, *selectViewers(view.Totals.StallCoverage).StallRatio},
 	} {
 		t.Logf("%s: dashboard %.5g, report %.5g", figure.name, figure.shown, figure.reported)
 		if figure.shown > 1.1*figure.reported || figure.shown < 0.9*figure.reported {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -13,8 +12,6 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/bench/checker"
 	"github.com/bolero-sports/spillway/internal/bench/report"
-	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
-	"github.com/bolero-sports/spillway/internal/protocol/qoe"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -62,21 +59,4 @@ func TestRehearsalFromTwoMachinesClaimsOnlyWhatViewersObserve(t *testing.T) {
 	if output, exitCode := w.runCommand("bench", "merge", "small.yaml", "0.json"); exitCode != exitFailure || !strings.Contains(output, "1 of 2 machines") {
 		t.Errorf("expected a missing result to fail the run, got exit code %d and:\n%s", exitCode, output)
 	}
-}
-
-func TestRehearsalAgreesWithTheDashboard(t *testing.T) {
-	arguments := strings.Fields(*agreementScenario)
-	if len(arguments) == 0 {
-		t.Skip("needs several idle cores; name a scenario with the regions north and south with -agreement")
-	}
-	w := newWorkspace(t)
-	arguments[0] = testutil.RequireValue(filepath.Abs(arguments[0]))
-	arguments = slices.Concat(w.startTwoRegions(), arguments, []string{"--report", "report.json"})
-	dashboard, views := w.startCommand("dashboard", "--port", "0"), make(chan dashboardView, 1)
-	url := w.waitForDashboardURL("dashboard.log")
-	go func() { views <- followDashboard(url) }()
-	t.Log(w.runCommand(arguments...))
-	time.Sleep(qoe.Window + 2*loadreport.Interval) // The dashboard's totals trail by this much.
-	testutil.RequireSuccess(t, dashboard.Stop(time.Minute))
-	expectAgreement(t, <-views, testutil.RequireValue(report.ReadFile(w.getPath("report.json"))))
 }

@@ -188,15 +188,23 @@ func (p *StockPlayer) Tick(now time.Duration) {
 	defer p.mutex.Unlock()
 	p.session.ExcludeIfStale(now)
 	// A player in trouble backs off, and must not vanish from the figures.
-	if p.pendingCount == 0 && p.absenceTimeout > 0 && now > p.requestEndTime+p.absenceTimeout && !p.report.IsFrozen && !p.hasFailedSegment && !p.session.isAbsent {
-		p.session.setPresence(now, false)
-		// On average it left halfway to its next request.
-		departureTime := p.requestEndTime + time.Duration(float64(p.absenceTimeout)/absenceFactor/2)
-		p.session.collector.Add(now, p.session.key, &qoe.Summary{Totals: qoe.Totals{DepartedMilliseconds: (now - departureTime).Milliseconds()}})
+	if p.pendingCount == 0 && p.absenceTimeout > 0 && now > p.requestEndTime+p.absenceTimeout && !p.report.IsFrozen && !p.hasFailedSegment {
+		p.recordDeparture(now)
 	}
 	if p.pendingCount > 0 && now > p.modelTime+p.bufferedDuration {
 		p.advanceModel(now)
 		p.sendReport(now)
+	}
+}
+
+// recordDeparture takes the player out of the audience. On average it left halfway to its next request.
+func (p *StockPlayer) recordDeparture(now time.Duration) {
+	if p.session.ExcludeIfStale(now); p.session.isAbsent {
+		return
+	}
+	p.session.setPresence(now, false)
+	if excess := now - p.requestEndTime - time.Duration(float64(p.absenceTimeout)/absenceFactor/2); excess > 0 && p.requestEndTime > 0 {
+		p.session.collector.Add(now, p.session.key, &qoe.Summary{Totals: qoe.Totals{DepartedMilliseconds: excess.Milliseconds()}})
 	}
 }
 
@@ -251,6 +259,7 @@ func (p *StockPlayer) Close(now time.Duration, endReason string) {
 		p.sendsStartDelay = false
 		p.sendReport(now)
 		p.isClosed = true
+		p.recordDeparture(now)
 		p.session.Close(now, endReason)
 	}
 }

@@ -97,7 +97,7 @@ func (s *Session) AddReport(now time.Duration, report *wire.PlaybackReport, maxB
 	}
 	s.acceptCounters(now, &report.PlaybackCounters, &change)
 	if s.isModelled {
-		change.ModelledMilliseconds = change.WatchMilliseconds
+		change.ModelledMilliseconds, change.ModelledStallMilliseconds = change.WatchMilliseconds, change.StallMilliseconds
 	}
 	change.PlayedKilobits = max(change.WatchMilliseconds-change.StallMilliseconds, 0) * min(report.Bitrate, maxBitrate) / 1e6
 	s.record.PlayedKilobits += change.PlayedKilobits

@@ -195,7 +195,7 @@ func TestFiguresWithUnobservedDelaysAreLowerBounds(t *testing.T) {
 		"reporting viewers":   {},
 		"modelled start":      {totals: qoe.Totals{ModelledStartCount: 1}, isStartBound: true},
 		"refused viewer":      {totals: qoe.Totals{RetryMilliseconds: 1000}, isStartBound: true},
-		"modelled watch time": {totals: qoe.Totals{ModelledMilliseconds: 1000}, isStallBound: true},
+		"modelled watch time": {totals: qoe.Totals{ModelledMilliseconds: 1e6, WatchMilliseconds: 1e6, StallMilliseconds: 1e6}, isStallBound: true},
 	} {
 		simulated := newSimulation(1, 2)
 		simulated.editSteering = func(_ string, status *steering.Status) {
@@ -206,5 +206,25 @@ func TestFiguresWithUnobservedDelaysAreLowerBounds(t *testing.T) {
 		if [2]bool{latest.IsStartBound, latest.IsStallEstimate} != expected || [2]bool{built.Totals.IsStartBound, built.Totals.IsStallEstimate} != expected {
 			t.Errorf("%s: got %+v and %+v, expected the start and stall bounds %v", name, latest.Figures, built.Totals, expected)
 		}
+	}
+}
+
+func TestFiguresThatNoServerKnowsOmitStockPlayers(t *testing.T) {
+	apps := qoe.Group{Key: qoe.Key{Channel: "final", Player: "native"}}
+	stock := qoe.Group{Key: qoe.Key{Channel: "final", Player: "hls"}}
+	apps.Totals = qoe.Totals{WatchMilliseconds: 1000, StallMilliseconds: 2}
+	stock.Totals = qoe.Totals{WatchMilliseconds: 3000, ModelledMilliseconds: 3000, StallMilliseconds: 1, ModelledStallMilliseconds: 1, RetryMilliseconds: 1000}
+	apps.ObserveStart(10 * time.Second)
+	stock.ObserveStart(time.Second)
+	latest := &overview.Overview{}
+	latest.Groups = []qoe.Group{apps, stock}
+	latest.Summary = qoe.SumGroups(latest.Groups)
+	var m monitor
+	m.addOverview(time.Now(), latest, nil)
+	if totals := m.sumPeriods(); totals.StallRatio != 0.002 || totals.StallCoverage != 0.25 || totals.StartP50 < 9500 || totals.StartCoverage != 0.5 {
+		t.Errorf("got %+v, expected the stall ratio and start time of the apps, with their shares", totals)
+	}
+	if ratio := overview.ComputeFigures(&stock.Summary, false).StallRatio; ratio.IsKnown() {
+		t.Errorf("stock players have the stall ratio %v, expected an unknown one", ratio)
 	}
 }

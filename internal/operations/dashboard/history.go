@@ -1,11 +1,13 @@
 package dashboard
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/operations/overview"
 	"github.com/bolero-sports/spillway/internal/protocol/qoe"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
 const (
@@ -63,10 +65,24 @@ type monitor struct {
 	shields   shieldRates
 }
 
-// period is the deployment's totals at one poll. weight is the fraction of qoe.Window since the previous poll.
+// period is the deployment's totals at one poll, for players that report and for stock players.
 type period struct {
-	qoe.Totals
+	apps, stock  qoe.Totals
+	refusalCount int64
+	// weight is the fraction of qoe.Window since the previous poll.
 	weight float64
+}
+
+func newPeriod(latest *overview.Overview, elapsed time.Duration) period {
+	created := period{refusalCount: latest.CountWaits(), weight: elapsed.Seconds() / qoe.Window.Seconds()}
+	for index := range latest.Groups {
+		if group := &latest.Groups[index]; group.Player == wire.PlayerHLS.String() {
+			created.stock.Add(&group.Totals)
+		} else {
+			created.apps.Add(&group.Totals)
+		}
+	}
+	return created
 }
 
 // addOverview adds a poll. configError says why the configuration file could not be read again.
@@ -81,7 +97,7 @@ func (m *monitor) addOverview(now time.Time, latest *overview.Overview, configEr
 	}
 	m.events.addOverview(now, latest, &m.verdict)
 	m.shields.addNodes(latest.Nodes, now)
-	m.periods = appendBounded(m.periods, period{latest.Totals, elapsed.Seconds() / qoe.Window.Seconds()}, maxHistoryLength)
+	m.periods = appendBounded(m.periods, newPeriod(latest, elapsed), maxHistoryLength)
 
 	previous := m.histories
 	m.histories = make(map[scopeKey][]sample, len(previous))
@@ -109,29 +125,42 @@ type historyTotals struct {
 	Joins    float64 `json:"joins"`
 	Refusals float64 `json:"refusals"`
 	// RefusedJoins counts the joins that followed a refusal.
-	RefusedJoins float64         `json:"refused_joins"`
-	StartP50     overview.Figure `json:"start_p50"`
-	StartP99     overview.Figure `json:"start_p99"`
-	StallRatio   overview.Figure `json:"stall_ratio"`
+	RefusedJoins float64 `json:"refused_joins"`
+	// The start times cover the fraction StartCoverage of the joins.
+	StartP50      overview.Figure `json:"start_p50"`
+	StartP99      overview.Figure `json:"start_p99"`
+	StartCoverage overview.Figure `json:"start_coverage"`
 	// These are as in overview.Figures.
-	IsStartBound    bool `json:"start_is_bound,omitempty"`
-	IsStallEstimate bool `json:"stall_is_bound,omitempty"`
+	StallRatio      overview.Figure `json:"stall_ratio"`
+	StallCoverage   overview.Figure `json:"stall_coverage"`
+	IsStartBound    bool            `json:"start_is_bound,omitempty"`
+	IsStallEstimate bool            `json:"stall_is_bound,omitempty"`
 }
 
 // sumPeriods weights the counts, because each event is in the windows of several polls. That cancels out of ratios and quantiles.
 func (m *monitor) sumPeriods() historyTotals {
-	var sum qoe.Summary
+	var all, apps, stock qoe.Summary
 	history := m.histories[scopeKey{}]
-	totals := historyTotals{Seconds: m.latestTime.Sub(time.UnixMilli(history[0].UnixMilliseconds)).Seconds()}
-	for index := range m.periods {
-		current := &m.periods[index]
-		sum.Totals.Add(&current.Totals)
-		totals.Joins += current.weight * float64(current.StartTimes.GetCount())
-		totals.Refusals += current.weight * float64(current.RefusalCount)
-		totals.RefusedJoins += current.weight * float64(current.RefusedStartCount)
+	totals := historyTotals{Seconds: m.latestTime.Sub(time.UnixMilli(history[0].UnixMilliseconds)).Seconds(), StartCoverage: 1}
+	// The events of the newest window have had only half of their polls.
+	periods := slices.Concat(m.periods, slices.Repeat(m.periods[len(m.periods)-1:], int(qoe.Window/pollInterval/2)))
+	for index := range periods {
+		current := &periods[index]
+		totals.Refusals += current.weight * float64(current.refusalCount)
+		apps.Totals.Add(&current.apps)
+		stock.Totals.Add(&current.stock)
+		for _, part := range []*qoe.Totals{&current.apps, &current.stock} {
+			all.Totals.Add(part)
+			totals.Joins += current.weight * float64(part.StartTimes.GetCount())
+			totals.RefusedJoins += current.weight * float64(part.RefusedStartCount)
+		}
 	}
-	figures := overview.ComputeFigures(&sum, false)
-	totals.StartP50, totals.StartP99, totals.StallRatio = figures.StartP50, figures.StartP99, figures.StallRatio
-	totals.IsStartBound, totals.IsStallEstimate = figures.IsStartBound, figures.IsStallEstimate
+	figures := overview.ComputeFigures(&all, false)
+	totals.StallRatio, totals.StallCoverage, totals.IsStallEstimate = figures.StallRatio, figures.StallCoverage, figures.IsStallEstimate
+	// No server learns for how long a stock player has been refused.
+	if stock.RetryMilliseconds > 0 {
+		figures, totals.StartCoverage = overview.ComputeFigures(&apps, false), overview.Divide(float64(apps.StartTimes.GetCount()), float64(all.StartTimes.GetCount()))
+	}
+	totals.StartP50, totals.StartP99, totals.IsStartBound = figures.StartP50, figures.StartP99, figures.IsStartBound
 	return totals
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/operations"
 	"github.com/bolero-sports/spillway/internal/origin"
 	"github.com/bolero-sports/spillway/internal/protocol/qoe"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/steering"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
 )
@@ -56,6 +57,24 @@ type Overview struct {
 	Regions []Region
 	// Nodes holds the origin replicas, shields and steering nodes.
 	Nodes []Node
+}
+
+// CountWaits counts the refusals after which a viewer waits. An app that an edge refuses tries its next one at once.
+func (o *Overview) CountWaits() (count int64) {
+	addGroups := func(groups []qoe.Group, isStock bool) {
+		for index := range groups {
+			if (groups[index].Player == wire.PlayerHLS.String()) == isStock {
+				count += groups[index].RefusalCount
+			}
+		}
+	}
+	addGroups(o.Groups, true)
+	for _, node := range o.Nodes {
+		if node.Steering != nil {
+			addGroups(node.Steering.Audience.Joins, false)
+		}
+	}
+	return count
 }
 
 // Audience describes the viewers of a deployment or of a region.

@@ -94,9 +94,11 @@ type Figures struct {
 	StartP50 Figure `json:"start_p50"`
 	StartP99 Figure `json:"start_p99"`
 
-	StallRatio Figure `json:"stall_ratio"`
-	Skips      Figure `json:"skips"`
-	Jumps      Figure `json:"jumps"`
+	// StallRatio covers the fraction StallCoverage of the watch time.
+	StallRatio    Figure `json:"stall_ratio"`
+	StallCoverage Figure `json:"stall_coverage"`
+	Skips         Figure `json:"skips"`
+	Jumps         Figure `json:"jumps"`
 	// Bitrate, in bit/s, and Lag are means over the watch time.
 	Bitrate Figure `json:"bitrate"`
 	Lag     Figure `json:"lag"`
@@ -128,6 +130,12 @@ func ComputeFigures(summary *qoe.Summary, isUnknown bool) Figures {
 		Lag:     Divide(float64(summary.LagIntegral), float64(summary.LiveMilliseconds)),
 
 		IsStartBound: summary.ModelledStartCount > 0 || summary.RetryMilliseconds > 0, IsStallEstimate: summary.ModelledMilliseconds > 0,
+	}
+	// No server sees a stock player's short stalls, so a low ratio omits those players.
+	if figures.StallCoverage = 1; figures.IsStallEstimate && figures.StallRatio < stallRatioThreshold {
+		reported := float64(summary.WatchMilliseconds - summary.ModelledMilliseconds)
+		figures.StallRatio = min(Divide(float64(summary.StallMilliseconds-summary.ModelledStallMilliseconds), reported), 1)
+		figures.StallCoverage, figures.IsStallEstimate = Divide(reported, float64(summary.WatchMilliseconds)), false
 	}
 	if frozenCount > 0 {
 		figures.Frozen = Figure(frozenCount)

@@ -55,7 +55,7 @@ func writeFigures(table io.Writer, label string, f Figures) {
 	fmt.Fprintln(table, strings.Join([]string{
 		label, formatFigure("%.0f", f.Viewers), formatFigure("%.0f", f.Frozen), formatFigure("%.1f", f.Joins),
 		addMark("≥", f.IsStartBound, formatMilliseconds(f.StartP50)), addMark("≥", f.IsStartBound, formatMilliseconds(f.StartP99)),
-		addMark("≈", f.IsStallEstimate, formatPercentage(f.StallRatio)), formatFigure("%.1f", f.Skips),
+		addMark("apps:", f.StallCoverage < 1, addMark("≈", f.IsStallEstimate, formatPercentage(f.StallRatio))), formatFigure("%.1f", f.Skips),
 		formatFigure("%.1f", f.Jumps), formatFigure("%.1f", f.Refusals), formatFigure("%.1f", f.Moves), bitrate, formatMilliseconds(f.Lag),
 	}, "\t"))
 }

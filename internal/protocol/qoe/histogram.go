@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// The bucket bounds grow by 19% from 6.25 ms to 290 s, so an interpolated quantile is typically within 10%.
+	// The bucket bounds grow by 9% from 6.25 ms to 340 s, so the middle of a bucket is within 5% of any duration in it.
 	firstBucketBound = 6250 * time.Microsecond
-	bucketsPerOctave = 4
-	bucketCount      = 64
+	bucketsPerOctave = 8
+	bucketCount      = 128
 )
 
 // Histogram counts durations in logarithmic buckets. The last bucket has no upper bound.
@@ -31,6 +31,10 @@ func (h *Histogram) Observe(duration time.Duration) {
 
 // Add adds the counts of other.
 func (h *Histogram) Add(other *Histogram) {
+	// Most are empty, and the comparison is much faster than the loop.
+	if *other == (Histogram{}) {
+		return
+	}
 	for index, count := range other {
 		h[index] += count
 	}
@@ -44,16 +48,13 @@ func (h *Histogram) GetCount() (total int64) {
 	return total
 }
 
-// EstimateQuantile interpolates within a bucket. isKnown is false without observations.
+// EstimateQuantile returns the middle of the quantile's bucket. isKnown is false without observations.
 func (h *Histogram) EstimateQuantile(quantile float64) (estimate time.Duration, isKnown bool) {
 	remaining := quantile * float64(h.GetCount())
-	var lowerBound time.Duration
 	for index, count := range h {
-		upperBound := getUpperBound(index)
-		if count > 0 && remaining <= float64(count) {
-			return lowerBound + time.Duration(float64(upperBound-lowerBound)*remaining/float64(count)), true
+		if remaining -= float64(count); count > 0 && remaining <= 0 {
+			return (getUpperBound(index-1) + getUpperBound(index)) / 2, true
 		}
-		remaining, lowerBound = remaining-float64(count), upperBound
 	}
 	return 0, false
 }

@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-func TestQuantilesAreWithinTenPercent(t *testing.T) {
+func TestQuantilesAreWithinFivePercent(t *testing.T) {
 	for _, median := range []time.Duration{20 * time.Millisecond, 190 * time.Millisecond, 15 * time.Second} {
 		var histogram Histogram
 		durations := make([]time.Duration, 20_000)
@@ -22,7 +22,7 @@ func TestQuantilesAreWithinTenPercent(t *testing.T) {
 		slices.Sort(durations)
 		for _, quantile := range []float64{0.5, 0.99} {
 			estimate, _ := histogram.EstimateQuantile(quantile)
-			if exact := durations[int(quantile*float64(len(durations)))]; (estimate - exact).Abs() > exact/10 {
+			if exact := durations[int(quantile*float64(len(durations)))-1]; (estimate - exact).Abs() > exact/20 {
 				t.Errorf("quantile %v is %v, expected %v", quantile, estimate, exact)
 			}
 		}
@@ -49,7 +49,7 @@ func TestEveryFieldIsAddedAndEncoded(t *testing.T) {
 	if err := json.Unmarshal(encoded, &decoded); err != nil || decoded != expected {
 		t.Errorf("decoded %s to %+v with error %v, expected %+v", encoded, decoded, err, expected)
 	}
-	for _, invalid := range []string{`[]`, `[64,1]`, `[4294967295]`, `[-1]`} {
+	for _, invalid := range []string{`[]`, `[128,1]`, `[4294967295]`, `[-1]`} {
 		if json.Unmarshal([]byte(invalid), new(Histogram)) == nil {
 			t.Errorf("the histogram %s was accepted", invalid)
 		}

@@ -21,14 +21,15 @@ const (
 // Totals are sums over the viewers of a group and over a period.
 type Totals struct {
 	// StartTimes has one observation per start of playback, and StartMilliseconds is their sum.
-	StartTimes        Histogram `json:"start_times,omitzero"`
+	StartTimes        Histogram `json:"start_histogram,omitzero"`
 	StartMilliseconds int64     `json:"start_ms,omitempty"`
 	// RefusedStartCount is the number of those starts that followed a refusal.
 	RefusedStartCount int64 `json:"refused_starts,omitempty"`
-	// ModelledStartCount and ModelledMilliseconds are the starts and the watch time that servers inferred
+	// These are the starts, the watch time and the stalled time that servers inferred
 	// for stock players. A server misses some delays, and can only estimate stalls.
-	ModelledStartCount   int64 `json:"modelled_starts,omitempty"`
-	ModelledMilliseconds int64 `json:"modelled_ms,omitempty"`
+	ModelledStartCount        int64 `json:"modelled_starts,omitempty"`
+	ModelledMilliseconds      int64 `json:"modelled_ms,omitempty"`
+	ModelledStallMilliseconds int64 `json:"modelled_stall_ms,omitempty"`
 
 	// WatchMilliseconds includes StallMilliseconds. PlayedKilobits is the bitrate times the rest of it.
 	WatchMilliseconds   int64 `json:"watch_ms,omitempty"`
@@ -54,15 +55,15 @@ type Totals struct {
 	// DepartedMilliseconds is the expected time for which stock players still counted as viewers after they had left.
 	DepartedMilliseconds int64 `json:"departed_ms,omitempty"`
 	// WaitTimes holds how long each viewer that steering refused had already been waiting.
-	WaitTimes Histogram `json:"wait_times,omitzero"`
+	WaitTimes Histogram `json:"wait_histogram,omitzero"`
 }
 
-func (t *Totals) listSums() [19]*int64 {
+func (t *Totals) listSums() [20]*int64 {
 	return [...]*int64{
 		&t.StartMilliseconds, &t.RefusedStartCount, &t.WatchMilliseconds, &t.StallMilliseconds, &t.PlayedKilobits,
 		&t.StallCount, &t.SkippedSegmentCount, &t.JumpCount, &t.LiveMilliseconds, &t.LagIntegral,
 		&t.FailoverCount, &t.LeaveCount, &t.RebalanceCount, &t.RefusalCount, &t.RetryMilliseconds,
-		&t.ModelledStartCount, &t.ModelledMilliseconds, &t.DetachedMilliseconds, &t.DepartedMilliseconds,
+		&t.ModelledStartCount, &t.ModelledMilliseconds, &t.ModelledStallMilliseconds, &t.DetachedMilliseconds, &t.DepartedMilliseconds,
 	}
 }
 
@@ -105,10 +106,10 @@ func (s *Summary) EstimateWaitingCount() float64 {
 func (s *Summary) EstimateDetachedCount() int { return computeMeanCount(s.DetachedMilliseconds) }
 
 // EstimateAudience corrects ViewerCount for the departures that no edge has noticed yet, at their recent
-// rate. It counts the viewers without an edge as frozen.
+// rate if joins sustain it. It counts the viewers without an edge as frozen.
 func (s *Summary) EstimateAudience() (viewerCount, frozenCount int) {
 	detachedCount := s.EstimateDetachedCount()
-	return max(s.ViewerCount-computeMeanCount(s.DepartedMilliseconds), s.FrozenCount) + detachedCount, s.FrozenCount + detachedCount
+	return max(s.ViewerCount-min(computeMeanCount(s.DepartedMilliseconds), int(s.StartTimes.GetCount())), s.FrozenCount) + detachedCount, s.FrozenCount + detachedCount
 }
 
 func computeMeanCount(viewerMilliseconds int64) int {

@@ -43,5 +43,12 @@ export const markLowerBound = (sample, text) => (sample.incomplete && sample.vie
  */
 export const formatStartTime = ({ start_is_bound }, milliseconds) => (start_is_bound && milliseconds !== null ? "≥ " : "") + formatMilliseconds(milliseconds);
 
-/** @param {{stall_is_bound?: boolean, stall_ratio: Figure}} figures */
-export const formatStallRatio = ({ stall_is_bound, stall_ratio }) => (stall_is_bound ? "≈ " : "") + formatSmallPercentage(stall_ratio);
+/**
+ * Marks a figure that omits stock players.
+ * @param {Figure} coverage
+ */
+export const formatCoverage = (coverage) => (coverage && coverage < 1 ? " in apps" : "");
+
+/** @param {{stall_is_bound?: boolean, stall_ratio: Figure, stall_coverage: Figure}} figures */
+export const formatStallRatio = ({ stall_is_bound, stall_ratio, stall_coverage }) =>
+  (stall_is_bound ? "≈ " : "") + formatSmallPercentage(stall_ratio) + formatCoverage(stall_coverage);

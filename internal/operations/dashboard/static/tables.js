@@ -1,6 +1,6 @@
 import { createElement } from "./dom.js";
 import {
-  formatInteger, formatMilliseconds, formatPercentage, formatPerSecond, formatRate, formatStallRatio, formatStartTime, formatTime,
+  formatCoverage, formatInteger, formatMilliseconds, formatPercentage, formatPerSecond, formatRate, formatStallRatio, formatStartTime, formatTime,
 } from "./format.js";
 import { describeAlarm, formatLink } from "./regions.js";
 
@@ -51,7 +51,7 @@ function createState(state) {
 /** @param {View} view */
 export function createGroupsPanel({ groups, region, totals }) {
   const totalsText = `In the last ${formatMilliseconds(1000 * totals.seconds)}: ${formatInteger(totals.joins)} joins, ` +
-    `start time ${formatStartTime(totals, totals.start_p50)} median and ${formatStartTime(totals, totals.start_p99)} p99, ` +
+    `start time ${formatStartTime(totals, totals.start_p50)} median and ${formatStartTime(totals, totals.start_p99)} p99${formatCoverage(totals.start_coverage)}, ` +
     `${formatStallRatio(totals)} stalled, ${formatInteger(totals.refusals)} refusals.`;
   return createTablePanel("groups", "Viewers by channel and player", [
     ["Channel, player", (group) => `${group.channel === "*" ? "others" : group.channel}, ${playerNames.get(group.player) ?? group.player}`],

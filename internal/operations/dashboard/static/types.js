@@ -7,7 +7,7 @@
 
 /**
  * @typedef {Record<"viewers" | "frozen" | "waiting" | "wait_p99" | "refusals" | "joins" | "moves" | "start_p50" | "start_p99"
- *   | "stall_ratio" | "skips" | "jumps" | "bitrate" | "lag", Figure> & Bounds} Figures
+ *   | "stall_ratio" | "stall_coverage" | "skips" | "jumps" | "bitrate" | "lag", Figure> & Bounds} Figures
  */
 
 /**
@@ -19,7 +19,11 @@
 /** @typedef {{state: string, fullness: Figure, frozen: Figure}} Bar */
 /** @typedef {{name: string, latest: Sample, bars: Bar[]}} Region */
 /** @typedef {{name: string, state: string, term: number, applied_index: number, missing_files: number}} Replica */
-/** @typedef {Record<"seconds" | "joins" | "refusals" | "refused_joins", number> & Record<"start_p50" | "start_p99" | "stall_ratio", Figure> & Bounds} Totals */
+
+/**
+ * @typedef {Record<"seconds" | "joins" | "refusals" | "refused_joins", number>
+ *   & Record<"start_p50" | "start_p99" | "start_coverage" | "stall_ratio" | "stall_coverage", Figure> & Bounds} Totals
+ */
 
 /**
  * @typedef {object} View
