@@ -60,11 +60,11 @@ type Gateway struct {
 	goroutines sync.WaitGroup
 
 	// mutex guards the fields below and those of every playback.
-	mutex sync.Mutex
-	// server is nil while the gateway is suspended.
+	mutex    sync.Mutex
 	server   *http.Server
 	playback *playback
-	isClosed bool
+	// refusal answers every request while the gateway is suspended or closed, and is nil otherwise.
+	refusal *httpError
 }
 
 // Start listens, and joins nothing until a player asks. The caller must call Close.
@@ -92,7 +92,7 @@ func startGateway(options Options, openStream func(context.Context, client.Optio
 	if fetchToken := options.Stream.RefreshToken; fetchToken != nil {
 		g.options.Stream.RefreshToken = func(ctx context.Context) (string, error) { return g.refreshToken(ctx, fetchToken) }
 	}
-	if err := g.Resume(); err != nil {
+	if err := g.startServer(); err != nil {
 		return nil, err
 	}
 	return g, nil
@@ -108,30 +108,34 @@ func (g *Gateway) GetURL() string {
 	return fmt.Sprintf("http://%s/%s/%s", g.options.Address, g.secret, multivariantName)
 }
 
-// Suspend leaves the edge and closes the listener, as an application does before the system freezes it.
+// Suspend leaves the edge and refuses requests, as an application does before the system freezes it.
+// The port stays bound, because any other socket could take it.
 func (g *Gateway) Suspend() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.server != nil {
-		_ = g.server.Close() // The listener is closed even after an error.
-		g.server = nil
-	}
+	g.refusal = cmp.Or(g.refusal, errSuspended)
 	if g.playback != nil {
 		g.playback.suspendStream()
 	}
 }
 
-// Resume listens again on the same address. The player's next request continues
+// Resume serves the same address again, also if the system has reclaimed the listener. The player's next request continues
 // a live playback at the live point, and a replay where it stopped.
 func (g *Gateway) Resume() error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.isClosed {
+	if g.refusal == errClosed {
 		return client.ErrClosed
 	}
-	if g.server != nil {
-		return nil
+	g.refusal = nil
+	if connection, err := net.DialTimeout("tcp", g.options.Address.String(), headerTimeout); err == nil {
+		return connection.Close()
 	}
+	_ = g.server.Close() // The listener is closed even after an error.
+	return g.startServer()
+}
+
+func (g *Gateway) startServer() error {
 	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(g.options.Address))
 	if err != nil {
 		return fmt.Errorf("start the gateway: %w", err)
@@ -155,12 +159,12 @@ func (g *Gateway) NotifyNetworkChange() {
 // Close ends the playback, and waits until no callback runs.
 func (g *Gateway) Close() {
 	g.mutex.Lock()
-	g.isClosed = true
+	g.refusal = errClosed
+	_ = g.server.Close() // The listener is closed even after an error.
 	if g.playback != nil {
 		g.playback.failPlayback(client.ErrClosed)
 	}
 	g.mutex.Unlock()
-	g.Suspend()
 	g.goroutines.Wait()
 }
 

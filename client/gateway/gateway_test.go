@@ -185,6 +185,21 @@ func TestReplayWaitsForThePlayerAndResumesAtItsPosition(t *testing.T) {
 	testutil.WaitUntil(t, "the replaced stream is closed", first.isClosed.Load)
 }
 
+func TestSuspendedGatewayKeepsItsPortAndReplacesAReclaimedListener(t *testing.T) {
+	f := startFixture(t, client.Options{}, []any{newSegment(1)})
+	f.Suspend()
+	f.expectFile("index.m3u8", http.StatusServiceUnavailable, "suspended")
+	// The other tests bind and dial 127.0.0.1, so none can take this port while it is free.
+	reclaimed := testutil.RequireValue(Start(Options{Stream: client.Options{Channel: "final"}, Address: netip.MustParseAddrPort("127.0.0.2:0")}))
+	t.Cleanup(reclaimed.Close)
+	f.Gateway = reclaimed
+	f.expectFile("0/1.ts", http.StatusGone, "")
+	f.Suspend()
+	testutil.RequireSuccess(t, f.server.Close())
+	testutil.RequireSuccess(t, f.Resume())
+	f.expectFile("0/1.ts", http.StatusGone, "")
+}
+
 func TestLivePlaylistSlidesAndMarksTheTimeInTheBackground(t *testing.T) {
 	f := startFixture(t, client.Options{}, []any{newSegment(1)})
 	f.expectFile("index.m3u8", http.StatusOK, "")

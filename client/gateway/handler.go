@@ -40,8 +40,9 @@ type httpError struct {
 }
 
 var (
-	errNotFound     = &httpError{status: http.StatusNotFound, message: "the gateway has no such file"}
-	errNotListening = &httpError{status: http.StatusServiceUnavailable, message: "the gateway is suspended or closed"}
+	errNotFound  = &httpError{status: http.StatusNotFound, message: "the gateway has no such file"}
+	errSuspended = &httpError{status: http.StatusServiceUnavailable, message: "the gateway is suspended"}
+	errClosed    = &httpError{status: http.StatusServiceUnavailable, message: "the gateway is closed"}
 )
 
 func (g *Gateway) newHandler() http.Handler {
@@ -61,8 +62,8 @@ func (g *Gateway) newFileHandler(readFile func(*http.Request) ([]byte, *httpErro
 		ctx, cancel := context.WithTimeout(request.Context(), holdTimeout)
 		defer cancel()
 		g.mutex.Lock()
-		body, failure := []byte(nil), errNotListening
-		if g.server != nil && !g.isClosed {
+		body, failure := []byte(nil), g.refusal
+		if failure == nil {
 			body, failure = readFile(request.WithContext(ctx))
 		}
 		g.mutex.Unlock()

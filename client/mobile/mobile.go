@@ -151,8 +151,8 @@ func (p *Player) GetSegmentURL(sequence int64, audio, subtitles string) string {
 	return p.gateway.GetURL() + "?" + url.Values{"sequence": {fmt.Sprint(sequence)}, "audio": {audio}, "subtitles": {subtitles}}.Encode()
 }
 
-// SetForeground with false leaves the edge and closes the loopback listener, which iOS would reclaim. With true
-// it listens again on the same address. After an error, which means that the port is taken, start another Player.
+// SetForeground with false leaves the edge and refuses the video player's requests. With true it serves the same address
+// again, also if iOS has reclaimed the listener. After an error, which means that the port is then taken, start another Player.
 func (p *Player) SetForeground(isForeground bool) error {
 	if isForeground {
 		return p.gateway.Resume()
