@@ -78,4 +78,4 @@ skipped up to 13 s that were overdue before they came. The report spread those o
 |---|---|
 | Give such a viewer nothing until the stream returns | It would lose the last picture, and `watch` on a stopped channel would wait for ever. |
 | Do not count that media | It would loosen the definition. |
-| **Count it in the seconds in which it was overdue** | The run's total of skipped seconds does not fall. |
+| Count it in the seconds in which it was overdue (2b9eabd) | Chosen first, and removed: it was weaker than the metric. [The viewer changed instead](viewer-position.md#after-a-backlog). |

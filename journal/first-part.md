@@ -94,3 +94,16 @@ These runs had 8 cores each, and also use seeds 1, 2 and 3. All were valid and h
 
 With real video at 400 kbit/s, `spillway watch final -o - | ffmpeg` decodes its first frame a median of 168 ms after `watch` is started, against 289 ms at commit 088b3df. The slowest took 357 and 517 ms.
 That is 21 alternating joins each, over a TUN link of 12 Mbit/s with 60 ms and 5% loss, on 8 shared cores. The target of half is **missed**: starting the process takes 21 ms, and one round trip and the part's bytes 80.
+
+## A part that needs every copy
+
+With separate audio the lowest segment has 120 to 130 kB, and the start's p99 was 223 to 256 ms against 149 to 170. We suspected the audio's share of the part, but a simulated plain segment of that size had the same tail.
+Such a part needs nearly all padded copies, and the viewer asked its edge for a remainder that assumed the mean loss. Three lost copies then cost a round trip.
+
+| Copies assumed to arrive | Simulated p99 at 140 kB | At 160 kB | First segment's p95 at 140 kB | Mobile links at 100 kB, p95 |
+|---|---|---|---|---|
+| 92% | 180 | 219 | 218 | 139 |
+| 80% | 125 | 138 | 224 | 139 |
+| 70% | 125 | 146 | 227 | 139 |
+
+We chose 74%. Measure this alone on four cores: with three encoders on those cores, the multiplexed channel's p99 was 278 ms, and the others' 491 and 613.

@@ -79,3 +79,14 @@ That rule found a real case in 2 of 20 runs of `matchday.yaml`: 4.7 s after an e
 had fallen back on any edge with room. A death at home now holds a viewer's rebalancing too.
 
 Five full-size seeds of `peak-failures.yaml` then had no violation, with about 2,400 moves each in `region_return` where there had been 2,700.
+
+## Without the judge's new excuses
+
+An independent reader called the excuses for an earlier slowdown, a region's death and a late stream weaker than the metric, and they were removed. A run with 80% mobile viewers then had 1 violation in 570 moves of such viewers.
+Its link had slowed at the end of the last transfer. The old edge would have learned that, but the new one began with the old rate, abandoned its transfer, and went two renditions down. So the move was a cause, and we had been wrong to blame the judge.
+
+| Option | Verdict |
+|---|---|
+| Decide after the transfer, with its measurement | Not built. About a third of the window stays unobserved. |
+| Move only links that were never busy | Not built. We estimated a violation in 1 of 25 runs. |
+| **A link with over 1% loss that has its best rendition stays** | Such a viewer gains only a round trip. It stays in the other region until its session ends, as about 70% of them already did. |

@@ -9,7 +9,7 @@ not have. Its tests ran against a scripted edge that paced perfectly and had no 
 
 | Before | Now |
 |---|---|
-| `join`, `pending`, `isHeld`, `retryTime` and `isRunning`, tested in combinations | Six phases and one transition function |
+| `join`, `pending`, `isHeld`, `retryTime` and `isRunning`, tested in combinations | Six phases, and one function that changes them |
 | Transfers inside the connection, with their own state, and a `ready` segment beside them | A receiver keyed by segment. A transfer's state is derived from it, so a change of edge loses nothing. |
 | A symbol could begin a transfer and select an edge. One with a high transfer ID froze the viewer. | Only a sealed Announcement changes the receiver. Earlier symbols wait in a bounded queue. |
 | `firstSlot`, for an Announcement that overtakes the first | Deleted. The first Announcement precedes its symbols. |

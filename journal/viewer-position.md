@@ -46,3 +46,32 @@ Over 40 seeds of the slow links, the mean stall ratio fell from 0.00032 to 0.000
 In those the edge's estimate of the network's slow links was too high. Not subtracting the transfer time for known networks either raised the mobile links' ratio from 0.000007 to 0.000044.
 
 The first form of the last test held only at its phase: a skip targets the segment at the target delay, which expires between 0 and 2 s later. Skipping one further always would lengthen most freezes.
+
+## After a backlog
+
+From 5 s after a publisher's outage of 15 s, the stall ratio was 0.018 and the bitrate ratio 0.75.
+
+- A viewer that joined during the outage was given the last segment with a jump to its end. It played nothing, yet counted as started, and later skipped the rest of the outage. A player of parts now waits for a segment that can play.
+  That moves the wait from the stall ratio to `start_ms`, whose p99 over such a run is 8.2 to 8.8 s. A player of whole segments still gets the segment, because ffmpeg behind the gateway gives up without a playlist, and so its skip still counts.
+- A backlog arrives in several saves, each of which causes a skip. The second passed for a slow link, so the viewer went to the newest segment and waited 3.4 s for its buffer.
+- The edge held the lowest rendition for two more segments, as it does after a slow transfer.
+
+`peak-failures.yaml` with that outage at 76 s, three alternating seeds on 32 cores. No run stalled in the window or had a violation.
+
+| Changes | Bitrate ratio |
+|---|---|
+| The first two | 0.930, 0.916, 0.905 |
+| All three | 0.993, 0.994, 0.995 |
+
+## The margin in real hosts
+
+`go test ./test/hosts -run '^$' -bench Margin -benchtime 1x` runs real steering nodes and edges on loopback. Each figure is the least time from a segment's save until it plays, in seconds, among ten viewers, 45 s after the outage.
+
+| Host | At the join | Backlog of 6 s | Restart after 3 or 6 s | Restart after 1 s |
+|---|---|---|---|---|
+| `client` | 3.4 | 3.9 | 3.4 | 2.4 |
+| With `Parts` | 1.8 | 3.9 | 3.4 | 1.6 |
+| With `Parts` and `AdjustSpeed` | 1.8 | 3.9 | 2.2, 3.5 | 3.2 |
+| Gateway, mobile API | 3.4 | 4.5 | 2.5 | 2.4 |
+
+At a fixed speed, margin costs a freeze. A restart after 1 s freezes nobody, so we add none. The gateway withholds a segment for at most 2.5 s, to keep `progress`, and the other 0.9 s would be a second freeze.

@@ -52,3 +52,32 @@ barely late can still take over 5 s. One that answers promptly is never left by 
 | The count needs no limit on repeated moves. | A viewer whose own TCP stream was lossy moved 8 to 15 times a minute. | For 10 s after such a move, only silence fails the new edge. |
 
 With real processes, 4,000 viewers for 50 s, 80% of them mobile, had no failover while no edge was faulty.
+
+## An edge that answers, and sends nothing
+
+Seven of twelve long campaigns missed `progress` by up to 0.8 s at an edge without CPU time. We ran `-rounds cpu` with every overload at nice 19, and logged each probe and status of a viewer that waited. There were four causes:
+
+- The scheduler lets such a process answer about half of the probes in time, and each prompt answer cleared the count.
+- While it waited for a fetch, the edge announced pauses of up to 2 s. The viewer obeyed them, also with eight misses and a ticket.
+- Its timeline was late too, and "the source is late" cleared the count, however late that answer was.
+- It ran every 70 to 150 ms, and its pacer keeps 11 ms of credit. So it lost most of its budget, and looked like a full edge.
+
+The viewer now polls from the time at which media was first due. A prompt answer clears the count unless the edge says that it is late with a saved segment. From 1 s after that time, one miss then fails the edge.
+
+| Rule | Edge faults | `progress` violations of native viewers | Lossy viewers that left a full, healthy edge |
+|---|---|---|---|
+| Missed probes alone | 10 | 1 | |
+| The deadline applies to any overdue media (691744d) | 16 | 0 | 32 in one large run; 10 of 10 simulated |
+| Only while the edge fetches (70d781e) | 16 | 3 | 3, where a finished fetch still counted; 0 simulated |
+| **Also while it has lost over half of its time** | 32 | 0 | 0 simulated |
+
+A queue of 1.5 s on a full edge and one of 2.5 s on a starved edge cannot be told apart by the viewer in time, so the edge must say which it is. One late wake-up as the signal was dropped before it was measured: guests with stolen time have those every second.
+
+| Simulated longest wait, p99 and maximum | Always late | Prompt half of the time |
+|---|---|---|
+| Missed probes alone | 4,088, 5,612 | 21,669, 21,769 |
+| Now | 3,965, 4,081 | 4,559, 5,469 |
+
+False moves in the first table's columns are 0, 0, 0.15 and 0. Unused tickets fell from 36 to 19 an hour on the slow link. An edge that misses no probe at all is still never left, which gives that maximum, and the campaigns' longest wait of 4.8 s.
+
+A replay that moved got its next segment at once, and the one after it 4 s later plus a start offset: 5.15 s. Replays have phases of their own, so they now get no offset.
