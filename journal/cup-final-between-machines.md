@@ -37,3 +37,24 @@ All three violations are mobile viewers that left a healthy edge shortly after s
 but 1.6 million **simulated** viewer seconds with these segments did not reproduce it.
 
 The hand-over of viewers between generators stays, because only it reaches the full audience on such machines.
+
+## Why the bitrate ratio was 0.783
+
+The ratio's reference is 85% of the capacity, in media bits. A full edge grants 88% of it, in wire bits. So the ratio at the peak is at most 0.88 / 0.85 / (1 + overhead), and at `media=0.001` the top segment is two packets
+and an announcement. Eight full edges on one machine had 0.737 at an overhead of 0.325, and with `media=0.003` 0.891 at 0.153, for the same CPU time. Full-size segments have an overhead of 0.07.
+The cause was the scale factor, so we changed that and not the product.
+
+## What broke in version 0.5.0
+
+Each trial had a twelfth of the event on 18 machines of 6 cores, which is the density of the large runs: 549,000 viewers with two audio tracks, for 125 s.
+
+| Finding | Cause | After the change |
+|---|---|---|
+| On one machine, 26,600 viewers took the generator 2.4 cores and 4.9 GB. | A bundle's reader listed 1,024 pieces and decoded JSON, for each viewer and segment. | 0.9 cores and 1.2 GB |
+| The first trial collapsed at the first death, with 25,993 `failover` violations. | Steering's first part was an event, which kept a viewer on its generator. Only 40% were handed over, and the tunnels saturated. | 32 violations, and 6% of the bytes between machines instead of 49% |
+| Full edges sent at their pacer's limit throughout. | Grants left out the bundle's header of about 450 bytes. | Stall ratio in the penalty 0.0000002 instead of 0.00006, together with the next row |
+| Mobile viewers left full, healthy edges, all in the same second. | After a large segment, transfers wait up to 1.5 s for the pacer. Once a viewer had lost one probe, it counted prompt answers as misses. | 3 violations |
+| The same, more rarely | A session that had started a fetch still counted as fetching while it waited for the pacer, so its status said `Late`. | See below |
+
+These moves have nothing to do with a death. They happen at every large segment, and the checker sees only those within 5 s of one. The count of moves in each second showed that, and a ring of each viewer's last 96 packets, printed at a move,
+showed why. We first blamed the hosts, which withheld up to 35% of a guest's time.

@@ -85,8 +85,9 @@ packets cross a single-threaded tunnel. With viewers on one machine and edges on
 
 The move needs no serialization of the viewer's state. A join request is a pure function of the token and the session ID. So the first
 generator sends the session ID, the link's seed and steering's reply, and the second repeats the viewer's steps without sending
-anything. Three details:
+anything. Four details:
 
+- The first generator also sends the symbols of the first part, and withholds their events.
 - The ticket names the first machine's address, so the edge challenges the viewer. This adds a round trip: join p99 was 291 ms with
   the move and 198 ms without, on the same links. We kept it, because it errs against us and the alternative needs a second request to steering.
 - The second generator must skip the link's random draws that the first used. Otherwise the draw that delivered the reply also delivers
