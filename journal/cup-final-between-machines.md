@@ -54,7 +54,7 @@ Each trial had a twelfth of the event on 18 machines of 6 cores, which is the de
 | The first trial collapsed at the first death, with 25,993 `failover` violations. | Steering's first part was an event, which kept a viewer on its generator. Only 40% were handed over, and the tunnels saturated. | 32 violations, and 6% of the bytes between machines instead of 49% |
 | Full edges sent at their pacer's limit throughout. | Grants left out the bundle's header of about 450 bytes. | Stall ratio in the penalty 0.0000002 instead of 0.00006, together with the next row |
 | Mobile viewers left full, healthy edges, all in the same second. | After a large segment, transfers wait up to 1.5 s for the pacer. Once a viewer had lost one probe, it counted prompt answers as misses. | 3 violations |
-| The same, more rarely | A session that had started a fetch still counted as fetching while it waited for the pacer, so its status said `Late`. | See below |
+| The same, more rarely | A session that had started a fetch still counted as fetching while it waited for the pacer, so its status said `Late`. | On one machine with 90,000 mobile viewers for 90 s: no move in three runs, instead of 3, 19 and 4 |
 
 These moves have nothing to do with a death. They happen at every large segment, and the checker sees only those within 5 s of one. The count of moves in each second showed that, and a ring of each viewer's last 96 packets, printed at a move,
 showed why. We first blamed the hosts, which withheld up to 35% of a guest's time.

@@ -71,7 +71,7 @@ With one edge the p99 is already 460 to 560 ms. BBR spreads a response over one 
 | Option | Result |
 |---|---|
 | A minimum retransmission timeout of 20 ms instead of 200 | 18 of 2,400 fetches took over 500 ms instead of 25, with the same mean. That is within the noise, so it was dropped. |
-| The erasure code over UDP | Not built, so not measured. Its floor is the 84 ms above. It would be a second transport between nodes, with its own authentication and congestion control, for a delay that already fits the viewers' margin three times. |
+| The erasure code over UDP | Not built. The same path without loss bounds its gain: a mean of 207, 211 and 206 instead of 331, 276 and 285, and a p99 of 390, 373 and 364 instead of 1,025, 389 and 590. A near origin has no loss to repair. It would be a second transport between nodes, with its own authentication and congestion control, for a delay that already fits the viewers' margin three times. |
 
 ## Between machines
 
@@ -91,8 +91,19 @@ A first try measured nothing: the edges never became ready, because the benchmar
 `spillway bench peer shield` then had a p99 of 83 ms for 0.1 MB, where it had been 32. We blamed the extra writes, and sending small segments whole did cure it. The cause was the benchmark's client: it closed a chunked
 response before its end, and paid a handshake in the next round. With that corrected the p99 is 32 ms again, and the product has no rule for small segments.
 
-## Open: small edges
+## Small edges need chains
 
-The fault campaign then found an edge at 1.06 times its capacity, so forwarded bytes now pass its pacer, ahead of its viewers. All figures above precede that. Two copies of 2 MB take an edge of 10 Gbit/s 3 ms, but one of
-120 Mbit/s 270 ms. One run of `one-region.yaml` on one busy machine kept a native bitrate ratio of 0.982 in the surge, while its native start p99 was 275 ms instead of about 150.
-The candidates are to let first segments go ahead of forwarded bytes, and to refer edges only when the shield's own link is the limit.
+The fault campaign then found an edge at 1.06 times its capacity, so forwarded bytes now pass its pacer, ahead of its viewers. The figures above precede that. The edges that ask first are parents for every rendition, and two copies of them all
+take an edge of 120 Mbit/s 560 ms. Between machines (756a8d7), only 87.1% of the segments were then ready within 0.5 s, and 97.6% within 1 s after the shield's loss. The native bitrate ratio in the surge was still 0.985.
+
+The benchmark showed no difference between any variants at first. Its edges had lost their handler with that change, so every referral failed. With that mended, three runs of 7 entries each on 8 idle cores gave:
+
+| Sent by the shield, children per edge | Edges of 120 Mbit/s: mean | p99 | Of 1 Gbit/s: mean | p99 |
+|---|---|---|---|---|
+| 4 MiB, 2 (until c95e741) | 451, 463, 436 | 1,163, 1,327, 1,160 | 331, 276, 285 | 1,025, 389, 590 |
+| 16 MiB, 2 | 419, 419, 393 | 941, 937, 965 | | |
+| 16 MiB, 1 | 358, 360, 312 | 663, 705, 679 | 307, 285, 312 | 648, 520, 624 |
+| **8 MiB, 1** | 320, 332, 328 | 668, 687, 655 | 304, 267, 288 | 548, 601, 676 |
+
+One copy of an entry takes such an edge 280 ms, and of the largest 340, so with the entry's 50 ms the mean is at its floor. The p99 is again the long path's.
+We had rejected chains because a slow edge delays all behind it. But a chain holds a fifth of the region, where a tree held a third. A chain ends at 16 edges, which no region of 60 reaches.

@@ -67,6 +67,15 @@ We expected the gate to be enough here too. It made the shield worse, for four d
 
 Heartbeats to 180 edges are 23% of the share, and the shield's own fetch 4 to 9%. Neither falls with the load. A longer heartbeat interval would make edges leave as isolated, so we did not try it.
 
+On 6 idle cores, three runs gave 0.57, 0.65 and 0.66 when stopped, and 0.78, 0.87 and 0.91 beside a busy loop. A profile of the stopped shield, which has 4.6 ms in every 40, on a busy machine:
+
+| Sending segments | Heartbeats | Reading and refusing requests | Stopping its threads | Scheduler | Its fetch, and collection |
+|---|---|---|---|---|---|
+| 42% | 22% | 13% | 7% | 9% | 5% |
+
+Even with free requests that is about 0.65 there, so **0.8 needs fewer heartbeats**, most of whose 35 µs are the kernel's. Ending the streams of refused edges would make their viewers leave, and a reconnection costs a handshake.
+We built neither that nor a workload with more bytes per edge, which would only have changed the measure.
+
 ## Viewers that have started
 
 After the 3 s pause of `bench peer egress --parts overload --viewers 900`, the stall ratio was 0.0012, and nearly the same before the pause. That fits viewers that got a first part, were refused, and then waited

@@ -26,8 +26,9 @@ type transfer struct {
 	// prefix is the longest unverified beginning that any attempt has received. changed is closed when it grows.
 	prefix  []byte
 	changed chan struct{}
-	// tree is guarded by the mutex of the Relay's referrals.
-	tree []treeNode
+	// edges have asked for the segment, and openChains can take one more. The mutex of the Relay's referrals guards both.
+	edges      []string
+	openChains []chain
 }
 
 func newTransferCache() *cache.Cache[media.Digest, *transfer] {

@@ -14,21 +14,21 @@ import (
 // See journal/fan-out.md for these values.
 const (
 	// directBytes is how much of one segment a shield sends before it refers further edges to those that asked earlier.
-	directBytes = 4 << 20
-	// maxChildCount is the number of edges to which one edge forwards a segment.
-	maxChildCount = 2
+	directBytes = 8 << 20
+	// maxChainLength bounds the delay of the last edge in a large region.
+	maxChainLength = 16
 	// abandonedMemory is how long no edge is referred to one that another has abandoned.
 	abandonedMemory = 30 * time.Second
 )
 
-// treeNode is an edge that has asked a shield for a segment.
-type treeNode struct {
-	edge       string
-	childCount int
+// chain is a series of edges, each of which forwards a segment to the next.
+type chain struct {
+	lastEdge string
+	length   int
 }
 
-// referrals arranges the edges that ask a shield for one segment in trees, in their order of arrival. No
-// membership is kept: a dead edge asks for nothing, and an overloaded one asks late and so becomes a leaf.
+// referrals arranges the edges that ask a shield for one segment in chains, in their order of arrival. No
+// membership is kept: a dead edge asks for nothing, and an overloaded one asks late and so delays few others.
 type referrals struct {
 	mutex          sync.Mutex
 	abandonedTimes map[string]time.Time
@@ -38,18 +38,18 @@ type referrals struct {
 func (r *referrals) addEdge(now time.Time, t *transfer, edge string, segmentLength int) (parent string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if slices.ContainsFunc(t.tree, func(node treeNode) bool { return node.edge == edge }) {
+	if slices.Contains(t.edges, edge) {
 		return "" // Any parent could be one of its own descendants.
 	}
-	index := slices.IndexFunc(t.tree, func(node treeNode) bool {
-		return node.childCount < maxChildCount && now.Sub(r.abandonedTimes[node.edge]) >= abandonedMemory
-	})
-	if index >= 0 && len(t.tree) >= maxChildCount && len(t.tree)*segmentLength >= directBytes {
-		t.tree[index].childCount++
-		parent = t.tree[index].edge
+	t.edges = append(t.edges, edge)
+	var extended chain
+	if len(t.openChains)*segmentLength >= directBytes {
+		extended, t.openChains = t.openChains[0], t.openChains[1:]
 	}
-	t.tree = append(t.tree, treeNode{edge: edge})
-	return parent
+	if extended.length+1 < maxChainLength && now.Sub(r.abandonedTimes[edge]) >= abandonedMemory {
+		t.openChains = append(t.openChains, chain{edge, extended.length + 1})
+	}
+	return extended.lastEdge
 }
 
 func (r *referrals) markAbandoned(now time.Time, edge string) {
@@ -73,7 +73,7 @@ func (r *Relay) referEdge(ctx context.Context, request feed.SegmentRequest) erro
 	case r.peekSegment(request.Digest) != nil:
 		r.referrals.markAbandoned(time.Now(), request.AbandonedEdge)
 	default:
-		// The shield is late itself, so all edges return at once. Their trees finish sooner without these copies.
+		// The shield is late itself, so all edges return at once. Their chains finish sooner without these copies.
 		if _, err := r.getSegment(ctx, request, r.computeNodeKey()); err != nil {
 			return err
 		}

@@ -72,7 +72,7 @@ func TestShieldRefersEdgesOnlyForLargeSegments(t *testing.T) {
 			f.serveSource(name, countingSource{f.relays[name], &copyCount})
 		}
 		time.Sleep(5 * time.Second)
-		for bitrate, expected := range map[int64]int32{400_000: peerCount, topBitrate: 3} {
+		for bitrate, expected := range map[int64]int32{400_000: peerCount, topBitrate: 5} {
 			if f.deliverToPeers(names, bitrate); copyCount.Load() != expected {
 				t.Errorf("%d bit/s: the shields sent %d copies, expected %d", bitrate, copyCount.Load(), expected)
 			}
