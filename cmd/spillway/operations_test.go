@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/client"
-	"github.com/bolero-sports/spillway/internal/operations"
-	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -57,8 +55,9 @@ func TestViewerPlaysThroughReloadAndKeyRotation(t *testing.T) {
 	d.replaceInConfig("max_viewers: 1000", "max_viewers: 777")
 	testutil.RequireSuccess(t, d.cluster.Signal(syscall.SIGHUP))
 	testutil.WaitUntil(t, "edge-1 has the new limit", func() bool {
-		report, _ := operations.DecodeDetails[loadreport.Report](d.getStatus("edge-1").Status)
-		return report.MaxViewers == 777
+		status := d.getStatus("edge-1")
+		status.DecodeDetails()
+		return status.Edge != nil && status.Edge.MaxViewers == 777
 	})
 	for _, step := range []string{"add", "promote", "retire"} {
 		for _, kind := range []string{"token", "ticket", "authority"} {

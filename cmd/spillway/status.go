@@ -46,7 +46,7 @@ func writeStatusText(output io.Writer, deployment *config.Config, statuses []ope
 	if len(statuses) == len(deployment.ListNodes()) {
 		var nodes []overview.Node
 		for _, status := range statuses {
-			nodes = append(nodes, overview.DecodeNode(status))
+			nodes = append(nodes, overview.Node{NodeStatus: status})
 		}
 		if err := overview.Build(deployment.Regions, nodes).WriteText(output); err != nil {
 			return err

@@ -7,19 +7,21 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/config/units"
 	"github.com/bolero-sports/spillway/internal/distribution/relay"
-	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/edge"
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/origin"
 	"github.com/bolero-sports/spillway/internal/origin/replica"
-	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/steering"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
 )
 
-// DecodeDetails returns the role-specific part of status. ok is false if the node sent none.
-func DecodeDetails[Details any](status node.Status) (details Details, ok bool) {
-	ok = json.Unmarshal(status.Details, &details) == nil
-	return details, ok
+// DecodeDetails sets the field of the node's role, unless the node sent no valid details.
+func (s *NodeStatus) DecodeDetails() {
+	decoded := *s
+	target := map[pki.Role]any{pki.RoleOrigin: &decoded.Origin, pki.RoleShield: &decoded.Shield, pki.RoleSteering: &decoded.Steering, pki.RoleEdge: &decoded.Edge}[s.Role]
+	if json.Unmarshal(s.Details, target) == nil {
+		*s = decoded
+	}
 }
 
 // DescribeReplicaState returns "recovering", "no quorum", "leader" or "follower".
@@ -37,24 +39,19 @@ func DescribeReplicaState(status *origin.Status) string {
 }
 
 // summarizeDetails returns one line with the most important details of status.
-func summarizeDetails(status node.Status) string {
-	switch status.Role {
-	case pki.RoleOrigin:
-		return summarizeAs(status, summarizeOrigin)
-	case pki.RoleShield:
-		return summarizeAs(status, summarizeShield)
-	case pki.RoleSteering:
-		return summarizeAs(status, summarizeSteering)
+func summarizeDetails(status NodeStatus) string {
+	switch {
+	case status.Origin != nil:
+		return summarizeOrigin(status.Origin)
+	case status.Shield != nil:
+		return summarizeShield(status.Shield)
+	case status.Steering != nil:
+		return summarizeSteering(status.Steering)
+	case status.Edge != nil:
+		return summarizeEdge(status.Edge)
 	default:
-		return summarizeAs(status, summarizeEdge)
+		return "-"
 	}
-}
-
-func summarizeAs[Details any](status node.Status, summarize func(*Details) string) string {
-	if details, ok := DecodeDetails[Details](status); ok {
-		return summarize(&details)
-	}
-	return "-"
 }
 
 func summarizeOrigin(status *origin.Status) string {
@@ -90,7 +87,7 @@ func summarizeSteering(status *steering.Status) string {
 		status.CountEdges(placement.EdgeActive), len(status.Edges), 100*status.Utilization, status.PlacementCount, status.RefusalCount)
 }
 
-func summarizeEdge(report *loadreport.Report) string {
+func summarizeEdge(report *edge.Status) string {
 	summary := fmt.Sprintf("viewers %d/%d, egress %s/%s", report.ViewerCount, report.MaxViewers,
 		units.Rate(report.Egress).FormatRounded(), units.Rate(report.Capacity).FormatRounded())
 	if report.Draining {

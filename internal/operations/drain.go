@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,7 +33,7 @@ func (c *Client) Drain(ctx context.Context, edges []config.Node, deadline time.D
 		return err
 	}
 	return runOnNodes(edges, func(index int, _ config.Node) error {
-		before, _ := DecodeDetails[edge.Status](initial[index].Status)
+		before := cmp.Or(initial[index].Edge, &edge.Status{})
 		if cutOffCount := final[index].CutOffCount - before.CutOffCount; cutOffCount > 0 {
 			return fmt.Errorf("sessions cut off at the deadline: %d; check that other edges have room, or run `spillway drain --cancel`", cutOffCount)
 		}
@@ -49,14 +50,11 @@ func (c *Client) CancelDrain(ctx context.Context, edges []config.Node) error {
 }
 
 func (c *Client) requireDrainEnded(ctx context.Context, target config.Node) (edge.Status, error) {
-	status, err := c.GetStatus(ctx, target)
-	if err != nil {
-		return edge.Status{}, err
+	status := c.CollectStatuses(ctx, []config.Node{target})[0]
+	if status.Edge == nil {
+		return edge.Status{}, errors.New(cmp.Or(status.Error, "the status has no viewer count"))
 	}
-	details, ok := DecodeDetails[edge.Status](status)
-	if !ok {
-		return details, errors.New("the status has no viewer count")
-	}
+	details := *status.Edge
 	if details.Draining && details.ViewerCount > 0 {
 		return details, fmt.Errorf("%d viewers remain", details.ViewerCount)
 	}

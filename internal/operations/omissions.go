@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/origin"
 )
 
@@ -15,8 +14,8 @@ import (
 func writeOmissions(output io.Writer, statuses []NodeStatus) error {
 	var newest origin.Status
 	for _, status := range statuses {
-		if details, ok := DecodeDetails[origin.Status](status.Status); ok && status.Role == pki.RoleOrigin && details.AppliedIndex > newest.AppliedIndex {
-			newest = details
+		if status.Origin != nil && status.Origin.AppliedIndex > newest.AppliedIndex {
+			newest = *status.Origin
 		}
 	}
 	for _, channel := range slices.Sorted(maps.Keys(newest.Omissions)) {

@@ -58,7 +58,7 @@ func (c *Client) RestartNodes(ctx context.Context, deployment *config.Config, ta
 func checkPeersAllowRestart(peers []NodeStatus) error {
 	for index, peer := range peers {
 		other := peers[1-index]
-		if details, _ := DecodeDetails[origin.Status](peer.Status); peer.IsReady && other.Error != "" && details.Suspended == other.Name {
+		if peer.IsReady && other.Error != "" && peer.Origin != nil && peer.Origin.Suspended == other.Name {
 			return nil
 		}
 	}

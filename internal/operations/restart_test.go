@@ -1,10 +1,10 @@
 package operations
 
 import (
-	"encoding/json"
 	"testing"
 
 	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/origin"
 )
 
 func TestOriginRestartsOnlyBesideReadyOrSuspendedDeadPeers(t *testing.T) {
@@ -19,8 +19,10 @@ func TestOriginRestartsOnlyBesideReadyOrSuspendedDeadPeers(t *testing.T) {
 		{suspended: "origin-3"},
 		{},
 	} {
+		var details origin.Status
+		details.Suspended = test.suspended
 		err := checkPeersAllowRestart([]NodeStatus{
-			{Status: node.Status{Name: "origin-2", IsReady: true, Details: json.RawMessage(`{"suspended": "` + test.suspended + `"}`)}},
+			{Status: node.Status{Name: "origin-2", IsReady: true}, Origin: &details},
 			{Status: node.Status{Name: "origin-3", IsReady: test.isThirdReady}, Error: test.thirdError},
 		})
 		if (err == nil) != test.isAllowed {

@@ -9,7 +9,11 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/distribution/relay"
+	"github.com/bolero-sports/spillway/internal/edge"
 	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/origin"
+	"github.com/bolero-sports/spillway/internal/steering"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
@@ -19,6 +23,11 @@ type NodeStatus struct {
 	Address string `json:"address"`
 	// Error is empty if the node responded.
 	Error string `json:"error,omitempty"`
+	// At most one of these is set, from Details.
+	Origin   *origin.Status   `json:"-"`
+	Shield   *relay.Report    `json:"-"`
+	Steering *steering.Status `json:"-"`
+	Edge     *edge.Status     `json:"-"`
 }
 
 // CollectStatuses queries targets concurrently. The result has the order of targets.
@@ -32,6 +41,7 @@ func (c *Client) CollectStatuses(ctx context.Context, targets []config.Node) []N
 			statuses[index].Status = node.Status{Name: target.Name, Role: target.Role, Region: target.Region}
 			statuses[index].Error = err.Error()
 		}
+		statuses[index].DecodeDetails()
 		return err
 	})
 	return statuses
@@ -81,7 +91,7 @@ func WriteStatusTable(output io.Writer, statuses []NodeStatus, now time.Time) er
 	for _, status := range statuses {
 		uptime, details := "-", status.Error
 		if status.Error == "" {
-			uptime, details = now.Sub(status.StartTime).Round(time.Second).String(), summarizeDetails(status.Status)
+			uptime, details = now.Sub(status.StartTime).Round(time.Second).String(), summarizeDetails(status)
 			if status.NotReadyReason != "" {
 				details = status.NotReadyReason + "; " + details
 			}

@@ -36,7 +36,7 @@ type testCDN struct {
 	nginx     *process.Process
 }
 
-func startDeploymentWithCDN(t *testing.T, slotCount int) (*deployment, *testCDN) {
+func startDeploymentWithCDN(t *testing.T, slotCount int, settings ...string) (*deployment, *testCDN) {
 	if _, err := exec.LookPath("nginx"); err != nil {
 		testutil.SkipOutsideCI(t, "nginx is not on PATH")
 	}
@@ -45,7 +45,7 @@ func startDeploymentWithCDN(t *testing.T, slotCount int) (*deployment, *testCDN)
 	var writeKeys sync.Once
 	d := startDeploymentWithOptions(t, video.Options{
 		EdgeCount: 1, EdgeCapacity: units.Gbps, MaxViewers: slotCount, Container: media.ContainerFMP4,
-		Cluster: cluster.Options{Directory: filepath.Join(cdn.directory, "cluster"), Settings: []string{"overflow.address=" + cdn.Address}, PrepareCommand: func(scenario.Node, *exec.Cmd) {
+		Cluster: cluster.Options{Directory: filepath.Join(cdn.directory, "cluster"), Settings: append(settings, "overflow.address="+cdn.Address), PrepareCommand: func(scenario.Node, *exec.Cmd) {
 			writeKeys.Do(func() {
 				for name, key := range map[string]string{secrets.CDNSigningKeyFileName: cdn.SigningKey, secrets.CDNPullKeyFileName: cdn.PullKey} {
 					testutil.RequireSuccess(t, os.WriteFile(filepath.Join(cdn.directory, "cluster", "secrets", name), []byte(key+"\r\n"), 0o600))
@@ -186,4 +186,19 @@ func TestExcessViewersOverflowToCDN(t *testing.T) {
 		}
 		return header.Get("Retry-After") != ""
 	})
+}
+
+func TestFixedShareOfJoinsGoesToCDN(t *testing.T) {
+	reserveCores(t)
+	d, cdn := startDeploymentWithCDN(t, 2000, "overflow.share=50%")
+	overflowCount := 0
+	for range 100 {
+		if strings.Contains(listURIs(d.fetchWithCacheControl(d.JoinURL, "no-store"))[0], cdn.Address) {
+			overflowCount++
+		}
+	}
+	// The bounds are 6 standard deviations.
+	if overflowCount < 20 || overflowCount > 80 {
+		t.Errorf("%d of 100 joins went to the CDN while the edge had room, expected about half", overflowCount)
+	}
 }

@@ -115,7 +115,7 @@ func (p *poller) startRequests(ctx context.Context, entries []config.Node) (resp
 		}
 		latest.isInFlight, requestCount = true, requestCount+1
 		p.requests.Go(func() {
-			decoded := overview.DecodeNode(client.CollectStatuses(ctx, []config.Node{entry})[0])
+			decoded := overview.Node{NodeStatus: client.CollectStatuses(ctx, []config.Node{entry})[0]}
 			p.mutex.Lock()
 			defer p.mutex.Unlock()
 			*latest = target{node: decoded, receiveTime: time.Now()}

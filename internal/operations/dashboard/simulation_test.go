@@ -109,7 +109,8 @@ func (s *simulation) listStatuses() (statuses []operations.NodeStatus) {
 func (s *simulation) addStatuses(statuses []operations.NodeStatus) {
 	var nodes []overview.Node
 	for _, status := range statuses {
-		nodes = append(nodes, overview.DecodeNode(status))
+		status.DecodeDetails()
+		nodes = append(nodes, overview.Node{NodeStatus: status})
 	}
 	s.pollCount++
 	s.handler.addOverview(time.Unix(1.8e9, 0).Add(time.Duration(s.pollCount)*pollInterval), overview.Build(s.regions, nodes), nil)

@@ -8,10 +8,8 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
-	"github.com/bolero-sports/spillway/internal/distribution/relay"
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/operations"
-	"github.com/bolero-sports/spillway/internal/origin"
 	"github.com/bolero-sports/spillway/internal/protocol/qoe"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/steering"
@@ -25,30 +23,11 @@ const (
 	EdgeDown placement.EdgeState = "down"
 )
 
-// Node is a node's status. The details of its role are set if it sent them.
+// Node is a node's status.
 type Node struct {
 	operations.NodeStatus
-	Origin   *origin.Status
-	Shield   *relay.Report
-	Steering *steering.Status
 	// IsDelayed marks a status from an earlier poll, whose successor is still in flight.
 	IsDelayed bool
-}
-
-// DecodeNode decodes the details of status.
-func DecodeNode(status operations.NodeStatus) Node {
-	decoded := Node{NodeStatus: status}
-	switch status.Role {
-	case pki.RoleOrigin:
-		decoded.Origin, _ = operations.DecodeDetails[*origin.Status](status.Status)
-	case pki.RoleShield:
-		decoded.Shield, _ = operations.DecodeDetails[*relay.Report](status.Status)
-	case pki.RoleSteering:
-		decoded.Steering, _ = operations.DecodeDetails[*steering.Status](status.Status)
-	default:
-	}
-	decoded.Details = nil
-	return decoded
 }
 
 // Overview is the state of a deployment at one time.
