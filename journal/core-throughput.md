@@ -36,6 +36,17 @@ At 400 kbit/s a segment takes 2.5 messages and 58 µs, of which the kernel's sen
 
 A physical card should do better than veth. It has no receiving side, and takes `MSG_ZEROCOPY`, which was [1.4 times as fast as splice](zero-copy.md#the-methods-in-a-bare-loop) on a device that discards frames. We have no such card.
 
+## Fewer messages, reports and wake-ups
+
+| Step | **Simulated** effect, one seed |
+|---|---|
+| A report every 120 ms instead of 60 | Mobile bitrate ratio 0.979 instead of 0.985, and overhead 0.105 instead of 0.099. Three tests fail, two of them of a link that slows. |
+| Bursts of 80 ms instead of 40 | 31 messages per mobile segment instead of 38, and a bitrate ratio of 0.980. Two tests fail. |
+| A tick of 16 ms instead of 8 | No change on mobile or shallow links. One test fails. |
+
+All three together, with 8 ms more credit in both pacers, ran side by side with the unchanged edge, at 750 viewers each: 22.1 and 20.5 Gbit/s per core against 21.1 and 20.9. We had expected 12%.
+Applying them only to clean links would gain still less, so none was kept.
+
 ## Stock HLS
 
 The kernel is 37% of the edge's time, AES-GCM 31%, the two copies 10%, and everything else 22%. That profile's round had 1.06 times nginx, so the kernel and the cipher alone would allow 1.56.
@@ -69,6 +80,11 @@ The ratio of 5.2 is a slow round of nginx, which varied from 4.8 to 6.5. `densit
 
 The benchmark had charged the edge with the steering nodes' CPU time, because it took the figure from the report. We noticed when `density` claimed 1.4 busy cores on one. It now reads the edge's own time.
 The earlier series and the 58 µs above still include steering, and so do the figures of [browser-transport](browser-transport.md). Without refusals the difference is a few percent.
+
+## The invalid runs of one edge
+
+`one-edge.yaml --scale viewers=0.17` on 8 cores has about the viewers per core of 1,500 on 32. In two runs the generator took five times the edge's CPU time, and the machine peaked at 84%.
+The traced edge was never saturated, and dropped and refused nothing. Both runs were valid and had no violation. That points at the generator, but we did not reproduce the drops.
 
 ## Parts that were not measured again
 

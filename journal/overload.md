@@ -100,3 +100,46 @@ finds no slot again while the surge waits. A lower target utilization should hel
 
 A later repetition of the edge at three times its limit gave 0.60 to 0.93 instead of 0.87 to 2.0, and 0.76 and 1.02 with the earlier estimator. The edge stayed saturated while its worker had a third of the time.
 We suspected the steering manifests of shed HLS players. Giving those a TTL of 10 s gave 0.83 to 1.32. Their connections still take about 30% of the time.
+
+## The pause, traced
+
+A trace of the supervisor showed that the edge itself had usually recovered after 8 s. The stall ratio was the share of viewers that had played, lost their slot, and then waited for 30 s while 25,000 new ones were admitted.
+Each row adds to the one before, with `--viewers 600` on 6 cores.
+
+| Version | Stall ratio from 10 s after the pause | Cause of the worst run |
+|---|---|---|
+| Before; the third run on 8 cores | 0.0045, 0.0073, 0.0084 | Steering gave each free slot to whoever asked first. |
+| Slots that only viewers with earlier playback get; the limit on admission holds while the edge is behind, instead of for 4 s | 0.0008, 0.20 | Utilization dipped under 50%, the estimate jumped, and two steering nodes sent 32,000 joins in 2 s. The edge then shed 38,000. |
+| The estimate always rises gradually; a quarter of the room is offered; a full edge reports at once | 0.0000005, 0.0005, 0.59 | The resumed edge admitted 10,000 sessions ahead of its backlog, most of them duplicates of its own viewers. |
+| **A busy edge admits nobody after a pause until it has caught up; one that is behind waits 3 s longer for feedback** | 0, 0, 0.000004, 0.00002, 0.0028 | The edge was already saturated when the pause began, and needed 15 s. |
+
+The runs with 0, and the first of all, were invalid, because their generator was 20 to 28 ms late.
+
+## Admitted HLS viewers
+
+The newest sessions were shed first, and an HLS player reaches its edge seconds after its join, because it starts at steering. So all of them went. Eviction now follows the ticket's time, and the benchmark's
+players no longer wait for the first playlist. An HLS viewer costs about four native ones, so that made the benchmark harder. At three times the limit on 4 cores, a fair share of the HLS viewers is 0.33 at best.
+
+| Version | Useful work | Share of HLS viewers served | Cause |
+|---|---|---|---|
+| Before | 0.87 | 0 | |
+| Eviction by ticket | 0.32, 0.34, 0.40, 0.92 | 0.08 to 0.19 | The estimate from inside the backlog shed twice as many as needed. |
+| Shedding starts from the cost before the backlog; shed players wait in a queue of their own | 0.73 to 1.12 in five runs | 0 to 0.21 | The gate passed one request per step of the worker, so admitted sessions timed out in its queue. |
+| The worker yields to queued requests for as long as it has worked | 0.44 to 1.03 in five | 0.10 to 0.27 | Shed players got no answer for 10 s, and then closed a thousand connections at once. |
+| **Their connections are closed at the first request** | 0.96 to 2.0 in twelve | 0.11 to 0.22 | |
+
+Three more variants ran beside the last, twelve times each, on an otherwise idle machine. None was kept.
+
+| Variant | Useful work | Share of HLS viewers served |
+|---|---|---|
+| Discard datagrams that have waited 300 ms in the socket | 0.71 to 2.2 | 0.13 to 0.23 |
+| That, and shed a quarter more | 0.82 to 2.2 | 0.11 to 0.23 |
+| That, and shed HLS viewers three times as readily | 0.84 to 2.3 | 0.03 to 0.09 |
+
+## An idle edge that waits for its core
+
+At nice 19 beside a busy loop, an edge with 20 viewers was idle in most observations, so it shed nobody. Each wake-up waited up to 300 ms, and a segment took up to 4.7 s from its save to an HLS player.
+The edge now reports slow fetches once its wake-ups wait 35 ms on average beyond its own CPU time, which took about 1.2 s in a trace. Steering first held that back for up to 11 s, because a shield had recently changed; a separate flag overrides that.
+`-rounds cpu` at nice 15 and 19 had one violation of 35 ms in 20 faults without the flag, and none in 40 with it.
+
+We did not find a much smaller estimator. The hold, the age of a backlog and the least kept share went, and one factor came.
