@@ -139,30 +139,12 @@ func (d *deployment) checkSteeringManifestDemotesPausedEdge() {
 	testutil.RequireSuccess(d.t, d.EndFault(fault))
 }
 
-// joinWithRetry returns the multivariant playlist. Steering can refuse an edge's last slots for one report
-// interval, because it counts a viewer twice that attached within placement.arrivalDelay before a report.
-func (d *deployment) joinWithRetry() (playlist []byte) {
-	d.t.Helper()
-	testutil.WaitUntil(d.t, "steering admits a viewer", func() bool {
-		body, header, err := d.fetchURL(d.JoinURL)
-		if header.Get("Retry-After") == "" {
-			testutil.RequireSuccess(d.t, err)
-		}
-		if cacheControl := header.Get("Cache-Control"); err == nil && !strings.Contains(cacheControl, "no-store") {
-			d.t.Errorf("the join has Cache-Control %q, expected no-store", cacheControl)
-		}
-		playlist = body
-		return err == nil
-	})
-	return playlist
-}
-
 // addViewers keeps count HLS viewers of the top rendition admitted, until the returned function is called.
 func (d *deployment) addViewers(count int) (stop func()) {
 	var viewers sync.WaitGroup
 	done := make(chan struct{})
 	for range count {
-		playlistURL := listURIs(d.joinWithRetry())[len(renditions)-1]
+		playlistURL := listURIs(d.fetchWithCacheControl(d.JoinURL, "no-store"))[len(renditions)-1]
 		d.fetchWithCacheControl(playlistURL, "max-age=1")
 		viewers.Go(func() {
 			for isDone := false; !isDone; {

@@ -11,9 +11,6 @@ import (
 // maxPictureStep is how far the picture may move beyond the elapsed time without a notice. hls.js closes smaller holes in its buffer by itself.
 const maxPictureStep = 500 * time.Millisecond
 
-// bufferedSegmentCount is how far a page's replay loads ahead of its picture.
-const bufferedSegmentCount = 3
-
 // checkBrowser evaluates each period between two seeks as a live session or a replay.
 func (c *checker) checkBrowser(session *record.Session) {
 	c.checkWebTransportOrder(session)
@@ -24,32 +21,12 @@ func (c *checker) checkBrowser(session *record.Session) {
 		period.Start, period.End, period.ReplayOffset = seek.Time, seeks[index+1].Time, seek.Distance
 		isOutside := func(event record.Event) bool { return event.Time < period.Start || event.Time > period.End }
 		period.Events, period.Parts = slices.DeleteFunc(slices.Clone(session.Events), isOutside), slices.DeleteFunc(slices.Clone(session.Parts), isOutside)
-		c.checkProgress(addBufferedSegments(session, period))
+		c.checkProgress(&period)
 		c.checkBrowserPeriod(&period)
 		if seek.Distance > 0 && len(period.Parts) > 0 {
 			c.checkPageSeek(&period, seek)
 		}
 	}
-}
-
-// addBufferedSegments counts a segment of session that had arrived before a seek into the buffer as arriving again when the page would have loaded it.
-func addBufferedSegments(session *record.Session, period record.Session) *record.Session {
-	isBuffered := map[uint64]bool{}
-	for _, segment := range listEvents(session, record.EventSegment) {
-		if segment.Time <= period.End {
-			isBuffered[segment.Sequence] = segment.Time < period.Start
-		}
-	}
-	period.Events = slices.Clone(period.Events)
-	for _, sample := range period.Parts {
-		for sequence := sample.Sequence; sequence <= sample.Sequence+bufferedSegmentCount; sequence++ {
-			if isBuffered[sequence] {
-				period.Events, isBuffered[sequence] = append(period.Events, record.Event{Time: sample.Time, Type: record.EventSegment}), false
-			}
-		}
-	}
-	slices.SortStableFunc(period.Events, func(a, b record.Event) int { return cmp.Compare(a.Time, b.Time) })
-	return &period
 }
 
 // checkPageSeek requires that the first picture of period is at the position that seek asks for, if that has media.
