@@ -160,12 +160,22 @@ func (r *runner) auditContent(ctx context.Context) {
 	var decoders sync.WaitGroup
 	for channel := range r.options.listVideoChannels() {
 		decoders.Go(func() {
+			// ffmpeg would fall out of a playlist that advances by a backlog, and report its own skip as corruption.
+			for r.isSavingBacklog(channel) && ctx.Err() == nil {
+				workload.Sleep(ctx, segmentDuration/2)
+			}
 			if err := r.workload.DecodeVideo(ctx, channel); err != nil {
 				r.recorder.AddFailure("decode %s: %v", channel, err)
 			}
 		})
 	}
 	decoders.Wait()
+}
+
+// isSavingBacklog reports whether channel has just saved more entries than its cadence explains.
+func (r *runner) isSavingBacklog(channel string) bool {
+	uploads := r.workload.ListAcknowledged(r.recorder.GetTime() - segmentDuration)
+	return len(slices.DeleteFunc(uploads, func(upload record.Upload) bool { return upload.Channel != channel })) > 2
 }
 
 // runRound returns the number of faults that it injected. A regional fault counts once.

@@ -29,20 +29,35 @@ func (c *checker) checkBrowser(session *record.Session) {
 	}
 }
 
-// checkPageSeek requires that the first picture of period is at the position that seek asks for, if that has media.
+// checkPageSeek requires that the first picture of period is at the position that seek asks for.
+// If it would be within gaps, it may start at their end, with a notice.
 func (c *checker) checkPageSeek(period *record.Session, seek record.Event) {
 	starts, first := newPositions(c.timeline.acknowledgementsByChannel[period.Channel], c.run.SegmentDuration), period.Parts[0]
 	expected := starts.getStart(seek.Sequence) + seek.Offset - seek.Distance
-	for _, position := range []time.Duration{expected - maxPictureStep, expected + maxPictureStep} {
-		sequence, _ := slices.BinarySearch(starts.starts[1:], position)
-		if saved := c.timeline.firstAcknowledgements[entryKey{period.Channel, uint64(sequence)}]; !hasMedia(saved, 0) || first.Time-saved.Time > c.run.Retention/2 {
-			return
+	target, isSaved := c.timeline.firstAcknowledgements[entryKey{period.Channel, starts.findSequence(expected - maxPictureStep)}]
+	if !isSaved || first.Time-target.Time > c.run.Retention/2 {
+		return
+	}
+	// The picture has played for first.Distance before its first sample.
+	latest, tolerance := expected, first.Distance+maxPictureStep
+	if notices := listEvents(period, record.EventJump, record.EventSkip); len(notices) > 0 && notices[0].Time <= first.Time {
+		for sequence := starts.findSequence(expected); starts.getStart(sequence) <= latest+tolerance; sequence++ {
+			if hasGap(c.timeline.firstAcknowledgements[entryKey{period.Channel, sequence}]) {
+				latest = starts.getStart(sequence + 1)
+			}
 		}
 	}
 	c.CaseCounts[Seek]++
-	if miss := starts.getStart(first.Sequence) + first.Offset - expected; miss < -maxPictureStep || miss > first.Distance+maxPictureStep {
-		c.addViolation(Seek, first.Time, "%s: a seek by %v from segment %d missed its position by %v", describeSession(period), seek.Distance, seek.Sequence, miss)
+	if position := starts.getStart(first.Sequence) + first.Offset; position < expected-maxPictureStep || position > latest+tolerance {
+		c.addViolation(Seek, first.Time, "%s: a seek by %v from segment %d missed its position by %v",
+			describeSession(period), seek.Distance, seek.Sequence, position-expected)
 	}
+}
+
+// hasGap reports whether upload lacks the segment of any rendition or track.
+func hasGap(upload record.Upload) bool {
+	return slices.ContainsFunc(upload.Renditions, func(rendition record.Rendition) bool { return rendition.Length == 0 }) ||
+		slices.ContainsFunc(upload.Tracks, func(track record.Track) bool { return track.Length == 0 && !track.IsEmbedded && !track.IsDeferred })
 }
 
 // checkTracks requires that the picture plays for at most maxSilence without the selected audio and subtitles.

@@ -205,6 +205,11 @@ func TestBrowser(t *testing.T) {
 			session.Events = slices.Insert(session.Events, 10, seek)
 		})
 	}
+	seekIntoGap := func(delay time.Duration) func(*record.Record) {
+		return applyAll(changeDelay(time.Second, delay+time.Second), seekBack(10500*time.Millisecond), func(run *record.Record) {
+			run.Uploads[4].Renditions = append(run.Uploads[4].Renditions, record.Rendition{Bitrate: 2 * bitrate})
+		})
+	}
 	loseTracks := editSession(func(session *record.Session) {
 		for index := range session.Parts[:60] {
 			session.Parts[index].Detail = record.TracksMissing
@@ -224,6 +229,9 @@ func TestBrowser(t *testing.T) {
 		{"jump with a notice", applyAll(changeDelay(3*time.Second, time.Second), addNotice(record.EventJump)), nil},
 		{"seek", applyAll(changeDelay(time.Second, 11*time.Second), seekBack(10*time.Second)), nil},
 		{"seek to another position", applyAll(changeDelay(time.Second, 11*time.Second), seekBack(8*time.Second)), []string{check.Seek}},
+		{"seek into a gap", applyAll(seekIntoGap(9*time.Second), addNotice(record.EventJump)), nil},
+		{"seek into a gap without a notice", seekIntoGap(9 * time.Second), []string{check.Seek}},
+		{"seek beyond a gap", applyAll(seekIntoGap(7*time.Second), addNotice(record.EventJump)), []string{check.Seek}},
 		{"picture without its tracks", applyAll(play, loseTracks), []string{check.Tracks}},
 		{"repeated picture", changeDelay(time.Second, 3*time.Second), []string{check.Picture}},
 	})

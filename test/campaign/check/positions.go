@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/test/campaign/record"
@@ -30,4 +31,10 @@ func newPositions(acknowledgements []record.Upload, defaultDuration time.Duratio
 func (p positions) getStart(sequence uint64) time.Duration {
 	known := min(sequence, uint64(len(p.starts)-1))
 	return p.starts[known] + time.Duration(sequence-known)*p.defaultDuration
+}
+
+// findSequence returns the sequence number that contains position.
+func (p positions) findSequence(position time.Duration) uint64 {
+	sequence, _ := slices.BinarySearch(p.starts[1:], position)
+	return uint64(sequence)
 }
