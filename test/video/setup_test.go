@@ -88,8 +88,9 @@ func reserveCores(t *testing.T) {
 // deployment is a video.Deployment with an HTTPS client that trusts it.
 type deployment struct {
 	*video.Deployment
-	t      *testing.T
-	client *http.Client
+	container media.Container
+	t         *testing.T
+	client    *http.Client
 }
 
 func requireLibrary(t *testing.T) {
@@ -128,7 +129,7 @@ func startDeploymentWithOptions(t *testing.T, options video.Options) *deployment
 	testutil.RequireSuccess(t, err)
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}}}
 	t.Cleanup(client.CloseIdleConnections)
-	return &deployment{Deployment: started, t: t, client: client}
+	return &deployment{Deployment: started, t: t, client: client, container: options.Container}
 }
 
 // fetchURL returns an error for any status but 200.
