@@ -55,6 +55,8 @@ Both give twice the usual duration. Carrying an outage gives players frames with
 | Always gaps (272c5e2) | An encoder that omits one keyframe loses 4 s of intact media. |
 | Gaps if it is the first or late, if another rendition has the cut, or if the audio lacks it too | Chosen. A punctual outage that no other track shows is still carried. Three or more times the usual duration, to the frame, needs no further evidence. |
 
+One case is undecidable: every rendition's connection is refused at one cut, as by a proxy, while the publisher runs and the audio's uploads succeed. Playlists and arrivals then equal those of an omitted keyframe.
+
 The usual duration is the median of the four listed before, because comparing with the previous segment missed the second of two outages.
 
 ## A publisher without the multivariant playlist

@@ -108,6 +108,8 @@ Figures are dashboard / report, on 6 cores of a busy machine.
 | Under refusals, start p50 80 / 259 | A stock player's earlier attempts are unknown, and the report gives viewers that never start an infinite time. | The totals then cover apps only. The test reads the finished starts from the history. | 57 / 58 |
 | Refusals 973 / 884 | An app that an edge refuses tries the next at once. | The totals omit those. Omitting all of the edges' gave 771 / 897. | 890 / 902 |
 
+The agreement test therefore no longer covers stock players' stalls under 1%, their start times after refusals, or starts that never finish. The page claims none of them.
+
 Still wrong:
 
 - The p99 of `matchday.yaml` is its sixth slowest start. It was within 8% in seven runs, and 15% low in one; we suspect lost SYN packets, and did not trace it. A rehearsal on 4 saturated cores had it 16% low.

@@ -151,7 +151,8 @@ func TestExcessViewersOverflowToCDN(t *testing.T) {
 	viewers := d.openStockViewers()
 	page := d.openApplication(d.PageURL, "")
 	waitUntilAllPlay(viewers, 8)
-	page.WaitUntil(fmt.Sprintf("video.played.length > 0 && video.played.end(0) - video.played.start(0) > 8 && player.getStatus().edge === %q", cdn.Address))
+	// The CDN's playlists are up to 2 s old, so the page can find itself too far behind and jump.
+	page.WaitUntil(fmt.Sprintf("Array.from(video.played, (_, index) => video.played.end(index) - video.played.start(index)).some((seconds) => seconds > 8) && player.getStatus().edge === %q", cdn.Address))
 	expectNoFreeze(t, viewers, "on the CDN")
 	for _, v := range viewers {
 		if host := v.getHost(); host != cdn.Address {

@@ -90,6 +90,9 @@ func TestPageFollowsASurgeOn2400Edges(t *testing.T) {
 
 	server.Close()
 	page.WaitUntil(`document.title.startsWith("No current data")`)
+	if alarms := page.GetText("#alarms"); !strings.Contains(alarms, "Show region-1-edge-1") {
+		t.Errorf("without current data the alarms are %q, expected the last ones and their links to stay", alarms)
+	}
 }
 
 func TestOverviewOfAnOutageFitsAWallDisplay(t *testing.T) {

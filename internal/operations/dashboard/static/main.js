@@ -9,6 +9,8 @@ import { createEdgesPanel, createEventsPanel, createGroupsPanel, createOriginPan
 
 const retryDelayMilliseconds = 1000;
 const requestTimeoutMilliseconds = 4000;
+/** These stay while there is no current data, so that no link vanishes under the focus. */
+let lastAlarms = /** @type {View["alarms"]} */ ([]);
 
 /**
  * @param {Severity} severity
@@ -38,6 +40,7 @@ function createHeader({ region, edge, channels, roles, history }) {
 
 /** @param {View} view */
 function showView(view) {
+  lastAlarms = view.alarms;
   showVerdict(view.severity, view.headline, view.alarms);
   patchChildren(getElement("header"), createHeader(view));
   patchChildren(getElement("main"), [
@@ -66,7 +69,7 @@ async function followScope(signal) {
       document.body.classList.remove("stale");
     } catch (error) {
       if (signal.aborted) return;
-      showVerdict("critical", "No current data. The figures below are old.", [{ severity: "critical", text: /** @type {Error} */ (error).message }]);
+      showVerdict("critical", "No current data. The figures below are old.", [...lastAlarms, { severity: "critical", text: /** @type {Error} */ (error).message }]);
       document.body.classList.add("stale");
       await new Promise((resolve) => setTimeout(resolve, retryDelayMilliseconds));
     }
