@@ -47,12 +47,12 @@ export class HLSSource {
 
   /**
    * @param {Context} context
-   * @param {{isLive: boolean, previous?: Source}} options The source continues the edge session of previous, and then needs no steering node.
+   * @param {Source | undefined} previous The source continues its edge session, and then needs no steering node.
    * @param {AbortSignal} signal
    */
-  constructor(context, { isLive, previous }, signal) {
+  constructor(context, previous, signal) {
     this.#context = context;
-    this.#isLive = isLive;
+    this.#isLive = context.isLive;
     this.#signal = signal;
     const handleHeaders = (/** @type {Headers} */ headers) => this.#readHeaders(headers);
     /** @type {EdgeRoute | undefined} */
@@ -70,8 +70,7 @@ export class HLSSource {
         // The join's files have become too old during the download of hls.js.
         placement.files.clear();
       }
-      const multivariant = placement.playlist.replaceAll("/live.m3u8?", this.#isLive ? "/live.m3u8?turn=player&" : "/replay.m3u8?");
-      this.#multivariant = multivariant;
+      const multivariant = (this.#multivariant = placement.playlist.replaceAll("/live.m3u8?", this.#isLive ? "/live.m3u8?turn=player&" : "/replay.m3u8?"));
       const urls = [listVariants(multivariant)[0], (hasLibrary && findTrack(multivariant, "audio", this.#context.tracks.audio)?.uri) || ""];
       const [timeline, audioTimeline] = await Promise.all(urls.filter(Boolean).map((url) => this.#fetchTimeline(url)));
       [this.#timeline, route.targetSeconds] = [timeline, timeline?.targetduration ?? route.targetSeconds];
@@ -85,9 +84,7 @@ export class HLSSource {
         // The new stream may have other renditions and tracks.
         route.discardTicket();
       } else {
-        const connectSeconds = placement.files.size > 0 ? undefined : route.connectMs / 1000;
-        const liveStart = this.#isLive ? chooseLiveStart(timeline, this.#getAge(), connectSeconds) : 0;
-        const { fileURLs, ...start } = await this.#chooseStart(timeline, { audioTimeline, position: getPosition(), liveStart, isRetry });
+        const { fileURLs, ...start } = await this.#chooseStart(timeline, { audioTimeline, position: getPosition(), isRetry });
         (hasLibrary ? fileURLs : []).forEach((url) => this.#prefetchFile(url));
         placement.files.clear();
         const downloaded = Promise.all(Array.from(this.#firstFiles.values(), ({ reply }) => reply));
@@ -117,11 +114,11 @@ export class HLSSource {
    * Live playback starts no earlier than position, and so repeats nothing. A retry also passes the
    * discontinuities that the failed engine may have buffered, because hls.js cannot play across a change of the tracks.
    * @param {MediaPlaylist} timeline
-   * @param {{audioTimeline?: MediaPlaylist, position?: Position, liveStart: number, isRetry: boolean}} request
+   * @param {{audioTimeline?: MediaPlaylist, position?: Position, isRetry: boolean}} request
    */
-  async #chooseStart(timeline, { audioTimeline, position, liveStart, isRetry }) {
+  async #chooseStart(timeline, { audioTimeline, position, isRetry }) {
     const requestedTime = position && Math.max(locatePosition(timeline, position), this.#isLive ? -Infinity : 0);
-    const time = Math.max(liveStart, requestedTime ?? 0);
+    const time = Math.max(this.#isLive ? chooseLiveStart(timeline, this.#getAge()) : 0, requestedTime ?? 0);
     const passed = timeline.fragments.filter(({ isDiscontinuous, start }) => isRetry && isDiscontinuous && start <= time + FORWARD_BUFFER_SEGMENTS * timeline.targetduration);
     const start = await this.#findMedia(timeline, audioTimeline, Math.max(time, passed.pop()?.start ?? 0));
     return { ...start, skippedSeconds: start.time - (requestedTime ?? start.time) };

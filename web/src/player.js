@@ -4,6 +4,7 @@ import { HLSSource } from "./hls-source.js";
 import { attachLibrary, LibraryEngine, loadLibrary } from "./library-engine.js";
 import { NativeEngine } from "./native-engine.js";
 import { preconnect } from "./preconnect.js";
+import { findPlayableStart } from "./timeline.js";
 import { TokenCache } from "./tokens.js";
 import { TransportChoice } from "./transport-choice.js";
 import { ViewerSource } from "./viewer-source.js";
@@ -186,7 +187,7 @@ export class Player extends EventTarget {
     } else {
       this.#pending.webtransport?.controller.abort();
     }
-    const playback = this.#addSource("hls", (_, signal) => new HLSSource(this.#context, { isLive: this.#context.isLive, previous }, signal));
+    const playback = this.#addSource("hls", (_, signal) => new HLSSource(this.#context, previous, signal));
     // The viewer's failure ends the delay.
     const delaySignal = (startsWithViewer ? this.#pending.webtransport : playback)?.controller.signal ?? AbortSignal.abort();
     this.#openSource(playback, startsWithViewer || isRetry ? waitForRetry(startsWithViewer ? HLS_HEDGE_DELAY_MS : backoffMs, delaySignal) : undefined, isRetry);
@@ -236,18 +237,21 @@ export class Player extends EventTarget {
    * @param {boolean} [isRetry]
    */
   async #openSource(playback, delay, isRetry = false) {
-    const { source, controller } = playback;
+    const [{ source, controller }, { video }] = [playback, this.#context];
     try {
       await delay?.catch(() => {});
       controller.signal.throwIfAborted();
       const start = await source.open({ library: this.#library, getPosition: () => this.#getPosition(), isRetry });
-      const downloaded = start.downloaded?.catch(playback.handleFailure);
+      const [downloaded, openTime] = [start.downloaded?.catch(playback.handleFailure), video.currentTime];
       const [library] = await Promise.all([this.#library, this.#shown && downloaded]);
       controller.signal.throwIfAborted();
-      if (!library && !this.#context.video.canPlayType("application/vnd.apple.mpegurl")) {
+      if (!library && !video.canPlayType("application/vnd.apple.mpegurl")) {
         throw new PlaybackError("unsupported", "the browser has no native HLS, and hls.js is missing or does not support it");
       }
-      this.#showSource(playback, start, library);
+      // What the old picture has played during the download is not repeated.
+      const skippedSeconds = start.skippedSeconds - (this.#request ? 0 : video.currentTime - openTime);
+      const { time } = downloaded && skippedSeconds < 0 ? findPlayableStart(start.timeline, start.time - skippedSeconds) : start;
+      this.#showSource(playback, { ...start, time, skippedSeconds }, library);
     } catch (error) {
       playback.handleFailure(error);
     }

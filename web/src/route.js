@@ -29,7 +29,7 @@ export class EdgeRoute {
   /** Another source has just failed, perhaps with its whole region. */
   isRetry = false;
   /** The duration of the first request to an edge, which includes its handshakes, or 0 before it. */
-  connectMs = 0;
+  #connectMs = 0;
   /** The duration of the first join, which is at least one round trip. It stands in for connectMs until an edge has answered. */
   #joinMs = Infinity;
   /** When an edge last sent anything, on the clock of performance.now. */
@@ -65,7 +65,7 @@ export class EdgeRoute {
     this.#handleHeaders = handleHeaders;
     this.#signal = signal;
     if (previous) {
-      [this.#placement, this.#edge, this.#backups, this.connectMs] = [previous.#placement, previous.#edge, previous.#backups, previous.connectMs];
+      [this.#placement, this.#edge, this.#backups, this.#connectMs] = [previous.#placement, previous.#edge, previous.#backups, previous.#connectMs];
     }
   }
 
@@ -89,7 +89,7 @@ export class EdgeRoute {
   /** Takes the first backup that answers. The backups may have failed with the edge's region, so a join competes with them. */
   async #searchEdges() {
     const [backups, previous, startTime] = [this.#backups, this.#placement, performance.now()];
-    const hedgeDelayMs = Math.min(Math.max(this.connectMs || (this.isRetry ? 0 : this.#joinMs), MIN_HEDGE_DELAY_MS), MAX_HEDGE_DELAY_MS);
+    const hedgeDelayMs = Math.min(Math.max(this.#connectMs || (this.isRetry ? 0 : this.#joinMs), MIN_HEDGE_DELAY_MS), MAX_HEDGE_DELAY_MS);
     const probes = backups.map((edge, index) => async (/** @type {AbortSignal} */ signal) => {
       // This request opens no session.
       await this.#openConnection(new URL(edge.baseURL).origin, signal);
@@ -119,7 +119,7 @@ export class EdgeRoute {
   async #openConnection(url, signal) {
     const startTime = performance.now();
     await fetch(url, { method: "HEAD", mode: "no-cors", credentials: "omit", cache: "no-store", signal });
-    this.connectMs ||= performance.now() - startTime;
+    this.#connectMs ||= performance.now() - startTime;
   }
 
   /**
@@ -180,7 +180,7 @@ export class EdgeRoute {
       transfer.restart();
       const response = await fetch(url.replace(BASE_URL_PATTERN, edge.baseURL), { signal: request.signal, cache: "no-store" });
       transfer.recordHeaders(Number(response.headers.get("Content-Length")));
-      this.connectMs ||= transfer.loading.first - transfer.loading.start;
+      this.#connectMs ||= transfer.loading.first - transfer.loading.start;
       this.#recordAnswer(response.headers);
       const chunks = [];
       const reader = response.body?.getReader();
@@ -215,7 +215,7 @@ export class EdgeRoute {
       if (this.#answerTime > silenceStartTime) {
         continue;
       }
-      const probe = deriveController(signal, Math.min(Math.max(2 * this.connectMs || 3 * this.#joinMs, MIN_PROBE_TIMEOUT_MS), MAX_PROBE_TIMEOUT_MS));
+      const probe = deriveController(signal, Math.min(Math.max(2 * this.#connectMs || 3 * this.#joinMs, MIN_PROBE_TIMEOUT_MS), MAX_PROBE_TIMEOUT_MS));
       const url = this.#playlistURL.replace(BASE_URL_PATTERN, edge.baseURL);
       const response = await fetch(url, { method: "HEAD", cache: "no-store", signal: probe.signal }).catch(() => undefined);
       if (response?.ok && !response.headers.has("Spillway-Move")) {

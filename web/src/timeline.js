@@ -26,8 +26,6 @@ const MAX_LAG_SEGMENTS = 3;
 const PEAK_LAG_SEGMENTS = 2.6;
 /** A replay buffers enough for a failover. An edge limits the download rate, so a longer buffer would delay the next seek. */
 export const FORWARD_BUFFER_SEGMENTS = 3;
-/** After a first request that took this many target durations, the link is too slow to fill a buffer of older segments. */
-const SLOW_CONNECT_SEGMENTS = 0.2;
 /** A picture within this distance of its target is not corrected. */
 const TOLERANCE_SECONDS = 0.08;
 /** The change of speed grows in this range with the distance, up to 1 s. That restores an empty buffer in 35 s with segments of 2 s. */
@@ -94,21 +92,14 @@ function getTargetTime({ edge, targetduration }, ageSeconds) {
 }
 
 /**
- * Returns the time at which live playback over HLS starts.
+ * Returns the time at which live playback over HLS starts: in the segment before the newest, which can come with the
+ * join, and no later than its middle, so that the next one arrives in time.
  * @param {Timeline} timeline
  * @param {number} ageSeconds
- * @param {number} [connectSeconds] The duration of the first request to an edge. The first segment takes about twice as long, and
- *   the lag grows meanwhile. Without such a request, the playlist has come with the join, and so does the segment before the newest.
  */
-export function chooseLiveStart(timeline, ageSeconds, connectSeconds) {
-  const { fragments, targetduration } = timeline;
-  if (connectSeconds === undefined) {
-    const { start, duration } = fragments[Math.max(0, fragments.length - 2)];
-    return Math.max(start, Math.min(getTargetTime(timeline, ageSeconds), start + duration / 2));
-  }
-  const time = connectSeconds > SLOW_CONNECT_SEGMENTS * targetduration ? fragments[fragments.length - 1].start : getTargetTime(timeline, ageSeconds) + 2 * connectSeconds;
-  // Playback starts no later than the middle of a segment, so that the next one arrives in time.
-  return Math.max(time, fragments.find(({ start, duration }) => time < start + duration / 2)?.start ?? time);
+export function chooseLiveStart(timeline, ageSeconds) {
+  const [{ start, duration }] = timeline.fragments.slice(-2);
+  return Math.max(start, Math.min(getTargetTime(timeline, ageSeconds), start + duration / 2));
 }
 
 /**

@@ -13,7 +13,7 @@ async function openSource(t, options, missingByteCount) {
   const { signal, deployment } = environment;
   deployment.missingByteCount = missingByteCount;
   const context = { video: environment.video, options: { ...environment.options, ...options }, isLive: true, tracks: {}, reportNotice() {} };
-  const source = new HLSSource({ ...context, tokens: new TokenCache(context.options, signal) }, { isLive: true }, signal);
+  const source = new HLSSource({ ...context, tokens: new TokenCache(context.options, signal) }, undefined, signal);
   await environment.waitForResult(source.open({ library: Promise.resolve(true), getPosition() {} }));
   const readFile = (name) => source.readFile(`https://e1/hls/first/0/${name}`, new Transfer(), signal);
   await environment.waitForResult(readFile("live.m3u8"));
@@ -107,7 +107,7 @@ test("a session that ends with its token continues with a new one, or names the 
 test("a region that goes silent just after the join is left within 3 s", async (t) => {
   const { signal, deployment, video, options, waitForResult } = createEnvironment(t);
   Object.assign(deployment, { missingByteCount: 0, faults: { e1: "hung", e2: "hung" } });
-  const source = new HLSSource({ video, options, isLive: true, tracks: {}, reportNotice() {}, tokens: new TokenCache(options, signal) }, { isLive: true }, signal);
+  const source = new HLSSource({ video, options, isLive: true, tracks: {}, reportNotice() {}, tokens: new TokenCache(options, signal) }, undefined, signal);
   await waitForResult(source.open({ library: Promise.resolve(true), getPosition() {} }));
   Object.assign(deployment.faults, { s1: "hung", s2: "hung" });
   assert.equal((await waitForResult(source.readFile("https://e1/hls/first/0/100.ts", new Transfer(), signal))).status, 200);

@@ -39,9 +39,8 @@ test("a track that has drifted is aligned by the dates near the position", () =>
 test("a live start keeps the lag limit, and has half a segment before the next", () => {
   const timeline = createTimeline(1, Array(6).fill(2));
   for (let age = 0; age < 2; age += 0.05) {
-    for (const time of [chooseLiveStart(timeline, age, 0.05), chooseLiveStart(timeline, age)]) {
-      assert.ok(timeline.edge - time + age <= 5.2 + 1e-9 && time % 2 <= 1, `age ${age} gives the start ${time}`);
-    }
+    const time = chooseLiveStart(timeline, age);
+    assert.ok(timeline.edge - time + age <= 5.2 + 1e-9 && time % 2 <= 1, `age ${age} gives the start ${time}`);
   }
 });
 
