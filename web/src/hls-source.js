@@ -78,7 +78,11 @@ export class HLSSource {
       this.#condition = this.#findObstacle(timeline, audioTimeline, hasLibrary);
       // The join's playlists are current only once.
       urls.forEach((url) => placement.files.delete(getFileName(url)));
-      if (!timeline || this.#condition) {
+      if (timeline && this.#condition === "ended") {
+        // The end has a sequence number of its own. The random delay spreads the joins of all who wait.
+        await route.fetchFile(`${urls[0]}&_HLS_msn=${timeline.fragments.slice(-1)[0].sn + 2}`, new Transfer(), this.#signal);
+        await waitForRetry(Math.random() * route.targetSeconds * 500, this.#signal);
+      } else if (!timeline || this.#condition) {
         await waitForRetry(route.targetSeconds * 1000, this.#signal);
       } else if (hadEnded) {
         // The new stream may have other renditions and tracks.

@@ -72,8 +72,6 @@ export class Player extends EventTarget {
     };
     this.#transportChoice = new TransportChoice(options);
     this.#request = replaySeconds > 0 ? { position: { offsetSeconds: -replaySeconds }, behindLiveSeconds: replaySeconds } : {};
-    // The next source waits for the channel to start again.
-    video.addEventListener("ended", () => this.#request || this.returnToLive(), { signal });
     video.addEventListener("waiting", () => video.seeking || video.played.length === 0 || dispatchEvent("notice", { kind: "stall" }), { signal });
     const timer = setInterval(() => this.#handleTick(), TICK_INTERVAL_MS);
     signal.addEventListener("abort", () => clearInterval(timer));
@@ -340,6 +338,10 @@ export class Player extends EventTarget {
 
   #handleTick() {
     this.#shown?.engine.handleTick?.();
+    if (this.#context.video.ended && !this.#request) {
+      // The next source waits for the channel to start again.
+      this.returnToLive();
+    }
     if (this.#isStarted && !this.#error) {
       this.#checkProgress();
     }
