@@ -147,5 +147,6 @@ One segment of 4 s also raised `EXT-X-TARGETDURATION`, and with it the limit, to
 | A restart stood silently for 11 s | Autoplay waits for more data than playback needs, which looked like a pause. | The watchdog uses autoplay's threshold. |
 | A lossy page needed 5.7 s when its region lost power | Its fallback to HLS gave two dead steering nodes 800 ms each. | A retry hedges after 200 ms. |
 | A change of language stalled over WebTransport | hls.js discarded the old audio, and the new began a segment later. | The old plays until then. 1 of 20 quick changes still stalled, for 0.35 s. |
-| A page that joined in a stream's last seconds never followed the next stream | It had no picture, so the element never ended, and the viewer's last condition held off the watchdog. | The end clears the condition, and ends a source without a picture. |
+| A page that joined in a stream's last seconds never followed the next stream | It had no picture, so the element never ended, and the viewer's last condition held off the watchdog. | The source states the end. A blocking reload then waits for the next stream: at most 2.9 s to its picture in 53 cases. |
+| A page froze just after a new stream began | A change of tracks made the viewer repeat the old stream's end. | An end counts by its sequence number, as a segment does. |
 | A fallback to HLS skipped 1.7 s without a notice | The failed engine had no position yet. | An engine is at its start until it has a picture. |

@@ -338,8 +338,8 @@ export class Player extends EventTarget {
 
   #handleTick() {
     this.#shown?.engine.handleTick?.();
-    if (this.#context.video.ended && !this.#request) {
-      // The next source waits for the channel to start again.
+    // The next source waits for the channel to start again. An element that has stalled at the very end never ends.
+    if (!this.#request && (this.#context.video.ended || (this.#getCondition() === "ended" && !this.#isReady()))) {
       this.returnToLive();
     }
     if (this.#isStarted && !this.#error) {

@@ -203,11 +203,8 @@ export class ViewerSource extends EventTarget {
         this.#playlists = event.playlists;
         break;
       case "ended":
-        // The viewer reports nothing more, so its last condition must not hold off the watchdog.
-        [this.#playlists, this.#condition] = [event.playlists, undefined];
-        if (this.#start && this.#context.video.played.length === 0) {
-          this.#handleFailure(new Error("the channel has ended"));
-        } else if (this.#start) {
+        [this.#playlists, this.#condition] = [event.playlists, "ended"];
+        if (this.#start) {
           this.#viewerWorker.postMessage({ kind: "stop" });
         }
         break;

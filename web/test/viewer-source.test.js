@@ -1,33 +1,21 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { TokenCache } from "../src/tokens.js";
 import { ViewerSource } from "../src/viewer-source.js";
 import { createEnvironment } from "./environment.js";
 
-function createSource(t, video, handleFailure = assert.fail) {
+function createSource(t, video) {
   const { options, signal } = createEnvironment(t);
   const worker = Object.assign(new EventTarget(), { postMessage() {} });
   globalThis.Worker = function (url) {
     return url.pathname.endsWith("viewer-worker.js") ? worker : { postMessage() {}, addEventListener() {} };
   };
-  return { source: new ViewerSource({ options, video, tracks: { audio: "" }, tokens: new TokenCache(options, signal) }, handleFailure, signal), postEvent: (data) => worker.dispatchEvent(new MessageEvent("message", { data })) };
+  return { source: new ViewerSource({ options, video }, assert.fail, signal), postEvent: (data) => worker.dispatchEvent(new MessageEvent("message", { data })) };
 }
 
-test("a stream is late until the playhead moves again", (t) => {
+test("a stream is late until the playhead moves again, and then ends", (t) => {
   const { source, postEvent } = createSource(t);
-  const events = [{ kind: "playhead", speed: 0 }, { kind: "condition", condition: "late" }, { kind: "segment", index: 0 }, { kind: "playhead", speed: 1 }];
-  assert.deepEqual(events.map((event) => postEvent(event) && source.getCondition()), [undefined, "late", "late", undefined]);
-});
-
-test("a stream that ends before its first picture ends the source", async (t) => {
-  const errors = [];
-  const { source, postEvent } = createSource(t, { played: [], paused: true }, ({ message }) => errors.push(message));
-  const playlists = { "index.m3u8": "media.m3u8", "media.m3u8": "#EXTINF:2,\n1\n" };
-  postEvent({ kind: "segment", index: 0, sequence: 1, startSeconds: 2, playlists });
-  await source.open({ library: true, getPosition() {} });
-  postEvent({ kind: "condition", condition: "late" });
-  postEvent({ kind: "ended", playlists });
-  assert.deepEqual([errors, source.getCondition()], [["the channel has ended"], undefined]);
+  const events = [{ kind: "playhead", speed: 0 }, { kind: "condition", condition: "late" }, { kind: "segment", index: 0 }, { kind: "playhead", speed: 1 }, { kind: "ended" }];
+  assert.deepEqual(events.map((event) => postEvent(event) && source.getCondition()), [undefined, "late", "late", undefined, "ended"]);
 });
 
 // The picture is 1.6 s into segment 66.

@@ -84,8 +84,11 @@ func (h *host) convertEvent(event *viewer.Event) map[string]any {
 		if h.window.GetNewestEntry() == nil {
 			return map[string]any{"kind": "failed", "message": "the channel has ended"}
 		}
+		if event.Sequence < h.nextSequence {
+			return nil // A change of tracks has repeated the end of the previous stream.
+		}
 		h.window.MarkEnded()
-		h.nextSequence = 0
+		h.nextSequence = event.Sequence + 1
 		return map[string]any{"kind": "ended", "playlists": h.renderPlaylists()}
 	case viewer.EventJump:
 		// The page reports the part in delivered media when its picture seeks.
@@ -126,26 +129,26 @@ func (h *host) addSegment(event *viewer.Event) map[string]any {
 	if err != nil {
 		return map[string]any{"kind": "failed", "message": err.Error()}
 	}
+	// After a change of tracks, the viewer starts anew: it can repeat segments, or leave some out.
+	if event.Sequence < h.nextSequence {
+		if entry := h.window.AddTracks(event.Sequence, header.Tracks); entry != nil {
+			return map[string]any{"kind": "tracks", "index": entry.Index, "files": copyFiles(entry), "playlists": h.renderPlaylists()}
+		}
+		return nil
+	}
 	if h.window.HasEnded() {
 		h.window = localhls.NewWindow(localhls.LiveListedCount)
 	}
-	// After a change of tracks, the viewer starts anew: it can repeat segments, or leave some out.
-	entry := h.window.AddTracks(event.Sequence, header.Tracks)
-	if event.Sequence >= h.nextSequence {
-		h.skipUpTo(event.Sequence - 1)
-		h.nextSequence = event.Sequence + 1
-		entry = h.window.AddSegment(localhls.Segment{
-			Sequence: event.Sequence, Data: data, InitLength: event.InitLength, Discontinuity: event.Discontinuity, Bitrate: event.Bitrate,
-			Duration: event.Duration, ProgramTime: event.ProgramTime, Header: header,
-		})
-		return map[string]any{
-			"kind": "segment", "index": entry.Index, "sequence": event.Sequence, "bitrate": event.Bitrate, "files": copyFiles(entry),
-			"playTime": h.formatTime(event.PlayAt), "startSeconds": event.StartOffset.Seconds(), "playlists": h.renderPlaylists(),
-		}
-	} else if entry == nil {
-		return nil
+	h.skipUpTo(event.Sequence - 1)
+	h.nextSequence = event.Sequence + 1
+	entry := h.window.AddSegment(localhls.Segment{
+		Sequence: event.Sequence, Data: data, InitLength: event.InitLength, Discontinuity: event.Discontinuity, Bitrate: event.Bitrate,
+		Duration: event.Duration, ProgramTime: event.ProgramTime, Header: header,
+	})
+	return map[string]any{
+		"kind": "segment", "index": entry.Index, "sequence": event.Sequence, "bitrate": event.Bitrate, "files": copyFiles(entry),
+		"playTime": h.formatTime(event.PlayAt), "startSeconds": event.StartOffset.Seconds(), "playlists": h.renderPlaylists(),
 	}
-	return map[string]any{"kind": "tracks", "index": entry.Index, "files": copyFiles(entry), "playlists": h.renderPlaylists()}
 }
 
 // skipUpTo marks and reports the sequence numbers from nextSequence to last as skipped.
