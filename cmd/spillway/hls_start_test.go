@@ -40,7 +40,7 @@ func TestBrowserGetsItsFirstSegmentFromSteering(t *testing.T) {
 		t.Errorf("steering sent status %d and %d bytes, expected the edge's %d bytes", status, len(segment), len(expected))
 	}
 	for url, expected := range map[string]int{
-		steeringURL + "7/live.m3u8": http.StatusFound, steeringURL + "0/99999.bin": http.StatusFound,
+		steeringURL + "7/" + lines[len(lines)-1]: http.StatusFound, steeringURL + "0/99999.bin": http.StatusFound,
 		"https://" + steeringAddress + "/hls/none/0/live.m3u8": http.StatusForbidden,
 	} {
 		if status, _ := fetchAsScript(url); status != expected {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"math"
 	"net/http"
-	"strings"
+	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -16,7 +16,7 @@ import (
 
 const (
 	// headFraction of the lowest rendition fits a new connection's first flight with its audio, and plays while the rest arrives.
-	headFraction = 0.3
+	headFraction = 0.35
 	// Below minHeadRTT, a head saves too little for the buffer that a start at the next segment boundary gives up.
 	minHeadRTT = 30 * time.Millisecond
 	// positionOffset exceeds the rounding of a playlist's durations, which could otherwise select the segment before a boundary.
@@ -26,30 +26,28 @@ const (
 )
 
 // setStartPosition selects the form in which the first segment arrives soonest (journal/hls-join.md). hls.js would request the
-// audio only after it has the video, so a script player gets that inside its playlist. It gets no head, because it would change
-// its rendition after that, and stall. The position is fixed at the join, since a listed entry must be the same in every reload.
+// audio only after it has the video, so a script player gets that inside its playlist.
+// The position is fixed at the join, since a listed entry must be the same in every reload.
 func (s *startServer) setStartPosition(request *http.Request, playlist *hlsformat.Multivariant) {
 	window := hlsformat.ClipLiveWindow(playlist.Recent)
 	index := len(window) - (media.MaxLiveLagSegments - 1)
 	if index < 0 {
 		return
 	}
-	newest := window[len(window)-1]
-	if position := s.chooseLivePosition(newest); viewerhttp.IsFromScript(request) {
-		playlist.StartPosition = position + positionOffset
-	} else if position+positionOffset >= window[index].Start || viewerhttp.GetRTT(request) >= minHeadRTT {
-		if head, _ := s.findHead(request.Context(), newest, window[index]); head.Entry != nil {
-			playlist.StartPosition, playlist.HasHead = head.Entry.Start+positionOffset, true
+	newest, entry := window[len(window)-1], window[index]
+	position, isScript := s.chooseLivePosition(newest)+positionOffset, viewerhttp.IsFromScript(request)
+	if isScript {
+		playlist.StartPosition = position
+	}
+	if position < entry.Start && viewerhttp.GetRTT(request) < minHeadRTT || isScript && !hlsformat.CanListLowest(entry) {
+		return
+	}
+	if head, _ := s.findHead(request.Context(), newest, entry); head.Entry != nil {
+		playlist.StartPosition, playlist.HasHead = entry.Start+positionOffset, true
+		if isScript {
+			playlist.StartRenditionCount = len(playlist.Renditions)
 		}
 	}
-}
-
-// hasFirstEntry reports whether setFirstEntry applies to the playlist of stream.
-func hasFirstEntry(stream hlsformat.Stream, hasHead bool) bool {
-	if hasHead {
-		return stream == hlsformat.Stream{}
-	}
-	return strings.HasPrefix(stream.TrackID, media.TrackAudio.String())
 }
 
 func (s *startServer) chooseLivePosition(newest *media.Entry) time.Duration {
@@ -65,16 +63,21 @@ func findEntryAt(entries []*media.Entry, position time.Duration) *media.Entry {
 	return nil
 }
 
-// setFirstEntry gives playlist the head or the inline segment of entry, unless that is nil.
+// setFirstEntry gives playlist its form of entry, unless that is nil.
 func (s *startServer) setFirstEntry(ctx context.Context, playlist *hlsformat.MediaPlaylist, entry *media.Entry) (err error) {
-	if entry == nil {
-		return nil
-	}
-	if playlist.Stream.TrackID == "" {
+	switch stream := playlist.Stream; {
+	case entry == nil:
+	case stream.IsAudio():
+		if location, isFound := (&hlsformat.File{Stream: stream}).Locate(entry); isFound && !location.IsGap() && entry.GetSegment(location.SegmentIndex).Length <= maxInlineLength {
+			playlist.Inline.Entry = entry
+			playlist.Inline.Data, err = s.getSegment(ctx, entry, location.SegmentIndex)
+		}
+	case stream.RenditionIndex == 0:
 		playlist.Head, err = s.findHead(ctx, playlist.Entries[len(playlist.Entries)-1], entry)
-	} else if location, isFound := (&hlsformat.File{Stream: playlist.Stream}).Locate(entry); isFound && !location.IsGap() && entry.GetSegment(location.SegmentIndex).Length <= maxInlineLength {
-		playlist.Inline.Entry = entry
-		playlist.Inline.Data, err = s.getSegment(ctx, entry, location.SegmentIndex)
+	default:
+		// hls.js steps up after the head, and then needs that segment from its key frame. Only the lowest rendition's arrives in time.
+		playlist.Substitutes = slices.Repeat([]uint8{uint8(stream.RenditionIndex)}, len(playlist.Entries))
+		playlist.Substitutes[slices.Index(playlist.Entries, entry)] = 0
 	}
 	return err
 }

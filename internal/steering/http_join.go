@@ -34,11 +34,13 @@ func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request,
 		if start.sendFirstFiles(writer, request, playlist) {
 			return
 		}
-	case player.CanFailOver:
-		playlist.StartRenditionCount = start.countRenditions(time.Now(), request.PathValue("channel"), playlist.Edges[0].ID)
-	}
-	if playlist.StartRenditionCount > 0 && !playlist.IsBlocking && !player.IsApple {
-		start.setStartPosition(request, playlist)
+	case player.CanFailOver && start.canOfferPathway(time.Now(), playlist):
+		playlist.StartRenditionCount = 1
+		// Apple's rules allow neither a start position nor the redirect of a segment.
+		if !playlist.IsBlocking && !player.IsApple {
+			playlist.StartRenditionCount = countStartRenditions(playlist.Renditions)
+			start.setStartPosition(request, playlist)
+		}
 	}
 	playlist.SetHeaders(writer.Header())
 	writeBody(writer, request, viewerhttp.NewText(playlist.Render()).Encode(writer.Header(), request, ""))

@@ -15,7 +15,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
-	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
@@ -25,11 +24,9 @@ const (
 	startLifetime = 12 * time.Second
 	// startByteRate bounds the media of all start pathways, in bytes/s: 800 joins/s with three segments of 100 kB.
 	startByteRate = 250_000_000
-	// minBudgetFraction of a second's budget stays for players that have begun.
-	minBudgetFraction = 0.5
-	// climbByteRate is the part of startByteRate for the renditions above the lowest.
-	climbByteRate = startByteRate / 2
-	// maxStartBitrate lets a player climb on its warm connection, and meet the slow start of the edge's with a segment large enough to hide it.
+	// A new join needs minJoinBudget left, so that players that have begun get the rest. A rendition above the lowest needs minClimbBudget.
+	minJoinBudget, minClimbBudget = 0.5 * startByteRate, 0.75 * startByteRate
+	// maxStartBitrate lets a player get its second segment on its warm connection, while its buffer is too short for a cold one.
 	maxStartBitrate = 3_000_000
 	// startFetchTimeout bounds the wait for a shield, after which the player is sent to its edge.
 	startFetchTimeout = 500 * time.Millisecond
@@ -39,8 +36,7 @@ const (
 // player to its edge. That saves a TCP and a TLS handshake before the first frame (journal/hls-join.md).
 type startServer struct {
 	server *server
-	// budget is charged with each response, and climbBudget at the join with the most that it can cost.
-	budget, climbBudget *rate.Limiter
+	budget *rate.Limiter
 
 	playlists hlsformat.Cache[viewerhttp.Text]
 	heads     hlsformat.Cache[hlsformat.Head]
@@ -48,44 +44,35 @@ type startServer struct {
 }
 
 func newStartServer(s *server) *startServer {
-	return &startServer{server: s, budget: rate.NewLimiter(startByteRate, startByteRate), climbBudget: rate.NewLimiter(climbByteRate, climbByteRate)}
+	return &startServer{server: s, budget: rate.NewLimiter(startByteRate, startByteRate)}
 }
 
 // canStartViewer reports whether the timeline is current and the budget has room for another join.
 func (s *startServer) canStartViewer(now time.Time) bool {
-	return !s.server.relay.GetStatus().IsStale(now) && s.budget.TokensAt(now) >= minBudgetFraction*startByteRate
+	return !s.server.relay.GetStatus().IsStale(now) && s.budget.TokensAt(now) >= minJoinBudget
 }
 
-// countRenditions returns how many renditions a join's start pathway should have on this node. In a surge, most joins get only the lowest.
-func (s *startServer) countRenditions(now time.Time, channel string, primary wire.EdgeID) int {
-	_, isConfigured := (*s.server.edgeHosts.Load())[primary]
-	recent := s.server.relay.ListRecent(channel)
-	if !isConfigured || len(recent) == 0 || !s.canStartViewer(now) {
-		return 0
+// canOfferPathway reports whether playlist should have the start pathway.
+func (s *startServer) canOfferPathway(now time.Time, playlist *hlsformat.Multivariant) bool {
+	if _, isConfigured := (*s.server.edgeHosts.Load())[playlist.Edges[0].ID]; !isConfigured || len(playlist.Recent) == 0 || !s.canStartViewer(now) {
+		return false
 	}
-	newest := recent[len(recent)-1]
 	// After a change of pathway video.js forgets which variants it cannot decode, and HEVC in MPEG-TS then stops its picture.
-	if newest.Container == media.ContainerMPEGTS && slices.ContainsFunc(newest.Renditions, func(rendition media.Rendition) bool {
+	return playlist.Recent[len(playlist.Recent)-1].Container != media.ContainerMPEGTS || !slices.ContainsFunc(playlist.Renditions, func(rendition media.Rendition) bool {
 		return strings.Contains(rendition.Codecs, "hvc1") || strings.Contains(rendition.Codecs, "hev1")
-	}) {
-		return 0
-	}
-	if count := countStartRenditions(newest); count > 1 && s.climbBudget.AllowN(now, int(float64(newest.Renditions[count-1].Bitrate)*startLifetime.Seconds()/8)) {
-		return count
-	}
-	return 1
+	})
 }
 
 // countStartRenditions leaves the top rendition to the edge, so that a viewer on a fast link arrives there at once, as placement expects.
-func countStartRenditions(entry *media.Entry) int {
+func countStartRenditions(renditions []media.Rendition) int {
 	count := 1
-	for count < len(entry.Renditions)-1 && entry.Renditions[count].Bitrate <= maxStartBitrate {
+	for count < len(renditions)-1 && renditions[count].Bitrate <= maxStartBitrate {
 		count++
 	}
 	return count
 }
 
-// ServeHTTP redirects to the primary edge whatever it cannot serve, which only a player that misses its steering manifest should meet.
+// ServeHTTP redirects to the primary edge whatever it does not serve.
 func (s *startServer) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	now := time.Now()
 	ticket, err := hlsformat.OpenTicket(s.server.getKeys().ticketCipher, request.PathValue("ticket"), now)
@@ -115,14 +102,14 @@ func (s *startServer) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 func (s *startServer) findBody(header http.Header, request *http.Request, ticket *auth.Ticket) []byte {
 	recent := s.server.relay.ListRecent(ticket.Channel)
 	file, isValid := hlsformat.ParseFile(request.PathValue("rendition"), request.PathValue("file"))
-	if !isValid || len(recent) == 0 || file.RenditionIndex >= countStartRenditions(recent[len(recent)-1]) {
+	if !isValid || len(recent) == 0 {
 		return nil
 	}
 	if file.Playlist == hlsformat.LivePlaylist {
 		return s.encodePlaylist(header, request, recent, file.Stream)
 	}
 	entry := file.FindEntry(recent)
-	if entry == nil {
+	if entry == nil || file.RenditionIndex >= countStartRenditions(entry.Renditions) || file.RenditionIndex > 0 && s.budget.Tokens() < minClimbBudget {
 		return nil
 	}
 	location, isFound := file.Locate(entry)
@@ -144,7 +131,7 @@ func (s *startServer) encodePlaylist(header http.Header, request *http.Request, 
 	position, err := time.ParseDuration(query.Get(hlsformat.PositionParameter))
 	if entry := findEntryAt(window, position); err != nil || entry == nil {
 		position = s.chooseLivePosition(newest)
-	} else if hasFirstEntry(stream, query.Has(hlsformat.HeadParameter)) {
+	} else if stream.TrackID == "" && query.Has(hlsformat.HeadParameter) || stream.IsAudio() && viewerhttp.IsFromScript(request) {
 		version.FirstEntry = entry
 	}
 	text, err := s.playlists.GetValue(newest, version, func() (viewerhttp.Text, error) {

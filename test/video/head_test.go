@@ -3,6 +3,7 @@ package video_test
 import (
 	"encoding/base64"
 	"fmt"
+	"net/http"
 	"regexp"
 	"strings"
 	"testing"
@@ -14,7 +15,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/testutil/broadcasttest"
 )
 
-// No built-in player with Content Steering runs here, so hls.js gets the playlist of one, and keeps its rendition as they do.
 func TestShortFirstEntryOfEncryptedBroadcastIsDecoded(t *testing.T) {
 	t.Parallel()
 	for _, method := range []broadcasttest.Method{broadcasttest.CENC, broadcasttest.CBCS} {
@@ -26,22 +26,41 @@ func TestShortFirstEntryOfEncryptedBroadcastIsDecoded(t *testing.T) {
 				entries, _ := d.ListSavedEntries(t.Context())
 				return len(entries) >= 4
 			})
-			v := &stockViewer{Page: d.openStockPage(), name: "hls.js", variable: "viewers[0]"}
-			origin, _, _ := strings.Cut(d.JoinURL, "/hls/")
-			var playlist []byte
-			// With the round trip of loopback, only a start at a segment boundary has a head.
-			testutil.WaitUntil(t, "a join has a head", func() bool {
-				playlist = regexp.MustCompile(`([\n"])/hls/`).ReplaceAll(d.fetchWithCacheControl(d.JoinURL, "no-store"), []byte("${1}"+origin+"/hls/"))
-				return strings.Contains(string(playlist), "&head=1")
-			})
-			code := fmt.Sprintf(clearKeyScripts["hls.js"].start, keyURL+broadcasttest.LicencePath) + `; player.startLevel = player.autoLevelCapping = 0; window.entries = [];
-				player.on(Hls.Events.FRAG_BUFFERED, (_, {frag}) => frag.type === "main" && frag.sn !== "initSegment" && entries.push(frag.byteRange.length + "/" + frag.duration.toFixed(1)))`
-			v.RunScript(fmt.Sprintf("startViewer(%q, %q)", code, "data:application/vnd.apple.mpegurl;base64,"+base64.StdEncoding.EncodeToString(playlist)))
-			expectDecoding(t, []*stockViewer{v}, 9, "start")
-			expectNoFreeze(t, []*stockViewer{v}, "start and move to the edge")
-			if entries := v.getText("entries.slice(0, 3).join()"); entries != "2/0.8,2/1.2,0/2.0" {
+			page := d.openStockPage()
+			// No built-in player with Content Steering runs here, so hls.js gets the playlist of one, and keeps its rendition as they do.
+			platform := &stockViewer{Page: page, name: "built-in player", variable: "viewers[0]"}
+			if entries := d.playFromHead(platform, keyURL, http.Header{}, "player.autoLevelCapping = 0"); entries != "0/2/0.8,0/2/1.2,0/0/2.0" {
 				t.Errorf("the first entries are %s, expected byte ranges of 0.8 and 1.2 s, and then a whole segment", entries)
+			}
+			platform.RunScript(platform.expandScript("$.player.destroy()"))
+			script := &stockViewer{Page: page, name: "hls.js", variable: "viewers[1]"}
+			if entries := d.playFromHead(script, keyURL, http.Header{"Origin": {"https://page.test"}}, stepUpScript); entries != "0/2/0.8,0/0/2.0,1/0/2.0" {
+				t.Errorf("the first entries are %s, expected 0.8 s, that whole segment in the lowest rendition, and then a higher one", entries)
 			}
 		})
 	}
+}
+
+// stepUpScript does what the adaptation of hls.js does on a link of over 1.5 Mbit/s, whatever the machine's load.
+const stepUpScript = `player.on(Hls.Events.FRAG_LOADED, (_, {frag}) => { if (frag.byteRange.length > 0) player.loadLevel = 1; })`
+
+// playFromHead plays the result of a join with header, and returns RENDITION/BYTE_RANGE_LENGTH/SECONDS for each of the first three entries.
+func (d *deployment) playFromHead(v *stockViewer, keyURL string, header http.Header, setupScript string) string {
+	origin, _, _ := strings.Cut(d.JoinURL, "/hls/")
+	var playlist string
+	// With the round trip of loopback, only a start at a segment boundary has a head.
+	testutil.WaitUntil(d.t, "a join has a head", func() bool {
+		request := testutil.RequireValue(http.NewRequestWithContext(d.t.Context(), http.MethodGet, d.JoinURL, nil))
+		request.Header = header
+		_, playlist = testutil.SendRequest(d.client, request)
+		return strings.Contains(playlist, "&head=1")
+	})
+	playlist = regexp.MustCompile(`([\n"])/hls/`).ReplaceAllString(playlist, "${1}"+origin+"/hls/")
+	code := fmt.Sprintf(clearKeyScripts["hls.js"].start, keyURL+broadcasttest.LicencePath) + `; player.startLevel = 0; window.entries = [];
+		player.on(Hls.Events.FRAG_BUFFERED, (_, {frag}) => frag.type === "main" && frag.sn !== "initSegment" &&
+			entries.push([frag.url.split("/").at(-2), frag.byteRange.length, frag.duration.toFixed(1)].join("/")));` + setupScript
+	v.RunScript(fmt.Sprintf("startViewer(%q, %q)", code, "data:application/vnd.apple.mpegurl;base64,"+base64.StdEncoding.EncodeToString([]byte(playlist))))
+	expectDecoding(d.t, []*stockViewer{v}, 9, "start")
+	expectNoFreeze(d.t, []*stockViewer{v}, "start and move to the edge")
+	return v.getText("entries.slice(0, 3).join()")
 }

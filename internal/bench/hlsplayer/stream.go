@@ -43,7 +43,8 @@ type streamState struct {
 	segment    segment
 	levelIndex int
 	// head is the first entry, while playback has begun with it and the rest of its segment has not arrived.
-	head []byte
+	head         []byte
+	headDuration time.Duration
 	// isMonitored is set while checkSlowDownload applies. A change of level clears it.
 	isMonitored bool
 	retryTime   time.Time
@@ -176,9 +177,13 @@ func (p *player) handleSegment(level *level, result *response) {
 	}}
 	switch isRange := stream.segment.headLength > 0; {
 	case isRange && stream.head == nil:
-		added.Kind, added.Duration, stream.head = EventHead, stream.segment.headDuration, bytes.Clone(added.Data)
+		stream.head, stream.headDuration = bytes.Clone(added.Data), stream.segment.headDuration
+		added.Kind, added.Duration = EventHead, stream.headDuration
 	case isRange:
-		added.Data, added.HeadLength, added.Duration = slices.Concat(stream.head, added.Data), len(stream.head), stream.segment.duration-stream.segment.headDuration
+		added.Data = slices.Concat(stream.head, added.Data)
+		fallthrough
+	case stream.head != nil && bytes.HasPrefix(added.Data, stream.head):
+		added.HeadLength, added.Duration = len(stream.head), stream.segment.duration-stream.headDuration
 	case stream.head != nil:
 		// A history cannot hold a segment in two renditions, so the rest counts as lost.
 		p.skipUntil(stream.nextSequence+1, false)

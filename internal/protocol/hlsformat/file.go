@@ -18,6 +18,9 @@ type Stream struct {
 	TrackID        string
 }
 
+// IsAudio reports whether s is an audio track.
+func (s Stream) IsAudio() bool { return strings.HasPrefix(s.TrackID, media.TrackAudio.String()) }
+
 // ClampRenditionIndex keeps a player's variant valid when a restarted encoder has fewer renditions.
 func ClampRenditionIndex(entry *media.Entry, index int) int {
 	return min(index, len(entry.Renditions)-1)

@@ -49,7 +49,7 @@ type Multivariant struct {
 	Recent []*media.Entry
 	// ReplayOffset is how far behind the live point playback starts; 0 plays live.
 	ReplayOffset time.Duration
-	// StartRenditionCount, if not 0, adds StartPathwayID, on which a player with Content Steering begins. Steering serves that many renditions of it.
+	// StartRenditionCount, if not 0, adds StartPathwayID, on which a player with Content Steering begins. Steering serves the playlists of that many renditions.
 	StartRenditionCount int
 	// StartPosition, if not 0, is the media time at which that pathway starts, with a Head if HasHead is set. It excludes IsBlocking.
 	StartPosition time.Duration

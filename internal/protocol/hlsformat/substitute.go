@@ -2,6 +2,7 @@ package hlsformat
 
 import (
 	"regexp"
+	"slices"
 
 	"github.com/bolero-sports/spillway/internal/media"
 )
@@ -21,6 +22,11 @@ func ChooseSubstitute(entry *media.Entry, renditionIndex, maxIndex int) int {
 		}
 	}
 	return chosenIndex
+}
+
+// CanListLowest reports whether every rendition's playlist can list the lowest rendition's segment of entry.
+func CanListLowest(entry *media.Entry) bool {
+	return !slices.ContainsFunc(entry.Renditions, func(own media.Rendition) bool { return !canSubstitute(&entry.Renditions[0], &own) })
 }
 
 // canSubstitute reports whether a player needs no other decoder, display mode or licence for substitute than for own.

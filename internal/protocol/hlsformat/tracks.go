@@ -5,7 +5,6 @@ import (
 	"hash/crc32"
 	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/hlstag"
@@ -25,7 +24,7 @@ func FormatTrackID(track *media.Track) string {
 // track stands in for one that a restarted encoder has renamed, since a player stalls without audio.
 func findTrack(entry *media.Entry, trackID string) int {
 	index := slices.IndexFunc(entry.Tracks, func(track media.Track) bool { return !track.IsEmbedded && FormatTrackID(&track) == trackID })
-	if index < 0 && strings.HasPrefix(trackID, media.TrackAudio.String()) {
+	if index < 0 && (Stream{TrackID: trackID}).IsAudio() {
 		return slices.IndexFunc(entry.Tracks, isSeparateAudio)
 	}
 	return index

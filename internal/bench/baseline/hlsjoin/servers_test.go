@@ -15,6 +15,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -24,10 +25,12 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/testbed"
 	"github.com/bolero-sports/spillway/internal/bench/video"
 	"github.com/bolero-sports/spillway/internal/config/units"
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/node/secrets"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/system/process"
 	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/internal/testutil/broadcasttest"
 )
 
 const (
@@ -64,11 +67,14 @@ func startServers(b *testing.B) *servers {
 		EdgeCount: 2, EdgeCapacity: 100 * units.Gbps, MaxViewers: 20_000, OmitsEncoder: true, LogOutput: io.Discard,
 	}))}
 	b.Cleanup(func() { s.deployment.Close() })
-	if *segmentType == "synthetic" {
+	switch *segmentType {
+	case "synthetic":
 		planPath := filepath.Join(b.TempDir(), "plan.json")
 		testutil.RequireSuccess(b, os.WriteFile(planPath, []byte(syntheticPlan), 0o600))
 		startProcess(b, exec.Command(*executablePath, "publish", "--config", s.deployment.GetConfigPath(), "--plan", planPath, "--spool", b.TempDir()))
-	} else {
+	case "chunks":
+		startPackager(b, s.deployment.GetIngestURL())
+	default:
 		startEncoder(b, s.deployment.GetIngestURL())
 	}
 	for server := range strings.SplitSeq(*serverList, ",") {
@@ -140,6 +146,24 @@ func startEncoder(b *testing.B, destination string) {
 		" -hls_flags independent_segments+program_date_time+delete_segments -master_pl_name master.m3u8 -hls_segment_type " + *segmentType +
 		fmt.Sprintf(" -hls_segment_filename %s/%%v/%%d.%s -var_stream_map", destination, map[string]string{"mpegts": "ts", "fmp4": "m4s"}[*segmentType])
 	startProcess(b, exec.Command("ffmpeg", append(strings.Fields(arguments), strings.Join(streamMap, " "), destination+"/%v/index.m3u8")...))
+}
+
+// startPackager pushes the same ladder as fMP4 with chunks, which the HLS muxer of ffmpeg cannot write.
+func startPackager(b *testing.B, ingestURL string) {
+	options := broadcasttest.Options{
+		Method: broadcasttest.Clear, IngestURL: ingestURL, RepositoryRoot: "../../../..", Directory: b.TempDir(),
+		Duration: 10 * time.Minute, ChunkDuration: 200 * time.Millisecond, LogOutput: os.Stderr,
+	}
+	for index, rate := range videoKilobitRates {
+		options.Renditions = append(options.Renditions, media.Rendition{Width: 128 + 32*index, Height: 72 + 18*index, Bitrate: 1000 * int64(rate)})
+	}
+	var packager sync.WaitGroup
+	b.Cleanup(packager.Wait)
+	packager.Go(func() {
+		if err := broadcasttest.PushStream(b.Context(), options); err != nil {
+			b.Error(err)
+		}
+	})
 }
 
 func startProcess(b *testing.B, command *exec.Cmd) {
