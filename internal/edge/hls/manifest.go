@@ -52,10 +52,13 @@ func (r *manifestRequest) getTargetDuration() time.Duration {
 	return r.newest.TargetDuration
 }
 
-// getHandoverTime returns the next time that is a whole number of target durations after the join. A player reloads its playlists when its pathway
+// getHandoverDelay is 0 off the start pathway, and otherwise ends a whole number of target durations after the join. A player reloads when its pathway
 // changes, and then once per target duration. Any later phase than that of its join would cost it as much of its buffer (journal/hls-start-position.md).
-func (r *manifestRequest) getHandoverTime(now time.Time) time.Time {
-	return now.Add(r.getTargetDuration() - now.Sub(r.ticket.IssuedAt)%r.getTargetDuration())
+func (r *manifestRequest) getHandoverDelay() time.Duration {
+	if r.route.Pathway != hlsformat.StartPathwayID {
+		return 0
+	}
+	return r.getTargetDuration() - time.Since(r.ticket.IssuedAt)%r.getTargetDuration()
 }
 
 func (h *Handler) parseManifestRequest(request *http.Request) (r *manifestRequest, err error) {
@@ -101,17 +104,17 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 		h.peers.watchPeer(id)
 	}
 
-	// A player stays on the start pathway until the hold of its second manifest ends, because hls.js may fetch a
-	// segment again when its pathway changes. That pathway has its high renditions on the primary edge, which must work.
+	// A player stays on the start pathway until a hold can end at its handover time. That pathway has its high renditions on the primary edge, which must work.
 	status, _ := h.peers.watchPeer(r.route.Primary.ID)
-	isStarting, ttl := isFirst && pathway == hlsformat.StartPathwayID && (status == nil || status.Reason == wire.ReasonJoin), manifestTTL
+	handoverDelay, ttl := r.getHandoverDelay(), manifestTTL
+	isStarting := handoverDelay > manifestHoldDuration+peerPollInterval && (status == nil || status.Reason == wire.ReasonJoin)
 	switch {
 	case pathway == overflow.PathwayID:
 		ttl = overflowTTL
 	case isStarting:
-		ttl = max(ttl, r.getTargetDuration()-manifestTTL)
+		ttl = handoverDelay - manifestTTL
 	default:
-		h.updatePrimary(r, !isFirst)
+		h.updatePrimary(r, isFirst)
 		if !isFirst && r.route.Primary.ID == r.self.ID && h.GetStatus().IsFull && !h.IsAdmitted(r.route.Ticket) {
 			ttl = refusedTTL
 		}
@@ -166,15 +169,17 @@ func (h *Handler) rankEdges(r *manifestRequest) []wire.Candidate {
 }
 
 // updatePrimary replaces the primary edge if the viewer should move.
-func (h *Handler) updatePrimary(r *manifestRequest, mayHold bool) {
+func (h *Handler) updatePrimary(r *manifestRequest, isFirst bool) {
 	h.manifestCount.Add(1)
 	defer h.manifestCount.Add(-1)
 	startTime := time.Now()
-	ctx := r.Context()
-	if r.route.Pathway == hlsformat.StartPathwayID {
+	ctx, holdDuration := r.Context(), r.getHandoverDelay()
+	if holdDuration > 0 {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, r.getHandoverTime(startTime))
+		ctx, cancel = context.WithTimeout(ctx, holdDuration)
 		defer cancel()
+	} else if !isFirst {
+		holdDuration = manifestHoldDuration
 	}
 	for status := h.peers.waitForStatus(r.Context(), r.route.Primary.ID, time.Time{}); ; status = h.peers.waitForStatus(ctx, r.route.Primary.ID, status.pollTime) {
 		move, shouldMove := status.findMove(r.ticket.Session)
@@ -190,7 +195,7 @@ func (h *Handler) updatePrimary(r *manifestRequest, mayHold bool) {
 			}
 			break
 		}
-		if !mayHold || ctx.Err() != nil || h.needsOtherServer(r) && len(r.ticket.Candidates) > 1 || time.Since(startTime) > manifestHoldDuration {
+		if ctx.Err() != nil || h.needsOtherServer(r) && len(r.ticket.Candidates) > 1 || time.Since(startTime) >= holdDuration {
 			break
 		}
 	}

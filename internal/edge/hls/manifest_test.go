@@ -160,19 +160,23 @@ func TestViewerThatNeverReachesItsPrimaryIsMoved(t *testing.T) {
 }
 
 func TestStartPathwayEndsInThePhaseOfTheJoin(t *testing.T) {
-	for firstDelay, expectedAge := range map[time.Duration]time.Duration{0: 2 * time.Second, 700 * time.Millisecond: 2 * time.Second, 1300 * time.Millisecond: 4 * time.Second} {
+	for _, test := range []struct{ targetDuration, firstDelay, expectedAge time.Duration }{
+		{2 * time.Second, 0, 2 * time.Second}, {2 * time.Second, 1300 * time.Millisecond, 2 * time.Second},
+		{2 * time.Second, 2300 * time.Millisecond, 4 * time.Second}, {6 * time.Second, 300 * time.Millisecond, 6 * time.Second},
+	} {
 		synctest.Test(t, func(t *testing.T) {
-			backup := startEdgeWithID(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity, backupID)
+			source := feedtest.NewSource()
+			source.Append(media.Entry{Channel: testChannel, Duration: test.targetDuration, TargetDuration: test.targetDuration, Renditions: []media.Rendition{{Bitrate: testBitrates[0]}}}, []byte{0})
+			backup := startEdgeWithID(t, source, ampleCapacity, backupID)
 			ticket, joinTime := backup.issueTicket(), time.Now()
-			time.Sleep(firstDelay)
+			time.Sleep(test.firstDelay)
 			manifest := backup.getManifest(ticket, "_HLS_pathway="+hlsformat.StartPathwayID)
-			if manifest.Priority[0] != hlsformat.StartPathwayID || time.Since(joinTime) != firstDelay {
-				t.Errorf("manifest %+v after %s, expected the start pathway first and no hold", manifest, time.Since(joinTime))
+			if manifest.Priority[0] == hlsformat.StartPathwayID {
+				time.Sleep(time.Duration(manifest.TTLSeconds) * time.Second)
+				manifest = backup.getManifest(ticket, getReloadQuery(manifest)+"&_HLS_pathway="+hlsformat.StartPathwayID)
 			}
-			time.Sleep(time.Duration(manifest.TTLSeconds) * time.Second)
-			manifest = backup.getManifest(ticket, getReloadQuery(manifest)+"&_HLS_pathway="+hlsformat.StartPathwayID)
-			if manifest.Priority[0] != hlsformat.FormatPathwayID(primaryID) || (time.Since(joinTime)-expectedAge).Abs() > time.Millisecond {
-				t.Errorf("manifest %+v after %s, expected the primary first after %s", manifest, time.Since(joinTime), expectedAge)
+			if manifest.Priority[0] != hlsformat.FormatPathwayID(primaryID) || (time.Since(joinTime)-test.expectedAge).Abs() > time.Millisecond {
+				t.Errorf("%+v: priority %v after %s, expected the primary first", test, manifest.Priority, time.Since(joinTime))
 			}
 		})
 	}
