@@ -1,6 +1,7 @@
 package hlsplayer
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -314,6 +315,19 @@ func TestByteRangesOfOneFileAreOneSegment(t *testing.T) {
 	}
 	if divided := playlist.segments[1]; divided.sequence != 8 || divided.headLength != 30 || divided.headDuration != time.Second/2 || divided.duration != 2*time.Second {
 		t.Errorf("the divided segment is %+v", divided)
+	}
+}
+
+func TestWholeSegmentContinuesOnlyItsOwnHead(t *testing.T) {
+	for body, expected := range map[string]Event{
+		"head and rest":     {Kind: EventSegment, HeadLength: 4, Duration: 1500 * time.Millisecond},
+		"another rendition": {Kind: EventSkip},
+	} {
+		p := &player{stream: streamState{head: []byte("head"), headDuration: time.Second / 2, segment: segment{duration: testSegmentDuration}}}
+		p.handleSegment(&level{}, &response{request: &request{startTime: time.Now()}, url: &url.URL{}, body: bytes.NewBufferString(body)})
+		if actual := p.stream.pending[0]; actual.Kind != expected.Kind || actual.HeadLength != expected.HeadLength || actual.Duration != expected.Duration {
+			t.Errorf("%q: got %+v, expected %+v", body, actual.Event, expected)
+		}
 	}
 }
 
