@@ -192,7 +192,7 @@ An asterisk marks an invalid run, in which the virtual CPUs waited 177 or 253 s 
 | The whole run's stall ratio | 0.0014\*, 0.0017, 0.0025 | 0.0014, 0.0022, 0.0088\* |
 | Violations | 0\*, 0, 0 | 0, 0, 6\* |
 
-The stalls remain without it, so it stays. The target of 0.0005 is missed either way, mostly by built-in players. The next step is to bisect 3d99925..48f8303.
+The stalls remain without it, so it stays. The target of 0.0005 is missed either way, mostly by built-in players. The cause was [the phase of the reloads](hls-start-position.md#the-phase-of-the-reloads).
 
 ## Native viewers
 
@@ -208,3 +208,49 @@ Seed 2 was invalid for both, with 599 and 312 s of waiting for the host, so it c
 
 In `matchday.yaml` on b50ba45, seeds 2 and 3 had no violation, and `live_lag` was missed 10 times in 1,931 HLS joins and 6 times in 1,899. Seed 1 was invalid: its joins began 3.4 s late at p99, and it had 164 violations.
 One of three earlier runs had a move from a healthy edge. Two valid runs do not show that it is gone.
+
+# A short first entry for browsers
+
+## Problem
+
+On mobile links the model browser's p80 was 760 ms, against 690 for a built-in player, because it needed a whole segment. hls.js steps up after a short entry, and then needs that segment from its key frame.
+
+## Options
+
+| Option | Result |
+|---|---|
+| The other renditions list the lowest one's second byte range | Not built. hls.js appends an initialization section at each change of rendition, after which a browser drops pictures until a key frame. |
+| The start pathway overstates `BANDWIDTH`, so that it does not step up | p80 629 instead of 809 ms in the same run. The first 10 s had 1.0 Mbit/s instead of 2.35, which `bitrate_ratio` would mostly not have shown. |
+| **The other renditions list the lowest one's whole segment** | p80 582 ms in a small run, in which built-in players had 682. The first third is downloaded twice. Real hls.js makes the same requests, also under `cenc` and `cbcs`. |
+
+Steering then serves all of a browser's playlists, and redirects the segments of high renditions.
+
+**Wrong guess: with a handover after 2 s, steering need not serve the climb.** `BenchmarkJoin -play 10s` showed no difference, but its forwarder was overloaded. In a scenario of mobile viewers,
+about 25 of 62 stalled viewers froze 2.3 to 2.9 s after the join, on a second segment from the edge's cold connection. The climb stays. Its budget is now checked at each request, so the second limiter is gone.
+
+These gained no more than the noise of 25 ms at p80, with 1,950 joins each: windows of 48 and 64 packets, a first entry of 25.5%, and copies on every path above 30 ms.
+
+## The floor of a real browser
+
+Five round trips of 60 ms and the 170 ms or more that hls.js needs from its first segment to the first frame make 470 ms. A median of 400 needs the playlists inside the first response, which only
+our own player can use.
+
+## Placement by the backend
+
+`BenchmarkJoin -container synthetic -link mobile`, 750 joins in each cell, p50 / p80 in ms.
+
+| Edge | Built-in player | Browser |
+|---|---|---|
+| **HTTP/1.1** | 898 / 1,353 | 1,009 / 1,323 |
+| HTTP/2 | 829 / 1,119 | 952 / 1,264 |
+| Copies of the first packets | 827 / 1,242 | 955 / 1,217 |
+| Both | 733 / 927 | 851 / 1,072 |
+| A join at steering, before the browser's short entry | 509 / 689 | 598 / 760 |
+
+The viewer's call to the backend is a sixth round trip, so even an edge with the whole start pathway would be slower than steering. An edge cannot tell a join from a move during the handshake, and
+HTTP/2 [halves its throughput](hls-throughput.md). Neither change was kept. Both are `ReceivesJoins` in the edge's `viewerhttp.Options`, with `tlsbatch.Write` unbatched for HTTP/2.
+
+## A steering node that hangs after the playlist
+
+Media3 aborts no request when its pathway changes, so no manifest can end that wait of 10.5 s. The application's timer in the guide, and in the model, now runs again from the multivariant playlist to the first segment.
+It also restarts a healthy join, once, on a link that cannot carry the lowest rendition in about real time.

@@ -52,6 +52,8 @@ kept that phase by accident. The hold was then shortened for Shaka Player. A han
 | After about 4 s, nearer to the save on an edge with room | 0.00034 | 0.00029 | 0.0017 | 0.916 |
 | Nearer to the save for a slow link, after about 2 and 4 s | 0.00026, 0.00023 | 0.00024, 0.00025 | 0.0028, 0.0028 | 0.914, 0.917 |
 
+On a lossy link the second manifest request often came after the 2 s, so the first one is now held until then.
+
 **Wrong guess: the earlier the phase, the better.** Viewers that download together wait for each other, and 15 instead of 3 were in a download when the edge was paused.
 
 Holding each reload until the next save, once the viewer has requested the newest segment, also undoes the drift from changes of rendition. With 230 viewers on 8 cores
