@@ -91,9 +91,8 @@ var matrixFaults = []matrixFault{
 // matrixCase is one deployment, on which all players meet one fault.
 type matrixCase struct {
 	*deployment
-	container media.Container
-	isMixed   bool
-	controls  []*plainServers
+	isMixed  bool
+	controls []*plainServers
 	// pushURL forwards the encoder's files to the publisher, except the segments with droppedNumber.
 	pushURL                     string
 	pushedNumber, droppedNumber atomic.Int64
@@ -122,13 +121,13 @@ func TestPlayerMatrix(t *testing.T) {
 
 func startMatrixCase(t *testing.T, fault matrixFault, container media.Container, isMixed bool) *matrixCase {
 	options := video.Options{
-		Cluster: cluster.Options{SharesEdgePort: true}, OmitsEncoder: true,
+		Cluster: cluster.Options{SharesEdgePort: true}, OmitsEncoder: true, Container: container,
 		EdgeCount: 2, RemoteEdgeCount: 2, EdgeCapacity: fullEdgeCapacity, MaxViewers: 200, FirstEdgeFactor: 1000,
 	}
 	if fault.name == "full_edge" {
 		options.EdgeCount, options.RemoteEdgeCount, options.FirstEdgeFactor = 1, 0, 0
 	}
-	c := &matrixCase{deployment: startDeploymentWithOptions(t, options), container: container, isMixed: isMixed}
+	c := &matrixCase{deployment: startDeploymentWithOptions(t, options), isMixed: isMixed}
 	proxy := httptest.NewServer(http.HandlerFunc(c.forwardPush))
 	t.Cleanup(func() { _ = proxy.Config.Close() })
 	c.pushURL = proxy.URL
