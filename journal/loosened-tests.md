@@ -7,7 +7,7 @@ Several tests had been relaxed after a failure. A model that wrote none of the f
 | Test | Before | Loosened | Now | Fix | Verdict |
 |---|---|---|---|---|---|
 | Narrowed uplink with real TCP | Median within 10%, in CI | A benchmark, which CI did not run | 10%, in CI | It runs with no other test beside it. | As strict |
-| Detection of a narrowing by delay | 0.4 s | 1 s (510de89) | 1 s | None. A shorter time [takes pauses for congestion](uplink-estimate.md). | **Weaker** |
+| Detection of a narrowing by delay | 0.4 s | 1 s (510de89) | 1 s | None. Two rules that meet 0.4 s [cut healthy uplinks](uplink-estimate.md#the-04-s-again). | **Weaker** |
 | Shaka Packager's rendition deadline | The default, 0.7 s | 6 s | The default | After a burst of uploads the wait begins later. | As strict |
 | `TestCorruptSegment` | One report after 150 ms of corruption | After 200 ms (314a533) | 150 ms | The viewer passes the old form again. | As strict |
 | The page's rewind | Over 11 s behind | The request minus 2 s (e12f7de) | The larger of the two | A seek keeps its position by sequence number. | As strict |
@@ -16,13 +16,13 @@ Several tests had been relaxed after a failure. A model that wrote none of the f
 | Join over a satellite | 1,250 ms with 20 kB | 1,350 with 100 kB (4695f83), then 1,320 | Both | The 20 kB case runs again. | As strict |
 | Skips after a 15 s outage | One | Any number (4695f83), then two | One, or two if the first target expires within 1.2 s. Playback within 2.4 s. | The second skip no longer goes to the newest segment. | **Weaker**: 24 of the 30 seeds have two. The time limit is new. |
 | `RandomFaults` | Progress under a permanent fault once all replicas are active | Only after the readmission | The old moment. If another replica was suspended, `recover` without a loss may help. | The test was wrong. | A right correction; see below |
-| The dashboard's agreement | A tolerance in both directions | No lower limit for a figure marked `≥` (1b46d52) | 10% in both directions | [Timeouts are subtracted](dashboard.md). | As strict, but CI does not run it, and it **fails** on stock players' stall ratio. |
+| The dashboard's agreement | A tolerance in both directions | No lower limit for a figure marked `≥` (1b46d52) | 10% in both directions, for the viewers that each figure says it covers | [Finer buckets and corrected counts](viewer-figures.md#showing-only-what-servers-know). The page omits what no server sees of stock players. | As strict for those figures, but stock players' short stalls are no longer compared. CI does not run it, and one of three `matchday` runs **fails** on the start p99. |
 | Campaign: `bystander` for mobile viewers | Every native viewer | Exempt | Checked | The mobile API gives a move's reason. | As strict |
-| Campaign: steered HLS | No exemption | Exempt from a region's death, and from `progress` under a fault of an edge or steering node | Exempt only while one of each is faulty | [Another region serves the manifest](hls-manifest-server.md). | Stricter, with one double fault left out |
+| Campaign: steered HLS | No exemption | Exempt from a region's death, and from `progress` under a fault of an edge or steering node | No exemption | [Another region serves the manifest](hls-manifest-server.md), and moves a player that never reaches its edge. | As strict |
 | Rebalancing, in the benchmark | No move of another edge's viewer after a death | Any move that the client calls rebalancing | Only with a gain that the generator sees | A death at home holds the move. | As strict as the metric's definition |
-| Rebalancing, in the campaign | The same | The same, and a move whose destination is faulty | Unchanged | None | **Weaker** |
-| Campaign: a gateway's skip | Judged when it is listed | When it is reported (3b39bac) | Unchanged | None | **Weaker** |
-| The join in a video test's setup | One attempt | Retried after a refusal (214758a) | Unchanged, and used by `holdSessions` too | None | **Weaker** |
+| Rebalancing, in the campaign | The same | The same, and a move whose destination is faulty | Only with a reason that the record shows, and without a stall, skip or lower rendition. A viewer counts as its destination's for `bystander` and `failover`. | The first check was wrong: the metric allows such moves. | As strict as the metric's definition; a second model agrees. |
+| Campaign: a gateway's skip | Judged when it is listed | When it is reported (3b39bac) | When it is listed. Only a skip that a background held back has the time of its notice, for every check, and only if both have the same range. | The first check was wrong: it judged that skip under the faults of a later time. | As strict; a second model agrees. |
+| The join in a video test's setup | One attempt | Retried after a refusal (214758a) | One attempt in MPEG-TS, and retried in fMP4 | Steering no longer counts a viewer twice when it refuses. It still divides the free capacity by the mean floor, which fMP4 sessions raise. | **Weaker** in fMP4, where one attempt failed in 1 of 5 runs on idle cores. |
 
 The [argument about `RandomFaults`](origin-loss.md) holds for any protocol that continues after a restart with an old disk beside a dead replica. One that waits there could pass the old form, so this is a choice between two outages.
 The test had let the operator help also when the suspended replica itself was the faulty one. It no longer does.
@@ -31,14 +31,19 @@ The test had let the operator help also when the suspended replica itself was th
 
 | Test or measure | Change | Verdict |
 |---|---|---|
-| `TestBothRemainingReplicasRestartTogether` | With one disk empty, an operator must run `recover --accept-loss`. | **Weaker**, for safety: the case looks like a revived suspension. It now also requires that no entry is lost. |
-| A rebalancing move that lowers a rendition | Excused after a slowdown of the link to under twice the bitrate, or a region's death. Any effect is excused after a late stream. | **Weaker** than before. The [causes](rebalancing.md) are plausible, but 2 of 4 traced violations ended by this change. |
-| `recordSaveDelay` | Skipped media that was overdue at a viewer's start counts during the outage. | Slightly **weaker**: it adds that time to the watch time, and also applies to a much later skip. It had dropped seconds before 0 s, and no longer does. |
+| `TestBothRemainingReplicasRestartTogether` | With one disk empty, an operator must run `recover --accept-loss`. | The old test [demanded something unsafe](origin-loss.md#why-two-restarted-replicas-wait-if-one-is-empty), as an independent model showed. It now also requires that no entry is lost. |
+| A rebalancing move that lowers a rendition | Excused after a slowdown of the link to under twice the bitrate, or a region's death. Any effect is excused after a late stream. | It was weaker, and 35bf7b7 restored the rule of 4d16799. |
+| `recordSaveDelay` | Skipped media that was overdue at a viewer's start counts during the outage. | It was weaker, and 35bf7b7 removed it. |
 | The campaign's browsers and mobile viewers | Judged between two seeks. After a background, segments count from the announced edge on. | Right corrections |
 | `TestManifestMovesViewer` | The second edge and the next server may come one manifest later. | A right correction. The move's time limit is the same. |
 | `TestPlayerMatrix` (new) | 5 s at a silence, and 7 s at a gap or restart | 2 s had been added to the control's freeze, so that one of 3.1 s excused any. A passing control now excuses its own freeze plus 2 s. The long form was not run again. |
 | The CDN's hit ratio (new) | 90% with 100 slots | Now over 95% with 400: 98.8 to 99.1% in three runs. The misses do not depend on the audience. |
 | The egress benchmark | Steering's CPU time no longer counts. | Fair against nginx, but a few percent of any gain over earlier figures is this change. |
 | The benchmark's HLS players | Servers have the settings of `spillway tune`. A silent join is repeated after 2.5 s. A built-in player starts with 30% of a segment, and keeps its rendition for the rest. | Favourable. The repeat needs application code, the short entry needs chunked fMP4, and no real built-in player was run. |
+| `RandomFaults`: the archive check | A survivor that an operator had given up counts as an old disk (14987c0). | [A right correction](origin-loss.md#seed-2857), by two models' readings |
+| `TestPortChangeKeepsTheWindowAndTheBursts` | Its NAT drops packets for the old port, and its setup has a timeout. | As strict. The old setup could hang. |
+| Campaign: the page's `seek` | A seek into gaps must end at their end, with a notice. | Stricter for an entry without any media, which was not checked. **Weaker** for a gap in one rendition, which had failed twice although the page reported it. |
+| Campaign: the page's `tracks` and `live_lag` | The previous picture's play time no longer counts after a seek, and a period without a picture has no lag. | Right corrections: both judged a picture that was not shown. `progress` no longer counts buffered segments, which is stricter. |
+| Campaign: decoding by ffmpeg | It waits until a backlog is saved. | A correction. ffmpeg had joined amid 65 new entries, and reported a corrupt packet, presumably at its own skip. |
 
 Deleted tests went with their code or have a successor. The other changed assertions are as strict.
