@@ -24,6 +24,7 @@ const (
 	// maxConnectionCount is several times what one player with all its tracks opens.
 	maxConnectionCount = 64
 	headerTimeout      = 5 * time.Second
+	acceptTimeout      = time.Second
 	// idleTimeout releases the edge's session when the player has made no request for this long.
 	idleTimeout = 30 * time.Second
 )
@@ -58,6 +59,8 @@ type Gateway struct {
 	openStream func(context.Context, client.Options) (eventStream, error)
 	secret     string
 	goroutines sync.WaitGroup
+	// accepted holds a token after the server has accepted a connection.
+	accepted chan struct{}
 
 	// mutex guards the fields below and those of every playback.
 	mutex    sync.Mutex
@@ -88,7 +91,7 @@ func startGateway(options Options, openStream func(context.Context, client.Optio
 	if options.HandleError == nil {
 		options.HandleError = func(error) {}
 	}
-	g := &Gateway{options: options, openStream: openStream, secret: rand.Text()}
+	g := &Gateway{options: options, openStream: openStream, secret: rand.Text(), accepted: make(chan struct{}, 1)}
 	if fetchToken := options.Stream.RefreshToken; fetchToken != nil {
 		g.options.Stream.RefreshToken = func(ctx context.Context) (string, error) { return g.refreshToken(ctx, fetchToken) }
 	}
@@ -127,12 +130,33 @@ func (g *Gateway) Resume() error {
 	if g.refusal == errClosed {
 		return client.ErrClosed
 	}
-	g.refusal = nil
-	if connection, err := net.DialTimeout("tcp", g.options.Address.String(), headerTimeout); err == nil {
-		return connection.Close()
+	if !g.isListening() {
+		_ = g.server.Close() // The listener is closed even after an error.
+		if err := g.startServer(); err != nil {
+			return err
+		}
 	}
-	_ = g.server.Close() // The listener is closed even after an error.
-	return g.startServer()
+	g.refusal = nil
+	return nil
+}
+
+// isListening reports whether a connection to the address reaches this gateway, and not a program that has taken the port.
+func (g *Gateway) isListening() bool {
+	select {
+	case <-g.accepted:
+	default:
+	}
+	connection, err := net.DialTimeout("tcp", g.options.Address.String(), acceptTimeout)
+	if err != nil {
+		return false
+	}
+	defer connection.Close()
+	select {
+	case <-g.accepted:
+		return true
+	case <-time.After(acceptTimeout):
+		return false
+	}
 }
 
 func (g *Gateway) startServer() error {
@@ -142,6 +166,13 @@ func (g *Gateway) startServer() error {
 	}
 	g.options.Address = netip.MustParseAddrPort(listener.Addr().String())
 	server := &http.Server{Handler: g.newHandler(), ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, WriteTimeout: idleTimeout}
+	server.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+		select {
+		case g.accepted <- struct{}{}:
+		default:
+		}
+		return ctx
+	}
 	g.server = server
 	g.goroutines.Go(func() { _ = server.Serve(connlimit.NewListener(listener, maxConnectionCount)) }) // It ends only by Close.
 	return nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -196,6 +197,11 @@ func TestSuspendedGatewayKeepsItsPortAndReplacesAReclaimedListener(t *testing.T)
 	f.expectFile("0/1.ts", http.StatusGone, "")
 	f.Suspend()
 	testutil.RequireSuccess(t, f.server.Close())
+	other := testutil.RequireValue(net.Listen("tcp", f.options.Address.String()))
+	if f.Resume() == nil {
+		t.Error("Resume succeeded while another listener has the port")
+	}
+	testutil.RequireSuccess(t, other.Close())
 	testutil.RequireSuccess(t, f.Resume())
 	f.expectFile("0/1.ts", http.StatusGone, "")
 }
