@@ -64,7 +64,7 @@ func writeOverlay(moduleDirectory, outputDirectory string) (string, error) {
 	patches := []struct{ path, anchor, addition string }{
 		{timeDirectory + "/time.go", "func Now() Time {\n\tsec, nsec, mono := runtimeNow()", "\n\tsec += WallOffsetSeconds.Load()"},
 		{moduleDirectory + "/internal/transport/udp/receiver.go", "(&data[0])).Unix())", ".Add(time.Duration(time.WallOffsetSeconds.Load()) * time.Second)"},
-		{moduleDirectory + "/internal/distribution/relay/referral.go", "directBytes = 4 << 20", " / 64"},
+		{moduleDirectory + "/internal/distribution/relay/referral.go", "directBytes = ", "64 << 10 // "},
 	}
 	sources := map[string]string{timeDirectory + "/offset.go": `package time; import ("sync/atomic"; "syscall")` + clockOffsetSource}
 	for _, patch := range patches {
