@@ -150,6 +150,12 @@ A model that wrote neither the code nor the check judged the check wrong, and a 
 if a survivor had lost its disk. B's disk lacked committed entries, which is what "lost" means, and the fault injector already counted it so. The alternative, to wait, would turn a recovery of every segment into an outage.
 The check now allows the archive in that case. It still allows no lost segment there, and no archive after a command whose survivors were both current.
 
+## Seed 19480
+
+It is the only failure of seeds 1 to 25,000. While B is suspended and cut off, a file of C is corrupted. A is wiped 0.3 s later, before any read has found the damage. A recovers without that file,
+and B is wiped too. The fault injector does not count a corrupt file as a lost disk, so it exceeded one disk at a time. We changed neither the injector nor the check.
+A could stay out of the quorum until B returns, but one corrupt file would then stop publishing beside a dead replica. `lost_file_count` shows the state.
+
 ## Why two restarted replicas wait if one is empty
 
 `TestBothRemainingReplicasRestartTogether` once required X to continue with an empty Y, when X's disk holds the suspension of a silent Z. That is unsafe. Let X crash with that same disk, let Z return, and
