@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/test/campaign/record"
@@ -50,6 +51,7 @@ func (w *Workload) runWatch(ctx context.Context, viewer Viewer, session *record.
 	}
 	segmentLengths, outputErr := w.recordWatchLines(bufio.NewScanner(output), session)
 	exitErr := command.Wait()
+	markReturns(session, w.recorder.CopyRecord().EdgeRegions)
 	media, err := os.ReadFile(mediaFile.Name())
 	for index := range session.Events {
 		event := &session.Events[index]
@@ -61,6 +63,23 @@ func (w *Workload) runWatch(ctx context.Context, viewer Viewer, session *record.
 		}
 	}
 	return errors.Join(errors.New("watch has exited"), outputErr, exitErr, err)
+}
+
+// markReturns supplies what the watch command of 0.4.0 does not print. Its home region is that of its first
+// edge, and a return there that follows a segment without any notice is rebalancing, and is checked as such.
+func markReturns(session *record.Session, edgeRegions map[string]string) {
+	firstIndex := slices.IndexFunc(session.Events, func(event record.Event) bool { return event.Type == record.EventEdge })
+	if firstIndex < 0 {
+		return
+	}
+	session.HomeRegion = edgeRegions[session.Events[firstIndex].Edge]
+	for index := firstIndex + 1; index < len(session.Events); index++ {
+		previous, event := session.Events[index-1], &session.Events[index]
+		isReturn := edgeRegions[previous.Edge] != session.HomeRegion && edgeRegions[event.Edge] == session.HomeRegion
+		if isReturn && previous.Type == record.EventSegment && event.Type == record.EventEdge && event.Detail == "" {
+			event.Detail = record.MoveRebalance
+		}
+	}
 }
 
 // recordWatchLines returns the length of the media of each event that it adds to session, and the other lines as an error.
