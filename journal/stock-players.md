@@ -67,6 +67,8 @@ several files per entry would fall behind. Such entries are not blocked, and can
 
 ## Other findings
 
+- The freezes of 1.9 s in the mixed fMP4 ladder came from its media. A step from audio at 48 kHz to 24 kHz lost one group of pictures, also behind the plain servers: hls.js froze there in 5 of 5 runs,
+  and in 0 of 4 with one sample rate. The control did not always meet it, so that cell failed at random. The fMP4 ladder now differs in its channel count only.
 - After any change of pathway, video.js may choose a variant that it had excluded for its codec. With HEVC in MPEG-TS its picture then stops, so such a ladder has no start pathway.
 - With the manual's timeout of 2.5 s, Shaka Player aborted every manifest request that was held for 3 s. The hold is now about 2 s.
 - One run of a player is one phase of the segment interval, so the same player's freeze differs by up to 2 s between the two kinds of server. The test allows the control that much.

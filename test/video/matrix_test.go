@@ -159,7 +159,7 @@ func (c *matrixCase) forwardPush(_ http.ResponseWriter, request *http.Request) {
 	}
 }
 
-// startEncoder pushes the test renditions. In the mixed ladder the second is HEVC, and the lowest two have mono audio at half the sample rate.
+// startEncoder pushes the test renditions. In the mixed ladder the second is HEVC, and the lowest two have mono audio, in MPEG-TS at half the sample rate.
 func (c *matrixCase) startEncoder() {
 	arguments := "-nostdin -loglevel error -re -f lavfi -i testsrc2=size=448x252:rate=25 -re -f lavfi -i sine=sample_rate=48000 " +
 		"-c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -pix_fmt yuv420p -g 50 -sc_threshold 0 -c:a aac -b:a 48k -ac 2 "
@@ -170,7 +170,11 @@ func (c *matrixCase) startEncoder() {
 	}
 	arguments += strings.Join(outputs, "")
 	if c.isMixed {
-		arguments += "-c:v:1 libx265 -x265-params:v:1 log-level=error:pools=none:scenecut=0:open-gop=0 -tag:v:1 hvc1 -ac:a:0 1 -ac:a:1 1 -ar:a:0 24000 -ar:a:1 24000 "
+		arguments += "-c:v:1 libx265 -x265-params:v:1 log-level=error:pools=none:scenecut=0:open-gop=0 -tag:v:1 hvc1 -ac:a:0 1 -ac:a:1 1 "
+	}
+	// Audio frames of another duration leave a discontinuity at half of the segment boundaries. In multiplexed fMP4, a browser then drops video until the next key frame, with any server.
+	if c.isMixed && c.container == media.ContainerMPEGTS {
+		arguments += "-ar:a:0 24000 -ar:a:1 24000 "
 	}
 	segmentType, extension := "mpegts", "ts"
 	if c.container == media.ContainerFMP4 {
