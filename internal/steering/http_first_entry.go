@@ -89,6 +89,9 @@ func (s *startServer) findHead(ctx context.Context, newest, entry *media.Entry) 
 	if !hasChunks || lowest.IsGap() || lowest.Late {
 		return hlsformat.Head{}, nil
 	}
+	// The timeout includes the wait for a concurrent request.
+	ctx, cancel := context.WithTimeout(ctx, startFetchTimeout)
+	defer cancel()
 	return s.heads.GetValue(newest, hlsformat.PlaylistVersion{FirstEntry: entry}, func() (hlsformat.Head, error) {
 		segment, err := s.getSegment(ctx, entry, 0)
 		if err != nil {

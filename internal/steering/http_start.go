@@ -134,9 +134,12 @@ func (s *startServer) encodePlaylist(header http.Header, request *http.Request, 
 	} else if stream.TrackID == "" && query.Has(hlsformat.HeadParameter) || stream.IsAudio() && viewerhttp.IsFromScript(request) {
 		version.FirstEntry = entry
 	}
+	// The timeout includes the wait for a concurrent request.
+	ctx, cancel := context.WithTimeout(request.Context(), startFetchTimeout)
+	defer cancel()
 	text, err := s.playlists.GetValue(newest, version, func() (viewerhttp.Text, error) {
 		playlist := hlsformat.MediaPlaylist{Entries: window, Stream: stream, Kind: hlsformat.LivePlaylist}
-		if err := s.setFirstEntry(request.Context(), &playlist, version.FirstEntry); err != nil {
+		if err := s.setFirstEntry(ctx, &playlist, version.FirstEntry); err != nil {
 			return viewerhttp.Text{}, err
 		}
 		return viewerhttp.NewText(playlist.Render()[len(hlsformat.PlaylistHeader):]), nil
