@@ -230,6 +230,21 @@ about 25 of 62 stalled viewers froze 2.3 to 2.9 s after the join, on a second se
 
 These gained no more than the noise of 25 ms at p80, with 1,950 joins each: windows of 48 and 64 packets, a first entry of 25.5%, and copies on every path above 30 ms.
 
+## Result
+
+`broadcast.yaml` on 32 cores, alternating, seeds 1 to 3. The new version also has the handover in the join's phase, and whole segments in the kernel. Seed 1 of the old one was invalid.
+
+| | 0427d1a | New |
+|---|---|---|
+| `kickoff` start p99 (pooled), ms | 708, 694, 810 (712) | 654, 701, 733 (707) |
+| Of browsers | 763, 752, 995 | 722, 680, 843 |
+| Of built-in players | 783, 823, 831 | 806, 852, 874 |
+| `kickoff` stall ratio | 0.00052, 0.00047, 0.00061 | 0.00019, 0.00023, 0.00015 |
+| First 10 s of playback, until 30 s | 0.00068, 0.00054, 0.00067 | 0.00016, 0.00029, 0.00013 |
+| The whole run's stall ratio | 0.0035, 0.0017, 0.0010 | 0.0011, 0.0010, 0.0009 |
+
+The pooled p99 did not move by more than its noise: nearly the same code as 0427d1a had 764 in an earlier run. It rests on 57 joins, and the slowest of them lost a packet of the viewer's, which no server can repair.
+
 ## The floor of a real browser
 
 Five round trips of 60 ms and the 170 ms or more that hls.js needs from its first segment to the first frame make 470 ms. A median of 400 needs the playlists inside the first response, which only
