@@ -139,30 +139,12 @@ func (d *deployment) checkSteeringManifestDemotesPausedEdge() {
 	testutil.RequireSuccess(d.t, d.EndFault(fault))
 }
 
-// joinChannel returns the multivariant playlist. It retries a refusal only in fMP4, where a
-// session raises its floor, and steering counts too few free slots from the mean floor.
-func (d *deployment) joinChannel() (playlist []byte) {
-	d.t.Helper()
-	if d.container != media.ContainerFMP4 {
-		return d.fetchWithCacheControl(d.JoinURL, "no-store")
-	}
-	testutil.WaitUntil(d.t, "steering admits a viewer", func() bool {
-		body, header, err := d.fetchURL(d.JoinURL)
-		if header.Get("Retry-After") == "" {
-			testutil.RequireSuccess(d.t, err)
-		}
-		playlist = body
-		return err == nil
-	})
-	return playlist
-}
-
 // addViewers keeps count HLS viewers of the top rendition admitted, until the returned function is called.
 func (d *deployment) addViewers(count int) (stop func()) {
 	var viewers sync.WaitGroup
 	done := make(chan struct{})
 	for range count {
-		playlistURL := listURIs(d.joinChannel())[len(renditions)-1]
+		playlistURL := listURIs(d.fetchWithCacheControl(d.JoinURL, "no-store"))[len(renditions)-1]
 		d.fetchWithCacheControl(playlistURL, "max-age=1")
 		viewers.Go(func() {
 			for isDone := false; !isDone; {

@@ -167,7 +167,7 @@ func (d *deployment) holdSessions(count int) {
 	var pollers sync.WaitGroup
 	d.t.Cleanup(pollers.Wait)
 	for range count {
-		playlistURL := listURIs(d.joinChannel())[len(renditions)-1]
+		playlistURL := listURIs(d.fetchWithCacheControl(d.JoinURL, "no-store"))[len(renditions)-1]
 		testutil.WaitUntil(d.t, "the edge admits the session", func() bool {
 			_, _, err := d.fetchURL(playlistURL)
 			return err == nil

@@ -62,6 +62,8 @@ type Request struct {
 type Load struct {
 	Capacity, FloorCapacity float64
 	Floor, Demand, Granted  float64
+	// JoinFloor is Floor at the viewers' admission, before repair or a player's fixed rendition raised it.
+	JoinFloor float64
 	// MeanDemand is the mean over viewers with a measured link; 0 without any.
 	MeanDemand              float64
 	ViewerCount, MaxViewers int
@@ -243,6 +245,7 @@ func (l *Ledger) accountSession(s *Session, sign int) {
 	l.load.ViewerCount += sign
 	l.load.RenditionViewerCounts[s.rendition] += sign
 	l.load.Floor += factor * floor
+	l.load.JoinFloor += factor * math.Round(s.joinFloor)
 	l.load.Demand += factor * demand
 	l.load.Granted += factor * math.Round(s.grant)
 	l.load.TransportViewerCounts[s.Transport] += sign

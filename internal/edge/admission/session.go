@@ -77,6 +77,7 @@ type Session struct {
 
 	// The Ledger's mutex guards the fields of this group.
 	floor, demand, grant   float64
+	joinFloor              float64
 	rendition              uint8
 	isMeasured, isReleased bool
 	// admissionTime is a value of the Ledger's elapsedTime.
@@ -138,7 +139,8 @@ func (l *Ledger) Open(request Request) *Session {
 	l.backlogBits += joinBufferSegments * request.SegmentDuration.Seconds() * request.Floor
 	l.admittedCount++
 	s := &Session{
-		Viewer: request.Viewer, IsReplay: request.Replay, floor: request.Floor, demand: max(request.Demand, request.Floor), grant: request.Floor,
+		Viewer: request.Viewer, IsReplay: request.Replay, joinFloor: request.Floor,
+		floor: request.Floor, demand: max(request.Demand, request.Floor), grant: request.Floor,
 		admissionNumber: l.admittedCount, admissionTime: l.elapsedTime, index: len(l.sessions),
 	}
 	l.accountSession(s, 1)

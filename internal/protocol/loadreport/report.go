@@ -56,6 +56,8 @@ type Report struct {
 	// viewer whose floor would take it above FloorCapacity; 0 means Capacity.
 	FloorLoad     int64 `json:"floor_load"`
 	FloorCapacity int64 `json:"floor_capacity,omitempty"`
+	// JoinFloorLoad is the sum of the floors at the viewers' admission, whose mean is what a new viewer needs; 0 means FloorLoad.
+	JoinFloorLoad int64 `json:"join_floor_load,omitempty"`
 	ViewerCount   int   `json:"viewer_count"`
 	MaxViewers    int   `json:"max_viewers"`
 	// ReservedSlotCount slots beyond MaxViewers are open only to viewers that have played.

@@ -256,3 +256,16 @@ func TestViewerThatAReportAlreadyCountsLeavesTheLastSlotFree(t *testing.T) {
 		}
 	}
 }
+
+func TestRaisedFloorsOfOtherViewersCauseNoRefusal(t *testing.T) {
+	const joinFloor, slotCount = 200_000, 25
+	placer, report := newPlacer(t, 0), newReport(0)
+	report.ViewerCount, report.JoinFloorLoad, report.FloorLoad = 2, 2*joinFloor, 20*joinFloor
+	report.FloorCapacity = report.FloorLoad + slotCount*joinFloor
+	handleReport(t, placer, 0, report)
+	for index := range slotCount {
+		if len(placeViewer(placer, 0, placement.Request{ID: uint64(index + 1)})) == 0 {
+			t.Fatalf("viewer %d was refused, expected room for %d", index, slotCount)
+		}
+	}
+}

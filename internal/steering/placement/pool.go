@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -176,7 +177,7 @@ func (p *pool) refreshStates(now, silenceTimeout time.Duration, progress *stream
 	p.refreshRoom()
 }
 
-// deriveMeans sets the mean demand and the rendition mix, and returns the mean floor per viewer.
+// deriveMeans sets the mean demand and the rendition mix, and returns the mean floor of a joining viewer.
 func (p *pool) deriveMeans() float64 {
 	var demandSum, demandWeight, floorLoad, viewerCount, capacity, maxViewers float64
 	p.renditionCounts = [media.MaxRenditionCount]int{}
@@ -184,7 +185,7 @@ func (p *pool) deriveMeans() float64 {
 		report := &e.report
 		capacity += float64(report.Capacity)
 		maxViewers += float64(report.MaxViewers)
-		floorLoad += float64(report.FloorLoad)
+		floorLoad += float64(cmp.Or(report.JoinFloorLoad, report.FloorLoad))
 		viewerCount += float64(report.ViewerCount)
 		if report.MeanDemand > 0 {
 			demandSum += float64(report.MeanDemand) * float64(report.ViewerCount+1)
