@@ -75,3 +75,4 @@ From 5 s after a publisher's outage of 15 s, the stall ratio was 0.018 and the b
 | Gateway, mobile API | 3.4 | 4.5 | 2.5 | 2.4 |
 
 At a fixed speed, margin costs a freeze. A restart after 1 s freezes nobody, so we add none. The gateway withholds a segment for at most 2.5 s, to keep `progress`, and the other 0.9 s would be a second freeze.
+One campaign still missed it by 0.1 s, when that delay followed a wait of 3.7 s. Such a delay is now divided between two segments.

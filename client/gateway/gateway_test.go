@@ -284,3 +284,14 @@ func TestAudioPlaylistContinuesAfterAClearLead(t *testing.T) {
 		t.Errorf("the second file holds %q, expected the last 3 bytes of %q", body, audio.Data)
 	}
 }
+
+func TestListingDelayIsDividedIfItWouldBreakThePromisedInterval(t *testing.T) {
+	const lead, interval = 3400 * time.Millisecond, 3700 * time.Millisecond
+	first, isShortened := chooseListingDelay(lead, interval)
+	if interval+first >= 5*time.Second || !isShortened {
+		t.Errorf("the first delay is %s, shortened %t, expected under 1.3s and true", first, isShortened)
+	}
+	if second, isShortened := chooseListingDelay(lead, 2*time.Second-first); second != maxListingDelay || isShortened {
+		t.Errorf("the second delay is %s, shortened %t, expected %s and false", second, isShortened, maxListingDelay)
+	}
+}

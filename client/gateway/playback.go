@@ -18,6 +18,8 @@ const (
 	maxUnfetchedCount = 3
 	// maxListingDelay leaves a segment 2.5 s to be saved and to arrive, of the 5 s in which the output must continue after a fault.
 	maxListingDelay = 2500 * time.Millisecond
+	// maxListingInterval keeps that delay from stretching the time between two segments beyond those 5 s.
+	maxListingInterval = 4800 * time.Millisecond
 )
 
 var errReplaced = errors.New("a newer request for the multivariant playlist has replaced this playback")
@@ -148,7 +150,8 @@ func (p *playback) receiveEvents(ctx context.Context, options client.Options) er
 			stream.Suspend()
 		}
 	})
-	for isLiveStart := !p.IsReplay(); ; {
+	var listingTime time.Time
+	for needsDelay := !p.IsReplay(); ; {
 		event, err := stream.ReadEvent(ctx)
 		if err != nil {
 			return err
@@ -158,9 +161,13 @@ func (p *playback) receiveEvents(ctx context.Context, options client.Options) er
 		}
 		p.gateway.options.HandleEvent(event)
 		// A waiting player starts a segment as soon as it is listed, and would then never have a buffer.
-		if segment, isSegment := event.(client.Segment); isSegment && (segment.Stall > 0 || isLiveStart) {
-			isLiveStart = false
-			_ = wait.Sleep(ctx, min(time.Until(segment.PlayAt), maxListingDelay))
+		if segment, isSegment := event.(client.Segment); isSegment {
+			if segment.Stall > 0 || needsDelay {
+				var delay time.Duration
+				delay, needsDelay = chooseListingDelay(time.Until(segment.PlayAt), time.Since(listingTime))
+				_ = wait.Sleep(ctx, delay)
+			}
+			listingTime = time.Now()
 		}
 		p.updateState(ctx, func() { p.applyEvent(event) })
 		if _, isEnd := event.(client.End); isEnd {
@@ -172,6 +179,16 @@ func (p *playback) receiveEvents(ctx context.Context, options client.Options) er
 			})
 		}
 	}
+}
+
+// chooseListingDelay returns how long to withhold a segment that plays after lead, and that has
+// come interval after the last one was listed. If isShortened, the next segment makes up for the rest.
+func chooseListingDelay(lead, interval time.Duration) (delay time.Duration, isShortened bool) {
+	delay = min(lead, maxListingDelay)
+	if interval < maxListingInterval && maxListingInterval-interval < delay {
+		return maxListingInterval - interval, true
+	}
+	return delay, false
 }
 
 func (p *playback) applyEvent(event client.Event) {
