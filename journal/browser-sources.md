@@ -95,6 +95,12 @@ Nine runs of a minute (`-seed` 11 to 19) then had 7.02, 7.31, 7.33, 7.06, 6.66, 
 - The fifth got five segments of at most 1 Mbit/s at its start. The seventh got three in a row after one late transfer, the last with 3.6 s of buffer, which points to `lateHoldCount`.
 - A first visit starts over HLS on this link, and can still jump once before it changes the transport.
 
+Later runs had two vCPUs each on a busy machine, and only 3.5 to 6.1 Mbit/s (eight runs). **Wrong guess:** that the browser's batched arrival times look like active queue management. A log of each
+report never showed that. Pauses of 80 to 300 ms lowered the edge's limit to a third, and it then grew cautiously for 12 to 18 s. With that corrected, eight such runs had 5.1 to 7.4 Mbit/s, and four stalled.
+Five with four vCPUs had 7.02, 7.42, 6.96, 7.42 and 6.65. The third stalled for a rotated key, whose licence is requested only when its whole segment has arrived.
+
+With two vCPUs each, 100 starts at 60 ms and 5% loss took 964 / 1,744 ms at p50 / p99 multiplexed, 1,073 / 1,983 in the default language and 1,150 / 2,494 in the second.
+
 ## Seeks and gaps
 
 A seek within a replay first took 0.6 to 1.5 s on loopback. hls.js had buffered 30 s, which used up the burst of the edge's download limit, so it now buffers three segments.
