@@ -153,6 +153,7 @@ func TestExcessViewersOverflowToCDN(t *testing.T) {
 	waitUntilAllPlay(viewers, 8)
 	// The CDN's playlists are up to 2 s old, so the page can find itself too far behind and jump.
 	page.WaitUntil(fmt.Sprintf("Array.from(video.played, (_, index) => video.played.end(index) - video.played.start(index)).some((seconds) => seconds > 8) && player.getStatus().edge === %q", cdn.Address))
+	page.expectTrue(`notices.filter(({kind}) => kind === "jump").length >= video.played.length - 1`)
 	expectNoFreeze(t, viewers, "on the CDN")
 	for _, v := range viewers {
 		if host := v.getHost(); host != cdn.Address {

@@ -169,7 +169,7 @@ func TestReorderedBacklogLosesNoSegment(t *testing.T) {
 				time.Sleep(maxLateness)
 				for _, starts := range source.checkPositions() {
 					if len(starts) != 20 {
-						t.Errorf("LOSS pause %d+%d %q", pauseRound, pauseCount, source.sink.formatTimeline())
+						t.Errorf("a pause from round %d for %d rounds lost a segment: %q", pauseRound, pauseCount, source.sink.formatTimeline())
 						break
 					}
 				}
