@@ -226,7 +226,8 @@ On mobile links the model browser's p80 was 760 ms, against 690 for a built-in p
 Steering then serves all of a browser's playlists, and redirects the segments of high renditions.
 
 **Wrong guess: with a handover after 2 s, steering need not serve the climb.** `BenchmarkJoin -play 10s` showed no difference, but its forwarder was overloaded. In a scenario of mobile viewers,
-about 25 of 62 stalled viewers froze 2.3 to 2.9 s after the join, on a second segment from the edge's cold connection. The climb stays. Its budget is now checked at each request, so the second limiter is gone.
+about 25 of 62 stalled viewers froze 2.3 to 2.9 s after the join, on a second segment from the edge's cold connection. The climb stays. Its budget is now checked at each request.
+Without a limiter of its own it took whatever the node had: 2.1 Gbit/s at 530 joins/s, instead of 1.0.
 
 These gained no more than the noise of 25 ms at p80, with 1,950 joins each: windows of 48 and 64 packets, a first entry of 25.5%, and copies on every path above 30 ms.
 

@@ -24,8 +24,10 @@ const (
 	startLifetime = 12 * time.Second
 	// startByteRate bounds the media of all start pathways, in bytes/s: 800 joins/s with three segments of 100 kB.
 	startByteRate = 250_000_000
-	// A new join needs minJoinBudget left, so that players that have begun get the rest. A rendition above the lowest needs minClimbBudget.
-	minJoinBudget, minClimbBudget = 0.5 * startByteRate, 0.75 * startByteRate
+	// minBudgetFraction of a second's budget stays for players that have begun.
+	minBudgetFraction = 0.5
+	// climbByteRate is the part of startByteRate for the renditions above the lowest: one segment for about 60 joins/s.
+	climbByteRate = 40_000_000
 	// maxStartBitrate lets a player get its second segment on its warm connection, while its buffer is too short for a cold one.
 	maxStartBitrate = 3_000_000
 	// startFetchTimeout bounds the wait for a shield, after which the player is sent to its edge.
@@ -35,8 +37,8 @@ const (
 // startServer serves the tracks and the lowest renditions on the connection of a join, until the steering manifest moves the
 // player to its edge. That saves a TCP and a TLS handshake before the first frame (journal/hls-join.md).
 type startServer struct {
-	server *server
-	budget *rate.Limiter
+	server              *server
+	budget, climbBudget *rate.Limiter
 
 	playlists hlsformat.Cache[viewerhttp.Text]
 	heads     hlsformat.Cache[hlsformat.Head]
@@ -44,12 +46,12 @@ type startServer struct {
 }
 
 func newStartServer(s *server) *startServer {
-	return &startServer{server: s, budget: rate.NewLimiter(startByteRate, startByteRate)}
+	return &startServer{server: s, budget: rate.NewLimiter(startByteRate, startByteRate), climbBudget: rate.NewLimiter(climbByteRate, climbByteRate)}
 }
 
 // canStartViewer reports whether the timeline is current and the budget has room for another join.
 func (s *startServer) canStartViewer(now time.Time) bool {
-	return !s.server.relay.GetStatus().IsStale(now) && s.budget.TokensAt(now) >= minJoinBudget
+	return !s.server.relay.GetStatus().IsStale(now) && s.budget.TokensAt(now) >= minBudgetFraction*startByteRate
 }
 
 // canOfferPathway reports whether playlist should have the start pathway.
@@ -109,11 +111,11 @@ func (s *startServer) findBody(header http.Header, request *http.Request, ticket
 		return s.encodePlaylist(header, request, recent, file.Stream)
 	}
 	entry := file.FindEntry(recent)
-	if entry == nil || file.RenditionIndex >= countStartRenditions(entry.Renditions) || file.RenditionIndex > 0 && s.budget.Tokens() < minClimbBudget {
+	if entry == nil || file.RenditionIndex >= countStartRenditions(entry.Renditions) {
 		return nil
 	}
 	location, isFound := file.Locate(entry)
-	if !isFound || location.IsGap() {
+	if !isFound || location.IsGap() || file.RenditionIndex > 0 && !s.climbBudget.AllowN(time.Now(), location.End-location.Start) {
 		return nil
 	}
 	segment, err := s.getSegment(request.Context(), entry, location.SegmentIndex)
