@@ -95,3 +95,8 @@ The plain interval stays. [overload.md](overload.md) has the model that replaces
 
 At commit 3758cc8, on 32 cores, `cup-final.yaml --scale viewers=0.05,media=0.01` had no stall up to 120,000 of its 330,000 viewers, and saturated the machine at about 240,000. With `viewers=0.025` all 165,000 played, at a bitrate ratio
 of 0.546, in an invalid run with 7 `failover` violations. The edges used 10.9 cores, the generator 7.0, steering 4.4 and the other nodes 2.8. That run is no longer a goal.
+
+## A timer that was always late
+
+The kernel's timer needs an absolute time, so each one compared Go's clock with the kernel's once. A preemption between those two readings delayed all its deadlines by as much, also those of a UDP worker.
+We found it by reading, after one edge of six on a busy machine called itself starved from its start until the run ended 2 minutes later. We did not prove that this was that edge's cause. The best of eight readings is now used.

@@ -27,14 +27,12 @@ type Timer struct {
 
 // New returns a Timer without a deadline.
 func New() (*Timer, error) {
-	t := &Timer{clockOrigin: time.Now()}
-	var reading unix.Timespec
-	clockErr := unix.ClockGettime(unix.CLOCK_MONOTONIC, &reading)
+	clockOrigin, clockErr := measureClockOrigin(unix.ClockGettime)
 	slack, slackErr := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
 	if err := errors.Join(clockErr, slackErr); err != nil {
 		return nil, err
 	}
-	t.clockOrigin, t.slack = t.clockOrigin.Add(-time.Duration(reading.Nano())), max(time.Duration(slack), 1)
+	t := &Timer{clockOrigin: clockOrigin, slack: max(time.Duration(slack), 1)}
 	var err error
 	if t.descriptor, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK); err != nil {
 		return nil, os.NewSyscallError("timerfd_create", err)
@@ -47,6 +45,23 @@ func New() (*Timer, error) {
 		_ = unix.TimerfdSettime(int(descriptor), unix.TFD_TIMER_ABSTIME, &t.setting, nil) // It fails only for an invalid argument.
 	}
 	return t, nil
+}
+
+// measureClockOrigin returns the latest of several estimates. If the thread is preempted
+// within one, that estimate is too early, and would delay every deadline by as much.
+func measureClockOrigin(readClock func(clockID int32, reading *unix.Timespec) error) (origin time.Time, err error) {
+	const estimateCount = 8
+	for range estimateCount {
+		var reading unix.Timespec
+		now := time.Now()
+		if err := readClock(unix.CLOCK_MONOTONIC, &reading); err != nil {
+			return origin, err
+		}
+		if estimate := now.Add(-time.Duration(reading.Nano())); estimate.After(origin) {
+			origin = estimate
+		}
+	}
+	return origin, nil
 }
 
 // GetDescriptor returns the descriptor, for an epoll instance. It is valid until Close.
