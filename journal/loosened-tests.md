@@ -22,7 +22,7 @@ Several tests had been relaxed after a failure. A model that wrote none of the f
 | Rebalancing, in the benchmark | No move of another edge's viewer after a death | Any move that the client calls rebalancing | Only with a gain that the generator sees | A death at home holds the move. | As strict as the metric's definition |
 | Rebalancing, in the campaign | The same | The same, and a move whose destination is faulty | Only with a reason that the record shows, and without a stall, skip or lower rendition. A viewer counts as its destination's for `bystander` and `failover`. | The first check was wrong: the metric allows such moves. | As strict as the metric's definition; a second model agrees. |
 | Campaign: a gateway's skip | Judged when it is listed | When it is reported (3b39bac) | When it is listed. Only a skip that a background held back has the time of its notice, for every check, and only if both have the same range. | The first check was wrong: it judged that skip under the faults of a later time. | As strict; a second model agrees. |
-| The join in a video test's setup | One attempt | Retried after a refusal (214758a) | One attempt in MPEG-TS, and retried in fMP4 | Steering no longer counts a viewer twice when it refuses. It still divides the free capacity by the mean floor, which fMP4 sessions raise. | **Weaker** in fMP4, where one attempt failed in 1 of 5 runs on idle cores. |
+| The join in a video test's setup | One attempt | Retried after a refusal (214758a) | One attempt | Steering refused falsely for two reasons: it counted a viewer twice, and it divided the free capacity by a mean floor that fMP4 sessions had raised. | As strict |
 
 The [argument about `RandomFaults`](origin-loss.md) holds for any protocol that continues after a restart with an old disk beside a dead replica. One that waits there could pass the old form, so this is a choice between two outages.
 The test had let the operator help also when the suspended replica itself was the faulty one. It no longer does.
@@ -44,6 +44,13 @@ The test had let the operator help also when the suspended replica itself was th
 | `TestPortChangeKeepsTheWindowAndTheBursts` | Its NAT drops packets for the old port, and its setup has a timeout. | As strict. The old setup could hang. |
 | Campaign: the page's `seek` | A seek into gaps must end at their end, with a notice. | Stricter for an entry without any media, which was not checked. **Weaker** for a gap in one rendition, which had failed twice although the page reported it. |
 | Campaign: the page's `tracks` and `live_lag` | The previous picture's play time no longer counts after a seek, and a period without a picture has no lag. | Right corrections: both judged a picture that was not shown. `progress` no longer counts buffered segments, which is stricter. |
-| Campaign: decoding by ffmpeg | It waits until a backlog is saved. | A correction. ffmpeg had joined amid 65 new entries, and reported a corrupt packet, presumably at its own skip. |
+| Campaign: decoding by ffmpeg | It waits until a backlog is saved. | Accepted by a second model. ffmpeg had joined during a backlog, and reported a corrupt packet. That this was its own skip is inferred, not traced. |
+| Campaign: moves of 0.4.0's `watch` | It prints no reason, so a return to its first region without a notice is checked as rebalancing. | A correction: the edge's log gave that reason for the one such move. |
+| The dashboard's agreement under refusals (b2647b9) | Start times are compared for native viewers' finished starts only. | **Weaker** |
+| `TestExcessViewersOverflowToCDN` (adb5941) | Any 8 s of continuous playback pass, not only the first. | **Weaker**: the page may jump on the CDN. |
+| VLC in the player matrix (f3b8a77) | It runs with `--no-avcodec-dr`. | **Weaker**: its default decoder path logs an error at a change of size. |
+| `TestBenchRunsWebTransportViewers` (9bacf22) | 6 viewers instead of 60 under the race detector | **Weaker** in that build |
+| The matrix's mixed fMP4 ladder (f9e5130) | It no longer changes the sample rate, at which plain servers freeze too. | A narrower workload, accepted by a second model |
+| The overload benchmark (9a14800) | Viewers join 7 s after the publisher's start, so HLS players are not the last to be admitted. | Favourable |
 
 Deleted tests went with their code or have a successor. The other changed assertions are as strict.
