@@ -21,3 +21,8 @@ whole segment again. So did `00/7.m4s` and `0/7.x`, which edges read as `0/7.m4s
 The CDN passes on no query or header, and an edge answers it for one spelling only. Signing the query was not built: relative URIs would need a second signature.
 
 In `TestExcessViewersOverflowToCDN`, nginx 1.22 had 10,772 hits and 131 misses for 417 viewers. The origin sent each of 46 segments once.
+
+## The age of a cached playlist
+
+nginx expires by whole seconds, so `max-age=1` kept a playlist for 1 to 2 s. Shaka Player, two segments behind, froze for up to 0.9 s in four runs on busy cores, and once for over 1 s in an earlier one.
+With the current second in a playlist's cache key, the longest freeze of eight runs was 0.7 s, and the hit ratio fell from 98.8 to 99.1% to between 98.1 and 98.8%.

@@ -151,7 +151,7 @@ func TestExcessViewersOverflowToCDN(t *testing.T) {
 	viewers := d.openStockViewers()
 	page := d.openApplication(d.PageURL, "")
 	waitUntilAllPlay(viewers, 8)
-	// The CDN's playlists are up to 2 s old, so the page can find itself too far behind and jump.
+	// The CDN's playlists are up to 1 s old, so the page can find itself too far behind and jump.
 	page.WaitUntil(fmt.Sprintf("Array.from(video.played, (_, index) => video.played.end(index) - video.played.start(index)).some((seconds) => seconds > 8) && player.getStatus().edge === %q", cdn.Address))
 	page.expectTrue(`notices.filter(({kind}) => kind === "jump").length >= video.played.length - 1`)
 	expectNoFreeze(t, viewers, "on the CDN")
