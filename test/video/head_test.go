@@ -57,6 +57,9 @@ func (d *deployment) playFromHead(v *stockViewer, keyURL string, header http.Hea
 	})
 	playlist = regexp.MustCompile(`([\n"])/hls/`).ReplaceAllString(playlist, "${1}"+origin+"/hls/")
 	code := fmt.Sprintf(clearKeyScripts["hls.js"].start, keyURL+broadcasttest.LicencePath) + `; player.startLevel = 0; window.entries = [];
+		// The steering manifest would end the start pathway 2 s after the join, however slowly the page has started.
+		const hasEntries = new Promise((resolve) => setInterval(() => entries.length >= 3 && resolve(), 50));
+		queueMicrotask(() => player.config.xhrSetup = (_, url) => url.includes("steering.json") ? hasEntries : undefined);
 		player.on(Hls.Events.FRAG_BUFFERED, (_, {frag}) => frag.type === "main" && frag.sn !== "initSegment" &&
 			entries.push([frag.url.split("/").at(-2), frag.byteRange.length, frag.duration.toFixed(1)].join("/")));` + setupScript
 	v.RunScript(fmt.Sprintf("startViewer(%q, %q)", code, "data:application/vnd.apple.mpegurl;base64,"+base64.StdEncoding.EncodeToString([]byte(playlist))))
