@@ -100,6 +100,7 @@ report never showed that. Pauses of 80 to 300 ms lowered the edge's limit to a t
 Five with four vCPUs had 7.02, 7.42, 6.96, 7.42 and 6.65. The third stalled for a rotated key, whose licence is requested only when its whole segment has arrived.
 
 With two vCPUs each, 100 starts at 60 ms and 5% loss took 964 / 1,744 ms at p50 / p99 multiplexed, 1,073 / 1,983 in the default language and 1,150 / 2,494 in the second.
+With four they took 534 / 835, 614 / 1,046 and 618 / 809.
 
 ## Seeks and gaps
 
