@@ -90,3 +90,5 @@ Its link had slowed at the end of the last transfer. The old edge would have lea
 | Decide after the transfer, with its measurement | Not built. About a third of the window stays unobserved. |
 | Move only links that were never busy | Not built. We estimated a violation in 1 of 25 runs. |
 | **A link with over 1% loss that has its best rendition stays** | Such a viewer gains only a round trip. It stays in the other region until its session ends, as 60% of them already did. |
+
+Twelve full-size runs of `peak-failures.yaml`, half of them with a longer outage, then had no violation. In `large-region-loss.yaml`, 7.3% of the watch time in `steady` is remote.

@@ -81,3 +81,5 @@ A queue of 1.5 s on a full edge and one of 2.5 s on a starved edge cannot be tol
 False moves in the first table's columns are 0, 0, 0.15 and 0. Unused tickets fell from 36 to 19 an hour on the slow link. An edge that misses no probe at all is still never left, which gives that maximum, and the campaigns' longest wait of 4.8 s.
 
 A replay that moved got its next segment at once, and the one after it 4 s later plus a start offset: 5.15 s. Replays have phases of their own, so they now get no offset.
+
+In six runs of `peak-failures.yaml`, 0 to 4 of about 25,700 attachments left a slow edge. `overload.yaml`, `shield-failures.yaml` and `large-region-loss.yaml` had none.
