@@ -58,3 +58,31 @@ Each trial had a twelfth of the event on 18 machines of 6 cores, which is the de
 
 These moves have nothing to do with a death. They happen at every large segment, and the checker sees only those within 5 s of one. The count of moves in each second showed that, and a ring of each viewer's last 96 packets, printed at a move,
 showed why. We first blamed the hosts, which withheld up to 35% of a guest's time.
+
+## The large runs
+
+[Scale](../docs/scale.md#the-cup-final-between-machines) has the figures of 24a58d7. Both runs failed. The last fix above had been checked on one machine only, and no trial between machines had been free of violations.
+Hosts withheld 4% of the median guest's time, and up to 54% of some in 5 s. The trial with the lost region had as much, and only one violation, so that alone is no explanation.
+
+**The lost region.** The region's loss itself had a stall ratio of 0.00001 and a bitrate ratio of 0.924.
+
+- Two machines with 18,000 viewers each, the most of any, exchanged 70,000 packets a second. At 272 s over half of their viewers began to move, the traffic doubled, and the tunnels dropped 16 million packets until the end.
+  Probes and joins sustain that state, as they would behind any full link that viewers share. We did not find the trigger. `media=0.003` had used up the margin that 0.001 left.
+- Edges on the guest that lost the most time around kickoff, 28%, cut their capacity 160 times in 215 s. They seem to take its pauses for a congested uplink. 47,584 viewers were rebalanced in the run, and some lost a rendition by it.
+- Viewers of 53 other machines have 969 `failover` violations, of which 12 machines have 869. Many are on fiber, so they are not the moves that we traced above.
+- The `capacity` violations that the report quotes are at most 1.2% over. The generators count bytes when they arrive, so a tunnel's backlog may explain them.
+
+**The full audience**, without the 22 guests that had lost the most time. One machine went from 34% of its cores to 100% within 5 s, half of it in the kernel, and stayed there from about 95 to 120 s. A generator was up to 17 s late.
+Its host withheld only 11%, and we have no profile. Unlike [earlier](scale.md#5-the-full-runs), the machine recovered, and the peak of 6.6 million had a stall ratio of 0.0000001 and four moves.
+
+| Violations | Where |
+|---|---|
+| 52,834 | That machine |
+| 1,085 | Viewers of its region on two other machines |
+| About 150 | Viewers elsewhere who left that region's edges at 128 s |
+| 15 | One guest that lost up to 49% of its time |
+| About 20 | Mostly rebalancing moves that followed another within 30 s, some within 0.1 s, or lowered a rendition. Not traced. |
+
+Both reports say `valid`, because that judges the generators' lateness over all machines together.
+
+A repetition needs at most about 10,000 viewers behind each tunnel, and a profile of any machine that saturates.

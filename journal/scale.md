@@ -1,7 +1,7 @@
 # Running 2,400 edges and 6.6 million viewers
 
 The goal was `cup-final.yaml` with every node a process and every viewer a real session.
-Reports are in `results/scale/`. Unless noted, a machine here is an 8-vCPU
+Reports are in `results/scale/` of commit 24a58d7. Unless noted, a machine here is an 8-vCPU
 AMD EPYC KVM guest on shared hosts, and a figure is from one run. The same work varied by 40% in CPU time between two runs on one
 such machine, so only large differences mean anything.
 
