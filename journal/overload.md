@@ -113,7 +113,17 @@ Each row adds to the one before, with `--viewers 600` on 6 cores.
 | The estimate always rises gradually; a quarter of the room is offered; a full edge reports at once | 0.0000005, 0.0005, 0.59 | The resumed edge admitted 10,000 sessions ahead of its backlog, most of them duplicates of its own viewers. |
 | **A busy edge admits nobody after a pause until it has caught up; one that is behind waits 3 s longer for feedback** | 0, 0, 0.000004, 0.00002, 0.0028 | The edge was already saturated when the pause began, and needed 15 s. |
 
-The runs with 0, and the first of all, were invalid, because their generator was 20 to 28 ms late.
+The runs with 0, and the first of all, were invalid, because their generator was 20 to 28 ms late. Five later runs on 8 cores were valid, with 0 to 0.0003.
+Alternating with commit 0427d1a, `density` admitted 32,700 and 32,500 viewers against 34,400 and 31,800. Four `flood` runs on 6 cores were invalid, with joins of 0.77 to 1.17 s at p99.
+
+Three alternating seeds of each scenario were valid and had no violation:
+
+| Scenario | Commit 4d16799 | 24a58d7 |
+|---|---|---|
+| `kickoff.yaml --scale viewers=0.3,nodes=0.5`, start p99 in ms | 143, 135, 156 | 143, 135, 155 |
+| The same, bitrate ratio of the whole run | 0.991, 0.989, 0.993 | 0.988, 0.987, 0.990 |
+| `herd.yaml --scale viewers=0.2,nodes=0.2`, start p99 in ms | 93, 93, 93 | 93, 93, 93 |
+| `repair-spiral.yaml`, bitrate ratio | 0.892, 0.895, 0.910 | 0.892, 0.898, 0.911 |
 
 ## Admitted HLS viewers
 
@@ -124,7 +134,7 @@ players no longer wait for the first playlist. An HLS viewer costs about four na
 |---|---|---|---|
 | Before | 0.87 | 0 | |
 | Eviction by ticket | 0.32, 0.34, 0.40, 0.92 | 0.08 to 0.19 | The estimate from inside the backlog shed twice as many as needed. |
-| Shedding starts from the cost before the backlog; shed players wait in a queue of their own | 0.73 to 1.12 in five runs | 0 to 0.21 | The gate passed one request per step of the worker, so admitted sessions timed out in its queue. |
+| Shedding starts from the cost before the backlog; shed players wait in a queue of their own | 0.73 to 1.12 in four runs | 0 to 0.21 | The gate passed one request per step of the worker, so admitted sessions timed out in its queue. |
 | The worker yields to queued requests for as long as it has worked | 0.44 to 1.03 in five | 0.10 to 0.27 | Shed players got no answer for 10 s, and then closed a thousand connections at once. |
 | **Their connections are closed at the first request** | 0.96 to 2.0 in twelve | 0.11 to 0.22 | |
 
@@ -135,6 +145,8 @@ Three more variants ran beside the last, twelve times each, on an otherwise idle
 | Discard datagrams that have waited 300 ms in the socket | 0.71 to 2.2 | 0.13 to 0.23 |
 | That, and shed a quarter more | 0.82 to 2.2 | 0.11 to 0.23 |
 | That, and shed HLS viewers three times as readily | 0.84 to 2.3 | 0.03 to 0.09 |
+
+One of four runs at ten times the limit collapsed to a useful work of 0.07. Its edge closed 3,000 connections a second, and its worker had a third of the time. That is not corrected.
 
 ## An idle edge that waits for its core
 
