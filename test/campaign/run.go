@@ -259,7 +259,7 @@ func (r *runner) selectTargets(ctx context.Context, faults []plannedFault) map[*
 		}
 		isFree := func(node *sandbox.Node) bool {
 			_, isTaken := targets[node]
-			isKept := r.options.KeepFirstNodes && node == r.sandbox.ListNodes(node.Role)[0] && fault.kind.EndsProcess()
+			isKept := r.options.KeepFirstNodes && fault.kind.EndsProcess() && node == r.sandbox.ListNodes(node.Role)[0]
 			return !isTaken && !isKept
 		}
 		nodes = slices.Concat(nodes[firstIndex:], nodes[:firstIndex])
