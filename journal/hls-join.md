@@ -270,3 +270,8 @@ HTTP/2 [halves its throughput](hls-throughput.md). Neither change was kept. Both
 
 Media3 aborts no request when its pathway changes, so no manifest can end that wait of 10.5 s. The application's timer in the guide, and in the model, now runs again from the multivariant playlist to the first segment.
 It also restarts a healthy join, once, on a link that cannot carry the lowest rendition in about real time.
+
+## 530 joins a second
+
+The earlier result did not repeat. On 32 cores, `BenchmarkJoin -load 490` had a median start of 2.5 s with 0427d1a and 1.9 s with the browser's short entry, in one run each. Steering used 2.1 cores in both.
+Whether that node or the benchmark's one process was the limit was not traced.
