@@ -61,3 +61,9 @@ at a save that was over a quarter of a duration late, which [was a fault](early-
 
 After a failover the viewer must resume at its next segment, and then be within the lag limit 500 ms after it attaches. At a 600 ms
 round trip one repair exchange breaks one of the two. The viewer keeps the first: it holds skips for up to one segment duration.
+
+## A join in a channel's first seconds
+
+The backup encoder's test stalled for 2.2 to 2.4 s in 1 of 20 runs. **Wrong guess: a slow disk.** Its viewer waits for the channel, and a retry sometimes came when the first segment was just over 2 s old.
+That passed the least delay for whole segments, so the viewer kept 2 s of buffer instead of 3.45. The takeover cost 1 s of it, and the viewer then stopped to refill.
+A viewer at a fixed speed now waits for its full buffer at the first segment of a timeline, as one that came sooner already did. The same rule for every start would delay joins on slow links.

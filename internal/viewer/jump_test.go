@@ -39,3 +39,15 @@ func TestJumpBeforeTheFirstFrameKeepsTheMargin(t *testing.T) {
 	s.expectLastDelayInRange()
 	s.finish()
 }
+
+func TestJoinInTheFirstSecondsOfAChannelHasTheFullMargin(t *testing.T) {
+	t.Parallel()
+	for age := time.Duration(0); age < 2*segmentDuration; age += 100 * millisecond {
+		s := newSimulation(t, 1)
+		s.now = segmentDuration + age
+		s.start()
+		s.runFor(20 * second)
+		s.expectLastDelayInRange()
+		s.finish()
+	}
+}

@@ -261,6 +261,9 @@ func (p *playhead) beginSegment(now time.Duration, segment *wire.Announcement) (
 	dueTime, minDelay := p.live.getDueTime(segment.Start+segment.Duration), minWholeDelay
 	if p.config.PlaysParts {
 		minDelay = minPartDelay
+	} else if segment.Start == 0 && !p.config.AdjustsSpeed {
+		// The edge had no older segment to give the viewer its buffer, and only a stall could add to it later.
+		minDelay = rebufferDelay
 	}
 	switch {
 	// A viewer of parts that adjusts its speed regains its buffer that way, and so waits only if its picture is frozen anyway.
