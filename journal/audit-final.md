@@ -42,8 +42,31 @@ Seeds 12001 to 12006 had `-faults 200`, and all failed. Four runs of only the gr
 
 Three runs of `-rounds external` after those fixes had one violation: a selection of tracks repeated an old end in the page.
 
+## Second round
+
+[Thirteen new seeds and the soak](../docs/guarantees.md#results) ran on 0eb0cf4, and two passed. No defect of the first round returned. Nothing in the product was fixed afterwards.
+The times are those of each run's record. A cause marked as a guess was not traced.
+
+| Seed, time | What the record shows | Cause |
+|---|---|---|
+| 13008, 1266 s | The page's replay got a body that hls.js could not parse. That rendition had been a gap for 0.6 s, 9 s earlier, and was then saved. | A guess: the playlist listed the segment, and the edge sent a gap's empty body from an older copy of the entry. |
+| 13003, 1175 s; soak, 1172 s | An edge sent 1.03 to 1.06 times its capacity. Both times, a `delay` of another edge of its region had ended under a second before. | Unknown. Forwarding between edges had changed since the first round (c83fa3b), which had no such case. |
+| 13009, 1432 s | With a replica, a shield, a steering node and an edge short of CPU time, one channel had no acknowledgement for 6.1 s. Eleven viewers of five kinds missed `progress`. | The origin saved late, although only one replica was faulty. |
+| 13007, 854 s | Two steered HLS players waited, with a lossy replica, a dead shield and a paused edge. | Unknown |
+| 13011, 647 s | A steered HLS player got a segment 3.7 s after its edge's first other viewer, just as another edge's isolation ended. | A guess: it waited for a manifest from that edge. |
+| 13006, 733 s | The page's replay loaded nothing for 5.4 s while a gap lay in its buffer. The picture played on. | A guess: the gap counted as buffered time. |
+| 13010, 867 s | During a backlog of 65 gaps, the page joined again, and took 4.3 s to jump. | Unknown |
+| 13010, 1351 s | The lossy page left a dead region after 3.4 s, and needed 1.7 s more for its next segment. | Its timeout leaves too little for such a link. |
+| 13005, 1227 s; 13009, 734 s; soak, 423 s | Over HLS, the page jumped 0.2 to 0.6 s late after a burst of saves. In the soak its edge was paused. | In the soak it could not hear of the saves, which is the [limit of early saves](early-saves.md#what-remains). Unknown in the others. |
+| 13002, 240 s; 13012, 1289 s | The page played its buffer without a selected track, while all edges were full or its region was cut off. | A guess for the first: over WebTransport, a change of tracks joins again and so loses its slot. |
+| 13012, 315 s | After a refusal, the steered HLS model joined again, and got segments 149 to 151 as 148 to 150. | The start pathway lists one segment as two byte ranges, so the earlier ones have a media sequence number that is one lower. The model ignores byte ranges, and keeps its position across joins. It is not corrected yet. |
+| 13001, 129 s | A page's first segment had no host. | A guess: the recorder took a key's `data:` URL that ended in `/2...` for segment 2. It now ignores those URLs. |
+
+The first round's clean group runs had made us expect a clean second round. Each of these needs a rare coincidence, and six full runs were too few to show them.
+
 ## What went wrong
 
 - Six machines ran for 8 minutes with an ffmpeg that lacked a library. The campaign said only that a channel saved no segment.
 - Runs on cores that other tests shared were useless for time bounds: the recorder was delayed for 16% of one.
 - The build overlay matched a constant by its value, so a change of that value stopped every long run.
+- The first soak of the second round panicked after 2 minutes, at the new fault that has no process. It was started again with the same seed.
