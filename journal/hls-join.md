@@ -275,3 +275,45 @@ It also restarts a healthy join, once, on a link that cannot carry the lowest re
 
 The earlier result did not repeat. On 32 cores, `BenchmarkJoin -load 490` had a median start of 2.5 s with 0427d1a and 1.9 s with the browser's short entry, in one run each. Steering used 2.1 cores in both.
 Whether that node or the benchmark's one process was the limit was not traced.
+
+A later benchmark on 32 idle cores (`-duration 26s`, about 520 joins in each cell) had a lower median, but over 1% of the joins reached the timeout of 10 s. Cells are p50 / p80 / p99 in ms.
+
+| Version | Joins/s | Built-in player | Browser | CPU seconds of the machine |
+|---|---|---|---|---|
+| c216ef4 | 40 | 412 / 540 / 1,547 | 400 / 519 / 808 | 48 |
+| c216ef4 | 285 | 405 / 529 / 1,575 | 406 / 499 / 891 | 188 |
+| c216ef4 | 530 | 889 / 3,688 / 10,000 | 845 / 3,824 / 10,000 | 301 |
+| c216ef4 | 530 | 656 / 1,898 / 10,000 | 633 / 1,870 / 10,000 | 297 |
+| 0427d1a | 530 | 792 / 3,833 / 10,000 | 840 / 3,903 / 10,000 | 311 |
+
+So other work on the machine is not the cause, nor is a change since 0427d1a. Something saturates between 285 and 530 joins/s, with at most 12 of 32 cores in use.
+The load's players share a process with the measured players and the link's forwarder. Moving them to their own process is the next experiment.
+
+## Both scenarios at c216ef4
+
+The versions alternated on 32 cores, with seeds 1 to 3. Each turn ran `matchday.yaml` and then `broadcast.yaml`. The last column is a run on a fresh machine, to see whether seed 2's failures repeat.
+
+| | 0427d1a | c216ef4 | Seed 2 again |
+|---|---|---|---|
+| `broadcast.yaml`: violations | 0, 0, 0 | 0, **5 (invalid)**, 0 | 0 |
+| `kickoff` start p50, ms | 118, 115, 115 | 111, 152, 111 | 110 |
+| `kickoff` start p99, ms | 759, 715, 798 | 654, 3,507, 733 | 694 |
+| Pooled over the valid runs | 774 | 702 | 700 with seeds 1 and 3 |
+| `kickoff` stall ratio | 0.00058, 0.00046, 0.00035 | 0.00013, 0.079, 0.00020 | 0.00017 |
+| First 10 s of playback, until 30 s | 0.00046, 0.00055, 0.00039 | 0.00013, at least 0.022, 0.00023 | 0.00012 |
+| `kickoff` bitrate ratio | 0.968, 0.969, 0.964 | 0.963, 0.679, 0.964 | 0.967 |
+| The whole run's stall ratio | 0.0028, 0.0020, 0.00095 | 0.00057, 0.149, 0.0015 | 0.00095 |
+| `matchday.yaml`, whole run: violations | 0, 0, 0 | 0, 0, 0 | 0 |
+| HLS viewers that miss `live_lag`, of 1,861, 1,931 and 1,899 | 7, 5, 2 | 2, 0, 0 | 2 |
+| HLS viewers' stall ratio | 0.00012, 0.00011, 0.00019 | 0.00047, 0.00021, 0.00023 | 0.00042 |
+| HLS viewers' bitrate ratio | 0.909, 0.911, 0.907 | 0.915, 0.909, 0.908 | 0.909 |
+| HLS viewers' start p99, ms | 900, 900, 878 | 733, 810, 752 | 779 |
+| Native viewers' stall ratio | 0, 0, 0 | 0, **0.044**, 0 | 0 |
+| All viewers' stall ratio | 0.00008, 0.00007, 0.00012 | 0.00031, **0.015**, 0.00015 | 0.00028 |
+| All viewers' bitrate ratio | 0.916, 0.914, 0.917 | 0.921, 0.917, 0.917 | 0.914 |
+
+In `matchday.yaml`, browsers now start 90 to 170 ms sooner at p99, and stall about twice as much. Seed 1 is close to the limit of 0.0005.
+
+The two failures of seed 2 were consecutive, and that turn took 148 s where every other took 127. Native viewers stalled outside `kickoff` in the first scenario, which was still judged valid.
+In the second, the generator started joins 1,116 ms late at p99, with 2 violations of `failover` and 3 of `silent_stall`. That fits one disturbance of the machine, but does not prove it:
+the vCPUs waited 28 s for the host, against 10 to 132 s in the other turns. No history or log was kept, so a rare defect is not excluded.
