@@ -52,7 +52,7 @@ The times are those of each run's record. A cause marked as a guess was not trac
 | 13008, 1266 s | The page's replay got a body that hls.js could not parse. That rendition had been a gap for 0.6 s, 9 s earlier, and was then saved. | A guess: the playlist listed the segment, and the edge sent a gap's empty body from an older copy of the entry. |
 | 13003, 1175 s; soak, 1172 s | An edge sent 1.03 to 1.06 times its capacity. Both times, a `delay` of another edge of its region had ended under a second before. | Unknown. Forwarding between edges had changed since the first round (c83fa3b), which had no such case. |
 | 13009, 1432 s | With a replica, a shield, a steering node and an edge short of CPU time, one channel had no acknowledgement for 6.1 s. Eleven viewers of five kinds missed `progress`. | The origin saved late, although only one replica was faulty. |
-| 13007, 854 s | Two steered HLS players waited, with a lossy replica, a dead shield and a paused edge. | Unknown |
+| 13007, 854 s | Two steered HLS players waited, with a lossy replica, a dead shield and a paused edge. | The origin saved 2.7 s late, and the first player needed 1.4 s more. |
 | 13011, 647 s | A steered HLS player got a segment 3.7 s after its edge's first other viewer, just as another edge's isolation ended. | A guess: it waited for a manifest from that edge. |
 | 13006, 733 s | The page's replay loaded nothing for 5.4 s while a gap lay in its buffer. The picture played on. | A guess: the gap counted as buffered time. |
 | 13010, 867 s | During a backlog of 65 gaps, the page joined again, and took 4.3 s to jump. | Unknown |
