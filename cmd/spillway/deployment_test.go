@@ -98,13 +98,19 @@ func (w *workspace) readFile(name string) string {
 	return string(data)
 }
 
+// writeConfig replaces the file atomically, because a command that has just started may be reading it.
+func (w *workspace) writeConfig(text string) {
+	testutil.RequireSuccess(w.t, os.WriteFile(w.getPath("spillway.yaml.new"), []byte(text), 0o600))
+	testutil.RequireSuccess(w.t, os.Rename(w.getPath("spillway.yaml.new"), w.getPath("spillway.yaml")))
+}
+
 func (w *workspace) replaceInConfig(old, replacement string) {
 	w.t.Helper()
 	text := w.readFile("spillway.yaml")
 	if !strings.Contains(text, old) {
 		w.t.Fatalf("spillway.yaml does not contain %q", old)
 	}
-	testutil.RequireSuccess(w.t, os.WriteFile(w.getPath("spillway.yaml"), []byte(strings.ReplaceAll(text, old, replacement)), 0o600))
+	w.writeConfig(strings.ReplaceAll(text, old, replacement))
 }
 
 // testDeployment is the result of init, cluster and publish.

@@ -2,7 +2,6 @@ package main
 
 import (
 	"net/http"
-	"os"
 	"regexp"
 	"strconv"
 	"sync"
@@ -19,7 +18,7 @@ func TestOneTokenCannotLockOutOtherViewers(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t)
 	limited := regexp.MustCompile(`max_viewers: \d+`).ReplaceAllString(d.readFile("spillway.yaml"), "max_viewers: 12")
-	testutil.RequireSuccess(t, os.WriteFile(d.getPath("spillway.yaml"), []byte(limited), 0o600))
+	d.writeConfig(limited)
 	d.requireCommand("reload")
 
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: d.newViewerTLSConfig()}}
