@@ -28,7 +28,7 @@ and three operations of the hosts' property test never met a real deployment: an
 | A fifth of the operations read slowly. | No violation. Their event times say nothing, so only bytes and order are checked. |
 | The record is written each minute. | The first defects were known after 6 minutes of a 28-minute run. |
 
-## First round, on bb7d573
+## First round, on the product of 9bacf22
 
 Seeds 12001 to 12006 had `-faults 200`, and all failed. Four runs of only the groups `cpu`, `server`, `publisher` and `outage`, with 484 faults together, passed.
 
