@@ -55,9 +55,12 @@ func (s *server) serveChannelStatus(writer http.ResponseWriter, request *http.Re
 		http.Error(writer, errNoQuorum.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	var status upload.ChannelStatus
-	s.updateReplica(func() { status = s.replica.GetTimelines().GetChannelStatus(request.PathValue("channel")) })
-	httpcall.WriteJSON(writer, status)
+	var reply upload.ChannelReply
+	s.updateReplica(func() {
+		timelines, channel := s.replica.GetTimelines(), request.PathValue("channel")
+		reply = upload.ChannelReply{ChannelStatus: timelines.GetChannelStatus(channel), Lease: timelines.GetLease(channel, time.Now())}
+	})
+	httpcall.WriteJSON(writer, reply)
 }
 
 func (s *server) serveUpload(writer http.ResponseWriter, request *http.Request) {
@@ -73,7 +76,7 @@ func (s *server) serveUpload(writer http.ResponseWriter, request *http.Request) 
 		s.refuseUpload(writer, err, http.StatusBadRequest)
 		return
 	}
-	result, err := s.saveUpload(ctx, entries, request.Body)
+	result, err := s.saveUpload(ctx, entries, request.Body, startTime)
 	switch {
 	case errors.Is(err, storage.ErrDamaged), errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, io.EOF):
 		s.refuseUpload(writer, err, http.StatusBadRequest)
@@ -100,16 +103,16 @@ func (s *server) refuseUpload(writer http.ResponseWriter, err error, statusCode 
 }
 
 // saveUpload is saveEntries, except that an entry which must be held does not delay those before it.
-func (s *server) saveUpload(ctx context.Context, entries []upload.Entry, body io.Reader) (upload.Result, error) {
+func (s *server) saveUpload(ctx context.Context, entries []upload.Entry, body io.Reader, startTime time.Time) (upload.Result, error) {
 	lastIndex := len(entries) - 1
 	if lastIndex == 0 || s.getHoldDuration(entries) == 0 {
-		return s.saveEntries(ctx, entries, body)
+		return s.saveEntries(ctx, entries, body, startTime)
 	}
-	result, err := s.saveUpload(ctx, entries[:lastIndex], body)
+	result, err := s.saveUpload(ctx, entries[:lastIndex], body, startTime)
 	switch {
 	case err != nil:
 	case result.Outcome == upload.Saved:
-		result, err = s.saveEntries(ctx, entries[lastIndex:], body)
+		result, err = s.saveEntries(ctx, entries[lastIndex:], body, startTime)
 		result.SavedCount += lastIndex
 	default:
 		_, err = io.Copy(io.Discard, body)
@@ -134,7 +137,7 @@ func (s *server) getHoldDuration(entries []upload.Entry) time.Duration {
 }
 
 // saveEntries stores the segments that follow the manifest in body, and waits for the log's decision.
-func (s *server) saveEntries(ctx context.Context, entries []upload.Entry, body io.Reader) (upload.Result, error) {
+func (s *server) saveEntries(ctx context.Context, entries []upload.Entry, body io.Reader, startTime time.Time) (upload.Result, error) {
 	var uploadID uint64
 	var err error
 	s.updateReplica(func() {
@@ -159,6 +162,10 @@ func (s *server) saveEntries(ctx context.Context, entries []upload.Entry, body i
 	}
 	results := make(chan upload.Result, 1)
 	s.updateReplica(func() {
+		// The pending upload shares entries.
+		for index := range entries {
+			entries[index].Source.Age += time.Since(startTime)
+		}
 		s.replica.SubmitUpload(uploadID, time.Now().UTC(), holdDuration, func(result upload.Result) { results <- result })
 	})
 	select {

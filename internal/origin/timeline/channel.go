@@ -37,6 +37,7 @@ type Channel struct {
 	PublisherID            uint64
 	PublisherFirstSequence uint64
 	LeaseEnd               time.Duration
+	LastUpload             LastUpload
 
 	// Omissions is that of the newest upload.
 	Omissions []string
@@ -82,6 +83,7 @@ func (c *Channel) appendEntry(request *upload.Entry, command *Command, saveClock
 	c.LastSequence = entry.Sequence
 	c.End += entry.Duration
 	c.LeaseEnd = saveClock + getLeaseDuration(entry, command.Version)
+	c.LastUpload = newLastUpload(entry, request.Source)
 	c.Omissions = request.Omissions
 	change.Entries = append(change.Entries, entry)
 	change.Added = upload.AppendSegments(change.Added, entry.Renditions, entry.Tracks...)

@@ -19,7 +19,7 @@ import (
 const (
 	// EntriesPath takes a POST of a manifest followed by its segments, and replies with a Result.
 	EntriesPath = "/upload/v3/entries"
-	// ChannelsPath, followed by a channel name, replies with a quorum-confirmed ChannelStatus.
+	// ChannelsPath, followed by a channel name, replies with a quorum-confirmed ChannelReply.
 	// A shield serves it without a name, and replies with its ShieldStatus.
 	ChannelsPath = "/upload/v3/channels/"
 	// HealthPath replies with status 204 if the replica accepts uploads.
@@ -55,6 +55,8 @@ type Entry struct {
 	Omissions []string `json:"omissions,omitempty"`
 	// Known is the latest end of the channel that the origin has ever reported. An origin that is behind it has lost entries.
 	Known ChannelStatus `json:"known,omitzero"`
+	// Source is optional. The origin reports the newest in the channel's Lease.
+	Source Source `json:"source,omitzero"`
 }
 
 // Outcome is the origin's decision on an Entry.

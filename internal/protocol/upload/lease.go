@@ -1,0 +1,32 @@
+package upload
+
+import "time"
+
+// Source says when the source of an Entry produced the end of its media. Live sources of one
+// channel produce the same content at the same time, so a publisher learns from it what another has saved.
+type Source struct {
+	// UnixNanos is that time by the publisher's clock. It also identifies the entry to its publisher.
+	UnixNanos int64 `json:"unix_nanos,string"`
+	// Age is the time from then until the upload began. The replica adds the time until it proposes the entry.
+	Age time.Duration `json:"age"`
+}
+
+// Lease describes the publisher of a channel's newest entry, even after that entry has expired.
+type Lease struct {
+	PublisherID uint64 `json:"publisher_id,string"`
+	// Remaining is the time for which no other publisher can extend the channel.
+	Remaining time.Duration `json:"remaining"`
+	// SourceUnixNanos is the entry's Source.UnixNanos, or 0 if it had none.
+	SourceUnixNanos int64 `json:"source_unix_nanos,string"`
+	// SourceAge is the entry's Source.Age plus the time since its save, by the replicas' clocks.
+	SourceAge time.Duration `json:"source_age"`
+	// HasEnded is true if the entry ends a stream.
+	HasEnded bool `json:"ended,omitempty"`
+}
+
+// ChannelReply is a replica's reply at ChannelsPath.
+type ChannelReply struct {
+	ChannelStatus
+	// Lease is nil if the origin has no record of an upload to the channel.
+	Lease *Lease `json:"lease,omitempty"`
+}
