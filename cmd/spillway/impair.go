@@ -2,8 +2,11 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/http/pprof"
+	"os"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -30,7 +33,11 @@ func (f *impairFlag) openNetwork() (node.Network, error) {
 	if !f.isSet {
 		return node.SystemNetwork{}, nil
 	}
-	return impair.Follow(f.command.InOrStdin(), node.SystemNetwork{})
+	// With Go 1.26, a goroutine in a blocking read can delay a garbage collection by 60 s (journal/bug-node-freezes-at-start.md).
+	if err := syscall.SetNonblock(syscall.Stdin, true); err != nil {
+		return nil, fmt.Errorf("make standard input non-blocking: %w", err)
+	}
+	return impair.Follow(os.NewFile(uintptr(syscall.Stdin), os.Stdin.Name()), node.SystemNetwork{})
 }
 
 // runNode is node.RunProcess on the network of openNetwork. Under bench, the node also serves its profiles.
