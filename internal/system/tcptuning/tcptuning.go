@@ -8,7 +8,6 @@ import (
 	"net"
 
 	"github.com/vishvananda/netlink"
-	"golang.org/x/sys/unix"
 )
 
 // initialWindow is in packets, which BBR paces. A larger one gains nothing, because a new connection's receive window is 64 kB.
@@ -38,17 +37,4 @@ func TuneDevice(device netlink.Link, ports []uint16) error {
 		errs = append(errs, fmt.Errorf("add an nftables egress chain to %s, which needs Linux 5.16: %w", device.Attrs().Name, err))
 	}
 	return errors.Join(errs...)
-}
-
-// raiseInitialWindows leaves out the routes that the kernel or a routing daemon maintains, because a changed one would lose its expiry or its next-hop object.
-func raiseInitialWindows(device netlink.Link) error {
-	routes, err := netlink.RouteList(device, netlink.FAMILY_ALL)
-	for _, route := range routes {
-		if route.InitCwnd < initialWindow && (route.Protocol == unix.RTPROT_BOOT || route.Protocol == unix.RTPROT_STATIC || route.Protocol == unix.RTPROT_DHCP) {
-			// The other flags are status, which the kernel rejects in a request.
-			route.InitCwnd, route.Flags = initialWindow, route.Flags&unix.RTNH_F_ONLINK
-			err = errors.Join(err, netlink.RouteChange(&route))
-		}
-	}
-	return err
 }
