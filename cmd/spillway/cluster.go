@@ -33,12 +33,13 @@ func newClusterCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		standardError := command.ErrOrStderr() // Each node has its own log queue.
 		nodes := &supervisor.Supervisor{
 			StopTimeout: *stopTimeout,
-			Logger:      telemetry.NewLogger(command.ErrOrStderr(), slog.LevelInfo),
+			Logger:      telemetry.NewLogger(openLogQueue(command), slog.LevelInfo),
 			NewCommand: func(entry config.Node) *exec.Cmd {
 				child := exec.Command(executable, string(entry.Role), "--config", configFile.path, "--name", entry.Name)
-				child.Stdout, child.Stderr = command.OutOrStdout(), command.ErrOrStderr()
+				child.Stdout, child.Stderr = command.OutOrStdout(), standardError
 				return child
 			},
 		}

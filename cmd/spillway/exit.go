@@ -34,6 +34,7 @@ func newUsageError(format string, arguments ...any) error {
 
 // executeCommand runs root, prints its error and returns the exit code.
 func executeCommand(ctx context.Context, root *cobra.Command) int {
+	defer flushLogQueue(root)
 	assignFailureCode(root)
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {

@@ -49,8 +49,9 @@ func newGatewayCommand() *cobra.Command {
 }
 
 func (f *watchFlags) runGateway(command *cobra.Command, address netip.AddrPort) error {
-	startTime, logger := time.Now(), slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
-	f.options.Logger, f.settings = logger, watch.Settings{Events: command.ErrOrStderr(), IsJSON: f.settings.IsJSON}
+	logOutput := openLogQueue(command)
+	startTime, logger := time.Now(), slog.New(slog.NewTextHandler(logOutput, nil))
+	f.options.Logger, f.settings = logger, watch.Settings{Events: logOutput, IsJSON: f.settings.IsJSON}
 	server, err := gateway.Start(gateway.Options{
 		Stream: f.options, Address: address,
 		// A closed log must not end playback.

@@ -42,7 +42,7 @@ func newNodeCommand(role pki.Role, summary string) *cobra.Command {
 	name := command.Flags().String("name", "", "name of the `node` in the configuration")
 	requireFlags(command, "name")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		options := node.Options{ConfigPath: configFile.path, Name: *name, Role: role, LogOutput: command.ErrOrStderr()}
+		options := node.Options{ConfigPath: configFile.path, Name: *name, Role: role, LogOutput: openLogQueue(command)}
 		err := impairments.runNode(options, nodeRunFuncs[role])
 		if _, isConfigError := errors.AsType[node.ConfigError](err); isConfigError {
 			return newUsageError("%w", err)

@@ -82,7 +82,7 @@ func (f *publisherFlags) runPublisher(source func(context.Context, *publisher.Pu
 	for _, origin := range deployment.Origins {
 		options.OriginAddresses = append(options.OriginAddresses, origin.Address)
 	}
-	options.Logger = telemetry.NewLogger(f.command.ErrOrStderr(), deployment.LogLevel)
+	options.Logger = telemetry.NewLogger(openLogQueue(f.command), deployment.LogLevel)
 	if f.eventsPath == "-" {
 		options.OnEvent = publisher.NewEventWriter(f.command.OutOrStdout(), options.Logger)
 	} else if f.eventsPath != "" {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync/atomic"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -85,7 +86,12 @@ func (l *sessionLog) writeRecord(record *audience.Record) {
 	if record.Lag > 0 {
 		attributes = append(attributes, "lag_ms", record.Lag.Milliseconds())
 	}
-	l.logger.Info("session ended", append(attributes,
+	line := slog.NewRecord(time.Now(), slog.LevelInfo, "session ended", 0)
+	line.Add(append(attributes,
 		"watch_ms", record.WatchMilliseconds, "stall_ms", record.StallMilliseconds, "stalls", record.StallCount, "frozen_at_end", record.IsFrozen,
 		"skipped_segments", record.SkippedSegmentCount, "jumps", record.JumpCount, "refusals", record.RefusalCount)...)
+	// Unlike the logger, its handler reports a line that the output has refused.
+	if ctx := context.Background(); l.logger.Enabled(ctx, line.Level) && l.logger.Handler().Handle(ctx, line) != nil {
+		l.droppedCount.Add(1)
+	}
 }

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"bytes"
+	"io"
 	"log/slog"
 	"net/netip"
 	"strconv"
@@ -53,5 +54,16 @@ func TestSessionLogSamplesAllOrNoneOfASubjectsSessions(t *testing.T) {
 func TestSessionLogCountsWhatItDrops(t *testing.T) {
 	if _, droppedCount := logRecords(config.SessionLogSettings{Sample: 1}, make([]audience.Record, sessionLogQueueLength+5)...); droppedCount != 5 {
 		t.Errorf("%d records were dropped, expected 5", droppedCount)
+	}
+}
+
+func TestSessionLogCountsRecordsThatTheOutputRefuses(t *testing.T) {
+	_, output := io.Pipe()
+	output.Close()
+	log := newSessionLog(telemetry.NewLogger(output, slog.LevelInfo), func() *config.SessionLogSettings { return &config.SessionLogSettings{Sample: 1} })
+	log.addRecord(&audience.Record{})
+	log.flushRecords()
+	if droppedCount := log.droppedCount.Load(); droppedCount != 1 {
+		t.Errorf("%d records were dropped, expected 1", droppedCount)
 	}
 }

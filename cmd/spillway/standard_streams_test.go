@@ -1,0 +1,64 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/bolero-sports/spillway/internal/bench/impair"
+	"github.com/bolero-sports/spillway/internal/system/process"
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+// newBlockingPipe differs from os.Pipe in that the runtime does not change the mode of its files.
+func newBlockingPipe(t *testing.T) (reader, writer *os.File) {
+	var descriptors [2]int
+	testutil.RequireSuccess(t, unix.Pipe2(descriptors[:], unix.O_CLOEXEC))
+	reader, writer = os.NewFile(uintptr(descriptors[0]), "reader"), os.NewFile(uintptr(descriptors[1]), "writer")
+	t.Cleanup(func() { reader.Close(); writer.Close() })
+	return reader, writer
+}
+
+func startProcess(t *testing.T, command *exec.Cmd) {
+	child := testutil.RequireValue(process.Start(command))
+	t.Cleanup(func() { testutil.RequireSuccess(t, child.Stop(time.Minute)) })
+}
+
+func TestBroadcastPlaysAndStopsWithoutAReaderOfTheLog(t *testing.T) {
+	testutil.SkipIfShort(t)
+	for name, isClosed := range map[string]bool{"full pipe": false, "closed pipe": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := initDeployment(t)
+			reader, writer := newBlockingPipe(t)
+			testutil.RequireValue(writer.Write(make([]byte, testutil.RequireValue(unix.FcntlInt(writer.Fd(), unix.F_GETPIPE_SZ, 0)))))
+			if isClosed {
+				reader.Close()
+			}
+			for _, arguments := range [][]string{{"cluster"}, {"publish", "--channel", testChannel, "--renditions", "100kbps"}} {
+				command := d.newCommand(arguments...)
+				command.Stderr = writer
+				startProcess(t, command)
+				d.requireCommand("status", "--wait", "1m")
+			}
+			d.requireCommand("watch", testChannel, "--segments", "1")
+		})
+	}
+}
+
+func TestNodeReadsImpairmentsWithoutABlockingSystemCall(t *testing.T) {
+	d := initDeployment(t)
+	reader, writer := newBlockingPipe(t)
+	fmt.Fprintln(writer, "{}")
+	command := d.newCommand("shield", "--name", "shield-1", "--"+impair.FlagName)
+	command.Stdin = reader
+	startProcess(t, command)
+	testutil.WaitUntil(t, "the node answers", func() bool { return !d.getStatus("shield-1").StartTime.IsZero() })
+	if flags := testutil.RequireValue(unix.FcntlInt(reader.Fd(), unix.F_GETFL, 0)); flags&unix.O_NONBLOCK == 0 {
+		t.Errorf("the node's standard input has the flags %#x, expected O_NONBLOCK", flags)
+	}
+}
