@@ -64,6 +64,7 @@ type Environment struct {
 
 	reloadMutex     sync.Mutex
 	reloadCallbacks []func(*config.Config)
+	hasReloaded     bool
 }
 
 // NewEnvironment loads the configuration and the secrets of the node that options names.
@@ -115,11 +116,15 @@ func (e *Environment) NewViewerTLSConfig() *tls.Config {
 func (e *Environment) SetStatusSource(getDetails func() any) { e.statusSource.Store(&getDetails) }
 
 // OnReload registers a callback that runs after each successful reload of the configuration and the secrets.
+// It also runs at once if the node has already reloaded, because a starting node may have read the earlier state.
 // Callbacks run one at a time, and must not call OnReload or Reload.
 func (e *Environment) OnReload(callback func(*config.Config)) {
 	e.reloadMutex.Lock()
 	defer e.reloadMutex.Unlock()
 	e.reloadCallbacks = append(e.reloadCallbacks, callback)
+	if e.hasReloaded {
+		callback(e.GetConfig())
+	}
 }
 
 // Reload reads the configuration and the secrets again. After an error, the previous ones stay in effect.
@@ -136,6 +141,7 @@ func (e *Environment) Reload() error {
 		return err
 	}
 	e.state.Store(next)
+	e.hasReloaded = true
 	e.logLevel.Set(next.config.LogLevel)
 	for _, callback := range e.reloadCallbacks {
 		callback(next.config)
