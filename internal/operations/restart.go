@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -42,13 +43,14 @@ func (c *Client) RestartNodes(ctx context.Context, deployment *config.Config, ta
 		if err := checkPeersAllowRestart(c.CollectStatuses(ctx, peers)); err != nil {
 			return fmt.Errorf("not stopping %s, because it needs both other replicas to rejoin: %w", target.Name, err)
 		}
-		if err := c.restartSequentially(ctx, []config.Node{target}, options); err != nil {
+		if err := c.restartAndPause(ctx, target, options); err != nil {
 			return err
 		}
 	}
+	var regionsMutex sync.RWMutex
 	group, ctx := errgroup.WithContext(ctx)
 	for _, regionTargets := range targetsByRegion {
-		group.Go(func() error { return c.restartSequentially(ctx, regionTargets, options) })
+		group.Go(func() error { return c.restartSequentially(ctx, deployment, regionTargets, &regionsMutex, options) })
 	}
 	return group.Wait()
 }
@@ -82,18 +84,41 @@ func (c *Client) RecoverWithout(ctx context.Context, deployment *config.Config, 
 	return RequireAllReady(c.CollectReadyStatuses(ctx, remaining, timeout))
 }
 
-func (c *Client) restartSequentially(ctx context.Context, targets []config.Node, options RestartOptions) error {
+// restartSequentially restarts targets, which are of one region. A node whose work its own region can take over shares
+// regionsMutex with those of other regions. Any other node holds it alone, so that the nodes on which it relies keep running.
+func (c *Client) restartSequentially(ctx context.Context, deployment *config.Config, targets []config.Node, regionsMutex *sync.RWMutex, options RestartOptions) error {
 	for _, target := range targets {
-		startTime := time.Now()
-		if err := c.restartNode(ctx, target, options.Timeout); err != nil {
-			return fmt.Errorf("%s: %w", target.Name, err)
+		restartBeside := func(peers []config.Node, lock sync.Locker) error {
+			lock.Lock()
+			defer lock.Unlock()
+			if err := c.checkTakeover(ctx, target, peers); err != nil {
+				return err
+			}
+			return c.restartAndPause(ctx, target, options)
 		}
-		options.OnRestarted(target, time.Since(startTime))
-		if err := wait.Sleep(ctx, options.Pause); err != nil {
+		peers := slices.DeleteFunc(deployment.ListNodes(), func(peer config.Node) bool { return peer.Role != target.Role || peer.Name == target.Name })
+		regionPeers := slices.DeleteFunc(slices.Clone(peers), func(peer config.Node) bool { return peer.Region != target.Region })
+		err := errNoTakeover
+		if len(regionPeers) > 0 {
+			err = restartBeside(regionPeers, regionsMutex.RLocker())
+		}
+		if errors.Is(err, errNoTakeover) {
+			err = restartBeside(peers, regionsMutex)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (c *Client) restartAndPause(ctx context.Context, target config.Node, options RestartOptions) error {
+	startTime := time.Now()
+	if err := c.restartNode(ctx, target, options.Timeout); err != nil {
+		return fmt.Errorf("%s: %w", target.Name, err)
+	}
+	options.OnRestarted(target, time.Since(startTime))
+	return wait.Sleep(ctx, options.Pause)
 }
 
 func (c *Client) restartNode(ctx context.Context, target config.Node, timeout time.Duration) error {

@@ -1,0 +1,67 @@
+package operations
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/node/nodetest"
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+func TestRestartTakesTheOnlyEdgesOfRegionsOneAtATime(t *testing.T) {
+	deployment := nodetest.NewDeployment(t, nodetest.Layout{RegionCount: 3, EdgeCount: 1})
+	stopRequests := make(chan string, 6)
+	run := func(ctx context.Context, env *node.Environment) error {
+		env.SetStatusSource(func() any { return loadreport.Report{ViewerCount: 10, MaxViewers: 30, Capacity: 1e9} })
+		env.SetReady(true)
+		<-ctx.Done()
+		stopRequests <- env.Name
+		return nil
+	}
+	client, targets, nodes := newAdminClient(t, deployment), selectNodes(t, deployment, "edge"), map[string]*nodetest.Node{}
+	for _, target := range targets {
+		nodes[target.Name] = deployment.Start(target.Name, run).WaitUntilReady()
+	}
+	result := make(chan error, 1)
+	go func() {
+		result <- client.RestartNodes(t.Context(), deployment.Config, targets, RestartOptions{Timeout: time.Minute, OnRestarted: func(config.Node, time.Duration) {}})
+	}()
+	for range nodes {
+		name := <-stopRequests
+		nodes[name].Stop()
+		select {
+		case second := <-stopRequests:
+			t.Fatalf("%s was stopped while %s was down", second, name)
+		case <-time.After(200 * time.Millisecond):
+		}
+		deployment.Start(name, run)
+	}
+	testutil.RequireSuccess(t, <-result)
+}
+
+func TestRestartRefusesANodeThatNoOtherCanReplace(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		target, expectedError string
+		peerReport            loadreport.Report
+	}{
+		"no slots":    {"edge-1", "it has 10 viewers, and the ready edges have room for 9", loadreport.Report{ViewerCount: 21, MaxViewers: 30, Capacity: 1e9}},
+		"no capacity": {"edge-1", "have room for 4", loadreport.Report{MaxViewers: 30, Capacity: 9e6, FloorLoad: 5e6}},
+		"last shield": {"shield-1", "it is the last ready node with the role shield", loadreport.Report{}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			deployment := nodetest.NewDeployment(t, nodetest.Layout{RegionCount: 2, ShieldCount: 1, EdgeCount: 1})
+			target := deployment.StartHandlers(testCase.target, func(env *node.Environment) {
+				env.SetStatusSource(func() any { return loadreport.Report{ViewerCount: 10, FloorLoad: 10e6} })
+			})
+			deployment.StartHandlers("edge-2", func(env *node.Environment) { env.SetStatusSource(func() any { return testCase.peerReport }) })
+			requireError(t, newAdminClient(t, deployment).RestartNodes(t.Context(), deployment.Config, selectNodes(t, deployment, testCase.target), RestartOptions{}), testCase.expectedError)
+			if !target.IsReady() {
+				t.Errorf("%s was stopped", testCase.target)
+			}
+		})
+	}
+}
