@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -46,28 +47,37 @@ func newClusterCommand() *cobra.Command {
 		reloadSignals := make(chan os.Signal, 1)
 		signal.Notify(reloadSignals, syscall.SIGHUP)
 		defer signal.Stop(reloadSignals)
-		return nodes.Run(command.Context(), reloadSignals, func() ([]config.Node, error) {
-			return listClusterNodes(command.Context(), configFile, selectors)
+		isReload := false
+		return nodes.Run(command.Context(), reloadSignals, func() (supervisor.NodeList, error) {
+			defer func() { isReload = true }()
+			return listClusterNodes(command.Context(), configFile, selectors, isReload)
 		})
 	}
 	return command
 }
 
-func listClusterNodes(ctx context.Context, configFile *configFlag, selectors []string) ([]config.Node, error) {
-	deployment, nodes, err := configFile.selectNodes(selectors)
-	if err == nil && len(selectors) == 0 {
-		nodes, err = supervisor.ListLocalNodes(ctx, nodes)
+// listClusterNodes returns the selected nodes, or without selectors those of this machine. Only a reload may find none.
+func listClusterNodes(ctx context.Context, configFile *configFlag, selectors []string, isReload bool) (list supervisor.NodeList, err error) {
+	requiredSelectors := selectors
+	if isReload {
+		requiredSelectors = nil // The nodes of a selector may have been removed.
 	}
+	deployment, nodes, err := configFile.selectNodes(requiredSelectors)
 	if err != nil {
-		return nil, err
+		return list, err
 	}
-	if len(nodes) == 0 {
-		return nil, fmt.Errorf("no node in %s has an address of this machine; name the nodes to run as arguments", configFile.path)
+	if len(selectors) > 0 {
+		list.Local = config.FilterNodes(nodes, selectors)
+	} else if list, err = supervisor.ListLocalNodes(ctx, nodes); err != nil {
+		return list, err
 	}
-	for _, entry := range nodes {
+	if len(list.Local) == 0 && !isReload {
+		return list, cmp.Or(list.LookupError, fmt.Errorf("no node in %s has an address of this machine; name the nodes to run as arguments", configFile.path))
+	}
+	for _, entry := range list.Local {
 		if err := node.CheckSecrets(deployment, entry); err != nil {
-			return nil, fmt.Errorf("node %q: %w", entry.Name, err)
+			return list, fmt.Errorf("node %q: %w", entry.Name, err)
 		}
 	}
-	return nodes, nil
+	return list, nil
 }

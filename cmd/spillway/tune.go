@@ -21,12 +21,15 @@ func newTuneCommand() *cobra.Command {
 	}
 	configFile := addConfigFlag(command)
 	command.RunE = func(command *cobra.Command, selectors []string) error {
-		nodes, err := listClusterNodes(command.Context(), configFile, selectors)
+		nodes, err := listClusterNodes(command.Context(), configFile, selectors, false)
 		if err != nil {
 			return err
 		}
+		if nodes.LookupError != nil {
+			command.PrintErrf("not tuning the ports of %d nodes whose names do not resolve: %v\n", len(nodes.Unresolved), nodes.LookupError)
+		}
 		var ports []uint16
-		for _, node := range nodes {
+		for _, node := range nodes.Local {
 			_, text, _ := net.SplitHostPort(node.ViewerListenAddress) // empty for a node without viewers
 			if port, err := strconv.ParseUint(text, 10, 16); err == nil && !slices.Contains(ports, uint16(port)) {
 				ports = append(ports, uint16(port))

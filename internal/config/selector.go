@@ -20,7 +20,12 @@ func (c *Config) SelectNodes(selectors []string) ([]Node, error) {
 			return nil, fmt.Errorf("no node has the name, role, region or host %q", selector)
 		}
 	}
-	return slices.DeleteFunc(nodes, func(node Node) bool { return !slices.ContainsFunc(selectors, node.matchesSelector) }), nil
+	return FilterNodes(nodes, selectors), nil
+}
+
+// FilterNodes deletes from nodes those that match none of selectors.
+func FilterNodes(nodes []Node, selectors []string) []Node {
+	return slices.DeleteFunc(nodes, func(node Node) bool { return !slices.ContainsFunc(selectors, node.matchesSelector) })
 }
 
 // SelectRoles returns the role of each node that matches one of selectors, and each selector that is a role.

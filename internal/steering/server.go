@@ -6,7 +6,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
-	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,6 +62,8 @@ type server struct {
 	placer *placement.Placer
 	// spillingNodes maps a node of another region to the time of its last summary request as a spilling node.
 	spillingNodes map[string]time.Time
+	// cancelLookups ends the lookups of the configured edges' names.
+	cancelLookups context.CancelFunc
 }
 
 // keySet is the keys of one version of the secrets.
@@ -84,6 +85,7 @@ func Run(ctx context.Context, env *node.Environment) error {
 	if err := s.applyConfig(env.GetConfig()); err != nil {
 		return err
 	}
+	defer s.updatePlacer(func(time.Duration) { s.cancelLookups() })
 	env.OnReload(func(deployment *config.Config) {
 		if err := s.applyConfig(deployment); err != nil {
 			env.Logger.Error("steering keeps its previous configuration", "error", err)
@@ -150,31 +152,12 @@ func (s *server) applyConfig(deployment *config.Config) error {
 	}
 	s.edgeHosts.Store(&edgeHosts)
 	region := deployment.FindRegion(s.env.Region)
-	edges := s.resolveEdges(region.Edges)
 	s.updatePlacer(func(now time.Duration) {
 		s.placer.SetSettings(placement.Settings{SteeringSettings: deployment.Steering, NodeCount: len(region.Steering)})
-		s.placer.SetConfiguredEdges(now, edges)
+		s.configureEdges(now, region.Edges)
 		s.placer.SetRemoteRegions(listRemoteRegions(deployment, s.env.Region))
 	})
 	return nil
-}
-
-// resolveEdges describes the configured edges. One whose name does not resolve is used once it reports.
-func (s *server) resolveEdges(nodes []config.EdgeNode) []loadreport.Report {
-	var edges []loadreport.Report
-	for _, edge := range nodes {
-		addresses, err := dualstack.Resolve(context.Background(), edge.ViewerAddress)
-		if err != nil {
-			s.env.Logger.Warn("edge's viewer_address does not resolve", "edge", edge.Name, "error", err)
-			continue
-		}
-		addresses = append(addresses, netip.AddrPort{})
-		edges = append(edges, loadreport.Report{
-			Name: edge.Name, Address: addresses[0], IPv6Address: addresses[1], HTTPSHost: edge.ViewerAddress,
-			Capacity: int64(edge.Capacity), MaxViewers: edge.MaxViewers,
-		})
-	}
-	return edges
 }
 
 // updatePlacer calls update with exclusive access to s.placer and a reading of the placer's clock.

@@ -3,10 +3,10 @@ package supervisor
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,44 +15,51 @@ import (
 )
 
 const (
+	// lookupTimeout applies to all lookups of one list together.
 	lookupTimeout        = 5 * time.Second
 	maxConcurrentLookups = 32
 )
 
-// ListLocalNodes returns the nodes whose address resolves to loopback or to an interface of this machine.
-// A failed lookup is an error, because treating it as remote would stop a running node.
-func ListLocalNodes(ctx context.Context, nodes []config.Node) ([]config.Node, error) {
+// NodeList is the nodes that a machine runs.
+type NodeList struct {
+	Local []config.Node
+	// Unresolved nodes may be local or not. LookupError is the error of one of them.
+	Unresolved  []config.Node
+	LookupError error
+}
+
+// ListLocalNodes finds the nodes whose address resolves to loopback or to an interface of this machine.
+func ListLocalNodes(ctx context.Context, nodes []config.Node) (list NodeList, err error) {
 	localAddresses, err := listInterfaceAddresses()
 	if err != nil {
-		return nil, fmt.Errorf("list the addresses of this machine: %w", err)
+		return list, fmt.Errorf("list the addresses of this machine: %w", err)
 	}
 	isLocal := func(address netip.Addr) bool {
 		return address.IsLoopback() || slices.Contains(localAddresses, address.Unmap())
 	}
-	var localNames sync.Map
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	addresses, errs := make([][]netip.Addr, len(nodes)), make([]error, len(nodes))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentLookups)
-	for _, node := range nodes {
+	// In a fixed order, the same names would miss the timeout at every attempt.
+	for _, index := range rand.Perm(len(nodes)) {
 		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
-			defer cancel()
-			addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip", node.GetHost())
-			if err != nil {
-				return fmt.Errorf("node %q: %w", node.Name, err)
-			}
-			if slices.ContainsFunc(addresses, isLocal) {
-				localNames.Store(node.Name, true)
+			if addresses[index], errs[index] = net.DefaultResolver.LookupNetIP(ctx, "ip", nodes[index].GetHost()); errs[index] != nil {
+				return fmt.Errorf("node %q: %w", nodes[index].Name, errs[index])
 			}
 			return nil
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
+	list.LookupError = group.Wait()
+	for index, node := range nodes {
+		if errs[index] != nil {
+			list.Unresolved = append(list.Unresolved, node)
+		} else if slices.ContainsFunc(addresses[index], isLocal) {
+			list.Local = append(list.Local, node)
+		}
 	}
-	return slices.DeleteFunc(slices.Clone(nodes), func(node config.Node) bool {
-		_, isLocal := localNames.Load(node.Name)
-		return !isLocal
-	}), nil
+	return list, nil
 }
 
 func listInterfaceAddresses() ([]netip.Addr, error) {

@@ -21,7 +21,8 @@ const (
 	minRestartDelay = 100 * time.Millisecond
 	maxRestartDelay = 5 * time.Second
 	// stableRunDuration is the run time after which an exit is not part of a crash loop.
-	stableRunDuration = 10 * time.Second
+	stableRunDuration   = 10 * time.Second
+	lookupRetryInterval = 5 * time.Second
 )
 
 // Supervisor runs one process per node.
@@ -32,7 +33,8 @@ type Supervisor struct {
 	StopTimeout time.Duration
 	Logger      *slog.Logger
 
-	children map[string]*child
+	children        map[string]*child
+	unresolvedNodes []config.Node
 }
 
 type child struct {
@@ -44,32 +46,60 @@ type child struct {
 
 // Run supervises the nodes that listNodes returns until ctx is cancelled, and then stops them.
 // It calls listNodes again for each value from reloadSignals. Only the first call's error ends Run.
-func (s *Supervisor) Run(ctx context.Context, reloadSignals <-chan os.Signal, listNodes func() ([]config.Node, error)) error {
-	nodes, err := listNodes()
+func (s *Supervisor) Run(ctx context.Context, reloadSignals <-chan os.Signal, listNodes func() (NodeList, error)) error {
+	list, err := listNodes()
 	if err != nil {
 		return err
 	}
-	s.setNodes(nodes)
+	s.setNodes(list)
 	for {
 		select {
 		case <-ctx.Done():
-			s.setNodes(nil)
+			s.setNodes(NodeList{})
 			return nil
 		case <-reloadSignals:
-			if nodes, err := listNodes(); err != nil {
+			if list, err := listNodes(); err != nil {
 				s.Logger.Error("reload failed; the running nodes are unchanged", "error", err)
 			} else {
-				s.setNodes(nodes)
+				s.setNodes(list)
 			}
+		case <-time.After(lookupRetryInterval):
+			s.retryLookups(ctx)
 		}
 	}
 }
 
+// retryLookups starts the unresolved nodes that prove to be local, and stops those that prove not to be.
+func (s *Supervisor) retryLookups(ctx context.Context) {
+	list, err := ListLocalNodes(ctx, s.unresolvedNodes)
+	if err != nil {
+		s.Logger.Error("cannot repeat the lookups", "error", err)
+		return
+	}
+	remoteChildren := map[string]*child{}
+	for _, node := range s.unresolvedNodes {
+		existing, isLocal := s.children[node.Name], slices.Contains(list.Local, node)
+		if existing == nil && isLocal {
+			s.children[node.Name] = s.startChild(node)
+		} else if existing != nil && !isLocal && !slices.Contains(list.Unresolved, node) {
+			remoteChildren[node.Name] = existing
+			delete(s.children, node.Name)
+		}
+	}
+	s.unresolvedNodes = list.Unresolved
+	stopChildren(remoteChildren)
+}
+
 // setNodes starts the nodes that are new or have a new role, sends SIGHUP to those that remain, and stops the others.
-func (s *Supervisor) setNodes(nodes []config.Node) {
+// An unresolved node counts as local if it is running.
+func (s *Supervisor) setNodes(list NodeList) {
+	if list.LookupError != nil {
+		s.Logger.Warn("some nodes' names do not resolve; a local one starts once its name does", "node_count", len(list.Unresolved), "error", list.LookupError)
+	}
 	previous := s.children
-	s.children = make(map[string]*child, len(nodes))
-	for _, node := range nodes {
+	s.children, s.unresolvedNodes = map[string]*child{}, list.Unresolved
+	runningNodes := slices.DeleteFunc(slices.Clone(list.Unresolved), func(node config.Node) bool { return previous[node.Name] == nil })
+	for _, node := range slices.Concat(list.Local, runningNodes) {
 		existing, isRunning := previous[node.Name]
 		if !isRunning || existing.node.Role != node.Role {
 			s.children[node.Name] = s.startChild(node)
@@ -134,6 +164,10 @@ func computeRestartDelay(previousDelay, runDuration time.Duration) time.Duration
 
 // runProcess returns when the process has exited.
 func (s *Supervisor) runProcess(ctx context.Context, child *child) error {
+	select {
+	case <-child.reloadRequests: // The new process reads the current files, and would die of a signal before it has a handler.
+	default:
+	}
 	running, err := process.Start(s.NewCommand(child.node))
 	if err != nil {
 		return err

@@ -67,11 +67,11 @@ func TestSupervisorFollowsTheNodeListAndStopsEdgesFirst(t *testing.T) {
 	}
 	origin, crashing := config.Node{Name: "origin", Role: pki.RoleOrigin}, config.Node{Name: "crashing", Role: pki.RoleShield}
 	nodeLists := [][]config.Node{{origin, crashing}, nil, {origin, {Name: "edge", Role: pki.RoleSteering}}, {origin, {Name: "edge", Role: pki.RoleEdge}}}
-	listNodes := func() (nodes []config.Node, err error) {
-		if nodes, nodeLists = nodeLists[0], nodeLists[1:]; nodes == nil {
+	listNodes := func() (list NodeList, err error) {
+		if list.Local, nodeLists = nodeLists[0], nodeLists[1:]; list.Local == nil {
 			err = errors.New("invalid configuration")
 		}
-		return nodes, err
+		return list, err
 	}
 	supervisor := Supervisor{
 		StopTimeout: time.Minute, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
@@ -117,7 +117,7 @@ func TestRestartDelayDoublesInACrashLoopAndResetsAfterAStableRun(t *testing.T) {
 
 func TestListLocalNodes(t *testing.T) {
 	nodes := []config.Node{{Name: "a", Address: "127.3.2.1:1"}, {Name: "b", Address: "[2001:db8::1]:1"}, {Name: "c", Address: "[::1]:1"}}
-	if local, err := ListLocalNodes(t.Context(), nodes); err != nil || !slices.Equal(local, []config.Node{nodes[0], nodes[2]}) {
+	if local, err := ListLocalNodes(t.Context(), nodes); err != nil || !slices.Equal(local.Local, []config.Node{nodes[0], nodes[2]}) {
 		t.Errorf("got %v, %v", local, err)
 	}
 }

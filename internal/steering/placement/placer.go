@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"time"
 
@@ -26,6 +27,8 @@ type Placer struct {
 
 	local        *pool
 	isConfigured map[wire.EdgeID]bool
+	// isRemoved marks the edges that a reload has taken out of the configuration. They get no viewers, and are forgotten once silent.
+	isRemoved map[wire.EdgeID]bool
 	// massFailureEndTime ends the period in which viewers report most local edges as failed.
 	massFailureEndTime time.Duration
 	// remotes is in ascending order of RTT.
@@ -43,8 +46,9 @@ type Placer struct {
 // NewPlacer returns a Placer without edges. Equal seeds and inputs give equal decisions.
 func NewPlacer(settings Settings, seed uint64) *Placer {
 	p := &Placer{
-		random:  rand.New(rand.NewPCG(seed, mixBits(seed))),
-		repeats: make([]repeatEntry, repeatTableSize),
+		random:    rand.New(rand.NewPCG(seed, mixBits(seed))),
+		repeats:   make([]repeatEntry, repeatTableSize),
+		isRemoved: map[wire.EdgeID]bool{},
 	}
 	p.local = newPool(&p.settings)
 	p.SetSettings(settings)
@@ -59,16 +63,27 @@ func (p *Placer) SetSettings(settings Settings) {
 	p.settings = settings
 }
 
-// SetConfiguredEdges lists the edges to use before, or without, their reports.
-// Each entry needs Name, Address, HTTPSHost, Capacity and MaxViewers.
+// SetConfiguredEdges lists the edges to use before, or without, their reports. Each entry needs Name, HTTPSHost,
+// Capacity and MaxViewers. One without a valid Address is used after its report or AddResolvedEdge.
 func (p *Placer) SetConfiguredEdges(now time.Duration, edges []loadreport.Report) {
+	maps.Copy(p.isRemoved, p.isConfigured)
 	p.isConfigured = map[wire.EdgeID]bool{}
 	for i := range edges {
-		if e := p.local.findOrAddEdge(now, &edges[i]); e != nil {
-			p.isConfigured[e.candidate.ID] = true
+		id := wire.ComputeEdgeID(edges[i].Name)
+		p.isConfigured[id] = true
+		delete(p.isRemoved, id)
+		if edges[i].Address.IsValid() {
+			p.local.findOrAddEdge(now, &edges[i])
 		}
 	}
 	p.local.removeEdges(func(e *edge) bool { return !e.hasReport && !p.isConfigured[e.candidate.ID] })
+	maps.DeleteFunc(p.isRemoved, func(id wire.EdgeID, _ bool) bool { return p.local.edgesByID[id] == nil })
+	p.refreshLocal(now)
+}
+
+// AddResolvedEdge supplies the Address that an entry of SetConfiguredEdges lacked.
+func (p *Placer) AddResolvedEdge(now time.Duration, resolved *loadreport.Report) {
+	p.local.findOrAddEdge(now, resolved)
 	p.refreshLocal(now)
 }
 
@@ -94,6 +109,7 @@ func (p *Placer) HandleReport(now time.Duration, report *loadreport.Report) (loa
 func (p *Placer) refreshLocal(now time.Duration) {
 	p.local.mayHaveLostEdge = false
 	for _, e := range p.local.edges {
+		e.report.Draining = e.report.Draining || p.isRemoved[e.candidate.ID]
 		p.progress.includeNode(&e.stream)
 		p.local.mayHaveLostEdge = p.local.mayHaveLostEdge || e.isOverdue(now)
 	}
@@ -112,6 +128,9 @@ type Tasks struct {
 // Tick applies timeouts and compares network quality.
 func (p *Placer) Tick(now time.Duration) Tasks {
 	p.local.removeEdges(func(e *edge) bool {
+		if p.isRemoved[e.candidate.ID] {
+			return e.isSilent(now, reportTimeout)
+		}
 		return e.health.isUnreachable && now-e.receiveTime > removalTimeout && !p.isConfigured[e.candidate.ID]
 	})
 	p.local.assumeMeanLoad(now)
