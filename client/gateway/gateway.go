@@ -165,16 +165,18 @@ func (g *Gateway) startServer() error {
 		return fmt.Errorf("start the gateway: %w", err)
 	}
 	g.options.Address = netip.MustParseAddrPort(listener.Addr().String())
-	server := &http.Server{Handler: g.newHandler(), ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, WriteTimeout: idleTimeout}
-	server.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+	// ReadTimeout also covers a body, which no player sends.
+	server := &http.Server{Handler: g.newHandler(), ReadTimeout: headerTimeout, IdleTimeout: idleTimeout, WriteTimeout: idleTimeout}
+	server.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
 		select {
 		case g.accepted <- struct{}{}:
 		default:
 		}
-		return ctx
+		return connlimit.AttachConnection(ctx, connection)
 	}
 	g.server = server
-	g.goroutines.Go(func() { _ = server.Serve(connlimit.NewListener(listener, maxConnectionCount)) }) // It ends only by Close.
+	limited := connlimit.NewFairListener(listener, func() int { return maxConnectionCount })
+	g.goroutines.Go(func() { _ = server.Serve(limited) }) // It ends only by Close.
 	return nil
 }
 

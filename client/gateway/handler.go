@@ -17,6 +17,7 @@ import (
 
 	"github.com/bolero-sports/spillway/client"
 	"github.com/bolero-sports/spillway/internal/config/units"
+	"github.com/bolero-sports/spillway/internal/transport/connlimit"
 	"github.com/bolero-sports/spillway/internal/viewer/localhls"
 )
 
@@ -59,6 +60,7 @@ func (g *Gateway) newFileHandler(readFile func(*http.Request) ([]byte, *httpErro
 			http.NotFound(writer, request)
 			return
 		}
+		connlimit.SetOwner(request.Context(), "player")
 		ctx, cancel := context.WithTimeout(request.Context(), holdTimeout)
 		defer cancel()
 		g.mutex.Lock()

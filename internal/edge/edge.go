@@ -102,7 +102,7 @@ func newServer(env *node.Environment) (*server, error) {
 	}
 	s.sessionLog = newSessionLog(env.Logger, func() *config.SessionLogSettings { return &env.GetConfig().Edge.SessionLog })
 	s.shared = &delivery.Shared{
-		EdgeID: wire.ComputeEdgeID(env.Name), Epoch: time.Now(), ObserveJoin: s.observeJoin,
+		EdgeID: wire.ComputeEdgeID(env.Name), Epoch: time.Now(), ObserveJoin: s.observeJoin, SetOwner: s.tunnels.SetOwner,
 		Ledger: admission.NewLedger(float64(entry.Capacity), entry.MaxViewers), Pacer: pacing.NewPacer(float64(entry.Capacity)),
 	}
 	s.shared.Audience.Clock, s.shared.Audience.HandleRecord = &s.shared.Clock, s.sessionLog.addRecord

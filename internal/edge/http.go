@@ -80,7 +80,7 @@ func (s *httpsService) serveViewers(ctx context.Context) error {
 	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(tunnelIdleTimeout, s.serveTunnel))
 	return viewerhttp.Serve(ctx, overload.NewListener(s.listener, &s.env.ViewerGate), mux, viewerhttp.Options{
 		TLSConfig: s.env.NewViewerTLSConfig(), Meter: s.meter, Metrics: s.env.Metrics, Logger: s.env.Logger,
-		MaxConnectionCount: connectionsPerViewer*s.env.GetNode().MaxViewers + spareConnectionCount,
+		GetMaxConnectionCount: func() int { return connectionsPerViewer*s.env.GetNode().MaxViewers + spareConnectionCount },
 	})
 }
 
@@ -101,7 +101,7 @@ func (s *httpsService) waitAtGate(request *http.Request) {
 func (s *httpsService) serveTunnel(request *http.Request, conn *tunnel.Conn) {
 	err := s.tunnels.Serve(conn, viewerhttp.GetRemoteAddress(request).Addr(), func(_, wireLength int, chargeTime time.Time) error {
 		return s.meter.WaitToWrite(request, wireLength, chargeTime)
-	})
+	}, func(subject string) { viewerhttp.SetOwner(request, subject) })
 	s.env.Logger.Debug("tunnel ended", "error", err)
 }
 

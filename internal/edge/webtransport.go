@@ -28,7 +28,7 @@ func newBrowserService(s *server) (*browserService, error) {
 
 func (b *browserService) serveViewers(ctx context.Context) error {
 	options := webtransport.Options{
-		TLSConfig: b.server.env.NewViewerTLSConfig(), MaxConnectionCount: b.server.env.GetNode().MaxViewers + spareConnectionCount,
+		TLSConfig: b.server.env.NewViewerTLSConfig(), GetMaxConnectionCount: func() int { return b.server.env.GetNode().MaxViewers + spareConnectionCount },
 		IdleTimeout: tunnelIdleTimeout, HasRoom: func() bool { return !b.server.shared.IsBehind.Load() }, ServeSession: b.serveSession,
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -50,7 +50,7 @@ func (b *browserService) serveSession(session *webtransport.Session) {
 		shared.Pacer.Charge(time.Since(shared.Epoch), datagramCount*webtransport.DatagramOverhead)
 		shared.Counters.SentBytes.Add(uint64(datagramCount * webtransport.DatagramOverhead))
 		return nil
-	})
+	}, nil)
 	if hasMedia {
 		b.viewerCount.Dec()
 	}

@@ -3,6 +3,7 @@ package node
 import (
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"slices"
 	"time"
@@ -12,7 +13,9 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/node/telemetry"
+	"github.com/bolero-sports/spillway/internal/transport/connlimit"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
+	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
 )
 
 // Paths that every node serves.
@@ -74,6 +77,10 @@ func (e *Environment) registerCommonEndpoints(gatherer prometheus.Gatherer) {
 
 // routeRequest keeps a starting node from answering 404, which a caller would take as proof of absence.
 func (e *Environment) routeRequest(writer http.ResponseWriter, request *http.Request) {
+	if connection, ok := tlsbatch.GetConnection(request).(*connlimit.Conn); ok {
+		host, _, _ := net.SplitHostPort(request.RemoteAddr) // A TCP address always has a port.
+		connection.SetOwner(string(GetPeerRole(request)) + " " + host)
+	}
 	if !e.hasBeenReady.Load() {
 		if _, pattern := e.mux.Handler(request); pattern == "" {
 			http.Error(writer, "the node is starting", http.StatusServiceUnavailable)

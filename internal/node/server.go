@@ -19,12 +19,13 @@ import (
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/node/telemetry"
 	"github.com/bolero-sports/spillway/internal/transport/connlimit"
+	"github.com/bolero-sports/spillway/internal/transport/httplimit"
 	"github.com/bolero-sports/spillway/internal/transport/overload"
 	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
 )
 
 const (
-	// maxConnections allows 6 connections from each of 2,700 nodes. Further ones are closed at once.
+	// maxConnections allows 6 connections from each of 2,700 nodes.
 	maxConnections    = 16384
 	maxHeaderBytes    = 64 << 10
 	serverIdleTimeout = 2 * clientIdleTimeout
@@ -73,7 +74,8 @@ func (e *Environment) Run(ctx context.Context, run RunFunc) error {
 	serveResult := make(chan error, 1)
 	go func() {
 		defer cancelRun()
-		serveResult <- server.Serve(tlsbatch.NewListener(connlimit.NewListener(overload.NewListener(listener, &e.NodeGate), maxConnections), e.newServerTLSConfig()))
+		limited := connlimit.NewFairListener(overload.NewListener(listener, &e.NodeGate), func() int { return maxConnections })
+		serveResult <- server.Serve(tlsbatch.NewListener(limited, e.newServerTLSConfig()))
 	}()
 
 	runErr := run(runCtx, e)
@@ -90,15 +92,18 @@ func (e *Environment) Run(ctx context.Context, run RunFunc) error {
 
 func (e *Environment) newServer(requestCtx context.Context) *http.Server {
 	errorLog := &serverErrorLog{env: e, limiter: rate.Sometimes{Interval: errorLogInterval}}
-	return &http.Server{
+	server := &http.Server{
 		Handler:           http.HandlerFunc(e.routeRequest),
 		BaseContext:       func(net.Listener) context.Context { return requestCtx },
 		ConnContext:       tlsbatch.AttachConnection,
 		ReadHeaderTimeout: StallTimeout,
 		IdleTimeout:       serverIdleTimeout,
-		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          log.New(errorLog, "", 0),
 	}
+	httplimit.LimitHeaderLength(server, maxHeaderBytes)
+	httplimit.LimitBodySilence(server, StallTimeout)
+	httplimit.LimitFinalWrite(server, StallTimeout)
+	return server
 }
 
 func (e *Environment) newServerTLSConfig() *tls.Config {

@@ -40,7 +40,7 @@ func (s *server) serveHTTPViewers(ctx context.Context, listener net.Listener) er
 	mux.Handle("GET "+player.PathPrefix, player.NewHandler(s.listPageSteering))
 	mux.Handle("GET /{$}", http.RedirectHandler(player.PathPrefix, http.StatusFound))
 	return viewerhttp.Serve(ctx, listener, mux, viewerhttp.Options{
-		TLSConfig: s.env.NewViewerTLSConfig(), MaxConnectionCount: maxHTTPConnectionCount, Logger: s.env.Logger,
+		TLSConfig: s.env.NewViewerTLSConfig(), GetMaxConnectionCount: func() int { return maxHTTPConnectionCount }, Logger: s.env.Logger,
 		ReceivesJoins: true, Metrics: s.env.Metrics,
 	})
 }
@@ -52,7 +52,11 @@ func (s *server) serveTunnel(request *http.Request, conn *tunnel.Conn) {
 		if err != nil {
 			return
 		}
-		if reply := handler.handleDatagram(time.Now(), address, datagram, false); reply != nil && conn.Send(reply) != nil {
+		reply := handler.handleDatagram(time.Now(), address, datagram, false)
+		if subject := handler.ticket.Subject; subject != "" {
+			viewerhttp.SetOwner(request, subject)
+		}
+		if reply != nil && conn.Send(reply) != nil {
 			return
 		}
 	}

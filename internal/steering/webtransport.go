@@ -26,7 +26,7 @@ const (
 // serveBrowsers answers joins over WebTransport until ctx is cancelled.
 func (s *server) serveBrowsers(ctx context.Context, socket *udp.Socket) error {
 	return webtransport.Serve(ctx, socket, webtransport.Options{
-		TLSConfig: s.env.NewViewerTLSConfig(), MaxConnectionCount: maxBrowserConnectionCount, IdleTimeout: tunnelIdleTimeout,
+		TLSConfig: s.env.NewViewerTLSConfig(), GetMaxConnectionCount: func() int { return maxBrowserConnectionCount }, IdleTimeout: tunnelIdleTimeout,
 		HasRoom:      func() bool { return true },
 		ServeSession: s.serveBrowserJoins,
 	})

@@ -43,7 +43,7 @@ func fetchSegment(t *testing.T, forwarderIndex, length int, tune func(port uint1
 	group.Go(func() {
 		_ = viewerhttp.Serve(ctx, listener, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 			_, _ = io.WriteString(writer, strings.Repeat("x", length))
-		}), viewerhttp.Options{TLSConfig: certificateSource.TLS, MaxConnectionCount: 1, ReceivesJoins: true, Metrics: registry, Logger: logger})
+		}), viewerhttp.Options{TLSConfig: certificateSource.TLS, GetMaxConnectionCount: func() int { return 1 }, ReceivesJoins: true, Metrics: registry, Logger: logger})
 	})
 	client := certificateSource.Client()
 	client.Transport.(*http.Transport).DialContext = func(context.Context, string, string) (net.Conn, error) { return forwarder.Dial(ctx, 0, address) }

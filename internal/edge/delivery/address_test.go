@@ -147,3 +147,22 @@ func FuzzSealedFeedback(f *testing.F) {
 		requireAtLeast(t, "segments of another viewer", s.measurePlayback(8*time.Second, other).segmentCount, 3)
 	})
 }
+
+func TestOnlyProvenAddressesGetAnOwner(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1e9, 10, smallLadder...)
+	var owned []netip.AddrPort
+	s.shared.SetOwner = func(address netip.AddrPort, subject string) {
+		if subject != "" {
+			owned = append(owned, address)
+		}
+	}
+	s.deliverToEdge(unprovenAddress, recordUpstream(s, s.addViewer(0, newFixedLink(20e6, 0)), 100*time.Millisecond, false)[0])
+	viewer := s.addViewer(time.Second, newFixedLink(20e6, 0))
+	expected := []netip.AddrPort{viewer.address, netip.MustParseAddrPort("192.0.2.200:1")}
+	s.runUntil(4 * time.Second)
+	viewer.rebindAddress(expected[1])
+	if s.runUntil(10 * time.Second); !slices.Equal(owned, expected) {
+		t.Errorf("the addresses %v got an owner, expected %v", owned, expected)
+	}
+}

@@ -109,7 +109,7 @@ func (e *Engine) admitViewer(now time.Duration, ticket *auth.Ticket, sealer wire
 	e.admittedCount++
 	_, spreadPosition := math.Modf(float64(e.admittedCount) * math.Sqrt2)
 	s := &session{
-		id: ticket.Session, address: from, sealer: sealer, viewerCounter: nonce.Counter, channel: selectedChannel{channel, e.attach.Tracks}, network: ticket.Network,
+		id: ticket.Session, sealer: sealer, viewerCounter: nonce.Counter, channel: selectedChannel{channel, e.attach.Tracks}, network: ticket.Network,
 		admission: admitted, controller: congestion.NewController(now, prior), spreadPosition: float32(spreadPosition),
 		isMove: e.attach.IsMove, playsParts: e.attach.PlaysParts, sharesAddress: e.attach.SharesAddress, playingRendition: getPlayingRendition(&e.attach.Position),
 		isReplay: e.attach.Replay, maxBitrate: e.attach.MaxBitrate, segmentDuration: newest.TargetDuration,
@@ -131,6 +131,7 @@ func (e *Engine) admitViewer(now time.Duration, ticket *auth.Ticket, sealer wire
 	}
 	s.playback = e.shared.Audience.OpenSession(now, ticket, wire.PlayerNative)
 	e.sessions[s.id] = s
+	e.setAddress(s, from)
 	// A viewer whose first burst must wait would otherwise take the silence for loss, and ask another edge too.
 	if s.sendSequence > newest.Sequence || len(e.ready) > maxBurstsPerAdvance {
 		e.sendStatus(now, s)

@@ -73,8 +73,18 @@ func (e *Engine) followAddress(now time.Duration, s *session, from netip.AddrPor
 		e.sendChallenge(now, &s.sealer, s.id, from)
 		return false
 	}
-	s.address = from
+	if from != s.address {
+		e.setAddress(s, from)
+	}
 	return true
+}
+
+// setAddress sends the session's datagrams to address, which the viewer has proven.
+func (e *Engine) setAddress(s *session, address netip.AddrPort) {
+	s.address = address
+	if e.shared.SetOwner != nil {
+		e.shared.SetOwner(address, s.admission.Subject)
+	}
 }
 
 // recordSample adds a report to the viewer's path summary and to the edge's view of its uplink.

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +24,8 @@ type Shared struct {
 	Epoch time.Time
 	// ObserveJoin receives the estimated time from a viewer's join request to its first complete segment.
 	ObserveJoin func(time.Duration)
+	// SetOwner, if not nil, receives each address at which a session is served, with the session's subject.
+	SetOwner func(address netip.AddrPort, subject string)
 
 	Tickets  atomic.Pointer[auth.TicketCipher]
 	Settings atomic.Pointer[config.EdgeSettings]

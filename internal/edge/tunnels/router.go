@@ -57,11 +57,13 @@ type message struct {
 type messageQueue struct {
 	messages chan *message
 	length   atomic.Int64
+	setOwner func(subject string)
 }
 
 // Serve forwards datagrams between connection and the workers until it fails. Its handshake must have proven address.
-func (r *Router) Serve(connection Connection, address netip.Addr, waitToSend WaitFunc) error {
-	zone, queue := strconv.FormatUint(r.lastID.Add(1), 10), &messageQueue{messages: make(chan *message, maxQueuedCount)}
+// setOwner, if not nil, receives the subject of each SetOwner for this connection.
+func (r *Router) Serve(connection Connection, address netip.Addr, waitToSend WaitFunc, setOwner func(subject string)) error {
+	zone, queue := strconv.FormatUint(r.lastID.Add(1), 10), &messageQueue{messages: make(chan *message, maxQueuedCount), setOwner: setOwner}
 	r.queues.Store(zone, queue)
 	defer r.queues.Delete(zone)
 	group, ctx := errgroup.WithContext(context.Background())
@@ -71,6 +73,13 @@ func (r *Router) Serve(connection Connection, address netip.Addr, waitToSend Wai
 	})
 	group.Go(func() error { return queue.forwardToViewer(ctx, connection, waitToSend) })
 	return group.Wait()
+}
+
+// SetOwner tells the connection of viewer, if it has one, that it has authenticated as subject.
+func (r *Router) SetOwner(viewer netip.AddrPort, subject string) {
+	if queue, isOpen := r.queues.Load(viewer.Addr().Zone()); isOpen && queue.(*messageQueue).setOwner != nil {
+		queue.(*messageQueue).setOwner(subject)
+	}
 }
 
 // forwardToWorkers chooses the worker as the kernel does, so that a session survives a change of transport.

@@ -29,7 +29,7 @@ func startRouter(t *testing.T, workerCount int, waitToSend WaitFunc) (ports []*P
 		ports = append(ports, router.NewPort(socket, socket.NewSender(), true))
 	}
 	server := httptest.NewTLSServer(tunnel.NewHandler(time.Minute, func(_ *http.Request, conn *tunnel.Conn) {
-		_ = router.Serve(conn, viewerAddress, waitToSend)
+		_ = router.Serve(conn, viewerAddress, waitToSend, nil)
 	}))
 	t.Cleanup(server.Close)
 	client := tunnel.NewClient(server.Client().Transport.(*http.Transport).TLSClientConfig)

@@ -24,6 +24,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/system/disk"
 	"github.com/bolero-sports/spillway/internal/transport/connlimit"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
+	"github.com/bolero-sports/spillway/internal/transport/httplimit"
 )
 
 const (
@@ -97,12 +98,16 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	defer s.channels.closeChannels()
 	httpServer := &http.Server{
 		Handler:           s.newHandler(promhttp.HandlerFor(metrics, promhttp.HandlerOpts{})),
-		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout,
+		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, ConnContext: connlimit.AttachConnection,
 		ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn),
 	}
+	httplimit.LimitBodySilence(httpServer, idleTimeout)
+	httplimit.LimitFinalWrite(httpServer, idleTimeout)
 	defer httpServer.Close()
 	serveErr := make(chan error, 1)
-	go func() { serveErr <- httpServer.Serve(connlimit.NewListener(listener, maxConnectionCount)) }()
+	go func() {
+		serveErr <- httpServer.Serve(connlimit.NewFairListener(listener, func() int { return maxConnectionCount }))
+	}()
 	select {
 	case err := <-serveErr:
 		return err
@@ -133,6 +138,7 @@ func (s *server) newHandler(metrics http.Handler) http.Handler {
 		for _, prefix := range []string{"", "/token/{token}"} {
 			mux.HandleFunc(pattern[0]+" "+prefix+pattern[1], func(writer http.ResponseWriter, request *http.Request) {
 				if hasToken(request, s.options.Token) {
+					connlimit.SetOwner(request.Context(), request.PathValue("channel"))
 					handler(writer, request)
 					return
 				}
@@ -178,16 +184,16 @@ func (s *server) serveUpload(writer http.ResponseWriter, request *http.Request) 
 		return
 	}
 	defer s.channels.releaseChannel(target)
-	if statusCode, err := receiveFile(writer, request, target, path); err != nil {
+	if statusCode, err := receiveFile(request, target, path); err != nil {
 		s.refuseRequest(writer, target.name, statusCode, fmt.Errorf("%s: %w", path, err))
 	}
 }
 
-func receiveFile(writer http.ResponseWriter, request *http.Request, target *registeredChannel, path string) (statusCode int, err error) {
+func receiveFile(request *http.Request, target *registeredChannel, path string) (statusCode int, err error) {
 	if request.ContentLength > MaxUploadLength {
 		return http.StatusRequestEntityTooLarge, errTooLarge
 	}
-	var reader io.Reader = idleTimeoutReader{request.Body, http.NewResponseController(writer)}
+	var reader io.Reader = request.Body
 	switch encoding := strings.ToLower(cmp.Or(request.Header.Get("Content-Encoding"), "identity")); encoding {
 	case "identity":
 	case "gzip", "x-gzip":
@@ -215,19 +221,6 @@ func receiveFile(writer http.ResponseWriter, request *http.Request, target *regi
 	default:
 		return http.StatusBadRequest, err
 	}
-}
-
-// idleTimeoutReader fails a request body that is silent for idleTimeout.
-type idleTimeoutReader struct {
-	body       io.Reader
-	controller *http.ResponseController
-}
-
-func (r idleTimeoutReader) Read(buffer []byte) (int, error) {
-	if err := r.controller.SetReadDeadline(time.Now().Add(idleTimeout)); err != nil {
-		return 0, err
-	}
-	return r.body.Read(buffer)
 }
 
 func serveOptions(writer http.ResponseWriter, _ *http.Request) {

@@ -2,6 +2,7 @@
 package connlimit
 
 import (
+	"context"
 	"net"
 	"sync"
 
@@ -15,23 +16,29 @@ const (
 	ipv6PrefixLength = 64
 )
 
-// NewListener returns a listener whose connections are of type *Conn. While maxCount are open it
-// closes further ones at once, so that their clients turn elsewhere. netutil.LimitListener
-// would leave them in the kernel's backlog until they time out.
-func NewListener(listener net.Listener, maxCount int) net.Listener {
-	return &limitedListener{Listener: listener, maxCount: maxCount}
+// NewFairListener returns a listener whose connections are of type *Conn. While getMaxCount() connections are open, a new
+// one replaces the oldest of the address or owner that holds the most, so that idle connections cannot lock others out.
+func NewFairListener(listener net.Listener, getMaxCount func() int) net.Listener {
+	return &limitedListener{Listener: listener, getMaxCount: getMaxCount}
 }
 
-// NewFairListener is NewListener for a public port. While maxCount connections are open, a new one replaces
-// the oldest of the address or owner that holds the most, so that idle connections cannot lock others out.
-func NewFairListener(listener net.Listener, maxCount int) net.Listener {
-	return &limitedListener{Listener: listener, maxCount: maxCount, isFair: true}
+type connectionKey struct{}
+
+// AttachConnection is the ConnContext of an http.Server that listens directly on the result of NewFairListener.
+func AttachConnection(ctx context.Context, connection net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+// SetOwner calls Conn.SetOwner on the connection that AttachConnection has added to ctx, if any.
+func SetOwner(ctx context.Context, owner string) {
+	if connection, ok := ctx.Value(connectionKey{}).(*Conn); ok {
+		connection.SetOwner(owner)
+	}
 }
 
 type limitedListener struct {
 	net.Listener
-	maxCount int
-	isFair   bool
+	getMaxCount func() int
 
 	mutex sync.Mutex
 	// anonymous groups connections by address, and authenticated by the argument of SetOwner.
@@ -55,19 +62,17 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	}
 }
 
-// addConnection returns the connection to close in order to stay within maxCount, or nil.
+// addConnection returns the connection to close in order to stay within the limit, or nil.
 func (l *limitedListener) addConnection(connection *Conn) *Conn {
+	maxCount := l.getMaxCount()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	connection.moveToIndex(&l.anonymous, formatAddressOwner(connection.RemoteAddr()))
-	if l.anonymous.GetTotalCount()+l.authenticated.GetTotalCount() <= l.maxCount {
+	if l.anonymous.GetTotalCount()+l.authenticated.GetTotalCount() <= maxCount {
 		return nil
 	}
-	if !l.isFair {
-		return connection
-	}
 	index := &l.anonymous
-	if l.authenticated.GetTotalCount() > 0 && float64(l.anonymous.GetTotalCount()-1) <= anonymousFraction*float64(l.maxCount) {
+	if l.authenticated.GetTotalCount() > 0 && float64(l.anonymous.GetTotalCount()-1) <= anonymousFraction*float64(maxCount) {
 		index = &l.authenticated
 	}
 	return index.GetLargest().GetOldest()
@@ -86,9 +91,10 @@ func formatAddressOwner(address net.Addr) string {
 type Conn struct {
 	net.Conn
 	listener *limitedListener
-	// index is nil once the connection is closed. The listener's mutex guards both fields.
+	// index is nil once the connection is closed. The listener's mutex guards these fields.
 	index *owners.Index[*Conn]
 	entry owners.Entry[*Conn]
+	owner string
 }
 
 // SetOwner counts the connection for an authenticated owner instead of its address, which
@@ -99,6 +105,13 @@ func (c *Conn) SetOwner(owner string) {
 	if c.index == &c.listener.anonymous {
 		c.moveToIndex(&c.listener.authenticated, owner)
 	}
+}
+
+// GetOwner returns the argument of SetOwner and true, or else an encoding of the client's address and false.
+func (c *Conn) GetOwner() (owner string, isAuthenticated bool) {
+	c.listener.mutex.Lock()
+	defer c.listener.mutex.Unlock()
+	return c.owner, c.index == &c.listener.authenticated
 }
 
 // Close closes the connection and frees its slot.
@@ -113,7 +126,7 @@ func (c *Conn) moveToIndex(index *owners.Index[*Conn], owner string) {
 	if c.index != nil {
 		c.index.Remove(c.entry)
 	}
-	c.index = index
+	c.index, c.owner = index, owner
 	if index != nil {
 		c.entry = index.Add(owner, c)
 	}

@@ -2,7 +2,6 @@ package connlimit
 
 import (
 	"errors"
-	"io"
 	"net"
 	"net/netip"
 	"strconv"
@@ -26,29 +25,40 @@ func (l *pipeListener) Accept() (net.Conn, error) {
 	return next, nil
 }
 
-func (l *pipeListener) connectClient() net.Conn {
-	client, server := net.Pipe()
-	l.pending = append(l.pending, server)
-	return client
+// acceptFrom returns the client's and the listener's view of a new connection from address.
+func acceptFrom(listener net.Listener, address string) (*addressedConn, *Conn) {
+	connection, pipes := &addressedConn{address: address}, listener.(*limitedListener).Listener.(*pipeListener)
+	pipes.pending = append(pipes.pending, connection)
+	return connection, testutil.RequireValue(listener.Accept()).(*Conn)
 }
 
-func TestExcessConnectionsAreClosedUntilASlotIsReleased(t *testing.T) {
-	pipes := &pipeListener{}
-	listener := NewListener(pipes, 2)
-	pipes.connectClient()
-	defer testutil.RequireValue(listener.Accept()).Close()
-	for range 2 {
-		pipes.connectClient()
-		refused := pipes.connectClient()
-		accepted := testutil.RequireValue(listener.Accept())
-		if connection, err := listener.Accept(); !errors.Is(err, net.ErrClosed) {
-			t.Fatalf("got connection %v and error %v above the limit, expected net.ErrClosed", connection, err)
+func TestConnectionCountFollowsClosesAndTheCurrentLimit(t *testing.T) {
+	maxCount := 2
+	listener := NewFairListener(&pipeListener{}, func() int { return maxCount })
+	oldest, _ := acceptFrom(listener, "192.0.2.1")
+	_, accepted := acceptFrom(listener, "192.0.2.1")
+	// A second Close must not release the other connection's slot.
+	testutil.RequireSuccess(t, errors.Join(accepted.Close(), accepted.Close()))
+	maxCount = 4
+	for openCount := 2; openCount <= maxCount+1; openCount++ {
+		if acceptFrom(listener, "192.0.2.1"); oldest.isClosed != (openCount > maxCount) {
+			t.Fatalf("with %d connections and a limit of %d, the oldest has isClosed = %v", openCount, maxCount, oldest.isClosed)
 		}
-		if _, err := refused.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
-			t.Fatalf("the refused client got error %v, expected io.EOF", err)
+	}
+}
+
+func TestNewConnectionOutlastsOlderOnesOfOtherAddresses(t *testing.T) {
+	const maxCount = 50
+	listener := NewFairListener(&pipeListener{}, func() int { return maxCount })
+	var connections []*addressedConn
+	for index := range 2 * maxCount {
+		connection, _ := acceptFrom(listener, "192.0.2."+strconv.Itoa(index))
+		connections = append(connections, connection)
+	}
+	for index, connection := range connections {
+		if connection.isClosed != (index < maxCount) {
+			t.Fatalf("connection %d has isClosed = %v, expected only the first %d to be closed", index, connection.isClosed, maxCount)
 		}
-		// A second Close must not release the other connection's slot.
-		testutil.RequireSuccess(t, errors.Join(accepted.Close(), accepted.Close()))
 	}
 }
 
@@ -76,12 +86,11 @@ func TestIdleConnectionsCannotDisplaceViewersBehindOneNAT(t *testing.T) {
 		"one subject":         func(int) (string, string) { return "192.0.2.1", "mallory" },
 	} {
 		pipes := &pipeListener{}
-		listener := NewFairListener(pipes, 1000)
+		listener := NewFairListener(pipes, func() int { return 1000 })
 		connect := func(address, owner string) *addressedConn {
-			connection := &addressedConn{address: address}
-			pipes.pending = append(pipes.pending, connection)
-			if accepted := testutil.RequireValue(listener.Accept()); owner != "" {
-				accepted.(*Conn).SetOwner(owner)
+			connection, accepted := acceptFrom(listener, address)
+			if owner != "" {
+				accepted.SetOwner(owner)
 			}
 			return connection
 		}

@@ -3,6 +3,7 @@
 package owners
 
 import (
+	"cmp"
 	"container/heap"
 	"container/list"
 )
@@ -13,13 +14,16 @@ type Index[V any] struct {
 	groups     map[string]*Group[V]
 	largest    groupHeap[V]
 	totalCount int
+	// createdCount is the number of groups ever created.
+	createdCount uint64
 }
 
 // Group is the values of one owner, in order of insertion. It is never empty.
 type Group[V any] struct {
-	Owner     string
-	values    list.List
-	heapIndex int
+	Owner         string
+	values        list.List
+	heapIndex     int
+	creationIndex uint64
 }
 
 // Entry is one value's membership in an Index.
@@ -44,7 +48,8 @@ func (x *Index[V]) Add(owner string, value V) Entry[V] {
 		if x.groups == nil {
 			x.groups = map[string]*Group[V]{}
 		}
-		group = &Group[V]{Owner: owner}
+		group = &Group[V]{Owner: owner, creationIndex: x.createdCount}
+		x.createdCount++
 		x.groups[owner] = group
 		heap.Push(&x.largest, group)
 	}
@@ -81,7 +86,7 @@ func (x *Index[V]) GetGroup(owner string) *Group[V] { return x.groups[owner] }
 // GetTotalCount returns the number of values of all owners.
 func (x *Index[V]) GetTotalCount() int { return x.totalCount }
 
-// GetLargest returns the group with the most values, or nil if the index is empty.
+// GetLargest returns the oldest of the groups with the most values, or nil if the index is empty.
 func (x *Index[V]) GetLargest() *Group[V] {
 	if len(x.largest) == 0 {
 		return nil
@@ -92,8 +97,11 @@ func (x *Index[V]) GetLargest() *Group[V] {
 // groupHeap implements heap.Interface, with the largest group first.
 type groupHeap[V any] []*Group[V]
 
-func (h groupHeap[V]) Len() int           { return len(h) }
-func (h groupHeap[V]) Less(i, j int) bool { return h[i].GetCount() > h[j].GetCount() }
+func (h groupHeap[V]) Len() int { return len(h) }
+
+func (h groupHeap[V]) Less(i, j int) bool {
+	return cmp.Or(cmp.Compare(h[j].GetCount(), h[i].GetCount()), cmp.Compare(h[i].creationIndex, h[j].creationIndex)) < 0
+}
 
 func (h groupHeap[V]) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]

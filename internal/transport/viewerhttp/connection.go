@@ -63,6 +63,9 @@ type viewerConnection struct {
 	isActive atomic.Bool
 	account  account
 	path     pathState
+	// anonymousLength counts the overhead before SetOwner, without the first write.
+	anonymousLength atomic.Int64
+	hasWritten      atomic.Bool
 }
 
 // pathState holds the kernel's counters at the previous PathMeasurement.
@@ -94,7 +97,10 @@ func (c *viewerConnection) Write(data []byte) (int, error) {
 		c.handshake.hasReplied.Store(true)
 	}
 	if c.meter != nil {
-		c.meter.waitForOverhead(c, len(data))
+		if err := c.meter.waitForOverhead(c, len(data)); err != nil {
+			_ = c.Close() // Otherwise the alert that ends TLS would wait too.
+			return 0, err
+		}
 		// The first call covers a write that blocks, and the second a reconciliation that came before the kernel had the data.
 		c.meter.markActive(c)
 		defer c.meter.markActive(c)

@@ -13,9 +13,6 @@ const (
 	reconcileInterval = 50 * time.Millisecond
 	// maxChargeAge is how long a charge entitles its bytes to be written. It exceeds the delays of a busy scheduler.
 	maxChargeAge = 40 * time.Millisecond
-	// maxOverheadFraction of the capacity is for writes that follow no WaitToWrite: handshakes, headers and error responses.
-	// Any client can cause them, and without a limit their charges would silence the UDP viewers.
-	maxOverheadFraction = 0.25
 )
 
 // Meter keeps the viewers' connections within an egress budget (journal/tcp-egress.md). Bytes are charged before they are
@@ -25,6 +22,7 @@ type Meter struct {
 	options MeterOptions
 	// overheadPacer enforces maxOverheadFraction.
 	overheadPacer *pacing.Pacer
+	overheadLocks clientLocks
 
 	mutex sync.Mutex
 	// active holds the connections of the next reconciliation, which is scheduled if there are any.
@@ -77,15 +75,6 @@ func (m *Meter) WaitToWrite(request *http.Request, wireLength int, chargeTime ti
 func (m *Meter) chargePacer(byteCount int) time.Duration {
 	now := time.Since(m.options.Epoch)
 	return m.options.Pacer.Charge(now, byteCount) - now
-}
-
-// waitForOverhead delays a write of length bytes for the part of it that WaitToWrite has not covered.
-func (m *Meter) waitForOverhead(connection *viewerConnection, length int) {
-	if overheadLength := connection.account.consumeCredit(length); overheadLength > 0 {
-		m.overheadPacer.SetCapacity(maxOverheadFraction * m.options.Pacer.GetCapacity())
-		now := time.Since(m.options.Epoch)
-		time.Sleep(m.overheadPacer.Charge(now, overheadLength+packetHeaderLength) - now)
-	}
 }
 
 // markActive includes connection in the next reconciliation.

@@ -46,7 +46,7 @@ func TestBytesWithoutAChargeAreCharged(t *testing.T) {
 	const bodyLength = 1 << 20
 	meter := newTestMeter()
 	getChargedLength := trackCharges(meter)
-	address, client := startServer(t, Options{MaxConnectionCount: 1, Meter: meter}, func(writer http.ResponseWriter, _ *http.Request) {
+	address, client := startServer(t, Options{GetMaxConnectionCount: func() int { return 1 }, Meter: meter}, func(writer http.ResponseWriter, _ *http.Request) {
 		_, _ = writer.Write(make([]byte, bodyLength))
 	})
 	response := sendRequest(t, client, address)
@@ -59,7 +59,7 @@ func TestStalledViewerHoldsOneWriteWhichIsChargedWhenSent(t *testing.T) {
 	meter := newTestMeter()
 	getChargedLength, writeLength := trackCharges(meter), meter.GetMaxWriteLength()
 	connections, prepaidLengths := make(chan *viewerConnection, 1), make(chan int, 1)
-	address, client := startServer(t, Options{MaxConnectionCount: 1, Meter: meter}, func(writer http.ResponseWriter, request *http.Request) {
+	address, client := startServer(t, Options{GetMaxConnectionCount: func() int { return 1 }, Meter: meter}, func(writer http.ResponseWriter, request *http.Request) {
 		connection, prepaidLength := getConnection(request), 0
 		_ = http.NewResponseController(writer).Flush()
 		for {
@@ -103,7 +103,7 @@ func TestKernelTakesAWholeResponseWithinTheUnsentLimit(t *testing.T) {
 	}
 	meter := NewMeter(MeterOptions{Pacer: pacing.NewPacer(10e9), Epoch: time.Now(), RecordRetransmission: func(int) {}})
 	results := make(chan error, 1)
-	address, client := startServer(t, Options{MaxConnectionCount: 1, Meter: meter}, func(writer http.ResponseWriter, request *http.Request) {
+	address, client := startServer(t, Options{GetMaxConnectionCount: func() int { return 1 }, Meter: meter}, func(writer http.ResponseWriter, request *http.Request) {
 		meter.SetUnsentLimit(request, writeCount*tlsbatch.MaxLength)
 		var err error
 		for range writeCount {
@@ -118,7 +118,7 @@ func TestKernelTakesAWholeResponseWithinTheUnsentLimit(t *testing.T) {
 
 func TestBytesWithAnOldChargeWaitForTheBudget(t *testing.T) {
 	meter := newTestMeter()
-	address, client := startServer(t, Options{MaxConnectionCount: 1, Meter: meter}, func(_ http.ResponseWriter, request *http.Request) {
+	address, client := startServer(t, Options{GetMaxConnectionCount: func() int { return 1 }, Meter: meter}, func(_ http.ResponseWriter, request *http.Request) {
 		meter.chargePacer(10 * meter.GetMaxWriteLength())
 		sendTime := meter.options.Pacer.GetSendTime()
 		err := meter.WaitToWrite(request, 1, time.Now().Add(-2*maxChargeAge))
@@ -161,7 +161,7 @@ func TestOnlyBytesBeyondTheChargesAreOverhead(t *testing.T) {
 func TestErrorResponsesTakeOnlyAPartOfTheBudget(t *testing.T) {
 	const requestCount = 1000
 	meter := newTestMeter()
-	address, client := startServer(t, Options{MaxConnectionCount: 1, Meter: meter}, http.NotFound)
+	address, client := startServer(t, Options{GetMaxConnectionCount: func() int { return 1 }, Meter: meter}, http.NotFound)
 	connection := testutil.RequireValue(tls.Dial("tcp", address, client.Transport.(*http.Transport).TLSClientConfig))
 	defer connection.Close()
 	const request = "GET / HTTP/1.1\r\nHost: edge\r\n"

@@ -22,7 +22,7 @@ func (o *summingObserver) ObservePath(measurement PathMeasurement) {
 func TestObserverGetsEachAcknowledgedByteOnce(t *testing.T) {
 	const bodyLength = 200_000
 	meter, observer := newTestMeter(), &summingObserver{}
-	address, client := startServer(t, Options{MaxConnectionCount: 1, Meter: meter}, func(writer http.ResponseWriter, request *http.Request) {
+	address, client := startServer(t, Options{GetMaxConnectionCount: func() int { return 1 }, Meter: meter}, func(writer http.ResponseWriter, request *http.Request) {
 		meter.SetPathObserver(request, observer)
 		_, _ = writer.Write(make([]byte, bodyLength))
 	})

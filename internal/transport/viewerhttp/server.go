@@ -17,13 +17,14 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/transport/connlimit"
 	"github.com/bolero-sports/spillway/internal/transport/dualstack"
+	"github.com/bolero-sports/spillway/internal/transport/httplimit"
 	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
 )
 
 const (
 	// readTimeout covers a TLS handshake or a request with several retransmissions.
 	readTimeout = 10 * time.Second
-	// writeTimeout covers a blocking playlist reload. Segment responses set their own deadline.
+	// writeTimeout starts again when a handler returns, for the refusal of a blocking reload. Media responses set their own deadline.
 	writeTimeout = 30 * time.Second
 	// idleTimeout spans several playlist reloads.
 	idleTimeout = 15 * time.Second
@@ -41,8 +42,8 @@ const (
 // Options configures Serve.
 type Options struct {
 	TLSConfig *tls.Config
-	// MaxConnectionCount is the limit above which a new connection replaces one of the client with the most.
-	MaxConnectionCount int
+	// GetMaxConnectionCount returns the limit above which a new connection replaces one of the client with the most.
+	GetMaxConnectionCount func() int
 	// ReceivesJoins offers HTTP/2, so that a player's video and audio share one cold connection, and
 	// enables GetHandshakeDelay. HTTP/2 halves the throughput per core (journal/hls-throughput.md).
 	ReceivesJoins bool
@@ -94,11 +95,10 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 	// Without ML-KEM the server's flight is one packet instead of two. Clients that offer it send an X25519 share too.
 	tlsConfig.CurvePreferences = []tls.CurveID{tls.X25519, tls.CurveP256}
 	server := &http.Server{
-		Handler:        allowCrossOrigin(handler),
-		ReadTimeout:    readTimeout,
-		WriteTimeout:   writeTimeout,
-		IdleTimeout:    idleTimeout,
-		MaxHeaderBytes: maxHeaderLength,
+		Handler:      handler,
+		ReadTimeout:  readTimeout,
+		WriteTimeout: writeTimeout,
+		IdleTimeout:  idleTimeout,
 		// Failed handshakes are routine on a public port.
 		ErrorLog:    slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 		BaseContext: func(net.Listener) context.Context { return ctx },
@@ -107,8 +107,11 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 	if options.ReceivesJoins {
 		offerHTTP2(server, tlsConfig)
 	}
+	httplimit.LimitHeaderLength(server, maxHeaderLength)
+	httplimit.LimitFinalWrite(server, writeTimeout)
+	server.Handler = allowCrossOrigin(server.Handler)
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	listener = &viewerListener{Listener: connlimit.NewFairListener(listener, options.MaxConnectionCount), options: options, tuning: newTuningMetrics(options.Metrics)}
+	listener = &viewerListener{Listener: connlimit.NewFairListener(listener, options.GetMaxConnectionCount), options: options, tuning: newTuningMetrics(options.Metrics)}
 	if err := server.Serve(tlsbatch.NewFullRecordListener(listener, tlsConfig)); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve HTTPS viewers: %w", err)
 	}

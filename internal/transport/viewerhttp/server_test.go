@@ -54,7 +54,7 @@ func sendRequest(t *testing.T, client *http.Client, address string) *http.Respon
 func TestBatchedResponsesArriveIntactOnOneConnection(t *testing.T) {
 	expected := make([]byte, 3*tlsbatch.MaxLength+1)
 	rand.Read(expected)
-	address, client := startServer(t, Options{MaxConnectionCount: 1}, func(writer http.ResponseWriter, request *http.Request) {
+	address, client := startServer(t, Options{GetMaxConnectionCount: func() int { return 1 }}, func(writer http.ResponseWriter, request *http.Request) {
 		for chunk := range slices.Chunk(expected, tlsbatch.MaxLength) {
 			if err := tlsbatch.Write(writer, request, chunk); err != nil {
 				t.Error(err)
@@ -71,7 +71,7 @@ func TestBatchedResponsesArriveIntactOnOneConnection(t *testing.T) {
 }
 
 func TestRefusalIsReadableAcrossOriginsAndNotCached(t *testing.T) {
-	address, client := startServer(t, Options{MaxConnectionCount: 1}, func(writer http.ResponseWriter, _ *http.Request) {
+	address, client := startServer(t, Options{GetMaxConnectionCount: func() int { return 1 }}, func(writer http.ResponseWriter, _ *http.Request) {
 		WriteRefusal(writer, http.StatusTooManyRequests, 1100*time.Millisecond, "full")
 	})
 	response := sendRequest(t, client, address)
@@ -89,7 +89,7 @@ func TestViewerThatStopsReadingHoldsBoundedDataAndIsDisconnected(t *testing.T) {
 	// The bound covers the viewer's receive buffer and the server's unsent data.
 	const maxAcceptedLength = 32 << 20
 	acceptedLengths := make(chan int)
-	address, client := startServer(t, Options{MaxConnectionCount: 2}, func(writer http.ResponseWriter, request *http.Request) {
+	address, client := startServer(t, Options{GetMaxConnectionCount: func() int { return 2 }}, func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path != "/endless" {
 			return
 		}
@@ -116,7 +116,7 @@ func TestViewerThatStopsReadingHoldsBoundedDataAndIsDisconnected(t *testing.T) {
 }
 
 func TestIdleConnectionYieldsItsSlotAtTheLimit(t *testing.T) {
-	address, client := startServer(t, Options{MaxConnectionCount: 1}, func(http.ResponseWriter, *http.Request) {})
+	address, client := startServer(t, Options{GetMaxConnectionCount: func() int { return 1 }}, func(http.ResponseWriter, *http.Request) {})
 	occupant, err := net.Dial("tcp", address)
 	if err != nil {
 		t.Fatal(err)
@@ -134,7 +134,7 @@ func TestConnectionsUseBBR(t *testing.T) {
 	if allowed, _ := os.ReadFile("/proc/sys/net/ipv4/tcp_allowed_congestion_control"); !strings.Contains(string(allowed), "bbr") {
 		t.Skip("the kernel does not offer BBR")
 	}
-	address, client := startServer(t, Options{MaxConnectionCount: 1}, func(_ http.ResponseWriter, request *http.Request) {
+	address, client := startServer(t, Options{GetMaxConnectionCount: func() int { return 1 }}, func(_ http.ResponseWriter, request *http.Request) {
 		_ = getConnection(request).socket.Control(func(descriptor uintptr) {
 			if name, err := unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION); name != "bbr" {
 				t.Errorf("congestion control %q and error %v, expected bbr", name, err)

@@ -21,8 +21,8 @@ const (
 // limits keeps one sender, with its own or with forged addresses, from taking all connections or
 // handshakes. Unproven addresses get half of each. Beyond that, a browser first answers a QUIC Retry.
 type limits struct {
-	maxCount   int
-	handshakes *rate.Limiter
+	getMaxCount func() int
+	handshakes  *rate.Limiter
 
 	mutex sync.Mutex
 	count int
@@ -30,14 +30,14 @@ type limits struct {
 	provenCounts map[netip.Prefix]int
 }
 
-func newLimits(maxCount int) *limits {
-	return &limits{maxCount: maxCount, handshakes: rate.NewLimiter(maxHandshakeRate, maxHandshakeBurst), provenCounts: map[netip.Prefix]int{}}
+func newLimits(getMaxCount func() int) *limits {
+	return &limits{getMaxCount: getMaxCount, handshakes: rate.NewLimiter(maxHandshakeRate, maxHandshakeBurst), provenCounts: map[netip.Prefix]int{}}
 }
 
 func (l *limits) needsProof(now time.Time) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return 2*l.count >= l.maxCount || l.handshakes.TokensAt(now) < maxHandshakeBurst/2
+	return 2*l.count >= l.getMaxCount() || l.handshakes.TokensAt(now) < maxHandshakeBurst/2
 }
 
 // acquireConnection returns nil if the connection must be refused.
@@ -46,7 +46,7 @@ func (l *limits) acquireConnection(now time.Time, address netip.Addr, isProven b
 	prefix, _ := address.Prefix(min(address.BitLen(), 64)) // The length is valid.
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.count >= l.maxCount || isProven && l.provenCounts[prefix] >= max(1, min(l.maxCount/4, maxAddressCount)) || !l.handshakes.AllowN(now, 1) {
+	if l.count >= l.getMaxCount() || isProven && l.provenCounts[prefix] >= max(1, min(l.getMaxCount()/4, maxAddressCount)) || !l.handshakes.AllowN(now, 1) {
 		return nil
 	}
 	if l.count++; isProven {

@@ -8,7 +8,7 @@ import (
 
 func TestOneSenderLeavesConnectionsAndHandshakesToOthers(t *testing.T) {
 	for _, maxCount := range []int{40, 3000} {
-		l, now, sender := newLimits(maxCount), time.Now(), netip.MustParseAddr("2001:db8::1")
+		l, now, sender := newLimits(func() int { return maxCount }), time.Now(), netip.MustParseAddr("2001:db8::1")
 		var releases []func()
 		for range 2000 {
 			now, sender = now.Add(minHoldDuration/2000), sender.Next()

@@ -46,8 +46,8 @@ var errBusy = errors.New("the node accepts no more WebTransport connections")
 
 // Options configures Serve.
 type Options struct {
-	TLSConfig          *tls.Config
-	MaxConnectionCount int
+	TLSConfig             *tls.Config
+	GetMaxConnectionCount func() int
 	// IdleTimeout closes a connection on which the node has sent no datagram for this long.
 	IdleTimeout time.Duration
 	// HasRoom is asked before each handshake.
@@ -93,7 +93,7 @@ func (o *Options) configureConnection(client *quic.ClientInfo) (*quic.Config, er
 }
 
 func newTransport(socket *udp.Socket, options *Options) *quic.Transport {
-	limits := newLimits(options.MaxConnectionCount)
+	limits := newLimits(options.GetMaxConnectionCount)
 	return &quic.Transport{
 		Conn: newPacketSocket(socket), VerifySourceAddress: func(net.Addr) bool { return limits.needsProof(time.Now()) },
 		ConnContext: func(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {

@@ -47,7 +47,7 @@ func startEchoServer(t *testing.T, address netip.Addr, idleTimeout time.Duration
 	t.Cleanup(goroutines.Wait)
 	goroutines.Go(func() {
 		if err := webtransport.Serve(t.Context(), socket, webtransport.Options{
-			TLSConfig: certificateSource.TLS, MaxConnectionCount: 1, IdleTimeout: idleTimeout, HasRoom: func() bool { return hasRoom },
+			TLSConfig: certificateSource.TLS, GetMaxConnectionCount: func() int { return 1 }, IdleTimeout: idleTimeout, HasRoom: func() bool { return hasRoom },
 			ServeSession: func(session *webtransport.Session) {
 				server.sessions <- session
 				for buffer := make([]byte, wire.MaxDatagramSize); ; {
