@@ -73,7 +73,7 @@ func startPublisher(t *testing.T, directory string, maxSpoolSize units.Size, ref
 }
 
 func submitSegment(t *testing.T, p *Publisher, channel string) error {
-	submission := newSubmission(strings.Repeat("a", 10))
+	submission := newSubmission(strings.Repeat("a", 100_000))
 	submission.Channel = channel
 	_, err := p.Submit(t.Context(), submission)
 	return err
@@ -81,7 +81,7 @@ func submitSegment(t *testing.T, p *Publisher, channel string) error {
 
 func TestRefusedChannelHarmsNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p, origin := startPublisher(t, t.TempDir(), 200, "refused")
+		p, origin := startPublisher(t, t.TempDir(), 2_000_000, "refused")
 		for range 50 {
 			testutil.RequireSuccess(t, submitSegment(t, p, "refused"))
 			testutil.RequireSuccess(t, submitSegment(t, p, "match"))

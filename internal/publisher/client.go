@@ -8,7 +8,9 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -25,10 +27,11 @@ type originClient struct {
 	addresses  []string
 	httpClient *http.Client
 	logger     *slog.Logger
-	// preferredIndex selects the replica that answered last.
+	// preferredIndex selects the replica at which calls begin.
 	preferredIndex atomic.Int64
 	healthStates   []atomic.Uint32
 	healthChanged  wait.Signal
+	hedges         hedgeLimiter
 	failureLog     rate.Sometimes
 }
 
@@ -41,19 +44,38 @@ func newOriginClient(options Options) *originClient {
 }
 
 func (c *originClient) getChannelStatus(ctx context.Context, channel string) (upload.ChannelStatus, error) {
-	return callReplicas(ctx, c, func(ctx context.Context, address string) (status upload.ChannelStatus, err error) {
-		err = c.sendRequest(ctx, http.MethodGet, address, upload.ChannelsPath+channel, nil, &status)
-		return status, err
+	reply, err := c.getChannelReply(ctx, channel)
+	return reply.ChannelStatus, err
+}
+
+func (c *originClient) getChannelReply(ctx context.Context, channel string) (upload.ChannelReply, error) {
+	return callReplicas(ctx, c, func(ctx context.Context, address string) (reply upload.ChannelReply, err error) {
+		err = c.sendRequest(ctx, http.MethodGet, address, upload.ChannelsPath+channel, nil, &reply)
+		return reply, err
 	})
 }
 
-func (c *originClient) uploadEntries(ctx context.Context, entries []upload.Entry, segments [][]byte) (upload.Result, error) {
-	manifest, err := upload.EncodeManifest(entries)
-	if err != nil {
-		return upload.Result{}, err
+// encodeManifest returns the manifest of entries for an attempt that begins elapsed after their Source.Age was measured.
+func encodeManifest(entries []upload.Entry, elapsed time.Duration) ([]byte, error) {
+	entries = slices.Clone(entries)
+	for index := range entries {
+		entries[index].Source.Age += elapsed
 	}
-	body := append([][]byte{manifest}, segments...)
-	return callReplicas(ctx, c, func(ctx context.Context, address string) (upload.Result, error) {
+	return upload.EncodeManifest(entries)
+}
+
+func (c *originClient) uploadEntries(ctx context.Context, entries []upload.Entry, segments [][]byte) (upload.Result, error) {
+	startTime := time.Now()
+	var mediaDuration time.Duration
+	for index := range entries {
+		mediaDuration += entries[index].Duration
+	}
+	return callWithHedge(ctx, c, max(mediaDuration/2, minHedgeDelay), func(ctx context.Context, address string) (upload.Result, error) {
+		manifest, err := encodeManifest(entries, time.Since(startTime))
+		if err != nil {
+			return upload.Result{}, err
+		}
+		body := append([][]byte{manifest}, segments...)
 		var result upload.Result
 		if err := c.sendRequest(ctx, http.MethodPost, address, upload.EntriesPath, body, &result); err != nil {
 			return result, err

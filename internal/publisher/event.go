@@ -19,7 +19,8 @@ type EventType string
 const (
 	EventUpload       EventType = "upload"
 	EventAcknowledged EventType = "acknowledged"
-	// EventRefused means that the origin will never save the entry.
+	// EventRefused means that the origin will never save the entry. A standby discards entries without an
+	// upload. Their StartedAt is zero, and so is their Sequence unless they are synthetic.
 	EventRefused EventType = "refused"
 )
 

@@ -34,7 +34,8 @@ func callReplicas[T any](ctx context.Context, client *originClient, send func(co
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	attempts, results := make([]attemptState, len(client.addresses)), make(chan attemptResult[T], len(client.addresses))
-	firstIndex := int(client.preferredIndex.Load())
+	initialIndex := client.preferredIndex.Load()
+	firstIndex := int(initialIndex)
 	for {
 		healthChanged := client.healthChanged.Watch()
 		client.cancelFailedAttempts(attempts)
@@ -53,7 +54,8 @@ func callReplicas[T any](ctx context.Context, client *originClient, send func(co
 		select {
 		case result := <-results:
 			if result.err == nil {
-				client.preferredIndex.Store(int64(result.replicaIndex))
+				// A call that began before a hedge won does not undo its choice.
+				client.preferredIndex.CompareAndSwap(initialIndex, int64(result.replicaIndex))
 				return result.value, nil
 			}
 			attempt := &attempts[result.replicaIndex]

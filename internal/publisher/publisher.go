@@ -146,6 +146,7 @@ func (p *Publisher) RunSource(ctx context.Context, source func(context.Context) 
 
 // Submit returns once submission is synced in the spool. It follows the
 // channel's earlier submissions at the origin. The index identifies it in SubmitLate.
+// If the spool is full or fails, Submit returns an error, and a gap takes the place of submission.
 func (p *Publisher) Submit(ctx context.Context, submission *Submission) (index uint64, err error) {
 	stored, err := submission.newRecord(p.publisherID)
 	if err != nil {

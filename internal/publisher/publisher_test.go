@@ -25,13 +25,13 @@ import (
 )
 
 func TestSpoolLimitHoldsAcrossRestart(t *testing.T) {
-	options := Options{SpoolDirectory: t.TempDir(), MaxSpoolSize: 10, Logger: slog.New(slog.DiscardHandler)}
+	options := Options{SpoolDirectory: t.TempDir(), MaxSpoolSize: 100_000, Logger: slog.New(slog.DiscardHandler)}
 	for restartCount, expected := range []error{nil, nil, ErrSpoolFull} {
 		p, err := Open(options)
 		if err != nil {
 			t.Fatal(err)
 		}
-		index, err := p.Submit(t.Context(), newSubmission("four"))
+		index, err := p.Submit(t.Context(), newSubmission(strings.Repeat("four", 10_000)))
 		if !errors.Is(err, expected) || err == nil && index != uint64(restartCount+1) {
 			t.Errorf("start %d: expected the error %v, got index %d and %v", restartCount, expected, index, err)
 		}

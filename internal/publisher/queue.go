@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,9 @@ const (
 	maxBatchCount  = 16
 )
 
+// endReserveLength is the excess over the spool's limit in which streams can still end.
+const endReserveLength = 1 << 20
+
 var errQueueRemoved = errors.New("channel was removed from the spool")
 
 // channelQueue holds the records of one channel in upload order.
@@ -34,86 +38,165 @@ type channelQueue struct {
 	userCount   int
 	lastUseTime time.Time
 
-	// appendMutex orders appends, and guards the three fields below.
+	// appendMutex orders appends, and guards the fields of this group.
 	appendMutex           sync.Mutex
 	lastSerial, lastIndex uint64
 	hasAppended           bool
+	// lastRecord is the newest record that is not late.
+	lastRecord *record
+	// unspooledCount counts the gaps since the last record with a file.
+	unspooledCount uint64
+	// damagedCount counts lost records whose gaps need the tracks of the next submission.
+	damagedCount uint64
 
 	// numbering belongs to uploadRecords. It is zero until the end of the origin's timeline is known.
 	numbering numbering
+	// refusal and progress also belong to uploadRecords. refusal is the outcome of the last upload until pollChannel permits another.
+	refusal  upload.Outcome
+	progress channelProgress
 	// refusalDelay also belongs to uploadRecords. It is 0 unless the origin has no room for the channel.
 	refusalDelay time.Duration
 	// known is the latest end of the channel that the origin has reported to this spool. The Publisher's mutex guards it.
 	known upload.ChannelStatus
 	// isAheadOfOrigin tells the synthetic source that records were discarded because the origin lacks their predecessors.
 	isAheadOfOrigin atomic.Bool
+	// pinnedProgress tells it where the channel ended when a record was discarded because its number was taken.
+	pinnedProgress atomic.Pointer[channelProgress]
 }
 
 func (p *Publisher) loadChannel(name string) error {
-	records, err := p.spool.loadRecords(name, p.reportDamage)
+	records, damagedSerials, err := p.spool.loadRecords(name, p.reportDamage)
 	if err != nil {
 		return err
 	}
 	if len(records) == 0 {
-		return p.spool.removeChannel(name)
+		if err := p.spool.removeChannel(name); isAbsentOrDamaged(err) {
+			p.reportDamage(err)
+		} else if err != nil || len(damagedSerials) == 0 {
+			return err
+		}
 	}
 	queue, err := p.acquireChannel(name)
 	if err != nil {
 		return err
 	}
 	defer p.releaseChannel(queue)
+	if len(records) == 0 {
+		queue.damagedCount = uint64(len(damagedSerials))
+		return nil
+	}
+	if err := readHeader(p.spool.getNumberingPath(name), &queue.numbering); err != nil && !isAbsentOrDamaged(err) {
+		return err
+	}
+	records, damagedSerials = fillLostRecords(records, damagedSerials, queue.getSavedIndex())
 	for _, stored := range records {
+		p.spoolLength += stored.fileLength
 		queue.enqueueRecord(stored)
 	}
-	if err := readHeader(p.spool.getNumberingPath(name), &queue.numbering); !isAbsentOrDamaged(err) {
-		return err
+	for _, serial := range damagedSerials {
+		queue.lastSerial = max(queue.lastSerial, serial)
+		queue.removeFile(serial)
 	}
 	return nil
 }
 
+// getSavedIndex returns the highest index whose sequence number is known to be saved, or 0.
+func (q *channelQueue) getSavedIndex() uint64 {
+	nextSequence := q.getKnownStatus().LastSequence + 1
+	if q.numbering == (numbering{}) || nextSequence < q.numbering.FirstSequence {
+		return 0
+	}
+	return q.numbering.FirstIndex + nextSequence - q.numbering.FirstSequence - 1
+}
+
 // appendRecord syncs a record. It assigns the next index unless the record is late or pinned.
+// If it cannot sync a record with such an index, it queues a gap instead.
 func (q *channelQueue) appendRecord(stored *record, segments [][]byte) error {
 	q.appendMutex.Lock()
 	defer q.appendMutex.Unlock()
-	if err := q.checkFreeSpace(stored.getLength()); err != nil {
-		return err
+	if stored.Entry.IsLate || stored.IsPinned {
+		stored.SourceTime = stored.SubmitTime
+		if stored.Entry.IsLate {
+			stored.LastIndex = q.lastIndex
+		}
+		return q.writeRecord(stored, segments)
 	}
-	if stored.Entry.IsLate {
-		stored.LastIndex = q.lastIndex
-	} else if !stored.IsPinned {
-		stored.Index = q.lastIndex + 1
-		// The source has restarted with this process.
-		stored.Entry.Discontinuity = stored.Entry.Discontinuity || !q.hasAppended
+	if stored.Entry.IsEnd && q.lastRecord != nil && q.lastRecord.Entry.IsEnd {
+		return nil
 	}
-	if !q.hasAppended {
-		if err := disk.CreateDirectory(q.spool.GetPath(channelsName, q.name)); err != nil {
-			return fmt.Errorf("spool channel %s: %w", q.name, err)
+	stored.Index, stored.SourceTime = q.lastIndex+q.damagedCount+1, computeSourceTime(q.lastRecord, stored)
+	// The source has restarted with this process.
+	stored.Entry.Discontinuity = stored.Entry.Discontinuity || !q.hasAppended
+	for _, gap := range listGapsBefore(nil, stored, q.damagedCount) {
+		q.enqueueUnspooled(gap)
+	}
+	q.damagedCount = 0
+	err := q.writeRecord(stored, segments)
+	if err != nil {
+		q.enqueueUnspooled(stored)
+		if stored.Entry.IsEnd {
+			q.options.Logger.Warn("the end of the stream waits in memory", "channel", q.name, "error", err)
+			return nil
 		}
 	}
-	stored.serial = q.lastSerial + 1
-	if err := q.spool.writeFrames(q.spool.getRecordPath(q.name, stored.serial), stored, segments...); err != nil {
+	return err
+}
+
+// writeRecord syncs and queues a record. The caller holds appendMutex.
+func (q *channelQueue) writeRecord(stored *record, segments [][]byte) error {
+	stored.UnspooledCount = q.unspooledCount
+	parts, err := encodeFrames(stored, segments...)
+	if err != nil {
+		return err
+	}
+	stored.fileLength = 0
+	for _, part := range parts {
+		stored.fileLength += int64(len(part))
+	}
+	if err := q.reserveSpace(stored); err != nil {
+		return err
+	}
+	if !q.hasAppended {
+		err = disk.CreateDirectory(q.spool.GetPath(channelsName, q.name))
+	}
+	// A failed write may leave a file, which the record's gap or its next attempt removes or replaces.
+	if stored.serial = q.lastSerial + 1; err == nil {
+		err = q.spool.WriteFile(q.spool.getRecordPath(q.name, stored.serial), parts...)
+	}
+	if err != nil {
+		q.releaseSpace(stored)
 		return fmt.Errorf("spool channel %s: %w", q.name, err)
 	}
-	q.hasAppended = true
+	q.hasAppended, q.unspooledCount = true, 0
 	q.enqueueRecord(stored)
 	return nil
 }
 
-func (q *channelQueue) checkFreeSpace(length int64) error {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.spoolLength+length > int64(q.options.MaxSpoolSize) {
-		return fmt.Errorf("%w: %d bytes wait for the origin, and the limit is %s", ErrSpoolFull, q.spoolLength, q.options.MaxSpoolSize)
+func (p *Publisher) reserveSpace(stored *record) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if excess := p.spoolLength + stored.fileLength - int64(p.options.MaxSpoolSize); excess > endReserveLength || excess > 0 && !stored.Entry.IsEnd {
+		return fmt.Errorf("%w: %d bytes wait for the origin, and the limit is %s", ErrSpoolFull, p.spoolLength, p.options.MaxSpoolSize)
 	}
+	p.spoolLength += stored.fileLength
 	return nil
 }
 
+func (p *Publisher) releaseSpace(stored *record) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.spoolLength -= stored.fileLength
+	p.changed.Notify()
+}
+
 func (q *channelQueue) enqueueRecord(stored *record) {
-	q.lastSerial, q.lastIndex = stored.serial, max(q.lastIndex, stored.Index, stored.LastIndex)
+	q.lastSerial, q.lastIndex = max(q.lastSerial, stored.serial), max(q.lastIndex, stored.Index, stored.LastIndex)
+	if !stored.Entry.IsLate {
+		q.lastRecord = stored
+	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.records = append(q.records, stored)
-	q.spoolLength += stored.getLength()
 	q.recordCount++
 	select {
 	case q.wakeup <- struct{}{}:
@@ -151,18 +234,28 @@ func (q *channelQueue) getBatch() (batch []*record, length int64) {
 	return batch, length
 }
 
+func (q *channelQueue) listRecords() []*record {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return slices.Clone(q.records)
+}
+
+func (q *channelQueue) removeFile(serial uint64) {
+	if err := os.RemoveAll(q.spool.getRecordPath(q.name, serial)); err != nil {
+		q.options.Logger.Warn("spool file was not removed", "error", err)
+	}
+}
+
 // removeOldest deletes the oldest record. A file that remains or returns is uploaded again by the next process, which is harmless.
 func (q *channelQueue) removeOldest() {
 	q.mutex.Lock()
 	oldest := q.records[0]
 	q.mutex.Unlock()
-	if err := os.RemoveAll(q.spool.getRecordPath(q.name, oldest.serial)); err != nil {
-		q.options.Logger.Warn("spool file was not removed", "error", err)
-	}
+	q.removeFile(oldest.serial)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.records[0], q.records = nil, q.records[1:]
-	q.spoolLength -= oldest.getLength()
+	q.spoolLength -= oldest.fileLength
 	q.recordCount--
 	q.changed.Notify()
 }

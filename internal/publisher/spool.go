@@ -28,6 +28,8 @@ const (
 	channelsName  = "channels"
 	numberingName = "numbering"
 	knownName     = "known"
+	// damagedPrefix begins the name of a channel's directory that could not be deleted.
+	damagedPrefix = "damaged-"
 	// maxHeaderLength exceeds the JSON of any valid record.
 	maxHeaderLength = upload.MaxEncodedEntryLength
 	// diskRetryInterval limits the warnings about a full or failing disk.
@@ -47,12 +49,25 @@ type record struct {
 	// IsPinned makes Index the sequence number, for segments whose bytes depend on it.
 	IsPinned bool         `json:"pinned,omitempty"`
 	Entry    upload.Entry `json:"entry"`
+	// SubmitTime is when the source had the segments. SourceTime is the result of computeSourceTime.
+	SubmitTime time.Time `json:"submit_time,omitzero"`
+	SourceTime time.Time `json:"source_time,omitzero"`
+	// UnspooledCount counts the gaps without a file that directly precede the record.
+	UnspooledCount uint64 `json:"unspooled_count,omitempty"`
 
-	serial uint64
+	// serial is 0 for a gap without a file.
+	serial     uint64
+	fileLength int64
 	// uploadStart is the time of the EventUpload for Entry.Sequence, or zero before it.
 	uploadStart time.Time
-	// busySequence is the origin's last sequence number when it first refused the record with ChannelBusy, or 0.
-	busySequence uint64
+}
+
+// getPreviousIndex returns the channel's highest Index when the record was submitted.
+func (r *record) getPreviousIndex() uint64 {
+	if r.Entry.IsLate {
+		return r.LastIndex
+	}
+	return r.Index - 1
 }
 
 func (r *record) getLength() (length int64) {
@@ -94,15 +109,24 @@ func retryDiskErrors(ctx context.Context, logger *slog.Logger, operation func() 
 // spool performs the file operations of a Publisher.
 type spool struct{ *disk.Directory }
 
-// writeFrames durably replaces path with a frame that holds header as JSON, and a frame per segment.
-func (s spool) writeFrames(path string, header any, segments ...[]byte) error {
+// encodeFrames returns the parts of a frame that holds header as JSON, and of a frame per segment.
+func encodeFrames(header any, segments ...[]byte) ([][]byte, error) {
 	document, err := json.Marshal(header)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	parts := [][]byte{disk.AppendFrame(nil, document)}
 	for _, segment := range segments {
 		parts = append(parts, disk.NewFrameHeader(segment), segment)
+	}
+	return parts, nil
+}
+
+// writeFrames durably replaces path with the result of encodeFrames.
+func (s spool) writeFrames(path string, header any, segments ...[]byte) error {
+	parts, err := encodeFrames(header, segments...)
+	if err != nil {
+		return err
 	}
 	return s.WriteFile(path, parts...)
 }
@@ -121,11 +145,14 @@ func readHeader(path string, header any) error {
 	if !isIntact {
 		return fmt.Errorf("%s: %w", path, errDamaged)
 	}
-	return json.Unmarshal(document, header)
+	if err := json.Unmarshal(document, header); err != nil {
+		return fmt.Errorf("%s: %w: %w", path, errDamaged, err)
+	}
+	return nil
 }
 
 func isAbsentOrDamaged(err error) bool {
-	return errors.Is(err, os.ErrNotExist) || errors.Is(err, errDamaged) || errors.Is(err, syscall.EIO)
+	return errors.Is(err, errDamaged) || disk.IsDamaged(err)
 }
 
 // loadPublisherID returns the ID that lets a restarted publisher continue its channels at once.
@@ -148,7 +175,13 @@ func (s spool) loadPublisherID() (uint64, error) {
 
 // removeChannel deletes the directory of a channel without records. Its indexes start again, so its numbering must not outlive them.
 func (s spool) removeChannel(channel string) error {
-	return errors.Join(os.RemoveAll(s.GetPath(channelsName, channel)), disk.SyncDirectory(s.GetPath(channelsName)))
+	path := s.GetPath(channelsName, channel)
+	err := os.RemoveAll(path)
+	// A file with a corrupt inode cannot be deleted, but its directory can be renamed.
+	if disk.IsDamaged(err) {
+		err = os.Rename(path, s.GetPath(fmt.Sprint(damagedPrefix, rand.Uint64())))
+	}
+	return errors.Join(err, disk.SyncDirectory(s.GetPath(channelsName)))
 }
 
 func (s spool) getNumberingPath(channel string) string {
@@ -159,35 +192,62 @@ func (s spool) getRecordPath(channel string, serial uint64) string {
 	return s.GetPath(channelsName, channel, fmt.Sprintf("%020d", serial))
 }
 
-// loadRecords returns a channel's records in the order of submission. It removes and reports those with a damaged header.
-func (s spool) loadRecords(channel string, reportDamage func(error)) ([]*record, error) {
+// loadRecords returns a channel's intact records, and the serial numbers of those with a damaged header, in the order of submission.
+func (s spool) loadRecords(channel string, reportDamage func(error)) (records []*record, damagedSerials []uint64, err error) {
 	files, err := os.ReadDir(s.GetPath(channelsName, channel))
-	if err != nil {
-		return nil, err
+	if isAbsentOrDamaged(err) {
+		reportDamage(err)
+	} else if err != nil {
+		return nil, nil, err
 	}
-	var records []*record
 	for _, file := range files {
 		serial, err := strconv.ParseUint(file.Name(), 10, 64)
 		if err != nil {
 			continue
 		}
-		loaded, path := &record{serial: serial}, s.getRecordPath(channel, serial)
-		if err = readHeader(path, loaded); err == nil {
-			records = append(records, loaded)
-		} else if isAbsentOrDamaged(err) {
+		switch loaded, err := s.loadRecord(channel, serial, reportDamage); {
+		case isAbsentOrDamaged(err):
 			reportDamage(err)
-			err = os.Remove(path)
-		}
-		if err != nil {
-			return nil, err
+			damagedSerials = append(damagedSerials, serial)
+		case err != nil:
+			return nil, nil, err
+		default:
+			records = append(records, loaded)
 		}
 	}
-	return records, nil
+	return records, damagedSerials, nil
+}
+
+// loadRecord returns a record that the origin accepts as valid. An earlier version may have spooled one that it refuses.
+func (s spool) loadRecord(channel string, serial uint64, reportDamage func(error)) (*record, error) {
+	path := s.getRecordPath(channel, serial)
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	// The records of earlier versions have no times.
+	loaded := &record{SubmitTime: info.ModTime(), SourceTime: info.ModTime().Add(time.Duration(serial)), serial: serial, fileLength: info.Size()}
+	if err := readHeader(path, loaded); err != nil {
+		return nil, err
+	}
+	// The clock may have been set back.
+	loaded.SubmitTime, loaded.SourceTime = selectEarliest(loaded.SubmitTime, time.Now()), selectEarliest(loaded.SourceTime, time.Now())
+	if err := repairEntry(&loaded.Entry); err != nil {
+		err = fmt.Errorf("%s: %w: %w", path, errDamaged, err)
+		if convertToGap(&loaded.Entry); repairEntry(&loaded.Entry) != nil {
+			return nil, err
+		}
+		reportDamage(err)
+	}
+	return loaded, nil
 }
 
 // readSegments returns the entry of a record and its segments in upload order. A damaged segment becomes a gap.
 func (s spool) readSegments(stored *record, reportDamage func(error)) (upload.Entry, [][]byte, error) {
 	path := s.getRecordPath(stored.Entry.Channel, stored.serial)
+	if stored.getLength() == 0 {
+		return stored.Entry, nil, nil
+	}
 	data, err := os.ReadFile(path)
 	if err != nil && !isAbsentOrDamaged(err) {
 		return upload.Entry{}, nil, err

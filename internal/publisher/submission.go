@@ -47,10 +47,10 @@ func (s *Submission) newRecord(publisherID uint64) (*record, error) {
 			rendition.Length, rendition.Digest = len(segment), media.ComputeDigest(segment)
 		}
 	}
-	if err := entry.Validate(); err != nil {
+	if err := repairEntry(&entry); err != nil {
 		return nil, fmt.Errorf("invalid submission: %w", err)
 	}
-	return &record{Version: spoolVersion, Entry: entry}, nil
+	return &record{Version: spoolVersion, Entry: entry, SubmitTime: time.Now().Add(-entry.HoldDuration)}, nil
 }
 
 func markGap(rendition *media.Rendition) {

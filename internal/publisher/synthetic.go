@@ -2,6 +2,7 @@ package publisher
 
 import (
 	"context"
+	"errors"
 	"math"
 	"time"
 
@@ -33,11 +34,11 @@ type planRun struct {
 // If start is zero, computeStartOffset chooses one for each channel.
 func RunPlan(ctx context.Context, p *Publisher, plan *synthetic.Plan, start time.Time) error {
 	callTime := time.Now()
-	return runSchedules(ctx, p, plan, func(schedule *synthetic.Schedule, next uint64) (uint64, time.Time) {
+	return runSchedules(ctx, p, plan, func(schedule *synthetic.Schedule, next uint64) sequenceRange {
 		if start.IsZero() {
-			return math.MaxUint64, time.Now().Add(computeStartOffset(schedule, next, time.Since(callTime)))
+			return sequenceRange{first: next, last: math.MaxUint64, start: time.Now().Add(computeStartOffset(schedule, next, time.Since(callTime)))}
 		}
-		return math.MaxUint64, start
+		return sequenceRange{first: next, last: math.MaxUint64, start: start, isStartFixed: true}
 	})
 }
 
@@ -54,13 +55,29 @@ func computeStartOffset(schedule *synthetic.Schedule, next uint64, waitedDuratio
 
 // SaveHistory returns once the origin has the history of every channel of plan.
 func SaveHistory(ctx context.Context, p *Publisher, plan *synthetic.Plan) error {
-	return runSchedules(ctx, p, plan, func(schedule *synthetic.Schedule, _ uint64) (uint64, time.Time) {
-		return schedule.GetHistoryCount(), time.Now()
+	return runSchedules(ctx, p, plan, func(schedule *synthetic.Schedule, next uint64) sequenceRange {
+		return sequenceRange{first: next, last: schedule.GetHistoryCount(), start: time.Now(), isStartFixed: true}
 	})
 }
 
-// rangeFunc returns the last sequence number to submit and the end of the history, given the first number that is not saved.
-type rangeFunc func(schedule *synthetic.Schedule, next uint64) (last uint64, start time.Time)
+// sequenceRange holds the sequence numbers that a channel has yet to submit.
+type sequenceRange struct {
+	first, last uint64
+	// start is the end of the history.
+	start        time.Time
+	isStartFixed bool
+}
+
+// skipSaved continues the range after saved. Unless start is fixed, the next segment is due within one duration of that poll.
+func (r *sequenceRange) skipSaved(schedule *synthetic.Schedule, saved *channelProgress) {
+	r.first = saved.lastSequence + 1
+	if !r.isStartFixed {
+		r.start = selectEarliest(r.start, saved.pollTime.Add(schedule.SegmentDuration-schedule.GetDueOffset(r.first)))
+	}
+}
+
+// rangeFunc returns the range that begins at next, the first number that is not saved.
+type rangeFunc func(schedule *synthetic.Schedule, next uint64) sequenceRange
 
 func runSchedules(ctx context.Context, p *Publisher, plan *synthetic.Plan, getRange rangeFunc) error {
 	if err := p.Flush(ctx); err != nil {
@@ -88,8 +105,7 @@ func (r planRun) runSchedule(ctx context.Context, schedule *synthetic.Schedule, 
 		if err != nil {
 			return err
 		}
-		last, start := getRange(schedule, status.LastSequence+1)
-		if err := r.submitRange(ctx, queue, schedule, status.LastSequence+1, last, start); err != nil {
+		if err := r.submitRange(ctx, queue, schedule, getRange(schedule, status.LastSequence+1)); err != nil {
 			return err
 		}
 		if err := r.changed.WaitUntil(ctx, &r.mutex, func() bool { return len(queue.records) == 0 }); err != nil || !queue.isAheadOfOrigin.Load() {
@@ -98,23 +114,29 @@ func (r planRun) runSchedule(ctx context.Context, schedule *synthetic.Schedule, 
 	}
 }
 
-func (r planRun) submitRange(ctx context.Context, queue *channelQueue, schedule *synthetic.Schedule, first, last uint64, start time.Time) error {
+func (r planRun) submitRange(ctx context.Context, queue *channelQueue, schedule *synthetic.Schedule, pending sequenceRange) error {
 	maxBacklog := min(maxSyntheticBacklog, int64(r.options.MaxSpoolSize)/2)
 	// An empty queue always accepts a record, so that one channel's history does not delay the others.
 	hasFreeSpace := func() bool {
 		return len(queue.records) == 0 || r.spoolLength < maxBacklog && len(queue.records) < 2*maxBatchCount
 	}
-	for sequence := first; sequence <= last && !queue.isAheadOfOrigin.Load(); sequence++ {
-		dueTime := start.Add(schedule.GetDueOffset(sequence))
+	for pending.first <= pending.last && !queue.isAheadOfOrigin.Load() {
+		dueTime := pending.start.Add(schedule.GetDueOffset(pending.first))
 		if err := wait.SleepUntil(ctx, dueTime); err != nil {
 			return err
 		}
 		if err := r.changed.WaitUntil(ctx, &r.mutex, hasFreeSpace); err != nil {
 			return err
 		}
-		if err := r.submitSequence(ctx, &schedule.Stream, sequence, dueTime); err != nil {
+		// Another publisher is ahead, or the origin has begun the channel above the numbers of freed names.
+		if saved := queue.pinnedProgress.Swap(nil); saved != nil && saved.lastSequence >= pending.first {
+			pending.skipSaved(schedule, saved)
+			continue
+		}
+		if err := r.submitSequence(ctx, &schedule.Stream, pending.first, dueTime); err != nil {
 			return err
 		}
+		pending.first++
 	}
 	return nil
 }
@@ -148,5 +170,16 @@ func (r planRun) submitSequence(ctx context.Context, stream *synthetic.Stream, s
 		return err
 	}
 	stored.Index, stored.IsPinned = sequence, true
-	return retryDiskErrors(ctx, r.options.Logger, func() error { return r.addRecord(ctx, stored, submission.Segments) })
+	for {
+		changed := r.changed.Watch()
+		err := retryDiskErrors(ctx, r.options.Logger, func() error { return r.addRecord(ctx, stored, submission.Segments) })
+		if !errors.Is(err, ErrSpoolFull) || stored.fileLength > int64(r.options.MaxSpoolSize) {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }

@@ -1,7 +1,6 @@
 package publisher
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,12 +11,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
-const (
-	// standbyInterval is the period at which a publisher retries a channel that another one is extending.
-	standbyInterval = 500 * time.Millisecond
-	// maxRefusalDelay bounds the backoff of a channel for which the origin has no room.
-	maxRefusalDelay = 30 * time.Second
-)
+// maxRefusalDelay bounds the backoff of a channel for which the origin has no room.
+const maxRefusalDelay = 30 * time.Second
 
 // uploadRecords uploads the channel's records in order, one batch at a time.
 func (q *channelQueue) uploadRecords(ctx context.Context) error {
@@ -36,16 +31,14 @@ func (q *channelQueue) uploadRecords(ctx context.Context) error {
 }
 
 func (q *channelQueue) uploadBatch(ctx context.Context, batch []*record, length int64) error {
-	if oldest := batch[0]; !oldest.IsPinned && !q.numbering.hasIndex(oldest.Index) {
-		if oldest.Entry.IsLate {
-			q.discardRecord(oldest, "the entry that the late segment belongs to was not saved")
-			return nil
-		}
-		status, err := q.fetchChannelStatus(ctx)
-		if err != nil {
-			return err
-		}
-		q.renumberRecords(oldest, status.LastSequence)
+	oldest := batch[0]
+	isNumbered := oldest.IsPinned || q.numbering.hasIndex(oldest.Index)
+	if !isNumbered && oldest.Entry.IsLate {
+		q.discardRecord(oldest, "the entry that the late segment belongs to was not saved")
+		return nil
+	}
+	if !isNumbered || q.refusal != "" {
+		return q.pollChannel(ctx)
 	}
 	entries, result, err := q.sendBatch(ctx, batch, length)
 	if err != nil {
@@ -84,11 +77,15 @@ func (q *channelQueue) sendBatch(ctx context.Context, batch []*record, length in
 		if err != nil {
 			return nil, upload.Result{}, err
 		}
+		entry.Discontinuity = entry.Discontinuity || !stored.IsPinned && stored.Index == q.numbering.FirstIndex
 		entries, segments = append(entries, entry), append(segments, entrySegments...)
 		if stored.uploadStart.IsZero() {
 			stored.uploadStart = time.Now()
 			q.reportEvent(EventUpload, stored, &entry, "")
 		}
+	}
+	for index, stored := range batch {
+		entries[index].Source = upload.Source{UnixNanos: stored.SourceTime.UnixNano(), Age: time.Since(stored.SourceTime)}
 	}
 	entries[0].Known = q.getKnownStatus()
 	result, err := q.origin.uploadEntries(ctx, entries, segments)
@@ -99,21 +96,25 @@ func (q *channelQueue) assignSequence(stored *record) {
 	sequence := stored.Index
 	if !stored.IsPinned {
 		sequence = q.numbering.FirstSequence + stored.Index - q.numbering.FirstIndex
-		stored.Entry.Discontinuity = stored.Entry.Discontinuity || stored.Index == q.numbering.FirstIndex
 	}
 	if sequence != stored.Entry.Sequence {
 		stored.Entry.Sequence, stored.uploadStart = sequence, time.Time{}
 	}
 }
 
-// renumberRecords makes oldest the successor of the origin's last sequence number.
-func (q *channelQueue) renumberRecords(oldest *record, lastSequence uint64) {
-	q.numbering = numbering{FirstIndex: oldest.Index, FirstSequence: lastSequence + 1}
+func (q *channelQueue) storeNumbering(next numbering) {
+	q.numbering = next
 	path := q.spool.getNumberingPath(q.name)
-	// Waiting could last forever, because the uploads are what frees a full disk.
+	// Waiting could last forever, because the uploads are what frees a full disk. After a restart, selectNumbering recovers the numbers.
 	if err := q.spool.writeFrames(path, q.numbering); err != nil {
-		q.options.Logger.Warn("numbering was not spooled; a restart may save the upload in progress twice",
-			"channel", q.name, "error", errors.Join(err, os.RemoveAll(path)))
+		q.options.Logger.Warn("numbering was not spooled", "channel", q.name, "error", errors.Join(err, os.RemoveAll(path)))
+	}
+}
+
+// clearNumbering keeps a later process from uploading under refused numbers, which the channel may reach by then.
+func (q *channelQueue) clearNumbering() {
+	if q.numbering != (numbering{}) {
+		q.storeNumbering(numbering{})
 	}
 }
 
@@ -123,17 +124,18 @@ func (q *channelQueue) handleRefusal(ctx context.Context, unsaved []*record, res
 	switch {
 	case result.Outcome == upload.TooManyChannels:
 		return q.waitForRoom(ctx)
-	case oldest.Entry.IsLate, oldest.IsPinned && oldest.Index <= result.LastSequence:
-		q.discardRecord(oldest, "the sequence number holds other segments, or has expired")
-	case result.Outcome == upload.ChannelBusy:
-		return q.waitAsStandby(ctx, unsaved, result.LastSequence)
-	case oldest.IsPinned:
+	case oldest.Entry.IsLate:
+		q.discardRecord(oldest, reasonNumberTaken)
+	case oldest.IsPinned && oldest.Index > result.LastSequence && result.Outcome != upload.ChannelBusy:
 		q.isAheadOfOrigin.Store(true)
 		for _, stored := range unsaved {
 			q.discardRecord(stored, fmt.Sprint("the origin's timeline ends at sequence ", result.LastSequence))
 		}
 	default:
-		q.renumberRecords(oldest, result.LastSequence)
+		q.refusal = result.Outcome
+		if result.Outcome == upload.ChannelBusy {
+			return wait.Sleep(ctx, standbyInterval)
+		}
 	}
 	return nil
 }
@@ -167,20 +169,13 @@ func (q *channelQueue) findExcessRecord() *record {
 	return q.records[0]
 }
 
-// waitAsStandby keeps each record until the other publisher saves a later entry,
-// which shows that it is alive. If it is not, the records continue the channel when its lease ends.
-func (q *channelQueue) waitAsStandby(ctx context.Context, unsaved []*record, lastSequence uint64) error {
-	for _, stored := range unsaved {
-		stored.busySequence = cmp.Or(stored.busySequence, lastSequence)
-		if stored.busySequence < lastSequence && !stored.IsPinned {
-			q.discardRecord(stored, "another publisher is extending the channel")
-		}
-	}
-	return wait.Sleep(ctx, standbyInterval)
-}
-
 // discardRecord removes oldest, which is the first record of the queue.
 func (q *channelQueue) discardRecord(oldest *record, reason string) {
+	if oldest.IsPinned {
+		oldest.Entry.Sequence = oldest.Index
+	} else if oldest.uploadStart.IsZero() {
+		oldest.Entry.Sequence = 0
+	}
 	q.options.Logger.Warn("entry was not saved", "channel", q.name, "sequence", oldest.Entry.Sequence, "reason", reason)
 	q.reportEvent(EventRefused, oldest, &oldest.Entry, reason)
 	q.removeOldest()

@@ -35,6 +35,6 @@ func (s *State) GetLease(name string, now time.Time) *upload.Lease {
 	}
 	return &upload.Lease{
 		PublisherID: channel.PublisherID, Remaining: max(0, channel.LeaseEnd-s.Clock), HasEnded: last.IsEnd,
-		SourceUnixNanos: last.Source.UnixNanos, SourceAge: last.Source.Age + now.Sub(time.Unix(0, last.SavedUnixNanos)),
+		SourceUnixNanos: last.Source.UnixNanos, SourceAge: last.Source.Age, SaveAge: now.Sub(time.Unix(0, last.SavedUnixNanos)),
 	}
 }

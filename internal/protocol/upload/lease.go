@@ -18,8 +18,9 @@ type Lease struct {
 	Remaining time.Duration `json:"remaining"`
 	// SourceUnixNanos is the entry's Source.UnixNanos, or 0 if it had none.
 	SourceUnixNanos int64 `json:"source_unix_nanos,string"`
-	// SourceAge is the entry's Source.Age plus the time since its save, by the replicas' clocks.
+	// SourceAge is the entry's Source.Age when it was proposed, and SaveAge is the time since then by the replicas' clocks.
 	SourceAge time.Duration `json:"source_age"`
+	SaveAge   time.Duration `json:"save_age"`
 	// HasEnded is true if the entry ends a stream.
 	HasEnded bool `json:"ended,omitempty"`
 }

@@ -1,0 +1,47 @@
+package publisher
+
+import (
+	"testing"
+	"time"
+)
+
+func TestUploadsLeaveASlowReplica(t *testing.T) {
+	for _, delay := range []time.Duration{1500 * time.Millisecond, time.Minute} {
+		runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+			origin.runLocked(func() { a.link.replicaDelays = map[string]time.Duration{"a": delay, "b": 50 * time.Millisecond} })
+			a.startPlan(1, 0, "x", "y", "z")
+			origin.requireSavesWithin(1300*time.Millisecond, 3, 3)
+			origin.requireSavesWithin(800*time.Millisecond, 3, 3)
+		})
+	}
+}
+
+func TestHedgeWinsIfItCompletesTheFirstAttempt(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+		origin.runLocked(func() {
+			a.link.replicaDelays = map[string]time.Duration{"a": 1100 * time.Millisecond, "b": 110 * time.Millisecond}
+		})
+		a.startPlan(1, 0, "match")
+		origin.requireSavesWithin(2200*time.Millisecond, 2, 2)
+	})
+}
+
+func TestHedgesLeaveANarrowUplinkInRealTime(t *testing.T) {
+	const segmentCount = 100
+	for _, uploadDuration := range []time.Duration{1200 * time.Millisecond, 1700 * time.Millisecond} {
+		runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+			origin.runLocked(func() { a.link.byteDuration = uploadDuration / paddedLength })
+			a.submitLabels(append(listSegmentLabels("a", 0, segmentCount), "end")...)
+			origin.requireWholeStream(segmentCount)
+			a.stop()
+			for _, entry := range origin.saved {
+				if delay := entry.SavedAt.Sub(origin.startTime) - entry.Start; delay > 2*uploadDuration {
+					t.Errorf("with uploads of %s, entry %d was saved after %s", uploadDuration, entry.Sequence, delay)
+				}
+			}
+			if a.link.uploadCount > segmentCount*11/10 {
+				t.Errorf("with uploads of %s, expected hedges for at most a tenth, got %d attempts", uploadDuration, a.link.uploadCount)
+			}
+		})
+	}
+}

@@ -1,0 +1,144 @@
+package publisher
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
+	"github.com/bolero-sports/spillway/internal/system/wait"
+)
+
+const (
+	// standbyInterval is the period at which a publisher polls a channel that another one is extending.
+	// It shrinks to minStandbyInterval as the other's lease ends.
+	standbyInterval    = 500 * time.Millisecond
+	minStandbyInterval = 50 * time.Millisecond
+
+	reasonCovered     = "another publisher has saved that time of the channel"
+	reasonNumberTaken = "the sequence number holds other segments, or has expired"
+)
+
+// channelProgress bounds the time at which a channel's newest entry was committed.
+type channelProgress struct {
+	lastSequence uint64
+	pollTime     time.Time
+	// minCommitTime is the start of the last poll that did not show lastSequence, or zero.
+	minCommitTime time.Time
+}
+
+func (p *channelProgress) recordPoll(startTime time.Time, lastSequence uint64) {
+	if lastSequence > p.lastSequence {
+		p.minCommitTime = p.pollTime
+	} else if lastSequence < p.lastSequence {
+		p.minCommitTime = time.Time{}
+	}
+	p.lastSequence, p.pollTime = lastSequence, startTime
+}
+
+// pollChannel reads the channel's end once, and discards the records that it covers.
+// If the others can follow it now, it numbers them and clears q.refusal.
+func (q *channelQueue) pollChannel(ctx context.Context) error {
+	startTime := time.Now()
+	reply, err := q.origin.getChannelReply(ctx, q.name)
+	if err != nil {
+		return err
+	}
+	q.progress.recordPoll(startTime, reply.LastSequence)
+	records := q.listRecords()
+	oldest, lease := records[0], reply.Lease
+	isLeaseOwned := lease != nil && lease.PublisherID == oldest.Entry.PublisherID
+	if oldest.IsPinned && oldest.Index <= reply.LastSequence || isLeaseOwned && q.hasExpired(oldest, reply) {
+		q.recordKnownStatus(reply.SelectLater(q.getKnownStatus()))
+		q.pinnedProgress.Store(new(q.progress))
+		q.discardRecord(oldest, reasonNumberTaken)
+		if isLeaseOwned {
+			q.refusal = ""
+		}
+		return nil
+	}
+	q.clearNumbering()
+	if !isLeaseOwned {
+		if canUpload, err := q.waitAsStandby(ctx, records, reply); !canUpload || err != nil {
+			return err
+		}
+	}
+	if !oldest.IsPinned {
+		q.storeNumbering(q.selectNumbering(records, reply))
+	}
+	q.refusal = ""
+	return nil
+}
+
+// hasExpired reports whether the origin has refused oldest although its publisher, which owns reply.Lease, had saved it.
+func (q *channelQueue) hasExpired(oldest *record, reply upload.ChannelReply) bool {
+	return q.refusal == upload.Conflict && oldest.Entry.Sequence <= reply.LastSequence && oldest.SourceTime.UnixNano() <= reply.Lease.SourceUnixNanos
+}
+
+// selectNumbering makes records[0] the successor of the channel's end. If that end is
+// one of records, its numbering was lost in a restart, and the records get the same numbers again.
+func (q *channelQueue) selectNumbering(records []*record, reply upload.ChannelReply) numbering {
+	firstIndex := records[0].Index
+	for _, stored := range records {
+		isNewestEntry := reply.Lease != nil && reply.Lease.PublisherID == stored.Entry.PublisherID && reply.Lease.SourceUnixNanos == stored.SourceTime.UnixNano()
+		if isNewestEntry && !stored.Entry.IsLate && q.refusal != upload.Conflict && stored.Index-firstIndex < reply.LastSequence {
+			return numbering{firstIndex, reply.LastSequence - (stored.Index - firstIndex)}
+		}
+	}
+	return numbering{firstIndex, reply.SelectLater(q.getKnownStatus()).LastSequence + 1}
+}
+
+// waitAsStandby discards the records that another publisher has covered, or waits for the time of the next poll.
+// It reports whether records are to be uploaded.
+func (q *channelQueue) waitAsStandby(ctx context.Context, records []*record, reply upload.ChannelReply) (canUpload bool, err error) {
+	var coveredTime time.Time
+	lease := reply.Lease
+	// Only an upload tells the origin that it has lost entries, or shows the end of a lease that a replica does not report.
+	canUpload = lease == nil || q.getKnownStatus().LastSequence > reply.LastSequence
+	switch {
+	case lease != nil:
+		coveredTime = estimateCoveredTime(lease, q.progress.minCommitTime)
+	case q.refusal == upload.ChannelBusy:
+		coveredTime, lease = q.progress.minCommitTime, &upload.Lease{Remaining: upload.MaxDuration}
+	default:
+		return true, nil
+	}
+	if coveredCount := countCoveredRecords(records, coveredTime, lease.HasEnded); coveredCount > 0 {
+		for _, covered := range records[:coveredCount] {
+			q.discardRecord(covered, reasonCovered)
+		}
+		return false, nil
+	}
+	if lease.Remaining > 0 {
+		q.recordKnownStatus(reply.SelectLater(q.getKnownStatus()))
+		return canUpload, wait.Sleep(ctx, min(max(lease.Remaining/4, minStandbyInterval), standbyInterval))
+	}
+	// The rest of a burst may show that the oldest record is covered.
+	newest := records[len(records)-1]
+	if delay := min(standbyInterval, newest.Entry.Duration/2) - time.Since(newest.SubmitTime); delay > 0 && !records[0].IsPinned && !records[0].SourceTime.After(coveredTime) {
+		return false, wait.Sleep(ctx, delay)
+	}
+	return true, nil
+}
+
+// countCoveredRecords returns the length of the prefix of records whose content another publisher has saved.
+func countCoveredRecords(records []*record, coveredTime time.Time, hasEnded bool) int {
+	for index, sourceTime := range listLatestSourceTimes(records) {
+		switch stored := records[index]; {
+		case stored.IsPinned:
+			return index
+		case stored.Entry.IsLate, !sourceTime.After(coveredTime), hasEnded && stored.Entry.IsEnd:
+		// The one segment that a takeover repeats must not start an ended stream again.
+		case hasEnded && !stored.Entry.Discontinuity && sourceTime.Sub(coveredTime) < stored.Entry.TargetDuration && !isStreamContinued(records[index+1:]):
+		default:
+			return index
+		}
+	}
+	return len(records)
+}
+
+// isStreamContinued reports whether successors has a segment before its first end.
+func isStreamContinued(successors []*record) bool {
+	index := slices.IndexFunc(successors, func(stored *record) bool { return !stored.Entry.IsLate })
+	return index >= 0 && !successors[index].Entry.IsEnd
+}

@@ -1,0 +1,270 @@
+package publisher
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media/synthetic"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+// paddedLength is so large that a manifest adds little to the time of an upload.
+const paddedLength = 20_000
+
+// listSegmentLabels returns the segments of the encoder name from first up to end.
+func listSegmentLabels(name string, first, end int) (labels []string) {
+	for index := first; index < end; index++ {
+		labels = append(labels, fmt.Sprintf("%s%-*d", name, paddedLength, index))
+	}
+	return labels
+}
+
+// requireWholeStream expects every segment below count in order, at most one repeat per takeover, and then one end.
+func (o *simulatedOrigin) requireWholeStream(count int) {
+	o.Helper()
+	time.Sleep(time.Minute)
+	labels, next := o.listLabels(), 0
+	if slices.Index(labels, "end") != len(labels)-1 {
+		o.Fatalf("expected one end, after all segments, got %v", labels)
+	}
+	for position, label := range labels[:len(labels)-1] {
+		index := testutil.RequireValue(strconv.Atoi(label[1:]))
+		if index != next && (index != next-1 || label[0] == labels[position-1][0]) {
+			o.Fatalf("expected segment %d in place of %s in %v", next, label, labels)
+		}
+		next = index + 1
+	}
+	if next != count {
+		o.Errorf("expected %d segments, got %v", count, labels)
+	}
+}
+
+func TestTakeoverRepeatsAtMostOneSegmentAndLosesNone(t *testing.T) {
+	const segmentCount = 20
+	cutPrimary := func(duration time.Duration) func(a, b *simulatedPublisher) {
+		return func(a, _ *simulatedPublisher) {
+			a.setLinkCut(true)
+			time.Sleep(duration)
+			a.setLinkCut(false)
+		}
+	}
+	swapLinks := func(a, b *simulatedPublisher) {
+		cutPrimary(20*time.Second)(a, b)
+		cutPrimary(time.Minute)(b, a)
+	}
+	skewClock := func(clockError time.Duration) func(a, b *simulatedPublisher) {
+		return func(a, b *simulatedPublisher) {
+			a.link.runLocked(func() { a.link.clockError = clockError })
+			time.Sleep(10 * time.Second)
+			cutPrimary(10*time.Second)(a, b)
+		}
+	}
+	for name, injectFault := range map[string]func(a, b *simulatedPublisher){
+		"no fault":                          func(_, _ *simulatedPublisher) {},
+		"primary returns during the stream": cutPrimary(15 * time.Second),
+		"primary returns after the end":     cutPrimary(time.Minute),
+		"primary returns as standby fails":  swapLinks,
+		"replica's clock is ahead":          skewClock(time.Hour),
+		"replica's clock is behind":         skewClock(-time.Hour),
+		"primary returns after standby has failed": func(a, b *simulatedPublisher) {
+			time.AfterFunc(14*time.Second, func() { b.setLinkCut(true) })
+			swapLinks(a, b)
+		},
+		"primary's uplink becomes too narrow": func(a, _ *simulatedPublisher) {
+			for _, uploadDuration := range []time.Duration{2300 * time.Millisecond, 3200 * time.Millisecond} {
+				a.link.runLocked(func() { a.link.byteDuration = uploadDuration / paddedLength })
+				time.Sleep(8 * time.Second)
+			}
+		},
+	} {
+		for _, offset := range []time.Duration{-1300 * time.Millisecond, 0, 300 * time.Millisecond} {
+			t.Run(fmt.Sprint(name, ", offset ", offset), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					origin := newSimulatedOrigin(t)
+					a, b := origin.startPublisher(t.TempDir(), 0), origin.startPublisher(t.TempDir(), 0)
+					var encoders sync.WaitGroup
+					startEncoder := func(p *simulatedPublisher, name string, first int) {
+						encoders.Go(func() {
+							p.submitLabels(listSegmentLabels(name, first, segmentCount)...)
+							time.Sleep(10 * time.Second)
+							p.submitLabels("end")
+						})
+					}
+					startEncoder(a, "a", 0)
+					time.Sleep(segmentDuration + offset)
+					startEncoder(b, "b", 1)
+					time.Sleep(7 * time.Second)
+					injectFault(a, b)
+					encoders.Wait()
+					origin.requireWholeStream(segmentCount)
+				})
+			})
+		}
+	}
+}
+
+// runWithPublishers runs test in a bubble, with two publishers of one origin.
+func runWithPublishers(t *testing.T, test func(origin *simulatedOrigin, a, b *simulatedPublisher)) {
+	synctest.Test(t, func(t *testing.T) {
+		origin := newSimulatedOrigin(t)
+		test(origin, origin.startPublisher(t.TempDir(), 0), origin.startPublisher(t.TempDir(), 0))
+	})
+}
+
+func TestStandbyUploadsNothingUntilItTakesOver(t *testing.T) {
+	for _, omitsLease := range []bool{false, true} {
+		runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+			origin.runLocked(func() { origin.omitsLease = omitsLease })
+			go a.submitLabels("a0", "a1", "a2")
+			time.Sleep(300 * time.Millisecond)
+			b.submitLabels("b0", "b1", "b2", "b3")
+			origin.runLocked(func() {
+				if b.link.uploadCount > 1 && !omitsLease {
+					t.Errorf("expected at most 1 upload of the standby, got %d", b.link.uploadCount)
+				}
+			})
+			origin.requireLabels("a0 a1 a2 b2 b3")
+		})
+	}
+}
+
+func TestStoppedStandbyDoesNotRestartAnEndedStream(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+		origin.runLocked(func() { origin.retention = 10 * time.Second })
+		go a.submitLabels("a0", "a1", "a2", "a3", "end")
+		time.Sleep(time.Second)
+		testutil.RequireValue(b.Submit(origin.Context(), newLiveSubmission("b0")))
+		b.restartAfter(time.Minute).submitLabels("next")
+		origin.requireLabels("a0 a1 a2 a3 end next")
+	})
+}
+
+func (p *simulatedPublisher) submitBurst(labels ...string) {
+	for _, label := range labels {
+		testutil.RequireValue(p.Submit(p.link.Context(), newLiveSubmission(label)))
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func TestBurstAfterAPauseIsCovered(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+		a.submitLabels("a0")
+		b.submitLabels("b1", "b2", "b3", "b4")
+		time.Sleep(2 * segmentDuration)
+		a.submitBurst("a1", "a2", "a3", "a4", "a5", "a6", "a7")
+		origin.requireLabels("a0 b1 b2 b3 b4 a4 a5 a6 a7")
+	})
+}
+
+func TestSourceThatIsFasterThanRealTimeIsNotCovered(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+		a.submitLabels("a0")
+		b.submitBurst("b1", "b2", "b3", "b4", "b5")
+		origin.requireLabels("a0 b1 b2 b3 b4 b5")
+	})
+}
+
+func TestLateSourceCoversOnlyItsOwnContent(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+		time.AfterFunc(time.Second, func() { b.submitLabels("b0", "b1", "b2", "b3", "b4", "b5", "b6", "b7") })
+		for _, label := range []string{"a0", "a1", "a2", "a3", "a4"} {
+			a.submitLabels(label)
+			time.Sleep(time.Second)
+		}
+		origin.requireLabels("a0 a1 a2 a3 a4 b4 b5 b6 b7")
+	})
+}
+
+func TestCoveredTimeToleratesOneWrongEstimate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		expected := time.Now().Add(-5 * time.Second)
+		for _, errors := range [][3]time.Duration{{time.Hour}, {-time.Hour}, {1: time.Hour}, {1: -time.Hour}, {2: 3 * time.Second}} {
+			lease := &upload.Lease{SourceUnixNanos: expected.Add(errors[0]).UnixNano(), SourceAge: time.Second, SaveAge: 4*time.Second + errors[1]}
+			if actual := estimateCoveredTime(lease, expected.Add(time.Second+errors[2])); !actual.Equal(expected) {
+				t.Errorf("with the errors %v, expected %v, got %v", errors, expected, actual)
+			}
+		}
+	})
+}
+
+func TestRestartSavesNoRecordTwice(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		losesNumbering bool
+		downtime       time.Duration
+	}{"lost numbering": {true, time.Second}, "expired entries": {false, time.Minute}, "both": {true, time.Minute}} {
+		t.Run(name, func(t *testing.T) {
+			runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+				a.submitLabels("a0")
+				a.setLinkCut(true)
+				a.submitLabels("a1", "a2")
+				origin.runLocked(func() { origin.retention, a.link.isCut, a.link.dropsResults = 30*time.Second, false, true })
+				time.Sleep(segmentDuration)
+				a.submitLabels("a3")
+				if testCase.losesNumbering {
+					testutil.RequireSuccess(origin, os.Remove(a.spool.getNumberingPath("match")))
+				}
+				a.restartAfter(testCase.downtime).submitLabels("a4")
+				origin.requireLabels("a0 a1 a2 a3 a4")
+			})
+		})
+	}
+}
+
+// startPlan publishes synthetic channels until the test ends or stop is called.
+func (p *simulatedPublisher) startPlan(seed uint64, history time.Duration, channels ...string) (stop func()) {
+	plan := &synthetic.Plan{}
+	for _, channel := range channels {
+		stream := synthetic.Stream{Seed: seed, Channel: channel, Bitrates: []int64{8000}, SegmentDuration: segmentDuration, MinSizeFactor: 1, MaxSizeFactor: 1}
+		plan.Schedules = append(plan.Schedules, synthetic.Schedule{Stream: stream, History: history})
+	}
+	ctx, cancel := context.WithCancel(p.link.Context())
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := RunPlan(ctx, p.Publisher, plan, time.Time{}); ctx.Err() == nil {
+			p.link.Errorf("RunPlan returned %v", err)
+		}
+	})
+	p.link.Cleanup(running.Wait)
+	return cancel
+}
+
+func (o *simulatedOrigin) requireSavesWithin(duration time.Duration, minCount, maxCount int) {
+	o.Helper()
+	initialCount := len(o.listLabels())
+	time.Sleep(duration)
+	if count := len(o.listLabels()) - initialCount; count < minCount || count > maxCount {
+		o.Errorf("expected %d to %d saves within %s, got %d", minCount, maxCount, duration, count)
+	}
+}
+
+func TestSyntheticStandbyThatStartsBehindTakesOver(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+		origin.runLocked(func() { a.link.byteDuration = 10 * time.Microsecond })
+		stopPrimary := a.startPlan(1, 3*time.Minute, "match")
+		time.Sleep(700 * time.Millisecond)
+		b.startPlan(2, 0, "match")
+		time.Sleep(19500 * time.Millisecond)
+		stopPrimary()
+		origin.requireSavesWithin(4500*time.Millisecond, 1, 2)
+		origin.requireSavesWithin(20*time.Second, 10, 10)
+	})
+}
+
+func TestSyntheticChannelContinuesAboveFreedNames(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+		origin.runLocked(func() { a.link.byteDuration = time.Microsecond })
+		a.startPlan(1, 0, "match")
+		synctest.Wait()
+		// The origin frees names when the first upload arrives.
+		origin.runLocked(func() { origin.state.Retired.LastSequence = 900 })
+		origin.requireSavesWithin(9*time.Second, 4, 5)
+	})
+}
