@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
 )
 
 // Without a hint, a client network is an address prefix of the longest length that BGP routes globally.
@@ -27,6 +28,17 @@ func computeNetworkID(hint string, address netip.Addr) uint32 {
 		length = len(octets) - (32-ipv4NetworkBits)/8
 	}
 	return uint32(xxhash.Sum64(octets[:length]))
+}
+
+// computeClientID identifies the sender of a join. Many viewers may share a token without a subject, so its address or IPv6 /64 counts too.
+func computeClientID(subject string, address netip.Addr) uint64 {
+	id := xxhash.Sum64String(subject)
+	if auth.IsAnonymousSubject(subject) {
+		prefix, _ := address.Unmap().Prefix(min(address.Unmap().BitLen(), 64)) // The length is valid.
+		octets := prefix.Addr().As16()
+		id ^= xxhash.Sum64(octets[:])
+	}
+	return id
 }
 
 // regionIndex finds a viewer's home region.

@@ -109,7 +109,7 @@ func (s *server) placeHLSViewer(writer http.ResponseWriter, request *http.Reques
 	cdn, prefersCDN := s.chooseCDN(join, query)
 	var retryAfter time.Duration
 	if !prefersCDN {
-		retryAfter = handler.placeViewer(now, rand.Uint64(), join, address)
+		retryAfter = handler.placeViewer(now, rand.Uint64(), join, grant.Subject, address)
 	}
 	if len(handler.candidates) == 0 && cdn == nil && !handler.placeOnYieldingEdge(now, grant.Subject) {
 		s.recordRefusal(now, join.Channel, wire.PlayerHLS, 0, retryAfter)

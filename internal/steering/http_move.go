@@ -39,7 +39,7 @@ func (s *server) handleHLSMove(writer http.ResponseWriter, request *http.Request
 		}
 	}
 	handler := joinHandler{server: s, knownNetwork: ticket.Network}
-	handler.placeViewer(now, rand.Uint64(), join, ticket.Address)
+	handler.placeViewer(now, rand.Uint64(), join, ticket.Subject, ticket.Address)
 	if move.Reason == wire.ReasonJoin && len(handler.candidates) > 0 {
 		handler.candidates = s.listPathwayEdges(handler.candidates)
 	}

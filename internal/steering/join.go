@@ -116,7 +116,7 @@ func (h *joinHandler) decideJoin(now time.Time, address netip.Addr, shouldShed b
 		h.ticket = auth.Ticket{Session: request.Session, Channel: request.Channel, Address: address.Unmap(), IssuedAt: now}
 	} else {
 		tag := h.responder.GetTag()
-		h.retryAfter = h.placeViewer(now, binary.BigEndian.Uint64(tag[:]), request, address)
+		h.retryAfter = h.placeViewer(now, binary.BigEndian.Uint64(tag[:]), request, h.responder.Grant.Subject, address)
 	}
 	h.ticket.SetGrant(h.responder.Grant)
 	if len(h.candidates) == 0 && h.retryAfter > 0 && !h.placeOnYieldingEdge(now, h.ticket.Subject) {

@@ -12,10 +12,12 @@ import (
 
 // placeViewer sets h.ticket and h.candidates. Without candidates, it returns the time
 // after which to retry, or 0 if a viewer that asks with wire.ReasonRebalance should stay.
-func (h *joinHandler) placeViewer(now time.Time, requestID uint64, join *wire.JoinRequest, address netip.Addr) time.Duration {
+func (h *joinHandler) placeViewer(now time.Time, requestID uint64, join *wire.JoinRequest, subject string, address netip.Addr) time.Duration {
 	s := h.server
 	request := placement.Request{
 		ID:          requestID,
+		Client:      computeClientID(subject, address),
+		WaitTime:    join.WaitTime,
 		Channel:     join.Channel,
 		Bitrate:     join.Bitrate,
 		Network:     cmp.Or(h.knownNetwork, computeNetworkID(join.NetworkHint, address)),
@@ -24,6 +26,7 @@ func (h *joinHandler) placeViewer(now time.Time, requestID uint64, join *wire.Jo
 		CurrentEdge: join.CurrentEdge,
 		HasPlayed:   join.CurrentBitrate > 0,
 	}
+	request.IsChannelUnknown = len(s.relay.ListRecent(join.Channel)) == 0 && !s.relay.GetStatus().IsStale(now)
 	home := cmp.Or(s.regions.Load().findHomeRegion(join.RegionHint, address), s.env.Region)
 	if home != s.env.Region {
 		request.HomeRegion = home

@@ -55,7 +55,8 @@ func (e *Engine) handleAttach(now time.Duration, id wire.SessionID, from netip.A
 			reason = e.admitViewer(now, &ticket, sealer, nonce, from)
 		}
 	}
-	if !use.isKnown {
+	// Steering counts no placement for a channel that has not started.
+	if !use.isKnown && reason != wire.RefusalUnknownChannel {
 		e.shared.Counters.Arrivals.Add(1)
 	}
 	if reason != 0 {

@@ -68,7 +68,7 @@ type Report struct {
 	// YieldablePausedCount is how many of those take no media; see auth.CanDisplacePlayingSession.
 	YieldablePausedCount int `json:"yieldable_paused_count,omitempty"`
 	// ArrivalCount is the number of distinct sessions since the edge's start
-	// that presented a ticket, admitted or not.
+	// that presented a ticket for a known channel, admitted or not.
 	ArrivalCount uint64 `json:"arrival_count"`
 	// DepartureCount is the number of admitted viewers that have left since the edge's start.
 	DepartureCount uint64 `json:"departure_count,omitempty"`

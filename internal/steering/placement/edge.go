@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
@@ -35,13 +36,15 @@ type edge struct {
 	clockOffset time.Duration
 
 	pending pendingQueue
-	// overlapCount placements of pending precede the report, which may therefore count them too.
-	overlapCount float64
+	// overlap is the part of pending that precedes the report, which may therefore count it too.
+	overlap placements
 	// foreignPending is what the node that wrote a summary had placed beyond report.
 	foreignPending placements
 
 	// expectedDepartureCount is how many viewers leave before the next report, at the rate of the last one.
 	expectedDepartureCount float64
+	// unusedTicketRatio is this node's tickets that the edge did not admit, per admitted viewer, between the last two reports.
+	unusedTicketRatio float64
 
 	health edgeHealth
 	stream streamState
@@ -79,28 +82,31 @@ func (e *edge) isSameIncarnation(report *loadreport.Report) bool {
 	return e.hasReport && report.Incarnation == e.report.Incarnation
 }
 
-// setReport replaces the report and returns the number of own placements that it newly reflects.
-func (e *edge) setReport(now, sampleTime time.Duration, report *loadreport.Report) float64 {
+// setReport replaces the report and returns the own placements that it newly reflects.
+func (e *edge) setReport(now, sampleTime time.Duration, report *loadreport.Report) placements {
 	e.stream.observeHeartbeat(sampleTime, report.HeartbeatAge, report.TimelinePosition)
 	e.observeFetches(sampleTime, report.HasSlowFetches)
 	e.health.isUnreachable, e.health.aliveTime = false, max(e.health.aliveTime, sampleTime)
-	e.updateDepartures(report)
+	placed := e.pending.removeBefore(sampleTime - arrivalDelay)
+	e.updateTurnover(report, placed.count)
 	e.report, e.hasReport, e.isLoadAssumed = *report, true, false
 	e.report.Networks = nil
 	e.candidate.Address, e.candidate.HTTPSHost = report.Address, report.HTTPSHost
 	e.sampleTime, e.receiveTime, e.clockOffset = sampleTime, now, sampleTime-report.Uptime
 	e.foreignPending = placements{}
-	placedCount := e.pending.removeBefore(sampleTime - arrivalDelay)
-	e.overlapCount = e.pending.countBefore(sampleTime)
-	return placedCount
+	e.overlap = e.pending.sumBefore(sampleTime)
+	return placed
 }
 
-// updateDepartures must precede the replacement of e.report. An extra report covers too short a time to change the estimate.
-func (e *edge) updateDepartures(report *loadreport.Report) {
+// updateTurnover must precede the replacement of e.report. An extra report covers too short a time to change the estimates.
+func (e *edge) updateTurnover(report *loadreport.Report, placedCount float64) {
 	if !e.isSameIncarnation(report) || report.DepartureCount < e.report.DepartureCount {
-		e.expectedDepartureCount = 0
+		e.expectedDepartureCount, e.unusedTicketRatio = 0, 0
 	} else if elapsed := report.Uptime - e.report.Uptime; elapsed >= loadreport.Interval/2 {
-		e.expectedDepartureCount = float64(report.DepartureCount-e.report.DepartureCount) * loadreport.Interval.Seconds() / elapsed.Seconds()
+		departedCount := float64(report.DepartureCount - e.report.DepartureCount)
+		admittedCount := max(float64(report.ViewerCount-e.report.ViewerCount)+departedCount, 0)
+		e.expectedDepartureCount = departedCount * loadreport.Interval.Seconds() / elapsed.Seconds()
+		e.unusedTicketRatio = max(placedCount-admittedCount, 0) / (admittedCount + 1)
 	}
 }
 
@@ -117,11 +123,22 @@ func (e *edge) deriveLoad(meanDemand, meanFloor float64) {
 	e.slots = max(1, float64(report.ViewerCount)+e.freeSlots)
 }
 
-// getMaxFreeSlots returns an upper bound on the viewers that the edge can still
-// admit if departureCount leave: it subtracts only this node's placements since the report. A refusal
+// getTicketLimit returns the number of this node's pending placements that can fill the edge if departureCount viewers
+// leave. Slots that have stayed free despite earlier tickets take correspondingly more.
+func (e *edge) getTicketLimit(departureCount float64) float64 {
+	return e.freeSlots + e.unusedTicketRatio*max(math.Floor(e.freeSlots), 0) + departureCount + e.overlap.count
+}
+
+// getUnclaimedSlots returns the reported free slots, without this node's placements of first attempts since then.
+func (e *edge) getUnclaimedSlots() float64 {
+	return math.Floor(e.freeSlots + e.overlap.firstAttemptCount - e.pending.total.firstAttemptCount)
+}
+
+// getMaxFreeSlots returns an upper bound on the tickets that the edge can still
+// take if departureCount viewers leave: it subtracts only this node's placements since the report. A refusal
 // rests on it, so that a wrong estimate of other nodes' placements never causes a refusal.
 func (e *edge) getMaxFreeSlots(departureCount float64) float64 {
-	freeSlots := e.freeSlots + departureCount + e.overlapCount - e.pending.total.count
+	freeSlots := e.getTicketLimit(departureCount) - e.pending.total.count
 	if e.state != EdgeActive {
 		return max(freeSlots, 1) // Without reports, departures are unknown; the edge decides.
 	}

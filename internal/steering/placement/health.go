@@ -44,11 +44,11 @@ const (
 	suspensionDuration = 5 * time.Second
 
 	// An edge is suspended when, within failureReportWindow, at least
-	// minFailureReportCount joins and failureReportFraction of its viewers name it as failed.
+	// minFailureReportCount clients and failureReportFraction of its viewers name it as failed.
 	failureReportWindow   = time.Second
 	minFailureReportCount = 3
 	failureReportFraction = 0.1
-	// maxMissingArrivalCount is the number of consecutive placements without an
+	// maxMissingArrivalCount is the number of consecutive first attempts without an
 	// arrival after which an edge is taken to be cut off from viewers.
 	maxMissingArrivalCount = 16
 )
@@ -63,6 +63,8 @@ type edgeHealth struct {
 	suspensionEndTime  time.Duration
 	failureWindowStart time.Duration
 	failureReportCount int
+	// reportingClients holds the clients of those reports, up to the number that justifies a suspension.
+	reportingClients map[uint64]bool
 	// probeEndTime ends the probes that failure reports cause.
 	probeEndTime        time.Duration
 	missingArrivalCount float64
@@ -79,18 +81,20 @@ func (h *edgeHealth) observeArrivals(placedCount, arrivedCount float64) {
 	}
 }
 
-// isMissingArrivals limits an edge to one unreported placement, which serves as a probe.
+// isMissingArrivals limits an edge to one unreported first attempt, which serves as a probe.
 func (h *edgeHealth) isMissingArrivals() bool { return h.missingArrivalCount >= maxMissingArrivalCount }
 
-// recordFailureReport counts a join that names the edge as failed, and reports
-// whether that justifies a suspension. viewerShare is the number of the edge's
-// viewers that would ask this steering node.
-func (h *edgeHealth) recordFailureReport(now time.Duration, viewerShare float64) bool {
-	if now-h.failureWindowStart > failureReportWindow {
-		h.failureWindowStart, h.failureReportCount = now, 0
+// recordFailureReport counts a join of client that names the edge as failed. Enough joins justify a probe, and
+// as many clients a suspension. viewerShare is the number of the edge's viewers that would ask this steering node.
+func (h *edgeHealth) recordFailureReport(now time.Duration, client uint64, viewerShare float64) (shouldProbe, shouldSuspend bool) {
+	if h.reportingClients == nil || now-h.failureWindowStart > failureReportWindow {
+		h.failureWindowStart, h.failureReportCount, h.reportingClients = now, 0, map[uint64]bool{}
 	}
-	h.failureReportCount++
-	return float64(h.failureReportCount) >= max(minFailureReportCount, failureReportFraction*viewerShare)
+	minCount := max(minFailureReportCount, failureReportFraction*viewerShare)
+	if h.failureReportCount++; float64(len(h.reportingClients)) < minCount {
+		h.reportingClients[client] = true
+	}
+	return float64(h.failureReportCount) >= minCount, float64(len(h.reportingClients)) >= minCount
 }
 
 func (e *edge) isSilent(now, timeout time.Duration) bool {
@@ -101,8 +105,16 @@ func (e *edge) isLagging(progress *streamProgress) bool {
 	return progress.isAheadOf(&e.stream) || progress.isCutOff && e.stream.hasLostStream() || e.health.isSlowerThanPeers
 }
 
-// hasFreeSlots reports whether the edge can admit a viewer now.
-func (e *edge) hasFreeSlots() bool { return e.state.isUsable() && e.getMaxFreeSlots(0) >= 1 }
+// contradictsSuspension reports whether the edge is suspended only on its viewers' word, and has reported or passed a probe since.
+func (e *edge) contradictsSuspension(progress *streamProgress) bool {
+	return e.state == EdgeSuspended && !e.health.isMissingArrivals() && !e.isLagging(progress) &&
+		e.health.aliveTime > e.health.suspensionEndTime-suspensionDuration
+}
+
+// hasFreeSlots reports whether the edge can admit a viewer, by its own report.
+func (e *edge) hasFreeSlots() bool {
+	return e.state.isUsable() && (e.freeSlots >= 1 || e.state != EdgeActive)
+}
 
 // classifyState returns the state of e. Its reports count as missing after silenceTimeout.
 func (e *edge) classifyState(now, silenceTimeout time.Duration, progress *streamProgress) EdgeState {
@@ -111,7 +123,7 @@ func (e *edge) classifyState(now, silenceTimeout time.Duration, progress *stream
 		return EdgeDraining
 	case e.health.isUnreachable:
 		return EdgeUnreachable
-	case now < e.health.suspensionEndTime, e.health.isMissingArrivals() && e.pending.total.count > 0:
+	case now < e.health.suspensionEndTime, e.health.isMissingArrivals() && e.pending.total.firstAttemptCount > 0:
 		return EdgeSuspended
 	case e.isLagging(progress):
 		return EdgeLagging
@@ -161,13 +173,19 @@ func (e *edge) isOverdue(now time.Duration) bool {
 // recordFailureReport counts a viewer's report that a local edge failed. That is the
 // first evidence of a death, up to 3 s before a probe. Viewers are not trusted
 // with more than half of the edges; beyond that, their reports change only their own placement.
-func (p *Placer) recordFailureReport(now time.Duration, id wire.EdgeID) {
+func (p *Placer) recordFailureReport(now time.Duration, id wire.EdgeID, client uint64) {
 	e := p.local.edgesByID[id]
-	if e == nil || !e.state.isUsable() ||
-		!e.health.recordFailureReport(now, float64(e.report.ViewerCount)/float64(p.settings.NodeCount)) {
+	if e == nil || !e.state.isUsable() {
 		return
 	}
-	p.local.holdEndTime, e.health.probeEndTime = now+edgeLossHold, now+reportTimeout
+	shouldProbe, shouldSuspend := e.health.recordFailureReport(now, client, float64(e.report.ViewerCount)/float64(p.settings.NodeCount))
+	if shouldProbe {
+		e.health.probeEndTime = now + reportTimeout
+	}
+	if !shouldSuspend {
+		return
+	}
+	p.local.holdEndTime = now + edgeLossHold
 	suspendedCount := 1
 	for _, other := range p.local.edges {
 		if other.state == EdgeSuspended {

@@ -16,11 +16,14 @@ const (
 type placements struct {
 	count  float64
 	weight float64
+	// firstAttemptCount is a part of count. See Placer.recordAttempt.
+	firstAttemptCount float64
 }
 
 func (p *placements) addPlacements(other placements) {
 	p.count += other.count
 	p.weight += other.weight
+	p.firstAttemptCount += other.firstAttemptCount
 }
 
 type pendingBucket struct {
@@ -43,22 +46,22 @@ func (q *pendingQueue) pushPlacements(now time.Duration, added placements) {
 	q.total.addPlacements(added)
 }
 
-func (q *pendingQueue) countBefore(cutoff time.Duration) (count float64) {
+func (q *pendingQueue) sumBefore(cutoff time.Duration) (sum placements) {
 	for _, bucket := range q.buckets {
 		if bucket.startTime < cutoff {
-			count += bucket.count
+			sum.addPlacements(bucket.placements)
 		}
 	}
-	return count
+	return sum
 }
 
-// removeBefore drops the placements made before cutoff and returns their number.
-func (q *pendingQueue) removeBefore(cutoff time.Duration) float64 {
-	removedCount := q.countBefore(cutoff)
+// removeBefore drops the placements made before cutoff and returns their sum.
+func (q *pendingQueue) removeBefore(cutoff time.Duration) placements {
+	removed := q.sumBefore(cutoff)
 	q.buckets = slices.DeleteFunc(q.buckets, func(bucket pendingBucket) bool { return bucket.startTime < cutoff })
 	q.total = placements{}
 	for _, bucket := range q.buckets {
 		q.total.addPlacements(bucket.placements)
 	}
-	return removedCount
+	return removed
 }

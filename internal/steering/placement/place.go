@@ -1,7 +1,9 @@
 package placement
 
 import (
+	"cmp"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -21,8 +23,14 @@ const (
 // Request is one authenticated join.
 type Request struct {
 	// ID is equal for repeats of a request and otherwise uniformly random.
-	ID      uint64
-	Channel string
+	ID uint64
+	// Client is equal for the requests of one account or device, and otherwise uniformly random; 0 means unknown.
+	Client uint64
+	// WaitTime is how long the viewer has been looking for an edge; 0 if unknown.
+	WaitTime time.Duration
+	Channel  string
+	// IsChannelUnknown is set if the channel has not started, so that no edge will admit the viewer.
+	IsChannelUnknown bool
 	// Bitrate is the highest rendition that the viewer will play, in bit/s; 0 means no limit.
 	Bitrate int64
 	Network uint32
@@ -34,6 +42,9 @@ type Request struct {
 	// CurrentEdge serves a viewer that asks with wire.ReasonRebalance.
 	CurrentEdge wire.EdgeID
 	HasPlayed   bool
+
+	// Place sets isFirstAttempt.
+	isFirstAttempt bool
 }
 
 // Decision is the answer to a Request: candidates, or else a time to retry.
@@ -82,13 +93,14 @@ func (p *Placer) Place(now time.Duration, request *Request) Decision {
 		return entry.decision
 	}
 	*entry = repeatEntry{requestID: request.ID, expiryTime: now + repeatTimeout}
+	request.isFirstAttempt = p.recordAttempt(now, request)
 	choice := regionChoice{Placer: p, now: now, request: request}
 	if request.Reason == wire.ReasonRebalance {
 		choice.chooseBetterEdges(&entry.decision)
 		return entry.decision
 	}
 	if len(request.Excluded) > 0 && request.Reason != wire.ReasonLeave {
-		p.recordFailureReport(now, request.Excluded[len(request.Excluded)-1])
+		p.recordFailureReport(now, request.Excluded[len(request.Excluded)-1], cmp.Or(request.Client, request.ID))
 	}
 	if choice.chooseCandidates(&entry.decision); entry.decision.edgeCount == 0 {
 		entry.decision.RetryAfter = p.ScheduleRetry(now, request.HasPlayed)
@@ -114,6 +126,9 @@ func (c regionChoice) chooseCandidates(decision *Decision) {
 	if decision.edgeCount == 0 {
 		c.addAnyCandidates(decision)
 	}
+	if decision.edgeCount == 0 {
+		c.addUnclaimedSlot(decision)
+	}
 	if decision.edgeCount == 0 && len(c.request.Excluded) > 0 {
 		// An excluded edge that still reports may have restarted, or the viewer's own link failed.
 		unrestricted := *c.request
@@ -130,6 +145,35 @@ func (c regionChoice) chooseCandidates(decision *Decision) {
 	}
 	if decision.edgeCount == 0 && c.request.HasPlayed {
 		c.addReservedSlot(decision)
+	}
+}
+
+// addUnclaimedSlot keeps requests from outweighing the edges' reports. Only first attempts can take a
+// reported slot from a first attempt, and viewers' failure reports cannot close the last edge with room.
+func (c regionChoice) addUnclaimedSlot(decision *Decision) {
+	tryPool := func(source *pool) {
+		drawn := drawWeighted(c.random, source.edges, func(e *edge) float64 {
+			switch {
+			case slices.Contains(c.request.Excluded, e.candidate.ID):
+			case e.contradictsSuspension(&c.progress) && !c.request.isFirstAttempt:
+				return e.getTicketLimit(0) - e.pending.total.count
+			case e.contradictsSuspension(&c.progress), e.state.isUsable() && c.request.isFirstAttempt:
+				return e.getUnclaimedSlots()
+			}
+			return 0
+		})
+		if drawn != nil {
+			decision.addEdge(drawn)
+			c.chargeFirstCandidate(c.now, source, c.request, decision)
+		}
+	}
+	if !c.progress.isCutOff {
+		tryPool(c.local)
+	}
+	for _, r := range c.remotes {
+		if pending := r.pool.usable.pending; decision.edgeCount == 0 && c.request.isFirstAttempt && pending.count > pending.firstAttemptCount && c.canServe(r) {
+			tryPool(r.pool)
+		}
 	}
 }
 
@@ -256,8 +300,15 @@ func (p *Placer) chargeFirstCandidate(now time.Duration, pool *pool, request *Re
 		decision.Demand = int64(weight * pool.meanDemand)
 	}
 	decision.IsRemote, decision.MayBeRefused = pool != p.local, !decision.edges[0].isOpen || pool.mayRefuseViewers()
-	pool.chargePlacement(now, decision.edges[0], weight)
-	if decision.edges[0].health.isMissingArrivals() {
+	if request.IsChannelUnknown {
+		return
+	}
+	added := placements{count: 1, weight: weight}
+	if request.isFirstAttempt {
+		added.firstAttemptCount = 1
+	}
+	pool.chargePlacement(now, decision.edges[0], added)
+	if request.isFirstAttempt && decision.edges[0].health.isMissingArrivals() {
 		p.refreshLocal(now)
 	}
 }

@@ -41,6 +41,7 @@ type Placer struct {
 
 	retries, resumeRetries retryScheduler
 	repeats                []repeatEntry
+	clients                []clientEntry
 }
 
 // NewPlacer returns a Placer without edges. Equal seeds and inputs give equal decisions.
@@ -48,6 +49,7 @@ func NewPlacer(settings Settings, seed uint64) *Placer {
 	p := &Placer{
 		random:    rand.New(rand.NewPCG(seed, mixBits(seed))),
 		repeats:   make([]repeatEntry, repeatTableSize),
+		clients:   make([]clientEntry, clientTableSize),
 		isRemoved: map[wire.EdgeID]bool{},
 	}
 	p.local = newPool(&p.settings)

@@ -17,6 +17,8 @@ const (
 	maxScaleFactor = 4
 	// minScaleWeight, in placements, keeps the sampling error of pendingScale near 3% at any join rate.
 	minScaleWeight = 300
+	// recoveryWeight, in placements, draws a pendingScale below 1 back to 1, so that it does not outlast the unused tickets.
+	recoveryWeight = 10
 	// extrapolationTimeout is how long a load is extrapolated from placements
 	// alone. Departures are invisible, so after it the region's mean is a better guess.
 	extrapolationTimeout = 10 * loadreport.Interval
@@ -36,7 +38,7 @@ func (t *totals) addEdge(e *edge, sign float64) {
 	t.baseLoad += sign * e.baseLoad
 	t.slots += sign * e.slots
 	t.freeSlots += sign * (e.freeSlots - e.foreignPending.count)
-	t.maxFreeSlots += sign * (e.freeSlots + e.expectedDepartureCount + e.overlapCount)
+	t.maxFreeSlots += sign * e.getTicketLimit(e.expectedDepartureCount)
 	t.pending.addPlacements(placements{count: sign * e.pending.total.count, weight: sign * e.pending.total.weight})
 }
 
@@ -49,7 +51,7 @@ type pool struct {
 	quality   qualityTable
 
 	// pendingScale is the number of placements by all nodes that one placement
-	// by this node stands for.
+	// by this node stands for. It is below 1 while tickets go unused.
 	pendingScale float64
 	// arrivalsEndTime is when the last arrival on any edge stops being recent.
 	arrivalsEndTime time.Duration
@@ -130,18 +132,18 @@ func (p *pool) applyReport(now time.Duration, e *edge, report *loadreport.Report
 	}
 	hasBaseline := e.isSameIncarnation(report) && report.ArrivalCount >= e.report.ArrivalCount
 	arrivedCount := float64(report.ArrivalCount - e.report.ArrivalCount)
-	placedCount := e.setReport(now, sampleTime, report)
+	placed := e.setReport(now, sampleTime, report)
 	p.quality.recordSamples(now, e, report.Networks)
 	if !hasBaseline {
 		return
 	}
-	p.updatePendingScale(placedCount, arrivedCount, nodeCount)
+	p.updatePendingScale(placed.count, arrivedCount, nodeCount)
 	if arrivedCount > 0 {
 		p.arrivalsEndTime = now + reportTimeout
 	}
 	// Tickets that go unused on every edge are no evidence against this one.
 	if now < p.arrivalsEndTime {
-		e.health.observeArrivals(placedCount, arrivedCount)
+		e.health.observeArrivals(placed.firstAttemptCount, arrivedCount)
 	}
 }
 
@@ -150,9 +152,12 @@ func (p *pool) applyReport(now time.Duration, e *edge, report *loadreport.Report
 // placements. That matters at the start of a surge, when a report covers few
 // placements and many of those viewers are still on their way.
 func (p *pool) updatePendingScale(placedCount, arrivedCount float64, nodeCount int) {
-	weight := minScaleWeight + p.usable.pending.count
-	scale := (weight*p.pendingScale + arrivedCount) / (weight + placedCount)
-	p.pendingScale = min(max(scale, 1), maxScaleFactor*float64(nodeCount))
+	priorWeight, pendingCount := float64(minScaleWeight), p.usable.pending.count
+	if p.pendingScale < 1 {
+		priorWeight = recoveryWeight
+	}
+	scale := (priorWeight*max(p.pendingScale, 1) + pendingCount*p.pendingScale + arrivedCount) / (priorWeight + pendingCount + placedCount)
+	p.pendingScale = min(scale, maxScaleFactor*float64(nodeCount))
 }
 
 // refreshStates recomputes the derived fields of the pool and its edges.
@@ -228,8 +233,7 @@ func (p *pool) assumeMeanLoad(now time.Duration) {
 }
 
 // chargePlacement records a placement on e.
-func (p *pool) chargePlacement(now time.Duration, e *edge, weight float64) {
-	added := placements{count: 1, weight: weight}
+func (p *pool) chargePlacement(now time.Duration, e *edge, added placements) {
 	e.pending.pushPlacements(now, added)
 	if e.state.isUsable() {
 		p.usable.pending.addPlacements(added)
@@ -238,7 +242,7 @@ func (p *pool) chargePlacement(now time.Duration, e *edge, weight float64) {
 		return
 	}
 	p.open.pending.addPlacements(added)
-	p.room -= p.pendingScale * weight
+	p.room -= p.pendingScale * added.weight
 	if !p.hasSpareSlots(e) {
 		p.refreshRoom()
 	}

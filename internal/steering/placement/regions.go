@@ -204,7 +204,7 @@ func (p *Placer) HandleSummary(now time.Duration, region string, summary *Summar
 	}
 	isListed := r.pool.applySummary(now, summary, func(*edge) bool { return true })
 	r.pool.removeEdges(func(e *edge) bool { return !isListed[e.candidate.ID] })
-	r.pool.pendingScale = float64(max(p.settings.NodeCount, summary.SpillingNodeCount))
+	r.pool.pendingScale = float64(max(p.settings.NodeCount, summary.SpillingNodeCount)) * min(p.local.pendingScale, 1)
 	r.pool.refreshStates(now, summaryTimeout, &p.progress)
 	r.pool.mayHaveLostEdge = summary.MayHaveLostEdge
 	p.sortRemotes()
