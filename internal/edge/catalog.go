@@ -37,7 +37,7 @@ type catalog struct {
 	workers []*worker
 	// Live and replay have separate caches, so that replay evicts nothing live. A nil value is an expired one.
 	liveEncodings, replayEncodings *cache.Cache[bundle.Key, *fec.Encoded]
-	olderSegments                  *cache.Cache[segmentKey, *delivery.Segment]
+	olderEntries                   *cache.Cache[segmentKey, *media.Entry]
 	fetches                        sync.WaitGroup
 
 	mutex sync.Mutex
@@ -45,12 +45,17 @@ type catalog struct {
 	channels map[string]*catalogChannel
 }
 
+// segmentKey identifies a search by one of sequence, position and programTime, which is in Unix milliseconds.
 type segmentKey struct {
-	timelineID uint64
-	channel    string
-	// A segment is found by one of sequence and programTime, in Unix milliseconds.
-	sequence    uint64
-	programTime int64
+	timelineID, epoch uint64
+	channel           string
+	sequence          uint64
+	position          time.Duration
+	programTime       int64
+	// newestSequence and discontinuity describe the live point as far as the result for programTime depends on it.
+	newestSequence uint64
+	discontinuity  uint32
+	isByTime       bool
 }
 
 // catalogChannel implements delivery.Channel.
@@ -89,8 +94,8 @@ func newCatalog(source *relay.Relay, settings config.CacheSettings, shared *deli
 		replayEncodings: cache.New[bundle.Key](cache.Options[*fec.Encoded]{
 			Capacity: int64(settings.ReplaySize), Lifetime: settings.ReplayLifetime, GetSize: getEncodingSize,
 		}),
-		olderSegments: cache.New[segmentKey](cache.Options[*delivery.Segment]{
-			Capacity: maxOlderEntryCount, Lifetime: settings.ReplayLifetime, GetSize: func(*delivery.Segment) int64 { return 1 },
+		olderEntries: cache.New[segmentKey](cache.Options[*media.Entry]{
+			Capacity: maxOlderEntryCount, Lifetime: settings.ReplayLifetime, GetSize: func(*media.Entry) int64 { return 1 },
 		}),
 	}
 	source.Subscribe(c.handleEntry)
@@ -135,7 +140,7 @@ func (c *catalog) clearChannels() {
 func (c *catalog) removeExpired() {
 	c.liveEncodings.RemoveExpired()
 	c.replayEncodings.RemoveExpired()
-	c.olderSegments.RemoveExpired()
+	c.olderEntries.RemoveExpired()
 }
 
 func (c *catalog) waitForFetches() { c.fetches.Wait() }
@@ -198,21 +203,37 @@ func (c *catalogChannel) GetOlder(sequence uint64) (*delivery.Segment, error) {
 
 // FindAt implements delivery.Channel.
 func (c *catalogChannel) FindAt(programTime time.Time) (*delivery.Segment, error) {
-	return c.findOlder(segmentKey{programTime: programTime.UnixMilli()}, func(ctx context.Context) (*media.Entry, error) {
+	recent := c.ListRecent()
+	newest := recent[len(recent)-1]
+	key := segmentKey{isByTime: true, programTime: programTime.UnixMilli(), discontinuity: newest.Discontinuity}
+	if !programTime.Before(newest.GetProgramTime()) {
+		key.newestSequence = newest.Sequence
+	}
+	return c.findOlder(key, func(ctx context.Context) (*media.Entry, error) {
 		return c.relay.FindEntryAt(ctx, c.name, programTime)
 	})
 }
 
-func (c *catalogChannel) findOlder(key segmentKey, findEntry func(context.Context) (*media.Entry, error)) (*delivery.Segment, error) {
-	key.timelineID, key.channel = c.relay.GetStatus().TimelineID, c.name
-	return getOrFetch(c.catalog, c.olderSegments, key, func(ctx context.Context) (*delivery.Segment, error) {
-		entry, err := findEntry(ctx)
-		if err != nil {
-			return nil, err
+// FindByPosition implements delivery.Channel.
+func (c *catalogChannel) FindByPosition(position time.Duration) (*delivery.Segment, error) {
+	return c.findOlder(segmentKey{position: position}, func(ctx context.Context) (*media.Entry, error) {
+		entry, err := c.relay.FindEntryByPosition(ctx, c.name, position)
+		if err == nil && position < entry.Start {
+			return nil, media.ErrExpired
 		}
-		savedTime := entry.SavedAt.Sub(c.shared.Epoch)
-		return delivery.NewSegment(entry, savedTime, savedTime, nil), nil
+		return entry, err
 	})
+}
+
+func (c *catalogChannel) findOlder(key segmentKey, findEntry func(context.Context) (*media.Entry, error)) (*delivery.Segment, error) {
+	revisions := c.relay.GetRevisions(c.name)
+	key.timelineID, key.epoch, key.channel = c.relay.GetStatus().TimelineID, revisions.Epoch, c.name
+	entry, err := getOrFetch(c.catalog, c.olderEntries, key, findEntry)
+	if entry == nil {
+		return nil, err
+	}
+	savedTime := entry.SavedAt.Sub(c.shared.Epoch)
+	return delivery.NewSegment(revisions.GetLatest(entry), savedTime, savedTime, nil), nil
 }
 
 // GetEncoding implements delivery.Channel.
@@ -276,7 +297,8 @@ func getOrFetch[K comparable, V any](c *catalog, values *cache.Cache[K, *V], key
 		ctx, cancel := context.WithTimeout(context.Background(), fetchTimeout)
 		defer cancel()
 		value, err := fetch(ctx)
-		if errors.Is(err, media.ErrExpired) {
+		// The origin forgets a channel only after all of its entries have expired.
+		if feed.IsDefinite(err) {
 			err = nil
 		}
 		return value, err

@@ -59,7 +59,16 @@ func (s *server) readChannel(ctx context.Context, name string, read func(channel
 }
 
 // ListEntries implements feed.Source.
-func (s *server) ListEntries(ctx context.Context, name string, from uint64, count int) (entries []*media.Entry, err error) {
+func (s *server) ListEntries(ctx context.Context, name string, from uint64, count int) ([]*media.Entry, error) {
+	return s.listEntries(ctx, name, from, count, true)
+}
+
+// ListUnconfirmedEntries implements feed.QuorumSource.
+func (s *server) ListUnconfirmedEntries(ctx context.Context, name string, from uint64, count int) ([]*media.Entry, error) {
+	return s.listEntries(ctx, name, from, count, false)
+}
+
+func (s *server) listEntries(ctx context.Context, name string, from uint64, count int, confirmsGaps bool) (entries []*media.Entry, err error) {
 	err = s.readChannel(ctx, name, func(channel *timeline.Channel, isConfirmed bool) error {
 		// Expiry is permanent, so even a replica that is behind may report it.
 		if firstSequence := channel.GetFirstSequence(); from+uint64(count) <= firstSequence && from < firstSequence {
@@ -67,7 +76,7 @@ func (s *server) ListEntries(ctx context.Context, name string, from uint64, coun
 		}
 		entries = slices.Clone(feed.ClipEntries(channel.Entries, from, count))
 		// An empty result denies an entry, and a gap denies a late segment.
-		if !isConfirmed && (len(entries) == 0 || slices.ContainsFunc(entries, (*media.Entry).HasGap)) {
+		if !isConfirmed && (len(entries) == 0 || confirmsGaps && slices.ContainsFunc(entries, (*media.Entry).HasGap)) {
 			return errNotApplied
 		}
 		return nil
@@ -119,6 +128,9 @@ func (s *server) openSavedSegment(ctx context.Context, request feed.SegmentReque
 		switch {
 		case s.replica.HasFile(request.Digest):
 			err = nil
+		case channel == nil && request.Sequence <= s.replica.GetTimelines().Retired.LastSequence:
+			// The channel's name was freed. A channel that this replica does not know yet has higher numbers.
+			err = media.ErrExpired
 		case channel != nil && request.Sequence < channel.GetFirstSequence(),
 			// A replay skips a lost segment. A newer one may still return with the publisher's next attempt.
 			channel != nil && request.Sequence+feed.WindowLength <= channel.LastSequence && s.replica.IsFileLost(request.Digest):

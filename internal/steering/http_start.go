@@ -129,7 +129,8 @@ func (s *startServer) findBody(header http.Header, request *http.Request, ticket
 // encodePlaylist returns nil if it needs a segment that cannot be read.
 func (s *startServer) encodePlaylist(header http.Header, request *http.Request, recent []*media.Entry, stream hlsformat.Stream) []byte {
 	newest, window := recent[len(recent)-1], hlsformat.ClipLiveWindow(recent)
-	version, query := hlsformat.PlaylistVersion{Stream: stream}, request.URL.Query()
+	playlist := hlsformat.MediaPlaylist{Entries: window, Stream: stream, Kind: hlsformat.LivePlaylist}
+	version, query := playlist.ComputeVersion(), request.URL.Query()
 	position, err := time.ParseDuration(query.Get(hlsformat.PositionParameter))
 	if entry := findEntryAt(window, position); err != nil || entry == nil {
 		position = s.chooseLivePosition(newest)
@@ -140,7 +141,6 @@ func (s *startServer) encodePlaylist(header http.Header, request *http.Request, 
 	ctx, cancel := context.WithTimeout(request.Context(), startFetchTimeout)
 	defer cancel()
 	text, err := s.playlists.GetValue(newest, version, func() (viewerhttp.Text, error) {
-		playlist := hlsformat.MediaPlaylist{Entries: window, Stream: stream, Kind: hlsformat.LivePlaylist}
 		if err := s.setFirstEntry(ctx, &playlist, version.FirstEntry); err != nil {
 			return viewerhttp.Text{}, err
 		}

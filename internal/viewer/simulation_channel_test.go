@@ -2,6 +2,7 @@ package viewer
 
 import (
 	"bytes"
+	"slices"
 	"sort"
 	"time"
 
@@ -133,6 +134,10 @@ func (c edgeCatalog) GetOlder(sequence uint64) (*delivery.Segment, error) {
 
 func (c edgeCatalog) FindAt(programTime time.Time) (*delivery.Segment, error) {
 	return c.GetOlder(uint64(programTime.Sub(testEpoch)/segmentDuration) + 1)
+}
+
+func (c edgeCatalog) FindByPosition(position time.Duration) (*delivery.Segment, error) {
+	return c.GetOlder(uint64(slices.IndexFunc(c.segments, func(segment *delivery.Segment) bool { return position < segment.GetEnd() }) + 1))
 }
 
 func (c edgeCatalog) GetEncoding(segment *delivery.Segment, rendition int, _ string) (*fec.Encoded, error) {

@@ -53,25 +53,32 @@ func startDeploymentWithCDN(t *testing.T, slotCount int, settings ...string) (*d
 			})
 		}},
 	})
-	server := strings.NewReplacer(
-		"CACHE_DIRECTORY", cdn.directory+"/cache", "EDGE_ADDRESS", d.ViewerAddresses[0].String(), "CDN_ADDRESS", cdn.Address,
-		"CDN_CERTIFICATE", string(d.GetSecrets())+"/viewer.crt", "CDN_PRIVATE_KEY", string(d.GetSecrets())+"/viewer.key",
-		"SIGNING_KEY", cdn.SigningKey, "PULL_KEY", cdn.PullKey, "EDGE_CERTIFICATE_NAME", "localhost", "EDGE_AUTHORITIES", d.GetSecrets().GetTrustPath(),
-	).Replace(string(testutil.RequireValue(os.ReadFile(repositoryRoot + "/packaging/nginx/overflow.conf"))))
-	configuration := `daemon off; master_process off; pid nginx.pid; events {} http { log_format cache "$upstream_cache_status $status $http_origin"; access_log access.log cache;
-		client_body_temp_path t1; proxy_temp_path t2; fastcgi_temp_path t3; uwsgi_temp_path t4; scgi_temp_path t5;` + "\n" + server + "}"
-	testutil.RequireSuccess(t, os.WriteFile(cdn.directory+"/nginx.conf", []byte(configuration), 0o600))
-	command := exec.Command("nginx", "-p", cdn.directory, "-c", "nginx.conf", "-e", "stderr")
-	command.Stderr = t.Output()
 	testutil.RequireSuccess(t, listener.Close())
-	cdn.nginx = testutil.RequireValue(process.Start(command))
-	t.Cleanup(cdn.nginx.Kill)
+	cdn.startNginx(t, d.GetSecrets(), d.ViewerAddresses[0].String())
 	testutil.WaitUntil(t, "steering lists the CDN", func() bool {
 		time.Sleep(time.Second)
 		playlist, _, _ := d.fetchURL(d.JoinURL)
 		return strings.Contains(string(playlist), cdn.Address)
 	})
 	return d, cdn
+}
+
+// startNginx lists the edge twice, because nginx counts no failures of a single server.
+func (c *testCDN) startNginx(t *testing.T, directory secrets.Directory, edgeAddress string) {
+	template := string(testutil.RequireValue(os.ReadFile(repositoryRoot + "/packaging/nginx/overflow.conf")))
+	template = regexp.MustCompile(`(.*)EDGE_ADDRESS(.*\n)`).ReplaceAllString(template, strings.Repeat("${1}"+edgeAddress+"${2}", 2))
+	server := strings.NewReplacer(
+		"CACHE_DIRECTORY", c.directory+"/cache", "CDN_ADDRESS", c.Address,
+		"CDN_CERTIFICATE", string(directory)+"/viewer.crt", "CDN_PRIVATE_KEY", string(directory)+"/viewer.key",
+		"SIGNING_KEY", c.SigningKey, "PULL_KEY", c.PullKey, "EDGE_CERTIFICATE_NAME", "localhost", "EDGE_AUTHORITIES", directory.GetTrustPath(),
+	).Replace(template)
+	configuration := `daemon off; master_process off; pid nginx.pid; events {} http { log_format cache "$upstream_cache_status $status $http_origin"; access_log access.log cache;
+		client_body_temp_path t1; proxy_temp_path t2; fastcgi_temp_path t3; uwsgi_temp_path t4; scgi_temp_path t5;` + "\n" + server + "}"
+	testutil.RequireSuccess(t, os.WriteFile(c.directory+"/nginx.conf", []byte(configuration), 0o600))
+	command := exec.Command("nginx", "-p", c.directory, "-c", "nginx.conf", "-e", "stderr")
+	command.Stderr = t.Output()
+	c.nginx = testutil.RequireValue(process.Start(command))
+	t.Cleanup(c.nginx.Kill)
 }
 
 // followPlaylist fetches a live playlist and its newest segment once per segment duration, until the test ends.
@@ -203,4 +210,15 @@ func TestFixedShareOfJoinsGoesToCDN(t *testing.T) {
 	if overflowCount < 20 || overflowCount > 80 {
 		t.Errorf("%d of 100 joins went to the CDN while the edge had room, expected about half", overflowCount)
 	}
+}
+
+func TestFailedPullLeavesCDNWorking(t *testing.T) {
+	reserveCores(t)
+	d, cdn := startDeploymentWithCDN(t, 100)
+	endTime := time.Now().Add(time.Hour)
+	// Every edge answers with status 503 for a channel that it does not know.
+	if _, _, err := d.fetchURL(cdn.SignBaseURL("other", endTime) + "0/live.m3u8"); err == nil {
+		t.Fatal("got a playlist of an unknown channel")
+	}
+	d.fetchWithCacheControl(cdn.SignBaseURL(video.Channel, endTime)+"0/live.m3u8", "max-age=1")
 }

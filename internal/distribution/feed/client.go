@@ -61,7 +61,16 @@ func (c *Client) StreamTimeline(ctx context.Context, known Status, apply func(Up
 
 // ListEntries calls Source.ListEntries on the node.
 func (c *Client) ListEntries(ctx context.Context, channel string, from uint64, count int) ([]*media.Entry, error) {
-	return c.fetchEntries(ctx, fmt.Sprintf("%s?channel=%s&from=%d&count=%d", entriesPath, url.QueryEscape(channel), from, count))
+	return c.fetchEntries(ctx, formatEntriesTarget(channel, from, count))
+}
+
+// ListUnconfirmedEntries calls QuorumSource.ListUnconfirmedEntries on the node, or ListEntries if it is another Source.
+func (c *Client) ListUnconfirmedEntries(ctx context.Context, channel string, from uint64, count int) ([]*media.Entry, error) {
+	return c.fetchEntries(ctx, formatEntriesTarget(channel, from, count)+"&unconfirmed=true")
+}
+
+func formatEntriesTarget(channel string, from uint64, count int) string {
+	return fmt.Sprintf("%s?channel=%s&from=%d&count=%d", entriesPath, url.QueryEscape(channel), from, count)
 }
 
 // FindEntry calls Source.FindEntry on the node.

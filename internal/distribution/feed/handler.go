@@ -116,6 +116,9 @@ func (h *handler) serveEntries(writer http.ResponseWriter, request *http.Request
 	query := queryParser{values: request.URL.Query()}
 	channel, from, count := query.parseChannel(), query.parseInteger("from", MaxSequence), query.parseInteger("count", MaxListCount)
 	answerLookup(writer, query.err, func() ([]*media.Entry, error) {
+		if source, ok := h.source.(QuorumSource); ok && query.values.Get("unconfirmed") == "true" {
+			return source.ListUnconfirmedEntries(request.Context(), channel, from, int(count))
+		}
 		return h.source.ListEntries(request.Context(), channel, from, int(count))
 	})
 }

@@ -100,6 +100,13 @@ type Source interface {
 	OpenSegment(ctx context.Context, request SegmentRequest) (io.ReadCloser, error)
 }
 
+// QuorumSource is a Source whose ListEntries needs a quorum to return a gap, which a late segment may have filled.
+type QuorumSource interface {
+	Source
+	// ListUnconfirmedEntries is ListEntries without that need. It is for a client that reaches no quorum and applies its own Revisions.
+	ListUnconfirmedEntries(ctx context.Context, channel string, from uint64, count int) ([]*media.Entry, error)
+}
+
 // GatedSource is a Source that refuses transfers while its node lacks CPU time.
 type GatedSource interface {
 	Source

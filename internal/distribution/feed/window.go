@@ -14,7 +14,7 @@ const (
 	// WindowLength is the number of entries that a Window keeps per channel.
 	// It covers a live HLS playlist and the segments that have just left it.
 	WindowLength = 16
-	// MaxChannelCount bounds a Window. One more channel evicts the least recently updated.
+	// MaxChannelCount bounds a Window. One more channel evicts the one whose newest entry was saved first.
 	MaxChannelCount = 4096
 	// HeartbeatInterval is the longest silence on a healthy timeline stream.
 	HeartbeatInterval = 250 * time.Millisecond
@@ -49,7 +49,8 @@ type Status struct {
 // IsStale reports whether the last confirmation is older than StaleAge at now.
 func (s Status) IsStale(now time.Time) bool { return now.Sub(s.ConfirmedTime) > StaleAge }
 
-// Update is an atomic change of a Window. Records is in ascending sequence order within each channel.
+// Update is an atomic change of a Window. Within each channel, Records has the newest
+// entries in ascending sequence order, and then the revisions of earlier ones.
 type Update struct {
 	Status
 	Records []Record
@@ -85,7 +86,7 @@ func (w *Window) Confirm(now time.Time) {
 	w.Apply(Update{Status: Status{TimelineID: w.GetStatus().TimelineID, ConfirmedTime: now}})
 }
 
-// Apply merges update and returns the entries and revisions that were new.
+// Apply merges update and returns the entries and revisions that were new to ListRecent.
 // Duplicate and outdated records are ignored, so several streams can feed one Window.
 func (w *Window) Apply(update Update) []*media.Entry {
 	w.mutex.Lock()
@@ -93,24 +94,28 @@ func (w *Window) Apply(update Update) []*media.Entry {
 	isNewTimeline := update.TimelineID != w.status.TimelineID
 	if isNewTimeline {
 		w.status = Status{TimelineID: update.TimelineID}
-		for len(w.channels) > 0 {
-			w.removeOldestChannel()
+		for _, channel := range w.channels {
+			w.removeChannel(channel)
 		}
 	}
 	w.status.Position = max(w.status.Position, update.Position)
 	var added []*media.Entry
+	hasChanged := isNewTimeline
 	for _, record := range update.Records {
 		record.position, record.ArrivalTime = w.status.Position, time.Now()
 		if channel := w.getOrAddChannel(record.Entry.Channel); channel.insertRecord(record) {
 			w.recency.MoveToFront(channel.element)
-			added = append(added, record.Entry)
+			hasChanged = true
+			if _, isRecent := channel.findIndex(record.Entry.Sequence); isRecent {
+				added = append(added, record.Entry)
+			}
 		}
 	}
 	endsStaleness := !update.ConfirmedTime.IsZero() && w.status.IsStale(update.ConfirmedTime)
 	if update.ConfirmedTime.After(w.status.ConfirmedTime) {
 		w.status.ConfirmedTime = update.ConfirmedTime
 	}
-	if len(added) > 0 || isNewTimeline || endsStaleness {
+	if hasChanged || endsStaleness {
 		close(w.changed)
 		w.changed = make(chan struct{})
 	}
@@ -121,7 +126,7 @@ func (w *Window) getOrAddChannel(name string) *channelWindow {
 	channel := w.channels[name]
 	if channel == nil {
 		if len(w.channels) == MaxChannelCount {
-			w.removeOldestChannel()
+			w.removeChannel(w.findOldestChannel())
 		}
 		channel = &channelWindow{name: name, epoch: time.Now(), changed: make(chan struct{})}
 		channel.element = w.recency.PushFront(channel)
@@ -130,8 +135,20 @@ func (w *Window) getOrAddChannel(name string) *channelWindow {
 	return channel
 }
 
-func (w *Window) removeOldestChannel() {
-	channel := w.recency.Remove(w.recency.Back()).(*channelWindow)
+// findOldestChannel compares saved times, because the order of arrival says nothing about the channels of one snapshot.
+func (w *Window) findOldestChannel() (oldest *channelWindow) {
+	var oldestTime time.Time
+	for element := w.recency.Back(); element != nil; element = element.Prev() {
+		channel := element.Value.(*channelWindow)
+		if savedTime := channel.records[len(channel.records)-1].SavedTime; oldest == nil || savedTime.Before(oldestTime) {
+			oldest, oldestTime = channel, savedTime
+		}
+	}
+	return oldest
+}
+
+func (w *Window) removeChannel(channel *channelWindow) {
+	w.recency.Remove(channel.element)
 	delete(w.channels, channel.name)
 	close(channel.changed)
 }
@@ -233,9 +250,11 @@ func (w *Window) GetUpdate(known Status) Update {
 		if channel.position <= known.Position {
 			break
 		}
-		for _, record := range channel.records {
-			if record.position > known.Position {
-				update.Records = append(update.Records, record)
+		for _, records := range [...][]Record{channel.records, channel.revisions} {
+			for _, record := range records {
+				if record.position > known.Position {
+					update.Records = append(update.Records, record)
+				}
 			}
 		}
 	}
@@ -250,7 +269,10 @@ type channelWindow struct {
 	records []Record
 	// entries mirrors records. It is replaced, never modified, because readers keep it.
 	entries []*media.Entry
-	// position is the highest position in records.
+	// revisions holds revised entries that precede records, and is replaced like entries. revisionCount counts its additions.
+	revisions     []Record
+	revisionCount uint64
+	// position is the highest position in records and revisions.
 	position uint64
 	// cadence counts time from epoch.
 	cadence Cadence
@@ -271,13 +293,23 @@ func (c *channelWindow) insertRecord(record Record) bool {
 	switch index, ok := c.findIndex(sequence); {
 	case ok && record.Entry.Revision > c.entries[index].Revision:
 		c.records[index].Entry, c.records[index].position = record.Entry, record.position
-	case ok || len(c.entries) > 0 && sequence < c.entries[0].Sequence:
+	case ok:
 		return false
+	case len(c.entries) > 0 && sequence < c.entries[0].Sequence:
+		if !c.addRevision(record) {
+			return false
+		}
 	case index == len(c.entries):
-		c.records = append(slices.Delete(c.records, 0, max(0, len(c.records)+1-WindowLength)), c.addDueTime(record))
+		c.removeRecords(max(0, len(c.records)+1-WindowLength))
+		c.records = append(c.records, c.addDueTime(record))
 	default:
 		// More than WindowLength entries were missed: the old ones are no longer contiguous.
-		c.records = []Record{c.addDueTime(record)}
+		c.advanceEpoch()
+		c.removeRecords(len(c.records))
+		c.records = append(c.records, c.addDueTime(record))
+	}
+	if record.Entry.Revision == LostRevision {
+		c.advanceEpoch()
 	}
 	c.entries = make([]*media.Entry, len(c.records))
 	for index := range c.records {
@@ -287,6 +319,14 @@ func (c *channelWindow) insertRecord(record Record) bool {
 	close(c.changed)
 	c.changed = make(chan struct{})
 	return true
+}
+
+// removeRecords removes the oldest count records, and keeps those that are revisions.
+func (c *channelWindow) removeRecords(count int) {
+	for _, record := range c.records[:count] {
+		c.addRevision(record)
+	}
+	c.records = slices.Delete(c.records, 0, count)
 }
 
 func (c *channelWindow) addDueTime(record Record) Record {

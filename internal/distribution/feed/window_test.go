@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -73,5 +74,21 @@ func TestWindowEvictsLeastRecentlyUpdatedChannel(t *testing.T) {
 	}
 	if count := len(window.ListChannels()); count != feed.MaxChannelCount || window.ListRecent("0") != nil || window.ListRecent("busy") == nil {
 		t.Errorf("the window has %d channels, expected %d with \"busy\" and without \"0\"", count, feed.MaxChannelCount)
+	}
+}
+
+func TestFullMirrorEvictsTheChannelWithTheOldestSave(t *testing.T) {
+	origin, mirror, startTime := feed.NewWindow(), feed.NewWindow(), time.Now()
+	for index := range feed.MaxChannelCount + 1 {
+		if index == feed.MaxChannelCount {
+			mirror.Apply(origin.GetUpdate(mirror.GetStatus()))
+		}
+		origin.Publish(uint64(index+1), feed.Record{Entry: &media.Entry{Channel: fmt.Sprint(index), Sequence: 1}, SavedTime: startTime.Add(time.Duration(index) * time.Second)})
+	}
+	mirror.Apply(origin.GetUpdate(mirror.GetStatus()))
+	for _, channel := range origin.ListChannels() {
+		if mirror.ListRecent(channel) == nil {
+			t.Errorf("the mirror has evicted channel %s, expected channel 0", channel)
+		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 const (
 	// pageLength is the number of entries that GetEntry requests together, so that replay viewers share lookups.
 	pageLength = feed.WindowLength
-	// lookupLifetime bounds how long a lookup can miss a late rendition or an expiry.
+	// lookupLifetime bounds how long a lookup can miss an expiry.
 	lookupLifetime = 4 * time.Second
 	// lookupCacheCapacity counts entries: 4 complete replay windows, about 12 MiB.
 	lookupCacheCapacity = 4 * feed.MaxListCount
@@ -24,6 +24,7 @@ const (
 // lookupKey identifies a ListEntries call, or with count 0 a FindEntry call made when from was the newest sequence number.
 type lookupKey struct {
 	timelineID uint64
+	epoch      uint64
 	channel    string
 	from       uint64
 	count      int
@@ -69,7 +70,7 @@ func (r *Relay) GetEntry(ctx context.Context, channel string, sequence uint64) (
 }
 
 // ListEntries implements feed.Source. count is limited to feed.MaxListCount.
-// The caller must not modify the result.
+// The caller must not modify the result. Only a range that begins before ListRecent, as from 0 does, omits expired entries.
 func (r *Relay) ListEntries(ctx context.Context, channel string, from uint64, count int) ([]*media.Entry, error) {
 	count = min(count, feed.MaxListCount)
 	if count <= 0 || from > feed.MaxSequence {
@@ -77,7 +78,7 @@ func (r *Relay) ListEntries(ctx context.Context, channel string, from uint64, co
 	}
 	var requiredSequence uint64
 	if recent := r.ListRecent(channel); recent != nil {
-		if max(from, 1) >= recent[0].Sequence {
+		if from >= recent[0].Sequence {
 			return feed.ClipEntries(recent, from, count), nil
 		}
 		count = int(min(uint64(count), recent[len(recent)-1].Sequence+1-from))
@@ -85,7 +86,12 @@ func (r *Relay) ListEntries(ctx context.Context, channel string, from uint64, co
 	}
 	key := lookupKey{channel: channel, from: from, count: count}
 	return r.lookUpEntries(ctx, key, func(ctx context.Context, upstream *upstream, _ func()) ([]*media.Entry, error) {
-		entries, err := upstream.client.ListEntries(ctx, channel, from, count)
+		listEntries := upstream.client.ListEntries
+		if r.GetStatus().IsStale(time.Now()) {
+			// No quorum can confirm a gap. With the Window's revisions, the answer is as current as ListRecent.
+			listEntries = upstream.client.ListUnconfirmedEntries
+		}
+		entries, err := listEntries(ctx, channel, from, count)
 		if err == nil && getLastSequence(entries) < requiredSequence {
 			// The upstream is behind this node, so its short answer is no evidence of absence.
 			return nil, feed.ErrUnavailable
@@ -120,7 +126,7 @@ func (r *Relay) lookUpEntries(ctx context.Context, key lookupKey, attempt attemp
 	if media.ValidateChannelName(key.channel) != nil {
 		return nil, media.ErrUnknownChannel
 	}
-	key.timelineID = r.GetStatus().TimelineID
+	key.timelineID, key.epoch = r.GetStatus().TimelineID, r.GetRevisions(key.channel).Epoch
 	entries, err := r.lookups.Get(ctx, key, func() ([]*media.Entry, error) {
 		if err := r.lookupLimiter.AcquireSlot(r.lifetime); err != nil {
 			return nil, err
@@ -134,8 +140,14 @@ func (r *Relay) lookUpEntries(ctx context.Context, key lookupKey, attempt attemp
 			return nil, feed.ErrUnavailable
 		}
 	}
-	return entries, err
+	if err != nil {
+		return nil, err
+	}
+	return r.GetRevisions(key.channel).UpdateEntries(entries), nil
 }
+
+// GetRevisions returns what keeps a cached entry of channel current. It does not block.
+func (r *Relay) GetRevisions(channel string) feed.Revisions { return r.window.GetRevisions(channel) }
 
 func getLastSequence(entries []*media.Entry) uint64 {
 	if len(entries) == 0 {

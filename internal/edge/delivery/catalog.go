@@ -27,6 +27,8 @@ type Channel interface {
 	GetOlder(sequence uint64) (*Segment, error)
 	// FindAt returns the segment that covers programTime, or the first one after it, or media.ErrExpired.
 	FindAt(programTime time.Time) (*Segment, error)
+	// FindByPosition returns the segment that covers the media time position, which precedes those of ListRecent, or media.ErrExpired.
+	FindByPosition(position time.Duration) (*Segment, error)
 	// GetEncoding returns a rendition that is not a gap, with the tracks of a viewer's selection, or media.ErrExpired.
 	GetEncoding(segment *Segment, rendition int, tracks string) (*fec.Encoded, error)
 	// HasEncoding reports whether a rendition is ready to send. It starts no fetch.

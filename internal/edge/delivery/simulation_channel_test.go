@@ -3,6 +3,7 @@ package delivery
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
@@ -110,6 +111,10 @@ func (c *testChannel) GetOlder(sequence uint64) (*Segment, error) {
 
 func (c *testChannel) FindAt(programTime time.Time) (*Segment, error) {
 	return c.GetOlder(uint64(programTime.Sub(c.simulation.shared.Epoch)/testSegmentDuration) + 1)
+}
+
+func (c *testChannel) FindByPosition(position time.Duration) (*Segment, error) {
+	return c.GetOlder(uint64(slices.IndexFunc(c.segments, func(segment *Segment) bool { return position < segment.GetEnd() }) + 1))
 }
 
 func (c *testChannel) GetEncoding(segment *Segment, rendition int, _ string) (*fec.Encoded, error) {

@@ -29,8 +29,6 @@ const (
 	// A block that lacks maxRemainder symbols is sent whole, which costs less to decode. For one that lacks
 	// fewer, the edge starts between remainderOffset and twice that many symbols into the repair.
 	maxRemainder, remainderOffset = 48, 32
-	// maxSeekCount bounds the entries read to find a replay's start on a timeline with uneven durations.
-	maxSeekCount = 8
 	// maxResumeLead is how far beyond the live point a viewer may resume. One that lost contact while the
 	// source was late has skipped a little ahead. One that is further ahead comes from a replaced timeline.
 	maxResumeLead = time.Minute
@@ -40,7 +38,9 @@ const (
 // after a regular save: within a backlog the newest segment can be minutes old, and other edges far ahead.
 func checkResumeSequence(now time.Duration, recent []*Segment, sequence uint64) wire.RefusalReason {
 	newest := getNewest(recent)
-	if sequence <= estimateSequence(newest, newest.GetEnd()+max(now-newest.SavedTime, 0)+maxResumeLead) {
+	// Segments can be much shorter than the target duration.
+	duration := min(newest.TargetDuration, (newest.GetEnd()-recent[0].Start)/time.Duration(len(recent)))
+	if sequence <= newest.Sequence+1+uint64((max(now-newest.SavedTime, 0)+maxResumeLead)/max(duration, time.Millisecond)) {
 		return 0
 	}
 	if len(recent) < 2 || (newest.SavedTime-recent[len(recent)-2].SavedTime-newest.Duration).Abs() > newest.Duration/2 {
@@ -51,11 +51,11 @@ func checkResumeSequence(now time.Duration, recent []*Segment, sequence uint64) 
 
 // startRequest is what a viewer's Attach says of its first transfer.
 type startRequest struct {
-	// seekTime is the wall-clock time at which a replay starts, until its segment is found.
-	seekTime time.Time
-	// seekPosition is the timeline position at which a replay starts, while seekCount is positive.
+	// A replay starts at the wall-clock time seekTime or, if that is zero, at the timeline position seekPosition.
+	seekTime     time.Time
 	seekPosition time.Duration
-	seekCount    int
+	// isSeeking is set until the segment there is found, and hasSought from then on.
+	isSeeking, hasSought bool
 	// missing holds the symbols that each block lacks, if the viewer has others with heldTag.
 	missing []uint8
 	heldTag wire.SegmentTag
@@ -84,10 +84,9 @@ func (s *session) chooseFirstSequence(now time.Duration, attach *wire.Attach, pr
 	case attach.NextSequence != 0:
 		s.sendSequence = attach.NextSequence
 	case attach.Replay && !attach.StartTime.IsZero():
-		start.seekTime, start.seekCount, s.sendSequence = attach.StartTime, 1, newest.Sequence
+		start.seekTime, start.isSeeking, s.sendSequence = attach.StartTime, true, newest.Sequence
 	case attach.Replay:
-		start.seekPosition, start.seekCount = newest.GetEnd()-max(attach.Offset, 1), maxSeekCount
-		s.sendSequence = estimateSequence(newest, start.seekPosition)
+		start.seekPosition, start.isSeeking, s.sendSequence = newest.GetEnd()-max(attach.Offset, 1), true, newest.Sequence
 	case attach.PlaysParts:
 		s.sendSequence = findLiveStart(now, scaleDuration(newest.TargetDuration, media.PartStartAge), recent).Sequence
 	default:
@@ -157,18 +156,6 @@ func findLiveStart(now, minAge time.Duration, recent []*Segment) *Segment {
 	return recent[0]
 }
 
-// estimateSequence returns the sequence number at position, if durations are regular between it and known.
-func estimateSequence(known *Segment, position time.Duration) uint64 {
-	if position < known.Start {
-		distance := uint64((known.Start - position + known.TargetDuration - 1) / known.TargetDuration)
-		return known.Sequence - min(distance, known.Sequence-1)
-	}
-	if position < known.GetEnd() {
-		return known.Sequence
-	}
-	return known.Sequence + 1 + uint64((position-known.Start-known.Duration)/known.TargetDuration)
-}
-
 // startNextTransfer opens the transfer of s.sendSequence, or makes s wait for a
 // fetch. It returns a reason other than 0 if the session cannot continue.
 func (e *Engine) startNextTransfer(now time.Duration, s *session) wire.RefusalReason {
@@ -185,7 +172,7 @@ func (e *Engine) startNextTransfer(now time.Duration, s *session) wire.RefusalRe
 		}
 	}
 	switch {
-	case err != nil && s.start != nil && s.start.seekCount > 0:
+	case err != nil && s.start != nil && (s.start.isSeeking || s.start.hasSought):
 		return wire.RefusalOutsideWindow
 	case err != nil:
 		// An expired entry takes no time to play, so a viewer may cross any number of them.
@@ -217,32 +204,36 @@ func (e *Engine) startNextTransfer(now time.Duration, s *session) wire.RefusalRe
 
 // findNextSegment returns the segment at s.sendSequence, which it first moves to the start of a replay.
 func (s *session) findNextSegment() (*Segment, error) {
-	if s.start != nil && !s.start.seekTime.IsZero() {
-		segment, err := s.channel.FindAt(s.start.seekTime)
-		if segment != nil {
-			s.sendSequence, s.nextSequence, s.start.seekTime = segment.Sequence, segment.Sequence, time.Time{}
-		}
-		return segment, err
-	}
-	for {
-		recent := s.channel.ListRecent()
-		segment := findRecent(recent, s.sendSequence)
+	recent := s.channel.ListRecent()
+	if s.start != nil && s.start.isSeeking {
+		segment, err := s.findReplayStart(recent)
 		if segment == nil {
-			var err error
-			if segment, err = s.channel.GetOlder(s.sendSequence); segment == nil {
-				return nil, err
-			}
+			return nil, err
 		}
-		if s.start == nil || s.start.seekCount <= 1 {
+		s.sendSequence, s.start.isSeeking, s.start.hasSought = segment.Sequence, false, true
+		if segment.IsEnd && segment.Sequence < getNewest(recent).Sequence {
+			s.sendSequence++
+		}
+		if s.nextSequence = s.sendSequence; s.sendSequence == segment.Sequence {
 			return segment, nil
 		}
-		sequence := min(estimateSequence(segment, s.start.seekPosition), getNewest(recent).Sequence)
-		if sequence == s.sendSequence {
-			return segment, nil
-		}
-		s.sendSequence, s.nextSequence = sequence, sequence
-		s.start.seekCount--
 	}
+	if segment := findRecent(recent, s.sendSequence); segment != nil {
+		return segment, nil
+	}
+	return s.channel.GetOlder(s.sendSequence)
+}
+
+func (s *session) findReplayStart(recent []*Segment) (*Segment, error) {
+	if !s.start.seekTime.IsZero() {
+		return s.channel.FindAt(s.start.seekTime)
+	}
+	for _, segment := range slices.Backward(recent) {
+		if segment.Start <= s.start.seekPosition {
+			return segment, nil
+		}
+	}
+	return s.channel.FindByPosition(s.start.seekPosition)
 }
 
 func (e *Engine) waitForFetch(now time.Duration, s *session) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	playout "github.com/bolero-sports/spillway/internal/viewer"
 )
 
 func TestResumeFarBeyondTheLivePointIsRefused(t *testing.T) {
@@ -31,4 +32,25 @@ func TestResumeFarBeyondTheLivePointIsRefused(t *testing.T) {
 			t.Errorf("%s: got %v, expected %v", name, actual, testCase.expected)
 		}
 	}
+}
+
+func TestResumeWithinTheLeadIsAcceptedWithShortSegments(t *testing.T) {
+	const duration = testSegmentDuration / 4
+	recent := []*Segment{
+		{Entry: &media.Entry{Sequence: 1, Duration: duration, TargetDuration: testSegmentDuration}},
+		{Entry: &media.Entry{Sequence: 2, Start: duration, Duration: duration, TargetDuration: testSegmentDuration}, SavedTime: duration},
+	}
+	if reason := checkResumeSequence(duration, recent, 2+uint64(maxResumeLead/duration)); reason != 0 {
+		t.Errorf("got the refusal %v, expected none", reason)
+	}
+}
+
+func TestReplayStartsAtOffsetWithSegmentsLongerThanTheTarget(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1e9, 10, 100e3)
+	s.channel.editEntry = func(entry *media.Entry) { entry.TargetDuration = testSegmentDuration * 4 / 5 }
+	s.runUntil(2 * time.Minute)
+	s.channel.oldestSequence = getNewest(s.channel.segments).Sequence - 30
+	viewer := s.addViewer(2*time.Minute, newFixedLink(20e6, 0), func(config *playout.Config) { config.ReplayOffset = 28 * testSegmentDuration })
+	requireAtLeast(t, "segments", s.measurePlayback(2*time.Minute+5*time.Second, viewer).segmentCount, 1)
 }

@@ -121,7 +121,7 @@ func NewHandler(options Options) *Handler {
 	h.peers = peerTable{fetchStatus: h.fetchStatus, lifetime: h.lifetime, peers: map[wire.EdgeID]*peer{}}
 	h.updateSessionStatus(time.Now())
 	h.metrics = newMetrics(options.Metrics, options.Ledger)
-	h.store = &store{timeline: options.Timeline, replayWindow: options.ReplayWindow, renders: h.metrics.playlistRenders}
+	h.store = &store{timeline: options.Timeline, renders: h.metrics.playlistRenders}
 	h.addRoute("GET "+hlsformat.PathPrefix+"{ticket}/"+hlsformat.SteeringFileName, h.serveSteeringManifest)
 	h.addRoute(hlsformat.MediaPattern, h.serveMedia)
 	h.addRoute(hlsformat.PlacedPattern, h.serveMultivariant)

@@ -2,7 +2,6 @@ package hls
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -12,8 +11,10 @@ import (
 )
 
 const (
-	// historyRefreshInterval is how soon a replay playlist lists a late segment that fills an old gap.
+	// historyRefreshInterval bounds how long a gap outlasts a revision that was not pushed, as after a restart of the upstream.
 	historyRefreshInterval = time.Minute
+	// expiryLookupInterval is the longest time between two lookups of the oldest entry while a history is in use.
+	expiryLookupInterval = 2 * time.Second
 	// expiryLookupTimeout bounds the delay of a replay playlist, which keeps its oldest entries if the origin does not answer.
 	expiryLookupTimeout = 500 * time.Millisecond
 )
@@ -23,76 +24,75 @@ const (
 type history struct {
 	mutex sync.Mutex
 	// entries has elements that are never overwritten.
-	entries   []*media.Entry
+	entries []*media.Entry
+	// firstSequence never decreases, so that a cached answer cannot bring back an entry that a playlist has dropped.
+	firstSequence uint64
+	// epoch is the feed.Revisions.Epoch in which entries were fetched, at fetchTime.
+	epoch     uint64
 	fetchTime time.Time
-	// lookupSequence was the newest sequence number when the origin was last asked for the first entry.
+	// lookupSequence was the newest sequence number when the origin was last asked for the first entry, at lookupTime.
 	lookupSequence uint64
+	lookupTime     time.Time
 }
 
-// listHistory returns the entries of the replay window. After the first call it extends them from the pushed timeline.
+// listHistory returns the entries of the replay window, or media.ErrExpired if it is empty.
+// After the first call it extends and revises them from the pushed timeline.
 func (s *store) listHistory(ctx context.Context, channel string) ([]*media.Entry, error) {
 	h := s.getHistory(channel)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	epoch := s.timeline.GetRevisions(channel).Epoch
 	recent, err := s.listRecent(channel)
 	if err != nil {
 		return nil, err
 	}
-	older, err := h.listOlderEntries(ctx, s.timeline, recent)
-	if err != nil {
-		return nil, err
+	if epoch != h.epoch || recent[len(recent)-1].Sequence != h.lookupSequence || time.Since(h.lookupTime) > expiryLookupInterval {
+		if err := h.updateEntries(ctx, s.timeline, recent, epoch); err != nil {
+			return nil, err
+		}
 	}
-	newest := recent[len(recent)-1]
-	h.entries, h.lookupSequence = slices.Concat(older, recent), newest.Sequence
-	if len(older) > 0 {
-		return h.entries, nil
+	if h.entries = s.timeline.GetRevisions(channel).UpdateEntries(h.entries); len(h.entries) == 0 {
+		return nil, media.ErrExpired
 	}
-	// The timeline does not ask the origin about recent entries, but it has their saved times on the monotonic clock.
-	startTime := s.timeline.GetSavedTime(newest).Add(-s.replayWindow)
-	for len(recent) > 1 && s.timeline.GetSavedTime(recent[0]).Before(startTime) {
-		recent = recent[1:]
-	}
-	return recent, nil
+	return h.entries, nil
 }
 
-// listOlderEntries returns the retained entries that precede recent.
-func (h *history) listOlderEntries(ctx context.Context, timeline Timeline, recent []*media.Entry) ([]*media.Entry, error) {
-	next, newest := recent[0], recent[len(recent)-1]
-	from := uint64(1)
-	if len(h.entries) > 0 {
-		// A cached answer must not bring back an entry that a playlist has dropped.
-		from = h.entries[0].Sequence
+// updateEntries sets h.entries to the retained entries up to the last of recent.
+func (h *history) updateEntries(ctx context.Context, timeline Timeline, recent []*media.Entry, epoch uint64) error {
+	next, newest, from := recent[0], recent[len(recent)-1], max(h.firstSequence, 1)
+	olderCount := int(max(next.Sequence, from) - from)
+	older := feed.ClipEntries(h.entries, from, olderCount)
+	recent = feed.ClipEntries(recent, from, olderCount+len(recent))
+	var entries []*media.Entry
+	if len(older) == olderCount && (epoch == h.epoch || olderCount == 0) {
+		entries = dropExpiredEntries(ctx, timeline, slices.Concat(older, recent), next)
 	}
-	count := int(next.Sequence - from)
-	if count <= 0 {
-		return nil, nil
-	}
-	older := feed.ClipEntries(h.entries, from, count)
-	isContiguous := len(older) > 0 && older[len(older)-1].Sequence+1 == next.Sequence
 	isOutdated := time.Since(h.fetchTime) > historyRefreshInterval && slices.ContainsFunc(older, (*media.Entry).HasGap)
-	if isContiguous && !isOutdated {
-		if h.lookupSequence == newest.Sequence {
-			return older, nil
+	if olderCount > 0 && (len(entries) == 0 || isOutdated) {
+		switch fetched, err := fetchEntriesBefore(ctx, timeline, from, next); {
+		case err != nil && len(entries) == 0:
+			return err
+		case err != nil: // The entries have every revision that was pushed.
+		case len(fetched) > 0:
+			entries = slices.Concat(fetched, recent)
+		default:
+			entries = dropExpiredEntries(ctx, timeline, recent, next)
 		}
-		if retained := dropExpiredEntries(ctx, timeline, older); len(retained) > 0 {
-			return retained, nil
-		}
-	}
-	older, err := fetchEntriesBefore(ctx, timeline, from, next)
-	if err == nil {
 		h.fetchTime = time.Now()
 	}
-	return older, err
+	h.entries, h.firstSequence, h.epoch = entries, newest.Sequence+1-uint64(len(entries)), epoch
+	h.lookupSequence, h.lookupTime = newest.Sequence, time.Now()
+	return nil
 }
 
-// fetchEntriesBefore returns the retained entries from sequence number from until next, exclusive.
+// fetchEntriesBefore returns the retained entries from sequence number from until next, exclusive. It begins later after a long loss.
 func fetchEntriesBefore(ctx context.Context, timeline Timeline, from uint64, next *media.Entry) (entries []*media.Entry, err error) {
-	for end := next.Sequence; end > from; {
+	for end, lostCount := next.Sequence, 0; end > from && lostCount < feed.MaxLostEntryCount; {
 		// Each page includes a known entry, which shows that the answer is complete.
 		count := min(end-from+1, feed.MaxListCount)
 		page, err := timeline.ListEntries(ctx, next.Channel, end+1-count, int(count))
 		switch {
-		case errors.Is(err, media.ErrExpired):
+		case feed.IsDefinite(err):
 			return entries, nil
 		case err != nil:
 			return nil, err
@@ -100,7 +100,7 @@ func fetchEntriesBefore(ctx context.Context, timeline Timeline, from uint64, nex
 			return nil, feed.ErrUnavailable
 		}
 		entries, end = slices.Concat(page[:len(page)-1], entries), page[0].Sequence
-		if uint64(len(page)) < count {
+		if lostCount += feed.CountLostEntries(page); uint64(len(page)) < count {
 			break
 		}
 	}
@@ -108,12 +108,16 @@ func fetchEntriesBefore(ctx context.Context, timeline Timeline, from uint64, nex
 }
 
 // dropExpiredEntries asks the origin about the first feed.WindowLength of entries. It returns nil if all of those have expired.
-func dropExpiredEntries(ctx context.Context, timeline Timeline, entries []*media.Entry) []*media.Entry {
+func dropExpiredEntries(ctx context.Context, timeline Timeline, entries []*media.Entry, next *media.Entry) []*media.Entry {
+	if len(entries) == 0 {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, expiryLookupTimeout)
 	defer cancel()
-	retained, err := timeline.ListEntries(ctx, entries[0].Channel, entries[0].Sequence, feed.WindowLength)
+	// A relay does not ask the origin about a range that begins within ListRecent, whose first entry is next.
+	retained, err := timeline.ListEntries(ctx, next.Channel, min(entries[0].Sequence, next.Sequence)-1, feed.WindowLength+1)
 	switch {
-	case errors.Is(err, media.ErrExpired):
+	case feed.IsDefinite(err):
 		return nil
 	case err != nil || len(retained) == 0:
 		return entries

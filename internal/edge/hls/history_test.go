@@ -2,6 +2,7 @@ package hls
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 func (e *testEdge) expectFirstReplaySequence(expected uint64) {
@@ -64,4 +66,61 @@ func TestReplayPlaylistOmitsRecentEntriesFromBeforeALongPause(t *testing.T) {
 		source.ExpireBefore(testChannel, entry.Sequence)
 		edge.expectFirstReplaySequence(entry.Sequence)
 	})
+}
+
+func (e *testEdge) expectReplayGapCount(expected int) {
+	e.t.Helper()
+	synctest.Wait()
+	if count := strings.Count(e.getText(e.issueTicket(), "0/replay.m3u8"), "#EXT-X-GAP"); count != expected {
+		e.t.Errorf("the replay playlist has %d gaps, expected %d", count, expected)
+	}
+}
+
+func TestReplayHasLateSegmentWithoutNewEntry(t *testing.T) {
+	for _, laterCount := range []int{1, feed.WindowLength - 1, 2 * feed.WindowLength} {
+		synctest.Test(t, func(t *testing.T) {
+			source := feedtest.NewSource()
+			gap := appendEntry(source, media.ContainerMPEGTS, 0, 0)
+			for range laterCount {
+				appendEntry(source, media.ContainerMPEGTS, 0)
+			}
+			edge := startTestEdge(t, source, ampleCapacity)
+			edge.expectReplayGapCount(1)
+			edge.getText(edge.issueTicket(), "0/1.ts")
+			source.AddLateSegment(gap, 0, []byte("late"))
+			edge.expectReplayGapCount(0)
+			if body := edge.getText(edge.issueTicket(), "0/1.ts"); body != "late" {
+				t.Errorf("with %d later entries, the late segment has the body %q", laterCount, body)
+			}
+		})
+	}
+}
+
+func TestReplayPlaylistMarksLostSegments(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(120, media.ContainerMPEGTS)
+		edge := startTestEdge(t, source, ampleCapacity)
+		edge.expectReplayGapCount(0)
+		for _, entry := range testutil.RequireValue(source.ListEntries(t.Context(), testChannel, 21, 100)) {
+			source.LoseSegments(entry)
+		}
+		edge.expectReplayGapCount(100)
+	})
+}
+
+func TestReplayPlaylistOfStoppedChannelDropsExpiredEntries(t *testing.T) {
+	for _, entryCount := range []uint64{10, 60} {
+		synctest.Test(t, func(t *testing.T) {
+			source := newTestSource(int(entryCount), media.ContainerMPEGTS)
+			edge := startTestEdge(t, source, ampleCapacity)
+			for _, firstSequence := range []uint64{1, 2, entryCount / 2, entryCount - 3, entryCount} {
+				source.ExpireBefore(testChannel, firstSequence)
+				time.Sleep(5 * time.Second)
+				edge.expectFirstReplaySequence(firstSequence)
+			}
+			source.RemoveChannel(testChannel)
+			time.Sleep(5 * time.Second)
+			edge.expectStatus(edge.issueTicket(), "0/replay.m3u8", http.StatusNotFound)
+		})
+	}
 }

@@ -16,6 +16,8 @@ import (
 // Timeline is an edge's view of the origin. *relay.Relay implements it and documents the methods.
 type Timeline interface {
 	ListRecent(channel string) []*media.Entry
+	GetStatus() feed.Status
+	GetRevisions(channel string) feed.Revisions
 	GetSavedTime(entry *media.Entry) time.Time
 	GetDueTime(entry *media.Entry) time.Time
 	GetEntry(ctx context.Context, channel string, sequence uint64) (*media.Entry, error)
@@ -25,10 +27,9 @@ type Timeline interface {
 
 // store renders each playlist once per timeline change and set of substitutes, on the first request for it.
 type store struct {
-	timeline     Timeline
-	replayWindow time.Duration
-	renders      prometheus.Counter
-	playlists    hlsformat.Cache[viewerhttp.Text]
+	timeline  Timeline
+	renders   prometheus.Counter
+	playlists hlsformat.Cache[viewerhttp.Text]
 
 	mutex     sync.Mutex
 	histories map[string]*history
@@ -62,15 +63,14 @@ func (s *store) listRecent(channel string) ([]*media.Entry, error) {
 
 // getPlaylist returns the text of playlist after its header. A replay playlist gets its entries from
 // the history, and needs only the newest in playlist.Entries.
-func (s *store) getPlaylist(ctx context.Context, playlist hlsformat.MediaPlaylist) (viewerhttp.Text, error) {
+func (s *store) getPlaylist(ctx context.Context, playlist hlsformat.MediaPlaylist) (text viewerhttp.Text, err error) {
 	newest := playlist.Entries[len(playlist.Entries)-1]
-	version := hlsformat.PlaylistVersion{Stream: playlist.Stream, Kind: playlist.Kind, Substitutes: string(playlist.Substitutes), DefersGaps: playlist.DefersGaps}
-	return s.playlists.GetValue(newest, version, func() (text viewerhttp.Text, err error) {
-		if playlist.Kind == hlsformat.ReplayPlaylist {
-			if playlist.Entries, err = s.listHistory(ctx, newest.Channel); err != nil {
-				return text, err
-			}
+	if playlist.Kind == hlsformat.ReplayPlaylist {
+		if playlist.Entries, err = s.listHistory(ctx, newest.Channel); err != nil {
+			return text, err
 		}
+	}
+	return s.playlists.GetValue(newest, playlist.ComputeVersion(), func() (viewerhttp.Text, error) {
 		s.renders.Inc()
 		return viewerhttp.NewText(playlist.Render()[len(hlsformat.PlaylistHeader):]), nil
 	})

@@ -81,6 +81,7 @@ type Key struct {
 	// The other fields are zero for a plain segment.
 	channel  string
 	sequence uint64
+	revision uint32
 	Contents
 }
 
@@ -97,7 +98,7 @@ func NewKey(entry *media.Entry, renditionIndex int, selection string) Key {
 	if len(entry.Tracks) == 0 && entry.Tags == "" && entry.Declarations == "" && rendition.Keys == "" && !entry.IsEncrypted {
 		return Key{Digest: rendition.Digest}
 	}
-	key := Key{rendition.Digest, entry.Channel, entry.Sequence, Contents{SelectTracks(entry, renditionIndex, selection), versionWhole, !strings.HasSuffix(selection, wholeSuffix)}}
+	key := Key{rendition.Digest, entry.Channel, entry.Sequence, entry.Revision, Contents{SelectTracks(entry, renditionIndex, selection), versionWhole, !strings.HasSuffix(selection, wholeSuffix)}}
 	if strings.HasSuffix(selection, interleavedSuffix) {
 		key.version, key.convertsAudio = versionInterleaved, false
 	}

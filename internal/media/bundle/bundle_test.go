@@ -160,3 +160,12 @@ func FuzzUnpacker(f *testing.F) {
 		}
 	})
 }
+
+func TestLateTrackChangesTheKey(t *testing.T) {
+	entry := media.Entry{Renditions: []media.Rendition{{Length: 1}}, Program: media.Program{Tracks: []media.Track{{Name: "en"}}}}
+	revised := entry
+	revised.Revision, revised.Tracks = 1, []media.Track{{Name: "en", Rendition: media.Rendition{Length: 1, Late: true}}}
+	if NewKey(&entry, 0, "") == NewKey(&revised, 0, "") {
+		t.Error("the bundle with the late audio has the key of the bundle without it")
+	}
+}

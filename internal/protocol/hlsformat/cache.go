@@ -17,6 +17,20 @@ type PlaylistVersion struct {
 	// FirstEntry has the Head or the InlineSegment, if there is one.
 	FirstEntry *media.Entry
 	DefersGaps bool
+	// An entry's revision only increases, so these identify the listed entries.
+	firstSequence, lastSequence, revisionSum uint64
+}
+
+// ComputeVersion returns the version of p, without a FirstEntry.
+func (p *MediaPlaylist) ComputeVersion() PlaylistVersion {
+	version := PlaylistVersion{
+		Stream: p.Stream, Kind: p.Kind, Substitutes: string(p.Substitutes), DefersGaps: p.DefersGaps,
+		firstSequence: p.Entries[0].Sequence, lastSequence: p.Entries[len(p.Entries)-1].Sequence,
+	}
+	for _, entry := range p.Entries {
+		version.revisionSum += uint64(entry.Revision)
+	}
+	return version
 }
 
 // Cache holds a value for each PlaylistVersion, until its channel has another newest entry.

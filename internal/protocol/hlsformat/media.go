@@ -3,6 +3,7 @@ package hlsformat
 import (
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -35,6 +36,9 @@ const PlaylistHeader = "#EXTM3U\n"
 
 const independentSegmentsTag = "#EXT-X-INDEPENDENT-SEGMENTS\n"
 
+// maxDiscontinuityCount bounds the tags before one entry. After a loss, an entry's discontinuity number can have any value.
+const maxDiscontinuityCount = 64
+
 // BlockingReloadTag is only for a player that asks for it. A blocked reload occupies a connection, so a stock player
 // would alternate its segments between two, each with its own handshake and slow start (journal/hls-join.md).
 const BlockingReloadTag = "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n"
@@ -63,8 +67,9 @@ func (p *MediaPlaylist) Render() []byte {
 		if entry.IsEnd && entryIndex == len(p.Entries)-1 {
 			return append(text, "#EXT-X-ENDLIST\n"...)
 		}
-		for ; discontinuity < entry.Discontinuity; discontinuity++ {
-			text = append(text, "#EXT-X-DISCONTINUITY\n"...)
+		if discontinuity < entry.Discontinuity {
+			text = append(text, strings.Repeat("#EXT-X-DISCONTINUITY\n", int(min(entry.Discontinuity-discontinuity, maxDiscontinuityCount)))...)
+			discontinuity = entry.Discontinuity
 		}
 		source, directory, tags := p.getSource(entryIndex)
 		track, _ := source.findSegment(entry)

@@ -105,11 +105,27 @@ func (s *Source) AddLateSegment(entry *media.Entry, renditionIndex int, segment 
 	revision.Renditions = slices.Clone(entry.Renditions)
 	revision.Renditions[renditionIndex].Late = true
 	s.storeSegment(&revision.Renditions[renditionIndex], segment)
-	entries := slices.Clone(s.channels[entry.Channel])
-	entries[entry.Sequence-entries[0].Sequence] = &revision
-	s.channels[entry.Channel] = entries
-	s.publishEntry(&revision)
-	return &revision
+	return s.replaceEntry(&revision)
+}
+
+// LoseSegments turns the renditions of entry into gaps, as a restore from an older backup does, and returns the new revision.
+func (s *Source) LoseSegments(entry *media.Entry) *media.Entry {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	revision := *entry
+	revision.Revision, revision.Renditions = feed.LostRevision, slices.Clone(entry.Renditions)
+	for index := range revision.Renditions {
+		s.storeSegment(&revision.Renditions[index], nil)
+	}
+	return s.replaceEntry(&revision)
+}
+
+func (s *Source) replaceEntry(revision *media.Entry) *media.Entry {
+	entries := slices.Clone(s.channels[revision.Channel])
+	entries[revision.Sequence-entries[0].Sequence] = revision
+	s.channels[revision.Channel] = entries
+	s.publishEntry(revision)
+	return revision
 }
 
 func (s *Source) storeSegment(rendition *media.Rendition, segment []byte) {
@@ -131,6 +147,13 @@ func (s *Source) ExpireBefore(channel string, sequence uint64) {
 	defer s.mutex.Unlock()
 	entries := s.channels[channel]
 	s.channels[channel] = entries[sequence-entries[0].Sequence:]
+}
+
+// RemoveChannel frees the name of channel, which stays in the Window.
+func (s *Source) RemoveChannel(channel string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.channels, channel)
 }
 
 // GetSegment returns the saved bytes with digest, or nil. It does not count as a fetch.

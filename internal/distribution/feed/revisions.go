@@ -1,0 +1,93 @@
+package feed
+
+import (
+	"math"
+	"slices"
+
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+const (
+	// LostRevision is the revision of a gap that replaces an entry which the origin has lost. The origin pushes only some entries of a long loss.
+	LostRevision = math.MaxUint32
+	// MaxLostEntryCount is the number of lost entries after which a reader stops paging, because a loss can have any length.
+	MaxLostEntryCount = 4 * MaxListCount
+	// epochLength is the number of revisions of one channel after which Revisions.Epoch changes.
+	epochLength = 32
+	// maxRevisionCount is the number of revised entries that a Window keeps per channel besides its newest
+	// entries. The second epoch corrects the answers of an upstream that is behind this node.
+	maxRevisionCount = 2 * epochLength
+)
+
+// Revisions is an immutable snapshot of the revised entries of one channel that a Window knows. A late segment
+// or a loss revises an entry of any age, so a cached entry is current only after GetLatest, and only within one Epoch.
+type Revisions struct {
+	// Epoch changes before the Window forgets a revision, and when it may have missed one.
+	Epoch uint64
+	// older holds revisions of entries before recent, in order of arrival.
+	older  []Record
+	recent []*media.Entry
+}
+
+// GetRevisions returns the revisions of channel.
+func (w *Window) GetRevisions(channel string) Revisions {
+	w.mutex.RLock()
+	defer w.mutex.RUnlock()
+	if window := w.channels[channel]; window != nil {
+		return Revisions{window.revisionCount / epochLength, window.revisions, window.entries}
+	}
+	return Revisions{}
+}
+
+// GetLatest returns the highest known revision of entry.
+func (r Revisions) GetLatest(entry *media.Entry) *media.Entry {
+	return r.UpdateEntries([]*media.Entry{entry})[0]
+}
+
+// UpdateEntries returns entries, which are contiguous and ascending, in their highest known revisions. It copies entries only if one is outdated.
+func (r Revisions) UpdateEntries(entries []*media.Entry) []*media.Entry {
+	if len(entries) == 0 {
+		return entries
+	}
+	isCopy := false
+	replaceEntry := func(revised *media.Entry) {
+		if index := revised.Sequence - entries[0].Sequence; index < uint64(len(entries)) && revised.Revision > entries[index].Revision {
+			if !isCopy {
+				entries, isCopy = slices.Clone(entries), true
+			}
+			entries[index] = revised
+		}
+	}
+	for _, record := range r.older {
+		replaceEntry(record.Entry)
+	}
+	for _, entry := range r.recent {
+		replaceEntry(entry)
+	}
+	return entries
+}
+
+// addRevision keeps record, whose entry precedes c.records, and reports whether it is a revision that c did not know.
+func (c *channelWindow) addRevision(record Record) bool {
+	hasSameSequence := func(known Record) bool { return known.Entry.Sequence == record.Entry.Sequence }
+	if index := slices.IndexFunc(c.revisions, hasSameSequence); record.Entry.Revision == 0 || index >= 0 && c.revisions[index].Entry.Revision >= record.Entry.Revision {
+		return false
+	}
+	others := slices.DeleteFunc(slices.Clone(c.revisions), hasSameSequence)
+	c.revisions = append(others[max(0, len(others)+1-maxRevisionCount):], record)
+	c.revisionCount++
+	return true
+}
+
+// advanceEpoch invalidates every cached entry of the channel.
+func (c *channelWindow) advanceEpoch() { c.revisionCount += epochLength }
+
+// CountLostEntries returns the number of entries with LostRevision.
+func CountLostEntries(entries []*media.Entry) (count int) {
+	for _, entry := range entries {
+		if entry.Revision == LostRevision {
+			count++
+		}
+	}
+	return count
+}
