@@ -2,6 +2,7 @@ package origin
 
 import (
 	"encoding/gob"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -13,10 +14,11 @@ import (
 type wireMessage struct {
 	Envelope       replica.Envelope
 	Raft, LogReply []byte
+	SentUnixNanos  int64
 }
 
-func encodeMessage(encoder *gob.Encoder, message *replica.Message) error {
-	encoded := wireMessage{Envelope: message.Envelope}
+func encodeMessage(encoder *gob.Encoder, message *replica.Message, now time.Time) error {
+	encoded := wireMessage{Envelope: message.Envelope, SentUnixNanos: now.UnixNano()}
 	var err error
 	if encoded.Raft, err = proto.Marshal(message.Raft); err != nil {
 		return err
@@ -27,18 +29,17 @@ func encodeMessage(encoder *gob.Encoder, message *replica.Message) error {
 	return encoder.Encode(&encoded)
 }
 
-func decodeMessage(decoder *gob.Decoder) (*replica.Message, error) {
+func decodeMessage(decoder *gob.Decoder) (message *replica.Message, sentUnixNanos int64, err error) {
 	var encoded wireMessage
-	err := decoder.Decode(&encoded)
-	if err != nil {
-		return nil, err
+	if err := decoder.Decode(&encoded); err != nil {
+		return nil, 0, err
 	}
-	message := &replica.Message{Envelope: encoded.Envelope}
+	message = &replica.Message{Envelope: encoded.Envelope}
 	if message.Raft, err = decodePayload(encoded.Raft); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	message.LogReply, err = decodePayload(encoded.LogReply)
-	return message, err
+	return message, encoded.SentUnixNanos, err
 }
 
 func decodePayload(data []byte) (*raftpb.Message, error) {

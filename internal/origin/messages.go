@@ -29,7 +29,8 @@ const (
 
 // peerLink holds the connections to another replica. The server's mutex guards its fields.
 type peerLink struct {
-	name string
+	name  string
+	clock clockOffset
 	// outbox is nil while the peer has no stream open.
 	outbox chan *replica.Message
 	// fetchContext is the context of all running fetches from the peer.
@@ -86,7 +87,7 @@ func (s *server) serveMessages(writer http.ResponseWriter, request *http.Request
 	for {
 		select {
 		case message, isOpen := <-outbox:
-			if !isOpen || encodeMessage(encoder, message) != nil || len(outbox) == 0 && controller.Flush() != nil {
+			if !isOpen || encodeMessage(encoder, message, s.getLocalTime()) != nil || len(outbox) == 0 && controller.Flush() != nil {
 				return
 			}
 		case <-request.Context().Done():
@@ -100,9 +101,12 @@ func (s *server) receiveMessages(ctx context.Context, peerID, ownID uint64) {
 	isFailureLogged := false
 	for stopErr := ctx.Err(); stopErr == nil; stopErr = wait.Sleep(ctx, reconnectInterval) {
 		url := fmt.Sprintf("https://%s%s%d", s.getPeerAddress(peerID), messagesPath, ownID)
-		err := s.readMessageStream(ctx, url, func(message *replica.Message) {
+		err := s.readMessageStream(ctx, url, func(message *replica.Message, sentUnixNanos int64) {
 			isFailureLogged = false
-			s.feedReplica(func() { s.replica.HandleMessage(message) })
+			s.feedReplica(func() {
+				s.peers[peerID].clock.recordMessage(sentUnixNanos, s.getLocalTime())
+				s.replica.HandleMessage(message)
+			})
 		})
 		if !isFailureLogged && ctx.Err() == nil {
 			s.env.Logger.Warn("no messages from a peer; reconnecting", "peer", s.peers[peerID].name, "error", err)
@@ -111,7 +115,7 @@ func (s *server) receiveMessages(ctx context.Context, peerID, ownID uint64) {
 	}
 }
 
-func (s *server) readMessageStream(ctx context.Context, url string, handleMessage func(*replica.Message)) error {
+func (s *server) readMessageStream(ctx context.Context, url string, handleMessage func(*replica.Message, int64)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watchdog := time.AfterFunc(streamTimeout, cancel)
@@ -123,11 +127,11 @@ func (s *server) readMessageStream(ctx context.Context, url string, handleMessag
 	defer body.Close()
 	decoder := gob.NewDecoder(watchedReader{body, watchdog})
 	for {
-		message, err := decodeMessage(decoder)
+		message, sentUnixNanos, err := decodeMessage(decoder)
 		if err != nil {
 			return err
 		}
-		handleMessage(message)
+		handleMessage(message, sentUnixNanos)
 	}
 }
 

@@ -58,7 +58,7 @@ func (s *server) serveChannelStatus(writer http.ResponseWriter, request *http.Re
 	var reply upload.ChannelReply
 	s.updateReplica(func() {
 		timelines, channel := s.replica.GetTimelines(), request.PathValue("channel")
-		reply = upload.ChannelReply{ChannelStatus: timelines.GetChannelStatus(channel), Lease: timelines.GetLease(channel, time.Now())}
+		reply = upload.ChannelReply{ChannelStatus: timelines.GetChannelStatus(channel), Lease: timelines.GetLease(channel, s.getReplicaTime)}
 	})
 	httpcall.WriteJSON(writer, reply)
 }
@@ -164,7 +164,9 @@ func (s *server) saveEntries(ctx context.Context, entries []upload.Entry, body i
 	s.updateReplica(func() {
 		// The pending upload shares entries.
 		for index := range entries {
-			entries[index].Source.Age += time.Since(startTime)
+			source := &entries[index].Source
+			source.Age += time.Since(startTime)
+			source.ReplicaID, source.ProposedUnixNanos = getReplicaID(s.env.GetNode().Index), s.getLocalTime().UnixNano()
 		}
 		s.replica.SubmitUpload(uploadID, time.Now().UTC(), holdDuration, func(result upload.Result) { results <- result })
 	})

@@ -43,13 +43,20 @@ func newOriginClient(options Options) *originClient {
 	}
 }
 
+// channelReply is a replica's reply, with the start of the attempt that got it.
+type channelReply struct {
+	upload.ChannelReply
+	requestTime time.Time
+}
+
 func (c *originClient) getChannelStatus(ctx context.Context, channel string) (upload.ChannelStatus, error) {
 	reply, err := c.getChannelReply(ctx, channel)
 	return reply.ChannelStatus, err
 }
 
-func (c *originClient) getChannelReply(ctx context.Context, channel string) (upload.ChannelReply, error) {
-	return callReplicas(ctx, c, func(ctx context.Context, address string) (reply upload.ChannelReply, err error) {
+func (c *originClient) getChannelReply(ctx context.Context, channel string) (channelReply, error) {
+	return callReplicas(ctx, c, func(ctx context.Context, address string) (reply channelReply, err error) {
+		reply.requestTime = time.Now()
 		err = c.sendRequest(ctx, http.MethodGet, address, upload.ChannelsPath+channel, nil, &reply)
 		return reply, err
 	})

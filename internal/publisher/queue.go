@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,6 +55,8 @@ type channelQueue struct {
 	// refusal and progress also belong to uploadRecords. refusal is the outcome of the last upload until pollChannel permits another.
 	refusal  upload.Outcome
 	progress channelProgress
+	// batchCountLimit also belongs to uploadRecords. It is 0 until a takeover.
+	batchCountLimit int
 	// refusalDelay also belongs to uploadRecords. It is 0 unless the origin has no room for the channel.
 	refusalDelay time.Duration
 	// known is the latest end of the channel that the origin has reported to this spool. The Publisher's mutex guards it.
@@ -225,13 +228,25 @@ func (q *channelQueue) getBatch() (batch []*record, length int64) {
 	defer q.mutex.Unlock()
 	for _, next := range q.records {
 		// A late record goes first in its batch, where an outdated numbering is detected.
-		if len(batch) > 0 && (len(batch) == maxBatchCount || q.refusalDelay > 0 || length+next.getLength() > maxBatchLength ||
+		if len(batch) > 0 && (len(batch) == cmp.Or(q.batchCountLimit, maxBatchCount) || q.refusalDelay > 0 || length+next.getLength() > maxBatchLength ||
 			next.Entry.IsLate || next.IsPinned != batch[0].IsPinned) {
 			break
 		}
 		batch, length = append(batch, next), length+next.getLength()
 	}
 	return batch, length
+}
+
+// raiseBatchCountLimit lets the uploads after a takeover grow as far as they still renew the lease in time, or until they keep up with the source.
+func (q *channelQueue) raiseBatchCountLimit(batch []*record, uploadDuration time.Duration) {
+	if q.batchCountLimit == 0 {
+		return
+	}
+	limit, targetDuration := 2*len(batch), batch[0].Entry.TargetDuration
+	if entryDuration := max(1, uploadDuration/time.Duration(len(batch))); entryDuration < targetDuration {
+		limit = int(min(targetDuration*3/2/entryDuration, maxBatchCount))
+	}
+	q.batchCountLimit = min(max(q.batchCountLimit, limit), maxBatchCount)
 }
 
 func (q *channelQueue) listRecords() []*record {

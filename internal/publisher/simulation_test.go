@@ -28,12 +28,10 @@ const segmentDuration = 2 * time.Second
 type simulatedOrigin struct {
 	*testing.T
 	// mutex also guards the links.
-	mutex     sync.Mutex
-	state     *timeline.State
-	startTime time.Time
-	retention time.Duration
-	// clockError is that of the replicas that report a lease, relative to those that save.
-	clockError time.Duration
+	mutex      sync.Mutex
+	state      *timeline.State
+	startTime  time.Time
+	retention  time.Duration
 	omitsLease bool
 	contents   map[media.Digest]string
 	saved      []*media.Entry
@@ -41,6 +39,11 @@ type simulatedOrigin struct {
 
 func newSimulatedOrigin(t *testing.T) *simulatedOrigin {
 	return &simulatedOrigin{T: t, state: testutil.RequireValue(timeline.Decode(nil)), startTime: time.Now(), retention: time.Hour, contents: map[media.Digest]string{}}
+}
+
+// getReplicaTime returns clocks that differ by hours.
+func getReplicaTime(replicaID uint64) time.Time {
+	return time.Now().Add(time.Duration(replicaID) * time.Hour)
 }
 
 func (o *simulatedOrigin) runLocked(operation func()) {
@@ -62,6 +65,7 @@ func (o *simulatedOrigin) saveUpload(body io.Reader, transferDuration time.Durat
 	}
 	for index := range entries {
 		entries[index].Source.Age += transferDuration
+		entries[index].Source.ReplicaID, entries[index].Source.ProposedUnixNanos = 2, getReplicaTime(2).UnixNano()
 	}
 	command := timeline.NewCommand(1, entries, o.retention)
 	command.SavedAt = time.Now()
@@ -140,7 +144,7 @@ func (l *simulatedLink) RoundTrip(request *http.Request) (response *http.Respons
 		case l.omitsLease:
 			reply = l.state.GetChannelStatus(channel)
 		default:
-			reply = upload.ChannelReply{ChannelStatus: l.state.GetChannelStatus(channel), Lease: l.state.GetLease(channel, time.Now().Add(l.clockError))}
+			reply = upload.ChannelReply{ChannelStatus: l.state.GetChannelStatus(channel), Lease: l.state.GetLease(channel, getReplicaTime)}
 		}
 	})
 	if err != nil {

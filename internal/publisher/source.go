@@ -3,8 +3,6 @@ package publisher
 import (
 	"slices"
 	"time"
-
-	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
 // Live sources of one channel produce the same content at the same time. So the time at which a segment
@@ -39,19 +37,6 @@ func listLatestSourceTimes(records []*record) []time.Time {
 		}
 	}
 	return times
-}
-
-// estimateCoveredTime returns the source time of the entry that lease describes. That entry was
-// not yet committed at minCommitTime. The median of three estimates tolerates one error: a wrong
-// clock at a replica, a wrong clock at a publisher, or a slow commit.
-func estimateCoveredTime(lease *upload.Lease, minCommitTime time.Time) time.Time {
-	replicaEstimate := time.Now().Add(-lease.SaveAge - lease.SourceAge)
-	if lease.SourceUnixNanos == 0 {
-		return replicaEstimate
-	}
-	estimates := []time.Time{replicaEstimate, time.Unix(0, lease.SourceUnixNanos), minCommitTime.Add(-lease.SourceAge)}
-	slices.SortFunc(estimates, time.Time.Compare)
-	return estimates[1]
 }
 
 func selectEarliest(times ...time.Time) time.Time { return slices.MinFunc(times, time.Time.Compare) }

@@ -230,8 +230,9 @@ func (s spool) loadRecord(channel string, serial uint64, reportDamage func(error
 	if err := readHeader(path, loaded); err != nil {
 		return nil, err
 	}
-	// The clock may have been set back.
-	loaded.SubmitTime, loaded.SourceTime = selectEarliest(loaded.SubmitTime, time.Now()), selectEarliest(loaded.SourceTime, time.Now())
+	// The clock may have been set back. From here on, the times follow the monotonic clock.
+	now := time.Now()
+	loaded.SubmitTime, loaded.SourceTime = now.Add(min(0, loaded.SubmitTime.Sub(now))), now.Add(min(0, loaded.SourceTime.Sub(now)))
 	if err := repairEntry(&loaded.Entry); err != nil {
 		err = fmt.Errorf("%s: %w: %w", path, errDamaged, err)
 		if convertToGap(&loaded.Entry); repairEntry(&loaded.Entry) != nil {

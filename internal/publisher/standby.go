@@ -39,12 +39,11 @@ func (p *channelProgress) recordPoll(startTime time.Time, lastSequence uint64) {
 // pollChannel reads the channel's end once, and discards the records that it covers.
 // If the others can follow it now, it numbers them and clears q.refusal.
 func (q *channelQueue) pollChannel(ctx context.Context) error {
-	startTime := time.Now()
 	reply, err := q.origin.getChannelReply(ctx, q.name)
 	if err != nil {
 		return err
 	}
-	q.progress.recordPoll(startTime, reply.LastSequence)
+	q.progress.recordPoll(reply.requestTime, reply.LastSequence)
 	records := q.listRecords()
 	oldest, lease := records[0], reply.Lease
 	isLeaseOwned := lease != nil && lease.PublisherID == oldest.Entry.PublisherID
@@ -71,13 +70,13 @@ func (q *channelQueue) pollChannel(ctx context.Context) error {
 }
 
 // hasExpired reports whether the origin has refused oldest although its publisher, which owns reply.Lease, had saved it.
-func (q *channelQueue) hasExpired(oldest *record, reply upload.ChannelReply) bool {
+func (q *channelQueue) hasExpired(oldest *record, reply channelReply) bool {
 	return q.refusal == upload.Conflict && oldest.Entry.Sequence <= reply.LastSequence && oldest.SourceTime.UnixNano() <= reply.Lease.SourceUnixNanos
 }
 
 // selectNumbering makes records[0] the successor of the channel's end. If that end is
 // one of records, its numbering was lost in a restart, and the records get the same numbers again.
-func (q *channelQueue) selectNumbering(records []*record, reply upload.ChannelReply) numbering {
+func (q *channelQueue) selectNumbering(records []*record, reply channelReply) numbering {
 	firstIndex := records[0].Index
 	for _, stored := range records {
 		isNewestEntry := reply.Lease != nil && reply.Lease.PublisherID == stored.Entry.PublisherID && reply.Lease.SourceUnixNanos == stored.SourceTime.UnixNano()
@@ -90,14 +89,14 @@ func (q *channelQueue) selectNumbering(records []*record, reply upload.ChannelRe
 
 // waitAsStandby discards the records that another publisher has covered, or waits for the time of the next poll.
 // It reports whether records are to be uploaded.
-func (q *channelQueue) waitAsStandby(ctx context.Context, records []*record, reply upload.ChannelReply) (canUpload bool, err error) {
+func (q *channelQueue) waitAsStandby(ctx context.Context, records []*record, reply channelReply) (canUpload bool, err error) {
 	var coveredTime time.Time
 	lease := reply.Lease
 	// Only an upload tells the origin that it has lost entries, or shows the end of a lease that a replica does not report.
 	canUpload = lease == nil || q.getKnownStatus().LastSequence > reply.LastSequence
 	switch {
 	case lease != nil:
-		coveredTime = estimateCoveredTime(lease, q.progress.minCommitTime)
+		coveredTime = reply.requestTime.Add(-lease.SourceAge)
 	case q.refusal == upload.ChannelBusy:
 		coveredTime, lease = q.progress.minCommitTime, &upload.Lease{Remaining: upload.MaxDuration}
 	default:
@@ -118,6 +117,8 @@ func (q *channelQueue) waitAsStandby(ctx context.Context, records []*record, rep
 	if delay := min(standbyInterval, newest.Entry.Duration/2) - time.Since(newest.SubmitTime); delay > 0 && !records[0].IsPinned && !records[0].SourceTime.After(coveredTime) {
 		return false, wait.Sleep(ctx, delay)
 	}
+	// Viewers are waiting, and a batch is saved only as a whole.
+	q.batchCountLimit = 1
 	return true, nil
 }
 

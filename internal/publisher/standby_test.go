@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media/synthetic"
-	"github.com/bolero-sports/spillway/internal/protocol/upload"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -60,23 +59,19 @@ func TestTakeoverRepeatsAtMostOneSegmentAndLosesNone(t *testing.T) {
 		cutPrimary(20*time.Second)(a, b)
 		cutPrimary(time.Minute)(b, a)
 	}
-	skewClock := func(clockError time.Duration) func(a, b *simulatedPublisher) {
-		return func(a, b *simulatedPublisher) {
-			a.link.runLocked(func() { a.link.clockError = clockError })
-			time.Sleep(10 * time.Second)
-			cutPrimary(10*time.Second)(a, b)
-		}
-	}
 	for name, injectFault := range map[string]func(a, b *simulatedPublisher){
 		"no fault":                          func(_, _ *simulatedPublisher) {},
 		"primary returns during the stream": cutPrimary(15 * time.Second),
 		"primary returns after the end":     cutPrimary(time.Minute),
 		"primary returns as standby fails":  swapLinks,
-		"replica's clock is ahead":          skewClock(time.Hour),
-		"replica's clock is behind":         skewClock(-time.Hour),
 		"primary returns after standby has failed": func(a, b *simulatedPublisher) {
 			time.AfterFunc(14*time.Second, func() { b.setLinkCut(true) })
 			swapLinks(a, b)
+		},
+		"both return on narrow uplinks": func(a, b *simulatedPublisher) {
+			a.link.runLocked(func() { a.link.byteDuration, b.link.byteDuration = 70*time.Microsecond, 70*time.Microsecond })
+			go cutPrimary(20*time.Second)(b, a)
+			cutPrimary(20*time.Second)(a, b)
 		},
 		"primary's uplink becomes too narrow": func(a, _ *simulatedPublisher) {
 			for _, uploadDuration := range []time.Duration{2300 * time.Millisecond, 3200 * time.Millisecond} {
@@ -125,15 +120,25 @@ func TestStandbyUploadsNothingUntilItTakesOver(t *testing.T) {
 			origin.runLocked(func() { origin.omitsLease = omitsLease })
 			go a.submitLabels("a0", "a1", "a2")
 			time.Sleep(300 * time.Millisecond)
-			b.submitLabels("b0", "b1", "b2", "b3")
+			b.submitLabels("b0", "b1", "b2")
 			origin.runLocked(func() {
-				if b.link.uploadCount > 1 && !omitsLease {
-					t.Errorf("expected at most 1 upload of the standby, got %d", b.link.uploadCount)
+				if b.link.uploadCount > 0 && !omitsLease {
+					t.Errorf("expected no upload of the standby, got %d", b.link.uploadCount)
 				}
 			})
+			b.submitLabels("b3")
 			origin.requireLabels("a0 a1 a2 b2 b3")
 		})
 	}
+}
+
+func TestTakeoverOnANarrowUplinkWaitsForOneUpload(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+		origin.runLocked(func() { b.link.byteDuration = 900 * time.Millisecond / paddedLength })
+		a.submitBurst("a0")
+		b.submitLabels(listSegmentLabels("b", 0, 2)...)
+		origin.requireSavesWithin(1200*time.Millisecond, 1, 1)
+	})
 }
 
 func TestStoppedStandbyDoesNotRestartAnEndedStream(t *testing.T) {
@@ -180,18 +185,6 @@ func TestLateSourceCoversOnlyItsOwnContent(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		origin.requireLabels("a0 a1 a2 a3 a4 b4 b5 b6 b7")
-	})
-}
-
-func TestCoveredTimeToleratesOneWrongEstimate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		expected := time.Now().Add(-5 * time.Second)
-		for _, errors := range [][3]time.Duration{{time.Hour}, {-time.Hour}, {1: time.Hour}, {1: -time.Hour}, {2: 3 * time.Second}} {
-			lease := &upload.Lease{SourceUnixNanos: expected.Add(errors[0]).UnixNano(), SourceAge: time.Second, SaveAge: 4*time.Second + errors[1]}
-			if actual := estimateCoveredTime(lease, expected.Add(time.Second+errors[2])); !actual.Equal(expected) {
-				t.Errorf("with the errors %v, expected %v, got %v", errors, expected, actual)
-			}
-		}
 	})
 }
 

@@ -40,10 +40,12 @@ func (q *channelQueue) uploadBatch(ctx context.Context, batch []*record, length 
 	if !isNumbered || q.refusal != "" {
 		return q.pollChannel(ctx)
 	}
+	startTime := time.Now()
 	entries, result, err := q.sendBatch(ctx, batch, length)
 	if err != nil {
 		return err
 	}
+	q.raiseBatchCountLimit(batch, time.Since(startTime))
 	q.recordKnownStatus(result.ChannelStatus)
 	for index, saved := range batch[:result.SavedCount] {
 		q.reportEvent(EventAcknowledged, saved, &entries[index], "")

@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -15,11 +16,11 @@ type LastUpload struct {
 }
 
 func newLastUpload(entry *media.Entry, source upload.Source) LastUpload {
-	return LastUpload{source, entry.SavedAt.UnixNano(), entry.IsEnd}
+	return LastUpload{source, cmp.Or(source.ProposedUnixNanos, entry.SavedAt.UnixNano()), entry.IsEnd}
 }
 
-// GetLease returns the lease of the channel name at the wall-clock time now, or nil if no upload is recorded.
-func (s *State) GetLease(name string, now time.Time) *upload.Lease {
+// GetLease returns the lease of the channel name, or nil if no upload is recorded. getTime reads the clock of a replica.
+func (s *State) GetLease(name string, getTime func(replicaID uint64) time.Time) *upload.Lease {
 	channel := s.Channels[name]
 	if channel == nil {
 		return nil
@@ -33,8 +34,13 @@ func (s *State) GetLease(name string, now time.Time) *upload.Lease {
 		}
 		last = newLastUpload(entry, upload.Source{})
 	}
+	saveAge := max(0, getTime(last.Source.ReplicaID).Sub(time.Unix(0, last.SavedUnixNanos)))
+	// That replica may have restarted with another time. The log's clock omits the time without a leader, so it is only a lower bound.
+	if count := len(channel.SaveClocks); count > 0 {
+		saveAge = max(saveAge, s.Clock-channel.SaveClocks[count-1])
+	}
 	return &upload.Lease{
 		PublisherID: channel.PublisherID, Remaining: max(0, channel.LeaseEnd-s.Clock), HasEnded: last.IsEnd,
-		SourceUnixNanos: last.Source.UnixNanos, SourceAge: last.Source.Age, SaveAge: now.Sub(time.Unix(0, last.SavedUnixNanos)),
+		SourceUnixNanos: last.Source.UnixNanos, SourceAge: last.Source.Age + saveAge,
 	}
 }

@@ -5,10 +5,13 @@ import "time"
 // Source says when the source of an Entry produced the end of its media. Live sources of one
 // channel produce the same content at the same time, so a publisher learns from it what another has saved.
 type Source struct {
-	// UnixNanos is that time by the publisher's clock. It also identifies the entry to its publisher.
+	// UnixNanos is that time by the publisher's clock. It only identifies the entry to its publisher.
 	UnixNanos int64 `json:"unix_nanos,string"`
 	// Age is the time from then until the upload began. The replica adds the time until it proposes the entry.
 	Age time.Duration `json:"age"`
+	// The replica sets its ID, and the time of the proposal by its clock.
+	ReplicaID         uint64 `json:"replica_id,omitempty"`
+	ProposedUnixNanos int64  `json:"proposed_unix_nanos,omitempty,string"`
 }
 
 // Lease describes the publisher of a channel's newest entry, even after that entry has expired.
@@ -18,9 +21,8 @@ type Lease struct {
 	Remaining time.Duration `json:"remaining"`
 	// SourceUnixNanos is the entry's Source.UnixNanos, or 0 if it had none.
 	SourceUnixNanos int64 `json:"source_unix_nanos,string"`
-	// SourceAge is the entry's Source.Age when it was proposed, and SaveAge is the time since then by the replicas' clocks.
+	// SourceAge is the entry's Source.Age plus the time since its proposal.
 	SourceAge time.Duration `json:"source_age"`
-	SaveAge   time.Duration `json:"save_age"`
 	// HasEnded is true if the entry ends a stream.
 	HasEnded bool `json:"ended,omitempty"`
 }
