@@ -10,6 +10,12 @@ import (
 	"github.com/abema/go-mp4"
 )
 
+const (
+	sampleEntriesPath = "mdia/minf/stbl/stsd"
+	// typeOffset is that of a box's type, and firstEntryOffset that of the first sample entry in an stsd box.
+	typeOffset, firstEntryOffset = 4, 16
+)
+
 // extractBoxes returns the boxes of data at paths such as "moov/mvhd", in file order. It returns none if data is malformed.
 func extractBoxes(data []byte, paths ...string) []*mp4.BoxInfoWithPayload {
 	boxPaths := make([]mp4.BoxPath, len(paths))
@@ -51,10 +57,9 @@ func findBoxes(data []byte, path string) (boxes [][]byte) {
 // removeProtection returns a copy of initSection in which each track has one clear sample entry, which is all
 // that the fmp4 package reads, and the sinf and pssh boxes. A clear lead has a second sample entry.
 func removeProtection(initSection []byte) (clearInit, protection []byte) {
-	const typeOffset, firstEntryOffset = 4, 16
 	childOffsets := map[string]int{"encv": 86, "enca": 36}
 	clearInit = bytes.Clone(initSection)
-	for _, descriptions := range findBoxes(clearInit, "moov/trak/mdia/minf/stbl/stsd") {
+	for _, descriptions := range findBoxes(clearInit, "moov/trak/"+sampleEntriesPath) {
 		isFirst := true
 		for entryType, entry := range listBoxes(descriptions[min(firstEntryOffset, len(descriptions)):]) {
 			if offset, isProtected := childOffsets[entryType]; isProtected && offset < len(entry) {
@@ -70,6 +75,23 @@ func removeProtection(initSection []byte) (clearInit, protection []byte) {
 		}
 	}
 	return clearInit, slices.Concat(protection, slices.Concat(findBoxes(clearInit, "moov/pssh")...))
+}
+
+// isolateTrack returns an initialization section with only those boxes of trak that describe its codec. The fmp4 package
+// refuses a whole section for one unknown box of user data, and does not know that avc3 has the layout of avc1.
+func isolateTrack(initSection, trak []byte) []byte {
+	trak = encodeBox("trak", slices.Concat(findBoxes(trak, "trak/tkhd"), findBoxes(trak, "trak/mdia"))...)
+	for _, descriptions := range findBoxes(trak, "trak/"+sampleEntriesPath) {
+		for _, entry := range findBoxes(descriptions[min(firstEntryOffset, len(descriptions)):], "avc3") {
+			copy(entry[typeOffset:], "avc1")
+		}
+	}
+	return slices.Concat(encodeBox("ftyp", make([]byte, 8)), encodeBox("moov", slices.Concat(findBoxes(initSection, "moov/mvhd")...), trak, encodeBox("mvex")))
+}
+
+func encodeBox(boxType string, contents ...[]byte) []byte {
+	payload := slices.Concat(contents...)
+	return slices.Concat(binary.BigEndian.AppendUint32(nil, uint32(mp4.SmallHeaderSize+len(payload))), []byte(boxType), payload)
 }
 
 // copyEvents returns the emsg boxes of a segment, which hold timed metadata such as ID3 and SCTE-35.

@@ -30,7 +30,7 @@ type Clip struct {
 	initSection, body []byte
 	// events holds the emsg boxes of an fMP4 Clip.
 	events []byte
-	// unknownTrackCount counts the fMP4 tracks that only initSection and body have, because their codec is not recognized.
+	// unknownTrackCount counts the fMP4 tracks that only initSection and body have, because they are neither audio nor video.
 	unknownTrackCount int
 	// protection holds the boxes of an fMP4 initialization section that describe its encryption.
 	protection []byte
@@ -61,6 +61,8 @@ type track struct {
 	// initTrack describes an fMP4 track, and editOffset is the shift of its edit list.
 	initTrack  *fmp4.InitTrack
 	editOffset time.Duration
+	// sampleEntries is the stsd box of an fMP4 track whose initTrack has no Codec.
+	sampleEntries []byte
 	// defaultDuration is that of an fMP4 sample whose fragment gives none.
 	defaultDuration uint32
 }
@@ -209,7 +211,7 @@ func (c *Clip) Describe() Description {
 			names = append(names, track.codec.name)
 		}
 		if header := track.initTrack; header != nil {
-			configuration, _ := json.Marshal([]any{header.ID, header.TimeScale, header.Codec}) // No codec has a field that can fail.
+			configuration, _ := json.Marshal([]any{header.ID, header.TimeScale, header.Codec, track.editOffset, track.sampleEntries}) // No codec has a field that can fail.
 			description.Configuration += string(configuration)
 		}
 	}

@@ -3,7 +3,9 @@ package remux
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/abema/go-mp4"
@@ -56,23 +58,18 @@ func removeOffsets(audio *track) (hadOffset bool) {
 }
 
 func parseInitSection(initSection []byte) ([]*track, error) {
-	var parsed fmp4.Init
-	if err := parsed.Unmarshal(bytes.NewReader(initSection)); err != nil {
-		return nil, err
-	}
 	var tracks []*track
-	for _, initTrack := range parsed.Tracks {
-		if initTrack.TimeScale == 0 {
-			return nil, fmt.Errorf("time scale of track %d must be positive, got 0", initTrack.ID)
+	for _, trak := range findBoxes(initSection, "moov/trak") {
+		added, err := parseTrackBox(initSection, trak)
+		if err != nil {
+			return nil, err
 		}
-		if initTrack.Codec == nil {
-			continue
+		if added != nil {
+			tracks = append(tracks, added)
 		}
-		added := &track{codec: describeCodec(initTrack.Codec), kind: kindAudio, timeScale: int64(initTrack.TimeScale), initTrack: initTrack}
-		if initTrack.Codec.IsVideo() {
-			added.kind = kindVideo
-		}
-		tracks = append(tracks, added)
+	}
+	if len(tracks) == 0 {
+		return nil, errors.New("box moov must have an audio or video track")
 	}
 	readEditOffsets(initSection, tracks)
 	for _, box := range extractBoxes(initSection, "moov/mvex/trex") {
@@ -83,6 +80,36 @@ func parseInitSection(initSection []byte) ([]*track, error) {
 		}
 	}
 	return tracks, nil
+}
+
+// parseTrackBox returns nil for a track that is neither audio nor video. Times need no codec, so an unknown one is no error.
+func parseTrackBox(initSection, trak []byte) (*track, error) {
+	added := &track{kind: kindData, initTrack: &fmp4.InitTrack{}}
+	for _, box := range extractBoxes(trak, "trak/tkhd", "trak/mdia/mdhd", "trak/mdia/hdlr") {
+		switch payload := box.Payload.(type) {
+		case *mp4.Tkhd:
+			added.initTrack.ID = int(payload.TrackID)
+		case *mp4.Mdhd:
+			added.initTrack.TimeScale, added.timeScale = payload.Timescale, int64(payload.Timescale)
+		case *mp4.Hdlr:
+			if kind, ok := map[string]trackKind{"vide": kindVideo, "soun": kindAudio}[string(payload.HandlerType[:])]; ok {
+				added.kind = kind
+			}
+		}
+	}
+	if added.kind == kindData {
+		return nil, nil
+	}
+	if added.timeScale == 0 {
+		return nil, fmt.Errorf("time scale of track %d must be positive, got 0", added.initTrack.ID)
+	}
+	var parsed fmp4.Init
+	if parsed.Unmarshal(bytes.NewReader(isolateTrack(initSection, trak))) == nil {
+		added.initTrack, added.codec = parsed.Tracks[0], describeCodec(parsed.Tracks[0].Codec)
+	} else {
+		added.sampleEntries = slices.Concat(findBoxes(trak, "trak/"+sampleEntriesPath)...)
+	}
+	return added, nil
 }
 
 // readEditOffsets sets each track's editOffset. ffmpeg starts every fMP4 track at
@@ -149,6 +176,9 @@ func encodeFMP4(tracks []*track, initSection []byte) (_, body []byte, err error)
 	for index, track := range tracks {
 		initTrack := *track.initTrack
 		var shift time.Duration
+		if initSection == nil && initTrack.Codec == nil {
+			return nil, nil, fmt.Errorf("fMP4 track %d has an unknown codec, so it cannot be multiplexed", initTrack.ID)
+		}
 		if initSection == nil {
 			initTrack.ID, shift = index+1, track.editOffset-tracks[0].editOffset
 		}

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -57,7 +58,9 @@ func (p trackPart) splitParts(partDuration time.Duration) (parts []trackPart) {
 	return parts
 }
 
-func (p trackPart) isEncrypted() bool { return p.isOpaque || p.keys != "" || p.clip.IsEncrypted() }
+func (p trackPart) isEncrypted() bool {
+	return p.isOpaque || p.keys != "" || p.clip != nil && p.clip.IsEncrypted()
+}
 
 // withClip returns p with the media and times of clip, which may be nil.
 func (p trackPart) withClip(clip *remux.Clip) trackPart {
@@ -78,8 +81,12 @@ type slot struct {
 	parts        map[string]trackPart
 	files        map[string][]trackPart
 	hasVideoTime bool
+	// isOpaque means that its times are those of a playlistClock. isShort means that the encoder has cut it early, as before a splice.
+	isOpaque, isShort bool
 	// isLast means that no later slot will carry audio that this one leaves without.
 	isLast bool
+	// isSplice means that a marked discontinuity precedes it.
+	isSplice bool
 	// submission is nil until the slot is submitted.
 	submission *submittedSlot
 }
@@ -91,17 +98,17 @@ func (s *slot) getEnd() time.Duration { return s.start + s.duration }
 type aligner struct {
 	targetDuration time.Duration
 	// slots is in timeline order. The last one is kept however old it is.
-	slots []*slot
-	// newest holds each track's latest part in the current epoch, without its clip.
-	newest        map[string]trackPart
+	slots         []*slot
 	epoch, period int
 	// audioQueue is in order of arrival, and of time within a track.
 	audioQueue   []queuedAudio
 	hasLostAudio bool
+	// isOpaque is that of the last rendition's part.
+	isOpaque bool
 }
 
 func newAligner(targetDuration time.Duration) *aligner {
-	return &aligner{targetDuration: targetDuration, newest: make(map[string]trackPart)}
+	return &aligner{targetDuration: targetDuration}
 }
 
 func (a *aligner) getMaxLateness() time.Duration { return max(maxLateness, 2*a.targetDuration) }
@@ -117,41 +124,33 @@ func (a *aligner) spansOutage(part trackPart) bool {
 // addToSlot puts next into an existing slot or a new one, and returns that slot.
 func (a *aligner) addToSlot(now time.Time, next trackPart) (*slot, error) {
 	a.removeOldSlots(now)
+	if next.clip != nil {
+		a.isOpaque = next.isOpaque
+	}
 	target := a.findSlot(next)
 	if next.period > a.period {
 		a.period = next.period
 		a.beginEpoch()
 		target = a.appendSlot(now, next.start, next.duration)
 	} else if target == nil {
-		previous, hasPrevious := a.newest[next.track]
-		switch {
-		case len(a.slots) == 0:
-		case a.followsLastSlot(next):
-			a.bridgeJump(now, next)
-		case hasPrevious && next.start <= previous.start:
-			a.beginEpoch()
-		default:
+		// Timestamps go back only with a new period, so an earlier part is a late one.
+		if !a.followsLastSlot(next) {
 			return nil, fmt.Errorf("no other rendition has a segment that starts near %v; keyframes must be aligned, and at most %v late", next.start, a.getMaxLateness())
 		}
+		a.bridgeJump(now, next)
 		target = a.appendSlot(now, next.start, next.duration)
 	}
 	if len(target.parts) >= maxTrackCount {
 		return nil, fmt.Errorf("a channel must have at most %d tracks", maxTrackCount)
 	}
 	target.parts[next.track], target.isLast = next, target.isLast || next.isLast
+	target.isSplice = target.isSplice || next.isSplice
 	if next.hasVideo() && !target.hasVideoTime && target.submission == nil {
 		target.start, target.duration, target.hasVideoTime = next.start, next.duration, true
-	}
-	if previous, ok := a.newest[next.track]; target.epoch == a.epoch && (!ok || next.start > previous.start) {
-		a.recordNewest(next)
+		usual := cmp.Or(next.usualDuration, a.targetDuration)
+		target.isShort = next.duration < usual-usual/audioToleranceDivisor
 	}
 	return target, nil
-}
-
-func (a *aligner) recordNewest(next trackPart) {
-	if _, ok := a.newest[next.track]; ok || len(a.newest) < maxTrackCount {
-		a.newest[next.track] = next.withClip(nil)
-	}
 }
 
 // hasRecentVideo reports whether video has arrived for a slot within getMaxLateness.
@@ -199,7 +198,7 @@ func (a *aligner) getEnd() time.Duration {
 // A jump that the playlist marks, or that no outage explains, is a change of timestamps instead.
 func (a *aligner) bridgeJump(now time.Time, next trackPart) {
 	jump := next.start - a.getEnd()
-	if jump < a.targetDuration/2 {
+	if len(a.slots) == 0 || jump < a.targetDuration/2 {
 		return
 	}
 	elapsed := now.Sub(a.slots[len(a.slots)-1].creationTime)
@@ -215,20 +214,17 @@ func (a *aligner) bridgeJump(now time.Time, next trackPart) {
 // splitIntoGaps returns equal durations that add up to total, which is at least half the target duration.
 func (a *aligner) splitIntoGaps(total time.Duration) []time.Duration {
 	// The tolerance keeps 4.02 s at two gaps of 2.01 s.
-	tolerance := a.targetDuration / 10
+	tolerance := min(a.targetDuration/10, getMaxDuration(a.targetDuration)-a.targetDuration)
 	gapCount := (total - tolerance + a.targetDuration - 1) / a.targetDuration
 	return slices.Repeat([]time.Duration{total / gapCount}, int(gapCount))
 }
 
-func (a *aligner) beginEpoch() {
-	a.epoch++
-	clear(a.newest)
-}
+func (a *aligner) beginEpoch() { a.epoch++ }
 
 func (a *aligner) appendSlot(now time.Time, start, duration time.Duration) *slot {
 	added := &slot{
 		start: start, duration: duration, targetDuration: a.targetDuration, epoch: a.epoch, period: a.period, creationTime: now,
-		parts: make(map[string]trackPart), files: make(map[string][]trackPart),
+		isOpaque: a.isOpaque, parts: make(map[string]trackPart), files: make(map[string][]trackPart),
 	}
 	a.slots = append(a.slots, added)
 	return added
@@ -247,3 +243,14 @@ func (a *aligner) findPendingSlot() *slot {
 	}
 	return nil
 }
+
+// findNextSlot returns the slot after previous, or nil.
+func (a *aligner) findNextSlot(previous *slot) *slot {
+	if index := slices.Index(a.slots, previous) + 1; index < len(a.slots) {
+		return a.slots[index]
+	}
+	return nil
+}
+
+// isContinuationOf reports whether no change of timestamps separates s from previous.
+func (s *slot) isContinuationOf(previous *slot) bool { return s.epoch == previous.epoch && !s.isSplice }

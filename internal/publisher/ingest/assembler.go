@@ -81,6 +81,7 @@ func (a *assembler) addText(now time.Time, segment *parsedSegment) {
 	if now.Sub(queue.arrivalTime) < segment.listing.duration/2 {
 		a.burstTime = now
 	}
+	queue.listedSpan = segment.getListedSpan()
 	if !queue.addText(now, segment.text) {
 		a.recordOmission("cues of the track %s beyond %d bytes that wait for their video", segment.track, maxTextLength)
 	}
@@ -94,7 +95,10 @@ func (a *assembler) addText(now time.Time, segment *parsedSegment) {
 // addParts splits an overlong clip and aligns each part. A part that follows a missing keyframe becomes a gap.
 func (a *assembler) addParts(now time.Time, whole trackPart) (err error) {
 	missingFrames := whole.clip.ListMissingFrames()
-	isDamaged := len(missingFrames) > 0 || whole.hasFailedUpload && a.aligner.spansOutage(whole)
+	// The publisher has been down during its first segment.
+	isFirst := len(a.aligner.slots) == 0 || len(a.target.durations) == 0 && isNear(a.aligner.slots[0].start, whole.start, minAudioSpan)
+	isDamaged := lacksKeyframes(whole, missingFrames, a.aligner.targetDuration) || len(missingFrames) > 0 && isFirst ||
+		whole.isOpaque && whole.hasFailedUpload && a.aligner.spansOutage(whole)
 	if !isDamaged || len(a.aligner.slots) == 0 {
 		whole.usualDuration = a.target.inferUsualDuration(whole, missingFrames)
 		a.aligner.targetDuration = a.target.addSegment(whole.start, whole.duration, whole.usualDuration)
@@ -210,7 +214,7 @@ func (a *assembler) getSlotDeadline(pending *slot) time.Time {
 		}
 		startTime = startTime.Add(min(a.burstTime.Sub(startTime), maxDelay))
 	}
-	if tracks.mayGrow && a.isComplete(pending, tracks) {
+	if tracks.mayGrow && !isCertain && a.isComplete(pending, tracks) {
 		return startTime.Add(min(a.renditionDeadline, DefaultRenditionDeadline))
 	}
 	lacksAudio := func(track string) bool {
@@ -218,6 +222,10 @@ func (a *assembler) getSlotDeadline(pending *slot) time.Time {
 	}
 	if slices.ContainsFunc(a.getLadder().listAudioTracks(), lacksAudio) {
 		return startTime.Add(a.renditionDeadline + a.target.minimum)
+	}
+	if isCertain && a.isComplete(pending, tracks) {
+		// The slot waits only for hasAudioRemainder.
+		return pending.creationTime.Add(min(a.renditionDeadline, maxUploadSkew))
 	}
 	return startTime.Add(a.renditionDeadline)
 }
@@ -230,7 +238,7 @@ func (a *assembler) takeOutputs(now time.Time) (outputs []output, errs []error, 
 	for pending := a.aligner.findPendingSlot(); pending != nil; pending = a.aligner.findPendingSlot() {
 		tracks, isCertain := a.chooseLadder(pending)
 		isComplete := a.isComplete(pending, tracks)
-		if (!isCertain || !isComplete) && now.Before(a.getSlotDeadline(pending)) {
+		if (!isCertain || !isComplete || a.hasAudioRemainder(pending, tracks)) && now.Before(a.getSlotDeadline(pending)) {
 			break
 		}
 		// Viewers take the first entry's time for the encoder's cadence.

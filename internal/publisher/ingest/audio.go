@@ -21,6 +21,8 @@ const (
 	maxAudioDelaySegments = 3
 	// minAudioSpan is the missing audio that is no loss: one MPEG-TS audio packet, in which ffmpeg puts up to 350 ms.
 	minAudioSpan = 400 * time.Millisecond
+	// audioEndTolerance is how much the ends of audio and video differ if the encoder has cut both at once.
+	audioEndTolerance = 100 * time.Millisecond
 	// audioToleranceDivisor gives the part of an audio upload within which the next one counts as imminent.
 	audioToleranceDivisor = 8
 )
@@ -78,7 +80,7 @@ func (a *aligner) distributeAudio(now time.Time, partDuration time.Duration) {
 		for _, queued := range a.audioQueue {
 			for _, part := range queued.splitParts(partDuration) {
 				// ffmpeg stretches the frame before an outage over all of it. Gaps then cover the rest.
-				if part.duration > getMaxDuration(a.targetDuration) && !part.isEncrypted() || a.spansOutage(part) {
+				if part.duration > getMaxDuration(a.targetDuration) && !part.isEncrypted() || a.spansOutage(part) && part.duration > getMaxDuration(a.slots[len(a.slots)-1].duration) {
 					part.duration = a.targetDuration
 				}
 				parts = append(parts, queuedAudio{part, queued.arrivalTime})
@@ -131,22 +133,42 @@ func (a *assembler) getFileCursor(target *slot, track string) fileCursor {
 	return fileCursor{epoch: target.epoch, end: target.start}
 }
 
-// hasAudio reports whether pending need not wait for more of a separate audio track.
-// It waits only if about a whole upload is missing, which then is imminent, or at the end of the stream.
-func (a *assembler) hasAudio(pending *slot, track string) bool {
+// measureMissingAudio returns how much of pending the files of track leave uncovered, and the duration of its last upload.
+// hasHole means that a file is missing before another: a short upload can overtake its predecessor.
+func (a *assembler) measureMissingAudio(pending *slot, track string) (missing, uploadDuration time.Duration, hasHole bool) {
 	cursor := a.getFileCursor(pending, track)
 	for _, file := range pending.files[track] {
-		// A short upload can overtake the one before it.
-		if file.start-cursor.end > max(pending.duration/2, minAudioSpan) {
-			return false
-		}
+		hasHole = hasHole || file.start-cursor.end > max(pending.duration/2, minAudioSpan)
 		cursor.end, cursor.uploadDuration = max(cursor.end, file.getEnd()), file.duration
 	}
-	if pending.isLast {
-		return pending.parts[track].isLast || pending.getEnd()-cursor.end < min(minAudioSpan, pending.duration)
+	return pending.getEnd() - cursor.end, cmp.Or(cursor.uploadDuration, pending.duration), hasHole
+}
+
+// hasAudio reports whether pending need not wait until its deadline for more of a separate audio track. It
+// waits if about a whole upload is missing, which then is imminent, before a probable splice, and at the end of the stream.
+func (a *assembler) hasAudio(pending *slot, track string) bool {
+	switch missing, uploadDuration, hasHole := a.measureMissingAudio(pending, track); {
+	case hasHole:
+		return false
+	case pending.isLast:
+		return pending.parts[track].isLast || missing < min(minAudioSpan, pending.duration/2)
+	case pending.isShort:
+		return missing < min(audioEndTolerance, pending.duration/2)
+	default:
+		return missing < uploadDuration-uploadDuration/audioToleranceDivisor
 	}
-	uploadDuration := cmp.Or(cursor.uploadDuration, pending.duration)
-	return pending.getEnd()-cursor.end < uploadDuration-uploadDuration/audioToleranceDivisor
+}
+
+// hasAudioRemainder reports whether a separate audio track ends before pending does, and no later slot can carry the rest yet.
+// If a splice or the end of the input follows, the encoder is uploading that rest now.
+func (a *assembler) hasAudioRemainder(pending *slot, tracks ladder) bool {
+	if next := a.aligner.findNextSlot(pending); next != nil && next.isContinuationOf(pending) {
+		return false
+	}
+	return slices.ContainsFunc(tracks.listAudioTracks(), func(track string) bool {
+		missing, _, _ := a.measureMissingAudio(pending, track)
+		return missing >= audioEndTolerance && !pending.parts[track].isLast
+	})
 }
 
 // encodeFiles describes the slot's files of the track at path in track, and returns their segment.

@@ -52,7 +52,7 @@ type catalog struct {
 	multivariants map[string]multivariant
 	// infersLadder means that the encoder is known to send no multivariant playlist.
 	infersLadder bool
-	initSections map[string]upload
+	initSections initTable
 	// replacedInits holds the initialization sections of which a new version is being uploaded.
 	replacedInits map[string]bool
 	pending       []upload
@@ -61,7 +61,7 @@ type catalog struct {
 func newCatalog() *catalog {
 	return &catalog{
 		listings: make(map[string]listing), clocks: make(map[string]*playlistClock), multivariants: make(map[string]multivariant),
-		initSections: make(map[string]upload), replacedInits: make(map[string]bool),
+		initSections: make(initTable), replacedInits: make(map[string]bool),
 	}
 }
 
@@ -73,11 +73,6 @@ func (c *catalog) beginUpload(path string) {
 }
 
 func (c *catalog) endUpload(path string) { delete(c.replacedInits, path) }
-
-func (c *catalog) addInitSection(file upload) {
-	c.initSections[file.path] = file
-	evictOldest(c.initSections, 2*maxTrackCount, func(file upload) time.Time { return file.arrivalTime })
-}
 
 func (c *catalog) addMultivariant(path string, declared ladder, updateTime time.Time) {
 	c.multivariants[path] = multivariant{declared, updateTime}
@@ -181,6 +176,12 @@ func (c *catalog) getReadyTime(file upload) time.Time {
 	if clock != nil && clock.expectedSequence > 0 && listed.sequence > clock.expectedSequence {
 		return file.arrivalTime.Add(maxUploadSkew)
 	}
+	if listed.isOpaque && listed.isOverlong() && !listed.isLast && !c.findLadder(listed.track).hasAudioTrack(listed.track) {
+		// The next segment shows whether the encoder has changed its segment duration.
+		if evidence := c.findOutageEvidence(listed); evidence.isSuspect && !evidence.hasSuccessor && !c.hasFailedUpload(file.arrivalTime, listed) {
+			return file.arrivalTime.Add(min(listed.usualDuration*3/2, pendingTimeout/2))
+		}
+	}
 	if clock == nil || clock.missedCount == 0 && !listed.isOpaque {
 		return time.Time{}
 	}
@@ -218,24 +219,36 @@ func (c *catalog) getDeadline(now time.Time) (time.Time, bool) {
 	return deadline, true
 }
 
+// getFlushTime returns the time from now on at which no listed file waits. The exception is an opaque
+// file without a multivariant playlist, which can be audio or video.
+func (c *catalog) getFlushTime(now time.Time) time.Time {
+	for _, file := range c.pending {
+		listed := c.listings[file.path]
+		if readyTime := c.getReadyTime(file); readyTime.After(now) && (!listed.isOpaque || len(c.clocks) == 1 || c.findMultivariant(listed.track) != "") {
+			now = readyTime
+		}
+	}
+	return now
+}
+
 func (c *catalog) resolveSegment(now time.Time, file upload) (trackSegment, bool) {
 	listed, ok := c.listings[file.path]
 	segment := trackSegment{upload: file, track: listed.track, listing: listed.listedSegment, clock: listed.clock, hasNoVideo: c.findLadder(listed.track).declaresNoVideo(listed.track)}
 	if classifyFile(file) == kindFMP4 || listed.isOpaque && listed.initPath != "" {
-		segment.initSection = c.initSections[listed.initPath].body
+		segment.initSection = c.initSections.getNewestBody(listed.initPath)
 		ok = ok && segment.initSection != nil && !c.replacedInits[listed.initPath]
 	}
-	if !ok || file.arrivalTime.Sub(listed.updateTime) > c.getListingLifetime(listed) || now.Before(c.getReadyTime(file)) {
+	if !ok || file.arrivalTime.After(c.getListingExpiry(listed)) || now.Before(c.getReadyTime(file)) {
 		return segment, false
 	}
 	c.alignClock(now, listed.track, listed.clock)
-	segment.listing.hasFailedUpload = listed.isOpaque && c.hasFailedUpload(file.arrivalTime, listed)
+	segment.listing.hasFailedUpload = c.hasFailedUpload(file.arrivalTime, listed)
 	segment.listing.keys = listed.keySet.formatTags(listed.sequence, segment.initSection != nil)
 	// Some packagers list a clear initialization section after the key.
-	if classifyFile(c.initSections[listed.initPath]) != kindInitSection {
+	if classifyFile(upload{body: c.initSections.getNewestBody(listed.initPath)}) != kindInitSection {
 		segment.listing.initKeys = listed.initKeySet.formatTags(0, true)
 	}
 	listed.isUsed, listed.clock.expectedSequence = true, max(listed.clock.expectedSequence, listed.sequence+1)
-	c.listings[file.path] = listed
+	c.listings[file.path], listed.clock.useTime = listed, now
 	return segment, true
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path"
 	"reflect"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -43,9 +44,9 @@ type channel struct {
 func newChannel(name string, options *Options, reporter *reporter, heldMemory *memoryBudget) *channel {
 	c := &channel{
 		name: name, options: options, reporter: reporter, heldMemory: &memoryAccount{budget: heldMemory}, catalog: newCatalog(),
-		assembler: newAssembler(name, options.SegmentDuration, options.RenditionDeadline), endedTracks: make(map[string]time.Time),
+		endedTracks: make(map[string]time.Time),
 	}
-	c.switcher = &switcher{assembler: c.assembler, catalog: c.catalog, runs: make(map[string][]*run), passed: make(map[string]passedTrack)}
+	c.resetPipeline()
 	reporter.addChannel(name)
 	if err := c.loadState(); err != nil {
 		reporter.reportError(name, fmt.Errorf("the saved headers are unreadable, so the encoder must repeat them or be restarted: %w", err))
@@ -54,6 +55,22 @@ func newChannel(name string, options *Options, reporter *reporter, heldMemory *m
 	defer c.mutex.Unlock()
 	c.submitDue(time.Now())
 	return c
+}
+
+func (c *channel) resetPipeline() {
+	c.assembler = newAssembler(c.name, c.options.SegmentDuration, c.options.RenditionDeadline)
+	c.switcher = &switcher{assembler: c.assembler, catalog: c.catalog, runs: make(map[string][]*run), passed: make(map[string]passedTrack)}
+}
+
+// recoverFromPanic keeps a defect that one encoder's media exposes from ending the other channels. This one continues with a discontinuity.
+func (c *channel) recoverFromPanic() {
+	if value := recover(); value != nil {
+		c.options.Logger.Error("ingest panic", "channel", c.name, "stack", string(debug.Stack()))
+		c.reporter.reportError(c.name, fmt.Errorf("the waiting segments are lost after an internal error: %v", value))
+		lastHeader := c.assembler.lastHeader
+		c.resetPipeline()
+		c.assembler.lastHeader = lastHeader
+	}
 }
 
 func (c *channel) beginUpload(path string) {
@@ -106,6 +123,10 @@ func (c *channel) addPlaylist(file upload) error {
 	}
 	parsed, err := parseMediaPlaylist(file)
 	c.reporter.reportOmissions(c.name, parsed.omissions)
+	// An earlier version's state does not say whether its stream has ended. One that begins has no players yet.
+	if c.assembler.lastHeader == nil && len(parsed.segments) == 1 && parsed.segments[0].sequence == 0 {
+		c.embedsAudio = false
+	}
 	c.catalog.addListings(file.path, parsed.segments, file.arrivalTime)
 	if delete(c.endedTracks, file.path); parsed.isEnded {
 		c.endedTracks[file.path] = file.arrivalTime
@@ -137,8 +158,8 @@ func (c *channel) addInitSection(file upload) error {
 	if len(file.body) > maxInitLength {
 		return fmt.Errorf("initialization section length must be at most %d bytes, got %d", maxInitLength, len(file.body))
 	}
-	isRepeat := bytes.Equal(c.catalog.initSections[file.path].body, file.body)
-	c.catalog.addInitSection(file)
+	isRepeat := bytes.Equal(c.catalog.initSections.getNewestBody(file.path), file.body)
+	c.catalog.initSections.addUpload(file)
 	if isRepeat {
 		return nil
 	}
@@ -150,6 +171,7 @@ func (c *channel) submitDue(now time.Time) {
 	if c.isClosed {
 		return
 	}
+	defer c.recoverFromPanic()
 	segments, dropped := c.catalog.takeSegments(now, c.heldMemory.getLimit())
 	for _, err := range dropped {
 		c.reporter.reportError(c.name, err)
@@ -162,6 +184,12 @@ func (c *channel) submitDue(now time.Time) {
 	c.submitOutputs(now)
 	if endTime, ok := c.getEndTime(); ok && !now.Before(endTime) {
 		c.endStream(now)
+	}
+	if c.switcher.hasUnsavedState {
+		c.switcher.hasUnsavedState = false
+		if err := c.saveState(); err != nil {
+			c.reporter.reportError(c.name, err)
+		}
 	}
 	c.reporter.reportEncoders(c.name, c.switcher.hasStandby(), c.switcher.takeoverCount)
 	if c.timer != nil {
@@ -311,7 +339,7 @@ func (c *channel) flushSegments() {
 	if c.switcher.hasStandby() {
 		c.switcher.held = nil
 	}
-	for deadline, ok := time.Now(), true; ok && !c.isClosed; deadline, ok = c.getMediaDeadline() {
+	for deadline, ok := c.catalog.getFlushTime(time.Now()), true; ok && !c.isClosed; deadline, ok = c.getMediaDeadline() {
 		c.submitDue(deadline)
 	}
 	c.heldMemory.setLength(0)

@@ -29,6 +29,8 @@ type playlistClock struct {
 	// expectedSequence follows the segments that have left the catalog, or is 0.
 	expectedSequence      uint64
 	beginTime, updateTime time.Time
+	// useTime is when the last segment left the catalog.
+	useTime time.Time
 }
 
 // getZeroTime returns the time of media time 0, which aligned playlists share.
@@ -98,28 +100,56 @@ func (c *catalog) measureLag(now time.Time, clock *playlistClock, isReference fu
 	return clock.getZeroTime().Sub(reference.getZeroTime())
 }
 
-// hasFailedUpload reports whether an upload has failed during a segment that lasts several usual durations. Its
-// own playlist looks the same if the encoder has omitted one keyframe, and the segment is then intact.
+// isOverlong reports whether the segment lasts several usual durations.
+func (s *listedSegment) isOverlong() bool {
+	return s.usualDuration > 0 && s.duration.Round(s.usualDuration) > s.usualDuration
+}
+
+// hasFailedUpload reports whether an upload has failed during an overlong segment. Its own playlist
+// looks the same if the encoder has omitted keyframes or changed its segment duration, and the segment is then intact.
 func (c *catalog) hasFailedUpload(arrivalTime time.Time, listed listing) bool {
-	clock, margin := listed.clock, listed.usualDuration/2
-	multiple, end := listed.duration.Round(listed.usualDuration), listed.start+listed.duration
-	switch {
-	case margin <= 0 || multiple <= listed.usualDuration:
+	switch delay := arrivalTime.Sub(listed.clock.originTime.Add(listed.start + listed.duration)); {
+	case !listed.isOverlong():
 		return false
-	case clock.expectedSequence == 0, arrivalTime.Sub(clock.originTime.Add(end)) > margin:
-		// The publisher was down, or the encoder has waited for a connection.
-		return true
-	case multiple > 2*listed.usualDuration && (listed.duration-multiple).Abs() < keyframeTolerance:
+	case listed.clock.expectedSequence == 0, delay > listed.usualDuration/2, listed.duration > getMaxDuration(maxTargetDuration):
+		// The publisher was down, the encoder has waited for a connection, or no setting explains the duration.
 		return true
 	}
-	tracks := c.findLadder(listed.track)
+	evidence := c.findOutageEvidence(listed)
+	return evidence.hasOmittedCut || evidence.isSuspect && evidence.hasShortSuccessor
+}
+
+// outageEvidence is what other listings show about an overlong segment.
+type outageEvidence struct {
+	// hasOmittedCut means that another rendition has a cut within it. isSuspect means that the audio
+	// lacks a cut too, or that it lasts three or more usual durations to the frame. A new setting also does that.
+	hasOmittedCut, isSuspect bool
+	// hasSuccessor means that its playlist lists the next segment. hasShortSuccessor means that
+	// this one has the usual duration again, or that the audio has caught up on its cuts.
+	hasSuccessor, hasShortSuccessor bool
+}
+
+func (c *catalog) findOutageEvidence(listed listing) (evidence outageEvidence) {
+	tracks, margin, end := c.findLadder(listed.track), listed.usualDuration/2, listed.start+listed.duration
+	multiple := listed.duration.Round(listed.usualDuration)
+	evidence.isSuspect = multiple > 2*listed.usualDuration && (listed.duration-multiple).Abs() < keyframeTolerance
 	for _, other := range c.listings {
-		otherEnd := other.start + other.duration + other.clock.offset - clock.offset
-		hasOmittedCut := tracks.hasVariant(other.track) && otherEnd < end-margin
-		hasLongAudio := tracks.hasAudioTrack(other.track) && otherEnd-other.duration < end-margin && other.duration > getMaxDuration(max(other.usualDuration, listed.usualDuration))
-		if other.clock == c.clocks[other.track] && otherEnd > listed.start+margin && (hasOmittedCut || hasLongAudio) {
-			return true
+		otherEnd := other.start + other.duration + other.clock.offset - listed.clock.offset
+		if other.clock != c.clocks[other.track] || otherEnd <= listed.start+margin {
+			continue
+		}
+		isShort := other.duration <= getMaxDuration(max(other.usualDuration, listed.usualDuration))
+		switch otherStart := otherEnd - other.duration; {
+		case other.track == listed.track && other.sequence == listed.sequence+1:
+			evidence.hasSuccessor, evidence.hasShortSuccessor = true, evidence.hasShortSuccessor || other.duration < listed.duration-margin
+		case tracks.hasVariant(other.track):
+			evidence.hasOmittedCut = evidence.hasOmittedCut || otherEnd < end-margin
+		case !tracks.hasAudioTrack(other.track):
+		case isShort:
+			evidence.hasShortSuccessor = evidence.hasShortSuccessor || otherStart > listed.start+margin && otherEnd < end+margin
+		case otherStart < end-margin:
+			evidence.isSuspect = true
 		}
 	}
-	return false
+	return evidence
 }

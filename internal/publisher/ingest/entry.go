@@ -233,7 +233,7 @@ func (a *assembler) encodeRendition(source *slot, index int, submission *publish
 
 func (a *assembler) encodeClip(track string, clip *remux.Clip) (segment []byte, initLength int, err error) {
 	if clip.LosesTracks() {
-		a.recordOmission("an fMP4 track with an unknown codec in %s", track)
+		a.recordOmission("an fMP4 track that is neither audio nor video in %s", track)
 	}
 	if segment, initLength, err = clip.Encode(); err == nil && len(segment) > maxSegmentLength {
 		err = fmt.Errorf("segment length must be at most %d bytes, got %d", maxSegmentLength, len(segment))

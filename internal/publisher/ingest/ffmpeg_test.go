@@ -307,3 +307,32 @@ func TestVideoThatPausesLosesNoFrame(t *testing.T) {
 		}
 	}
 }
+
+func TestFMP4WithUnknownBoxesOrCodecsIsCarriedUnchanged(t *testing.T) {
+	for _, flags := range []string{"-metadata:s:a:0 title=Commentary -metadata:s:v:0 title=Main", "-tag:v avc3", "-profile:a aac_main", "-c:a alac", "-c:a mp3 -ar 22050"} {
+		t.Run(flags, func(t *testing.T) {
+			directory := t.TempDir()
+			testutil.RequireSuccess(t, newFFmpeg(t, directory, "", containerFlags[media.ContainerFMP4], muxedAudio, "-t 4", flags).Run())
+			prefix, sink, stop := startPushServer(t)
+			putFiles(t, prefix, directory, "0/init*", "0/*.m3u8", "0/[01].m4s")
+			stop()
+			if timeline := sink.formatTimeline(); timeline != "|2x 2x" || !bytes.HasSuffix(sink.listSubmissions()[1].Segments[0], testutil.RequireValue(os.ReadFile(directory+"/0/1.m4s"))) {
+				t.Errorf("timeline is %q, expected the encoder's 2 segments", timeline)
+			}
+		})
+	}
+}
+
+// Each process starts its fragments at time 0, and has the source's time in its edit list.
+func TestChangedEditListIsADiscontinuity(t *testing.T) {
+	prefix, sink, stop := startPushServer(t)
+	for _, offset := range []string{"10", "14"} {
+		directory := t.TempDir()
+		testutil.RequireSuccess(t, newFFmpeg(t, directory, "", containerFlags[media.ContainerFMP4], muxedAudio, "-t 4 -output_ts_offset", offset).Run())
+		putFiles(t, prefix, directory, "*.m3u8", "*/init*", "*/[01].m4s", "*/*.m3u8")
+	}
+	stop()
+	if timeline, expected := sink.formatTimeline(), "|2xx 2xx |2xx 2xx"; timeline != expected {
+		t.Errorf("timeline is %q, expected %q", timeline, expected)
+	}
+}

@@ -63,7 +63,7 @@ func inferLadder(parts map[string]trackPart, textTracks []string) (inferred ladd
 		default:
 			template.AudioGroup, template.Bitrate = kind.String(), max(template.Bitrate, parts[track].bitrate)
 		}
-		inferred.Alternates = append(inferred.Alternates, alternate{track, media.Track{Kind: kind, Group: kind.String(), Name: strings.ReplaceAll(name, `"`, "")}})
+		inferred.Alternates = append(inferred.Alternates, alternate{track, media.Track{Kind: kind, Group: kind.String(), Name: strings.ToValidUTF8(strings.ReplaceAll(name, `"`, ""), "?")}})
 	}
 	for _, track := range variantTracks[:min(len(variantTracks), media.MaxRenditionCount)] {
 		added := template

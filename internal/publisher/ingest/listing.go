@@ -17,16 +17,19 @@ type listing struct {
 	isUsed bool
 }
 
-// getListingLifetime returns how much later than a listing its file can arrive. A still later one is from
+// getListingExpiry returns until when the file of a listing can arrive. A later one is from
 // another encoder with the same file names, and needs the keys and times of its own playlist.
-func (c *catalog) getListingLifetime(listed listing) time.Duration {
-	switch {
+func (c *catalog) getListingExpiry(listed listing) time.Time {
+	switch clock := listed.clock; {
 	case listed.isUsed:
-		return 0
-	case listed.clock != c.clocks[listed.track]:
-		return reorderWindow
+		return listed.updateTime
+	case clock != c.clocks[listed.track]:
+		return listed.updateTime.Add(reorderWindow)
+	case listed.sequence >= clock.expectedSequence && clock.useTime.After(listed.updateTime):
+		// The encoder lists its files in advance, and is still sending them.
+		return clock.useTime.Add(maxLateness + listed.duration)
 	default:
-		return maxLateness
+		return listed.updateTime.Add(max(maxLateness, 2*listed.duration))
 	}
 }
 
@@ -44,6 +47,7 @@ func (c *catalog) addListings(track string, segments []listedSegment, updateTime
 			segment.tags = slices.Concat(dateRanges[max(0, len(dateRanges)-maxListedSegments):], ownTags)
 			segment.start, segment.isOpaque = segment.start+startOffset, segment.isOpaque || wasOpaque
 			known := c.listings[segment.path]
+			segment.beginsPlaylist = len(segments) == 1 || segment.sequence == 0 || known.clock == clock && known.beginsPlaylist
 			// A later version lists fewer of the segment's predecessors.
 			if known.clock == clock && index < usualDurationSampleCount {
 				segment.usualDuration = cmp.Or(known.usualDuration, segment.usualDuration)

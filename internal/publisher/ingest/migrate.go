@@ -10,13 +10,13 @@ import (
 )
 
 // migrateLadder makes an alternate track of the audio that a variant named before version 3 of the state.
-func (c *channel) migrateLadder(stored ladder) ladder {
+func migrateLadder(stored ladder) ladder {
 	for index := range stored.Variants {
 		listed := &stored.Variants[index]
 		if listed.AudioTrack == "" {
 			continue
 		}
-		listed.AudioGroup, c.embedsAudio = cmp.Or(listed.AudioGroup, listed.AudioTrack), true
+		listed.AudioGroup = cmp.Or(listed.AudioGroup, listed.AudioTrack)
 		position := slices.IndexFunc(stored.Alternates, func(a alternate) bool { return a.Kind == media.TrackAudio && a.Group == listed.AudioGroup })
 		if position < 0 {
 			position = len(stored.Alternates)
@@ -29,7 +29,8 @@ func (c *channel) migrateLadder(stored ladder) ladder {
 
 // embedAudio multiplexes each rendition with its only audio track, as a client does. A stream that began
 // so before version 3 of the state stays so until it ends, because its HLS players know no audio playlist.
-func (c *channel) embedAudio(next output) (err error) {
+// After an error the Submission is unchanged, and still has its audio as a track.
+func (c *channel) embedAudio(next output) error {
 	submission, renditionCount := next.submission, len(next.submission.Renditions)
 	if !next.isLate {
 		next.slot.tracks, next.slot.trackSegments = slices.Clone(submission.Tracks), slices.Clone(submission.Segments[renditionCount:])
@@ -43,27 +44,31 @@ func (c *channel) embedAudio(next output) (err error) {
 	if slices.Sort(groups); submission.IsEncrypted || len(slices.Compact(groups)) < len(groups) {
 		return nil
 	}
-	entry := media.Entry{Renditions: slices.Clone(submission.Renditions), Program: media.Program{Tracks: next.slot.tracks}}
+	entry := media.Entry{Container: submission.Container, Renditions: slices.Clone(submission.Renditions), Program: media.Program{Tracks: next.slot.tracks}}
 	segments := slices.Concat(submission.Segments[:renditionCount], next.slot.trackSegments)
 	for index, segment := range segments {
 		entry.GetSegment(index).Length = len(segment)
 	}
+	renditions, mergedSegments := slices.Clone(submission.Renditions), slices.Clone(submission.Segments)
 	for index, saved := range entry.Renditions {
 		if saved.IsGap() {
 			continue
 		}
 		data, _, buildErr := bundle.Build(&entry, index, "", func(index int) ([]byte, error) { return segments[index], nil })
 		merged, header, mergeErr := c.unpackers[index].UnpackSegment(bundle.Media{Data: data, Container: submission.Container, Length: len(data), InitLength: saved.InitLength})
-		err = errors.Join(err, buildErr, mergeErr)
+		if err := errors.Join(buildErr, mergeErr); err != nil {
+			return err
+		}
 		if merged.IsMultiplexed {
 			audio := header.Tracks[slices.IndexFunc(header.Tracks, func(track bundle.Track) bool { return track.IsSelected })]
-			submission.Segments[index], submission.Renditions[index].InitLength, submission.Renditions[index].Codecs = merged.Data, merged.InitLength, saved.Codecs+","+audio.Codecs
+			mergedSegments[index], renditions[index].InitLength, renditions[index].Codecs = merged.Data, merged.InitLength, saved.Codecs+","+audio.Codecs
 		}
 	}
+	submission.Renditions, submission.Segments = renditions, mergedSegments
 	for index := range submission.Tracks {
 		if track := &submission.Tracks[index]; track.Kind == media.TrackAudio {
 			track.IsEmbedded, track.IsDeferred, track.Files, track.Container, submission.Segments[renditionCount+index] = true, false, nil, submission.Container, nil
 		}
 	}
-	return err
+	return nil
 }

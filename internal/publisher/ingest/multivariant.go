@@ -28,7 +28,7 @@ func parseLadder(file upload) (ladder, []string) {
 	parser := ladderParser{playlistPath: file.path}
 	var streamAttributes attribute.List
 	for line := range strings.Lines(string(file.body)) {
-		line = strings.TrimSpace(line)
+		line = normalizeLine(line, &parser.omissions)
 		switch name, value, _ := strings.Cut(line, ":"); {
 		case line == "":
 		case name == "#EXT-X-STREAM-INF":

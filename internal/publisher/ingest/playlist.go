@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/bolero-sports/spillway/internal/media/attribute"
 )
@@ -16,7 +17,9 @@ import (
 const (
 	// maxPlaylistLength holds an event playlist of two days.
 	maxPlaylistLength = 8 << 20
-	dateRangeTag      = "#EXT-X-DATERANGE"
+	// maxYear is the last that JSON can encode, in any zone.
+	maxYear      = 9999
+	dateRangeTag = "#EXT-X-DATERANGE"
 	// usualDurationSampleCount is how many segments precede the newest in ffmpeg's default playlist.
 	usualDurationSampleCount = 4
 )
@@ -48,6 +51,16 @@ func shouldPassTag(line string, omissions *[]string) bool {
 	return true
 }
 
+// normalizeLine trims a playlist's line, and makes a tag UTF-8. A URI keeps its bytes, which name a file.
+func normalizeLine(line string, omissions *[]string) string {
+	if line = strings.TrimSpace(line); strings.HasPrefix(line, "#EXT") && !utf8.ValidString(line) {
+		name, _, _ := strings.Cut(line, ":")
+		*omissions = append(*omissions, "text that is not UTF-8 in the tag "+name[1:])
+		return strings.ToValidUTF8(line, "?")
+	}
+	return line
+}
+
 // listedSegment is what a media playlist says about a segment.
 type listedSegment struct {
 	// initPath is empty if the segment has no initialization section.
@@ -56,6 +69,8 @@ type listedSegment struct {
 	// start is the sum of the earlier durations. duration is 0 if the playlist gives none.
 	start, duration    time.Duration
 	keySet, initKeySet keySet
+	// beginsPlaylist means that the playlist has listed no segment before it.
+	beginsPlaylist bool
 	segmentTags
 }
 
@@ -96,7 +111,7 @@ func parseMediaPlaylist(file upload) (parsed mediaPlaylist, err error) {
 	var isByteRange bool
 	var durations []time.Duration
 	for line := range strings.Lines(string(file.body)) {
-		line = strings.TrimSpace(line)
+		line = normalizeLine(line, &parsed.omissions)
 		switch name, value, _ := strings.Cut(line, ":"); {
 		case name == "#EXT-X-I-FRAMES-ONLY", name == "#EXT-X-IMAGES-ONLY":
 			return mediaPlaylist{omissions: []string{"the trick-play playlist " + file.path}}, nil
@@ -152,7 +167,7 @@ func (s *listedSegment) readTag(playlistPath, name, value string) bool {
 	case "#EXT-X-PROGRAM-DATE-TIME":
 		// ffmpeg writes the zone without a colon.
 		for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05"} {
-			if parsed, err := time.Parse(layout, value); err == nil {
+			if parsed, err := time.Parse(layout, value); err == nil && parsed.Year() > 0 && parsed.Year() < maxYear {
 				s.programTime = parsed.UTC()
 			}
 		}

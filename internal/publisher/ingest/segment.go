@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -55,6 +56,37 @@ func parseSegment(segment trackSegment, expectedStart time.Duration) (*parsedSeg
 	return parsed, nil
 }
 
+// reparseWithInit returns s with another initialization section, or nil if that does not describe its audio or video.
+func (s *parsedSegment) reparseWithInit(initSection []byte) *parsedSegment {
+	if bytes.Equal(initSection, s.initSection) {
+		return s
+	}
+	segment := s.trackSegment
+	segment.initSection = initSection
+	if parsed, err := parseSegment(segment, s.part.start); err == nil && parsed.text == nil {
+		return parsed
+	}
+	return nil
+}
+
+// getListedSpan returns the segment's times by its playlistClock.
+func (s *trackSegment) getListedSpan() span {
+	start := s.listing.start + s.clock.offset
+	return span{start, start + s.listing.duration}
+}
+
+// setTimeSource gives clear audio the times of its playlist if isListed, and else its timestamps.
+// Only the former are comparable with the times of opaque video.
+func (s *parsedSegment) setTimeSource(isListed bool) {
+	if s.text != nil || s.listing.isOpaque {
+		return
+	}
+	s.part = s.part.withClip(s.part.clip)
+	if s.part.isOpaque = isListed && s.listing.duration > 0; s.part.isOpaque {
+		s.part.start = s.getListedSpan().start
+	}
+}
+
 func newOpaqueClip(segment trackSegment) (*remux.Clip, error) {
 	if !segment.listing.isOpaque {
 		return nil, errors.New("segment must be MPEG-TS, fMP4, packed audio or WebVTT, unless its playlist has an AES-128 key")
@@ -63,7 +95,7 @@ func newOpaqueClip(segment trackSegment) (*remux.Clip, error) {
 	if segment.initSection != nil {
 		container = media.ContainerFMP4
 	}
-	return remux.NewOpaqueClip(container, segment.initSection, segment.body, container <= media.ContainerFMP4 && !segment.hasNoVideo, segment.listing.start+segment.clock.offset, segment.listing.duration), nil
+	return remux.NewOpaqueClip(container, segment.initSection, segment.body, container <= media.ContainerFMP4 && !segment.hasNoVideo, segment.getListedSpan().start, segment.listing.duration), nil
 }
 
 // isListedDurationBetter reports whether a playlist knows how long the last frame

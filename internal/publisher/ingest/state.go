@@ -21,6 +21,8 @@ import (
 
 const (
 	stateVersion = 3
+	// firstSeparateAudioVersion is that of the first program that did not multiplex a single audio track.
+	firstSeparateAudioVersion = 3
 	// unknownPlaylistPath stands for the path of the multivariant playlist, which version 1 did not keep. No upload has it.
 	unknownPlaylistPath = "/"
 )
@@ -32,6 +34,8 @@ type channelState struct {
 	Ladder       []variant         `json:"ladder"`
 	Ladders      map[string]ladder `json:"ladders,omitempty"`
 	InitSections map[string][]byte `json:"init_sections"`
+	// InitVersions has the versions of each path, of which InitSections has the last one's bytes.
+	InitVersions map[string][]initVersion `json:"init_versions,omitempty"`
 	// LastEntry and EndedTracks are set only between a shutdown and the next start, so that the stream can still end.
 	LastEntry    *publisher.Submission `json:"last_entry,omitempty"`
 	EndedTracks  []string              `json:"ended_tracks,omitempty"`
@@ -54,13 +58,11 @@ func (c *channel) getStatePath() string {
 }
 
 func (c *channel) saveState() error {
-	state := channelState{Version: stateVersion, EmbedsAudio: c.embedsAudio, InfersLadder: c.catalog.infersLadder, Ladders: make(map[string]ladder), InitSections: make(map[string][]byte)}
+	state := channelState{Version: stateVersion, EmbedsAudio: c.embedsAudio, InfersLadder: c.catalog.infersLadder, Ladders: make(map[string]ladder)}
 	for path, declared := range c.catalog.multivariants {
 		state.Ladders[path] = declared.ladder
 	}
-	for path, file := range c.catalog.initSections {
-		state.InitSections[path] = file.body
-	}
+	state.InitSections, state.InitVersions = c.catalog.initSections.encodeState()
 	if c.isClosed {
 		state.LastEntry, state.EndedTracks = c.assembler.lastHeader, slices.Sorted(maps.Keys(c.endedTracks))
 	}
@@ -93,16 +95,15 @@ func (c *channel) loadState() error {
 	if state.Checksum != nil && *state.Checksum != computeChecksum(data) {
 		return fmt.Errorf("%s: content does not match its checksum", c.getStatePath())
 	}
-	c.embedsAudio, c.catalog.infersLadder = state.EmbedsAudio, state.InfersLadder || state.LastEntry != nil && len(state.Ladders) == 0
+	c.embedsAudio = state.EmbedsAudio || state.Version < firstSeparateAudioVersion
+	c.catalog.infersLadder = state.InfersLadder || state.LastEntry != nil && len(state.Ladders) == 0
 	if len(state.Ladder) > 0 {
-		c.catalog.addMultivariant(unknownPlaylistPath, c.migrateLadder(ladder{Variants: state.Ladder}), time.Time{})
+		c.catalog.addMultivariant(unknownPlaylistPath, migrateLadder(ladder{Variants: state.Ladder}), time.Time{})
 	}
 	for path, declared := range state.Ladders {
-		c.catalog.addMultivariant(path, c.migrateLadder(declared), time.Time{})
+		c.catalog.addMultivariant(path, migrateLadder(declared), time.Time{})
 	}
-	for path, body := range state.InitSections {
-		c.catalog.addInitSection(upload{path: path, body: body})
-	}
+	c.catalog.initSections.decodeState(state.InitSections, state.InitVersions)
 	if state.LastEntry == nil {
 		return nil
 	}

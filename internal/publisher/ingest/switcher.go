@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 	"time"
@@ -34,8 +33,9 @@ type run struct {
 	continuityCount           int
 	creationTime, arrivalTime time.Time
 	// initSection is kept from the first segment, because another encoder can overwrite the file at initPath.
-	initPath    string
-	initSection []byte
+	initPath, initKeys string
+	initSection        []byte
+	beginsPlaylist     bool
 }
 
 type span struct{ start, end time.Duration }
@@ -75,6 +75,10 @@ type switcher struct {
 	leadTime  time.Time
 	// takeoverCount counts the changes to an encoder that was already running.
 	takeoverCount int
+	// isLeadOpaque means that the last segment of leadTrack had the times of its playlistClock.
+	isLeadOpaque bool
+	// hasUnsavedState means that the catalog has changed in a way that must survive a crash.
+	hasUnsavedState bool
 }
 
 // getTimeout returns the silence after which an encoder has failed. Viewers have twice that in their buffers.
@@ -94,6 +98,8 @@ func (s *switcher) addSegment(now time.Time, segment trackSegment) {
 	s.dropHeld(func(held heldSegment) bool {
 		return held.arrivalTime.Before(s.leadTime.Add(-s.getTimeout())) || now.Sub(held.arrivalTime) > pendingTimeout
 	})
+	s.assembler.aligner.removeOldSlots(now)
+	s.hasUnsavedState = s.catalog.initSections.recordUse(parsed) || s.hasUnsavedState
 	parsed.part.period = s.assembler.aligner.period
 	isOnAir := s.belongsOnAir(now, parsed, source)
 	if source == nil {
@@ -165,10 +171,13 @@ func (s *switcher) matchRun(segment trackSegment) (*parsedSegment, *run, error) 
 	if err != nil {
 		return nil, nil, err
 	}
+	if !s.isLead(parsed) {
+		parsed.setTimeSource(s.isLeadOpaque)
+	}
 	// Encoders that started together have the same timestamps. Their continuity counters decide, and else the one on air wins.
 	var match *run
 	for _, candidate := range s.runs[segment.track] {
-		if parsed.text != nil || candidate.isContinuedBy(parsed) {
+		if parsed.text != nil || candidate.isContinuedBy(parsed) || candidate.isContinuedWithOwnInit(parsed) {
 			if match == nil || candidate.isOnAir && (candidate.hasCountersOf(segment.body) || !match.hasCountersOf(segment.body)) ||
 				candidate.hasCountersOf(segment.body) && !match.hasCountersOf(segment.body) {
 				match = candidate
@@ -181,11 +190,24 @@ func (s *switcher) matchRun(segment trackSegment) (*parsedSegment, *run, error) 
 			return parsed, candidate, nil
 		}
 	}
-	if match != nil && match.initPath == segment.listing.initPath && !bytes.Equal(match.initSection, segment.initSection) && !segment.listing.isDiscontinuity && parsed.text == nil {
-		segment.initSection = match.initSection
-		parsed, err = parseSegment(segment, expectedStart)
+	if parsed = s.catalog.initSections.chooseVersion(parsed, match); !s.isLead(parsed) {
+		parsed.setTimeSource(s.isLeadOpaque)
 	}
-	return parsed, match, err
+	return parsed, match, nil
+}
+
+// isContinuedWithOwnInit is isContinuedBy for a segment whose times are from the edit list or time scale of another encoder's section.
+func (r *run) isContinuedWithOwnInit(segment *parsedSegment) bool {
+	if r.initSection == nil || r.initPath != segment.listing.initPath || !r.isPlaylistContinuedBy(segment.listing) {
+		return false
+	}
+	own := segment.reparseWithInit(r.initSection)
+	return own != nil && r.isContinuedBy(own)
+}
+
+// isPlaylistContinuedBy allows for an encoder whose playlists never list more than one segment.
+func (r *run) isPlaylistContinuedBy(listed listedSegment) bool {
+	return listed.sequence == r.sequence+1 && (!listed.beginsPlaylist || r.beginsPlaylist)
 }
 
 // isContinuedBy goes by timestamps. An opaque segment has only those of its playlistClock, which can be corrected.
@@ -207,6 +229,7 @@ func (r *run) hasCountersOf(body []byte) bool { return maps.Clone(r.counters).Ad
 func (r *run) recordSegment(now time.Time, segment *parsedSegment) {
 	r.end, r.duration, r.digest, r.arrivalTime = segment.part.getEnd(), segment.part.duration, segment.part.digest, now
 	r.sequence, r.initPath, r.initSection = segment.listing.sequence, segment.listing.initPath, segment.initSection
+	r.initKeys, r.beginsPlaylist = segment.listing.initKeys, segment.listing.beginsPlaylist
 	if r.continuityCount++; !r.counters.Advance(segment.body) {
 		r.continuityCount = 0
 	}
@@ -300,6 +323,11 @@ func (s *switcher) isLead(segment *parsedSegment) bool {
 }
 
 func (s *switcher) passSegment(now time.Time, segment heldSegment) {
+	if s.isLead(segment.parsedSegment) {
+		s.setLeadOpaque(now, segment.part.isOpaque)
+	} else {
+		segment.setTimeSource(s.isLeadOpaque)
+	}
 	// A late segment does not replace the run that has continued without it.
 	if current := s.findRunOnAir(segment.track); current == nil || segment.part.start >= current.end-current.duration && (!segment.run.wasOnAir || !segment.run.isLead) {
 		if current != nil {
@@ -312,11 +340,25 @@ func (s *switcher) passSegment(now time.Time, segment heldSegment) {
 	}
 	if s.isLead(segment.parsedSegment) {
 		s.leadTrack, s.leadTime, s.earlyAudio = segment.track, segment.arrivalTime, nil
-	} else if segment.text == nil && segment.part.start+segment.part.duration/2 > s.assembler.aligner.getEnd() {
+	} else if segment.text == nil && (s.leadTrack == "" || segment.part.start+segment.part.duration/2 > s.assembler.aligner.getEnd()) {
 		s.earlyAudio = append(s.earlyAudio[max(0, len(s.earlyAudio)+1-maxTrackCount):], segment)
 	}
 	s.updateLadder(segment.track)
 	s.assembler.addSegment(now, segment.parsedSegment)
+}
+
+// setLeadOpaque passes again the audio that has preceded an encoder's first video, if it has had the other source of times.
+func (s *switcher) setLeadOpaque(now time.Time, isOpaque bool) {
+	isChanged := isOpaque != s.isLeadOpaque
+	if s.isLeadOpaque = isOpaque; !isChanged || s.leadTrack != "" {
+		return
+	}
+	earlyAudio := s.earlyAudio
+	s.earlyAudio, s.assembler.aligner.audioQueue = nil, nil
+	clear(s.passed)
+	for _, audio := range earlyAudio {
+		s.passSegment(now, audio)
+	}
 }
 
 // recordPassed gives segment its period. Each track counts its own, because they reach a discontinuity
@@ -340,7 +382,8 @@ func (s *switcher) recordPassed(now time.Time, segment *parsedSegment) {
 	if segment.arrivalTime.Sub(last.arrivalTime) < part.duration/2 {
 		s.assembler.burstTime = now
 	}
-	if !part.isOpaque {
+	// Audio before the first video may have to follow an opaque one.
+	if !part.isOpaque && (s.leadTrack != "" || s.isLead(segment)) {
 		segment.clock.offset, segment.clock.isExact = part.start-segment.listing.start, true
 	}
 	if !s.isLead(segment) {
@@ -419,6 +462,7 @@ func (s *switcher) takeOver(now time.Time) {
 			held = append(held, audio)
 		}
 	}
+	s.earlyAudio = nil
 	for _, segment := range held {
 		if segment.text != nil || segment.part.getEnd() > first.part.start+min(first.part.duration/2, minAudioSpan) && !s.repeatsAudio(segment.part) {
 			s.passSegment(now, segment)
@@ -447,5 +491,5 @@ func (s *switcher) reset() {
 	clear(s.runs)
 	clear(s.passed)
 	s.period, s.periodSequence = s.period+1, 0
-	s.held, s.leadTrack = nil, ""
+	s.held, s.leadTrack, s.earlyAudio = nil, "", nil
 }

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -42,6 +43,17 @@ func (e *targetEstimator) inferUsualDuration(segment trackPart, missingFrames []
 	default:
 		return segment.duration
 	}
+}
+
+// lacksKeyframes reports whether missingFrames are keyframes that ffmpeg has discarded because it could not begin an upload.
+// A source also drops frames, before they are encoded. Only an outage drops one at each cut, in a segment that is longer than usual.
+func lacksKeyframes(segment trackPart, missingFrames []time.Duration, targetDuration time.Duration) bool {
+	if len(missingFrames) == 0 || segment.hasFailedUpload {
+		return len(missingFrames) > 0
+	}
+	usual := cmp.Or(segment.usualDuration, targetDuration)
+	return segment.duration > getMaxDuration(usual) && missingFrames[0] >= usual*3/4 && missingFrames[0] <= getMaxDuration(max(usual, targetDuration)) &&
+		(hasRegularIntervals(missingFrames, segment.duration) || len(missingFrames) == 1 && segment.duration <= 2*usual)
 }
 
 // hasRegularIntervals reports whether offsets and end are equally far apart. The time before

@@ -25,13 +25,32 @@ type textQueue struct {
 	// sentCues holds the newest cues that have left the queue.
 	sentCues    []queuedCue
 	arrivalTime time.Time
+	// listedSpan is the time of the newest upload by its playlistClock.
+	listedSpan span
 	// uploadCredit is the uploads minus the slots since the track last paused. The track is paused if it is negative.
 	uploadCredit int
 }
 
 type queuedCue struct {
 	remux.Cue
-	isSent bool
+	// listedSpan covers the uploads that have had the cue.
+	listedSpan span
+	isSent     bool
+}
+
+// getSpan returns the cue's times for a comparison with those of target. The timestamps of
+// opaque video are unknown, so a cue then counts as shown throughout its uploads.
+func (c queuedCue) getSpan(target *slot) span {
+	if !target.isOpaque {
+		return span{c.Start, c.End}
+	}
+	// The margin covers the error of an estimated playlistClock.
+	margin := min(2*maxUploadSkew, (c.listedSpan.end-c.listedSpan.start)/4)
+	start := c.listedSpan.start + margin
+	if c.End == c.Start {
+		return span{start, start}
+	}
+	return span{start, max(c.listedSpan.end, c.listedSpan.start+c.End-c.Start) - margin}
 }
 
 // addText reports false if the queue is full.
@@ -44,13 +63,14 @@ func (q *textQueue) addText(now time.Time, text *remux.Text) bool {
 	}
 	for _, cue := range text.Cues {
 		// Each segment that a cue overlaps repeats it.
-		if q.hasCue(cue) {
+		if index := slices.IndexFunc(q.cues, func(queued queuedCue) bool { return queued.Cue == cue }); index >= 0 {
+			q.cues[index].listedSpan.end = q.listedSpan.end
 			continue
 		}
 		if length += len(cue.Payload); length > maxTextLength {
 			return false
 		}
-		q.cues = append(q.cues, queuedCue{Cue: cue})
+		q.cues = append(q.cues, queuedCue{Cue: cue, listedSpan: q.listedSpan})
 	}
 	return true
 }
@@ -75,11 +95,12 @@ func (q *textQueue) takeSegment(target *slot) (segment []byte, initLength int) {
 	var remaining []queuedCue
 	for _, cue := range q.cues {
 		// A cue that is too far ahead has another time base, so its arrival decides.
-		isAhead := cue.Start >= end && cue.Start < end+maxOutage
-		if !isAhead && !cue.isSent || cue.Start < end && cue.End > target.start {
+		shown := cue.getSpan(target)
+		isAhead := shown.start >= end && shown.start < end+maxOutage
+		if !isAhead && !cue.isSent || shown.start < end && shown.end > target.start {
 			segment, cue.isSent = append(segment, cue.Payload...), true
 		}
-		if isAhead || cue.Start < end && cue.End > end {
+		if isAhead || shown.start < end && shown.end > end {
 			remaining = append(remaining, cue)
 		} else if q.format.Container == media.ContainerWebVTT {
 			q.sentCues = append(q.sentCues[max(0, len(q.sentCues)+1-maxSentCueCount):], cue)

@@ -1,0 +1,52 @@
+package ingest
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+)
+
+// checkWidths requires that each entry has the initialization section of the encoder whose prefix its label has.
+func (e *encoder) checkWidths(widths map[byte]int) {
+	for index, entry := range e.sink.listSubmissions() {
+		if label := labelPattern.FindSubmatch(entry.Segments[0]); label != nil && !bytes.HasPrefix(entry.Segments[0], encodeInitSection(e.t, widths[label[2][0]])) {
+			e.t.Errorf("entry %d with %s has the initialization section of width %d", index, label[2], entry.Renditions[0].Width)
+		}
+	}
+}
+
+func TestRestartedPackagerThatContinuesTimestampsKeepsItsInitSection(t *testing.T) {
+	for _, firstSequence := range []int{0, 3} {
+		runScheduled(t, firstSequence, func(t *testing.T, source *encoder) {
+			source.pushUploads(scheduleBroadcast(t, cutPeriod("p", 0, 48), testTrack{name: "v", width: 160}),
+				testTrack{name: "v", width: 320, delay: 3 * roundDuration, firstSequence: firstSequence}.scheduleUploads(t, cutPeriod("q", 48, 48)))
+			source.checkLabels("|p0 p1 p2 |q0 q1 q2", "v")
+			source.checkWidths(map[byte]int{'p': 160, 'q': 320})
+		})
+	}
+}
+
+func TestEncodersWithTheSameNamesKeepTheirInitSectionsAfterAPublisherRestart(t *testing.T) {
+	for _, fault := range []string{"restart", "crash"} {
+		runScheduled(t, fault, func(t *testing.T, source *encoder) {
+			source.pushUploads(scheduleBroadcast(t, cutPeriod("p", 0, 160), testTrack{name: "v", width: 160}),
+				testTrack{name: "v", width: 320, delay: 7 * time.Second}.scheduleUploads(t, cutPeriod("q", 0, 144)),
+				[]timedUpload{{offset: 8*roundDuration - tick, path: fault}})
+			source.checkLabels("|p0 p1 p2 p3 p4 p5 p6 |p7 p8 p9 |q6 q7 q8", "v")
+			source.checkWidths(map[byte]int{'p': 160, 'q': 320})
+		})
+	}
+}
+
+func TestInitSectionOutlastsThoseOfAdvertisements(t *testing.T) {
+	runScheduled(t, "breaks", func(t *testing.T, source *encoder) {
+		segments := cutPeriod("p", 0, 48)
+		uploads := scheduleBroadcast(t, segments, testTrack{name: "v", width: 160})
+		for index := range 100 {
+			uploads = append(uploads, timedUpload{roundDuration + tick, fmt.Sprintf("ad%d.mp4", index), encodeInitSection(t, 128)})
+		}
+		source.pushUploads(uploads)
+		source.checkLabels(joinNames(segments), "v")
+	})
+}

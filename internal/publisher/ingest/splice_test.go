@@ -1,0 +1,42 @@
+package ingest
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestLastAudioFileBeforeASpliceIsCarried(t *testing.T) {
+	for _, isEncrypted := range []bool{false, true} {
+		for _, lastTicks := range []int{2, 8, 13} {
+			runScheduled(t, fmt.Sprint(isEncrypted, lastTicks), func(t *testing.T, source *encoder) {
+				segments := splicePeriods(cutPeriod("p", 8000, 32+lastTicks), cutPeriod("x", 0, 16+lastTicks), cutPeriod("q", 8100, 16+lastTicks))
+				source.pushUploads(scheduleBroadcast(t, segments, testTrack{name: "v", isEncrypted: isEncrypted}, testTrack{name: "a", isEncrypted: isEncrypted, delay: 500 * time.Millisecond}))
+				source.checkLabels(joinNames(segments), "v", "a")
+			})
+		}
+		runScheduled(t, fmt.Sprint(isEncrypted, " with other cuts than the video"), func(t *testing.T, source *encoder) {
+			video, audio := testTrack{name: "v", isEncrypted: isEncrypted}, testTrack{name: "a", isEncrypted: isEncrypted, delay: 50 * time.Millisecond}
+			source.putFile("master.m3u8", formatMultivariant(video, audio))
+			cutAudio := func(prefix string, start int) []testSegment {
+				return []testSegment{{prefix + "0", start, 19, ""}, {prefix + "1", start + 19, 16, ""}, {prefix + "2", start + 35, 13, ""}}
+			}
+			source.pushUploads(video.scheduleUploads(t, splicePeriods(cutPeriod("p", 8000, 48), cutPeriod("x", 0, 48))),
+				audio.scheduleUploads(t, splicePeriods(cutAudio("p", 8000), cutAudio("x", 0))))
+			source.checkLabels("|p0 - p1+p2 |x0 - x1+x2", "a")
+		})
+	}
+}
+
+func TestClearTracksFollowEncryptedVideo(t *testing.T) {
+	for _, startTick := range []int{0, 80, 2400} {
+		for _, delay := range []time.Duration{0, 2 * tick} {
+			runScheduled(t, fmt.Sprint(startTick, delay), func(t *testing.T, source *encoder) {
+				segments := splicePeriods(cutPeriod("p", startTick, 160), cutPeriod("x", 0, 32))
+				source.pushUploads(scheduleBroadcast(t, segments, testTrack{name: "v", isEncrypted: true, delay: tick}, testTrack{name: "a", delay: delay}, testTrack{name: "s", delay: delay}),
+					[]timedUpload{{offset: 8*roundDuration + time.Second, path: "restart"}})
+				source.checkLabels("|p0 p1 p2 p3 p4 p5 p6 p7 |p8 p9 |x0 x1", "v", "a", "s")
+			})
+		}
+	}
+}
