@@ -10,5 +10,7 @@ goroutine dump, so only its symptoms connect it with this race.
 
 **Fix.** `openNetwork` makes standard input non-blocking, so the goroutine waits in the poller. No other process of the project reads standard input. There is no cost.
 
+**Failed attempt.** A second `os.File` for descriptor 0 made the node exit if its input was non-blocking already, because the poller had that descriptor. The node now reads a duplicate.
+
 **Test.** `TestNodeReadsImpairmentsWithoutABlockingSystemCall` checks the descriptor's mode, because only a hardware breakpoint forces the race.
 With that breakpoint, the old code froze within 7 starts, and the new code in none of 30.

@@ -6,9 +6,9 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"os"
-	"syscall"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/bolero-sports/spillway/internal/bench/impair"
 	"github.com/bolero-sports/spillway/internal/node"
@@ -34,10 +34,15 @@ func (f *impairFlag) openNetwork() (node.Network, error) {
 		return node.SystemNetwork{}, nil
 	}
 	// With Go 1.26, a goroutine in a blocking read can delay a garbage collection by 60 s (journal/bug-node-freezes-at-start.md).
-	if err := syscall.SetNonblock(syscall.Stdin, true); err != nil {
+	if err := unix.SetNonblock(unix.Stdin, true); err != nil {
 		return nil, fmt.Errorf("make standard input non-blocking: %w", err)
 	}
-	return impair.Follow(os.NewFile(uintptr(syscall.Stdin), os.Stdin.Name()), node.SystemNetwork{})
+	// The poller accepts a descriptor once, and already has that of os.Stdin if it was non-blocking at the start.
+	descriptor, err := unix.FcntlInt(uintptr(unix.Stdin), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("duplicate standard input: %w", err)
+	}
+	return impair.Follow(os.NewFile(uintptr(descriptor), os.Stdin.Name()), node.SystemNetwork{})
 }
 
 // runNode is node.RunProcess on the network of openNetwork. Under bench, the node also serves its profiles.

@@ -51,12 +51,20 @@ func TestBroadcastPlaysAndStopsWithoutAReaderOfTheLog(t *testing.T) {
 }
 
 func TestNodeReadsImpairmentsWithoutABlockingSystemCall(t *testing.T) {
+	for name, isNonblocking := range map[string]bool{"blocking pipe": false, "non-blocking pipe": true} {
+		t.Run(name, func(t *testing.T) { checkImpairmentInput(t, isNonblocking) })
+	}
+}
+
+func checkImpairmentInput(t *testing.T, isNonblocking bool) {
 	d := initDeployment(t)
 	reader, writer := newBlockingPipe(t)
-	fmt.Fprintln(writer, "{}")
+	testutil.RequireSuccess(t, unix.SetNonblock(int(reader.Fd()), isNonblocking))
 	command := d.newCommand("shield", "--name", "shield-1", "--"+impair.FlagName)
 	command.Stdin = reader
 	startProcess(t, command)
+	d.getStatus("shield-1") // The node begins to read meanwhile.
+	fmt.Fprintln(writer, "{}")
 	testutil.WaitUntil(t, "the node answers", func() bool { return !d.getStatus("shield-1").StartTime.IsZero() })
 	if flags := testutil.RequireValue(unix.FcntlInt(reader.Fd(), unix.F_GETFL, 0)); flags&unix.O_NONBLOCK == 0 {
 		t.Errorf("the node's standard input has the flags %#x, expected O_NONBLOCK", flags)
