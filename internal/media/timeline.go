@@ -109,6 +109,11 @@ type Program struct {
 	BeginsEncoder bool `json:"begins_encoder,omitempty"`
 }
 
+// NeedsBundle reports whether a viewer of rendition gets more than its segment. See package bundle.
+func (p *Program) NeedsBundle(rendition *Rendition) bool {
+	return len(p.Tracks) > 0 || p.Tags != "" || p.Declarations != "" || rendition.Keys != "" || p.IsEncrypted
+}
+
 // GetProgramTime returns the wall-clock time of the first frame, estimated from the save if the source gave none.
 func (e *Entry) GetProgramTime() time.Time {
 	if e.ProgramTime.IsZero() {

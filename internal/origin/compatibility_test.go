@@ -3,12 +3,14 @@ package origin
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/synthetic"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
 	"github.com/bolero-sports/spillway/internal/system/disk"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
@@ -25,16 +27,12 @@ func copyFixture(t *testing.T, name string) (path string) {
 
 func TestOlderDataDirectoriesAreMigrated(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{"088b3df", "4d16799"} {
+	for _, commit := range []string{"088b3df", "4d16799", "69f8337"} {
 		t.Run(commit, func(t *testing.T) { checkMigration(t, commit) })
 	}
 }
 
-func checkMigration(t *testing.T, commit string) {
-	t.Parallel()
-	stream := synthetic.Stream{
-		Seed: 1, Channel: "synthetic", Bitrates: []int64{800, 1600}, SegmentDuration: time.Second, MinSizeFactor: 1, MaxSizeFactor: 1,
-	}
+func startClusterFromFixture(t *testing.T, commit string) *testCluster {
 	c := startCluster(t)
 	c.killReplicas()
 	// All three disks were written by that commit, so each replica derives the log's identity by itself.
@@ -43,13 +41,48 @@ func checkMigration(t *testing.T, commit string) {
 		testutil.RequireSuccess(t, os.CopyFS(path, os.DirFS(filepath.Join("testdata", commit, "origin"))))
 		m.restartWithDisk(path)
 	}
+	return c
+}
+
+// Commit 69f8337 saved uploads that are now invalid, in its snapshot and in the log after it: a gap with a file of 20 MB,
+// the highest bitrate with a target duration of 1 ns, a known end that overflows the media time, and times in the zone -00:01.
+func TestDataDirectoryWithInvalidEntriesServes(t *testing.T) {
+	t.Parallel()
+	c := startClusterFromFixture(t, "69f8337")
+	// These entries cause a snapshot.
+	p, submission := c.startPublisher(t.TempDir(), c.members[0]), newSubmission("match", "a")
+	submission.Tags = "#" + strings.Repeat("<", media.MaxTagsLength-2) + "\n"
+	for range 30 {
+		testutil.RequireValue(p.Submit(t.Context(), submission))
+	}
+	c.flushSpool(p)
+	for range 2 {
+		for channel, count := range map[string]int{
+			"snapshot-file": 1, "snapshot-rates": 1, "snapshot-end": 4, "log-file": 1, "log-rates": 1, "log-end": 4, "log-zone": 3,
+		} {
+			newest := c.members[0].listEntries(channel, count)[count-1]
+			if string(c.members[0].fetchSegment(newest, 0)) != "bytes" || newest.TargetDuration < upload.MinTargetDuration || newest.Renditions[0].Bitrate > upload.MaxBitrate {
+				t.Errorf("expected the saved segment in a valid entry, got %+v", newest)
+			}
+		}
+		c.killReplicas()
+		c.startReplicas()
+	}
+}
+
+func checkMigration(t *testing.T, commit string) {
+	t.Parallel()
+	stream := synthetic.Stream{
+		Seed: 1, Channel: "synthetic", Bitrates: []int64{800, 1600}, SegmentDuration: time.Second, MinSizeFactor: 1, MaxSizeFactor: 1,
+	}
+	c := startClusterFromFixture(t, commit)
 	c.requireStreamEverywhere(stream, 5)
 	c.saveSequences(c.startPublisher(t.TempDir(), c.members[0]), stream, 6)
 	c.killReplicas()
 	c.startReplicas()
 	c.requireStreamEverywhere(stream, 6)
 	format, _, _ := disk.CutFrame(testutil.RequireValue(os.ReadFile(filepath.Join(c.members[0].dataDirectory, "log"))))
-	if expected := "spillway origin log, version 3"; string(format) != expected {
+	if expected := "spillway origin log, version 4"; string(format) != expected {
 		t.Errorf("expected the format %q, got %q", expected, format)
 	}
 }

@@ -216,7 +216,10 @@ func (s *server) PublishEntries(timelineID, position uint64, entries []*media.En
 	now := time.Now()
 	update := feed.Update{Status: feed.Status{TimelineID: timelineID, Position: position}}
 	for _, entry := range entries {
-		update.Records = append(update.Records, feed.Record{Entry: entry, SavedTime: s.estimateSavedTime(now, entry)})
+		// An earlier release accepted sequence numbers that no node can request.
+		if entry.Sequence < feed.MaxSequence {
+			update.Records = append(update.Records, feed.Record{Entry: entry, SavedTime: s.estimateSavedTime(now, entry)})
+		}
 	}
 	s.window.Apply(update)
 }

@@ -15,8 +15,8 @@ import (
 const (
 	// shieldQueryTimeout covers a handshake and a request between continents.
 	shieldQueryTimeout = time.Second
-	// maxShieldReplyLength fits feed.MaxChannelCount channels.
-	maxShieldReplyLength = 1 << 20
+	// maxShieldReplyLength fits feed.MaxChannelCount channels with all their tracks.
+	maxShieldReplyLength = 8 << 20
 )
 
 // QueryShields implements replica.Host.
@@ -24,7 +24,7 @@ func (s *server) QueryShields() {
 	s.RunInBackground(func() func() {
 		var queries sync.WaitGroup
 		var mutex sync.Mutex
-		var merged upload.ShieldStatus
+		var statuses []upload.ShieldStatus
 		for _, shield := range s.env.GetConfig().ListNodes() {
 			if shield.Role != pki.RoleShield {
 				continue
@@ -37,11 +37,11 @@ func (s *server) QueryShields() {
 				}
 				mutex.Lock()
 				defer mutex.Unlock()
-				merged = merged.Merge(status)
+				statuses = append(statuses, status)
 			})
 		}
 		queries.Wait()
-		return func() { s.replica.HandleShieldStatus(merged) }
+		return func() { s.replica.HandleShieldStatus(statuses...) }
 	})
 }
 

@@ -74,7 +74,7 @@ func (s *server) listEntries(ctx context.Context, name string, from uint64, coun
 		if firstSequence := channel.GetFirstSequence(); from+uint64(count) <= firstSequence && from < firstSequence {
 			return media.ErrExpired
 		}
-		entries = slices.Clone(feed.ClipEntries(channel.Entries, from, count))
+		entries = channel.ListEntries(from, count)
 		// An empty result denies an entry, and a gap denies a late segment.
 		if !isConfirmed && (len(entries) == 0 || confirmsGaps && slices.ContainsFunc(entries, (*media.Entry).HasGap)) {
 			return errNotApplied
@@ -87,9 +87,7 @@ func (s *server) listEntries(ctx context.Context, name string, from uint64, coun
 // FindEntry implements feed.Source.
 func (s *server) FindEntry(ctx context.Context, name string, offset time.Duration) (entry *media.Entry, err error) {
 	err = s.readChannel(ctx, name, func(channel *timeline.Channel, isConfirmed bool) error {
-		if len(channel.Entries) > 0 {
-			entry = feed.SearchEntries(channel.Entries, offset)
-		}
+		entry = channel.FindEntryBeforeEnd(offset)
 		switch {
 		case !isConfirmed && (entry == nil || entry.HasGap() || !s.isCurrent()):
 			return errNotApplied

@@ -15,6 +15,10 @@ func (q *channelQueue) loadKnownStatus() {
 	if err := readHeader(q.spool.GetPath(knownName, q.name), &q.known); err != nil && !errors.Is(err, os.ErrNotExist) {
 		q.reportDamage(err)
 	}
+	// An earlier release could report a status for which the origin would now refuse every upload.
+	if q.known.Validate() != nil {
+		q.known = upload.ChannelStatus{}
+	}
 }
 
 func (q *channelQueue) getKnownStatus() upload.ChannelStatus {
@@ -23,9 +27,12 @@ func (q *channelQueue) getKnownStatus() upload.ChannelStatus {
 	return q.known
 }
 
-// recordKnownStatus syncs status if it is the latest, or from a new timeline. Only uploadRecords calls it, before it removes the acknowledged records.
+// recordKnownStatus syncs status if it is the latest, or from a new log. Only uploadRecords calls it, before it removes the acknowledged records.
 func (q *channelQueue) recordKnownStatus(status upload.ChannelStatus) {
-	if known := q.getKnownStatus(); status.LastSequence <= known.LastSequence && status.TimelineID == known.TimelineID {
+	known := q.getKnownStatus()
+	// A log that has never had the channel takes over the known numbering.
+	isNewLog := status.LastSequence > 0 && (status.TimelineID != known.TimelineID || status.LogID != known.LogID)
+	if status.LastSequence <= known.LastSequence && !isNewLog || status.Validate() != nil {
 		return
 	}
 	if err := q.spool.writeFrames(q.spool.GetPath(knownName, q.name), status); err != nil {

@@ -63,13 +63,15 @@ func Run(ctx context.Context, env *node.Environment) error {
 
 // getShieldStatus tells a starting origin replica where the channels end, because its log may have lost entries.
 func getShieldStatus(window *feed.Window) upload.ShieldStatus {
-	statuses := make(map[string]upload.ChannelStatus)
-	for _, channel := range window.ListChannels() {
-		for _, entry := range window.ListRecent(channel) {
-			statuses[channel] = upload.ChannelStatus{LastSequence: entry.Sequence, End: entry.GetEnd(), Discontinuity: entry.Discontinuity, SavedAt: entry.SavedAt}
+	for {
+		before, statuses := window.GetStatus(), make(map[string]upload.ChannelStatus)
+		for _, channel := range window.ListChannels() {
+			statuses[channel] = upload.NewChannelStatus(before.TimelineID, window.ListRecent(channel))
+		}
+		if after := window.GetStatus(); after.TimelineID == before.TimelineID {
+			return upload.ShieldStatus{Position: after.Position, Channels: statuses}
 		}
 	}
-	return upload.ShieldStatus{Position: window.GetStatus().Position, Channels: statuses}
 }
 
 // shouldPrefetch reports whether edges would ask this shield for the lowest

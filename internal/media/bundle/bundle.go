@@ -95,7 +95,7 @@ type Contents struct {
 // NewKey returns the Key of a rendition with a selection.
 func NewKey(entry *media.Entry, renditionIndex int, selection string) Key {
 	rendition := &entry.Renditions[renditionIndex]
-	if len(entry.Tracks) == 0 && entry.Tags == "" && entry.Declarations == "" && rendition.Keys == "" && !entry.IsEncrypted {
+	if !entry.NeedsBundle(rendition) {
 		return Key{Digest: rendition.Digest}
 	}
 	key := Key{rendition.Digest, entry.Channel, entry.Sequence, entry.Revision, Contents{SelectTracks(entry, renditionIndex, selection), versionWhole, !strings.HasSuffix(selection, wholeSuffix)}}

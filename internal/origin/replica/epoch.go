@@ -5,7 +5,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/bolero-sports/spillway/internal/origin/timeline"
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
@@ -14,14 +13,31 @@ import (
 // No replica applies the entries that a leader has inherited without that first entry.
 
 // HandleShieldStatus reports the end of Host.QueryShields.
-func (r *Replica) HandleShieldStatus(status upload.ShieldStatus) {
-	r.shieldStatus = &status
+func (r *Replica) HandleShieldStatus(statuses ...upload.ShieldStatus) {
+	r.shieldStatus = &upload.ShieldStatus{}
+	for _, status := range statuses {
+		r.mergeShieldStatus(status)
+	}
 	r.processPendingWork()
+}
+
+func (r *Replica) mergeShieldStatus(status upload.ShieldStatus) {
+	logID := r.log.history.getMetadata(r.log.getLastPosition().Index).LogID
+	r.shieldStatus = new(r.shieldStatus.Merge(status, logID))
+}
+
+// confirmReads drops the shields' ends at the first confirmation. The election that had to apply them is
+// over then, and a later one would take entries that were saved meanwhile for those of a lost branch.
+func (r *Replica) confirmReads() {
+	wasConfirmed := r.reads.confirmedID != 0
+	if r.reads.confirmReads(r.appliedIndex); !wasConfirmed && r.reads.confirmedID != 0 {
+		r.shieldStatus = &upload.ShieldStatus{Position: r.shieldStatus.Position}
+	}
 }
 
 // encodeEpochCommand returns the command with which this replica begins its term as leader.
 func (r *Replica) encodeEpochCommand() []byte {
-	command := timeline.NewCommand(r.drawNonce(), nil, r.config.Retention)
+	command := r.newCommand(nil)
 	command.ShieldEnds, command.ShieldPosition = r.state.ListShieldEnds(r.shieldStatus.Channels), r.shieldStatus.Position
 	return mustGet(json.Marshal(controlCommand{Control: control{BeginsEpoch: true}, Command: command}))
 }

@@ -76,7 +76,10 @@ func (t *fileTable) updateSegment(segment upload.Segment, change func(*file)) {
 		t.byDigest[segment.Digest] = f
 	}
 	t.updateFile(f, func(f *file) {
-		f.segment = segment
+		// An upload's length is not verified until its bytes have arrived.
+		if f.referenceCount == 0 {
+			f.segment = segment
+		}
 		change(f)
 	})
 }

@@ -57,7 +57,7 @@ func (r *Replica) handleRaftMessage(sender *peer, message *Message) {
 			r.stepRaft(payload)
 		}
 	case message.ShieldStatus != nil && r.phase == PhaseActive:
-		r.shieldStatus = new(r.shieldStatus.Merge(*message.ShieldStatus))
+		r.mergeShieldStatus(*message.ShieldStatus)
 		r.stepRaft(payload)
 	case r.phase == PhaseActive || !isElectionRequest(messageType):
 		r.stepRaft(payload)

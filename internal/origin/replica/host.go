@@ -54,7 +54,7 @@ type Host interface {
 	SendMessage(message *Message)
 	// WriteRecord syncs records in call order, and reports them with HandleRecordsSynced.
 	WriteRecord(record *Record)
-	// QueryShields asks every shield, and calls HandleShieldStatus with the merged answers of those that are reachable.
+	// QueryShields asks every shield, and calls HandleShieldStatus with the answers of those that are reachable.
 	QueryShields()
 	// RunInBackground calls work concurrently with the Replica, and then its result like a method of the Replica.
 	RunInBackground(work func() (finish func()))
@@ -134,6 +134,8 @@ type Report struct {
 	IsDiskFull       bool
 	// SyncTicks is the duration of the last sync of the log, or of the running one if that is longer.
 	SyncTicks uint64
+	// CommandVersion is the sender's timeline.CommandVersion, or 0 if that is below 3.
+	CommandVersion int
 	// IsLinkLossy is set while the messages of both peers reach the sender with gaps.
 	IsLinkLossy bool
 }

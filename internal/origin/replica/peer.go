@@ -2,6 +2,8 @@ package replica
 
 import (
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/bolero-sports/spillway/internal/origin/timeline"
 )
 
 const (
@@ -87,6 +89,7 @@ func (r *Replica) newReport() Report {
 		IsStopping:       r.suspension.isStopping,
 		IsDiskFull:       r.isDiskFull,
 		SyncTicks:        max(r.lastSyncTicks, r.getPendingSyncTicks()),
+		CommandVersion:   timeline.CommandVersion,
 		IsLinkLossy:      r.isLinkLossy(),
 	}
 }

@@ -68,7 +68,7 @@ func (r *Replica) processReady() {
 		r.routeMessages(ready.Messages)
 		r.routeMessages(responses)
 	}
-	r.reads.confirmReads(r.appliedIndex)
+	r.confirmReads()
 	r.compactLog()
 }
 

@@ -62,12 +62,23 @@ func (r *Replica) CheckUploadsAccepted() error {
 // The host has called CheckUploadsAccepted, and stores the segments next.
 func (r *Replica) BeginUpload(entries []upload.Entry) (uploadID uint64) {
 	pending := &pendingUpload{
-		command:  timeline.NewCommand(r.drawNonce(), entries, r.config.Retention),
+		command:  r.newCommand(entries),
 		segments: upload.ListSegments(entries),
 	}
 	r.files.addPins(pending.segments)
 	r.uploads = append(r.uploads, pending)
 	return pending.command.ID
+}
+
+// newCommand returns a command that all replicas apply by the same rules, also during an upgrade.
+func (r *Replica) newCommand(entries []upload.Entry) timeline.Command {
+	command := timeline.NewCommand(r.drawNonce(), entries, r.config.Retention)
+	for _, peer := range r.peers {
+		if peer.hasAnswered() {
+			command.Version = min(command.Version, max(peer.report.CommandVersion, timeline.PreviousCommandVersion))
+		}
+	}
+	return command
 }
 
 // HandleFileStored reports that the host has synced one segment of an upload. The peers copy it while the next ones arrive.

@@ -1,7 +1,9 @@
 package timeline
 
 import (
+	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -11,7 +13,7 @@ import (
 // getLeaseDuration returns the silence after entry from which another publisher may extend its
 // channel. Live viewers still have media then, so a backup publisher takes over without a stall.
 func getLeaseDuration(entry *media.Entry, version int) time.Duration {
-	if version < commandVersion {
+	if version < PreviousCommandVersion {
 		return media.MaxLiveLagSegments * entry.TargetDuration
 	}
 	return entry.TargetDuration * 3 / 2
@@ -19,16 +21,22 @@ func getLeaseDuration(entry *media.Entry, version int) time.Duration {
 
 // Channel is the timeline of one channel.
 type Channel struct {
-	// Entries holds the retained entries, contiguous and ascending. A revision
-	// replaces an element, so a reader copies the part that it keeps.
+	// Entries holds the retained entries in ascending order, except for the gaps that Losses computes.
+	// A revision replaces an element, so a reader copies the part that it keeps.
 	Entries []*media.Entry
 	// SaveClocks is parallel to Entries, and holds upper bounds of their save times on State.Clock.
 	SaveClocks []time.Duration
+	// Losses holds the retained losses of which Entries has only some gaps, in ascending order.
+	Losses []*Loss
 
 	// LastSequence, End and Discontinuity describe the newest entry, even after it expires.
 	LastSequence  uint64
 	End           time.Duration
 	Discontinuity uint32
+	// StreamEndSequence is as in upload.ChannelStatus.
+	StreamEndSequence uint64
+	// LostTrackOffsets is set from a Loss until the next entry, since the lost entries may have had other tracks than their gaps.
+	LostTrackOffsets *upload.TrackOffsets
 	// TimelineID, unless 0, is the earlier timeline whose sequence numbers the channel continues.
 	TimelineID uint64
 
@@ -44,14 +52,73 @@ type Channel struct {
 }
 
 // GetFirstSequence returns the lowest sequence number that has not expired.
-func (c *Channel) GetFirstSequence() uint64 { return c.LastSequence + 1 - uint64(len(c.Entries)) }
+func (c *Channel) GetFirstSequence() uint64 {
+	if len(c.Entries) == 0 {
+		return c.LastSequence + 1
+	}
+	return c.Entries[0].Sequence
+}
+
+// ListEntries returns the retained entries whose sequence numbers are in [from, from+count).
+func (c *Channel) ListEntries(from uint64, count int) (entries []*media.Entry) {
+	for offset := range count {
+		if entry := c.findEntry(from + uint64(offset)); entry != nil {
+			entries = append(entries, entry)
+		}
+	}
+	return entries
+}
+
+// FindEntryBeforeEnd returns the entry that contains the media time offset before the channel's end, or nil if that has expired.
+func (c *Channel) FindEntryBeforeEnd(offset time.Duration) *media.Entry {
+	newest, firstSequence := c.findEntry(c.LastSequence), c.GetFirstSequence()
+	if newest == nil {
+		return nil
+	}
+	earlierCount := sort.Search(int(c.LastSequence+1-firstSequence), func(index int) bool {
+		return c.findEntry(firstSequence+uint64(index)).Start > newest.GetEnd()-offset
+	})
+	return c.findEntry(firstSequence + uint64(earlierCount) - 1)
+}
+
+// findIndex returns the index of sequence in Entries.
+func (c *Channel) findIndex(sequence uint64) (index int, isStored bool) {
+	return slices.BinarySearchFunc(c.Entries, sequence, func(entry *media.Entry, target uint64) int { return cmp.Compare(entry.Sequence, target) })
+}
 
 // findEntry returns the retained entry with sequence, or nil.
 func (c *Channel) findEntry(sequence uint64) *media.Entry {
 	if sequence < c.GetFirstSequence() || sequence > c.LastSequence {
 		return nil
 	}
-	return c.Entries[sequence-c.GetFirstSequence()]
+	if index, isStored := c.findIndex(sequence); isStored {
+		return c.Entries[index]
+	}
+	return c.Losses[c.countLossesBefore(sequence)].newGap(sequence)
+}
+
+func (c *Channel) countLossesBefore(sequence uint64) int {
+	return sort.Search(len(c.Losses), func(index int) bool { return c.Losses[index].Known.LastSequence >= sequence })
+}
+
+func (c *Channel) getTrackOffsets() upload.TrackOffsets {
+	switch {
+	case c.LostTrackOffsets != nil:
+		return *c.LostTrackOffsets
+	case len(c.Entries) > 0:
+		return upload.NewTrackOffsets(c.Entries[len(c.Entries)-1].Tracks)
+	}
+	return upload.TrackOffsets{}
+}
+
+// storeEntry makes entry the channel's newest.
+func (c *Channel) storeEntry(entry *media.Entry, saveClock time.Duration, change *Change) {
+	c.LastSequence, c.End, c.LostTrackOffsets = entry.Sequence, entry.GetEnd(), nil
+	if entry.IsEnd {
+		c.StreamEndSequence = entry.Sequence
+	}
+	normalizeEntry(entry)
+	c.Entries, c.SaveClocks, change.Entries = append(c.Entries, entry), append(c.SaveClocks, saveClock), append(change.Entries, entry)
 }
 
 func (c *Channel) appendEntry(request *upload.Entry, command *Command, saveClock time.Duration, change *Change) {
@@ -75,41 +142,17 @@ func (c *Channel) appendEntry(request *upload.Entry, command *Command, saveClock
 		Renditions:     request.Renditions,
 		Program:        request.Program,
 	}
-	if len(c.Entries) > 0 {
-		entry.Tracks = numberFiles(entry.Tracks, c.Entries[len(c.Entries)-1].Tracks)
-	}
-	c.Entries = append(c.Entries, entry)
-	c.SaveClocks = append(c.SaveClocks, saveClock)
-	c.LastSequence = entry.Sequence
-	c.End += entry.Duration
+	entry.Tracks = c.getTrackOffsets().NumberFiles(entry.Tracks)
+	c.storeEntry(entry, saveClock, change)
 	c.LeaseEnd = saveClock + getLeaseDuration(entry, command.Version)
 	c.LastUpload = newLastUpload(entry, request.Source)
 	c.Omissions = request.Omissions
-	change.Entries = append(change.Entries, entry)
 	change.Added = upload.AppendSegments(change.Added, entry.Renditions, entry.Tracks...)
-}
-
-// numberFiles returns a copy of tracks whose file numbers continue those of previous.
-// A track with a new name continues the first of its kind, for which it stands in.
-func numberFiles(tracks, previous []media.Track) []media.Track {
-	tracks = slices.Clone(tracks)
-	for index := range tracks {
-		track := &tracks[index]
-		for _, earlier := range slices.Backward(previous) {
-			if earlier.Kind == track.Kind && !earlier.IsEmbedded {
-				track.SequenceOffset = earlier.SequenceOffset + int64(earlier.CountFiles()) - 1
-				if earlier.Group == track.Group && earlier.Name == track.Name {
-					break
-				}
-			}
-		}
-	}
-	return tracks
 }
 
 // mergeEntry reports whether request agrees with a retained entry. If so, its
 // segments fill that entry's gaps; only the entry's own publisher may do that.
-func (c *Channel) mergeEntry(request *upload.Entry, change *Change) bool {
+func (c *Channel) mergeEntry(request *upload.Entry, command *Command, change *Change) bool {
 	saved := c.findEntry(request.Sequence)
 	if saved == nil {
 		return false
@@ -124,8 +167,13 @@ func (c *Channel) mergeEntry(request *upload.Entry, change *Change) bool {
 	if request.PublisherID != c.PublisherID || request.Sequence < c.PublisherFirstSequence || saved.Revision == lostRevision {
 		return false
 	}
+	if command.Version >= CommandVersion && !mergeFiles(revised, saved, request) {
+		return false
+	}
 	revised.Revision++
-	c.Entries[request.Sequence-c.GetFirstSequence()] = revised
+	normalizeEntry(revised)
+	index, _ := c.findIndex(request.Sequence)
+	c.Entries[index] = revised
 	change.Entries = append(change.Entries, revised)
 	change.Added = append(change.Added, added...)
 	return true
@@ -137,7 +185,7 @@ func mergeSegments(saved *media.Entry, request *upload.Entry) (merged *media.Ent
 		return nil, nil, false
 	}
 	merged = new(*saved)
-	merged.Renditions, merged.Tracks = slices.Clone(saved.Renditions), slices.Clone(saved.Tracks)
+	detachSegments(merged)
 	uploaded := media.Entry{Renditions: request.Renditions, Program: request.Program}
 	for index := range saved.CountSegments() {
 		switch rendition, target := *uploaded.GetSegment(index), merged.GetSegment(index); {
@@ -153,6 +201,20 @@ func mergeSegments(saved *media.Entry, request *upload.Entry) (merged *media.Ent
 	return merged, added, true
 }
 
+// mergeFiles gives the tracks that request has filled in revised the files of their segments.
+// It reports false if that would change the file numbers of later entries.
+func mergeFiles(revised, saved *media.Entry, request *upload.Entry) bool {
+	for index := range revised.Tracks {
+		if track, uploaded := &revised.Tracks[index], &request.Tracks[index]; saved.Tracks[index].IsGap() && !track.IsGap() {
+			if uploaded.CountFiles() != track.CountFiles() {
+				return false
+			}
+			track.Files = uploaded.Files
+		}
+	}
+	return true
+}
+
 // expireEntries removes the entries that were saved before cutoff.
 func (c *Channel) expireEntries(cutoff time.Duration, change *Change) {
 	expiredCount, _ := slices.BinarySearch(c.SaveClocks, cutoff)
@@ -161,6 +223,7 @@ func (c *Channel) expireEntries(cutoff time.Duration, change *Change) {
 	}
 	clear(c.Entries[:expiredCount])
 	c.Entries, c.SaveClocks = c.Entries[expiredCount:], c.SaveClocks[expiredCount:]
+	c.Losses = slices.Delete(c.Losses, 0, c.countLossesBefore(c.GetFirstSequence()))
 	if len(c.Entries) == 0 {
 		// A channel that has ended would keep the arrays of its whole replay window.
 		c.Entries, c.SaveClocks = nil, nil

@@ -19,6 +19,7 @@ const lostRevision = math.MaxUint32
 // ShieldEnd is the newest entry of a channel that a shield has seen, and that a new leader did not know to be committed.
 type ShieldEnd struct {
 	Channel string `json:"channel"`
+	// A TimelineID of 0 means the log that holds the command.
 	upload.ChannelStatus
 	// CommittedSequence is the last sequence number that the leader knew to be committed.
 	CommittedSequence uint64 `json:"committed_sequence"`
@@ -27,8 +28,11 @@ type ShieldEnd struct {
 // ListShieldEnds returns the statuses that are ahead of the State, in order of channel name.
 func (s *State) ListShieldEnds(statuses map[string]upload.ChannelStatus) (ends []ShieldEnd) {
 	for _, name := range slices.Sorted(maps.Keys(statuses)) {
-		if lastSequence := s.GetChannelStatus(name).LastSequence; statuses[name].LastSequence > lastSequence {
-			ends = append(ends, ShieldEnd{name, statuses[name], lastSequence})
+		if status, lastSequence := statuses[name], s.GetChannelStatus(name).LastSequence; status.LastSequence > lastSequence {
+			if status.TimelineID == s.ID {
+				status.TimelineID = 0
+			}
+			ends = append(ends, ShieldEnd{name, status, lastSequence})
 		}
 	}
 	return ends
@@ -48,12 +52,14 @@ func (s *State) ListLatestRevisions(entries []*media.Entry) (latest []*media.Ent
 // own after end.CommittedSequence become gaps too: the lost ones may have given their numbers to another publisher.
 func (s *State) applyShieldEnd(end ShieldEnd, command *Command, change *Change) {
 	channel := s.getOrCreateChannel(end.Channel, command)
-	if channel == nil || !channel.lacksEntry(end.ChannelStatus) {
+	end.TimelineID = cmp.Or(end.TimelineID, s.ID)
+	if channel == nil || !channel.lacksEntry(end.ChannelStatus) || command.Version >= CommandVersion && !s.acceptsEnd(channel, end.ChannelStatus) {
 		return
 	}
 	for index, entry := range channel.Entries {
 		if entry.Sequence > end.CommittedSequence && entry.Sequence <= end.LastSequence && entry.Revision != lostRevision {
 			channel.Entries[index] = convertToGap(*entry)
+			channel.Entries[index].IsEnd = entry.IsEnd || entry.Sequence == end.StreamEndSequence
 			change.Removed = upload.AppendSegments(change.Removed, entry.Renditions, entry.Tracks...)
 			change.Entries = append(change.Entries, channel.Entries[index])
 			change.LostCount++
@@ -65,17 +71,27 @@ func (s *State) applyShieldEnd(end ShieldEnd, command *Command, change *Change) 
 	}
 }
 
-// applySpoolEnd skips the sequence numbers up to request.Known. The end of another timeline, as after a
-// wipe of all replicas or in the spool of another deployment, applies only to a channel without entries.
+// applySpoolEnd skips the sequence numbers up to request.Known.
 func (s *State) applySpoolEnd(channel *Channel, request *upload.Entry, command *Command, change *Change) {
-	known := request.Known
+	known, isCurrentVersion := request.Known, command.Version >= CommandVersion
+	if isCurrentVersion && !s.acceptsEnd(channel, known) {
+		return
+	}
 	if len(channel.Entries) == 0 && known.LastSequence >= channel.LastSequence {
 		channel.TimelineID = known.TimelineID
 	}
-	if known.LastSequence > channel.LastSequence && known.TimelineID == cmp.Or(channel.TimelineID, s.ID) {
+	if known.LastSequence > channel.LastSequence && (isCurrentVersion || known.TimelineID == cmp.Or(channel.TimelineID, s.ID)) {
 		channel.skipLostEntries(known, command, s.Clock+saveClockMargin, change)
 		s.Channels[request.Channel] = channel
 	}
+}
+
+// acceptsEnd reports whether known may extend channel. The end of another log, as after a wipe of all
+// replicas or a rehearsal, applies only to a channel without entries. It must also leave half of
+// each counter's range to later entries, including those of the channels that continue State.Retired.
+func (s *State) acceptsEnd(channel *Channel, known upload.ChannelStatus) bool {
+	return (len(channel.Entries) == 0 || known.BelongsTo(s.ID)) && known.Validate() == nil &&
+		known.LastSequence <= upload.MaxSequence/2 && known.End <= upload.MaxMediaTime/2 && known.Discontinuity <= math.MaxUint32/2
 }
 
 // lacksEntry reports whether the channel ends before known, or holds another upload under its sequence number.
@@ -85,46 +101,40 @@ func (c *Channel) lacksEntry(known upload.ChannelStatus) bool {
 }
 
 // skipLostEntries extends the channel to known with gaps, so that no sequence number names a second segment.
+// It removes no entry, because known may be false or from a rehearsal.
 func (c *Channel) skipLostEntries(known upload.ChannelStatus, command *Command, saveClock time.Duration, change *Change) {
-	lostCount := known.LastSequence - c.LastSequence
-	if last := c.findEntry(c.LastSequence); last == nil || lostCount > uint64(command.Retention/max(last.TargetDuration, ClockStep)) {
+	change.LostCount += known.LastSequence - c.LastSequence
+	// The lease was for an entry before the lost ones.
+	c.LeaseEnd, known.SavedAt = 0, cmp.Or(known.SavedAt, command.SavedAt).UTC()
+	switch last := c.findEntry(c.LastSequence); {
+	case command.Version < CommandVersion:
+		c.replayLostEntries(known, command.Retention, saveClock, change)
+		return
+	case last == nil || known.LastSequence == c.LastSequence:
 		// No entry precedes the lost ones within the retention, so they count as expired.
+		if last == nil {
+			c.LastSequence, c.End = known.LastSequence, max(c.End, known.End)
+		}
+		c.Discontinuity = max(c.Discontinuity, known.Discontinuity)
+	default:
+		c.storeLoss(&Loss{Previous: last, Known: known}, saveClock, change)
+	}
+	if known.TrackOffsets != (upload.TrackOffsets{}) {
+		c.LostTrackOffsets = &known.TrackOffsets
+	}
+}
+
+// replayLostEntries is skipLostEntries for the commands of earlier versions, whose effect must not change.
+func (c *Channel) replayLostEntries(known upload.ChannelStatus, retention, saveClock time.Duration, change *Change) {
+	if last := c.findEntry(c.LastSequence); last == nil || known.LastSequence-c.LastSequence > uint64(retention/max(last.TargetDuration, ClockStep)) {
 		c.expireEntries(math.MaxInt64, change)
 		c.LastSequence, c.End = known.LastSequence, max(c.End, known.End)
 	}
-	// The lease was for an entry before the lost ones.
-	c.Discontinuity, c.LeaseEnd = max(c.Discontinuity, known.Discontinuity), 0
+	c.Discontinuity = max(c.Discontinuity, known.Discontinuity)
 	for c.LastSequence < known.LastSequence {
 		gap := newGapEntry(c.findEntry(c.LastSequence))
-		gap.Duration = max((known.End-c.End)/time.Duration(known.LastSequence-c.LastSequence), time.Millisecond)
-		gap.Discontinuity, gap.SavedAt = c.Discontinuity, cmp.Or(known.SavedAt, command.SavedAt)
-		c.Entries, c.SaveClocks, change.Entries = append(c.Entries, gap), append(c.SaveClocks, saveClock), append(change.Entries, gap)
-		c.LastSequence, c.End = gap.Sequence, gap.GetEnd()
+		gap.Start, gap.Duration = c.End, max((known.End-c.End)/time.Duration(known.LastSequence-c.LastSequence), minGapDuration)
+		gap.Discontinuity, gap.SavedAt = c.Discontinuity, known.SavedAt
+		c.storeEntry(gap, saveClock, change)
 	}
-	change.LostCount += lostCount
-}
-
-// newGapEntry returns the successor of previous, with a gap for each of its renditions and tracks.
-func newGapEntry(previous *media.Entry) *media.Entry {
-	gap := media.Entry{
-		Channel: previous.Channel, Sequence: previous.Sequence + 1, Start: previous.GetEnd(), Revision: lostRevision,
-		TargetDuration: previous.TargetDuration, Container: previous.Container, Renditions: previous.Renditions,
-		Program: media.Program{
-			ProgramTime: previous.GetProgramTime().Add(previous.Duration), Tracks: numberFiles(previous.Tracks, previous.Tracks), Declarations: previous.Declarations,
-		},
-	}
-	for index := range gap.Tracks {
-		gap.Tracks[index].Files, gap.Tracks[index].IsDeferred = nil, false
-	}
-	return convertToGap(gap)
-}
-
-// convertToGap returns the last revision of entry, which has no segments.
-func convertToGap(entry media.Entry) *media.Entry {
-	entry.Revision, entry.Renditions, entry.Tracks = lostRevision, slices.Clone(entry.Renditions), slices.Clone(entry.Tracks)
-	for index := range entry.CountSegments() {
-		segment := entry.GetSegment(index)
-		segment.Length, segment.Digest, segment.InitLength, segment.Late = 0, media.Digest{}, 0, false
-	}
-	return &entry
 }

@@ -21,8 +21,11 @@ const (
 	ClockStep = 500 * time.Millisecond
 	// saveClockMargin covers the two steps after an entry in the log, which may measure time before it was committed.
 	saveClockMargin = 2 * ClockStep
-	// commandVersion selects the rules for an upload, so that a log's older commands keep their outcomes.
-	commandVersion = 2
+	// CommandVersion selects the rules for a Command, so that a log's older commands keep their outcomes.
+	// Version 2 shortened the lease and frees channel names. Version 3 has the rules of loss.go.
+	CommandVersion = 3
+	// PreviousCommandVersion is that of the previous release.
+	PreviousCommandVersion = 2
 	// MaxChannelCount bounds the channels that have retained entries.
 	MaxChannelCount = feed.MaxChannelCount
 )
@@ -51,13 +54,13 @@ type Command struct {
 
 // NewCommand returns a Command of the current version that saves entries.
 func NewCommand(id uint64, entries []upload.Entry, retention time.Duration) Command {
-	return Command{ID: id, Version: commandVersion, Entries: entries, Retention: retention}
+	return Command{ID: id, Version: CommandVersion, Entries: entries, Retention: retention}
 }
 
 // Change is the effect of one Command.
 type Change struct {
 	Result upload.Result
-	// Entries holds the new entries and revisions.
+	// Entries holds the new entries and revisions. Of a Loss it holds only the stored gaps.
 	Entries []*media.Entry
 	// Added and Removed hold the references to segments that the State gained and lost.
 	Added, Removed []upload.Segment
@@ -92,6 +95,11 @@ func Decode(data []byte) (*State, error) {
 	if err := gob.NewDecoder(bytes.NewReader(data)).Decode(state); err != nil {
 		return nil, fmt.Errorf("decode timeline snapshot of %d bytes: %w", len(data), err)
 	}
+	for _, channel := range state.Channels {
+		for _, entry := range channel.Entries {
+			normalizeEntry(entry)
+		}
+	}
 	return state, nil
 }
 
@@ -101,7 +109,7 @@ func (s *State) Clone() *State {
 	clone.Channels = make(map[string]*Channel, len(s.Channels))
 	for name, channel := range s.Channels {
 		copied := *channel
-		copied.Entries, copied.SaveClocks = slices.Clone(channel.Entries), slices.Clone(channel.SaveClocks)
+		copied.Entries, copied.SaveClocks, copied.Losses = slices.Clone(channel.Entries), slices.Clone(channel.SaveClocks), slices.Clone(channel.Losses)
 		clone.Channels[name] = &copied
 	}
 	return clone
@@ -139,7 +147,14 @@ func (s *State) ListSegments() []upload.Segment {
 // GetChannelStatus returns what precedes the next entry of the channel name.
 func (s *State) GetChannelStatus(name string) upload.ChannelStatus {
 	channel := cmp.Or(s.Channels[name], &s.Retired)
-	return upload.ChannelStatus{LastSequence: channel.LastSequence, End: channel.End, Discontinuity: channel.Discontinuity, TimelineID: cmp.Or(channel.TimelineID, s.ID)}
+	status := upload.ChannelStatus{
+		LastSequence: channel.LastSequence, End: channel.End, Discontinuity: channel.Discontinuity,
+		StreamEndSequence: channel.StreamEndSequence, TrackOffsets: channel.getTrackOffsets(), TimelineID: cmp.Or(channel.TimelineID, s.ID),
+	}
+	if status.TimelineID != s.ID {
+		status.LogID = s.ID
+	}
+	return status
 }
 
 // Apply executes a committed command.
@@ -175,7 +190,7 @@ func (s *State) getOrCreateChannel(name string, command *Command) *Channel {
 	if channel := s.Channels[name]; channel != nil {
 		return channel
 	}
-	if len(s.Channels) >= MaxChannelCount && (command.Version < commandVersion || !s.retireChannels()) {
+	if len(s.Channels) >= MaxChannelCount && (command.Version < PreviousCommandVersion || !s.retireChannels()) {
 		return nil
 	}
 	return new(s.Retired)
@@ -187,7 +202,7 @@ func (s *State) saveEntry(request *upload.Entry, command *Command, change *Chang
 		return upload.TooManyChannels
 	}
 	s.applySpoolEnd(channel, request, command, change)
-	if channel.mergeEntry(request, change) {
+	if channel.mergeEntry(request, command, change) {
 		return upload.Saved
 	}
 	if request.PublisherID != channel.PublisherID && s.Clock < channel.LeaseEnd {

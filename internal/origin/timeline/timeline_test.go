@@ -190,9 +190,10 @@ func TestTracksAreSavedFilledAndExpiredLikeRenditions(t *testing.T) {
 func TestLostEntriesKeepTheirSequenceNumbers(t *testing.T) {
 	for _, testCase := range []struct {
 		lastLost, expectedFirst uint64
-	}{{11, 1}, {1 << 40, 1<<40 + 1}} {
+		end                     time.Duration
+	}{{11, 1, 25 * time.Second}, {1 << 40, 1, 1 << 61}} {
 		state, next := newState(t, newEntry(1, 1, "a")), newEntry(1, 2, "b")
-		next.Known = upload.ChannelStatus{LastSequence: testCase.lastLost, End: 25 * time.Second, Discontinuity: 3, TimelineID: state.ID}
+		next.Known = upload.ChannelStatus{LastSequence: testCase.lastLost, End: testCase.end, Discontinuity: 3, TimelineID: state.ID}
 		if result := state.Apply(new(NewCommand(1, []upload.Entry{next}, time.Hour))).Result; result.Outcome != upload.Conflict || result.ChannelStatus != next.Known {
 			t.Errorf("expected a conflict at %+v, got %+v", next.Known, result)
 		}

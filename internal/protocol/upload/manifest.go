@@ -8,9 +8,9 @@ import (
 )
 
 // maxManifestLength fits MaxEntryCount entries.
-const maxManifestLength = MaxEntryCount * MaxEncodedEntryLength
+const maxManifestLength = MaxEntryCount * (MaxEncodedEntryLength + maxAddedLength)
 
-// MaxEncodedEntryLength exceeds the JSON of a valid Entry.
+// MaxEncodedEntryLength exceeds the JSON of a valid Entry without its Known.
 const MaxEncodedEntryLength = 448 << 10
 
 // EncodeManifest returns the start of an upload's body: a 4-byte big-endian
