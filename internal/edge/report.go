@@ -91,7 +91,7 @@ func (s *server) buildReport() loadreport.Report {
 	report := loadreport.Report{
 		Name: s.env.Name, Address: s.sockets.Address, IPv6Address: s.sockets.IPv6Address, HTTPSHost: s.env.GetNode().ViewerAddress,
 		Capacity: max(int64(load.Capacity), 1), Demand: int64(load.Demand), MeanDemand: int64(load.MeanDemand),
-		FloorLoad: int64(load.Floor), JoinFloorLoad: int64(load.JoinFloor), FloorCapacity: int64(load.FloorCapacity),
+		FloorLoad: int64(load.Floor), JoinFloorLoad: int64(load.JoinFloor), FloorCapacity: int64(load.OfferedFloorCapacity),
 		ViewerCount: load.ViewerCount, MaxViewers: limits.OfferedViewers, ReservedSlotCount: limits.ReservedSlotCount, RenditionViewerCounts: load.RenditionViewerCounts,
 		YieldingSubject: load.YieldingSubject, YieldableCount: load.YieldableCount, YieldablePausedCount: load.YieldablePausedCount,
 		ArrivalCount: s.shared.Counters.Arrivals.Load(), DepartureCount: load.DepartureCount,

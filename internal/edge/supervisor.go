@@ -124,6 +124,11 @@ func (s *supervisor) updateLimits(sample admission.ProcessorSample, capacity flo
 		limits = s.processor.LimitLoad(load, capacity, maxViewers)
 	}
 	ledger.SetLimits(limits.Capacity, limits.MaxViewers)
+	if limits.Capacity < capacity {
+		ledger.SetUncutCapacity(0) // The CPU limits every prefix.
+	} else {
+		ledger.SetUncutCapacity(s.uplink.GetUncutCapacity())
+	}
 	s.limits.Store(&limits)
 	// The handshakes of a full edge would take all spare time, which the estimate would count as the cost of its viewers.
 	isBusy := sample.SaturatedTime > 0 || s.processor.GetUtilization() > admission.TargetUtilization

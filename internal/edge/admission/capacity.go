@@ -34,7 +34,7 @@ const (
 	// cutFactor puts the estimate below the uplink's rate, so that its queue drains.
 	// repeatedCutFactor deepens a cut that did not end the congestion within settlingLength.
 	cutFactor, repeatedCutFactor, settlingLength = 0.96, 0.85, 7
-	// deepestCut bounds one cut, whatever the viewers report.
+	// deepestCut of the rate sent bounds one cut, whatever the viewers report.
 	deepestCut = 0.1
 	// maxCutCount cuts without effect mean that the signal is not caused by this edge's traffic.
 	maxCutCount = 3
@@ -54,6 +54,12 @@ type Observation struct {
 	CongestedCount, QueuedCount int
 	// SentBytes is what the feedback covers. DeliveredBytes passed the uplink: what viewers received, plus their random loss.
 	SentBytes, DeliveredBytes float64
+
+	// isDisputed is set if the viewers' address prefixes do not agree on congestion.
+	// hasFewPrefixes is set if one more prefix could dispute it alone.
+	isDisputed, hasFewPrefixes bool
+	// addedPrefixCount grows with each viewer from a new prefix.
+	addedPrefixCount int
 }
 
 // CapacityEstimator finds an uplink that is narrower than configured. Queueing
@@ -72,6 +78,9 @@ type CapacityEstimator struct {
 	observationsSinceCut                int
 	provisionalCutCount                 int
 	wasLossy, wasSaturated, isConfirmed bool
+	// hadFewPrefixes and addedPrefixCount are those of the observation that caused the latest cut.
+	hadFewPrefixes   bool
+	addedPrefixCount int
 }
 
 // NewCapacityEstimator starts at the configured capacity.
@@ -90,8 +99,20 @@ func (e *CapacityEstimator) IsProvisional() bool {
 	return e.provisionalCutCount > 0 && e.provisionalCutCount <= maxCutCount
 }
 
+// GetUncutCapacity returns the configured capacity while a cut rests on so few address prefixes that they may share an access link,
+// and otherwise 0. A viewer from a new prefix undoes such a cut.
+func (e *CapacityEstimator) GetUncutCapacity() float64 {
+	if e.fraction < 1 && e.hadFewPrefixes {
+		return e.configured
+	}
+	return 0
+}
+
 // Update takes the observation of the last interval. That of a pause must be empty, because the uplink was idle.
 func (e *CapacityEstimator) Update(observation Observation, interval time.Duration) {
+	if e.GetUncutCapacity() > 0 && observation.addedPrefixCount > e.addedPrefixCount {
+		*e = *NewCapacityEstimator(e.configured)
+	}
 	ratePerByte := 8 / interval.Seconds() / e.configured
 	// The edge sends no more than its estimate. Anything beyond that is late feedback, or TCP resending earlier losses.
 	sent, delivered := min(ratePerByte*observation.SentBytes, e.fraction), ratePerByte*observation.DeliveredBytes
@@ -101,7 +122,7 @@ func (e *CapacityEstimator) Update(observation Observation, interval time.Durati
 	isObserved := observation.ViewerCount >= minObservedViewers ||
 		(len(e.congestedRates) > 0 || e.fraction < 1) && observation.ViewerCount >= minObservedViewers/2
 	isLossy := delivered < (1-maxUnexplainedLoss)*sent
-	hasSignal := isLossy || e.hasCongestedMajority(observation)
+	hasSignal := (isLossy || e.hasCongestedMajority(observation)) && !observation.isDisputed
 	isSending := slices.Max(getLatest(e.sentRates, briefLength)) >= peakFraction*min(slices.Max(e.sentRates), e.fraction)
 	if isObserved && hasSignal && isSending {
 		e.congestedRates = getSteadySuffix(getLatest(append(e.congestedRates, delivered), sustainedLength))
@@ -116,6 +137,7 @@ func (e *CapacityEstimator) Update(observation Observation, interval time.Durati
 		e.uplinkRates, e.cutRate = nil, 0
 	}
 	if e.wasSaturated = e.recordSaturation(isLossy && e.wasLossy); e.wasSaturated {
+		e.hadFewPrefixes, e.addedPrefixCount = observation.hasFewPrefixes, observation.addedPrefixCount
 		e.lowerEstimate()
 	} else if !hasSignal || !isCutRecent {
 		e.raiseEstimate()
@@ -168,7 +190,7 @@ func (e *CapacityEstimator) lowerEstimate() {
 		return
 	}
 	e.provisionalCutCount++
-	rate := max(min(e.fraction, computeMedian(e.uplinkRates)), e.fraction*deepestCut)
+	rate := max(min(e.fraction, computeMedian(e.uplinkRates)), min(e.fraction, slices.Max(e.sentRates))*deepestCut)
 	switch {
 	case e.provisionalCutCount == 1:
 		e.fractionBeforeCuts, e.fraction, e.isConfirmed = e.fraction, cutFactor*rate, areSimilar(rate, e.cutRate)

@@ -5,6 +5,7 @@ package admission
 
 import (
 	"math"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -62,6 +63,8 @@ type Request struct {
 type Load struct {
 	Capacity, FloorCapacity float64
 	Floor, Demand, Granted  float64
+	// OfferedFloorCapacity is the FloorCapacity that a viewer from a new address prefix meets.
+	OfferedFloorCapacity float64
 	// JoinFloor is Floor at the viewers' admission, before repair or a player's fixed rendition raised it.
 	JoinFloor float64
 	// MeanDemand is the mean over viewers with a measured link; 0 without any.
@@ -87,6 +90,7 @@ type Ledger struct {
 	measuredDemand float64
 	measuredCount  int
 	admittedCount  uint64
+	uncutCapacity  float64
 	// elapsedTime is the sum of the intervals of AdvanceTime.
 	elapsedTime time.Duration
 	// backlogBits is what is due beyond the grants, and for which no spare capacity has passed yet.
@@ -103,6 +107,7 @@ type Ledger struct {
 
 	observationMutex sync.Mutex
 	observation      Observation
+	prefixes         prefixTable
 	controlByteCount atomic.Int64
 	// deliveredTime is a time.Duration.
 	deliveredTime atomic.Int64
@@ -110,7 +115,7 @@ type Ledger struct {
 
 // NewLedger returns an empty Ledger.
 func NewLedger(capacity float64, maxViewers int) *Ledger {
-	ledger := &Ledger{}
+	ledger := &Ledger{prefixes: prefixTable{states: map[netip.Prefix]*prefixState{}}}
 	ledger.SetLimits(capacity, maxViewers)
 	return ledger
 }
@@ -119,7 +124,19 @@ func NewLedger(capacity float64, maxViewers int) *Ledger {
 func (l *Ledger) SetLimits(capacity float64, maxViewers int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.load.Capacity, l.load.FloorCapacity, l.load.MaxViewers = capacity, floorFraction*capacity, maxViewers
+	l.load.MaxViewers = maxViewers
+	l.setCapacity(capacity)
+}
+
+// SetUncutCapacity sets the capacity that returns when a viewer from a new address prefix arrives, or 0 for none.
+func (l *Ledger) SetUncutCapacity(capacity float64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.uncutCapacity = capacity
+}
+
+func (l *Ledger) setCapacity(capacity float64) {
+	l.load.Capacity, l.load.FloorCapacity = capacity, floorFraction*capacity
 	l.isOvercommitted.Store(l.load.Granted > overcommitFraction*capacity)
 }
 
@@ -220,6 +237,7 @@ func (l *Ledger) GetLoad() Load {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	load := l.load
+	load.OfferedFloorCapacity = max(load.FloorCapacity, floorFraction*l.uncutCapacity)
 	if l.measuredCount > 0 {
 		load.MeanDemand = l.measuredDemand / float64(l.measuredCount)
 	}

@@ -3,6 +3,7 @@ package admission
 import (
 	"cmp"
 	"math"
+	"net/netip"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -41,6 +42,7 @@ type Viewer struct {
 	ID         wire.SessionID
 	Subject    string
 	Network    uint32
+	Prefix     netip.Prefix
 	HomeRegion wire.RegionID
 	// EarliestMoveTime is when the viewer may first be asked to move for a better edge.
 	EarliestMoveTime time.Time
@@ -60,7 +62,7 @@ func NewViewer(ticket *auth.Ticket, transport Transport) Viewer {
 		moveHold = RebalanceMoveHold
 	}
 	return Viewer{
-		ID: ticket.Session, Subject: ticket.Subject, Network: ticket.Network, HomeRegion: ticket.HomeRegion,
+		ID: ticket.Session, Subject: ticket.Subject, Network: ticket.Network, Prefix: getAddressPrefix(ticket.Address), HomeRegion: ticket.HomeRegion,
 		EarliestMoveTime: ticket.IssuedAt.Add(moveHold), IsRebalanced: isRebalanced, Transport: transport,
 		ticketTime: ticket.IssuedAt, endTime: ticket.GetSessionEndTime(),
 	}
@@ -89,8 +91,9 @@ type Session struct {
 	pausedEntry owners.Entry[*Session]
 	isPaused    bool
 
-	// observedInterval is the latest Observation in which the viewer was counted. The Ledger's observationMutex guards it.
+	// observedInterval is the latest Observation in which the viewer was counted. The Ledger's observationMutex guards it and prefixState.
 	observedInterval uint32
+	prefixState      *prefixState
 	eviction         atomic.Uint32
 	isMoveRequested  atomic.Bool
 }
@@ -126,6 +129,9 @@ func (l *Ledger) EvictExpired(now time.Time) (hasEvicted bool) {
 func (l *Ledger) Open(request Request) *Session {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if l.uncutCapacity > 0 && !l.isPrefixKnown(request.Prefix) {
+		l.setCapacity(l.uncutCapacity) // The CapacityEstimator follows with the next observation.
+	}
 	if l.isBacklogged(&request) || request.IsRebalanced && !l.canGrantDemand(&request) {
 		return nil
 	}
@@ -144,6 +150,7 @@ func (l *Ledger) Open(request Request) *Session {
 		admissionNumber: l.admittedCount, admissionTime: l.elapsedTime, index: len(l.sessions),
 	}
 	l.accountSession(s, 1)
+	l.accountPrefix(s, 1)
 	s.subjectEntry = l.subjects.Add(s.Subject, s)
 	l.sessions = append(l.sessions, s)
 	return s
@@ -204,6 +211,7 @@ func (l *Ledger) closeSession(s *Session) {
 	}
 	l.setPaused(s, false)
 	l.accountSession(s, -1)
+	l.accountPrefix(s, -1)
 	s.isReleased = true
 	l.load.DepartureCount++
 	l.subjects.Remove(s.subjectEntry)
@@ -282,51 +290,4 @@ func (l *Ledger) VisitSessions(visit func(*Session)) {
 	for _, s := range l.sessions {
 		visit(s)
 	}
-}
-
-// PathSample is what a transport has learned of one session's path since its previous sample.
-type PathSample struct {
-	// SentBytes is the IP bytes whose fate is known. DeliveredBytes is those among them that passed the edge's uplink.
-	SentBytes, DeliveredBytes float64
-	// HasVerdict is set if the sample can tell the uplink from the viewer's own link. Otherwise only its bytes count.
-	HasVerdict bool
-	// IsCongested is set by an overflow or a recent rise in delay, and IsQueued by a standing queue.
-	IsCongested, IsQueued bool
-}
-
-// RecordPath adds sample to the current Observation, in which s counts once.
-func (l *Ledger) RecordPath(now time.Duration, s *Session, sample PathSample) {
-	l.observationMutex.Lock()
-	defer l.observationMutex.Unlock()
-	observation := &l.observation
-	observation.SentBytes += sample.SentBytes
-	observation.DeliveredBytes += sample.DeliveredBytes
-	interval := uint32(now/ObservationInterval) + 1
-	if !sample.HasVerdict || interval == s.observedInterval {
-		return
-	}
-	s.observedInterval = interval
-	observation.ViewerCount++
-	if sample.IsCongested {
-		observation.CongestedCount++
-	}
-	if sample.IsQueued {
-		observation.QueuedCount++
-	}
-}
-
-// RecordControlBytes counts IP bytes that cross the uplink, and on which no viewer reports.
-func (l *Ledger) RecordControlBytes(count int) { l.controlByteCount.Add(int64(count)) }
-
-// TakeObservation returns the sum of the samples since the previous call, with the control bytes at the samples' loss.
-func (l *Ledger) TakeObservation() Observation {
-	l.observationMutex.Lock()
-	defer l.observationMutex.Unlock()
-	observation := l.observation
-	l.observation = Observation{}
-	if controlBytes := float64(l.controlByteCount.Swap(0)); observation.SentBytes > 0 {
-		observation.DeliveredBytes += controlBytes * observation.DeliveredBytes / observation.SentBytes
-		observation.SentBytes += controlBytes
-	}
-	return observation
 }

@@ -97,12 +97,14 @@ func TestSlowerLinksLeaveTheCapacity(t *testing.T) {
 func TestDeepCapacityDropLeavesNoViewerWithoutSegments(t *testing.T) {
 	testutil.SkipIfShort(t)
 	t.Parallel()
-	runWithSeeds(t, testDeepCapacityDrop, 1, 4, 9)
+	for _, prefixCount := range []int{0, 19, 60} {
+		runWithSeeds(t, func(t *testing.T, random netem.Random) { testDeepCapacityDrop(t, random, prefixCount) }, 1, 4, 9)
+	}
 }
 
-func testDeepCapacityDrop(t *testing.T, random netem.Random) {
+func testDeepCapacityDrop(t *testing.T, random netem.Random, prefixCount int) {
 	s := newSimulation(t, 60e6, 1000, 100e3, 400e3, 2.5e6)
-	s.random = random
+	s.random, s.prefixCount = random, prefixCount
 	viewers := s.addViewers(60, 2*time.Second, newFixedLink(50e6, 0))
 	s.runUntil(10 * time.Second)
 	s.uplink.SetCapacity(12e6)

@@ -42,6 +42,8 @@ type simulation struct {
 	viewers   map[netip.AddrPort]*testViewer
 	verifier  *auth.TokenVerifier
 	token     string
+	// prefixCount, if not 0, is the number of /24 prefixes over which further viewers are spread.
+	prefixCount int
 
 	// worker is nil while the edge's processor is infinitely fast.
 	worker *slowWorker
@@ -107,6 +109,7 @@ func (s *simulation) superviseCapacity(maxViewers int) {
 	}
 	s.estimator.Update(observation, interval)
 	s.shared.Ledger.SetLimits(s.estimator.GetCapacity(), maxViewers)
+	s.shared.Ledger.SetUncutCapacity(s.estimator.GetUncutCapacity())
 	dueTime, deliveredTime := s.shared.Ledger.AdvanceTime(interval)
 	s.shared.Pacer.SetCapacity(s.estimator.GetCapacity())
 	nextTime := s.edgePauses.getResumeTime(s.now.Truncate(admission.ObservationInterval) + admission.ObservationInterval)
@@ -222,7 +225,11 @@ func (s *simulation) flushDatagrams() {
 		}
 		s.sentBytes[s.message.destination] += length + wire.IPOverhead
 		departure, isAccepted := s.uplink.Enqueue(s.now, length+wire.IPOverhead)
-		if viewer := s.viewers[s.message.destination]; isAccepted && viewer != nil {
+		viewer := s.viewers[s.message.destination]
+		if isAccepted && viewer != nil && viewer.sharedLink != nil {
+			departure, isAccepted = viewer.sharedLink.Enqueue(departure, length+wire.IPOverhead)
+		}
+		if isAccepted && viewer != nil {
 			viewer.receiveDatagram(departure, edgePeer, data[:length:length])
 		} else if viewer == nil {
 			s.unroutedDatagrams = append(s.unroutedDatagrams, data[:length:length])

@@ -47,6 +47,8 @@ type testViewer struct {
 	address    netip.AddrPort
 	network    uint32
 	link       netem.Link
+	// sharedLink, if set, precedes link.
+	sharedLink *netem.EgressQueue
 	wakeTime   time.Duration
 	joinTime   time.Duration
 	// joinFloor is the least join time that the link allows.
@@ -62,6 +64,9 @@ type testViewer struct {
 // addViewer schedules a join at offset after simulationStart. Viewers with equal classes share a client network.
 func (s *simulation) addViewer(offset time.Duration, class *netem.LinkClass, options ...func(*playout.Config)) *testViewer {
 	index := len(s.viewers) + 1
+	if s.prefixCount > 0 {
+		index += (1 + index%s.prefixCount) << 8
+	}
 	v := &testViewer{
 		simulation: s, address: netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, byte(index >> 8), byte(index)}), 5000),
 		network: uint32(class.Bandwidth.Min / 1e3), joinTime: simulationStart + offset, wakeTime: playout.NoDeadline,

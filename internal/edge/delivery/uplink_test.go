@@ -11,6 +11,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/netem"
 	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/testutil"
+	playout "github.com/bolero-sports/spillway/internal/viewer"
 )
 
 var uplinkSeedCount = flag.Int("uplink-seeds", 4, "number of seeds for each case of the uplink tests")
@@ -99,4 +100,39 @@ func TestPausesLeaveTheCapacityOfAHealthyUplink(t *testing.T) {
 			t.Errorf("the capacity was cut to %.3g, expected no cut", estimates)
 		}
 	})
+}
+
+func TestFullAccessLinkHarmsNoViewerOfAnotherPrefix(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		prefixCount   int
+		cleanJoinTime time.Duration
+	}{
+		"clean viewers first":        {1, 0},
+		"clean viewers after a cut":  {1, 14 * time.Second},
+		"three prefixes on the link": {3, 14 * time.Second},
+		"eight prefixes on the link": {8, 0},
+		"eight prefixes and a cut":   {8, 14 * time.Second},
+		"eighteen prefixes":          {18, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runWithSeeds(t, func(t *testing.T, random netem.Random) {
+				s := newSimulation(t, 1e9, 1000, smallLadder...)
+				s.random = random
+				clean := []*testViewer{s.addViewer(test.cleanJoinTime, fiberLinks), s.addViewer(test.cleanJoinTime, fiberLinks)}
+				s.prefixCount = test.prefixCount
+				sharedLink := netem.NewEgressQueue(6e6)
+				for _, viewer := range s.addViewers(60, 8*time.Second, newFixedLink(50e6, 0)) {
+					viewer.sharedLink = sharedLink
+				}
+				s.runUntil(20 * time.Second)
+				result := s.measurePlayback(40*time.Second, clean...)
+				requireAtLeast(t, "segments", result.segmentCount, 9*len(clean))
+				requireAtLeast(t, "mean bitrate", result.meanBitrate, 1e6)
+				requireAtMost(t, "stall ratio", result.stallRatio, 0)
+				requireAtMost(t, "refusals", len(clean[0].listEvents(playout.EventRetryAfter)), 0)
+			}, 1, 2, 3)
+		})
+	}
 }

@@ -1,0 +1,57 @@
+package admission
+
+import "time"
+
+// PathSample is what a transport has learned of one session's path since its previous sample.
+type PathSample struct {
+	// SentBytes is the IP bytes whose fate is known. DeliveredBytes is those among them that passed the edge's uplink.
+	SentBytes, DeliveredBytes float64
+	// HasVerdict is set if the sample can tell the uplink from the viewer's own link. Otherwise only its bytes count.
+	HasVerdict bool
+	// IsCongested is set by an overflow or a recent rise in delay, and IsQueued by a standing queue.
+	IsCongested, IsQueued bool
+}
+
+// RecordPath adds sample to the current Observation, in which s counts once.
+func (l *Ledger) RecordPath(now time.Duration, s *Session, sample PathSample) {
+	l.observationMutex.Lock()
+	defer l.observationMutex.Unlock()
+	interval := uint32(now/ObservationInterval) + 1
+	if sample.HasVerdict = sample.HasVerdict && interval != s.observedInterval; sample.HasVerdict {
+		s.observedInterval = interval
+	}
+	l.observation.addSample(sample)
+	s.prefixState.observation.addSample(sample)
+}
+
+func (o *Observation) addSample(sample PathSample) {
+	o.SentBytes += sample.SentBytes
+	o.DeliveredBytes += sample.DeliveredBytes
+	if !sample.HasVerdict {
+		return
+	}
+	o.ViewerCount++
+	if sample.IsCongested {
+		o.CongestedCount++
+	}
+	if sample.IsQueued {
+		o.QueuedCount++
+	}
+}
+
+// RecordControlBytes counts IP bytes that cross the uplink, and on which no viewer reports.
+func (l *Ledger) RecordControlBytes(count int) { l.controlByteCount.Add(int64(count)) }
+
+// TakeObservation returns the sum of the samples since the previous call, with the control bytes at the samples' loss.
+func (l *Ledger) TakeObservation() Observation {
+	l.observationMutex.Lock()
+	defer l.observationMutex.Unlock()
+	observation := l.observation
+	l.observation = Observation{}
+	if controlBytes := float64(l.controlByteCount.Swap(0)); observation.SentBytes > 0 {
+		observation.DeliveredBytes += controlBytes * observation.DeliveredBytes / observation.SentBytes
+		observation.SentBytes += controlBytes
+	}
+	l.prefixes.comparePrefixes(&observation)
+	return observation
+}

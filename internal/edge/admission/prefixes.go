@@ -1,0 +1,110 @@
+package admission
+
+import "net/netip"
+
+// A full access link looks to its viewers like a full uplink. Only viewers at other addresses can tell the two apart.
+// Lengths are in observations.
+const (
+	ipv4PrefixLength, ipv6PrefixLength = 24, 48
+	// dissentFraction of the prefixes outweigh the others, because a full uplink spares nobody.
+	dissentFraction = 0.05
+	// Below manyPrefixCount prefixes, each one dissents that has shown no congestion for a segment interval.
+	manyPrefixCount = 8
+	// With more, minAgreeingCount prefixes suffice, so that a cut need not wait for every transfer. One then dissents
+	// once dissentLength observations have been congested as a whole since it last was.
+	minAgreeingCount, dissentLength = 4, 15
+	// prefixMemoryLength is how long a prefix counts after its last verdict. It covers the longest segment.
+	prefixMemoryLength = 150
+)
+
+// prefixState is the evidence from the viewers of one address prefix. Its times are values of prefixTable.observationCount.
+type prefixState struct {
+	sessionCount int
+	observation  Observation
+	// The prefix counts until expiryTime, and as congested until congestionEndTime.
+	expiryTime, congestionEndTime int
+	cleanCount                    int
+}
+
+// prefixTable holds the prefixes that have sessions, and on an edge with few also those that recently had.
+type prefixTable struct {
+	states                       map[netip.Prefix]*prefixState
+	observationCount, addedCount int
+}
+
+// getAddressPrefix does not use the client network, which a viewer names itself.
+func getAddressPrefix(address netip.Addr) netip.Prefix {
+	length := ipv6PrefixLength
+	if address.Is4() {
+		length = ipv4PrefixLength
+	}
+	prefix, _ := address.Prefix(length) // The length is valid.
+	return prefix
+}
+
+func (l *Ledger) isPrefixKnown(prefix netip.Prefix) bool {
+	l.observationMutex.Lock()
+	defer l.observationMutex.Unlock()
+	return l.prefixes.states[prefix] != nil
+}
+
+// accountPrefix adds s to its prefix if sign is 1, and removes it if sign is -1.
+func (l *Ledger) accountPrefix(s *Session, sign int) {
+	l.observationMutex.Lock()
+	defer l.observationMutex.Unlock()
+	t := &l.prefixes
+	if t.states[s.Prefix] == nil {
+		t.states[s.Prefix] = &prefixState{expiryTime: t.observationCount + prefixMemoryLength}
+		t.addedCount++
+		if l.uncutCapacity > 0 {
+			t.states[s.Prefix].cleanCount = dissentLength // The cut that it undoes returns only with its agreement.
+		}
+	}
+	s.prefixState = t.states[s.Prefix]
+	s.prefixState.sessionCount += sign
+}
+
+// comparePrefixes ends an interval, and sets the fields of total that describe the prefixes.
+func (t *prefixTable) comparePrefixes(total *Observation) {
+	t.observationCount++
+	now, activeCount, agreeingCount, dissentingCount := t.observationCount, 0, 0, 0
+	isCongested := total.ViewerCount >= minObservedViewers/2 && total.showsCongestion()
+	for prefix, state := range t.states {
+		state.endInterval(now, isCongested)
+		switch {
+		case state.sessionCount == 0 && (now >= state.expiryTime || len(t.states) > manyPrefixCount):
+			delete(t.states, prefix)
+		case state.sessionCount == 0 || now >= state.expiryTime:
+		case now < state.congestionEndTime:
+			activeCount, agreeingCount = activeCount+1, agreeingCount+1
+		case state.cleanCount >= dissentLength:
+			activeCount, dissentingCount = activeCount+1, dissentingCount+1
+		default:
+			activeCount++
+		}
+	}
+	total.addedPrefixCount, total.hasFewPrefixes = t.addedCount, dissentFraction*float64(activeCount+1) < 1
+	if activeCount < manyPrefixCount {
+		dissentingCount = activeCount - agreeingCount
+	}
+	total.isDisputed = agreeingCount < min(activeCount, minAgreeingCount) || float64(dissentingCount) > dissentFraction*float64(activeCount)
+}
+
+func (p *prefixState) endInterval(now int, isEdgeCongested bool) {
+	observation := p.observation
+	p.observation = Observation{}
+	if isEdgeCongested {
+		p.cleanCount++
+	}
+	if observation.ViewerCount == 0 {
+		return
+	}
+	p.expiryTime = now + prefixMemoryLength
+	if observation.showsCongestion() {
+		p.congestionEndTime, p.cleanCount = now+peakLength, 0
+	}
+}
+
+func (o *Observation) showsCongestion() bool {
+	return o.DeliveredBytes < (1-maxUnexplainedLoss)*o.SentBytes || 2*max(o.CongestedCount, o.QueuedCount) >= o.ViewerCount
+}
