@@ -127,7 +127,7 @@ func newServer(env *node.Environment) (*server, error) {
 	s.catalog = newCatalog(s.relay, env.GetConfig().Edge.Cache, s.shared, s.workers)
 	s.shared.Catalog = s.catalog
 	s.relay.SetResetHandler(s.resetTimeline)
-	env.Handle(feed.SegmentsPath, paceResponses(feed.NewHandler(s.relay, env.Metrics), s.shared.Pacer, s.shared.Epoch), pki.RoleEdge)
+	env.Handle(feed.SegmentsPath, paceResponses(feed.NewHandler(forwardingSource{s.relay, s.shared.Ledger}, env.Metrics), s.shared.Pacer, s.shared.Epoch), pki.RoleEdge)
 	s.registerMetrics()
 	s.registerDrainHandlers()
 	env.SetStatusSource(func() any { return s.getStatus() })

@@ -2,15 +2,36 @@ package edge
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"slices"
+	"syscall"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
+	"github.com/bolero-sports/spillway/internal/distribution/relay"
+	"github.com/bolero-sports/spillway/internal/edge/admission"
+	"github.com/bolero-sports/spillway/internal/transport/connlimit"
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
+	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
 )
 
 // maxForwardLead is how far forwarded bytes may run ahead of the pacer. It exceeds the lead of any viewer's burst, so other edges are served first.
 const maxForwardLead = 25 * time.Millisecond
+
+// forwardingSource refuses a segment that does not fit beside the viewers' floors. The peer then asks a shield.
+type forwardingSource struct {
+	*relay.Relay
+	ledger *admission.Ledger
+}
+
+// OpenSegment implements feed.Source.
+func (s forwardingSource) OpenSegment(ctx context.Context, request feed.SegmentRequest) (io.ReadCloser, error) {
+	if !s.ledger.ReserveTransfer(admission.TransferToPeer, 8*pacing.TLSOverheadFactor*float64(request.End-request.Start)) {
+		return nil, feed.ErrOverloaded
+	}
+	return s.Relay.OpenSegment(ctx, request)
+}
 
 // paceResponses counts the response bodies of handler against the capacity of pacer, whose clock starts at epoch.
 func paceResponses(handler http.Handler, pacer *pacing.Pacer, epoch time.Time) http.Handler {
@@ -19,7 +40,11 @@ func paceResponses(handler http.Handler, pacer *pacing.Pacer, epoch time.Time) h
 		ctx, cancel := context.WithCancel(context.Background())
 		defer cancel()
 		defer context.AfterFunc(request.Context(), cancel)()
-		handler.ServeHTTP(pacedWriter{writer, pacer, epoch}, request.WithContext(ctx))
+		socket := tlsbatch.GetConnection(request).(*connlimit.Conn).GetSocket()
+		if socket != nil {
+			pacing.LimitUnsentLength(socket, max(1, pacer.GetMaxBurstSize()))
+		}
+		handler.ServeHTTP(pacedWriter{writer, pacer, epoch, socket}, request.WithContext(ctx))
 	})
 }
 
@@ -27,14 +52,21 @@ type pacedWriter struct {
 	http.ResponseWriter
 	pacer *pacing.Pacer
 	epoch time.Time
+	// socket is nil on an emulated network.
+	socket syscall.RawConn
 }
 
 func (w pacedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 func (w pacedWriter) Write(data []byte) (writtenLength int, err error) {
 	for chunk := range slices.Chunk(data, max(1, w.pacer.GetMaxBurstSize())) {
+		if w.socket != nil {
+			if err := pacing.WaitUntilWritable(w.socket); err != nil {
+				return writtenLength, err
+			}
+		}
 		now := time.Since(w.epoch)
-		time.Sleep(w.pacer.Charge(now, len(chunk)) - now - maxForwardLead)
+		time.Sleep(w.pacer.Charge(now, int(pacing.TLSOverheadFactor*float64(len(chunk)))) - now - maxForwardLead)
 		if _, err := w.ResponseWriter.Write(chunk); err != nil {
 			return writtenLength, err
 		}

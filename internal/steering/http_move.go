@@ -38,7 +38,7 @@ func (s *server) handleHLSMove(writer http.ResponseWriter, request *http.Request
 			join.RegionHint = region.Name
 		}
 	}
-	handler := joinHandler{server: s, knownNetwork: ticket.Network}
+	handler := joinHandler{server: s, knownNetwork: ticket.Network, isHLSMove: true}
 	handler.placeViewer(now, rand.Uint64(), join, ticket.Subject, ticket.Address)
 	if move.Reason == wire.ReasonJoin && len(handler.candidates) > 0 {
 		handler.candidates = s.listPathwayEdges(handler.candidates)

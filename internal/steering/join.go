@@ -76,6 +76,8 @@ type joinHandler struct {
 	reply    []byte
 	// knownNetwork, if not 0, is the client network from an earlier ticket, and replaces the one of the request.
 	knownNetwork uint32
+	// isHLSMove says that an edge asks for a player, and may send it to any of the candidates.
+	isHLSMove bool
 }
 
 // handleDatagram returns the reply to a join request from address, without media, or nil for

@@ -3,6 +3,7 @@ package steering
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -47,6 +48,9 @@ func sendProbe(ctx context.Context, client *http.Client, cdn *overflow.CDN) erro
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, cdn.SignBaseURL(overflow.ProbeChannel, time.Now().Add(time.Minute))+overflow.ProbeFile, nil)
 	if err == nil {
 		_, err = httpcall.FetchBody(client, request, 1)
+	}
+	if urlErr, hasURL := errors.AsType[*url.Error](err); hasURL {
+		return urlErr.Err // The URL is a credential.
 	}
 	return err
 }

@@ -34,6 +34,9 @@ func (h *joinHandler) placeViewer(now time.Time, requestID uint64, join *wire.Jo
 	s.mutex.Lock()
 	decision := s.placer.Place(now.Sub(s.startTime), &request)
 	h.candidates = decision.AppendCandidates(h.candidates[:0], address)
+	if join.Reason == wire.ReasonRebalance && len(h.candidates) > 0 && !h.isHLSMove {
+		h.candidates = s.placer.AppendFailoverCandidates(h.candidates, address)
+	}
 	s.mutex.Unlock()
 	h.mayBeRefused = decision.MayBeRefused || len(h.candidates) == 0
 	h.isRepeat = decision.IsRepeat

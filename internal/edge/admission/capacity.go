@@ -58,8 +58,8 @@ type Observation struct {
 	// isDisputed is set if the viewers' address prefixes do not agree on congestion.
 	// hasFewPrefixes is set if one more prefix could dispute it alone.
 	isDisputed, hasFewPrefixes bool
-	// addedPrefixCount grows with each viewer from a new prefix.
-	addedPrefixCount int
+	// undoneCutCount grows with each viewer from a new prefix that has undone a cut in the Ledger.
+	undoneCutCount int
 }
 
 // CapacityEstimator finds an uplink that is narrower than configured. Queueing
@@ -78,9 +78,9 @@ type CapacityEstimator struct {
 	observationsSinceCut                int
 	provisionalCutCount                 int
 	wasLossy, wasSaturated, isConfirmed bool
-	// hadFewPrefixes and addedPrefixCount are those of the observation that caused the latest cut.
-	hadFewPrefixes   bool
-	addedPrefixCount int
+	// hadFewPrefixes and undoneCutCount are those of the observation that caused the latest cut.
+	hadFewPrefixes bool
+	undoneCutCount int
 }
 
 // NewCapacityEstimator starts at the configured capacity.
@@ -110,7 +110,7 @@ func (e *CapacityEstimator) GetUncutCapacity() float64 {
 
 // Update takes the observation of the last interval. That of a pause must be empty, because the uplink was idle.
 func (e *CapacityEstimator) Update(observation Observation, interval time.Duration) {
-	if e.GetUncutCapacity() > 0 && observation.addedPrefixCount > e.addedPrefixCount {
+	if e.GetUncutCapacity() > 0 && observation.undoneCutCount > e.undoneCutCount {
 		*e = *NewCapacityEstimator(e.configured)
 	}
 	ratePerByte := 8 / interval.Seconds() / e.configured
@@ -137,7 +137,7 @@ func (e *CapacityEstimator) Update(observation Observation, interval time.Durati
 		e.uplinkRates, e.cutRate = nil, 0
 	}
 	if e.wasSaturated = e.recordSaturation(isLossy && e.wasLossy); e.wasSaturated {
-		e.hadFewPrefixes, e.addedPrefixCount = observation.hasFewPrefixes, observation.addedPrefixCount
+		e.hadFewPrefixes, e.undoneCutCount = observation.hasFewPrefixes, observation.undoneCutCount
 		e.lowerEstimate()
 	} else if !hasSignal || !isCutRecent {
 		e.raiseEstimate()

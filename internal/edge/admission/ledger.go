@@ -25,6 +25,8 @@ const (
 	grantFraction = 0.88
 	// overcommitFraction of capacity, granted for one segment, would use up about half of a viewer's buffer.
 	overcommitFraction = 1.4
+	// floorTolerance covers the change of one rendition's wire rate between two segments.
+	floorTolerance = 0.1
 	// raiseHysteresis keeps a raised viewer on its rendition while the fair share moves slightly.
 	raiseHysteresis = 0.03
 	// rebalancedPriorityTime is how long a viewer that moved for a better rendition is the last to step down.
@@ -45,7 +47,7 @@ func (s *Session) GetGrant() float64 { return s.grant }
 func (s *Session) GetRendition() int { return int(s.rendition) }
 
 // IsLimited reports whether the edge's capacity holds the viewer below the rendition that its link carries.
-func (s *Session) IsLimited() bool { return s.isMeasured && s.grant < s.demand }
+func (s *Session) IsLimited() bool { return s.isMeasured && !s.isIdle && s.grant < s.demand }
 
 // Request describes a viewer that asks for admission.
 type Request struct {
@@ -91,6 +93,10 @@ type Ledger struct {
 	measuredCount  int
 	admittedCount  uint64
 	uncutCapacity  float64
+	// playingCount sessions are neither paused nor idle.
+	playingCount int
+	// transferBits and replayPullBits are the leaky buckets of ReserveTransfer.
+	transferBits, replayPullBits float64
 	// elapsedTime is the sum of the intervals of AdvanceTime.
 	elapsedTime time.Duration
 	// backlogBits is what is due beyond the grants, and for which no spare capacity has passed yet.
@@ -154,7 +160,9 @@ func (l *Ledger) AdvanceTime(interval time.Duration) (dueTime, deliveredTime tim
 	defer l.mutex.Unlock()
 	l.elapsedTime += interval
 	l.backlogBits = max(l.backlogBits-max(pacing.PacedFraction*l.load.Capacity-l.load.Granted, 0)*interval.Seconds(), 0)
-	return interval * time.Duration(l.load.ViewerCount-l.pausedSubjects.GetTotalCount()), time.Duration(l.deliveredTime.Swap(0))
+	l.transferBits = max(l.transferBits-l.getUnreservedRate()*interval.Seconds(), 0)
+	l.replayPullBits = max(l.replayPullBits-replayPullFraction*l.getUnreservedRate()*interval.Seconds(), 0)
+	return interval * time.Duration(l.playingCount), time.Duration(l.deliveredTime.Swap(0))
 }
 
 // AddBacklog records that a segment which no lower rendition can replace has
@@ -214,6 +222,33 @@ func (l *Ledger) Grant(s *Session, wireRates []float64) int {
 	return rendition
 }
 
+// SetIdle records whether s has stopped taking media, because it or its channel has paused. An idle session counts only at its floor.
+func (l *Ledger) SetIdle(s *Session, isIdle bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if s.isReleased || s.isIdle == isIdle {
+		return
+	}
+	l.accountSession(s, -1)
+	if s.isIdle = isIdle; !isIdle && l.load.Granted+s.grant > l.load.FloorCapacity {
+		s.grant, s.rendition = s.floor, 0
+	}
+	l.accountSession(s, 1)
+}
+
+// RaiseFloor reserves floor for s until its next Grant, and returns false if the floors would then exceed their capacity.
+func (l *Ledger) RaiseFloor(s *Session, floor float64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if s.isReleased || floor > (1+floorTolerance)*s.floor && l.load.Floor-s.floor+floor > l.load.FloorCapacity {
+		return false
+	}
+	l.accountSession(s, -1)
+	s.floor, s.demand, s.grant = floor, max(s.demand, floor), max(s.grant, floor)
+	l.accountSession(s, 1)
+	return true
+}
+
 // roundShare returns the rendition just below share, or the one just above it
 // for the fraction of ranks that makes the mean rate equal share.
 func roundShare(share float64, wireRates []float64, rank float64, previousRendition int) int {
@@ -259,18 +294,23 @@ func (l *Ledger) GetExcess() float64 {
 func (l *Ledger) accountSession(s *Session, sign int) {
 	// Whole numbers keep the sums exact, so they return to zero with the last viewer.
 	factor := float64(sign)
-	floor, demand := math.Round(s.floor), math.Round(s.demand)
+	floor, demand, grant := math.Round(s.floor), math.Round(s.demand), math.Round(s.grant)
+	if s.isIdle {
+		demand, grant = floor, floor
+	} else if !s.isPaused {
+		l.playingCount += sign
+	}
 	l.load.ViewerCount += sign
 	l.load.RenditionViewerCounts[s.rendition] += sign
 	l.load.Floor += factor * floor
 	l.load.JoinFloor += factor * math.Round(s.joinFloor)
 	l.load.Demand += factor * demand
-	l.load.Granted += factor * math.Round(s.grant)
+	l.load.Granted += factor * grant
 	l.load.TransportViewerCounts[s.Transport] += sign
-	l.load.TransportGranted[s.Transport] += factor * math.Round(s.grant)
+	l.load.TransportGranted[s.Transport] += factor * grant
 	if s.isMeasured {
 		l.measuredCount += sign
-		l.measuredDemand += factor * demand
+		l.measuredDemand += factor * math.Round(s.demand)
 	}
 	l.extraDemands.addDemand(demand-floor, sign)
 }

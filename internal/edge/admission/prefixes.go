@@ -28,8 +28,8 @@ type prefixState struct {
 
 // prefixTable holds the prefixes that have sessions, and on an edge with few also those that recently had.
 type prefixTable struct {
-	states                       map[netip.Prefix]*prefixState
-	observationCount, addedCount int
+	states                           map[netip.Prefix]*prefixState
+	observationCount, undoneCutCount int
 }
 
 // getAddressPrefix does not use the client network, which a viewer names itself.
@@ -55,8 +55,8 @@ func (l *Ledger) accountPrefix(s *Session, sign int) {
 	t := &l.prefixes
 	if t.states[s.Prefix] == nil {
 		t.states[s.Prefix] = &prefixState{expiryTime: t.observationCount + prefixMemoryLength}
-		t.addedCount++
 		if l.uncutCapacity > 0 {
+			t.undoneCutCount++
 			t.states[s.Prefix].cleanCount = dissentLength // The cut that it undoes returns only with its agreement.
 		}
 	}
@@ -83,7 +83,10 @@ func (t *prefixTable) comparePrefixes(total *Observation) {
 			activeCount++
 		}
 	}
-	total.addedPrefixCount, total.hasFewPrefixes = t.addedCount, dissentFraction*float64(activeCount+1) < 1
+	if total.undoneCutCount = t.undoneCutCount; !total.showsCongestion() {
+		return
+	}
+	total.hasFewPrefixes = dissentFraction*float64(activeCount+1) < 1
 	if activeCount < manyPrefixCount {
 		dissentingCount = activeCount - agreeingCount
 	}

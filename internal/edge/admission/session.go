@@ -78,10 +78,10 @@ type Session struct {
 	IsLinkBusy atomic.Bool
 
 	// The Ledger's mutex guards the fields of this group.
-	floor, demand, grant   float64
-	joinFloor              float64
-	rendition              uint8
-	isMeasured, isReleased bool
+	floor, demand, grant           float64
+	joinFloor                      float64
+	rendition                      uint8
+	isMeasured, isReleased, isIdle bool
 	// admissionTime is a value of the Ledger's elapsedTime.
 	admissionTime   time.Duration
 	admissionNumber uint64
@@ -219,6 +219,13 @@ func (l *Ledger) closeSession(s *Session) {
 	last := l.sessions[lastIndex]
 	l.sessions[s.index], last.index = last, s.index
 	l.sessions[lastIndex], l.sessions = nil, l.sessions[:lastIndex]
+}
+
+// EvictSession closes s, whose transport then tells the viewer the reason.
+func (l *Ledger) EvictSession(s *Session, reason wire.RefusalReason) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.evictSession(s, reason)
 }
 
 func (l *Ledger) evictSession(s *Session, reason wire.RefusalReason) {

@@ -20,6 +20,8 @@ const (
 	MaxTicketAge = 6 * time.Hour
 	// freshTicketAge is how long a ticket proves the viewer's address.
 	freshTicketAge = 5 * time.Second
+	// A viewer moves only to the first candidate of a rebalancing ticket. After rebalanceAttemptDuration, the others admit it as after any failure.
+	rebalanceAttemptDuration = 1500 * time.Millisecond
 	// A refusal's retry time lies between minRetryAfter and three times that, so that retries do not arrive together.
 	minRetryAfter = 500 * time.Millisecond
 )
@@ -100,6 +102,18 @@ func (e *Engine) admitViewer(now time.Duration, ticket *auth.Ticket, sealer wire
 	}
 	if request.Demand == 0 {
 		request.Demand = e.computeWireRate(newest, len(newest.Renditions)-1, prior.Loss)
+	}
+	if !e.attach.Replay {
+		request.Floor = e.computeWireRate(newest, findFloorRendition(recent), prior.Loss)
+	}
+	if request.IsRebalanced && ticket.Candidates[0] != e.shared.EdgeID {
+		if e.shared.Epoch.Add(now).Sub(ticket.IssuedAt) < rebalanceAttemptDuration {
+			return wire.RefusalFull
+		}
+		request.IsRebalanced = false
+	}
+	if request.IsRebalanced { // The ticket has only the region's mean.
+		request.Demand = e.computeWireRate(newest, findHighestRendition(newest, e.attach.MaxBitrate), prior.Loss)
 	}
 	admitted := e.shared.Ledger.Open(request)
 	if admitted == nil {

@@ -57,6 +57,7 @@ func (e *Engine) handleFeedback(now time.Duration, s *session, from netip.AddrPo
 			e.renewExpiredGrant(now, s, t)
 		}
 	}
+	e.releaseGrantIfIdle(now, s)
 	if feedback.HasCorruptPart {
 		e.shared.Counters.CorruptTransfers.Add(1)
 	}

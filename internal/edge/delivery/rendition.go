@@ -64,6 +64,10 @@ func (e *Engine) convertByteRate(segment *Segment, byteRate, loss float64) float
 // chooseRendition returns the highest rendition of segment that the viewer's
 // link, its share of the edge and its deadline all allow.
 func (e *Engine) chooseRendition(now time.Duration, s *session, segment *Segment) int {
+	if !e.reserveLowestRendition(s, segment) {
+		return gapRendition
+	}
+	e.setIdle(s, false)
 	if s.phase == phaseAdmitted && s.isPlaying(s.sendSequence) && segment.hasRendition(int(s.playingRendition)) {
 		s.expectedSendDuration = s.estimateSendDuration(segment.getLength(int(s.playingRendition)))
 		return int(s.playingRendition)
@@ -94,6 +98,53 @@ func (e *Engine) chooseRendition(now time.Duration, s *session, segment *Segment
 	return s.findTimelyRendition(segment, granted, max(slack-s.getReserve(failoverReserve), slack/2))
 }
 
+// reserveLowestRendition reports whether s may have the lowest rendition that segment has. If that is not the ladder's lowest, it must
+// be within the viewer's limit and fit the edge. A live viewer without room gets a gap, and a refusal for the second segment in a row.
+// A replay must skip nothing, so it raises its floor with its Grant, and is the first to be evicted.
+func (e *Engine) reserveLowestRendition(s *session, segment *Segment) bool {
+	lowest := findAvailableRendition(segment, 0)
+	switch {
+	case lowest <= 0:
+		return lowest == 0
+	case lowest > findHighestRendition(segment, s.maxBitrate):
+		return false
+	case e.shared.Ledger.RaiseFloor(s.admission, e.computeWireRate(segment, lowest, s.controller.GetLoss())), s.isReplay:
+		return true
+	case s.deniedSequence != 0 && s.deniedSequence+1 == segment.Sequence:
+		e.shared.Ledger.EvictSession(s.admission, wire.RefusalFull)
+	}
+	s.deniedSequence = segment.Sequence
+	return false
+}
+
+// findFloorRendition returns the lowest rendition that a new live viewer can count on. One gap does not change that.
+func findFloorRendition(recent []*Segment) int {
+	return max(0, min(findAvailableRendition(getNewest(recent), 0), findAvailableRendition(recent[max(len(recent)-2, 0)], 0)))
+}
+
+// findHighestRendition returns the highest rendition within maxBitrate, where 0 means no limit, or else the lowest.
+func findHighestRendition(segment *Segment, maxBitrate int64) int {
+	index := len(segment.Renditions) - 1
+	for index > 0 && maxBitrate > 0 && segment.Renditions[index].Bitrate > maxBitrate {
+		index--
+	}
+	return index
+}
+
+// releaseGrantIfIdle frees the share of a viewer that has been sent no media for as long as a grant lasts.
+func (e *Engine) releaseGrantIfIdle(now time.Duration, s *session) {
+	if now-max(s.lastBurstTime, s.attachTime) > grantSegments*s.segmentDuration && s.readyQueue == nil && !s.isFetching && s.findSendable() == nil {
+		e.setIdle(s, true)
+	}
+}
+
+func (e *Engine) setIdle(s *session, isIdle bool) {
+	if s.isIdle != isIdle {
+		s.isIdle = isIdle
+		e.shared.Ledger.SetIdle(s.admission, isIdle)
+	}
+}
+
 // requestGrant returns the highest rendition that the viewer's link and its share
 // of the edge allow, and the wire rate of the next one up if the link carries that.
 func (e *Engine) requestGrant(s *session, segment *Segment) (rendition int, nextWireRate float64) {
@@ -117,15 +168,16 @@ func (e *Engine) renewExpiredGrant(now time.Duration, s *session, t *transfer) {
 }
 
 // listLinkRates appends the wire rate of each rendition that the viewer's link carries, and always the lowest.
+// The renditions below the lowest one that segment has count at the rate of that one.
 func (e *Engine) listLinkRates(s *session, segment *Segment, wireRates []float64) []float64 {
-	for index := range segment.Renditions {
-		wireRate := e.computeWireRate(segment, index, s.controller.GetLoss())
+	lowest := max(findAvailableRendition(segment, 0), 0)
+	for index := range findHighestRendition(segment, s.maxBitrate) + 1 {
+		wireRate := e.computeWireRate(segment, max(index, lowest), s.controller.GetLoss())
 		fraction := raiseLinkFraction
 		if index <= int(s.linkRendition) {
 			fraction = keepLinkFraction
 		}
-		isAboveLimit := s.maxBitrate > 0 && segment.Renditions[index].Bitrate > s.maxBitrate
-		if index > 0 && (isAboveLimit || wireRate > fraction*float64(s.controller.GetSustainedRate())) {
+		if index > lowest && wireRate > fraction*float64(s.controller.GetSustainedRate()) {
 			break
 		}
 		wireRates = append(wireRates, wireRate)

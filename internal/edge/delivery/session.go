@@ -57,6 +57,8 @@ type session struct {
 	// the edge must have sent it. sendSequence is the next one to start.
 	nextSequence, sendSequence uint64
 	deadline                   time.Duration
+	// deniedSequence is the latest segment whose lowest rendition did not fit the edge, or 0.
+	deniedSequence uint64
 	// start is nil once the first transfer is open.
 	start           *startRequest
 	segmentDuration time.Duration
@@ -103,8 +105,8 @@ type session struct {
 
 	phase sessionPhase
 	// isConfirmed is set by the first feedback.
-	isConfirmed                                             bool
-	isReplay, isFetching, isMove, playsParts, sharesAddress bool
+	isConfirmed                                                     bool
+	isReplay, isFetching, isIdle, isMove, playsParts, sharesAddress bool
 }
 
 // channelState is a Channel and the sessions of one Engine that wait for its next entry.

@@ -44,6 +44,8 @@ type simulation struct {
 	token     string
 	// prefixCount, if not 0, is the number of /24 prefixes over which further viewers are spread.
 	prefixCount int
+	// editTicket, if set, changes each ticket before it is sealed.
+	editTicket func(*auth.Ticket)
 
 	// worker is nil while the edge's processor is infinitely fast.
 	worker *slowWorker
@@ -190,6 +192,9 @@ func (s *simulation) answerJoin(viewer *testViewer, datagram []byte) {
 		Network: viewer.network, Candidates: []wire.EdgeID{s.shared.EdgeID},
 	}
 	ticket.SetGrant(responder.Grant)
+	if s.editTicket != nil {
+		s.editTicket(&ticket)
+	}
 	candidates := []wire.Candidate{{ID: s.shared.EdgeID, Address: netip.MustParseAddrPort("192.0.2.1:7000")}}
 	viewer.receiveDatagram(s.now, steeringPeer, responder.AppendAcceptance(nil, s.shared.Tickets.Load(), &ticket, candidates, nil))
 }

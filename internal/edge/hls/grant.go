@@ -3,6 +3,7 @@ package hls
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
@@ -92,7 +93,11 @@ func (s *session) grantSegment(entry *media.Entry, renditionIndex int, newestSeq
 	defer s.mutex.Unlock()
 	s.reportQuality()
 	s.recordPlay()
-	s.requestedSequence = entry.Sequence
+	now := time.Now()
+	if now.Sub(s.lastSegmentTime) > s.idleTimeout {
+		s.options.Ledger.SetIdle(s.admission, false)
+	}
+	s.requestedSequence, s.lastSegmentTime = entry.Sequence, now
 	isFirst = s.segmentBitrate == 0
 	s.segmentIndex, s.segmentBitrate = renditionIndex, entry.Renditions[renditionIndex].Bitrate
 	if renditionIndex > s.grantedIndex {

@@ -247,12 +247,13 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 // the first, because a player arrives at its backup edge in mid-stream.
 func (h *Handler) openSession(ticketText string, isReplay bool) (*session, error) {
 	now := time.Now()
-	if s := h.sessions.findSession(ticketText, now); s != nil {
-		return s, nil
-	}
+	// An open session ends too when its ticket's key is retired.
 	ticket, err := h.openTicket(ticketText)
 	if err != nil {
 		return nil, err
+	}
+	if s := h.sessions.findSession(ticketText, now); s != nil {
+		return s, nil
 	}
 	// hls.js never retries a refused audio playlist, and an edge that has just started is about to have its timeline.
 	for h.options.Edge.GetTime() < startupDuration && len(h.options.Timeline.ListRecent(ticket.Channel)) == 0 {

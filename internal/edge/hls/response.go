@@ -10,6 +10,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
@@ -20,6 +21,8 @@ const (
 	sendSegmentCount = 2 * media.MaxLiveLagSegments
 	// The capacity is an average over capacityWindow. The unsent bytes of all viewers must fit what the grants leave of that.
 	capacityWindow = 4 * time.Second
+	// maxPullDelay is below the time after which a CDN tries another edge.
+	maxPullDelay = time.Second
 	// minChunkLength keeps a packet full on an edge with little capacity.
 	minChunkLength = 1400
 )
@@ -39,6 +42,12 @@ type responseWriter struct {
 // the body is shorter than its Content-Length, so the server closes the connection.
 func (h *Handler) sendBody(writer *responseWriter, body []byte) {
 	r := writer.request
+	if r.session == nil && !h.reservePull(writer, len(body)) {
+		clear(writer.Header())
+		writer.Header().Set("Cache-Control", "no-store")
+		h.writeError(r.writer, r.Request, errFull)
+		return
+	}
 	deadline := time.Now().Add(sendSegmentCount * r.getNewestEntry().TargetDuration)
 	_ = http.NewResponseController(r.writer).SetWriteDeadline(deadline) // a closed connection fails the write too
 	if load := h.options.Ledger.GetLoad(); load.TransportGranted[admission.TransportHLS] > 0 {
@@ -56,6 +65,23 @@ func (h *Handler) sendBody(writer *responseWriter, body []byte) {
 	if r.Method != http.MethodHead {
 		_, _ = writer.Write(body) // Write has counted the error
 	}
+}
+
+// reservePull waits until length bytes for the CDN fit beside the viewers' floors, and returns false if they do not in time.
+func (h *Handler) reservePull(writer *responseWriter, length int) bool {
+	if writer.request.file.Playlist == hlsformat.LivePlaylist {
+		return true
+	}
+	kind := admission.TransferReplayPull
+	if writer.hasPriority {
+		kind = admission.TransferLivePull
+	}
+	for deadline := time.Now().Add(maxPullDelay); time.Now().Before(deadline); time.Sleep(admission.ObservationInterval / 4) {
+		if h.options.Ledger.ReserveTransfer(kind, 8*wireOverheadFactor*float64(length)) {
+			return true
+		}
+	}
+	return false
 }
 
 func (w *responseWriter) Write(data []byte) (writtenLength int, err error) {

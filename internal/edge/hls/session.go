@@ -18,8 +18,7 @@ import (
 )
 
 const (
-	// wireOverheadFactor covers the TLS, TCP and IP headers of 1500-byte packets.
-	wireOverheadFactor = 1.04
+	wireOverheadFactor = pacing.TLSOverheadFactor
 	// controlBytesPerSegment is one compressed live playlist, and the headers of two responses.
 	controlBytesPerSegment = 1000
 	// idleSegmentCount is how many target durations without a request end a
@@ -65,6 +64,8 @@ type session struct {
 	lastSendTime time.Time
 	// lastPlayTime is when the viewer last requested a segment, or had none left to request.
 	lastPlayTime time.Time
+	// lastSegmentTime is when it last requested a segment, or was admitted.
+	lastSegmentTime time.Time
 	// requestedSequence is the entry of the latest segment request.
 	requestedSequence uint64
 	// interruptedIndex is one more than the rendition whose playlist interruptPlayer has refused, or 0.
@@ -141,7 +142,7 @@ func (s *session) openAdmission(now time.Time, newest *media.Entry, isReplay boo
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.admission, s.lastRequestTime, s.lastPlayTime, s.grantedIndex = opened, now, now, 0
+	s.admission, s.lastRequestTime, s.lastPlayTime, s.lastSegmentTime, s.grantedIndex = opened, now, now, now, 0
 	if s.isIdle {
 		s.isIdle = false
 		s.openPlayback(now)
@@ -206,6 +207,9 @@ func (s *session) closeIfIdle(now time.Time) (isObsolete bool) {
 		s.player.Tick(s.options.Edge.GetTime())
 		if now.Sub(s.lastPlayTime) > s.idleTimeout {
 			s.options.Ledger.SetPaused(s.admission, true)
+		}
+		if now.Sub(s.lastSegmentTime) > s.idleTimeout {
+			s.options.Ledger.SetIdle(s.admission, true)
 		}
 	}
 	return s.isIdle && now.Sub(s.lastRequestTime) > feed.WindowLength*s.idleTimeout/idleSegmentCount

@@ -68,10 +68,15 @@ type Decision struct {
 // refusal. It reads the Placer's state, so the same lock must guard both.
 func (d *Decision) AppendCandidates(candidates []wire.Candidate, viewer netip.Addr) []wire.Candidate {
 	for _, e := range d.edges[:d.edgeCount] {
-		candidates = append(candidates, e.candidate)
-		candidates[len(candidates)-1].Address = e.report.SelectAddress(viewer)
+		candidates = append(candidates, e.getCandidate(viewer))
 	}
 	return candidates
+}
+
+func (e *edge) getCandidate(viewer netip.Addr) wire.Candidate {
+	candidate := e.candidate
+	candidate.Address = e.report.SelectAddress(viewer)
+	return candidate
 }
 
 func (d *Decision) addEdge(e *edge) {

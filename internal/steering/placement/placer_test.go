@@ -269,3 +269,13 @@ func TestRaisedFloorsOfOtherViewersCauseNoRefusal(t *testing.T) {
 		}
 	}
 }
+
+func TestRebalancingTicketAlsoNamesEdgesWithoutRoomForAMove(t *testing.T) {
+	placer, overloaded := newPlacer(t, 1), newReport(1)
+	overloaded.Demand = 2 * overloaded.Capacity
+	handleReport(t, placer, 0, overloaded)
+	candidates := placer.AppendFailoverCandidates([]wire.Candidate{{ID: wire.ComputeEdgeID("edge-0")}}, netip.Addr{})
+	if len(candidates) != 2 || candidates[1].ID != wire.ComputeEdgeID(overloaded.Name) || candidates[1].Address != overloaded.Address {
+		t.Errorf("got %+v, expected edge-0 and then edge-1", candidates)
+	}
+}

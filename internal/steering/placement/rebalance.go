@@ -2,6 +2,7 @@ package placement
 
 import (
 	"math"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -126,4 +127,22 @@ func (c regionChoice) findSource() *pool {
 		return nil
 	}
 	return source.pool
+}
+
+// AppendFailoverCandidates completes the candidates of a rebalancing ticket with other local edges,
+// for a viewer whose new edge fails while no steering node answers.
+func (p *Placer) AppendFailoverCandidates(candidates []wire.Candidate, viewer netip.Addr) []wire.Candidate {
+	for len(candidates) < wire.MaxCandidateCount {
+		drawn := drawWeighted(p.random, p.local.edges, func(e *edge) float64 {
+			if !e.state.isUsable() || slices.ContainsFunc(candidates, func(c wire.Candidate) bool { return c.ID == e.candidate.ID }) {
+				return 0
+			}
+			return max(e.freeSlots, 1) // The viewer's own slot is about to be free.
+		})
+		if drawn == nil {
+			break
+		}
+		candidates = append(candidates, drawn.getCandidate(viewer))
+	}
+	return candidates
 }

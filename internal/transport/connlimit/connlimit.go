@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"syscall"
 
 	"github.com/bolero-sports/spillway/internal/transport/owners"
 )
@@ -112,6 +113,16 @@ func (c *Conn) GetOwner() (owner string, isAuthenticated bool) {
 	c.listener.mutex.Lock()
 	defer c.listener.mutex.Unlock()
 	return c.owner, c.index == &c.listener.authenticated
+}
+
+// GetSocket returns nil if the inner listener's connections are not sockets.
+func (c *Conn) GetSocket() syscall.RawConn {
+	connection, isSocket := c.Conn.(syscall.Conn)
+	if !isSocket {
+		return nil
+	}
+	socket, _ := connection.SyscallConn() // It fails only for a nil connection.
+	return socket
 }
 
 // Close closes the connection and frees its slot.

@@ -38,8 +38,7 @@ func (l *viewerListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	socket, _ := accepted.(*connlimit.Conn).Conn.(syscall.Conn).SyscallConn() // fails only for a nil connection
-	connection := &viewerConnection{Conn: accepted, socket: socket, meter: l.options.Meter}
+	connection := &viewerConnection{Conn: accepted, socket: accepted.(*connlimit.Conn).GetSocket(), meter: l.options.Meter}
 	if l.options.ReceivesJoins {
 		connection.handshake = &handshakeTimer{beginTime: time.Now()}
 	}
@@ -113,21 +112,6 @@ func (c *viewerConnection) Close() error {
 		c.meter.reconcileClosing(c)
 	}
 	return c.Conn.Close()
-}
-
-// limitUnsentLength makes the socket writable only while under half of length is unsent.
-func (c *viewerConnection) limitUnsentLength(length int) {
-	_ = c.socket.Control(func(descriptor uintptr) {
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, length) // Listen has logged a lack of support
-	})
-}
-
-// waitUntilWritable is stricter than a blocking write, which the kernel accepts while the last 64 KiB buffer of the queue is not full.
-func (c *viewerConnection) waitUntilWritable() error {
-	return c.socket.Write(func(descriptor uintptr) bool {
-		readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLOUT}}, 0)
-		return readyCount != 0
-	})
 }
 
 // getTCPInfo returns the zero value for a closed connection.

@@ -53,7 +53,7 @@ func (m *Meter) SetUnsentLimit(request *http.Request, length int) {
 }
 
 func (m *Meter) limitUnsentLength(connection *viewerConnection, length int) {
-	connection.limitUnsentLength(max(min(m.GetMaxWriteLength(), maxUnsentLength), 2*min(m.GetMaxWriteLength(), length)))
+	pacing.LimitUnsentLength(connection.socket, max(min(m.GetMaxWriteLength(), maxUnsentLength), 2*min(m.GetMaxWriteLength(), length)))
 }
 
 // WaitToWrite waits until the request's connection has sent most of its earlier writes, and wireLength more bytes
@@ -61,7 +61,7 @@ func (m *Meter) limitUnsentLength(connection *viewerConnection, length int) {
 // It fails if the connection is closed or its write deadline passes.
 func (m *Meter) WaitToWrite(request *http.Request, wireLength int, chargeTime time.Time) error {
 	connection := getConnection(request)
-	if err := connection.waitUntilWritable(); err != nil {
+	if err := pacing.WaitUntilWritable(connection.socket); err != nil {
 		return err
 	}
 	if time.Since(chargeTime) > maxChargeAge {
