@@ -3,6 +3,7 @@ package relay
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -27,6 +28,9 @@ const (
 	healthTimeout = 10 * time.Second
 	// lostHedgeMemory is the time for which a hedge that lost postpones further ones (journal/distant-origin.md).
 	lostHedgeMemory = 30 * time.Second
+	// A slow replica passes health checks. So one that is overtaken again within overtakeMemory stays suspect for slowReplicaTimeout.
+	overtakeMemory     = time.Minute
+	slowReplicaTimeout = 30 * time.Second
 )
 
 // Tier ranks upstreams. A lower tier is used while it has a member that is not suspect.
@@ -61,6 +65,8 @@ type upstream struct {
 	prefersRanges atomic.Bool
 	rangeSlots    rangeSlots
 	upcoming      upcomingFetches
+	// isReplica means that the other upstreams hold the same segments, so avoiding this one costs no cache miss.
+	isReplica bool
 
 	mutex   sync.Mutex
 	suspect bool
@@ -74,6 +80,8 @@ type upstream struct {
 	// expectedDuration is that of a live fetch that finished before its hedge, at lostHedgeTime.
 	expectedDuration time.Duration
 	lostHedgeTime    time.Time
+	// overtakeTime is when errOvertaken last made the upstream suspect. No health check clears that before minRecoveryTime.
+	overtakeTime, minRecoveryTime time.Time
 }
 
 // SetUpstreams replaces the upstreams. Those that stay keep their health and timeline stream.
@@ -92,11 +100,12 @@ func (r *Relay) SetUpstreams(descriptions []Upstream) {
 
 func (r *Relay) newUpstream(description Upstream) *upstream {
 	return &upstream{
-		Upstream: description,
-		client:   feed.NewClient(r.options.HTTPClient, description.URL),
-		lifetime: r.lifetime,
-		upcoming: upcomingFetches{fetches: make(map[feed.SegmentID]*upcomingFetch)},
-		logger:   r.options.Logger.With("upstream", description.Name),
+		Upstream:  description,
+		client:    feed.NewClient(r.options.HTTPClient, description.URL),
+		lifetime:  r.lifetime,
+		isReplica: r.options.StreamFromAll,
+		upcoming:  upcomingFetches{fetches: make(map[feed.SegmentID]*upcomingFetch)},
+		logger:    r.options.Logger.With("upstream", description.Name),
 	}
 }
 
@@ -179,6 +188,12 @@ func (u *upstream) markSuspect(cause error) {
 	if !u.suspect {
 		u.changeTime = time.Now()
 		u.logger.Warn("upstream is suspect", "error", cause)
+		if u.isReplica && errors.Is(cause, errOvertaken) {
+			if time.Since(u.overtakeTime) < overtakeMemory {
+				u.minRecoveryTime = u.changeTime.Add(slowReplicaTimeout)
+			}
+			u.overtakeTime = u.changeTime
+		}
 	}
 	u.suspect, u.expectedDuration = true, 0
 }
@@ -205,11 +220,11 @@ func (u *upstream) startHealthCheck() <-chan singleflight.Result {
 		defer u.mutex.Unlock()
 		u.lastCheckTime = startTime
 		if err == nil {
-			if u.suspect {
-				u.changeTime = time.Now()
+			if u.suspect && !startTime.Before(u.minRecoveryTime) {
+				u.suspect, u.changeTime = false, time.Now()
 				u.logger.Info("upstream is healthy")
 			}
-			u.suspect, u.roundTrip = false, time.Since(startTime)
+			u.roundTrip = time.Since(startTime)
 			u.prefersRanges.Store(prefersRanges)
 		}
 		return nil, err

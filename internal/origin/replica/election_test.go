@@ -58,10 +58,10 @@ func TestSlowDisksElectALeader(t *testing.T) {
 func TestLeaderWithStalledDiskHandsOver(t *testing.T) {
 	s, a, b, _ := startCluster(t)
 	a.diskResumeTime = s.now + time.Hour
-	s.requireWithin(1100*time.Millisecond, "the upload is acknowledged", b.startUpload(1))
-	if err := a.process.replica.CheckUploadsAccepted(); !errors.Is(err, replica.ErrDiskStalled) {
-		t.Errorf("expected ErrDiskStalled, got %v", err)
-	}
+	isAcknowledged := b.startUpload(1)
+	s.requireWithin(1100*time.Millisecond, "the upload is acknowledged, and the old leader returns ErrDiskStalled", func() bool {
+		return isAcknowledged() && errors.Is(a.process.replica.CheckUploadsAccepted(), replica.ErrDiskStalled)
+	})
 }
 
 func TestLeaderStaysWhenAllDisksAreSlow(t *testing.T) {

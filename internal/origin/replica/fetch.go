@@ -50,6 +50,7 @@ type fetchQueues struct {
 
 	urgentCount, repairCount int
 	startedCount             int
+	copies                   copyTimes
 }
 
 // ExpediteFetch moves a missing segment that a reader waits for ahead of all
@@ -67,6 +68,7 @@ func (r *Replica) ExpediteFetch(digest media.Digest) bool {
 // HandleFetchResult reports the end of a Host.FetchFile.
 func (r *Replica) HandleFetchResult(digest media.Digest, result FetchResult) {
 	f := r.files.byDigest[digest]
+	r.files.copies.endCopy(f, r.tick, result)
 	if f.fetch.isUrgentSlot {
 		r.files.urgentCount--
 	} else {
@@ -142,6 +144,7 @@ func (r *Replica) startFetch(f *file, isUrgentSlot bool) {
 		r.files.repairCount++
 	}
 	f.fetch.stage, f.fetch.isUrgent, f.fetch.isUrgentSlot, f.fetch.sourceID = stageRunning, isUrgentSlot, isUrgentSlot, source.id
+	r.files.copies.beginCopy(f, r.tick)
 	r.host.FetchFile(source.id, f.segment)
 }
 

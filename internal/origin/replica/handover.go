@@ -11,10 +11,10 @@ const (
 	successorSpeedFactor = 4
 )
 
-// checkHandover transfers the leadership if the disk is full or has stalled or the link is lossy, and an active peer has a better one.
+// checkHandover transfers the leadership if the disk is full or has stalled or the link is lossy or slow, and an active peer has a better one.
 func (r *Replica) checkHandover() {
 	for _, peer := range r.peers {
-		isBetter := r.isDiskFull && peer.canAcceptUploads() || r.isStalledComparedTo(peer) || r.isLossyComparedTo(peer)
+		isBetter := r.isDiskFull && peer.canAcceptUploads() || r.isStalledComparedTo(peer) || r.isLossyComparedTo(peer) || r.isSlowComparedTo(peer)
 		if isBetter && peer.id != r.getIgnoredID() {
 			r.node.TransferLeader(peer.id)
 			return

@@ -138,6 +138,8 @@ type Report struct {
 	CommandVersion int
 	// IsLinkLossy is set while the messages of both peers reach the sender with gaps.
 	IsLinkLossy bool
+	// CopyTicks holds, by the source's ID - 1, the duration of the latest recent copy of a file, or of a running one if that is longer.
+	CopyTicks [Count]uint64
 }
 
 // Position identifies a log entry.

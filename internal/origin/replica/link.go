@@ -19,7 +19,11 @@ func (r *Replica) isLinkLossy() bool {
 
 // isLossyComparedTo reports whether this replica's link is lossy, and other has a working link and disk.
 func (r *Replica) isLossyComparedTo(other *peer) bool {
-	return r.isLinkLossy() && other.canAcceptUploads() && !other.report.IsLinkLossy && other.report.SyncTicks < stalledSyncTicks
+	return r.isLinkLossy() && other.isFaultFree()
+}
+
+func (p *peer) isFaultFree() bool {
+	return p.canAcceptUploads() && !p.report.IsLinkLossy && p.report.SyncTicks < stalledSyncTicks
 }
 
 // redirectFetch handles an offer of a file that is being copied from the other peer.

@@ -11,10 +11,10 @@ import (
 func TestLeaderWithLossyLinkHandsOverAndRefusesUploads(t *testing.T) {
 	s, a, b, _ := startCluster(t)
 	a.isLinkLossy = true
-	s.requireWithin(2*time.Second, "the upload is acknowledged", b.startUpload(1))
-	if err := a.process.replica.CheckUploadsAccepted(); !errors.Is(err, replica.ErrLinkLossy) {
-		t.Errorf("expected ErrLinkLossy, got %v", err)
-	}
+	isAcknowledged := b.startUpload(1)
+	s.requireWithin(2*time.Second, "the upload is acknowledged, and the old leader returns ErrLinkLossy", func() bool {
+		return isAcknowledged() && errors.Is(a.process.replica.CheckUploadsAccepted(), replica.ErrLinkLossy)
+	})
 	a.isLinkLossy = false
 	s.runFor(6 * time.Second)
 	a.saveSequence(2)

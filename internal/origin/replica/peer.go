@@ -91,6 +91,7 @@ func (r *Replica) newReport() Report {
 		SyncTicks:        max(r.lastSyncTicks, r.getPendingSyncTicks()),
 		CommandVersion:   timeline.CommandVersion,
 		IsLinkLossy:      r.isLinkLossy(),
+		CopyTicks:        r.files.copies.listCopyTicks(r.tick),
 	}
 }
 
