@@ -63,6 +63,15 @@ func findEntryAt(entries []*media.Entry, position time.Duration) *media.Entry {
 	return nil
 }
 
+// hasFirstEntryForm reports whether the player of request can decode the form that setFirstEntry gives to entry in the playlist of stream.
+func hasFirstEntryForm(request *http.Request, stream hlsformat.Stream, entry *media.Entry) bool {
+	isScript := viewerhttp.IsFromScript(request)
+	if stream.TrackID != "" {
+		return isScript && stream.IsAudio()
+	}
+	return request.URL.Query().Has(hlsformat.HeadParameter) && (stream.RenditionIndex == 0 || isScript && hlsformat.CanListLowest(entry))
+}
+
 // setFirstEntry gives playlist its form of entry, unless that is nil.
 func (s *startServer) setFirstEntry(ctx context.Context, playlist *hlsformat.MediaPlaylist, entry *media.Entry) (err error) {
 	switch stream := playlist.Stream; {

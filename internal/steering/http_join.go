@@ -15,6 +15,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/overflow"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
@@ -72,6 +73,10 @@ func (s *server) servePlacement(writer http.ResponseWriter, request *http.Reques
 	case len(playlist.Edges) == 0:
 		httpcall.WriteJSON(writer, s.buildCDNPlacement(request))
 	default:
+		if request.URL.Query().Get("from") == "" {
+			// An offset counts from the live point at which the viewer opens the URL.
+			playlist.LiveEnd = 0
+		}
 		httpcall.WriteJSON(writer, playlist.BuildPlacement())
 	}
 }
@@ -101,7 +106,11 @@ func (s *server) placeHLSViewer(writer http.ResponseWriter, request *http.Reques
 		viewerhttp.WriteRefusal(writer, http.StatusServiceUnavailable, unknownChannelRetryAfter, "no shield answers")
 		return nil, false
 	}
-	if replayOffset, err = s.resolveReplayOffset(request, newest, replayOffset); err != nil {
+	var replayEntries []*media.Entry
+	if replayOffset, err = s.resolveReplayOffset(request, newest, replayOffset); replayOffset > 0 {
+		replayEntries, err = s.listReplayEntries(request.Context(), newest, replayOffset)
+	}
+	if err != nil {
 		writeReplayError(writer, err)
 		return nil, false
 	}
@@ -123,8 +132,12 @@ func (s *server) placeHLSViewer(writer http.ResponseWriter, request *http.Reques
 		Renditions: newest.Renditions, MaxBitrate: join.Bitrate, ReplayOffset: replayOffset,
 		Recent: s.relay.ListRecent(join.Channel), Program: newest.Program, IsBlocking: query.Get("reload") == "blocking",
 	}
+	if replayOffset > 0 {
+		playlist.LiveEnd = newest.GetEnd()
+		playlist.SetReplayStream(replayEntries, newest)
+	}
 	if cdn != nil {
-		playlist.OverflowURL = cdn.SignBaseURL(join.Channel, handler.ticket.GetSessionEndTime())
+		playlist.OverflowURL = cdn.SignBaseURL(overflow.FormatDirectory(join.Channel, s.relay.GetStatus().TimelineID), handler.ticket.GetSessionEndTime())
 		if len(handler.candidates) == 0 {
 			s.counters.overflowed.Add(1)
 			return playlist, true

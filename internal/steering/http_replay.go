@@ -7,9 +7,13 @@ import (
 	"strings"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
+
+// replayPageAlignment lets the replays of different positions share one lookup.
+const replayPageAlignment = feed.MaxListCount / 4
 
 var errStartTime = errors.New("from must be a time such as 2027-01-07T20:31:00Z")
 
@@ -31,6 +35,22 @@ func (s *server) resolveReplayOffset(request *http.Request, newest *media.Entry,
 		return 0, err
 	}
 	return max(0, newest.GetEnd()-entry.Start-max(0, startTime.Sub(entry.GetProgramTime()))), nil
+}
+
+// listReplayEntries returns the entries for Multivariant.SetReplayStream of a replay that starts offset before the end of newest.
+func (s *server) listReplayEntries(ctx context.Context, newest *media.Entry, offset time.Duration) ([]*media.Entry, error) {
+	ctx, cancel := context.WithTimeout(ctx, shieldTimeout)
+	defer cancel()
+	first, err := s.relay.FindEntryByPosition(ctx, newest.Channel, newest.GetEnd()-offset)
+	// Every stream begins with a discontinuity.
+	if err != nil || first.Discontinuity == newest.Discontinuity {
+		return []*media.Entry{first, newest}, err
+	}
+	if entries, _ := s.relay.ListEntries(ctx, newest.Channel, first.Sequence-(first.Sequence-1)%replayPageAlignment, feed.MaxListCount); len(entries) > 0 {
+		return entries, nil
+	}
+	// Without the later entries, only the tracks that the stream gains after first are missing.
+	return []*media.Entry{first}, nil
 }
 
 func writeReplayError(writer http.ResponseWriter, err error) {

@@ -134,7 +134,7 @@ func (s *startServer) encodePlaylist(header http.Header, request *http.Request, 
 	position, err := time.ParseDuration(query.Get(hlsformat.PositionParameter))
 	if entry := findEntryAt(window, position); err != nil || entry == nil {
 		position = s.chooseLivePosition(newest)
-	} else if stream.TrackID == "" && query.Has(hlsformat.HeadParameter) || stream.IsAudio() && viewerhttp.IsFromScript(request) {
+	} else if hasFirstEntryForm(request, stream, entry) {
 		version.FirstEntry = entry
 	}
 	// The timeout includes the wait for a concurrent request.

@@ -222,3 +222,15 @@ func TestFailedPullLeavesCDNWorking(t *testing.T) {
 	}
 	d.fetchWithCacheControl(cdn.SignBaseURL(video.Channel, endTime)+"0/live.m3u8", "max-age=1")
 }
+
+func TestReplayPlaylistOfCDNHasTheViewersStart(t *testing.T) {
+	reserveCores(t)
+	d, _ := startDeploymentWithCDN(t, 100)
+	for _, seconds := range []string{"3", "5"} {
+		request := testutil.RequireValue(http.NewRequest(http.MethodGet, d.JoinURL+"?start=cdn&replay="+seconds+"s", nil))
+		request.Header.Set("Origin", "https://page.test")
+		_, multivariant := testutil.SendRequest(d.client, request)
+		playlist := d.fetchWithCacheControl(listURIs([]byte(multivariant))[0], "max-age=1")
+		expectMatch(t, "the CDN's playlist", string(playlist), "^#EXTM3U\n#EXT-X-START:TIME-OFFSET=-"+seconds+".000\n")
+	}
+}

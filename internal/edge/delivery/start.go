@@ -145,11 +145,12 @@ func (s *session) computeStartAge(recent []*Segment, prior congestion.Prior) tim
 }
 
 // findLiveStart measures age along the timeline, because segments that were saved together still play apart.
+// The result belongs to the newest stream.
 func findLiveStart(now, minAge time.Duration, recent []*Segment) *Segment {
 	newest := getNewest(recent)
 	livePosition := newest.Start + newest.SavedTime - newest.DueTime + min(now-newest.SavedTime, newest.TargetDuration)
 	for index := len(recent) - 1; index > 0; index-- {
-		if livePosition-recent[index].Start >= minAge {
+		if livePosition-recent[index].Start >= minAge || recent[index-1].IsEnd {
 			return recent[index]
 		}
 	}

@@ -54,3 +54,15 @@ func TestReplayStartsAtOffsetWithSegmentsLongerThanTheTarget(t *testing.T) {
 	viewer := s.addViewer(2*time.Minute, newFixedLink(20e6, 0), func(config *playout.Config) { config.ReplayOffset = 28 * testSegmentDuration })
 	requireAtLeast(t, "segments", s.measurePlayback(2*time.Minute+5*time.Second, viewer).segmentCount, 1)
 }
+
+func TestLiveStartIsInTheNewestStream(t *testing.T) {
+	const duration = testSegmentDuration
+	recent := []*Segment{
+		{Entry: &media.Entry{Sequence: 1, Duration: duration}},
+		{Entry: &media.Entry{Sequence: 2, Start: duration, Duration: time.Millisecond, Program: media.Program{IsEnd: true}}},
+		{Entry: &media.Entry{Sequence: 3, Start: duration + time.Millisecond, Duration: duration, TargetDuration: duration}},
+	}
+	if sequence := findLiveStart(0, duration, recent).Sequence; sequence != 3 {
+		t.Errorf("the viewer starts at entry %d, expected 3", sequence)
+	}
+}

@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -62,13 +63,21 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 			hlsformat.SetProgramHeaders(header, newest)
 		}
 	}
-	text, err := h.store.getPlaylist(ctx, playlist)
+	position := cmp.Or(route.LiveEnd, newest.GetEnd()) - route.ReplayOffset
+	if playlist.Kind == hlsformat.ReplayPlaylist {
+		history, err := h.store.listHistory(ctx, newest.Channel)
+		if err != nil {
+			return err
+		}
+		playlist.SetReplayEntries(history, hlsformat.FindPosition(history, position))
+	}
+	text, err := h.store.getPlaylist(newest, &playlist)
 	if err != nil {
 		return err
 	}
 	prefix := hlsformat.PlaylistHeader
 	if route.ReplayOffset > 0 {
-		prefix += hlsformat.FormatStartTag(route.ReplayOffset)
+		prefix += hlsformat.FormatStartTag(max(playlist.Entries[len(playlist.Entries)-1].GetEnd()-position, time.Millisecond))
 	} else if !player.IsApple {
 		prefix += hlsformat.FormatLiveStartTag(newest, time.Since(h.options.Timeline.GetDueTime(newest)))
 	}

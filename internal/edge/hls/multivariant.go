@@ -1,12 +1,14 @@
 package hls
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"net/http"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/protocol/overflow"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
@@ -16,7 +18,7 @@ const placementLifetime = 2 * loadreport.Interval
 
 // serveMultivariant answers a viewer that the broadcaster's backend has had placed. Steering places it again if the URL is
 // used late, so that URLs from a quiet hour cannot herd at kickoff, or if it is a fallback, whose primary has not answered.
-// Without an answer from steering, the first placement stands and the edges' admission protects them.
+// Without an answer from steering, the first placement stands and the edges' admission protects them. A full edge then uses the CDN.
 func (h *Handler) serveMultivariant(writer http.ResponseWriter, request *http.Request) error {
 	ticket, err := h.openTicket(request.PathValue("ticket"))
 	if err != nil {
@@ -38,16 +40,29 @@ func (h *Handler) serveMultivariant(writer http.ResponseWriter, request *http.Re
 	if ticket.Candidates[0] != h.options.ID || h.options.Edge.ShouldViewersMove() {
 		move.CurrentEdge = ticket.Candidates[0]
 	}
+	cdn := h.options.Edge.GetCDN()
 	if move.CurrentEdge != 0 || time.Since(ticket.IssuedAt) > placementLifetime {
 		if edges := h.options.Edge.RequestPlacement(request.Context(), h.options.ID, move); len(edges) > 0 {
 			ticket.Session, ticket.IssuedAt = wire.SessionID(rand.Uint64()), time.Now()
 			playlist.IssueTicket(h.options.Edge.GetTicketCipher(), &ticket, edges)
+		} else if cdn != nil && (h.GetStatus().IsFull || h.options.Edge.ShouldViewersMove()) && !h.IsAdmitted(playlist.Ticket) {
+			playlist.Edges = nil
 		}
 	}
 	newest := playlist.Recent[len(playlist.Recent)-1]
 	playlist.Renditions, playlist.Program = newest.Renditions, newest.Program
-	if cdn := h.options.Edge.GetCDN(); cdn != nil {
-		playlist.OverflowURL = cdn.SignBaseURL(ticket.Channel, ticket.GetSessionEndTime())
+	if playlist.ReplayOffset > 0 {
+		history, err := h.store.listHistory(request.Context(), ticket.Channel)
+		if err != nil {
+			return err
+		}
+		playlist.LiveEnd = cmp.Or(playlist.LiveEnd, newest.GetEnd())
+		delay := max(0, newest.GetEnd()-playlist.LiveEnd)
+		playlist.ReplayOffset, playlist.LiveEnd = playlist.ReplayOffset+delay, playlist.LiveEnd+delay
+		playlist.SetReplayStream(history, newest)
+	}
+	if cdn != nil {
+		playlist.OverflowURL = cdn.SignBaseURL(overflow.FormatDirectory(ticket.Channel, h.options.Timeline.GetStatus().TimelineID), ticket.GetSessionEndTime())
 	}
 	playlist.SetPlayer(hlsformat.ClassifyPlayer(request.Header))
 	playlist.SetHeaders(writer.Header())

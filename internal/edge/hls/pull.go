@@ -1,9 +1,12 @@
 package hls
 
 import (
+	"context"
 	"net/http"
+	"slices"
 	"strconv"
 
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/overflow"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
@@ -25,23 +28,46 @@ func (h *Handler) servePull(writer http.ResponseWriter, request *http.Request) (
 	}
 	directory := request.PathValue("rendition")
 	file, isValid := hlsformat.ParseFile(directory, request.PathValue("file"))
-	if !isValid || file.TrackID == "" && directory != strconv.Itoa(file.RenditionIndex) {
+	channel, isCurrent := overflow.ParseDirectory(request.PathValue("channel"), h.options.Timeline.GetStatus().TimelineID)
+	if !isValid || !isCurrent || file.TrackID == "" && directory != strconv.Itoa(file.RenditionIndex) {
 		return errNotFound
 	}
 	r := &mediaRequest{Request: request, writer: writer, file: file}
-	if r.recent, err = h.store.listRecent(request.PathValue("channel")); err != nil {
+	if r.recent, err = h.store.listRecent(channel); err != nil {
 		return err
 	}
 	ctx, cancel := r.newWaitContext()
 	defer cancel()
+	if err := h.store.checkTrack(ctx, r.recent, file.TrackID); err != nil {
+		return err
+	}
 	if file.Playlist == "" {
 		return h.serveFile(ctx, r)
 	}
-	text, err := h.store.getPlaylist(ctx, hlsformat.MediaPlaylist{Entries: hlsformat.ClipLiveWindow(r.recent), Stream: file.Stream, Kind: file.Playlist})
+	text, err := h.getPulledPlaylist(ctx, r)
 	if err != nil {
 		return err
 	}
 	hlsformat.SetPlaylistHeaders(writer.Header())
 	h.sendBody(&responseWriter{ResponseWriter: writer, handler: h, request: r}, text.Encode(writer.Header(), request, hlsformat.PlaylistHeader))
 	return nil
+}
+
+func (h *Handler) getPulledPlaylist(ctx context.Context, r *mediaRequest) (viewerhttp.Text, error) {
+	playlist := hlsformat.MediaPlaylist{Entries: hlsformat.ClipLiveWindow(r.recent), Stream: r.file.Stream, Kind: r.file.Playlist}
+	if playlist.Kind == hlsformat.ReplayPlaylist {
+		history, err := h.store.listHistory(ctx, r.getNewestEntry().Channel)
+		if err != nil {
+			return viewerhttp.Text{}, err
+		}
+		startIndex := len(history) - 1
+		if r.file.HasStart {
+			startIndex = slices.IndexFunc(history, func(entry *media.Entry) bool { return uint64(entry.Discontinuity) >= r.file.Number })
+		}
+		if startIndex < 0 {
+			return viewerhttp.Text{}, errNotFound
+		}
+		playlist.SetReplayEntries(history, startIndex)
+	}
+	return h.store.getPlaylist(r.getNewestEntry(), &playlist)
 }

@@ -61,17 +61,22 @@ func (s *store) listRecent(channel string) ([]*media.Entry, error) {
 	return nil, feed.ErrUnavailable
 }
 
-// getPlaylist returns the text of playlist after its header. A replay playlist gets its entries from
-// the history, and needs only the newest in playlist.Entries.
-func (s *store) getPlaylist(ctx context.Context, playlist hlsformat.MediaPlaylist) (text viewerhttp.Text, err error) {
-	newest := playlist.Entries[len(playlist.Entries)-1]
-	if playlist.Kind == hlsformat.ReplayPlaylist {
-		if playlist.Entries, err = s.listHistory(ctx, newest.Channel); err != nil {
-			return text, err
-		}
-	}
+// getPlaylist returns the text of playlist after its header. newest is the channel's newest entry.
+func (s *store) getPlaylist(newest *media.Entry, playlist *hlsformat.MediaPlaylist) (viewerhttp.Text, error) {
 	return s.playlists.GetValue(newest, playlist.ComputeVersion(), func() (viewerhttp.Text, error) {
 		s.renders.Inc()
 		return viewerhttp.NewText(playlist.Render()[len(hlsformat.PlaylistHeader):]), nil
 	})
+}
+
+// checkTrack returns errNotFound unless trackID is empty or occurs in the replay window of the channel of recent.
+func (s *store) checkTrack(ctx context.Context, recent []*media.Entry, trackID string) error {
+	if trackID == "" || hlsformat.HasTrack(recent, trackID) {
+		return nil
+	}
+	history, err := s.listHistory(ctx, recent[0].Channel)
+	if err == nil && !hlsformat.HasTrack(history, trackID) {
+		return errNotFound
+	}
+	return err
 }

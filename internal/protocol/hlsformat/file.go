@@ -10,7 +10,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/hlstag"
 )
 
-const initPrefix = "init-"
+const initPrefix, replayPrefix = "init-", "replay-"
 
 // Stream is what one media playlist lists: the track with TrackID, or else a rendition.
 type Stream struct {
@@ -60,6 +60,8 @@ type File struct {
 	// Playlist is empty for a segment or an initialization section.
 	Playlist PlaylistKind
 	IsInit   bool
+	// HasStart is set for a replay playlist whose player starts at the discontinuity with Number.
+	HasStart bool
 	// Number is the sequence number of a segment's entry, or the discontinuity number of an initialization section.
 	Number uint64
 	// Index selects one of a track's files in the entry.
@@ -76,6 +78,11 @@ func ParseFile(directory, name string) (file File, ok bool) {
 	if kind := PlaylistKind(name); kind == LivePlaylist || kind == ReplayPlaylist {
 		file.Playlist = kind
 		return file, true
+	}
+	if rest, hasPrefix := strings.CutPrefix(name, replayPrefix); hasPrefix {
+		file.Playlist, file.HasStart = ReplayPlaylist, true
+		file.Number, _ = strconv.ParseUint(strings.TrimSuffix(rest, ".m3u8"), 10, 32) // After an error the names differ.
+		return file, name == formatReplayName(uint32(file.Number))
 	}
 	name, file.IsInit = strings.CutPrefix(name, initPrefix)
 	name, _, _ = strings.Cut(name, ".")
@@ -170,4 +177,8 @@ func FormatSegmentName(entry *media.Entry) string {
 // stays the same while the playlist's window moves.
 func FormatInitName(discontinuity uint32) string {
 	return initPrefix + strconv.FormatUint(uint64(discontinuity), 10) + ".mp4"
+}
+
+func formatReplayName(discontinuity uint32) string {
+	return replayPrefix + strconv.FormatUint(uint64(discontinuity), 10) + ".m3u8"
 }

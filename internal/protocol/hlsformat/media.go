@@ -18,11 +18,11 @@ const (
 )
 
 // ClipLiveWindow returns the entries of a live playlist. Its first entry never moves backwards as recent advances.
-// It begins after the end of an earlier stream.
+// It begins after the end of an earlier stream, and after a change from fMP4 to another container.
 func ClipLiveWindow(recent []*media.Entry) []*media.Entry {
 	startIndex, targetCount := len(recent), 0.0
 	for startIndex > 0 && (len(recent)-startIndex < minLiveWindowLength || targetCount < minLiveWindowTargets) {
-		if startIndex < len(recent) && recent[startIndex-1].IsEnd {
+		if startIndex < len(recent) && (recent[startIndex-1].IsEnd || dropsInitSection(recent, startIndex)) {
 			break
 		}
 		startIndex--
@@ -56,6 +56,9 @@ type MediaPlaylist struct {
 	Inline InlineSegment
 	// DefersGaps lists a gap only once media or the end of the stream follows it.
 	DefersGaps bool
+
+	// hasEnded is set if the playlist cannot list the entry after Entries.
+	hasEnded bool
 }
 
 // Render returns the playlist.
@@ -64,8 +67,8 @@ func (p *MediaPlaylist) Render() []byte {
 	var keys hlstag.KeyState
 	discontinuity, mappedURI, listedLength := p.Entries[0].Discontinuity, "", len(text)
 	for entryIndex, entry := range p.Entries {
-		if entry.IsEnd && entryIndex == len(p.Entries)-1 {
-			return append(text, "#EXT-X-ENDLIST\n"...)
+		if entry.IsEnd {
+			continue
 		}
 		if discontinuity < entry.Discontinuity {
 			text = append(text, strings.Repeat("#EXT-X-DISCONTINUITY\n", int(min(entry.Discontinuity-discontinuity, maxDiscontinuityCount)))...)
@@ -96,6 +99,9 @@ func (p *MediaPlaylist) Render() []byte {
 			}
 		}
 	}
+	if p.hasEnded || p.Entries[len(p.Entries)-1].IsEnd {
+		return append(text, "#EXT-X-ENDLIST\n"...)
+	}
 	return text[:listedLength]
 }
 
@@ -111,12 +117,20 @@ func appendSegment(text []byte, programTime time.Time, tags string, duration tim
 
 func (p *MediaPlaylist) renderHeader() []byte {
 	first, targetDuration := p.Entries[0], time.Duration(0)
-	for _, entry := range p.Entries {
+	firstSequence, _ := p.Stream.GetMediaSequences(first)
+	for index, entry := range p.Entries {
 		// Entries from before a change of the encoder's settings can be longer than the newest target.
 		targetDuration = max(targetDuration, media.RoundTargetDuration(entry.TargetDuration), entry.Duration.Round(time.Second))
+		track, _ := p.Stream.findSegment(entry)
+		for _, file := range track.Files {
+			targetDuration = max(targetDuration, file.Duration.Round(time.Second))
+		}
+		// The end of an earlier stream is not listed. The segments before it take its number, so the newest stream has the numbers of the live playlist.
+		if entry.IsEnd && index < len(p.Entries)-1 {
+			firstSequence += uint64(track.CountFiles())
+		}
 	}
 	text := []byte(PlaylistHeader + "#EXT-X-VERSION:6\n")
-	firstSequence, _ := p.Stream.GetMediaSequences(first)
 	if p.Head.Entry != nil {
 		firstSequence--
 	} else {

@@ -127,3 +127,20 @@ func TestLiveStartIsInsideLagLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestTargetDurationCoversTheFilesOfATrack(t *testing.T) {
+	entries := listEntriesWithAudio()
+	entries[1].Tracks[0].Files = []media.File{{Length: 3, Duration: 3008 * time.Millisecond}}
+	playlist := MediaPlaylist{Entries: entries, Stream: Stream{TrackID: FormatTrackID(&entries[0].Tracks[0])}}
+	if text := string(playlist.Render()); !strings.Contains(text, "TARGETDURATION:3\n") {
+		t.Errorf("expected a target duration of 3 in\n%s", text)
+	}
+}
+
+func TestDiscontinuityTagsAreBounded(t *testing.T) {
+	entries := listEntriesWithAudio()
+	entries[2].Discontinuity = 1 << 20
+	if length := len((&MediaPlaylist{Entries: entries}).Render()); length > 4096 {
+		t.Errorf("a playlist of 3 entries has %d bytes", length)
+	}
+}

@@ -43,12 +43,14 @@ type Multivariant struct {
 	Renditions []media.Rendition
 	// MaxBitrate, unless 0, omits the renditions above it, except the lowest.
 	MaxBitrate int64
-	// Program is that of the newest entry.
+	// Program is that of the newest entry, or of the stream of a replay.
 	Program media.Program
 	// Recent holds the newest entries, whose sizes give the peak bitrates.
 	Recent []*media.Entry
 	// ReplayOffset is how far behind the live point playback starts; 0 plays live.
 	ReplayOffset time.Duration
+	// LiveEnd is as in Route.
+	LiveEnd time.Duration
 	// StartRenditionCount, if not 0, adds StartPathwayID, on which a player with Content Steering begins. Steering serves the playlists of that many renditions.
 	StartRenditionCount int
 	// StartPosition, if not 0, is the media time at which that pathway starts, with a Head if HasHead is set. It excludes IsBlocking.
@@ -61,10 +63,14 @@ type Multivariant struct {
 
 	// secret is the ticket's.
 	secret [auth.SecretSize]byte
+	// earlierEntry is the first entry of a replay that starts before the newest stream.
+	earlierEntry *media.Entry
+	isScript     bool
 }
 
 // SetPlayer omits the pathways that player cannot use.
 func (m *Multivariant) SetPlayer(player Player) {
+	m.isScript = player.CanChangeInit
 	if !player.CanFailOver && len(m.Edges) > 0 {
 		m.Edges, m.OverflowURL = m.Edges[:1], ""
 	}
@@ -92,17 +98,30 @@ func (m *Multivariant) Render() []byte {
 		text = m.appendEdgePathways(text)
 	}
 	if m.OverflowURL != "" {
-		kind := LivePlaylist
-		if m.ReplayOffset > 0 {
-			kind = ReplayPlaylist
-		}
-		text = m.appendPathway(text, overflow.PathwayID, func(directory string) string { return m.OverflowURL + directory + "/" + string(kind) })
+		target := m.formatOverflowTarget()
+		text = m.appendPathway(text, overflow.PathwayID, func(directory string) string { return m.OverflowURL + directory + "/" + target })
 	}
 	return text
 }
 
+// formatOverflowTarget returns the name and the query of the CDN's media playlists.
+func (m *Multivariant) formatOverflowTarget() string {
+	if m.ReplayOffset == 0 {
+		return string(LivePlaylist)
+	}
+	target := string(ReplayPlaylist)
+	if m.earlierEntry != nil {
+		target = formatReplayName(m.earlierEntry.Discontinuity)
+	}
+	if m.isScript {
+		// video.js reads EXT-X-START only in a media playlist. All viewers share the CDN's, so the CDN inserts the tag.
+		target += fmt.Sprintf("?start=%.3f", -m.ReplayOffset.Seconds())
+	}
+	return target
+}
+
 func (m *Multivariant) newRoute() *Route {
-	return &Route{Ticket: m.Ticket, ReplayOffset: m.ReplayOffset, IsBlocking: m.IsBlocking}
+	return &Route{Ticket: m.Ticket, ReplayOffset: m.ReplayOffset, LiveEnd: m.LiveEnd, IsBlocking: m.IsBlocking}
 }
 
 func (m *Multivariant) appendEdgePathways(text []byte) []byte {

@@ -56,7 +56,7 @@ func ParsePlacedURL(ticketText string, ticket *auth.Ticket, query url.Values) *M
 	if err != nil || len(query["host"]) != len(ticket.Candidates) {
 		return nil
 	}
-	m := &Multivariant{Ticket: ticketText, ReplayOffset: route.ReplayOffset, IsBlocking: route.IsBlocking, secret: ticket.Secret}
+	m := &Multivariant{Ticket: ticketText, ReplayOffset: route.ReplayOffset, LiveEnd: route.LiveEnd, IsBlocking: route.IsBlocking, secret: ticket.Secret}
 	m.MaxBitrate, _ = strconv.ParseInt(query.Get("max_bitrate"), 10, 64) // 0 if it is absent
 	for index, host := range query["host"] {
 		m.Edges = append(m.Edges, wire.Candidate{ID: ticket.Candidates[index], HTTPSHost: host})

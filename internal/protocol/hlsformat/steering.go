@@ -21,7 +21,9 @@ import (
 type Route struct {
 	Ticket       string
 	ReplayOffset time.Duration
-	IsBlocking   bool
+	// LiveEnd is the media time from which ReplayOffset counts back. 0 stands for the present live point.
+	LiveEnd    time.Duration
+	IsBlocking bool
 	// Primary is zero until a manifest has named it. HTTPSHost is needed only for an edge that the ticket does not list.
 	Primary wire.Candidate
 	// Pathway is the one that the player reports in its request.
@@ -43,6 +45,11 @@ func ParseRoute(ticket string, query url.Values) (route Route, err error) {
 	if text := query.Get("replay"); text != "" {
 		if route.ReplayOffset, err = time.ParseDuration(text); err != nil || route.ReplayOffset < 0 {
 			return Route{}, fmt.Errorf("replay must be a duration such as 10m, got %q", text)
+		}
+		if text := query.Get("live_end"); text != "" {
+			if route.LiveEnd, err = time.ParseDuration(text); err != nil || route.LiveEnd < 0 {
+				return Route{}, fmt.Errorf("live_end must be a duration such as 10m, got %q", text)
+			}
 		}
 	}
 	return route, nil
@@ -73,7 +80,7 @@ func computeURLTag(secret [auth.SecretSize]byte, message string) string {
 func (r *Route) formatPlaylistPath(directory string) string {
 	directory = PathPrefix + r.Ticket + "/" + directory + "/"
 	if r.ReplayOffset > 0 {
-		return directory + string(ReplayPlaylist) + "?replay=" + url.QueryEscape(r.ReplayOffset.String())
+		return directory + string(ReplayPlaylist) + "?" + r.buildReplayQuery().Encode()
 	}
 	if r.IsBlocking {
 		return directory + string(LivePlaylist) + "?reload=blocking"
@@ -90,14 +97,21 @@ func (r *Route) formatPlaylistURL(hostPort, directory string) string {
 	return "https://" + hostPort + r.formatPlaylistPath(directory)
 }
 
-// buildPlaybackQuery returns the parameters from which ParseRoute reads ReplayOffset and IsBlocking.
+// buildPlaybackQuery returns the parameters from which ParseRoute reads ReplayOffset, LiveEnd and IsBlocking.
 func (r *Route) buildPlaybackQuery() url.Values {
-	query := url.Values{}
-	if r.ReplayOffset > 0 {
-		query.Set("replay", r.ReplayOffset.String())
-	}
+	query := r.buildReplayQuery()
 	if r.IsBlocking {
 		query.Set("reload", "blocking")
+	}
+	return query
+}
+
+func (r *Route) buildReplayQuery() url.Values {
+	query := url.Values{}
+	if r.ReplayOffset > 0 {
+		if query.Set("replay", r.ReplayOffset.String()); r.LiveEnd > 0 {
+			query.Set("live_end", r.LiveEnd.String())
+		}
 	}
 	return query
 }

@@ -23,11 +23,32 @@ func FormatTrackID(track *media.Track) string {
 // findTrack returns the index in entry.Tracks of the track with trackID, or -1. Another audio
 // track stands in for one that a restarted encoder has renamed, since a player stalls without audio.
 func findTrack(entry *media.Entry, trackID string) int {
-	index := slices.IndexFunc(entry.Tracks, func(track media.Track) bool { return !track.IsEmbedded && FormatTrackID(&track) == trackID })
+	index := findOwnTrack(entry, trackID)
 	if index < 0 && (Stream{TrackID: trackID}).IsAudio() {
 		return slices.IndexFunc(entry.Tracks, isSeparateAudio)
 	}
 	return index
+}
+
+func findOwnTrack(entry *media.Entry, trackID string) int {
+	return slices.IndexFunc(entry.Tracks, func(track media.Track) bool { return !track.IsEmbedded && FormatTrackID(&track) == trackID })
+}
+
+// HasTrack reports whether one of entries has the track with trackID itself, and not only a stand-in.
+func HasTrack(entries []*media.Entry, trackID string) bool {
+	var checked []media.Track
+	for _, entry := range slices.Backward(entries) {
+		// Most entries repeat the tracks of their successor, and a comparison costs far less than an ID.
+		if !slices.EqualFunc(checked, entry.Tracks, hasSameID) && findOwnTrack(entry, trackID) >= 0 {
+			return true
+		}
+		checked = entry.Tracks
+	}
+	return false
+}
+
+func hasSameID(a, b media.Track) bool {
+	return a.Kind == b.Kind && a.Group == b.Group && a.Name == b.Name && a.IsEmbedded == b.IsEmbedded
 }
 
 func isSeparateAudio(track media.Track) bool {

@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"net/http"
+	"regexp"
 	"time"
 )
 
@@ -28,7 +29,25 @@ type CDN struct {
 	SigningKey, PullKey string
 }
 
-// SignBaseURL returns the directory of channel on the CDN, for a viewer whose session ends at endTime.
+var timelineSuffix = regexp.MustCompile(`\.timeline-[0-9a-f]{16}$`)
+
+// FormatDirectory returns the name of channel on the CDN. It has timelineID, because
+// a new timeline reuses the sequence numbers of segments that the CDN may have cached. 0 means that the node has no timeline yet.
+func FormatDirectory(channel string, timelineID uint64) string {
+	if timelineID == 0 {
+		return channel
+	}
+	return fmt.Sprintf("%s.timeline-%016x", channel, timelineID)
+}
+
+// ParseDirectory returns the channel of directory, which is a result of FormatDirectory or
+// a channel's name. isCurrent is false if it names another timeline than timelineID.
+func ParseDirectory(directory string, timelineID uint64) (channel string, isCurrent bool) {
+	channel = timelineSuffix.ReplaceAllString(directory, "")
+	return channel, directory == channel || directory == FormatDirectory(channel, timelineID)
+}
+
+// SignBaseURL returns the URL of channel, a result of FormatDirectory, on the CDN, for a viewer whose session ends at endTime.
 // The hash is MD5 because the secure_link module of nginx has no other. The key is last, which prevents length extension.
 func (c *CDN) SignBaseURL(channel string, endTime time.Time) string {
 	signature := md5.Sum(fmt.Appendf(nil, "%d %s %s", endTime.Unix(), channel, c.SigningKey))

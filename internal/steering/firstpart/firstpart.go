@@ -124,7 +124,7 @@ func (s *Sender) Begin(now time.Duration, request Request, session wire.SessionI
 	return exchange
 }
 
-// findStart returns the newest segment that was due at least startAge target durations ago, or nil if the stream is not on time.
+// findStart returns the newest segment that was due at least startAge target durations ago, or nil if the stream is younger or not on time.
 func findStart(now time.Duration, recent []Segment, startAge float64) *Segment {
 	if len(recent) == 0 {
 		return nil
@@ -132,6 +132,9 @@ func findStart(now time.Duration, recent []Segment, startAge float64) *Segment {
 	newest := &recent[len(recent)-1]
 	minAge := time.Duration(startAge * float64(newest.TargetDuration))
 	for index, segment := range slices.Backward(recent) {
+		if segment.IsEnd && index < len(recent)-1 {
+			return nil
+		}
 		if age := now - newest.DueTime + newest.GetEnd() - segment.GetEnd(); age >= minAge {
 			if age > minAge+newest.TargetDuration+newest.TargetDuration/20 || now-newest.DueTime > newest.TargetDuration*5/4 {
 				return nil

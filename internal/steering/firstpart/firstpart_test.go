@@ -165,3 +165,11 @@ func TestSingleCopiesFromManyPortsUseOnlyTheirShareOfTheBudget(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstPartIsNeverOfAnEarlierStream(t *testing.T) {
+	segments := listSegments(1000)
+	segments[1].IsEnd, segments[1].Duration, segments[2].Start = true, time.Millisecond, duration+time.Millisecond
+	if NewSender(pacing.NewPacer(1e9), epoch).Begin(newestDueTime, request, 1, segments, false).HasMedia() {
+		t.Error("a join at the first segment of a stream got an entry of the previous stream")
+	}
+}

@@ -1,0 +1,184 @@
+package hls
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/overflow"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+// appendStream saves three entries and an end, with a separate audio track for each of audioNames.
+func appendStream(source *feedtest.Source, container media.Container, renditionCount int, audioNames ...string) {
+	entry := media.Entry{Channel: testChannel, Duration: feedtest.SegmentDuration, TargetDuration: feedtest.SegmentDuration, Container: container}
+	if recent := source.GetWindow().ListRecent(testChannel); recent != nil {
+		entry.Discontinuity = recent[len(recent)-1].Discontinuity + 1
+	}
+	var segments [][]byte
+	for _, bitrate := range testBitrates[:renditionCount] {
+		entry.Renditions, segments = append(entry.Renditions, media.Rendition{Bitrate: bitrate}), append(segments, []byte("video"))
+	}
+	for _, name := range audioNames {
+		entry.Tracks, segments = append(entry.Tracks, media.Track{Name: name, Container: container}), append(segments, []byte(name))
+	}
+	for range 3 {
+		source.Append(entry, segments...)
+	}
+	entry.IsEnd, entry.Duration = true, time.Millisecond
+	source.Append(entry)
+	synctest.Wait()
+}
+
+// expectListing compares the media sequence number, start, gaps, URIs and end of playlist.
+func expectListing(t *testing.T, playlist, expected string) {
+	t.Helper()
+	lines := regexp.MustCompile(`(?m)(MEDIA-SEQUENCE|OFFSET|GAP|ENDLIST|^[^#]).*$`).FindAllString(playlist, -1)
+	if actual := strings.Join(lines, " "); actual != expected {
+		t.Errorf("the playlist has %q, expected %q", actual, expected)
+	}
+}
+
+func startEdgeWithCDN(t *testing.T, source *feedtest.Source) *testEdge {
+	edge := startTestEdge(t, source, ampleCapacity)
+	edge.cdn = &overflow.CDN{Address: "cdn.test", PullKey: "key"}
+	// The fixture's meter needs the path observer of a session.
+	edge.getText(edge.issueTicket(), "0/live.m3u8")
+	return edge
+}
+
+// getPlacedPlaylist returns the multivariant playlist of a URL that was placed with query, and is opened after delay.
+func (e *testEdge) getPlacedPlaylist(query string, delay time.Duration) string {
+	var placed hlsformat.Multivariant
+	placed.IssueTicket(e.cipher, &auth.Ticket{Channel: testChannel, IssuedAt: time.Now().Add(-delay), ExpiresAt: time.Now().Add(time.Minute)}, []wire.Candidate{{ID: primaryID, HTTPSHost: "primary.test"}})
+	_, target, _ := strings.Cut(placed.BuildPlacement().URL, placed.Ticket+"/")
+	return e.getText(placed.Ticket, target+"&"+query)
+}
+
+// findPullPath returns the path at which the CDN pulls the lowest variant of multivariant.
+func findPullPath(multivariant string) string {
+	return regexp.MustCompile(`\nhttps://cdn.test/hls/\d+\.[^.]+\.([^?\n]+)`).FindStringSubmatch(multivariant)[1]
+}
+
+func (e *testEdge) sendPull(path string) *httptest.ResponseRecorder {
+	recorder, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, overflow.PullPrefix+path, nil)
+	request.Header.Set("Spillway-Pull-Key", e.cdn.PullKey)
+	e.ServeHTTP(recorder, request)
+	return recorder
+}
+
+func TestReplayPlaylistOmitsTheEndOfAnEarlierStream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := feedtest.NewSource()
+		appendStream(source, media.ContainerMPEGTS, 1)
+		appendStream(source, media.ContainerMPEGTS, 1)
+		edge := startTestEdge(t, source, ampleCapacity)
+		// A segment keeps its number while the end expires.
+		for index, expected := range []string{"2 1.ts 2.ts 3.ts", "3 2.ts 3.ts", "4 3.ts", "5", "5"} {
+			source.ExpireBefore(testChannel, uint64(index+1))
+			time.Sleep(5 * time.Second)
+			expectListing(t, edge.getText(edge.issueTicket(), "0/replay.m3u8?replay=1s"), "OFFSET=-1.000 MEDIA-SEQUENCE:"+expected+" 5.ts 6.ts 7.ts ENDLIST")
+		}
+	})
+}
+
+func TestReplayBelongsToTheStreamAtItsPosition(t *testing.T) {
+	for _, laterContainer := range []media.Container{media.ContainerFMP4, media.ContainerMPEGTS} {
+		synctest.Test(t, func(t *testing.T) {
+			source := feedtest.NewSource()
+			appendStream(source, media.ContainerFMP4, 3, "en", "es")
+			appendStream(source, laterContainer, 1)
+			edge := startEdgeWithCDN(t, source)
+			multivariant := edge.getPlacedPlaylist("replay=10s", 0)
+			if !strings.Contains(multivariant, `NAME="es"`) || !strings.Contains(multivariant, "/2/replay") {
+				t.Errorf("expected the tracks and renditions of the first stream in\n%s", multivariant)
+			}
+			const expected = "MEDIA-SEQUENCE:1 1.m4s 2.m4s 3.m4s ENDLIST"
+			expectListing(t, edge.getText(edge.issueTicket(), regexp.MustCompile(`/(0/replay.*)`).FindStringSubmatch(multivariant)[1]), "OFFSET=-3.999 "+expected)
+			expectListing(t, edge.sendPull(findPullPath(multivariant)).Body.String(), expected)
+		})
+	}
+}
+
+func TestPlaylistsBeginAfterAChangeFromFMP4(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(2, media.ContainerFMP4)
+		appendStream(source, media.ContainerMPEGTS, 1)
+		edge := startTestEdge(t, source, ampleCapacity)
+		for _, target := range []string{"0/live.m3u8", "0/replay.m3u8"} {
+			expectListing(t, edge.getText(edge.issueTicket(), target), "MEDIA-SEQUENCE:3 3.ts 4.ts 5.ts ENDLIST")
+		}
+		expectListing(t, edge.getText(edge.issueTicket(), "0/replay.m3u8?replay=9001ms"), "OFFSET=-3.000 MEDIA-SEQUENCE:1 1.m4s 2.m4s ENDLIST")
+	})
+}
+
+func TestPlacedReplayKeepsItsPosition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startTestEdge(t, newTestSource(10, media.ContainerMPEGTS), ampleCapacity)
+		if multivariant := edge.getPlacedPlaylist("replay=5s&live_end=8s", 0); !strings.Contains(multivariant, "TIME-OFFSET=-17.000") {
+			t.Errorf("expected a start at 3 s of 20 s in\n%s", multivariant)
+		}
+	})
+}
+
+func TestCDNPathChangesWithTheTimeline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := feedtest.NewSource()
+		source.ReplaceTimeline()
+		appendStream(source, media.ContainerMPEGTS, 1)
+		edge := startEdgeWithCDN(t, source)
+		earlierPath := findPullPath(edge.getPlacedPlaylist("", 0))
+		source.ReplaceTimeline()
+		appendStream(source, media.ContainerMPEGTS, 1)
+		time.Sleep(time.Second)
+		path := findPullPath(edge.getPlacedPlaylist("", 0))
+		if earlierStatus, status := edge.sendPull(earlierPath).Code, edge.sendPull(path).Code; earlierStatus != http.StatusNotFound || status != http.StatusOK {
+			t.Errorf("%s has status %d and %s status %d, expected 404 and 200", earlierPath, earlierStatus, path, status)
+		}
+	})
+}
+
+func TestPullNeedsATrackOfTheReplayWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := feedtest.NewSource()
+		for _, name := range []string{"renamed", "en", "en", "en", "en", "en"} {
+			appendStream(source, media.ContainerMPEGTS, 1, name)
+		}
+		edge := startEdgeWithCDN(t, source)
+		for name, expected := range map[string]int{"en": http.StatusOK, "renamed": http.StatusOK, "invented": http.StatusNotFound} {
+			if status := edge.sendPull(testChannel + "/" + hlsformat.FormatTrackID(&media.Track{Name: name}) + "/21.ts").Code; status != expected {
+				t.Errorf("the track %s has status %d, expected %d", name, status, expected)
+			}
+		}
+	})
+}
+
+func TestPlacedViewerOfAFullEdgeGoesToTheCDN(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startEdgeWithCDN(t, newTestSource(2, media.ContainerMPEGTS))
+		for range testMaxViewers {
+			edge.sendRequest(edge.issueTicket(), "0/live.m3u8")
+		}
+		time.Sleep(time.Second)
+		if multivariant := edge.getPlacedPlaylist("", 2*placementLifetime); strings.Contains(multivariant, "primary.test") || !strings.Contains(multivariant, "cdn.test") {
+			t.Errorf("expected only the CDN in\n%s", multivariant)
+		}
+	})
+}
+
+func TestGapOfAnotherContainerDoesNotDivideTheReplay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(1, media.ContainerFMP4)
+		appendEntry(source, media.ContainerMPEGTS, 0, 0, 1, 2)
+		appendEntry(source, media.ContainerFMP4, 0)
+		startTestEdge(t, source, ampleCapacity).expectFirstReplaySequence(1)
+	})
+}

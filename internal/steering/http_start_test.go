@@ -1,0 +1,62 @@
+package steering
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
+	"github.com/bolero-sports/spillway/internal/distribution/relay/relaytest"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+func TestStartPathwaySubstitutesOnlyWhatThePlayerCanDecode(t *testing.T) {
+	for _, test := range []struct {
+		origin       string
+		lowestLayout uint32
+		expected     bool
+	}{{"https://page.test", 1, true}, {"https://page.test", 2, false}, {"", 1, false}, {"", 2, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			source := feedtest.NewSource()
+			entry := source.Append(media.Entry{
+				Channel: "final", Duration: time.Second, TargetDuration: time.Second, Container: media.ContainerFMP4, Renditions: []media.Rendition{{Layout: test.lowestLayout}, {Layout: 1}},
+			}, []byte("low"), []byte("high"))
+			request := httptest.NewRequest(http.MethodGet, "/?position=1ms&head=1", nil)
+			if test.origin != "" {
+				request.Header.Set("Origin", test.origin)
+			}
+			text := newStartServer(&server{relay: relaytest.Start(t, source)}).encodePlaylist(http.Header{}, request, []*media.Entry{entry}, hlsformat.Stream{RenditionIndex: 1})
+			if actual := strings.Contains(string(text), "../0/1.m4s"); actual != test.expected {
+				t.Errorf("%+v: got\n%s", test, text)
+			}
+		})
+	}
+}
+
+func TestReplayJoinHasTheRenditionsOfItsStream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := feedtest.NewSource()
+		var newest *media.Entry
+		// The first stream gains a rendition after a discontinuity.
+		for discontinuity, renditionCount := range []int{2, 3, 1} {
+			for index := range 20 {
+				newest = source.Append(media.Entry{
+					Channel: "final", Duration: time.Second, TargetDuration: time.Second, Discontinuity: uint32(discontinuity),
+					Renditions: make([]media.Rendition, renditionCount), Program: media.Program{IsEnd: discontinuity == 1 && index == 19},
+				})
+			}
+		}
+		s := &server{relay: relaytest.Start(t, source)}
+		for offset, expected := range map[time.Duration]int{time.Hour: 3, 50 * time.Second: 3, 30 * time.Second: 3, 21 * time.Second: 1, time.Second: 1} {
+			playlist := hlsformat.Multivariant{ReplayOffset: offset, LiveEnd: newest.GetEnd()}
+			if playlist.SetReplayStream(testutil.RequireValue(s.listReplayEntries(t.Context(), newest, offset)), newest); len(playlist.Renditions) != expected {
+				t.Errorf("offset %v has %d renditions, expected %d", offset, len(playlist.Renditions), expected)
+			}
+		}
+	})
+}
