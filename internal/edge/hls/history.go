@@ -14,7 +14,9 @@ const (
 	// historyRefreshInterval bounds how long a gap outlasts a revision that was not pushed, as after a restart of the upstream.
 	historyRefreshInterval = time.Minute
 	// expiryLookupInterval is the longest time between two lookups of the oldest entry while a history is in use.
-	expiryLookupInterval = 2 * time.Second
+	expiryLookupInterval = time.Second
+	// maxExpiredCount bounds the entries that a history keeps after their expiry.
+	maxExpiredCount = 256
 	// expiryLookupTimeout bounds the delay of a replay playlist, which keeps its oldest entries if the origin does not answer.
 	expiryLookupTimeout = 500 * time.Millisecond
 )
@@ -25,6 +27,8 @@ type history struct {
 	mutex sync.Mutex
 	// entries has elements that are never overwritten.
 	entries []*media.Entry
+	// expired holds the entries that were dropped last.
+	expired []*media.Entry
 	// firstSequence never decreases, so that a cached answer cannot bring back an entry that a playlist has dropped.
 	firstSequence uint64
 	// epoch is the feed.Revisions.Epoch in which entries were fetched, at fetchTime.
@@ -57,6 +61,17 @@ func (s *store) listHistory(ctx context.Context, channel string) ([]*media.Entry
 	return h.entries, nil
 }
 
+// findListedEntry returns the entry of channel with sequence if a recent replay playlist had it, or nil.
+func (s *store) findListedEntry(channel string, sequence uint64) *media.Entry {
+	h := s.getHistory(channel)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if found := slices.Concat(feed.ClipEntries(h.expired, sequence, 1), feed.ClipEntries(h.entries, sequence, 1)); len(found) > 0 {
+		return found[0]
+	}
+	return nil
+}
+
 // updateEntries sets h.entries to the retained entries up to the last of recent.
 func (h *history) updateEntries(ctx context.Context, timeline Timeline, recent []*media.Entry, epoch uint64) error {
 	next, newest, from := recent[0], recent[len(recent)-1], max(h.firstSequence, 1)
@@ -80,7 +95,9 @@ func (h *history) updateEntries(ctx context.Context, timeline Timeline, recent [
 		}
 		h.fetchTime = time.Now()
 	}
-	h.entries, h.firstSequence, h.epoch = entries, newest.Sequence+1-uint64(len(entries)), epoch
+	h.firstSequence = newest.Sequence + 1 - uint64(len(entries))
+	expired := slices.Concat(h.expired, feed.ClipEntries(h.entries, 0, int(h.firstSequence)))
+	h.entries, h.expired, h.epoch = entries, expired[max(0, len(expired)-maxExpiredCount):], epoch
 	h.lookupSequence, h.lookupTime = newest.Sequence, time.Now()
 	return nil
 }

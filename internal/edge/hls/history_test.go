@@ -124,3 +124,19 @@ func TestReplayPlaylistOfStoppedChannelDropsExpiredEntries(t *testing.T) {
 		})
 	}
 }
+
+func TestListedSegmentIsServedWhileTheOriginKeepsItsFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(40, media.ContainerMPEGTS)
+		edge := startTestEdge(t, source, ampleCapacity)
+		edge.expectFirstReplaySequence(1)
+		source.ExpireBefore(testChannel, 5)
+		source.KeepsExpiredFiles.Store(true)
+		edge.expectStatus(edge.issueTicket(), "0/1.ts", http.StatusOK)
+		time.Sleep(5 * time.Second)
+		edge.expectFirstReplaySequence(5)
+		edge.expectStatus(edge.issueTicket(), "0/2.ts", http.StatusOK)
+		source.KeepsExpiredFiles.Store(false)
+		edge.expectStatus(edge.issueTicket(), "0/3.ts", http.StatusNotFound)
+	})
+}

@@ -70,6 +70,9 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 			return err
 		}
 		playlist.SetReplayEntries(history, hlsformat.FindPosition(history, position))
+		if playlist.OmitsEnds = route.ReplayOffset > 0; playlist.OmitsEnds && player.IgnoresStart {
+			playlist.ClipToStart(position, r.session.hasStarted())
+		}
 	}
 	text, err := h.store.getPlaylist(newest, &playlist)
 	if err != nil {
@@ -87,6 +90,13 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 	hlsformat.SetPlaylistHeaders(header)
 	h.sendBody(&responseWriter{ResponseWriter: r.writer, handler: h, request: r, hasPriority: playlist.Kind == hlsformat.LivePlaylist}, text.Encode(header, r.Request, prefix))
 	return nil
+}
+
+// hasStarted reports whether the player has chosen its first segment.
+func (s *session) hasStarted() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.requestedSequence != 0 || time.Since(s.ticket.IssuedAt) > maxFirstCandidateTicketAge
 }
 
 // waitForNewEntry blocks a reload that would repeat the viewer's previous playlist. After a timeout it is sent unchanged, because an error status ends playback.
@@ -197,7 +207,14 @@ func (h *Handler) findEntry(ctx context.Context, r *mediaRequest) (*media.Entry,
 			return entry, err
 		}
 	} else if r.file.Number <= r.getNewestEntry().Sequence+maxSequenceLead {
-		return h.getEntry(ctx, r, r.file.Number)
+		entry, err := h.getEntry(ctx, r, r.file.Number)
+		if errors.Is(err, media.ErrExpired) {
+			// A replay playlist may still list the entry, and the origin keeps its files for some seconds.
+			if listed := h.store.findListedEntry(r.getNewestEntry().Channel, r.file.Number); listed != nil {
+				return listed, nil
+			}
+		}
+		return entry, err
 	}
 	return nil, errNotFound
 }

@@ -61,7 +61,7 @@ func (h *Handler) getPulledPlaylist(ctx context.Context, r *mediaRequest) (viewe
 			return viewerhttp.Text{}, err
 		}
 		startIndex := len(history) - 1
-		if r.file.HasStart {
+		if playlist.OmitsEnds = r.file.HasStart; r.file.HasStart {
 			startIndex = slices.IndexFunc(history, func(entry *media.Entry) bool { return uint64(entry.Discontinuity) >= r.file.Number })
 		}
 		if startIndex < 0 {

@@ -182,3 +182,15 @@ func TestGapOfAnotherContainerDoesNotDivideTheReplay(t *testing.T) {
 		startTestEdge(t, source, ampleCapacity).expectFirstReplaySequence(1)
 	})
 }
+
+func TestReplayOfChromiumBeginsWithAShortPlaylist(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startTestEdge(t, newTestSource(8, media.ContainerMPEGTS), ampleCapacity)
+		ticket := edge.issueTicket()
+		for _, expected := range []string{"", " 6.ts 7.ts 8.ts"} {
+			response := edge.sendRequest(ticket, "0/replay.m3u8?replay=11s", "Sec-Fetch-Dest", "video", "User-Agent", "Chrome/156.0", "Accept-Encoding", "")
+			expectListing(t, response.Body.String(), "OFFSET=-11.000 MEDIA-SEQUENCE:3 3.ts 4.ts 5.ts"+expected)
+			edge.expectStatus(ticket, "0/3.ts", http.StatusOK)
+		}
+	})
+}

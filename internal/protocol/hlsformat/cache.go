@@ -15,8 +15,10 @@ type PlaylistVersion struct {
 	Kind        PlaylistKind
 	Substitutes string
 	// FirstEntry has the Head or the InlineSegment, if there is one.
-	FirstEntry *media.Entry
-	DefersGaps bool
+	FirstEntry  *media.Entry
+	DefersGaps  bool
+	omitsEnds   bool
+	listedCount int
 	// An entry's revision only increases, so these identify the listed entries.
 	firstSequence, lastSequence, revisionSum uint64
 }
@@ -24,7 +26,7 @@ type PlaylistVersion struct {
 // ComputeVersion returns the version of p, without a FirstEntry.
 func (p *MediaPlaylist) ComputeVersion() PlaylistVersion {
 	version := PlaylistVersion{
-		Stream: p.Stream, Kind: p.Kind, Substitutes: string(p.Substitutes), DefersGaps: p.DefersGaps,
+		Stream: p.Stream, Kind: p.Kind, Substitutes: string(p.Substitutes), DefersGaps: p.DefersGaps, omitsEnds: p.OmitsEnds, listedCount: p.listedCount,
 		firstSequence: p.Entries[0].Sequence, lastSequence: p.Entries[len(p.Entries)-1].Sequence,
 	}
 	for _, entry := range p.Entries {

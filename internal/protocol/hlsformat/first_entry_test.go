@@ -1,11 +1,13 @@
 package hlsformat
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 func listEntriesWithAudio() (entries []*media.Entry) {
@@ -41,4 +43,14 @@ func TestInlineSegmentReplacesOnlyItsOwnURIs(t *testing.T) {
 			t.Errorf("expected %q once in\n%s", expected, text)
 		}
 	}
+}
+
+func TestSegmentsBeforeAHeadKeepTheirSequenceNumbers(t *testing.T) {
+	testutil.ExpectFailure(t, "start-pathway-numbering", func() error {
+		entries := listEntriesWithAudio()
+		if text := (&MediaPlaylist{Entries: entries, Head: Head{Entry: entries[1], Length: 30, Duration: time.Second}}).Render(); !strings.Contains(string(text), "MEDIA-SEQUENCE:7\n") {
+			return errors.New("segment 7 has another media sequence number than on an edge")
+		}
+		return nil
+	})
 }

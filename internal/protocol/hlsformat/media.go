@@ -56,9 +56,13 @@ type MediaPlaylist struct {
 	Inline InlineSegment
 	// DefersGaps lists a gap only once media or the end of the stream follows it.
 	DefersGaps bool
+	// OmitsEnds leaves out the ends of earlier streams, at which stock players stall. Otherwise each is a gap, and every entry has its own number.
+	OmitsEnds bool
 
 	// hasEnded is set if the playlist cannot list the entry after Entries.
 	hasEnded bool
+	// listedCount, unless 0, is the number of Entries that the playlist lists. The others still count for its header.
+	listedCount int
 }
 
 // Render returns the playlist.
@@ -67,7 +71,10 @@ func (p *MediaPlaylist) Render() []byte {
 	var keys hlstag.KeyState
 	discontinuity, mappedURI, listedLength := p.Entries[0].Discontinuity, "", len(text)
 	for entryIndex, entry := range p.Entries {
-		if entry.IsEnd {
+		if p.listedCount > 0 && entryIndex >= p.listedCount {
+			break
+		}
+		if entry.IsEnd && (p.OmitsEnds || entryIndex == len(p.Entries)-1) {
 			continue
 		}
 		if discontinuity < entry.Discontinuity {
@@ -125,8 +132,8 @@ func (p *MediaPlaylist) renderHeader() []byte {
 		for _, file := range track.Files {
 			targetDuration = max(targetDuration, file.Duration.Round(time.Second))
 		}
-		// The end of an earlier stream is not listed. The segments before it take its number, so the newest stream has the numbers of the live playlist.
-		if entry.IsEnd && index < len(p.Entries)-1 {
+		// The segments before an omitted end take its number, so the newest stream has the numbers of the live playlist.
+		if p.OmitsEnds && entry.IsEnd && index < len(p.Entries)-1 {
 			firstSequence += uint64(track.CountFiles())
 		}
 	}

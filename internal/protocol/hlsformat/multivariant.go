@@ -63,9 +63,9 @@ type Multivariant struct {
 
 	// secret is the ticket's.
 	secret [auth.SecretSize]byte
-	// earlierEntry is the first entry of a replay that starts before the newest stream.
-	earlierEntry *media.Entry
-	isScript     bool
+	// firstEntry is the first entry of a replay, unless the channel has had no discontinuity.
+	firstEntry *media.Entry
+	isScript   bool
 }
 
 // SetPlayer omits the pathways that player cannot use.
@@ -110,8 +110,8 @@ func (m *Multivariant) formatOverflowTarget() string {
 		return string(LivePlaylist)
 	}
 	target := string(ReplayPlaylist)
-	if m.earlierEntry != nil {
-		target = formatReplayName(m.earlierEntry.Discontinuity)
+	if m.firstEntry != nil {
+		target = formatReplayName(m.firstEntry.Discontinuity)
 	}
 	if m.isScript {
 		// video.js reads EXT-X-START only in a media playlist. All viewers share the CDN's, so the CDN inserts the tag.

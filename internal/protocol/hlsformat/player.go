@@ -24,6 +24,8 @@ type Player struct {
 	// NeedsNewEntry is set for Chromium's own player. If a pause, or the time before playback starts, has outlasted
 	// its unrequested segments, it reloads the playlist once, and ends with an error unless that has a new entry.
 	NeedsNewEntry bool
+	// IgnoresStart is set for the same player, which has no way to start a live playlist at another position.
+	IgnoresStart bool
 	// EndsAtLastGap is set for VLC, which takes a gap with no listed media after it for the end of the stream.
 	EndsAtLastGap bool
 }
@@ -41,6 +43,7 @@ func ClassifyPlayer(header http.Header) Player {
 		CanChangeInit: header.Get("Origin") != "" || header.Get("Sec-Fetch-Mode") != "",
 		IsApple:       strings.HasPrefix(header.Get("User-Agent"), "AppleCoreMedia") || header.Get("X-Playback-Session-Id") != "",
 		NeedsNewEntry: isChromiumElement,
+		IgnoresStart:  isChromiumElement,
 		EndsAtLastGap: strings.Contains(header.Get("User-Agent"), "VLC/"),
 	}
 }

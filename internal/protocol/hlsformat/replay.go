@@ -30,6 +30,15 @@ func (p *MediaPlaylist) SetReplayEntries(history []*media.Entry, startIndex int)
 	p.Entries, p.hasEnded = history[first:next], next < len(history)
 }
 
+// ClipToStart makes a player that ignores EXT-X-START begin at position. Such a player begins at the first entry of a
+// playlist that has ended, and otherwise near the last, so the playlist stays short until hasStarted.
+func (p *MediaPlaylist) ClipToStart(position time.Duration, hasStarted bool) {
+	p.Entries = p.Entries[FindPosition(p.Entries, position):]
+	if !hasStarted && !p.hasEnded && !p.Entries[len(p.Entries)-1].IsEnd {
+		p.listedCount = media.MaxLiveLagSegments
+	}
+}
+
 // dropsInitSection reports whether the entry at index has video or audio that follows fMP4 in another
 // container. No tag ends the scope of an EXT-X-MAP, so no playlist can list both. The container of a gap means nothing.
 func dropsInitSection(entries []*media.Entry, index int) bool {
@@ -86,6 +95,9 @@ func (m *Multivariant) SetReplayStream(entries []*media.Entry, newest *media.Ent
 	}
 	m.Renditions, m.Program = described.Renditions, described.Program
 	if last.Sequence < newest.Sequence {
-		m.Recent, m.earlierEntry = nil, entries[0]
+		m.Recent = nil
+	}
+	if newest.Discontinuity > 0 {
+		m.firstEntry = entries[0]
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
@@ -19,6 +20,9 @@ const SegmentDuration = 2 * time.Second
 
 // Source stands in for an origin that is never behind.
 type Source struct {
+	// KeepsExpiredFiles makes OpenSegment succeed after an expiry, as an origin does for some seconds.
+	KeepsExpiredFiles atomic.Bool
+
 	window *feed.Window
 
 	mutex       sync.Mutex
@@ -199,7 +203,7 @@ func (s *Source) FindEntry(_ context.Context, channel string, offset time.Durati
 
 // OpenSegment implements feed.Source.
 func (s *Source) OpenSegment(ctx context.Context, request feed.SegmentRequest) (io.ReadCloser, error) {
-	if _, err := s.ListEntries(ctx, request.Channel, request.Sequence, 1); err != nil {
+	if _, err := s.ListEntries(ctx, request.Channel, request.Sequence, 1); err != nil && !s.KeepsExpiredFiles.Load() {
 		return nil, err
 	}
 	s.mutex.Lock()
