@@ -70,7 +70,9 @@ export class HLSSource {
         // The join's files have become too old during the download of hls.js.
         placement.files.clear();
       }
-      const multivariant = (this.#multivariant = placement.playlist.replaceAll("/live.m3u8?", this.#isLive ? "/live.m3u8?turn=player&" : "/replay.m3u8?"));
+      // A CDN's URLs have no query, and its reloads do not block.
+      const [joinedName, name] = this.#isLive ? ["/live.m3u8?", "/live.m3u8?turn=player&"] : ["/live.m3u8", "/replay.m3u8"];
+      const multivariant = (this.#multivariant = placement.playlist.replaceAll(joinedName, name));
       const urls = [listVariants(multivariant)[0], (hasLibrary && findTrack(multivariant, "audio", this.#context.tracks.audio)?.uri) || ""];
       const [timeline, audioTimeline] = await Promise.all(urls.filter(Boolean).map((url) => this.#fetchTimeline(url)));
       [this.#timeline, route.targetSeconds] = [timeline, timeline?.targetduration ?? route.targetSeconds];
@@ -80,7 +82,7 @@ export class HLSSource {
       urls.forEach((url) => placement.files.delete(getFileName(url)));
       if (timeline && this.#condition === "ended") {
         // The end has a sequence number of its own. The random delay spreads the joins of all who wait.
-        await route.fetchFile(`${urls[0]}&_HLS_msn=${timeline.fragments.slice(-1)[0].sn + 2}`, new Transfer(), this.#signal);
+        await route.fetchFile(`${urls[0]}${urls[0].includes("?") ? "&" : "?"}_HLS_msn=${timeline.fragments.slice(-1)[0].sn + 2}`, new Transfer(), this.#signal);
         await waitForRetry(Math.random() * route.targetSeconds * 500, this.#signal);
       } else if (!timeline || this.#condition) {
         await waitForRetry(route.targetSeconds * 1000, this.#signal);

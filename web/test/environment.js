@@ -29,6 +29,8 @@ class Deployment {
   lastSequence = Infinity;
   hasEnded = false;
   validToken = "first";
+  /** The query of a media playlist's URL. It is empty on a CDN. */
+  playlistQuery = "?reload=blocking";
   /** Further headers of a media playlist. */
   playlistHeaders = {};
   /** The number of bytes that are missing from the end of a join's response with files, or undefined for one without. */
@@ -69,7 +71,7 @@ class Deployment {
 
   async #placeViewer(url, ticket) {
     const edges = ["e1", "e2", "e3", "e4"].filter((edge) => !url.searchParams.get("exclude")?.includes(edge)).slice(0, 2);
-    const multivariant = `#EXTM3U\n${edges.map((edge) => `#EXT-X-STREAM-INF:BANDWIDTH=1,PATHWAY-ID="${edge}"\nhttps://${edge}/hls/${ticket}/0/live.m3u8?reload=blocking\n`).join("")}`;
+    const multivariant = `#EXTM3U\n${edges.map((edge) => `#EXT-X-STREAM-INF:BANDWIDTH=1,PATHWAY-ID="${edge}"\nhttps://${edge}/hls/${ticket}/0/live.m3u8${this.playlistQuery}\n`).join("")}`;
     if (this.missingByteCount === undefined || url.searchParams.get("start") !== "files") {
       return new Response(multivariant);
     }

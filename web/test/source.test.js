@@ -113,3 +113,15 @@ test("a region that goes silent just after the join is left within 3 s", async (
   assert.equal((await waitForResult(source.readFile("https://e1/hls/first/0/100.ts", new Transfer(), signal))).status, 200);
   assert.ok(performance.now() < 3000, `it took ${performance.now()} ms`);
 });
+
+for (const [isLive, expectedName] of [[true, "live.m3u8"], [false, "replay.m3u8"]]) {
+  test(`a viewer of an ended stream on a CDN requests ${expectedName}`, async (t) => {
+    const { signal, deployment, video, options, clock } = createEnvironment(t);
+    Object.assign(deployment, { playlistQuery: "", lastSequence: 100, hasEnded: true });
+    const source = new HLSSource({ video, options, isLive, tracks: {}, reportNotice() {}, tokens: new TokenCache(options, signal) }, undefined, signal);
+    source.open({ library: Promise.resolve(false), getPosition() {} }).catch(() => {});
+    await clock.tickAsync(3000);
+    const names = deployment.requests.filter(({ host }) => host === "e1").map(({ pathname }) => pathname.split("/").pop());
+    assert.deepEqual([...new Set(names)], [expectedName]);
+  });
+}
