@@ -141,6 +141,7 @@ func (s *startServer) encodePlaylist(header http.Header, request *http.Request, 
 	ctx, cancel := context.WithTimeout(request.Context(), startFetchTimeout)
 	defer cancel()
 	text, err := s.playlists.GetValue(newest, version, func() (viewerhttp.Text, error) {
+		playlist.DateRangeEntries = s.server.relay.GetWindow().ListDateRangeEntries(newest.Channel)
 		if err := s.setFirstEntry(ctx, &playlist, version.FirstEntry); err != nil {
 			return viewerhttp.Text{}, err
 		}

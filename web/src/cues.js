@@ -3,6 +3,7 @@
 
 /** hls.js gives the tags that structure a playlist short names, so those with the full prefix are the encoder's. */
 const ENCODER_TAG_PATTERN = /^EXT-(?!X-SPILLWAY-|X-INDEPENDENT-SEGMENTS)/;
+const MAX_DATE_RANGE_COUNT = 256;
 
 /** CueQueue dispatches the encoder's playlist tags and timed metadata when the picture reaches them, or a jump passes them. */
 export class CueQueue {
@@ -12,6 +13,8 @@ export class CueQueue {
   /** @type {MetadataSample[]} The metadata of the buffered segments. */
   #samples = [];
   #lastTime = -Infinity;
+  /** @type {string[]} The latest date ranges that were dispatched. A playlist repeats one once its segment has left. */
+  #dateRanges = [];
 
   /** @param {Context["dispatchEvent"]} dispatchEvent */
   constructor(dispatchEvent) {
@@ -33,7 +36,7 @@ export class CueQueue {
    * @param {number} time
    */
   seekTo(time) {
-    [this.#lastIndex, this.#lastTime] = [undefined, time];
+    [this.#lastIndex, this.#lastTime, this.#dateRanges] = [undefined, time, []];
   }
 
   /**
@@ -46,7 +49,14 @@ export class CueQueue {
     const lastIndex = this.#lastIndex ?? playingIndex - 1;
     for (const { sn, start, tagList, programDateTime } of playingIndex > lastIndex ? fragments : []) {
       for (const tag of Number(sn) > lastIndex && Number(sn) <= playingIndex ? tagList.filter(([name]) => ENCODER_TAG_PATTERN.test(name)) : []) {
-        this.#dispatchEvent("cue", { tag: `#${tag.join(":")}`, sequence: getSequence(Number(sn)), time: start, programTime: new Date(programDateTime ?? NaN) });
+        const line = `#${tag.join(":")}`;
+        if (this.#dateRanges.includes(line)) {
+          continue;
+        }
+        if (tag[0] === "EXT-X-DATERANGE") {
+          this.#dateRanges = [...this.#dateRanges, line].slice(-MAX_DATE_RANGE_COUNT);
+        }
+        this.#dispatchEvent("cue", { tag: line, sequence: getSequence(Number(sn)), time: start, programTime: new Date(programDateTime ?? NaN) });
       }
     }
     for (const { type, data, pts, duration } of this.#samples.filter(({ pts }) => this.#lastTime < pts && pts <= time)) {

@@ -16,3 +16,12 @@ test("cues and metadata are dispatched once, also when a jump passes them, but n
   queue.seekTo(9);
   assert.deepEqual(advanceTo(9), []);
 });
+
+test("a date range that a playlist repeats is dispatched once", () => {
+  const sequences = [];
+  const queue = new CueQueue((_, { sequence }) => sequences.push(sequence));
+  for (const sn of [1, 9]) {
+    queue.advanceTo(2 * sn, sn, [{ sn, start: 2 * sn, tagList: [["EXT-X-DATERANGE", 'ID="break"']], programDateTime: 0 }], Number);
+  }
+  assert.deepEqual(sequences, [1]);
+});

@@ -74,7 +74,7 @@ func (c *channelWindow) addRevision(record Record) bool {
 		return false
 	}
 	others := slices.DeleteFunc(slices.Clone(c.revisions), hasSameSequence)
-	c.revisions = append(others[max(0, len(others)+1-maxRevisionCount):], record)
+	c.revisions = slices.Concat(others[max(0, len(others)+1-maxRevisionCount):], []Record{record})
 	c.revisionCount++
 	return true
 }

@@ -50,7 +50,7 @@ type Status struct {
 func (s Status) IsStale(now time.Time) bool { return now.Sub(s.ConfirmedTime) > StaleAge }
 
 // Update is an atomic change of a Window. Within each channel, Records has the newest
-// entries in ascending sequence order, and then the revisions of earlier ones.
+// entries in ascending sequence order, and then earlier ones that are revised or have a date range.
 type Update struct {
 	Status
 	Records []Record
@@ -250,7 +250,7 @@ func (w *Window) GetUpdate(known Status) Update {
 		if channel.position <= known.Position {
 			break
 		}
-		for _, records := range [...][]Record{channel.records, channel.revisions} {
+		for _, records := range [...][]Record{channel.records, channel.revisions, channel.dateRanges} {
 			for _, record := range records {
 				if record.position > known.Position {
 					update.Records = append(update.Records, record)
@@ -272,7 +272,9 @@ type channelWindow struct {
 	// revisions holds revised entries that precede records, and is replaced like entries. revisionCount counts its additions.
 	revisions     []Record
 	revisionCount uint64
-	// position is the highest position in records and revisions.
+	// dateRanges holds entries that precede records and have a date range, in ascending order.
+	dateRanges []Record
+	// position is the highest position of any record.
 	position uint64
 	// cadence counts time from epoch.
 	cadence Cadence
@@ -296,7 +298,7 @@ func (c *channelWindow) insertRecord(record Record) bool {
 	case ok:
 		return false
 	case len(c.entries) > 0 && sequence < c.entries[0].Sequence:
-		if !c.addRevision(record) {
+		if !c.addOlderRecord(record) {
 			return false
 		}
 	case index == len(c.entries):
@@ -321,10 +323,16 @@ func (c *channelWindow) insertRecord(record Record) bool {
 	return true
 }
 
-// removeRecords removes the oldest count records, and keeps those that are revisions.
+// addOlderRecord reports whether c has kept record, whose entry precedes c.records.
+func (c *channelWindow) addOlderRecord(record Record) bool {
+	isNewRevision := c.addRevision(record)
+	return c.addDateRange(record) || isNewRevision
+}
+
+// removeRecords passes the oldest count records to addOlderRecord.
 func (c *channelWindow) removeRecords(count int) {
 	for _, record := range c.records[:count] {
-		c.addRevision(record)
+		c.addOlderRecord(record)
 	}
 	c.records = slices.Delete(c.records, 0, count)
 }

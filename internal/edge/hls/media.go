@@ -52,12 +52,7 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 	}
 	playlist := hlsformat.MediaPlaylist{Entries: hlsformat.ClipLiveWindow(r.recent), Stream: r.file.Stream, Kind: r.file.Playlist, DefersGaps: player.EndsAtLastGap}
 	if r.file.TrackID == "" {
-		if shareIndex, isLimited := r.session.grantPlaylist(&playlist, maxIndex, player); isLimited {
-			header.Set(HeaderMaxRendition, strconv.Itoa(shareIndex))
-		}
-		if count := len(playlist.Substitutes); count > 0 && int(playlist.Substitutes[count-1]) < r.file.RenditionIndex {
-			h.metrics.loweredPlaylists.Inc()
-		}
+		h.applyGrant(r, &playlist, maxIndex, player)
 		header.Set(hlsformat.HeaderAge, strconv.FormatInt(time.Since(h.options.Timeline.GetSavedTime(newest)).Milliseconds(), 10))
 		if route.IsBlocking {
 			hlsformat.SetProgramHeaders(header, newest)
@@ -65,13 +60,9 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 	}
 	position := cmp.Or(route.LiveEnd, newest.GetEnd()) - route.ReplayOffset
 	if playlist.Kind == hlsformat.ReplayPlaylist {
-		history, err := h.store.listHistory(ctx, newest.Channel)
-		if err != nil {
+		playlist.OmitsEnds = route.ReplayOffset > 0
+		if err := h.setReplayEntries(ctx, r, &playlist, position); err != nil {
 			return err
-		}
-		playlist.SetReplayEntries(history, hlsformat.FindPosition(history, position))
-		if playlist.OmitsEnds = route.ReplayOffset > 0; playlist.OmitsEnds && player.IgnoresStart {
-			playlist.ClipToStart(position, r.session.hasStarted())
 		}
 	}
 	text, err := h.store.getPlaylist(newest, &playlist)
@@ -89,6 +80,29 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 	}
 	hlsformat.SetPlaylistHeaders(header)
 	h.sendBody(&responseWriter{ResponseWriter: r.writer, handler: h, request: r, hasPriority: playlist.Kind == hlsformat.LivePlaylist}, text.Encode(header, r.Request, prefix))
+	return nil
+}
+
+// applyGrant limits a rendition's playlist to the viewer's share.
+func (h *Handler) applyGrant(r *mediaRequest, playlist *hlsformat.MediaPlaylist, maxIndex int, player hlsformat.Player) {
+	if shareIndex, isLimited := r.session.grantPlaylist(playlist, maxIndex, player); isLimited {
+		r.writer.Header().Set(HeaderMaxRendition, strconv.Itoa(shareIndex))
+	}
+	if count := len(playlist.Substitutes); count > 0 && int(playlist.Substitutes[count-1]) < r.file.RenditionIndex {
+		h.metrics.loweredPlaylists.Inc()
+	}
+}
+
+// setReplayEntries gives playlist the entries of a replay that starts at position.
+func (h *Handler) setReplayEntries(ctx context.Context, r *mediaRequest, playlist *hlsformat.MediaPlaylist, position time.Duration) error {
+	history, err := h.store.listHistory(ctx, r.getNewestEntry().Channel)
+	if err != nil {
+		return err
+	}
+	playlist.SetReplayEntries(history, hlsformat.FindPosition(history, position))
+	if playlist.OmitsEnds && hlsformat.ClassifyPlayer(r.Header).IgnoresStart {
+		playlist.ClipToStart(position, r.session.hasStarted())
+	}
 	return nil
 }
 

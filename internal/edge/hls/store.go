@@ -16,6 +16,7 @@ import (
 // Timeline is an edge's view of the origin. *relay.Relay implements it and documents the methods.
 type Timeline interface {
 	ListRecent(channel string) []*media.Entry
+	GetWindow() *feed.Window
 	GetStatus() feed.Status
 	GetRevisions(channel string) feed.Revisions
 	GetSavedTime(entry *media.Entry) time.Time
@@ -65,6 +66,7 @@ func (s *store) listRecent(channel string) ([]*media.Entry, error) {
 func (s *store) getPlaylist(newest *media.Entry, playlist *hlsformat.MediaPlaylist) (viewerhttp.Text, error) {
 	return s.playlists.GetValue(newest, playlist.ComputeVersion(), func() (viewerhttp.Text, error) {
 		s.renders.Inc()
+		playlist.DateRangeEntries = s.timeline.GetWindow().ListDateRangeEntries(newest.Channel)
 		return viewerhttp.NewText(playlist.Render()[len(hlsformat.PlaylistHeader):]), nil
 	})
 }

@@ -58,6 +58,8 @@ type MediaPlaylist struct {
 	DefersGaps bool
 	// OmitsEnds leaves out the ends of earlier streams, at which stock players stall. Otherwise each is a gap, and every entry has its own number.
 	OmitsEnds bool
+	// DateRangeEntries is optional, and holds the channel's entries with an EXT-X-DATERANGE in ascending order.
+	DateRangeEntries []*media.Entry
 
 	// hasEnded is set if the playlist cannot list the entry after Entries.
 	hasEnded bool
@@ -67,20 +69,15 @@ type MediaPlaylist struct {
 
 // Render returns the playlist.
 func (p *MediaPlaylist) Render() []byte {
-	text := p.renderHeader()
+	text := p.appendDateRanges(p.renderHeader())
 	var keys hlstag.KeyState
 	discontinuity, mappedURI, listedLength := p.Entries[0].Discontinuity, "", len(text)
 	for entryIndex, entry := range p.Entries {
-		if p.listedCount > 0 && entryIndex >= p.listedCount {
-			break
-		}
-		if entry.IsEnd && (p.OmitsEnds || entryIndex == len(p.Entries)-1) {
+		if !p.listsEntry(entryIndex) {
 			continue
 		}
-		if discontinuity < entry.Discontinuity {
-			text = append(text, strings.Repeat("#EXT-X-DISCONTINUITY\n", int(min(entry.Discontinuity-discontinuity, maxDiscontinuityCount)))...)
-			discontinuity = entry.Discontinuity
-		}
+		tagCount := min(max(entry.Discontinuity, discontinuity)-discontinuity, maxDiscontinuityCount)
+		text, discontinuity = append(text, strings.Repeat("#EXT-X-DISCONTINUITY\n", int(tagCount))...), entry.Discontinuity
 		source, directory, tags := p.getSource(entryIndex)
 		track, _ := source.findSegment(entry)
 		fileIndex := 0
@@ -110,6 +107,13 @@ func (p *MediaPlaylist) Render() []byte {
 		return append(text, "#EXT-X-ENDLIST\n"...)
 	}
 	return text[:listedLength]
+}
+
+func (p *MediaPlaylist) listsEntry(index int) bool {
+	if p.listedCount > 0 && index >= p.listedCount {
+		return false
+	}
+	return !p.Entries[index].IsEnd || !p.OmitsEnds && index < len(p.Entries)-1
 }
 
 // omitsTrack reports whether track arrived after a live playlist had listed it as a gap, which must not change.

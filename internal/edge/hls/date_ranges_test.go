@@ -1,0 +1,36 @@
+package hls
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+func TestLivePlaylistKeepsADateRangeUntilItHasPassed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, startTime := feedtest.NewSource(), time.Now()
+		tag := fmt.Sprintf("#EXT-X-DATERANGE:ID=\"break,1\",START-DATE=%q,PLANNED-DURATION=30.0\n", startTime.Format(time.RFC3339))
+		entry := media.Entry{Channel: testChannel, Duration: time.Second, TargetDuration: time.Second, Renditions: []media.Rendition{{Bitrate: 8}}, Program: media.Program{Tags: tag}}
+		var edges []*testEdge
+		for index := range 40 {
+			entry.ProgramTime = startTime.Add(time.Duration(index) * time.Second)
+			source.Append(entry, []byte("video"))
+			if entry.Tags = ""; index%25 == 0 {
+				edges = append(edges, startTestEdge(t, source, ampleCapacity))
+			}
+			time.Sleep(time.Second)
+			// A live playlist has 6 entries.
+			expected := 1 - index/35
+			for edgeIndex, edge := range edges {
+				if count := strings.Count(edge.getText(edge.issueTicket(), "0/live.m3u8"), tag); count != expected {
+					t.Errorf("at entry %d, edge %d lists the tag %d times, expected %d", index+1, edgeIndex, count, expected)
+				}
+			}
+		}
+	})
+}

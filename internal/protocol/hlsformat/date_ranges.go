@@ -1,0 +1,56 @@
+package hlsformat
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media/attribute"
+)
+
+// appendDateRanges appends the EXT-X-DATERANGE tags of earlier entries whose ranges reach the listed ones, as section 6.2.1 of RFC 8216 requires.
+func (p *MediaPlaylist) appendDateRanges(text []byte) []byte {
+	if p.Stream.TrackID != "" {
+		return text
+	}
+	var ids []string
+	// Several tags with one ID describe one range.
+	attributes, earlierLines := map[string]attribute.List{}, map[string]string{}
+	for _, entry := range p.DateRangeEntries {
+		for line := range strings.Lines(entry.Tags) {
+			if !strings.HasPrefix(line, "#EXT-X-DATERANGE:") {
+				continue
+			}
+			list := attribute.ParseList(line)
+			id := list.GetValue("ID")
+			if attributes[id] = slices.Concat(list, attributes[id]); !slices.Contains(ids, id) {
+				ids = append(ids, id)
+			}
+			if entry.Sequence < p.Entries[0].Sequence {
+				earlierLines[id] += line
+			}
+		}
+	}
+	for _, id := range ids {
+		if computeRangeEnd(attributes[id]).After(p.Entries[0].GetProgramTime()) {
+			text = append(text, earlierLines[id]...)
+		}
+	}
+	return text
+}
+
+// computeRangeEnd returns the end of the date range with attributes. A range without a duration counts as an instant.
+func computeRangeEnd(attributes attribute.List) time.Time {
+	seconds := cmp.Or(attributes.GetNumber("DURATION"), attributes.GetNumber("PLANNED-DURATION"))
+	return cmp.Or(parseDate(attributes.GetValue("END-DATE")), parseDate(attributes.GetValue("START-DATE")).Add(time.Duration(seconds*float64(time.Second))))
+}
+
+// parseDate accepts a time zone with or without a colon. It returns the zero time for invalid text.
+func parseDate(text string) time.Time {
+	date, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		date, _ = time.Parse("2006-01-02T15:04:05Z0700", text)
+	}
+	return date
+}
