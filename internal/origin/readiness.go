@@ -30,6 +30,9 @@ func (s *server) checkReadiness() (err error) {
 			err = errLogConflict
 		case status.Phase == replica.PhaseRepairing:
 			err = fmt.Errorf("%w: %d files remain", replica.ErrRecovering, status.RecoveryFileCount)
+		case status.AwaitedFileCount > 0 && s.peers[status.SuspendedID] != nil:
+			err = fmt.Errorf("%s may hold the only copy of %d segments: start it, or run `spillway recover --without %[1]s --accept-loss`",
+				s.peers[status.SuspendedID].name, status.AwaitedFileCount)
 		case status.Phase == replica.PhasePolling || !s.hasRecentQuorum():
 			err = s.describeWait(&status)
 		case status.SuspendedID == getReplicaID(s.env.GetNode().Index):

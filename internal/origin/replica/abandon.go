@@ -14,7 +14,7 @@ import (
 // The reasons for which RecoverWithout refuses, besides ErrNoPeer.
 var (
 	ErrPeerReachable   = errors.New("the replica to give up is reachable")
-	ErrMayLoseSegments = errors.New("saved segments may be lost, because a replica that has restarted cannot tell whether its disk is current")
+	ErrMayLoseSegments = errors.New("saved segments may be lost")
 )
 
 // RecoverWithout gives up an absent peer until that answers or is suspended. The operator calls it on both other replicas.
@@ -28,14 +28,26 @@ func (r *Replica) RecoverWithout(peerID uint64, acceptsLoss bool, wallTime time.
 		return ErrPeerReachable
 	case !partner.isReachable:
 		return ErrNoPeer
+	case !acceptsLoss && r.countAwaitedFiles() > 0:
+		return fmt.Errorf("%w: the absent replica may hold the only copy of %d", ErrMayLoseSegments, r.files.awaitedCount)
 	case !acceptsLoss && !own.coversAllCommits(r.config.ID, partner.report) && !partner.report.coversAllCommits(partner.id, own):
-		return ErrMayLoseSegments
+		return fmt.Errorf("%w, because a replica that has restarted cannot tell whether its disk is current", ErrMayLoseSegments)
+	case acceptsLoss:
+		r.suspension.lostDiskID = peerID
 	}
 	r.suspension.abandonedID = peerID
 	// An earlier incarnation may have voted in a term that only the absent peer knows. Elections are slower than this clock.
 	r.recovery.highestTerm = max(r.recovery.highestTerm, uint64(wallTime.UnixMilli()))
 	r.processPendingWork()
 	return nil
+}
+
+// countAwaitedFiles returns the number of files that only an absent peer may hold, unless an operator has accepted their loss.
+func (r *Replica) countAwaitedFiles() int {
+	if r.suspension.lostDiskID != 0 {
+		return 0
+	}
+	return r.files.awaitedCount
 }
 
 // coversAllCommits reports whether every quorum included the replica ownID, whose report is r, or other, and neither has lost that since.

@@ -46,6 +46,7 @@ type election struct {
 	epochCommand []byte
 	// clockStepIndex is the log index of the leader's last clock command, or of its first entry.
 	clockStepIndex uint64
+	fullDisks
 }
 
 func isElectionRequest(messageType raftpb.MessageType) bool {

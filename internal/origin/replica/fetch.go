@@ -35,7 +35,9 @@ type fetchState struct {
 	isUrgentSlot bool
 	// notFoundMask has the bit of each peer ID whose last answer was FetchNotFound.
 	notFoundMask uint8
-	failureCount uint8
+	// isPeerSkipped is set once one peer lacks the file while the other is suspended and absent.
+	isPeerSkipped bool
+	failureCount  uint8
 	// sourceID is the peer to ask next, or the one that a running fetch asks.
 	sourceID  uint64
 	retryTick uint64
@@ -89,9 +91,9 @@ func (r *Replica) recordFetchFailure(f *file, result FetchResult) {
 	other := r.getOtherPeer(state.sourceID)
 	if result == FetchNotFound {
 		state.notFoundMask |= 1 << state.sourceID
-		// Nothing waits for a suspended peer's copy. The fetch is still repeated, and finds that copy when the peer returns.
+		// The log does not wait for a suspended peer's copy. The fetch is still repeated, and finds that copy when the peer returns.
 		if !other.isReachable && other.id == r.getIgnoredID() {
-			state.notFoundMask |= 1 << other.id
+			state.isPeerSkipped = true
 		}
 	}
 	state.sourceID = other.id

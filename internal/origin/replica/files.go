@@ -14,10 +14,12 @@ type file struct {
 	segment upload.Segment
 	// referenceCount counts the timeline entries, log entries and held messages that need the file.
 	referenceCount int32
+	// savedCount counts the timeline entries among those.
+	savedCount int32
 	// pinCount counts the uploads that are storing the file.
 	pinCount  int32
 	isPresent bool
-	// isRequired marks a file of the recovered log that the replica needs before it votes.
+	// isRequired marks a file of the recovered log that the replica needs before it votes or, if it isAwaited, before it serves.
 	isRequired bool
 	// removalTick is nonzero while the file is in fileTable.orphans.
 	removalTick uint64
@@ -26,8 +28,13 @@ type file struct {
 
 func (f *file) isMissing() bool { return f.referenceCount > 0 && !f.isPresent }
 
-// isLost reports whether both peers have said that they lack the missing file.
-func (f *file) isLost() bool { return f.isMissing() && f.fetch.countNotFound() == Count-1 }
+// isLost reports whether every peer in the quorum has said that it lacks the missing file.
+func (f *file) isLost() bool {
+	return f.isMissing() && (f.fetch.isPeerSkipped || f.fetch.countNotFound() == Count-1)
+}
+
+// isAwaited reports whether a suspended peer may hold the only copy.
+func (f *file) isAwaited() bool { return f.isLost() && f.fetch.countNotFound() < Count-1 }
 
 func (f *file) isOrphan() bool {
 	return f.referenceCount == 0 && f.pinCount == 0 && f.fetch.stage != stageRunning
@@ -48,6 +55,10 @@ type fileTable struct {
 
 	presentCount, missingCount, lostCount, requiredCount int
 	missingLength                                        int64
+	// awaitedCount counts the files for which isAwaited holds. The required ones of those count in requiredAwaitedCount instead of requiredCount.
+	awaitedCount, requiredAwaitedCount int
+	// missingSavedCount counts the missing files of timeline entries that a peer in the quorum may have.
+	missingSavedCount int
 }
 
 // HasFile reports whether the replica has recorded an intact copy of a segment.
@@ -88,7 +99,7 @@ func (t *fileTable) updateSegment(segment upload.Segment, change func(*file)) {
 func (t *fileTable) updateFile(f *file, change func(*file)) {
 	t.countFile(f, -1)
 	change(f)
-	f.isRequired = f.isRequired && f.isMissing() && !f.isLost()
+	f.isRequired = f.isRequired && f.isMissing() && (!f.isLost() || f.isAwaited())
 	t.updateFetchStage(f)
 	switch {
 	case !f.isOrphan():
@@ -111,8 +122,16 @@ func (t *fileTable) countFile(f *file, sign int) {
 	if f.isLost() {
 		t.lostCount += sign
 	}
-	if f.isRequired {
+	if f.isAwaited() {
+		t.awaitedCount += sign
+	}
+	if f.isRequired && f.isAwaited() {
+		t.requiredAwaitedCount += sign
+	} else if f.isRequired {
 		t.requiredCount += sign
+	}
+	if f.isMissing() && !f.isLost() && f.savedCount > 0 {
+		t.missingSavedCount += sign
 	}
 }
 
@@ -128,6 +147,12 @@ func (t *fileTable) addReferences(segments []upload.Segment) {
 
 func (t *fileTable) dropReferences(segments []upload.Segment) {
 	t.updateSegments(segments, func(f *file) { f.referenceCount-- })
+}
+
+// updateSavedReferences records the references that the timelines have gained and lost.
+func (t *fileTable) updateSavedReferences(added, removed []upload.Segment) {
+	t.updateSegments(added, func(f *file) { f.referenceCount, f.savedCount = f.referenceCount+1, f.savedCount+1 })
+	t.updateSegments(removed, func(f *file) { f.referenceCount, f.savedCount = f.referenceCount-1, f.savedCount-1 })
 }
 
 func (t *fileTable) addPins(segments []upload.Segment) {

@@ -121,6 +121,9 @@ func (r *Replica) acceptMessage(sender *peer, message *Message) bool {
 	if sender.id == r.suspension.abandonedID {
 		r.suspension.abandonedID = 0
 	}
+	if sender.id == r.suspension.lostDiskID {
+		r.suspension.lostDiskID = 0
+	}
 	r.recovery.highestTerm = max(r.recovery.highestTerm, message.Report.Term)
 	sender.report, sender.lastReceiveTick, sender.lastReceiveIndex = message.Report, r.tick, r.log.getLastPosition().Index
 	if !sender.isReachable {

@@ -168,8 +168,7 @@ func (r *Replica) applyEntries(entryCount uint64) {
 			// Inherited entries may have become gaps. A pending upload is proposed again, and gets its result then.
 			saved, results = r.state.ListLatestRevisions(saved), nil
 		}
-		r.files.addReferences(change.Added)
-		r.files.dropReferences(change.Removed)
+		r.files.updateSavedReferences(change.Added, change.Removed)
 		saved, results = append(saved, change.Entries...), append(results, uploadResult{entry.command.ID, change.Result})
 		r.appliedIndex = entry.index
 	}

@@ -19,13 +19,14 @@ const (
 	maxUncommittedBytes = 16 << 20
 )
 
-// recovery is the state of PhasePolling.
+// recovery is the state of the steps before the replica serves.
 type recovery struct {
 	// highestTerm is the highest term in the peers' answers.
 	highestTerm     uint64
 	logRequestCount int
 	logRequestTick  uint64
 	isArchiving     bool
+	isComplete      bool
 }
 
 func (r *Replica) tickPolling() {
@@ -101,6 +102,16 @@ func (r *Replica) finishPolling() {
 	r.state = mustGet(timeline.Decode(nil))
 	r.installSnapshot(mustGet(r.log.Snapshot()))
 	r.extendTail(r.log.listEntriesAfter(r.appliedIndex))
+	r.startRaft()
+	r.phase = PhaseRepairing
+	r.host.QueryShields()
+	r.processReady()
+	r.files.requireMissingFiles()
+	r.config.Logger.Info("log recovered", "last_index", r.log.getLastPosition().Index, "missing_files", r.files.requiredCount)
+}
+
+// startRaft makes the replica a follower with the log as it is.
+func (r *Replica) startRaft() {
 	r.node = mustGet(raft.NewRawNode(&raft.Config{
 		ID:                        r.config.ID,
 		Storage:                   &r.log,
@@ -115,11 +126,6 @@ func (r *Replica) finishPolling() {
 		MaxUncommittedEntriesSize: maxUncommittedBytes,
 		Logger:                    newRaftLogger(r.config.Logger),
 	}))
-	r.phase = PhaseRepairing
-	r.host.QueryShields()
-	r.processReady()
-	r.files.requireMissingFiles()
-	r.config.Logger.Info("log recovered", "last_index", r.log.getLastPosition().Index, "missing_files", r.files.requiredCount)
 }
 
 // finishRepair joins the quorum once the shields have answered, and the files of the recovered log are on disk or known to be lost.
@@ -128,4 +134,11 @@ func (r *Replica) finishRepair() {
 		r.phase = PhaseActive
 		r.config.Logger.Info("replica recovered", "applied_index", r.appliedIndex, "lost_files", r.files.lostCount)
 	}
+	if r.phase == PhaseActive && min(r.files.requiredAwaitedCount, r.countAwaitedFiles()) == 0 {
+		r.recovery.isComplete = true
+	}
 }
+
+// isRecovered reports whether the replica may serve. One that lacks only files of a suspended
+// peer votes, so that publishing continues, but its disk still counts as lost.
+func (r *Replica) isRecovered() bool { return r.recovery.isComplete }

@@ -73,6 +73,7 @@ func (r *Replica) Tick() {
 	if r.phase == PhasePolling {
 		r.tickPolling()
 	} else {
+		r.tickFullDisks()
 		r.tickElection()
 		// The recovered log names every file that is needed, and a repair may need the disk space of the others.
 		r.files.removeOrphans(r.host.RemoveFile)
@@ -112,7 +113,7 @@ func (r *Replica) SetDiskFull(isDiskFull bool) { r.isDiskFull = isDiskFull }
 // GetTimelines returns the applied state, which is valid until the next call
 // of another method. It is nil until the replica has recovered.
 func (r *Replica) GetTimelines() *timeline.State {
-	if r.phase != PhaseActive {
+	if !r.isRecovered() {
 		return nil
 	}
 	return r.state

@@ -11,8 +11,7 @@ import (
 func (r *Replica) installSnapshot(snapshot *raftpb.Snapshot) {
 	previous := r.state
 	r.state, r.appliedIndex = mustGet(timeline.Decode(snapshot.GetData())), snapshot.GetMetadata().GetIndex()
-	r.files.addReferences(r.state.ListSegments())
-	r.files.dropReferences(previous.ListSegments())
+	r.files.updateSavedReferences(r.state.ListSegments(), previous.ListSegments())
 	r.releaseTailEntries(r.tail)
 	r.tail = nil
 	var recent []*media.Entry

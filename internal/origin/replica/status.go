@@ -29,6 +29,8 @@ type Status struct {
 	MissingBytes     int64 `json:"missing_bytes"`
 	// RecoveryFileCount counts the missing segments that delay PhaseActive.
 	RecoveryFileCount int `json:"recovery_file_count"`
+	// AwaitedFileCount counts the missing segments of which a suspended replica may hold the only copy.
+	AwaitedFileCount int `json:"awaited_file_count"`
 	// LostFileCount counts the missing segments that both peers lack too.
 	LostFileCount int `json:"lost_file_count"`
 
@@ -63,6 +65,7 @@ func (r *Replica) GetStatus() Status {
 		MissingFileCount:    r.files.missingCount,
 		MissingBytes:        r.files.missingLength,
 		RecoveryFileCount:   r.files.requiredCount,
+		AwaitedFileCount:    r.countAwaitedFiles(),
 		LostFileCount:       r.files.lostCount,
 	}
 	if r.phase == PhasePolling {

@@ -21,7 +21,9 @@ type suspension struct {
 	isStopping bool
 	// abandonedID is the argument of RecoverWithout, until that peer answers or is suspended.
 	abandonedID uint64
-	// completeIndex is the last applied index at which no file was missing that a peer may have.
+	// lostDiskID is the argument of a RecoverWithout that accepts a loss, until that peer answers.
+	lostDiskID uint64
+	// completeIndex is the last applied index at which no file of an applied entry was missing that a peer may have.
 	completeIndex uint64
 }
 
@@ -60,7 +62,7 @@ func (r *Replica) isIgnoredBySuspension(sender *peer, messageType raftpb.Message
 }
 
 func (r *Replica) trackSuspension() {
-	if r.files.missingCount == r.files.lostCount {
+	if r.files.missingSavedCount == 0 {
 		r.suspension.completeIndex = r.appliedIndex
 	}
 	if abandoned := r.getPeer(r.suspension.abandonedID); abandoned != nil && r.isLeaderCurrent() && r.log.getSuspendedID() == abandoned.id {

@@ -40,7 +40,7 @@ type pendingUpload struct {
 // CheckUploadsAccepted returns the reason for which the host must not call BeginUpload, or nil.
 func (r *Replica) CheckUploadsAccepted() error {
 	switch {
-	case r.phase != PhaseActive:
+	case !r.isRecovered():
 		return ErrRecovering
 	case r.getIgnoredID() == r.config.ID:
 		return ErrSuspended
@@ -116,7 +116,7 @@ func (r *Replica) hasFiles(segments []upload.Segment) bool {
 
 func (r *Replica) proposeUploads() {
 	// An upload follows the commit of the term's first entry, so that a log with a saved segment has the identity of its branch.
-	if len(r.uploads) == 0 || !r.isLeaderCurrent() {
+	if len(r.uploads) == 0 || !r.isLeaderCurrent() || r.election.isBlockedByFullDisks {
 		return
 	}
 	term := r.getTerm()

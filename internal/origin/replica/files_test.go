@@ -1,0 +1,111 @@
+package replica_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/origin/replica"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+func TestReplicaIsNotReadyWhileASuspendedOneHasTheOnlyCopy(t *testing.T) {
+	for _, isGivenUp := range []bool{false, true} {
+		s, a, b, c := startCluster(t)
+		a.saveSequence(1)
+		s.requireConvergence()
+		c.crashProcess()
+		s.requireSuspended(a, c)
+		digest := getDigest(newEntry(1, 1).Renditions)
+		a.disk.files[digest] = false
+		b.restartWithDisk(newSimulatedDisk())
+		if s.runFor(10 * time.Second); b.isReady() {
+			t.Error("expected the wiped replica not to be ready without sequence 1")
+		}
+		a.saveSequence(2)
+		if isGivenUp {
+			if err := s.recoverWithout(c, false); !errors.Is(err, replica.ErrMayLoseSegments) {
+				t.Errorf("expected ErrMayLoseSegments, got %v", err)
+			}
+			testutil.RequireSuccess(t, s.recoverWithout(c, true))
+		} else {
+			c.startProcess()
+		}
+		if s.requireWithin(time.Minute, "the wiped replica is ready", b.isReady); b.disk.files[digest] == isGivenUp {
+			t.Errorf("expected a ready replica to hold sequence 1 unless it is given up, got %t", b.disk.files[digest])
+		}
+	}
+}
+
+func TestUploadsInProgressDoNotDelayASuspension(t *testing.T) {
+	s, a, b, c := startCluster(t)
+	b.extraFetchDelay = 3 * uploadInterval
+	for sequence := range uint64(replica.SuspensionDelay/uploadInterval + 50) {
+		if sequence == 20 {
+			c.crashProcess()
+		}
+		a.startUpload(sequence + 1)
+		s.runFor(uploadInterval)
+	}
+	if suspendedID := a.process.replica.GetStatus().SuspendedID; suspendedID != c.id {
+		t.Errorf("expected replica %d to be suspended, got %d", c.id, suspendedID)
+	}
+}
+
+func TestEntriesExpireWhileNoFollowerCanStoreAnUpload(t *testing.T) {
+	for _, variant := range []string{"both full", "one dead", "one suspended", "leader elected again"} {
+		t.Run(variant, func(t *testing.T) {
+			s, a, b, c := startClusterWith(t, newShortRetentionConditions())
+			if variant == "one dead" || variant == "one suspended" {
+				c.crashProcess()
+			}
+			if variant == "one suspended" {
+				s.requireSuspended(a, c)
+			}
+			a.saveSequence(1)
+			s.runFor(100 * time.Millisecond)
+			isAcknowledged := a.startUpload(2)
+			b.isDiskFull, c.isDiskFull = true, true
+			if variant == "leader elected again" {
+				s.runFor(100 * time.Millisecond)
+				s.setIsolated(b, true)
+				s.setIsolated(c, true)
+				s.runFor(2 * time.Second)
+				s.setIsolated(a, false)
+			}
+			s.requireWithin(30*time.Second, "the full replica removes the expired file", func() bool { return len(b.disk.files) == 0 })
+			b.isDiskFull = false
+			s.requireWithin(5*time.Second, "the upload is acknowledged", isAcknowledged)
+		})
+	}
+}
+
+func TestFalseLengthInAnUploadDoesNotChangeAMissingFile(t *testing.T) {
+	s, a, _, _ := startCluster(t)
+	a.saveSequence(1)
+	s.requireConvergence()
+	entry := newEntry(1, 1)
+	a.process.replica.HandleFileDamaged(getDigest(entry.Renditions))
+	entry.Renditions[0].Length = 1000
+	a.process.replica.BeginUpload([]upload.Entry{entry})
+	if missingBytes := a.process.replica.GetStatus().MissingBytes; missingBytes != 1 {
+		t.Errorf("expected the replica to fetch 1 byte, got %d", missingBytes)
+	}
+}
+
+func TestEntryWithoutAnIntactFileIsNotPublished(t *testing.T) {
+	s, a, _, _ := startCluster(t)
+	digest := getDigest(newEntry(1, 1).Renditions)
+	a.startUpload(1)
+	s.requireWithin(time.Second, "the file is stored", func() bool { return a.disk.files[digest] })
+	a.disk.files[digest] = false
+	s.runFor(time.Minute)
+	testutil.ExpectFailure(t, "entry-committed-without-its-file", func() error {
+		if count := len(s.checker.visible); count > 0 {
+			return fmt.Errorf("expected no published entry without an intact copy, got %d", count)
+		}
+		return nil
+	})
+}
