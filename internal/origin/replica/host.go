@@ -30,6 +30,8 @@ type Config struct {
 	Retention time.Duration
 	// CompactionLength is the least number of log bytes between two snapshots.
 	CompactionLength int
+	// IgnoredSnapshotLength is the part of a snapshot that does not postpone the next one. It is 0 except in simulations.
+	IgnoredSnapshotLength int
 	// SuspensionDelay is the constant of that name, except in simulations.
 	SuspensionDelay time.Duration
 	Logger          *slog.Logger

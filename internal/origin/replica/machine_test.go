@@ -105,7 +105,7 @@ func (m *machine) startProcess() {
 	p := &process{machine: m}
 	config := replica.Config{
 		ID: m.id, Retention: m.conditions.retention, CompactionLength: m.conditions.compactionLength,
-		SuspensionDelay: m.conditions.suspensionDelay, Logger: slog.New(slog.DiscardHandler),
+		IgnoredSnapshotLength: measureSnapshotGrowth(), SuspensionDelay: m.conditions.suspensionDelay, Logger: slog.New(slog.DiscardHandler),
 	}
 	binary.BigEndian.PutUint64(config.Seed[:], m.random.Uint64())
 	m.process = p
@@ -236,8 +236,11 @@ func (p *process) RunInBackground(work func() func()) {
 }
 
 func (p *process) QueryShields() {
-	status := upload.ShieldStatus{Channels: map[string]upload.ChannelStatus{channelName: p.checker.shieldStatus}}
-	p.scheduleInput(p.drawDuration(4*p.conditions.maxDelay), func() { p.replica.HandleShieldStatus(status) })
+	var statuses []upload.ShieldStatus
+	for _, status := range append(slices.Clone(p.otherShields), p.checker.shieldStatus) {
+		statuses = append(statuses, upload.ShieldStatus{Channels: map[string]upload.ChannelStatus{channelName: status}})
+	}
+	p.scheduleInput(p.drawDuration(4*p.conditions.maxDelay), func() { p.replica.HandleShieldStatus(statuses...) })
 }
 
 // FetchFile hangs until CancelFetches or a 15 s timeout if the peer is paused or cut off.

@@ -59,7 +59,7 @@ func (f *faultInjector) abandonMachine(target *machine, duration time.Duration) 
 // loseTakeover cuts off the leader with the publisher that holds the lease, and loses the other two replicas after that lease has ended.
 func (f *faultInjector) loseTakeover(_ *machine, duration time.Duration) {
 	leader := f.findLeader()
-	if leader == nil || leader.process.replica.GetTimelines().Channels[channelName] == nil {
+	if leader == nil || !leader.isActive() || leader.process.replica.GetTimelines().Channels[channelName] == nil {
 		return
 	}
 	f.counts["cut-off lease holder"]++

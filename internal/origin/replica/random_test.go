@@ -46,6 +46,9 @@ func simulateSeed(seed uint64) (s *simulation, faultCounts map[string]int) {
 	injector := &faultInjector{simulation: s, publishers: publishers, meanInterval: 300*time.Millisecond + s.drawDuration(2*time.Second), counts: map[string]int{}}
 	injector.foreignDisks, injector.hasOperator = listForeignDisks(), seed%4 != 0
 	s.scheduleEvent(s.drawDuration(time.Second), injector.injectNext)
+	if seed%3 != 1 {
+		startWitnessFaults(injector, seed)
+	}
 	s.runFor(30 * time.Second)
 
 	injector.isStopped, s.conditions.lossRate = true, 0
@@ -124,6 +127,13 @@ func TestRandomFaults(t *testing.T) {
 	}
 	_ = workers.Wait()
 	t.Logf("totals: %v", totals)
+}
+
+// In this seed a file is corrupted beside a suspended replica, and the other two are then wiped one after the other.
+func TestWipesAfterACorruptionLoseNoSegment(t *testing.T) {
+	if s, _ := simulateSeed(19480); s.checker.violation != nil {
+		t.Error(s.checker.violation)
+	}
 }
 
 func TestSimulationIsDeterministic(t *testing.T) {

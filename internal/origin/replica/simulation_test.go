@@ -5,9 +5,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/origin/replica"
+	"github.com/bolero-sports/spillway/internal/origin/timeline"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -28,6 +31,8 @@ type simulation struct {
 	// tamperMessage lets a test change or drop (nil) a message.
 	tamperMessage func(*replica.Message) *replica.Message
 	checker       *checker
+	// otherShields holds the answers of stale and foreign shields, which precede that of a current one.
+	otherShields []upload.ChannelStatus
 }
 
 // conditions are the parameters that do not change during a phase of the simulation.
@@ -48,6 +53,15 @@ func newFaultFreeConditions() conditions {
 		suspensionDelay: replica.SuspensionDelay,
 	}
 }
+
+// measureSnapshotGrowth returns the bytes that a snapshot has gained since version 3 of the log.
+// Their lengths time the snapshots, so every new field would otherwise change the schedule of each seed.
+var measureSnapshotGrowth = sync.OnceValue(func() int {
+	const version3Length = 1395
+	state := testutil.RequireValue(timeline.Decode(nil))
+	state.Apply(&timeline.Command{ID: 1, Entries: []upload.Entry{newEntry(1, 1)}, SavedAt: time.Unix(1_800_000_000, 0).UTC()})
+	return len(testutil.RequireValue(state.Encode())) - version3Length
+})
 
 func newSimulation(seed uint64, initial conditions) *simulation {
 	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), conditions: initial}

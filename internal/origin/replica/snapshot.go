@@ -24,7 +24,7 @@ func (r *Replica) installSnapshot(snapshot *raftpb.Snapshot) {
 // compactLog takes a snapshot when the log has grown by the size of the last
 // one, which bounds the log and keeps the cost per entry constant.
 func (r *Replica) compactLog() {
-	isDue := r.log.appendedLength >= max(r.config.CompactionLength, r.log.snapshotLength) && r.appliedIndex > r.log.snapshotIndex
+	isDue := r.log.appendedLength >= max(r.config.CompactionLength, r.log.snapshotLength-r.config.IgnoredSnapshotLength) && r.appliedIndex > r.log.snapshotIndex
 	if !isDue || r.isCompacting {
 		return
 	}

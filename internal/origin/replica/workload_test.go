@@ -50,7 +50,7 @@ func (p *publisher) uploadNext() {
 		entry := newEntry(p.id, p.known.LastSequence+1)
 		entry.Known = p.known
 		target.uploadEntry(entry, uploadTimeout, func(result upload.Result) {
-			if result.LastSequence > p.known.LastSequence || result.TimelineID != p.known.TimelineID {
+			if result.LastSequence > p.known.LastSequence || result.TimelineID != p.known.TimelineID || result.LogID != p.known.LogID {
 				p.known = result.ChannelStatus
 			}
 		})
