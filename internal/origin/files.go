@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -19,6 +20,8 @@ const (
 	maintenanceInterval = 200 * time.Millisecond
 	// probeInterval is the period of test writes. It is below the time for which storage remembers a failure.
 	probeInterval = time.Second
+	// absenceTimeout is the time for which a part of the data directory may be absent, as during a move that is undone.
+	absenceTimeout = 10 * time.Second
 	// scrubRate, in bytes per second, verifies a 15 GB window in 8 minutes with under 2% of a core.
 	scrubRate = 32 << 20
 )
@@ -42,7 +45,7 @@ func (s *server) ArchiveDisk(name string) {
 }
 
 func (s *server) maintainDisk(ctx context.Context) {
-	wasFull, probe := false, rate.Sometimes{Interval: probeInterval}
+	wasFull, probe, lastPresentTime := false, rate.Sometimes{Interval: probeInterval}, time.Now()
 	for stopErr := ctx.Err(); stopErr == nil; stopErr = wait.Sleep(ctx, maintenanceInterval) {
 		removalErr := s.storage.Segments.RemoveScheduled()
 		freeSpace, spaceErr := s.storage.GetFreeSpace()
@@ -66,6 +69,11 @@ func (s *server) maintainDisk(ctx context.Context) {
 		s.updateReplica(func() {
 			s.replica.SetDiskFull(isFull)
 			s.diskError, s.archiveCount, s.lastMaintenanceTime = writeErr, archiveCount, time.Now()
+			if err := errors.Join(writeErr, s.logQueue.writeError); !errors.Is(err, os.ErrNotExist) {
+				lastPresentTime = time.Now()
+			} else if time.Since(lastPresentTime) > absenceTimeout {
+				s.requestStop(fmt.Errorf("%w: %w", errFilesRemoved, err))
+			}
 		})
 	}
 }

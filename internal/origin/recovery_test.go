@@ -171,3 +171,23 @@ func TestReloadMovesAReplica(t *testing.T) {
 		return moved.isComplete() && moved.getStatus().FileCount == 2*len(stream.Bitrates)
 	})
 }
+
+func TestReplicaExitsAndRecoversAfterItsFilesAreRemoved(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	for _, pattern := range []string{"*", "log", "segments"} {
+		t.Run(pattern, func(t *testing.T) {
+			t.Parallel()
+			c, stream := startCluster(t), newTestStream()
+			c.saveSequences(c.startPublisher(t.TempDir(), c.members[0]), stream, 2)
+			c.requireStreamEverywhere(stream, 2)
+			target := c.findLeader()
+			for _, path := range testutil.RequireValue(filepath.Glob(filepath.Join(target.dataDirectory, pattern))) {
+				testutil.RequireSuccess(t, os.Rename(path, filepath.Join(t.TempDir(), "removed")))
+			}
+			testutil.WaitUntil(t, "the replica exits", func() bool { return !target.isRunning() })
+			target.startProcess()
+			c.requireStreamEverywhere(stream, 2)
+		})
+	}
+}

@@ -33,6 +33,8 @@ const (
 
 var errSuperseded = errors.New("the other replicas have continued without entries of this one; start it again, and it archives its log and copies theirs")
 
+var errFilesRemoved = errors.New("files were removed from data_directory; start the replica again, and it copies them from its peers")
+
 type server struct {
 	env        *node.Environment
 	settings   config.OriginSettings
@@ -110,8 +112,8 @@ func runWithFailpoints(stopRequest context.Context, env *node.Environment, failp
 	cancel()
 	s.updateReplica(func() { s.isStopped = true })
 	s.tasks.Wait()
-	if errors.Is(context.Cause(stopRequest), errSuperseded) {
-		return errSuperseded
+	if cause := context.Cause(stopRequest); errors.Is(cause, errSuperseded) || errors.Is(cause, errFilesRemoved) {
+		return cause
 	}
 	return nil
 }

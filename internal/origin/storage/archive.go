@@ -24,7 +24,7 @@ func (s *Storage) Archive(name string) (path string, err error) {
 		return "", err
 	}
 	for _, digest := range digests {
-		if err := os.Link(s.Segments.getPath(digest), filepath.Join(segmentsPath, digest.String())); err != nil && !errors.Is(err, os.ErrExist) {
+		if err := os.Link(s.Segments.getPath(digest), filepath.Join(segmentsPath, digest.String())); err != nil && !errors.Is(err, os.ErrExist) && !disk.IsDamaged(err) {
 			return "", err
 		}
 	}

@@ -7,9 +7,9 @@ import (
 	"hash"
 	"io"
 	"os"
-	"syscall"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/system/disk"
 )
 
 // SegmentReader streams a segment file and verifies it on the way. It returns
@@ -45,11 +45,9 @@ func (s *Segments) OpenSegment(digest media.Digest, onDamage func()) (*SegmentRe
 
 // classifyError separates damage from failures that say nothing about the file, such as a lack of descriptors.
 func (r *SegmentReader) classifyError(err error) error {
-	for _, damage := range []error{ErrDamaged, os.ErrNotExist, io.EOF, io.ErrUnexpectedEOF, syscall.EIO} {
-		if errors.Is(err, damage) {
-			r.onDamage()
-			return fmt.Errorf("read segment %s: %w", r.digest, ErrDamaged)
-		}
+	if disk.IsDamaged(err) || errors.Is(err, ErrDamaged) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		r.onDamage()
+		return fmt.Errorf("read segment %s: %w", r.digest, ErrDamaged)
 	}
 	return err
 }

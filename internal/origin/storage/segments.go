@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -22,6 +23,9 @@ const (
 	copyBufferLength = 256 << 10
 	// failureMemory is how long a failed write marks the disk as unusable. It outlasts a change of leader.
 	failureMemory = 3 * time.Second
+	// replacementSuffix follows the digest once for each earlier name that is unusable.
+	replacementSuffix = ".new"
+	maxNameCount      = 4
 )
 
 // ErrDamaged means that a segment's bytes are absent, truncated or do not match its digest.
@@ -33,6 +37,7 @@ var copyBuffers = sync.Pool{New: func() any { return new([copyBufferLength]byte)
 type Segments struct {
 	directory   *disk.Directory
 	options     Options
+	statFile    func(path string) (os.FileInfo, error)
 	lastFailure atomic.Pointer[writeFailure]
 
 	// unlinkMutex is held from the moment a digest leaves removals until its file is gone.
@@ -50,13 +55,43 @@ func openSegments(directory *disk.Directory, options Options) (*Segments, []medi
 	if err := disk.CreateDirectory(directory.GetPath(segmentsName)); err != nil {
 		return nil, nil, err
 	}
-	segments := &Segments{directory: directory, options: options, removals: make(map[media.Digest]struct{})}
+	segments := &Segments{directory: directory, options: options, statFile: os.Lstat, removals: make(map[media.Digest]struct{})}
+	if err := segments.restoreNames(); err != nil {
+		return nil, nil, err
+	}
 	digests, err := segments.listDigests()
 	return segments, digests, err
 }
 
+// getPath skips the names whose inodes are corrupt. The file system can neither replace nor remove those until it is repaired.
 func (s *Segments) getPath(digest media.Digest) string {
-	return s.directory.GetPath(segmentsName, digest.String())
+	base := s.directory.GetPath(segmentsName, digest.String())
+	for suffixCount := range maxNameCount {
+		path := base + strings.Repeat(replacementSuffix, suffixCount)
+		if _, err := s.statFile(path); !disk.IsDamaged(err) || errors.Is(err, os.ErrNotExist) {
+			return path
+		}
+	}
+	return base
+}
+
+// restoreNames moves each replacement file to its getPath, which changes when the file system is repaired or the directory is copied.
+func (s *Segments) restoreNames() error {
+	files, err := os.ReadDir(s.directory.GetPath(segmentsName))
+	for _, file := range files {
+		if digest, isSegment := parseFileName(file.Name()); isSegment && strings.HasSuffix(file.Name(), replacementSuffix) {
+			if err := os.Rename(s.directory.GetPath(segmentsName, file.Name()), s.getPath(digest)); err != nil && !disk.IsDamaged(err) {
+				return err
+			}
+		}
+	}
+	return err
+}
+
+func parseFileName(name string) (digest media.Digest, isSegment bool) {
+	name, _, _ = strings.Cut(name, replacementSuffix)
+	err := digest.UnmarshalText([]byte(name))
+	return digest, err == nil
 }
 
 // listDigests returns the digests of all files. It ignores files with other names.
@@ -64,8 +99,7 @@ func (s *Segments) listDigests() ([]media.Digest, error) {
 	files, err := os.ReadDir(s.directory.GetPath(segmentsName))
 	digests := make([]media.Digest, 0, len(files))
 	for _, file := range files {
-		var digest media.Digest
-		if digest.UnmarshalText([]byte(file.Name())) == nil {
+		if digest, isSegment := parseFileName(file.Name()); isSegment {
 			digests = append(digests, digest)
 		}
 	}

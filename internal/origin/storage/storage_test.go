@@ -153,3 +153,30 @@ func FuzzDecodeLog(f *testing.F) {
 		}
 	})
 }
+
+func TestFileWithACorruptInodeIsReplacedUnderAnotherName(t *testing.T) {
+	options, segment := newOptions(t), upload.Segment{Digest: media.ComputeDigest([]byte("bytes")), Length: 5}
+	corruptPath := filepath.Join(options.Path, segmentsName, segment.Digest.String())
+	requireReadable := func(storage *Storage) {
+		testutil.RequireSuccess(t, testutil.RequireValue(storage.Segments.OpenSegment(segment.Digest, func() {})).Close())
+	}
+	isReported := false
+	if err := (&SegmentReader{onDamage: func() { isReported = true }}).classifyError(syscall.EBADMSG); !errors.Is(err, ErrDamaged) || !isReported {
+		t.Errorf("expected EBADMSG to be reported as damage, got %v and %t", err, isReported)
+	}
+	useStorage(t, options, func(storage *Storage) {
+		// Like a corrupt inode, a directory cannot be replaced by a file.
+		testutil.RequireSuccess(t, os.Mkdir(corruptPath, 0o700))
+		storage.Segments.statFile = func(path string) (os.FileInfo, error) {
+			if path == corruptPath {
+				return nil, syscall.EBADMSG
+			}
+			return os.Lstat(path)
+		}
+		testutil.RequireSuccess(t, testutil.RequireValue(storage.Segments.ReceiveSegment(strings.NewReader("bytes"), segment))())
+		requireReadable(storage)
+	})
+	// A repair of the file system removes the name.
+	testutil.RequireSuccess(t, os.Remove(corruptPath))
+	useStorage(t, options, requireReadable)
+}

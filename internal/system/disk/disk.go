@@ -76,7 +76,7 @@ func (d *Directory) CheckWritable(subdirectory string) error {
 	locked, lockedErr := d.lock.Stat()
 	current, currentErr := os.Stat(d.GetPath(lockName))
 	if errors.Join(lockedErr, currentErr) != nil || !os.SameFile(locked, current) {
-		return fmt.Errorf("directory %s was moved, deleted or replaced", d.path)
+		return fmt.Errorf("directory %s was moved, deleted or replaced: %w", d.path, os.ErrNotExist)
 	}
 	temporaryPath, path := d.GetPath(temporaryName, probeName), d.GetPath(subdirectory, probeName)
 	if err := os.WriteFile(temporaryPath, []byte{0}, FileMode); err != nil {
