@@ -113,9 +113,9 @@ func (s *httpsService) FetchStatus(ctx context.Context, id wire.EdgeID) (status 
 	return status, err
 }
 
-func (s *httpsService) RequestPlacement(ctx context.Context, near wire.EdgeID, request hlsformat.MoveRequest) (candidates []wire.Candidate) {
+func (s *httpsService) RequestPlacement(ctx context.Context, near wire.EdgeID, request hlsformat.MoveRequest) (candidates []wire.Candidate, isRevoked bool) {
 	if s.shared.IsBehind.Load() {
-		return nil // Hundreds of these calls would overlap, and each would need a TLS handshake.
+		return nil, false // Hundreds of these calls would overlap, and each would need a TLS handshake.
 	}
 	body, _ := json.Marshal(request) // strings and integers cannot fail
 	nodes := s.peers.Load()
@@ -126,11 +126,14 @@ func (s *httpsService) RequestPlacement(ctx context.Context, near wire.EdgeID, r
 		err := s.callPeer(attemptContext, http.MethodPost, address+hlsformat.MovePath, body, &candidates)
 		cancel()
 		if err == nil {
-			return candidates
+			return candidates, false
+		}
+		if refusal, isRefusal := errors.AsType[*httpcall.StatusError](err); isRefusal && refusal.StatusCode == http.StatusGone {
+			return nil, true
 		}
 		s.env.Logger.Debug("steering did not place an HLS viewer", "address", address, "error", err)
 	}
-	return nil
+	return nil, false
 }
 
 func (s *httpsService) callPeer(ctx context.Context, method, target string, body []byte, reply any) error {

@@ -98,26 +98,14 @@ func (s *server) placeHLSViewer(writer http.ResponseWriter, request *http.Reques
 		return nil, false
 	}
 	viewerhttp.SetOwner(request, grant.Subject)
-	newest, err := s.findNewestEntry(request.Context(), join.Channel)
-	if errors.Is(err, media.ErrUnknownChannel) {
-		viewerhttp.WriteRefusal(writer, http.StatusNotFound, unknownChannelRetryAfter, "channel "+join.Channel+" has not started")
-		return nil, false
-	} else if err != nil {
-		viewerhttp.WriteRefusal(writer, http.StatusServiceUnavailable, unknownChannelRetryAfter, "no shield answers")
-		return nil, false
-	}
-	var replayEntries []*media.Entry
-	if replayOffset, err = s.resolveReplayOffset(request, newest, replayOffset); replayOffset > 0 {
-		replayEntries, err = s.listReplayEntries(request.Context(), newest, replayOffset)
-	}
-	if err != nil {
-		writeReplayError(writer, err)
+	if playlist = s.describeStream(writer, request, join, replayOffset); playlist == nil {
 		return nil, false
 	}
 	now, handler := time.Now(), joinHandler{server: s}
 	cdn, prefersCDN := s.chooseCDN(join, query)
+	isContinued := request.Pattern == hlsformat.JoinPattern && handler.continueSession(now, join.Channel, query)
 	var retryAfter time.Duration
-	if !prefersCDN {
+	if !prefersCDN && !isContinued {
 		retryAfter = handler.placeViewer(now, rand.Uint64(), join, grant.Subject, address)
 	}
 	if len(handler.candidates) == 0 && cdn == nil && !handler.placeOnYieldingEdge(now, grant.Subject) {
@@ -127,15 +115,10 @@ func (s *server) placeHLSViewer(writer http.ResponseWriter, request *http.Reques
 		return nil, false
 	}
 	handler.ticket.SetGrant(grant)
+	if request.Pattern == hlsformat.PlacementPattern {
+		handler.ticket.SetTokenKeyID(keys.verifier.FindKeyID(request.PathValue("token")))
+	}
 	handler.ticket.HandshakeDelay = viewerhttp.GetHandshakeDelay(request, now)
-	playlist = &hlsformat.Multivariant{
-		Renditions: newest.Renditions, MaxBitrate: join.Bitrate, ReplayOffset: replayOffset,
-		Recent: s.relay.ListRecent(join.Channel), Program: newest.Program, IsBlocking: query.Get("reload") == "blocking",
-	}
-	if replayOffset > 0 {
-		playlist.LiveEnd = newest.GetEnd()
-		playlist.SetReplayStream(replayEntries, newest)
-	}
 	if cdn != nil {
 		playlist.OverflowURL = cdn.SignBaseURL(overflow.FormatDirectory(join.Channel, s.relay.GetStatus().TimelineID), handler.ticket.GetSessionEndTime())
 		if len(handler.candidates) == 0 {
@@ -143,8 +126,61 @@ func (s *server) placeHLSViewer(writer http.ResponseWriter, request *http.Reques
 			return playlist, true
 		}
 	}
+	if isContinued {
+		playlist.Ticket, playlist.Edges = query.Get("ticket"), handler.candidates
+		return playlist, true
+	}
 	playlist.IssueTicket(keys.ticketCipher, &handler.ticket, s.listPathwayEdges(handler.candidates))
 	return playlist, handler.mayBeRefused
+}
+
+// describeStream returns the playlist of a join, without its pathways. If that fails, it answers request and returns nil.
+func (s *server) describeStream(writer http.ResponseWriter, request *http.Request, join *wire.JoinRequest, replayOffset time.Duration) *hlsformat.Multivariant {
+	newest, err := s.findNewestEntry(request.Context(), join.Channel)
+	if errors.Is(err, media.ErrUnknownChannel) {
+		viewerhttp.WriteRefusal(writer, http.StatusNotFound, unknownChannelRetryAfter, "channel "+join.Channel+" has not started")
+		return nil
+	} else if err != nil {
+		viewerhttp.WriteRefusal(writer, http.StatusServiceUnavailable, unknownChannelRetryAfter, "no shield answers")
+		return nil
+	}
+	var replayEntries []*media.Entry
+	if replayOffset, err = s.resolveReplayOffset(request, newest, replayOffset); replayOffset > 0 {
+		replayEntries, err = s.listReplayEntries(request.Context(), newest, replayOffset)
+	}
+	if err != nil {
+		writeReplayError(writer, err)
+		return nil
+	}
+	playlist := &hlsformat.Multivariant{
+		Renditions: newest.Renditions, MaxBitrate: join.Bitrate, ReplayOffset: replayOffset,
+		Recent: s.relay.ListRecent(join.Channel), Program: newest.Program, IsBlocking: request.URL.Query().Get("reload") == "blocking",
+	}
+	if replayOffset > 0 {
+		playlist.LiveEnd = newest.GetEnd()
+		playlist.SetReplayStream(replayEntries, newest)
+	}
+	return playlist
+}
+
+// continueSession sets h.candidates for a player that only needs the current multivariant playlist, and names
+// the ticket and edge of its session. A new ticket would need a second slot. It returns false for any other join.
+func (h *joinHandler) continueSession(now time.Time, channel string, query url.Values) bool {
+	edgeHosts := *h.server.edgeHosts.Load()
+	currentID, err := hlsformat.ParsePathwayID(query.Get("edge"))
+	if err != nil || edgeHosts[currentID] == "" {
+		return false
+	}
+	ticket, err := hlsformat.OpenTicket(h.server.getKeys().ticketCipher, query.Get("ticket"), now)
+	if err != nil || ticket.Channel != channel {
+		return false
+	}
+	for index, id := range append([]wire.EdgeID{currentID}, ticket.Candidates...) {
+		if (index == 0 || id != currentID) && edgeHosts[id] != "" && len(h.candidates) < wire.MaxCandidateCount {
+			h.candidates = append(h.candidates, wire.Candidate{ID: id, HTTPSHost: edgeHosts[id]})
+		}
+	}
+	return true
 }
 
 // listPathwayEdges returns the primary, the backup and the reserve. The released builds of Shaka

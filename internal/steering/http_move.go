@@ -27,6 +27,10 @@ func (s *server) handleHLSMove(writer http.ResponseWriter, request *http.Request
 		http.Error(writer, err.Error(), http.StatusForbidden)
 		return
 	}
+	if move.Reason == wire.ReasonJoin && s.getKeys().verifier.IsKeyRetired(ticket.TokenKeyID) {
+		http.Error(writer, "the key of the viewer's token is retired", http.StatusGone)
+		return
+	}
 	join := &wire.JoinRequest{
 		Session: ticket.Session, Channel: ticket.Channel, Reason: move.Reason, CurrentEdge: move.CurrentEdge, CurrentBitrate: move.CurrentBitrate,
 	}

@@ -88,7 +88,7 @@ export class HLSSource {
         await waitForRetry(route.targetSeconds * 1000, this.#signal);
       } else if (hadEnded) {
         // The new stream may have other renditions and tracks.
-        route.discardTicket();
+        route.reloadPlacement();
       } else {
         const { fileURLs, ...start } = await this.#chooseStart(timeline, { audioTimeline, position: getPosition(), isRetry });
         (hasLibrary ? fileURLs : []).forEach((url) => this.#prefetchFile(url));

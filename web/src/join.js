@@ -88,12 +88,13 @@ async function fetchJoin(url, timeoutMs, signal) {
 /**
  * Asks the steering nodes in turn until one places the viewer. Rejects with a PlaybackError, or when signal is aborted.
  * @param {Context} context
- * @param {{needsFiles: boolean, failedPathwayIDs: string[], hedgeDelayMs: number, setCondition: (condition: Condition) => void}} request
+ * @param {{needsFiles: boolean, continuedEdge?: import("./playlist.js").Edge, failedPathwayIDs: string[], hedgeDelayMs: number, setCondition: (condition: Condition) => void}} request
  * @param {AbortSignal} signal
  * @returns {Promise<Placement>}
  */
-export async function joinChannel(context, { needsFiles, failedPathwayIDs, hedgeDelayMs, setCondition }, signal) {
+export async function joinChannel(context, { needsFiles, continuedEdge, failedPathwayIDs, hedgeDelayMs, setCondition }, signal) {
   const { steering, channel } = context.options;
+  const session = continuedEdge && { ticket: continuedEdge.baseURL.split("/")[4], edge: continuedEdge.pathwayID };
   for (let attempt = 0; ; attempt++) {
     let retrySeconds = 0;
     try {
@@ -101,7 +102,7 @@ export async function joinChannel(context, { needsFiles, failedPathwayIDs, hedge
       // After a failed attempt, the cause may be the viewer's own network, or the excluded edges may be the only ones.
       const exclude = attempt === 0 && failedPathwayIDs.join(",");
       const requests = steering.slice(0, MAX_HEDGED_NODE_COUNT).map((_, index) => (/** @type {AbortSignal} */ signal) => {
-        const url = buildJoinURL(context, steering[(attempt + index) % steering.length], token, needsFiles ? { start: "files", audio: context.tracks.audio } : { exclude });
+        const url = buildJoinURL(context, steering[(attempt + index) % steering.length], token, needsFiles ? { start: "files", audio: context.tracks.audio } : { exclude, ...session });
         return fetchJoin(url, Math.min(MIN_TIMEOUT_MS * 2 ** attempt, MAX_TIMEOUT_MS), signal);
       });
       const { response, text, files } = await hedgeAttempts(requests, hedgeDelayMs, signal);

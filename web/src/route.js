@@ -38,6 +38,8 @@ export class EdgeRoute {
   #placement;
   /** @type {Edge | undefined} */
   #edge;
+  /** @type {Edge | undefined} The edge whose session the next join continues. */
+  #continuedEdge;
   /** @type {Edge[]} The untried edges of the placement. */
   #backups = [];
   /** @type {string[]} */
@@ -86,6 +88,12 @@ export class EdgeRoute {
     [this.#edge, this.#backups] = [undefined, []];
   }
 
+  /** Makes the next request fetch the multivariant playlist again, for the same session. A new ticket would need a second slot. */
+  reloadPlacement() {
+    this.#continuedEdge = this.#edge;
+    this.discardTicket();
+  }
+
   /** Takes the first backup that answers. The backups may have failed with the edge's region, so a join competes with them. */
   async #searchEdges() {
     const [backups, previous, startTime] = [this.#backups, this.#placement, performance.now()];
@@ -101,7 +109,9 @@ export class EdgeRoute {
       }
       const failedPathwayIDs = [...this.#failedPathwayIDs.splice(0), ...backups.map(({ pathwayID }) => pathwayID)];
       const needsFiles = !previous && this.#context.isLive;
-      return joinChannel(this.#context, { needsFiles, failedPathwayIDs, hedgeDelayMs, setCondition: (condition) => (this.condition = condition) }, signal);
+      const continuedEdge = this.#continuedEdge;
+      this.#continuedEdge = undefined;
+      return joinChannel(this.#context, { needsFiles, continuedEdge, failedPathwayIDs, hedgeDelayMs, setCondition: (condition) => (this.condition = condition) }, signal);
     };
     this.#placement = await hedgeAttempts([...probes, join], hedgeDelayMs, this.#signal);
     [this.#edge, ...this.#backups] = this.#placement.edges;

@@ -125,3 +125,13 @@ for (const [isLive, expectedName] of [[true, "live.m3u8"], [false, "replay.m3u8"
     assert.deepEqual([...new Set(names)], [expectedName]);
   });
 }
+
+test("a viewer that has waited for the next stream keeps its session", async (t) => {
+  const { source, deployment, waitForResult } = await openSource(t);
+  deployment.hasEnded = true;
+  setTimeout(() => (deployment.hasEnded = false), 5000);
+  const { downloaded } = await waitForResult(source.open({ library: Promise.resolve(true), getPosition() {} }));
+  await waitForResult(downloaded);
+  const { searchParams } = deployment.requests.findLast(({ pathname }) => pathname.endsWith("index.m3u8"));
+  assert.deepEqual([searchParams.get("ticket"), searchParams.get("edge")], ["first", "e1"]);
+});

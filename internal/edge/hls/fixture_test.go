@@ -57,6 +57,7 @@ type testEdge struct {
 	// peer is another edge, and placement is the answer of steering.
 	peer                    *testEdge
 	placement               []wire.Candidate
+	isRevoked               bool
 	otherEdges, remoteEdges []wire.Candidate
 	cdn                     *overflow.CDN
 	// retransmittedLength is what TCP retransmits for each write.
@@ -86,8 +87,8 @@ func (e *testEdge) GetViewerAddress(id wire.EdgeID) string {
 	}
 	return fmt.Sprintf("edge-%d.test:443", id)
 }
-func (e *testEdge) RequestPlacement(context.Context, wire.EdgeID, hlsformat.MoveRequest) []wire.Candidate {
-	return e.placement
+func (e *testEdge) RequestPlacement(context.Context, wire.EdgeID, hlsformat.MoveRequest) ([]wire.Candidate, bool) {
+	return e.placement, e.isRevoked
 }
 
 // FetchStatus lets the edges up to failedEdge time out.

@@ -62,7 +62,8 @@ type Edge interface {
 	// ListPeers returns some edges outside and inside the region of primary, in random order. It omits primary and this edge.
 	ListPeers(primary wire.EdgeID) (outside, inside []wire.Candidate)
 	// RequestPlacement asks steering for a viewer's next edges, first in the region of the edge near. It returns none if no steering node answers.
-	RequestPlacement(ctx context.Context, near wire.EdgeID, request hlsformat.MoveRequest) []wire.Candidate
+	// isRevoked is set for a join whose token has a retired key.
+	RequestPlacement(ctx context.Context, near wire.EdgeID, request hlsformat.MoveRequest) (candidates []wire.Candidate, isRevoked bool)
 	// RecordQuality adds one viewer's path to the quality of its client network.
 	RecordQuality(network uint32, rtt time.Duration, loss float64)
 	// RecordArrival and RecordEgress count an admission and sent IP bytes in the load reports.

@@ -226,9 +226,10 @@ func (h *Handler) choosePrimary(r *manifestRequest, move Move, primaryStatus *po
 			fullEdges = []wire.Candidate{backup, r.self}
 		}
 	}
-	for _, candidate := range append(h.options.Edge.RequestPlacement(r.Context(), steeringEdge, hlsformat.MoveRequest{
+	placed, _ := h.options.Edge.RequestPlacement(r.Context(), steeringEdge, hlsformat.MoveRequest{
 		Ticket: r.route.Ticket, Reason: move.Reason, CurrentEdge: r.route.Primary.ID, CurrentBitrate: move.Bitrate,
-	}), fullEdges...) {
+	})
+	for _, candidate := range append(placed, fullEdges...) {
 		// Steering learns of a failure later than a poll does.
 		if candidate.ID != r.route.Primary.ID && h.peers.waitForStatus(r.Context(), candidate.ID, time.Time{}).Reason == wire.ReasonJoin {
 			return candidate, true

@@ -42,7 +42,11 @@ func (h *Handler) serveMultivariant(writer http.ResponseWriter, request *http.Re
 	}
 	cdn := h.options.Edge.GetCDN()
 	if move.CurrentEdge != 0 || time.Since(ticket.IssuedAt) > placementLifetime {
-		if edges := h.options.Edge.RequestPlacement(request.Context(), h.options.ID, move); len(edges) > 0 {
+		edges, isRevoked := h.options.Edge.RequestPlacement(request.Context(), h.options.ID, move)
+		if isRevoked {
+			return errForbidden
+		}
+		if len(edges) > 0 {
 			ticket.Session, ticket.IssuedAt = wire.SessionID(rand.Uint64()), time.Now()
 			playlist.IssueTicket(h.options.Edge.GetTicketCipher(), &ticket, edges)
 		} else if cdn != nil && (h.GetStatus().IsFull || h.options.Edge.ShouldViewersMove()) && !h.IsAdmitted(playlist.Ticket) {

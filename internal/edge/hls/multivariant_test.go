@@ -40,6 +40,9 @@ func TestPlacedURLIsPlacedAgainWhenLateOrAFallback(t *testing.T) {
 		expectPrimary(primary, spareEdge)
 		primary.placement = nil
 		expectPrimary(primary, placed.Edges[0])
+		primary.isRevoked = true
+		primary.expectStatus(placed.Ticket, target, http.StatusForbidden)
+		primary.isRevoked = false
 		if count := primary.arrivalCount.Load(); count != 0 {
 			t.Errorf("%d viewers were admitted before a media request", count)
 		}

@@ -63,6 +63,8 @@ type Ticket struct {
 	Reason wire.JoinReason
 	// HandshakeDelay is what loss and queues added to the TCP and TLS handshakes of an HLS join, to the millisecond. It takes no space if it is 0.
 	HandshakeDelay time.Duration
+	// TokenKeyID is set only in a backend placement, whose viewer joins later without its token. See SetTokenKeyID.
+	TokenKeyID TokenKeyID
 }
 
 // GetJoinTime returns when the join would have reached steering without HandshakeDelay.
@@ -175,6 +177,9 @@ func (c *TicketCipher) appendSealedFields(buffer []byte, ticket *Ticket) []byte 
 	}
 	if !ticket.SessionExpiresAt.IsZero() {
 		buffer = binary.AppendUvarint(buffer, uint64(ticket.SessionExpiresAt.Unix()))
+		if ticket.TokenKeyID != 0 {
+			buffer = binary.BigEndian.AppendUint32(buffer, uint32(ticket.TokenKeyID))
+		}
 	}
 	header := buffer[start-ticketHeaderSize : start]
 	return c.aeads[0].Seal(buffer[:start], header[1:], buffer[start:], header[:1])
@@ -214,6 +219,9 @@ func parseTicketFields(fields []byte) (Ticket, error) {
 	}
 	if reader.GetRemainingLength() > 0 {
 		ticket.SessionExpiresAt = time.Unix(int64(reader.ReadUvarint(maxNumericDate)), 0)
+	}
+	if reader.GetRemainingLength() > 0 {
+		ticket.TokenKeyID = TokenKeyID(reader.ReadUint32())
 	}
 	if reader.Err() != nil {
 		return Ticket{}, ErrInvalidTicket

@@ -85,6 +85,7 @@ func ParseCredential(token string) (*Credential, error) {
 type TokenVerifier struct {
 	// signers holds *[]hash.Hash with one keyed HMAC per key.
 	signers sync.Pool
+	keys    [][]byte
 }
 
 // NewTokenVerifier accepts tokens signed with any of keys, which it tries in order.
@@ -92,7 +93,7 @@ func NewTokenVerifier(keys [][]byte) (*TokenVerifier, error) {
 	if err := validateKeys("token", keys); err != nil {
 		return nil, err
 	}
-	verifier := &TokenVerifier{}
+	verifier := &TokenVerifier{keys: keys}
 	verifier.signers.New = func() any {
 		signers := make([]hash.Hash, len(keys))
 		for i, key := range keys {

@@ -1,0 +1,96 @@
+package steering_test
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
+	"github.com/bolero-sports/spillway/internal/distribution/relay/relaytest"
+	"github.com/bolero-sports/spillway/internal/node/nodetest"
+	"github.com/bolero-sports/spillway/internal/node/pki"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/steering"
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+var ticketPattern = regexp.MustCompile(`https://[^/]+/hls/([^/]+)/`)
+
+// hlsFixture is a steering node with one edge and the channel "final".
+type hlsFixture struct {
+	t            *testing.T
+	deployment   *nodetest.Deployment
+	target, edge *nodetest.Node
+}
+
+func startHLSFixture(t *testing.T) *hlsFixture {
+	t.Parallel()
+	source := feedtest.NewSource()
+	source.AppendRandom("final", 400e3)
+	deployment := nodetest.NewDeployment(t, nodetest.Layout{ShieldCount: 1, SteeringCount: 1, EdgeCount: 1})
+	deployment.Start("shield-1", relaytest.ServeSource(source))
+	return &hlsFixture{t, deployment, deployment.Start("steering-1", steering.Run).WaitUntilReady(), startReportingEdge(deployment, "edge-1", 0)}
+}
+
+// sendJoin requests file, which replaces the name of the multivariant playlist in the join URL.
+func (f *hlsFixture) sendJoin(method, file string) (int, string) {
+	mintToken := func(audience auth.Audience) string {
+		return testutil.RequireValue(auth.MintToken(f.target.GetTokenKeys()[0], auth.Claims{Audience: audience, Channels: []string{"final"}, ExpiresAt: time.Now().Add(time.Hour)}))
+	}
+	joinURL := hlsformat.FormatJoinURL(f.target.GetNode().ViewerAddress, mintToken(auth.AudienceHLS), "final")
+	request := testutil.RequireValue(http.NewRequest(method, strings.Replace(joinURL, hlsformat.MultivariantFileName, file, 1), nil))
+	request.Header.Set("Authorization", "Bearer "+mintToken(auth.AudienceBackend))
+	return testutil.SendRequest(&http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}, request)
+}
+
+func (f *hlsFixture) fetchTicket(method, file string) string {
+	var match []string
+	testutil.WaitUntil(f.t, "a ticket", func() bool {
+		_, body := f.sendJoin(method, file)
+		match = ticketPattern.FindStringSubmatch(body)
+		return match != nil
+	})
+	return match[1]
+}
+
+func TestJoinThatContinuesASessionNeedsNoFreeSlot(t *testing.T) {
+	f := startHLSFixture(t)
+	ticket := f.fetchTicket(http.MethodGet, "index.m3u8?start=edge")
+	f.edge.Stop()
+	startReportingEdge(f.deployment, "edge-1", edgeMaxViewers+1)
+	waitForStatus(t, f.deployment, f.target, "a full edge", func(status *steering.Status) bool { return status.Edges[0].ViewerCount > 0 })
+	file := "index.m3u8?edge=" + hlsformat.FormatPathwayID(wire.ComputeEdgeID("edge-1")) + "&ticket="
+	testutil.WaitUntil(t, "a join with an invalid ticket is refused", func() bool {
+		status, _ := f.sendJoin(http.MethodGet, file+"invalid")
+		return status == http.StatusServiceUnavailable
+	})
+	if status, body := f.sendJoin(http.MethodGet, file+ticket); !strings.Contains(body, f.edge.GetNode().ViewerAddress+"/hls/"+ticket+"/0/live.m3u8") {
+		t.Errorf("got status %d and %q, expected the same ticket and edge", status, body)
+	}
+}
+
+func TestRetiredTokenKeyRevokesAPlacementButNoMove(t *testing.T) {
+	f := startHLSFixture(t)
+	ticket := f.fetchTicket(http.MethodPost, "placement?address=192.0.2.1")
+	expectStatus := func(reason wire.JoinReason, expected int) {
+		t.Helper()
+		move := testutil.RequireValue(json.Marshal(hlsformat.MoveRequest{Ticket: ticket, Reason: reason}))
+		request := testutil.RequireValue(http.NewRequest(http.MethodPost, "https://"+f.target.GetNode().Address+hlsformat.MovePath, strings.NewReader(string(move))))
+		if status, body := testutil.SendRequest(f.deployment.NewClient(pki.RoleEdge), request); status != expected {
+			t.Errorf("reason %v: got status %d and %q, expected %d", reason, status, body, expected)
+		}
+	}
+	expectStatus(wire.ReasonJoin, http.StatusOK)
+	testutil.RequireSuccess(t, os.WriteFile(filepath.Join(string(f.deployment.Secrets), "token.keys"), []byte("v1:"+strings.Repeat("ab", auth.MinKeyLength)+"\n"), 0o600))
+	testutil.RequireSuccess(t, f.target.Reload())
+	expectStatus(wire.ReasonJoin, http.StatusGone)
+	expectStatus(wire.ReasonFailover, http.StatusOK)
+}
