@@ -11,6 +11,7 @@ A late segment keeps its source's cadence, so that a burst after a pause counts 
 
 **Failed attempts.** Discarding as much media as the other publisher has added was rejected on paper: each repeated segment would lose one, and a standby that starts late would leave its delay to be repeated.
 The first version took the median of estimates from the publisher's and the replicas' wall clocks, which tolerates only one wrong clock. The replicas now measure each other's clock offsets.
+It also dated a burst backwards from its newest segment. A publisher that was paused until after the end then repeated 7 segments.
 
 **Cost.** Added fields in the spool, uploads, the snapshot and peer messages, which older programs ignore. Encoders whose delays differ by more than one segment repeat or lose that difference.
 

@@ -127,7 +127,8 @@ func (q *channelQueue) appendRecord(stored *record, segments [][]byte) error {
 	if stored.Entry.IsEnd && q.lastRecord != nil && q.lastRecord.Entry.IsEnd {
 		return nil
 	}
-	stored.Index, stored.SourceTime = q.lastIndex+q.damagedCount+1, computeSourceTime(q.lastRecord, stored)
+	stored.Index = q.lastIndex + q.damagedCount + 1
+	assignSourceTime(q.lastRecord, stored)
 	// The source has restarted with this process.
 	stored.Entry.Discontinuity = stored.Entry.Discontinuity || !q.hasAppended
 	for _, gap := range listGapsBefore(nil, stored, q.damagedCount) {

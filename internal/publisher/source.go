@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -8,35 +9,34 @@ import (
 // Live sources of one channel produce the same content at the same time. So the time at which a segment
 // was produced, its source time, tells whether another publisher has saved its content.
 
-// paceTolerance is the largest relative difference between a segment's duration and the time since its predecessor at a real-time pace.
-const paceTolerance = 0.05
+// These bound a segment's interval: the time since its predecessor was submitted, divided by its duration.
+const (
+	// paceTolerance is the largest difference from 1 at a real-time pace.
+	paceTolerance    = 0.05
+	maxBurstInterval = 0.8
+)
 
-// computeSourceTime returns the earliest time at which the source can have produced next. A late segment
+// assignSourceTime sets the earliest time at which the source can have produced next. A late segment
 // may have waited in a buffer, so it keeps the cadence of previous until segments arrive at a real-time pace again.
-func computeSourceTime(previous, next *record) time.Time {
-	if previous == nil {
-		return next.SubmitTime
+func assignSourceTime(previous, next *record) {
+	if next.SourceTime = next.SubmitTime; previous == nil {
+		return
 	}
-	sourceTime, duration := next.SubmitTime, next.Entry.Duration
-	isPaced := (next.SubmitTime.Sub(previous.SubmitTime) - duration).Abs().Seconds() <= paceTolerance*duration.Seconds()
-	if !isPaced && !previous.Entry.IsEnd && !next.Entry.BeginsEncoder {
-		sourceTime = selectEarliest(sourceTime, previous.SourceTime.Add(duration))
+	interval := next.SubmitTime.Sub(previous.SubmitTime).Seconds() / next.Entry.Duration.Seconds()
+	if math.Abs(interval-1) > paceTolerance && !previous.Entry.IsEnd && !next.Entry.BeginsEncoder {
+		next.SourceTime, next.IsInBurst = selectEarliest(next.SubmitTime, previous.SourceTime.Add(next.Entry.Duration)), interval < maxBurstInterval
 	}
 	// The time also identifies the record.
-	return selectLatest(sourceTime, previous.SourceTime.Add(time.Nanosecond))
+	next.SourceTime = selectLatest(next.SourceTime, previous.SourceTime.Add(time.Nanosecond))
 }
 
-// listLatestSourceTimes returns the latest time at which the source can have produced each record.
-// It precedes the SubmitTime only in a burst after a delay: a source that is faster than real time has no old segments.
-func listLatestSourceTimes(records []*record) []time.Time {
-	times, bound := make([]time.Time, len(records)), time.Now()
-	for index, stored := range slices.Backward(records) {
-		if !stored.Entry.IsLate {
-			bound = selectEarliest(bound, stored.SubmitTime)
-			times[index], bound = selectLatest(bound, stored.SourceTime), bound.Add(-stored.Entry.Duration)
-		}
+// getLatestSourceTime returns the latest time at which the source can have produced stored, whose successor is next or nil.
+// Only a burst shows that a late segment is old: the source may also have skipped that time.
+func getLatestSourceTime(stored, next *record) time.Time {
+	if stored.IsInBurst || next != nil && next.IsInBurst {
+		return stored.SourceTime
 	}
-	return times
+	return stored.SubmitTime
 }
 
 func selectEarliest(times ...time.Time) time.Time { return slices.MinFunc(times, time.Time.Compare) }

@@ -49,9 +49,10 @@ type record struct {
 	// IsPinned makes Index the sequence number, for segments whose bytes depend on it.
 	IsPinned bool         `json:"pinned,omitempty"`
 	Entry    upload.Entry `json:"entry"`
-	// SubmitTime is when the source had the segments. SourceTime is the result of computeSourceTime.
+	// SubmitTime is when the source had the segments. assignSourceTime sets the other two.
 	SubmitTime time.Time `json:"submit_time,omitzero"`
 	SourceTime time.Time `json:"source_time,omitzero"`
+	IsInBurst  bool      `json:"in_burst,omitempty"`
 	// UnspooledCount counts the gaps without a file that directly precede the record.
 	UnspooledCount uint64 `json:"unspooled_count,omitempty"`
 

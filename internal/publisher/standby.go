@@ -112,10 +112,10 @@ func (q *channelQueue) waitAsStandby(ctx context.Context, records []*record, rep
 		q.recordKnownStatus(reply.SelectLater(q.getKnownStatus()))
 		return canUpload, wait.Sleep(ctx, min(max(lease.Remaining/4, minStandbyInterval), standbyInterval))
 	}
-	// The rest of a burst may show that the oldest record is covered.
-	newest := records[len(records)-1]
-	if delay := min(standbyInterval, newest.Entry.Duration/2) - time.Since(newest.SubmitTime); delay > 0 && !records[0].IsPinned && !records[0].SourceTime.After(coveredTime) {
-		return false, wait.Sleep(ctx, delay)
+	// The next record of a burst may show that the oldest one is covered.
+	if oldest := records[0]; !oldest.IsPinned && !oldest.SourceTime.After(coveredTime) &&
+		time.Since(oldest.SubmitTime).Seconds() < maxBurstInterval*oldest.Entry.Duration.Seconds() {
+		return false, wait.Sleep(ctx, standbyInterval/2)
 	}
 	// Viewers are waiting, and a batch is saved only as a whole.
 	q.batchCountLimit = 1
@@ -124,13 +124,15 @@ func (q *channelQueue) waitAsStandby(ctx context.Context, records []*record, rep
 
 // countCoveredRecords returns the length of the prefix of records whose content another publisher has saved.
 func countCoveredRecords(records []*record, coveredTime time.Time, hasEnded bool) int {
-	for index, sourceTime := range listLatestSourceTimes(records) {
-		switch stored := records[index]; {
+	for index, stored := range records {
+		next := findFirstTimely(records[index+1:])
+		isLastSegment := next == nil || next.Entry.IsEnd
+		switch excess := getLatestSourceTime(stored, next).Sub(coveredTime); {
 		case stored.IsPinned:
 			return index
-		case stored.Entry.IsLate, !sourceTime.After(coveredTime), hasEnded && stored.Entry.IsEnd:
+		case stored.Entry.IsLate, excess <= 0, hasEnded && stored.Entry.IsEnd:
 		// The one segment that a takeover repeats must not start an ended stream again.
-		case hasEnded && !stored.Entry.Discontinuity && sourceTime.Sub(coveredTime) < stored.Entry.TargetDuration && !isStreamContinued(records[index+1:]):
+		case hasEnded && isLastSegment && !stored.Entry.Discontinuity && excess < stored.Entry.TargetDuration:
 		default:
 			return index
 		}
@@ -138,8 +140,10 @@ func countCoveredRecords(records []*record, coveredTime time.Time, hasEnded bool
 	return len(records)
 }
 
-// isStreamContinued reports whether successors has a segment before its first end.
-func isStreamContinued(successors []*record) bool {
-	index := slices.IndexFunc(successors, func(stored *record) bool { return !stored.Entry.IsLate })
-	return index >= 0 && !successors[index].Entry.IsEnd
+// findFirstTimely returns the first record that is not late, or nil.
+func findFirstTimely(records []*record) *record {
+	if index := slices.IndexFunc(records, func(stored *record) bool { return !stored.Entry.IsLate }); index >= 0 {
+		return records[index]
+	}
+	return nil
 }

@@ -165,7 +165,23 @@ func TestBurstAfterAPauseIsCovered(t *testing.T) {
 		b.submitLabels("b1", "b2", "b3", "b4")
 		time.Sleep(2 * segmentDuration)
 		a.submitBurst("a1", "a2", "a3", "a4", "a5", "a6", "a7")
-		origin.requireLabels("a0 b1 b2 b3 b4 a4 a5 a6 a7")
+		origin.requireLabels("a0 b1 b2 b3 b4 a5 a6 a7")
+	})
+	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+		a.submitLabels("a0")
+		b.submitLabels("b1", "b2", "b3", "end")
+		time.Sleep(time.Minute)
+		a.submitBurst("a1", "a2", "a3", "end", "next")
+		origin.requireLabels("a0 b1 b2 b3 end next")
+	})
+}
+
+func TestSourceThatSkipsTimeIsNotCovered(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+		a.submitLabels("a0")
+		b.submitLabels("b1", "b2", "b3")
+		a.submitLabels("a4", "a5", "a6")
+		origin.requireLabels("a0 b1 b2 b3 a4 a5 a6")
 	})
 }
 

@@ -50,7 +50,7 @@ func (s *Submission) newRecord(publisherID uint64) (*record, error) {
 	if err := repairEntry(&entry); err != nil {
 		return nil, fmt.Errorf("invalid submission: %w", err)
 	}
-	return &record{Version: spoolVersion, Entry: entry, SubmitTime: time.Now().Add(-entry.HoldDuration)}, nil
+	return &record{Version: spoolVersion, Entry: entry, SubmitTime: time.Now().Add(-s.HoldDuration)}, nil
 }
 
 func markGap(rendition *media.Rendition) {
