@@ -29,6 +29,31 @@ type Cue struct {
 	// Start and End are comparable with the times of a Clip.
 	Start, End time.Duration
 	Payload    string
+	// Offset is what the timestamp map adds to the times in a WebVTT Payload.
+	Offset time.Duration
+}
+
+// IsRepeatOf reports whether both cues show the same text at the same time. Each timestamp map rounds differently.
+func (c Cue) IsRepeatOf(other Cue) bool {
+	const tolerance = 2 * time.Millisecond
+	return (c.Start-other.Start).Abs() <= tolerance && (c.End-other.End).Abs() <= tolerance && c.replaceTiming("") == other.replaceTiming("")
+}
+
+// FormatPayload returns Payload for a header whose cues have the given Offset, which is at most Start.
+func (c Cue) FormatPayload(offset time.Duration) string {
+	if (offset - c.Offset).Abs() < time.Millisecond {
+		return c.Payload
+	}
+	return c.replaceTiming(formatWebVTTTime(c.Start-offset) + " --> " + formatWebVTTTime(c.End-offset))
+}
+
+func (c Cue) replaceTiming(timing string) string {
+	return strings.Replace(c.Payload, cueTiming.FindString(c.Payload), timing, 1)
+}
+
+func formatWebVTTTime(value time.Duration) string {
+	millis := max(0, value).Round(time.Millisecond).Milliseconds()
+	return fmt.Sprintf("%02d:%02d:%02d.%03d", millis/3_600_000, millis/60_000%60, millis/1000%60, millis%1000)
 }
 
 const webVTTTime = `((?:\d{1,9}:)?\d\d:\d\d\.\d\d\d)`
@@ -59,7 +84,7 @@ func ParseWebVTT(body []byte, expectedStart time.Duration) *Text {
 		if timing := cueTiming.FindStringSubmatch(block); timing != nil && index > 0 {
 			start, end := parseWebVTTTime(timing[1]), parseWebVTTTime(timing[2])
 			unwrapped := convertTicks(reference+subtractTimestamps(convertToTicks(start+offset, mpegTSTimeScale), reference), mpegTSTimeScale)
-			text.Cues = append(text.Cues, Cue{unwrapped, unwrapped + end - start, block + "\n\n"})
+			text.Cues = append(text.Cues, Cue{unwrapped, unwrapped + end - start, block + "\n\n", unwrapped - start})
 		} else if len(text.Cues) == 0 {
 			text.Header = append(text.Header, block+"\n\n"...)
 		}
@@ -98,7 +123,7 @@ func ParseFMP4Text(initSection, body []byte) (*Text, error) {
 	for _, box := range extractBoxes(body, "moof/traf/tfdt") {
 		if payload, ok := box.Payload.(*mp4.Tfdt); ok {
 			start := convertTicks(int64(payload.GetBaseMediaDecodeTime()), timeScale)
-			return &Text{media.ContainerFMP4, codecs, initSection, []Cue{{start, start, string(body)}}}, nil
+			return &Text{media.ContainerFMP4, codecs, initSection, []Cue{{start, start, string(body), 0}}}, nil
 		}
 	}
 	return nil, fmt.Errorf("subtitle segment of %d bytes has no fragment", len(body))

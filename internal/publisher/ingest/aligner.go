@@ -25,14 +25,21 @@ const (
 type trackPart struct {
 	track           string
 	start, duration time.Duration
+	// source is the upload that begins with the part, or nil.
+	source *upload
 	// digest identifies the upload that the part is from.
 	digest media.Digest
-	// bitrate is that upload's mean rate in bit/s.
-	bitrate int64
+	// uploadLength is that upload's size in bytes, and bitrate its mean rate in bit/s.
+	uploadLength int
+	bitrate      int64
 	// period tells apart media with equal timestamps. It rises with each encoder, and each marked discontinuity at which they go back.
 	period int
 	// isSplice means that a marked discontinuity separates the part from the one before it in the playlist, which is on air.
 	isSplice bool
+	// spliceCount counts those of its track up to the part.
+	spliceCount int
+	// skipped holds the segments that the playlist lists directly before it, and that have not arrived.
+	skipped []trackPart
 	segmentTags
 	// clip is nil if the media was unusable. The part then only keeps time, and becomes a gap.
 	clip *remux.Clip
@@ -51,6 +58,7 @@ func (p trackPart) splitParts(partDuration time.Duration) (parts []trackPart) {
 		next := p.withClip(clip)
 		next.duration, next.isLast = max(next.duration, time.Millisecond), p.isLast && next.getEnd() > p.getEnd()-minAudioSpan
 		if index > 0 {
+			next.source = nil
 			next.tags, next.isDiscontinuity, next.isSplice, next.programTime = nil, false, false, advanceTime(p.programTime, next.start-p.start)
 		}
 		parts = append(parts, next)
@@ -85,8 +93,11 @@ type slot struct {
 	isOpaque, isShort bool
 	// isLast means that no later slot will carry audio that this one leaves without.
 	isLast bool
-	// isSplice means that a marked discontinuity precedes it.
-	isSplice bool
+	// isMarked means that a marked discontinuity precedes it.
+	isMarked   bool
+	lastSplice splice
+	// skipped holds what the playlists say about renditions that have not arrived.
+	skipped map[string]segmentTags
 	// submission is nil until the slot is submitted.
 	submission *submittedSlot
 }
@@ -103,6 +114,7 @@ type aligner struct {
 	// audioQueue is in order of arrival, and of time within a track.
 	audioQueue   []queuedAudio
 	hasLostAudio bool
+	lastSplice   splice
 	// isOpaque is that of the last rendition's part.
 	isOpaque bool
 }
@@ -123,34 +135,46 @@ func (a *aligner) spansOutage(part trackPart) bool {
 
 // addToSlot puts next into an existing slot or a new one, and returns that slot.
 func (a *aligner) addToSlot(now time.Time, next trackPart) (*slot, error) {
-	a.removeOldSlots(now)
-	if next.clip != nil {
-		a.isOpaque = next.isOpaque
-	}
-	target := a.findSlot(next)
-	if next.period > a.period {
-		a.period = next.period
-		a.beginEpoch()
-		target = a.appendSlot(now, next.start, next.duration)
-	} else if target == nil {
-		// Timestamps go back only with a new period, so an earlier part is a late one.
-		if !a.followsLastSlot(next) {
-			return nil, fmt.Errorf("no other rendition has a segment that starts near %v; keyframes must be aligned, and at most %v late", next.start, a.getMaxLateness())
-		}
-		a.bridgeJump(now, next)
-		target = a.appendSlot(now, next.start, next.duration)
+	target, err := a.openSlot(now, next)
+	if err != nil {
+		return nil, err
 	}
 	if len(target.parts) >= maxTrackCount {
 		return nil, fmt.Errorf("a channel must have at most %d tracks", maxTrackCount)
 	}
 	target.parts[next.track], target.isLast = next, target.isLast || next.isLast
-	target.isSplice = target.isSplice || next.isSplice
 	if next.hasVideo() && !target.hasVideoTime && target.submission == nil {
 		target.start, target.duration, target.hasVideoTime = next.start, next.duration, true
 		usual := cmp.Or(next.usualDuration, a.targetDuration)
 		target.isShort = next.duration < usual-usual/audioToleranceDivisor
 	}
 	return target, nil
+}
+
+// openSlot returns the slot for next, which it appends if there is none.
+func (a *aligner) openSlot(now time.Time, next trackPart) (*slot, error) {
+	a.removeOldSlots(now)
+	if target := a.findSlot(next); target != nil {
+		return target, nil
+	}
+	epoch := a.epoch
+	switch {
+	case next.period > a.period:
+		a.period = next.period
+		a.beginEpoch()
+	case next.period == a.period && a.followsLastSlot(next):
+		a.bridgeJump(now, next)
+	default:
+		// Timestamps go back only with a new period, so an earlier part is a late one.
+		return nil, fmt.Errorf("no other rendition has a segment that starts near %v; keyframes must be aligned, and at most %v late", next.start, a.getMaxLateness())
+	}
+	if next.isSplice && (next.isOpaque || a.epoch != epoch) {
+		a.lastSplice = splice{next.period, next.spliceCount, next.start}
+	}
+	a.isOpaque = next.isOpaque || next.clip == nil && a.isOpaque
+	added := a.appendSlot(now, next.start, next.duration)
+	added.isMarked = next.isDiscontinuity
+	return added, nil
 }
 
 // hasRecentVideo reports whether video has arrived for a slot within getMaxLateness.
@@ -166,7 +190,7 @@ func (a *aligner) findSlot(next trackPart) *slot {
 			break
 		}
 		// The shorter duration keeps a short segment out of the slots next to its own.
-		if candidate.period <= next.period && isNear(candidate.start, next.start, min(candidate.duration, next.duration)) {
+		if candidate.period == next.period && isNear(candidate.start, next.start, min(candidate.duration, next.duration)) {
 			if _, hasTrack := candidate.parts[next.track]; !hasTrack {
 				return candidate
 			}
@@ -201,14 +225,18 @@ func (a *aligner) bridgeJump(now time.Time, next trackPart) {
 	if len(a.slots) == 0 || jump < a.targetDuration/2 {
 		return
 	}
-	elapsed := now.Sub(a.slots[len(a.slots)-1].creationTime)
-	if next.isSplice || jump > min(elapsed+outageToleranceSegments*a.targetDuration, maxOutage) {
+	if next.isSplice || jump > a.getMaxJump(now) {
 		a.beginEpoch()
 		return
 	}
 	for _, duration := range a.splitIntoGaps(jump) {
 		a.appendSlot(now, a.getEnd(), duration)
 	}
+}
+
+// getMaxJump returns the longest jump after the last slot that an outage explains.
+func (a *aligner) getMaxJump(now time.Time) time.Duration {
+	return min(now.Sub(a.slots[len(a.slots)-1].creationTime)+outageToleranceSegments*a.targetDuration, maxOutage)
 }
 
 // splitIntoGaps returns equal durations that add up to total, which is at least half the target duration.
@@ -224,7 +252,8 @@ func (a *aligner) beginEpoch() { a.epoch++ }
 func (a *aligner) appendSlot(now time.Time, start, duration time.Duration) *slot {
 	added := &slot{
 		start: start, duration: duration, targetDuration: a.targetDuration, epoch: a.epoch, period: a.period, creationTime: now,
-		isOpaque: a.isOpaque, parts: make(map[string]trackPart), files: make(map[string][]trackPart),
+		isOpaque: a.isOpaque, lastSplice: a.lastSplice, skipped: make(map[string]segmentTags),
+		parts: make(map[string]trackPart), files: make(map[string][]trackPart),
 	}
 	a.slots = append(a.slots, added)
 	return added
@@ -253,4 +282,4 @@ func (a *aligner) findNextSlot(previous *slot) *slot {
 }
 
 // isContinuationOf reports whether no change of timestamps separates s from previous.
-func (s *slot) isContinuationOf(previous *slot) bool { return s.epoch == previous.epoch && !s.isSplice }
+func (s *slot) isContinuationOf(previous *slot) bool { return s.epoch == previous.epoch && !s.isMarked }

@@ -11,7 +11,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/publisher"
 )
 
-const lostAudioOmission = "separate audio for which no video arrived"
+const lostAudioOmission = "separate audio that has no video, or has arrived too late for it"
 
 // assembler turns the segments of one encoder's tracks into Submissions. It has no I/O or clock.
 type assembler struct {
@@ -23,6 +23,11 @@ type assembler struct {
 	// arrivalTime is when the encoder last sent a segment, and burstTime when it last did so far ahead of real time.
 	arrivalTime, burstTime time.Time
 	hasEncryptedMedia      bool
+	// embedsAudio is that of the channel.
+	embedsAudio bool
+	// minPartCount is the number of parts per target duration that the encoder's largest segment has needed.
+	minPartCount int
+	fileGaps     []*fileGaps
 
 	// declaredLadder is from the encoder's multivariant playlist. The other fields describe the last Submission.
 	declaredLadder, activeLadder ladder
@@ -33,7 +38,11 @@ type assembler struct {
 	container                    media.Container
 	encodings                    map[string]encoding
 	fileCursors                  map[string]fileCursor
-	sentDateRanges               []media.Digest
+	sentDateRanges               []sentDateRange
+	// entryCount counts the Submissions. recentTags holds the last one's tags, and trackTags the tracks' that it has lacked.
+	entryCount int
+	recentTags string
+	trackTags  []string
 
 	outputs   []output
 	errs      []error
@@ -51,7 +60,7 @@ func newAssembler(channel string, minTargetDuration, renditionDeadline time.Dura
 
 // beginEncoder forgets what is known of the previous encoder.
 func (a *assembler) beginEncoder() {
-	a.aligner.audioQueue, a.hasEncryptedMedia = nil, false
+	a.aligner.audioQueue, a.hasEncryptedMedia, a.minPartCount = nil, false, 0
 	a.target.reset()
 	maps.DeleteFunc(a.textQueues, func(_ string, queue *textQueue) bool { return queue.uploadCredit < 0 })
 }
@@ -66,7 +75,9 @@ func (a *assembler) addSegment(now time.Time, segment *parsedSegment) {
 	a.arrivalTime, a.hasEncryptedMedia = now, a.hasEncryptedMedia || whole.isEncrypted()
 	a.aligner.discardAudioAfterOutage(now)
 	if a.isSeparateAudio(now, whole) {
-		a.aligner.queueAudio(now, whole)
+		if !a.takeLateAudio(now, whole) {
+			a.aligner.queueAudio(now, whole)
+		}
 	} else {
 		if !whole.hasVideo() && !a.aligner.hasRecentVideo(now) {
 			a.promoteQueuedAudio(now)
@@ -77,11 +88,20 @@ func (a *assembler) addSegment(now time.Time, segment *parsedSegment) {
 }
 
 func (a *assembler) addText(now time.Time, segment *parsedSegment) {
-	queue := cmp.Or(a.textQueues[segment.track], &textQueue{})
+	queue := a.textQueues[segment.track]
+	if queue == nil {
+		queue = &textQueue{}
+		// A restored upload is older than the first slots.
+		for _, submitted := range a.aligner.slots {
+			if submitted.submission != nil && submitted.isMarked && submitted.creationTime.After(segment.clock.originTime.Add(segment.listing.start+segment.listing.duration/2)) {
+				queue.videoSpliceCount++
+			}
+		}
+	}
 	if now.Sub(queue.arrivalTime) < segment.listing.duration/2 {
 		a.burstTime = now
 	}
-	queue.listedSpan = segment.getListedSpan()
+	queue.recordUpload(segment)
 	if !queue.addText(now, segment.text) {
 		a.recordOmission("cues of the track %s beyond %d bytes that wait for their video", segment.track, maxTextLength)
 	}
@@ -107,7 +127,8 @@ func (a *assembler) addParts(now time.Time, whole trackPart) (err error) {
 			a.target.reset()
 		}
 	}
-	parts := whole.splitParts(a.getPartDuration())
+	a.aligner.reserveSlots(now, &whole)
+	parts := a.splitToFit(whole)
 	if isDamaged && whole.isEncrypted() && a.aligner.spansOutage(whole) {
 		parts, err = nil, fmt.Errorf("encrypted segment of %v cannot be split, so it is a gap; ffmpeg sends one without keyframes after an outage", whole.duration)
 		gap := whole.withClip(nil)
@@ -132,16 +153,6 @@ func (a *assembler) addParts(now time.Time, whole trackPart) (err error) {
 		err = cmp.Or(err, alignErr)
 	}
 	return err
-}
-
-// getPartDuration returns the target duration, or the fraction of it at which the highest rendition fits a segment with room for its peaks.
-func (a *assembler) getPartDuration() time.Duration {
-	const maxMeanBits = 8 * media.MaxSegmentLength * 3 / 4
-	partCount := 1
-	if variants := a.getLadder().Variants; len(variants) > 0 {
-		partCount += int(min(float64(variants[len(variants)-1].Bitrate)*a.aligner.targetDuration.Seconds()/maxMeanBits, maxSlotCount))
-	}
-	return a.aligner.targetDuration / time.Duration(partCount)
 }
 
 func (a *assembler) getLadder() ladder {
@@ -198,6 +209,11 @@ func (a *assembler) getDeadline() (time.Time, bool) {
 	if pending := a.aligner.findPendingSlot(); pending != nil {
 		return a.getSlotDeadline(pending), true
 	}
+	for _, gaps := range a.fileGaps {
+		if !gaps.deadline.IsZero() {
+			return gaps.deadline, true
+		}
+	}
 	return a.getPromotionTime()
 }
 
@@ -248,7 +264,8 @@ func (a *assembler) takeOutputs(now time.Time) (outputs []output, errs []error, 
 		}
 		a.submitSlot(pending, tracks, holdDuration)
 	}
-	if a.aligner.hasLostAudio {
+	a.submitLateAudio(now)
+	if a.aligner.discardExpiredAudio(now); a.aligner.hasLostAudio {
 		a.recordOmission(lostAudioOmission)
 	}
 	outputs, errs, omissions = a.outputs, a.errs, a.omissions
@@ -266,7 +283,7 @@ func (a *assembler) isComplete(pending *slot, tracks ladder) bool {
 	endsBurst := !a.burstTime.Before(pending.creationTime) && pending == a.aligner.slots[len(a.aligner.slots)-1]
 	lacksText := func(listed alternate) bool {
 		queue := a.textQueues[listed.Path]
-		return listed.Kind == media.TrackSubtitles && (endsBurst || queue == nil && a.lastHeader == nil || queue != nil && queue.isUploadImminent(pending))
+		return listed.Kind == media.TrackSubtitles && (endsBurst || queue == nil && (a.lastHeader == nil || a.activeLadder.isEmpty()) || queue != nil && queue.isUploadImminent(pending))
 	}
 	return !slices.ContainsFunc(tracks.Variants, lacksVariant) && !slices.ContainsFunc(tracks.listAudioTracks(), lacksAudio) &&
 		!slices.ContainsFunc(tracks.Alternates, lacksText)

@@ -74,7 +74,7 @@ func (a *aligner) discardAudioAfterOutage(now time.Time) {
 
 // distributeAudio moves queued audio into the pending slots. An overlong clear file is split as its video is.
 func (a *aligner) distributeAudio(now time.Time, partDuration time.Duration) {
-	a.discardAudio(func(queued queuedAudio) bool { return now.Sub(queued.arrivalTime) > audioQueueTimeout })
+	a.discardExpiredAudio(now)
 	if a.findPendingSlot() != nil {
 		var parts []queuedAudio
 		for _, queued := range a.audioQueue {
@@ -93,7 +93,9 @@ func (a *aligner) distributeAudio(now time.Time, partDuration time.Duration) {
 			a.audioQueue = slices.DeleteFunc(a.audioQueue, target.takeFile)
 		}
 	}
-	a.discardAudio(func(queued queuedAudio) bool { return queued.period < a.period })
+	a.discardAudio(func(queued queuedAudio) bool {
+		return queued.period < a.period || a.lastSplice.isAfterFile(queued.trackPart)
+	})
 }
 
 // takeFile reports whether the slot carries a file. It takes those that lie mostly before its end, which includes
@@ -103,7 +105,7 @@ func (s *slot) takeFile(file queuedAudio) bool {
 	// The playlist's durations, which alone time an opaque file, are rounded, so the time that it has waited counts too.
 	isDue := s.isLast || file.start+min(file.duration, s.duration)/2 <= s.getEnd() || file.isOpaque && s.creationTime.Sub(file.arrivalTime) > s.duration
 	isStale := !file.isOpaque && file.getEnd() <= s.start-maxAudioDelaySegments*s.targetDuration
-	if file.period != s.period || !isDue || isStale || len(files) == media.MaxFileCount || len(files) == 0 && len(s.parts) >= maxTrackCount {
+	if file.period != s.period || s.lastSplice.isAfterFile(file.trackPart) || !isDue || isStale || len(files) == media.MaxFileCount || len(files) == 0 && len(s.parts) >= maxTrackCount {
 		return false
 	}
 	// The files of one entry share an initialization section.
@@ -123,6 +125,10 @@ type fileCursor struct {
 	end, uploadDuration time.Duration
 	initSection         []byte
 	initKeys            string
+	// gapDuration is that of the encoder's files, so that each late one finds a gap of its own.
+	gapDuration time.Duration
+	// hasLateFile means that the track has not paused since the last slot, but is behind.
+	hasLateFile bool
 }
 
 // getFileCursor returns the cursor of track before target.
@@ -176,7 +182,9 @@ func (a *assembler) encodeFiles(source *slot, path string, track *media.Track) (
 	cursor, files := a.getFileCursor(source, path), source.files[path]
 	appendGaps := func(end time.Duration, freeCount int) {
 		for ; freeCount > 0 && end-cursor.end > minAudioSpan; freeCount-- {
-			gap := media.File{StartOffset: cursor.end - source.start, Duration: min(end-cursor.end, getMaxDuration(source.targetDuration))}
+			usual := cmp.Or(cursor.gapDuration, source.targetDuration)
+			gapCount := min(max(1, int((end-cursor.end).Round(usual)/usual)), freeCount)
+			gap := media.File{StartOffset: cursor.end - source.start, Duration: min((end-cursor.end)/time.Duration(gapCount), getMaxDuration(source.targetDuration))}
 			track.Files, cursor.end, cursor.uploadDuration = append(track.Files, gap), cursor.end+gap.Duration, 0
 		}
 	}
@@ -191,16 +199,32 @@ func (a *assembler) encodeFiles(source *slot, path string, track *media.Track) (
 		appendGaps(file.start, media.MaxFileCount-len(track.Files)-len(files[index:]))
 		track.Files = append(track.Files, media.File{Length: len(data) - initLength, StartOffset: file.start - source.start, Duration: file.duration, Keys: file.keys})
 		segment, cursor.end, cursor.uploadDuration = append(segment, data[initLength:]...), max(cursor.end, file.getEnd()), file.duration
+		if file.usualDuration > minAudioSpan {
+			cursor.gapDuration = file.usualDuration
+		}
 	}
 	// A file that is less than one entry overdue is expected in the next.
-	if segment == nil && source.start-cursor.end >= cursor.uploadDuration-minAudioSpan {
+	if segment == nil && !cursor.hasLateFile && source.start-cursor.end >= cursor.uploadDuration-minAudioSpan {
 		appendGaps(source.getEnd(), media.MaxFileCount)
 		cursor.end = max(cursor.end, source.getEnd())
 	} else if track.InitLength, track.InitKeys = len(cursor.initSection), cursor.initKeys; segment == nil {
 		segment, track.IsDeferred = cursor.initSection, true
 	}
+	cursor.hasLateFile = false
 	a.fileCursors[path] = cursor
 	return segment
+}
+
+// getAudioExpiry returns when discardExpiredAudio must be called to name queued audio that no slot has taken.
+func (a *aligner) getAudioExpiry() (time.Time, bool) {
+	if len(a.audioQueue) == 0 {
+		return time.Time{}, false
+	}
+	return a.audioQueue[0].arrivalTime.Add(audioQueueTimeout + time.Millisecond), true
+}
+
+func (a *aligner) discardExpiredAudio(now time.Time) {
+	a.discardAudio(func(queued queuedAudio) bool { return now.Sub(queued.arrivalTime) > audioQueueTimeout })
 }
 
 // getOldestAudioTrack returns the track of the first queued audio, or "".

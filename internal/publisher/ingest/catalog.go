@@ -38,11 +38,22 @@ type trackSegment struct {
 	initSection []byte
 	// hasNoVideo is what the multivariant playlist says.
 	hasNoVideo bool
+	// skipped holds the listings directly before it whose files have not arrived.
+	skipped []listedSegment
 }
 
 type multivariant struct {
 	ladder     ladder
 	updateTime time.Time
+	// restartCount counts the media playlists that have begun anew since its upload.
+	restartCount int
+}
+
+// comparePrecedence orders two playlists that list the same track. One of an earlier encoder process
+// yields, and of one process's the fullest wins, because an encoder can also send a subset for some devices.
+func comparePrecedence(a, b multivariant) int {
+	countTracks := func(m multivariant) int { return len(m.ladder.Variants) + len(m.ladder.Alternates) }
+	return cmp.Or(cmp.Compare(b.restartCount, a.restartCount), cmp.Compare(countTracks(a), countTracks(b)), a.updateTime.Compare(b.updateTime))
 }
 
 // catalog matches segments with the playlists that list them, which arrive in either order. Its tables are keyed by path.
@@ -56,12 +67,16 @@ type catalog struct {
 	// replacedInits holds the initialization sections of which a new version is being uploaded.
 	replacedInits map[string]bool
 	pending       []upload
+	// restoredTimes holds the first arrival of those pending files that the previous process has left.
+	restoredTimes map[string]time.Time
+	// hasUnsavedState means that the channel has changed in a way that must survive a crash.
+	hasUnsavedState bool
 }
 
 func newCatalog() *catalog {
 	return &catalog{
 		listings: make(map[string]listing), clocks: make(map[string]*playlistClock), multivariants: make(map[string]multivariant),
-		initSections: make(initTable), replacedInits: make(map[string]bool),
+		initSections: make(initTable), replacedInits: make(map[string]bool), restoredTimes: make(map[string]time.Time),
 	}
 }
 
@@ -75,18 +90,25 @@ func (c *catalog) beginUpload(path string) {
 func (c *catalog) endUpload(path string) { delete(c.replacedInits, path) }
 
 func (c *catalog) addMultivariant(path string, declared ladder, updateTime time.Time) {
-	c.multivariants[path] = multivariant{declared, updateTime}
-	evictOldest(c.multivariants, maxMultivariantCount, func(m multivariant) time.Time { return m.updateTime })
+	c.multivariants[path] = multivariant{ladder: declared, updateTime: updateTime}
+	// An encoder can send its playlist only once, so the uploads of its tracks count too.
+	evictOldest(c.multivariants, maxMultivariantCount, func(m multivariant) time.Time {
+		track := m.ladder.Variants[0].Track
+		if clock := c.clocks[track]; clock != nil && clock.updateTime.After(m.updateTime) && comparePrecedence(m, c.multivariants[c.findMultivariant(track)]) == 0 {
+			return clock.updateTime
+		}
+		return m.updateTime
+	})
 }
 
-// findMultivariant returns the path of the newest multivariant playlist that lists track, or "".
-func (c *catalog) findMultivariant(track string) (newestPath string) {
+// findMultivariant returns the path of the multivariant playlist that applies to track, or "".
+func (c *catalog) findMultivariant(track string) (bestPath string) {
 	for path, candidate := range c.multivariants {
-		if track != "" && candidate.ladder.hasTrack(track) && (newestPath == "" || candidate.updateTime.After(c.multivariants[newestPath].updateTime)) {
-			newestPath = path
+		if track != "" && candidate.ladder.hasTrack(track) && (bestPath == "" || cmp.Or(comparePrecedence(candidate, c.multivariants[bestPath]), cmp.Compare(path, bestPath)) > 0) {
+			bestPath = path
 		}
 	}
-	return newestPath
+	return bestPath
 }
 
 func (c *catalog) findLadder(track string) ladder {
@@ -102,7 +124,13 @@ func evictOldest[V any](table map[string]V, maxCount int, getTime func(V) time.T
 	}
 }
 
-func (c *catalog) addSegment(file upload) { c.pending = append(c.pending, file) }
+func (c *catalog) addSegment(file upload) {
+	if _, isRestored := c.restoredTimes[file.path]; isRestored {
+		delete(c.restoredTimes, file.path)
+		c.pending = slices.DeleteFunc(c.pending, func(restored upload) bool { return restored.path == file.path })
+	}
+	c.pending = append(c.pending, file)
+}
 
 // takeSegments returns the pending segments that can now be parsed,
 // and an error for each one that it dropped. Those that remain have at most maxLength bytes.
@@ -168,23 +196,33 @@ func (c *catalog) takeEncryptedInits() (inits []upload) {
 	return inits
 }
 
-// getReadyTime returns until when a listed file waits for its predecessor or for the multivariant playlist. Only that says whether an opaque
-// track has video, and which language a track has. ffmpeg sends it after the first segments, and repeats it for a publisher that has missed it.
+// getReadyTime returns until when a listed file waits for its predecessor, or for another upload that decides on it.
 func (c *catalog) getReadyTime(file upload) time.Time {
 	listed := c.listings[file.path]
 	clock := listed.clock
-	if clock != nil && clock.expectedSequence > 0 && listed.sequence > clock.expectedSequence {
+	switch tracks := c.findLadder(listed.track); {
+	case clock == nil:
+		return time.Time{}
+	case clock.expectedSequence > 0 && listed.sequence > clock.expectedSequence:
 		return file.arrivalTime.Add(maxUploadSkew)
-	}
-	if listed.isOpaque && listed.isOverlong() && !listed.isLast && !c.findLadder(listed.track).hasAudioTrack(listed.track) {
-		// The next segment shows whether the encoder has changed its segment duration.
-		if evidence := c.findOutageEvidence(listed); evidence.isSuspect && !evidence.hasSuccessor && !c.hasFailedUpload(file.arrivalTime, listed) {
-			return file.arrivalTime.Add(min(listed.usualDuration*3/2, pendingTimeout/2))
-		}
-	}
-	if clock == nil || clock.missedCount == 0 && !listed.isOpaque {
+	case listed.beginsPlaylist && listed.sequence < clock.expectedSequence && file.arrivalTime.After(listed.updateTime):
+		// It is late, or the first of a restarted encoder, whose playlist then follows.
+		return file.arrivalTime.Add(maxUploadSkew)
+	case listed.beginsPlaylist && clock.isRestart && tracks.declaresNoVideo(listed.track) && !tracks.hasAudioTrack(listed.track) && !tracks.hasVariant(listed.track):
+		// Only its video shows that text is from another encoder.
+		return clock.beginTime.Add(maxUploadSkew)
+	case listed.isOpaque && !tracks.hasAudioTrack(listed.track) && c.needsSuccessor(file.arrivalTime, listed):
+		return file.arrivalTime.Add(min(listed.usualDuration*3/2, pendingTimeout/2))
+	case clock.missedCount == 0 && !listed.isOpaque:
 		return time.Time{}
 	}
+	return c.getLadderTime(listed)
+}
+
+// getLadderTime returns until when a listed file waits for the multivariant playlist. Only that says whether an opaque
+// track has video, and which language a track has. ffmpeg sends it after the first segments, and repeats it for a publisher that has missed it.
+func (c *catalog) getLadderTime(listed listing) time.Time {
+	clock := listed.clock
 	lastUpdateTime, timeout := clock.updateTime, min(cmp.Or(listed.usualDuration, listed.duration), maxLateness)
 	for track, other := range c.clocks {
 		if track != listed.track && other.updateTime.After(clock.beginTime.Add(-maxLateness)) {
@@ -238,7 +276,7 @@ func (c *catalog) resolveSegment(now time.Time, file upload) (trackSegment, bool
 		segment.initSection = c.initSections.getNewestBody(listed.initPath)
 		ok = ok && segment.initSection != nil && !c.replacedInits[listed.initPath]
 	}
-	if !ok || file.arrivalTime.After(c.getListingExpiry(listed)) || now.Before(c.getReadyTime(file)) {
+	if !ok || file.arrivalTime.After(c.getListingExpiry(listed)) || now.Before(c.getReadyTime(file)) || c.isFromEarlierEncoder(listed) {
 		return segment, false
 	}
 	c.alignClock(now, listed.track, listed.clock)
@@ -248,6 +286,9 @@ func (c *catalog) resolveSegment(now time.Time, file upload) (trackSegment, bool
 	if classifyFile(upload{body: c.initSections.getNewestBody(listed.initPath)}) != kindInitSection {
 		segment.listing.initKeys = listed.initKeySet.formatTags(0, true)
 	}
+	segment.skipped = c.listSkipped(listed)
+	_, isRestored := c.restoredTimes[file.path]
+	listed.clock.hasUpload = listed.clock.hasUpload || !isRestored
 	listed.isUsed, listed.clock.expectedSequence = true, max(listed.clock.expectedSequence, listed.sequence+1)
 	c.listings[file.path], listed.clock.useTime = listed, now
 	return segment, true

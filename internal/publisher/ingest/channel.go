@@ -31,8 +31,14 @@ type channel struct {
 	switcher  *switcher
 	assembler *assembler
 	timer     *time.Timer
+	// lastRunTime is that of the last call of submitDue, and timerDeadline that of the next, or zero.
+	lastRunTime, timerDeadline time.Time
 	// endedTracks holds the tracks whose last playlist had EXT-X-ENDLIST, with its arrival time.
 	endedTracks map[string]time.Time
+	// waitingPaths has the file in the waiting directory for the first byte of an upload's body.
+	waitingPaths map[*byte]string
+	// isEnded means that the last submission was the end of a stream.
+	isEnded bool
 	// hasLostSubmission makes the next submission a discontinuity.
 	hasLostSubmission bool
 	isClosed          bool
@@ -44,12 +50,15 @@ type channel struct {
 func newChannel(name string, options *Options, reporter *reporter, heldMemory *memoryBudget) *channel {
 	c := &channel{
 		name: name, options: options, reporter: reporter, heldMemory: &memoryAccount{budget: heldMemory}, catalog: newCatalog(),
-		endedTracks: make(map[string]time.Time),
+		endedTracks: make(map[string]time.Time), waitingPaths: make(map[*byte]string),
 	}
 	c.resetPipeline()
 	reporter.addChannel(name)
 	if err := c.loadState(); err != nil {
 		reporter.reportError(name, fmt.Errorf("the saved headers are unreadable, so the encoder must repeat them or be restarted: %w", err))
+	}
+	if err := c.restoreWaitingUploads(); err != nil {
+		reporter.reportError(name, err)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -127,20 +136,21 @@ func (c *channel) addPlaylist(file upload) error {
 	if c.assembler.lastHeader == nil && len(parsed.segments) == 1 && parsed.segments[0].sequence == 0 {
 		c.embedsAudio = false
 	}
-	c.catalog.addListings(file.path, parsed.segments, file.arrivalTime)
-	if delete(c.endedTracks, file.path); parsed.isEnded {
-		c.endedTracks[file.path] = file.arrivalTime
-		evictOldest(c.endedTracks, 2*maxTrackCount, func(arrivalTime time.Time) time.Time { return arrivalTime })
+	for index := range parsed.segments {
+		listed := &parsed.segments[index]
+		listed.path, listed.initPath = localizePath(c.name, file.path, listed.path), localizePath(c.name, file.path, listed.initPath)
 	}
-	return err
+	isOutdated := c.catalog.addListings(file.path, parsed.segments, file.arrivalTime)
+	return errors.Join(err, c.recordEndList(file, parsed, isOutdated))
 }
 
 func (c *channel) addMultivariant(file upload) error {
-	declared, omissions := parseLadder(file)
+	declared, omissions := parseLadder(c.name, file)
 	if c.reporter.reportOmissions(c.name, omissions); declared.isEmpty() {
 		return nil
 	}
 	saved := c.catalog.multivariants[file.path].ladder
+	c.catalog.hasUnsavedState = c.catalog.hasUnsavedState || c.catalog.multivariants[file.path].restartCount > 0 && len(c.catalog.multivariants) > 1
 	// A playlist for which segments have been waiting is a repetition, from an encoder whose tracks have all begun.
 	isAwaited := len(c.catalog.pending) > 0 && file.arrivalTime.Sub(c.catalog.pending[0].arrivalTime) > c.options.RenditionDeadline
 	declared.mayGrow = saved.mayGrow || !declared.hasSameTracks(saved) && !isAwaited
@@ -172,6 +182,8 @@ func (c *channel) submitDue(now time.Time) {
 		return
 	}
 	defer c.recoverFromPanic()
+	c.detectPause(now)
+	c.assembler.embedsAudio = c.embedsAudio
 	segments, dropped := c.catalog.takeSegments(now, c.heldMemory.getLimit())
 	for _, err := range dropped {
 		c.reporter.reportError(c.name, err)
@@ -185,23 +197,36 @@ func (c *channel) submitDue(now time.Time) {
 	if endTime, ok := c.getEndTime(); ok && !now.Before(endTime) {
 		c.endStream(now)
 	}
-	if c.switcher.hasUnsavedState {
-		c.switcher.hasUnsavedState = false
+	if c.catalog.hasUnsavedState {
+		c.catalog.hasUnsavedState = false
 		if err := c.saveState(); err != nil {
 			c.reporter.reportError(c.name, err)
 		}
+	}
+	if err := c.storeWaitingUploads(); err != nil {
+		c.reporter.reportError(c.name, fmt.Errorf("a crash would lose a waiting segment: %w", err))
 	}
 	c.reporter.reportEncoders(c.name, c.switcher.hasStandby(), c.switcher.takeoverCount)
 	if c.timer != nil {
 		c.timer.Stop()
 	}
 	if deadline, ok := c.getDeadline(now); ok {
+		c.timerDeadline = deadline
 		c.timer = time.AfterFunc(time.Until(deadline), func() {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			c.submitDue(time.Now())
 		})
 	}
+}
+
+// detectPause tells the switcher of a time in which no upload was read, which says nothing about any one encoder.
+func (c *channel) detectPause(now time.Time) {
+	isTimerLate := !c.timerDeadline.IsZero() && now.Sub(c.timerDeadline) > maxUploadSkew
+	if c.switcher.hasStandby() && (isTimerLate || now.Sub(c.lastRunTime) > getMaxDuration(c.assembler.aligner.targetDuration)) {
+		c.switcher.resumeTime = now
+	}
+	c.lastRunTime, c.timerDeadline = now, time.Time{}
 }
 
 // switchEncoder replaces an overdue encoder. It does so early if another one has sent more than can be held, as from a file.
@@ -215,29 +240,6 @@ func (c *channel) switchEncoder(now time.Time) {
 	}
 	_, length = c.switcher.countStandbySegments()
 	c.heldMemory.setLength(c.catalog.measurePending() + length)
-}
-
-// getEndTime returns when the stream ends, if its encoder has said so and none sends another segment.
-func (c *channel) getEndTime() (endTime time.Time, ok bool) {
-	for track, arrivalTime := range c.endedTracks {
-		if active := c.assembler.activeLadder; (active.isEmpty() || active.hasVariant(track)) && arrivalTime.After(endTime) {
-			endTime, ok = arrivalTime, true
-		}
-	}
-	// A restarted encoder may not have replaced every ended playlist.
-	if c.switcher.leadTime.After(endTime) {
-		endTime = c.switcher.leadTime
-	}
-	_, isBusy := c.getMediaDeadline()
-	return endTime.Add(c.options.EndDelay + c.assembler.aligner.targetDuration), ok && !isBusy
-}
-
-func (c *channel) endStream(now time.Time) {
-	clear(c.endedTracks)
-	c.switcher.reset()
-	c.assembler.submitEnd()
-	c.submitOutputs(now)
-	c.embedsAudio = false
 }
 
 // getMediaDeadline returns when the next segment that waits is due.
@@ -254,6 +256,9 @@ func (c *channel) getDeadline(now time.Time) (time.Time, bool) {
 	if !ok {
 		deadline, ok = c.getEndTime()
 	}
+	if expiry, isWaiting := c.assembler.aligner.getAudioExpiry(); isWaiting && (!ok || expiry.Before(deadline)) {
+		deadline, ok = expiry, true
+	}
 	if readyTime, isWaiting := c.catalog.getDeadline(now); isWaiting && (!ok || readyTime.Before(deadline)) {
 		return readyTime, true
 	}
@@ -265,6 +270,9 @@ func (c *channel) submitOutputs(now time.Time) {
 	omissions = c.reporter.reportOmissions(c.name, omissions)
 	for _, next := range outputs {
 		next.submission.Omissions = omissions
+		if !next.isLate {
+			c.recordHeader(next.submission)
+		}
 		if c.embedsAudio {
 			if err := c.embedAudio(next); err != nil {
 				errs = append(errs, err)
@@ -275,10 +283,7 @@ func (c *channel) submitOutputs(now time.Time) {
 		}
 	}
 	if len(outputs) > 0 && len(c.catalog.multivariants) == 0 && !c.catalog.infersLadder {
-		c.catalog.infersLadder = true
-		if err := c.saveState(); err != nil {
-			errs = append(errs, err)
-		}
+		c.catalog.infersLadder, c.catalog.hasUnsavedState = true, true
 	}
 	for _, err := range errs {
 		c.reporter.reportError(c.name, err)
@@ -307,7 +312,17 @@ func (c *channel) submitOutput(next output) (err error) {
 func (c *channel) isIdle(silence time.Duration) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return len(c.endedTracks) > 0 && !c.switcher.hasStandby() || silence > 2*c.switcher.getTimeout()
+	endListTime, isEnding := c.findEndListTime()
+	isEnding = isEnding && !c.switcher.leadTime.After(endListTime.Add(reorderWindow))
+	return isEnding && !c.switcher.hasStandby() || silence > 2*c.switcher.getTimeout()
+}
+
+// awaitsRendition reports whether the next entry has only some of its renditions.
+func (c *channel) awaitsRendition() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	pending := c.assembler.aligner.findPendingSlot()
+	return pending != nil && slices.ContainsFunc(c.assembler.getLadder().Variants, func(v variant) bool { return pending.parts[v.Track].clip == nil })
 }
 
 // closeChannel submits the segments that still wait. An end that the encoder has announced
@@ -331,7 +346,7 @@ func (c *channel) removeChannel() error {
 		c.endStream(endTime)
 	}
 	c.isClosed = true
-	return os.RemoveAll(c.getStatePath())
+	return errors.Join(os.RemoveAll(c.getStatePath()), os.RemoveAll(c.getWaitingDirectory()))
 }
 
 func (c *channel) flushSegments() {

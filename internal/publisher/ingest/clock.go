@@ -18,6 +18,8 @@ const (
 type playlistClock struct {
 	offset  time.Duration
 	isExact bool
+	// isRestart means that the playlist has had an earlier clock.
+	isRestart bool
 	// missedCount is the number of segments before the newest in the first version that has arrived.
 	missedCount int
 	// originDate is when the sum was 0 by the playlist's dates, or zero. originTime is the latest such
@@ -26,9 +28,13 @@ type playlistClock struct {
 	// end is the sum before the segment nextSequence, which follows the newest version.
 	end          time.Duration
 	nextSequence uint64
+	// listsOneSegment means that the newest version had one segment and no end, so the next need not overlap it.
+	listsOneSegment bool
 	// expectedSequence follows the segments that have left the catalog, or is 0.
 	expectedSequence      uint64
 	beginTime, updateTime time.Time
+	// hasUpload means that this process has received one of those.
+	hasUpload bool
 	// useTime is when the last segment left the catalog.
 	useTime time.Time
 }
@@ -39,11 +45,11 @@ func (p *playlistClock) getZeroTime() time.Time {
 }
 
 // recordVersion takes the last segment of a version that has arrived at now.
-func (p *playlistClock) recordVersion(now time.Time, last listedSegment) {
+func (p *playlistClock) recordVersion(now time.Time, last listedSegment, segmentCount int) {
 	end := last.start + last.duration
 	p.originTime = p.originTime.Add(min(now.Sub(p.updateTime)/clockDriftDivisor, now.Add(-end).Sub(p.originTime)))
 	if p.updateTime = now; end >= p.end {
-		p.end, p.nextSequence = end, last.sequence+1
+		p.end, p.nextSequence, p.listsOneSegment = end, last.sequence+1, segmentCount == 1 && !last.isLast
 	}
 }
 
@@ -60,12 +66,16 @@ func (c *catalog) findClock(now time.Time, track string, segments []listedSegmen
 	if clock != nil {
 		// Versions can be lost, or overtaken by later ones.
 		missingCount := int64(first.sequence - clock.nextSequence)
-		if missingCount == 0 || !beginsStream && max(missingCount, -missingCount) <= maxListedSegments {
+		outageCount := int64(now.Sub(clock.updateTime) / max(last.usualDuration, minAudioSpan))
+		if missingCount == 0 && (!beginsStream || clock.listsOneSegment) || !beginsStream && missingCount >= -maxListedSegments && missingCount <= maxListedSegments+outageCount {
 			return clock, clock.end + time.Duration(missingCount)*last.usualDuration - first.start, false
 		}
 	}
+	if beginsStream {
+		c.recordRestart(clock)
+	}
 	clock = &playlistClock{
-		isExact: beginsStream, missedCount: len(segments) - 1, beginTime: now, updateTime: now,
+		isExact: beginsStream, isRestart: clock != nil, missedCount: len(segments) - 1, beginTime: now, updateTime: now,
 		originDate: advanceTime(last.programTime, -last.start), originTime: now.Add(-last.start - last.duration),
 	}
 	delete(c.clocks, track)
@@ -74,6 +84,16 @@ func (c *catalog) findClock(now time.Time, track string, segments []listedSegmen
 	c.clocks[track] = clock
 	evictOldest(c.clocks, 2*maxTrackCount, func(p *playlistClock) time.Time { return p.updateTime })
 	return clock, 0, false
+}
+
+// recordRestart marks the multivariant playlists from before a media playlist's new beginning. previous is nil if this process has not seen it before.
+func (c *catalog) recordRestart(previous *playlistClock) {
+	for path, earlier := range c.multivariants {
+		if earlier.updateTime.IsZero() || previous != nil && earlier.updateTime.Before(previous.updateTime.Add(maxUploadSkew)) {
+			earlier.restartCount++
+			c.multivariants[path], c.hasUnsavedState = earlier, c.hasUnsavedState || len(c.multivariants) > 1
+		}
+	}
 }
 
 // alignClock corrects an offset that came from a delayed upload. Renditions only advance to the foremost one, because an
@@ -111,12 +131,21 @@ func (c *catalog) hasFailedUpload(arrivalTime time.Time, listed listing) bool {
 	switch delay := arrivalTime.Sub(listed.clock.originTime.Add(listed.start + listed.duration)); {
 	case !listed.isOverlong():
 		return false
-	case listed.clock.expectedSequence == 0, delay > listed.usualDuration/2, listed.duration > getMaxDuration(maxTargetDuration):
+	case !listed.clock.hasUpload, delay > listed.usualDuration/2, listed.duration > getMaxDuration(maxTargetDuration):
 		// The publisher was down, the encoder has waited for a connection, or no setting explains the duration.
 		return true
 	}
 	evidence := c.findOutageEvidence(listed)
 	return evidence.hasOmittedCut || evidence.isSuspect && evidence.hasShortSuccessor
+}
+
+// needsSuccessor reports whether only the next segment can show if listed spans an outage or has a new segment duration.
+func (c *catalog) needsSuccessor(arrivalTime time.Time, listed listing) bool {
+	if !listed.isOverlong() || listed.isLast {
+		return false
+	}
+	evidence := c.findOutageEvidence(listed)
+	return evidence.isSuspect && !evidence.hasSuccessor && !c.hasFailedUpload(arrivalTime, listed)
 }
 
 // outageEvidence is what other listings show about an overlong segment.

@@ -90,8 +90,9 @@ func (a *assembler) submitSlot(pending *slot, tracks ladder, holdDuration time.D
 	for index, listed := range tracks.Variants {
 		if clip := a.encodeRendition(pending, index, submission); clip != nil {
 			isChanged := a.updateEncoding(pending.parts[listed.Track])
-			submission.Discontinuity, a.container = submission.Discontinuity || isChanged || pending.parts[listed.Track].isDiscontinuity, clip.Container
+			submission.Discontinuity, a.container = submission.Discontinuity || isChanged, clip.Container
 		}
+		submission.Discontinuity = submission.Discontinuity || pending.getTags(listed.Track).isDiscontinuity
 		current, rendition := a.encodings[listed.Track], &submission.Renditions[index]
 		rendition.Bitrate, rendition.Codecs, rendition.FrameRate = listed.Bitrate, cmp.Or(current.Codecs, listed.Codecs), cmp.Or(listed.FrameRate, current.frameRate)
 		rendition.Width, rendition.Height = cmp.Or(current.Width, listed.Width), cmp.Or(current.Height, listed.Height)
@@ -109,6 +110,8 @@ func (a *assembler) submitSlot(pending *slot, tracks ladder, holdDuration time.D
 	a.lastHeader = newGapSubmission(submission)
 	pending.submission.header, submission.BeginsEncoder = *a.lastHeader, isNewEncoder
 	a.outputs = append(a.outputs, output{submission, pending.submission, false})
+	a.recordFileGaps(pending, tracks, submission)
+	a.reportTrackTags(pending, submission.Tags)
 	a.reportUnusedTracks(pending)
 	releaseClips(pending)
 }
@@ -118,8 +121,10 @@ func (a *assembler) resetTracks(first *slot, tracks ladder) {
 	maps.DeleteFunc(a.encodings, func(track string, _ encoding) bool { return !tracks.hasTrack(track) })
 	maps.DeleteFunc(a.fileCursors, func(track string, _ fileCursor) bool { return !tracks.hasTrack(track) })
 	if first.epoch != a.lastEpoch {
-		for _, queue := range a.textQueues {
-			queue.restartAt(first)
+		for track, queue := range a.textQueues {
+			if queue.removeSentCues(); !first.isOpaque && queue.removeEarlierPeriod(first) {
+				a.recordOmission("cues of the track %s that have arrived too late for their video", track)
+			}
 		}
 	}
 }
@@ -148,19 +153,44 @@ func newGapSubmission(submission *publisher.Submission) *publisher.Submission {
 	return &header
 }
 
+// newLadderHeader returns a Submission without segments, for a stream of which only tracks is known.
+func (a *assembler) newLadderHeader(tracks ladder) *publisher.Submission {
+	header := &publisher.Submission{
+		Channel: a.channel, TargetDuration: a.aligner.targetDuration, Container: media.ContainerMPEGTS,
+		Program: media.Program{Declarations: tracks.Declarations}, Segments: make([][]byte, len(tracks.Variants)+len(tracks.Alternates)),
+	}
+	for _, listed := range tracks.Variants {
+		header.Renditions = append(header.Renditions, media.Rendition{Bitrate: listed.Bitrate, Codecs: listed.Codecs, AudioGroup: listed.AudioGroup, Attributes: listed.Attributes})
+	}
+	for _, listed := range tracks.Alternates {
+		header.Tracks = append(header.Tracks, listed.Track)
+	}
+	return header
+}
+
 // appendTrack adds an alternate track of tracks, and its segment, to submission.
 func (a *assembler) appendTrack(source *slot, tracks ladder, listed alternate, submission *publisher.Submission) {
 	track := listed.Track
 	var segment []byte
+	firstIndex := slices.IndexFunc(tracks.Alternates, func(other alternate) bool { return other.Path == listed.Path })
 	switch queue, files := a.textQueues[listed.Path], source.files[listed.Path]; {
 	case track.IsEmbedded:
 		track.Container = submission.Container
+	case firstIndex < len(submission.Tracks):
+		// Several groups name one playlist.
+		first := submission.Tracks[firstIndex]
+		track.Container, track.Codecs, track.InitLength, track.InitKeys = first.Container, first.Codecs, first.InitLength, first.InitKeys
+		track.Files, track.IsDeferred, segment = first.Files, first.IsDeferred, submission.Segments[len(submission.Renditions)+firstIndex]
 	case track.Kind == media.TrackAudio || len(files) > 0 || queue == nil && a.encodings[listed.Path].container != 0:
 		if len(files) > 0 {
 			submission.Discontinuity = a.updateEncoding(files[0]) || submission.Discontinuity
 		}
 		segment = a.encodeFiles(source, listed.Path, &track)
 		current := a.encodings[listed.Path]
+		if index := len(submission.Tracks); current.container == 0 && a.lastHeader != nil && len(a.lastHeader.Tracks) == len(tracks.Alternates) && a.lastHeader.Tracks[index].Kind == track.Kind {
+			// The previous process has seen the track.
+			current.container = a.lastHeader.Tracks[index].Container
+		}
 		track.Container, track.Codecs = cmp.Or(current.container, submission.Container), current.Codecs
 		if track.Kind == media.TrackAudio {
 			track.Codecs = cmp.Or(track.Codecs, tracks.findAudioCodec(track.Group))
@@ -188,7 +218,7 @@ func (a *assembler) submitLate(target *slot) {
 }
 
 // submitEnd ends the stream after the last Submission.
-func (a *assembler) submitEnd() {
+func (a *assembler) submitEnd(now time.Time) {
 	if a.lastHeader != nil {
 		end := a.lastHeader
 		end.Duration, end.Discontinuity, end.ProgramTime, end.Tags, end.IsEnd = endDuration, false, a.nextProgramTime, "", true
@@ -196,11 +226,7 @@ func (a *assembler) submitEnd() {
 	}
 	a.aligner.discardAudio(func(queuedAudio) bool { return true })
 	a.beginEncoder()
-	for track, queue := range a.textQueues {
-		if slices.ContainsFunc(queue.cues, func(cue queuedCue) bool { return !cue.isSent }) {
-			a.recordOmission("cues of the track %s after the end of the video", track)
-		}
-	}
+	a.discardCues(now)
 	clear(a.textQueues)
 }
 

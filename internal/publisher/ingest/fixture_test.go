@@ -44,7 +44,12 @@ func (s *recordingSink) SubmitLate(_ context.Context, index uint64, late *publis
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for renditionIndex, segment := range late.Segments {
-		if segment != nil {
+		if trackIndex := renditionIndex - len(late.Renditions); segment != nil && trackIndex >= 0 {
+			if saved := s.submissions[index]; saved.Segments[renditionIndex] != nil || saved.Tracks[trackIndex].CountFiles() != late.Tracks[trackIndex].CountFiles() {
+				return fmt.Errorf("late track %d does not match the gaps of entry %d", trackIndex, index)
+			}
+			s.submissions[index].Segments[renditionIndex], s.submissions[index].Tracks[trackIndex] = segment, late.Tracks[trackIndex]
+		} else if segment != nil {
 			s.submissions[index].Segments[renditionIndex] = segment
 			s.submissions[index].Renditions[renditionIndex] = late.Renditions[renditionIndex]
 			s.lateCounts[index]++

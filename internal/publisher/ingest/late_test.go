@@ -2,6 +2,8 @@ package ingest
 
 import (
 	"fmt"
+	"os"
+	"strings"
 	"testing"
 	"time"
 )
@@ -27,5 +29,60 @@ func TestSegmentsThatAreListedInAdvanceAreCarried(t *testing.T) {
 		}
 		source.pushUploads(uploads)
 		source.checkLabels(joinNames(segments), "v")
+	})
+}
+
+func TestLateAudioTakesThePlaceOfItsGap(t *testing.T) {
+	for _, stall := range []time.Duration{3200 * time.Millisecond, 7 * time.Second} {
+		runScheduled(t, stall, func(t *testing.T, source *encoder) {
+			segments := cutPeriod("p", 0, 192)
+			uploads := scheduleBroadcast(t, segments, testTrack{name: "v"}, testTrack{name: "a"})
+			for index, next := range uploads {
+				if next.path[0] == 'a' && next.offset >= 5*roundDuration {
+					uploads[index].offset = max(next.offset, 5*roundDuration+stall)
+				}
+			}
+			source.pushUploads(uploads)
+			var total time.Duration
+			var fileCount int
+			for _, entry := range source.sink.listSubmissions() {
+				for _, file := range entry.Tracks[0].Files {
+					total, fileCount = total+file.Duration, fileCount+min(1, file.Length)
+				}
+			}
+			if total != 192*tick || fileCount != len(segments) {
+				t.Errorf("the audio %q lasts %v with %d files, expected %v with %d", source.formatLabels("a"), total, fileCount, 192*tick, len(segments))
+			}
+		})
+	}
+}
+
+func TestLongOutageOfAnEncryptedStreamBecomesGaps(t *testing.T) {
+	runScheduled(t, "40 segments", func(t *testing.T, source *encoder) {
+		uploads := scheduleBroadcast(t, cutPeriod("p", 0, 44*segmentTicks), testTrack{name: "v", isEncrypted: true})
+		source.pushUploads(uploads[:5], uploads[85:])
+		source.checkLabels("|p0 p1"+strings.Repeat(" -", 41)+" p42 p43", "v")
+	})
+}
+
+func TestWaitingAudioAndCuesSurviveARestart(t *testing.T) {
+	for _, fault := range []string{"restart", "crash"} {
+		runScheduled(t, fault, func(t *testing.T, source *encoder) {
+			source.pushUploads(scheduleBroadcast(t, cutPeriod("p", 0, 80), testTrack{name: "a"}, testTrack{name: "s"}, testTrack{name: "v", delay: 1600 * time.Millisecond}),
+				[]timedUpload{{offset: 3*roundDuration + tick, path: fault}})
+			source.checkLabels("|p0 p1 |p2 p3 p4", "v", "a", "s")
+			if files, err := os.ReadDir(source.channel.options.StateDirectory + "/final.waiting"); len(files) > 0 || err != nil {
+				t.Errorf("%d files still wait, with the error %v", len(files), err)
+			}
+		})
+	}
+}
+
+func TestRestoredFileMatchesNoListingOfALaterEncoder(t *testing.T) {
+	runScheduled(t, "playlist first", func(t *testing.T, source *encoder) {
+		later := testTrack{name: "v", delay: 4 * roundDuration}.scheduleUploads(t, cutPeriod("q", 0, 64))
+		source.pushUploads(scheduleBroadcast(t, cutPeriod("p", 0, 48), testTrack{name: "v"})[:6],
+			[]timedUpload{{offset: 3*roundDuration + tick, path: "crash"}}, delayUpload(later, "v/2.seg", tick))
+		source.checkLabels("|p0 p1 |q0 q1 q2 q3", "v")
 	})
 }

@@ -33,12 +33,33 @@ func (c *catalog) getListingExpiry(listed listing) time.Time {
 	}
 }
 
-// addListings records the segments of a track's playlist.
-func (c *catalog) addListings(track string, segments []listedSegment, updateTime time.Time) {
+// listSkipped returns the consecutive listings before listed that follow the last file of its playlist.
+func (c *catalog) listSkipped(listed listing) (skipped []listedSegment) {
+	expected := listed.clock.expectedSequence
+	if expected == 0 || listed.sequence <= expected {
+		return nil
+	}
+	earlier := make(map[uint64]listedSegment)
+	for _, other := range c.listings {
+		if other.clock == listed.clock {
+			earlier[other.sequence] = other.listedSegment
+		}
+	}
+	for sequence := listed.sequence - 1; sequence >= expected && earlier[sequence].path != ""; sequence-- {
+		skipped = append(skipped, earlier[sequence])
+	}
+	slices.Reverse(skipped)
+	return skipped
+}
+
+// addListings records the segments of a track's playlist. isOutdated means that a later or equal version has arrived before.
+func (c *catalog) addListings(track string, segments []listedSegment, updateTime time.Time) (isOutdated bool) {
 	if len(segments) == 0 {
-		return
+		return false
 	}
 	clock, startOffset, wasOpaque := c.findClock(updateTime, track, segments)
+	last := segments[len(segments)-1]
+	isOutdated = c.listings[last.path].clock == clock && c.listings[last.path].sequence == last.sequence && last.sequence < clock.nextSequence
 	// A date range can be added anywhere in a playlist, so each segment also gets the earlier ones.
 	var dateRanges []string
 	for index, segment := range segments {
@@ -61,7 +82,7 @@ func (c *catalog) addListings(track string, segments []listedSegment, updateTime
 			}
 		}
 	}
-	last := segments[len(segments)-1]
 	last.start += startOffset
-	clock.recordVersion(updateTime, last)
+	clock.recordVersion(updateTime, last, len(segments))
+	return isOutdated
 }

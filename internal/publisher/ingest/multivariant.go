@@ -19,13 +19,13 @@ var trackKinds = map[string]media.TrackKind{"AUDIO": media.TrackAudio, "SUBTITLE
 // ladderParser converts a multivariant playlist.
 type ladderParser struct {
 	ladder
-	playlistPath string
-	omissions    []string
+	channel, playlistPath string
+	omissions             []string
 }
 
 // parseLadder returns the ladder that file declares, and what it has to omit. A packager's first playlist can have no variants.
-func parseLadder(file upload) (ladder, []string) {
-	parser := ladderParser{playlistPath: file.path}
+func parseLadder(channel string, file upload) (ladder, []string) {
+	parser := ladderParser{channel: channel, playlistPath: file.path}
 	var streamAttributes attribute.List
 	for line := range strings.Lines(string(file.body)) {
 		line = normalizeLine(line, &parser.omissions)
@@ -51,6 +51,18 @@ func (p *ladderParser) recordOmission(format string, arguments ...any) {
 	p.omissions = append(p.omissions, fmt.Sprintf(format, arguments...))
 }
 
+func (p *ladderParser) resolveTrack(uri string) string {
+	return localizePath(p.channel, p.playlistPath, resolvePath(p.playlistPath, uri))
+}
+
+// formatOthers returns the attributes without interpreted, and without stableID, for which edges have their own value.
+func (p *ladderParser) formatOthers(attributes attribute.List, stableID string, interpreted ...string) string {
+	if attributes.GetValue(stableID) != "" {
+		p.recordOmission("the attribute %s", stableID)
+	}
+	return p.limitText(attributes.FormatOthers(append(interpreted, stableID)...))
+}
+
 // limitText returns text, or "" if an entry cannot hold it.
 func (p *ladderParser) limitText(text string) string {
 	if len(text) > media.MaxTextLength || strings.Contains(text, "\r") {
@@ -62,14 +74,14 @@ func (p *ladderParser) limitText(text string) string {
 
 func (p *ladderParser) addVariant(uri string, attributes attribute.List) {
 	// A playlist repeats a variant for each audio group that it can play with.
-	if track := resolvePath(p.playlistPath, uri); !p.hasVariant(track) && len(p.Variants) < maxTrackCount {
+	if track := p.resolveTrack(uri); !p.hasVariant(track) && len(p.Variants) < maxTrackCount {
 		var width, height uint16
 		_, _ = fmt.Sscanf(attributes.GetValue("RESOLUTION"), "%dx%d", &width, &height) // The size is optional.
 		p.Variants = append(p.Variants, variant{
 			Width: int(width), Height: int(height),
 			Track: track, Codecs: p.limitText(attributes.GetValue("CODECS")), AudioGroup: p.limitText(attributes.GetValue("AUDIO")),
 			Bitrate: int64(cmp.Or(attributes.GetNumber("AVERAGE-BANDWIDTH"), attributes.GetNumber("BANDWIDTH"))), FrameRate: attributes.GetNumber("FRAME-RATE"),
-			Attributes: p.limitText(attributes.FormatOthers("BANDWIDTH", "AVERAGE-BANDWIDTH", "CODECS", "RESOLUTION", "FRAME-RATE", "AUDIO", "VIDEO", "PATHWAY-ID", "PROGRAM-ID")),
+			Attributes: p.formatOthers(attributes, "STABLE-VARIANT-ID", "BANDWIDTH", "AVERAGE-BANDWIDTH", "CODECS", "RESOLUTION", "FRAME-RATE", "AUDIO", "VIDEO", "PATHWAY-ID", "PROGRAM-ID"),
 		})
 	}
 }
@@ -84,9 +96,9 @@ func (p *ladderParser) addAlternate(attributes attribute.List) {
 		Kind: kind, Group: p.limitText(attributes.GetValue("GROUP-ID")), Name: p.limitText(attributes.GetValue("NAME")),
 		Language: p.limitText(attributes.GetValue("LANGUAGE")), IsDefault: attributes.GetValue("DEFAULT") == "YES", IsEmbedded: true,
 	}}
-	added.Attributes = p.limitText(attributes.FormatOthers("TYPE", "GROUP-ID", "NAME", "LANGUAGE", "DEFAULT", "URI"))
+	added.Attributes = p.formatOthers(attributes, "STABLE-RENDITION-ID", "TYPE", "GROUP-ID", "NAME", "LANGUAGE", "DEFAULT", "URI")
 	if uri := attributes.GetValue("URI"); uri != "" {
-		added.Path, added.IsEmbedded = resolvePath(p.playlistPath, uri), false
+		added.Path, added.IsEmbedded = p.resolveTrack(uri), false
 	}
 	p.Alternates = append(p.Alternates, added)
 }

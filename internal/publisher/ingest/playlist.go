@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"fmt"
 	"net/url"
 	"path"
@@ -27,6 +28,9 @@ const (
 var (
 	// channelPrefix is the part of an upload's URL before the file's path.
 	channelPrefix = regexp.MustCompile(`^(\w*:?//[^/]+)?(/token/[^/]+)?/ingest/[^/]+/`)
+
+	// serverPrefix is the part of any other absolute URI before its path.
+	serverPrefix = regexp.MustCompile(`^(\w*:?//[^/]+)?/`)
 
 	// structuralTags describe the encoder's own playlists, and have no meaning in those that edges write.
 	structuralTags = []string{
@@ -145,7 +149,20 @@ func parseMediaPlaylist(file upload) (parsed mediaPlaylist, err error) {
 			parsed.segments, next = append(parsed.segments, next), next.newSuccessor()
 		}
 	}
+	parsed.addTrailingTags(next.tags)
 	return parsed, nil
+}
+
+// addTrailingTags takes the tags after the last segment. A date range states its own time, and others precede the next segment, if one follows.
+func (p *mediaPlaylist) addTrailingTags(lines []string) {
+	for _, line := range lines {
+		if name, _, _ := strings.Cut(line, ":"); name == dateRangeTag && len(p.segments) > 0 {
+			last := &p.segments[len(p.segments)-1]
+			last.tags = append(last.tags, line)
+		} else if p.isEnded {
+			p.omissions = append(p.omissions, "the tag "+name[1:]+" after the last segment")
+		}
+	}
 }
 
 // readTag reports whether the tag is one that sets a field of s.
@@ -165,16 +182,22 @@ func (s *listedSegment) readTag(playlistPath, name, value string) bool {
 		seconds, _, _ := strings.Cut(value, ",")
 		s.duration, _ = time.ParseDuration(strings.TrimSpace(seconds) + "s") // Without a valid one, the media's own duration is used.
 	case "#EXT-X-PROGRAM-DATE-TIME":
-		// ffmpeg writes the zone without a colon.
-		for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05"} {
-			if parsed, err := time.Parse(layout, value); err == nil && parsed.Year() > 0 && parsed.Year() < maxYear {
-				s.programTime = parsed.UTC()
-			}
-		}
+		s.programTime = cmp.Or(parseDate(value), s.programTime)
 	default:
 		return false
 	}
 	return true
+}
+
+// parseDate returns the zero time for an invalid value.
+func parseDate(value string) time.Time {
+	// ffmpeg writes the zone without a colon.
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05Z07", "2006-01-02T15:04:05"} {
+		if parsed, err := time.Parse(layout, value); err == nil && parsed.Year() > 0 && parsed.Year() < maxYear {
+			return parsed.UTC()
+		}
+	}
+	return time.Time{}
 }
 
 // newSuccessor returns what the next segment inherits.
@@ -201,7 +224,26 @@ func resolvePath(playlistPath, uri string) string {
 		uri = decoded
 	}
 	if prefix := channelPrefix.FindString(uri); prefix != "" {
-		return uri[len(prefix):]
+		return path.Join(".", uri[len(prefix):])
+	}
+	if prefix := serverPrefix.FindString(uri); prefix != "" {
+		return path.Join("/", uri[len(prefix):])
 	}
 	return path.Join(path.Dir(playlistPath), uri)
+}
+
+// localizePath returns the upload path for a result of resolvePath that lies outside the channel, as with a base URL
+// for viewers. That is its part from the playlist's directory on, or after the channel's name, or else its file name.
+func localizePath(channel, playlistPath, resolved string) string {
+	if !strings.HasPrefix(resolved, "/") && !strings.HasPrefix(resolved, "../") {
+		return resolved
+	}
+	directory := path.Dir(playlistPath)
+	if index := strings.LastIndex(resolved, "/"+directory+"/"); index >= 0 {
+		return resolved[index+1:]
+	}
+	if _, rest, ok := strings.Cut(resolved, "/"+channel+"/"); ok && strings.Contains(rest, "/") {
+		return rest
+	}
+	return path.Join(directory, path.Base(resolved))
 }

@@ -2,6 +2,8 @@ package ingest
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -89,6 +91,18 @@ func (r *registry) removeIdleChannel() bool {
 	r.reporter.removeChannel(oldest.name)
 	delete(r.channels, oldest.name)
 	return true
+}
+
+// waitForRenditions delays a shutdown while an encoder is between two renditions of a segment, which would end up in two entries.
+func (r *registry) waitForRenditions() {
+	const pollInterval = 10 * time.Millisecond
+	r.mutex.Lock()
+	channels := slices.Collect(maps.Values(r.channels))
+	r.mutex.Unlock()
+	deadline := time.Now().Add(DefaultRenditionDeadline)
+	for time.Now().Before(deadline) && slices.ContainsFunc(channels, (*registeredChannel).awaitsRendition) {
+		time.Sleep(pollInterval)
+	}
 }
 
 func (r *registry) closeChannels() {

@@ -166,15 +166,26 @@ func delayUpload(uploads []timedUpload, path string, delay time.Duration) []time
 }
 
 // pushUploads sends uploads at their offsets from now, and waits until no entry is pending.
-// The paths "restart" and "crash" replace the publisher instead.
+// The paths "restart" and "crash" replace the publisher instead, and "pause" stops it until the next upload.
 func (e *encoder) pushUploads(uploads ...[]timedUpload) {
 	startTime, all := time.Now(), slices.Concat(uploads...)
 	slices.SortStableFunc(all, func(a, b timedUpload) int { return cmp.Compare(a.offset, b.offset) })
-	for _, next := range all {
-		time.Sleep(max(time.Microsecond, time.Until(startTime.Add(next.offset))))
-		if next.path == "restart" || next.path == "crash" {
+	for index := range all {
+		time.Sleep(max(time.Microsecond, time.Until(startTime.Add(all[index].offset))))
+		// Serve accepts further uploads in this state.
+		if all[index].path == "restart" && e.channel.awaitsRendition() {
+			all[index], all[index+1] = all[index+1], all[index]
+			time.Sleep(time.Until(startTime.Add(all[index].offset)))
+		}
+		next := all[index]
+		switch next.path {
+		case "restart", "crash":
 			e.restartPublisher(next.path == "crash")
-		} else {
+		case "pause":
+			e.channel.mutex.Lock()
+			e.channel.timer.Stop()
+			e.channel.mutex.Unlock()
+		default:
 			e.putFile(next.path, next.body)
 		}
 	}

@@ -16,11 +16,15 @@ type parsedSegment struct {
 	trackSegment
 	part trackPart
 	text *remux.Text
+	// isLate means that later segments of its track have passed it.
+	isLate bool
 }
 
 // parseSegment reads segment. Timestamps that wrap get the value nearest to expectedStart.
 func parseSegment(segment trackSegment, expectedStart time.Duration) (*parsedSegment, error) {
-	parsed := &parsedSegment{trackSegment: segment, part: trackPart{track: segment.track, digest: media.ComputeDigest(segment.body)}}
+	parsed := &parsedSegment{trackSegment: segment, part: trackPart{
+		track: segment.track, source: &segment.upload, digest: media.ComputeDigest(segment.body), uploadLength: len(segment.body),
+	}}
 	var clip *remux.Clip
 	var err error
 	kind := classifyFile(segment.upload)

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"regexp"
 	"strings"
 	"time"
 	"unicode"
@@ -42,6 +43,8 @@ const (
 	headerTimeout   = 10 * time.Second
 	shutdownTimeout = time.Second
 )
+
+var emptySegments = regexp.MustCompile(`/(\.?/)+`)
 
 // Sink receives the submissions. *publisher.Publisher implements it.
 type Sink interface {
@@ -112,6 +115,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	case err := <-serveErr:
 		return err
 	case <-ctx.Done():
+		s.channels.waitForRenditions()
 		shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
 		defer cancel()
 		// An upload that outlasts the timeout is cut off by Close.
@@ -156,7 +160,11 @@ func (s *server) newHandler(metrics http.Handler) http.Handler {
 		// The path is not quoted, since it may hold the token.
 		s.refuseRequest(writer, "", http.StatusNotFound, fmt.Errorf("request from %s must be a PUT to /ingest/CHANNEL/FILE", request.RemoteAddr))
 	})
-	return mux
+	// The ServeMux would redirect a path with an empty segment, as after a URL's trailing slash, and ffmpeg ignores that.
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		request.URL.Path, request.URL.RawPath = emptySegments.ReplaceAllString(request.URL.Path, "/"), emptySegments.ReplaceAllString(request.URL.RawPath, "/")
+		mux.ServeHTTP(writer, request)
+	})
 }
 
 func (s *server) refuseRequest(writer http.ResponseWriter, channel string, statusCode int, err error) {
@@ -210,6 +218,7 @@ func receiveFile(request *http.Request, target *registeredChannel, path string) 
 	body, release, err := readBody(reader, target.uploadMemory)
 	defer release()
 	if err == nil {
+		defer target.syncWaitingUpload(body)
 		return http.StatusBadRequest, target.addUpload(upload{path, body, time.Now()})
 	}
 	target.abortUpload(path)

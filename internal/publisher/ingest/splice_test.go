@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -38,5 +39,37 @@ func TestClearTracksFollowEncryptedVideo(t *testing.T) {
 				source.checkLabels("|p0 p1 p2 p3 p4 p5 p6 p7 |p8 p9 |x0 x1", "v", "a", "s")
 			})
 		}
+	}
+}
+
+func TestRestartWithContinuedNumbersIsADiscontinuityInEveryTrack(t *testing.T) {
+	for _, isEncrypted := range []bool{false, true} {
+		for _, tags := range []string{"", discontinuityTag} {
+			for _, audioDelay := range []time.Duration{-tick, tick} {
+				runScheduled(t, fmt.Sprint(isEncrypted, len(tags), audioDelay), func(t *testing.T, source *encoder) {
+					video, audio := testTrack{name: "v", isEncrypted: isEncrypted, isEnded: true}, testTrack{name: "a", isEncrypted: isEncrypted, isEnded: true, delay: -tick}
+					source.putFile("master.m3u8", formatMultivariant(video, audio))
+					// The audio ends with a file of one frame.
+					first := slices.Concat(audio.scheduleUploads(t, cutPeriod("p", 0, 49)), video.scheduleUploads(t, cutPeriod("p", 0, 48)))
+					second := cutPeriod("q", 0, 64)
+					second[0].tags, video.firstSequence, audio.firstSequence, video.delay, audio.delay = tags, 3, 3, 3*roundDuration, 3*roundDuration+audioDelay
+					source.pushUploads(first, video.scheduleUploads(t, second), audio.scheduleUploads(t, second))
+					source.checkLabels("|p0 p1 p2 |q0 q1 q2 q3", "v")
+					source.checkLabels("|p0 p1 p2+p3 |q0 q1 q2 q3", "a")
+				})
+			}
+		}
+	}
+}
+
+func TestEarlyRestartFillsNoGapOfThePreviousProcess(t *testing.T) {
+	for _, delay := range []time.Duration{-tick, tick} {
+		runScheduled(t, delay, func(t *testing.T, source *encoder) {
+			first := scheduleBroadcast(t, cutPeriod("p", 0, 32), testTrack{name: "low"}, testTrack{name: "high"})
+			source.pushUploads(slices.DeleteFunc(first, func(next timedUpload) bool { return next.path == "high/0.seg" }),
+				scheduleBroadcast(t, cutPeriod("q", 0, 48), testTrack{name: "low", delay: 2 * roundDuration}, testTrack{name: "high", delay: 2*roundDuration + delay}))
+			source.checkLabels("|p0 p1 |q0 q1 q2", "low")
+			source.checkLabels("|- p1 |q0 q1 q2", "high")
+		})
 	}
 }

@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -36,9 +34,12 @@ type channelState struct {
 	InitSections map[string][]byte `json:"init_sections"`
 	// InitVersions has the versions of each path, of which InitSections has the last one's bytes.
 	InitVersions map[string][]initVersion `json:"init_versions,omitempty"`
-	// LastEntry and EndedTracks are set only between a shutdown and the next start, so that the stream can still end.
+	// RestartCounts has the multivariant.restartCount of each of Ladders.
+	RestartCounts map[string]int `json:"restart_counts,omitempty"`
+	// LastEntry and EndedTracks let the next process end the stream. LastEntry has a ProgramTime only after a shutdown.
 	LastEntry    *publisher.Submission `json:"last_entry,omitempty"`
 	EndedTracks  []string              `json:"ended_tracks,omitempty"`
+	IsEnded      bool                  `json:"ended,omitempty"`
 	EmbedsAudio  bool                  `json:"embeds_audio,omitempty"`
 	InfersLadder bool                  `json:"infers_ladder,omitempty"`
 	// Checksum is last, and covers the other fields. It is nil in a file of the first release.
@@ -58,13 +59,17 @@ func (c *channel) getStatePath() string {
 }
 
 func (c *channel) saveState() error {
-	state := channelState{Version: stateVersion, EmbedsAudio: c.embedsAudio, InfersLadder: c.catalog.infersLadder, Ladders: make(map[string]ladder)}
+	state := channelState{
+		Version: stateVersion, IsEnded: c.isEnded, EmbedsAudio: c.embedsAudio, InfersLadder: c.catalog.infersLadder,
+		EndedTracks: c.listEndedRenditions(), Ladders: make(map[string]ladder), RestartCounts: make(map[string]int),
+	}
 	for path, declared := range c.catalog.multivariants {
-		state.Ladders[path] = declared.ladder
+		state.Ladders[path], state.RestartCounts[path] = declared.ladder, declared.restartCount
 	}
 	state.InitSections, state.InitVersions = c.catalog.initSections.encodeState()
-	if c.isClosed {
-		state.LastEntry, state.EndedTracks = c.assembler.lastHeader, slices.Sorted(maps.Keys(c.endedTracks))
+	if state.LastEntry = c.assembler.lastHeader; state.LastEntry != nil && !c.isClosed {
+		state.LastEntry = newGapSubmission(state.LastEntry)
+		state.LastEntry.ProgramTime = time.Time{}
 	}
 	fields, _ := json.Marshal(state) // The next call has the same error.
 	state.Checksum = new(computeChecksum(fields))
@@ -101,13 +106,13 @@ func (c *channel) loadState() error {
 		c.catalog.addMultivariant(unknownPlaylistPath, migrateLadder(ladder{Variants: state.Ladder}), time.Time{})
 	}
 	for path, declared := range state.Ladders {
-		c.catalog.addMultivariant(path, migrateLadder(declared), time.Time{})
+		c.catalog.multivariants[path] = multivariant{ladder: migrateLadder(declared), restartCount: state.RestartCounts[path]}
 	}
 	c.catalog.initSections.decodeState(state.InitSections, state.InitVersions)
-	if state.LastEntry == nil {
+	if c.isEnded = state.IsEnded; state.LastEntry == nil {
 		return nil
 	}
-	c.assembler.lastHeader, c.assembler.nextProgramTime = state.LastEntry, state.LastEntry.ProgramTime.Add(state.LastEntry.Duration)
+	c.assembler.lastHeader, c.assembler.nextProgramTime = state.LastEntry, advanceTime(state.LastEntry.ProgramTime, state.LastEntry.Duration)
 	for _, track := range state.EndedTracks {
 		c.endedTracks[track] = time.Now()
 	}

@@ -27,6 +27,8 @@ type run struct {
 	wasOnAir      bool
 	end, duration time.Duration
 	sequence      uint64
+	period        int
+	clock         *playlistClock
 	digest        media.Digest
 	counters      remux.Counters
 	// continuityCount is the number of consecutive segments that continued counters. Some encoders restart them in each.
@@ -39,16 +41,6 @@ type run struct {
 }
 
 type span struct{ start, end time.Duration }
-
-// passedTrack describes a track's last upload from the encoder on air.
-type passedTrack struct {
-	sequence    uint64
-	period      int
-	end         time.Duration
-	arrivalTime time.Time
-	// spans holds the times of the last audio uploads in period.
-	spans []span
-}
 
 type heldSegment struct {
 	*parsedSegment
@@ -75,10 +67,10 @@ type switcher struct {
 	leadTime  time.Time
 	// takeoverCount counts the changes to an encoder that was already running.
 	takeoverCount int
+	// resumeTime is when the publisher last continued after a pause while another encoder stood by.
+	resumeTime time.Time
 	// isLeadOpaque means that the last segment of leadTrack had the times of its playlistClock.
 	isLeadOpaque bool
-	// hasUnsavedState means that the catalog has changed in a way that must survive a crash.
-	hasUnsavedState bool
 }
 
 // getTimeout returns the silence after which an encoder has failed. Viewers have twice that in their buffers.
@@ -98,9 +90,13 @@ func (s *switcher) addSegment(now time.Time, segment trackSegment) {
 	s.dropHeld(func(held heldSegment) bool {
 		return held.arrivalTime.Before(s.leadTime.Add(-s.getTimeout())) || now.Sub(held.arrivalTime) > pendingTimeout
 	})
+	if parsed.text != nil {
+		s.addText(now, parsed)
+		return
+	}
 	s.assembler.aligner.removeOldSlots(now)
-	s.hasUnsavedState = s.catalog.initSections.recordUse(parsed) || s.hasUnsavedState
-	parsed.part.period = s.assembler.aligner.period
+	s.catalog.hasUnsavedState = s.catalog.initSections.recordUse(parsed) || s.catalog.hasUnsavedState
+	s.assignPeriod(now, parsed, source)
 	isOnAir := s.belongsOnAir(now, parsed, source)
 	if source == nil {
 		source = s.addRun(now, segment.track)
@@ -120,6 +116,22 @@ func (s *switcher) addSegment(now time.Time, segment trackSegment) {
 	for index := s.findOvertaker(now, source); index >= 0; index = s.findOvertaker(now, source) {
 		source = s.held[index].run
 		s.passHeldRun(now, index)
+	}
+	if parsed.part.isSplice {
+		s.passHeldSplices(now)
+	}
+}
+
+// passHeldSplices passes the tracks that have reached a discontinuity earlier, with numbers that did not continue.
+// An encoder that restarts gives all playlists one first number, although they had different last ones.
+func (s *switcher) passHeldSplices(now time.Time) {
+	for _, held := range slices.Clone(s.held) {
+		if held.text != nil || !held.listing.isDiscontinuity || held.run.wasOnAir || now.Sub(held.run.creationTime) > s.getTimeout() || s.passed[held.track].period == s.period {
+			continue
+		}
+		if s.assignPeriod(now, held.parsedSegment, nil); s.belongsOnAir(now, held.parsedSegment, nil) {
+			s.passHeldRun(now, slices.Index(s.held, held))
+		}
 	}
 }
 
@@ -168,22 +180,13 @@ func (s *switcher) matchRun(segment trackSegment) (*parsedSegment, *run, error) 
 		expectedStart = pending.start
 	}
 	parsed, err := parseSegment(segment, expectedStart)
-	if err != nil {
-		return nil, nil, err
+	if err != nil || parsed.text != nil {
+		return parsed, nil, err
 	}
 	if !s.isLead(parsed) {
 		parsed.setTimeSource(s.isLeadOpaque)
 	}
-	// Encoders that started together have the same timestamps. Their continuity counters decide, and else the one on air wins.
-	var match *run
-	for _, candidate := range s.runs[segment.track] {
-		if parsed.text != nil || candidate.isContinuedBy(parsed) || candidate.isContinuedWithOwnInit(parsed) {
-			if match == nil || candidate.isOnAir && (candidate.hasCountersOf(segment.body) || !match.hasCountersOf(segment.body)) ||
-				candidate.hasCountersOf(segment.body) && !match.hasCountersOf(segment.body) {
-				match = candidate
-			}
-		}
-	}
+	match := s.findContinuedRun(parsed)
 	// A backup that reads the same file repeats the bytes on air, but continues its own run.
 	for _, candidate := range s.runs[segment.track] {
 		if match == nil && candidate.digest == parsed.part.digest && candidate.isOnAir == candidate.wasOnAir {
@@ -196,6 +199,25 @@ func (s *switcher) matchRun(segment trackSegment) (*parsedSegment, *run, error) 
 	return parsed, match, nil
 }
 
+// findContinuedRun returns nil if parsed continues no run.
+func (s *switcher) findContinuedRun(parsed *parsedSegment) *run {
+	// Encoders that started together have the same timestamps. Their continuity counters decide, and else the one on air wins.
+	var match *run
+	for _, candidate := range s.runs[parsed.track] {
+		// A late segment of one advertisement can have the timestamps that the next one needs.
+		if candidate.isOnAir && s.findMissed(parsed) != nil {
+			continue
+		}
+		if candidate.isContinuedBy(parsed) || candidate.isContinuedWithOwnInit(parsed) {
+			if match == nil || candidate.isOnAir && (candidate.hasCountersOf(parsed.body) || !match.hasCountersOf(parsed.body)) ||
+				candidate.hasCountersOf(parsed.body) && !match.hasCountersOf(parsed.body) {
+				match = candidate
+			}
+		}
+	}
+	return match
+}
+
 // isContinuedWithOwnInit is isContinuedBy for a segment whose times are from the edit list or time scale of another encoder's section.
 func (r *run) isContinuedWithOwnInit(segment *parsedSegment) bool {
 	if r.initSection == nil || r.initPath != segment.listing.initPath || !r.isPlaylistContinuedBy(segment.listing) {
@@ -203,6 +225,12 @@ func (r *run) isContinuedWithOwnInit(segment *parsedSegment) bool {
 	}
 	own := segment.reparseWithInit(r.initSection)
 	return own != nil && r.isContinuedBy(own)
+}
+
+// isResumedBy reports whether the playlist lists exactly the media that is missing between r and segment.
+func (r *run) isResumedBy(segment *parsedSegment) bool {
+	skipped, ok := segment.listSkipped(r.sequence)
+	return ok && len(skipped) > 0 && isNear(r.end+segment.listing.start-skipped[0].start, segment.part.start, segment.part.duration)
 }
 
 // isPlaylistContinuedBy allows for an encoder whose playlists never list more than one segment.
@@ -213,15 +241,11 @@ func (r *run) isPlaylistContinuedBy(listed listedSegment) bool {
 // isContinuedBy goes by timestamps. An opaque segment has only those of its playlistClock, which can be corrected.
 func (r *run) isContinuedBy(segment *parsedSegment) bool {
 	if segment.part.isOpaque {
-		return segment.listing.sequence == r.sequence+1
+		// A restarted encoder can continue the numbers, but it begins a playlistClock.
+		return segment.isMarkedSuccessor(r.sequence) || segment.listing.sequence == r.sequence+1 && (segment.clock == r.clock || !segment.listing.beginsPlaylist && isNear(r.end, segment.part.start, r.duration))
 	}
 	return segment.isMarkedSuccessor(r.sequence) ||
 		isNear(r.end, segment.part.start, min(r.duration, segment.part.duration)) && (r.continuityCount < minContinuityCount || r.hasCountersOf(segment.body))
-}
-
-// isMarkedSuccessor reports whether the playlist has only a discontinuity between the segment with sequence and s.
-func (s *parsedSegment) isMarkedSuccessor(sequence uint64) bool {
-	return s.listing.isDiscontinuity && s.listing.sequence == sequence+1
 }
 
 func (r *run) hasCountersOf(body []byte) bool { return maps.Clone(r.counters).Advance(body) }
@@ -229,7 +253,7 @@ func (r *run) hasCountersOf(body []byte) bool { return maps.Clone(r.counters).Ad
 func (r *run) recordSegment(now time.Time, segment *parsedSegment) {
 	r.end, r.duration, r.digest, r.arrivalTime = segment.part.getEnd(), segment.part.duration, segment.part.digest, now
 	r.sequence, r.initPath, r.initSection = segment.listing.sequence, segment.listing.initPath, segment.initSection
-	r.initKeys, r.beginsPlaylist = segment.listing.initKeys, segment.listing.beginsPlaylist
+	r.initKeys, r.beginsPlaylist, r.clock = segment.listing.initKeys, segment.listing.beginsPlaylist, segment.clock
 	if r.continuityCount++; !r.counters.Advance(segment.body) {
 		r.continuityCount = 0
 	}
@@ -262,25 +286,29 @@ func (s *switcher) findRunOnAir(track string) *run {
 func (s *switcher) belongsOnAir(now time.Time, segment *parsedSegment, source *run) bool {
 	part, timeline := segment.part, s.assembler.aligner
 	current := s.findRunOnAir(segment.track)
-	playlist, onAirPlaylist := s.catalog.findMultivariant(segment.track), s.catalog.findMultivariant(s.leadTrack)
 	switch {
 	case s.leadTrack == "":
 		return true
-	case playlist != onAirPlaylist && (playlist != "" && onAirPlaylist != "" || current == nil && part.hasVideo() && onAirPlaylist != ""):
+	case s.hasOtherMultivariant(segment):
 		return false
-	case source != nil && source.isOnAir, segment.text != nil:
+	case source != nil && source.isOnAir, source == nil && current != nil && current.isResumedBy(segment):
 		return true
+	case segment.isLate:
+		return !s.isLead(segment) || timeline.findSlot(part) != nil
 	case !s.isLead(segment):
 		return s.isNewAudio(now, part, source, current)
-	case source == nil && current != nil && part.start >= current.end:
+	case source == nil && current != nil && part.start >= current.end-keyframeTolerance:
 		// An outage of this track explains a jump up to the elapsed time.
 		return part.getEnd()-current.end <= now.Sub(current.arrivalTime)+s.getTimeout()-timeline.targetDuration || timeline.findSlot(part) != nil
+	case current != nil && segment.listing.beginsPlaylist && segment.clock != current.clock && segment.listing.sequence < current.sequence:
+		// A restarted encoder repeats the timestamps of the previous process's gaps.
+		return false
 	case source != nil && !source.wasOnAir && current != nil && now.Sub(current.arrivalTime) <= s.getTimeout():
 		return false
 	}
 	// The segment can still be a late one, or the first of a rendition. Only a playlist can declare the former.
 	target := timeline.findSlot(part)
-	isListed := playlist != "" || s.assembler.activeLadder.hasTrack(segment.track)
+	isListed := s.catalog.findMultivariant(segment.track) != "" || s.assembler.activeLadder.hasTrack(segment.track)
 	if source != nil && source.wasOnAir && current != nil {
 		return target != nil && target.epoch != timeline.epoch
 	}
@@ -289,6 +317,19 @@ func (s *switcher) belongsOnAir(now time.Time, segment *parsedSegment, source *r
 		return true
 	}
 	return target != nil && (isListed || target.submission == nil) || current == nil && isListed && timeline.followsLastSlot(part)
+}
+
+// hasOtherMultivariant reports whether the multivariant playlists show that segment is not from the encoder on air.
+func (s *switcher) hasOtherMultivariant(segment *parsedSegment) bool {
+	playlist, onAirLadder := s.catalog.findMultivariant(segment.track), s.catalog.findLadder(s.leadTrack)
+	switch active := s.assembler.activeLadder; {
+	case onAirLadder.isEmpty():
+		return playlist != "" && !active.isEmpty() && !slices.ContainsFunc(active.Variants, func(v variant) bool { return s.catalog.findLadder(segment.track).hasTrack(v.Track) })
+	case onAirLadder.hasTrack(segment.track):
+		return false
+	default:
+		return playlist != "" || s.findRunOnAir(segment.track) == nil && segment.part.hasVideo()
+	}
 }
 
 // isNewAudio reports whether audio that does not continue the run on air is from the encoder on air. After
@@ -311,7 +352,7 @@ func (s *switcher) isNewAudio(now time.Time, part trackPart, source, current *ru
 }
 
 func (s *switcher) repeatsAudio(part trackPart) bool {
-	return slices.ContainsFunc(s.passed[part.track].spans, func(passed span) bool {
+	return part.period <= s.passed[part.track].period && slices.ContainsFunc(s.passed[part.track].spans, func(passed span) bool {
 		return min(passed.end, part.getEnd())-max(passed.start, part.start) > part.duration/2
 	})
 }
@@ -328,15 +369,20 @@ func (s *switcher) passSegment(now time.Time, segment heldSegment) {
 	} else {
 		segment.setTimeSource(s.isLeadOpaque)
 	}
+	if segment.text == nil {
+		s.assignPeriod(now, segment.parsedSegment, segment.run)
+	}
+	segment.run.period = segment.part.period
 	// A late segment does not replace the run that has continued without it.
-	if current := s.findRunOnAir(segment.track); current == nil || segment.part.start >= current.end-current.duration && (!segment.run.wasOnAir || !segment.run.isLead) {
+	if current := s.findRunOnAir(segment.track); !segment.isLate && (current == nil || segment.part.period > current.period ||
+		segment.part.start >= current.end-current.duration && (!segment.run.wasOnAir || !segment.run.isLead)) {
 		if current != nil {
 			s.runs[segment.track] = slices.DeleteFunc(s.runs[segment.track], func(r *run) bool { return r == current && r != segment.run })
 		}
 		segment.run.isOnAir, segment.run.wasOnAir = true, true
 	}
 	if segment.text == nil {
-		s.recordPassed(now, segment.parsedSegment)
+		s.recordPassed(now, segment)
 	}
 	if s.isLead(segment.parsedSegment) {
 		s.leadTrack, s.leadTime, s.earlyAudio = segment.track, segment.arrivalTime, nil
@@ -359,39 +405,6 @@ func (s *switcher) setLeadOpaque(now time.Time, isOpaque bool) {
 	for _, audio := range earlyAudio {
 		s.passSegment(now, audio)
 	}
-}
-
-// recordPassed gives segment its period. Each track counts its own, because they reach a discontinuity
-// at different times. One that has not followed the others within maxLateness has missed the mark.
-func (s *switcher) recordPassed(now time.Time, segment *parsedSegment) {
-	part := &segment.part
-	last, isKnown := s.passed[segment.track]
-	if isSettled := now.Sub(s.periodTime) > s.assembler.aligner.getMaxLateness(); isSettled || !isKnown && segment.listing.sequence >= s.periodSequence {
-		last.period = s.period
-	} else if !isKnown {
-		last.period = s.period - 1
-	}
-	part.isSplice = isKnown && segment.isMarkedSuccessor(last.sequence)
-	if part.start < last.end-minAudioSpan && (part.isSplice || last.period < s.period && segment.listing.sequence > last.sequence) {
-		last.period, last.spans = last.period+1, nil
-	}
-	part.period = last.period
-	if last.period > s.period {
-		s.period, s.periodTime, s.periodSequence = last.period, now, segment.listing.sequence
-	}
-	if segment.arrivalTime.Sub(last.arrivalTime) < part.duration/2 {
-		s.assembler.burstTime = now
-	}
-	// Audio before the first video may have to follow an opaque one.
-	if !part.isOpaque && (s.leadTrack != "" || s.isLead(segment)) {
-		segment.clock.offset, segment.clock.isExact = part.start-segment.listing.start, true
-	}
-	if !s.isLead(segment) {
-		last.spans = append(last.spans[max(0, len(last.spans)+1-maxListedSegments):], span{part.start, part.getEnd()})
-	}
-	last.sequence, last.end, last.arrivalTime = segment.listing.sequence, part.getEnd(), segment.arrivalTime
-	s.passed[segment.track] = last
-	evictOldest(s.passed, maxTrackCount, func(passed passedTrack) time.Time { return passed.arrivalTime })
 }
 
 // updateLadder gives the assembler the multivariant playlist of the encoder on air, or else that of track.
@@ -426,6 +439,10 @@ func (s *switcher) getDeadline() (time.Time, bool) {
 	_, ok := s.findCandidate()
 	// While the first entry waits for further tracks, the candidate can be one of them.
 	ok = ok && (!s.assembler.activeLadder.isEmpty() || s.assembler.aligner.findPendingSlot() == nil)
+	// The uploads of the encoder on air can be anywhere in the backlog of a pause.
+	if graceTime := s.resumeTime.Add(reorderWindow); graceTime.After(s.leadTime.Add(s.getTimeout())) {
+		return graceTime, ok
+	}
 	return s.leadTime.Add(s.getTimeout()), ok
 }
 
@@ -448,7 +465,7 @@ func (s *switcher) takeOver(now time.Time) {
 	}
 	if previous := s.findRunOnAir(candidate.track); isBackup || previous == nil || first.part.start < previous.end {
 		s.period, s.periodSequence = s.period+1, 0
-		s.assembler.beginEncoder()
+		s.discardQueuedMedia(isBackup)
 	}
 	for _, runs := range s.runs {
 		for _, r := range runs {
@@ -464,10 +481,27 @@ func (s *switcher) takeOver(now time.Time) {
 	}
 	s.earlyAudio = nil
 	for _, segment := range held {
+		if segment.text != nil && isBackup && !trimStandbyText(segment.parsedSegment, first.parsedSegment) {
+			continue
+		}
 		if segment.text != nil || segment.part.getEnd() > first.part.start+min(first.part.duration/2, minAudioSpan) && !s.repeatsAudio(segment.part) {
 			s.passSegment(now, segment)
 		}
 	}
+}
+
+// discardQueuedMedia drops the audio and cues for which the previous encoder has sent no video. A backup has the same content.
+func (s *switcher) discardQueuedMedia(isBackup bool) {
+	omissions := s.assembler.omissions
+	if s.assembler.aligner.findPendingSlot() == nil {
+		s.assembler.discardCues(s.leadTime.Add(maxUploadSkew))
+	}
+	if isBackup {
+		s.assembler.omissions = omissions
+	} else {
+		s.assembler.aligner.discardAudio(func(queued queuedAudio) bool { return queued.arrivalTime.Before(s.leadTime) })
+	}
+	s.assembler.beginEncoder()
 }
 
 // countStandbySegments returns the number and size of the held segments.

@@ -2,7 +2,7 @@ package ingest
 
 import (
 	"bytes"
-	"maps"
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,11 +10,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/media/remux"
 )
 
-const (
-	// maxTextLength bounds the cues that one track holds.
-	maxTextLength   = 1 << 20
-	maxSentCueCount = 32
-)
+// maxTextLength bounds the cues that one track holds.
+const maxTextLength = 1 << 20
 
 // textQueue cuts one subtitle track at the slots' boundaries. Cues carry their own
 // times, so one that arrives after its slot has left travels in the next and is still shown in time.
@@ -22,26 +19,37 @@ type textQueue struct {
 	// format is the newest upload without its cues.
 	format remux.Text
 	cues   []queuedCue
-	// sentCues holds the newest cues that have left the queue.
-	sentCues    []queuedCue
+	// tags holds the playlist's tags before the uploads since the last slot.
+	tags        []string
 	arrivalTime time.Time
-	// listedSpan is the time of the newest upload by its playlistClock.
+	// source is the newest upload, and listedSpan its time by its playlistClock.
+	source     *upload
 	listedSpan span
 	// uploadCredit is the uploads minus the slots since the track last paused. The track is paused if it is negative.
 	uploadCredit int
+	// slotTime is the creation of the last slot that has taken a segment.
+	slotTime time.Time
+	// spliceCount and videoSpliceCount count the marked discontinuities of the uploads and of the slots.
+	// mismatchCount is the number of slots for which they have differed.
+	spliceCount, videoSpliceCount, mismatchCount int
 }
 
 type queuedCue struct {
 	remux.Cue
 	// listedSpan covers the uploads that have had the cue.
 	listedSpan span
-	isSent     bool
+	// source is its upload, which has header.
+	source      *upload
+	header      []byte
+	arrivalTime time.Time
+	spliceCount int
+	isSent      bool
 }
 
-// getSpan returns the cue's times for a comparison with those of target. The timestamps of
+// getSpan returns the cue's times for a comparison with those of video. The timestamps of
 // opaque video are unknown, so a cue then counts as shown throughout its uploads.
-func (c queuedCue) getSpan(target *slot) span {
-	if !target.isOpaque {
+func (c queuedCue) getSpan(isOpaque bool) span {
+	if !isOpaque {
 		return span{c.Start, c.End}
 	}
 	// The margin covers the error of an estimated playlistClock.
@@ -55,22 +63,28 @@ func (c queuedCue) getSpan(target *slot) span {
 
 // addText reports false if the queue is full.
 func (q *textQueue) addText(now time.Time, text *remux.Text) bool {
-	q.format, q.arrivalTime, q.uploadCredit = *text, now, max(q.uploadCredit, 0)+1
+	// An upload just after a slot that had none was meant for that slot, so the next one waits again.
+	if now.Sub(q.slotTime) > DefaultRenditionDeadline {
+		q.uploadCredit = max(q.uploadCredit, 0)
+	}
+	q.format, q.arrivalTime, q.uploadCredit = *text, now, q.uploadCredit+1
 	q.format.Cues = nil
 	length := len(text.Header)
-	for _, queued := range q.cues {
-		length += len(queued.Payload)
+	for index, queued := range q.cues {
+		if length += len(queued.Payload); index > 0 && !bytes.Equal(queued.header, q.cues[index-1].header) {
+			length += len(queued.header)
+		}
 	}
 	for _, cue := range text.Cues {
 		// Each segment that a cue overlaps repeats it.
-		if index := slices.IndexFunc(q.cues, func(queued queuedCue) bool { return queued.Cue == cue }); index >= 0 {
-			q.cues[index].listedSpan.end = q.listedSpan.end
+		if index := slices.IndexFunc(q.cues, func(queued queuedCue) bool { return queued.IsRepeatOf(cue) }); index >= 0 {
+			q.cues[index].listedSpan.end, q.cues[index].arrivalTime = q.listedSpan.end, now
 			continue
 		}
 		if length += len(cue.Payload); length > maxTextLength {
 			return false
 		}
-		q.cues = append(q.cues, queuedCue{Cue: cue, listedSpan: q.listedSpan})
+		q.cues = append(q.cues, queuedCue{Cue: cue, listedSpan: q.listedSpan, source: q.source, header: text.Header, arrivalTime: now, spliceCount: q.spliceCount})
 	}
 	return true
 }
@@ -83,50 +97,96 @@ func (q *textQueue) isUploadImminent(target *slot) bool {
 	return q.uploadCredit == 0
 }
 
+// recordUpload takes what the playlist says about the next argument of addText.
+func (q *textQueue) recordUpload(segment *parsedSegment) {
+	if q.source, q.listedSpan = &segment.upload, segment.getListedSpan(); len(segment.body) > maxTextLength {
+		q.source = nil
+	}
+	for _, listed := range append(slices.Clip(segment.skipped), segment.listing) {
+		if q.tags = append(q.tags[max(0, len(q.tags)-maxPendingCount):], listed.tags...); listed.isDiscontinuity {
+			q.spliceCount++
+		}
+	}
+}
+
+func (q *textQueue) recordSlot(target *slot) {
+	q.uploadCredit, q.slotTime = max(q.uploadCredit-1, -1), target.creationTime
+	if target.isMarked {
+		if q.videoSpliceCount++; target.isOpaque {
+			q.removeSentCues()
+		}
+	}
+	// One of the playlists can lack the mark.
+	if q.mismatchCount++; q.spliceCount == q.videoSpliceCount || q.mismatchCount > maxAudioDelaySegments {
+		q.videoSpliceCount, q.mismatchCount = q.spliceCount, 0
+	}
+}
+
 // takeSegment returns the cues that begin before the end of target and have not been sent or last into it.
 func (q *textQueue) takeSegment(target *slot) (segment []byte, initLength int) {
-	q.uploadCredit = max(q.uploadCredit-1, -1)
+	q.recordSlot(target)
 	end := target.start + target.duration
-	segment = bytes.Clone(q.format.Header)
 	if q.format.Container == media.ContainerFMP4 {
 		// A fragment belongs to the slot that it mostly overlaps.
-		initLength, end = len(segment), end-target.duration/2
+		end -= target.duration / 2
 	}
-	var remaining []queuedCue
+	var taken, remaining []queuedCue
 	for _, cue := range q.cues {
 		// A cue that is too far ahead has another time base, so its arrival decides.
-		shown := cue.getSpan(target)
-		isAhead := shown.start >= end && shown.start < end+maxOutage
+		shown := cue.getSpan(target.isOpaque)
+		isAfterSplice := cue.spliceCount > q.videoSpliceCount && (shown.end < target.start || shown.start >= end)
+		isAhead := isAfterSplice || shown.start >= end && shown.start < end+maxOutage
 		if !isAhead && !cue.isSent || shown.start < end && shown.end > target.start {
-			segment, cue.isSent = append(segment, cue.Payload...), true
+			taken, cue.isSent = append(taken, cue), true
 		}
 		if isAhead || shown.start < end && shown.end > end {
 			remaining = append(remaining, cue)
-		} else if q.format.Container == media.ContainerWebVTT {
-			q.sentCues = append(q.sentCues[max(0, len(q.sentCues)+1-maxSentCueCount):], cue)
 		}
 	}
 	q.cues = remaining
-	if len(segment) == initLength {
+	return q.encodeCues(taken)
+}
+
+// encodeCues uses the header of the cue with the earliest timestamp map, under which no other cue has a negative time.
+func (q *textQueue) encodeCues(cues []queuedCue) (segment []byte, initLength int) {
+	isFMP4 := q.format.Container == media.ContainerFMP4
+	if len(cues) == 0 && isFMP4 {
 		return nil, 0
+	} else if len(cues) == 0 {
+		return bytes.Clone(q.format.Header), 0
+	}
+	base := slices.MinFunc(cues, func(a, b queuedCue) int { return cmp.Compare(a.Offset, b.Offset) })
+	if segment = bytes.Clone(base.header); isFMP4 {
+		initLength = len(segment)
+	}
+	for _, cue := range cues {
+		segment = append(segment, cue.FormatPayload(base.Offset)...)
 	}
 	return segment, initLength
 }
 
-// restartAt prepares for new timestamps from first on. A backup with the same file
-// names has had its cues sent with the other encoder's video, and needs them again.
-func (q *textQueue) restartAt(first *slot) {
-	candidates := slices.Concat(q.cues, q.sentCues)
-	isSplice := slices.ContainsFunc(slices.Collect(maps.Values(first.parts)), func(part trackPart) bool { return part.isSplice })
-	q.cues, q.sentCues = nil, nil
-	for _, cue := range candidates {
-		isNear := cue.End > first.start && cue.Start < first.start+maxAudioDelaySegments*first.duration
-		if (isNear && !isSplice || !cue.isSent) && !q.hasCue(cue.Cue) {
-			q.cues = append(q.cues, cue)
-		}
-	}
+// removeSentCues keeps a cue from lasting beyond a change of timestamps.
+func (q *textQueue) removeSentCues() {
+	q.cues = slices.DeleteFunc(q.cues, func(cue queuedCue) bool { return cue.isSent })
 }
 
-func (q *textQueue) hasCue(cue remux.Cue) bool {
-	return slices.ContainsFunc(q.cues, func(queued queuedCue) bool { return queued.Cue == cue })
+// removeEarlierPeriod prepares for first, at which timestamps change. It reports whether
+// a cue from before that splice has arrived too late, and would be shown over other video.
+func (q *textQueue) removeEarlierPeriod(first *slot) bool {
+	count := len(q.cues)
+	q.cues = slices.DeleteFunc(q.cues, func(cue queuedCue) bool {
+		return first.isMarked && cue.spliceCount <= q.videoSpliceCount && cue.spliceCount < q.spliceCount && cue.End > first.start
+	})
+	return len(q.cues) < count
+}
+
+// discardCues removes the cues of every track that have arrived until lastTime, because their encoder's video has ended.
+func (a *assembler) discardCues(lastTime time.Time) {
+	for track, queue := range a.textQueues {
+		queue.removeSentCues()
+		count := len(queue.cues)
+		if queue.cues = slices.DeleteFunc(queue.cues, func(cue queuedCue) bool { return !cue.arrivalTime.After(lastTime) }); len(queue.cues) < count {
+			a.recordOmission("cues of the track %s after the end of the video", track)
+		}
+	}
 }

@@ -1,0 +1,83 @@
+package ingest
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+func (e *encoder) checkEndCount(expected int) {
+	e.t.Helper()
+	if time.Sleep(time.Minute); e.sink.countEnds() != expected {
+		e.t.Errorf("the stream has ended %d times, expected %d", e.sink.countEnds(), expected)
+	}
+}
+
+func TestStreamEndsAfterACrashOfThePublisher(t *testing.T) {
+	endCommand := []byte("#EXTM3U\n#EXT-X-ENDLIST\n")
+	for _, isEnded := range []bool{false, true} {
+		runScheduled(t, isEnded, func(t *testing.T, source *encoder) {
+			source.pushUploads(scheduleBroadcast(t, cutPeriod("p", 0, 48), testTrack{name: "v", isEnded: isEnded}))
+			if source.restartPublisher(true); !isEnded {
+				source.checkEndCount(0)
+				source.putFile("v/index.m3u8", endCommand)
+			}
+			source.checkEndCount(1)
+			source.restartPublisher(true)
+			source.putFile("v/index.m3u8", endCommand)
+			source.checkEndCount(1)
+		})
+	}
+	runScheduled(t, "state of 69f8337", func(t *testing.T, source *encoder) {
+		testutil.RequireSuccess(t, os.CopyFS(source.channel.options.StateDirectory, os.DirFS("testdata/69f8337")))
+		source.restartPublisher(true)
+		source.putFile("0/index.m3u8", endCommand)
+		source.checkEndCount(1)
+		if count := len(source.channel.catalog.initSections); count != 2 || source.getStatus().ErrorCount > 0 {
+			t.Errorf("the state has %d initialization sections and the error %q, expected 2", count, source.getStatus().LastError)
+		}
+	})
+}
+
+func TestOlderPlaylistDoesNotCancelTheEnd(t *testing.T) {
+	for index := range 5 {
+		runScheduled(t, index, func(t *testing.T, source *encoder) {
+			uploads := scheduleBroadcast(t, cutPeriod("p", 0, 96), testTrack{name: "v", isEnded: true})
+			uploads[2+2*index].offset = 6*roundDuration + time.Duration(index)*time.Second + time.Millisecond
+			source.pushUploads(uploads)
+			source.checkEndCount(1)
+		})
+	}
+}
+
+func TestEndWaitsForTheTakeoverOfAnotherPublisher(t *testing.T) {
+	runScheduled(t, "no end delay", func(t *testing.T, source *encoder) {
+		source.channel.options.EndDelay = 0
+		// The origin's lease lasts 4 s.
+		if source.pushUploads(scheduleBroadcast(t, cutPeriod("p", 0, 48), testTrack{name: "v", isEnded: true})); source.sink.countEnds() > 0 {
+			t.Errorf("the stream has ended within %v", 2*roundDuration)
+		}
+		source.checkEndCount(1)
+	})
+}
+
+func TestChannelIsNotIdleAfterATakeoverFromAnEndedEncoder(t *testing.T) {
+	runScheduled(t, "own directory", func(t *testing.T, source *encoder) {
+		source.pushUploads(scheduleBroadcast(t, cutPeriod("p", 0, 48), testTrack{name: "v", isEnded: true}),
+			scheduleBroadcast(t, cutPeriod("q", 0, 128), testTrack{name: "v", directory: "backup/", delay: time.Second}))
+		if source.channel.isIdle(time.Second) {
+			t.Error("the channel is idle, expected it on air")
+		}
+	})
+}
+
+func TestShutdownWaitsForTheOtherRenditionsOfASegment(t *testing.T) {
+	runScheduled(t, "registry", func(t *testing.T, source *encoder) {
+		channels := &registry{channels: map[string]*registeredChannel{"final": {channel: source.channel}}}
+		time.AfterFunc(2*roundDuration+tick, func() { channels.waitForRenditions(); channels.closeChannels() })
+		source.pushUploads(scheduleBroadcast(t, cutPeriod("p", 0, 32), testTrack{name: "low"}, testTrack{name: "high", delay: 2 * tick}))
+		source.checkLabels("|p0 p1", "low", "high")
+	})
+}

@@ -1,0 +1,93 @@
+package ingest
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/publisher"
+)
+
+// fileGaps is a track that a slot was submitted with gaps in. Later entries number their files after
+// those gaps, so a late file can only take the place of one, and only if the track has no other file there.
+type fileGaps struct {
+	slot       *slot
+	path       string
+	trackIndex int
+	track      media.Track
+	// lateFiles is parallel to the track's Files. It is nil if they cannot be filled.
+	lateFiles []trackPart
+	// deadline is when they are submitted, or zero before the first has arrived.
+	deadline time.Time
+}
+
+func (a *assembler) recordFileGaps(source *slot, tracks ladder, submission *publisher.Submission) {
+	a.fileGaps = slices.DeleteFunc(a.fileGaps, func(gaps *fileGaps) bool {
+		return gaps.deadline.IsZero() && !slices.Contains(a.aligner.slots, gaps.slot)
+	})
+	for index, track := range submission.Tracks {
+		if !slices.ContainsFunc(track.Files, func(file media.File) bool { return file.Length == 0 }) {
+			continue
+		}
+		added := &fileGaps{slot: source, path: tracks.Alternates[index].Path, trackIndex: index, track: track}
+		if submission.Segments[len(submission.Renditions)+index] == nil {
+			added.lateFiles = make([]trackPart, len(track.Files))
+		}
+		a.fileGaps = append(a.fileGaps, added)
+	}
+}
+
+// takeLateAudio reports whether viewers have been given a gap for the time of file, which no later entry may then list again.
+func (a *assembler) takeLateAudio(now time.Time, file trackPart) bool {
+	// Multiplexed audio has no playlist, and a fragment of a few frames is within the tolerance of one.
+	if a.embedsAudio || file.duration <= minAudioSpan {
+		return false
+	}
+	for _, gaps := range a.fileGaps {
+		offset := file.start + file.duration/2 - gaps.slot.start
+		index := slices.IndexFunc(gaps.track.Files, func(gap media.File) bool {
+			return gap.Length == 0 && offset >= gap.StartOffset && offset < gap.StartOffset+gap.Duration
+		})
+		if gaps.path != file.track || gaps.slot.period != file.period || index < 0 {
+			continue
+		}
+		cursor := a.fileCursors[file.track]
+		cursor.hasLateFile = true
+		a.fileCursors[file.track] = cursor
+		if gaps.lateFiles == nil || gaps.lateFiles[index].clip != nil || gaps.track.Container != file.clip.Container {
+			a.aligner.hasLostAudio = true
+			return true
+		}
+		gaps.lateFiles[index], gaps.deadline = file, now
+		if slices.ContainsFunc(gaps.lateFiles, func(late trackPart) bool { return late.clip == nil }) {
+			gaps.deadline = now.Add(file.duration * 3 / 2)
+		}
+		return true
+	}
+	return false
+}
+
+// submitLateAudio submits the late files that are due at now.
+func (a *assembler) submitLateAudio(now time.Time) {
+	for _, gaps := range a.fileGaps {
+		if gaps.deadline.IsZero() || now.Before(gaps.deadline) {
+			continue
+		}
+		submission := newGapSubmission(&gaps.slot.submission.header)
+		track, segment := &submission.Tracks[gaps.trackIndex], &submission.Segments[len(submission.Renditions)+gaps.trackIndex]
+		// The times stay those of the gaps, which live playlists still list.
+		track.Files = slices.Clone(gaps.track.Files)
+		for index, file := range gaps.lateFiles {
+			if file.clip == nil {
+				continue
+			}
+			data, initLength, err := a.encodeClip(gaps.path, file.clip)
+			if a.recordError(gaps.path, err); len(*segment) == 0 {
+				*segment, track.InitLength, track.InitKeys = slices.Clone(data[:initLength]), initLength, file.initKeys
+			}
+			*segment, track.Files[index].Length, track.Files[index].Keys = append(*segment, data[initLength:]...), len(data)-initLength, file.keys
+		}
+		a.outputs = append(a.outputs, output{submission, gaps.slot.submission, true})
+		gaps.lateFiles, gaps.deadline = nil, time.Time{}
+	}
+}

@@ -1,0 +1,204 @@
+package ingest
+
+import (
+	"slices"
+	"time"
+)
+
+// passedTrack describes a track's last upload from the encoder on air.
+type passedTrack struct {
+	sequence            uint64
+	period, spliceCount int
+	end, duration       time.Duration
+	arrivalTime         time.Time
+	// spans holds the times of the last audio uploads in period.
+	spans []span
+	// missed holds the last segments that later ones have passed.
+	missed []missedSegment
+}
+
+// missedSegment is the position of a listed segment that can still arrive.
+type missedSegment struct {
+	clock               *playlistClock
+	sequence            uint64
+	period, spliceCount int
+}
+
+// splice is a marked discontinuity at which timestamps have changed, or can have.
+type splice struct {
+	period, count int
+	start         time.Duration
+}
+
+// isAfterFile reports whether file is from before s. Players would take its timestamps for those after it.
+func (s splice) isAfterFile(file trackPart) bool {
+	return file.period == s.period && file.spliceCount < s.count && file.start+file.duration/2 < s.start
+}
+
+// listSkipped returns the listings between the segment with sequence and s. ok is false unless the playlist has had them all.
+func (s *parsedSegment) listSkipped(sequence uint64) (skipped []listedSegment, ok bool) {
+	if count := s.listing.sequence - sequence - 1; count <= uint64(len(s.skipped)) {
+		return s.skipped[len(s.skipped)-int(count):], true
+	}
+	return s.skipped, false
+}
+
+// isMarkedSuccessor reports whether the playlist has a discontinuity, and no file that has arrived, between the segment with sequence and s.
+func (s *parsedSegment) isMarkedSuccessor(sequence uint64) bool {
+	skipped, ok := s.listSkipped(sequence)
+	return ok && (s.listing.isDiscontinuity || slices.ContainsFunc(skipped, func(listed listedSegment) bool { return listed.isDiscontinuity }))
+}
+
+// assignPeriod gives segment its period. Each track counts its own, because they reach a discontinuity
+// at different times. One that has not followed the others within maxLateness has missed the mark. source can be nil.
+func (s *switcher) assignPeriod(now time.Time, segment *parsedSegment, source *run) {
+	part, sequence := &segment.part, segment.listing.sequence
+	last, isKnown := s.passed[segment.track]
+	if segment.isLate = s.assignLatePeriod(segment, source); segment.isLate {
+		return
+	}
+	if isSettled := now.Sub(s.periodTime) > s.assembler.aligner.getMaxLateness(); isSettled || !isKnown && sequence >= s.periodSequence {
+		last.period = s.period
+	} else if !isKnown {
+		last.period = s.period - 1
+	}
+	part.period, part.spliceCount = last.period, last.spliceCount
+	if !isKnown {
+		return
+	}
+	isMarked, isBehind := segment.isMarkedSuccessor(last.sequence), last.period < s.period
+	skipped, _ := segment.listSkipped(last.sequence)
+	if isMarked {
+		for _, listed := range skipped {
+			last.end, last.duration = last.end+listed.duration, listed.duration
+		}
+	}
+	tolerance := min(minAudioSpan, max(last.duration/2, audioEndTolerance))
+	// Listed durations can be rounded, so they alone do not show a step back within their own span.
+	goesBack := part.start < last.end-tolerance && (len(skipped) == 0 || part.start < last.end-last.duration/2)
+	switch {
+	case goesBack && (isMarked || isBehind && (sequence > last.sequence || segment.listing.isDiscontinuity)):
+		part.period++
+	case isBehind && sequence > last.sequence+1 && !isNear(part.start, last.end, part.duration) && s.assembler.aligner.isNearEnd(*part):
+		// The track has missed a whole period.
+		part.period = s.period
+	}
+	part.isSplice = isMarked && segment.listing.isDiscontinuity
+	placeSkipped(part, skipped, s.passed[segment.track].end, last.period)
+}
+
+// assignLatePeriod reports whether later segments of the track have passed segment, and then gives it the period that it had.
+func (s *switcher) assignLatePeriod(segment *parsedSegment, source *run) bool {
+	if source != nil && (source.isOnAir || !source.wasOnAir && source.arrivalTime.After(source.creationTime)) {
+		return false
+	}
+	if missed := s.findMissed(segment); missed != nil {
+		segment.part.period, segment.part.spliceCount = missed.period, missed.spliceCount
+		return true
+	}
+	if source != nil && source.wasOnAir && source.isLead && source.period < s.period {
+		segment.part.period = source.period
+		return true
+	}
+	return false
+}
+
+// findMissed returns nil unless later segments of the playlist have passed without segment.
+func (s *switcher) findMissed(segment *parsedSegment) *missedSegment {
+	for _, missed := range s.passed[segment.track].missed {
+		if missed.clock == segment.clock && missed.sequence == segment.listing.sequence {
+			return &missed
+		}
+	}
+	return nil
+}
+
+// placeSkipped gives part its skipped segments. Those before the last discontinuity continue
+// from previousEnd in previousPeriod, and the others lead up to part.
+func placeSkipped(part *trackPart, skipped []listedSegment, previousEnd time.Duration, previousPeriod int) {
+	part.skipped = make([]trackPart, len(skipped))
+	for index, listed := range skipped {
+		if listed.isDiscontinuity {
+			part.spliceCount++
+		}
+		part.skipped[index] = trackPart{
+			track: part.track, start: previousEnd, duration: listed.duration, period: previousPeriod,
+			isSplice: listed.isDiscontinuity, spliceCount: part.spliceCount, segmentTags: listed.segmentTags,
+		}
+		previousEnd += listed.duration
+	}
+	if part.isDiscontinuity {
+		part.spliceCount++
+	}
+	for index, next := len(skipped)-1, part; index >= 0 && !next.isDiscontinuity; index-- {
+		part.skipped[index].start, part.skipped[index].period = next.start-skipped[index].duration, part.period
+		next = &part.skipped[index]
+	}
+}
+
+// recordPassed makes segment the last of its track, unless it is a late one.
+func (s *switcher) recordPassed(now time.Time, segment heldSegment) {
+	part, last := &segment.part, s.passed[segment.track]
+	if part.period > s.period {
+		s.period, s.periodTime, s.periodSequence = part.period, now, segment.listing.sequence
+	}
+	if segment.arrivalTime.Sub(last.arrivalTime) < part.duration/2 {
+		s.assembler.burstTime = now
+	}
+	last.missed = slices.DeleteFunc(last.missed, func(missed missedSegment) bool { return missed.sequence == segment.listing.sequence })
+	for index, skipped := range part.skipped {
+		missed := missedSegment{segment.clock, segment.listing.sequence - uint64(len(part.skipped)-index), skipped.period, skipped.spliceCount}
+		last.missed = append(last.missed[max(0, len(last.missed)+1-maxListedSegments):], missed)
+	}
+	if part.period > last.period {
+		last.spans = nil
+	}
+	if segment.run.isOnAir {
+		last.sequence, last.period, last.spliceCount, last.end, last.duration = segment.listing.sequence, part.period, part.spliceCount, part.getEnd(), part.duration
+		// Audio before the first video may have to follow an opaque one.
+		if !part.isOpaque && (s.leadTrack != "" || s.isLead(segment.parsedSegment)) {
+			segment.clock.offset, segment.clock.isExact = part.start-segment.listing.start, true
+		}
+	} else if _, isKnown := s.passed[segment.track]; !isKnown {
+		return
+	}
+	if !s.isLead(segment.parsedSegment) && part.period == last.period {
+		last.spans = append(last.spans[max(0, len(last.spans)+1-maxListedSegments):], span{part.start, part.getEnd()})
+	}
+	last.arrivalTime = segment.arrivalTime
+	s.passed[segment.track] = last
+	evictOldest(s.passed, maxTrackCount, func(passed passedTrack) time.Time { return passed.arrivalTime })
+}
+
+// isNearEnd reports whether part has the timestamps of the last slot or of the next.
+func (a *aligner) isNearEnd(part trackPart) bool {
+	return isNear(part.start+part.duration/2, a.getEnd(), 2*part.duration)
+}
+
+// reserveSlots gives the skipped segments of next their tags' slots. Timestamps do not show those beside a
+// discontinuity, so they get slots by their listed durations. Tags that find no slot move to next.
+func (a *aligner) reserveSlots(now time.Time, next *trackPart) {
+	if len(next.skipped) == 0 || len(a.slots) == 0 {
+		return
+	}
+	hasSplice := next.isSplice || slices.ContainsFunc(next.skipped, func(skipped trackPart) bool { return skipped.isSplice })
+	if !hasSplice && next.period == a.period && next.start-a.getEnd() <= a.getMaxJump(now) {
+		a.bridgeJump(now, *next)
+	}
+	var movedTags []string
+	for _, skipped := range next.skipped {
+		if skipped.duration > getMaxDuration(a.targetDuration) {
+			skipped.duration = a.targetDuration
+		}
+		target := a.findSlot(skipped)
+		if precedes := skipped.period < next.period || skipped.start+skipped.duration/2 <= next.start; hasSplice && skipped.duration > 0 && precedes {
+			target, _ = a.openSlot(now, skipped) // An error means that its slot has expired.
+		}
+		if target != nil {
+			target.skipped[next.track] = skipped.segmentTags
+		} else if skipped.period == a.period && a.followsLastSlot(skipped) {
+			movedTags, next.isDiscontinuity = append(movedTags, skipped.tags...), next.isDiscontinuity || skipped.isDiscontinuity
+		}
+	}
+	next.tags, next.skipped = append(movedTags, next.tags...), nil
+}

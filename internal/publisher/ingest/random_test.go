@@ -1,0 +1,147 @@
+package ingest
+
+import (
+	"flag"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+var broadcastCount = flag.Uint64("broadcasts", 200, "number of seeds of TestRandomBroadcasts")
+
+// randomBroadcast is a program with advertisements and one fault.
+type randomBroadcast struct {
+	random   *rand.Rand
+	segments []testSegment
+	tracks   []testTrack
+	uploads  []timedUpload
+	// lostLabel is TRACK:name of a file that is not uploaded, or empty.
+	lostLabel, fault string
+}
+
+func newRandomBroadcast(t *testing.T, seed uint64) *randomBroadcast {
+	b := &randomBroadcast{random: rand.New(rand.NewPCG(seed, 0))}
+	periods := [][]testSegment{cutPeriod("p", 8000, 66+b.random.IntN(14))}
+	for _, prefix := range []string{"x", "y", "z"}[:b.random.IntN(4)] {
+		periods = append(periods, cutPeriod(prefix, 0, segmentTicks*(1+b.random.IntN(3))+4+b.random.IntN(13)))
+	}
+	b.segments = splicePeriods(append(periods, cutPeriod("q", 8400, 96))...)
+	for index := range b.segments {
+		b.segments[index].tags += "#EXT-X-CUE:" + b.segments[index].name + "\n"
+	}
+	isEncrypted, width := b.random.IntN(3) == 0, 160*b.random.IntN(2)
+	for _, name := range []string{"low", "high", "a", "s"} {
+		if name == "low" || b.random.IntN(4) > 0 {
+			b.tracks = append(b.tracks, testTrack{name: name, delay: b.drawDuration(200 * time.Millisecond), isEncrypted: isEncrypted && name != "s" && (name != "a" || b.random.IntN(2) == 0)})
+		}
+		if last := &b.tracks[len(b.tracks)-1]; len(last.name) > 1 {
+			last.width = width
+		}
+	}
+	b.uploads = scheduleBroadcast(t, b.segments, b.tracks...)
+	b.addFault(t)
+	return b
+}
+
+func (b *randomBroadcast) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(b.random.Int64N(int64(limit))).Round(time.Millisecond)
+}
+
+func (b *randomBroadcast) addFault(t *testing.T) {
+	index, track := 2+b.random.IntN(len(b.segments)-5), b.tracks[b.random.IntN(len(b.tracks))]
+	path, others := fmt.Sprintf("%s/%d.seg", track.name, index), slices.Clone(b.tracks)
+	offset := b.uploads[slices.IndexFunc(b.uploads, func(u timedUpload) bool { return u.path == path })].offset
+	b.fault = []string{"loss", "delay", "restart", "crash", "standby", "encoder"}[b.random.IntN(6)]
+	switch b.fault {
+	case "loss":
+		b.uploads, b.lostLabel = slices.DeleteFunc(b.uploads, func(u timedUpload) bool { return u.path == path }), track.name+":"+b.segments[index].name
+	case "delay":
+		path = fmt.Sprintf("low/%d.seg", index)
+		offset = b.drawDuration(8 * time.Second)
+		delayUpload(b.uploads, path, offset)
+	case "restart":
+		b.uploads = append(b.uploads, timedUpload{offset: offset - track.delay + 300*time.Millisecond, path: b.fault})
+	case "crash":
+		b.uploads = append(b.uploads, timedUpload{offset: offset, path: b.fault})
+	case "standby":
+		delay := roundDuration + b.drawDuration(10*time.Second)
+		for index := range others {
+			others[index].directory, others[index].delay = "backup/", others[index].delay+delay
+		}
+		b.uploads = append(b.uploads, scheduleBroadcast(t, cutPeriod("standby", 0, 64), others...)...)
+	case "encoder":
+		delay, next := b.uploads[len(b.uploads)-1].offset+b.drawDuration(5*time.Second), cutPeriod("r", 0, 80)
+		for index := range others {
+			others[index].delay += delay
+		}
+		b.uploads, b.segments = append(b.uploads, scheduleBroadcast(t, next, others...)...), append(b.segments, next...)
+	}
+	b.fault = fmt.Sprint(b.fault, " ", path, " ", b.segments[index].name, " ", offset)
+}
+
+// checkTrack requires each uploaded file once and in order, and returns the index of its entry.
+func (b *randomBroadcast) checkTrack(t *testing.T, source *encoder, track string) map[string]int {
+	var names, expected []string
+	entryIndexes := make(map[string]int)
+	for index, word := range strings.Fields(source.formatLabels(track)) {
+		for name := range strings.SplitSeq(strings.TrimLeft(word, "|-"), "+") {
+			if name != "" {
+				names, entryIndexes[name] = append(names, name), index
+			}
+		}
+	}
+	for index, segment := range b.segments {
+		// No entry after a splice can carry a cue that a fault has delayed beyond it.
+		precedesSplice := index+1 < len(b.segments) && strings.HasPrefix(b.segments[index+1].tags, discontinuityTag)
+		isNamed := track == "s" && precedesSplice && !slices.Contains(names, segment.name) && strings.Contains(fmt.Sprint(source.getStatus().Omissions), "cues of the track")
+		if track+":"+segment.name != b.lostLabel && !isNamed {
+			expected = append(expected, segment.name)
+		}
+	}
+	if !slices.Equal(names, expected) {
+		t.Errorf("track %s does not have each file once and in order", track)
+	}
+	return entryIndexes
+}
+
+// checkEntries requires that renditions share their entry with their tag, and that other tracks are at most one entry later.
+func (b *randomBroadcast) checkEntries(t *testing.T, source *encoder) {
+	entries, videoIndexes := source.sink.listSubmissions(), b.checkTrack(t, source, "low")
+	for _, track := range b.tracks[1:] {
+		for name, index := range b.checkTrack(t, source, track.name) {
+			if videoIndex, ok := videoIndexes[name]; ok && index != videoIndex && (track.name == "high" || index != videoIndex+1) {
+				t.Errorf("%s of track %s is in entry %d, and its video in entry %d", name, track.name, index, videoIndex)
+			}
+		}
+	}
+	if len(entries) != len(b.segments) {
+		t.Errorf("got %d entries, expected %d", len(entries), len(b.segments))
+		return
+	}
+	for index, segment := range b.segments {
+		isFirst := index == 0 || segment.name[0] != b.segments[index-1].name[0]
+		if entry := entries[index]; entry.Tags != strings.TrimPrefix(segment.tags, discontinuityTag) || isFirst && !entry.Discontinuity {
+			t.Errorf("the entry of %s has the tags %q and the discontinuity %t, expected %q", segment.name, entry.Tags, entry.Discontinuity, segment.tags)
+		}
+	}
+}
+
+func TestRandomBroadcasts(t *testing.T) {
+	for seed := range *broadcastCount {
+		runScheduled(t, seed, func(t *testing.T, source *encoder) {
+			source.channel.reporter.logger = slog.New(slog.DiscardHandler)
+			broadcast := newRandomBroadcast(t, seed)
+			source.pushUploads(broadcast.uploads)
+			if broadcast.checkEntries(t, source); t.Failed() {
+				t.Logf("fault: %s; not carried: %q; last error: %s", broadcast.fault, source.getStatus().Omissions, source.getStatus().LastError)
+				for _, track := range broadcast.tracks {
+					t.Logf("%-4s %5v encrypted=%-5t %s", track.name, track.delay, track.isEncrypted, source.formatLabels(track.name))
+				}
+			}
+		})
+	}
+}

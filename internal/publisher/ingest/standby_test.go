@@ -1,0 +1,94 @@
+package ingest
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media/remux"
+)
+
+func TestBackupStandsByBesideAnEncoderWithoutAMultivariantPlaylist(t *testing.T) {
+	runScheduled(t, "later timestamps", func(t *testing.T, source *encoder) {
+		segments := cutPeriod("p", 0, 128)
+		source.pushUploads(testTrack{name: "v"}.scheduleUploads(t, segments), scheduleBroadcast(t, cutPeriod("q", 800, 64), testTrack{name: "v", directory: "backup/", delay: 5 * time.Second}))
+		source.checkLabels(joinNames(segments), "v")
+	})
+}
+
+func TestSubtitlesAreThoseOfTheEncoderOnAir(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		delay     time.Duration
+		startTick int
+		expected  string
+	}{
+		"standby with other timestamps": {time.Second, 40, "|q4 q5 q6"}, "standby with other numbers": {5 * time.Second, 0, "|q2 q3 q4 q5 q6"},
+		"restart": {5 * roundDuration, 0, "|q0 q1 q2 q3 q4 q5 q6"},
+	} {
+		runScheduled(t, name, func(t *testing.T, source *encoder) {
+			source.pushUploads(scheduleBroadcast(t, cutPeriod("p", 0, 80), testTrack{name: "v"}, testTrack{name: "s"}),
+				scheduleBroadcast(t, cutPeriod("q", testCase.startTick, 112), testTrack{name: "v", delay: testCase.delay}, testTrack{name: "s", delay: testCase.delay}))
+			source.checkLabels("|p0 p1 p2 p3 p4 "+testCase.expected, "v", "s")
+		})
+	}
+}
+
+func TestPauseOfThePublisherCausesNoTakeover(t *testing.T) {
+	for seed := range uint64(100) {
+		runScheduled(t, seed, func(t *testing.T, source *encoder) {
+			random, segments := rand.New(rand.NewPCG(seed, 0)), cutPeriod("p", 0, 320)
+			delay, directory, width := 5300*time.Millisecond, []string{"", "backup/"}[seed%2], 160*random.IntN(2)
+			uploads := append(scheduleBroadcast(t, segments, testTrack{name: "low", width: width}, testTrack{name: "high", width: width}),
+				scheduleBroadcast(t, segments[:16], testTrack{name: "low", width: width, directory: directory, delay: delay}, testTrack{name: "high", width: width, directory: directory, delay: delay})...)
+			pauseOffset := 12*time.Second + time.Duration(random.Int64N(int64(roundDuration)))
+			for index, next := range uploads {
+				if next.offset > pauseOffset && next.offset < pauseOffset+8*time.Second {
+					uploads[index].offset = pauseOffset + 8*time.Second + time.Duration(random.Int64N(int64(70*time.Millisecond)))
+				}
+			}
+			source.pushUploads(uploads, []timedUpload{{offset: pauseOffset, path: "pause"}})
+			source.checkLabels(joinNames(segments), "low", "high")
+		})
+	}
+}
+
+func TestJumpOfAContinuityCounterLosesNoSegment(t *testing.T) {
+	runScheduled(t, "timestamps that overlap by their rounding", func(t *testing.T, source *encoder) {
+		counters := remux.Counters{}
+		for index := range 8 {
+			body := encodeFrames(t, 20*index, 20, 100*time.Millisecond, 20)
+			if index == 5 {
+				// The segment begins 1 ms before the end of the previous one.
+				body = encodeFrames(t, 101, 20, 99*time.Millisecond, 20)
+				clear(counters)
+			}
+			counters.Renumber(body)
+			source.putFile(fmt.Sprint(index, ".ts"), body)
+			source.putFile("index.m3u8", fmt.Appendf(nil, "#EXTM3U\n#EXTINF:2,\n%d.ts\n", index))
+			time.Sleep(2 * time.Second)
+		}
+		if timeline, expected := source.sink.formatTimeline(), "|2x"+strings.Repeat(" 2x", 7); timeline != expected {
+			t.Errorf("timeline is %q, expected %q", timeline, expected)
+		}
+	})
+}
+
+func TestSecondMultivariantPlaylistDropsNoRendition(t *testing.T) {
+	low, high := testTrack{name: "low"}, testTrack{name: "high"}
+	for name, second := range map[string][]testTrack{"equal": {low, high}, "subset": {low}} {
+		runScheduled(t, name, func(t *testing.T, source *encoder) {
+			source.pushUploads(scheduleBroadcast(t, cutPeriod("p", 0, 640), low, high),
+				[]timedUpload{{3 * time.Second, "other.m3u8", formatMultivariant(second...)}, {offset: 2*roundDuration + time.Second, path: "restart"}})
+			source.checkLabels(strings.Replace(joinNames(cutPeriod("p", 0, 640)), "p2", "|p2", 1), "low", "high")
+		})
+	}
+	runScheduled(t, "next encoder has fewer renditions", func(t *testing.T, source *encoder) {
+		source.pushUploads(scheduleBroadcast(t, cutPeriod("p", 0, 32), low, high))
+		source.pushUploads([]timedUpload{{0, "other.m3u8", formatMultivariant(low)}}, low.scheduleUploads(t, cutPeriod("q", 0, 32)))
+		if timeline, expected := source.sink.formatTimeline(), "|2xx 2xx |2x 2x"; timeline != expected {
+			t.Errorf("timeline is %q, expected %q", timeline, expected)
+		}
+	})
+}
