@@ -36,6 +36,8 @@ const TargetDelay = 1.95
 var (
 	ErrUnknownChannel = errors.New("channel has no saved segment")
 	ErrExpired        = errors.New("sequence number is before the replay window")
+	// ErrLost concerns a segment whose entry is inside the replay window.
+	ErrLost = errors.New("no origin replica has an intact copy of the segment")
 )
 
 // Container is the format of a channel's segments.

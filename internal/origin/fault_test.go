@@ -220,3 +220,21 @@ func TestExpiredEntriesAreReportedAsExpired(t *testing.T) {
 		t.Errorf("expected the channel to continue at sequence 3, got %+v", events)
 	}
 }
+
+func TestSegmentWithoutAnyCopyIsReportedAsLost(t *testing.T) {
+	t.Parallel()
+	c, stream := startCluster(t), newTestStream()
+	const lastSequence = feed.WindowLength + 1
+	c.saveSequences(c.startPublisher(t.TempDir(), c.members[0]), stream, lastSequence)
+	c.requireStreamEverywhere(stream, lastSequence)
+	entries := c.members[0].listEntries(stream.Channel, lastSequence)
+	for _, entry := range []*media.Entry{entries[0], entries[lastSequence-1]} {
+		for _, m := range c.members {
+			testutil.RequireSuccess(t, os.Remove(filepath.Join(m.dataDirectory, "segments", entry.Renditions[0].Digest.String())))
+		}
+		testutil.WaitUntil(t, "the segment is reported as lost", func() bool {
+			_, err := c.members[0].feed.FetchSegment(t.Context(), feed.NewSegmentRequest(entry, 0, feed.Replay), func(feed.Progress) {})
+			return errors.Is(err, media.ErrLost)
+		})
+	}
+}

@@ -129,10 +129,10 @@ func (s *server) openSavedSegment(ctx context.Context, request feed.SegmentReque
 		case channel == nil && request.Sequence <= s.replica.GetTimelines().Retired.LastSequence:
 			// The channel's name was freed. A channel that this replica does not know yet has higher numbers.
 			err = media.ErrExpired
-		case channel != nil && request.Sequence < channel.GetFirstSequence(),
-			// A replay skips a lost segment. A newer one may still return with the publisher's next attempt.
-			channel != nil && request.Sequence+feed.WindowLength <= channel.LastSequence && s.replica.IsFileLost(request.Digest):
+		case channel != nil && request.Sequence < channel.GetFirstSequence():
 			err = media.ErrExpired
+		case channel != nil && s.replica.IsFileLost(request.Digest) && !channel.ExpectsUpload(request.Sequence, s.replica.GetTimelines().Clock):
+			err = media.ErrLost
 		default:
 			err = feed.ErrUnavailable
 			return !s.replica.ExpediteFetch(request.Digest)

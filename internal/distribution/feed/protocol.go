@@ -40,13 +40,14 @@ var protocolErrors = []struct {
 }{
 	{media.ErrUnknownChannel, "unknown-channel", http.StatusNotFound},
 	{media.ErrExpired, "expired", http.StatusGone},
+	{media.ErrLost, "lost", http.StatusGone},
 	{ErrOverloaded, "overloaded", http.StatusTooManyRequests},
 	{ErrUnavailable, "unavailable", http.StatusServiceUnavailable},
 }
 
 // IsDefinite reports whether err is an answer that no other node or later request can change.
 func IsDefinite(err error) bool {
-	return errors.Is(err, media.ErrExpired) || errors.Is(err, media.ErrUnknownChannel)
+	return errors.Is(err, media.ErrExpired) || errors.Is(err, media.ErrUnknownChannel) || errors.Is(err, media.ErrLost)
 }
 
 func writeError(writer http.ResponseWriter, err error) {

@@ -6,6 +6,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
@@ -79,6 +80,11 @@ func (c *Channel) FindEntryBeforeEnd(offset time.Duration) *media.Entry {
 		return c.findEntry(firstSequence+uint64(index)).Start > newest.GetEnd()-offset
 	})
 	return c.findEntry(firstSequence + uint64(earlierCount) - 1)
+}
+
+// ExpectsUpload reports whether the publisher may still repeat its upload of sequence at State.Clock clock, which restores a lost file.
+func (c *Channel) ExpectsUpload(sequence uint64, clock time.Duration) bool {
+	return sequence+feed.WindowLength > c.LastSequence && clock < c.LeaseEnd
 }
 
 // findIndex returns the index of sequence in Entries.
