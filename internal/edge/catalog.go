@@ -81,7 +81,7 @@ type demand struct {
 
 func newCatalog(source *relay.Relay, settings config.CacheSettings, shared *delivery.Shared, workers []*worker) *catalog {
 	getEncodingSize := func(encoding *fec.Encoded) int64 {
-		if encoding == nil {
+		if !hasBytes(encoding) {
 			return fec.MaxSymbolSize
 		}
 		return int64(encoding.GetLayout().GetSourceLength())
@@ -166,6 +166,7 @@ func (c *catalogChannel) refreshEntries() bool {
 	for index, entry := range entries {
 		if recent[index] = known[entry]; recent[index] == nil {
 			recent[index] = delivery.NewSegment(entry, c.relay.GetSavedTime(entry).Sub(c.shared.Epoch), c.relay.GetDueTime(entry).Sub(c.shared.Epoch), previous)
+			recent[index].TimelineID = c.relay.GetStatus().TimelineID
 		}
 		previous = recent[index]
 	}
@@ -233,7 +234,9 @@ func (c *catalogChannel) findOlder(key segmentKey, findEntry func(context.Contex
 		return nil, err
 	}
 	savedTime := entry.SavedAt.Sub(c.shared.Epoch)
-	return delivery.NewSegment(revisions.GetLatest(entry), savedTime, savedTime, nil), nil
+	segment := delivery.NewSegment(revisions.GetLatest(entry), savedTime, savedTime, nil)
+	segment.TimelineID = key.timelineID
+	return segment, nil
 }
 
 // GetEncoding implements delivery.Channel.
@@ -248,7 +251,7 @@ func (c *catalogChannel) GetEncoding(segment *delivery.Segment, rendition int, t
 		}
 		c.demandMutex.Unlock()
 	}
-	if encoding, _ := c.liveEncodings.Peek(key); encoding != nil {
+	if encoding, _ := c.liveEncodings.Peek(key); hasBytes(encoding) {
 		return encoding, nil
 	}
 	if isLive {
@@ -262,18 +265,26 @@ func (c *catalogChannel) HasEncoding(segment *delivery.Segment, rendition int, t
 	key := bundle.NewKey(segment.Entry, rendition, tracks)
 	live, _ := c.liveEncodings.Peek(key)
 	replay, _ := c.replayEncodings.Peek(key)
-	return live != nil || replay != nil
+	return hasBytes(live) || hasBytes(replay)
 }
+
+// lostEncoding stands in a cache for a segment that the origin has lost, or that is too long to send. nil stands for an expired one.
+var lostEncoding = new(fec.Encoded)
+
+func hasBytes(encoding *fec.Encoded) bool { return encoding != nil && encoding != lostEncoding }
 
 func (c *catalog) loadEncoding(segment *delivery.Segment, rendition int, tracks string, priority feed.Priority) (*fec.Encoded, error) {
 	encodings := c.liveEncodings
 	if priority == relay.Replay {
 		encodings = c.replayEncodings
 	}
-	return getOrFetch(c, encodings, bundle.NewKey(segment.Entry, rendition, tracks), func(ctx context.Context) (*fec.Encoded, error) {
+	encoding, err := getOrFetch(c, encodings, bundle.NewKey(segment.Entry, rendition, tracks), func(ctx context.Context) (*fec.Encoded, error) {
 		plaintext, digest, err := bundle.Build(segment.Entry, rendition, tracks, func(index int) ([]byte, error) {
 			return c.relay.GetSegment(ctx, segment.Entry, index, priority)
 		})
+		if errors.Is(err, media.ErrLost) || len(plaintext) > media.MaxSegmentLength {
+			return lostEncoding, nil
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -281,6 +292,10 @@ func (c *catalog) loadEncoding(segment *delivery.Segment, rendition int, tracks 
 		buffer, owner := udp.AllocatePages(layout.GetEncodedLength(), layout.GetSourceLength())
 		return fec.EncodeInto(buffer, owner, plaintext, c.shared.Tickets.Load().DeriveSegmentKey(digest)), nil
 	})
+	if encoding == lostEncoding {
+		return nil, media.ErrLost
+	}
+	return encoding, err
 }
 
 // getOrFetch returns the cached value of key, or starts one fetch and returns nil.

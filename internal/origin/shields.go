@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,30 +20,38 @@ const (
 	maxShieldReplyLength = 8 << 20
 )
 
-// QueryShields implements replica.Host.
+// QueryShields implements replica.Host. The steering nodes stand in for shields that are down or have restarted too.
 func (s *server) QueryShields() {
 	s.RunInBackground(func() func() {
-		var queries sync.WaitGroup
-		var mutex sync.Mutex
-		var statuses []upload.ShieldStatus
-		for _, shield := range s.env.GetConfig().ListNodes() {
-			if shield.Role != pki.RoleShield {
-				continue
-			}
-			queries.Go(func() {
-				status, err := s.fetchShieldStatus(shield.Address)
-				if err != nil {
-					s.env.Logger.Info("shield did not say where its channels end", "shield", shield.Name, "error", err)
-					return
-				}
-				mutex.Lock()
-				defer mutex.Unlock()
-				statuses = append(statuses, status)
-			})
+		statuses := s.collectChannelEnds(pki.RoleShield)
+		if !slices.ContainsFunc(statuses, func(status upload.ShieldStatus) bool { return status.IsConfirmed }) {
+			statuses = s.collectChannelEnds(pki.RoleSteering)
 		}
-		queries.Wait()
 		return func() { s.replica.HandleShieldStatus(statuses...) }
 	})
+}
+
+// collectChannelEnds returns the answers of the reachable nodes of role.
+func (s *server) collectChannelEnds(role pki.Role) (statuses []upload.ShieldStatus) {
+	var queries sync.WaitGroup
+	var mutex sync.Mutex
+	for _, target := range s.env.GetConfig().ListNodes() {
+		if target.Role != role {
+			continue
+		}
+		queries.Go(func() {
+			status, err := s.fetchShieldStatus(target.Address)
+			if err != nil {
+				s.env.Logger.Info("node did not say where its channels end", "peer", target.Name, "error", err)
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			statuses = append(statuses, status)
+		})
+	}
+	queries.Wait()
+	return statuses
 }
 
 func (s *server) fetchShieldStatus(address string) (status upload.ShieldStatus, err error) {

@@ -5,7 +5,6 @@ package shield
 import (
 	"context"
 	"errors"
-	"net/http"
 	"sync"
 	"time"
 
@@ -14,8 +13,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/pki"
-	"github.com/bolero-sports/spillway/internal/protocol/upload"
-	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 	"github.com/bolero-sports/spillway/internal/transport/overload"
 )
 
@@ -44,9 +41,7 @@ func Run(ctx context.Context, env *node.Environment) error {
 		}
 	})
 	env.Handle(feed.PathPrefix, feed.NewHandler(gatedSource{source, &env.NodeGate}, env.Metrics), pki.RoleEdge, pki.RoleSteering)
-	env.Handle("GET "+upload.ChannelsPath, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		httpcall.WriteJSON(writer, getShieldStatus(source.GetWindow()))
-	}), pki.RoleOrigin)
+	source.ServeChannelEnds(env)
 	env.SetStatusSource(func() any { return source.GetReport() })
 	var group sync.WaitGroup
 	group.Go(func() { source.Run(ctx) })
@@ -59,19 +54,6 @@ func Run(ctx context.Context, env *node.Environment) error {
 	env.SetReady(source.GetWindow().WaitUntilConfirmed(ctx))
 	group.Wait()
 	return nil
-}
-
-// getShieldStatus tells a starting origin replica where the channels end, because its log may have lost entries.
-func getShieldStatus(window *feed.Window) upload.ShieldStatus {
-	for {
-		before, statuses := window.GetStatus(), make(map[string]upload.ChannelStatus)
-		for _, channel := range window.ListChannels() {
-			statuses[channel] = upload.NewChannelStatus(before.TimelineID, window.ListRecent(channel))
-		}
-		if after := window.GetStatus(); after.TimelineID == before.TimelineID {
-			return upload.ShieldStatus{Position: after.Position, Channels: statuses}
-		}
-	}
 }
 
 // shouldPrefetch reports whether edges would ask this shield for the lowest

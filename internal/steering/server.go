@@ -109,6 +109,7 @@ func Run(ctx context.Context, env *node.Environment) error {
 
 	env.Handle("POST "+loadreport.Path, http.HandlerFunc(s.handleReport), pki.RoleEdge)
 	env.Handle("POST "+hlsformat.MovePath, http.HandlerFunc(s.handleHLSMove), pki.RoleEdge)
+	s.relay.ServeChannelEnds(env)
 	env.Handle("GET "+summaryPath, http.HandlerFunc(s.handleSummaryRequest), pki.RoleSteering)
 	env.SetStatusSource(func() any { return s.getFullStatus() })
 	s.registerMetrics(sockets.ListSockets())

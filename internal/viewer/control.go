@@ -77,6 +77,10 @@ func (v *Viewer) handleSessionMessage(now time.Duration, from PeerID, messageTyp
 
 // handleStatusMessage processes a Status, alone or inside an Announcement.
 func (v *Viewer) handleStatusMessage(now time.Duration, message *controlMessage, needsFeedback bool) {
+	if message.announcement != nil && !v.acceptTimeline(message.announcement.TimelineTag) {
+		v.failPlayback(now, ErrOutsideWindow)
+		return
+	}
 	if s := v.session; message.nonce.Counter > s.statusCounter { // An older status was reordered or replayed.
 		s.statusCounter = message.nonce.Counter
 		v.handleStatus(now, message.status)
@@ -88,6 +92,15 @@ func (v *Viewer) handleStatusMessage(now time.Duration, message *controlMessage,
 		v.sendFeedback(now, feedbackOptions{})
 	}
 	v.checkMove(now)
+}
+
+// acceptTimeline reports whether tag is absent, or is that of the viewer's first segment.
+// An edge that has started since a wipe of the origin cannot know that the viewer's numbers are from before it.
+func (v *Viewer) acceptTimeline(tag uint32) bool {
+	if v.playhead.live.timelineTag == 0 {
+		v.playhead.live.timelineTag = tag
+	}
+	return tag == 0 || tag == v.playhead.live.timelineTag
 }
 
 func (v *Viewer) handleStatus(now time.Duration, status *wire.Status) {

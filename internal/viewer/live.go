@@ -9,6 +9,8 @@ import (
 
 // livePoint is the viewer's estimate of where the channel's timeline ends.
 type livePoint struct {
+	// timelineTag is the first wire.Announcement.TimelineTag.
+	timelineTag    uint32
 	newestSequence uint64
 	newestEnd      time.Duration
 	// dueAt is when the newest segment was due, on the local clock.

@@ -216,7 +216,9 @@ func (r *Relay) applyUpdate(update feed.Update, isSnapshot bool) error {
 	if isOther && !isSnapshot || isReset && update.IsStale(time.Now()) {
 		return fmt.Errorf("%w: expected ID %d, got %d", errOtherTimeline, known.TimelineID, update.TimelineID)
 	}
-	added := r.window.Apply(update)
+	added := r.window.RestartReplacedChannels(update)
+	isReset = isReset || len(added) > 0
+	added = append(added, r.window.Apply(update)...)
 	if isReset && r.onReset != nil {
 		r.onReset()
 	}

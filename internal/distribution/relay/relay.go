@@ -136,7 +136,8 @@ func (r *Relay) Subscribe(onEntry func(*media.Entry)) {
 }
 
 // SetResetHandler calls onReset when another timeline replaces the mirrored one, which follows
-// a wipe of all replicas. It precedes the new timeline's entries, and must not block.
+// a wipe of all replicas, or a loss of entries whose numbers the origin has used again.
+// It precedes the new timeline's entries, and must not block.
 func (r *Relay) SetResetHandler(onReset func()) {
 	r.applyMutex.Lock()
 	defer r.applyMutex.Unlock()

@@ -29,7 +29,7 @@ type Channel interface {
 	FindAt(programTime time.Time) (*Segment, error)
 	// FindByPosition returns the segment that covers the media time position, which precedes those of ListRecent, or media.ErrExpired.
 	FindByPosition(position time.Duration) (*Segment, error)
-	// GetEncoding returns a rendition that is not a gap, with the tracks of a viewer's selection, or media.ErrExpired.
+	// GetEncoding returns a rendition that is not a gap, with the tracks of a viewer's selection, or media.ErrExpired or media.ErrLost.
 	GetEncoding(segment *Segment, rendition int, tracks string) (*fec.Encoded, error)
 	// HasEncoding reports whether a rendition is ready to send. It starts no fetch.
 	HasEncoding(segment *Segment, rendition int, tracks string) bool
@@ -40,6 +40,8 @@ type Segment struct {
 	*media.Entry
 	// SavedTime is when the origin saved the entry, and DueTime when the encoder's cadence expected that, on the Engine's clock.
 	SavedTime, DueTime time.Duration
+	// TimelineID is that of the feed, or 0 if it is not known.
+	TimelineID uint64
 	// meanByteRates is each rendition's size per second over the recent entries.
 	meanByteRates [media.MaxRenditionCount]float64
 	lengths       [media.MaxRenditionCount]int

@@ -119,6 +119,7 @@ func (e *Engine) sealAnnouncement(now time.Duration, s *session, t *transfer) []
 	}
 	if t.encoding != nil {
 		t.encoding.DescribeSegment(announcement, t.segment.Entry, int(t.rendition))
+		announcement.TimelineTag = uint32(t.segment.TimelineID)
 	}
 	return s.sealer.Seal(e.buffer[:0], s.id, announcement)
 }

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"errors"
 	"math"
 	"time"
 
@@ -196,18 +197,32 @@ func (s *session) findTimelyRendition(segment *Segment, highest int, available t
 // findEncoding returns the encoding of rendition, or nil during its fetch. If that fetch is late and
 // the viewer's buffer is low, it turns to the highest lower rendition that is ready, or else to the lowest.
 func (s *session) findEncoding(now time.Duration, segment *Segment, rendition int) (int, *fec.Encoded, error) {
-	encoding, err := s.channel.GetEncoding(segment, rendition)
+	rendition, encoding, err := s.findIntactEncoding(segment, rendition)
 	// A lower rendition needs its own fetch, which may be as late, before the reserve is touched.
 	isBufferLow := s.getSlack(now, s.sendSequence) < s.getReserve(failoverReserve+2*lateThreshold) && !s.isPlaying(s.sendSequence)
-	if encoding != nil || err != nil || !s.isFetchLate(now) || !isBufferLow {
+	if encoding != nil || err != nil || rendition == gapRendition || !s.isFetchLate(now) || !isBufferLow {
 		return rendition, encoding, err
 	}
 	for rendition > 0 && !s.channel.HasEncoding(segment, rendition) {
 		rendition--
 	}
-	rendition = findAvailableRendition(segment, rendition)
-	encoding, err = s.channel.GetEncoding(segment, rendition)
-	return rendition, encoding, err
+	if lower, encoding, err := s.findIntactEncoding(segment, findAvailableRendition(segment, rendition)); lower != gapRendition {
+		return lower, encoding, err
+	}
+	return rendition, nil, nil
+}
+
+// findIntactEncoding is GetEncoding for the highest rendition up to highest that the origin has not lost, or else returns gapRendition.
+func (s *session) findIntactEncoding(segment *Segment, highest int) (int, *fec.Encoded, error) {
+	for rendition := highest; rendition >= 0; rendition-- {
+		if !segment.hasRendition(rendition) {
+			continue
+		}
+		if encoding, err := s.channel.GetEncoding(segment, rendition); !errors.Is(err, media.ErrLost) {
+			return rendition, encoding, err
+		}
+	}
+	return gapRendition, nil, nil
 }
 
 func (s *session) isFetchLate(now time.Duration) bool {

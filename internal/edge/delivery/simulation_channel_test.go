@@ -119,6 +119,9 @@ func (c *testChannel) FindByPosition(position time.Duration) (*Segment, error) {
 
 func (c *testChannel) GetEncoding(segment *Segment, rendition int, _ string) (*fec.Encoded, error) {
 	s, digest := c.simulation, segment.Renditions[rendition].Digest
+	if c.contents[digest] == nil {
+		return nil, media.ErrLost
+	}
 	encoding, isRequested := c.encodings[digest]
 	if !isRequested {
 		c.encodings[digest] = nil

@@ -327,7 +327,7 @@ func (h *Handler) writeError(writer http.ResponseWriter, request *http.Request, 
 	case errors.Is(err, context.Canceled):
 		// The viewer or the server has closed the connection; returning would send status 200.
 		panic(http.ErrAbortHandler)
-	case errors.Is(err, media.ErrExpired), errors.Is(err, media.ErrUnknownChannel):
+	case errors.Is(err, media.ErrExpired), errors.Is(err, media.ErrUnknownChannel), errors.Is(err, media.ErrLost):
 		response = errNotFound
 	default:
 		response = errUnavailable

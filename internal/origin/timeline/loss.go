@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
@@ -14,7 +15,7 @@ import (
 // A log that has lost entries is a correct earlier state, so only a shield or a spool can reveal the loss. See journal/origin-loss.md.
 
 // lostRevision makes the gap of a lost entry replace that entry at the shields and edges that still list it.
-const lostRevision = math.MaxUint32
+const lostRevision = feed.LostRevision
 
 // ShieldEnd is the newest entry of a channel that a shield has seen, and that a new leader did not know to be committed.
 type ShieldEnd struct {

@@ -79,12 +79,14 @@ type ShieldStatus struct {
 	// Position is that of the shield's feed.
 	Position uint64                   `json:"position"`
 	Channels map[string]ChannelStatus `json:"channels"`
+	// IsConfirmed is false until a quorum has confirmed the feed, before which it may be that of a restored replica.
+	IsConfirmed bool `json:"confirmed,omitempty"`
 }
 
 // Merge returns the later Position, and for each channel the later status, or the only one that belongs to the log logID.
 // A shield of an earlier release names no log, and counts as one that follows logID.
 func (s ShieldStatus) Merge(other ShieldStatus, logID uint64) ShieldStatus {
-	merged := ShieldStatus{max(s.Position, other.Position), make(map[string]ChannelStatus)}
+	merged := ShieldStatus{Position: max(s.Position, other.Position), Channels: make(map[string]ChannelStatus)}
 	maps.Copy(merged.Channels, s.Channels)
 	for name, status := range other.Channels {
 		status.TimelineID = cmp.Or(status.TimelineID, logID)

@@ -14,7 +14,7 @@ const (
 	// EntriesPath takes a POST of a manifest followed by its segments, and replies with a Result.
 	EntriesPath = "/upload/v3/entries"
 	// ChannelsPath, followed by a channel name, replies with a quorum-confirmed ChannelReply.
-	// A shield serves it without a name, and replies with its ShieldStatus.
+	// A shield or steering node serves it without a name, and replies with its ShieldStatus.
 	ChannelsPath = "/upload/v3/channels/"
 	// HealthPath replies with status 204 if the replica accepts uploads.
 	HealthPath = "/upload/v3/health"

@@ -93,6 +93,8 @@ type Announcement struct {
 	// Key decrypts the assembled symbols, which carry Tag.
 	Key [16]byte
 	Tag SegmentTag
+	// TimelineTag identifies the timeline in which Sequence names this segment. It is absent if it is 0.
+	TimelineTag uint32
 }
 
 func (*Announcement) getType() Type { return TypeAnnouncement }
@@ -113,7 +115,11 @@ func (a *Announcement) appendFields(buffer []byte) []byte {
 	for index := range a.PartDigests {
 		buffer = append(buffer, a.PartDigests[index][:]...)
 	}
-	return binary.BigEndian.AppendUint32(buffer, uint32(a.Tag))
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(a.Tag))
+	if a.TimelineTag == 0 {
+		return buffer
+	}
+	return binary.BigEndian.AppendUint32(buffer, a.TimelineTag)
 }
 
 func (a *Announcement) parseFields(plaintext []byte) error {
@@ -139,5 +145,8 @@ func (a *Announcement) parseFields(plaintext []byte) error {
 		reader.ReadInto(a.PartDigests[index][:])
 	}
 	a.Tag = SegmentTag(reader.ReadUint32())
+	if len(reader.remaining) >= binary.Size(uint32(0)) {
+		a.TimelineTag = reader.ReadUint32()
+	}
 	return reader.Err()
 }

@@ -1,0 +1,27 @@
+package relay
+
+import (
+	"net/http"
+
+	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/node/pki"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
+	"github.com/bolero-sports/spillway/internal/transport/httpcall"
+)
+
+// ServeChannelEnds tells a starting origin replica where the channels end, because its log may have lost entries.
+func (r *Relay) ServeChannelEnds(env *node.Environment) {
+	env.Handle("GET "+upload.ChannelsPath, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		httpcall.WriteJSON(writer, r.getChannelEnds())
+	}), pki.RoleOrigin)
+}
+
+func (r *Relay) getChannelEnds() upload.ShieldStatus {
+	r.applyMutex.Lock()
+	defer r.applyMutex.Unlock()
+	status, channels := r.window.GetStatus(), make(map[string]upload.ChannelStatus)
+	for _, channel := range r.window.ListChannels() {
+		channels[channel] = upload.NewChannelStatus(status.TimelineID, r.window.ListRecent(channel))
+	}
+	return upload.ShieldStatus{Position: status.Position, Channels: channels, IsConfirmed: !status.ConfirmedTime.IsZero()}
+}
