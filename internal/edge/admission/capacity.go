@@ -34,8 +34,9 @@ const (
 	// cutFactor puts the estimate below the uplink's rate, so that its queue drains.
 	// repeatedCutFactor deepens a cut that did not end the congestion within settlingLength.
 	cutFactor, repeatedCutFactor, settlingLength = 0.96, 0.85, 7
-	// deepestCut of the rate sent bounds one cut, whatever the viewers report.
-	deepestCut = 0.1
+	// deepestCut of the rate sent bounds one cut, whatever the viewers report. The bursts and repair of a nearly
+	// idle edge can exceed a narrowed uplink 25 times.
+	deepestCut = 0.02
 	// maxCutCount cuts without effect mean that the signal is not caused by this edge's traffic.
 	maxCutCount = 3
 	// growthAcceleration is added to the growth per observation with each one since the

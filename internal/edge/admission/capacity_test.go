@@ -100,7 +100,7 @@ func TestSignalsThatAreNotTheUplinkLeaveTheCapacity(t *testing.T) {
 func TestFirstCutOfANearlyIdleEdgeReachesTheDeliveredRate(t *testing.T) {
 	estimator := NewCapacityEstimator(configuredCapacity)
 	for range 2 {
-		estimator.Update(Observation{ViewerCount: 12, SentBytes: 750e3, DeliveredBytes: 200e3}, ObservationInterval)
+		estimator.Update(Observation{ViewerCount: 12, SentBytes: 5e6, DeliveredBytes: 200e3}, ObservationInterval)
 	}
 	if capacity := estimator.GetCapacity(); capacity < 7e6 || capacity >= 8e6 {
 		t.Errorf("got capacity %v, expected just under 8e6", capacity)
