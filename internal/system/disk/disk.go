@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
@@ -20,8 +21,11 @@ const (
 const (
 	lockName      = "lock"
 	temporaryName = "tmp"
-	probeName     = "probe"
+	probeName     = ".spillway-probe"
 )
+
+// pendingNamePattern matches the name that renameio gives a PendingFile: a dot, the final name and a random 63-bit number.
+var pendingNamePattern = regexp.MustCompile(`^\..+[0-9]{12}$`)
 
 // Directory is a data directory that one process at a time owns.
 type Directory struct {
@@ -44,12 +48,27 @@ func OpenDirectory(path string) (*Directory, error) {
 		lock.Close()
 		return nil, fmt.Errorf("directory %s is in use by another process: %w", path, err)
 	}
-	temporaryPath := directory.GetPath(temporaryName)
-	if err := errors.Join(os.RemoveAll(temporaryPath), os.Mkdir(temporaryPath, directoryMode)); err != nil {
+	if err := directory.removePendingFiles(); err != nil {
 		lock.Close()
 		return nil, err
 	}
 	return directory, nil
+}
+
+// removePendingFiles leaves all other files, because the directory may have had a "tmp" of its own.
+func (d *Directory) removePendingFiles() error {
+	if err := os.MkdirAll(d.GetPath(temporaryName), directoryMode); err != nil {
+		return err
+	}
+	files, err := os.ReadDir(d.GetPath(temporaryName))
+	for _, file := range files {
+		if file.Type().IsRegular() && pendingNamePattern.MatchString(file.Name()) {
+			if removalErr := os.Remove(d.GetPath(temporaryName, file.Name())); !IsDamaged(removalErr) {
+				err = errors.Join(err, removalErr)
+			}
+		}
+	}
+	return err
 }
 
 // Close releases the lock. Closing the file alone would not, while a child between fork and exec shares it.

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 // A name is durable once its parent has been synced after the mkdir.
@@ -30,5 +32,27 @@ func TestRepeatedCreationSyncsEveryNewName(t *testing.T) {
 		if !isDurable[path] || !isDurable[filepath.Dir(path)] {
 			t.Errorf("after a failure of sync %d: expected %s and its parent to be durable, got %v", failingCall, path, isDurable)
 		}
+	}
+}
+
+func TestOpenRemovesOnlyItsOwnTemporaryFiles(t *testing.T) {
+	path := t.TempDir()
+	otherPaths := []string{filepath.Join(path, "tmp", "recordings", "match.ts"), filepath.Join(path, "tmp", "probe"), filepath.Join(path, "tmp", ".notes2")}
+	for _, otherPath := range otherPaths {
+		testutil.RequireSuccess(t, os.MkdirAll(filepath.Dir(otherPath), directoryMode))
+		testutil.RequireSuccess(t, os.WriteFile(otherPath, nil, FileMode))
+	}
+	directory := testutil.RequireValue(OpenDirectory(path))
+	testutil.RequireSuccess(t, directory.CheckWritable("."))
+	pending := testutil.RequireValue(directory.CreateFile(directory.GetPath("log")))
+	defer pending.Close()
+	testutil.RequireSuccess(t, directory.Close())
+	testutil.RequireSuccess(t, testutil.RequireValue(OpenDirectory(path)).Close())
+	if _, err := os.Stat(pending.Name()); err == nil {
+		t.Errorf("expected %s to be removed", pending.Name())
+	}
+	for _, otherPath := range otherPaths {
+		_, err := os.Stat(otherPath)
+		testutil.RequireSuccess(t, err)
 	}
 }
