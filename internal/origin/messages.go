@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"encoding/gob"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -26,6 +27,8 @@ const (
 	streamTimeout     = 2 * time.Second
 	reconnectInterval = 50 * time.Millisecond
 )
+
+var errIncompatiblePeer = errors.New("the peer runs a release whose log has version 1 or 2; upgrade it")
 
 // peerLink holds the connections to another replica. The server's mutex guards its fields.
 type peerLink struct {
@@ -130,6 +133,9 @@ func (s *server) readMessageStream(ctx context.Context, url string, handleMessag
 		message, sentUnixNanos, err := decodeMessage(decoder)
 		if err != nil {
 			return err
+		}
+		if !message.Report.IsCompatible() {
+			return errIncompatiblePeer
 		}
 		handleMessage(message, sentUnixNanos)
 	}

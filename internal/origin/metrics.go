@@ -41,6 +41,7 @@ func newMetrics(registerer prometheus.Registerer, getStatus func() Status) *metr
 	addGauge("missing_files", "Segments that the replica needs and lacks.", func(s Status) int64 { return int64(s.MissingFileCount) })
 	addGauge("missing_bytes", "Size of the missing segments.", func(s Status) int64 { return s.MissingBytes })
 	addGauge("lost_files", "Missing segments that both peers lack too.", func(s Status) int64 { return int64(s.LostFileCount) })
+	addGauge("lost_entries", "Saved entries that the log has recently lost.", func(s Status) int64 { return int64(s.LostEntryCount) })
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}

@@ -25,6 +25,8 @@ type Status struct {
 	ChannelCount int    `json:"channel_count"`
 	// EntryCount counts the retained entries of all channels.
 	EntryCount int `json:"entry_count"`
+	// LostEntryCount counts the entries that the log has recently lost.
+	LostEntryCount uint64 `json:"lost_entry_count"`
 	// Omissions holds, by channel, what the encoder sends and its publisher cannot carry.
 	Omissions map[string][]string `json:"not_carried,omitempty"`
 }
@@ -37,7 +39,7 @@ func (s *server) getStatus() (status Status) {
 			status.UploadError = err.Error()
 		}
 		if timelines := s.replica.GetTimelines(); timelines != nil {
-			status.ChannelCount = len(timelines.Channels)
+			status.ChannelCount, status.LostEntryCount = len(timelines.Channels), timelines.LostCount
 			status.Omissions = make(map[string][]string)
 			for name, channel := range timelines.Channels {
 				status.EntryCount += len(channel.Entries)

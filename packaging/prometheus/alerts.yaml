@@ -77,7 +77,7 @@ groups:
         labels: {severity: warning, promise: durability}
         annotations: {summary: Fewer than 3 origin replicas are active.}
       - alert: SpillwaySegmentsAreLost
-        expr: spillway_origin_lost_files > 0
+        expr: spillway_origin_lost_files > 0 or spillway_origin_lost_entries > 0
         labels: {severity: critical, promise: durability}
         annotations: {summary: "{{ $labels.node }} needs saved segments that no replica has."}
       - alert: SpillwayOriginHasArchivedData

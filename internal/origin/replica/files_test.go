@@ -2,7 +2,6 @@ package replica_test
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -95,16 +94,29 @@ func TestFalseLengthInAnUploadDoesNotChangeAMissingFile(t *testing.T) {
 	}
 }
 
-func TestEntryWithoutAnIntactFileIsNotPublished(t *testing.T) {
-	s, a, _, _ := startCluster(t)
-	digest := getDigest(newEntry(1, 1).Renditions)
+// After a restart of all replicas, none can tell whether the entry was acknowledged.
+func TestCorruptOnlyCopyInARecoveredLogDoesNotBlockIt(t *testing.T) {
+	s, a, b, c := startCluster(t)
+	b.extraFetchDelay, c.extraFetchDelay = time.Second, time.Second
 	a.startUpload(1)
-	s.requireWithin(time.Second, "the file is stored", func() bool { return a.disk.files[digest] })
-	a.disk.files[digest] = false
+	s.runFor(100 * time.Millisecond)
+	a.disk.files[getDigest(newEntry(1, 1).Renditions)], b.extraFetchDelay, c.extraFetchDelay = false, 0, 0
+	s.restartAll()
+	s.requireWithin(time.Minute, "the entry is committed", func() bool { return len(s.checker.visible) == 1 })
+	s.runFor(time.Second)
+	a.saveSequence(1)
+	s.requireConvergence()
+}
+
+func TestPublishingResumesWhenOneOfTwoCrashedReplicasReturns(t *testing.T) {
+	s, a, b, _ := startCluster(t)
+	a.crashProcess()
+	b.crashProcess()
+	a.startProcess()
 	s.runFor(time.Minute)
-	testutil.ExpectFailure(t, "entry-committed-without-its-file", func() error {
-		if count := len(s.checker.visible); count > 0 {
-			return fmt.Errorf("expected no published entry without an intact copy, got %d", count)
+	testutil.ExpectFailure(t, "origin-waits-for-operator", func() error {
+		if s.findLeader() == nil {
+			return errors.New("two running replicas have no leader after a minute")
 		}
 		return nil
 	})

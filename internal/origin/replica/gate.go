@@ -141,14 +141,17 @@ func (r *Replica) dropHeldMessages(sender *peer, shouldDrop func(*heldMessage) b
 	})
 }
 
-// listLostFiles returns the files of message that no replica has. Without this
-// exception, one corrupt file of an uncommitted entry would block the log forever.
+// listLostFiles returns the files of message that no replica has, in entries that may have been
+// committed. Those cannot be discarded, and would block the log forever without this exception.
 func (r *Replica) listLostFiles(message *Message) []media.Digest {
 	if r.files.lostCount == 0 || message.LogReply == nil && message.Raft.GetType() != raftpb.MsgApp {
 		return nil
 	}
 	var digests []media.Digest
 	for _, entry := range getPayload(message).GetEntries() {
+		if message.LogReply == nil && entry.GetIndex() > r.getSharedIndex() {
+			break
+		}
 		for _, segment := range upload.ListSegments(decodeCommand(entry).Entries) {
 			if file := r.files.byDigest[segment.Digest]; file != nil && file.isLost() {
 				digests = append(digests, segment.Digest)

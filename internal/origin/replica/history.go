@@ -126,7 +126,7 @@ func (h *history) compactCommands(index uint64) {
 }
 
 // A snapshot is the encoded timeline.State, the metadata as JSON, its length in 4 bytes, and metadataSuffix.
-// Version 1 has only the first part, and its decoder ignores the rest, so replicas can be upgraded one at a time.
+// Version 1 has only the first part, and its decoder ignores the rest.
 const (
 	metadataSuffix     = "spillway metadata, version 2"
 	metadataLengthSize = 4

@@ -144,6 +144,10 @@ type Report struct {
 	CopyTicks [Count]uint64
 }
 
+// IsCompatible is false for a sender whose log has version 1 or 2, and which therefore reports no CommitTerm.
+// It would acknowledge an entry without storing the fields and files that it does not know.
+func (r Report) IsCompatible() bool { return r.CommitTerm != 0 }
+
 // Position identifies a log entry.
 type Position struct{ Term, Index uint64 }
 

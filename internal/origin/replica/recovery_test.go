@@ -157,9 +157,10 @@ func TestCorruptOnlyCopyOfUncommittedEntryDoesNotBlockTheLog(t *testing.T) {
 	isAcknowledged := a.startUpload(1)
 	s.requireWithin(time.Second, "the file is stored", func() bool { return a.disk.files[digest] })
 	a.disk.files[digest] = false
-	s.requireWithin(time.Minute, "the entry is committed", func() bool { return len(s.checker.visible) == 1 })
-	if isAcknowledged() {
-		t.Error("expected no acknowledgement without an intact copy")
+	blockedIndex := a.process.replica.GetStatus().LastIndex
+	s.requireWithin(time.Minute, "the log advances", func() bool { return a.process.replica.GetStatus().AppliedIndex > blockedIndex })
+	if isAcknowledged() || len(s.checker.visible) > 0 {
+		t.Error("expected no acknowledgement and no published entry without an intact copy")
 	}
 	s.runFor(time.Second)
 	a.saveSequence(1)

@@ -74,6 +74,7 @@ func (r *Replica) Tick() {
 		r.tickPolling()
 	} else {
 		r.tickFullDisks()
+		r.tickLostFiles()
 		r.tickElection()
 		// The recovered log names every file that is needed, and a repair may need the disk space of the others.
 		r.files.removeOrphans(r.host.RemoveFile)
@@ -84,7 +85,7 @@ func (r *Replica) Tick() {
 // HandleMessage processes a message from a peer.
 func (r *Replica) HandleMessage(message *Message) {
 	sender := r.getPeer(message.From)
-	if sender == nil || message.To != r.config.ID || !r.acceptMessage(sender, message) {
+	if sender == nil || message.To != r.config.ID || !message.Report.IsCompatible() || !r.acceptMessage(sender, message) {
 		return
 	}
 	switch {

@@ -97,3 +97,19 @@ func TestCommandsHaveTheVersionOfTheOldestReplica(t *testing.T) {
 		}
 	}
 }
+
+func TestReplicasOfOlderFormatsAreNoPartOfAQuorum(t *testing.T) {
+	s, a, _, _ := startCluster(t)
+	s.tamperMessage = func(message *replica.Message) *replica.Message {
+		if message.To == a.id {
+			message.Report.CommitTerm = 0
+		} else if message.From != a.id {
+			return nil
+		}
+		return message
+	}
+	isAcknowledged := a.startUpload(1)
+	if s.runFor(5 * time.Second); isAcknowledged() {
+		t.Error("expected no acknowledgement without a compatible peer")
+	}
+}

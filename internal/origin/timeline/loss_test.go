@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"errors"
 	"math"
 	"reflect"
 	"testing"
@@ -51,7 +52,10 @@ func TestLossOfAnyLengthRemovesNoSegment(t *testing.T) {
 					}
 				}
 			}
-			if state.Apply(&Command{Elapsed: 2 * time.Hour, Retention: time.Hour}); len(channel.Entries)+len(channel.Losses) > 0 {
+			if state.LostCount != lastLost-1 {
+				t.Errorf("%s up to %d: got a LostCount of %d", name, lastLost, state.LostCount)
+			}
+			if state.Apply(&Command{Elapsed: 2 * time.Hour, Retention: time.Hour}); len(channel.Entries)+len(channel.Losses) > 0 || state.LostCount > 0 {
 				t.Errorf("%s up to %d: expected everything to expire, got %+v", name, lastLost, channel)
 			}
 		}
@@ -182,4 +186,16 @@ func TestLateTrackBringsItsOwnFiles(t *testing.T) {
 	if files := state.Channels["match"].Entries[0].Tracks[0].Files; !reflect.DeepEqual(files, late.Tracks[0].Files) {
 		t.Errorf("expected the files %+v, got %+v", late.Tracks[0].Files, files)
 	}
+}
+
+func TestRestoreWithoutAnyWitnessReusesNoSequenceNumber(t *testing.T) {
+	state := newState(t, newEntry(1, 1, "a"))
+	restored := state.Clone()
+	lost := applyUpload(state, newEntry(1, 2, "b"), upload.ChannelStatus{}).Result
+	testutil.ExpectFailure(t, "number-reused-without-witness", func() error {
+		if applyUpload(restored, newEntry(1, 2, "c"), upload.ChannelStatus{}).Result == lost {
+			return errors.New("sequence 2 of one timeline names two segments")
+		}
+		return nil
+	})
 }

@@ -81,6 +81,9 @@ type State struct {
 	Retired Channel
 	// PositionOffset is the highest ShieldPosition, or SavedAt in Unix microseconds, of any Command.
 	PositionOffset int64
+	// LostCount sums Change.LostCount until LossClock, the Clock of the latest loss, is older than the retention.
+	LostCount uint64
+	LossClock time.Duration
 }
 
 // GetPosition returns the feed's position of the State at logIndex. An index alone would repeat after the log has lost entries.
@@ -181,6 +184,11 @@ func (s *State) Apply(command *Command) Change {
 			break
 		}
 		change.Result.SavedCount++
+	}
+	if change.LostCount > 0 {
+		s.LostCount, s.LossClock = s.LostCount+change.LostCount, s.Clock
+	} else if command.Elapsed > 0 && s.Clock-s.LossClock > command.Retention {
+		s.LostCount, s.LossClock = 0, 0
 	}
 	return change
 }

@@ -4,10 +4,12 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
-// An upload whose files no follower can store blocks the log, including the clock steps that would free their disks.
-// The leader then gives up its term and removes that upload, which it alone holds. The host proposes it again when there is space.
+// An upload whose files no follower can get blocks the log, including the clock steps that would free full disks. The leader
+// then gives up its term and removes that upload, which it alone holds. It is proposed again when it has its files and a peer has space.
 
 // fullDisks is reset whenever a peer in the quorum has free space.
 type fullDisks struct {
@@ -37,15 +39,31 @@ func (r *Replica) tickFullDisks() {
 		state.blockedTicks, state.blockedIndex = 0, r.appliedIndex
 	case state.blockedTicks < holdTicks:
 		state.blockedTicks++
-	case len(r.unsynced) == 0 && !r.node.HasReady():
-		sharedIndex := r.getSharedIndex()
-		if index := slices.IndexFunc(r.tail, func(entry tailEntry) bool {
-			return entry.index > sharedIndex && len(entry.command.Entries) > 0
-		}); index >= 0 {
-			state.isBlockedByFullDisks = true
-			r.discardTail(index)
-		}
+	case r.discardBlockingEntry(func(upload.Segment) bool { return true }):
+		state.isBlockedByFullDisks = true
 	}
+}
+
+// tickLostFiles keeps an upload whose only copy was damaged from being committed.
+func (r *Replica) tickLostFiles() {
+	if r.isLeader() && r.files.lostCount > 0 {
+		r.discardBlockingEntry(func(segment upload.Segment) bool { return r.IsFileLost(segment.Digest) })
+	}
+}
+
+// discardBlockingEntry reports whether it has cut the leader's log at an entry after getSharedIndex with a segment that isBlocking.
+func (r *Replica) discardBlockingEntry(isBlocking func(upload.Segment) bool) bool {
+	if len(r.unsynced) > 0 || r.node.HasReady() {
+		return false
+	}
+	sharedIndex := r.getSharedIndex()
+	index := slices.IndexFunc(r.tail, func(entry tailEntry) bool {
+		return entry.index > sharedIndex && slices.ContainsFunc(upload.ListSegments(entry.command.Entries), isBlocking)
+	})
+	if index >= 0 {
+		r.discardTail(index)
+	}
+	return index >= 0
 }
 
 // getSharedIndex returns an index after which no entry of the leader's log is committed.
@@ -66,7 +84,7 @@ func (r *Replica) getSharedIndex() uint64 {
 // discardTail removes the entries from tailIndex on. The replica never leads this term again, so no other entry takes their positions.
 func (r *Replica) discardTail(tailIndex int) {
 	discarded := r.tail[tailIndex:]
-	r.config.Logger.Warn("no peer has space for the uploads in progress; they wait until segments have expired", "entry_count", len(discarded))
+	r.config.Logger.Warn("no peer can copy the files of an upload; removing it from the log until one can", "entry_count", len(discarded))
 	record := r.log.exportAll()
 	record.Entries = slices.DeleteFunc(slices.Clone(record.Entries), func(entry *raftpb.Entry) bool { return entry.GetIndex() >= discarded[0].index })
 	r.writeRecord(record)
