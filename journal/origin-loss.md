@@ -154,7 +154,7 @@ The check now allows the archive in that case. It still allows no lost segment t
 
 It is the only failure of seeds 1 to 25,000. While B is suspended and cut off, a file of C is corrupted. A is wiped 0.3 s later, before any read has found the damage. A recovers without that file,
 and B is wiped too. The fault injector does not count a corrupt file as a lost disk, so it exceeded one disk at a time. We changed neither the injector nor the check.
-A could stay out of the quorum until B returns, but one corrupt file would then stop publishing beside a dead replica. `lost_file_count` shows the state.
+A [now stays not ready](bug-ready-without-a-segment.md) until B returns.
 
 ## Why two restarted replicas wait if one is empty
 
