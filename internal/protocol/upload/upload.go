@@ -27,10 +27,11 @@ const (
 	MaxDuration = 10 * time.Minute
 	// MinTargetDuration bounds the period of the timers that nodes derive from a target duration.
 	MinTargetDuration = time.Millisecond
-	// MaxBitrate, in bit/s, keeps the sum over all viewers from overflowing.
+	// MaxBitrate is in bit/s. It keeps the sum over all viewers from overflowing.
 	MaxBitrate = 100_000_000_000
-	// MaxSequence and MaxMediaTime bound a timeline at over 100 years of 1 ms segments.
-	MaxSequence                = 1 << 42
+	// MaxSequence suffices for over 100 years of 1 ms segments.
+	MaxSequence = 1 << 42
+	// MaxMediaTime bounds a timeline at 146 years.
 	MaxMediaTime time.Duration = 1 << 62
 	// MaxOmissionCount bounds Entry.Omissions.
 	MaxOmissionCount = 16
