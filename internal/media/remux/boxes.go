@@ -54,6 +54,17 @@ func findBoxes(data []byte, path string) (boxes [][]byte) {
 	return boxes
 }
 
+// CutInitSection divides data after its moov box. fragments is empty unless a moof box follows.
+func CutInitSection(data []byte) (initSection, fragments []byte) {
+	length := 0
+	for boxType, box := range listBoxes(data) {
+		if length += len(box); boxType == "moov" && len(findBoxes(data[length:], "moof")) > 0 {
+			return data[:length], data[length:]
+		}
+	}
+	return data, nil
+}
+
 // removeProtection returns a copy of initSection in which each track has one clear sample entry, which is all
 // that the fmp4 package reads, and the sinf and pssh boxes. A clear lead has a second sample entry.
 func removeProtection(initSection []byte) (clearInit, protection []byte) {

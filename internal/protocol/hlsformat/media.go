@@ -2,6 +2,7 @@ package hlsformat
 
 import (
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -43,6 +44,8 @@ const maxDiscontinuityCount = 64
 // would alternate its segments between two, each with its own handshake and slow start (journal/hls-join.md).
 const BlockingReloadTag = "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n"
 
+var dateRangeLines = regexp.MustCompile(`(?m)^#EXT-X-DATERANGE.*\n`)
+
 // MediaPlaylist describes the playlist of one Stream. Its text depends on nothing else.
 type MediaPlaylist struct {
 	// Entries is contiguous and not empty.
@@ -71,6 +74,7 @@ type MediaPlaylist struct {
 func (p *MediaPlaylist) Render() []byte {
 	text := p.appendDateRanges(p.renderHeader())
 	var keys hlstag.KeyState
+	var tags string
 	discontinuity, mappedURI, listedLength := p.Entries[0].Discontinuity, "", len(text)
 	for entryIndex, entry := range p.Entries {
 		if !p.listsEntry(entryIndex) {
@@ -78,7 +82,9 @@ func (p *MediaPlaylist) Render() []byte {
 		}
 		tagCount := min(max(entry.Discontinuity, discontinuity)-discontinuity, maxDiscontinuityCount)
 		text, discontinuity = append(text, strings.Repeat("#EXT-X-DISCONTINUITY\n", int(tagCount))...), entry.Discontinuity
-		source, directory, tags := p.getSource(entryIndex)
+		source, directory, entryTags := p.getSource(entryIndex)
+		// An entry can have no file of a track, or several.
+		tags += entryTags
 		track, _ := source.findSegment(entry)
 		fileIndex := 0
 		for _, file := range track.ListFiles(entry.Duration) {
@@ -98,7 +104,7 @@ func (p *MediaPlaylist) Render() []byte {
 				text = appendSegment(text, entry.GetProgramTime().Add(file.StartOffset), tags, file.Duration, directory+uri)
 				fileIndex++
 			}
-			if !isGap || !p.DefersGaps {
+			if tags = ""; !isGap || !p.DefersGaps {
 				listedLength = len(text)
 			}
 		}
@@ -159,7 +165,8 @@ func (p *MediaPlaylist) getSource(entryIndex int) (source Stream, directory, tag
 		directory = "../" + strconv.Itoa(source.RenditionIndex) + "/"
 	}
 	if source.TrackID != "" {
-		tags = ""
+		// A date range applies to all playlists, and a cue only to its own.
+		tags = dateRangeLines.ReplaceAllString(tags, "")
 	}
 	return source, directory, tags
 }

@@ -40,6 +40,8 @@ type trackPart struct {
 	spliceCount int
 	// skipped holds the segments that the playlist lists directly before it, and that have not arrived.
 	skipped []trackPart
+	// hasSkippedTimes means that they are all that is missing before it.
+	hasSkippedTimes bool
 	segmentTags
 	// clip is nil if the media was unusable. The part then only keeps time, and becomes a gap.
 	clip *remux.Clip
@@ -56,6 +58,7 @@ func (p trackPart) splitParts(partDuration time.Duration) (parts []trackPart) {
 	}
 	for index, clip := range p.clip.Split(partDuration, getMaxDuration(partDuration)) {
 		next := p.withClip(clip)
+		next.start += p.start - p.clip.GetStart()
 		next.duration, next.isLast = max(next.duration, time.Millisecond), p.isLast && next.getEnd() > p.getEnd()-minAudioSpan
 		if index > 0 {
 			next.source = nil
@@ -85,6 +88,8 @@ type slot struct {
 	// epoch counts the timestamp discontinuities up to this slot.
 	epoch, period int
 	creationTime  time.Time
+	// dueTime is creationTime without the delay of a stalled upload.
+	dueTime time.Time
 	// parts has the last of the files of a separate audio track.
 	parts        map[string]trackPart
 	files        map[string][]trackPart
@@ -229,7 +234,12 @@ func (a *aligner) bridgeJump(now time.Time, next trackPart) {
 		a.beginEpoch()
 		return
 	}
-	for _, duration := range a.splitIntoGaps(jump) {
+	a.appendGaps(now, jump)
+}
+
+// appendGaps appends empty slots for total, which is at least half the target duration.
+func (a *aligner) appendGaps(now time.Time, total time.Duration) {
+	for _, duration := range a.splitIntoGaps(total) {
 		a.appendSlot(now, a.getEnd(), duration)
 	}
 }
@@ -254,6 +264,11 @@ func (a *aligner) appendSlot(now time.Time, start, duration time.Duration) *slot
 		start: start, duration: duration, targetDuration: a.targetDuration, epoch: a.epoch, period: a.period, creationTime: now,
 		isOpaque: a.isOpaque, lastSplice: a.lastSplice, skipped: make(map[string]segmentTags),
 		parts: make(map[string]trackPart), files: make(map[string][]trackPart),
+	}
+	if added.dueTime = now; len(a.slots) > 0 {
+		if previous := a.slots[len(a.slots)-1]; previous.epoch == a.epoch {
+			added.dueTime = previous.dueTime.Add(min(now.Sub(previous.dueTime), getMaxDuration(duration)))
+		}
 	}
 	a.slots = append(a.slots, added)
 	return added

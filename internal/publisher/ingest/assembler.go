@@ -262,7 +262,7 @@ func (a *assembler) takeOutputs(now time.Time) (outputs []output, errs []error, 
 		if !isCertain && isComplete {
 			holdDuration = max(0, now.Sub(a.arrivalTime))
 		}
-		a.submitSlot(pending, tracks, holdDuration)
+		a.submitSlot(pending, tracks, max(holdDuration, pending.measureRestoredAge(now)))
 	}
 	a.submitLateAudio(now)
 	if a.aligner.discardExpiredAudio(now); a.aligner.hasLostAudio {

@@ -103,7 +103,7 @@ func (a *aligner) distributeAudio(now time.Time, partDuration time.Duration) {
 func (s *slot) takeFile(file queuedAudio) bool {
 	files := s.files[file.track]
 	// The playlist's durations, which alone time an opaque file, are rounded, so the time that it has waited counts too.
-	isDue := s.isLast || file.start+min(file.duration, s.duration)/2 <= s.getEnd() || file.isOpaque && s.creationTime.Sub(file.arrivalTime) > s.duration
+	isDue := s.isLast || file.start+min(file.duration, s.duration)/2 <= s.getEnd() || file.isOpaque && s.dueTime.Sub(file.arrivalTime) > s.duration
 	isStale := !file.isOpaque && file.getEnd() <= s.start-maxAudioDelaySegments*s.targetDuration
 	if file.period != s.period || s.lastSplice.isAfterFile(file.trackPart) || !isDue || isStale || len(files) == media.MaxFileCount || len(files) == 0 && len(s.parts) >= maxTrackCount {
 		return false
@@ -197,7 +197,7 @@ func (a *assembler) encodeFiles(source *slot, path string, track *media.Track) (
 			segment, cursor.initSection, cursor.initKeys = slices.Clone(data[:initLength]), slices.Clone(data[:initLength]), file.initKeys
 		}
 		appendGaps(file.start, media.MaxFileCount-len(track.Files)-len(files[index:]))
-		track.Files = append(track.Files, media.File{Length: len(data) - initLength, StartOffset: file.start - source.start, Duration: file.duration, Keys: file.keys})
+		track.Files = append(track.Files, media.File{Length: len(data) - initLength, StartOffset: min(max(file.start-source.start, -maxOutage), maxOutage), Duration: file.duration, Keys: file.keys})
 		segment, cursor.end, cursor.uploadDuration = append(segment, data[initLength:]...), max(cursor.end, file.getEnd()), file.duration
 		if file.usualDuration > minAudioSpan {
 			cursor.gapDuration = file.usualDuration

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -121,4 +122,28 @@ func TestEmptyPathSegmentIsNoRedirect(t *testing.T) {
 	if stop(); sink.formatTimeline() != "|2x" {
 		t.Errorf("timeline is %q, expected one entry", sink.formatTimeline())
 	}
+}
+
+func TestSegmentsWithTheirOwnInitSectionAreCarried(t *testing.T) {
+	runScheduled(t, "no EXT-X-MAP", func(t *testing.T, source *encoder) {
+		segments := cutPeriod("p", 0, 48)
+		uploads := testTrack{name: "v"}.scheduleUploads(t, segments)
+		for index, segment := range segments {
+			uploads[2*index].body = append(encodeInitSection(t, 160), testTrack{name: "v", width: 160}.encodeSegment(t, segment)...)
+		}
+		source.pushUploads(uploads)
+		source.checkLabels("|p0 p1 p2", "v")
+	})
+}
+
+func TestEncryptedSegmentsThatDifferOnlyInTheirQueryAreCarried(t *testing.T) {
+	runScheduled(t, "one path", func(t *testing.T, source *encoder) {
+		segments, names := cutPeriod("p", 0, 128), regexp.MustCompile(`(\d+)\.seg`)
+		uploads := scheduleBroadcast(t, segments, testTrack{name: "v", isEncrypted: true})
+		for index := range replaceInPlaylists(uploads, func(playlist string) string { return names.ReplaceAllString(playlist, "segment?number=$1") }) {
+			uploads[index].path = names.ReplaceAllString(uploads[index].path, "segment")
+		}
+		source.pushUploads(uploads)
+		source.checkLabels(joinNames(segments), "v")
+	})
 }

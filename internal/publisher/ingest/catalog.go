@@ -40,6 +40,10 @@ type trackSegment struct {
 	hasNoVideo bool
 	// skipped holds the listings directly before it whose files have not arrived.
 	skipped []listedSegment
+	// missingCount also counts those that no playlist has listed.
+	missingCount uint64
+	// hasOpaquePeer means that an audio or video track of the same encoder is opaque.
+	hasOpaquePeer bool
 }
 
 type multivariant struct {
@@ -63,6 +67,8 @@ type catalog struct {
 	multivariants map[string]multivariant
 	// infersLadder means that the encoder is known to send no multivariant playlist.
 	infersLadder bool
+	// wasOpaque means that the previous process has placed the tracks by their playlists.
+	wasOpaque    bool
 	initSections initTable
 	// replacedInits holds the initialization sections of which a new version is being uploaded.
 	replacedInits map[string]bool
@@ -274,7 +280,9 @@ func (c *catalog) resolveSegment(now time.Time, file upload) (trackSegment, bool
 	segment := trackSegment{upload: file, track: listed.track, listing: listed.listedSegment, clock: listed.clock, hasNoVideo: c.findLadder(listed.track).declaresNoVideo(listed.track)}
 	if classifyFile(file) == kindFMP4 || listed.isOpaque && listed.initPath != "" {
 		segment.initSection = c.initSections.getNewestBody(listed.initPath)
-		ok = ok && segment.initSection != nil && !c.replacedInits[listed.initPath]
+		// An encoder that continues needs no new section, so a hung upload of another cannot stop it.
+		mayNeedNewInit := ok && (listed.clock.expectedSequence == 0 || listed.isDiscontinuity)
+		ok = ok && segment.initSection != nil && (!mayNeedNewInit || !c.replacedInits[listed.initPath])
 	}
 	if !ok || file.arrivalTime.After(c.getListingExpiry(listed)) || now.Before(c.getReadyTime(file)) || c.isFromEarlierEncoder(listed) {
 		return segment, false
@@ -286,9 +294,12 @@ func (c *catalog) resolveSegment(now time.Time, file upload) (trackSegment, bool
 	if classifyFile(upload{body: c.initSections.getNewestBody(listed.initPath)}) != kindInitSection {
 		segment.listing.initKeys = listed.initKeySet.formatTags(0, true)
 	}
-	segment.skipped = c.listSkipped(listed)
-	_, isRestored := c.restoredTimes[file.path]
-	listed.clock.hasUpload = listed.clock.hasUpload || !isRestored
+	segment.skipped, segment.hasOpaquePeer = c.listSkipped(listed), c.followOpaquePeers(listed)
+	if expected := listed.clock.expectedSequence; expected > 0 {
+		segment.missingCount = listed.sequence - min(expected, listed.sequence)
+	}
+	segment.listing.restoredTime = c.restoredTimes[file.path]
+	listed.clock.hasUpload = listed.clock.hasUpload || segment.listing.restoredTime.IsZero()
 	listed.isUsed, listed.clock.expectedSequence = true, max(listed.clock.expectedSequence, listed.sequence+1)
 	c.listings[file.path], listed.clock.useTime = listed, now
 	return segment, true

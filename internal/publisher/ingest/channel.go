@@ -106,7 +106,7 @@ func (c *channel) addUpload(file upload) error {
 		err = c.addPlaylist(file)
 	case kindInitSection:
 		err = c.addInitSection(file)
-	case kindMPEGTS, kindFMP4, kindPackedAudio, kindWebVTT, kindCiphertext:
+	case kindMPEGTS, kindFMP4, kindSelfInitializing, kindPackedAudio, kindWebVTT, kindCiphertext:
 		c.catalog.addSegment(file)
 	case kindSideFile:
 		c.reporter.reportOmissions(c.name, []string{"files of the type " + path.Ext(file.path)})

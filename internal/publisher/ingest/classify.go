@@ -28,6 +28,8 @@ const (
 	kindInitSection
 	kindMPEGTS
 	kindFMP4
+	// kindSelfInitializing is an fMP4 segment after its own initialization section.
+	kindSelfInitializing
 	kindPackedAudio
 	kindWebVTT
 	// kindCiphertext has the length of a file that is encrypted with AES-128. Others can look like any segment.
@@ -64,8 +66,11 @@ func classifyFile(file upload) fileKind {
 	}
 	switch string(file.body[boxTypeStart:boxTypeEnd]) {
 	case "ftyp":
+		if _, fragments := remux.CutInitSection(file.body); len(fragments) > 0 {
+			return kindSelfInitializing
+		}
 		return kindInitSection
-	case "styp", "sidx", "moof", "prft", "emsg":
+	case "styp", "sidx", "moof", "prft", "emsg", "free":
 		return kindFMP4
 	}
 	if len(file.body)%aes.BlockSize == 0 {

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -18,6 +19,10 @@ const (
 type playlistClock struct {
 	offset  time.Duration
 	isExact bool
+	// beginsStream means that the sum counts from the encoder's first segment. hasTimestamps means that the offset is from clear media.
+	beginsStream, hasTimestamps bool
+	// isOpaque is that of the last segment.
+	isOpaque bool
 	// isRestart means that the playlist has had an earlier clock.
 	isRestart bool
 	// missedCount is the number of segments before the newest in the first version that has arrived.
@@ -50,6 +55,7 @@ func (p *playlistClock) recordVersion(now time.Time, last listedSegment, segment
 	p.originTime = p.originTime.Add(min(now.Sub(p.updateTime)/clockDriftDivisor, now.Add(-end).Sub(p.originTime)))
 	if p.updateTime = now; end >= p.end {
 		p.end, p.nextSequence, p.listsOneSegment = end, last.sequence+1, segmentCount == 1 && !last.isLast
+		p.isOpaque = last.isOpaque
 	}
 }
 
@@ -57,7 +63,8 @@ func (p *playlistClock) recordVersion(now time.Time, last listedSegment, segment
 func (c *catalog) findClock(now time.Time, track string, segments []listedSegment) (clock *playlistClock, startOffset time.Duration, wasOpaque bool) {
 	clock, first, last := c.clocks[track], segments[0], segments[len(segments)-1]
 	// A restarted encoder uses the same names, and lists at first one segment.
-	for _, segment := range segments[:len(segments)-1] {
+	// If only a query tells the files apart, their one listing is the newest.
+	for _, segment := range slices.Backward(segments[:len(segments)-1]) {
 		if known, ok := c.listings[segment.path]; ok && known.clock == clock {
 			return clock, known.start - segment.start, known.isOpaque
 		}
@@ -75,7 +82,7 @@ func (c *catalog) findClock(now time.Time, track string, segments []listedSegmen
 		c.recordRestart(clock)
 	}
 	clock = &playlistClock{
-		isExact: beginsStream, isRestart: clock != nil, missedCount: len(segments) - 1, beginTime: now, updateTime: now,
+		isExact: beginsStream, beginsStream: beginsStream, isRestart: clock != nil, missedCount: len(segments) - 1, beginTime: now, updateTime: now,
 		originDate: advanceTime(last.programTime, -last.start), originTime: now.Add(-last.start - last.duration),
 	}
 	delete(c.clocks, track)
@@ -104,6 +111,32 @@ func (c *catalog) alignClock(now time.Time, track string, clock *playlistClock) 
 	if lag := c.measureLag(now, clock, isRendition); lag > maxUploadSkew || lag < -maxUploadSkew && !isRendition(track) {
 		clock.offset += lag
 	}
+}
+
+// followOpaquePeers reports whether an audio or video playlist of listed's encoder process is opaque. Its
+// clock then takes the offset of a rendition that has had timestamps.
+func (c *catalog) followOpaquePeers(listed listing) (hasOpaquePeer bool) {
+	tracks, clock := c.findLadder(listed.track), listed.clock
+	var reference *playlistClock
+	// A restarted publisher has not seen every playlist yet.
+	lacksClock := func(track string) bool { return c.clocks[track] == nil }
+	hasOpaquePeer = c.wasOpaque && clock.missedCount > 0 &&
+		(slices.ContainsFunc(tracks.listAudioTracks(), lacksClock) || slices.ContainsFunc(tracks.Variants, func(v variant) bool { return lacksClock(v.Track) }))
+	for track, other := range c.clocks {
+		isSameProcess := other.beginTime.Sub(clock.beginTime).Abs() < listed.duration*3/4 || !other.updateTime.Before(clock.beginTime) ||
+			clock.missedCount > 0 && !clock.isRestart
+		if isSameProcess && tracks.hasVariant(track) && other.hasTimestamps {
+			reference = other
+		}
+		hasOpaquePeer = hasOpaquePeer || isSameProcess && other.isOpaque && (tracks.hasVariant(track) || tracks.hasAudioTrack(track))
+	}
+	if hasOpaquePeer && reference != nil && !clock.hasTimestamps {
+		if clock.offset += clock.getZeroTime().Sub(reference.getZeroTime()); clock.beginsStream && reference.beginsStream {
+			clock.offset = reference.offset
+		}
+		clock.hasTimestamps = true
+	}
+	return hasOpaquePeer
 }
 
 // measureLag returns how far the media times of clock are behind those of the foremost reference. It is 0 if they are exact.

@@ -12,6 +12,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/bundle"
 	"github.com/bolero-sports/spillway/internal/media/remux"
+	uploadprotocol "github.com/bolero-sports/spillway/internal/protocol/upload"
 	"github.com/bolero-sports/spillway/internal/publisher"
 )
 
@@ -201,7 +202,7 @@ func (a *assembler) appendTrack(source *slot, tracks ladder, listed alternate, s
 	default:
 		track.Container, segment = media.ContainerWebVTT, []byte("WEBVTT\n\n")
 	}
-	track.Bitrate = max(1, source.parts[listed.Path].bitrate)
+	track.Bitrate = min(max(1, source.parts[listed.Path].bitrate), uploadprotocol.MaxBitrate)
 	submission.Tracks, submission.Segments = append(submission.Tracks, track), append(submission.Segments, segment)
 }
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	uploadprotocol "github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
 // bitrateTolerance is the relative change of a declared bitrate that viewers are told of. Packagers revise it with every segment.
@@ -74,12 +75,12 @@ func inferLadder(parts map[string]trackPart, textTracks []string) (inferred ladd
 	return inferred
 }
 
-// sortVariants also separates equal bitrates by 1 bit/s.
+// sortVariants also separates equal bitrates by 1 bit/s, and keeps them within what the origin accepts.
 func (l *ladder) sortVariants() {
 	slices.SortStableFunc(l.Variants, func(a, b variant) int { return cmp.Compare(a.Bitrate, b.Bitrate) })
 	var previous int64
 	for index := range l.Variants {
-		l.Variants[index].Bitrate = max(l.Variants[index].Bitrate, previous+1)
+		l.Variants[index].Bitrate = max(min(l.Variants[index].Bitrate, uploadprotocol.MaxBitrate-maxTrackCount), previous+1)
 		previous = l.Variants[index].Bitrate
 	}
 }

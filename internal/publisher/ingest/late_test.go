@@ -3,6 +3,7 @@ package ingest
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -84,5 +85,35 @@ func TestRestoredFileMatchesNoListingOfALaterEncoder(t *testing.T) {
 		source.pushUploads(scheduleBroadcast(t, cutPeriod("p", 0, 48), testTrack{name: "v"})[:6],
 			[]timedUpload{{offset: 3*roundDuration + tick, path: "crash"}}, delayUpload(later, "v/2.seg", tick))
 		source.checkLabels("|p0 p1 |q0 q1 q2 q3", "v")
+	})
+}
+
+func TestLateSegmentOfAnyDurationFindsItsGap(t *testing.T) {
+	for _, tickCount := range []int{6, 19} {
+		runScheduled(t, tickCount, func(t *testing.T, source *encoder) {
+			segments := slices.Concat(cutPeriod("p", 0, 48), []testSegment{{"late", 48, tickCount, ""}}, cutPeriod("q", 48+tickCount, 48))
+			source.pushUploads(delayUpload(scheduleBroadcast(t, segments, testTrack{name: "v"}), "v/3.seg", 3500*time.Millisecond))
+			source.checkLabels(joinNames(segments), "v")
+		})
+	}
+}
+
+func TestFirstSegmentThatIsOvertakenIsNamed(t *testing.T) {
+	runScheduled(t, "3 s", func(t *testing.T, source *encoder) {
+		source.pushUploads(delayUpload(scheduleBroadcast(t, cutPeriod("p", 0, 96), testTrack{name: "v"}), "v/0.seg", 3*time.Second))
+		if source.checkLabels("|p1 p2 p3 p4 p5", "v"); len(source.getStatus().Omissions) != 1 {
+			t.Errorf("the status names %q, expected the segment", source.getStatus().Omissions)
+		}
+	})
+}
+
+func TestRestoredSegmentStatesItsAge(t *testing.T) {
+	runScheduled(t, "crash before its playlist", func(t *testing.T, source *encoder) {
+		uploads := scheduleBroadcast(t, cutPeriod("p", 0, 48), testTrack{name: "v"})
+		uploads[4].path = "crash"
+		source.pushUploads(uploads)
+		if source.checkLabels("|p0 |p1 p2", "v"); source.sink.listSubmissions()[1].HoldDuration < roundDuration {
+			t.Errorf("the hold duration is %v, expected at least %v", source.sink.listSubmissions()[1].HoldDuration, roundDuration)
+		}
 	})
 }

@@ -82,7 +82,7 @@ func (c *catalog) addListings(track string, segments []listedSegment, updateTime
 			}
 		}
 	}
-	last.start += startOffset
+	last.start, last.isOpaque = last.start+startOffset, last.isOpaque || wasOpaque
 	clock.recordVersion(updateTime, last, len(segments))
 	return isOutdated
 }

@@ -22,6 +22,9 @@ type missedSegment struct {
 	clock               *playlistClock
 	sequence            uint64
 	period, spliceCount int
+	// start is that of its slot. Between two skipped discontinuities, it and period are guesses.
+	start   time.Duration
+	isGuess bool
 }
 
 // splice is a marked discontinuity at which timestamps have changed, or can have.
@@ -46,7 +49,7 @@ func (s *parsedSegment) listSkipped(sequence uint64) (skipped []listedSegment, o
 // isMarkedSuccessor reports whether the playlist has a discontinuity, and no file that has arrived, between the segment with sequence and s.
 func (s *parsedSegment) isMarkedSuccessor(sequence uint64) bool {
 	skipped, ok := s.listSkipped(sequence)
-	return ok && (s.listing.isDiscontinuity || slices.ContainsFunc(skipped, func(listed listedSegment) bool { return listed.isDiscontinuity }))
+	return ok && (s.listing.isDiscontinuity || countMarks(skipped) > 0)
 }
 
 // assignPeriod gives segment its period. Each track counts its own, because they reach a discontinuity
@@ -57,17 +60,25 @@ func (s *switcher) assignPeriod(now time.Time, segment *parsedSegment, source *r
 	if segment.isLate = s.assignLatePeriod(segment, source); segment.isLate {
 		return
 	}
-	if isSettled := now.Sub(s.periodTime) > s.assembler.aligner.getMaxLateness(); isSettled || !isKnown && sequence >= s.periodSequence {
+	if isSettled := now.Sub(s.periodTime) > s.assembler.aligner.getMaxLateness(); isSettled || !isKnown && (sequence >= s.periodSequence || part.isDiscontinuity) {
 		last.period = s.period
 	} else if !isKnown {
 		last.period = s.period - 1
 	}
 	part.period, part.spliceCount = last.period, last.spliceCount
-	if !isKnown {
-		return
+	if isKnown {
+		s.continueTrack(segment, last)
+	} else if part.isDiscontinuity && !part.isOpaque && !segment.listing.beginsPlaylist && s.leadTime.IsZero() {
+		// The publisher has started at a splice, which other tracks may not have reached.
+		part.period = 1
 	}
+}
+
+// continueTrack places segment, and those that it skips, after last.
+func (s *switcher) continueTrack(segment *parsedSegment, last passedTrack) {
+	part, sequence := &segment.part, segment.listing.sequence
 	isMarked, isBehind := segment.isMarkedSuccessor(last.sequence), last.period < s.period
-	skipped, _ := segment.listSkipped(last.sequence)
+	skipped, isListed := segment.listSkipped(last.sequence)
 	if isMarked {
 		for _, listed := range skipped {
 			last.end, last.duration = last.end+listed.duration, listed.duration
@@ -76,24 +87,60 @@ func (s *switcher) assignPeriod(now time.Time, segment *parsedSegment, source *r
 	tolerance := min(minAudioSpan, max(last.duration/2, audioEndTolerance))
 	// Listed durations can be rounded, so they alone do not show a step back within their own span.
 	goesBack := part.start < last.end-tolerance && (len(skipped) == 0 || part.start < last.end-last.duration/2)
+	markCount := countMarks(append(slices.Clip(skipped), segment.listing))
 	switch {
+	case isMarked && markCount > 1 && isBehind && (!goesBack || last.period+1 < s.period):
+		// Other tracks have had a period that this one has skipped.
+		part.period = min(s.period, last.period+markCount)
 	case goesBack && (isMarked || isBehind && (sequence > last.sequence || segment.listing.isDiscontinuity)):
 		part.period++
-	case isBehind && sequence > last.sequence+1 && !isNear(part.start, last.end, part.duration) && s.assembler.aligner.isNearEnd(*part):
-		// The track has missed a whole period.
+	case isBehind && isMarked && s.period == 1 && !s.assembler.aligner.hasPeriod(0),
+		isBehind && sequence > last.sequence+1 && !isNear(part.start, last.end, part.duration) && s.assembler.aligner.isNearEnd(*part):
+		// The track follows the splice at which the publisher has started, or has missed a whole period.
 		part.period = s.period
 	}
 	part.isSplice = isMarked && segment.listing.isDiscontinuity
+	if part.hasSkippedTimes = isMarked; isListed && !isMarked {
+		skipped, part.hasSkippedTimes = scaleDurations(skipped, part.start-last.end)
+	}
 	placeSkipped(part, skipped, s.passed[segment.track].end, last.period)
+	if markCount > 1 && !goesBack && part.period == s.period && part.period == last.period+1 {
+		placeSkippedPeriod(part, last.spliceCount+1, s.periodStart)
+	}
+}
+
+func countMarks(segments []listedSegment) (count int) {
+	for _, listed := range segments {
+		if listed.isDiscontinuity {
+			count++
+		}
+	}
+	return count
+}
+
+// placeSkippedPeriod gives the skipped segments with spliceCount the period of part, which another track has begun at start.
+func placeSkippedPeriod(part *trackPart, spliceCount int, start time.Duration) {
+	for index := range part.skipped {
+		if skipped := &part.skipped[index]; skipped.spliceCount == spliceCount {
+			skipped.period, skipped.start, start = part.period, start, start+skipped.duration
+		}
+	}
 }
 
 // assignLatePeriod reports whether later segments of the track have passed segment, and then gives it the period that it had.
 func (s *switcher) assignLatePeriod(segment *parsedSegment, source *run) bool {
-	if source != nil && (source.isOnAir || !source.wasOnAir && source.arrivalTime.After(source.creationTime)) {
+	if source != nil && (source.isOnAir || s.hasHeldSegment(source)) {
 		return false
 	}
 	if missed := s.findMissed(segment); missed != nil {
 		segment.part.period, segment.part.spliceCount = missed.period, missed.spliceCount
+		reserved := segment.part
+		if reserved.start = missed.start; missed.isGuess && s.assembler.aligner.findSlot(reserved) != nil {
+			segment.part = reserved
+		} else if missed.isGuess {
+			// Another rendition has shown the timestamps.
+			segment.part.period = min(missed.period+1, s.period)
+		}
 		return true
 	}
 	if source != nil && source.wasOnAir && source.isLead && source.period < s.period {
@@ -111,6 +158,22 @@ func (s *switcher) findMissed(segment *parsedSegment) *missedSegment {
 		}
 	}
 	return nil
+}
+
+// scaleDurations removes the rounding of listed durations whose sum is total. It reports false if they are far from that.
+func scaleDurations(segments []listedSegment, total time.Duration) ([]listedSegment, bool) {
+	var sum time.Duration
+	for _, listed := range segments {
+		sum += listed.duration
+	}
+	if sum <= 0 || total <= 0 || (total-sum).Abs() > time.Duration(len(segments))*time.Second/2 {
+		return segments, false
+	}
+	segments = slices.Clone(segments)
+	for index := range segments {
+		segments[index].duration = time.Duration(float64(segments[index].duration) * float64(total) / float64(sum))
+	}
+	return segments, true
 }
 
 // placeSkipped gives part its skipped segments. Those before the last discontinuity continue
@@ -140,14 +203,15 @@ func placeSkipped(part *trackPart, skipped []listedSegment, previousEnd time.Dur
 func (s *switcher) recordPassed(now time.Time, segment heldSegment) {
 	part, last := &segment.part, s.passed[segment.track]
 	if part.period > s.period {
-		s.period, s.periodTime, s.periodSequence = part.period, now, segment.listing.sequence
+		s.period, s.periodTime, s.periodSequence, s.periodStart = part.period, now, segment.listing.sequence, part.start
 	}
 	if segment.arrivalTime.Sub(last.arrivalTime) < part.duration/2 {
 		s.assembler.burstTime = now
 	}
 	last.missed = slices.DeleteFunc(last.missed, func(missed missedSegment) bool { return missed.sequence == segment.listing.sequence })
 	for index, skipped := range part.skipped {
-		missed := missedSegment{segment.clock, segment.listing.sequence - uint64(len(part.skipped)-index), skipped.period, skipped.spliceCount}
+		isGuess := skipped.spliceCount > last.spliceCount && skipped.spliceCount < part.spliceCount
+		missed := missedSegment{segment.clock, segment.listing.sequence - uint64(len(part.skipped)-index), skipped.period, skipped.spliceCount, skipped.start, isGuess}
 		last.missed = append(last.missed[max(0, len(last.missed)+1-maxListedSegments):], missed)
 	}
 	if part.period > last.period {
@@ -157,7 +221,7 @@ func (s *switcher) recordPassed(now time.Time, segment heldSegment) {
 		last.sequence, last.period, last.spliceCount, last.end, last.duration = segment.listing.sequence, part.period, part.spliceCount, part.getEnd(), part.duration
 		// Audio before the first video may have to follow an opaque one.
 		if !part.isOpaque && (s.leadTrack != "" || s.isLead(segment.parsedSegment)) {
-			segment.clock.offset, segment.clock.isExact = part.start-segment.listing.start, true
+			segment.clock.offset, segment.clock.isExact, segment.clock.hasTimestamps = part.start-segment.listing.start, true, true
 		}
 	} else if _, isKnown := s.passed[segment.track]; !isKnown {
 		return
@@ -170,19 +234,22 @@ func (s *switcher) recordPassed(now time.Time, segment heldSegment) {
 	evictOldest(s.passed, maxTrackCount, func(passed passedTrack) time.Time { return passed.arrivalTime })
 }
 
+func (a *aligner) hasPeriod(period int) bool {
+	return slices.ContainsFunc(a.slots, func(s *slot) bool { return s.period == period })
+}
+
 // isNearEnd reports whether part has the timestamps of the last slot or of the next.
 func (a *aligner) isNearEnd(part trackPart) bool {
 	return isNear(part.start+part.duration/2, a.getEnd(), 2*part.duration)
 }
 
-// reserveSlots gives the skipped segments of next their tags' slots. Timestamps do not show those beside a
-// discontinuity, so they get slots by their listed durations. Tags that find no slot move to next.
+// reserveSlots gives each skipped segment of next a slot with its duration and tags, which it can still fill. Tags that find no slot move to next.
 func (a *aligner) reserveSlots(now time.Time, next *trackPart) {
 	if len(next.skipped) == 0 || len(a.slots) == 0 {
 		return
 	}
-	hasSplice := next.isSplice || slices.ContainsFunc(next.skipped, func(skipped trackPart) bool { return skipped.isSplice })
-	if !hasSplice && next.period == a.period && next.start-a.getEnd() <= a.getMaxJump(now) {
+	hasTimes := next.hasSkippedTimes || slices.ContainsFunc(next.skipped, func(skipped trackPart) bool { return skipped.isSplice })
+	if !hasTimes && next.period == a.period && next.start-a.getEnd() <= a.getMaxJump(now) {
 		a.bridgeJump(now, *next)
 	}
 	var movedTags []string
@@ -191,7 +258,7 @@ func (a *aligner) reserveSlots(now time.Time, next *trackPart) {
 			skipped.duration = a.targetDuration
 		}
 		target := a.findSlot(skipped)
-		if precedes := skipped.period < next.period || skipped.start+skipped.duration/2 <= next.start; hasSplice && skipped.duration > 0 && precedes {
+		if precedes := skipped.period < next.period || skipped.start+skipped.duration/2 <= next.start; hasTimes && skipped.duration >= keyframeTolerance && precedes {
 			target, _ = a.openSlot(now, skipped) // An error means that its slot has expired.
 		}
 		if target != nil {

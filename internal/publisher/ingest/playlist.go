@@ -95,6 +95,8 @@ type segmentTags struct {
 	isOpaque bool
 	// hasFailedUpload is the result of catalog.hasFailedUpload.
 	hasFailedUpload bool
+	// restoredTime is when the previous process has received the file, or zero.
+	restoredTime time.Time
 }
 
 // mediaPlaylist is a parsed media playlist.

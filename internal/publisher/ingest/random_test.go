@@ -36,9 +36,9 @@ func newRandomBroadcast(t *testing.T, seed uint64) *randomBroadcast {
 	isEncrypted, width := b.random.IntN(3) == 0, 160*b.random.IntN(2)
 	for _, name := range []string{"low", "high", "a", "s"} {
 		if name == "low" || b.random.IntN(4) > 0 {
-			b.tracks = append(b.tracks, testTrack{name: name, delay: b.drawDuration(200 * time.Millisecond), isEncrypted: isEncrypted && name != "s" && (name != "a" || b.random.IntN(2) == 0)})
+			b.tracks = append(b.tracks, testTrack{name: name, delay: b.drawDuration(200 * time.Millisecond), isEncrypted: isEncrypted && name != "s" && b.random.IntN(4) > 0})
 		}
-		if last := &b.tracks[len(b.tracks)-1]; len(last.name) > 1 {
+		if last := &b.tracks[len(b.tracks)-1]; len(last.name) > 1 && !isEncrypted {
 			last.width = width
 		}
 	}
@@ -55,14 +55,19 @@ func (b *randomBroadcast) addFault(t *testing.T) {
 	index, track := 2+b.random.IntN(len(b.segments)-5), b.tracks[b.random.IntN(len(b.tracks))]
 	path, others := fmt.Sprintf("%s/%d.seg", track.name, index), slices.Clone(b.tracks)
 	offset := b.uploads[slices.IndexFunc(b.uploads, func(u timedUpload) bool { return u.path == path })].offset
-	b.fault = []string{"loss", "delay", "restart", "crash", "standby", "encoder"}[b.random.IntN(6)]
+	b.fault = []string{"loss", "delay", "restart", "crash", "standby", "encoder", "retry"}[b.random.IntN(7)]
 	switch b.fault {
 	case "loss":
 		b.uploads, b.lostLabel = slices.DeleteFunc(b.uploads, func(u timedUpload) bool { return u.path == path }), track.name+":"+b.segments[index].name
 	case "delay":
-		path = fmt.Sprintf("low/%d.seg", index)
 		offset = b.drawDuration(8 * time.Second)
-		delayUpload(b.uploads, path, offset)
+		for count := range 1 + b.random.IntN(3) {
+			path = fmt.Sprintf("low/%d.seg", index+count)
+			delayUpload(b.uploads, path, offset)
+		}
+	case "retry":
+		path = fmt.Sprintf("low/%d.seg", index)
+		b.uploads = append(b.uploads, timedUpload{offset + time.Second + b.drawDuration(4*time.Second), path, b.tracks[0].encodeSegment(t, b.segments[index])})
 	case "restart":
 		b.uploads = append(b.uploads, timedUpload{offset: offset - track.delay + 300*time.Millisecond, path: b.fault})
 	case "crash":

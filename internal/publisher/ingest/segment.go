@@ -38,6 +38,8 @@ func parseSegment(segment trackSegment, expectedStart time.Duration) (*parsedSeg
 		parsed.text = remux.ParseWebVTT(segment.body, expectedStart)
 	case kindPackedAudio:
 		clip, err = remux.ParsePackedAudio(segment.body, expectedStart)
+	case kindSelfInitializing:
+		clip, err = remux.ParseFMP4(remux.CutInitSection(segment.body))
 	case kindFMP4:
 		if parsed.text, err = remux.ParseFMP4Text(segment.initSection, segment.body); parsed.text == nil && err == nil {
 			clip, err = remux.ParseFMP4(segment.initSection, segment.body)
@@ -79,8 +81,8 @@ func (s *trackSegment) getListedSpan() span {
 	return span{start, start + s.listing.duration}
 }
 
-// setTimeSource gives clear audio the times of its playlist if isListed, and else its timestamps.
-// Only the former are comparable with the times of opaque video.
+// setTimeSource gives clear audio or video the times of its playlist if isListed, and else its timestamps.
+// Only the former are comparable with the times of opaque tracks.
 func (s *parsedSegment) setTimeSource(isListed bool) {
 	if s.text != nil || s.listing.isOpaque {
 		return

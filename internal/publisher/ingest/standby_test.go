@@ -3,6 +3,7 @@ package ingest
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -90,5 +91,41 @@ func TestSecondMultivariantPlaylistDropsNoRendition(t *testing.T) {
 		if timeline, expected := source.sink.formatTimeline(), "|2xx 2xx |2x 2x"; timeline != expected {
 			t.Errorf("timeline is %q, expected %q", timeline, expected)
 		}
+	})
+}
+
+func TestOutageOfBothEncodersBecomesGaps(t *testing.T) {
+	runScheduled(t, "5 segments", func(t *testing.T, source *encoder) {
+		uploads := append(scheduleBroadcast(t, cutPeriod("p", 0, 176), testTrack{name: "v"}), scheduleBroadcast(t, cutPeriod("q", 0, 160), testTrack{name: "v", directory: "backup/", delay: tick})...)
+		source.pushUploads(slices.DeleteFunc(uploads, func(next timedUpload) bool { return next.offset >= 4*roundDuration && next.offset < 9*roundDuration }))
+		var total time.Duration
+		for _, entry := range source.sink.listSubmissions() {
+			if entry.Segments[0] == nil {
+				total += entry.Duration
+			}
+		}
+		if (total - 5*roundDuration).Abs() > time.Millisecond {
+			t.Errorf("%q has %v of gaps, expected %v", source.formatLabels("v"), total, 5*roundDuration)
+		}
+	})
+}
+
+func TestHungUploadOfAnInitSectionStopsNoOtherEncoder(t *testing.T) {
+	runScheduled(t, "same name", func(t *testing.T, source *encoder) {
+		time.AfterFunc(3*time.Second, func() { source.channel.beginUpload("v/init.mp4") })
+		source.pushUploads(scheduleBroadcast(t, cutPeriod("p", 0, 64), testTrack{name: "v", width: 160}))
+		source.checkLabels("|p0 p1 p2 p3", "v")
+	})
+}
+
+func TestRestartsOfABackupEvictNoPlaylistOnAir(t *testing.T) {
+	runScheduled(t, "new directories", func(t *testing.T, source *encoder) {
+		segments := cutPeriod("p", 0, 256)
+		uploads := scheduleBroadcast(t, segments, testTrack{name: "v"})
+		for index := range maxMultivariantCount + 1 {
+			uploads = append(uploads, scheduleBroadcast(t, cutPeriod("q", 800, 32), testTrack{name: "v", directory: fmt.Sprint(index, "/"), delay: time.Duration(1+5*index) * time.Second})...)
+		}
+		source.pushUploads(uploads)
+		source.checkLabels(joinNames(segments), "v")
 	})
 }

@@ -39,6 +39,7 @@ type channelState struct {
 	// LastEntry and EndedTracks let the next process end the stream. LastEntry has a ProgramTime only after a shutdown.
 	LastEntry    *publisher.Submission `json:"last_entry,omitempty"`
 	EndedTracks  []string              `json:"ended_tracks,omitempty"`
+	IsOpaque     bool                  `json:"opaque,omitempty"`
 	IsEnded      bool                  `json:"ended,omitempty"`
 	EmbedsAudio  bool                  `json:"embeds_audio,omitempty"`
 	InfersLadder bool                  `json:"infers_ladder,omitempty"`
@@ -60,7 +61,7 @@ func (c *channel) getStatePath() string {
 
 func (c *channel) saveState() error {
 	state := channelState{
-		Version: stateVersion, IsEnded: c.isEnded, EmbedsAudio: c.embedsAudio, InfersLadder: c.catalog.infersLadder,
+		Version: stateVersion, IsEnded: c.isEnded, IsOpaque: c.switcher.isLeadOpaque, EmbedsAudio: c.embedsAudio, InfersLadder: c.catalog.infersLadder,
 		EndedTracks: c.listEndedRenditions(), Ladders: make(map[string]ladder), RestartCounts: make(map[string]int),
 	}
 	for path, declared := range c.catalog.multivariants {
@@ -109,6 +110,7 @@ func (c *channel) loadState() error {
 		c.catalog.multivariants[path] = multivariant{ladder: migrateLadder(declared), restartCount: state.RestartCounts[path]}
 	}
 	c.catalog.initSections.decodeState(state.InitSections, state.InitVersions)
+	c.catalog.wasOpaque, c.switcher.isLeadOpaque = state.IsOpaque, state.IsOpaque
 	if c.isEnded = state.IsEnded; state.LastEntry == nil {
 		return nil
 	}

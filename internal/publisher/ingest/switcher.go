@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -30,6 +31,9 @@ type run struct {
 	period        int
 	clock         *playlistClock
 	digest        media.Digest
+	// recentUploads holds its last segments. isRetry means that all have repeated segments on air.
+	recentUploads []uploadID
+	isRetry       bool
 	counters      remux.Counters
 	// continuityCount is the number of consecutive segments that continued counters. Some encoders restart them in each.
 	continuityCount           int
@@ -38,6 +42,12 @@ type run struct {
 	initPath, initKeys string
 	initSection        []byte
 	beginsPlaylist     bool
+}
+
+type uploadID struct {
+	sequence uint64
+	end      time.Duration
+	digest   media.Digest
 }
 
 type span struct{ start, end time.Duration }
@@ -54,10 +64,11 @@ type switcher struct {
 	catalog   *catalog
 	runs      map[string][]*run
 	passed    map[string]passedTrack
-	// period is the highest of any track, which began at periodTime with the segment periodSequence.
+	// period is the highest of any track, which began at periodTime with the segment periodSequence at periodStart.
 	period         int
 	periodTime     time.Time
 	periodSequence uint64
+	periodStart    time.Duration
 	// earlyAudio holds the audio that has passed ahead of its video. With equal timestamps it can be a backup's.
 	earlyAudio []heldSegment
 	// held is in order of arrival.
@@ -98,12 +109,13 @@ func (s *switcher) addSegment(now time.Time, segment trackSegment) {
 	s.catalog.hasUnsavedState = s.catalog.initSections.recordUse(parsed) || s.catalog.hasUnsavedState
 	s.assignPeriod(now, parsed, source)
 	isOnAir := s.belongsOnAir(now, parsed, source)
+	isRetry := s.isRetry(parsed, source)
 	if source == nil {
 		source = s.addRun(now, segment.track)
 	}
 	source.recordSegment(now, parsed)
-	source.isLead = s.isLead(parsed)
-	if !isOnAir {
+	source.isLead, source.isRetry = s.isLead(parsed), isRetry
+	if !isOnAir || isRetry {
 		source.isOnAir, source.wasOnAir = false, false
 		s.held = append(s.held, heldSegment{parsed, source})
 		return
@@ -122,11 +134,27 @@ func (s *switcher) addSegment(now time.Time, segment trackSegment) {
 	}
 }
 
+// isRetry reports whether the encoder on air has uploaded segment before. A restarted one can repeat its bytes too, but
+// begins a playlist. So can a backup, which keeps the pace of the media.
+func (s *switcher) isRetry(segment *parsedSegment, source *run) bool {
+	current := s.findRunOnAir(segment.track)
+	return (source == nil || source.isRetry && segment.arrivalTime.Sub(source.arrivalTime) < segment.part.duration/2) && current != nil && current.hasUpload(segment)
+}
+
+func (r *run) hasUpload(segment *parsedSegment) bool {
+	return r.clock == segment.clock && slices.Contains(r.recentUploads, uploadID{segment.listing.sequence, segment.part.getEnd(), segment.part.digest})
+}
+
+func (s *switcher) hasHeldSegment(source *run) bool {
+	return slices.ContainsFunc(s.held, func(held heldSegment) bool { return held.run == source })
+}
+
 // passHeldSplices passes the tracks that have reached a discontinuity earlier, with numbers that did not continue.
 // An encoder that restarts gives all playlists one first number, although they had different last ones.
 func (s *switcher) passHeldSplices(now time.Time) {
 	for _, held := range slices.Clone(s.held) {
-		if held.text != nil || !held.listing.isDiscontinuity || held.run.wasOnAir || now.Sub(held.run.creationTime) > s.getTimeout() || s.passed[held.track].period == s.period {
+		if held.text != nil || !held.listing.isDiscontinuity || held.run.wasOnAir || held.run.isRetry ||
+			now.Sub(held.run.creationTime) > s.getTimeout() || s.passed[held.track].period == s.period {
 			continue
 		}
 		if s.assignPeriod(now, held.parsedSegment, nil); s.belongsOnAir(now, held.parsedSegment, nil) {
@@ -151,8 +179,11 @@ func (s *switcher) passHeldRun(now time.Time, firstIndex int) {
 // dropHeld removes held segments. A standby encoder's are no loss, since the encoder on air has sent the same content.
 func (s *switcher) dropHeld(isDropped func(heldSegment) bool) {
 	s.held = slices.DeleteFunc(s.held, func(held heldSegment) bool {
-		if isDropped(held) && !s.hasRedundantEncoder(held) {
+		if isDropped(held) && !held.run.isRetry && !s.hasRedundantEncoder(held) {
 			s.assembler.recordOmission("segments of %s whose timestamps do not continue the stream", held.track)
+			if current := s.findRunOnAir(held.track); current != nil && current.clock == held.clock {
+				s.assembler.recordError(held.path, errors.New("segment is discarded, because the timeline has no entry for its timestamps"))
+			}
 		}
 		return isDropped(held)
 	})
@@ -162,7 +193,7 @@ func (s *switcher) dropHeld(isDropped func(heldSegment) bool) {
 func (s *switcher) hasRedundantEncoder(held heldSegment) bool {
 	for _, runs := range s.runs {
 		if slices.ContainsFunc(runs, func(r *run) bool {
-			return r.isLead && !r.isOnAir && !r.arrivalTime.Before(held.arrivalTime.Add(-s.getTimeout()))
+			return r.isLead && !r.isOnAir && len(r.recentUploads) > 1 && !r.arrivalTime.Before(held.arrivalTime.Add(-s.getTimeout()))
 		}) {
 			return true
 		}
@@ -183,9 +214,7 @@ func (s *switcher) matchRun(segment trackSegment) (*parsedSegment, *run, error) 
 	if err != nil || parsed.text != nil {
 		return parsed, nil, err
 	}
-	if !s.isLead(parsed) {
-		parsed.setTimeSource(s.isLeadOpaque)
-	}
+	s.chooseTimeSource(parsed)
 	match := s.findContinuedRun(parsed)
 	// A backup that reads the same file repeats the bytes on air, but continues its own run.
 	for _, candidate := range s.runs[segment.track] {
@@ -193,10 +222,14 @@ func (s *switcher) matchRun(segment trackSegment) (*parsedSegment, *run, error) 
 			return parsed, candidate, nil
 		}
 	}
-	if parsed = s.catalog.initSections.chooseVersion(parsed, match); !s.isLead(parsed) {
-		parsed.setTimeSource(s.isLeadOpaque)
-	}
+	parsed = s.catalog.initSections.chooseVersion(parsed, match)
+	s.chooseTimeSource(parsed)
 	return parsed, match, nil
+}
+
+// chooseTimeSource places all tracks of an encoder by their playlists if one of them is opaque.
+func (s *switcher) chooseTimeSource(segment *parsedSegment) {
+	segment.setTimeSource(segment.hasOpaquePeer || s.isLeadOpaque && !s.isLead(segment))
 }
 
 // findContinuedRun returns nil if parsed continues no run.
@@ -204,8 +237,8 @@ func (s *switcher) findContinuedRun(parsed *parsedSegment) *run {
 	// Encoders that started together have the same timestamps. Their continuity counters decide, and else the one on air wins.
 	var match *run
 	for _, candidate := range s.runs[parsed.track] {
-		// A late segment of one advertisement can have the timestamps that the next one needs.
-		if candidate.isOnAir && s.findMissed(parsed) != nil {
+		// A late or repeated segment of one advertisement can have the timestamps that the next one needs.
+		if candidate.isOnAir && (s.findMissed(parsed) != nil || candidate.hasUpload(parsed)) {
 			continue
 		}
 		if candidate.isContinuedBy(parsed) || candidate.isContinuedWithOwnInit(parsed) {
@@ -254,6 +287,7 @@ func (r *run) recordSegment(now time.Time, segment *parsedSegment) {
 	r.end, r.duration, r.digest, r.arrivalTime = segment.part.getEnd(), segment.part.duration, segment.part.digest, now
 	r.sequence, r.initPath, r.initSection = segment.listing.sequence, segment.listing.initPath, segment.initSection
 	r.initKeys, r.beginsPlaylist, r.clock = segment.listing.initKeys, segment.listing.beginsPlaylist, segment.clock
+	r.recentUploads = append(r.recentUploads[max(0, len(r.recentUploads)+1-maxListedSegments):], uploadID{r.sequence, r.end, r.digest})
 	if r.continuityCount++; !r.counters.Advance(segment.body) {
 		r.continuityCount = 0
 	}
@@ -367,7 +401,7 @@ func (s *switcher) passSegment(now time.Time, segment heldSegment) {
 	if s.isLead(segment.parsedSegment) {
 		s.setLeadOpaque(now, segment.part.isOpaque)
 	} else {
-		segment.setTimeSource(s.isLeadOpaque)
+		s.chooseTimeSource(segment.parsedSegment)
 	}
 	if segment.text == nil {
 		s.assignPeriod(now, segment.parsedSegment, segment.run)
@@ -396,6 +430,7 @@ func (s *switcher) passSegment(now time.Time, segment heldSegment) {
 // setLeadOpaque passes again the audio that has preceded an encoder's first video, if it has had the other source of times.
 func (s *switcher) setLeadOpaque(now time.Time, isOpaque bool) {
 	isChanged := isOpaque != s.isLeadOpaque
+	s.catalog.hasUnsavedState = s.catalog.hasUnsavedState || isChanged
 	if s.isLeadOpaque = isOpaque; !isChanged || s.leadTrack != "" {
 		return
 	}
@@ -418,7 +453,7 @@ func (s *switcher) updateLadder(track string) {
 // findOvertaker returns the index of the held segment that follows source on air and has arrived just before it, or -1.
 func (s *switcher) findOvertaker(now time.Time, source *run) int {
 	return slices.IndexFunc(s.held, func(held heldSegment) bool {
-		return source.isOnAir && held.track == source.track && held.run != source && now.Sub(held.run.creationTime) <= reorderWindow &&
+		return source.isOnAir && held.track == source.track && held.run != source && !held.run.isRetry && now.Sub(held.run.creationTime) <= reorderWindow &&
 			source.isContinuedBy(held.parsedSegment)
 	})
 }
@@ -427,7 +462,7 @@ func (s *switcher) findOvertaker(now time.Time, source *run) int {
 // A segment whose run has gone on air without it is from no other encoder.
 func (s *switcher) findCandidate() (candidate heldSegment, ok bool) {
 	for _, held := range s.held {
-		if !held.arrivalTime.Before(s.leadTime) && !held.run.wasOnAir && held.text == nil && (!ok || s.isLead(held.parsedSegment) || !s.isLead(candidate.parsedSegment)) {
+		if !held.arrivalTime.Before(s.leadTime) && !held.run.wasOnAir && !held.run.isRetry && held.text == nil && (!ok || s.isLead(held.parsedSegment) || !s.isLead(candidate.parsedSegment)) {
 			candidate, ok = held, true
 		}
 	}
@@ -466,6 +501,7 @@ func (s *switcher) takeOver(now time.Time) {
 	if previous := s.findRunOnAir(candidate.track); isBackup || previous == nil || first.part.start < previous.end {
 		s.period, s.periodSequence = s.period+1, 0
 		s.discardQueuedMedia(isBackup)
+		s.markCommonOutage(now, first.parsedSegment)
 	}
 	for _, runs := range s.runs {
 		for _, r := range runs {
@@ -487,6 +523,15 @@ func (s *switcher) takeOver(now time.Time) {
 		if segment.text != nil || segment.part.getEnd() > first.part.start+min(first.part.duration/2, minAudioSpan) && !s.repeatsAudio(segment.part) {
 			s.passSegment(now, segment)
 		}
+	}
+}
+
+// markCommonOutage adds gaps for the time in which the uploads of both encoders have failed. Their timestamps are not comparable.
+func (s *switcher) markCommonOutage(now time.Time, first *parsedSegment) {
+	silence, timeline := first.arrivalTime.Sub(s.leadTime)-first.part.duration, s.assembler.aligner
+	missing := min(silence.Round(first.part.duration), time.Duration(min(first.missingCount, uint64(maxOutage/minAudioSpan)))*first.part.duration)
+	if len(timeline.slots) > 0 && missing >= timeline.targetDuration/2 && missing <= maxOutage {
+		timeline.appendGaps(now, missing)
 	}
 }
 

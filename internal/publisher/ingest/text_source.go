@@ -29,7 +29,7 @@ func (s *switcher) addText(now time.Time, segment *parsedSegment) {
 func (s *switcher) isStandbyText(now time.Time, segment *parsedSegment) bool {
 	lead, previous, sequence := s.findRunOnAir(s.leadTrack), s.findRunOnAir(segment.track), segment.listing.sequence
 	return lead != nil && slices.ContainsFunc(s.runs[s.leadTrack], func(standby *run) bool {
-		if standby.wasOnAir || now.Sub(standby.arrivalTime) > s.getTimeout() || !slices.ContainsFunc(s.held, func(held heldSegment) bool { return held.run == standby }) {
+		if standby.wasOnAir || standby.isRetry || now.Sub(standby.arrivalTime) > s.getTimeout() || !s.hasHeldSegment(standby) {
 			return false
 		}
 		// Cues that are near neither encoder's video precede a splice.

@@ -133,3 +133,13 @@ func (c *catalog) isFromEarlierEncoder(listed listing) bool {
 	processAge := float64(listed.sequence+1) * listed.duration.Seconds()
 	return isRestored && listed.clock.originTime.Add(listed.start+listed.duration).Sub(arrivalTime).Seconds() > min(processAge*3/4, maxOutage.Seconds())
 }
+
+// measureRestoredAge returns the time since the previous process has received the slot's renditions, or 0. Another publisher can have saved that media meanwhile.
+func (s *slot) measureRestoredAge(now time.Time) (age time.Duration) {
+	for track, part := range s.parts {
+		if !part.restoredTime.IsZero() && s.files[track] == nil {
+			age = max(age, now.Sub(part.restoredTime))
+		}
+	}
+	return age
+}

@@ -1,0 +1,50 @@
+package ingest
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+// knownIssues holds broadcasts for which the track does not have the expected labels yet.
+var knownIssues = map[string]struct {
+	track, expected string
+	schedule        func(t *testing.T) []timedUpload
+}{
+	"overtaken-audio-file": {"a", "|p0 p1 p2 p3 p4", func(t *testing.T) []timedUpload {
+		return delayUpload(scheduleBroadcast(t, cutPeriod("p", 0, 80), testTrack{name: "v"}, testTrack{name: "a"}), "a/2.seg", 3500*time.Millisecond)
+	}},
+	"indistinguishable-encoders": {"v", "|p0 p1 p2 p3", func(t *testing.T) []timedUpload {
+		return append(delayUpload(scheduleBroadcast(t, cutPeriod("p", 0, 64), testTrack{name: "v", width: 160}), "v/2.seg", time.Second),
+			testTrack{name: "v", width: 160, delay: 4 * tick}.scheduleUploads(t, cutPeriod("q", 0, 48))...)
+	}},
+	"undated-encrypted-rendition": {"low", "|- p10 p11", func(t *testing.T) []timedUpload {
+		uploads := scheduleBroadcast(t, cutPeriod("p", 0, 192), testTrack{name: "low", isEncrypted: true}, testTrack{name: "high", isEncrypted: true, delay: roundDuration})
+		return slices.DeleteFunc(uploads, func(next timedUpload) bool { return next.offset > 0 && next.offset < 11*roundDuration })
+	}},
+	"single-long-encrypted-segment": {"v", "|p0 p1 long q0 q1", func(t *testing.T) []timedUpload {
+		return scheduleBroadcast(t, slices.Concat(cutPeriod("p", 0, 32), []testSegment{{"long", 32, 48, ""}}, cutPeriod("q", 80, 32)), testTrack{name: "v", isEncrypted: true})
+	}},
+	"downtime-without-gaps": {"v", "|p0 p1 - - |p4", func(t *testing.T) []timedUpload {
+		uploads := scheduleBroadcast(t, cutPeriod("p", 0, 80), testTrack{name: "v"})
+		return slices.Replace(uploads, 5, 9, timedUpload{offset: 3 * roundDuration, path: "restart"})
+	}},
+}
+
+func TestKnownIssues(t *testing.T) {
+	for name, issue := range knownIssues {
+		runScheduled(t, name, func(t *testing.T, source *encoder) {
+			source.pushUploads(issue.schedule(t))
+			testutil.ExpectFailure(t, name, func() error {
+				if labels := source.formatLabels(issue.track); strings.ReplaceAll(labels, "|", "") != strings.ReplaceAll(issue.expected, "|", "") {
+					return fmt.Errorf("track %s is %q, expected %q", issue.track, labels, issue.expected)
+				}
+				return nil
+			})
+		})
+	}
+}
