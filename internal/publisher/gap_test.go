@@ -98,6 +98,26 @@ func TestSubmissionThatIsNotSpooledBecomesGap(t *testing.T) {
 	}
 }
 
+func TestSegmentAfterRestartDoesNotFillAnUnspooledGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		origin := newSimulatedOrigin(t)
+		p := origin.startPublisher(t.TempDir(), paddedLength)
+		p.setLinkCut(true)
+		p.submitLabels("a0")
+		if _, err := p.Submit(t.Context(), newLiveSubmission(strings.Repeat("a", paddedLength))); !errors.Is(err, ErrSpoolFull) {
+			t.Errorf("expected ErrSpoolFull, got %v", err)
+		}
+		origin.runLocked(func() { p.link.isCut, p.link.dropsResults = false, true })
+		time.Sleep(segmentDuration)
+		p.restartAfter(0).submitLabels("a2")
+		origin.runLocked(func() {
+			if last := origin.saved[len(origin.saved)-1]; last.Revision != 0 || last.Renditions[0].IsGap() {
+				t.Errorf("expected a new entry for the last segment, got %+v", last)
+			}
+		})
+	})
+}
+
 func TestStreamEndsWhileSpoolDiskFails(t *testing.T) {
 	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
 		a.submitLabels("a0")

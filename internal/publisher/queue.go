@@ -229,8 +229,9 @@ func (q *channelQueue) getBatch() (batch []*record, length int64) {
 	defer q.mutex.Unlock()
 	for _, next := range q.records {
 		// A late record goes first in its batch, where an outdated numbering is detected.
+		// A gap without a file waits until the files before it are removed, because a restart with those would reuse its index.
 		if len(batch) > 0 && (len(batch) == cmp.Or(q.batchCountLimit, maxBatchCount) || q.refusalDelay > 0 || length+next.getLength() > maxBatchLength ||
-			next.Entry.IsLate || next.IsPinned != batch[0].IsPinned) {
+			next.Entry.IsLate || next.IsPinned != batch[0].IsPinned || next.fileLength == 0 && batch[len(batch)-1].fileLength > 0) {
 			break
 		}
 		batch, length = append(batch, next), length+next.getLength()

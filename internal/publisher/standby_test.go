@@ -68,6 +68,10 @@ func TestTakeoverRepeatsAtMostOneSegmentAndLosesNone(t *testing.T) {
 			time.AfterFunc(14*time.Second, func() { b.setLinkCut(true) })
 			swapLinks(a, b)
 		},
+		"both return after the end": func(a, b *simulatedPublisher) {
+			go cutPrimary(time.Minute)(a, b)
+			cutPrimary(time.Minute+time.Second)(b, a)
+		},
 		"both return on narrow uplinks": func(a, b *simulatedPublisher) {
 			a.link.runLocked(func() { a.link.byteDuration, b.link.byteDuration = 70*time.Microsecond, 70*time.Microsecond })
 			go cutPrimary(20*time.Second)(b, a)

@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -19,6 +20,14 @@ func (s *simulation) drawDuration(maximum time.Duration) time.Duration {
 // runPartitions calls schedule for each seed, which starts the viewer and returns when its edge is current again.
 // Before that time the viewer cannot know the live point, so it may be frozen, but must play nothing that is too old.
 func runPartitions(t *testing.T, schedule func(s *simulation, edge *testEdge) (recoveryTime time.Duration)) {
+	t.Helper()
+	if err := checkPartitions(t, schedule); err != nil {
+		t.Error(err)
+	}
+}
+
+// checkPartitions is runPartitions, but returns a violation of the lag limit.
+func checkPartitions(t *testing.T, schedule func(s *simulation, edge *testEdge) (recoveryTime time.Duration)) error {
 	t.Helper()
 	failureCount, worstExcess := 0, time.Duration(0)
 	for seed := range uint64(partitionCount) {
@@ -41,8 +50,9 @@ func runPartitions(t *testing.T, schedule func(s *simulation, edge *testEdge) (r
 		s.finish()
 	}
 	if failureCount > 0 {
-		t.Errorf("lag was over the limit in %d of %d cases, for up to %s", failureCount, partitionCount, worstExcess)
+		return fmt.Errorf("lag was over the limit in %d of %d cases, for up to %s", failureCount, partitionCount, worstExcess)
 	}
+	return nil
 }
 
 // isolateEdge cuts edge off from the viewer and the timeline, while all other edges are full. The timeline returns last.
@@ -124,9 +134,20 @@ func TestViewerPlaysNothingOldIfEdgeDiesBeforeBacklogIsSaved(t *testing.T) {
 func TestViewerPlaysNothingOldIfEncoderGetsAheadWhileEdgeIsSilent(t *testing.T) {
 	testutil.SkipIfShort(t)
 	t.Parallel()
+	runPartitions(t, newAdvanceSchedule(500*millisecond, 6*second))
+}
+
+func TestViewerPlaysNothingOldIfEncoderGetsFarAheadWhileEdgeIsSilent(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	testutil.ExpectFailure(t, "lag-after-large-advance", func() error { return checkPartitions(t, newAdvanceSchedule(8*second, 16*second)) })
+}
+
+// newAdvanceSchedule lets the encoder get ahead at once, while the edge is silent.
+func newAdvanceSchedule(minAdvance, maxAdvance time.Duration) func(*simulation, *testEdge) time.Duration {
 	const lastRegularSequence = 53
-	runPartitions(t, func(s *simulation, edge *testEdge) time.Duration {
-		advance := 500*millisecond + s.drawDuration(5500*millisecond)
+	return func(s *simulation, edge *testEdge) time.Duration {
+		advance := minAdvance + s.drawDuration(maxAdvance-minAdvance)
 		s.saveUploads(func(sequence uint64) time.Duration {
 			if sequence > lastRegularSequence {
 				return max(time.Duration(sequence)*segmentDuration-advance, lastRegularSequence*segmentDuration+second)
@@ -139,7 +160,7 @@ func TestViewerPlaysNothingOldIfEncoderGetsAheadWhileEdgeIsSilent(t *testing.T) 
 		s.scheduleEvent(healTime, func() { edge.isDead = false })
 		s.start()
 		return healTime
-	})
+	}
 }
 
 // runWithoutTimeline cuts every edge off from the origin for outage, during which the encoder goes on or stops. It returns when the outage ends.
