@@ -81,7 +81,8 @@ func submitSegment(t *testing.T, p *Publisher, channel string) error {
 
 func TestRefusedChannelHarmsNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p, origin := startPublisher(t, t.TempDir(), 2_000_000, "refused")
+		// The spool holds 20 records with their headers, and half of it holds 10.
+		p, origin := startPublisher(t, t.TempDir(), 2_020_000, "refused")
 		for range 50 {
 			testutil.RequireSuccess(t, submitSegment(t, p, "refused"))
 			testutil.RequireSuccess(t, submitSegment(t, p, "match"))
