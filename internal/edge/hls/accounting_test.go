@@ -65,3 +65,22 @@ func TestReplayPullsLeaveRoomForViewersAndLivePulls(t *testing.T) {
 		}
 	})
 }
+
+func TestSessionOutlastsAReloadAfterTheTargetDurationRises(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const targetDuration = 10 * time.Second
+		source := newTestSource(3, media.ContainerMPEGTS)
+		edge := startTestEdge(t, source, ampleCapacity)
+		ticket := edge.issueTicket()
+		edge.expectStatus(ticket, "0/live.m3u8", http.StatusOK)
+		source.Append(media.Entry{
+			Channel: testChannel, Duration: targetDuration, TargetDuration: targetDuration,
+			Container: media.ContainerMPEGTS, Renditions: []media.Rendition{{Bitrate: testBitrates[0]}},
+		}, []byte("segment"))
+		time.Sleep(time.Second)
+		edge.expectStatus(ticket, "0/live.m3u8", http.StatusOK)
+		if time.Sleep(targetDuration); edge.options.Ledger.GetLoad().ViewerCount != 1 {
+			t.Error("the session ended between two reloads")
+		}
+	})
+}

@@ -221,6 +221,7 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 	if r.recent, err = h.store.listRecent(r.session.ticket.Channel); err != nil {
 		return err
 	}
+	r.session.followTargetDuration(r.getNewestEntry().TargetDuration)
 	if h.options.Edge.ShouldViewersMove() {
 		writer.Header().Set(HeaderMove, "1")
 	}

@@ -107,6 +107,20 @@ func newSession(options *Options, pacer *pacing.Pacer, ticket *auth.Ticket, targ
 	}
 }
 
+// followTargetDuration lengthens the session's limits when its channel's segments grow, because the player then reloads less often.
+func (s *session) followTargetDuration(targetDuration time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if idleSegmentCount*targetDuration <= s.idleTimeout {
+		return
+	}
+	s.idleTimeout = idleSegmentCount * targetDuration
+	s.mediaLimiter.SetBurst(int(burstSegmentCount * targetDuration.Milliseconds()))
+	// closeIfIdle decides both again, by the new timeout.
+	s.options.Ledger.SetPaused(s.admission, false)
+	s.options.Ledger.SetIdle(s.admission, false)
+}
+
 // recordRequest marks s as active, or returns false if it has been evicted.
 func (s *session) recordRequest(now time.Time) bool {
 	s.mutex.Lock()
