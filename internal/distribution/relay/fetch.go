@@ -26,6 +26,7 @@ type segmentFetch struct {
 
 func (r *Relay) fetchLive(request feed.SegmentRequest, upstreamKey uint64) ([]byte, error) {
 	overdue := time.AfterFunc(livePolicy.slowTimeout, func() { r.overdueLiveCount.Add(1) })
+	defer time.AfterFunc(stalledFetchTime, r.recordStalledFetch).Stop()
 	startTime := time.Now()
 	if r.isPeer() {
 		request.Edge = r.options.Name

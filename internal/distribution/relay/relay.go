@@ -74,6 +74,8 @@ type Relay struct {
 	hedgeBudget, replayHedgeBudget *rate.Limiter
 	// overdueLiveCount is the number of live fetches that have run for livePolicy.slowTimeout.
 	overdueLiveCount atomic.Int32
+	// stallTime is that of the latest recordStalledFetch that counted, or nil.
+	stallTime atomic.Pointer[time.Time]
 }
 
 // New returns a Relay that is empty until Run has connected it.

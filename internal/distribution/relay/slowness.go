@@ -12,6 +12,8 @@ const (
 	// slowTransferTime is how long an upstream may take to deliver a live segment, without
 	// the time in which it waits for its own upstream. It is more than half of a viewer's margin.
 	slowTransferTime = 900 * time.Millisecond
+	// stalledFetchTime lets a hedge reach slowTransferTime too, and leaves viewers the time to move.
+	stalledFetchTime = 1300 * time.Millisecond
 	// slowTransferMemory spans several segments, because on a lossy link only some transfers are slow.
 	slowTransferMemory = 10 * time.Second
 	// minSlowUpstreamCount keeps one faulty upstream from counting against this node.
@@ -29,7 +31,31 @@ func (r *Relay) HasSlowFetches(now time.Time) bool {
 			slowCount++
 		}
 	}
-	return slowCount >= minSlowUpstreamCount
+	return slowCount >= minSlowUpstreamCount || r.HasStalledFetches(now)
+}
+
+// HasStalledFetches reports whether a live fetch has recently taken stalledFetchTime while every near upstream was slow or had failed.
+func (r *Relay) HasStalledFetches(now time.Time) bool {
+	stallTime := r.stallTime.Load()
+	return stallTime != nil && now.Sub(*stallTime) < slowTransferMemory
+}
+
+func (r *Relay) recordStalledFetch() {
+	now, nearCount, slowCount := time.Now(), 0, 0
+	for _, upstream := range r.getUpstreams() {
+		switch {
+		case upstream.Tier != TierNear:
+			continue
+		case now.Sub(upstream.getSlowTime()) < slowTransferMemory:
+			slowCount++
+		case !upstream.isSuspect():
+			return
+		}
+		nearCount++
+	}
+	if nearCount >= minSlowUpstreamCount && slowCount > 0 {
+		r.stallTime.Store(&now)
+	}
 }
 
 // HasUpstreamChange reports whether a near upstream has recently failed or recovered.

@@ -89,3 +89,22 @@ func TestSlowReplayIsNotDetectedAsSlowFetches(t *testing.T) {
 		}
 	})
 }
+
+func TestStalledFetchFromTheLastShieldIsDetected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, edge := startRegion(t)
+		for _, name := range allShields {
+			if name != nearShields[0] {
+				f.killFuncs[name]()
+			}
+		}
+		time.Sleep(3 * time.Second)
+		if f.detectSlowFetches(edge, relay.Live) {
+			t.Fatal("HasSlowFetches is true while the last shield is fast")
+		}
+		f.network.SetLink("edge", nearShields[0], feedtest.Link{ChunkDelay: 200 * time.Millisecond})
+		if !f.detectSlowFetches(edge, relay.Live) {
+			t.Error("HasSlowFetches is false although no shield delivers in time")
+		}
+	})
+}

@@ -27,11 +27,7 @@ func TestCommonCongestionCutsToTheDeliveredRateUntilItEnds(t *testing.T) {
 }
 
 func TestLossOfWholeBurstsCutsWithoutADelaySignal(t *testing.T) {
-	estimator := NewCapacityEstimator(configuredCapacity)
-	for range 2 {
-		estimator.Update(Observation{ViewerCount: 100, SentBytes: 25e6, DeliveredBytes: 10e6}, ObservationInterval)
-	}
-	if capacity := estimator.GetCapacity(); capacity < 350e6 || capacity >= 400e6 {
+	if capacity := estimateAfterLoss(100, 25e6, 10e6); capacity < 350e6 || capacity >= 400e6 {
 		t.Errorf("got capacity %v, expected just under 400e6", capacity)
 	}
 }
@@ -98,11 +94,15 @@ func TestSignalsThatAreNotTheUplinkLeaveTheCapacity(t *testing.T) {
 }
 
 func TestFirstCutOfANearlyIdleEdgeReachesTheDeliveredRate(t *testing.T) {
-	estimator := NewCapacityEstimator(configuredCapacity)
-	for range 2 {
-		estimator.Update(Observation{ViewerCount: 12, SentBytes: 5e6, DeliveredBytes: 200e3}, ObservationInterval)
-	}
-	if capacity := estimator.GetCapacity(); capacity < 7e6 || capacity >= 8e6 {
+	if capacity := estimateAfterLoss(12, 5e6, 200e3); capacity < 7e6 || capacity >= 8e6 {
 		t.Errorf("got capacity %v, expected just under 8e6", capacity)
 	}
+}
+
+func estimateAfterLoss(viewerCount int, sentBytes, deliveredBytes float64) float64 {
+	estimator := NewCapacityEstimator(configuredCapacity)
+	for range 2 {
+		estimator.Update(Observation{ViewerCount: viewerCount, SentBytes: sentBytes, DeliveredBytes: deliveredBytes}, ObservationInterval)
+	}
+	return estimator.GetCapacity()
 }

@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"flag"
+	"fmt"
 	"math"
 	"slices"
 	"sort"
@@ -118,16 +119,7 @@ func TestFullAccessLinkHarmsNoViewerOfAnotherPrefix(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			runWithSeeds(t, func(t *testing.T, random netem.Random) {
-				s := newSimulation(t, 1e9, 1000, smallLadder...)
-				s.random = random
-				clean := []*testViewer{s.addViewer(test.cleanJoinTime, fiberLinks), s.addViewer(test.cleanJoinTime, fiberLinks)}
-				s.prefixCount = test.prefixCount
-				sharedLink := netem.NewEgressQueue(6e6)
-				for _, viewer := range s.addViewers(60, 8*time.Second, newFixedLink(50e6, 0)) {
-					viewer.sharedLink = sharedLink
-				}
-				s.runUntil(20 * time.Second)
-				result := s.measurePlayback(40*time.Second, clean...)
+				clean, result := playBesideFullAccessLink(t, random, test.prefixCount, test.cleanJoinTime)
 				requireAtLeast(t, "segments", result.segmentCount, 9*len(clean))
 				requireAtLeast(t, "mean bitrate", result.meanBitrate, 1e6)
 				requireAtMost(t, "stall ratio", result.stallRatio, 0)
@@ -135,4 +127,30 @@ func TestFullAccessLinkHarmsNoViewerOfAnotherPrefix(t *testing.T) {
 			}, 1, 2, 3)
 		})
 	}
+}
+
+// playBesideFullAccessLink measures two viewers on clean links, while 60 others from prefixCount prefixes fill one link.
+func playBesideFullAccessLink(t *testing.T, random netem.Random, prefixCount int, cleanJoinTime time.Duration) (clean []*testViewer, result playback) {
+	s := newSimulation(t, 1e9, 1000, smallLadder...)
+	s.random = random
+	clean = []*testViewer{s.addViewer(cleanJoinTime, fiberLinks), s.addViewer(cleanJoinTime, fiberLinks)}
+	s.prefixCount = prefixCount
+	sharedLink := netem.NewEgressQueue(6e6)
+	for _, viewer := range s.addViewers(60, 8*time.Second, newFixedLink(50e6, 0)) {
+		viewer.sharedLink = sharedLink
+	}
+	s.runUntil(20 * time.Second)
+	return clean, s.measurePlayback(40*time.Second, clean...)
+}
+
+func TestFullAccessLinkWithManyPrefixesHarmsNoOtherViewer(t *testing.T) {
+	t.Parallel()
+	testutil.ExpectFailure(t, "access-link-with-many-prefixes", func() error {
+		for seed := range uint64(3) {
+			if _, result := playBesideFullAccessLink(t, netem.NewRandom(seed+1, 1), 60, 14*time.Second); !(result.meanBitrate >= 1e6) {
+				return fmt.Errorf("viewers on clean links got %d segments at %.0f bit/s, expected 1e6", result.segmentCount, result.meanBitrate)
+			}
+		}
+		return nil
+	})
 }
