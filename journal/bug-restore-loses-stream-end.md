@@ -8,6 +8,6 @@
 
 **Fix.** A channel's status has the sequence number of its latest end, and that gap ends the stream.
 
-**Cost.** One optional field. A shield knows an end only among its last 16 entries, and earlier ends within one loss stay gaps.
+**Cost.** One optional field. Earlier ends within one loss stay gaps.
 
 **Tests.** `TestLossKeepsTheEndOfAStream`.

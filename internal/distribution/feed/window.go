@@ -215,6 +215,16 @@ func (w *Window) ListRecent(channel string) []*media.Entry {
 	return nil
 }
 
+// GetStreamEndSequence returns the latest entry of channel that ended a stream, or 0 if the Window has seen none.
+func (w *Window) GetStreamEndSequence(channel string) uint64 {
+	w.mutex.RLock()
+	defer w.mutex.RUnlock()
+	if window := w.channels[channel]; window != nil {
+		return window.streamEndSequence
+	}
+	return 0
+}
+
 // FindRecord returns the record of channel at sequence, if the Window holds it.
 func (w *Window) FindRecord(channel string, sequence uint64) (Record, bool) {
 	w.mutex.RLock()
@@ -276,6 +286,8 @@ type channelWindow struct {
 	dateRanges []Record
 	// position is the highest position of any record.
 	position uint64
+	// streamEndSequence is the latest entry that ended a stream, even after it has left records.
+	streamEndSequence uint64
 	// cadence counts time from epoch.
 	cadence Cadence
 	epoch   time.Time
@@ -312,6 +324,9 @@ func (c *channelWindow) insertRecord(record Record) bool {
 	}
 	if record.Entry.Revision == LostRevision {
 		c.advanceEpoch()
+	}
+	if record.Entry.IsEnd {
+		c.streamEndSequence = max(c.streamEndSequence, sequence)
 	}
 	c.entries = make([]*media.Entry, len(c.records))
 	for index := range c.records {

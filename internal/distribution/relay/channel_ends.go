@@ -21,7 +21,7 @@ func (r *Relay) getChannelEnds() upload.ShieldStatus {
 	defer r.applyMutex.Unlock()
 	status, channels := r.window.GetStatus(), make(map[string]upload.ChannelStatus)
 	for _, channel := range r.window.ListChannels() {
-		channels[channel] = upload.NewChannelStatus(status.TimelineID, r.window.ListRecent(channel))
+		channels[channel] = upload.NewChannelStatus(status.TimelineID, r.window.ListRecent(channel), r.window.GetStreamEndSequence(channel))
 	}
 	return upload.ShieldStatus{Position: status.Position, Channels: channels, IsConfirmed: !status.ConfirmedTime.IsZero()}
 }

@@ -98,7 +98,7 @@ func TestLossKeepsTheEndOfAStream(t *testing.T) {
 
 func getWitnessStatus(witnessName string, state *State) upload.ChannelStatus {
 	if witnessName == "shield" {
-		return upload.NewChannelStatus(state.ID, state.Channels["match"].Entries)
+		return upload.NewChannelStatus(state.ID, state.Channels["match"].Entries, state.Channels["match"].StreamEndSequence)
 	}
 	return state.GetChannelStatus("match")
 }

@@ -29,21 +29,15 @@ type ChannelStatus struct {
 }
 
 // NewChannelStatus returns the status of a channel of the log timelineID whose newest entries are recent.
-func NewChannelStatus(timelineID uint64, recent []*media.Entry) ChannelStatus {
+func NewChannelStatus(timelineID uint64, recent []*media.Entry, streamEndSequence uint64) ChannelStatus {
 	if len(recent) == 0 {
 		return ChannelStatus{}
 	}
 	newest := recent[len(recent)-1]
-	status := ChannelStatus{
-		LastSequence: newest.Sequence, End: newest.GetEnd(), Discontinuity: newest.Discontinuity,
+	return ChannelStatus{
+		LastSequence: newest.Sequence, End: newest.GetEnd(), Discontinuity: newest.Discontinuity, StreamEndSequence: streamEndSequence,
 		TrackOffsets: NewTrackOffsets(newest.Tracks), TimelineID: timelineID, SavedAt: newest.SavedAt,
 	}
-	for _, entry := range recent {
-		if entry.IsEnd {
-			status.StreamEndSequence = entry.Sequence
-		}
-	}
-	return status
 }
 
 // Validate reports the first field that no timeline can have.
