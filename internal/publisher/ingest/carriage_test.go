@@ -147,3 +147,13 @@ func TestEncryptedSegmentsThatDifferOnlyInTheirQueryAreCarried(t *testing.T) {
 		source.checkLabels(joinNames(segments), "v")
 	})
 }
+
+func TestLowLatencyPartsAreNamedWithoutErrors(t *testing.T) {
+	runScheduled(t, "own files", func(t *testing.T, source *encoder) {
+		segments := []testSegment{{"p0", 0, segmentTicks, "#EXT-X-PART:DURATION=1,URI=\"part.ts\"\n"}}
+		source.pushUploads(scheduleBroadcast(t, segments, testTrack{name: "v"}), []timedUpload{{time.Second, "v/part.ts", encodeVideo(t, 0, 1, 1)}})
+		if time.Sleep(pendingTimeout); source.getStatus().ErrorCount > 0 || len(source.getStatus().Omissions) != 1 {
+			t.Errorf("the status is %+v, expected one omission and no error", source.getStatus())
+		}
+	})
+}

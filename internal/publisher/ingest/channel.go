@@ -141,6 +141,9 @@ func (c *channel) addPlaylist(file upload) error {
 		listed.path, listed.initPath = localizePath(c.name, file.path, listed.path), localizePath(c.name, file.path, listed.initPath)
 	}
 	isOutdated := c.catalog.addListings(file.path, parsed.segments, file.arrivalTime)
+	c.catalog.pending = slices.DeleteFunc(c.catalog.pending, func(part upload) bool {
+		return parsed.partPaths[part.path] && c.catalog.listings[part.path].clock == nil
+	})
 	return errors.Join(err, c.recordEndList(file, parsed, isOutdated))
 }
 

@@ -184,7 +184,7 @@ func (c *catalog) needsSuccessor(arrivalTime time.Time, listed listing) bool {
 // outageEvidence is what other listings show about an overlong segment.
 type outageEvidence struct {
 	// hasOmittedCut means that another rendition has a cut within it. isSuspect means that the audio
-	// lacks a cut too, or that it lasts three or more usual durations to the frame. A new setting also does that.
+	// lacks a cut too, or that it lasts three or more usual durations to the frame without any audio cut. A new setting also does that.
 	hasOmittedCut, isSuspect bool
 	// hasSuccessor means that its playlist lists the next segment. hasShortSuccessor means that
 	// this one has the usual duration again, or that the audio has caught up on its cuts.
@@ -193,8 +193,7 @@ type outageEvidence struct {
 
 func (c *catalog) findOutageEvidence(listed listing) (evidence outageEvidence) {
 	tracks, margin, end := c.findLadder(listed.track), listed.usualDuration/2, listed.start+listed.duration
-	multiple := listed.duration.Round(listed.usualDuration)
-	evidence.isSuspect = multiple > 2*listed.usualDuration && (listed.duration-multiple).Abs() < keyframeTolerance
+	var hasShortAudio, hasLongAudio bool
 	for _, other := range c.listings {
 		otherEnd := other.start + other.duration + other.clock.offset - listed.clock.offset
 		if other.clock != c.clocks[other.track] || otherEnd <= listed.start+margin {
@@ -208,10 +207,13 @@ func (c *catalog) findOutageEvidence(listed listing) (evidence outageEvidence) {
 			evidence.hasOmittedCut = evidence.hasOmittedCut || otherEnd < end-margin
 		case !tracks.hasAudioTrack(other.track):
 		case isShort:
-			evidence.hasShortSuccessor = evidence.hasShortSuccessor || otherStart > listed.start+margin && otherEnd < end+margin
+			hasShortAudio = hasShortAudio || otherStart > listed.start+margin && otherEnd < end+margin
 		case otherStart < end-margin:
-			evidence.isSuspect = true
+			hasLongAudio = true
 		}
 	}
+	multiple := listed.duration.Round(listed.usualDuration)
+	evidence.isSuspect = hasLongAudio || !hasShortAudio && multiple > 2*listed.usualDuration && (listed.duration-multiple).Abs() < keyframeTolerance
+	evidence.hasShortSuccessor = evidence.hasShortSuccessor || hasLongAudio && hasShortAudio
 	return evidence
 }

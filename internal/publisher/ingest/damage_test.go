@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -45,6 +46,16 @@ func TestEncryptedSegmentsThatGetLongerAreCarried(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLongEncryptedSegmentIsIntactIfItsAudioHasArrivedMeanwhile(t *testing.T) {
+	runScheduled(t, "two omitted keyframes", func(t *testing.T, source *encoder) {
+		video, audio := testTrack{name: "v", isEncrypted: true}, testTrack{name: "a", isEncrypted: true}
+		segments := slices.Concat(cutPeriod("p", 0, 48), []testSegment{{"long", 48, 48, ""}}, cutPeriod("q", 96, 32))
+		source.putFile("master.m3u8", formatMultivariant(video, audio))
+		source.pushUploads(video.scheduleUploads(t, segments), audio.scheduleUploads(t, cutPeriod("p", 0, 128)))
+		source.checkLabels(joinNames(segments), "v")
+	})
 }
 
 func TestEncryptedOutageOfAnyDurationBecomesGaps(t *testing.T) {

@@ -101,7 +101,9 @@ type segmentTags struct {
 
 // mediaPlaylist is a parsed media playlist.
 type mediaPlaylist struct {
-	segments  []listedSegment
+	segments []listedSegment
+	// partPaths holds the low-latency parts that are files of their own.
+	partPaths map[string]bool
 	isEnded   bool
 	omissions []string
 }
@@ -116,6 +118,7 @@ func parseMediaPlaylist(file upload) (parsed mediaPlaylist, err error) {
 	var next listedSegment
 	var isByteRange bool
 	var durations []time.Duration
+	parsed.partPaths = make(map[string]bool)
 	for line := range strings.Lines(string(file.body)) {
 		line = normalizeLine(line, &parsed.omissions)
 		switch name, value, _ := strings.Cut(line, ":"); {
@@ -128,6 +131,9 @@ func parseMediaPlaylist(file upload) (parsed mediaPlaylist, err error) {
 			next.isOpaque = next.isOpaque || next.keySet.encryptsWholeFiles()
 		case name == "#EXT-X-BYTERANGE":
 			isByteRange = true
+		case name == "#EXT-X-PART" && !strings.Contains(value, "BYTERANGE="):
+			parsed.partPaths[resolvePath(file.path, attribute.ParseList(value).GetValue("URI"))] = true
+			parsed.omissions = append(parsed.omissions, "the tag "+name[1:])
 		case name == "#EXT-X-ENDLIST":
 			parsed.isEnded = true
 			if len(parsed.segments) > 0 {
