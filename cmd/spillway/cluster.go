@@ -66,6 +66,9 @@ func listClusterNodes(ctx context.Context, configFile *configFlag, selectors []s
 	if err != nil {
 		return list, err
 	}
+	if err := deployment.CheckShields(); err != nil && isReload {
+		return list, err
+	}
 	if len(selectors) > 0 {
 		list.Local = config.FilterNodes(nodes, selectors)
 	} else if list, err = supervisor.ListLocalNodes(ctx, nodes); err != nil {

@@ -18,8 +18,14 @@ func newConfigCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("quiet", "prometheus-targets")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		deployment, err := configFile.loadConfig()
-		if err != nil || *isQuiet {
+		if err != nil {
 			return err
+		}
+		if err := deployment.CheckShields(); err != nil {
+			return newUsageError("%s: %w", configFile.path, err)
+		}
+		if *isQuiet {
+			return nil
 		}
 		if *printsTargets {
 			return operations.WritePrometheusTargets(command.OutOrStdout(), deployment.ListNodes())

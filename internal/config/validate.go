@@ -2,6 +2,7 @@ package config
 
 import (
 	"cmp"
+	"errors"
 	"net"
 	"net/netip"
 	"path/filepath"
@@ -40,6 +41,18 @@ func (c *Config) Validate() error {
 		strictyaml.Prefix("edge", c.Edge.validate()),
 		strictyaml.Prefix("overflow", c.Overflow.validate()),
 	)
+}
+
+// CheckShields returns an error if the edges have no source of segments. Validate omits it, because the origin and the publisher need no shield.
+func (c *Config) CheckShields() error {
+	var edgeCount, shieldCount int
+	for index := range c.Regions {
+		edgeCount, shieldCount = edgeCount+len(c.Regions[index].Edges), shieldCount+len(c.Regions[index].Shields)
+	}
+	if edgeCount > 0 && shieldCount == 0 {
+		return errors.New("no region has a shield, so the edges would get no segments")
+	}
+	return nil
 }
 
 func (c *Config) validateRegions() error {

@@ -127,10 +127,14 @@ func (e *Environment) serveReload(writer http.ResponseWriter, _ *http.Request) {
 	writer.WriteHeader(http.StatusNoContent)
 }
 
-// newStopHandler refuses to stop a node that could not load its files at the next start.
+// newStopHandler refuses to stop a node that could not work with its files at the next start.
 func (e *Environment) newStopHandler(stop func()) http.HandlerFunc {
 	return func(writer http.ResponseWriter, _ *http.Request) {
-		if _, err := loadState(e.options); err != nil {
+		next, err := loadState(e.options)
+		if err == nil {
+			err = e.state.Load().checkRestartable(next)
+		}
+		if err != nil {
 			http.Error(writer, "the node would not start again: "+err.Error(), http.StatusUnprocessableEntity)
 			return
 		}

@@ -33,6 +33,11 @@ func (e *Environment) CheckReadiness() error {
 	if !e.isServing.Load() {
 		return ErrNotServing
 	}
+	return e.CheckViewerCertificate()
+}
+
+// CheckViewerCertificate returns the reason for which every HTTPS client would refuse the node, or nil.
+func (e *Environment) CheckViewerCertificate() error {
 	return e.state.Load().checkViewerCertificate(time.Now())
 }
 

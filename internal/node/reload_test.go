@@ -1,10 +1,15 @@
 package node_test
 
 import (
+	"net/http"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/nodetest"
+	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -17,5 +22,25 @@ func TestReloadDuringTheStartReachesLaterCallbacks(t *testing.T) {
 	env.OnReload(func(reloaded *config.Config) { applied = reloaded })
 	if maxViewers := applied.Regions[0].Edges[0].MaxViewers; maxViewers != 7 {
 		t.Errorf("max_viewers is %d after a confirmed reload, expected 7", maxViewers)
+	}
+}
+
+func TestReloadAndStopRefuseAChangeThatBreaksTheNode(t *testing.T) {
+	for _, test := range []struct {
+		nodeName, expected string
+		modify             func(*config.Config)
+	}{
+		{"edge-1", "no region has a shield", func(c *config.Config) { c.Regions[0].Shields = nil }},
+		{"origin-1", "restore the order", func(c *config.Config) { slices.Reverse(c.Origins) }},
+		{"origin-2", "restore the order", func(c *config.Config) { slices.Reverse(c.Origins) }},
+	} {
+		deployment := nodetest.NewDeployment(t, nodetest.Layout{ShieldCount: 1, EdgeCount: 1})
+		target, admin := deployment.StartHandlers(test.nodeName, registerNothing), deployment.NewClient(pki.RoleAdmin)
+		deployment.UpdateConfig(test.modify)
+		for _, path := range []string{node.ReloadPath, node.StopPath} {
+			if status, body := sendRequest(admin, http.MethodPost, target, path); status != http.StatusUnprocessableEntity || !strings.Contains(body, test.expected) {
+				t.Errorf("%s of %s: got status %d and %q, expected a refusal with %q", path, test.nodeName, status, body, test.expected)
+			}
+		}
 	}
 }

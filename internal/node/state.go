@@ -91,8 +91,26 @@ func (s *state) checkViewerCertificate(now time.Time) error {
 	return nil
 }
 
+// checkRestartable returns an error if the node could not work with next beside the nodes that keep running.
+func (s *state) checkRestartable(next *state) error {
+	if s.node.Role == pki.RoleOrigin {
+		// The index of a replica is its ID in the log.
+		for index, current := range s.config.Origins {
+			if moved, exists := next.config.FindNode(current.Name); exists && moved.Role == pki.RoleOrigin && moved.Index != index {
+				return fmt.Errorf("%s has moved in origins, and would take the identity of another replica; restore the order", current.Name)
+			}
+		}
+	} else if s.config.CheckShields() == nil {
+		return next.config.CheckShields()
+	}
+	return nil
+}
+
 // checkReloadable returns an error if next changes something that a running node cannot change, or would lock viewers out.
 func (s *state) checkReloadable(next *state) error {
+	if err := s.checkRestartable(next); err != nil {
+		return err
+	}
 	changes := []struct {
 		key       string
 		isChanged bool
@@ -104,8 +122,7 @@ func (s *state) checkReloadable(next *state) error {
 		{"viewer_address", s.node.ViewerAddress != next.node.ViewerAddress},
 		{"viewer_listen_address", s.node.ViewerListenAddress != next.node.ViewerListenAddress},
 		{"data_directory", s.node.DataDirectory != next.node.DataDirectory},
-		// The index of a replica is its ID in the log. Its address may change.
-		{"the names or order of origins", s.node.Role == pki.RoleOrigin && !slices.EqualFunc(s.config.Origins, next.config.Origins,
+		{"the names of origins", s.node.Role == pki.RoleOrigin && !slices.EqualFunc(s.config.Origins, next.config.Origins,
 			func(current, changed config.OriginNode) bool { return current.Name == changed.Name })},
 	}
 	for _, change := range changes {
