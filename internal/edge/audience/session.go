@@ -3,6 +3,7 @@
 package audience
 
 import (
+	"math"
 	"net/netip"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 const (
 	// maxCarriedDuration is the most watch time that one report adds. It covers the time between two edges.
 	maxCarriedDuration = 30 * time.Second
+	// maxBacklogDuration is for how long the excess of one report adds to later ones. The rest is dropped, because it would describe the past as the present.
+	maxBacklogDuration = qoe.Window / 2
 	// minEventInterval is the watch time that one stall, skipped segment or jump needs.
 	minEventInterval = 500 * time.Millisecond
 	// maxLag separates live viewers from those in a replay.
@@ -52,12 +55,11 @@ type Record struct {
 
 // Session follows one admitted viewer. It is not safe for concurrent use.
 type Session struct {
-	collector                         *Collector
-	key                               qoe.Key
-	openTime, reportTime, contactTime time.Duration
-	// allowances has one token bucket for each counter that a report can raise.
-	allowances [5]time.Duration
-	// record holds the counters that were accepted so far.
+	collector                                  *Collector
+	key                                        qoe.Key
+	openTime, reportTime, contactTime          time.Duration
+	watchTime, stallTime, stalls, skips, jumps limitedCounter
+	// record holds the times that were accepted so far, and the event counts as reported.
 	record    Record
 	hasReport bool
 	// isAbsent is set while the session counts neither as a viewer nor as frozen.
@@ -129,22 +131,36 @@ func (s *Session) acceptFirstReport(now time.Duration, report *wire.PlaybackRepo
 func (s *Session) acceptCounters(now time.Duration, reported *wire.PlaybackCounters, change *qoe.Summary) {
 	elapsed := now - s.reportTime
 	s.reportTime = now
-	accepted := &s.record.PlaybackCounters
-	change.WatchMilliseconds = raiseCounter(&accepted.WatchMilliseconds, reported.WatchMilliseconds, &s.allowances[0], elapsed, time.Millisecond)
-	change.StallMilliseconds = raiseCounter(&accepted.StallMilliseconds, reported.StallMilliseconds, &s.allowances[1], elapsed, time.Millisecond)
-	change.StallCount = raiseCounter(&accepted.StallCount, reported.StallCount, &s.allowances[2], elapsed, minEventInterval)
-	change.SkippedSegmentCount = raiseCounter(&accepted.SkippedSegmentCount, reported.SkippedSegmentCount, &s.allowances[3], elapsed, minEventInterval)
-	change.JumpCount = raiseCounter(&accepted.JumpCount, reported.JumpCount, &s.allowances[4], elapsed, minEventInterval)
-	accepted.RefusalCount = reported.RefusalCount
+	change.WatchMilliseconds = s.watchTime.acceptValue(reported.WatchMilliseconds, elapsed, time.Millisecond, math.MaxInt64)
+	// Stall time is a part of watch time. More would be subtracted from the time that other viewers have played.
+	change.StallMilliseconds = s.stallTime.acceptValue(reported.StallMilliseconds, elapsed, time.Millisecond, change.WatchMilliseconds)
+	change.StallCount = s.stalls.acceptValue(reported.StallCount, elapsed, minEventInterval, math.MaxInt64)
+	change.SkippedSegmentCount = s.skips.acceptValue(reported.SkippedSegmentCount, elapsed, minEventInterval, math.MaxInt64)
+	change.JumpCount = s.jumps.acceptValue(reported.JumpCount, elapsed, minEventInterval, math.MaxInt64)
+	s.record.WatchMilliseconds += uint32(change.WatchMilliseconds)
+	s.record.StallMilliseconds += uint32(change.StallMilliseconds)
+	s.record.StallCount, s.record.SkippedSegmentCount, s.record.JumpCount = s.stalls.reported, s.skips.reported, s.jumps.reported
+	s.record.RefusalCount = reported.RefusalCount
 }
 
-// raiseCounter raises counter toward reported, which may have wrapped, and returns the increase. allowance
-// is a token bucket that elapsed refills up to maxCarriedDuration, and from which each unit takes unitCost.
-func raiseCounter(counter *uint32, reported uint32, allowance *time.Duration, elapsed, unitCost time.Duration) int64 {
-	*allowance = min(*allowance+elapsed, maxCarriedDuration)
-	increase := max(min(int64(int32(reported-*counter)), int64(*allowance/unitCost)), 0)
-	*allowance -= time.Duration(increase) * unitCost
-	*counter += uint32(increase)
+// limitedCounter limits the rate at which one of a viewer's counters adds to the edge's figures.
+type limitedCounter struct {
+	// reported is the highest value so far, and backlog the part of it that is still to be accepted.
+	reported, backlog uint32
+	// allowance is a token bucket that holds up to maxCarriedDuration.
+	allowance time.Duration
+}
+
+// acceptValue takes reported, which may have wrapped, and returns an increase of at most maxIncrease.
+// elapsed refills the allowance, and each unit takes unitCost from it.
+func (c *limitedCounter) acceptValue(reported uint32, elapsed, unitCost time.Duration, maxIncrease int64) int64 {
+	difference := max(int32(reported-c.reported), 0)
+	c.reported += uint32(difference)
+	c.allowance = min(c.allowance+elapsed, maxCarriedDuration)
+	pending := int64(c.backlog) + int64(difference)
+	increase := max(min(pending, int64(c.allowance/unitCost), maxIncrease), 0)
+	c.allowance -= time.Duration(increase) * unitCost
+	c.backlog = uint32(min(pending-increase, int64(maxBacklogDuration/unitCost)))
 	return increase
 }
 

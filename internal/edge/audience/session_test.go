@@ -93,3 +93,21 @@ func BenchmarkReport(b *testing.B) {
 		session.AddReport(now, &report, 8e6)
 	}
 }
+
+func TestSkippedMediaStopsCountingSoonAfterTheJump(t *testing.T) {
+	var collector Collector
+	session := collector.OpenSession(0, testTicket, wire.PlayerNative)
+	for second := range uint32(15) {
+		now := time.Duration(second) * time.Second
+		session.AddReport(now, &wire.PlaybackReport{IsPresent: true, PlaybackCounters: wire.PlaybackCounters{
+			WatchMilliseconds: 1000 * second, StallMilliseconds: 300_000, SkippedSegmentCount: 150,
+		}}, 8e6)
+		// The mean bitrate divides by the difference, so an excess would raise that of other viewers.
+		if sum := qoe.SumGroups(collector.ListRecent(now)); sum.StallMilliseconds > sum.WatchMilliseconds {
+			t.Fatalf("at %v, got a stall of %d ms in %d ms", now, sum.StallMilliseconds, sum.WatchMilliseconds)
+		}
+	}
+	if sum := qoe.SumGroups(collector.ListRecent(14 * time.Second)); sum.StallMilliseconds != 0 || sum.SkippedSegmentCount != 0 || sum.WatchMilliseconds == 0 {
+		t.Errorf("14 s after the jump, got %+v, expected only watch time", sum.Totals)
+	}
+}

@@ -16,7 +16,9 @@ func TestResumedEdgeCountsOnlyViewersThatMakeContactAgain(t *testing.T) {
 		moved, remaining := collector.OpenSession(0, testTicket, wire.PlayerNative), collector.OpenSession(0, testTicket, wire.PlayerNative)
 		reportStall := func(session *Session, now time.Duration, milliseconds uint32) {
 			session.RecordContact(now)
-			session.AddReport(now, &wire.PlaybackReport{IsPresent: true, IsFrozen: true, PlaybackCounters: wire.PlaybackCounters{StallMilliseconds: milliseconds}}, 8e6)
+			session.AddReport(now, &wire.PlaybackReport{IsPresent: true, IsFrozen: true, PlaybackCounters: wire.PlaybackCounters{
+				WatchMilliseconds: milliseconds, StallMilliseconds: milliseconds,
+			}}, 8e6)
 		}
 		collector.Clock.Advance(time.Second)
 		if isHeartbeatFirst {
