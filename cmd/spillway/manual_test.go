@@ -48,3 +48,16 @@ func TestManualNamesOnlyExistingCommandsFlagsAndScenarios(t *testing.T) {
 		t.Error("found no command to check")
 	}
 }
+
+func TestIngestGuideListensOnlyOnLoopback(t *testing.T) {
+	guide := testutil.RequireValue(os.ReadFile("../../docs/guides/ingest.md"))
+	listeners := regexp.MustCompile(`-i '?(?:rtmp|srt)://([^:]*):`).FindAllSubmatch(guide, -1)
+	if len(listeners) == 0 {
+		t.Fatal("the guide has no RTMP or SRT listener")
+	}
+	for _, listener := range listeners {
+		if host := string(listener[1]); host != "127.0.0.1" {
+			t.Errorf("a listener without a credential has the host %q, expected 127.0.0.1", host)
+		}
+	}
+}
