@@ -26,6 +26,8 @@ const (
 type lockedPolicy struct {
 	mutex  sync.Mutex
 	policy departure.Policy
+	// isExiting is set by the drain before the exit, whose deadline is final.
+	isExiting bool
 	// cutOffCount counts the sessions that the deadline of a drain has ended.
 	cutOffCount atomic.Int64
 }
@@ -73,18 +75,29 @@ func (s *server) updateDeparture(now time.Time) {
 	}
 }
 
-// setDrainDeadline starts a drain, or ends it if deadline is zero.
-func (s *server) setDrainDeadline(deadline time.Time) {
+// setDrainDeadline starts a drain, or ends it if deadline is zero. After a call with isExiting, it changes nothing and returns false.
+func (s *server) setDrainDeadline(deadline time.Time, isExiting bool) bool {
 	s.departure.mutex.Lock()
-	s.departure.policy.SetDrainDeadline(deadline)
+	canChange := !s.departure.isExiting
+	if canChange {
+		s.departure.policy.SetDrainDeadline(deadline)
+		s.departure.isExiting = isExiting
+	}
 	s.departure.mutex.Unlock()
 	s.updateDeparture(time.Now())
+	return canChange
+}
+
+func (s *server) serveDrainChange(writer http.ResponseWriter, deadline time.Time) {
+	if !s.setDrainDeadline(deadline, false) {
+		http.Error(writer, "the edge is stopping, so its drain cannot be changed or cancelled", http.StatusConflict)
+	}
 }
 
 // drainBeforeExit returns when the last viewer has left, or after the drain timeout.
 func (s *server) drainBeforeExit(ctx context.Context) {
 	deadline := time.Now().Add(s.shared.Settings.Load().DrainTimeout)
-	s.setDrainDeadline(deadline)
+	s.setDrainDeadline(deadline, true)
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	ticker := time.NewTicker(drainPollInterval)
@@ -112,9 +125,9 @@ func (s *server) registerDrainHandlers() {
 				return
 			}
 		}
-		s.setDrainDeadline(time.Now().Add(timeout))
+		s.serveDrainChange(writer, time.Now().Add(timeout))
 	}), pki.RoleAdmin)
-	s.env.Handle("DELETE "+DrainPath, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
-		s.setDrainDeadline(time.Time{})
+	s.env.Handle("DELETE "+DrainPath, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		s.serveDrainChange(writer, time.Time{})
 	}), pki.RoleAdmin)
 }

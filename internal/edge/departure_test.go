@@ -71,3 +71,22 @@ func TestEdgeWithSlowFetchesLeavesOnlyIfItsPeersAreAhead(t *testing.T) {
 	arePeersAhead.Store(true)
 	waitWhileFetching("the edge is not ready", func() bool { return !edge.IsReady() })
 }
+
+func TestStoppingEdgeRefusesToChangeItsDrain(t *testing.T) {
+	t.Parallel()
+	deployment := nodetest.NewDeployment(t, nodetest.Layout{ShieldCount: 1, EdgeCount: 1})
+	drained := make(chan struct{})
+	edge := deployment.Start("edge-1", func(ctx context.Context, env *node.Environment) error {
+		s := testutil.RequireValue(newServer(env))
+		s.drainBeforeExit(ctx)
+		close(drained)
+		return s.serveViewers(ctx)
+	})
+	<-drained
+	for _, method := range []string{http.MethodDelete, http.MethodPost} {
+		request := testutil.RequireValue(http.NewRequestWithContext(t.Context(), method, "https://"+edge.GetNode().Address+DrainPath, http.NoBody))
+		if status, body := testutil.SendRequest(deployment.NewClient(pki.RoleAdmin), request); status != http.StatusConflict {
+			t.Errorf("%s: got status %d and %q, expected 409", method, status, body)
+		}
+	}
+}

@@ -88,6 +88,7 @@ func (s *server) serveViewers(ctx context.Context) error {
 	stopServing()
 	err := group.Wait()
 	s.catalog.waitForFetches()
+	s.https.handler.CloseSessions()
 	s.sessionLog.flushRecords()
 	return err
 }
@@ -114,6 +115,7 @@ func newServer(env *node.Environment) (*server, error) {
 		if err := s.applyConfig(deployment); err != nil {
 			env.Logger.Error("reload failed", "error", err)
 		}
+		s.requestReport()
 	})
 	if err := s.createWorkers(entry); err != nil {
 		return nil, err

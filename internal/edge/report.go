@@ -99,6 +99,7 @@ func (s *server) buildReport() loadreport.Report {
 		HasSlowFetches: s.hasSlowFetches(time.Now()), IsStarved: s.shared.Clock.IsStarved(time.Since(s.shared.Epoch)), HasShieldChange: s.relay.HasUpstreamChange(time.Now()),
 		HasPlayback: s.shared.Audience.IsComplete(time.Since(s.shared.Epoch)), Playback: s.shared.Audience.ListRecent(time.Since(s.shared.Epoch)),
 	}
+	report.HasInvalidCertificate, report.TicketKeyIDs = s.env.CheckViewerCertificate() != nil, s.shared.Tickets.Load().ListKeyIDs()
 	report.HomeRegions = departure.ListHomeRegions(s.shared.Ledger, wire.ComputeRegionID(s.env.Region))
 	if report.MeanDemand == 0 {
 		report.MeanDemand = s.estimateUnmeasuredDemand()

@@ -1,7 +1,6 @@
 package steering
 
 import (
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -13,12 +12,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/steering/placement"
 )
 
-const (
-	// maxCurrentReportAge is the age beyond which a load report no longer describes an edge's viewers.
-	maxCurrentReportAge = loadreport.Interval * 3 / 2
-	// maxListedChannelCount bounds AudienceStatus.Channels and the series of the age metric.
-	maxListedChannelCount = 64
-)
+// maxCurrentReportAge is the age beyond which a load report no longer describes an edge's viewers.
+const maxCurrentReportAge = loadreport.Interval * 3 / 2
 
 // AudienceStatus is what one steering node knows of its region's viewers.
 type AudienceStatus struct {
@@ -26,7 +21,7 @@ type AudienceStatus struct {
 	Playback []qoe.Group `json:"playback,omitempty"`
 	// Joins holds this node's own refusals, and the starts of HLS players whose first segment it sent.
 	Joins []qoe.Group `json:"joins,omitempty"`
-	// Channels lists the channels in Playback, and then those with the newest segments.
+	// Channels lists every channel, because any may go off air. The origin bounds their number.
 	Channels []ChannelStatus `json:"channels,omitempty"`
 }
 
@@ -60,11 +55,10 @@ func SummarizePlayback(edges []placement.EdgeStatus) []qoe.Group {
 
 func (s *server) getAudienceStatus(edges []placement.EdgeStatus) AudienceStatus {
 	playback := SummarizePlayback(edges)
-	return AudienceStatus{Playback: playback, Joins: s.joins.ListRecent(time.Since(s.startTime)), Channels: s.listChannels(playback)}
+	return AudienceStatus{Playback: playback, Joins: s.joins.ListRecent(time.Since(s.startTime)), Channels: s.listChannels()}
 }
 
-func (s *server) listChannels(playback []qoe.Group) []ChannelStatus {
-	var watched, others []ChannelStatus
+func (s *server) listChannels() (channels []ChannelStatus) {
 	for _, name := range s.relay.GetWindow().ListChannels() {
 		entries := s.relay.ListRecent(name)
 		if len(entries) == 0 {
@@ -72,14 +66,9 @@ func (s *server) listChannels(playback []qoe.Group) []ChannelStatus {
 		}
 		newest := entries[len(entries)-1]
 		channel := ChannelStatus{Name: name, NewestAge: time.Since(s.relay.GetSavedTime(newest)), TargetDuration: newest.TargetDuration, HasEnded: newest.IsEnd}
-		if slices.ContainsFunc(playback, func(group qoe.Group) bool { return group.Channel == name }) {
-			watched = append(watched, channel)
-		} else {
-			others = append(others, channel)
-		}
+		channels = append(channels, channel)
 	}
-	slices.SortFunc(others, func(a, b ChannelStatus) int { return int(a.NewestAge - b.NewestAge) })
-	return append(watched, others[:min(len(others), maxListedChannelCount-len(watched))]...)
+	return channels
 }
 
 // recordRefusal counts a viewer that has waited for waitTime, or 0 if that is unknown, and must wait for retryAfter.

@@ -30,7 +30,7 @@ func (s *server) serveJoins(ctx context.Context, socket *udp.Socket) error {
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
 	receiver, sender := socket.NewReceiver(receiveBatchSize, wire.MaxDatagramSize), socket.NewSender()
 	handler := udpJoinHandler{
-		joinHandler: joinHandler{server: s}, sender: sender,
+		joinHandler: joinHandler{server: s, isUDP: true}, sender: sender,
 		catalog: s.startCatalog, firstParts: firstpart.NewSender(s.mediaBudget, s.startTime),
 	}
 	var queue overload.QueueMonitor
@@ -78,6 +78,8 @@ type joinHandler struct {
 	knownNetwork uint32
 	// isHLSMove says that an edge asks for a player, and may send it to any of the candidates.
 	isHLSMove bool
+	// isUDP says that the viewer uses the native protocol without TLS.
+	isUDP bool
 }
 
 // handleDatagram returns the reply to a join request from address, without media, or nil for

@@ -23,11 +23,16 @@ const cdnProbeInterval = 2 * time.Second
 
 // probeCDN keeps s.workingCDN current until ctx is done. A probe takes a viewer's path: its signature, the CDN, the pull and an edge.
 func (s *server) probeCDN(ctx context.Context) {
-	authorities, _ := secrets.Directory(s.env.GetConfig().SecretsDirectory).ReadViewerAuthorities() // A missing authority fails the probe.
-	client := &http.Client{Timeout: cdnProbeInterval, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}}}
+	client := &http.Client{Timeout: cdnProbeInterval, Transport: &http.Transport{}}
 	defer client.CloseIdleConnections()
+	var previous *overflow.CDN
 	for hasFailed := false; ; {
 		cdn := s.env.GetCDN()
+		if cdn != previous { // Each reload replaces the pointer, and may have changed the authorities.
+			authorities, _ := secrets.Directory(s.env.GetConfig().SecretsDirectory).ReadViewerAuthorities() // A missing authority fails the probe.
+			client.CloseIdleConnections()
+			client.Transport, previous = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}}, cdn
+		}
 		if cdn != nil {
 			err := sendProbe(ctx, client, cdn)
 			if err != nil && !hasFailed && ctx.Err() == nil {

@@ -24,6 +24,7 @@ func (h *joinHandler) placeViewer(now time.Time, requestID uint64, join *wire.Jo
 		Excluded:    join.Excluded,
 		Reason:      join.Reason,
 		CurrentEdge: join.CurrentEdge,
+		UsesTLS:     !h.isUDP,
 		HasPlayed:   join.CurrentBitrate > 0,
 	}
 	request.IsChannelUnknown = len(s.relay.ListRecent(join.Channel)) == 0 && !s.relay.GetStatus().IsStale(now)

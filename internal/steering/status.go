@@ -22,6 +22,8 @@ type Status struct {
 	// RefusalCount is the retry-after replies, and DenialCount the rejected tokens.
 	RefusalCount uint64 `json:"refusal_count"`
 	DenialCount  uint64 `json:"denial_count"`
+	// TicketKeyID names the key that seals this node's tickets.
+	TicketKeyID uint32 `json:"ticket_key_id,omitempty"`
 	// Audience describes the region's viewers and channels.
 	Audience AudienceStatus `json:"audience"`
 }
@@ -59,6 +61,7 @@ func (s *server) getStatus() Status {
 	status := Status{
 		PlacementCount: s.counters.placed.Load() + spillCount,
 		SpillCount:     spillCount,
+		TicketKeyID:    s.keys.Load().ticketCipher.ListKeyIDs()[0],
 		RebalanceCount: s.counters.rebalanced.Load(),
 		RefusalCount:   s.counters.refused.Load() + s.env.ViewerGate.RefusalCount.Load(),
 		DenialCount:    s.counters.denied.Load(),

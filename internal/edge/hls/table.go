@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
 // sessionTable finds sessions by the text of their tickets. The ledger's viewer limit bounds it,
@@ -93,4 +94,10 @@ func (h *Handler) IsAdmitted(ticketText string) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.admission.GetEviction() == 0
+}
+
+// CloseSessions ends the sessions of an edge that has stopped serving, so that each has a record.
+func (h *Handler) CloseSessions() {
+	h.options.Ledger.Evict(1, wire.RefusalUnavailable)
+	h.sessions.closeAllSessions()
 }

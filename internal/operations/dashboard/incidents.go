@@ -15,6 +15,20 @@ type incident struct {
 	peak     overview.Alarm
 	event    *event
 	lastTime time.Time
+	// lastText has been the same for repeatCount polls, and that of peak was for peakRepeatCount.
+	lastText                     string
+	repeatCount, peakRepeatCount int
+}
+
+// updatePeak keeps the worst alarm, and among equally bad ones the text that has lasted longest.
+func (i *incident) updatePeak(alarm overview.Alarm) {
+	if alarm.Text != i.lastText {
+		i.lastText, i.repeatCount = alarm.Text, 0
+	}
+	i.repeatCount++
+	if alarm.IsWorseThan(i.peak) || !i.peak.IsWorseThan(alarm) && i.repeatCount > i.peakRepeatCount {
+		i.peak, i.peakRepeatCount = alarm, i.repeatCount
+	}
 }
 
 func (l *eventLog) updateIncidents(now time.Time, latest *overview.Overview, verdict *overview.Verdict) {
@@ -27,9 +41,7 @@ func (l *eventLog) updateIncidents(now time.Time, latest *overview.Overview, ver
 			index, l.incidents = len(l.incidents), append(l.incidents, &incident{peak: alarm, event: l.addEvent(now, event{})})
 		}
 		open := l.incidents[index]
-		if alarm.IsWorseThan(open.peak) {
-			open.peak = alarm
-		}
+		open.updatePeak(alarm)
 		open.event.Severity, open.event.Text, open.event.Location, open.lastTime = open.peak.Severity, open.peak.Text, open.peak.Location, now
 	}
 	// During an outage an alarm also ends because viewers give up, or because their figures are missing.

@@ -86,10 +86,15 @@ func (v *Verdict) AddAlarm(alarm Alarm, format string, arguments ...any) {
 func (o *Overview) Assess() Verdict {
 	verdict := Verdict{Alarms: []Alarm{}}
 	stream, audience := o.assessChannels(&verdict), o.assessViewers(&verdict)
-	if !o.assessCompleteness(&verdict) && !o.IsUnknown() {
+	isComplete := o.assessCompleteness(&verdict)
+	o.assessNodes(&verdict)
+	o.assessTicketKeys(&verdict)
+	if audience == "" {
+		audience = o.describeAudience(verdict.Severity, isComplete)
+	}
+	if !isComplete && !o.IsUnknown() {
 		audience += " The figures are incomplete."
 	}
-	o.assessNodes(&verdict)
 	verdict.Headline = stream + " " + audience
 	return verdict
 }
@@ -149,9 +154,11 @@ func newRegionsAlarm(name string, regions []string) Alarm {
 
 // diagnoseSource names the first stage, from the origin to the shields, that could explain missing segments.
 func (o *Overview) diagnoseSource() string {
-	switch {
+	switch uploadRefusal := o.describeUploadRefusal(); {
 	case !o.hasQuorum():
 		return "The origin has no quorum."
+	case uploadRefusal != "":
+		return uploadRefusal
 	case !slices.ContainsFunc(o.Nodes, func(node Node) bool { return node.Shield != nil }):
 		return "No shield responds."
 	case !slices.ContainsFunc(o.Nodes, func(node Node) bool { return node.Shield != nil && !node.Shield.IsStale }):
@@ -159,6 +166,24 @@ func (o *Overview) diagnoseSource() string {
 	default:
 		return "Check the publisher and its encoder."
 	}
+}
+
+// describeUploadRefusal quotes a replica that refuses uploads, unless two others accept them.
+func (o *Overview) describeUploadRefusal() (text string) {
+	var acceptingCount int
+	for _, node := range o.Nodes {
+		switch {
+		case node.Origin == nil:
+		case node.Origin.UploadError == "":
+			acceptingCount++
+		case text == "":
+			text = fmt.Sprintf("The origin cannot save segments. %s refuses uploads: %s.", node.Name, node.Origin.UploadError)
+		}
+	}
+	if acceptingCount > 1 {
+		return ""
+	}
+	return text
 }
 
 func (o *Overview) hasQuorum() bool {
@@ -176,7 +201,7 @@ func (o *Overview) hasQuorum() bool {
 func (o *Overview) assessCompleteness(verdict *Verdict) bool {
 	var withoutSteering []string
 	for index := range o.Regions {
-		if !o.Regions[index].HasSteering {
+		if o.Regions[index].servesViewers && !o.Regions[index].HasSteering {
 			withoutSteering = append(withoutSteering, o.Regions[index].Name)
 		}
 	}

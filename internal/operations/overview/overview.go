@@ -21,6 +21,8 @@ const (
 	EdgeUnknown placement.EdgeState = "unknown"
 	// EdgeDown is the state of an edge that neither reports nor answers steering's probes.
 	EdgeDown placement.EdgeState = "down"
+	// EdgeInvalidCertificate is the state of an edge that can serve only UDP viewers.
+	EdgeInvalidCertificate placement.EdgeState = "invalid viewer.crt"
 )
 
 // Node is a node's status.
@@ -70,6 +72,8 @@ type Region struct {
 	Edges []Edge
 	// HasSteering is false if no steering node of the region responds.
 	HasSteering bool
+	// servesViewers is false for a region that has only origin replicas or shields.
+	servesViewers bool
 }
 
 // Edge is the state of one edge. Its Scope is empty without a current report.
@@ -99,7 +103,7 @@ func Build(regions []config.Region, nodes []Node) *Overview {
 }
 
 func buildRegion(configured *config.Region, steeringNodes []*Node) Region {
-	region := Region{Name: configured.Name, HasSteering: len(steeringNodes) > 0}
+	region := Region{Name: configured.Name, HasSteering: len(steeringNodes) > 0, servesViewers: len(configured.Steering)+len(configured.Edges) > 0}
 	var edges []placement.EdgeStatus
 	if region.HasSteering {
 		source := slices.MaxFunc(steeringNodes, func(a, b *Node) int { return cmp.Compare(rankSteering(a), rankSteering(b)) }).Steering

@@ -8,7 +8,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/qoe"
 )
 
-// assessViewers returns the second sentence of the headline, which states the most severe finding.
+// assessViewers returns the most severe finding as the second sentence of the headline, or "".
 func (o *Overview) assessViewers(verdict *Verdict) string {
 	var findings []string
 	addFinding := func(alarm Alarm, finding, details string) {
@@ -35,24 +35,30 @@ func (o *Overview) assessViewers(verdict *Verdict) string {
 	}
 	if figures.StallRatio >= stallRatioThreshold && !isFrozen {
 		addFinding(Alarm{Name: "stalls", Severity: SeverityWarning, magnitude: figures.StallRatio},
-			fmt.Sprintf("Viewers stall for %s of their time.", formatPercentage(figures.StallRatio)), "")
+			fmt.Sprintf("Viewers stalled for %s of the last %g s.", formatPercentage(figures.StallRatio), qoe.Window.Seconds()), "")
 	}
 	if regions, demandRatio := o.listOverloadedRegions(); len(regions) > 0 {
 		addFinding(Alarm{Name: "overload", Severity: SeverityWarning, Location: Location{Region: regions[0]}, magnitude: demandRatio},
-			fmt.Sprintf("Viewers in %s get lower renditions.", FormatNames(regions)), fmt.Sprintf("Their demand is %.1f times the edges' capacity.", demandRatio))
+			fmt.Sprintf("Viewers in %s get lower renditions.", FormatNames(regions)), describeDemand(demandRatio))
+	} else if edges, first, demandRatio := o.listOverloadedEdges(); len(edges) > 0 {
+		addFinding(Alarm{Name: "overload", Severity: SeverityWarning, Location: first, magnitude: demandRatio},
+			fmt.Sprintf("Viewers on %s get lower renditions.", FormatNames(edges)), describeDemand(demandRatio))
 	}
 	if o.StartTimes.GetCount() >= minStartCount && figures.StartP99 > Figure(startTimeThreshold.Milliseconds()) {
 		addFinding(Alarm{Name: "slow starts", Severity: SeverityWarning, magnitude: figures.StartP99},
 			fmt.Sprintf("The slowest 1%% of starts take %s or more.", formatMilliseconds(figures.StartP99)), "")
 	}
-	switch {
-	case len(findings) > 0:
-		return findings[0]
-	case o.IsUnknown():
+	return cmp.Or(findings...)
+}
+
+// describeAudience returns the second sentence of the headline if there is no finding. severity covers all alarms.
+func (o *Overview) describeAudience(severity Severity, isComplete bool) string {
+	switch viewerCount, _ := o.EstimateAudience(); {
+	case o.IsUnknown(), viewerCount == 0 && !isComplete:
 		return "The state of the viewers is unknown."
 	case viewerCount == 0:
 		return "No viewer is connected."
-	case verdict.Severity == SeverityCritical || o.WatchMilliseconds == 0:
+	case severity == SeverityCritical || o.WatchMilliseconds == 0:
 		return formatViewerSubject(viewerCount) + " connected."
 	default:
 		return formatViewerSubject(viewerCount) + " playing smoothly."
@@ -100,9 +106,28 @@ func (o *Overview) describeFrozenViewers(names []string) (text string) {
 func (o *Overview) listOverloadedRegions() (names []string, demandRatio Figure) {
 	var demand, capacity float64
 	for index := range o.Regions {
-		if region := &o.Regions[index]; minGrantedShare*float64(region.Demand) > float64(region.Capacity) {
+		if region := &o.Regions[index]; region.isOverloaded() {
 			names, demand, capacity = append(names, region.Name), demand+float64(region.Demand), capacity+float64(region.Capacity)
 		}
 	}
 	return names, Divide(demand, capacity)
+}
+
+// listOverloadedEdges is listOverloadedRegions for single edges, which the sum of a region can hide.
+func (o *Overview) listOverloadedEdges() (names []string, first Location, demandRatio Figure) {
+	var sum Scope
+	for _, node := range o.ListNodeStates() {
+		if node.Edge != nil && node.Edge.isOverloaded() {
+			names, first = append(names, node.Name), cmp.Or(first, node.GetLocation())
+			sum.addScope(&node.Edge.Scope)
+		}
+	}
+	return names, first, Divide(float64(sum.Demand), float64(sum.Capacity))
+}
+
+func (s *Scope) isOverloaded() bool { return minGrantedShare*float64(s.Demand) > float64(s.Capacity) }
+
+// describeDemand states a lower bound: edges know neither the demand of refused viewers, nor what the link of a limited stock player could carry.
+func describeDemand(demandRatio Figure) string {
+	return fmt.Sprintf("Their demand is %.1f times the edges' capacity or more.", demandRatio)
 }

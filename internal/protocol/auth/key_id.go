@@ -40,3 +40,6 @@ func (v *TokenVerifier) IsKeyRetired(id TokenKeyID) bool {
 func (t *Ticket) SetTokenKeyID(id TokenKeyID) {
 	t.TokenKeyID, t.SessionExpiresAt = id, t.GetSessionEndTime()
 }
+
+// ListKeyIDs returns a nonzero ID for each key, which reveals nothing of it. The first key seals. The caller must not modify the result.
+func (c *TicketCipher) ListKeyIDs() []uint32 { return c.keyIDs }

@@ -95,7 +95,8 @@ func (t *Ticket) getTokenLifetime() time.Duration {
 
 // TicketCipher seals and opens tickets. It is safe for concurrent use.
 type TicketCipher struct {
-	aeads []cipher.AEAD
+	aeads  []cipher.AEAD
+	keyIDs []uint32
 	// segmentSecret is the secret from which segment keys derive.
 	segmentSecret []byte
 	// Nonces count up from a random 96-bit value. Independent random nonces
@@ -116,6 +117,7 @@ func NewTicketCipher(keys [][]byte) (*TicketCipher, error) {
 			return nil, fmt.Errorf("ticket key %d: %w", i+1, err)
 		}
 		ticketCipher.aeads = append(ticketCipher.aeads, aead)
+		ticketCipher.keyIDs = append(ticketCipher.keyIDs, uint32(computeKeyID(key)))
 	}
 	var err error
 	if ticketCipher.segmentSecret, err = hkdf.Key(sha256.New, keys[0], nil, "spillway segment", sha256.Size); err != nil {

@@ -5,6 +5,7 @@ package loadreport
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -97,8 +98,17 @@ type Report struct {
 	IsStarved bool `json:"starved,omitempty"`
 	// HasShieldChange is set for some seconds after a shield of the region has failed or recovered.
 	HasShieldChange bool `json:"has_shield_change,omitempty"`
+	// HasInvalidCertificate is set while clients that verify viewer.crt cannot connect.
+	HasInvalidCertificate bool `json:"invalid_certificate,omitempty"`
+	// TicketKeyIDs names the keys whose tickets the edge accepts. It is empty if unknown.
+	TicketKeyIDs []uint32 `json:"ticket_key_ids,omitempty"`
 	// Draining is set while the edge takes no new viewers.
 	Draining bool `json:"draining,omitempty"`
+}
+
+// LacksTicketKey reports whether the edge is known to refuse the tickets of the key with keyID, which is 0 if unknown.
+func (r *Report) LacksTicketKey(keyID uint32) bool {
+	return keyID != 0 && len(r.TicketKeyIDs) > 0 && !slices.Contains(r.TicketKeyIDs, keyID)
 }
 
 // NetworkQuality is the path between an edge and its viewers in one client

@@ -42,6 +42,8 @@ type Request struct {
 	// CurrentEdge serves a viewer that asks with wire.ReasonRebalance.
 	CurrentEdge wire.EdgeID
 	HasPlayed   bool
+	// UsesTLS excludes the edges whose certificate is invalid. Place clears it if all local ones are, because some players verify none.
+	UsesTLS bool
 
 	// Place sets isFirstAttempt.
 	isFirstAttempt bool
@@ -99,6 +101,7 @@ func (p *Placer) Place(now time.Duration, request *Request) Decision {
 	}
 	*entry = repeatEntry{requestID: request.ID, expiryTime: now + repeatTimeout}
 	request.isFirstAttempt = p.recordAttempt(now, request)
+	request.UsesTLS = request.UsesTLS && (len(p.local.edges) == 0 || slices.ContainsFunc(p.local.edges, func(e *edge) bool { return e.supportsTransport(true) }))
 	choice := regionChoice{Placer: p, now: now, request: request}
 	if request.Reason == wire.ReasonRebalance {
 		choice.chooseBetterEdges(&entry.decision)
@@ -144,7 +147,8 @@ func (c regionChoice) chooseCandidates(decision *Decision) {
 		c.addLastResortCandidates(decision)
 	}
 	// A viewer that replaces its own session, as after renewing its token, has freed a slot that no report shows yet.
-	if e := c.local.edgesByID[c.request.CurrentEdge]; decision.edgeCount == 0 && c.request.Reason == wire.ReasonJoin && e != nil && e.state.isUsable() {
+	if e := c.local.edgesByID[c.request.CurrentEdge]; decision.edgeCount == 0 && c.request.Reason == wire.ReasonJoin && e != nil &&
+		e.state.isUsable() && e.supportsTransport(c.request.UsesTLS) {
 		decision.addEdge(e)
 		decision.MayBeRefused = true
 	}
@@ -159,7 +163,7 @@ func (c regionChoice) addUnclaimedSlot(decision *Decision) {
 	tryPool := func(source *pool) {
 		drawn := drawWeighted(c.random, source.edges, func(e *edge) float64 {
 			switch {
-			case slices.Contains(c.request.Excluded, e.candidate.ID):
+			case slices.Contains(c.request.Excluded, e.candidate.ID), !e.supportsTransport(c.request.UsesTLS):
 			case e.contradictsSuspension(&c.progress) && !c.request.isFirstAttempt:
 				return e.getTicketLimit(0) - e.pending.total.count
 			case e.contradictsSuspension(&c.progress), e.state.isUsable() && c.request.isFirstAttempt:
@@ -185,7 +189,7 @@ func (c regionChoice) addUnclaimedSlot(decision *Decision) {
 // addReservedSlot is for a viewer that has lost its slot. It would otherwise stall for as long as new viewers take each free one.
 func (c regionChoice) addReservedSlot(decision *Decision) {
 	drawn := drawWeighted(c.random, c.local.edges, func(e *edge) float64 {
-		if !e.state.isUsable() || e.report.ReservedSlotCount <= 0 {
+		if !e.state.isUsable() || e.report.ReservedSlotCount <= 0 || !e.supportsTransport(c.request.UsesTLS) {
 			return 0
 		}
 		return max(e.getMaxFreeSlots(float64(e.report.ReservedSlotCount)), 0)
@@ -235,7 +239,7 @@ func (p *Placer) addCandidates(now time.Duration, pool *pool, request *Request, 
 		return
 	}
 	order, keyShare := pool.rings.recordJoin(p.computeKey(pool, request), pool.edges)
-	s := selection{pool: pool, random: p.random, order: order, excluded: request.Excluded, isMove: request.Reason == wire.ReasonRebalance}
+	s := selection{pool: pool, random: p.random, order: order, excluded: request.Excluded, usesTLS: request.UsesTLS, isMove: request.Reason == wire.ReasonRebalance}
 	s.setBounds(pool.getReachableTotals(), p.settings.Epsilon)
 	isFirstPool := decision.edgeCount == 0
 	if p.settings.NetworkQuality {
@@ -328,7 +332,7 @@ func (c regionChoice) addLastResortCandidates(decision *Decision) {
 	addEdgeOf := func(source *pool) {
 		s := selection{
 			pool: source, random: c.random, order: &ringOrder{edges: source.edges},
-			excluded: c.request.Excluded, chosen: decision.edges[:decision.edgeCount], isLastResort: true,
+			excluded: c.request.Excluded, usesTLS: c.request.UsesTLS, chosen: decision.edges[:decision.edgeCount], isLastResort: true,
 		}
 		if e := s.drawByCapacity(s.isEligible); e != nil && decision.edgeCount < wire.MaxCandidateCount {
 			decision.addEdge(e)

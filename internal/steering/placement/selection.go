@@ -33,7 +33,8 @@ type selection struct {
 	// isLastResort admits edges that seem to have failed.
 	isLastResort bool
 	// isMove admits only edges that can receive a rebalanced viewer.
-	isMove bool
+	isMove  bool
+	usesTLS bool
 
 	average, bound float64
 }
@@ -48,7 +49,11 @@ func (s *selection) isEligible(e *edge) bool {
 	isAvailable := e.state.isUsable() || s.isLastResort && e.state != EdgeDraining
 	hasSlot := s.isLastResort || e.getMaxFreeSlots(e.expectedDepartureCount) >= 1
 	return isAvailable && hasSlot && !s.avoided.containsEdge(e) && (!s.isMove || s.pool.canReceiveMove(e)) &&
-		!slices.Contains(s.chosen, e) && !slices.Contains(s.excluded, e.candidate.ID)
+		!slices.Contains(s.chosen, e) && !slices.Contains(s.excluded, e.candidate.ID) && e.supportsTransport(s.usesTLS)
+}
+
+func (e *edge) supportsTransport(usesTLS bool) bool {
+	return !usesTLS || !e.report.HasInvalidCertificate
 }
 
 func (s *selection) hasSpareSlots(e *edge) bool {
