@@ -110,6 +110,7 @@ func (b *builder) buildWindow(index int, interval scenario.Window) *Window {
 	window := &Window{
 		StartSeconds: interval.Start.Seconds(), EndSeconds: interval.End.Seconds(),
 		ViewerMetrics: *b.buildViewerMetrics(b.all, index, interval),
+		CapacityRatio: b.computeCapacityRatio(interval.Start, interval.End),
 		MaxLoadRatio:  b.findMaxLoadRatio(interval.Start, interval.End),
 		Links:         make(map[string]*ViewerMetrics), Regions: make(map[string]*ViewerMetrics),
 		Players: make(map[string]*ViewerMetrics), EdgeJoinCounts: make(map[string]int64),

@@ -36,6 +36,15 @@ func (b *builder) computeBitrateRatio(played, references history.Series, start, 
 	return computeRatio(playedSum, referenceSum)
 }
 
+// computeCapacityRatio returns the share of the references that fits the edges' capacity.
+func (b *builder) computeCapacityRatio(start, end time.Duration) *float64 {
+	references := b.all.ReferenceChanges.ComputeLevels()
+	if demandRatio := b.computeBitrateRatio(references, references, start, end); demandRatio != nil {
+		return computeRatio(1, *demandRatio)
+	}
+	return nil
+}
+
 func (b *builder) findMaxLoadRatio(start, end time.Duration) *float64 {
 	if ratio := findMax(b.loadRatios, start, end); ratio > 0 {
 		return new(roundSignificant(ratio))

@@ -84,7 +84,7 @@ func (r *Report) buildSection() section {
 		built.Findings = append(built.Findings, "Invalid: "+reason+".")
 	}
 	for _, kind := range checker.Kinds {
-		built.Promises = append(built.Promises, describePromise(checks, kind))
+		built.Promises = append(built.Promises, r.describePromise(checks, kind))
 	}
 	for _, fault := range r.Faults {
 		text := fmt.Sprintf("At %.1f s: %s", fault.AtSeconds, fault.describe(maxListedNodeCount))
@@ -112,12 +112,16 @@ func (r *Report) buildLabelledRows() [][]string {
 	return rows
 }
 
-func describePromise(checks *checker.Result, kind checker.Kind) promiseResult {
+func (r *Report) describePromise(checks *checker.Result, kind checker.Kind) promiseResult {
 	result := promiseResult{Kind: kind, Text: promiseTexts[kind], Result: "Not tested by this run"}
 	if count := checks.Counts[kind]; count > 0 {
 		result.Status, result.Result = "failed", fmt.Sprintf("Violated (%d)", count)
 	} else if slices.Contains(checks.Checked, kind) {
 		result.Status, result.Result = "passed", "Kept"
+		if (kind == checker.Failover || kind == checker.LiveLag) && r.hasUnfinishedFailover() {
+			result.Status, result.Result = "warning", "Kept where it applies"
+			result.Examples = append(result.Examples, "Some viewers lost their edge and never resumed. The promise excludes those that left first, and those for whom the cluster had no room or no stream.")
+		}
 	}
 	if count := checks.UnpromisedCounts[kind]; count > 0 {
 		result.Examples = append(result.Examples, fmt.Sprintf("%d HLS viewers missed it. It is not promised to them.", count))
@@ -126,6 +130,11 @@ func describePromise(checks *checker.Result, kind checker.Kind) promiseResult {
 		result.Examples = append(result.Examples, fmt.Sprintf("At %.1f s: %s", example.Time.Seconds(), example.Detail))
 	}
 	return result
+}
+
+func (r *Report) hasUnfinishedFailover() bool {
+	failover := r.Windows[WholeRun].Failover
+	return failover != nil && failover.Max >= UnfinishedMilliseconds
 }
 
 // ListQualityFindings describes each way in which the whole run's viewers fared badly.
@@ -139,6 +148,9 @@ func (r *Report) ListQualityFindings() (findings []string) {
 	}
 	if ratio := metrics.BitrateRatio; ratio != nil && *ratio < minGoodBitrateRatio {
 		findings = append(findings, fmt.Sprintf("Viewers got %.1f%% of the bitrate that links and capacity allowed. The target is %g%%.", 100**ratio, 100*minGoodBitrateRatio))
+	}
+	if ratio := metrics.CapacityRatio; ratio != nil && *ratio < minGoodBitrateRatio {
+		findings = append(findings, fmt.Sprintf("The edges had capacity for %.1f%% of the bitrate that the viewers' links allowed.", 100**ratio))
 	}
 	for _, group := range []struct {
 		count  int64

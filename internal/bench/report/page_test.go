@@ -20,6 +20,10 @@ func TestPageStatesWhatViewersGot(t *testing.T) {
 		}, []string{"15 January 2027, 08:00 UTC", "all, 0–50 s", "start p99 (ms)", "Time to the start of playback (ms)"}},
 		{func(r *Report) { r.Windows[WholeRun].StallRatio = new(0.36) }, []string{`verdict warning`, "for 36% of their time"}},
 		{func(r *Report) { r.Windows[WholeRun].UnfinishedJoinCount = 9 }, []string{`verdict warning`, "9 joins never finished"}},
+		{func(r *Report) { r.Windows[WholeRun].CapacityRatio = new(0.085) }, []string{`verdict warning`, "had capacity for 8.5%"}},
+		{func(r *Report) {
+			r.Unchecked, r.Windows[WholeRun].Failover = nil, &Distribution{Max: UnfinishedMilliseconds}
+		}, []string{"Kept where it applies</td><td>When an edge dies", "Kept where it applies</td><td>A viewer trails", "never resumed"}},
 		{func(r *Report) { r.Violations[checker.Order] = 2 }, []string{`verdict failed`, "Violated (2)</td><td>Segments arrive in order"}},
 		{func(r *Report) { r.Invalidate("the generator was late") }, []string{`verdict failed`, "the generator was late"}},
 		{func(r *Report) {

@@ -94,6 +94,7 @@ type Window struct {
 	EndSeconds   float64 `json:"end_seconds"`
 	ViewerMetrics
 	MaxLoadRatio            *float64                  `json:"max_load_ratio"`
+	CapacityRatio           *float64                  `json:"capacity_ratio,omitempty"`
 	OriginFetchesPerSegment *float64                  `json:"origin_fetches_per_segment"`
 	FillRatio               *float64                  `json:"fill_ratio"`
 	EdgeGbpsPerCore         *float64                  `json:"edge_gbps_per_core"`
