@@ -36,13 +36,24 @@ type catalog struct {
 	shared  *delivery.Shared
 	workers []*worker
 	// Live and replay have separate caches, so that replay evicts nothing live. A nil value is an expired one.
-	liveEncodings, replayEncodings *cache.Cache[bundle.Key, *fec.Encoded]
+	liveEncodings, replayEncodings *cache.Cache[encodingKey, *fec.Encoded]
 	olderEntries                   *cache.Cache[segmentKey, *media.Entry]
 	fetches                        sync.WaitGroup
 
 	mutex sync.Mutex
 	// channels is bounded by the origin's limit on channel names.
 	channels map[string]*catalogChannel
+}
+
+// encodingKey names the entry too, because another entry can have the same bytes as one that has expired.
+type encodingKey struct {
+	bundle.Key
+	channel  string
+	sequence uint64
+}
+
+func newEncodingKey(entry *media.Entry, rendition int, tracks string) encodingKey {
+	return encodingKey{bundle.NewKey(entry, rendition, tracks), entry.Channel, entry.Sequence}
 }
 
 // segmentKey identifies a search by one of sequence, position and programTime, which is in Unix milliseconds.
@@ -88,10 +99,10 @@ func newCatalog(source *relay.Relay, settings config.CacheSettings, shared *deli
 	}
 	c := &catalog{
 		relay: source, shared: shared, workers: workers, channels: map[string]*catalogChannel{},
-		liveEncodings: cache.New[bundle.Key](cache.Options[*fec.Encoded]{
+		liveEncodings: cache.New[encodingKey](cache.Options[*fec.Encoded]{
 			Capacity: int64(settings.LiveSize), Lifetime: settings.LiveLifetime, GetSize: getEncodingSize,
 		}),
-		replayEncodings: cache.New[bundle.Key](cache.Options[*fec.Encoded]{
+		replayEncodings: cache.New[encodingKey](cache.Options[*fec.Encoded]{
 			Capacity: int64(settings.ReplaySize), Lifetime: settings.ReplayLifetime, GetSize: getEncodingSize,
 		}),
 		olderEntries: cache.New[segmentKey](cache.Options[*media.Entry]{
@@ -243,7 +254,7 @@ func (c *catalogChannel) findOlder(key segmentKey, findEntry func(context.Contex
 func (c *catalogChannel) GetEncoding(segment *delivery.Segment, rendition int, tracks string) (*fec.Encoded, error) {
 	recent := c.ListRecent()
 	isLive := segment.Sequence+liveSegmentCount > recent[len(recent)-1].Sequence
-	key := bundle.NewKey(segment.Entry, rendition, tracks)
+	key := newEncodingKey(segment.Entry, rendition, tracks)
 	if isLive {
 		c.demandMutex.Lock()
 		if asked := (demandKey{rendition, key.Contents}); c.demands[asked].sequence < segment.Sequence {
@@ -262,7 +273,7 @@ func (c *catalogChannel) GetEncoding(segment *delivery.Segment, rendition int, t
 
 // HasEncoding implements delivery.Channel.
 func (c *catalogChannel) HasEncoding(segment *delivery.Segment, rendition int, tracks string) bool {
-	key := bundle.NewKey(segment.Entry, rendition, tracks)
+	key := newEncodingKey(segment.Entry, rendition, tracks)
 	live, _ := c.liveEncodings.Peek(key)
 	replay, _ := c.replayEncodings.Peek(key)
 	return hasBytes(live) || hasBytes(replay)
@@ -278,7 +289,7 @@ func (c *catalog) loadEncoding(segment *delivery.Segment, rendition int, tracks 
 	if priority == relay.Replay {
 		encodings = c.replayEncodings
 	}
-	encoding, err := getOrFetch(c, encodings, bundle.NewKey(segment.Entry, rendition, tracks), func(ctx context.Context) (*fec.Encoded, error) {
+	encoding, err := getOrFetch(c, encodings, newEncodingKey(segment.Entry, rendition, tracks), func(ctx context.Context) (*fec.Encoded, error) {
 		plaintext, digest, err := bundle.Build(segment.Entry, rendition, tracks, func(index int) ([]byte, error) {
 			return c.relay.GetSegment(ctx, segment.Entry, index, priority)
 		})

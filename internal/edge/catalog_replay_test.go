@@ -82,3 +82,21 @@ func TestEntriesOfFreedChannelNameAreExpired(t *testing.T) {
 		}
 	})
 }
+
+func TestExpiryOfOneEntryDoesNotHideTheSameBytesInAnother(t *testing.T) {
+	runWithChannel(t, func(t *testing.T, source *feedtest.Source, channel delivery.Channel) {
+		for range feed.WindowLength {
+			source.Append(media.Entry{Channel: "final", Duration: time.Second, TargetDuration: time.Second, Renditions: []media.Rendition{{Bitrate: 8}}}, []byte("slate"))
+		}
+		synctest.Wait()
+		recent := channel.ListRecent()
+		source.ExpireBefore("final", recent[1].Sequence)
+		for index, expected := range []error{media.ErrExpired, nil} {
+			_, _ = channel.GetEncoding(recent[index], 0, "")
+			synctest.Wait()
+			if _, err := channel.GetEncoding(recent[index], 0, ""); !errors.Is(err, expected) {
+				t.Errorf("entry %d has the error %v, expected %v", recent[index].Sequence, err, expected)
+			}
+		}
+	})
+}

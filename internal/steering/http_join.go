@@ -154,7 +154,7 @@ func (s *server) describeStream(writer http.ResponseWriter, request *http.Reques
 	}
 	playlist := &hlsformat.Multivariant{
 		Renditions: newest.Renditions, MaxBitrate: join.Bitrate, ReplayOffset: replayOffset,
-		Recent: s.relay.ListRecent(join.Channel), Program: newest.Program, IsBlocking: request.URL.Query().Get("reload") == "blocking",
+		Recent: s.listUnexpired(join.Channel), Program: newest.Program, IsBlocking: request.URL.Query().Get("reload") == "blocking",
 	}
 	if replayOffset > 0 {
 		playlist.LiveEnd = newest.GetEnd()
@@ -193,6 +193,10 @@ func (s *server) listPathwayEdges(candidates []wire.Candidate) []wire.Candidate 
 		}
 	})
 	return edges
+}
+
+func (s *server) listUnexpired(channel string) []*media.Entry {
+	return s.relay.GetWindow().ClipExpired(s.relay.ListRecent(channel), s.env.GetConfig().Origin.Retention)
 }
 
 // findNewestEntry asks a shield only while this node has no current timeline.

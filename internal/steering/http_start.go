@@ -102,12 +102,13 @@ func (s *startServer) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 
 // findBody returns the requested file and sets its header fields, or returns nil.
 func (s *startServer) findBody(header http.Header, request *http.Request, ticket *auth.Ticket) []byte {
-	recent := s.server.relay.ListRecent(ticket.Channel)
+	recent := s.server.listUnexpired(ticket.Channel)
 	file, isValid := hlsformat.ParseFile(request.PathValue("rendition"), request.PathValue("file"))
 	if !isValid || len(recent) == 0 {
 		return nil
 	}
 	if file.Playlist == hlsformat.LivePlaylist {
+		file.ReadLanguage(request.URL.Query())
 		return s.encodePlaylist(header, request, recent, file.Stream)
 	}
 	entry := file.FindEntry(recent)

@@ -66,7 +66,9 @@ func startDeploymentWithCDN(t *testing.T, slotCount int, settings ...string) (*d
 // startNginx lists the edge twice, because nginx counts no failures of a single server.
 func (c *testCDN) startNginx(t *testing.T, directory secrets.Directory, edgeAddress string) {
 	template := string(testutil.RequireValue(os.ReadFile(repositoryRoot + "/packaging/nginx/overflow.conf")))
-	template = regexp.MustCompile(`(.*)EDGE_ADDRESS(.*\n)`).ReplaceAllString(template, strings.Repeat("${1}"+edgeAddress+"${2}", 2))
+	template = regexp.MustCompile(`.*EDGE_ADDRESS.*\n`).ReplaceAllStringFunc(template, func(line string) string {
+		return strings.Repeat(strings.ReplaceAll(line, "EDGE_ADDRESS", edgeAddress), 2)
+	})
 	server := strings.NewReplacer(
 		"CACHE_DIRECTORY", c.directory+"/cache", "CDN_ADDRESS", c.Address,
 		"CDN_CERTIFICATE", string(directory)+"/viewer.crt", "CDN_PRIVATE_KEY", string(directory)+"/viewer.key",

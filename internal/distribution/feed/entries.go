@@ -27,3 +27,19 @@ func SearchEntries(entries []*media.Entry, offset time.Duration) *media.Entry {
 	}
 	return entries[nextIndex-1]
 }
+
+// ClipExpired returns recent, a result of ListRecent, without the entries that were saved more than retention before the newest.
+// A Window keeps those after a long pause. Only live playlists may rely on this, because an outage extends the origin's retention.
+func (w *Window) ClipExpired(recent []*media.Entry, retention time.Duration) []*media.Entry {
+	if len(recent) == 0 {
+		return recent
+	}
+	channel := recent[0].Channel
+	newest, _ := w.FindRecord(channel, recent[len(recent)-1].Sequence)
+	for ; len(recent) > 1; recent = recent[1:] {
+		if oldest, _ := w.FindRecord(channel, recent[0].Sequence); newest.SavedTime.Sub(oldest.SavedTime) <= retention {
+			break
+		}
+	}
+	return recent
+}

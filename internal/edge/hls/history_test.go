@@ -140,3 +140,13 @@ func TestListedSegmentIsServedWhileTheOriginKeepsItsFile(t *testing.T) {
 		edge.expectStatus(edge.issueTicket(), "0/3.ts", http.StatusNotFound)
 	})
 }
+
+func TestLivePlaylistOmitsEntriesFromBeforeTheRetention(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(5, media.ContainerMPEGTS)
+		time.Sleep(testReplayWindow + time.Second)
+		appendStream(source, media.ContainerMPEGTS, 1)
+		edge := startTestEdge(t, source, ampleCapacity)
+		expectListing(t, edge.getText(edge.issueTicket(), "0/live.m3u8"), "MEDIA-SEQUENCE:6 6.ts 7.ts 8.ts ENDLIST")
+	})
+}

@@ -28,6 +28,7 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 	if err != nil {
 		return errBadQuery
 	}
+	r.file.ReadLanguage(query)
 	maxIndex := r.file.RenditionIndex
 	if query.Has(interruptParameter) {
 		if maxIndex, err = r.session.interruptPlayer(maxIndex); err != nil {
@@ -50,7 +51,7 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 	if player.NeedsNewEntry {
 		r.session.recordListing(r.file.Stream, newest.Sequence)
 	}
-	playlist := hlsformat.MediaPlaylist{Entries: hlsformat.ClipLiveWindow(r.recent), Stream: r.file.Stream, Kind: r.file.Playlist, DefersGaps: player.EndsAtLastGap}
+	playlist := hlsformat.MediaPlaylist{Entries: h.listLiveEntries(r), Stream: r.file.Stream, Kind: r.file.Playlist, DefersGaps: player.EndsAtLastGap}
 	if r.file.TrackID == "" {
 		h.applyGrant(r, &playlist, maxIndex, player)
 		header.Set(hlsformat.HeaderAge, strconv.FormatInt(time.Since(h.options.Timeline.GetSavedTime(newest)).Milliseconds(), 10))
@@ -81,6 +82,10 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 	hlsformat.SetPlaylistHeaders(header)
 	h.sendBody(&responseWriter{ResponseWriter: r.writer, handler: h, request: r, hasPriority: playlist.Kind == hlsformat.LivePlaylist}, text.Encode(header, r.Request, prefix))
 	return nil
+}
+
+func (h *Handler) listLiveEntries(r *mediaRequest) []*media.Entry {
+	return hlsformat.ClipLiveWindow(h.options.Timeline.GetWindow().ClipExpired(r.recent, h.options.ReplayWindow))
 }
 
 // applyGrant limits a rendition's playlist to the viewer's share.
@@ -204,6 +209,9 @@ func (w *responseWriter) chargeSegment(ctx context.Context, entry *media.Entry, 
 	milliseconds := min(entry.Duration, 2*entry.TargetDuration).Milliseconds()
 	if viewerhttp.HasRange(r.Request) {
 		w.millisecondsPerByte = float64(milliseconds) / float64(entry.Renditions[renditionIndex].Length)
+		if entry.Sequence < r.recent[0].Sequence {
+			return r.session.chargeFetch(ctx, entry.Renditions[renditionIndex].Digest, int(milliseconds))
+		}
 	} else if r.session.mediaLimiter.WaitN(ctx, int(milliseconds)) != nil {
 		return errTooFast
 	}

@@ -38,7 +38,7 @@ func (h *Handler) servePull(writer http.ResponseWriter, request *http.Request) (
 	}
 	ctx, cancel := r.newWaitContext()
 	defer cancel()
-	if err := h.store.checkTrack(ctx, r.recent, file.TrackID); err != nil {
+	if err := h.store.checkTrack(ctx, r.recent, file.Stream); err != nil {
 		return err
 	}
 	if file.Playlist == "" {
@@ -49,12 +49,13 @@ func (h *Handler) servePull(writer http.ResponseWriter, request *http.Request) (
 		return err
 	}
 	hlsformat.SetPlaylistHeaders(writer.Header())
+	hlsformat.SetEndHeader(writer.Header(), r.getNewestEntry())
 	h.sendBody(&responseWriter{ResponseWriter: writer, handler: h, request: r}, text.Encode(writer.Header(), request, hlsformat.PlaylistHeader))
 	return nil
 }
 
 func (h *Handler) getPulledPlaylist(ctx context.Context, r *mediaRequest) (viewerhttp.Text, error) {
-	playlist := hlsformat.MediaPlaylist{Entries: hlsformat.ClipLiveWindow(r.recent), Stream: r.file.Stream, Kind: r.file.Playlist}
+	playlist := hlsformat.MediaPlaylist{Entries: h.listLiveEntries(r), Stream: r.file.Stream, Kind: r.file.Playlist}
 	if playlist.Kind == hlsformat.ReplayPlaylist {
 		history, err := h.store.listHistory(ctx, r.getNewestEntry().Channel)
 		if err != nil {

@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
@@ -9,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
@@ -191,6 +193,24 @@ func TestReplayOfChromiumBeginsWithAShortPlaylist(t *testing.T) {
 			response := edge.sendRequest(ticket, "0/replay.m3u8?replay=11s", "Sec-Fetch-Dest", "video", "User-Agent", "Chrome/156.0", "Accept-Encoding", "")
 			expectListing(t, response.Body.String(), "OFFSET=-11.000 MEDIA-SEQUENCE:3 3.ts 4.ts 5.ts"+expected)
 			edge.expectStatus(ticket, "0/3.ts", http.StatusOK)
+		}
+	})
+}
+
+func TestRangesOfReplaySegmentsPayForTheirFetches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fetchCount = burstSegmentCount + 10
+		edge := startTestEdge(t, newTestSource(fetchCount+feed.WindowLength, media.ContainerMPEGTS), ampleCapacity)
+		ticket, startTime := edge.issueTicket(), time.Now()
+		for sequence := range fetchCount {
+			for _, ranges := range []string{"bytes=0-0", "bytes=1-1"} {
+				if status := edge.sendRequest(ticket, fmt.Sprintf("0/%d.ts", sequence+1), "Range", ranges).Code; status != http.StatusPartialContent {
+					t.Fatalf("segment %d has status %d, expected 206", sequence+1, status)
+				}
+			}
+		}
+		if actual, expected := time.Since(startTime).Round(time.Second), 16*time.Second; actual != expected {
+			t.Errorf("10 segments after the burst took %v, expected %v", actual, expected)
 		}
 	})
 }

@@ -1,8 +1,10 @@
 package hls
 
 import (
+	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -48,6 +50,9 @@ type session struct {
 	idleTimeout time.Duration
 	// mediaLimiter has one token per millisecond of media.
 	mediaLimiter *rate.Limiter
+	// fetchLimiter is the same for the whole replay segments that the edge fetches to answer ranges.
+	fetchLimiter  *rate.Limiter
+	chargedDigest atomic.Value
 	// metadataLimiter has one token per playlist or initialization section.
 	metadataLimiter *rate.Limiter
 	// trackLimiter has one token per file of an audio or subtitle track.
@@ -101,7 +106,7 @@ type playlistVersion struct {
 func newSession(options *Options, pacer *pacing.Pacer, ticket *auth.Ticket, targetDuration time.Duration) *session {
 	return &session{
 		options: options, pacer: pacer, ticket: *ticket, idleTimeout: idleSegmentCount * targetDuration, isIdle: true,
-		mediaLimiter:    rate.NewLimiter(maxDownloadSpeed*1000, int(burstSegmentCount*targetDuration.Milliseconds())),
+		mediaLimiter: newMediaLimiter(targetDuration), fetchLimiter: newMediaLimiter(targetDuration),
 		metadataLimiter: rate.NewLimiter(rate.Every(targetDuration/metadataRequestCount), 2*metadataRequestCount),
 		trackLimiter:    rate.NewLimiter(rate.Every(targetDuration/trackRequestCount), 2*trackRequestCount),
 	}
@@ -119,6 +124,19 @@ func (s *session) followTargetDuration(targetDuration time.Duration) {
 	// closeIfIdle decides both again, by the new timeout.
 	s.options.Ledger.SetPaused(s.admission, false)
 	s.options.Ledger.SetIdle(s.admission, false)
+}
+
+func newMediaLimiter(targetDuration time.Duration) *rate.Limiter {
+	return rate.NewLimiter(maxDownloadSpeed*1000, int(burstSegmentCount*targetDuration.Milliseconds()))
+}
+
+// chargeFetch takes milliseconds from fetchLimiter, unless the segment with digest was the last to be charged.
+func (s *session) chargeFetch(ctx context.Context, digest media.Digest, milliseconds int) error {
+	if s.chargedDigest.Load() != digest && s.fetchLimiter.WaitN(ctx, milliseconds) != nil {
+		return errTooFast
+	}
+	s.chargedDigest.Store(digest)
+	return nil
 }
 
 // recordRequest marks s as active, or returns false if it has been evicted.

@@ -71,13 +71,13 @@ func (s *store) getPlaylist(newest *media.Entry, playlist *hlsformat.MediaPlayli
 	})
 }
 
-// checkTrack returns errNotFound unless trackID is empty or occurs in the replay window of the channel of recent.
-func (s *store) checkTrack(ctx context.Context, recent []*media.Entry, trackID string) error {
-	if trackID == "" || hlsformat.HasTrack(recent, trackID) {
+// checkTrack returns errNotFound unless stream is a rendition or occurs in the replay window of the channel of recent.
+func (s *store) checkTrack(ctx context.Context, recent []*media.Entry, stream hlsformat.Stream) error {
+	if stream.TrackID == "" || hlsformat.HasTrack(recent, stream) {
 		return nil
 	}
 	history, err := s.listHistory(ctx, recent[0].Channel)
-	if err == nil && !hlsformat.HasTrack(history, trackID) {
+	if err == nil && !hlsformat.HasTrack(history, stream) {
 		return errNotFound
 	}
 	return err

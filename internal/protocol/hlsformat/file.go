@@ -16,6 +16,8 @@ const initPrefix, replayPrefix = "init-", "replay-"
 type Stream struct {
 	RenditionIndex int
 	TrackID        string
+	// Language is optional. It takes precedence over TrackID, because a restarted encoder can give a track's name to another language.
+	Language string
 }
 
 // IsAudio reports whether s is an audio track.
@@ -32,7 +34,7 @@ func (s Stream) findSegment(entry *media.Entry) (track media.Track, segmentIndex
 		segmentIndex = ClampRenditionIndex(entry, s.RenditionIndex)
 		return media.Track{Container: entry.Container, Rendition: entry.Renditions[segmentIndex]}, segmentIndex
 	}
-	if index := findTrack(entry, s.TrackID); index >= 0 {
+	if index := s.findTrack(entry); index >= 0 {
 		return entry.Tracks[index], len(entry.Renditions) + index
 	}
 	return media.Track{Container: entry.Container}, 0
@@ -72,7 +74,7 @@ type File struct {
 func ParseFile(directory, name string) (file File, ok bool) {
 	if index, err := strconv.Atoi(directory); err == nil && index >= 0 && index < media.MaxRenditionCount {
 		file.RenditionIndex = index
-	} else if file.TrackID = directory; !trackIDPattern.MatchString(directory) {
+	} else if file.TrackID, file.Language, _ = strings.Cut(directory, "."); !trackDirectoryPattern.MatchString(directory) {
 		return File{}, false
 	}
 	if kind := PlaylistKind(name); kind == LivePlaylist || kind == ReplayPlaylist {

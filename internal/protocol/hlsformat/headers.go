@@ -13,15 +13,22 @@ import (
 const (
 	// HeaderAge is the time in milliseconds since the entry was saved.
 	HeaderAge = "Spillway-Age"
+	// HeaderEnd is the media time in milliseconds at which the entry ends. No replay reaches further back than that.
+	HeaderEnd = "Spillway-End"
 	// HeaderTarget is the entry's own target duration in seconds. EXT-X-TARGETDURATION stays higher while the playlist has one long entry.
 	HeaderTarget = "Spillway-Target"
 	// HeaderTracks lists the IDs of the entry's separate tracks. If a player's multivariant playlist has others, it is outdated.
 	HeaderTracks = "Spillway-Tracks"
 )
 
-// SetProgramHeaders sets HeaderTarget and HeaderTracks, unless newest ends the stream.
+// SetEndHeader sets HeaderEnd.
+func SetEndHeader(header http.Header, newest *media.Entry) {
+	header.Set(HeaderEnd, strconv.FormatInt(newest.GetEnd().Milliseconds(), 10))
+}
+
+// SetProgramHeaders sets HeaderEnd, and also HeaderTarget and HeaderTracks unless newest ends the stream.
 func SetProgramHeaders(header http.Header, newest *media.Entry) {
-	if newest.IsEnd {
+	if SetEndHeader(header, newest); newest.IsEnd {
 		return
 	}
 	var trackIDs []string

@@ -100,8 +100,8 @@ func (p *MediaPlaylist) Render() []byte {
 			if entry == p.Head.Entry {
 				text = p.Head.appendEntries(text, FormatSegmentName(entry), file.Length)
 			} else {
-				uri := p.Inline.formatURI(File{Stream: source, Number: entry.Sequence, Index: uint64(fileIndex)}, formatFileName(entry, &track, fileIndex))
-				text = appendSegment(text, entry.GetProgramTime().Add(file.StartOffset), tags, file.Duration, directory+uri)
+				uri := p.Inline.formatURI(File{Stream: source, Number: entry.Sequence, Index: uint64(fileIndex)}, directory+formatFileName(entry, &track, fileIndex))
+				text = appendSegment(text, entry.GetProgramTime().Add(file.StartOffset), tags, file.Duration, uri)
 				fileIndex++
 			}
 			if tags = ""; !isGap || !p.DefersGaps {
@@ -163,6 +163,11 @@ func (p *MediaPlaylist) getSource(entryIndex int) (source Stream, directory, tag
 	if len(p.Substitutes) > 0 && int(p.Substitutes[entryIndex]) != source.RenditionIndex {
 		source.RenditionIndex = int(p.Substitutes[entryIndex])
 		directory = "../" + strconv.Itoa(source.RenditionIndex) + "/"
+	}
+	if entry := p.Entries[entryIndex]; source.Language != "" {
+		if index := source.findTrack(entry); index != (Stream{TrackID: source.TrackID}).findTrack(entry) {
+			directory = "../" + FormatTrackID(&entry.Tracks[index]) + "/"
+		}
 	}
 	if source.TrackID != "" {
 		// A date range applies to all playlists, and a cue only to its own.

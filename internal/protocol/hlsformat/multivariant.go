@@ -147,9 +147,9 @@ func (m *Multivariant) appendEdgePathways(text []byte) []byte {
 			case err == nil && index >= m.StartRenditionCount:
 				return route.formatPlaylistURL(primary.HTTPSHost, directory)
 			case m.HasHead:
-				return fmt.Sprintf("%s?%s=%dns&%s=1", route.formatPlaylistPath(directory), PositionParameter, m.StartPosition, HeadParameter)
+				return appendQuery(route.formatPlaylistPath(directory), fmt.Sprintf("%s=%dns&%s=1", PositionParameter, m.StartPosition, HeadParameter))
 			case m.StartPosition != 0:
-				return fmt.Sprintf("%s?%s=%dns", route.formatPlaylistPath(directory), PositionParameter, m.StartPosition)
+				return appendQuery(route.formatPlaylistPath(directory), fmt.Sprintf("%s=%dns", PositionParameter, m.StartPosition))
 			default:
 				return route.formatPlaylistPath(directory)
 			}

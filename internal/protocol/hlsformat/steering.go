@@ -77,15 +77,29 @@ func computeURLTag(secret [auth.SecretSize]byte, message string) string {
 	return base64.RawURLEncoding.EncodeToString(mac.Sum(nil)[:ticketTagSize])
 }
 
+// formatPlaylistPath moves the language of a track's directory to the query, so that its files have one URL for all viewers.
 func (r *Route) formatPlaylistPath(directory string) string {
-	directory = PathPrefix + r.Ticket + "/" + directory + "/"
-	if r.ReplayOffset > 0 {
-		return directory + string(ReplayPlaylist) + "?" + r.buildReplayQuery().Encode()
+	directory, language, _ := strings.Cut(directory, ".")
+	path := PathPrefix + r.Ticket + "/" + directory + "/"
+	switch {
+	case r.ReplayOffset > 0:
+		path += string(ReplayPlaylist) + "?" + r.buildReplayQuery().Encode()
+	case r.IsBlocking:
+		path += string(LivePlaylist) + "?reload=blocking"
+	default:
+		path += string(LivePlaylist)
 	}
-	if r.IsBlocking {
-		return directory + string(LivePlaylist) + "?reload=blocking"
+	if language == "" {
+		return path
 	}
-	return directory + string(LivePlaylist)
+	return appendQuery(path, languageParameter+"="+language)
+}
+
+func appendQuery(path, parameters string) string {
+	if strings.Contains(path, "?") {
+		return path + "&" + parameters
+	}
+	return path + "?" + parameters
 }
 
 // FormatVariantURL returns the URL of a rendition's media playlist on the edge at hostPort.
@@ -191,7 +205,7 @@ func (r *Route) BuildClone(edge wire.Candidate, listed []wire.EdgeID, renditionC
 	clone.Replacement.TrackURIs = map[string]string{}
 	for _, track := range tracks {
 		if !track.IsEmbedded {
-			clone.Replacement.TrackURIs[FormatTrackID(&track)] = r.formatPlaylistURL(edge.HTTPSHost, FormatTrackID(&track))
+			clone.Replacement.TrackURIs[FormatTrackID(&track)] = r.formatPlaylistURL(edge.HTTPSHost, formatTrackDirectory(&track, tracks))
 		}
 	}
 	return clone
