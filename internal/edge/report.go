@@ -100,6 +100,7 @@ func (s *server) buildReport() loadreport.Report {
 		HasPlayback: s.shared.Audience.IsComplete(time.Since(s.shared.Epoch)), Playback: s.shared.Audience.ListRecent(time.Since(s.shared.Epoch)),
 	}
 	report.HasInvalidCertificate, report.TicketKeyIDs = s.env.CheckViewerCertificate() != nil, s.shared.Tickets.Load().ListKeyIDs()
+	report.HasStalledFetches = s.relay.HasStalledFetches(time.Now())
 	report.HomeRegions = departure.ListHomeRegions(s.shared.Ledger, wire.ComputeRegionID(s.env.Region))
 	if report.MeanDemand == 0 {
 		report.MeanDemand = s.estimateUnmeasuredDemand()

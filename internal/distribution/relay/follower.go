@@ -131,6 +131,7 @@ func (f *follower) runStream(ctx context.Context, current *upstream) {
 	})
 	known, isFirst, openTime := f.relay.window.GetStatus(), true, time.Now()
 	err := current.client.StreamTimeline(streamContext, known, func(update feed.Update) error {
+		current.updateTime.Store(new(time.Now()))
 		if err := f.relay.applyUpdate(update, isFirst && update.TimelineID != known.TimelineID); err != nil {
 			return err
 		}

@@ -35,13 +35,14 @@ func (r *Relay) HasSlowFetches(now time.Time) bool {
 }
 
 // HasStalledFetches reports whether a live fetch has recently taken stalledFetchTime while every near upstream was slow or had failed.
+// One of them must still have sent heartbeats, because otherwise the fault is that of the whole tier.
 func (r *Relay) HasStalledFetches(now time.Time) bool {
 	stallTime := r.stallTime.Load()
 	return stallTime != nil && now.Sub(*stallTime) < slowTransferMemory
 }
 
 func (r *Relay) recordStalledFetch() {
-	now, nearCount, slowCount := time.Now(), 0, 0
+	now, nearCount, slowCount, hasHeartbeat := time.Now(), 0, 0, false
 	for _, upstream := range r.getUpstreams() {
 		switch {
 		case upstream.Tier != TierNear:
@@ -52,8 +53,10 @@ func (r *Relay) recordStalledFetch() {
 			return
 		}
 		nearCount++
+		updateTime := upstream.updateTime.Load()
+		hasHeartbeat = hasHeartbeat || updateTime != nil && now.Sub(*updateTime) < feed.StaleAge
 	}
-	if nearCount >= minSlowUpstreamCount && slowCount > 0 {
+	if nearCount >= minSlowUpstreamCount && slowCount > 0 && hasHeartbeat {
 		r.stallTime.Store(&now)
 	}
 }

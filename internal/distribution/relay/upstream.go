@@ -55,6 +55,8 @@ type Upstream struct {
 type upstream struct {
 	// retryTime is nil until the upstream refuses a live segment.
 	retryTime atomic.Pointer[time.Time]
+	// updateTime is when the upstream last sent a timeline update or heartbeat, or nil.
+	updateTime atomic.Pointer[time.Time]
 	Upstream
 	client *feed.Client
 	logger *slog.Logger

@@ -94,6 +94,8 @@ type Report struct {
 	HeartbeatAge time.Duration `json:"heartbeat_age"`
 	// HasSlowFetches is set while live segments from several shields arrive slowly.
 	HasSlowFetches bool `json:"has_slow_fetches,omitempty"`
+	// HasStalledFetches says that no shield of the region has delivered a live segment in time. It implies HasSlowFetches.
+	HasStalledFetches bool `json:"has_stalled_fetches,omitempty"`
 	// IsStarved says that the edge waits for a core. It implies HasSlowFetches, whatever the shields do.
 	IsStarved bool `json:"starved,omitempty"`
 	// HasShieldChange is set for some seconds after a shield of the region has failed or recovered.

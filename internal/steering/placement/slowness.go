@@ -19,7 +19,7 @@ func (e *edge) observeFetches(sampleTime time.Duration, hasSlowFetches bool) {
 }
 
 // markSlowEdges sets isSlowerThanPeers on the edges with slow fetches if they are few,
-// another edge has free slots, and most other edges have seen no shield fail or recover, unless the cause is known.
+// another edge has free slots, and most other edges have seen no shield fail or recover, unless the cause is known or a fetch has stalled.
 func (p *pool) markSlowEdges(now time.Duration) {
 	slowCount, peerCount, shieldChangeCount, hasFreeSlots := 0, 0, 0, false
 	for _, e := range p.edges {
@@ -38,6 +38,7 @@ func (p *pool) markSlowEdges(now time.Duration) {
 	areShieldsStable := shieldChangeCount == 0 || 2*shieldChangeCount < peerCount
 	canMove := hasFreeSlots && float64(slowCount) <= max(1, maxSlowFraction*float64(slowCount+peerCount))
 	for _, e := range p.edges {
-		e.health.isSlowerThanPeers = canMove && (areShieldsStable || e.report.IsStarved) && e.report.HasSlowFetches && now-e.health.slowStartTime >= slowFetchDelay
+		isOwnFault := areShieldsStable || e.report.IsStarved || e.report.HasStalledFetches
+		e.health.isSlowerThanPeers = canMove && isOwnFault && e.report.HasSlowFetches && now-e.health.slowStartTime >= slowFetchDelay
 	}
 }

@@ -7,10 +7,10 @@ import (
 
 func TestEdgeWithSlowFetchesLosesItsViewersOnlyIfFewAreSlow(t *testing.T) {
 	for _, test := range []struct {
-		name                 string
-		edgeCount, slowCount int
-		modifyPeer           func(*simulatedEdge)
-		isStarved, isLagging bool
+		name                            string
+		edgeCount, slowCount            int
+		modifyPeer                      func(*simulatedEdge)
+		isStarved, isStalled, isLagging bool
 	}{
 		{name: "one of 2", edgeCount: 2, slowCount: 1, isLagging: true},
 		{name: "an eighth", edgeCount: 16, slowCount: 2, isLagging: true},
@@ -23,6 +23,11 @@ func TestEdgeWithSlowFetchesLosesItsViewersOnlyIfFewAreSlow(t *testing.T) {
 			name: "starved while a shield has failed", edgeCount: 16, slowCount: 1, isStarved: true, isLagging: true,
 			modifyPeer: func(edge *simulatedEdge) { edge.report.HasShieldChange = true },
 		},
+		{
+			name: "stalled while a shield has failed", edgeCount: 16, slowCount: 1, isStalled: true, isLagging: true,
+			modifyPeer: func(edge *simulatedEdge) { edge.report.HasShieldChange = true },
+		},
+		{name: "all stalled", edgeCount: 16, slowCount: 16, isStalled: true},
 		{name: "peers are full", edgeCount: 2, slowCount: 1, modifyPeer: func(edge *simulatedEdge) { edge.report.MaxViewers = len(edge.viewers) }},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -41,7 +46,7 @@ func TestEdgeWithSlowFetchesLosesItsViewersOnlyIfFewAreSlow(t *testing.T) {
 				// Each edge reports the change at once, and again after 500 ms.
 				for reportIndex := range 2 {
 					for _, edge := range slowEdges {
-						edge.report.HasSlowFetches, edge.report.IsStarved = true, test.isStarved
+						edge.report.HasSlowFetches, edge.report.IsStarved, edge.report.HasStalledFetches = true, test.isStarved, test.isStalled
 						s.sendReport(edge)
 					}
 					s.runFor(maxReportDelay + simulationStep)
