@@ -15,6 +15,7 @@
 With the leader's link at 3 to 20 Mbit/s, one save was 1.6 to 2.1 s late, the others at most 0.2 s, and no viewer froze (five runs).
 
 **Failed attempts.** With only the publisher's change, the slow replica stayed leader. Saves were up to 7.2 s late, and 6 viewers froze for 40.5 s in total.
+At first, a publisher's first uploads were repeated too. On a narrow uplink, its standby could then go on air before it. An upload that keeps up with real time at a steady pace is now repeated only once a minute.
 
 **Cost.** If the publisher's own uplink is narrow, a second attempt wastes bytes. It runs one at a time, and backs off for up to 32 times the upload's duration. Peer reports have one more field; a leader does not compare itself with a peer that omits it.
 

@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -13,6 +14,11 @@ import (
 const (
 	// An upload is hedged after half of its media duration, but no earlier than minHedgeDelay.
 	minHedgeDelay = 500 * time.Millisecond
+	// An upload that keeps up with real time, and is less than slowdownMargin times
+	// as slow as the previous one, is hedged only once in steadyHedgeInterval.
+	realTimeSlowdown    = 2
+	slowdownMargin      = 1.5
+	steadyHedgeInterval = time.Minute
 	// A hedge that loses has delayed its upload. The backoff after it is a multiple of
 	// that upload's duration, which grows by hedgeBackoffGrowth up to maxHedgeBackoffFactor.
 	minHedgeBackoffFactor = 2
@@ -28,13 +34,23 @@ type hedgeLimiter struct {
 	// Until backoffEnd, an upload is hedged only after minSlowdown times its hedge delay.
 	backoffEnd  time.Time
 	minSlowdown float64
+	// lastSlowdown is that of the previous upload. lastHedgeTime is zero until the first upload or hedge ends.
+	lastSlowdown  float64
+	lastHedgeTime time.Time
+}
+
+func (l *hedgeLimiter) recordUpload(slowdown float64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.lastSlowdown, l.lastHedgeTime = slowdown, cmp.Or(l.lastHedgeTime, time.Now())
 }
 
 // beginHedge reports whether an upload that has lasted slowdown times its hedge delay may be hedged. If so, the caller calls endHedge.
 func (l *hedgeLimiter) beginHedge(slowdown float64) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isRunning || time.Now().Before(l.backoffEnd) && slowdown < l.minSlowdown {
+	isSteady := l.lastHedgeTime.IsZero() || slowdown < slowdownMargin*l.lastSlowdown && time.Since(l.lastHedgeTime) < steadyHedgeInterval
+	if l.isRunning || isSteady && slowdown < realTimeSlowdown || time.Now().Before(l.backoffEnd) && slowdown < l.minSlowdown {
 		return false
 	}
 	l.isRunning = true
@@ -44,14 +60,14 @@ func (l *hedgeLimiter) beginHedge(slowdown float64) bool {
 func (l *hedgeLimiter) endHedge(hasWon bool, uploadDuration, hedgeDelay time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.isRunning = false
+	l.isRunning, l.lastHedgeTime = false, time.Now()
 	// A long time without a hedge shows that the uplink has recovered.
 	if hasWon || time.Since(l.backoffEnd) > maxHedgeBackoffFactor*uploadDuration {
 		l.backoffFactor, l.backoffEnd = 0, time.Time{}
 	}
 	if !hasWon {
 		l.backoffFactor = min(max(hedgeBackoffGrowth*l.backoffFactor, minHedgeBackoffFactor), maxHedgeBackoffFactor)
-		l.backoffEnd, l.minSlowdown = time.Now().Add(time.Duration(l.backoffFactor)*uploadDuration), 1.5*uploadDuration.Seconds()/hedgeDelay.Seconds()
+		l.backoffEnd, l.minSlowdown = time.Now().Add(time.Duration(l.backoffFactor)*uploadDuration), slowdownMargin*uploadDuration.Seconds()/hedgeDelay.Seconds()
 	}
 }
 
@@ -87,11 +103,12 @@ func callWithHedge[T any](ctx context.Context, client *originClient, delay time.
 		})
 		call.results <- attemptResult[T]{value: value, err: err}
 	}()
-	timer := time.NewTimer(delay)
+	startTime, timer := time.Now(), time.NewTimer(delay)
 	defer timer.Stop()
 	for {
 		select {
 		case result := <-call.results:
+			client.hedges.recordUpload(time.Since(startTime).Seconds() / delay.Seconds())
 			return result.value, result.err
 		case <-timer.C:
 			if !call.startSecondAttempt(ctx, callCtx) {

@@ -8,6 +8,7 @@ import (
 func TestUploadsLeaveASlowReplica(t *testing.T) {
 	for _, delay := range []time.Duration{1500 * time.Millisecond, time.Minute} {
 		runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+			a.submitLabels("a0")
 			origin.runLocked(func() { a.link.replicaDelays = map[string]time.Duration{"a": delay, "b": 50 * time.Millisecond} })
 			a.startPlan(1, 0, "x", "y", "z")
 			origin.requireSavesWithin(1300*time.Millisecond, 3, 3)
@@ -18,11 +19,32 @@ func TestUploadsLeaveASlowReplica(t *testing.T) {
 
 func TestHedgeWinsIfItCompletesTheFirstAttempt(t *testing.T) {
 	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+		a.submitLabels("a0")
 		origin.runLocked(func() {
 			a.link.replicaDelays = map[string]time.Duration{"a": 1100 * time.Millisecond, "b": 110 * time.Millisecond}
 		})
-		a.startPlan(1, 0, "match")
+		a.startPlan(1, 0, "x")
 		origin.requireSavesWithin(2200*time.Millisecond, 2, 2)
+	})
+}
+
+func TestSteadyUploadsAreHedgedOnlyOnceAMinute(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+		origin.runLocked(func() { a.link.replicaDelays = map[string]time.Duration{"a": 1400 * time.Millisecond} })
+		for expectedIndex := range int64(2) {
+			a.submitLabels(listSegmentLabels("a", 0, 20)...)
+			if actual := a.origin.preferredIndex.Load(); actual != expectedIndex {
+				t.Errorf("expected uploads to replica %d, got %d", expectedIndex, actual)
+			}
+		}
+	})
+}
+
+func TestFirstUploadIsHedgedAfterItsMediaDuration(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+		origin.runLocked(func() { a.link.replicaDelays = map[string]time.Duration{"a": time.Minute} })
+		a.submitBurst("a0")
+		origin.requireSavesWithin(segmentDuration+probeInterval, 1, 1)
 	})
 }
 
