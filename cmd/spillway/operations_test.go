@@ -141,6 +141,7 @@ func TestDrainThatCutsViewersOffFails(t *testing.T) {
 func TestViewerCertificateForOtherHostsIsReported(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t)
+	d.requireCommand("watch", testChannel, "--segments", "1") // The publisher has now read its certificate and its key.
 	testutil.RequireSuccess(t, d.secrets.RenewCertificates([]string{"other.example"}))
 	requireReport := func(arguments ...string) {
 		testutil.WaitUntil(t, arguments[0]+" names the certificate", func() bool {
