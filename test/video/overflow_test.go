@@ -218,9 +218,11 @@ func TestFailedPullLeavesCDNWorking(t *testing.T) {
 	reserveCores(t)
 	d, cdn := startDeploymentWithCDN(t, 100)
 	endTime := time.Now().Add(time.Hour)
-	// Every edge answers with status 503 for a channel that it does not know.
-	if _, _, err := d.fetchURL(cdn.SignBaseURL("other", endTime) + "0/live.m3u8"); err == nil {
-		t.Fatal("got a playlist of an unknown channel")
+	// Every edge answers with status 503 for a channel that it does not know. nginx does not count the last attempt of a request as a failure.
+	for range 3 {
+		if _, _, err := d.fetchURL(cdn.SignBaseURL("other", endTime) + "0/live.m3u8"); err == nil {
+			t.Fatal("got a playlist of an unknown channel")
+		}
 	}
 	d.fetchWithCacheControl(cdn.SignBaseURL(video.Channel, endTime)+"0/live.m3u8", "max-age=1")
 }
