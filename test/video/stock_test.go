@@ -2,8 +2,10 @@ package video_test
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"os"
 	"regexp"
 	"slices"
@@ -173,12 +175,31 @@ func (d *deployment) holdSessions(count int) {
 			return err == nil
 		})
 		pollers.Go(func() {
-			for d.t.Context().Err() == nil {
-				_, _, _ = d.fetchURL(playlistURL) // a failure only frees capacity
-				time.Sleep(time.Second)
+			for segmentURL := ""; d.t.Context().Err() == nil; time.Sleep(time.Second) {
+				segmentURL = d.requestNewestSegment(playlistURL, segmentURL)
 			}
 		})
 	}
+}
+
+// requestNewestSegment fetches one byte of a playlist's last segment unless its URL is previousURL, and returns that URL.
+// A session that requests no segments would hold only its floor. A failure only frees capacity.
+func (d *deployment) requestNewestSegment(playlistURL, previousURL string) string {
+	playlist, _, err := d.fetchURL(playlistURL)
+	uris := listURIs(playlist)
+	if err != nil || len(uris) == 0 {
+		return previousURL
+	}
+	segmentURL := testutil.RequireValue(testutil.RequireValue(url.Parse(playlistURL)).Parse(uris[len(uris)-1])).String()
+	if segmentURL != previousURL {
+		request := testutil.RequireValue(http.NewRequestWithContext(d.t.Context(), http.MethodGet, segmentURL, nil))
+		request.Header.Set("Range", "bytes=0-0")
+		if response, err := d.client.Do(request); err == nil {
+			_, _ = io.Copy(io.Discard, response.Body)
+			response.Body.Close()
+		}
+	}
+	return segmentURL
 }
 
 func TestStockPlayersStartOnNearlyFullEdge(t *testing.T) {
