@@ -1,9 +1,11 @@
 import { PlaybackError } from "./errors.js";
+import { deriveController } from "./wait.js";
 
 /** @import Hls, { DRMSystemConfiguration, ErrorData, Fragment, HlsConfig } from "hls.js" */
 /** @import { Options } from "./types.js" */
 
 const CLEAR_KEY = "org.w3.clearkey";
+const KEY_TIMEOUT_MS = 5000;
 
 /** @type {DRMSystemConfiguration["generateRequest"]} hls.js has no initialization data for Clear Key, and would request no licence. */
 const generateClearKeyRequest = (_type, _data, { decryptdata: { keyId } }) => {
@@ -68,7 +70,7 @@ export function requestFirstKey(hls, fragment) {
  */
 export async function fetchKey(options, url, signal) {
   try {
-    const response = await (options.fetchKey ?? fetch)(url, { signal });
+    const response = await (options.fetchKey ?? fetch)(url, { signal: deriveController(signal, KEY_TIMEOUT_MS).signal });
     return { status: response.status, body: await response.arrayBuffer() };
   } catch {
     return { status: 503, body: "" }; // hls.js retries this status.

@@ -10,3 +10,9 @@ export class PlaybackError extends Error {
     this.code = code;
   }
 }
+
+/** TrackChangeError ends a source whose multivariant playlist is outdated. Its transport and its session still work. */
+export class TrackChangeError extends Error {}
+
+/** TokenChangeError ends a source whose token was denied, after the application has supplied another. */
+export class TokenChangeError extends Error {}

@@ -1,7 +1,9 @@
+import { TrackChangeError } from "./errors.js";
 import { decodeText, Transfer } from "./loader.js";
-import { checkTracks, findTrack, getFileName, listVariants, parseMediaPlaylist } from "./playlist.js";
+import { checkTracks, findTrack, getFileName, hasTrackChange, listTracks, listVariants, parseMediaPlaylist, removeAudio } from "./playlist.js";
+import { ReplayBoundary } from "./replay-boundary.js";
 import { EdgeRoute } from "./route.js";
-import { chooseLiveStart, convertTime, estimateReplayWindow, findGapEnd, findPlayableStart, FORWARD_BUFFER_SEGMENTS, getBufferedSeconds, getLiveTarget, locatePosition } from "./timeline.js";
+import { chooseLiveStart, convertTime, estimateReplayWindow, findGapEnd, findPlayableStart, FORWARD_BUFFER_SEGMENTS, getBufferedSeconds, getLiveTarget, isInterrupted, locatePosition } from "./timeline.js";
 import { waitForRetry } from "./wait.js";
 
 /** @import { Reply } from "./loader.js" */
@@ -40,6 +42,15 @@ export class HLSSource {
   /** @type {number | undefined} The target duration of the newest segment. One long segment raises that of the playlist. */
   #targetSeconds;
   #multivariant = "";
+  /** @type {string | undefined} The IDs of the newest segment's separate tracks. */
+  #newestTrackIDs;
+  /** @type {ReplayBoundary | undefined} Set once a replay is open. */
+  #boundary;
+  /** @type {{name: string, uri: string} | undefined} The selected audio track, while another or none plays in its place. */
+  #interruptedAudio;
+  /** @type {MediaPlaylist | undefined} The latest live playlist of a rendition that the engine has read. */
+  #videoTimeline;
+  #hasAudioResumed = false;
   /** @type {Map<string, {transfer: Transfer, reply: Promise<Reply>}>} The first files by name, until the engine takes them. */
   #firstFiles = new Map();
   /** @type {Set<Transfer>} */
@@ -61,23 +72,30 @@ export class HLSSource {
   }
 
   /** @type {Source["open"]} */
-  async open({ library, getPosition, isRetry }) {
+  async open({ library, getPosition, isRetry, followsEnd = false }) {
     const route = this.#route;
     route.isRetry = isRetry;
+    // The placement of a previous source can describe another stream.
+    let [isOutdated, hasReloaded, replayPlaylist] = [followsEnd && Boolean(route.getEdgeHost()), false, ""];
     for (;;) {
       const [{ placement }, hasLibrary] = await Promise.all([route.findEdge(), library.then(Boolean)]);
       if (performance.now() - this.#reportTime > route.targetSeconds * 1000) {
         // The join's files have become too old during the download of hls.js.
         placement.files.clear();
       }
-      // A CDN's URLs have no query, and its reloads do not block.
-      const [joinedName, name] = this.#isLive ? ["/live.m3u8?", "/live.m3u8?turn=player&"] : ["/live.m3u8", "/replay.m3u8"];
-      const multivariant = (this.#multivariant = placement.playlist.replaceAll(joinedName, name));
-      const urls = [listVariants(multivariant)[0], (hasLibrary && findTrack(multivariant, "audio", this.#context.tracks.audio)?.uri) || ""];
-      const [timeline, audioTimeline] = await Promise.all(urls.filter(Boolean).map((url) => this.#fetchTimeline(url)));
+      this.#multivariant = this.#rewritePlaylistURLs(replayPlaylist || placement.playlist);
+      const selectedAudio = hasLibrary ? findTrack(this.#multivariant, "audio", this.#context.tracks.audio) : undefined;
+      const urls = [listVariants(this.#multivariant)[0], selectedAudio?.uri ?? ""];
+      const [timeline, selectedTimeline] = await Promise.all(urls.filter(Boolean).map((url) => this.#fetchTimeline(url)));
       [this.#timeline, route.targetSeconds] = [timeline, timeline?.targetduration ?? route.targetSeconds];
-      const hadEnded = this.#condition === "ended" || this.#condition === "not_started";
-      this.#condition = this.#findObstacle(timeline, audioTimeline, hasLibrary);
+      const position = getPosition();
+      const replayTime = timeline && position && !this.#isLive ? locatePosition(timeline, position) : undefined;
+      this.#condition = this.#findObstacle(timeline, followsEnd ? replayTime : undefined, hasLibrary);
+      if (this.#condition) {
+        [isOutdated, hasReloaded] = [isOutdated || this.#condition !== "late", false];
+      }
+      isOutdated ||= this.#hasTrackChange();
+      const replayStart = timeline && replayTime !== undefined && hasLibrary ? findPlayableStart(timeline, replayTime).fragment : undefined;
       // The join's playlists are current only once.
       urls.forEach((url) => placement.files.delete(getFileName(url)));
       if (timeline && this.#condition === "ended") {
@@ -86,38 +104,77 @@ export class HLSSource {
         await waitForRetry(Math.random() * route.targetSeconds * 500, this.#signal);
       } else if (!timeline || this.#condition) {
         await waitForRetry(route.targetSeconds * 1000, this.#signal);
-      } else if (hadEnded) {
-        // The new stream may have other renditions and tracks.
-        route.reloadPlacement();
+      } else if (!hasReloaded && replayStart?.programDateTime && replayStart.discontinuity < timeline.fragments.slice(-1)[0].discontinuity) {
+        // An earlier stream may have other renditions and tracks than the newest.
+        const from = new Date(replayStart.programDateTime + replayStart.duration * 500).toISOString();
+        [replayPlaylist, hasReloaded] = [(await route.fetchPlacement({ from }))?.playlist ?? "", true];
+      } else if (!hasReloaded && isOutdated) {
+        await route.reloadPlacement();
+        hasReloaded = true;
       } else {
+        const needsSubstitute = this.#isLive && selectedTimeline && isInterrupted(selectedTimeline, timeline);
+        const { audioName, audioTimeline } = needsSubstitute ? await this.#findSubstituteAudio() : { audioName: undefined, audioTimeline: selectedTimeline };
+        const multivariant = needsSubstitute && !audioName ? removeAudio(this.#multivariant) : this.#multivariant;
         const { fileURLs, ...start } = await this.#chooseStart(timeline, { audioTimeline, position: getPosition(), isRetry });
+        this.#interruptedAudio = needsSubstitute ? selectedAudio : undefined;
+        this.#boundary = this.#isLive ? undefined : new ReplayBoundary(findPlayableStart(timeline, start.time).fragment.discontinuity, isRetry);
         (hasLibrary ? fileURLs : []).forEach((url) => this.#prefetchFile(url));
         placement.files.clear();
         const downloaded = Promise.all(Array.from(this.#firstFiles.values(), ({ reply }) => reply));
-        return { url: placement.url, multivariant, timeline, downloaded, ...start };
+        return { url: placement.url, multivariant, timeline, downloaded, audioName, ...start };
       }
     }
+  }
+
+  /**
+   * Points multivariant at the live playlists, or at the replay playlists that have the origin's numbers. A CDN's URLs have no query, and its reloads do not block.
+   * @param {string} multivariant
+   */
+  #rewritePlaylistURLs(multivariant) {
+    if (this.#isLive) {
+      return multivariant.replaceAll("/live.m3u8?", "/live.m3u8?turn=player&");
+    }
+    return multivariant.replace(/^#EXT-X-START:.*\n/m, "").replace(/\/(?:live|replay)[^/\n]*\.m3u8([^"\n]*)/g, (_, query) => {
+      const parameters = new URLSearchParams(query);
+      ["replay", "live_end", "start"].forEach((name) => parameters.delete(name));
+      return `/replay.m3u8?${parameters}`.replace(/\?$/, "");
+    });
+  }
+
+  #hasTrackChange() {
+    return this.#newestTrackIDs !== undefined && hasTrackChange(this.#multivariant, this.#newestTrackIDs);
+  }
+
+  /** Finds an audio track whose newest segment is no gap. */
+  async #findSubstituteAudio() {
+    for (const { name, uri } of listTracks(this.#multivariant, "audio")) {
+      const audioTimeline = uri ? await this.#fetchTimeline(uri) : undefined;
+      if (!uri || audioTimeline?.fragments.slice(-1)[0].gap === false) {
+        return { audioName: name, audioTimeline };
+      }
+    }
+    return {};
   }
 
   /**
    * Live playback never begins with the last seconds of a finished stream, which give away the result.
    * A browser's native HLS cannot start at a position, so it would also repeat those of a late one.
    * @param {Timeline | undefined} timeline
-   * @param {Timeline | undefined} audioTimeline
+   * @param {number | undefined} endTime The time at which the previous source of a replay has ended.
    * @param {boolean} hasLibrary
    * @returns {Condition | undefined}
    */
-  #findObstacle(timeline, audioTimeline, hasLibrary) {
+  #findObstacle(timeline, endTime, hasLibrary) {
     if (!timeline) {
       return "not_started";
-    } else if (this.#isLive && !timeline.live) {
+    } else if (!timeline.live && (this.#isLive || (endTime !== undefined && timeline.fragments.every(({ gap, start }) => gap || start < endTime)))) {
       return "ended";
     }
-    return this.#isLive && (hasLibrary ? audioTimeline?.fragments.slice(-1)[0].gap : this.#isLate()) ? "late" : undefined;
+    return this.#isLive && !hasLibrary && this.#isLate() ? "late" : undefined;
   }
 
   /**
-   * Live playback starts no earlier than position, and so repeats nothing. A retry also passes the
+   * Live playback starts no earlier than position, and so repeats nothing. Its retry also passes the
    * discontinuities that the failed engine may have buffered, because hls.js cannot play across a change of the tracks.
    * @param {MediaPlaylist} timeline
    * @param {{audioTimeline?: MediaPlaylist, position?: Position, isRetry: boolean}} request
@@ -125,7 +182,7 @@ export class HLSSource {
   async #chooseStart(timeline, { audioTimeline, position, isRetry }) {
     const requestedTime = position && Math.max(locatePosition(timeline, position), this.#isLive ? -Infinity : 0);
     const time = Math.max(this.#isLive ? chooseLiveStart(timeline, this.#getAge()) : 0, requestedTime ?? 0);
-    const passed = timeline.fragments.filter(({ isDiscontinuous, start }) => isRetry && isDiscontinuous && start <= time + FORWARD_BUFFER_SEGMENTS * timeline.targetduration);
+    const passed = timeline.fragments.filter(({ isDiscontinuous, start }) => this.#isLive && isRetry && isDiscontinuous && start <= time + FORWARD_BUFFER_SEGMENTS * timeline.targetduration);
     const start = await this.#findMedia(timeline, audioTimeline, Math.max(time, passed.pop()?.start ?? 0));
     return { ...start, skippedSeconds: start.time - (requestedTime ?? start.time) };
   }
@@ -171,15 +228,51 @@ export class HLSSource {
   /** @type {Source["readFile"]} */
   async #fetchFile(url, transfer, signal) {
     this.#transfers.add(transfer);
-    const reply = await this.#route.fetchFile(url, transfer, signal).finally(() => this.#transfers.delete(transfer));
-    if (this.#isLive) {
-      checkTracks(this.#multivariant, reply.headers?.get("Spillway-Tracks") ?? this.#multivariant);
-    }
-    return reply;
+    return this.#route.fetchFile(url, transfer, signal).finally(() => this.#transfers.delete(transfer));
   }
 
   /** @type {Source["readFile"]} */
   async readFile(url, transfer, signal) {
+    const reply = await this.#takeFile(url, transfer, signal);
+    if (reply.status !== 200 || !url.includes(".m3u8")) {
+      return reply;
+    }
+    const [text, isRendition] = [decodeText(reply.body), /\/\d+\/\w+\.m3u8/.test(url)];
+    if (this.#boundary) {
+      if (isRendition) {
+        this.#boundary.addPlaylist(text, this.#hasTrackChange());
+      }
+      return { ...reply, body: this.#boundary.clipPlaylist(text) };
+    }
+    checkTracks(this.#multivariant, reply.headers?.get("Spillway-Tracks") ?? this.#multivariant);
+    if (isRendition) {
+      this.#videoTimeline = parseMediaPlaylist(text, url);
+      this.#pollInterruptedAudio().catch(() => {}); // The next playlist causes another attempt.
+    }
+    if (this.#hasAudioResumed || (url.includes("/audio-") && this.#videoTimeline && isInterrupted(parseMediaPlaylist(text, url), this.#videoTimeline))) {
+      throw new TrackChangeError(`the audio track has ${this.#hasAudioResumed ? "resumed" : "stopped"}`);
+    }
+    return reply;
+  }
+
+  async #pollInterruptedAudio() {
+    const track = this.#interruptedAudio;
+    if (track && track.name === findTrack(this.#multivariant, "audio", this.#context.tracks.audio)?.name) {
+      const { body } = await this.#fetchFile(track.uri, new Transfer(), this.#signal);
+      const { fragments, edge, targetduration } = parseMediaPlaylist(decodeText(body), track.uri);
+      // The picture has passed the gap by then.
+      this.#hasAudioResumed = edge > 0 && fragments.every(({ gap, start }) => !gap || start < edge - FORWARD_BUFFER_SEGMENTS * targetduration);
+    }
+  }
+
+  /** @type {NonNullable<Source["fetchHistory"]>} */
+  async fetchHistory(signal) {
+    const url = listVariants(this.#multivariant)[0].replace(/\/live\.m3u8.*/, "/replay.m3u8");
+    return parseMediaPlaylist(decodeText((await this.#route.fetchFile(url, new Transfer(), signal)).body), url).fragments;
+  }
+
+  /** @type {Source["readFile"]} */
+  async #takeFile(url, transfer, signal) {
     const first = this.#firstFiles.get(getFileName(url));
     this.#firstFiles.delete(getFileName(url));
     const { video } = this.#context;
@@ -194,6 +287,7 @@ export class HLSSource {
   /** @param {Headers} headers */
   #readHeaders(headers) {
     const [age, target, turn, maxRendition, lossRatio] = ["Age", "Target", "Turn", "Max-Rendition", "Loss"].map((name) => headers.get(`Spillway-${name}`));
+    this.#newestTrackIDs = headers.get("Spillway-Tracks") ?? this.#newestTrackIDs;
     this.#targetSeconds = Number(target) || this.#targetSeconds;
     if (turn !== null) {
       this.#turnTime = performance.now() + Number(turn);
@@ -234,11 +328,11 @@ export class HLSSource {
     if (!timeline) {
       return { edge };
     }
-    const { fragments, targetduration, live } = timeline;
+    const [{ fragments, targetduration, live }, remainingSeconds = 0] = [timeline, timeline === this.#timeline ? 0 : this.#boundary?.getRemainingSeconds()];
     return {
       edge,
-      overdueSeconds: live ? Math.max(0, this.#getAge() - targetduration) : 0,
-      replayWindowSeconds: this.#isLive ? estimateReplayWindow(fragments[fragments.length - 1].sn, targetduration) : timeline.edge - fragments[0].start,
+      overdueSeconds: live ? Math.max(0, this.#getAge() - targetduration) : remainingSeconds,
+      replayWindowSeconds: this.#isLive ? estimateReplayWindow(fragments[fragments.length - 1].sn, targetduration) : timeline.edge + remainingSeconds - fragments[0].start,
     };
   }
 
@@ -249,6 +343,8 @@ export class HLSSource {
 
   /** @type {Source["getTarget"]} */
   getTarget({ fragments, edge, live, targetduration }) {
-    return this.#isLive && live ? getLiveTarget({ fragments, edge, live, targetduration: this.#targetSeconds ?? targetduration }, this.#getAge(), this.#context.video) : undefined;
+    const target = this.#isLive ? getLiveTarget({ fragments, edge, live, targetduration: this.#targetSeconds ?? targetduration }, live ? this.#getAge() : 0, this.#context.video) : undefined;
+    // The lag limit also holds after the end, but there is no live point to follow.
+    return live ? target : target?.jumpTime === undefined ? undefined : { ...target, jumpTime: target.time };
   }
 }

@@ -8,6 +8,7 @@ import { drawBackoffMs, hedgeAttempts, waitForRetry } from "./wait.js";
 /**
  * @typedef {object} Placement
  * @property {string} url The URL of the join.
+ * @property {string} token The token of the join.
  * @property {string} playlist The multivariant playlist, reduced to one edge.
  * @property {import("./playlist.js").Edge[]} edges In order of preference.
  * @property {Headers} headers
@@ -86,34 +87,46 @@ async function fetchJoin(url, timeoutMs, signal) {
 }
 
 /**
+ * Makes one attempt to join, and resolves with the first response of any status.
+ * @param {Context} context
+ * @param {{token: string, parameters: Record<string, string | false>, attempt: number, hedgeDelayMs: number}} request
+ * @param {AbortSignal} signal
+ */
+export async function requestPlacement(context, { token, parameters, attempt, hedgeDelayMs }, signal) {
+  const { steering } = context.options;
+  const requests = steering.slice(0, MAX_HEDGED_NODE_COUNT).map((_, index) => (/** @type {AbortSignal} */ signal) => {
+    const url = buildJoinURL(context, steering[(attempt + index) % steering.length], token, parameters);
+    return fetchJoin(url, Math.min(MIN_TIMEOUT_MS * 2 ** attempt, MAX_TIMEOUT_MS), signal);
+  });
+  const { response, text, files } = await hedgeAttempts(requests, hedgeDelayMs, signal);
+  return { response, text, placement: { url: response.url, token, headers: response.headers, files, ...splitPathways(text) } };
+}
+
+/**
  * Asks the steering nodes in turn until one places the viewer. Rejects with a PlaybackError, or when signal is aborted.
  * @param {Context} context
- * @param {{needsFiles: boolean, continuedEdge?: import("./playlist.js").Edge, failedPathwayIDs: string[], hedgeDelayMs: number, setCondition: (condition: Condition) => void}} request
+ * @param {{needsFiles: boolean, failedPathwayIDs: string[], hedgeDelayMs: number, setCondition: (condition: Condition) => void}} request
  * @param {AbortSignal} signal
  * @returns {Promise<Placement>}
  */
-export async function joinChannel(context, { needsFiles, continuedEdge, failedPathwayIDs, hedgeDelayMs, setCondition }, signal) {
+export async function joinChannel(context, { needsFiles, failedPathwayIDs, hedgeDelayMs, setCondition }, signal) {
   const { steering, channel } = context.options;
-  const session = continuedEdge && { ticket: continuedEdge.baseURL.split("/")[4], edge: continuedEdge.pathwayID };
-  for (let attempt = 0; ; attempt++) {
+  for (let [attempt, denialCount] = [0, 0]; ; attempt++) {
     let retrySeconds = 0;
     try {
       const token = await context.tokens.getToken("hls");
       // After a failed attempt, the cause may be the viewer's own network, or the excluded edges may be the only ones.
       const exclude = attempt === 0 && failedPathwayIDs.join(",");
-      const requests = steering.slice(0, MAX_HEDGED_NODE_COUNT).map((_, index) => (/** @type {AbortSignal} */ signal) => {
-        const url = buildJoinURL(context, steering[(attempt + index) % steering.length], token, needsFiles ? { start: "files", audio: context.tracks.audio } : { exclude, ...session });
-        return fetchJoin(url, Math.min(MIN_TIMEOUT_MS * 2 ** attempt, MAX_TIMEOUT_MS), signal);
-      });
-      const { response, text, files } = await hedgeAttempts(requests, hedgeDelayMs, signal);
-      const placement = { url: response.url, headers: response.headers, files, ...splitPathways(text) };
+      const parameters = { start: needsFiles ? "files" : "edge", audio: needsFiles && context.tracks.audio, exclude: !needsFiles && exclude };
+      const { response, text, placement } = await requestPlacement(context, { token, parameters, attempt, hedgeDelayMs }, signal);
+      denialCount = response.status === 403 ? denialCount : 0;
       if (response.ok && placement.edges.length > 0) {
         return placement;
       } else if (response.status === 400) {
         throw new PlaybackError("invalid_options", text.trim());
       } else if (response.status === 403) {
         const hasNewToken = (await context.tokens.refreshToken("hls")) !== token;
-        if (!hasNewToken || attempt > steering.length) {
+        if (!hasNewToken || denialCount++ > steering.length) {
           throw explainDenial(token, channel, text.trim());
         }
       } else {

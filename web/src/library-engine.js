@@ -1,12 +1,14 @@
-import { CueQueue } from "./cues.js";
+import { listEventMessages } from "./emsg.js";
 import { explainKeyFailure, fetchKey, prepareKeyTags, requestFirstKey } from "./encryption.js";
 import { PlaybackError } from "./errors.js";
 import { decodeText, defineLoader } from "./loader.js";
-import { findTrack } from "./playlist.js";
+import { findTrack, identifyTrack } from "./playlist.js";
+import { adjustTimestampMap } from "./subtitles.js";
 import { chooseSpeed, findGapEnd, findPlayableStart, FORWARD_BUFFER_SEGMENTS, getBufferedSeconds } from "./timeline.js";
 import { deriveController } from "./wait.js";
 
-/** @import Hls, { ErrorData, Fragment } from "hls.js" */
+/** @import Hls, { ErrorData, Fragment, FragmentLoaderContext, InitPTSFoundData } from "hls.js" */
+/** @import { EventMessage } from "./emsg.js" */
 /** @import { FileSupplier } from "./loader.js" */
 /** @import { Context, Engine, Playback, Start } from "./types.js" */
 
@@ -22,6 +24,9 @@ const RETRY_DELAY_MS = 50;
 const MIN_SEEK_SECONDS = 1;
 /** The picture stops up to this far before a hole in the buffer. A shorter step needs no notice. */
 const HOLE_SECONDS = 0.25;
+/** Cues wait this long for the tags of the segments that a jump has passed. */
+const HISTORY_TIMEOUT_MS = 5000;
+const MAX_KEY_RETRY_DELAY_MS = 1000;
 
 /** Returns hls.js, or undefined if the bundle lacks it or the browser has no Media Source Extensions. */
 export async function loadLibrary() {
@@ -52,6 +57,7 @@ export function attachLibrary({ video, options, keyConfig }, library, signal) {
     cmcd: { contentId: options.channel },
   });
   Object.assign(hls.config.fragLoadPolicy.default.errorRetry ?? {}, { retryDelayMs: RETRY_DELAY_MS });
+  Object.assign(hls.config.keyLoadPolicy.default.errorRetry ?? {}, { maxRetryDelayMs: MAX_KEY_RETRY_DELAY_MS });
   controller.signal.addEventListener("abort", () => {
     hls.destroy();
     video.playbackRate = video.defaultPlaybackRate;
@@ -74,6 +80,10 @@ export class LibraryEngine {
   #expectedTime;
   /** @type {Fragment | undefined} */
   #playingFragment;
+  /** @type {WeakMap<Fragment, EventMessage[]>} */
+  #eventMessages = new WeakMap();
+  /** @type {InitPTSFoundData["timestampOffsets"]} The media timestamp at time 0, by discontinuity number. */
+  #timestampOffsets = [];
   #lastSkippedSequence = 0;
   #nextLimitNoticeTime = 0;
 
@@ -88,23 +98,38 @@ export class LibraryEngine {
     this.#start = start;
     this.#context = context;
     this.#playback = playback;
-    this.#cues = new CueQueue(context.dispatchEvent);
+    this.#cues = context.cues;
     this.#expectedTime = start.time;
     this.transport = playback.source.transport;
-    this.#cues.seekTo(start.time - MIN_SEEK_SECONDS);
+    this.#cues.changeTimeline(start.resumeTime ?? start.time);
+    if (start.resumeTime === undefined) {
+      this.#cues.seekTo(start.time - MIN_SEEK_SECONDS);
+    }
     /** @type {FileSupplier["readFile"]} */
-    const readFile = async ({ type, url, responseType }, transfer, signal) => {
+    const readFile = async (request, transfer, signal) => {
+      const { type, url, responseType } = request;
+      const { frag } = /** @type {Partial<FragmentLoaderContext>} */ (request);
       if (type === "manifest") {
         return { status: 200, body: tracks.subtitles === "" ? start.multivariant.replace(/(TYPE=SUBTITLES.*),DEFAULT=YES/g, "$1") : start.multivariant };
       } else if (type === "key" || type === "server-certificate") {
-        return fetchKey(options, url, signal);
+        context.isKeyMissing = true;
+        const reply = await fetchKey(options, url, signal);
+        context.isKeyMissing = reply.status !== 200;
+        return reply;
       }
       const reply = await playback.source.readFile(url, transfer, signal);
       signal.throwIfAborted();
       this.#limitRendition();
+      if (frag && typeof reply.body !== "string") {
+        if (frag.type === "subtitle") {
+          return { ...reply, body: adjustTimestampMap(reply.body) };
+        }
+        this.#eventMessages.set(frag, listEventMessages(reply.body));
+      }
       return responseType === "text" ? { ...reply, body: prepareKeyTags(options, decodeText(reply.body)) } : reply;
     };
-    const [audio, subtitles] = [findTrack(start.multivariant, "audio", tracks.audio), findTrack(start.multivariant, "subtitles", tracks.subtitles)];
+    tracks.audio = identifyTrack(start.multivariant, "audio", tracks.audio);
+    const [audio, subtitles] = [findTrack(start.multivariant, "audio", start.audioName ?? tracks.audio), findTrack(start.multivariant, "subtitles", tracks.subtitles)];
     Object.assign(files, { readFile, handleFailure: playback.handleFailure, signal: playback.controller.signal });
     Object.assign(hls.config, {
       startPosition: start.time,
@@ -112,11 +137,16 @@ export class LibraryEngine {
       audioPreference: audio && { name: audio.name },
       subtitlePreference: subtitles && { name: subtitles.name },
     });
+    Object.defineProperty(hls, "liveSyncPosition", { get: () => this.#getSyncPosition() });
     // Deferred, so that hls.js finishes its own handling first.
     hls.on(Events.ERROR, (_, failure) => queueMicrotask(() => signal.aborted || this.#handleError(failure)));
     hls.once(Events.MANIFEST_PARSED, (_, { levels }) => (hls.startLevel = Math.max(0, levels.findIndex(({ uri }) => uri === start.variantURL))));
     hls.on(Events.FRAG_CHANGED, (_, { frag }) => (this.#playingFragment = frag));
     hls.on(Events.FRAG_PARSING_METADATA, (_, { samples }) => this.#cues.addSamples(samples, video.currentTime - 2 * BACK_BUFFER_SECONDS));
+    hls.on(Events.INIT_PTS_FOUND, (_, { timestampOffsets }) => (this.#timestampOffsets = timestampOffsets));
+    hls.on(Events.FRAG_BUFFERED, (_, { frag }) => this.#addEventMessages(frag));
+    const fetchHistory = () => playback.source.fetchHistory?.(deriveController(playback.controller.signal, HISTORY_TIMEOUT_MS).signal);
+    hls.on(Events.LEVEL_UPDATED, (_, { details }) => this.#cues.addFragments(details.fragments, (index) => playback.source.describeSegment(index)?.sequence, fetchHistory));
     hls.on(Events.SUBTITLE_TRACK_SWITCH, (_, { id }) => signal.aborted || this.#recordTrack("subtitles", hls.subtitleTracks[id]?.name ?? ""));
     // hls.js requests a gap's initialization section. When it turns to another rendition, the abort of that request would end the new one too.
     hls.on(Events.LEVEL_UPDATED, (_, { details }) => details.fragments.filter(({ gap }) => gap).forEach((fragment) => (fragment.initSegment = null)));
@@ -125,6 +155,23 @@ export class LibraryEngine {
     video.addEventListener("loadedmetadata", () => this.handleTick(), { signal });
     video.addEventListener("seeking", () => this.#detectSeek(), { signal });
     hls.loadSource(start.url);
+  }
+
+  /** hls.js goes to this time after an error of its first segment or key, and when the picture has left the playlist. null keeps the position. */
+  #getSyncPosition() {
+    const [{ video, isLive }, playlistStart] = [this.#context, this.#hls.latestLevelDetails?.fragmentStart ?? 0];
+    if (video.played.length === 0 && (!isLive || this.#start.time >= playlistStart)) {
+      return Math.max(this.#start.time, playlistStart);
+    }
+    return video.paused && video.played.length > 0 ? null : Reflect.get(Object.getPrototypeOf(this.#hls), "liveSyncPosition", this.#hls);
+  }
+
+  /** @param {Fragment} fragment */
+  #addEventMessages(fragment) {
+    const { baseTime = 0, timescale = 1 } = this.#timestampOffsets[fragment.cc] ?? {};
+    const samples = this.#eventMessages.get(fragment)?.map((message) => ({ ...message, pts: message.seconds + (message.isRelative ? fragment.start : -baseTime / timescale) }));
+    this.#eventMessages.delete(fragment);
+    this.#cues.addSamples(samples ?? [], this.#context.video.currentTime - 2 * BACK_BUFFER_SECONDS);
   }
 
   /** @param {ErrorData} failure */
@@ -177,7 +224,7 @@ export class LibraryEngine {
    * @param {string} name
    */
   #recordTrack(kind, name) {
-    this.#context.tracks[kind] = name;
+    this.#context.tracks[kind] = identifyTrack(this.#start.multivariant, kind, name);
     this.#playback.source.updateTracks?.();
   }
 
@@ -191,6 +238,11 @@ export class LibraryEngine {
     const { fragment, time } = this.#locatePicture();
     const sequence = this.#playback.source.describeSegment(Number(fragment.sn))?.sequence;
     return sequence ? { sequence, offsetSeconds: time - fragment.start } : undefined;
+  }
+
+  getLastSequence() {
+    const details = this.#hls.latestLevelDetails;
+    return details?.live === false ? this.#playback.source.describeSegment(details.endSN)?.sequence : undefined;
   }
 
   getFigures() {
@@ -252,7 +304,7 @@ export class LibraryEngine {
       return;
     }
     if (hasPlayed && this.#playingFragment && !video.seeking) {
-      const playing = details.fragments.find(({ end }) => video.currentTime < end) ?? this.#playingFragment;
+      const playing = details.fragments.find(({ start, end }) => start - HOLE_SECONDS <= video.currentTime && video.currentTime < end) ?? this.#playingFragment;
       this.#cues.advanceTo(video.currentTime, Number(playing.sn), details.fragments, (index) => source.describeSegment(index)?.sequence);
     }
     if (video.paused && (hasPlayed || !video.autoplay)) {

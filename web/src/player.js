@@ -1,5 +1,6 @@
+import { CueQueue } from "./cues.js";
 import { buildKeyConfig } from "./encryption.js";
-import { PlaybackError } from "./errors.js";
+import { PlaybackError, TokenChangeError, TrackChangeError } from "./errors.js";
 import { HLSSource } from "./hls-source.js";
 import { attachLibrary, LibraryEngine, loadLibrary } from "./library-engine.js";
 import { NativeEngine } from "./native-engine.js";
@@ -34,19 +35,22 @@ export class Player extends EventTarget {
   #watchdog = new Watchdog();
   /** @type {ReturnType<typeof loadLibrary>} */
   #library;
-  /** @type {{engine: Engine, playback: Playback, controller: AbortController} | undefined} */
+  /** @type {{engine: Engine, playback: Playback, controller: AbortController, isLive: boolean} | undefined} */
   #shown;
   /** @type {ReturnType<typeof attachLibrary> | undefined} An instance of hls.js that waits for the first source. */
   #attachment;
   /** @type {{hls?: Playback, webtransport?: Playback}} The sources that have no engine yet. */
   #pending = {};
-  /** @type {{position?: Position, behindLiveSeconds?: number} | undefined} Where the viewer has asked to be, until an engine is there. */
+  /** @type {{position?: Position, behindLiveSeconds?: number, isSeek?: boolean, followsEnd?: boolean} | undefined} Where the viewer has asked to be, until an engine is there. */
   #request;
   /** @type {PlaybackError | undefined} */
   #error;
   /** @type {State} The state of the last event "status". */
   #reportedState = "idle";
   #isStarted = false;
+  #hasPlayed = false;
+  /** The number of denied tokens since the viewer last delivered a segment. */
+  #denialCount = 0;
   #transportChoice;
   #lastTick = { time: performance.now(), currentTime: 0 };
 
@@ -65,14 +69,15 @@ export class Player extends EventTarget {
     const dispatchEvent = (type, detail) => void this.dispatchEvent(new CustomEvent(type, { detail }));
     this.#context = {
       video, options, dispatchEvent, isLive: replaySeconds === 0, tracks: { audio, subtitles }, tokens: new TokenCache(options, signal),
-      keyConfig: buildKeyConfig(options),
+      keyConfig: buildKeyConfig(options), cues: new CueQueue(dispatchEvent),
       // A jump before the first frame only chooses the start position.
-      reportNotice: (notice) => void ((notice.kind === "jump" && this.#context.isLive && this.#reportedState === "joining" && video.played.length === 0) || dispatchEvent("notice", notice)),
+      reportNotice: (notice) => void ((notice.kind === "jump" && this.#context.isLive && !this.#hasPlayed && video.played.length === 0) || dispatchEvent("notice", notice)),
       handleRewind: () => this.#request || this.seekBehindLive(Math.max(0, this.getStatus().behindLiveSeconds ?? 0)),
     };
     this.#transportChoice = new TransportChoice(options);
     this.#request = replaySeconds > 0 ? { position: { offsetSeconds: -replaySeconds }, behindLiveSeconds: replaySeconds } : {};
     video.addEventListener("waiting", () => video.seeking || video.played.length === 0 || dispatchEvent("notice", { kind: "stall" }), { signal });
+    video.addEventListener("play", () => this.#handlePlay(), { signal });
     const timer = setInterval(() => this.#handleTick(), TICK_INTERVAL_MS);
     signal.addEventListener("abort", () => clearInterval(timer));
     preconnect(options, signal);
@@ -99,9 +104,16 @@ export class Player extends EventTarget {
     if (!(seconds >= 0 && Number.isFinite(seconds))) {
       throw new RangeError(`seconds must be a finite number and not negative, got ${seconds}`);
     }
+    const [shown, isRewinding] = [this.#shown, !this.#context.isLive];
+    if (seconds === 0 && shown?.isLive && !shown.playback.controller.signal.aborted && !shown.engine.getLastSequence?.() && (isRewinding || shown.engine.transport === "webtransport")) {
+      // The shown source is still live, and another one could need a second slot.
+      this.#pending.hls?.controller.abort();
+      [this.#request, this.#context.isLive] = [undefined, true];
+      return;
+    }
     const [{ behindLiveSeconds }, position] = [this.getStatus(), this.#getPosition()];
     const target = position && behindLiveSeconds !== undefined ? { ...position, offsetSeconds: position.offsetSeconds + behindLiveSeconds - seconds } : { offsetSeconds: -seconds };
-    [this.#request, this.#context.isLive] = seconds > 0 ? [{ position: target, behindLiveSeconds: seconds }, false] : [{}, true];
+    [this.#request, this.#context.isLive] = seconds > 0 ? [{ position: target, behindLiveSeconds: seconds, isSeek: true }, false] : [{ isSeek: true }, true];
     this.#startSources({ previous: (this.#pending.hls ?? this.#shown?.playback)?.source });
   }
 
@@ -150,7 +162,8 @@ export class Player extends EventTarget {
       return paused ? "paused" : "playing";
     }
     const isFirstStart = this.#reportedState === "idle" || this.#reportedState === "joining";
-    return this.#getCondition() ?? (this.#watchdog.isOverdue() ? "slow" : isFirstStart ? "joining" : "buffering");
+    const stallState = this.#context.isKeyMissing ? "unreachable" : "slow";
+    return this.#getCondition() ?? (this.#watchdog.isOverdue() ? stallState : isFirstStart ? "joining" : "buffering");
   }
 
   /** Reports whether the element can play at the position that the viewer has asked for. */
@@ -160,7 +173,9 @@ export class Player extends EventTarget {
   }
 
   #getCondition() {
-    return (this.#pending.hls ?? this.#shown?.playback)?.source.getCondition();
+    const condition = (this.#pending.hls ?? this.#shown?.playback)?.source.getCondition();
+    // A source can wait for the next stream while the shown one still plays the rest of its own.
+    return condition === "ended" && !this.#request && this.#shown?.playback.controller.signal.aborted === false ? this.#shown.playback.source.getCondition() : condition;
   }
 
   #getPosition() {
@@ -239,7 +254,8 @@ export class Player extends EventTarget {
     try {
       await delay?.catch(() => {});
       controller.signal.throwIfAborted();
-      const start = await source.open({ library: this.#library, getPosition: () => this.#getPosition(), isRetry });
+      const followsEnd = this.#request?.followsEnd || (this.#context.isLive && Boolean(this.#shown?.engine.getLastSequence?.()));
+      const start = await source.open({ library: this.#library, getPosition: () => this.#getPosition(), isRetry, followsEnd });
       const [downloaded, openTime] = [start.downloaded?.catch(playback.handleFailure), video.currentTime];
       const [library] = await Promise.all([this.#library, this.#shown && downloaded]);
       controller.signal.throwIfAborted();
@@ -249,7 +265,8 @@ export class Player extends EventTarget {
       // What the old picture has played during the download is not repeated.
       const skippedSeconds = start.skippedSeconds - (this.#request ? 0 : video.currentTime - openTime);
       const { time } = downloaded && skippedSeconds < 0 ? findPlayableStart(start.timeline, start.time - skippedSeconds) : start;
-      this.#showSource(playback, { ...start, time, skippedSeconds }, library);
+      const resumeTime = this.#hasPlayed && !this.#request?.isSeek ? start.time - skippedSeconds : undefined;
+      this.#showSource(playback, { ...start, time, skippedSeconds, resumeTime }, library);
     } catch (error) {
       playback.handleFailure(error);
     }
@@ -269,12 +286,13 @@ export class Player extends EventTarget {
     const attachment = this.#attachment ?? (library && attachLibrary(context, library, this.#lifetime.signal));
     const controller = attachment?.controller ?? deriveController(this.#lifetime.signal);
     const engine = attachment ? new LibraryEngine(context, { playback, start }, attachment) : new NativeEngine(context, { playback, start }, controller.signal);
-    [this.#shown, this.#attachment, this.#request] = [{ engine, playback, controller }, undefined, undefined];
+    [this.#shown, this.#attachment, this.#request] = [{ engine, playback, controller, isLive: context.isLive }, undefined, undefined];
     this.#watchdog.renewTimeout();
     if (start.skippedSeconds > start.timeline.targetduration / 4) {
       context.reportNotice({ kind: "jump", seconds: start.skippedSeconds });
     }
     if (source.transport === "webtransport") {
+      this.#denialCount = 0;
       this.#transportChoice.recordSuccess(lossRatio);
       context.reportNotice({ kind: "transport", transport: "webtransport", reason: "the link is lossy, or the application asked for it" });
     }
@@ -307,12 +325,13 @@ export class Player extends EventTarget {
       this.#error = error;
       return;
     }
+    const isTransportIntact = error instanceof TrackChangeError || (error instanceof TokenChangeError && this.#denialCount++ === 0);
     // If HLS does not play either, the channel may be the cause, and the viewer gets another attempt.
-    if (playback.source.transport === "webtransport" && (!isUpgrade || this.#reportedState === "playing")) {
+    if (playback.source.transport === "webtransport" && !isTransportIntact && (!isUpgrade || this.#reportedState === "playing")) {
       this.#abandonViewer(error);
     }
     if (!isUpgrade && !this.#pending.hls) {
-      this.#startSources({ isRetry: true });
+      this.#startSources({ previous: isTransportIntact && playback.source.transport === "hls" ? playback.source : undefined, isRetry: true });
       this.#context.reportNotice({ kind: "failover", reason: error instanceof Error ? error.message : String(error) });
     }
   }
@@ -336,11 +355,36 @@ export class Player extends EventTarget {
     (this.#pending.hls ?? this.#shown?.playback)?.handleFailure(new Error("the picture is frozen"));
   }
 
+  /** The channel may have started again during a pause, which a playlist that has ended does not show. */
+  #handlePlay() {
+    const { video, isLive } = this.#context;
+    if (isLive && !this.#request && this.#hasPlayed && !video.ended && this.#shown?.engine.getLastSequence?.()) {
+      this.#startSources({ previous: (this.#pending.hls ?? this.#shown.playback).source });
+    }
+  }
+
+  /** Starts the source for what follows the shown playlist. In live playback it waits for the channel to start again. */
+  #continueAfterEnd() {
+    const [{ isLive }, lastSequence] = [this.#context, this.#shown?.engine.getLastSequence?.()];
+    // The end of a stream has a sequence number of its own, which only a replay's playlist lists.
+    const position = lastSequence ? { sequence: lastSequence + (isLive ? 2 : 1), offsetSeconds: 0 } : this.#getPosition();
+    this.#request = { position, behindLiveSeconds: isLive ? undefined : this.getStatus().behindLiveSeconds, followsEnd: true };
+    this.#startSources({ previous: (this.#pending.hls ?? this.#shown?.playback)?.source });
+  }
+
   #handleTick() {
+    const { video, isLive } = this.#context;
     this.#shown?.engine.handleTick?.();
-    // The next source waits for the channel to start again. An element that has stalled at the very end never ends.
-    if (!this.#request && (this.#context.video.ended || (this.#getCondition() === "ended" && !this.#isReady()))) {
+    this.#hasPlayed ||= video.played.length > 0 || this.#reportedState === "paused";
+    const hasEnded = this.#getCondition() === "ended";
+    // An element that has stalled at the very end never ends.
+    if (!this.#request && (video.ended || (hasEnded && !this.#isReady()))) {
+      this.#continueAfterEnd();
+    } else if (hasEnded && !isLive && this.#request?.followsEnd) {
       this.returnToLive();
+    } else if (hasEnded && isLive && this.#shown?.isLive === false && !video.ended) {
+      // The viewer has left the replay.
+      this.#releaseEngine();
     }
     if (this.#isStarted && !this.#error) {
       this.#checkProgress();

@@ -1,5 +1,7 @@
 // The player reads the first playlists itself, to choose its start position and to request all first files at once.
 
+import { TrackChangeError } from "./errors.js";
+
 /** @import { Timeline } from "./timeline.js" */
 
 /**
@@ -8,10 +10,13 @@
  * @property {string} pathwayID
  */
 
-/** @typedef {Omit<Timeline, "fragments"> & {fragments: (Timeline["fragments"][number] & {fileURLs: string[], isDiscontinuous: boolean})[]}} MediaPlaylist */
+/** @typedef {Omit<Timeline, "fragments"> & {fragments: (Timeline["fragments"][number] & {fileURLs: string[], isDiscontinuous: boolean, discontinuity: number, tagList: string[][]})[]}} MediaPlaylist */
 
 /** Matches the part of a URL that differs between edges. */
 export const BASE_URL_PATTERN = /https:\/\/[^/]+\/hls\/[^/]+\//;
+
+/** Matches the tags and the URI of each segment of a media playlist. */
+const ENTRY_PATTERN = /((?:#.*\n)+)([^#\n].*)\n?/gy;
 
 /** @param {string} url */
 export function getFileName(url) {
@@ -53,28 +58,82 @@ export function listVariants(multivariant) {
 }
 
 /**
- * Throws if the channel has a separate track that multivariant lacks, or has lost all of them. hls.js reads that playlist once, so this needs another engine.
+ * Reports whether the channel has a separate track that multivariant lacks, or has lost all of them.
  * @param {string} multivariant
  * @param {string} current Names the channel's tracks: a newer multivariant playlist, or the header Spillway-Tracks.
  */
-export function checkTracks(multivariant, current) {
+export function hasTrackChange(multivariant, current) {
   const [knownIDs, currentIDs] = [multivariant, current].map((text) => text.match(/(audio|subtitles)-[\da-f]{8}(?=$|[,/.])/g));
-  if (currentIDs ? currentIDs.some((id) => !knownIDs?.includes(id)) : knownIDs) {
-    throw new Error("the channel's tracks have changed");
+  const knownTracks = listTracks(multivariant, "audio");
+  const hasLanguageChange = listTracks(current, "audio").some(({ name, language }) => knownTracks.some((known) => known.name === name && known.language !== language));
+  return currentIDs ? hasLanguageChange || currentIDs.some((id) => !knownIDs?.includes(id)) : Boolean(knownIDs);
+}
+
+/**
+ * Throws if hasTrackChange. hls.js reads the multivariant playlist once, so this needs another engine.
+ * @param {string} multivariant
+ * @param {string} current
+ */
+export function checkTracks(multivariant, current) {
+  if (multivariant !== current && hasTrackChange(multivariant, current)) {
+    throw new TrackChangeError("the channel's tracks have changed");
   }
 }
 
 /**
- * Returns the track whose name, or else whose language, is requested. Without a match it returns the default audio, and no subtitles.
+ * @param {string} multivariant
+ * @param {"audio" | "subtitles"} kind
+ */
+export function listTracks(multivariant, kind) {
+  const tags = multivariant.split("\n").filter((line) => line.startsWith("#EXT-X-MEDIA:") && readAttribute(line, "TYPE") === kind.toUpperCase());
+  return tags.map((tag) => ({ name: readAttribute(tag, "NAME"), language: readAttribute(tag, "LANGUAGE"), uri: readAttribute(tag, "URI"), isDefault: readAttribute(tag, "DEFAULT") === "YES" }));
+}
+
+/**
+ * Returns the track whose name, language or primary language is requested, in that order, as an edge selects it.
+ * Without a match it returns the default audio, and no subtitles.
  * @param {string} multivariant
  * @param {"audio" | "subtitles"} kind
  * @param {string} [requested]
  */
-export function findTrack(multivariant, kind, requested) {
-  const tags = multivariant.split("\n").filter((line) => line.startsWith("#EXT-X-MEDIA:") && readAttribute(line, "TYPE") === kind.toUpperCase());
-  const findTag = (/** @type {string} */ name, value = "") => tags.find((tag) => value && readAttribute(tag, name).toLowerCase() === value.toLowerCase());
-  const tag = findTag("NAME", requested) ?? findTag("LANGUAGE", requested) ?? (kind === "audio" ? (findTag("DEFAULT", "YES") ?? tags[0]) : undefined);
-  return tag ? { name: readAttribute(tag, "NAME"), uri: readAttribute(tag, "URI") } : undefined;
+export function findTrack(multivariant, kind, requested = "") {
+  const [tracks, value] = [listTracks(multivariant, kind).sort((a, b) => Number(b.isDefault) - Number(a.isDefault)), requested.toLowerCase()];
+  const match = tracks.find(({ name }) => name.toLowerCase() === value)
+    ?? tracks.find(({ language }) => language.toLowerCase() === value)
+    ?? tracks.find(({ language }) => language.toLowerCase().split("-")[0] === value.split("-")[0]);
+  return (value ? match : undefined) ?? (kind === "audio" && tracks.length > 0 ? tracks[0] : undefined);
+}
+
+/**
+ * Returns the language of the track called name if no other track has it, and otherwise name. A restarted encoder can number its tracks differently.
+ * @param {string} multivariant
+ * @param {"audio" | "subtitles"} kind
+ * @param {string} name
+ */
+export function identifyTrack(multivariant, kind, name) {
+  const tracks = listTracks(multivariant, kind);
+  const language = tracks.find((track) => track.name === name)?.language;
+  return language && tracks.every((track) => track.name === name || (track.language !== language && track.name !== language)) ? language : name;
+}
+
+/**
+ * Returns multivariant without its separate audio.
+ * @param {string} multivariant
+ */
+export function removeAudio(multivariant) {
+  return multivariant.replace(/^#EXT-X-MEDIA:.*TYPE=AUDIO.*\n|,AUDIO=".*?"/gm, "");
+}
+
+/**
+ * Ends a media playlist before its first segment with a discontinuity number of at least discontinuity, if it has one.
+ * A gap just before that segment is omitted, because it stands for the end of a stream.
+ * @param {string} text
+ * @param {number} discontinuity
+ */
+export function truncatePlaylist(text, discontinuity) {
+  const { fragments } = parseMediaPlaylist(text, "");
+  const index = fragments.findIndex((fragment) => fragment.discontinuity >= discontinuity);
+  return index > 0 ? `${text.match(ENTRY_PATTERN)?.slice(0, index > 1 && fragments[index - 1].gap ? index - 1 : index).join("")}#EXT-X-ENDLIST\n` : text;
 }
 
 /**
@@ -86,14 +145,18 @@ export function findTrack(multivariant, kind, requested) {
 export function parseMediaPlaylist(text, url) {
   const readNumber = (/** @type {string} */ lines, /** @type {string} */ name) => Number(new RegExp(`^#${name}:([\\d.]+)`, "m").exec(lines)?.[1] ?? 0);
   const firstSequence = readNumber(text, "EXT-X-MEDIA-SEQUENCE");
-  let [edge, initURI] = [0, ""];
-  const fragments = Array.from(text.matchAll(/((?:#.*\n)+)([^#\n].*)\n?/gy), ([, tags, uri], index) => {
+  let [edge, initURI, discontinuity] = [0, "", readNumber(text, "EXT-X-DISCONTINUITY-SEQUENCE")];
+  const fragments = Array.from(text.matchAll(ENTRY_PATTERN), ([, tags, uri], index) => {
     initURI = /^#EXT-X-MAP:URI="(.*?)"/m.exec(tags)?.[1] ?? initURI;
     const [start, duration, fileURIs] = [edge, readNumber(tags, "EXTINF"), initURI ? [uri, initURI] : [uri]];
     edge += duration;
+    discontinuity += tags.split("#EXT-X-DISCONTINUITY\n").length - 1;
     return {
       sn: firstSequence + index, start, duration, gap: tags.includes("#EXT-X-GAP\n"), isDiscontinuous: tags.includes("#EXT-X-DISCONTINUITY\n"),
-      programDateTime: Date.parse(/DATE-TIME:(.*)/.exec(tags)?.[1] ?? ""),
+      discontinuity, programDateTime: Date.parse(/DATE-TIME:(.*)/.exec(tags)?.[1] ?? ""),
+      get tagList() {
+        return tags.trimEnd().split("\n").map((line) => line.slice(1).split(":"));
+      },
       get fileURLs() {
         return fileURIs.map((fileURI) => new URL(fileURI, url).href);
       },

@@ -1,5 +1,6 @@
-import { joinChannel } from "./join.js";
+import { joinChannel, requestPlacement } from "./join.js";
 import { BASE_URL_PATTERN, getFileName, listVariants } from "./playlist.js";
+import { needsExtension } from "./tokens.js";
 import { deriveController, drawBackoffMs, hedgeAttempts, waitForRetry } from "./wait.js";
 
 /** @import { Placement } from "./join.js" */
@@ -17,6 +18,8 @@ const MAX_PROBE_TIMEOUT_MS = 2400;
 /** The next server is asked too after connectMs without a response, within this range. */
 const MIN_HEDGE_DELAY_MS = 200;
 const MAX_HEDGE_DELAY_MS = 800;
+/** The shortest interval between attempts to extend a session. */
+const EXTENSION_INTERVAL_MS = 4000;
 
 /**
  * EdgeRoute fetches HLS files from whichever edge serves the viewer. It is the player's only failover over HLS: it changes
@@ -38,8 +41,7 @@ export class EdgeRoute {
   #placement;
   /** @type {Edge | undefined} */
   #edge;
-  /** @type {Edge | undefined} The edge whose session the next join continues. */
-  #continuedEdge;
+  #nextExtensionTime = 0;
   /** @type {Edge[]} The untried edges of the placement. */
   #backups = [];
   /** @type {string[]} */
@@ -88,16 +90,47 @@ export class EdgeRoute {
     [this.#edge, this.#backups] = [undefined, []];
   }
 
-  /** Makes the next request fetch the multivariant playlist again, for the same session. A new ticket would need a second slot. */
-  reloadPlacement() {
-    this.#continuedEdge = this.#edge;
-    this.discardTicket();
+  /**
+   * Asks steering for the current session's multivariant playlist, which needs no second slot. It
+   * resolves with undefined if that fails, since the session works without steering.
+   * @param {Record<string, string>} [parameters] Further parameters of the join.
+   */
+  async fetchPlacement(parameters) {
+    const { edge, placement: { token: sessionToken } } = await this.findEdge();
+    const token = (await this.#context.tokens.getToken("hls")) || sessionToken;
+    const request = { token, parameters: { ...parameters, ticket: edge.baseURL.split("/")[4], edge: edge.pathwayID }, attempt: 0, hedgeDelayMs: this.#getHedgeDelayMs() };
+    const result = await requestPlacement(this.#context, request, this.#signal).catch(() => undefined);
+    this.#signal.throwIfAborted();
+    return result?.response.ok && result.placement.edges.length > 0 ? result.placement : undefined;
+  }
+
+  /** Gets the newest stream's renditions and tracks, and a ticket that lasts as long as the current token allows. */
+  async reloadPlacement() {
+    const { edge } = await this.findEdge();
+    const placement = await this.fetchPlacement();
+    if (placement && edge === this.#edge) {
+      const [first, ...backups] = placement.edges;
+      // Requests in progress identify their edge by its object.
+      [this.#placement, this.#edge, this.#backups] = [placement, first.pathwayID === edge.pathwayID ? Object.assign(edge, first) : first, backups];
+    }
+  }
+
+  async #extendSession() {
+    const token = await this.#context.tokens.getToken("hls");
+    if (this.#placement && performance.now() >= this.#nextExtensionTime && needsExtension(this.#placement.token, token)) {
+      this.#nextExtensionTime = performance.now() + EXTENSION_INTERVAL_MS;
+      await this.reloadPlacement();
+    }
+  }
+
+  #getHedgeDelayMs() {
+    return Math.min(Math.max(this.#connectMs || (this.isRetry ? 0 : this.#joinMs), MIN_HEDGE_DELAY_MS), MAX_HEDGE_DELAY_MS);
   }
 
   /** Takes the first backup that answers. The backups may have failed with the edge's region, so a join competes with them. */
   async #searchEdges() {
     const [backups, previous, startTime] = [this.#backups, this.#placement, performance.now()];
-    const hedgeDelayMs = Math.min(Math.max(this.#connectMs || (this.isRetry ? 0 : this.#joinMs), MIN_HEDGE_DELAY_MS), MAX_HEDGE_DELAY_MS);
+    const hedgeDelayMs = this.#getHedgeDelayMs();
     const probes = backups.map((edge, index) => async (/** @type {AbortSignal} */ signal) => {
       // This request opens no session.
       await this.#openConnection(new URL(edge.baseURL).origin, signal);
@@ -109,9 +142,7 @@ export class EdgeRoute {
       }
       const failedPathwayIDs = [...this.#failedPathwayIDs.splice(0), ...backups.map(({ pathwayID }) => pathwayID)];
       const needsFiles = !previous && this.#context.isLive;
-      const continuedEdge = this.#continuedEdge;
-      this.#continuedEdge = undefined;
-      return joinChannel(this.#context, { needsFiles, continuedEdge, failedPathwayIDs, hedgeDelayMs, setCondition: (condition) => (this.condition = condition) }, signal);
+      return joinChannel(this.#context, { needsFiles, failedPathwayIDs, hedgeDelayMs, setCondition: (condition) => (this.condition = condition) }, signal);
     };
     this.#placement = await hedgeAttempts([...probes, join], hedgeDelayMs, this.#signal);
     [this.#edge, ...this.#backups] = this.#placement.edges;
@@ -163,6 +194,8 @@ export class EdgeRoute {
         [this.condition, this.#fruitlessJoinCount] = [undefined, 0];
         if (reply.headers.has("Spillway-Move")) {
           this.#leaveEdge(edge, undefined, "the edge asked its viewers to move");
+        } else {
+          this.#extendSession().catch(() => {}); // A later file causes another attempt.
         }
         return reply;
       } else if (reply.status === 403 && edge === this.#edge) {

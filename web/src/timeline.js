@@ -83,6 +83,16 @@ export function findGapEnd(timelines, time) {
 }
 
 /**
+ * Reports whether a live audio track has stopped while the video continues. One missing segment is only a gap.
+ * @param {Timeline} audioTimeline
+ * @param {Timeline} videoTimeline
+ */
+export function isInterrupted({ fragments, edge, live }, videoTimeline) {
+  const newest = fragments.filter(({ start, duration }) => start + duration > edge - 1.5 * videoTimeline.targetduration);
+  return live && newest.length > 0 && newest.every(({ gap }) => gap) && !videoTimeline.fragments.slice(-2).some(({ gap }) => gap);
+}
+
+/**
  * Returns the time whose lag grows to PEAK_LAG_SEGMENTS with the next segment.
  * @param {Timeline} timeline
  * @param {number} ageSeconds The time since the newest segment was saved.

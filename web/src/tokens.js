@@ -6,13 +6,19 @@ import { PlaybackError } from "./errors.js";
 const REFRESH_FRACTION = 0.75;
 /** The shortest interval between background requests to the application. */
 const MIN_REFRESH_INTERVAL_MS = 5000;
+/** A request to the application counts as failed after this long. A later result is still used. */
+const REQUEST_TIMEOUT_MS = 10_000;
+/** A session lasts this long after exp, unless the token has session_exp. */
+const DEFAULT_SESSION_SECONDS = 4 * 3600;
+/** Covers several failed attempts to extend a session. */
+const SESSION_MARGIN_SECONDS = 600;
 /** setTimeout fires at once above this delay. */
 const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
 
 /**
  * Returns the unverified claims of token, or none if it is malformed.
  * @param {string} token
- * @returns {{exp?: number, channels?: string[]}}
+ * @returns {{exp?: number, session_exp?: number, channels?: string[]}}
  */
 function readClaims(token) {
   try {
@@ -34,6 +40,16 @@ export function explainDenial(token, channel, message) {
     return new PlaybackError("channel_denied", message);
   }
   return new PlaybackError(exp !== undefined && exp * 1000 < Date.now() ? "token_expired" : "token_invalid", message);
+}
+
+/**
+ * Reports whether a session that was opened with sessionToken could end before the token after currentToken arrives.
+ * @param {string} sessionToken
+ * @param {string} currentToken
+ */
+export function needsExtension(sessionToken, currentToken) {
+  const { exp = Infinity, session_exp: endTime = exp + DEFAULT_SESSION_SECONDS } = readClaims(sessionToken);
+  return currentToken !== sessionToken && endTime < (readClaims(currentToken).exp ?? 0) + SESSION_MARGIN_SECONDS;
 }
 
 /** TokenCache keeps a valid token for each protocol, so that a failover never waits for the application. */
@@ -66,6 +82,16 @@ export class TokenCache extends EventTarget {
     return this.#tokens.get(protocol) ?? (this.#requests[protocol] ??= this.refreshToken(protocol).finally(() => delete this.#requests[protocol]));
   }
 
+  /** @param {Protocol} protocol */
+  async #requestToken(protocol) {
+    const token = (await this.#options.getToken(protocol))?.trim() ?? "";
+    if (token !== this.#tokens.get(protocol)) {
+      this.#tokens.set(protocol, token);
+      this.dispatchEvent(new Event(protocol));
+    }
+    return token;
+  }
+
   /**
    * Asks the application, and dispatches an event named protocol if the token has changed.
    * @param {Protocol} protocol
@@ -74,14 +100,12 @@ export class TokenCache extends EventTarget {
   async refreshToken(protocol) {
     let delayMs = MIN_REFRESH_INTERVAL_MS;
     try {
-      const token = (await this.#options.getToken(protocol))?.trim() ?? "";
-      const isChanged = token !== this.#tokens.get(protocol);
-      this.#tokens.set(protocol, token);
+      const token = await new Promise((resolve, reject) => {
+        const timer = setTimeout(() => reject(new Error(`getToken("${protocol}") did not settle within ${REQUEST_TIMEOUT_MS} ms`)), REQUEST_TIMEOUT_MS);
+        this.#requestToken(protocol).then(resolve, reject).finally(() => clearTimeout(timer));
+      });
       const remainingMs = (readClaims(token).exp ?? Infinity) * 1000 - Date.now();
       delayMs = Math.min(Math.max(REFRESH_FRACTION * remainingMs, delayMs), MAX_TIMER_DELAY_MS);
-      if (isChanged) {
-        this.dispatchEvent(new Event(protocol));
-      }
       return token;
     } finally {
       clearTimeout(this.#timers.get(protocol));

@@ -77,6 +77,8 @@
  * @property {Options} options
  * @property {Partial<import("hls.js").HlsConfig>} keyConfig
  * @property {boolean} isLive
+ * @property {boolean} [isKeyMissing] The latest request to the key server has failed, or has no response yet.
+ * @property {import("./cues.js").CueQueue} cues
  * @property {{audio: string, subtitles?: string}} tracks The selected tracks, by name or language.
  * @property {import("./tokens.js").TokenCache} tokens
  * @property {<Type extends keyof EventDetails>(type: Type, detail: EventDetails[Type]) => void} dispatchEvent
@@ -92,6 +94,8 @@
  * @property {Timeline} timeline
  * @property {number} time
  * @property {string} [variantURL] The playlist of the rendition to begin with.
+ * @property {string} [audioName] The audio track that plays in place of the selected one, which has stopped.
+ * @property {number} [resumeTime] The time of the previous engine's last picture, unless the viewer has asked for another position.
  * @property {number} skippedSeconds How far time is after the requested position.
  * @property {Promise<unknown>} [downloaded] Resolves when the first files have arrived, if they have not yet.
  */
@@ -102,7 +106,9 @@
  * @property {"hls" | "webtransport"} transport
  * @property {number} [lossRatio]
  * @property {number} [maxRendition]
- * @property {(request: {library: Promise<unknown>, getPosition: () => Position | undefined, isRetry: boolean}) => Promise<Start>} open
+ * @property {(request: {library: Promise<unknown>, getPosition: () => Position | undefined, isRetry: boolean, followsEnd?: boolean}) => Promise<Start>} open
+ *   followsEnd means that the playlist of the previous source has ended.
+ * @property {(signal: AbortSignal) => Promise<import("./cues.js").TaggedFragment[]>} [fetchHistory] Lists the segments of the replay window.
  * @property {(url: string, transfer: Transfer, signal: AbortSignal) => Promise<Reply>} readFile
  * @property {() => void} [updateTracks] Follows a change of the context's tracks.
  * @property {() => Condition | undefined} getCondition
@@ -121,6 +127,7 @@
  * @typedef {object} Engine
  * @property {NonNullable<Status["transport"]>} transport
  * @property {() => Position | undefined} getPosition
+ * @property {() => number | undefined} [getLastSequence] Returns the origin's number of the last segment, once the playlist has ended.
  * @property {() => Partial<Status>} getFigures
  * @property {() => void} [handleTick]
  */

@@ -1,5 +1,6 @@
+import { TokenChangeError } from "./errors.js";
 import { checkTracks, findTrack, listVariants, parseMediaPlaylist } from "./playlist.js";
-import { estimateReplayWindow, getBufferedSeconds, locatePosition } from "./timeline.js";
+import { estimateReplayWindow, getBufferedSeconds, isInterrupted, locatePosition } from "./timeline.js";
 import { getSharedTime } from "./workers/messages.js";
 
 /** @import { Condition, Context, Source, Start } from "./types.js" */
@@ -126,6 +127,11 @@ export class ViewerSource extends EventTarget {
         return signal.aborted || !live || fragments.some(({ sn }) => sn >= Number(searchParams.get("_HLS_msn")));
       });
       checkTracks(this.#start?.multivariant ?? "", this.#playlists["index.m3u8"]);
+      const videoName = listVariants(this.#playlists["index.m3u8"])[0];
+      if (name.startsWith("audio-") && isInterrupted(parseMediaPlaylist(this.#playlists[name] ?? "", url), parseMediaPlaylist(this.#playlists[videoName], url))) {
+        // The viewer receives only the selected track, so HLS has to supply another.
+        throw new Error("the audio track has stopped");
+      }
       return { status: 200, body: this.#playlists[name] };
     }
     // hls.js takes the buffer that it is given, and may ask again after a seek.
@@ -157,7 +163,9 @@ export class ViewerSource extends EventTarget {
 
   /** @type {Source["describeSegment"]} */
   describeSegment(index) {
-    return this.#segments.find((segment) => segment.index === index);
+    const [oldest] = this.#segments.slice(-1);
+    // A paused picture outlasts the kept segments. The skips since then are not counted, and have had their own notices.
+    return index < oldest?.index ? { sequence: oldest.sequence - oldest.index + index } : this.#segments.find((segment) => segment.index === index);
   }
 
   /** @type {Source["getTarget"]} */
@@ -186,6 +194,14 @@ export class ViewerSource extends EventTarget {
     const leadSeconds = Math.max(0, Math.min(2 * (behindSeconds - MIN_SLACK_SECONDS), 1, getBufferedSeconds(video, time) - MIN_BUFFER_SECONDS));
     // A picture that trails a slow playhead already has the buffer that the viewer is gaining.
     return { time, slackSeconds, speed: behindSeconds > MIN_SLACK_SECONDS ? 1 : playhead.speed, jumpTime: needsJump ? time + leadSeconds : undefined };
+  }
+
+  /** @param {string} message */
+  async #handleDenial(message) {
+    const { tokens } = this.#context;
+    const deniedToken = await tokens.getToken("udp");
+    const token = await tokens.refreshToken("udp").catch(() => "");
+    this.#handleFailure(token && token !== deniedToken ? new TokenChangeError(message) : new Error(message));
   }
 
   /** @param {ViewerEvent} event */
@@ -236,7 +252,11 @@ export class ViewerSource extends EventTarget {
         [this.#edge, this.#condition] = [event.edge, undefined];
         break;
       case "failed":
-        this.#handleFailure(new Error(event.message));
+        if (event.isDenied) {
+          this.#handleDenial(event.message);
+        } else {
+          this.#handleFailure(new Error(event.message));
+        }
     }
     this.dispatchEvent(new Event("change"));
   }

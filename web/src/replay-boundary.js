@@ -1,0 +1,55 @@
+import { parseMediaPlaylist, truncatePlaylist } from "./playlist.js";
+
+/**
+ * ReplayBoundary ends the playlists of a replay where the renditions or tracks can change. hls.js reads
+ * the multivariant playlist once, so it plays up to there, and the player continues with another source.
+ */
+export class ReplayBoundary {
+  /** The highest discontinuity number that the engine may play so far. */
+  #lastDiscontinuity;
+  #isFinal;
+  /** @type {{seconds: number, time: number, isGrowing: boolean} | undefined} The media after the boundary at time, on the clock of performance.now. */
+  #remainder;
+
+  /**
+   * @param {number} discontinuity The discontinuity number at the start position.
+   * @param {boolean} isRetry An engine has failed, perhaps because it had loaded media from after the next discontinuity.
+   */
+  constructor(discontinuity, isRetry) {
+    this.#lastDiscontinuity = discontinuity;
+    this.#isFinal = isRetry;
+  }
+
+  /**
+   * @param {string} text The playlist of a rendition.
+   * @param {boolean} hasTrackChange The newest segment has other tracks than the replay.
+   */
+  addPlaylist(text, hasTrackChange) {
+    this.#isFinal ||= hasTrackChange;
+    const fragments = this.#isFinal || !text.includes("#EXT-X-DISCONTINUITY\n") ? [] : parseMediaPlaylist(text, "").fragments;
+    for (const [index, { discontinuity }] of fragments.entries()) {
+      // A stream begins with a discontinuity, after the gap that stands for the previous stream's end.
+      if (discontinuity > this.#lastDiscontinuity && fragments[index - 1]?.gap) {
+        this.#isFinal = true;
+        return;
+      }
+      this.#lastDiscontinuity = Math.max(this.#lastDiscontinuity, discontinuity);
+    }
+  }
+
+  /** @param {string} text The playlist of a rendition or track. */
+  clipPlaylist(text) {
+    const clipped = this.#isFinal ? truncatePlaylist(text, this.#lastDiscontinuity + 1) : text;
+    if (clipped !== text) {
+      const { edge, live } = parseMediaPlaylist(text, "");
+      this.#remainder = { seconds: edge - parseMediaPlaylist(clipped, "").edge, time: performance.now(), isGrowing: live };
+    }
+    return clipped;
+  }
+
+  /** Estimates the distance from the boundary to the live point, or returns undefined if no playlist was clipped. */
+  getRemainingSeconds() {
+    const remainder = this.#remainder;
+    return remainder && remainder.seconds + (remainder.isGrowing ? (performance.now() - remainder.time) / 1000 : 0);
+  }
+}

@@ -1,0 +1,9 @@
+/**
+ * Adds one tick of 90 kHz to the X-TIMESTAMP-MAP of a WebVTT file. If the map's offset comes out as exactly 0, which it
+ * does for MPEGTS:0 until the video's first timestamp is known, hls.js shifts the cues by the time of the last discontinuity.
+ * @param {ArrayBuffer} file
+ */
+export function adjustTimestampMap(file) {
+  const text = new TextDecoder().decode(file);
+  return text.startsWith("WEBVTT") ? new TextEncoder().encode(text.replace(/^(X-TIMESTAMP-MAP=.*MPEGTS:)(\d+)/m, (_, prefix, ticks) => prefix + (Number(ticks) + 1))).buffer : file;
+}
