@@ -99,9 +99,14 @@ export function connectControls(player) {
     arrowdown: () => setSound({ muted: false, volume: volumeBar.valueAsNumber - ARROW_KEY_VOLUME }),
   };
   Object.entries(buttons).forEach(([id, action]) => getElement(id).addEventListener("click", action));
+  // Only a control that the keyboard has focused takes keys away from the shortcuts.
+  let hasPointerFocus = false;
+  addEventListener("pointerdown", () => (hasPointerFocus = true));
   addEventListener("keydown", (event) => {
     const { key, target, ctrlKey, metaKey, altKey } = event;
-    const isControlKey = target instanceof HTMLSelectElement || (target instanceof HTMLButtonElement && key === " ") || (target === volumeBar && key.startsWith("Arrow"));
+    const isMenu = target instanceof HTMLSelectElement;
+    hasPointerFocus &&= key !== "Tab";
+    const isControlKey = !hasPointerFocus && (key === " " ? isMenu || target instanceof HTMLButtonElement : key.startsWith("Arrow") && (isMenu || target === volumeBar));
     if (key.toLowerCase() in shortcuts && !isControlKey && !ctrlKey && !metaKey && !altKey) {
       event.preventDefault();
       shortcuts[key.toLowerCase()]();

@@ -7,22 +7,41 @@ const SECONDS_BY_UNIT = { h: 3600, m: 60, s: 1, ms: 0.001 };
 const BITS_BY_PREFIX = { "": 1, k: 1e3, m: 1e6, g: 1e9 };
 const TOKEN_TIMEOUT_MS = 10_000;
 
-/** Returns the parameters of the link. Its tokens move from the address bar to the browser's storage, where a reload and a bookmark find them. */
+const savedLinks = new WeakSet();
+
+/** Returns the parameters of the link. Its tokens move from the address bar to the history entry, where a reload finds them. */
 export function readLink() {
   const parameters = new URLSearchParams(location.hash.slice(1));
   const recordName = `tokens.${parameters.get("channel")}`;
+  const { replay, ...entryTokens } = history.state ?? {};
   // A link that has a token or a token_url never uses the tokens of an earlier link, which may be another account's.
-  const tokens = parameters.has("token") ? {} : { ...(parameters.has("token_url") ? {} : readRecord(recordName)), ...history.state };
+  const tokens = parameters.has("token") ? {} : { ...(parameters.has("token_url") ? {} : readRecord(recordName)), ...entryTokens };
   for (const name of Object.values(TOKEN_PARAMETERS)) {
     tokens[name] = parameters.get(name) ?? tokens[name];
     parameters.delete(name);
   }
-  if (!parameters.has("token_url")) {
-    updateRecord(recordName, tokens);
-  }
   history.replaceState(tokens, "", `#${parameters}`);
-  Object.entries(tokens).forEach(([name, token]) => token && parameters.set(name, token));
+  Object.entries({ ...tokens, replay }).forEach(([name, value]) => value && parameters.set(name, String(value)));
   return parameters;
+}
+
+/**
+ * Stores the link's tokens for bookmarks once steering has accepted them, and the position for a reload.
+ * @param {URLSearchParams} link
+ * @param {import("../src/index.js").Status} status
+ */
+export function saveLink(link, { state, error, edge, isLive, behindLiveSeconds }) {
+  if (!savedLinks.has(link) && !link.has("token_url") && (edge || ["playing", "not_started", "ended", "refused"].includes(state))) {
+    savedLinks.add(link);
+    updateRecord(`tokens.${link.get("channel")}`, Object.fromEntries(Object.values(TOKEN_PARAMETERS).map((name) => [name, link.get(name) ?? undefined])));
+  }
+  const replay = isLive ? "live" : behindLiveSeconds && `${Math.max(1, Math.round(behindLiveSeconds))}s`;
+  if (error?.code === "token_invalid" && history.state) {
+    // A bookmark that is opened in this tab would get the entry's tokens.
+    history.replaceState(null, "");
+  } else if (!error && replay && replay !== history.state?.replay) {
+    history.replaceState({ ...history.state, replay }, "");
+  }
 }
 
 /**

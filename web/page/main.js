@@ -2,7 +2,7 @@ import { Player } from "../src/index.js";
 import { readRecord } from "../src/storage.js";
 import { connectControls, renderControls } from "./controls.js";
 import { getElement, setText, video } from "./elements.js";
-import { createTokenSource, parseBitrate, parseReplay, readKeyOptions, readLink } from "./link.js";
+import { createTokenSource, parseBitrate, parseReplay, readKeyOptions, readLink, saveLink } from "./link.js";
 import { describeNotice, describeStatus, INCOMPLETE_LINK_TEXT } from "./text.js";
 
 /** @import { Notice } from "../src/index.js" */
@@ -34,6 +34,7 @@ function showNotice(player, notice) {
 /** @param {Player} player */
 function renderPage(player) {
   const status = player.getStatus();
+  saveLink(link, status);
   const message = describeStatus(status);
   setText("messageText", message);
   getElement("message").hidden = !message;

@@ -6,10 +6,10 @@ export const INCOMPLETE_LINK_TEXT = "This link is incomplete. Open the video aga
 const STATE_TEXTS = {
   joining: "Connecting…",
   buffering: "Loading…",
-  late: "The broadcast is interrupted. It will continue here by itself.",
+  late: "The broadcast is interrupted. If it continues, it will play here by itself.",
   not_started: "The broadcast has not started yet. It will start here by itself.",
   refused: "Too many people are watching right now. Stay on this page, and the video will start as soon as there is room.",
-  unreachable: "The connection is lost. Check your network; the video will continue by itself.",
+  unreachable: "The connection is lost, or a server does not answer. The video will continue by itself.",
   slow: "The connection is slow. The video will continue by itself.",
   ended: "The broadcast has ended. The next one will start here by itself.",
 };

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media/bundle"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/viewer"
 	"github.com/bolero-sports/spillway/internal/viewer/localhls"
@@ -109,7 +110,8 @@ func (h *host) convertEvent(event *viewer.Event) map[string]any {
 		}
 		return map[string]any{"kind": "condition", "condition": "unreachable"}
 	case viewer.EventFailed:
-		return map[string]any{"kind": "failed", "message": event.Err.Error()}
+		isDenied := errors.Is(event.Err, auth.ErrInvalidToken) || errors.Is(event.Err, auth.ErrExpiredToken) || errors.Is(event.Err, auth.ErrChannelDenied)
+		return map[string]any{"kind": "failed", "message": event.Err.Error(), "isDenied": isDenied}
 	default:
 		return nil
 	}

@@ -53,7 +53,7 @@ func (d *Deployment) printInstructions(output io.Writer) {
 	}
 	fmt.Fprintf(output, "\nHLS:\n  ffplay %s\n", d.JoinURL)
 	fmt.Fprintf(output, "\nUDP:\n  spillway watch %s --config %s --output - | ffplay -\n", Channel, d.GetConfigPath())
-	fmt.Fprintln(output, "\nTo see a failover, kill the edge that the player shows:")
+	fmt.Fprintln(output, "\nTo see a failover, add &debug to the page's link, and kill the edge that it shows:")
 	for edge := range d.options.EdgeCount {
 		fmt.Fprintf(output, "  kill -9 %d  # %s\n", d.GetProcessID(edge), d.ViewerAddresses[edge])
 	}

@@ -118,7 +118,7 @@ type Handler struct {
 func NewHandler(options Options) *Handler {
 	h := &Handler{options: options, mux: http.NewServeMux(), pacer: pacing.NewPacer(options.Ledger.GetLoad().Capacity)}
 	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
-	h.sessions.sessions, h.sessions.admissions = map[string]*session{}, make(chan struct{}, 1)
+	h.sessions.sessions, h.sessions.admissions = map[sessionKey]*session{}, make(chan struct{}, 1)
 	h.peers = peerTable{fetchStatus: h.fetchStatus, lifetime: h.lifetime, peers: map[wire.EdgeID]*peer{}}
 	h.updateSessionStatus(time.Now())
 	h.metrics = newMetrics(options.Metrics, options.Ledger)
@@ -254,7 +254,7 @@ func (h *Handler) openSession(ticketText string, isReplay bool) (*session, error
 	if err != nil {
 		return nil, err
 	}
-	if s := h.sessions.findSession(ticketText, now); s != nil {
+	if s := h.sessions.findSession(newSessionKey(&ticket), now); s != nil {
 		return s, nil
 	}
 	// hls.js never retries a refused audio playlist, and an edge that has just started is about to have its timeline.
@@ -270,7 +270,7 @@ func (h *Handler) openSession(ticketText string, isReplay bool) (*session, error
 	}
 	newest := recent[len(recent)-1]
 	created := newSession(&h.options, h.pacer, &ticket, newest.TargetDuration)
-	s := h.sessions.admitSession(ticketText, created, newest, isReplay, now)
+	s := h.sessions.admitSession(newSessionKey(&ticket), created, newest, isReplay, now)
 	if s == nil {
 		h.options.Edge.GetAudience().CountRefusal(h.options.Edge.GetTime(), ticket.Channel, wire.PlayerHLS)
 		if now.Sub(ticket.IssuedAt) > maxFirstCandidateTicketAge {

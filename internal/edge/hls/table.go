@@ -10,31 +10,31 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
-// sessionTable finds sessions by the text of their tickets. The ledger's viewer limit bounds it,
+// sessionTable finds sessions by their tickets. The ledger's viewer limit bounds it,
 // apart from evicted and idle sessions, which stay for the length of a live playlist.
 type sessionTable struct {
 	mutex    sync.RWMutex
-	sessions map[string]*session
+	sessions map[sessionKey]*session
 	// admissions has an element after a session was added.
 	admissions chan struct{}
 }
 
-// findSession returns the admitted session of ticketText, or nil, and marks it as active.
-func (t *sessionTable) findSession(ticketText string, now time.Time) *session {
+// findSession returns the admitted session of key, or nil, and marks it as active.
+func (t *sessionTable) findSession(key sessionKey, now time.Time) *session {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	if s := t.sessions[ticketText]; s != nil && s.recordRequest(now) {
+	if s := t.sessions[key]; s != nil && s.recordRequest(now) {
 		return s
 	}
 	return nil
 }
 
-// admitSession admits the evicted or idle session of ticketText again, or else created. It returns
+// admitSession admits the evicted or idle session of key again, or else created. It returns
 // nil if the edge is full. Concurrent requests with one ticket are admitted once.
-func (t *sessionTable) admitSession(ticketText string, created *session, newest *media.Entry, isReplay bool, now time.Time) *session {
+func (t *sessionTable) admitSession(key sessionKey, created *session, newest *media.Entry, isReplay bool, now time.Time) *session {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	s := t.sessions[ticketText]
+	s := t.sessions[key]
 	if s == nil {
 		s = created
 	} else if s.recordRequest(now) {
@@ -43,7 +43,7 @@ func (t *sessionTable) admitSession(ticketText string, created *session, newest 
 	if !s.openAdmission(now, newest, isReplay) {
 		return nil
 	}
-	t.sessions[ticketText] = s
+	t.sessions[key] = s
 	select {
 	case t.admissions <- struct{}{}:
 	default:
@@ -54,7 +54,7 @@ func (t *sessionTable) admitSession(ticketText string, created *session, newest 
 func (t *sessionTable) closeIdleSessions(now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	maps.DeleteFunc(t.sessions, func(_ string, s *session) bool { return s.closeIfIdle(now) })
+	maps.DeleteFunc(t.sessions, func(_ sessionKey, s *session) bool { return s.closeIfIdle(now) })
 }
 
 func (t *sessionTable) closeAllSessions() {
@@ -84,9 +84,13 @@ func (t *sessionTable) listSessions() []*session {
 
 // IsAdmitted reports whether ticketText has a session that was not evicted. It does not keep the session alive.
 func (h *Handler) IsAdmitted(ticketText string) bool {
+	ticket, err := h.openTicket(ticketText)
+	if err != nil {
+		return false
+	}
 	t := &h.sessions
 	t.mutex.RLock()
-	s := t.sessions[ticketText]
+	s := t.sessions[newSessionKey(&ticket)]
 	t.mutex.RUnlock()
 	if s == nil {
 		return false

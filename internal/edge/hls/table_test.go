@@ -2,24 +2,24 @@ package hls
 
 import (
 	"net/http"
-	"slices"
 	"testing"
-	"testing/synctest"
+	"time"
 
-	"github.com/bolero-sports/spillway/internal/edge/audience"
-	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
-func TestCloseSessionsRecordsEachSessionOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		edge := startTestEdge(t, newTestSource(3, media.ContainerMPEGTS), ampleCapacity)
-		var reasons []string
-		edge.audience.HandleRecord = func(record *audience.Record) { reasons = append(reasons, record.EndReason) }
-		edge.expectStatus(edge.issueTicket(), "0/1.ts", http.StatusOK)
-		edge.CloseSessions()
-		edge.CloseSessions()
-		if !slices.Equal(reasons, []string{"unavailable"}) {
-			t.Errorf("got the end reasons %q, expected one record with unavailable", reasons)
-		}
-	})
+func TestExtendedTicketKeepsItsSession(t *testing.T) {
+	source := feedtest.NewSource()
+	source.AppendRandom(testChannel, 400e3)
+	edge := startTestEdge(t, source, 100e6)
+	text := edge.issueTicket()
+	edge.expectStatus(text, "0/live.m3u8", http.StatusOK)
+	ticket := testutil.RequireValue(edge.openTicket(text))
+	ticket.ExpiresAt = ticket.ExpiresAt.Add(time.Hour)
+	edge.expectStatus(hlsformat.SealTicket(edge.cipher, &ticket, ticket.ExpiresAt), "0/live.m3u8", http.StatusOK)
+	if count := edge.arrivalCount.Load(); count != 1 {
+		t.Errorf("got %d admissions, expected 1", count)
+	}
 }

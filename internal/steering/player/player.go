@@ -22,7 +22,7 @@ import (
 const PathPrefix = "/player/"
 
 // contentSecurityPolicy allows the page's own scripts and WebAssembly, any edge or key, and the blobs of hls.js.
-const contentSecurityPolicy = "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; connect-src https: data:; media-src https: blob:; img-src data:"
+const contentSecurityPolicy = "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; connect-src https: data:; media-src https: blob: data:; img-src data:"
 
 const (
 	pagePath = "page/index.html"
