@@ -35,6 +35,10 @@ class Deployment {
   playlistHeaders = {};
   /** The number of bytes that are missing from the end of a join's response with files, or undefined for one without. */
   missingByteCount;
+  /** The separate audio tracks, each with name, language and the eight digits of its id. */
+  audioTracks = [];
+  /** Returns further tags before a segment of the playlist in directory. */
+  getTags = () => "";
   /** The URLs of all requests. */
   requests = [];
 
@@ -48,7 +52,7 @@ class Deployment {
 
   async fetch(address, { signal }) {
     const url = new URL(address);
-    const [, , credential, , name] = url.pathname.split("/");
+    const [, , credential, directory, name] = url.pathname.split("/");
     this.requests.push(url);
     await sleep(ROUND_TRIP_MS, signal);
     for (const deadline = performance.now() + 6000; Number(url.searchParams.get("_HLS_msn")) > this.getNewestSequence() && !this.faults[url.host]; ) {
@@ -66,12 +70,13 @@ class Deployment {
     } else if (fault || credential !== this.validToken) {
       return new Response("", { status: fault ?? 403, headers: { "Retry-After": "2" } });
     }
-    return name === "index.m3u8" ? this.#placeViewer(url, credential) : name.endsWith(".m3u8") ? this.#renderPlaylist(name) : new Response(name);
+    return name === "index.m3u8" ? this.#placeViewer(url, credential) : name.endsWith(".m3u8") ? this.#renderPlaylist(name, directory) : new Response(name);
   }
 
   async #placeViewer(url, ticket) {
     const edges = ["e1", "e2", "e3", "e4"].filter((edge) => !url.searchParams.get("exclude")?.includes(edge)).slice(0, 2);
-    const multivariant = `#EXTM3U\n${edges.map((edge) => `#EXT-X-STREAM-INF:BANDWIDTH=1,PATHWAY-ID="${edge}"\nhttps://${edge}/hls/${ticket}/0/live.m3u8${this.playlistQuery}\n`).join("")}`;
+    const tracks = this.audioTracks.map(({ name, language, id }) => `#EXT-X-MEDIA:TYPE=AUDIO,NAME="${name}",LANGUAGE="${language}",URI="https://e1/hls/${ticket}/audio-${id}/live.m3u8"\n`);
+    const multivariant = `#EXTM3U\n${tracks.join("")}${edges.map((edge) => `#EXT-X-STREAM-INF:BANDWIDTH=1,PATHWAY-ID="${edge}"\nhttps://${edge}/hls/${ticket}/0/live.m3u8${this.playlistQuery}\n`).join("")}`;
     if (this.missingByteCount === undefined || url.searchParams.get("start") !== "files") {
       return new Response(multivariant);
     }
@@ -82,10 +87,10 @@ class Deployment {
     return new Response(ReadableStream.from(chunks), { headers });
   }
 
-  #renderPlaylist(name) {
+  #renderPlaylist(name, directory) {
     const newest = this.getNewestSequence();
     const first = name === "live.m3u8" ? newest - LIVE_WINDOW_LENGTH + 1 : 1;
-    const entries = Array.from({ length: newest - first + 1 }, (_, index) => `#EXTINF:${TARGET_SECONDS},\n${first + index}.ts\n`);
+    const entries = Array.from({ length: newest - first + 1 }, (_, index) => `${this.getTags(first + index, directory)}#EXTINF:${TARGET_SECONDS},\n${first + index}.ts\n`);
     const text = `#EXTM3U\n#EXT-X-TARGETDURATION:${TARGET_SECONDS}\n#EXT-X-MEDIA-SEQUENCE:${first}\n${entries.join("")}${this.hasEnded ? "#EXT-X-ENDLIST\n" : ""}`;
     return new Response(text, { headers: { ...this.playlistHeaders, "Spillway-Age": performance.now() - (newest - 100) * TARGET_SECONDS * 1000 } });
   }
@@ -97,6 +102,7 @@ class Video extends EventTarget {
   HAVE_FUTURE_DATA = 3;
   HAVE_ENOUGH_DATA = 4;
   autoplay = true;
+  buffered = [];
   isFrozen = false;
 
   constructor() {

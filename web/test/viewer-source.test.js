@@ -36,3 +36,11 @@ for (const [name, sequences, playhead, expectedJumpTime, played = [{}]] of [
     assert.equal(source.getTarget({ fragments, edge: video.duration }).jumpTime, expectedJumpTime);
   });
 }
+
+test("a paused picture keeps its sequence number after its segment has left the window", (t) => {
+  const { source, postEvent } = createSource(t);
+  for (let index = 0; index < 12; index++) {
+    postEvent({ kind: "segment", sequence: 50 + index, index });
+  }
+  assert.equal(source.describeSegment(1)?.sequence, 51);
+});

@@ -7,8 +7,20 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
+
+// sessionKey has the fields of a ticket that steering keeps when it extends the ticket for a renewed token.
+type sessionKey struct {
+	id                wire.SessionID
+	channel           string
+	issuedAtUnixMilli int64
+}
+
+func newSessionKey(ticket *auth.Ticket) sessionKey {
+	return sessionKey{ticket.Session, ticket.Channel, ticket.IssuedAt.UnixMilli()}
+}
 
 // sessionTable finds sessions by their tickets. The ledger's viewer limit bounds it,
 // apart from evicted and idle sessions, which stay for the length of a live playlist.

@@ -1,0 +1,89 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { createLibraryEnvironment, readFile } from "./library.js";
+
+test("a replay continues at the start of the next stream", async (t) => {
+  const { deployment, video, clock, startPlayer, waitForEngine } = createLibraryEnvironment(t);
+  Object.assign(deployment, { hasEnded: true, lastSequence: 100 });
+  const player = startPlayer({ replaySeconds: 40 });
+  await waitForEngine();
+  Object.assign(deployment, { hasEnded: false, lastSequence: Infinity });
+  await clock.tickAsync(40_000);
+  video.ended = true;
+  assert.deepEqual([(await waitForEngine()).sequence, player.getStatus().isLive], [101, false]);
+});
+
+test("a replay plays up to a change of the tracks, and continues there", async (t) => {
+  const { deployment, video, startPlayer, waitForEngine, listJumps } = createLibraryEnvironment(t);
+  deployment.getTags = (sequence) => (sequence === 95 ? "#EXT-X-DISCONTINUITY\n" : "");
+  deployment.playlistHeaders = { "Spillway-Tracks": "audio-0123abcd" };
+  const player = startPlayer({ replaySeconds: 16 });
+  assert.equal((await waitForEngine()).hls.latestLevelDetails.endSN, 94);
+  assert.equal(Math.round(player.getStatus().behindLiveSeconds), 16);
+  video.ended = true;
+  assert.deepEqual([(await waitForEngine()).sequence, listJumps()], [95, []]);
+});
+
+for (const startsAgain of [true, false]) {
+  test(`a live picture that was paused across an end jumps with a notice, startsAgain=${startsAgain}`, async (t) => {
+    const { deployment, video, clock, startPlayer, waitForEngine, loadPlaylist, listJumps } = createLibraryEnvironment(t);
+    startPlayer();
+    const { hls } = await waitForEngine();
+    await clock.tickAsync(200);
+    Object.assign(video, { paused: true, duration: Infinity });
+    await clock.tickAsync(20_000);
+    Object.assign(deployment, { hasEnded: true, lastSequence: 110 });
+    await loadPlaylist(hls);
+    Object.assign(deployment, startsAgain ? { hasEnded: false, lastSequence: Infinity } : {});
+    await clock.tickAsync(20_000);
+    Object.assign(video, { paused: false }).dispatchEvent(new Event("play"));
+    await clock.tickAsync(500);
+    const seconds = listJumps().reduce((a, b) => a + b, 0);
+    assert.ok(Math.abs(seconds - (startsAgain ? 40 : 20)) < 2, `the notices cover ${seconds} s`);
+  });
+}
+
+test("a return to live ends the replay of an ended stream", async (t) => {
+  const { deployment, video, clock, startPlayer, waitForEngine } = createLibraryEnvironment(t);
+  Object.assign(deployment, { hasEnded: true, lastSequence: 100 });
+  const player = startPlayer({ replaySeconds: 40 });
+  await waitForEngine();
+  player.returnToLive();
+  await clock.tickAsync(1000);
+  assert.deepEqual([player.getStatus().state, video.src], ["ended", ""]);
+});
+
+test("a return to live cancels a refused rewind", async (t) => {
+  const { deployment, clock, startPlayer, waitForEngine, waitUntil } = createLibraryEnvironment(t);
+  const player = startPlayer();
+  await waitForEngine();
+  deployment.faults = { e1: 429, e2: 429, s1: 503, s2: 503, s3: 503 };
+  player.seekBehindLive(30);
+  await waitUntil(() => player.getStatus().state === "refused");
+  player.returnToLive();
+  await clock.tickAsync(1000);
+  assert.equal(player.getStatus().state, "playing");
+});
+
+test("hls.js recovers at the start position, and leaves a paused picture alone", async (t) => {
+  const { video, clock, startPlayer, waitForEngine } = createLibraryEnvironment(t);
+  video.isFrozen = true;
+  startPlayer({ replaySeconds: 80 });
+  const { hls } = await waitForEngine();
+  Object.defineProperty(hls.latencyController, "liveSyncPosition", { value: 194 });
+  assert.equal(hls.liveSyncPosition, 120);
+  video.isFrozen = false;
+  await clock.tickAsync(200);
+  assert.equal(hls.liveSyncPosition, 194);
+  video.paused = true;
+  assert.equal(hls.liveSyncPosition, null);
+});
+
+test("a failing key server is not reported as a slow link", async (t) => {
+  const { video, clock, startPlayer, waitForEngine } = createLibraryEnvironment(t);
+  video.isFrozen = true;
+  const player = startPlayer({ fetchKey: async () => new Response("", { status: 500 }) });
+  await readFile((await waitForEngine()).hls, { type: "key" });
+  await clock.tickAsync(4000);
+  assert.equal(player.getStatus().state, "unreachable");
+});
