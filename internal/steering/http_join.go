@@ -92,6 +92,14 @@ func (s *server) placeHLSViewer(writer http.ResponseWriter, request *http.Reques
 	}
 	keys := s.getKeys()
 	grant, err := keys.verifier.VerifyToken(request.PathValue("token"), auth.AudienceHLS, join.Channel, time.Now())
+	handler := joinHandler{server: s}
+	isContinued := request.Pattern == hlsformat.JoinPattern && handler.continueSession(time.Now(), join.Channel, query)
+	sessionGrant := auth.Grant{Subject: handler.ticket.Subject, AcceptedUntil: handler.ticket.ExpiresAt, SessionExpiresAt: handler.ticket.SessionExpiresAt}
+	// A session outlasts its token, and only a token of its own subject extends it.
+	hasSameSubject := grant.Subject == sessionGrant.Subject || auth.IsAnonymousSubject(grant.Subject) && auth.IsAnonymousSubject(sessionGrant.Subject)
+	if isContinued && (errors.Is(err, auth.ErrExpiredToken) || err == nil && !hasSameSubject) {
+		grant, err = sessionGrant, nil
+	}
 	if err != nil {
 		s.counters.denied.Add(1)
 		http.Error(writer, err.Error(), http.StatusForbidden)
@@ -101,9 +109,8 @@ func (s *server) placeHLSViewer(writer http.ResponseWriter, request *http.Reques
 	if playlist = s.describeStream(writer, request, join, replayOffset); playlist == nil {
 		return nil, false
 	}
-	now, handler := time.Now(), joinHandler{server: s}
+	now, sessionEndTime := time.Now(), handler.ticket.GetSessionEndTime()
 	cdn, prefersCDN := s.chooseCDN(join, query)
-	isContinued := request.Pattern == hlsformat.JoinPattern && handler.continueSession(now, join.Channel, query)
 	var retryAfter time.Duration
 	if !prefersCDN && !isContinued {
 		retryAfter = handler.placeViewer(now, rand.Uint64(), join, grant.Subject, address)
@@ -128,6 +135,9 @@ func (s *server) placeHLSViewer(writer http.ResponseWriter, request *http.Reques
 	}
 	if isContinued {
 		playlist.Ticket, playlist.Edges = query.Get("ticket"), handler.candidates
+		if endTime := handler.ticket.GetSessionEndTime(); endTime.After(sessionEndTime) {
+			playlist.Ticket = hlsformat.SealTicket(keys.ticketCipher, &handler.ticket, endTime)
+		}
 		return playlist, true
 	}
 	playlist.IssueTicket(keys.ticketCipher, &handler.ticket, s.listPathwayEdges(handler.candidates))
@@ -163,7 +173,7 @@ func (s *server) describeStream(writer http.ResponseWriter, request *http.Reques
 	return playlist
 }
 
-// continueSession sets h.candidates for a player that only needs the current multivariant playlist, and names
+// continueSession sets h.ticket and h.candidates for a player that only needs the current multivariant playlist, and names
 // the ticket and edge of its session. A new ticket would need a second slot. It returns false for any other join.
 func (h *joinHandler) continueSession(now time.Time, channel string, query url.Values) bool {
 	edgeHosts := *h.server.edgeHosts.Load()
@@ -175,6 +185,7 @@ func (h *joinHandler) continueSession(now time.Time, channel string, query url.V
 	if err != nil || ticket.Channel != channel {
 		return false
 	}
+	h.ticket = ticket
 	for index, id := range append([]wire.EdgeID{currentID}, ticket.Candidates...) {
 		if (index == 0 || id != currentID) && edgeHosts[id] != "" && len(h.candidates) < wire.MaxCandidateCount {
 			h.candidates = append(h.candidates, wire.Candidate{ID: id, HTTPSHost: edgeHosts[id]})

@@ -29,6 +29,7 @@ type hlsFixture struct {
 	t            *testing.T
 	deployment   *nodetest.Deployment
 	target, edge *nodetest.Node
+	tokenExpiry  time.Time
 }
 
 func startHLSFixture(t *testing.T) *hlsFixture {
@@ -37,13 +38,18 @@ func startHLSFixture(t *testing.T) *hlsFixture {
 	source.AppendRandom("final", 400e3)
 	deployment := nodetest.NewDeployment(t, nodetest.Layout{ShieldCount: 1, SteeringCount: 1, EdgeCount: 1})
 	deployment.Start("shield-1", relaytest.ServeSource(source))
-	return &hlsFixture{t, deployment, deployment.Start("steering-1", steering.Run).WaitUntilReady(), startReportingEdge(deployment, "edge-1", 0)}
+	return &hlsFixture{t, deployment, deployment.Start("steering-1", steering.Run).WaitUntilReady(), startReportingEdge(deployment, "edge-1", 0), time.Now().Add(time.Hour)}
 }
 
 // sendJoin requests file, which replaces the name of the multivariant playlist in the join URL.
 func (f *hlsFixture) sendJoin(method, file string) (int, string) {
+	return f.sendJoinWithClaims(method, file, auth.Claims{ExpiresAt: f.tokenExpiry})
+}
+
+func (f *hlsFixture) sendJoinWithClaims(method, file string, claims auth.Claims) (int, string) {
 	mintToken := func(audience auth.Audience) string {
-		return testutil.RequireValue(auth.MintToken(f.target.GetTokenKeys()[0], auth.Claims{Audience: audience, Channels: []string{"final"}, ExpiresAt: time.Now().Add(time.Hour)}))
+		claims.Audience, claims.Channels = audience, []string{"final"}
+		return testutil.RequireValue(auth.MintToken(f.target.GetTokenKeys()[0], claims))
 	}
 	joinURL := hlsformat.FormatJoinURL(f.target.GetNode().ViewerAddress, mintToken(auth.AudienceHLS), "final")
 	request := testutil.RequireValue(http.NewRequest(method, strings.Replace(joinURL, hlsformat.MultivariantFileName, file, 1), nil))
@@ -93,4 +99,22 @@ func TestRetiredTokenKeyRevokesAPlacementButNoMove(t *testing.T) {
 	testutil.RequireSuccess(t, f.target.Reload())
 	expectStatus(wire.ReasonJoin, http.StatusGone)
 	expectStatus(wire.ReasonFailover, http.StatusOK)
+}
+
+func TestJoinThatContinuesASessionExtendsItsTicket(t *testing.T) {
+	f := startHLSFixture(t)
+	ticket := f.fetchTicket(http.MethodGet, "index.m3u8?start=edge")
+	file := "index.m3u8?edge=" + hlsformat.FormatPathwayID(wire.ComputeEdgeID("edge-1")) + "&ticket="
+	expired := auth.Claims{ExpiresAt: time.Now().Add(-time.Hour)}
+	if status, _ := f.sendJoinWithClaims(http.MethodGet, file+"invalid", expired); status != http.StatusForbidden {
+		t.Errorf("expired token without a session: got status %d, expected 403", status)
+	}
+	for name, claims := range map[string]auth.Claims{
+		"expired": expired, "renewed": {ExpiresAt: f.tokenExpiry.Add(time.Hour)}, "other subject": {Subject: "other", ExpiresAt: f.tokenExpiry.Add(time.Hour)},
+	} {
+		status, body := f.sendJoinWithClaims(http.MethodGet, file+ticket, claims)
+		if isExtended := !strings.Contains(body, ticket); status != http.StatusOK || isExtended != (name == "renewed") {
+			t.Errorf("%s token: got status %d and isExtended %t", name, status, isExtended)
+		}
+	}
 }

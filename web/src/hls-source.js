@@ -41,6 +41,8 @@ export class HLSSource {
   #turnTime = 0;
   /** @type {number | undefined} The target duration of the newest segment. One long segment raises that of the playlist. */
   #targetSeconds;
+  /** @type {number | undefined} The media time of the live point. */
+  #endSeconds;
   #multivariant = "";
   /** @type {string | undefined} The IDs of the newest segment's separate tracks. */
   #newestTrackIDs;
@@ -288,6 +290,7 @@ export class HLSSource {
   #readHeaders(headers) {
     const [age, target, turn, maxRendition, lossRatio] = ["Age", "Target", "Turn", "Max-Rendition", "Loss"].map((name) => headers.get(`Spillway-${name}`));
     this.#newestTrackIDs = headers.get("Spillway-Tracks") ?? this.#newestTrackIDs;
+    this.#endSeconds = Number(headers.get("Spillway-End")) / 1000 || this.#endSeconds;
     this.#targetSeconds = Number(target) || this.#targetSeconds;
     if (turn !== null) {
       this.#turnTime = performance.now() + Number(turn);
@@ -332,7 +335,7 @@ export class HLSSource {
     return {
       edge,
       overdueSeconds: live ? Math.max(0, this.#getAge() - targetduration) : remainingSeconds,
-      replayWindowSeconds: this.#isLive ? estimateReplayWindow(fragments[fragments.length - 1].sn, targetduration) : timeline.edge + remainingSeconds - fragments[0].start,
+      replayWindowSeconds: this.#isLive ? estimateReplayWindow(fragments[fragments.length - 1].sn, targetduration, this.#endSeconds) : timeline.edge + remainingSeconds - fragments[0].start,
     };
   }
 

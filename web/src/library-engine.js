@@ -7,7 +7,7 @@ import { adjustTimestampMap } from "./subtitles.js";
 import { chooseSpeed, findGapEnd, findPlayableStart, FORWARD_BUFFER_SEGMENTS, getBufferedSeconds } from "./timeline.js";
 import { deriveController } from "./wait.js";
 
-/** @import Hls, { ErrorData, Fragment, FragmentLoaderContext, InitPTSFoundData } from "hls.js" */
+/** @import Hls, { ErrorData, Fragment, FragmentLoaderContext, InitPTSFoundData, LevelDetails } from "hls.js" */
 /** @import { EventMessage } from "./emsg.js" */
 /** @import { FileSupplier } from "./loader.js" */
 /** @import { Context, Engine, Playback, Start } from "./types.js" */
@@ -126,7 +126,8 @@ export class LibraryEngine {
         }
         this.#eventMessages.set(frag, listEventMessages(reply.body));
       }
-      return responseType === "text" ? { ...reply, body: prepareKeyTags(options, decodeText(reply.body)) } : reply;
+      // After an error of its first segment or key, hls.js would prefer EXT-X-START to the start position.
+      return responseType === "text" ? { ...reply, body: prepareKeyTags(options, decodeText(reply.body).replace(/^#EXT-X-START:.*\n/m, "")) } : reply;
     };
     tracks.audio = identifyTrack(start.multivariant, "audio", tracks.audio);
     const [audio, subtitles] = [findTrack(start.multivariant, "audio", start.audioName ?? tracks.audio), findTrack(start.multivariant, "subtitles", tracks.subtitles)];
@@ -150,6 +151,7 @@ export class LibraryEngine {
     hls.on(Events.SUBTITLE_TRACK_SWITCH, (_, { id }) => signal.aborted || this.#recordTrack("subtitles", hls.subtitleTracks[id]?.name ?? ""));
     // hls.js requests a gap's initialization section. When it turns to another rendition, the abort of that request would end the new one too.
     hls.on(Events.LEVEL_UPDATED, (_, { details }) => details.fragments.filter(({ gap }) => gap).forEach((fragment) => (fragment.initSegment = null)));
+    hls.on(Events.LEVEL_UPDATED, (_, { details }) => this.#expirePlaylists(details));
     hls.on(Events.LEVEL_LOADED, () => this.handleTick());
     hls.once(Events.AUDIO_TRACK_LOADED, (_, { details }) => requestFirstKey(hls, details.fragments.find(({ end }) => start.time < end)));
     video.addEventListener("loadedmetadata", () => this.handleTick(), { signal });
@@ -164,6 +166,20 @@ export class LibraryEngine {
       return Math.max(this.#start.time, playlistStart);
     }
     return video.paused && video.played.length > 0 ? null : Reflect.get(Object.getPrototypeOf(this.#hls), "liveSyncPosition", this.#hls);
+  }
+
+  /**
+   * Makes hls.js reload another rendition's playlist before it uses one that ends within the buffer. It trusts a playlist for as long as its
+   * duration, which in a replay is hours. It would then load that playlist's last segment instead of the one that the current rendition lacks.
+   * @param {LevelDetails} current
+   */
+  #expirePlaylists({ endSN, targetduration }) {
+    const { isLive, video } = this.#context;
+    for (const { details } of isLive ? [] : this.#hls.levels) {
+      if (details?.live && details.endSN < endSN && details.edge < video.currentTime + 2 * FORWARD_BUFFER_SEGMENTS * targetduration) {
+        Object.defineProperty(details, "expired", { value: true });
+      }
+    }
   }
 
   /** @param {Fragment} fragment */

@@ -181,6 +181,7 @@ export class EdgeRoute {
     }
     for (;;) {
       const { edge } = await this.findEdge();
+      const { baseURL } = edge;
       const reply = await this.#fetchFromEdge(edge, url, transfer, signal).catch(() => undefined);
       signal.throwIfAborted();
       if (!reply) {
@@ -199,8 +200,10 @@ export class EdgeRoute {
         }
         return reply;
       } else if (reply.status === 403 && edge === this.#edge) {
-        // The ticket has expired on every edge.
-        this.discardTicket();
+        // The ticket has expired on every edge, unless it was extended during the request.
+        if (baseURL === edge.baseURL) {
+          this.discardTicket();
+        }
       } else {
         this.#retrySeconds = Number(reply.headers.get("Retry-After")) || 0;
         this.#leaveEdge(edge, reply.status === 429 ? "refused" : "unreachable", `the edge answered with status ${reply.status}`);

@@ -165,7 +165,8 @@ const DEFAULT_RETENTION_SECONDS = 7200;
  * Estimates the replay window from the newest sequence number, since a channel's numbers start at 1.
  * @param {number} sequence
  * @param {number} targetSeconds
+ * @param {number} [endSeconds] The media time of the live point, which replaces the estimate.
  */
-export function estimateReplayWindow(sequence, targetSeconds) {
-  return Math.min(sequence * targetSeconds, DEFAULT_RETENTION_SECONDS);
+export function estimateReplayWindow(sequence, targetSeconds, endSeconds = sequence * targetSeconds) {
+  return Math.min(endSeconds, DEFAULT_RETENTION_SECONDS);
 }

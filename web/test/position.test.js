@@ -87,3 +87,27 @@ test("a failing key server is not reported as a slow link", async (t) => {
   await clock.tickAsync(4000);
   assert.equal(player.getStatus().state, "unreachable");
 });
+
+test("hls.js gets no other start position from a playlist", async (t) => {
+  const { deployment, startPlayer, waitForEngine, waitForResult } = createLibraryEnvironment(t);
+  deployment.getTags = (sequence) => (sequence === 1 ? "#EXT-X-START:TIME-OFFSET=-6\n" : "");
+  startPlayer({ replaySeconds: 80 });
+  assert.doesNotMatch(await waitForResult(readFile((await waitForEngine()).hls, { url: "https://e1/hls/first/0/replay.m3u8" })), /EXT-X-START/);
+});
+
+test("another rendition's playlist expires once it ends within the buffer of a replay", async (t) => {
+  const { startPlayer, waitForEngine, loadPlaylist } = createLibraryEnvironment(t);
+  startPlayer({ replaySeconds: 40 });
+  const { hls } = await waitForEngine();
+  Object.defineProperty(hls, "levels", { value: [82, 95].map((endSN) => ({ attrs: {}, details: { live: true, expired: false, endSN, edge: 2 * endSN } })) });
+  await loadPlaylist(hls);
+  assert.deepEqual(hls.levels.map(({ details }) => details.expired), [true, false]);
+});
+
+test("the replay window covers segments that are longer than their target duration", async (t) => {
+  const { deployment, startPlayer, waitForEngine } = createLibraryEnvironment(t);
+  deployment.playlistHeaders = { "Spillway-End": 240_000 };
+  const player = startPlayer();
+  await waitForEngine();
+  assert.equal(player.getStatus().replayWindowSeconds, 240);
+});
