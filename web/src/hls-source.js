@@ -78,7 +78,7 @@ export class HLSSource {
     const route = this.#route;
     route.isRetry = isRetry;
     // The placement of a previous source can describe another stream.
-    let [isOutdated, hasReloaded, replayPlaylist] = [followsEnd && Boolean(route.getEdgeHost()), false, ""];
+    let [isOutdated, hasReloaded, replayPlaylist] = [followsEnd && Boolean(this.#context.placement), false, ""];
     for (;;) {
       const [{ placement }, hasLibrary] = await Promise.all([route.findEdge(), library.then(Boolean)]);
       if (performance.now() - this.#reportTime > route.targetSeconds * 1000) {

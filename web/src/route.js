@@ -87,7 +87,7 @@ export class EdgeRoute {
 
   /** Makes the next request join again. */
   discardTicket() {
-    [this.#edge, this.#backups] = [undefined, []];
+    [this.#edge, this.#backups, this.#context.placement] = [undefined, [], undefined];
   }
 
   /**
@@ -110,6 +110,7 @@ export class EdgeRoute {
     const placement = await this.fetchPlacement();
     if (placement && edge === this.#edge) {
       const [first, ...backups] = placement.edges;
+      this.#context.placement = placement;
       // Requests in progress identify their edge by its object.
       [this.#placement, this.#edge, this.#backups] = [placement, first.pathwayID === edge.pathwayID ? Object.assign(edge, first) : first, backups];
     }
@@ -142,9 +143,11 @@ export class EdgeRoute {
       }
       const failedPathwayIDs = [...this.#failedPathwayIDs.splice(0), ...backups.map(({ pathwayID }) => pathwayID)];
       const needsFiles = !previous && this.#context.isLive;
-      return joinChannel(this.#context, { needsFiles, failedPathwayIDs, hedgeDelayMs, setCondition: (condition) => (this.condition = condition) }, signal);
+      return joinChannel(this.#context, { needsFiles, failedPathwayIDs, hedgeDelayMs, setCondition: (condition) => (this.condition = condition) }, signal)
+        // A session outlasts its token.
+        .catch((error) => (error.code === "token_expired" && this.#context.placement) || Promise.reject(error));
     };
-    this.#placement = await hedgeAttempts([...probes, join], hedgeDelayMs, this.#signal);
+    this.#context.placement = this.#placement = await hedgeAttempts([...probes, join], hedgeDelayMs, this.#signal);
     [this.#edge, ...this.#backups] = this.#placement.edges;
     if (!previous && this.#placement.files.size > 0) {
       this.#joinMs = performance.now() - startTime;

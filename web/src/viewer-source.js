@@ -1,4 +1,4 @@
-import { TokenChangeError } from "./errors.js";
+import { TokenChangeError, TrackChangeError } from "./errors.js";
 import { checkTracks, findTrack, listVariants, parseMediaPlaylist } from "./playlist.js";
 import { estimateReplayWindow, getBufferedSeconds, isInterrupted, locatePosition } from "./timeline.js";
 import { getSharedTime } from "./workers/messages.js";
@@ -75,7 +75,8 @@ export class ViewerSource extends EventTarget {
   /** @type {Source["open"]} */
   async open({ library, getPosition }) {
     const { tokens, options, video } = this.#context;
-    const { steering, channel, region = "", network = "", maxBitrate = 0 } = options;
+    const { steering, channel, region = "", network = "" } = options;
+    const maxBitrate = this.#context.decodableBitrate ?? options.maxBitrate ?? 0;
     const token = await tokens.getToken("udp");
     this.#copyTracks();
     this.#viewerWorker.postMessage({ kind: "start", config: { token, steering, channel, region, network, maxBitrate, ...this.#tracks } });
@@ -196,6 +197,21 @@ export class ViewerSource extends EventTarget {
     return { time, slackSeconds, speed: behindSeconds > MIN_SLACK_SECONDS ? 1 : playhead.speed, jumpTime: needsJump ? time + leadSeconds : undefined };
   }
 
+  /**
+   * Ends the source unless the browser can decode segment. The edge chooses renditions by their bitrate alone, so the next source gets a lower limit.
+   * @param {SegmentEvent} segment
+   */
+  #checkCodec({ bitrate, playlists }) {
+    const codec = /CODECS="[^"]*?\b((?:avc[13]|hvc1|hev1|dvh[1e]|av01|vp09)\.[^,"]+)/.exec(playlists?.["index.m3u8"])?.[1];
+    if (!codec || globalThis.MediaSource?.isTypeSupported(`video/mp4; codecs="${codec}"`) !== false) {
+      return true;
+    }
+    const [message, isLowest] = [`the browser cannot decode ${codec}`, bitrate > (this.#context.decodableBitrate ?? Infinity)];
+    this.#context.decodableBitrate = bitrate - 1;
+    this.#handleFailure(isLowest ? new Error(message) : new TrackChangeError(message));
+    return false;
+  }
+
   /** @param {string} message */
   async #handleDenial(message) {
     const { tokens } = this.#context;
@@ -209,6 +225,9 @@ export class ViewerSource extends EventTarget {
     const { reportNotice } = this.#context;
     switch (event.kind) {
       case "segment":
+        if (!this.#checkCodec(event)) {
+          return;
+        }
         // A new stream begins at index 0.
         this.#segments = [event, ...this.#segments.slice(0, Math.min(event.index, KEPT_SEGMENT_COUNT - 1))];
         // A frozen playhead can jump over an overdue segment, so the stream stays late until it moves.

@@ -15,8 +15,8 @@ export function createLibraryEnvironment(t) {
   const [instances, workers, events] = [[], [], { notice: [], cue: [], metadata: [] }];
   globalThis.self = globalThis;
   globalThis.WebTransport = class {};
-  globalThis.Worker = function (url) {
-    const worker = Object.assign(new EventTarget(), { postMessage: ({ kind }) => kind === "start" && workers.push(worker), url });
+  globalThis.Worker = function () {
+    const worker = Object.assign(new EventTarget(), { postMessage: ({ kind, config }) => kind === "start" && workers.push(Object.assign(worker, { config })) });
     return worker;
   };
   t.mock.method(Hls, "isSupported", () => true);

@@ -45,3 +45,14 @@ test("a denied udp token is replaced, and the viewer starts again", async (t) =>
   await waitUntil(() => workers.length === 2);
   assert.deepEqual([requestCount, events.notice], [2, []]);
 });
+
+test("a new source continues the session after the link's token has expired", async (t) => {
+  const { deployment, clock, startPlayer, waitForEngine } = createLibraryEnvironment(t);
+  deployment.validToken = formatToken({ exp: 5 });
+  const player = startPlayer({ getToken: () => deployment.validToken });
+  await waitForEngine();
+  await clock.tickAsync(10_000);
+  deployment.faults = { s1: 403, s2: 403, s3: 403 };
+  player.start();
+  assert.equal((await waitForEngine()).sequence, 104);
+});

@@ -98,3 +98,14 @@ test("a new engine repeats no cue", async (t) => {
   await clock.tickAsync(300);
   assert.equal(events.cue.length, 1);
 });
+
+test("the viewer starts again below a rendition that the browser cannot decode", async (t) => {
+  const { workers, startPlayer, waitUntil } = createLibraryEnvironment(t);
+  globalThis.MediaSource = { isTypeSupported: (type) => !type.includes("hvc1") };
+  startPlayer({ transport: "webtransport" });
+  await waitUntil(() => workers.length === 1);
+  const playlists = { "index.m3u8": '#EXT-X-STREAM-INF:CODECS="hvc1.1.6.L60.90,mp4a.40.2"\nmedia.m3u8\n' };
+  workers[0].dispatchEvent(new MessageEvent("message", { data: { kind: "segment", index: 0, bitrate: 300_000, playlists } }));
+  await waitUntil(() => workers.length === 2);
+  assert.equal(workers[1].config.maxBitrate, 299_999);
+});
