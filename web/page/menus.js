@@ -37,7 +37,7 @@ export function renderMenus(player) {
 function selectSubtitles(menuIndex) {
   const tracks = listSubtitleTracks();
   tracks.forEach((track, index) => (track.mode = index + 1 === menuIndex ? "showing" : "disabled"));
-  updateRecord("preferences", { subtitles: tracks[menuIndex - 1]?.language || (tracks[menuIndex - 1]?.label ?? "") });
+  updateRecord("preferences", { subtitles: tracks[menuIndex - 1]?.language.replace(/^und$/, "") || (tracks[menuIndex - 1]?.label ?? "") });
 }
 
 export function selectNextSubtitles() {

@@ -113,7 +113,8 @@ export function findTrack(multivariant, kind, requested = "") {
 export function identifyTrack(multivariant, kind, name) {
   const tracks = listTracks(multivariant, kind);
   const language = tracks.find((track) => track.name === name)?.language;
-  return language && tracks.every((track) => track.name === name || (track.language !== language && track.name !== language)) ? language : name;
+  // A playlist says "und" for a track without a language, which an edge does not match.
+  return language && language !== "und" && tracks.every((track) => track.name === name || (track.language !== language && track.name !== language)) ? language : name;
 }
 
 /**
