@@ -118,6 +118,7 @@ export class HLSSource {
         const { audioName, audioTimeline } = needsSubstitute ? await this.#findSubstituteAudio() : { audioName: undefined, audioTimeline: selectedTimeline };
         const multivariant = needsSubstitute && !audioName ? removeAudio(this.#multivariant) : this.#multivariant;
         const { fileURLs, ...start } = await this.#chooseStart(timeline, { audioTimeline, position: getPosition(), isRetry });
+        this.#context.hasAudioStopped = needsSubstitute;
         this.#interruptedAudio = needsSubstitute ? selectedAudio : undefined;
         this.#boundary = this.#isLive ? undefined : new ReplayBoundary(findPlayableStart(timeline, start.time).fragment.discontinuity, isRetry);
         (hasLibrary ? fileURLs : []).forEach((url) => this.#prefetchFile(url));

@@ -183,7 +183,7 @@ export class Player extends EventTarget {
   }
 
   #prefersViewer() {
-    return this.#context.isLive && this.#transportChoice.prefersViewer(this.#shown?.playback.source.lossRatio);
+    return this.#context.isLive && !this.#context.hasAudioStopped && this.#transportChoice.prefersViewer(this.#shown?.playback.source.lossRatio);
   }
 
   /**

@@ -89,7 +89,7 @@ export function findGapEnd(timelines, time) {
  */
 export function isInterrupted({ fragments, edge, live }, videoTimeline) {
   const newest = fragments.filter(({ start, duration }) => start + duration > edge - 1.5 * videoTimeline.targetduration);
-  return live && newest.length > 0 && newest.every(({ gap }) => gap) && !videoTimeline.fragments.slice(-2).some(({ gap }) => gap);
+  return live && newest.length > 1 && newest.every(({ gap }) => gap) && !videoTimeline.fragments.slice(-2).some(({ gap }) => gap);
 }
 
 /**

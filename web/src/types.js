@@ -77,6 +77,7 @@
  * @property {Options} options
  * @property {Partial<import("hls.js").HlsConfig>} keyConfig
  * @property {boolean} isLive
+ * @property {boolean} [hasAudioStopped] The selected audio track has stopped, and only HLS can supply another.
  * @property {boolean} [isKeyMissing] The latest request to the key server has failed, or has no response yet.
  * @property {import("./join.js").Placement} [placement] The latest placement over HLS whose ticket no edge has rejected.
  * @property {number} [decodableBitrate] The viewer's limit after it has received a rendition that the browser cannot decode.

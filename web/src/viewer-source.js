@@ -131,7 +131,8 @@ export class ViewerSource extends EventTarget {
       const videoName = listVariants(this.#playlists["index.m3u8"])[0];
       if (name.startsWith("audio-") && isInterrupted(parseMediaPlaylist(this.#playlists[name] ?? "", url), parseMediaPlaylist(this.#playlists[videoName], url))) {
         // The viewer receives only the selected track, so HLS has to supply another.
-        throw new Error("the audio track has stopped");
+        this.#context.hasAudioStopped = true;
+        throw new TrackChangeError("the audio track has stopped");
       }
       return { status: 200, body: this.#playlists[name] };
     }

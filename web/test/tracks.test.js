@@ -109,3 +109,17 @@ test("the viewer starts again below a rendition that the browser cannot decode",
   await waitUntil(() => workers.length === 2);
   assert.equal(workers[1].config.maxBitrate, 299_999);
 });
+
+test("the viewer waits until the selected audio track is back", async (t) => {
+  const { deployment, clock, workers, startPlayer, waitForEngine, loadPlaylist, waitUntil } = createLibraryEnvironment(t);
+  Object.assign(deployment, { audioTracks: createTracks(2), playlistHeaders: { "Spillway-Loss": 0.05 } });
+  deployment.getTags = (sequence, directory) => (directory === "audio-00000003" && sequence < 102 ? "#EXT-X-GAP\n" : "");
+  startPlayer({ audio: "es" });
+  const { hls } = await waitForEngine();
+  await clock.tickAsync(14_000);
+  assert.equal(workers.length, 0);
+  await loadPlaylist(hls);
+  await clock.tickAsync(2000);
+  readFile(hls, { url: "https://e1/hls/first/0/live.m3u8" });
+  await waitUntil(() => workers.length === 1);
+});
