@@ -94,11 +94,8 @@ func (s *server) placeHLSViewer(writer http.ResponseWriter, request *http.Reques
 	grant, err := keys.verifier.VerifyToken(request.PathValue("token"), auth.AudienceHLS, join.Channel, time.Now())
 	handler := joinHandler{server: s}
 	isContinued := request.Pattern == hlsformat.JoinPattern && handler.continueSession(time.Now(), join.Channel, query)
-	sessionGrant := auth.Grant{Subject: handler.ticket.Subject, AcceptedUntil: handler.ticket.ExpiresAt, SessionExpiresAt: handler.ticket.SessionExpiresAt}
-	// A session outlasts its token, and only a token of its own subject extends it.
-	hasSameSubject := grant.Subject == sessionGrant.Subject || auth.IsAnonymousSubject(grant.Subject) && auth.IsAnonymousSubject(sessionGrant.Subject)
-	if isContinued && (errors.Is(err, auth.ErrExpiredToken) || err == nil && !hasSameSubject) {
-		grant, err = sessionGrant, nil
+	if isContinued {
+		grant, err = chooseSessionGrant(&handler.ticket, grant, err)
 	}
 	if err != nil {
 		s.counters.denied.Add(1)
@@ -171,6 +168,16 @@ func (s *server) describeStream(writer http.ResponseWriter, request *http.Reques
 		playlist.SetReplayStream(replayEntries, newest)
 	}
 	return playlist
+}
+
+// chooseSessionGrant returns the grant of a continued session, given the result of verifying the join's
+// token. A session outlasts its token, and only a token of its own subject extends it.
+func chooseSessionGrant(ticket *auth.Ticket, grant auth.Grant, err error) (auth.Grant, error) {
+	hasSameSubject := grant.Subject == ticket.Subject || auth.IsAnonymousSubject(grant.Subject) && auth.IsAnonymousSubject(ticket.Subject)
+	if errors.Is(err, auth.ErrExpiredToken) || err == nil && !hasSameSubject {
+		return auth.Grant{Subject: ticket.Subject, AcceptedUntil: ticket.ExpiresAt, SessionExpiresAt: ticket.SessionExpiresAt}, nil
+	}
+	return grant, err
 }
 
 // continueSession sets h.ticket and h.candidates for a player that only needs the current multivariant playlist, and names
