@@ -8,6 +8,6 @@
 
 **Fix.** A missing index or damaged file becomes a gap with its neighbour's tracks. A submission that cannot be written waits in memory as a gap, and the next record counts such gaps for a restart. An end may exceed the limit by 1 MiB.
 
-**Cost.** A damaged last file always becomes a gap, even if it held a late rendition or the end. Gaps that no record follows do not survive a restart.
+**Cost.** A damaged last file always becomes a gap, even if it held a late rendition or the end. Gaps that no record followed [did not survive a restart](bug-spool-gaps-lost-in-restart.md).
 
 **Test.** `TestRecordWithDamagedHeaderBecomesGap`, `TestSubmissionThatIsNotSpooledBecomesGap` and `TestStreamEndsWhileSpoolDiskFails` in `internal/publisher`.

@@ -73,7 +73,7 @@ func fillLostRecords(intact []*record, damagedSerials []uint64, savedIndex uint6
 		if next.IsPinned {
 			// The source generates a pinned record again.
 			lostCount = 0
-		} else if previous == nil {
+		} else if previous == nil && savedIndex == 0 {
 			lostCount = min(lostCount, uint64(fileCount)+next.UnspooledCount)
 		}
 		appendGaps(listGapsBefore(previous, next, lostCount), fileCount)
@@ -92,12 +92,33 @@ func fillLostRecords(intact []*record, damagedSerials []uint64, savedIndex uint6
 	return records, unusedSerials
 }
 
-// enqueueUnspooled queues a gap in place of a record that the spool has not taken. The caller holds appendMutex.
-func (q *channelQueue) enqueueUnspooled(lost *record) {
-	if q.unspooledCount < maxGapCount || lost.Entry.IsEnd {
-		convertToGap(&lost.Entry)
-		lost.fileLength = 0
-		q.unspooledCount++
-		q.enqueueRecord(lost)
+// enqueueUnspooled queues a record that the spool has not taken, as a gap unless its contents are in memory. The caller holds appendMutex.
+func (q *channelQueue) enqueueUnspooled(stored *record) {
+	if stored.contents == nil {
+		if q.unspooledCount >= maxGapCount && !stored.Entry.IsEnd {
+			return
+		}
+		convertToGap(&stored.Entry)
+		q.replaceGapFile(stored)
+	}
+	stored.fileLength = 0
+	q.unspooledCount++
+	q.enqueueRecord(stored)
+}
+
+// replaceGapFile writes the header of gap regardless of the spool's limit. It counts the gaps before it, so their file is removed.
+func (q *channelQueue) replaceGapFile(gap *record) {
+	gap.UnspooledCount = q.unspooledCount
+	parts, err := encodeFrames(gap)
+	if err == nil {
+		err = q.writeFile(gap, parts)
+	}
+	if err != nil {
+		q.options.Logger.Warn("gap was not spooled", "channel", q.name, "error", err)
+		return
+	}
+	q.removeFile(q.gapSerial)
+	if q.gapSerial = gap.serial; gap.Entry.IsEnd {
+		q.gapSerial = 0
 	}
 }

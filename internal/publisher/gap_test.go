@@ -126,8 +126,76 @@ func TestStreamEndsWhileSpoolDiskFails(t *testing.T) {
 			t.Errorf("expected the disk's error, got %v", err)
 		}
 		a.submitLabels("end")
-		origin.requireLabels("a0 gap end")
+		origin.requireLabels("a0 a1 end")
 	})
+}
+
+func TestPrimaryWithFailedDiskLosesNoSegment(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+		time.AfterFunc(300*time.Millisecond, func() { b.submitLabels("b0", "b1", "b2", "b3", "b4", "end") })
+		a.submitLabels("a0")
+		testutil.RequireSuccess(origin, os.Remove(a.spool.GetPath("tmp")))
+		a.submitWithError(os.ErrNotExist, "a1", "a2", "a3")
+		origin.requireLabels("a0 a1 a2 a3 b3 b4 end")
+	})
+}
+
+func TestSegmentsBeyondTheMemoryLimitBecomeGaps(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+		a.submitLabels("a0")
+		testutil.RequireSuccess(origin, a.unsyncedBytes.Acquire(origin.Context(), maxUnsyncedLength-2*paddedLength))
+		testutil.RequireSuccess(origin, os.Remove(a.spool.GetPath("tmp")))
+		a.setLinkCut(true)
+		a.submitWithError(os.ErrNotExist, listSegmentLabels("a", 1, 3)...)
+		a.setLinkCut(false)
+		origin.requireLabels("a0 a1 gap")
+		a.submitWithError(ErrNotSynced, listSegmentLabels("a", 3, 5)...)
+		testutil.RequireSuccess(origin, os.Mkdir(a.spool.GetPath("tmp"), 0o700))
+		a.setLinkCut(true)
+		a.submitLabels("a5")
+		testutil.RequireSuccess(origin, os.Remove(a.spool.getNumberingPath("match")))
+		a.restartAfter(0)
+		origin.requireLabels("a0 a1 gap a3 a4 a5")
+	})
+}
+
+// submitWithError is submitLabels for submissions that return expected.
+func (p *simulatedPublisher) submitWithError(expected error, labels ...string) {
+	for _, label := range labels {
+		if _, err := p.Submit(p.link.Context(), newLiveSubmission(label)); !errors.Is(err, expected) {
+			p.link.Errorf("expected the error %v, got %v", expected, err)
+		}
+		time.Sleep(segmentDuration)
+	}
+}
+
+func TestGapsOfAFullSpoolSurviveARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		origin := newSimulatedOrigin(t)
+		p := origin.startPublisher(t.TempDir(), 2*paddedLength)
+		p.submitLabels("a0")
+		p.setLinkCut(true)
+		p.submitLabels(listSegmentLabels("a", 1, 2)...)
+		p.submitWithError(ErrSpoolFull, listSegmentLabels("a", 2, 5)...)
+		if files := testutil.RequireValue(os.ReadDir(p.spool.GetPath(channelsName, "match"))); len(files) > 3 {
+			t.Errorf("expected at most the numbering, one segment and one gap, got %v", files)
+		}
+		p.restartAfter(0).submitLabels("a5")
+		origin.requireLabels("a0 a1 gap gap gap a5")
+	})
+}
+
+func TestDeletedRecordBecomesGap(t *testing.T) {
+	for expected, path := range map[string]string{
+		"a0 gap a2 a3": "channels/match/00000000000000000002", "a0 a1 gap a3": "channels/match/00000000000000000003", "a0 a1 a2 a3": "known/match",
+	} {
+		runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+			a.spoolBacklog()
+			testutil.RequireSuccess(origin, os.Remove(a.spool.GetPath(path)))
+			a.restartAfter(0)
+			origin.requireLabels(expected)
+		})
+	}
 }
 
 func TestSpoolLimitCountsHeaders(t *testing.T) {

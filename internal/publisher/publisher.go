@@ -28,10 +28,15 @@ const (
 	DefaultMaxSpoolSize = 16 * units.GiB
 	// maxBufferedLength bounds the segments in memory for uploads, and fits two of the largest entries.
 	maxBufferedLength = 2 * media.MaxRenditionCount * media.MaxSegmentLength
+	// maxUnsyncedLength bounds the records that wait in memory because the spool's disk has failed.
+	maxUnsyncedLength = 256 << 20
 )
 
 // ErrSpoolFull means that a submission was not stored, because the spool has reached its size limit.
 var ErrSpoolFull = errors.New("spool is full")
+
+// ErrNotSynced means that a submission is queued for upload, but only in memory.
+var ErrNotSynced = errors.New("a crash would lose a segment that waits in memory")
 
 // Options configures a Publisher.
 type Options struct {
@@ -54,6 +59,8 @@ type Publisher struct {
 	publisherID uint64
 	origin      *originClient
 	buffers     *semaphore.Weighted
+	// unsyncedBytes counts the contents of records.
+	unsyncedBytes *semaphore.Weighted
 	// newChannels hands each channel to Run.
 	newChannels chan *channelQueue
 
@@ -75,9 +82,10 @@ func Open(options Options) (*Publisher, error) {
 	}
 	p := &Publisher{
 		options: options, spool: spool{directory}, buffers: semaphore.NewWeighted(maxBufferedLength),
-		origin:      newOriginClient(options),
-		newChannels: make(chan *channelQueue, feed.MaxChannelCount),
-		channels:    make(map[string]*channelQueue),
+		unsyncedBytes: semaphore.NewWeighted(maxUnsyncedLength),
+		origin:        newOriginClient(options),
+		newChannels:   make(chan *channelQueue, feed.MaxChannelCount),
+		channels:      make(map[string]*channelQueue),
 	}
 	if err := p.loadSpool(); err != nil {
 		return nil, errors.Join(fmt.Errorf("load spool: %w", err), directory.Close())
@@ -146,7 +154,7 @@ func (p *Publisher) RunSource(ctx context.Context, source func(context.Context) 
 
 // Submit returns once submission is synced in the spool. It follows the
 // channel's earlier submissions at the origin. The index identifies it in SubmitLate.
-// If the spool is full or fails, Submit returns an error, and a gap takes the place of submission.
+// If the spool is full or fails, Submit returns an error. Unless that is ErrNotSynced, a gap replaces submission.
 func (p *Publisher) Submit(ctx context.Context, submission *Submission) (index uint64, err error) {
 	stored, err := submission.newRecord(p.publisherID)
 	if err != nil {

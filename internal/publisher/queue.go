@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -40,13 +41,15 @@ type channelQueue struct {
 	lastUseTime time.Time
 
 	// appendMutex orders appends, and guards the fields of this group.
-	appendMutex           sync.Mutex
-	lastSerial, lastIndex uint64
-	hasAppended           bool
+	appendMutex               sync.Mutex
+	lastSerial, lastIndex     uint64
+	hasAppended, hasDirectory bool
 	// lastRecord is the newest record that is not late.
 	lastRecord *record
-	// unspooledCount counts the gaps since the last record with a file.
+	// unspooledCount counts the queued records since the last one that the spool has taken.
 	unspooledCount uint64
+	// gapSerial is 0, or names the one file from which a later process restores those records as gaps.
+	gapSerial uint64
 	// damagedCount counts lost records whose gaps need the tracks of the next submission.
 	damagedCount uint64
 
@@ -106,17 +109,18 @@ func (p *Publisher) loadChannel(name string) error {
 // getSavedIndex returns the highest index whose sequence number is known to be saved, or 0.
 func (q *channelQueue) getSavedIndex() uint64 {
 	nextSequence := q.getKnownStatus().LastSequence + 1
-	if q.numbering == (numbering{}) || nextSequence < q.numbering.FirstSequence {
+	if q.numbering == (numbering{}) || nextSequence == 1 || nextSequence < q.numbering.FirstSequence {
 		return 0
 	}
 	return q.numbering.FirstIndex + nextSequence - q.numbering.FirstSequence - 1
 }
 
 // appendRecord syncs a record. It assigns the next index unless the record is late or pinned.
-// If it cannot sync a record with such an index, it queues a gap instead.
+// If it cannot sync a record with such an index, it queues it in memory or as a gap.
 func (q *channelQueue) appendRecord(stored *record, segments [][]byte) error {
 	q.appendMutex.Lock()
 	defer q.appendMutex.Unlock()
+	q.unspooledCount = min(q.unspooledCount, uint64(q.countRecords()))
 	if stored.Entry.IsLate || stored.IsPinned {
 		stored.SourceTime = stored.SubmitTime
 		if stored.Entry.IsLate {
@@ -160,20 +164,30 @@ func (q *channelQueue) writeRecord(stored *record, segments [][]byte) error {
 	if err := q.reserveSpace(stored); err != nil {
 		return err
 	}
-	if !q.hasAppended {
-		err = disk.CreateDirectory(q.spool.GetPath(channelsName, q.name))
-	}
-	// A failed write may leave a file, which the record's gap or its next attempt removes or replaces.
-	if stored.serial = q.lastSerial + 1; err == nil {
-		err = q.spool.WriteFile(q.spool.getRecordPath(q.name, stored.serial), parts...)
-	}
-	if err != nil {
+	if err := q.writeFile(stored, parts); err != nil {
 		q.releaseSpace(stored)
+		// A gap would renew the lease, and make a standby discard its copy of the segments.
+		if !stored.Entry.IsLate && !stored.IsPinned && q.unsyncedBytes.TryAcquire(stored.fileLength) {
+			stored.contents, err = bytes.Join(parts, nil), fmt.Errorf("%w: %w", ErrNotSynced, err)
+			q.hasAppended = true
+		}
 		return fmt.Errorf("spool channel %s: %w", q.name, err)
 	}
-	q.hasAppended, q.unspooledCount = true, 0
+	q.hasAppended, q.unspooledCount, q.gapSerial = true, 0, 0
 	q.enqueueRecord(stored)
 	return nil
+}
+
+// writeFile gives stored the next serial number. A failed write may leave a file, which removeOldest or the next attempt removes or replaces.
+func (q *channelQueue) writeFile(stored *record, parts [][]byte) error {
+	stored.serial = q.lastSerial + 1
+	if !q.hasDirectory {
+		if err := disk.CreateDirectory(q.spool.GetPath(channelsName, q.name)); err != nil {
+			return err
+		}
+		q.hasDirectory = true
+	}
+	return q.spool.WriteFile(q.spool.getRecordPath(q.name, stored.serial), parts...)
 }
 
 func (p *Publisher) reserveSpace(stored *record) error {
@@ -229,7 +243,7 @@ func (q *channelQueue) getBatch() (batch []*record, length int64) {
 	defer q.mutex.Unlock()
 	for _, next := range q.records {
 		// A late record goes first in its batch, where an outdated numbering is detected.
-		// A gap without a file waits until the files before it are removed, because a restart with those would reuse its index.
+		// A record without a file waits until the files before it are removed, because a restart with those would reuse its index.
 		if len(batch) > 0 && (len(batch) == cmp.Or(q.batchCountLimit, maxBatchCount) || q.refusalDelay > 0 || length+next.getLength() > maxBatchLength ||
 			next.Entry.IsLate || next.IsPinned != batch[0].IsPinned || next.fileLength == 0 && batch[len(batch)-1].fileLength > 0) {
 			break
@@ -251,6 +265,12 @@ func (q *channelQueue) raiseBatchCountLimit(batch []*record, uploadDuration time
 	q.batchCountLimit = min(max(q.batchCountLimit, limit), maxBatchCount)
 }
 
+func (q *channelQueue) countRecords() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.records)
+}
+
 func (q *channelQueue) listRecords() []*record {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -269,6 +289,8 @@ func (q *channelQueue) removeOldest() {
 	oldest := q.records[0]
 	q.mutex.Unlock()
 	q.removeFile(oldest.serial)
+	q.unsyncedBytes.Release(int64(len(oldest.contents)))
+	oldest.contents = nil
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.records[0], q.records = nil, q.records[1:]

@@ -53,12 +53,16 @@ type record struct {
 	SubmitTime time.Time `json:"submit_time,omitzero"`
 	SourceTime time.Time `json:"source_time,omitzero"`
 	IsInBurst  bool      `json:"in_burst,omitempty"`
-	// UnspooledCount counts the gaps without a file that directly precede the record.
+	// UnspooledCount counts the queued records without a file that directly precede the record.
 	UnspooledCount uint64 `json:"unspooled_count,omitempty"`
 
-	// serial is 0 for a gap without a file.
+	// serial names the record's file, if it has one.
 	serial     uint64
 	fileLength int64
+	// contents replaces a file that could not be written, until the record leaves the queue.
+	contents []byte
+	// delays holds SubmitTime minus SourceTime for the record and its predecessors, newest first.
+	delays []time.Duration
 	// uploadStart is the time of the EventUpload for Entry.Sequence, or zero before it.
 	uploadStart time.Time
 }
@@ -250,9 +254,12 @@ func (s spool) readSegments(stored *record, reportDamage func(error)) (upload.En
 	if stored.getLength() == 0 {
 		return stored.Entry, nil, nil
 	}
-	data, err := os.ReadFile(path)
-	if err != nil && !isAbsentOrDamaged(err) {
-		return upload.Entry{}, nil, err
+	data := stored.contents
+	if data == nil {
+		var err error
+		if data, err = os.ReadFile(path); err != nil && !isAbsentOrDamaged(err) {
+			return upload.Entry{}, nil, err
+		}
 	}
 	_, data, _ = disk.CutFrame(data)
 	entry := stored.Entry

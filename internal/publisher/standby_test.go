@@ -189,6 +189,31 @@ func TestSourceThatSkipsTimeIsNotCovered(t *testing.T) {
 	})
 }
 
+func TestUnevenSourceThatSkipsTimeLosesNothingInATakeover(t *testing.T) {
+	const millisecond = time.Millisecond
+	steady, alternating, sawtooth := []time.Duration{0}, []time.Duration{0, 500 * millisecond}, []time.Duration{800 * millisecond, 400 * millisecond, 0}
+	submitUnevenly := func(p *simulatedPublisher, labels []string, delays []time.Duration) {
+		startTime := time.Now()
+		for index, label := range labels {
+			if index == 4 {
+				startTime = startTime.Add(12 * time.Second)
+			}
+			time.Sleep(time.Until(startTime.Add(time.Duration(index)*segmentDuration + delays[index%len(delays)])))
+			p.submitBurst(label)
+		}
+	}
+	for _, delays := range [][2][]time.Duration{{steady, alternating}, {alternating, steady}, {steady, sawtooth}, {sawtooth, steady}, {alternating, sawtooth}} {
+		t.Run(fmt.Sprint(delays), func(t *testing.T) {
+			runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+				go submitUnevenly(a, listSegmentLabels("a", 0, 12), delays[0])
+				time.Sleep(900 * millisecond)
+				submitUnevenly(b, append(listSegmentLabels("b", 0, 20), "end"), delays[1])
+				origin.requireWholeStream(20)
+			})
+		})
+	}
+}
+
 func TestSourceThatIsFasterThanRealTimeIsNotCovered(t *testing.T) {
 	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 		a.submitLabels("a0")

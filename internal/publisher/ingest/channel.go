@@ -15,6 +15,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/bundle"
+	"github.com/bolero-sports/spillway/internal/publisher"
 )
 
 // channel connects one channel's catalog, switcher and assembler to the clock, the disk and the Sink.
@@ -281,7 +282,9 @@ func (c *channel) submitOutputs(now time.Time) {
 				errs = append(errs, err)
 			}
 		}
-		if err := c.submitOutput(next); err != nil {
+		if err := c.submitOutput(next); errors.Is(err, publisher.ErrNotSynced) {
+			errs = append(errs, err)
+		} else if err != nil {
 			errs = append(errs, fmt.Errorf("segment is lost: %w", err))
 		}
 	}
@@ -299,17 +302,20 @@ func (c *channel) submitOutput(next output) (err error) {
 	case !next.isLate:
 		next.submission.Discontinuity = next.submission.Discontinuity || c.hasLostSubmission
 		next.slot.index, err = c.options.Sink.Submit(context.Background(), next.submission)
-		next.slot.isSpooled, c.hasLostSubmission = err == nil, err != nil
+		next.slot.isSpooled, c.hasLostSubmission = isQueued(err), !isQueued(err)
 	case next.slot.isSpooled:
 		err = c.options.Sink.SubmitLate(context.Background(), next.slot.index, next.submission)
 	default:
 		return nil
 	}
-	if err == nil {
+	if isQueued(err) {
 		c.reporter.reportOutput(c.name, next)
 	}
 	return err
 }
+
+// isQueued reports whether a submission for which the Sink returned err will be uploaded.
+func isQueued(err error) bool { return err == nil || errors.Is(err, publisher.ErrNotSynced) }
 
 // isIdle reports whether the encoder has ended the stream, or has been silent for as long as viewers wait.
 func (c *channel) isIdle(silence time.Duration) bool {

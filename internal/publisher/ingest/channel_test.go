@@ -16,6 +16,8 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/codecs"
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/bolero-sports/spillway/internal/publisher"
 )
 
 const twoVariants = "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=900000\nhigh/index.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=400000\nlow/index.m3u8\n"
@@ -418,6 +420,14 @@ var timelineCases = map[string]struct {
 			e.putRounds(4, 6)
 		},
 		expected: "|2xx |2xx 2xx", expectedError: "segment is lost: spool is full",
+	},
+	"spool keeps a segment in memory": {
+		script: func(e *encoder) {
+			e.putRounds(0)
+			e.sink.setError(publisher.ErrNotSynced)
+			e.putRounds(2, 4)
+		},
+		expected: "|2xx 2xx 2xx", expectedError: publisher.ErrNotSynced.Error(),
 	},
 	"shutdown submits an incomplete segment": {
 		script:   func(e *encoder) { e.putTracks(0, "low"); e.channel.closeChannel() },

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -33,11 +34,11 @@ func (s *recordingSink) setError(err error) {
 func (s *recordingSink) Submit(_ context.Context, submission *publisher.Submission) (uint64, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.err != nil {
+	if s.err != nil && !errors.Is(s.err, publisher.ErrNotSynced) {
 		return 0, s.err
 	}
 	s.submissions = append(s.submissions, submission)
-	return uint64(len(s.submissions) - 1), nil
+	return uint64(len(s.submissions) - 1), s.err
 }
 
 func (s *recordingSink) SubmitLate(_ context.Context, index uint64, late *publisher.Submission) error {
