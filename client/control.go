@@ -42,7 +42,7 @@ func (s *Stream) SeekTo(startTime time.Time) error {
 
 // SeekToSegment is like Seek to a sequence number, which names one segment even if the encoder's clock has stepped back.
 func (s *Stream) SeekToSegment(sequence uint64) error {
-	return s.seekPosition(viewer.Selection{StartSequence: sequence})
+	return s.seekPosition(viewer.Selection{StartSequence: sequence, RequiresStart: true})
 }
 
 func (s *Stream) seekPosition(position viewer.Selection) error {

@@ -103,6 +103,8 @@ type End struct {
 	Sequence uint64
 	// PlayAt is when the last segment has played.
 	PlayAt time.Time
+	// HasRestarted means that the channel has already started again, as in a replay across a break.
+	HasRestarted bool
 }
 
 // SkipReason says why segments were not delivered.
@@ -221,7 +223,7 @@ func convertEvent(event *viewer.Event, epoch time.Time) Event {
 			Duration: event.Duration, PlayAt: epoch.Add(event.PlayAt), StartOffset: event.StartOffset, Speed: event.Speed, Stall: event.Stall,
 		}
 	case viewer.EventEnd:
-		return End{Sequence: event.Sequence, PlayAt: epoch.Add(event.PlayAt)}
+		return End{Sequence: event.Sequence, PlayAt: epoch.Add(event.PlayAt), HasRestarted: event.HasRestarted}
 	case viewer.EventSkip:
 		return Skip{First: event.Sequence, Last: event.LastSequence, Duration: event.Duration, Reason: SkipReason(event.SkipReason)}
 	case viewer.EventJump:

@@ -91,7 +91,7 @@ func (o *Options) resolveConfig(ctx context.Context) (viewer.Config, *peerTable,
 		Token:     o.Token, RefreshesToken: o.RefreshToken != nil, RegionHint: o.RegionHint, NetworkHint: o.NetworkHint,
 		MaxBitrate: o.MaxBitrate, ChooseRegionByRTT: true, PlaysParts: o.Parts, AdjustsSpeed: o.AdjustSpeed, ReadsMarks: socketReadsMarks,
 	}
-	config.StartSequence, config.ReplayStartDelay = o.StartSequence, o.ReplayStartDelay
+	config.StartSequence, config.RequiresStart, config.ReplayStartDelay = o.StartSequence, true, o.ReplayStartDelay
 	if !slices.Contains([]Transport{TransportAuto, TransportUDP, TransportHTTPS}, o.Transport) {
 		return config, nil, fmt.Errorf("transport must be empty, %q or %q, got %q", TransportUDP, TransportHTTPS, o.Transport)
 	}

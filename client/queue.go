@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"reflect"
 	"slices"
+	"time"
 )
 
 const (
@@ -19,6 +20,38 @@ const (
 type eventQueue struct {
 	events       []Event
 	segmentCount int
+	// hasOverflowed lasts from skipOldEvents until the next read.
+	hasOverflowed bool
+	// jumpSequence is the target of the Jump that skipOldEvents has added, or 0 once that is read.
+	jumpSequence uint64
+}
+
+// readEvent returns the oldest event, updated for the time that it has spent in the queue.
+func (q *eventQueue) readEvent(now time.Time) (Event, bool) {
+	event, hasEvent := q.popEvent()
+	q.hasOverflowed = false
+	switch event := event.(type) {
+	case End:
+		event.HasRestarted = event.HasRestarted || q.findFirstSequence() != 0
+		return event, true
+	case Jump:
+		if event.Sequence == q.jumpSequence {
+			offset := q.measurePlayedDuration(now, event.Sequence)
+			q.jumpSequence = 0
+			return Jump{Sequence: event.Sequence, Offset: offset, Distance: event.Distance + offset, SeekDistance: offset}, true
+		}
+	}
+	return event, hasEvent
+}
+
+// measurePlayedDuration returns how much of the queued segment with sequence the playhead has passed at now.
+func (q *eventQueue) measurePlayedDuration(now time.Time, sequence uint64) time.Duration {
+	for _, event := range q.events {
+		if segment, isSegment := event.(Segment); isSegment && segment.Sequence == sequence {
+			return min(segment.StartOffset+max(0, now.Sub(segment.PlayAt)), segment.Duration)
+		}
+	}
+	return 0
 }
 
 func (q *eventQueue) popEvent() (Event, bool) {
@@ -47,7 +80,7 @@ func (q *eventQueue) pushEvent(event Event, isReplay bool) {
 	if len(q.events) > maxEventCount {
 		q.dropRepeatedNotices()
 	}
-	if !isReplay && (q.segmentCount > maxSegmentCount || len(q.events) > maxEventCount) {
+	if !isReplay && (q.segmentCount > maxSegmentCount || q.hasOverflowed && q.segmentCount > keptSegmentCount || len(q.events) > maxEventCount) {
 		q.skipOldEvents()
 	}
 }
@@ -97,6 +130,7 @@ func (q *eventQueue) skipOldEvents() {
 		}
 	}
 	q.events = slices.Concat(notices, untilEnd, sinceEnd.listEvents(), q.events)
+	q.hasOverflowed, q.jumpSequence = true, total.Last+1
 	q.dropRepeatedNotices()
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 )
@@ -68,4 +69,21 @@ func TestQueueIsBoundedAndAccountsForEverySequenceNumber(t *testing.T) {
 			t.Fatalf("read up to %d of %d, and %d segments remain", expected, pushed, queue.segmentCount)
 		}
 	})
+}
+
+func TestSlowReadersJumpEndsAtThePlayhead(t *testing.T) {
+	const duration, offset = 2 * time.Second, 700 * time.Millisecond
+	getPlayTime := func(sequence uint64) time.Time { return time.Unix(0, 0).Add(time.Duration(sequence) * duration) }
+	for newestSequence := uint64(maxSegmentCount + 1); newestSequence < 12; newestSequence++ {
+		var queue eventQueue
+		for sequence := uint64(1); sequence <= newestSequence; sequence++ {
+			queue.pushEvent(Segment{Sequence: sequence, Duration: duration, PlayAt: getPlayTime(sequence)}, false)
+		}
+		now := getPlayTime(newestSequence - 1).Add(offset)
+		skip, _ := queue.readEvent(now)
+		expected := Jump{Sequence: newestSequence - 1, Offset: offset, Distance: getRange(skip).Duration + offset, SeekDistance: offset}
+		if jump, _ := queue.readEvent(now); jump != expected {
+			t.Errorf("got %+v after %d unread segments, expected %+v", jump, newestSequence, expected)
+		}
+	}
 }

@@ -91,7 +91,7 @@ func (s *Stream) ReadEvent(ctx context.Context) (Event, error) {
 	for {
 		s.unpacker.mutex.Lock()
 		s.mutex.Lock()
-		event, hasEvent := s.queue.popEvent()
+		event, hasEvent := s.queue.readEvent(time.Now())
 		err := s.err
 		if err == nil && hasEvent {
 			s.finishUpdate(time.Since(s.epoch))

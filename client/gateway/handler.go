@@ -99,8 +99,8 @@ func (g *Gateway) readMultivariant(request *http.Request) ([]byte, *httpError) {
 	selected.needsConversion = needsConversion(request)
 	p := g.selectPlayback(selected)
 	p.keepStreaming()
-	mustOverflow := func() bool { return overflowURL != "" && p.retryAfter > 0 }
-	g.waitUntil(request.Context(), p, func() bool { return p.getEntryCount() > 0 || mustOverflow() })
+	mustOverflow := func() bool { return overflowURL != "" && p.retryAfter.Delay > 0 && p.retryAfter.Cause == nil }
+	g.waitUntil(request.Context(), p, func() bool { return p.getEntryCount() > 0 && p.retryAfter.Cause == nil || mustOverflow() })
 	if mustOverflow() {
 		p.failPlayback(errReplaced)
 		return nil, &httpError{status: http.StatusFound, message: "no edge has room", location: overflowURL}
@@ -165,7 +165,7 @@ func (p *playback) readPlaylist(request *http.Request, name string) ([]byte, *ht
 	}
 	p.gateway.waitUntil(request.Context(), p, func() bool {
 		nextIndex := p.window.GetNextIndex(name)
-		return nextIndex == 0 || nextIndex > expectedIndex
+		return nextIndex == 0 || nextIndex > expectedIndex && !p.isStale && p.retryAfter.Cause == nil
 	})
 	if failure := p.getFailure(); failure != nil {
 		return nil, failure
@@ -179,18 +179,20 @@ func (p *playback) readPlaylist(request *http.Request, name string) ([]byte, *ht
 // getFailure returns why the playback has no playlist, or nil.
 func (p *playback) getFailure() *httpError {
 	switch {
-	case errors.Is(p.err, client.ErrInvalidToken), errors.Is(p.err, client.ErrExpiredToken), errors.Is(p.err, client.ErrChannelDenied):
+	case isDenial(p.err):
 		return &httpError{status: http.StatusForbidden, message: p.err.Error()}
 	case errors.Is(p.err, client.ErrOutsideWindow), errors.Is(p.err, errReplaced), errors.Is(p.err, errEncryptionChanged):
 		return &httpError{status: http.StatusGone, message: p.err.Error()}
 	case p.err != nil:
 		return &httpError{status: http.StatusBadGateway, message: p.err.Error()}
+	case p.retryAfter.Cause != nil:
+		return &httpError{status: http.StatusForbidden, message: p.retryAfter.Cause.Error()}
 	case p.getEntryCount() > 0:
 		return nil
 	case p.window.HasEnded():
 		return &httpError{status: http.StatusNotFound, message: "the channel has ended; the parameter replay plays its recording"}
-	case p.retryAfter > 0:
-		return &httpError{status: http.StatusServiceUnavailable, message: "no edge has room, or the channel has not started", retryAfter: p.retryAfter}
+	case p.retryAfter.Delay > 0:
+		return &httpError{status: http.StatusServiceUnavailable, message: "no edge has room, or the channel has not started", retryAfter: p.retryAfter.Delay}
 	default:
 		return &httpError{status: http.StatusServiceUnavailable, message: "no segment has arrived yet", retryAfter: time.Second}
 	}

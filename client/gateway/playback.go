@@ -50,9 +50,11 @@ type playback struct {
 	converter     converter
 	// listsAudio means that the selected audio has a playlist of its own.
 	listsAudio bool
-	// retryAfter is the delay of the last refusal, or 0 once an edge has admitted the viewer.
-	retryAfter time.Duration
+	// retryAfter is the last refusal, or zero once an edge has admitted the viewer.
+	retryAfter client.RetryAfter
 	err        error
+	// isStale lasts from the suspension of a live stream until its next segment, and hasMissedSegments from a SkipMissed until then.
+	isStale, hasMissedSegments bool
 
 	// stream is nil while it opens, and after stopStream.
 	stream      eventStream
@@ -82,7 +84,7 @@ func startPlayback(g *Gateway, selected selection) *playback {
 		p.stream = nil
 	}
 	g.goroutines.Go(func() {
-		err := p.receiveEvents(ctx, options)
+		err := p.playStream(ctx, options)
 		if p.updateState(ctx, func() { p.failPlayback(err) }) {
 			g.options.HandleError(err)
 		}
@@ -107,7 +109,7 @@ func (p *playback) keepStreaming() {
 }
 
 func (p *playback) suspendStream() {
-	p.isSuspended = true
+	p.isSuspended, p.isStale = true, !p.IsReplay()
 	if p.stream != nil {
 		p.stream.Suspend()
 	}
@@ -129,6 +131,26 @@ func (p *playback) updateState(ctx context.Context, update func()) bool {
 	update()
 	p.changed.Broadcast()
 	return true
+}
+
+func isDenial(err error) bool {
+	return errors.Is(err, client.ErrInvalidToken) || errors.Is(err, client.ErrExpiredToken) || errors.Is(err, client.ErrChannelDenied)
+}
+
+// playStream calls receiveEvents, and discards a token that steering denies. If that was a stored token, it repeats the join with a new one.
+func (p *playback) playStream(ctx context.Context, options client.Options) error {
+	err := p.receiveEvents(ctx, options)
+	canRetry := false
+	if isDenial(err) && options.RefreshToken != nil {
+		p.updateState(ctx, func() {
+			p.gateway.options.Stream.Token, p.stream, canRetry = "", nil, options.Token != "" && p.getEntryCount() == 0
+		})
+	}
+	if !canRetry {
+		return err
+	}
+	options.Token = ""
+	return p.playStream(ctx, options)
 }
 
 // receiveEvents copies a stream into the window, until the stream fails or ctx ends.
@@ -170,7 +192,7 @@ func (p *playback) receiveEvents(ctx context.Context, options client.Options) er
 			listingTime = time.Now()
 		}
 		p.updateState(ctx, func() { p.applyEvent(event) })
-		if _, isEnd := event.(client.End); isEnd {
+		if end, isEnd := event.(client.End); isEnd && !end.HasRestarted {
 			p.updateState(ctx, p.stopStream)
 		} else if p.IsReplay() {
 			// A replay whose events stay unread pauses.
@@ -194,13 +216,23 @@ func chooseListingDelay(lead, interval time.Duration) (delay time.Duration, isSh
 func (p *playback) applyEvent(event client.Event) {
 	switch event := event.(type) {
 	case client.Segment:
-		p.retryAfter = 0
+		if p.hasMissedSegments && p.fetchedCounts[localhls.MediaPlaylistName] < p.getEntryCount() {
+			p.window.UnlistEntries()
+		}
+		p.retryAfter, p.isStale, p.hasMissedSegments = client.RetryAfter{}, p.isStale && p.isSuspended && !p.hasMissedSegments, false
 		p.addSegment(&event)
 	case client.Skip:
+		p.hasMissedSegments = p.hasMissedSegments || event.Reason == client.SkipMissed
 		p.window.AddSkip(localhls.Skip{First: event.First, Last: event.Last, Reason: string(event.Reason)})
 	case client.End:
-		p.window.MarkEnded()
+		if event.HasRestarted { // No player continues after EXT-X-ENDLIST.
+			p.window.AddSkip(localhls.Skip{First: event.Sequence, Last: event.Sequence, Reason: string(client.SkipGap)})
+		} else {
+			p.window.MarkEnded()
+		}
 	case client.RetryAfter:
-		p.retryAfter = event.Delay
+		p.retryAfter = event
+	case client.EdgeChange:
+		p.retryAfter = client.RetryAfter{}
 	}
 }

@@ -51,6 +51,8 @@ type Event struct {
 	Bitrate int64
 	Detail  string
 	Reason  string
+	// HasRestarted is set for KindEnd if the channel has already started again. The playlist then continues.
+	HasRestarted bool
 }
 
 // convertEvent returns nil for an event that only concerns the gateway.
@@ -83,7 +85,7 @@ func convertEvent(event client.Event) *Event {
 	case client.Unreachable:
 		return &Event{Kind: KindUnreachable, Detail: event.Cause.Error()}
 	case client.End:
-		return &Event{Kind: KindEnd, Sequence: int64(event.Sequence), PlayAtMillis: event.PlayAt.UnixMilli()}
+		return &Event{Kind: KindEnd, HasRestarted: event.HasRestarted, Sequence: int64(event.Sequence), PlayAtMillis: event.PlayAt.UnixMilli()}
 	default:
 		return nil
 	}

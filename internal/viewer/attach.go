@@ -32,6 +32,10 @@ type ticket struct {
 	sealed     []byte
 	secret     [auth.SecretSize]byte
 	candidates []candidate
+	// tokenExpiryTime is that of the token for which the ticket was issued.
+	tokenExpiryTime time.Time
+	// renewal is the value of wire.Attach.Renewal.
+	renewal []byte
 }
 
 type candidate struct {
@@ -44,7 +48,7 @@ func (v *Viewer) resolveTicket(result *auth.JoinResult) ticket {
 	for index := range candidates {
 		candidates[index] = candidate{id: result.Candidates[index].ID, peer: v.host.ResolveEdge(&result.Candidates[index])}
 	}
-	return ticket{sealed: result.Ticket, secret: result.Secret, candidates: candidates}
+	return ticket{sealed: result.Ticket, secret: result.Secret, candidates: candidates, tokenExpiryTime: v.token.credential.GetExpiryTime()}
 }
 
 func (t *ticket) findCandidate(peer PeerID) int {
@@ -109,7 +113,7 @@ func (v *Viewer) sendAttach(now time.Duration, candidate int) {
 	*attach = wire.Attach{
 		Ticket: a.ticket.sealed, Cookie: a.cookies[candidate], IsMove: v.lastEdge != 0 || v.playhead.isStarted && v.search.wasRefused,
 		Replay: v.config.IsReplay(), SharesAddress: v.config.SharesAddress, PlaysParts: v.config.PlaysParts, MaxBitrate: v.config.MaxBitrate, Tracks: v.config.Tracks,
-		Position: v.getPosition(now), Bitrate: v.playhead.bitrate, Link: v.link,
+		Position: v.getPosition(now), Bitrate: v.playhead.bitrate, Link: v.link, Renewal: a.ticket.renewal,
 	}
 	attach.Link.RoundTrip = v.roundTrip
 	v.describeHeldSymbols(attach, memory)

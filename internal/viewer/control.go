@@ -88,6 +88,9 @@ func (v *Viewer) handleStatusMessage(now time.Duration, message *controlMessage,
 	if message.announcement != nil && v.handleAnnouncement(now, message.announcement) {
 		needsFeedback = true
 	}
+	if v.session == nil { // The announcement has failed the playback.
+		return
+	}
 	if v.enforceLagLimit(now) || needsFeedback {
 		v.sendFeedback(now, feedbackOptions{})
 	}
@@ -110,12 +113,9 @@ func (v *Viewer) handleStatus(now time.Duration, status *wire.Status) {
 		v.link = status.Link
 	}
 	v.playhead.observeStatus(now, v.roundTrip/2, s.queue.measureDelay(now, status.SendTime), status)
+	v.checkSymbolTimeout(now)
 	v.recordAnswer(now, status)
 	v.observeMoveRequest(now, status)
-	if now >= s.symbolTimeoutTime && v.hasUnfinishedTransfer() {
-		s.symbolTimeoutTime = now + noticeInterval
-		v.emitEvent(now, Event{Kind: EventUnreachable, Err: ErrSymbolsDropped})
-	}
 }
 
 // handleEviction processes a refusal that ends the session.

@@ -86,6 +86,8 @@ type Event struct {
 	Sequence     uint64
 	LastSequence uint64
 	SkipReason   SkipReason
+	// HasRestarted says that a later stream already follows an EventEnd.
+	HasRestarted bool
 	// Duration is the media duration of a segment, skip or jump, or the delay of EventRetryAfter.
 	Duration time.Duration
 	// SeekDuration is the part of a jump that lies in delivered media, without skips, gaps and waits.

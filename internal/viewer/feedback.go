@@ -8,7 +8,7 @@ import (
 )
 
 type feedbackOptions struct {
-	cookie           []byte
+	cookie, renewal  []byte
 	isProbe, isClose bool
 }
 
@@ -31,7 +31,7 @@ func (v *Viewer) sendFeedback(now time.Duration, options feedbackOptions) {
 	defer memory.release()
 	feedback := &memory.feedback
 	*feedback = wire.Feedback{
-		EdgeNoncePrefix: s.edgeNoncePrefix, Cookie: options.cookie, Probe: options.isProbe, Close: options.isClose,
+		EdgeNoncePrefix: s.edgeNoncePrefix, Cookie: options.cookie, Probe: options.isProbe, Close: options.isClose, Renewal: options.renewal,
 		HasCorruptPart: s.hasCorruptPart, Position: v.getPosition(now), Arrivals: s.log.TakeArrivals(now),
 		Playback: v.recorder.takeReport(min(now, v.playhead.pauseTime), v.playhead.getBufferedDuration(now), v.playhead.getLag(now), options.isClose),
 	}
@@ -39,7 +39,7 @@ func (v *Viewer) sendFeedback(now time.Duration, options feedbackOptions) {
 	for slot := range s.transfers {
 		state, segment := v.findTransferState(&s.transfers[slot])
 		feedback.Transfers[slot] = wire.TransferReport{Transfer: s.transfers[slot].id, State: state}
-		if segment != nil {
+		if segment != nil && options.renewal == nil { // A datagram may not hold both.
 			feedback.Transfers[slot].Missing = segment.AppendMissingCounts(memory.missing[slot][:0])
 		}
 	}

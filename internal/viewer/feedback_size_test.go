@@ -26,4 +26,8 @@ func TestLongestFeedbackFitsADatagram(t *testing.T) {
 	if length := len(sealer.Seal(nil, 1, &feedback)); length > wire.MaxDatagramSize {
 		t.Errorf("the longest Feedback has %d bytes, expected at most %d", length, wire.MaxDatagramSize)
 	}
+	feedback.Cookie, feedback.Transfers, feedback.Renewal = nil, [wire.TransferSlotCount]wire.TransferReport{}, make([]byte, math.MaxUint8)
+	if length := len(sealer.Seal(nil, 1, &feedback)); length > wire.MaxDatagramSize {
+		t.Errorf("the longest Feedback with a renewal has %d bytes, expected at most %d", length, wire.MaxDatagramSize)
+	}
 }

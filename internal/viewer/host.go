@@ -49,6 +49,8 @@ type Selection struct {
 	StartSequence uint64
 	StartTime     time.Time
 	ReplayOffset  time.Duration
+	// RequiresStart makes an expired StartSequence fail with ErrOutsideWindow. Without it, expired segments are skipped.
+	RequiresStart bool
 	// Tracks selects alternate tracks. It is passed to the edge.
 	Tracks string
 }

@@ -211,7 +211,8 @@ func (v *Viewer) handleJoinReply(now time.Duration, from PeerID, datagram []byte
 		v.acceptTicket(now, &result)
 	case result.Status.IsRetryable():
 		v.waitForRetry(now, result.RetryAfter)
-	case result.Status == wire.JoinExpiredToken && v.requestToken(now), v.isEdgeAnswering():
+	// Steering calls an expired token invalid once its key is retired.
+	case (result.Status == wire.JoinExpiredToken || now >= v.token.expiryTime) && v.requestToken(now), v.isEdgeAnswering():
 		v.waitForRetry(now, deniedRetryDelay)
 	default:
 		v.failPlayback(now, joinErrors[result.Status])

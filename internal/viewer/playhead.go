@@ -184,9 +184,7 @@ func (p *playhead) deliverSegment(now time.Duration, segment *wire.Announcement,
 		return
 	}
 	if segment.EndsStream {
-		p.moveToSequence(segment.Sequence + 1)
-		p.hasEnded, p.bufferEnd = true, segment.Start+segment.Duration
-		p.emitEvent(now, Event{Kind: EventEnd, Sequence: segment.Sequence, PlayAt: max(now, p.bufferEndTime)})
+		p.deliverEnd(now, segment)
 		return
 	}
 	var event Event
@@ -205,6 +203,17 @@ func (p *playhead) deliverSegment(now time.Duration, segment *wire.Announcement,
 	if now < p.getJumpTime() {
 		p.skipReason = SkipLate
 	}
+	p.emitEvent(now, event)
+}
+
+// deliverEnd emits the end of a stream. A live viewer that is on its way to the live point of a later stream skips it.
+func (p *playhead) deliverEnd(now time.Duration, end *wire.Announcement) {
+	event := Event{Kind: EventEnd, Sequence: end.Sequence, PlayAt: max(now, p.bufferEndTime), HasRestarted: p.live.newestSequence > end.Sequence}
+	if event.HasRestarted && !p.config.IsReplay() && (p.skipReason != SkipLate || now >= p.getJumpTime()) {
+		event.Kind, event.LastSequence, event.SkipReason, event.Duration = EventSkip, end.Sequence, p.skipReason, end.Duration
+	}
+	p.moveToSequence(end.Sequence + 1)
+	p.hasEnded, p.bufferEnd = event.Kind == EventEnd, end.Start+end.Duration
 	p.emitEvent(now, event)
 }
 
@@ -255,10 +264,17 @@ func (p *playhead) beginSegment(now time.Duration, segment *wire.Announcement) (
 		p.bitrate = segment.Bitrate
 	}
 	playAt = max(now, p.bufferEndTime)
-	if p.config.IsReplay() || !p.live.isKnown() {
+	if !p.live.isKnown() {
 		return playAt, 0
 	}
 	dueTime, minDelay := p.live.getDueTime(segment.Start+segment.Duration), minWholeDelay
+	if p.config.IsReplay() {
+		// At the live point only a delay gives a buffer, without which the edge sends the lowest rendition.
+		if !p.live.hasEnded && (!p.isStarted || now > p.bufferEndTime) {
+			playAt = max(playAt, dueTime+p.live.scaleTargetDuration(minDelay))
+		}
+		return playAt, 0
+	}
 	if p.config.PlaysParts {
 		minDelay = minPartDelay
 	} else if segment.Start == 0 && !p.config.AdjustsSpeed {

@@ -27,7 +27,7 @@ func (v *Viewer) Select(now time.Duration, selection Selection) error {
 // GetSelection returns what the viewer plays. Once an edge has resolved the start of a replay, its position is the next sequence number.
 func (v *Viewer) GetSelection() Selection {
 	selection := v.config.Selection
-	if selection.IsReplay() && v.playhead.nextSequence != 0 {
+	if selection.IsReplay() && v.playhead.nextSequence != selection.StartSequence {
 		selection.ClearPosition()
 		selection.StartSequence = v.playhead.nextSequence
 	}

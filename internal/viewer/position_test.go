@@ -1,9 +1,12 @@
 package viewer
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -187,4 +190,74 @@ func TestMarginReturnsAfterAnEncoderRestart(t *testing.T) {
 			s.finish()
 		}
 	})
+}
+
+func TestEndOfAnEarlierStream(t *testing.T) {
+	t.Parallel()
+	runInEachMode(t, func(t *testing.T, create func(uint64) *simulation) {
+		for _, startSequence := range []uint64{0, 50} {
+			s := create(1)
+			s.endSequence, s.config.StartSequence = 55, startSequence
+			s.delaySavesFrom(s.endSequence, 12*second)
+			s.start()
+			s.runFor(16 * second)
+			s.suspendFor(time.Minute)
+			s.runFor(3 * second)
+			if startSequence != 0 {
+				if end := s.getLastEvent(EventEnd); !end.HasRestarted {
+					t.Errorf("the replay has the end %+v, expected HasRestarted", end)
+				}
+				continue
+			}
+			s.expectCounts(map[EventKind]int{EventEnd: 0})
+			if skip := s.getLastEvent(EventSkip); skip.SkipReason != SkipSuspended || skip.LastSequence+4 < s.getNewestSequence(s.now) {
+				t.Errorf("the last skip is %+v, expected missed segments up to the live point", skip)
+			}
+		}
+	})
+}
+
+func TestExpiredStartSequenceFailsOnlyIfItIsRequired(t *testing.T) {
+	t.Parallel()
+	for requiresStart, expected := range map[bool]map[EventKind]int{true: {EventFailed: 1, EventSkip: 0}, false: {EventFailed: 0, EventSkip: 15}} {
+		s := newSimulation(t, 1)
+		s.firstRetainedSequence, s.config.StartSequence, s.config.RequiresStart = 20, 5, requiresStart
+		s.start()
+		s.runFor(4 * second)
+		s.expectCounts(expected)
+		s.finish()
+	}
+}
+
+func TestReplayFromTheNewestSegmentReachesTheHighestRendition(t *testing.T) {
+	t.Parallel()
+	for delay := 50 * millisecond; delay < segmentDuration; delay += 300 * millisecond {
+		s := newSimulation(t, 1)
+		s.now, s.renditionCount, s.config.ReplayOffset = s.now+delay, 3, second
+		s.start()
+		s.runFor(20 * second)
+		if last := s.getLastEvent(EventSegment); last.Bitrate != 1_600_000 || s.getTotalStall() > 0 {
+			t.Errorf("a start %s after a save gives %d bit/s and a stall of %s, expected 1600000 and none", delay, last.Bitrate, s.getTotalStall())
+		}
+	}
+}
+
+func TestDroppedSymbolsAreReportedWithinATransfer(t *testing.T) {
+	t.Parallel()
+	for dropsControl, expectedCount := range map[bool]int{false: 1, true: 0} {
+		s, symbolCount := newSimulation(t, 1), 0
+		s.config.StartSequence = 7
+		s.filterDownstream = func(datagram []byte) bool {
+			isSymbol := testutil.RequireValue(wire.ParseHeader(datagram)).Type.IsSymbol()
+			if isSymbol {
+				symbolCount++
+			}
+			return symbolCount < 10 || !isSymbol && !dropsControl || s.now > startTime+2*second
+		}
+		s.start()
+		s.runFor(4 * second)
+		if events := slices.DeleteFunc(s.events, func(event Event) bool { return !errors.Is(event.Err, ErrSymbolsDropped) }); len(events) != expectedCount {
+			t.Errorf("dropsControl %t: got %d reports of dropped symbols, expected %d", dropsControl, len(events), expectedCount)
+		}
+	}
 }

@@ -17,6 +17,8 @@ type session struct {
 	sealer wire.Sealer
 	log    linkmeter.Log
 	queue  queueEstimator
+	// renewal is nil unless the token has been replaced since the ticket was issued.
+	renewal *renewal
 	// transfers holds the newest announced transfer of each slot.
 	transfers [wire.TransferSlotCount]transfer
 
@@ -35,7 +37,7 @@ type session struct {
 	lateAnswerHoldTime time.Duration
 	// dueTime is when the edge owes more media. It is polled from then on, whatever it announces.
 	dueTime time.Duration
-	// symbolTimeoutTime is when a transfer that has had no symbol counts as blocked, or NoDeadline.
+	// symbolTimeoutTime is when a transfer without further symbols counts as blocked, or NoDeadline.
 	symbolTimeoutTime time.Duration
 	// skipHoldTime delays skips after a move, so that playback resumes at the next segment.
 	skipHoldTime time.Duration
@@ -72,6 +74,7 @@ func (v *Viewer) openSession(now time.Duration, candidate int, noncePrefix uint6
 	if a.reason == wire.ReasonRebalance {
 		v.rebalanceTime = now + rebalanceInterval
 	}
+	v.startRenewal(now)
 	v.recorder.beginSession(a.reason)
 	v.setPhase(now, phaseStreaming)
 	v.emitEvent(now, Event{Kind: EventAttached, Reason: a.reason})

@@ -84,7 +84,8 @@ func (n *testSteering) SendReply(announcement *wire.Announcement) int {
 	n.flushSymbols()
 	join, wallTime := &n.responder.Request, testEpoch.Add(n.now)
 	status := n.responder.Verify(testVerifier, wallTime)
-	ticket := auth.Ticket{Session: join.Session, Channel: join.Channel, IssuedAt: wallTime, ExpiresAt: n.responder.Grant.AcceptedUntil, Network: n.network}
+	ticket := auth.Ticket{Session: join.Session, Channel: join.Channel, IssuedAt: wallTime, Network: n.network}
+	ticket.SetGrant(n.responder.Grant)
 	if !n.hasChangedAddress {
 		ticket.Address = viewerAddress.Addr()
 	}
@@ -164,6 +165,7 @@ func (e *testEdge) supervise() {
 	}
 	e.applyLimits()
 	e.shared.Ledger.AdvanceTime(supervisionInterval)
+	e.shared.Ledger.EvictExpired(testEpoch.Add(e.now))
 	if recent := (edgeCatalog{e}).ListRecent(); recent[len(recent)-1].Sequence != e.knownSequence {
 		e.knownSequence = recent[len(recent)-1].Sequence
 		e.engine.HandleEntry(e.now, e.config.Channel)

@@ -45,6 +45,7 @@ func (v *Viewer) SetToken(now time.Duration, token string) error {
 	if previous.expiryTime != NoDeadline {
 		v.token.setLifetime(now, previous.expiryTime-now+min(extension, auth.MaxTokenLifetime))
 	}
+	v.startRenewal(now)
 	if v.phase == phaseJoining {
 		v.releaseAttempt()
 		v.startJoin(now)

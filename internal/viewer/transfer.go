@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// symbolTimeout is how long an announced transfer may bring no symbol while
+	// symbolTimeout is how long an unfinished transfer may bring no symbol while
 	// control messages arrive, before the path is taken to drop large datagrams.
 	symbolTimeout = 1500 * time.Millisecond
 	// maxCorruptCount is the number of wrong digests, without a segment between them, that EventUnreachable reports. Some part has then failed twice.
@@ -88,6 +88,20 @@ func (v *Viewer) handleSymbol(now time.Duration, from PeerID, datagram []byte, i
 	}
 }
 
+// checkSymbolTimeout runs for each status, before that counts as an answer. Each symbol cancels the timeout, and the next status sets it again.
+func (v *Viewer) checkSymbolTimeout(now time.Duration) {
+	switch s := v.session; {
+	case !v.hasUnfinishedTransfer():
+	case !v.isEdgeAnswering(): // Small datagrams were lost too.
+		s.symbolTimeoutTime = now + symbolTimeout
+	case now >= s.symbolTimeoutTime:
+		s.symbolTimeoutTime = now + noticeInterval
+		v.emitEvent(now, Event{Kind: EventUnreachable, Err: ErrSymbolsDropped})
+	case s.symbolTimeoutTime == NoDeadline && !s.isOverloaded && !v.playhead.isPaused():
+		s.symbolTimeoutTime = now + symbolTimeout - silenceTimeout
+	}
+}
+
 // handleVerification follows the check of some parts. It reports whether the edge needs feedback, because a segment is complete or a part is corrupt.
 func (v *Viewer) handleVerification(now time.Duration) bool {
 	sequence, failureCount := v.playhead.nextSequence, v.receiver.TakeFailureCount()
@@ -121,6 +135,10 @@ func (v *Viewer) handleAnnouncement(now time.Duration, announcement *wire.Announ
 	isOtherRendition := position.IsPlaying && announcement.Sequence == p.nextSequence && announcement.Rendition != position.Rendition
 	if announcement.Sequence-p.nextSequence >= wire.TransferSlotCount || isOtherRendition {
 		return true
+	}
+	if announcement.Expired && v.config.RequiresStart && announcement.Sequence == v.config.StartSequence {
+		v.failPlayback(now, ErrOutsideWindow)
+		return false
 	}
 	v.receiver.Announce(now, announcement)
 	needsFeedback := v.handleVerification(now)

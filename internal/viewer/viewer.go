@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"crypto/fips140"
 	"errors"
 	"math"
 	"math/rand/v2"
@@ -59,6 +60,9 @@ type connection struct {
 
 // NewViewer validates config and returns a viewer that is idle until Start or Prepare.
 func NewViewer(config Config, host Host) (*Viewer, error) {
+	if fips140.Enforced() {
+		return nil, errors.New("the viewer protocol needs explicit AES-GCM nonces, which GODEBUG=fips140=only forbids: use fips140=on, or HLS")
+	}
 	credential, err := auth.ParseCredential(config.Token)
 	if err = errors.Join(err, config.validate()); err != nil {
 		return nil, err
@@ -99,6 +103,8 @@ func (v *Viewer) HandleDatagram(now time.Duration, from PeerID, datagram []byte)
 	case !isSession && (v.attempt == nil || v.attempt.id != header.Session):
 	case header.Type == wire.TypeAddressedSymbol:
 		v.handleSymbol(now, from, datagram, true)
+	case isSession && header.Type == wire.TypeJoinReply:
+		v.handleRenewalReply(now, datagram)
 	case isSession && (from == v.session.edge.peer || !v.isTicketReused()):
 		v.handleSessionMessage(now, from, header.Type, datagram)
 	case v.phase == phaseJoining:
@@ -131,7 +137,7 @@ func (v *Viewer) GetDeadline() time.Duration {
 	if reportTime, isDue := v.session.log.GetReportTime(); isDue {
 		return min(deadline, reportTime)
 	}
-	deadline = min(deadline, v.getFeedbackTime(), v.getProbeTime())
+	deadline = min(deadline, v.getFeedbackTime(), v.getProbeTime(), v.session.getRenewalTime())
 	if v.isEdgeAnswering() {
 		deadline = min(deadline, max(v.playhead.getJumpTime(), v.session.skipHoldTime))
 	}
@@ -145,6 +151,7 @@ func (v *Viewer) HandleTimeout(now time.Duration) {
 	}
 	v.deliverMedia(now)
 	if v.session != nil {
+		v.runRenewalTimer(now)
 		v.runSessionTimers(now)
 	}
 	v.runTokenTimer(now)

@@ -110,6 +110,15 @@ func (s *Session) TakeMoveRequest() bool {
 	return s.isMoveRequested.Load() && s.isMoveRequested.Swap(false)
 }
 
+// ExtendSession postpones the end of s to endTime, if that is later.
+func (l *Ledger) ExtendSession(s *Session, endTime time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if endTime.After(s.endTime) {
+		s.endTime = endTime
+	}
+}
+
 // EvictExpired closes the sessions that have outlived their tokens at now, and reports whether there were any.
 func (l *Ledger) EvictExpired(now time.Time) (hasEvicted bool) {
 	l.mutex.Lock()

@@ -41,6 +41,9 @@ func (e *Engine) handleAttach(now time.Duration, id wire.SessionID, from netip.A
 	if err != nil || ticket.Session != id {
 		return wire.ErrAuthentication
 	}
+	if renewal, isValid := e.openRenewal(e.attach.Renewal, id, ticket.Channel, ticket.Subject); isValid {
+		ticket.ExpiresAt, ticket.SessionExpiresAt = renewal.ExpiresAt, renewal.SessionExpiresAt
+	}
 
 	wallTime := e.shared.Epoch.Add(now)
 	ticketAge := wallTime.Sub(ticket.IssuedAt)

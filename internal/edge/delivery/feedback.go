@@ -33,12 +33,16 @@ func (e *Engine) handleFeedback(now time.Duration, s *session, from netip.AddrPo
 		return nil
 	}
 	s.viewerCounter, s.lastHeardTime, s.isConfirmed, s.reminderCount = nonce.Counter, now, true, 0
-	renditions := getNewest(s.channel.ListRecent()).Renditions
+	newest := getNewest(s.channel.ListRecent())
+	renditions := newest.Renditions
 	s.playback.RecordContact(now)
 	s.playback.AddReport(now, &feedback.Playback, renditions[len(renditions)-1].Bitrate)
 	if feedback.Close {
 		e.closeSession(now, s, "closed")
 		return nil
+	}
+	if renewal, isValid := e.openRenewal(feedback.Renewal, s.id, newest.Channel, s.admission.Subject); isValid {
+		e.shared.Ledger.ExtendSession(s.admission, renewal.GetSessionEndTime())
 	}
 	if e.endIfEvicted(now, s) {
 		return nil

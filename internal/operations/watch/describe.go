@@ -108,6 +108,12 @@ func describeNotice(event client.Event) description {
 			fields{"previous_bitrate": event.PreviousBitrate, "bitrate": event.Bitrate},
 		}
 	case client.RetryAfter:
+		if event.Cause != nil {
+			return description{
+				"retry_after", fmt.Sprintf("%v; waiting for a new token", event.Cause),
+				fields{"delay_ms": event.Delay.Milliseconds(), "cause": event.Cause.Error()},
+			}
+		}
 		return description{
 			"retry_after", fmt.Sprintf("all edges are full or the channel has not started; retrying in %s", roundDuration(event.Delay)),
 			fields{"delay_ms": event.Delay.Milliseconds()},

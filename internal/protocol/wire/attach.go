@@ -32,6 +32,8 @@ type Attach struct {
 	Link                Link
 	// Tracks selects the alternate tracks to send, and has at most MaxTracksLength bytes.
 	Tracks string
+	// Renewal is empty, or a sealed ticket for the same session from a newer token, whose lifetime the session takes.
+	Renewal []byte
 }
 
 // MaxTracksLength bounds Attach.Tracks.
@@ -53,7 +55,7 @@ func (a *Attach) appendFields(buffer []byte) []byte {
 	for _, value := range [...]int64{max(a.StartTime.UnixMilli(), 0), int64(a.HeldTag), a.MaxBitrate, a.Bitrate} {
 		buffer = binary.AppendUvarint(buffer, uint64(value))
 	}
-	return AppendPrefixed(AppendPrefixed(a.Link.appendFields(buffer), a.Missing), a.Tracks)
+	return append(AppendPrefixed(AppendPrefixed(a.Link.appendFields(buffer), a.Missing), a.Tracks), a.Renewal...)
 }
 
 func (a *Attach) parseFields(plaintext []byte) error {
@@ -72,6 +74,7 @@ func (a *Attach) parseFields(plaintext []byte) error {
 	if readString(&reader, &a.Tracks); len(a.Tracks) > MaxTracksLength {
 		reader.Fail()
 	}
+	a.Renewal = reader.ReadRemaining()
 	return reader.Err()
 }
 

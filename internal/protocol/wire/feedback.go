@@ -19,6 +19,8 @@ type Feedback struct {
 	Playback PlaybackReport
 	// Transfers is indexed by slot.
 	Transfers [TransferSlotCount]TransferReport
+	// Renewal is as in Attach.
+	Renewal []byte
 }
 
 // TransferState is the viewer's view of a transfer.
@@ -53,7 +55,7 @@ func (f *Feedback) appendFields(buffer []byte) []byte {
 	for _, report := range f.Transfers {
 		buffer = AppendPrefixed(append(buffer, byte(report.Transfer), byte(report.State)), report.Missing)
 	}
-	return buffer
+	return append(buffer, f.Renewal...)
 }
 
 func (f *Feedback) parseFields(plaintext []byte) error {
@@ -68,5 +70,6 @@ func (f *Feedback) parseFields(plaintext []byte) error {
 		report.Transfer, report.State = TransferID(reader.ReadUint8()), TransferState(reader.ReadUint8())
 		report.Missing = reader.ReadPrefixed()
 	}
+	f.Renewal = reader.ReadRemaining()
 	return reader.Err()
 }

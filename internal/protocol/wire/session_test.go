@@ -23,7 +23,8 @@ func listSessionMessages() []Message {
 	}
 	return []Message{
 		&Attach{
-			Ticket: []byte("ticket"), Cookie: []byte("cookie"), Replay: true, PlaysParts: true, Offset: time.Hour,
+			Renewal: []byte("renewal"),
+			Ticket:  []byte("ticket"), Cookie: []byte("cookie"), Replay: true, PlaysParts: true, Offset: time.Hour,
 			Position: Position{NextSequence: 7, Deadline: -time.Second, Rendition: 3, IsPlaying: true}, StartTime: time.UnixMilli(1e12),
 			Missing: []uint8{0, 9}, HeldTag: 5, MaxBitrate: 8e6, Bitrate: 1e6, Link: Link{RoundTrip: time.Second}, Tracks: "en",
 		},
@@ -37,6 +38,7 @@ func listSessionMessages() []Message {
 			PartDigests: [MaxPartCount]PartDigest{{1}, {2}, {3}, {4}}, Tag: 7,
 		},
 		&Feedback{
+			Renewal:         []byte("renewal"),
 			EdgeNoncePrefix: 99, Cookie: []byte{}, Probe: true, Position: Position{NextSequence: 11, Deadline: -time.Millisecond},
 			Arrivals:  Arrivals{ReportTime: time.Hour, StartTime: time.Hour - time.Second, ReceivedCount: 65535, Log: []byte{1, 2, 3}},
 			Transfers: [TransferSlotCount]TransferReport{{2, TransferReceiving, []uint8{0, 128}}, {3, TransferComplete, []uint8{}}},

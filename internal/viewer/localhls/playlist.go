@@ -24,7 +24,7 @@ func (w *Window) RenderPlaylists() map[string][]byte {
 func (w *Window) listNewestRun(playlistName string) (run []*Entry) {
 	listed, startIndex := w.entries[max(0, len(w.entries)-w.listedCount):], 0
 	for index, entry := range listed {
-		if entry.groups[playlistName] == nil {
+		if entry.groups[playlistName] == nil || entry.Index < w.firstListedIndex {
 			startIndex = index + 1
 		} else {
 			run = listed[startIndex : index+1]

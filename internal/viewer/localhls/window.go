@@ -66,6 +66,8 @@ type Window struct {
 	pendingSkips   []Skip
 	targetDuration time.Duration
 	hasEnded       bool
+	// firstListedIndex is the lowest Entry.Index that a playlist may list.
+	firstListedIndex uint64
 	// nextIndexes holds the media sequence number after the last file of each playlist.
 	nextIndexes map[string]uint64
 }
@@ -102,6 +104,9 @@ func (w *Window) AddSkip(skip Skip) {
 		w.pendingSkips = append(w.pendingSkips, skip)
 	}
 }
+
+// UnlistEntries removes all present entries from the playlists. Their files can still be fetched.
+func (w *Window) UnlistEntries() { w.firstListedIndex = w.nextIndexes[MediaPlaylistName] }
 
 // MarkEnded closes the playlist with EXT-X-ENDLIST.
 func (w *Window) MarkEnded() { w.hasEnded = true }

@@ -1,0 +1,63 @@
+package viewer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+func mintSessionToken(subject string, expiryTime time.Duration) string {
+	endTime := testEpoch.Add(expiryTime)
+	return testutil.RequireValue(auth.MintToken(testKeys[0], auth.Claims{
+		Audience: auth.AudienceUDP, Subject: subject, Channels: []string{"final"}, ExpiresAt: endTime, SessionExpiresAt: endTime,
+	}))
+}
+
+// runWithRenewals plays for 60 s with tokens of 20 s. All but the first have renewedSubject.
+func runWithRenewals(t *testing.T, firstSubject, renewedSubject string) *simulation {
+	s := newSimulation(t, 1)
+	s.setLink(createLinkClass(20e6, 40*millisecond, 0.05))
+	s.config.Token, s.config.RefreshesToken = mintSessionToken(firstSubject, s.now+20*second), true
+	s.start()
+	for range 6 {
+		s.runFor(10 * second)
+		s.steering[0].isDead, s.steering[1].isDead = true, true
+		testutil.RequireSuccess(t, s.viewer.SetToken(s.now, mintSessionToken(renewedSubject, s.now+20*second)))
+	}
+	s.runFor(2 * second)
+	return s
+}
+
+func TestRenewedTokenKeepsTheSessionAndItsFailoverCandidates(t *testing.T) {
+	t.Parallel()
+	for _, subject := range []string{"viewer-1", ""} {
+		s := runWithRenewals(t, subject, subject)
+		s.expectCounts(map[EventKind]int{EventAttached: 1})
+		s.steering[2].isDead, s.steering[3].isDead, s.edges[0].isDead = true, true, true
+		s.runFor(8 * second)
+		s.expectCounts(map[EventKind]int{EventAttached: 2, EventSkip: 0})
+		s.finish()
+	}
+}
+
+func TestTokenOfAnotherSubjectNeedsANewSession(t *testing.T) {
+	t.Parallel()
+	runWithRenewals(t, "viewer-1", "viewer-2").expectCounts(map[EventKind]int{EventAttached: 2})
+}
+
+func TestExpiredTokenWithARetiredKeyIsReplaced(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1)
+	s.config.Token, s.config.RefreshesToken = mintToken(s.now+20*second), true
+	s.start()
+	s.runFor(second)
+	for _, node := range s.steering {
+		node.refusal = wire.JoinInvalidToken
+	}
+	s.suspendFor(time.Minute)
+	s.runFor(second / 2)
+	s.expectCounts(map[EventKind]int{EventFailed: 0, EventTokenNeeded: 1})
+}
