@@ -75,6 +75,8 @@ type Options struct {
 	RefreshToken func(ctx context.Context) (string, error)
 	// MaxBitrate limits the rendition, in bit/s; 0 means no limit.
 	MaxBitrate int64
+	// KeepCodecs is for a player or a recording that cannot change its decoders. It excludes the renditions with other codecs than the lowest.
+	KeepCodecs bool
 	Transport  Transport
 	// LocalAddress is the source address of the UDP socket, on a host with several; the zero value lets the system choose.
 	LocalAddress netip.Addr
@@ -89,7 +91,7 @@ func (o *Options) resolveConfig(ctx context.Context) (viewer.Config, *peerTable,
 	config := viewer.Config{
 		Selection: viewer.Selection{Channel: o.Channel, ReplayOffset: o.ReplayOffset, StartTime: o.StartTime, Tracks: formatSelection(o.Audio, o.Subtitles, o.SeparateAudio)},
 		Token:     o.Token, RefreshesToken: o.RefreshToken != nil, RegionHint: o.RegionHint, NetworkHint: o.NetworkHint,
-		MaxBitrate: o.MaxBitrate, ChooseRegionByRTT: true, PlaysParts: o.Parts, AdjustsSpeed: o.AdjustSpeed, ReadsMarks: socketReadsMarks,
+		MaxBitrate: o.MaxBitrate, KeepsCodecs: o.KeepCodecs, ChooseRegionByRTT: true, PlaysParts: o.Parts, AdjustsSpeed: o.AdjustSpeed, ReadsMarks: socketReadsMarks,
 	}
 	config.StartSequence, config.RequiresStart, config.ReplayStartDelay = o.StartSequence, true, o.ReplayStartDelay
 	if !slices.Contains([]Transport{TransportAuto, TransportUDP, TransportHTTPS}, o.Transport) {

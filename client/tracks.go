@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -36,6 +37,8 @@ type Track struct {
 	IsMultiplexed bool
 	// Codecs is an RFC 6381 list, or empty if it is not known.
 	Codecs string
+	// Attributes is the rest of the encoder's EXT-X-MEDIA tag, such as INSTREAM-ID="CC1".
+	Attributes string
 	// Data is the track's segment as the origin saved it, and in a Part its next bytes, from Offset on.
 	// It is empty if the track is not selected, has a gap, or is embedded in the channel's segments.
 	Data      []byte
@@ -75,6 +78,8 @@ type Program struct {
 	Tracks []Track
 	// Codecs is the RFC 6381 list of the saved segment. It can be empty.
 	Codecs string
+	// Attributes is the rest of the rendition's EXT-X-STREAM-INF tag, such as VIDEO-RANGE=PQ.
+	Attributes string
 	// IsEncrypted holds for an encrypted stream, also during its clear lead and clear advertisements.
 	IsEncrypted bool
 	// Keys has one element for each key format, and is empty if the segment is clear.
@@ -83,6 +88,14 @@ type Program struct {
 	// Tags holds the lines that precede the segment in the encoder's media playlist, such as
 	// advertisement cues. Declarations holds those of its multivariant playlist, such as session data.
 	Tags, Declarations []string
+}
+
+// NeedsSeparateAudio reports whether the selected audio is only in its Track: with Options.SeparateAudio,
+// in an encrypted stream, or because the container of the video cannot carry it.
+func (p *Program) NeedsSeparateAudio() bool {
+	return slices.ContainsFunc(p.Tracks, func(track Track) bool {
+		return track.Kind == TrackAudio && track.IsSelected && !track.IsEmbedded && (p.IsEncrypted || !track.IsMultiplexed && track.Offset+len(track.Data) > track.InitLength)
+	})
 }
 
 func formatSelection(audio, subtitles string, keepsAudioSeparate bool) string {
@@ -157,7 +170,7 @@ func (u *unpacker) logError(sequence uint64, err error) {
 
 func convertHeader(header *bundle.Header, duration time.Duration, isMultiplexed bool) Program {
 	program := Program{
-		Codecs: header.Rendition.Codecs, IsEncrypted: header.IsEncrypted,
+		Codecs: header.Rendition.Codecs, Attributes: header.Rendition.Attributes, IsEncrypted: header.IsEncrypted,
 		Keys: parseKeys(header.Rendition.Keys), InitKeys: parseKeys(header.Rendition.InitKeys), Tags: splitLines(header.Tags), Declarations: splitLines(header.Declarations),
 	}
 	for _, track := range header.Tracks {
@@ -165,7 +178,7 @@ func convertHeader(header *bundle.Header, duration time.Duration, isMultiplexed 
 			Kind: TrackKind(track.Kind.String()), Name: track.Name, Language: track.Language, IsDefault: track.IsDefault, IsSelected: track.IsSelected,
 			Data: track.Data, Container: convertContainer(track.Container), InitLength: track.InitLength,
 			Offset: track.Offset, Codecs: track.Codecs, InitKeys: parseKeys(track.InitKeys), Files: convertFiles(&track, duration),
-			IsEmbedded: track.IsEmbedded, IsMultiplexed: isMultiplexed && track.IsSelected && track.Kind == media.TrackAudio,
+			Attributes: track.Attributes, IsEmbedded: track.IsEmbedded, IsMultiplexed: isMultiplexed && track.IsSelected && track.Kind == media.TrackAudio,
 		})
 	}
 	return program

@@ -2,10 +2,13 @@ package gateway
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
+	"slices"
 	"strings"
 
-	"github.com/bolero-sports/spillway/internal/operations/watch/tsstream"
+	"github.com/bolero-sports/spillway/internal/media/remux"
+	"github.com/bolero-sports/spillway/internal/operations/watch/mediastream"
 	"github.com/bolero-sports/spillway/internal/viewer/localhls"
 )
 
@@ -16,25 +19,31 @@ func needsConversion(request *http.Request) bool {
 	return strings.HasPrefix(agent, "Lavf") || strings.Contains(agent, "mpv") || strings.Contains(agent, "VLC/")
 }
 
-// converter makes the segments of one playback into pieces of one MPEG-TS stream.
+// converter makes the segments of one playback into pieces of one MPEG-TS stream, or into fragments for one initialization section.
 type converter struct {
 	output bytes.Buffer
-	writer *tsstream.Writer
+	writer *mediastream.Writer
+	// initSection is that of the first segment, if the output is MP4.
+	initSection []byte
 }
 
-// convertSegment leaves a segment as it was saved if MPEG-TS cannot carry it.
-func (c *converter) convertSegment(segment *localhls.Segment) {
+// convertSegment leaves a segment that it cannot read as it was saved. Its only error is remux.ErrCodecChanged.
+func (c *converter) convertSegment(segment *localhls.Segment) error {
 	if c.writer == nil {
-		c.writer = tsstream.NewWriter(&c.output)
+		c.writer = mediastream.NewWriter(&c.output)
 	}
-	c.output = bytes.Buffer{}
-	var err error
-	if segment.InitLength > 0 {
-		err = c.writer.WriteFMP4(segment.Data, segment.InitLength)
-	} else {
-		err = c.writer.WriteMPEGTS(bytes.Clone(segment.Data))
-	}
-	if err == nil {
+	c.output = *bytes.NewBuffer(slices.Clone(c.initSection))
+	switch err := c.writer.WriteMedia(slices.Clone(segment.Data), segment.InitLength, segment.Discontinuity); {
+	case errors.Is(err, remux.ErrCodecChanged):
+		return err
+	case err != nil:
+	case c.writer.IsMP4():
+		if c.initSection == nil {
+			c.initSection = slices.Clone(segment.Data[:segment.InitLength])
+		}
+		segment.Data, segment.InitLength = c.output.Bytes(), len(c.initSection)
+	default:
 		segment.Data, segment.InitLength, segment.Extension = c.output.Bytes(), 0, ".joined.ts"
 	}
+	return nil
 }

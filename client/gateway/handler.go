@@ -181,7 +181,7 @@ func (p *playback) getFailure() *httpError {
 	switch {
 	case isDenial(p.err):
 		return &httpError{status: http.StatusForbidden, message: p.err.Error()}
-	case errors.Is(p.err, client.ErrOutsideWindow), errors.Is(p.err, errReplaced), errors.Is(p.err, errEncryptionChanged):
+	case errors.Is(p.err, client.ErrOutsideWindow), errors.Is(p.err, errReplaced), errors.Is(p.err, errFormatChanged):
 		return &httpError{status: http.StatusGone, message: p.err.Error()}
 	case p.err != nil:
 		return &httpError{status: http.StatusBadGateway, message: p.err.Error()}

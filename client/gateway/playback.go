@@ -24,7 +24,7 @@ const (
 
 var errReplaced = errors.New("a newer request for the multivariant playlist has replaced this playback")
 
-var errEncryptionChanged = errors.New("the channel's encryption has begun or ended, which moves its audio to another playlist: request the multivariant playlist again")
+var errFormatChanged = errors.New("request the multivariant playlist again")
 
 // selection is what the URL of the multivariant playlist asks for.
 type selection struct {
@@ -50,6 +50,8 @@ type playback struct {
 	converter     converter
 	// listsAudio means that the selected audio has a playlist of its own.
 	listsAudio bool
+	// trackNames holds the name under which the selected track of each kind was first listed.
+	trackNames map[client.TrackKind]string
 	// retryAfter is the last refusal, or zero once an edge has admitted the viewer.
 	retryAfter client.RetryAfter
 	err        error
@@ -71,11 +73,13 @@ func startPlayback(g *Gateway, selected selection) *playback {
 	}
 	p := &playback{
 		gateway: g, selection: selected, changed: sync.NewCond(&g.mutex), window: localhls.NewWindow(listedCount), fetchedCounts: map[string]uint64{},
+		trackNames: map[client.TrackKind]string{},
 	}
 	options := g.options.Stream
 	options.Parts, options.AdjustSpeed, options.SeparateAudio = false, false, false
 	options.StartSequence, options.StartTime, options.ReplayOffset = p.StartSequence, p.StartTime, p.ReplayOffset
 	options.Audio, options.Subtitles, options.MaxBitrate = p.audio, p.subtitles, p.maxBitrate
+	options.KeepCodecs = options.KeepCodecs || p.needsConversion
 	ctx, cancel := context.WithCancel(context.Background())
 	p.idleTimer = time.AfterFunc(idleTimeout, func() { p.updateState(ctx, p.suspendStream) })
 	p.stopStream = func() {
@@ -220,7 +224,9 @@ func (p *playback) applyEvent(event client.Event) {
 			p.window.UnlistEntries()
 		}
 		p.retryAfter, p.isStale, p.hasMissedSegments = client.RetryAfter{}, p.isStale && p.isSuspended && !p.hasMissedSegments, false
-		p.addSegment(&event)
+		if err := p.addSegment(&event); err != nil {
+			p.failPlayback(fmt.Errorf("%w: %w", err, errFormatChanged))
+		}
 	case client.Skip:
 		p.hasMissedSegments = p.hasMissedSegments || event.Reason == client.SkipMissed
 		p.window.AddSkip(localhls.Skip{First: event.First, Last: event.Last, Reason: string(event.Reason)})

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
@@ -11,8 +12,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/viewer/localhls"
 )
 
-// addSegment lists only the selected tracks, because the edge sends no others.
-func (p *playback) addSegment(event *client.Segment) {
+// addSegment lists only captions and the selected tracks, because the edge sends no others. It returns an error if event cannot continue the playlists.
+func (p *playback) addSegment(event *client.Segment) error {
 	extension, _ := hlstag.GetFileFormat(&media.Track{Container: media.ParseContainer(string(event.Container))})
 	segment := localhls.Segment{
 		Sequence: event.Sequence, Data: event.Data, InitLength: event.InitLength, Extension: extension,
@@ -20,30 +21,59 @@ func (p *playback) addSegment(event *client.Segment) {
 	}
 	segment.Rendition = media.Rendition{Keys: joinKeys(event.Keys), InitKeys: joinKeys(event.InitKeys)}
 	segment.Tags, segment.Declarations = joinLines(event.Tags), joinLines(event.Declarations)
+	segment.VariantAttributes = event.Attributes
 	if p.needsConversion && !event.IsEncrypted && event.Container != client.ContainerSynthetic {
-		p.converter.convertSegment(&segment)
-	}
-	if slices.ContainsFunc(event.Tracks, func(track client.Track) bool {
-		return track.Kind == client.TrackAudio && track.IsSelected && !track.IsEmbedded
-	}) {
-		// Nothing shows that clear MPEG-TS is the lead of an encrypted stream. Its audio is therefore
-		// both in the segments and in a playlist, which players prefer. They cannot ignore audio in fMP4.
-		if p.getEntryCount() == 0 {
-			p.listsAudio = event.IsEncrypted || event.Container == client.ContainerMPEGTS && !p.needsConversion
-		} else if event.IsEncrypted != p.listsAudio && (event.IsEncrypted || event.Container == client.ContainerFMP4) {
-			p.failPlayback(errEncryptionChanged)
-			return
+		if err := p.converter.convertSegment(&segment); err != nil {
+			return err
 		}
+	}
+	if previous := p.window.GetNewestEntry(); previous != nil && previous.InitLength > 0 && segment.InitLength == 0 {
+		return errors.New("the channel's container is no longer fMP4") // No tag ends an EXT-X-MAP.
+	}
+	if err := p.chooseAudioLayout(event); err != nil {
+		return err
 	}
 	if p.listsAudio {
 		segment.Rendition.Codecs = event.Codecs
 	}
 	for _, track := range event.Tracks {
-		if track.IsSelected && !track.IsEmbedded && (track.Kind == client.TrackSubtitles || p.listsAudio) {
+		if track.Kind == client.TrackCaptions {
+			segment.Tracks = append(segment.Tracks, convertCaptions(&track, p.subtitles))
+		} else if track.IsSelected && !track.IsEmbedded && (track.Kind == client.TrackSubtitles || p.listsAudio) {
+			// The name identifies the playlist, but can differ between audio groups and between encoders.
+			if _, isListed := p.trackNames[track.Kind]; !isListed {
+				p.trackNames[track.Kind] = track.Name
+			}
+			track.Name = p.trackNames[track.Kind]
 			segment.Tracks = append(segment.Tracks, convertTrack(&track))
 		}
 	}
 	p.window.AddSegment(segment)
+	return nil
+}
+
+// chooseAudioLayout sets listsAudio for the first segment, and returns an error for a later one that needs the other value.
+// Nothing shows that clear MPEG-TS is the lead of an encrypted stream. Its audio is therefore
+// both in the segments and in a playlist, which players prefer. They cannot ignore audio in fMP4.
+func (p *playback) chooseAudioLayout(event *client.Segment) error {
+	index := slices.IndexFunc(event.Tracks, func(track client.Track) bool {
+		return track.Kind == client.TrackAudio && track.IsSelected && !track.IsEmbedded
+	})
+	switch needsPlaylist := event.NeedsSeparateAudio() && event.Container != client.ContainerSynthetic; {
+	case p.getEntryCount() == 0:
+		p.listsAudio = needsPlaylist || index >= 0 && event.Container == client.ContainerMPEGTS && !p.needsConversion
+	case needsPlaylist && !p.listsAudio:
+		return errors.New("the channel's audio now needs a playlist of its own")
+	case p.listsAudio && (index < 0 || event.Container == client.ContainerFMP4 && event.Tracks[index].IsMultiplexed):
+		return errors.New("the channel's audio no longer has a playlist of its own")
+	}
+	return nil
+}
+
+// convertCaptions makes the track the player's default if it matches the name or language in requested.
+func convertCaptions(source *client.Track, requested string) bundle.Track {
+	track := media.Track{Kind: media.TrackCaptions, Name: source.Name, Language: source.Language, IsEmbedded: true, Rendition: media.Rendition{Attributes: source.Attributes}}
+	return bundle.Track{Track: track, IsSelected: source.IsDefault && requested == "" || bundle.MatchesTrack(&track, requested)}
 }
 
 func convertTrack(source *client.Track) bundle.Track {

@@ -184,7 +184,7 @@ func (f *watchFlags) runWatch(command *cobra.Command) (err error) {
 	}
 	f.options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 	// A player at the other end of a pipe starts sooner with parts. A file is better without those of a segment that is then skipped.
-	f.options.Parts = f.outputPath == "-"
+	f.options.Parts, f.options.KeepCodecs = f.outputPath == "-", f.outputPath != "" && !f.settings.IsRaw
 	if f.outputPath != "" && f.outputPath != "-" {
 		f.options.ReplayStartDelay = 4 * time.Second // A recording needs its quality more than a quick start.
 	}

@@ -113,7 +113,7 @@ func (v *Viewer) sendAttach(now time.Duration, candidate int) {
 	*attach = wire.Attach{
 		Ticket: a.ticket.sealed, Cookie: a.cookies[candidate], IsMove: v.lastEdge != 0 || v.playhead.isStarted && v.search.wasRefused,
 		Replay: v.config.IsReplay(), SharesAddress: v.config.SharesAddress, PlaysParts: v.config.PlaysParts, MaxBitrate: v.config.MaxBitrate, Tracks: v.config.Tracks,
-		Position: v.getPosition(now), Bitrate: v.playhead.bitrate, Link: v.link, Renewal: a.ticket.renewal,
+		Position: v.getPosition(now), Bitrate: v.playhead.bitrate, Link: v.link, KeepsCodecs: v.config.KeepsCodecs, Renewal: a.ticket.renewal,
 	}
 	attach.Link.RoundTrip = v.roundTrip
 	v.describeHeldSymbols(attach, memory)

@@ -96,6 +96,8 @@ type Config struct {
 	NetworkHint string
 	// MaxBitrate limits the rendition, in bit/s; 0 means no limit.
 	MaxBitrate int64
+	// KeepsCodecs excludes the renditions that need other decoders than the lowest.
+	KeepsCodecs bool
 	// ReplayStartDelay postpones the start of a replay, whose first segment then has the highest rendition that arrives in that time.
 	ReplayStartDelay time.Duration
 	// PlaysParts says that the application plays EventPart, and so can start with a quarter of a segment.

@@ -26,6 +26,8 @@ type testTimeline struct {
 	firstRetainedSequence uint64
 	// renditionCount renditions each have twice the bitrate of the one before.
 	renditionCount int
+	// codecs is keyed by the index of the rendition.
+	codecs map[int]string
 
 	// holdDurations is keyed by sequence number.
 	holdDurations map[uint64]time.Duration
@@ -81,7 +83,7 @@ func (l *testTimeline) appendSegment(sequence uint64) {
 	}
 	entry.IsEnd, entry.HoldDuration = sequence == l.endSequence, l.holdDurations[sequence]
 	for index := range l.renditionCount {
-		rendition := media.Rendition{Bitrate: int64(l.getLength(0)) * 4 << index}
+		rendition := media.Rendition{Bitrate: int64(l.getLength(0)) * 4 << index, Codecs: l.codecs[index]}
 		if !l.isGap(sequence) && !entry.IsEnd {
 			rendition.Length, rendition.Digest = l.getLength(sequence)<<index, media.Digest{byte(sequence), byte(sequence >> 8), byte(sequence >> 16), byte(index)}
 		}

@@ -130,7 +130,7 @@ func (e *Engine) admitViewer(now time.Duration, ticket *auth.Ticket, sealer wire
 		id: ticket.Session, sealer: sealer, viewerCounter: nonce.Counter, channel: selectedChannel{channel, e.attach.Tracks}, network: ticket.Network,
 		admission: admitted, controller: congestion.NewController(now, prior), spreadPosition: float32(spreadPosition),
 		isMove: e.attach.IsMove, playsParts: e.attach.PlaysParts, sharesAddress: e.attach.SharesAddress, playingRendition: getPlayingRendition(&e.attach.Position),
-		isReplay: e.attach.Replay, maxBitrate: e.attach.MaxBitrate, segmentDuration: newest.TargetDuration,
+		isReplay: e.attach.Replay, keepsCodecs: e.attach.KeepsCodecs, maxBitrate: e.attach.MaxBitrate, segmentDuration: newest.TargetDuration,
 		deadline: now + min(max(e.attach.Deadline, -maxReportedDeadline), maxReportedDeadline) - prior.RTT, attachTime: now, lastHeardTime: now,
 		allowanceTime: minTime, startAllowanceTime: minTime,
 	}

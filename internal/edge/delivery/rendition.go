@@ -7,6 +7,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/edge/congestion"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/bundle"
 	"github.com/bolero-sports/spillway/internal/protocol/fec"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
@@ -188,10 +189,14 @@ func (e *Engine) listLinkRates(s *session, segment *Segment, wireRates []float64
 
 // findTimelyRendition returns the highest rendition up to highest that can be sent within available, or else the lowest.
 func (s *session) findTimelyRendition(segment *Segment, highest int, available time.Duration) int {
-	for highest > 0 && (segment.Renditions[highest].IsGap() || s.estimateSendDuration(segment.getLength(highest)) > available) {
+	for highest > 0 && (segment.Renditions[highest].IsGap() || !s.canDecode(segment, highest) || s.estimateSendDuration(segment.getLength(highest)) > available) {
 		highest--
 	}
 	return findAvailableRendition(segment, highest)
+}
+
+func (s *session) canDecode(segment *Segment, rendition int) bool {
+	return !s.keepsCodecs || bundle.HasCodecsOfLowest(segment.Entry, rendition, s.channel.tracks)
 }
 
 // findEncoding returns the encoding of rendition, or nil during its fetch. If that fetch is late and
@@ -203,7 +208,7 @@ func (s *session) findEncoding(now time.Duration, segment *Segment, rendition in
 	if encoding != nil || err != nil || rendition == gapRendition || !s.isFetchLate(now) || !isBufferLow {
 		return rendition, encoding, err
 	}
-	for rendition > 0 && !s.channel.HasEncoding(segment, rendition) {
+	for rendition > 0 && (!s.channel.HasEncoding(segment, rendition) || !s.canDecode(segment, rendition)) {
 		rendition--
 	}
 	if lower, encoding, err := s.findIntactEncoding(segment, findAvailableRendition(segment, rendition)); lower != gapRendition {

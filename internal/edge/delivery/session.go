@@ -106,7 +106,7 @@ type session struct {
 	phase sessionPhase
 	// isConfirmed is set by the first feedback.
 	isConfirmed                                                     bool
-	isReplay, isFetching, isIdle, isMove, playsParts, sharesAddress bool
+	isReplay, isFetching, isIdle, isMove, playsParts, sharesAddress, keepsCodecs bool
 }
 
 // channelState is a Channel and the sessions of one Engine that wait for its next entry.

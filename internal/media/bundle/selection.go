@@ -2,6 +2,7 @@ package bundle
 
 import (
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -37,6 +38,9 @@ func getRequestedName(selection string, kind media.TrackKind) (name string) {
 	return name
 }
 
+// nameRank is the rank of a track with the requested name.
+const nameRank = 8
+
 // TrackSet has bit i set for the track at index i of an entry.
 type TrackSet uint32
 
@@ -50,16 +54,44 @@ func SelectTracks(entry *media.Entry, renditionIndex int, selection string) (sel
 	}
 	for _, kind := range []media.TrackKind{media.TrackAudio, media.TrackSubtitles} {
 		bestRank, bestSet, requested := 0, TrackSet(0), getRequestedName(selection, kind)
+		named := slices.IndexFunc(entry.Tracks, func(track media.Track) bool {
+			return track.Kind == kind && requested != "" && strings.EqualFold(requested, track.Name)
+		})
 		for index := range entry.Tracks {
 			track := &entry.Tracks[index]
 			isOffered := track.Kind == kind && (kind != media.TrackAudio || track.Group == entry.Renditions[renditionIndex].AudioGroup)
-			if rank := rankTrack(track, requested); isOffered && rank > bestRank {
+			if rank := rankAlternative(entry.Tracks, index, named, requested); isOffered && rank > bestRank {
 				bestRank, bestSet = rank, 1<<index
 			}
 		}
 		selected |= bestSet
 	}
 	return selected
+}
+
+// rankAlternative is like rankTrack for tracks[index]. namedIndex is that of the track called requested, or -1. An encoder can
+// give that track another name in each audio group, so its language counts too, and then its position in the group.
+func rankAlternative(tracks []media.Track, index, namedIndex int, requested string) int {
+	track := &tracks[index]
+	rank := 2 * rankTrack(track, requested)
+	if namedIndex < 0 || track.Kind != media.TrackAudio {
+		return rank
+	}
+	named := &tracks[namedIndex]
+	if strings.EqualFold(track.Language, named.Language) && findGroupPosition(tracks, index) == findGroupPosition(tracks, namedIndex) {
+		return max(rank, 2*nameRank-1)
+	}
+	return max(rank, 2*rankTrack(track, named.Language))
+}
+
+// findGroupPosition returns the number of tracks before tracks[index] with the same kind, group and language.
+func findGroupPosition(tracks []media.Track, index int) (position int) {
+	for earlier := range index {
+		if a, b := &tracks[earlier], &tracks[index]; a.Kind == b.Kind && a.Group == b.Group && strings.EqualFold(a.Language, b.Language) {
+			position++
+		}
+	}
+	return position
 }
 
 // MatchesTrack reports whether a viewer that has requested a name or language gets it with track, and not a substitute.
@@ -72,7 +104,7 @@ func rankTrack(track *media.Track, requested string) (rank int) {
 	getPrimary := func(language string) string { primary, _, _ := strings.Cut(language, "-"); return primary }
 	switch {
 	case requested != "" && strings.EqualFold(requested, track.Name):
-		rank = 8
+		rank = nameRank
 	case requested != "" && strings.EqualFold(requested, track.Language):
 		rank = 6
 	case requested != "" && strings.EqualFold(getPrimary(requested), getPrimary(track.Language)):

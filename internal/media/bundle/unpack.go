@@ -157,13 +157,13 @@ func (u *Unpacker) multiplexAudio(part Media, track *Track, isLast bool) ([]byte
 	hasSamples := track.Length > track.InitLength
 	if hasSamples {
 		audio, err = remux.ParsePrefix(track.Container, track.Data, min(track.Length, part.Length), track.InitLength, video.GetStart())
-	} else if audio == nil {
-		audio, err = remux.DeclareAudio(track.Codecs, track.Data)
+	} else if audio == nil || audio.Container != video.Container {
+		audio, err = remux.DeclareAudio(video.Container, track.Codecs, track.Data)
 	}
 	switch {
 	case err != nil:
 		return nil, err
-	case audio == nil || !hasSamples && audio.Container != video.Container:
+	case audio == nil:
 		return nil, nil
 	}
 	if audio, err = audio.ConvertAudio(video.Container); err != nil {

@@ -1,6 +1,7 @@
 package remux
 
 import (
+	"slices"
 	"time"
 
 	"github.com/asticode/go-astits"
@@ -15,8 +16,9 @@ import (
 )
 
 const (
-	adtsHeaderLength = 7
-	eac3BlockSamples = 256
+	adtsHeaderLength  = 7
+	eac3BlockSamples  = 256
+	ac3SyncInfoLength = 5
 )
 
 // audioFrame describes one frame of a format that has a header in each frame.
@@ -83,13 +85,22 @@ func parseDolbyFrame(data []byte) audioFrame {
 		if enhanced.Strmtyp != 1 && enhanced.Substreamid == 0 {
 			frame.sampleCount = enhanced.NumBlocks() * eac3BlockSamples
 		}
+		frame.mp4Payload = data[:min(frame.length, len(data))]
+		frame.mp4Codec = &codecs.EAC3{SampleRate: frame.sampleRate, ChannelCount: enhanced.ChannelCount(), Acmod: enhanced.Acmod, LfeOn: enhanced.Lfeon}
 		return frame
 	}
 	var info ac3.SyncInfo
 	if info.Unmarshal(data) != nil {
 		return audioFrame{}
 	}
-	return audioFrame{streamType: astits.StreamTypeAC3Audio, codecName: "ac-3", length: info.FrameSize(), sampleCount: ac3.SamplesPerFrame, sampleRate: info.SampleRate()}
+	frame := audioFrame{streamType: astits.StreamTypeAC3Audio, codecName: "ac-3", length: info.FrameSize(), sampleCount: ac3.SamplesPerFrame, sampleRate: info.SampleRate()}
+	if stream := new(ac3.BSI); stream.Unmarshal(data[ac3SyncInfoLength:]) == nil {
+		frame.mp4Payload, frame.mp4Codec = data[:min(frame.length, len(data))], &codecs.AC3{
+			SampleRate: frame.sampleRate, ChannelCount: stream.ChannelCount(),
+			Bsid: stream.Bsid, Bsmod: stream.Bsmod, Acmod: stream.Acmod, LfeOn: stream.LfeOn, BitRateCode: info.Frmsizecod >> 1,
+		}
+	}
+	return frame
 }
 
 // listAudioFrames returns the leading frames of a PES packet's payload.
@@ -112,6 +123,10 @@ func convertToFMP4(source *track) (*track, bool) {
 		converted.initTrack = &fmp4.InitTrack{ID: 1, TimeScale: uint32(converted.timeScale), Codec: frames[0].mp4Codec}
 		decodeTime := convertToTicks(convertTicks(packet.decodeTime, source.timeScale), converted.timeScale)
 		for _, frame := range frames {
+			if count := len(converted.samples); frame.sampleCount == 0 && count > 0 { // All E-AC-3 substreams form one sample.
+				converted.samples[count-1].payload = slices.Concat(converted.samples[count-1].payload, frame.mp4Payload)
+				continue
+			}
 			converted.samples = append(converted.samples, sample{decodeTime, 0, int64(frame.sampleCount), true, frame.mp4Payload})
 			decodeTime += int64(frame.sampleCount)
 		}
@@ -119,20 +134,29 @@ func convertToFMP4(source *track) (*track, bool) {
 	return converted, converted.initTrack != nil
 }
 
-// DeclareAudio returns a Clip without samples for the track that initSection describes, or else for
-// an MPEG-TS track with codecName. It returns nil for an unknown codec.
-func DeclareAudio(codecName string, initSection []byte) (*Clip, error) {
+// DeclareAudio returns a Clip in container, without samples, for the track that initSection describes, or else
+// for a stereo track of 48 kHz with codecName. It returns nil for an unknown codec.
+func DeclareAudio(container media.Container, codecName string, initSection []byte) (*Clip, error) {
 	if len(initSection) > 0 {
 		clearInit, protection := removeProtection(initSection)
 		tracks, err := parseInitSection(clearInit)
-		return &Clip{Container: media.ContainerFMP4, tracks: tracks, protection: protection}, err
+		if err != nil {
+			return nil, err
+		}
+		return (&Clip{Container: media.ContainerFMP4, tracks: tracks, protection: protection}).ConvertAudio(container)
 	}
-	streamType, isKnown := map[string]astits.StreamType{
-		"mp4a.40.2": astits.StreamTypeAACAudio, "mp4a.40.34": astits.StreamTypeMPEG1Audio, "ac-3": astits.StreamTypeAC3Audio, "ec-3": astits.StreamTypeEAC3Audio,
+	const sampleRate, stereoMode, ac3Version = 48_000, 2, 8
+	aac := &codecs.MPEG4Audio{Config: mpeg4audio.AudioSpecificConfig{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: sampleRate, ChannelConfig: stereoMode}}
+	codec, isKnown := map[string]codecs.Codec{
+		"mp4a.40.2": aac, "mp4a.40.5": aac, "mp4a.40.29": aac,
+		"mp4a.40.34": &codecs.MPEG1Audio{SampleRate: sampleRate, ChannelCount: 2},
+		"ac-3":       &codecs.AC3{SampleRate: sampleRate, ChannelCount: 2, Acmod: stereoMode, Bsid: ac3Version},
+		"ec-3":       &codecs.EAC3{SampleRate: sampleRate, ChannelCount: 2, Acmod: stereoMode},
+		"opus":       &codecs.Opus{ChannelCount: 2},
 	}[codecName]
 	if !isKnown {
 		return nil, nil
 	}
-	declared := &track{kind: kindAudio, timeScale: mpegTSTimeScale, stream: &astits.PMTElementaryStream{StreamType: streamType}}
-	return &Clip{Container: media.ContainerMPEGTS, tracks: []*track{declared}}, nil
+	declared := &track{kind: kindAudio, timeScale: sampleRate, initTrack: &fmp4.InitTrack{ID: 1, TimeScale: sampleRate, Codec: codec}}
+	return (&Clip{Container: media.ContainerFMP4, tracks: []*track{declared}}).ConvertAudio(container)
 }

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/abema/go-mp4"
 )
@@ -91,13 +92,27 @@ func removeProtection(initSection []byte) (clearInit, protection []byte) {
 // isolateTrack returns an initialization section with only those boxes of trak that describe its codec. The fmp4 package
 // refuses a whole section for one unknown box of user data, and does not know that avc3 has the layout of avc1.
 func isolateTrack(initSection, trak []byte) []byte {
-	trak = encodeBox("trak", slices.Concat(findBoxes(trak, "trak/tkhd"), findBoxes(trak, "trak/mdia"))...)
+	trak = copyTrackBox(trak)
 	for _, descriptions := range findBoxes(trak, "trak/"+sampleEntriesPath) {
 		for _, entry := range findBoxes(descriptions[min(firstEntryOffset, len(descriptions)):], "avc3") {
 			copy(entry[typeOffset:], "avc1")
 		}
 	}
 	return slices.Concat(encodeBox("ftyp", make([]byte, 8)), encodeBox("moov", slices.Concat(findBoxes(initSection, "moov/mvhd")...), trak, encodeBox("mvex")))
+}
+
+// copyTrackBox returns trak without its edit list, references and user data.
+func copyTrackBox(trak []byte) []byte {
+	return encodeBox("trak", slices.Concat(findBoxes(trak, "trak/tkhd"), findBoxes(trak, "trak/mdia"))...)
+}
+
+func setTrackID(trak []byte, trackID int) {
+	for _, box := range extractBoxes(trak, "trak/tkhd") {
+		// The ID follows the flags and two times, which have 4 bytes each in version 0 and 8 in version 1.
+		if version := uint64(box.Payload.GetVersion()); version <= 1 {
+			binary.BigEndian.PutUint32(trak[box.Info.Offset+box.Info.HeaderSize+12+8*version:], uint32(trackID))
+		}
+	}
 }
 
 func encodeBox(boxType string, contents ...[]byte) []byte {
@@ -118,4 +133,23 @@ func appendID3Event(events []byte, tag sample) []byte {
 	box = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(box, unknownDuration), uint32(tag.decodeTime))
 	box = append(append(box, "https://aomedia.org/emsg/ID3\x00\x00"...), tag.payload...)
 	return append(binary.BigEndian.AppendUint32(events, uint32(4+len(box))), box...)
+}
+
+// listID3Events returns the ID3 tags in the emsg boxes of c as MPEG-TS samples.
+func (c *Clip) listID3Events() (tags []sample) {
+	main := c.getMainTrack()
+	for _, box := range extractBoxes(c.events, "emsg") {
+		event, ok := box.Payload.(*mp4.Emsg)
+		if !ok || main == nil || event.Timescale == 0 || measureID3Tag(event.MessageData) == 0 {
+			continue
+		}
+		var eventTime time.Duration
+		if event.GetVersion() == 0 {
+			eventTime = c.GetStart() + convertTicks(int64(event.PresentationTimeDelta), int64(event.Timescale))
+		} else {
+			eventTime = convertTicks(int64(event.PresentationTime), int64(event.Timescale))
+		}
+		tags = append(tags, sample{decodeTime: convertToTicks(eventTime, mpegTSTimeScale), payload: event.MessageData})
+	}
+	return tags
 }

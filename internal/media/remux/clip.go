@@ -58,11 +58,15 @@ type track struct {
 	// stream and streamID describe an MPEG-TS track.
 	stream   *astits.PMTElementaryStream
 	streamID uint8
+	// programDescriptors holds those of the program map that lists stream.
+	programDescriptors []byte
 	// initTrack describes an fMP4 track, and editOffset is the shift of its edit list.
 	initTrack  *fmp4.InitTrack
 	editOffset time.Duration
 	// sampleEntries is the stsd box of an fMP4 track whose initTrack has no Codec.
 	sampleEntries []byte
+	// trackBox is the trak box that an fMP4 track was parsed from, or nil.
+	trackBox []byte
 	// defaultDuration is that of an fMP4 sample whose fragment gives none.
 	defaultDuration uint32
 }

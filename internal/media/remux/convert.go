@@ -1,94 +1,149 @@
 package remux
 
 import (
-	"bytes"
+	"encoding/binary"
 	"fmt"
-	"io"
-	"time"
+	"slices"
 
+	"github.com/asticode/go-astits"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
-	tscodecs "github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/codecs"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/substructs"
+
+	"github.com/bolero-sports/spillway/internal/media"
 )
 
-// conversionOffset keeps the program clock, which runs ahead of the first frames, from being negative.
-const conversionOffset = time.Second
+const (
+	videoStreamID = 0xe0
+	// opusDescriptorTag is that of the extension descriptor with the channel count.
+	opusDescriptorTag = 0x80
+)
 
-// CanConvertToMPEGTS reports whether MPEG-TS can carry the codecs of an fMP4 initialization section.
+// payloadConverter returns the PES payload for an fMP4 sample.
+type payloadConverter func(payload []byte) ([]byte, error)
+
+// CanConvertToMPEGTS reports whether a recording with the codecs of an fMP4 initialization section is written
+// as MPEG-TS. One with E-AC-3 is not, because only its sample entry signals object audio.
 func CanConvertToMPEGTS(initSection []byte) bool {
 	tracks, err := parseInitSection(initSection)
 	if err == nil {
-		_, err = newMPEGTSWriter(io.Discard, tracks)
+		_, err = (&Clip{tracks: tracks}).convertTracks()
 	}
-	return err == nil
+	return err == nil && !slices.ContainsFunc(tracks, func(t *track) bool { return t.codec.name == "ec-3" })
 }
 
-// ConvertToMPEGTS returns the samples of an fMP4 Clip as MPEG-TS.
+// ConvertToMPEGTS returns the samples and ID3 tags of an fMP4 Clip as MPEG-TS, with the same presentation times. The caller renumbers its continuity counters.
 func (c *Clip) ConvertToMPEGTS() ([]byte, error) {
-	var output bytes.Buffer
-	writer, err := newMPEGTSWriter(&output, c.tracks)
+	converted, err := c.convertTracks()
 	if err != nil {
 		return nil, err
 	}
-	var tracks []*track
+	for _, next := range converted.tracks {
+		next.isContinued = true
+	}
+	return encodeMPEGTS(converted.tracks)
+}
+
+// convertTracks returns an fMP4 Clip as one of MPEG-TS.
+func (c *Clip) convertTracks() (*Clip, error) {
+	converted := &Clip{Container: media.ContainerMPEGTS}
 	for _, source := range c.tracks {
-		samples, err := source.convertSamples(mpegTSTimeScale, conversionOffset+source.editOffset-c.tracks[0].editOffset)
+		added, err := source.convertToMPEGTS()
+		if err != nil {
+			return nil, fmt.Errorf("convert fMP4 track %d: %w", source.initTrack.ID, err)
+		}
+		converted.tracks = append(converted.tracks, added)
+	}
+	metadata := newID3Track()
+	if metadata.samples = c.listID3Events(); len(metadata.samples) > 0 {
+		converted.tracks = append(converted.tracks, metadata)
+	}
+	return converted, nil
+}
+
+func (t *track) convertToMPEGTS() (_ *track, err error) {
+	stream := &astits.PMTElementaryStream{ElementaryPID: uint16(t.initTrack.ID)}
+	added := &track{kind: t.kind, codec: t.codec, timeScale: mpegTSTimeScale, stream: stream, streamID: privateStreamID}
+	convertPayload := payloadConverter(func(payload []byte) ([]byte, error) { return payload, nil })
+	switch codec := t.initTrack.Codec.(type) {
+	case *codecs.H264:
+		stream.StreamType, added.streamID = astits.StreamTypeH264Video, videoStreamID
+		convertPayload = newAnnexBConverter([]byte{byte(h264.NALUTypeAccessUnitDelimiter), 0xf0})
+	case *codecs.H265:
+		stream.StreamType, added.streamID = astits.StreamTypeH265Video, videoStreamID
+		convertPayload = newAnnexBConverter([]byte{byte(h265.NALUType_AUD_NUT) << 1, 1, 0x50})
+	case *codecs.MPEG4Audio:
+		stream.StreamType, added.streamID = astits.StreamTypeAACAudio, audioStreamID
+		convertPayload, err = newADTSConverter(&codec.Config, t.trackBox)
+	case *codecs.MPEG1Audio:
+		stream.StreamType, added.streamID = astits.StreamTypeMPEG1Audio, audioStreamID
+	case *codecs.AC3:
+		stream.StreamType = astits.StreamTypeAC3Audio
+	case *codecs.EAC3:
+		stream.StreamType = astits.StreamTypeEAC3Audio
+	case *codecs.Opus:
+		stream.StreamType, convertPayload = astits.StreamTypePrivateData, convertOpusPacket
+		stream.ElementaryStreamDescriptors = []*astits.Descriptor{
+			{Tag: astits.DescriptorTagRegistration, Length: 4, Registration: &astits.DescriptorRegistration{FormatIdentifier: opusIdentifier}},
+			{Tag: astits.DescriptorTagExtension, Length: 2, Extension: &astits.DescriptorExtension{Tag: opusDescriptorTag, Unknown: &[]byte{byte(codec.ChannelCount)}}},
+		}
+	default:
+		err = fmt.Errorf("MPEG-TS carries only H.264, H.265, AAC, Opus, MP3, AC-3 and E-AC-3, got %T", codec)
+	}
+	if err == nil {
+		added.samples, err = t.convertSamples(mpegTSTimeScale, t.editOffset)
+	}
+	for index := 0; index < len(added.samples) && err == nil; index++ {
+		added.samples[index].payload, err = convertPayload(added.samples[index].payload)
+	}
+	return added, err
+}
+
+// splitNALUnits reads an H.264 or H.265 sample. Unlike h264.AVCC, it accepts any number of units.
+func splitNALUnits(payload []byte) (units [][]byte, err error) {
+	const prefixLength = 4
+	for len(payload) > 0 {
+		if len(payload) < prefixLength || uint64(binary.BigEndian.Uint32(payload)) > uint64(len(payload)-prefixLength) {
+			return nil, fmt.Errorf("NAL unit %d exceeds the remaining %d bytes of its sample", len(units), len(payload))
+		}
+		end := prefixLength + int(binary.BigEndian.Uint32(payload))
+		if end > prefixLength {
+			units = append(units, payload[prefixLength:end])
+		}
+		payload = payload[end:]
+	}
+	return units, nil
+}
+
+// newAnnexBConverter begins each access unit with delimiter, as MPEG-TS requires.
+func newAnnexBConverter(delimiter []byte) payloadConverter {
+	return func(payload []byte) ([]byte, error) {
+		units, err := splitNALUnits(payload)
 		if err != nil {
 			return nil, err
 		}
-		tracks = append(tracks, &track{samples: samples})
+		units = slices.DeleteFunc(units, func(unit []byte) bool { return unit[0] == delimiter[0] })
+		return h264.AnnexB(slices.Insert(units, 0, delimiter)).Marshal()
 	}
-	for _, next := range interleaveSamples(tracks) {
-		if err := writeSample(writer, writer.Tracks[next.trackIndex], next.sample); err != nil {
-			return nil, fmt.Errorf("convert fMP4 track %d: %w", next.trackIndex, err)
-		}
-	}
-	return output.Bytes(), nil
 }
 
-func newMPEGTSWriter(output io.Writer, tracks []*track) (*mpegts.Writer, error) {
-	writer := &mpegts.Writer{W: output}
-	for _, source := range tracks {
-		added := &mpegts.Track{}
-		switch codec := source.initTrack.Codec.(type) {
-		case *codecs.H264:
-			added.Codec = &tscodecs.H264{}
-		case *codecs.H265:
-			added.Codec = &tscodecs.H265{}
-		case *codecs.MPEG4Audio:
-			added.Codec = &tscodecs.MPEG4Audio{Config: codec.Config}
-		case *codecs.Opus:
-			added.Codec = &tscodecs.Opus{ChannelCount: codec.ChannelCount}
-		case *codecs.MPEG1Audio:
-			added.Codec = &tscodecs.MPEG1Audio{}
-		case *codecs.AC3:
-			added.Codec = &tscodecs.AC3{SampleRate: codec.SampleRate, ChannelCount: codec.ChannelCount}
-		default:
-			return nil, fmt.Errorf("fMP4 track %d has codec %T; only H.264, H.265, AAC, Opus, MP3 and AC-3 can be converted to MPEG-TS", source.initTrack.ID, codec)
-		}
-		writer.Tracks = append(writer.Tracks, added)
+// newADTSConverter repeats the channel layout of trak in each frame, if the ADTS header has no number for it.
+func newADTSConverter(config *mpeg4audio.AudioSpecificConfig, trak []byte) (_ payloadConverter, err error) {
+	var layout []byte
+	// A configuration of two bytes leaves the layout to the frames themselves.
+	if config.ChannelConfig == 0 && len(findAudioSpecificConfig(trak)) > 2 {
+		layout, err = copyProgramConfigElement(config, trak)
 	}
-	return writer, writer.Initialize()
+	return func(payload []byte) ([]byte, error) {
+		return mpeg4audio.ADTSPackets{{Type: config.Type, SampleRate: config.SampleRate, ChannelConfig: config.ChannelConfig, AU: slices.Concat(layout, payload)}}.Marshal()
+	}, err
 }
 
-func writeSample(writer *mpegts.Writer, target *mpegts.Track, source sample) error {
-	presentationTime, writeVideo := source.decodeTime+source.presentationOffset, writer.WriteH264
-	switch target.Codec.(type) {
-	case *tscodecs.MPEG4Audio:
-		return writer.WriteMPEG4Audio(target, presentationTime, [][]byte{source.payload})
-	case *tscodecs.Opus:
-		return writer.WriteOpus(target, presentationTime, [][]byte{source.payload})
-	case *tscodecs.MPEG1Audio:
-		return writer.WriteMPEG1Audio(target, presentationTime, [][]byte{source.payload})
-	case *tscodecs.AC3:
-		return writer.WriteAC3(target, presentationTime, source.payload)
-	case *tscodecs.H265:
-		writeVideo = writer.WriteH265
-	}
-	var units h264.AVCC // H.265 samples have the same length prefixes.
-	if err := units.Unmarshal(source.payload); err != nil {
-		return err
-	}
-	return writeVideo(target, presentationTime, source.decodeTime, units)
+func convertOpusPacket(packet []byte) ([]byte, error) {
+	unit := substructs.OpusAccessUnit{ControlHeader: substructs.OpusControlHeader{PayloadSize: len(packet)}, Packet: packet}
+	payload := make([]byte, unit.MarshalSize())
+	_, err := unit.MarshalTo(payload)
+	return payload, err
 }

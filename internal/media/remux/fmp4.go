@@ -84,7 +84,7 @@ func parseInitSection(initSection []byte) ([]*track, error) {
 
 // parseTrackBox returns nil for a track that is neither audio nor video. Times need no codec, so an unknown one is no error.
 func parseTrackBox(initSection, trak []byte) (*track, error) {
-	added := &track{kind: kindData, initTrack: &fmp4.InitTrack{}}
+	added := &track{kind: kindData, initTrack: &fmp4.InitTrack{}, trackBox: trak}
 	for _, box := range extractBoxes(trak, "trak/tkhd", "trak/mdia/mdhd", "trak/mdia/hdlr") {
 		switch payload := box.Payload.(type) {
 		case *mp4.Tkhd:
@@ -157,49 +157,70 @@ func appendRun(t *track, run *fmp4.PartTrack) {
 
 // isRandomAccess inspects the first sample of a run, whose flags the fmp4 package does not report.
 func isRandomAccess(codec codecs.Codec, first *fmp4.Sample) bool {
-	var units h264.AVCC
 	switch codec.(type) {
 	case *codecs.H264:
-		return units.Unmarshal(first.Payload) == nil && h264.IsRandomAccess(units)
+		units, err := splitNALUnits(first.Payload)
+		return err == nil && h264.IsRandomAccess(units)
 	case *codecs.H265:
-		return units.Unmarshal(first.Payload) == nil && h265.IsRandomAccess(units)
+		units, err := splitNALUnits(first.Payload)
+		return err == nil && h265.IsRandomAccess(units)
 	default:
 		return true
 	}
 }
 
 // encodeFMP4 writes one fragment. If initSection is nil it also creates one,
-// without edit lists, and shifts the other tracks to keep their offset to the first.
+// without edit lists, and adds their offsets to the samples, as far as the first track's times stay positive.
 func encodeFMP4(tracks []*track, initSection []byte) (_, body []byte, err error) {
-	var header fmp4.Init
 	var fragment fmp4.Part
 	for index, track := range tracks {
-		initTrack := *track.initTrack
-		var shift time.Duration
-		if initSection == nil && initTrack.Codec == nil {
-			return nil, nil, fmt.Errorf("fMP4 track %d has an unknown codec, so it cannot be multiplexed", initTrack.ID)
-		}
+		trackID, shift := track.initTrack.ID, time.Duration(0)
 		if initSection == nil {
-			initTrack.ID, shift = index+1, track.editOffset-tracks[0].editOffset
+			trackID, shift = index+1, track.editOffset-min(tracks[0].editOffset, 0)
 		}
-		header.Tracks = append(header.Tracks, &initTrack)
 		if len(track.samples) > 0 {
-			fragment.Tracks = append(fragment.Tracks, newRun(track, initTrack.ID, shift))
+			fragment.Tracks = append(fragment.Tracks, newRun(track, trackID, shift))
 			// Sequence numbers need only increase, as the start time does.
 			fragment.SequenceNumber = cmp.Or(fragment.SequenceNumber, uint32(max(track.getSampleTime(0), 0)/(100*time.Millisecond))+1)
 		}
 	}
-	var initBuffer, bodyBuffer seekablebuffer.Buffer
+	var bodyBuffer seekablebuffer.Buffer
 	if initSection == nil {
-		if err := header.Marshal(&initBuffer); err != nil {
+		if initSection, err = encodeInitSection(tracks); err != nil {
 			return nil, nil, fmt.Errorf("write fMP4 initialization section: %w", err)
 		}
-		initSection = initBuffer.Bytes()
 	}
 	if err := fragment.Marshal(&bodyBuffer); err != nil {
 		return nil, nil, fmt.Errorf("write fMP4 segment: %w", err)
 	}
 	return initSection, bodyBuffer.Bytes(), nil
+}
+
+// encodeInitSection numbers tracks from 1. It copies the encoder's description of each, because the fmp4
+// package writes only what it parses, which omits color descriptions and channel mappings.
+func encodeInitSection(tracks []*track) ([]byte, error) {
+	var header fmp4.Init
+	for index, source := range tracks {
+		initTrack := *source.initTrack
+		if initTrack.ID = index + 1; source.trackBox != nil {
+			initTrack.Codec = &codecs.Opus{ChannelCount: 2} // The trak box of this placeholder is replaced.
+		}
+		header.Tracks = append(header.Tracks, &initTrack)
+	}
+	var buffer seekablebuffer.Buffer
+	if err := header.Marshal(&buffer); err != nil {
+		return nil, err
+	}
+	generated := buffer.Bytes()
+	trackBoxes := findBoxes(generated, "moov/trak")
+	for index, source := range tracks {
+		if source.trackBox != nil {
+			trackBoxes[index] = copyTrackBox(source.trackBox)
+			setTrackID(trackBoxes[index], index+1)
+		}
+	}
+	movie := encodeBox("moov", slices.Concat(findBoxes(generated, "moov/mvhd"), trackBoxes, findBoxes(generated, "moov/mvex"))...)
+	return slices.Concat(append(findBoxes(generated, "ftyp"), movie)...), nil
 }
 
 func newRun(t *track, trackID int, shift time.Duration) *fmp4.PartTrack {

@@ -41,12 +41,22 @@ func (t *track) convertSamples(timeScale int64, shift time.Duration) (converted 
 	return converted, nil
 }
 
+// canShareSampleEntry reports whether a decoder that is set up for one codec decodes the other. Most codecs repeat their configuration in the samples.
+func canShareSampleEntry(a, b codecs.Codec) bool {
+	switch a := a.(type) {
+	case *codecs.MPEG4Audio, *codecs.Opus:
+		return reflect.DeepEqual(a, b)
+	default:
+		return reflect.TypeOf(a) == reflect.TypeOf(b)
+	}
+}
+
 // EncodeFragment returns the samples of an fMP4 Clip, later by shift, as a fragment for the initialization section of header.
 func (c *Clip) EncodeFragment(header *Clip, shift time.Duration) ([]byte, error) {
 	var tracks []*track
 	for index, source := range c.tracks {
-		if index >= len(header.tracks) || reflect.TypeOf(source.initTrack.Codec) != reflect.TypeOf(header.tracks[index].initTrack.Codec) {
-			return nil, fmt.Errorf("codecs have changed from %q to %q", header.Describe().Codecs, c.Describe().Codecs)
+		if index >= len(header.tracks) || !canShareSampleEntry(source.initTrack.Codec, header.tracks[index].initTrack.Codec) {
+			return nil, fmt.Errorf("%w from %q to %q, or in their configuration", ErrCodecChanged, header.Describe().Codecs, c.Describe().Codecs)
 		}
 		target := *header.tracks[index]
 		var err error

@@ -22,8 +22,9 @@ const (
 	// timestampModulus is where MPEG-TS timestamps wrap, every 26.5 hours.
 	timestampModulus = 1 << 33
 	// clockLead is how far the program clock runs behind decode times, 100 ms.
-	clockLead = mpegTSTimeScale / 10
-	firstPID  = 0x100
+	clockLead      = mpegTSTimeScale / 10
+	firstPID       = 0x100
+	opusIdentifier = 'O'<<24 | 'p'<<16 | 'u'<<8 | 's'
 )
 
 // clearStreamTypes maps the stream types of SAMPLE-AES to those of their codecs.
@@ -65,8 +66,9 @@ func ParseMPEGTS(body []byte, expectedStart time.Duration) (*Clip, error) {
 
 func newTransportClip(body []byte, streams []*astits.PMTElementaryStream, packets map[uint16][]*astits.DemuxerData, referenceTime int64) (*Clip, error) {
 	clip := &Clip{Container: media.ContainerMPEGTS, body: body}
+	descriptors := findProgramDescriptors(body)
 	for _, stream := range streams {
-		added := &track{kind: classifyStream(stream), timeScale: mpegTSTimeScale, stream: stream}
+		added := &track{kind: classifyStream(stream), timeScale: mpegTSTimeScale, stream: stream, programDescriptors: descriptors}
 		for _, packet := range packets[stream.ElementaryPID] {
 			referenceTime = appendPacket(added, packet, referenceTime)
 		}
@@ -93,7 +95,6 @@ func copySections(t *track, body []byte, decodeTime int64) {
 }
 
 func classifyStream(stream *astits.PMTElementaryStream) trackKind {
-	const opusIdentifier = 'O'<<24 | 'p'<<16 | 'u'<<8 | 's'
 	isPrivateAudio := slices.ContainsFunc(stream.ElementaryStreamDescriptors, func(descriptor *astits.Descriptor) bool {
 		return descriptor.AC3 != nil || descriptor.EnhancedAC3 != nil || descriptor.Registration != nil && descriptor.Registration.FormatIdentifier == opusIdentifier
 	})
@@ -205,7 +206,7 @@ func encodeMPEGTS(tracks []*track) ([]byte, error) {
 			return nil, fmt.Errorf("write MPEG-TS track %d: %w", next.trackIndex, err)
 		}
 	}
-	return output.Bytes(), nil
+	return output.Bytes(), addProgramDescriptors(output.Bytes(), tracks)
 }
 
 func newPacket(pid uint16, source sample) *astits.MuxerData {
@@ -224,7 +225,8 @@ func newPacket(pid uint16, source sample) *astits.MuxerData {
 	}
 	field := &astits.PacketAdaptationField{RandomAccessIndicator: source.isSync}
 	if pid == firstPID {
-		field.HasPCR, field.PCR = true, newTimestamp(source.decodeTime-clockLead)
+		// The clock must not wrap before the first timestamps of a stream that starts at 0.
+		field.HasPCR, field.PCR = true, newTimestamp(max(source.decodeTime-clockLead, min(source.decodeTime, 0)))
 	}
 	return &astits.MuxerData{
 		PID: pid, AdaptationField: field,

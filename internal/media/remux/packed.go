@@ -28,6 +28,12 @@ const (
 // id3Descriptor is the metadata_descriptor of an ID3 stream in MPEG-TS.
 var id3Descriptor = &astits.Descriptor{Tag: 0x26, Length: 13, Unknown: &astits.DescriptorUnknown{Tag: 0x26, Content: []byte("\xff\xffID3 \xffID3 \x00\x0f")}}
 
+func newID3Track() *track {
+	return &track{kind: kindData, timeScale: mpegTSTimeScale, streamID: privateStreamID, stream: &astits.PMTElementaryStream{
+		StreamType: astits.StreamTypeMetadata, ElementaryStreamDescriptors: []*astits.Descriptor{id3Descriptor},
+	}}
+}
+
 // IsPackedAudio reports whether body begins with an ID3 tag or an audio frame.
 func IsPackedAudio(body []byte) bool {
 	_, isFrame := parseAudioFrame(body)
@@ -38,9 +44,7 @@ func IsPackedAudio(body []byte) bool {
 // value nearest to expectedStart. Without a timestamp it is expectedStart, and Encode adds one, because players need it.
 func ParsePackedAudio(body []byte, expectedStart time.Duration) (*Clip, error) {
 	audio := &track{kind: kindAudio, timeScale: mpegTSTimeScale}
-	metadata := &track{kind: kindData, timeScale: mpegTSTimeScale, streamID: privateStreamID, stream: &astits.PMTElementaryStream{
-		StreamType: astits.StreamTypeMetadata, ElementaryStreamDescriptors: []*astits.Descriptor{id3Descriptor},
-	}}
+	metadata := newID3Track()
 	start, elapsed := convertToTicks(expectedStart, mpegTSTimeScale), time.Duration(0)
 	clip := &Clip{Container: media.ContainerPackedAudio, tracks: []*track{audio}}
 	for rest := body; len(rest) > 0; {
@@ -110,13 +114,16 @@ func measureID3Tag(data []byte) int {
 	return length
 }
 
-// ConvertAudio returns an audio Clip in container. It converts packed audio to MPEG-TS, and AAC and MP3 to fMP4, with ID3 tags in emsg boxes.
+// ConvertAudio returns an audio Clip in container. In fMP4, its ID3 tags are in emsg boxes.
 func (c *Clip) ConvertAudio(container media.Container) (*Clip, error) {
 	if c.Container == container {
 		return c, nil
 	}
 	if c.Container == media.ContainerPackedAudio && container == media.ContainerMPEGTS {
 		return &Clip{Container: container, tracks: c.tracks}, nil
+	}
+	if container == media.ContainerMPEGTS {
+		return c.convertTracks()
 	}
 	converted := &Clip{Container: container}
 	for _, source := range c.tracks {
@@ -127,7 +134,7 @@ func (c *Clip) ConvertAudio(container media.Container) (*Clip, error) {
 		} else if audio, ok := convertToFMP4(source); ok {
 			converted.tracks = append(converted.tracks, audio)
 		} else {
-			return nil, errors.New("audio must have the container of the video, unless it is AAC or MP3 beside fMP4 video")
+			return nil, errors.New("audio must have the container of the video, unless it is AAC, MP3, AC-3 or E-AC-3")
 		}
 	}
 	return newClip(converted)

@@ -9,19 +9,17 @@ import (
 
 	"github.com/bolero-sports/spillway/client"
 	"github.com/bolero-sports/spillway/internal/media/remux"
-	"github.com/bolero-sports/spillway/internal/operations/watch/mp4stream"
-	"github.com/bolero-sports/spillway/internal/operations/watch/tsstream"
+	"github.com/bolero-sports/spillway/internal/operations/watch/mediastream"
 )
 
 var errEncrypted = errors.New("the channel is encrypted, so it cannot be converted: play it through `spillway gateway`, or add --raw for the video's bytes")
 
+var errSeparateAudio = errors.New("the selected audio cannot be multiplexed with the video: select another track, or play the channel through `spillway gateway`")
+
 // recorder writes a stream's media and subtitles.
 type recorder struct {
 	settings *Settings
-	mpegTS   *tsstream.Writer
-	// mp4 replaces mpegTS if the first segment has a codec that MPEG-TS cannot carry.
-	mp4        *mp4stream.Writer
-	hasWritten bool
+	writer   *mediastream.Writer
 	// partSequence is the segment that is being written in parts, and unwritten the bytes after its last whole packet.
 	partSequence uint64
 	unwritten    []byte
@@ -30,7 +28,7 @@ type recorder struct {
 }
 
 func newRecorder(settings *Settings) *recorder {
-	return &recorder{settings: settings, mpegTS: tsstream.NewWriter(settings.Media)}
+	return &recorder{settings: settings, writer: mediastream.NewWriter(settings.Media)}
 }
 
 func (r *recorder) isRaw(container client.Container) bool {
@@ -48,15 +46,17 @@ func (r *recorder) writePart(part *client.Part) error {
 		return err
 	case part.IsEncrypted:
 		return errEncrypted
-	case part.Container != client.ContainerMPEGTS || r.mp4 != nil:
+	case part.NeedsSeparateAudio():
+		return errSeparateAudio
+	case part.Container != client.ContainerMPEGTS:
 		return nil
 	case part.Offset == 0:
-		r.partSequence, r.unwritten, r.hasWritten = part.Sequence, nil, true
+		r.partSequence, r.unwritten = part.Sequence, nil
 	}
 	data := slices.Concat(r.unwritten, part.Data)
 	wholeLength := len(data) - len(data)%astits.MpegTsPacketSize
 	r.unwritten = data[wholeLength:]
-	return r.mpegTS.WriteMPEGTS(data[:wholeLength])
+	return r.writer.WriteMedia(data[:wholeLength], 0, part.Discontinuity)
 }
 
 func (r *recorder) writeSegment(segment *client.Segment) error {
@@ -70,17 +70,10 @@ func (r *recorder) writeSegment(segment *client.Segment) error {
 	if segment.IsEncrypted {
 		return errEncrypted
 	}
-	if !r.hasWritten && segment.Container == client.ContainerFMP4 && !remux.CanConvertToMPEGTS(segment.Data[:segment.InitLength]) {
-		r.mp4 = mp4stream.NewWriter(r.settings.Media)
+	if segment.NeedsSeparateAudio() {
+		return errSeparateAudio
 	}
-	switch r.hasWritten = true; {
-	case r.mp4 != nil:
-		return r.mp4.WriteSegment(segment.Data, segment.InitLength, segment.Discontinuity)
-	case segment.Container == client.ContainerFMP4:
-		return r.mpegTS.WriteFMP4(segment.Data, segment.InitLength)
-	default:
-		return r.mpegTS.WriteMPEGTS(segment.Data)
-	}
+	return r.writer.WriteMedia(segment.Data, segment.InitLength, segment.Discontinuity)
 }
 
 // writeSubtitles continues one file with the selected track: the first header, and each cue once.
@@ -99,9 +92,11 @@ func (r *recorder) writeSubtitles(tracks []client.Track) error {
 	var output string
 	if r.lastText == nil {
 		output, r.lastText = string(text.Header), &remux.Text{}
+	} else if track.Container == client.ContainerWebVTT {
+		text = text.WithHeader(r.lastText.Header)
 	}
 	for _, cue := range text.Cues {
-		if !slices.Contains(r.lastText.Cues, cue) {
+		if !slices.ContainsFunc(r.lastText.Cues, cue.IsRepeatOf) {
 			output += cue.Payload
 		}
 	}

@@ -114,3 +114,25 @@ func TestMissingTrackIsNamedOnce(t *testing.T) {
 		t.Errorf("got %q, expected one line that names only the subtitles", &output)
 	}
 }
+
+func TestSubtitlesFollowEachTimestampMap(t *testing.T) {
+	var output strings.Builder
+	recorder := newRecorder(&Settings{Subtitles: &output})
+	for _, text := range []string{"90000\n\n00:02.200 --> 00:02.500\nfirst", "270000\n\n00:00.200 --> 00:00.500\nfirst\n\n00:01.000 --> 00:01.500 line:1\nsecond"} {
+		data := []byte("WEBVTT\nX-TIMESTAMP-MAP=LOCAL:00:00.000,MPEGTS:" + text)
+		if err := recorder.writeSubtitles([]client.Track{{Kind: client.TrackSubtitles, Container: client.ContainerWebVTT, Data: data}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if expected := "90000\n\n00:02.200 --> 00:02.500\nfirst\n\n00:00:03.000 --> 00:00:03.500 line:1\nsecond\n\n"; !strings.HasSuffix(output.String(), expected) {
+		t.Errorf("got %q, expected the suffix %q", &output, expected)
+	}
+}
+
+func TestAudioThatIsNotMultiplexedFailsTheRecording(t *testing.T) {
+	segment := client.Segment{Sequence: 1, Container: client.ContainerMPEGTS}
+	segment.Tracks = []client.Track{{Kind: client.TrackAudio, IsSelected: true, Data: []byte("audio")}}
+	if err := newRecorder(&Settings{Media: io.Discard}).writeSegment(&segment); !errors.Is(err, errSeparateAudio) {
+		t.Errorf("got the error %v, expected %v", err, errSeparateAudio)
+	}
+}

@@ -18,6 +18,8 @@ type Attach struct {
 	Replay, IsMove, PlaysParts bool
 	// SharesAddress asks for TypeAddressedSymbol, which the edge must copy for each viewer.
 	SharesAddress bool
+	// KeepsCodecs asks only for renditions with the codecs of the lowest.
+	KeepsCodecs bool
 	// Position has the first segment to send. With sequence number 0 the edge chooses it: the live start,
 	// or with Replay the segment at StartTime on the wall clock, or else the one Offset behind the live point.
 	Position
@@ -50,7 +52,7 @@ func ParseAttachTicket(datagram []byte) ([]byte, error) {
 func (*Attach) getType() Type { return TypeAttach }
 
 func (a *Attach) appendFields(buffer []byte) []byte {
-	buffer = append(AppendPrefixed(buffer, a.Cookie), packFlags(a.Replay, a.IsMove, a.PlaysParts, a.SharesAddress))
+	buffer = append(AppendPrefixed(buffer, a.Cookie), packFlags(a.Replay, a.IsMove, a.PlaysParts, a.SharesAddress, a.KeepsCodecs))
 	buffer = AppendDuration(a.Position.appendFields(buffer), a.Offset)
 	for _, value := range [...]int64{max(a.StartTime.UnixMilli(), 0), int64(a.HeldTag), a.MaxBitrate, a.Bitrate} {
 		buffer = binary.AppendUvarint(buffer, uint64(value))
@@ -61,7 +63,7 @@ func (a *Attach) appendFields(buffer []byte) []byte {
 func (a *Attach) parseFields(plaintext []byte) error {
 	reader := NewReader(plaintext)
 	a.Cookie = reader.ReadPrefixed()
-	reader.readFlags(&a.Replay, &a.IsMove, &a.PlaysParts, &a.SharesAddress)
+	reader.readFlags(&a.Replay, &a.IsMove, &a.PlaysParts, &a.SharesAddress, &a.KeepsCodecs)
 	a.readFields(&reader)
 	a.Offset, a.StartTime = reader.ReadDuration(), time.Time{}
 	if milliseconds := reader.ReadUvarint(math.MaxInt64); milliseconds > 0 {

@@ -36,5 +36,8 @@ func (w *Window) RenderMultivariant(directory string) []byte {
 	for _, attribute := range groups {
 		text = append(text, attribute...)
 	}
+	if newest.VariantAttributes != "" {
+		text = append(text, ","+newest.VariantAttributes...)
+	}
 	return append(text, "\n"+directory+MediaPlaylistName+"\n"...)
 }

@@ -37,6 +37,8 @@ type Segment struct {
 	Duration      time.Duration
 	// ProgramTime is the wall-clock time of the first frame, or zero.
 	ProgramTime time.Time
+	// VariantAttributes is empty, or ends the EXT-X-STREAM-INF tag.
+	VariantAttributes string
 	// Each selected track of Header that is not embedded gets a playlist.
 	bundle.Header
 }

@@ -15,15 +15,19 @@ import (
 type Writer struct {
 	output   io.Writer
 	counters remux.Counters
+	streams  remux.StreamMapper
 }
 
 // NewWriter returns a Writer to output.
 func NewWriter(output io.Writer) *Writer { return &Writer{output: output, counters: remux.Counters{}} }
 
-// WriteMPEGTS writes whole MPEG-TS packets, after changing their continuity counters in
+// WriteMPEGTS writes whole MPEG-TS packets, after changing their packet IDs and continuity counters in
 // place to follow those already written. Each rendition counts its own packets,
 // and a player treats a break in the count as a corrupt frame.
 func (w *Writer) WriteMPEGTS(segment []byte) error {
+	if err := w.streams.MapPackets(segment); err != nil {
+		return err
+	}
 	w.counters.Renumber(segment)
 	_, err := w.output.Write(segment)
 	return err

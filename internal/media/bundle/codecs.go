@@ -1,0 +1,42 @@
+package bundle
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+// transportDecoders maps the sample entry types that a recording converts to MPEG-TS to their decoders.
+var transportDecoders = map[string]string{"avc1": "avc1", "avc3": "avc1", "hvc1": "hvc1", "hev1": "hvc1", "mp4a": "mp4a", "mp3": "mp3", "opus": "opus", "ac-3": "ac-3"}
+
+// HasCodecsOfLowest reports whether a rendition with the audio of selection can continue a recording of the lowest one. MPEG-TS needs
+// the same decoders. An MP4 file has one initialization section, and so also needs the same configuration of AAC or Opus. Unknown values match any.
+func HasCodecsOfLowest(entry *media.Entry, renditionIndex int, selection string) bool {
+	expectedDecoders, expectedLayout := listDecoders(entry, 0, selection)
+	decoders, layout := listDecoders(entry, renditionIndex, selection)
+	if !slices.Equal(decoders, expectedDecoders) {
+		return decoders[0] == "" || expectedDecoders[0] == ""
+	}
+	isMP4 := entry.Container == media.ContainerFMP4 && slices.ContainsFunc(decoders, func(name string) bool { return transportDecoders[name] == "" })
+	isConfigured := slices.Contains(decoders, "mp4a") || slices.Contains(decoders, "opus")
+	return !isMP4 || !isConfigured || layout == expectedLayout || layout == 0 || expectedLayout == 0
+}
+
+// listDecoders returns the sorted codecs of a rendition and its selected audio, without profiles, and the Layout of the segment with that audio.
+func listDecoders(entry *media.Entry, renditionIndex int, selection string) (decoders []string, layout uint32) {
+	codecs, layout := entry.Renditions[renditionIndex].Codecs, entry.Renditions[renditionIndex].Layout
+	selected := SelectTracks(entry, renditionIndex, selection)
+	for index := range entry.Tracks {
+		if track := &entry.Tracks[index]; selected.HasTrack(index) && track.Kind == media.TrackAudio && !track.IsEmbedded {
+			codecs, layout = codecs+","+track.Codecs, track.Layout
+		}
+	}
+	for codec := range strings.SplitSeq(strings.ReplaceAll(strings.ToLower(codecs), "mp4a.40.34", "mp3"), ",") {
+		entryType, _, _ := strings.Cut(strings.TrimSpace(codec), ".")
+		decoders = append(decoders, cmp.Or(transportDecoders[entryType], entryType))
+	}
+	slices.Sort(decoders)
+	return slices.Compact(decoders), layout
+}
