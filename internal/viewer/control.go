@@ -113,7 +113,7 @@ func (v *Viewer) handleStatus(now time.Duration, status *wire.Status) {
 		v.link = status.Link
 	}
 	v.playhead.observeStatus(now, v.roundTrip/2, s.queue.measureDelay(now, status.SendTime), status)
-	v.checkSymbolTimeout(now)
+	v.checkSymbolTimeout(now, status.Throttled)
 	v.recordAnswer(now, status)
 	v.observeMoveRequest(now, status)
 }

@@ -261,3 +261,20 @@ func TestDroppedSymbolsAreReportedWithinATransfer(t *testing.T) {
 		}
 	}
 }
+
+func TestThrottlingAfterJumpsIsNotReportedAsDroppedSymbols(t *testing.T) {
+	t.Parallel()
+	for _, interval := range []time.Duration{20 * millisecond, 50 * millisecond, 100 * millisecond, 200 * millisecond} {
+		const firstSequence, lastSequence = 50, 140
+		s := newSimulation(t, 1)
+		s.setLink(createLinkClass(1e9, millisecond, 0))
+		s.getSaveTime = func(sequence uint64) time.Duration {
+			earlyCount := min(max(sequence, firstSequence), lastSequence) - firstSequence
+			return time.Duration(sequence)*segmentDuration - time.Duration(earlyCount)*(segmentDuration-interval)
+		}
+		s.getLength = func(uint64) int { return 70_000 }
+		s.start()
+		s.runFor(30 * second)
+		s.expectCounts(map[EventKind]int{EventUnreachable: 0})
+	}
+}

@@ -89,8 +89,10 @@ func (v *Viewer) handleSymbol(now time.Duration, from PeerID, datagram []byte, i
 }
 
 // checkSymbolTimeout runs for each status, before that counts as an answer. Each symbol cancels the timeout, and the next status sets it again.
-func (v *Viewer) checkSymbolTimeout(now time.Duration) {
+func (v *Viewer) checkSymbolTimeout(now time.Duration, isThrottled bool) {
 	switch s := v.session; {
+	case isThrottled:
+		s.symbolTimeoutTime = NoDeadline
 	case !v.hasUnfinishedTransfer():
 	case !v.isEdgeAnswering(): // Small datagrams were lost too.
 		s.symbolTimeoutTime = now + symbolTimeout

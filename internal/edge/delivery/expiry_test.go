@@ -51,8 +51,12 @@ func TestViewerWithARenewedTokenPlaysOn(t *testing.T) {
 	claims := auth.Claims{Audience: auth.AudienceUDP, Channels: []string{testChannelName}, ExpiresAt: startTime.Add(time.Hour)}
 	testutil.RequireSuccess(t, viewer.SetToken(s.now, testutil.RequireValue(auth.MintToken(testKeys[0], claims))))
 	s.runUntil(10 * time.Second)
-	if !s.shared.Ledger.EvictExpired(startTime.Add(10 * time.Second)) {
-		t.Fatal("the first session did not end")
+	if s.shared.Ledger.EvictExpired(startTime.Add(4*time.Hour + time.Hour - time.Second)) {
+		t.Fatal("the session ended before the second token's end")
+	}
+	// The viewer's token is still valid at this eviction, as on an edge that has missed the renewal.
+	if !s.shared.Ledger.EvictExpired(startTime.Add(4*time.Hour + time.Hour)) {
+		t.Fatal("the session did not end with the second token")
 	}
 	result := s.measurePlayback(20*time.Second, viewer)
 	requireAtMost(t, "stall ratio", result.stallRatio, 0)

@@ -97,6 +97,7 @@ func (e *Engine) recordSample(now time.Duration, s *session, sample congestion.S
 	if sample.DeliveredBytes == 0 {
 		return
 	}
+	s.lastDeliveryTime = now
 	s.sentCount += int32(sample.SentCount)
 	s.lostCount += int32(sample.LostCount)
 	path := admission.PathSample{

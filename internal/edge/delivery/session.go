@@ -69,6 +69,8 @@ type session struct {
 	attachTime, lastHeardTime, lastBurstTime time.Duration
 	// allowanceTime is when the viewer's allowance permits the next burst, and startAllowanceTime the next transfer.
 	allowanceTime, startAllowanceTime time.Duration
+	// lastDeliveryTime is when the viewer last reported the arrival of symbols.
+	lastDeliveryTime time.Duration
 	// reminderTime is when open transfers are announced again, for lack of feedback.
 	reminderTime time.Duration
 	// nextProbeTime is from when a probe is answered again.
@@ -105,7 +107,7 @@ type session struct {
 
 	phase sessionPhase
 	// isConfirmed is set by the first feedback.
-	isConfirmed                                                     bool
+	isConfirmed                                                                  bool
 	isReplay, isFetching, isIdle, isMove, playsParts, sharesAddress, keepsCodecs bool
 }
 

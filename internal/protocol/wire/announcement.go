@@ -31,6 +31,8 @@ type Status struct {
 	Overloaded bool
 	// Ended says that the newest entry is the end of the stream.
 	Ended bool
+	// Throttled says that the next symbols wait for a rate limit, and that some of the last burst have arrived.
+	Throttled bool
 	// Link is the edge's estimate, which the viewer passes to its next edge.
 	Link Link
 }
@@ -42,7 +44,7 @@ func (s *Status) appendFields(buffer []byte) []byte {
 	for _, duration := range [...]time.Duration{s.NewestEnd, s.NewestAge, s.TargetDuration, s.NextSend} {
 		buffer = AppendDuration(buffer, duration)
 	}
-	return s.Link.appendFields(append(buffer, packFlags(s.Late, s.Move, s.Rebalance, s.Overloaded, s.Ended)))
+	return s.Link.appendFields(append(buffer, packFlags(s.Late, s.Move, s.Rebalance, s.Overloaded, s.Ended, s.Throttled)))
 }
 
 func (s *Status) parseFields(plaintext []byte) error {
@@ -55,7 +57,7 @@ func (s *Status) readFields(reader *Reader) {
 	s.SendTime, s.NewestSequence = Timestamp(reader.ReadUint16()), reader.ReadUvarint(math.MaxInt64)
 	s.NewestEnd, s.NewestAge = reader.ReadDuration(), reader.ReadDuration()
 	s.TargetDuration, s.NextSend = reader.ReadDuration(), reader.ReadDuration()
-	reader.readFlags(&s.Late, &s.Move, &s.Rebalance, &s.Overloaded, &s.Ended)
+	reader.readFlags(&s.Late, &s.Move, &s.Rebalance, &s.Overloaded, &s.Ended, &s.Throttled)
 	s.Link.readFields(reader)
 }
 
