@@ -16,6 +16,8 @@ import (
 const (
 	// maxUnfetchedCount is how far a replay runs ahead of the player's requests before it pauses.
 	maxUnfetchedCount = 3
+	// endSkipReason marks the end of a stream in a playlist that continues with the next.
+	endSkipReason = "end"
 	// maxListingDelay leaves a segment 2.5 s to be saved and to arrive, of the 5 s in which the output must continue after a fault.
 	maxListingDelay = 2500 * time.Millisecond
 	// maxListingInterval keeps that delay from stretching the time between two segments beyond those 5 s.
@@ -232,7 +234,7 @@ func (p *playback) applyEvent(event client.Event) {
 		p.window.AddSkip(localhls.Skip{First: event.First, Last: event.Last, Reason: string(event.Reason)})
 	case client.End:
 		if event.HasRestarted { // No player continues after EXT-X-ENDLIST.
-			p.window.AddSkip(localhls.Skip{First: event.Sequence, Last: event.Sequence, Reason: string(client.SkipGap)})
+			p.window.AddSkip(localhls.Skip{First: event.Sequence, Last: event.Sequence, Reason: endSkipReason})
 		} else {
 			p.window.MarkEnded()
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/bolero-sports/spillway/client"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/attribute"
 	"github.com/bolero-sports/spillway/internal/media/bundle"
 	"github.com/bolero-sports/spillway/internal/protocol/hlstag"
 	"github.com/bolero-sports/spillway/internal/viewer/localhls"
@@ -21,7 +22,8 @@ func (p *playback) addSegment(event *client.Segment) error {
 	}
 	segment.Rendition = media.Rendition{Keys: joinKeys(event.Keys), InitKeys: joinKeys(event.InitKeys)}
 	segment.Tags, segment.Declarations = joinLines(event.Tags), joinLines(event.Declarations)
-	segment.VariantAttributes = event.Attributes
+	// The playlist has groups of its own.
+	segment.VariantAttributes = attribute.ParseList(event.Attributes).FormatOthers("SUBTITLES", "CLOSED-CAPTIONS")
 	if p.needsConversion && !event.IsEncrypted && event.Container != client.ContainerSynthetic {
 		if err := p.converter.convertSegment(&segment); err != nil {
 			return err

@@ -42,7 +42,7 @@ func TestChangeOfFormatEndsThePlaybackWithItsReason(t *testing.T) {
 
 func TestMultivariantPlaylistHasCaptionsAndVideoRange(t *testing.T) {
 	segment := newSegment(1)
-	segment.Attributes, segment.Tracks = "VIDEO-RANGE=PQ", []client.Track{{Kind: client.TrackCaptions, Language: "es", IsEmbedded: true, Attributes: `INSTREAM-ID="CC3"`}}
+	segment.Attributes, segment.Tracks = `SUBTITLES="s",CLOSED-CAPTIONS="cc",VIDEO-RANGE=PQ`, []client.Track{{Kind: client.TrackCaptions, Language: "es", IsEmbedded: true, Attributes: `INSTREAM-ID="CC3"`}}
 	f := startFixture(t, client.Options{}, []any{segment})
 	f.expectFile("index.m3u8?subtitles=es", http.StatusOK, `DEFAULT=YES,INSTREAM-ID="CC3"
 #EXT-X-STREAM-INF:BANDWIDTH=1000000,CLOSED-CAPTIONS="captions",VIDEO-RANGE=PQ`)

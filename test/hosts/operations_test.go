@@ -168,6 +168,10 @@ func (o *oracle) checkContent(result output) {
 		if result.last != sequence || hasMedia(sequence) || isEnd(sequence) {
 			o.t.Fatalf("the entries %d to %d were skipped as gaps", sequence, result.last)
 		}
+	case result.skipReason == "end":
+		if result.last != sequence || !isEnd(sequence) {
+			o.t.Fatalf("the entries %d to %d were marked as the end of an earlier stream", sequence, result.last)
+		}
 	case result.skipReason != "":
 		if !o.isLive() || result.last > o.cluster.newestSequence.Load() {
 			o.t.Fatalf("the entries %d to %d were skipped as %s, in a replay or before their save", sequence, result.last, result.skipReason)
