@@ -1,0 +1,88 @@
+package relay_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
+	"github.com/bolero-sports/spillway/internal/distribution/relay"
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+// measureStaleTime returns how long edge needs to get a heartbeat that is sent from now on.
+func measureStaleTime(edge *relay.Relay) time.Duration {
+	startTime := time.Now()
+	for !edge.GetStatus().ConfirmedTime.After(startTime) && time.Since(startTime) < time.Minute {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return time.Since(startTime)
+}
+
+func TestEdgeReachesAnotherRegionSoonAfterAnOriginOutage(t *testing.T) {
+	var longestTime time.Duration
+	// The search interval has jitter, so not every outage ends early in one.
+	for outage := 10 * time.Second; outage < time.Minute && longestTime < 2*time.Second; outage += time.Second {
+		synctest.Test(t, func(t *testing.T) {
+			f, edge := startRegion(t)
+			f.stopHeartbeats()
+			time.Sleep(outage)
+			f.setLinks([]string{"edge"}, nearShields, blocked)
+			f.startHeartbeats()
+			longestTime = max(longestTime, measureStaleTime(edge))
+		})
+	}
+	testutil.ExpectFailure(t, "shield-search-backs-off", func() error {
+		if longestTime >= 2*time.Second {
+			return fmt.Errorf("the edge needed %v to reach a working shield, expected less than 2s", longestTime)
+		}
+		return nil
+	})
+}
+
+func TestTimelineStaysCurrentWhileARegionsShieldsHang(t *testing.T) {
+	var maxAge time.Duration
+	// The heartbeat age stays below the limit in about a quarter of the attempts.
+	for attempt := 0; attempt < 50 && maxAge < loadreport.IsolationAge; attempt++ {
+		synctest.Test(t, func(t *testing.T) {
+			f, edge := startRegion(t)
+			f.network.SetLink("edge", "shield-remote", feedtest.Link{ChunkDelay: 75 * time.Millisecond})
+			time.Sleep(2 * time.Second)
+			f.setLinks([]string{"edge"}, nearShields, blocked)
+			for range 300 {
+				time.Sleep(10 * time.Millisecond)
+				maxAge = max(maxAge, time.Since(edge.GetStatus().ConfirmedTime))
+			}
+		})
+	}
+	testutil.ExpectFailure(t, "hung-shields-isolate-edge", func() error {
+		if maxAge >= loadreport.IsolationAge {
+			return fmt.Errorf("the heartbeat age reached %v, and viewers leave at %v", maxAge, loadreport.IsolationAge)
+		}
+		return nil
+	})
+}
+
+func TestEdgeWithoutViewersStillDetectsItsSlowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, edge := startRegion(t)
+		f.setLinks([]string{"edge"}, allShields, slowLink)
+		if f.deliverEntry(edge); !edge.HasSlowFetches(time.Now()) {
+			t.Fatal("HasSlowFetches is false after one entry over a slow link")
+		}
+		// Once its viewers have left, the edge fetches only the lowest rendition.
+		for range 7 {
+			edge.PrefetchSegment(f.appendEntries(1)[0], 0)
+			time.Sleep(feedtest.SegmentDuration)
+		}
+		testutil.ExpectFailure(t, "slow-edge-returns-too-early", func() error {
+			if !edge.HasSlowFetches(time.Now()) {
+				return errors.New("HasSlowFetches is false after 14 s, although the link is still slow")
+			}
+			return nil
+		})
+	})
+}

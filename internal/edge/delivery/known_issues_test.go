@@ -1,0 +1,156 @@
+package delivery
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench/netem"
+	"github.com/bolero-sports/spillway/internal/edge/admission"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+func TestSymbolsForgedByAnotherViewerCauseNoStall(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 10e9, 10, smallLadder...)
+	viewer := s.addViewer(0, newFixedLink(20e6, 0))
+	s.runUntil(6 * time.Second)
+	// Each genuine symbol still arrives, after a forged one under the segment key that all viewers share.
+	viewer.filterSymbols(func(symbol *wire.Symbol) {
+		for digest, encoding := range s.channel.encodings {
+			if encoding == nil || encoding.GetTag() != symbol.Tag {
+				continue
+			}
+			var forged wire.Symbol
+			testutil.RequireSuccess(t, forged.Parse(bytes.Clone(symbol.Datagram)))
+			forged.Payload[0]++
+			authenticator := wire.NewSymbolAuthenticator(s.shared.Tickets.Load().DeriveSegmentKey(digest))
+			authenticator.Seal(forged.Datagram, int(forged.Block), int(forged.Index))
+			s.scheduleAt(s.now, func() {
+				viewer.HandleDatagram(s.now, edgePeer, forged.Datagram)
+				viewer.armTimer()
+			})
+		}
+	})
+	testutil.ExpectFailure(t, "forged-symbols-stall-viewer", func() error {
+		if result := s.measurePlayback(20*time.Second, viewer); result.segmentCount < 5 {
+			return fmt.Errorf("the viewer got %d segments in 14 s, expected 7", result.segmentCount)
+		}
+		return nil
+	})
+}
+
+func TestCapturedAttachStaysWithinTheAmplificationLimit(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1e9, 10, smallLadder...)
+	viewer := s.addViewer(0, newFixedLink(20e6, 0))
+	attach := recordUpstream(s, viewer, 500*time.Millisecond, false)[0]
+	s.deliverToEdge(viewer.address, attach)
+	s.runUntil(3 * time.Second)
+	testutil.ExpectFailure(t, "captured-attach-is-amplified", func() error {
+		if byteCount := s.sentBytes[viewer.address]; byteCount > wire.AmplificationLimit*(len(attach)+wire.IPOverhead) {
+			return fmt.Errorf("the edge sent %d bytes to a silent address for one datagram of %d", byteCount, len(attach))
+		}
+		return nil
+	})
+}
+
+func TestLossOnTheViewersLinksLeavesTheCapacity(t *testing.T) {
+	t.Parallel()
+	links, loss := newLinkRange(4e6, 12e6, 0.01), netem.NewConstant(0.25)
+	links.Changes = []netem.LinkChange{{At: simulationStart + 10*time.Second, Loss: &loss}}
+	testutil.ExpectFailure(t, "viewer-loss-cuts-capacity", func() error {
+		for seed := range uint64(30) {
+			s := newSimulation(t, configuredUplink, 200, smallLadder...)
+			s.random, s.prefixCount = netem.NewRandom(seed, 1), 60
+			s.addViewers(60, 2*time.Second, links)
+			if estimates := s.recordCuts(14 * time.Second); len(estimates) > 0 {
+				return fmt.Errorf("seed %d: a healthy uplink of %.3g bit/s was cut to %.3g", seed, configuredUplink, estimates)
+			}
+		}
+		return nil
+	})
+}
+
+func TestSlowLinksGetTheSecondSegmentInTimeWithEverySeed(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	links := newLinkRange(0.9e6, 3e6, 0)
+	links.QueueDepth = 500 * time.Millisecond
+	testutil.ExpectFailure(t, "slow-link-stalls-after-join", func() error {
+		for seed := uint64(19); seed < 200; seed++ {
+			if _, result := joinKnownNetwork(t, netem.NewRandom(seed, 1), links); result.stallRatio > 0.0005 {
+				return fmt.Errorf("seed %d: stall ratio is %.5f, expected at most 0.0005", seed, result.stallRatio)
+			}
+		}
+		return nil
+	})
+}
+
+func TestRepeatedSessionsOfOneSubjectLeaveTheNetworksStartRate(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1e9, 1000, 400e3)
+	s.editTicket = func(ticket *auth.Ticket) { ticket.Subject = fmt.Sprint("account-", ticket.Session) }
+	network := s.addViewers(10, 2*time.Second, newFixedLink(20e6, 0))[0].network
+	s.runUntil(10 * time.Second)
+	rateBefore := s.shared.Networks.GetPrior(network).Rate
+	s.editTicket = func(ticket *auth.Ticket) { ticket.Subject = "account-1" }
+	for index := range 40 {
+		s.addViewer(10*time.Second+time.Duration(index)*100*time.Millisecond, newFixedLink(600e3, 0)).network = network
+	}
+	s.runUntil(20 * time.Second)
+	testutil.ExpectFailure(t, "one-token-lowers-start-rate", func() error {
+		if rate := s.shared.Networks.GetPrior(network).Rate; rate < rateBefore/4 {
+			return fmt.Errorf("one subject of 11 lowered its network's start rate from %v to %v bit/s", rateBefore, rate)
+		}
+		return nil
+	})
+}
+
+func TestSaturatedEdgeRecoversFromAPause(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	const viewerCount = 1000
+	s := newSimulation(t, 1e9, viewerCount, 4e3)
+	viewers := s.addViewers(viewerCount, 2*time.Second, newFixedLink(20e6, 0))
+	s.shared.SetUtilization(0.8)
+	s.runUntil(5 * time.Second)
+	// A segment is one message and one report, so the processor is 80% busy.
+	s.worker = &slowWorker{simulation: s, messageCost: 1200 * time.Microsecond, estimator: admission.NewProcessorEstimator()}
+	s.worker.runStep()
+	requireAtMost(t, "stall ratio before the pause", s.measurePlayback(11*time.Second, viewers...).stallRatio, 0)
+	s.worker.pauseEndTime = s.now + 3*time.Second
+	s.runUntil(24 * time.Second)
+	testutil.ExpectFailure(t, "saturated-edge-recovers-slowly", func() error {
+		if result := s.measurePlayback(30*time.Second, viewers...); result.segmentCount < 3*viewerCount*99/100 {
+			return fmt.Errorf("viewers got %d segments from 10 to 16 s after the pause, expected %d", result.segmentCount, 3*viewerCount)
+		}
+		return nil
+	})
+}
+
+func TestViewersRecoverOnASharedLinkThatCarriesTheirLowestRendition(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	const viewerCount = 500
+	measureStallRatio := func(bitrates ...int64) float64 {
+		s, sharedLink := newSimulation(t, 1e9, 1000, bitrates...), netem.NewEgressQueue(1.56e6)
+		viewers := s.addViewers(viewerCount, 10*time.Second, newFixedLink(20e6, 0))
+		s.runUntil(14 * time.Second)
+		for _, viewer := range viewers {
+			viewer.sharedLink = sharedLink
+		}
+		s.runUntil(34 * time.Second)
+		return s.measurePlayback(74*time.Second, viewers...).stallRatio
+	}
+	requireAtMost(t, "stall ratio with only the lowest rendition", measureStallRatio(1.2e3), 0.01)
+	testutil.ExpectFailure(t, "full-shared-link-collapses", func() error {
+		if ratio := measureStallRatio(1.2e3, 3e3, 8e3); ratio > 0.01 {
+			return fmt.Errorf("stall ratio is %.2f from 20 to 60 s after the link filled, expected at most 0.01", ratio)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,30 @@
+package bundle
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+// The digest derives the AES-CTR key.
+func TestPlainSegmentCannotHaveTheDigestOfABundle(t *testing.T) {
+	entry, getSegment := newEntry()
+	entry.Tracks = nil
+	data, bundleDigest, err := Build(entry, 0, FormatSelection("", ""), getSegment)
+	testutil.RequireSuccess(t, err)
+	header, _, _ := bytes.Cut(data, []byte(video))
+	plain := slices.Concat(header[:bytes.LastIndexByte(header, '}')+1], entry.Renditions[0].Digest[:])
+	entry = &media.Entry{Renditions: []media.Rendition{{Length: len(plain), Digest: media.ComputeDigest(plain)}}}
+	_, plainDigest, err := Build(entry, 0, "", func(int) ([]byte, error) { return plain, nil })
+	testutil.RequireSuccess(t, err)
+	testutil.ExpectFailure(t, "segment-shares-key-with-bundle", func() error {
+		if plainDigest == bundleDigest {
+			return fmt.Errorf("a segment of %d bytes has the digest of a bundle of %d", len(plain), len(data))
+		}
+		return nil
+	})
+}

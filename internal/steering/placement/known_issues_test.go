@@ -1,0 +1,62 @@
+package placement_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+func TestSurgeStaysWithinBoundWithAConstantReportDelay(t *testing.T) {
+	s := newSimulation(1)
+	region := s.addRegion(3, repeatCapacity(12, 16_000)...)
+	for _, edge := range region.edges[:6] {
+		edge.reportDelay = 5 * time.Second
+	}
+	s.runFor(10 * time.Second)
+	s.runJoins(region, 1500, 4*time.Second)
+	s.runJoins(region, 16_000, 4*time.Second)
+	testutil.ExpectFailure(t, "constant-report-delay-herds", func() error {
+		if s.maxLoadRatio > loadRatioLimit {
+			return fmt.Errorf("load ratio is %.3f, expected at most %v", s.maxLoadRatio, loadRatioLimit)
+		}
+		return nil
+	})
+}
+
+// If all shields are lossy, only some transfers are slow, so one edge has slow fetches a segment before its peers.
+func TestFirstEdgeWithSlowFetchesKeepsItsViewersIfAllFollow(t *testing.T) {
+	s := newSimulation(1)
+	region := s.addRegion(3, repeatCapacity(3, 1000)...)
+	s.runFor(3 * time.Second)
+	s.runJoins(region, 300, 4*time.Second)
+	testutil.ExpectFailure(t, "lossy-shields-move-viewers", func() error {
+		for _, edge := range region.edges {
+			edge.report.HasSlowFetches = true
+			s.sendReport(edge)
+			s.runFor(2 * time.Second)
+			if edge.lastReply.PeersAhead {
+				return fmt.Errorf("steering tells %s to send its viewers away", edge.report.Name)
+			}
+		}
+		return nil
+	})
+}
+
+func TestViewersDoNotPollSteeringAfterTwoReplicaRegionsDie(t *testing.T) {
+	s, _ := newUnevenFleet(1)
+	s.fillFleet(0.1)
+	s.failRegion(s.regions[0])
+	s.failRegion(s.regions[1])
+	s.isOriginDown = true
+	s.runFor(20 * time.Second)
+	s.requestCount = 0
+	s.runFor(10 * time.Second)
+	testutil.ExpectFailure(t, "lost-quorum-regions-make-viewers-poll", func() error {
+		if s.requestCount > 0 {
+			return fmt.Errorf("steering got %d requests from 20 to 30 s after the loss, expected 0", s.requestCount)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,120 @@
+package viewer
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+func TestViewerWhoseEdgesLackTheStreamStaysWithinLagLimit(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1)
+	s.runWithoutTimeline(20*second, false)
+	testutil.ExpectFailure(t, "frozen-viewer-does-not-jump", func() error {
+		if excess := s.getLongestLagExcess(0, 0); excess > second {
+			return fmt.Errorf("the viewer was over the lag limit for %s of a 20s outage", excess)
+		}
+		return nil
+	})
+}
+
+func TestForgedRefusalDoesNotEndAJoin(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1)
+	s.viewer = testutil.RequireValue(NewViewer(s.config, refusalForger{s}))
+	s.viewer.Start(s.now)
+	s.runFor(10 * second)
+	testutil.ExpectFailure(t, "forged-refusal-ends-join", func() error {
+		if failures := s.listEvents(EventFailed); len(failures) > 0 {
+			return fmt.Errorf("a viewer with a valid token stopped: %w", failures[0].Err)
+		}
+		return nil
+	})
+}
+
+// refusalForger answers each join request from its destination's address, without any key.
+type refusalForger struct{ *simulation }
+
+func (f refusalForger) SendDatagram(to PeerID, datagram []byte) {
+	var responder auth.JoinResponder
+	if responder.Parse(slices.Clone(datagram)) == nil {
+		f.sendDownstream(to, responder.AppendRefusal(nil, wire.JoinInvalidToken, 0))
+	}
+	f.simulation.SendDatagram(to, datagram)
+}
+
+func TestLossyViewerStaysOnAHealthyEdge(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	testutil.ExpectFailure(t, "lossy-viewer-leaves-healthy-edge", func() error {
+		for seed := uint64(2); seed < 300; seed++ {
+			s, class := newSimulation(t, seed), createLossyLinkClass(0.08)
+			class.MeanBurstDuration = second
+			s.setLink(class)
+			s.start()
+			s.runFor(10 * time.Minute)
+			if attachments := s.listEvents(EventAttached); len(attachments) > 1 && attachments[1].Edge != attachments[0].Edge {
+				return fmt.Errorf("seed %d: the viewer changed its edge at %s", seed, attachments[1].Time)
+			}
+		}
+		return nil
+	})
+}
+
+func TestNewViewerOfPartsPlaysThroughALateSave(t *testing.T) {
+	t.Parallel()
+	const lateSequence = 53
+	measureStall := func(playsParts bool) (total time.Duration) {
+		for phase := time.Duration(0); phase < segmentDuration; phase += 100 * millisecond {
+			s := newSimulation(t, 1)
+			s.config.PlaysParts, s.now = playsParts, s.now+phase
+			s.getSaveTime = func(sequence uint64) time.Duration {
+				if sequence == lateSequence {
+					return (lateSequence+1)*segmentDuration - 100*millisecond
+				}
+				return time.Duration(sequence) * segmentDuration
+			}
+			s.start()
+			s.runFor(12 * second)
+			total += s.getTotalStall()
+		}
+		return total
+	}
+	if stall := measureStall(false); stall > 0 {
+		t.Fatalf("viewers of whole segments stalled for %s, expected 0", stall)
+	}
+	testutil.ExpectFailure(t, "new-viewer-of-parts-freezes", func() error {
+		if stall := measureStall(true); stall > 0 {
+			return fmt.Errorf("a save that is 1.9s late stalled 20 viewers of parts for %s in total", stall)
+		}
+		return nil
+	})
+}
+
+func TestFailoverOnALongPathStaysWithinLagLimit(t *testing.T) {
+	t.Parallel()
+	measureExcess := func(seed uint64, killsEdge bool) time.Duration {
+		s := newSimulation(t, seed)
+		s.setLink(createLinkClass(700e3, 600*millisecond, 0.08))
+		s.start()
+		s.runFor(10*second + s.drawDuration(segmentDuration))
+		s.edges[s.getLastEvent(EventAttached).Edge-1].isDead = killsEdge
+		s.runFor(15 * second)
+		attachTime := s.getLastEvent(EventAttached).Time
+		return s.getLongestLagExcess(attachTime, attachTime)
+	}
+	testutil.ExpectFailure(t, "lag-after-failover-on-long-path", func() error {
+		const maxExcess = 500 * millisecond
+		for seed := range uint64(200) {
+			if excess := measureExcess(seed, true); excess > maxExcess && measureExcess(seed, false) <= maxExcess {
+				return fmt.Errorf("seed %d: over the lag limit for %s after the attach, expected at most %s", seed, excess, maxExcess)
+			}
+		}
+		return nil
+	})
+}
