@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/netem"
-	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/testutil"
@@ -114,18 +113,9 @@ func TestSaturatedEdgeRecoversFromAPause(t *testing.T) {
 	testutil.SkipIfShort(t)
 	t.Parallel()
 	const viewerCount = 1000
-	s := newSimulation(t, 1e9, viewerCount, 4e3)
-	viewers := s.addViewers(viewerCount, 2*time.Second, newFixedLink(20e6, 0))
-	s.shared.SetUtilization(0.8)
-	s.runUntil(5 * time.Second)
-	// A segment is one message and one report, so the processor is 80% busy.
-	s.worker = &slowWorker{simulation: s, messageCost: 1200 * time.Microsecond, estimator: admission.NewProcessorEstimator()}
-	s.worker.runStep()
-	requireAtMost(t, "stall ratio before the pause", s.measurePlayback(11*time.Second, viewers...).stallRatio, 0)
-	s.worker.pauseEndTime = s.now + 3*time.Second
-	s.runUntil(24 * time.Second)
+	result := measureAfterPause(t, netem.NewRandom(1, 1), viewerCount, 0.8, 1200*time.Microsecond)
 	testutil.ExpectFailure(t, "saturated-edge-recovers-slowly", func() error {
-		if result := s.measurePlayback(30*time.Second, viewers...); result.segmentCount < 3*viewerCount*99/100 {
+		if result.segmentCount < 3*viewerCount*99/100 {
 			return fmt.Errorf("viewers got %d segments from 10 to 16 s after the pause, expected %d", result.segmentCount, 3*viewerCount)
 		}
 		return nil

@@ -71,21 +71,26 @@ func TestBusyEdgeRecoversFromAPause(t *testing.T) {
 	t.Parallel()
 	runWithSeeds(t, func(t *testing.T, random netem.Random) {
 		const viewerCount = 3000
-		s := newSimulation(t, 1e9, viewerCount, 4e3)
-		s.random = random
-		viewers := s.addViewers(viewerCount, 2*time.Second, newFixedLink(20e6, 0))
-		s.shared.SetUtilization(0.6)
-		s.runUntil(5 * time.Second)
 		// A segment is one message and one report, so the processor is 60% busy.
-		s.worker = &slowWorker{simulation: s, messageCost: 300 * time.Microsecond, estimator: admission.NewProcessorEstimator()}
-		s.worker.runStep()
-		requireAtMost(t, "stall ratio before the pause", s.measurePlayback(11*time.Second, viewers...).stallRatio, 0)
-		s.worker.pauseEndTime = s.now + 3*time.Second
-		s.runUntil(24 * time.Second)
-		result := s.measurePlayback(30*time.Second, viewers...)
+		result := measureAfterPause(t, random, viewerCount, 0.6, 300*time.Microsecond)
 		requireAtMost(t, "stall ratio 10 s after the pause", result.stallRatio, 0.001)
 		requireAtLeast(t, "segments in 6 s", result.segmentCount, 3*viewerCount*99/100)
 	}, 1, 2)
+}
+
+// measureAfterPause pauses the edge for 3 s, and summarizes the period from 10 to 16 s after the pause.
+func measureAfterPause(t *testing.T, random netem.Random, viewerCount int, utilization float64, messageCost time.Duration) playback {
+	s := newSimulation(t, 1e9, viewerCount, 4e3)
+	s.random = random
+	viewers := s.addViewers(viewerCount, 2*time.Second, newFixedLink(20e6, 0))
+	s.shared.SetUtilization(utilization)
+	s.runUntil(5 * time.Second)
+	s.worker = &slowWorker{simulation: s, messageCost: messageCost, estimator: admission.NewProcessorEstimator()}
+	s.worker.runStep()
+	requireAtMost(t, "stall ratio before the pause", s.measurePlayback(11*time.Second, viewers...).stallRatio, 0)
+	s.worker.pauseEndTime = s.now + 3*time.Second
+	s.runUntil(24 * time.Second)
+	return s.measurePlayback(30*time.Second, viewers...)
 }
 
 func TestViewerOfAnOverloadedEdgeReportsLostSymbols(t *testing.T) {
