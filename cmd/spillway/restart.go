@@ -15,7 +15,7 @@ func newRestartCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restart [SELECTOR...]",
 		Short: "Restart nodes one at a time, for example after an upgrade",
-		Long: "Restart all or the selected nodes: first the origin replicas one at a time, then one node at a time in each region.\n" +
+		Long: "Restart all or the selected nodes: first the origin replicas one at a time, then one node at a time in each region, steering last.\n" +
 			"Each node drains and exits, and `spillway cluster` or systemd starts it again. The first failure ends the restart.",
 	}
 	var options operations.RestartOptions

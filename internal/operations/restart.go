@@ -33,8 +33,12 @@ type RestartOptions struct {
 // is down at a time. A supervisor must start each node after it exits. The first failure ends the restart.
 func (c *Client) RestartNodes(ctx context.Context, deployment *config.Config, targets []config.Node, options RestartOptions) error {
 	replicas := deployment.ListNodes()[:config.OriginReplicaCount]
-	targetsByRegion := map[string][]config.Node{}
+	targetsByRegion, steeringByRegion := map[string][]config.Node{}, map[string][]config.Node{}
 	for _, target := range targets {
+		if target.Role == pki.RoleSteering {
+			steeringByRegion[target.Region] = append(steeringByRegion[target.Region], target)
+			continue
+		}
 		if target.Role != pki.RoleOrigin {
 			targetsByRegion[target.Region] = append(targetsByRegion[target.Region], target)
 			continue
@@ -47,6 +51,14 @@ func (c *Client) RestartNodes(ctx context.Context, deployment *config.Config, ta
 			return err
 		}
 	}
+	if err := c.restartRegions(ctx, deployment, targetsByRegion, options); err != nil {
+		return err
+	}
+	// Steering is last, because after an upgrade it can issue URLs that only upgraded edges serve.
+	return c.restartRegions(ctx, deployment, steeringByRegion, options)
+}
+
+func (c *Client) restartRegions(ctx context.Context, deployment *config.Config, targetsByRegion map[string][]config.Node, options RestartOptions) error {
 	var regionsMutex sync.RWMutex
 	group, ctx := errgroup.WithContext(ctx)
 	for _, regionTargets := range targetsByRegion {

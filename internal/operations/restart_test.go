@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/node/nodetest"
 	"github.com/bolero-sports/spillway/internal/origin"
 )
 
@@ -28,5 +29,16 @@ func TestOriginRestartsOnlyBesideReadyOrSuspendedDeadPeers(t *testing.T) {
 		if (err == nil) != test.isAllowed {
 			t.Errorf("%+v: got %v", test, err)
 		}
+	}
+}
+
+func TestRestartTakesSteeringAfterTheEdgesOfAllRegions(t *testing.T) {
+	deployment := nodetest.NewDeployment(t, nodetest.Layout{RegionCount: 2, SteeringCount: 1, EdgeCount: 1})
+	for _, name := range []string{"steering-1", "steering-2", "edge-1", "edge-2"} {
+		deployment.StartHandlers(name, func(*node.Environment) {})
+	}
+	// No node returns, so the error names the first that was stopped.
+	for _, name := range []string{"edge-1", "edge-2"} {
+		requireError(t, newAdminClient(t, deployment).RestartNodes(t.Context(), deployment.Config, selectNodes(t, deployment, "steering-1", name), RestartOptions{}), name)
 	}
 }
