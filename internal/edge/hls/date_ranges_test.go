@@ -34,3 +34,21 @@ func TestLivePlaylistKeepsADateRangeUntilItHasPassed(t *testing.T) {
 		}
 	})
 }
+
+func TestReusedDateRangeIDReplacesTheEarlierRange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := feedtest.NewSource()
+		entry := media.Entry{Channel: testChannel, Duration: time.Second, TargetDuration: time.Second, Renditions: []media.Rendition{{Bitrate: 8}}}
+		for index := range 11 {
+			entry.ProgramTime = time.Now().Add(time.Duration(index) * time.Second)
+			if entry.Tags = ""; index%10 == 0 {
+				entry.Tags = fmt.Sprintf("#EXT-X-DATERANGE:ID=\"break\",START-DATE=%q,DURATION=2\n", entry.ProgramTime.Format(time.RFC3339))
+			}
+			source.Append(entry, []byte("video"))
+		}
+		edge := startTestEdge(t, source, ampleCapacity)
+		if playlist := edge.getText(edge.issueTicket(), "0/live.m3u8"); strings.Count(playlist, "DATERANGE") != 1 || !strings.Contains(playlist, entry.Tags) {
+			t.Errorf("expected only the date range %q in\n%s", entry.Tags, playlist)
+		}
+	})
+}

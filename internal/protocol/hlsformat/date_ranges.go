@@ -15,7 +15,7 @@ func (p *MediaPlaylist) appendDateRanges(text []byte) []byte {
 		return text
 	}
 	var ids []string
-	// Several tags with one ID describe one range.
+	// Several tags with one ID describe one range, unless a restarted encoder has used the ID again with another START-DATE.
 	attributes, earlierLines := map[string]attribute.List{}, map[string]string{}
 	for _, entry := range p.DateRangeEntries {
 		for line := range strings.Lines(entry.Tags) {
@@ -24,6 +24,9 @@ func (p *MediaPlaylist) appendDateRanges(text []byte) []byte {
 			}
 			list := attribute.ParseList(line)
 			id := list.GetValue("ID")
+			if start := list.GetValue("START-DATE"); start != "" && !parseDate(start).Equal(parseDate(attributes[id].GetValue("START-DATE"))) {
+				attributes[id], earlierLines[id] = nil, ""
+			}
 			if attributes[id] = slices.Concat(list, attributes[id]); !slices.Contains(ids, id) {
 				ids = append(ids, id)
 			}
