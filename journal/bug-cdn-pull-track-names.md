@@ -8,6 +8,6 @@
 
 **Fix.** A pull gets 404 unless its track occurs in the replay window.
 
-**Cost.** A viewer on the CDN must join again once a renamed track has left the replay window.
+**Cost.** It first cut off the viewers of a [renamed track](bug-cdn-renamed-track-expires.md).
 
 **Tests.** `TestPullNeedsATrackOfTheReplayWindow`.

@@ -10,6 +10,6 @@
 
 **Rejected or wrong.** Numbering forward would change all numbers in running playlists when an end expires. A count of ends in each entry would change the log and the feed, and stored entries lack it. Comparing neighbouring containers was wrong, because ingest can label an entry of gaps as MPEG-TS.
 
-**Cost.** A join with `replay=` needs a lookup at a shield. The media sequence numbers of a stream rise by one when the next stream begins, after its playlist has had `EXT-X-ENDLIST`.
+**Cost.** A join with `replay=` needs a lookup at a shield. Omitting an end [shifts media sequence numbers](bug-replay-renumbered-at-restart.md).
 
 **Tests.** `TestReplayPlaylistOmitsTheEndOfAnEarlierStream`, `TestReplayBelongsToTheStreamAtItsPosition`, `TestReplayJoinHasTheRenditionsOfItsStream`, `TestPlaylistsBeginAfterAChangeFromFMP4`.

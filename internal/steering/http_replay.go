@@ -15,6 +15,9 @@ import (
 // replayPageAlignment lets the replays of different positions share one lookup.
 const replayPageAlignment = feed.MaxListCount / 4
 
+// maxReplayPageCount bounds the lookups in which one join searches for the end of its playlist.
+const maxReplayPageCount = 8
+
 var errStartTime = errors.New("from must be a time such as 2027-01-07T20:31:00Z")
 
 // resolveReplayOffset returns the distance from the end of newest to the wall-clock time in the query's "from", or else offset.
@@ -46,10 +49,18 @@ func (s *server) listReplayEntries(ctx context.Context, newest *media.Entry, off
 	if err != nil || first.Discontinuity == newest.Discontinuity {
 		return []*media.Entry{first, newest}, err
 	}
-	if entries, _ := s.relay.ListEntries(ctx, newest.Channel, first.Sequence-(first.Sequence-1)%replayPageAlignment, feed.MaxListCount); len(entries) > 0 {
+	var entries []*media.Entry
+	from := first.Sequence - (first.Sequence-1)%replayPageAlignment
+	for range maxReplayPageCount {
+		page, _ := s.relay.ListEntries(ctx, newest.Channel, from, feed.MaxListCount)
+		if entries, from = append(entries, page...), from+feed.MaxListCount; len(page) == 0 || from > newest.Sequence {
+			break
+		}
+	}
+	if len(entries) > 0 {
 		return entries, nil
 	}
-	// Without the later entries, only the tracks that the stream gains after first are missing.
+	// Without the later entries, the tracks that the stream gains after first are missing, and the playlist counts as reaching the live point.
 	return []*media.Entry{first}, nil
 }
 

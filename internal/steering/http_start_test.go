@@ -60,3 +60,21 @@ func TestReplayJoinHasTheRenditionsOfItsStream(t *testing.T) {
 		}
 	})
 }
+
+func TestReplayJoinFindsAContainerChangeBeyondOnePage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := feedtest.NewSource()
+		entry := media.Entry{Channel: "final", Duration: time.Second, TargetDuration: time.Second, Container: media.ContainerFMP4, Renditions: make([]media.Rendition, 1)}
+		for range 5000 {
+			source.Append(entry, []byte("video"))
+		}
+		entry.Container, entry.Discontinuity = media.ContainerMPEGTS, 1
+		newest := source.Append(entry, []byte("video"))
+		s := &server{relay: relaytest.Start(t, source)}
+		playlist := hlsformat.Multivariant{ReplayOffset: 4901 * time.Second, LiveEnd: newest.GetEnd()}
+		playlist.SetReplayStream(testutil.RequireValue(s.listReplayEntries(t.Context(), newest, playlist.ReplayOffset)), newest)
+		if text := string(playlist.Render()); !strings.Contains(text, "TIME-OFFSET=-4900.000") {
+			t.Errorf("expected a start 4900 s before the change in\n%s", text)
+		}
+	})
+}

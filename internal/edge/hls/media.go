@@ -59,10 +59,11 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 			hlsformat.SetProgramHeaders(header, newest)
 		}
 	}
-	position := cmp.Or(route.LiveEnd, newest.GetEnd()) - route.ReplayOffset
+	liveEnd := cmp.Or(route.LiveEnd, newest.GetEnd())
+	position := liveEnd - route.ReplayOffset
 	if playlist.Kind == hlsformat.ReplayPlaylist {
 		playlist.OmitsEnds = route.ReplayOffset > 0
-		if err := h.setReplayEntries(ctx, r, &playlist, position); err != nil {
+		if err := h.setReplayEntries(ctx, r, &playlist, position, liveEnd); err != nil {
 			return err
 		}
 	}
@@ -98,8 +99,8 @@ func (h *Handler) applyGrant(r *mediaRequest, playlist *hlsformat.MediaPlaylist,
 	}
 }
 
-// setReplayEntries gives playlist the entries of a replay that starts at position.
-func (h *Handler) setReplayEntries(ctx context.Context, r *mediaRequest, playlist *hlsformat.MediaPlaylist, position time.Duration) error {
+// setReplayEntries gives playlist the entries of a replay that starts at position. liveEnd was the live point at its join.
+func (h *Handler) setReplayEntries(ctx context.Context, r *mediaRequest, playlist *hlsformat.MediaPlaylist, position, liveEnd time.Duration) error {
 	history, err := h.store.listHistory(ctx, r.getNewestEntry().Channel)
 	if err != nil {
 		return err
@@ -108,6 +109,7 @@ func (h *Handler) setReplayEntries(ctx context.Context, r *mediaRequest, playlis
 	if playlist.OmitsEnds && hlsformat.ClassifyPlayer(r.Header).IgnoresStart {
 		playlist.ClipToStart(position, r.session.hasStarted())
 	}
+	playlist.SetReplayNumbers(func(end *media.Entry) bool { return end.GetEnd() < liveEnd })
 	return nil
 }
 

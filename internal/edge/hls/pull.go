@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/overflow"
@@ -28,7 +29,11 @@ func (h *Handler) servePull(writer http.ResponseWriter, request *http.Request) (
 	}
 	directory := request.PathValue("rendition")
 	file, isValid := hlsformat.ParseFile(directory, request.PathValue("file"))
-	channel, isCurrent := overflow.ParseDirectory(request.PathValue("channel"), h.options.Timeline.GetStatus().TimelineID)
+	timelineID := h.options.Timeline.GetStatus().TimelineID
+	channel, isCurrent := overflow.ParseDirectory(request.PathValue("channel"), timelineID)
+	if !isCurrent && timelineID == 0 {
+		return feed.ErrUnavailable
+	}
 	if !isValid || !isCurrent || file.TrackID == "" && directory != strconv.Itoa(file.RenditionIndex) {
 		return errNotFound
 	}
@@ -65,10 +70,12 @@ func (h *Handler) getPulledPlaylist(ctx context.Context, r *mediaRequest) (viewe
 		if playlist.OmitsEnds = r.file.HasStart; r.file.HasStart {
 			startIndex = slices.IndexFunc(history, func(entry *media.Entry) bool { return uint64(entry.Discontinuity) >= r.file.Number })
 		}
-		if startIndex < 0 {
+		// Steering can be one discontinuity ahead of this edge.
+		if startIndex < 0 || r.file.LiveDiscontinuity > r.getNewestEntry().Discontinuity+1 {
 			return viewerhttp.Text{}, errNotFound
 		}
 		playlist.SetReplayEntries(history, startIndex)
+		playlist.SetReplayNumbers(func(end *media.Entry) bool { return end.Discontinuity < r.file.LiveDiscontinuity })
 	}
 	return h.store.getPlaylist(r.getNewestEntry(), &playlist)
 }

@@ -65,6 +65,11 @@ func (e *testEdge) getPlacedPlaylist(query string, delay time.Duration) string {
 	return e.getText(placed.Ticket, target+"&"+query)
 }
 
+// findReplayTarget returns the path and query of the lowest variant of multivariant on an edge.
+func findReplayTarget(multivariant string) string {
+	return regexp.MustCompile(`/(0/replay.*)`).FindStringSubmatch(multivariant)[1]
+}
+
 // findPullPath returns the path at which the CDN pulls the lowest variant of multivariant.
 func findPullPath(multivariant string) string {
 	return regexp.MustCompile(`\nhttps://cdn.test/hls/\d+\.[^.]+\.([^?\n]+)`).FindStringSubmatch(multivariant)[1]
@@ -104,7 +109,7 @@ func TestReplayBelongsToTheStreamAtItsPosition(t *testing.T) {
 				t.Errorf("expected the tracks and renditions of the first stream in\n%s", multivariant)
 			}
 			const expected = "MEDIA-SEQUENCE:1 1.m4s 2.m4s 3.m4s ENDLIST"
-			expectListing(t, edge.getText(edge.issueTicket(), regexp.MustCompile(`/(0/replay.*)`).FindStringSubmatch(multivariant)[1]), "OFFSET=-3.999 "+expected)
+			expectListing(t, edge.getText(edge.issueTicket(), findReplayTarget(multivariant)), "OFFSET=-3.999 "+expected)
 			expectListing(t, edge.sendPull(findPullPath(multivariant)).Body.String(), expected)
 		})
 	}
@@ -211,6 +216,65 @@ func TestRangesOfReplaySegmentsPayForTheirFetches(t *testing.T) {
 		}
 		if actual, expected := time.Since(startTime).Round(time.Second), 16*time.Second; actual != expected {
 			t.Errorf("10 segments after the burst took %v, expected %v", actual, expected)
+		}
+	})
+}
+
+func TestReplayKeepsItsNumbersWhenTheNextStreamBegins(t *testing.T) {
+	for earlierCount, expected := range []string{"MEDIA-SEQUENCE:1 1.ts 2.ts 3.ts 5.ts 6.ts 7.ts ENDLIST", "MEDIA-SEQUENCE:2 1.ts 2.ts 3.ts 5.ts 6.ts 7.ts 9.ts 10.ts 11.ts ENDLIST"} {
+		synctest.Test(t, func(t *testing.T) {
+			source := feedtest.NewSource()
+			for range earlierCount + 1 {
+				appendStream(source, media.ContainerMPEGTS, 1)
+			}
+			edge := startEdgeWithCDN(t, source)
+			multivariant := edge.getPlacedPlaylist("replay=4s", 0)
+			appendStream(source, media.ContainerMPEGTS, 1)
+			// A later viewer's playlist has the same entries under other numbers.
+			edge.getText(edge.issueTicket(), findReplayTarget(edge.getPlacedPlaylist("replay=4s", 0)))
+			expectListing(t, edge.getText(edge.issueTicket(), findReplayTarget(multivariant)), "OFFSET=-10.001 "+expected)
+			expectListing(t, edge.sendPull(findPullPath(multivariant)).Body.String(), expected)
+		})
+	}
+}
+
+func TestReplayStartCountsFromTheEndOfItsPlaylist(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := feedtest.NewSource()
+		appendStream(source, media.ContainerFMP4, 1)
+		appendStream(source, media.ContainerMPEGTS, 1)
+		if multivariant := startEdgeWithCDN(t, source).getPlacedPlaylist("replay=10s", 0); !strings.Contains(multivariant, "TIME-OFFSET=-3.999\n") {
+			t.Errorf("expected a start 3.999 s before the end of the first stream in\n%s", multivariant)
+		}
+	})
+}
+
+type timelineWithoutStatus struct{ Timeline }
+
+func (timelineWithoutStatus) GetStatus() feed.Status { return feed.Status{} }
+
+func TestEdgeWithoutTimelineLetsTheCDNTryAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startEdgeWithCDN(t, newTestSource(1, media.ContainerMPEGTS))
+		edge.options.Timeline = timelineWithoutStatus{edge.options.Timeline}
+		if status := edge.sendPull(overflow.FormatDirectory(testChannel, 7) + "/0/live.m3u8").Code; status != http.StatusServiceUnavailable {
+			t.Errorf("the pull has status %d, expected 503", status)
+		}
+	})
+}
+
+func TestPullOfARenamedTrackOutlastsTheReplayWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := feedtest.NewSource()
+		appendStream(source, media.ContainerMPEGTS, 1, "renamed")
+		edge := startEdgeWithCDN(t, source)
+		for index := range uint64(7) {
+			if status := edge.sendPull(testChannel + "/" + hlsformat.FormatTrackID(&media.Track{Name: "renamed"}) + "/live.m3u8").Code; status != http.StatusOK {
+				t.Errorf("after %d later streams the playlist has status %d, expected 200", index, status)
+			}
+			appendStream(source, media.ContainerMPEGTS, 1, "en")
+			source.ExpireBefore(testChannel, 5)
+			time.Sleep(5 * time.Second)
 		}
 	})
 }

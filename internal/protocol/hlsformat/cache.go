@@ -15,10 +15,11 @@ type PlaylistVersion struct {
 	Kind        PlaylistKind
 	Substitutes string
 	// FirstEntry has the Head or the InlineSegment, if there is one.
-	FirstEntry  *media.Entry
-	DefersGaps  bool
-	omitsEnds   bool
-	listedCount int
+	FirstEntry     *media.Entry
+	DefersGaps     bool
+	omitsEnds      bool
+	listedCount    int
+	sequenceOffset uint64
 	// An entry's revision only increases, so these identify the listed entries.
 	firstSequence, lastSequence, revisionSum uint64
 }
@@ -27,7 +28,7 @@ type PlaylistVersion struct {
 func (p *MediaPlaylist) ComputeVersion() PlaylistVersion {
 	version := PlaylistVersion{
 		Stream: p.Stream, Kind: p.Kind, Substitutes: string(p.Substitutes), DefersGaps: p.DefersGaps, omitsEnds: p.OmitsEnds, listedCount: p.listedCount,
-		firstSequence: p.Entries[0].Sequence, lastSequence: p.Entries[len(p.Entries)-1].Sequence,
+		sequenceOffset: p.sequenceOffset, firstSequence: p.Entries[0].Sequence, lastSequence: p.Entries[len(p.Entries)-1].Sequence,
 	}
 	for _, entry := range p.Entries {
 		version.revisionSum += uint64(entry.Revision)

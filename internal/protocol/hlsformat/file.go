@@ -1,6 +1,7 @@
 package hlsformat
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
@@ -64,6 +65,8 @@ type File struct {
 	IsInit   bool
 	// HasStart is set for a replay playlist whose player starts at the discontinuity with Number.
 	HasStart bool
+	// LiveDiscontinuity is the discontinuity number of the newest entry at that player's join.
+	LiveDiscontinuity uint32
 	// Number is the sequence number of a segment's entry, or the discontinuity number of an initialization section.
 	Number uint64
 	// Index selects one of a track's files in the entry.
@@ -83,8 +86,8 @@ func ParseFile(directory, name string) (file File, ok bool) {
 	}
 	if rest, hasPrefix := strings.CutPrefix(name, replayPrefix); hasPrefix {
 		file.Playlist, file.HasStart = ReplayPlaylist, true
-		file.Number, _ = strconv.ParseUint(strings.TrimSuffix(rest, ".m3u8"), 10, 32) // After an error the names differ.
-		return file, name == formatReplayName(uint32(file.Number))
+		_, _ = fmt.Sscanf(rest, "%d-%d", &file.Number, &file.LiveDiscontinuity) // After an error the names differ.
+		return file, name == formatReplayName(uint32(file.Number), file.LiveDiscontinuity)
 	}
 	name, file.IsInit = strings.CutPrefix(name, initPrefix)
 	name, _, _ = strings.Cut(name, ".")
@@ -181,6 +184,6 @@ func FormatInitName(discontinuity uint32) string {
 	return initPrefix + strconv.FormatUint(uint64(discontinuity), 10) + ".mp4"
 }
 
-func formatReplayName(discontinuity uint32) string {
-	return replayPrefix + strconv.FormatUint(uint64(discontinuity), 10) + ".m3u8"
+func formatReplayName(startDiscontinuity, liveDiscontinuity uint32) string {
+	return fmt.Sprintf("%s%d-%d.m3u8", replayPrefix, startDiscontinuity, liveDiscontinuity)
 }

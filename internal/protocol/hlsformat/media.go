@@ -68,6 +68,8 @@ type MediaPlaylist struct {
 	hasEnded bool
 	// listedCount, unless 0, is the number of Entries that the playlist lists. The others still count for its header.
 	listedCount int
+	// sequenceOffset is added to the first media sequence number.
+	sequenceOffset uint64
 }
 
 // Render returns the playlist.
@@ -135,16 +137,13 @@ func appendSegment(text []byte, programTime time.Time, tags string, duration tim
 func (p *MediaPlaylist) renderHeader() []byte {
 	first, targetDuration := p.Entries[0], time.Duration(0)
 	firstSequence, _ := p.Stream.GetMediaSequences(first)
-	for index, entry := range p.Entries {
+	firstSequence += p.sequenceOffset
+	for _, entry := range p.Entries {
 		// Entries from before a change of the encoder's settings can be longer than the newest target.
 		targetDuration = max(targetDuration, media.RoundTargetDuration(entry.TargetDuration), entry.Duration.Round(time.Second))
 		track, _ := p.Stream.findSegment(entry)
 		for _, file := range track.Files {
 			targetDuration = max(targetDuration, file.Duration.Round(time.Second))
-		}
-		// The segments before an omitted end take its number, so the newest stream has the numbers of the live playlist.
-		if p.OmitsEnds && entry.IsEnd && index < len(p.Entries)-1 {
-			firstSequence += uint64(track.CountFiles())
 		}
 	}
 	text := []byte(PlaylistHeader + "#EXT-X-VERSION:6\n")

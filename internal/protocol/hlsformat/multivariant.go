@@ -1,6 +1,7 @@
 package hlsformat
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"regexp"
@@ -63,9 +64,11 @@ type Multivariant struct {
 
 	// secret is the ticket's.
 	secret [auth.SecretSize]byte
-	// firstEntry is the first entry of a replay, unless the channel has had no discontinuity.
-	firstEntry *media.Entry
-	isScript   bool
+	// replayName is the name of a replay's media playlists on the CDN.
+	replayName string
+	// unlistedDuration is the media time between the end of a replay's media playlists and LiveEnd.
+	unlistedDuration time.Duration
+	isScript         bool
 }
 
 // SetPlayer omits the pathways that player cannot use.
@@ -92,7 +95,7 @@ func (m *Multivariant) Render() []byte {
 	}
 	text = appendCaptions(append(text, m.Program.Declarations...), m.Program.Tracks)
 	if m.ReplayOffset > 0 {
-		text = append(text, FormatStartTag(m.ReplayOffset)...)
+		text = append(text, FormatStartTag(m.getStartOffset())...)
 	}
 	if len(m.Edges) > 0 {
 		text = m.appendEdgePathways(text)
@@ -109,16 +112,16 @@ func (m *Multivariant) formatOverflowTarget() string {
 	if m.ReplayOffset == 0 {
 		return string(LivePlaylist)
 	}
-	target := string(ReplayPlaylist)
-	if m.firstEntry != nil {
-		target = formatReplayName(m.firstEntry.Discontinuity)
-	}
+	target := cmp.Or(m.replayName, string(ReplayPlaylist))
 	if m.isScript {
 		// video.js reads EXT-X-START only in a media playlist. All viewers share the CDN's, so the CDN inserts the tag.
-		target += fmt.Sprintf("?start=%.3f", -m.ReplayOffset.Seconds())
+		target += fmt.Sprintf("?start=%.3f", -m.getStartOffset().Seconds())
 	}
 	return target
 }
+
+// getStartOffset returns how far before the end of its media playlists a replay starts.
+func (m *Multivariant) getStartOffset() time.Duration { return m.ReplayOffset - m.unlistedDuration }
 
 func (m *Multivariant) newRoute() *Route {
 	return &Route{Ticket: m.Ticket, ReplayOffset: m.ReplayOffset, LiveEnd: m.LiveEnd, IsBlocking: m.IsBlocking}

@@ -39,6 +39,17 @@ func (p *MediaPlaylist) ClipToStart(position time.Duration, hasStarted bool) {
 	}
 }
 
+// SetReplayNumbers keeps the media sequence numbers of a playlist with OmitsEnds constant between reloads. The segments before an end
+// take its number if isBeforeJoin is true for it, so its expiry changes nothing. Those after a later end take it, so their arrival changes nothing.
+func (p *MediaPlaylist) SetReplayNumbers(isBeforeJoin func(end *media.Entry) bool) {
+	for _, entry := range p.Entries[:len(p.Entries)-1] {
+		if p.OmitsEnds && entry.IsEnd && isBeforeJoin(entry) {
+			first, next := p.Stream.GetMediaSequences(entry)
+			p.sequenceOffset += next - first
+		}
+	}
+}
+
 // dropsInitSection reports whether the entry at index has video or audio that follows fMP4 in another
 // container. No tag ends the scope of an EXT-X-MAP, so no playlist can list both. The container of a gap means nothing.
 func dropsInitSection(entries []*media.Entry, index int) bool {
@@ -97,7 +108,9 @@ func (m *Multivariant) SetReplayStream(entries []*media.Entry, newest *media.Ent
 	if last.Sequence < newest.Sequence {
 		m.Recent = nil
 	}
-	if newest.Discontinuity > 0 {
-		m.firstEntry = entries[0]
+	m.replayName = formatReplayName(entries[0].Discontinuity, newest.Discontinuity)
+	var playlist MediaPlaylist
+	if playlist.SetReplayEntries(entries, 0); playlist.hasEnded {
+		m.unlistedDuration = m.LiveEnd - playlist.Entries[len(playlist.Entries)-1].GetEnd()
 	}
 }
