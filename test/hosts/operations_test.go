@@ -132,7 +132,11 @@ func (o *oracle) getExpectedRange() (first, last uint64) {
 		return o.nextSequence, o.nextSequence
 	}
 	distance := uint64(o.target.offset / segmentDuration)
-	return o.newestAtSeek - distance - maxStaleness, o.cluster.newestSequence.Load() + 1 - distance
+	first, last = o.newestAtSeek-distance-maxStaleness, o.cluster.newestSequence.Load()+1-distance
+	if !o.isLive() && isEnd(last) { // An offset within an end entry selects the next stream.
+		last++
+	}
+	return first, last
 }
 
 // checkOutputs reads at least count outputs, and a live stream until it is within the lag limit.
@@ -151,6 +155,9 @@ func (o *oracle) checkOutputs(count int) {
 			result.last = result.first
 		} else if result.first < first || result.first > last || result.last < result.first {
 			o.t.Fatalf("got the sequence numbers %d to %d with reason %q, expected them to begin from %d to %d", result.first, result.last, result.skipReason, first, last)
+		}
+		if o.nextSequence == 0 && !o.isLive() && isEnd(result.first) {
+			o.t.Fatalf("the replay at offset %s began with the end %d, expected the stream after it", o.target.offset, result.first)
 		}
 		o.nextSequence = result.last + 1
 		o.checkContent(result)

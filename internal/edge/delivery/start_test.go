@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -64,5 +65,20 @@ func TestLiveStartIsInTheNewestStream(t *testing.T) {
 	}
 	if sequence := findLiveStart(0, duration, recent).Sequence; sequence != 3 {
 		t.Errorf("the viewer starts at entry %d, expected 3", sequence)
+	}
+}
+
+func TestReplayAtAnEarlierEndStartsWithTheNextStream(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1e9, 10, 100e3)
+	const joinTime, distance = time.Minute + testSegmentDuration/2, 10
+	s.runUntil(joinTime)
+	end := s.channel.segments[len(s.channel.segments)-distance]
+	end.IsEnd = true
+	viewer := s.addViewer(joinTime, newFixedLink(20e6, 0), func(config *playout.Config) { config.ReplayOffset = distance * testSegmentDuration })
+	s.runUntil(joinTime + 5*time.Second)
+	index := slices.IndexFunc(viewer.events, func(event playout.Event) bool { return event.Sequence != 0 })
+	if index < 0 || viewer.events[index].Sequence != end.Sequence+1 {
+		t.Errorf("the replay does not start at entry %d, which follows the end", end.Sequence+1)
 	}
 }
