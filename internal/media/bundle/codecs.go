@@ -17,11 +17,27 @@ func HasCodecsOfLowest(entry *media.Entry, renditionIndex int, selection string)
 	expectedDecoders, expectedLayout := listDecoders(entry, 0, selection)
 	decoders, layout := listDecoders(entry, renditionIndex, selection)
 	if !slices.Equal(decoders, expectedDecoders) {
-		return decoders[0] == "" || expectedDecoders[0] == ""
+		return decoders[0] == "" || expectedDecoders[0] == "" || slices.Equal(decoders, findExtendedDecoders(entry, expectedDecoders, selection))
 	}
-	isMP4 := entry.Container == media.ContainerFMP4 && slices.ContainsFunc(decoders, func(name string) bool { return transportDecoders[name] == "" })
 	isConfigured := slices.Contains(decoders, "mp4a") || slices.Contains(decoders, "opus")
-	return !isMP4 || !isConfigured || layout == expectedLayout || layout == 0 || expectedLayout == 0
+	return !needsMP4(entry, decoders) || !isConfigured || layout == expectedLayout || layout == 0 || expectedLayout == 0
+}
+
+func needsMP4(entry *media.Entry, decoders []string) bool {
+	return entry.Container == media.ContainerFMP4 && slices.ContainsFunc(decoders, func(name string) bool { return transportDecoders[name] == "" })
+}
+
+// findExtendedDecoders returns the decoders of the first rendition that adds one to lowestDecoders, or nil.
+// MPEG-TS can gain a stream, such as the audio above a rendition without any.
+func findExtendedDecoders(entry *media.Entry, lowestDecoders []string, selection string) []string {
+	for index := range entry.Renditions {
+		decoders, _ := listDecoders(entry, index, selection)
+		lacksDecoder := slices.ContainsFunc(lowestDecoders, func(name string) bool { return !slices.Contains(decoders, name) })
+		if len(decoders) > len(lowestDecoders) && !lacksDecoder && !needsMP4(entry, decoders) {
+			return decoders
+		}
+	}
+	return nil
 }
 
 // listDecoders returns the sorted codecs of a rendition and its selected audio, without profiles, and the Layout of the segment with that audio.

@@ -29,3 +29,17 @@ func TestRenditionsThatContinueARecording(t *testing.T) {
 		}
 	}
 }
+
+func TestRecordingGainsAudioThatTheLowestRenditionLacks(t *testing.T) {
+	for ladder, expected := range map[[3]string]bool{
+		{"avc1", "avc1", "avc1,mp4a.40.2"}: true, {"avc1", "avc1,mp4a.40.2", "avc1,mp4a.40.5"}: true, {"avc1", "avc1,ac-3", "avc1"}: true,
+		{"avc1", "hvc1,ac-3", "avc1,mp4a.40.2"}: true, {"avc1", "avc1,flac", "avc1,opus"}: true,
+		{"avc1", "avc1,mp4a.40.2", "avc1,ac-3"}: false, {"avc1", "avc1", "hvc1,mp4a.40.2"}: false, {"avc1,ac-3", "avc1,ac-3", "avc1"}: false,
+		{"av01", "av01", "av01,opus"}: false, {"avc1", "avc1", "avc1,flac"}: false,
+	} {
+		entry := &media.Entry{Container: media.ContainerFMP4, Renditions: []media.Rendition{{Codecs: ladder[0]}, {Codecs: ladder[1]}, {Codecs: ladder[2]}}}
+		if actual := HasCodecsOfLowest(entry, 2, ""); actual != expected {
+			t.Errorf("the highest rendition of %q: got %t, expected %t", ladder, actual, expected)
+		}
+	}
+}

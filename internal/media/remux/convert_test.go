@@ -135,3 +135,13 @@ func TestStreamsKeepTheirPacketIDsAndCodecs(t *testing.T) {
 		t.Errorf("got the error %v for AC-3 after AAC, expected ErrCodecChanged", err)
 	}
 }
+
+func TestMP3ContinuesAtAnySampleRate(t *testing.T) {
+	var mapper StreamMapper
+	for _, sampleRate := range []string{"24000", "48000", "22050"} {
+		testutil.RequireSuccess(t, mapper.MapPackets(runTool(t, "ffmpeg", audioInput+"-c:a libmp3lame -ar "+sampleRate+" -f mpegts -", nil)))
+	}
+	if len(mapper.streams) != 1 {
+		t.Errorf("the output has the streams %v, expected one", mapper.streams)
+	}
+}

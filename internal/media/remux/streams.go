@@ -63,6 +63,9 @@ func (m *StreamMapper) assignPIDs(entries [][]byte) error {
 	unmatched := slices.Clone(m.streams)
 	for _, entry := range entries {
 		stream := mappedStream{astits.StreamType(entry[0]), getPID(entry)}
+		if stream.streamType == astits.StreamTypeMPEG2Audio { // It is MPEG-1 audio at half the sample rates, and has the same decoder.
+			stream.streamType = astits.StreamTypeMPEG1Audio
+		}
 		if index := slices.IndexFunc(unmatched, func(known mappedStream) bool { return known.streamType == stream.streamType }); index >= 0 {
 			m.outputPIDs[stream.pid] = unmatched[index].pid
 			unmatched = slices.Delete(unmatched, index, index+1)
