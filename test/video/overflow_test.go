@@ -127,7 +127,7 @@ func (d *deployment) expectPlacementOnCDN(cdn *testCDN) {
 		return !strings.Contains(placement.URL, d.ViewerAddresses[0].String())
 	})
 	playlistURL := listURIs(d.fetchWithCacheControl(placement.URL, "no-store"))[0]
-	expectMatch(d.t, "the placed viewer's playlist", playlistURL, "^https://"+cdn.Address+"/.*/replay.m3u8$")
+	expectMatch(d.t, "the placed viewer's playlist", playlistURL, "^https://"+cdn.Address+"/.*/replay-0-0.m3u8$")
 	d.fetchWithCacheControl(playlistURL, "max-age=1")
 }
 
