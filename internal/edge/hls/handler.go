@@ -255,6 +255,7 @@ func (h *Handler) openSession(ticketText string, isReplay bool) (*session, error
 		return nil, err
 	}
 	if s := h.sessions.findSession(newSessionKey(&ticket), now); s != nil {
+		s.extendAdmission(ticket.GetSessionEndTime())
 		return s, nil
 	}
 	// hls.js never retries a refused audio playlist, and an edge that has just started is about to have its timeline.

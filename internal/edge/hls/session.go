@@ -65,6 +65,8 @@ type session struct {
 	// admission is replaced when an evicted viewer is admitted again.
 	admission                        *admission.Session
 	lastRequestTime, moveRequestTime time.Time
+	// endTime is the latest end among the session's tickets.
+	endTime time.Time
 	// lastSendTime is when the viewer last acknowledged bytes of a response.
 	lastSendTime time.Time
 	// lastPlayTime is when the viewer last requested a segment, or had none left to request.
@@ -175,11 +177,24 @@ func (s *session) openAdmission(now time.Time, newest *media.Entry, isReplay boo
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.admission, s.lastRequestTime, s.lastPlayTime, s.lastSegmentTime, s.grantedIndex = opened, now, now, now, 0
+	s.options.Ledger.ExtendSession(opened, s.endTime)
 	if s.isIdle {
 		s.isIdle = false
 		s.openPlayback(now)
 	}
 	return true
+}
+
+// extendAdmission postpones the end of s to endTime, if that is later.
+func (s *session) extendAdmission(endTime time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !endTime.After(s.endTime) {
+		return
+	}
+	if s.endTime = endTime; !s.isIdle {
+		s.options.Ledger.ExtendSession(s.admission, endTime)
+	}
 }
 
 func (s *session) recordListing(stream hlsformat.Stream, newestSequence uint64) {

@@ -52,6 +52,7 @@ func (t *sessionTable) admitSession(key sessionKey, created *session, newest *me
 	} else if s.recordRequest(now) {
 		return s
 	}
+	s.extendAdmission(created.ticket.GetSessionEndTime())
 	if !s.openAdmission(now, newest, isReplay) {
 		return nil
 	}

@@ -19,6 +19,9 @@ func TestExtendedTicketKeepsItsSession(t *testing.T) {
 	ticket := testutil.RequireValue(edge.openTicket(text))
 	ticket.ExpiresAt = ticket.ExpiresAt.Add(time.Hour)
 	edge.expectStatus(hlsformat.SealTicket(edge.cipher, &ticket, ticket.ExpiresAt), "0/live.m3u8", http.StatusOK)
+	if edge.options.Ledger.EvictExpired(ticket.GetSessionEndTime().Add(-time.Minute)) {
+		t.Error("the session ended with its first ticket")
+	}
 	if count := edge.arrivalCount.Load(); count != 1 {
 		t.Errorf("got %d admissions, expected 1", count)
 	}
