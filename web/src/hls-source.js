@@ -111,7 +111,7 @@ export class HLSSource {
         const from = new Date(replayStart.programDateTime + replayStart.duration * 500).toISOString();
         [replayPlaylist, hasReloaded] = [(await route.fetchPlacement({ from }))?.playlist ?? "", true];
       } else if (!hasReloaded && isOutdated) {
-        await route.reloadPlacement();
+        await route.reloadPlacement(this.#hasTrackChange());
         hasReloaded = true;
       } else {
         const needsSubstitute = this.#isLive && selectedTimeline && isInterrupted(selectedTimeline, timeline);

@@ -1,6 +1,7 @@
+import { PlaybackError } from "./errors.js";
 import { joinChannel, requestPlacement } from "./join.js";
 import { BASE_URL_PATTERN, getFileName, listVariants } from "./playlist.js";
-import { needsExtension } from "./tokens.js";
+import { explainDenial, needsExtension } from "./tokens.js";
 import { deriveController, drawBackoffMs, hedgeAttempts, waitForRetry } from "./wait.js";
 
 /** @import { Placement } from "./join.js" */
@@ -92,22 +93,40 @@ export class EdgeRoute {
 
   /**
    * Asks steering for the current session's multivariant playlist, which needs no second slot. It
-   * resolves with undefined if that fails, since the session works without steering.
-   * @param {Record<string, string>} [parameters] Further parameters of the join.
+   * resolves with undefined if steering fails, since the session works without it. It rejects if steering denies the application's latest token.
+   * @param {Record<string, string>} parameters Further parameters of the join.
+   * @param {boolean} [isRequired] Unless it is set, the denial of an expired token counts as a failure, because a session outlasts its token and that token's key.
    */
-  async fetchPlacement(parameters) {
-    const { edge, placement: { token: sessionToken } } = await this.findEdge();
-    const token = (await this.#context.tokens.getToken("hls")) || sessionToken;
-    const request = { token, parameters: { ...parameters, ticket: edge.baseURL.split("/")[4], edge: edge.pathwayID }, attempt: 0, hedgeDelayMs: this.#getHedgeDelayMs() };
-    const result = await requestPlacement(this.#context, request, this.#signal).catch(() => undefined);
-    this.#signal.throwIfAborted();
-    return result?.response.ok && result.placement.edges.length > 0 ? result.placement : undefined;
+  async fetchPlacement(parameters, isRequired) {
+    const [{ tokens, options }, { edge, placement: { token: sessionToken } }] = [this.#context, await this.findEdge()];
+    const request = { parameters: { ...parameters, ticket: edge.baseURL.split("/")[4], edge: edge.pathwayID }, attempt: 0, hedgeDelayMs: this.#getHedgeDelayMs() };
+    const sendJoin = (/** @type {string} */ token) => requestPlacement(this.#context, { ...request, token }, this.#signal);
+    try {
+      let result = await sendJoin((await tokens.getToken("hls")) || sessionToken);
+      if (result.response.status === 403) {
+        const token = await tokens.refreshToken("hls");
+        result = token === result.placement.token ? result : await sendJoin(token);
+      }
+      if (result.response.status === 403) {
+        throw explainDenial(result.placement.token, options.channel, result.text.trim());
+      }
+      return result.response.ok && result.placement.edges.length > 0 ? result.placement : undefined;
+    } catch (error) {
+      this.#signal.throwIfAborted();
+      if (error instanceof PlaybackError && (isRequired || error.code !== "token_expired")) {
+        throw error;
+      }
+      return undefined;
+    }
   }
 
-  /** Gets the newest stream's renditions and tracks, and a ticket that lasts as long as the current token allows. */
-  async reloadPlacement() {
+  /**
+   * Gets the newest stream's renditions and tracks, and a ticket that lasts as long as the current token allows.
+   * @param {boolean} [isRequired] As for fetchPlacement.
+   */
+  async reloadPlacement(isRequired) {
     const { edge } = await this.findEdge();
-    const placement = await this.fetchPlacement();
+    const placement = await this.fetchPlacement({}, isRequired);
     if (placement && edge === this.#edge) {
       const [first, ...backups] = placement.edges;
       this.#context.placement = placement;

@@ -35,11 +35,11 @@ function readClaims(token) {
  * @param {string} message
  */
 export function explainDenial(token, channel, message) {
-  const { exp, channels } = readClaims(token);
+  const { exp = Infinity, session_exp: sessionEndTime = Infinity, channels } = readClaims(token);
   if (Array.isArray(channels) && !channels.includes(channel) && !channels.includes("*")) {
     return new PlaybackError("channel_denied", message);
   }
-  return new PlaybackError(exp !== undefined && exp * 1000 < Date.now() ? "token_expired" : "token_invalid", message);
+  return new PlaybackError(Math.min(exp, sessionEndTime) * 1000 <= Date.now() ? "token_expired" : "token_invalid", message);
 }
 
 /**

@@ -56,3 +56,38 @@ test("a new source continues the session after the link's token has expired", as
   player.start();
   assert.equal((await waitForEngine()).sequence, 104);
 });
+
+for (const [name, exp, isRenewed, hasTrackChange, expected] of [
+  ["is replaced", 1000, true, true, "playing"], ["ends playback", 1000, false, false, "token_invalid"],
+  ["that has expired keeps its session", 1, false, false, "playing"], ["that has expired ends playback if the tracks change", 1, false, true, "token_expired"],
+]) {
+  test(`at the next stream, a token of a retired key ${name}`, async (t) => {
+    const { deployment, video, clock, startPlayer, waitForEngine, waitUntil } = createLibraryEnvironment(t);
+    const token = (deployment.validToken = formatToken({ exp }));
+    let latestToken = token;
+    const player = startPlayer({ getToken: () => latestToken });
+    await waitForEngine();
+    Object.assign(deployment, { hasEnded: true, lastSequence: 100 });
+    video.ended = true;
+    await clock.tickAsync(4000);
+    // The ticket stays valid on the edges.
+    const { fetch } = globalThis;
+    globalThis.fetch = (url, init) => fetch(String(url).includes("index.m3u8") ? String(url).replace(token, "revoked").replace("renewed", token) : url, init);
+    latestToken = isRenewed ? "renewed" : token;
+    Object.assign(deployment, { hasEnded: false, lastSequence: Infinity });
+    if (hasTrackChange) {
+      Object.assign(deployment, { audioTracks: [{ name: "en", language: "en", id: "00000001" }], playlistHeaders: { "Spillway-Tracks": "audio-00000001" } });
+    }
+    await waitUntil(() => ["playing", "error"].includes(player.getStatus().state));
+    assert.equal(player.getStatus().error?.code ?? player.getStatus().state, expected);
+    assert.equal(deployment.listJoins().at(-1).pathname.includes("/revoked/"), !isRenewed);
+  });
+}
+
+test("a token whose session_exp has passed is reported as expired", async (t) => {
+  const { clock, startPlayer, waitUntil } = createLibraryEnvironment(t);
+  await clock.tickAsync(2000);
+  const player = startPlayer({ getToken: () => formatToken({ exp: 3600, session_exp: 1 }) });
+  await waitUntil(() => player.getStatus().error);
+  assert.equal(player.getStatus().error.code, "token_expired");
+});
