@@ -1,11 +1,14 @@
 import { PlaybackError } from "./errors.js";
-import { deriveController } from "./wait.js";
+import { hedgeAttempts } from "./wait.js";
 
 /** @import Hls, { DRMSystemConfiguration, ErrorData, Fragment, HlsConfig } from "hls.js" */
 /** @import { Options } from "./types.js" */
 
 const CLEAR_KEY = "org.w3.clearkey";
-const KEY_TIMEOUT_MS = 5000;
+/** An unanswered key request is repeated at this interval, and stays open, because its server may only be slow. */
+const KEY_HEDGE_DELAY_MS = 5000;
+/** Covers the watchdog's longest timeout. */
+const MAX_KEY_REQUEST_COUNT = 5;
 
 /** @type {DRMSystemConfiguration["generateRequest"]} hls.js has no initialization data for Clear Key, and would request no licence. */
 const generateClearKeyRequest = (_type, _data, { decryptdata: { keyId } }) => {
@@ -69,12 +72,13 @@ export function requestFirstKey(hls, fragment) {
  * @returns {Promise<import("./loader.js").Reply>}
  */
 export async function fetchKey(options, url, signal) {
-  try {
-    const response = await (options.fetchKey ?? fetch)(url, { signal: deriveController(signal, KEY_TIMEOUT_MS).signal });
+  const buildFailure = () => ({ status: 503, body: "" }); // hls.js retries this status.
+  const requestKey = async (/** @type {AbortSignal} */ signal) => {
+    const response = await (options.fetchKey ?? fetch)(url, { signal });
     return { status: response.status, body: await response.arrayBuffer() };
-  } catch {
-    return { status: 503, body: "" }; // hls.js retries this status.
-  }
+  };
+  const attempts = Array.from({ length: MAX_KEY_REQUEST_COUNT }, () => (/** @type {AbortSignal} */ signal) => requestKey(signal).catch(buildFailure));
+  return hedgeAttempts(attempts, KEY_HEDGE_DELAY_MS, signal).catch(buildFailure);
 }
 
 /**

@@ -111,3 +111,17 @@ test("the replay window covers segments that are longer than their target durati
   await waitForEngine();
   assert.equal(player.getStatus().replayWindowSeconds, 240);
 });
+
+for (const delaysMs of [[7000, 7000], [600_000, 100]]) {
+  test(`a key arrives from a server that answers its requests after ${delaysMs} ms`, async (t) => {
+    const { startPlayer, waitForEngine, waitForResult } = createLibraryEnvironment(t);
+    const [key, remainingDelaysMs] = [new ArrayBuffer(16), [...delaysMs]];
+    startPlayer({ fetchKey: (_, { signal }) => new Promise((resolve, reject) => {
+      setTimeout(resolve, remainingDelaysMs.shift(), { status: 200, arrayBuffer: () => key });
+      signal.addEventListener("abort", reject);
+    }) });
+    const [{ hls }, startTime] = [await waitForEngine(), performance.now()];
+    assert.equal(await waitForResult(readFile(hls, { type: "key", responseType: "arraybuffer" })), key);
+    assert.ok(performance.now() - startTime < 8000);
+  });
+}
