@@ -1,6 +1,6 @@
 import { listEventMessages } from "./emsg.js";
 import { explainKeyFailure, fetchKey, prepareKeyTags, requestFirstKey } from "./encryption.js";
-import { PlaybackError } from "./errors.js";
+import { PlaybackError, TrackChangeError } from "./errors.js";
 import { decodeText, defineLoader } from "./loader.js";
 import { findTrack, identifyTrack } from "./playlist.js";
 import { adjustTimestampMap } from "./subtitles.js";
@@ -195,7 +195,13 @@ export class LibraryEngine {
     const { details, fatal, error, reason, frag, levelRetry } = failure;
     const isUnsupported = fatal && (details === "manifestIncompatibleCodecsError" || details === "bufferAddCodecError");
     const finalError = isUnsupported ? new PlaybackError("unsupported", reason ?? error.message) : explainKeyFailure(failure);
-    if (fatal || finalError) {
+    // hls.js would retry a segment that the decoder has rejected, and move the picture back each time.
+    const hasDecoderFailed = fatal ? failure.type === "mediaError" : details === "bufferAppendingError" || details === "bufferAddCodecError";
+    if (hasDecoderFailed && this.transport === "webtransport" && !this.#context.keepsCodecs) {
+      // A segment without separate tracks arrives without the names of its codecs.
+      this.#context.keepsCodecs = true;
+      this.#playback.handleFailure(new TrackChangeError(error.message));
+    } else if (fatal || finalError) {
       this.#playback.handleFailure(finalError ?? error);
     } else if (details === "fragGap" && frag) {
       // hls.js would avoid a rendition with a gap, also for a later segment that no other has.

@@ -21,6 +21,8 @@ const WORKER_START_MS = 80;
 const HLS_HEDGE_DELAY_MS = 2000;
 /** The time for the viewer's download and its first segment. */
 const VIEWER_TIMEOUT_MS = 60_000;
+/** Timed metadata at the first frame of a stream can have a time this far before the start position. */
+const FIRST_FRAME_MARGIN_SECONDS = 0.25;
 
 /**
  * Player plays a Spillway channel in a video element. A source supplies files, and an engine shows
@@ -128,7 +130,7 @@ export class Player extends EventTarget {
 
   /** @param {string} name The name of a track from listAudioTracks. It stays selected across seeks. */
   selectAudioTrack(name) {
-    this.#context.tracks.audio = name;
+    [this.#context.tracks.audio, this.#context.hasAudioStopped] = [name, false];
     if (this.#shown?.engine instanceof LibraryEngine) {
       this.#shown.engine.selectAudioTrack(name);
     }
@@ -265,7 +267,7 @@ export class Player extends EventTarget {
       // What the old picture has played during the download is not repeated.
       const skippedSeconds = start.skippedSeconds - (this.#request ? 0 : video.currentTime - openTime);
       const { time } = downloaded && skippedSeconds < 0 ? findPlayableStart(start.timeline, start.time - skippedSeconds) : start;
-      const resumeTime = this.#hasPlayed && !this.#request?.isSeek ? start.time - skippedSeconds : undefined;
+      const resumeTime = this.#hasPlayed && !this.#request?.isSeek ? start.time - skippedSeconds - (this.#request?.followsEnd ? FIRST_FRAME_MARGIN_SECONDS : 0) : undefined;
       this.#showSource(playback, { ...start, time, skippedSeconds, resumeTime }, library);
     } catch (error) {
       playback.handleFailure(error);

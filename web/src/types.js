@@ -81,6 +81,7 @@
  * @property {boolean} [isKeyMissing] The latest request to the key server has failed, or has no response yet.
  * @property {import("./join.js").Placement} [placement] The latest placement over HLS whose ticket no edge has rejected.
  * @property {number} [decodableBitrate] The viewer's limit after it has received a rendition that the browser cannot decode.
+ * @property {boolean} [keepsCodecs] The decoder has failed over WebTransport, so the viewer asks only for the codecs of the lowest rendition.
  * @property {import("./cues.js").CueQueue} cues
  * @property {{audio: string, subtitles?: string}} tracks The selected tracks, by name or language.
  * @property {import("./tokens.js").TokenCache} tokens

@@ -74,12 +74,12 @@ export class ViewerSource extends EventTarget {
 
   /** @type {Source["open"]} */
   async open({ library, getPosition }) {
-    const { tokens, options, video } = this.#context;
+    const { tokens, options, video, keepsCodecs = false } = this.#context;
     const { steering, channel, region = "", network = "" } = options;
     const maxBitrate = this.#context.decodableBitrate ?? options.maxBitrate ?? 0;
     const token = await tokens.getToken("udp");
     this.#copyTracks();
-    this.#viewerWorker.postMessage({ kind: "start", config: { token, steering, channel, region, network, maxBitrate, ...this.#tracks } });
+    this.#viewerWorker.postMessage({ kind: "start", config: { token, steering, channel, region, network, maxBitrate, keepsCodecs, ...this.#tracks } });
     const sendToken = async () => this.#viewerWorker.postMessage({ kind: "token", token: await tokens.getToken("udp") });
     tokens.addEventListener("udp", sendToken, { signal: this.#signal });
     if (!token || !(await library)) {

@@ -57,5 +57,5 @@ export function createLibraryEnvironment(t) {
   }
 
   const listJumps = () => events.notice.filter(({ kind }) => kind === "jump").map(({ seconds }) => seconds);
-  return { ...environment, events, workers, startPlayer, loadPlaylist, waitForEngine, listJumps };
+  return { ...environment, events, workers, instances, startPlayer, loadPlaylist, waitForEngine, listJumps };
 }

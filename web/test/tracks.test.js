@@ -123,3 +123,39 @@ test("the viewer waits until the selected audio track is back", async (t) => {
   readFile(hls, { url: "https://e1/hls/first/0/live.m3u8" });
   await waitUntil(() => workers.length === 1);
 });
+
+test("metadata at the first frame of the next stream is raised", async (t) => {
+  const { deployment, video, clock, events, startPlayer, waitForEngine } = createLibraryEnvironment(t);
+  Object.assign(deployment, { hasEnded: true, lastSequence: 100 });
+  startPlayer({ replaySeconds: 40 });
+  await waitForEngine();
+  Object.assign(deployment, { hasEnded: false, lastSequence: Infinity });
+  await clock.tickAsync(40_000);
+  video.ended = true;
+  const { hls } = await waitForEngine();
+  hls.emit(Hls.Events.FRAG_PARSING_METADATA, "", { samples: [{ type: "id3", pts: hls.config.startPosition }] });
+  await clock.tickAsync(1000);
+  assert.equal(events.metadata.length, 1);
+});
+
+test("the viewer starts again with the lowest rendition's codecs after the decoder has failed", async (t) => {
+  const { workers, instances, startPlayer, waitUntil } = createLibraryEnvironment(t);
+  startPlayer({ transport: "webtransport" });
+  await waitUntil(() => workers.length === 1);
+  const playlists = { "index.m3u8": "#EXT-X-STREAM-INF:BANDWIDTH=1\nmedia.m3u8\n", "media.m3u8": "#EXT-X-TARGETDURATION:2\n#EXTINF:2,\n100.m4s\n" };
+  workers[0].dispatchEvent(new MessageEvent("message", { data: { kind: "segment", index: 0, sequence: 100, startSeconds: 0, playlists } }));
+  await waitUntil(() => instances.length === 1);
+  instances[0].emit(Hls.Events.ERROR, "", { type: "mediaError", details: "bufferAppendingError", fatal: false, error: new Error("unsupported codec") });
+  await waitUntil(() => workers.length === 2);
+  assert.deepEqual(workers.map(({ config }) => config.keepsCodecs), [false, true]);
+});
+
+test("the viewer starts once another track is selected instead of a stopped one", async (t) => {
+  const { deployment, workers, startPlayer, waitForEngine, waitUntil } = createLibraryEnvironment(t);
+  Object.assign(deployment, { audioTracks: createTracks(2), playlistHeaders: { "Spillway-Loss": 0.05 } });
+  deployment.getTags = (_, directory) => (directory === "audio-00000003" ? "#EXT-X-GAP\n" : "");
+  const player = startPlayer({ audio: "es" });
+  await waitForEngine();
+  player.selectAudioTrack(deployment.audioTracks[0].name);
+  await waitUntil(() => workers.length === 1);
+});

@@ -65,6 +65,7 @@ func (h *host) startViewer(now time.Duration, arguments []js.Value) {
 		Selection: viewer.Selection{Channel: options.Get("channel").String(), Tracks: formatTracks(options)}, Token: options.Get("token").String(),
 		Steering: [][]viewer.PeerID{steering}, RegionHint: options.Get("region").String(), NetworkHint: options.Get("network").String(),
 		MaxBitrate: int64(options.Get("maxBitrate").Float()), Player: wire.PlayerBrowser, ProvesAddress: true, AdjustsSpeed: true,
+		KeepsCodecs: options.Get("keepsCodecs").Truthy(),
 	}, h); err != nil {
 		h.HandleEvent(viewer.Event{Kind: viewer.EventFailed, Err: err})
 		return
