@@ -238,3 +238,36 @@ func TestSegmentWithoutAnyCopyIsReportedAsLost(t *testing.T) {
 		})
 	}
 }
+
+func TestSegmentOfASuspendedReplicaIsNotLostAndStopsNoUpload(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	c, stream := startCluster(t), newTestStream()
+	const lastSequence = feed.WindowLength + 1
+	p := c.startPublisher(t.TempDir(), c.members[0])
+	c.saveSequences(p, stream, lastSequence)
+	c.requireStreamEverywhere(stream, lastSequence)
+	entries, remaining := c.members[0].listEntries(stream.Channel, lastSequence), c.members[:2]
+	c.members[2].process.Kill()
+	for _, m := range remaining {
+		testutil.WaitUntil(t, "the third replica is suspended", func() bool { return m.getStatus().SuspendedID != 0 })
+	}
+	for _, m := range remaining {
+		testutil.RequireSuccess(t, os.Remove(filepath.Join(m.dataDirectory, "segments", entries[0].Renditions[0].Digest.String())))
+	}
+	for _, m := range remaining {
+		m.process.Kill()
+		m.startProcess()
+		testutil.WaitUntil(t, "the restarted replica has a quorum and awaits the file", func() bool {
+			status := m.getStatus()
+			return status.HasQuorum && status.AwaitedFileCount == 1
+		})
+	}
+	c.saveSequences(p, stream, lastSequence+1)
+	remaining[0].fetchSegment(entries[1], 0)
+	if _, err := remaining[0].feed.FetchSegment(t.Context(), feed.NewSegmentRequest(entries[0], 0, feed.Replay), func(feed.Progress) {}); !errors.Is(err, feed.ErrUnavailable) {
+		t.Errorf("expected ErrUnavailable for the segment of the suspended replica, got %v", err)
+	}
+	c.members[2].startProcess()
+	c.requireStreamEverywhere(stream, lastSequence+1)
+}

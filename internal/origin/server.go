@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
@@ -63,6 +64,8 @@ type server struct {
 	confirmedReadID uint64
 	// progress is notified when a read is confirmed or a fetch ends.
 	progress wait.Signal
+	// isActive is set from replica.PhaseActive on. It needs no mutex.
+	isActive atomic.Bool
 }
 
 // Run runs an origin replica until ctx is cancelled.
@@ -140,7 +143,7 @@ func (s *server) registerHandlers() {
 
 func (s *server) requireRecovered(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if !s.env.IsServing() {
+		if !s.isActive.Load() {
 			http.Error(writer, replica.ErrRecovering.Error(), http.StatusServiceUnavailable)
 			return
 		}
@@ -183,6 +186,7 @@ func (s *server) runTimers(ctx context.Context) {
 		case <-tickTicker.C:
 			s.feedReplica(func() {
 				s.replica.Tick()
+				s.isActive.Store(s.replica.GetServedTimelines() != nil)
 				s.env.SetReady(s.replica.GetTimelines() != nil)
 			})
 		case <-readTicker.C:

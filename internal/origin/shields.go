@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -20,23 +19,20 @@ const (
 	maxShieldReplyLength = 8 << 20
 )
 
-// QueryShields implements replica.Host. The steering nodes stand in for shields that are down or have restarted too.
+// QueryShields implements replica.Host. It also asks the steering nodes, because every shield that answers may be behind them.
 func (s *server) QueryShields() {
 	s.RunInBackground(func() func() {
-		statuses := s.collectChannelEnds(pki.RoleShield)
-		if !slices.ContainsFunc(statuses, func(status upload.ShieldStatus) bool { return status.IsConfirmed }) {
-			statuses = s.collectChannelEnds(pki.RoleSteering)
-		}
+		statuses := s.collectChannelEnds()
 		return func() { s.replica.HandleShieldStatus(statuses...) }
 	})
 }
 
-// collectChannelEnds returns the answers of the reachable nodes of role.
-func (s *server) collectChannelEnds(role pki.Role) (statuses []upload.ShieldStatus) {
+// collectChannelEnds returns the answers of the reachable shields and steering nodes.
+func (s *server) collectChannelEnds() (statuses []upload.ShieldStatus) {
 	var queries sync.WaitGroup
 	var mutex sync.Mutex
 	for _, target := range s.env.GetConfig().ListNodes() {
-		if target.Role != role {
+		if target.Role != pki.RoleShield && target.Role != pki.RoleSteering {
 			continue
 		}
 		queries.Go(func() {

@@ -38,7 +38,7 @@ func (s *server) waitForConfirmation(ctx context.Context) error {
 func (s *server) readChannel(ctx context.Context, name string, read func(channel *timeline.Channel, isConfirmed bool) error) error {
 	attempt := func(isConfirmed bool) (err error) {
 		s.updateReplica(func() {
-			switch channel := s.replica.GetTimelines().Channels[name]; {
+			switch channel := s.replica.GetServedTimelines().Channels[name]; {
 			case channel != nil:
 				err = read(channel, isConfirmed)
 			case isConfirmed:
@@ -122,16 +122,18 @@ func (s *server) openSavedSegment(ctx context.Context, request feed.SegmentReque
 	defer cancel()
 	var err error
 	isSettled := func() bool {
-		channel := s.replica.GetTimelines().Channels[request.Channel]
+		channel := s.replica.GetServedTimelines().Channels[request.Channel]
 		switch {
 		case s.replica.HasFile(request.Digest):
 			err = nil
-		case channel == nil && request.Sequence <= s.replica.GetTimelines().Retired.LastSequence:
+		case channel == nil && request.Sequence <= s.replica.GetServedTimelines().Retired.LastSequence:
 			// The channel's name was freed. A channel that this replica does not know yet has higher numbers.
 			err = media.ErrExpired
 		case channel != nil && request.Sequence < channel.GetFirstSequence():
 			err = media.ErrExpired
-		case channel != nil && s.replica.IsFileLost(request.Digest) && !channel.ExpectsUpload(request.Sequence, s.replica.GetTimelines().Clock):
+		case s.replica.IsFileAwaited(request.Digest):
+			err = feed.ErrUnavailable
+		case channel != nil && s.replica.IsFileLost(request.Digest) && !channel.ExpectsUpload(request.Sequence, s.replica.GetServedTimelines().Clock):
 			err = media.ErrLost
 		default:
 			err = feed.ErrUnavailable

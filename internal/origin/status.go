@@ -38,7 +38,7 @@ func (s *server) getStatus() (status Status) {
 		if err := s.checkUploadsAccepted(); err != nil {
 			status.UploadError = err.Error()
 		}
-		if timelines := s.replica.GetTimelines(); timelines != nil {
+		if timelines := s.replica.GetServedTimelines(); timelines != nil {
 			status.ChannelCount, status.LostEntryCount = len(timelines.Channels), timelines.LostCount
 			status.Omissions = make(map[string][]string)
 			for name, channel := range timelines.Channels {

@@ -57,7 +57,7 @@ func (s *server) serveChannelStatus(writer http.ResponseWriter, request *http.Re
 	}
 	var reply upload.ChannelReply
 	s.updateReplica(func() {
-		timelines, channel := s.replica.GetTimelines(), request.PathValue("channel")
+		timelines, channel := s.replica.GetServedTimelines(), request.PathValue("channel")
 		reply = upload.ChannelReply{ChannelStatus: timelines.GetChannelStatus(channel), Lease: timelines.GetLease(channel, s.getReplicaTime)}
 	})
 	httpcall.WriteJSON(writer, reply)

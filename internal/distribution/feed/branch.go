@@ -47,7 +47,7 @@ func (c *channelWindow) isReplacedBy(records []Record, isAhead bool) bool {
 		if index, isRecent := c.findIndex(record.Entry.Sequence); isRecent {
 			return c.entries[index].Revision != LostRevision && !c.entries[index].SavedAt.Equal(record.Entry.SavedAt)
 		}
-		// An older entry can arrive alone for the sake of its tags.
-		return lacksNewest && record.Entry.Tags == ""
+		// An older entry can arrive alone for the sake of its tags, or because it ends a stream.
+		return lacksNewest && record.Entry.Tags == "" && !record.Entry.IsEnd
 	})
 }

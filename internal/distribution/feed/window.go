@@ -50,7 +50,7 @@ type Status struct {
 func (s Status) IsStale(now time.Time) bool { return now.Sub(s.ConfirmedTime) > StaleAge }
 
 // Update is an atomic change of a Window. Within each channel, Records has the newest
-// entries in ascending sequence order, and then earlier ones that are revised or have a date range.
+// entries in ascending sequence order, and then earlier ones that are revised, have a date range or end a stream.
 type Update struct {
 	Status
 	Records []Record
@@ -219,8 +219,8 @@ func (w *Window) ListRecent(channel string) []*media.Entry {
 func (w *Window) GetStreamEndSequence(channel string) uint64 {
 	w.mutex.RLock()
 	defer w.mutex.RUnlock()
-	if window := w.channels[channel]; window != nil {
-		return window.streamEndSequence
+	if window := w.channels[channel]; window != nil && len(window.streamEnd) > 0 {
+		return window.streamEnd[0].Entry.Sequence
 	}
 	return 0
 }
@@ -260,7 +260,7 @@ func (w *Window) GetUpdate(known Status) Update {
 		if channel.position <= known.Position {
 			break
 		}
-		for _, records := range [...][]Record{channel.records, channel.revisions, channel.dateRanges} {
+		for _, records := range [...][]Record{channel.records, channel.revisions, channel.dateRanges, channel.listOlderStreamEnd()} {
 			for _, record := range records {
 				if record.position > known.Position {
 					update.Records = append(update.Records, record)
@@ -286,8 +286,8 @@ type channelWindow struct {
 	dateRanges []Record
 	// position is the highest position of any record.
 	position uint64
-	// streamEndSequence is the latest entry that ended a stream, even after it has left records.
-	streamEndSequence uint64
+	// streamEnd is empty, or holds the latest entry that ended a stream, even after it has left records.
+	streamEnd []Record
 	// cadence counts time from epoch.
 	cadence Cadence
 	epoch   time.Time
@@ -325,9 +325,7 @@ func (c *channelWindow) insertRecord(record Record) bool {
 	if record.Entry.Revision == LostRevision {
 		c.advanceEpoch()
 	}
-	if record.Entry.IsEnd {
-		c.streamEndSequence = max(c.streamEndSequence, sequence)
-	}
+	c.addStreamEnd(record)
 	c.entries = make([]*media.Entry, len(c.records))
 	for index := range c.records {
 		c.entries[index] = c.records[index].Entry
@@ -340,8 +338,25 @@ func (c *channelWindow) insertRecord(record Record) bool {
 
 // addOlderRecord reports whether c has kept record, whose entry precedes c.records.
 func (c *channelWindow) addOlderRecord(record Record) bool {
-	isNewRevision := c.addRevision(record)
-	return c.addDateRange(record) || isNewRevision
+	isNewRevision, isNewEnd := c.addRevision(record), c.addStreamEnd(record)
+	return c.addDateRange(record) || isNewRevision || isNewEnd
+}
+
+// addStreamEnd reports whether record ends a later stream than any that c knew, and keeps it if so.
+func (c *channelWindow) addStreamEnd(record Record) bool {
+	if !record.Entry.IsEnd || len(c.streamEnd) > 0 && c.streamEnd[0].Entry.Sequence >= record.Entry.Sequence {
+		return false
+	}
+	c.streamEnd = []Record{record}
+	return true
+}
+
+// listOlderStreamEnd returns c.streamEnd if it precedes c.records. A relay that starts needs it for a restored origin.
+func (c *channelWindow) listOlderStreamEnd() []Record {
+	if len(c.streamEnd) > 0 && c.streamEnd[0].Entry.Sequence < c.entries[0].Sequence {
+		return c.streamEnd
+	}
+	return nil
 }
 
 // removeRecords passes the oldest count records to addOlderRecord.

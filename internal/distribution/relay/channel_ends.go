@@ -23,5 +23,5 @@ func (r *Relay) getChannelEnds() upload.ShieldStatus {
 	for _, channel := range r.window.ListChannels() {
 		channels[channel] = upload.NewChannelStatus(status.TimelineID, r.window.ListRecent(channel), r.window.GetStreamEndSequence(channel))
 	}
-	return upload.ShieldStatus{Position: status.Position, Channels: channels, IsConfirmed: !status.ConfirmedTime.IsZero()}
+	return upload.ShieldStatus{Position: status.Position, Channels: channels}
 }

@@ -19,7 +19,7 @@ type file struct {
 	// pinCount counts the uploads that are storing the file.
 	pinCount  int32
 	isPresent bool
-	// isRequired marks a file of the recovered log that the replica needs before it votes or, if it isAwaited, before it serves.
+	// isRequired marks a file of the recovered log that the replica needs before it votes or, if it isAwaited, before it is ready.
 	isRequired bool
 	// removalTick is nonzero while the file is in fileTable.orphans.
 	removalTick uint64
@@ -71,6 +71,12 @@ func (r *Replica) HasFile(digest media.Digest) bool {
 func (r *Replica) IsFileLost(digest media.Digest) bool {
 	file := r.files.byDigest[digest]
 	return file != nil && file.isLost()
+}
+
+// IsFileAwaited reports whether a suspended peer may hold the only copy of a segment, unless an operator has accepted its loss.
+func (r *Replica) IsFileAwaited(digest media.Digest) bool {
+	file := r.files.byDigest[digest]
+	return file != nil && file.isAwaited() && r.countAwaitedFiles() > 0
 }
 
 func (t *fileTable) loadDigests(digests []media.Digest) {

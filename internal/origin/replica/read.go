@@ -26,7 +26,7 @@ type reads struct {
 // to call. The request can be lost, so the host repeats it periodically.
 func (r *Replica) RequestRead(readID uint64) {
 	r.reads.requestedID = readID
-	if !r.isRecovered() || !r.admitReadRequest() {
+	if r.phase != PhaseActive || !r.admitReadRequest() {
 		return
 	}
 	// The incarnation distinguishes the reply from one that a leader still owes an earlier incarnation.

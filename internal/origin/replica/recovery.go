@@ -138,7 +138,3 @@ func (r *Replica) finishRepair() {
 		r.recovery.isComplete = true
 	}
 }
-
-// isRecovered reports whether the replica may serve. One that lacks only files of a suspended
-// peer votes, so that publishing continues, but its disk still counts as lost.
-func (r *Replica) isRecovered() bool { return r.recovery.isComplete }

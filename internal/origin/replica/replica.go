@@ -111,10 +111,19 @@ func (r *Replica) HandleFileDamaged(digest media.Digest) {
 // SetDiskFull reports whether the disk lacks free space for new uploads.
 func (r *Replica) SetDiskFull(isDiskFull bool) { r.isDiskFull = isDiskFull }
 
-// GetTimelines returns the applied state, which is valid until the next call
-// of another method. It is nil until the replica has recovered.
+// GetServedTimelines returns the applied state, which is valid until the next call
+// of another method. It is nil before PhaseActive.
+func (r *Replica) GetServedTimelines() *timeline.State {
+	if r.phase != PhaseActive {
+		return nil
+	}
+	return r.state
+}
+
+// GetTimelines is GetServedTimelines once the replica has recovered. One that lacks files of a suspended
+// peer votes and serves, so that the broadcast continues, but its disk still counts as lost.
 func (r *Replica) GetTimelines() *timeline.State {
-	if !r.isRecovered() {
+	if !r.recovery.isComplete {
 		return nil
 	}
 	return r.state

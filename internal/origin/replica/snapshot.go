@@ -17,6 +17,7 @@ func (r *Replica) installSnapshot(snapshot *raftpb.Snapshot) {
 	var recent []*media.Entry
 	for _, channel := range r.state.ListChannels() {
 		recent = append(recent, channel.Entries[max(0, len(channel.Entries)-feed.WindowLength):]...)
+		recent = append(recent, channel.ListEntries(channel.StreamEndSequence, 1)...)
 	}
 	r.host.PublishEntries(r.state.ID, r.state.GetPosition(r.appliedIndex), recent)
 }

@@ -40,7 +40,7 @@ type pendingUpload struct {
 // CheckUploadsAccepted returns the reason for which the host must not call BeginUpload, or nil.
 func (r *Replica) CheckUploadsAccepted() error {
 	switch {
-	case !r.isRecovered():
+	case r.phase != PhaseActive:
 		return ErrRecovering
 	case r.getIgnoredID() == r.config.ID:
 		return ErrSuspended

@@ -73,8 +73,6 @@ type ShieldStatus struct {
 	// Position is that of the shield's feed.
 	Position uint64                   `json:"position"`
 	Channels map[string]ChannelStatus `json:"channels"`
-	// IsConfirmed is false until a quorum has confirmed the feed, before which it may be that of a restored replica.
-	IsConfirmed bool `json:"confirmed,omitempty"`
 }
 
 // Merge returns the later Position, and for each channel the later status, or the only one that belongs to the log logID.
