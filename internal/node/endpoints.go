@@ -129,10 +129,13 @@ func (e *Environment) serveReload(writer http.ResponseWriter, _ *http.Request) {
 
 // newStopHandler refuses to stop a node that could not work with its files at the next start.
 func (e *Environment) newStopHandler(stop func()) http.HandlerFunc {
-	return func(writer http.ResponseWriter, _ *http.Request) {
+	return func(writer http.ResponseWriter, request *http.Request) {
 		next, err := loadState(e.options)
 		if err == nil {
 			err = e.state.Load().checkRestartable(next)
+		}
+		if err == nil {
+			err = next.resolveOwnAddresses(request.Context())
 		}
 		if err != nil {
 			http.Error(writer, "the node would not start again: "+err.Error(), http.StatusUnprocessableEntity)

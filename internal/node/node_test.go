@@ -24,7 +24,10 @@ import (
 
 var layout = nodetest.Layout{ShieldCount: 1, SteeringCount: 1, EdgeCount: 1}
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	testutil.InstallTestResolver()
+	goleak.VerifyTestMain(m)
+}
 
 func registerNothing(*node.Environment) {}
 

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"net/http"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -41,6 +42,34 @@ func TestReloadAndStopRefuseAChangeThatBreaksTheNode(t *testing.T) {
 			if status, body := sendRequest(admin, http.MethodPost, target, path); status != http.StatusUnprocessableEntity || !strings.Contains(body, test.expected) {
 				t.Errorf("%s of %s: got status %d and %q, expected a refusal with %q", path, test.nodeName, status, body, test.expected)
 			}
+		}
+	}
+}
+
+func TestStopRequiresTheNamesThatTheNextStartResolves(t *testing.T) {
+	const unknownAddress = "unknown.test:443"
+	knownAddress := testutil.FormatDualStackName(netip.MustParseAddr("127.0.0.1"), netip.IPv6Loopback()) + ":443"
+	for index, test := range []struct {
+		nodeName       string
+		expectedStatus int
+		modify         func(*config.Region)
+	}{
+		{"edge-1", http.StatusAccepted, func(r *config.Region) { r.Edges[0].ViewerAddress = knownAddress }},
+		{"edge-1", http.StatusUnprocessableEntity, func(r *config.Region) {
+			r.Edges[0].ViewerAddress, r.Edges[0].ViewerListenAddress = unknownAddress, ":443"
+		}},
+		{"steering-1", http.StatusUnprocessableEntity, func(r *config.Region) { r.Steering[0].ViewerAddress = unknownAddress }},
+		{"steering-1", http.StatusAccepted, func(r *config.Region) {
+			r.Steering[0].ViewerAddress, r.Steering[0].ViewerListenAddress = unknownAddress, ":443"
+		}},
+		{"shield-1", http.StatusUnprocessableEntity, func(r *config.Region) { r.Shields[0].Address = unknownAddress }},
+	} {
+		deployment := nodetest.NewDeployment(t, nodetest.Layout{ShieldCount: 1, SteeringCount: 1, EdgeCount: 1})
+		target, admin := deployment.StartHandlers(test.nodeName, registerNothing), deployment.NewClient(pki.RoleAdmin)
+		deployment.UpdateConfig(func(c *config.Config) { test.modify(&c.Regions[0]) })
+		status, body := sendRequest(admin, http.MethodPost, target, node.StopPath)
+		if status != test.expectedStatus || status != http.StatusAccepted && !strings.Contains(body, "lookup unknown.test") {
+			t.Errorf("case %d: got status %d and %q, expected status %d", index, status, body, test.expectedStatus)
 		}
 	}
 }

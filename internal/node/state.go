@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -12,7 +13,11 @@ import (
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/node/secrets"
 	"github.com/bolero-sports/spillway/internal/protocol/overflow"
+	"github.com/bolero-sports/spillway/internal/transport/dualstack"
 )
+
+// ownLookupTimeout is shorter than the request timeout of `spillway restart`.
+const ownLookupTimeout = 2 * time.Second
 
 // state is everything that a reload replaces. It is immutable.
 type state struct {
@@ -102,6 +107,25 @@ func (s *state) checkRestartable(next *state) error {
 		}
 	} else if s.config.CheckShields() == nil {
 		return next.config.CheckShields()
+	}
+	return nil
+}
+
+// resolveOwnAddresses returns an error if a name does not resolve without which the node cannot start.
+func (s *state) resolveOwnAddresses(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, ownLookupTimeout)
+	defer cancel()
+	addresses := []string{s.node.ListenAddress}
+	if s.node.ViewerAddress != "" {
+		addresses = append(addresses, s.node.ViewerListenAddress)
+	}
+	if s.node.Role == pki.RoleEdge { // Its load reports carry the IP address.
+		addresses = append(addresses, s.node.ViewerAddress)
+	}
+	for _, address := range slices.Compact(addresses) {
+		if _, err := dualstack.Resolve(ctx, address); err != nil {
+			return err
+		}
 	}
 	return nil
 }
