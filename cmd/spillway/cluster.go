@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"slices"
 	"syscall"
 	"time"
 
@@ -76,6 +77,11 @@ func listClusterNodes(ctx context.Context, configFile *configFlag, selectors []s
 	}
 	if len(list.Local) == 0 && !isReload {
 		return list, cmp.Or(list.LookupError, fmt.Errorf("no node in %s has an address of this machine; name the nodes to run as arguments", configFile.path))
+	}
+	if _, selectorErr := deployment.SelectNodes(selectors); selectorErr != nil || len(list.Local) == 0 {
+		list.Unmatched = slices.DeleteFunc(deployment.ListNodes(), func(entry config.Node) bool {
+			return slices.Contains(list.Local, entry) || slices.Contains(list.Unresolved, entry)
+		})
 	}
 	for _, entry := range list.Local {
 		if err := node.CheckSecrets(deployment, entry); err != nil {

@@ -26,6 +26,9 @@ type NodeList struct {
 	// Unresolved nodes may be local or not. LookupError is the error of one of them.
 	Unresolved  []config.Node
 	LookupError error
+	// Unmatched holds the other configured nodes if a selector, or the machine's addresses, match no node. If one of them
+	// is running, the cause is not a removal but a renamed region or an interface that is down, so the reload is refused.
+	Unmatched []config.Node
 }
 
 // ListLocalNodes finds the nodes whose address resolves to loopback or to an interface of this machine.

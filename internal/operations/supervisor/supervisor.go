@@ -2,7 +2,9 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -58,7 +60,8 @@ func (s *Supervisor) Run(ctx context.Context, reloadSignals <-chan os.Signal, li
 			s.setNodes(NodeList{})
 			return nil
 		case <-reloadSignals:
-			if list, err := listNodes(); err != nil {
+			list, err := listNodes()
+			if err = cmp.Or(err, s.checkUnmatchedNodes(list)); err != nil {
 				s.Logger.Error("reload failed; the running nodes are unchanged", "error", err)
 			} else {
 				s.setNodes(list)
@@ -67,6 +70,16 @@ func (s *Supervisor) Run(ctx context.Context, reloadSignals <-chan os.Signal, li
 			s.retryLookups(ctx)
 		}
 	}
+}
+
+// checkUnmatchedNodes returns an error if one of list.Unmatched is running with its configured address.
+func (s *Supervisor) checkUnmatchedNodes(list NodeList) error {
+	for _, node := range list.Unmatched {
+		if existing := s.children[node.Name]; existing != nil && existing.node.Address == node.Address {
+			return fmt.Errorf("node %q is still configured at %s, but no longer matches the arguments or an address of this machine", node.Name, node.Address)
+		}
+	}
+	return nil
 }
 
 // retryLookups starts the unresolved nodes that prove to be local, and stops those that prove not to be.
