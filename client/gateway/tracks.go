@@ -9,6 +9,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/attribute"
 	"github.com/bolero-sports/spillway/internal/media/bundle"
+	"github.com/bolero-sports/spillway/internal/media/remux"
 	"github.com/bolero-sports/spillway/internal/protocol/hlstag"
 	"github.com/bolero-sports/spillway/internal/viewer/localhls"
 )
@@ -32,6 +33,7 @@ func (p *playback) addSegment(event *client.Segment) error {
 	if previous := p.window.GetNewestEntry(); previous != nil && previous.InitLength > 0 && segment.InitLength == 0 {
 		return errors.New("the channel's container is no longer fMP4") // No tag ends an EXT-X-MAP.
 	}
+	p.extractEmbeddedAudio(event)
 	if err := p.chooseAudioLayout(event); err != nil {
 		return err
 	}
@@ -54,13 +56,34 @@ func (p *playback) addSegment(event *client.Segment) error {
 	return nil
 }
 
+func isSeparateAudio(track client.Track) bool {
+	return track.Kind == client.TrackAudio && track.IsSelected && !track.IsEmbedded
+}
+
+// extractEmbeddedAudio adds a track to event if its rendition embeds the audio that an MPEG-TS playlist has listed so far.
+// If that is not possible, chooseAudioLayout returns the error.
+func (p *playback) extractEmbeddedAudio(event *client.Segment) {
+	if !p.listsAudio || event.IsEncrypted || event.Container != client.ContainerMPEGTS || slices.ContainsFunc(event.Tracks, isSeparateAudio) {
+		return
+	}
+	for _, listed := range p.window.GetNewestEntry().Tracks {
+		if listed.Kind != media.TrackAudio || listed.Container != media.ContainerMPEGTS {
+			continue
+		}
+		if data, err := remux.ExtractAudio(event.Data); err == nil {
+			event.Tracks = append(slices.Clip(event.Tracks), client.Track{
+				Kind: client.TrackAudio, Language: listed.Language, IsSelected: true, IsMultiplexed: true,
+				Container: client.ContainerMPEGTS, Data: data, Files: []client.File{{Length: len(data), Duration: event.Duration}},
+			})
+		}
+	}
+}
+
 // chooseAudioLayout sets listsAudio for the first segment, and returns an error for a later one that needs the other value.
 // Nothing shows that clear MPEG-TS is the lead of an encrypted stream. Its audio is therefore
 // both in the segments and in a playlist, which players prefer. They cannot ignore audio in fMP4.
 func (p *playback) chooseAudioLayout(event *client.Segment) error {
-	index := slices.IndexFunc(event.Tracks, func(track client.Track) bool {
-		return track.Kind == client.TrackAudio && track.IsSelected && !track.IsEmbedded
-	})
+	index := slices.IndexFunc(event.Tracks, isSeparateAudio)
 	switch needsPlaylist := event.NeedsSeparateAudio() && event.Container != client.ContainerSynthetic; {
 	case p.getEntryCount() == 0:
 		p.listsAudio = needsPlaylist || index >= 0 && event.Container == client.ContainerMPEGTS && !p.needsConversion

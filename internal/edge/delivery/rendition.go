@@ -3,6 +3,7 @@ package delivery
 import (
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/edge/congestion"
@@ -195,7 +196,19 @@ func (s *session) findTimelyRendition(segment *Segment, highest int, available t
 	return findAvailableRendition(segment, highest)
 }
 
+// canDecode applies keepsCodecs. A gap has only the codecs that the encoder declares, so a recent segment of the same ladder decides for it.
 func (s *session) canDecode(segment *Segment, rendition int) bool {
+	if s.keepsCodecs && !segment.hasRendition(0) {
+		recent := s.channel.ListRecent()
+		index := slices.IndexFunc(recent, func(other *Segment) bool {
+			return other.hasRendition(0) && other.hasRendition(rendition) &&
+				slices.EqualFunc(other.Renditions, segment.Renditions, func(a, b media.Rendition) bool { return a.Bitrate == b.Bitrate })
+		})
+		if index < 0 {
+			return true
+		}
+		segment = recent[index]
+	}
 	return !s.keepsCodecs || bundle.HasCodecsOfLowest(segment.Entry, rendition, s.channel.tracks)
 }
 
@@ -217,10 +230,10 @@ func (s *session) findEncoding(now time.Duration, segment *Segment, rendition in
 	return rendition, nil, nil
 }
 
-// findIntactEncoding is GetEncoding for the highest rendition up to highest that the origin has not lost, or else returns gapRendition.
+// findIntactEncoding is GetEncoding for the highest rendition up to highest that s can decode and the origin has not lost, or else returns gapRendition.
 func (s *session) findIntactEncoding(segment *Segment, highest int) (int, *fec.Encoded, error) {
 	for rendition := highest; rendition >= 0; rendition-- {
-		if !segment.hasRendition(rendition) {
+		if !segment.hasRendition(rendition) || !s.canDecode(segment, rendition) && !s.isPlaying(segment.Sequence) {
 			continue
 		}
 		if encoding, err := s.channel.GetEncoding(segment, rendition); !errors.Is(err, media.ErrLost) {
@@ -268,7 +281,7 @@ func (e *Engine) abandonIfLate(now time.Duration, s *session, t *transfer, missi
 	}
 	// The path has just slowed, and may not have finished doing so.
 	rendition = s.findTimelyRendition(t.segment, rendition, available/2)
-	if float64(t.segment.getLength(rendition)) > abandonFraction*float64(missingLength) {
+	if float64(t.segment.getLength(rendition)) > abandonFraction*float64(missingLength) || !s.canDecode(t.segment, rendition) {
 		return
 	}
 	if encoding, _ := s.channel.GetEncoding(t.segment, rendition); encoding != nil {

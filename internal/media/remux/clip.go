@@ -277,6 +277,19 @@ func (c *Clip) Merge(audio *Clip) *Clip {
 	}
 }
 
+// ExtractAudio returns the audio tracks of an MPEG-TS segment as another, or an error if they have no samples.
+func ExtractAudio(segment []byte) ([]byte, error) {
+	clip, err := ParseMPEGTS(segment, 0)
+	if err != nil {
+		return nil, err
+	}
+	audio, err := newClip(&Clip{tracks: slices.DeleteFunc(clip.tracks, func(t *track) bool { return t.kind != kindAudio })})
+	if err != nil {
+		return nil, err
+	}
+	return encodeMPEGTS(audio.tracks)
+}
+
 // WithoutSamples returns an argument for Merge that declares the tracks of c while they pause.
 func (c *Clip) WithoutSamples() *Clip {
 	empty := &Clip{Container: c.Container}
