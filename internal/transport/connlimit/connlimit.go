@@ -2,6 +2,7 @@
 package connlimit
 
 import (
+	"container/list"
 	"context"
 	"net"
 	"sync"
@@ -13,12 +14,15 @@ import (
 const (
 	// anonymousFraction of a full listener's connections is reserved for clients that have not authenticated yet.
 	anonymousFraction = 0.125
+	// An address may hold addressFraction of the anonymous connections, such as an encoder's parallel handshakes, before it yields first.
+	addressFraction = 1.0 / 16
 	// ipv6PrefixLength is the part of an IPv6 address that one client cannot vary.
 	ipv6PrefixLength = 64
 )
 
 // NewFairListener returns a listener whose connections are of type *Conn. While getMaxCount() connections are open, a new
 // one replaces the oldest of the address or owner that holds the most, so that idle connections cannot lock others out.
+// If anonymous connections are spread over many addresses, it replaces the oldest of all of them.
 func NewFairListener(listener net.Listener, getMaxCount func() int) net.Listener {
 	return &limitedListener{Listener: listener, getMaxCount: getMaxCount}
 }
@@ -44,6 +48,8 @@ type limitedListener struct {
 	mutex sync.Mutex
 	// anonymous groups connections by address, and authenticated by the argument of SetOwner.
 	anonymous, authenticated owners.Index[*Conn]
+	// anonymousByAge holds the same connections as anonymous, oldest first.
+	anonymousByAge list.List
 }
 
 func (l *limitedListener) Accept() (net.Conn, error) {
@@ -72,11 +78,13 @@ func (l *limitedListener) addConnection(connection *Conn) *Conn {
 	if l.anonymous.GetTotalCount()+l.authenticated.GetTotalCount() <= maxCount {
 		return nil
 	}
-	index := &l.anonymous
 	if l.authenticated.GetTotalCount() > 0 && float64(l.anonymous.GetTotalCount()-1) <= anonymousFraction*float64(maxCount) {
-		index = &l.authenticated
+		return l.authenticated.GetLargest().GetOldest()
 	}
-	return index.GetLargest().GetOldest()
+	if largest := l.anonymous.GetLargest(); float64(largest.GetCount()) > addressFraction*float64(l.anonymous.GetTotalCount()) {
+		return largest.GetOldest()
+	}
+	return l.anonymousByAge.Front().Value.(*Conn)
 }
 
 func formatAddressOwner(address net.Addr) string {
@@ -93,9 +101,10 @@ type Conn struct {
 	net.Conn
 	listener *limitedListener
 	// index is nil once the connection is closed. The listener's mutex guards these fields.
-	index *owners.Index[*Conn]
-	entry owners.Entry[*Conn]
-	owner string
+	index      *owners.Index[*Conn]
+	entry      owners.Entry[*Conn]
+	owner      string
+	ageElement *list.Element
 }
 
 // SetOwner counts the connection for an authenticated owner instead of its address, which
@@ -136,6 +145,12 @@ func (c *Conn) Close() error {
 func (c *Conn) moveToIndex(index *owners.Index[*Conn], owner string) {
 	if c.index != nil {
 		c.index.Remove(c.entry)
+	}
+	switch &c.listener.anonymous {
+	case c.index:
+		c.listener.anonymousByAge.Remove(c.ageElement)
+	case index:
+		c.ageElement = c.listener.anonymousByAge.PushBack(c)
 	}
 	c.index, c.owner = index, owner
 	if index != nil {

@@ -108,3 +108,17 @@ func TestIdleConnectionsCannotDisplaceViewersBehindOneNAT(t *testing.T) {
 		}
 	}
 }
+
+func TestParallelConnectionsOutlastIdleOnesOfManyAddresses(t *testing.T) {
+	const maxCount = 200
+	listener := NewFairListener(&pipeListener{}, func() int { return maxCount })
+	for index := range maxCount {
+		acceptFrom(listener, "192.0.2."+strconv.Itoa(index))
+	}
+	first, _ := acceptFrom(listener, "198.51.100.1")
+	for index := range 9 {
+		if acceptFrom(listener, "198.51.100.1"); first.isClosed {
+			t.Fatalf("connection %d of an address closed its first", index+2)
+		}
+	}
+}
