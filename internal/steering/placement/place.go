@@ -238,14 +238,15 @@ func (p *Placer) addCandidates(now time.Duration, pool *pool, request *Request, 
 	if pool.usable.capacity == 0 || decision.edgeCount >= maxCount {
 		return
 	}
-	order, keyShare := pool.rings.recordJoin(p.computeKey(pool, request), pool.edges)
+	order, keyShare := pool.rings.recordJoin(p.computeKey(pool, request), request.isFirstAttempt, pool.edges)
 	s := selection{pool: pool, random: p.random, order: order, excluded: request.Excluded, usesTLS: request.UsesTLS, isMove: request.Reason == wire.ReasonRebalance}
 	s.setBounds(pool.getReachableTotals(), p.settings.Epsilon)
 	isFirstPool := decision.edgeCount == 0
 	if p.settings.NetworkQuality {
 		p.avoidWorsePaths(now, &s, request.Network, decision)
 	}
-	ringLength := order.getPrefixLength(p.settings.RingFactor * keyShare)
+	// Unused tickets lower keyShare, and pendingScale below 1 hides a surge from the bound. Their fraction may belong to any key.
+	ringLength := order.getPrefixLength(max(p.settings.RingFactor*keyShare, 1-pool.pendingScale))
 	for decision.edgeCount < maxCount {
 		if decision.edgeCount == wire.MaxCandidateCount-1 {
 			ringLength = len(order.edges) // The last candidate survives the loss of the whole ring.

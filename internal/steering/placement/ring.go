@@ -14,6 +14,8 @@ const (
 	decayJoinCount = 2048
 	// minJoinCount keeps the first few joins from giving every key the whole region.
 	minJoinCount = 32
+	// A join that is no first attempt has repeatedJoinWeight, so that one client cannot shrink the rings of other keys.
+	repeatedJoinWeight = 1.0 / 64
 	// evictionJoinCount removes a key after five halvings without a join. That
 	// bounds the table at about three times decayJoinCount keys.
 	evictionJoinCount = 1.0 / 16
@@ -31,18 +33,19 @@ type ringOrder struct {
 
 // ringTable tracks the order and the popularity of each key.
 type ringTable struct {
-	orders    map[uint64]*ringOrder
-	joinCount float64
-	version   uint64
+	orders map[uint64]*ringOrder
+	// joinCount is the sum of the joins' weights, and requestCount their number.
+	joinCount, requestCount float64
+	version                 uint64
 }
 
 // invalidate discards the orders, after a change of membership or ringWeight.
 func (t *ringTable) invalidate() { t.version++ }
 
 // recordJoin counts a join for key, and returns the key's order and its share of recent joins.
-func (t *ringTable) recordJoin(key uint64, edges []*edge) (*ringOrder, float64) {
-	if t.joinCount >= decayJoinCount {
-		t.joinCount /= 2
+func (t *ringTable) recordJoin(key uint64, isFirstAttempt bool, edges []*edge) (*ringOrder, float64) {
+	if t.requestCount >= decayJoinCount {
+		t.joinCount, t.requestCount = t.joinCount/2, t.requestCount/2
 		maps.DeleteFunc(t.orders, func(_ uint64, order *ringOrder) bool {
 			order.joinCount /= 2
 			return order.joinCount < evictionJoinCount
@@ -60,9 +63,14 @@ func (t *ringTable) recordJoin(key uint64, edges []*edge) (*ringOrder, float64) 
 		order.sortEdges(key, edges)
 		order.version = t.version
 	}
-	order.joinCount++
-	t.joinCount++
-	return order, order.joinCount / max(t.joinCount, minJoinCount)
+	weight := repeatedJoinWeight
+	if isFirstAttempt {
+		weight = 1
+	}
+	order.joinCount += weight
+	t.joinCount += weight
+	t.requestCount++
+	return order, order.joinCount / t.joinCount * min(t.requestCount/minJoinCount, 1)
 }
 
 // sortEdges applies weighted rendezvous hashing: an edge is first with

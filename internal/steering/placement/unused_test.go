@@ -76,3 +76,27 @@ func TestFailureReportsCloseNoWorkingEdgeToOtherViewers(t *testing.T) {
 		}
 	}
 }
+
+func TestUnusedTicketsDoNotMakeASurgeHerd(t *testing.T) {
+	runOnSeeds(t, func(t *testing.T, seed uint64) {
+		for _, unusedDuration := range []time.Duration{7 * time.Second, time.Minute} {
+			const viewerCount = 300
+			s := newSimulation(seed)
+			region := s.addRegion(3, 10000, 10000, 10000, 10000, 10000, 10000)
+			s.runJoins(region, 60, 3*time.Second)
+			endTime := s.now + unusedDuration
+			s.repeatEvent(simulationStep, func() {
+				for index := 0; index < 30 && s.now < endTime; index++ {
+					region.nodes[index%3].Place(s.now, &placement.Request{ID: s.random.Uint64(), Client: 1, Channel: "other"})
+				}
+			})
+			s.runFor(10 * time.Second)
+			s.runJoins(region, viewerCount, time.Second)
+			for index, edge := range region.edges {
+				if count, limit := countViewers(edge), countViewers(region.edges...)/4; count > limit {
+					t.Errorf("with unused joins for %v, edge %d has %d viewers, expected at most %d", unusedDuration, index, count, limit)
+				}
+			}
+		}
+	})
+}
