@@ -95,8 +95,7 @@ type Ledger struct {
 	uncutCapacity  float64
 	// playingCount sessions are neither paused nor idle.
 	playingCount int
-	// transferBits and replayPullBits are the leaky buckets of ReserveTransfer.
-	transferBits, replayPullBits float64
+	transfers    transferBudget
 	// elapsedTime is the sum of the intervals of AdvanceTime.
 	elapsedTime time.Duration
 	// backlogBits is what is due beyond the grants, and for which no spare capacity has passed yet.
@@ -142,7 +141,8 @@ func (l *Ledger) SetUncutCapacity(capacity float64) {
 }
 
 func (l *Ledger) setCapacity(capacity float64) {
-	l.load.Capacity, l.load.FloorCapacity = capacity, floorFraction*capacity
+	l.load.Capacity = capacity
+	l.load.FloorCapacity = floorFraction * l.getSessionCapacity()
 	l.isOvercommitted.Store(l.load.Granted > overcommitFraction*capacity)
 }
 
@@ -160,8 +160,7 @@ func (l *Ledger) AdvanceTime(interval time.Duration) (dueTime, deliveredTime tim
 	defer l.mutex.Unlock()
 	l.elapsedTime += interval
 	l.backlogBits = max(l.backlogBits-max(pacing.PacedFraction*l.load.Capacity-l.load.Granted, 0)*interval.Seconds(), 0)
-	l.transferBits = max(l.transferBits-l.getUnreservedRate()*interval.Seconds(), 0)
-	l.replayPullBits = max(l.replayPullBits-replayPullFraction*l.getUnreservedRate()*interval.Seconds(), 0)
+	l.advanceTransfers(interval)
 	return interval * time.Duration(l.playingCount), time.Duration(l.deliveredTime.Swap(0))
 }
 
@@ -234,6 +233,7 @@ func (l *Ledger) SetIdle(s *Session, isIdle bool) {
 		s.grant, s.rendition = s.floor, 0
 	}
 	l.accountSession(s, 1)
+	l.accountIdleChange(s)
 }
 
 // RaiseFloor reserves floor for s until its next Grant, and returns false if the floors would then exceed their capacity.
@@ -286,8 +286,9 @@ func (l *Ledger) GetLoad() Load {
 // GetExcess returns the fraction of the viewers that must leave, because the
 // limits fell or repair grew until their floors or their number no longer fit.
 func (l *Ledger) GetExcess() float64 {
-	load := l.GetLoad()
-	return 1 - min(1, load.Capacity/load.Floor, float64(load.MaxViewers)/float64(load.ViewerCount))
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return 1 - min(1, l.getSessionCapacity()/l.load.Floor, float64(l.load.MaxViewers)/float64(l.load.ViewerCount))
 }
 
 // accountSession adds s to the totals if sign is 1, and removes it if sign is -1.

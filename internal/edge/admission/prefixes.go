@@ -19,11 +19,14 @@ const (
 
 // prefixState is the evidence from the viewers of one address prefix. Its times are values of prefixTable.observationCount.
 type prefixState struct {
-	sessionCount int
-	observation  Observation
+	// idleCount of the sessionCount sessions get no media, and so can show no congestion.
+	sessionCount, idleCount int
+	observation             Observation
 	// The prefix counts until expiryTime, and as congested until congestionEndTime.
 	expiryTime, congestionEndTime int
 	cleanCount                    int
+	// sharedCongestionEndTime is prefixMemoryLength after the prefix was last congested together with the whole edge.
+	sharedCongestionEndTime int
 }
 
 // prefixTable holds the prefixes that have sessions, and on an edge with few also those that recently had.
@@ -54,14 +57,42 @@ func (l *Ledger) accountPrefix(s *Session, sign int) {
 	defer l.observationMutex.Unlock()
 	t := &l.prefixes
 	if t.states[s.Prefix] == nil {
-		t.states[s.Prefix] = &prefixState{expiryTime: t.observationCount + prefixMemoryLength}
-		if l.uncutCapacity > 0 {
-			t.undoneCutCount++
-			t.states[s.Prefix].cleanCount = dissentLength // The cut that it undoes returns only with its agreement.
-		}
+		t.states[s.Prefix] = &prefixState{}
+		l.activatePrefix(t.states[s.Prefix])
 	}
 	s.prefixState = t.states[s.Prefix]
 	s.prefixState.sessionCount += sign
+	if s.isIdle {
+		s.prefixState.idleCount += sign
+	}
+}
+
+// accountIdleChange follows a change of s.isIdle.
+func (l *Ledger) accountIdleChange(s *Session) {
+	l.observationMutex.Lock()
+	defer l.observationMutex.Unlock()
+	state := s.prefixState
+	if s.isIdle {
+		state.idleCount++
+		return
+	}
+	if state.idleCount == state.sessionCount && !l.prefixes.hasSharedCongestion(state) {
+		l.activatePrefix(state)
+	}
+	state.idleCount--
+}
+
+// activatePrefix counts a prefix that had no part in the current cut, and undoes one that rests on few prefixes.
+func (l *Ledger) activatePrefix(state *prefixState) {
+	state.expiryTime = l.prefixes.observationCount + prefixMemoryLength
+	if l.uncutCapacity > 0 {
+		l.prefixes.undoneCutCount++
+		state.cleanCount = dissentLength // The cut returns only with its agreement.
+	}
+}
+
+func (t *prefixTable) hasSharedCongestion(state *prefixState) bool {
+	return t.observationCount < state.sharedCongestionEndTime
 }
 
 // comparePrefixes ends an interval, and sets the fields of total that describe the prefixes.
@@ -74,7 +105,7 @@ func (t *prefixTable) comparePrefixes(total *Observation) {
 		switch {
 		case state.sessionCount == 0 && (now >= state.expiryTime || len(t.states) > manyPrefixCount):
 			delete(t.states, prefix)
-		case state.sessionCount == 0 || now >= state.expiryTime:
+		case state.sessionCount == state.idleCount || now >= state.expiryTime:
 		case now < state.congestionEndTime:
 			activeCount, agreeingCount = activeCount+1, agreeingCount+1
 		case state.cleanCount >= dissentLength:
@@ -105,6 +136,9 @@ func (p *prefixState) endInterval(now int, isEdgeCongested bool) {
 	p.expiryTime = now + prefixMemoryLength
 	if observation.showsCongestion() {
 		p.congestionEndTime, p.cleanCount = now+peakLength, 0
+		if isEdgeCongested {
+			p.sharedCongestionEndTime = p.expiryTime
+		}
 	}
 }
 

@@ -254,7 +254,8 @@ func (l *Ledger) countYieldable(group *owners.Group[*Session]) int {
 	return max(group.GetCount()-protectedCount, 0)
 }
 
-// Evict closes that fraction of all sessions: replay first, then those that a subject must yield, then the newest.
+// Evict closes that fraction of all sessions: replay first, then those that a subject must yield,
+// then those of congested address prefixes, then the newest.
 func (l *Ledger) Evict(fraction float64, reason wire.RefusalReason) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -271,15 +272,13 @@ func (l *Ledger) Evict(fraction float64, reason wire.RefusalReason) {
 }
 
 func (l *Ledger) listInEvictionOrder() []*Session {
+	l.observationMutex.Lock()
+	defer l.observationMutex.Unlock()
+	getRank := func(s *Session) int {
+		return slices.Index([]bool{s.IsReplay, l.prefixes.hasSharedCongestion(s.prefixState), true}, true)
+	}
 	return slices.SortedFunc(slices.Values(l.sessions), func(a, b *Session) int {
-		switch {
-		case a.IsReplay == b.IsReplay:
-			return cmp.Or(b.ticketTime.Compare(a.ticketTime), cmp.Compare(b.admissionNumber, a.admissionNumber))
-		case a.IsReplay:
-			return -1
-		default:
-			return 1
-		}
+		return cmp.Or(cmp.Compare(getRank(a), getRank(b)), b.ticketTime.Compare(a.ticketTime), cmp.Compare(b.admissionNumber, a.admissionNumber))
 	})
 }
 

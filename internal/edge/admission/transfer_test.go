@@ -1,0 +1,57 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/transport/pacing"
+)
+
+func TestReplayPullsTakeOnlyWhatViewersDoNotDemand(t *testing.T) {
+	const capacity, intervalCount = 60e6, 100
+	for viewerCount, expected := range map[int][2]float64{0: {0.8, 0.92}, 10: {0.3, 0.42}} {
+		ledger, pulledBits := NewLedger(capacity, 100), 0.0
+		admitViewers(ledger, viewerCount, Request{Floor: 400e3, Demand: 8e6})
+		for range intervalCount {
+			for ledger.ReserveTransfer(TransferReplayPull, 4e6) {
+				pulledBits += 4e6
+			}
+			ledger.AdvanceTime(ObservationInterval)
+		}
+		if fraction := pulledBits / (intervalCount * ObservationInterval).Seconds() / capacity; fraction < expected[0] || fraction > expected[1] {
+			t.Errorf("beside %d viewers replay got %.2f of the capacity, expected %v", viewerCount, fraction, expected)
+		}
+	}
+}
+
+func TestFullEdgeMakesRoomForLivePulls(t *testing.T) {
+	const capacity, pullRate = 40e6, 8e6
+	for _, segmentDuration := range []time.Duration{2 * time.Second, 10 * time.Second} {
+		ledger, request := NewLedger(capacity, 100), Request{Floor: 1e6}
+		fullCount := len(admitViewers(ledger, 100, request))
+		var settledDepartureCount uint64
+		for index := range 20 {
+			if !ledger.ReserveTransfer(TransferLivePull, pullRate*segmentDuration.Seconds()) {
+				t.Fatalf("pull %d of %v was refused", index, segmentDuration)
+			}
+			for range segmentDuration / ObservationInterval {
+				ledger.AdvanceTime(ObservationInterval)
+				ledger.Evict(ledger.GetExcess(), wire.RefusalFull)
+				ledger.Open(request)
+			}
+			if index < 10 {
+				settledDepartureCount = ledger.GetLoad().DepartureCount
+			}
+		}
+		if load := ledger.GetLoad(); load.Floor+pullRate > pacing.PacedFraction*capacity || load.DepartureCount != settledDepartureCount {
+			t.Errorf("%v: got %+v, expected room for the pulls and %d departures", segmentDuration, load, settledDepartureCount)
+		}
+		for range 10 {
+			ledger.AdvanceTime(time.Minute)
+		}
+		if admitViewers(ledger, 100, request); ledger.GetLoad().ViewerCount != fullCount {
+			t.Errorf("%v: %d viewers fit after the pulls, expected %d", segmentDuration, ledger.GetLoad().ViewerCount, fullCount)
+		}
+	}
+}
