@@ -61,3 +61,18 @@ func TestExpiredTokenWithARetiredKeyIsReplaced(t *testing.T) {
 	s.runFor(second / 2)
 	s.expectCounts(map[EventKind]int{EventFailed: 0, EventTokenNeeded: 1})
 }
+
+func TestViewerThatWaitsForATokenRequestsOneAfterEachDenial(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1)
+	s.config.Token, s.config.RefreshesToken = mintToken(s.now+20*second), true
+	s.start()
+	s.runFor(second)
+	s.suspendFor(time.Minute)
+	for period := range 12 {
+		requestCount := len(s.listEvents(EventTokenNeeded))
+		if s.runFor(deniedRetryDelay + second); len(s.listEvents(EventTokenNeeded)) == requestCount {
+			t.Fatalf("period %d of %s has no request for a token", period, deniedRetryDelay+second)
+		}
+	}
+}

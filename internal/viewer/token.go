@@ -63,6 +63,8 @@ func newTokenState(credential *auth.Credential) tokenState {
 func (v *Viewer) requestToken(now time.Duration) bool {
 	if now < v.token.expiryTime {
 		v.token.expiryTime, v.token.requestTime = now, now
+	} else if !v.isEdgeAnswering() { // Playback waits for the token, so the backoff must not outlast the next join.
+		v.token.requestTime = min(v.token.requestTime, now+minTokenRetryDelay)
 	}
 	return v.config.RefreshesToken
 }
