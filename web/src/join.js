@@ -103,6 +103,20 @@ export async function requestPlacement(context, { token, parameters, attempt, he
 }
 
 /**
+ * Sets context.placement without opening a session on an edge. A viewer over WebTransport needs HLS
+ * for a replay and between two streams, and could not join once its last token has expired.
+ * @param {Context} context
+ * @param {AbortSignal} signal
+ */
+export async function prefetchPlacement(context, signal) {
+  const token = await context.tokens.getToken("hls");
+  const { response, placement } = await requestPlacement(context, { token, parameters: { start: "edge" }, attempt: 0, hedgeDelayMs: MIN_TIMEOUT_MS }, signal);
+  if (response.ok && placement.edges.length > 0) {
+    context.placement ??= placement;
+  }
+}
+
+/**
  * Asks the steering nodes in turn until one places the viewer. Rejects with a PlaybackError, or when signal is aborted.
  * @param {Context} context
  * @param {{needsFiles: boolean, failedPathwayIDs: string[], hedgeDelayMs: number, setCondition: (condition: Condition) => void}} request

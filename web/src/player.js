@@ -2,6 +2,7 @@ import { CueQueue } from "./cues.js";
 import { buildKeyConfig } from "./encryption.js";
 import { PlaybackError, TokenChangeError, TrackChangeError } from "./errors.js";
 import { HLSSource } from "./hls-source.js";
+import { prefetchPlacement } from "./join.js";
 import { attachLibrary, LibraryEngine, loadLibrary } from "./library-engine.js";
 import { NativeEngine } from "./native-engine.js";
 import { preconnect } from "./preconnect.js";
@@ -80,6 +81,11 @@ export class Player extends EventTarget {
     this.#request = replaySeconds > 0 ? { position: { offsetSeconds: -replaySeconds }, behindLiveSeconds: replaySeconds } : {};
     video.addEventListener("waiting", () => video.seeking || video.played.length === 0 || dispatchEvent("notice", { kind: "stall" }), { signal });
     video.addEventListener("play", () => this.#handlePlay(), { signal });
+    this.#context.tokens.addEventListener("unchanged", () => {
+      if (this.#shown?.engine.transport === "webtransport" && !this.#context.placement) {
+        prefetchPlacement(this.#context, signal).catch(() => {}); // The next refresh causes another attempt.
+      }
+    }, { signal });
     const timer = setInterval(() => this.#handleTick(), TICK_INTERVAL_MS);
     signal.addEventListener("abort", () => clearInterval(timer));
     preconnect(options, signal);

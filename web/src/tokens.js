@@ -12,6 +12,8 @@ const REQUEST_TIMEOUT_MS = 10_000;
 const DEFAULT_SESSION_SECONDS = 4 * 3600;
 /** Covers several failed attempts to extend a session. */
 const SESSION_MARGIN_SECONDS = 600;
+/** Steering accepts a token for this long after exp. */
+const CLOCK_LEEWAY_MS = 30_000;
 /** setTimeout fires at once above this delay. */
 const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
 
@@ -93,11 +95,12 @@ export class TokenCache extends EventTarget {
   }
 
   /**
-   * Asks the application, and dispatches an event named protocol if the token has changed.
+   * Asks the application, and dispatches an event named protocol if the token has changed, or "unchanged" if it is the same and has not expired.
    * @param {Protocol} protocol
    * @returns {Promise<string>} The token, or "" if the application has none.
    */
   async refreshToken(protocol) {
+    const previousToken = this.#tokens.get(protocol);
     let delayMs = MIN_REFRESH_INTERVAL_MS;
     try {
       const token = await new Promise((resolve, reject) => {
@@ -106,6 +109,9 @@ export class TokenCache extends EventTarget {
       });
       const remainingMs = (readClaims(token).exp ?? Infinity) * 1000 - Date.now();
       delayMs = Math.min(Math.max(REFRESH_FRACTION * remainingMs, delayMs), MAX_TIMER_DELAY_MS);
+      if (token === previousToken && remainingMs > -CLOCK_LEEWAY_MS) {
+        this.dispatchEvent(new Event("unchanged"));
+      }
       return token;
     } finally {
       clearTimeout(this.#timers.get(protocol));

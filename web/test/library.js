@@ -9,6 +9,12 @@ export function readFile(hls, request) {
   return new Promise((resolve) => new hls.config.loader().load({ responseType: "text", ...request }, {}, { onSuccess: ({ data }) => resolve(data), onError: resolve }));
 }
 
+/** Has the viewer's worker deliver its first segment. */
+export function deliverSegment(worker) {
+  const playlists = { "index.m3u8": "#EXT-X-STREAM-INF:BANDWIDTH=1\nmedia.m3u8\n", "media.m3u8": "#EXT-X-TARGETDURATION:2\n#EXTINF:2,\n100.m4s\n" };
+  worker.dispatchEvent(new MessageEvent("message", { data: { kind: "segment", index: 0, sequence: 100, startSeconds: 0, playlists } }));
+}
+
 export function createLibraryEnvironment(t) {
   const environment = createEnvironment(t);
   const { video, options, signal, waitUntil, waitForResult } = environment;

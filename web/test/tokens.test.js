@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { createLibraryEnvironment } from "./library.js";
+import { createLibraryEnvironment, deliverSegment } from "./library.js";
 
 const formatToken = (claims) => `header.${btoa(JSON.stringify(claims)).replaceAll("=", "")}.signature`;
 
@@ -90,4 +90,18 @@ test("a token whose session_exp has passed is reported as expired", async (t) =>
   const player = startPlayer({ getToken: () => formatToken({ exp: 3600, session_exp: 1 }) });
   await waitUntil(() => player.getStatus().error);
   assert.equal(player.getStatus().error.code, "token_expired");
+});
+
+test("a viewer over WebTransport gets one HLS ticket before its last token expires", async (t) => {
+  const { deployment, clock, workers, startPlayer, waitUntil } = createLibraryEnvironment(t);
+  deployment.validToken = formatToken({ exp: 100 });
+  const player = startPlayer({ transport: "webtransport", getToken: () => deployment.validToken });
+  await waitUntil(() => workers.length === 1);
+  deliverSegment(workers[0]);
+  await clock.tickAsync(140_000);
+  assert.deepEqual([player.getStatus().transport, deployment.listJoins().length], ["webtransport", 1]);
+  deployment.faults = { s1: 403, s2: 403, s3: 403 };
+  player.seekBehindLive(30);
+  await waitUntil(() => player.getStatus().transport !== "webtransport");
+  assert.equal(player.getStatus().transport, "hls");
 });

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import Hls from "hls.js";
-import { createLibraryEnvironment, readFile } from "./library.js";
+import { createLibraryEnvironment, deliverSegment, readFile } from "./library.js";
 
 const createTracks = (firstIndex) => ["en", "es"].map((language, index) => ({ name: `audio_${firstIndex + index}`, language, id: `0000000${firstIndex + index}` }));
 
@@ -142,8 +142,7 @@ test("the viewer starts again with the lowest rendition's codecs after the decod
   const { workers, instances, startPlayer, waitUntil } = createLibraryEnvironment(t);
   startPlayer({ transport: "webtransport" });
   await waitUntil(() => workers.length === 1);
-  const playlists = { "index.m3u8": "#EXT-X-STREAM-INF:BANDWIDTH=1\nmedia.m3u8\n", "media.m3u8": "#EXT-X-TARGETDURATION:2\n#EXTINF:2,\n100.m4s\n" };
-  workers[0].dispatchEvent(new MessageEvent("message", { data: { kind: "segment", index: 0, sequence: 100, startSeconds: 0, playlists } }));
+  deliverSegment(workers[0]);
   await waitUntil(() => instances.length === 1);
   instances[0].emit(Hls.Events.ERROR, "", { type: "mediaError", details: "bufferAppendingError", fatal: false, error: new Error("unsupported codec") });
   await waitUntil(() => workers.length === 2);
