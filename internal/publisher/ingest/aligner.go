@@ -32,6 +32,8 @@ type trackPart struct {
 	// uploadLength is that upload's size in bytes, and bitrate its mean rate in bit/s.
 	uploadLength int
 	bitrate      int64
+	// uploadInterval is that upload's duration, or the usual one of its playlist if that is shorter.
+	uploadInterval time.Duration
 	// period tells apart media with equal timestamps. It rises with each encoder, and each marked discontinuity at which they go back.
 	period int
 	// isSplice means that a marked discontinuity separates the part from the one before it in the playlist, which is on air.

@@ -75,8 +75,8 @@ func (a *assembler) addSegment(now time.Time, segment *parsedSegment) {
 	a.arrivalTime, a.hasEncryptedMedia = now, a.hasEncryptedMedia || whole.isEncrypted()
 	a.aligner.discardAudioAfterOutage(now)
 	if a.isSeparateAudio(now, whole) {
-		if !a.takeLateAudio(now, whole) {
-			a.aligner.queueAudio(now, whole)
+		for _, part := range a.fillAudioGaps(now, whole) {
+			a.aligner.queueAudio(now, part)
 		}
 	} else {
 		if !whole.hasVideo() && !a.aligner.hasRecentVideo(now) {

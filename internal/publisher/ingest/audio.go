@@ -104,7 +104,7 @@ func (s *slot) takeFile(file queuedAudio) bool {
 	files := s.files[file.track]
 	// The playlist's durations, which alone time an opaque file, are rounded, so the time that it has waited counts too.
 	isDue := s.isLast || file.start+min(file.duration, s.duration)/2 <= s.getEnd() || file.isOpaque && s.dueTime.Sub(file.arrivalTime) > s.duration
-	isStale := !file.isOpaque && file.getEnd() <= s.start-maxAudioDelaySegments*s.targetDuration
+	isStale := !file.isOpaque && file.getEnd() <= s.start-max(maxAudioDelaySegments*s.targetDuration, file.uploadInterval)
 	if file.period != s.period || s.lastSplice.isAfterFile(file.trackPart) || !isDue || isStale || len(files) == media.MaxFileCount || len(files) == 0 && len(s.parts) >= maxTrackCount {
 		return false
 	}
@@ -125,6 +125,8 @@ type fileCursor struct {
 	end, uploadDuration time.Duration
 	initSection         []byte
 	initKeys            string
+	// uploadInterval is that of the last file, which can be one part of its upload, or 0 after a gap.
+	uploadInterval time.Duration
 	// gapDuration is that of the encoder's files, so that each late one finds a gap of its own.
 	gapDuration time.Duration
 	// hasLateFile means that the track has not paused since the last slot, but is behind.
@@ -185,7 +187,7 @@ func (a *assembler) encodeFiles(source *slot, path string, track *media.Track) (
 			usual := cmp.Or(cursor.gapDuration, source.targetDuration)
 			gapCount := min(max(1, int((end-cursor.end).Round(usual)/usual)), freeCount)
 			gap := media.File{StartOffset: cursor.end - source.start, Duration: min((end-cursor.end)/time.Duration(gapCount), getMaxDuration(source.targetDuration))}
-			track.Files, cursor.end, cursor.uploadDuration = append(track.Files, gap), cursor.end+gap.Duration, 0
+			track.Files, cursor.end, cursor.uploadDuration, cursor.uploadInterval = append(track.Files, gap), cursor.end+gap.Duration, 0, 0
 		}
 	}
 	for index, file := range files {
@@ -199,12 +201,12 @@ func (a *assembler) encodeFiles(source *slot, path string, track *media.Track) (
 		appendGaps(file.start, media.MaxFileCount-len(track.Files)-len(files[index:]))
 		track.Files = append(track.Files, media.File{Length: len(data) - initLength, StartOffset: min(max(file.start-source.start, -maxOutage), maxOutage), Duration: file.duration, Keys: file.keys})
 		segment, cursor.end, cursor.uploadDuration = append(segment, data[initLength:]...), max(cursor.end, file.getEnd()), file.duration
-		if file.usualDuration > minAudioSpan {
+		if cursor.uploadInterval = file.uploadInterval; file.usualDuration > minAudioSpan && file.usualDuration <= getMaxDuration(source.targetDuration) {
 			cursor.gapDuration = file.usualDuration
 		}
 	}
 	// A file that is less than one entry overdue is expected in the next.
-	if segment == nil && !cursor.hasLateFile && source.start-cursor.end >= cursor.uploadDuration-minAudioSpan {
+	if segment == nil && !cursor.hasLateFile && source.start-cursor.end >= max(cursor.uploadDuration, cursor.uploadInterval)-minAudioSpan {
 		appendGaps(source.getEnd(), media.MaxFileCount)
 		cursor.end = max(cursor.end, source.getEnd())
 	} else if track.InitLength, track.InitKeys = len(cursor.initSection), cursor.initKeys; segment == nil {

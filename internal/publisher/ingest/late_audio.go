@@ -37,10 +37,23 @@ func (a *assembler) recordFileGaps(source *slot, tracks ladder, submission *publ
 	}
 }
 
+// fillAudioGaps returns what takeLateAudio leaves of whole, which can last for several gaps and beyond them.
+func (a *assembler) fillAudioGaps(now time.Time, whole trackPart) []trackPart {
+	parts := whole.splitParts(a.aligner.targetDuration)
+	if remaining := slices.DeleteFunc(parts, func(part trackPart) bool { return a.takeLateAudio(now, part) }); len(remaining) < len(parts) {
+		return remaining
+	}
+	return []trackPart{whole}
+}
+
 // takeLateAudio reports whether viewers have been given a gap for the time of file, which no later entry may then list again.
 func (a *assembler) takeLateAudio(now time.Time, file trackPart) bool {
 	// Multiplexed audio has no playlist, and a fragment of a few frames is within the tolerance of one.
 	if a.embedsAudio || file.duration <= minAudioSpan {
+		return false
+	}
+	// An encrypted file cannot be split, so it fits no gap if the track's files outlast an entry.
+	if file.isEncrypted() && file.uploadInterval > getMaxDuration(a.aligner.targetDuration) {
 		return false
 	}
 	for _, gaps := range a.fileGaps {
@@ -52,7 +65,7 @@ func (a *assembler) takeLateAudio(now time.Time, file trackPart) bool {
 			continue
 		}
 		cursor := a.fileCursors[file.track]
-		cursor.hasLateFile = true
+		cursor.hasLateFile, cursor.uploadInterval = true, file.uploadInterval
 		a.fileCursors[file.track] = cursor
 		if gaps.lateFiles == nil || gaps.lateFiles[index].clip != nil || gaps.track.Container != file.clip.Container {
 			a.aligner.hasLostAudio = true

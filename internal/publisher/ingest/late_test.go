@@ -117,3 +117,45 @@ func TestRestoredSegmentStatesItsAge(t *testing.T) {
 		}
 	})
 }
+
+func TestAudioFilesThatOutlastSeveralEntriesAreCarried(t *testing.T) {
+	const totalTicks = 480
+	for _, fileTicks := range []int{24, 32, 40, 48, 80} {
+		for _, delay := range []time.Duration{0, time.Second} {
+			for _, isEncrypted := range []bool{false, true} {
+				runScheduled(t, fmt.Sprint(fileTicks, " ticks, delay ", delay, ", encrypted ", isEncrypted), func(t *testing.T, source *encoder) {
+					video, audio := testTrack{name: "v", isEncrypted: isEncrypted, isEnded: true}, testTrack{name: "a", delay: delay, isEncrypted: isEncrypted, isEnded: true}
+					var files []testSegment
+					for startTick := 0; startTick < totalTicks; startTick += fileTicks {
+						files = append(files, testSegment{name: fmt.Sprint("p", len(files)), startTick: startTick, tickCount: fileTicks})
+					}
+					uploads := audio.scheduleUploads(t, files)
+					for index, file := range files {
+						if tickMillis := int(tick / time.Millisecond); !isEncrypted {
+							uploads[2*index].body = encodeAudioPackets(t, file.startTick*tickMillis, fileTicks*tickMillis, 2*tickMillis)
+						}
+					}
+					source.pushUploads([]timedUpload{{0, "master.m3u8", formatMultivariant(video, audio)}}, video.scheduleUploads(t, cutPeriod("p", 0, totalTicks)), uploads)
+					var savedDuration, gapDuration time.Duration
+					for _, entry := range source.sink.listSubmissions() {
+						for _, file := range entry.Tracks[0].Files {
+							if file.Length > 0 {
+								savedDuration += file.Duration
+							} else {
+								gapDuration += file.Duration
+							}
+						}
+					}
+					// Only an encrypted first file cannot fill the gaps that were listed before its duration was known.
+					var maxGapDuration time.Duration
+					if isEncrypted {
+						maxGapDuration = time.Duration(fileTicks) * tick
+					}
+					if (savedDuration-totalTicks*tick).Abs() > minAudioSpan || gapDuration > maxGapDuration {
+						t.Errorf("the audio has %v of files and %v of gaps, expected %v and at most %v", savedDuration, gapDuration, totalTicks*tick, maxGapDuration)
+					}
+				})
+			}
+		}
+	}
+}

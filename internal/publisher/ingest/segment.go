@@ -59,6 +59,7 @@ func parseSegment(segment trackSegment, expectedStart time.Duration) (*parsedSeg
 	part := &parsed.part
 	*part = part.withClip(clip)
 	part.segmentTags, part.bitrate = segment.listing.segmentTags, int64(float64(8*len(segment.body))/part.duration.Seconds())
+	part.uploadInterval = min(part.duration, cmp.Or(part.usualDuration, part.duration))
 	return parsed, nil
 }
 
