@@ -68,10 +68,20 @@ func (s *switcher) assignPeriod(now time.Time, segment *parsedSegment, source *r
 	part.period, part.spliceCount = last.period, last.spliceCount
 	if isKnown {
 		s.continueTrack(segment, last)
-	} else if part.isDiscontinuity && !part.isOpaque && !segment.listing.beginsPlaylist && s.leadTime.IsZero() {
+	} else if part.isDiscontinuity && !part.isOpaque && !segment.listing.beginsPlaylist && s.leadTime.IsZero() && !s.hasForwardSplice() {
 		// The publisher has started at a splice, which other tracks may not have reached.
 		part.period = 1
 	}
+}
+
+// hasForwardSplice reports whether a track has passed a marked discontinuity within the first period.
+func (s *switcher) hasForwardSplice() bool {
+	for _, passed := range s.passed {
+		if passed.period == 0 && passed.spliceCount > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // continueTrack places segment, and those that it skips, after last.

@@ -84,3 +84,14 @@ func TestPublisherThatStartsAtASpliceKeepsTheAudio(t *testing.T) {
 		})
 	}
 }
+
+func TestAudioThatReachesASpliceBeforeTheFirstVideoIsCarried(t *testing.T) {
+	for _, startTick := range []int{0, 9000} {
+		runScheduled(t, startTick, func(t *testing.T, source *encoder) {
+			segments := splicePeriods(cutPeriod("p", 8000, 32), cutPeriod("x", startTick, 48))
+			source.putFile("master.m3u8", formatMultivariant(testTrack{name: "v"}, testTrack{name: "a"}))
+			source.pushUploads(testTrack{name: "v", delay: tick}.scheduleUploads(t, segments)[4:], testTrack{name: "a"}.scheduleUploads(t, segments)[2:])
+			source.checkLabels("|x0 x1 x2", "v", "a")
+		})
+	}
+}
