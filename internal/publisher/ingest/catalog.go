@@ -219,6 +219,8 @@ func (c *catalog) getReadyTime(file upload) time.Time {
 		return clock.beginTime.Add(maxUploadSkew)
 	case listed.isOpaque && !tracks.hasAudioTrack(listed.track) && c.needsSuccessor(file.arrivalTime, listed):
 		return file.arrivalTime.Add(min(listed.usualDuration*3/2, pendingTimeout/2))
+	case listed.mayOvertakeFirstFile(file.arrivalTime) && c.getLadderTime(listed).Before(file.arrivalTime.Add(maxUploadSkew)):
+		return file.arrivalTime.Add(maxUploadSkew)
 	case clock.missedCount == 0 && !listed.isOpaque:
 		return time.Time{}
 	}

@@ -23,6 +23,8 @@ type playlistClock struct {
 	beginsStream, hasTimestamps bool
 	// isOpaque is that of the last segment.
 	isOpaque bool
+	// isEnded means that the newest version had EXT-X-ENDLIST.
+	isEnded bool
 	// isRestart means that the playlist has had an earlier clock.
 	isRestart bool
 	// missedCount is the number of segments before the newest in the first version that has arrived.
@@ -55,16 +57,24 @@ func (p *playlistClock) recordVersion(now time.Time, last listedSegment, segment
 	p.originTime = p.originTime.Add(min(now.Sub(p.updateTime)/clockDriftDivisor, now.Add(-end).Sub(p.originTime)))
 	if p.updateTime = now; end >= p.end {
 		p.end, p.nextSequence, p.listsOneSegment = end, last.sequence+1, segmentCount == 1 && !last.isLast
-		p.isOpaque = last.isOpaque
+		p.isOpaque, p.isEnded = last.isOpaque, last.isLast
 	}
 }
 
 // findClock returns the clock for a version of track's playlist. startOffset makes the starts of segments continue the earlier versions.
 func (c *catalog) findClock(now time.Time, track string, segments []listedSegment) (clock *playlistClock, startOffset time.Duration, wasOpaque bool) {
 	clock, first, last := c.clocks[track], segments[0], segments[len(segments)-1]
-	// A restarted encoder uses the same names, and lists at first one segment.
+	// A restarted encoder uses the same names, and lists at first one segment. In a burst, its next versions can overtake that one.
+	overlapping := segments[:len(segments)-1]
+	switch {
+	case clock == nil || first.sequence > 0:
+	case clock.isEnded && !last.isLast && last.sequence+1 < clock.nextSequence && c.hasRepeatedUpload(clock):
+		overlapping = nil
+	case clock.beginsStream && clock.missedCount > 0 && !clock.isEnded && now.Sub(clock.beginTime) <= reorderWindow:
+		overlapping = segments
+	}
 	// If only a query tells the files apart, their one listing is the newest.
-	for _, segment := range slices.Backward(segments[:len(segments)-1]) {
+	for _, segment := range slices.Backward(overlapping) {
 		if known, ok := c.listings[segment.path]; ok && known.clock == clock {
 			return clock, known.start - segment.start, known.isOpaque
 		}
@@ -91,6 +101,11 @@ func (c *catalog) findClock(now time.Time, track string, segments []listedSegmen
 	c.clocks[track] = clock
 	evictOldest(c.clocks, 2*maxTrackCount, func(p *playlistClock) time.Time { return p.updateTime })
 	return clock, 0, false
+}
+
+// hasRepeatedUpload reports whether a pending file has the path of a segment of clock that has already left the catalog.
+func (c *catalog) hasRepeatedUpload(clock *playlistClock) bool {
+	return slices.ContainsFunc(c.pending, func(file upload) bool { return c.listings[file.path].clock == clock && c.listings[file.path].isUsed })
 }
 
 // recordRestart marks the multivariant playlists from before a media playlist's new beginning. previous is nil if this process has not seen it before.

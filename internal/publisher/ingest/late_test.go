@@ -159,3 +159,24 @@ func TestAudioFilesThatOutlastSeveralEntriesAreCarried(t *testing.T) {
 		}
 	}
 }
+
+// An encoder that reads a file sends each upload on its own connection, and waits for no response.
+func TestOvertakenUploadOfABurstIsCarried(t *testing.T) {
+	segments := cutPeriod("p", 0, 128)
+	for _, isEncrypted := range []bool{false, true} {
+		for delayedIndex := range 4 {
+			runScheduled(t, fmt.Sprint("upload ", delayedIndex, ", encrypted ", isEncrypted), func(t *testing.T, source *encoder) {
+				for range 2 {
+					uploads := scheduleBroadcast(t, segments, testTrack{name: "v", isEncrypted: isEncrypted, isEnded: true})
+					for index := range uploads {
+						uploads[index].offset = time.Duration(index) * time.Millisecond
+					}
+					uploads[1+delayedIndex].offset += 6 * time.Millisecond
+					source.pushUploads(uploads)
+					time.Sleep(2 * roundDuration)
+				}
+				source.checkLabels(joinNames(segments)+" "+joinNames(segments), "v")
+			})
+		}
+	}
+}

@@ -33,6 +33,14 @@ func (c *catalog) getListingExpiry(listed listing) time.Time {
 	}
 }
 
+// mayOvertakeFirstFile reports whether a file with arrivalTime can be from a burst that begins a stream, whose first file has not arrived.
+func (l *listing) mayOvertakeFirstFile(arrivalTime time.Time) bool {
+	clock := l.clock
+	// A single version does not show a burst, because the publisher can have been down for the earlier files.
+	isBurst := (clock.isRestart || clock.nextSequence > uint64(clock.missedCount)+1) && arrivalTime.Sub(clock.beginTime) <= reorderWindow
+	return isBurst && clock.beginsStream && clock.expectedSequence == 0 && !l.beginsPlaylist
+}
+
 // listSkipped returns the consecutive listings before listed that follow the last file of its playlist.
 func (c *catalog) listSkipped(listed listing) (skipped []listedSegment) {
 	expected := listed.clock.expectedSequence
@@ -73,7 +81,8 @@ func (c *catalog) addListings(track string, segments []listedSegment, updateTime
 			if known.clock == clock && index < usualDurationSampleCount {
 				segment.usualDuration = cmp.Or(known.usualDuration, segment.usualDuration)
 			}
-			c.listings[segment.path] = listing{segment, track, clock, updateTime, known.isUsed && index < len(segments)-1}
+			isUsed := known.isUsed && index < len(segments)-1 && (known.clock == clock || !known.clock.isEnded)
+			c.listings[segment.path] = listing{segment, track, clock, updateTime, isUsed}
 			evictOldest(c.listings, maxTrackCount*maxListedSegments, func(l listing) time.Time { return l.updateTime })
 		}
 		for _, line := range ownTags {
