@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -70,9 +71,9 @@ type catalog struct {
 	// wasOpaque means that the previous process has placed the tracks by their playlists.
 	wasOpaque    bool
 	initSections initTable
-	// replacedInits holds the initialization sections of which a new version is being uploaded.
-	replacedInits map[string]bool
-	pending       []upload
+	// uploadingPaths holds the paths of the uploads in progress. It alone is used without the channel's mutex.
+	uploadingPaths sync.Map
+	pending        []upload
 	// restoredTimes holds the first arrival of those pending files that the previous process has left.
 	restoredTimes map[string]time.Time
 	// hasUnsavedState means that the channel has changed in a way that must survive a crash.
@@ -82,18 +83,14 @@ type catalog struct {
 func newCatalog() *catalog {
 	return &catalog{
 		listings: make(map[string]listing), clocks: make(map[string]*playlistClock), multivariants: make(map[string]multivariant),
-		initSections: make(initTable), replacedInits: make(map[string]bool), restoredTimes: make(map[string]time.Time),
+		initSections: make(initTable), restoredTimes: make(map[string]time.Time),
 	}
 }
 
 // beginUpload holds back the segments of a restarted encoder until its new initialization section is complete.
-func (c *catalog) beginUpload(path string) {
-	if _, isInit := c.initSections[path]; isInit {
-		c.replacedInits[path] = true
-	}
-}
+func (c *catalog) beginUpload(path string) { c.uploadingPaths.Store(path, true) }
 
-func (c *catalog) endUpload(path string) { delete(c.replacedInits, path) }
+func (c *catalog) endUpload(path string) { c.uploadingPaths.Delete(path) }
 
 func (c *catalog) addMultivariant(path string, declared ladder, updateTime time.Time) {
 	c.multivariants[path] = multivariant{ladder: declared, updateTime: updateTime}
@@ -284,7 +281,8 @@ func (c *catalog) resolveSegment(now time.Time, file upload) (trackSegment, bool
 		segment.initSection = c.initSections.getNewestBody(listed.initPath)
 		// An encoder that continues needs no new section, so a hung upload of another cannot stop it.
 		mayNeedNewInit := ok && (listed.clock.expectedSequence == 0 || listed.isDiscontinuity)
-		ok = ok && segment.initSection != nil && (!mayNeedNewInit || !c.replacedInits[listed.initPath])
+		_, isReplaced := c.uploadingPaths.Load(listed.initPath)
+		ok = ok && segment.initSection != nil && (!mayNeedNewInit || !isReplaced)
 	}
 	if !ok || file.arrivalTime.After(c.getListingExpiry(listed)) || now.Before(c.getReadyTime(file)) || c.isFromEarlierEncoder(listed) {
 		return segment, false

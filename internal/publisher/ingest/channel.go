@@ -83,11 +83,8 @@ func (c *channel) recoverFromPanic() {
 	}
 }
 
-func (c *channel) beginUpload(path string) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.catalog.beginUpload(path)
-}
+// beginUpload does not take the mutex: the bodies that had waited for a sync would be read at once, and complete in any order.
+func (c *channel) beginUpload(path string) { c.catalog.beginUpload(path) }
 
 func (c *channel) abortUpload(path string) {
 	c.mutex.Lock()

@@ -180,3 +180,18 @@ func TestOvertakenUploadOfABurstIsCarried(t *testing.T) {
 		}
 	}
 }
+
+func TestUploadBeginsWhileItsChannelIsLocked(t *testing.T) {
+	source, begun := newEncoder(t), make(chan struct{})
+	source.channel.mutex.Lock()
+	defer source.channel.mutex.Unlock()
+	go func() {
+		source.channel.beginUpload("v/0.seg")
+		close(begun)
+	}()
+	select {
+	case <-begun:
+	case <-time.After(30 * time.Second):
+		t.Error("beginUpload waits for the channel's mutex")
+	}
+}

@@ -97,7 +97,7 @@ func (c *channel) syncWaitingUpload(body []byte) {
 	c.mutex.Unlock()
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err == nil {
-		err = errors.Join(file.Sync(), file.Close(), disk.SyncDirectory(c.getWaitingDirectory()))
+		err = errors.Join(file.Sync(), file.Close(), disk.SyncDirectory(c.getWaitingDirectory()), disk.SyncDirectory(c.options.StateDirectory))
 	}
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		c.reporter.reportError(c.name, err)
@@ -106,7 +106,7 @@ func (c *channel) syncWaitingUpload(body []byte) {
 
 // restoreWaitingUploads gives the catalog the segments that the previous process has left. The encoder's next playlists list them again.
 func (c *channel) restoreWaitingUploads() error {
-	if err := disk.CreateDirectory(c.getWaitingDirectory()); err != nil {
+	if err := os.MkdirAll(c.getWaitingDirectory(), 0o700); err != nil {
 		return err
 	}
 	entries, err := os.ReadDir(c.getWaitingDirectory())
