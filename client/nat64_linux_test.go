@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/netip"
 	"os"
@@ -26,7 +27,7 @@ func TestIPv4ServerIsReachedThroughNAT64(t *testing.T) {
 		command := exec.Command("sh", "-c", `ip link set lo up && ip address add 64:ff9b::198.51.100.7 dev lo nodad && exec "$0" -test.run "$1"`, os.Args[0], t.Name())
 		command.Env, command.SysProcAttr = append(os.Environ(), namespaceVariable+"=1"), &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
 		if output, err := command.CombinedOutput(); command.Process == nil {
-			t.Skipf("the test needs the privilege to create a network namespace: %v", err)
+			testutil.SkipOutsideCI(t, fmt.Sprintf("the test needs the privilege to create a network namespace: %v", err))
 		} else if err != nil {
 			t.Fatalf("%v: %s", err, output)
 		}

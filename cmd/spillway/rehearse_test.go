@@ -53,7 +53,8 @@ func TestRehearsalFromTwoMachinesClaimsOnlyWhatViewersObserve(t *testing.T) {
 	output, _ := w.runCommand("bench", "merge", "small.yaml", "0.json", "1.json", "--report", "report.json") // A busy machine makes the run invalid.
 	result := testutil.RequireValue(report.ReadFile(w.getPath("report.json")))
 	if result.Windows[report.WholeRun].PeakViewerCount != 12 || len(result.ViolationExamples) > 0 ||
-		slices.Contains(result.Unchecked, checker.Order) || !slices.Contains(result.Unchecked, checker.Capacity) || !slices.Contains(result.Unchecked, checker.Integrity) {
+		slices.Contains(result.Unchecked, checker.Order) || slices.Contains(result.Unchecked, checker.LiveLag) ||
+		!slices.Contains(result.Unchecked, checker.Capacity) || !slices.Contains(result.Unchecked, checker.Integrity) {
 		t.Errorf("expected 12 viewers, no violation, and no verdict on capacity or integrity, got:\n%s", output)
 	}
 	if output, exitCode := w.runCommand("bench", "merge", "small.yaml", "0.json"); exitCode != exitFailure || !strings.Contains(output, "1 of 2 machines") {

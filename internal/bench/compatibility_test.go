@@ -1,7 +1,9 @@
 package bench
 
 import (
+	"encoding/json"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/bolero-sports/spillway/internal/bench/checker"
@@ -33,5 +35,19 @@ func TestVersion1PartialGivesTheSameFiguresAsItsReport(t *testing.T) {
 	actual, expected := merged.Windows[report.WholeRun], written.Windows[report.WholeRun]
 	if *actual.Join != *expected.Join || *actual.Players["native"].Start != *expected.Join || *actual.OverheadRatio != *expected.OverheadRatio {
 		t.Errorf("window = %+v, expected the figures of %+v", actual, expected)
+	}
+}
+
+func TestStoredMissesOfHLSViewersAreViolations(t *testing.T) {
+	plan := testutil.RequireValue(scenario.Load("testdata/version1/scenario.yaml", scenario.Overrides{}))
+	partial := testutil.RequireValue(ReadPartial("testdata/version1/partial.json"))
+	testutil.RequireSuccess(t, json.Unmarshal([]byte(`{"unpromised_counts":{"silent_stall":13}}`), &partial.Viewers.Checks))
+	merged := testutil.RequireValue(MergeRehearsal(plan, []*Partial{partial}))
+	if merged.Violations[checker.SilentStall] != 13 || !slices.Contains(merged.Unchecked, checker.LiveLag) {
+		t.Errorf("violations = %v, unchecked = %v; expected 13 of silent_stall, and no verdict on live_lag", merged.Violations, merged.Unchecked)
+	}
+	written := testutil.RequireValue(report.ReadFile("../../results/scale/cup-final-region-loss.json"))
+	if count := written.Violations[checker.Failover]; count != 2485+71 {
+		t.Errorf("the report has %d violations of failover, expected 2,485 native and 71 HLS ones", count)
 	}
 }

@@ -34,6 +34,9 @@ func Merge(s *scenario.Scenario, partials []*Partial) (*report.Report, *Deployme
 	}
 	result := report.Build(s, viewers, report.Servers{ProcessCounts: countProcesses(s), Samples: convertSamples(samples)})
 	result.Deployment = deployment
+	for _, partial := range partials {
+		result.CheckMachineHealth(partial.MachineIndex, &partial.Viewers.Health)
+	}
 	for _, reason := range invalidReasons {
 		result.Invalidate(reason)
 	}

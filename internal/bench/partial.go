@@ -50,6 +50,8 @@ type RunIdentity struct {
 	ViewerMachineCount int    `json:"viewer_machine_count"`
 	// IsRehearsal marks a result of Rehearse, which has no samples of servers.
 	IsRehearsal bool `json:"rehearsal,omitempty"`
+	// ObservesSaves marks a rehearsal that took its viewers' deliveries as saves. One of 0.5.0 did not, so it has no verdict on lag.
+	ObservesSaves bool `json:"observes_saves,omitempty"`
 }
 
 // Hardware describes a machine.

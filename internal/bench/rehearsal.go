@@ -50,7 +50,7 @@ func Rehearse(ctx context.Context, options RehearsalOptions) (*Partial, error) {
 		FormatVersion: partialFormatVersion, MachineIndex: config.MachineIndex, Hardware: readHardware(), Viewers: viewers,
 		Run: RunIdentity{
 			Version: telemetry.GetVersion(), Seed: plan.Seed, Scale: plan.Scale, ScenarioDigest: computeScenarioDigest(plan),
-			WarmUpStartUnixMs: options.WarmUpStart.UnixMilli(), MachineCount: options.MachineCount, IsRehearsal: true,
+			WarmUpStartUnixMs: options.WarmUpStart.UnixMilli(), MachineCount: options.MachineCount, IsRehearsal: true, ObservesSaves: true,
 		},
 	}, errors.Join(runErr, err)
 }
@@ -67,8 +67,12 @@ func MergeRehearsal(plan *scenario.Scenario, partials []*Partial) (*report.Repor
 		}
 	}
 	result := report.Build(plan.WithExternalNodes(nil), viewers, report.Servers{})
+	for _, partial := range partials {
+		result.CheckMachineHealth(partial.MachineIndex, &partial.Viewers.Health)
+	}
 	for _, kind := range checker.Kinds {
-		if kind != checker.Order && kind != checker.SilentStall && !slices.Contains(result.Unchecked, kind) {
+		isObservable := kind == checker.Order || kind == checker.SilentStall || kind == checker.LiveLag && partials[0].Run.ObservesSaves
+		if !isObservable && !slices.Contains(result.Unchecked, kind) {
 			result.Unchecked, result.Violations[kind] = append(result.Unchecked, kind), 0
 			delete(result.ViolationExamples, kind)
 		}

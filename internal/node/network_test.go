@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"slices"
@@ -10,6 +11,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 func TestUnavailableCongestionControlNamesTheRemedy(t *testing.T) {
@@ -23,7 +26,7 @@ func TestUnavailableCongestionControlNamesTheRemedy(t *testing.T) {
 
 func TestSocketOptionsReplaceCongestionControlWithBBR(t *testing.T) {
 	if allowed, _ := os.ReadFile("/proc/sys/net/ipv4/tcp_allowed_congestion_control"); !slices.Contains(strings.Fields(string(allowed)), "bbr") {
-		t.Skipf("net.ipv4.tcp_allowed_congestion_control is %q, which lacks bbr", allowed)
+		testutil.SkipOutsideCI(t, fmt.Sprintf("net.ipv4.tcp_allowed_congestion_control is %q, which lacks bbr", allowed))
 	}
 	var algorithm string
 	var setErr, getErr error

@@ -3,6 +3,7 @@ package testutil
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
@@ -24,7 +25,7 @@ func FormatDualStackName(ipv4, ipv6 netip.Addr) string {
 func SkipWithoutIPv6(t testing.TB) {
 	connection, err := net.ListenUDP("udp6", &net.UDPAddr{IP: net.IPv6loopback})
 	if err != nil {
-		t.Skipf("IPv6 is not available: %v", err)
+		SkipOutsideCI(t, fmt.Sprintf("IPv6 is not available: %v", err))
 	}
 	connection.Close()
 }

@@ -6,7 +6,7 @@ import (
 )
 
 // CheckCapacity counts the times that an edge began to exceed max_viewers, or
-// capacity averaged over 4 s. loads must hold the sum of all generators.
+// capacity averaged over capacityInterval. loads must hold the sum of all generators.
 func CheckCapacity(plan *scenario.Scenario, loads map[int]*history.EdgeLoad) *Result {
 	result := &Result{}
 	for edge, load := range loads {

@@ -14,7 +14,7 @@ const (
 	starvationLimit  = 10 * time.Second
 	minCopyCount     = 2
 	liveLagSegments  = 3
-	capacityInterval = 4 * time.Second
+	capacityInterval = 2 * time.Second
 	replayWindow     = 2 * time.Hour
 )
 
@@ -69,7 +69,7 @@ func New(run *history.Run) *Checker {
 func (c *Checker) Observe(viewer *Viewer, step *history.Step) {
 	if event := step.Event; event.Kind == history.KindJoin {
 		*viewer = Viewer{lastNoticeTime: event.Time, starvedSince: event.Time}
-		c.markChecked(SilentStall, step)
+		c.result.markChecked(SilentStall)
 		return
 	}
 	c.checkFailover(viewer, step)
@@ -106,23 +106,8 @@ func Finish(run *history.Run, checkers []*Checker, readBacks []history.ReadBack)
 }
 
 func (c *Checker) addViolation(kind Kind, count int64, step *history.Step, format string, arguments ...any) {
-	if !isPromised(kind, step.Session) {
-		c.result.addUnpromised(kind, count)
-		return
-	}
-	c.markChecked(kind, step)
+	c.result.markChecked(kind)
 	c.result.addViolations(kind, count, step.Event.Time, "%s "+format, append([]any{c.describeViewer(step)}, arguments...)...)
-}
-
-func (c *Checker) markChecked(kind Kind, step *history.Step) {
-	if isPromised(kind, step.Session) {
-		c.result.markChecked(kind)
-	}
-}
-
-// isPromised follows the table of docs/guides/hls.md for a stock player with its default settings.
-func isPromised(kind Kind, session *history.Session) bool {
-	return !session.IsHLS || kind != SilentStall && kind != Failover && kind != LiveLag
 }
 
 func (c *Checker) describeViewer(step *history.Step) string {

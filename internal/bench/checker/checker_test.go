@@ -137,8 +137,8 @@ func TestCapacity(t *testing.T) {
 			viewer.Play(4, 5)
 		}, nil},
 		{"at capacity", func(s *historytest.Script) { send(s, 40, 1e9) }, nil},
-		{"short burst", func(s *historytest.Script) { send(s, 7, 2e9) }, nil},
-		{"above capacity for 4 s", func(s *historytest.Script) { send(s, 16, 1.01e9) }, counts{checker.Capacity: 1}},
+		{"short burst", func(s *historytest.Script) { send(s, 3, 2e9) }, nil},
+		{"above capacity for 2 s", func(s *historytest.Script) { send(s, 8, 1.01e9) }, counts{checker.Capacity: 1}},
 	})
 }
 
@@ -153,6 +153,11 @@ func TestSilentStall(t *testing.T) {
 		{"join without an answer", func(s *historytest.Script) { s.Join(0).Leave(5100 * millisecond) }, counts{checker.SilentStall: 1}},
 		{"short wait", func(s *historytest.Script) { s.Join(0).Leave(4900 * millisecond) }, nil},
 		{"segments stop", func(s *historytest.Script) { s.Start(0, 3).Leave(5100 * millisecond) }, counts{checker.SilentStall: 1}},
+		{"segments of an HLS player stop", func(s *historytest.Script) {
+			viewer := s.Start(0, 3)
+			viewer.Events[0].Profile.IsHLS = true
+			viewer.Leave(5100 * millisecond)
+		}, counts{checker.SilentStall: 1}},
 		{"refusals", func(s *historytest.Script) { waitWithNotices(s, history.KindRetryAfter) }, nil},
 		{"late notices", func(s *historytest.Script) { waitWithNotices(s, history.KindStreamLate) }, nil},
 		{"one notice that no edge answers", func(s *historytest.Script) {
@@ -238,7 +243,7 @@ func TestFailover(t *testing.T) {
 			loseEdge(s).Leave(4 * second)
 		}, nil},
 		{"viewer of another edge moves", func(s *historytest.Script) { moveBystander(s, 9*second) }, violation},
-		{"move long after the death", func(s *historytest.Script) { moveBystander(s, 4*second) }, nil},
+		{"move long after the death", func(s *historytest.Script) { moveBystander(s, 4*second) }, violation},
 		{"move explained by the viewer's link", func(s *historytest.Script) { moveBystander(s, 9*second).FollowsLinkLoss = true }, nil},
 		{"move explained by its own edge's fault", func(s *historytest.Script) {
 			s.AddFault(scenario.Fault{At: second, Duration: 30 * second, Action: scenario.ActionLimitCapacity, CapacityFactor: 0.1}, 1)

@@ -29,7 +29,7 @@ func (c *Checker) checkFailover(viewer *Viewer, step *history.Step) {
 	start := failover.Fault.At
 	elapsed := step.Event.Time - start
 	if elapsed <= history.FailoverLimit && failover.FirstSkipped == 0 {
-		c.markChecked(Failover, step)
+		c.result.markChecked(Failover)
 		return
 	}
 	nextSequence := cmp.Or(failover.FirstSkipped, viewer.nextSequence)
@@ -42,8 +42,8 @@ func (c *Checker) checkFailover(viewer *Viewer, step *history.Step) {
 		failover.IsResumed, failover.FirstSkipped != 0, failover.WasRefused)
 }
 
-// checkMove finds a playing viewer that left a healthy edge soon after another edge died. A move
-// that the viewer calls a rebalancing one has the rules of checkRebalancing instead, if its gain can be observed.
+// checkMove finds a playing viewer that left a healthy edge soon after another edge died, or at any time without a cause or a gain.
+// A move that the viewer calls a rebalancing one has the rules of checkRebalancing instead, if its gain can be observed.
 func (c *Checker) checkMove(viewer *Viewer, step *history.Step) {
 	if step.MovedFrom == history.NoEdge || !step.Session.IsPlaying || step.Event.Reason == history.ReasonRebalance && c.hasObservableGain(step) ||
 		step.Event.FollowsLinkLoss || viewer.hasFailoverViolation {
@@ -61,6 +61,10 @@ func (c *Checker) checkMove(viewer *Viewer, step *history.Step) {
 				c.getEdgeName(step.MovedFrom), fault.Action, formatTime(fault.At))
 		}
 		return
+	}
+	if step.IsRebalancing && step.Event.Reason != history.ReasonRebalance && !c.hasObservableGain(step) {
+		viewer.hasFailoverViolation = true
+		c.addViolation(Failover, 1, step, "left the healthy edge %s without a cause", c.getEdgeName(step.MovedFrom))
 	}
 }
 

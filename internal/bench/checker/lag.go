@@ -60,7 +60,7 @@ func (c *Checker) checkLiveLag(viewer *Viewer, step *history.Step) {
 	}
 	saves, segmentDuration := c.run.ListSaves(session.Channel), c.run.Scenario.Channels[session.Channel].SegmentDuration
 	for index := 0; index < len(step.Intervals) && !viewer.hasLiveLag; index++ {
-		c.markChecked(LiveLag, step)
+		c.result.markChecked(LiveLag)
 		interval := &step.Intervals[index]
 		if excess, endTime := viewer.lag.measureInterval(saves, segmentDuration, interval, c.findLagStart(step, interval.End)); excess > LiveLagGracePeriod {
 			viewer.hasLiveLag = true

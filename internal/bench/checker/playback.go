@@ -13,7 +13,7 @@ func (c *Checker) checkOrder(viewer *Viewer, step *history.Step) {
 	if event.Kind != history.KindPart && event.Kind != history.KindSegment && event.Kind != history.KindSkip {
 		return
 	}
-	c.markChecked(Order, step)
+	c.result.markChecked(Order)
 	c.checkPartOrder(viewer, step)
 	first, last := event.Sequence, max(event.Sequence, event.LastSequence)
 	switch expected := viewer.nextSequence; {

@@ -43,7 +43,7 @@ type Result struct {
 	Examples map[Kind][]Example `json:"examples,omitempty"`
 	// Checked lists the kinds for which the run had anything to evaluate.
 	Checked []Kind `json:"checked,omitempty"`
-	// UnpromisedCounts holds what would be violations by HLS viewers, if the manual made them those promises.
+	// UnpromisedCounts holds the violations by HLS viewers in a file of 0.5.0 or earlier. Merge adds them to Counts.
 	UnpromisedCounts map[Kind]int64 `json:"unpromised_counts,omitempty"`
 }
 
@@ -53,7 +53,7 @@ func (r *Result) Merge(other *Result) {
 		r.addExamples(kind, count, other.Examples[kind]...)
 	}
 	for kind, count := range other.UnpromisedCounts {
-		r.addUnpromised(kind, count)
+		r.addExamples(kind, count)
 	}
 	for _, kind := range other.Checked {
 		r.markChecked(kind)
@@ -73,9 +73,6 @@ func (r *Result) FormatVerdict(kind Kind) string {
 	} else if slices.Contains(r.Checked, kind) {
 		verdict = "ok"
 	}
-	if count := r.UnpromisedCounts[kind]; count > 0 {
-		verdict += fmt.Sprintf("; missed by %d HLS viewers, to which it is not promised", count)
-	}
 	return verdict
 }
 
@@ -84,13 +81,6 @@ func (r *Result) markChecked(kind Kind) {
 		r.Checked = append(r.Checked, kind)
 		slices.Sort(r.Checked)
 	}
-}
-
-func (r *Result) addUnpromised(kind Kind, count int64) {
-	if r.UnpromisedCounts == nil {
-		r.UnpromisedCounts = make(map[Kind]int64)
-	}
-	r.UnpromisedCounts[kind] += count
 }
 
 // CountViolations returns the total of all kinds.

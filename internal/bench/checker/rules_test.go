@@ -87,7 +87,7 @@ func TestStarvation(t *testing.T) {
 			s.AddFault(killAt(7*second), s.Scenario.ListNodes(scenario.RoleShield, 0)...)
 			starve(s, 11*second)
 		}, counts{checker.SilentStall: 1}},
-		{"not promised to a stock player", func(s *historytest.Script) { starve(s, 11*second).Events[0].Profile.IsHLS = true }, nil},
+		{"stock player", func(s *historytest.Script) { starve(s, 11*second).Events[0].Profile.IsHLS = true }, counts{checker.SilentStall: 1}},
 	})
 }
 

@@ -52,14 +52,23 @@ func (r *Run) AddFault(fault *Fault) {
 // AddUpload records a publisher's observation.
 func (r *Run) AddUpload(upload Upload) {
 	r.uploads.addItem(upload)
-	if !upload.IsAcknowledged {
-		return
+	if upload.IsAcknowledged {
+		r.AddSave(upload.Channel, Save{Time: upload.Time, Sequence: upload.Sequence})
 	}
+}
+
+// AddSave moves the live point of channel forward to save. It ignores an older sequence number.
+func (r *Run) AddSave(channel int, save Save) {
 	r.saveMutex.Lock()
 	defer r.saveMutex.Unlock()
-	if saves := r.ListSaves(upload.Channel); len(saves) == 0 || saves[len(saves)-1].Sequence < upload.Sequence {
-		r.saves[upload.Channel].addItem(Save{Time: upload.Time, Sequence: upload.Sequence})
+	if saves := r.ListSaves(channel); len(saves) > 0 {
+		newest := saves[len(saves)-1]
+		if newest.Sequence >= save.Sequence {
+			return
+		}
+		save.Time = max(save.Time, newest.Time)
 	}
+	r.saves[channel].addItem(save)
 }
 
 // ListFaults returns all faults so far.

@@ -6,6 +6,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/checker"
 	"github.com/bolero-sports/spillway/internal/bench/history"
 	"github.com/bolero-sports/spillway/internal/bench/report"
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
 )
 
 // observer passes one shard's events to the history, the checker and the recorder.
@@ -14,6 +15,8 @@ type observer struct {
 	history *history.Writer
 	checker *checker.Checker
 	step    history.Step
+	// isExternal is set if no publisher reports saves. A delivery then proves that its segment was saved by that time.
+	isExternal bool
 
 	// mutex guards recorder against Generator.GetProgress.
 	mutex    sync.Mutex
@@ -30,12 +33,16 @@ type observedViewer struct {
 func newObserver(run *history.Run, writer *history.Writer) *observer {
 	return &observer{
 		run: run, history: writer, checker: checker.New(run), recorder: report.NewRecorder(run.Scenario),
+		isExternal: len(run.Scenario.ListNodes(scenario.RolePublisher, scenario.Any)) == 0,
 	}
 }
 
 func (o *observer) observeEvent(viewer *observedViewer, event *history.Event) {
 	if o.history != nil {
 		o.history.Write(history.Record{Event: event})
+	}
+	if o.isExternal && event.Kind == history.KindSegment {
+		o.run.AddSave(viewer.session.Channel, history.Save{Time: event.Time, Sequence: event.Sequence})
 	}
 	viewer.session.Apply(o.run, event, &o.step)
 	o.checker.Observe(&viewer.checks, &o.step)

@@ -1,19 +1,12 @@
 package report
 
 import (
-	"fmt"
 	"math"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/checker"
 	"github.com/bolero-sports/spillway/internal/bench/history"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
-)
-
-// The limits of a valid run.
-const (
-	maxJoinLatenessMilliseconds = 20
-	maxDropRatio                = 0.001
 )
 
 // UsableShare is the part of a link's goodput, and of the edges' capacity, that references may fill.
@@ -46,8 +39,8 @@ func Build(plan *scenario.Scenario, result *Result, servers Servers) *Report {
 	report := &Report{
 		Version: Version, Valid: true, Seed: plan.Seed, Scale: plan.Scale, ProcessCounts: servers.ProcessCounts,
 		Violations: make(map[checker.Kind]int64), ViolationExamples: checks.Examples,
-		Unchecked: checks.ListUnchecked(), UnpromisedMisses: checks.UnpromisedCounts,
-		Windows: make(map[string]*Window), Faults: b.listFaultMarks(), TimeSeries: b.buildTimeSeries(),
+		Unchecked: checks.ListUnchecked(),
+		Windows:   make(map[string]*Window), Faults: b.listFaultMarks(), TimeSeries: b.buildTimeSeries(),
 	}
 	for _, kind := range checker.Kinds {
 		report.Violations[kind] = checks.Counts[kind]
@@ -94,15 +87,12 @@ func (r *Report) addGeneratorMetrics(health *Health) {
 		DeliveryLag:  health.DeliveryLag.Summarize(),
 		PacketLag:    health.PacketLag.Summarize(),
 		HasTunedTCP:  health.HasTunedTCP,
-		DropRatio:    float64(health.DroppedDatagramCount) / float64(max(1, health.DatagramCount)),
+		DropRatio:    health.getDropRatio(),
 		CPUSeconds:   health.CPUSeconds,
 		FirstError:   health.FirstError,
 	}
-	if lateness := r.Generator.JoinLateness; lateness != nil && lateness.P99 > maxJoinLatenessMilliseconds {
-		r.Invalidate(fmt.Sprintf("the generator started joins %.1f ms late at p99, above %d ms", lateness.P99, maxJoinLatenessMilliseconds))
-	}
-	if r.Generator.DropRatio > maxDropRatio {
-		r.Invalidate(fmt.Sprintf("the generator's sockets dropped %.2f%% of datagrams, above %g%%", 100*r.Generator.DropRatio, 100*maxDropRatio))
+	for _, reason := range health.listInvalidReasons("the generator") {
+		r.Invalidate(reason)
 	}
 }
 

@@ -123,9 +123,6 @@ func (r *Report) describePromise(checks *checker.Result, kind checker.Kind) prom
 			result.Examples = append(result.Examples, "Some viewers lost their edge and never resumed. The promise excludes those that left first, and those for whom the cluster had no room or no stream.")
 		}
 	}
-	if count := checks.UnpromisedCounts[kind]; count > 0 {
-		result.Examples = append(result.Examples, fmt.Sprintf("%d HLS viewers missed it. It is not promised to them.", count))
-	}
 	for _, example := range checks.Examples[kind] {
 		result.Examples = append(result.Examples, fmt.Sprintf("At %.1f s: %s", example.Time.Seconds(), example.Detail))
 	}

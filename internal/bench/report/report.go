@@ -38,7 +38,7 @@ type Report struct {
 	ViolationExamples map[checker.Kind][]checker.Example `json:"violation_examples,omitempty"`
 	// Unchecked lists the kinds of violation for which the run had nothing to evaluate.
 	Unchecked []checker.Kind `json:"unchecked,omitempty"`
-	// UnpromisedMisses is checker.Result.UnpromisedCounts.
+	// UnpromisedMisses holds the violations by HLS viewers in a file of 0.5.0 or earlier. ReadFile moves them to Violations.
 	UnpromisedMisses map[checker.Kind]int64 `json:"unpromised_hls_misses,omitempty"`
 	Generator        GeneratorMetrics       `json:"generator"`
 	Windows          map[string]*Window     `json:"windows"`
@@ -157,6 +157,9 @@ func ReadFile(path string) (*Report, error) {
 	if report.Version != Version {
 		return nil, fmt.Errorf("%s: report version must be %d, got %d", path, Version, report.Version)
 	}
+	checks := checker.Result{Counts: report.Violations}
+	checks.Merge(&checker.Result{UnpromisedCounts: report.UnpromisedMisses})
+	report.Violations, report.UnpromisedMisses = checks.Counts, nil
 	maps.DeleteFunc(report.Windows, func(_ string, window *Window) bool { return window == nil })
 	if report.Windows[WholeRun] == nil {
 		return nil, fmt.Errorf("%s: windows.%s is missing", path, WholeRun)
@@ -166,5 +169,5 @@ func ReadFile(path string) (*Report, error) {
 
 func (r *Report) getChecks() *checker.Result {
 	checked := slices.DeleteFunc(slices.Clone(checker.Kinds), func(kind checker.Kind) bool { return slices.Contains(r.Unchecked, kind) })
-	return &checker.Result{Counts: r.Violations, Examples: r.ViolationExamples, Checked: checked, UnpromisedCounts: r.UnpromisedMisses}
+	return &checker.Result{Counts: r.Violations, Examples: r.ViolationExamples, Checked: checked}
 }

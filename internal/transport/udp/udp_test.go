@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math"
 	mathrand "math/rand/v2"
@@ -16,6 +17,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 const (
@@ -30,7 +33,7 @@ func openSocket(t testing.TB, address netip.AddrPort, options Options) *Socket {
 	t.Helper()
 	socket, err := Listen(address, options)
 	if address.Addr().Is6() && (errors.Is(err, unix.EAFNOSUPPORT) || errors.Is(err, unix.EADDRNOTAVAIL)) {
-		t.Skipf("IPv6 is not available: %v", err)
+		testutil.SkipOutsideCI(t, fmt.Sprintf("IPv6 is not available: %v", err))
 	}
 	if err != nil {
 		t.Fatal(err)

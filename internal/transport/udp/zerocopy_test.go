@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 const datagramLength = headerLength + symbolLength
@@ -164,7 +166,7 @@ var discardAddress = netip.MustParseAddrPort("198.18.0.2:9")
 func enterDiscardNamespace(t testing.TB, moreCommands ...string) {
 	runtime.LockOSThread() // The thread ends with the goroutine.
 	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
-		t.Skipf("a network namespace needs root: %v", err)
+		testutil.SkipOutsideCI(t, fmt.Sprintf("a network namespace needs root: %v", err))
 	}
 	for _, command := range append([]string{
 		"ip link add name veth0 type veth peer name veth1", "ip address add 198.18.0.1/24 dev veth0", "ip link set veth0 up",
@@ -172,7 +174,7 @@ func enterDiscardNamespace(t testing.TB, moreCommands ...string) {
 	}, moreCommands...) {
 		words := strings.Fields(command)
 		if output, err := exec.Command(words[0], words[1:]...).CombinedOutput(); errors.Is(err, exec.ErrNotFound) {
-			t.Skipf("iproute2 is not installed: %v", err)
+			testutil.SkipOutsideCI(t, fmt.Sprintf("iproute2 is not installed: %v", err))
 		} else if err != nil {
 			t.Fatalf("%s: %v: %s", command, err, output)
 		}

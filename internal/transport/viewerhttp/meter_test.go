@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"net/http"
@@ -99,7 +100,7 @@ func TestStalledViewerHoldsOneWriteWhichIsChargedWhenSent(t *testing.T) {
 func TestKernelTakesAWholeResponseWithinTheUnsentLimit(t *testing.T) {
 	const writeCount = 8
 	if text, _ := os.ReadFile("/proc/sys/net/core/wmem_max"); len(bytes.TrimSpace(text)) == 0 || testutil.RequireValue(strconv.Atoi(string(bytes.TrimSpace(text)))) < sendBufferSize {
-		t.Skipf("net.core.wmem_max is below %d", sendBufferSize)
+		testutil.SkipOutsideCI(t, fmt.Sprintf("net.core.wmem_max is below %d", sendBufferSize))
 	}
 	meter := NewMeter(MeterOptions{Pacer: pacing.NewPacer(10e9), Epoch: time.Now(), RecordRetransmission: func(int) {}})
 	results := make(chan error, 1)

@@ -132,7 +132,7 @@ func TestIdleConnectionYieldsItsSlotAtTheLimit(t *testing.T) {
 
 func TestConnectionsUseBBR(t *testing.T) {
 	if allowed, _ := os.ReadFile("/proc/sys/net/ipv4/tcp_allowed_congestion_control"); !strings.Contains(string(allowed), "bbr") {
-		t.Skip("the kernel does not offer BBR")
+		testutil.SkipOutsideCI(t, "the kernel does not offer BBR")
 	}
 	address, client := startServer(t, Options{GetMaxConnectionCount: func() int { return 1 }}, func(_ http.ResponseWriter, request *http.Request) {
 		_ = getConnection(request).socket.Control(func(descriptor uintptr) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
 	"net/http/httptest"
 	"net/netip"
@@ -39,7 +40,7 @@ func startEchoServer(t *testing.T, address netip.Addr, idleTimeout time.Duration
 	certificateSource.Close()
 	socket, err := udp.Listen(netip.AddrPortFrom(address, 0), udp.Options{LocalAddresses: true})
 	if err != nil && address.Is6() {
-		t.Skipf("IPv6 is not available: %v", err)
+		testutil.SkipOutsideCI(t, fmt.Sprintf("IPv6 is not available: %v", err))
 	}
 	testutil.RequireSuccess(t, err)
 	server := &echoServer{address: net.UDPAddrFromAddrPort(socket.GetLocalAddress()), sessions: make(chan *webtransport.Session, 1)}
