@@ -101,7 +101,7 @@ func (h *host) convertEvent(event *viewer.Event) map[string]any {
 	case viewer.EventRetryAfter:
 		return map[string]any{"kind": "refusal", "seconds": event.Duration.Seconds()}
 	case viewer.EventAttached:
-		return map[string]any{"kind": "attached", "edge": h.peerHosts[event.Edge-1], "isMove": event.Reason != wire.ReasonJoin}
+		return map[string]any{"kind": "attached", "edge": h.peerHosts[event.Edge-1], "isMove": event.Reason != wire.ReasonJoin, "reason": event.Reason.String()}
 	case viewer.EventStreamLate, viewer.EventUnreachable:
 		if errors.Is(event.Err, viewer.ErrSourceLate) {
 			return map[string]any{"kind": "condition", "condition": "late"}
