@@ -6,7 +6,7 @@
 
 **Cause.** Any audio ID stood for the first audio track, and any subtitle ID had a playlist of gaps.
 
-**Fix.** A pull gets 404 unless its track occurs in the replay window.
+**Fix.** A pull of a segment gets 404 unless its track occurs in the replay window.
 
 **Cost.** It first cut off the viewers of a [renamed track](bug-cdn-renamed-track-expires.md).
 

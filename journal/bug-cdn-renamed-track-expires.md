@@ -4,10 +4,12 @@
 
 **Symptom.** A restarted encoder renamed its audio track. One retention later, the audio playlist of a running viewer had status 404.
 
-**Cause.** [A pull needs a track of the replay window](bug-cdn-pull-track-names.md), but a player keeps the name from its join.
+**Cause.** [A pull needed a track of the replay window](bug-cdn-pull-track-names.md), but a player keeps the name from its join.
 
-**Fix.** An edge remembers up to 256 tracks per channel that it has accepted.
+**Fix.** A playlist lists a stand-in's files under the stand-in's own name. Only segments therefore need a known name, and a playlist may have any.
 
-**Cost.** An edge that first gets such a pull after the name has expired, as after its own restart, still answers 404.
+**Rejected or wrong.** The first fix remembered the names that the edge had accepted. A restarted edge had forgotten them.
 
-**Test.** `TestPullOfARenamedTrackOutlastsTheReplayWindow`.
+**Cost.** An edge serves 24 playlists of unknown names per second, so a flood of invented names can take the audio of a viewer whose track has expired.
+
+**Tests.** `TestPullOfARenamedTrackOutlastsTheReplayWindow`, `TestNewEdgeServesTheCDNATrackWhoseNameHasExpired`.

@@ -8,6 +8,6 @@
 
 **Fix.** With several languages, a playlist's URL has the language too, and the playlist lists that language's files. A new hash would have broken running sessions and edges of the previous release, which ignore the query.
 
-**Cost.** A pathway clone still has the newest tracks' languages, so a viewer from before the restart can change language if it moves to an edge that its join did not list.
+**Cost.** None known. Pathway clones needed [a fix of their own](bug-clone-changes-language.md).
 
 **Test.** `TestTrackKeepsItsLanguageWhenTheEncoderRenamesIt`.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/edge/audience"
@@ -101,6 +102,8 @@ type Handler struct {
 	// pacer limits HLS viewers together to their part of the capacity. They ask for
 	// a segment at nearly the same instant, and would otherwise silence the UDP viewers.
 	pacer *pacing.Pacer
+	// expiredTrackLimiter enforces expiredTrackPullRate.
+	expiredTrackLimiter *rate.Limiter
 	// lifetime ends when Run returns.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -117,6 +120,7 @@ type Handler struct {
 // NewHandler returns a Handler, whose Run must be called.
 func NewHandler(options Options) *Handler {
 	h := &Handler{options: options, mux: http.NewServeMux(), pacer: pacing.NewPacer(options.Ledger.GetLoad().Capacity)}
+	h.expiredTrackLimiter = rate.NewLimiter(expiredTrackPullRate, expiredTrackPullRate)
 	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
 	h.sessions.sessions, h.sessions.admissions = map[sessionKey]*session{}, make(chan struct{}, 1)
 	h.peers = peerTable{fetchStatus: h.fetchStatus, lifetime: h.lifetime, peers: map[wire.EdgeID]*peer{}}

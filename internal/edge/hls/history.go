@@ -8,7 +8,6 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 )
 
 const (
@@ -18,8 +17,6 @@ const (
 	expiryLookupInterval = time.Second
 	// maxExpiredCount bounds the entries that a history keeps after their expiry.
 	maxExpiredCount = 256
-	// maxValidTrackCount bounds history.validTracks.
-	maxValidTrackCount = 256
 	// expiryLookupTimeout bounds the delay of a replay playlist, which keeps its oldest entries if the origin does not answer.
 	expiryLookupTimeout = 500 * time.Millisecond
 )
@@ -40,9 +37,6 @@ type history struct {
 	// lookupSequence was the newest sequence number when the origin was last asked for the first entry, at lookupTime.
 	lookupSequence uint64
 	lookupTime     time.Time
-
-	// validTracks holds the tracks that store.checkTrack has accepted. store.mutex guards it, so that a live pull waits for no lookup.
-	validTracks map[hlsformat.Stream]bool
 }
 
 // listHistory returns the entries of the replay window, or media.ErrExpired if it is empty.

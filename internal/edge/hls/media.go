@@ -177,6 +177,12 @@ func (h *Handler) serveFile(ctx context.Context, r *mediaRequest) error {
 		hlsformat.WriteGap(r.writer, location)
 		return nil
 	}
+	if r.session == nil {
+		// A playlist lists a stand-in under the stand-in's own name.
+		if err := h.store.checkTrack(ctx, []*media.Entry{entry}, r.file.Stream); err != nil {
+			return err
+		}
+	}
 	priority := feed.Live
 	if entry.Sequence < r.recent[0].Sequence {
 		priority = feed.Replay

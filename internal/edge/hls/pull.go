@@ -13,8 +13,12 @@ import (
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
+// expiredTrackPullRate limits the playlists per second of tracks that the replay window lacks. A player
+// keeps the track names of its join after the encoder has renamed them, and an edge cannot tell those from invented ones.
+const expiredTrackPullRate = media.MaxTrackCount
+
 // servePull answers the CDN. It has no session and takes no slot, but its bytes are within the egress budget.
-// Each file has one path and no query, so that no viewer can make the CDN pull it again.
+// Each segment has one path and no query, so that no viewer can make the CDN pull it again.
 func (h *Handler) servePull(writer http.ResponseWriter, request *http.Request) (err error) {
 	if !h.options.Edge.GetCDN().IsPull(request.Header) {
 		return errPullKey
@@ -43,11 +47,11 @@ func (h *Handler) servePull(writer http.ResponseWriter, request *http.Request) (
 	}
 	ctx, cancel := r.newWaitContext()
 	defer cancel()
-	if err := h.store.checkTrack(ctx, r.recent, file.Stream); err != nil {
-		return err
-	}
 	if file.Playlist == "" {
 		return h.serveFile(ctx, r)
+	}
+	if err := h.store.checkTrack(ctx, r.recent, file.Stream); err != nil && !h.expiredTrackLimiter.Allow() {
+		return err
 	}
 	text, err := h.getPulledPlaylist(ctx, r)
 	if err != nil {

@@ -72,30 +72,13 @@ func (s *store) getPlaylist(newest *media.Entry, playlist *hlsformat.MediaPlayli
 }
 
 // checkTrack returns errNotFound unless stream is a rendition or occurs in the replay window of the channel of recent.
-// A track that has passed once stays valid, because its viewers keep its name after the encoder has renamed it.
 func (s *store) checkTrack(ctx context.Context, recent []*media.Entry, stream hlsformat.Stream) error {
-	if stream.TrackID == "" {
+	if stream.TrackID == "" || hlsformat.HasTrack(recent, stream) {
 		return nil
 	}
-	h := s.getHistory(recent[0].Channel)
-	s.mutex.Lock()
-	isValid := h.validTracks[stream]
-	s.mutex.Unlock()
-	if isValid {
-		return nil
+	entries, err := s.listHistory(ctx, recent[0].Channel)
+	if err == nil && !hlsformat.HasTrack(entries, stream) {
+		return errNotFound
 	}
-	if !hlsformat.HasTrack(recent, stream) {
-		if entries, err := s.listHistory(ctx, recent[0].Channel); err != nil {
-			return err
-		} else if !hlsformat.HasTrack(entries, stream) {
-			return errNotFound
-		}
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if h.validTracks == nil || len(h.validTracks) == maxValidTrackCount {
-		h.validTracks = map[hlsformat.Stream]bool{}
-	}
-	h.validTracks[stream] = true
-	return nil
+	return err
 }

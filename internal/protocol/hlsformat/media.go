@@ -163,12 +163,11 @@ func (p *MediaPlaylist) getSource(entryIndex int) (source Stream, directory, tag
 		source.RenditionIndex = int(p.Substitutes[entryIndex])
 		directory = "../" + strconv.Itoa(source.RenditionIndex) + "/"
 	}
-	if entry := p.Entries[entryIndex]; source.Language != "" {
-		if index := source.findTrack(entry); index != (Stream{TrackID: source.TrackID}).findTrack(entry) {
+	if source.TrackID != "" {
+		entry := p.Entries[entryIndex]
+		if index := source.findTrack(entry); index >= 0 && !HasTrack([]*media.Entry{entry}, source) {
 			directory = "../" + FormatTrackID(&entry.Tracks[index]) + "/"
 		}
-	}
-	if source.TrackID != "" {
 		// A date range applies to all playlists, and a cue only to its own.
 		tags = dateRangeLines.ReplaceAllString(tags, "")
 	}

@@ -130,6 +130,11 @@ func (m *Multivariant) newRoute() *Route {
 func (m *Multivariant) appendEdgePathways(text []byte) []byte {
 	hasStartPathway := m.StartRenditionCount > 0
 	route := m.newRoute()
+	for _, track := range m.Program.Tracks {
+		if !track.IsEmbedded {
+			route.TrackDirectories = append(route.TrackDirectories, formatTrackDirectory(&track, m.Program.Tracks))
+		}
+	}
 	primary, firstPathwayID := m.Edges[0], FormatPathwayID(m.Edges[0].ID)
 	if hasStartPathway {
 		firstPathwayID = StartPathwayID

@@ -9,7 +9,6 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -29,17 +28,6 @@ func TestLivePlaylistOfShortEntriesLastsThreeTargetDurations(t *testing.T) {
 		entry := &media.Entry{Duration: 250 * time.Millisecond, TargetDuration: 2 * time.Second}
 		if window := ClipLiveWindow(slices.Repeat([]*media.Entry{entry}, feed.WindowLength)); time.Duration(len(window))*entry.Duration < 3*entry.TargetDuration {
 			return errors.New("the live playlist is shorter than 3 target durations")
-		}
-		return nil
-	})
-}
-
-func TestCloneKeepsTheLanguageOfARenamedTrack(t *testing.T) {
-	testutil.ExpectFailure(t, "clone-changes-language", func() error {
-		joined := media.Track{Name: "audio_2", Language: "es"}
-		clone := new(Route).BuildClone(wire.Candidate{ID: 2}, []wire.EdgeID{1}, 1, []media.Track{{Name: "audio_2", Language: "en"}, {Name: "audio_3", Language: "es"}})
-		if strings.HasSuffix(clone.Replacement.TrackURIs[FormatTrackID(&joined)], "language=en") {
-			return errors.New("the clone replaces the Spanish track by the English one")
 		}
 		return nil
 	})

@@ -31,6 +31,8 @@ type Route struct {
 	// HasOneRetry is set for Shaka Player, which tries each request on the first two pathways and then fails.
 	// Its first request for a manifest is the only one of any player without a Pathway.
 	HasOneRetry bool
+	// TrackDirectories are those of the viewer's multivariant playlist, which a restarted encoder does not change.
+	TrackDirectories []string
 	// BackupHost is set only for the first manifest from a reserve, whose configuration may lack the other edges.
 	BackupHost string
 	// Secret is the ticket's, which the viewer does not know. It authenticates Primary in the URL.
@@ -42,6 +44,11 @@ func ParseRoute(ticket string, query url.Values) (route Route, err error) {
 	route.Ticket, route.IsBlocking, route.BackupHost = ticket, query.Get("reload") == "blocking", query.Get("backup")
 	route.Pathway = strings.Trim(query.Get("_HLS_pathway"), `"`)
 	route.HasOneRetry = route.Pathway == "" || query.Has("retries")
+	for _, directory := range query["track"] {
+		if trackDirectoryPattern.MatchString(directory) && len(route.TrackDirectories) < media.MaxTrackCount {
+			route.TrackDirectories = append(route.TrackDirectories, directory)
+		}
+	}
 	if text := query.Get("replay"); text != "" {
 		if route.ReplayOffset, err = time.ParseDuration(text); err != nil || route.ReplayOffset < 0 {
 			return Route{}, fmt.Errorf("replay must be a duration such as 10m, got %q", text)
@@ -141,10 +148,11 @@ func (r *Route) formatManifestURL(hostPort string) string {
 	if r.HasOneRetry {
 		query.Set("retries", "1")
 	}
+	query["track"] = r.TrackDirectories
 	if r.Primary.HTTPSHost != "" {
 		query.Set("host", r.Primary.HTTPSHost)
 	}
-	if len(query) == 0 {
+	if query.Encode() == "" {
 		return formatURL(hostPort, r.Ticket, SteeringFileName)
 	}
 	return formatURL(hostPort, r.Ticket, SteeringFileName) + "?" + query.Encode()
@@ -193,6 +201,7 @@ func (r *Route) BuildManifest(edges []wire.Candidate, serverHost string, listed 
 
 // BuildClone returns the pathway of edge, as a clone of a listed one that the player is not using.
 // In hls.js a clone shares the subtitles' element with its base, which removes it at the change.
+// tracks are those of the newest entry, and count only if r.TrackDirectories is empty.
 func (r *Route) BuildClone(edge wire.Candidate, listed []wire.EdgeID, renditionCount int, tracks []media.Track) PathwayClone {
 	clone := PathwayClone{BaseID: FormatPathwayID(listed[len(listed)-1]), ID: FormatPathwayID(edge.ID)}
 	if clone.BaseID == r.Pathway {
@@ -202,11 +211,16 @@ func (r *Route) BuildClone(edge wire.Candidate, listed []wire.EdgeID, renditionC
 	for index := range renditionCount {
 		clone.Replacement.VariantURIs[strconv.Itoa(index)] = r.FormatVariantURL(edge.HTTPSHost, index)
 	}
-	clone.Replacement.TrackURIs = map[string]string{}
+	directories := r.TrackDirectories
 	for _, track := range tracks {
-		if !track.IsEmbedded {
-			clone.Replacement.TrackURIs[FormatTrackID(&track)] = r.formatPlaylistURL(edge.HTTPSHost, formatTrackDirectory(&track, tracks))
+		if r.TrackDirectories == nil && !track.IsEmbedded {
+			directories = append(directories, FormatTrackID(&track))
 		}
+	}
+	clone.Replacement.TrackURIs = map[string]string{}
+	for _, directory := range directories {
+		trackID, _, _ := strings.Cut(directory, ".")
+		clone.Replacement.TrackURIs[trackID] = r.formatPlaylistURL(edge.HTTPSHost, directory)
 	}
 	return clone
 }
