@@ -34,3 +34,27 @@ func TestGapInTheLowestRenditionIsFilledOnlyWithItsCodecs(t *testing.T) {
 		}
 	}
 }
+
+func TestLongGapInTheLowestRenditionIsFilledOnlyWithItsCodecs(t *testing.T) {
+	t.Parallel()
+	const gapLength = 40
+	for highCodecs, expectedCount := range map[string]int{"avc1.640028": gapLength, "hvc1.1.6.L93": 0} {
+		for _, gapCodecs := range []string{"", "avc1.42c00b", "avc1.42c00b,wvtt"} {
+			s := newSimulation(t, 1e9, 10, 100e3, 200e3)
+			firstSequence := uint64(len(s.channel.segments) + 10)
+			isInGap := func(sequence uint64) bool { return firstSequence <= sequence && sequence < firstSequence+gapLength }
+			s.channel.editEntry = func(entry *media.Entry) {
+				entry.Renditions[0].Codecs, entry.Renditions[1].Codecs = "avc1.42c00b", highCodecs
+				if isInGap(entry.Sequence) {
+					entry.Renditions[0] = media.Rendition{Bitrate: 100e3, Codecs: gapCodecs}
+				}
+			}
+			viewer := s.addViewer(0, newFixedLink(20e6, 0), func(config *playout.Config) { config.KeepsCodecs = true })
+			s.runUntil(2 * time.Minute)
+			segments := slices.DeleteFunc(viewer.events, func(event playout.Event) bool { return event.Kind != playout.EventSegment || !isInGap(event.Sequence) })
+			if len(segments) != expectedCount {
+				t.Errorf("%s above gaps with codecs %q: got %d segments, expected %d", highCodecs, gapCodecs, len(segments), expectedCount)
+			}
+		}
+	}
+}

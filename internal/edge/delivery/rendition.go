@@ -196,20 +196,24 @@ func (s *session) findTimelyRendition(segment *Segment, highest int, available t
 	return findAvailableRendition(segment, highest)
 }
 
-// canDecode applies keepsCodecs. A gap has only the codecs that the encoder declares, so a recent segment of the same ladder decides for it.
+// canDecode applies keepsCodecs. A gap has no Layout, and may have no codecs, so another segment of the same ladder decides for it if one is known.
 func (s *session) canDecode(segment *Segment, rendition int) bool {
-	if s.keepsCodecs && !segment.hasRendition(0) {
-		recent := s.channel.ListRecent()
-		index := slices.IndexFunc(recent, func(other *Segment) bool {
-			return other.hasRendition(0) && other.hasRendition(rendition) &&
+	if !s.keepsCodecs {
+		return true
+	}
+	if segment.hasRendition(0) {
+		s.codecSegment = segment
+	} else {
+		candidates := append([]*Segment{s.codecSegment}, s.channel.ListRecent()...)
+		index := slices.IndexFunc(candidates, func(other *Segment) bool {
+			return other != nil && other.hasRendition(0) && other.hasRendition(rendition) && other.Renditions[rendition].Codecs == segment.Renditions[rendition].Codecs &&
 				slices.EqualFunc(other.Renditions, segment.Renditions, func(a, b media.Rendition) bool { return a.Bitrate == b.Bitrate })
 		})
-		if index < 0 {
-			return true
+		if index >= 0 {
+			segment = candidates[index]
 		}
-		segment = recent[index]
 	}
-	return !s.keepsCodecs || bundle.HasCodecsOfLowest(segment.Entry, rendition, s.channel.tracks)
+	return bundle.HasCodecsOfLowest(segment.Entry, rendition, s.channel.tracks)
 }
 
 // findEncoding returns the encoding of rendition, or nil during its fetch. If that fetch is late and

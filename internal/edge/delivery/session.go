@@ -90,6 +90,9 @@ type session struct {
 	waitList              *waitList
 	readyIndex, waitIndex int32
 
+	// codecSegment is the latest segment with the lowest rendition that canDecode has checked.
+	codecSegment *Segment
+
 	network       uint32
 	viewerCounter uint32
 	// sentCount and lostCount cover the symbols since the latest congestion.PathSummary.

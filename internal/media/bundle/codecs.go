@@ -11,6 +11,8 @@ import (
 // transportDecoders maps the sample entry types that a recording converts to MPEG-TS to their decoders.
 var transportDecoders = map[string]string{"avc1": "avc1", "avc3": "avc1", "hvc1": "hvc1", "hev1": "hvc1", "mp4a": "mp4a", "mp3": "mp3", "opus": "opus", "ac-3": "ac-3"}
 
+var audioDecoders = []string{"mp4a", "mp3", "opus", "ac-3", "ec-3", "flac"}
+
 // HasCodecsOfLowest reports whether a rendition with the audio of selection can continue a recording of the lowest one. MPEG-TS needs
 // the same decoders. An MP4 file has one initialization section, and so also needs the same configuration of AAC or Opus. Unknown values match any.
 func HasCodecsOfLowest(entry *media.Entry, renditionIndex int, selection string) bool {
@@ -41,18 +43,29 @@ func findExtendedDecoders(entry *media.Entry, lowestDecoders []string, selection
 }
 
 // listDecoders returns the sorted codecs of a rendition and its selected audio, without profiles, and the Layout of the segment with that audio.
+// A gap can have the CODECS attribute of its variant, which also names subtitles and every audio track of its group.
 func listDecoders(entry *media.Entry, renditionIndex int, selection string) (decoders []string, layout uint32) {
-	codecs, layout := entry.Renditions[renditionIndex].Codecs, entry.Renditions[renditionIndex].Layout
+	decoders, layout = parseDecoders(entry.Renditions[renditionIndex].Codecs), entry.Renditions[renditionIndex].Layout
 	selected := SelectTracks(entry, renditionIndex, selection)
 	for index := range entry.Tracks {
 		if track := &entry.Tracks[index]; selected.HasTrack(index) && track.Kind == media.TrackAudio && !track.IsEmbedded {
-			codecs, layout = codecs+","+track.Codecs, track.Layout
+			decoders = slices.DeleteFunc(decoders, func(name string) bool { return slices.Contains(audioDecoders, name) })
+			decoders, layout = append(decoders, parseDecoders(track.Codecs)...), track.Layout
 		}
-	}
-	for codec := range strings.SplitSeq(strings.ReplaceAll(strings.ToLower(codecs), "mp4a.40.34", "mp3"), ",") {
-		entryType, _, _ := strings.Cut(strings.TrimSpace(codec), ".")
-		decoders = append(decoders, cmp.Or(transportDecoders[entryType], entryType))
 	}
 	slices.Sort(decoders)
 	return slices.Compact(decoders), layout
+}
+
+// parseDecoders returns the audio and video decoders for an RFC 6381 list, or only "" if it names none.
+func parseDecoders(codecs string) (decoders []string) {
+	for codec := range strings.SplitSeq(strings.ReplaceAll(strings.ToLower(codecs), "mp4a.40.34", "mp3"), ",") {
+		if entryType, _, _ := strings.Cut(strings.TrimSpace(codec), "."); entryType != "wvtt" && entryType != "stpp" {
+			decoders = append(decoders, cmp.Or(transportDecoders[entryType], entryType))
+		}
+	}
+	if decoders == nil {
+		return []string{""}
+	}
+	return decoders
 }

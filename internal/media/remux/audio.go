@@ -1,12 +1,15 @@
 package remux
 
 import (
+	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/asticode/go-astits"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/ac3"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/eac3"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/flac"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg1audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
@@ -153,7 +156,8 @@ func DeclareAudio(container media.Container, codecName string, initSection []byt
 		"ac-3":       &codecs.AC3{SampleRate: sampleRate, ChannelCount: 2, Acmod: stereoMode, Bsid: ac3Version},
 		"ec-3":       &codecs.EAC3{SampleRate: sampleRate, ChannelCount: 2, Acmod: stereoMode},
 		"opus":       &codecs.Opus{ChannelCount: 2},
-	}[codecName]
+		"flac":       &codecs.FLAC{StreamInfo: &flac.StreamInfo{MinBlockSize: 16, MaxBlockSize: math.MaxUint16, SampleRate: sampleRate, ChannelCount: 2, BitDepth: 16}},
+	}[strings.ToLower(codecName)]
 	if !isKnown {
 		return nil, nil
 	}

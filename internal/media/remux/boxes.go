@@ -6,7 +6,6 @@ import (
 	"iter"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/abema/go-mp4"
 )
@@ -118,38 +117,4 @@ func setTrackID(trak []byte, trackID int) {
 func encodeBox(boxType string, contents ...[]byte) []byte {
 	payload := slices.Concat(contents...)
 	return slices.Concat(binary.BigEndian.AppendUint32(nil, uint32(mp4.SmallHeaderSize+len(payload))), []byte(boxType), payload)
-}
-
-// copyEvents returns the emsg boxes of a segment, which hold timed metadata such as ID3 and SCTE-35.
-func copyEvents(body []byte) (events []byte) {
-	return slices.Concat(findBoxes(body, "emsg")...)
-}
-
-// appendID3Event appends a version 1 emsg box with the ID3 tag in an MPEG-TS packet.
-func appendID3Event(events []byte, tag sample) []byte {
-	const unknownDuration = 1<<32 - 1
-	box := binary.BigEndian.AppendUint32([]byte("emsg\x01\x00\x00\x00"), mpegTSTimeScale)
-	box = binary.BigEndian.AppendUint64(box, uint64(max(tag.decodeTime, 0)))
-	box = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(box, unknownDuration), uint32(tag.decodeTime))
-	box = append(append(box, "https://aomedia.org/emsg/ID3\x00\x00"...), tag.payload...)
-	return append(binary.BigEndian.AppendUint32(events, uint32(4+len(box))), box...)
-}
-
-// listID3Events returns the ID3 tags in the emsg boxes of c as MPEG-TS samples.
-func (c *Clip) listID3Events() (tags []sample) {
-	main := c.getMainTrack()
-	for _, box := range extractBoxes(c.events, "emsg") {
-		event, ok := box.Payload.(*mp4.Emsg)
-		if !ok || main == nil || event.Timescale == 0 || measureID3Tag(event.MessageData) == 0 {
-			continue
-		}
-		var eventTime time.Duration
-		if event.GetVersion() == 0 {
-			eventTime = c.GetStart() + convertTicks(int64(event.PresentationTimeDelta), int64(event.Timescale))
-		} else {
-			eventTime = convertTicks(int64(event.PresentationTime), int64(event.Timescale))
-		}
-		tags = append(tags, sample{decodeTime: convertToTicks(eventTime, mpegTSTimeScale), payload: event.MessageData})
-	}
-	return tags
 }

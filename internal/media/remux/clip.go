@@ -54,6 +54,8 @@ type track struct {
 	samples   []sample
 	// isContinued means that earlier samples of the track have been encoded into the same segment.
 	isContinued bool
+	// isPlaceholder means that the track was declared by a Clip that had no samples of it, so that its configuration may be a guess.
+	isPlaceholder bool
 
 	// stream and streamID describe an MPEG-TS track.
 	stream   *astits.PMTElementaryStream
@@ -126,6 +128,11 @@ func (c *Clip) getMainTrack() *track {
 
 // HasVideo reports whether the Clip has a video track.
 func (c *Clip) HasVideo() bool { return c.tracks[0].kind == kindVideo }
+
+// HasAudioSamples reports whether an audio track has samples.
+func (c *Clip) HasAudioSamples() bool {
+	return slices.ContainsFunc(c.tracks, func(t *track) bool { return t.kind == kindAudio && len(t.samples) > 0 })
+}
 
 // BeginsWithSync reports whether the first sample is marked as decodable by itself.
 func (c *Clip) BeginsWithSync() bool { return c.getMainTrack().samples[0].isSync }
@@ -295,7 +302,7 @@ func (c *Clip) WithoutSamples() *Clip {
 	empty := &Clip{Container: c.Container}
 	for _, source := range c.tracks {
 		declared := *source
-		declared.samples = nil
+		declared.samples, declared.isPlaceholder = nil, len(source.samples) == 0
 		empty.tracks = append(empty.tracks, &declared)
 	}
 	return empty

@@ -8,9 +8,10 @@ import (
 
 // Fields of an MPEG-TS packet header.
 const (
-	payloadFlag = 0x10
-	counterMask = 0x0f
-	nullPID     = 0x1fff
+	unitStartFlag = 0x40
+	payloadFlag   = 0x10
+	counterMask   = 0x0f
+	nullPID       = 0x1fff
 )
 
 func getPID(packet []byte) uint16 { return uint16(packet[1]&0x1f)<<8 | uint16(packet[2]) }

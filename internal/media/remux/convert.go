@@ -21,8 +21,10 @@ const (
 	opusDescriptorTag = 0x80
 )
 
-// payloadConverter returns the PES payload for an fMP4 sample.
+// payloadConverter returns an fMP4 sample in the form that the output needs.
 type payloadConverter func(payload []byte) ([]byte, error)
+
+func keepPayload(payload []byte) ([]byte, error) { return payload, nil }
 
 // CanConvertToMPEGTS reports whether a recording with the codecs of an fMP4 initialization section is written
 // as MPEG-TS. One with E-AC-3 is not, because only its sample entry signals object audio.
@@ -34,7 +36,7 @@ func CanConvertToMPEGTS(initSection []byte) bool {
 	return err == nil && !slices.ContainsFunc(tracks, func(t *track) bool { return t.codec.name == "ec-3" })
 }
 
-// ConvertToMPEGTS returns the samples and ID3 tags of an fMP4 Clip as MPEG-TS, with the same presentation times. The caller renumbers its continuity counters.
+// ConvertToMPEGTS returns the samples and emsg boxes of an fMP4 Clip as MPEG-TS, with the same presentation times. The caller renumbers its continuity counters.
 func (c *Clip) ConvertToMPEGTS() ([]byte, error) {
 	converted, err := c.convertTracks()
 	if err != nil {
@@ -56,17 +58,14 @@ func (c *Clip) convertTracks() (*Clip, error) {
 		}
 		converted.tracks = append(converted.tracks, added)
 	}
-	metadata := newID3Track()
-	if metadata.samples = c.listID3Events(); len(metadata.samples) > 0 {
-		converted.tracks = append(converted.tracks, metadata)
-	}
+	converted.tracks = append(converted.tracks, c.convertEvents()...)
 	return converted, nil
 }
 
 func (t *track) convertToMPEGTS() (_ *track, err error) {
 	stream := &astits.PMTElementaryStream{ElementaryPID: uint16(t.initTrack.ID)}
 	added := &track{kind: t.kind, codec: t.codec, timeScale: mpegTSTimeScale, stream: stream, streamID: privateStreamID}
-	convertPayload := payloadConverter(func(payload []byte) ([]byte, error) { return payload, nil })
+	convertPayload := payloadConverter(keepPayload)
 	switch codec := t.initTrack.Codec.(type) {
 	case *codecs.H264:
 		stream.StreamType, added.streamID = astits.StreamTypeH264Video, videoStreamID
@@ -93,10 +92,7 @@ func (t *track) convertToMPEGTS() (_ *track, err error) {
 		err = fmt.Errorf("MPEG-TS carries only H.264, H.265, AAC, Opus, MP3, AC-3 and E-AC-3, got %T", codec)
 	}
 	if err == nil {
-		added.samples, err = t.convertSamples(mpegTSTimeScale, t.editOffset)
-	}
-	for index := 0; index < len(added.samples) && err == nil; index++ {
-		added.samples[index].payload, err = convertPayload(added.samples[index].payload)
+		added.samples, err = t.convertSamples(mpegTSTimeScale, t.editOffset, convertPayload)
 	}
 	return added, err
 }

@@ -145,3 +145,26 @@ func TestMP3ContinuesAtAnySampleRate(t *testing.T) {
 		t.Errorf("the output has the streams %v, expected one", mapper.streams)
 	}
 }
+
+func TestConversionKeepsEveryEventScheme(t *testing.T) {
+	// A splice_null command, with enough stuffing for two transport packets.
+	section := append([]byte("\xfc\x30\xd9\x00\x00\x00\x00\x00\x00\x00\xff\xf0\x00\x00\x00\x00"), make([]byte, 204)...)
+	programMap(section).updateChecksum()
+	// The event is 1/2 s after the start of the segment.
+	const fields = "\x00\x00\x00\x00\x00\x02\x00\x00\x00\x01\x00\x00\x00\x04\x00\x00\x00\x07"
+	boxes := [][]byte{
+		encodeBox("emsg", make([]byte, 4), []byte(spliceScheme+fields), section),
+		encodeBox("emsg", make([]byte, 4), []byte("urn:example:score"+fields+"1:0")),
+	}
+	clip := createFMP4Clip(t, h264Input)
+	clip.events = slices.Concat(boxes...)
+	segment := testutil.RequireValue(clip.ConvertToMPEGTS())
+	expectDecodedCount(t, segment, "stream=codec_name", "scte_35", 1)
+	expectDecodedCount(t, segment, "packet=size", "size=220\n", 1)
+	tags := testutil.RequireValue(ParseMPEGTS(segment, 0)).tracks[1]
+	for index, box := range boxes {
+		if tag := tags.samples[index].payload; measureID3Tag(tag) != len(tag) || !bytes.HasSuffix(tag, box) || tags.getSampleTime(index) != time.Second/2 {
+			t.Errorf("got %q at %s, expected an ID3 tag with %q at 500ms", tag, tags.getSampleTime(index), box)
+		}
+	}
+}

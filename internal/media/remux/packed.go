@@ -79,10 +79,7 @@ func ParsePackedAudio(body []byte, expectedStart time.Duration) (*Clip, error) {
 
 // encodePackedAudio writes the timestamp, the other ID3 tags and the frames.
 func encodePackedAudio(tracks []*track) []byte {
-	const frameLength = id3TimestampTagLength - id3HeaderLength
-	body := binary.BigEndian.AppendUint32([]byte("ID3\x04\x00\x00"), uint32(frameLength))
-	body = binary.BigEndian.AppendUint32(append(body, "PRIV"...), uint32(frameLength-id3HeaderLength))
-	body = binary.BigEndian.AppendUint64(append(body, "\x00\x00"+id3TimestampOwner...), uint64(tracks[0].samples[0].decodeTime&(timestampModulus-1)))
+	body := encodePrivateTag(id3TimestampOwner, binary.BigEndian.AppendUint64(nil, uint64(tracks[0].samples[0].decodeTime&(timestampModulus-1))))
 	for _, source := range slices.Backward(tracks) {
 		for _, next := range source.samples {
 			body = append(body, next.payload...)

@@ -28,7 +28,7 @@ type programMap []byte
 
 // findProgramMap returns the section that packet contains, which aliases it, and its offset. The section is nil for any other packet.
 func findProgramMap(packet []byte) (section programMap, offset int) {
-	const unitStartFlag, adaptationFlag = 0x40, 0x20
+	const adaptationFlag = 0x20
 	if len(packet) < astits.MpegTsPacketSize || packet[1]&unitStartFlag == 0 {
 		return nil, 0
 	}
