@@ -9,6 +9,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/transport/owners"
 )
 
 // Without a hint, a client network is an address prefix of the longest length that BGP routes globally.
@@ -34,7 +35,7 @@ func computeNetworkID(hint string, address netip.Addr) uint32 {
 func computeClientID(subject string, address netip.Addr) uint64 {
 	id := xxhash.Sum64String(subject)
 	if auth.IsAnonymousSubject(subject) {
-		prefix, _ := address.Unmap().Prefix(min(address.Unmap().BitLen(), 64)) // The length is valid.
+		prefix := owners.GetSourcePrefix(address)
 		octets := prefix.Addr().As16()
 		id ^= xxhash.Sum64(octets[:])
 	}

@@ -59,6 +59,8 @@ func (t *ticket) findCandidate(peer PeerID) int {
 type handshake struct {
 	ticket ticket
 	sealer wire.Sealer
+	// steeringNoncePrefix is that of the Announcement in the join reply, which an observer could present as an edge's.
+	steeringNoncePrefix uint64
 	// askedCount is the number of candidates that have been sent the request.
 	askedCount int
 	cookies    [wire.MaxCandidateCount][]byte

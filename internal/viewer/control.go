@@ -43,7 +43,7 @@ func (v *Viewer) handleAttachAnswer(now time.Duration, from PeerID, messageType 
 	candidate, memory := v.attempt.ticket.findCandidate(from), acquireScratch()
 	defer memory.release()
 	switch message, err := openControlMessage(&v.attempt.sealer, messageType, datagram, memory); {
-	case err != nil || candidate < 0:
+	case err != nil || candidate < 0 || message.announcement != nil && message.nonce.Prefix == v.attempt.steeringNoncePrefix:
 	case message.challenge != nil:
 		v.handleAttachChallenge(now, candidate, message.challenge.Cookie)
 	case message.refusal != nil:

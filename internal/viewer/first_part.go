@@ -86,7 +86,9 @@ func (v *Viewer) acceptFirstPart(now time.Duration, sealed []byte) {
 	memory := acquireScratch()
 	defer memory.release()
 	announcement := &memory.announcement
-	if _, err := v.attempt.sealer.Open(sealed, announcement); err != nil || v.playhead.nextSequence != 0 {
+	nonce, err := v.attempt.sealer.Open(sealed, announcement)
+	v.attempt.steeringNoncePrefix = nonce.Prefix
+	if err != nil || v.playhead.nextSequence != 0 {
 		return
 	}
 	v.playhead.observeStatus(now, v.roundTrip/2, 0, &announcement.Status)

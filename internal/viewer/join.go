@@ -23,6 +23,8 @@ const (
 	stayRetryDelay = time.Second
 	// deniedRetryDelay separates joins whose token is denied.
 	deniedRetryDelay = 5 * time.Second
+	// denialHoldDuration is how long an authenticated reply can overrule wire.JoinInvalidToken, which any observer can forge.
+	denialHoldDuration = 750 * time.Millisecond
 )
 
 var joinErrors = map[wire.JoinStatus]error{
@@ -65,6 +67,8 @@ type attempt struct {
 	// node selects the node within each region, modulo the region's node count.
 	node          int
 	overloadCount int
+	// denialTime is when a reply with wire.JoinInvalidToken takes effect, or NoDeadline.
+	denialTime time.Duration
 
 	handshake
 }
@@ -98,7 +102,7 @@ func (v *Viewer) getJoinReason() wire.JoinReason {
 func (v *Viewer) startJoin(now time.Duration) {
 	id, reason := v.host.AcquireSessionID(), v.getJoinReason()
 	v.random.Seed(uint64(id), 0)
-	v.attempt = &attempt{id: id, reason: reason, startTime: now, node: int(v.random.Uint64() >> 40)}
+	v.attempt = &attempt{id: id, reason: reason, startTime: now, denialTime: NoDeadline, node: int(v.random.Uint64() >> 40)}
 	if v.session != nil && (reason == wire.ReasonFailover || reason == wire.ReasonLeave) && !v.search.wasRefused {
 		v.search.excludeEdge(v.lastEdge)
 	}
@@ -149,7 +153,7 @@ func (v *Viewer) continueJoin(now time.Duration) {
 	if isDue && !isHedged || now >= a.padding.getDeadline() {
 		v.sendJoin(now, v.search.region, a.node, a.padding.takeCopy(now))
 	}
-	if !isDue || isHedged && a.timer.copyCount >= ticketReuseCopy && (v.cancelRebalance(now) || v.reuseTicket(now)) {
+	if !isDue || isHedged && a.timer.copyCount >= ticketReuseCopy && a.denialTime == NoDeadline && (v.cancelRebalance(now) || v.reuseTicket(now)) {
 		return
 	}
 	v.probeFailedEdge(now)
@@ -197,6 +201,10 @@ func (v *Viewer) handleJoinReply(now time.Duration, from PeerID, datagram []byte
 	if err != nil || result.Status == wire.JoinOverloaded && v.tryNextNode(now, from) {
 		return
 	}
+	if result.Status == wire.JoinInvalidToken && now < v.token.expiryTime {
+		v.attempt.denialTime = min(v.attempt.denialTime, now+denialHoldDuration)
+		return
+	}
 	// The latest sample replaces the estimate, because the viewer's path can have changed since the one before.
 	v.roundTrip = min(time.Duration(wire.NewTimestamp(now)-result.EchoTime)*wire.TimestampUnit, now-v.attempt.startTime)
 	v.search.region = region
@@ -211,11 +219,18 @@ func (v *Viewer) handleJoinReply(now time.Duration, from PeerID, datagram []byte
 		v.acceptTicket(now, &result)
 	case result.Status.IsRetryable():
 		v.waitForRetry(now, result.RetryAfter)
+	default:
+		v.handleDenial(now, result.Status)
+	}
+}
+
+func (v *Viewer) handleDenial(now time.Duration, status wire.JoinStatus) {
+	switch {
 	// Steering calls an expired token invalid once its key is retired.
-	case (result.Status == wire.JoinExpiredToken || now >= v.token.expiryTime) && v.requestToken(now), v.isEdgeAnswering():
+	case (status == wire.JoinExpiredToken || now >= v.token.expiryTime) && v.requestToken(now), v.isEdgeAnswering():
 		v.waitForRetry(now, deniedRetryDelay)
 	default:
-		v.failPlayback(now, joinErrors[result.Status])
+		v.failPlayback(now, joinErrors[status])
 	}
 }
 

@@ -2,12 +2,9 @@ package viewer
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/protocol/auth"
-	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -21,31 +18,6 @@ func TestViewerWhoseEdgesLackTheStreamStaysWithinLagLimit(t *testing.T) {
 		}
 		return nil
 	})
-}
-
-func TestForgedRefusalDoesNotEndAJoin(t *testing.T) {
-	t.Parallel()
-	s := newSimulation(t, 1)
-	s.viewer = testutil.RequireValue(NewViewer(s.config, refusalForger{s}))
-	s.viewer.Start(s.now)
-	s.runFor(10 * second)
-	testutil.ExpectFailure(t, "forged-refusal-ends-join", func() error {
-		if failures := s.listEvents(EventFailed); len(failures) > 0 {
-			return fmt.Errorf("a viewer with a valid token stopped: %w", failures[0].Err)
-		}
-		return nil
-	})
-}
-
-// refusalForger answers each join request from its destination's address, without any key.
-type refusalForger struct{ *simulation }
-
-func (f refusalForger) SendDatagram(to PeerID, datagram []byte) {
-	var responder auth.JoinResponder
-	if responder.Parse(slices.Clone(datagram)) == nil {
-		f.sendDownstream(to, responder.AppendRefusal(nil, wire.JoinInvalidToken, 0))
-	}
-	f.simulation.SendDatagram(to, datagram)
 }
 
 func TestLossyViewerStaysOnAHealthyEdge(t *testing.T) {

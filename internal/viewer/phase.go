@@ -1,6 +1,10 @@
 package viewer
 
-import "time"
+import (
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
 
 // phase is the state of the viewer's search for an edge. A session that it already has continues in every phase but phaseStopped.
 type phase uint8
@@ -48,7 +52,7 @@ func (v *Viewer) setPhase(now time.Duration, next phase) {
 func (v *Viewer) getPhaseDeadline() time.Duration {
 	switch v.phase {
 	case phaseJoining:
-		return min(v.attempt.timer.dueTime, v.attempt.hedgeTime, v.attempt.padding.getDeadline())
+		return min(v.attempt.timer.dueTime, v.attempt.hedgeTime, v.attempt.padding.getDeadline(), v.attempt.denialTime)
 	case phaseAttaching:
 		return min(v.attempt.timer.dueTime, v.attempt.hedgeTime)
 	case phaseWaiting:
@@ -61,6 +65,8 @@ func (v *Viewer) getPhaseDeadline() time.Duration {
 func (v *Viewer) runPhaseTimer(now time.Duration) {
 	switch {
 	case now < v.getPhaseDeadline():
+	case v.phase == phaseJoining && now >= v.attempt.denialTime:
+		v.handleDenial(now, wire.JoinInvalidToken)
 	case v.phase == phaseJoining:
 		v.continueJoin(now)
 	case v.phase == phaseAttaching:

@@ -65,7 +65,7 @@ func (v *Viewer) handleRenewalReply(now time.Duration, datagram []byte) {
 	case result.Status == wire.JoinAccepted:
 		v.token.setLifetime(now, result.TokenLifetime)
 		s.ticket.renewal, s.renewal = result.Ticket, &renewal{dueTime: now, interval: minRenewalInterval}
-	case !result.Status.IsRetryable():
+	case !result.Status.IsRetryable() && result.Status != wire.JoinInvalidToken: // That denial is not authenticated.
 		s.renewal = nil
 	}
 }

@@ -47,6 +47,8 @@ type session struct {
 	// corruptCount counts the parts that have failed their digest since the last segment. hasCorruptPart lasts until the next feedback.
 	corruptCount   int
 	hasCorruptPart bool
+	// getsAddressedSymbols says that the edge puts the session ID before each symbol, as it does after two corrupt parts.
+	getsAddressedSymbols bool
 	// isOverloaded repeats the newest status.
 	isOverloaded bool
 }

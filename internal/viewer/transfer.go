@@ -50,7 +50,7 @@ func (v *Viewer) hasUnfinishedTransfer() bool {
 // A symbol that is not addressed to one of the viewer's session IDs must come from its edge, or from a candidate.
 func (v *Viewer) handleSymbol(now time.Duration, from PeerID, datagram []byte, isAddressed bool) {
 	s := v.session
-	isFromEdge := s != nil && s.edge.peer == from
+	isFromEdge := s != nil && s.edge.peer == from && (isAddressed || !s.getsAddressedSymbols)
 	isFromCandidate := v.phase == phaseAttaching && v.attempt.ticket.findCandidate(from) >= 0
 	var symbol wire.Symbol
 	if !isFromEdge && !isFromCandidate && !isAddressed || symbol.Parse(datagram) != nil {
@@ -66,6 +66,7 @@ func (v *Viewer) handleSymbol(now time.Duration, from PeerID, datagram []byte, i
 		v.observeSteeringSymbol(now, &symbol, result.IsNew)
 	}
 	if isFromEdge {
+		s.getsAddressedSymbols = isAddressed
 		if s.log.IsFull() {
 			v.sendFeedback(now, feedbackOptions{})
 		}

@@ -1,11 +1,14 @@
 package delivery
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"net/netip"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/edge/congestion"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
@@ -64,6 +67,8 @@ func (e *Engine) handleFeedback(now time.Duration, s *session, from netip.AddrPo
 	e.releaseGrantIfIdle(now, s)
 	if feedback.HasCorruptPart {
 		e.shared.Counters.CorruptTransfers.Add(1)
+		// Another viewer has the key to forge symbols, but not this session's ID, which precedes them from the second corrupt part on.
+		s.sharesAddress, s.hadCorruptPart = s.sharesAddress || s.hadCorruptPart, true
 	}
 	e.scheduleSession(now, s)
 	if feedback.Probe {
@@ -172,5 +177,14 @@ func (e *Engine) completeTransfer(now time.Duration, s *session, t *transfer) {
 			e.shared.ObserveJoin(now - s.attachTime + s.controller.GetRTT())
 		}
 	}
-	e.shared.Networks.Record(s.network, s.id, summary)
+	e.shared.Networks.Record(s.network, s.getSampleID(), summary)
+}
+
+// getSampleID is equal for all sessions of a subject, so that they give their network one sample. A token without a subject stands for many viewers.
+func (s *session) getSampleID() wire.SessionID {
+	if subject := s.admission.Subject; subject != "" && !auth.IsAnonymousSubject(subject) {
+		digest := sha256.Sum256([]byte(subject))
+		return wire.SessionID(binary.BigEndian.Uint64(digest[:]))
+	}
+	return s.id
 }

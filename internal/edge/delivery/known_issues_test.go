@@ -1,46 +1,14 @@
 package delivery
 
 import (
-	"bytes"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/netem"
-	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
-
-func TestSymbolsForgedByAnotherViewerCauseNoStall(t *testing.T) {
-	t.Parallel()
-	s := newSimulation(t, 10e9, 10, smallLadder...)
-	viewer := s.addViewer(0, newFixedLink(20e6, 0))
-	s.runUntil(6 * time.Second)
-	// Each genuine symbol still arrives, after a forged one under the segment key that all viewers share.
-	viewer.filterSymbols(func(symbol *wire.Symbol) {
-		for digest, encoding := range s.channel.encodings {
-			if encoding == nil || encoding.GetTag() != symbol.Tag {
-				continue
-			}
-			var forged wire.Symbol
-			testutil.RequireSuccess(t, forged.Parse(bytes.Clone(symbol.Datagram)))
-			forged.Payload[0]++
-			authenticator := wire.NewSymbolAuthenticator(s.shared.Tickets.Load().DeriveSegmentKey(digest))
-			authenticator.Seal(forged.Datagram, int(forged.Block), int(forged.Index))
-			s.scheduleAt(s.now, func() {
-				viewer.HandleDatagram(s.now, edgePeer, forged.Datagram)
-				viewer.armTimer()
-			})
-		}
-	})
-	testutil.ExpectFailure(t, "forged-symbols-stall-viewer", func() error {
-		if result := s.measurePlayback(20*time.Second, viewer); result.segmentCount < 5 {
-			return fmt.Errorf("the viewer got %d segments in 14 s, expected 7", result.segmentCount)
-		}
-		return nil
-	})
-}
 
 func TestCapturedAttachStaysWithinTheAmplificationLimit(t *testing.T) {
 	t.Parallel()
@@ -84,26 +52,6 @@ func TestSlowLinksGetTheSecondSegmentInTimeWithEverySeed(t *testing.T) {
 			if _, result := joinKnownNetwork(t, netem.NewRandom(seed, 1), links); result.stallRatio > 0.0005 {
 				return fmt.Errorf("seed %d: stall ratio is %.5f, expected at most 0.0005", seed, result.stallRatio)
 			}
-		}
-		return nil
-	})
-}
-
-func TestRepeatedSessionsOfOneSubjectLeaveTheNetworksStartRate(t *testing.T) {
-	t.Parallel()
-	s := newSimulation(t, 1e9, 1000, 400e3)
-	s.editTicket = func(ticket *auth.Ticket) { ticket.Subject = fmt.Sprint("account-", ticket.Session) }
-	network := s.addViewers(10, 2*time.Second, newFixedLink(20e6, 0))[0].network
-	s.runUntil(10 * time.Second)
-	rateBefore := s.shared.Networks.GetPrior(network).Rate
-	s.editTicket = func(ticket *auth.Ticket) { ticket.Subject = "account-1" }
-	for index := range 40 {
-		s.addViewer(10*time.Second+time.Duration(index)*100*time.Millisecond, newFixedLink(600e3, 0)).network = network
-	}
-	s.runUntil(20 * time.Second)
-	testutil.ExpectFailure(t, "one-token-lowers-start-rate", func() error {
-		if rate := s.shared.Networks.GetPrior(network).Rate; rate < rateBefore/4 {
-			return fmt.Errorf("one subject of 11 lowered its network's start rate from %v to %v bit/s", rateBefore, rate)
 		}
 		return nil
 	})

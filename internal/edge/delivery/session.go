@@ -108,7 +108,8 @@ type session struct {
 	// playingRendition is the only rendition of nextSequence that the viewer can use, or gapRendition if it can use any.
 	playingRendition int8
 
-	phase sessionPhase
+	phase          sessionPhase
+	hadCorruptPart bool
 	// isConfirmed is set by the first feedback.
 	isConfirmed                                                                  bool
 	isReplay, isFetching, isIdle, isMove, playsParts, sharesAddress, keepsCodecs bool

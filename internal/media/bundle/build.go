@@ -4,6 +4,7 @@
 package bundle
 
 import (
+	"crypto/sha512"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -48,7 +49,8 @@ func Build(entry *media.Entry, renditionIndex int, selection string, getSegment 
 		}
 	}
 	data, headerLength, err := encodeBundle(&header, key.version, segments)
-	return data, media.ComputeDigest(slices.Concat(data[:headerLength], digests)), err
+	// With the hash function of segments, a segment that consists of these bytes would share the bundle's key.
+	return data, sha512.Sum512_256(slices.Concat(data[:headerLength], digests)), err
 }
 
 // convertAudio gives a track the video's container. Audio that cannot be converted stays as it is.

@@ -13,6 +13,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/fec"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/transport/owners"
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
 )
 
@@ -75,6 +76,8 @@ type Sender struct {
 	budget    *pacing.Pacer
 	exchanges expiringMap[Request, *Exchange]
 	proofs    expiringMap[wire.SessionID, struct{}]
+	// recentSources holds the senders that have just got a first part. They get no other once half of the budget or of proofs is used.
+	recentSources expiringMap[netip.Prefix, struct{}]
 	// startTime is when the node started, on the wall clock. Earlier proofs may have been used.
 	startTime time.Time
 }
@@ -83,8 +86,9 @@ type Sender struct {
 func NewSender(budget *pacing.Pacer, startTime time.Time) *Sender {
 	return &Sender{
 		budget: budget, startTime: startTime,
-		exchanges: expiringMap[Request, *Exchange]{lifetime: exchangeLifetime, maxCount: maxExchangeCount},
-		proofs:    expiringMap[wire.SessionID, struct{}]{lifetime: auth.AddressProofLifetime + maxClockSkew, maxCount: maxProofCount},
+		exchanges:     expiringMap[Request, *Exchange]{lifetime: exchangeLifetime, maxCount: maxExchangeCount},
+		recentSources: expiringMap[netip.Prefix, struct{}]{lifetime: exchangeLifetime, maxCount: maxExchangeCount},
+		proofs:        expiringMap[wire.SessionID, struct{}]{lifetime: auth.AddressProofLifetime + maxClockSkew, maxCount: maxProofCount},
 	}
 }
 
@@ -101,7 +105,13 @@ func (s *Sender) ConsumeProof(now time.Duration, ticket *auth.Ticket, address ne
 		return false
 	}
 	_, isUsed := s.proofs.get(now, ticket.Session)
-	return !isUsed && s.proofs.add(now, ticket.Session, struct{}{})
+	isOverShare := len(s.proofs.current) >= maxProofCount/2 && s.isRecentSource(now, address)
+	return !isUsed && !isOverShare && s.proofs.add(now, ticket.Session, struct{}{})
+}
+
+func (s *Sender) isRecentSource(now time.Duration, address netip.Addr) bool {
+	_, isRecent := s.recentSources.get(now, owners.GetSourcePrefix(address))
+	return isRecent
 }
 
 // CanSend reports whether the first part of entry's lowest rendition is short enough to send with a ticket.
@@ -115,9 +125,14 @@ func CanSend(entry *media.Entry) bool {
 func (s *Sender) Begin(now time.Duration, request Request, session wire.SessionID, recent []Segment, isProven bool) *Exchange {
 	exchange := &Exchange{budget: s.budget, session: session, isProven: isProven}
 	segment := findStart(now, recent, media.PartStartAge)
-	if !s.exchanges.add(now, request, exchange) || !segment.isReady() || s.budget.GetSendTime() > now+maxBudgetDebt {
+	maxDebt := maxBudgetDebt
+	if s.isRecentSource(now, request.From.Addr()) {
+		maxDebt /= 2
+	}
+	if !s.exchanges.add(now, request, exchange) || !segment.isReady() || s.budget.GetSendTime() > now+maxDebt {
 		return exchange
 	}
+	s.recentSources.add(now, owners.GetSourcePrefix(request.From.Addr()), struct{}{})
 	layout := segment.Encoded.GetLayout()
 	exchange.segment, exchange.newest = *segment, recent[len(recent)-1]
 	exchange.symbolLimit = wire.GetFirstPartSymbolLimit(layout.GetSourceCount(0))

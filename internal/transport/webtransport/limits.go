@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/bolero-sports/spillway/internal/transport/owners"
 )
 
 const (
@@ -42,11 +44,13 @@ func (l *limits) needsProof(now time.Time) bool {
 
 // acquireConnection returns nil if the connection must be refused.
 func (l *limits) acquireConnection(now time.Time, address netip.Addr, isProven bool) (release func()) {
-	address = address.Unmap()
-	prefix, _ := address.Prefix(min(address.BitLen(), 64)) // The length is valid.
+	prefix := owners.GetSourcePrefix(address)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.count >= l.getMaxCount() || isProven && l.provenCounts[prefix] >= max(1, min(l.getMaxCount()/4, maxAddressCount)) || !l.handshakes.AllowN(now, 1) {
+	// An address's share falls with what is left, so several addresses together leave some of each too.
+	freeCount := l.getMaxCount() - l.count
+	share := min(l.getMaxCount()/4, maxAddressCount, freeCount, int(4*(l.handshakes.TokensAt(now)-1)))
+	if freeCount <= 0 || isProven && l.provenCounts[prefix] >= max(1, share) || !l.handshakes.AllowN(now, 1) {
 		return nil
 	}
 	if l.count++; isProven {

@@ -28,3 +28,19 @@ func TestOneSenderLeavesConnectionsAndHandshakesToOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestFewAddressesLeaveConnectionsAndHandshakesToOthers(t *testing.T) {
+	for _, test := range []struct {
+		maxCount, addressCount int
+		interval               time.Duration
+	}{{400, 4, 10 * time.Millisecond}, {400, 20, 10 * time.Millisecond}, {40_000, 8, 500 * time.Microsecond}} {
+		l, now := newLimits(func() int { return test.maxCount }), time.Now()
+		for index := range 2000 {
+			now = now.Add(test.interval)
+			l.acquireConnection(now, netip.AddrFrom4([4]byte{192, 0, 2, byte(index % test.addressCount)}), l.needsProof(now))
+		}
+		if l.acquireConnection(now, netip.MustParseAddr("198.51.100.1"), true) == nil {
+			t.Errorf("%+v: a proven address is refused while the others hold %d connections", test, l.count)
+		}
+	}
+}

@@ -2,7 +2,6 @@ package bundle
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"testing"
 
@@ -21,10 +20,7 @@ func TestPlainSegmentCannotHaveTheDigestOfABundle(t *testing.T) {
 	entry = &media.Entry{Renditions: []media.Rendition{{Length: len(plain), Digest: media.ComputeDigest(plain)}}}
 	_, plainDigest, err := Build(entry, 0, "", func(int) ([]byte, error) { return plain, nil })
 	testutil.RequireSuccess(t, err)
-	testutil.ExpectFailure(t, "segment-shares-key-with-bundle", func() error {
-		if plainDigest == bundleDigest {
-			return fmt.Errorf("a segment of %d bytes has the digest of a bundle of %d", len(plain), len(data))
-		}
-		return nil
-	})
+	if plainDigest == bundleDigest {
+		t.Errorf("a segment of %d bytes has the digest of a bundle of %d", len(plain), len(data))
+	}
 }
