@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
 )
 
 // Limits of one channel.
@@ -37,6 +39,7 @@ type trackSegment struct {
 	listing     listedSegment
 	clock       *playlistClock
 	initSection []byte
+	digest      media.Digest
 	// hasNoVideo is what the multivariant playlist says.
 	hasNoVideo bool
 	// skipped holds the listings directly before it whose files have not arrived.
@@ -132,6 +135,9 @@ func (c *catalog) addSegment(file upload) {
 		delete(c.restoredTimes, file.path)
 		c.pending = slices.DeleteFunc(c.pending, func(restored upload) bool { return restored.path == file.path })
 	}
+	if listed := c.listings[file.path]; listed.isUsed && listed.beginsPlaylist && listed.clock.isEnded {
+		listed.clock.hasRepeatedStart = true
+	}
 	c.pending = append(c.pending, file)
 }
 
@@ -141,7 +147,11 @@ func (c *catalog) takeSegments(now time.Time, maxLength int) (ready []trackSegme
 	var waiting []upload
 	c.sortPending()
 	for _, file := range c.pending {
-		if segment, ok := c.resolveSegment(now, file); ok && now.Sub(file.arrivalTime) <= pendingTimeout {
+		if c.isRetryAfterEnd(file) {
+			if now.Before(c.getReadyTime(file)) {
+				waiting = append(waiting, file)
+			}
+		} else if segment, ok := c.resolveSegment(now, file); ok && now.Sub(file.arrivalTime) <= pendingTimeout {
 			// The wait for a playlist is not part of the encoder's silence.
 			segment.arrivalTime = now
 			ready = append(ready, segment)
@@ -206,6 +216,9 @@ func (c *catalog) getReadyTime(file upload) time.Time {
 	switch tracks := c.findLadder(listed.track); {
 	case clock == nil:
 		return time.Time{}
+	case c.isRetryAfterEnd(file):
+		// The playlist of a restarted encoder can still list it.
+		return file.arrivalTime.Add(reorderWindow)
 	case clock.expectedSequence > 0 && listed.sequence > clock.expectedSequence:
 		return file.arrivalTime.Add(maxUploadSkew)
 	case listed.beginsPlaylist && listed.sequence < clock.expectedSequence && file.arrivalTime.After(listed.updateTime):
@@ -301,6 +314,8 @@ func (c *catalog) resolveSegment(now time.Time, file upload) (trackSegment, bool
 	segment.listing.restoredTime = c.restoredTimes[file.path]
 	listed.clock.hasUpload = listed.clock.hasUpload || segment.listing.restoredTime.IsZero()
 	listed.isUsed, listed.clock.expectedSequence = true, max(listed.clock.expectedSequence, listed.sequence+1)
+	listed.digest = media.ComputeDigest(file.body)
+	segment.digest = listed.digest
 	c.listings[file.path], listed.clock.useTime = listed, now
 	return segment, true
 }

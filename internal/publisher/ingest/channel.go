@@ -199,7 +199,6 @@ func (c *channel) submitDue(now time.Time) {
 		c.endStream(now)
 	}
 	if c.catalog.hasUnsavedState {
-		c.catalog.hasUnsavedState = false
 		if err := c.saveState(); err != nil {
 			c.reporter.reportError(c.name, err)
 		}

@@ -25,6 +25,8 @@ type playlistClock struct {
 	isOpaque bool
 	// isEnded means that the newest version had EXT-X-ENDLIST.
 	isEnded bool
+	// hasRepeatedStart means that the first file has been uploaded again since, as by an encoder that restarts on the same input.
+	hasRepeatedStart bool
 	// isRestart means that the playlist has had an earlier clock.
 	isRestart bool
 	// missedCount is the number of segments before the newest in the first version that has arrived.
@@ -103,9 +105,12 @@ func (c *catalog) findClock(now time.Time, track string, segments []listedSegmen
 	return clock, 0, false
 }
 
-// hasRepeatedUpload reports whether a pending file has the path of a segment of clock that has already left the catalog.
+// hasRepeatedUpload reports whether a pending file has the path of a segment of clock that has already left the catalog, and is no retry.
 func (c *catalog) hasRepeatedUpload(clock *playlistClock) bool {
-	return slices.ContainsFunc(c.pending, func(file upload) bool { return c.listings[file.path].clock == clock && c.listings[file.path].isUsed })
+	return slices.ContainsFunc(c.pending, func(file upload) bool {
+		listed := c.listings[file.path]
+		return listed.clock == clock && listed.isUsed && !c.isRetryAfterEnd(file)
+	})
 }
 
 // recordRestart marks the multivariant playlists from before a media playlist's new beginning. previous is nil if this process has not seen it before.

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -80,4 +81,25 @@ func TestShutdownWaitsForTheOtherRenditionsOfASegment(t *testing.T) {
 		source.pushUploads(scheduleBroadcast(t, cutPeriod("p", 0, 32), testTrack{name: "low"}, testTrack{name: "high", delay: 2 * tick}))
 		source.checkLabels("|p0 p1", "low", "high")
 	})
+}
+
+func TestRetryAfterEndListIsDiscarded(t *testing.T) {
+	for _, segmentCount := range []int{5, 8} {
+		for index := 1; index < segmentCount; index++ {
+			for _, delay := range []time.Duration{4 * tick, 2 * DefaultEndDelay} {
+				runScheduled(t, fmt.Sprint("segment ", index, " of ", segmentCount, " after ", delay), func(t *testing.T, source *encoder) {
+					segments := cutPeriod("p", 0, segmentCount*segmentTicks)
+					uploads := scheduleBroadcast(t, segments, testTrack{name: "v", isEnded: true, isEncrypted: index%2 == 0})
+					file, playlist := uploads[1+2*index], uploads[2+2*index]
+					file.offset = uploads[len(uploads)-1].offset + delay
+					playlist.offset = file.offset
+					source.pushUploads(uploads, []timedUpload{file, playlist})
+					time.Sleep(2 * pendingTimeout)
+					if source.checkLabels(joinNames(segments), "v"); source.sink.countEnds() != 1 || source.getStatus().ErrorCount > 0 {
+						t.Errorf("got %d ends and the status %+v, expected 1 end and no error", source.sink.countEnds(), source.getStatus())
+					}
+				})
+			}
+		}
+	}
 }

@@ -5,7 +5,12 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
 )
+
+// maxRetryDelay is how long after the last segment of a stream a repeated file counts as a retry.
+const maxRetryDelay = 2 * time.Minute
 
 // listing is what the last playlist that had a segment's path said about it.
 type listing struct {
@@ -15,6 +20,15 @@ type listing struct {
 	updateTime time.Time
 	// isUsed means that a file has matched the listing.
 	isUsed bool
+	// digest is that of the last file that has matched the listing with the same clock and sequence.
+	digest media.Digest
+}
+
+// isRetryAfterEnd reports whether file repeats a segment of a playlist that has ended, unless a new playlist lists it.
+func (c *catalog) isRetryAfterEnd(file upload) bool {
+	listed, ok := c.listings[file.path]
+	return ok && listed.clock.isEnded && !listed.clock.hasRepeatedStart && file.arrivalTime.Sub(listed.clock.useTime) <= maxRetryDelay &&
+		listed.digest != media.Digest{} && listed.digest == media.ComputeDigest(file.body)
 }
 
 // getListingExpiry returns until when the file of a listing can arrive. A later one is from
@@ -82,7 +96,10 @@ func (c *catalog) addListings(track string, segments []listedSegment, updateTime
 				segment.usualDuration = cmp.Or(known.usualDuration, segment.usualDuration)
 			}
 			isUsed := known.isUsed && index < len(segments)-1 && (known.clock == clock || !known.clock.isEnded)
-			c.listings[segment.path] = listing{segment, track, clock, updateTime, isUsed}
+			if known.clock != clock || known.sequence != segment.sequence {
+				known.digest = media.Digest{}
+			}
+			c.listings[segment.path] = listing{segment, track, clock, updateTime, isUsed, known.digest}
 			evictOldest(c.listings, maxTrackCount*maxListedSegments, func(l listing) time.Time { return l.updateTime })
 		}
 		for _, line := range ownTags {

@@ -2,7 +2,9 @@ package ingest
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -167,9 +169,11 @@ func delayUpload(uploads []timedUpload, path string, delay time.Duration) []time
 
 // pushUploads sends uploads at their offsets from now, and waits until no entry is pending.
 // The paths "restart" and "crash" replace the publisher instead, and "pause" stops it until the next upload.
+// Writes to the state directory fail from "disk failure" to "disk repair".
 func (e *encoder) pushUploads(uploads ...[]timedUpload) {
 	startTime, all := time.Now(), slices.Concat(uploads...)
 	slices.SortStableFunc(all, func(a, b timedUpload) int { return cmp.Compare(a.offset, b.offset) })
+	directory, hasFailedDisk := e.channel.options.StateDirectory, false
 	for index := range all {
 		time.Sleep(max(time.Microsecond, time.Until(startTime.Add(all[index].offset))))
 		// Serve accepts further uploads in this state.
@@ -185,8 +189,16 @@ func (e *encoder) pushUploads(uploads ...[]timedUpload) {
 			e.channel.mutex.Lock()
 			e.channel.timer.Stop()
 			e.channel.mutex.Unlock()
+		case "disk failure":
+			testutil.RequireSuccess(e.t, os.Rename(directory, directory+".failed"))
+			hasFailedDisk = true
+		case "disk repair":
+			testutil.RequireSuccess(e.t, os.Rename(directory+".failed", directory))
+			hasFailedDisk = false
 		default:
-			e.putFile(next.path, next.body)
+			if err := e.channel.addUpload(upload{path: next.path, body: next.body, arrivalTime: time.Now()}); !hasFailedDisk || !errors.Is(err, os.ErrNotExist) {
+				testutil.RequireSuccess(e.t, err)
+			}
 		}
 	}
 	time.Sleep(2 * roundDuration)

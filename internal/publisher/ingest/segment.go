@@ -23,7 +23,7 @@ type parsedSegment struct {
 // parseSegment reads segment. Timestamps that wrap get the value nearest to expectedStart.
 func parseSegment(segment trackSegment, expectedStart time.Duration) (*parsedSegment, error) {
 	parsed := &parsedSegment{trackSegment: segment, part: trackPart{
-		track: segment.track, source: &segment.upload, digest: media.ComputeDigest(segment.body), uploadLength: len(segment.body),
+		track: segment.track, source: &segment.upload, digest: segment.digest, uploadLength: len(segment.body),
 	}}
 	var clip *remux.Clip
 	var err error

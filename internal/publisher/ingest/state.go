@@ -23,6 +23,8 @@ const (
 	firstSeparateAudioVersion = 3
 	// unknownPlaylistPath stands for the path of the multivariant playlist, which version 1 did not keep. No upload has it.
 	unknownPlaylistPath = "/"
+	// statePaddingLength reserves disk space for the initialization sections of another encoder.
+	statePaddingLength = 32 << 10
 )
 
 // channelState is what an encoder sends only once, and so must survive a restart of this process.
@@ -59,6 +61,7 @@ func (c *channel) getStatePath() string {
 	return filepath.Join(c.options.StateDirectory, c.name+".json")
 }
 
+// saveState leaves hasUnsavedState set after an error, so that submitDue retries.
 func (c *channel) saveState() error {
 	state := channelState{
 		Version: stateVersion, IsEnded: c.isEnded, IsOpaque: c.switcher.isLeadOpaque, EmbedsAudio: c.embedsAudio, InfersLadder: c.catalog.infersLadder,
@@ -75,13 +78,33 @@ func (c *channel) saveState() error {
 	fields, _ := json.Marshal(state) // The next call has the same error.
 	state.Checksum = new(computeChecksum(fields))
 	data, err := json.Marshal(state)
+	if err == nil {
+		err = writeStateFile(c.getStatePath(), data)
+	}
+	c.catalog.hasUnsavedState = err != nil
+	return err
+}
+
+// writeStateFile replaces the file atomically. On a full disk it overwrites the file's blocks: a torn
+// write fails the checksum, whereas an outdated file would give segments the wrong initialization section.
+func writeStateFile(path string, data []byte) error {
+	replaceErr := renameio.WriteFile(path, padJSON(data, len(data)+statePaddingLength), 0o600)
+	if replaceErr == nil {
+		return disk.SyncDirectory(filepath.Dir(path))
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_SYNC, 0)
 	if err != nil {
-		return err
+		return replaceErr
 	}
-	if err := renameio.WriteFile(c.getStatePath(), data, 0o600); err != nil {
-		return err
+	info, err := file.Stat()
+	if err == nil {
+		_, err = file.Write(padJSON(data, int(info.Size())))
 	}
-	return disk.SyncDirectory(c.options.StateDirectory)
+	return errors.Join(err, file.Close())
+}
+
+func padJSON(data []byte, minLength int) []byte {
+	return append(data, bytes.Repeat([]byte(" "), max(0, minLength-len(data)))...)
 }
 
 func (c *channel) loadState() error {

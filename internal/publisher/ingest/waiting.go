@@ -74,7 +74,11 @@ func (c *channel) storeWaitingUploads() (err error) {
 		if path == "" {
 			data := slices.Concat([]byte(file.path+"\n"), file.body)
 			path = filepath.Join(c.getWaitingDirectory(), fmt.Sprintf(waitingNameFormat, file.arrivalTime.UnixNano(), crc32.ChecksumIEEE(data)))
-			err = errors.Join(err, os.WriteFile(path, data, 0o600))
+			if writeErr := os.WriteFile(path, data, 0o600); writeErr != nil {
+				// The next call retries.
+				err = errors.Join(writeErr, os.RemoveAll(path))
+				continue
+			}
 		}
 		stored[&file.body[0]] = path
 	}
