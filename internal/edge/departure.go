@@ -44,6 +44,7 @@ func (s *server) hasSlowFetches(now time.Time) bool {
 
 func (s *server) handleReportReply(report *loadreport.Report, reply loadreport.Reply) {
 	now := time.Now()
+	s.https.handler.SetCDNFailure(reply.HasCDNFailed)
 	s.departure.mutex.Lock()
 	s.departure.policy.HandleReply(now, report, reply)
 	s.departure.policy.RequestMoves(now, &reply.Moves, s.shared.Ledger)
@@ -55,7 +56,11 @@ func (s *server) handleReportReply(report *loadreport.Report, reply loadreport.R
 func (s *server) updateDeparture(now time.Time) {
 	s.departure.mutex.Lock()
 	defer s.departure.mutex.Unlock()
-	confirmedTime := s.relay.GetStatus().ConfirmedTime
+	timeline := s.relay.GetStatus()
+	if timeline.IsStale(now) {
+		s.https.staleTime.Store(&now)
+	}
+	confirmedTime := timeline.ConfirmedTime
 	decision := s.departure.policy.Update(now, departure.Health{
 		HeartbeatAge: now.Sub(confirmedTime), HasSlowFetches: s.hasSlowFetches(now), HasShieldChange: s.relay.HasUpstreamChange(now),
 	})

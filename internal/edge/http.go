@@ -46,6 +46,8 @@ type httpsService struct {
 	// hasDelayedRequest is cleared by the supervisor.
 	hasDelayedRequest atomic.Bool
 	peers             atomic.Pointer[peerNodes]
+	// staleTime is when the edge last missed the origin's heartbeats, or nil.
+	staleTime atomic.Pointer[time.Time]
 }
 
 func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *relay.Relay, router *tunnels.Router) (*httpsService, error) {
@@ -64,6 +66,7 @@ func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *rel
 	env.Handle("GET "+hls.StatusPath, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		httpcall.WriteJSON(writer, s.handler.GetStatus())
 	}), pki.RoleEdge)
+	env.Handle("GET "+hls.StatusPath+"/{edge}", http.HandlerFunc(s.serveWitnessRequest), pki.RoleEdge)
 	return s, nil
 }
 

@@ -8,11 +8,9 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
-	"github.com/bolero-sports/spillway/internal/edge/hls"
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
@@ -94,23 +92,6 @@ func shuffleCandidates(edges []*config.Node) (candidates []wire.Candidate) {
 		candidates = append(candidates, wire.Candidate{ID: wire.ComputeEdgeID(edge.Name), HTTPSHost: edge.ViewerAddress})
 	}
 	return candidates
-}
-
-// FetchStatus assumes that an edge works if this edge's configuration does not list it yet. It assumes the same of
-// a silent edge of another region while the origin is silent too, because this region may be the one that is cut off.
-func (s *httpsService) FetchStatus(ctx context.Context, id wire.EdgeID) (status hls.Status, err error) {
-	nodes := s.peers.Load()
-	peer, isListed := nodes.edgesByID[id]
-	if !isListed {
-		return status, nil
-	}
-	err = s.callPeer(ctx, http.MethodGet, peer.Address+hls.StatusPath, nil, &status)
-	if err != nil && peer.Region != nodes.own.Region && !errors.Is(err, syscall.ECONNREFUSED) {
-		if <-ctx.Done(); s.relay.GetStatus().IsStale(time.Now()) {
-			return hls.Status{}, nil
-		}
-	}
-	return status, err
 }
 
 func (s *httpsService) RequestPlacement(ctx context.Context, near wire.EdgeID, request hlsformat.MoveRequest) (candidates []wire.Candidate, isRevoked bool) {

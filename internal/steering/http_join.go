@@ -201,16 +201,16 @@ func (h *joinHandler) continueSession(now time.Time, channel string, query url.V
 	return true
 }
 
-// listPathwayEdges returns the primary, the backup and the reserve. The released builds of Shaka
-// Player ignore PATHWAY-CLONES, so only a listed edge can take one out of its region.
+// listPathwayEdges returns the primary, the backup and the reserve, which is the third candidate unless another region has one.
+// Shaka Player ignores PATHWAY-CLONES and video.js cannot clone a track, so they can move only to a listed edge.
 func (s *server) listPathwayEdges(candidates []wire.Candidate) []wire.Candidate {
-	edges := candidates[:min(len(candidates), hlsformat.PathwayCount)]
+	placed := candidates[:min(len(candidates), hlsformat.PathwayCount)]
 	s.updatePlacer(func(now time.Duration) {
-		if reserve, isFound := s.placer.ChooseReserve(now, edges); isFound {
-			edges = append(edges, reserve)
+		if reserve, isFound := s.placer.ChooseReserve(now, placed); isFound {
+			candidates = append(candidates[:len(placed)], reserve)
 		}
 	})
-	return edges
+	return candidates
 }
 
 func (s *server) listUnexpired(channel string) []*media.Entry {

@@ -32,11 +32,14 @@ type hlsFixture struct {
 	tokenExpiry  time.Time
 }
 
-func startHLSFixture(t *testing.T) *hlsFixture {
+func startHLSFixture(t *testing.T) *hlsFixture { return startHLSFixtureWithEdges(t, 1) }
+
+// startHLSFixtureWithEdges configures edgeCount edges, and starts the first.
+func startHLSFixtureWithEdges(t *testing.T, edgeCount int) *hlsFixture {
 	t.Parallel()
 	source := feedtest.NewSource()
 	source.AppendRandom("final", 400e3)
-	deployment := nodetest.NewDeployment(t, nodetest.Layout{ShieldCount: 1, SteeringCount: 1, EdgeCount: 1})
+	deployment := nodetest.NewDeployment(t, nodetest.Layout{ShieldCount: 1, SteeringCount: 1, EdgeCount: edgeCount})
 	deployment.Start("shield-1", relaytest.ServeSource(source))
 	return &hlsFixture{t, deployment, deployment.Start("steering-1", steering.Run).WaitUntilReady(), startReportingEdge(deployment, "edge-1", 0), time.Now().Add(time.Hour)}
 }
@@ -115,6 +118,21 @@ func TestJoinThatContinuesASessionExtendsItsTicket(t *testing.T) {
 		status, body := f.sendJoinWithClaims(http.MethodGet, file+ticket, claims)
 		if isExtended := !strings.Contains(body, ticket); status != http.StatusOK || isExtended != (name == "renewed") {
 			t.Errorf("%s token: got status %d and isExtended %t", name, status, isExtended)
+		}
+	}
+}
+
+func TestHLSJoinListsAThirdEdgeOfItsOwnRegion(t *testing.T) {
+	f := startHLSFixtureWithEdges(t, 3)
+	edges := []*nodetest.Node{f.edge, startReportingEdge(f.deployment, "edge-2", 0), startReportingEdge(f.deployment, "edge-3", 0)}
+	waitForStatus(t, f.deployment, f.target, "three reports", func(status *steering.Status) bool {
+		return min(status.Edges[0].MeanDemand, status.Edges[1].MeanDemand, status.Edges[2].MeanDemand) > 0
+	})
+	f.fetchTicket(http.MethodGet, "index.m3u8")
+	_, playlist := f.sendJoin(http.MethodGet, "index.m3u8")
+	for _, edge := range edges {
+		if !strings.Contains(playlist, "\nhttps://"+edge.GetNode().ViewerAddress+"/") {
+			t.Errorf("expected a pathway for %s in\n%s", edge.GetNode().Name, playlist)
 		}
 	}
 }

@@ -43,6 +43,7 @@ func (s *server) probeCDN(ctx context.Context) {
 			}
 		}
 		s.workingCDN.Store(cdn)
+		s.hasCDNFailed.Store(hasFailed)
 		if wait.Sleep(ctx, cdnProbeInterval) != nil {
 			return
 		}

@@ -47,6 +47,8 @@ type server struct {
 	edgeHosts atomic.Pointer[map[wire.EdgeID]string]
 	// workingCDN is nil unless the overflow CDN has answered its latest probe.
 	workingCDN atomic.Pointer[overflow.CDN]
+	// hasCDNFailed is set if that probe has failed, and so not before the first.
+	hasCDNFailed atomic.Bool
 	// joins holds the refusals and starts of this node, for operators.
 	joins qoe.Table
 	// relay mirrors the timeline, for the media that steering sends itself.

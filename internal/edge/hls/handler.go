@@ -113,6 +113,8 @@ type Handler struct {
 	lastManifestTime atomic.Int64
 	// manifestCount manifest requests are being answered.
 	manifestCount atomic.Int64
+	// hasCDNFailed is the argument of the last SetCDNFailure.
+	hasCDNFailed atomic.Bool
 	// resetTime is the time of the last ResetTimeline, or nil.
 	resetTime atomic.Pointer[time.Time]
 }
@@ -123,6 +125,7 @@ func NewHandler(options Options) *Handler {
 	h.expiredTrackLimiter = rate.NewLimiter(expiredTrackPullRate, expiredTrackPullRate)
 	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
 	h.sessions.sessions, h.sessions.admissions = map[sessionKey]*session{}, make(chan struct{}, 1)
+	h.sessions.refusalTimes = map[wire.SessionID]time.Time{}
 	h.peers = peerTable{fetchStatus: h.fetchStatus, lifetime: h.lifetime, peers: map[wire.EdgeID]*peer{}}
 	h.updateSessionStatus(time.Now())
 	h.metrics = newMetrics(options.Metrics, options.Ledger)

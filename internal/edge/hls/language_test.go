@@ -25,12 +25,12 @@ func appendLanguages(source *feedtest.Source, englishName, spanishName string) {
 // expectSpanishSegments checks the contents of the files that the playlist at target lists.
 func expectSpanishSegments(t *testing.T, getText func(target string) string, target string, count int) {
 	t.Helper()
-	actual := ""
+	var actual strings.Builder
 	for _, uri := range regexp.MustCompile(`(?m)^[^#\n].*`).FindAllString(getText(target), -1) {
-		actual += getText(path.Join(path.Dir(target), uri))
+		actual.WriteString(getText(path.Join(path.Dir(target), uri)))
 	}
-	if actual != strings.Repeat("Spanish", count) {
-		t.Errorf("%s lists the contents %q, expected %d times Spanish", target, actual, count)
+	if actual.String() != strings.Repeat("Spanish", count) {
+		t.Errorf("%s lists the contents %q, expected %d times Spanish", target, actual.String(), count)
 	}
 }
 

@@ -22,9 +22,9 @@ const (
 	manifestHoldDuration = 1800 * time.Millisecond
 	manifestTTL          = time.Second
 	// refusedTTL is for a player that this full edge does not serve and cannot move. Its polls would take time from the admitted ones.
-	refusedTTL = 10 * time.Second
-	// overflowTTL is for a player on the CDN, which stays there until it meets an error.
-	overflowTTL = time.Minute
+	refusedTTL = 3 * time.Second
+	// overflowTTL is for a player on the CDN, which stays there while the CDN works. video.js changes its pathway only when it gets a manifest.
+	overflowTTL = 3 * time.Second
 )
 
 // manifestRequest is one viewer's request for its steering manifest.
@@ -38,11 +38,18 @@ type manifestRequest struct {
 	self, server wire.Candidate
 	// moveReason is set if the viewer moves. After a failover, its edge may never answer its open requests.
 	moveReason wire.JoinReason
+	// hasCDN is set if an overflow CDN is configured and works.
+	hasCDN bool
 }
 
 // listPlacedEdges returns the primary and the backup edge of the viewer's join.
 func (r *manifestRequest) listPlacedEdges() []wire.EdgeID {
 	return r.ticket.Candidates[:min(len(r.ticket.Candidates), hlsformat.PathwayCount)]
+}
+
+// isListed reports whether the viewer's multivariant playlist has a pathway for the edge with id.
+func (r *manifestRequest) isListed(id wire.EdgeID) bool {
+	return slices.Contains(r.ticket.Candidates, id)
 }
 
 func (r *manifestRequest) getTargetDuration() time.Duration {
@@ -63,6 +70,7 @@ func (r *manifestRequest) getHandoverDelay() time.Duration {
 
 func (h *Handler) parseManifestRequest(request *http.Request) (r *manifestRequest, err error) {
 	r = &manifestRequest{Request: request, self: wire.Candidate{ID: h.options.ID, HTTPSHost: request.Host}}
+	r.hasCDN = h.getWorkingCDN() != nil
 	if r.ticket, err = h.openTicket(request.PathValue("ticket")); err != nil {
 		return nil, err
 	}
@@ -93,11 +101,14 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 	pathway, isFirst := r.route.Pathway, r.route.Primary.ID == 0
 	r.server = r.self
 	// A player that meets an error, or ignores a clone, chooses a pathway by itself.
-	if id, err := hlsformat.ParsePathwayID(pathway); err == nil && id == r.self.ID {
+	id, _ := hlsformat.ParsePathwayID(pathway) // No edge has the ID 0.
+	r.route.IgnoresClones = r.route.IgnoresClones || !isFirst && r.isListed(id) && !r.isListed(r.route.Primary.ID)
+	switch {
+	case id == r.self.ID:
 		r.route.Primary = r.self
-	} else if err == nil && slices.Contains(r.ticket.Candidates, id) {
+	case r.isListed(id):
 		r.route.Primary = wire.Candidate{ID: id}
-	} else if isFirst {
+	case isFirst:
 		r.route.Primary.ID = r.ticket.Candidates[0]
 	}
 	for _, id := range r.listPlacedEdges() {
@@ -109,7 +120,7 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 	handoverDelay, ttl := r.getHandoverDelay(), manifestTTL
 	isStarting := handoverDelay > manifestHoldDuration+peerPollInterval && (status == nil || status.Reason == wire.ReasonJoin)
 	switch {
-	case pathway == overflow.PathwayID:
+	case pathway == overflow.PathwayID && r.hasCDN:
 		ttl = overflowTTL
 	case isStarting:
 		ttl = handoverDelay - manifestTTL
@@ -126,17 +137,18 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 	} else if r.server.ID == r.self.ID {
 		h.lastManifestTime.Store(int64(h.options.Edge.GetTime()))
 	}
+	// The player has the renditions of its join, which can be more than those of the newest entry.
 	renditionCount, tracks := media.MaxRenditionCount, []media.Track(nil)
 	if r.newest != nil {
-		renditionCount, tracks = len(r.newest.Renditions), r.newest.Tracks
+		tracks = r.newest.Tracks
 	}
 	manifest := r.route.BuildManifest(h.rankEdges(r), serverHost, r.ticket.Candidates, renditionCount, tracks, ttl)
 	if r.moveReason == wire.ReasonFailover && r.route.Primary.HTTPSHost != "" && viewerhttp.IsFromScript(request) {
 		addInterruptPathway(manifest, r, renditionCount, tracks)
 	}
-	if r.route.Pathway == overflow.PathwayID {
+	if r.route.Pathway == overflow.PathwayID && r.hasCDN {
 		manifest.Priority = slices.Insert(manifest.Priority, 0, overflow.PathwayID)
-	} else if h.options.Edge.GetCDN() != nil {
+	} else if r.hasCDN {
 		manifest.Priority = append(manifest.Priority, overflow.PathwayID)
 	}
 	if isStarting {
@@ -147,25 +159,31 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 	return nil
 }
 
-// rankEdges returns the primary edge, and then those to which the player may change by itself, with the ones that work first.
+// rankEdges returns the primary edge, and then those to which the player may change by itself: the ones with room, the full ones and the failed ones.
 func (h *Handler) rankEdges(r *manifestRequest) []wire.Candidate {
-	working, failed := []wire.Candidate{r.route.Primary}, []wire.Candidate(nil)
+	var working, full, failed []wire.Candidate
 	candidates := r.ticket.Candidates
 	if placed := r.listPlacedEdges(); r.route.HasOneRetry {
 		// That retry goes to the reserve, which is in another region. Later requests follow the next manifest.
 		candidates = slices.Concat(candidates[len(placed):], placed)
 	}
 	for _, id := range candidates {
+		group := &working
 		// Another reserve is not polled, because every viewer has a different one.
 		if id == r.self.ID || slices.Contains(r.listPlacedEdges(), id) {
-			if status, _ := h.peers.watchPeer(id); status != nil && (status.Reason != wire.ReasonJoin || status.Moves[r.ticket.Session].Reason == wire.ReasonFailover) {
-				failed = append(failed, wire.Candidate{ID: id})
-				continue
+			if status, _ := h.peers.watchPeer(id); status != nil && !status.canServe(r.ticket.Session) {
+				group = &failed
+			} else if status != nil && status.IsFull {
+				group = &full
 			}
 		}
-		working = append(working, wire.Candidate{ID: id})
+		*group = append(*group, wire.Candidate{ID: id})
 	}
-	return slices.Concat(working, []wire.Candidate{r.server}, failed)
+	// video.js takes a clone only if an earlier manifest had it too, and then loses its separate audio. A reserve makes this one needless.
+	if r.isListed(r.server.ID) || len(candidates) <= hlsformat.PathwayCount {
+		full = append(full, r.server)
+	}
+	return slices.Concat([]wire.Candidate{r.route.Primary}, working, full, failed)
 }
 
 // updatePrimary replaces the primary edge if the viewer should move.
@@ -178,7 +196,7 @@ func (h *Handler) updatePrimary(r *manifestRequest, isFirst bool) {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, holdDuration)
 		defer cancel()
-	} else if !isFirst {
+	} else if !isFirst && r.route.Pathway != overflow.PathwayID {
 		holdDuration = manifestHoldDuration
 	}
 	for status := h.peers.waitForStatus(r.Context(), r.route.Primary.ID, time.Time{}); ; status = h.peers.waitForStatus(ctx, r.route.Primary.ID, status.pollTime) {
@@ -190,7 +208,7 @@ func (h *Handler) updatePrimary(r *manifestRequest, isFirst bool) {
 			if primary, isFound := h.choosePrimary(r, move, status); isFound {
 				r.route.Primary, r.moveReason = primary, move.Reason
 				h.metrics.moves.WithLabelValues(move.Reason.String()).Inc()
-			} else if move.Reason != wire.ReasonRebalance && h.options.Edge.GetCDN() != nil {
+			} else if move.Reason != wire.ReasonRebalance && r.hasCDN {
 				r.route.Pathway = overflow.PathwayID
 			}
 			break
@@ -211,6 +229,11 @@ func (r *manifestRequest) isArrivalOverdue(requestTime time.Time) bool {
 // choosePrimary returns the next edge of a viewer whose primary edge has move in its primaryStatus.
 // Steering decides only if the edges of the join cannot, because it may be down too.
 func (h *Handler) choosePrimary(r *manifestRequest, move Move, primaryStatus *polledStatus) (wire.Candidate, bool) {
+	if r.route.IgnoresClones && move.Reason != wire.ReasonRebalance {
+		if listed, isFound := h.findListedEdge(r, primaryStatus); isFound || r.hasCDN {
+			return listed, isFound
+		}
+	}
 	steeringEdge := r.route.Primary.ID
 	var fullEdges []wire.Candidate
 	if move.Reason != wire.ReasonRebalance {
@@ -222,13 +245,16 @@ func (h *Handler) choosePrimary(r *manifestRequest, move Move, primaryStatus *po
 		if status.Reason == wire.ReasonJoin && !status.IsFull && backup.ID != r.route.Primary.ID {
 			return backup, true
 		}
-		if h.options.Edge.GetCDN() == nil {
+		if !r.hasCDN {
 			fullEdges = []wire.Candidate{backup, r.self}
 		}
 	}
 	placed, _ := h.options.Edge.RequestPlacement(r.Context(), steeringEdge, hlsformat.MoveRequest{
 		Ticket: r.route.Ticket, Reason: move.Reason, CurrentEdge: r.route.Primary.ID, CurrentBitrate: move.Bitrate,
 	})
+	if r.route.IgnoresClones && move.Reason == wire.ReasonRebalance {
+		placed = slices.DeleteFunc(placed, func(candidate wire.Candidate) bool { return !r.isListed(candidate.ID) })
+	}
 	for _, candidate := range append(placed, fullEdges...) {
 		// Steering learns of a failure later than a poll does.
 		if candidate.ID != r.route.Primary.ID && h.peers.waitForStatus(r.Context(), candidate.ID, time.Time{}).Reason == wire.ReasonJoin {
@@ -238,13 +264,21 @@ func (h *Handler) choosePrimary(r *manifestRequest, move Move, primaryStatus *po
 	return wire.Candidate{}, false
 }
 
+// findListedEdge returns the first edge of the viewer's multivariant playlist, other than the primary, that works and has room.
+func (h *Handler) findListedEdge(r *manifestRequest, primaryStatus *polledStatus) (wire.Candidate, bool) {
+	for _, id := range r.ticket.Candidates {
+		if id == r.route.Primary.ID {
+			continue
+		}
+		if status := h.peers.waitForStatus(r.Context(), id, primaryStatus.getSilenceTime()); status.canServe(r.ticket.Session) && !status.IsFull {
+			return wire.Candidate{ID: id}, true
+		}
+	}
+	return wire.Candidate{}, false
+}
+
 // findBackup returns an edge of the join other than the primary, preferably one that works, and its status for this viewer.
 func (h *Handler) findBackup(r *manifestRequest, primaryStatus *polledStatus) (backup wire.Candidate, status Status) {
-	// The backup must have answered since the primary became silent.
-	var pollTime time.Time
-	if primaryStatus.Reason == wire.ReasonFailover {
-		pollTime = primaryStatus.pollTime
-	}
 	status.Reason = wire.ReasonFailover
 	for _, id := range r.listPlacedEdges() {
 		if id == r.route.Primary.ID || status.Reason == wire.ReasonJoin {
@@ -252,7 +286,7 @@ func (h *Handler) findBackup(r *manifestRequest, primaryStatus *polledStatus) (b
 		}
 		backup, status = r.self, h.GetStatus()
 		if id != r.self.ID {
-			backup, status = wire.Candidate{ID: id, HTTPSHost: h.options.Edge.GetViewerAddress(id)}, h.peers.waitForStatus(r.Context(), id, pollTime).Status
+			backup, status = wire.Candidate{ID: id, HTTPSHost: h.options.Edge.GetViewerAddress(id)}, h.peers.waitForStatus(r.Context(), id, primaryStatus.getSilenceTime()).Status
 		}
 		// An edge that has lost only this viewer is no sign of a silent region.
 		if _, shouldMove := status.Moves[r.ticket.Session]; shouldMove {
@@ -294,4 +328,15 @@ func (h *Handler) updateServer(r *manifestRequest) {
 func (h *Handler) HasManifestViewers() bool {
 	lastTime := time.Duration(h.lastManifestTime.Load())
 	return lastTime != 0 && h.options.Edge.GetTime()-lastTime < manifestHoldDuration+peerPollInterval+2*manifestTTL
+}
+
+// SetCDNFailure tells whether the overflow CDN fails. While it does, no player is sent there.
+func (h *Handler) SetCDNFailure(hasFailed bool) { h.hasCDNFailed.Store(hasFailed) }
+
+// getWorkingCDN returns nil without an overflow CDN, and while it fails.
+func (h *Handler) getWorkingCDN() *overflow.CDN {
+	if h.hasCDNFailed.Load() {
+		return nil
+	}
+	return h.options.Edge.GetCDN()
 }

@@ -40,7 +40,7 @@ func (h *Handler) serveMultivariant(writer http.ResponseWriter, request *http.Re
 	if ticket.Candidates[0] != h.options.ID || h.options.Edge.ShouldViewersMove() {
 		move.CurrentEdge = ticket.Candidates[0]
 	}
-	cdn := h.options.Edge.GetCDN()
+	cdn := h.getWorkingCDN()
 	if move.CurrentEdge != 0 || time.Since(ticket.IssuedAt) > placementLifetime {
 		edges, isRevoked := h.options.Edge.RequestPlacement(request.Context(), h.options.ID, move)
 		if isRevoked {

@@ -2,6 +2,7 @@ package hls
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -25,7 +26,12 @@ const (
 	arrivalLifetime = 12 * time.Second
 	// fullLoadFraction of its limits is how full an edge may be to take over a viewer without asking steering.
 	fullLoadFraction = 0.9
+	// maxUnconfirmedCount polls in a row may end with ErrUnconfirmedSilence before the peer counts as silent.
+	maxUnconfirmedCount = 2
 )
+
+// ErrUnconfirmedSilence is the error of Edge.FetchStatus if no other edge has answered either, so that this edge's own link may have failed.
+var ErrUnconfirmedSilence = errors.New("neither the edge nor a witness has answered")
 
 // Status tells the edges that serve steering manifests which of this edge's viewers should move.
 type Status struct {
@@ -51,6 +57,12 @@ func (s *Status) findMove(id wire.SessionID) (Move, bool) {
 	}
 	move, isFound := s.Moves[id]
 	return move, isFound
+}
+
+// canServe reports whether the edge works, and has neither lost nor refused the session with id.
+func (s *Status) canServe(id wire.SessionID) bool {
+	move, shouldMove := s.findMove(id)
+	return !shouldMove || move.Reason == wire.ReasonRebalance
 }
 
 func (s *Status) lacksArrival(id wire.SessionID) bool {
@@ -79,6 +91,11 @@ func (h *Handler) updateSessionStatus(now time.Time) {
 			status.Arrivals = append(status.Arrivals, s.ticket.Session)
 		}
 	}
+	for _, id := range h.sessions.listRefusals(now) {
+		if _, isListed := status.Moves[id]; !isListed && len(status.Moves) < maxMoveCount {
+			status.Moves[id] = Move{Reason: wire.ReasonLeave}
+		}
+	}
 	if slices.Sort(status.Arrivals); len(status.Arrivals) > maxMoveCount {
 		status.Arrivals = nil
 	}
@@ -101,6 +118,14 @@ type peerTable struct {
 type polledStatus struct {
 	Status
 	pollTime time.Time
+}
+
+// getSilenceTime returns the time after which an edge must have answered to replace this one. It is zero unless this one is silent.
+func (s *polledStatus) getSilenceTime() time.Time {
+	if s.Reason == wire.ReasonFailover {
+		return s.pollTime
+	}
+	return time.Time{}
 }
 
 type peer struct {
@@ -140,6 +165,8 @@ func (t *peerTable) waitForStatus(ctx context.Context, id wire.EdgeID, pollTime 
 }
 
 func (t *peerTable) pollPeer(id wire.EdgeID, p *peer) {
+	var previous Status
+	unconfirmedCount := 0
 	// The first poll also opens a connection.
 	for timeout := 2 * peerPollTimeout; ; timeout = peerPollTimeout {
 		startTime := time.Now()
@@ -149,9 +176,14 @@ func (t *peerTable) pollPeer(id wire.EdgeID, p *peer) {
 		if err != nil && time.Since(startTime) > timeout+peerPollTimeout {
 			// This process was suspended, which says nothing of the peer.
 			continue
-		} else if err != nil {
+		}
+		if errors.Is(err, ErrUnconfirmedSilence) && unconfirmedCount < maxUnconfirmedCount {
+			status = Status{Reason: previous.Reason, IsFull: previous.IsFull}
+			unconfirmedCount++
+		} else if unconfirmedCount = 0; err != nil {
 			status = Status{Reason: wire.ReasonFailover}
 		}
+		previous = status
 		pollTime := startTime.Add(startTime.Truncate(peerPollInterval).Sub(startTime))
 		if !t.storeStatus(id, p, &polledStatus{status, pollTime}) {
 			return

@@ -27,7 +27,9 @@ func newSessionKey(ticket *auth.Ticket) sessionKey {
 type sessionTable struct {
 	mutex    sync.RWMutex
 	sessions map[sessionKey]*session
-	// admissions has an element after a session was added.
+	// refusalTimes has at most maxMoveCount elements.
+	refusalTimes map[wire.SessionID]time.Time
+	// admissions has an element after a session was added or refused.
 	admissions chan struct{}
 }
 
@@ -53,14 +55,16 @@ func (t *sessionTable) admitSession(key sessionKey, created *session, newest *me
 		return s
 	}
 	s.extendAdmission(created.ticket.GetSessionEndTime())
-	if !s.openAdmission(now, newest, isReplay) {
-		return nil
-	}
-	t.sessions[key] = s
 	select {
 	case t.admissions <- struct{}{}:
 	default:
 	}
+	if !s.openAdmission(now, newest, isReplay) {
+		t.recordRefusal(key.id, now)
+		return nil
+	}
+	t.sessions[key] = s
+	delete(t.refusalTimes, key.id)
 	return s
 }
 
@@ -86,7 +90,7 @@ func (t *sessionTable) closeAllSessions() {
 func (t *sessionTable) isEmpty() bool {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return len(t.sessions) == 0
+	return len(t.sessions) == 0 && len(t.refusalTimes) == 0
 }
 
 func (t *sessionTable) listSessions() []*session {

@@ -31,6 +31,8 @@ type Route struct {
 	// HasOneRetry is set for Shaka Player, which tries each request on the first two pathways and then fails.
 	// Its first request for a manifest is the only one of any player without a Pathway.
 	HasOneRetry bool
+	// IgnoresClones is set once the player has taken a listed pathway although its manifest preferred a clone.
+	IgnoresClones bool
 	// TrackDirectories are those of the viewer's multivariant playlist, which a restarted encoder does not change.
 	TrackDirectories []string
 	// BackupHost is set only for the first manifest from a reserve, whose configuration may lack the other edges.
@@ -43,6 +45,7 @@ type Route struct {
 func ParseRoute(ticket string, query url.Values) (route Route, err error) {
 	route.Ticket, route.IsBlocking, route.BackupHost = ticket, query.Get("reload") == "blocking", query.Get("backup")
 	route.Pathway = strings.Trim(query.Get("_HLS_pathway"), `"`)
+	route.IgnoresClones = query.Has("clones")
 	route.HasOneRetry = route.Pathway == "" || query.Has("retries")
 	for _, directory := range query["track"] {
 		if trackDirectoryPattern.MatchString(directory) && len(route.TrackDirectories) < media.MaxTrackCount {
@@ -147,6 +150,9 @@ func (r *Route) formatManifestURL(hostPort string) string {
 	}
 	if r.HasOneRetry {
 		query.Set("retries", "1")
+	}
+	if r.IgnoresClones {
+		query.Set("clones", "0")
 	}
 	query["track"] = r.TrackDirectories
 	if r.Primary.HTTPSHost != "" {

@@ -132,6 +132,8 @@ type Reply struct {
 	// MeanDemand is the region's expected demand of one new viewer in bit/s; 0 if unknown.
 	MeanDemand int64     `json:"mean_demand"`
 	Moves      MoveOffer `json:"moves,omitzero"`
+	// HasCDNFailed is set while the overflow CDN fails the steering node's probes.
+	HasCDNFailed bool `json:"cdn_failed,omitempty"`
 }
 
 // MoveOffer bounds the viewers that an edge may ask to rebalance before its next report.
