@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
@@ -11,20 +12,45 @@ import (
 // The spool remembers where each channel ended, and every upload repeats that. An origin that has lost entries
 // then skips their sequence numbers. See journal/origin-loss.md.
 
+// maxRestartDuration is the time after which a restarted publisher no longer assumes that its encoder has the same lag.
+const maxRestartDuration = time.Minute
+
+// knownState is the file knownName/CHANNEL.
+type knownState struct {
+	upload.ChannelStatus
+	// Lag and SubmitTime are those of the newest record, which they outlive.
+	Lag        time.Duration `json:"lag,omitempty"`
+	SubmitTime time.Time     `json:"submit_time,omitzero"`
+	lagComparison
+}
+
+// timeRecord is assignSourceTime for the successor of q.lastRecord, or of an earlier process's last record.
+func (q *channelQueue) timeRecord(stored *record) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.lastRecord == nil && !stored.Entry.BeginsEncoder && stored.SubmitTime.Sub(q.known.SubmitTime).Abs() < maxRestartDuration {
+		stored.Lag = discardJitter(q.known.Lag, stored)
+	}
+	assignSourceTime(q.lastRecord, stored)
+	if q.known.Lag, q.known.SubmitTime = stored.Lag, stored.SubmitTime; stored.Entry.IsEnd {
+		q.known.Lag = 0
+	}
+}
+
 func (q *channelQueue) loadKnownStatus() {
 	if err := readHeader(q.spool.GetPath(knownName, q.name), &q.known); err != nil && !errors.Is(err, os.ErrNotExist) {
 		q.reportDamage(err)
 	}
 	// An earlier release could report a status for which the origin would now refuse every upload.
 	if q.known.Validate() != nil {
-		q.known = upload.ChannelStatus{}
+		q.known = knownState{}
 	}
 }
 
 func (q *channelQueue) getKnownStatus() upload.ChannelStatus {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.known
+	return q.known.ChannelStatus
 }
 
 // recordKnownStatus syncs status if it is the latest, or from a new log. Only uploadRecords calls it, before it removes the acknowledged records.
@@ -35,12 +61,13 @@ func (q *channelQueue) recordKnownStatus(status upload.ChannelStatus) {
 	if status.LastSequence <= known.LastSequence && !isNewLog || status.Validate() != nil {
 		return
 	}
-	if err := q.spool.writeFrames(q.spool.GetPath(knownName, q.name), status); err != nil {
+	q.mutex.Lock()
+	q.known.ChannelStatus = status
+	state := q.known
+	q.mutex.Unlock()
+	if err := q.spool.writeFrames(q.spool.GetPath(knownName, q.name), state); err != nil {
 		q.options.Logger.Warn("the last sequence number was not spooled", "channel", q.name, "error", err)
 	}
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.known = status
 }
 
 // fetchChannelStatus returns what precedes the channel's next entry.

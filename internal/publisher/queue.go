@@ -63,7 +63,7 @@ type channelQueue struct {
 	// refusalDelay also belongs to uploadRecords. It is 0 unless the origin has no room for the channel.
 	refusalDelay time.Duration
 	// known is the latest end of the channel that the origin has reported to this spool. The Publisher's mutex guards it.
-	known upload.ChannelStatus
+	known knownState
 	// isAheadOfOrigin tells the synthetic source that records were discarded because the origin lacks their predecessors.
 	isAheadOfOrigin atomic.Bool
 	// pinnedProgress tells it where the channel ended when a record was discarded because its number was taken.
@@ -132,7 +132,7 @@ func (q *channelQueue) appendRecord(stored *record, segments [][]byte) error {
 		return nil
 	}
 	stored.Index = q.lastIndex + q.damagedCount + 1
-	assignSourceTime(q.lastRecord, stored)
+	q.timeRecord(stored)
 	// The source has restarted with this process.
 	stored.Entry.Discontinuity = stored.Entry.Discontinuity || !q.hasAppended
 	for _, gap := range listGapsBefore(nil, stored, q.damagedCount) {

@@ -19,27 +19,84 @@ const (
 // maxPeriodLength bounds the segments after which the intervals of an uneven source repeat.
 const maxPeriodLength = 16
 
-// assignSourceTime sets the earliest time at which the source can have produced next. A late segment
-// may have waited in a buffer, so it keeps the cadence of previous until segments arrive at a real-time pace again.
+// maxTakeoverDelay is the time that a takeover needs beyond 1.5 target durations.
+const maxTakeoverDelay = 1500 * time.Millisecond
+
+// assignSourceTime sets the earliest time at which the source can have produced next, and the lag of its encoder.
 func assignSourceTime(previous, next *record) {
-	if next.SourceTime = next.SubmitTime; previous == nil {
+	if previous == nil {
+		next.SourceTime = next.SubmitTime.Add(-next.Lag)
 		return
 	}
-	interval := next.SubmitTime.Sub(previous.SubmitTime).Seconds() / next.Entry.Duration.Seconds()
-	if math.Abs(interval-1) > paceTolerance && !previous.Entry.IsEnd && !next.Entry.BeginsEncoder {
-		next.SourceTime, next.IsInBurst = selectEarliest(next.SubmitTime, previous.SourceTime.Add(next.Entry.Duration)), interval < maxBurstInterval
-	}
-	next.delays = []time.Duration{next.SubmitTime.Sub(next.SourceTime)}
-	if next.delays[0] > 0 {
-		next.delays = append(next.delays, previous.delays[:min(len(previous.delays), maxPeriodLength+1)]...)
-		skipped := measureSkippedTime(next.delays, time.Duration(paceTolerance*float64(next.Entry.Duration)))
-		next.SourceTime = next.SourceTime.Add(skipped)
-		for index := range next.delays {
-			next.delays[index] -= skipped
+	delay := max(0, next.SubmitTime.Sub(previous.SourceTime)-next.Entry.Duration)
+	// No lease outlasts such a silence.
+	isAfterPause := next.SubmitTime.Sub(previous.SubmitTime) > max(next.Entry.Duration, next.Entry.TargetDuration)*3/2+maxTakeoverDelay
+	switch {
+	case previous.Entry.IsEnd || next.Entry.BeginsEncoder:
+		next.SourceTime = next.SubmitTime
+	case isAfterPause || next.Entry.Discontinuity || len(previous.delays) > 0:
+		if next.Lag = min(previous.Lag, delay); isAfterPause {
+			next.Lag = discardJitter(next.Lag, next)
 		}
+		assignSourceTimeAfterPause(previous, next, delay-next.Lag)
+	default:
+		next.drift = previous.drift
+		next.Lag = next.drift.subtractDrift(delay, getTolerance(next))
+		next.SourceTime = next.SubmitTime.Add(-next.Lag)
 	}
 	// The time also identifies the record.
 	next.SourceTime = selectLatest(next.SourceTime, previous.SourceTime.Add(time.Nanosecond))
+}
+
+// discardJitter returns lag, or 0 if it is under half a target duration. Jitter would otherwise add up over pauses and restarts.
+func discardJitter(lag time.Duration, stored *record) time.Duration {
+	if lag < stored.Entry.TargetDuration/2 {
+		return 0
+	}
+	return lag
+}
+
+func getTolerance(stored *record) time.Duration {
+	return time.Duration(paceTolerance * float64(stored.Entry.Duration))
+}
+
+// assignSourceTimeAfterPause takes the delay of next beyond its lag. Such a segment may have waited in a buffer,
+// so it keeps the cadence of previous until segments arrive at a real-time pace again.
+func assignSourceTimeAfterPause(previous, next *record, delay time.Duration) {
+	interval := next.SubmitTime.Sub(previous.SubmitTime).Seconds() / next.Entry.Duration.Seconds()
+	if math.Abs(interval-1) <= paceTolerance {
+		delay = 0
+	}
+	delays := append([]time.Duration{delay}, previous.delays[:min(len(previous.delays), maxPeriodLength+1)]...)
+	if skipped := measureSkippedTime(delays, getTolerance(next)); skipped > 0 {
+		next.Lag, delay = next.Lag+delay-skipped, 0
+	}
+	if delay > 0 {
+		next.delays = delays
+	}
+	next.SourceTime, next.IsInBurst = next.SubmitTime.Add(-next.Lag-delay), interval < maxBurstInterval
+}
+
+// driftFilter keeps a source whose clock has another rate than the publisher's from accumulating lag.
+type driftFilter struct {
+	sampleCount int
+	// minLag and previousMinLag are the minima of this window of maxPeriodLength segments, and of the one before.
+	minLag, previousMinLag time.Duration
+}
+
+// subtractDrift returns lag. At the end of a window it subtracts the change of the minimum, if that is within tolerance.
+func (f *driftFilter) subtractDrift(lag, tolerance time.Duration) time.Duration {
+	if f.sampleCount == 0 || lag < f.minLag {
+		f.minLag = lag
+	}
+	if f.sampleCount = (f.sampleCount + 1) % maxPeriodLength; f.sampleCount > 0 {
+		return lag
+	}
+	if drift := f.minLag - f.previousMinLag; drift.Abs() <= tolerance {
+		return lag - drift
+	}
+	f.previousMinLag = f.minLag
+	return lag
 }
 
 // measureSkippedTime returns the least delay of a period if the newest two delays repeat those of a period before, or else 0.
@@ -54,12 +111,13 @@ func measureSkippedTime(delays []time.Duration, tolerance time.Duration) time.Du
 }
 
 // getLatestSourceTime returns the latest time at which the source can have produced stored, whose successor is next or nil.
-// Only a burst shows that a late segment is old: the source may also have skipped that time.
-func getLatestSourceTime(stored, next *record) time.Time {
+// Only a burst shows that a late segment is old: the source may also have skipped that time, and up to unverifiedLag of the lag.
+func getLatestSourceTime(stored, next *record, unverifiedLag time.Duration) time.Time {
+	sourceTime := stored.SubmitTime.Add(-stored.Lag)
 	if stored.IsInBurst || next != nil && next.IsInBurst {
-		return stored.SourceTime
+		sourceTime = stored.SourceTime
 	}
-	return stored.SubmitTime
+	return sourceTime.Add(min(stored.Lag, unverifiedLag))
 }
 
 func selectEarliest(times ...time.Time) time.Time { return slices.MinFunc(times, time.Time.Compare) }

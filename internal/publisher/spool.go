@@ -49,10 +49,12 @@ type record struct {
 	// IsPinned makes Index the sequence number, for segments whose bytes depend on it.
 	IsPinned bool         `json:"pinned,omitempty"`
 	Entry    upload.Entry `json:"entry"`
-	// SubmitTime is when the source had the segments. assignSourceTime sets the other two.
+	// SubmitTime is when the source had the segments. assignSourceTime sets the other three.
 	SubmitTime time.Time `json:"submit_time,omitzero"`
 	SourceTime time.Time `json:"source_time,omitzero"`
 	IsInBurst  bool      `json:"in_burst,omitempty"`
+	// Lag is how far the encoder has fallen behind its source without a pause.
+	Lag time.Duration `json:"lag,omitempty"`
 	// UnspooledCount counts the queued records without a file that directly precede the record.
 	UnspooledCount uint64 `json:"unspooled_count,omitempty"`
 
@@ -61,8 +63,9 @@ type record struct {
 	fileLength int64
 	// contents replaces a file that could not be written, until the record leaves the queue.
 	contents []byte
-	// delays holds SubmitTime minus SourceTime for the record and its predecessors, newest first.
+	// delays holds the delays beyond Lag of the records since a pause, newest first. It is empty once the pace is real time again.
 	delays []time.Duration
+	drift  driftFilter
 	// uploadStart is the time of the EventUpload for Entry.Sequence, or zero before it.
 	uploadStart time.Time
 }

@@ -36,6 +36,26 @@ func (p *channelProgress) recordPoll(startTime time.Time, lastSequence uint64) {
 	p.lastSequence, p.pollTime = lastSequence, startTime
 }
 
+// lagComparison finds the lag that an encoder has gained while the channel kept its cadence. The rest may
+// be short pauses of the source, which the other publisher does not count if it has started after them.
+type lagComparison struct {
+	// StartTime is the source time of the channel's end minus its media time, or zero.
+	StartTime     time.Time     `json:"start_time,omitzero"`
+	UnverifiedLag time.Duration `json:"unverified_lag,omitempty"`
+}
+
+// compareLag takes the source time and the media time of the channel's end, and returns the new UnverifiedLag.
+func (q *channelQueue) compareLag(sourceTime time.Time, end, targetDuration time.Duration) time.Duration {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	c, startTime := &q.known.lagComparison, sourceTime.Add(-end)
+	if startTime.Sub(c.StartTime) > targetDuration/4 || q.known.Lag < c.UnverifiedLag {
+		c.UnverifiedLag = q.known.Lag
+	}
+	c.StartTime = startTime
+	return c.UnverifiedLag
+}
+
 // pollChannel reads the channel's end once, and discards the records that it covers.
 // If the others can follow it now, it numbers them and clears q.refusal.
 func (q *channelQueue) pollChannel(ctx context.Context) error {
@@ -91,18 +111,20 @@ func (q *channelQueue) selectNumbering(records []*record, reply channelReply) nu
 // It reports whether records are to be uploaded.
 func (q *channelQueue) waitAsStandby(ctx context.Context, records []*record, reply channelReply) (canUpload bool, err error) {
 	var coveredTime time.Time
+	var unverifiedLag time.Duration
 	lease := reply.Lease
 	// Only an upload tells the origin that it has lost entries, or shows the end of a lease that a replica does not report.
 	canUpload = lease == nil || q.getKnownStatus().LastSequence > reply.LastSequence
 	switch {
 	case lease != nil:
 		coveredTime = reply.requestTime.Add(-lease.SourceAge)
+		unverifiedLag = q.compareLag(coveredTime, reply.End, records[0].Entry.TargetDuration)
 	case q.refusal == upload.ChannelBusy:
 		coveredTime, lease = q.progress.minCommitTime, &upload.Lease{Remaining: upload.MaxDuration}
 	default:
 		return true, nil
 	}
-	if coveredCount := countCoveredRecords(records, coveredTime, lease.HasEnded); coveredCount > 0 {
+	if coveredCount := countCoveredRecords(records, coveredTime, unverifiedLag, lease.HasEnded); coveredCount > 0 {
 		for _, covered := range records[:coveredCount] {
 			q.discardRecord(covered, reasonCovered)
 		}
@@ -123,11 +145,11 @@ func (q *channelQueue) waitAsStandby(ctx context.Context, records []*record, rep
 }
 
 // countCoveredRecords returns the length of the prefix of records whose content another publisher has saved.
-func countCoveredRecords(records []*record, coveredTime time.Time, hasEnded bool) int {
+func countCoveredRecords(records []*record, coveredTime time.Time, unverifiedLag time.Duration, hasEnded bool) int {
 	for index, stored := range records {
 		next := findFirstTimely(records[index+1:])
 		isLastSegment := next == nil || next.Entry.IsEnd
-		switch excess := getLatestSourceTime(stored, next).Sub(coveredTime); {
+		switch excess := getLatestSourceTime(stored, next, unverifiedLag).Sub(coveredTime); {
 		case stored.IsPinned:
 			return index
 		case stored.Entry.IsLate, excess <= 0, hasEnded && stored.Entry.IsEnd:

@@ -306,3 +306,61 @@ func TestSyntheticChannelContinuesAboveFreedNames(t *testing.T) {
 		origin.requireSavesWithin(9*time.Second, 4, 5)
 	})
 }
+
+// submitWithDelays submits labels[index] later than a steady encoder by getDelay(index).
+func (p *simulatedPublisher) submitWithDelays(labels []string, restartIndex int, getDelay func(index int) time.Duration) {
+	startTime := time.Now()
+	for index, label := range labels {
+		if time.Sleep(time.Until(startTime.Add(time.Duration(index)*segmentDuration + getDelay(index)))); index == restartIndex {
+			p = p.restartAfter(0)
+		}
+		p.submitBurst(label)
+	}
+}
+
+func TestTakeoverBetweenEncodersThatDriftApart(t *testing.T) {
+	const millisecond = time.Millisecond
+	newRamp := func(step time.Duration, count int) func(int) time.Duration {
+		return func(index int) time.Duration {
+			return step*time.Duration(min(index, count)) + time.Duration(index*index%7)*10*millisecond
+		}
+	}
+	steady, overloaded := newRamp(0, 0), newRamp(600*millisecond, 9)
+	recovering := func(index int) time.Duration { return overloaded(max(0, min(index, 24-index))) }
+	paused := func(index int) time.Duration { return time.Duration(min(index/20, 1)) * 12 * time.Second }
+	for name, testCase := range map[string]struct {
+		getPrimaryDelay, getStandbyDelay func(int) time.Duration
+		primaryCount                     int
+	}{
+		"overloaded primary":    {overloaded, steady, 50},
+		"slightly slow primary": {newRamp(90*millisecond, 48), steady, 50},
+		"stalling primary":      {newRamp(1700*millisecond, 4), steady, 30},
+		"recovered primary":     {recovering, steady, 30},
+		"overloaded standby":    {steady, func(index int) time.Duration { return overloaded(max(0, index-16)) }, 30},
+		"slow common source":    {overloaded, overloaded, 30},
+		"overload and pause":    {func(index int) time.Duration { return overloaded(index) + paused(index) }, paused, 30},
+	} {
+		for _, restartIndexes := range [][2]int{{-1, -1}, {14, -1}, {-1, 14}} {
+			t.Run(fmt.Sprint(name, restartIndexes), func(t *testing.T) {
+				runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+					go a.submitWithDelays(listSegmentLabels("a", 0, testCase.primaryCount), restartIndexes[0], testCase.getPrimaryDelay)
+					time.Sleep(800 * millisecond)
+					b.submitWithDelays(append(listSegmentLabels("b", 0, testCase.primaryCount+8), "end"), restartIndexes[1], testCase.getStandbyDelay)
+					origin.requireWholeStream(testCase.primaryCount + 8)
+				})
+			})
+		}
+	}
+}
+
+func TestSlowSourceClockIsNoLag(t *testing.T) {
+	var previous *record
+	for index := range 43_200 {
+		next := &record{SubmitTime: time.UnixMilli(int64(index*2002 + index*index%7*10))}
+		next.Entry.Duration, next.Entry.TargetDuration = segmentDuration, segmentDuration
+		if assignSourceTime(previous, next); next.SubmitTime.Sub(next.SourceTime) > segmentDuration/4 {
+			t.Fatalf("segment %d has the source time %s and the submit time %s", index, next.SourceTime, next.SubmitTime)
+		}
+		previous = next
+	}
+}

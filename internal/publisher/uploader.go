@@ -46,6 +46,9 @@ func (q *channelQueue) uploadBatch(ctx context.Context, batch []*record, length 
 		return err
 	}
 	q.raiseBatchCountLimit(batch, time.Since(startTime))
+	if newest := batch[len(batch)-1]; result.Outcome == upload.Saved && !newest.Entry.IsLate {
+		q.compareLag(newest.SourceTime, result.End, newest.Entry.TargetDuration)
+	}
 	q.recordKnownStatus(result.ChannelStatus)
 	for index, saved := range batch[:result.SavedCount] {
 		q.reportEvent(EventAcknowledged, saved, &entries[index], "")
