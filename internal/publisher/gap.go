@@ -1,10 +1,14 @@
 package publisher
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
+	"github.com/bolero-sports/spillway/internal/system/disk"
 )
 
 // maxGapCount bounds the gaps that replace consecutive lost records. It exceeds a replay window of 2 hours of 2-second segments.
@@ -69,7 +73,7 @@ func fillLostRecords(intact []*record, damagedSerials []uint64, savedIndex uint6
 	lastIndex := savedIndex
 	for _, next := range intact {
 		fileCount, _ := slices.BinarySearch(damagedSerials, next.serial)
-		lostCount := next.getPreviousIndex() - min(lastIndex, next.getPreviousIndex())
+		lostCount := next.getPreviousIndex() - min(max(lastIndex, next.RemovedIndex), next.getPreviousIndex())
 		if next.IsPinned {
 			// The source generates a pinned record again.
 			lostCount = 0
@@ -100,6 +104,8 @@ func (q *channelQueue) enqueueUnspooled(stored *record) {
 		}
 		convertToGap(&stored.Entry)
 		q.replaceGapFile(stored)
+	} else {
+		q.createEmptyFile(stored)
 	}
 	stored.fileLength = 0
 	q.unspooledCount++
@@ -108,17 +114,29 @@ func (q *channelQueue) enqueueUnspooled(stored *record) {
 
 // replaceGapFile writes the header of gap regardless of the spool's limit. It counts the gaps before it, so their file is removed.
 func (q *channelQueue) replaceGapFile(gap *record) {
-	gap.UnspooledCount = q.unspooledCount
+	gap.UnspooledCount, gap.RemovedIndex = q.unspooledCount, q.removedIndex.Load()
 	parts, err := encodeFrames(gap)
 	if err == nil {
 		err = q.writeFile(gap, parts)
 	}
 	if err != nil {
 		q.options.Logger.Warn("gap was not spooled", "channel", q.name, "error", err)
+		q.createEmptyFile(gap)
 		return
 	}
 	q.removeFile(q.gapSerial)
 	if q.gapSerial = gap.serial; gap.Entry.IsEnd {
 		q.gapSerial = 0
+	}
+}
+
+// createEmptyFile gives a record a file that needs no free block. A later process finds it damaged, and saves a gap.
+func (q *channelQueue) createEmptyFile(stored *record) {
+	if stored.Entry.IsEnd {
+		return
+	}
+	path := q.spool.getRecordPath(q.name, stored.serial)
+	if err := errors.Join(os.WriteFile(path, nil, disk.FileMode), disk.SyncDirectory(filepath.Dir(path))); err != nil {
+		q.options.Logger.Warn("a restart would leave no gap for a segment", "channel", q.name, "error", err)
 	}
 }

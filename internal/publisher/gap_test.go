@@ -223,3 +223,59 @@ func TestSyntheticSourceWaitsWhileSpoolIsFull(t *testing.T) {
 		}
 	})
 }
+
+// setDiskFull makes every write of a file's contents fail, or succeed again.
+func (p *simulatedPublisher) setDiskFull(isFull bool) {
+	if path := p.spool.GetPath("tmp"); isFull {
+		testutil.RequireSuccess(p.link, os.Remove(path))
+	} else {
+		testutil.RequireSuccess(p.link, os.Mkdir(path, 0o700))
+	}
+}
+
+func TestRestartAfterFullDiskAddsNoGap(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+		a.submitLabels("a0")
+		a.setDiskFull(true)
+		a.submitWithError(ErrNotSynced, "a1")
+		a.submitLabels("end")
+		a.setDiskFull(false)
+		a.setLinkCut(true)
+		a.submitLabels("a2")
+		a.restartAfter(0)
+		origin.requireLabels("a0 a1 end a2")
+	})
+}
+
+func TestRestartMarksOrSavesTheSegmentsInMemory(t *testing.T) {
+	for isSpaceFreed, expected := range map[bool]string{false: "a0 a1 gap gap a4", true: "a0 a1 a2 a3 a4"} {
+		for _, hasBacklog := range []bool{false, true} {
+			runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+				a.submitLabels("a0")
+				a.setLinkCut(hasBacklog)
+				a.submitLabels("a1")
+				a.setLinkCut(true)
+				a.setDiskFull(true)
+				a.submitWithError(ErrNotSynced, "a2", "a3")
+				if isSpaceFreed {
+					a.setDiskFull(false)
+				}
+				a.restartAfter(0).submitLabels("a4")
+				origin.requireLabels(expected)
+			})
+		}
+	}
+}
+
+func TestLateSegmentIsSavedWhileDiskIsFull(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+		index := testutil.RequireValue(a.Submit(origin.Context(), newLiveSubmission("")))
+		time.Sleep(segmentDuration)
+		a.setDiskFull(true)
+		if err := a.SubmitLate(origin.Context(), index, newLiveSubmission("a0")); !errors.Is(err, ErrNotSynced) {
+			t.Errorf("expected ErrNotSynced, got %v", err)
+		}
+		a.submitWithError(ErrNotSynced, "a1")
+		origin.requireLabels("gap a0 a1")
+	})
+}

@@ -115,7 +115,14 @@ func (p *Publisher) loadSpool() (err error) {
 }
 
 // Close unlocks the spool directory, after Run has returned.
-func (p *Publisher) Close() error { return p.spool.Close() }
+func (p *Publisher) Close() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, queue := range p.channels {
+		queue.spoolUnsynced()
+	}
+	return p.spool.Close()
+}
 
 // Run uploads until ctx is cancelled, and then returns nil. It retries
 // every failure and refusal of the origin, each channel by itself.

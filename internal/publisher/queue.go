@@ -39,6 +39,8 @@ type channelQueue struct {
 	records     []*record
 	userCount   int
 	lastUseTime time.Time
+	// removedIndex is the highest index that has left records.
+	removedIndex atomic.Uint64
 
 	// appendMutex orders appends, and guards the fields of this group.
 	appendMutex               sync.Mutex
@@ -126,7 +128,12 @@ func (q *channelQueue) appendRecord(stored *record, segments [][]byte) error {
 		if stored.Entry.IsLate {
 			stored.LastIndex = q.lastIndex
 		}
-		return q.writeRecord(stored, segments)
+		err := q.writeRecord(stored, segments)
+		if errors.Is(err, ErrNotSynced) {
+			stored.fileLength = 0
+			q.enqueueRecord(stored)
+		}
+		return err
 	}
 	if stored.Entry.IsEnd && q.lastRecord != nil && q.lastRecord.Entry.IsEnd {
 		return nil
@@ -152,7 +159,7 @@ func (q *channelQueue) appendRecord(stored *record, segments [][]byte) error {
 
 // writeRecord syncs and queues a record. The caller holds appendMutex.
 func (q *channelQueue) writeRecord(stored *record, segments [][]byte) error {
-	stored.UnspooledCount = q.unspooledCount
+	stored.UnspooledCount, stored.RemovedIndex = q.unspooledCount, q.removedIndex.Load()
 	parts, err := encodeFrames(stored, segments...)
 	if err != nil {
 		return err
@@ -167,7 +174,7 @@ func (q *channelQueue) writeRecord(stored *record, segments [][]byte) error {
 	if err := q.writeFile(stored, parts); err != nil {
 		q.releaseSpace(stored)
 		// A gap would renew the lease, and make a standby discard its copy of the segments.
-		if !stored.Entry.IsLate && !stored.IsPinned && q.unsyncedBytes.TryAcquire(stored.fileLength) {
+		if !stored.IsPinned && q.unsyncedBytes.TryAcquire(stored.fileLength) {
 			stored.contents, err = bytes.Join(parts, nil), fmt.Errorf("%w: %w", ErrNotSynced, err)
 			q.hasAppended = true
 		}
@@ -188,6 +195,18 @@ func (q *channelQueue) writeFile(stored *record, parts [][]byte) error {
 		q.hasDirectory = true
 	}
 	return q.spool.WriteFile(q.spool.getRecordPath(q.name, stored.serial), parts...)
+}
+
+// spoolUnsynced tries once more to write the records that wait in memory. The caller holds the mutex, and no upload runs.
+func (q *channelQueue) spoolUnsynced() {
+	for _, stored := range q.records {
+		if stored.contents == nil {
+			continue
+		}
+		if err := q.spool.WriteFile(q.spool.getRecordPath(q.name, stored.serial), stored.contents); err != nil {
+			q.reportDamage(err)
+		}
+	}
 }
 
 func (p *Publisher) reserveSpace(stored *record) error {
@@ -289,6 +308,7 @@ func (q *channelQueue) removeOldest() {
 	oldest := q.records[0]
 	q.mutex.Unlock()
 	q.removeFile(oldest.serial)
+	q.removedIndex.Store(max(q.removedIndex.Load(), oldest.Index))
 	q.unsyncedBytes.Release(int64(len(oldest.contents)))
 	oldest.contents = nil
 	q.mutex.Lock()

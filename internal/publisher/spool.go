@@ -57,6 +57,8 @@ type record struct {
 	Lag time.Duration `json:"lag,omitempty"`
 	// UnspooledCount counts the queued records without a file that directly precede the record.
 	UnspooledCount uint64 `json:"unspooled_count,omitempty"`
+	// RemovedIndex is the highest Index that had left the queue when the record was written. A full disk leaves knownName behind it.
+	RemovedIndex uint64 `json:"removed_index,omitempty"`
 
 	// serial names the record's file, if it has one.
 	serial     uint64
