@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"syscall"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,6 +18,8 @@ const (
 	// logFormat is the payload of the first frame. Each further frame is one
 	// record. It also versions the commands, the snapshot and the directory layout.
 	logFormat = "spillway origin log, version 4"
+	// minPreallocation holds the clock steps of over 4 hours, which expire segments on a disk that other files have filled.
+	minPreallocation = 8 << 20
 )
 
 // Each version only adds fields and commands, so an older log needs only a new first frame.
@@ -28,6 +31,10 @@ type Log struct {
 	failpoints FailpointHook
 	// length is the end of the last synced record.
 	length int64
+	// allocatedLength is the end of the last preallocation, which is at most maxPreallocation beyond length.
+	allocatedLength, maxPreallocation int64
+	// isLengthUnknown is set while a failed rewrite may have replaced the file.
+	isLengthUnknown bool
 }
 
 // openLog returns the records before the first damaged one. To a replica,
@@ -45,10 +52,10 @@ func openLog(directory *disk.Directory, options Options) (*Log, []*replica.Recor
 	if intactLength < len(data) {
 		options.Logger.Warn("discarding the damaged end of the log", "path", path, "offset", intactLength, "bytes", len(data)-intactLength)
 	}
-	log := &Log{directory: directory, failpoints: options.Failpoints, length: int64(intactLength)}
+	log := &Log{directory: directory, failpoints: options.Failpoints, length: int64(intactLength), maxPreallocation: options.ReservedSpace}
 	if len(records) > 0 {
 		if format, frames, _ := disk.CutFrame(data[:intactLength]); string(format) != logFormat {
-			return log, records, log.replaceFrames(append(disk.AppendFrame(nil, []byte(logFormat)), frames...))
+			return log, records, log.replaceFrames(frames)
 		}
 		// An earlier process may have written records without syncing them.
 		err = log.appendFrames(nil)
@@ -72,6 +79,9 @@ func decodeLog(data []byte) (records []*replica.Record, intactLength int, err er
 		if err := proto.Unmarshal(payload, record); err != nil {
 			return nil, 0, fmt.Errorf("record %d: %w", len(records), err)
 		}
+		if record.GetSnapshot() != nil {
+			records = nil
+		}
 		records = append(records, record)
 	}
 }
@@ -83,7 +93,7 @@ func (l *Log) WriteRecords(records []*replica.Record) error {
 	isRewrite := false
 	for _, record := range records {
 		if record.GetSnapshot() != nil {
-			frames, isRewrite = disk.AppendFrame(frames[:0], []byte(logFormat)), true
+			frames, isRewrite = frames[:0], true
 		}
 		payload, err := proto.Marshal(record)
 		if err != nil {
@@ -96,7 +106,7 @@ func (l *Log) WriteRecords(records []*replica.Record) error {
 	}
 	write := l.appendFrames
 	if isRewrite {
-		write = l.replaceFrames
+		write = l.writeSnapshot
 	}
 	if err := write(frames); err != nil {
 		return fmt.Errorf("write %d bytes to the log: %w", len(frames), err)
@@ -104,8 +114,27 @@ func (l *Log) WriteRecords(records []*replica.Record) error {
 	return nil
 }
 
+// writeSnapshot appends frames, which begin with a snapshot, if the disk has no space for a new file.
+func (l *Log) writeSnapshot(frames []byte) error {
+	err := l.replaceFrames(frames)
+	if (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) && l.length > 0 && !l.isLengthUnknown {
+		return l.appendFrames(frames)
+	}
+	return err
+}
+
 func (l *Log) replaceFrames(frames []byte) error {
-	if err := l.directory.WriteFile(l.directory.GetPath(logName), frames); err != nil {
+	frames = append(disk.AppendFrame(nil, []byte(logFormat)), frames...)
+	file, err := l.directory.CreateFile(l.directory.GetPath(logName))
+	if err != nil {
+		return err
+	}
+	defer file.Cleanup() //nolint:errcheck // OpenDirectory removes a file that remains.
+	if _, err := file.Write(frames); err != nil {
+		return err
+	}
+	l.isLengthUnknown, l.allocatedLength = true, 0
+	if err := file.Commit(); err != nil {
 		return err
 	}
 	return l.finishWrite(int64(len(frames)))
@@ -119,8 +148,12 @@ func (l *Log) appendFrames(frames []byte) error {
 		return err
 	}
 	defer file.Close()
-	if err := file.Truncate(l.length); err != nil {
-		return err
+	// Any truncation frees the preallocated blocks.
+	if info, err := file.Stat(); err != nil || info.Size() != l.length {
+		if err := file.Truncate(l.length); err != nil {
+			return err
+		}
+		l.allocatedLength = 0
 	}
 	if _, err := file.Write(frames); err != nil {
 		return err
@@ -138,6 +171,15 @@ func (l *Log) finishWrite(length int64) error {
 	if err := l.failpoints(AfterLogSync); err != nil {
 		return err
 	}
-	l.length = length
+	l.length, l.isLengthUnknown = length, false
+	l.preallocateSpace()
 	return nil
+}
+
+// preallocateSpace keeps room for clock steps and two snapshots. The log also works without, so it ignores a failure.
+func (l *Log) preallocateSpace() {
+	end := l.length + min(minPreallocation+2*l.length, l.maxPreallocation)
+	if end-l.allocatedLength > (end-l.length)/8 && preallocateFile(l.directory.GetPath(logName), end) == nil {
+		l.allocatedLength = end
+	}
 }
