@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"io"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -84,14 +85,14 @@ func (f *publisherFlags) runPublisher(source func(context.Context, *publisher.Pu
 	}
 	options.Logger = telemetry.NewLogger(openLogQueue(f.command), deployment.LogLevel)
 	if f.eventsPath == "-" {
-		options.OnEvent = publisher.NewEventWriter(f.command.OutOrStdout(), options.Logger)
+		defer f.setEventOutput(f.command.OutOrStdout())()
 	} else if f.eventsPath != "" {
 		file, err := os.OpenFile(f.eventsPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, disk.FileMode)
 		if err != nil {
 			return err
 		}
 		defer file.Close()
-		options.OnEvent = publisher.NewEventWriter(file, options.Logger)
+		defer f.setEventOutput(file)()
 	}
 	p, err := publisher.Open(*options)
 	if err != nil {
@@ -99,4 +100,23 @@ func (f *publisherFlags) runPublisher(source func(context.Context, *publisher.Pu
 	}
 	defer p.Close()
 	return p.RunSource(f.command.Context(), func(ctx context.Context) error { return source(ctx, p) })
+}
+
+// setEventOutput writes a regular file directly, so that a crash loses no event. The reader of anything else must not delay uploads.
+func (f *publisherFlags) setEventOutput(output io.Writer) (flushEvents func()) {
+	queue := telemetry.NewLogQueue(output)
+	if !isRegularFile(output) {
+		output = queue
+	}
+	f.options.OnEvent = publisher.NewEventWriter(output, f.options.Logger)
+	return queue.Flush
+}
+
+func isRegularFile(output io.Writer) bool {
+	file, isFile := output.(*os.File)
+	if !isFile {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode().IsRegular()
 }

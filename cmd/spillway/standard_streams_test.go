@@ -39,9 +39,11 @@ func TestBroadcastPlaysAndStopsWithoutAReaderOfTheLog(t *testing.T) {
 			if isClosed {
 				reader.Close()
 			}
-			for _, arguments := range [][]string{{"cluster"}, {"publish", "--channel", testChannel, "--renditions", "100kbps"}} {
+			for _, arguments := range [][]string{{"cluster"}, {"publish", "--channel", testChannel, "--renditions", "100kbps", "--events", "-"}} {
 				command := d.newCommand(arguments...)
-				command.Stderr = writer
+				if command.Stderr = writer; arguments[0] == "publish" {
+					command.Stdout = writer
+				}
 				startProcess(t, command)
 				d.requireCommand("status", "--wait", "1m")
 			}
