@@ -100,10 +100,10 @@ func newCatalog(source *relay.Relay, settings config.CacheSettings, shared *deli
 	c := &catalog{
 		relay: source, shared: shared, workers: workers, channels: map[string]*catalogChannel{},
 		liveEncodings: cache.New[encodingKey](cache.Options[*fec.Encoded]{
-			Capacity: int64(settings.LiveSize), Lifetime: settings.LiveLifetime, GetSize: getEncodingSize,
+			Capacity: int64(settings.LiveSize), Lifetime: settings.LiveLifetime, GetSize: getEncodingSize, IsAbsence: isLost,
 		}),
 		replayEncodings: cache.New[encodingKey](cache.Options[*fec.Encoded]{
-			Capacity: int64(settings.ReplaySize), Lifetime: settings.ReplayLifetime, GetSize: getEncodingSize,
+			Capacity: int64(settings.ReplaySize), Lifetime: settings.ReplayLifetime, GetSize: getEncodingSize, IsAbsence: isLost,
 		}),
 		olderEntries: cache.New[segmentKey](cache.Options[*media.Entry]{
 			Capacity: maxOlderEntryCount, Lifetime: settings.ReplayLifetime, GetSize: func(*media.Entry) int64 { return 1 },
@@ -281,6 +281,8 @@ func (c *catalogChannel) HasEncoding(segment *delivery.Segment, rendition int, t
 
 // lostEncoding stands in a cache for a segment that the origin has lost, or that is too long to send. nil stands for an expired one.
 var lostEncoding = new(fec.Encoded)
+
+func isLost(encoding *fec.Encoded) bool { return encoding == lostEncoding }
 
 func hasBytes(encoding *fec.Encoded) bool { return encoding != nil && encoding != lostEncoding }
 

@@ -88,3 +88,18 @@ func TestOlderSegmentIsFetchedOrExpired(t *testing.T) {
 		}
 	})
 }
+
+func TestLostSegmentIsSentSoonAfterItsFileIsRestored(t *testing.T) {
+	runWithChannel(t, func(t *testing.T, source *feedtest.Source, channel delivery.Channel) {
+		segment := channel.ListRecent()[0]
+		for _, isLost := range []bool{true, false} {
+			source.HasLostFiles.Store(isLost)
+			time.Sleep(feedtest.SegmentDuration)
+			_, _ = channel.GetEncoding(segment, 0, "")
+			synctest.Wait()
+			if encoding, err := channel.GetEncoding(segment, 0, ""); errors.Is(err, media.ErrLost) != isLost || (encoding == nil) != isLost {
+				t.Errorf("got the encoding %p and the error %v while HasLostFiles is %t", encoding, err, isLost)
+			}
+		}
+	})
+}

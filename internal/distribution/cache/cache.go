@@ -8,6 +8,12 @@ import (
 	"time"
 )
 
+// An absence lasts for minAbsenceLifetime and maxAbsenceCount times its load, so that a caller can learn of that many in turn.
+const (
+	minAbsenceLifetime = time.Second
+	maxAbsenceCount    = 16
+)
+
 // Options configures a Cache.
 type Options[V any] struct {
 	// Capacity bounds the sum of GetSize over the stored values.
@@ -15,6 +21,8 @@ type Options[V any] struct {
 	GetSize  func(V) int64
 	// Lifetime is how long after its load a value is returned.
 	Lifetime time.Duration
+	// IsAbsence is optional, and reports whether a value stands for something that may appear soon.
+	IsAbsence func(V) bool
 	// DisableMerging gives every miss its own load.
 	DisableMerging bool
 }
@@ -136,18 +144,19 @@ func (c *Cache[K, V]) joinOrStartLoad(key K, loadValue func() (V, error)) *load[
 	c.statistics.LoadCount++
 	go func() {
 		defer close(pending.done)
+		startTime := time.Now()
 		pending.value, pending.err = loadValue()
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		delete(c.loads, key)
 		if pending.err == nil {
-			c.storeValue(key, pending.value)
+			c.storeValue(key, pending.value, time.Since(startTime))
 		}
 	}()
 	return pending
 }
 
-func (c *Cache[K, V]) storeValue(key K, value V) {
+func (c *Cache[K, V]) storeValue(key K, value V, loadDuration time.Duration) {
 	size := c.options.GetSize(value)
 	if size > c.options.Capacity || c.items[key] != nil {
 		return
@@ -155,7 +164,11 @@ func (c *Cache[K, V]) storeValue(key K, value V) {
 	for c.statistics.Size+size > c.options.Capacity {
 		c.removeElement(c.recency.Back())
 	}
-	c.items[key] = c.recency.PushFront(&item[K, V]{key, value, time.Now().Add(c.options.Lifetime)})
+	lifetime := c.options.Lifetime
+	if c.options.IsAbsence != nil && c.options.IsAbsence(value) {
+		lifetime = min(lifetime, minAbsenceLifetime+maxAbsenceCount*loadDuration)
+	}
+	c.items[key] = c.recency.PushFront(&item[K, V]{key, value, time.Now().Add(lifetime)})
 	c.statistics.Size += size
 }
 

@@ -22,6 +22,8 @@ const SegmentDuration = 2 * time.Second
 type Source struct {
 	// KeepsExpiredFiles makes OpenSegment succeed after an expiry, as an origin does for some seconds.
 	KeepsExpiredFiles atomic.Bool
+	// HasLostFiles makes OpenSegment return media.ErrLost.
+	HasLostFiles atomic.Bool
 
 	window *feed.Window
 
@@ -208,6 +210,9 @@ func (s *Source) OpenSegment(ctx context.Context, request feed.SegmentRequest) (
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.HasLostFiles.Load() {
+		return nil, media.ErrLost
+	}
 	segment, ok := s.segments[request.Digest]
 	if !ok {
 		return nil, feed.ErrUnavailable
