@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -28,12 +27,10 @@ func (w *Window) ListDateRangeEntries(channel string) (entries []*media.Entry) {
 
 // addDateRange keeps record, whose entry precedes c.records, and reports whether it has a date range that c did not know.
 func (c *channelWindow) addDateRange(record Record) bool {
-	index, isKnown := slices.BinarySearchFunc(c.dateRanges, record, func(a, b Record) int { return cmp.Compare(a.Entry.Sequence, b.Entry.Sequence) })
-	if isKnown || !hasDateRange(record.Entry) {
-		return false
-	}
-	c.dateRanges = slices.Delete(slices.Insert(c.dateRanges, index, record), 0, max(0, len(c.dateRanges)+1-maxDateRangeCount))
-	return true
+	return hasDateRange(record.Entry) && insertBounded(&c.dateRanges, record, maxDateRangeCount)
 }
 
 func hasDateRange(entry *media.Entry) bool { return strings.Contains(entry.Tags, "#EXT-X-DATERANGE:") }
+
+// IsKeptWhenOlder reports whether a Window keeps entry after WindowLength later ones.
+func IsKeptWhenOlder(entry *media.Entry) bool { return entry.IsEnd || hasDateRange(entry) }

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"slices"
@@ -14,6 +15,8 @@ const (
 	// WindowLength is the number of entries that a Window keeps per channel.
 	// It covers a live HLS playlist and the segments that have just left it.
 	WindowLength = 16
+	// maxStreamEndCount is the number of ends of streams that a Window keeps per channel.
+	maxStreamEndCount = 16
 	// MaxChannelCount bounds a Window. One more channel evicts the one whose newest entry was saved first.
 	MaxChannelCount = 4096
 	// HeartbeatInterval is the longest silence on a healthy timeline stream.
@@ -219,10 +222,22 @@ func (w *Window) ListRecent(channel string) []*media.Entry {
 func (w *Window) GetStreamEndSequence(channel string) uint64 {
 	w.mutex.RLock()
 	defer w.mutex.RUnlock()
-	if window := w.channels[channel]; window != nil && len(window.streamEnd) > 0 {
-		return window.streamEnd[0].Entry.Sequence
+	if window := w.channels[channel]; window != nil && len(window.streamEnds) > 0 {
+		return window.streamEnds[len(window.streamEnds)-1].Entry.Sequence
 	}
 	return 0
+}
+
+// ListStreamEnds returns the latest entries of channel that ended a stream, in ascending order. They may have expired.
+func (w *Window) ListStreamEnds(channel string) (entries []*media.Entry) {
+	w.mutex.RLock()
+	defer w.mutex.RUnlock()
+	if window := w.channels[channel]; window != nil {
+		for _, record := range window.streamEnds {
+			entries = append(entries, record.Entry)
+		}
+	}
+	return entries
 }
 
 // FindRecord returns the record of channel at sequence, if the Window holds it.
@@ -260,7 +275,7 @@ func (w *Window) GetUpdate(known Status) Update {
 		if channel.position <= known.Position {
 			break
 		}
-		for _, records := range [...][]Record{channel.records, channel.revisions, channel.dateRanges, channel.listOlderStreamEnd()} {
+		for _, records := range [...][]Record{channel.records, channel.revisions, channel.dateRanges, channel.listOlderStreamEnds()} {
 			for _, record := range records {
 				if record.position > known.Position {
 					update.Records = append(update.Records, record)
@@ -286,8 +301,8 @@ type channelWindow struct {
 	dateRanges []Record
 	// position is the highest position of any record.
 	position uint64
-	// streamEnd is empty, or holds the latest entry that ended a stream, even after it has left records.
-	streamEnd []Record
+	// streamEnds holds the latest entries that ended a stream in ascending order, even after they have left records.
+	streamEnds []Record
 	// cadence counts time from epoch.
 	cadence Cadence
 	epoch   time.Time
@@ -342,21 +357,27 @@ func (c *channelWindow) addOlderRecord(record Record) bool {
 	return c.addDateRange(record) || isNewRevision || isNewEnd
 }
 
-// addStreamEnd reports whether record ends a later stream than any that c knew, and keeps it if so.
+// addStreamEnd reports whether record ends a stream that c did not know, and c has kept it.
 func (c *channelWindow) addStreamEnd(record Record) bool {
-	if !record.Entry.IsEnd || len(c.streamEnd) > 0 && c.streamEnd[0].Entry.Sequence >= record.Entry.Sequence {
-		return false
-	}
-	c.streamEnd = []Record{record}
-	return true
+	return record.Entry.IsEnd && insertBounded(&c.streamEnds, record, maxStreamEndCount)
 }
 
-// listOlderStreamEnd returns c.streamEnd if it precedes c.records. A relay that starts needs it for a restored origin.
-func (c *channelWindow) listOlderStreamEnd() []Record {
-	if len(c.streamEnd) > 0 && c.streamEnd[0].Entry.Sequence < c.entries[0].Sequence {
-		return c.streamEnd
+// listOlderStreamEnds returns those that precede c.records. A relay that starts needs them for a restored origin, and to number replays.
+func (c *channelWindow) listOlderStreamEnds() []Record {
+	count, _ := slices.BinarySearchFunc(c.streamEnds, c.records[0], compareSequences)
+	return c.streamEnds[:count]
+}
+
+func compareSequences(a, b Record) int { return cmp.Compare(a.Entry.Sequence, b.Entry.Sequence) }
+
+// insertBounded keeps the newest maxCount of records and record in ascending order, and reports whether it has added record.
+func insertBounded(records *[]Record, record Record, maxCount int) bool {
+	index, isKnown := slices.BinarySearchFunc(*records, record, compareSequences)
+	if isKnown || index == 0 && len(*records) == maxCount {
+		return false
 	}
-	return nil
+	*records = slices.Delete(slices.Insert(*records, index, record), 0, max(0, len(*records)+1-maxCount))
+	return true
 }
 
 // removeRecords passes the oldest count records to addOlderRecord.

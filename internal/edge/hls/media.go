@@ -109,7 +109,7 @@ func (h *Handler) setReplayEntries(ctx context.Context, r *mediaRequest, playlis
 	if playlist.OmitsEnds && hlsformat.ClassifyPlayer(r.Header).IgnoresStart {
 		playlist.ClipToStart(position, r.session.hasStarted())
 	}
-	playlist.SetReplayNumbers(func(end *media.Entry) bool { return end.GetEnd() < liveEnd })
+	playlist.SetReplayNumbers(h.options.Timeline.GetWindow().ListStreamEnds(history[0].Channel), func(end *media.Entry) bool { return end.GetEnd() < liveEnd })
 	return nil
 }
 

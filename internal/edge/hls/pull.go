@@ -79,7 +79,7 @@ func (h *Handler) getPulledPlaylist(ctx context.Context, r *mediaRequest) (viewe
 			return viewerhttp.Text{}, errNotFound
 		}
 		playlist.SetReplayEntries(history, startIndex)
-		playlist.SetReplayNumbers(func(end *media.Entry) bool { return end.Discontinuity < r.file.LiveDiscontinuity })
+		playlist.SetReplayNumbers(h.options.Timeline.GetWindow().ListStreamEnds(history[0].Channel), func(end *media.Entry) bool { return end.Discontinuity < r.file.LiveDiscontinuity })
 	}
 	return h.store.getPlaylist(r.getNewestEntry(), &playlist)
 }

@@ -3,7 +3,6 @@ package replica
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/origin/timeline"
 )
@@ -16,8 +15,7 @@ func (r *Replica) installSnapshot(snapshot *raftpb.Snapshot) {
 	r.tail = nil
 	var recent []*media.Entry
 	for _, channel := range r.state.ListChannels() {
-		recent = append(recent, channel.Entries[max(0, len(channel.Entries)-feed.WindowLength):]...)
-		recent = append(recent, channel.ListEntries(channel.StreamEndSequence, 1)...)
+		recent = append(recent, channel.ListFeedEntries()...)
 	}
 	r.host.PublishEntries(r.state.ID, r.state.GetPosition(r.appliedIndex), recent)
 }

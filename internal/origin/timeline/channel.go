@@ -70,6 +70,18 @@ func (c *Channel) ListEntries(from uint64, count int) (entries []*media.Entry) {
 	return entries
 }
 
+// ListFeedEntries returns what an empty feed.Window needs, in the order of a feed.Update.
+func (c *Channel) ListFeedEntries() []*media.Entry {
+	olderCount := max(0, len(c.Entries)-feed.WindowLength)
+	entries := slices.Concat(c.Entries[olderCount:], c.ListEntries(c.StreamEndSequence, 1))
+	for _, entry := range c.Entries[:olderCount] {
+		if feed.IsKeptWhenOlder(entry) && entry.Sequence != c.StreamEndSequence {
+			entries = append(entries, entry)
+		}
+	}
+	return entries
+}
+
 // FindEntryBeforeEnd returns the entry that contains the media time offset before the channel's end, or nil if that has expired.
 func (c *Channel) FindEntryBeforeEnd(offset time.Duration) *media.Entry {
 	newest, firstSequence := c.findEntry(c.LastSequence), c.GetFirstSequence()

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
@@ -285,5 +286,21 @@ func TestFileNumbersOfATrackHaveNoHoles(t *testing.T) {
 	}
 	if expected := []int64{1, 1, 1, 4, 5, 1, 6}; !reflect.DeepEqual(numbers, expected) {
 		t.Errorf("the first files have the numbers %v, expected %v", numbers, expected)
+	}
+}
+
+func TestSnapshotGivesTheFeedItsOlderEndsAndDateRanges(t *testing.T) {
+	var entries []upload.Entry
+	for sequence := uint64(1); sequence <= 2*feed.WindowLength; sequence++ {
+		entries = append(entries, newEntry(1, sequence, ""))
+	}
+	entries[1].IsEnd, entries[3].IsEnd, entries[5].Tags = true, true, "#EXT-X-DATERANGE:ID=\"half\"\n"
+	origin, shield := feed.NewWindow(), feed.NewWindow()
+	for _, entry := range newState(t, entries...).Channels["match"].ListFeedEntries() {
+		origin.Publish(1, feed.Record{Entry: entry})
+	}
+	shield.Apply(origin.GetUpdate(feed.Status{}))
+	if ends, dateRanges := shield.ListStreamEnds("match"), shield.ListDateRangeEntries("match"); len(ends) != 2 || len(dateRanges) != 1 {
+		t.Errorf("expected 2 ends and 1 date range, got %d and %d", len(ends), len(dateRanges))
 	}
 }

@@ -41,7 +41,14 @@ func (p *MediaPlaylist) ClipToStart(position time.Duration, hasStarted bool) {
 
 // SetReplayNumbers keeps the media sequence numbers of a playlist with OmitsEnds constant between reloads. The segments before an end
 // take its number if isBeforeJoin is true for it, so its expiry changes nothing. Those after a later end take it, so their arrival changes nothing.
-func (p *MediaPlaylist) SetReplayNumbers(isBeforeJoin func(end *media.Entry) bool) {
+// knownEnds holds the channel's ends that precede Entries, and may hold others.
+func (p *MediaPlaylist) SetReplayNumbers(knownEnds []*media.Entry, isBeforeJoin func(end *media.Entry) bool) {
+	for _, end := range knownEnds {
+		if p.OmitsEnds && end.Sequence < p.Entries[0].Sequence && !isBeforeJoin(end) {
+			first, next := p.Stream.GetMediaSequences(end)
+			p.sequenceOffset -= next - first
+		}
+	}
 	for _, entry := range p.Entries[:len(p.Entries)-1] {
 		if p.OmitsEnds && entry.IsEnd && isBeforeJoin(entry) {
 			first, next := p.Stream.GetMediaSequences(entry)
