@@ -295,7 +295,7 @@ func (c *catalog) loadEncoding(segment *delivery.Segment, rendition int, tracks 
 		plaintext, digest, err := bundle.Build(segment.Entry, rendition, tracks, func(index int) ([]byte, error) {
 			return c.relay.GetSegment(ctx, segment.Entry, index, priority)
 		})
-		if errors.Is(err, media.ErrLost) || len(plaintext) > media.MaxSegmentLength {
+		if errors.Is(err, media.ErrLost) || len(plaintext) > media.MaxBundleLength {
 			return lostEncoding, nil
 		}
 		if err != nil {

@@ -117,7 +117,7 @@ func MeasureDefault(entry *media.Entry, renditionIndex int) int {
 func newHeader(entry *media.Entry, renditionIndex int, selected TrackSet) (header Header, indexes []int) {
 	header = Header{Rendition: entry.Renditions[renditionIndex], Tags: entry.Tags, Declarations: entry.Declarations, IsEncrypted: entry.IsEncrypted}
 	header.Rendition.Digest, header.Rendition.Layout = media.Digest{}, 0
-	freeLength := media.MaxSegmentLength - MaxHeaderLength - header.Rendition.Length
+	freeLength := media.MaxBundleLength - MaxHeaderLength - header.Rendition.Length
 	for index, track := range entry.Tracks {
 		if track.Kind == media.TrackAudio && track.Group != header.Rendition.AudioGroup {
 			continue

@@ -35,7 +35,7 @@ func decryptSegment(assembler *Assembler) (segment []byte) {
 
 func TestFirstPartHasAtLeastAQuarterAndNoPartIsEmpty(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		length := rapid.IntRange(1, media.MaxSegmentLength).Draw(t, "length")
+		length := rapid.IntRange(1, media.MaxBundleLength).Draw(t, "length")
 		layout := NewLayout(length)
 		for part := range layout.GetPartCount() {
 			if 4*layout.GetPartOffset(1) < length || layout.GetPartOffset(part) >= layout.GetPartOffset(part+1) {
@@ -47,7 +47,7 @@ func TestFirstPartHasAtLeastAQuarterAndNoPartIsEmpty(t *testing.T) {
 
 func TestLayoutCoversSegmentWithinLimits(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		length := rapid.IntRange(1, media.MaxSegmentLength).Draw(t, "length")
+		length := rapid.IntRange(1, media.MaxBundleLength).Draw(t, "length")
 		layout := NewLayout(length)
 		size, sourceCount := layout.GetSymbolSize(), 0
 		for block := range layout.GetBlockCount() {

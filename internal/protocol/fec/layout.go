@@ -37,7 +37,7 @@ type Layout struct {
 }
 
 // NewLayout returns the layout with the fewest symbols, and among those the
-// least padding. segmentLength must be from 1 to media.MaxSegmentLength.
+// least padding. segmentLength must be from 1 to media.MaxBundleLength.
 func NewLayout(segmentLength int) Layout {
 	sourceCount := divideRoundingUp(segmentLength, MaxSymbolSize)
 	partCount := wire.MaxPartCount

@@ -132,7 +132,7 @@ func (a *Announcement) parseFields(plaintext []byte) error {
 	reader.readFlags(&a.Expired, &a.EndsStream)
 	a.Sequence = reader.ReadUvarint(math.MaxInt64)
 	a.Start, a.Duration = reader.ReadDuration(), reader.ReadDuration()
-	a.Length = int(reader.ReadUvarint(media.MaxSegmentLength))
+	a.Length = int(reader.ReadUvarint(media.MaxBundleLength))
 	if a.Length == 0 {
 		return reader.Err()
 	}

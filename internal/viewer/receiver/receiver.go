@@ -13,7 +13,7 @@ import (
 )
 
 // MaxBlockCount is the number of blocks in the longest segment.
-const MaxBlockCount = media.MaxSegmentLength/(fec.MaxSourceCount*fec.MaxSymbolSize) + wire.MaxPartCount
+const MaxBlockCount = media.MaxBundleLength/(fec.MaxSourceCount*fec.MaxSymbolSize) + wire.MaxPartCount
 
 // Buffers supplies a Receiver's memory.
 type Buffers interface {
