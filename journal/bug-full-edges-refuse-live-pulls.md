@@ -5,4 +5,4 @@
 - **Cause.** [The budget for pulls](bug-transfers-without-a-share.md) gave them only the 7% that the floors leave, and admission reserved nothing for them.
 - **Fix.** Live pulls can always take 30% of the capacity, and the floors must fit beside their recent peak rate. A plain mean over 8 s was tried: native viewers still skipped segments.
 - **Cost.** An edge whose floors leave too little sends its newest viewers away with an explicit refusal. The reserve decays over minutes.
-- **Test.** `TestFullEdgeMakesRoomForLivePulls`.
+- **Test.** `TestFullEdgeServesLivePullsWithoutAnEviction`, since [the evictions were removed](bug-cdn-pulls-evict-viewers.md).

@@ -7,6 +7,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/distribution/relay"
 	"github.com/bolero-sports/spillway/internal/edge/departure"
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
@@ -39,6 +40,7 @@ func (s *server) runReporter(ctx context.Context) {
 		return
 	}
 	s.updateDeparture(time.Now())
+	s.updatePullReserve()
 	reporter := &loadreport.Reporter{
 		Client: s.env.HTTPClient, Logger: s.env.Logger, HandleReply: s.handleReportReply, Trigger: s.reportTrigger,
 		ListSteeringAddresses: s.listSteeringAddresses,
@@ -116,11 +118,18 @@ func (s *server) buildReport() loadreport.Report {
 // estimateUnmeasuredDemand returns the mean bitrate of the channels' highest renditions, or 0 without a channel.
 func (s *server) estimateUnmeasuredDemand() int64 {
 	var sum, count int64
-	for _, channel := range s.relay.GetWindow().ListChannels() {
-		if entries := s.relay.ListRecent(channel); len(entries) > 0 {
-			renditions := entries[len(entries)-1].Renditions
-			sum, count = sum+renditions[len(renditions)-1].Bitrate, count+1
-		}
+	for _, entry := range s.listNewestEntries() {
+		sum, count = sum+entry.Renditions[len(entry.Renditions)-1].Bitrate, count+1
 	}
 	return sum / max(count, 1)
+}
+
+// listNewestEntries returns the newest entry of each channel.
+func (s *server) listNewestEntries() (newest []*media.Entry) {
+	for _, channel := range s.relay.GetWindow().ListChannels() {
+		if entries := s.relay.ListRecent(channel); len(entries) > 0 {
+			newest = append(newest, entries[len(entries)-1])
+		}
+	}
+	return newest
 }

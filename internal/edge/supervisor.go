@@ -13,6 +13,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/system/timerfd"
 	"github.com/bolero-sports/spillway/internal/transport/overload"
+	"github.com/bolero-sports/spillway/internal/transport/pacing"
 )
 
 // sweepInterval is the period of the work that need not follow every observation.
@@ -59,6 +60,7 @@ func (s *supervisor) run(ctx context.Context) error {
 		if hasExcess || now.Sub(sweepTime) >= sweepInterval {
 			sweepTime = now
 			s.catalog.removeExpired()
+			s.updatePullReserve()
 			if s.shared.Ledger.EvictExpired(now) {
 				postCall(s.workers, (*delivery.Engine).EndEvictedSessions)
 			}
@@ -137,6 +139,19 @@ func (s *supervisor) updateLimits(sample admission.ProcessorSample, capacity flo
 		s.requestReport()
 	}
 	return load.ViewerCount > limits.MaxViewers
+}
+
+// updatePullReserve tells the ledger the wire rate of all renditions and tracks of the live channels, if a CDN can pull them.
+func (s *server) updatePullReserve() {
+	var bitrate int64
+	if s.env.GetConfig().Overflow.Address != "" {
+		for _, entry := range s.listNewestEntries() {
+			for index := 0; index < entry.CountSegments() && !entry.IsEnd; index++ {
+				bitrate += entry.GetSegment(index).Bitrate
+			}
+		}
+	}
+	s.shared.Ledger.SetMaxLivePullRate(pacing.TLSOverheadFactor * float64(bitrate))
 }
 
 // resetTimeline ends all sessions after a wipe of every origin replica. Their sequence numbers now name other segments.

@@ -142,7 +142,7 @@ func (l *Ledger) SetUncutCapacity(capacity float64) {
 
 func (l *Ledger) setCapacity(capacity float64) {
 	l.load.Capacity = capacity
-	l.load.FloorCapacity = floorFraction * l.getSessionCapacity()
+	l.load.FloorCapacity = l.computeFloorCapacity(capacity)
 	l.isOvercommitted.Store(l.load.Granted > overcommitFraction*capacity)
 }
 
@@ -212,7 +212,7 @@ func (l *Ledger) Grant(s *Session, wireRates []float64) int {
 		}
 		rendition = roundShare(share, wireRates, rank, previousRendition)
 		// Raising must also wait until the viewers above their share have stepped down.
-		for rendition > previousRendition && l.load.Granted+wireRates[rendition] > l.load.FloorCapacity {
+		for rendition > previousRendition && l.load.Granted+wireRates[rendition] > floorFraction*l.load.Capacity {
 			rendition--
 		}
 	}
@@ -229,7 +229,7 @@ func (l *Ledger) SetIdle(s *Session, isIdle bool) {
 		return
 	}
 	l.accountSession(s, -1)
-	if s.isIdle = isIdle; !isIdle && l.load.Granted+s.grant > l.load.FloorCapacity {
+	if s.isIdle = isIdle; !isIdle && l.load.Granted+s.grant > floorFraction*l.load.Capacity {
 		s.grant, s.rendition = s.floor, 0
 	}
 	l.accountSession(s, 1)
@@ -272,7 +272,7 @@ func (l *Ledger) GetLoad() Load {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	load := l.load
-	load.OfferedFloorCapacity = max(load.FloorCapacity, floorFraction*l.uncutCapacity)
+	load.OfferedFloorCapacity = max(load.FloorCapacity, l.computeFloorCapacity(l.uncutCapacity))
 	if l.measuredCount > 0 {
 		load.MeanDemand = l.measuredDemand / float64(l.measuredCount)
 	}
@@ -288,7 +288,7 @@ func (l *Ledger) GetLoad() Load {
 func (l *Ledger) GetExcess() float64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return 1 - min(1, l.getSessionCapacity()/l.load.Floor, float64(l.load.MaxViewers)/float64(l.load.ViewerCount))
+	return 1 - min(1, l.load.Capacity/l.load.Floor, float64(l.load.MaxViewers)/float64(l.load.ViewerCount))
 }
 
 // accountSession adds s to the totals if sign is 1, and removes it if sign is -1.

@@ -144,12 +144,8 @@ func (l *Ledger) Open(request Request) *Session {
 	if l.isBacklogged(&request) || request.IsRebalanced && !l.canGrantDemand(&request) {
 		return nil
 	}
-	for !l.hasRoom(&request) {
-		yielding := l.findYieldingSession(&request)
-		if yielding == nil {
-			return nil
-		}
-		l.evictSession(yielding, wire.RefusalFull)
+	if !l.makeRoom(&request) {
+		return nil
 	}
 	l.backlogBits += joinBufferSegments * request.SegmentDuration.Seconds() * request.Floor
 	l.admittedCount++
@@ -163,6 +159,30 @@ func (l *Ledger) Open(request Request) *Session {
 	s.subjectEntry = l.subjects.Add(s.Subject, s)
 	l.sessions = append(l.sessions, s)
 	return s
+}
+
+// makeRoom evicts the sessions that give way to request. If that would not suffice, it evicts none and returns false.
+func (l *Ledger) makeRoom(request *Request) bool {
+	if l.hasRoom(request) {
+		return true
+	}
+	s := l.findYieldingSession(request)
+	if s == nil {
+		return false
+	}
+	// The next session is chosen as if s had left.
+	wasPaused := s.isPaused
+	l.setPaused(s, false)
+	l.accountSession(s, -1)
+	l.subjects.Remove(s.subjectEntry)
+	hasRoom := l.makeRoom(request)
+	s.subjectEntry = l.subjects.Add(s.Subject, s)
+	l.accountSession(s, 1)
+	l.setPaused(s, wasPaused)
+	if hasRoom {
+		l.evictSession(s, wire.RefusalFull)
+	}
+	return hasRoom
 }
 
 // findYieldingSession returns the session that gives way to request on a full edge, or nil. Paused sessions go first.
@@ -193,7 +213,9 @@ func (l *Ledger) setPaused(s *Session, isPaused bool) {
 	if s.isReleased || s.isPaused == isPaused {
 		return
 	}
+	l.accountSession(s, -1)
 	s.isPaused = isPaused
+	l.accountSession(s, 1)
 	if isPaused {
 		s.pausedEntry = l.pausedSubjects.Add(s.Subject, s)
 	} else {
@@ -249,7 +271,7 @@ func (l *Ledger) countYieldable(group *owners.Group[*Session]) int {
 	}
 	protectedCount := protectedSessionCount
 	if auth.IsAnonymousSubject(group.Owner) {
-		protectedCount = max(protectedCount, int(protectedAnonymousFraction*float64(len(l.sessions))))
+		protectedCount = max(protectedCount, int(protectedAnonymousFraction*float64(l.load.ViewerCount)))
 	}
 	return max(group.GetCount()-protectedCount, 0)
 }

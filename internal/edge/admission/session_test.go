@@ -139,3 +139,27 @@ func TestEvictionTakesTheNewestTicketAndNotTheLatestAdmission(t *testing.T) {
 		t.Errorf("evictions are %v for the newer ticket and %v for the older, expected only the first", native.GetEviction(), player.GetEviction())
 	}
 }
+
+func TestRefusedRequestEvictsNoSession(t *testing.T) {
+	for floorCount, expectedCount := range map[float64]int{3: 3, 6: 6, 7: 0} {
+		ledger := NewLedger(10.5*wireRates[0]/floorFraction, 100)
+		held := openSessions(ledger, 10, repeatSubject("mallory"))
+		ledger.SetPaused(held[0], true)
+		s := ledger.Open(Request{Viewer: Viewer{Subject: "alice"}, Floor: floorCount * wireRates[0]})
+		if countEvicted(held) != expectedCount || (s != nil) != (expectedCount > 0) {
+			t.Errorf("a request for %v floors evicted %d sessions (admitted: %v), expected %d", floorCount, countEvicted(held), s != nil, expectedCount)
+		}
+	}
+}
+
+func TestPausedSessionIsDueNoMedia(t *testing.T) {
+	ledger := NewLedger(1e9, 10)
+	sessions := openSessions(ledger, 3, strconv.Itoa)
+	ledger.SetPaused(sessions[0], true)
+	ledger.SetPaused(sessions[1], true)
+	ledger.SetIdle(sessions[1], true)
+	ledger.Close(sessions[1])
+	if dueTime, _ := ledger.AdvanceTime(time.Second); dueTime != time.Second {
+		t.Errorf("%v of media are due in 1s, expected that of one viewer", dueTime)
+	}
+}

@@ -23,40 +23,44 @@ const (
 	// replayPullFraction of that lead is open to replay, so its backlog refuses no join.
 	// Replay gets that fraction of the rate too, or what the viewers do not demand if that is more.
 	replayPullFraction = 0.4
-	// Live pulls serve the viewers of a CDN when the edges are full, so livePullFraction of the capacity is open to them whatever the floors.
-	livePullFraction = 0.3
-	// The floors leave livePullMargin times the peak rate of live pulls over livePullAveragingTime.
-	livePullMargin, livePullAveragingTime = 1.1, 4 * time.Second
-	// livePullDecayTime spans several of the longest segments, so that viewers are not admitted between two pulls and then evicted.
-	livePullDecayTime = time.Minute
+	// maxPullReserveFraction of the capacity is the most that admission leaves free for live pulls.
+	maxPullReserveFraction = 0.3
+	livePullAveragingTime  = 4 * time.Second
 )
 
 // transferBudget is the state of ReserveTransfer.
 type transferBudget struct {
 	// totalBits, livePullBits and replayPullBits are leaky buckets.
 	totalBits, livePullBits, replayPullBits float64
-	// livePullRate is an exponential moving average in bit/s, and peakLivePullRate its decaying maximum.
-	livePullRate, peakLivePullRate float64
+	// livePullRate is an exponential moving average in bit/s. maxLivePullRate is the argument of SetMaxLivePullRate.
+	livePullRate, maxLivePullRate float64
+}
+
+// SetMaxLivePullRate sets the rate at which the CDN can pull live segments, or 0 without a CDN. Admission leaves
+// it free in advance, because the pulls begin when the edges are full, and an evicted viewer then has no other edge.
+func (l *Ledger) SetMaxLivePullRate(rate float64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.transfers.maxLivePullRate = rate
+	l.setCapacity(l.load.Capacity)
 }
 
 func (l *Ledger) getUnreservedRate() float64 {
 	return max(pacing.PacedFraction*l.load.Capacity-l.load.Floor, 0)
 }
 
-// getSessionCapacity returns the capacity without the reserve for live pulls.
-func (l *Ledger) getSessionCapacity() float64 {
-	return l.load.Capacity - livePullMargin*min(l.transfers.peakLivePullRate, livePullFraction*l.load.Capacity)
+// computeFloorCapacity returns the part of capacity that admission may reserve as floors.
+func (l *Ledger) computeFloorCapacity(capacity float64) float64 {
+	return floorFraction * (capacity - min(l.transfers.maxLivePullRate, maxPullReserveFraction*capacity))
 }
 
 func (l *Ledger) advanceTransfers(interval time.Duration) {
 	t, seconds := &l.transfers, interval.Seconds()
 	replayRate := max(replayPullFraction*l.getUnreservedRate(), grantFraction*l.load.Capacity-l.load.Demand-t.livePullRate)
 	t.totalBits = max(t.totalBits-l.getUnreservedRate()*seconds, 0)
-	t.livePullBits = max(t.livePullBits-livePullFraction*l.load.Capacity*seconds, 0)
+	t.livePullBits = max(t.livePullBits-l.getUnreservedRate()*seconds, 0)
 	t.replayPullBits = max(t.replayPullBits-replayRate*seconds, 0)
-	t.peakLivePullRate = max(t.peakLivePullRate*math.Exp(-seconds/livePullDecayTime.Seconds()), t.livePullRate)
 	t.livePullRate *= math.Exp(-seconds / livePullAveragingTime.Seconds())
-	l.setCapacity(l.load.Capacity)
 }
 
 // ReserveTransfer reports whether the edge has room for bitCount bits. If so, the viewers' renditions give way.
@@ -76,11 +80,10 @@ func (l *Ledger) ReserveTransfer(kind TransferKind, bitCount float64) bool {
 		}
 		t.replayPullBits += bitCount
 	case TransferLivePull:
-		if t.livePullBits < livePullFraction*l.load.Capacity*maxTransferLead.Seconds() {
-			t.livePullBits += bitCount
-		} else if t.totalBits >= limit {
+		if t.livePullBits >= limit {
 			return false
 		}
+		t.livePullBits += bitCount
 		t.livePullRate += bitCount / livePullAveragingTime.Seconds()
 	}
 	if t.totalBits < limit {

@@ -25,12 +25,12 @@ func TestReplayPullsTakeOnlyWhatViewersDoNotDemand(t *testing.T) {
 	}
 }
 
-func TestFullEdgeMakesRoomForLivePulls(t *testing.T) {
+func TestFullEdgeServesLivePullsWithoutAnEviction(t *testing.T) {
 	const capacity, pullRate = 40e6, 8e6
 	for _, segmentDuration := range []time.Duration{2 * time.Second, 10 * time.Second} {
 		ledger, request := NewLedger(capacity, 100), Request{Floor: 1e6}
-		fullCount := len(admitViewers(ledger, 100, request))
-		var settledDepartureCount uint64
+		ledger.SetMaxLivePullRate(pullRate)
+		admitViewers(ledger, 100, request)
 		for index := range 20 {
 			if !ledger.ReserveTransfer(TransferLivePull, pullRate*segmentDuration.Seconds()) {
 				t.Fatalf("pull %d of %v was refused", index, segmentDuration)
@@ -40,18 +40,30 @@ func TestFullEdgeMakesRoomForLivePulls(t *testing.T) {
 				ledger.Evict(ledger.GetExcess(), wire.RefusalFull)
 				ledger.Open(request)
 			}
-			if index < 10 {
-				settledDepartureCount = ledger.GetLoad().DepartureCount
-			}
 		}
-		if load := ledger.GetLoad(); load.Floor+pullRate > pacing.PacedFraction*capacity || load.DepartureCount != settledDepartureCount {
-			t.Errorf("%v: got %+v, expected room for the pulls and %d departures", segmentDuration, load, settledDepartureCount)
+		if load := ledger.GetLoad(); load.Floor+pullRate > pacing.PacedFraction*capacity || load.DepartureCount != 0 {
+			t.Errorf("%v: got %+v, expected room for the pulls and no departure", segmentDuration, load)
 		}
-		for range 10 {
-			ledger.AdvanceTime(time.Minute)
-		}
+		ledger.SetMaxLivePullRate(0)
+		fullCount := len(admitViewers(NewLedger(capacity, 100), 100, request))
 		if admitViewers(ledger, 100, request); ledger.GetLoad().ViewerCount != fullCount {
-			t.Errorf("%v: %d viewers fit after the pulls, expected %d", segmentDuration, ledger.GetLoad().ViewerCount, fullCount)
+			t.Errorf("%v: %d viewers fit without a CDN, expected %d", segmentDuration, ledger.GetLoad().ViewerCount, fullCount)
 		}
+	}
+}
+
+func TestReserveForLivePullsTakesNothingFromAdmittedViewers(t *testing.T) {
+	full := NewLedger(40e6, 100)
+	admitViewers(full, 100, Request{Floor: 1e6})
+	if full.SetMaxLivePullRate(20e6); full.GetExcess() != 0 {
+		t.Errorf("the excess is %v, expected 0", full.GetExcess())
+	}
+	idle := NewLedger(40e6, 100)
+	idle.SetMaxLivePullRate(20e6)
+	for _, s := range admitViewers(idle, 20, Request{Floor: 1e6, Demand: 2e6}) {
+		idle.Grant(s, []float64{1e6, 2e6})
+	}
+	if granted := idle.GetLoad().Granted; granted < 33e6 {
+		t.Errorf("%v bit/s are granted without a pull, expected at least 33e6", granted)
 	}
 }
