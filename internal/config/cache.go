@@ -45,6 +45,14 @@ func newDefaultShieldCacheSettings() CacheSettings {
 	}
 }
 
+// SplitSizes returns the settings for each of the two forms in which an edge caches a segment: as fetched, and
+// as encrypted datagrams. Each has half of a size, but room for the largest segment.
+func (s CacheSettings) SplitSizes() CacheSettings {
+	split := func(size units.Size) units.Size { return max(size/2, min(size, minCacheSize)) }
+	s.LiveSize, s.ReplaySize = split(s.LiveSize), split(s.ReplaySize)
+	return s
+}
+
 func (s *CacheSettings) validate() error {
 	return cmp.Or(
 		strictyaml.Require(s.LiveSize >= minCacheSize, "live_size", "at least "+minCacheSize.String(), s.LiveSize),

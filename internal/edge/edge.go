@@ -126,7 +126,7 @@ func newServer(env *node.Environment) (*server, error) {
 	if s.https, err = newHTTPSService(env, s.shared, s.relay, &s.tunnels); err != nil {
 		return nil, err
 	}
-	s.catalog = newCatalog(s.relay, env.GetConfig().Edge.Cache, s.shared, s.workers)
+	s.catalog = newCatalog(s.relay, env.GetConfig().Edge.Cache.SplitSizes(), s.shared, s.workers)
 	s.shared.Catalog = s.catalog
 	s.relay.SetResetHandler(s.resetTimeline)
 	env.Handle(feed.SegmentsPath, paceResponses(feed.NewHandler(forwardingSource{s.relay, s.shared.Ledger}, env.Metrics), s.shared.Pacer, s.shared.Epoch), pki.RoleEdge)

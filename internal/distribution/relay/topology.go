@@ -35,7 +35,7 @@ func NewOverShields(env *node.Environment) *Relay { return newOverShields(env, n
 
 func newOverShields(env *node.Environment, findPeerURL func(name string) string) *Relay {
 	listUpstreams := func(deployment *config.Config) []Upstream { return ListShields(deployment, env.Region, env.Name) }
-	return newForNode(env, Options{Cache: env.GetConfig().Edge.Cache, FindPeerURL: findPeerURL}, listUpstreams)
+	return newForNode(env, Options{Cache: env.GetConfig().Edge.Cache.SplitSizes(), FindPeerURL: findPeerURL}, listUpstreams)
 }
 
 // NewForShield returns a Relay over the origin replicas. It follows reloads of the configuration.
