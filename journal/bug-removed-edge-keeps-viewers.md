@@ -8,6 +8,6 @@
 
 **Fix.** A reload may leave no node, and a selector may then match none. Steering treats an edge that a reload has removed as draining. Refusing every unconfigured edge was rejected, because an added edge reports before steering has reloaded.
 
-**Cost.** None. A steering node that restarts cannot tell a removed edge that still runs outside `cluster` from an added one.
+**Cost.** None. [A restart of steering](bug-removed-edge-returns.md) needed a further fix.
 
 **Test.** `TestClusterStopsItsLastNodeAfterItsRemoval`, `TestRemovedEdgeGetsNoViewersAndIsForgottenOnceSilent`.

@@ -45,6 +45,9 @@ type Report struct {
 	// from that start to this sample. The Reporter sets both.
 	Incarnation uint64        `json:"incarnation"`
 	Uptime      time.Duration `json:"uptime"`
+	// WasConfigured is set by the Reporter once every reachable steering node has replied with IsConfigured.
+	// It tells a steering node that starts later a removed edge from an added one.
+	WasConfigured bool `json:"was_configured,omitempty"`
 
 	// Capacity is the lower of the configured and the estimated capacity.
 	Capacity int64 `json:"capacity"`
@@ -129,6 +132,8 @@ type Reply struct {
 	// PeersAhead is set if the reporting edge misses timeline heartbeats that other nodes receive,
 	// if its region is cut off, or if its fetches are slow and those of other edges are not.
 	PeersAhead bool `json:"peers_ahead"`
+	// IsConfigured is set if the steering node's configuration lists the edge.
+	IsConfigured bool `json:"is_configured,omitempty"`
 	// MeanDemand is the region's expected demand of one new viewer in bit/s; 0 if unknown.
 	MeanDemand int64     `json:"mean_demand"`
 	Moves      MoveOffer `json:"moves,omitzero"`

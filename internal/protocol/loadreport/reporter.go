@@ -39,6 +39,8 @@ type Reporter struct {
 	waitingReports map[string]*encodedReport
 	// failingAddresses limits logging to one line per outage of a steering node.
 	failingAddresses sync.Map
+	// configuredAddresses holds the steering nodes that have replied with IsConfigured.
+	configuredAddresses sync.Map
 }
 
 // encodedReport is encoded once for all steering nodes.
@@ -52,13 +54,14 @@ func (r *Reporter) Run(ctx context.Context) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	r.waitingReports = map[string]*encodedReport{}
-	incarnation, startTime := rand.Uint64(), time.Now()
+	incarnation, startTime, wasConfigured := rand.Uint64(), time.Now(), false
 	// The random first period keeps edges that start together out of phase.
 	ticker := time.NewTicker(rand.N(Interval) + 1)
 	defer ticker.Stop()
 	for {
 		report := &encodedReport{Report: r.CollectReport()}
-		report.Incarnation, report.Uptime = incarnation, time.Since(startTime)
+		wasConfigured = wasConfigured || r.isConfiguredEverywhere()
+		report.Incarnation, report.Uptime, report.WasConfigured = incarnation, time.Since(startTime), wasConfigured
 		report.Networks = selectLargestNetworks(report.Networks)
 		report.getBody = sync.OnceValues(func() ([]byte, error) { return json.Marshal(&report.Report) })
 		for _, address := range r.ListSteeringAddresses() {
@@ -78,6 +81,18 @@ func (r *Reporter) Run(ctx context.Context) {
 			ticker.Reset(Interval)
 		}
 	}
+}
+
+// isConfiguredEverywhere reports whether a steering node has listed the edge, and all that have not are unreachable.
+func (r *Reporter) isConfiguredEverywhere() (isConfigured bool) {
+	for _, address := range r.ListSteeringAddresses() {
+		if _, isListed := r.configuredAddresses.Load(address); isListed {
+			isConfigured = true
+		} else if _, isFailing := r.failingAddresses.Load(address); !isFailing {
+			return false
+		}
+	}
+	return isConfigured
 }
 
 // queueReport replaces the report that waits for address. It returns true if no request is in flight.
@@ -111,6 +126,9 @@ func selectLargestNetworks(networks []NetworkQuality) []NetworkQuality {
 func (r *Reporter) deliverReport(ctx context.Context, address string, report *encodedReport) {
 	reply, err := r.postReport(ctx, address, report)
 	if err == nil {
+		if reply.IsConfigured {
+			r.configuredAddresses.Store(address, true)
+		}
 		r.failingAddresses.Delete(address)
 		r.HandleReply(&report.Report, reply)
 		return

@@ -38,7 +38,7 @@ func (s *fakeSteering) RoundTrip(request *http.Request) (*http.Response, error) 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.reports = append(s.reports, report)
-	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"peers_ahead":true}`))}, err
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"peers_ahead":true,"is_configured":true}`))}, err
 }
 
 func (s *fakeSteering) recordReply(_ *loadreport.Report, reply loadreport.Reply) {
@@ -83,6 +83,9 @@ func TestReporterKeepsItsIntervalBesideAStalledNode(t *testing.T) {
 		}
 		if len(last.Networks) != loadreport.MaxNetworkCount || last.Networks[0].ViewerCount != 99 {
 			t.Errorf("got networks %+v, expected the %d largest", last.Networks, loadreport.MaxNetworkCount)
+		}
+		if steering.reports[4].WasConfigured || !last.WasConfigured {
+			t.Errorf("WasConfigured is %t before the stalled node's timeout and %t after it", steering.reports[4].WasConfigured, last.WasConfigured)
 		}
 		if lineCount := strings.Count(log.String(), "\n"); lineCount != 1 {
 			t.Errorf("got %d log lines for one outage, expected 1", lineCount)

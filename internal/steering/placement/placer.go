@@ -101,17 +101,21 @@ func (p *Placer) HandleReport(now time.Duration, report *loadreport.Report) (loa
 	p.local.applyReport(now, reporter, report, p.settings.NodeCount)
 	p.refreshLocal(now)
 
-	reply := loadreport.Reply{PeersAhead: reporter.isLagging(&p.progress), Moves: p.buildMoveOffer(now, reporter)}
+	reply := loadreport.Reply{PeersAhead: reporter.isLagging(&p.progress), IsConfigured: p.isConfigured[reporter.candidate.ID], Moves: p.buildMoveOffer(now, reporter)}
 	if p.local.isDemandKnown {
 		reply.MeanDemand = int64(p.local.meanDemand)
 	}
 	return reply, nil
 }
 
+func (p *Placer) isEdgeRemoved(e *edge) bool {
+	return p.isRemoved[e.candidate.ID] || e.report.WasConfigured && !p.isConfigured[e.candidate.ID]
+}
+
 func (p *Placer) refreshLocal(now time.Duration) {
 	p.local.mayHaveLostEdge = false
 	for _, e := range p.local.edges {
-		e.report.Draining = e.report.Draining || p.isRemoved[e.candidate.ID]
+		e.report.Draining = e.report.Draining || p.isEdgeRemoved(e)
 		p.progress.includeNode(&e.stream)
 		p.local.mayHaveLostEdge = p.local.mayHaveLostEdge || e.isOverdue(now)
 	}
@@ -130,7 +134,7 @@ type Tasks struct {
 // Tick applies timeouts and compares network quality.
 func (p *Placer) Tick(now time.Duration) Tasks {
 	p.local.removeEdges(func(e *edge) bool {
-		if p.isRemoved[e.candidate.ID] {
+		if p.isEdgeRemoved(e) {
 			return e.isSilent(now, reportTimeout)
 		}
 		return e.health.isUnreachable && now-e.receiveTime > removalTimeout && !p.isConfigured[e.candidate.ID]

@@ -26,3 +26,22 @@ func TestRemovedEdgeGetsNoViewersAndIsForgottenOnceSilent(t *testing.T) {
 		t.Errorf("got the edges %+v, expected only edge-0", edges)
 	}
 }
+
+func TestRestartedNodeTellsARemovedEdgeFromAnAddedOne(t *testing.T) {
+	placer, kept, removed, added := newPlacer(t, 0), newReport(0), newReport(1), newReport(2)
+	kept.WasConfigured, removed.WasConfigured = true, true
+	for _, configured := range [][]loadreport.Report{{*kept}, {*kept, *removed}} {
+		placer.SetConfiguredEdges(time.Second, configured)
+		for index, report := range []*loadreport.Report{kept, removed, added} {
+			report.Uptime += time.Millisecond
+			if reply, err := placer.HandleReport(time.Second, report); err != nil || reply.IsConfigured != (index < len(configured)) {
+				t.Errorf("%s got the reply %+v and the error %v with %d configured edges", report.Name, reply, err, len(configured))
+			}
+		}
+		for _, edge := range placer.GetStatus(time.Second).Edges {
+			if isRemoved := edge.Name == removed.Name && len(configured) == 1; (edge.State == placement.EdgeDraining) != isRemoved {
+				t.Errorf("%s is %s with %d configured edges", edge.Name, edge.State, len(configured))
+			}
+		}
+	}
+}
